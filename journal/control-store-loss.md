@@ -29,6 +29,23 @@ each swap puts one key, and every transaction requires that key's version to be 
 that the node has seen. Nodes save that count within 2 s, off the failover path, and also compare each
 stored epoch with their own. The first to notice writes a mark that fails everyone's transactions.
 
+## A rollback that no witness reaches
+
+That left the store open until the first such node called. It was a real hole, and
+`TestAnEvictedMemberCannotTakeOverThroughARolledBackStore` showed it on four processes: a secondary and a follower are cut
+off, the primary evicts the secondary, and the store goes back and is reachable only by those two. The secondary won
+epoch 2 a second time, 0.2 s after the store started, while the real primary of epoch 2 went on committing.
+
+| Option | Verdict |
+|---|---|
+| Every swap first asks most of the shard's nodes | Works with any etcd, but adds a long round trip to each failover, and stops a shard that has lost half its followers with a region. |
+| Only after Raft's term changes | A transaction cannot compare the term, so the swap lands first. An ordinary election, which comes with a lost region, would count too. |
+| Wait for every old member | The only exact rule, since any one of them may have made the forgotten swap. But one machine that does not return from a power cut would stop its shards. |
+| A member records each restart before it serves, and nodes vouch (S10) | Chosen. A rollback needs a restart, and restarts are rare. Vouches stay in the store, so a later failover pays nothing. |
+
+S9's majority of the followers was too weak here: in that test the one follower is a majority. So it is a majority of all the
+shard's nodes. With up to four, that meets every pair that can commit, and the rule is exact.
+
 ## Rebuilding
 
 | Option | Verdict |
@@ -73,6 +90,5 @@ acknowledged write was missing in any.
 
 ## Not covered
 
-- A store rolled back in place takes swaps until a node that has seen more reaches it.
 - A node admitted in a layout that only silent nodes have seen is not counted as blind.
 - After a restart of a whole group, two dead followers are enough to need `--accept-loss`.

@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxTxnShards keeps within etcd's default of 128 operations, which nested
-	// transactions share with their parent: a swap needs two beside its
+	// transactions share with their parent: a swap needs three beside its
 	// siblings. So a group's shards usually change in one transaction.
 	maxTxnShards = 120
 	// maxTxnsInFlight bounds the transactions that one call has open.
@@ -30,12 +30,13 @@ func (c *Client) ReadConfigs(ctx context.Context, ids []shard.ID) ([]shard.Confi
 	return c.eachShard(ctx, ids, ops)
 }
 
-// SwapConfigs stores each config whose shard is at the epoch before it (S1). It
-// returns, in order, what the store held afterwards, whether the swap won or
-// lost. After an error, any of the swaps may have landed or may yet land (S6).
-func (c *Client) SwapConfigs(ctx context.Context, next []shard.Config) ([]shard.Config, error) {
+// SwapConfigs stores each config whose shard is at the epoch before it (S1), unless
+// the store has restarted since last (S10). It returns, in order, what the store held
+// afterwards, whether the swap won or lost. After an error, any of the swaps may have
+// landed or may yet land (S6).
+func (c *Client) SwapConfigs(ctx context.Context, last Restart, next []shard.Config) ([]shard.Config, error) {
 	return c.putConfigs(ctx, next, func(i int) []clientv3.Cmp {
-		return stampIs(configKey(next[i].Shard), next[i].Epoch-1)
+		return append(stampIs(configKey(next[i].Shard), next[i].Epoch-1), last.latest())
 	})
 }
 

@@ -151,7 +151,7 @@ func TestEachSwapHasItsOwnCompare(t *testing.T) {
 	next[1].Epoch, next[2].Epoch = 1, 3
 	want := append([]shard.Config(nil), next...)
 	want[1], want[2], want[shards] = first[1], first[2], shard.Config{Shard: shards}
-	got, err := c.SwapConfigs(t.Context(), next)
+	got, err := c.SwapConfigs(t.Context(), NoRestart, next)
 	if must(t, err); !reflect.DeepEqual(got, want) || !reflect.DeepEqual(readAll(t, c, shards+1), want) {
 		t.Fatalf("got %+v", got)
 	}
@@ -173,7 +173,7 @@ func TestOneSwapWinsEachEpoch(t *testing.T) {
 		for boot := range shard.BootID(6) {
 			rivals = append(rivals, shard.Config{Epoch: epoch, Members: []shard.Member{{Node: "x", Boot: boot}, pair[1]}})
 		}
-		got, err := c.SwapConfigs(t.Context(), rivals) // Repeats of a shard race in separate transactions.
+		got, err := c.SwapConfigs(t.Context(), NoRestart, rivals) // Repeats of a shard race in separate transactions.
 		must(t, err)
 		for _, config := range got {
 			if config.Epoch != epoch || !reflect.DeepEqual(config, got[0]) {
@@ -189,7 +189,7 @@ func TestForeignAndEmptiedStoresAcceptNothing(t *testing.T) {
 	before := readAll(t, c, 1)
 	refused := func(c *Client, want error) {
 		t.Helper()
-		_, swapErr := c.SwapConfigs(t.Context(), successors(before, pair...))
+		_, swapErr := c.SwapConfigs(t.Context(), NoRestart, successors(before, pair...))
 		_, readErr := c.ReadConfigs(t.Context(), []shard.ID{0})
 		if !errors.Is(swapErr, want) || !errors.Is(readErr, want) {
 			t.Errorf("got %v and %v, want %v", swapErr, readErr, want)
@@ -214,7 +214,7 @@ func TestWatchOutlastsCompactionAndRestart(t *testing.T) {
 	m, c, stop := placed(t, 4)
 	await := watch(t, c)
 	cluster := await(3).Cluster
-	configs, err := c.SwapConfigs(t.Context(), successors(readAll(t, c, 4), pair...))
+	configs, err := c.SwapConfigs(t.Context(), NoRestart, successors(readAll(t, c, 4), pair...))
 	must(t, err)
 	reply, err := c.guarded(t.Context())
 	must(t, err)
@@ -240,7 +240,7 @@ func TestPlannerResumesItsDraft(t *testing.T) {
 	first, err := c.Layout(t.Context())
 	must(t, err)
 	want := readAll(t, c, 4)
-	swapped, err := c.SwapConfigs(t.Context(), successors(want[:1], pair...))
+	swapped, err := c.SwapConfigs(t.Context(), NoRestart, successors(want[:1], pair...))
 	must(t, err)
 	want[0] = swapped[0]
 	// This is what a crash among the configs leaves, with a node that came
@@ -328,7 +328,7 @@ func BenchmarkSwap(b *testing.B) {
 				var wg sync.WaitGroup
 				for i := 0; i < shards; i += batch {
 					wg.Go(func() {
-						if _, err := c.SwapConfigs(b.Context(), configs[i:i+batch]); err != nil {
+						if _, err := c.SwapConfigs(b.Context(), NoRestart, configs[i:i+batch]); err != nil {
 							b.Error(err)
 						}
 					})

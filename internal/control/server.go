@@ -129,6 +129,8 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 		}
 		return err
 	}
+	hadData, door := m.hasData(), make(threshold)
+	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions, grpc.ChainUnaryInterceptor(door.intercept))
 	rpc := make(chan *grpc.Server, 1)
 	config.ServiceRegister = func(s *grpc.Server) { rpc <- s }
 	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.
@@ -149,6 +151,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	}()
 
 	go func() { stop(awaitFailure(running, etcd)) }()
+	go door.cross(running, etcd.Server, hadData)
 	go m.earnVote(running, etcd.Server, config.Name)
 	self := Options{Endpoints: []string{etcd.Clients[0].Addr().String()}, Credentials: given}
 	lead := func(p *planner, ctx context.Context) { whileLeader(ctx, etcd.Server, p.run) }

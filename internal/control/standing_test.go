@@ -14,9 +14,10 @@ func TestOneWitnessStopsEverySwapUntilARebuild(t *testing.T) {
 	layout, err := unaware.Layout(t.Context())
 	must(t, err)
 	first := readAll(t, unaware, 1)
+	last := NoRestart
 	swapGives := func(c *Client, from []shard.Config, want error) []shard.Config {
 		t.Helper()
-		got, err := c.SwapConfigs(t.Context(), successors(from, pair...))
+		got, err := c.SwapConfigs(t.Context(), last, successors(from, pair...))
 		if !errors.Is(err, want) {
 			t.Fatalf("a swap gave %v, want %v", err, want)
 		}
@@ -43,6 +44,7 @@ func TestOneWitnessStopsEverySwapUntilARebuild(t *testing.T) {
 	}
 	swapGives(unaware, first, ErrRebuilt)
 	witness.Bind(layout.Cluster, 100)
+	last = waived
 	if got := swapGives(witness, first, nil); got[0].Epoch != 0 {
 		t.Errorf("a swap from before the rebuild stored %+v", got)
 	}

@@ -17,14 +17,15 @@ import (
 type configs struct{ reads, swaps *configQueue }
 
 func newConfigs(n *node) configs {
-	read := func(ctx context.Context, batch []shard.Config) ([]shard.Config, error) {
-		ids := make([]shard.ID, len(batch))
-		for i, config := range batch {
-			ids[i] = config.Shard
-		}
-		return n.store.ReadConfigs(ctx, ids)
+	return configs{reads: newConfigQueue(n, n.checked(n.readConfigs)), swaps: newConfigQueue(n, n.swapConfigs)}
+}
+
+func (n *node) readConfigs(ctx context.Context, batch []shard.Config) ([]shard.Config, error) {
+	ids := make([]shard.ID, len(batch))
+	for i, config := range batch {
+		ids[i] = config.Shard
 	}
-	return configs{reads: newConfigQueue(n, n.checked(read)), swaps: newConfigQueue(n, n.checked(n.store.SwapConfigs))}
+	return n.store.ReadConfigs(ctx, ids)
 }
 
 func (c configs) Read(id shard.ID) { c.reads.add(shard.Config{Shard: id}) }
@@ -98,6 +99,10 @@ func (q *configQueue) run(ctx context.Context) {
 func (q *configQueue) complain(err error) {
 	if errors.Is(err, control.ErrNoCluster) || errors.Is(err, control.ErrWrongCluster) || errors.Is(err, control.ErrLost) || errors.Is(err, control.ErrRebuilt) {
 		return // vetStore says what to do.
+	}
+	if errors.Is(err, control.ErrUnvouched) {
+		q.node.Logger.Error("a sync set cannot change", "reason", err)
+		return
 	}
 	q.node.Logger.Warn("the control store does not answer, so no sync set can change", "error", err)
 }

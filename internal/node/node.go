@@ -96,6 +96,7 @@ type node struct {
 	store    *control.Client
 	layout   atomic.Pointer[placement.Layout]
 	standing standing
+	vouching vouching
 
 	engine  engine
 	reads   reads
@@ -210,6 +211,7 @@ func (n *node) serve(boot shard.BootID) {
 	})
 
 	n.tasks.Go(func() { n.vetStore(ctx, boot) })
+	n.tasks.Go(func() { n.vouchForStore(ctx) })
 	n.tasks.Go(func() { n.keepStanding(ctx) })
 	n.tasks.Go(func() { configs.swaps.run(ctx) })
 	n.tasks.Go(func() { configs.reads.run(ctx) })

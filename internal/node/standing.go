@@ -241,8 +241,11 @@ func (n *node) keepStanding(ctx context.Context) {
 func (n *node) storeStatus() wire.StoreStatus {
 	n.standing.mu.Lock()
 	defer n.standing.mu.Unlock()
-	caughtUp := n.standing.saved.CaughtUp
-	return wire.StoreStatus{Trouble: n.standing.trouble, Intact: caughtUp != 0 && n.folder.Verified(caughtUp)}
+	caughtUp, trouble := n.standing.saved.CaughtUp, n.standing.trouble
+	if trouble == "" && n.vouching.holding() {
+		trouble = control.ErrUnvouched.Error()
+	}
+	return wire.StoreStatus{Trouble: trouble, Intact: caughtUp != 0 && n.folder.Verified(caughtUp)}
 }
 
 // checked makes a call to the store catch it showing an epoch below one that the

@@ -52,8 +52,9 @@ type rescuer struct {
 
 // Outcome counts the shards that Run dealt with.
 type Outcome struct {
-	Rebuilt  int // Their configs were restored to a lost control store.
-	Proposed int // They have no intact member.
+	Rebuilt  int  // Their configs were restored to a lost control store.
+	Proposed int  // They have no intact member.
+	Waived   bool // Sync sets may change without the nodes that have not vouched for the store.
 }
 
 // Run rebuilds a lost control store, as far as that loses nothing. It then shows
@@ -72,6 +73,9 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 	if err != nil {
 		return outcome, errors.Join(err, unsafe)
 	}
+	if outcome.Waived, err = r.waiveVouching(ctx); err != nil {
+		return outcome, err
+	}
 	proposals, hopeless, err := r.settled(ctx)
 	if err != nil {
 		return outcome, err
@@ -83,6 +87,24 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 		err = r.promote(ctx, proposals)
 	}
 	return outcome, errors.Join(err, unsafe, hopeless)
+}
+
+// waiveVouching lets swaps go ahead that wait for nodes which are gone (S10).
+func (r *rescuer) waiveVouching(ctx context.Context) (bool, error) {
+	for _, status := range survey.All(ctx, r.router).Status {
+		if status.Store.Trouble != control.ErrUnvouched.Error() {
+			continue
+		}
+		if !r.Confirmed {
+			return false, control.ErrUnvouched
+		}
+		if err := r.store.WaiveVouching(ctx); err != nil {
+			return false, fmt.Errorf("%w; run this again", err)
+		}
+		fmt.Fprintln(r.Out, "Sync sets may change again. If the control store was rolled back, writes may be lost.")
+		return true, nil
+	}
+	return false, nil
 }
 
 func (r *rescuer) connect(ctx context.Context) (err error) {

@@ -1,0 +1,127 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"google.golang.org/grpc"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+const (
+	restartKey  = keyPrefix + "restart"  // The last Restart.
+	vouchPrefix = keyPrefix + "vouches/" // The last Restart that each node has vouched for.
+)
+
+// ErrUnvouched reports a swap that waits for more nodes to vouch for the store.
+var ErrUnvouched = errors.New("the control store restarted, and neither all of a shard's members nor most of its nodes " +
+	"have vouched for it since; if the others are gone for good, give `cascade recover` --members-stopped --accept-loss")
+
+// Restart names one start of a member from its old folder. A disk that was rolled
+// back in place looks like any other, so after each such start the store may have
+// forgotten swaps. Only the nodes can tell, and they vouch for it.
+type Restart string
+
+// The two values of Restart that need nobody to vouch.
+const (
+	NoRestart Restart = ""
+	waived    Restart = "waived" // By a rebuild, or by an operator.
+)
+
+// InQuestion reports that swaps need nodes to vouch for the store.
+func (r Restart) InQuestion() bool { return r != NoRestart && r != waived }
+
+// latest holds until the next restart.
+func (r Restart) latest() clientv3.Cmp {
+	if r == NoRestart {
+		return missing(restartKey)
+	}
+	return clientv3.Compare(clientv3.Value(restartKey), "=", string(r))
+}
+
+// threshold keeps a member from serving keys until it is closed.
+type threshold chan struct{}
+
+func (t threshold) intercept(ctx context.Context, request any, info *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
+	if strings.HasPrefix(info.FullMethod, "/etcdserverpb.KV/") {
+		select {
+		case <-t:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return serve(ctx, request)
+}
+
+// cross records a new Restart if the member had data, and then lets clients in.
+func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, hadData bool) {
+	if !hadData {
+		close(t)
+		return
+	}
+	select {
+	case <-server.ReadyNotify():
+	case <-ctx.Done():
+	}
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	retry(ctx, func() {
+		call, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		// Each try has its own name, so that a late one brings no old vouches back.
+		if _, err := server.Put(call, &etcdserverpb.PutRequest{Key: []byte(restartKey), Value: []byte(rand.Text())}); err == nil {
+			close(t)
+			done()
+		}
+	})
+}
+
+// WatchRestarts calls seen with the last Restart, if there was one, and with later
+// ones, until ctx ends. It repeats one after an error or an outage.
+func (c *Client) WatchRestarts(ctx context.Context, seen func(Restart) error) {
+	retry(ctx, func() {
+		_ = c.follow(ctx, clientv3.OpGet(restartKey), &etcdserverpb.WatchCreateRequest{Key: []byte(restartKey)}, func(kvs []*mvccpb.KeyValue) error {
+			return seen(Restart(kvs[len(kvs)-1].Value))
+		})
+	})
+}
+
+// Vouch records that a node, having heard of r, found nothing missing from the store.
+func (c *Client) Vouch(ctx context.Context, r Restart, node shard.NodeID) error {
+	_, err := c.guarded(ctx, clientv3.OpPut(vouchPrefix+string(node), string(r)))
+	return err
+}
+
+// Vouchers returns those of the nodes that have vouched for r.
+func (c *Client) Vouchers(ctx context.Context, r Restart, nodes []shard.NodeID) (vouchers []shard.NodeID, err error) {
+	for some := range slices.Chunk(nodes, maxTxnShards) {
+		ops := make([]clientv3.Op, len(some))
+		for i, node := range some {
+			ops[i] = clientv3.OpGet(vouchPrefix + string(node))
+		}
+		reply, err := c.guarded(ctx, ops...)
+		if err != nil {
+			return nil, err
+		}
+		for i, node := range some {
+			if Restart(valueOf(reply.Responses[i])) == r {
+				vouchers = append(vouchers, node)
+			}
+		}
+	}
+	return vouchers, nil
+}
+
+// WaiveVouching lets swaps go ahead without the nodes that have not vouched.
+func (c *Client) WaiveVouching(ctx context.Context) error {
+	_, err := c.guarded(ctx, clientv3.OpPut(restartKey, string(waived)))
+	return err
+}
