@@ -25,6 +25,8 @@ type backend struct {
 	session *route.Session // Holds only positions that a node has answered with.
 	shunned []atomic.Int64 // For each shard, an Instant until which its copy is not waited for.
 	turns   turns
+	// stopping says that a write which began now could not be answered before the node stops.
+	stopping atomic.Bool
 }
 
 func newBackend(opts Options) *backend {

@@ -109,6 +109,7 @@ func positionCommands() []command {
 		{name: "cs.changes", arity: -5, needs: ReadOnly, start: (*conn).csChanges},
 		{name: "cs.token", arity: -1, needs: ReadOnly, run: (*conn).csToken},
 		{name: "cs.resume", arity: 2, needs: ReadOnly, run: (*conn).csResume},
+		{name: "cs.order", arity: 2, needs: ReadOnly, run: (*conn).csOrder},
 		{name: "cs.set", arity: -3, needs: ReadWrite, keys: oneKey, start: csWrite(shard.OpPut, replyPlace)},
 		{name: "cs.del", arity: -2, needs: ReadWrite, keys: oneKey, start: csWrite(shard.OpDelete, replyPlace)},
 		{name: "cs.incrby", arity: -3, needs: ReadWrite, keys: oneKey, start: csWrite(shard.OpIncrement, replyNumber)},

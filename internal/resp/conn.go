@@ -34,6 +34,10 @@ type conn struct {
 	multi   transaction
 	queuing bool // Between MULTI and EXEC.
 
+	order     order
+	troubles  troubles
+	repliedAt shard.Instant // No reply is older.
+
 	turn         admit.Turn
 	commandBytes int  // Of the present command.
 	shedding     bool // The commands in hand found no room.
@@ -71,6 +75,7 @@ func (c *conn) serve() {
 		c.shedding = false
 		c.runBatch()
 		c.settle()
+		c.endBatch()
 		c.flush()
 		c.shrink()
 	}
@@ -79,6 +84,7 @@ func (c *conn) serve() {
 // runBatch starts every whole command that has arrived.
 func (c *conn) runBatch() {
 	c.stamp()
+	c.repliedAt = c.view.arrival
 	c.reviewLogin()
 	defer c.turn.End()
 	for !c.done {
@@ -147,6 +153,9 @@ func (c *conn) fail(problem *wire.Refusal) {
 
 func (c *conn) dispatch(a args) {
 	cmd := lookUp(a[0])
+	if c.window.writes && c.order == acrossShards && cmd != nil && cmd.needs != ReadWrite {
+		c.settle() // So that a read can be answered at once.
+	}
 	switch {
 	case cmd == nil:
 		c.reject(invalid("unknown command '%.*s'; COMMAND LIST shows what Cascade has", maxQuotedBytes, a[0]))

@@ -27,30 +27,29 @@ const (
 
 var errCrowded = wire.Refuse(wire.Overloaded, "too many commands wait on this node")
 
-// reserve sizes an empty window for the commands in hand. It reports false if the
-// node has had no room for too long, and then does so until the next read.
-func (c *conn) reserve(first *job) bool {
+// reserve takes room for a window that has used up its free jobs, as much as the
+// commands in hand may need. It reports false if the node has had no room for too long.
+func (c *conn) reserve() bool {
 	w := &c.window
-	want := min(1+len(c.stream.unread())/max(1, min(c.commandBytes, longCommandBytes)), maxWindowJobs)
-	if first.rows() > 0 && want > freeJobs {
+	want := min(freeJobs+1+len(c.stream.unread())/max(1, min(c.commandBytes, longCommandBytes)), maxWindowJobs)
+	if w.rows > 0 {
 		want = readWindowJobs
 	}
-	if want > freeJobs && !c.shedding && !c.server.room.TryAcquire(int64(want)) {
+	if !c.server.room.TryAcquire(int64(want)) {
 		c.turn.End()
 		ctx, cancel := context.WithTimeout(c.server.ctx, maxRoomWait)
-		c.shedding = c.server.room.Acquire(ctx, int64(want)) != nil
-		cancel()
+		defer cancel()
+		if c.shedding = c.server.room.Acquire(ctx, int64(want)) != nil; c.shedding {
+			return false
+		}
 	}
-	if want > freeJobs && !c.shedding {
-		w.reserved = want
-	}
-	return !c.shedding
+	w.reserved = want
+	return true
 }
 
-func (c *conn) release() {
-	if w := &c.window; w.reserved > 0 {
-		c.server.room.Release(int64(w.reserved))
-		w.reserved = 0
+func (c *conn) release(reserved int) {
+	if reserved > 0 {
+		c.server.room.Release(int64(reserved))
 	}
 }
 

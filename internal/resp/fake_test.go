@@ -40,7 +40,10 @@ func newFake() *fakeCluster {
 
 // serve starts a server on f, and returns it with its address.
 func (f *fakeCluster) serve(t testing.TB, opts Options) (*Server, string) {
-	opts.Node, opts.Cluster, opts.Shards, opts.Local, opts.Router = "n0", "test", testShards, f, f
+	opts.Node, opts.Cluster, opts.Shards, opts.Router = "n0", "test", testShards, f
+	if opts.Local == nil {
+		opts.Local = f
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -39,7 +39,7 @@ func (c *conn) quit(args) {
 func (c *conn) reset(args) {
 	c.endMulti()
 	c.logOut()
-	c.name, c.out.protocol, c.view.resumed = "", resp2, nil
+	c.name, c.out.protocol, c.view.resumed, c.order = "", resp2, nil, acrossShards
 	c.out.status("RESET")
 }
 

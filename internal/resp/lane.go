@@ -23,18 +23,16 @@ type lane struct {
 	shard shard.ID
 	jobs  []*job
 
-	doubts []shard.RequestID // Writes that ended UNKNOWN and may still commit.
+	blocker *lane             // See troubles.
+	doubts  []shard.RequestID // Writes that ended UNKNOWN and may still commit.
+	doubted bool              // That happened to these jobs.
 	// outage is why a write could not be settled. The writes behind it are refused
-	// at once, and do not each wait out the timeout.
-	outage *wire.Refusal
+	// at once, and do not each wait out the timeout. readOutage is the same for reads.
+	outage, readOutage *wire.Refusal
 }
 
-func (l *lane) run() { l.runNext(len(l.jobs)) }
-
-// runNext takes count jobs off the lane and runs them.
-func (l *lane) runNext(count int) {
-	jobs := l.jobs[:count]
-	for l.jobs = l.jobs[count:]; len(jobs) > 0; {
+func (l *lane) run() {
+	for jobs := l.jobs; len(jobs) > 0; {
 		n := mergeable(jobs)
 		ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
 		switch j := jobs[0]; j.kind {
@@ -78,7 +76,12 @@ func (l *lane) readMerged(ctx context.Context, jobs []*job) {
 	for _, j := range jobs {
 		keys = append(keys, j.step.keys...)
 	}
-	r := l.get(ctx, keys)
+	r := result{refusal: l.readOutage}
+	if r.refusal == nil {
+		if r = l.get(ctx, keys); ctx.Err() != nil {
+			l.readOutage = r.refusal
+		}
+	}
 	if r.refusal != nil && r.refusal.Code == wire.TooLarge && len(jobs) > 1 {
 		l.readMerged(ctx, jobs[:len(jobs)/2])
 		l.readMerged(ctx, jobs[len(jobs)/2:])
@@ -135,28 +138,51 @@ func (l *lane) writeEach(ctx context.Context, jobs []*job) {
 // write is the one way to the write path. The writes take effect in order, and
 // are settled together or not at all.
 func (l *lane) write(ctx context.Context, writes ...shard.Write) []result {
-	if l.outage == nil {
-		l.outage = l.removeDoubts(ctx)
-	}
-	if l.outage != nil {
-		return slices.Repeat([]result{{refusal: wire.Refuse(wire.Unavailable,
-			"not attempted, because this connection's previous write to the shard could not be settled: %s", l.outage.Reason)}}, len(writes))
+	if refusal := l.obstacle(ctx); refusal != nil {
+		return slices.Repeat([]result{{refusal: refusal}}, len(writes))
 	}
 	// A write with the caller's own ID is the caller's to repeat, and must stay able to succeed.
 	var unnamed []shard.RequestID
 	for i := range writes {
 		if id := &writes[i].ID; *id == (shard.RequestID{}) {
-			_, _ = rand.Read(id[:]) // Never fails.
+			*id = newRequestID()
 			unnamed = append(unnamed, *id)
 		}
 	}
 	results := l.change(ctx, l.shard, writes)
 	if first := &results[0]; first.unsettled() {
 		if l.outage = first.refusal; l.outage.Code == wire.Unknown {
-			l.doubts = unnamed
+			l.doubts, l.doubted = unnamed, true
+			if len(unnamed) == 0 { // Any entry that commits decides those logged before it.
+				l.doubts = []shard.RequestID{newRequestID()}
+			}
 		}
 	}
 	return results
+}
+
+func newRequestID() (id shard.RequestID) {
+	_, _ = rand.Read(id[:]) // Never fails.
+	return id
+}
+
+var errStopping = wire.Refuse(wire.Unavailable, "not attempted, because this node is stopping")
+
+// obstacle returns why the lane may not write now, or nil.
+func (l *lane) obstacle(ctx context.Context) *wire.Refusal {
+	if l.stopping.Load() {
+		return errStopping
+	}
+	for _, earlier := range []*lane{l.blocker, l} {
+		if earlier != nil && earlier.outage == nil {
+			earlier.outage = earlier.removeDoubts(ctx)
+		}
+		if earlier != nil && earlier.outage != nil {
+			return wire.Refuse(wire.Unavailable, "not attempted, because this connection's earlier write to shard %d could not be settled: %s",
+				earlier.shard, earlier.outage.Reason)
+		}
+	}
+	return nil
 }
 
 // removeDoubts makes sure that an UNKNOWN write cannot land behind later ones. It

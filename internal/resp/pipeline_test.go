@@ -3,9 +3,7 @@ package resp
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -69,7 +67,8 @@ func randomCommands(seed uint64, n int) (commands []string) {
 
 func TestPipelineAnswersAsIfOneAtATime(t *testing.T) {
 	serial, pipelined := newFake().connect(t), newFake().connect(t)
-	for seed := range uint64(10) {
+	for seed := range uint64(20) {
+		pipelined.play("CS.ORDER " + []string{"ALL", "SHARD"}[seed%2] + " => +OK")
 		commands := randomCommands(seed, 1000)
 		for i, got := range pipelined.pipeline(commands...) {
 			if want := serial.do("%s", commands[i]); got != want {
@@ -94,39 +93,6 @@ func TestPipelinedWritesShareEntries(t *testing.T) {
 	})
 }
 
-func TestShortPipelineWritesInOrderAcrossShards(t *testing.T) {
-	f := newFake()
-	var mu sync.Mutex
-	var order string
-	f.intercept = func(req *wire.Request) *wire.Refusal {
-		mu.Lock()
-		defer mu.Unlock()
-		for _, op := range req.Write.Ops {
-			order += string(op.Value)
-		}
-		return nil
-	}
-	short := []string{"SET a 1", "SET b 2", "CS.SET a 3", "SET b 4", "SET a 5", "SET b 6", "SET a 7", "SET b 8", "PING"}
-	f.connect(t).pipeline(slices.Repeat(short, 3)...) // Each PING is a barrier.
-	mu.Lock()
-	defer mu.Unlock()
-	if order != strings.Repeat("12345678", 3) {
-		t.Errorf("the writes went in the order %s", order)
-	}
-}
-
-func TestShardsOfALongPipelineRunSideBySide(t *testing.T) {
-	f := newFake()
-	var both sync.WaitGroup
-	both.Add(2)
-	f.intercept = func(*wire.Request) *wire.Refusal {
-		both.Done()
-		both.Wait()
-		return nil
-	}
-	f.connect(t).playAtOnce(strings.Repeat("SET a 1 => +OK\nSET b 1 => +OK\n", maxOrderedStretches))
-}
-
 func TestUnknownWriteCannotOvertakeALaterOne(t *testing.T) {
 	f := newFake()
 	late := make(chan wire.Request, 1)
@@ -140,7 +106,7 @@ func TestUnknownWriteCannotOvertakeALaterOne(t *testing.T) {
 	c := f.connect(t)
 	c.playAtOnce(`SET k first => -UNKNOWN ...
 		CS.SET k second => -UNAVAILABLE not attempted...
-		SET b other-shard => +OK`)
+		SET b other-shard => -UNAVAILABLE not attempted...`)
 	c.play(`SET k third => +OK`)
 	straggler := <-late
 	f.commit(&straggler)

@@ -69,9 +69,18 @@ func errOption(word []byte) *wire.Refusal {
 	return invalid("syntax error: '%.*s' is not an option here, or lacks its value", maxQuotedBytes, word)
 }
 
+// stampFor makes a linearizable read begin after the commands before it, although
+// they may have arrived together.
+func (c *conn) stampFor(options readOptions) {
+	if options.maxAge == 0 {
+		c.stamp()
+	}
+}
+
 // startRead answers c.request, whose bytes may lie in the read buffer.
 func (c *conn) startRead(options readOptions, reply func(*output, *result)) {
 	c.request.After, c.request.MaxAge = options.after, options.maxAge
+	c.stampFor(options)
 	if bad := c.request.Check(c.server.opts.Shards); bad != nil {
 		c.fail(bad)
 		return

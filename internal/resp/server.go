@@ -168,6 +168,9 @@ func (s *Server) reject(socket net.Conn) {
 	hangUp(socket)
 }
 
+// closingWriteTime is how long a server that is closing still starts writes.
+const closingWriteTime = time.Second
+
 // Close stops accepting, lets each connection finish and answer the commands
 // that it has received, and closes it. Close the Router only afterwards.
 func (s *Server) Close() {
@@ -178,7 +181,9 @@ func (s *Server) Close() {
 	}
 	s.mu.Unlock()
 	s.eachSocket(interruptRead)
-	impatience := time.AfterFunc(s.opts.Timeout+time.Second, func() {
+	lastCall := time.AfterFunc(closingWriteTime, func() { s.backend.stopping.Store(true) })
+	defer lastCall.Stop()
+	impatience := time.AfterFunc(closingWriteTime+s.opts.Timeout+lingerTime, func() {
 		s.abort()
 		s.eachSocket(func(socket net.Conn) { _ = socket.Close() })
 	})

@@ -27,6 +27,7 @@ func (c *conn) startSpread(s step) {
 // side by side.
 func (c *conn) readSpread(keys [][]byte, options readOptions) ([]result, *wire.Refusal) {
 	c.settle()
+	c.stampFor(options)
 	if len(keys) > shard.MaxBatchKeys {
 		return nil, wire.Refuse(wire.TooLarge, "a batch has %d keys; the limit is %d", len(keys), shard.MaxBatchKeys)
 	}

@@ -112,12 +112,28 @@ func (s *stream) rescue() {
 	_ = s.socket.SetWriteDeadline(time.Now().Add(stallLimit))
 	chunk := make([]byte, 32<<10)
 	for s.backlog.Len() < maxBacklogBytes && s.serverBacklog.Load() < maxServerBacklogBytes {
-		n, err := s.socket.Read(chunk)
-		s.backlog.Write(chunk[:n])
-		if s.serverBacklog.Add(int64(n)); err != nil {
-			return // If the error lasts, fill meets it again.
+		if s.readAhead(chunk) != nil {
+			return
 		}
 	}
+}
+
+// arrives reports whether there is more input within a time, and keeps it for fill.
+func (s *stream) arrives(within time.Duration) bool {
+	if s.backlog.Len() == 0 {
+		_ = s.socket.SetReadDeadline(time.Now().Add(within))
+		_ = s.readAhead(make([]byte, minReadBytes))
+		_ = s.socket.SetReadDeadline(time.Time{})
+	}
+	return s.backlog.Len() > 0
+}
+
+// readAhead moves input to the backlog. If an error lasts, fill meets it again.
+func (s *stream) readAhead(chunk []byte) error {
+	n, err := s.socket.Read(chunk)
+	s.backlog.Write(chunk[:n])
+	s.serverBacklog.Add(int64(n))
+	return err
 }
 
 func (s *stream) close() {

@@ -1,0 +1,144 @@
+package resp
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// This file keeps a connection's commands in order from one lane and one window to the next.
+
+// quietTime is how long a client must send nothing, for its next command to count
+// as the start of another pipeline.
+const quietTime = 100 * time.Millisecond
+
+// order says how far a connection's commands take effect as they were sent.
+type order uint8
+
+const (
+	acrossShards order = iota
+	withinShards
+)
+
+// troubles is what a connection remembers of requests that ran out of attempts.
+type troubles struct {
+	lanes map[shard.ID]*lane // Those with a doubt or an outage.
+	// blocker is the lane whose write ended UNKNOWN in the present pipeline. No write
+	// to another shard may pass it.
+	blocker *lane
+}
+
+// csOrder is CS.ORDER (ALL | SHARD).
+func (c *conn) csOrder(a args) {
+	switch {
+	case is(a[1], "all"):
+		c.order = acrossShards
+	case is(a[1], "shard"):
+		c.order, c.troubles.blocker = withinShards, nil
+	default:
+		c.out.refusal(invalid("the order must be ALL or SHARD"))
+		return
+	}
+	c.out.ok()
+}
+
+// lane returns a shard's lane, without jobs. Pass it to remember once it has run.
+func (c *conn) lane(id shard.ID) *lane {
+	l := c.troubles.lanes[id]
+	if l == nil {
+		l = &lane{backend: c.server.backend, ctx: c.server.ctx, view: &c.view, shard: id}
+	}
+	l.jobs, l.blocker = nil, c.troubles.blocker
+	return l
+}
+
+func (c *conn) remember(l *lane) {
+	t := &c.troubles
+	switch {
+	case len(l.doubts) == 0 && l.outage == nil && l.readOutage == nil:
+		delete(t.lanes, l.shard)
+	case t.lanes == nil:
+		t.lanes = map[shard.ID]*lane{l.shard: l}
+	default:
+		t.lanes[l.shard] = l
+	}
+	if l.doubted && c.order == acrossShards {
+		t.blocker = l
+	} else if t.blocker != nil && len(t.blocker.doubts) == 0 {
+		t.blocker = nil
+	}
+	l.jobs, l.doubted = nil, false
+}
+
+// endBatch lets the next commands try the shards that failed these. It comes before
+// the last replies are sent, so whatever has arrived by then did not wait for them.
+func (c *conn) endBatch() {
+	t := &c.troubles
+	if t.blocker != nil && len(c.stream.unread()) == 0 && !c.stream.arrives(quietTime) {
+		t.blocker = nil
+	}
+	for _, l := range t.lanes {
+		l.outage, l.readOutage = nil, nil
+		c.remember(l)
+	}
+}
+
+// runLane runs jobs of one shard.
+func (c *conn) runLane(jobs []*job) {
+	c.turn.End()
+	l := c.lane(jobs[0].shard)
+	if l.jobs = jobs; slices.ContainsFunc(jobs, isOnlyReply) {
+		l.jobs = slices.DeleteFunc(slices.Clone(jobs), isOnlyReply)
+	}
+	l.run()
+	c.remember(l)
+}
+
+func isOnlyReply(j *job) bool { return j.kind == onlyReply }
+
+// runLanes runs the jobs of each shard in order, and the shards side by side.
+func (c *conn) runLanes(jobs []*job, run func(*lane)) {
+	c.turn.End()
+	lanes := map[shard.ID]*lane{}
+	for _, j := range jobs {
+		if isOnlyReply(j) {
+			continue
+		}
+		l := lanes[j.shard]
+		if l == nil {
+			l = c.lane(j.shard)
+			lanes[j.shard] = l
+		}
+		l.jobs = append(l.jobs, j)
+	}
+	var others sync.WaitGroup
+	first := lanes[jobs[0].shard]
+	for _, l := range lanes {
+		if l != first {
+			others.Go(func() { run(l) })
+		}
+	}
+	run(first)
+	others.Wait()
+	for _, l := range lanes {
+		c.remember(l)
+	}
+}
+
+// rereadOvertaken puts reads in order that ran side by side. An answer stands if the
+// session, after all earlier answers, asks for no later position: a read that started
+// only then could have got it too.
+func (c *conn) rereadOvertaken(jobs []*job) {
+	for len(jobs) > 0 {
+		j, n := jobs[0], 1
+		if !isOnlyReply(j) && j.result.refusal == nil && j.result.position < c.server.backend.session.After(j.shard) {
+			for n < len(jobs) && jobs[n].shard == j.shard {
+				n++
+			}
+			c.runLane(jobs[:n])
+		}
+		jobs = jobs[n:]
+	}
+}
