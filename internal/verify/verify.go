@@ -51,6 +51,8 @@ func (r Recording) validate() error {
 		return fmt.Errorf("the duration must be positive, not %v", r.Duration)
 	case r.Recovery < 0:
 		return fmt.Errorf("the time for recovery must not be negative, as %v is", r.Recovery)
+	case r.Sample < 0:
+		return fmt.Errorf("a sample cannot have %d shards", r.Sample)
 	case r.Clients < MinClients || r.Clients > MaxClients:
 		return fmt.Errorf("there must be %d to %d clients, not %d", MinClients, MaxClients, r.Clients)
 	}
@@ -135,6 +137,9 @@ func Run(ctx context.Context, o Options) error {
 	scenario, err := faults.Find(cmp.Or(o.Scenario, faults.Random))
 	if err = errors.Join(err, o.validate()); err != nil {
 		return err
+	}
+	if o.Sample > 0 && o.Addr == "" {
+		return errors.New("a sample needs a running cluster, since a scenario may aim at any shard")
 	}
 	if nodes := o.Cluster.Nodes; nodes != 0 && nodes < faults.MinNodes {
 		return fmt.Errorf("the faults need at least %d nodes, not %d", faults.MinNodes, nodes)

@@ -13,6 +13,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/verify"
 	"github.com/cascade-kv/cascade/internal/verify/check"
+	"github.com/cascade-kv/cascade/internal/verify/history"
 	"github.com/cascade-kv/cascade/internal/verify/workload"
 )
 
@@ -62,5 +63,24 @@ func TestRecordersWorkApart(t *testing.T) {
 	}
 	if err := verify.Check(judging(t), paths[0], paths[0]); err == nil || !strings.Contains(err.Error(), "twice") {
 		t.Errorf("one file given twice: got %v", err)
+	}
+}
+
+func TestASampleKeepsToItsShardsAndTheirNodes(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 8, Followers: 1, Shards: 6})
+	r := recording(1, 8, 2*time.Second)
+	r.Addr, r.Path, r.Sample = cluster.Addr(), filepath.Join(t.TempDir(), "a"), 1
+	if err := verify.Record(t.Context(), r); err != nil {
+		t.Fatal(err)
+	}
+	if err := verify.Check(judging(t), r.Path); err != nil {
+		t.Error(err)
+	}
+	h, err := history.Read(r.Path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(h.Covered()) != 1 || len(h.Nodes) != 4 {
+		t.Errorf("the record covers shards %v on nodes %v, want one shard on its four", h.Covered(), h.Nodes)
 	}
 }

@@ -108,9 +108,9 @@ func (c *Checker) Add(h *history.History) error {
 		r.checkRealTime(shards[i], r.frontiers[i])
 		r.checkSessions(shards[i])
 	})
-	for shard, facts := range shards {
-		r.checkPositions(shard, facts)
-		r.checkGaps(shard, facts)
+	for _, shard := range h.Covered() {
+		r.checkPositions(shard, shards[shard])
+		r.checkGaps(shard, shards[shard])
 	}
 	r.checkRun()
 	c.verdict.Ops += len(h.Ops)

@@ -6,6 +6,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -174,13 +175,25 @@ type Header struct {
 	Shards   int
 	Nodes    []string
 	ShardOf  []int // By Tag.
+	// Numbers, by Tag, are in the tags' names if the recorder kept to a sample of the
+	// shards. Otherwise a tag's number is the Tag itself.
+	Numbers []int `json:",omitempty"`
 }
 
 // Prefix returns what all keys of a tag begin with.
 func (h *Header) Prefix(tag Tag) string { return "{" + h.TagName(tag) + "}:" }
 
 // TagName returns the text between a key's braces.
-func (h *Header) TagName(tag Tag) string { return fmt.Sprintf("verify-%s-%d", h.Recorder, tag) }
+func (h *Header) TagName(tag Tag) string {
+	number := int(tag)
+	if h.Numbers != nil {
+		number = h.Numbers[tag]
+	}
+	return fmt.Sprintf("verify-%s-%d", h.Recorder, number)
+}
+
+// Covered returns the shards in which the recorder has keys, in order.
+func (h *Header) Covered() []int { return slices.Compact(slices.Sorted(slices.Values(h.ShardOf))) }
 
 // Key returns a slot's key. Keys sort as their slots do.
 func (h *Header) Key(tag Tag, slot Slot) string { return fmt.Sprintf("%s%08d", h.Prefix(tag), slot) }

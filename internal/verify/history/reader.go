@@ -94,8 +94,12 @@ func (h *History) add(kind byte, body []byte) error {
 }
 
 func (h *Header) validate() error {
-	// A recorder has a tag in every shard.
-	if h.Shards < 1 || h.Shards > len(h.ShardOf) {
+	// A recorder has a tag in every shard, unless it kept to a sample.
+	most := len(h.ShardOf)
+	if h.Numbers != nil {
+		most = math.MaxUint16
+	}
+	if h.Shards < 1 || h.Shards > most || h.Numbers != nil && len(h.Numbers) != len(h.ShardOf) {
 		return errBadRecord
 	}
 	for _, shard := range h.ShardOf {

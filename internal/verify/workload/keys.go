@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -32,13 +33,21 @@ type ledger struct {
 	last atomic.Uint32 // The highest slot handed out.
 }
 
-// layTags fills in the header's ShardOf, and returns each shard's ledger.
-func layTags(h *history.Header, clients int, shardOf func(key string) int) []*ledger {
-	ledgers := make([]*ledger, h.Shards)
-	for missing := h.Shards; missing > 0; {
+// layTags fills in the header's tags, and returns the ledger of each shard that has
+// any. With a sample, it passes over the names that fall outside the first so many
+// shards that it meets.
+func layTags(h *history.Header, clients, sample int, shardOf func(key string) int) []*ledger {
+	want, plain := min(cmp.Or(sample, h.Shards), h.Shards), history.Header{Recorder: h.Recorder}
+	ledgers, chosen := make([]*ledger, h.Shards), map[int]bool{}
+	for number, missing := 0, want; missing > 0; number++ {
+		shard := shardOf(plain.Prefix(history.Tag(number)))
+		if len(chosen) == want && !chosen[shard] {
+			continue
+		}
 		tag := history.Tag(len(h.ShardOf))
-		shard := shardOf(h.Prefix(tag))
-		h.ShardOf = append(h.ShardOf, shard)
+		if chosen[shard], h.ShardOf = true, append(h.ShardOf, shard); want < h.Shards {
+			h.Numbers = append(h.Numbers, number)
+		}
 		if int(tag) >= sharedTags+clients && ledgers[shard] == nil {
 			ledgers[shard] = &ledger{tag: tag}
 			missing--

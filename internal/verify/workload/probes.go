@@ -81,7 +81,7 @@ func (a actor) keepLedger(ctx context.Context, shard int) {
 	defer b.group.Wait()
 	d := &goDriver{a.Recorder, a.anyClient().NewSession()}
 	var followers []cascade.NodeID
-	for Sleep(a.running, probePause(a.Shards)) {
+	for pause := probePause(len(a.Covered())); Sleep(a.running, pause); {
 		op := a.newLedgerPut(shard, history.GoClient)
 		if item := &op.Items[0]; item.Slot%briefEvery == 0 {
 			item.Action = history.StoredBrief // Only here: a scenario expects its own keys to stay.

@@ -24,6 +24,7 @@ type Options struct {
 	Path    string // Of the history.
 	Seed    uint64
 	Clients int      // How many sessions run at once.
+	Sample  int      // If not zero, all keys lie in so many shards, and only their holders are asked.
 	Gone    []string // Nodes that the sweep need not hear from.
 
 	Credentials string // A client's folder, or empty for an open cluster.
@@ -38,7 +39,7 @@ type Recorder struct {
 	options  Options
 	nodes    []cascade.Node
 	clients  []*cascade.Client // Spread over regions and followers.
-	ledgers  []*ledger         // By shard.
+	ledgers  []*ledger         // By shard. Nil outside a sample.
 	values   atomic.Uint64
 	requests atomic.Uint64
 	sessions atomic.Uint32
@@ -52,10 +53,15 @@ func Open(ctx context.Context, options Options) (*Recorder, error) {
 	}
 	r := &Recorder{options: options, nodes: first.Nodes(), clients: []*cascade.Client{first}}
 	header := history.Header{Recorder: strings.ToLower(rand.Text()[:8]), Seed: options.Seed, Shards: first.Shards()}
+	r.ledgers = layTags(&header, options.Clients, options.Sample, func(key string) int { return int(first.ShardOf(key)) })
+	if header.Numbers != nil {
+		if err := r.keepHolders(ctx, header.Covered()); err != nil {
+			return nil, errors.Join(err, r.hangUp())
+		}
+	}
 	for _, node := range r.nodes {
 		header.Nodes = append(header.Nodes, string(node.ID))
 	}
-	r.ledgers = layTags(&header, options.Clients, func(key string) int { return int(first.ShardOf(key)) })
 	for _, node := range r.spread() {
 		client, err := cascade.Dial(ctx, options.Addr, cascade.Options{Region: node.Region, Prefer: node.ID, Credentials: options.Credentials})
 		if err != nil {
@@ -67,6 +73,20 @@ func Open(ctx context.Context, options Options) (*Recorder, error) {
 		return nil, errors.Join(err, r.hangUp())
 	}
 	return r, nil
+}
+
+// keepHolders forgets the nodes that hold none of these shards.
+func (r *Recorder) keepHolders(ctx context.Context, shards []int) error {
+	var holders []cascade.NodeID
+	for _, shard := range shards {
+		at, err := r.Client().Locate(ctx, cascade.ShardID(shard))
+		if err != nil {
+			return err
+		}
+		holders = slices.Concat(holders, []cascade.NodeID{at.Primary}, at.Secondaries, at.Followers)
+	}
+	r.nodes = slices.DeleteFunc(r.nodes, func(n cascade.Node) bool { return !slices.Contains(holders, n.ID) })
+	return nil
 }
 
 // spread draws the nodes that Go clients prefer, from each region in turn.
@@ -111,7 +131,7 @@ func (r *Recorder) Load(ctx context.Context, stop <-chan struct{}) {
 	for i := range r.options.Clients {
 		launch(func(a actor) { a.runClient(ctx, i) })
 	}
-	for shard := range r.Shards {
+	for _, shard := range r.Covered() {
 		launch(func(a actor) { a.keepLedger(ctx, shard) })
 	}
 	for node := range r.nodes {

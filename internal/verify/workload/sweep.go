@@ -47,7 +47,8 @@ func (r *Recorder) Sweep(ctx context.Context, recovery time.Duration) {
 	for client := range r.options.Clients {
 		launch(history.Tag(sharedTags+client), tagSlots, history.Final|history.Private)
 	}
-	for _, l := range r.ledgers {
+	for _, shard := range r.Covered() {
+		l := r.ledgers[shard]
 		launch(l.tag, history.Slot(l.last.Load()+1), history.Final)
 	}
 	if group.Wait() == nil {
