@@ -33,6 +33,7 @@ type benchFlags struct {
 	json        bool
 	slice       bool
 	scale       float64
+	part        partFlags
 
 	fault  []string
 	faults int
@@ -59,7 +60,9 @@ Whether the load was also held, within the limits on speed, is in the report.`,
 			if err := b.check(cmd); err != nil {
 				return err
 			}
-			b.fillIn(cmd)
+			if b.fillIn(cmd); cmd.Flags().Changed("part") {
+				return b.runPart(cmd.Context(), cmd.OutOrStdout())
+			}
 			if err := b.load.Check(); err != nil {
 				return err
 			}
@@ -67,7 +70,9 @@ Whether the load was also held, within the limits on speed, is in the report.`,
 		},
 	}
 	b.addLoadFlags(cmd)
+	b.part.add(cmd)
 	b.addClusterFlags(cmd)
+	cmd.AddCommand(newBenchMergeCommand())
 	cmd.Flags().SortFlags = false
 	return cmd
 }
@@ -92,7 +97,7 @@ func (b *benchFlags) addLoadFlags(cmd *cobra.Command) {
 	f.Float64Var(&o.Burst.WriteRate, "burst-writes", 0, "after the measured time, add this many writes a second")
 	f.Float64Var(&o.Burst.ReadRate, "burst-reads", 0, "after the measured time, add this many reads a second")
 	f.DurationVar(&o.Burst.For, "burst-for", 20*time.Second, "how long that burst lasts")
-	f.BoolVar(&o.Burst.HotShard, "hot-shard", false, "aim the burst at one shard, and measure lag on the others")
+	f.BoolVar(&o.Burst.HotShard, "hot-shard", false, "aim the burst at one shard, and measure lag on the others; with --part, aim the whole load")
 	f.StringSliceVar(&b.fault, "fault", nil, "repeat each of these `faults` under the load: "+strings.Join(drill.Names(), ", "))
 	f.IntVar(&b.faults, "faults", 3, "how many times to repeat each")
 	f.DurationVar(&b.hold, "fault-hold", 0, "least time that each fault lasts (default: 1s to 60s, by fault)")
@@ -136,7 +141,7 @@ func (b *benchFlags) check(cmd *cobra.Command) error {
 	case b.load.Workload == bench.Murmur && given("value-bytes"):
 		return errors.New("--value-bytes is for the plain workload")
 	}
-	return nil
+	return b.part.check(cmd)
 }
 
 // fillIn sets the defaults that depend on other flags.

@@ -129,10 +129,11 @@ func (s *source) change(c *call, op shard.Op) {
 	id := c.shard()
 	s.req.Verb, s.req.Write = wire.Change, shard.Write{Ops: append(s.req.Write.Ops[:0], op)}
 	c.least.session = max(s.load.checker.shards[id].acked.get(), c.session.checked.After(id))
-	c.conditional, c.sampled = op.If != shard.Always, !s.load.isHot(id) && s.load.lag.sample(c.due)
+	view := s.load.view(id)
+	c.conditional, c.sampled = op.If != shard.Always, len(view.followers) > 0 && !s.load.isHot(id) && s.load.lag.sample(c.due)
 	s.open(c)
 	c.window.gaps[id].sent(c.due)
-	s.load.view(id).writer.Submit(&s.req, route.Plan{Timeout: requestTimeout, Session: c.session.carried}, c)
+	view.writer.Submit(&s.req, route.Plan{Timeout: requestTimeout, Session: c.session.carried}, c)
 }
 
 func (s *source) open(c *call) {
@@ -190,7 +191,7 @@ func (l *Load) checkGet(items []item, answer *wire.Response, least bounds) {
 func (c *call) endWrite(r *route.Result, now time.Duration) {
 	it, at, check := c.items[0], r.Response.Position, c.load.checker
 	view := c.load.view(it.shard)
-	c.window.recordWrite(it.shard, r.Err == nil, c.due, now, view.syncTrip)
+	c.window.recordWrite(it.shard, r.Err == nil, c.due, now, view.trips)
 	if r.Err != nil {
 		if r.Err.Code != wire.Unknown && c.value != 0 {
 			check.neverWritten(it, c.value)

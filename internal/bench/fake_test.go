@@ -35,6 +35,7 @@ type fakeShard struct {
 type fakeCluster struct {
 	layout placement.Layout
 	shards []fakeShard
+	far    bool          // The last node is in a region of its own.
 	lie    lie           // May be nil.
 	delay  time.Duration // Of every read that names a least position.
 }
@@ -55,6 +56,9 @@ func (f *fakeCluster) start(t testing.TB, shards int) (addr string) {
 		id := shard.NodeID(fmt.Sprintf("n%02d", i))
 		f.layout.Nodes = append(f.layout.Nodes, placement.Node{ID: id, Region: "here", Addr: listeners[i].Addr().String()})
 		f.layout.Groups[0].Nodes = append(f.layout.Groups[0].Nodes, id)
+	}
+	if f.far {
+		f.layout.Nodes[fakeNodes-1].Region = "there"
 	}
 	for i, node := range f.layout.Nodes {
 		mesh := link.NewMesh(link.Options{

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"maps"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -46,28 +45,34 @@ func (w *Window) Figures(ctx context.Context) (Figures, error) {
 	if err := w.drain(ctx); err != nil {
 		return Figures{}, err
 	}
-	f := Figures{Seconds: (w.closed - w.opened).Seconds(), readsByNode: map[shard.NodeID]uint64{}}
-	var reads tally
+	w.mu.Lock()
+	w.rest.WriteGap = max(w.rest.WriteGap, MillisOf(takeLongestGap(w.gaps)))
+	affected := w.affectedLag.figures()
+	w.mu.Unlock()
+	sums := w.sums()
+	f := sums.figures((w.closed - w.opened).Seconds())
+	f.AffectedLag = affected
+	return f, nil
+}
+
+// sums returns a copy of what the window has gathered.
+func (w *Window) sums() Sums {
+	s := Sums{readsByNode: map[shard.NodeID]uint64{}}
 	w.eachLane(func(lane *readLane) {
-		reads.answered, reads.failed, reads.slow = reads.answered+lane.answered, reads.failed+lane.failed, reads.slow+lane.slow
-		reads.latency.merge(&lane.latency)
+		s.Reads.add(&lane.tally)
 		for node, n := range lane.byNode {
-			f.readsByNode[node] += n
+			s.readsByNode[node] += n
 		}
 	})
-	for i := range w.gaps {
-		g := &w.gaps[i]
-		g.mu.Lock()
-		f.WriteGap = max(f.WriteGap, MillisOf(g.longest))
-		g.mu.Unlock()
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	f.Reads, f.Writes = reads.traffic(f.Seconds), w.writes.traffic(f.Seconds)
-	f.WriteExcess, f.SendDelay = w.writeExcess.spread(), w.sendDelay.spread()
-	f.Lag, f.AffectedLag = w.lag.figures(), w.affectedLag.figures()
-	f.Failures, f.Failure = maps.Clone(w.failures), w.example
-	return f, nil
+	rest := w.rest
+	rest.SlowLag = nil
+	s.add(&rest, nil)
+	for _, slow := range w.rest.SlowLag {
+		s.slowLagOf(slow.place).add(&slow.lagTally)
+	}
+	return s
 }
 
 func (w *Window) eachLane(visit func(*readLane)) {
@@ -88,25 +93,25 @@ type glance struct {
 
 func (w *Window) glance(now time.Duration) glance {
 	g := glance{at: now}
-	w.eachLane(func(lane *readLane) { g.reads, g.failed = g.reads+lane.answered, g.failed+lane.failed })
+	w.eachLane(func(lane *readLane) { g.reads, g.failed = g.reads+lane.Answered, g.failed+lane.Failed })
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	g.writes, g.failed, g.excessLag = w.writes.answered, g.failed+w.writes.failed, w.lag.excess.spread()
+	g.writes, g.failed, g.excessLag = w.rest.Writes.Answered, g.failed+w.rest.Writes.Failed, w.rest.Lag.Excess.spread()
 	return g
 }
 
 func (t *tally) traffic(seconds float64) Traffic {
-	traffic := Traffic{Answered: t.answered, Failed: t.failed, Served: 1, Latency: t.latency.spread()}
-	if all := t.answered + t.failed; all > 0 {
-		traffic.PerSecond, traffic.Served = float64(t.answered)/seconds, float64(t.answered-t.slow)/float64(all)
+	traffic := Traffic{Answered: t.Answered, Failed: t.Failed, Served: 1, Latency: t.Latency.spread()}
+	if all := t.Answered + t.Failed; all > 0 {
+		traffic.PerSecond, traffic.Served = float64(t.Answered)/seconds, float64(t.Answered-t.Slow)/float64(all)
 	}
 	return traffic
 }
 
 func (t *lagTally) figures() Lag {
-	lag := Lag{Excess: t.excess.spread(), Whole: t.whole.spread(), Refused: t.refused}
+	lag := Lag{Excess: t.Excess.spread(), Whole: t.Whole.spread(), Refused: t.Refused}
 	if lag.Excess.Count > 0 {
-		lag.Late = float64(t.late) / float64(lag.Excess.Count)
+		lag.Late = float64(t.Late) / float64(lag.Excess.Count)
 	}
 	return lag
 }

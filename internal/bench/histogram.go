@@ -12,6 +12,8 @@ import (
 const (
 	longestRecorded = 5 * time.Minute
 	recordedDigits  = 3
+	// coarseDigits keeps a histogram in a file to about a kilobyte, and within 1%.
+	coarseDigits = 2
 )
 
 // Millis is a duration in milliseconds, as reports give them.
@@ -65,9 +67,35 @@ func (h *histogram) record(d time.Duration, times int) {
 }
 
 func (h *histogram) merge(other *histogram) {
-	if other.hdr != nil {
-		h.open().Merge(other.hdr)
+	if other.hdr == nil || other.hdr.TotalCount() == 0 {
+		return
 	}
+	if h.hdr == nil && other.hdr.SignificantFigures() == coarseDigits {
+		*h = coarseHistogram() // Finer buckets would round every value down.
+	}
+	h.open().Merge(other.hdr)
+}
+
+func coarseHistogram() histogram {
+	return histogram{hdrhistogram.New(1, longestRecorded.Microseconds(), coarseDigits)}
+}
+
+// MarshalText gives a coarse copy in HdrHistogram's compressed encoding.
+func (h *histogram) MarshalText() ([]byte, error) {
+	if h.hdr == nil {
+		return nil, nil
+	}
+	coarse := coarseHistogram()
+	coarse.merge(h)
+	return coarse.hdr.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+}
+
+// UnmarshalText reverses MarshalText.
+func (h *histogram) UnmarshalText(text []byte) (err error) {
+	if len(text) > 0 {
+		h.hdr, err = hdrhistogram.Decode(text)
+	}
+	return err
 }
 
 func (h *histogram) spread() Spread {

@@ -47,7 +47,7 @@ func (m *lagMeter) calibrate(ctx context.Context, t topology) {
 	started := map[path]bool{}
 	for id, view := range t {
 		for _, follower := range view.followers {
-			p, it := path{view.region, follower.node.ID}, m.load.samples[id]
+			p, it := path{view.region, follower}, m.load.samples[id]
 			if _, known := m.trips.Load(p); !known && !started[p] && it.key != nil {
 				started[p] = true
 				measuring.Go(func() { m.measureTrip(ctx, view.writer, p, it) })
@@ -93,7 +93,7 @@ func (m *lagMeter) probe(w *Window, it item, at shard.Position, acked time.Durat
 	if len(view.followers) == 0 {
 		return
 	}
-	follower := view.followers[rand.IntN(len(view.followers))].node.ID
+	follower := view.followers[rand.IntN(len(view.followers))]
 	if slices.Contains(w.focus.Excused, follower) {
 		return
 	}

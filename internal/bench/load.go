@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
@@ -29,9 +28,9 @@ const (
 
 // Load is a set of clients, with the data that they work on.
 type Load struct {
-	opts     Options
-	origin   time.Time
-	layout   *placement.Layout
+	opts   Options
+	origin time.Time
+	scope
 	observer *route.Router // For surveys, so that they queue behind no load.
 	readers  map[shard.NodeID]*reader
 	writers  map[shard.Region]*route.Router
@@ -40,6 +39,7 @@ type Load struct {
 	lag      lagMeter
 	samples  []item           // By shard: a key that holds a value, if it has any.
 	seeded   []shard.Position // By shard: where the preload ended.
+	gaps     []gapMeter       // For windows that follow each other through a fault. Nil if each has its own.
 	streams  atomic.Uint64
 
 	window   atomic.Pointer[Window]
@@ -65,7 +65,7 @@ func Start(ctx context.Context, addr string, opts Options) (*Load, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := newLoad(observer, opts)
+	l := newLoad(observer, wholeScope(observer.Layout()), opts)
 	if err := l.start(ctx); err != nil {
 		l.Close()
 		return nil, err
@@ -73,26 +73,29 @@ func Start(ctx context.Context, addr string, opts Options) (*Load, error) {
 	return l, nil
 }
 
-func newLoad(observer *route.Router, opts Options) *Load {
+func newLoad(observer *route.Router, own scope, opts Options) *Load {
 	opts.prefix = cmp.Or(opts.prefix, "bench")
-	layout := observer.Layout()
+	layout := own.layout
 	l := &Load{
-		opts: opts, origin: time.Now(), layout: layout, observer: observer, stop: func() {},
+		opts: opts, origin: time.Now(), scope: own, observer: observer, stop: func() {},
 		readers: map[shard.NodeID]*reader{}, writers: map[shard.Region]*route.Router{},
 		samples: make([]item, layout.Shards()), seeded: make([]shard.Position, layout.Shards()),
 	}
 	l.lag.load = l
-	for i, node := range layout.Nodes {
-		l.readers[node.ID] = newReader(layout, i, opts.Credentials)
+	if own.region != "" {
+		l.gaps = make([]gapMeter, layout.Shards())
+	}
+	for i, node := range own.nodes {
+		l.readers[node.ID] = newReader(layout, node, i, opts.Credentials)
 		if l.writers[node.Region] == nil {
 			l.writers[node.Region] = route.New(layout, route.Options{Region: node.Region, Credentials: opts.Credentials})
 		}
 	}
 	if opts.Workload == Murmur {
-		m := newMurmur(opts, layout.Shards())
+		m := newMurmur(opts, own)
 		l.workload, l.checker = m, m.checker
 	} else {
-		p := newPlain(opts, layout.Shards())
+		p := newPlain(opts, own)
 		l.workload, l.checker = p, p.checker
 	}
 	l.Open(Focus{})
@@ -100,9 +103,24 @@ func newLoad(observer *route.Router, opts Options) *Load {
 }
 
 func (l *Load) start(ctx context.Context) error {
+	if err := l.prepare(ctx); err != nil {
+		return err
+	}
+	l.settle(ctx)
+	l.lag.calibrate(ctx, *l.topology.Load())
+
+	ctx = l.startChores(ctx)
+	l.startOpenLoops(ctx, l.opts.WriteRate, l.opts.ReadRate, nil)
+	l.startClosedLoops(ctx, l.opts.Writers, l.workload.write)
+	l.startClosedLoops(ctx, l.opts.Readers, l.workload.read)
+	return nil
+}
+
+// prepare stores the workload's data.
+func (l *Load) prepare(ctx context.Context) error {
 	first := l.Survey(ctx)
 	var up []shard.NodeID
-	for _, node := range l.layout.Nodes {
+	for _, node := range l.nodes {
 		if why, silent := first.Silent[node.ID]; silent {
 			l.opts.Say("node %s does not answer: %s", node.ID, why)
 		} else {
@@ -115,19 +133,18 @@ func (l *Load) start(ctx context.Context) error {
 	for id := range l.seeded {
 		l.seeded[id] = l.checker.shards[id].acked.get()
 	}
-	l.settle(ctx)
-	l.lag.calibrate(ctx, *l.topology.Load())
+	return nil
+}
 
+// startChores returns a context that ends with the load.
+func (l *Load) startChores(ctx context.Context) context.Context {
 	ctx, l.stop = context.WithCancel(ctx)
 	l.Open(Focus{})
-	l.startOpenLoops(ctx, l.opts.WriteRate, l.opts.ReadRate, nil)
-	l.startClosedLoops(ctx, l.opts.Writers, l.workload.write)
-	l.startClosedLoops(ctx, l.opts.Readers, l.workload.read)
 	rng := l.newRand()
 	l.every(ctx, func() { l.checker.tick(l.now) })
 	l.every(ctx, func() { l.moveSessions(rng) })
 	l.every(ctx, func() { l.followPrimaries(ctx) })
-	return nil
+	return ctx
 }
 
 func (l *Load) every(ctx context.Context, chore func()) {
@@ -144,7 +161,7 @@ func (l *Load) moveSessions(rng *rand.Rand) {
 	}
 	swaps := movingShare * upkeepGap.Seconds() * float64(sessionsPerReader*len(l.readers)) / 2
 	for range int(swaps + rng.Float64()) {
-		l.topology.Load().moveSessions(rng)
+		l.view(pick(rng, l.shards)).moveSessions(rng)
 	}
 }
 

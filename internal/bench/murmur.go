@@ -57,7 +57,7 @@ type murmur struct {
 	// inboxName is new for each run, so that rows left by an earlier run need not
 	// be deleted first.
 	inboxName  string
-	shards     int
+	residents  []resident // By user.
 	hotSeed    uint64
 	readRanks  zipf
 	writeRanks zipf
@@ -65,13 +65,15 @@ type murmur struct {
 	increments []atomic.Uint64 // Sent, by user.
 }
 
-func newMurmur(o Options, shards int) *murmur {
-	return &murmur{
-		checker: newChecker(shards, o.Keys*int(fields)), prefix: "{" + o.prefix + ":",
-		inboxName: fmt.Sprintf("inbox:%08x:", rand.Uint32()), shards: shards, hotSeed: o.Seed,
+func newMurmur(o Options, own scope) *murmur {
+	m := &murmur{
+		checker: newChecker(own.layout.Shards(), o.Keys*int(fields)), prefix: "{" + o.prefix + ":",
+		inboxName: fmt.Sprintf("inbox:%08x:", rand.Uint32()), hotSeed: o.Seed,
 		readRanks: newZipf(o.Keys, readSkew), writeRanks: newZipf(o.Keys, writeSkew),
 		inboxes: make([]inbox, o.Keys), increments: make([]atomic.Uint64, o.Keys),
 	}
+	m.residents = own.populate(o.Keys, m.appendTag)
+	return m
 }
 
 func slotOf(user int, f field) slot { return slot(user*int(fields) + int(f)) }
@@ -81,14 +83,17 @@ func (s slot) field() field         { return field(s) % fields }
 func (m *murmur) slots() int            { return len(m.inboxes) * int(fields) }
 func (m *murmur) readsPerDraw() float64 { return 100 / drawsPer100Reads }
 
+func (m *murmur) appendTag(dst []byte, number uint32) []byte {
+	return append(strconv.AppendUint(append(dst, m.prefix...), uint64(number), 10), "}:"...)
+}
+
 func (m *murmur) appendKey(dst []byte, user int, name string) []byte {
-	dst = strconv.AppendInt(append(dst, m.prefix...), int64(user), 10)
-	return append(append(dst, "}:"...), name...)
+	return append(m.appendTag(dst, m.residents[user].number), name...)
 }
 
 func (m *murmur) name(it *item) {
 	it.key = m.appendKey(it.key[:0], it.slot.user(), fieldNames[it.slot.field()])
-	it.shard = shard.Of(it.key, m.shards)
+	it.shard = m.residents[it.slot.user()].shard
 }
 
 func (m *murmur) rowKey(user, number int) []byte {
@@ -156,10 +161,10 @@ func (m *murmur) read(s *source) {
 	}
 }
 
-// multiGet reads profiles through one client, with a request for each shard.
+// multiGet reads profiles through one client a group, with a request for each shard.
 func (m *murmur) multiGet(s *source) {
 	byShard := map[shard.ID]*call{}
-	var first *call
+	byGroup := map[int]*call{}
 	var it item
 	for range minMultiGet + s.rng.IntN(maxMultiGet-minMultiGet+1) {
 		it.slot = slotOf(m.user(s, m.readRanks), profile)
@@ -168,9 +173,10 @@ func (m *murmur) multiGet(s *source) {
 			c.add(it.slot)
 			continue
 		}
-		c := s.newCall(it.slot)
+		c, group := s.newCall(it.slot), s.load.view(it.shard).group
+		first := byGroup[group]
 		if first == nil {
-			first = c
+			first, byGroup[group] = c, c
 			s.anyReader(c)
 		}
 		c.reader, c.session, byShard[it.shard] = first.reader, first.session, c

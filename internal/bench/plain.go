@@ -13,25 +13,31 @@ const readSkew = 0.99
 type plain struct {
 	checker    *checker
 	prefix     string
-	shards     int
+	residents  []resident // By slot.
 	valueBytes int
 	ranks      zipf
 	hottest    int // The slot of rank zero.
 }
 
-func newPlain(o Options, shards int) *plain {
-	return &plain{
-		checker: newChecker(shards, o.Keys), prefix: o.prefix + ":", shards: shards,
+func newPlain(o Options, own scope) *plain {
+	p := &plain{
+		checker: newChecker(own.layout.Shards(), o.Keys), prefix: o.prefix + ":",
 		valueBytes: o.ValueBytes, ranks: newZipf(o.Keys, readSkew), hottest: int(o.Seed % uint64(o.Keys)),
 	}
+	p.residents = own.populate(o.Keys, p.appendKey)
+	return p
+}
+
+func (p *plain) appendKey(dst []byte, number uint32) []byte {
+	return strconv.AppendUint(append(dst, p.prefix...), uint64(number), 10)
 }
 
 func (p *plain) slots() int            { return len(p.ranks) }
 func (p *plain) readsPerDraw() float64 { return 1 }
 
 func (p *plain) name(it *item) {
-	it.key = strconv.AppendInt(append(it.key[:0], p.prefix...), int64(it.slot), 10)
-	it.shard = shard.Of(it.key, p.shards)
+	r := p.residents[it.slot]
+	it.key, it.shard = p.appendKey(it.key[:0], r.number), r.shard
 }
 
 func (p *plain) seed(_ *rand.Rand, yield func(seedRow) bool) {

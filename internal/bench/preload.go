@@ -90,7 +90,7 @@ func (l *Load) settle(ctx context.Context) {
 			return
 		}
 		after := l.Survey(ctx)
-		if ServersBetween(before, after, settleSample).Cores <= idleShare*float64(len(l.layout.Nodes)) {
+		if ServersBetween(before, after, settleSample).Cores <= idleShare*float64(len(l.nodes)) {
 			return
 		}
 		before = after

@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // Run measures the cluster at addr under one steady load.
@@ -34,9 +36,10 @@ func (l *Load) measure(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	least, followers := l.leastReads(figures.readsByNode)
 	r := &Report{
 		Setup: l.Setup(), Figures: figures, Servers: ServersBetween(before, after, taken),
-		GeneratorCores: cpu.Seconds() / taken.Seconds(), LeastShare: l.leastShare(figures),
+		GeneratorCores: cpu.Seconds() / taken.Seconds(), LeastShare: shareOfMean(least, followers, figures.Reads.Answered),
 	}
 	if l.opts.Burst.wanted() {
 		if r.Burst, err = l.burst(ctx); err != nil {
@@ -74,20 +77,20 @@ func (l *Load) watch(ctx context.Context, phase string, w *Window, d time.Durati
 	return nil
 }
 
-// leastShare returns the reads of the follower that served fewest, over the mean.
-func (l *Load) leastShare(f Figures) float64 {
-	followers := map[*reader]bool{}
+// leastReads returns the reads of the follower that served fewest, and the number of followers.
+func (l *Load) leastReads(byNode map[shard.NodeID]uint64) (least uint64, followers int) {
+	seen := map[*reader]bool{}
 	for _, view := range *l.topology.Load() {
 		for _, r := range view.readers {
-			followers[r] = true
+			if reads := byNode[r.node.ID]; len(seen) == 0 || reads < least {
+				least = reads
+			}
+			seen[r] = true
 		}
 	}
-	if f.Reads.Answered == 0 {
-		return 0
-	}
-	least := f.Reads.Answered
-	for r := range followers {
-		least = min(least, f.readsByNode[r.node.ID])
-	}
-	return float64(least) * float64(len(followers)) / float64(f.Reads.Answered)
+	return least, len(seen)
+}
+
+func shareOfMean(reads uint64, followers int, all uint64) float64 {
+	return float64(reads) * float64(followers) / float64(max(all, 1))
 }

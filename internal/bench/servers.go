@@ -44,9 +44,13 @@ func combine(a, b wire.Counts, op func(a, b uint64) uint64) wire.Counts {
 // ServersBetween compares two surveys that were taken some time apart.
 func ServersBetween(before, after *survey.Survey, apart time.Duration) Servers {
 	var s Servers
+	asked := 0
 	for _, node := range after.Layout.Nodes {
 		from, to := before.Status[node.ID], after.Status[node.ID]
-		if from == nil || to == nil {
+		if _, silent := after.Silent[node.ID]; to == nil && !silent {
+			continue
+		}
+		if asked++; from == nil || to == nil {
 			s.Silent++
 			continue
 		}
@@ -54,12 +58,17 @@ func ServersBetween(before, after *survey.Survey, apart time.Duration) Servers {
 			s.Restarted++
 		}
 		cpu, counts := Growth(before, after, node.ID)
-		s.Cores += cpu.Seconds() / apart.Seconds()
-		s.Counts = combine(s.Counts, counts, func(a, b uint64) uint64 { return a + b })
-		s.MeanMemory, s.MaxMemory = s.MeanMemory+to.Memory, max(s.MaxMemory, to.Memory)
+		s.add(Servers{Cores: cpu.Seconds() / apart.Seconds(), Counts: counts, MaxMemory: to.Memory}, 1)
+		s.MeanMemory += to.Memory
 	}
-	s.MeanMemory /= uint64(max(1, len(after.Layout.Nodes)-s.Silent))
+	s.MeanMemory /= uint64(max(1, asked-s.Silent))
 	return s
+}
+
+// add takes in other nodes, or with a weight below 1 another stretch of time.
+func (s *Servers) add(other Servers, weight float64) {
+	s.Cores, s.Restarted, s.MaxMemory = s.Cores+weight*other.Cores, s.Restarted+other.Restarted, max(s.MaxMemory, other.MaxMemory)
+	s.Counts = combine(s.Counts, other.Counts, func(a, b uint64) uint64 { return a + b })
 }
 
 // ownCPU returns the CPU that this process has used, without its children's.

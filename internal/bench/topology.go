@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -29,8 +30,7 @@ type reader struct {
 	sessions [sessionsPerReader]atomic.Pointer[session]
 }
 
-func newReader(layout *placement.Layout, index int, credentials *auth.Credentials) *reader {
-	node := layout.Nodes[index]
+func newReader(layout *placement.Layout, node placement.Node, index int, credentials *auth.Credentials) *reader {
 	r := &reader{index: index, node: node, router: route.New(layout, route.Options{Region: node.Region, Prefer: node.ID, Credentials: credentials})}
 	for i := range r.sessions {
 		r.sessions[i].Store(&session{
@@ -47,46 +47,62 @@ func (r *reader) session(rng *rand.Rand) *session {
 
 // shardView says where one shard's requests start from.
 type shardView struct {
-	primary   shard.NodeID
-	region    shard.Region  // The primary's.
-	syncTrip  time.Duration // From the primary to its farthest secondary, and back.
-	writer    *route.Router // A client in the primary's region.
-	followers []*reader
-	readers   []*reader // The followers, or the members if there are none.
+	group   int
+	primary shard.NodeID
+	region  shard.Region  // The primary's.
+	writer  *route.Router // A client in the primary's region, unless the whole load is in another.
+	// trips are from the writer to the primary, and from there to the farthest secondary, and back.
+	trips time.Duration
+	// followers are those whose lag is sampled. Only a writer in the primary's region has any.
+	followers []shard.NodeID
+	readers   []*reader // At the followers, or at the members if there are none.
 	near      []*reader // The readers in the primary's region, if it has any.
 }
 
 // topology is the cluster as last surveyed, by shard. It is never changed in place.
+// The shards outside the load's scope have empty views.
 type topology []shardView
 
 func (l *Load) newTopology(s *survey.Survey, absent []shard.NodeID) topology {
 	views := make(topology, l.layout.Shards())
-	for id := range shard.ID(len(views)) {
-		config, v := s.Config(id), &views[id]
+	for _, id := range l.shards {
 		set := l.layout.Homes[id].Members
-		if config.Epoch != 0 {
+		if config := s.Config(id); config.Epoch != 0 {
 			set = shard.Nodes(config.Members)
 		}
-		v.primary = set[0]
-		v.region = l.layout.RegionOf(v.primary)
-		v.writer = l.writers[v.region]
-		var members []*reader
-		for _, node := range l.layout.Holders(id) {
-			if slices.Contains(set, node) {
-				members = append(members, l.readers[node])
-				v.syncTrip = max(v.syncTrip, l.layout.Distances.Between(v.region, l.layout.RegionOf(node)))
-			} else if !slices.Contains(absent, node) {
-				v.followers = append(v.followers, l.readers[node])
-			}
-		}
-		if v.readers = v.followers; len(v.readers) == 0 {
-			v.readers = members
-		}
-		if v.near = inRegion(v.readers, v.region); len(v.near) == 0 {
-			v.near = v.readers
-		}
+		views[id] = l.newView(id, set, absent)
 	}
 	return views
+}
+
+func (l *Load) newView(id shard.ID, set, absent []shard.NodeID) shardView {
+	v := shardView{group: l.layout.Homes[id].Group, primary: set[0], region: l.layout.RegionOf(set[0])}
+	var members []*reader
+	for _, node := range l.layout.Holders(id) {
+		into := &v.readers
+		switch {
+		case slices.Contains(set, node):
+			into, v.trips = &members, max(v.trips, l.layout.Distances.Between(v.region, l.layout.RegionOf(node)))
+		case slices.Contains(absent, node):
+			continue
+		default:
+			v.followers = append(v.followers, node)
+		}
+		if r := l.readers[node]; r != nil {
+			*into = append(*into, r)
+		}
+	}
+	from := cmp.Or(l.region, v.region)
+	if v.writer = l.writers[from]; from != v.region {
+		v.followers, v.trips = nil, v.trips+l.layout.Distances.Between(from, v.region)
+	}
+	if len(v.readers) == 0 {
+		v.readers = members
+	}
+	if v.near = inRegion(v.readers, v.region); len(v.near) == 0 {
+		v.near = v.readers
+	}
+	return v
 }
 
 func inRegion(readers []*reader, region shard.Region) (near []*reader) {
@@ -99,8 +115,8 @@ func inRegion(readers []*reader, region shard.Region) (near []*reader) {
 }
 
 // moveSessions swaps two sessions between followers in one region.
-func (t topology) moveSessions(rng *rand.Rand) {
-	readers := pick(rng, t).readers
+func (v *shardView) moveSessions(rng *rand.Rand) {
+	readers := v.readers
 	from := pick(rng, readers)
 	to := pick(rng, inRegion(readers, from.node.Region))
 	a, b := &from.sessions[rng.IntN(sessionsPerReader)], &to.sessions[rng.IntN(sessionsPerReader)]

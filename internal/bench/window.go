@@ -14,6 +14,7 @@ import (
 const (
 	servedWithin = time.Second
 	readLanes    = 64 // So that connections do not contend to record their reads.
+	slowLag      = 250 * time.Millisecond
 	drainPoll    = 2 * time.Millisecond
 )
 
@@ -31,33 +32,31 @@ type Window struct {
 	inFlight       atomic.Int64
 	lanes          [readLanes]readLane
 	gaps           []gapMeter
+	placeOf        func(shard.NodeID) place // If set, slow lag samples are kept apart by place.
 
 	mu          sync.Mutex
-	writes      tally
-	writeExcess histogram // Less the sync set's round trip.
-	sendDelay   histogram
-	lag         lagTally
+	rest        Sums // All but the reads and the gaps.
 	affectedLag lagTally
-	failures    map[string]uint64 // By the error's first word.
-	example     string            // One failure in full.
 }
 
 // tally counts reads or writes that have ended.
 type tally struct {
-	answered, failed, slow uint64
-	latency                histogram
+	Answered uint64    `json:"answered"`
+	Failed   uint64    `json:"failed"`
+	Slow     uint64    `json:"slow"`
+	Latency  histogram `json:"latency"`
 }
 
 // record counts a failure as lasting its whole timeout, so that a quick refusal
 // cannot improve a percentile.
 func (t *tally) record(ok bool, taken, timeout time.Duration, n int) time.Duration {
 	if !ok {
-		t.failed += uint64(n)
+		t.Failed += uint64(n)
 		taken = max(taken, timeout)
-	} else if t.answered += uint64(n); taken > servedWithin {
-		t.slow += uint64(n)
+	} else if t.Answered += uint64(n); taken > servedWithin {
+		t.Slow += uint64(n)
 	}
-	t.latency.record(taken, n)
+	t.Latency.record(taken, n)
 	return taken
 }
 
@@ -68,18 +67,20 @@ type readLane struct {
 }
 
 type lagTally struct {
-	excess, whole histogram
-	late, refused uint64
+	Excess  histogram `json:"excess"`
+	Whole   histogram `json:"whole"`
+	Late    uint64    `json:"late"`
+	Refused uint64    `json:"refused"`
 }
 
 func (t *lagTally) record(excess, oneWay time.Duration, refused bool) {
-	t.excess.record(excess, 1)
-	t.whole.record(excess+oneWay, 1)
+	t.Excess.record(excess, 1)
+	t.Whole.record(excess+oneWay, 1)
 	if refused {
-		t.refused++
+		t.Refused++
 	}
 	if refused || excess+oneWay > lateAfter {
-		t.late++
+		t.Late++
 	}
 }
 
@@ -110,9 +111,25 @@ func (g *gapMeter) ended(acked bool, now time.Duration) {
 	}
 }
 
+// takeLongestGap returns the longest gap seen since the last call.
+func takeLongestGap(gaps []gapMeter) (longest time.Duration) {
+	for i := range gaps {
+		g := &gaps[i]
+		g.mu.Lock()
+		longest, g.longest = max(longest, g.longest), 0
+		g.mu.Unlock()
+	}
+	return longest
+}
+
 // Open closes the current window, and opens the next.
 func (l *Load) Open(focus Focus) *Window {
-	w := &Window{focus: focus, opened: l.now(), gaps: make([]gapMeter, l.layout.Shards()), failures: map[string]uint64{}}
+	w := &Window{focus: focus, opened: l.now(), gaps: l.gaps}
+	if l.gaps == nil {
+		w.gaps = make([]gapMeter, l.layout.Shards())
+	} else {
+		w.placeOf = l.placeOf
+	}
 	if last := l.window.Swap(w); last != nil {
 		last.closed = w.opened
 	}
@@ -151,17 +168,21 @@ func (w *Window) recordRead(reader int, r *route.Result, taken time.Duration, ke
 	}
 }
 
-func (w *Window) recordWrite(id shard.ID, ok bool, due, now, syncTrip time.Duration) {
+func (w *Window) recordWrite(id shard.ID, ok bool, due, now, trips time.Duration) {
 	w.gaps[id].ended(ok, now)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.writeExcess.record(w.writes.record(ok, now-due, requestTimeout, 1)-syncTrip, 1)
+	w.rest.WriteExcess.record(w.rest.Writes.record(ok, now-due, requestTimeout, 1)-trips, 1)
 }
 
 func (w *Window) recordLag(follower shard.NodeID, excess, oneWay time.Duration, refused bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.lag.record(excess, oneWay, refused)
+	lag := &w.rest.Lag
+	if w.placeOf != nil && (refused || excess > slowLag) {
+		lag = w.rest.slowLagOf(w.placeOf(follower))
+	}
+	lag.record(excess, oneWay, refused)
 	if slices.Contains(w.focus.Affected, follower) {
 		w.affectedLag.record(excess, oneWay, refused)
 	}
@@ -170,14 +191,14 @@ func (w *Window) recordLag(follower shard.NodeID, excess, oneWay time.Duration, 
 func (w *Window) recordSendDelay(d time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.sendDelay.record(d, 1)
+	w.rest.SendDelay.record(d, 1)
 }
 
 func (w *Window) noteFailure(err *route.Error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	word := err.Code.String()
-	if w.failures[word]++; w.failures[word] == 1 {
-		w.example = err.Error()
+	if w.rest.countFailures(word, 1); w.rest.Failures[word] == 1 {
+		w.rest.Failure = err.Error()
 	}
 }

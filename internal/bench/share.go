@@ -1,0 +1,171 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Share is one generator's part in a run on many machines. The generators of a
+// region divide the groups among them, and each has users of its own there. So
+// it knows every write to the keys that it reads, and needs no other generator
+// to check an answer.
+type Share struct {
+	Region shard.Region `json:"region"`
+	Part   int          `json:"part"` // From 1 to Parts, within the region.
+	Parts  int          `json:"parts"`
+	// Start is when measuring begins, on every machine.
+	Start time.Time `json:"start"`
+	// Stages multiply the rates, each for the whole of Options.Duration.
+	Stages   []float64     `json:"stages"`
+	Interval time.Duration `json:"interval_ns"` // Between two records.
+	// HotShard confines the keys to shard 0, and leaves those of other runs alone.
+	HotShard bool `json:"hot_shard,omitempty"`
+	// Tune calls TuneProcess, once the size of this part is known.
+	Tune bool `json:"-"`
+}
+
+// Check returns the reason that s cannot be part of this load, or nil.
+func (s Share) Check(o Options) error {
+	badStage := func(f float64) bool { return !(f > 0) || f*max(o.ReadRate, o.WriteRate, 1) > maxRate }
+	switch {
+	case s.Region == "":
+		return errors.New("a part of a load needs the region that this machine is in")
+	case s.Part < 1 || s.Part > s.Parts:
+		return fmt.Errorf("a part is numbered from 1 to the number of parts, so %d/%d is not one", s.Part, s.Parts)
+	case s.Start.IsZero():
+		return errors.New("a part of a load needs the time at which all parts start")
+	case s.Interval < time.Second/10:
+		return fmt.Errorf("the interval must be at least 100ms, not %v", s.Interval)
+	case len(s.Stages) == 0 || slices.ContainsFunc(s.Stages, badStage):
+		return fmt.Errorf("each stage must be above 0, and keep the rates within %d a second", maxRate)
+	case o.Writers > 0 || o.Readers > 0 || o.Burst.wanted():
+		return errors.New("a part of a load has neither closed loops nor a burst")
+	}
+	return o.Check()
+}
+
+// scope is the part of a cluster that a load works on.
+type scope struct {
+	// layout has only the groups of these shards, so that no client's size depends
+	// on the rest of the fleet.
+	layout  *placement.Layout
+	shards  []shard.ID
+	nodes   []placement.Node // Those that are read from and surveyed.
+	region  shard.Region     // Where all clients are. If empty, each is beside its node.
+	portion float64          // Of the whole load.
+}
+
+func wholeScope(layout *placement.Layout) scope {
+	s := scope{layout: layout, nodes: layout.Nodes, portion: 1}
+	for id := range shard.ID(layout.Shards()) {
+		s.shards = append(s.shards, id)
+	}
+	return s
+}
+
+func (s Share) wants(id shard.ID) bool { return !s.HotShard || id == 0 }
+
+// scope deals out the groups that have nodes in the region. A part's portion of the
+// load is its share of the nodes, so all followers are about equally busy.
+func (s Share) scope(whole *placement.Layout) (scope, error) {
+	loaded, mine := make([]bool, len(whole.Groups)), make([]bool, len(whole.Groups))
+	for id, home := range whole.Homes {
+		loaded[home.Group] = loaded[home.Group] || s.wants(shard.ID(id))
+	}
+	here := func(id shard.NodeID) bool { return whole.RegionOf(id) == s.Region }
+	dealt, nodes := 0, 0
+	for g, group := range whole.Groups {
+		if !loaded[g] {
+			continue
+		}
+		if nodes += len(group.Nodes); slices.ContainsFunc(group.Nodes, here) {
+			mine[g] = dealt%s.Parts == s.Part-1
+			dealt++
+		}
+	}
+	if dealt < s.Parts {
+		return scope{}, fmt.Errorf("region %q has nodes of %d groups to load, which is too few for %d parts", s.Region, dealt, s.Parts)
+	}
+	own := scope{layout: narrow(whole, mine), region: s.Region}
+	for id, home := range whole.Homes {
+		if mine[home.Group] && s.wants(shard.ID(id)) {
+			own.shards = append(own.shards, shard.ID(id))
+		}
+	}
+	own.nodes = slices.DeleteFunc(slices.Clone(own.layout.Nodes), func(n placement.Node) bool { return n.Region != s.Region })
+	own.portion = float64(len(own.nodes)) / float64(nodes)
+	return own, nil
+}
+
+// narrow returns a layout in which the other groups are empty.
+func narrow(whole *placement.Layout, keep []bool) *placement.Layout {
+	l, kept := *whole, map[shard.NodeID]bool{}
+	l.Groups, l.Homes = slices.Clone(l.Groups), slices.Clone(l.Homes)
+	for g := range l.Groups {
+		if !keep[g] {
+			l.Groups[g] = placement.Group{}
+		}
+		for _, id := range l.Groups[g].Nodes {
+			kept[id] = true
+		}
+	}
+	for id, home := range l.Homes {
+		if !keep[home.Group] {
+			l.Homes[id] = placement.Home{Group: home.Group}
+		}
+	}
+	l.Nodes = slices.DeleteFunc(slices.Clone(l.Nodes), func(n placement.Node) bool { return !kept[n.ID] })
+	return &l
+}
+
+// options returns this part of the whole load.
+func (s Share) options(o Options, own scope, regions []shard.Region) Options {
+	region := slices.Index(regions, s.Region)
+	o.prefix = fmt.Sprintf("bench:r%dp%d", region, s.Part)
+	if s.HotShard {
+		o.prefix += "hot"
+	}
+	o.Seed += uint64(region)<<48 + uint64(s.Part)
+	o.Keys = max(1, int(math.Round(float64(o.Keys)*own.portion)))
+	o.WriteRate, o.ReadRate = o.WriteRate*own.portion, o.ReadRate*own.portion
+	return o
+}
+
+// regionsOf returns the regions that have nodes, in order.
+func regionsOf(layout *placement.Layout) (regions []shard.Region) {
+	for _, n := range layout.Nodes {
+		regions = append(regions, n.Region)
+	}
+	slices.SortFunc(regions, cmp.Compare)
+	return slices.Compact(regions)
+}
+
+// resident is the number in a key's name, and the shard that it gives.
+type resident struct {
+	number uint32
+	shard  shard.ID
+}
+
+// populate returns the first n numbers whose keys lie in the scope.
+func (s scope) populate(n int, key func(dst []byte, number uint32) []byte) []resident {
+	inside := make([]bool, s.layout.Shards())
+	for _, id := range s.shards {
+		inside[id] = true
+	}
+	residents := make([]resident, 0, n)
+	var name []byte
+	for number := uint32(0); len(residents) < n; number++ {
+		name = key(name[:0], number)
+		if id := shard.Of(name, len(inside)); inside[id] {
+			residents = append(residents, resident{number, id})
+		}
+	}
+	return residents
+}

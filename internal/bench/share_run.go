@@ -1,0 +1,211 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/survey"
+)
+
+// calibrationLead is how long before the warm-up the round trips are measured. By
+// then the other generators should have stored their data, and not yet begun.
+const calibrationLead = 5 * time.Second
+
+// RunShare makes one part of a load, and writes its records to out as it goes.
+// opts describes the whole load. It returns what made this part fail.
+func RunShare(ctx context.Context, addr string, opts Options, share Share, out io.Writer) (problems []string, err error) {
+	if err := share.Check(opts); err != nil {
+		return nil, err
+	}
+	l, head, err := newShare(ctx, addr, opts, share)
+	if err != nil {
+		return nil, err
+	}
+	defer l.Close()
+	r := &recorder{load: l, share: share, out: json.NewEncoder(out)}
+	if err := errors.Join(r.out.Encode(record{Head: head}), l.prepare(ctx)); err != nil {
+		return nil, err
+	}
+	opts.Say("stored the data %.0f s before the start", time.Until(share.Start).Seconds())
+	if err := Sleep(ctx, time.Until(share.Start)-opts.Warmup-calibrationLead); err != nil {
+		return nil, err
+	}
+	l.Survey(ctx)
+	l.lag.calibrate(ctx, *l.topology.Load())
+	if err := r.run(ctx); err != nil {
+		return nil, err
+	}
+	end := ending{}
+	if unfinished := l.Finish(ctx); ctx.Err() != nil {
+		return nil, ctx.Err()
+	} else if unfinished != nil {
+		end.Unfinished = unfinished.Error()
+	}
+	end.Wrong = l.Wrong()
+	return end.problems(), r.out.Encode(record{End: &end})
+}
+
+func newShare(ctx context.Context, addr string, opts Options, share Share) (*Load, *head, error) {
+	if ends := share.Start.Add(time.Duration(len(share.Stages)) * opts.Duration); time.Now().After(ends) {
+		return nil, nil, fmt.Errorf("a run that starts at %s is already over", share.Start.Format(time.RFC3339))
+	}
+	first, err := route.Dial(ctx, route.Seeds(addr), route.Options{Region: share.Region, Credentials: opts.Credentials})
+	if err != nil {
+		return nil, nil, err
+	}
+	whole := first.Layout()
+	first.Close()
+	own, err := share.scope(whole)
+	if err != nil {
+		return nil, nil, err
+	}
+	regions := regionsOf(whole)
+	h := &head{
+		Format: recordFormat, Cluster: whole.Cluster, Share: share, Portion: own.portion,
+		Setup: Setup{Options: opts, Nodes: len(whole.Nodes), Shards: whole.Shards(), Regions: len(regions)},
+	}
+	opts = share.options(opts, own, regions)
+	if opts.Keys*whole.Shards()/len(own.shards) > math.MaxInt32 {
+		return nil, nil, fmt.Errorf("%d keys are too many to find names for in %d of %d shards", opts.Keys, len(own.shards), whole.Shards())
+	}
+	peak := opts
+	peak.WriteRate, peak.ReadRate = opts.WriteRate*slices.Max(share.Stages), opts.ReadRate*slices.Max(share.Stages)
+	if share.Tune {
+		TuneProcess(peak)
+	}
+	opts.Say("%d shards on %d nodes here: %d keys, and up to %.0f writes/s and %.0f reads/s",
+		len(own.shards), len(own.nodes), opts.Keys, peak.WriteRate, peak.ReadRate)
+	observer := route.New(own.layout, route.Options{Region: share.Region, Credentials: opts.Credentials})
+	return newLoad(observer, own, opts), h, nil
+}
+
+// recorder takes a load through its stages, and writes a record of each interval.
+type recorder struct {
+	load  *Load
+	share Share
+	out   *json.Encoder
+
+	pending chan chan *interval // In order. A nil interval was interrupted.
+	last    chan checkpoint     // Gets the survey at the start of the open interval.
+}
+
+// checkpoint is the servers' state, and the generator's own CPU, between two intervals.
+type checkpoint struct {
+	at     time.Time
+	cpu    time.Duration
+	survey *survey.Survey
+}
+
+// maxPending is well above the intervals that can wait for their requests at once.
+const maxPending = 256
+
+func (r *recorder) run(ctx context.Context) error {
+	l, share := r.load, r.share
+	if err := Sleep(ctx, time.Until(share.Start)-l.opts.Warmup); err != nil {
+		return err
+	}
+	r.pending = make(chan chan *interval, maxPending)
+	written := make(chan error, 1)
+	go func() { written <- r.write() }()
+	running := l.startChores(ctx)
+	var err error
+	for stage, scale := range share.Stages {
+		offering, stop := context.WithCancel(running)
+		l.startOpenLoops(offering, scale*l.opts.WriteRate, scale*l.opts.ReadRate, nil)
+		err = r.runStage(ctx, stage)
+		if stop(); err != nil {
+			break
+		}
+	}
+	close(r.pending)
+	return errors.Join(err, <-written)
+}
+
+// runStage leaves out the intervals that began before this generator was ready.
+func (r *recorder) runStage(ctx context.Context, stage int) error {
+	l, length := r.load, r.load.opts.Duration
+	for from := time.Duration(0); from < length; from += r.share.Interval {
+		i := &interval{Stage: stage, From: time.Duration(stage)*length + from}
+		i.To = i.From + min(r.share.Interval, length-from)
+		if r.last == nil {
+			wait := time.Until(r.share.Start.Add(i.From))
+			if wait < 0 {
+				continue
+			}
+			if err := Sleep(ctx, wait); err != nil {
+				return err
+			}
+			l.Open(Focus{})
+			takeLongestGap(l.gaps)
+			r.last = r.checkpoint(ctx)
+		}
+		if err := Sleep(ctx, time.Until(r.share.Start.Add(i.To))); err != nil {
+			return err
+		}
+		r.close(ctx, i, i.To == time.Duration(len(r.share.Stages))*length)
+	}
+	return nil
+}
+
+// checkpoint surveys in the background. The result can be received twice: by the
+// interval that it ends, and by the one that it starts.
+func (r *recorder) checkpoint(ctx context.Context) chan checkpoint {
+	c, result := checkpoint{at: time.Now(), cpu: ownCPU()}, make(chan checkpoint, 2)
+	go func() {
+		c.survey = r.load.Survey(ctx)
+		result <- c
+		result <- c
+	}()
+	return result
+}
+
+// close ends the open window, and sums it up once its requests have ended.
+func (r *recorder) close(ctx context.Context, i *interval, final bool) {
+	l, opened, done := r.load, r.last, make(chan *interval, 1)
+	w := l.window.Load()
+	l.Open(Focus{})
+	gap, closed := takeLongestGap(l.gaps), r.checkpoint(ctx)
+	r.last = closed
+	r.pending <- done
+	go func() {
+		defer close(done)
+		from, to := <-opened, <-closed
+		if w.drain(ctx) != nil {
+			return
+		}
+		if i.Sums = w.sums(); final {
+			gap = max(gap, takeLongestGap(l.gaps))
+		}
+		taken := to.at.Sub(from.at)
+		i.WriteGap, i.Wrong, i.Nodes = MillisOf(gap), l.Wrong(), len(l.readers)
+		i.Servers, i.GeneratorCores = ServersBetween(from.survey, to.survey, taken), (to.cpu-from.cpu).Seconds()/taken.Seconds()
+		i.LeastReads, i.Followers = l.leastReads(i.readsByNode)
+		done <- i
+	}()
+}
+
+func (r *recorder) write() (err error) {
+	for done := range r.pending {
+		if i := <-done; i != nil && err == nil {
+			var one total
+			one.add(i, nil)
+			r.load.opts.Say("%v", one.row())
+			err = r.out.Encode(record{Interval: i})
+		}
+	}
+	return err
+}
+
+// placeOf names a node's region and host, for a merge that excuses either.
+func (l *Load) placeOf(id shard.NodeID) place {
+	n, _ := l.layout.Node(id)
+	return place{Region: n.Region, Host: n.Host}
+}
