@@ -191,7 +191,7 @@ func (l *Load) checkGet(items []item, answer *wire.Response, least bounds) {
 func (c *call) endWrite(r *route.Result, now time.Duration) {
 	it, at, check := c.items[0], r.Response.Position, c.load.checker
 	view := c.load.view(it.shard)
-	c.window.recordWrite(it.shard, r.Err == nil, c.due, now, view.trips)
+	c.window.recordWrite(it.shard, r.Err == nil, c.due, now, view)
 	if r.Err != nil {
 		if r.Err.Code != wire.Unknown && c.value != 0 {
 			check.neverWritten(it, c.value)

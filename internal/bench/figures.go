@@ -29,7 +29,8 @@ type Figures struct {
 	Seconds     float64           `json:"seconds"`
 	Reads       Traffic           `json:"reads"`
 	Writes      Traffic           `json:"writes"`
-	WriteExcess Spread            `json:"write_excess"` // Latency less the sync set's round trip.
+	WriteExcess Spread            `json:"write_excess"`               // Latency less the round trips to the primary and within the sync set.
+	NearExcess  Spread            `json:"near_write_excess,omitzero"` // That of the writers in the primary's region, if there are others.
 	WriteGap    Millis            `json:"write_gap_ms"`
 	Lag         Lag               `json:"lag"`
 	AffectedLag Lag               `json:"affected_lag,omitzero"`

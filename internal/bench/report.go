@@ -128,6 +128,10 @@ func (r *Report) Print(w io.Writer) {
 		line("Writes", "%v", r.Writes.Latency)
 		line("", "%.0f/s, %d failed, longest gap %v", r.Writes.PerSecond, r.Writes.Failed, r.WriteGap)
 	}
+	if r.NearExcess.Count > 0 {
+		line("Beyond trips", "%v", r.WriteExcess)
+		line("", "%v, from the primary's region", r.NearExcess)
+	}
 	if r.Failure != "" {
 		line("Failures", "%v, such as: %s", r.Failures, r.Failure)
 	}

@@ -104,8 +104,12 @@ type checkpoint struct {
 	survey *survey.Survey
 }
 
-// maxPending is well above the intervals that can wait for their requests at once.
-const maxPending = 256
+const (
+	// maxPending is well above the intervals that can wait for their requests at once.
+	maxPending = 256
+	// onTime is how late a generator may be for the first interval that it records.
+	onTime = 20 * time.Millisecond
+)
 
 func (r *recorder) run(ctx context.Context) error {
 	l, share := r.load, r.share
@@ -137,7 +141,7 @@ func (r *recorder) runStage(ctx context.Context, stage int) error {
 		i.To = i.From + min(r.share.Interval, length-from)
 		if r.last == nil {
 			wait := time.Until(r.share.Start.Add(i.From))
-			if wait < 0 {
+			if wait < -onTime {
 				continue
 			}
 			if err := Sleep(ctx, wait); err != nil {

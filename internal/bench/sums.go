@@ -13,6 +13,7 @@ type Sums struct {
 	Reads       tally             `json:"reads"`
 	Writes      tally             `json:"writes"`
 	WriteExcess histogram         `json:"write_excess"`
+	NearExcess  histogram         `json:"near_excess"` // The part of WriteExcess that started in the primary's region.
 	SendDelay   histogram         `json:"send_delay"`
 	Lag         lagTally          `json:"lag"`
 	SlowLag     []*placeLag       `json:"slow_lag,omitempty"` // Samples that are not in Lag.
@@ -50,6 +51,7 @@ func (s *Sums) add(other *Sums, excused []string) {
 	s.Reads.add(&other.Reads)
 	s.Writes.add(&other.Writes)
 	s.WriteExcess.merge(&other.WriteExcess)
+	s.NearExcess.merge(&other.NearExcess)
 	s.SendDelay.merge(&other.SendDelay)
 	s.Lag.add(&other.Lag)
 	for _, slow := range other.SlowLag {
@@ -84,7 +86,8 @@ func (t *lagTally) add(other *lagTally) {
 func (s *Sums) figures(seconds float64) Figures {
 	return Figures{
 		Seconds: seconds, Reads: s.Reads.traffic(seconds), Writes: s.Writes.traffic(seconds),
-		WriteExcess: s.WriteExcess.spread(), WriteGap: s.WriteGap, Lag: s.Lag.figures(), SendDelay: s.SendDelay.spread(),
+		WriteExcess: s.WriteExcess.spread(), NearExcess: s.NearExcess.spread(), WriteGap: s.WriteGap,
+		Lag: s.Lag.figures(), SendDelay: s.SendDelay.spread(),
 		Failures: s.Failures, Failure: s.Failure, readsByNode: s.readsByNode,
 	}
 }

@@ -168,11 +168,14 @@ func (w *Window) recordRead(reader int, r *route.Result, taken time.Duration, ke
 	}
 }
 
-func (w *Window) recordWrite(id shard.ID, ok bool, due, now, trips time.Duration) {
+func (w *Window) recordWrite(id shard.ID, ok bool, due, now time.Duration, view *shardView) {
 	w.gaps[id].ended(ok, now)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.rest.WriteExcess.record(w.rest.Writes.record(ok, now-due, requestTimeout, 1)-trips, 1)
+	excess := w.rest.Writes.record(ok, now-due, requestTimeout, 1) - view.trips
+	if w.rest.WriteExcess.record(excess, 1); w.placeOf != nil && view.writer.Region() == view.region {
+		w.rest.NearExcess.record(excess, 1)
+	}
 }
 
 func (w *Window) recordLag(follower shard.NodeID, excess, oneWay time.Duration, refused bool) {
