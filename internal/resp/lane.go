@@ -22,6 +22,8 @@ type lane struct {
 	view  *view
 	shard shard.ID
 	jobs  []*job
+	// urgent says that more of the pipeline waits for these jobs.
+	urgent bool
 
 	blocker *lane             // See troubles.
 	doubts  []shard.RequestID // Writes that ended UNKNOWN and may still commit.
@@ -149,7 +151,7 @@ func (l *lane) write(ctx context.Context, writes ...shard.Write) []result {
 			unnamed = append(unnamed, *id)
 		}
 	}
-	results := l.change(ctx, l.shard, writes)
+	results := l.change(ctx, l.shard, writes, l.urgent)
 	if first := &results[0]; first.unsettled() {
 		if l.outage = first.refusal; l.outage.Code == wire.Unknown {
 			l.doubts, l.doubted = unnamed, true
@@ -197,7 +199,7 @@ func (l *lane) removeDoubts(ctx context.Context) *wire.Refusal {
 	for i, id := range l.doubts {
 		fences[i] = shard.Write{ID: id, Repeat: true, Ops: never}
 	}
-	if r := l.change(ctx, l.shard, fences)[0]; r.position == 0 && r.refusal != nil {
+	if r := l.change(ctx, l.shard, fences, true)[0]; r.position == 0 && r.refusal != nil {
 		return r.refusal
 	}
 	l.doubts = nil

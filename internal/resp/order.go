@@ -50,7 +50,7 @@ func (c *conn) lane(id shard.ID) *lane {
 	if l == nil {
 		l = &lane{backend: c.server.backend, ctx: c.server.ctx, view: &c.view, shard: id}
 	}
-	l.jobs, l.blocker = nil, c.troubles.blocker
+	l.jobs, l.urgent, l.blocker = nil, false, c.troubles.blocker
 	return l
 }
 
@@ -86,9 +86,10 @@ func (c *conn) endBatch() {
 }
 
 // runLane runs jobs of one shard.
-func (c *conn) runLane(jobs []*job) {
+func (c *conn) runLane(jobs []*job, urgent bool) {
 	c.turn.End()
 	l := c.lane(jobs[0].shard)
+	l.urgent = urgent
 	if l.jobs = jobs; slices.ContainsFunc(jobs, isOnlyReply) {
 		l.jobs = slices.DeleteFunc(slices.Clone(jobs), isOnlyReply)
 	}
@@ -137,7 +138,7 @@ func (c *conn) rereadOvertaken(jobs []*job) {
 			for n < len(jobs) && jobs[n].shard == j.shard {
 				n++
 			}
-			c.runLane(jobs[:n])
+			c.runLane(jobs[:n], false)
 		}
 		jobs = jobs[n:]
 	}

@@ -178,3 +178,16 @@ func TestCloseRefusesWhatASlowPipelineHasNoTimeFor(t *testing.T) {
 	go s.Close()
 	c.expect("the pipeline", strings.Join(c.receiveMany(2), " "), "+OK -UNAVAILABLE ... stopping")
 }
+
+func TestOnlyWritesThatOthersWaitForAreUrgent(t *testing.T) {
+	f := newFake()
+	f.intercept = func(req *wire.Request) *wire.Refusal {
+		if want := string(req.Write.Ops[0].Value) == "urgent"; req.Write.Urgent != want {
+			return invalid("Urgent is not %v", want)
+		}
+		return nil
+	}
+	c := f.connect(t)
+	c.play("SET a calm => +OK")
+	c.playAtOnce("SET a urgent => +OK\nSET b urgent => +OK\nSET a calm => +OK\nSET a calm => +OK")
+}

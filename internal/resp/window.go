@@ -109,7 +109,7 @@ func (c *conn) settle() {
 		c.stamp()
 	}
 	if !w.spread {
-		c.runLane(w.jobs)
+		c.runLane(w.jobs, c.order == acrossShards && len(c.stream.unread()) > 0)
 	} else if c.runLanes(w.jobs, (*lane).run); c.order == acrossShards {
 		c.rereadOvertaken(w.jobs)
 	}

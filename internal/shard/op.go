@@ -61,6 +61,9 @@ type Write struct {
 	// Repeat says that an earlier attempt may still be on its way. The primary
 	// then logs a failure too, so that the earlier attempt cannot succeed later.
 	Repeat bool
+	// Urgent says that more writes wait for this one's answer, so a busy primary
+	// does not hold it back to share a batch.
+	Urgent bool
 	Ops    []Op
 	// Parts, if set, make this a series: several writes to one shard that take
 	// effect in order, each in an entry of its own. ID and Repeat are then unused.
@@ -89,7 +92,7 @@ func Series(writes []Write) (all Write) {
 func (w *Write) Split() []Write {
 	writes, ops := make([]Write, len(w.Parts)), w.Ops
 	for i, part := range w.Parts {
-		writes[i], ops = Write{ID: part.ID, Repeat: true, Ops: ops[:part.Ops]}, ops[part.Ops:]
+		writes[i], ops = Write{ID: part.ID, Repeat: true, Urgent: w.Urgent, Ops: ops[:part.Ops]}, ops[part.Ops:]
 	}
 	return writes
 }

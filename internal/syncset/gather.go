@@ -27,8 +27,11 @@ type gathering struct {
 }
 
 // arrive notes a write that was logged.
-func (g *gathering) arrive(now shard.Instant, bytes int, overlaps bool) {
+func (g *gathering) arrive(now shard.Instant, bytes int, overlaps, urgent bool) {
 	g.dueAt = g.pacer.Arrive(now, overlaps)
+	if urgent {
+		bytes = fullBatchBytes
+	}
 	if g.bytes += bytes; g.bytes >= fullBatchBytes {
 		g.dueAt = now
 	}

@@ -108,7 +108,7 @@ func (s *Set) take(w *shard.Write, reply Reply) {
 	answer.reply, answer.since = reply, s.host.Now
 	p.waiters = append(p.waiters, answer)
 	if answer.bytes > 0 {
-		s.node.gathering.arrive(s.host.Now, answer.bytes, s.node.pendingBytes > 0)
+		s.node.gathering.arrive(s.host.Now, answer.bytes, s.node.pendingBytes > 0, w.Urgent)
 	}
 	p.bytes += answer.bytes
 	s.node.pendingBytes += answer.bytes

@@ -117,6 +117,7 @@ func (c *codec) requestID(v *shard.RequestID) {
 func (c *codec) write(w *shard.Write) {
 	c.requestID(&w.ID)
 	c.flag(&w.Repeat)
+	c.flag(&w.Urgent)
 	list(c, &w.Parts, shard.MaxBatchKeys)
 	for i := range w.Parts {
 		c.requestID(&w.Parts[i].ID)
