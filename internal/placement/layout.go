@@ -26,12 +26,33 @@ type Group struct {
 	// before it (T3), and the first is the region's head. The nodes meant for
 	// sync sets come last, so that they are leaves when they follow.
 	Nodes []shard.NodeID `json:"nodes"`
+	// Closing makes the group give its shards away, and then its nodes. It keeps
+	// its index, which a later group may take.
+	Closing bool `json:"closing,omitempty"`
+}
+
+// Stage is how far a shard's move has come.
+type Stage string
+
+// The stages, in order.
+const (
+	Copying   Stage = "copying"   // The other group is the target, and builds its copies.
+	Switching Stage = "switching" // The other group is the source, and gives up its seats.
+)
+
+// Move is a shard's passage between two groups. Both hold it meanwhile.
+type Move struct {
+	Stage Stage `json:"stage"` // Empty if the shard is not moving.
+	Other int   `json:"other"` // The group that is not the shard's home.
 }
 
 // Home is where one shard lives.
 type Home struct {
 	Group   int            `json:"group"`   // An index into Layout.Groups.
-	Members []shard.NodeID `json:"members"` // The first sync set, primary first.
+	Members []shard.NodeID `json:"members"` // The planned sync set, primary first.
+	// Region is where the primary belongs, while the group cannot seat it there.
+	Region shard.Region `json:"region,omitempty"`
+	Move   Move         `json:"move,omitzero"`
 }
 
 // Layout is the planner's statement of where everything should be. It is never
@@ -45,6 +66,7 @@ type Layout struct {
 	Nodes     []Node          `json:"nodes"` // Sorted by ID, as strings.
 	Groups    []Group         `json:"groups"`
 	Homes     []Home          `json:"homes"` // Indexed by shard.
+	Orders
 }
 
 // Shards returns the number of shards.
@@ -67,18 +89,40 @@ func (l *Layout) RegionOf(id shard.NodeID) shard.Region {
 	return n.Region
 }
 
-// Holders returns every node that holds a copy of the shard, in rank order.
+// Holders returns the nodes of a shard's home, in rank order. Clients read from them.
 func (l *Layout) Holders(id shard.ID) []shard.NodeID { return l.Groups[l.Homes[id].Group].Nodes }
 
-// ShardsOf returns the shards that a node holds, in order.
-func (l *Layout) ShardsOf(node shard.NodeID) []shard.ID {
-	holds := make([]bool, len(l.Groups))
-	for i, g := range l.Groups {
-		holds[i] = slices.Contains(g.Nodes, node)
+// Guests returns the nodes that also hold a shard while it moves, in rank order.
+func (l *Layout) Guests(id shard.ID) []shard.NodeID {
+	if move := l.Homes[id].Move; move.Stage != "" {
+		return l.Groups[move.Other].Nodes
 	}
-	var ids []shard.ID
+	return nil
+}
+
+// Keepers returns a shard's holders, and then its guests.
+func (l *Layout) Keepers(id shard.ID) []shard.NodeID {
+	return append(slices.Clip(l.Holders(id)), l.Guests(id)...)
+}
+
+// involves reports whether a group holds the shard, as its home or as guests.
+func (h Home) involves(group int) bool {
+	return h.Group == group || h.Move.Stage != "" && h.Move.Other == group
+}
+
+// GroupOf returns the index of a node's group, or -1. No node is in two.
+func (l *Layout) GroupOf(node shard.NodeID) int {
+	return slices.IndexFunc(l.Groups, func(g Group) bool { return slices.Contains(g.Nodes, node) })
+}
+
+// ShardsOf returns the shards that a node keeps, in order.
+func (l *Layout) ShardsOf(node shard.NodeID) []shard.ID {
+	return l.shardsIn(l.GroupOf(node))
+}
+
+func (l *Layout) shardsIn(group int) (ids []shard.ID) {
 	for id, home := range l.Homes {
-		if holds[home.Group] {
+		if home.involves(group) {
 			ids = append(ids, shard.ID(id))
 		}
 	}

@@ -11,12 +11,23 @@ import (
 // head fails, the next of them fetches the stream for all the others.
 const deputies = 3
 
-// Neighbours returns the shard's holders in a node's region, the node included,
-// in rank order.
+// treeOf returns the group with which a node holds a shard, or nil. The two groups
+// of a move have a tree each, so that neither is rearranged by it.
+func (l *Layout) treeOf(id shard.ID, node shard.NodeID) []shard.NodeID {
+	for _, group := range [...][]shard.NodeID{l.Holders(id), l.Guests(id)} {
+		if slices.Contains(group, node) {
+			return group
+		}
+	}
+	return nil
+}
+
+// Neighbours returns the nodes of a keeper's group in its region, itself included,
+// in rank order. A node that does not keep the shard has none.
 func (l *Layout) Neighbours(id shard.ID, node shard.NodeID) []shard.NodeID {
 	region := l.RegionOf(node)
 	var near []shard.NodeID
-	for _, holder := range l.Holders(id) {
+	for _, holder := range l.treeOf(id, node) {
 		if l.RegionOf(holder) == region {
 			near = append(near, holder)
 		}
@@ -55,7 +66,7 @@ func (l *Layout) Parents(id shard.ID, node shard.NodeID) []shard.NodeID {
 
 // RanksAbove reports whether parent may feed child without being a member.
 func (l *Layout) RanksAbove(id shard.ID, parent, child shard.NodeID) bool {
-	holders := l.Holders(id)
+	holders := l.treeOf(id, parent)
 	return l.RegionOf(parent) == l.RegionOf(child) && slices.Index(holders, parent) < slices.Index(holders, child)
 }
 

@@ -21,6 +21,7 @@ func Plan(spec Spec, nodes []Node) (Layout, error) {
 	layout := Layout{
 		Version: 1, Fanout: spec.Fanout, LocalSync: spec.LocalSync, Distances: spec.Distances,
 		Nodes: slices.SortedFunc(slices.Values(nodes), byID), Homes: make([]Home, spec.Shards),
+		Orders: Orders{Policy: spec.Policy()},
 	}
 	for i, n := range layout.Nodes {
 		if err := n.Check(); err != nil {
@@ -50,6 +51,10 @@ func Plan(spec Spec, nodes []Node) (Layout, error) {
 
 func byID(a, b Node) int { return cmp.Compare(a.ID, b.ID) }
 
+func byPlace(a, b Node) int {
+	return cmp.Or(byNumber(a.Region, b.Region), byNumber(a.Host, b.Host), byNumber(a.ID, b.ID))
+}
+
 // byNumber orders names so that n2 comes before n10.
 func byNumber[S ~string](a, b S) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 
@@ -57,9 +62,7 @@ func byNumber[S ~string](a, b S) int { return cmp.Or(cmp.Compare(len(a), len(b))
 // groups' shares of any region or host differ by one at most. It makes fewer
 // groups than asked if one would have too few hosts for a sync set.
 func deal(nodes []Node, count int) ([][]Node, error) {
-	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b Node) int {
-		return cmp.Or(byNumber(a.Region, b.Region), byNumber(a.Host, b.Host), byNumber(a.ID, b.ID))
-	})
+	nodes = slices.SortedFunc(slices.Values(nodes), byPlace)
 	cramped := func(group []Node) bool { return countHosts(group) < shard.FullSet }
 	if cramped(nodes) {
 		return nil, fmt.Errorf("a sync set needs %d different hosts, and the nodes are on %d", shard.FullSet, countHosts(nodes))
@@ -87,23 +90,15 @@ func countHosts(nodes []Node) int {
 }
 
 // Admit returns the layout with these nodes in it, and whether that is a change.
-// A new node becomes one more follower of the neediest group. A known node keeps
-// its group and rank, and may change the rest. No member changes.
+// A new node is in no group until Advance places it, and a removed one stays out.
+// A known node keeps its group and rank, and may change the rest.
 func Admit(layout Layout, nodes ...Node) (Layout, bool) {
-	layout.Nodes, layout.Groups = slices.Clone(layout.Nodes), slices.Clone(layout.Groups)
+	layout.Nodes = slices.Clone(layout.Nodes)
 	changed := false
 	for _, n := range nodes {
-		i, known := slices.BinarySearchFunc(layout.Nodes, n, byID)
-		switch {
-		case !known:
-			layout.addFollower(layout.neediest(n.Region), n.ID)
-			layout.Nodes = slices.Insert(layout.Nodes, i, n)
-		case layout.Nodes[i] != n:
-			layout.Nodes[i] = n
-		default:
-			continue
+		if layout.States[n.ID] != Removed && layout.putNode(n) {
+			changed = true
 		}
-		changed = true
 	}
 	if changed {
 		layout.Version++
@@ -111,38 +106,15 @@ func Admit(layout Layout, nodes ...Node) (Layout, bool) {
 	return layout, changed
 }
 
-// neediest returns the group with the fewest nodes in a region, since clients
-// read from their own region, and of those the smallest.
-func (l *Layout) neediest(region shard.Region) int {
-	best, fewest := 0, len(l.Nodes)+1
-	for g, group := range l.Groups {
-		local := 0
-		for _, id := range group.Nodes {
-			if l.RegionOf(id) == region {
-				local++
-			}
-		}
-		if local < fewest || local == fewest && len(group.Nodes) < len(l.Groups[best].Nodes) {
-			best, fewest = g, local
-		}
+// putNode adds or replaces a node, and reports whether that is a change.
+func (l *Layout) putNode(n Node) bool {
+	switch i, known := slices.BinarySearchFunc(l.Nodes, n, byID); {
+	case !known:
+		l.Nodes = slices.Insert(l.Nodes, i, n)
+	case l.Nodes[i] != n:
+		l.Nodes[i] = n
+	default:
+		return false
 	}
-	return best
-}
-
-// addFollower ranks a node below the group's followers, so that none of them
-// gets a new parent, and above the nodes that are meant for sync sets.
-func (l *Layout) addFollower(group int, id shard.NodeID) {
-	ranks := l.Groups[group].Nodes
-	at := len(ranks)
-	for _, home := range l.Homes {
-		if home.Group != group {
-			continue
-		}
-		for _, member := range home.Members {
-			if i := slices.Index(ranks[:at], member); i >= 0 {
-				at = i
-			}
-		}
-	}
-	l.Groups[group].Nodes = slices.Concat(ranks[:at], []shard.NodeID{id}, ranks[at:])
+	return true
 }

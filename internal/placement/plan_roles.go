@@ -34,12 +34,35 @@ func newChooser(spec Spec, nodes []Node) *chooser {
 
 // syncSet chooses members on different hosts, primary first.
 func (c *chooser) syncSet(group []Node) []shard.NodeID {
-	local := shard.FullSet - 1
+	members := c.seat(group, c.homeRegion(group), nil)
+	c.count(group, members)
+	return members
+}
+
+// localSeats is how many members belong in the primary's region.
+func (c *chooser) localSeats() int {
 	if c.spec.LocalSync {
-		local = shard.FullSet
+		return shard.FullSet
 	}
-	home := c.homeRegion(group, local)
-	free := slices.Clone(group)
+	return shard.FullSet - 1
+}
+
+// count notes a sync set that is drawn from these nodes.
+func (c *chooser) count(group []Node, members []shard.NodeID) {
+	for _, n := range group {
+		if slices.Contains(members, n.ID) {
+			c.seats[n.ID]++
+			c.hostLoad[n.Host]++
+		}
+	}
+	c.primaries[members[0]]++
+	c.turn++
+}
+
+// seat chooses a sync set around a region. Those in keep stay, in their order,
+// wherever no other node is better placed.
+func (c *chooser) seat(group []Node, home shard.Region, keep []shard.NodeID) []shard.NodeID {
+	local, free := c.localSeats(), slices.Clone(group)
 	var members []shard.NodeID
 	for seat := range shard.FullSet {
 		// Regions at equal distances are taken in turn after the home region.
@@ -56,6 +79,7 @@ func (c *chooser) syncSet(group []Node) []shard.NodeID {
 			return cmp.Or(
 				cmp.Compare(misplaced(a), misplaced(b)),
 				cmp.Compare(c.spec.Distances.Between(home, a.Region), c.spec.Distances.Between(home, b.Region)),
+				cmp.Compare(uint(slices.Index(keep, a.ID)), uint(slices.Index(keep, b.ID))),
 				cmp.Compare(steps(a.Region), steps(b.Region)),
 				cmp.Compare(c.seats[a.ID], c.seats[b.ID]),
 				cmp.Compare(c.primaries[a.ID], c.primaries[b.ID]),
@@ -63,28 +87,29 @@ func (c *chooser) syncSet(group []Node) []shard.NodeID {
 			)
 		})
 		members = append(members, n.ID)
-		c.seats[n.ID]++
-		c.hostLoad[n.Host]++
 		free = slices.DeleteFunc(free, func(other Node) bool { return other.Host == n.Host })
 	}
-	c.primaries[members[0]]++
-	c.turn++
 	return members
 }
 
 // homeRegion returns the next region in turn where the group has enough hosts,
 // or else the next where it has the most.
-func (c *chooser) homeRegion(group []Node, enough int) shard.Region {
+func (c *chooser) homeRegion(group []Node) shard.Region {
 	var best shard.Region
 	most := 0
 	for i := range c.regions {
 		region := c.regions[(c.turn+i)%len(c.regions)]
-		there := slices.DeleteFunc(slices.Clone(group), func(n Node) bool { return n.Region != region })
-		if hosts := min(countHosts(there), enough); hosts > most {
+		if hosts := c.hostsIn(group, region); hosts > most {
 			best, most = region, hosts
 		}
 	}
 	return best
+}
+
+// hostsIn counts a group's hosts in a region, up to as many as a primary needs there.
+func (c *chooser) hostsIn(group []Node, region shard.Region) int {
+	there := slices.DeleteFunc(slices.Clone(group), func(n Node) bool { return n.Region != region })
+	return min(countHosts(there), c.localSeats())
 }
 
 // rank orders a group whose sync sets are chosen. Every host gets one rank before

@@ -22,7 +22,8 @@ func (l *Layout) Confined(id shard.ID, members []shard.NodeID) bool {
 // Recruits returns the nodes that could join these members, given primary first.
 // The best come first: in the nearest other region if the members are confined,
 // and otherwise nearest to the primary. Among equals the lowest rank is best,
-// since it feeds the fewest followers. None shares a host with a member.
+// since it feeds the fewest followers. Those that would soon have to go are a last
+// resort. None shares a host with a member.
 func (l *Layout) Recruits(id shard.ID, members []shard.NodeID) []shard.NodeID {
 	type recruit struct {
 		node shard.NodeID
@@ -35,11 +36,14 @@ func (l *Layout) Recruits(id shard.ID, members []shard.NodeID) []shard.NodeID {
 	}
 	home, confined := l.RegionOf(members[0]), l.Confined(id, members)
 	var recruits []recruit
-	for _, holder := range slices.Backward(l.Holders(id)) {
+	for _, holder := range slices.Backward(l.Keepers(id)) {
 		n, _ := l.Node(holder)
 		cost := l.Distances.Between(home, n.Region)
 		if confined && n.Region == home {
 			cost = time.Hour
+		}
+		if l.Unwanted(id, holder) {
+			cost += time.Minute
 		}
 		if !slices.Contains(hosts, n.Host) {
 			recruits = append(recruits, recruit{holder, cost})

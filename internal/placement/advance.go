@@ -1,0 +1,155 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// absentAfter is the silence after which nothing waits for a node.
+const absentAfter = 5 * time.Second
+
+// Facts is what the planner has last heard from the nodes. They decide when a step
+// is taken. No promise rests on them, since a node frees a copy only by rule S10.
+type Facts interface {
+	// Silence is how long a node has not answered, or zero if it did when last asked.
+	Silence(node shard.NodeID) time.Duration
+	// Answered reports that a node answered when it was last asked.
+	Answered(node shard.NodeID) bool
+	// Serves reports that a node's copy of a shard is up to date.
+	Serves(node shard.NodeID, id shard.ID) bool
+	// Empty reports that a node has no copy left.
+	Empty(node shard.NodeID) bool
+	// SyncSet returns a shard's members if it takes writes, and otherwise nil.
+	SyncSet(id shard.ID) []shard.NodeID
+	// Weights gives each shard's size and load as one number, about 1 on average.
+	// It is nil until they are known.
+	Weights() []float64
+}
+
+// Advance takes the next steps toward a layout's orders, within Edit. It needs no
+// memory beyond the layout, so any planner can go on where another stopped. While
+// nodes are arriving it leaves them idle, so that they can form a group together.
+func (l *Layout) Advance(facts Facts, arriving bool) {
+	l.advanceMoves(facts)
+	l.releaseNodes(facts)
+	l.noticeDeaths(facts)
+	if !l.Policy.Paused && !arriving {
+		l.regroup(facts)
+	}
+	l.reseat(facts)
+	if !l.Policy.Paused && !arriving {
+		l.startMoves(facts)
+	}
+}
+
+// noticeDeaths keeps the state Dead up to date. When half of the nodes are silent,
+// the fault is more likely to be the planner's, and none is given up.
+func (l *Layout) noticeDeaths(facts Facts) {
+	answered := 0
+	for _, n := range l.Nodes {
+		if facts.Answered(n.ID) {
+			answered++
+		}
+	}
+	for _, n := range l.Nodes {
+		switch state := l.States[n.ID]; {
+		case state == Dead && facts.Answered(n.ID):
+			delete(l.States, n.ID)
+		case state == "" && facts.Silence(n.ID) > l.Policy.ReplaceAfter && 2*answered > len(l.Nodes):
+			l.States[n.ID] = Dead
+			delete(l.Transfers, n.ID)
+		}
+	}
+}
+
+// releaseNodes takes out of their groups the nodes that can be done without, and
+// out of the layout those that are being removed and have freed their copies.
+func (l *Layout) releaseNodes(facts Facts) {
+	l.Nodes = slices.DeleteFunc(l.Nodes, func(n Node) bool {
+		if l.States[n.ID] != Removing || l.GroupOf(n.ID) >= 0 || !facts.Empty(n.ID) && facts.Silence(n.ID) < absentAfter {
+			return false
+		}
+		l.States[n.ID] = Removed
+		return true
+	})
+	for i, g := range l.Groups {
+		if !g.Closing && !slices.ContainsFunc(g.Nodes, l.outgoing) {
+			continue
+		}
+		ids := l.shardsIn(i)
+		for _, node := range g.Nodes {
+			if !(g.Closing && len(ids) == 0 || l.outgoing(node) && l.dispensable(facts, i, ids, node)) {
+				continue
+			}
+			l.dropFollower(i, node)
+			if to, transferred := l.Transfers[node]; transferred {
+				delete(l.Transfers, node)
+				l.addFollower(to, node)
+			}
+		}
+	}
+}
+
+// dispensable reports that a group's shards have full sync sets without a node, and
+// that any node which came in its place has caught up. A dead node that has no
+// replacement stays, since it may come back with its copies.
+func (l *Layout) dispensable(facts Facts, group int, ids []shard.ID, node shard.NodeID) bool {
+	staying := l.staying(group)
+	if _, transferred := l.Transfers[node]; transferred && l.Policy.Paused || l.States[node] == Dead && len(staying) < l.Policy.groupSize() {
+		return false
+	}
+	return !slices.ContainsFunc(ids, func(id shard.ID) bool {
+		members := facts.SyncSet(id)
+		return len(members) < shard.FullSet || slices.Contains(members, node) || slices.Contains(l.Homes[id].Members, node) ||
+			l.Homes[id].Group == group && !caughtUp(facts, staying, id)
+	})
+}
+
+// expects reports that some node is in transfer to a group.
+func (l *Layout) expects(group int) bool {
+	for _, to := range l.Transfers {
+		if to == group {
+			return true
+		}
+	}
+	return false
+}
+
+// staying returns the nodes of a group that are not to leave it, in rank order.
+func (l *Layout) staying(group int) (nodes []Node) {
+	for _, id := range l.Groups[group].Nodes {
+		if n, _ := l.Node(id); !l.outgoing(id) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// caughtUp reports that all of these nodes serve a shard, but for the absent.
+func caughtUp(facts Facts, nodes []Node, id shard.ID) bool {
+	return !slices.ContainsFunc(nodes, func(n Node) bool { return !facts.Serves(n.ID, id) && facts.Silence(n.ID) < absentAfter })
+}
+
+// Unsettled returns the nodes on whose progress some step waits.
+func (l *Layout) Unsettled() (nodes []shard.NodeID) {
+	busy := make([]bool, len(l.Groups))
+	for _, home := range l.Homes {
+		if home.Move.Stage != "" {
+			busy[home.Group], busy[home.Move.Other] = true, true
+		}
+	}
+	leaving := func(node shard.NodeID) bool { return l.outgoing(node) && l.States[node] != Dead }
+	for i, g := range l.Groups {
+		if busy[i] || slices.ContainsFunc(g.Nodes, leaving) {
+			nodes = append(nodes, g.Nodes...)
+		}
+	}
+	for _, n := range l.Nodes {
+		if l.States[n.ID] == Removing && l.GroupOf(n.ID) < 0 {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
+}

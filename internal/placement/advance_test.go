@@ -1,0 +1,326 @@
+package placement
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// model is a cluster in which copies take a round to build, and primaries take one
+// Step a round. It is its planner's Facts.
+type model struct {
+	t       rapid.TB
+	layout  *Layout
+	built   *Layout // Whose copies serve.
+	members [][]shard.NodeID
+	dead    map[shard.NodeID]bool
+	weights []float64
+	moves   int
+	largest int // The bytes of the largest change to homes alone.
+}
+
+func newModel(t rapid.TB, spec Spec, nodes []Node) *model {
+	spec.Nodes = len(nodes)
+	l, err := Plan(spec, nodes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := &model{t: t, layout: &l, built: &l, dead: map[shard.NodeID]bool{}, weights: slices.Repeat([]float64{1}, spec.Shards)}
+	for _, home := range l.Homes {
+		m.members = append(m.members, slices.Clone(home.Members))
+	}
+	return m
+}
+
+func (m *model) Answered(node shard.NodeID) bool    { return !m.dead[node] }
+func (m *model) Empty(node shard.NodeID) bool       { return m.built.GroupOf(node) < 0 }
+func (m *model) SyncSet(id shard.ID) []shard.NodeID { return m.members[id] }
+func (m *model) Weights() []float64                 { return m.weights }
+
+func (m *model) Serves(node shard.NodeID, id shard.ID) bool {
+	return !m.dead[node] && (slices.Contains(m.built.Holders(id), node) || slices.Contains(m.built.Guests(id), node))
+}
+
+func (m *model) Silence(node shard.NodeID) time.Duration {
+	if m.dead[node] {
+		return time.Hour
+	}
+	return 0
+}
+
+// edit also checks that the change, sent as JSON, gives the same layout.
+func (m *model) edit(change func(*Layout) error) error {
+	next, err := m.layout.Edit(change)
+	if next == m.layout {
+		return err
+	}
+	var c Change
+	encoded, _ := json.Marshal(Diff(m.layout, next))
+	_ = json.Unmarshal(encoded, &c)
+	if applied, err := m.layout.Apply(c); err != nil || applied.Version != next.Version || !Diff(applied, next).empty() {
+		m.t.Fatalf("the change %s does not give the next layout: %v", encoded, err)
+	}
+	for id, home := range c.Homes {
+		if home.Move.Stage == Copying && m.layout.Homes[id].Move.Stage == "" {
+			m.moves++
+		}
+	}
+	if len(c.Groups) == 0 {
+		m.largest = max(m.largest, len(encoded))
+	}
+	m.layout = next
+	return nil
+}
+
+func (m *model) admit(nodes ...Node) {
+	next, _ := Admit(*m.layout, nodes...)
+	m.layout = &next
+}
+
+// round reports whether anything changed.
+func (m *model) round() bool {
+	before := m.layout
+	_ = m.edit(func(l *Layout) error { l.Advance(m, false); return nil })
+	changed := m.layout != before || m.built != before
+	m.built = before
+	for i := range m.members {
+		changed = m.step(shard.ID(i)) || changed
+		m.check(shard.ID(i))
+	}
+	return changed
+}
+
+func (m *model) step(id shard.ID) bool {
+	members := m.members[id]
+	if slices.Equal(members, m.layout.Homes[id].Members) {
+		return false
+	}
+	steps, _ := m.layout.Steps(id, members)
+	for _, s := range steps {
+		switch {
+		case !m.Serves(s.Node, id):
+			continue
+		case s.Replaces == "":
+			i := slices.Index(members, s.Node)
+			members[0], members[i] = members[i], members[0]
+		default:
+			members[slices.Index(members, s.Replaces)] = s.Node
+		}
+		return true
+	}
+	return false
+}
+
+func (m *model) check(id shard.ID) {
+	l, members := m.layout, m.members[id]
+	for i, node := range slices.Concat(members, l.Homes[id].Members) {
+		if !slices.Contains(l.Holders(id), node) && (i >= len(members) || !slices.Contains(l.Guests(id), node)) {
+			m.t.Fatalf("shard %d has the members %v and the home %+v, and %s does not keep it", id, members, l.Homes[id], node)
+		}
+	}
+	if l.SameHost(members[0], members[1]) || l.SameHost(members[0], members[2]) || l.SameHost(members[1], members[2]) {
+		m.t.Fatalf("the members %v share a host", members)
+	}
+}
+
+// settle requires the layout to come to rest, with every order carried out.
+func (m *model) settle() {
+	for rounds := 0; m.round(); rounds++ {
+		if rounds > 1000 {
+			m.t.Fatalf("the layout never rests: %+v", m.layout)
+		}
+	}
+	l := m.layout
+	for _, n := range l.Nodes {
+		if state, group := l.States[n.ID], l.GroupOf(n.ID); state == Removing || state == Drained && group >= 0 || state == "" && group < 0 {
+			m.t.Fatalf("%s is %q in group %d: %+v", n.ID, state, group, l)
+		}
+	}
+	for id, home := range l.Homes {
+		members := m.members[id]
+		planned := members[0] == home.Members[0] && slices.Contains(members, home.Members[1]) && slices.Contains(members, home.Members[2])
+		if home.Move.Stage != "" || !planned || l.Groups[home.Group].Closing || len(l.Transfers) > 0 {
+			m.t.Fatalf("shard %d has the members %v and the home %+v: %+v", id, members, home, l)
+		}
+	}
+}
+
+// shares returns how many shards each open group has, in rising order.
+func (m *model) shares() (shards []int) {
+	for i, g := range m.layout.Groups {
+		if !g.Closing {
+			shards = append(shards, len(m.layout.shardsIn(i)))
+		}
+	}
+	slices.Sort(shards)
+	return shards
+}
+
+func (m *model) retire(state State, nodes ...Node) {
+	for _, n := range nodes {
+		if err := m.edit(func(l *Layout) error { return l.Retire(state, n.ID) }); err != nil {
+			m.t.Fatal(err)
+		}
+	}
+}
+
+func TestAnyOrdersAreCarriedOut(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		perHost := rapid.IntRange(1, 3).Draw(t, "perHost")
+		fleet := planFleet(48, rapid.IntRange(1, 4).Draw(t, "regions"), perHost)
+		known := rapid.IntRange(3*perHost, 24).Draw(t, "nodes")
+		m := newModel(t, Spec{
+			Shards: rapid.IntRange(1, 20).Draw(t, "shards"), Followers: rapid.IntRange(0, known-3).Draw(t, "followers"),
+			SyncSets: rapid.IntRange(1, 3).Draw(t, "sets"), LocalSync: rapid.Bool().Draw(t, "local"),
+		}, fleet[:known])
+		if m.round() {
+			t.Fatalf("a first plan was changed: %+v", Diff(m.built, m.layout))
+		}
+		for range rapid.IntRange(1, 12).Draw(t, "orders") {
+			node, policy := fleet[rapid.IntRange(0, known-1).Draw(t, "node")].ID, m.layout.Policy
+			switch rapid.IntRange(0, 4).Draw(t, "order") {
+			case 0:
+				known = rapid.IntRange(known, len(fleet)).Draw(t, "grow")
+			case 1:
+				_ = m.edit(func(l *Layout) error { return l.Retire(Drained, node) })
+			case 2:
+				_ = m.edit(func(l *Layout) error { return l.Retire(Removing, node) })
+			case 3:
+				_ = m.edit(func(l *Layout) error { return l.Restore(node) })
+			default:
+				policy.Followers = rapid.IntRange(0, 12).Draw(t, "followers")
+				_ = m.edit(func(l *Layout) error { return l.SetPolicy(policy) })
+			}
+			m.admit(fleet[:known]...)
+			for range rapid.IntRange(0, 12).Draw(t, "rounds") {
+				m.round()
+			}
+		}
+		m.settle()
+		if shares := m.shares(); shares[len(shares)-1]-shares[0] > 1 {
+			t.Fatalf("the groups have %v shards", shares)
+		}
+	})
+}
+
+func TestDoublingMovesHalfOfTheShards(t *testing.T) {
+	fleet := planFleet(504, 6, 1)
+	m := newModel(t, Spec{Shards: 344, Followers: 60}, fleet[:252])
+	m.admit(fleet...)
+	m.settle()
+	if shares := m.shares(); len(shares) != 8 || shares[7]-shares[0] > 2 || m.moves > 172 {
+		t.Errorf("%d moves left the groups with %v shards", m.moves, shares)
+	}
+}
+
+func TestNewGroupTakesItsShareOfEveryRegion(t *testing.T) {
+	fleet := planFleet(12, 3, 1)
+	for i := range fleet[6:] {
+		fleet[6+i].Region = "r0"
+	}
+	m := newModel(t, Spec{Shards: 4, Followers: 3}, fleet[:6])
+	m.admit(fleet...)
+	m.settle()
+	for _, team := range newRoster(m.layout).teams {
+		if team.regions["r0"] != 4 || team.regions["r1"] != 1 || team.regions["r2"] != 1 {
+			t.Errorf("group %d has the regions %v", team.index, team.regions)
+		}
+	}
+}
+
+func TestPrimariesReturnToAnUndrainedRegion(t *testing.T) {
+	fleet := planFleet(9, 3, 1)
+	m := newModel(t, Spec{Shards: 1, Followers: 6}, fleet)
+	m.retire(Drained, fleet[0], fleet[3], fleet[6])
+	if m.settle(); m.layout.RegionOf(m.members[0][0]) == "r0" {
+		t.Fatalf("the members are %v", m.members[0])
+	}
+	_ = m.edit(func(l *Layout) error { return l.Restore("n0", "n3", "n6") })
+	if m.settle(); m.layout.RegionOf(m.members[0][0]) != "r0" {
+		t.Errorf("the members are %v", m.members[0])
+	}
+}
+
+func TestDeadNodeStaysUntilASpareReplacesIt(t *testing.T) {
+	fleet := planFleet(11, 1, 1)
+	m := newModel(t, Spec{Shards: 2, Followers: 2}, fleet[:10])
+	victim := m.layout.Homes[0].Members[1]
+	m.dead[victim] = true
+	if m.settle(); m.layout.States[victim] != Dead || m.layout.GroupOf(victim) != 0 || slices.Contains(m.members[0], victim) {
+		t.Fatalf("%s died, and the layout is %+v", victim, m.layout)
+	}
+	m.admit(fleet...)
+	if m.settle(); m.layout.GroupOf(victim) >= 0 || m.layout.GroupOf("n10") != 0 {
+		t.Errorf("%s was not replaced: %+v", victim, m.layout)
+	}
+}
+
+func TestPlannerThatHearsFewNodesGivesUpNone(t *testing.T) {
+	m := newModel(t, Spec{Shards: 2, Followers: 3}, planFleet(6, 1, 1))
+	m.dead = map[shard.NodeID]bool{"n0": true, "n1": true, "n2": true}
+	if m.round() {
+		t.Errorf("the layout became %+v", m.layout)
+	}
+}
+
+func TestHeavyShardGetsLessCompany(t *testing.T) {
+	m := newModel(t, Spec{Shards: 12}, planFleet(6, 1, 1))
+	m.weights[0] = 7
+	if m.settle(); !slices.Equal(m.shares(), []int{3, 9}) {
+		t.Errorf("the groups have %v shards", m.shares())
+	}
+	moves := m.moves
+	for _, noise := range []float64{7.8, 6.2} {
+		m.weights[0] = noise
+		if m.settle(); m.moves != moves {
+			t.Errorf("a weight of %v moved a shard", noise)
+		}
+	}
+}
+
+func TestPauseAndThrottle(t *testing.T) {
+	fleet := planFleet(6, 1, 1)
+	m := newModel(t, Spec{Shards: 16}, fleet[:3])
+	pause := func(paused bool) {
+		_ = m.edit(func(l *Layout) error { l.Policy.Paused, l.Policy.Moves = paused, 2; return nil })
+	}
+	pause(false)
+	m.admit(fleet...)
+	m.round()
+	pause(true)
+	if m.settle(); !slices.Equal(m.shares(), []int{2, 14}) {
+		t.Errorf("paused, the groups have %v shards", m.shares())
+	}
+	pause(false)
+	if m.settle(); !slices.Equal(m.shares(), []int{8, 8}) {
+		t.Errorf("resumed, the groups have %v shards", m.shares())
+	}
+}
+
+// BenchmarkGrow adds one group to 47, and BenchmarkApply is each node's cost for a step of that.
+func BenchmarkGrow(b *testing.B) {
+	fleet := planFleet(3024, 6, 10)
+	for b.Loop() {
+		m := newModel(b, Spec{Shards: 4096, Followers: 60}, fleet[:2961])
+		m.admit(fleet...)
+		m.settle()
+		b.ReportMetric(float64(m.moves), "moves")
+		b.ReportMetric(float64(m.layout.Version), "layouts")
+		b.ReportMetric(float64(m.largest), "bytes/change")
+	}
+}
+
+func BenchmarkApply(b *testing.B) {
+	l := mustPlan(b, Spec{Shards: 4096, Followers: 60}, planFleet(3024, 6, 10))
+	change := Change{From: 1, Version: 2, Homes: map[shard.ID]Home{7: l.Homes[8]}}
+	for b.Loop() {
+		if _, err := l.Apply(change); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

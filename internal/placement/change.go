@@ -1,0 +1,102 @@
+package placement
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// ErrOtherBase reports a Change that does not follow the layout that it was given.
+var ErrOtherBase = errors.New("the change is for another layout")
+
+// Change is the difference between two layouts. A shard's move takes about a
+// hundred bytes of it, however large the cluster is.
+type Change struct {
+	From    uint64            `json:"from"`
+	Version uint64            `json:"version"`
+	Nodes   []Node            `json:"nodes,omitempty"` // New or changed.
+	Gone    []shard.NodeID    `json:"gone,omitempty"`
+	Groups  map[int]Group     `json:"groups,omitempty"`
+	Homes   map[shard.ID]Home `json:"homes,omitempty"`
+	Orders  *Orders           `json:"orders,omitempty"`
+}
+
+// Diff returns what makes next out of an earlier layout of its cluster.
+func Diff(old, next *Layout) Change {
+	c := Change{From: old.Version, Version: next.Version, Groups: map[int]Group{}, Homes: map[shard.ID]Home{}}
+	if !slices.Equal(old.Nodes, next.Nodes) {
+		c.Nodes = slices.DeleteFunc(slices.Clone(next.Nodes), func(n Node) bool { was, _ := old.Node(n.ID); return was == n })
+		for _, n := range old.Nodes {
+			if _, stays := next.Node(n.ID); !stays {
+				c.Gone = append(c.Gone, n.ID)
+			}
+		}
+	}
+	for i, g := range next.Groups {
+		if i >= len(old.Groups) || g.Closing != old.Groups[i].Closing || !slices.Equal(g.Nodes, old.Groups[i].Nodes) {
+			c.Groups[i] = g
+		}
+	}
+	for id, h := range next.Homes {
+		if was := old.Homes[id]; h.Group != was.Group || h.Move != was.Move || h.Region != was.Region || !slices.Equal(h.Members, was.Members) {
+			c.Homes[shard.ID(id)] = h
+		}
+	}
+	if old.Policy != next.Policy || !maps.Equal(old.States, next.States) || !maps.Equal(old.Transfers, next.Transfers) {
+		c.Orders = &next.Orders
+	}
+	return c
+}
+
+func (c Change) empty() bool {
+	return len(c.Nodes)+len(c.Gone)+len(c.Groups)+len(c.Homes) == 0 && c.Orders == nil
+}
+
+// Apply returns the layout after some changes in a row.
+func (l *Layout) Apply(changes ...Change) (*Layout, error) {
+	next := l.clone()
+	for _, c := range changes {
+		if c.From != next.Version {
+			return nil, ErrOtherBase
+		}
+		next.Version = c.Version
+		for _, n := range c.Nodes {
+			next.putNode(n)
+		}
+		if len(c.Gone) > 0 {
+			next.Nodes = slices.DeleteFunc(next.Nodes, func(n Node) bool { return slices.Contains(c.Gone, n.ID) })
+		}
+		for _, i := range slices.Sorted(maps.Keys(c.Groups)) {
+			if i == len(next.Groups) {
+				next.Groups = append(next.Groups, Group{})
+			}
+			if i < 0 || i >= len(next.Groups) {
+				return nil, ErrOtherBase
+			}
+			next.Groups[i] = c.Groups[i]
+		}
+		for id, home := range c.Homes {
+			if int(id) >= len(next.Homes) {
+				return nil, ErrOtherBase
+			}
+			next.Homes[id] = home
+		}
+		if c.Orders != nil {
+			next.Orders = *c.Orders
+		}
+	}
+	return next, nil
+}
+
+// Concerns reports whether a change to a layout matters to a node's own copies,
+// or to whom it can reach.
+func (c Change) Concerns(old *Layout, node shard.NodeID) bool {
+	for id, home := range c.Homes {
+		if group := old.GroupOf(node); home.involves(group) || old.Homes[id].involves(group) {
+			return true
+		}
+	}
+	return len(c.Nodes)+len(c.Gone)+len(c.Groups) > 0 || c.Orders != nil
+}

@@ -1,0 +1,139 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// A move must narrow the gap between two groups by more than this many average
+// shards, plus this share of an average group. So noise moves nothing back and forth.
+const (
+	leastGain      = 0.25
+	leastGainShare = 0.02
+)
+
+// advanceMoves takes each moving shard to its next stage, once it is ready for that.
+func (l *Layout) advanceMoves(facts Facts) {
+	groups := l.plannedSets()
+	c := l.chooser(groups)
+	for i, home := range l.Homes {
+		id, other := shard.ID(i), home.Move.Other
+		switch home.Move.Stage {
+		case Copying:
+			if l.Groups[other].Closing && l.atHome(id, facts.SyncSet(id)) {
+				l.Homes[id].Move = Move{}
+			} else if !l.Groups[other].Closing && caughtUp(facts, l.staying(other), id) {
+				l.settleIn(facts, id, other, groups, c)
+			}
+		case Switching:
+			if l.atHome(id, facts.SyncSet(id)) {
+				l.Homes[id].Move = Move{}
+			} else if l.Groups[home.Group].Closing && !l.Groups[other].Closing {
+				l.settleIn(facts, id, other, groups, c)
+			}
+		}
+	}
+}
+
+// atHome reports that a shard has a full sync set, and no guest in it.
+func (l *Layout) atHome(id shard.ID, members []shard.NodeID) bool {
+	return len(members) == shard.FullSet && !slices.ContainsFunc(members, func(n shard.NodeID) bool { return !slices.Contains(l.Holders(id), n) })
+}
+
+// burden is what a group will hold when the moves under way have ended.
+type burden struct {
+	group    int
+	weight   float64
+	moves    int
+	movables []shard.ID
+}
+
+// startMoves empties the closing groups, and evens out the others' weights.
+func (l *Layout) startMoves(facts Facts) {
+	weights := facts.Weights()
+	if weights == nil {
+		return
+	}
+	all, mean := l.burdens(facts, weights)
+	targets := slices.DeleteFunc(slices.Clone(all), func(b *burden) bool {
+		return l.Groups[b.group].Closing || l.expects(b.group) || !l.running(facts, b.group)
+	})
+	full := func(b *burden) bool { return b.moves >= l.Policy.Moves }
+	lighter := func(a, b *burden) int { return cmp.Compare(a.weight, b.weight) }
+	for sources := slices.Clone(all); ; {
+		sources, targets = slices.DeleteFunc(sources, full), slices.DeleteFunc(targets, full)
+		if len(sources) == 0 || len(targets) == 0 {
+			return
+		}
+		to := slices.MinFunc(targets, lighter)
+		from := slices.MaxFunc(sources, func(a, b *burden) int {
+			return cmp.Or(first(l.Groups[b.group].Closing, l.Groups[a.group].Closing), lighter(a, b))
+		})
+		i := from.choose(to, weights, mean, l.Groups[from.group].Closing)
+		if i < 0 {
+			sources = slices.DeleteFunc(sources, func(b *burden) bool { return b == from })
+			continue
+		}
+		id := from.movables[i]
+		l.Homes[id].Move = Move{Stage: Copying, Other: to.group}
+		from.movables = slices.Delete(from.movables, i, i+1)
+		from.weight, from.moves, to.weight, to.moves = from.weight-weights[id], from.moves+1, to.weight+weights[id], to.moves+1
+	}
+}
+
+// running reports that a group answers on enough hosts for a sync set.
+func (l *Layout) running(facts Facts, group int) bool {
+	var nodes []Node
+	for _, id := range l.Groups[group].Nodes {
+		if n, _ := l.Node(id); facts.Answered(id) {
+			nodes = append(nodes, n)
+		}
+	}
+	return countHosts(nodes) >= shard.FullSet
+}
+
+// burdens returns each group's burden, and the mean weight of an open group.
+func (l *Layout) burdens(facts Facts, weights []float64) (all []*burden, mean float64) {
+	open := 0
+	for i, g := range l.Groups {
+		if all = append(all, &burden{group: i}); !g.Closing {
+			open++
+		}
+	}
+	for id, home := range l.Homes {
+		b := all[home.Group]
+		if home.Move.Stage != "" {
+			b.moves++
+			all[home.Move.Other].moves++
+		} else if facts.SyncSet(shard.ID(id)) != nil {
+			b.movables = append(b.movables, shard.ID(id))
+		}
+		if home.Move.Stage == Copying {
+			b = all[home.Move.Other]
+		}
+		b.weight += weights[id]
+		mean += weights[id] / float64(open)
+	}
+	return all, mean
+}
+
+// choose returns the index of the shard whose move would leave two groups closest,
+// or -1. Only a group above the mean gives, and only one below it takes, so that no
+// shard makes a stop on its way.
+func (b *burden) choose(to *burden, weights []float64, mean float64, closing bool) int {
+	if to.weight >= mean || !closing && b.weight <= mean && to.weight > 0 {
+		return -1
+	}
+	best, gap := -1, b.weight-to.weight
+	left := func(i int) float64 { return math.Abs(gap - 2*weights[b.movables[i]]) }
+	for i, id := range b.movables {
+		worthwhile := closing || min(weights[id], gap-weights[id]) > leastGain && gap-weights[id] > leastGain+leastGainShare*mean
+		if worthwhile && (best < 0 || left(i) <= left(best)) {
+			best = i
+		}
+	}
+	return best
+}

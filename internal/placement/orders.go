@@ -1,0 +1,140 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// A new cluster's policy.
+const (
+	DefaultMoves        = 4
+	DefaultReplaceAfter = 10 * time.Minute
+	// MinReplaceAfter outlasts a restart, and the time that it takes to notice one.
+	MinReplaceAfter = 5 * time.Second
+)
+
+// Orders is what the planner works toward. It is part of the layout, so it outlasts
+// the planner and the control store, and any node can show it.
+type Orders struct {
+	Policy Policy                 `json:"policy,omitzero"`
+	States map[shard.NodeID]State `json:"states,omitempty"`
+	// Transfers gives the next group of each node that is about to change its own.
+	Transfers map[shard.NodeID]int `json:"transfers,omitempty"`
+}
+
+// Policy is what an operator may change while the cluster runs.
+type Policy struct {
+	Followers    int           `json:"followers"`
+	SyncSets     int           `json:"sync_sets"`
+	Moves        int           `json:"moves"` // The shards that one group gives or takes at a time.
+	ReplaceAfter time.Duration `json:"replace_after_ns"`
+	Paused       bool          `json:"paused,omitempty"` // No new copy is started.
+}
+
+// Policy returns the policy that a cluster of this shape starts with.
+func (s Spec) Policy() Policy {
+	return Policy{Followers: s.Followers, SyncSets: s.WithDefaults().SyncSets, Moves: DefaultMoves, ReplaceAfter: DefaultReplaceAfter}
+}
+
+func (p Policy) groupSize() int { return shard.FullSet + p.Followers }
+
+// State is why a node should have no role. A node in service has none.
+type State string
+
+// The states.
+const (
+	Dead     State = "dead" // Silent for longer than Policy.ReplaceAfter. It ends with an answer.
+	Drained  State = "drained"
+	Removing State = "removing"
+	Removed  State = "removed" // No longer among the layout's nodes, and not admitted again.
+)
+
+// Unwanted reports that a node should give up any seat that it has in a shard.
+func (l *Layout) Unwanted(id shard.ID, node shard.NodeID) bool {
+	return l.outgoing(node) || !slices.Contains(l.Holders(id), node)
+}
+
+// outgoing reports that a node is to leave its group.
+func (l *Layout) outgoing(node shard.NodeID) bool {
+	_, transferred := l.Transfers[node]
+	return transferred || l.States[node] != ""
+}
+
+// Edit returns the next version of a layout, or the layout itself if change leaves
+// it as it was. change may replace the lists in a Group or Home, but not alter them.
+func (l *Layout) Edit(change func(*Layout) error) (*Layout, error) {
+	next := l.clone()
+	if err := change(next); err != nil || Diff(l, next).empty() {
+		return l, err
+	}
+	next.Version = l.Version + 1
+	return next, nil
+}
+
+func (l *Layout) clone() *Layout {
+	next := *l
+	next.Nodes, next.Groups, next.Homes = slices.Clone(l.Nodes), slices.Clone(l.Groups), slices.Clone(l.Homes)
+	next.States, next.Transfers = map[shard.NodeID]State{}, map[shard.NodeID]int{}
+	maps.Copy(next.States, l.States)
+	maps.Copy(next.Transfers, l.Transfers)
+	return &next
+}
+
+// inService returns the nodes that have no state.
+func (l *Layout) inService() []Node {
+	return slices.DeleteFunc(slices.Clone(l.Nodes), func(n Node) bool { return l.States[n.ID] != "" })
+}
+
+// Retire gives nodes the state Drained or Removing, within Edit. It refuses to
+// leave too few hosts for a sync set.
+func (l *Layout) Retire(state State, nodes ...shard.NodeID) error {
+	for _, node := range nodes {
+		if _, known := l.Node(node); !known && l.States[node] != Removed {
+			return fmt.Errorf("the cluster has no node %q", node)
+		}
+		if now := l.States[node]; now != Removed && now != Removing {
+			l.States[node] = state
+		}
+		delete(l.Transfers, node)
+	}
+	if hosts := countHosts(l.inService()); hosts < shard.FullSet {
+		return fmt.Errorf("that would leave nodes on %d hosts, and a sync set needs %d; add a node first", hosts, shard.FullSet)
+	}
+	return nil
+}
+
+// Restore undoes Retire, within Edit.
+func (l *Layout) Restore(nodes ...shard.NodeID) error {
+	for _, node := range nodes {
+		if _, known := l.Node(node); !known && l.States[node] != Removed {
+			return fmt.Errorf("the cluster has no node %q", node)
+		}
+		if l.States[node] != Dead {
+			delete(l.States, node)
+		}
+	}
+	return nil
+}
+
+// SetPolicy changes the policy, within Edit. More followers may need fewer groups.
+func (l *Layout) SetPolicy(p Policy) error {
+	nodes := len(l.inService())
+	switch {
+	case p.Followers != l.Policy.Followers && (p.Followers < 0 || p.Followers > nodes-shard.FullSet):
+		return fmt.Errorf("with %d nodes in service a shard can have 0 to %d followers, not %d", nodes, nodes-shard.FullSet, p.Followers)
+	case p.Moves < 1:
+		return errors.New("a group must be allowed at least 1 move at a time; pause to allow none")
+	case p.ReplaceAfter < MinReplaceAfter:
+		return fmt.Errorf("a node must be silent for at least %v before it is replaced, not %v", MinReplaceAfter, p.ReplaceAfter)
+	}
+	more := p.Followers > l.Policy.Followers
+	if l.Policy = p; more {
+		newRoster(l).closeDownTo(nodes / p.groupSize())
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// plannedSet is a planned sync set, and the shards that share it.
+type plannedSet struct {
+	Home
+	shards []shard.ID
+}
+
+// plannedSets returns the sync sets of each group.
+func (l *Layout) plannedSets() [][]plannedSet {
+	groups := make([][]plannedSet, len(l.Groups))
+	for id, home := range l.Homes {
+		sets := groups[home.Group]
+		i := slices.IndexFunc(sets, func(s plannedSet) bool { return s.Region == home.Region && slices.Equal(s.Members, home.Members) })
+		if i < 0 {
+			i, sets = len(sets), append(sets, plannedSet{Home: home})
+		}
+		sets[i].shards = append(sets[i].shards, shard.ID(id))
+		groups[home.Group] = sets
+	}
+	return groups
+}
+
+// chooser returns one that knows of these sync sets.
+func (l *Layout) chooser(groups [][]plannedSet) *chooser {
+	c := newChooser(Spec{LocalSync: l.LocalSync, Distances: l.Distances}, l.Nodes)
+	for group, sets := range groups {
+		for _, set := range sets {
+			c.count(l.staying(group), set.Members)
+		}
+	}
+	return c
+}
+
+// eligible returns the nodes of a group that may have a seat in a shard, with the
+// lowest follower first. They are those that serve it, and the seated.
+func (l *Layout) eligible(facts Facts, group int, id shard.ID, seated []shard.NodeID) []Node {
+	nodes := slices.DeleteFunc(l.staying(group), func(n Node) bool { return !facts.Serves(n.ID, id) && !slices.Contains(seated, n.ID) })
+	slices.Reverse(nodes)
+	return nodes
+}
+
+// reseat gives the seats of outgoing nodes to others, and brings each planned
+// sync set back to the regions where it belongs.
+func (l *Layout) reseat(facts Facts) {
+	groups := l.plannedSets()
+	c := l.chooser(groups)
+	for _, set := range slices.Concat(groups...) {
+		seated := set.Members
+		if slices.ContainsFunc(set.shards, func(id shard.ID) bool { return l.pressed(id, facts.SyncSet(id)) }) {
+			// A node that has to go cannot wait for an absent one to take its seat.
+			seated = slices.DeleteFunc(slices.Clone(seated), func(n shard.NodeID) bool { return facts.Silence(n) >= absentAfter })
+		}
+		nodes := l.eligible(facts, set.Group, set.shards[0], seated)
+		if countHosts(nodes) < shard.FullSet {
+			continue
+		}
+		wanted := cmp.Or(set.Region, l.RegionOf(set.Members[0]))
+		region := c.refuge(nodes, wanted, l.RegionOf(set.Members[0]))
+		members := c.seat(nodes, region, set.Members)
+		if slices.Equal(members, set.Members) {
+			continue
+		}
+		if c.count(nodes, members); region == wanted {
+			wanted = ""
+		}
+		for _, id := range set.shards {
+			l.Homes[id].Members, l.Homes[id].Region = members, wanted
+		}
+	}
+}
+
+// refuge returns the region with enough hosts for a primary, or else with the most.
+// Of equals it prefers the wanted one, then the present one, then the nearest.
+func (c *chooser) refuge(group []Node, wanted, present shard.Region) shard.Region {
+	hosts := map[shard.Region]int{}
+	for _, region := range c.regions {
+		hosts[region] = c.hostsIn(group, region)
+	}
+	return slices.MinFunc(c.regions, func(a, b shard.Region) int {
+		return cmp.Or(
+			cmp.Compare(hosts[b], hosts[a]), first(a == wanted, b == wanted), first(a == present, b == present),
+			cmp.Compare(c.spec.Distances.Between(wanted, a), c.spec.Distances.Between(wanted, b)),
+		)
+	})
+}
+
+// pressed reports that one of a shard's members has to go.
+func (l *Layout) pressed(id shard.ID, members []shard.NodeID) bool {
+	return slices.ContainsFunc(members, func(n shard.NodeID) bool { return l.Unwanted(id, n) })
+}
+
+// settleIn makes a group a shard's home, in the sync set with the fewest shards or
+// in a new one. It does nothing if too few of the group's copies serve.
+func (l *Layout) settleIn(facts Facts, id shard.ID, group int, groups [][]plannedSet, c *chooser) {
+	nodes := l.eligible(facts, group, id, nil)
+	if len(groups[group]) < l.Policy.SyncSets && countHosts(nodes) >= shard.FullSet {
+		groups[group] = append(groups[group], plannedSet{Home: Home{Members: c.syncSet(nodes)}})
+	}
+	if len(groups[group]) == 0 {
+		return
+	}
+	set := &groups[group][0]
+	for i := range groups[group] {
+		if other := &groups[group][i]; len(other.shards) < len(set.shards) {
+			set = other
+		}
+	}
+	if countHosts(nodes) < shard.FullSet && slices.ContainsFunc(set.Members, func(n shard.NodeID) bool { return !facts.Serves(n, id) }) {
+		return
+	}
+	set.shards = append(set.shards, id)
+	l.Homes[id] = Home{Group: group, Members: set.Members, Region: set.Region, Move: Move{Stage: Switching, Other: l.Homes[id].Group}}
+}
