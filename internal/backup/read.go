@@ -56,16 +56,17 @@ func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (ori
 	if floor.Err != nil {
 		return origin{}, fmt.Errorf("learn how far shard %d has committed: %w", id, floor.Err)
 	}
-	located := c.router.Do(ctx, &wire.Request{Verb: wire.Locate, Shard: id}, route.Plan{})
-	if located.Err != nil {
-		return origin{}, fmt.Errorf("locate shard %d: %w", id, located.Err)
-	}
-	config := located.Response.Config
 	var last error
 	for pass := range maxPasses {
 		if err := sleep(ctx, time.Duration(pass)*passPause); err != nil {
 			return origin{}, err
 		}
+		// This also brings the layout up to date, if the shard has moved.
+		located := c.router.Do(ctx, &wire.Request{Verb: wire.Locate, Shard: id}, route.Plan{})
+		if located.Err != nil {
+			return origin{}, fmt.Errorf("locate shard %d: %w", id, located.Err)
+		}
+		config := located.Response.Config
 		spare := false
 		for _, node := range c.donors(id, config) {
 			if _, member := config.Listed(node); spare && (member || c.hasFailed(node)) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -82,7 +83,7 @@ func dial(t testing.TB, o Options) *Client {
 
 func testNode(i int) placement.Node {
 	name := fmt.Sprint("n", i)
-	return placement.Node{ID: shard.NodeID(name), Region: shard.Region(fmt.Sprint("r", i%6)), Host: name, Addr: fmt.Sprintf("10.0.%d.%d:7016", i/250, i%250)}
+	return placement.Node{ID: shard.NodeID(name), Region: shard.Region(fmt.Sprint("r", i%6)), Host: name, Addr: "no-port-so-never-dialled-" + name}
 }
 
 // join registers nodes from up to to, each with its number plus one as its boot.
@@ -97,11 +98,11 @@ func join(t testing.TB, c *Client, from, to int) {
 // watch returns a function that waits for a layout with this many nodes.
 func watch(t testing.TB, c *Client) func(nodes int) *placement.Layout {
 	var latest atomic.Pointer[placement.Layout]
-	background(t, func(ctx context.Context) { c.WatchLayout(ctx, 0, latest.Store) })
+	background(t, func(ctx context.Context) { c.WatchLayout(ctx, nil, latest.Store) })
 	return func(nodes int) *placement.Layout {
 		t.Helper()
 		eventually(t, func() error {
-			if l := latest.Load(); l == nil || len(l.Nodes) != nodes {
+			if l := latest.Load(); l == nil || len(l.Nodes) != nodes || slices.ContainsFunc(l.Nodes, func(n placement.Node) bool { return l.GroupOf(n.ID) < 0 }) {
 				return fmt.Errorf("no layout has %d nodes", nodes)
 			}
 			return nil
@@ -245,7 +246,7 @@ func TestPlannerResumesItsDraft(t *testing.T) {
 	want[0] = swapped[0]
 	// This is what a crash among the configs leaves, with a node that came
 	// meanwhile and that a new plan would make the primary.
-	early := registration{Node: placement.Node{ID: "a", Region: "r0", Host: "a", Addr: "a:1"}, Boot: 9}
+	early := registration{Node: placement.Node{ID: "a", Region: "r0", Host: "a", Addr: "no-port"}, Boot: 9}
 	_, err = c.guarded(t.Context(), clientv3.OpDelete(layoutKey), clientv3.OpPut(draftKey, encodeLayout(first)),
 		clientv3.OpDelete(configKey(3)), clientv3.OpPut(nodePrefix+"a", marshal(early)))
 	must(t, err)

@@ -10,14 +10,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/survey"
 )
 
 // ErrSpec reports a spec that is missing, or contradicts the stored one.
@@ -25,14 +26,9 @@ var ErrSpec = errors.New("wrong cluster shape")
 
 var errNoSpec = fmt.Errorf("%w: a new cluster needs at least --nodes", ErrSpec)
 
-const (
-	clusterIDLetters = 16
-	// admitEvery spaces out new layouts, since every node reads each one.
-	// Registrations that arrive meanwhile share the next.
-	admitEvery = 250 * time.Millisecond
-)
+const clusterIDLetters = 16
 
-// planner makes the first layout and admits later nodes. Each of its writes is a
+// planner makes the first layout and every later one. Each of its writes is a
 // compare-and-swap, and it starts from what the store holds. So it may crash at
 // any step, and two planners at once only waste work.
 type planner struct {
@@ -41,6 +37,10 @@ type planner struct {
 	cluster shard.ClusterID
 	spec    placement.Spec
 	stuck   string // The last reason logged for having no plan.
+
+	credentials *auth.Credentials
+	scout       *survey.Scout // It outlasts a failed call, and so do the silences that it has timed.
+	scouted     shard.ClusterID
 }
 
 // RunPlanner plans in an etcd that someone else runs, until ctx ends. A nil spec
@@ -60,7 +60,7 @@ func runPlanner(ctx context.Context, store Options, spec *placement.Spec, log *s
 		return err
 	}
 	defer client.Close()
-	p := &planner{client: client, log: log}
+	p := &planner{client: client, log: log, credentials: store.Credentials}
 	founding, founded := context.WithCancel(ctx)
 	defer founded()
 	retry(founding, func() {
@@ -129,6 +129,7 @@ func contradiction(stored, want placement.Spec) error {
 
 // run plans until ctx ends.
 func (p *planner) run(ctx context.Context) {
+	defer p.dismissScout()
 	retry(ctx, func() {
 		err := p.followNodes(ctx)
 		if errors.Is(err, errBadValue) || errors.Is(err, ErrNoCluster) || errors.Is(err, ErrLost) {
@@ -166,7 +167,7 @@ func (p *planner) followNodes(ctx context.Context) error {
 				layout, err = p.begin(ctx, known)
 			}
 			if layout != nil {
-				layout, err = p.admit(ctx, layout, known)
+				return p.tend(ctx, layout, known, latest)
 			}
 			if err != nil {
 				return err
@@ -187,11 +188,7 @@ func (p *planner) watchNodes(ctx context.Context, latest chan map[shard.NodeID]r
 			}
 			known[r.ID] = r
 		}
-		select {
-		case <-latest:
-		default:
-		}
-		latest <- maps.Clone(known)
+		keepLatest(latest, maps.Clone(known))
 		return nil
 	})
 }
@@ -202,18 +199,6 @@ func nodesOf(known map[shard.NodeID]registration) []placement.Node {
 		nodes = append(nodes, known[id].Node)
 	}
 	return nodes
-}
-
-// errOvertaken makes the planner start again from what the store holds.
-var errOvertaken = errors.New("another planner changed the layout")
-
-// swap runs ops if the condition holds.
-func (p *planner) swap(ctx context.Context, when []clientv3.Cmp, ops ...clientv3.Op) error {
-	_, reply, err := p.client.bulk(ctx, clientv3.OpTxn(when, ops, nil))
-	if err == nil && !reply.Responses[0].GetResponseTxn().GetSucceeded() {
-		return errOvertaken
-	}
-	return err
 }
 
 // begin publishes the first layout, or returns nil if it must wait for nodes. The
@@ -244,7 +229,7 @@ func (p *planner) begin(ctx context.Context, known map[shard.NodeID]registration
 	if _, err := p.client.putConfigs(ctx, configs, neverHadOne); err != nil {
 		return nil, err
 	}
-	if err := p.swap(ctx, []clientv3.Cmp{unpublished}, clientv3.OpPut(layoutKey, encodeLayout(draft)), clientv3.OpDelete(draftKey)); err != nil {
+	if err := p.client.swap(ctx, []clientv3.Cmp{unpublished}, append(putLayout(nil, draft), clientv3.OpDelete(draftKey))...); err != nil {
 		return nil, err
 	}
 	p.log.Info("placed the shards", "nodes", len(draft.Nodes), "groups", len(draft.Groups))
@@ -262,24 +247,8 @@ func (p *planner) draft(ctx context.Context, known map[shard.NodeID]registration
 		return nil, nil
 	}
 	draft.Cluster = p.cluster
-	if err := p.swap(ctx, []clientv3.Cmp{missing(draftKey), missing(layoutKey)}, clientv3.OpPut(draftKey, encodeLayout(&draft))); err != nil {
+	if err := p.client.swap(ctx, []clientv3.Cmp{missing(draftKey), missing(layoutKey)}, clientv3.OpPut(draftKey, encodeLayout(&draft))); err != nil {
 		return nil, err
 	}
 	return &draft, nil
-}
-
-func (p *planner) admit(ctx context.Context, layout *placement.Layout, known map[shard.NodeID]registration) (*placement.Layout, error) {
-	next, changed := placement.Admit(*layout, nodesOf(known)...)
-	if !changed {
-		return layout, nil
-	}
-	if err := p.swap(ctx, stampIs(layoutKey, layout.Version), clientv3.OpPut(layoutKey, encodeLayout(&next))); err != nil {
-		return nil, err
-	}
-	p.log.Info("nodes joined or moved", "nodes", len(next.Nodes), "layout", next.Version)
-	select {
-	case <-ctx.Done():
-	case <-time.After(admitEvery):
-	}
-	return &next, nil
 }

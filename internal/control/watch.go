@@ -20,28 +20,6 @@ const (
 	maxRetry    = time.Second
 )
 
-// WatchLayout calls changed with each layout above the version that the caller
-// has, in rising order, though it may skip some. It outlasts outages and
-// compaction, and returns only when ctx ends.
-func (c *Client) WatchLayout(ctx context.Context, have uint64, changed func(*placement.Layout)) {
-	retry(ctx, func() {
-		// The comparison spares a reconnecting node a layout that it has.
-		read := clientv3.OpTxn([]clientv3.Cmp{stampAtLeast(layoutKey, have+1)}, []clientv3.Op{clientv3.OpGet(layoutKey)}, nil)
-		// A failure shows in the caller's other calls, so it is only retried here.
-		_ = c.follow(ctx, read, &etcdserverpb.WatchCreateRequest{Key: []byte(layoutKey)}, func(kvs []*mvccpb.KeyValue) error {
-			layout, err := decodeLayout(kvs[len(kvs)-1].Value)
-			if err == nil && layout.Cluster == *c.cluster.Load() && layout.Version > have {
-				if layout.Version > have+1 {
-					c.witness.alert() // A rebuild skips versions.
-				}
-				have = layout.Version
-				changed(layout)
-			}
-			return err
-		})
-	})
-}
-
 // Layout returns the current layout, or nil if the planner has published none.
 func (c *Client) Layout(ctx context.Context) (*placement.Layout, error) {
 	return c.readLayout(ctx, layoutKey)

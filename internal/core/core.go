@@ -29,6 +29,9 @@ type Options struct {
 	Gather  time.Duration // See syncset.DefaultGather.
 	Release time.Duration // See tree.DefaultRelease.
 
+	Disposal Disposal
+	Stored   []shard.ID // The shards that the disk holds, whatever the layout says.
+
 	ReceiptBytes int // See syncset.DefaultReceiptBytes.
 }
 
@@ -45,13 +48,20 @@ type Core struct {
 	reread reread
 	keys   []shard.Key // Scratch space for warm.
 	floor  shard.Epoch // See Seal.
+
+	kept     []shard.ID // By the layout, in order.
+	disposal Disposal
+	erasures []erasure
+	askedAt  shard.Instant // When surplus copies last asked for their release.
+	asks     uint64
 }
 
 // unit is everything that the node does for one shard.
 type unit struct {
-	copy   *replica.Copy
-	set    *syncset.Set
-	branch *tree.Branch
+	copy    *replica.Copy
+	set     *syncset.Set
+	branch  *tree.Branch
+	surplus bool // The layout no longer has it here.
 }
 
 // New replays the log, and returns a Core in its first step. Call End next.
@@ -61,30 +71,17 @@ func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 	c := &Core{
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.Gather, syncset.DefaultGather), cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
 		trees: tree.NewNode(host, o.Release),
-		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, floor: o.Floor,
+		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, floor: o.Floor, disposal: o.Disposal,
 	}
 	c.SetLayout(o.Layout)
+	for _, id := range o.Stored {
+		c.open(id)
+	}
 	return c
 }
 
 // Self returns the node's name and boot. The boot changes if damage is found.
 func (c *Core) Self() shard.Member { return c.host.Self }
-
-// SetLayout takes a newer layout. The node starts a copy of each shard that is new to it.
-func (c *Core) SetLayout(layout *placement.Layout) {
-	c.host.Layout = layout
-	for _, u := range c.units {
-		u.branch.Reconfigure()
-	}
-	for _, id := range layout.ShardsOf(c.host.Self.Node) {
-		if c.byID[id] == nil {
-			held := replica.Open(c.host, id)
-			u := &unit{copy: held, set: c.sets.New(held), branch: c.trees.New(held)}
-			c.byID[id], c.units = u, append(c.units, u)
-			c.host.Control.Read(id)
-		}
-	}
-}
 
 // Deliver takes a frame from another node, and keeps its bytes.
 func (c *Core) Deliver(from shard.NodeID, frame []byte) error {
@@ -127,6 +124,9 @@ func (c *Core) dispatch(from *peer.Peer, id shard.ID, m wire.Message) {
 	}
 	if !u.set.Handle(from, m) {
 		u.branch.Handle(from, m)
+	}
+	if offer, ok := m.(*wire.Offer); ok {
+		c.considerRelease(u, from, offer)
 	}
 	c.noticeNewBoot()
 }
@@ -180,7 +180,10 @@ func (c *Core) review() {
 }
 
 // Synced reports that the log is durable up to mark.
-func (c *Core) Synced(mark replica.Mark) { c.sets.Synced(mark) }
+func (c *Core) Synced(mark replica.Mark) {
+	c.sets.Synced(mark)
+	c.eraseStates(mark)
+}
 
 // Fetched reports the end of a Snapshots.Fetch.
 func (c *Core) Fetched(id shard.ID, installed bool) {

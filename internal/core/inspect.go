@@ -18,6 +18,9 @@ func (c *Core) Config(id shard.ID) shard.Config {
 // Changes returns applied entries directly after a position, up to about
 // maxBytes. It reports false if the log no longer holds them.
 func (c *Core) Changes(id shard.ID, after shard.Position, maxBytes int) ([]shard.Entry, bool) {
+	if c.byID[id] == nil {
+		return nil, true // The reader's next look at the copy shows that it is gone.
+	}
 	held := c.byID[id].copy
 	entries, ok := held.Read(after+1, held.Applied(), maxBytes)
 	return slices.Clone(entries), ok

@@ -96,4 +96,5 @@ func (c *Core) tick() {
 	}
 	c.trees.Tick()
 	c.rereadConfigs()
+	c.askForRelease()
 }

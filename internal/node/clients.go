@@ -293,7 +293,11 @@ func (n *node) describe(req *wire.Request) *wire.Response {
 	case wire.Locate:
 		n.engine.step(func(c *core.Core) { out.Config = c.Config(req.Shard) })
 	case wire.Describe:
-		out.Document, err = json.Marshal(n.layout.Load())
+		out.Document, err = n.encodeLayout()
+	case wire.Revise:
+		err = n.revise(req.Version, out)
+	case wire.Weigh:
+		out.Document, err = json.Marshal(n.weigh())
 	case wire.Examine:
 		out.Document, err = json.Marshal(n.examine(req.Shard))
 	case wire.Measure:

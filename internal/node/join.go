@@ -2,12 +2,10 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/control"
-	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -86,34 +84,19 @@ func (n *node) persist(ctx context.Context, call func(context.Context) error) er
 	}
 }
 
-// awaitLayout waits until the planner has placed this node.
+// awaitLayout waits until the planner has admitted this node.
 func (n *node) awaitLayout(ctx context.Context) error {
 	watch, stop := context.WithCancel(ctx)
 	defer stop()
 	var saveErr error
-	n.store.WatchLayout(watch, 0, func(layout *placement.Layout) {
+	n.store.WatchLayout(watch, nil, func(layout *placement.Layout) {
 		if _, placed := layout.Node(n.ID); placed {
-			saveErr = n.keepLayout(layout)
+			n.layout.Store(layout)
+			saveErr = n.saveLayout()
 			stop()
+		} else if layout.States[n.ID] == placement.Removed {
+			n.Logger.Error("a node of this name was removed; use another --id, or let it back in with `cascade undrain`")
 		}
 	})
 	return errors.Join(ctx.Err(), saveErr)
-}
-
-func (n *node) keepLayout(layout *placement.Layout) error {
-	n.layout.Store(layout)
-	encoded, err := json.Marshal(layout)
-	if err != nil {
-		return err
-	}
-	return n.folder.SaveLayout(encoded)
-}
-
-// adoptLayout takes a newer layout while the node runs.
-func (n *node) adoptLayout(layout *placement.Layout) {
-	if err := n.keepLayout(layout); err != nil {
-		n.fail(err)
-	}
-	n.router.SetLayout(layout)
-	n.engine.step(func(c *core.Core) { c.SetLayout(layout) })
 }

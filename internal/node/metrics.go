@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -40,7 +41,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 
 	var primaries, unwritable, short, stale float64
 	var oldest time.Duration
-	for _, c := range status.Copies {
+	for _, c := range c.node.homely(slices.Clone(status.Copies)) {
 		if oldest = max(oldest, c.Age); !c.Serving {
 			stale++
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,6 +96,7 @@ type node struct {
 	storage
 	store    *control.Client
 	layout   atomic.Pointer[placement.Layout]
+	layouts  layouts
 	standing standing
 	vouching vouching
 
@@ -106,6 +108,8 @@ type node struct {
 	mesh    *link.Mesh
 	router  *route.Router
 	serving atomic.Bool
+
+	servingSince shard.Instant
 
 	snapshotBytes atomic.Uint64 // Received.
 
@@ -179,6 +183,7 @@ func (n *node) serve(boot shard.BootID) {
 	ctx, cancel := context.WithCancel(context.Background())
 	layout := n.layout.Load()
 	n.reads.init(n, layout.Shards())
+	n.servingSince = clock.Now()
 	n.events.logger, n.clients = n.Logger, admit.NewLine()
 	configs, snapshots := newConfigs(n), newSnapshots(ctx, n)
 
@@ -199,6 +204,7 @@ func (n *node) serve(boot shard.BootID) {
 		},
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.store.Floor(), Layout: layout, Release: tree.DefaultRelease,
 		ReceiptBytes: memoryOf(n.Options).receipts(),
+		Disposal:     disposal{n}, Stored: slices.Concat(n.state.Shards(), n.log.Shards()),
 	}, clock.Now(), clock.Wall()))
 	n.router = n.newRouter(layout)
 	n.onClose(func() {
@@ -215,7 +221,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.tasks.Go(func() { n.keepStanding(ctx) })
 	n.tasks.Go(func() { configs.swaps.run(ctx) })
 	n.tasks.Go(func() { configs.reads.run(ctx) })
-	n.tasks.Go(func() { n.store.WatchLayout(ctx, layout.Version, n.adoptLayout) })
+	n.tasks.Go(func() { n.store.WatchLayout(ctx, layout, n.adoptLayout) })
 	redis := resp.NewServer(resp.Options{
 		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: n.router, Logger: n.Logger,
 		Authorize: n.respAccess(), MaxConnections: n.maxClients(),

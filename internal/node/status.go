@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/cascade-kv/cascade/internal/core"
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/threads"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -32,7 +33,12 @@ func (n *node) unready() string {
 	if status.Leaving || status.Boot == 0 {
 		return "it is shutting down"
 	}
-	for _, c := range status.Copies {
+	if layout := n.layout.Load(); layout.States[n.ID] != "" && layout.States[n.ID] != placement.Dead {
+		return "it is " + string(layout.States[n.ID])
+	} else if layout.GroupOf(n.ID) < 0 {
+		return "it waits for the planner to give it a group"
+	}
+	for _, c := range n.homely(status.Copies) {
 		switch {
 		case c.Serving && (c.Role != wire.Primary || c.Writable):
 		case c.Problem != "":

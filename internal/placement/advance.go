@@ -11,7 +11,7 @@ import (
 const absentAfter = 5 * time.Second
 
 // Facts is what the planner has last heard from the nodes. They decide when a step
-// is taken. No promise rests on them, since a node frees a copy only by rule S10.
+// is taken. No promise rests on them, since a node frees a copy only by rule S11.
 type Facts interface {
 	// Silence is how long a node has not answered, or zero if it did when last asked.
 	Silence(node shard.NodeID) time.Duration
@@ -80,7 +80,7 @@ func (l *Layout) releaseNodes(facts Facts) {
 		}
 		ids := l.shardsIn(i)
 		for _, node := range g.Nodes {
-			if !(g.Closing && len(ids) == 0 || l.outgoing(node) && l.dispensable(facts, i, ids, node)) {
+			if free := g.Closing && len(ids) == 0 || l.outgoing(node) && l.dispensable(facts, i, ids, node); !free {
 				continue
 			}
 			l.dropFollower(i, node)

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -83,6 +84,11 @@ func (r *roster) open() []*team {
 // regroup forms as many groups as the nodes in service fill, gives every such node
 // a group, and closes the groups that cannot be kept up.
 func (l *Layout) regroup(facts Facts) {
+	for i, g := range l.Groups {
+		if countHosts(l.staying(i)) < shard.FullSet { // It needs the nodes that it was to give away.
+			maps.DeleteFunc(l.Transfers, func(n shard.NodeID, _ int) bool { return slices.Contains(g.Nodes, n) })
+		}
+	}
 	r, size := newRoster(l), l.Policy.groupSize()
 	for extra := min(len(l.inService())/size, l.Shards()) - len(r.open()); extra > 0; extra /= 2 {
 		if trial := l.clone(); trial.form(extra) {

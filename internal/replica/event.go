@@ -13,6 +13,7 @@ const (
 	Recruited   EventKind = "recruited a member"
 	Reattached  EventKind = "changed parent"
 	Installed   EventKind = "installed a snapshot"
+	Freed       EventKind = "freed a copy"
 	Alarm       EventKind = "found a damaged copy"
 )
 

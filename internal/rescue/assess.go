@@ -34,7 +34,7 @@ type Proposal struct {
 // error is ErrNotWaiting if the shard works, or has a member that can take over.
 func Assess(s *survey.Survey, stored shard.Config) (Proposal, error) {
 	p := Proposal{Stored: stored}
-	for _, node := range s.Layout.Holders(stored.Shard) {
+	for _, node := range s.Keepers(stored.Shard) {
 		status := s.Copy(node, stored.Shard)
 		if status == nil {
 			p.Silent = append(p.Silent, node)

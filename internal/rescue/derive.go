@@ -36,7 +36,7 @@ type evidence struct {
 
 func collect(s *survey.Survey, id shard.ID, floor shard.Epoch) evidence {
 	e := evidence{Survey: s, id: id, floor: floor}
-	for _, node := range s.Layout.Holders(id) {
+	for _, node := range s.Keepers(id) {
 		if status := s.Copy(node, id); status != nil {
 			e.copies = append(e.copies, Copy{Member: shard.Member{Node: node, Boot: s.Status[node].Boot}, CopyStatus: *status})
 		} else {

@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	refreshGap = 2 * time.Second // The least time between two fetches of the layout.
-	layoutLife = time.Minute     // A router in use fetches it this often, to hear of new nodes.
+	refreshGap = 2 * time.Second       // The least time between two fetches of the layout.
+	layoutLife = time.Minute           // A router in use fetches it this often, to hear of new nodes.
+	reviseGap  = 20 * time.Millisecond // The least time between two questions that bring no change.
 	seedDelay  = 100 * time.Millisecond
 )
 
@@ -31,7 +32,7 @@ func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
 	if len(seeds) == 0 {
 		return nil, refuse(wire.Invalid, "no address to dial; give any node's, as HOST:PORT")
 	}
-	found := describeAny(ctx, seeds, opts)
+	found := describeAny(ctx, seeds, opts, nil)
 	if found.err != nil {
 		return nil, found.err
 	}
@@ -51,7 +52,7 @@ type description struct {
 }
 
 // describeAny asks each address in turn, without waiting long for a silent one.
-func describeAny(ctx context.Context, addrs []string, opts Options) description {
+func describeAny(ctx context.Context, addrs []string, opts Options, have *placement.Layout) description {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan description, len(addrs))
@@ -59,7 +60,7 @@ func describeAny(ctx context.Context, addrs []string, opts Options) description 
 	for asked := 0; len(failures) < len(addrs); {
 		var next <-chan time.Time
 		if asked < len(addrs) {
-			go func(addr string) { answers <- describe(ctx, addr, opts) }(addrs[asked])
+			go func(addr string) { answers <- describe(ctx, addr, opts, have) }(addrs[asked])
 			asked, next = asked+1, time.After(seedDelay)
 		}
 		select {
@@ -74,7 +75,8 @@ func describeAny(ctx context.Context, addrs []string, opts Options) description 
 	return description{err: errors.Join(failures...)}
 }
 
-func describe(ctx context.Context, addr string, opts Options) description {
+// describe fetches only the changes to a layout that the caller has, if it can.
+func describe(ctx context.Context, addr string, opts Options, have *placement.Layout) description {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	failed := func(err error) description {
@@ -85,53 +87,75 @@ func describe(ctx context.Context, addr string, opts Options) description {
 		return failed(err)
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	if err := conn.Send((&wire.Request{Call: 1, Verb: wire.Describe}).Append(nil)); err != nil {
-		return failed(err)
+	if have != nil && welcome.Cluster == have.Cluster {
+		if document, err := fetchDocument(conn, wire.Request{Call: 1, Verb: wire.Revise, Version: have.Version}); err == nil {
+			if layout, err := revised(have, document); err == nil {
+				return description{layout: layout, region: welcome.Region}
+			}
+		}
 	}
-	frame, err := conn.ReadFrame()
+	document, err := fetchDocument(conn, wire.Request{Call: 2, Verb: wire.Describe})
 	if err != nil {
 		return failed(err)
 	}
-	var response wire.Response
-	if _, err := response.Decode(frame); err != nil {
-		return failed(err)
-	}
-	if response.Code != wire.OK {
-		return failed(&response.Refusal)
-	}
-	layout, err := parseLayout(response.Document)
+	layout, err := parseLayout(document)
 	if err != nil {
 		return failed(fmt.Errorf("its layout is unusable: %w", err))
 	}
 	return description{layout: layout, region: welcome.Region}
 }
 
-// parseLayout checks everything that the router indexes by.
+func fetchDocument(conn *link.Conn, req wire.Request) ([]byte, error) {
+	if err := conn.Send(req.Append(nil)); err != nil {
+		return nil, err
+	}
+	frame, err := conn.ReadFrame()
+	if err != nil {
+		return nil, err
+	}
+	var response wire.Response
+	if _, err := response.Decode(frame); err != nil {
+		return nil, err
+	}
+	if response.Code != wire.OK {
+		return nil, &response.Refusal
+	}
+	return response.Document, nil
+}
+
 func parseLayout(document []byte) (*placement.Layout, error) {
 	l := new(placement.Layout)
 	if err := json.Unmarshal(document, l); err != nil {
 		return nil, err
 	}
+	return l, checkLayout(l)
+}
+
+// checkLayout checks everything that the router indexes by.
+func checkLayout(l *placement.Layout) error {
 	if l.Shards() < 1 || l.Shards() > shard.MaxShards {
-		return nil, fmt.Errorf("it has %d shards", l.Shards())
+		return fmt.Errorf("it has %d shards", l.Shards())
 	}
 	for id, home := range l.Homes {
 		if home.Group < 0 || home.Group >= len(l.Groups) || len(l.Groups[home.Group].Nodes) == 0 {
-			return nil, fmt.Errorf("shard %d has no nodes", id)
+			return fmt.Errorf("shard %d has no nodes", id)
+		}
+		if home.Move.Other < 0 || home.Move.Other >= len(l.Groups) {
+			return fmt.Errorf("shard %d moves to no group", id)
 		}
 	}
 	for _, g := range l.Groups {
 		for _, id := range g.Nodes {
 			if _, ok := l.Node(id); !ok {
-				return nil, fmt.Errorf("node %q has no address", id)
+				return fmt.Errorf("node %q has no address", id)
 			}
 		}
 	}
 	regions := len(l.Distances.Regions)
 	if len(l.Distances.RTT) < regions || slices.ContainsFunc(l.Distances.RTT, func(row []float64) bool { return len(row) < regions }) {
-		return nil, errors.New("its table of round trips is not square")
+		return errors.New("its table of round trips is not square")
 	}
-	return l, nil
+	return nil
 }
 
 // refresh fetches the layout in the background, since it may be outdated.
@@ -143,10 +167,61 @@ func (r *Router) refresh(now shard.Instant) {
 	nodes := r.Layout().Nodes
 	addrs := append([]string{nodes[rand.N(len(nodes))].Addr, nodes[rand.N(len(nodes))].Addr}, r.seeds...)
 	go func() {
-		if found := describeAny(r.ctx, addrs, r.opts); found.err == nil {
+		if found := describeAny(r.ctx, addrs, r.opts, r.Layout()); found.err == nil {
 			r.SetLayout(found.layout)
 		}
 	}()
+}
+
+// outdatedBy reports that an answer suggests a newer layout: the node has no copy of
+// the shard, or names a member that is not among its holders.
+func (r *Router) outdatedBy(c *call, response *wire.Response) bool {
+	asksForConfig := c.verb == wire.Locate || c.verb == wire.Change && response.Code == wire.Unavailable
+	if !asksForConfig {
+		return response.Code == wire.NoCopy
+	}
+	holders := r.Layout().Holders(c.shard)
+	stranger := func(m shard.Member) bool { return !slices.Contains(holders, m.Node) }
+	return response.Config.Epoch == 0 || slices.ContainsFunc(response.Config.Members, stranger)
+}
+
+// revise asks a node for the changes since the router's layout, on the connection
+// that is open. The calls that wait for them go on after about one round trip.
+func (r *Router) revise(p *peer, now shard.Instant) {
+	if now < r.nextRevise {
+		return
+	}
+	r.nextRevise = now.Add(reviseGap + p.distance)
+	have := r.Layout()
+	r.start(r.newCall(&wire.Request{Verb: wire.Revise, Version: have.Version}, Plan{Node: p.ID, Timeout: dialTimeout}, ReceiverFunc(func(result *Result) {
+		next, err := have, error(result.Err)
+		if result.Err == nil {
+			next, err = revised(have, result.Response.Document)
+		}
+		if err == nil {
+			r.SetLayout(next)
+		}
+		r.mu.Lock()
+		defer r.unlock()
+		if err != nil {
+			r.refresh(r.now())
+		} else if next != have {
+			r.nextRevise = 0
+		}
+	}), now), now)
+}
+
+// revised applies the answer to a wire.Revise.
+func revised(have *placement.Layout, document []byte) (*placement.Layout, error) {
+	var changes []placement.Change
+	if err := json.Unmarshal(document, &changes); err != nil || len(changes) == 0 {
+		return have, err
+	}
+	next, err := have.Apply(changes...)
+	if err != nil {
+		return nil, err
+	}
+	return next, checkLayout(next)
 }
 
 // Layout returns the current layout.
@@ -162,7 +237,8 @@ func (r *Router) SetLayout(layout *placement.Layout) {
 }
 
 func (r *Router) adopt(layout *placement.Layout) {
-	oldPeers, oldGroups := r.peers, r.groups
+	old, oldPeers, oldGroups := r.Layout(), r.peers, r.groups
+	sameNodes := old != nil && slices.Equal(old.Nodes, layout.Nodes)
 	r.peers = make(map[shard.NodeID]*peer, len(layout.Nodes))
 	for _, node := range layout.Nodes {
 		p := oldPeers[node.ID]
@@ -173,7 +249,7 @@ func (r *Router) adopt(layout *placement.Layout) {
 		r.peers[node.ID] = p
 	}
 	for id, home := range layout.Homes {
-		if config := &r.syncSets[id]; config.Epoch == 0 || r.primary(shard.ID(id)) == nil {
+		if config := &r.syncSets[id]; config.Epoch == 0 || !keeps(layout, shard.ID(id), config.Primary().Node) {
 			*config = shard.Config{Shard: shard.ID(id)}
 			for _, node := range home.Members {
 				config.Members = append(config.Members, shard.Member{Node: node})
@@ -183,6 +259,10 @@ func (r *Router) adopt(layout *placement.Layout) {
 	}
 	r.groups = make([]*group, len(layout.Groups))
 	for i, g := range layout.Groups {
+		if i < len(oldGroups) && sameNodes && slices.Equal(g.Nodes, old.Groups[i].Nodes) {
+			r.groups[i] = oldGroups[i]
+			continue
+		}
 		r.groups[i] = r.newGroup(g)
 		if i < len(oldGroups) && slices.Contains(r.groups[i].order, oldGroups[i].reader) {
 			r.groups[i].reader = oldGroups[i].reader
@@ -194,6 +274,10 @@ func (r *Router) adopt(layout *placement.Layout) {
 			r.drop(p, errors.New("the node has moved or left"), r.now())
 		}
 	}
+}
+
+func keeps(layout *placement.Layout, id shard.ID, node shard.NodeID) bool {
+	return slices.Contains(layout.Holders(id), node) || slices.Contains(layout.Guests(id), node)
 }
 
 func (r *Router) newGroup(from placement.Group) *group {

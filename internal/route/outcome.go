@@ -28,6 +28,9 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 	if response.Code == wire.OK && c.verb == wire.Locate && c.plan.Node == "" && response.Config.Epoch == 0 {
 		response.Refusal = *wire.Refuse(wire.Unavailable, "the node knows no config for the shard")
 	}
+	if r.outdatedBy(c, response) {
+		r.revise(p, now)
+	}
 	if response.Code == wire.OK {
 		r.succeed(c, p, response, now)
 	} else if c.settle(p) {
@@ -40,9 +43,6 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 }
 
 func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.Instant) {
-	if response.Code == wire.NoCopy {
-		r.refresh(now)
-	}
 	c.unsure = c.unsure || response.Code == wire.Unknown
 	switch {
 	case c.plan.Node != "" || !retriable(response.Code):

@@ -69,6 +69,7 @@ type Router struct {
 	agenda      agenda
 	budget      budget
 	nextRefresh shard.Instant // Before this, no layout is fetched.
+	nextRevise  shard.Instant // Nor are changes to it.
 	ended, tail *call         // To deliver when mu is released.
 }
 

@@ -5,6 +5,8 @@ package survey
 import (
 	"context"
 	"encoding/json"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,7 +65,7 @@ func Ask(ctx context.Context, router *route.Router, nodes []shard.NodeID) *Surve
 
 // Shard asks a shard's holders about that shard alone.
 func Shard(ctx context.Context, router *route.Router, id shard.ID) *Survey {
-	return askStatus(ctx, router, router.Layout().Holders(id), wire.Request{Verb: wire.Examine, Shard: id})
+	return askStatus(ctx, router, router.Layout().Keepers(id), wire.Request{Verb: wire.Examine, Shard: id})
 }
 
 func askStatus(ctx context.Context, router *route.Router, nodes []shard.NodeID, req wire.Request) *Survey {
@@ -154,6 +156,17 @@ func (s *Survey) addCopy(node shard.NodeID, id shard.ID, c *wire.CopyStatus) {
 
 // Copy returns what a node said about a shard, or nil.
 func (s *Survey) Copy(node shard.NodeID, id shard.ID) *wire.CopyStatus { return s.copies[id][node] }
+
+// Keepers returns a shard's keepers, and then any other node that still has a copy.
+func (s *Survey) Keepers(id shard.ID) []shard.NodeID {
+	nodes := s.Layout.Keepers(id)
+	for _, node := range slices.Sorted(maps.Keys(s.copies[id])) {
+		if !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
 
 // Config returns the newest config that any node knows. Its epoch is zero if none does.
 func (s *Survey) Config(id shard.ID) shard.Config {

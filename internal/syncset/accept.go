@@ -74,5 +74,6 @@ func (s *Set) acknowledge() {
 	if c.Holds(s.disk.synced) {
 		ack.Synced = s.disk.synced
 	}
+	s.vouchedAt = s.host.Now
 	l.peer.Send(wire.Live, c.ID, &ack)
 }

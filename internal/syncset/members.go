@@ -31,6 +31,7 @@ func (f fault) String() string {
 type roster struct {
 	confined      bool // The members are all in one region, and should not be.
 	search        search
+	course        course
 	dismissals    map[shard.NodeID]shard.Instant
 	handoverSince shard.Instant
 }
@@ -81,6 +82,7 @@ func (p *primary) reviewMembers() {
 	p.considerHandover()
 	if settled {
 		p.search = search{}
+		p.steer()
 		return
 	}
 	members := []shard.Member{p.host.Self}
@@ -91,6 +93,9 @@ func (p *primary) reviewMembers() {
 		case o.standing != listed && p.reviewJoiner(o):
 			joiner = o
 		}
+	}
+	if len(members) < shard.FullSet {
+		p.course.troubledAt = p.host.Now
 	}
 	if joiner == nil {
 		p.recruit(members)
@@ -104,12 +109,6 @@ func (p *primary) reviewMembers() {
 	if config := p.copy.Config(); unsettled || len(members) != len(config.Members) {
 		p.propose(members) // Also when nothing changes: only a later config settles a swap (S6).
 	}
-}
-
-// with adds a joiner to members. A full set gives up its last secondary for it.
-func (p *primary) with(members []shard.Member, joiner shard.Member) []shard.Member {
-	members = slices.DeleteFunc(members, func(m shard.Member) bool { return m.Node == joiner.Node })
-	return append(members[:min(len(members), shard.FullSet-1)], joiner)
 }
 
 // spare adds the faulty members that must stay for now: to keep two members
@@ -159,7 +158,7 @@ func (p *primary) reconfigure() {
 			p.address(m, listed)
 		}
 	}
-	p.confined = p.host.Layout.Confined(c.ID, shard.Nodes(config.Members))
+	p.confined, p.course.charted = p.host.Layout.Confined(c.ID, shard.Nodes(config.Members)), false
 	p.roundDue = true
 	c.Touch()
 	if p.start.Position != 0 && !p.outdated() {

@@ -17,6 +17,7 @@ type Node struct {
 	pendingBytes int // Of the writes that wait for their commit.
 	delays       map[shard.NodeID]*delay
 	cooldowns    map[shard.NodeID]cooldown
+	records      map[shard.NodeID]*record
 	roundAt      shard.Instant
 	roundDue     bool
 	throttle     throttle
@@ -30,6 +31,7 @@ type Node struct {
 // NewNode returns the shared state for a host's sync sets.
 func NewNode(host *replica.Host, gather time.Duration, receiptBytes int) *Node {
 	n := &Node{host: host, delays: make(map[shard.NodeID]*delay), cooldowns: make(map[shard.NodeID]cooldown)}
+	n.records = make(map[shard.NodeID]*record)
 	n.gathering.pacer.Gap, n.receipts.bytes = gather, receiptBytes
 	return n
 }

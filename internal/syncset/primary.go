@@ -21,6 +21,7 @@ type primary struct {
 	flushed  shard.Position
 	ownDisk  progress
 	roundDue bool
+	roundEnd shard.Instant // Of the last round that it ended.
 	provenAt shard.Instant // Of the last proof sent.
 	writes
 	roster
@@ -97,7 +98,7 @@ func (s *Set) takeOver() {
 
 func (s *Set) stepDown(successor shard.NodeID) {
 	s.primary.abandon()
-	s.primary = nil
+	s.primary, s.vouchedAt = nil, s.host.Now
 	s.copy.Note(replica.SteppedDown, successor, "")
 }
 
@@ -176,7 +177,7 @@ func (p *primary) send(o *other, round shard.Instant) {
 
 func (p *primary) onAck(from *peer.Peer, m *wire.Ack) {
 	o := p.find(from.Member())
-	if o == nil || m.Epoch < p.start.Epoch {
+	if o == nil || m.Epoch < p.start.Epoch || !o.weighs(m) {
 		return // Another boot, or an answer from before the takeover, proves nothing.
 	}
 	o.heardAt = p.host.Now
@@ -258,6 +259,7 @@ func (p *primary) prove() {
 		}
 	}
 	if at > p.copy.Proven() && p.started() {
+		p.roundEnd = at
 		p.copy.Prove(freshness.Proof{At: at, Point: p.copy.Committed()})
 	}
 }

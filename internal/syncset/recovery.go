@@ -58,7 +58,7 @@ func (s *Set) reviewRecovery() {
 		// While a survivor may answer, the followers need not be troubled.
 		asked := shard.Nodes(config.Members)
 		if r.asks > 0 && survivor == "" {
-			asked = s.host.Layout.Holders(s.copy.ID)
+			asked = s.informants()
 		}
 		r.askedAt, r.asks = s.host.Now, r.asks+1
 		for _, node := range asked {
@@ -86,6 +86,17 @@ func (s *Set) reviewRecovery() {
 	s.propose(append([]shard.Member{s.host.Self}, others...))
 }
 
+// informants returns the shard's keepers, and any member that is not among them.
+func (s *Set) informants() []shard.NodeID {
+	nodes := s.host.Layout.Keepers(s.copy.ID)
+	for _, m := range s.copy.Config().Members {
+		if !slices.Contains(nodes, m.Node) {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
+}
+
 // survivor returns a member that has not restarted and still answers, or "".
 func (s *Set) survivor() shard.NodeID {
 	config := s.copy.Config()
@@ -108,13 +119,14 @@ func (s *Set) obstacle() string {
 	waited := s.host.Now.Sub(max(s.adoptedAt, s.host.AwokeAt))
 	verified := s.verifiedIn(config)
 	var members, followers, silentMembers, silentFollowers int
-	for _, node := range s.host.Layout.Holders(c.ID) {
+	for _, node := range s.informants() {
 		r := s.recovery.reports[node]
 		listed, isMember := config.Listed(node)
 		switch {
 		case node == s.host.Self.Node:
 		case r.at != 0 && !c.Contains(r.Committed):
 			return fmt.Sprintf("%s holds committed position %d, which this restarted member lacks", node, r.Committed.Position)
+		case !isMember && !slices.Contains(s.host.Layout.Holders(c.ID), node): // A guest's copy may be unfinished.
 		case !isMember && r.at == 0:
 			silentFollowers++
 		case !isMember:

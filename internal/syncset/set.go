@@ -30,6 +30,7 @@ type Set struct {
 	gathered  bool      // Its node lists it as waiting for the next batch.
 	receipts  *receipts // Set while it leads, and from soon after it becomes a secondary (W2).
 
+	vouchedAt  shard.Instant // Since then it has neither acknowledged nor led (S11).
 	adoptedAt  shard.Instant
 	readAt     shard.Instant
 	proposal   []shard.Member // The last swap sent on this epoch.
@@ -38,7 +39,9 @@ type Set struct {
 }
 
 // New returns the sync-set side of a copy.
-func (n *Node) New(c *replica.Copy) *Set { return &Set{node: n, host: n.host, copy: c} }
+func (n *Node) New(c *replica.Copy) *Set {
+	return &Set{node: n, host: n.host, copy: c, vouchedAt: n.host.Now}
+}
 
 // Reconfigure follows a change of the copy's config, or of the node's boot.
 func (s *Set) Reconfigure() {

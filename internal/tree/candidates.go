@@ -27,7 +27,7 @@ func (b *Branch) listCandidates() {
 	old := b.candidates
 	b.candidates = nil
 	b.rank = slices.Index(layout.Neighbours(c.ID, self), self)
-	if !c.IsMember() {
+	if !c.IsMember() && b.rank >= 0 {
 		members := shard.Nodes(c.Config().Members)
 		if len(members) == 0 {
 			members = layout.Homes[c.ID].Members

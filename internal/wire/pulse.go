@@ -33,6 +33,8 @@ type Pulse struct {
 	Trails  map[shard.ID]Trail `json:"trails,omitempty"`
 	Traffic Traffic            `json:"traffic"`
 	Events  []Event            `json:"events,omitempty"`
+	// Sizes gives the bytes on disk of the shards that the node leads.
+	Sizes map[shard.ID]uint64 `json:"sizes,omitempty"`
 }
 
 // AlikeCopies are copies in the same state. Shards change together, so a node

@@ -44,20 +44,27 @@ const (
 	Examine
 	// Measure returns the node's Pulse as JSON in Document, with the events after Since.
 	Measure
+	// Revise returns the placement.Changes after the layout of Version as JSON in
+	// Document. A node that no longer has them answers Trimmed.
+	Revise
+	// Weigh returns the node's Pulse as JSON in Document, with only its Copies, its
+	// Sizes, and each shard's Traffic since it started.
+	Weigh
 )
 
 // Request is one call from a client.
 type Request struct {
-	Call   CallID
-	Verb   Verb
-	Shard  shard.ID
-	After  shard.Position // The least position that a read may reflect (R1).
-	MaxAge time.Duration  // The greatest age, counted back from arrival (R1).
-	Keys   [][]byte
-	Range  shard.Range
-	Tag    []byte
-	Write  shard.Write
-	Since  Micros
+	Call    CallID
+	Verb    Verb
+	Shard   shard.ID
+	After   shard.Position // The least position that a read may reflect (R1).
+	MaxAge  time.Duration  // The greatest age, counted back from arrival (R1).
+	Keys    [][]byte
+	Range   shard.Range
+	Tag     []byte
+	Write   shard.Write
+	Since   Micros
+	Version uint64
 }
 
 // Append encodes r at the end of frame.
@@ -100,7 +107,9 @@ func (r *Request) walk(c *codec) {
 		c.write(&r.Write)
 	case Measure:
 		number(c, &r.Since)
-	case Locate, Describe, Inspect, Examine:
+	case Revise:
+		number(c, &r.Version)
+	case Locate, Describe, Inspect, Examine, Weigh:
 	default:
 		c.fail()
 	}

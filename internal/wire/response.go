@@ -109,7 +109,7 @@ func (r *Response) walk(c *codec) {
 		c.entries(&r.Entries)
 	case Locate:
 		c.config(&r.Config)
-	case Describe, Inspect, Examine, Measure:
+	case Describe, Inspect, Examine, Measure, Revise, Weigh:
 		c.bytes(&r.Document)
 	default:
 		c.fail()

@@ -100,7 +100,7 @@ func everyRequest() []Request {
 		{Verb: Scan, After: all.After, MaxAge: all.MaxAge, Range: all.Range},
 		{Verb: Follow, After: all.After, MaxAge: all.MaxAge, Tag: all.Tag},
 		{Verb: Change, Write: all.Write}, {Verb: Measure, Since: all.Since},
-		{Verb: Locate}, {Verb: Describe}, {Verb: Inspect}, {Verb: Examine},
+		{Verb: Revise, Version: all.Version}, {Verb: Weigh}, {Verb: Locate}, {Verb: Describe}, {Verb: Inspect}, {Verb: Examine},
 	}
 	for i := range requests {
 		requests[i].Call, requests[i].Shard = all.Call, all.Shard

@@ -1,0 +1,119 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+)
+
+// changeKey is put with every layout. It holds what leads there from the version
+// before, or nothing if that is unknown or large. Nodes watch it, and not the layout.
+const changeKey = keyPrefix + "change"
+
+// maxChangeBytes is about the size of the largest cluster's compressed layout.
+const maxChangeBytes = 64 << 10
+
+var (
+	// errOvertaken makes a writer start again from what the store holds.
+	errOvertaken = errors.New("someone else changed the layout")
+	errMissed    = errors.New("a change of the layout was missed")
+	errUnplaced  = errors.New("the cluster still waits for its first nodes")
+)
+
+// putLayout returns the operations that store a layout. old may be nil.
+func putLayout(old, next *placement.Layout) []clientv3.Op {
+	change := ""
+	if old != nil {
+		if change = marshal(placement.Diff(old, next)); len(change) > maxChangeBytes {
+			change = ""
+		}
+	}
+	return []clientv3.Op{clientv3.OpPut(layoutKey, encodeLayout(next)), clientv3.OpPut(changeKey, change)}
+}
+
+// swap runs ops if the condition holds.
+func (c *Client) swap(ctx context.Context, when []clientv3.Cmp, ops ...clientv3.Op) error {
+	_, reply, err := c.bulk(ctx, clientv3.OpTxn(when, ops, nil))
+	if err == nil && !reply.Responses[0].GetResponseTxn().GetSucceeded() {
+		return errOvertaken
+	}
+	return err
+}
+
+func (c *Client) replaceLayout(ctx context.Context, old, next *placement.Layout) error {
+	if next.Version == old.Version {
+		return nil
+	}
+	return c.swap(ctx, stampIs(layoutKey, old.Version), putLayout(old, next)...)
+}
+
+// Order changes the stored layout as placement.Layout.Edit does, and returns the
+// result. It binds the client to the store's cluster. change may run more than once.
+func (c *Client) Order(ctx context.Context, change func(*placement.Layout) error) (*placement.Layout, error) {
+	s, err := c.Standing(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !s.Placed {
+		return nil, errUnplaced
+	}
+	c.Bind(s.Cluster, s.Floor)
+	for {
+		old, err := c.Layout(ctx)
+		if err != nil {
+			return nil, err
+		}
+		next, err := old.Edit(change)
+		if err == nil {
+			err = c.replaceLayout(ctx, old, next)
+		}
+		if !errors.Is(err, errOvertaken) {
+			return next, err
+		}
+	}
+}
+
+// WatchLayout calls changed with each layout after the one that the caller has, in
+// rising order, though it may skip some. have may be nil. It outlasts outages and
+// compaction, and returns only when ctx ends.
+func (c *Client) WatchLayout(ctx context.Context, have *placement.Layout, changed func(*placement.Layout)) {
+	if have == nil {
+		have = new(placement.Layout)
+	}
+	retry(ctx, func() {
+		// The comparison spares a reconnecting node a layout that it has.
+		read := clientv3.OpTxn([]clientv3.Cmp{stampAtLeast(layoutKey, have.Version+1)}, []clientv3.Op{clientv3.OpGet(layoutKey)}, nil)
+		// A failure shows in the caller's other calls, so it is only retried here.
+		_ = c.follow(ctx, read, &etcdserverpb.WatchCreateRequest{Key: []byte(changeKey)}, func(kvs []*mvccpb.KeyValue) error {
+			layout, err := nextLayout(have, kvs)
+			if err == nil && layout.Cluster == *c.cluster.Load() && layout.Version > have.Version {
+				if layout.Version > have.Version+1 {
+					c.witness.alert() // A rebuild skips versions.
+				}
+				have = layout
+				changed(layout)
+			}
+			return err
+		})
+	})
+}
+
+// nextLayout takes a whole layout, or changes to the last one.
+func nextLayout(have *placement.Layout, kvs []*mvccpb.KeyValue) (*placement.Layout, error) {
+	if string(kvs[0].Key) == layoutKey {
+		return decodeLayout(kvs[0].Value)
+	}
+	changes := make([]placement.Change, len(kvs))
+	for i, kv := range kvs {
+		if json.Unmarshal(kv.Value, &changes[i]) != nil {
+			return nil, errMissed
+		}
+	}
+	return have.Apply(changes...)
+}

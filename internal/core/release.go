@@ -1,0 +1,122 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/peer"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// askEvery is how often a surplus copy asks one of its shard's holders for a proof.
+const askEvery = 200 * time.Millisecond
+
+// Disposal frees the copies that a node no longer holds. Neither method blocks.
+type Disposal interface {
+	// Withdraw tells readers that the node has no copy of a shard.
+	Withdraw(id shard.ID)
+	// Erase starts to empty a shard's state, durably. Core.Erased follows.
+	Erase(id shard.ID)
+}
+
+// erasure is a copy that is being freed. Its log goes first, since a state that is
+// older than the start of its log would pass for damage.
+type erasure struct {
+	id      shard.ID
+	emptyAt replica.Mark // Where the log was reset, until that is durable.
+}
+
+// SetLayout takes a newer layout. The node starts a copy of each shard that is new
+// to it, and frees each one that it has lost as soon as that is safe (S11).
+func (c *Core) SetLayout(layout *placement.Layout) {
+	c.host.Layout = layout
+	c.kept = layout.ShardsOf(c.host.Self.Node)
+	for _, u := range c.units {
+		u.surplus = !c.keeps(u.copy.ID)
+		u.set.Relayout()
+		u.branch.Reconfigure()
+	}
+	for _, id := range c.kept {
+		c.open(id)
+	}
+}
+
+func (c *Core) keeps(id shard.ID) bool {
+	_, found := slices.BinarySearch(c.kept, id)
+	return found
+}
+
+// open starts a copy from what the disk holds, unless there is one.
+func (c *Core) open(id shard.ID) {
+	if int(id) >= len(c.byID) || c.byID[id] != nil || slices.ContainsFunc(c.erasures, func(e erasure) bool { return e.id == id }) {
+		return
+	}
+	held := replica.Open(c.host, id)
+	u := &unit{copy: held, set: c.sets.New(held), branch: c.trees.New(held), surplus: !c.keeps(id)}
+	c.byID[id], c.units = u, append(c.units, u)
+	c.host.Control.Read(id)
+}
+
+// askForRelease lets every surplus copy ask its shard's holders in turn. The boot
+// is random, so it spreads a group's questions.
+func (c *Core) askForRelease() {
+	if c.host.Now.Sub(c.askedAt) < askEvery {
+		return
+	}
+	c.askedAt = c.host.Now
+	c.asks++
+	for _, u := range c.units {
+		if holders := c.host.Layout.Holders(u.copy.ID); u.surplus {
+			// The first answer may come before the two clocks are related (F2).
+			p := c.host.Peers.Get(holders[(uint64(c.boot)+c.asks/2)%uint64(len(holders))])
+			p.Ping()
+			p.Send(wire.Control, u.copy.ID, &wire.Probe{Known: u.copy.Config().Epoch})
+		}
+	}
+}
+
+// considerRelease frees a surplus copy if an offer's proof allows it.
+func (c *Core) considerRelease(u *unit, from *peer.Peer, offer *wire.Offer) {
+	if !u.surplus || u.copy.Fetching() || !u.set.Released(from.Translate(offer.Proven)) {
+		return
+	}
+	host, id := c.host, u.copy.ID
+	u.set.Close()
+	u.branch.Close()
+	c.byID[id] = nil
+	c.units = slices.DeleteFunc(c.units, func(other *unit) bool { return other == u })
+	host.Changed = slices.DeleteFunc(host.Changed, func(changed *replica.Copy) bool { return changed == u.copy })
+	c.disposal.Withdraw(id)
+	host.Log.Reset(id, shard.Point{})
+	c.erasures = append(c.erasures, erasure{id: id, emptyAt: host.Log.End()})
+	host.Log.Sync()
+	u.copy.Note(replica.Freed, "", "")
+}
+
+func (c *Core) eraseStates(synced replica.Mark) {
+	for i := range c.erasures {
+		if e := &c.erasures[i]; e.emptyAt != 0 && e.emptyAt <= synced {
+			e.emptyAt = 0
+			c.disposal.Erase(e.id)
+		}
+	}
+}
+
+// Erased reports the end of a Disposal.Erase.
+func (c *Core) Erased(id shard.ID) {
+	c.erasures = slices.DeleteFunc(c.erasures, func(e erasure) bool { return e.id == id })
+	if c.keeps(id) {
+		c.open(id)
+	}
+}
+
+// Erasing returns the shards whose copies are gone, and whose data is not yet.
+func (c *Core) Erasing() (ids []shard.ID) {
+	for _, e := range c.erasures {
+		ids = append(ids, e.id)
+	}
+	return ids
+}

@@ -1,0 +1,135 @@
+package node
+
+import (
+	"encoding/json"
+	"slices"
+	"sync"
+
+	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/core"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// keptChanges is how many changes a client may miss and still not need a whole layout.
+const keptChanges = 512
+
+// layouts is what a node keeps so that a new layout costs it and its clients little.
+type layouts struct {
+	mu      sync.Mutex
+	changes []placement.Change // The latest, in order.
+	encoded []byte
+	of      *placement.Layout // Which one is encoded.
+}
+
+func (n *node) encodeLayout() ([]byte, error) {
+	l := &n.layouts
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if layout := n.layout.Load(); l.of != layout {
+		encoded, err := json.Marshal(layout)
+		if err != nil {
+			return nil, err
+		}
+		l.encoded, l.of = encoded, layout
+	}
+	return l.encoded, nil
+}
+
+func (n *node) saveLayout() error {
+	encoded, err := n.encodeLayout()
+	if err != nil {
+		return err
+	}
+	return n.folder.SaveLayout(encoded)
+}
+
+// adoptLayout takes a newer layout while the node runs. The saved one serves only a
+// restart without the control store, so other groups' moves are not worth a write.
+func (n *node) adoptLayout(layout *placement.Layout) {
+	old, l := n.layout.Load(), &n.layouts
+	change := placement.Diff(old, layout)
+	l.mu.Lock()
+	l.changes = append(l.changes[max(0, len(l.changes)+1-keptChanges):], change)
+	n.layout.Store(layout)
+	l.mu.Unlock()
+	n.router.SetLayout(layout)
+	if change.Concerns(old, n.ID) || layout.Version/keptChanges != old.Version/keptChanges {
+		if err := n.saveLayout(); err != nil {
+			n.fail(err)
+		}
+	}
+	n.engine.step(func(c *core.Core) { c.SetLayout(layout) })
+	if state := layout.States[n.ID]; state != old.States[n.ID] {
+		n.Logger.Info("the node's state changed", "from", describeState(old.States[n.ID]), "to", describeState(state))
+	}
+}
+
+func describeState(state placement.State) string {
+	if state == "" {
+		return "in service"
+	}
+	return string(state)
+}
+
+// revise answers wire.Revise.
+func (n *node) revise(have uint64, out *wire.Response) (err error) {
+	l := &n.layouts
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch i := slices.IndexFunc(l.changes, func(c placement.Change) bool { return c.From == have }); {
+	case i >= 0:
+		out.Document, err = json.Marshal(l.changes[i:])
+	case have >= n.layout.Load().Version:
+		out.Document = []byte("[]")
+	default:
+		out.Refusal = *wire.Refuse(wire.Trimmed, "%s does not have the changes since layout %d", n.ID, have)
+	}
+	return err
+}
+
+// weigh answers wire.Weigh.
+func (n *node) weigh() wire.Pulse {
+	p := wire.Pulse{Node: n.ID, Traffic: n.reads.meter.Lifetime(clock.Now().Sub(n.servingSince)), Sizes: map[shard.ID]uint64{}}
+	var copies []wire.CopyStatus
+	n.engine.step(func(c *core.Core) {
+		copies, p.Leaving = c.Copies(), c.Leaving()
+		for _, id := range c.Erasing() {
+			copies = append(copies, wire.CopyStatus{Config: shard.Config{Shard: id}})
+		}
+	})
+	for _, held := range copies {
+		if p.AddCopy(held); held.Role == wire.Primary {
+			p.Sizes[held.Config.Shard], _ = n.state.DiskBytes(held.Config.Shard) // A failure stops the node.
+		}
+	}
+	return p
+}
+
+// homely drops the copies that the node holds only as a guest, or not for long.
+// Clients read elsewhere, so nothing is wrong if those do not serve.
+func (n *node) homely(copies []wire.CopyStatus) []wire.CopyStatus {
+	layout := n.layout.Load()
+	return slices.DeleteFunc(copies, func(c wire.CopyStatus) bool {
+		return c.Role == wire.Follower && !slices.Contains(layout.Holders(c.Config.Shard), n.ID)
+	})
+}
+
+// disposal implements core.Disposal.
+type disposal struct{ *node }
+
+func (d disposal) Withdraw(id shard.ID) {
+	d.reads.Readable(id, 0, 0)
+	d.reads.gates[id].held.Store(false)
+}
+
+func (d disposal) Erase(id shard.ID) {
+	d.tasks.Go(func() {
+		if err := d.state.Erase(id); err != nil {
+			d.fail(err)
+			return
+		}
+		d.engine.step(func(c *core.Core) { c.Erased(id) })
+	})
+}

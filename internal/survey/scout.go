@@ -1,0 +1,246 @@
+package survey
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// A scout asks every node once in a sweep, which takes minSweep or longer. It
+	// asks those that the planner waits for every closeLook, or less often if
+	// they are many.
+	minSweep    = 3 * time.Second
+	sweepPace   = 10 * time.Millisecond // For each node.
+	closeLook   = 200 * time.Millisecond
+	closePace   = time.Millisecond
+	firstSweeps = 5 // The first sweep is this many times faster.
+
+	// loadMemory is the time over which a shard's load is averaged.
+	loadMemory = 10 * time.Minute
+	// Differences in size or load far below these count for little.
+	notableBytes = 64 << 20
+	notableReads = 5000 // A second.
+)
+
+// Scout keeps the planner's placement.Facts up to date. Its methods are for one
+// goroutine, and never wait for a node.
+type Scout struct {
+	router *route.Router
+	ctx    context.Context
+	stop   context.CancelFunc
+	layout *placement.Layout
+	nodes  map[shard.NodeID]*sighting
+
+	sizes, loads []float64 // By shard. loads is nil until every node has been asked.
+	weights      []float64
+	weighedAt    time.Time
+
+	mu      sync.Mutex
+	answers map[shard.NodeID]*wire.Pulse // Since the last look. Nil for no answer.
+}
+
+// sighting is what a node last said.
+type sighting struct {
+	askedAt     time.Time
+	asking      bool
+	silentSince time.Time
+	answered    bool
+	copies      map[shard.ID]*wire.AlikeCopies
+	traffic     wire.Traffic
+	rates       map[shard.ID]float64 // In reads a second.
+}
+
+// NewScout returns a scout that has heard nothing yet.
+func NewScout(layout *placement.Layout, credentials *auth.Credentials) *Scout {
+	s := &Scout{
+		router: route.New(layout, route.Options{Credentials: credentials}), layout: layout,
+		nodes: map[shard.NodeID]*sighting{}, sizes: make([]float64, layout.Shards()),
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// Close drops the connections.
+func (s *Scout) Close() {
+	s.stop()
+	s.router.Close()
+}
+
+// Look takes in the answers that have come, and asks the nodes that are due.
+func (s *Scout) Look(layout *placement.Layout) {
+	now := time.Now()
+	s.router.SetLayout(layout)
+	s.layout = layout
+	s.mu.Lock()
+	answers := s.answers
+	s.answers = map[shard.NodeID]*wire.Pulse{}
+	s.mu.Unlock()
+	for node, pulse := range answers {
+		s.take(s.nodes[node], pulse)
+	}
+	unsettled := layout.Unsettled()
+	for _, node := range unsettled {
+		s.askIfDue(node, now, max(closeLook, time.Duration(len(unsettled))*closePace))
+	}
+	sweep := max(minSweep, time.Duration(len(layout.Nodes))*sweepPace)
+	budget, complete := int(firstSweeps*time.Second/4/sweepPace), true
+	for _, n := range layout.Nodes {
+		if budget > 0 && s.askIfDue(n.ID, now, sweep) {
+			budget--
+		}
+		complete = complete && (s.Answered(n.ID) || s.Silence(n.ID) > 0)
+	}
+	if (complete || s.loads != nil) && now.Sub(s.weighedAt) >= minSweep {
+		s.weigh(now)
+	}
+}
+
+func (s *Scout) askIfDue(node shard.NodeID, now time.Time, every time.Duration) bool {
+	seen := s.nodes[node]
+	if seen == nil {
+		seen = new(sighting)
+		s.nodes[node] = seen
+	}
+	if !seen.answered {
+		every = min(every, minSweep) // So that its silence is known to be unbroken.
+	}
+	if seen.asking || now.Sub(seen.askedAt) < every {
+		return false
+	}
+	seen.askedAt, seen.asking = now, true
+	go func() {
+		pulse, _ := question[wire.Pulse]{
+			request: func(shard.NodeID) wire.Request { return wire.Request{Verb: wire.Weigh} },
+			author:  func(p *wire.Pulse) shard.NodeID { return p.Node },
+		}.ask(s.ctx, s.router, node)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.answers[node] = pulse
+	}()
+	return true
+}
+
+func (s *Scout) take(seen *sighting, pulse *wire.Pulse) {
+	seen.asking, seen.answered, seen.copies = false, pulse != nil, nil
+	if pulse == nil {
+		if seen.rates = nil; seen.silentSince.IsZero() {
+			seen.silentSince = seen.askedAt
+		}
+		return
+	}
+	seen.silentSince, seen.copies = time.Time{}, map[shard.ID]*wire.AlikeCopies{}
+	for i, alike := range pulse.Copies {
+		for _, id := range alike.Shards {
+			seen.copies[id] = &pulse.Copies[i]
+		}
+	}
+	for id, bytes := range pulse.Sizes {
+		if int(id) < len(s.sizes) {
+			s.sizes[id] = float64(bytes)
+		}
+	}
+	s.takeTraffic(seen, pulse.Traffic)
+}
+
+// takeTraffic turns a node's totals into rates. A write costs every copy about
+// as much as a read costs one.
+func (s *Scout) takeTraffic(seen *sighting, totals wire.Traffic) {
+	if totals.Window < seen.traffic.Window {
+		seen.traffic = wire.Traffic{} // It restarted.
+	}
+	window := totals.Window - seen.traffic.Window
+	if window < time.Second {
+		return
+	}
+	seen.rates = map[shard.ID]float64{}
+	add := func(t *wire.Traffic, sign float64) {
+		for id, load := range t.Loads() {
+			if int(id) < len(s.sizes) {
+				seen.rates[id] += sign * float64(load.Reads+load.Writes*uint64(len(s.layout.Holders(id)))) / window.Seconds()
+			}
+		}
+	}
+	add(&totals, +1)
+	add(&seen.traffic, -1)
+	seen.traffic = totals
+}
+
+// weigh gives a shard's size and its load half of its weight each.
+func (s *Scout) weigh(now time.Time) {
+	rates, shards := make([]float64, len(s.sizes)), float64(len(s.sizes))
+	for _, n := range s.layout.Nodes {
+		if seen := s.nodes[n.ID]; seen != nil {
+			for id, rate := range seen.rates {
+				rates[id] += max(rate, 0)
+			}
+		}
+	}
+	if s.loads == nil {
+		s.loads = rates
+	}
+	share := min(1, now.Sub(s.weighedAt).Seconds()/loadMemory.Seconds())
+	var meanSize, meanLoad float64
+	for id, rate := range rates {
+		s.loads[id] += share * (rate - s.loads[id])
+		meanSize, meanLoad = meanSize+s.sizes[id]/shards, meanLoad+s.loads[id]/shards
+	}
+	s.weights, s.weighedAt = make([]float64, len(rates)), now
+	for id := range s.weights {
+		s.weights[id] = ((s.sizes[id]+notableBytes)/(meanSize+notableBytes) + (s.loads[id]+notableReads)/(meanLoad+notableReads)) / 2
+	}
+}
+
+// Weights implements placement.Facts, as do the methods below.
+func (s *Scout) Weights() []float64 { return s.weights }
+
+// Silence runs to the last question that went unanswered.
+func (s *Scout) Silence(node shard.NodeID) time.Duration {
+	if seen := s.nodes[node]; seen != nil && !seen.silentSince.IsZero() {
+		return max(seen.askedAt.Sub(seen.silentSince), 1)
+	}
+	return 0
+}
+
+// Answered is false for a node that has not been asked.
+func (s *Scout) Answered(node shard.NodeID) bool {
+	return s.nodes[node] != nil && s.nodes[node].answered
+}
+
+// Empty is false for a silent node.
+func (s *Scout) Empty(node shard.NodeID) bool {
+	return s.Answered(node) && len(s.nodes[node].copies) == 0
+}
+
+func (s *Scout) copyOn(node shard.NodeID, id shard.ID) *wire.AlikeCopies {
+	if seen := s.nodes[node]; seen != nil {
+		return seen.copies[id]
+	}
+	return nil
+}
+
+// Serves is false for a silent node.
+func (s *Scout) Serves(node shard.NodeID, id shard.ID) bool {
+	c := s.copyOn(node, id)
+	return c != nil && c.Serving
+}
+
+// SyncSet takes the word of the newest primary.
+func (s *Scout) SyncSet(id shard.ID) []shard.NodeID {
+	newest := new(wire.AlikeCopies)
+	for _, node := range s.layout.Keepers(id) {
+		if c := s.copyOn(node, id); c != nil && (c.Epoch > newest.Epoch || c.Epoch == newest.Epoch && c.Writable) {
+			newest = c
+		}
+	}
+	if !newest.Writable {
+		return nil
+	}
+	return shard.Nodes(newest.Members)
+}

@@ -1,0 +1,15 @@
+package tree
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// Close takes a copy out of its tree for good.
+func (b *Branch) Close() {
+	b.detach()
+	b.dropChildren(func(ch *child) bool { return b.decline(ch.peer, ch.ticket, wire.Unwilling) })
+	b.node.held = slices.DeleteFunc(b.node.held, func(other *Branch) bool { return other == b })
+	b.node.branches--
+}
