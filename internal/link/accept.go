@@ -78,7 +78,7 @@ func (m *Mesh) serve(tcp net.Conn) {
 		tuneLongLink(tcp)
 	}
 	nc = o.WAN.Wrap(nc, o.Region, hello.Region)
-	if err := writeGreeting(nc, Welcome{Cluster: o.Cluster, Node: o.Self, Region: o.Region}); err != nil {
+	if err := writeGreeting(nc, Welcome{Cluster: o.Cluster, Node: o.Self, Region: o.Region, Version: hello.Version}); err != nil {
 		nc.Close()
 		return
 	}
@@ -112,6 +112,9 @@ func (m *Mesh) receiveHello(nc net.Conn) (net.Conn, Hello, error) {
 	hello, err := readGreeting[Hello](nc)
 	if err == nil {
 		err = m.identify(nc, &hello) // First, since other refusals name the cluster.
+	}
+	if err == nil {
+		err = m.negotiate(&hello)
 	}
 	if err != nil {
 		return nc, hello, err

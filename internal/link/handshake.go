@@ -19,7 +19,10 @@ import (
 
 const (
 	// magic starts with a byte that starts no text protocol and no TLS record.
-	magic            = "\x89CSC"
+	magic = "\x89CSC"
+	// greetingFormat numbers the greeting alone. A greeting may gain fields, and
+	// otherwise stays as it is, so that any two programs can agree on a version.
+	greetingFormat   = 1
 	maxGreetingBytes = 8 << 10
 	handshakeTimeout = 5 * time.Second
 	// refusalPrefix makes a refusal readable in any version, and to Redis clients.
@@ -44,6 +47,8 @@ func (k Kind) fromClient() bool { return k == KindClient || k == KindBackup }
 // Hello opens every connection.
 type Hello struct {
 	Kind    Kind            `json:"kind"`
+	Speaks  wire.Versions   `json:"versions"`
+	Version wire.Version    `json:"-"`                 // What the node chose from those.
 	Cluster shard.ClusterID `json:"cluster,omitempty"` // A client may leave it empty.
 	Node    shard.NodeID    `json:"node,omitempty"`    // The dialling node.
 	To      shard.NodeID    `json:"to,omitempty"`      // The intended node. A client may leave it empty.
@@ -62,6 +67,7 @@ type Welcome struct {
 	Cluster shard.ClusterID `json:"cluster"`
 	Node    shard.NodeID    `json:"node"`
 	Region  shard.Region    `json:"region"`
+	Version wire.Version    `json:"version"` // Of all frames on this connection.
 }
 
 // RefusedError reports a handshake that one end turned down.
@@ -100,7 +106,7 @@ func DialBackup(ctx context.Context, addr string, o ClientOptions) (net.Conn, er
 }
 
 func (o ClientOptions) dialer(addr string, kind Kind) dialer {
-	hello := Hello{Kind: kind, Cluster: o.Cluster, To: o.Node, Region: o.Region}
+	hello := Hello{Kind: kind, Speaks: wire.Spoken(), Cluster: o.Cluster, To: o.Node, Region: o.Region}
 	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: handshakeTimeout}
 }
 
@@ -148,7 +154,23 @@ func (d dialer) greet(tcp net.Conn) (net.Conn, Welcome, error) {
 		return nc, Welcome{}, err
 	}
 	welcome, err := readWelcome(nc)
+	if err == nil && !d.hello.Speaks.Has(welcome.Version) {
+		err = refusal("the node chose wire version %d, and this program speaks %v", welcome.Version, d.hello.Speaks)
+	}
 	return nc, welcome, err
+}
+
+// negotiate sets h.Version to the highest that both ends speak, or refuses.
+func (m *Mesh) negotiate(h *Hello) error {
+	own, common := m.tuning.speaks, false
+	if h.Version, common = own.Agree(h.Speaks); common {
+		return nil
+	}
+	older := "the node"
+	if h.Speaks.Newest < own.Oldest {
+		older = "the caller"
+	}
+	return refusal("no wire version in common: node %s speaks %v, and the caller %v; upgrade %s", m.options.Self, own, h.Speaks, older)
 }
 
 type greeting interface{ Hello | Welcome }
@@ -161,7 +183,7 @@ func writeGreeting[G greeting](w io.Writer, g G) error {
 	if len(body) > maxGreetingBytes {
 		return refusal("a greeting of %d bytes is over the limit of %d", len(body), maxGreetingBytes)
 	}
-	b := binary.BigEndian.AppendUint16([]byte(magic), wire.Version)
+	b := binary.BigEndian.AppendUint16([]byte(magic), greetingFormat)
 	b = binary.BigEndian.AppendUint16(b, uint16(len(body)))
 	_, err = w.Write(append(b, body...))
 	return err
@@ -180,9 +202,9 @@ func readGreeting[G greeting](r io.Reader) (g G, err error) {
 			return g, errNotCascade
 		}
 	}
-	version, size := binary.BigEndian.Uint16(head[len(magic):]), binary.BigEndian.Uint16(head[len(magic)+2:])
-	if version != wire.Version {
-		return g, refusal("protocol version %d was offered to a program that speaks version %d", version, wire.Version)
+	format, size := binary.BigEndian.Uint16(head[len(magic):]), binary.BigEndian.Uint16(head[len(magic)+2:])
+	if format != greetingFormat {
+		return g, refusal("a greeting has format %d, and this program reads format %d", format, greetingFormat)
 	}
 	if size > maxGreetingBytes {
 		return g, refusal("a greeting of %d bytes is over the limit of %d", size, maxGreetingBytes)

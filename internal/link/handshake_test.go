@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -27,11 +28,14 @@ func TestClientIsWelcomedOrToldWhyNot(t *testing.T) {
 	})
 	expectRefusal(t, node.addr, ClientOptions{Cluster: "c2"}, `cluster "c1", not "c2"`)
 	expectRefusal(t, node.addr, ClientOptions{Node: "b"}, `node "a", not "b"`)
+	if _, _, err := (ClientOptions{}).dialer(node.addr, "other").dial(t.Context()); !strings.Contains(fmt.Sprint(err), "no connections of kind") {
+		t.Errorf("an unknown kind got %v", err)
+	}
 
 	c, welcome, err := DialClient(t.Context(), node.addr, ClientOptions{Region: "west"})
 	must(t, err)
 	defer c.Close()
-	if want := (Welcome{"c1", "a", "east"}); welcome != want {
+	if want := (Welcome{"c1", "a", "east", wire.Spoken().Newest}); welcome != want {
 		t.Fatalf("got %v, want %v", welcome, want)
 	}
 	start := time.Now()
@@ -43,6 +47,55 @@ func TestClientIsWelcomedOrToldWhyNot(t *testing.T) {
 	exchange(t, n.start("b", "east"), node, wire.Control) // Clients do not crowd out peers.
 }
 
+func TestTheHighestCommonVersionIsChosen(t *testing.T) {
+	n := newTestNet(t)
+	n.tuning.speaks = wire.Versions{Oldest: 3, Newest: 5}
+	node := n.start("a", "east", func(o *Options) {
+		o.Client = func(c *Conn, h Hello) { c.SendLast([]byte{byte(h.Version)}) }
+	})
+	for offer, want := range map[wire.Versions]string{
+		{Oldest: 1, Newest: 3}: "3",
+		{Oldest: 4, Newest: 4}: "4",
+		{Oldest: 1, Newest: 9}: "5",
+		{Oldest: 5, Newest: 9}: "5",
+		{Oldest: 1, Newest: 2}: "node a speaks 3 to 5, and the caller 1 to 2; upgrade the caller",
+		{Oldest: 6, Newest: 6}: "node a speaks 3 to 5, and the caller 6; upgrade the node",
+		{Oldest: 5, Newest: 3}: "no wire version in common",
+	} {
+		d := ClientOptions{}.dialer(node.addr, KindClient)
+		d.hello.Speaks = offer
+		nc, welcome, err := d.dial(t.Context())
+		if err != nil {
+			if _, refused := asRefusal(err); !refused || len(want) == 1 || !strings.Contains(err.Error(), want) {
+				t.Errorf("offering %v gave %v, want %s", offer, err, want)
+			}
+			continue
+		}
+		c := NewConn(nc)
+		told, err := c.ReadFrame()
+		must(t, err)
+		if c.Close(); fmt.Sprint(welcome.Version) != want || fmt.Sprint(told[0]) != want {
+			t.Errorf("offering %v gave %d at the caller and %d at the node, want %s", offer, welcome.Version, told[0], want)
+		}
+	}
+	n.tuning.speaks = wire.Versions{Oldest: 5, Newest: 6}
+	newer := n.start("b", "east")
+	exchange(t, newer, node, wire.Live)
+	exchange(t, node, newer, wire.Live)
+}
+
+func TestAVersionThatWasNotOfferedIsRefused(t *testing.T) {
+	listener := listen(t)
+	go func() {
+		if nc, err := listener.Accept(); err == nil {
+			defer nc.Close()
+			_, _ = readGreeting[Hello](nc)
+			_ = writeGreeting(nc, Welcome{Version: wire.Spoken().Newest + 1})
+		}
+	}()
+	expectRefusal(t, listener.Addr().String(), ClientOptions{}, "the node chose wire version")
+}
+
 func TestOtherProtocolsGetOneLine(t *testing.T) {
 	n := newTestNet(t)
 	n.tuning.helloTimeout = 500 * time.Millisecond
@@ -50,10 +103,10 @@ func TestOtherProtocolsGetOneLine(t *testing.T) {
 	for input, want := range map[string]string{
 		"GET / HTTP/1.1\r\n\r\n":       "not Cascade",
 		"PING\n":                       "not Cascade",
-		magic + "\x00\x63\x00\x00":     "version 99",
+		magic + "\x00\x63\x00\x00":     "format 99",
 		magic + "\x00\x01\xff\xff":     "over the limit",
 		magic + "\x00\x01\x00\x01{":    "malformed",
-		magic + "\x00\x01\x00\x02{}":   "no connections of kind",
+		magic + "\x00\x01\x00\x02{}":   "no wire version in common",
 		magic + "\x00\x01\x00\x09{\"k": "", // Never finished, so it times out.
 	} {
 		c, err := net.Dial("tcp", node.addr)

@@ -192,7 +192,7 @@ func (m *Mesh) dialerFor(to shard.NodeID, kind Kind) (dialer, error) {
 	if !ok {
 		return dialer{}, fmt.Errorf("no address is known for node %s", to)
 	}
-	hello := Hello{Kind: kind, Cluster: o.Cluster, Node: o.Self, To: to, Region: o.Region}
+	hello := Hello{Kind: kind, Speaks: m.tuning.speaks, Cluster: o.Cluster, Node: o.Self, To: to, Region: o.Region}
 	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: connectTimeout, far: m.isFar(region)}, nil
 }
 

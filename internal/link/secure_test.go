@@ -73,7 +73,7 @@ func TestOnlyServersOfTheClusterArePeers(t *testing.T) {
 	master, other := authtest.Init(t), authtest.Init(t)
 	node := newTestNet(t).start("a", "", with(t, master.Server(auth.Node)))
 	dial := func(kind Kind, dir string) (net.Conn, Welcome, error) {
-		hello := Hello{Kind: kind, Cluster: "c1", Node: "b", To: "a"}
+		hello := Hello{Kind: kind, Speaks: wire.Spoken(), Cluster: "c1", Node: "b", To: "a"}
 		return dialer{addr: node.addr, hello: hello, credentials: authtest.Load(t, dir)}.dial(t.Context())
 	}
 	for _, kind := range []Kind{KindPeer, KindStream} {

@@ -29,6 +29,7 @@ type tuning struct {
 	far          [wire.Lanes]shape
 	idleAfter    time.Duration // An unused lane closes after one to two of these.
 	helloTimeout time.Duration
+	speaks       wire.Versions
 }
 
 // journal/long-links.md has the measurements behind the shapes.
@@ -41,6 +42,7 @@ var defaultTuning = tuning{
 	},
 	idleAfter:    45 * time.Second,
 	helloTimeout: handshakeTimeout,
+	speaks:       wire.Spoken(),
 }
 
 func newLaneConn(nc net.Conn) *Conn {

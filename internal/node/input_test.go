@@ -41,12 +41,12 @@ func noError(t *testing.T, err error) {
 
 func dialRaw(t *testing.T, addr string) rawClient {
 	t.Helper()
-	const hello = `{"kind":"client"}`
+	hello := fmt.Sprintf(`{"kind":"client","versions":{"oldest":1,"newest":%d}}`, wire.Spoken().Newest)
 	conn, err := net.Dial("tcp", addr)
 	noError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	noError(t, conn.SetDeadline(time.Now().Add(answerWithin)))
-	_, err = conn.Write(append([]byte{0x89, 'C', 'S', 'C', 0, wire.Version, 0, byte(len(hello))}, hello...))
+	_, err = conn.Write(append([]byte{0x89, 'C', 'S', 'C', 0, 1, 0, byte(len(hello))}, hello...))
 	noError(t, err)
 	var head [8]byte
 	_, err = io.ReadFull(conn, head[:])

@@ -10,10 +10,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// Version is the version of everything in this package. Connections state it
-// in their handshake.
-const Version = 1
-
 // MaxFrameBytes bounds one frame. Senders start a new frame once they have
 // passed FullFrameBytes, so the largest message always fits.
 const (
