@@ -62,7 +62,7 @@ type Folder struct {
 // Open locks the folder of the given node. It creates a folder that is missing
 // or empty, and changes nothing in any other.
 func Open(dir string, fs vfs.FS, node shard.NodeID) (*Folder, error) {
-	f := &Folder{fs: fs, dir: dir, label: label{Format: format, Node: node}}
+	f := &Folder{fs: fs, dir: dir, label: label{Format: Format, Node: node}}
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, f.explain(err)
 	}

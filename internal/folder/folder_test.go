@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -91,7 +92,7 @@ func TestRefusalsTouchNothing(t *testing.T) {
 			return "n1", "c1"
 		},
 		ErrNewerFormat: func(dir string) (shard.NodeID, shard.ClusterID) {
-			must(t, os.WriteFile(filepath.Join(dir, labelNames[0]), seal([]byte(`{"format":2,"node":7}`)), 0o600))
+			must(t, os.WriteFile(filepath.Join(dir, labelNames[0]), seal(fmt.Appendf(nil, `{"format":%d,"node":7}`, Format+1)), 0o600))
 			return "n1", "c1"
 		},
 		ErrNotCascade: func(dir string) (shard.NodeID, shard.ClusterID) {
@@ -108,6 +109,21 @@ func TestRefusalsTouchNothing(t *testing.T) {
 		}
 		if !errors.Is(err, want) || listing(t, dir) != before {
 			t.Errorf("got %v, want %q and an untouched folder", err, want)
+		}
+	}
+}
+
+func TestAnOlderLabelIsReplacedBeforeUse(t *testing.T) {
+	dir, first := used(t)
+	for _, name := range labelNames {
+		must(t, os.WriteFile(filepath.Join(dir, name), seal(fmt.Appendf(nil, `{"format":%d,"node":"n1","cluster":"c1"}`, Format-1)), 0o600))
+	}
+	f := open(t, dir, vfs.Default)
+	boot(t, f)
+	for _, name := range labelNames {
+		text, err := f.readSealed(name, maxLabelBytes)
+		if must(t, err); !strings.Contains(string(text), fmt.Sprintf(`"format":%d,`, Format)) || !f.Verified(first) {
+			t.Errorf("%s holds %s, and the old boot's being verified is %v", name, text, f.Verified(first))
 		}
 	}
 }

@@ -15,10 +15,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	format        = 1
-	maxLabelBytes = 64 << 10
-)
+// Format numbers the folder's own files. The log and the state have their own numbers.
+const Format = 1
+
+const maxLabelBytes = 64 << 10
 
 // labelNames are two copies, so that a folder that loses one still knows its
 // cluster.
@@ -65,17 +65,18 @@ func (f *Folder) readLabel() (damage, refusal error) {
 		}
 		var found label
 		switch err := json.Unmarshal(text, &found); {
-		case found.Format > format:
-			return nil, fmt.Errorf("%w: its format is %d, and this version reads %d", ErrNewerFormat, found.Format, format)
+		case found.Format > Format:
+			return nil, fmt.Errorf("%w: its format is %d, and this version reads %d", ErrNewerFormat, found.Format, Format)
 		case err != nil:
 			return nil, fmt.Errorf("%w: %s: %w", ErrNotCascade, name, err)
 		case found.Node != f.label.Node:
 			return nil, fmt.Errorf("%w, %s, and this node is %s", ErrOtherNode, found.Node, f.label.Node)
 		}
-		clusters[i] = found.Cluster
+		// An older program must not open the folder once this one has written to it.
+		clusters[i], f.relabel = found.Cluster, f.relabel || found.Format < Format
 	}
 	f.label.Cluster = cmp.Or(clusters[:]...)
-	f.relabel = damage != nil || clusters[0] != clusters[1]
+	f.relabel = f.relabel || damage != nil || clusters[0] != clusters[1]
 	return damage, nil
 }
 

@@ -31,11 +31,15 @@ type loggedState struct {
 
 func (s loggedState) Backlogged() bool { return s.Store.Backlogged() || s.log.Backlogged() }
 
+// openFolder checks every format before anything is written, since the label that
+// would tell of a newer one may be lost.
 func (n *node) openFolder() (err error) {
-	if n.folder, err = folder.Open(n.Dir, n.faults.FS(vfs.Default), n.ID); err == nil {
-		n.onClose(func() { _ = n.folder.Close() })
+	fs := n.faults.FS(vfs.Default)
+	if n.folder, err = folder.Open(n.Dir, fs, n.ID); err != nil {
+		return err
 	}
-	return err
+	n.onClose(func() { _ = n.folder.Close() })
+	return errors.Join(wal.CheckFormat(fs, n.folder.LogDir()), state.CheckFormat(fs, n.folder.StateDir()))
 }
 
 // openStorage opens the state and the log, and then draws the node's boot. The

@@ -31,6 +31,28 @@ func (d *disk) moveSeal() error {
 	return d.guard(func() error { return d.seal.Move(seal) })
 }
 
+// readSeal returns "" for a folder that has none.
+func readSeal(fs vfs.FS, dir string) (seal string, sealed ingestSerial, err error) {
+	if seal, err = atomicfs.ReadMarker(fs, dir, sealName); err != nil || seal == "" {
+		return "", 0, err
+	}
+	var format int
+	if _, err := fmt.Sscanf(seal, sealLayout, &format, &sealed); err != nil || format != Format {
+		return "", 0, fmt.Errorf("%w: its format is %q, and this version reads only v%d", errOtherFormat, seal, Format)
+	}
+	return seal, sealed, nil
+}
+
+var errOtherFormat = errors.New("it was written by another version of Cascade")
+
+// CheckFormat refuses a state that Open would refuse for its format, and changes nothing.
+func CheckFormat(fs vfs.FS, dir string) error {
+	if _, _, err := readSeal(fs, dir); errors.Is(err, errOtherFormat) {
+		return fmt.Errorf("state %s: %w", dir, err)
+	}
+	return nil
+}
+
 // openDisk opens the folder, emptied if it was damaged, and returns how far
 // each of its shards was applied.
 func openDisk(opts Options) (*disk, map[shard.ID]progress, error) {
@@ -84,14 +106,9 @@ func (d *disk) begin(failed func(error)) (err error) {
 
 // inspect checks all that the folder holds.
 func (d *disk) inspect() (map[shard.ID]progress, error) {
-	seal, err := atomicfs.ReadMarker(d.fs, d.dir, sealName)
+	seal, sealed, err := readSeal(d.fs, d.dir)
 	if err != nil {
 		return nil, err
-	}
-	var format int
-	var sealed ingestSerial
-	if _, err := fmt.Sscanf(seal, sealLayout, &format, &sealed); seal != "" && (err != nil || format != Format) {
-		return nil, fmt.Errorf("its format is %q, and this version of Cascade reads only v%d", seal, Format)
 	}
 	// Pebble's record of its options has no checksum, and nothing that we need.
 	err = removeFiles(d.fs, d.dir, func(name string) bool {

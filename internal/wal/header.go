@@ -20,7 +20,6 @@ import (
 // a newer file from a damaged one.
 const (
 	magic           = "CASCADEL"
-	format          = 1
 	maxClusterBytes = 255
 	maxSector       = sectorNumber(1) << 52 // Keeps addresses from overflowing.
 	headName        = "head"
@@ -39,7 +38,7 @@ type header struct {
 
 func (h *header) encode(dst []byte) []byte {
 	dst = append(append(dst[:0], 0, 0, 0, 0), magic...)
-	dst = binary.LittleEndian.AppendUint32(dst, format)
+	dst = binary.LittleEndian.AppendUint32(dst, Format)
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(h.salt))
 	for _, n := range [...]sectorNumber{h.first, h.end, h.synced} {
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(n))
@@ -58,8 +57,8 @@ func readHeader(f vfs.File, cluster shard.ClusterID) (header, error) {
 		binary.LittleEndian.Uint32(b) != crc32.Checksum(b[4:], castagnoli) || string(b[4:12]) != magic {
 		return header{}, errBadHeader
 	}
-	if found := binary.LittleEndian.Uint32(b[12:]); found > format {
-		return header{}, fmt.Errorf("%w: its format is %d, and this version reads %d", ErrNewerFormat, found, format)
+	if found := binary.LittleEndian.Uint32(b[12:]); found > Format {
+		return header{}, fmt.Errorf("%w: its format is %d, and this version reads %d", ErrNewerFormat, found, Format)
 	}
 	h := header{
 		salt:    salt(binary.LittleEndian.Uint32(b[16:])),
