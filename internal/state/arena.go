@@ -11,6 +11,7 @@ type Arena struct {
 	buf     []byte
 	scratch []byte      // For keys and pages that no answer refers to.
 	overlay []shard.Row // A scan's rows from the active table.
+	rows    []shard.Row // A cached page's, while it is refreshed.
 }
 
 // Reset frees the arena for reuse. Rows read into it are no longer valid.

@@ -15,14 +15,13 @@ import (
 type cacheSpace uint64
 
 const (
-	cacheStripes       = 8
-	bytesPerCacheSlot  = 128      // The mean record for which the index is sized.
-	maxCachedBytes     = 64 << 10 // Larger values are left to the block cache.
-	recordHeaderBytes  = 16       // space:8 keyLength:4 valueLength:4
-	slotOffsetBits     = 48
-	slotOffsetMask     = 1<<slotOffsetBits - 1
-	usedSlot           = 1 << 63 // In every fingerprint, so that none matches an empty slot.
-	cacheSpaceSpreader = 0x9e3779b97f4a7c15
+	cacheStripes      = 8
+	bytesPerCacheSlot = 128       // The mean record for which the index is sized.
+	maxCachedBytes    = 1<<16 - 1 // Larger values are left to the block cache.
+	recordHeaderBytes = 14        // space:8 keyLength:2 valueLength:2 room:2
+	slotOffsetBits    = 48
+	slotOffsetMask    = 1<<slotOffsetBits - 1
+	usedSlot          = 1 << 63 // In every fingerprint, so that none matches an empty slot.
 )
 
 // bucket is one cache line of slots: a fingerprint, then a record's offset. It
@@ -50,7 +49,7 @@ type stripe struct {
 type cacheKey struct {
 	space cacheSpace
 	key   []byte
-	hash  uint64 // Of key.
+	hash  uint64 // Of key alone, so that its record can be fetched before its space is known.
 }
 
 func newCache(size int64) (*cache, error) {
@@ -86,9 +85,8 @@ func (c *cache) close() error {
 	return unix.Munmap(mapping)
 }
 
-func (c *cache) stripe(k cacheKey) (*stripe, uint64) {
-	hash := (k.hash ^ uint64(k.space)*cacheSpaceSpreader) | usedSlot
-	return &c.stripes[hash>>32%cacheStripes], hash
+func (c *cache) stripe(hash uint64) (*stripe, uint64) {
+	return &c.stripes[hash>>32%cacheStripes], hash | usedSlot
 }
 
 func (s *stripe) bucket(hash uint64) *bucket {
@@ -113,33 +111,50 @@ func (s *stripe) slot(hash uint64) *uint64 {
 // age returns how many bytes were written since slot's record began.
 func (s *stripe) age(slot uint64) uint64 { return (s.head - slot) & slotOffsetMask }
 
-// value returns k's value in the ring, if slot leads to it.
-func (s *stripe) value(slot, hash uint64, k cacheKey) ([]byte, bool) {
+// record is a header, a key, and room for a value.
+type record []byte
+
+func (r record) field(at int) int { return int(binary.LittleEndian.Uint16(r[at:])) }
+
+func (r record) key() []byte { return r[recordHeaderBytes:][:r.field(8)] }
+
+// value has the record's room as its capacity.
+func (r record) value() []byte { return r[recordHeaderBytes+r.field(8):][:r.field(10):r.field(12)] }
+
+// set replaces the value with head and body, which must fit.
+func (r record) set(head, body []byte) {
+	binary.LittleEndian.PutUint16(r[10:], uint16(len(head)+len(body)))
+	value := r.value()
+	copy(value[copy(value, head):], body)
+}
+
+// record returns k's record in the ring, or nil if slot does not lead to it.
+func (s *stripe) record(slot, hash uint64, k cacheKey) record {
 	if slot>>slotOffsetBits != hash>>slotOffsetBits || s.age(slot) > uint64(len(s.ring)) {
-		return nil, false
+		return nil
 	}
-	record := s.ring[(s.head-s.age(slot))%uint64(len(s.ring)):]
-	keyEnd := recordHeaderBytes + binary.LittleEndian.Uint32(record[8:])
-	if cacheSpace(binary.LittleEndian.Uint64(record)) != k.space || !bytes.Equal(record[recordHeaderBytes:keyEnd], k.key) {
-		return nil, false
+	r := record(s.ring[(s.head-s.age(slot))%uint64(len(s.ring)):])
+	if cacheSpace(binary.LittleEndian.Uint64(r)) != k.space || !bytes.Equal(r.key(), k.key) {
+		return nil
 	}
-	return record[keyEnd : keyEnd+binary.LittleEndian.Uint32(record[12:])], true
+	return r
 }
 
 // write adds a record to the ring, and returns the slot that leads to it.
-func (s *stripe) write(hash uint64, k cacheKey, value []byte) uint64 {
-	size, ring := uint64(recordHeaderBytes+len(k.key)+len(value)), uint64(len(s.ring))
+func (s *stripe) write(hash uint64, k cacheKey, head, body []byte, room int) uint64 {
+	size, ring := uint64(recordHeaderBytes+len(k.key)+room), uint64(len(s.ring))
 	if size > min(maxCachedBytes, ring/8) {
 		return 0
 	}
 	if left := ring - s.head%ring; left < size {
 		s.head += left
 	}
-	record := s.ring[s.head%ring:]
-	binary.LittleEndian.PutUint64(record, uint64(k.space))
-	binary.LittleEndian.PutUint32(record[8:], uint32(len(k.key)))
-	binary.LittleEndian.PutUint32(record[12:], uint32(len(value)))
-	copy(record[recordHeaderBytes+copy(record[recordHeaderBytes:], k.key):], value)
+	r := record(s.ring[s.head%ring:])
+	binary.LittleEndian.PutUint64(r, uint64(k.space))
+	binary.LittleEndian.PutUint16(r[8:], uint16(len(k.key)))
+	binary.LittleEndian.PutUint16(r[12:], uint16(room))
+	copy(r.key(), k.key)
+	r.set(head, body)
 	slot := hash&^slotOffsetMask | s.head&slotOffsetMask
 	s.head += size
 	return slot
@@ -147,43 +162,45 @@ func (s *stripe) write(hash uint64, k cacheKey, value []byte) uint64 {
 
 // get copies k's value into the arena.
 func (c *cache) get(k cacheKey, arena *Arena) ([]byte, bool) {
-	s, hash := c.stripe(k)
+	s, hash := c.stripe(k.hash)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.index == nil {
 		return nil, false
 	}
 	slot := s.slot(hash)
-	value, ok := s.value(*slot, hash, k)
-	if !ok {
+	r := s.record(*slot, hash, k)
+	if r == nil {
 		return nil, false
 	}
-	value = arena.keep(value)
+	value := arena.keep(r.value())
 	if s.age(*slot) > uint64(len(s.ring))/4*3 {
-		*slot = s.write(hash, k, value) // In use, and about to be overwritten.
+		*slot = s.write(hash, k, nil, value, cap(r.value())) // In use, and about to be overwritten.
 	}
 	return value, true
 }
 
-// put replaces k's value. One that is too large to keep still drops the old one.
-func (c *cache) put(k cacheKey, value []byte) {
-	s, hash := c.stripe(k)
+// put replaces k's value with head and body together, in place if they fit. A new
+// record gets spare bytes to grow by. A value that is too large to keep still drops
+// the old one.
+func (c *cache) put(k cacheKey, head, body []byte, spare int) {
+	s, hash := c.stripe(k.hash)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.index == nil {
 		return
 	}
-	slot := s.slot(hash)
-	if old, ok := s.value(*slot, hash, k); ok && len(old) == len(value) {
-		copy(old, value)
-		return
+	slot, size := s.slot(hash), len(head)+len(body)
+	if r := s.record(*slot, hash, k); r != nil && size <= cap(r.value()) {
+		r.set(head, body)
+	} else {
+		*slot = s.write(hash, k, head, body, size+spare)
 	}
-	*slot = s.write(hash, k, value)
 }
 
 // remove drops k's value.
 func (c *cache) remove(k cacheKey) {
-	s, hash := c.stripe(k)
+	s, hash := c.stripe(k.hash)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.index == nil {

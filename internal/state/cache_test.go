@@ -20,7 +20,8 @@ func TestCacheNeverReturnsAnOutdatedValue(t *testing.T) {
 		switch random.IntN(4) {
 		case 0:
 			latest[name] = bytes.Repeat([]byte{byte(step)}, []int{0, 5, 900, 3000, 9000}[random.IntN(5)])
-			c.put(k, latest[name])
+			split := random.IntN(len(latest[name]) + 1)
+			c.put(k, latest[name][:split], latest[name][split:], random.IntN(10))
 		case 1:
 			delete(latest, name)
 			c.remove(k)

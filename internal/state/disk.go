@@ -65,7 +65,7 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 	d := &disk{fs: opts.FS, dir: opts.Dir, lock: lock, wedged: make(chan struct{}), holders: map[io.Closer]struct{}{}}
 	d.compactAt, d.verifyBytes = drawCompactAt(), cmp.Or(opts.VerifyBytes, DefaultVerifyBytes)
 	d.opts = &pebble.Options{
-		FS:                    pacedFS{dirGuardFS{d.fs, d}, d},
+		FS:                    pacedFS{dirGuardFS{quickFS{d.fs}, d}, d},
 		Lock:                  lock,
 		DisableWAL:            true,
 		FormatMajorVersion:    pebbleFormat,

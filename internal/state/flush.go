@@ -15,10 +15,10 @@ const rowsPerSlice = 256
 // frozenShard is one shard's part of a flush.
 type frozenShard struct {
 	progress
-	sh       *shardState
-	table    *table
-	rows     cacheSpace
-	earliest uint64 // The least expiryRank among the table's rows.
+	sh          *shardState
+	table       *table
+	rows, pages cacheSpace
+	earliest    uint64 // The least expiryRank among the table's rows.
 }
 
 // flush writes the shards' tables to one file, and adds that to Pebble in one
@@ -61,8 +61,8 @@ func (s *Store) freeze(sh *shardState) *frozenShard {
 	if sh.active == nil {
 		return nil
 	}
-	sh.frozen, sh.active, sh.view = sh.active, nil, s.newSpace()
-	return &frozenShard{progress: sh.progress, sh: sh, table: sh.frozen, rows: sh.rows, earliest: math.MaxUint64}
+	sh.frozen, sh.active, sh.view = sh.active, nil, sh.view+1
+	return &frozenShard{progress: sh.progress, sh: sh, table: sh.frozen, rows: sh.rows, pages: sh.pages, earliest: math.MaxUint64}
 }
 
 // retire drops a table that the disk and the cache now reflect.
@@ -70,7 +70,8 @@ func (s *Store) retire(f *frozenShard) {
 	sh := f.sh
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	sh.frozen, sh.view = nil, s.newSpace()
+	sh.frozen, sh.view = nil, sh.view+1
+	sh.erasing = sh.active != nil && sh.active.erasures > 0
 	if f.earliest <= sh.expiryFloor.rank {
 		sh.expiryFloor = expiryKey{rank: f.earliest}
 	}
@@ -99,16 +100,19 @@ func (s *Store) writeShard(file *staging, f *frozenShard) error {
 	return file.err
 }
 
-// writeRows writes the table's rows in order, and brings the row cache up to
-// date. Readers cannot tell: the frozen table hides every key that it touches.
+// writeRows writes the table's rows in order, and brings the cache up to date
+// where Apply could not: its pages, and the rows of erased tags.
 func (s *Store) writeRows(file *staging, f *frozenShard) error {
 	t, count := f.table, 0
 	var c change
+	var arena Arena
 	write := func(r ref) {
 		row := t.row(r)
 		c = change{appendRowKey(c.key[:0], f.sh.id, row.Key), appendRow(c.value[:0], row), !row.Exists()}
 		file.write(c)
-		s.cache.put(s.cacheKey(f.rows, row.Key), c.value)
+		if c.delete && t.erasures > 0 {
+			s.cache.remove(s.cacheKey(f.rows, row.Key))
+		}
 		if count++; count%rowsPerSlice == 0 {
 			runtime.Gosched()
 		}
@@ -126,6 +130,9 @@ func (s *Store) writeRows(file *staging, f *frozenShard) error {
 			}
 		}
 		t.walk(t.root(tag.ref), write)
+		if err := s.refreshPages(f, tag.key, &arena); err != nil {
+			return err
+		}
 	}
 	return nil
 }

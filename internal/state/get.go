@@ -80,32 +80,50 @@ func (s *Store) cacheKey(space cacheSpace, key []byte) cacheKey {
 // holds sh.mu.
 func (s *Store) fromMemory(sh *shardState, key []byte, arena *Arena) shard.Row {
 	k := s.cacheKey(sh.rows, key)
-	row, ok := sh.active.lookup(key, k.hash)
-	if !ok {
-		row, ok = sh.frozen.lookup(key, k.hash)
+	if !sh.erasing {
+		if row, ok := s.cachedRow(k, arena); ok {
+			return row
+		}
 	}
-	if ok {
+	if row, ok := sh.fromTables(k); ok {
 		row.Key = key
 		return arena.keepValue(row)
 	}
-	if stored, ok := s.cache.get(k, arena); ok {
-		if row, err := parseRow(key, stored); err == nil {
+	if sh.erasing {
+		if row, ok := s.cachedRow(k, arena); ok {
 			return row
 		}
 	}
 	return shard.Row{Key: key, Version: onDisk}
 }
 
-// fromDisk reads key's row, and caches it if the shard still has the given view.
-func (s *Store) fromDisk(sh *shardState, view cacheSpace, it iterator, key []byte, arena *Arena) (shard.Row, error) {
+func (s *Store) cachedRow(k cacheKey, arena *Arena) (shard.Row, bool) {
+	stored, ok := s.cache.get(k, arena)
+	if !ok {
+		return shard.Row{}, false
+	}
+	row, err := parseRow(k.key, stored)
+	return row, err == nil
+}
+
+func (sh *shardState) fromTables(k cacheKey) (shard.Row, bool) {
+	if row, ok := sh.active.lookup(k.key, k.hash); ok {
+		return row, true
+	}
+	return sh.frozen.lookup(k.key, k.hash)
+}
+
+// fromDisk reads key's row, and caches it unless it has changed since the given view.
+func (s *Store) fromDisk(sh *shardState, view diskView, it iterator, key []byte, arena *Arena) (shard.Row, error) {
 	arena.scratch = appendRowKey(arena.scratch[:0], sh.id, key)
 	stored, err := it.storedRow(arena.scratch)
 	if err != nil {
 		return shard.Row{}, err
 	}
 	sh.mu.RLock()
-	if sh.view == view {
-		s.cache.put(s.cacheKey(sh.rows, key), stored)
+	k := s.cacheKey(sh.rows, key)
+	if _, changed := sh.fromTables(k); sh.view == view && !changed {
+		s.cache.put(k, nil, stored, spareRowBytes)
 	}
 	sh.mu.RUnlock()
 	row, err := parseRow(key, stored)

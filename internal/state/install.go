@@ -104,7 +104,7 @@ func (s *Store) replace(sh *shardState, p progress) {
 	defer sh.mu.Unlock()
 	s.flusher.unflushed.Add(-sh.active.size())
 	sh.active, sh.pinned, sh.expiryFloor = nil, nil, expiryKey{}
-	sh.rows, sh.view = s.newSpace(), s.newSpace()
+	sh.rows, sh.pages, sh.erasing, sh.view = s.newSpace(), s.newSpace(), false, sh.view+1
 	sh.advance(p)
 	sh.durable.Store(uint64(p.point.Position))
 }

@@ -59,8 +59,12 @@ func prefixEnd(prefix []byte) []byte {
 }
 
 func appendRow(dst []byte, row shard.Row) []byte {
-	dst = binary.AppendUvarint(dst, uint64(row.Version))
-	return append(binary.AppendUvarint(dst, uint64(row.ExpiresAt)), row.Value...)
+	return append(appendRowHead(dst, row), row.Value...)
+}
+
+// appendRowHead appends what precedes a stored row's value.
+func appendRowHead(dst []byte, row shard.Row) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(row.Version)), uint64(row.ExpiresAt))
 }
 
 // parseRow returns a row that refers to its arguments.

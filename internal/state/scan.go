@@ -2,18 +2,10 @@ package state
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"github.com/cascade-kv/cascade/internal/shard"
-)
-
-// Bounds on the first pages that are cached.
-const (
-	maxCachedPageRows  = 128
-	maxCachedPageBytes = 32 << 10
-	cachedPageStep     = 4 // Lengths are rounded up, so that a few deletes share a page.
 )
 
 // window is the keys from low up to but not including high, in one direction.
@@ -68,26 +60,27 @@ type scanner struct {
 	full    bool
 }
 
+func newScanner(id shard.ID, r shard.Range, rows []shard.Row, arena *Arena) scanner {
+	return scanner{window: newWindow(r), id: id, tag: shard.Tag(r.Prefix), arena: arena, rows: rows, room: pageBudget{r.Limit, shard.MaxPageBytes}}
+}
+
 // Scan appends one page of a range's rows to rows, in the range's order, and
 // returns the position that they reflect (R2). The page ends at r.Limit rows, or
 // after the row whose key and value pass shard.MaxPageBytes. The rows are valid
 // until the arena is reset.
 func (s *Store) Scan(id shard.ID, r shard.Range, rows []shard.Row, arena *Arena) ([]shard.Row, shard.Position, error) {
-	tag := shard.Tag(r.Prefix)
-	if tag == nil {
+	if shard.Tag(r.Prefix) == nil {
 		return rows, 0, errors.New("a scan's prefix must hold a whole {tag}")
 	}
 	if r.Limit < 1 || r.Limit > shard.MaxPageRows {
 		return rows, 0, fmt.Errorf("a scan's limit must be from 1 to %d", shard.MaxPageRows)
 	}
-	sc := scanner{window: newWindow(r), id: id, tag: tag, arena: arena, rows: rows, room: pageBudget{r.Limit, shard.MaxPageBytes}}
+	sc := newScanner(id, r, rows, arena)
 	position, err := s.scan(s.shard(id), r, &sc)
 	if err != nil {
 		return rows, 0, err
 	}
-	for len(sc.overlay) > 0 && !sc.full {
-		sc.takeOverlay()
-	}
+	sc.finish()
 	return sc.rows, position, nil
 }
 
@@ -99,17 +92,18 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 		sh.mu.RUnlock()
 		return position, nil
 	}
-	// The disk changes only with the view, so its part of a first page is cached
-	// however often the tag is written. Each delete may hide one row of it.
-	length := (r.Limit + sc.deletes() + cachedPageStep) / cachedPageStep * cachedPageStep
-	cacheable := len(r.From) == 0 && length <= maxCachedPageRows
+	needed, view := r.Limit+sc.deletes(), sh.view // Each delete may hide one of the disk's rows.
+	cacheable := len(r.From) == 0 && needed <= maxCachedPageRows
 	var key cacheKey
 	if cacheable {
-		key = s.cacheKey(sh.view, sc.pageName(length))
-		if page, ok := s.cache.get(key, sc.arena); ok {
+		cached, at, found := s.findPage(s.cacheKey(sh.pages, sc.tag), sc)
+		if found && (cached.whole || cached.rows >= needed) {
 			sh.mu.RUnlock()
-			return position, sc.offerPage(page)
+			return position, sc.offerPage(&cached)
 		}
+		// The flush may have refreshed the tag's pages already, and not yet the disk.
+		flushing, _ := sh.frozen.findTag(sc.tag)
+		key, cacheable = at, flushing == 0
 	}
 	it, err := s.disk.iterate(sh.pinned, sc.storedKey(sc.low), sc.storedKey(sc.high))
 	sh.mu.RUnlock()
@@ -117,13 +111,16 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 		return 0, err
 	}
 	if cacheable {
-		page, whole := sc.readPage(it, length)
+		read, fits := sc.readPage(it, needed+sparePageRows)
 		if err := it.Error(); err != nil {
 			return 0, it.finish(err)
 		}
-		if whole {
-			s.cache.put(key, page)
-			return position, it.finish(sc.offerPage(sc.arena.keep(page)))
+		if fits {
+			if sh.mu.RLock(); sh.view == view {
+				s.cachePage(key, &read)
+			}
+			sh.mu.RUnlock()
+			return position, it.finish(sc.offerPage(&read))
 		}
 	}
 	for ok := it.start(sc.reverse); ok && !sc.full && err == nil; ok = it.step(sc.reverse) {
@@ -182,37 +179,11 @@ func (sc *scanner) deletes() int {
 	return n
 }
 
-// pageName returns the cache's name for the first rows of the window.
-func (sc *scanner) pageName(length int) []byte {
-	if sc.reverse {
-		length = -length
+// finish takes the overlay's rows that follow the disk's last.
+func (sc *scanner) finish() {
+	for len(sc.overlay) > 0 && !sc.full {
+		sc.takeOverlay()
 	}
-	sc.arena.scratch = append(binary.AppendVarint(sc.arena.scratch[:0], int64(length)), sc.low...)
-	return sc.arena.keep(sc.arena.scratch)
-}
-
-// readPage encodes the disk's first rows, unless they are too large to cache.
-func (sc *scanner) readPage(it iterator, length int) (page []byte, whole bool) {
-	page = sc.arena.scratch[:0]
-	for ok := it.start(sc.reverse); ok; ok = length > 0 && it.step(sc.reverse) {
-		if len(page)+len(it.Key())+len(it.Value()) > maxCachedPageBytes {
-			return nil, false
-		}
-		page = appendPair(page, it.Key()[tagKeyBytes(sc.tag):], it.Value())
-		length--
-	}
-	sc.arena.scratch = page
-	return page, true
-}
-
-func (sc *scanner) offerPage(page []byte) error {
-	r := reader{rest: page}
-	for len(r.rest) > 0 && !sc.full {
-		if err := sc.offer(r.bytes(), r.bytes()); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // offer takes the disk's next row, after the overlay's rows that precede it.

@@ -9,6 +9,7 @@ package state
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -86,6 +87,9 @@ type progress struct {
 	time  shard.LogTime
 }
 
+// diskView counts the changes to a shard on disk.
+type diskView uint64
+
 // shardState is what one shard keeps in memory. The shard's rows are those of
 // active, over those of frozen, over those on disk.
 type shardState struct {
@@ -97,11 +101,14 @@ type shardState struct {
 	frozen *table // Being flushed, and so maybe on disk too. Its rows never change.
 	// pinned stands in for the disk while a snapshot replaces the shard there.
 	pinned *pebble.EventuallyFileOnlySnapshot
-	// rows names the shard's cached rows. One that no table hides equals the disk's.
-	rows cacheSpace
-	// view changes before and after the disk does. It names the cached pages, and
-	// tells a reader whether what it read from disk may still be cached.
-	view cacheSpace
+	// rows names the shard's cached rows. Apply keeps them current, except under a
+	// tag that a table has erased. Then erasing is set, and the tables come first.
+	rows    cacheSpace
+	erasing bool
+	pages   cacheSpace // Names its cached pages.
+	// view changes before and after the disk does. It tells a reader whether what
+	// it read from disk may still be cached.
+	view diskView
 	// expiryFloor is a place in the disk's expiry index. All below it is stale.
 	expiryFloor expiryKey
 	// lastExpired is how many keys Expired last returned. Their deletes have left
@@ -165,7 +172,7 @@ func (s *Store) shard(id shard.ID) *shardState {
 	if sh := s.shards[id].Load(); sh != nil {
 		return sh
 	}
-	s.shards[id].CompareAndSwap(nil, &shardState{id: id, rows: s.newSpace(), view: s.newSpace()})
+	s.shards[id].CompareAndSwap(nil, &shardState{id: id, rows: s.newSpace(), pages: s.newSpace()})
 	return s.shards[id].Load()
 }
 
@@ -223,7 +230,9 @@ func (s *Store) Apply(id shard.ID, entries []shard.Entry) error {
 	var receipt shard.Receipt
 	for _, e := range entries {
 		for effect := range e.Effects() {
-			t.apply(effect, e.Position)
+			k := s.cacheKey(sh.rows, effect.Key)
+			t.apply(effect, k.hash, e.Position)
+			s.writeThrough(sh, k, effect, e.Position)
 		}
 		receipt = e.Receipt()
 		t.remember(receipt)
@@ -231,6 +240,23 @@ func (s *Store) Apply(id shard.ID, entries []shard.Entry) error {
 	sh.advance(progress{entries[len(entries)-1].Point, receipt.Time})
 	s.flusher.grew(t.size() - before)
 	return nil
+}
+
+// spareRowBytes lets a cached row stay in place when its version gains a digit.
+const spareRowBytes = 2
+
+// writeThrough makes the cache agree with an effect, so that a read which finds its
+// row there need not look at the tables.
+func (s *Store) writeThrough(sh *shardState, k cacheKey, e shard.Effect, position shard.Position) {
+	switch e.Kind {
+	case shard.Put:
+		var head [2 * binary.MaxVarintLen64]byte
+		s.cache.put(k, appendRowHead(head[:0], shard.Row{Version: position, ExpiresAt: e.ExpiresAt}), e.Value, spareRowBytes)
+	case shard.Delete:
+		s.cache.remove(k)
+	case shard.DeleteTag:
+		sh.erasing = true
+	}
 }
 
 func (s *Store) writable(sh *shardState) *table {

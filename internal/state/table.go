@@ -178,8 +178,7 @@ func (t *table) ensureTag(tag []byte) ref {
 	return t.add(tag, hash, tagNode)
 }
 
-func (t *table) ensureRow(key []byte) ref {
-	hash := t.hash(key)
+func (t *table) ensureRow(key []byte, hash uint32) ref {
 	if r := t.find(key, hash, false); r != 0 {
 		return r
 	}
@@ -192,12 +191,13 @@ func (t *table) ensureRow(key []byte) ref {
 	return r
 }
 
-func (t *table) apply(e shard.Effect, position shard.Position) {
+// apply takes an effect, with the hash of its key.
+func (t *table) apply(e shard.Effect, hash uint64, position shard.Position) {
 	switch e.Kind {
 	case shard.Put:
-		t.put(t.ensureRow(e.Key), e, position)
+		t.put(t.ensureRow(e.Key, uint32(hash)), e, position)
 	case shard.Delete:
-		t.erase(t.ensureRow(e.Key))
+		t.erase(t.ensureRow(e.Key, uint32(hash)))
 	case shard.DeleteTag:
 		if len(e.Key) == 0 {
 			return // No key has the empty tag.
