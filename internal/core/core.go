@@ -43,11 +43,11 @@ type Core struct {
 	byID  []*unit // Nil where the node has no copy.
 	units []*unit
 
-	boot   shard.BootID // That the units were last configured for.
-	tickAt shard.Instant
-	reread reread
-	keys   []shard.Key // Scratch space for warm.
-	floor  shard.Epoch // See Seal.
+	boot    shard.BootID // That the units were last configured for.
+	tickAt  shard.Instant
+	reread  reread
+	scratch scratch
+	floor   shard.Epoch // See Seal.
 
 	kept     []shard.ID // By the layout, in order.
 	disposal Disposal
@@ -83,26 +83,21 @@ func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 // Self returns the node's name and boot. The boot changes if damage is found.
 func (c *Core) Self() shard.Member { return c.host.Self }
 
-// Deliver takes a frame from another node, and keeps its bytes.
+// Deliver takes a frame from another node. Its bytes must not change until the step ends.
 func (c *Core) Deliver(from shard.NodeID, frame []byte) error {
 	if _, known := c.host.Layout.Node(from); !known || from == c.host.Self.Node {
 		return nil // Its layout is newer. It tries again.
 	}
-	p, d := c.host.Peers.Get(from), wire.NewDecoder(frame)
-	if d.Err() == nil {
+	p, s := c.host.Peers.Get(from), &c.scratch
+	d := &s.decoder
+	if d.Reset(frame); d.Err() == nil {
 		p.Heard(d.From)
 	}
 	leaving := p.Leaving
-	for id, m := d.Next(); m != nil && c.host.Err == nil; id, m = d.Next() {
-		switch m := m.(type) {
-		case *wire.Ping:
-			p.OnPing(m)
-		case *wire.Pong:
-			p.OnPong(m)
-		case *wire.Announce:
-			c.Adopt(m.Config)
-		default:
-			c.dispatch(p, id, m)
+	for s.messages = d.Batch(s.messages, maxWarmMessages); len(s.messages) > 0; s.messages = d.Batch(s.messages, maxWarmMessages) {
+		c.warmUnits(s.messages)
+		for i := 0; i < len(s.messages) && c.host.Err == nil; i++ {
+			c.handle(p, s.messages[i])
 		}
 	}
 	if p.Leaving != leaving {
@@ -112,6 +107,19 @@ func (c *Core) Deliver(from shard.NodeID, frame []byte) error {
 		return fmt.Errorf("frame from %s: %w", from, err)
 	}
 	return nil
+}
+
+func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
+	switch m := a.Message.(type) {
+	case *wire.Ping:
+		from.OnPing(m)
+	case *wire.Pong:
+		from.OnPong(m)
+	case *wire.Announce:
+		c.Adopt(m.Config)
+	default:
+		c.dispatch(from, a.Shard, m)
+	}
 }
 
 func (c *Core) dispatch(from *peer.Peer, id shard.ID, m wire.Message) {

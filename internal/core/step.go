@@ -13,8 +13,6 @@ const (
 	earlyTick = syncset.Tick / 5
 	// pausedAfter is the lateness of a tick that shows that the node itself was away.
 	pausedAfter = 150 * time.Millisecond
-	// maxWarmKeys keeps what is warmed within the processor's caches.
-	maxWarmKeys = 512
 )
 
 // Begin starts a step. Time never goes back from one step to the next.
@@ -44,7 +42,7 @@ func (c *Core) End() (shard.Instant, error) {
 	}
 	batchAt := c.sets.Flush()
 	host.Peers.Flush()
-	c.warm()
+	c.warmState()
 	for _, changed := range host.Changed {
 		u := c.byID[changed.ID]
 		if u.set.Applied(changed.Apply()); host.Err != nil {
@@ -53,26 +51,10 @@ func (c *Core) End() (shard.Instant, error) {
 		if changed.Publish(); !u.branch.Holding() {
 			changed.Forget()
 		}
+		changed.Keep()
 	}
 	host.Changed = host.Changed[:0]
 	return min(c.tickAt, cmp.Or(releaseAt, c.tickAt), cmp.Or(batchAt, c.tickAt)), nil
-}
-
-// warm tells the state of the keys that this step is about to change, in all shards.
-func (c *Core) warm() {
-	for _, changed := range c.host.Changed {
-		for _, e := range changed.Unapplied() {
-			for effect := range e.Effects() {
-				if len(c.keys) == maxWarmKeys {
-					break
-				}
-				c.keys = append(c.keys, shard.Key{Shard: changed.ID, Key: effect.Key})
-			}
-		}
-	}
-	c.host.State.WarmWrites(c.keys)
-	clear(c.keys)
-	c.keys = c.keys[:0]
 }
 
 func (u *unit) send(now shard.Instant) {
@@ -89,6 +71,8 @@ func (u *unit) send(now shard.Instant) {
 
 func (c *Core) tick() {
 	c.tickAt = c.host.Now.Add(syncset.Tick)
+	warmObjects(c.units)
+	warmParts(c.units)
 	c.sets.Tick()
 	for _, u := range c.units {
 		u.set.Tick()

@@ -3,6 +3,7 @@ package freshness
 import (
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/prefetch"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -26,6 +27,9 @@ type Ledger struct {
 
 // Newest returns the newest proof that counts. Its At is zero if there is none.
 func (l *Ledger) Newest() Proof { return l.counted }
+
+// Warm is a hint that a proof is about to be added.
+func (l *Ledger) Warm() { prefetch.Room(l.queued, 1) }
 
 // Add queues a proof. It counts only after Reach (F3).
 func (l *Ledger) Add(p Proof) {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"log/slog"
@@ -54,7 +55,7 @@ func (n *testNet) start(id shard.NodeID, region shard.Region, changes ...func(*O
 		Resolve: n.resolve, Logger: slog.New(slog.DiscardHandler),
 		Deliver: func(_ shard.NodeID, frames [][]byte) {
 			for _, f := range frames {
-				node.frames <- f
+				node.frames <- bytes.Clone(f)
 			}
 		},
 		Down:   func(peer shard.NodeID) { node.downs <- peer },

@@ -33,7 +33,7 @@ type inLane struct {
 	next       uint64
 	early      map[uint64][]byte
 	earlyBytes int
-	ready      [][]byte // In order, and not yet delivered.
+	ready      [][]byte // In order, and not yet delivered. They lie in their connection's buffer.
 }
 
 type sessionID struct{ mesh, number uint64 }
@@ -161,11 +161,11 @@ func (l *inLane) place(id sessionID, frame []byte) error {
 	if _, held := l.early[sequence]; held || sequence < l.next {
 		return nil // The other copy won.
 	}
-	if frame = bytes.Clone(frame); sequence > l.next {
+	if sequence > l.next {
 		if l.early == nil {
 			l.early = map[uint64][]byte{}
 		}
-		l.early[sequence] = frame
+		l.early[sequence] = bytes.Clone(frame)
 		l.earlyBytes += len(frame) + queueOverhead
 		return nil
 	}
@@ -182,8 +182,9 @@ func (l *inLane) place(id sessionID, frame []byte) error {
 }
 
 func (l *inLane) deliver() {
-	frames := l.ready
-	if l.ready = nil; len(frames) > 0 && !l.mesh.faults.Deaf(l.from) {
-		l.mesh.options.Deliver(l.from, frames)
+	if len(l.ready) > 0 && !l.mesh.faults.Deaf(l.from) {
+		l.mesh.options.Deliver(l.from, l.ready)
 	}
+	clear(l.ready)
+	l.ready = l.ready[:0]
 }

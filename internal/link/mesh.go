@@ -40,8 +40,8 @@ type Options struct {
 	Listener net.Listener // The Mesh closes it.
 	Resolve  func(shard.NodeID) (addr string, region shard.Region, ok bool)
 
-	// Deliver gets the frames at hand from one lane, in order, and may keep them.
-	// While it runs, that lane is not read.
+	// Deliver gets the frames at hand from one lane, in order, and must not keep
+	// them. While it runs, that lane is not read.
 	Deliver func(from shard.NodeID, frames [][]byte)
 	// Down reports that the peer closed or reset a connection, or refused one.
 	// One death may be reported many times. Silence is never reported.

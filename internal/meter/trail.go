@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/prefetch"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -22,7 +23,7 @@ const (
 // Trails records when each copy applied the first entry of each second. It is not
 // safe for concurrent use.
 type Trails struct {
-	byShard map[shard.ID]*trail
+	byShard []trail
 }
 
 type trail struct {
@@ -33,16 +34,12 @@ type trail struct {
 // Applied takes entries that a copy has just applied. It calls now only to make a mark.
 func (t *Trails) Applied(id shard.ID, entries []shard.Entry, now func() time.Time) {
 	period := periodOf(entries[len(entries)-1])
-	held := t.byShard[id]
-	switch {
-	case held != nil && held.period == period:
+	if int(id) >= len(t.byShard) {
+		t.byShard = append(t.byShard, make([]trail, int(id)+1-len(t.byShard))...)
+	}
+	held := &t.byShard[id]
+	if held.marks != nil && held.period == period {
 		return
-	case t.byShard == nil:
-		t.byShard = map[shard.ID]*trail{}
-		fallthrough
-	case held == nil:
-		held = new(trail)
-		t.byShard[id] = held
 	}
 	if len(held.marks) == keptMarks {
 		held.marks = slices.Delete(held.marks, 0, 1)
@@ -52,21 +49,30 @@ func (t *Trails) Applied(id shard.ID, entries []shard.Entry, now func() time.Tim
 	held.marks = append(held.marks, wire.Mark{Position: entries[first].Position, At: wire.MicrosOf(now())})
 }
 
+// Warm is a hint that a shard's entries are applied next.
+func (t *Trails) Warm(id shard.ID) {
+	if int(id) < len(t.byShard) {
+		prefetch.Object(&t.byShard[id])
+	}
+}
+
 func periodOf(e shard.Entry) shard.LogTime { return e.Receipt().Time / markEvery }
 
 // Of returns a copy's marks.
 func (t *Trails) Of(id shard.ID) []wire.Mark {
-	if held := t.byShard[id]; held != nil {
-		return slices.Clone(held.marks)
+	if int(id) < len(t.byShard) {
+		return slices.Clone(t.byShard[id].marks)
 	}
 	return nil
 }
 
 // Busiest returns the n shards whose oldest marks are the most recent.
 func (t *Trails) Busiest(n int) []shard.ID {
-	ids := make([]shard.ID, 0, len(t.byShard))
-	for id := range t.byShard {
-		ids = append(ids, id)
+	var ids []shard.ID
+	for id, held := range t.byShard {
+		if held.marks != nil {
+			ids = append(ids, shard.ID(id))
+		}
 	}
 	slices.SortFunc(ids, func(a, b shard.ID) int { return cmp.Compare(t.byShard[b].marks[0].At, t.byShard[a].marks[0].At) })
 	return ids[:min(len(ids), n)]

@@ -7,6 +7,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/meter"
+	"github.com/cascade-kv/cascade/internal/prefetch"
 	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/threads"
@@ -22,6 +23,16 @@ const followedTrails = 2
 type markedState struct {
 	replica.State
 	trails *meter.Trails
+	gates  []gate
+}
+
+// WarmWrites also covers what the node itself does after an Apply.
+func (s markedState) WarmWrites(keys []shard.Key) {
+	for _, key := range keys {
+		s.trails.Warm(key.Shard)
+		prefetch.Object(&s.gates[key.Shard])
+	}
+	s.State.WarmWrites(keys)
 }
 
 func (s markedState) Apply(id shard.ID, entries []shard.Entry) error {

@@ -23,8 +23,16 @@ type Peer struct {
 	table  *Table
 	frames [wire.Lanes]wire.Encoder
 	queued bool
+	unsent [wire.Lanes]backlog
 	clock  freshness.Clock
 	health
+}
+
+// backlog is what the network last said of a lane. An empty lane stays empty until
+// the next frame, so the shards of one step need not all ask.
+type backlog struct {
+	bytes int
+	at    shard.Instant
 }
 
 // Member returns the run of the peer that was last heard.
@@ -45,12 +53,17 @@ func (p *Peer) Send(lane wire.Lane, id shard.ID, m wire.Message) {
 func (p *Peer) flush(lane wire.Lane) {
 	if p.frames[lane].Len() > 0 {
 		p.table.network.Send(p.ID, lane, p.frames[lane].Take())
+		p.unsent[lane] = backlog{}
 	}
 }
 
 // Backlog returns the bytes on a lane that have not left this node.
 func (p *Peer) Backlog(lane wire.Lane) int {
-	return p.frames[lane].Len() + p.table.network.Backlog(p.ID, lane)
+	b := &p.unsent[lane]
+	if now := p.table.local.Now; b.at != now || b.bytes > 0 {
+		*b = backlog{p.table.network.Backlog(p.ID, lane), now}
+	}
+	return p.frames[lane].Len() + b.bytes
 }
 
 // Heard notes a frame from a boot of the peer, before its messages are handled.

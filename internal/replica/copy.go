@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/peer"
+	"github.com/cascade-kv/cascade/internal/prefetch"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -14,7 +15,8 @@ type Copy struct {
 
 	host    *Host
 	config  shard.Config
-	highest shard.Epoch // Seen in a message, a config or the log (S3).
+	listed  shard.BootID // This node's boot in config, or zero.
+	highest shard.Epoch  // Seen in a message, a config or the log (S3).
 
 	// The end of the log stays in memory until it is applied and forwarded.
 	// Invariant: base <= applied <= committed <= Last, and tail follows base.
@@ -22,6 +24,9 @@ type Copy struct {
 	tail      []shard.Entry
 	applied   shard.Position
 	committed shard.Point
+	// lent is the first position whose bytes may still be a frame's, or zero. Most
+	// entries are forgotten within their step, and so are never copied.
+	lent shard.Position
 
 	changed  bool
 	fetching bool // A snapshot is on its way. The copy does not change meanwhile.
@@ -36,7 +41,8 @@ func (c *Copy) Adopt(config shard.Config) bool {
 	if config.Epoch <= c.config.Epoch || config.Shard != c.ID || len(config.Members) < shard.MinSet {
 		return false
 	}
-	c.config = config
+	own, _ := config.Listed(c.host.Self.Node)
+	c.config, c.listed = config, own.Boot
 	c.See(config.Epoch)
 	return true
 }
@@ -55,13 +61,19 @@ func (c *Copy) See(epoch shard.Epoch) { c.highest = max(c.highest, epoch) }
 func (c *Copy) Highest() shard.Epoch { return c.highest }
 
 // IsMember reports whether the newest config known lists this run of the node.
-func (c *Copy) IsMember() bool { return c.config.Has(c.host.Self) }
+func (c *Copy) IsMember() bool { return c.listed != 0 && c.listed == c.host.Self.Boot }
 
 // Frozen reports that the copy is being replaced, and takes no entries.
 func (c *Copy) Frozen() bool { return c.fetching || c.tainted }
 
 // Tainted reports that the copy must not be read, or passed on.
 func (c *Copy) Tainted() bool { return c.tainted }
+
+// Warm is a hint that the copy is about to take an entry or a proof.
+func (c *Copy) Warm() {
+	prefetch.Room(c.tail, 1)
+	c.Proofs.Warm()
+}
 
 // Touch puts the copy on its host's list of changed copies.
 func (c *Copy) Touch() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -121,6 +122,7 @@ func (c *Copy) Contains(p shard.Point) bool {
 
 // Append adds a primary's own entry, which follows Last.
 func (c *Copy) Append(e shard.Entry) {
+	c.Keep() // A primary refers to its tail's bytes from one step to the next.
 	c.tail = append(c.tail, e)
 	c.host.Log.Append(c.ID, c.tail[len(c.tail)-1:])
 	c.Touch()
@@ -128,7 +130,8 @@ func (c *Copy) Append(e shard.Entry) {
 
 // Extend adds entries that follow prev in the sender's log, and returns how far
 // this log then reaches on that line. It cuts the tail only where an entry
-// conflicts, and never at or below the commit position (S3).
+// conflicts, and never at or below the commit position (S3). The entries' bytes
+// must last until Keep.
 func (c *Copy) Extend(prev shard.Point, entries []shard.Entry) (shard.Point, Fit) {
 	for len(entries) > 0 && prev.Position < c.committed.Position {
 		prev, entries = entries[0].Point, entries[1:]
@@ -156,7 +159,9 @@ func (c *Copy) Extend(prev shard.Point, entries []shard.Entry) (shard.Point, Fit
 	}
 	c.tail = append(c.tail[:prev.Position-c.base.Position], entries...)
 	c.host.Log.Append(c.ID, entries)
+	c.lent = min(cmp.Or(c.lent, prev.Position+1), prev.Position+1)
 	c.See(end.Epoch)
+	c.Touch()
 	return end, Matches
 }
 
@@ -202,6 +207,15 @@ func (c *Copy) Apply() []shard.Entry {
 	}
 	c.applied = c.committed.Position
 	return entries
+}
+
+// Keep copies the entries that the copy still holds out of their frames. Every
+// step ends with it.
+func (c *Copy) Keep() {
+	if c.lent != 0 && c.lent <= c.Last().Position {
+		shard.Detach(c.After(max(c.lent-1, c.base.Position)))
+	}
+	c.lent = 0
 }
 
 // Forget drops applied entries from memory. They can still be read from the log.

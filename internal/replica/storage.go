@@ -29,6 +29,8 @@ type Log interface {
 	// Append adds entries with consecutive positions, the first from Base+1 to
 	// Last+1. They replace everything from that position on (a cut, T7).
 	Append(id shard.ID, entries []shard.Entry)
+	// Warm is a hint that these shards are appended to next.
+	Warm(ids []shard.ID)
 	// Commit records that the entries up to position are committed.
 	Commit(id shard.ID, position shard.Position)
 	// Reset drops the shard's entries, and restarts its log after base.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -140,6 +141,19 @@ func ParseEntry(raw []byte) (Entry, error) {
 
 // Bytes returns the entry's encoding, which the caller must not change.
 func (e Entry) Bytes() []byte { return e.raw }
+
+// Detach moves the entries' bytes into one new allocation.
+func Detach(entries []Entry) {
+	size := 0
+	for _, e := range entries {
+		size += len(e.raw)
+	}
+	own := make([]byte, 0, size)
+	for i, e := range entries {
+		own = append(own, e.raw...)
+		entries[i].raw = slices.Clip(own[len(own)-len(e.raw):])
+	}
+}
 
 // Follows reports whether e is intact and comes directly after prev.
 func (e Entry) Follows(prev Point) bool {

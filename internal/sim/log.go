@@ -68,9 +68,12 @@ func (l diskLog) Append(id shard.ID, entries []shard.Entry) {
 		return
 	}
 	entries = slices.Clone(entries)
+	shard.Detach(entries)
 	l.write(id, func(s *segment) { s.entries = append(s.entries[:first.Position-s.base.Position-1], entries...) })
 	c.truths[id].appended(l.node, entries)
 }
+
+func (diskLog) Warm([]shard.ID) {}
 
 func (l diskLog) Commit(id shard.ID, position shard.Position) {
 	c, log := l.node.cluster, &l.logs[id]

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"reflect"
 	"slices"
 	"time"
@@ -166,7 +167,8 @@ func (w *network) arrive(l *link, lane *lane, frame []byte) {
 		if lane == &l.lanes[wire.Live] {
 			p.hear(frame)
 		}
-		if err := p.core.Deliver(l.from.ID, frame); err != nil {
+		p.lent = append(p.lent, bytes.Clone(frame))
+		if err := p.core.Deliver(l.from.ID, p.lent[len(p.lent)-1]); err != nil {
 			c.failf("%s: %w", l.to.ID, err)
 		}
 	})

@@ -19,6 +19,7 @@ const (
 
 // process is one run of the production core, and the World around it.
 type process struct {
+	lent    [][]byte // The frames of this step.
 	node    *node
 	cluster *cluster
 	core    *core.Core
@@ -89,6 +90,10 @@ func (p *process) endStep() {
 		p.node.kill()
 		return
 	}
+	for _, frame := range p.lent {
+		clear(frame) // A real link uses its buffer again.
+	}
+	p.lent = nil
 	p.raiseFences()
 	p.serveReads()
 	for _, t := range c.truths {

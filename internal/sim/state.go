@@ -17,6 +17,8 @@ func (s diskState) Applied(id shard.ID) (shard.Point, shard.LogTime) {
 
 func (s diskState) Apply(id shard.ID, entries []shard.Entry) error {
 	c := s.node.cluster
+	entries = slices.Clone(entries)
+	shard.Detach(entries)
 	for _, e := range entries {
 		if at := s.states[id].point; !e.Follows(at) {
 			c.failf("P2: %s applied %s to shard %d at %s", s.node.ID, describePoint(e.Point), id, describePoint(at))

@@ -246,3 +246,40 @@ func TestBadCallsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// A reader that went to the disk may come back after a write, and must not put the
+// old row over the new one.
+func TestASlowReaderDoesNotCacheAnOldRow(t *testing.T) {
+	s, key := openForTest(t), []byte("k")
+	write(t, s, 0, put("k", "old"))
+	check(t, s.Flush())
+	sh := s.shard(0)
+	it, err := s.disk.iterate(nil, nil, nil)
+	check(t, err)
+	write(t, s, 0, put("k", "new"))
+	_, err = s.fromDisk(sh, sh.view, it, key, &Arena{})
+	check(t, it.finish(err))
+	row, err := s.Lookup(0, key)
+	if check(t, err); string(row.Value) != "new" {
+		t.Fatalf("got %q, want the new value", row.Value)
+	}
+}
+
+func TestAFlushKeepsAPageCached(t *testing.T) {
+	s, newest := openForTest(t), shard.Range{Prefix: []byte("{t}"), Reverse: true, Limit: 2}
+	for i := range 20 {
+		write(t, s, 0, put(rotatingKey(i), "v"))
+	}
+	check(t, s.Flush())
+	_, _, err := s.Scan(0, newest, nil, &Arena{})
+	check(t, err)
+	write(t, s, 0, put(rotatingKey(20), "v"), shard.Effect{Kind: shard.Delete, Key: []byte(rotatingKey(19))})
+	check(t, s.Flush())
+
+	s.disk.closed = true // Any read of the disk now fails.
+	rows, _, err := s.Scan(0, newest, nil, &Arena{})
+	check(t, err)
+	if len(rows) != 2 || string(rows[0].Key) != rotatingKey(20) || string(rows[1].Key) != rotatingKey(18) {
+		t.Fatalf("got %s, want rows 20 and 18", describe(rows...))
+	}
+}

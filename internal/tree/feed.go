@@ -161,7 +161,10 @@ func (b *Branch) sendEntries(ch *child, lane wire.Lane, maxBytes int) int {
 	if len(entries) == 0 {
 		return 0
 	}
-	ch.peer.Send(lane, c.ID, &wire.Feed{Ticket: ch.ticket, Pace: ch.pace, Entries: entries})
+	feed := &b.node.feed
+	*feed = wire.Feed{Ticket: ch.ticket, Pace: ch.pace, Entries: entries}
+	ch.peer.Send(lane, c.ID, feed)
+	feed.Entries = nil
 	ch.sent = entries[len(entries)-1].Position
 	return size(entries)
 }
@@ -184,7 +187,8 @@ func (b *Branch) sendProof(ch *child, lane wire.Lane) {
 	if ch.proven = proof.At; answers {
 		ch.wants = 0
 	}
-	ch.peer.Send(lane, b.copy.ID, &wire.Proof{At: proof.At, Point: proof.Point, Ticket: ch.ticket, Sent: ch.sent})
+	b.node.proof = wire.Proof{At: proof.At, Point: proof.Point, Ticket: ch.ticket, Sent: ch.sent}
+	ch.peer.Send(lane, b.copy.ID, &b.node.proof)
 }
 
 func (b *Branch) onWantProof(from *peer.Peer) {

@@ -23,6 +23,9 @@ type Node struct {
 	caughtAt   shard.Instant // When catch-up for any shard last arrived.
 	census     census
 	branches   int
+	// Messages are built here, since one on the stack would escape to the heap.
+	feed  wire.Feed
+	proof wire.Proof
 }
 
 // NewNode returns the shared state for a host's trees. Members release entries

@@ -46,6 +46,25 @@ type index struct {
 	holds     []hold
 }
 
+// indexes is by shard, with nil for one that the log has never held.
+type indexes []*index
+
+func (all indexes) find(id shard.ID) *index {
+	if int(id) < len(all) {
+		return all[id]
+	}
+	return nil
+}
+
+// each yields the shards that have an index, in order.
+func (all indexes) each(yield func(shard.ID, *index) bool) {
+	for id, x := range all {
+		if x != nil && !yield(shard.ID(id), x) {
+			return
+		}
+	}
+}
+
 // after returns the places of the entries above position, which is from Base to
 // Last.
 func (x *index) after(position shard.Position) []place {

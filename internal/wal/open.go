@@ -28,9 +28,8 @@ func Open(opts Options) (*Log, error) {
 			maxSectors: sectorNumber(segmentBytes / sectorBytes),
 		},
 		wake: make(signal, 1), chores: make(signal, 1), flushed: make(signal, 1),
-		lazy:   time.NewTimer(lazyDelay),
-		stop:   make(chan struct{}),
-		shards: map[shard.ID]*index{},
+		lazy: time.NewTimer(lazyDelay),
+		stop: make(chan struct{}),
 	}
 	l.lazy.Stop()
 	if err := l.recover(); err != nil {
@@ -77,7 +76,7 @@ func (l *Log) recover() error {
 	r.scan()
 	for id, h := range r.histories {
 		if r.damage == nil {
-			l.shards[id] = r.conclude(id, h)
+			*l.index(id) = *r.conclude(id, h)
 		}
 	}
 	if r.damage != nil {

@@ -16,7 +16,7 @@ func (l *Log) repair(r *recovery) error {
 	}
 	clear(l.shards)
 	for id, h := range r.histories {
-		l.shards[id] = r.salvage(h, l.opts.Durable(id))
+		*l.index(id) = *r.salvage(h, l.opts.Durable(id))
 		var slots []slot
 		l.shards[id].below(first.address(), func(s slot) { slots = append(slots, s) })
 		for _, s := range slots {

@@ -104,7 +104,7 @@ func (l *Log) retire(oldest segment) error {
 func (l *Log) shardIDs() []shard.ID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.Sorted(maps.Keys(l.shards))
+	return slices.Sorted(maps.Keys(maps.Collect(l.shards.each)))
 }
 
 func (l *Log) plan(limit address) []clearance {
@@ -179,13 +179,13 @@ func (l *Log) restate(limit address) (end address, free bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	free = true
-	for _, x := range l.shards {
+	for _, x := range l.shards.each {
 		x.below(limit, func(slot) { free = false })
 	}
 	if !free {
 		return 0, false
 	}
-	for id, x := range l.shards {
+	for id, x := range l.shards.each {
 		if x.Last != (shard.Point{}) {
 			l.add(baseRecord, id, encodeBase(x.Base, x.Committed))
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cascade-kv/cascade/internal/prefetch"
 	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -26,6 +27,8 @@ const (
 	lazyDelay  = time.Second // About how long a record waits if nobody asks for a sync (T6).
 	lazyBytes  = 4 << 20     // A buffer this large does not wait.
 	maxBacklog = 64 << 20
+
+	usualRecordBytes = 256
 )
 
 // Errors, for errors.Is.
@@ -100,7 +103,7 @@ type Log struct {
 
 	// mu is never held across I/O.
 	mu        sync.Mutex
-	shards    map[shard.ID]*index
+	shards    indexes
 	synced    address // Everything below is durable, and is read from the files.
 	writing   buffer  // What the writer has taken, from synced on.
 	pending   buffer  // What follows it.
@@ -124,7 +127,7 @@ func (s signal) send() {
 func (l *Log) Extent(id shard.ID) replica.Extent {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if x := l.shards[id]; x != nil {
+	if x := l.shards.find(id); x != nil {
 		return x.Extent
 	}
 	return replica.Extent{}
@@ -145,6 +148,24 @@ func (l *Log) Append(id shard.ID, entries []shard.Entry) {
 			return
 		}
 		x.put(e.Point, l.add(entryRecord, id, e.Bytes()))
+	}
+}
+
+// Warm is a hint that these shards are appended to next.
+func (l *Log) Warm(ids []shard.ID) {
+	if len(ids) == 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	prefetch.Room(l.pending.bytes, len(ids)*usualRecordBytes)
+	for _, id := range ids {
+		prefetch.Object(l.shards.find(id))
+	}
+	for _, id := range ids {
+		if x := l.shards.find(id); x != nil {
+			prefetch.Room(x.places, 1)
+		}
 	}
 }
 
@@ -214,12 +235,13 @@ func (l *Log) Close() error {
 }
 
 func (l *Log) index(id shard.ID) *index {
-	x := l.shards[id]
-	if x == nil {
-		x = &index{}
-		l.shards[id] = x
+	if int(id) >= len(l.shards) {
+		l.shards = append(l.shards, make(indexes, int(id)+1-len(l.shards))...)
 	}
-	return x
+	if l.shards[id] == nil {
+		l.shards[id] = new(index)
+	}
+	return l.shards[id]
 }
 
 func (l *Log) fail(err error) {

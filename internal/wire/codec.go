@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -30,7 +31,8 @@ type codec struct {
 	buf      []byte
 	decoding bool
 	failed   bool
-	passed   int // The limit of a list that was too long, if any.
+	passed   int            // The limit of a list that was too long, if any.
+	spare    *[]shard.Entry // If not nil, decoded entries are appended here.
 }
 
 func (c *codec) fail() { c.buf, c.failed = nil, true }
@@ -121,7 +123,13 @@ func (c *codec) point(p *shard.Point) {
 const MaxEntries = 1 << 16
 
 func (c *codec) entries(v *[]shard.Entry) {
-	list(c, v, MaxEntries)
+	if c.spare == nil {
+		list(c, v, MaxEntries)
+	} else {
+		first := len(*c.spare)
+		*c.spare = append(*c.spare, make([]shard.Entry, c.count(0, MaxEntries))...)
+		*v = slices.Clip((*c.spare)[first:])
+	}
 	for i := range *v {
 		raw := (*v)[i].Bytes()
 		if c.bytes(&raw); !c.decoding {

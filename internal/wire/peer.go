@@ -14,39 +14,39 @@ type Message interface{ walk(c *codec) }
 // kind is a message's first byte: its index in this list. Add only at the end.
 type kind uint8
 
-var constructors = []func() Message{
+var constructors = []func() slab{
 	blank[Ping], blank[Pong], blank[Announce], blank[Proof], blank[WantProof],
 	blank[Append], blank[Ack], blank[Reject], blank[Reinstall], blank[Suspect], blank[Opinion],
 	blank[Handover], blank[Inquiry], blank[Report],
 	blank[Attach], blank[Detach], blank[Decline], blank[Feed], blank[Probe], blank[Offer],
 }
 
-func blank[T any, P interface {
-	*T
-	Message
-}]() Message {
-	return P(new(T))
-}
-
 var kinds = func() map[reflect.Type]kind {
 	kinds := make(map[reflect.Type]kind)
 	for k, construct := range constructors {
-		kinds[reflect.TypeOf(construct())] = kind(k)
+		kinds[reflect.TypeOf(construct().next())] = kind(k)
 	}
 	return kinds
 }()
 
 // Encoder builds frames between nodes. A frame names its sender's boot once, so
 // every message counts only for that boot (S3, F1, F2).
-type Encoder struct{ c codec }
+type Encoder struct {
+	c codec
+	// Messages come in runs of one kind, so the last is remembered.
+	lastType reflect.Type
+	lastKind kind
+}
 
 // Add appends a message, after the header if the frame is empty.
 func (e *Encoder) Add(from shard.BootID, id shard.ID, m Message) {
 	if len(e.c.buf) == 0 {
 		number(&e.c, &from)
 	}
-	k := kinds[reflect.TypeOf(m)]
-	number(&e.c, &k)
+	if t := reflect.TypeOf(m); t != e.lastType {
+		e.lastType, e.lastKind = t, kinds[t]
+	}
+	number(&e.c, &e.lastKind)
 	number(&e.c, &id)
 	m.walk(&e.c)
 }
@@ -62,42 +62,6 @@ func (e *Encoder) Take() []byte {
 	}
 	return frame
 }
-
-// Decoder reads one frame between nodes. Messages refer to the frame's bytes.
-type Decoder struct {
-	From shard.BootID
-	c    codec
-}
-
-// NewDecoder reads the frame's header.
-func NewDecoder(frame []byte) *Decoder {
-	d := &Decoder{c: codec{buf: frame, decoding: true}}
-	number(&d.c, &d.From)
-	return d
-}
-
-// Next returns the next message, or nil at the frame's end or on an error.
-func (d *Decoder) Next() (shard.ID, Message) {
-	if len(d.c.buf) == 0 {
-		return 0, nil
-	}
-	var k kind
-	var id shard.ID
-	number(&d.c, &k)
-	number(&d.c, &id)
-	if int(k) >= len(constructors) {
-		d.c.fail()
-		return 0, nil
-	}
-	m := constructors[k]()
-	if m.walk(&d.c); d.c.failed {
-		return 0, nil
-	}
-	return id, m
-}
-
-// Err returns ErrMalformed if Next stopped before the frame's end.
-func (d *Decoder) Err() error { return d.c.err() }
 
 // Ping asks for a Pong. It measures the link and relates the two clocks (F2).
 type Ping struct {

@@ -47,7 +47,7 @@ func fill(v reflect.Value, count *uint64) {
 
 func everyMessage() (messages []Message) {
 	for _, construct := range constructors {
-		m := construct()
+		m := construct().next()
 		fill(reflect.ValueOf(m).Elem(), new(uint64))
 		messages = append(messages, m)
 	}
