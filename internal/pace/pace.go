@@ -21,6 +21,10 @@ const (
 	maxAlone = 3
 	// Holding goes on while requests arrive at this share of their former rate.
 	keptShare = 0.9
+	// Independent callers send a third of their requests in the last third of a gap.
+	// Callers that wait for answers have all asked again by then.
+	latePart  = 3
+	lateShare = 0.5
 	// After a failed trial, the next waits twice as long. These are in gaps too.
 	firstRest = 55
 	maxRest   = 4500
@@ -46,6 +50,7 @@ type Pacer struct {
 	// The sample being taken.
 	since      shard.Instant
 	requests   int
+	late       int // Requests in the last part of a gap, or after it.
 	batches    int
 	overlapped bool
 }
@@ -58,13 +63,17 @@ func (p *Pacer) Arrive(now shard.Instant, overlaps bool) shard.Instant {
 	}
 	if elapsed := now.Sub(p.since); elapsed >= freeSample*p.Gap || p.holding && elapsed >= heldSample*p.Gap {
 		p.judge(now, float64(elapsed)/float64(p.Gap))
-		p.since, p.requests, p.batches, p.overlapped = now, 0, 0, false
+		p.since, p.requests, p.late, p.batches, p.overlapped = now, 0, 0, 0, false
 	}
 	p.requests++
 	if !p.holding || p.alone > maxAlone {
 		return now
 	}
-	return max(now, p.lastBatch.Add(p.Gap))
+	due := p.lastBatch.Add(p.Gap)
+	if due.Sub(now) < p.Gap/latePart {
+		p.late++
+	}
+	return max(now, due)
 }
 
 // Sent records that a batch left.
@@ -80,9 +89,8 @@ func (p *Pacer) judge(now shard.Instant, gaps float64) {
 		p.rate, p.heldSince = requests/gaps, now
 		return
 	}
-	// Random arrivals vary by the square root of their number; allow three times that.
-	expected := p.rate * gaps
-	if requests >= keptShare*expected-3*math.Sqrt(expected) && p.rate >= minBatchesPerGap {
+	// The rate before the trial may have been low by chance, so the timing is tested too.
+	if atLeast(requests, keptShare, p.rate*gaps) && atLeast(float64(p.late), lateShare, requests/latePart) && p.rate >= minBatchesPerGap {
 		p.rate += (requests/gaps - p.rate) / 8
 		return
 	}
@@ -92,4 +100,10 @@ func (p *Pacer) judge(now shard.Instant, gaps float64) {
 		p.rest = min(max(2*p.rest, firstRest*p.Gap), maxRest*p.Gap)
 	}
 	p.holding, p.restUntil = false, now.Add(p.rest)
+}
+
+// atLeast reports whether a count reaches a share of what was expected. Random
+// arrivals vary by the square root of their number, and it allows three times that.
+func atLeast(count, share, expected float64) bool {
+	return count >= share*expected-3*math.Sqrt(expected)
 }

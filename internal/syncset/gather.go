@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/pace"
+	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -18,12 +19,24 @@ const (
 // them together. The batch then shares everything that follows: the frames to the
 // secondaries, three fsyncs, and every edge of the tree. It has no reason to wait
 // again after it is acknowledged.
+//
+// Entries wait for two reasons. The pacer holds those of independent callers. And
+// all wait while this node syncs the last batch, since they could not commit sooner.
 type gathering struct {
 	pacer pace.Pacer
 	dueAt shard.Instant
 	bytes int
 	sets  []*Set // Those whose entries wait.
 	sent  bool   // A batch left in this step.
+
+	// The last batch is on the disk once the log is synced up to mark. The next waits
+	// for that until syncingUntil, so that a stalled disk is still seen as one.
+	mark         replica.Mark
+	syncingUntil shard.Instant
+}
+
+func (g *gathering) due(now shard.Instant) bool {
+	return now >= max(g.dueAt, g.syncingUntil) || g.bytes >= fullBatchBytes
 }
 
 // arrive notes a write that was logged.
@@ -32,14 +45,12 @@ func (g *gathering) arrive(now shard.Instant, bytes int, overlaps, urgent bool) 
 	if urgent {
 		bytes = fullBatchBytes
 	}
-	if g.bytes += bytes; g.bytes >= fullBatchBytes {
-		g.dueAt = now
-	}
+	g.bytes += bytes
 }
 
 // holds reports that a primary's new entries must wait, and remembers them if so.
 func (g *gathering) holds(p *primary) bool {
-	if p.host.Now >= g.dueAt || !p.started() {
+	if g.due(p.host.Now) || !p.started() {
 		g.sent = true
 		return false
 	}
@@ -53,7 +64,7 @@ func (g *gathering) holds(p *primary) bool {
 // Gather comes before the Flush of any Set. It marks the copies whose batch is due.
 func (n *Node) Gather() {
 	g := &n.gathering
-	if n.host.Now < g.dueAt {
+	if !g.due(n.host.Now) {
 		return
 	}
 	for _, s := range g.sets {
@@ -63,13 +74,21 @@ func (n *Node) Gather() {
 	g.sets = g.sets[:0]
 }
 
-// finish ends a step. It returns when the batch being gathered is due, or zero.
-func (g *gathering) finish(now shard.Instant) shard.Instant {
+func (g *gathering) synced(mark replica.Mark) {
+	if mark >= g.mark {
+		g.syncingUntil = 0
+	}
+}
+
+// finish ends a step. It returns when the pacer lets the next batch go, or zero.
+// A wait for the disk needs no timer: the end of the sync is a step.
+func (g *gathering) finish(now shard.Instant, log replica.Log) shard.Instant {
 	if g.sent {
 		g.sent, g.bytes = false, 0
+		g.mark, g.syncingUntil = log.End(), now.Add(g.pacer.Gap)
 		g.pacer.Sent(now)
 	}
-	if len(g.sets) == 0 {
+	if len(g.sets) == 0 || g.dueAt <= now {
 		return 0
 	}
 	return g.dueAt

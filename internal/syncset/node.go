@@ -53,15 +53,17 @@ func (n *Node) Tick() {
 // Flush asks for one fsync that covers what every Set wrote in this step. It
 // returns when it must next be called, or zero.
 func (n *Node) Flush() shard.Instant {
+	next := n.gathering.finish(n.host.Now, n.host.Log)
 	if n.wantSync {
 		n.wantSync = false
 		n.host.Log.Sync()
 	}
-	return n.gathering.finish(n.host.Now)
+	return next
 }
 
 // Synced reports that the log is durable up to mark.
 func (n *Node) Synced(mark replica.Mark) {
+	n.gathering.synced(mark)
 	n.syncing = slices.DeleteFunc(n.syncing, func(s *Set) bool {
 		s.onSynced(mark)
 		s.disk.listed = len(s.disk.waiting) > 0
