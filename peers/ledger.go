@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,12 +34,23 @@ type write struct {
 type ledger struct {
 	origin time.Time
 
-	mu     sync.Mutex
-	writes map[string][]write
-	wrong  bench.Wrong
+	// Writers share no lock, since the fastest systems would mostly wait for it.
+	newest atomic.Pointer[record]
+
+	mu    sync.Mutex
+	wrong bench.Wrong
 }
 
-func newLedger() *ledger { return &ledger{origin: time.Now(), writes: map[string][]write{}} }
+// record is a write in the ledger's list.
+type record struct {
+	key     string
+	digest  bench.Digest
+	sent    time.Duration
+	acked   atomic.Int64
+	earlier *record
+}
+
+func newLedger() *ledger { return &ledger{origin: time.Now()} }
 
 func (g *ledger) now() time.Duration { return time.Since(g.origin) }
 
@@ -66,15 +78,14 @@ func (g *ledger) saw(key string, value []byte) {
 // put writes a new value, and remembers the outcome.
 func (g *ledger) put(c cluster, key string, done func(bench.Digest, error)) {
 	value, digest := bench.NewValue([]byte(key), valueBytes)
-	g.mu.Lock()
-	i := len(g.writes[key])
-	g.writes[key] = append(g.writes[key], write{digest, g.now(), never})
-	g.mu.Unlock()
+	r := &record{key: key, digest: digest, sent: g.now(), earlier: g.newest.Load()}
+	r.acked.Store(int64(never))
+	for !g.newest.CompareAndSwap(r.earlier, r) {
+		r.earlier = g.newest.Load()
+	}
 	c.put(key, value, func(err error) {
 		if err == nil {
-			g.mu.Lock()
-			g.writes[key][i].acked = g.now()
-			g.mu.Unlock()
+			r.acked.Store(int64(g.now()))
 		}
 		done(digest, err)
 	})
@@ -100,14 +111,15 @@ func survivors(writes []write) (digests []bench.Digest) {
 
 // readBack reads every key that was written, each from one of the followers.
 func (g *ledger) readBack(ctx context.Context, c cluster, followers int) {
-	expected := map[string][]bench.Digest{}
-	g.mu.Lock()
-	for key, writes := range g.writes {
+	byKey, expected := map[string][]write{}, map[string][]bench.Digest{}
+	for r := g.newest.Load(); r != nil; r = r.earlier {
+		byKey[r.key] = append(byKey[r.key], write{r.digest, r.sent, time.Duration(r.acked.Load())})
+	}
+	for key, writes := range byKey {
 		if digests := survivors(writes); digests != nil {
 			expected[key] = digests
 		}
 	}
-	g.mu.Unlock()
 	var group errgroup.Group
 	group.SetLimit(readBackWindow)
 	patient, cancel := context.WithTimeout(ctx, catchUpTimeout)
