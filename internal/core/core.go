@@ -33,6 +33,10 @@ type Options struct {
 	Stored   []shard.ID // The shards that the disk holds, whatever the layout says.
 
 	ReceiptBytes int // See syncset.DefaultReceiptBytes.
+
+	// Answered, if set, is called when a step has replied to the writes that it settles,
+	// and before the longer work of applying them.
+	Answered func()
 }
 
 // Core is one run of one node.
@@ -42,6 +46,8 @@ type Core struct {
 	trees *tree.Node
 	byID  []*unit // Nil where the node has no copy.
 	units []*unit
+
+	answered func() // May be nil.
 
 	boot    shard.BootID // That the units were last configured for.
 	tickAt  shard.Instant
@@ -72,6 +78,7 @@ func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.Gather, syncset.DefaultGather), cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
 		trees: tree.NewNode(host, o.Release),
 		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, floor: o.Floor, disposal: o.Disposal,
+		answered: o.Answered,
 	}
 	c.SetLayout(o.Layout)
 	for _, id := range o.Stored {

@@ -23,7 +23,7 @@ func (c *Core) Begin(now shard.Instant, wall shard.WallTime) {
 	c.host.Now, c.host.Wall = now, wall
 }
 
-// End finishes a step: it sends, then applies, then answers (T1). It returns the
+// End finishes a step: it answers, then sends, then applies (T1). It returns the
 // time by which the next step must begin. After an error the Core must not be
 // used again, and the writes that wait in it are never answered.
 func (c *Core) End() (shard.Instant, error) {
@@ -32,6 +32,12 @@ func (c *Core) End() (shard.Instant, error) {
 		c.tick()
 	}
 	c.noticeNewBoot()
+	for _, changed := range host.Changed {
+		c.byID[changed.ID].set.Answer()
+	}
+	if c.answered != nil {
+		c.answered()
+	}
 	c.sets.Gather()
 	for i := 0; i < len(host.Changed) && host.Err == nil; i++ {
 		c.byID[host.Changed[i].ID].send(host.Now)

@@ -272,10 +272,12 @@ func (c *client) answer(call wire.CallID, r syncset.Result) {
 	c.answers = response.Append(c.answers)
 }
 
-func (c *client) flushAnswers() {
+func (c *client) flushAnswers(leastBytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.sendAnswers()
+	if len(c.answers) >= leastBytes {
+		c.sendAnswers()
+	}
 }
 
 func (c *client) sendAnswers() {

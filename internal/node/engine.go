@@ -9,6 +9,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
+// crowdBytes is about the size of 16 answers.
+const crowdBytes = 192
+
 // engine runs the protocol's steps, one at a time. A step runs on the goroutine
 // that brought its input, from the socket that it read to the sockets that it
 // writes, because handing work to another goroutine costs more than the work.
@@ -49,6 +52,14 @@ func (e *engine) step(input func(*core.Core)) bool {
 	return true
 }
 
+// answerCrowds sends large sets of answers at once, so that their callers go on while
+// the writes are applied. The others are not worth a system call under the lock.
+func (e *engine) answerCrowds() {
+	for _, c := range e.answered {
+		c.flushAnswers(crowdBytes)
+	}
+}
+
 // finish ends a step, and unlocks the engine.
 func (e *engine) finish(now shard.Instant) {
 	next, err := e.core.End()
@@ -63,6 +74,6 @@ func (e *engine) finish(now shard.Instant) {
 	e.answered = nil
 	e.mu.Unlock()
 	for _, c := range answered {
-		c.flushAnswers()
+		c.flushAnswers(0)
 	}
 }

@@ -203,8 +203,8 @@ func (n *node) serve(boot shard.BootID) {
 			Control: configs, Snapshots: snapshots, Observer: observer{&n.reads, &n.events},
 		},
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.store.Floor(), Layout: layout, Release: tree.DefaultRelease,
-		ReceiptBytes: memoryOf(n.Options).receipts(),
-		Disposal:     disposal{n}, Stored: slices.Concat(n.state.Shards(), n.log.Shards()),
+		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds,
+		Disposal: disposal{n}, Stored: slices.Concat(n.state.Shards(), n.log.Shards()),
 	}, clock.Now(), clock.Wall()))
 	n.router = n.newRouter(layout)
 	n.onClose(func() {

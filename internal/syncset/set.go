@@ -177,7 +177,15 @@ func (s *Set) Flush() {
 // Round starts an early round (F1). Only a primary can.
 func (s *Set) Round() { s.primary.roundDue = true }
 
-// Applied takes the entries just applied, and answers the writes that are settled.
+// Answer replies to the writes that are settled. They need not be applied yet: a read
+// that must see one names its position, or waits for a proof (R1).
+func (s *Set) Answer() {
+	if s.primary != nil {
+		s.primary.answer()
+	}
+}
+
+// Applied takes the entries just applied.
 func (s *Set) Applied(entries []shard.Entry) {
 	if s.receipts != nil {
 		for _, e := range entries {
@@ -185,7 +193,10 @@ func (s *Set) Applied(entries []shard.Entry) {
 		}
 	}
 	if s.primary != nil {
-		s.primary.answer(entries)
+		for _, e := range entries {
+			delete(s.primary.uncommitted, e.Receipt().Request)
+		}
+		s.primary.answer()
 	}
 }
 

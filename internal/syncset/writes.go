@@ -27,6 +27,11 @@ type writes struct {
 	bytes       int
 	uncommitted map[shard.RequestID]shard.Position
 	overlay     mutate.Overlay
+	// No waiter is settled by this commit position and this proof.
+	checked struct {
+		position shard.Position
+		proven   shard.Instant
+	}
 	// The shard's clock read timeBase at timeBaseAt.
 	timeBase   shard.LogTime
 	timeBaseAt shard.Instant
@@ -107,7 +112,9 @@ func (s *Set) take(w *shard.Write, reply Reply) {
 	}
 	answer.reply, answer.since = reply, s.host.Now
 	p.waiters = append(p.waiters, answer)
-	if answer.bytes > 0 {
+	if answer.bytes == 0 {
+		p.checked.position = 0 // It may be settled already.
+	} else {
 		s.node.gathering.arrive(s.host.Now, answer.bytes, s.node.pendingBytes > 0, w.Urgent)
 	}
 	p.bytes += answer.bytes
@@ -215,14 +222,15 @@ func (p *primary) expireKeys() {
 }
 
 // answer replies to the writes whose answers have become true.
-func (p *primary) answer(applied []shard.Entry) {
-	for _, e := range applied {
-		delete(p.uncommitted, e.Receipt().Request)
-	}
+func (p *primary) answer() {
 	if !p.started() || p.host.Err != nil {
 		return
 	}
-	position, proven := p.copy.Applied(), p.copy.Proven()
+	position, proven := p.copy.Committed().Position, p.copy.Proven()
+	if position == p.checked.position && proven == p.checked.proven {
+		return
+	}
+	p.checked.position, p.checked.proven = position, proven
 	p.release(func(w *waiter) bool {
 		if w.position > position || w.unlogged && proven < w.since {
 			return false
