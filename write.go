@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -51,13 +53,14 @@ func (s *Session) DeleteTag(ctx context.Context, tag string, opts ...WriteOption
 // a common {tag} ensures. A RequestID on any op names the whole batch. With
 // ErrConflict, Written has the position at which the condition failed.
 func (s *Session) Batch(ctx context.Context, ops ...Op) (Written, error) {
-	req, err := s.change(ops)
+	w, err := s.newWriter(ops)
 	if err != nil {
 		return Written{}, err
 	}
+	defer w.recycle()
 	plan := s.client.plan(ctx)
 	plan.Session = s.seen
-	result := s.client.router.Do(ctx, req, plan)
+	result := s.client.router.Do(ctx, &w.req, plan)
 	return writtenOf(&result)
 }
 
@@ -70,20 +73,38 @@ func (s *Session) PutAsync(key string, value []byte, done func(Written, error), 
 // which the values may be reused. It calls done exactly once, perhaps before it
 // returns. Done must not block. Writes in flight together apply in any order.
 func (s *Session) BatchAsync(done func(Written, error), ops ...Op) {
-	req, err := s.change(ops)
+	w, err := s.newWriter(ops)
 	if err != nil {
 		done(Written{}, err)
 		return
 	}
-	plan := route.Plan{Timeout: s.client.timeout, Session: s.seen}
-	s.client.router.Submit(req, plan, route.ReceiverFunc(func(r *route.Result) { done(writtenOf(r)) }))
+	defer w.recycle()
+	s.client.router.Submit(&w.req, route.Plan{Timeout: s.client.timeout, Session: s.seen}, writtenFunc(done))
 }
 
-func (s *Session) change(ops []Op) (*wire.Request, error) {
+type writtenFunc func(Written, error)
+
+func (done writtenFunc) Receive(r *route.Result) { done(writtenOf(r)) }
+
+// writer is the memory for the request of a write, pooled.
+type writer struct {
+	req wire.Request
+	ops [2]shard.Op
+}
+
+var writers = sync.Pool{New: func() any { return new(writer) }}
+
+func (w *writer) recycle() {
+	*w = writer{}
+	writers.Put(w)
+}
+
+func (s *Session) newWriter(ops []Op) (*writer, error) {
 	if len(ops) == 0 {
 		return nil, invalid("a batch needs at least one operation")
 	}
-	write := shard.Write{Ops: make([]shard.Op, len(ops))}
+	w := writers.Get().(*writer)
+	write := shard.Write{Ops: slices.Grow(w.ops[:0], len(ops))[:len(ops)]}
 	for i, o := range ops {
 		switch kind := o.op.Kind; {
 		case o.op.Expiry != shard.ExpiryNever && kind != shard.OpPut && kind != shard.OpExpire:
@@ -99,7 +120,8 @@ func (s *Session) change(ops []Op) (*wire.Request, error) {
 		}
 		write.Ops[i] = o.op
 	}
-	return &wire.Request{Verb: wire.Change, Shard: write.Ops[0].Shard(s.client.shards), Write: write}, nil
+	w.req = wire.Request{Verb: wire.Change, Shard: write.Ops[0].Shard(s.client.shards), Write: write}
+	return w, nil
 }
 
 func writtenOf(r *route.Result) (Written, error) {

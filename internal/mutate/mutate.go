@@ -37,8 +37,19 @@ const maxUnindexed = 16
 // Evaluate returns the effects and the outcome of ops, as the entry at position.
 // A write that fails has no effects. Only ops that need a key's row look it up.
 func Evaluate(ops []shard.Op, lookup Lookup, position shard.Position, now shard.WallTime) ([]shard.Effect, shard.Outcome) {
-	e := evaluation{lookup: lookup, position: position, now: now, effects: make([]shard.Effect, 0, len(ops))}
-	results := make([]int64, len(ops))
+	return new(Scratch).Evaluate(ops, lookup, position, now)
+}
+
+// Scratch is memory for evaluating short writes.
+type Scratch struct {
+	effects [4]shard.Effect
+	results [4]int64
+}
+
+// Evaluate is the package's Evaluate, with results that last until its next call.
+func (s *Scratch) Evaluate(ops []shard.Op, lookup Lookup, position shard.Position, now shard.WallTime) ([]shard.Effect, shard.Outcome) {
+	e := evaluation{lookup: lookup, position: position, now: now, effects: slices.Grow(s.effects[:0], len(ops))}
+	results := slices.Grow(s.results[:0], len(ops))[:len(ops)]
 	size := 0
 	for i := range ops {
 		before := len(e.effects)

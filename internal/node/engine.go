@@ -2,10 +2,12 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/core"
+	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -22,6 +24,8 @@ type engine struct {
 	timer    *time.Timer
 	wakeAt   shard.Instant
 	answered []*client // Those that got answers to writes in this step.
+
+	mark atomic.Uint64 // The log's last report, until a step takes it.
 }
 
 // start ends a new core's first step. The caller has locked the engine.
@@ -29,6 +33,7 @@ func (e *engine) start(fail func(error), c *core.Core) {
 	e.core, e.fail = c, fail
 	e.timer = time.AfterFunc(time.Hour, func() { e.step(func(*core.Core) { e.wakeAt = 0 }) })
 	e.finish(clock.Now())
+	e.takeMarks()
 }
 
 func (e *engine) stop() {
@@ -41,13 +46,37 @@ func (e *engine) stop() {
 // step gives the core some input. It reports false if the node is not running.
 func (e *engine) step(input func(*core.Core)) bool {
 	e.mu.Lock()
+	defer e.takeMarks()
+	return e.run(input)
+}
+
+// synced takes the log's report. It leaves it to a step in progress, if there is one,
+// so that the next sync need not wait.
+func (e *engine) synced(mark replica.Mark) {
+	e.mark.Store(uint64(mark))
+	e.takeMarks()
+}
+
+// takeMarks follows every unlock, so no report is left waiting.
+func (e *engine) takeMarks() {
+	for e.mark.Load() != 0 && e.mu.TryLock() {
+		e.run(func(*core.Core) {})
+	}
+}
+
+// run makes one step, and unlocks the engine.
+func (e *engine) run(input func(*core.Core)) bool {
 	if e.core == nil {
+		e.mark.Store(0)
 		e.mu.Unlock()
 		return false
 	}
 	now := clock.Now()
 	e.core.Begin(now, clock.Wall())
 	input(e.core)
+	if mark := e.mark.Swap(0); mark != 0 {
+		e.core.Synced(replica.Mark(mark))
+	}
 	e.finish(now)
 	return true
 }

@@ -7,9 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/folder"
-	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/state"
 	"github.com/cascade-kv/cascade/internal/wal"
@@ -71,7 +69,7 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 	n.log, err = wal.Open(wal.Options{
 		FS: fs, Dir: n.folder.LogDir(), Cluster: cluster, Durable: n.state.Durable, Pressure: n.state.FlushSoon,
 		BeforeRepair: beforeRepair, Failed: n.fail,
-		Synced: func(mark replica.Mark) { n.engine.step(func(c *core.Core) { c.Synced(mark) }) },
+		Synced: n.engine.synced,
 	})
 	if err != nil {
 		return 0, err

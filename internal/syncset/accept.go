@@ -70,10 +70,11 @@ func (s *Set) acknowledge() {
 	if l.epoch < c.Highest() || c.Frozen() {
 		return
 	}
-	ack := wire.Ack{Epoch: l.epoch, Known: c.Config().Epoch, Round: l.round}
+	ack := &s.node.ack
+	*ack = wire.Ack{Epoch: l.epoch, Known: c.Config().Epoch, Round: l.round}
 	if c.Holds(s.disk.synced) {
 		ack.Synced = s.disk.synced
 	}
 	s.vouchedAt = s.host.Now
-	l.peer.Send(wire.Live, c.ID, &ack)
+	l.peer.Send(wire.Live, c.ID, ack)
 }

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/mutate"
 	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Node is what the sync sets of one node share. Judging other nodes here, and
@@ -23,6 +25,11 @@ type Node struct {
 	throttle     throttle
 	receipts     receiptBudget
 	gathering    gathering
+
+	// Memory that every write and message reuses.
+	scratch mutate.Scratch
+	append  wire.Append
+	ack     wire.Ack
 
 	spareExpiries, spareLoads int // Left in this tick.
 	lookedUp                  int // Bytes of values read in this tick. A long step would look like a death.

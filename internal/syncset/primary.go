@@ -164,10 +164,11 @@ func (p *primary) send(o *other, round shard.Instant) {
 			o.sent = c.Last() // Its rejection will say what it needs.
 			continue
 		}
-		o.peer.Send(wire.Live, c.ID, &wire.Append{
+		p.node.append = wire.Append{
 			To: o.Boot, Epoch: c.Config().Epoch, Attempt: o.attempt,
 			Prev: o.sent, Commit: commit, Round: round, Entries: entries,
-		})
+		}
+		o.peer.Send(wire.Live, c.ID, &p.node.append)
 		if len(entries) > 0 {
 			o.sent = entries[len(entries)-1].Point
 		}

@@ -173,7 +173,7 @@ func (p *primary) recall(id shard.RequestID) waiter {
 // evaluate runs a write against the end of the log, and logs its effects (W1).
 func (p *primary) evaluate(w *shard.Write) waiter {
 	last := p.copy.Last().Position
-	effects, outcome := mutate.Evaluate(w.Ops, p.lookup, last+1, p.host.Wall)
+	effects, outcome := p.node.scratch.Evaluate(w.Ops, p.lookup, last+1, p.host.Wall)
 	if outcome.Failure != shard.NoFailure && !w.Repeat || p.host.Err != nil {
 		p.copy.Want(p.host.Now)
 		return waiter{position: last, outcome: outcome.Pack(), unlogged: true}
