@@ -60,3 +60,24 @@ func TestPacerPacksAnOpenLoop(t *testing.T) {
 		t.Fatalf("5,000 reads a second took %.0f frames", rate)
 	}
 }
+
+// Callers whose rate was low before the trial, as just after a start, keep that rate when held.
+func TestPacerFreesAClosedLoopThatPassedItsTrial(t *testing.T) {
+	const callers = 6
+	p, now := Pacer{Gap: frameGap}, simulatedZero
+	for ; !p.holding; now = now.Add(frameGap / callers) {
+		p.Arrive(now, true)
+		p.Sent(now)
+	}
+	for start := now; p.holding; now = now.Add(simulatedTrip) {
+		if now.Sub(start) > 100*frameGap {
+			t.Fatal("callers that wait for each answer are still held")
+		}
+		due := now
+		for range callers {
+			due = p.Arrive(now, true)
+		}
+		now = due
+		p.Sent(now)
+	}
+}

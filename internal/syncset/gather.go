@@ -74,6 +74,11 @@ func (n *Node) Gather() {
 	g.sets = g.sets[:0]
 }
 
+// syncing notes that the batch which left in this step ends at mark.
+func (g *gathering) syncing(now shard.Instant, mark replica.Mark) {
+	g.mark, g.syncingUntil = mark, now.Add(g.pacer.Gap)
+}
+
 func (g *gathering) synced(mark replica.Mark) {
 	if mark >= g.mark {
 		g.syncingUntil = 0
@@ -82,10 +87,9 @@ func (g *gathering) synced(mark replica.Mark) {
 
 // finish ends a step. It returns when the pacer lets the next batch go, or zero.
 // A wait for the disk needs no timer: the end of the sync is a step.
-func (g *gathering) finish(now shard.Instant, log replica.Log) shard.Instant {
+func (g *gathering) finish(now shard.Instant) shard.Instant {
 	if g.sent {
 		g.sent, g.bytes = false, 0
-		g.mark, g.syncingUntil = log.End(), now.Add(g.pacer.Gap)
 		g.pacer.Sent(now)
 	}
 	if len(g.sets) == 0 || g.dueAt <= now {

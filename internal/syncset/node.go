@@ -60,12 +60,14 @@ func (n *Node) Tick() {
 // Flush asks for one fsync that covers what every Set wrote in this step. It
 // returns when it must next be called, or zero.
 func (n *Node) Flush() shard.Instant {
-	next := n.gathering.finish(n.host.Now, n.host.Log)
+	if n.gathering.sent {
+		n.gathering.syncing(n.host.Now, n.host.Log.End())
+	}
 	if n.wantSync {
 		n.wantSync = false
 		n.host.Log.Sync()
 	}
-	return next
+	return n.gathering.finish(n.host.Now)
 }
 
 // Synced reports that the log is durable up to mark.

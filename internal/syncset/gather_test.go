@@ -20,7 +20,22 @@ func TestUrgentWriteEndsTheGathering(t *testing.T) {
 		g.arrive(now, 100, true, false)
 	}
 	g.arrive(now, 100, true, true)
-	if g.arrive(now, 100, true, false); g.dueAt > now {
+	if g.arrive(now, 100, true, false); !g.due(now) {
 		t.Errorf("a batch with an urgent write waits %v", g.dueAt.Sub(now))
+	}
+}
+
+func TestBatchWaitsForTheLastOnesSync(t *testing.T) {
+	g, now := gathering{pacer: pace.Pacer{Gap: DefaultGather}}, shard.Instant(time.Hour)
+	g.syncing(now, 10)
+	g.arrive(now, 100, true, false)
+	if g.synced(9); g.due(now) {
+		t.Error("a batch left while the last was being synced")
+	}
+	if !g.due(now.Add(DefaultGather)) {
+		t.Error("a stalled disk holds a batch back for good")
+	}
+	if g.synced(10); !g.due(now) {
+		t.Error("a batch waits for an idle disk")
 	}
 }
