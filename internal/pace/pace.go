@@ -22,9 +22,11 @@ const (
 	// Holding goes on while requests arrive at this share of their former rate.
 	keptShare = 0.9
 	// Independent callers send a third of their requests in the last third of a gap.
-	// Callers that wait for answers have all asked again by then.
-	latePart  = 3
-	lateShare = 0.5
+	// Callers that wait for answers have all asked again by then. An eighth of the
+	// third, in a sample of leastTimed, is beyond chance.
+	latePart      = 3
+	lateShortfall = 8
+	leastTimed    = 36
 	// After a failed trial, the next waits twice as long. These are in gaps too.
 	firstRest = 55
 	maxRest   = 4500
@@ -90,7 +92,10 @@ func (p *Pacer) judge(now shard.Instant, gaps float64) {
 		return
 	}
 	// The rate before the trial may have been low by chance, so the timing is tested too.
-	if atLeast(requests, keptShare, p.rate*gaps) && atLeast(float64(p.late), lateShare, requests/latePart) && p.rate >= minBatchesPerGap {
+	bunched := p.requests >= leastTimed && p.late*latePart*lateShortfall < p.requests
+	// Random arrivals vary by the square root of their number; allow three times that.
+	expected := p.rate * gaps
+	if requests >= keptShare*expected-3*math.Sqrt(expected) && p.rate >= minBatchesPerGap && !bunched {
 		p.rate += (requests/gaps - p.rate) / 8
 		return
 	}
@@ -100,10 +105,4 @@ func (p *Pacer) judge(now shard.Instant, gaps float64) {
 		p.rest = min(max(2*p.rest, firstRest*p.Gap), maxRest*p.Gap)
 	}
 	p.holding, p.restUntil = false, now.Add(p.rest)
-}
-
-// atLeast reports whether a count reaches a share of what was expected. Random
-// arrivals vary by the square root of their number, and it allows three times that.
-func atLeast(count, share, expected float64) bool {
-	return count >= share*expected-3*math.Sqrt(expected)
 }
