@@ -108,11 +108,7 @@ func gather[Document any](ctx context.Context, router *route.Router, s *Survey, 
 
 func (q question[Document]) ask(ctx context.Context, router *route.Router, node shard.NodeID) (answer *Document, silence string) {
 	req := q.request(node)
-	timeout := Timeout // A survey of one shard promises to be quick.
-	if req.Verb != wire.Examine {
-		timeout = timeoutFor(router.Layout(), node)
-	}
-	result := router.Do(ctx, &req, route.Plan{Node: node, Timeout: timeout})
+	result := router.Do(ctx, &req, route.Plan{Node: node, Timeout: timeoutFor(router.Layout(), node)})
 	if result.Err != nil {
 		return nil, result.Err.Reason
 	}
