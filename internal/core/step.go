@@ -17,10 +17,16 @@ const (
 
 // Begin starts a step. Time never goes back from one step to the next.
 func (c *Core) Begin(now shard.Instant, wall shard.WallTime) {
-	if late := now.Sub(max(c.tickAt, c.host.Now)); late > pausedAfter {
-		c.host.AwokeAt, c.host.Paused = now, c.host.Paused+late
+	late := now.Sub(max(c.tickAt, c.host.Now))
+	if late > pausedAfter {
+		c.host.Paused += late
+	}
+	// A starved node is always just back, and would never accuse anyone.
+	if late > pausedAfter+c.host.Peers.Slack() {
+		c.host.AwokeAt = now
 	}
 	c.host.Now, c.host.Wall = now, wall
+	c.host.Peers.Late(late)
 }
 
 // End finishes a step: it answers, then sends, then applies (T1). It returns the
@@ -38,6 +44,7 @@ func (c *Core) End() (shard.Instant, error) {
 	if c.answered != nil {
 		c.answered()
 	}
+	indexAt := c.sets.Index()
 	c.sets.Gather()
 	for i := 0; i < len(host.Changed) && host.Err == nil; i++ {
 		c.byID[host.Changed[i].ID].send(host.Now)
@@ -60,7 +67,7 @@ func (c *Core) End() (shard.Instant, error) {
 		changed.Keep()
 	}
 	host.Changed = host.Changed[:0]
-	return min(c.tickAt, cmp.Or(releaseAt, c.tickAt), cmp.Or(batchAt, c.tickAt)), nil
+	return min(c.tickAt, cmp.Or(releaseAt, c.tickAt), cmp.Or(batchAt, c.tickAt), cmp.Or(indexAt, c.tickAt)), nil
 }
 
 func (u *unit) send(now shard.Instant) {

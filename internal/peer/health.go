@@ -28,18 +28,23 @@ type health struct {
 	shortest     [2]time.Duration // In this window and the one before.
 	windowEndsAt shard.Instant
 	jitter       time.Duration
+	lastTrip     time.Duration
+	late         lateness
 }
 
 func (p *Peer) answered(sent shard.Instant) {
 	now := p.table.local.Now
-	p.waitingSince, p.answeredAt = 0, now
+	if p.waitingSince != 0 && p.answeredBoot == p.Boot {
+		p.late.observe(now, now.Sub(p.waitingSince)-p.RoundTrip())
+	}
+	p.waitingSince, p.answeredAt, p.lastTrip = 0, now, now.Sub(sent)
 	if sent >= p.answeredPing {
 		p.answeredPing, p.answeredBoot = sent, p.Boot
 	}
 	if sent >= p.downAt {
 		p.downAt = 0
 	}
-	trip := now.Sub(sent)
+	trip := p.lastTrip
 	switch {
 	case p.windowEndsAt == 0:
 		p.shortest, p.windowEndsAt = [2]time.Duration{trip, trip}, now.Add(usualWindow)
@@ -60,14 +65,23 @@ func (p *Peer) RoundTrip() time.Duration { return min(p.shortest[0], p.shortest[
 // Allowance returns how long an answer may take on a healthy link.
 func (p *Peer) Allowance() time.Duration { return p.RoundTrip() + 4*p.jitter }
 
+// Queueing returns how much longer than usual the last answer took, or the next is taking.
+func (p *Peer) Queueing() time.Duration {
+	trip := p.lastTrip
+	if p.waitingSince != 0 {
+		trip = max(trip, p.table.local.Now.Sub(p.waitingSince))
+	}
+	return trip - p.RoundTrip()
+}
+
 // Down reports that a connection closed, and that nothing was answered since.
 func (p *Peer) Down() bool { return p.downAt != 0 && !p.excused() }
 
 // Lost reports that a watched peer is down, or that a ping has waited for longer
-// than patience and the link's allowance.
+// than patience, the link's allowance and the slack.
 func (p *Peer) Lost(patience time.Duration) bool {
 	local := p.table.local
-	silent := p.waitingSince != 0 && local.Now.Sub(max(p.waitingSince, local.AwokeAt)) > patience+p.Allowance()
+	silent := p.waitingSince != 0 && local.Now.Sub(max(p.waitingSince, local.AwokeAt)) > patience+p.Allowance()+p.Slack()
 	return (silent || p.downAt != 0) && !p.excused()
 }
 

@@ -46,6 +46,7 @@ type Table struct {
 	byID      map[shard.NodeID]*Peer
 	all       []*Peer // In order of first use, so that runs repeat exactly.
 	unsent    []*Peer
+	late      lateness // This node's own.
 }
 
 // NewTable returns an empty table.

@@ -58,10 +58,10 @@ type State interface {
 	WarmWrites(keys []shard.Key)
 	// Lookup returns a key's row at Applied. The row stays valid.
 	Lookup(id shard.ID, key []byte) (shard.Row, error)
-	// EachReceipt visits, oldest first, at least the receipts of the applied
-	// entries that have a request id and are within shard.RequestMemory of the
-	// last entry's time. The newest ones may come twice.
-	EachReceipt(id shard.ID, visit func(shard.Receipt)) error
+	// ReceiptsAfter visits one page of the receipts after last, oldest first, and
+	// reports whether more may follow. The pages hold those of the applied entries that
+	// have a request id and are within shard.RequestMemory of the last entry's time.
+	ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.Receipt)) (more bool, err error)
 	// Expired returns up to limit keys that expire at or before now. It is
 	// nearly free when there are none.
 	Expired(id shard.ID, now shard.WallTime, limit int) ([][]byte, error)

@@ -24,7 +24,7 @@ var faults = []fault{
 		return func() { n.disk.backlogged = false }
 	},
 	func(c *cluster, n *node) func() { n.wallSkew = c.upTo(2*time.Hour) - time.Hour; return nil },
-	(*cluster).damageDisk, (*cluster).slowDisk, (*cluster).stopMembers,
+	(*cluster).starve, (*cluster).damageDisk, (*cluster).slowDisk, (*cluster).stopMembers,
 	(*cluster).isolate, (*cluster).cutPair, (*cluster).partition, (*cluster).resetConnection,
 	(*cluster).storm, (*cluster).upsetStore, (*cluster).callOperator,
 }
@@ -46,6 +46,18 @@ func (c *cluster) damageDisk(n *node) func() {
 func (c *cluster) slowDisk(n *node) func() {
 	n.disk.syncTime = c.upTo(pick(c.rng, 50*time.Millisecond, 300*time.Millisecond, 2*time.Second))
 	return func() { n.disk.syncTime = usualSyncTime }
+}
+
+// starve leaves one node short of processor time, or all.
+func (c *cluster) starve(n *node) func() {
+	nodes, longest := pick(c.rng, []*node{n}, c.nodes), c.upTo(time.Second)
+	set := func(d time.Duration) {
+		for _, n := range nodes {
+			n.starvedFor = d
+		}
+	}
+	set(longest)
+	return func() { set(0) }
 }
 
 // stopMembers stops a whole sync set at once. Its nodes come back one by one.

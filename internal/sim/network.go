@@ -52,6 +52,12 @@ type obstruction struct {
 	dropped []string // The kinds of message that are lost.
 }
 
+// uplink is one queue that all of a node's frames to other regions share.
+type uplink struct {
+	byteTime time.Duration // Zero for no such queue.
+	freeAt   moment
+}
+
 type lane struct {
 	freeAt, arrivesAt moment
 	unread            int // Bytes sent, and neither lost nor read.
@@ -140,6 +146,10 @@ func (w *network) post(l *link, which wire.Lane, frame []byte) {
 func (w *network) carry(l *link, lane *lane, frame []byte) {
 	c := w.cluster
 	lane.freeAt = max(lane.freeAt, c.now).add(time.Duration(len(frame)) * byteTime)
+	if up := &l.from.uplink; up.byteTime > 0 && l.from.Region != l.to.Region {
+		up.freeAt = max(up.freeAt, c.now).add(time.Duration(len(frame)) * up.byteTime)
+		lane.freeAt = max(lane.freeAt, up.freeAt)
+	}
 	at := lane.freeAt.add(l.delay + l.extra + c.upTo(l.delay/50+w.weather.jitter))
 	if c.chance(w.weather.strays) {
 		at = at.add(c.upTo(w.weather.strayFor))

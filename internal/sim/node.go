@@ -13,13 +13,17 @@ import (
 // node is a machine. It outlasts the processes that run on it.
 type node struct {
 	placement.Node
-	cluster  *cluster
-	index    int
-	disk     *disk
-	process  *process // Nil while none runs.
-	dark     bool     // It has no power, so nothing refuses a connection.
-	wallSkew time.Duration
-	storeCut bool // It cannot reach the control store.
+	cluster   *cluster
+	index     int
+	disk      *disk
+	process   *process // Nil while none runs.
+	dark      bool     // It has no power, so nothing refuses a connection.
+	wallSkew  time.Duration
+	storeCut  bool // It cannot reach the control store.
+	storeDeaf bool // The store hears it, and it gets no answer.
+
+	starvedFor time.Duration // The longest that it waits for a processor after a step.
+	uplink     uplink
 }
 
 func newNode(c *cluster, place placement.Node) *node {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/core"
@@ -27,6 +28,7 @@ type process struct {
 
 	inbox   []func()
 	stepAt  moment // Of the step that is scheduled, or zero.
+	runsAt  moment // No step comes before it.
 	paused  bool
 	leaving bool
 	leaveBy moment // Set once the core knows that it is leaving.
@@ -34,6 +36,8 @@ type process struct {
 	published []published // Indexed by shard, like fences.
 	fences    []fence
 	waiting   []*read
+
+	indexed, mostIndexed int // Receipts read in this step, and in any.
 }
 
 // published is what a copy last told its readers.
@@ -55,7 +59,7 @@ func (p *process) input(call func()) {
 }
 
 func (p *process) wakeAt(at moment) {
-	if p.stepAt != 0 && p.stepAt <= at {
+	if at = max(at, p.runsAt); p.stepAt != 0 && p.stepAt <= at {
 		return
 	}
 	p.stepAt = at
@@ -73,10 +77,18 @@ func (p *process) step() {
 	p.core.Begin(p.now(), p.node.wall())
 	inbox := p.inbox
 	p.inbox = nil
+	p.loseProcessor()
 	for _, call := range inbox {
 		call()
 	}
 	p.endStep()
+}
+
+// loseProcessor makes the next step of a starved node wait. Most waits are short.
+func (p *process) loseProcessor() {
+	if longest := p.node.starvedFor; longest > 0 {
+		p.runsAt = p.cluster.now.add(time.Duration(math.Pow(p.cluster.rng.Float64(), 3) * float64(longest)))
+	}
 }
 
 func (p *process) endStep() {
@@ -94,6 +106,7 @@ func (p *process) endStep() {
 		clear(frame) // A real link uses its buffer again.
 	}
 	p.lent = nil
+	p.indexed, p.mostIndexed = 0, max(p.mostIndexed, p.indexed)
 	p.raiseFences()
 	p.serveReads()
 	for _, t := range c.truths {

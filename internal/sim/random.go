@@ -171,6 +171,7 @@ func (c *cluster) endFaults(spareOne bool) {
 			n.kill()
 		}
 		n.storeCut, n.disk.backlogged, n.disk.syncTime = false, false, usualSyncTime
+		n.storeDeaf, n.starvedFor = false, 0
 		if n.process == nil && spareOne && !c.dependsOn(n) {
 			spareOne = false
 			continue

@@ -36,11 +36,16 @@ func (s diskState) Lookup(id shard.ID, key []byte) (shard.Row, error) {
 	return s.states[id].rows[string(key)], nil
 }
 
-func (s diskState) EachReceipt(id shard.ID, visit func(shard.Receipt)) error {
-	for _, receipt := range s.states[id].receipts() {
+// receiptPage is small, so that an index often takes several steps.
+const receiptPage = 32
+
+func (s diskState) ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.Receipt)) (bool, error) {
+	rest := slices.DeleteFunc(s.states[id].receipts(), func(r shard.Receipt) bool { return r.Position <= last.Position })
+	for _, receipt := range rest[:min(len(rest), receiptPage)] {
 		visit(receipt)
+		s.node.process.indexed++
 	}
-	return nil
+	return len(rest) > receiptPage, nil
 }
 
 func (s diskState) Expired(id shard.ID, now shard.WallTime, limit int) ([][]byte, error) {

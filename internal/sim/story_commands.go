@@ -31,6 +31,7 @@ var nodeCommands = map[string]func(*node){
 	"never-flush":       func(n *node) { n.disk.flushes = 0 },
 	"keep-log":          func(n *node) { n.disk.keep = keepAll },
 	"cut-store":         func(n *node) { n.storeCut = true },
+	"mute-store":        func(n *node) { n.storeDeaf = true },
 	"mend-store":        func(n *node) { n.storeCut = false },
 }
 
@@ -61,7 +62,17 @@ var commands = map[string]func(s *story, args []string){
 	"mend": func(s *story, _ []string) {
 		s.network.healAll()
 		for _, n := range s.nodes {
-			n.storeCut = false
+			n.storeCut, n.storeDeaf = false, false
+		}
+	},
+	"starve": func(s *story, args []string) {
+		for _, n := range s.named(args[0]) {
+			n.starvedFor = s.duration(args[1])
+		}
+	},
+	"uplink": func(s *story, args []string) {
+		for _, n := range s.named(args[0]) {
+			n.uplink.byteTime = time.Microsecond / time.Duration(s.number(args[1]))
 		}
 	},
 	"stormy": func(s *story, _ []string) {

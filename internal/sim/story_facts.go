@@ -154,6 +154,8 @@ func (s *story) nodeFact(n *node, name string) string {
 		return n.status(0).Problem
 	case "serving":
 		return yesNo(n.status(0).Serving, "yes", "no")
+	case "indexed": // The most receipts that it has read in one step.
+		return strconv.Itoa(n.process.mostIndexed)
 	case "lag":
 		return s.lag(n).String()
 	case "fed": // Its bytes from the tree, over the bytes committed.

@@ -3,13 +3,15 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // receiptChunkBytes ends a chunk, after the receipt that passes it.
 const receiptChunkBytes = 16 << 10
+
+// receiptPage is how many receipts end a page, at the end of their chunk.
+const receiptPage = 4 << 10
 
 // receiptChunk is a run of receipts, each request:16 position time outcome:bytes.
 // Nothing indexes them: only a member reads them, and it reads them all.
@@ -57,22 +59,23 @@ func unpackReceipts(dst []shard.Receipt, packed []byte, oldest shard.LogTime) ([
 
 // Receipts returns, in position order, the receipts of the applied entries that
 // have a request id and are within shard.RequestMemory of the last one's time.
-func (s *Store) Receipts(id shard.ID) ([]shard.Receipt, error) {
-	var receipts []shard.Receipt
-	err := s.EachReceipt(id, func(r shard.Receipt) {
-		r.Outcome = bytes.Clone(r.Outcome)
-		receipts = append(receipts, r)
-	})
-	slices.SortFunc(receipts, func(a, b shard.Receipt) int { return int(a.Position) - int(b.Position) })
-	return slices.CompactFunc(receipts, func(a, b shard.Receipt) bool { return a.Position == b.Position }), err
+func (s *Store) Receipts(id shard.ID) (receipts []shard.Receipt, err error) {
+	var last shard.Receipt
+	for more := true; more && err == nil; {
+		more, err = s.ReceiptsAfter(id, last, func(r shard.Receipt) {
+			r.Outcome = bytes.Clone(r.Outcome)
+			receipts, last = append(receipts, r), r
+		})
+	}
+	return receipts, err
 }
 
-// EachReceipt is Receipts without the memory for them all. An outcome lasts only
-// until visit returns. Those of a table that is being flushed may come twice.
-func (s *Store) EachReceipt(id shard.ID, visit func(shard.Receipt)) error {
+// ReceiptsAfter visits a page of those Receipts that come after last, and reports
+// whether more may follow. An outcome lasts only for its visit.
+func (s *Store) ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.Receipt)) (more bool, err error) {
 	sh := s.shard(id)
 	sh.mu.RLock()
-	oldest := oldestReceipt(sh.time)
+	oldest := max(oldestReceipt(sh.time), last.Time)
 	var chunks []receiptChunk // They only grow, so what is seen here stays as it is.
 	for _, t := range [...]*table{sh.frozen, sh.active} {
 		if t != nil {
@@ -82,23 +85,28 @@ func (s *Store) EachReceipt(id shard.ID, visit func(shard.Receipt)) error {
 	it, err := s.disk.iterate(sh.pinned, appendReceiptKey(nil, id, oldest, 0), appendSection(nil, id, receiptSection+1))
 	sh.mu.RUnlock()
 	if err != nil {
-		return err
+		return false, err
 	}
 	var receipts []shard.Receipt
+	room := receiptPage
 	unpack := func(packed []byte) {
-		if receipts, err = unpackReceipts(receipts[:0], packed, oldest); err == nil {
-			for _, r := range receipts {
+		receipts, err = unpackReceipts(receipts[:0], packed, oldest)
+		for _, r := range receipts {
+			if err == nil && r.Position > last.Position { // A frozen table may be on disk too.
+				last.Position, room = r.Position, room-1
 				visit(r)
 			}
 		}
 	}
-	for ok := it.First(); ok && err == nil; ok = it.Next() {
+	for ok := it.First(); ok && err == nil && room > 0; ok = it.Next() {
 		unpack(it.Value())
 	}
-	for i := 0; i < len(chunks) && err == nil; i++ {
-		unpack(chunks[i].packed)
+	for i := 0; i < len(chunks) && err == nil && room > 0; i++ {
+		if chunks[i].lastPosition > last.Position {
+			unpack(chunks[i].packed)
+		}
 	}
-	return it.finish(err)
+	return room <= 0, it.finish(err)
 }
 
 // receiptChanges returns what a flush writes to the receipt section: it deletes

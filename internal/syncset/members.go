@@ -49,9 +49,9 @@ func (p *primary) judge(o *other) {
 		o.fault = restarted
 	case o.peer.Down():
 		o.fault = closed
-	case o.peer.Lost(primaryPatience) || now.Sub(max(o.heardAt, o.since, p.host.AwokeAt)) > patience+o.peer.Allowance():
+	case o.peer.Lost(primaryPatience) || now.Sub(max(o.heardAt, o.since, p.host.AwokeAt)) > patience+o.peer.Allowance()+o.peer.Slack():
 		o.fault = silent
-	case o.slow():
+	case p.node.slow(&o.progress):
 		o.fault = slow
 	case o.peer.Leaving:
 		o.fault = leaving
@@ -173,7 +173,7 @@ func (p *primary) evicted(o *other) {
 	case sound:
 		reason = "another took its place"
 	case slow:
-		p.node.bench(o.Member, slowCooldown)
+		p.node.benchSlow(o.Member)
 	case silent, closed:
 		p.node.bench(o.Member, silentCooldown)
 	case leaving, restarted:
@@ -199,8 +199,8 @@ func (p *primary) deaf() bool {
 // considerHandover asks a secondary to take over from a primary that is leaving,
 // is deaf, or has a slow disk. If the best one does not, the next is asked.
 func (p *primary) considerHandover() {
-	deaf := p.deaf()
-	if !p.host.Leaving && !p.ownDisk.slow() && !deaf {
+	deaf, slowDisk := p.deaf(), p.node.slow(&p.ownDisk)
+	if !p.host.Leaving && !slowDisk && !deaf {
 		p.handoverSince = 0
 		return
 	}
@@ -210,6 +210,6 @@ func (p *primary) considerHandover() {
 	fit := slices.DeleteFunc(p.successors(), func(m shard.Member) bool { return p.find(m).fault != sound && !deaf })
 	if len(fit) > 0 {
 		successor := fit[int(p.host.Now.Sub(p.handoverSince)/handoverWait)%len(fit)]
-		p.find(successor).peer.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch, Slow: p.ownDisk.slow()})
+		p.find(successor).peer.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch, Slow: slowDisk})
 	}
 }

@@ -15,11 +15,13 @@ import (
 type Node struct {
 	host         *replica.Host
 	syncing      []*Set // Those that wait for an fsync.
+	urgent       []*Set // Those that wait for their index, to take over.
 	wantSync     bool
 	pendingBytes int // Of the writes that wait for their commit.
 	delays       map[shard.NodeID]*delay
 	cooldowns    map[shard.NodeID]cooldown
 	records      map[shard.NodeID]*record
+	slowBar      time.Duration // How long a member that has never kept up must be slow.
 	roundAt      shard.Instant
 	roundDue     bool
 	throttle     throttle
@@ -52,7 +54,7 @@ func (n *Node) Tick() {
 	for _, d := range n.delays {
 		d.tick()
 	}
-	n.spareExpiries, n.spareLoads, n.lookedUp = maxSpareExpiries, loadsPerTick, 0
+	n.spareExpiries, n.spareLoads, n.lookedUp = maxSpareExpiries, loadsPerStep, 0
 	n.throttle.tick(n.host)
 	n.receipts.tick()
 }
@@ -85,7 +87,9 @@ type delay struct {
 	worst    time.Duration // Since the last tick.
 	observed bool
 	smooth   time.Duration
-	current  bool // The last tick had something to measure.
+	current  bool          // The last tick had something to measure.
+	soundAt  shard.Instant // Since when it has kept up, or zero.
+	proven   bool          // It has, for provenAfter.
 }
 
 func (d *delay) observe(sample time.Duration) { d.worst, d.observed = max(d.worst, sample), true }

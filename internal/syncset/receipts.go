@@ -17,9 +17,6 @@ const (
 	serialMask = 1<<12 - 1
 	// runBytes is about what a run takes in its map.
 	runBytes = 64
-	// loadsPerTick is how many receipts a new secondary indexes before it leaves
-	// further shards to the next tick. Commits wait for it meanwhile.
-	loadsPerTick = 32 << 10
 )
 
 // receipts indexes the applied writes of the last shard.RequestMemory by request
@@ -53,15 +50,6 @@ func splitID(id shard.RequestID) (shard.RequestID, int16) {
 	low := binary.LittleEndian.Uint16(id[:])
 	binary.LittleEndian.PutUint16(id[:], low&^serialMask)
 	return id, int16(low & serialMask)
-}
-
-// loadReceipts indexes what the state remembers, and charges the node's tick for it.
-func (s *Set) loadReceipts() {
-	s.receipts = new(receipts)
-	s.host.Fail(s.host.State.EachReceipt(s.copy.ID, func(receipt shard.Receipt) {
-		s.receipts.add(receipt, s.host.Awake())
-		s.node.spareLoads--
-	}))
 }
 
 // add returns about how much memory the receipt takes.

@@ -29,6 +29,8 @@ type Set struct {
 	disk      disk
 	gathered  bool      // Its node lists it as waiting for the next batch.
 	receipts  *receipts // Set while it leads, and from soon after it becomes a secondary (W2).
+	loading   *loading  // Set until then.
+	urgent    bool      // Its node lists it as waiting to take over.
 
 	vouchedAt  shard.Instant // Since then it has neither acknowledged nor led (S11).
 	adoptedAt  shard.Instant
@@ -62,7 +64,7 @@ func (s *Set) Reconfigure() {
 	case s.primary != nil && s.receipts == nil:
 		s.loadReceipts()
 	case !s.copy.IsMember():
-		if s.receipts = nil; listed {
+		if s.forgetReceipts(); listed {
 			s.recovery = &recovery{reports: make(map[shard.NodeID]report)}
 		}
 	}
@@ -74,8 +76,8 @@ func (s *Set) Reconfigure() {
 
 // Tick runs the timers.
 func (s *Set) Tick() {
-	if s.receipts == nil && s.copy.IsMember() && s.node.spareLoads > 0 {
-		s.loadReceipts()
+	if s.copy.IsMember() && !s.copy.Frozen() {
+		s.indexed()
 	}
 	if s.receipts != nil {
 		s.node.receipts.counting += s.receipts.age(s.host.Awake())
@@ -107,7 +109,7 @@ func (s *Set) Review() {
 		s.reviewPrimary()
 	case s.primary != nil:
 		s.primary.reviewMembers()
-	case !s.copy.Frozen():
+	case !s.copy.Frozen() && s.readyToLead():
 		s.takeOver()
 	}
 }
@@ -202,7 +204,7 @@ func (s *Set) Applied(entries []shard.Entry) {
 
 // Reinstalled follows the install of a snapshot, which brings its own receipts.
 func (s *Set) Reinstalled() {
-	s.receipts = nil
+	s.forgetReceipts()
 	s.Reconfigure()
 }
 

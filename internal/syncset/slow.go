@@ -46,10 +46,33 @@ func (p *primary) measureDelays() {
 		switch {
 		case disk.delay.smooth <= slowFloor+slowFactor*others:
 			disk.slowFor = 0
+			p.node.keepsUp(disk.delay)
 		case disk.delay.current:
-			disk.slowFor += Tick
+			disk.slowFor, disk.delay.soundAt = disk.slowFor+Tick, 0
 		}
 	}
 }
 
-func (d *progress) slow() bool { return d.slowFor >= slowAfter }
+func (n *Node) keepsUp(d *delay) {
+	switch {
+	case d.proven || !d.current:
+	case d.soundAt == 0:
+		d.soundAt = n.host.Now
+	case n.host.Now.Sub(d.soundAt) >= provenAfter:
+		d.proven, n.slowBar = true, 0
+	}
+}
+
+// slow reports that a disk has held commits up for too long. If replacing the last
+// such member did not help, the cause is likely one that they share, such as a link.
+func (n *Node) slow(d *progress) bool {
+	return d.slowFor >= slowAfter && (d.delay.proven || d.slowFor >= n.slowBar)
+}
+
+// benchSlow follows the eviction of a slow member.
+func (n *Node) benchSlow(m shard.Member) {
+	if !n.benched(m) {
+		n.slowBar = min(2*max(n.slowBar, slowAfter), maxSlowAfter)
+	}
+	n.bench(m, slowCooldown)
+}

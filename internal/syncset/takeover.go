@@ -44,7 +44,7 @@ func (s *Set) lostPrimary() string {
 		return "the primary's connection closed"
 	case p.Lost(secondaryPatience):
 		return "the primary is silent"
-	case s.host.Now.Sub(max(s.leader.heardAt, s.term.since, s.host.AwokeAt)) > shardPatience+p.Allowance():
+	case s.host.Now.Sub(max(s.leader.heardAt, s.term.since, s.host.AwokeAt)) > shardPatience+p.Allowance()+p.Slack():
 		return "the primary sends nothing for this shard"
 	}
 	return ""
@@ -88,19 +88,44 @@ func (s *Set) reviewPrimary() {
 			witness.Send(wire.Control, s.copy.ID, &wire.Suspect{Epoch: config.Epoch})
 		}
 		waited := now.Sub(doubt.since)
-		agreed := now.Sub(doubt.agreedAt) < witnessPatience+witness.Allowance()
+		agreed := now.Sub(doubt.agreedAt) < witnessPatience+witness.Allowance()+witness.Slack()
 		deferring := s.successors()[0] == other && !witness.Leaving && waited < deference+2*witness.Allowance()
 		if deferring || !agreed && waited < overruleAfter {
 			return
 		}
 		members[1] = other
-	} else if s.term.deposedUs && !s.reachesRecruit() {
+	} else if s.mistrustsItself() || s.term.deposedUs && !s.reachesRecruit() {
 		return
 	} else if others := s.successors(); len(others) > 1 && s.host.Peers.Get(config.Primary().Node).Down() {
 		// A config lists two members. Of two lost ones, a silent one may come back as it was.
 		members[1] = others[slices.IndexFunc(others, func(m shard.Member) bool { return m != s.host.Self })]
 	}
 	s.propose(members)
+}
+
+// mistrustsItself reports that a secondary with nobody to ask should wait a little,
+// because the fault may be its own.
+func (s *Set) mistrustsItself() bool {
+	primary, waited := s.copy.Config().Primary(), s.host.Now.Sub(s.suspicion.since)
+	p := s.host.Peers.Get(primary.Node)
+	switch {
+	case p.Replaced(primary.Boot, s.adoptedAt):
+		return false
+	case p.Down():
+		// A connection to the primary's previous run is reset only when it is next used.
+		return waited < redialWait+redialTrips*p.RoundTrip()+p.Slack()
+	}
+	return waited < deafWait && !s.hearsFrom(s.host.Layout.RegionOf(primary.Node))
+}
+
+// hearsFrom reports that frames still arrive from as far as a region: from any node
+// if it is this one's own, and otherwise from any other region.
+func (s *Set) hearsFrom(region shard.Region) bool {
+	layout := s.host.Layout
+	own := layout.RegionOf(s.host.Self.Node)
+	return slices.ContainsFunc(s.host.Peers.All(), func(p *peer.Peer) bool {
+		return p.HeardAt != 0 && s.host.Now.Sub(p.HeardAt) < answerLife && (region == own || layout.RegionOf(p.ID) != own)
+	})
 }
 
 // reachesRecruit reports that some other holder answers. A deposed primary that

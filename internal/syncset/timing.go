@@ -19,6 +19,11 @@ const (
 	witnessPatience = 250 * time.Millisecond
 	// overruleAfter is when a secondary stops believing that the primary will drop it.
 	overruleAfter = 3 * time.Second
+	// With no witness, a secondary gives a primary whose connection closed time to
+	// answer on a new one. If it hears nobody, it gives the primary time to drop it.
+	redialWait  = 200 * time.Millisecond
+	redialTrips = 4
+	deafWait    = farMemberHold + 500*time.Millisecond
 	// yieldFor is how long a deposed primary leaves an unheard successor to recruit.
 	yieldFor = 2 * time.Second
 	// deference is the head start of the better successor.
@@ -41,6 +46,10 @@ const (
 	slowFloor  = 20 * time.Millisecond
 	slowFactor = 4
 	slowAfter  = 1200 * time.Millisecond
+	// A replacement that is slow from its start gets twice as long as the last, up to
+	// maxSlowAfter. One that has kept up for provenAfter shows that replacing works.
+	maxSlowAfter = 20 * time.Second
+	provenAfter  = 500 * time.Millisecond
 
 	// A node sits out a cooldown that doubles each time, up to maxCooldown.
 	silentCooldown = time.Second

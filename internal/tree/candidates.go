@@ -81,7 +81,7 @@ func (b *Branch) onOffer(from *peer.Peer, m *wire.Offer) {
 	} else {
 		cand.goodOffers = 0
 	}
-	if cand == b.parent && m.Feeding != b.ticket && b.host.Now.Sub(b.attachedAt) > attachWait+2*from.Allowance() {
+	if cand == b.parent && m.Feeding != b.ticket && b.host.Now.Sub(b.attachedAt) > attachWait+2*from.Allowance()+from.Slack() {
 		b.attach(cand, false) // It has forgotten this child.
 	}
 	b.Review()
@@ -89,7 +89,7 @@ func (b *Branch) onOffer(from *peer.Peer, m *wire.Offer) {
 
 // offered reports that a candidate's offer is recent.
 func (b *Branch) offered(cand *candidate) bool {
-	return b.host.Now.Sub(cand.offeredAt) <= offerLife+cand.peer.Allowance()
+	return b.host.Now.Sub(cand.offeredAt) <= offerLife+cand.peer.Allowance()+cand.peer.Slack()
 }
 
 // usable reports that a candidate has just offered to feed this follower.

@@ -2,16 +2,34 @@ package tree
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// catchUp shares one byte budget among all the children that a node is bringing
-// up to date, in turns (T5). It uses the bulk lane, so live feeds never wait for it.
+// catchUp shares one budget among all the children that a node is bringing up to
+// date, in turns (T5). It uses the bulk lane, so live feeds never wait for it.
 type catchUp struct {
-	queue    []*child
+	queue    []*backlog
 	pumpedAt shard.Instant
+	credit   int // Left of the budget. A slice may overdraw it.
+	uplink   uplink
+}
+
+// backlog is a child that is fed from the log.
+type backlog struct {
+	*child
+	far bool // It is in another region.
+	// covered is the commit position when it attached, plus the entries sent since at
+	// no charge. Those match what commits meanwhile, so the budget is on top of the live rate.
+	covered shard.Position
+}
+
+func (u *catchUp) add(ch *child) {
+	b, layout := ch.branch, ch.branch.host.Layout
+	far := layout.RegionOf(ch.peer.ID) != layout.RegionOf(b.host.Self.Node)
+	u.queue = append(u.queue, &backlog{child: ch, far: far, covered: b.copy.Committed().Position})
 }
 
 // pump spends the budget if it is due. It returns when it is next due, or zero.
@@ -22,33 +40,82 @@ func (u *catchUp) pump(now shard.Instant) shard.Instant {
 	if due := u.pumpedAt.Add(pumpEvery); now < due {
 		return due
 	}
+	u.credit = min(u.credit, 0) + u.budget(now)
 	u.pumpedAt = now
-	for budget, idle := pumpBytes, 0; budget > 0 && idle < len(u.queue); {
-		ch := u.queue[0]
-		sent := ch.catchUp()
-		if budget -= sent; sent > 0 {
+	for work, idle := 0, 0; u.credit > 0 && work < maxPumpCost && idle < len(u.queue); {
+		next := u.queue[0]
+		cost, charge := next.send()
+		if work, u.credit, idle = work+cost, u.credit-charge, idle+1; cost > 0 {
 			idle = 0
-		} else {
-			idle++
 		}
-		u.queue = append(u.queue[1:], ch)
+		u.queue = append(u.queue[1:], next)
 	}
-	u.queue = slices.DeleteFunc(u.queue, func(ch *child) bool { return ch.gone || ch.pace != wire.CatchingUp })
+	u.queue = slices.DeleteFunc(u.queue, func(b *backlog) bool { return b.gone || b.pace != wire.CatchingUp })
 	return now.Add(pumpEvery)
 }
 
-// catchUp sends one slice of the log, and returns its size.
-func (ch *child) catchUp() int {
-	b := ch.branch
-	if ch.gone || ch.pace != wire.CatchingUp || ch.peer.Backlog(wire.Bulk) >= bulkBacklog {
-		return 0
+// budget returns what one pump may spend. Commits wait for a member's steps, and
+// for its pings to get through, so it spends less, and heeds its long links.
+func (u *catchUp) budget(now shard.Instant) int {
+	if !slices.ContainsFunc(u.queue, func(b *backlog) bool { return b.branch.copy.IsMember() }) {
+		return pumpCost
 	}
-	sent := b.sendEntries(ch, wire.Bulk, sliceBytes)
-	b.sendProof(ch, wire.Bulk)
-	if !ch.gone && ch.sent >= b.copy.Committed().Position {
+	return int(pumpCost / 2 * u.uplink.review(now, u.queue))
+}
+
+// uplink finds the share of its budget that a member's long links carry without a queue.
+type uplink struct {
+	share    float64
+	reviewAt shard.Instant
+	draining bool
+}
+
+func (l *uplink) review(now shard.Instant, queue []*backlog) float64 {
+	far, queueing, trip := false, time.Duration(0), time.Duration(0)
+	for _, b := range queue {
+		if b.far {
+			b.peer.Watch(uplinkPingEvery)
+			far, queueing, trip = true, max(queueing, b.peer.Queueing()), max(trip, b.peer.RoundTrip())
+		}
+	}
+	queued, next := queueing > maxQueueing, now.Add(uplinkPingEvery+trip/2)
+	switch {
+	case !far:
+		return 1
+	case l.share == 0 || now.Sub(l.reviewAt) > childLife:
+		*l = uplink{share: firstShare, reviewAt: next}
+	case queued: // One queue costs half the share, however long it takes to drain.
+		if !l.draining {
+			l.share = max(l.share/2, minShare)
+		}
+		l.draining, l.reviewAt = true, next
+		return minShare
+	case now >= l.reviewAt:
+		*l = uplink{share: min(l.share*shareGrowth, 1), reviewAt: next}
+	}
+	return l.share
+}
+
+// send sends one slice of the log. It returns its cost, and the part that counts
+// against the budget.
+func (ch *backlog) send() (cost, charge int) {
+	b, from := ch.branch, ch.sent
+	if ch.gone || ch.pace != wire.CatchingUp || ch.peer.Backlog(wire.Bulk) >= bulkBacklog {
+		return 0, 0
+	}
+	committed := b.copy.Committed().Position
+	if cost = b.sendEntries(ch.child, wire.Bulk, sliceBytes); cost > 0 {
+		entries := ch.sent - from
+		free := min(entries, committed-min(committed, ch.covered))
+		ch.covered += free
+		cost += int(entries) * entryCost
+		charge = cost * int(entries-free) / int(entries)
+	}
+	b.sendProof(ch.child, wire.Bulk)
+	if !ch.gone && ch.sent >= committed {
 		// The live lane could overtake this one, so the child asks for the switch.
 		ch.pace = wire.CaughtUp
 		ch.peer.Send(wire.Bulk, b.copy.ID, &wire.Feed{Ticket: ch.ticket, Pace: ch.pace})
 	}
-	return sent
+	return cost, charge
 }

@@ -96,7 +96,7 @@ func (b *Branch) onAttach(from *peer.Peer, m *wire.Attach) {
 	b.children = append(b.children, ch)
 	from.Send(wire.Control, c.ID, &wire.Feed{Ticket: ch.ticket, Pace: ch.pace})
 	if ch.pace == wire.CatchingUp {
-		b.node.catchUp.queue = append(b.node.catchUp.queue, ch)
+		b.node.catchUp.add(ch)
 	}
 	b.feed(ch)
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
+// MovedBack is the reason for a change of parent that blames nobody.
+const MovedBack = "a better parent is healthy again"
+
 // doubt is what a follower has found since its proofs stopped coming.
 type doubt struct {
 	since      shard.Instant
@@ -27,7 +30,7 @@ func (b *Branch) Review() {
 	if b.ticket == 0 {
 		b.attach(b.candidates[0], false)
 	}
-	stale := now.Sub(c.Proven()) > b.usual+staleAfter
+	stale := now.Sub(c.Proven()) > b.usual+staleAfter+b.slack()
 	if b.parent != nil && !stale && !b.parentGone() {
 		b.doubt = doubt{}
 		b.keep()
@@ -55,9 +58,18 @@ func (b *Branch) Review() {
 	}
 }
 
-// probeInterval is short at first, and longer once a fault has lasted.
+// slack is the extra patience that the parent gets while it or this node is starved.
+func (b *Branch) slack() time.Duration {
+	if b.parent == nil {
+		return 0
+	}
+	return b.parent.peer.Slack()
+}
+
+// probeInterval is short at first, and longer once a fault has lasted or if
+// processor time is short.
 func (b *Branch) probeInterval() time.Duration {
-	if b.host.Now.Sub(b.doubt.since) > exploreAfter {
+	if b.host.Now.Sub(b.doubt.since) > exploreAfter || b.slack() > idleProbeEvery {
 		return idleProbeEvery
 	}
 	return probeEvery
@@ -79,7 +91,7 @@ func (b *Branch) backup() *candidate {
 func (b *Branch) keep() {
 	now, p := b.host.Now, b.parent.peer
 	p.Watch(parentPingEvery)
-	unconfirmed := b.parentBoot == 0 && now.Sub(b.attachedAt) > attachWait+2*p.Allowance()
+	unconfirmed := b.parentBoot == 0 && now.Sub(b.attachedAt) > attachWait+2*p.Allowance()+p.Slack()
 	stuck := b.pace != wire.Streaming && now.Sub(b.fedAt) > childLife && b.parent.peer.Answers(offerLife) && b.node.catchUpIdle()
 	if unconfirmed || stuck || b.parentBoot != 0 && b.parentBoot != p.Boot {
 		b.attach(b.parent, false)
@@ -98,7 +110,7 @@ func (b *Branch) keep() {
 			return
 		}
 		if cand.goodOffers >= max(b.patience, returnAfter) && b.usable(cand) {
-			b.why = "a better parent is healthy again"
+			b.why = MovedBack
 			b.attach(cand, false)
 			return
 		}
@@ -133,7 +145,7 @@ func (b *Branch) blame() string {
 	if b.doubt.withheldAt == 0 {
 		b.doubt.withheldAt = now
 	}
-	if now.Sub(b.doubt.withheldAt) < withheldFor {
+	if now.Sub(b.doubt.withheldAt) < withheldFor+b.slack() {
 		return ""
 	}
 	return "its parent does not forward in time"
@@ -219,7 +231,7 @@ func (b *Branch) explore() {
 	if !b.hasLog(better) {
 		wait = snapshotWait // Its parent is probably installing one, and will pass it on.
 	}
-	if now.Sub(d.betterAt) >= wait && b.mayJoin(better) {
+	if now.Sub(d.betterAt) >= wait+b.slack() && b.mayJoin(better) {
 		b.why = "another node stayed fresher than its parent"
 		b.move(better)
 	}

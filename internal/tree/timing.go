@@ -61,9 +61,21 @@ const (
 	// liveGap is how far behind a child may be and still start on the live lane.
 	liveGap = 256
 
-	// Catch-up is paced at pumpBytes each pumpEvery, about 130 MB/s for a node.
-	pumpEvery   = 4 * time.Millisecond
-	pumpBytes   = 512 << 10
-	sliceBytes  = 64 << 10
+	// Catch-up spends pumpCost each pumpEvery, about 130 MB/s for a node. A shard's
+	// entries lie scattered in the log, so each costs entryCost beyond its bytes. That
+	// keeps a step short. With the live rate, one pump costs at most maxPumpCost.
+	pumpEvery   = 2 * time.Millisecond
+	pumpCost    = 256 << 10
+	maxPumpCost = 2 * pumpCost
+	entryCost   = 512
+	sliceBytes  = 32 << 10
 	bulkBacklog = 1 << 20
+
+	// Over long links a member starts with firstShare of its budget, and takes less
+	// while its pings queue for more than maxQueueing.
+	firstShare      = 1.0 / 64
+	shareGrowth     = 1.3
+	minShare        = 1.0 / 256
+	maxQueueing     = 50 * time.Millisecond
+	uplinkPingEvery = 50 * time.Millisecond
 )

@@ -1,0 +1,128 @@
+package sim
+
+import "testing"
+
+// In these stories a node looks worse than it is, and must keep its place.
+
+func TestAStarvedMachineKeepsItsTreeAndItsSyncSet(t *testing.T) {
+	tell(t, `
+		cluster nodes=20 fanout=3 shards=2
+		load 50ms
+		starve * 200ms
+		advance 3s
+		starve * 600ms
+		advance 3s
+		mark
+		during 30s moved=none epoch=1
+	`)
+}
+
+func TestAStarvedMachineStillRepairsAStall(t *testing.T) {
+	tell(t, `
+		cluster nodes=14 fanout=2
+		load 50ms
+		starve * 300ms
+		advance 10s
+		mark
+		pause f2
+		during 10s f4,f5,f8,f11.serving=yes
+		expect moved=f4,f5
+		pause a
+		during 10s f4,f5,f8,f11.serving=yes
+		expect gap<4s
+	`)
+}
+
+func TestPatienceEndsSoonAfterTheStarvation(t *testing.T) {
+	tell(t, `
+		cluster nodes=14 fanout=2
+		load 20ms
+		starve * 600ms
+		advance 10s
+		starve * 0s
+		advance 20s
+		pause f2
+		during 3s f4,f5,f8,f11.lag<600ms
+	`)
+}
+
+func TestOneStallDoesNotExcuseTheNext(t *testing.T) {
+	tell(t, `
+		cluster nodes=14 fanout=2
+		load 20ms
+		advance 5s
+		pause f2
+		advance 1500ms
+		resume f2
+		within 8s f4,f5.parent=f2
+		advance 500ms
+		pause f2
+		during 3s f4,f5,f8,f11.lag<600ms
+	`)
+}
+
+func TestASecondaryInADeafRegionDeposesNobody(t *testing.T) {
+	tell(t, `
+		cluster nodes=18 regions=6
+		load 20ms
+		mute us-east,eu-west,eu-central,ap-southeast,ap-northeast us-west
+		mute-store us-west
+		during 6s primary=a
+		expect gap<2s c.member=no size=3
+	`)
+}
+
+func TestALoneSecondaryChecksAClosedConnection(t *testing.T) {
+	tell(t, `
+		cluster nodes=3
+		kill c
+		within 1s members=a,b
+		load 20ms
+		reset a b                # as a connection to a's previous run does, when it is next used
+		during 2s primary=a
+		kill a
+		start c
+		within 1s primary=b writable=yes
+	`)
+}
+
+func TestASecondaryThatSendsABacklogOverASlowUplinkStays(t *testing.T) {
+	tell(t, `
+		cluster nodes=20 regions=4
+		uplink b,c 2
+		load 50ms 10000
+		isolate eu-central
+		advance 30s
+		mend
+		during 10s epoch=1
+		expect *.serving=yes *.lag<200ms gap<500ms
+	`)
+}
+
+func TestAReplacementThatIsJustAsSlowEndsTheEvictions(t *testing.T) {
+	tell(t, `
+		cluster nodes=12
+		load 10ms
+		fsync c,f1,f2,f3,f4,f5,f6,f7,f8,f9 100ms
+		within 3s c.member=no
+		advance 10s
+		expect epoch<8
+	`)
+}
+
+func TestARecruitIndexesRequestIDsInManyStepsAndMissesNone(t *testing.T) {
+	tell(t, `
+		cluster
+		incr first               => confirmed 1
+		load 2ms
+		advance 2s
+		kill c
+		within 1s members=a,b,f2
+		incr last                => confirmed 1
+		kill a b                 # before its index is complete
+		within 1s primary!=a writable=yes
+		retry first              => confirmed 1
+		retry last               => confirmed 1
+		expect primary.indexed<300
+	`)
+}
