@@ -12,16 +12,24 @@ import (
 // The survey has enough for Problems, Config and Writable, and no positions or parents.
 func Pulses(ctx context.Context, router *route.Router, seen map[shard.NodeID]wire.Micros) (*Survey, []*wire.Pulse) {
 	s := New(router.Layout())
-	var pulses []*wire.Pulse
-	gather(ctx, router, s, s.everyNode(), question[wire.Pulse]{
-		request: func(node shard.NodeID) wire.Request { return wire.Request{Verb: wire.Measure, Since: seen[node]} },
+	return s, s.askPulses(ctx, router, s.everyNode(), func(node shard.NodeID) wire.Micros { return seen[node] })
+}
+
+// PulsesOf asks these nodes for their pulses, with the events after a time.
+func PulsesOf(ctx context.Context, router *route.Router, nodes []shard.NodeID, since wire.Micros) []*wire.Pulse {
+	return New(router.Layout()).askPulses(ctx, router, nodes, func(shard.NodeID) wire.Micros { return since })
+}
+
+func (s *Survey) askPulses(ctx context.Context, router *route.Router, nodes []shard.NodeID, since func(shard.NodeID) wire.Micros) (pulses []*wire.Pulse) {
+	gather(ctx, router, s, nodes, question[wire.Pulse]{
+		request: func(node shard.NodeID) wire.Request { return wire.Request{Verb: wire.Measure, Since: since(node)} },
 		author:  func(p *wire.Pulse) shard.NodeID { return p.Node },
 		take: func(p *wire.Pulse) {
 			pulses = append(pulses, p)
 			s.addPulse(p)
 		},
 	})
-	return s, pulses
+	return pulses
 }
 
 func (s *Survey) addPulse(p *wire.Pulse) {

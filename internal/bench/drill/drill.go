@@ -13,8 +13,11 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/bench"
 	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/tree"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const (
@@ -67,10 +70,11 @@ func Run(ctx context.Context, c *devcluster.Cluster, faults []Fault, times int, 
 
 // round returns what it measured also when the cluster does not recover.
 func (d *drill) round(ctx context.Context, number int) (*Round, error) {
-	healthy, err := d.awaitHealth(ctx)
+	healthy, _, err := d.awaitHealth(ctx)
 	if err != nil {
 		return nil, err
 	}
+	began := wire.MicrosOf(time.Now())
 	before := &scene{Survey: healthy, shard: shard.ID(d.rng.IntN(healthy.Layout.Shards())), rng: d.rng}
 	in := &incident{cluster: d.cluster, round: number, victims: d.fault.choose(before)}
 	if len(in.victims) == 0 {
@@ -98,12 +102,13 @@ func (d *drill) round(ctx context.Context, number int) (*Round, error) {
 	}
 	during, repaired, err := d.strike(ctx, in, r, hit, focus)
 	healing := d.load.Open(focus)
-	r.noteReattaches(before, survey.Ask(ctx, d.load.Observer(), in.others()))
+	r.noteRefusals(before, survey.Ask(ctx, d.load.Observer(), in.others()))
+	r.noteMoves(before, d.eventsSince(ctx, began, in.others()))
 
 	healed := time.Now()
 	var after *survey.Survey
 	if err = errors.Join(err, in.heal()); err == nil {
-		after, err = d.awaitHealth(ctx)
+		after, r.LastAmiss, err = d.awaitHealth(ctx)
 	}
 	if err == nil {
 		r.Healthy = new(bench.MillisOf(time.Since(healed)))
@@ -115,7 +120,7 @@ func (d *drill) round(ctx context.Context, number int) (*Round, error) {
 	d.load.Open(bench.Focus{})
 	err = errors.Join(err, collect(ctx, calm, &r.Before), collect(ctx, during, &r.During), collect(ctx, repaired, &r.Repaired), collect(ctx, healing, &r.Healing))
 	if err == nil && len(hit) == 0 && !d.fault.regional {
-		d.awaitSubtree(ctx, before, in.victims)
+		d.awaitTree(ctx, before)
 	}
 	return r, err
 }
@@ -147,22 +152,40 @@ func collect(ctx context.Context, w *bench.Window, into *bench.Figures) (err err
 	return err
 }
 
-// noteReattaches compares the cluster before the fault with its state just before healing.
-func (r *Round) noteReattaches(before *scene, now *survey.Survey) {
+// noteRefusals compares the cluster before the fault with its state just before healing.
+func (r *Round) noteRefusals(before *scene, now *survey.Survey) {
+	for _, node := range r.Affected {
+		_, counts := bench.Growth(before.Survey, now, node)
+		r.RefusedReads += counts.RefusedReads
+	}
+}
+
+// noteMoves sorts the nodes that changed parent during the fault. One that moved back
+// to a better parent is still getting over an earlier fault, or follows a new sync set.
+func (r *Round) noteMoves(before *scene, events map[shard.NodeID][]wire.Event) {
 	feeders := r.Victims
 	if r.ShardsHit > 0 {
 		feeders = slices.Concat(feeders, before.members())
 	}
-	for _, node := range now.Layout.Nodes {
-		_, counts := bench.Growth(before.Survey, now, node.ID)
-		if counts.Reattaches > 0 {
-			r.Reattached = append(r.Reattached, node.ID)
+	for _, node := range before.Layout.Nodes {
+		var reasons []string
+		for _, e := range events[node.ID] {
+			if e.Kind == string(replica.Reattached) {
+				reasons = append(reasons, e.Reason)
+			}
 		}
-		if slices.Contains(r.Affected, node.ID) {
-			r.RefusedReads += counts.RefusedReads
+		blames := slices.IndexFunc(reasons, func(why string) bool { return why != tree.MovedBack })
+		switch {
+		case len(reasons) == 0:
+		case blames < 0:
+			r.MovedBack = append(r.MovedBack, node.ID)
+		default:
+			r.Reattached = append(r.Reattached, node.ID)
+			if !slices.Contains(feeders, node.ID) && !before.fedBy(node.ID, feeders) {
+				r.Strays = append(r.Strays, Stray{Node: node.ID, Reason: reasons[blames]})
+			}
 		}
 	}
-	r.Strays = without(without(r.Reattached, before.children(feeders)), feeders)
 }
 
 // noteCatchUp compares the cluster before the fault with its state once healthy again.

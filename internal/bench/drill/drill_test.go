@@ -8,8 +8,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/bench"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/tree"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -59,12 +61,17 @@ func TestVictims(t *testing.T) {
 func TestStrayReattachAndFloodAreReported(t *testing.T) {
 	before, after := twoRegions(), twoRegions()
 	after.Status["d"].Counts = wire.Counts{TreeBytes: 150}
-	after.Status["f"].Counts = wire.Counts{TreeBytes: 150, Reattaches: 1}
-	after.Status["g"].Counts = wire.Counts{TreeBytes: 350, Reattaches: 1, RefusedReads: 4, Snapshots: 1}
+	after.Status["f"].Counts = wire.Counts{TreeBytes: 150}
+	after.Status["g"].Counts = wire.Counts{TreeBytes: 350, RefusedReads: 4, Snapshots: 1}
 	r := Round{Victims: names{"e"}, Affected: before.beneath(names{"e"})}
-	r.noteReattaches(before, after.Survey)
+	r.noteRefusals(before, after.Survey)
+	back, away := wire.Event{Kind: string(replica.Reattached), Reason: tree.MovedBack}, wire.Event{Kind: string(replica.Reattached), Reason: "silent"}
+	r.noteMoves(before, map[shard.NodeID][]wire.Event{"d": {back}, "f": {away}, "g": {away, back}})
+	if !slices.Equal(r.Reattached, names{"f", "g"}) || !slices.Equal(r.MovedBack, names{"d"}) {
+		t.Errorf("%v left their parents, and %v moved back", r.Reattached, r.MovedBack)
+	}
 	r.noteCatchUp(before, after.Survey)
-	if !slices.Equal(r.Strays, names{"g"}) || r.TreeBytesRatio != 3 || r.RefusedReads != 4 || r.Snapshots != 1 {
+	if !slices.Equal(r.Strays, []Stray{{"g", "silent"}}) || r.TreeBytesRatio != 3 || r.RefusedReads != 4 || r.Snapshots != 1 {
 		t.Fatalf("strays %v, ratio %v, refused %d, snapshots %d", r.Strays, r.TreeBytesRatio, r.RefusedReads, r.Snapshots)
 	}
 }

@@ -17,9 +17,10 @@ type Round struct {
 	ShardsHit int            `json:"shards_hit"` // With a victim in their sync set.
 	Affected  []shard.NodeID `json:"affected"`   // Followers whose stream depended on a victim.
 
-	OutOfRole *bench.Millis `json:"out_of_role_ms"`   // From the fault.
-	Whole     *bench.Millis `json:"three_members_ms"` // From the fault.
-	Healthy   *bench.Millis `json:"healthy_ms"`       // From healing, until every copy is fresh.
+	OutOfRole *bench.Millis `json:"out_of_role_ms"`       // From the fault.
+	Whole     *bench.Millis `json:"three_members_ms"`     // From the fault.
+	Healthy   *bench.Millis `json:"healthy_ms"`           // From healing, until every copy is fresh.
+	LastAmiss string        `json:"last_amiss,omitempty"` // What that waited for last.
 
 	Before   bench.Figures `json:"before,omitzero"`   // Under the same load, for the faults that are compared with it.
 	During   bench.Figures `json:"during"`            // Until the sync sets are whole, or else until healing.
@@ -27,8 +28,9 @@ type Round struct {
 	Healing  bench.Figures `json:"healing"`
 
 	RefusedReads uint64         `json:"refused_reads"` // By the affected followers, until healing.
-	Reattached   []shard.NodeID `json:"reattached"`    // Until healing.
-	Strays       []shard.NodeID `json:"strays"`        // Reattached, though fed by no victim or changed sync set.
+	Reattached   []shard.NodeID `json:"reattached"`    // They left a parent that they blamed, until healing.
+	MovedBack    []shard.NodeID `json:"moved_back"`    // They only returned to a better one.
+	Strays       []Stray        `json:"strays"`        // Reattached, though fed by no victim or changed sync set.
 	Snapshots    uint64         `json:"snapshots"`
 	Takeovers    uint64         `json:"takeovers"`
 	Evictions    uint64         `json:"evictions"`
@@ -38,6 +40,12 @@ type Round struct {
 	TreeBytesRatio float64 `json:"tree_bytes_ratio"`
 	// FarBytesRatio is what they all received from other regions, over that median.
 	FarBytesRatio float64 `json:"far_bytes_ratio"`
+}
+
+// Stray is a follower that left a healthy parent.
+type Stray struct {
+	Node   shard.NodeID `json:"node"`
+	Reason string       `json:"reason"`
 }
 
 func (r *Round) writeGap() bench.Millis { return max(r.During.WriteGap, r.Repaired.WriteGap) }
@@ -118,6 +126,7 @@ type Totals struct {
 	FailedReads    uint64  `json:"failed_reads"`
 	RefusedReads   uint64  `json:"refused_reads"`
 	Reattached     int     `json:"reattached"`
+	MovedBack      int     `json:"moved_back"`
 	Strays         int     `json:"strays"`
 	Snapshots      uint64  `json:"snapshots"`
 	Alarms         uint64  `json:"alarms"`
@@ -158,6 +167,7 @@ func (r *Report) conclude(wrong bench.Wrong, unfinished error) {
 		writes, reads := round.failed()
 		t.FailedWrites, t.FailedReads, t.RefusedReads = t.FailedWrites+writes, t.FailedReads+reads, t.RefusedReads+round.RefusedReads
 		t.Reattached, t.Strays = t.Reattached+len(round.Reattached), t.Strays+len(round.Strays)
+		t.MovedBack += len(round.MovedBack)
 		t.Snapshots, t.Alarms = t.Snapshots+round.Snapshots, t.Alarms+round.Alarms
 		t.TreeBytesRatio, t.FarBytesRatio = max(t.TreeBytesRatio, round.TreeBytesRatio), max(t.FarBytesRatio, round.FarBytesRatio)
 	}
@@ -183,7 +193,7 @@ func (r *Report) Print(w io.Writer) {
 	t := r.Totals
 	fmt.Fprintf(w, "%-25s%d writes, %d reads\n", "Failed", t.FailedWrites, t.FailedReads)
 	fmt.Fprintf(w, "%-25s%d reads, by affected followers\n", "Refused", t.RefusedReads)
-	fmt.Fprintf(w, "%-25s%d nodes, %d of them with a healthy parent\n", "Reattached", t.Reattached, t.Strays)
+	fmt.Fprintf(w, "%-25s%d nodes, %d of them with a healthy parent; %d more moved back to a better one\n", "Reattached", t.Reattached, t.Strays, t.MovedBack)
 	fmt.Fprintf(w, "%-25s%d\n", "Snapshots", t.Snapshots)
 	if t.TreeBytesRatio > 0 {
 		fmt.Fprintf(w, "%-25sat most %.2f times a healthy follower's\n", "Tree bytes", t.TreeBytesRatio)

@@ -51,6 +51,12 @@ func (s *scene) children(nodes []shard.NodeID) []shard.NodeID {
 	return filter(s.followers(), func(f shard.NodeID) bool { return slices.Contains(nodes, s.parent(f)) })
 }
 
+// fedBy reports that one of these nodes is the parent of any of a node's copies.
+func (s *scene) fedBy(node shard.NodeID, feeders []shard.NodeID) bool {
+	status := s.Status[node]
+	return status != nil && slices.ContainsFunc(status.Copies, func(c wire.CopyStatus) bool { return slices.Contains(feeders, c.Parent) })
+}
+
 // beneath returns the other followers whose stream passes through these nodes.
 func (s *scene) beneath(nodes []shard.NodeID) []shard.NodeID {
 	followers := s.followers()

@@ -9,6 +9,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/bench"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const (
@@ -65,22 +66,23 @@ func outOfRole(old, now shard.Config, victims []shard.NodeID) bool {
 	return !listsAny(now.Members, victims)
 }
 
-// awaitHealth returns the first survey in which nothing is amiss.
-func (d *drill) awaitHealth(ctx context.Context) (*survey.Survey, error) {
-	for deadline := time.Now().Add(healthLimit); ; {
+// awaitHealth returns the first survey in which nothing is amiss, and what was in the one before.
+func (d *drill) awaitHealth(ctx context.Context) (*survey.Survey, string, error) {
+	for deadline, last := time.Now().Add(healthLimit), ""; ; {
 		s := d.load.Survey(ctx)
 		why := amiss(s)
 		if why == "" {
-			return s, nil
+			return s, last, nil
 		}
+		last = why
 		if err := d.cluster.Crashes(); err != nil {
-			return nil, err
+			return nil, last, err
 		}
 		if time.Now().After(deadline) {
-			return nil, fmt.Errorf("the cluster is not healthy after %v: %s", healthLimit, why)
+			return nil, last, fmt.Errorf("the cluster is not healthy after %v: %s", healthLimit, why)
 		}
 		if err := bench.Sleep(ctx, healthPoll); err != nil {
-			return nil, err
+			return nil, last, err
 		}
 	}
 }
@@ -105,13 +107,23 @@ func amiss(s *survey.Survey) string {
 	return ""
 }
 
-// awaitSubtree gives children time to move back, so that the next fault meets
-// the same tree. They need not, so running out of time is no error.
-func (d *drill) awaitSubtree(ctx context.Context, before *scene, victims []shard.NodeID) {
+// awaitTree gives children time to move back, so that the next fault meets the
+// same tree. They need not, so running out of time is no error.
+func (d *drill) awaitTree(ctx context.Context, before *scene) {
 	now := *before
+	displaced := func(node shard.NodeID) bool { return now.parent(node) != before.parent(node) }
 	for deadline := time.Now().Add(treeLimit); time.Now().Before(deadline) && bench.Sleep(ctx, time.Second) == nil; {
-		if now.Survey = d.load.Survey(ctx); len(now.beneath(victims)) >= len(before.beneath(victims)) {
+		if now.Survey = d.load.Survey(ctx); !slices.ContainsFunc(before.followers(), displaced) {
 			return
 		}
 	}
+}
+
+// eventsSince returns what these nodes have reported. They share this machine's clock.
+func (d *drill) eventsSince(ctx context.Context, since wire.Micros, nodes []shard.NodeID) map[shard.NodeID][]wire.Event {
+	events := make(map[shard.NodeID][]wire.Event)
+	for _, pulse := range survey.PulsesOf(ctx, d.load.Observer(), nodes, since) {
+		events[pulse.Node] = pulse.Events
+	}
+	return events
 }
