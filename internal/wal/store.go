@@ -22,6 +22,7 @@ const (
 	firstSegmentBytes = 256 << 10
 	minSegmentBytes   = 8 << 10
 	maxSegmentBytes   = 8 << 20
+	maxStretch        = 8 // How many times that size one large batch may make a segment.
 	segmentsInBudget  = 32
 
 	chunkSectors  = 512 // The most that one call reads or writes.
@@ -102,6 +103,8 @@ func (s *store) reach(n sectorNumber, fill bool) error {
 	defer s.growing.Unlock()
 	for n >= s.limit() {
 		size := min(max(s.sectors(), firstSegmentBytes/sectorBytes), s.maxSectors)
+		// A segment costs three syncs, so a disk that is far behind gets one for its whole backlog.
+		size = max(size, min(n+1-s.limit(), maxStretch*s.maxSectors))
 		if err := s.add(segment{first: s.limit(), end: s.limit() + size}, fill); err != nil {
 			return fmt.Errorf("add a segment: %w", err)
 		}

@@ -63,7 +63,7 @@ func (l *Log) write() {
 func (l *Log) runway(end address) sectorNumber {
 	list := l.store.list()
 	newest := list[len(list)-1]
-	return end.sector() + (newest.end-newest.first)/2
+	return end.sector() + min(newest.end-newest.first, l.store.maxSectors)/2
 }
 
 // flush makes every buffered record durable, and returns where they end. Only
@@ -103,10 +103,10 @@ func (s *store) write(batch buffer) error {
 	defer chunks.Put(chunk)
 	f := framer{batch: batch, salt: s.salt, next: batch.start.sector()}
 	end := batch.end().sector()
+	if err := s.reach(end-1, false); err != nil {
+		return err
+	}
 	for f.next < end {
-		if err := s.reach(f.next, false); err != nil {
-			return err
-		}
 		g, _ := s.find(f.next)
 		f.flags = afterSync
 		for stop := min(end, g.end); f.next < stop; {
