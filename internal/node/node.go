@@ -135,6 +135,7 @@ func (n *node) fail(err error) {
 }
 
 func (n *node) run(ctx context.Context) error {
+	began := time.Now()
 	if err := n.prepare(); err != nil {
 		return err
 	}
@@ -142,7 +143,10 @@ func (n *node) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	joined := time.Now()
 	n.serve(boot)
+	n.Logger.Info("started", "took", time.Since(began).Round(time.Millisecond), "opening_state", n.stateTook.Round(time.Millisecond),
+		"opening_log", n.logTook.Round(time.Millisecond), "replay", time.Since(joined).Round(time.Millisecond))
 	select {
 	case <-ctx.Done():
 		n.drain()

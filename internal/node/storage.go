@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,6 +19,8 @@ type storage struct {
 	folder *folder.Folder
 	state  *state.Store
 	log    *wal.Log
+
+	stateTook, logTook time.Duration // To open.
 }
 
 // loggedState is a state that is also backlogged when the log is. Nothing waits for
@@ -58,6 +61,7 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 	if n.repairing {
 		verifyBytes = state.VerifyAll
 	}
+	began := time.Now()
 	n.state, err = state.Open(state.Options{
 		FS: fs, Dir: n.folder.StateDir(), Memory: memoryOf(n.Options).state(), BeforeRepair: beforeRepair, Failed: n.fail,
 		Busy: n.Threads.Busy, VerifyBytes: verifyBytes,
@@ -66,6 +70,7 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 		return 0, err
 	}
 	n.onClose(func() { _ = n.state.Close() })
+	n.stateTook = time.Since(began)
 	n.log, err = wal.Open(wal.Options{
 		FS: fs, Dir: n.folder.LogDir(), Cluster: cluster, Durable: n.state.Durable, Pressure: n.state.FlushSoon,
 		BeforeRepair: beforeRepair, Failed: n.fail,
@@ -75,6 +80,7 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 		return 0, err
 	}
 	n.onClose(func() { _ = n.log.Close() })
+	n.logTook = time.Since(began) - n.stateTook
 	return n.folder.NewBoot()
 }
 
