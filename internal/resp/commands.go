@@ -67,10 +67,8 @@ func plainCommands() []command {
 	write := func(name string, arity int, keys keySpan, plan planner) command {
 		return command{name: name, arity: arity, needs: ReadWrite, keys: keys, plan: plan}
 	}
-	get := read("get", 2, oneKey, replyValue)
-	get.start = (*conn).get
 	return []command{
-		get,
+		read("get", 2, oneKey, replyValue), // Outside MULTI, see holdGet.
 		read("mget", -2, allKeys, replyValues),
 		read("exists", -2, allKeys, replyCount),
 		read("strlen", 2, oneKey, replyLength),

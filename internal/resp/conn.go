@@ -43,6 +43,8 @@ type conn struct {
 	shedding     bool // The commands in hand found no room.
 
 	// Reused by reads that the node's own copy answers at once.
+	gets     []shard.Key
+	oneKey   [1][]byte
 	request  wire.Request
 	response wire.Response
 	scratch  state.Arena
@@ -91,6 +93,12 @@ func (c *conn) runBatch() {
 		c.turn.Begin(len(c.stream.unread()))
 		used, status := c.parser.next(c.stream.unread())
 		c.stream.start, c.commandBytes = c.stream.start+used, used
+		if status == parsed && c.holdGet(c.parser.args) {
+			continue
+		}
+		if c.answerGets(); c.done {
+			return
+		}
 		switch status {
 		case needMore:
 			return
@@ -153,8 +161,8 @@ func (c *conn) fail(problem *wire.Refusal) {
 
 func (c *conn) dispatch(a args) {
 	cmd := lookUp(a[0])
-	if c.window.writes && c.order == acrossShards && cmd != nil && cmd.needs != ReadWrite {
-		c.settle() // So that a read can be answered at once.
+	if cmd != nil && cmd.needs != ReadWrite {
+		c.finishWrites()
 	}
 	switch {
 	case cmd == nil:
@@ -175,17 +183,11 @@ func (c *conn) dispatch(a args) {
 	}
 }
 
-// get is the hot path, and allocates nothing. It gives what startStep would.
-func (c *conn) get(a args) {
-	c.request.Verb, c.request.Keys = wire.Get, a[1:]
-	c.request.Shard = shard.Of(a[1], c.server.opts.Shards)
-	c.request.After, c.request.MaxAge = 0, c.view.maxAge
-	// The size is all that Request.Check could object to, and it would hash the key again.
-	if len(a[1]) <= shard.MaxKeyBytes && c.tryRead() {
-		c.out.value(&c.response.Rows[0])
-		return
+// finishWrites lets a read that follows them be answered at once.
+func (c *conn) finishWrites() {
+	if c.window.writes && c.order == acrossShards {
+		c.settle()
 	}
-	c.startStep(reading(replyValue), a)
 }
 
 // tryRead answers c.request, which must be valid, into c.response, if no earlier

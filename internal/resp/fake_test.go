@@ -70,6 +70,8 @@ func (f *fakeCluster) locked(do func()) {
 	do()
 }
 
+func (f *fakeCluster) Warm([]shard.Key) {}
+
 func (f *fakeCluster) TryRead(req *wire.Request, _ shard.Instant, out *wire.Response, _ *state.Arena) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

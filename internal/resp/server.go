@@ -24,6 +24,8 @@ import (
 
 // Local is the node's own copy of its shards.
 type Local interface {
+	// Warm prepares for reads of these keys, which need not be held here.
+	Warm(keys []shard.Key)
 	// TryRead answers a Get or Scan if the read rule allows it right now, without
 	// waiting or allocating. The response's slices are reused by the next call
 	// with the same scratch.
