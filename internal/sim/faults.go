@@ -38,7 +38,7 @@ func (c *cluster) damageDisk(n *node) func() {
 	case 2:
 		n.truncate()
 	default:
-		n.garble(pick(c.rng, c.layout.ShardsOf(n.ID)...), c.rng.Float64())
+		n.garble(c.shardOf(n), c.rng.Float64())
 	}
 	return n.start
 }
@@ -62,7 +62,7 @@ func (c *cluster) starve(n *node) func() {
 
 // stopMembers stops a whole sync set at once. Its nodes come back one by one.
 func (c *cluster) stopMembers(n *node) func() {
-	members := c.store.config(pick(c.rng, c.layout.ShardsOf(n.ID)...)).Members
+	members := c.store.config(c.shardOf(n)).Members
 	for _, m := range members {
 		if c.chance(0.5) {
 			c.byID[m.Node].kill()
@@ -159,6 +159,14 @@ func (c *cluster) callOperator(*node) func() {
 		c.rescue(shard.ID(id))
 	}
 	return nil
+}
+
+// shardOf picks one of a node's shards, or the first if it has none.
+func (c *cluster) shardOf(n *node) shard.ID {
+	if ids := c.layout.ShardsOf(n.ID); len(ids) > 0 {
+		return pick(c.rng, ids...)
+	}
+	return 0
 }
 
 // victim picks a node, and favours primaries and other members.

@@ -17,6 +17,9 @@ type fence struct {
 func (p *process) hear(frame []byte) {
 	d := wire.NewDecoder(frame)
 	for id, m := d.Next(); m != nil; id, m = d.Next() {
+		if !p.published[id].held {
+			continue
+		}
 		switch m := m.(type) {
 		case *wire.Append:
 			if m.To == p.core.Self().Boot {
@@ -34,6 +37,9 @@ func (f *fence) see(epoch shard.Epoch) { f.seen = max(f.seen, epoch) }
 func (p *process) raiseFences() {
 	for i := range p.fences {
 		f, id := &p.fences[i], shard.ID(i)
+		if !p.published[id].held {
+			continue
+		}
 		f.see(p.core.Config(id).Epoch)
 		f.see(diskLog{p.node.disk}.Extent(id).Last.Epoch)
 		f.raised = f.seen

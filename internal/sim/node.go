@@ -16,8 +16,9 @@ type node struct {
 	cluster   *cluster
 	index     int
 	disk      *disk
-	process   *process // Nil while none runs.
-	dark      bool     // It has no power, so nothing refuses a connection.
+	layout    *placement.Layout // The newest that it has heard of.
+	process   *process          // Nil while none runs.
+	dark      bool              // It has no power, so nothing refuses a connection.
 	wallSkew  time.Duration
 	storeCut  bool // It cannot reach the control store.
 	storeDeaf bool // The store hears it, and it gets no answer.
@@ -27,7 +28,7 @@ type node struct {
 }
 
 func newNode(c *cluster, place placement.Node) *node {
-	n := &node{Node: place, cluster: c, index: len(c.nodes)}
+	n := &node{Node: place, cluster: c, index: len(c.nodes), layout: c.layout}
 	n.disk = newDisk(n)
 	return n
 }
@@ -53,7 +54,8 @@ func (n *node) start() {
 			Log: diskLog{n.disk}, State: diskState{n.disk}, Boots: n.disk,
 			Network: p, Control: p, Snapshots: p, Observer: p,
 		},
-		Self: shard.Member{Node: n.ID, Boot: boot}, Layout: c.layout, Release: tree.DefaultRelease,
+		Self: shard.Member{Node: n.ID, Boot: boot}, Layout: n.layout, Release: tree.DefaultRelease,
+		Disposal: p, Stored: n.disk.stored(),
 	}, p.now(), n.wall())
 	p.endStep()
 	p.tendDisk()

@@ -44,6 +44,7 @@ type process struct {
 type published struct {
 	applied shard.Position
 	proven  shard.Instant
+	held    bool
 }
 
 func (p *process) now() shard.Instant { return p.clock.read(p.cluster.now) }
@@ -123,7 +124,7 @@ func (p *process) endStep() {
 
 // Readable implements replica.Observer.
 func (p *process) Readable(id shard.ID, applied shard.Position, proven shard.Instant) {
-	now := published{applied, proven}
+	now := published{applied, proven, true}
 	if now != p.published[id] && proven != 0 {
 		p.cluster.truths[id].checkPublished(p, now)
 	}

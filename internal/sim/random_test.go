@@ -35,7 +35,12 @@ func traceOutput(t *testing.T) io.Writer {
 	return out
 }
 
-func TestRandom(t *testing.T) {
+func TestRandom(t *testing.T) { runRandom(t, Random) }
+
+// play runs one seed.
+type play func(Seed, io.Writer) (Summary, error)
+
+func runRandom(t *testing.T, run play) {
 	first, deadline := Seed(*seedFlag), time.Now().Add(*forFlag)
 	more := func(seed Seed) bool { return seed <= fixedSeeds }
 	switch {
@@ -45,16 +50,16 @@ func TestRandom(t *testing.T) {
 		}
 		more = func(Seed) bool { return time.Now().Before(deadline) }
 	case first != 0:
-		if _, err := Random(first, traceOutput(t)); err != nil {
+		if _, err := run(first, traceOutput(t)); err != nil {
 			t.Fatal(err)
 		}
 		return
 	}
-	runSeeds(t, max(first, 1), more)
+	runSeeds(t, run, max(first, 1), more)
 }
 
 // runSeeds runs consecutive seeds on all cores, and logs their totals.
-func runSeeds(t *testing.T, first Seed, more func(Seed) bool) {
+func runSeeds(t *testing.T, run play, first Seed, more func(Seed) bool) {
 	var taken, failures atomic.Uint64
 	var workers sync.WaitGroup
 	var lock sync.Mutex
@@ -67,10 +72,10 @@ func runSeeds(t *testing.T, first Seed, more func(Seed) bool) {
 				if !more(seed) || failures.Load() >= maxFailures {
 					return
 				}
-				summary, err := Random(seed, nil)
+				summary, err := run(seed, nil)
 				if err != nil {
 					failures.Add(1)
-					t.Errorf("%v\nreplay: go test ./internal/sim -run TestRandom -sim.seed %d -sim.trace", err, seed)
+					t.Errorf("%v\nreplay: go test ./internal/sim -run %s -sim.seed %d -sim.trace", err, t.Name(), seed)
 				}
 				lock.Lock()
 				runs++

@@ -58,7 +58,7 @@ func (c *cluster) describe(id shard.ID) string {
 }
 
 func (c *cluster) holders(id shard.ID) (nodes []*node) {
-	for _, holder := range c.layout.Holders(id) {
+	for _, holder := range c.layout.Keepers(id) {
 		nodes = append(nodes, c.byID[holder])
 	}
 	return nodes
