@@ -96,6 +96,9 @@ func (p *primary) reviewMembers() {
 	}
 	if len(members) < shard.FullSet {
 		p.course.troubledAt = p.host.Now
+	} else if joiner != nil && p.needless(joiner) {
+		p.dismiss(joiner)
+		joiner = nil
 	}
 	if joiner == nil {
 		p.recruit(members)

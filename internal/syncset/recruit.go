@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/peer"
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -43,6 +44,7 @@ func (p *primary) recruit(members []shard.Member) {
 		options = options[:min(len(options), firstOptions)]
 	}
 	if best := p.choose(options); best != nil {
+		p.course.joining = placement.Step{}
 		p.address(best.Member(), invited)
 	}
 }
@@ -88,6 +90,12 @@ func (p *primary) reviewJoiner(o *other) bool {
 // fsynced everything committed and the start entry (S5). No proof has passed it by (S11).
 func (p *primary) ready(o *other) bool {
 	return o.standing >= counted && o.round >= p.roundEnd && o.synced >= max(p.copy.Committed().Position, p.start.Position)
+}
+
+// needless reports that a full, sound set has no use for a joiner. It was invited
+// for a member that has since recovered, and would only push that one out.
+func (p *primary) needless(o *other) bool {
+	return o.standing < proposed && !p.confined && p.course.joining.Node != o.Node
 }
 
 // dismiss drops a joiner that no swap has named.
