@@ -49,6 +49,8 @@ Run "cascade dev" to start a cluster on this machine.`,
 	root.AddCommand(newNodeCommand())
 	root.AddCommand(newUpCommand())
 	root.AddCommand(newRecoverCommand())
+	root.AddCommand(newDrainCommands()...)
+	root.AddCommand(newRebalanceCommand())
 	root.AddCommand(newBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newVerifyCommand())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -58,7 +59,7 @@ func (c *Client) replaceLayout(ctx context.Context, old, next *placement.Layout)
 func (c *Client) Order(ctx context.Context, change func(*placement.Layout) error) (*placement.Layout, error) {
 	s, err := c.Standing(ctx)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; check --control", err)
 	}
 	if !s.Placed {
 		return nil, errUnplaced

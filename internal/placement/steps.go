@@ -18,8 +18,10 @@ type Step struct {
 func (l *Layout) Steps(id shard.ID, members []shard.NodeID) (steps []Step, urgent bool) {
 	planned := l.Homes[id].Members
 	unplanned := func(n shard.NodeID) bool { return !slices.Contains(planned, n) }
-	// A planned node that has to go is about to lose its seat, unless a merge needs it.
-	fit := func(n shard.NodeID) bool { return !l.Unwanted(id, n) || l.Homes[id].Move.Stage == Switching }
+	// A planned node that has to go is about to lose its seat, unless its group has nobody
+	// else. It is still better than a member from outside the group.
+	outsider := slices.ContainsFunc(members, func(n shard.NodeID) bool { return !slices.Contains(l.Holders(id), n) })
+	fit := func(n shard.NodeID) bool { return !l.Unwanted(id, n) || outsider }
 	secondaries := slices.Clone(members[1:])
 	slices.SortStableFunc(secondaries, func(a, b shard.NodeID) int {
 		if order := first(l.Unwanted(id, a), l.Unwanted(id, b)); order != 0 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -75,10 +76,13 @@ func (s *Survey) Problems() []Problem {
 const rebuildAdvice = `Start every node and the control store, then run "cascade recover --control ADDRS". Healthy shards carry on meanwhile.`
 
 func (s *Survey) examineNode(f *findings, node shard.NodeID, addr string) {
-	status := s.Status[node]
+	status, state := s.Status[node], s.Layout.States[node]
 	switch {
 	case addr == "" && strings.Contains(s.Silent[node], "missing address"):
 		f.add(finding{Warning, "address unknown: the node that was asked started from a copied folder", "It learns addresses from the control store. Start that, or ask another node."}, node)
+	case status == nil && state == placement.Dead:
+		f.add(finding{Warning, "silent for so long that it has been given up", `Start it again, or add a node and run "cascade remove".`}, node)
+	case status == nil && state != "" && s.Layout.GroupOf(node) < 0: // It is drained, so it may be stopped.
 	case status == nil:
 		what := "no answer"
 		if strings.Contains(s.Silent[node], "connection refused") {

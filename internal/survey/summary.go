@@ -18,6 +18,7 @@ type Summary struct {
 	Cluster  shard.ClusterID `json:"cluster"`
 	Healthy  bool            `json:"healthy"`
 	Problems []Problem       `json:"problems"`
+	Progress Progress        `json:"placement"`
 	Total    Tally           `json:"total"`
 	Regions  []Tally         `json:"regions"`
 	Nodes    []NodeSummary   `json:"nodes"`
@@ -58,7 +59,7 @@ type ShardSummary struct {
 
 // Summarise condenses a survey of all nodes.
 func (s *Survey) Summarise() Summary {
-	sum := Summary{Cluster: s.Layout.Cluster, Problems: s.Problems()}
+	sum := Summary{Cluster: s.Layout.Cluster, Problems: s.Problems(), Progress: s.Progress()}
 	sum.Healthy = len(sum.Problems) == 0
 	for _, node := range s.Layout.Nodes {
 		i := slices.IndexFunc(sum.Regions, func(t Tally) bool { return t.Region == node.Region })
@@ -129,6 +130,7 @@ func (sum Summary) Print(w io.Writer) {
 	if more := len(sum.Problems) - maxProblems; more > 0 {
 		fmt.Fprintf(w, "... and %d more; --json lists all.\n", more)
 	}
+	sum.Progress.Print(w)
 	writable := 0
 	for _, one := range sum.Shards {
 		if one.Writable {

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/control"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/survey"
+)
+
+const interruptHelp = `
+
+The command stores the order and then shows its progress. The planner carries it
+out even if the command is interrupted; run it again to go on watching.`
+
+// restFor is how long a layout must stay the same to count as the planner's last
+// word. It outlasts the planner's wait for more new nodes.
+const restFor = 3 * time.Second
+
+func newRebalanceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rebalance",
+		Short: "Watch shards move, or change the number of followers and the pace",
+		Long: `The planner forms groups from new nodes and evens out the shards by itself. This
+command changes its policy, and waits until nothing is left to move.` + interruptHelp,
+		Example: "  cascade rebalance\n  cascade rebalance --followers 12\n  cascade rebalance pause",
+		Args:    cobra.NoArgs,
+	}
+	var given placement.Policy
+	planner, f := newPlannerFlags(cmd), cmd.Flags()
+	f.IntVar(&given.Followers, "followers", 0, "followers of each shard, beside its 3 members")
+	f.IntVar(&given.Moves, "moves", 0, fmt.Sprintf("shards that one group gives or takes at a time (at first %d)", placement.DefaultMoves))
+	f.DurationVar(&given.ReplaceAfter, "replace-after", 0, fmt.Sprintf("how long a node may be silent before it is replaced (at first %v)", placement.DefaultReplaceAfter))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return planner.order(cmd, func(l *placement.Layout) error {
+			policy := l.Policy
+			if f.Changed("followers") {
+				policy.Followers = given.Followers
+			}
+			if f.Changed("moves") {
+				policy.Moves = given.Moves
+			}
+			if f.Changed("replace-after") {
+				policy.ReplaceAfter = given.ReplaceAfter
+			}
+			return l.SetPolicy(policy)
+		}, untilRest())
+	}
+	cmd.AddCommand(
+		pauseCommand("pause", "Let the moves under way end, and start no new copy", true),
+		pauseCommand("resume", "Undo a pause", false),
+	)
+	return cmd
+}
+
+func pauseCommand(name, short string, paused bool) *cobra.Command {
+	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs}
+	planner := newPlannerFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return planner.order(cmd, func(l *placement.Layout) error { l.Policy.Paused = paused; return nil }, untilRest())
+	}
+	return cmd
+}
+
+// verdict returns the last words of a command whose order is carried out, or "".
+type verdict func(*placement.Layout, survey.Progress) string
+
+func untilRest() verdict {
+	var version uint64
+	var since time.Time
+	return func(l *placement.Layout, p survey.Progress) string {
+		if l.Version != version || len(p.Moves) > 0 || p.Busy() && !l.Policy.Paused {
+			version, since = l.Version, time.Now()
+		}
+		if time.Since(since) < restFor {
+			return ""
+		}
+		return fmt.Sprintf("At rest: %s\nPolicy: --followers %d --moves %d --replace-after %v", p.Shares(), l.Policy.Followers, l.Policy.Moves, l.Policy.ReplaceAfter)
+	}
+}
+
+// plannerFlags are those of a command that gives the planner an order.
+type plannerFlags struct {
+	store       control.Options
+	credentials string
+	detach      bool
+}
+
+func newPlannerFlags(cmd *cobra.Command) *plannerFlags {
+	p := new(plannerFlags)
+	cmd.Flags().StringSliceVar(&p.store.Endpoints, "control", []string{control.DefaultListen}, controlHelp)
+	cmd.Flags().BoolVar(&p.detach, "detach", false, "store the order, and do not wait")
+	credentialsFlag(cmd, &p.credentials)
+	return p
+}
+
+// order stores a change, and shows the cluster's progress until there is a verdict.
+func (p *plannerFlags) order(cmd *cobra.Command, change func(*placement.Layout) error, judge verdict) (err error) {
+	if p.store.Credentials, err = auth.Load(p.credentials); err != nil {
+		return err
+	}
+	store, err := control.Dial(p.store)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	out := cmd.OutOrStdout()
+	layout, err := store.Order(cmd.Context(), change)
+	if err != nil {
+		return err
+	}
+	if p.detach {
+		fmt.Fprintln(out, `The order is stored. "cascade status" shows its progress.`)
+		return nil
+	}
+	router := route.New(layout, route.Options{Credentials: p.store.Credentials})
+	defer router.Close()
+	shown := ""
+	err = survey.Await(cmd.Context(), router, store.Layout, func(progress survey.Progress) bool {
+		var text strings.Builder
+		if progress.Print(&text); text.String() != shown && progress.Busy() {
+			shown = text.String()
+			fmt.Fprintln(out, shown)
+		}
+		words := judge(router.Layout(), progress)
+		if words != "" {
+			fmt.Fprintln(out, words)
+		}
+		return words != ""
+	})
+	if err != nil {
+		return fmt.Errorf("stopped watching, but the order stands: %w", context.Cause(cmd.Context()))
+	}
+	return nil
+}

@@ -1,0 +1,216 @@
+package survey
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Progress is how far the cluster is from what the planner wants.
+type Progress struct {
+	Layout  uint64                           `json:"layout"` // Its version.
+	Policy  placement.Policy                 `json:"policy"`
+	Groups  []GroupProgress                  `json:"groups"`
+	Moves   []MoveProgress                   `json:"moves"`
+	States  map[shard.NodeID]placement.State `json:"states"`
+	Leaving []Departure                      `json:"leaving"`
+	Idle    []shard.NodeID                   `json:"idle"`     // In service, and in no group yet.
+	Filling []shard.NodeID                   `json:"filling"`  // They answer, and some of their copies do not serve.
+	Astray  []shard.ID                       `json:"off_plan"` // Their members are not the planned ones.
+}
+
+// GroupProgress is one group that has nodes.
+type GroupProgress struct {
+	Group   int  `json:"group"`
+	Nodes   int  `json:"nodes"`
+	Shards  int  `json:"shards"`
+	Closing bool `json:"closing,omitempty"`
+}
+
+// MoveProgress is one shard on its way between groups.
+type MoveProgress struct {
+	Shard   shard.ID        `json:"shard"`
+	From    int             `json:"from"`
+	To      int             `json:"to"`
+	Stage   placement.Stage `json:"stage"`
+	Waiting []shard.NodeID  `json:"waiting"` // New copies that do not serve, or old members.
+}
+
+// Departure is what a node still has to give up. One that is silent may have more.
+type Departure struct {
+	Node   shard.NodeID `json:"node"`
+	Why    string       `json:"why"`
+	Seats  int          `json:"seats"`
+	Copies int          `json:"copies"`
+}
+
+// Progress needs a survey of all nodes.
+func (s *Survey) Progress() Progress {
+	l := s.Layout
+	p := Progress{Layout: l.Version, Policy: l.Policy, States: l.States}
+	shards, seats := make([]int, len(l.Groups)), map[shard.NodeID]int{}
+	for i, home := range l.Homes {
+		id := shard.ID(i)
+		members := shard.Nodes(s.Config(id).Members)
+		for _, node := range members {
+			seats[node]++
+		}
+		if shards[home.Group]++; home.Move.Stage != "" {
+			p.Moves = append(p.Moves, s.moveProgress(id, members))
+		} else if s.astray(id, members) {
+			p.Astray = append(p.Astray, id)
+		}
+	}
+	groupOf := map[shard.NodeID]int{}
+	for i, g := range l.Groups {
+		if len(g.Nodes) > 0 {
+			p.Groups = append(p.Groups, GroupProgress{Group: i, Nodes: len(g.Nodes), Shards: shards[i], Closing: g.Closing})
+		}
+		for _, node := range g.Nodes {
+			groupOf[node] = i
+		}
+	}
+	for _, n := range l.Nodes {
+		group, placed := groupOf[n.ID]
+		d := Departure{Node: n.ID, Why: departureOf(l, n.ID), Seats: seats[n.ID]}
+		if status := s.Status[n.ID]; status != nil {
+			d.Copies = len(status.Copies)
+		} else if placed {
+			d.Copies = shards[group]
+		}
+		switch state := l.States[n.ID]; {
+		case d.Why != "" && (placed || d.Copies > 0 || state == placement.Removing):
+			p.Leaving = append(p.Leaving, d)
+		case state == "" && !placed:
+			p.Idle = append(p.Idle, n.ID)
+		case placed && s.filling(n.ID, shards[group]):
+			p.Filling = append(p.Filling, n.ID)
+		}
+	}
+	return p
+}
+
+func (s *Survey) astray(id shard.ID, members []shard.NodeID) bool {
+	if len(members) != shard.FullSet || len(s.Layout.Homes[id].Members) == 0 {
+		return false
+	}
+	steps, urgent := s.Layout.Steps(id, members)
+	return len(steps) > 0 && !urgent
+}
+
+// filling reports that a node answers, and serves fewer shards than it should.
+func (s *Survey) filling(node shard.NodeID, shards int) bool {
+	status := s.Status[node]
+	if status == nil {
+		return false
+	}
+	for _, c := range status.Copies {
+		if c.Serving {
+			shards--
+		}
+	}
+	return shards > 0
+}
+
+func departureOf(l *placement.Layout, node shard.NodeID) string {
+	if to, transferred := l.Transfers[node]; transferred {
+		return fmt.Sprint("going to group ", to)
+	}
+	return map[placement.State]string{placement.Drained: "draining", placement.Removing: "being removed"}[l.States[node]]
+}
+
+func (s *Survey) moveProgress(id shard.ID, members []shard.NodeID) MoveProgress {
+	home, guests := s.Layout.Homes[id], s.Layout.Guests(id)
+	m := MoveProgress{Shard: id, From: home.Move.Other, To: home.Group, Stage: home.Move.Stage}
+	if m.Stage == placement.Copying {
+		m.From, m.To = m.To, m.From
+	}
+	for _, node := range guests {
+		c := s.Copy(node, id)
+		if m.Stage == placement.Copying && (c == nil || !c.Serving) || m.Stage == placement.Switching && slices.Contains(members, node) {
+			m.Waiting = append(m.Waiting, node)
+		}
+	}
+	return m
+}
+
+// Busy reports that something is under way. A return to the plan after a failover
+// does not count, since it waits for calm.
+func (p Progress) Busy() bool {
+	closing := slices.ContainsFunc(p.Groups, func(g GroupProgress) bool { return g.Closing })
+	return closing || len(p.Moves)+len(p.Leaving)+len(p.Idle)+len(p.Filling) > 0
+}
+
+// Print writes nothing for a cluster at rest with every node in service.
+func (p Progress) Print(w io.Writer) {
+	line := func(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
+	if p.Policy.Paused {
+		line(`Paused: no new copy is started until "cascade rebalance resume".`)
+	}
+	if len(p.Moves) > 0 {
+		line("Moving: %s. %s", count(len(p.Moves), "shard"), p.Shares())
+	}
+	for _, m := range p.Moves[:min(len(p.Moves), maxNamed)] {
+		waits := ""
+		if len(m.Waiting) > 0 {
+			waits = ", waits for " + Named("node", m.Waiting)
+		}
+		line("  shard %d from group %d to %d: %s%s", m.Shard, m.From, m.To, m.Stage, waits)
+	}
+	leaving := map[shard.NodeID]bool{}
+	for i, d := range p.Leaving {
+		if leaving[d.Node] = true; i < maxNamed {
+			line("Node %s is %s: seats left %d, copies left %d.", d.Node, d.Why, d.Seats, d.Copies)
+		}
+	}
+	if more := len(p.Leaving) - maxNamed; more > 0 {
+		line("... and %d more nodes; --json lists all.", more)
+	}
+	in := func(state placement.State) []shard.NodeID {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(p.States)), func(n shard.NodeID) bool { return p.States[n] != state || leaving[n] })
+	}
+	for _, list := range [][2]string{
+		{"Waiting for a group", Named("node", p.Idle)}, {"Catching up", Named("node", p.Filling)},
+		{"Drained", Named("node", in(placement.Drained))}, {"Given up as dead", Named("node", in(placement.Dead))},
+		{"Returning to the planned members once all is calm", Named("shard", p.Astray)},
+	} {
+		if list[1] != "" {
+			line("%s: %s.", list[0], list[1])
+		}
+	}
+}
+
+// Shares says how the shards are spread.
+func (p Progress) Shares() string {
+	var shards []int
+	closing := 0
+	for _, g := range p.Groups {
+		if g.Closing {
+			closing += g.Shards
+		} else {
+			shards = append(shards, g.Shards)
+		}
+	}
+	text := count(len(shards), "group")
+	if len(shards) > 0 {
+		if text += " with "; slices.Min(shards) < slices.Max(shards) {
+			text += fmt.Sprint(slices.Min(shards), " to ")
+		}
+		text += count(slices.Max(shards), "shard")
+	}
+	if closing > 0 {
+		text += fmt.Sprintf(", and %d in groups that are closing", closing)
+	}
+	return text + "."
+}
+
+func count(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(n, " ", noun)
+}
