@@ -104,12 +104,13 @@ func (p *planner) undone() string {
 			}
 		}
 	}
-	for _, node := range c.layout.Unsettled() {
-		undone := fmt.Sprintf("%s is unsettled", node)
-		for _, id := range c.layout.ShardsOf(node) {
-			undone += c.describe(id)
-		}
-		return undone
+	unsettled := c.layout.Unsettled()
+	if len(unsettled) == 0 {
+		return ""
 	}
-	return ""
+	undone := fmt.Sprintf("%v are unsettled", unsettled)
+	for _, id := range c.layout.ShardsOf(unsettled[0]) {
+		undone += c.describe(id)
+	}
+	return undone
 }
