@@ -24,6 +24,7 @@ type Cluster struct {
 	Dir      string
 	Spec     placement.Spec
 	Nodes    []*Node // n0, n1 and so on.
+	Spares   []*Node // Not yet started.
 	Controls []*Process
 	// ControlAddrs are the control members' client addresses.
 	ControlAddrs []string
@@ -87,6 +88,15 @@ func (c *Cluster) start(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	return writeJSON(filepath.Join(c.Dir, manifestFile), c.Manifest())
+}
+
+// Grow starts the spares, and makes them some of the Nodes.
+func (c *Cluster) Grow() (err error) {
+	for _, n := range c.Spares {
+		c.Nodes, err = append(c.Nodes, n), errors.Join(err, n.start())
+	}
+	c.Spares = nil
+	return err
 }
 
 // Addr returns the first node's address.

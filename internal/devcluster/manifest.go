@@ -78,7 +78,7 @@ func (c *Cluster) describe(o Options, s settings) {
 		c.Controls = append(c.Controls, p)
 	}
 	machine := Machine{Binary: o.Binary, Dir: c.Dir, Bind: loopback, Control: c.ControlAddrs, Memory: cmp.Or(s.Memory, memoryShare(s.Spec.Nodes)), WAN: c.WAN, Credentials: c.Credentials.Dir()}
-	for i := range s.Spec.Nodes {
+	for i := range s.Spec.Nodes + o.Spares {
 		id := fmt.Sprint("n", i)
 		machine.Host, machine.Region = id, s.region(i)
 		n := machine.node(id, ports, i)
@@ -88,6 +88,7 @@ func (c *Cluster) describe(o Options, s settings) {
 		}
 		c.Nodes = append(c.Nodes, n)
 	}
+	c.Nodes, c.Spares = c.Nodes[:s.Spec.Nodes:s.Spec.Nodes], c.Nodes[s.Spec.Nodes:]
 }
 
 // node describes the machine's node with this index.

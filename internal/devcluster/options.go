@@ -45,6 +45,7 @@ type Options struct {
 	BasePort    int
 	DefaultPort int
 	Memory      int64 // Bytes for each node. Zero is the node's own default.
+	Spares      int   // Further nodes, which only Cluster.Grow starts. The folder does not remember them.
 	Faults      bool  // Gives each node a rules file, for Node.SetFaults.
 	Secure      bool  // Makes credentials in Dir, and requires them from then on.
 }

@@ -87,11 +87,11 @@ func (c *Cluster) settle(o Options, distances placement.Distances) (settings, er
 }
 
 func (c *Cluster) takePorts(ctx context.Context, o Options, s *settings) (err error) {
-	ports := portRange{s.BasePort, s.Spec.Nodes}
+	ports := portRange{s.BasePort, s.Spec.Nodes + o.Spares}
 	take := func() error { return ports.probe(loopback, s.Controls) }
 	switch {
 	case s.BasePort == 0:
-		s.BasePort, c.ports, err = claimFree(s.Spec.Nodes, s.Controls)
+		s.BasePort, c.ports, err = claimFree(ports.nodes, s.Controls)
 		return err
 	case o.BasePort == 0 && o.DefaultPort == 0:
 		take = func() (err error) {

@@ -183,6 +183,10 @@ func (r *Router) start(c *call, now shard.Instant) {
 
 func (r *Router) startLocal(c *call, now shard.Instant) {
 	p := r.peers[c.plan.Node]
+	if p == nil && r.Layout().States[c.plan.Node] == placement.Removed {
+		r.fail(c, refuse(wire.NoCopy, "%s has been removed from the cluster", c.plan.Node))
+		return
+	}
 	if p == nil {
 		r.refresh(now)
 		r.fail(c, refuse(wire.Invalid, "the cluster has no node %q", c.plan.Node))

@@ -178,6 +178,9 @@ func recordWithFaults(ctx context.Context, o Options, scenario faults.Scenario, 
 	}
 	shape.Shards, shape.Fanout = cmp.Or(shape.Shards, usual.Shards), cmp.Or(shape.Fanout, usual.Fanout)
 	shape.Controls, shape.SyncSets = cmp.Or(shape.Controls, usual.Controls), cmp.Or(shape.SyncSets, usual.SyncSets)
+	if shape.Spares = usual.Spares; usual.Spares == usual.Nodes { // It doubles the cluster, whatever its size.
+		shape.Spares = cmp.Or(shape.Nodes, usual.Spares)
+	}
 	cluster, err := devcluster.Start(ctx, shape)
 	if err != nil {
 		return err
@@ -190,6 +193,9 @@ func recordWithFaults(ctx context.Context, o Options, scenario faults.Scenario, 
 	}
 	o.Log.Info("cluster ready", "nodes", len(cluster.Nodes), "scenario", scenario.Name, "seed", o.Seed)
 	o.Addr, o.Credentials = strings.Join(cluster.Addrs(), ","), cluster.ClientCredentials()
+	for _, spare := range cluster.Spares {
+		o.Coming = append(o.Coming, string(spare.ID))
+	}
 	return record(ctx, o.Recording, func(r *workload.Recorder) error {
 		return faults.Run(ctx, cluster, r, scenario, o.Duration, o.Log)
 	})

@@ -26,6 +26,8 @@ var (
 	oneRegion    = devcluster.Options{Nodes: 7, Shards: 4, Regions: 1, Fanout: 2, Controls: 1}
 	// With one sync set, every shard has the same tree.
 	deepTree = devcluster.Options{Nodes: 15, Shards: 4, Regions: 1, Fanout: 2, Controls: 1, SyncSets: 1}
+	doubling = devcluster.Options{Nodes: 6, Spares: 6, Shards: 8, Regions: 3, Fanout: 2, Controls: 1}
+	oneSpare = devcluster.Options{Nodes: 7, Spares: 1, Shards: 4, Regions: 1, Fanout: 2, Controls: 1}
 )
 
 var single = []Scenario{
@@ -60,13 +62,22 @@ var named = []Scenario{
 	{"lone-survivor", "two members are destroyed, and the third restarts", oneRegion, (*nemesis).loneSurvivor},
 }
 
+var operations = []Scenario{
+	{"grow", "double the cluster, then merge and split its groups; no request may fail", doubling, (*nemesis).grow},
+	{"interrupted-move", "kill the planner and a member while shards move", doubling, (*nemesis).interruptedMove},
+	{"drain", "drain a node or a region, and undo that; no request may fail", threeRegions, (*nemesis).drain},
+	{"remove", "remove nodes one by one; no request may fail", threeRegions, (*nemesis).remove},
+	{"replace", "a node stays dead until a new one replaces it", oneSpare, (*nemesis).replace},
+	{"rolling-restart", "restart every node in turn; no request may fail", threeRegions, (*nemesis).rollingRestart},
+}
+
 // Scenarios lists everything that Find knows.
 func Scenarios() []Scenario {
 	general := []Scenario{
 		{Random, "the single faults, from kill to kill-all, in an order drawn from the seed", threeRegions, nil},
 		{"none", "no fault", threeRegions, func(*nemesis) {}},
 	}
-	return slices.Concat(general, single, named)
+	return slices.Concat(general, single, named, operations)
 }
 
 // Find looks a scenario up by name.

@@ -14,8 +14,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/fault"
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
@@ -41,6 +43,7 @@ type nemesis struct {
 	cluster  *devcluster.Cluster
 	recorder *workload.Recorder
 	router   *route.Router
+	store    *control.Client
 	log      *slog.Logger
 	err      error // The harness's own failures, which say nothing of the product.
 
@@ -58,8 +61,13 @@ func Run(ctx context.Context, c *devcluster.Cluster, r *workload.Recorder, s Sce
 		return err
 	}
 	defer router.Close()
+	store, err := control.Dial(control.Options{Endpoints: c.ControlAddrs, Credentials: c.Credentials, Cluster: router.Layout().Cluster})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
 	const stream = 1 << 32 // Apart from the workload's.
-	n := &nemesis{Rand: rand.New(rand.NewPCG(r.Seed, stream)), ctx: ctx, cluster: c, recorder: r, router: router, log: log}
+	n := &nemesis{Rand: rand.New(rand.NewPCG(r.Seed, stream)), ctx: ctx, cluster: c, recorder: r, router: router, store: store, log: log}
 	var deck []Scenario
 	for end, played := time.Now().Add(d), false; n.err == nil; played = true {
 		if !n.rest() || played && time.Now().After(end) {
@@ -213,7 +221,7 @@ func (n *nemesis) name(node *devcluster.Node) string {
 
 func (n *nemesis) others(except ...*devcluster.Node) []*devcluster.Node {
 	return slices.DeleteFunc(slices.Clone(n.cluster.Nodes), func(node *devcluster.Node) bool {
-		return slices.Contains(except, node)
+		return slices.Contains(except, node) || n.router.Layout().States[node.ID] == placement.Removed
 	})
 }
 

@@ -22,7 +22,7 @@ func (d *goDriver) readOptions(op *history.Op) []cascade.ReadOption {
 		options = append(options, cascade.After(cascade.Position(op.After)))
 	}
 	if op.Is(history.Local) {
-		options = append(options, cascade.Local(d.nodes[op.Node-1].ID))
+		options = append(options, cascade.Local(cascade.NodeID(d.Nodes[op.Node-1])))
 	}
 	if op.Session == 0 {
 		options = append(options, cascade.NoSession())

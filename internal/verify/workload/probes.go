@@ -90,8 +90,10 @@ func (a actor) keepLedger(ctx context.Context, shard int) {
 		if op.Result != history.OK || a.IntN(lagEvery) != 0 {
 			continue
 		}
-		if followers == nil {
+		if len(followers) == 0 {
 			followers, _ = a.holders(a.running, shard) // On failure the next probe asks again.
+			// Another client may not have heard of a node that has only just joined.
+			followers = slices.DeleteFunc(followers, func(id cascade.NodeID) bool { return slices.Contains(a.options.Coming, string(id)) })
 			continue
 		}
 		b.read(a.running, history.Op{
