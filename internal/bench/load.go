@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
@@ -40,6 +42,7 @@ type Load struct {
 	samples  []item           // By shard: a key that holds a value, if it has any.
 	seeded   []shard.Position // By shard: where the preload ended.
 	gaps     []gapMeter       // For windows that follow each other through a fault. Nil if each has its own.
+	pace     *rate.Limiter    // Of the preload.
 	streams  atomic.Uint64
 
 	window   atomic.Pointer[Window]
@@ -81,9 +84,10 @@ func newLoad(observer *route.Router, own scope, opts Options) *Load {
 		readers: map[shard.NodeID]*reader{}, writers: map[shard.Region]*route.Router{},
 		samples: make([]item, layout.Shards()), seeded: make([]shard.Position, layout.Shards()),
 	}
-	l.lag.load = l
+	l.lag.load, l.pace = l, rate.NewLimiter(rate.Inf, batchBytes)
 	if own.region != "" {
 		l.gaps = make([]gapMeter, layout.Shards())
+		l.pace.SetLimit(rate.Limit(storeRate * len(own.nodes)))
 	}
 	for i, node := range own.nodes {
 		l.readers[node.ID] = newReader(layout, node, i, opts.Credentials)

@@ -19,7 +19,10 @@ const (
 	batchesInFlight = 32
 	// roundBytes is how far the preload runs ahead of the slowest copy. Further
 	// than a log's length would cost snapshots.
-	roundBytes   = 16 << 20
+	roundBytes = 16 << 20
+	// storeRate is the bytes a second that one of many generators stores, for each of its
+	// nodes. That is a few times the slice's stream; unpaced, they fill the long links together.
+	storeRate    = 64 << 10
 	patience     = 2 * time.Minute // For one batch, or for one copy to catch up.
 	retryBackoff = 20 * time.Millisecond
 
@@ -102,7 +105,12 @@ func (l *Load) storeRound(ctx context.Context, round []seedBatch, nodes []shard.
 	storing.SetLimit(batchesInFlight)
 	for _, b := range round {
 		if len(b.rows) > 0 {
-			storing.Go(func() error { return l.store(storeCtx, b.rows) })
+			storing.Go(func() error {
+				if err := l.pace.WaitN(storeCtx, min(b.bytes, batchBytes)); err != nil {
+					return err
+				}
+				return l.store(storeCtx, b.rows)
+			})
 		}
 	}
 	if err := storing.Wait(); err != nil {
