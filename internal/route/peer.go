@@ -25,8 +25,6 @@ const (
 	maxSilence = 4 * time.Second
 	// responseBatch is how many responses are handled under the lock at once.
 	responseBatch = 64
-	// frameGap is the time between frames of reads on a busy connection.
-	frameGap = 900 * time.Microsecond
 )
 
 var errSilent = errors.New("the node has stopped answering")
@@ -51,6 +49,7 @@ type connection struct {
 	queue    []wire.CallID // May name calls that have since ended.
 	due      shard.Instant // When the queue should leave, or zero if it is empty.
 	pacer    pace.Pacer
+	trip     pace.Trip
 	owedFrom shard.Instant // The first send since the node was last heard, or zero.
 	wake     chan struct{}
 	release  *time.Timer // Wakes the writer at due.
@@ -65,6 +64,14 @@ func (n *connection) signal() {
 	select {
 	case n.wake <- struct{}{}:
 	default:
+	}
+}
+
+// heard notes that the node has answered.
+func (n *connection) heard(now shard.Instant) {
+	if n.owedFrom != 0 {
+		n.trip.Observe(now.Sub(n.owedFrom))
+		n.pacer.Gap, n.owedFrom = n.trip.FrameGap(), 0
 	}
 }
 
@@ -99,7 +106,8 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) {
 func (r *Router) connect(p *peer, now shard.Instant) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	wait := p.nextDial.Sub(now)
-	n := &connection{wake: make(chan struct{}, 1), release: time.NewTimer(wait), cancel: cancel, pacer: pace.Pacer{Gap: frameGap}}
+	n := &connection{wake: make(chan struct{}, 1), release: time.NewTimer(wait), cancel: cancel}
+	n.pacer.Gap = n.trip.FrameGap()
 	n.watchdog = time.AfterFunc(maxSilence, func() { r.watch(p, n) })
 	n.watching = true
 	p.conn, p.nextDial = n, max(now, p.nextDial).Add(redialGap)
@@ -219,7 +227,7 @@ func (r *Router) read(p *peer, n *connection, conn *link.Conn) error {
 			batch, frame, err = decode(batch[:0], frame)
 			r.mu.Lock()
 			now := r.now()
-			n.owedFrom = 0
+			n.heard(now)
 			// After a drop, a refusal could be mistaken for that of a later attempt.
 			for i := 0; i < len(batch) && p.conn == n; i++ {
 				r.answered(p, &batch[i], now)

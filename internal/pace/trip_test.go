@@ -1,0 +1,25 @@
+package pace
+
+import (
+	"testing"
+	"time"
+)
+
+func TestFrameGapFollowsTheUsualTripAndNotStalls(t *testing.T) {
+	var trip Trip
+	for _, c := range []struct{ usual, least, most time.Duration }{
+		{100 * time.Microsecond, leastFrameGap, leastFrameGap},
+		{500 * time.Microsecond, 2 * time.Millisecond, 2300 * time.Microsecond},
+		{70 * time.Millisecond, mostFrameGap, mostFrameGap},
+		{100 * time.Microsecond, leastFrameGap, leastFrameGap},
+	} {
+		for i := range 1000 {
+			if trip.Observe(c.usual); i%50 == 49 {
+				trip.Observe(time.Second)
+			}
+		}
+		if gap := trip.FrameGap(); gap < c.least || gap > c.most {
+			t.Errorf("trips of %v gave a gap of %v, want %v to %v", c.usual, gap, c.least, c.most)
+		}
+	}
+}
