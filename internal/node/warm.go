@@ -2,13 +2,13 @@ package node
 
 import "github.com/cascade-kv/cascade/internal/shard"
 
-// Warm implements resp.Local.
+// Warm implements resp.Local. It passes over the keys of shards that are not held.
 func (r *reads) Warm(keys []shard.Key) {
-	held := make([]shard.Key, 0, 32) // On the stack.
-	for _, key := range keys {
-		if r.gates[key.Shard].held.Load() {
-			held = append(held, key)
+	first := 0
+	for end := range len(keys) + 1 {
+		if end == len(keys) || !r.gates[keys[end].Shard].held.Load() {
+			r.node.state.WarmReads(keys[first:end])
+			first = end + 1
 		}
 	}
-	r.node.state.WarmReads(held)
 }
