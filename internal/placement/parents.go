@@ -64,6 +64,23 @@ func (l *Layout) Parents(id shard.ID, node shard.NodeID) []shard.NodeID {
 	return parents
 }
 
+// Shortcuts returns the secondaries that a child of its region's head tries before
+// the head, given a sync set with its primary first. They are in the same region,
+// so the stream still enters it once, and most of its followers are a hop nearer.
+// A small region has few to gain. A narrow fanout keeps its single head.
+func (l *Layout) Shortcuts(id shard.ID, members []shard.NodeID, node shard.NodeID) []shard.NodeID {
+	near := l.Neighbours(id, node)
+	rank := slices.Index(near, node)
+	if rank < 1 || rank > l.Fanout || l.Fanout < DefaultFanout || len(near) <= 2*l.Fanout {
+		return nil
+	}
+	local := slices.DeleteFunc(slices.Clone(members[1:]), func(n shard.NodeID) bool { return n == node || l.RegionOf(n) != l.RegionOf(node) })
+	if slices.Sort(local); rank%2 == 0 { // The secondaries share the work.
+		slices.Reverse(local)
+	}
+	return local
+}
+
 // RanksAbove reports whether parent may feed child without being a member.
 func (l *Layout) RanksAbove(id shard.ID, parent, child shard.NodeID) bool {
 	holders := l.treeOf(id, parent)

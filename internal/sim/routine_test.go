@@ -107,6 +107,22 @@ func TestAHeadWithFortyFollowersStalls(t *testing.T) {
 	`)
 }
 
+func TestTheHeadsChildrenAreFedByNearSecondaries(t *testing.T) {
+	tell(t, `
+		cluster nodes=30 fanout=8
+		load 50ms 1000
+		within 10s f2,f4.parent=b f3,f5.parent=c f10.parent=f2
+		pause b
+		during 5s f2,f3,f4,f10,f27.lag<1500ms
+		expect f3,f5.parent=c f10.parent=f2 installed=none *.fed<1.2
+		resume b
+		settle
+		kill a
+		within 3s f1,f2,f3,f9,f10,f18,f26.lag<200ms
+		expect f10.parent=f2 installed=none
+	`)
+}
+
 func TestAnInteriorNodeBelowTheHeadStalls(t *testing.T) {
 	tell(t, `
 		cluster nodes=25 fanout=3

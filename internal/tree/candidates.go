@@ -12,7 +12,7 @@ import (
 // candidate is a possible parent.
 type candidate struct {
 	peer       *peer.Peer
-	outside    bool       // A member, and not one of the region's followers above this one.
+	outside    bool       // A member, and neither a shortcut nor above this follower in its region.
 	offer      wire.Offer // Its Proven is on our clock.
 	offeredAt  shard.Instant
 	probedAt   shard.Instant
@@ -32,7 +32,7 @@ func (b *Branch) listCandidates() {
 		if len(members) == 0 {
 			members = layout.Homes[c.ID].Members
 		}
-		inside := layout.Parents(c.ID, self)
+		inside := append(layout.Shortcuts(c.ID, members, self), layout.Parents(c.ID, self)...)
 		for i, node := range slices.Concat(inside, layout.Sources(members, self)) {
 			if findCandidate(b.candidates, node) != nil {
 				continue
