@@ -20,6 +20,8 @@ const (
 	// maxLineBytes fits the largest row with every byte escaped in six.
 	maxLineBytes  = 8 << 20
 	ioBufferBytes = 256 << 10
+	// As seconds, these are the years 2001 to 2286. No stored row expires between them.
+	minSeconds, maxSeconds = 1e9, 1e10
 	// lineSpace may surround a record. Joining files leaves byte order marks inside.
 	lineSpace = " \t\r\ufeff"
 )
@@ -73,6 +75,9 @@ func parseLine(line []byte) (row shard.Row, err error) {
 	if r.ExpiresAt != nil {
 		if row.ExpiresAt = *r.ExpiresAt; row.ExpiresAt <= 0 {
 			return row, errors.New(`"expires_at_ms" must be above zero; leave it out for a row that never expires`)
+		}
+		if minSeconds <= row.ExpiresAt && row.ExpiresAt <= maxSeconds {
+			return row, fmt.Errorf(`"expires_at_ms" is %d, which is in 1970 and would delete the key; if it is in seconds, multiply it by 1000`, row.ExpiresAt)
 		}
 	}
 	return row, nil

@@ -29,7 +29,7 @@ func TestAnyRowSurvivesItsLine(t *testing.T) {
 	text := rapid.Map(rapid.String(), func(s string) []byte { return []byte(s) })
 	field := rapid.OneOf(rapid.SliceOfN(rapid.Byte(), 0, 64), text.Filter(func(b []byte) bool { return len(b) <= shard.MaxKeyBytes }))
 	rapid.Check(t, func(t *rapid.T) {
-		want := shard.Row{Key: field.Draw(t, "key"), Value: field.Draw(t, "value"), ExpiresAt: shard.WallTime(rapid.Int64Min(0).Draw(t, "expiry"))}
+		want := shard.Row{Key: field.Draw(t, "key"), Value: field.Draw(t, "value"), ExpiresAt: shard.WallTime(rapid.OneOf(rapid.Int64Range(0, minSeconds-1), rapid.Int64Min(maxSeconds+1)).Draw(t, "expiry"))}
 		line := appendLine(nil, want)
 		got, err := parseLine(line)
 		if err != nil || !bytes.Equal(got.Key, want.Key) || !bytes.Equal(got.Value, want.Value) || got.ExpiresAt != want.ExpiresAt {
@@ -75,6 +75,7 @@ func TestABadLineIsNamedAndEndsTheInput(t *testing.T) {
 		{`{"key":"k","value":"v","ttl":5}`, `unknown field "ttl"`},
 		{`{"key":"k","value":"v","expires_at_ms":"soon"}`, "whole number"},
 		{`{"key":"k","value":"v","expires_at_ms":0}`, "above zero"},
+		{`{"key":"k","value":"v","expires_at_ms":1893456000}`, "in seconds"},
 		{tooLarge, "the limit is 1048576"},
 		{strings.Repeat("x", maxLineBytes), "longer than"},
 	} {

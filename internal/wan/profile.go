@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -69,6 +70,10 @@ func parse(data []byte) (*Profile, error) {
 		return nil, fmt.Errorf("not shaped like regions.json: %w", err)
 	}
 	switch {
+	case !utf8.Valid(data): // The decoder would alter the name, which then matches no node's region.
+		return nil, errors.New("it is not UTF-8; save it again in that encoding")
+	case hasNullRoundTrip(data):
+		return nil, errors.New("rtt_ms holds a null; give every round trip")
 	case decoder.More():
 		return nil, errors.New("there is more text after the closing brace")
 	case len(p.Regions) == 0:
@@ -86,6 +91,15 @@ func parse(data []byte) (*Profile, error) {
 		}
 	}
 	return &p, nil
+}
+
+// hasNullRoundTrip looks for what the decoder would take for zero.
+func hasNullRoundTrip(data []byte) bool {
+	var p struct {
+		RTT [][]*float64 `json:"rtt_ms"`
+	}
+	_ = json.Unmarshal(data, &p) // Other faults are reported elsewhere.
+	return slices.Contains(slices.Concat(p.RTT...), nil)
 }
 
 // checkRow assumes that the rows before i are valid.

@@ -31,11 +31,13 @@ func TestBadProfilesNameTheCause(t *testing.T) {
 		`{"regions":["a"]}`:                "0 rows for 1 regions",
 		`{"regions":["a"],"rtt_ms":[[]]}`:  "0 values",
 		`{"regions":["a"],"rtt_ms":[[1]]}`: "to itself",
-		`{"regions":["a"],"rtt_ms":[[0]],"loss_pct":100}`: "loss_pct",
-		`{"regions":["a"],"rtt_ms":[[0]],"jitter_ms":-1}`: "jitter_ms",
-		`{"regions":["a","a"],"rtt_ms":[[0,1],[1,0]]}`:    "twice",
-		`{"regions":["a","b"],"rtt_ms":[[0,-1],[-1,0]]}`:  "must be from 0",
-		`{"regions":["a","b"],"rtt_ms":[[0,1],[2,0]]}`:    "the other way",
+		`{"regions":["a"],"rtt_ms":[[0]],"loss_pct":100}`:    "loss_pct",
+		`{"regions":["a"],"rtt_ms":[[0]],"jitter_ms":-1}`:    "jitter_ms",
+		`{"regions":["a","a"],"rtt_ms":[[0,1],[1,0]]}`:       "twice",
+		`{"regions":["a","b"],"rtt_ms":[[0,-1],[-1,0]]}`:     "must be from 0",
+		`{"regions":["a","b"],"rtt_ms":[[0,1],[2,0]]}`:       "the other way",
+		"{\"regions\":[\"s\xe3o-paulo\"],\"rtt_ms\":[[0]]}":  "not UTF-8",
+		`{"regions":["a","b"],"rtt_ms":[[0,null],[null,0]]}`: "holds a null",
 	} {
 		if _, err := parse([]byte(input)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", input, err, want)
