@@ -114,7 +114,7 @@ func TestTheHeadsChildrenAreFedByNearSecondaries(t *testing.T) {
 		within 10s f2,f4.parent=b f3,f5.parent=c f10.parent=f2
 		pause b
 		during 5s f2,f3,f4,f10,f27.lag<1500ms
-		expect f3,f5.parent=c f10.parent=f2 installed=none *.fed<1.2
+		expect f2,f4.parent!=b f10.parent=f2 installed=none *.fed<1.2
 		resume b
 		settle
 		kill a
