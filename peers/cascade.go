@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/bench"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 )
 
@@ -117,8 +119,11 @@ func (c *cascadeCluster) fill(ctx context.Context, rows iter.Seq2[string, []byte
 		ops := batches[id]
 		delete(batches, id)
 		group.Go(func() error {
-			_, err := c.writer.Batch(ctx, ops...)
-			return err
+			for { // A cluster whose followers fall behind slows a bulk load by refusing it.
+				if _, err := c.writer.Batch(ctx, ops...); !errors.Is(err, cascade.ErrOverloaded) || bench.Sleep(ctx, retryGap) != nil {
+					return err
+				}
+			}
 		})
 	}
 	for key, value := range rows {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math"
+"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -21,12 +22,15 @@ func (s *Store) Get(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena) 
 	sh.mu.RLock()
 	position, view := sh.point.Position, sh.view
 	for _, key := range keys {
-		row := s.fromMemory(sh, key, arena)
+		rows = slices.Grow(rows, 1)[:len(rows)+1]
+		row := &rows[len(rows)-1]
+		row.Key = key
+		s.fromMemory(sh, row, arena)
 		if err := budget.spend(row); err != nil {
 			sh.mu.RUnlock()
 			return rows[:first], 0, err
 		}
-		rows, missed = append(rows, row), missed || row.Version == onDisk
+		missed = missed || row.Version == onDisk
 	}
 	if !missed {
 		sh.mu.RUnlock()
@@ -41,7 +45,7 @@ func (s *Store) Get(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena) 
 	for i := first; i < len(rows) && err == nil; i++ {
 		if rows[i].Version == onDisk {
 			if rows[i], err = s.fromDisk(sh, view, it, rows[i].Key, arena); err == nil {
-				err = budget.spend(rows[i])
+				err = budget.spend(&rows[i])
 			}
 		}
 	}
@@ -65,7 +69,7 @@ func (s *Store) Lookup(id shard.ID, key []byte) (shard.Row, error) {
 // valueBudget is how many more bytes of values an answer may hold.
 type valueBudget int
 
-func (b *valueBudget) spend(row shard.Row) error {
+func (b *valueBudget) spend(row *shard.Row) error {
 	if *b -= valueBudget(len(row.Value)); *b < 0 {
 		return fmt.Errorf("%w: the limit is %d bytes", ErrTooLarge, shard.MaxBatchBytes)
 	}
@@ -76,34 +80,24 @@ func (s *Store) cacheKey(space cacheSpace, key []byte) cacheKey {
 	return cacheKey{space, key, maphash.Bytes(s.seed, key)}
 }
 
-// fromMemory returns key's row, or one with the version onDisk. The caller
-// holds sh.mu.
-func (s *Store) fromMemory(sh *shardState, key []byte, arena *Arena) shard.Row {
-	k := s.cacheKey(sh.rows, key)
-	if !sh.erasing {
-		if row, ok := s.cachedRow(k, arena); ok {
-			return row
-		}
+// fromMemory fills in the row of row.Key, or gives it the version onDisk. The
+// caller holds sh.mu.
+func (s *Store) fromMemory(sh *shardState, row *shard.Row, arena *Arena) {
+	k := s.cacheKey(sh.rows, row.Key)
+	if !sh.erasing && s.fromCache(k, row, arena) {
+		return
 	}
-	if row, ok := sh.fromTables(k); ok {
-		row.Key = key
-		return arena.keepValue(row)
+	if found, ok := sh.fromTables(k); ok {
+		found.Key = row.Key
+		*row = arena.keepValue(found)
+	} else if !sh.erasing || !s.fromCache(k, row, arena) {
+		*row = shard.Row{Key: row.Key, Version: onDisk}
 	}
-	if sh.erasing {
-		if row, ok := s.cachedRow(k, arena); ok {
-			return row
-		}
-	}
-	return shard.Row{Key: key, Version: onDisk}
 }
 
-func (s *Store) cachedRow(k cacheKey, arena *Arena) (shard.Row, bool) {
+func (s *Store) fromCache(k cacheKey, row *shard.Row, arena *Arena) bool {
 	stored, ok := s.cache.get(k, arena)
-	if !ok {
-		return shard.Row{}, false
-	}
-	row, err := parseRow(k.key, stored)
-	return row, err == nil
+	return ok && fillRow(row, stored) == nil
 }
 
 func (sh *shardState) fromTables(k cacheKey) (shard.Row, bool) {

@@ -69,12 +69,19 @@ func appendRowHead(dst []byte, row shard.Row) []byte {
 
 // parseRow returns a row that refers to its arguments.
 func parseRow(key, stored []byte) (shard.Row, error) {
+	row := shard.Row{Key: key}
+	err := fillRow(&row, stored)
+	return row, err
+}
+
+// fillRow sets all of a row but its key.
+func fillRow(row *shard.Row, stored []byte) error {
 	r := reader{rest: stored}
-	row := shard.Row{Key: key, Version: shard.Position(r.number()), ExpiresAt: shard.WallTime(r.number())}
-	if row.Exists() {
+	row.Version, row.ExpiresAt = shard.Position(r.number()), shard.WallTime(r.number())
+	if row.Value = nil; row.Version != 0 {
 		row.Value = r.rest
 	}
-	return row, r.err("row")
+	return r.err("row")
 }
 
 // storedProgress is a shard's progress, and the ingest that wrote it.

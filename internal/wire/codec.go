@@ -57,6 +57,10 @@ func number[T integer](c *codec, v *T) {
 		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
 		return
 	}
+	if len(c.buf) > 0 && c.buf[0] < 0x80 {
+		*v, c.buf = T(c.buf[0]), c.buf[1:]
+		return
+	}
 	u, n := binary.Uvarint(c.buf)
 	if *v = T(u); n <= 0 || uint64(*v) != u {
 		*v = 0
