@@ -1,10 +1,12 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -19,6 +21,9 @@ const changeKey = keyPrefix + "change"
 
 // maxChangeBytes is about the size of the largest cluster's compressed layout.
 const maxChangeBytes = 64 << 10
+
+// orderPatience lets an order outlast a restart of the store, or an election.
+const orderPatience = 5 * time.Second
 
 var (
 	// errOvertaken makes a writer start again from what the store holds.
@@ -57,8 +62,16 @@ func (c *Client) replaceLayout(ctx context.Context, old, next *placement.Layout)
 // Order changes the stored layout as placement.Layout.Edit does, and returns the
 // result. It binds the client to the store's cluster. change may run more than once.
 func (c *Client) Order(ctx context.Context, change func(*placement.Layout) error) (*placement.Layout, error) {
-	s, err := c.Standing(ctx)
-	if err != nil {
+	var s Standing
+	var err error
+	electing, answered := context.WithTimeout(ctx, orderPatience)
+	defer answered()
+	retry(electing, func() {
+		if s, err = c.Standing(ctx); err == nil {
+			answered()
+		}
+	})
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, fmt.Errorf("%w; check --control", err)
 	}
 	if !s.Placed {

@@ -18,10 +18,13 @@ import (
 )
 
 const (
-	refreshGap = 2 * time.Second       // The least time between two fetches of the layout.
-	layoutLife = time.Minute           // A router in use fetches it this often, to hear of new nodes.
-	reviseGap  = 20 * time.Millisecond // The least time between two questions that bring no change.
-	seedDelay  = 100 * time.Millisecond
+	refreshGap = 2 * time.Second // The least time between two fetches of the layout.
+	// A router in use asks for changes this often, and more often while shards move.
+	// So its reads leave a shard's old group before that frees its copies.
+	pollEvery       = time.Second
+	movingPollEvery = 250 * time.Millisecond
+	reviseGap       = 20 * time.Millisecond // The least time between two questions that bring no change.
+	seedDelay       = 100 * time.Millisecond
 )
 
 // Seeds splits a list of addresses at commas and spaces.
@@ -185,6 +188,20 @@ func (r *Router) outdatedBy(c *call, response *wire.Response) bool {
 	return response.Config.Epoch == 0 || slices.ContainsFunc(response.Config.Members, stranger)
 }
 
+// keepUp asks for changes on a connection that a call to this shard has just used.
+func (r *Router) keepUp(id shard.ID, now shard.Instant) {
+	first := r.nextPoll == 0
+	if r.nextPoll = now.Add(pollEvery); r.moving {
+		r.nextPoll = now.Add(movingPollEvery)
+	}
+	for _, p := range [...]*peer{r.groupOf(id).reader, r.primary(id)} {
+		if p != nil && p.conn != nil && !first && r.opts.Self == "" { // A node has the control store.
+			r.revise(p, now)
+			return
+		}
+	}
+}
+
 // revise asks a node for the changes since the router's layout, on the connection
 // that is open. The calls that wait for them go on after about one round trip.
 func (r *Router) revise(p *peer, now shard.Instant) {
@@ -257,6 +274,7 @@ func (r *Router) adopt(layout *placement.Layout) {
 		}
 		r.countMembers(r.syncSets[id], +1)
 	}
+	r.moving = slices.ContainsFunc(layout.Homes, func(h placement.Home) bool { return h.Move.Stage != "" })
 	r.groups = make([]*group, len(layout.Groups))
 	for i, g := range layout.Groups {
 		if i < len(oldGroups) && sameNodes && slices.Equal(g.Nodes, old.Groups[i].Nodes) {

@@ -70,6 +70,8 @@ type Router struct {
 	budget      budget
 	nextRefresh shard.Instant // Before this, no layout is fetched.
 	nextRevise  shard.Instant // Nor are changes to it.
+	nextPoll    shard.Instant // When it next asks for changes without a reason.
+	moving      bool          // Some shard in the layout is.
 	ended, tail *call         // To deliver when mu is released.
 }
 
@@ -128,8 +130,8 @@ func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 	if plan.Node == "" && (req.Verb == wire.Get || req.Verb == wire.Scan) {
 		r.review(req, now)
 	}
-	if now > r.nextRefresh.Add(layoutLife) {
-		r.refresh(now)
+	if now > r.nextPoll && plan.Node == "" {
+		r.keepUp(req.Shard, now)
 	}
 	return id
 }

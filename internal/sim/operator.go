@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // survivors returns the nodes from which a shard can recover by itself.
@@ -27,6 +28,11 @@ func (c *cluster) promote(id shard.ID) bool {
 	running := slices.DeleteFunc(c.holders(id), func(n *node) bool { return n.process == nil || n.process.paused })
 	if len(running) < shard.MinSet {
 		return false
+	}
+	for _, n := range c.nodes {
+		if c.byTheBook && n.process != nil && n.process.paused && n.status(id).Role == wire.Primary {
+			n.kill() // That is what --members-stopped confirms.
+		}
 	}
 	best := 0
 	for i, n := range running {
