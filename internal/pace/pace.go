@@ -27,6 +27,11 @@ const (
 	latePart      = 3
 	lateShortfall = 8
 	leastTimed    = 36
+	// Each good sample earns a credit, and a bad one costs badSample. So a stall of the
+	// callers' own does not end a hold that has long been good: that would multiply the
+	// batches just when CPU is short.
+	badSample = 3
+	maxCredit = 4 * badSample
 	// After a failed trial, the next waits twice as long. These are in gaps too.
 	firstRest = 55
 	maxRest   = 4500
@@ -44,6 +49,7 @@ type Pacer struct {
 	holding   bool
 	rate      float64 // Requests a gap that are expected while holding.
 	heldSince shard.Instant
+	credit    int
 	restUntil shard.Instant
 	rest      time.Duration
 	lastBatch shard.Instant
@@ -88,7 +94,7 @@ func (p *Pacer) judge(now shard.Instant, gaps float64) {
 	requests, batches := float64(p.requests), float64(p.batches)
 	if !p.holding {
 		p.holding = p.overlapped && now >= p.restUntil && batches >= minBatchesPerGap*gaps && requests < fullBatch*batches
-		p.rate, p.heldSince = requests/gaps, now
+		p.rate, p.heldSince, p.credit = requests/gaps, now, 0
 		return
 	}
 	// The rate before the trial may have been low by chance, so the timing is tested too.
@@ -97,6 +103,10 @@ func (p *Pacer) judge(now shard.Instant, gaps float64) {
 	expected := p.rate * gaps
 	if requests >= keptShare*expected-3*math.Sqrt(expected) && p.rate >= minBatchesPerGap && !bunched {
 		p.rate += (requests/gaps - p.rate) / 8
+		p.credit = min(p.credit+1, maxCredit)
+		return
+	}
+	if p.credit -= badSample; p.credit >= 0 && p.rate >= minBatchesPerGap {
 		return
 	}
 	if now.Sub(p.heldSince) > (2*heldSample+1)*p.Gap {

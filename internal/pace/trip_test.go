@@ -23,3 +23,22 @@ func TestFrameGapFollowsTheUsualTripAndNotStalls(t *testing.T) {
 		}
 	}
 }
+
+func TestStallsOfTheCallersDoNotEndALongHold(t *testing.T) {
+	p, free := Pacer{Gap: frameGap}, 0
+	for now := simulatedZero; now.Sub(simulatedZero) < simulatedRun; now = now.Add(frameGap / 10) {
+		since := now.Sub(simulatedZero)
+		if since > time.Second && since%(200*time.Millisecond) < 10*time.Millisecond {
+			continue
+		}
+		if p.Arrive(now, true) <= now {
+			p.Sent(now)
+		}
+		if since > time.Second && !p.holding {
+			free++
+		}
+	}
+	if free > 0 {
+		t.Fatalf("%d requests were not held", free)
+	}
+}

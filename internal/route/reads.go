@@ -16,6 +16,9 @@ const (
 	followDelay      = 1500 * time.Millisecond
 	smallAge         = 500 * time.Millisecond
 	maxHedgeDoubling = 4
+	// Hedges fall due together, at multiples of hedgeStep, and so share frames. A frame
+	// for each would outnumber all the others just when the nodes are slow.
+	hedgeStep = shard.Instant(3 * time.Millisecond)
 
 	// One pass tries this many nodes, and pauses before the next.
 	maxRegionTries   = 3
@@ -116,10 +119,14 @@ func patience(p *peer, verb wire.Verb, maxAge time.Duration) time.Duration {
 	return delay + p.distance*3/2
 }
 
+func hedgeAt(now shard.Instant, patience time.Duration) shard.Instant {
+	return (now.Add(patience)/hedgeStep + 1) * hedgeStep
+}
+
 func (r *Router) startRead(c *call, now shard.Instant) {
 	p := r.reader(r.groupOf(c.shard), now)
 	r.send(c, p, now, c.verb == wire.Get || c.verb == wire.Scan)
-	r.schedule(c, now.Add(patience(p, c.verb, c.maxAge)), now)
+	r.schedule(c, hedgeAt(now, patience(p, c.verb, c.maxAge)), now)
 }
 
 // hedge adds an attempt to a read that is slow, refused or rested, if the budget allows.
@@ -145,7 +152,7 @@ func (r *Router) retryRead(c *call, now shard.Instant) {
 	if p != nil && !spills && len(c.attempts) < maxPassTries {
 		doublings := min(max(c.waiting()-1, 0), maxHedgeDoubling)
 		r.send(c, p, now, false)
-		r.schedule(c, now.Add(patience(p, c.verb, c.maxAge)<<doublings), now)
+		r.schedule(c, hedgeAt(now, patience(p, c.verb, c.maxAge)<<doublings), now)
 		return
 	}
 	if c.hopeless(now) {
