@@ -20,6 +20,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const (
@@ -213,6 +214,16 @@ func (l *Load) SetAbsent(nodes []shard.NodeID) {
 func (l *Load) aim() {
 	t := l.newTopology(l.latest, l.absent)
 	l.topology.Store(&t)
+	// A client that only reads never hears that its node has left the sync set, and
+	// would go on sparing it.
+	for _, id := range l.shards {
+		for _, r := range t[id].readers {
+			if slices.Contains(l.layout.Homes[id].Members, r.node.ID) {
+				plan := route.Plan{Node: r.node.ID, Timeout: readTimeout}
+				r.router.Submit(&wire.Request{Verb: wire.Locate, Shard: id}, plan, route.ReceiverFunc(func(*route.Result) {}))
+			}
+		}
+	}
 }
 
 // Wrong returns the wrong answers so far.

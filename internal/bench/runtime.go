@@ -28,12 +28,16 @@ func TuneProcess(o Options) {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), spareThreads+int(math.Ceil(o.busyThreads(o.WriteRate+o.Burst.WriteRate, o.ReadRate+o.Burst.ReadRate)))))
 }
 
-// busyThreads estimates how many threads the open loop needs for sending, with
+// sendingThreads estimates how many threads the open loop needs for sending, with
 // room to catch up after a stall.
+func sendingThreads(writes, reads float64) float64 {
+	return (reads + readsPerWrite*writes) / readsPerThread
+}
+
+// busyThreads also allows for checking the answers.
 func (o Options) busyThreads(writes, reads float64) float64 {
-	work := reads + readsPerWrite*writes
 	if o.Workload == Murmur {
-		work *= murmurWeight
+		return murmurWeight * sendingThreads(writes, reads)
 	}
-	return work / readsPerThread
+	return sendingThreads(writes, reads)
 }

@@ -38,7 +38,7 @@ func (l *Load) newSource() *source { return &source{load: l, rng: l.newRand()} }
 // startOpenLoops splits the offered rates among as few streams as will carry them.
 func (l *Load) startOpenLoops(ctx context.Context, writes, reads float64, only []slot) {
 	rate := writes + reads/l.workload.readsPerDraw()
-	streams := math.Ceil(l.opts.busyThreads(writes, reads))
+	streams := math.Ceil(sendingThreads(writes, reads))
 	for range int(streams) {
 		s := l.newSource()
 		s.only = only
