@@ -11,6 +11,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/link"
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/transfer"
 )
@@ -19,6 +20,7 @@ const (
 	// donorRate is the bytes a second that a node gives to snapshots (T5).
 	donorRate  = 200 << 20
 	donorBurst = 4 << 20
+	moveBurst  = 64 << 10
 	maxFetches = 4
 	// A busy donor is asked again this often, after a random wait up to busyWait.
 	busyRetries = 20
@@ -31,6 +33,7 @@ type snapshots struct {
 	node  *node
 	donor *transfer.Donor
 	slots chan struct{}
+	moves *rate.Limiter // Paces the shards that move here.
 	// backups has its own places, so that a client never keeps a node from
 	// rebuilding, and it holds no log, since a client asks for no entries.
 	backups *transfer.Donor
@@ -43,7 +46,7 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 	}
 	budget := rate.NewLimiter(donorRate, donorBurst)
 	return &snapshots{
-		ctx: ctx, node: n, slots: make(chan struct{}, maxFetches),
+		ctx: ctx, node: n, slots: make(chan struct{}, maxFetches), moves: rate.NewLimiter(placement.DefaultRate, moveBurst),
 		donor:   transfer.NewDonor(transfer.Options{Store: n.state, Hold: n.log.Hold, Budget: budget, Allow: allow}),
 		backups: transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow}),
 	}
@@ -70,6 +73,16 @@ func (s *snapshots) Fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 	})
 }
 
+// pace holds back a snapshot that is part of a move, and never one that repairs a copy.
+func (s *snapshots) pace(id shard.ID, bytes int) {
+	if layout := s.node.layout.Load(); layout.Arriving(id, s.node.ID) {
+		s.moves.SetLimit(rate.Limit(layout.Policy.Pace()))
+		for bytes > 0 && s.moves.WaitN(s.ctx, min(bytes, moveBurst)) == nil {
+			bytes -= moveBurst
+		}
+	}
+}
+
 func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Position) error {
 	select {
 	case s.slots <- struct{}{}:
@@ -78,7 +91,10 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 		return s.ctx.Err()
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return s.node.mesh.DialStream(ctx, donor) }
-	received := func(bytes int) { s.node.snapshotBytes.Add(uint64(bytes)) }
+	received := func(bytes int) {
+		s.node.snapshotBytes.Add(uint64(bytes))
+		s.pace(id, bytes)
+	}
 	for retries := 0; ; retries++ {
 		_, err := transfer.Fetch(s.ctx, dial, s.node.state, id, atLeast, received)
 		if !errors.Is(err, transfer.ErrBusy) || retries == busyRetries {

@@ -100,6 +100,11 @@ func (l *Layout) Guests(id shard.ID) []shard.NodeID {
 	return nil
 }
 
+// Arriving reports that a node is building its copy of a shard that moves to it.
+func (l *Layout) Arriving(id shard.ID, node shard.NodeID) bool {
+	return l.Homes[id].Move.Stage == Copying && slices.Contains(l.Guests(id), node)
+}
+
 // Keepers returns a shard's holders, and then its guests.
 func (l *Layout) Keepers(id shard.ID) []shard.NodeID {
 	return append(slices.Clip(l.Holders(id)), l.Guests(id)...)

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,6 +14,8 @@ import (
 // A new cluster's policy.
 const (
 	DefaultMoves        = 4
+	DefaultRate         = 16 << 20
+	MinRate             = 1 << 20
 	DefaultReplaceAfter = 10 * time.Minute
 	// MinReplaceAfter outlasts a restart, and the time that it takes to notice one.
 	MinReplaceAfter = 5 * time.Second
@@ -31,7 +34,8 @@ type Orders struct {
 type Policy struct {
 	Followers    int           `json:"followers"`
 	SyncSets     int           `json:"sync_sets"`
-	Moves        int           `json:"moves"` // The shards that one group gives or takes at a time.
+	Moves        int           `json:"moves"`                // The shards that one group gives or takes at a time.
+	Rate         int64         `json:"rate_bytes,omitempty"` // See Pace.
 	ReplaceAfter time.Duration `json:"replace_after_ns"`
 	Paused       bool          `json:"paused,omitempty"` // No new copy is started.
 }
@@ -40,6 +44,9 @@ type Policy struct {
 func (s Spec) Policy() Policy {
 	return Policy{Followers: s.Followers, SyncSets: s.WithDefaults().SyncSets, Moves: DefaultMoves, ReplaceAfter: DefaultReplaceAfter}
 }
+
+// Pace returns the bytes a second at which a node builds the copies that move to it.
+func (p Policy) Pace() int64 { return cmp.Or(p.Rate, DefaultRate) }
 
 func (p Policy) groupSize() int { return shard.FullSet + p.Followers }
 
@@ -129,6 +136,8 @@ func (l *Layout) SetPolicy(p Policy) error {
 		return fmt.Errorf("with %d nodes in service a shard can have 0 to %d followers, not %d", nodes, nodes-shard.FullSet, p.Followers)
 	case p.Moves < 1:
 		return errors.New("a group must be allowed at least 1 move at a time; pause to allow none")
+	case p.Pace() < MinRate:
+		return fmt.Errorf("the rate must be at least %d MiB a second", MinRate>>20)
 	case p.ReplaceAfter < MinReplaceAfter:
 		return fmt.Errorf("a node must be silent for at least %v before it is replaced, not %v", MinReplaceAfter, p.ReplaceAfter)
 	}

@@ -57,6 +57,31 @@ func TestMovesKeepThreeMembersInTwoRegions(t *testing.T) {
 	}
 }
 
+// The new copies are most of the shard's followers, and far behind for a long time.
+func TestSlowMoveKeepsItsPaceAndSlowsNoWrite(t *testing.T) {
+	t.Parallel()
+	const before = 20 * time.Second
+	c := calmCluster(t, shape{nodes: 12, shards: 2})
+	p := c.newPlanner()
+	spares := c.layout.Holders(0)[:6]
+	p.order(func(l *placement.Layout) error { return l.Retire(placement.Drained, spares...) })
+	c.newLoad(2*time.Millisecond, 1000)
+	c.advance(before)
+	written, began := c.committedBytes, c.now
+	p.order(func(l *placement.Layout) error {
+		l.Policy.Followers, l.Policy.Rate = 3, placement.MinRate
+		return l.Restore(spares...)
+	})
+	copied := c.await(time.Minute, lookEvery, func() bool { return c.layout.Homes[1].Group == 1 })
+	taken := c.now.sub(began)
+	if !copied || taken < time.Duration(written/2)*time.Second/placement.MinRate {
+		t.Errorf("copying %d bytes took %v: %s", written/2, taken, p.undone())
+	}
+	if share := float64(c.committedBytes-written) / float64(written) * before.Seconds() / taken.Seconds(); share < 0.95 {
+		t.Errorf("writes went on at %.2f of their rate", share)
+	}
+}
+
 func TestPrimaryReturnsAfterCalmAndEverLater(t *testing.T) {
 	t.Parallel()
 	c := calmCluster(t, shape{nodes: 6, regions: 3})

@@ -11,10 +11,11 @@ import (
 // catchUp shares one budget among all the children that a node is bringing up to
 // date, in turns (T5). It uses the bulk lane, so live feeds never wait for it.
 type catchUp struct {
-	queue    []*backlog
-	pumpedAt shard.Instant
-	credit   int // Left of the budget. A slice may overdraw it.
-	uplink   uplink
+	queue      []*backlog
+	pumpedAt   shard.Instant
+	credit     int // Left of the budget. A slice may overdraw it.
+	moveCredit int // Likewise, of the part that shards on the move may have.
+	uplink     uplink
 }
 
 // backlog is a child that is fed from the log.
@@ -41,10 +42,11 @@ func (u *catchUp) pump(now shard.Instant) shard.Instant {
 		return due
 	}
 	u.credit = min(u.credit, 0) + u.budget(now)
+	u.moveCredit = min(u.moveCredit, 0) + int(float64(u.queue[0].branch.host.Layout.Policy.Pace())*pumpEvery.Seconds())
 	u.pumpedAt = now
 	for work, idle := 0, 0; u.credit > 0 && work < maxPumpCost && idle < len(u.queue); {
 		next := u.queue[0]
-		cost, charge := next.send()
+		cost, charge := u.serve(next)
 		if work, u.credit, idle = work+cost, u.credit-charge, idle+1; cost > 0 {
 			idle = 0
 		}
@@ -52,6 +54,18 @@ func (u *catchUp) pump(now shard.Instant) shard.Instant {
 	}
 	u.queue = slices.DeleteFunc(u.queue, func(b *backlog) bool { return b.gone || b.pace != wire.CatchingUp })
 	return now.Add(pumpEvery)
+}
+
+// serve gives a child its turn. A move is in no hurry, so it keeps to the operator's pace.
+func (u *catchUp) serve(ch *backlog) (cost, charge int) {
+	if !ch.branch.host.Layout.Arriving(ch.branch.copy.ID, ch.peer.ID) {
+		return ch.send()
+	}
+	if u.moveCredit > 0 {
+		cost, charge = ch.send()
+		u.moveCredit -= charge
+	}
+	return cost, charge
 }
 
 // budget returns what one pump may spend. Commits wait for a member's steps, and

@@ -15,6 +15,9 @@ type census struct {
 }
 
 func (s *census) add(b *Branch) {
+	if !b.copy.IsMember() && b.host.Layout.Arriving(b.copy.ID, b.host.Self.Node) {
+		return // It lags on purpose, and nobody reads it.
+	}
 	now := b.host.Now
 	for _, ch := range b.children {
 		if !slices.Contains(s.below, ch.peer) {

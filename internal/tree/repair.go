@@ -203,6 +203,9 @@ func (b *Branch) move(to *candidate) {
 
 // explore looks past a parent or neighbour that stays stale while others are not.
 func (b *Branch) explore() {
+	if b.parent != nil && b.host.Layout.Arriving(b.copy.ID, b.host.Self.Node) && b.blame() == "" {
+		return // Nobody reads this copy yet, and its parent may take long to get its own.
+	}
 	now, d := b.host.Now, &b.doubt
 	floor := b.copy.Proven()
 	if b.parent != nil && b.offered(b.parent) && b.blame() == "" {
