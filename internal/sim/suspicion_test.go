@@ -126,3 +126,28 @@ func TestARecruitIndexesRequestIDsInManyStepsAndMissesNone(t *testing.T) {
 		expect primary.indexed<300
 	`)
 }
+
+func TestARegionWaitsForItsHeadWhileManyShardsTakeTurns(t *testing.T) {
+	tell(t, `
+		cluster nodes=12 regions=4 shards=64
+		uplink a,b,c 2
+		load 100ms 600
+		isolate eu-central
+		advance 30s
+		mend
+		within 25s *.serving=yes *.lag<300ms
+		expect epoch=1 moved=none eu-central.imported<1.2
+	`)
+}
+
+func TestAHeadWaitsForManySmallBacklogs(t *testing.T) {
+	tell(t, `
+		cluster nodes=10 regions=5 shards=32
+		load 100ms 6000
+		isolate ap-southeast
+		advance 15s
+		mend
+		within 10s *.serving=yes *.lag<300ms
+		expect ap-southeast.imported<1.2
+	`)
+}

@@ -76,13 +76,18 @@ func (b *Branch) onOffer(from *peer.Peer, m *wire.Offer) {
 	}
 	cand.offer, cand.offeredAt = *m, b.host.Now
 	cand.offer.Proven = from.Translate(m.Proven)
-	if b.usable(cand) && b.host.Now.Sub(cand.offer.Proven) < b.usual+staleAfter+from.Allowance() {
-		cand.goodOffers++
-	} else {
+	switch {
+	case !b.usable(cand) || b.host.Now.Sub(cand.offer.Proven) >= b.usual+staleAfter+from.Allowance():
 		cand.goodOffers = 0
+	case b.doubt.since == 0: // Those asked for in doubt come too close together to show much.
+		cand.goodOffers++
+	}
+	if cand == b.doubt.better {
+		b.measure(m.Committed)
 	}
 	if cand == b.parent && m.Feeding != b.ticket && b.host.Now.Sub(b.attachedAt) > attachWait+2*from.Allowance()+from.Slack() {
 		b.attach(cand, false) // It has forgotten this child.
+		b.backlogEnd = m.Committed
 	}
 	b.Review()
 }

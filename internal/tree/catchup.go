@@ -98,9 +98,9 @@ func (l *uplink) review(now shard.Instant, queue []*backlog) float64 {
 		return 1
 	case l.share == 0 || now.Sub(l.reviewAt) > childLife:
 		*l = uplink{share: firstShare, reviewAt: next}
-	case queued: // One queue costs half the share, however long it takes to drain.
+	case queued: // One queue costs most of the share, however long it takes to drain.
 		if !l.draining {
-			l.share = max(l.share/2, minShare)
+			l.share = max(l.share/3, minShare)
 		}
 		l.draining, l.reviewAt = true, next
 		return minShare

@@ -45,6 +45,7 @@ func (s *census) add(b *Branch) {
 
 // Tick comes after the Tick of every Branch.
 func (n *Node) Tick() {
+	n.closing.tick(n.host.Now)
 	s := &n.census
 	var sum peer.Census
 	if s.advancing {

@@ -22,7 +22,8 @@ type upstream struct {
 	attachedAt shard.Instant
 	fedAt      shard.Instant // When entries last arrived from the parent.
 	pace       wire.Pace
-	overdrawn  int // Bytes offered since the disk fell behind.
+	backlogEnd shard.Position // What the parent had offered when this copy moved to it.
+	overdrawn  int            // Bytes offered since the disk fell behind.
 	// usual is how old the parent's proofs are when they arrive, at best.
 	usual    time.Duration
 	doubt    doubt
@@ -34,7 +35,7 @@ func (b *Branch) attach(to *candidate, resume bool) {
 	c := b.copy
 	if b.parent != to {
 		b.detach()
-		b.parent, b.usual = to, maxUsual
+		b.parent, b.usual, b.backlogEnd = to, maxUsual, to.offer.Committed
 	}
 	b.ticket++
 	b.parentBoot, b.attachedAt, b.pace = 0, b.host.Now, wire.Streaming
@@ -112,7 +113,8 @@ func (b *Branch) confirm(from *peer.Peer, m *wire.Feed) {
 		b.copy.Note(replica.Reattached, from.ID, b.why)
 	}
 	b.last, b.parentBoot, b.pace, b.fedAt = from.ID, from.Boot, m.Pace, b.host.Now
-	if m.Pace != wire.Streaming && len(m.Entries) > 0 {
+	// A small backlog comes on the live lane, where it also keeps other shards waiting.
+	if len(m.Entries) > 0 && (m.Pace != wire.Streaming || m.Entries[0].Position+smallFeed < b.backlogEnd) {
 		b.node.caughtAt = b.host.Now
 	}
 	if m.Pace == wire.CaughtUp {

@@ -17,6 +17,8 @@ type doubt struct {
 	better     *candidate    // One that has had a much newer proof than the parent.
 	betterAt   shard.Instant
 	gap        shard.Position // How far ahead that one was then.
+	foundAt    shard.Instant  // When a candidate first answered well.
+	measured   int64          // And at its last offer.
 }
 
 // Review is rule T3. A follower leaves a parent that is gone or holds things up.
@@ -137,7 +139,8 @@ func (b *Branch) blame() string {
 	}
 	// Attaching again and again excuses a parent only for so long.
 	attaching := now.Sub(b.attachedAt) < attachWait+2*parent.peer.Allowance() && now.Sub(max(b.fedAt, b.doubt.since)) < exploreAfter
-	catchingUp := b.pace != wire.Streaming && !b.node.catchUpIdle() || attaching
+	behind := b.pace != wire.Streaming || b.copy.Committed().Position+smallFeed < b.backlogEnd
+	catchingUp := behind && !b.node.catchUpIdle() || attaching
 	if catchingUp || !b.offered(parent) || parent.offer.Proven.Sub(b.copy.Proven()) < withheldBy {
 		b.doubt.withheldAt = 0
 		return ""
@@ -171,7 +174,9 @@ func (b *Branch) seek(orphan bool) {
 		lead := cand.offer.Proven.Sub(proven)
 		good := lead > newerBy || orphan && (lead > -staleAfter || now.Sub(proven) > shard.MaxAge)
 		if good && b.usable(cand) && b.mayJoin(cand) {
-			b.move(cand)
+			if !b.awaitsOthers() {
+				b.move(cand)
+			}
 			return
 		}
 		if b.viable(cand) && !b.offered(cand) && now.Sub(b.doubt.since) < 2*probeEvery+cand.peer.Allowance() {
@@ -179,6 +184,16 @@ func (b *Branch) seek(orphan bool) {
 		}
 		insideViable = insideViable || !cand.outside && b.viable(cand)
 	}
+}
+
+// awaitsOthers is asked once a candidate will do. When a long cut heals, the nearest
+// node answers first, and the parent or a better candidate is only a moment behind.
+func (b *Branch) awaitsOthers() bool {
+	now, d := b.host.Now, &b.doubt
+	if now.Sub(d.foundAt) > 2*healWait {
+		d.foundAt = now
+	}
+	return now.Sub(b.copy.Proven()) > shard.MaxAge && now.Sub(d.since) > exploreAfter && now.Sub(d.foundAt) < healWait
 }
 
 // mayJoin reports that attaching to a candidate could work. One whose log starts
@@ -219,17 +234,20 @@ func (b *Branch) explore() {
 		}
 	}
 	if better == nil {
-		d.better = nil
+		d.better, d.measured = nil, 0
 		return
 	}
 	// A follower that is closing the gap is being caught up, and stays.
 	gap := better.offer.Committed - min(better.offer.Committed, b.copy.Committed().Position)
-	if d.better != better || gap < d.gap-d.gap/16 {
+	if d.better != better || gap < d.gap-d.gap/16 || b.parent != nil && b.node.closing.lately(now) {
 		d.better, d.betterAt, d.gap = better, now, gap
 	}
 	wait := insideWait
 	if better.outside {
 		wait = outsideWait + time.Duration(min(b.rank, 3))*outsideStep
+	}
+	if better.outside && b.rank > 0 && now.Sub(b.copy.Proven()) > shard.MaxAge {
+		wait += reconnectWait
 	}
 	if !b.hasLog(better) {
 		wait = snapshotWait // Its parent is probably installing one, and will pass it on.

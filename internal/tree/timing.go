@@ -33,10 +33,13 @@ const (
 	// A better candidate must stay better for this long. One outside the region
 	// must for longer, and for longer still at each lower rank, so that one
 	// follower fetches the backlog for all.
-	insideWait   = 300 * time.Millisecond
-	outsideWait  = time.Second
-	outsideStep  = 400 * time.Millisecond
-	snapshotWait = 30 * time.Second
+	insideWait  = 300 * time.Millisecond
+	outsideWait = time.Second
+	outsideStep = 400 * time.Millisecond
+	// reconnectWait is added after a long cut, when the head must first open its connections.
+	reconnectWait = 2 * time.Second
+	healWait      = 300 * time.Millisecond
+	snapshotWait  = 30 * time.Second
 
 	offerLife    = 300 * time.Millisecond
 	attachWait   = 300 * time.Millisecond
@@ -73,7 +76,7 @@ const (
 
 	// Over long links a member starts with firstShare of its budget, and takes less
 	// while its pings queue for more than maxQueueing.
-	firstShare      = 1.0 / 64
+	firstShare      = 1.0 / 32
 	shareGrowth     = 1.3
 	minShare        = 1.0 / 256
 	maxQueueing     = 50 * time.Millisecond

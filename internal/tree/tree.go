@@ -22,6 +22,7 @@ type Node struct {
 	catchUp    catchUp
 	caughtAt   shard.Instant // When catch-up for any shard last arrived.
 	census     census
+	closing    closing
 	branches   int
 	// Messages are built here, since one on the stack would escape to the heap.
 	feed  wire.Feed
@@ -73,6 +74,7 @@ func (b *Branch) Tick() {
 	b.reviewChildren()
 	b.Review()
 	b.node.census.add(b)
+	b.node.closing.gaps += b.doubt.measured
 }
 
 // Handle takes a message that belongs to the tree.
