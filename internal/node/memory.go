@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/state"
 )
@@ -20,6 +21,8 @@ const (
 	fixedBytes = 85 << 20
 	// leastGarbage is the room that the collector gets however full the heap is.
 	leastGarbage = 8 << 20
+	// startedAfter is when a node has usually run all that only its start needs.
+	startedAfter = 3 * time.Second
 )
 
 // memory is the one setting, which covers the whole process. What the shares
@@ -40,6 +43,7 @@ func (m memory) goRuntime() int64 { return int64(m) - state.Unmanaged(m.state())
 // GOMEMLIMIT says otherwise. If what is in use does not fit, the limit gives way:
 // collecting without pause would turn a shortage of memory into an outage.
 func LimitMemory(o Options) {
+	time.AfterFunc(startedAfter, unmapProgram)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		limitUntilNextCollection(memoryOf(o).goRuntime())
 	}
