@@ -169,6 +169,7 @@ func (c *client) serveBatch() error {
 	arrival := clock.Now()
 	c.submit(arrival)
 	c.node.state.WarmReads(c.keys)
+	c.arena.MemoryOnly = c.node.reads.fetchesAside(arrival)
 	for i := range c.batch {
 		switch req := &c.batch[i]; {
 		case req.Verb == wire.Change:
@@ -214,6 +215,7 @@ func (c *client) readLater(encoded []byte, arrival shard.Instant) {
 		defer c.waiting.Add(-1)
 		defer reads.leave()
 		out := reads.wait(c.ctx, req, arrival)
+		reads.fetch(req, out)
 		size := int64(0)
 		for _, e := range out.Entries {
 			size += int64(len(e.Bytes()))

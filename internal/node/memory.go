@@ -23,6 +23,8 @@ const (
 	leastGarbage = 8 << 20
 	// startedAfter is when a node has usually run all that only its start needs.
 	startedAfter = 3 * time.Second
+	// Collections this far apart are those of an idle node.
+	idleCollections = time.Minute
 )
 
 // memory is the one setting, which covers the whole process. What the shares
@@ -45,11 +47,20 @@ func (m memory) goRuntime() int64 { return int64(m) - state.Unmanaged(m.state())
 func LimitMemory(o Options) {
 	time.AfterFunc(startedAfter, unmapProgram)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		limitUntilNextCollection(memoryOf(o).goRuntime())
+		limitUntilNextCollection(collection{limit: memoryOf(o).goRuntime(), at: time.Now()})
 	}
 }
 
-func limitUntilNextCollection(limit int64) {
+// collection is the last run of the collector.
+type collection struct {
+	limit int64
+	at    time.Time
+}
+
+func limitUntilNextCollection(last collection) {
+	if time.Since(last.at) > idleCollections {
+		unmapProgram() // The collector has touched the tables of every type and function that it met.
+	}
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
 		{Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/metadata/other:bytes"},
@@ -59,6 +70,6 @@ func limitUntilNextCollection(limit int64) {
 	for _, s := range samples {
 		used += int64(s.Value.Uint64())
 	}
-	debug.SetMemoryLimit(max(limit, used+used/5+leastGarbage))
-	runtime.AddCleanup(new(*byte), limitUntilNextCollection, limit)
+	debug.SetMemoryLimit(max(last.limit, used+used/5+leastGarbage))
+	runtime.AddCleanup(new(*byte), limitUntilNextCollection, collection{last.limit, time.Now()})
 }

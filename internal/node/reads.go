@@ -36,6 +36,8 @@ type reads struct {
 	served  atomic.Uint64
 	refused atomic.Uint64
 	meter   *meter.Meter
+
+	fetchers chan *fetcher // Those that are free.
 }
 
 // gate is what the protocol has published of one copy.
@@ -51,6 +53,7 @@ type gate struct {
 
 func (r *reads) init(n *node, shards int) {
 	r.node, r.gates, r.meter = n, make([]gate, shards), meter.New(shards)
+	r.fetchers = newFetchers()
 }
 
 // Readable implements replica.Observer.

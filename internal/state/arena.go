@@ -8,6 +8,9 @@ const maxKeptArenaBytes = 256 << 10
 // Arena holds the bytes of the rows that reads return, so that a caller who
 // reuses it allocates nothing. The zero value is ready. It is for one goroutine.
 type Arena struct {
+	// MemoryOnly makes a read that needs the disk fail with ErrOnDisk.
+	MemoryOnly bool
+
 	buf     []byte
 	scratch []byte      // For keys and pages that no answer refers to.
 	overlay []shard.Row // A scan's rows from the active table.

@@ -44,6 +44,8 @@ type disk struct {
 	serial ingestSerial // Of the last ingest. Guarded by flusher.mu.
 	staged atomic.Uint64
 
+	coldUntil atomic.Int64 // A shard.Instant. See Store.Cold.
+
 	verifyBytes int64    // See Options.VerifyBytes.
 	unverified  []string // The files that Open left for scrub.
 
@@ -65,7 +67,7 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 	d := &disk{fs: opts.FS, dir: opts.Dir, lock: lock, wedged: make(chan struct{}), holders: map[io.Closer]struct{}{}}
 	d.compactAt, d.verifyBytes = drawCompactAt(), cmp.Or(opts.VerifyBytes, DefaultVerifyBytes)
 	d.opts = &pebble.Options{
-		FS:                    pacedFS{dirGuardFS{quickFS{d.fs}, d}, d},
+		FS:                    pacedFS{dirGuardFS{quickFS{d.fs, &d.coldUntil}, d}, d},
 		Lock:                  lock,
 		DisableWAL:            true,
 		FormatMajorVersion:    pebbleFormat,

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math"
-"slices"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -35,6 +35,10 @@ func (s *Store) Get(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena) 
 	if !missed {
 		sh.mu.RUnlock()
 		return rows, position, nil
+	}
+	if arena.MemoryOnly {
+		sh.mu.RUnlock()
+		return rows[:first], 0, ErrOnDisk
 	}
 	// Opening does no I/O, and fixes what the iterator sees at this position.
 	it, err := s.disk.iterate(sh.pinned, nil, nil)

@@ -105,6 +105,10 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 		flushing, _ := sh.frozen.findTag(sc.tag)
 		key, cacheable = at, flushing == 0
 	}
+	if sc.arena.MemoryOnly {
+		sh.mu.RUnlock()
+		return 0, ErrOnDisk
+	}
 	it, err := s.disk.iterate(sh.pinned, sc.storedKey(sc.low), sc.storedKey(sc.high))
 	sh.mu.RUnlock()
 	if err != nil {
