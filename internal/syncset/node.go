@@ -24,6 +24,7 @@ type Node struct {
 	slowBar      time.Duration // How long a member that has never kept up must be slow.
 	roundAt      shard.Instant
 	roundDue     bool
+	backlogged   bool // The state was, at the last tick.
 	throttle     throttle
 	receipts     receiptBudget
 	gathering    gathering
@@ -55,6 +56,7 @@ func (n *Node) Tick() {
 		d.tick()
 	}
 	n.spareExpiries, n.spareLoads, n.lookedUp = maxSpareExpiries, loadsPerStep, 0
+	n.backlogged = n.host.State.Backlogged()
 	n.throttle.tick(n.host)
 	n.receipts.tick()
 }

@@ -181,7 +181,9 @@ func (p *primary) onAck(from *peer.Peer, m *wire.Ack) {
 	if o == nil || m.Epoch < p.start.Epoch || !o.weighs(m) {
 		return // Another boot, or an answer from before the takeover, proves nothing.
 	}
-	o.heardAt = p.host.Now
+	if o.heardAt = p.host.Now; m.Backlogged {
+		p.node.throttle.pinch(p.host.Now)
+	}
 	if m.Synced.Position > o.synced && p.copy.Holds(m.Synced) {
 		p.advance(&o.progress, m.Synced.Position, o.peer.RoundTrip())
 		p.commit()

@@ -26,6 +26,7 @@ const (
 type throttle struct {
 	windowEndsAt shard.Instant
 	excusedUntil shard.Instant
+	pinchedUntil shard.Instant
 	written      map[shard.ID]int // Bytes in this window.
 	quota        int              // Bytes a window for each shard, or zero for no limit.
 }
@@ -34,9 +35,13 @@ type throttle struct {
 // follower look late, just when the writes that waited come back.
 func (t *throttle) excuse(now shard.Instant) { t.excusedUntil = now.Add(excusedFor) }
 
+// pinch holds every shard to minQuota, because a secondary's disk is behind. A quota
+// that fell by steps would let it fill several times its share of memory first.
+func (t *throttle) pinch(now shard.Instant) { t.pinchedUntil = now.Add(RoundEvery + Tick) }
+
 // admit reports whether a shard may write this many more bytes, and counts them.
-func (t *throttle) admit(id shard.ID, bytes int) bool {
-	if t.quota > 0 && t.written[id] >= t.quota {
+func (t *throttle) admit(id shard.ID, bytes int, now shard.Instant) bool {
+	if t.quota > 0 && t.written[id] >= t.quota || now < t.pinchedUntil && t.written[id] >= minQuota {
 		return false
 	}
 	if t.written == nil {

@@ -10,7 +10,6 @@ import (
 // can slow down for them. It counts nodes, not shards, and rides on pings.
 type census struct {
 	advancing, lagging bool
-	secondary          bool
 	below, above       []*peer.Peer
 }
 
@@ -26,7 +25,7 @@ func (s *census) add(b *Branch) {
 	}
 	var up *peer.Peer
 	if primary := b.copy.Config().Primary(); b.copy.IsMember() && primary != b.host.Self {
-		up, s.secondary = b.host.Peers.Get(primary.Node), true
+		up = b.host.Peers.Get(primary.Node)
 	} else if b.parent != nil {
 		up = b.parent.peer
 		if now.Sub(b.fedAt) < laggingAfter {
@@ -65,10 +64,6 @@ func (n *Node) Tick() {
 	}
 	most := uint32(len(n.host.Layout.Nodes))
 	sum = peer.Census{Followers: min(sum.Followers, most), Lagging: min(sum.Lagging, most)}
-	if s.secondary && n.host.State.Backlogged() {
-		// A secondary cannot stop its feed, so only the primary can bound its memory.
-		sum = peer.Census{Followers: most, Lagging: most}
-	}
 	for _, p := range n.host.Peers.All() {
 		if p.Report = (peer.Census{}); slices.Contains(s.above, p) {
 			p.Report = sum

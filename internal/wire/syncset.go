@@ -34,6 +34,9 @@ type Ack struct {
 	Known  shard.Epoch // Of the newest config that the sender has.
 	Synced shard.Point
 	Round  shard.Instant
+	// Backlogged says that the sender's disk is behind. It cannot stop its feed, so only
+	// the primary can bound its memory.
+	Backlogged bool
 }
 
 func (m *Ack) walk(c *codec) {
@@ -41,6 +44,7 @@ func (m *Ack) walk(c *codec) {
 	number(c, &m.Known)
 	c.point(&m.Synced)
 	number(c, &m.Round)
+	c.flag(&m.Backlogged)
 }
 
 // Reject refuses an Append, for its epoch or because its Prev does not match.
