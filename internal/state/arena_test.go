@@ -1,0 +1,35 @@
+package state
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+func TestMemoryOnlyReadsSucceedOnceTheRowsWereFetched(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openSound(t, fs)
+	write(t, s, 0, put("{t}a", "1"))
+	check(t, s.Close())
+	s = openSound(t, fs)
+	defer func() { check(t, s.Close()) }()
+	reads := map[string]func(*Arena) ([]shard.Row, shard.Position, error){
+		"get": func(a *Arena) ([]shard.Row, shard.Position, error) { return s.Get(0, [][]byte{[]byte("{t}a")}, nil, a) },
+		"scan": func(a *Arena) ([]shard.Row, shard.Position, error) {
+			return s.Scan(0, shard.Range{Prefix: []byte("{t}"), Limit: 5}, nil, a)
+		},
+	}
+	for name, read := range reads {
+		if _, _, err := read(&Arena{MemoryOnly: true}); !errors.Is(err, ErrOnDisk) {
+			t.Errorf("a cold %s got %v, want ErrOnDisk", name, err)
+		}
+		_, _, err := read(new(Arena))
+		check(t, err)
+		if rows, _, err := read(&Arena{MemoryOnly: true}); err != nil || len(rows) != 1 || string(rows[0].Value) != "1" {
+			t.Errorf("a warm %s got %s, %v", name, describe(rows...), err)
+		}
+	}
+}

@@ -1,0 +1,23 @@
+package syncset
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+func TestBackloggedSecondarySlowsWritesAtOnceAndNotToZero(t *testing.T) {
+	var th throttle
+	now := shard.Instant(time.Hour)
+	th.pinch(now)
+	if !th.admit(0, minQuota, now) || !th.admit(1, 1, now) {
+		t.Error("a shard's first write was refused")
+	}
+	if th.admit(0, 1, now.Add(RoundEvery)) {
+		t.Error("a shard passed the least quota before the next round could report")
+	}
+	if !th.admit(0, 1, now.Add(2*RoundEvery)) {
+		t.Error("writes stay slow after the secondary has stopped asking")
+	}
+}
