@@ -12,23 +12,21 @@ import (
 // call is one request, from Submit to its Receiver. All its attempts carry the
 // same CallID, and at most one is open on a connection.
 type call struct {
-	id     wire.CallID
+	packed
 	verb   wire.Verb
 	shard  shard.ID
 	after  shard.Position
 	maxAge time.Duration
 	keys   int
-	body   []byte // The encoded request.
 	plan   Plan
 	to     Receiver
 	gate   *gate // May be nil.
 
-	began, deadline shard.Instant
-	due             shard.Instant // When the call next needs attention.
-	slot            int           // Its index in the agenda.
+	began shard.Instant
+	due   shard.Instant // When the call next needs attention.
+	slot  int           // Its index in the agenda.
 
-	attempts  []attempt // Those of this pass over the nodes. A write has one at most.
-	pauses    int       // Waits so far, which make the next one longer.
+	pauses    int // Waits so far, which make the next one longer.
 	overloads int
 	paid      bool   // The budget has been charged for the next attempt.
 	last      *Error // The latest setback.
@@ -42,6 +40,16 @@ type call struct {
 
 	result Result
 	next   *call
+}
+
+// packed is the part of a call that its connection's writer uses.
+type packed struct {
+	id         wire.CallID
+	sameBucket *call
+	deadline   shard.Instant
+	body       []byte     // The encoded request.
+	attempts   []attempt  // Those of this pass over the nodes. A write has one at most.
+	first      [1]attempt // The memory for attempts, as long as one is enough.
 }
 
 type stage uint8
@@ -60,14 +68,18 @@ type attempt struct {
 // maxKeptBody is the largest buffer that a recycled call keeps.
 const maxKeptBody = 8 << 10
 
-var freeCalls = sync.Pool{New: func() any { return new(call) }}
+var freeCalls = sync.Pool{New: func() any {
+	c := new(call)
+	c.attempts = c.first[:0]
+	return c
+}}
 
 func (c *call) recycle() {
 	body := c.body[:0]
 	if cap(body) > maxKeptBody {
 		body = nil
 	}
-	*c = call{body: body, attempts: c.attempts}
+	*c = call{packed: packed{body: body, attempts: c.first[:0]}}
 	freeCalls.Put(c)
 }
 

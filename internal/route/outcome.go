@@ -11,7 +11,7 @@ import (
 
 // answered handles one response from p.
 func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
-	c := r.calls[response.Call]
+	c := r.calls.get(response.Call)
 	if c == nil {
 		return // It ended first.
 	}
@@ -86,7 +86,11 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 		r.readServed(c, p, now)
 	}
 	if c.gate != nil && !c.unsure { // A write that waited out a failover met no queue.
-		c.gate.answered(now.Sub(c.began)-r.trip(c, p), now)
+		delay := now.Sub(c.began)
+		if delay >= standingDelay { // A shorter one is quick whatever the trip.
+			delay -= r.trip(c, p)
+		}
+		c.gate.answered(delay, now)
 	}
 	c.result = Result{Response: *response, Shard: c.shard, Node: p.ID}
 	if known := r.syncSets[c.shard]; c.verb == wire.Locate && c.plan.Node == "" && known.Epoch > response.Config.Epoch {
@@ -129,8 +133,7 @@ func (r *Router) end(c *call) {
 	if c.slot != noSlot {
 		heap.Remove(&r.agenda, c.slot)
 	}
-	if r.calls[c.id] != nil {
-		delete(r.calls, c.id)
+	if r.calls.remove(c) {
 		r.count(c, -1)
 	}
 	if r.ended == nil {

@@ -87,7 +87,7 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) {
 	c.attempts = append(c.attempts, attempt{peer: p})
 	p.inFlight++
 	if len(n.queue) >= 2*maxCalls { // The writer is stuck, and these are mostly dead.
-		n.queue = slices.DeleteFunc(n.queue, func(id wire.CallID) bool { return r.calls[id] == nil })
+		n.queue = slices.DeleteFunc(n.queue, func(id wire.CallID) bool { return r.calls.get(id) == nil })
 		slices.Sort(n.queue)
 		n.queue = slices.Compact(n.queue)
 	}
@@ -163,10 +163,11 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 	if p.conn != n || len(n.queue) == 0 {
 		return frame
 	}
+	r.calls.warmQueued(n.queue)
 	now, taken := r.now(), 0
 	for ; taken < len(n.queue) && len(frame) < wire.FullFrameBytes; taken++ {
 		// After a pause this may run before the timer, and a late repeat may apply twice (W2).
-		if c := r.calls[n.queue[taken]]; c != nil && now < c.deadline {
+		if c := r.calls.get(n.queue[taken]); c != nil && now < c.deadline {
 			if a := c.open(p); a != nil && a.stage == queued {
 				a.stage, frame = sent, append(frame, c.body...)
 			}
@@ -228,6 +229,7 @@ func (r *Router) read(p *peer, n *connection, conn *link.Conn) error {
 			r.mu.Lock()
 			now := r.now()
 			n.heard(now)
+			r.calls.warmAnswered(batch)
 			// After a drop, a refusal could be mistaken for that of a later attempt.
 			for i := 0; i < len(batch) && p.conn == n; i++ {
 				r.answered(p, &batch[i], now)
@@ -270,7 +272,7 @@ func (r *Router) drop(p *peer, err error, now shard.Instant) {
 	p.conn.cancel()
 	p.conn, p.downUntil = nil, now.Add(downFor)
 	why := connectionError(p.Addr, err)
-	for _, c := range r.calls {
+	for _, c := range r.calls.all() {
 		if c.giveUp(p) {
 			r.lost(c, p, *why, now)
 		}

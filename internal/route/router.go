@@ -19,6 +19,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/prefetch"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -64,7 +65,7 @@ type Router struct {
 	peers       map[shard.NodeID]*peer
 	groups      []*group
 	syncSets    []shard.Config // By shard: the newest known, or at epoch zero the layout's guess.
-	calls       map[wire.CallID]*call
+	calls       calls
 	callBytes   int
 	agenda      agenda
 	budget      budget
@@ -80,7 +81,7 @@ func New(layout *placement.Layout, opts Options) *Router {
 	r := &Router{
 		opts:     opts,
 		peers:    map[shard.NodeID]*peer{},
-		calls:    map[wire.CallID]*call{},
+		calls:    newCalls(),
 		gates:    make([]gates, layout.Shards()),
 		syncSets: make([]shard.Config, layout.Shards()),
 	}
@@ -108,6 +109,7 @@ func (r *Router) Credentials() *auth.Credentials { return r.opts.Credentials }
 // A write without an id gets one. Set Write.Repeat if the id is an end user's
 // own, because that user may have sent it before.
 func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
+	prefetch.Object(r)
 	bad := req.Check(len(r.syncSets))
 	if bad == nil {
 		bad = r.shed(r.gateOf(req, plan))
@@ -121,8 +123,8 @@ func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 	id := c.id
 	r.mu.Lock()
 	defer r.unlock()
-	if len(r.calls) >= maxCalls || r.callBytes+len(c.body) > maxCallBytes {
-		r.fail(c, refuse(wire.Overloaded, "this client already has %d requests of %d bytes in flight", len(r.calls), r.callBytes))
+	if r.calls.count >= maxCalls || r.callBytes+len(c.body) > maxCallBytes {
+		r.fail(c, refuse(wire.Overloaded, "this client already has %d requests of %d bytes in flight", r.calls.count, r.callBytes))
 		return id
 	}
 	r.budget.earn()
@@ -171,7 +173,7 @@ func (r *Router) start(c *call, now shard.Instant) {
 		r.abandon(c, ErrClosed)
 		return
 	}
-	r.calls[c.id] = c
+	r.calls.add(c)
 	r.count(c, +1)
 	switch {
 	case c.plan.Node != "":
@@ -202,7 +204,7 @@ func (r *Router) startLocal(c *call, now shard.Instant) {
 func (r *Router) Cancel(id wire.CallID, cause error) {
 	r.mu.Lock()
 	defer r.unlock()
-	if c := r.calls[id]; c != nil {
+	if c := r.calls.get(id); c != nil {
 		r.abandon(c, cause)
 	}
 }
@@ -213,7 +215,7 @@ func (r *Router) Close() {
 	defer r.unlock()
 	r.stop()
 	r.agenda.timer.Stop()
-	for _, c := range r.calls {
+	for _, c := range r.calls.all() {
 		r.abandon(c, ErrClosed)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/prefetch"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -36,6 +37,15 @@ func (s *Session) After(id shard.ID) shard.Position {
 		return 0
 	}
 	return shard.Position(p[id%pageShards].Load())
+}
+
+// warm fetches a shard's position. The session may be nil.
+func (s *Session) warm(id shard.ID) {
+	if s != nil && int(id) < s.shards {
+		if p := s.pages[id/pageShards].Load(); p != nil {
+			prefetch.Object(&p[id%pageShards])
+		}
+	}
 }
 
 // Observe records a position. Call it before the answer reaches its caller.

@@ -95,7 +95,7 @@ func (r *Router) learn(config shard.Config, now shard.Instant) {
 	if old.Primary().Node == config.Primary().Node {
 		return
 	}
-	for _, c := range r.calls {
+	for _, c := range r.calls.all() {
 		if c.verb == wire.Change && c.shard == config.Shard && c.plan.Node == "" {
 			c.pauses = 0
 			r.sendWrite(c, now)

@@ -130,7 +130,7 @@ func TestClientThatWasAwayRepeatsNoWritePastItsDeadline(t *testing.T) {
 	// On waking, the router hears of a new primary, and sends before its timer has run.
 	r.mu.Lock()
 	r.agenda.timer.Stop()
-	r.calls[id].deadline = r.agenda.armed
+	r.calls.get(id).deadline = r.agenda.armed
 	for r.now() < r.agenda.armed {
 		time.Sleep(time.Millisecond)
 	}
