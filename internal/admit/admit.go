@@ -13,9 +13,9 @@ import (
 const (
 	// leastPlaces leaves room for reads that wait for the disk.
 	leastPlaces = 4
-	// smallBytes of requests cost less than waiting for a turn would, and so a
+	// SmallBytes of requests cost less than waiting for a turn would, and so a
 	// light client never queues behind the heavy ones.
-	smallBytes = 512
+	SmallBytes = 512
 	// A turn yields after this many bytes in the whole line, even if nobody waits.
 	yieldBytes = 32 << 10
 )
@@ -41,7 +41,7 @@ func (l *Line) Turn() Turn { return Turn{line: l} }
 
 // Begin waits for a turn to work on this many bytes of requests.
 func (t *Turn) Begin(bytes int) {
-	if t.held || bytes <= smallBytes {
+	if t.held || bytes <= SmallBytes {
 		return
 	}
 	select {

@@ -33,7 +33,7 @@ func TestCrowdSleepsInLineAndNotInTheScheduler(t *testing.T) {
 
 func TestSmallRequestsDoNotWait(t *testing.T) {
 	turn := (&Line{places: make(chan struct{})}).Turn()
-	if turn.Begin(smallBytes); turn.held {
+	if turn.Begin(SmallBytes); turn.held {
 		t.Error("a small request took a place")
 	}
 	turn.End()

@@ -2,6 +2,8 @@ package resp
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,20 +27,37 @@ type backend struct {
 	session *route.Session // Holds only positions that a node has answered with.
 	shunned []atomic.Int64 // For each shard, an Instant until which its copy is not waited for.
 	turns   turns
+	nonce   shard.RequestID
+	lastIDs []atomic.Uint64 // By shard.
+	pools   []pool          // By shard.
+	writers atomic.Int32    // Lanes with plain writes under way.
 	// stopping says that a write which began now could not be answered before the node stops.
 	stopping atomic.Bool
 }
 
 func newBackend(opts Options) *backend {
-	return &backend{
+	b := &backend{
+		lastIDs: make([]atomic.Uint64, opts.Shards),
 		shards:  opts.Shards,
 		timeout: opts.Timeout,
 		local:   opts.Local,
 		router:  opts.Router,
 		session: route.NewSession(opts.Cluster, opts.Shards),
 		shunned: make([]atomic.Int64, opts.Shards),
+		pools:   make([]pool, opts.Shards),
 		turns:   turns{lines: map[string]*line{}},
 	}
+	_, _ = rand.Read(b.nonce[:]) // Never fails.
+	return b
+}
+
+// newID returns a request id for a shard. The ids count upward, since a primary
+// remembers those in a tenth of the memory that random ones take.
+func (b *backend) newID(home shard.ID) shard.RequestID {
+	const serialBits = 48
+	id, serial := b.nonce, uint64(home)<<serialBits+b.lastIDs[home].Add(1)
+	binary.LittleEndian.PutUint64(id[:], binary.LittleEndian.Uint64(id[:])+serial)
+	return id
 }
 
 // view is what a connection adds to the read rule.

@@ -40,6 +40,7 @@ type conn struct {
 
 	turn         admit.Turn
 	commandBytes int  // Of the present command.
+	workedBytes  int  // Of the commands since the connection last waited for another node.
 	shedding     bool // The commands in hand found no room.
 
 	// Reused by reads that the node's own copy answers at once.
@@ -90,9 +91,11 @@ func (c *conn) runBatch() {
 	c.reviewLogin()
 	defer c.turn.End()
 	for !c.done {
-		c.turn.Begin(len(c.stream.unread()))
+		if c.workedBytes > admit.SmallBytes {
+			c.turn.Begin(len(c.stream.unread()))
+		}
 		used, status := c.parser.next(c.stream.unread())
-		c.stream.start, c.commandBytes = c.stream.start+used, used
+		c.stream.start, c.commandBytes, c.workedBytes = c.stream.start+used, used, c.workedBytes+used
 		if status == parsed && c.holdGet(c.parser.args) {
 			continue
 		}
@@ -173,6 +176,8 @@ func (c *conn) dispatch(a args) {
 		c.reject(c.login.refusal(cmd.name))
 	case c.queuing && cmd.inMulti != runsAtOnce:
 		c.queue(cmd, a.clone())
+	case c.shedding && cmd.needs == ReadWrite:
+		c.shed()
 	case cmd.start != nil:
 		cmd.start(c, a)
 	case cmd.plan != nil:
@@ -181,6 +186,13 @@ func (c *conn) dispatch(a args) {
 		c.settle()
 		cmd.run(c, a)
 	}
+}
+
+// pause comes before a wait for another node. An ordered pipeline waits after every
+// few commands, and then is as light as a client that sends no more than those.
+func (c *conn) pause() {
+	c.turn.End()
+	c.workedBytes = 0
 }
 
 // finishWrites lets a read that follows them be answered at once.

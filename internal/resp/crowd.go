@@ -25,7 +25,13 @@ const (
 	crowdedReadBytes = 16 << 10
 )
 
-var errCrowded = wire.Refuse(wire.Overloaded, "too many commands wait on this node")
+var crowdedReply = "-" + wire.Refuse(wire.Overloaded, "too many commands wait on this node").Error() + "\r\n"
+
+// shed refuses the present command, in its turn and as cheaply as it can.
+func (c *conn) shed() {
+	c.settle()
+	c.out.buf = append(c.out.buf, crowdedReply...)
+}
 
 // reserve takes room for a window that has used up its free jobs, as much as the
 // commands in hand may need. It reports false if the node has had no room for too long.

@@ -2,7 +2,6 @@ package resp
 
 import (
 	"context"
-	"crypto/rand"
 	"math"
 	"slices"
 
@@ -102,11 +101,11 @@ func (l *lane) readMerged(ctx context.Context, jobs []*job) {
 // gets the reply that it would have had alone. A failed entry wrote nothing, and
 // is tried again without the job that failed and those behind it.
 func (l *lane) writeMerged(ctx context.Context, jobs []*job) int {
-	ops := make([]shard.Op, 0, len(jobs))
+	ops, bytes := make([]shard.Op, 0, len(jobs)), 0
 	for _, j := range jobs {
-		ops = append(ops, j.step.ops...)
+		ops, bytes = append(ops, j.step.ops...), bytes+j.step.writeBytes()
 	}
-	r := l.write(ctx, shard.Write{Ops: ops})[0]
+	r := l.writePooled(ctx, ops, bytes)
 	if r.failure != shard.NoFailure && len(jobs) > 1 {
 		culprit := 0
 		for seen := len(jobs[0].step.ops); seen <= r.failedOp() && culprit < len(jobs)-1; seen += len(jobs[culprit].step.ops) {
@@ -137,8 +136,8 @@ func (l *lane) writeEach(ctx context.Context, jobs []*job) {
 	}
 }
 
-// write is the one way to the write path. The writes take effect in order, and
-// are settled together or not at all.
+// write gives each write an entry. They take effect in order, and are settled
+// together or not at all.
 func (l *lane) write(ctx context.Context, writes ...shard.Write) []result {
 	if refusal := l.obstacle(ctx); refusal != nil {
 		return slices.Repeat([]result{{refusal: refusal}}, len(writes))
@@ -147,25 +146,26 @@ func (l *lane) write(ctx context.Context, writes ...shard.Write) []result {
 	var unnamed []shard.RequestID
 	for i := range writes {
 		if id := &writes[i].ID; *id == (shard.RequestID{}) {
-			*id = newRequestID()
+			*id = l.newID(l.shard)
 			unnamed = append(unnamed, *id)
 		}
 	}
 	results := l.change(ctx, l.shard, writes, l.urgent)
-	if first := &results[0]; first.unsettled() {
-		if l.outage = first.refusal; l.outage.Code == wire.Unknown {
-			l.doubts, l.doubted = unnamed, true
-			if len(unnamed) == 0 { // Any entry that commits decides those logged before it.
-				l.doubts = []shard.RequestID{newRequestID()}
-			}
-		}
-	}
+	l.note(&results[0], unnamed)
 	return results
 }
 
-func newRequestID() (id shard.RequestID) {
-	_, _ = rand.Read(id[:]) // Never fails.
-	return id
+// note remembers a request that ran out of attempts, and the ids that the node gave its writes.
+func (l *lane) note(r *result, ids []shard.RequestID) {
+	if !r.unsettled() {
+		return
+	}
+	if l.outage = r.refusal; l.outage.Code == wire.Unknown {
+		l.doubts, l.doubted = ids, true
+		if len(ids) == 0 { // Any entry that commits decides those logged before it.
+			l.doubts = []shard.RequestID{l.newID(l.shard)}
+		}
+	}
 }
 
 var errStopping = wire.Refuse(wire.Unavailable, "not attempted, because this node is stopping")

@@ -87,7 +87,7 @@ func (c *conn) endBatch() {
 
 // runLane runs jobs of one shard.
 func (c *conn) runLane(jobs []*job, urgent bool) {
-	c.turn.End()
+	c.pause()
 	l := c.lane(jobs[0].shard)
 	l.urgent = urgent
 	if l.jobs = jobs; slices.ContainsFunc(jobs, isOnlyReply) {
@@ -101,7 +101,7 @@ func isOnlyReply(j *job) bool { return j.kind == onlyReply }
 
 // runLanes runs the jobs of each shard in order, and the shards side by side.
 func (c *conn) runLanes(jobs []*job, run func(*lane)) {
-	c.turn.End()
+	c.pause()
 	lanes := map[shard.ID]*lane{}
 	for _, j := range jobs {
 		if isOnlyReply(j) {

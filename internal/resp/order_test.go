@@ -149,7 +149,7 @@ func TestSlowPipelineAnswersAsItGoes(t *testing.T) {
 	f, answered := newFake(), make(chan struct{})
 	f.intercept = func(req *wire.Request) *wire.Refusal {
 		if req.Shard == shardOfA {
-			time.Sleep(2 * maxReplyDelay)
+			time.Sleep(maxReplyDelay + time.Millisecond)
 		} else {
 			<-answered
 		}

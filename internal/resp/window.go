@@ -14,7 +14,7 @@ const (
 	// that waits for its turn to be sent.
 	maxWindowRows = 64
 	// maxReplyDelay is how long finished replies wait for the rest of a slow pipeline.
-	maxReplyDelay = 20 * time.Millisecond
+	maxReplyDelay = 500 * time.Millisecond
 )
 
 // jobKind says how a lane runs a job.
@@ -84,7 +84,7 @@ func (c *conn) enqueue(j *job) {
 		c.settle()
 	}
 	if len(w.jobs) == freeJobs && !c.reserve() || c.shedding {
-		c.fail(errCrowded)
+		c.shed()
 		return
 	}
 	w.spread, w.writes, w.strict = w.spreadBy(j), w.writes || j.writes(), w.strict || j.strict()

@@ -1,0 +1,74 @@
+package resp
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// playPooled has a connection of its own send each line of a script, all in one pooled
+// write. The keys must be in the shard of a.
+func playPooled(t *testing.T, f *fakeCluster, script string) (clients []*client) {
+	s, addr := f.serve(t, Options{})
+	s.backend.writers.Add(poolAbove)
+	p := &s.backend.pools[shardOfA]
+	w, _ := p.join(put([]byte("{a}:first"), nil), 0, false)
+	commands, patterns := splitScript(script)
+	for i, command := range commands {
+		clients = append(clients, dial(t, addr))
+		clients[i].send(command + "\r\n")
+		eventually(t, command+" joined", func() bool {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			return len(w.write.Ops) == i+2
+		})
+	}
+	s.backend.sendPooled(t.Context(), shardOfA, w)
+	for i, c := range clients {
+		c.expect(commands[i], c.receive(), patterns[i])
+	}
+	return clients
+}
+
+func TestConnectionsShareAnEntryAndGetTheirOwnAnswers(t *testing.T) {
+	f := newFake()
+	playPooled(t, f, "INCRBY a 5 => :5\nSETNX a 1 => :0\nINCR a => :6\nDEL a => :1")
+	f.locked(func() {
+		if entries := len(f.logs[shardOfA]); entries != 1 {
+			t.Errorf("the writes took %d entries", entries)
+		}
+	})
+}
+
+func TestFailedWriteFailsNoneThatItWasPooledWith(t *testing.T) {
+	f := newFake()
+	f.connect(t).play("SET {a}:text x => +OK")
+	playPooled(t, f, "INCR {a}:1 => :1\nINCR {a}:text => -ERR value is not an integer...\nINCR {a}:2 => :1")
+}
+
+func TestUnknownPooledWriteCannotOvertakeALaterOne(t *testing.T) {
+	f, late := newFake(), make(chan wire.Request, 1)
+	f.intercept = func(req *wire.Request) *wire.Refusal {
+		if len(req.Write.Ops) == 1 {
+			return nil
+		}
+		late <- *req
+		return wire.Refuse(wire.Unknown, "no answer")
+	}
+	c := playPooled(t, f, "SET {a}:1 old => -UNKNOWN ...\nSET {a}:2 old => -UNKNOWN ...")[1]
+	c.play("SET {a}:2 new => +OK")
+	straggler := <-late
+	f.commit(&straggler)
+	c.play("GET {a}:2 => 'new'")
+}
+
+func TestRequestIDsCountUpward(t *testing.T) {
+	b := newBackend(Options{Shards: testShards})
+	serial := func(id shard.RequestID) uint64 { return binary.LittleEndian.Uint64(id[:]) }
+	first, other, second := b.newID(1), b.newID(2), b.newID(1)
+	if serial(second) != serial(first)+1 || other == first || newBackend(Options{Shards: testShards}).newID(1) == first {
+		t.Errorf("got %x and %x for one shard, and %x for another", first, second, other)
+	}
+}
