@@ -75,13 +75,15 @@ func TestHotShardWithSlowFollowers(t *testing.T) {
 func TestFloodThroughRESP(t *testing.T) {
 	r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
 	load, primary := r.startLoad(), r.Nodes[0]
-	for _, setShare := range []float64{1, 0, 0.1} {
-		peak := r.watchMemory(r.Nodes...)
-		calm := r.pipeline(primary, 32, 64, setShare, *floodFor/4)
-		flood := r.pipeline(primary, 1000, 256, setShare, *floodFor)
+	for _, m := range []mix{{1, "ALL"}, {0, "ALL"}, {0.1, "ALL"}, {1, "SHARD"}} {
+		peak, text := r.watchMemory(r.Nodes...), m.commands()
+		// The peak is the best of these. An ordered pipeline gains from connections, and not from depth.
+		for _, size := range [][2]int{{32, 256}, {256, 32}} {
+			t.Logf("%+v: %d connections %v", m, size[0], r.pipeline(primary, size[0], size[1], m.order, text, *floodFor/4))
+		}
+		flood := r.pipeline(primary, 1000, 256, m.order, text, *floodFor)
 		most, f := peak(), load.lap()
-		t.Logf("%.0f%% SETs: 32 connections %v; 1000 connections %v; at most %d MB; others' writes %v, lag %v",
-			100*setShare, calm, flood, most/megabyte, f.Writes.Latency, f.Lag.Excess)
+		t.Logf("%+v: 1000 connections %v; at most %d MB; others' writes %v, lag %v", m, flood, most/megabyte, f.Writes.Latency, f.Lag.Excess)
 		if wantOnlyShedding(t, f); flood.answered.Load() == 0 || most > floodMemory*5/4 {
 			t.Error("want progress, in bounded memory")
 		}
@@ -107,7 +109,7 @@ func (c *replies) perSecond(count *atomic.Uint64) float64 {
 
 // pipeline keeps depth commands in flight on each connection. Every command must
 // get a reply, and no error but OVERLOADED.
-func (r *rig) pipeline(n *devcluster.Node, connections, depth int, setShare float64, d time.Duration) *replies {
+func (r *rig) pipeline(n *devcluster.Node, connections, depth int, order string, text script, d time.Duration) *replies {
 	counts, began := new(replies), time.Now()
 	ctx, cancel := context.WithTimeout(r.t.Context(), d)
 	defer cancel()
@@ -120,8 +122,12 @@ func (r *rig) pipeline(n *devcluster.Node, connections, depth int, setShare floa
 			}
 			defer conn.Close()
 			_ = conn.SetDeadline(time.Now().Add(d + patience))
-			for commands, in := commands(depth, setShare), bufio.NewReader(conn); ctx.Err() == nil && err == nil; {
-				if _, err = conn.Write(commands); err == nil {
+			in := bufio.NewReader(conn)
+			if _, err = fmt.Fprintf(conn, "CS.ORDER %s\r\n", order); err == nil {
+				err = new(replies).read(in, 1)
+			}
+			for ctx.Err() == nil && err == nil {
+				if _, err = conn.Write(text.draw(depth)); err == nil {
 					err = counts.read(in, depth)
 				}
 			}
@@ -133,15 +139,35 @@ func (r *rig) pipeline(n *devcluster.Node, connections, depth int, setShare floa
 	return counts
 }
 
-func commands(count int, setShare float64) (text []byte) {
-	for range count {
-		if key := rand.N(100_000); rand.Float64() < setShare {
-			text = fmt.Appendf(text, "*3\r\n$3\r\nSET\r\n$6\r\n%06d\r\n$200\r\n%0200d\r\n", key, key)
+// mix is what RESP connections send.
+type mix struct {
+	setShare float64
+	order    string // For CS.ORDER.
+}
+
+// script is many commands. Every pipeline is a new stretch of it, so that few
+// connections touch as many keys as a crowd does.
+type script struct {
+	text   []byte
+	starts []int
+}
+
+func (m mix) commands() (s script) {
+	const keys = 100_000
+	for range 3 * keys {
+		s.starts = append(s.starts, len(s.text))
+		if key := rand.N(keys); rand.Float64() < m.setShare {
+			s.text = fmt.Appendf(s.text, "*3\r\n$3\r\nSET\r\n$6\r\n%06d\r\n$200\r\n%0200d\r\n", key, key)
 		} else {
-			text = fmt.Appendf(text, "*2\r\n$3\r\nGET\r\n$6\r\n%06d\r\n", key)
+			s.text = fmt.Appendf(s.text, "*2\r\n$3\r\nGET\r\n$6\r\n%06d\r\n", key)
 		}
 	}
-	return text
+	return s
+}
+
+func (s script) draw(count int) []byte {
+	first := rand.N(len(s.starts) - count)
+	return s.text[s.starts[first]:s.starts[first+count]]
 }
 
 func (c *replies) read(in *bufio.Reader, count int) error {
