@@ -43,16 +43,22 @@ func (l *lateness) observe(now shard.Instant, delay time.Duration) {
 	slices.Sort(l.longest[:])
 }
 
-func (l *lateness) slack(now shard.Instant) time.Duration {
-	var usual time.Duration
+func (l *lateness) habitual(now shard.Instant) time.Duration {
 	switch {
 	case now < l.endsAt:
-		usual = max(l.before, l.longest[0])
+		return max(l.before, l.longest[0])
 	case now.Sub(l.endsAt) < latenessWindow:
-		usual = l.longest[0]
+		return l.longest[0]
 	}
-	return min(slackFactor*usual, maxSlack)
+	return 0
 }
+
+func (l *lateness) slack(now shard.Instant) time.Duration {
+	return min(slackFactor*l.habitual(now), maxSlack)
+}
+
+// Lateness returns by how much the peer's answers have lately been late, again and again.
+func (p *Peer) Lateness() time.Duration { return p.late.habitual(p.table.local.Now) }
 
 // Late notes that this node began a step so much later than it meant to.
 func (t *Table) Late(by time.Duration) { t.late.observe(t.local.Now, by) }

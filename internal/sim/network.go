@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -49,7 +50,7 @@ type obstruction struct {
 	cut     bool             // Frames are lost.
 	held    [wire.Lanes]bool // Frames wait, as TCP makes them, until the link heals.
 	extra   time.Duration
-	dropped []string // The kinds of message that are lost.
+	dropped []string // The kinds of message that are lost. Feed@2 means only those of shard 2.
 }
 
 // uplink is one queue that all of a node's frames to other regions share.
@@ -124,7 +125,7 @@ func (l *link) filter(frame []byte) []byte {
 	var kept wire.Encoder
 	d := wire.NewDecoder(frame)
 	for id, m := d.Next(); m != nil; id, m = d.Next() {
-		if !slices.Contains(l.dropped, kindOf(m)) {
+		if !slices.Contains(l.dropped, kindOf(m)) && !slices.Contains(l.dropped, fmt.Sprint(kindOf(m), "@", id)) {
 			kept.Add(d.From, id, m)
 		}
 	}

@@ -123,6 +123,12 @@ func (s *story) fact(name string) string {
 		return yesNo(primary.runs(config.Primary()) && primary.status(0).Writable, "yes", "no")
 	case "parked":
 		return yesNo(len(s.store.parked) > 0, "yes", "no")
+	case "sets": // How many different ones the shards have.
+		sets := make(map[string]bool)
+		for _, t := range s.truths {
+			sets[nameList(shard.Nodes(s.store.config(t.id).Members))] = true
+		}
+		return strconv.Itoa(len(sets))
 	case "gap":
 		return s.load.longestGap().String()
 	}
@@ -156,6 +162,12 @@ func (s *story) nodeFact(n *node, name string) string {
 		return yesNo(n.status(0).Serving, "yes", "no")
 	case "indexed": // The most receipts that it has read in one step.
 		return strconv.Itoa(n.process.mostIndexed)
+	case "parents": // How many it has, over all shards.
+		parents := make(map[shard.NodeID]bool)
+		for _, t := range s.truths {
+			parents[n.status(t.id).Parent] = true
+		}
+		return strconv.Itoa(len(parents))
 	case "lag":
 		return s.lag(n).String()
 	case "fed": // Its bytes from the tree, over the bytes committed.

@@ -151,3 +151,40 @@ func TestAHeadWaitsForManySmallBacklogs(t *testing.T) {
 		expect ap-southeast.imported<1.2
 	`)
 }
+
+func TestTheBusiestOfBusyMachinesIsNotEvictedForAMoment(t *testing.T) {
+	tell(t, `
+		cluster
+		load 10ms
+		starve * 50ms
+		advance 3s
+		starve c 600ms
+		during 4s epoch=1
+		starve c 50ms
+		during 3s epoch=1
+		starve c 600ms
+		within 30s c.member=no
+	`)
+}
+
+func TestAFarSecondaryThatNobodyHearsDeposesNobody(t *testing.T) {
+	tell(t, `
+		cluster nodes=3 regions=2
+		load 20ms
+		mute c *
+		during 6s primary=a
+		expect gap<2s members=a,b
+	`)
+}
+
+func TestADeposedPrimaryThatHearsOnlyItsRegionReturnsInTime(t *testing.T) {
+	tell(t, `
+		cluster nodes=3 regions=2
+		load 20ms
+		cut-store a,b
+		mute c *
+		within 3s primary=c
+		mend-store a,b
+		within 4s primary=a writable=yes
+	`)
+}

@@ -21,6 +21,7 @@ type Node struct {
 	delays       map[shard.NodeID]*delay
 	cooldowns    map[shard.NodeID]cooldown
 	records      map[shard.NodeID]*record
+	choice       choice
 	slowBar      time.Duration // How long a member that has never kept up must be slow.
 	roundAt      shard.Instant
 	roundDue     bool
@@ -90,6 +91,7 @@ type delay struct {
 	observed bool
 	smooth   time.Duration
 	current  bool          // The last tick had something to measure.
+	starved  bool          // It and this node are both short of processor time, which explains much of it.
 	soundAt  shard.Instant // Since when it has kept up, or zero.
 	proven   bool          // It has, for provenAfter.
 }

@@ -43,7 +43,13 @@ func (p *primary) recruit(members []shard.Member) {
 	if waited < choiceWait {
 		options = options[:min(len(options), firstOptions)]
 	}
-	if best := p.choose(options); best != nil {
+	best := p.choose(options)
+	if chosen := p.chosen(); chosen != nil {
+		if best = chosen; p.dismissed(chosen) || p.node.benched(chosen.Member()) {
+			return
+		}
+	}
+	if best != nil {
 		p.course.joining = placement.Step{}
 		p.address(best.Member(), invited)
 	}
@@ -73,7 +79,11 @@ func (p *primary) choose(options []*peer.Peer) *peer.Peer {
 // reviewJoiner moves a joiner along, and reports whether it is still wanted.
 func (p *primary) reviewJoiner(o *other) bool {
 	patience := joinPatience + 4*o.peer.Allowance()
-	late := p.host.Now.Sub(max(o.since, p.host.AwokeAt)) > patience
+	since := max(o.since, p.host.AwokeAt)
+	if c := p.node.choice; o.standing == invited && c.joiner == o.Member {
+		since = max(since, c.at) // It is getting through the other shards.
+	}
+	late := p.host.Now.Sub(since) > patience
 	switch {
 	case o.standing == proposed:
 		return o.fault == sound
@@ -82,6 +92,7 @@ func (p *primary) reviewJoiner(o *other) bool {
 		return false
 	case o.standing == invited && o.round != 0 && o.synced >= o.goal:
 		o.standing, o.since = counted, p.host.Now
+		p.noteChoice(o)
 	}
 	return true
 }

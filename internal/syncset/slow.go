@@ -33,6 +33,7 @@ func (p *primary) measureDelays() {
 	for _, o := range p.others {
 		if o.standing == listed {
 			p.observe(&o.progress, o.peer.RoundTrip())
+			o.delay.starved = p.host.Peers.Slack() > 0 && o.peer.Lateness() > o.delay.smooth/4
 			disks = append(disks, &o.progress)
 		}
 	}
@@ -43,10 +44,15 @@ func (p *primary) measureDelays() {
 				others = max(others, d.delay.smooth)
 			}
 		}
-		switch {
-		case disk.delay.smooth <= slowFloor+slowFactor*others:
+		switch keepsUp := disk.delay.smooth <= slowFloor+slowFactor*others; {
+		case keepsUp && disk.delay.starved: // Its delays come and go, so one good moment clears little.
+			disk.slowFor = max(0, disk.slowFor-Tick/starvedFactor)
+			p.node.keepsUp(disk.delay)
+		case keepsUp:
 			disk.slowFor = 0
 			p.node.keepsUp(disk.delay)
+		case disk.delay.current && disk.delay.starved:
+			disk.slowFor, disk.delay.soundAt = disk.slowFor+Tick/starvedFactor, 0
 		case disk.delay.current:
 			disk.slowFor, disk.delay.soundAt = disk.slowFor+Tick, 0
 		}

@@ -114,8 +114,13 @@ func (s *Set) mistrustsItself() bool {
 	case p.Down():
 		// A connection to the primary's previous run is reset only when it is next used.
 		return waited < redialWait+redialTrips*p.RoundTrip()+p.Slack()
+	case !p.Lost(secondaryPatience):
+		return false // Pings get through both ways.
+	case s.term.deposedUs || waited >= deafWait:
+		return false // One that was deposed has waited already, and needs a recruit that answers.
 	}
-	return waited < deafWait && !s.hearsFrom(s.host.Layout.RegionOf(primary.Node))
+	unheard := s.host.Now.Sub(p.HeardAt) < answerLife // The primary runs, and is about to drop it.
+	return unheard || !s.hearsFrom(s.host.Layout.RegionOf(primary.Node))
 }
 
 // hearsFrom reports that frames still arrive from as far as a region: from any node

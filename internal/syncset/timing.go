@@ -20,7 +20,7 @@ const (
 	// overruleAfter is when a secondary stops believing that the primary will drop it.
 	overruleAfter = 3 * time.Second
 	// With no witness, a secondary gives a primary whose connection closed time to
-	// answer on a new one. If it hears nobody, it gives the primary time to drop it.
+	// answer on a new one. If it may be deaf or unheard, it gives the primary time to drop it.
 	redialWait  = 200 * time.Millisecond
 	redialTrips = 4
 	deafWait    = farMemberHold + 500*time.Millisecond
@@ -46,6 +46,8 @@ const (
 	slowFloor  = 20 * time.Millisecond
 	slowFactor = 4
 	slowAfter  = 1200 * time.Millisecond
+	// starvedFactor stretches that on busy machines, where a recruit would be no better.
+	starvedFactor = 8
 	// A replacement that is slow from its start gets twice as long as the last, up to
 	// maxSlowAfter. One that has kept up for provenAfter shows that replacing works.
 	maxSlowAfter = 20 * time.Second

@@ -17,8 +17,8 @@ type doubt struct {
 	better     *candidate    // One that has had a much newer proof than the parent.
 	betterAt   shard.Instant
 	gap        shard.Position // How far ahead that one was then.
-	foundAt    shard.Instant  // When a candidate first answered well.
 	measured   int64          // And at its last offer.
+	foundAt    shard.Instant  // When a candidate first answered well.
 }
 
 // Review is rule T3. A follower leaves a parent that is gone or holds things up.
@@ -104,7 +104,7 @@ func (b *Branch) keep() {
 	if b.copy.Committed().Epoch > b.copy.Config().Epoch {
 		b.probe(b.parent, returnEvery) // An announcement was lost. The answer brings the config.
 	}
-	if b.doubt.since != 0 {
+	if b.doubt.since != 0 || b.followExample() {
 		return
 	}
 	for _, cand := range b.candidates {
@@ -113,7 +113,7 @@ func (b *Branch) keep() {
 		}
 		if cand.goodOffers >= max(b.patience, returnAfter) && b.usable(cand) {
 			b.why = MovedBack
-			b.attach(cand, false)
+			b.lead(cand)
 			return
 		}
 		// Whole intervals of the node's clock keep its shards in the same frames.
@@ -213,7 +213,7 @@ func (b *Branch) move(to *candidate) {
 	} else {
 		b.patience = returnAfter
 	}
-	b.attach(to, false)
+	b.lead(to)
 }
 
 // explore looks past a parent or neighbour that stays stale while others are not.

@@ -22,6 +22,7 @@ type Node struct {
 	catchUp    catchUp
 	caughtAt   shard.Instant // When catch-up for any shard last arrived.
 	census     census
+	example    example
 	closing    closing
 	branches   int
 	// Messages are built here, since one on the stack would escape to the heap.

@@ -1,0 +1,41 @@
+package sim
+
+import "testing"
+
+// Shards that share their nodes share their frames, so they change together.
+
+func TestANodesShardsLeaveAParentTogetherAndReturnTogether(t *testing.T) {
+	tell(t, `
+		cluster nodes=14 fanout=2 shards=4
+		load 20ms
+		drop f2 f5 Feed@1 Proof@1
+		within 2s f5.parent!=f2 f5.parents=1
+		heal f2 f5
+		within 15s f5.parent=f2
+		within 200ms f5.parents=1
+		expect moved=f5
+	`)
+}
+
+func TestShardsHoldOutForTheSameRecruit(t *testing.T) {
+	tell(t, `
+		cluster nodes=8 shards=4
+		load 20ms
+		drop a f5 Append@2
+		kill c
+		advance 1500ms
+		heal a f5
+		advance 3s
+		expect sets=1 members=a,b,f5 gap<100ms
+	`)
+}
+
+func TestShardsGiveUpOnARecruitThatOthersHave(t *testing.T) {
+	tell(t, `
+		cluster nodes=8 shards=4
+		load 20ms
+		drop a f5 Append@0
+		kill c
+		within 5s members=a,b,f4
+	`)
+}
