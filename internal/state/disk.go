@@ -106,11 +106,12 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 func (d *disk) start(readOnly bool) error {
 	opts := d.opts.Clone()
 	opts.ReadOnly = readOnly
-	// The default scheduler ticks ten times a second, to notice a change in the
-	// allowed concurrency. Ours never changes.
-	opts.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	scheduler := newLateScheduler()
+	opts.Experimental.CompactionScheduler = scheduler
 	return d.guard(func() (err error) {
-		d.db, err = pebble.Open(d.dir, opts)
+		if d.db, err = pebble.Open(d.dir, opts); err == nil {
+			scheduler.release()
+		}
 		return err
 	})
 }
