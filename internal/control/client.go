@@ -43,7 +43,8 @@ type Options struct {
 //
 // A Client is bound to one cluster id, and every method but Cluster takes
 // effect only if the store holds that id. Every method but WatchLayout gives up
-// after about a second without an answer, and leaves retrying to its caller.
+// after a second without an answer, or up to five if the last one did too, and
+// leaves retrying to its caller.
 type Client struct {
 	pool    *pool
 	cluster atomic.Pointer[shard.ClusterID]
@@ -88,13 +89,16 @@ func (c *Client) Register(ctx context.Context, cluster shard.ClusterID, node pla
 	if err := node.Check(); err != nil {
 		return err
 	}
-	_, err := c.guarded(ctx, clientv3.OpPut(nodePrefix+string(node.ID), marshal(registration{Node: node, Boot: boot})))
+	_, err := c.guard(ctx, c.pool.queue, clientv3.OpPut(nodePrefix+string(node.ID), marshal(registration{Node: node, Boot: boot})))
 	return err
 }
 
+// committer is a way to send a transaction.
+type committer func(context.Context, txn) (*clientv3.TxnResponse, error)
+
 // guard runs ops through commit, but only in the client's cluster, and only if
 // the store has not gone back.
-func (c *Client) guard(ctx context.Context, commit func(context.Context, txn) (*clientv3.TxnResponse, error), ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
+func (c *Client) guard(ctx context.Context, commit committer, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
 	cluster, seen := *c.cluster.Load(), c.witness.recall()
 	if cluster == "" {
 		return nil, ErrUnbound

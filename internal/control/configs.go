@@ -27,7 +27,7 @@ func (c *Client) ReadConfigs(ctx context.Context, ids []shard.ID) ([]shard.Confi
 	for i, id := range ids {
 		ops[i] = clientv3.OpGet(configKey(id))
 	}
-	return c.eachShard(ctx, ids, ops)
+	return c.eachShard(ctx, c.pool.queue, ids, ops)
 }
 
 // SwapConfigs stores each config whose shard is at the epoch before it (S1), unless
@@ -71,12 +71,12 @@ func (c *Client) putConfigs(ctx context.Context, next []shard.Config, when func(
 		ids[i] = config.Shard
 		ops[i] = clientv3.OpTxn(when(i), []clientv3.Op{clientv3.OpPut(key, encodeConfig(config)), get}, []clientv3.Op{get})
 	}
-	return c.eachShard(ctx, ids, ops, clientv3.OpPut(swapsKey, ""))
+	return c.eachShard(ctx, c.pool.commit, ids, ops, clientv3.OpPut(swapsKey, ""))
 }
 
 // eachShard runs one op for each id, and returns the config that each one read.
 // Every transaction that it takes also runs extra.
-func (c *Client) eachShard(ctx context.Context, ids []shard.ID, ops []clientv3.Op, extra ...clientv3.Op) ([]shard.Config, error) {
+func (c *Client) eachShard(ctx context.Context, commit committer, ids []shard.ID, ops []clientv3.Op, extra ...clientv3.Op) ([]shard.Config, error) {
 	configs := make([]shard.Config, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxTxnsInFlight)
@@ -84,7 +84,7 @@ func (c *Client) eachShard(ctx context.Context, ids []shard.ID, ops []clientv3.O
 		from, to := done, done+batchSize(ids[done:])
 		done = to
 		group.Go(func() error {
-			reply, err := c.guarded(ctx, append(ops[from:to:to], extra...)...)
+			reply, err := c.guard(ctx, commit, append(ops[from:to:to], extra...)...)
 			for i := from; i < to && err == nil; i++ {
 				configs[i], err = configOf(ids[i], reply.Responses[i-from])
 			}

@@ -23,6 +23,9 @@ const (
 	// hedgeDelay is how long a silent endpoint has a transaction to itself.
 	hedgeDelay = 250 * time.Millisecond
 
+	// maxStrain is how often the timeout of a queued call may double.
+	maxStrain = 2
+
 	minRedial      = 25 * time.Millisecond
 	maxRedial      = 750 * time.Millisecond
 	connectTimeout = 2 * time.Second
@@ -78,6 +81,7 @@ func (e endpoint) keepWarm() {
 type pool struct {
 	endpoints []endpoint
 	preferred atomic.Int32 // The endpoint that answered last.
+	strain    atomic.Int32 // Queued calls that have timed out since a quick answer.
 }
 
 func newPool(o Options) (*pool, error) {
@@ -142,10 +146,34 @@ func (c *Client) Cut() bool {
 
 func (p *pool) current() endpoint { return p.endpoints[p.preferred.Load()] }
 
-// commit sends t to the preferred endpoint, and to one more each time that one
-// fails or hedgeDelay passes. The first answer wins.
+// commit is for the calls that few make, and that a failover waits for.
 func (p *pool) commit(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	return p.race(ctx, t, callTimeout, hedgeDelay)
+}
+
+// queue is for the calls that every node makes. After one has timed out, the next wait
+// longer and go to fewer members. Thousands of nodes that start together would otherwise
+// keep the store busy with copies of calls that they have given up.
+func (p *pool) queue(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
+	strain, timeout, hedge := p.strain.Load(), callTimeout, hedgeDelay
+	if strain > 0 {
+		timeout <<= strain
+		hedge = timeout / 2
+	}
+	began := time.Now()
+	reply, err := p.race(ctx, t, timeout, hedge)
+	if taken := time.Since(began); taken >= timeout {
+		p.strain.Store(min(strain+1, maxStrain))
+	} else if taken < callTimeout/2 && ctx.Err() == nil {
+		p.strain.Store(0)
+	}
+	return reply, err
+}
+
+// race sends t to the preferred endpoint, and to one more each time that one
+// fails or hedgeAfter passes. The first answer wins.
+func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duration) (*clientv3.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	type result struct {
 		from  int32
@@ -164,7 +192,7 @@ func (p *pool) commit(ctx context.Context, t txn) (*clientv3.TxnResponse, error)
 				results <- result{to, reply, err}
 			}()
 			sent++
-			hedge = time.After(hedgeDelay)
+			hedge = time.After(hedgeAfter)
 		}
 		select {
 		case <-hedge:
@@ -173,7 +201,7 @@ func (p *pool) commit(ctx context.Context, t txn) (*clientv3.TxnResponse, error)
 				p.preferred.Store(r.from)
 				return r.reply, nil
 			}
-			if failed++; failed == count {
+			if failed++; failed == count || ctx.Err() != nil {
 				p.preferred.CompareAndSwap(first, (first+1)%count)
 				return nil, r.err
 			}

@@ -157,7 +157,7 @@ func standingOf(found []*etcdserverpb.ResponseOp) Standing {
 
 // Standing reads the store's standing. The client need not be bound.
 func (c *Client) Standing(ctx context.Context) (Standing, error) {
-	reply, err := c.pool.commit(ctx, txn{then: standingOps()})
+	reply, err := c.pool.queue(ctx, txn{then: standingOps()})
 	if err != nil {
 		return Standing{}, err
 	}
@@ -199,7 +199,7 @@ func (c *Client) judge(seen memory, s Standing) error {
 // has been told: it then takes no swap from any node, and knows where this one is.
 func (c *Client) Vet(ctx context.Context, self placement.Node) (Standing, error) {
 	seen, cluster, key := c.witness.recall(), *c.cluster.Load(), strayPrefix+string(self.ID)
-	reply, err := c.pool.commit(ctx, txn{then: append(standingOps(), clientv3.OpGet(key))})
+	reply, err := c.pool.queue(ctx, txn{then: append(standingOps(), clientv3.OpGet(key))})
 	if err != nil {
 		return Standing{}, err
 	}

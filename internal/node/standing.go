@@ -20,6 +20,8 @@ import (
 const (
 	// vetEvery is how often a node asks a store that it cannot use.
 	vetEvery = 500 * time.Millisecond
+	// enrolledPoll is how often a node that waits to be placed looks for a rebuild of the store.
+	enrolledPoll = 4 * time.Second
 	// catchUpPoll is how often a node with a new or repaired folder looks whether
 	// it has caught up, and savePoll how often any other looks for something to save.
 	catchUpPoll = 100 * time.Millisecond
@@ -105,7 +107,10 @@ func (n *node) enrol(ctx context.Context, boot shard.BootID) error {
 				err = n.register(ctx, boot)
 				registered = err == nil
 			}
-			if n.report(err); !pause(ctx, wait) {
+			if n.report(err); registered && err == nil {
+				wait = enrolledPoll
+			}
+			if !pause(ctx, wait) {
 				return
 			}
 		}
