@@ -83,6 +83,9 @@ func (c *call) add(key slot) {
 
 func (c *call) shard() shard.ID { return c.items[0].shard }
 
+// checked returns the highest position of c's shard that its session was told.
+func (c *call) checked() *mark { return &c.session.checked[c.load.inGroup[c.shard()]] }
+
 // anyReader gives c a uniformly drawn follower and one of its sessions.
 func (s *source) anyReader(c *call) {
 	c.reader = pick(s.rng, s.load.view(c.shard()).readers)
@@ -112,7 +115,7 @@ func (s *source) scan(c *call, page shard.Range) {
 func (s *source) read(c *call) {
 	id := c.shard()
 	s.req.After, s.req.MaxAge = 0, shard.MaxAge
-	c.least = bounds{session: c.session.checked.After(id), overdue: s.load.checker.shards[id].overdue.get()}
+	c.least = bounds{session: c.checked().get(), overdue: s.load.checker.shards[id].overdue.get()}
 	s.open(c)
 	c.reader.router.Submit(&s.req, route.Plan{Timeout: readTimeout, Session: c.session.carried}, c)
 }
@@ -128,7 +131,7 @@ func (s *source) put(c *call, size int, op shard.Op) {
 func (s *source) change(c *call, op shard.Op) {
 	id := c.shard()
 	s.req.Verb, s.req.Write = wire.Change, shard.Write{Ops: append(s.req.Write.Ops[:0], op)}
-	c.least.session = max(s.load.checker.shards[id].acked.get(), c.session.checked.After(id))
+	c.least.session = max(s.load.checker.shards[id].acked.get(), c.checked().get())
 	view := s.load.view(id)
 	c.conditional, c.sampled = op.If != shard.Always, len(view.followers) > 0 && !s.load.isHot(id) && s.load.lag.sample(c.due)
 	s.open(c)
@@ -174,7 +177,7 @@ func (c *call) endRead(r *route.Result, now time.Duration) {
 		c.load.checker.readAt(c.shard(), r.Response.Position, c.least)
 		c.then(&r.Response)
 	}
-	c.session.checked.Observe(c.shard(), r.Response.Position)
+	c.checked().raise(r.Response.Position)
 }
 
 func (l *Load) checkGet(items []item, answer *wire.Response, least bounds) {
@@ -212,7 +215,7 @@ func (c *call) endWrite(r *route.Result, now time.Duration) {
 	if c.value != 0 {
 		check.learn(it, span{version: at, until: at, value: c.value})
 	}
-	c.session.checked.Observe(it.shard, at)
+	c.checked().raise(at)
 	if c.then != nil {
 		c.then(&r.Response)
 	}

@@ -44,6 +44,7 @@ type Load struct {
 	seeded   []shard.Position // By shard: where the preload ended.
 	gaps     []gapMeter       // For windows that follow each other through a fault. Nil if each has its own.
 	pace     *rate.Limiter    // Of the preload.
+	inGroup  []uint16         // By shard: its place among those of its group.
 	streams  atomic.Uint64
 
 	window   atomic.Pointer[Window]
@@ -86,6 +87,11 @@ func newLoad(observer *route.Router, own scope, opts Options) *Load {
 		samples: make([]item, layout.Shards()), seeded: make([]shard.Position, layout.Shards()),
 	}
 	l.lag.load, l.pace = l, rate.NewLimiter(rate.Inf, batchBytes)
+	counted := make([]uint16, len(layout.Groups))
+	for _, home := range layout.Homes {
+		l.inGroup = append(l.inGroup, counted[home.Group])
+		counted[home.Group]++
+	}
 	if own.region != "" {
 		l.gaps = make([]gapMeter, layout.Shards())
 		l.pace.SetLimit(rate.Limit(storeRate * len(own.nodes)))

@@ -21,8 +21,8 @@ const (
 	// than a log's length would cost snapshots.
 	roundBytes = 16 << 20
 	// storeRate is the bytes a second that one of many generators stores, for each of its
-	// nodes. That is a few times the slice's stream; unpaced, they fill the long links together.
-	storeRate    = 64 << 10
+	// nodes. That is about twice the slice's stream; unpaced, they fill the long links together.
+	storeRate    = 32 << 10
 	patience     = 2 * time.Minute // For one batch, or for one copy to catch up.
 	retryBackoff = 20 * time.Millisecond
 

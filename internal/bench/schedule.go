@@ -13,6 +13,9 @@ const (
 	// wakeGap is the least time between two wake-ups of a stream. A request may
 	// leave this much after its scheduled start, and the wait counts.
 	wakeGap = 100 * time.Microsecond
+	// partWakeGap takes its place on one of many machines, where a wake-up costs more, and
+	// reads wait several times as long for their frame.
+	partWakeGap = 500 * time.Microsecond
 	// longestNap bounds how long a sparse stream takes to notice its end.
 	longestNap = 100 * time.Millisecond
 	// delaySampling records the send delay of one request in so many.
@@ -62,6 +65,10 @@ func (s *source) stream(ctx context.Context, rate float64, send func()) {
 	advance := func() {
 		s.due += time.Duration(min(s.rng.ExpFloat64()/rate, time.Hour.Seconds()) * float64(time.Second))
 	}
+	gap := wakeGap
+	if s.load.region != "" {
+		gap = partWakeGap
+	}
 	s.due = s.load.now()
 	advance()
 	for sent := 0; ctx.Err() == nil; {
@@ -72,7 +79,7 @@ func (s *source) stream(ctx context.Context, rate float64, send func()) {
 			}
 			send()
 		}
-		clock.sleep(min(max(s.due, woke+wakeGap)-s.load.now(), longestNap))
+		clock.sleep(min(max(s.due, woke+gap)-s.load.now(), longestNap))
 	}
 }
 

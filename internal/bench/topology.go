@@ -19,7 +19,9 @@ const sessionsPerReader = 8
 // session is one user of a client.
 type session struct {
 	carried *route.Session // The client's own, which is under test.
-	checked *route.Session // The checker's record of what this user was told.
+	// checked is the checker's record of what this user was told, by the shard's place in
+	// its group. A session stays in one group, whose shards then share a few cache lines.
+	checked []mark
 }
 
 // reader is a client that is pinned to one node, and runs in that node's region.
@@ -32,10 +34,11 @@ type reader struct {
 
 func newReader(layout *placement.Layout, node placement.Node, index int, credentials *auth.Credentials) *reader {
 	r := &reader{index: index, node: node, router: route.New(layout, route.Options{Region: node.Region, Prefer: node.ID, Credentials: credentials})}
+	held := len(layout.ShardsOf(node.ID))
 	for i := range r.sessions {
 		r.sessions[i].Store(&session{
 			carried: route.NewSession(layout.Cluster, layout.Shards()),
-			checked: route.NewSession(layout.Cluster, layout.Shards()),
+			checked: make([]mark, held),
 		})
 	}
 	return r
