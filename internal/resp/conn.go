@@ -27,6 +27,8 @@ type conn struct {
 	stream stream
 	parser parser
 	out    output
+	// While a spare is borrowed, it is out's buffer, and ownBuf is the usual one.
+	spare, ownBuf []byte
 
 	birth   route.Birth
 	view    view // Of the present batch.
@@ -126,7 +128,7 @@ func (c *conn) stamp() {
 }
 
 func (c *conn) flushIfFull() {
-	if len(c.out.buf) >= crowdedReadBytes && len(c.out.buf) >= min(flushBytes, c.server.readLimit()) {
+	if n := len(c.out.buf); n >= flushBytes || c.spare == nil && n >= crowdedReadBytes && n >= c.server.readLimit() {
 		c.flush()
 		c.stamp()
 	}
@@ -138,6 +140,7 @@ func (c *conn) flush() {
 		c.done = true
 		_ = c.stream.socket.Close() // So that no later write waits again.
 	}
+	c.returnSpare()
 	c.out.buf = c.out.buf[:0]
 }
 

@@ -18,6 +18,7 @@ func (c *conn) holdGet(a args) bool {
 		return false
 	}
 	if c.gets = append(c.gets, shard.Key{Shard: shard.Of(a[1], c.server.opts.Shards), Key: a[1]}); len(c.gets) == maxHeldGets {
+		c.borrowSpare()
 		c.answerGets()
 	}
 	return true

@@ -226,3 +226,27 @@ func BenchmarkBatchOf32Gets(b *testing.B) {
 		runBatch()
 	}
 }
+
+func TestDeepPipelinesShareSpareBuffers(t *testing.T) {
+	s, addr := newFake().serve(t, Options{})
+	play := func(size int) {
+		c, value := dial(t, addr), strings.Repeat("v", size)
+		c.send(encode("SET", "k", value) + strings.Repeat("GET k\r\n", 3*maxHeldGets))
+		for i, got := range c.receiveMany(1 + 3*maxHeldGets)[1:] {
+			if got != "'"+value+"'" {
+				t.Fatalf("read %d of a value of %d bytes got %.20s", i, size, got)
+			}
+		}
+	}
+	for _, size := range []int{1, 3000, 2 * spareBytes} {
+		play(size)
+	}
+	eventually(t, "every spare came back", func() bool {
+		s.spares.mu.Lock()
+		defer s.spares.mu.Unlock()
+		return s.spares.lent == 0 && len(s.spares.free) > 0
+	})
+	for s.spares.take() != nil {
+	}
+	play(3000)
+}

@@ -86,6 +86,7 @@ type Server struct {
 
 	backlogBytes atomic.Int64 // Over all connections.
 	open         atomic.Int32
+	spares       spares
 	line         *admit.Line
 	room         *semaphore.Weighted // For jobs in windows.
 
