@@ -62,6 +62,7 @@ The last row was chosen. The third missed that only eight large values fit the r
 
 The rule is stated in commands in flight, because a window is always a subset of those, however TCP cuts the bytes. Its
 price is that eight independent writes take eight commits: 8 to 16 ms here against 1.4 through the Go client.
+The limit of eight was [later removed](pipeline-order.md).
 
 ## A position in the future
 

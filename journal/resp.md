@@ -24,8 +24,8 @@ meets text, the entry writes nothing and names the op, and the commands before i
 `CS.` writes are not merged. Two writes to a key in one entry would show the same version, so `IFVERSION`
 with the first one's position would pass although the value is the second's. An entry also has only one id.
 
-They later came to share a round trip in another way, and short pipelines to keep their order across shards: see
-[operations.md](operations.md).
+They later came to share a round trip [in another way](operations.md), and pipelines to
+[keep their order across shards](pipeline-order.md).
 
 ## A write that ends UNKNOWN
 
