@@ -45,9 +45,12 @@ func TestStockClients(t *testing.T) {
 	t.Run("redis-cli --pipe", func(t *testing.T) {
 		var input strings.Builder
 		for i := range 25000 {
+			if i == 1000 {
+				input.WriteString("CS.ORDER SHARD\r\n")
+			}
 			input.WriteString(encode("SET", fmt.Sprint("piped:", i), "v") + encode("INCR", "piped"))
 		}
-		if got := runTool(t, input.String(), "redis-cli", "-p", port, "--pipe"); !strings.Contains(got, "errors: 0, replies: 50000") {
+		if got := runTool(t, input.String(), "redis-cli", "-p", port, "--pipe"); !strings.Contains(got, "errors: 0, replies: 50001") {
 			t.Errorf("redis-cli printed %q", got)
 		}
 		dial(t, addrs[1]).play(`MGET piped piped:24999 => ['25000' 'v']`)

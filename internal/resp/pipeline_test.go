@@ -246,7 +246,8 @@ func TestDeepPipelinesShareSpareBuffers(t *testing.T) {
 		defer s.spares.mu.Unlock()
 		return s.spares.lent == 0 && len(s.spares.free) > 0
 	})
-	for s.spares.take() != nil {
+	for range maxSpares {
+		s.spares.take()
 	}
 	play(3000)
 }
