@@ -61,21 +61,27 @@ One run at `a97b4b7` had the machine to itself: five each of `stall-interior`, `
 `cut-follower`. A time limit ended it before its report, and only its write gaps, 11 to 29 ms, were kept. An interrupted drill now reports
 what it has.
 
+## A restarted primary that took 12 s
+
+Most took about a second. Nodes now log how long each part of a start takes, and in 30 kills the two slow starts spent 3.0 and 4.7 s
+opening the state. I had suspected the replay, and the disk that 63 nodes share. But Pebble's `Open` starts a compaction that is
+due, as it is when the kill interrupted one, and then waits for it. Ours rest three quarters of the time. Compactions are now held back
+until `Open` returns.
+
+## The kill that took 261 ms
+
+It did not come again: the worst of 45 kills at a4b4f9b was 55 ms. The client waits 250 ms before a slow write looks for a new primary,
+and a swap is repeated after as long, so it was probably one of those. Its logs were not kept.
+
 ## Open
 
-- Alone on the machine at `6c4cd76`, the client shed 44,829 writes in 30 region losses, all in the even-numbered faults. Its gate limits a
-  shard for 3 s after one window of late answers, so the writes that waited out a failover probably pass for a standing queue.
-- Followers refused 943,073 reads in those losses, though every gap was under 5 s. The drill does not record the refusals' codes.
-- Healing a cut region raised write p99 from 70 ms to 204 and 108 ms. The cause is not known.
-- In 23 follower and region-cut faults, 7 nodes moved that the victim did not feed. The drill judges that by one shard's tree, but counts moves in
-  every shard, and moves back to a better parent too. So some may have had cause.
+- Followers refused 943,073 reads in 30 region losses at `6c4cd76`, though every gap was under 5 s. The drill does not record the refusals' codes.
 - Thirty region losses on the overloaded machine installed 602 snapshots, which is seven nodes' worth. Alone on the machine, thirty installed none.
-- A starved machine makes followers leave healthy parents, mostly as "silent". Alone on the machine, none did in 180 member faults.
-- The client sheds a few writes while a member's disk is slow: 29 in 60 faults.
-- A restarted primary sometimes takes 11 s to be fresh.
+
+[Suspicion](suspicion.md) and [catch-up](catch-up.md) have what else these drills showed.
 
 ## The writes that the client shed after a region's loss
 
-The gate took any answer 100 ms later than the trip to the primary for a queue. But a write also goes to the far secondary, and after
+Alone on the machine at `6c4cd76`, the client shed 44,829 writes in 30 region losses. The gate took any answer 100 ms later than the trip to the primary for a queue. But a write also goes to the far secondary, and after
 a region's loss that can be 100 ms or more away. So the gate's limit was probably already in force when the next failover began. It now
 allows for that trip, and ignores writes that were repeated. The two changes were made together. Six losses then failed no write.

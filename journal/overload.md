@@ -65,6 +65,14 @@ log's backlog was never consulted. And a follower whose disk was behind stopped 
 of 256 KiB for each copy was too little for that: one write of the log's backlog lasted long enough to leave a neighbour
 6.5 s stale. The copies now share 16 MiB.
 
+## Eighteen seconds to recover from a hot shard
+
+With 300 ms added to the followers' fsyncs, they were normal only 18 s after the burst. Throttling sooner was the obvious cure, but the
+primary had taken only 130 MB. The log wrote those at 7 MB/s, because each segment of 8 MiB costs three syncs to add and one to fill, and
+nothing counts as synced until the whole batch is. A batch now gets one segment of its own size, up to 64 MiB. The primary then took
+at least half as much again during the burst, and all was normal after 2 and 1 s. A disk that lacks bandwidth, and is not only slow to sync,
+still needs the time to write up to 80 MiB. That cannot be emulated here.
+
 ## Open
 
 One early run of 4,000-byte writes on 12 busy cores replaced a secondary. Its reason was not kept, and later runs did not

@@ -63,11 +63,11 @@ time, and all 1,512 agreed. That compared keys and values, and not versions. The
 
 | Seen | Cause | Now |
 |---|---|---|
-| `cascade status` often called a healthy node silent | Its 1.2 s had to cover five or six round trips of 215 ms | Fixed in f0acca5, but not run on these machines. `locate` still has the short limit. |
+| `cascade status` often called a healthy node silent | Its 1.2 s had to cover five or six round trips of 215 ms | Fixed in f0acca5, but not run on these machines. `locate` now allows the same, within its two seconds. |
 | The preload of `bench` was very slow | It waited for a far copy one shard at a time | Fixed in 70ff8ca |
 | Lag of 150 ms with no loss | BBR pauses every ten seconds | Fixed; see [feeds](feeds.md) |
 | Primaries drifted from America to Asia, and stayed | Nothing returns a sync set to where it was placed | Open |
-| Two healthy secondaries were evicted as silent, some 8 s after a region rejoined | Not established. They were probably sending its backlog, whose budget of 130 MB/s is more than these links carry, and 1% loss had just begun. | Open |
+| Two healthy secondaries were evicted as silent, some 8 s after a region rejoined | Not established. They were probably sending its backlog, whose budget of 130 MB/s is more than these links carry, and 1% loss had just begun. | Reproduced and fixed in the simulator; see [catch-up](catch-up.md) |
 | Three wiped nodes rebuilt in 22 s, but eight took 110 s | They shared donors, which refused 209 requests as too many. They had 2-core machines. | Open |
 
 The eight came back under their old names at new addresses, which worked. The deployment guide worked as written, but did not say
@@ -106,7 +106,7 @@ So the old sweep could blame a copy for the recorder's own link. That fits the f
 
 | Also seen | Now |
 |---|---|
-| In the first 10 s of load, with no fault, secondaries were evicted as slow six times over two sync sets. It was about 40 s after the import. | Open; cause not established |
-| The lone survivor's first recruit took over from it within 0.3 s, saying that the primary's connection had closed, though it was running. The first writes came 1.3 s later. | Open; cause not established |
-| When a region could send but not hear, its secondary took over from a healthy primary, and was itself replaced 3 s later. That was the 7.5 s gap. | Open |
+| In the first 10 s of load, with no fault, secondaries were evicted as slow six times over two sync sets. It was about 40 s after the import. | Limited; see [suspicion](suspicion.md) |
+| The lone survivor's first recruit took over from it within 0.3 s, saying that the primary's connection had closed, though it was running. The first writes came 1.3 s later. | Fixed in the simulator, as is the next |
+| When a region could send but not hear, its secondary took over from a healthy primary, and was itself replaced 3 s later. That was the 7.5 s gap. | See [suspicion](suspicion.md) |
 | Two wiped machines, of three nodes each, installed their last snapshots 17 s and 34 s after they started. | |

@@ -1,0 +1,72 @@
+# Telling a failed node from a busy one
+
+Fixed timeouts of a few hundred milliseconds repair a fault quickly. They also blamed healthy nodes in several ways, and
+each repair is work for a cluster that may be short of processor time already. Every case below has a story in
+`internal/sim/suspicion_test.go` or `together_test.go` that fails without its change.
+
+## Starved machines
+
+With 63 nodes on two cores and no fault, copies changed parent 2,021 times in 30 s. A stale follower also probes two
+candidates for each of its 86 shards every 40 ms, so suspicion itself took the processor.
+
+| Option | Verdict |
+|---|---|
+| Longer timeouts | Every real stall and failover pays, on every cluster. |
+| A moving average of delays | One real stall would lengthen the wait for the next. Not built. |
+| The third-longest delay of the last 8 to 16 s, of a peer's answers or of the node's own steps | Chosen. One or two delays are faults, and change nothing. Waits grow by four times that, up to 1.5 s, and probes slow down. |
+
+The same run then had no move. The price is that a real fault on a starved machine is noticed up to 1.5 s later, and that
+the first delays of an overload still count as faults.
+
+The first version repaired a stall on a starved machine only after 4.2 s. A node that finds itself 150 ms late restarts
+every silence that it was timing, and a starved node is always late. Now only a lateness beyond its habit does that.
+
+## Members that were taken for slow
+
+On separate machines, secondaries were evicted as slow during or after a bulk load, and so were their replacements. In a
+run of 630 nodes on busy machines, a recruit was evicted 2 to 5 s after it joined, several times. Those machines were not
+instrumented, so the causes are inferred from their logs. Two rules cover them:
+
+- If the primary is itself often late, and late pings explain a quarter of the member's delay, the member must be slow
+  eight times as long. I did not use the pings alone: a lone member that is starved should go in 3 s like any other.
+- A recruit that has never kept up gets twice as long as the last, up to 20 s. In the story, where every candidate is as slow
+  as the evicted member, the shard went through 15 configs in 11 s before, and goes through at most 6.
+
+The two secondaries that were evicted as silent after a region healed fit [catch-up on a narrow link](catch-up.md).
+
+## A secondary with nobody to ask
+
+A secondary asks the other one before it takes over. When it could not, it went ahead at once.
+
+| Seen | Cause | Now |
+|---|---|---|
+| A secondary in a deaf region deposed a healthy primary, for a gap of 7.5 s | The primary holds a far member for 1 s while it recruits, so the secondary's 850 ms won. Its swap got out, and it never heard that it had. | One that hears no other region, or that hears the primary and gets no answer, waits 1.5 s for the primary to drop it. |
+| A recruit took over from a running primary whose "connection closed" | Probably a connection to the primary's run before a power loss, which is reset only when it is next used. The story reproduces the effect from that cause. | It gives the primary 200 ms and four round trips to answer on a new connection. |
+
+Reading the control store first would also prove that the secondary can hear, but adds a long round trip to every lost region.
+
+The first version made a deposed primary wait the 1.5 s as well, after the 2 s that it already yields. Two of 3,655 random
+seeds then left a follower without a proof for over 5 s. It is now exempt.
+
+## Shards that drifted apart
+
+Each shard chose its parent and its recruit alone. In the run of 630 nodes, one node's 86 shards sat under two parents for
+a minute, and one eviction put 40 shards on one recruit and 35 on another. Each split doubles the frames.
+
+- A copy that changes parent now sets an example, which the node's other copies follow if the new parent is as fresh for them.
+- Shards with the same members wait up to 3 s for the recruit that one of them has got, unless they cannot commit.
+- Five good offers were meant to take five seconds. Those asked for in doubt counted too, so a follower could move back in 200 ms.
+
+## The drill's strays were its own
+
+The drill had counted seven nodes that moved without cause. The nodes' logs of four stalls and four kills, in which it again
+counted seven, gave each the reason "a better parent is healthy again". They were returning from the fault before: the drill
+had waited only until the victim's subtree was as large as it had been, which is so once one child is back. It now waits for the
+same tree, sorts moves by their reason, and reports the reason of each stray.
+
+## A new member's request ids
+
+A recruit indexed each shard's two minutes of request ids in one step, and a takeover all that were left. A hot shard has millions.
+The state now hands them out in pages, about 16,000 to a step. A takeover that lacks some waits for them in steps that follow
+each other at once, so it takes as long as before, but the node answers pings. The simulator's pages hold 32, so most of its runs
+take this path.
