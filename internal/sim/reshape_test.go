@@ -60,13 +60,13 @@ func TestMovesKeepThreeMembersInTwoRegions(t *testing.T) {
 // The new copies are most of the shard's followers, and far behind for a long time.
 func TestSlowMoveKeepsItsPaceAndSlowsNoWrite(t *testing.T) {
 	t.Parallel()
-	const before = 20 * time.Second
 	c := calmCluster(t, shape{nodes: 12, shards: 2})
 	p := c.newPlanner()
 	spares := c.layout.Holders(0)[:6]
 	p.order(func(l *placement.Layout) error { return l.Retire(placement.Drained, spares...) })
-	c.newLoad(2*time.Millisecond, 1000)
-	c.advance(before)
+	load := c.newLoad(2*time.Millisecond, 1000)
+	c.advance(15 * time.Second)
+	load.gap = 0
 	written, began := c.committedBytes, c.now
 	p.order(func(l *placement.Layout) error {
 		l.Policy.Followers, l.Policy.Rate = 3, placement.MinRate
@@ -77,8 +77,8 @@ func TestSlowMoveKeepsItsPaceAndSlowsNoWrite(t *testing.T) {
 	if !copied || taken < time.Duration(written/2)*time.Second/placement.MinRate {
 		t.Errorf("copying %d bytes took %v: %s", written/2, taken, p.undone())
 	}
-	if share := float64(c.committedBytes-written) / float64(written) * before.Seconds() / taken.Seconds(); share < 0.95 {
-		t.Errorf("writes went on at %.2f of their rate", share)
+	if gap := load.longestGap(); gap > 100*time.Millisecond {
+		t.Errorf("writes stopped for %v", gap)
 	}
 }
 

@@ -75,9 +75,12 @@ func measurePlanned(b *testing.B, spares bool, change func(*testing.B, *devclust
 			must(b, bench.Sleep(b.Context(), plannedCalm))
 			during := load.Open(noLag)
 			change(b, c, load.Observer().Layout().Cluster)
+			after := load.Open(noLag)
+			must(b, bench.Sleep(b.Context(), plannedCalm))
 			load.Open(noLag)
 			reportWindow(b, "calm", calm)
 			reportWindow(b, "during", during)
+			reportWindow(b, "after", after)
 			if must(b, load.Finish(b.Context())); load.Wrong().Count > 0 {
 				b.Errorf("wrong answers: %+v", load.Wrong())
 			}
