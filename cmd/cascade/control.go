@@ -26,8 +26,8 @@ func newControlCommand() *cobra.Command {
 sync set, and the planner that places shards. Reads and writes never pass through it.
 
 The first start needs the cluster's shape. Shards are placed once --nodes nodes
-have registered, and later nodes become followers. Later starts take the same
-shape flags, or none of them.`,
+have registered. Later nodes become followers, or form groups of their own. Later
+starts take the first start's shape flags, or none of them.`,
 		Example: `  cascade control --dir /var/lib/cascade-control --nodes 9 --shards 64
   cascade control --dir /var/lib/cascade-control --nodes 9 --name a --credentials /etc/cascade/control \
       --listen 10.0.0.1:7000 --peer-listen 10.0.0.1:7001 \

@@ -77,6 +77,7 @@ func TestClusterMovesToNewNodes(t *testing.T) {
 	}
 	o.run(ctx, "rebalance resume", "At rest: 2 groups with 1 shard.")
 	o.run(ctx, "drain --host n0", "Drained: node n0.")
+	devclustertest.WaitReady(t, cluster)
 	o.run(ctx, "status", "Drained: node n0.")
 	o.run(ctx, "backup "+filepath.Join(t.TempDir(), "backup"), "2 shards")
 	o.run(ctx, "undrain n0", "In service: node n0.")

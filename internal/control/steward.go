@@ -11,7 +11,8 @@ import (
 
 const (
 	// roundEvery spaces out new layouts, since every node hears of each one.
-	roundEvery = 250 * time.Millisecond
+	roundEvery   = 250 * time.Millisecond
+	restingRound = time.Second
 	// New nodes stay idle until none has come for arrivalGap, or for maxArrival at
 	// most. Those that come together then form a group, and copy only its shards.
 	arrivalGap = 2 * time.Second
@@ -26,6 +27,8 @@ type steward struct {
 	scout  *survey.Scout
 
 	firstArrival, lastArrival time.Time
+	restingAt                 uint64 // The last version that left nothing to do.
+	restingSince              time.Time
 }
 
 // tend keeps the layout in step with the registrations, the operator's orders and
@@ -82,7 +85,9 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node) error {
 	old := s.layout
 	admitted, _ := placement.Admit(*old, nodes...)
 	arriving := s.arriving(len(admitted.Nodes) > len(old.Nodes))
-	s.scout.Look(old)
+	if s.scout.Look(old); admitted.Version == s.restingAt && time.Since(s.restingSince) < restingRound {
+		return nil
+	}
 	next, _ := admitted.Edit(func(l *placement.Layout) error {
 		if l.Policy == (placement.Policy{}) { // An earlier release made the layout.
 			l.Policy = s.spec.Policy()
@@ -91,6 +96,9 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node) error {
 		return nil
 	})
 	if next.Version == old.Version {
+		if len(old.Unsettled()) == 0 && !arriving {
+			s.restingAt, s.restingSince = old.Version, time.Now()
+		}
 		return nil
 	}
 	next.Version = old.Version + 1

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/placement"
 )
 
 const (
@@ -31,7 +32,7 @@ func (e *NotReadyError) Error() string {
 func (e *NotReadyError) Unwrap() error { return e.Cause }
 
 // WaitReady waits until every node says that its primaries take writes and its
-// copies serve. It leaves out nodes that the caller stopped or paused. It returns
+// copies serve. It leaves out nodes that the caller stopped, paused or drained. It returns
 // a *NotReadyError if ctx ends, and the end of a process's log if one crashes.
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: c.Credentials.DialTLS(auth.Node)}, Timeout: readyTimeout}
@@ -49,7 +50,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 				break
 			}
 			ready, why := n.ready(ctx, client, viewer.Token())
-			if ready {
+			if ready || strings.Contains(why, placement.OutOfService) {
 				break
 			}
 			if ctx.Err() == nil || reason == "" {

@@ -34,7 +34,7 @@ func (n *node) unready() string {
 		return "it is shutting down"
 	}
 	if layout := n.layout.Load(); layout.States[n.ID] != "" && layout.States[n.ID] != placement.Dead {
-		return "it is " + string(layout.States[n.ID])
+		return placement.OutOfService + string(layout.States[n.ID])
 	} else if layout.GroupOf(n.ID) < 0 {
 		return "it waits for the planner to give it a group"
 	}

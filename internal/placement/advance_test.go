@@ -315,6 +315,13 @@ func BenchmarkGrow(b *testing.B) {
 	}
 }
 
+func BenchmarkRoundAtRest(b *testing.B) {
+	m := newModel(b, Spec{Shards: 4096, Followers: 60}, planFleet(3024, 6, 10))
+	for b.Loop() {
+		_ = m.edit(func(l *Layout) error { l.Advance(m, false); return nil })
+	}
+}
+
 func BenchmarkApply(b *testing.B) {
 	l := mustPlan(b, Spec{Shards: 4096, Followers: 60}, planFleet(3024, 6, 10))
 	change := Change{From: 1, Version: 2, Homes: map[shard.ID]Home{7: l.Homes[8]}}

@@ -57,7 +57,7 @@ func (l *Layout) startMoves(facts Facts) {
 	if weights == nil {
 		return
 	}
-	all, mean := l.burdens(facts, weights)
+	all, mean := l.burdens(weights)
 	targets := slices.DeleteFunc(slices.Clone(all), func(b *burden) bool {
 		return l.Groups[b.group].Closing || l.expects(b.group) || !l.running(facts, b.group)
 	})
@@ -70,7 +70,7 @@ func (l *Layout) startMoves(facts Facts) {
 		}
 		to := slices.MinFunc(targets, lighter)
 		from := slices.MaxFunc(sources, func(a, b *burden) int {
-			return cmp.Or(first(l.Groups[b.group].Closing, l.Groups[a.group].Closing), lighter(a, b))
+			return cmp.Or(First(l.Groups[b.group].Closing, l.Groups[a.group].Closing), lighter(a, b))
 		})
 		i := from.choose(to, weights, mean, l.Groups[from.group].Closing)
 		if i < 0 {
@@ -78,8 +78,10 @@ func (l *Layout) startMoves(facts Facts) {
 			continue
 		}
 		id := from.movables[i]
+		if from.movables = slices.Delete(from.movables, i, i+1); facts.SyncSet(id) == nil {
+			continue // It would only hold up the moves that can end.
+		}
 		l.Homes[id].Move = Move{Stage: Copying, Other: to.group}
-		from.movables = slices.Delete(from.movables, i, i+1)
 		from.weight, from.moves, to.weight, to.moves = from.weight-weights[id], from.moves+1, to.weight+weights[id], to.moves+1
 	}
 }
@@ -96,7 +98,7 @@ func (l *Layout) running(facts Facts, group int) bool {
 }
 
 // burdens returns each group's burden, and the mean weight of an open group.
-func (l *Layout) burdens(facts Facts, weights []float64) (all []*burden, mean float64) {
+func (l *Layout) burdens(weights []float64) (all []*burden, mean float64) {
 	open := 0
 	for i, g := range l.Groups {
 		if all = append(all, &burden{group: i}); !g.Closing {
@@ -108,7 +110,7 @@ func (l *Layout) burdens(facts Facts, weights []float64) (all []*burden, mean fl
 		if home.Move.Stage != "" {
 			b.moves++
 			all[home.Move.Other].moves++
-		} else if facts.SyncSet(shard.ID(id)) != nil {
+		} else {
 			b.movables = append(b.movables, shard.ID(id))
 		}
 		if home.Move.Stage == Copying {

@@ -61,6 +61,9 @@ const (
 	Removed  State = "removed" // No longer among the layout's nodes, and not admitted again.
 )
 
+// OutOfService starts the reason that a drained node gives for not being ready.
+const OutOfService = "it is out of service: "
+
 // Unwanted reports that a node should give up any seat that it has in a shard.
 func (l *Layout) Unwanted(id shard.ID, node shard.NodeID) bool {
 	return l.outgoing(node) || !slices.Contains(l.Holders(id), node)

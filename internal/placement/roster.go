@@ -119,7 +119,7 @@ func (r *roster) merge(facts Facts) {
 		return
 	}
 	heir := slices.MinFunc(able, func(a, b *team) int {
-		return cmp.Or(first(b.cramped(), a.cramped()), first(r.Groups[b.index].Closing, r.Groups[a.index].Closing))
+		return cmp.Or(First(b.cramped(), a.cramped()), First(r.Groups[b.index].Closing, r.Groups[a.index].Closing))
 	})
 	for _, t := range r.teams {
 		if r.Groups[t.index].Closing = false; t != heir {
@@ -146,7 +146,7 @@ func (l *Layout) form(extra int) bool {
 func (r *roster) closeDownTo(groups int) {
 	open := r.open()
 	slices.SortStableFunc(open, func(a, b *team) int {
-		return cmp.Or(first(b.cramped(), a.cramped()), cmp.Compare(len(b.nodes), len(a.nodes)))
+		return cmp.Or(First(b.cramped(), a.cramped()), cmp.Compare(len(b.nodes), len(a.nodes)))
 	})
 	for _, t := range open[min(len(open), max(groups, 1)):] {
 		r.close(t)
@@ -160,8 +160,8 @@ func (r *roster) close(t *team) {
 	}
 }
 
-// first orders true before false.
-func first(a, b bool) int {
+// First orders true before false.
+func First(a, b bool) int {
 	switch {
 	case a == b:
 		return 0
@@ -178,7 +178,7 @@ func (r *roster) fill() {
 		// Clients read from their own region, so each region is shared out evenly.
 		t := slices.MinFunc(open, func(a, b *team) int {
 			return cmp.Or(
-				first(a.craves(n) && !a.empty, b.craves(n) && !b.empty), cmp.Compare(a.regions[n.Region], b.regions[n.Region]),
+				First(a.craves(n) && !a.empty, b.craves(n) && !b.empty), cmp.Compare(a.regions[n.Region], b.regions[n.Region]),
 				cmp.Compare(len(a.nodes), len(b.nodes)), cmp.Compare(a.hosts[n.Host], b.hosts[n.Host]),
 			)
 		})
@@ -207,7 +207,7 @@ func (r *roster) transferTo(to *team, open []*team) bool {
 				continue
 			}
 			merit := []int{
-				-first(to.craves(n), false), from.regions[n.Region] - to.regions[n.Region], len(from.nodes),
+				-First(to.craves(n), false), from.regions[n.Region] - to.regions[n.Region], len(from.nodes),
 				from.hosts[n.Host] - to.hosts[n.Host],
 			}
 			if order := slices.Compare(merit, bestMerit); order > 0 || order == 0 && !r.seated(n.ID) {

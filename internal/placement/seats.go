@@ -52,11 +52,13 @@ func (l *Layout) eligible(facts Facts, group int, id shard.ID, seated []shard.No
 func (l *Layout) reseat(facts Facts) {
 	groups := l.plannedSets()
 	c := l.chooser(groups)
+	absent := func(n shard.NodeID) bool { return facts.Silence(n) >= absentAfter }
 	for _, set := range slices.Concat(groups...) {
 		seated := set.Members
-		if slices.ContainsFunc(set.shards, func(id shard.ID) bool { return l.pressed(id, facts.SyncSet(id)) }) {
+		pressed := func(id shard.ID) bool { return l.pressed(id, facts.SyncSet(id)) }
+		if slices.ContainsFunc(seated, absent) && slices.ContainsFunc(set.shards, pressed) {
 			// A node that has to go cannot wait for an absent one to take its seat.
-			seated = slices.DeleteFunc(slices.Clone(seated), func(n shard.NodeID) bool { return facts.Silence(n) >= absentAfter })
+			seated = slices.DeleteFunc(slices.Clone(seated), absent)
 		}
 		nodes := l.eligible(facts, set.Group, set.shards[0], seated)
 		if countHosts(nodes) < shard.FullSet {
@@ -86,7 +88,7 @@ func (c *chooser) refuge(group []Node, wanted, present shard.Region) shard.Regio
 	}
 	return slices.MinFunc(c.regions, func(a, b shard.Region) int {
 		return cmp.Or(
-			cmp.Compare(hosts[b], hosts[a]), first(a == wanted, b == wanted), first(a == present, b == present),
+			cmp.Compare(hosts[b], hosts[a]), First(a == wanted, b == wanted), First(a == present, b == present),
 			cmp.Compare(c.spec.Distances.Between(wanted, a), c.spec.Distances.Between(wanted, b)),
 		)
 	})

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -77,8 +78,8 @@ func (p *Proposal) choose(s *survey.Survey) error {
 	committed := p.Committed()
 	slices.SortStableFunc(p.Copies, func(a, b Copy) int {
 		return cmp.Or(
-			first(a.reaches(committed), b.reaches(committed)),
-			first(a.Last.Outranks(b.Last), b.Last.Outranks(a.Last)),
+			placement.First(a.reaches(committed), b.reaches(committed)),
+			placement.First(a.Last.Outranks(b.Last), b.Last.Outranks(a.Last)),
 			cmp.Compare(planned(a), planned(b)),
 		)
 	})
@@ -96,17 +97,6 @@ func (p *Proposal) choose(s *survey.Survey) error {
 		Members: []shard.Member{p.Copies[0].Member, partner.Member},
 	}
 	return nil
-}
-
-// first orders what is true before what is false.
-func first(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return -1
-	}
-	return 1
 }
 
 // Committed returns the highest point that any copy knows to be committed.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -118,8 +119,8 @@ func (e evidence) closed(primary *Copy) bool {
 func (e evidence) highestLog() *Copy {
 	best := slices.MinFunc(e.copies, func(a, b Copy) int {
 		return cmp.Or(
-			first(e.intact(a), e.intact(b)),
-			first(a.Last.Outranks(b.Last), b.Last.Outranks(a.Last)),
+			placement.First(e.intact(a), e.intact(b)),
+			placement.First(a.Last.Outranks(b.Last), b.Last.Outranks(a.Last)),
 			cmp.Compare(e.planned(a.Member.Node), e.planned(b.Member.Node)),
 		)
 	})

@@ -16,11 +16,12 @@ const (
 	// A scout asks every node once in a sweep, which takes minSweep or longer. It
 	// asks those that the planner waits for every closeLook, or less often if
 	// they are many.
-	minSweep    = 3 * time.Second
-	sweepPace   = 10 * time.Millisecond // For each node.
-	closeLook   = 200 * time.Millisecond
-	closePace   = time.Millisecond
-	firstSweeps = 5 // The first sweep is this many times faster.
+	minSweep  = 3 * time.Second
+	sweepPace = 10 * time.Millisecond // For each node.
+	closeLook = 200 * time.Millisecond
+	closePace = time.Millisecond
+	// maxSweepAsks spreads a sweep over several looks.
+	maxSweepAsks = 100
 
 	// loadMemory is the time over which a shard's load is averaged.
 	loadMemory = 10 * time.Minute
@@ -90,9 +91,9 @@ func (s *Scout) Look(layout *placement.Layout) {
 		s.askIfDue(node, now, max(closeLook, time.Duration(len(unsettled))*closePace))
 	}
 	sweep := max(minSweep, time.Duration(len(layout.Nodes))*sweepPace)
-	budget, complete := int(firstSweeps*time.Second/4/sweepPace), true
+	budget, complete := maxSweepAsks, true
 	for _, n := range layout.Nodes {
-		if budget > 0 && s.askIfDue(n.ID, now, sweep) {
+		if budget > 0 && s.askIfDue(n.ID, now, sweep) && s.Silence(n.ID) == 0 {
 			budget--
 		}
 		complete = complete && (s.Answered(n.ID) || s.Silence(n.ID) > 0)

@@ -153,10 +153,11 @@ func (s *Survey) addCopy(node shard.NodeID, id shard.ID, c *wire.CopyStatus) {
 // Copy returns what a node said about a shard, or nil.
 func (s *Survey) Copy(node shard.NodeID, id shard.ID) *wire.CopyStatus { return s.copies[id][node] }
 
-// Keepers returns a shard's keepers, and then any other node that still has a copy.
+// Keepers returns a shard's keepers, and then any other node that still has a
+// copy or a seat.
 func (s *Survey) Keepers(id shard.ID) []shard.NodeID {
 	nodes := s.Layout.Keepers(id)
-	for _, node := range slices.Sorted(maps.Keys(s.copies[id])) {
+	for _, node := range append(slices.Sorted(maps.Keys(s.copies[id])), shard.Nodes(s.Config(id).Members)...) {
 		if !slices.Contains(nodes, node) {
 			nodes = append(nodes, node)
 		}

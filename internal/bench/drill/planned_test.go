@@ -51,7 +51,7 @@ func BenchmarkRollingRestart(b *testing.B) {
 // measurePlanned compares a change with the calm before it. The load has the slice's
 // keys and writes, and its reads for each node.
 func measurePlanned(b *testing.B, spares bool, change func(*testing.B, *devcluster.Cluster, shard.ClusterID)) {
-	for _, nodes := range []int{9, 21, bench.SliceNodes} {
+	for _, nodes := range []int{3, 9, 21, bench.SliceNodes} {
 		b.Run(fmt.Sprint("nodes=", nodes), func(b *testing.B) {
 			shape := devcluster.Options{Nodes: nodes, Shards: bench.SliceShards}
 			if spares {
