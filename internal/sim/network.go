@@ -32,6 +32,7 @@ type network struct {
 	cluster *cluster
 	links   [][]*link // By sender and receiver.
 	weather weather
+	frames  int // Sent so far.
 }
 
 // link is one direction between two nodes.
@@ -96,7 +97,7 @@ func (p *process) Send(to shard.NodeID, lane wire.Lane, frame []byte) {
 		return
 	}
 	l := w.link(p.node, c.byID[to])
-	l.used, l.bytes = true, l.bytes+len(frame)
+	l.used, l.bytes, w.frames = true, l.bytes+len(frame), w.frames+1
 	if len(frame) > wire.MaxFrameBytes {
 		c.failf("%s sent a frame of %d bytes", p.node.ID, len(frame))
 	}
