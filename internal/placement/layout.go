@@ -122,7 +122,13 @@ func (l *Layout) GroupOf(node shard.NodeID) int {
 
 // ShardsOf returns the shards that a node keeps, in order.
 func (l *Layout) ShardsOf(node shard.NodeID) []shard.ID {
-	return l.shardsIn(l.GroupOf(node))
+	var ids []shard.ID
+	for group := range l.Groups {
+		if slices.Contains(l.Groups[group].Nodes, node) {
+			ids = append(ids, l.shardsIn(group)...)
+		}
+	}
+	return ids
 }
 
 func (l *Layout) shardsIn(group int) (ids []shard.ID) {
