@@ -122,13 +122,7 @@ func (l *Layout) GroupOf(node shard.NodeID) int {
 
 // ShardsOf returns the shards that a node keeps, in order.
 func (l *Layout) ShardsOf(node shard.NodeID) []shard.ID {
-	var ids []shard.ID
-	for group := range l.Groups {
-		if slices.Contains(l.Groups[group].Nodes, node) {
-			ids = append(ids, l.shardsIn(group)...)
-		}
-	}
-	return ids
+	return l.shardsIn(l.GroupOf(node))
 }
 
 func (l *Layout) shardsIn(group int) (ids []shard.ID) {

@@ -12,7 +12,7 @@ import (
 // shape is the size of a cluster. Zero fields mean one of each, and the default fan-out.
 type shape struct {
 	nodes, regions, shards, groups, fanout, syncSets int
-	localSync, scattered                             bool
+	localSync                                        bool
 }
 
 // world is six regions with the round trips of regions.json.
@@ -42,11 +42,6 @@ func (s shape) plan() (*placement.Layout, error) {
 	}, nodes)
 	if err != nil {
 		return nil, err
-	}
-	if s.scattered {
-		if err := scatter(&layout); err != nil {
-			return nil, err
-		}
 	}
 	rename(&layout)
 	return &layout, nil
