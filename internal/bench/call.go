@@ -208,7 +208,7 @@ func (c *call) endWrite(r *route.Result, now time.Duration) {
 	if c.sampled {
 		c.load.lag.probe(c.window, it, at, now)
 	}
-	if r.Node != view.primary {
+	if r.Node != view.primary && c.load.current.Load().Homes[it.shard].Group == view.group {
 		c.load.moved.Store(true)
 	}
 	check.ackedAt(it.shard, at, c.least.session)

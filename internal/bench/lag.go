@@ -80,7 +80,7 @@ func (m *lagMeter) trip(p path) time.Duration {
 	if trip, known := m.trips.Load(p); known {
 		return trip.(time.Duration)
 	}
-	layout := m.load.layout
+	layout := m.load.current.Load()
 	if len(layout.Distances.Regions) == 0 {
 		return 0
 	}

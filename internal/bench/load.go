@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
@@ -35,6 +36,7 @@ type Load struct {
 	origin time.Time
 	scope
 	observer *route.Router // For surveys, so that they queue behind no load.
+	scout    *route.Router // Follows the whole layout. It may be the observer.
 	readers  map[shard.NodeID]*reader
 	writers  map[shard.Region]*route.Router
 	workload workload
@@ -47,6 +49,7 @@ type Load struct {
 	inGroup  []uint16         // By shard: its place among those of its group.
 	streams  atomic.Uint64
 
+	current  atomic.Pointer[placement.Layout] // The scope's layout is that at the start.
 	window   atomic.Pointer[Window]
 	topology atomic.Pointer[topology]
 	hot      atomic.Pointer[shard.ID] // The shard that a burst is aimed at, if any.
@@ -70,7 +73,7 @@ func Start(ctx context.Context, addr string, opts Options) (*Load, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := newLoad(observer, wholeScope(observer.Layout()), opts)
+	l := newLoad(observer, observer, wholeScope(observer.Layout()), opts)
 	if err := l.start(ctx); err != nil {
 		l.Close()
 		return nil, err
@@ -78,15 +81,16 @@ func Start(ctx context.Context, addr string, opts Options) (*Load, error) {
 	return l, nil
 }
 
-func newLoad(observer *route.Router, own scope, opts Options) *Load {
+func newLoad(scout, observer *route.Router, own scope, opts Options) *Load {
 	opts.prefix = cmp.Or(opts.prefix, "bench")
 	layout := own.layout
 	l := &Load{
-		opts: opts, origin: time.Now(), scope: own, observer: observer, stop: func() {},
+		opts: opts, origin: time.Now(), scope: own, scout: scout, observer: observer, stop: func() {},
 		readers: map[shard.NodeID]*reader{}, writers: map[shard.Region]*route.Router{},
 		samples: make([]item, layout.Shards()), seeded: make([]shard.Position, layout.Shards()),
 	}
 	l.lag.load, l.pace = l, rate.NewLimiter(rate.Inf, batchBytes)
+	l.current.Store(layout)
 	counted := make([]uint16, len(layout.Groups))
 	for _, home := range layout.Homes {
 		l.inGroup = append(l.inGroup, counted[home.Group])
@@ -155,6 +159,7 @@ func (l *Load) startChores(ctx context.Context) context.Context {
 	l.every(ctx, func() { l.checker.tick(l.now) })
 	l.every(ctx, func() { l.moveSessions(rng) })
 	l.every(ctx, func() { l.followPrimaries(ctx) })
+	l.every(ctx, func() { l.followLayout(ctx) })
 	return ctx
 }
 
@@ -259,4 +264,5 @@ func (l *Load) Close() {
 		w.Close()
 	}
 	l.observer.Close()
+	l.scout.Close()
 }

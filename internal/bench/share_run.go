@@ -53,16 +53,20 @@ func RunShare(ctx context.Context, addr string, opts Options, share Share, out i
 	return end.problems(), r.out.Encode(record{End: &end})
 }
 
-func newShare(ctx context.Context, addr string, opts Options, share Share) (*Load, *head, error) {
+func newShare(ctx context.Context, addr string, opts Options, share Share) (_ *Load, _ *head, err error) {
 	if ends := share.Start.Add(time.Duration(len(share.Stages)) * opts.Duration); time.Now().After(ends) {
 		return nil, nil, fmt.Errorf("a run that starts at %s is already over", share.Start.Format(time.RFC3339))
 	}
-	first, err := route.Dial(ctx, route.Seeds(addr), route.Options{Region: share.Region, Credentials: opts.Credentials})
+	scout, err := route.Dial(ctx, route.Seeds(addr), route.Options{Region: share.Region, Credentials: opts.Credentials})
 	if err != nil {
 		return nil, nil, err
 	}
-	whole := first.Layout()
-	first.Close()
+	defer func() {
+		if err != nil {
+			scout.Close()
+		}
+	}()
+	whole := scout.Layout()
 	own, err := share.scope(whole)
 	if err != nil {
 		return nil, nil, err
@@ -84,7 +88,7 @@ func newShare(ctx context.Context, addr string, opts Options, share Share) (*Loa
 	opts.Say("%d shards on %d nodes here: %d keys, and up to %.0f writes/s and %.0f reads/s",
 		len(own.shards), len(own.nodes), opts.Keys, peak.WriteRate, peak.ReadRate)
 	observer := route.New(own.layout, route.Options{Region: share.Region, Credentials: opts.Credentials})
-	return newLoad(observer, own, opts), h, nil
+	return newLoad(scout, observer, own, opts), h, nil
 }
 
 // recorder takes a load through its stages, and writes a record of each interval.
@@ -210,6 +214,6 @@ func (r *recorder) write() (err error) {
 
 // placeOf names a node's region and host, for a merge that excuses either.
 func (l *Load) placeOf(id shard.NodeID) place {
-	n, _ := l.layout.Node(id)
+	n, _ := l.current.Load().Node(id)
 	return place{Region: n.Region, Host: n.Host}
 }

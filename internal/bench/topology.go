@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -50,7 +49,7 @@ func (r *reader) session(rng *rand.Rand) *session {
 
 // shardView says where one shard's requests start from.
 type shardView struct {
-	group   int
+	group   int // At the start.
 	primary shard.NodeID
 	region  shard.Region  // The primary's.
 	writer  *route.Router // A client in the primary's region, unless the whole load is in another.
@@ -69,7 +68,7 @@ type topology []shardView
 func (l *Load) newTopology(s *survey.Survey, absent []shard.NodeID) topology {
 	views := make(topology, l.layout.Shards())
 	for _, id := range l.shards {
-		set := l.layout.Homes[id].Members
+		set := l.current.Load().Homes[id].Members
 		if config := s.Config(id); config.Epoch != 0 {
 			set = shard.Nodes(config.Members)
 		}
@@ -79,28 +78,32 @@ func (l *Load) newTopology(s *survey.Survey, absent []shard.NodeID) topology {
 }
 
 func (l *Load) newView(id shard.ID, set, absent []shard.NodeID) shardView {
-	v := shardView{group: l.layout.Homes[id].Group, primary: set[0], region: l.layout.RegionOf(set[0])}
-	var members []*reader
-	for _, node := range l.layout.Holders(id) {
-		into := &v.readers
-		switch {
-		case slices.Contains(set, node):
-			into, v.trips = &members, max(v.trips, l.layout.Distances.Between(v.region, l.layout.RegionOf(node)))
-		case slices.Contains(absent, node):
-			continue
-		default:
-			v.followers = append(v.followers, node)
-		}
-		if r := l.readers[node]; r != nil {
-			*into = append(*into, r)
-		}
+	now := l.current.Load()
+	v := shardView{group: l.layout.Homes[id].Group, primary: set[0], region: now.RegionOf(set[0])}
+	idle := func(node shard.NodeID) bool { return slices.Contains(set, node) || slices.Contains(absent, node) }
+	for _, node := range set {
+		v.trips = max(v.trips, now.Distances.Between(v.region, now.RegionOf(node)))
 	}
-	from := cmp.Or(l.region, v.region)
-	if v.writer = l.writers[from]; from != v.region {
-		v.followers, v.trips = nil, v.trips+l.layout.Distances.Between(from, v.region)
+	if v.writer = l.writers[v.region]; v.writer != nil {
+		v.followers = slices.DeleteFunc(slices.Clone(now.Holders(id)), idle)
+	} else {
+		v.writer = l.writers[l.nodes[0].Region]
+		v.trips += now.Distances.Between(v.writer.Region(), v.region)
+	}
+	var spare []*reader
+	for _, node := range l.layout.Holders(id) {
+		if r := l.readers[node]; r != nil && !idle(node) {
+			v.readers = append(v.readers, r)
+		} else if r != nil {
+			spare = append(spare, r)
+		}
 	}
 	if len(v.readers) == 0 {
-		v.readers = members
+		v.readers = spare
+	}
+	if now.Homes[id].Group != v.group {
+		// A moved shard keeps one of its clients, which finds a follower in the new group.
+		v.readers = v.readers[int(id)%len(v.readers):][:1]
 	}
 	if v.near = inRegion(v.readers, v.region); len(v.near) == 0 {
 		v.near = v.readers
