@@ -10,7 +10,7 @@ import (
 )
 
 // BenchmarkFleet runs fleets of up to Murmur's size at its rate of writes, and then
-// kills the node that leads most shards. The largest needs about 10 GB.
+// kills the node that leads most shards. The largest needs 19 GB.
 func BenchmarkFleet(b *testing.B) {
 	for _, s := range []shape{{nodes: 63, shards: 86, groups: 1}, {nodes: 630, shards: 860, groups: 10}, {nodes: 3000, shards: 4096, groups: 47}} {
 		s.regions = len(world.Regions)
