@@ -24,8 +24,8 @@ type Facts interface {
 	// SyncSet returns a shard's members if it takes writes, and otherwise nil.
 	SyncSet(id shard.ID) []shard.NodeID
 	// Weights gives each shard's size and load as one number, about 1 on average.
-	// It is nil until they are known.
-	Weights() []float64
+	// It is nil until they are known, and seasoned once they rest on a long watch.
+	Weights() (weights []float64, seasoned bool)
 }
 
 // Advance takes the next steps toward a layout's orders, within Edit. It needs no

@@ -20,6 +20,7 @@ type model struct {
 	members [][]shard.NodeID
 	dead    map[shard.NodeID]bool
 	weights []float64
+	green   bool // The weights are not seasoned.
 	moves   int
 	largest int // The bytes of the largest change to homes alone.
 }
@@ -40,7 +41,7 @@ func newModel(t rapid.TB, spec Spec, nodes []Node) *model {
 func (m *model) Answered(node shard.NodeID) bool    { return !m.dead[node] }
 func (m *model) Empty(node shard.NodeID) bool       { return m.built.GroupOf(node) < 0 }
 func (m *model) SyncSet(id shard.ID) []shard.NodeID { return m.members[id] }
-func (m *model) Weights() []float64                 { return m.weights }
+func (m *model) Weights() ([]float64, bool)         { return m.weights, !m.green }
 
 func (m *model) Serves(node shard.NodeID, id shard.ID) bool {
 	return !m.dead[node] && (slices.Contains(m.built.Holders(id), node) || slices.Contains(m.built.Guests(id), node))
@@ -270,7 +271,11 @@ func TestPlannerThatHearsFewNodesGivesUpNone(t *testing.T) {
 
 func TestHeavyShardGetsLessCompany(t *testing.T) {
 	m := newModel(t, Spec{Shards: 12}, planFleet(6, 1, 1))
-	m.weights[0] = 7
+	m.weights[0], m.green = 7, true
+	if m.settle(); m.moves > 0 {
+		t.Errorf("a short watch moved %d shards", m.moves)
+	}
+	m.green = false
 	if m.settle(); !slices.Equal(m.shares(), []int{3, 9}) {
 		t.Errorf("the groups have %v shards", m.shares())
 	}
@@ -280,6 +285,21 @@ func TestHeavyShardGetsLessCompany(t *testing.T) {
 		if m.settle(); m.moves != moves {
 			t.Errorf("a weight of %v moved a shard", noise)
 		}
+	}
+}
+
+func TestNoMoveStartsWhileManyNodesAreSilent(t *testing.T) {
+	fleet := planFleet(18, 1, 1)
+	m := newModel(t, Spec{Shards: 4, Followers: 6}, fleet[:9])
+	_ = m.edit(func(l *Layout) error { l.Policy.ReplaceAfter = 24 * time.Hour; return nil })
+	m.dead = map[shard.NodeID]bool{"n5": true, "n6": true}
+	m.admit(fleet...)
+	if m.settle(); m.moves > 0 {
+		t.Errorf("%d shards moved", m.moves)
+	}
+	clear(m.dead)
+	if m.settle(); m.moves != 2 {
+		t.Errorf("afterwards %d shards moved", m.moves)
 	}
 }
 

@@ -47,14 +47,15 @@ func (l *Layout) atHome(id shard.ID, members []shard.NodeID) bool {
 type burden struct {
 	group    int
 	weight   float64
+	shards   int
 	moves    int
 	movables []shard.ID
 }
 
 // startMoves empties the closing groups, and evens out the others' weights.
 func (l *Layout) startMoves(facts Facts) {
-	weights := facts.Weights()
-	if weights == nil {
+	weights, seasoned := facts.Weights()
+	if weights == nil || l.troubled(facts) {
 		return
 	}
 	all, mean := l.burdens(weights)
@@ -72,8 +73,10 @@ func (l *Layout) startMoves(facts Facts) {
 		from := slices.MaxFunc(sources, func(a, b *burden) int {
 			return cmp.Or(First(l.Groups[b.group].Closing, l.Groups[a.group].Closing), lighter(a, b))
 		})
-		i := from.choose(to, weights, mean, l.Groups[from.group].Closing)
-		if i < 0 {
+		closing := l.Groups[from.group].Closing
+		// Weights from a short watch may only go along with the numbers of shards.
+		i := from.choose(to, weights, mean, closing)
+		if i < 0 || !seasoned && !closing && from.shards < to.shards+2 {
 			sources = slices.DeleteFunc(sources, func(b *burden) bool { return b == from })
 			continue
 		}
@@ -82,8 +85,18 @@ func (l *Layout) startMoves(facts Facts) {
 			continue // It would only hold up the moves that can end.
 		}
 		l.Homes[id].Move = Move{Stage: Copying, Other: to.group}
-		from.weight, from.moves, to.weight, to.moves = from.weight-weights[id], from.moves+1, to.weight+weights[id], to.moves+1
+		from.weight, from.shards, from.moves = from.weight-weights[id], from.shards-1, from.moves+1
+		to.weight, to.shards, to.moves = to.weight+weights[id], to.shards+1, to.moves+1
 	}
+}
+
+// troubled reports that several nodes in service, and over a tenth, are silent. A
+// move would then add to the trouble, and they would miss their copies.
+func (l *Layout) troubled(facts Facts) bool {
+	nodes := l.inService()
+	all := len(nodes)
+	silent := len(slices.DeleteFunc(nodes, func(n Node) bool { return facts.Silence(n.ID) == 0 }))
+	return silent > max(1, all/10)
 }
 
 // running reports that a group answers on enough hosts for a sync set.
@@ -116,7 +129,7 @@ func (l *Layout) burdens(weights []float64) (all []*burden, mean float64) {
 		if home.Move.Stage == Copying {
 			b = all[home.Move.Other]
 		}
-		b.weight += weights[id]
+		b.weight, b.shards = b.weight+weights[id], b.shards+1
 		mean += weights[id] / float64(open)
 	}
 	return all, mean

@@ -117,7 +117,9 @@ func (p *planner) SyncSet(id shard.ID) []shard.NodeID {
 	return shard.Nodes(newest.Config.Members)
 }
 
-func (p *planner) Weights() []float64 { return slices.Repeat([]float64{1}, len(p.cluster.truths)) }
+func (p *planner) Weights() ([]float64, bool) {
+	return slices.Repeat([]float64{1}, len(p.cluster.truths)), true
+}
 
 // Withdraw implements core.Disposal.
 func (p *process) Withdraw(id shard.ID) { p.published[id], p.fences[id] = published{}, fence{} }

@@ -25,6 +25,8 @@ const (
 
 	// loadMemory is the time over which a shard's load is averaged.
 	loadMemory = 10 * time.Minute
+	// maxSurge caps one sample, so that a shard must stay hot for minutes to gain weight.
+	maxSurge = 3
 	// Differences in size or load far below these count for little.
 	notableBytes = 64 << 20
 	notableReads = 5000 // A second.
@@ -39,9 +41,11 @@ type Scout struct {
 	layout *placement.Layout
 	nodes  map[shard.NodeID]*sighting
 
-	sizes, loads []float64 // By shard. loads is nil until every node has been asked.
-	weights      []float64
-	weighedAt    time.Time
+	sizes, loads   []float64 // By shard. loads is nil until every node has been asked.
+	meanLoad       float64
+	weights        []float64
+	firstWeighedAt time.Time
+	weighedAt      time.Time
 
 	mu      sync.Mutex
 	answers map[shard.NodeID]*wire.Pulse // Since the last look. Nil for no answer.
@@ -184,22 +188,24 @@ func (s *Scout) weigh(now time.Time) {
 		}
 	}
 	if s.loads == nil {
-		s.loads = rates
+		s.loads, s.firstWeighedAt = rates, now
 	}
 	share := min(1, now.Sub(s.weighedAt).Seconds()/loadMemory.Seconds())
 	var meanSize, meanLoad float64
 	for id, rate := range rates {
-		s.loads[id] += share * (rate - s.loads[id])
+		s.loads[id] += share * (min(rate, maxSurge*(s.loads[id]+s.meanLoad+notableReads)) - s.loads[id])
 		meanSize, meanLoad = meanSize+s.sizes[id]/shards, meanLoad+s.loads[id]/shards
 	}
-	s.weights, s.weighedAt = make([]float64, len(rates)), now
+	s.weights, s.weighedAt, s.meanLoad = make([]float64, len(rates)), now, meanLoad
 	for id := range s.weights {
 		s.weights[id] = ((s.sizes[id]+notableBytes)/(meanSize+notableBytes) + (s.loads[id]+notableReads)/(meanLoad+notableReads)) / 2
 	}
 }
 
 // Weights implements placement.Facts, as do the methods below.
-func (s *Scout) Weights() []float64 { return s.weights }
+func (s *Scout) Weights() (weights []float64, seasoned bool) {
+	return s.weights, s.weighedAt.Sub(s.firstWeighedAt) >= loadMemory
+}
 
 // Silence runs to the last question that went unanswered.
 func (s *Scout) Silence(node shard.NodeID) time.Duration {

@@ -1,0 +1,49 @@
+package survey
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+func TestOnlyLastingLoadOrSizeGainsWeight(t *testing.T) {
+	const shards, usual = 16, 10_000
+	layout := &placement.Layout{
+		Nodes: []placement.Node{{ID: "a"}}, Groups: []placement.Group{{Nodes: []shard.NodeID{"a"}}}, Homes: make([]placement.Home, shards),
+	}
+	s := NewScout(layout, nil)
+	defer s.Close()
+	s.nodes["a"] = new(sighting)
+	now, totals, sizes := time.Now(), wire.Traffic{Reads: make([]uint64, shards), Writes: make([]uint64, shards)}, map[shard.ID]uint64{}
+	for id := range shard.ID(shards) {
+		totals.Shards = append(totals.Shards, id)
+	}
+	// serve gives the first shard this many times the usual reads for a while.
+	serve := func(d time.Duration, heat uint64) ([]float64, bool) {
+		for range d / time.Second {
+			reads := make([]uint64, shards)
+			for id := range reads {
+				reads[id] = totals.Reads[id] + usual
+			}
+			reads[0] += (heat - 1) * usual
+			now, totals.Window, totals.Reads = now.Add(time.Second), totals.Window+time.Second, reads
+			s.take(s.nodes["a"], &wire.Pulse{Traffic: totals, Sizes: sizes})
+			s.weigh(now)
+		}
+		return s.Weights()
+	}
+	serve(time.Minute, 1)
+	if weights, seasoned := serve(20*time.Second, 100); weights[0] > 1.2 || seasoned {
+		t.Errorf("a hot spell gave the weight %.2f (seasoned: %t)", weights[0], seasoned)
+	}
+	if weights, seasoned := serve(loadMemory, 100); weights[0] < 3 || !seasoned {
+		t.Errorf("lasting heat gave the weight %.2f (seasoned: %t)", weights[0], seasoned)
+	}
+	sizes[1] = 1 << 30
+	if weights, _ := serve(time.Second, 100); weights[1] < 3*weights[2] {
+		t.Errorf("a large shard weighs %.2f, and an empty one %.2f", weights[1], weights[2])
+	}
+}
