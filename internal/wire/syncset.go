@@ -13,7 +13,8 @@ type Append struct {
 	Attempt Attempt
 	Prev    shard.Point
 	Commit  shard.Position
-	Round   shard.Instant // If not zero, the receiver answers at once.
+	Offered shard.Position // Up to here, an entry commits once both secondaries have it (S12).
+	Round   shard.Instant  // If not zero, the receiver answers at once.
 	Entries []shard.Entry
 }
 
@@ -23,6 +24,7 @@ func (m *Append) walk(c *codec) {
 	number(c, &m.Attempt)
 	c.point(&m.Prev)
 	number(c, &m.Commit)
+	number(c, &m.Offered)
 	number(c, &m.Round)
 	c.entries(&m.Entries)
 }
@@ -45,6 +47,18 @@ func (m *Ack) walk(c *codec) {
 	c.point(&m.Synced)
 	number(c, &m.Round)
 	c.flag(&m.Backlogged)
+}
+
+// Stored tells the other secondary how far the sender has fsynced the log of
+// Epoch's primary, which it accepts (S12).
+type Stored struct {
+	Epoch    shard.Epoch
+	Position shard.Position
+}
+
+func (m *Stored) walk(c *codec) {
+	number(c, &m.Epoch)
+	number(c, &m.Position)
 }
 
 // Reject refuses an Append, for its epoch or because its Prev does not match.
