@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -92,18 +91,15 @@ func (l *Layout) RanksAbove(id shard.ID, parent, child shard.NodeID) bool {
 // secondary that gets the stream there soonest comes first, and the primary
 // last (T1).
 func (l *Layout) Sources(members []shard.NodeID, node shard.NodeID) []shard.NodeID {
-	d, from, to := l.Distances, l.RegionOf(members[0]), l.RegionOf(node)
-	// A secondary commits when the entry has come to it by way of every member (S12).
-	arrival := func(secondary shard.NodeID) (at time.Duration) {
-		via := l.RegionOf(secondary)
-		for _, m := range members[1:] {
-			at = max(at, d.Between(from, l.RegionOf(m))+d.Between(l.RegionOf(m), via))
-		}
-		return at + d.Between(via, to)
-	}
+	from, to := l.RegionOf(members[0]), l.RegionOf(node)
 	sources := slices.Clone(members[1:])
 	slices.SortStableFunc(sources, func(a, b shard.NodeID) int {
-		return cmp.Or(cmp.Compare(arrival(a), arrival(b)), cmp.Compare(d.Between(l.RegionOf(a), to), d.Between(l.RegionOf(b), to)))
+		viaA, viaB := l.RegionOf(a), l.RegionOf(b)
+		d := l.Distances
+		return cmp.Or(
+			cmp.Compare(d.Between(from, viaA)+d.Between(viaA, to), d.Between(from, viaB)+d.Between(viaB, to)),
+			cmp.Compare(d.Between(viaA, to), d.Between(viaB, to)),
+		)
 	})
 	return slices.DeleteFunc(append(sources, members[0]), func(n shard.NodeID) bool { return n == node })
 }

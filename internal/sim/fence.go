@@ -10,8 +10,7 @@ import (
 // a broken one can show here long before it loses a write.
 type fence struct {
 	seen   shard.Epoch
-	raised shard.Epoch                    // Seen before this step, whose earlier inputs may be answered yet.
-	offers map[shard.Epoch]shard.Position // The furthest that each epoch's primary has offered (S12).
+	raised shard.Epoch // Seen before this step, whose earlier inputs may be answered yet.
 }
 
 // hear notes the epochs in a frame from the live lane, which carries the sync set's.
@@ -24,19 +23,12 @@ func (p *process) hear(frame []byte) {
 		switch m := m.(type) {
 		case *wire.Append:
 			if m.To == p.core.Self().Boot {
-				p.fences[id].note(m)
+				p.fences[id].see(m.Epoch)
 			}
 		case *wire.Reject:
 			p.fences[id].see(m.Highest)
 		}
 	}
-}
-
-func (f *fence) note(m *wire.Append) {
-	if f.see(m.Epoch); f.offers == nil {
-		f.offers = make(map[shard.Epoch]shard.Position)
-	}
-	f.offers[m.Epoch] = max(f.offers[m.Epoch], m.Offered)
 }
 
 func (f *fence) see(epoch shard.Epoch) { f.seen = max(f.seen, epoch) }
@@ -63,8 +55,6 @@ func (p *process) checkFences(frame []byte) {
 			p.checkFence(id, m.Epoch, "sent an append")
 		case *wire.Ack:
 			p.checkFence(id, m.Epoch, "acknowledged")
-		case *wire.Stored:
-			p.checkFence(id, m.Epoch, "told its sibling what it has stored")
 		}
 	}
 }

@@ -88,8 +88,8 @@ func (t *truth) committed(n *node, entries []shard.Entry) {
 	if t.isCommitted(last.Point) || t.promoted(n, last.Position) {
 		return
 	}
-	if t.authors[last.Point] != n.process.core.Self() && !t.wasOffered(n, last.Point) {
-		c.failf("S2: %s decided that %s of shard %d is committed, and neither wrote it nor was offered it", n.ID, describePoint(last.Point), t.id)
+	if t.authors[last.Point] != n.process.core.Self() {
+		c.failf("S2: %s decided that %s of shard %d is committed, and did not write it", n.ID, describePoint(last.Point), t.id)
 	}
 	for _, e := range entries {
 		if t.isCommitted(e.Point) {
@@ -109,18 +109,6 @@ func (t *truth) committed(n *node, entries []shard.Entry) {
 	c.logf("%s shard %d: commits %s", n.ID, t.id, describePoint(last.Point))
 	t.timeline = append(t.timeline, commit{c.now, last.Position})
 	t.checkMembers()
-}
-
-// wasOffered reports that an entry's author has let a node, as a secondary in one of
-// the author's epochs, commit it (S12).
-func (t *truth) wasOffered(n *node, p shard.Point) bool {
-	for epoch, position := range n.process.fences[t.id].offers {
-		config := t.cluster.store.configAt(t.id, epoch)
-		if position >= p.Position && config.Primary() == t.authors[p] && config.Has(n.process.core.Self()) && epoch >= n.process.fences[t.id].raised {
-			return true
-		}
-	}
-	return false
 }
 
 // rebased starts a generation from whatever the promoted copy held.

@@ -15,8 +15,6 @@ type leader struct {
 	matched shard.Point   // How far the two logs are known to agree.
 	round   shard.Instant // The last that it sent, on its clock.
 	heardAt shard.Instant
-	// What it has offered, and what the other secondary has of its log (S12).
-	offered, siblingHas shard.Position
 }
 
 // onAppend is rule S3.
@@ -55,8 +53,6 @@ func (s *Set) onAppend(from *peer.Peer, m *wire.Append) {
 		s.leader.matched = matched
 		s.sync(matched)
 	}
-	s.leader.offered = max(s.leader.offered, m.Offered)
-	s.commitShared()
 	if m.Round != 0 {
 		s.leader.round = max(s.leader.round, m.Round)
 		s.acknowledge()
@@ -76,8 +72,8 @@ func (s *Set) acknowledge() {
 	}
 	ack := &s.node.ack
 	*ack = wire.Ack{Epoch: l.epoch, Known: c.Config().Epoch, Round: l.round, Backlogged: s.node.backlogged}
-	if c.Holds(s.disk.vouched) {
-		ack.Synced = s.disk.vouched
+	if c.Holds(s.disk.synced) {
+		ack.Synced = s.disk.synced
 	}
 	s.vouchedAt = s.host.Now
 	l.peer.Send(wire.Live, c.ID, ack)

@@ -34,7 +34,6 @@ type Node struct {
 	scratch mutate.Scratch
 	append  wire.Append
 	ack     wire.Ack
-	stored  wire.Stored
 
 	spareExpiries, spareLoads int // Left in this tick.
 	lookedUp                  int // Bytes of values read in this tick. A long step would look like a death.

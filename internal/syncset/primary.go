@@ -19,7 +19,6 @@ type primary struct {
 	others   []*other
 	batches  []batch // Sent to the disk and the others, and not yet committed.
 	flushed  shard.Position
-	offered  shard.Position // What the secondaries may commit between them (S12).
 	ownDisk  progress
 	roundDue bool
 	roundEnd shard.Instant // Of the last round that it ended.
@@ -61,7 +60,6 @@ type other struct {
 	goal     shard.Position // What an invited joiner must reach to be counted.
 	sent     shard.Point
 	told     shard.Position // The commit position last sent.
-	offered  shard.Position // The offer last sent.
 	attempt  wire.Attempt
 	round    shard.Instant // The last that it answered.
 	heardAt  shard.Instant
@@ -143,7 +141,6 @@ func (p *primary) flush() {
 		p.batches = append(p.batches, batch{end: last.Position, at: p.host.Now})
 		p.sync(last)
 	}
-	p.offer()
 	var round shard.Instant
 	if p.roundDue {
 		round, p.roundDue = p.host.Now, false
@@ -161,7 +158,7 @@ func (p *primary) flush() {
 func (p *primary) send(o *other, round shard.Instant) {
 	c := p.copy
 	last, commit := p.flushed, c.Committed().Position
-	for (o.sent.Position < last || o.told < commit || o.offered < p.offered || round != 0) && o.peer.Backlog(wire.Live) < maxBacklogBytes {
+	for (o.sent.Position < last || o.told < commit || round != 0) && o.peer.Backlog(wire.Live) < maxBacklogBytes {
 		entries, ok := c.Read(o.sent.Position+1, last, maxAppendBytes)
 		if !ok {
 			o.sent = c.Last() // Its rejection will say what it needs.
@@ -169,13 +166,13 @@ func (p *primary) send(o *other, round shard.Instant) {
 		}
 		p.node.append = wire.Append{
 			To: o.Boot, Epoch: c.Config().Epoch, Attempt: o.attempt,
-			Prev: o.sent, Commit: commit, Offered: p.offered, Round: round, Entries: entries,
+			Prev: o.sent, Commit: commit, Round: round, Entries: entries,
 		}
 		o.peer.Send(wire.Live, c.ID, &p.node.append)
 		if len(entries) > 0 {
 			o.sent = entries[len(entries)-1].Point
 		}
-		o.told, o.offered, round = commit, p.offered, 0
+		o.told, round = commit, 0
 	}
 }
 
@@ -228,7 +225,6 @@ func (p *primary) onReject(from *peer.Peer, m *wire.Reject) {
 
 func (p *primary) onSynced() {
 	p.advance(&p.ownDisk, p.disk.synced.Position, 0)
-	p.copy.Touch() // It has more to offer.
 	p.commit()
 }
 
@@ -265,7 +261,7 @@ func (p *primary) prove() {
 			at = min(at, o.round)
 		}
 	}
-	if at > p.copy.Proven() && p.started() && !p.joinerLacksOffer() {
+	if at > p.copy.Proven() && p.started() {
 		p.roundEnd = at
 		p.copy.Prove(freshness.Proof{At: at, Point: p.copy.Committed()})
 	}

@@ -98,9 +98,9 @@ func (p *primary) reviewJoiner(o *other) bool {
 }
 
 // ready reports that a joiner may be proposed: commits wait for it, and it has
-// fsynced everything committed or offered, and the start entry (S5, S12). No proof has passed it by (S11).
+// fsynced everything committed and the start entry (S5). No proof has passed it by (S11).
 func (p *primary) ready(o *other) bool {
-	return o.standing >= counted && o.round >= p.roundEnd && o.synced >= max(p.copy.Committed().Position, p.offered, p.start.Position)
+	return o.standing >= counted && o.round >= p.roundEnd && o.synced >= max(p.copy.Committed().Position, p.start.Position)
 }
 
 // needless reports that a full, sound set has no use for a joiner. It was invited

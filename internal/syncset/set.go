@@ -144,8 +144,6 @@ func (s *Set) Handle(from *peer.Peer, m wire.Message) bool {
 		if s.Leads() {
 			s.primary.onAck(from, m)
 		}
-	case *wire.Stored:
-		s.onStored(from, m)
 	case *wire.Reject:
 		if s.copy.See(m.Highest); s.Leads() {
 			s.primary.onReject(from, m)
@@ -233,10 +231,7 @@ func (s *Set) Describe(status *wire.CopyStatus) {
 
 // disk tracks how far a log is durable, along one primary's line.
 type disk struct {
-	synced shard.Point
-	// vouched is the furthest that was synced under this primary, in any of its epochs.
-	// The answer to a round must not fall short of what a shared commit rested on (S12).
-	vouched shard.Point
+	synced  shard.Point
 	waiting []unsynced
 	listed  bool // In Node.syncing.
 }
@@ -259,9 +254,6 @@ func (s *Set) sync(p shard.Point) {
 // follow changes whose line the log is on. What was synced of the last line may
 // be cut now, so it no longer counts.
 func (s *Set) follow(l leader) {
-	if l.peer == nil || l.peer != s.leader.peer || l.boot != s.leader.boot || !s.copy.Holds(s.disk.vouched) {
-		s.disk.vouched = shard.Point{}
-	}
 	s.leader = l
 	s.disk.synced, s.disk.waiting = shard.Point{}, nil
 }
@@ -278,11 +270,6 @@ func (s *Set) onSynced(mark replica.Mark) {
 	case s.Leads():
 		s.primary.onSynced()
 	case s.leader.peer != nil:
-		if d := &s.disk; d.synced.Position >= d.vouched.Position || !s.copy.Holds(d.vouched) {
-			d.vouched = d.synced
-		}
-		s.tellSibling()
 		s.acknowledge()
-		s.commitShared()
 	}
 }

@@ -19,7 +19,6 @@ var constructors = []func() slab{
 	blank[Append], blank[Ack], blank[Reject], blank[Reinstall], blank[Suspect], blank[Opinion],
 	blank[Handover], blank[Inquiry], blank[Report],
 	blank[Attach], blank[Detach], blank[Decline], blank[Feed], blank[Probe], blank[Offer],
-	blank[Stored],
 }
 
 var kinds = func() map[reflect.Type]kind {

@@ -13,8 +13,7 @@ type Append struct {
 	Attempt Attempt
 	Prev    shard.Point
 	Commit  shard.Position
-	Offered shard.Position // Up to here, an entry commits once both secondaries have it (S12).
-	Round   shard.Instant  // If not zero, the receiver answers at once.
+	Round   shard.Instant // If not zero, the receiver answers at once.
 	Entries []shard.Entry
 }
 
@@ -24,7 +23,6 @@ func (m *Append) walk(c *codec) {
 	number(c, &m.Attempt)
 	c.point(&m.Prev)
 	number(c, &m.Commit)
-	number(c, &m.Offered)
 	number(c, &m.Round)
 	c.entries(&m.Entries)
 }
@@ -47,18 +45,6 @@ func (m *Ack) walk(c *codec) {
 	c.point(&m.Synced)
 	number(c, &m.Round)
 	c.flag(&m.Backlogged)
-}
-
-// Stored tells the other secondary how far the sender has fsynced the log of
-// Epoch's primary, which it accepts (S12).
-type Stored struct {
-	Epoch    shard.Epoch
-	Position shard.Position
-}
-
-func (m *Stored) walk(c *codec) {
-	number(c, &m.Epoch)
-	number(c, &m.Position)
 }
 
 // Reject refuses an Append, for its epoch or because its Prev does not match.
