@@ -53,6 +53,7 @@ type Core struct {
 	tickAt  shard.Instant
 	reread  reread
 	scratch scratch
+	feeder  feeder
 	floor   shard.Epoch // See Seal.
 
 	kept     []shard.ID // By the layout, in order.
@@ -100,6 +101,9 @@ func (c *Core) Deliver(from shard.NodeID, frame []byte) error {
 	if d.Reset(frame); d.Err() == nil {
 		p.Heard(d.From)
 	}
+	if p == c.feeder.parent {
+		c.feeder.frames++
+	}
 	leaving := p.Leaving
 	for s.messages = d.Batch(s.messages, maxWarmMessages); len(s.messages) > 0; s.messages = d.Batch(s.messages, maxWarmMessages) {
 		c.warmUnits(s.messages)
@@ -117,6 +121,7 @@ func (c *Core) Deliver(from shard.NodeID, frame []byte) error {
 }
 
 func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
+	c.feeder.note(a.Message)
 	switch m := a.Message.(type) {
 	case *wire.Ping:
 		from.OnPing(m)

@@ -92,6 +92,7 @@ func (c *Core) tick() {
 		u.branch.Tick()
 	}
 	c.trees.Tick()
+	c.feeder.tick(c.units)
 	c.rereadConfigs()
 	c.askForRelease()
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -23,6 +24,7 @@ var errGoodbye = errors.New("the peer said goodbye")
 type inLane struct {
 	mesh *Mesh
 	from shard.NodeID
+	sole atomic.Pointer[intake] // Within a region, where a lane has one connection.
 
 	// mu is held across Deliver, which keeps the order between connections, and
 	// between one session and the next.
@@ -58,12 +60,12 @@ func (m *Mesh) servePeer(c *Conn, h Hello) {
 	for lane := range p.out {
 		p.out[lane].peerIsUp()
 	}
-	for err == nil {
-		for h.Lane != wire.Control && m.faults.UnreadLive() && m.ctx.Err() == nil {
-			time.Sleep(faultPoll)
-		}
-		err = l.receive(id, c)
+	in := newIntake(l, h.Lane, id, c)
+	if in.socket != nil && !m.isFar(h.Region) {
+		l.sole.Store(in)
+		defer l.sole.CompareAndSwap(in, nil)
 	}
+	err = in.run()
 	if !l.leave(id) {
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -73,6 +74,8 @@ type Mesh struct {
 
 	handshakes slots
 	accepted   map[Kind]slots
+
+	hushed atomic.Pointer[intake]
 
 	mu    sync.RWMutex
 	peers map[shard.NodeID]*peer

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"os"
 	"sync"
 )
 
@@ -125,7 +124,7 @@ type records struct {
 
 func (r *records) Read(p []byte) (n int, err error) {
 	if r.in == nil && r.atHandOnly {
-		return 0, os.ErrDeadlineExceeded // The one error after which tls.Conn can go on.
+		return 0, errNothingYet
 	}
 	if r.in == nil {
 		if r.in, err = r.readMore(nil); err != nil {

@@ -20,7 +20,14 @@ type socket struct {
 	// fields, so that a frame allocates nothing.
 	reading, writing transfer
 	onRead, onWrite  func(fd uintptr) bool
+
+	// Once borrowed, reads use fd, which their caller keeps open, and never wait.
+	borrowed bool
+	fd       uintptr
 }
+
+// errNothingYet is the one error after which tls.Conn can go on reading.
+var errNothingYet = os.ErrDeadlineExceeded
 
 type transfer struct {
 	buf []byte
@@ -43,6 +50,22 @@ func newSocket(nc net.Conn) *socket {
 	}
 	s.instant, _ = nc.(tryWriter)
 	return s
+}
+
+// bottom returns the socket that makes s's system calls, or nil if there is none.
+func (s *socket) bottom() *socket {
+	if secure, ok := s.Conn.(*secureConn); ok {
+		s = secure.records.socket
+	}
+	if s.raw == nil {
+		return nil
+	}
+	return s
+}
+
+// wakeAt sets how many bytes must wait before the socket counts as readable.
+func (s *socket) wakeAt(bytes int) {
+	_ = s.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) })
 }
 
 // tryWrite writes what it can at once. The rest of p must follow by Write.
@@ -79,7 +102,12 @@ func (s *socket) readMore(buf []byte) ([]byte, error) {
 		return s.readLayered(buf)
 	}
 	s.reading = transfer{buf: buf}
-	err := s.raw.Read(s.onRead)
+	var err error
+	if !s.borrowed {
+		err = s.raw.Read(s.onRead)
+	} else if !s.readReady(s.fd) {
+		err = errNothingYet
+	}
 	if buf, s.reading.buf = s.reading.buf, nil; err == nil {
 		err = s.reading.err
 	}

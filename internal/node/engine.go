@@ -21,6 +21,8 @@ type engine struct {
 	mu       sync.Mutex
 	core     *core.Core // Nil before the start and after the stop.
 	fail     func(error)
+	hush     *hush
+	feeder   shard.NodeID // As last told to hush.
 	timer    *time.Timer
 	wakeAt   shard.Instant
 	answered []*client // Those that got answers to writes in this step.
@@ -31,7 +33,10 @@ type engine struct {
 // start ends a new core's first step. The caller has locked the engine.
 func (e *engine) start(fail func(error), c *core.Core) {
 	e.core, e.fail = c, fail
-	e.timer = time.AfterFunc(time.Hour, func() { e.step(func(*core.Core) { e.wakeAt = 0 }) })
+	e.timer = time.AfterFunc(time.Hour, func() {
+		e.hush.mesh.Pull()
+		e.step(func(*core.Core) { e.wakeAt = 0 })
+	})
 	e.finish(clock.Now())
 	e.takeMarks()
 }
@@ -89,15 +94,27 @@ func (e *engine) answerCrowds() {
 	}
 }
 
+// rest arranges the node's sleep until its next step.
+func (e *engine) rest(until, now shard.Instant) {
+	// The feeder is told again with each tick, since its connection may be a new one.
+	if feeder := e.core.Feeder(); feeder != e.feeder || feeder != "" && until != e.wakeAt {
+		e.feeder = feeder
+		e.hush.follow(feeder)
+	}
+	if until != e.wakeAt {
+		e.wakeAt = until
+		e.timer.Reset(until.Sub(now))
+	}
+}
+
 // finish ends a step, and unlocks the engine.
 func (e *engine) finish(now shard.Instant) {
 	next, err := e.core.End()
 	if err != nil {
 		e.core = nil
 		e.fail(err)
-	} else if next != e.wakeAt {
-		e.wakeAt = next
-		e.timer.Reset(next.Sub(now))
+	} else {
+		e.rest(next, now)
 	}
 	answered := e.answered
 	e.answered = nil

@@ -201,6 +201,7 @@ func (n *node) serve(boot shard.BootID) {
 		WAN:    n.wan, Faults: networkFaults(n.faults), Logger: n.Logger,
 		Credentials: n.credentials, MaxClients: n.maxClients(),
 	})
+	n.reads.hush.mesh, n.engine.hush = n.mesh, &n.reads.hush
 	n.engine.start(n.fail, core.New(core.Options{
 		World: replica.World{
 			Log: n.log, State: markedState{loggedState{n.state, n.log}, &n.trails, n.reads.gates}, Boots: n.folder, Network: n.mesh,

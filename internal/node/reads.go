@@ -36,6 +36,7 @@ type reads struct {
 	served  atomic.Uint64
 	refused atomic.Uint64
 	meter   *meter.Meter
+	hush    hush
 
 	fetchers chan *fetcher // Those that are free.
 }
@@ -53,7 +54,7 @@ type gate struct {
 
 func (r *reads) init(n *node, shards int) {
 	r.node, r.gates, r.meter = n, make([]gate, shards), meter.New(shards)
-	r.fetchers = newFetchers()
+	r.fetchers, r.hush.waiting = newFetchers(), &r.waiting
 }
 
 // Readable implements replica.Observer.
@@ -97,6 +98,7 @@ func boundOf(req *wire.Request, arrival shard.Instant) freshness.Bound {
 // TryRead answers a Get or Scan if the read rule allows it now. The answer's
 // bytes are in arena, which it resets.
 func (r *reads) TryRead(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
+	r.hush.pull(arrival)
 	if r.gates[req.Shard].judge(boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) {
 		return false
 	}
@@ -137,14 +139,21 @@ func (r *reads) Read(ctx context.Context, req *wire.Request, arrival shard.Insta
 
 // enter takes a place among the waiting reads, if there is one.
 func (r *reads) enter() bool {
-	if r.waiting.Add(1) > maxWaitingReads {
+	switch waiting := r.waiting.Add(1); {
+	case waiting > maxWaitingReads:
 		r.leave()
 		return false
+	case waiting == 1:
+		r.hush.review()
 	}
 	return true
 }
 
-func (r *reads) leave() { r.waiting.Add(-1) }
+func (r *reads) leave() {
+	if r.waiting.Add(-1) == 0 {
+		r.hush.review()
+	}
+}
 
 func (r *reads) overloaded() *wire.Refusal {
 	return wire.Refuse(wire.Overloaded, "too many reads wait on %s", r.node.ID)

@@ -17,6 +17,11 @@ type leader struct {
 	heardAt shard.Instant
 }
 
+// Joining reports that a primary has lately sent this copy entries or a round.
+func (s *Set) Joining() bool {
+	return s.leader.peer != nil && s.host.Now.Sub(s.leader.heardAt) < shardPatience
+}
+
 // onAppend is rule S3.
 func (s *Set) onAppend(from *peer.Peer, m *wire.Append) {
 	c := s.copy
