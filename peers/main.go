@@ -86,7 +86,7 @@ func parse(args []string, usage io.Writer) (options, error) {
 	f.IntVar(&o.NATSKeys, "nats-keys", bench.SliceKeys/10, "the most keys that NATS gets in slice and peak, since its mirrors take minutes to fill")
 	f.Float64Var(&o.Scale, "scale", 1, "the multiple of the slice's load, and where peak starts its search")
 	f.IntVar(&o.Followers, "followers", bench.SliceNodes-syncCopies, "followers in slice and peak; reads fall in proportion")
-	f.DurationVar(&o.Coalesce, "coalesce", clientHold, "how long a peer's busy connection gathers requests in slice and peak")
+	f.DurationVar(&o.Coalesce, "coalesce", clientHold, "the least time that a peer's busy connection gathers requests in slice and peak")
 	f.Var(&o.ServerCPUs, "cpus", "the servers' cores, such as 0-15 (default: the first half, 16 at most)")
 	f.Var(&o.GeneratorCPUs, "generator-cpus", "the generator's cores (default: all others)")
 	f.IntVar(&o.basePort, "base-port", 28500, fmt.Sprintf("the first of %d loopback ports", portsUsed))

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/pace"
 )
 
 const maxPacedBytes = 64 << 20
@@ -24,14 +26,17 @@ func (p *pacer) wait() {
 }
 
 // pacedConn gives a peer's client the coalescing of Cascade's: Write never blocks,
-// and what was written during a gap leaves in one system call.
+// and what was written during a gap leaves in one system call. As there, a slow
+// round trip lengthens the gap.
 type pacedConn struct {
 	net.Conn
 	wake   chan struct{}
 	cancel context.CancelFunc
 
-	mu     sync.Mutex
-	queued []byte
+	mu       sync.Mutex
+	queued   []byte
+	trip     pace.Trip
+	owedFrom time.Time // The first write since the server was last heard.
 }
 
 func dialPaced(addr string, gap time.Duration) (*pacedConn, error) {
@@ -41,7 +46,7 @@ func dialPaced(addr string, gap time.Duration) (*pacedConn, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &pacedConn{Conn: conn, wake: make(chan struct{}, 1), cancel: cancel}
-	go c.flush(ctx, pacer{gap: gap})
+	go c.flush(ctx, gap)
 	return c, nil
 }
 
@@ -58,6 +63,17 @@ func (c *pacedConn) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
+func (c *pacedConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.owedFrom.IsZero() {
+		c.trip.Observe(time.Since(c.owedFrom))
+		c.owedFrom = time.Time{}
+	}
+	return n, err
+}
+
 // SetWriteDeadline does nothing, since Write does not block.
 func (c *pacedConn) SetWriteDeadline(time.Time) error { return nil }
 
@@ -66,18 +82,25 @@ func (c *pacedConn) Close() error {
 	return c.Conn.Close()
 }
 
-func (c *pacedConn) flush(ctx context.Context, pace pacer) {
+func (c *pacedConn) flush(ctx context.Context, least time.Duration) {
 	defer c.Close()
 	var batch []byte
+	spacing := pacer{gap: least}
 	for {
 		select {
 		case <-c.wake:
 		case <-ctx.Done():
 			return
 		}
-		pace.wait()
+		spacing.wait()
 		c.mu.Lock()
 		batch, c.queued = c.queued, batch[:0]
+		if c.owedFrom.IsZero() {
+			c.owedFrom = spacing.last
+		}
+		if least > 0 {
+			spacing.gap = max(least, c.trip.FrameGap())
+		}
 		c.mu.Unlock()
 		if _, err := c.Conn.Write(batch); err != nil {
 			return
