@@ -68,13 +68,17 @@ func (b *Branch) slack() time.Duration {
 	return b.parent.peer.Slack()
 }
 
+// idleInterval is the time between probes that are in no hurry. Offers count for longer
+// by the same slack.
+func (b *Branch) idleInterval() time.Duration { return max(idleProbeEvery, b.host.Peers.Slack()/2) }
+
 // probeInterval is short at first, and longer once a fault has lasted or if
 // processor time is short.
 func (b *Branch) probeInterval() time.Duration {
-	if b.host.Now.Sub(b.doubt.since) > exploreAfter || b.slack() > idleProbeEvery {
-		return idleProbeEvery
+	if b.host.Now.Sub(b.doubt.since) > exploreAfter {
+		return b.idleInterval()
 	}
-	return probeEvery
+	return max(probeEvery, b.slack()/2)
 }
 
 func (b *Branch) parentGone() bool { return b.parent.peer.Down() || b.parent.peer.Leaving }
@@ -228,7 +232,7 @@ func (b *Branch) explore() {
 	}
 	var better *candidate
 	for _, cand := range b.candidates {
-		b.probe(cand, idleProbeEvery)
+		b.probe(cand, b.idleInterval())
 		if better == nil && cand != b.parent && b.usable(cand) && cand.offer.Proven.Sub(floor) > 2*staleAfter {
 			better = cand
 		}
