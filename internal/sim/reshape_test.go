@@ -9,6 +9,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/syncset"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 func TestReshaping(t *testing.T) { runRandom(t, Reshaping) }
@@ -113,5 +114,35 @@ func TestNodeThatKeepsFailingDoesNotReturn(t *testing.T) {
 	}
 	if takeovers := c.summary(0).Events[replica.TookOver]; takeovers != 1 {
 		t.Errorf("there were %d takeovers", takeovers)
+	}
+}
+
+// A joiner frees its copy while its answers are still on their way to the primary (S11).
+func TestLateAnswerDoesNotSeatAFreedCopy(t *testing.T) {
+	t.Parallel()
+	for seed := Seed(1); seed <= 8; seed++ {
+		c, err := newCluster(seed, shape{nodes: 4}, traceOutput(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.advance(3 * time.Second)
+		primary, joiner := c.byID["a"], c.byID["f1"]
+		answers, appends := c.network.link(joiner, primary), c.network.link(primary, joiner)
+		answers.held[wire.Live] = true
+		c.byID["c"].kill()
+		c.advance(100 * time.Millisecond)
+		appends.dropped = []string{"Append"}
+		without, _ := c.layout.Edit(func(l *placement.Layout) error {
+			l.Groups[0].Nodes = []shard.NodeID{"a", "b"}
+			return nil
+		})
+		joiner.process.input(func() { joiner.process.take(without) })
+		if !c.await(800*time.Millisecond, time.Millisecond, func() bool { return len(joiner.disk.stored()) == 0 }) {
+			t.Fatalf("seed %d: the copy was not freed", seed)
+		}
+		c.network.heal(answers)
+		if c.advance(time.Second); c.err != nil {
+			t.Fatalf("seed %d: %v", seed, c.err)
+		}
 	}
 }

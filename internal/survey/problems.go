@@ -65,8 +65,9 @@ func (s *Survey) Problems() []Problem {
 	for _, node := range s.Layout.Nodes {
 		s.examineNode(f, node.ID, node.Addr)
 	}
+	spread := slices.ContainsFunc(s.Layout.Nodes, func(n placement.Node) bool { return n.Region != s.Layout.Nodes[0].Region })
 	for id := range shard.ID(s.Layout.Shards()) {
-		s.examineSyncSet(f, id)
+		s.examineSyncSet(f, id, spread)
 		s.examineCopies(f, id)
 	}
 	slices.SortStableFunc(f.problems, func(a, b Problem) int { return cmp.Compare(a.Severity, b.Severity) })
@@ -104,7 +105,8 @@ func (s *Survey) examineNode(f *findings, node shard.NodeID, addr string) {
 	}
 }
 
-func (s *Survey) examineSyncSet(f *findings, id shard.ID) {
+// examineSyncSet is told whether the cluster has several regions.
+func (s *Survey) examineSyncSet(f *findings, id shard.ID, spread bool) {
 	config := s.Config(id)
 	regions := s.regionsOf(shard.Nodes(config.Members))
 	switch {
@@ -117,9 +119,9 @@ func (s *Survey) examineSyncSet(f *findings, id shard.ID) {
 		f.add(finding{Warning, fmt.Sprintf("the sync set has %d of %d members", len(config.Members), shard.FullSet),
 			"The primary recruits a healthy follower on another host. If this lasts, restart or add a node."}, "", id)
 	}
-	if len(regions) == 1 && !s.Layout.LocalSync && len(s.regionsOf(s.Layout.Holders(id))) > 1 {
+	if len(regions) == 1 && !s.Layout.LocalSync && spread {
 		f.add(finding{Warning, fmt.Sprintf("the sync set is all in region %s, so losing it could lose writes", regions[0]),
-			"Restore the nodes or links of another region."}, "", id)
+			"Restore the nodes or links of another region, or add nodes there."}, "", id)
 	}
 }
 
