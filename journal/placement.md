@@ -27,7 +27,4 @@ gives every group the same first host, which would lead them all.
 on 300 hosts in six regions, with 4,096 shards, takes 12 ms. In it every group has 10 or 11 nodes in each
 region, no two on one host, and no host has more than three seats and heads together.
 
-## Limits
-
-Later nodes never form a new group, and shards never move between groups. Every node reads the whole
-layout, which grows with the fleet: 472 KB of JSON at that size, stored as 36 KB.
+[Moving shards](moving-shards.md) covers what happens after the first plan.

@@ -1,0 +1,70 @@
+# Moving shards: the planner states, primaries act, and a node frees a copy only on a proof
+
+## Problem
+
+Shards must move between groups under load, with three members throughout, while the planner, the store or any node
+may die and layouts reach nodes seconds apart. The one step that cannot be undone is freeing a copy.
+
+## When may a node free a copy?
+
+"When the layout no longer lists it" loses data. A primary on an older layout can recruit that node after the planner
+has looked, and an acknowledgement can arrive after the copy is gone. The node is then a verified member with an empty log.
+
+| Option | Verdict |
+|---|---|
+| Draw a new boot before freeing | Safe, but it ends the node's roles in every other shard, for each move. |
+| Make each swap conditional on the layout's version | Keeps members among the holders in the store. But a node that is slow to take layouts can be recruited under version 7 and then obey version 6. |
+| Wait a while after the move | A promise would rest on time. |
+| **Free on a proof that is newer than the copy's last acknowledgement (S11)** | Chosen. A round waits for every member and counted joiner, so such a proof shows that the primary waits for no run of this node. It needs no new message, since an offer carries the proof, and nothing from the planner. |
+
+Only the last was built. It has one hole, a joiner whose old answer is still on its way. So a primary proposes a joiner
+only if its last answer is to a round as new as the newest proof, and takes its position from that answer alone.
+
+Because safety does not rest on the planner, a quarter of the simulator's reshaping runs give it false reports: every
+copy serves, and every sync set is as planned. Breaking the rule on purpose loses a committed entry at seed 5 if a node
+frees whenever the layout says so, and at seed 8 if it also checks that its config does not list it. Without the joiner's
+clause, 659 seeds found nothing, so a scripted test covers that.
+
+The log is emptied and synced before the state. In the other order, a crash between the two would look like damage.
+
+## Other choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where do orders and stages live? | In the layout, so a planner has no memory, `status` needs no store, and a rebuilt store keeps them. | Keys of their own: a second thing to rebuild and keep in step. |
+| How does the planner learn of progress? | It asks the nodes, about 100 a second. | Reports through etcd: as many consensus writes, on the failover path's store. |
+| The tree during a move | One for each group. | One heap over both: every new node would change its parent when the move ends. |
+| Telling 3,000 nodes | The store holds the last change beside the layout. Adding a 48th group took 46 layouts, and a step of its moves was at most 629 bytes. Applying one takes 0.15 ms. A node saves only those that concern it. | The whole layout: 472 KB to parse and fsync on every node, for each step. |
+| What does a drain leave? | Nothing. | A hidden follower, which makes undoing free. But the node would not be empty, and a restart needs no drain. |
+
+`go test ./internal/placement -run - -bench 'Grow|Apply|Rest' -cpu 2` gives those figures, and 10 ms for a planner's round at
+that size, which it makes once a second at rest.
+
+## What doubling costs
+
+`BenchmarkDoubling` in `internal/bench/drill`, from 21 nodes to 42 on 18 cores, with other work on the machine and its
+disk. One run each. Figures are p99 in ms, before and during the moves.
+
+| Build | Disk | Reads | Writes | Failed |
+|---|---|---|---|---|
+| Unpaced; clients learn of a move when refused | real | 1.21, 2.92 | 11.9, 17.0 | 0 |
+| Clients also ask every second | memory | 1.22, 1.95 | 3.93, 6.33 | 0 |
+| Paced at 16 MiB/s | memory | 1.18, 1.30 | 3.83, 5.49 | 79 |
+| Arriving copies are not counted as lagging | real | 1.22, 1.41 | 4.25, 7.21 | 0 |
+| Paced at 8 MiB/s | real | 1.21, 1.30 | 4.42, 6.23 | 0 |
+
+From 9 nodes, the first build gave 1.16, 1.25 and 4.44, 7.56, and the fourth 1.14, 1.22 and 6.62, 6.30.
+
+Asking every second cut the slowest read from 246 to 63 ms: before, all of a shard's readers were refused at once. The 79
+failures were a surprise. Paced copies lag on purpose, they were most of the shard's followers, and so the primary shed writes.
+
+## Wrong guesses
+
+- That a weighted mean over 10 minutes is calm enough. On real machines it moved a shard after a hot spell of 20 s, five
+  after a change of planner, and about ten while a region was cut off. Samples are now capped, a new planner moves only
+  toward fewer shards, and nothing starts while a tenth of the nodes are silent.
+- That a group that is short of hosts can always close. If every group is, each waits for another. A model found this, and
+  the simulator found its twin: a member from outside the group stayed for ever if the planned one was drained.
+- The simulator's operator accepted a loss while the old primary was only frozen. On waking, that primary confirmed a write
+  of the abandoned generation, from acknowledgements in its socket. This is what `--members-stopped` rules out, so in
+  reshaping runs the operator now stops such a primary first.
