@@ -46,7 +46,8 @@ type call struct {
 	value       digest // What a write stores in items[0], or zero.
 	conditional bool
 	sampled     bool                 // A write whose lag is measured.
-	then        func(*wire.Response) // Further checks of an answer. May be nil.
+	then        func(*wire.Response) // Further checks of a write's answer. May be nil.
+	paged       *murmur              // Checks a scan's.
 }
 
 var calls = sync.Pool{New: func() any { return new(call) }}
@@ -60,6 +61,9 @@ type source struct {
 	only []slot        // The keys to draw from, if not all.
 	keys [][]byte
 	req  wire.Request
+	// The calls of the multi-get that is being drawn.
+	byShard map[shard.ID]*call
+	byGroup map[int]*call
 }
 
 // newCall returns a call about one key.
@@ -175,7 +179,7 @@ func (c *call) endRead(r *route.Result, now time.Duration) {
 		c.load.checkGet(c.items, &r.Response, c.least)
 	} else {
 		c.load.checker.readAt(c.shard(), r.Response.Position, c.least)
-		c.then(&r.Response)
+		c.paged.sawPage(c.items[0], &r.Response)
 	}
 	c.checked().raise(r.Response.Position)
 }

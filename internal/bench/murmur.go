@@ -163,12 +163,15 @@ func (m *murmur) read(s *source) {
 
 // multiGet reads profiles through one client a group, with a request for each shard.
 func (m *murmur) multiGet(s *source) {
-	byShard := map[shard.ID]*call{}
-	byGroup := map[int]*call{}
-	var it item
+	if s.byShard == nil {
+		s.byShard, s.byGroup = map[shard.ID]*call{}, map[int]*call{}
+	}
+	byShard, byGroup := s.byShard, s.byGroup
+	defer clear(byShard)
+	defer clear(byGroup)
 	for range minMultiGet + s.rng.IntN(maxMultiGet-minMultiGet+1) {
-		it.slot = slotOf(m.user(s, m.readRanks), profile)
-		m.name(&it)
+		user := m.user(s, m.readRanks)
+		it := item{slot: slotOf(user, profile), shard: m.residents[user].shard}
 		if c := byShard[it.shard]; c != nil {
 			c.add(it.slot)
 			continue
@@ -186,15 +189,18 @@ func (m *murmur) multiGet(s *source) {
 	}
 }
 
+// readPage turns c's key into the prefix of its user's inbox.
 func (m *murmur) readPage(s *source, c *call) {
-	user := c.items[0].slot.user()
-	prefix := m.appendKey(make([]byte, 0, 2*len(c.items[0].key)), user, m.inboxName)
-	c.then = func(answer *wire.Response) {
-		if err := m.checkPage(user, prefix, answer); err != nil {
-			m.checker.fail("page of %s at position %d: %v", prefix, answer.Position, err)
-		}
+	it := &c.items[0]
+	it.key = m.appendKey(it.key[:0], it.slot.user(), m.inboxName)
+	c.paged = m
+	s.scan(c, shard.Range{Prefix: it.key, Limit: pageRows, Reverse: true})
+}
+
+func (m *murmur) sawPage(it item, answer *wire.Response) {
+	if err := m.checkPage(it.slot.user(), it.key, answer); err != nil {
+		m.checker.fail("page of %s at position %d: %v", it.key, answer.Position, err)
 	}
-	s.scan(c, shard.Range{Prefix: prefix, Limit: pageRows, Reverse: true})
 }
 
 func (m *murmur) checkPage(user int, prefix []byte, answer *wire.Response) error {
