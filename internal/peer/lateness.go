@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// latenessWindow is how long a delay is remembered, at least.
+	// latenessWindow is how long a delay is remembered, at least, unless none follows for calmAfter.
+	calmAfter      = 3 * time.Second
 	latenessWindow = 8 * time.Second
 	// minLateness is the shortest delay that counts.
 	minLateness = 20 * time.Millisecond
@@ -26,31 +27,32 @@ type lateness struct {
 	longest [habit]time.Duration // In this window, shortest first.
 	before  time.Duration        // The habitual delay of the window before.
 	endsAt  shard.Instant
+	lastAt  shard.Instant // Of the last delay that was not tiny beside those.
 }
 
 func (l *lateness) observe(now shard.Instant, delay time.Duration) {
 	if delay < minLateness {
 		return
 	}
-	if now >= l.endsAt {
+	if now >= l.endsAt || now.Sub(l.lastAt) > 2*calmAfter {
 		last := l.longest[0]
-		if now.Sub(l.endsAt) > latenessWindow/2 {
+		if now.Sub(l.lastAt) > calmAfter {
 			last = 0
 		}
 		*l = lateness{before: last, endsAt: now.Add(latenessWindow)}
 	}
 	l.longest[0] = max(l.longest[0], delay)
 	slices.Sort(l.longest[:])
+	if delay >= max(l.before, l.longest[0])/8 {
+		l.lastAt = now
+	}
 }
 
 func (l *lateness) habitual(now shard.Instant) time.Duration {
-	switch {
-	case now < l.endsAt:
-		return max(l.before, l.longest[0])
-	case now.Sub(l.endsAt) < latenessWindow:
-		return l.longest[0]
+	if now.Sub(l.lastAt) > calmAfter {
+		return 0
 	}
-	return 0
+	return max(l.before, l.longest[0])
 }
 
 func (l *lateness) slack(now shard.Instant) time.Duration {

@@ -33,19 +33,6 @@ func TestAStarvedMachineStillRepairsAStall(t *testing.T) {
 	`)
 }
 
-func TestPatienceEndsSoonAfterTheStarvation(t *testing.T) {
-	tell(t, `
-		cluster nodes=14 fanout=2
-		load 20ms
-		starve * 600ms
-		advance 10s
-		starve * 0s
-		advance 20s
-		pause f2
-		during 3s f4,f5,f8,f11.lag<600ms
-	`)
-}
-
 func TestOneStallDoesNotExcuseTheNext(t *testing.T) {
 	tell(t, `
 		cluster nodes=14 fanout=2
@@ -186,5 +173,19 @@ func TestADeposedPrimaryThatHearsOnlyItsRegionReturnsInTime(t *testing.T) {
 		within 3s primary=c
 		mend-store a,b
 		within 4s primary=a writable=yes
+	`)
+}
+
+func TestAStallSoonAfterABusySpellIsRepairedInTime(t *testing.T) {
+	tell(t, `
+		cluster nodes=14 fanout=2
+		load 20ms
+		starve * 400ms
+		advance 3s
+		starve * 0s
+		advance 3500ms
+		within 10s f4,f5.parent=f2
+		pause f2
+		during 3s f4,f5,f8,f11.lag<700ms
 	`)
 }
