@@ -18,8 +18,39 @@ I believed that the semaphore worked, and blamed the proofs. `GODEBUG=schedtrace
 A goroutine takes a place, finishes and frees it without ever being preempted, so the semaphore was never contended. With
 the yield the queue was 0 to 120 in the same test. Requests of up to 512 bytes skip the line.
 
-Still short: with all five nodes on one core, 1,000 connections get 63% (`SET`) and 65% (`GET`) of what 32 do. It was not
-profiled.
+## A crowd of ordered pipelines
+
+With all five nodes on one core, 1,000 connections got 63% (`SET`) and 65% (`GET`) of what 32 did. Part of that was the test.
+Each connection repeated one pipeline, so the 32 rewrote 2,048 keys in memory while the crowd flushed and compacted 92,000.
+Both now draw from the same keys. The peak is also sought at two sizes, since [ordered pipelines](pipeline-order.md) have one
+write in flight each, and 32 of them do not fill the core.
+
+The rest came from profiles. These are runs of 3 s with a simpler generator; rows marked * shared their core with other work.
+
+| Change | 256 connections, `SET`s/s | 1,000 connections |
+|---|---|---|
+| Ordered pipelines as first written* | 17,100 | 13,100 |
+| Replies wait 500 ms for their pipeline, not 20: a write for each had been 23% of the primary* | 13,900 | 12,100 |
+| Connections that are runnable together share an entry* | 20,800 | 14,800 |
+| No turn for a pipeline that waits after each command, without sharing | 33,800, 29,800 | 30,500, 4,900 |
+| **Both** (`318213d`) | 57,100, 60,900 | 43,600, 50,400 |
+
+The second row is lost in the noise. Sharing at first did little, and I blamed the scheduler. The cause was the turns above.
+A connection took one for all the bytes in its buffer, ran a single command, and yielded with its place held. So four writes
+got through for each pass of the scheduler, whatever the crowd.
+
+Sharing waits for no timer and no earlier request. Keeping one request in flight for each shard would merge more, but adds up to a
+round trip, which is long between regions; it was not built. The first writer only yields, so its batch is what was runnable:
+2 writes with 32 connections, and 13 with 1,000.
+
+The 4,900 was a second fault. The RESP layer drew random request ids, which a primary stores in 70 bytes, not 6. With an entry
+for each write, they filled their share of a 256 MiB node in about 18 s, and nearly everything was then shed. They now count upward.
+
+With `GET`s the crowd still got 68, 71 and 68%. Its connections had 16 KiB each for replies, so a pipeline took four writes from
+a buffer that had left the processor's caches. Deep pipelines now borrow one of 64 larger buffers, newest first (`2a5662f`).
+
+Still short in some runs: after `CS.ORDER SHARD` the crowd got 69, 69, 82, 87, 69 and 86%. Its small read buffers hold about
+70 commands, so each shard's goroutine carries four. Refusing a command before it is planned was tried with the rest, and kept.
 
 ## Pipelines took 1.4 GB
 

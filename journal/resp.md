@@ -72,3 +72,11 @@ The same runs against a follower of a five-node `cascade dev`, pinned after it s
 load average to about 98: a median of 595,000 reads/s (527,000 to 639,000) against Valkey's 730,000 (590,000 to
 977,000). One connection to that follower made 464 `SET`s a second unpipelined, and with 32 in flight 18,600 `INCR`s
 on one key or 8,300 on random keys of 16 shards.
+
+## Overlapping the lookups
+
+With a million keys, on an otherwise idle core, `go -C peers run . --case reads` gave 1.35, 1.32 and 1.27 million reads/s against
+Valkey's 1.55, 1.61 and 1.57. I expected the parser and the command table to be the gap. They were 4% of the profile, and two
+cache misses in each lookup were 26%. The Go protocol already fetched a frame's rows side by side, and RESP answered each
+command as it parsed it. It now parses up to 32 neighbouring `GET`s first (`1477516`). With the shared reply buffers too, that
+gave 1.96, 2.12 and 1.94 million against 1.54, 1.37 and 1.36. Half of what is left is the kernel.
