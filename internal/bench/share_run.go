@@ -125,23 +125,25 @@ func (r *recorder) run(ctx context.Context) error {
 	go func() { written <- r.write() }()
 	running := l.startChores(ctx)
 	var err error
-	for stage, scale := range share.Stages {
+	for first, next := 0, 0; next < len(share.Stages) && err == nil; first = next {
 		offering, stop := context.WithCancel(running)
-		l.startOpenLoops(offering, scale*l.opts.WriteRate, scale*l.opts.ReadRate, nil)
-		err = r.runStage(ctx, stage)
-		if stop(); err != nil {
-			break
+		l.startOpenLoops(offering, share.Stages[first]*l.opts.WriteRate, share.Stages[first]*l.opts.ReadRate, nil)
+		for next < len(share.Stages) && share.Stages[next] == share.Stages[first] {
+			next++
 		}
+		err = r.runStage(ctx, first, next)
+		stop()
 	}
 	close(r.pending)
 	return errors.Join(err, <-written)
 }
 
-// runStage leaves out the intervals that began before this generator was ready.
-func (r *recorder) runStage(ctx context.Context, stage int) error {
-	l, length := r.load, r.load.opts.Duration
+// runStage runs stages that have the same factor as one. It leaves out the intervals
+// that began before this generator was ready.
+func (r *recorder) runStage(ctx context.Context, first, next int) error {
+	l, length := r.load, time.Duration(next-first)*r.load.opts.Duration
 	for from := time.Duration(0); from < length; from += r.share.Interval {
-		i := &interval{Stage: stage, From: time.Duration(stage)*length + from}
+		i := &interval{Stage: first, From: time.Duration(first)*l.opts.Duration + from}
 		i.To = i.From + min(r.share.Interval, length-from)
 		if r.last == nil {
 			wait := time.Until(r.share.Start.Add(i.From))
@@ -158,7 +160,7 @@ func (r *recorder) runStage(ctx context.Context, stage int) error {
 		if err := Sleep(ctx, time.Until(r.share.Start.Add(i.To))); err != nil {
 			return err
 		}
-		r.close(ctx, i, i.To == time.Duration(len(r.share.Stages))*length)
+		r.close(ctx, i, i.To == time.Duration(len(r.share.Stages))*l.opts.Duration)
 	}
 	return nil
 }
