@@ -8,7 +8,7 @@ import (
 
 func sinceBoot() time.Duration {
 	var ts unix.Timespec
-	if err := unix.ClockGettime(bootClock, &ts); err != nil {
+	if err := readBootClock(&ts); err != nil {
 		panic("clock: the kernel has no clock that counts through suspend: " + err.Error())
 	}
 	return time.Duration(ts.Nano())

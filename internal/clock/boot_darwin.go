@@ -2,5 +2,5 @@ package clock
 
 import "golang.org/x/sys/unix"
 
-// bootClock is the clock that counts through suspend on this system.
-const bootClock = unix.CLOCK_MONOTONIC_RAW
+// readBootClock reads the clock that counts through suspend on this system.
+func readBootClock(ts *unix.Timespec) error { return unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, ts) }

@@ -1,6 +1,16 @@
 package clock
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
 
-// bootClock is the clock that counts through suspend on this system.
-const bootClock = unix.CLOCK_BOOTTIME
+	"golang.org/x/sys/unix"
+)
+
+// readBootClock reads the clock that counts through suspend on this system. The call
+// cannot block, and telling the scheduler of it would wake the runtime's monitor.
+func readBootClock(ts *unix.Timespec) error {
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(ts)), 0); errno != 0 {
+		return errno
+	}
+	return nil
+}

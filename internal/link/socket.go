@@ -65,7 +65,7 @@ func (s *socket) bottom() *socket {
 
 // wakeAt sets how many bytes must wait before the socket counts as readable.
 func (s *socket) wakeAt(bytes int) {
-	_ = s.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) })
+	_ = s.raw.Control(func(fd uintptr) { setLowWater(fd, int32(bytes)) })
 }
 
 // tryWrite writes what it can at once. The rest of p must follow by Write.

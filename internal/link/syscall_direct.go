@@ -5,6 +5,8 @@ package link
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // These calls cannot block, so they skip telling the scheduler. Telling it wakes
@@ -20,4 +22,8 @@ func direct(call, fd uintptr, p []byte) (int, error) {
 		return 0, errno
 	}
 	return int(n), nil
+}
+
+func setLowWater(fd uintptr, bytes int32) {
+	_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&bytes)), unsafe.Sizeof(bytes), 0)
 }
