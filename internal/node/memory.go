@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/state"
+	"github.com/cascade-kv/cascade/internal/threads"
 )
 
 // DefaultMemory is the default of Options.Memory.
@@ -23,8 +24,8 @@ const (
 	leastGarbage = 8 << 20
 	// startedAfter is when a node has usually run all that only its start needs.
 	startedAfter = 3 * time.Second
-	// Collections this far apart are those of an idle node.
-	idleCollections = time.Minute
+	// A node that uses less than one part in idleShare of a core is idle.
+	idleShare = 25
 )
 
 // memory is the one setting, which covers the whole process. What the shares
@@ -55,10 +56,12 @@ func LimitMemory(o Options) {
 type collection struct {
 	limit int64
 	at    time.Time
+	cpu   time.Duration // Used by the process until then.
 }
 
 func limitUntilNextCollection(last collection) {
-	if time.Since(last.at) > idleCollections {
+	this := collection{last.limit, time.Now(), threads.CPU()}
+	if (this.cpu-last.cpu)*idleShare < this.at.Sub(last.at) {
 		unmapProgram() // The collector has touched the tables of every type and function that it met.
 	}
 	samples := []metrics.Sample{
@@ -71,5 +74,5 @@ func limitUntilNextCollection(last collection) {
 		used += int64(s.Value.Uint64())
 	}
 	debug.SetMemoryLimit(max(last.limit, used+used/5+leastGarbage))
-	runtime.AddCleanup(new(*byte), limitUntilNextCollection, collection{last.limit, time.Now()})
+	runtime.AddCleanup(new(*byte), limitUntilNextCollection, this)
 }
