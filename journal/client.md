@@ -65,3 +65,22 @@ that could not finish it sooner and would add load where it hurts most.
 The router does not order concurrent writes. To keep them in order across a retry, it would have to hold each
 until the one before had ended, or the primary would need sequence numbers. A caller that needs order can do the
 first itself, and then nobody else pays for it.
+
+## Where the client's time goes
+
+A profile of the slice's generator, 4.3 cores for 315,000 reads/s through 60 routers:
+
+| Share | Work |
+|---|---|
+| 32% | Sending frames. Two thirds of that wakes the node's core, which on loopback is charged to the sender. |
+| 23% | The router's own work: `Submit`, packing, decoding, matching answers, sessions |
+| 21% | The generator's drawing and checking |
+| 18% | The scheduler |
+| 6% | Receiving frames |
+
+So more than half is paid for each frame, and only fewer frames would remove it. The router's part is mostly cache misses, because
+the caller, the writer and the reader each touch a call from another core. A table indexed by the call's number replaced the map, and
+a frame's calls are fetched together. SLICEAB
+
+Not built: sending from the caller's goroutine when a frame is due. It would save a wake-up for each frame, but a caller would pay
+20 µs now and then, and the frame would wait for the next read as well as for its gap.

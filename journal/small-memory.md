@@ -1,0 +1,52 @@
+# Data beyond memory, and idle nodes
+
+**Problem.** A node must serve data five times its memory, page cache included, with read p99 under 10 ms. The only
+figure, 3.3 ms, had been taken with all the data in the page cache, and the node had peaked 11% over its setting.
+
+**Method.** `cascade bench --nodes 4 --shards 86 --memory 256MiB --workload murmur --keys 360000 --writes 4200 --reads 5250
+--duration 25s`: 1.4 GB of data, 0.8 GB on disk, and one follower with a slice node's load. No cgroup was used. A script added
+each node's resident size to the cached pages of its files, a few dozen times a second, and when the sum passed 256 MiB it
+dropped all those pages. That is harsher than the kernel's eviction, but the sum overshoots by up to 10 MiB between looks, and
+the executable is never evicted. The 14 cores and the disk were shared with other work, at a load average of 15 to 65.
+
+## Reads
+
+The follower read 2,300 blocks a second from the device, one at a time, on the goroutine of its one connection. A multi-get's
+misses therefore added up, and every hit behind them waited too.
+
+| Misses | Read p99, ms | Server cores |
+|---|---|---|
+| In line | 16.4, 38.8 | 1.30, 1.43 |
+| **Aside, eight at a time, while the device is being read** | 2.8, 4.6, 6.4, 6.4 | 1.09, 1.35, 1.32, 1.44 |
+
+A miss that the page cache can serve stays in line, since a goroutine and a frame of its own would cost more than the read.
+Overlapping only the misses of one frame was not built: a frame holds about five reads, so it would mostly overlap nothing.
+
+With a tenth of the data (`--keys 36000`) the same load took 1.01, 1.04 and 0.90 cores. So the cost of an operation grows by a third.
+
+Still in line: the reads of a Redis connection, and a primary's lookups for increments and conditions, which hold up its other
+writes. Write p99 was 6.6 to 17.5 ms in these runs.
+
+## The peak
+
+I expected garbage, and was going to tighten the collector. A heap profile showed live tables instead: in the bulk load one
+secondary held 142 MiB of them, with a share of 48, and reached 331 MiB. It did report its backlog, but as if its followers
+were late, and that quota falls by only a quarter every 250 ms. An acknowledgement now carries the fact, and the primary goes
+to the least quota at once. The highest peak of four runs was then 247 MiB. Of three before, it was 238, 283 and 331.
+
+Delaying the acknowledgement itself needs no flag, but the primary would then evict the secondary as slow. Not built.
+
+## An idle node
+
+Of its 41 MB, 31 were pages of the executable: 366 packages initialise themselves, and the kernel maps the neighbours of each
+page that is touched.
+
+| Change | Resident, MB |
+|---|---|
+| None | 41 to 48 |
+| Unmap those pages once, after the start | 18 to 26, but 29 to 31 after the first idle collection |
+| **And again after each collection while idle** | means of 19 to 22 over five minutes, and 28 at most |
+| A second executable, without the control store | Not built. One file is easier to deploy. |
+
+This frees less than the figure suggests. The pages stay in the page cache, shared by all nodes on the machine, until the
+kernel wants them. What changed is that the resident size now counts what the node uses. Its own memory is 10 to 12 MB, as before.
