@@ -54,26 +54,11 @@ func (g *gathering) holds(p *primary) bool {
 		g.sent = true
 		return false
 	}
-	g.remember(p)
-	return true
-}
-
-// carries reports that a batch waits only for the disk, and so can take a primary's
-// commit position along. That halves the messages of a busy sync set.
-func (g *gathering) carries(p *primary) bool {
-	now := p.host.Now
-	if len(g.sets) == 0 || now < g.dueAt || g.due(now) || !p.started() || p.roundDue {
-		return false
-	}
-	g.remember(p)
-	return true
-}
-
-func (g *gathering) remember(p *primary) {
 	if !p.gathered {
 		p.gathered = true
 		g.sets = append(g.sets, p.Set)
 	}
+	return true
 }
 
 // Gather comes before the Flush of any Set. It marks the copies whose batch is due.

@@ -135,9 +135,6 @@ func (p *primary) tick() {
 
 // flush writes this step's entries to the disk and the others at once (S2).
 func (p *primary) flush() {
-	if p.node.gathering.carries(p) {
-		return
-	}
 	c := p.copy
 	if last := c.Last(); last.Position > p.flushed && !p.node.gathering.holds(p) {
 		p.flushed = last.Position
