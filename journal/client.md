@@ -80,7 +80,7 @@ A profile of the slice's generator, 4.3 cores for 315,000 reads/s through 60 rou
 
 So more than half is paid for each frame, and only fewer frames would remove it. The router's part is mostly cache misses, because
 the caller, the writer and the reader each touch a call from another core. A table indexed by the call's number replaced the map, and
-a frame's calls are fetched together. SLICEAB
+a frame's calls are fetched together.
 
 Not built: sending from the caller's goroutine when a frame is due. It would save a wake-up for each frame, but a caller would pay
 20 µs now and then, and the frame would wait for the next read as well as for its gap.
