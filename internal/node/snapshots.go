@@ -33,7 +33,10 @@ type snapshots struct {
 	node  *node
 	donor *transfer.Donor
 	slots chan struct{}
-	moves *rate.Limiter // Paces the shards that move here.
+	// Paced snapshots come one at a time. Each then leaves its donor's place soon,
+	// and can be passed on while the next one comes.
+	moveSlot chan struct{}
+	moves    *rate.Limiter // Paces the shards that move here.
 	// backups has its own places, so that a client never keeps a node from
 	// rebuilding, and it holds no log, since a client asks for no entries.
 	backups *transfer.Donor
@@ -46,7 +49,8 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 	}
 	budget := rate.NewLimiter(donorRate, donorBurst)
 	return &snapshots{
-		ctx: ctx, node: n, slots: make(chan struct{}, maxFetches), moves: rate.NewLimiter(placement.DefaultRate, moveBurst),
+		ctx: ctx, node: n, slots: make(chan struct{}, maxFetches),
+		moveSlot: make(chan struct{}, 1), moves: rate.NewLimiter(placement.DefaultRate, moveBurst),
 		donor:   transfer.NewDonor(transfer.Options{Store: n.state, Hold: n.log.Hold, Budget: budget, Allow: allow}),
 		backups: transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow}),
 	}
@@ -84,9 +88,13 @@ func (s *snapshots) pace(id shard.ID, bytes int) {
 }
 
 func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Position) error {
+	slots := s.slots
+	if s.node.layout.Load().Arriving(id, s.node.ID) {
+		slots = s.moveSlot
+	}
 	select {
-	case s.slots <- struct{}{}:
-		defer func() { <-s.slots }()
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
 	case <-s.ctx.Done():
 		return s.ctx.Err()
 	}
