@@ -189,3 +189,13 @@ func TestAStallSoonAfterABusySpellIsRepairedInTime(t *testing.T) {
 		during 3s f4,f5,f8,f11.lag<700ms
 	`)
 }
+
+func TestABusyShardDoesNotTakeTheSlowRoadAfterAStall(t *testing.T) {
+	tell(t, `
+		cluster nodes=24 regions=6
+		load 1ms 2000
+		pause f14
+		during 3s f15,f16,f17.lag<1s
+		expect moved=f15,f16,f17
+	`)
+}
