@@ -193,9 +193,6 @@ func recordWithFaults(ctx context.Context, o Options, scenario faults.Scenario, 
 	}
 	o.Log.Info("cluster ready", "nodes", len(cluster.Nodes), "scenario", scenario.Name, "seed", o.Seed)
 	o.Addr, o.Credentials = strings.Join(cluster.Addrs(), ","), cluster.ClientCredentials()
-	for _, spare := range cluster.Spares {
-		o.Coming = append(o.Coming, string(spare.ID))
-	}
 	return record(ctx, o.Recording, func(r *workload.Recorder) error {
 		return faults.Run(ctx, cluster, r, scenario, o.Duration, o.Log)
 	})

@@ -21,8 +21,8 @@ func (d *goDriver) readOptions(op *history.Op) []cascade.ReadOption {
 	if op.After != 0 {
 		options = append(options, cascade.After(cascade.Position(op.After)))
 	}
-	if op.Is(history.Local) {
-		options = append(options, cascade.Local(cascade.NodeID(d.Nodes[op.Node-1])))
+	if op.Is(history.Local) && op.Node != 0 {
+		options = append(options, cascade.Local(d.nodes[op.Node-1].ID))
 	}
 	if op.Session == 0 {
 		options = append(options, cascade.NoSession())
@@ -104,9 +104,9 @@ func (d *goDriver) scan(ctx context.Context, op *history.Op, p page) error {
 	return err
 }
 
-func (d *goDriver) page(ctx context.Context, op *history.Op, r cascade.Range) ([]cascade.Row, error) {
+func (d *goDriver) page(ctx context.Context, op *history.Op, r cascade.Range, more ...cascade.ReadOption) ([]cascade.Row, error) {
 	r.Prefix = d.Prefix(op.Tag)
-	got, err := d.session.Scan(ctx, r, d.readOptions(op)...)
+	got, err := d.session.Scan(ctx, r, append(d.readOptions(op), more...)...)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -93,7 +92,7 @@ func (a actor) keepLedger(ctx context.Context, shard int) {
 		if len(followers) == 0 {
 			followers, _ = a.holders(a.running, shard) // On failure the next probe asks again.
 			// Another client may not have heard of a node that has only just joined.
-			followers = slices.DeleteFunc(followers, func(id cascade.NodeID) bool { return slices.Contains(a.options.Coming, string(id)) })
+			followers = slices.DeleteFunc(followers, func(id cascade.NodeID) bool { return a.nodeNamed(id) == 0 })
 			continue
 		}
 		b.read(a.running, history.Op{
@@ -111,11 +110,5 @@ func (r *Recorder) holders(ctx context.Context, shard int) ([]cascade.NodeID, er
 	if err != nil {
 		return nil, err
 	}
-	nodes := slices.Concat([]cascade.NodeID{at.Primary}, at.Secondaries, at.Followers)
-	// A node that joined after the recorder began has no place in its history.
-	nodes = slices.DeleteFunc(nodes, func(id cascade.NodeID) bool { return r.nodeNamed(id) == 0 })
-	if len(nodes) == 0 {
-		return nil, errors.New("no node is known to hold the shard")
-	}
-	return nodes, nil
+	return slices.Concat([]cascade.NodeID{at.Primary}, at.Secondaries, at.Followers), nil
 }

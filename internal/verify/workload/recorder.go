@@ -25,7 +25,6 @@ type Options struct {
 	Seed    uint64
 	Clients int      // How many sessions run at once.
 	Sample  int      // If not zero, all keys lie in so many shards, and only their holders are asked.
-	Coming  []string // Nodes that may join later, and that the sweep must hear from then.
 	Gone    []string // Nodes that the sweep need not hear from.
 
 	Credentials string // A client's folder, or empty for an open cluster.
@@ -63,7 +62,6 @@ func Open(ctx context.Context, options Options) (*Recorder, error) {
 	for _, node := range r.nodes {
 		header.Nodes = append(header.Nodes, string(node.ID))
 	}
-	header.Nodes = append(header.Nodes, options.Coming...)
 	for _, node := range r.spread() {
 		client, err := cascade.Dial(ctx, options.Addr, cascade.Options{Region: node.Region, Prefer: node.ID, Credentials: options.Credentials})
 		if err != nil {

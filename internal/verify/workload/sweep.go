@@ -127,7 +127,7 @@ func (s sweep) digestAll(ctx context.Context, holders []cascade.NodeID, referenc
 				copies[i] = s.digest(ctx, history.Op{
 					Tag: reference.Tag, Flags: history.Local, Node: s.nodeNamed(id),
 					After: reference.Position, MaxAge: history.DefaultAge,
-				})
+				}, cascade.Local(id)) // A node that joined after the recorder began has no number in its history.
 				return copies[i].Result != history.Refused
 			})
 		})
@@ -137,12 +137,12 @@ func (s sweep) digestAll(ctx context.Context, holders []cascade.NodeID, referenc
 }
 
 // digest hashes a tag's keys, values, versions and expiry times, read as op says.
-func (s sweep) digest(ctx context.Context, op history.Op) history.Op {
+func (s sweep) digest(ctx context.Context, op history.Op, more ...cascade.ReadOption) history.Op {
 	op.Kind, op.Flags, op.Start = history.Copy, op.Flags|history.Final, s.Now()
 	hash := xxh3.New()
 	for from := ""; ; {
 		pageCtx, cancel := context.WithTimeout(ctx, sweepTimeout)
-		rows, err := s.page(pageCtx, &op, cascade.Range{From: from, Limit: sweepRows})
+		rows, err := s.page(pageCtx, &op, cascade.Range{From: from, Limit: sweepRows}, more...)
 		cancel()
 		if err == nil && len(rows) > 0 && rows[len(rows)-1].Key <= from {
 			err = malformed("a scan from %q did not advance", from)
