@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -154,13 +152,6 @@ func (l *inLane) place(id sessionID, frame []byte) error {
 		return wire.ErrMalformed
 	}
 	sequence, frame := binary.BigEndian.Uint64(frame), frame[sequenceBytes:]
-	if sequence>>56 == packedFlag {
-		var err error
-		sequence &^= packedFlag << 56
-		if frame, err = s2.Decode(nil, frame); err != nil {
-			return err
-		}
-	}
 	// Each connection is in order, so the one with the next frame never waits here.
 	for l.open(id) && sequence > l.next && l.earlyBytes >= maxEarlyBytes {
 		l.deliver()

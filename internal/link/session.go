@@ -6,7 +6,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -22,11 +21,7 @@ const sequenceBytes = 8
 // one, whose bytes cost more, on the first few.
 type shape struct{ stripes, copies, largeCopies int }
 
-const (
-	smallFrameBytes  = 2 << 10
-	leastPackedBytes = 512
-	packedFlag       = 0x80
-)
+const smallFrameBytes = 2 << 10
 
 // tuning holds the constants that tests and benchmarks vary.
 type tuning struct {
@@ -71,7 +66,6 @@ type session struct {
 	conns    []*Conn // Stripe by stripe.
 	turn     int
 	sequence uint64
-	packed   []byte
 }
 
 // dialSession confirms the connections only once it has them all. So the peer
@@ -121,10 +115,6 @@ func (s *session) send(frame []byte) {
 	var prefix [sequenceBytes]byte
 	binary.BigEndian.PutUint64(prefix[:], s.sequence)
 	s.sequence++
-	if len(s.conns) > 1 && len(frame) > leastPackedBytes {
-		s.packed = s2.Encode(s.packed[:cap(s.packed)], frame)
-		frame, prefix[0] = s.packed, packedFlag
-	}
 	conns := s.stripe(best)
 	if len(frame) > smallFrameBytes {
 		conns = conns[:s.largeCopies]
