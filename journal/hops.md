@@ -53,7 +53,7 @@ in us-east, the far secondary would commit 31 ms *before* the acknowledgement, a
 
 It was removed because of that "before". P2 says that a follower never shows an unconfirmed write, and confirmed means committed by the primary. The write
 would be on all three disks and could never be discarded, so no client could tell it from a slow reply. But three stories of the simulator hold back an
-acknowledgement and require that followers show nothing, and they failed. That is a change to a promise, and not a tuning. If P2 is ever restated as "on
+acknowledgement and require that no copy shows the write, and they failed. That is a change to a promise, and not a tuning. If P2 is ever restated as "on
 every member's disk", this is the largest gain left for the real lag. It was not soaked in the simulator, and two stories about timing also failed with it.
 
 ## Built and removed: compression between regions

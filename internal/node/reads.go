@@ -28,7 +28,7 @@ const (
 )
 
 // reads is the one read path (R1, R2). It takes no part in the protocol's steps
-// unless a read has to wait.
+// unless a read has to wait, or finds frames on a hushed lane.
 type reads struct {
 	node    *node
 	gates   []gate // By shard.
