@@ -80,7 +80,8 @@ A profile of the slice's generator, 4.3 cores for 315,000 reads/s through 60 rou
 
 So more than half is paid for each frame, and only fewer frames would remove it. The router's part is mostly cache misses, because
 the caller, the writer and the reader each touch a call from another core. A table indexed by the call's number replaced the map, and
-a frame's calls are fetched together.
+a frame's calls are fetched together. In alternating runs of `cascade bench --slice --keys 60000 --duration 8s`, the generator went from
+3.76, 4.01 and 3.78 cores to 3.55, 3.56 and 3.67. Read p99 was 1.36 to 1.44 ms in all six.
 
 Not built: sending from the caller's goroutine when a frame is due. It would save a wake-up for each frame, but a caller would pay
 20 µs now and then, and the frame would wait for the next read as well as for its gap.

@@ -36,7 +36,7 @@ One writer is never held.
 | 256 | 54,000/s | 58,700/s |
 
 Thirty-two writers lost a quarter, because their rate fell slowly enough to pass the trial. The share that must be kept was
-then raised from 0.8 to 0.9. That case was not measured again.
+then raised from 0.8 to 0.9, and the pacer now also [tests when requests arrive](closed-loop-writes.md).
 
 The secondaries' tick stays, for the load that is not held. Two things made it delay gathered batches, and were removed
 without separate measurement: a release of proofs alone used up the interval, and a slow fsync bunches two batches.
