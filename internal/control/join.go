@@ -161,6 +161,20 @@ func (j *joiner) join(ctx context.Context, endpoints []string) error {
 
 // earnVote has a learner promoted. The leader refuses until it has caught up.
 func (m Member) earnVote(ctx context.Context, server *etcdserver.EtcdServer, name string) {
+	untilDone(ctx, server, memberTimeout, func(call context.Context) bool {
+		if self := server.Cluster().Member(server.MemberID()); self != nil && self.IsLearner {
+			if _, err := server.PromoteMember(call, uint64(self.ID)); err == nil {
+				m.Logger.Info("caught up with the control store, and now votes")
+			}
+			return false
+		}
+		_, err := server.DeleteRange(call, &etcdserverpb.DeleteRangeRequest{Key: []byte(invitePrefix + name)})
+		return err == nil
+	})
+}
+
+// untilDone waits for a member to be ready, and repeats try until it reports true or ctx ends.
+func untilDone(ctx context.Context, server *etcdserver.EtcdServer, timeout time.Duration, try func(context.Context) bool) {
 	select {
 	case <-server.ReadyNotify():
 	case <-ctx.Done():
@@ -168,13 +182,9 @@ func (m Member) earnVote(ctx context.Context, server *etcdserver.EtcdServer, nam
 	ctx, done := context.WithCancel(ctx)
 	defer done()
 	retry(ctx, func() {
-		call, cancel := context.WithTimeout(ctx, memberTimeout)
+		call, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		if self := server.Cluster().Member(server.MemberID()); self != nil && self.IsLearner {
-			if _, err := server.PromoteMember(call, uint64(self.ID)); err == nil {
-				m.Logger.Info("caught up with the control store, and now votes")
-			}
-		} else if _, err := server.DeleteRange(call, &etcdserverpb.DeleteRangeRequest{Key: []byte(invitePrefix + name)}); err == nil {
+		if try(call) {
 			done()
 		}
 	})

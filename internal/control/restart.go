@@ -67,20 +67,13 @@ func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, had
 		close(t)
 		return
 	}
-	select {
-	case <-server.ReadyNotify():
-	case <-ctx.Done():
-	}
-	ctx, done := context.WithCancel(ctx)
-	defer done()
-	retry(ctx, func() {
-		call, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
+	untilDone(ctx, server, callTimeout, func(call context.Context) bool {
 		// Each try has its own name, so that a late one brings no old vouches back.
-		if _, err := server.Put(call, &etcdserverpb.PutRequest{Key: []byte(restartKey), Value: []byte(rand.Text())}); err == nil {
+		_, err := server.Put(call, &etcdserverpb.PutRequest{Key: []byte(restartKey), Value: []byte(rand.Text())})
+		if err == nil {
 			close(t)
-			done()
 		}
+		return err == nil
 	})
 }
 
