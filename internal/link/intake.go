@@ -13,6 +13,10 @@ import (
 // anyway. It bounds the work that one Pull finds.
 const hushedBytes = 32 << 10
 
+// pullBatches is how often one Pull delivers. More may arrive during each, and on a
+// node that is short of processor time it always does.
+const pullBatches = 4
+
 // intake reads one connection of a lane. Its own goroutine does so whenever the
 // socket wakes it, and any other may by Pull.
 type intake struct {
@@ -23,8 +27,9 @@ type intake struct {
 	socket *socket // The one that makes system calls. Nil on an emulated long link.
 	onPull func(fd uintptr)
 
-	mu  sync.Mutex // Held while conn is read.
-	err error      // That ended the connection.
+	mu     sync.Mutex // Held while conn is read.
+	err    error      // That ended the connection.
+	cutOff bool       // The last pull ran out of batches.
 }
 
 func newIntake(l *inLane, kind wire.Lane, id sessionID, c *Conn) *intake {
@@ -53,13 +58,16 @@ func (in *intake) run() error {
 	return in.err
 }
 
-// take delivers all that the socket holds. Only the intake's own goroutine is patient.
+// take delivers what the socket holds. Only the intake's own goroutine is patient.
 func (in *intake) take(fd uintptr, patient bool) {
 	m := in.lane.mesh
 	if in.socket != nil {
 		in.socket.borrowed, in.socket.fd = true, fd
 	}
-	for in.err == nil {
+	for batches := 0; in.err == nil; batches++ {
+		if in.cutOff = !patient && batches == pullBatches; in.cutOff {
+			return
+		}
 		for in.kind != wire.Control && m.faults.UnreadLive() && m.ctx.Err() == nil {
 			if !patient {
 				return
@@ -96,14 +104,24 @@ func (m *Mesh) Hush(from shard.NodeID) {
 func (m *Mesh) Hushed() bool { return m.hushed.Load() != nil }
 
 // Pull delivers what waits on the hushed lane, on the caller's goroutine, unless
-// another is at it already. It never waits for the network.
+// another is at it already. It never waits for the network, and leaves a feed that
+// keeps coming to another goroutine.
 func (m *Mesh) Pull() {
-	in := m.hushed.Load()
-	if in == nil || !in.mu.TryLock() {
+	if in := m.hushed.Load(); in != nil {
+		in.pull()
+	}
+}
+
+func (in *intake) pull() {
+	if !in.mu.TryLock() {
 		return
 	}
-	defer in.mu.Unlock()
-	if in.err == nil && in.socket.raw.Control(in.onPull) == nil && in.err != nil {
+	took := in.err == nil && in.socket.raw.Control(in.onPull) == nil
+	if took && in.err != nil {
 		_ = in.socket.SetReadDeadline(time.Now()) // Its own goroutine reports the end.
+	}
+	more := took && in.cutOff
+	if in.mu.Unlock(); more {
+		go in.pull() // The rest may lie in TLS's buffers, and wake nobody.
 	}
 }

@@ -2,10 +2,12 @@ package link
 
 import (
 	"bytes"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/auth/authtest"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -45,4 +47,35 @@ func TestAHushedLaneWaitsForAPull(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The feed here always has another frame by the time that one is handled.
+func TestAPullReturnsThoughTheFeedGoesOn(t *testing.T) {
+	const frames = 1000
+	n, last := newTestNet(t), make(chan struct{})
+	a := n.start("a", "east")
+	var handled atomic.Int32
+	var returned atomic.Bool
+	b := n.start("b", "east", func(o *Options) {
+		deliver := o.Deliver
+		o.Deliver = func(from shard.NodeID, batch [][]byte) {
+			switch {
+			case string(batch[0]) != "more":
+				deliver(from, batch)
+			case handled.Add(1) < frames:
+				a.Send("b", wire.Live, []byte("more"))
+			default:
+				defer close(last)
+				eventually(t, "the pull returned before the feed ended", returned.Load)
+			}
+		}
+	})
+	exchange(t, a, b, wire.Live)
+	b.Hush("a")
+	expectNone(t, b.frames)
+	a.Send("b", wire.Live, []byte("more"))
+	eventually(t, "the first frame is pulled", func() bool { b.Pull(); return handled.Load() > 0 })
+	returned.Store(true)
+	b.Hush("")
+	<-last
 }
