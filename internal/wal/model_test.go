@@ -111,6 +111,15 @@ func (m *machine) reset(t *rapid.T) {
 	m.record(id, story{base: base, committed: base.Position})
 }
 
+// free empties a shard as a node does that no longer holds it.
+func (m *machine) free(t *rapid.T) {
+	id := drawShard(t)
+	m.Reset(id, shard.Point{})
+	m.record(id, story{})
+	m.sync() // The state is erased only then.
+	m.setDurable(id, 0)
+}
+
 func (m *machine) read(t *rapid.T) {
 	id := drawShard(t)
 	s := m.now()[id]
@@ -170,9 +179,9 @@ func TestAgainstModel(t *testing.T) {
 		defer func() { m.Close() }()
 		t.Repeat(map[string]func(*rapid.T){
 			"append": m.append, "commit": m.commit, "reset": m.reset, "read": m.read, "reopen": m.reopen, "crash": m.crash,
-			"flush state": m.flushState,
-			"advance":     func(t *rapid.T) { m.append(t); m.commit(t); m.commit(t); m.flushState(t) },
-			"":            func(*rapid.T) { m.expect(m.now()) },
+			"flush state": m.flushState, "free": m.free,
+			"advance": func(t *rapid.T) { m.append(t); m.commit(t); m.commit(t); m.flushState(t) },
+			"":        func(*rapid.T) { m.expect(m.now()) },
 		})
 		must(t, m.Close())
 		for id, x := range m.shards {
