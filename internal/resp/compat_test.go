@@ -43,17 +43,17 @@ func TestStockClients(t *testing.T) {
 		}
 	})
 	t.Run("redis-cli --pipe", func(t *testing.T) {
-		var input strings.Builder
-		for i := range 25000 {
-			if i == 1000 {
-				input.WriteString("CS.ORDER SHARD\r\n")
+		for key, first := range map[string]string{"piped": "PING", "sharded": "CS.ORDER SHARD"} {
+			var input strings.Builder
+			input.WriteString(first + "\r\n")
+			for i := range 25000 {
+				input.WriteString(encode("SET", fmt.Sprint(key, ":", i), "v") + encode("INCR", key))
 			}
-			input.WriteString(encode("SET", fmt.Sprint("piped:", i), "v") + encode("INCR", "piped"))
+			if got := runTool(t, input.String(), "redis-cli", "-p", port, "--pipe"); !strings.Contains(got, "errors: 0, replies: 50001") {
+				t.Errorf("after %s, redis-cli printed %q", first, got)
+			}
+			dial(t, addrs[1]).play(fmt.Sprintf(`MGET %s %[1]s:24999 => ['25000' 'v']`, key))
 		}
-		if got := runTool(t, input.String(), "redis-cli", "-p", port, "--pipe"); !strings.Contains(got, "errors: 0, replies: 50001") {
-			t.Errorf("redis-cli printed %q", got)
-		}
-		dial(t, addrs[1]).play(`MGET piped piped:24999 => ['25000' 'v']`)
 	})
 	t.Run("redis-benchmark", func(t *testing.T) {
 		got := runTool(t, "", "redis-benchmark", "-p", port, "-t", "ping,set,get,incr,mset", "-n", "4000", "-P", "16", "-c", "10", "--csv")

@@ -94,6 +94,11 @@ func TestPipelinedWritesShareEntries(t *testing.T) {
 }
 
 func TestUnknownWriteCannotOvertakeALaterOne(t *testing.T) {
+	t.Run("ALL", func(t *testing.T) { playUnknownWrite(t, "ALL", "-UNAVAILABLE not attempted...") })
+	t.Run("SHARD", func(t *testing.T) { playUnknownWrite(t, "SHARD", "+OK") })
+}
+
+func playUnknownWrite(t *testing.T, order, otherShardGets string) {
 	f := newFake()
 	late := make(chan wire.Request, 1)
 	f.intercept = func(req *wire.Request) *wire.Refusal {
@@ -104,9 +109,10 @@ func TestUnknownWriteCannotOvertakeALaterOne(t *testing.T) {
 		return wire.Refuse(wire.Unknown, "no answer")
 	}
 	c := f.connect(t)
+	c.play("CS.ORDER " + order + " => +OK")
 	c.playAtOnce(`SET k first => -UNKNOWN ...
 		CS.SET k second => -UNAVAILABLE not attempted...
-		SET b other-shard => -UNAVAILABLE not attempted...`)
+		SET b other-shard => ` + otherShardGets)
 	c.play(`SET k third => +OK`)
 	straggler := <-late
 	f.commit(&straggler)

@@ -113,8 +113,9 @@ func TestTheHeadsChildrenAreFedByNearSecondaries(t *testing.T) {
 		load 50ms 1000
 		within 10s f2,f4.parent=b f3,f5.parent=c f10.parent=f2
 		pause b
-		during 5s f2,f3,f4,f10,f27.lag<1500ms
-		expect f2,f4.parent!=b f10.parent=f2 installed=none *.fed<1.2
+		during 4s f2,f3,f4,f10,f27.lag<1500ms f3,f5.parent=c
+		during 1s f2,f3,f4,f10,f27.lag<1500ms   # A recruit may now take its share of them.
+		expect f2,f4.parent!=b f3,f5.parent!=f1 f10.parent=f2 installed=none *.fed<1.2
 		resume b
 		settle
 		kill a
