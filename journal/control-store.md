@@ -60,4 +60,26 @@ make another plan than the one its configs came from.
 From the last of 3,000 registrations until one watcher has the layout, with 4,096 configs made in
 between, takes 0.17 to 0.22 s (`BenchmarkFirstLayout`, three runs). 3,000 watchers were not tried.
 
+## History is bounded in bytes
+
+The store first relied on etcd's compaction by revision, which keeps the last 10,000 and runs every five minutes.
+Each stage of a move stores the whole layout. It was taken to be about 64 KiB at most, but that was with names like `n17`.
+Stored bytes for 3,000 nodes and 16,384 shards, one plan each:
+
+| Followers | Names like `n17` | 36 random letters, and real addresses |
+|---|---|---|
+| 60 | 38,257 | 220,262 |
+| 0 | 181,804 | 1,450,363 |
+
+10,000 layouts of 220 KB pass etcd's quota of 2 GiB. It then raises an alarm that only an operator can clear, and refuses
+swaps, so no shard could fail over. This comes from reading etcd's source: no cluster was run that far.
+
+- A larger quota or fewer revisions only moves the limit, since five minutes can bring 1,200 layouts.
+- Compacting from the planner would also cover an outside etcd, but would drop the history of its other users.
+- So the embedded leader looks once a second, and if 32 MiB are in use drops all that is over a second old. A watcher
+  that is further behind reads afresh, as after any outage.
+
+An outside etcd's limit on a request, 1.5 MiB, is just above the largest layout here. The planner used to retry such a
+refusal in silence, and now logs it.
+
 An emptied or restored store is the subject of [control-store-loss.md](control-store-loss.md).

@@ -19,7 +19,7 @@ import (
 // before, or nothing if that is unknown or large. Nodes watch it, and not the layout.
 const changeKey = keyPrefix + "change"
 
-// maxChangeBytes is about the size of the largest cluster's compressed layout.
+// maxChangeBytes is roughly where a large cluster's compressed layout is no larger.
 const maxChangeBytes = 64 << 10
 
 // orderPatience lets an order outlast a restart of the store, or an election.

@@ -132,7 +132,7 @@ func (p *planner) run(ctx context.Context) {
 	defer p.dismissScout()
 	retry(ctx, func() {
 		err := p.followNodes(ctx)
-		if errors.Is(err, errBadValue) || errors.Is(err, ErrNoCluster) || errors.Is(err, ErrLost) {
+		if errors.Is(err, errBadValue) || errors.Is(err, ErrNoCluster) || errors.Is(err, ErrLost) || pastLimit(err) {
 			p.report(err)
 		}
 	})

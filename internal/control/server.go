@@ -153,6 +153,9 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	go func() { stop(awaitFailure(running, etcd)) }()
 	go door.cross(running, etcd.Server, hadData)
 	go m.earnVote(running, etcd.Server, config.Name)
+	var trimming sync.WaitGroup
+	trimming.Go(func() { trimHistory(running, etcd.Server) })
+	defer func() { stop(nil); trimming.Wait() }() // It reads etcd's files, so it ends first.
 	self := Options{Endpoints: []string{etcd.Clients[0].Addr().String()}, Credentials: given}
 	lead := func(p *planner, ctx context.Context) { whileLeader(ctx, etcd.Server, p.run) }
 	if err := runPlanner(running, self, m.Spec, m.Logger, lead); err != nil || ctx.Err() != nil {
