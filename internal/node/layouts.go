@@ -61,9 +61,21 @@ func (n *node) adoptLayout(layout *placement.Layout) {
 		}
 	}
 	n.engine.step(func(c *core.Core) { c.SetLayout(layout) })
+	if other := n.namesake(layout); other != "" && n.namesake(old) == "" {
+		n.Logger.Error("another node has started with this node's --id, and took its place; stop one of them, and then restart the other", "other", other)
+	}
 	if state := layout.States[n.ID]; state != old.States[n.ID] {
 		n.Logger.Info("the node's state changed", "from", describeState(old.States[n.ID]), "to", describeState(state))
 	}
+}
+
+// namesake returns the address that the layout has for this node's id, if that is
+// not its own. It is also so for a moment after the node has moved.
+func (n *node) namesake(layout *placement.Layout) string {
+	if listed, _ := layout.Node(n.ID); listed.Addr != n.standing.self.Addr {
+		return listed.Addr
+	}
+	return ""
 }
 
 func describeState(state placement.State) string {

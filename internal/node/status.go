@@ -37,6 +37,8 @@ func (n *node) unready() string {
 		return placement.OutOfService + string(layout.States[n.ID])
 	} else if layout.GroupOf(n.ID) < 0 {
 		return "it waits for the planner to give it a group"
+	} else if other := n.namesake(layout); other != "" {
+		return "the cluster looks for a node of this --id at " + other
 	}
 	for _, c := range n.homely(status.Copies) {
 		switch {
