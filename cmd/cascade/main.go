@@ -54,5 +54,27 @@ Run "cascade dev" to start a cluster on this machine.`,
 	root.AddCommand(newBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newVerifyCommand())
+	explainArguments(root)
 	return root
+}
+
+// explainArguments adds a command's usage to complaints about its arguments.
+func explainArguments(cmd *cobra.Command) {
+	for _, sub := range cmd.Commands() {
+		explainArguments(sub)
+	}
+	if check := cmd.Args; check != nil {
+		cmd.Args = func(cmd *cobra.Command, args []string) error {
+			if check(cmd, args) == nil {
+				return nil
+			}
+			problem := "an argument is missing"
+			for n := range args {
+				if check(cmd, args[:n]) == nil {
+					problem = fmt.Sprintf("unexpected argument %q", args[n])
+				}
+			}
+			return fmt.Errorf("%s; the usage is \"%s\", and --help says more", problem, cmd.UseLine())
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -34,6 +35,11 @@ func Seeds(list string) []string { return strings.Fields(strings.ReplaceAll(list
 func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
 	if len(seeds) == 0 {
 		return nil, refuse(wire.Invalid, "no address to dial; give any node's, as HOST:PORT")
+	}
+	for _, seed := range seeds {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return nil, refuse(wire.Invalid, "the address %q is not HOST:PORT", seed)
+		}
 	}
 	found := describeAny(ctx, seeds, opts, nil)
 	if found.err != nil {
@@ -86,6 +92,10 @@ func describe(ctx context.Context, addr string, opts Options, have *placement.La
 		return description{err: connectionError(addr, cmp.Or(ctx.Err(), err))}
 	}
 	conn, welcome, err := link.DialClient(ctx, addr, link.ClientOptions{Region: opts.Region, Credentials: opts.Credentials})
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		// A node's other ports, and the control store's, are silent too.
+		return description{err: connectionError(addr, fmt.Errorf("no greeting came; check that this is a running node's --listen port: %w", ctx.Err()))}
+	}
 	if err != nil {
 		return failed(err)
 	}
