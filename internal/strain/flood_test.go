@@ -75,7 +75,7 @@ func TestHotShardWithSlowFollowers(t *testing.T) {
 func TestFloodThroughRESP(t *testing.T) {
 	r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
 	load, primary := r.startLoad(), r.Nodes[0]
-	for _, m := range []mix{{1, "ALL"}, {0, "ALL"}, {0.1, "ALL"}, {1, "SHARD"}} {
+	for _, m := range []mix{{1, "ALL"}, {0, "ALL"}, {0.1, "ALL"}, {1, "SHARD"}, {0.1, "SHARD"}} {
 		peak, text := r.watchMemory(r.Nodes...), m.commands()
 		// The peak is the best of these. An ordered pipeline gains from connections, and not from depth.
 		for _, size := range [][2]int{{32, 256}, {256, 32}} {
