@@ -40,3 +40,6 @@ The old rate had only hidden this, and a narrow link would have shown it.
 - After a cut of over 5 s, those below the head wait 2 s more, since the head must first open its connections.
 - The head waits 300 ms after the first answer. It used to take the nearest member, even the primary, and move back later.
 - A backlog of up to 256 entries comes on the live lane. That now counts as catching up too, and not as a parent that holds things back.
+
+The slow start also met a hot shard. After a head's stall in six regions, 85 shards resumed at once and one 450 ms later, for a lag
+of 1,192 ms. It was over 256 entries behind, so it counted as a backlog. A child that lacks at most 1.5 s of the log now stays on the live lane.

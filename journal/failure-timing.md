@@ -61,6 +61,23 @@ One run at `a97b4b7` had the machine to itself: five each of `stall-interior`, `
 `cut-follower`. A time limit ended it before its report, and only its write gaps, 11 to 29 ms, were kept. An interrupted drill now reports
 what it has.
 
+## Runs that later ones replaced
+
+On the slice. Times are in ms: the median and the worst, or one for each fault. No run had a wrong answer.
+
+| Fault | Regions | N | Commit | Figures |
+|---|---|---|---|---|
+| `kill-primary` | 1 | 30; 45; 30 | `a97b4b7`; `a4b4f9b`; `844e2b6` | Gap 55, 261; 36, 55; 47, 67. Fresh again within 12 s; 4.4 s; 5.2 s. |
+| `pause-primary` | 1 | 30 | `a97b4b7` | Gap 815, 905 |
+| `slow-secondary`, `slow-primary-disk` | 1 | 30 each | `a97b4b7` | Out in 1,085, 1,128 and 1,084, 1,111. The client shed 29 writes. |
+| `lose-region` | 6 | 30; 6; 4 | `6c4cd76`; `64e8db5`; `a6e2385` | Gap 2,089, 3,267; 2,719 at worst; 2,110, 2,614, with 389 reads shed in one |
+| `stall-head` | 1 | 4; 4 | `6c4cd76`; `a4b4f9b` | Lag 369, 428, 449, 388; 378, 421, 474, 486 |
+| `stall-head` | 1 | 3 | `eb3e801` | Lag 956, 499, 406, and 886 reads refused. The first came just after the bulk load; see [suspicion](suspicion.md). |
+| `slow-parent` | 1 | 6 | `6c4cd76` | Lag 446, 375, 431, 394, 431, 342 |
+| `stall-head` | 6 | 4; 4 | `6c4cd76`; `a6e2385` | Lag 439, 400, 430, 455; 1,192, 375, 372, 458, with 4 reads refused; see [catch-up](catch-up.md) |
+| `kill-follower`; `pause-follower` | 1 | 5; 2 | `6c4cd76` | Read p99.9 4, 6, 3, 17, 4; 2, 3 |
+| `cut-region` | 6 | 2; 1; 2 | `6c4cd76`; `a4b4f9b`; `eb3e801` | Fresh in 2,993, 2,603; 2,568; 8,073, 6,718. Write p99 on healing 204, 108; 94; 76, 81. |
+
 ## A restarted primary that took 12 s
 
 Most took about a second. Nodes now log how long each part of a start takes, and in 30 kills the two slow starts spent 3.0 and 4.7 s
@@ -70,7 +87,7 @@ until `Open` returns.
 
 ## The kill that took 261 ms
 
-It did not come again: the worst of 45 kills at a4b4f9b was 55 ms. The client waits 250 ms before a slow write looks for a new primary,
+It did not come again: the worst of 87 more kills was 67 ms. The client waits 250 ms before a slow write looks for a new primary,
 and a swap is repeated after as long, so it was probably one of those. Its logs were not kept.
 
 ## Open

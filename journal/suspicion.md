@@ -6,8 +6,8 @@ each repair is work for a cluster that may be short of processor time already. E
 
 ## Starved machines
 
-With 63 nodes on two cores and no fault, copies changed parent 2,021 times in 30 s. A stale follower also probes two
-candidates for each of its 86 shards every 40 ms, so suspicion itself took the processor.
+On a starved machine followers left healthy parents. A stale follower also probes two candidates for each of its 86 shards
+every 40 ms, so suspicion itself takes the processor.
 
 | Option | Verdict |
 |---|---|
@@ -15,8 +15,19 @@ candidates for each of its 86 shards every 40 ms, so suspicion itself took the p
 | A moving average of delays | One real stall would lengthen the wait for the next. Not built. |
 | The third-longest delay of the last 8 to 16 s, of a peer's answers or of the node's own steps | Chosen. One or two delays are faults, and change nothing. Waits grow by four times that, up to 1.5 s, and probes slow down. |
 
-The same run then had no move. The price is that a real fault on a starved machine is noticed up to 1.5 s later, and that
-the first delays of an overload still count as faults.
+I first measured 63 nodes on one or two cores, and took 2,021 moves against none for the gain. Repeats gave 688 to 2,580 against
+860 to 1,290. The logs showed that both builds moved only while the cluster started, and that the counts were followers moving back. Even
+starvation slows everyone alike, and few are blamed. Uneven starvation is what does it, so each node was instead stopped at random, as
+`docs/failures.md` describes. Each cell has two runs:
+
+| Build | Left a parent, first 10 s | Next 30 s | Evictions | Excess lag p50, ms |
+|---|---|---|---|---|
+| Fixed timeouts (a4b4f9b) | 89, 87 | 378, 364 | 2, 3 | 35, 136 |
+| Delays remembered for 8 to 16 s | 30, 21 | 0, 0 | 0, 0 | 18, 20 |
+| And forgotten after 3 calm seconds (a6e2385) | 38, 44 | 8, 9 | 0, 0 | 17, 14 |
+
+The long memory is calmer, but a head that stalled a few seconds after a bulk load was then left so late that lag reached 956 ms and
+886 reads were refused. A starved start still moves a few dozen followers, who return within a minute.
 
 The first version repaired a stall on a starved machine only after 4.2 s. A node that finds itself 150 ms late restarts
 every silence that it was timing, and a starved node is always late. Now only a lateness beyond its habit does that.
