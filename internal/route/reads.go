@@ -16,6 +16,9 @@ const (
 	followDelay      = 1500 * time.Millisecond
 	smallAge         = 500 * time.Millisecond
 	maxHedgeDoubling = 4
+	// Where even a quick trip is slow, hedgeDelay is within the usual spread. Hedges
+	// would then keep moving readers, which adds frames and connections.
+	hedgeTrips = 48
 	// Hedges fall due together, at multiples of hedgeStep, and so share frames. A frame
 	// for each would outnumber all the others just when the nodes are slow.
 	hedgeStep = shard.Instant(3 * time.Millisecond)
@@ -111,6 +114,9 @@ func (r *Router) reader(g *group, now shard.Instant) *peer {
 // patience is how long an attempt on p may take before it counts as slow.
 func patience(p *peer, verb wire.Verb, maxAge time.Duration) time.Duration {
 	delay := hedgeDelay
+	if p.conn != nil && p.distance == 0 {
+		delay = max(delay, hedgeTrips*p.conn.trip.Usual())
+	}
 	if verb == wire.Follow {
 		delay = followDelay
 	} else if maxAge < smallAge {
