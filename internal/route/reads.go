@@ -46,6 +46,7 @@ type group struct {
 	order      []*peer // Preferred first, then nearest first, and otherwise at random.
 	reader     *peer
 	nextReview shard.Instant
+	spurned    []*peer // Those that failed a review in this round.
 }
 
 func (r *Router) groupOf(id shard.ID) *group { return r.groups[r.Layout().Homes[id].Group] }
@@ -213,10 +214,12 @@ func (r *Router) review(req *wire.Request, now shard.Instant) {
 		return
 	}
 	g.nextReview = now.Add(reviewEvery)
-	best := r.choose(g, nil, now)
-	gain := r.reluctance(g.reader, now) - r.reluctance(best, now)
-	nearer := best.ID == r.opts.Prefer || best.distance < g.reader.distance && g.reader.ID != r.opts.Prefer
-	if best == g.reader || gain == 0 && !nearer {
+	best := r.challenger(g, now)
+	if best == nil && len(g.spurned) > 0 {
+		g.spurned = nil
+		best = r.challenger(g, now)
+	}
+	if best == nil {
 		return
 	}
 	judge := ReceiverFunc(func(result *Result) {
@@ -225,8 +228,27 @@ func (r *Router) review(req *wire.Request, now shard.Instant) {
 		if result.Err == nil {
 			g.reader = best
 		} else {
-			best.shunnedUntil = r.now().Add(shunFor)
+			best.shunnedUntil, g.spurned = r.now().Add(shunFor), append(g.spurned, best)
 		}
 	})
 	r.start(r.newCall(req, Plan{Node: best.ID, Timeout: patience(best, req.Verb, req.MaxAge)}, judge, now), now)
+}
+
+// challenger returns the best node that beats the reader, or nil. Each gets one turn
+// a round, or those that stay stale would keep a healthy one from ever being tried.
+func (r *Router) challenger(g *group, now shard.Instant) *peer {
+	left := g
+	if len(g.spurned) > 0 {
+		left = &group{order: slices.DeleteFunc(slices.Clone(g.order), func(p *peer) bool { return slices.Contains(g.spurned, p) })}
+	}
+	best := r.choose(left, nil, now)
+	if best == nil || best == g.reader {
+		return nil
+	}
+	gain := r.reluctance(g.reader, now) - r.reluctance(best, now)
+	nearer := best.ID == r.opts.Prefer || best.distance < g.reader.distance && g.reader.ID != r.opts.Prefer
+	if gain < 0 || gain == 0 && !nearer {
+		return nil
+	}
+	return best
 }
