@@ -51,7 +51,9 @@ disk. One run each. Figures are p99 in ms, before and during the moves.
 | Clients also ask every second | memory | 1.22, 1.95 | 3.93, 6.33 | 0 |
 | Paced at 16 MiB/s | memory | 1.18, 1.30 | 3.83, 5.49 | 79 |
 | Arriving copies are not counted as lagging | real | 1.22, 1.41 | 4.25, 7.21 | 0 |
-| Paced at 8 MiB/s | real | 1.21, 1.30 | 4.42, 6.23 | 0 |
+
+[The docs](../docs/resizing.md#measured) have the later runs. At 8 MiB/s write p99 rose by 41, 64 and 64%, and at 4 MiB/s by 35 and
+38%, so that is the default. Why writes feel it more than reads was not established; all nodes shared one disk.
 
 From 9 nodes, the first build gave 1.16, 1.25 and 4.44, 7.56, and the fourth 1.14, 1.22 and 6.62, 6.30.
 
@@ -60,6 +62,8 @@ failures were a surprise. Paced copies lag on purpose, they were most of the sha
 
 ## Wrong guesses
 
+- That a paced node may fetch four snapshots at once. It held all of its donor's places, so siblings were served one after
+  another. One at a time, four shards of 56 MB reached six nodes in 58 s instead of 115.
 - That a weighted mean over 10 minutes is calm enough. On real machines it moved a shard after a hot spell of 20 s, five
   after a change of planner, and about ten while a region was cut off. Samples are now capped, a new planner moves only
   toward fewer shards, and nothing starts while a tenth of the nodes are silent.
