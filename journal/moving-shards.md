@@ -70,5 +70,5 @@ failures were a surprise. Paced copies lag on purpose, they were most of the sha
 - That a group that is short of hosts can always close. If every group is, each waits for another. A model found this, and
   the simulator found its twin: a member from outside the group stayed for ever if the planned one was drained.
 - The simulator's operator accepted a loss while the old primary was only frozen. On waking, that primary confirmed a write
-  of the abandoned generation, from acknowledgements in its socket. This is what `--members-stopped` rules out, so in
-  reshaping runs the operator now stops such a primary first.
+  of the abandoned generation, from acknowledgements in its socket. This is what `--members-stopped` rules out, so
+  the operator now stops such a primary first.

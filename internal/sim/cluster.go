@@ -36,8 +36,6 @@ type cluster struct {
 	snapshotTime     time.Duration // The longest that a transfer takes.
 	snapshotFailures float64
 
-	byTheBook bool // The operator stops a frozen primary before accepting a loss.
-
 	committedBytes int
 	changesFed     int
 	events         []event

@@ -30,7 +30,7 @@ func (c *cluster) promote(id shard.ID) bool {
 		return false
 	}
 	for _, n := range c.nodes {
-		if c.byTheBook && n.process != nil && n.process.paused && n.status(id).Role == wire.Primary {
+		if n.process != nil && n.process.paused && n.status(id).Role == wire.Primary {
 			n.kill() // That is what --members-stopped confirms.
 		}
 	}

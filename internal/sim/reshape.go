@@ -28,7 +28,6 @@ func Reshaping(seed Seed, trace io.Writer) (Summary, error) {
 	if err != nil {
 		return Summary{}, fmt.Errorf("seed %d: %w", seed, err)
 	}
-	c.byTheBook = true
 	c.vary()
 	p, clients, m := c.newPlanner(), c.randomClients(), c.newMischief()
 	p.lateBy, p.reckless = pick(c.rng, 0, 300*time.Millisecond, 3*time.Second), c.chance(0.25)
