@@ -52,7 +52,8 @@ Scenarios:
 	flags.IntVar(&o.Cluster.Fanout, "fanout", 0, "children of a follower (default 2)")
 	flags.StringVar(&o.Cluster.WAN, "wan", "", "a file of delays between regions")
 	flags.IntVar(&o.Cluster.BasePort, "base-port", 0, "the first port to use (default: a free range)")
-	for _, own := range []string{"scenario", "nodes", "shards", "regions", "fanout", "wan", "base-port", "secure"} {
+	flags.Var((*byteSize)(&o.Cluster.Memory), "memory", memoryHelp)
+	for _, own := range []string{"scenario", "nodes", "shards", "regions", "fanout", "wan", "base-port", "memory", "secure"} {
 		cmd.MarkFlagsMutuallyExclusive("addr", own)
 	}
 	cmd.AddCommand(newVerifyRecordCommand(), newVerifyCheckCommand())
