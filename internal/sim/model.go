@@ -84,6 +84,23 @@ func (t *truth) checkEntry(im *image) {
 	t.logged[id] = position
 }
 
+// checkInherited checks the answer to a write that the answerer's generation took
+// over from a promoted copy. It reports false for any other write.
+func (t *truth) checkInherited(w *write, by *node, position shard.Position, outcome shard.Outcome) bool {
+	e := t.eras[by.disk.states[t.id].point.Position.Generation()]
+	if e == nil {
+		return false
+	}
+	i := slices.IndexFunc(e.inherited, func(r shard.Receipt) bool { return r.Request == w.ID })
+	if i < 0 {
+		return false
+	}
+	if r := e.inherited[i]; r.Position != position || !sameOutcome(outcome, r.Outcome.Unpack()) {
+		t.cluster.failf("W2: %v was answered %v at %d, and promoted as %v at %d", w, outcome, position, r.Outcome.Unpack(), r.Position)
+	}
+	return true
+}
+
 // checkAnswer checks what a primary tells a client whose attempt arrived at since.
 func (t *truth) checkAnswer(w *write, position shard.Position, outcome shard.Outcome, since moment) {
 	c, im := t.cluster, t.imageAt(position)

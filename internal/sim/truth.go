@@ -20,7 +20,10 @@ type truth struct {
 }
 
 // era is one generation's history.
-type era struct{ images []*image }
+type era struct {
+	images    []*image
+	inherited []shard.Receipt // From the promoted copy. Its tail may differ from what was lost.
+}
 
 type commit struct {
 	at       moment
@@ -117,13 +120,13 @@ func (t *truth) rebased(n *node, origin *image) {
 	if t.eras[generation] != nil || t.cluster.store.configAt(t.id, origin.point.Epoch-1).Generation >= generation {
 		t.cluster.failf("S9: %s started generation %d of shard %d without an operator", n.ID, generation, t.id)
 	}
-	t.eras[generation] = &era{images: []*image{origin}}
+	t.eras[generation] = &era{images: []*image{origin}, inherited: origin.receipts()}
 	if generation < t.head.point.Position.Generation() {
 		return // The operator has since promoted another copy.
 	}
 	t.head = origin
 	clear(t.logged)
-	for _, receipt := range origin.receipts() {
+	for _, receipt := range t.eras[generation].inherited {
 		t.logged[receipt.Request] = receipt.Position
 	}
 }

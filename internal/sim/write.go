@@ -86,7 +86,9 @@ func (c *cluster) answered(w *write, by *node, r syncset.Result, since moment) {
 		return
 	}
 	c.logf("%s answers %v at %d: %v", by.ID, w, r.Position, r.Outcome.Unpack())
-	c.truths[w.shard].checkAnswer(w, r.Position, r.Outcome.Unpack(), since)
+	if t := c.truths[w.shard]; !t.checkInherited(w, by, r.Position, r.Outcome.Unpack()) {
+		t.checkAnswer(w, r.Position, r.Outcome.Unpack(), since)
+	}
 }
 
 // writeSeries submits a few random writes that must take effect in order.
