@@ -218,3 +218,15 @@ func TestARepeatThatWaitedOutAPauseIsStillKnown(t *testing.T) {
 		retry n                  => confirmed 1
 	`)
 }
+
+// b is recruited and evicted again over the slow link, and has little proof left by then.
+func TestAFollowerShortOfProofPassesOverAFarParent(t *testing.T) {
+	tell(t, `
+		cluster nodes=3
+		load 100ms
+		advance 2s
+		delay a b 1s
+		delay b a 1s
+		during 15s b.serving=yes
+	`)
+}

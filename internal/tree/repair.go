@@ -174,7 +174,9 @@ func (b *Branch) seek(orphan bool) {
 			}
 			return
 		}
-		b.probe(cand, b.probeInterval())
+		if b.probe(cand, b.probeInterval()); b.tooFar(cand) {
+			continue
+		}
 		lead := cand.offer.Proven.Sub(proven)
 		good := lead > newerBy || orphan && (lead > -staleAfter || now.Sub(proven) > shard.MaxAge)
 		if good && b.usable(cand) && b.mayJoin(cand) {
@@ -188,6 +190,16 @@ func (b *Branch) seek(orphan bool) {
 		}
 		insideViable = insideViable || !cand.outside && b.viable(cand)
 	}
+}
+
+// tooFar reports that the copy still serves, and would run out of proof before a
+// candidate could feed it. A later candidate may be nearer.
+func (b *Branch) tooFar(cand *candidate) bool {
+	left, needed := shard.MaxAge-b.host.Now.Sub(b.copy.Proven()), cand.peer.RoundTrip()+cand.peer.Queueing()
+	if !b.offered(cand) {
+		needed *= 2
+	}
+	return 0 < left && left < needed
 }
 
 // awaitsOthers is asked once a candidate will do. When a long cut heals, the nearest
