@@ -52,6 +52,6 @@ second run's shortfall. About 25 other commits lie between the runs. Only 48 was
 
 | Idea | Why it might pay, and why not yet |
 |---|---|
-| Release to the tree every 10 ms where trips are slow | The tree and its acknowledgements are now about 60% of the servers' packets. It would add up to 10 ms of lag. |
+| Release to the tree every 10 ms where trips are slow | The tree and the other traffic between nodes are now over half of the servers' packets. It would add up to 10 ms of lag. |
 | One connection for all the nodes of a machine | Each of 24 nodes on a machine sends its own frames. Groups would have to share machines, and so failures. |
 | Clients on the servers' machines | It would avoid the network for reads, and so measure less. |
