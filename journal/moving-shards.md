@@ -72,3 +72,5 @@ failures were a surprise. Paced copies lag on purpose, they were most of the sha
 - The simulator's operator accepted a loss while the old primary was only frozen. On waking, that primary confirmed a write
   of the abandoned generation, from acknowledgements in its socket. This is what `--members-stopped` rules out, so
   the operator now stops such a primary first.
+- That a copy which serves is ready for the switch. It may lag by 5 s, and its new primary then throttles all of its shards.
+  Splitting 40 nodes at 5,000 writes/s refused 14 writes. With a bound of 1 s on a moving copy it refused none (one run each).

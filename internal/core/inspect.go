@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -50,6 +51,17 @@ func (c *Core) Leaving() bool { return c.host.Leaving }
 // Counts returns the protocol's totals.
 func (c *Core) Counts() wire.Counts { return c.host.Counts }
 
+// arrivedAge is the oldest proof with which a moving copy counts as built. Were it to
+// lag when the move switches, its new primary would slow every shard's writes for it.
+const arrivedAge = time.Second
+
+func (c *Core) servingAge(id shard.ID) time.Duration {
+	if c.host.Layout.Arriving(id, c.host.Self.Node) {
+		return arrivedAge
+	}
+	return shard.MaxAge
+}
+
 // Copies describes every copy, in the order in which the node took them up.
 func (c *Core) Copies() []wire.CopyStatus {
 	copies := make([]wire.CopyStatus, len(c.units))
@@ -60,7 +72,7 @@ func (c *Core) Copies() []wire.CopyStatus {
 		}
 		if proven := u.copy.Proven(); proven != 0 {
 			status.Age = c.host.Now.Sub(proven)
-			status.Serving = status.Age <= shard.MaxAge
+			status.Serving = status.Age <= c.servingAge(u.copy.ID)
 		}
 		u.set.Describe(status)
 		u.branch.Describe(status)

@@ -81,6 +81,11 @@ func TestSlowMoveKeepsItsPaceAndSlowsNoWrite(t *testing.T) {
 	if gap := load.longestGap(); gap > 100*time.Millisecond {
 		t.Errorf("writes stopped for %v", gap)
 	}
+	for _, n := range c.holders(1) {
+		if age := n.status(1).Age; age > time.Second {
+			t.Errorf("the move switched while %s lagged by %v", n.ID, age)
+		}
+	}
 }
 
 func TestPrimaryReturnsAfterCalmAndEverLater(t *testing.T) {
