@@ -1,6 +1,6 @@
 # The baseline
 
-The commit tagged `baseline` is `8e3b7cc2ea6518be30615e60b9378b738dc68f47`. It is the first on which
+The baseline is commit `8e3b7cc2ea6518be30615e60b9378b738dc68f47`. It is the first on which
 `cascade bench --slice` ran for 60 s with no wrong answer, in one region and in six, and before any work
 on speed. Later commits are compared with it by that command.
 

@@ -47,27 +47,35 @@ Two 11-node clusters run at the same moment, with and without, took 2.19 and 2.3
 
 **Closed-loop writers.** 256 of them reached only 37,000 writes/s, with the servers mostly idle. Each answer prompted a write
 that woke the connection's writer and left alone. Holding those until the batch of answers is delivered gave 55,000 on 86
-shards and 86,000 on one. The writers still move as a convoy through client, primary and secondaries, so the stages rarely overlap.
+shards and 86,000 on one. [Later work](closed-loop-writes.md) went on from there.
 
 ## What is left
 
-A leaf takes about 11% of a core, a parent of eight 20%, and the three members 1.25 cores together. The profile is flat. In a
-23-node run, before warming:
+After the work on [cache misses](cold-caches.md) and [hops](hops.md), the whole slice on 100,000 keys took 6.8 cores in one profile, alone on a
+32-vCPU EPYC VM, at the change that became `e86b5d3`. Shares are of the servers' time, and rounded.
 
 | Share | Work |
 |---|---|
-| 23% | Reading and writing sockets |
-| 14% | The scheduler, and `epoll` |
-| 14% | Decoding, checking and logging entries |
-| 12% | Applying them |
-| 11% | Lookups for reads |
+| 19% | Going to sleep and waking. Two thirds of that is the kernel's. |
+| 14% | Sending answers to reads |
+| 14% | Reading sockets, for reads and for the tree |
+| 23% | Decoding, checking, logging and applying entries |
+| 5% | Sending them on |
+| 11% | Decoding reads, and their lookups |
 | 7% | Writing and syncing the log |
+| 3% | The runtime's monitor thread |
 
-On one core with 32 reads in flight and a million keys, a node serves 0.73 of what Valkey does. With 100,000 keys, before warming
-and before reads took turns under overload, it served 1.1 times as many. Which of the three made the difference is not known.
+A follower wakes about 1,100 times a second for reads, and Valkey does the same. Waking, reading the frame and sending the answer come to about 40% of
+our cores, or 2.7, before any key is looked up. Half of Valkey's is 3.8. That would leave about one core for 265,000 applied entries and 315,000
+lookups a second, and for three members that take 0.75 by themselves. So I do not expect the aim to be reached at this rate of frames. The cost of more load shows
+the same thing: a quarter of the slice takes 4.5 cores, one takes 6.1, and three take 9.9.
 
-A follower wakes about 1,100 times a second for reads and 330 for the tree. Valkey pays for the same 1,100. So halving its cores
-needs fewer wake-ups for reads, which means a longer wait or fewer connections, and no work on the write path will do it.
+With a million keys, flushes and compactions decide the tail and the peak. In eight runs of 5 s in a row on ten followers, the two that met the first compaction
+after the bulk load took 1.52 and 1.70 cores, and the three before them 1.11 to 1.18. On the Murmur mix, reads that miss the row cache are 16% of a node,
+since each opens every level of the tree of files.
 
-Not tried: an `epoll` loop of our own, which would save two cheap calls a wake-up, at most 8%; applying entries only when their
-shard is read; shipping compacted files to followers; compression on long links.
+Not tried:
+
+- An `epoll` loop of our own. The scheduler's own code is 6%, and a loop would keep some of that.
+- Compacting once and shipping the files, or compacting as soon as a bulk load ends.
+- Separate rings for rows and for pages, so that a page of 3 KB does not push out twenty rows.
