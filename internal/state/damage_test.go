@@ -229,9 +229,13 @@ func TestDamageThatOpenSkipsIsFoundInTheBackground(t *testing.T) {
 	t.Parallel() // It waits out scrubDelay.
 	fs := vfs.NewCrashableMem()
 	s := openSound(t, fs)
+	// One entry makes one file. A flush in between could leave a tiny one, whose
+	// middle is an index that Open does check.
+	var rows []shard.Effect
 	for i := range 500 {
-		write(t, s, 0, put(fmt.Sprint(i), filledValue(i)))
+		rows = append(rows, put(fmt.Sprint(i), filledValue(i)))
 	}
+	write(t, s, 0, rows...)
 	check(t, s.Close())
 	for _, name := range files(t, fs, ".sst") {
 		data := readFile(t, fs, name)
