@@ -227,21 +227,41 @@ func TestDamageAtRunTimeIsReported(t *testing.T) {
 
 func TestDamageThatOpenSkipsIsFoundInTheBackground(t *testing.T) {
 	t.Parallel() // It waits out scrubDelay.
+	const count = 2
+	for damaged := range count {
+		t.Run(fmt.Sprint("file", damaged), func(t *testing.T) {
+			t.Parallel()
+			fs := largeFiles(t, count)
+			name := files(t, fs, ".sst")[damaged]
+			data := readFile(t, fs, name)
+			data[len(data)/2] ^= 1
+			writeFile(t, fs, name, data)
+			checkFoundInTheBackground(t, fs)
+		})
+	}
+}
+
+// largeFiles writes one entry for each file. A flush between smaller ones could leave
+// a tiny file, whose middle is an index that Open does check.
+func largeFiles(t *testing.T, count int) *vfs.MemFS {
 	fs := vfs.NewCrashableMem()
 	s := openSound(t, fs)
-	// One entry makes one file. A flush in between could leave a tiny one, whose
-	// middle is an index that Open does check.
-	var rows []shard.Effect
-	for i := range 500 {
-		rows = append(rows, put(fmt.Sprint(i), filledValue(i)))
+	for file := range count {
+		var rows []shard.Effect
+		for i := range 500 {
+			rows = append(rows, put(fmt.Sprint(file, ":", i), filledValue(i)))
+		}
+		write(t, s, 0, rows...)
+		check(t, s.Flush())
 	}
-	write(t, s, 0, rows...)
 	check(t, s.Close())
-	for _, name := range files(t, fs, ".sst") {
-		data := readFile(t, fs, name)
-		data[len(data)/2] ^= 1
-		writeFile(t, fs, name, data)
+	if names := files(t, fs, ".sst"); len(names) != count {
+		t.Fatalf("got the files %v, want %d", names, count)
 	}
+	return fs
+}
+
+func checkFoundInTheBackground(t *testing.T, fs vfs.FS) {
 	repaired, failed := false, make(chan error, 1)
 	opts := Options{
 		FS: fs, Dir: testDir, VerifyBytes: 1, Failed: func(err error) { failed <- err },
