@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/dashboard"
 )
 
@@ -45,10 +46,7 @@ a shard are counted. Reads and keys are estimated from a sample, which a longer
 		var watcher dashboard.Watcher
 		watcher.Look(ctx, router) // Starts each node's window.
 		for again := true; again && err == nil; again = *follow {
-			select {
-			case <-ctx.Done():
-			case <-time.After(*interval):
-			}
+			_ = clock.Sleep(ctx, *interval)
 			overview := watcher.Look(ctx, router)
 			switch {
 			case ctx.Err() != nil:

@@ -83,12 +83,3 @@ func report(w io.Writer, line func() string) (stop func()) {
 	}()
 	return func() { close(quit); <-done }
 }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

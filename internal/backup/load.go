@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -175,7 +176,7 @@ func (c *Cluster) write(ctx context.Context, ops ...shard.Op) error {
 			}
 			return nil
 		}
-		if code := result.Err.Code; code != wire.Overloaded && code != wire.Unknown || sleep(ctx, retryPause) != nil {
+		if code := result.Err.Code; code != wire.Overloaded && code != wire.Unknown || clock.Sleep(ctx, retryPause) != nil {
 			return result.Err
 		}
 		req.Write.Repeat = true

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -58,7 +59,7 @@ func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (ori
 	}
 	var last error
 	for pass := range maxPasses {
-		if err := sleep(ctx, time.Duration(pass)*passPause); err != nil {
+		if err := clock.Sleep(ctx, time.Duration(pass)*passPause); err != nil {
 			return origin{}, err
 		}
 		// This also brings the layout up to date, if the shard has moved.

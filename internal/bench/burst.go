@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -99,7 +100,7 @@ func (l *Load) isHot(id shard.ID) bool {
 }
 
 func (l *Load) peakMemory(ctx context.Context) (peak uint64) {
-	for Sleep(ctx, upkeepGap) == nil {
+	for clock.Sleep(ctx, upkeepGap) == nil {
 		for _, status := range l.Survey(ctx).Status {
 			peak = max(peak, status.Memory)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/clock"
 )
 
 // Demo runs light traffic against the cluster at addr until ctx ends, and
@@ -30,7 +31,7 @@ func demo(ctx context.Context, addr string, credentials *auth.Credentials, w io.
 	}
 	defer l.Close()
 	for window := l.Open(Focus{}); ; {
-		if err := Sleep(ctx, window.opened+time.Second-l.now()); err != nil {
+		if err := clock.Sleep(ctx, window.opened+time.Second-l.now()); err != nil {
 			return err
 		}
 		next := l.Open(Focus{})

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/clock"
 )
 
 // This file lends the parts of a load that know nothing of Cascade to the
@@ -54,3 +56,6 @@ func Misses(f Figures) []string {
 	r.judge(nil)
 	return r.Misses
 }
+
+// Sleep is clock.Sleep.
+func Sleep(ctx context.Context, d time.Duration) error { return clock.Sleep(ctx, d) }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -62,7 +63,7 @@ func (m *lagMeter) measureTrip(ctx context.Context, writer *route.Router, p path
 	trips := make([]time.Duration, tripSamples)
 	for i := range trips {
 		// The paths are measured together, and must not queue behind each other.
-		if Sleep(ctx, rand.N(retryBackoff)) != nil {
+		if clock.Sleep(ctx, rand.N(retryBackoff)) != nil {
 			return
 		}
 		start := time.Now()

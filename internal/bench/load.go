@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -165,7 +166,7 @@ func (l *Load) startChores(ctx context.Context) context.Context {
 
 func (l *Load) every(ctx context.Context, chore func()) {
 	l.running.Go(func() {
-		for Sleep(ctx, upkeepGap) == nil {
+		for clock.Sleep(ctx, upkeepGap) == nil {
 			chore()
 		}
 	})

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -89,7 +90,7 @@ func (l *Load) preload(ctx context.Context, nodes []shard.NodeID) error {
 func (l *Load) settle(ctx context.Context) {
 	before := l.Survey(ctx)
 	for range maxSettles {
-		if Sleep(ctx, settleSample) != nil {
+		if clock.Sleep(ctx, settleSample) != nil {
 			return
 		}
 		after := l.Survey(ctx)
@@ -179,7 +180,7 @@ func insist(ctx context.Context, router *route.Router, req *wire.Request, plan r
 		}
 		code := result.Err.Code
 		passing := code == wire.Stale || code == wire.Behind || code == wire.Unavailable || code == wire.Overloaded
-		if !passing || time.Now().After(deadline) || Sleep(ctx, retryBackoff) != nil {
+		if !passing || time.Now().After(deadline) || clock.Sleep(ctx, retryBackoff) != nil {
 			return nil, result.Err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -64,7 +65,7 @@ func (l *Load) WarmUp(ctx context.Context) error {
 func (l *Load) watch(ctx context.Context, phase string, w *Window, d time.Duration) error {
 	for last, elapsed := (glance{at: w.opened}), time.Duration(0); elapsed < d; {
 		elapsed = min(elapsed+time.Second, d)
-		if err := Sleep(ctx, w.opened+elapsed-l.now()); err != nil {
+		if err := clock.Sleep(ctx, w.opened+elapsed-l.now()); err != nil {
 			return err
 		}
 		g := w.glance(l.now())

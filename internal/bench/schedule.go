@@ -24,18 +24,6 @@ const (
 	probeGap = time.Millisecond
 )
 
-// Sleep waits for d, or returns the context's error.
-func Sleep(ctx context.Context, d time.Duration) error {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 func (l *Load) newSource() *source { return &source{load: l, rng: l.newRand()} }
 
 // startOpenLoops splits the offered rates among as few streams as will carry them.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
@@ -35,7 +36,7 @@ func RunShare(ctx context.Context, addr string, opts Options, share Share, out i
 		return nil, err
 	}
 	opts.Say("stored the data %.0f s before the start", time.Until(share.Start).Seconds())
-	if err := Sleep(ctx, time.Until(share.Start)-opts.Warmup-calibrationLead); err != nil {
+	if err := clock.Sleep(ctx, time.Until(share.Start)-opts.Warmup-calibrationLead); err != nil {
 		return nil, err
 	}
 	l.Survey(ctx)
@@ -117,7 +118,7 @@ const (
 
 func (r *recorder) run(ctx context.Context) error {
 	l, share := r.load, r.share
-	if err := Sleep(ctx, time.Until(share.Start)-l.opts.Warmup); err != nil {
+	if err := clock.Sleep(ctx, time.Until(share.Start)-l.opts.Warmup); err != nil {
 		return err
 	}
 	r.pending = make(chan chan *interval, maxPending)
@@ -150,14 +151,14 @@ func (r *recorder) runStage(ctx context.Context, first, next int) error {
 			if wait < -onTime {
 				continue
 			}
-			if err := Sleep(ctx, wait); err != nil {
+			if err := clock.Sleep(ctx, wait); err != nil {
 				return err
 			}
 			l.Open(Focus{})
 			takeLongestGap(l.gaps)
 			r.last = r.checkpoint(ctx)
 		}
-		if err := Sleep(ctx, time.Until(r.share.Start.Add(i.To))); err != nil {
+		if err := clock.Sleep(ctx, time.Until(r.share.Start.Add(i.To))); err != nil {
 			return err
 		}
 		r.close(ctx, i, i.To == time.Duration(len(r.share.Stages))*l.opts.Duration)

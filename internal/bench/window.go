@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -148,7 +149,7 @@ func (w *Window) leave() { w.inFlight.Add(-1) }
 // drain waits for the window's requests, which all have timeouts.
 func (w *Window) drain(ctx context.Context) error {
 	for w.inFlight.Load() > 0 {
-		if err := Sleep(ctx, drainPoll); err != nil {
+		if err := clock.Sleep(ctx, drainPoll); err != nil {
 			return err
 		}
 	}

@@ -1,4 +1,4 @@
-// Package clock reads the clocks that Cascade relies on.
+// Package clock reads the clocks that Cascade relies on, and waits.
 package clock
 
 import (

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/cascade-kv/cascade/internal/clock"
 )
 
 const (
@@ -26,10 +28,8 @@ func trimHistory(ctx context.Context, server *etcdserver.EtcdServer) {
 	for {
 		// Watchers get one interval to take a revision before it goes.
 		revision := server.KV().Rev()
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, historyEvery) != nil {
 			return
-		case <-time.After(historyEvery):
 		}
 		if revision == trimmed || server.Leader() != server.MemberID() || server.Backend().SizeInUse() < maxHistoryBytes {
 			continue

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
@@ -45,10 +46,8 @@ func (p *planner) tend(ctx context.Context, layout *placement.Layout, known map[
 		if err := s.round(ctx, nodes); err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, roundEvery) != nil {
 			return context.Cause(ctx)
-		case <-time.After(roundEvery):
 		}
 		select {
 		case known = <-latest:

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/placement"
 )
 
@@ -107,9 +108,6 @@ func retry(ctx context.Context, attempt func()) {
 		if attempt(); time.Since(began) > bulkTimeout {
 			pause = minRetry
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(pause/2 + rand.N(pause/2)):
-		}
+		_ = clock.Sleep(ctx, pause/2+rand.N(pause/2))
 	}
 }

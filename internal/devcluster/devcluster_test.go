@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/wan"
 )
 
@@ -192,7 +193,7 @@ func TestSuperviseRestartsANode(t *testing.T) {
 	ready := func() bool { ok, _ := n.ready(t.Context(), http.DefaultClient, ""); return ok }
 	await := func(reached func() bool) {
 		for !reached() {
-			pause(ctx, readyPoll)
+			_ = clock.Sleep(ctx, readyPoll)
 			must(t, ctx.Err())
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/wan"
 )
@@ -108,19 +109,9 @@ func patiently(ctx context.Context, try func() error) error {
 	defer cancel()
 	for {
 		err := try()
-		if err == nil || !pause(ctx, releasePoll) {
+		if err == nil || clock.Sleep(ctx, releasePoll) != nil {
 			return err
 		}
-	}
-}
-
-// pause waits for d, and returns false if ctx ends first.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/placement"
 )
 
@@ -56,7 +57,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 			if ctx.Err() == nil || reason == "" {
 				reason = why
 			}
-			if !pause(ctx, readyPoll) {
+			if clock.Sleep(ctx, readyPoll) != nil {
 				return &NotReadyError{Node: n, Reason: reason, Cause: ctx.Err()}
 			}
 		}

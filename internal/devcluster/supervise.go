@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -113,7 +114,7 @@ func (p *Process) keepRunning(ctx context.Context, log *slog.Logger) {
 			delay = minRestartDelay
 		}
 		log.Warn("node ended", "node", p.Name, "outcome", p.Outcome(), "restart_in", delay, "log", p.Log)
-		if !pause(ctx, delay) {
+		if clock.Sleep(ctx, delay) != nil {
 			return
 		}
 		if err := p.Restart(); err != nil {

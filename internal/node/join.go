@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -76,10 +77,8 @@ func (n *node) persist(ctx context.Context, call func(context.Context) error) er
 			complainAt = time.Now().Add(complainEvery)
 			n.Logger.Warn("waiting for the control store", "endpoints", n.Control, "error", err)
 		}
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := clock.Sleep(ctx, wait); err != nil {
+			return err
 		}
 	}
 }

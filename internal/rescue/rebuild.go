@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/route"
@@ -42,7 +43,7 @@ func (r *rescuer) resetStore(ctx context.Context) error {
 	if found.Placed && found.Doubt == "" {
 		return nil
 	}
-	if err := sleep(ctx, strayTime); err != nil {
+	if err := clock.Sleep(ctx, strayTime); err != nil {
 		return err
 	}
 	strays, err := insist(ctx, r.store.Strays)
@@ -164,7 +165,7 @@ func (r *rescuer) rebuildConfigs(ctx context.Context) (unsafe, err error) {
 		if last, r.lossy = now, now.lossy; late || len(now.refused) == 0 {
 			return explain(now.refused), err
 		}
-		if err := sleep(ctx, rebuildPoll); err != nil {
+		if err := clock.Sleep(ctx, rebuildPoll); err != nil {
 			return nil, err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -152,7 +153,7 @@ func (r *rescuer) settled(ctx context.Context) (proposals []Proposal, hopeless, 
 		return nil, hopeless, err
 	}
 	fmt.Fprintf(r.Out, "Shards without a running member: %d. Giving them %v to recover by themselves.\n", len(before), settleTime)
-	if err := sleep(ctx, settleTime); err != nil {
+	if err := clock.Sleep(ctx, settleTime); err != nil {
 		return nil, nil, err
 	}
 	after, hopeless, err := r.assess(ctx)
@@ -240,7 +241,7 @@ func (r *rescuer) awaitWritable(ctx context.Context, promoted []shard.Config) er
 			fmt.Fprintf(r.Out, "Shards recovered and taking writes: %d. Their other copies catch up by themselves.\n", len(promoted))
 			return nil
 		}
-		if sleep(ctx, writablePoll) != nil {
+		if clock.Sleep(ctx, writablePoll) != nil {
 			return fmt.Errorf("%d of %d promoted shards take no writes yet, shard %d among them; they carry on, and \"cascade status\" shows them",
 				len(waiting), len(promoted), waiting[0].Shard)
 		}
@@ -251,17 +252,8 @@ func (r *rescuer) awaitWritable(ctx context.Context, promoted []shard.Config) er
 func insist[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
 	for try := 1; ; try++ {
 		result, err := call(ctx)
-		if err == nil || try == storeTries || sleep(ctx, storePause) != nil {
+		if err == nil || try == storeTries || clock.Sleep(ctx, storePause) != nil {
 			return result, err
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/route"
 )
@@ -19,10 +20,8 @@ func Await(ctx context.Context, router *route.Router, newest func(context.Contex
 				return nil
 			}
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(max(leastPause, time.Duration(len(router.Layout().Nodes))*pausePerNode)):
+		if err := clock.Sleep(ctx, max(leastPause, time.Duration(len(router.Layout().Nodes))*pausePerNode)); err != nil {
+			return err
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/bench"
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -96,7 +97,7 @@ func (d *drill) round(ctx context.Context, number int) (*Round, error) {
 	var calm *bench.Window
 	if d.fault.calm > 0 {
 		calm = d.load.Open(focus)
-		if err := bench.Sleep(ctx, d.fault.calm); err != nil {
+		if err := clock.Sleep(ctx, d.fault.calm); err != nil {
 			return nil, err
 		}
 	}
@@ -114,7 +115,7 @@ func (d *drill) round(ctx context.Context, number int) (*Round, error) {
 		r.Healthy = new(bench.MillisOf(time.Since(healed)))
 		r.noteCatchUp(before, after)
 		d.load.SetAbsent(nil)
-		err = bench.Sleep(ctx, afterwards)
+		err = clock.Sleep(ctx, afterwards)
 	}
 	stopProbe()
 	d.load.Open(bench.Focus{})
@@ -129,7 +130,7 @@ func (d *drill) round(ctx context.Context, number int) (*Round, error) {
 // is nil unless sync sets were hit, and became whole again.
 func (d *drill) strike(ctx context.Context, in *incident, r *Round, hit []shard.Config, focus bench.Focus) (during, repaired *bench.Window, err error) {
 	during = d.load.Open(focus)
-	if err := bench.Sleep(ctx, leadIn+time.Duration(d.rng.Int64N(int64(leadIn)))); err != nil {
+	if err := clock.Sleep(ctx, leadIn+time.Duration(d.rng.Int64N(int64(leadIn)))); err != nil {
 		return during, nil, err
 	}
 	struck := time.Now()
@@ -142,7 +143,7 @@ func (d *drill) strike(ctx context.Context, in *incident, r *Round, hit []shard.
 			repaired, least = d.load.Open(focus), afterwards
 		}
 	}
-	return during, repaired, errors.Join(bench.Sleep(ctx, max(least, d.fault.Hold-time.Since(struck))), <-done)
+	return during, repaired, errors.Join(clock.Sleep(ctx, max(least, d.fault.Hold-time.Since(struck))), <-done)
 }
 
 func collect(ctx context.Context, w *bench.Window, into *bench.Figures) (err error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/bench"
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
@@ -25,7 +26,7 @@ func BenchmarkDoubling(b *testing.B) {
 		defer store.Close()
 		must(b, c.Grow())
 		for {
-			must(b, bench.Sleep(b.Context(), 200*time.Millisecond))
+			must(b, clock.Sleep(b.Context(), 200*time.Millisecond))
 			l, err := store.Layout(b.Context())
 			must(b, err)
 			moving := slices.ContainsFunc(l.Homes, func(h placement.Home) bool { return h.Move.Stage != "" })
@@ -72,11 +73,11 @@ func measurePlanned(b *testing.B, spares bool, change func(*testing.B, *devclust
 				noLag.Excused = append(noLag.Excused, n.ID)
 			}
 			calm := load.Open(noLag)
-			must(b, bench.Sleep(b.Context(), plannedCalm))
+			must(b, clock.Sleep(b.Context(), plannedCalm))
 			during := load.Open(noLag)
 			change(b, c, load.Observer().Layout().Cluster)
 			after := load.Open(noLag)
-			must(b, bench.Sleep(b.Context(), plannedCalm))
+			must(b, clock.Sleep(b.Context(), plannedCalm))
 			load.Open(noLag)
 			reportWindow(b, "calm", calm)
 			reportWindow(b, "during", during)

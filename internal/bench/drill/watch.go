@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/bench"
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -35,7 +36,7 @@ func (d *drill) watchRepair(ctx context.Context, hit []shard.Config, victims []s
 	for _, c := range hit {
 		meet(c)
 	}
-	for r.whole == nil && time.Since(struck) < repairLimit && bench.Sleep(ctx, rolePoll) == nil {
+	for r.whole == nil && time.Since(struck) < repairLimit && clock.Sleep(ctx, rolePoll) == nil {
 		s := survey.Ask(ctx, d.load.Observer(), witnesses)
 		now, out, whole := bench.MillisOf(time.Since(struck)), true, true
 		for _, old := range hit {
@@ -81,7 +82,7 @@ func (d *drill) awaitHealth(ctx context.Context) (*survey.Survey, string, error)
 		if time.Now().After(deadline) {
 			return nil, last, fmt.Errorf("the cluster is not healthy after %v: %s", healthLimit, why)
 		}
-		if err := bench.Sleep(ctx, healthPoll); err != nil {
+		if err := clock.Sleep(ctx, healthPoll); err != nil {
 			return nil, last, err
 		}
 	}
@@ -112,7 +113,7 @@ func amiss(s *survey.Survey) string {
 func (d *drill) awaitTree(ctx context.Context, before *scene) {
 	now := *before
 	displaced := func(node shard.NodeID) bool { return now.parent(node) != before.parent(node) }
-	for deadline := time.Now().Add(treeLimit); time.Now().Before(deadline) && bench.Sleep(ctx, time.Second) == nil; {
+	for deadline := time.Now().Add(treeLimit); time.Now().Before(deadline) && clock.Sleep(ctx, time.Second) == nil; {
 		if now.Survey = d.load.Survey(ctx); !slices.ContainsFunc(before.followers(), displaced) {
 			return
 		}
