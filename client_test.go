@@ -192,6 +192,7 @@ func testBadInput(t *testing.T, c *cascade.Client) {
 		failure(c.Batch(ctx, cascade.PutOp("a", nil), cascade.PutOp("b", nil))),
 		failure(c.Delete(ctx, "k", cascade.TTL(time.Second))),
 		failure(c.DeleteTag(ctx, "{braces}")),
+		failure(c.Put(ctx, "k", nil, cascade.RequestID(""))),
 		failure(c.Locate(ctx, 99)),
 		c.Resume("nonsense"),
 	} {

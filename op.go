@@ -44,8 +44,13 @@ func KeepTTL() WriteOption { return WriteOption{expiry: shard.ExpiryKeep} }
 
 // RequestID names a write. For two minutes, any write to the shard with the same
 // name, from any client, changes nothing and gets the first one's outcome. It
-// is the way to settle ErrUnknown; the client's own retries need no name.
+// is the way to settle ErrUnknown; the client's own retries need no name. An
+// empty name gets ErrInvalid.
 func RequestID(name string) WriteOption { return WriteOption{id: shard.NameRequest([]byte(name))} }
+
+// emptyName is the id that all callers who forgot a name would share, so that only
+// the first of their writes would be stored.
+var emptyName = shard.NameRequest(nil)
 
 // Op is one step of a Batch.
 type Op struct {

@@ -112,6 +112,8 @@ func (s *Session) newWriter(ops []Op) (*writer, error) {
 		case kind == shard.OpDeleteTag && (bytes.ContainsRune(o.op.Key, '}')):
 			return nil, invalid("give the tag %q without braces", o.op.Key)
 		case o.id == shard.RequestID{}:
+		case o.id == emptyName:
+			return nil, invalid("a request id must not be empty")
 		case write.Repeat && write.ID != o.id:
 			return nil, invalid("a batch can have only one request id")
 		default:

@@ -81,7 +81,7 @@ func newWriteFlags(cmd *cobra.Command) func() []cascade.WriteOption {
 		if cmd.Flags().Changed("if-version") {
 			opts = append(opts, cascade.IfVersion(cascade.Position(*version)))
 		}
-		if *id != "" {
+		if cmd.Flags().Changed("id") {
 			opts = append(opts, cascade.RequestID(*id))
 		}
 		return opts
