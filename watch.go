@@ -3,7 +3,6 @@ package cascade
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"iter"
 	"strings"
 	"time"
@@ -51,12 +50,7 @@ func (s *Session) Head(ctx context.Context, id ShardID) (Position, error) {
 	if int(id) >= s.client.shards {
 		return 0, invalid("there is no shard %d; the cluster has %d", id, s.client.shards)
 	}
-	// Any key of the shard will do, and two bytes reach every slot.
-	key := make([]byte, 2)
-	for n := uint16(0); shard.Of(key, s.client.shards) != id; n++ {
-		binary.BigEndian.PutUint16(key, n)
-	}
-	item, err := s.Get(ctx, string(key), MaxAge(0))
+	item, err := s.Get(ctx, string(shard.KeyIn(id, s.client.shards)), MaxAge(0))
 	return item.Position, err
 }
 

@@ -7,7 +7,6 @@ package backup
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -29,7 +28,7 @@ const (
 type Cluster struct {
 	router   *route.Router
 	progress io.Writer
-	probes   [][]byte // By shard: some key that belongs to it.
+	shards   int
 	dial     func(context.Context, shard.NodeID) (net.Conn, error)
 
 	mu     sync.Mutex
@@ -38,12 +37,8 @@ type Cluster struct {
 
 // New returns the router's cluster. Each long job writes a line a second to progress.
 func New(router *route.Router, progress io.Writer) *Cluster {
-	c := &Cluster{router: router, progress: &lockedWriter{w: progress}, failed: map[shard.NodeID]bool{}}
-	c.dial, c.probes = c.dialDonor, make([][]byte, router.Layout().Shards())
-	for n := range 1 << 16 { // A CRC-16 of two bytes takes every value.
-		key := binary.BigEndian.AppendUint16(nil, uint16(n))
-		c.probes[shard.Of(key, len(c.probes))] = key
-	}
+	c := &Cluster{router: router, shards: router.Layout().Shards(), progress: &lockedWriter{w: progress}, failed: map[shard.NodeID]bool{}}
+	c.dial = c.dialDonor
 	return c
 }
 

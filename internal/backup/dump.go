@@ -43,7 +43,7 @@ func (t *tally) count(p *Part) {
 
 func (c *Cluster) reportReading(t *tally) (stop func()) {
 	return report(c.progress, func() string {
-		return fmt.Sprintf("read %d of %d shards, %d rows", t.shards.Load(), len(c.probes), t.rows.Load())
+		return fmt.Sprintf("read %d of %d shards, %d rows", t.shards.Load(), c.shards, t.rows.Load())
 	})
 }
 

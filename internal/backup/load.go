@@ -146,7 +146,7 @@ func (c *Cluster) writeRound(ctx context.Context, r round) error {
 		if row.ExpiresAt != 0 {
 			op.Expiry, op.Number = shard.ExpiryAt, int64(row.ExpiresAt)
 		}
-		id := op.Shard(len(c.probes))
+		id := op.Shard(c.shards)
 		b := filling[id]
 		b.ops, b.bytes = append(b.ops, op), b.bytes+len(row.Key)+len(row.Value)
 		if filling[id] = b; len(b.ops) == shard.MaxBatchKeys || b.bytes >= batchBytes {
@@ -166,7 +166,7 @@ func (c *Cluster) writeRound(ctx context.Context, r round) error {
 func (c *Cluster) write(ctx context.Context, ops ...shard.Op) error {
 	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
 	defer cancel()
-	req := wire.Request{Verb: wire.Change, Shard: ops[0].Shard(len(c.probes)), Write: shard.Write{Ops: ops}}
+	req := wire.Request{Verb: wire.Change, Shard: ops[0].Shard(c.shards), Write: shard.Write{Ops: ops}}
 	rand.Read(req.Write.ID[:])
 	for {
 		result := c.router.Do(ctx, &req, route.Plan{})

@@ -80,13 +80,13 @@ func readManifest(path string) (*Manifest, error) {
 }
 
 func (c *Cluster) newManifest() *Manifest {
-	return &Manifest{Format: Format, Cluster: c.router.Layout().Cluster, Started: now(), Shards: make([]*Part, len(c.probes))}
+	return &Manifest{Format: Format, Cluster: c.router.Layout().Cluster, Started: now(), Shards: make([]*Part, c.shards)}
 }
 
 // resumeManifest reads the manifest of an earlier run on this cluster.
 func (c *Cluster) resumeManifest(path string) (*Manifest, error) {
 	m, err := readManifest(path)
-	if id := c.router.Layout().Cluster; err == nil && (m.Cluster != id || len(m.Shards) != len(c.probes)) {
+	if id := c.router.Layout().Cluster; err == nil && (m.Cluster != id || len(m.Shards) != c.shards) {
 		return nil, fmt.Errorf("%s is of cluster %s, and this is cluster %s", path, m.Cluster, id)
 	}
 	return m, err

@@ -53,7 +53,7 @@ func (e sinkError) Unwrap() error { return e.error }
 // writes that were acknowledged before the call.
 func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (origin, error) {
 	// A read at age zero is linearizable (R1), so its position is such a floor.
-	floor := c.router.Do(ctx, &wire.Request{Verb: wire.Get, Shard: id, Keys: c.probes[id : id+1]}, route.Plan{})
+	floor := c.router.Do(ctx, &wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{shard.KeyIn(id, c.shards)}}, route.Plan{})
 	if floor.Err != nil {
 		return origin{}, fmt.Errorf("learn how far shard %d has committed: %w", id, floor.Err)
 	}

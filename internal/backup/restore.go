@@ -52,7 +52,7 @@ func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded,
 
 // beginRestore returns how many of the backup's rows the cluster has already.
 func (c *Cluster) beginRestore(ctx context.Context, marker []byte, resume bool) (Line, error) {
-	get := wire.Request{Verb: wire.Get, Shard: shard.Of(marker, len(c.probes)), Keys: [][]byte{marker}}
+	get := wire.Request{Verb: wire.Get, Shard: shard.Of(marker, c.shards), Keys: [][]byte{marker}}
 	found := c.router.Do(ctx, &get, route.Plan{})
 	if found.Err != nil {
 		return 0, found.Err
@@ -67,7 +67,7 @@ func (c *Cluster) beginRestore(ctx context.Context, marker []byte, resume bool) 
 		}
 		return Line(rows), nil
 	}
-	err := eachShard(ctx, len(c.probes), func(ctx context.Context, id shard.ID) error {
+	err := eachShard(ctx, c.shards, func(ctx context.Context, id shard.ID) error {
 		_, err := c.readShard(ctx, id, noRows{})
 		return err
 	})

@@ -194,7 +194,7 @@ func (l *lane) removeDoubts(ctx context.Context) *wire.Refusal {
 	if len(l.doubts) == 0 {
 		return nil
 	}
-	never := []shard.Op{{Kind: shard.OpCheck, Key: keyIn(l.shard, l.shards), If: shard.IfVersion, Version: math.MaxInt64}}
+	never := []shard.Op{{Kind: shard.OpCheck, Key: shard.KeyIn(l.shard, l.shards), If: shard.IfVersion, Version: math.MaxInt64}}
 	fences := make([]shard.Write, len(l.doubts))
 	for i, id := range l.doubts {
 		fences[i] = shard.Write{ID: id, Repeat: true, Ops: never}
@@ -204,15 +204,6 @@ func (l *lane) removeDoubts(ctx context.Context) *wire.Refusal {
 	}
 	l.doubts = nil
 	return nil
-}
-
-// keyIn returns some key of a shard. Two bytes are enough to give every CRC-16.
-func keyIn(id shard.ID, shards int) []byte {
-	for n := 0; ; n++ {
-		if key := []byte{byte(n >> 8), byte(n)}; shard.Of(key, shards) == id {
-			return key
-		}
-	}
 }
 
 // unsettled reports whether a write ran out of attempts.

@@ -1,6 +1,9 @@
 package shard
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // Limits on what a client may send, and on what one answer holds.
 const (
@@ -40,6 +43,15 @@ func Of(key []byte, shards int) ID {
 		key = tag
 	}
 	return OfTag(key, shards)
+}
+
+// KeyIn returns some key of a shard that exists. Two bytes give every CRC-16.
+func KeyIn(id ID, shards int) []byte {
+	key := make([]byte, 2)
+	for n := uint16(1); Of(key, shards) != id; n++ {
+		binary.BigEndian.PutUint16(key, n)
+	}
+	return key
 }
 
 // OfTag returns the shard that holds every key with this tag: the Redis Cluster
