@@ -74,3 +74,17 @@ failures were a surprise. Paced copies lag on purpose, they were most of the sha
   the operator now stops such a primary first.
 - That a copy which serves is ready for the switch. It may lag by 5 s, and its new primary then throttles all of its shards.
   Splitting 40 nodes at 5,000 writes/s refused 14 writes. With a bound of 1 s on a moving copy it refused none (one run each).
+
+## One node for each id
+
+A second process with a node's id used to take its place, and the two then pulled their peers to and fro. But a node with
+an empty or old folder must be able to take its own id back, also on another machine. So the folder cannot decide; only
+whether the holder still runs.
+
+| Option | Verdict |
+|---|---|
+| Dial the holder's address | A node that waits for the first layout greets nobody, and that is when ids collide most. A copy of a cluster would also find the original's nodes, and refuse to start. |
+| An etcd lease for each node | 3,000 heartbeats on the failover path's store, and every restart after a crash waits for one to run out. |
+| **A claim in the store, which the holder answers by storing its registration again** | Chosen, and the only one built. It costs an idle watch, and 3 s only when an address changes. A node exits only on a live answer, so a store that went back stops nobody. |
+
+Its test found that peers kept their lanes to a frozen holder, so its successor never caught up. They now hang up when an address changes.

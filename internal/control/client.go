@@ -13,7 +13,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cascade-kv/cascade/internal/auth"
-	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -80,17 +79,6 @@ func (c *Client) Cluster(ctx context.Context) (shard.ClusterID, error) {
 		return "", ErrNoCluster
 	}
 	return shard.ClusterID(id), nil
-}
-
-// Register tells the planner where a node runs, and under which boot. It binds
-// the client to cluster, even if it fails.
-func (c *Client) Register(ctx context.Context, cluster shard.ClusterID, node placement.Node, boot shard.BootID) error {
-	c.cluster.Store(&cluster)
-	if err := node.Check(); err != nil {
-		return err
-	}
-	_, err := c.guard(ctx, c.pool.queue, clientv3.OpPut(nodePrefix+string(node.ID), marshal(registration{Node: node, Boot: boot})))
-	return err
 }
 
 // committer is a way to send a transaction.

@@ -48,6 +48,7 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 	kept := n.folder.Standing()
 	n.store.Bind(cluster, kept.Floor)
 	n.store.Remember(kept.Floor, kept.Swaps)
+	n.defendName(boot)
 	if saved := n.savedLayout(); saved != nil {
 		n.layout.Store(saved)
 		return boot, nil
@@ -83,13 +84,14 @@ func (n *node) persist(ctx context.Context, call func(context.Context) error) er
 	}
 }
 
-// awaitLayout waits until the planner has admitted this node.
+// awaitLayout waits until the planner has admitted this node, at its present address.
 func (n *node) awaitLayout(ctx context.Context) error {
 	watch, stop := context.WithCancel(ctx)
 	defer stop()
 	var saveErr error
 	n.store.WatchLayout(watch, nil, func(layout *placement.Layout) {
-		if _, placed := layout.Node(n.ID); placed {
+		n.checkName(layout)
+		if _, placed := layout.Node(n.ID); placed && n.namesake(layout) == "" {
 			n.layout.Store(layout)
 			saveErr = n.saveLayout()
 			stop()

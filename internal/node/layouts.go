@@ -55,27 +55,21 @@ func (n *node) adoptLayout(layout *placement.Layout) {
 	n.layout.Store(layout)
 	l.mu.Unlock()
 	n.router.SetLayout(layout)
+	for _, now := range change.Nodes {
+		if was, _ := old.Node(now.ID); was.Addr != now.Addr {
+			n.mesh.Redial(now.ID)
+		}
+	}
 	if change.Concerns(old, n.ID) || layout.Version/keptChanges != old.Version/keptChanges {
 		if err := n.saveLayout(); err != nil {
 			n.fail(err)
 		}
 	}
 	n.engine.step(func(c *core.Core) { c.SetLayout(layout) })
-	if other := n.namesake(layout); other != "" && n.namesake(old) == "" {
-		n.Logger.Error("another node has started with this node's --id, and took its place; stop one of them, and then restart the other", "other", other)
-	}
+	n.checkName(layout)
 	if state := layout.States[n.ID]; state != old.States[n.ID] {
 		n.Logger.Info("the node's state changed", "from", describeState(old.States[n.ID]), "to", describeState(state))
 	}
-}
-
-// namesake returns the address that the layout has for this node's id, if that is
-// not its own. It is also so for a moment after the node has moved.
-func (n *node) namesake(layout *placement.Layout) string {
-	if listed, _ := layout.Node(n.ID); listed.Addr != n.standing.self.Addr {
-		return listed.Addr
-	}
-	return ""
 }
 
 func describeState(state placement.State) string {

@@ -62,14 +62,14 @@ const (
 )
 
 // Run serves until ctx ends, and then hands its roles over. It returns an error
-// if the node cannot start, or if its disk stops taking writes. Damage that is
-// found while running makes it start over, which repairs the folder.
+// if the node cannot start, if its id is in use, or if its disk stops taking writes.
+// Damage that is found while running makes it start over, which repairs the folder.
 func Run(ctx context.Context, o Options) error {
 	if o.Logger == nil {
 		o.Logger = slog.Default()
 	}
 	for repairs := 0; ; repairs++ {
-		n := &node{Options: o, repairing: repairs > 0, failed: make(chan error, 1)}
+		n := &node{Options: o, repairing: repairs > 0, failed: make(chan error, 1), displaced: make(chan struct{}, 1)}
 		err := n.run(ctx)
 		n.close()
 		if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
@@ -99,6 +99,8 @@ type node struct {
 	layouts  layouts
 	standing standing
 	vouching vouching
+
+	displaced chan struct{} // A layout has another address for this node's id.
 
 	engine  engine
 	reads   reads
@@ -152,7 +154,9 @@ func (n *node) run(ctx context.Context) error {
 		n.drain()
 		return nil
 	case err := <-n.failed:
-		n.engine.stop()
+		if n.engine.stop(); errors.Is(err, control.ErrNameTaken) {
+			return err
+		}
 		return n.giveUp(err)
 	}
 }
@@ -240,9 +244,12 @@ func (n *node) newRouter(layout *placement.Layout) *route.Router {
 	return route.New(layout, route.Options{Region: n.Region, Self: n.ID, Credentials: n.credentials})
 }
 
+// resolve finds nobody while the cluster looks for this node elsewhere. Its frames
+// would be taken for those of the node that is there.
 func (n *node) resolve(id shard.NodeID) (string, shard.Region, bool) {
-	peer, ok := n.layout.Load().Node(id)
-	return peer.Addr, peer.Region, ok && peer.Addr != ""
+	layout := n.layout.Load()
+	peer, ok := layout.Node(id)
+	return peer.Addr, peer.Region, ok && peer.Addr != "" && n.namesake(layout) == ""
 }
 
 func (n *node) deliver(from shard.NodeID, frames [][]byte) {

@@ -107,17 +107,24 @@ func (n *node) enrol(ctx context.Context, boot shard.BootID) error {
 				err = n.register(ctx, boot)
 				registered = err == nil
 			}
+			if errors.Is(err, control.ErrNameTaken) {
+				stop(err)
+			}
 			if n.report(err); registered && err == nil {
 				wait = enrolledPoll
 			}
-			if !pause(ctx, wait) {
+			select {
+			case <-n.displaced:
+				registered = false
+			case <-time.After(wait):
+			case <-ctx.Done():
 				return
 			}
 		}
 	})
 	err := n.awaitLayout(ctx)
-	if errors.Is(context.Cause(ctx), errDisowned) {
-		err = errDisowned
+	if cause := context.Cause(ctx); errors.Is(cause, errDisowned) || errors.Is(cause, control.ErrNameTaken) {
+		err = cause
 	}
 	stop(nil)
 	watching.Wait()
@@ -138,10 +145,6 @@ func (n *node) disown(ctx context.Context) error {
 		return err
 	}
 	return errDisowned
-}
-
-func (n *node) register(ctx context.Context, boot shard.BootID) error {
-	return n.store.Register(ctx, n.folder.Cluster(), n.standing.self, boot)
 }
 
 func (n *node) changeStanding(change func(*folder.Standing)) error {
@@ -189,6 +192,9 @@ func (n *node) vetStore(ctx context.Context, boot shard.BootID) {
 		if n.report(err); err == nil {
 			select {
 			case <-n.store.Alerts():
+				continue
+			case <-n.displaced:
+				registered = false
 				continue
 			case <-ctx.Done():
 			}
