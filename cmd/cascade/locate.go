@@ -11,8 +11,12 @@ import (
 	"github.com/cascade-kv/cascade/internal/survey"
 )
 
-// locateWithin leaves the process time to start and print within two seconds.
-const locateWithin = 1700 * time.Millisecond
+const (
+	// Of its timeout, locate keeps locateSpare for the process to start and print. It
+	// goes down to locateLeastSpare only for nodes that are as far away as a far seed.
+	locateSpare      = 500 * time.Millisecond
+	locateLeastSpare = 100 * time.Millisecond
+)
 
 func newLocateCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -20,21 +24,36 @@ func newLocateCommand() *cobra.Command {
 		Short: "Show a key's shard, sync set and tree, and why it is stale",
 		Long: `Show the shard that holds KEY, its newest sync set, and the parent that each
 follower uses now. If copies are stale, say where in the tree the trouble starts.
-It answers within two seconds, also while other nodes or the control store are down.`,
+It answers within two seconds, also while other nodes or the control store are down.
+
+If none of the shard's nodes answers in time, it fails. From very far away, give a
+longer --timeout.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cluster := newClusterFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	timeout := cmd.Flags().Duration("timeout", 2*time.Second, "the longest that the command may take")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ctx, cancel := context.WithTimeout(cmd.Context(), locateWithin)
+		if *timeout < 2*locateSpare {
+			return fmt.Errorf("--timeout must be at least %v, not %v", 2*locateSpare, *timeout)
+		}
+		end := time.Now().Add(*timeout)
+		ctx, cancel := context.WithDeadline(cmd.Context(), end.Add(-locateLeastSpare))
 		defer cancel()
 		router, err := cluster.router(ctx)
 		if err != nil {
 			return err
 		}
 		defer router.Close()
+		ctx, cancel = context.WithTimeout(ctx, max(time.Until(end)-locateSpare, 2*router.Reach()))
+		defer cancel()
 		id := shard.Of([]byte(args[0]), router.Layout().Shards())
 		answers := survey.Shard(ctx, router, id)
+		if len(answers.Status) == 0 {
+			holder := router.Layout().Holders(id)[0]
+			return fmt.Errorf("none of the %d nodes of shard %d answered; if they are only far away, give a longer --timeout\n%s: %s",
+				len(answers.Silent), id, holder, answers.Silent[holder])
+		}
 		if *asJSON {
 			return printDocument(cmd.OutOrStdout(), answers.Locate(id))
 		}

@@ -50,13 +50,14 @@ func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
 	}
 	opts.Region = cmp.Or(opts.Region, found.region)
 	r := New(found.layout, opts)
-	r.seeds, r.nextRefresh = slices.Clone(seeds), r.now()
+	r.seeds, r.reach, r.nextRefresh = slices.Clone(seeds), found.took, r.now()
 	return r, nil
 }
 
 type description struct {
 	layout *placement.Layout
 	region shard.Region // Of the node that gave it.
+	took   time.Duration
 	err    error
 }
 
@@ -88,6 +89,7 @@ func describeAny(ctx context.Context, addrs []string, opts Options, have *placem
 func describe(ctx context.Context, addr string, opts Options, have *placement.Layout) description {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	began := time.Now()
 	failed := func(err error) description {
 		return description{err: connectionError(addr, cmp.Or(ctx.Err(), err))}
 	}
@@ -115,7 +117,7 @@ func describe(ctx context.Context, addr string, opts Options, have *placement.La
 	if err != nil {
 		return failed(fmt.Errorf("its layout is unusable: %w", err))
 	}
-	return description{layout: layout, region: welcome.Region}
+	return description{layout: layout, region: welcome.Region, took: time.Since(began)}
 }
 
 func fetchDocument(conn *link.Conn, req wire.Request) ([]byte, error) {

@@ -53,6 +53,7 @@ type Options struct {
 type Router struct {
 	opts   Options
 	seeds  []string // Empty if layouts come only from SetLayout.
+	reach  time.Duration
 	nonce  shard.RequestID
 	ctx    context.Context // Ends at Close.
 	stop   context.CancelFunc
@@ -96,6 +97,10 @@ func New(layout *placement.Layout, opts Options) *Router {
 
 // Region returns the caller's region.
 func (r *Router) Region() shard.Region { return r.opts.Region }
+
+// Reach returns how long Dial's seed took to connect and answer. It is all that shows
+// the distance of a caller outside the cluster's regions.
+func (r *Router) Reach() time.Duration { return r.reach }
 
 // now counts through suspend, as a shard's memory of request ids does (W2).
 func (r *Router) now() shard.Instant { return clock.Now() }

@@ -25,13 +25,14 @@ const Timeout = 1200 * time.Millisecond
 // the greeting and the request take one each, and the answer may take two.
 const farTrips = 4
 
-// timeoutFor returns how long a node has, wherever the one who asks may be.
-func timeoutFor(layout *placement.Layout, node shard.NodeID) time.Duration {
+// timeoutFor returns how long a node has, wherever the one who asks may be. See
+// route.Router.Reach.
+func timeoutFor(layout *placement.Layout, reach time.Duration, node shard.NodeID) time.Duration {
 	var farthest time.Duration
 	for _, region := range layout.Distances.Regions {
 		farthest = max(farthest, layout.Distances.Between(region, layout.RegionOf(node)))
 	}
-	return Timeout + farTrips*farthest
+	return Timeout + max(farTrips*farthest, reach)
 }
 
 // maxParallel bounds the nodes being asked at once.
@@ -108,7 +109,7 @@ func gather[Document any](ctx context.Context, router *route.Router, s *Survey, 
 
 func (q question[Document]) ask(ctx context.Context, router *route.Router, node shard.NodeID) (answer *Document, silence string) {
 	req := q.request(node)
-	result := router.Do(ctx, &req, route.Plan{Node: node, Timeout: timeoutFor(router.Layout(), node)})
+	result := router.Do(ctx, &req, route.Plan{Node: node, Timeout: timeoutFor(router.Layout(), router.Reach(), node)})
 	if result.Err != nil {
 		return nil, result.Err.Reason
 	}

@@ -65,13 +65,13 @@ func TestStatusLeadsWithTheWorstProblem(t *testing.T) {
 
 func TestFarNodeHasTimeForItsHandshakes(t *testing.T) {
 	layout := surveyOf(func(copies) {}).Layout
-	if got := timeoutFor(layout, "n1"); got != Timeout {
+	if got := timeoutFor(layout, 0, "n1"); got != Timeout {
 		t.Errorf("with no distances a node has %v, want %v", got, Timeout)
 	}
 	const trip = 215 * time.Millisecond
 	layout.Distances = placement.Distances{Regions: []shard.Region{"r0", "r1"}, RTT: [][]float64{{0, 215}, {215, 0}}}
 	// Six round trips for a first answer, and two more to repair a lost packet.
-	if got := timeoutFor(layout, "n1"); got < 8*trip {
+	if got := timeoutFor(layout, 0, "n1"); got < 8*trip {
 		t.Errorf("a node %v away has only %v", trip, got)
 	}
 }
