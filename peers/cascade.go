@@ -119,11 +119,10 @@ func (c *cascadeCluster) fill(ctx context.Context, rows iter.Seq2[string, []byte
 		ops := batches[id]
 		delete(batches, id)
 		group.Go(func() error {
-			for { // A cluster whose followers fall behind slows a bulk load by refusing it.
-				if _, err := c.writer.Batch(ctx, ops...); !errors.Is(err, cascade.ErrOverloaded) || bench.Sleep(ctx, retryGap) != nil {
-					return err
-				}
-			}
+			return untilAdmitted(ctx, func() error {
+				_, err := c.writer.Batch(ctx, ops...)
+				return err
+			})
 		})
 	}
 	for key, value := range rows {
@@ -139,3 +138,13 @@ func (c *cascadeCluster) fill(ctx context.Context, rows iter.Seq2[string, []byte
 }
 
 func (c *cascadeCluster) leader() *devcluster.Process { return c.dev.Node(c.shards[0].Primary).Process }
+
+// untilAdmitted repeats a write of the bulk load, which a cluster slows by refusing it
+// while its followers are behind.
+func untilAdmitted(ctx context.Context, write func() error) error {
+	for {
+		if err := write(); !errors.Is(err, cascade.ErrOverloaded) || bench.Sleep(ctx, retryGap) != nil {
+			return err
+		}
+	}
+}

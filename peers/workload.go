@@ -105,7 +105,9 @@ func catchUp(ctx context.Context, s *site, c cluster) error {
 		group.Go(func() error {
 			key := fmt.Sprint("fence", i)
 			value, digest := bench.NewValue([]byte(key), valueBytes)
-			err := await(ctx, func(done func(error)) { c.put(key, value, done) })
+			err := untilAdmitted(ctx, func() error {
+				return await(ctx, func(done func(error)) { c.put(key, value, done) })
+			})
 			for follower := 0; follower < s.followers && err == nil; follower++ {
 				err = awaitValue(ctx, c, follower, key, digest)
 			}
