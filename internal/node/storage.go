@@ -74,7 +74,7 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 	n.log, err = wal.Open(wal.Options{
 		FS: fs, Dir: n.folder.LogDir(), Cluster: cluster, Durable: n.state.Durable, Pressure: n.state.FlushSoon,
 		BeforeRepair: beforeRepair, Failed: n.fail,
-		Synced: n.engine.synced,
+		Synced: n.engine.synced, Waiting: n.Threads.Waiting,
 	})
 	if err != nil {
 		return 0, err

@@ -21,6 +21,9 @@ const (
 	fullShare = 0.4
 	// calmSamples is how long the load must stay lower before processors are given up.
 	calmSamples = 10
+	// linger is how long a processor outlives the wait that it stood in for. Each
+	// change stops the world, and a member of a sync set waits every few milliseconds.
+	linger = 10 * time.Millisecond
 )
 
 // Governor sets GOMAXPROCS for the whole process. A nil Governor does nothing.
@@ -29,6 +32,9 @@ type Governor struct {
 	most    int
 	forLoad int // Processors that the measured load needs.
 	jobs    int // Long jobs in progress, each of which gets one of its own.
+	waits   int // System calls in progress that may block.
+	standIn int // Processors that are there for such calls.
+	retire  *time.Timer
 	calm    int
 	peak    int // The most that the load needed while calm.
 	set     func(int) int
@@ -40,8 +46,7 @@ func Govern(ctx context.Context) *Governor {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return nil
 	}
-	most := runtime.GOMAXPROCS(0)
-	g := &Governor{most: most, forLoad: most, set: runtime.GOMAXPROCS}
+	g := newGovernor(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS)
 	go func() {
 		ticker := time.NewTicker(sampleEvery)
 		defer ticker.Stop()
@@ -52,6 +57,13 @@ func Govern(ctx context.Context) *Governor {
 			at, used = now, usedNow
 		}
 	}()
+	return g
+}
+
+func newGovernor(most int, set func(int) int) *Governor {
+	g := &Governor{most: most, forLoad: most, set: set}
+	g.retire = time.AfterFunc(linger, g.retireStandIns)
+	g.retire.Stop()
 	return g
 }
 
@@ -82,7 +94,32 @@ func (g *Governor) Busy(begun bool) {
 	g.apply()
 }
 
-func (g *Governor) apply() { g.set(min(g.forLoad+g.jobs, g.most)) }
+// Waiting reports that a goroutine is about to wait for the disk, or with false that
+// it is done. It keeps its processor until the runtime's monitor takes that back, which
+// in a mostly idle process takes up to 20 ms. Meanwhile nobody would poll the network.
+func (g *Governor) Waiting(begun bool) {
+	if g == nil {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !begun {
+		g.waits--
+		g.retire.Reset(linger)
+	} else if g.waits++; g.waits > g.standIn {
+		g.standIn = g.waits
+		g.apply()
+	}
+}
+
+func (g *Governor) retireStandIns() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.standIn = g.waits
+	g.apply()
+}
+
+func (g *Governor) apply() { g.set(min(g.forLoad+g.jobs+g.standIn, g.most)) }
 
 // CPU returns the processor time that the process has used.
 func CPU() time.Duration {

@@ -1,10 +1,15 @@
 package threads
 
-import "testing"
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
 func TestProcessorsFollowLoadAndJobs(t *testing.T) {
 	procs := 8
-	g := &Governor{most: procs, forLoad: procs, set: func(n int) int { procs = n; return n }}
+	g := newGovernor(procs, func(n int) int { procs = n; return n })
 	expect := func(want int, when string) {
 		t.Helper()
 		if procs != want {
@@ -27,4 +32,27 @@ func TestProcessorsFollowLoadAndJobs(t *testing.T) {
 		g.observe(float64(procs))
 	}
 	expect(8, "three samples into a burst")
+}
+
+func TestWaitsForTheDiskShareOneProcessorUntilTheyPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var changes []int
+		g := newGovernor(8, func(n int) int { changes = append(changes, n); return n })
+		g.forLoad = 1
+		for range 10 {
+			g.Waiting(true)
+			time.Sleep(linger / 4)
+			g.Waiting(false)
+			time.Sleep(linger / 4)
+		}
+		g.Waiting(true)
+		time.Sleep(10 * linger)
+		g.Waiting(false)
+		time.Sleep(2 * linger)
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if changes = slices.Compact(changes); !slices.Equal(changes, []int{2, 1}) {
+			t.Fatalf("processors went through %v, want 2 and then 1", changes)
+		}
+	})
 }

@@ -41,6 +41,8 @@ func (l *Log) keep() {
 }
 
 func (l *Log) doChores() error {
+	l.opts.Waiting(true)
+	defer l.opts.Waiting(false)
 	for {
 		l.mu.Lock()
 		synced, failure := l.synced, l.failure

@@ -61,6 +61,9 @@ type Options struct {
 	Synced func(replica.Mark)
 	// Failed is called once, if the log can no longer write. No Synced follows.
 	Failed func(error)
+	// Waiting is told when the writer or the keeper turns to the disk, and with false
+	// when it is done.
+	Waiting func(begun bool)
 }
 
 func (o *Options) setDefaults() {
@@ -84,6 +87,9 @@ func (o *Options) setDefaults() {
 	}
 	if o.Failed == nil {
 		o.Failed = func(error) {}
+	}
+	if o.Waiting == nil {
+		o.Waiting = func(bool) {}
 	}
 }
 

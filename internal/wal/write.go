@@ -79,7 +79,9 @@ func (l *Log) flush() (address, error) {
 	l.writing, l.pending = batch, buffer{start: batch.end(), bytes: l.writing.bytes[:0]}
 	l.mu.Unlock()
 
+	l.opts.Waiting(true)
 	err := l.store.write(batch)
+	l.opts.Waiting(false)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
