@@ -47,7 +47,8 @@ func newBenchCommand() *cobra.Command {
 		Short: "Measure a cluster under load, and check every answer",
 		Long: `Put a cluster under load, check every answer, and report lag, latency and cost.
 Without --addr it starts a cluster of its own, and removes it afterwards. With
---addr it overwrites keys that start with "bench:" or "{bench:".
+--addr it leaves keys that start with "bench:" or "{bench:", and stops rather
+than overwrite one that another program wrote.
 
 It exits with 0 if every answer was right and nearly every request succeeded.
 Whether the load was also held, within the limits on speed, is in the report.`,
@@ -147,7 +148,7 @@ func (b *benchFlags) check(cmd *cobra.Command) error {
 // fillIn sets the defaults that depend on other flags.
 func (b *benchFlags) fillIn(cmd *cobra.Command) {
 	given, o := cmd.Flags().Changed, &b.load
-	o.Progress = cmd.ErrOrStderr()
+	o.Progress, o.Scratch = cmd.ErrOrStderr(), b.addr == "" && b.shape.Dir == ""
 	if !given("seed") {
 		o.Seed = rand.Uint64N(maxDrawnSeed)
 	}

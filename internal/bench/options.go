@@ -52,6 +52,7 @@ type Options struct {
 
 	Progress    io.Writer         `json:"-"` // May be nil.
 	Credentials *auth.Credentials `json:"-"` // Nil for an open cluster.
+	Scratch     bool              `json:"-"` // The cluster was made for this load, so it holds nobody's data.
 
 	prefix string // Of every key. The default is "bench".
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -110,6 +111,9 @@ func (l *Load) storeRound(ctx context.Context, round []seedBatch, nodes []shard.
 				if err := l.pace.WaitN(storeCtx, min(b.bytes, batchBytes)); err != nil {
 					return err
 				}
+				if err := l.checkOwn(storeCtx, b.rows); err != nil {
+					return err
+				}
 				return l.store(storeCtx, b.rows)
 			})
 		}
@@ -123,6 +127,31 @@ func (l *Load) storeRound(ctx context.Context, round []seedBatch, nodes []shard.
 	}
 	if err := waiting.Wait(); err != nil {
 		return fmt.Errorf("waiting for the data to reach every copy: %w", err)
+	}
+	return nil
+}
+
+// checkOwn fails if storing rows, which share a shard, would overwrite a value that no
+// load has made.
+func (l *Load) checkOwn(ctx context.Context, rows []seedRow) error {
+	if l.opts.Scratch {
+		return nil
+	}
+	req := wire.Request{Verb: wire.Get, Shard: rows[0].shard}
+	for _, row := range rows {
+		req.Keys = append(req.Keys, row.key)
+	}
+	answer, err := insist(ctx, l.view(req.Shard).readers[0].router, &req, route.Plan{Timeout: readTimeout})
+	if half := len(rows) / 2; errors.Is(err, route.Word(wire.TooLarge)) && half > 0 {
+		return errors.Join(l.checkOwn(ctx, rows[:half]), l.checkOwn(ctx, rows[half:]))
+	}
+	if err != nil {
+		return err
+	}
+	for i, found := range answer.Rows {
+		if _, own := openValue(rows[i].key, found.Value); rows[i].opaque && found.Exists() && !own {
+			return fmt.Errorf("the key %q holds a value that no load made, and was left as it is; delete it, or use another cluster", rows[i].key)
+		}
 	}
 	return nil
 }

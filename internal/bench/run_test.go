@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -39,6 +41,23 @@ func TestHonestClusterPassesAlsoWithOldData(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAnotherProgramsKeyIsNotOverwritten(t *testing.T) {
+	for w, key := range map[Workload]string{Plain: "bench:7", Murmur: "{bench:7}:profile"} {
+		client, err := cascade.Dial(t.Context(), new(fakeCluster).start(t, 4), cascade.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		if _, err := client.Put(t.Context(), key, []byte("mine")); err != nil {
+			t.Fatal(err)
+		}
+		_, refusal := Run(t.Context(), client.Nodes()[0].Addr, smallLoad(w))
+		if item, err := client.Get(t.Context(), key); string(item.Value) != "mine" || !strings.Contains(fmt.Sprint(refusal), key) {
+			t.Errorf("%s: the run ended with %v, and left %q, %v", w, refusal, item.Value, err)
+		}
 	}
 }
 
@@ -110,7 +129,9 @@ func TestPlantedWrongAnswersFailTheRun(t *testing.T) {
 	for _, c := range plantedLies {
 		t.Run(c.name, func(t *testing.T) {
 			addr := (&fakeCluster{lie: c.lie}).start(t, 2)
-			r := mustRun(t, addr, smallLoad(c.workload))
+			opts := smallLoad(c.workload)
+			opts.Scratch = true // The lies are for the load, not for the look before it.
+			r := mustRun(t, addr, opts)
 			if r.Passed || r.Held || !strings.Contains(strings.Join(r.Wrong.Examples, "\n"), c.want) {
 				t.Fatalf("passed %v with wrong answers %q, want one with %q", r.Passed, r.Wrong.Examples, c.want)
 			}
@@ -136,7 +157,7 @@ func TestRefusalsCountAsLate(t *testing.T) {
 		}
 	})
 	opts := smallLoad(Plain)
-	opts.ReadRate = 0
+	opts.ReadRate, opts.Scratch = 0, true
 	if r := mustRun(t, (&fakeCluster{lie: refuseOnce}).start(t, 1), opts); r.Lag.Late != 1 || r.Held {
 		t.Fatalf("late share %v, held %v", r.Lag.Late, r.Held)
 	}
