@@ -208,6 +208,17 @@ func (c *Credentials) Changed() <-chan struct{} {
 	return c.current.Load().replaced.Done()
 }
 
+// While returns once a change of the credentials has made valid false, or ctx ends.
+func (c *Credentials) While(ctx context.Context, valid func() bool) {
+	for changed := c.Changed(); valid(); changed = c.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // Trusted returns the trusted authorities, in a form that is only for comparing.
 func (c *Credentials) Trusted() string {
 	if c == nil {

@@ -65,14 +65,8 @@ func untilTrustChanges(ctx context.Context, given *auth.Credentials) (context.Co
 	ctx, stop := context.WithCancelCause(ctx)
 	trusted := given.Trusted()
 	go func() {
-		defer stop(errTrustChanged)
-		for changed := given.Changed(); given.Trusted() == trusted; changed = given.Changed() {
-			select {
-			case <-changed:
-			case <-ctx.Done():
-				return
-			}
-		}
+		given.While(ctx, func() bool { return given.Trusted() == trusted })
+		stop(errTrustChanged)
 	}()
 	return ctx, stop
 }
@@ -84,14 +78,36 @@ func transportFor(given *auth.Credentials) credentials.TransportCredentials {
 	return currentTLS{credentials.NewTLS(nil), given}
 }
 
-// currentTLS makes each connection with the credentials of that moment.
+// currentTLS makes each connection with the credentials of that moment, and closes it
+// once they no longer trust the member.
 type currentTLS struct {
 	credentials.TransportCredentials
 	given *auth.Credentials
 }
 
 func (t currentTLS) ClientHandshake(ctx context.Context, _ string, tcp net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return credentials.NewTLS(t.given.DialTLS(auth.Control)).ClientHandshake(ctx, auth.Control.ServerName(), tcp)
+	conn, info, err := credentials.NewTLS(t.given.DialTLS(auth.Control)).ClientHandshake(ctx, auth.Control.ServerName(), tcp)
+	if err != nil {
+		return nil, nil, err
+	}
+	chain := info.(credentials.TLSInfo).State.PeerCertificates
+	open, closed := context.WithCancel(context.Background())
+	go func() {
+		t.given.While(open, func() bool { return t.given.VerifyServer(chain) == nil })
+		_ = conn.Close()
+	}()
+	return watchedConn{conn, closed}, info, nil
+}
+
+// watchedConn tells of its Close.
+type watchedConn struct {
+	net.Conn
+	closed func()
+}
+
+func (c watchedConn) Close() error {
+	defer c.closed()
+	return c.Conn.Close()
 }
 
 func (t currentTLS) Clone() credentials.TransportCredentials { return t }
