@@ -122,10 +122,10 @@ func TestAuthorityStepsKeepTheirOrder(t *testing.T) {
 	}
 }
 
-func TestOnlyAnAdminChangesOrDebugs(t *testing.T) {
+func TestOnlyAnAdminChanges(t *testing.T) {
 	m := newMaster(t)
 	guarded := mustLoad(t, m.Server(Node)).Guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	for _, request := range [][2]string{{"POST", "/"}, {"DELETE", "/healthz"}, {"GET", "/debug/pprof/heap"}, {"GET", "/x/../debug/"}} {
+	for _, request := range [][2]string{{"POST", "/"}, {"DELETE", "/healthz"}} {
 		for name, want := range map[string]int{"read-write": http.StatusForbidden, "admin": http.StatusOK} {
 			r, w := httptest.NewRequest(request[0], request[1], nil), httptest.NewRecorder()
 			r.SetBasicAuth("", mustLoad(t, m.Client(name)).Token())

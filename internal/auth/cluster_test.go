@@ -169,7 +169,7 @@ func TestEachTokenHasItsRights(t *testing.T) {
 }
 
 func checkHTTP(t *testing.T, url string, config *tls.Config, token string) {
-	for path, want := range map[string]int{"/": 401, "/metrics": 401, "/debug/pprof/": 401, "/healthz/../metrics": 401, "/healthz": 200, "/readyz": 200} {
+	for path, want := range map[string]int{"/": 401, "/metrics": 401, "/no/such/page": 401, "/healthz/../metrics": 401, "/healthz": 200, "/readyz": 200} {
 		response, body, err := fetch(t, config, "GET", url+path, "Authorization", "Bearer guess")
 		if response.StatusCode != want || body != "" && !strings.HasPrefix(body, "NOAUTH") {
 			t.Errorf("%s without a token gave %d %q %v", path, response.StatusCode, body, err)

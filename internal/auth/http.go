@@ -5,13 +5,11 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"path"
 	"strings"
 )
 
-// Guard protects a node's HTTP port. Reading takes any token. Other methods, and
-// everything under /debug, take an admin's. Without a token, /healthz and /readyz
-// give only their status.
+// Guard protects a node's HTTP port. Reading takes any token. Other methods take an
+// admin's. Without a token, /healthz and /readyz give only their status.
 //
 // With or without credentials, it turns away what another site's page asks of a browser.
 func (c *Credentials) Guard(next http.Handler) http.Handler {
@@ -38,7 +36,7 @@ func (c *Credentials) Guard(next http.Handler) http.Handler {
 }
 
 func accessFor(r *http.Request) Access {
-	if r.Method != http.MethodGet && r.Method != http.MethodHead || strings.HasPrefix(path.Clean(r.URL.Path), "/debug") {
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		return Admin
 	}
 	return ReadOnly

@@ -61,7 +61,7 @@ func start(t *testing.T, o Options) *Cluster {
 }
 
 func profile(t *testing.T) string {
-	data, err := json.Marshal(wan.Default())
+	data, err := os.ReadFile("../wan/regions.json")
 	must(t, err)
 	path := filepath.Join(t.TempDir(), "regions.json")
 	must(t, os.WriteFile(path, data, 0o600))

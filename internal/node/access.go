@@ -19,7 +19,7 @@ import (
 const (
 	maxHTTPConnections = 256
 	maxHTTPHeaderBytes = 64 << 10
-	// httpWriteTimeout leaves room for a profile.
+	// httpWriteTimeout leaves room for the dashboard to ask thousands of nodes.
 	httpWriteTimeout = 2 * time.Minute
 
 	respNeedsTLS = "-NOAUTH this node requires TLS and a token\r\n"

@@ -4,7 +4,6 @@ package wan
 
 import (
 	"bytes"
-	_ "embed"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,24 +20,12 @@ const (
 	maxLossPercent = 50
 )
 
-//go:embed regions.json
-var defaultProfile []byte
-
 // Profile describes the links between regions.
 type Profile struct {
 	Regions []shard.Region `json:"regions"`
 	RTT     [][]float64    `json:"rtt_ms"`
 	Jitter  float64        `json:"jitter_ms"` // The most that is added to a round trip.
 	Loss    float64        `json:"loss_pct"`  // Of packets, each way.
-}
-
-// Default returns six regions with typical round trips.
-func Default() *Profile {
-	p, err := parse(defaultProfile)
-	if err != nil {
-		panic("wan: embedded profile: " + err.Error())
-	}
-	return p
 }
 
 // Load reads a file shaped like regions.json.

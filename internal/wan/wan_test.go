@@ -7,17 +7,21 @@ import (
 	"io"
 	"net"
 	"os"
-	"reflect"
 	"strings"
 	"testing"
 	"time"
 )
 
-func TestShippedFileIsTheDefault(t *testing.T) {
-	p, err := Load("../../regions.json")
-	if err != nil || !reflect.DeepEqual(p, Default()) {
-		t.Fatalf("got %v and %v, want the embedded profile", p, err)
+func shipped(t *testing.T) *Profile {
+	p, err := Load("regions.json")
+	if err != nil {
+		t.Fatal(err)
 	}
+	return p
+}
+
+func TestShippedFileGivesDistances(t *testing.T) {
+	p := shipped(t)
 	if got := p.Distances().Between("us-east", "us-west"); got != 62*time.Millisecond {
 		t.Fatalf("got %v, want 62ms", got)
 	}
@@ -46,7 +50,7 @@ func TestBadProfilesNameTheCause(t *testing.T) {
 }
 
 func pipe(t *testing.T, loss float64) (wrapped, plain net.Conn) {
-	p := Default()
+	p := shipped(t)
 	p.Loss = loss
 	a, b := net.Pipe()
 	a = p.Wrap(a, "eu-west", "eu-central")
