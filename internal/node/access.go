@@ -13,7 +13,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/link"
-	"github.com/cascade-kv/cascade/internal/resp"
 )
 
 const (
@@ -53,17 +52,11 @@ func (n *node) maxClients() int {
 
 // respAccess is the only check of a Redis client's rights, since what the node
 // forwards for it goes out under the node's own certificate.
-func (n *node) respAccess() func(token string) (resp.Access, bool) {
+func (n *node) respAccess() func(token string) auth.Access {
 	if n.credentials == nil {
 		return nil
 	}
-	return func(token string) (resp.Access, bool) {
-		access := n.credentials.Check(token)
-		if access >= auth.ReadWrite {
-			return resp.ReadWrite, true
-		}
-		return resp.ReadOnly, access == auth.ReadOnly
-	}
+	return n.credentials.Check
 }
 
 func (n *node) serveHTTP() {

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"slices"
@@ -287,30 +286,4 @@ func (c *client) sendAnswers() {
 		_ = c.conn.Send(c.answers)
 		c.answers = c.answers[:0]
 	}
-}
-
-// describe answers the requests that are about the cluster, not its data.
-func (n *node) describe(req *wire.Request) *wire.Response {
-	out := &wire.Response{Call: req.Call, Verb: req.Verb}
-	var err error
-	switch req.Verb {
-	case wire.Locate:
-		n.engine.step(func(c *core.Core) { out.Config = c.Config(req.Shard) })
-	case wire.Describe:
-		out.Document, err = n.encodeLayout()
-	case wire.Revise:
-		err = n.revise(req.Version, out)
-	case wire.Weigh:
-		out.Document, err = json.Marshal(n.weigh())
-	case wire.Examine:
-		out.Document, err = json.Marshal(n.examine(req.Shard))
-	case wire.Measure:
-		out.Document, err = json.Marshal(n.pulse(req.Since))
-	default:
-		out.Document, err = json.Marshal(n.status())
-	}
-	if err != nil {
-		out.Refusal = *wire.Refuse(wire.Unavailable, "%v", err)
-	}
-	return out
 }

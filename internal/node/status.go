@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/json"
 	"fmt"
 	"runtime/metrics"
 
@@ -11,6 +12,32 @@ import (
 	"github.com/cascade-kv/cascade/internal/threads"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
+
+// describe answers the requests that are about the cluster, not its data.
+func (n *node) describe(req *wire.Request) *wire.Response {
+	out := &wire.Response{Call: req.Call, Verb: req.Verb}
+	var err error
+	switch req.Verb {
+	case wire.Locate:
+		n.engine.step(func(c *core.Core) { out.Config = c.Config(req.Shard) })
+	case wire.Describe:
+		out.Document, err = n.encodeLayout()
+	case wire.Revise:
+		err = n.revise(req.Version, out)
+	case wire.Weigh:
+		out.Document, err = json.Marshal(n.weigh())
+	case wire.Examine:
+		out.Document, err = json.Marshal(n.examine(req.Shard))
+	case wire.Measure:
+		out.Document, err = json.Marshal(n.pulse(req.Since))
+	default:
+		out.Document, err = json.Marshal(n.status())
+	}
+	if err != nil {
+		out.Refusal = *wire.Refuse(wire.Unavailable, "%v", err)
+	}
+	return out
+}
 
 // status describes the node. It has no copies until the node serves.
 func (n *node) status() wire.NodeStatus {

@@ -3,6 +3,7 @@ package resp
 import (
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -14,7 +15,7 @@ const (
 
 // login is what a connection may do.
 type login struct {
-	access   Access
+	access   auth.Access
 	token    string
 	reviewed shard.Instant
 	patience *time.Timer // Closes the connection, until its first good token.
@@ -23,16 +24,16 @@ type login struct {
 var errBadToken = wire.Refuse(wire.NoAuth, "the token is not valid")
 
 func (l *login) refusal(command string) *wire.Refusal {
-	if l.access == noAccess {
+	if l.access == auth.None {
 		return wire.Refuse(wire.NoAuth, "Authentication required.")
 	}
 	return wire.Refuse(wire.NoPerm, "this token is read-only, and cannot run '%s'", command)
 }
 
 func (c *conn) logOut() {
-	c.login.access, c.login.token = noAccess, ""
+	c.login.access, c.login.token = auth.None, ""
 	if c.server.opts.Authorize == nil {
-		c.login.access = ReadWrite
+		c.login.access = auth.ReadWrite
 	}
 }
 
@@ -42,17 +43,17 @@ func (c *conn) logIn(token string) bool {
 	if c.server.opts.Authorize == nil {
 		return true
 	}
-	access, ok := c.server.opts.Authorize(token)
-	if ok {
+	access := c.server.opts.Authorize(token)
+	if access != auth.None {
 		c.login.access, c.login.token, c.login.reviewed = access, token, c.view.arrival
 		c.login.patience.Stop()
 	}
-	return ok
+	return access != auth.None
 }
 
 func (c *conn) reviewLogin() {
 	l := &c.login
-	if l.reviewed != 0 && l.access != noAccess && c.view.arrival.Sub(l.reviewed) >= reviewInterval && !c.logIn(l.token) {
+	if l.reviewed != 0 && l.access != auth.None && c.view.arrival.Sub(l.reviewed) >= reviewInterval && !c.logIn(l.token) {
 		c.logOut()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -29,7 +30,7 @@ var (
 type command struct {
 	name    string
 	arity   int // Words, the name included. Negative means "at least".
-	needs   Access
+	needs   auth.Access
 	keys    keySpan
 	inMulti multiRule
 
@@ -62,10 +63,10 @@ func init() {
 
 func plainCommands() []command {
 	read := func(name string, arity int, keys keySpan, reply func(*output, *result)) command {
-		return command{name: name, arity: arity, needs: ReadOnly, keys: keys, plan: reading(reply)}
+		return command{name: name, arity: arity, needs: auth.ReadOnly, keys: keys, plan: reading(reply)}
 	}
 	write := func(name string, arity int, keys keySpan, plan planner) command {
-		return command{name: name, arity: arity, needs: ReadWrite, keys: keys, plan: plan}
+		return command{name: name, arity: arity, needs: auth.ReadWrite, keys: keys, plan: plan}
 	}
 	return []command{
 		read("get", 2, oneKey, replyValue), // Outside MULTI, see holdGet.
@@ -101,19 +102,19 @@ func plainCommands() []command {
 
 func positionCommands() []command {
 	table := []command{
-		{name: "cs.get", arity: -2, needs: ReadOnly, keys: oneKey, start: (*conn).csGet},
-		{name: "cs.mget", arity: -3, needs: ReadOnly, start: (*conn).csMGet},
-		{name: "cs.scan", arity: -2, needs: ReadOnly, keys: oneKey, start: (*conn).csScan},
-		{name: "cs.changes", arity: -5, needs: ReadOnly, start: (*conn).csChanges},
-		{name: "cs.token", arity: -1, needs: ReadOnly, run: (*conn).csToken},
-		{name: "cs.resume", arity: 2, needs: ReadOnly, run: (*conn).csResume},
-		{name: "cs.order", arity: 2, needs: ReadOnly, run: (*conn).csOrder},
-		{name: "cs.set", arity: -3, needs: ReadWrite, keys: oneKey, start: csWrite(shard.OpPut, replyPlace)},
-		{name: "cs.del", arity: -2, needs: ReadWrite, keys: oneKey, start: csWrite(shard.OpDelete, replyPlace)},
-		{name: "cs.incrby", arity: -3, needs: ReadWrite, keys: oneKey, start: csWrite(shard.OpIncrement, replyNumber)},
-		{name: "cs.expire", arity: -3, needs: ReadWrite, keys: oneKey, start: csWrite(shard.OpExpire, replyNumber)},
-		{name: "cs.deltag", arity: -2, needs: ReadWrite, start: csWrite(shard.OpDeleteTag, replyPlace)},
-		{name: "cs.batch", arity: -3, needs: ReadWrite, start: (*conn).csBatch},
+		{name: "cs.get", arity: -2, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csGet},
+		{name: "cs.mget", arity: -3, needs: auth.ReadOnly, start: (*conn).csMGet},
+		{name: "cs.scan", arity: -2, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csScan},
+		{name: "cs.changes", arity: -5, needs: auth.ReadOnly, start: (*conn).csChanges},
+		{name: "cs.token", arity: -1, needs: auth.ReadOnly, run: (*conn).csToken},
+		{name: "cs.resume", arity: 2, needs: auth.ReadOnly, run: (*conn).csResume},
+		{name: "cs.order", arity: 2, needs: auth.ReadOnly, run: (*conn).csOrder},
+		{name: "cs.set", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpPut, replyPlace)},
+		{name: "cs.del", arity: -2, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpDelete, replyPlace)},
+		{name: "cs.incrby", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpIncrement, replyNumber)},
+		{name: "cs.expire", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpExpire, replyNumber)},
+		{name: "cs.deltag", arity: -2, needs: auth.ReadWrite, start: csWrite(shard.OpDeleteTag, replyPlace)},
+		{name: "cs.batch", arity: -3, needs: auth.ReadWrite, start: (*conn).csBatch},
 	}
 	for i := range table {
 		table[i].inMulti = forbidden
@@ -127,18 +128,18 @@ func connectionCommands() []command {
 		{name: "auth", arity: -2, inMulti: forbidden, run: (*conn).auth},
 		{name: "quit", arity: -1, inMulti: runsAtOnce, run: (*conn).quit},
 		{name: "reset", arity: 1, inMulti: runsAtOnce, run: (*conn).reset},
-		{name: "ping", arity: -1, needs: ReadOnly, run: (*conn).ping},
-		{name: "echo", arity: 2, needs: ReadOnly, run: (*conn).echo},
-		{name: "select", arity: 2, needs: ReadOnly, run: (*conn).selectDB},
-		{name: "client", arity: -2, needs: ReadOnly, run: (*conn).client},
-		{name: "config", arity: -2, needs: ReadOnly, run: (*conn).config},
-		{name: "info", arity: -1, needs: ReadOnly, run: (*conn).info},
-		{name: "command", arity: -1, needs: ReadOnly, inMulti: forbidden, run: (*conn).command},
-		{name: "multi", arity: 1, needs: ReadOnly, inMulti: runsAtOnce, start: (*conn).beginMulti},
-		{name: "exec", arity: 1, needs: ReadOnly, inMulti: runsAtOnce, start: (*conn).exec},
-		{name: "discard", arity: 1, needs: ReadOnly, inMulti: runsAtOnce, run: (*conn).discard},
-		{name: "watch", arity: -2, needs: ReadOnly, keys: allKeys, inMulti: runsAtOnce, run: (*conn).watch},
-		{name: "unwatch", arity: 1, needs: ReadOnly, start: (*conn).unwatch, plan: planNothing},
+		{name: "ping", arity: -1, needs: auth.ReadOnly, run: (*conn).ping},
+		{name: "echo", arity: 2, needs: auth.ReadOnly, run: (*conn).echo},
+		{name: "select", arity: 2, needs: auth.ReadOnly, run: (*conn).selectDB},
+		{name: "client", arity: -2, needs: auth.ReadOnly, run: (*conn).client},
+		{name: "config", arity: -2, needs: auth.ReadOnly, run: (*conn).config},
+		{name: "info", arity: -1, needs: auth.ReadOnly, run: (*conn).info},
+		{name: "command", arity: -1, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).command},
+		{name: "multi", arity: 1, needs: auth.ReadOnly, inMulti: runsAtOnce, start: (*conn).beginMulti},
+		{name: "exec", arity: 1, needs: auth.ReadOnly, inMulti: runsAtOnce, start: (*conn).exec},
+		{name: "discard", arity: 1, needs: auth.ReadOnly, inMulti: runsAtOnce, run: (*conn).discard},
+		{name: "watch", arity: -2, needs: auth.ReadOnly, keys: allKeys, inMulti: runsAtOnce, run: (*conn).watch},
+		{name: "unwatch", arity: 1, needs: auth.ReadOnly, start: (*conn).unwatch, plan: planNothing},
 	}
 }
 
@@ -177,7 +178,7 @@ func (c *command) describe(o *output) {
 	o.text(c.name)
 	o.integer(int64(c.arity))
 	o.array(1)
-	o.status([...]string{noAccess: "no_auth", ReadOnly: "readonly", ReadWrite: "write"}[c.needs])
+	o.status([...]string{auth.None: "no_auth", auth.ReadOnly: "readonly", auth.ReadWrite: "write"}[c.needs])
 	o.integer(c.keys.first)
 	o.integer(c.keys.last)
 	o.integer(c.keys.stride)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -188,9 +189,11 @@ func TestResumeBindsOneConnection(t *testing.T) {
 
 func TestTokens(t *testing.T) {
 	var withdrawn atomic.Bool
-	_, addr := newFake().serve(t, Options{Authorize: func(token string) (Access, bool) {
-		access, ok := map[string]Access{"reader": ReadOnly, "writer": ReadWrite}[token]
-		return access, ok && !withdrawn.Load()
+	_, addr := newFake().serve(t, Options{Authorize: func(token string) auth.Access {
+		if withdrawn.Load() {
+			return auth.None
+		}
+		return map[string]auth.Access{"reader": auth.ReadOnly, "writer": auth.ReadWrite}[token]
 	}})
 	c := dial(t, addr)
 	c.play(`

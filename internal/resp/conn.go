@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/admit"
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -72,7 +73,7 @@ func (c *conn) serve() {
 	c.server.open.Add(1)
 	defer c.server.open.Add(-1)
 	c.logOut()
-	if c.login.access == noAccess {
+	if c.login.access == auth.None {
 		c.login.patience = time.AfterFunc(loginTime, func() { _ = c.stream.socket.Close() })
 		defer c.login.patience.Stop()
 	}
@@ -167,7 +168,7 @@ func (c *conn) fail(problem *wire.Refusal) {
 
 func (c *conn) dispatch(a args) {
 	cmd := lookUp(a[0])
-	if cmd != nil && cmd.needs != ReadWrite {
+	if cmd != nil && cmd.needs != auth.ReadWrite {
 		c.finishWrites()
 	}
 	switch {
@@ -179,7 +180,7 @@ func (c *conn) dispatch(a args) {
 		c.reject(c.login.refusal(cmd.name))
 	case c.queuing && cmd.inMulti != runsAtOnce:
 		c.queue(cmd, a.clone())
-	case c.shedding && cmd.needs == ReadWrite:
+	case c.shedding && cmd.needs == auth.ReadWrite:
 		c.shed()
 	case cmd.start != nil:
 		cmd.start(c, a)

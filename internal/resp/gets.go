@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -14,7 +15,7 @@ const maxHeldGets = 32
 // holdGet keeps a command for answerGets, if it is a GET that dispatch would start.
 // Its key stays in the read buffer.
 func (c *conn) holdGet(a args) bool {
-	if len(a) != 2 || !is(a[0], "get") || c.queuing || c.login.access < ReadOnly {
+	if len(a) != 2 || !is(a[0], "get") || c.queuing || c.login.access < auth.ReadOnly {
 		return false
 	}
 	if c.gets = append(c.gets, shard.Key{Shard: shard.Of(a[1], c.server.opts.Shards), Key: a[1]}); len(c.gets) == maxHeldGets {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -97,7 +98,7 @@ func (c *conn) helloOptions(words args) *wire.Refusal {
 			return errSyntax // Not quoted, since it may be a misplaced token.
 		}
 	}
-	if c.login.access == noAccess {
+	if c.login.access == auth.None {
 		return c.login.refusal("hello")
 	}
 	return c.setName(name)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cascade-kv/cascade/internal/admit"
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/state"
@@ -40,16 +41,6 @@ type Router interface {
 	Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result
 }
 
-// Access is what a token allows.
-type Access uint8
-
-// The levels of Access. Each includes those before it.
-const (
-	noAccess Access = iota
-	ReadOnly
-	ReadWrite
-)
-
 // Defaults for Options.
 const (
 	DefaultMaxConnections = 10000
@@ -67,7 +58,7 @@ type Options struct {
 
 	// Authorize says what a token allows. Nil lets everyone do everything. A busy
 	// connection asks again about once a second, so that a withdrawn token stops.
-	Authorize func(token string) (Access, bool)
+	Authorize func(token string) auth.Access
 
 	MaxConnections int           // Zero means DefaultMaxConnections.
 	Timeout        time.Duration // For all attempts at one command. Zero means DefaultTimeout.
