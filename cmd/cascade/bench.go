@@ -3,11 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -115,20 +115,17 @@ func (b *benchFlags) addClusterFlags(cmd *cobra.Command) {
 // check refuses flags that make no sense, or that would be ignored.
 func (b *benchFlags) check(cmd *cobra.Command) error {
 	given := cmd.Flags().Changed
-	counts := []string{"nodes", "shards", "regions", "fanout", "sync-sets", "controls", "base-port", "faults"}
-	for _, name := range counts {
-		if n, _ := cmd.Flags().GetInt(name); given(name) && n < 1 {
-			return fmt.Errorf("--%s must be at least 1, not %d", name, n)
-		}
+	if err := settleShape(cmd, &b.shape); err != nil {
+		return err
 	}
-	for _, name := range append(counts, "dir", "followers", "local-sync", "secure", "wan", "memory", "fault") {
+	for _, name := range slices.Concat(shapeCounts, []string{"faults", "dir", "followers", "local-sync", "secure", "wan", "memory", "fault"}) {
 		if given(name) && b.addr != "" {
 			return fmt.Errorf("--%s is for a cluster that bench starts itself, so it cannot go with --addr", name)
 		}
 	}
 	switch {
-	case b.shape.Followers < 0:
-		return fmt.Errorf("--followers must be at least 0, not %d", b.shape.Followers)
+	case b.faults < 1:
+		return fmt.Errorf("--faults must be at least 1, not %d", b.faults)
 	case !(b.scale > 0):
 		return fmt.Errorf("--scale must be above 0, not %v", b.scale)
 	case b.hold < 0:
@@ -180,9 +177,6 @@ func (b *benchFlags) fillIn(cmd *cobra.Command) {
 		o.ReadRate = reads
 	}
 	o.WriteRate, o.ReadRate = o.WriteRate*b.scale, o.ReadRate*b.scale
-	if b.shape.Followers == 0 && given("followers") {
-		b.shape.Followers = devcluster.NoFollowers
-	}
 }
 
 func (b *benchFlags) run(ctx context.Context, out io.Writer) error {
@@ -234,9 +228,7 @@ func (b *benchFlags) runDrill(ctx context.Context, out io.Writer) error {
 func (b *benchFlags) print(out io.Writer, report interface{ Print(io.Writer) }, passed bool) error {
 	if b.json {
 		report.Print(b.load.Progress)
-		encoder := json.NewEncoder(out)
-		encoder.SetIndent("", "  ")
-		if err := encoder.Encode(report); err != nil {
+		if err := printDocument(out, report); err != nil {
 			return err
 		}
 	} else {

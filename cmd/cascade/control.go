@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"log/slog"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -76,13 +75,4 @@ starts take the first start's shape flags, or none of them.`,
 	f.BoolVar(&spec.LocalSync, "local-sync", false, localSyncHelp)
 	f.StringVar(&regions, "regions", "", "JSON `file` of the round trips between regions")
 	return cmd
-}
-
-const (
-	followersHelp = "followers of each shard, beside its 3 members (default: all other nodes, up to 60)"
-	localSyncHelp = "keep each sync set in one region: faster writes, but a lost region can lose some"
-)
-
-func newLogger(cmd *cobra.Command) *slog.Logger {
-	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 }

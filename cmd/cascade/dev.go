@@ -16,12 +16,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/devcluster"
 )
 
-const (
-	defaultBasePort = 7000
-	defaultDataDir  = "cascade-data"
-	// explainEvery is how long dev waits for readiness before it says why.
-	explainEvery = 10 * time.Second
-)
+// explainEvery is how long dev waits for readiness before it says why.
+const explainEvery = 10 * time.Second
 
 func newDevCommand() *cobra.Command {
 	o := devcluster.Options{DefaultPort: defaultBasePort}
@@ -39,17 +35,8 @@ folder, dev brings the same cluster back.`,
   cascade dev --nodes 63 --shards 86 --wan internal/wan/regions.json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			// In Options a zero means "default", which a flag that is given never does.
-			for _, name := range []string{"nodes", "shards", "regions", "fanout", "sync-sets", "controls", "base-port"} {
-				if n, _ := cmd.Flags().GetInt(name); cmd.Flags().Changed(name) && n < 1 {
-					return fmt.Errorf("--%s must be at least 1, not %d", name, n)
-				}
-			}
-			if o.Followers < 0 {
-				return fmt.Errorf("--followers must be at least 0, not %d", o.Followers)
-			}
-			if o.Followers == 0 && cmd.Flags().Changed("followers") {
-				o.Followers = devcluster.NoFollowers
+			if err := settleShape(cmd, &o); err != nil {
+				return err
 			}
 			return runDev(cmd.Context(), o, demo, cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
@@ -61,21 +48,6 @@ folder, dev brings the same cluster back.`,
 	f.IntVar(&o.BasePort, "base-port", 0, "first of 4*nodes+16 ports (default 7000)")
 	f.BoolVar(&demo, "demo", false, "show the cluster working under traffic once it is ready")
 	return cmd
-}
-
-// addShapeFlags adds the flags that describe a local cluster.
-func addShapeFlags(cmd *cobra.Command, o *devcluster.Options) {
-	f := cmd.Flags()
-	f.IntVar(&o.Nodes, "nodes", 0, "nodes (default: 3 more than --followers, else 6, or 3 for each region)")
-	f.IntVar(&o.Shards, "shards", 0, "shards (default 16)")
-	f.IntVar(&o.Followers, "followers", 0, followersHelp)
-	f.IntVar(&o.Regions, "regions", 0, "regions (default: all that --wan names, else 1)")
-	f.IntVar(&o.Fanout, "fanout", 0, "children of each node in a tree (default 8)")
-	f.IntVar(&o.SyncSets, "sync-sets", 0, "sync sets in each group of nodes (default 1)")
-	f.BoolVar(&o.LocalSync, "local-sync", false, localSyncHelp)
-	f.StringVar(&o.WAN, "wan", "", wanHelp)
-	f.Var((*byteSize)(&o.Memory), "memory", memoryHelp)
-	f.BoolVar(&o.Secure, "secure", false, secureHelp)
 }
 
 func runDev(ctx context.Context, o devcluster.Options, demo bool, out, errOut io.Writer) error {

@@ -4,6 +4,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
@@ -41,19 +42,14 @@ Run "cascade dev" to start a cluster on this machine.`,
 		return fmt.Errorf("%w; see \"%s --help\"", err, cmd.CommandPath())
 	})
 	root.AddCommand(newDataCommands()...)
-	root.AddCommand(newStatusCommand(), newLocateCommand())
-	root.AddCommand(newTopCommand(), newVersionCommand())
-	root.AddCommand(newDevCommand())
-	root.AddCommand(newInitCommand(), newTokenCommand(), newCertCommand())
-	root.AddCommand(newControlCommand())
-	root.AddCommand(newNodeCommand())
-	root.AddCommand(newUpCommand())
-	root.AddCommand(newRecoverCommand())
 	root.AddCommand(newDrainCommands()...)
-	root.AddCommand(newRebalanceCommand())
-	root.AddCommand(newBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand())
-	root.AddCommand(newBenchCommand())
-	root.AddCommand(newVerifyCommand())
+	root.AddCommand(
+		newStatusCommand(), newLocateCommand(), newTopCommand(), newVersionCommand(),
+		newDevCommand(), newControlCommand(), newNodeCommand(), newUpCommand(),
+		newInitCommand(), newTokenCommand(), newCertCommand(), newRecoverCommand(), newRebalanceCommand(),
+		newBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand(),
+		newBenchCommand(), newVerifyCommand(),
+	)
 	explainArguments(root)
 	return root
 }
@@ -77,4 +73,8 @@ func explainArguments(cmd *cobra.Command) {
 			return fmt.Errorf("%s; the usage is \"%s\", and --help says more", problem, cmd.UseLine())
 		}
 	}
+}
+
+func newLogger(cmd *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 }

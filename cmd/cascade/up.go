@@ -1,26 +1,11 @@
 package main
 
 import (
-	"fmt"
-	"math"
-	"os"
-
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/devcluster"
-)
-
-// Help for flags that several commands have.
-const (
-	memoryHelp    = "memory for a node's whole process, such as 2GiB (default 768MiB)"
-	wanHelp       = "emulate the delay and loss between regions in this JSON `file`"
-	controlHelp   = "`addresses` of the control store's members"
-	advertiseHelp = "`name` or IP address by which others reach this machine (default: the one listened on)"
-	secureHelp    = "run with TLS and tokens, which are made in the cluster's folder"
-	defaultRegion = "r0"
 )
 
 func newUpCommand() *cobra.Command {
@@ -53,31 +38,4 @@ on base-port + 16 + 4i, and on the next two ports for RESP and HTTP.`,
 	f.Var((*byteSize)(&m.Memory), "memory", memoryHelp)
 	f.StringVar(&m.WAN, "wan", "", wanHelp)
 	return cmd
-}
-
-// hostName is empty if the system has none, which the commands then refuse.
-func hostName() string {
-	name, _ := os.Hostname()
-	return name
-}
-
-// byteSize is a flag that takes a number of bytes, with or without a unit.
-type byteSize int64
-
-func (b *byteSize) Type() string { return "size" }
-
-func (b *byteSize) String() string {
-	if *b == 0 {
-		return ""
-	}
-	return humanize.IBytes(uint64(*b))
-}
-
-func (b *byteSize) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	if err != nil || n > math.MaxInt64 {
-		return fmt.Errorf("%q is not a size such as 512MiB", text)
-	}
-	*b = byteSize(n)
-	return nil
 }

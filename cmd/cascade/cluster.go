@@ -14,36 +14,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/route"
 )
 
-// Exit codes that a script can act on. Any other failure exits with 1.
-const (
-	exitAbsent   = 2
-	exitConflict = 3
-	exitUnknown  = 4
-	exitOutage   = 5
-)
-
 // defaultSeeds are the first three nodes of a default dev cluster, so that commands
 // still reach it while some are down.
 const defaultSeeds = cascade.DefaultAddr + ",127.0.0.1:7020,127.0.0.1:7024"
-
-var (
-	errAbsent = errors.New("no such key")
-	errOutage = errors.New("some shards refuse requests")
-)
-
-func exitCode(err error) int {
-	switch {
-	case errors.Is(err, errAbsent):
-		return exitAbsent
-	case errors.Is(err, cascade.ErrConflict):
-		return exitConflict
-	case errors.Is(err, cascade.ErrUnknown):
-		return exitUnknown
-	case errors.Is(err, errOutage):
-		return exitOutage
-	}
-	return 1
-}
 
 // clusterFlag is the --addr and --credentials of a command that talks to a cluster.
 type clusterFlag struct{ addr, credentials string }
