@@ -136,6 +136,15 @@ func TestOnlyAnAdminChanges(t *testing.T) {
 	}
 }
 
+func TestTokenListTakesAnyLineEnd(t *testing.T) {
+	text := string(formatTokens([]Grant{{"a", Admin, hashOf("x")}, {"b", ReadOnly, hashOf("y")}}))
+	for _, end := range []string{"\r\n", "\r"} {
+		if grants, err := parseTokens(strings.ReplaceAll(text, "\n", end)); string(formatTokens(grants)) != text {
+			t.Errorf("%q: got %v, %v", end, grants, err)
+		}
+	}
+}
+
 func FuzzTokenList(f *testing.F) {
 	f.Add(string(formatTokens([]Grant{{"a", Admin, hashOf("x")}})))
 	f.Fuzz(func(t *testing.T, text string) {

@@ -145,7 +145,7 @@ func (c *Credentials) parse(e *edition) (err error) {
 	case c.role == Node && e.hashes == "":
 		return fmt.Errorf("no list of %s; this command needs the folder %q that \"cascade init\" makes", HashesFile, c.role)
 	case e.files.identity == "" && e.token == "":
-		return fmt.Errorf("neither %s nor %s is there", TokenFile, IdentityFile)
+		return fmt.Errorf("both %s and %s are missing or empty", TokenFile, IdentityFile)
 	}
 	if e.files.identity != "" {
 		if err := e.parseIdentity(c.role, c.hosts); err != nil {

@@ -63,9 +63,12 @@ type Grant struct {
 // hashesHeading also keeps a list with no tokens apart from a file in mid-copy.
 const hashesHeading = "# name, access, SHA-256 of the token\n"
 
+// lineEnds keeps a list whose lines end in CR from passing for one comment.
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
 // parseTokens never quotes the text, which may hold a token by mistake.
 func parseTokens(text string) (grants []Grant, err error) {
-	for i, line := range strings.Split(text, "\n") {
+	for i, line := range strings.Split(lineEnds.Replace(text), "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strconv"
 	"unicode/utf8"
 
@@ -51,11 +52,24 @@ func appendField(dst []byte, name string, b []byte) []byte {
 // record is a line. encoding/json would not do to read it, since that silently
 // replaces invalid UTF-8 and lone surrogates, and takes a field twice.
 type record struct {
-	Key         *string         `json:"key"`
-	KeyBase64   *string         `json:"key_base64"`
-	Value       *string         `json:"value"`
-	ValueBase64 *string         `json:"value_base64"`
-	ExpiresAt   *shard.WallTime `json:"expires_at_ms"`
+	Key         *string      `json:"key"`
+	KeyBase64   *string      `json:"key_base64"`
+	Value       *string      `json:"value"`
+	ValueBase64 *string      `json:"value_base64"`
+	ExpiresAt   *wholeNumber `json:"expires_at_ms"`
+}
+
+// wholeNumber may be written as 1.9e12 or with ".0", as data frames write a column
+// that has gaps.
+type wholeNumber int64
+
+func (n *wholeNumber) UnmarshalJSON(text []byte) error {
+	whole, err := strconv.ParseInt(string(text), 10, 64)
+	if f, notNumber := strconv.ParseFloat(string(text), 64); err != nil && notNumber == nil && f == math.Trunc(f) && math.Abs(f) < 1<<53 {
+		whole, err = int64(f), nil
+	}
+	*n = wholeNumber(whole)
+	return err
 }
 
 var strict = json.RejectUnknownMembers(true)
@@ -73,7 +87,7 @@ func parseLine(line []byte) (row shard.Row, err error) {
 		return row, err
 	}
 	if r.ExpiresAt != nil {
-		if row.ExpiresAt = *r.ExpiresAt; row.ExpiresAt <= 0 {
+		if row.ExpiresAt = shard.WallTime(*r.ExpiresAt); row.ExpiresAt <= 0 {
 			return row, errors.New(`"expires_at_ms" must be above zero; leave it out for a row that never expires`)
 		}
 		if minSeconds <= row.ExpiresAt && row.ExpiresAt <= maxSeconds {

@@ -50,7 +50,8 @@ func TestFilesReadAlikeHoweverTheyWereSaved(t *testing.T) {
 		"clean": clean, "BOM": "\ufeff" + clean, "UTF-16": utf16, "no last newline": strings.TrimSpace(clean),
 		"CRLF":        strings.ReplaceAll(clean, "\n", "\r\n"),
 		"blank lines": "\n" + strings.ReplaceAll(clean, "\n", " \n\t\r\n\n"),
-		"joined":      strings.Replace(clean, "\n", "\n\ufeff", 1),
+		"float":       strings.Replace(clean, ":7}", ":7.0}", 1), "exponent": strings.Replace(clean, ":7}", ":0.7e+1}", 1),
+		"joined": strings.Replace(clean, "\n", "\n\ufeff", 1),
 	} {
 		if got, err := rewrite(strings.NewReader(text)); got != clean || err != nil {
 			t.Errorf("%s: got %q, %v", name, got, err)

@@ -4,9 +4,11 @@ package wan
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"unicode/utf8"
 
@@ -54,7 +56,7 @@ func parse(data []byte) (*Profile, error) {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&p); err != nil {
-		return nil, fmt.Errorf("not shaped like regions.json: %w", err)
+		return nil, fmt.Errorf("not shaped like regions.json: %w", explain(err, data))
 	}
 	switch {
 	case !utf8.Valid(data): // The decoder would alter the name, which then matches no node's region.
@@ -78,6 +80,21 @@ func parse(data []byte) (*Profile, error) {
 		}
 	}
 	return &p, nil
+}
+
+// explain says where in data the decoder failed, and leaves Go's types out.
+func explain(err error, data []byte) error {
+	line := func(offset int64) int { return 1 + bytes.Count(data[:min(int(offset), len(data))], []byte{'\n'}) }
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d: %w", line(syntax.Offset), err)
+	}
+	if kind, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return fmt.Errorf("line %d: %s cannot hold this %s", line(kind.Offset), cmp.Or(kind.Field, "the file"), kind.Value)
+	}
+	if errors.Is(err, io.EOF) {
+		return errors.New("it is empty")
+	}
+	return err
 }
 
 // hasNullRoundTrip looks for what the decoder would take for zero.

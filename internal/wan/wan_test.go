@@ -30,6 +30,9 @@ func TestShippedFileGivesDistances(t *testing.T) {
 func TestBadProfilesNameTheCause(t *testing.T) {
 	for input, want := range map[string]string{
 		`[`:                                "not shaped",
+		"":                                 "it is empty",
+		"{\n\"loss_pct\":1,}":              "line 2: invalid character",
+		"{\n\"rtt_ms\":[[\"0\"]]}":         "line 2: rtt_ms cannot hold this string",
 		`{"rtt":1}`:                        "unknown field",
 		`{}`:                               "regions is empty",
 		`{"regions":["a"]}`:                "0 rows for 1 regions",
