@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -98,6 +100,9 @@ func (n *node) revise(have uint64, out *wire.Response) (err error) {
 // weigh answers wire.Weigh.
 func (n *node) weigh() wire.Pulse {
 	p := wire.Pulse{Node: n.ID, Traffic: n.reads.meter.Lifetime(clock.Now().Sub(n.servingSince)), Sizes: map[shard.ID]uint64{}}
+	if disk, err := vfs.Default.GetDiskUsage(n.Dir); err == nil {
+		p.DiskBytes, p.FreeBytes = int64(disk.TotalBytes), int64(disk.AvailBytes)
+	}
 	var copies []wire.CopyStatus
 	n.engine.step(func(c *core.Core) {
 		copies, p.Leaving = c.Copies(), c.Leaving()

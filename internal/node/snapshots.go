@@ -27,6 +27,9 @@ const (
 	busyWait    = 200 * time.Millisecond
 )
 
+// errHalted ends a newcomer's wait for its turn when the operator pauses.
+var errHalted = errors.New("copying is paused")
+
 // snapshots gives and takes whole shards, beside the protocol's steps.
 type snapshots struct {
 	ctx   context.Context
@@ -36,7 +39,7 @@ type snapshots struct {
 	// Paced snapshots come one at a time. Each then leaves its donor's place soon,
 	// and can be passed on while the next one comes.
 	moveSlot chan struct{}
-	moves    *rate.Limiter // Paces the shards that move here.
+	moves    *rate.Limiter // Paces the copies that arrive here.
 	// backups has its own places, so that a client never keeps a node from
 	// rebuilding, and it holds no log, since a client asks for no entries.
 	backups *transfer.Donor
@@ -70,14 +73,14 @@ func (s *snapshots) donate(conn net.Conn, to shard.NodeID) {
 func (s *snapshots) Fetch(id shard.ID, donor shard.NodeID, atLeast shard.Position) {
 	s.node.tasks.Go(func() {
 		err := s.fetch(id, donor, atLeast)
-		if err != nil && s.ctx.Err() == nil {
+		if err != nil && s.ctx.Err() == nil && !errors.Is(err, errHalted) {
 			s.node.events.add(failedFetch(id, donor, err))
 		}
 		s.node.engine.step(func(c *core.Core) { c.Fetched(id, err == nil) })
 	})
 }
 
-// pace holds back a snapshot that is part of a move, and never one that repairs a copy.
+// pace holds back a snapshot that the planner has caused, and never one that repairs a copy.
 func (s *snapshots) pace(id shard.ID, bytes int) {
 	if layout := s.node.layout.Load(); layout.Arriving(id, s.node.ID) {
 		s.moves.SetLimit(rate.Limit(layout.Policy.Pace()))
@@ -97,6 +100,9 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 		defer func() { <-slots }()
 	case <-s.ctx.Done():
 		return s.ctx.Err()
+	}
+	if s.node.layout.Load().Halted(id, s.node.ID) {
+		return errHalted
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return s.node.mesh.DialStream(ctx, donor) }
 	received := func(bytes int) {

@@ -26,21 +26,28 @@ type Facts interface {
 	// Weights gives each shard's size and load as one number, about 1 on average.
 	// It is nil until they are known, and seasoned once they rest on a long watch.
 	Weights() (weights []float64, seasoned bool)
+	// Size is the bytes that one copy of a shard takes, or zero if that is not known.
+	Size(id shard.ID) int64
+	// Disk is what a node last said of its disk.
+	Disk(node shard.NodeID) Disk
 }
 
 // Advance takes the next steps toward a layout's orders, within Edit. It needs no
 // memory beyond the layout, so any planner can go on where another stopped. While
 // nodes are arriving it leaves them idle, so that they can form a group together.
 func (l *Layout) Advance(facts Facts, arriving bool) {
+	clear(l.Full)
 	l.advanceMoves(facts)
 	l.releaseNodes(facts)
 	l.noticeDeaths(facts)
 	if !l.Policy.Paused && !arriving {
 		l.regroup(facts)
 	}
+	l.reviewNewcomers(facts)
 	l.reseat(facts)
 	if !l.Policy.Paused && !arriving {
 		l.startMoves(facts)
+		l.evenPrimaries(facts)
 	}
 }
 
@@ -147,7 +154,7 @@ func (l *Layout) Unsettled() (nodes []shard.NodeID) {
 		}
 	}
 	for _, n := range l.Nodes {
-		if l.States[n.ID] == Removing && l.GroupOf(n.ID) < 0 {
+		if l.States[n.ID] == Removing && l.GroupOf(n.ID) < 0 || l.Newcomers[n.ID] && !l.Policy.Paused {
 			nodes = append(nodes, n.ID)
 		}
 	}

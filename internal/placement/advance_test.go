@@ -20,7 +20,9 @@ type model struct {
 	members [][]shard.NodeID
 	dead    map[shard.NodeID]bool
 	weights []float64
-	green   bool // The weights are not seasoned.
+	green   bool                   // The weights are not seasoned.
+	size    int64                  // Of every shard.
+	disks   map[shard.NodeID]int64 // What is free on a node that has no copy.
 	moves   int
 	largest int // The bytes of the largest change to homes alone.
 }
@@ -42,6 +44,16 @@ func (m *model) Answered(node shard.NodeID) bool    { return !m.dead[node] }
 func (m *model) Empty(node shard.NodeID) bool       { return m.built.GroupOf(node) < 0 }
 func (m *model) SyncSet(id shard.ID) []shard.NodeID { return m.members[id] }
 func (m *model) Weights() ([]float64, bool)         { return m.weights, !m.green }
+
+func (m *model) Size(shard.ID) int64 { return m.size }
+
+func (m *model) Disk(node shard.NodeID) Disk {
+	bytes, known := m.disks[node]
+	if !known {
+		return Disk{}
+	}
+	return Disk{Bytes: bytes, Free: bytes - m.size*int64(len(m.built.ShardsOf(node)))}
+}
 
 func (m *model) Serves(node shard.NodeID, id shard.ID) bool {
 	return !m.dead[node] && (slices.Contains(m.built.Holders(id), node) || slices.Contains(m.built.Guests(id), node))
@@ -138,14 +150,14 @@ func (m *model) settle() {
 	}
 	l := m.layout
 	for _, n := range l.Nodes {
-		if state, group := l.States[n.ID], l.GroupOf(n.ID); state == Removing || state == Drained && group >= 0 || state == "" && group < 0 {
+		if state, group := l.States[n.ID], l.GroupOf(n.ID); state == Removing || state == Drained && group >= 0 || state == "" && group < 0 && !l.Full[n.ID] {
 			m.t.Fatalf("%s is %q in group %d: %+v", n.ID, state, group, l)
 		}
 	}
 	for id, home := range l.Homes {
 		members := m.members[id]
 		planned := members[0] == home.Members[0] && slices.Contains(members, home.Members[1]) && slices.Contains(members, home.Members[2])
-		if home.Move.Stage != "" || !planned || l.Groups[home.Group].Closing || len(l.Transfers) > 0 {
+		if home.Move.Stage != "" || !planned || l.Groups[home.Group].Closing && len(l.Full) == 0 || len(l.Transfers)+len(l.Newcomers) > 0 {
 			m.t.Fatalf("shard %d has the members %v and the home %+v: %+v", id, members, home, l)
 		}
 	}

@@ -44,7 +44,7 @@ func Diff(old, next *Layout) Change {
 			c.Homes[shard.ID(id)] = h
 		}
 	}
-	if old.Policy != next.Policy || !maps.Equal(old.States, next.States) || !maps.Equal(old.Transfers, next.Transfers) {
+	if !old.equal(next.Orders) {
 		c.Orders = &next.Orders
 	}
 	return c

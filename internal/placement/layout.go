@@ -100,9 +100,10 @@ func (l *Layout) Guests(id shard.ID) []shard.NodeID {
 	return nil
 }
 
-// Arriving reports that a node is building its copy of a shard that moves to it.
+// Arriving reports that a node is building a copy that nobody reads yet: of a shard
+// that moves to it, or as a newcomer.
 func (l *Layout) Arriving(id shard.ID, node shard.NodeID) bool {
-	return l.Homes[id].Move.Stage == Copying && slices.Contains(l.Guests(id), node)
+	return l.Newcomers[node] || l.Homes[id].Move.Stage == Copying && slices.Contains(l.Guests(id), node)
 }
 
 // Keepers returns a shard's holders, and then its guests.

@@ -43,13 +43,20 @@ func (l *Layout) atHome(id shard.ID, members []shard.NodeID) bool {
 	return len(members) == shard.FullSet && !slices.ContainsFunc(members, func(n shard.NodeID) bool { return !slices.Contains(l.Holders(id), n) })
 }
 
-// burden is what a group will hold when the moves under way have ended.
+// burden is what a group, or one of its sync sets, will hold when the moves under way have ended.
 type burden struct {
-	group    int
+	index    int
 	weight   float64
 	shards   int
 	moves    int
 	movables []shard.ID
+}
+
+func lighter(a, b *burden) int { return cmp.Compare(a.weight, b.weight) }
+
+func (b *burden) give(to *burden, weight float64) {
+	b.weight, b.shards, b.moves = b.weight-weight, b.shards-1, b.moves+1
+	to.weight, to.shards, to.moves = to.weight+weight, to.shards+1, to.moves+1
 }
 
 // startMoves empties the closing groups, and evens out the others' weights.
@@ -60,10 +67,10 @@ func (l *Layout) startMoves(facts Facts) {
 	}
 	all, mean := l.burdens(weights)
 	targets := slices.DeleteFunc(slices.Clone(all), func(b *burden) bool {
-		return l.Groups[b.group].Closing || l.expects(b.group) || !l.running(facts, b.group)
+		return l.Groups[b.index].Closing || l.expects(b.index) || !l.running(facts, b.index)
 	})
 	full := func(b *burden) bool { return b.moves >= l.Policy.Moves }
-	lighter := func(a, b *burden) int { return cmp.Compare(a.weight, b.weight) }
+	room := &space{Layout: l, facts: facts}
 	for sources := slices.Clone(all); ; {
 		sources, targets = slices.DeleteFunc(sources, full), slices.DeleteFunc(targets, full)
 		if len(sources) == 0 || len(targets) == 0 {
@@ -71,22 +78,29 @@ func (l *Layout) startMoves(facts Facts) {
 		}
 		to := slices.MinFunc(targets, lighter)
 		from := slices.MaxFunc(sources, func(a, b *burden) int {
-			return cmp.Or(First(l.Groups[b.group].Closing, l.Groups[a.group].Closing), lighter(a, b))
+			return cmp.Or(First(l.Groups[b.index].Closing, l.Groups[a.index].Closing), lighter(a, b))
 		})
-		closing := l.Groups[from.group].Closing
+		closing := l.Groups[from.index].Closing
+		bar := mean
+		if closing && len(l.Full) > 0 {
+			bar = math.Inf(1) // The groups that have room take more than their share.
+		}
+		i := from.choose(to, weights, bar, closing)
 		// Weights from a short watch may only go along with the numbers of shards.
-		i := from.choose(to, weights, mean, closing)
 		if i < 0 || !seasoned && !closing && from.shards < to.shards+2 {
 			sources = slices.DeleteFunc(sources, func(b *burden) bool { return b == from })
 			continue
 		}
 		id := from.movables[i]
+		if facts.SyncSet(id) != nil && !room.reserve(facts.Size(id), l.Groups[to.index].Nodes...) {
+			targets = slices.DeleteFunc(targets, func(b *burden) bool { return b == to })
+			continue
+		}
 		if from.movables = slices.Delete(from.movables, i, i+1); facts.SyncSet(id) == nil {
 			continue // It would only hold up the moves that can end.
 		}
-		l.Homes[id].Move = Move{Stage: Copying, Other: to.group}
-		from.weight, from.shards, from.moves = from.weight-weights[id], from.shards-1, from.moves+1
-		to.weight, to.shards, to.moves = to.weight+weights[id], to.shards+1, to.moves+1
+		l.Homes[id].Move = Move{Stage: Copying, Other: to.index}
+		from.give(to, weights[id])
 	}
 }
 
@@ -114,7 +128,7 @@ func (l *Layout) running(facts Facts, group int) bool {
 func (l *Layout) burdens(weights []float64) (all []*burden, mean float64) {
 	open := 0
 	for i, g := range l.Groups {
-		if all = append(all, &burden{group: i}); !g.Closing {
+		if all = append(all, &burden{index: i}); !g.Closing {
 			open++
 		}
 	}

@@ -28,6 +28,15 @@ type Orders struct {
 	States map[shard.NodeID]State `json:"states,omitempty"`
 	// Transfers gives the next group of each node that is about to change its own.
 	Transfers map[shard.NodeID]int `json:"transfers,omitempty"`
+	// Newcomers are building their first copies in a group, at the pace of a move.
+	Newcomers map[shard.NodeID]bool `json:"newcomers,omitempty"`
+	// Full has the nodes whose disks are too full for what the planner would give them.
+	Full map[shard.NodeID]bool `json:"full,omitempty"`
+}
+
+func (o Orders) equal(other Orders) bool {
+	return o.Policy == other.Policy && maps.Equal(o.States, other.States) && maps.Equal(o.Transfers, other.Transfers) &&
+		maps.Equal(o.Newcomers, other.Newcomers) && maps.Equal(o.Full, other.Full)
 }
 
 // Policy is what an operator may change while the cluster runs.
@@ -45,7 +54,7 @@ func (s Spec) Policy() Policy {
 	return Policy{Followers: s.Followers, SyncSets: s.WithDefaults().SyncSets, Moves: DefaultMoves, ReplaceAfter: DefaultReplaceAfter}
 }
 
-// Pace returns the bytes a second at which a node builds the copies that move to it.
+// Pace returns the bytes a second at which a node builds the copies that the planner gives it.
 func (p Policy) Pace() int64 { return cmp.Or(p.Rate, DefaultRate) }
 
 func (p Policy) groupSize() int { return shard.FullSet + p.Followers }
@@ -89,10 +98,15 @@ func (l *Layout) Edit(change func(*Layout) error) (*Layout, error) {
 func (l *Layout) clone() *Layout {
 	next := *l
 	next.Nodes, next.Groups, next.Homes = slices.Clone(l.Nodes), slices.Clone(l.Groups), slices.Clone(l.Homes)
-	next.States, next.Transfers = map[shard.NodeID]State{}, map[shard.NodeID]int{}
-	maps.Copy(next.States, l.States)
-	maps.Copy(next.Transfers, l.Transfers)
+	next.States, next.Transfers, next.Newcomers, next.Full = writable(l.States), writable(l.Transfers), writable(l.Newcomers), writable(l.Full)
 	return &next
+}
+
+// writable copies a map that may be nil.
+func writable[V State | int | bool](m map[shard.NodeID]V) map[shard.NodeID]V {
+	next := make(map[shard.NodeID]V, len(m))
+	maps.Copy(next, m)
+	return next
 }
 
 // inService returns the nodes that have no state.

@@ -38,10 +38,16 @@ func Plan(spec Spec, nodes []Node) (Layout, error) {
 	chooser := newChooser(spec, nodes)
 	for g, group := range groups {
 		var sets [][]shard.NodeID
-		for i, id := 0, g; id < spec.Shards; i, id = i+1, id+len(groups) {
-			if i < spec.SyncSets {
-				sets = append(sets, chooser.syncSet(group))
+		for i, id := 0, g; id < spec.Shards && i < spec.SyncSets; i, id = i+1, id+len(groups) {
+			// A small group may get one set twice, which must not then lead twice the shards.
+			if set := chooser.syncSet(group); !hasSet(sets, set) {
+				sets = append(sets, set)
 			}
+		}
+		for i, node := layout.spreadSeat(group, sets); i >= 0; i, node = layout.spreadSeat(group, sets) {
+			chooser.seats[node]++
+		}
+		for i, id := 0, g; id < spec.Shards; i, id = i+1, id+len(groups) {
 			layout.Homes[id] = Home{Group: g, Members: sets[i%len(sets)]}
 		}
 		layout.Groups = append(layout.Groups, Group{Nodes: chooser.rank(group)})

@@ -155,7 +155,7 @@ func TestAdmit(t *testing.T) {
 	nodes[0].Addr = "moved"
 	after, _ := Admit(before, nodes[0], nodes[9])
 	after = *after.clone()
-	after.regroup(nil)
+	after.regroup(new(model))
 	if want := []shard.NodeID{"n7", "n9", "n1", "n3", "n5"}; !slices.Equal(after.Groups[1].Nodes, want) {
 		t.Errorf("the smaller group is %v, want %v", after.Groups[1].Nodes, want)
 	}

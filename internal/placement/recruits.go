@@ -23,7 +23,7 @@ func (l *Layout) Confined(id shard.ID, members []shard.NodeID) bool {
 // The best come first: in the nearest other region if the members are confined,
 // and otherwise nearest to the primary. Among equals the lowest rank is best,
 // since it feeds the fewest followers. Those that would soon have to go are a last
-// resort. None shares a host with a member.
+// resort, and then newcomers. None shares a host with a member.
 func (l *Layout) Recruits(id shard.ID, members []shard.NodeID) []shard.NodeID {
 	type recruit struct {
 		node shard.NodeID
@@ -44,6 +44,9 @@ func (l *Layout) Recruits(id shard.ID, members []shard.NodeID) []shard.NodeID {
 		}
 		if l.Unwanted(id, holder) {
 			cost += time.Minute
+		}
+		if l.Newcomers[holder] {
+			cost += 2 * time.Hour
 		}
 		if !slices.Contains(hosts, n.Host) {
 			recruits = append(recruits, recruit{holder, cost})

@@ -91,12 +91,12 @@ func (l *Layout) regroup(facts Facts) {
 	}
 	r, size := newRoster(l), l.Policy.groupSize()
 	for extra := min(len(l.inService())/size, l.Shards()) - len(r.open()); extra > 0; extra /= 2 {
-		if trial := l.clone(); trial.form(extra) {
+		if trial := l.clone(); trial.form(facts, extra) {
 			*l = *trial
 			return
 		}
 	}
-	r.fill()
+	r.fill(facts)
 	if !slices.ContainsFunc(r.open(), func(t *team) bool { return !t.cramped() }) {
 		r.merge(facts)
 		return
@@ -129,7 +129,7 @@ func (r *roster) merge(facts Facts) {
 }
 
 // form opens more groups, and reports whether every group then has enough hosts.
-func (l *Layout) form(extra int) bool {
+func (l *Layout) form(facts Facts, extra int) bool {
 	for range extra {
 		if i := slices.IndexFunc(l.Groups, func(g Group) bool { return g.Closing && len(g.Nodes) == 0 }); i >= 0 {
 			l.Groups[i] = Group{}
@@ -138,7 +138,7 @@ func (l *Layout) form(extra int) bool {
 		}
 	}
 	r := newRoster(l)
-	r.fill()
+	r.fill(facts)
 	return !slices.ContainsFunc(r.open(), (*team).cramped)
 }
 
@@ -172,23 +172,30 @@ func First(a, b bool) int {
 }
 
 // fill places the idle nodes, and then transfers others to the groups that need them.
-func (r *roster) fill() {
-	open := r.open()
+// A node whose disk is too small for any group stays idle.
+func (r *roster) fill(facts Facts) {
+	open, room := r.open(), &space{Layout: r.Layout, facts: facts}
 	for _, n := range r.idle {
+		roomy := slices.DeleteFunc(slices.Clone(open), func(t *team) bool { return !room.fits(n.ID, t.index) })
+		if len(roomy) == 0 {
+			r.Full[n.ID] = true
+			continue
+		}
 		// Clients read from their own region, so each region is shared out evenly.
-		t := slices.MinFunc(open, func(a, b *team) int {
+		t := slices.MinFunc(roomy, func(a, b *team) int {
 			return cmp.Or(
 				First(a.craves(n) && !a.empty, b.craves(n) && !b.empty), cmp.Compare(a.regions[n.Region], b.regions[n.Region]),
 				cmp.Compare(len(a.nodes), len(b.nodes)), cmp.Compare(a.hosts[n.Host], b.hosts[n.Host]),
 			)
 		})
 		t.add(n)
+		room.reserve(room.groupBytes(t.index), n.ID)
 		r.addFollower(t.index, n.ID)
 	}
 	for again := true; again; {
 		again = false
 		for _, to := range open {
-			if needy := to.empty || to.cramped() || len(to.nodes) < r.Policy.groupSize(); needy && r.transferTo(to, open) {
+			if needy := to.empty || to.cramped() || len(to.nodes) < r.Policy.groupSize(); needy && r.transferTo(to, open, room) {
 				again = true
 			}
 		}
@@ -197,13 +204,13 @@ func (r *roster) fill() {
 
 // transferTo finds one more node for a team, and reports whether it did. Of equals
 // it takes the lowest follower, which feeds nobody.
-func (r *roster) transferTo(to *team, open []*team) bool {
+func (r *roster) transferTo(to *team, open []*team, room *space) bool {
 	var best Node
 	var source *team
 	var bestMerit []int
 	for _, from := range open {
 		for _, n := range from.nodes {
-			if from == to || !r.mayTransfer(n, from, to) {
+			if from == to || !r.mayTransfer(n, from, to) || !room.fits(n.ID, to.index) {
 				continue
 			}
 			merit := []int{
@@ -218,6 +225,7 @@ func (r *roster) transferTo(to *team, open []*team) bool {
 	if source != nil {
 		source.drop(best)
 		to.add(best)
+		room.reserve(room.groupBytes(to.index), best.ID)
 		r.Transfers[best.ID] = to.index
 	}
 	return source != nil
@@ -250,15 +258,19 @@ func (l *Layout) addFollower(group int, id shard.NodeID) {
 		at--
 	}
 	l.Groups[group].Nodes = slices.Concat(ranks[:at], []shard.NodeID{id}, ranks[at:])
+	if slices.ContainsFunc(l.Homes, func(h Home) bool { return h.Group == group }) {
+		l.Newcomers[id] = true
+	}
 }
 
 // dropFollower gives a node's rank to the lowest follower of its region, so that
 // few others get a new parent.
 func (l *Layout) dropFollower(group int, id shard.NodeID) {
+	delete(l.Newcomers, id)
 	ranks := slices.Clone(l.Groups[group].Nodes)
 	at := slices.Index(ranks, id)
 	for i := len(ranks) - 1; i > at; i-- {
-		if l.RegionOf(ranks[i]) == l.RegionOf(id) && !l.seated(ranks[i]) {
+		if l.RegionOf(ranks[i]) == l.RegionOf(id) && !l.seated(ranks[i]) && !l.Newcomers[ranks[i]] {
 			ranks[at], at = ranks[i], i
 			break
 		}

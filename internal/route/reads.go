@@ -57,6 +57,7 @@ const (
 	shunned
 	member
 	followersTried
+	newcomer
 	self
 	down
 )
@@ -68,6 +69,9 @@ func (r *Router) reluctance(p *peer, now shard.Instant) (sum int) {
 	}
 	if p.memberships > 0 {
 		sum += member
+	}
+	if r.Layout().Newcomers[p.ID] {
+		sum += newcomer
 	}
 	if p.ID == r.opts.Self {
 		sum += self

@@ -121,6 +121,9 @@ func (p *planner) Weights() ([]float64, bool) {
 	return slices.Repeat([]float64{1}, len(p.cluster.truths)), true
 }
 
+func (p *planner) Size(shard.ID) int64              { return 0 }
+func (p *planner) Disk(shard.NodeID) placement.Disk { return placement.Disk{} }
+
 // Withdraw implements core.Disposal.
 func (p *process) Withdraw(id shard.ID) { p.published[id], p.fences[id] = published{}, fence{} }
 

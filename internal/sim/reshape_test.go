@@ -88,6 +88,37 @@ func TestSlowMoveKeepsItsPaceAndSlowsNoWrite(t *testing.T) {
 	}
 }
 
+func TestNewcomersEachKeepThePaceAndStopForAPause(t *testing.T) {
+	t.Parallel()
+	c := calmCluster(t, shape{nodes: 8, shards: 4})
+	p, spares := c.newPlanner(), c.layout.Holders(0)[1:5]
+	p.order(func(l *placement.Layout) error { return l.Retire(placement.Drained, spares...) })
+	load := c.newLoad(2*time.Millisecond, 1000)
+	c.advance(15 * time.Second)
+	load.gap = 0
+	pause := func(paused bool) {
+		p.order(func(l *placement.Layout) error { l.Policy.Paused = paused; return nil })
+	}
+	received := func() uint64 { return c.byID[spares[0]].process.core.Counts().TreeBytes }
+	p.order(func(l *placement.Layout) error { l.Policy.Rate = placement.MinRate; return l.Restore(spares...) })
+	c.advance(2 * time.Second)
+	pause(true)
+	c.advance(3 * time.Second)
+	before := received()
+	if c.advance(10 * time.Second); received() != before || len(c.layout.Newcomers) != len(spares) {
+		t.Fatalf("%d bytes came during a pause, and the newcomers are %v", received()-before, c.layout.Newcomers)
+	}
+	pause(false)
+	alone, began := time.Duration(uint64(c.committedBytes)-before)*time.Second/placement.MinRate, c.now
+	done := c.await(2*time.Minute, lookEvery, func() bool { return len(c.layout.Newcomers) == 0 })
+	if taken := c.now.sub(began); !done || taken < alone*3/4 || taken > 2*alone {
+		t.Errorf("the rate allows %v, and it took %v: %s", alone, taken, p.undone())
+	}
+	if gap := load.longestGap(); gap > 100*time.Millisecond {
+		t.Errorf("writes stopped for %v", gap)
+	}
+}
+
 func TestPrimaryReturnsAfterCalmAndEverLater(t *testing.T) {
 	t.Parallel()
 	c := calmCluster(t, shape{nodes: 6, regions: 3})

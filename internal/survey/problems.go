@@ -102,6 +102,9 @@ func (s *Survey) examineNode(f *findings, node shard.NodeID, addr string) {
 		f.add(finding{Warning, "raised an alarm since it started", "Read the node's log, and check its disk."}, node)
 	case status.Leaving:
 		f.add(finding{Warning, "shutting down", "It hands its roles over first."}, node)
+	case s.Layout.Full[node]:
+		f.add(finding{Warning, "too little free disk for the copies that the planner would give it",
+			"Free or add space, or drain the node. The planner then goes on by itself."}, node)
 	}
 }
 
@@ -135,7 +138,7 @@ func (s *Survey) examineCopies(f *findings, id shard.ID) {
 		c := s.Copy(node, id)
 		serving = serving || c != nil && c.Serving
 		switch {
-		case s.Status[node] == nil:
+		case s.Status[node] == nil || s.Layout.Newcomers[node]: // Progress shows a newcomer.
 		case c == nil:
 			f.add(finding{Warning, "a planned copy has not started", "The node takes it up when it hears the new placement from the control store."}, node, id)
 		case c.Problem != "":

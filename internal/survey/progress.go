@@ -21,6 +21,9 @@ type Progress struct {
 	Idle    []shard.NodeID                   `json:"idle"`     // In service, and in no group yet.
 	Filling []shard.NodeID                   `json:"filling"`  // They answer, and some of their copies do not serve.
 	Astray  []shard.ID                       `json:"off_plan"` // Their members are not the planned ones.
+	Full    []shard.NodeID                   `json:"full"`     // Their disks hold a step back.
+	// Unserved counts the copies that those in Filling have yet to serve.
+	Unserved int `json:"unserved"`
 }
 
 // GroupProgress is one group that has nodes.
@@ -51,7 +54,7 @@ type Departure struct {
 // Progress needs a survey of all nodes.
 func (s *Survey) Progress() Progress {
 	l := s.Layout
-	p := Progress{Layout: l.Version, Policy: l.Policy, States: l.States}
+	p := Progress{Layout: l.Version, Policy: l.Policy, States: l.States, Full: slices.Sorted(maps.Keys(l.Full))}
 	shards, seats := make([]int, len(l.Groups)), map[shard.NodeID]int{}
 	for i, home := range l.Homes {
 		id := shard.ID(i)
@@ -87,8 +90,8 @@ func (s *Survey) Progress() Progress {
 			p.Leaving = append(p.Leaving, d)
 		case state == "" && !placed:
 			p.Idle = append(p.Idle, n.ID)
-		case placed && s.filling(n.ID, shards[group]):
-			p.Filling = append(p.Filling, n.ID)
+		case placed && s.unserved(n.ID, shards[group]) > 0:
+			p.Filling, p.Unserved = append(p.Filling, n.ID), p.Unserved+s.unserved(n.ID, shards[group])
 		}
 	}
 	return p
@@ -102,18 +105,18 @@ func (s *Survey) astray(id shard.ID, members []shard.NodeID) bool {
 	return len(steps) > 0 && !urgent
 }
 
-// filling reports that a node answers, and serves fewer shards than it should.
-func (s *Survey) filling(node shard.NodeID, shards int) bool {
+// unserved returns how many fewer shards a node serves than it should, if it answers.
+func (s *Survey) unserved(node shard.NodeID, shards int) int {
 	status := s.Status[node]
 	if status == nil {
-		return false
+		return 0
 	}
 	for _, c := range status.Copies {
 		if c.Serving {
 			shards--
 		}
 	}
-	return shards > 0
+	return shards
 }
 
 func departureOf(l *placement.Layout, node shard.NodeID) string {
@@ -174,7 +177,8 @@ func (p Progress) Print(w io.Writer) {
 		return slices.DeleteFunc(slices.Sorted(maps.Keys(p.States)), func(n shard.NodeID) bool { return p.States[n] != state || leaving[n] })
 	}
 	for _, list := range [][2]string{
-		{"Waiting for a group", Named("node", p.Idle)}, {"Catching up", Named("node", p.Filling)},
+		{"Waiting for a group", Named("node", p.Idle)}, {"Waiting for disk space", Named("node", p.Full)},
+		{fmt.Sprintf("Catching up, with %s to go", count(p.Unserved, "shard")), Named("node", p.Filling)},
 		{"Drained", Named("node", in(placement.Drained))}, {"Given up as dead", Named("node", in(placement.Dead))},
 		{"Returning to the planned members once all is calm", Named("shard", p.Astray)},
 	} {

@@ -58,6 +58,7 @@ type sighting struct {
 	silentSince time.Time
 	answered    bool
 	copies      map[shard.ID]*wire.AlikeCopies
+	disk        placement.Disk
 	traffic     wire.Traffic
 	rates       map[shard.ID]float64 // In reads a second.
 }
@@ -141,6 +142,7 @@ func (s *Scout) take(seen *sighting, pulse *wire.Pulse) {
 		return
 	}
 	seen.silentSince, seen.copies = time.Time{}, map[shard.ID]*wire.AlikeCopies{}
+	seen.disk = placement.Disk{Bytes: pulse.DiskBytes, Free: pulse.FreeBytes}
 	for i, alike := range pulse.Copies {
 		for _, id := range alike.Shards {
 			seen.copies[id] = &pulse.Copies[i]
@@ -205,6 +207,17 @@ func (s *Scout) weigh(now time.Time) {
 // Weights implements placement.Facts, as do the methods below.
 func (s *Scout) Weights() (weights []float64, seasoned bool) {
 	return s.weights, s.weighedAt.Sub(s.firstWeighedAt) >= loadMemory
+}
+
+// Size takes the word of the last primary that was asked.
+func (s *Scout) Size(id shard.ID) int64 { return int64(s.sizes[id]) }
+
+// Disk outlasts a silence.
+func (s *Scout) Disk(node shard.NodeID) placement.Disk {
+	if seen := s.nodes[node]; seen != nil {
+		return seen.disk
+	}
+	return placement.Disk{}
 }
 
 // Silence runs to the last question that went unanswered.

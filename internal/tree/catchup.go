@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -11,11 +12,12 @@ import (
 // catchUp shares one budget among all the children that a node is bringing up to
 // date, in turns (T5). It uses the bulk lane, so live feeds never wait for it.
 type catchUp struct {
-	queue      []*backlog
-	pumpedAt   shard.Instant
-	credit     int // Left of the budget. A slice may overdraw it.
-	moveCredit int // Likewise, of the part that shards on the move may have.
-	uplink     uplink
+	queue    []*backlog
+	pumpedAt shard.Instant
+	credit   int // Left of the budget. A slice may overdraw it.
+	// paidUntil is when each node that builds copies at the operator's pace may have more.
+	paidUntil map[*peer.Peer]shard.Instant
+	uplink    uplink
 }
 
 // backlog is a child that is fed from the log.
@@ -54,7 +56,6 @@ func (u *catchUp) pump(now shard.Instant) shard.Instant {
 		return due
 	}
 	u.credit = min(u.credit, 0) + u.budget(now)
-	u.moveCredit = min(u.moveCredit, 0) + int(float64(u.queue[0].branch.host.Layout.Policy.Pace())*pumpEvery.Seconds())
 	u.pumpedAt = now
 	for work, idle := 0, 0; u.credit > 0 && work < maxPumpCost && idle < len(u.queue); {
 		next := u.queue[0]
@@ -70,12 +71,15 @@ func (u *catchUp) pump(now shard.Instant) shard.Instant {
 
 // serve gives a child its turn. A move is in no hurry, so it keeps to the operator's pace.
 func (u *catchUp) serve(ch *backlog) (cost, charge int) {
-	if !ch.branch.host.Layout.Arriving(ch.branch.copy.ID, ch.peer.ID) {
+	host := ch.branch.host
+	if !host.Layout.Arriving(ch.branch.copy.ID, ch.peer.ID) {
 		return ch.send()
 	}
-	if u.moveCredit > 0 {
-		cost, charge = ch.send()
-		u.moveCredit -= charge
+	if paid := u.paidUntil[ch.peer]; paid <= host.Now {
+		if cost, charge = ch.send(); u.paidUntil == nil {
+			u.paidUntil = map[*peer.Peer]shard.Instant{}
+		}
+		u.paidUntil[ch.peer] = max(paid, host.Now.Add(-pumpEvery)).Add(time.Duration(charge) * time.Second / time.Duration(host.Layout.Policy.Pace()))
 	}
 	return cost, charge
 }

@@ -26,6 +26,10 @@ type doubt struct {
 // further up, where one move repairs it for the whole subtree.
 func (b *Branch) Review() {
 	c, now := b.copy, b.host.Now
+	if b.halted() {
+		b.detach()
+		return
+	}
 	if b.reviewRebuild() || len(b.candidates) == 0 || b.parent == nil && !b.hasRoom(0) {
 		return
 	}
@@ -58,6 +62,11 @@ func (b *Branch) Review() {
 	if now.Sub(b.doubt.since) > exploreAfter {
 		b.explore()
 	}
+}
+
+// halted reports that a pause stops this copy, which has never caught up.
+func (b *Branch) halted() bool {
+	return b.copy.Proven() == 0 && !b.copy.IsMember() && b.host.Layout.Halted(b.copy.ID, b.host.Self.Node)
 }
 
 // slack is the extra patience that the parent gets while it or this node is starved.

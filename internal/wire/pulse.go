@@ -35,6 +35,9 @@ type Pulse struct {
 	Events  []Event            `json:"events,omitempty"`
 	// Sizes gives the bytes on disk of the shards that the node leads.
 	Sizes map[shard.ID]uint64 `json:"sizes,omitempty"`
+	// DiskBytes and FreeBytes describe the file system under the node's folder.
+	DiskBytes int64 `json:"disk_bytes,omitempty"`
+	FreeBytes int64 `json:"free_bytes,omitempty"`
 }
 
 // AlikeCopies are copies in the same state. Shards change together, so a node

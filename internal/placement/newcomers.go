@@ -1,0 +1,41 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// A newcomer has joined a group that holds shards, and does not yet serve them all.
+// It builds its copies at the pace of a move, and clients read elsewhere.
+
+// Halted reports that a pause keeps a newcomer from building a copy. The moves
+// that are under way still end.
+func (l *Layout) Halted(id shard.ID, node shard.NodeID) bool {
+	return l.Policy.Paused && l.Newcomers[node] && l.Homes[id].Move.Stage == ""
+}
+
+// reviewNewcomers ends the pacing of those that have caught up, and of those that a
+// group needs now, because its other nodes could not fill a sync set.
+func (l *Layout) reviewNewcomers(facts Facts) {
+	if len(l.Newcomers) == 0 {
+		return
+	}
+	for i, g := range l.Groups {
+		var newcomers []shard.NodeID
+		var others []Node
+		for _, id := range g.Nodes {
+			if n, _ := l.Node(id); l.Newcomers[id] {
+				newcomers = append(newcomers, id)
+			} else if facts.Silence(id) < absentAfter {
+				others = append(others, n)
+			}
+		}
+		for _, node := range newcomers {
+			lacks := func(id shard.ID) bool { return l.Homes[id].Group == i && !facts.Serves(node, id) }
+			if countHosts(others) < shard.FullSet || !slices.ContainsFunc(l.shardsIn(i), lacks) {
+				delete(l.Newcomers, node)
+			}
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+const gib = 1 << 30
+
+func TestMovesStopBeforeADiskIsFull(t *testing.T) {
+	fleet := planFleet(6, 1, 1)
+	m := newModel(t, Spec{Shards: 20}, fleet[:3])
+	m.size, m.disks = gib, map[shard.NodeID]int64{"n4": 8 * gib}
+	m.admit(fleet...)
+	if m.settle(); !slices.Equal(m.shares(), []int{6, 14}) || len(m.layout.Full) != 1 || !m.layout.Full["n4"] {
+		t.Fatalf("the groups have %v shards, and %v are full", m.shares(), m.layout.Full)
+	}
+	m.disks["n4"] = 100 * gib
+	if m.settle(); !slices.Equal(m.shares(), []int{10, 10}) || len(m.layout.Full) > 0 {
+		t.Errorf("with a larger disk the groups have %v shards, and %v are full", m.shares(), m.layout.Full)
+	}
+}
+
+func TestClosingGroupGivesItsShardsWhereThereIsRoom(t *testing.T) {
+	m := newModel(t, Spec{Shards: 12}, planFleet(9, 1, 1))
+	m.size, m.disks = gib, map[shard.NodeID]int64{m.layout.Groups[0].Nodes[0]: 6 * gib}
+	_ = m.edit(func(l *Layout) error { return l.Retire(Removing, l.Groups[2].Nodes...) })
+	if m.settle(); !slices.Equal(m.shares(), []int{4, 8}) {
+		t.Errorf("the groups have %v shards", m.shares())
+	}
+}
+
+func TestNodesOnOneHostShareItsDisk(t *testing.T) {
+	fleet := planFleet(5, 1, 1)
+	fleet[4].Host = fleet[3].Host
+	m := newModel(t, Spec{Shards: 4}, fleet[:3])
+	m.size, m.disks = gib, map[shard.NodeID]int64{"n3": 8 * gib, "n4": 8 * gib}
+	m.admit(fleet...)
+	if m.round(); m.layout.GroupOf("n3") != 0 || m.layout.GroupOf("n4") >= 0 || !m.layout.Full["n4"] {
+		t.Errorf("the groups are %v, and %v are full", m.layout.Groups, m.layout.Full)
+	}
+}
