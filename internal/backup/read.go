@@ -79,6 +79,7 @@ func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (ori
 				return origin{node, at}, err
 			case errors.Is(err, transfer.ErrBusy) || errors.Is(err, transfer.ErrBehind):
 				spare = pass < sparingPasses
+			case errors.Is(err, transfer.ErrRefused): // The shard may have moved. The node still serves others.
 			default:
 				c.noteFailure(node, err)
 			}
@@ -111,12 +112,12 @@ func isFinal(err error) bool {
 }
 
 // donors returns a shard's holders, best first: followers, secondaries, the primary,
-// and then any that has failed. Among equals, the nearest come first, at random.
+// and then any that has failed or is new. Among equals, the nearest come first, at random.
 func (c *Cluster) donors(id shard.ID, config shard.Config) []shard.NodeID {
 	layout := c.router.Layout()
 	rank := func(node shard.NodeID) int {
 		switch _, member := config.Listed(node); {
-		case c.hasFailed(node):
+		case c.hasFailed(node) || layout.Newcomers[node]:
 			return 3
 		case node == config.Primary().Node:
 			return 2
