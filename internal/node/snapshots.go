@@ -54,7 +54,7 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 	return &snapshots{
 		ctx: ctx, node: n, slots: make(chan struct{}, maxFetches),
 		moveSlot: make(chan struct{}, 1), moves: rate.NewLimiter(placement.DefaultRate, moveBurst),
-		donor:   transfer.NewDonor(transfer.Options{Store: n.state, Hold: n.log.Hold, Budget: budget, Allow: allow}),
+		donor:   transfer.NewDonor(transfer.Options{Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow}),
 		backups: transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow}),
 	}
 }
@@ -110,7 +110,13 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 		s.pace(id, bytes)
 	}
 	for retries := 0; ; retries++ {
-		_, err := transfer.Fetch(s.ctx, dial, s.node.state, id, atLeast, received)
+		at, err := transfer.Fetch(s.ctx, dial, s.node.state, id, atLeast, received)
+		if err == nil && s.node.layout.Load().Arriving(id, s.node.ID) {
+			// The nodes that have the log may be about to go, and change feeds still read it.
+			if err := transfer.FetchPast(s.ctx, dial, s.node.log, id, at, received); err != nil && s.ctx.Err() == nil {
+				s.node.Logger.Info("a new copy's log starts at its snapshot", "shard", id, "donor", donor, "reason", err)
+			}
+		}
 		if !errors.Is(err, transfer.ErrBusy) || retries == busyRetries {
 			return err
 		}

@@ -31,6 +31,8 @@ const (
 // from Serve's goroutine, with no lock held.
 type Options struct {
 	Store *state.Store
+	// Log is for FetchPast, which is refused without one.
+	Log Log
 	// Hold keeps the shard's log after position for ttl from now. It is called
 	// before a snapshot is taken, and again while it is sent.
 	Hold func(id shard.ID, position shard.Position, ttl time.Duration)
@@ -76,6 +78,9 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn) error {
 	kind, payload, err := s.receive(maxControlFrameBytes)
 	if err != nil {
 		return err
+	}
+	if kind == pastFrame {
+		return d.givePast(ctx, s, payload)
 	}
 	if kind != requestFrame {
 		return unexpected(kind)
@@ -143,13 +148,7 @@ func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.
 	if err := s.send(encode(offerFrame, offer{ses.id, snap.Point, snap.Time}, nil)); err != nil {
 		return err
 	}
-	var held time.Time
-	hold := func() {
-		if time.Since(held) > holdTime/4 {
-			held = time.Now()
-			d.opts.Hold(ses.shard, snap.Point.Position, holdTime)
-		}
-	}
+	hold := d.holder(ses.shard, snap.Point.Position)
 	var frame []byte
 	for {
 		var err error
@@ -175,6 +174,17 @@ func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.
 	}
 	_, _, err := s.receive(0)
 	return err
+}
+
+// holder returns a function that keeps the log after a position, for as long as it is called.
+func (d *Donor) holder(id shard.ID, after shard.Position) func() {
+	var held time.Time
+	return func() {
+		if time.Since(held) > holdTime/4 {
+			held = time.Now()
+			d.opts.Hold(id, after, holdTime)
+		}
+	}
 }
 
 // pace writes b as fast as the budget allows.

@@ -47,7 +47,8 @@ const (
 	refusalFrame                      // A refusal, then the reason in words.
 	offerFrame
 	chunkFrame
-	endFrame // From the donor, and then back.
+	endFrame  // From the donor, and then back.
+	pastFrame // A span, in place of a request.
 )
 
 // sessionID names one snapshot at one donor. Zero asks for a new one.
@@ -85,7 +86,9 @@ func (r refusal) err() error {
 	return ErrRefused
 }
 
-type message interface{ request | offer | refusal }
+type message interface {
+	request | span | offer | refusal
+}
 
 // encode returns a frame that holds m, and then tail.
 func encode[M message](kind frameKind, m M, tail []byte) []byte {
