@@ -3,10 +3,13 @@ package resp
 import (
 	"fmt"
 	"io"
+	"net"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -62,6 +65,54 @@ func TestConnectionsAreCapped(t *testing.T) {
 	dial(t, addr).play(`PING => -OVERLOADED max number of clients...`)
 	_ = first.Close()
 	eventually(t, "the place is free again", func() bool { return dial(t, addr).do("PING") == "+PONG" })
+}
+
+// countedListener notes the most sockets that were open at once.
+type countedListener struct {
+	net.Listener
+	open, most atomic.Int32
+}
+
+type countedConn struct {
+	*net.TCPConn
+	closed func()
+}
+
+func (l *countedListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.most.Store(max(l.most.Load(), l.open.Add(1)))
+	return countedConn{socket.(*net.TCPConn), sync.OnceFunc(func() { l.open.Add(-1) })}, nil
+}
+
+func (c countedConn) Close() error {
+	c.closed()
+	return c.TCPConn.Close()
+}
+
+func TestRejectedClientsHoldFewSockets(t *testing.T) {
+	s, addr := newFake().serve(t, Options{MaxConnections: 1})
+	dial(t, addr).play(`PING => +PONG`)
+	tcp, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	counted := &countedListener{Listener: tcp}
+	go func() { _ = s.Serve(counted) }()
+	var crowd []*client
+	for range 4 * minUndecided {
+		crowd = append(crowd, dial(t, tcp.Addr().String()))
+	}
+	for _, c := range crowd {
+		if reply := c.receive(); !strings.HasPrefix(reply, "-OVERLOADED") {
+			t.Fatalf("got %q", reply)
+		}
+	}
+	if most := counted.most.Load(); most > minUndecided {
+		t.Errorf("%d sockets were open at once", most)
+	}
 }
 
 func TestPipelineLargerThanTheSockets(t *testing.T) {

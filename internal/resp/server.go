@@ -80,6 +80,7 @@ type Server struct {
 	spares       spares
 	line         *admit.Line
 	room         *semaphore.Weighted // For jobs in windows.
+	undecided    *semaphore.Weighted // For connections that are being accepted or turned away.
 
 	mu        sync.Mutex
 	listeners []net.Listener
@@ -95,13 +96,19 @@ func NewServer(opts Options) *Server {
 	opts.Timeout = cmp.Or(opts.Timeout, DefaultTimeout)
 	s := &Server{opts: opts, backend: newBackend(opts), started: time.Now(), conns: map[*conn]struct{}{}}
 	s.line, s.room = admit.NewLine(), semaphore.NewWeighted(maxServerJobs)
+	s.undecided = semaphore.NewWeighted(int64(min(max(opts.MaxConnections, minUndecided), maxUndecided)))
 	s.ctx, s.abort = context.WithCancel(context.Background())
 	return s
 }
 
-// acceptPause is the wait after a failed accept, which mostly means that the
-// process is out of file descriptors.
-const acceptPause = 100 * time.Millisecond
+const (
+	// acceptPause is the wait after a failed accept, which mostly means that the
+	// process is out of file descriptors.
+	acceptPause = 100 * time.Millisecond
+	// A client that is being turned away holds a file descriptor too, and a node that
+	// has none left cannot write its log. So further clients wait in the kernel's queue.
+	minUndecided, maxUndecided = 8, 1024
+)
 
 // Serve accepts connections until Close, which closes the listener, and then
 // returns nil.
@@ -114,10 +121,15 @@ func (s *Server) Serve(listener net.Listener) error {
 		return nil
 	}
 	for failing := false; ; {
+		if s.undecided.Acquire(s.ctx, 1) != nil {
+			return nil
+		}
 		socket, err := listener.Accept()
+		if err != nil || !s.admit(socket) {
+			s.undecided.Release(1)
+		}
 		switch {
 		case err == nil:
-			s.admit(socket)
 		case s.closing.Load():
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -132,7 +144,8 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) admit(socket net.Conn) {
+// admit serves a connection, or reports that it is being turned away.
+func (s *Server) admit(socket net.Conn) (rejecting bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -141,6 +154,7 @@ func (s *Server) admit(socket net.Conn) {
 	case len(s.conns) >= s.opts.MaxConnections:
 		s.rejected++
 		s.serving.Go(func() { s.reject(socket) })
+		return true
 	default:
 		s.accepted++
 		c := newConn(s, socket, s.accepted)
@@ -152,9 +166,11 @@ func (s *Server) admit(socket net.Conn) {
 			delete(s.conns, c)
 		})
 	}
+	return false
 }
 
 func (s *Server) reject(socket net.Conn) {
+	defer s.undecided.Release(1)
 	var o output
 	o.refusal(wire.Refuse(wire.Overloaded, "max number of clients reached: %d", s.opts.MaxConnections))
 	_ = socket.SetDeadline(time.Now().Add(lingerTime))
