@@ -1,7 +1,6 @@
 package cascade
 
 import (
-	"bytes"
 	"context"
 	"iter"
 	"strings"
@@ -105,11 +104,7 @@ func (s *Session) follow(ctx context.Context, feed Feed, opts []ReadOption, yiel
 func changesOf(entry shard.Entry, tag []byte) []Change {
 	var changes []Change
 	for e := range entry.Effects() {
-		own := e.Key
-		if e.Kind != shard.DeleteTag {
-			own = shard.Tag(e.Key)
-		}
-		if len(tag) == 0 || bytes.Equal(own, tag) {
+		if e.Under(tag) {
 			changes = append(changes, Change{Kind: e.Kind, Key: string(e.Key), Value: e.Value, ExpiresAt: timeOf(e.ExpiresAt)})
 		}
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -45,8 +44,7 @@ func touches(e shard.Entry, tag []byte) bool {
 		return true
 	}
 	for effect := range e.Effects() {
-		if effect.Kind == shard.DeleteTag && bytes.Equal(effect.Key, tag) ||
-			effect.Kind != shard.DeleteTag && bytes.Equal(shard.Tag(effect.Key), tag) {
+		if effect.Under(tag) {
 			return true
 		}
 	}

@@ -202,11 +202,7 @@ func replyChanges(o *output, r *result, tag []byte) {
 	changes, count := output{protocol: o.protocol}, 0
 	for _, entry := range r.entries {
 		for effect := range entry.Effects() {
-			own := effect.Key
-			if effect.Kind != shard.DeleteTag {
-				own = shard.Tag(own)
-			}
-			if tag != nil && !bytes.Equal(own, tag) {
+			if !effect.Under(tag) {
 				continue
 			}
 			count++

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"iter"
@@ -28,6 +29,15 @@ type Effect struct {
 	Key       []byte
 	Value     []byte
 	ExpiresAt WallTime
+}
+
+// Under reports whether the effect changes a key with this tag. Every effect is under
+// the empty tag.
+func (e Effect) Under(tag []byte) bool {
+	if e.Kind == DeleteTag {
+		return len(tag) == 0 || bytes.Equal(e.Key, tag)
+	}
+	return len(tag) == 0 || bytes.Equal(Tag(e.Key), tag)
 }
 
 // Entry is one record of a shard's log. It never changes, and is stored and
