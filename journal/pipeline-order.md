@@ -17,6 +17,8 @@ A group's shards usually share one primary and one sync set, so it looked as if 
 | The same, with proofs held back until the chain commits, and a lost part refused and never retried | Every write that takes effect then does so in order. But a handover would fail requests, and if the Redis node dies too, the client is told nothing and a pointer has outlived its value. |
 | An entry names its predecessor in another shard, and a new primary drops it if that one is lost | It must wait until the other shard has decided, and that shard may be waiting for it. S7 would have to cut tails, and one shard's outage would stop another's proofs. |
 | Intents in every shard, and a decision in one | Safe, and about three commits for any number of writes. But it is two-phase commit: a healthy shard can prove nothing while the deciding one is down, so its followers refuse reads after 5 s. Pipelines would also exclude each other. |
+| The whole pipeline is first logged in one shard, and its writes then run side by side | Two commits for any number of writes. But somebody must finish it after a crash, perhaps over newer writes, and meanwhile readers see a later write before an earlier one. |
+| The next write starts once every member has received the last, before it is synced | A member that takes over then has it, but after a power loss two shards may recover from different disks. It can save only the fsync: see the last row below. |
 | One log for a sync set | It would make the order free, and give up the shard as the unit of failover and of moves. |
 | The primary runs the chain, and starts each part when the last has committed | Safe, but it saves only the hop to the primary. See the third row below. |
 
@@ -36,10 +38,12 @@ writes that alternate between shards need a commit each. Only recovery that look
 | In order, handed to the primary's core with no hop (a throwaway patch, also urgent) | 2,453, 2,424, 2,400 | 2,252, 2,212, 2,244 |
 | **In order, and urgent** (`c5a54a6`) | 1,949, 1,926, 2,038 | 1,819, 1,819, 1,867 |
 | With `CS.ORDER SHARD` | 284,000, 359,000, 305,000 | 257,000, 277,000, 253,000 |
+| In order, with the data in memory, so that an fsync is free (`d20d8cf`, on a shared machine that gave 1,847, 1,791 and 1,871 on disk) | 3,054, 3,345, 3,621 | |
 
 On a busy primary each write waited out the [gathering](gathering.md) of 3 ms. A write with more of its pipeline behind
 it now ends the gathering. The group's batches are smaller for as long as such a pipeline runs; that cost was not measured.
 The third row bounds what a chain on the primary could add: a quarter, and only where shards share a primary.
+The last row bounds any design that hides the fsync, at under twice the rate. The rest is four hops between processes.
 
 So one connection's unrelated writes are 150 times slower than they were. A bulk load can say that it does not care, with
 `CS.ORDER SHARD`, or use `cascade import`. Many connections [share their commits](overload.md#a-crowd-of-ordered-pipelines).
