@@ -11,6 +11,9 @@ import (
 const (
 	loginTime      = 30 * time.Second // So that strangers cannot hold every connection.
 	reviewInterval = time.Second
+	// maxStrangerBytes of an unfinished command are kept for a client without a token.
+	// With whole commands, strangers could fill the node's memory.
+	maxStrangerBytes = 16 << 10
 )
 
 // login is what a connection may do.
@@ -55,6 +58,14 @@ func (c *conn) reviewLogin() {
 	l := &c.login
 	if l.reviewed != 0 && l.access != auth.None && c.view.arrival.Sub(l.reviewed) >= reviewInterval && !c.logIn(l.token) {
 		c.logOut()
+	}
+}
+
+// limitStranger ends a connection that has no token and is within a long command.
+func (c *conn) limitStranger() {
+	if c.login.access == auth.None && len(c.stream.unread()) > maxStrangerBytes && !c.done {
+		c.fail(c.login.refusal(""))
+		c.done = true
 	}
 }
 

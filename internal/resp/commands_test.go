@@ -212,6 +212,13 @@ func TestTokens(t *testing.T) {
 		RESET                     => +RESET
 		GET k                     => -NOAUTH ...
 		AUTH default writer       => +OK`)
+	long := encode("SET", "k", strings.Repeat("x", 4*maxStrangerBytes))
+	stranger, member := dial(t, addr), dial(t, addr)
+	stranger.send(long[:len(long)/2])
+	member.send(encode("AUTH", "writer") + long)
+	if got := stranger.receive() + member.receive() + member.receive(); got != "-NOAUTH Authentication required.+OK+OK" {
+		t.Errorf("long commands without and with a token got %q", got)
+	}
 	withdrawn.Store(true)
 	eventually(t, "a withdrawn token stops working", func() bool { return strings.HasPrefix(c.do("GET k"), "-NOAUTH") })
 }

@@ -80,6 +80,7 @@ func (c *conn) serve() {
 	for !c.done && !c.server.closing.Load() && c.stream.fill(c.server.readLimit()) == nil {
 		c.shedding = false
 		c.runBatch()
+		c.limitStranger()
 		c.settle()
 		c.endBatch()
 		c.flush()
