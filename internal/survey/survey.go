@@ -182,18 +182,3 @@ func (s *Survey) Writable(id shard.ID) bool {
 	c := s.Copy(s.Config(id).Primary().Node, id)
 	return c != nil && c.Writable
 }
-
-// Ready reports whether every shard takes writes and every copy serves.
-func (s *Survey) Ready() bool {
-	for id := range shard.ID(s.Layout.Shards()) {
-		if !s.Writable(id) {
-			return false
-		}
-		for _, node := range s.Layout.Holders(id) {
-			if c := s.Copy(node, id); c == nil || !c.Serving {
-				return false
-			}
-		}
-	}
-	return true
-}

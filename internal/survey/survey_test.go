@@ -84,12 +84,6 @@ func TestStatusWarnsOfAnUnreachableControlStore(t *testing.T) {
 	}
 }
 
-func TestReadyNeedsEveryCopy(t *testing.T) {
-	if !surveyOf(func(copies) {}).Ready() || surveyOf(func(c copies) { c["n4"].Serving = false }).Ready() {
-		t.Fatal("Ready does not follow the copies")
-	}
-}
-
 func TestLocateUsesTheNewestConfigAndNullsTheSilent(t *testing.T) {
 	got, err := json.Marshal(surveyOf(func(c copies) {
 		c["n4"].Config = config(3, "n1", "n2")
