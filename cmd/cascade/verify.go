@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"strings"
 
@@ -30,7 +29,7 @@ Scenarios:
 ` + scenarioList(),
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			o.Out, o.Log = cmd.OutOrStdout(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			o.Out, o.Log = cmd.OutOrStdout(), newLogger(cmd)
 			drawSeed(cmd, &o.Recording)
 			if err := validLimits(o.Limits); err != nil {
 				return err

@@ -57,6 +57,7 @@ type fact struct {
 	// are equal if the position was returned, or a read's version revealed it.
 	least, most history.Position
 	witness     *history.Op // The read that revealed a write's position.
+	sighting    *history.Op // The first read to end that showed a write.
 }
 
 func (f *fact) placed() bool { return f.least == f.most }
@@ -73,6 +74,7 @@ func (f *fact) answered() bool { return !f.Kind.Writes() && f.Result == history.
 type run struct {
 	*Checker
 	*history.History
+	swept     bool // The final sweep ran to its end.
 	facts     []fact
 	frontiers []frontier // By shard.
 	deadline  time.Time  // Of the linearizability search.
@@ -85,6 +87,7 @@ func (c *Checker) Add(h *history.History) error {
 	}
 	c.recorders[h.Recorder] = true
 	r := &run{Checker: c, History: h, facts: make([]fact, len(h.Ops)), frontiers: make([]frontier, h.Shards)}
+	r.swept = len(r.events(history.Sweep)) > 0
 	tags, shards := make([]tag, len(h.ShardOf)), make([][]*fact, h.Shards)
 	for i := range h.Ops {
 		op, f := &h.Ops[i], &r.facts[i]
@@ -107,11 +110,13 @@ func (c *Checker) Add(h *history.History) error {
 	inParallel(len(shards), func(i int) {
 		r.checkRealTime(shards[i], r.frontiers[i])
 		r.checkSessions(shards[i])
+		r.checkDumps(shards[i])
 	})
 	for _, shard := range h.Covered() {
 		r.checkPositions(shard, shards[shard])
 		r.checkGaps(shard, shards[shard])
 	}
+	r.checkPipelines()
 	r.checkRun()
 	c.verdict.Ops += len(h.Ops)
 	c.verdict.Timelines = append(c.verdict.Timelines, newTimeline(h))

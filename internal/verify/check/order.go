@@ -55,11 +55,13 @@ func (r *run) checkRealTime(facts []*fact, known frontier) {
 			}
 		case f.answered() && f.Kind != history.Feed:
 			rule := Fresh
-			if f.MaxAge == 0 {
+			if f.Kind == history.Dump {
+				rule = Dumps
+			} else if f.MaxAge == 0 {
 				rule = Linearizable
 			}
 			checked[rule]++
-			if f.least > f.most {
+			if f.least > f.most && rule != Dumps {
 				r.fail(ExactReads, proof{f.Op}, "a multi-get showed values that its keys never held together")
 			}
 			if floor, by := known.before(f.Start - f.MaxAge); f.most < floor {
@@ -68,6 +70,7 @@ func (r *run) checkRealTime(facts []*fact, known frontier) {
 			}
 		}
 	}
+	r.count(Dumps, checked[Dumps])
 	r.count(Fresh, checked[Fresh])
 	r.count(Linearizable, checked[Linearizable])
 }
@@ -99,6 +102,32 @@ func (r *run) checkSessions(facts []*fact) {
 	r.count(Sessions, checked)
 }
 
+// checkDumps requires one position that fits all tags of a shard in an export, which
+// names none.
+func (r *run) checkDumps(facts []*fact) {
+	type span struct{ newest, oldest *fact }
+	spans := map[history.Time]span{} // By when the command began.
+	for _, f := range facts {
+		if f.Kind != history.Dump || !f.answered() {
+			continue
+		}
+		s := spans[f.Start]
+		if s.newest == nil || f.least > s.newest.least {
+			s.newest = f
+		}
+		if s.oldest == nil || f.most < s.oldest.most {
+			s.oldest = f
+		}
+		spans[f.Start] = s
+	}
+	for _, s := range spans {
+		if s.newest.least > s.oldest.most {
+			r.fail(Dumps, proof{s.oldest.Op, s.newest.Op}, "one shard's rows are from position %d or before, and from %d or after",
+				s.oldest.most, s.newest.least)
+		}
+	}
+}
+
 // claim is a write's hold on a position, small enough to keep for every write
 // of every recorder.
 type claim struct {
@@ -121,8 +150,10 @@ func (r *run) checkPositions(shard int, facts []*fact) {
 	header := r.Header // A copy, so that the history can be freed.
 	for i, w := range writes {
 		if i > 0 && writes[i-1].least == w.least {
-			r.fail(UniquePositions, proof{writes[i-1].Op, writes[i-1].witness, w.Op, w.witness},
-				"two writes have position %d of shard %d", w.least, shard)
+			if !mayShareEntry(writes[i-1], w) {
+				r.fail(UniquePositions, proof{writes[i-1].Op, writes[i-1].witness, w.Op, w.witness},
+					"two writes have position %d of shard %d", w.least, shard)
+			}
 			continue
 		}
 		r.claims[shard] = append(r.claims[shard], claim{w.least, &header, w.Start, w.Tag})
@@ -156,7 +187,8 @@ func (r *run) checkConflicts(k *key) {
 		floor, _ := r.frontiers[r.ShardOf[c.Tag]].before(c.Start)
 		next := sort.Search(len(k.writes), func(i int) bool { return k.writes[i].least > floor })
 		differs := func(w touch) bool {
-			return w.Start <= c.End && (w.item.Value != c.item.Value || w.item.Action == history.StoredBrief)
+			unknownSum := w.item.Action == history.Added && w.item.Value == history.Absent
+			return w.Start <= c.End && (w.item.Value != c.item.Value || w.item.Action == history.StoredBrief || unknownSum)
 		}
 		var last *history.Op
 		excused := c.item.Value != history.Absent

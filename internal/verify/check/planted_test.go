@@ -91,6 +91,33 @@ func broken(v Verdict) []Rule {
 	return failed
 }
 
+// piped adds a pipeline of plain puts through node 1, the nth of which writes n to key #n.
+func (s *story) piped(results ...h.Result) (ops []*h.Op) {
+	start := s.now
+	for i, result := range results {
+		op := plain(s.add(h.Put, 0, stored(h.Slot(i+1), h.Value(i+1))), h.Piped)
+		op.Session, op.Node, op.Result, op.Start, op.End = 1, 1, result, start, start+time.Second
+		ops = append(ops, op)
+	}
+	return ops
+}
+
+// sweep finds the value n in key #n at the nth version, or nothing if that is zero.
+func (s *story) sweep(at h.Position, versions ...h.Position) {
+	s.now += 2 * time.Second
+	op := s.add(h.Scan, at)
+	op.Flags = h.Final
+	for i, version := range versions {
+		op.Items = append(op.Items, h.Item{Slot: h.Slot(i + 1), Value: h.Value(min(version, 1)) * h.Value(i+1), Version: version})
+	}
+	s.event(h.Sweep, 0, 0)
+}
+
+// transact adds a transaction that saw the counter, wrote n to key #n and raised the counter.
+func (s *story) transact(n, saw, sum h.Value) *h.Op {
+	return plain(s.add(h.Batch, 0, h.Item{Action: h.Expected, Value: saw}, stored(h.Slot(n), n), h.Item{Action: h.Added, Value: sum}), 0)
+}
+
 var planted = []struct {
 	name string
 	want Rule
@@ -100,6 +127,55 @@ var planted = []struct {
 		s.put(1, 1)
 		s.put(2, 2)
 		s.get(1, 1, 3).Flags = h.Final
+	}},
+	{"a lost piped write", Durable, func(s *story) { s.piped(h.OK); s.sweep(1, 0) }},
+	{"a piped write that is seen and gone", NoDirtyReads, func(s *story) {
+		s.piped(h.Unknown)
+		plain(s.get(1, 0, 0), 0)
+		s.sweep(1, 0)
+	}},
+	{"a pipeline out of order in one shard", PipelineOrder, func(s *story) { s.piped(h.OK, h.OK); s.sweep(2, 2, 1) }},
+	{"a pipeline out of order across shards", PipelineOrder, func(s *story) {
+		s.Shards, s.ShardOf = 2, []int{0, 1}
+		s.piped(h.OK, h.OK)[1].Tag = 1
+		s.add(h.Get, 1, h.Item{Slot: 2, Value: 2, Version: 1}).Tag = 1
+		s.get(h.Absent, 0, 0).MaxAge = 0
+	}},
+	{"a pipeline out of order on its own node", PipelineOrder, func(s *story) {
+		s.piped(h.OK, h.OK)
+		plain(s.add(h.Get, 0, h.Item{Slot: 2, Value: 2}), 0)
+		plain(s.get(h.Absent, 0, 0), 0).Node = 1
+	}},
+	{"a hole in what remains of a pipeline", PipelineOrder, func(s *story) {
+		for _, op := range s.piped(h.Unknown, h.Unknown) {
+			op.Flags |= h.Unanswered
+		}
+		s.sweep(1, 0, 1)
+	}},
+	{"a piped read that a write overtook", PipelineOrder, func(s *story) {
+		read := plain(s.get(1, 0, 0), h.Piped)
+		read.Session, read.End = 1, time.Second
+		s.piped(h.OK)
+	}},
+	{"one entry for two nodes", UniquePositions, func(s *story) { s.piped(h.OK, h.OK)[1].Node = 0; s.sweep(1, 1, 1) }},
+	{"a WATCH that missed a write", Linearizable, func(s *story) { s.transact(1, 0, 1); s.transact(2, 0, 2); s.sweep(2, 1, 2) }},
+	{"half a transaction", AppliedOnce, func(s *story) {
+		s.transact(1, 0, h.Absent).Result = h.Unknown
+		s.add(h.Get, 1, h.Item{Value: 1})
+		s.sweep(1, 0)
+	}},
+	{"a backup that differs from its position", Dumps, func(s *story) { s.put(1, 1); s.put(2, 2); s.get(1, 0, 2).Kind = h.Dump }},
+	{"a backup without an earlier write", Dumps, func(s *story) {
+		s.put(1, 1)
+		op := s.get(h.Absent, 0, 0)
+		op.Kind, op.MaxAge = h.Dump, 0
+	}},
+	{"an export from two positions", Dumps, func(s *story) {
+		s.put(1, 1)
+		s.put(2, 2).Tag = 1
+		plain(s.add(h.Dump, 0, h.Item{Slot: 1}), 0).Start = 0
+		second := plain(s.add(h.Dump, 0, h.Item{Slot: 1, Value: 2}), 0)
+		second.Tag, second.Start = 1, 0
 	}},
 	{"a lost increment", Durable, func(s *story) { s.increment(1, 1); s.increment(1, 2) }},
 	{"a lost plain write", Durable, func(s *story) {
@@ -255,6 +331,8 @@ func TestLawfulOdditiesPass(t *testing.T) {
 			s.put(2, 0).Result = h.Unknown
 			s.swap(1, 1, 3, 0).Result = h.Conflict
 		},
+		"a pipeline that shares an entry":           func(s *story) { s.piped(h.OK, h.OK); s.sweep(1, 1, 1) },
+		"a pipeline that goes on past a lost write": func(s *story) { s.piped(h.Unknown, h.OK); s.sweep(1, 0, 1) },
 		"an expiry": func(s *story) {
 			s.put(1, 1).Items[0].Action = h.StoredBrief
 			s.now += h.BriefLife

@@ -19,10 +19,6 @@ func (r *run) events(kind history.EventKind) []history.Event {
 	return events
 }
 
-func (r *run) swept() bool {
-	return slices.ContainsFunc(r.Events, func(e history.Event) bool { return e.Kind == history.Sweep })
-}
-
 // checkGaps measures the times in which a shard acknowledged nothing. Where the
 // promise is not claimed, the clock starts again once it is.
 func (r *run) checkGaps(shard int, facts []*fact) {
@@ -81,7 +77,7 @@ func (r *run) checkRun() {
 			r.fail(AppliedOnce, proof{op}, "a repeat did not get the outcome of the first attempt")
 		}
 	}
-	if r.Torn || !r.swept() {
+	if r.Torn || !r.swept {
 		r.fail(Enough, nil, "recorder %s did not finish its final sweep", r.Recorder)
 	}
 	r.checkShare("writes", func(op *history.Op) bool { return op.Kind.Writes() })

@@ -115,6 +115,8 @@ func (s *replica) writerOp() *history.Op {
 func (r *run) blame(s *replica, t touch, got history.Value) {
 	rule, writer := ExactReads, s.writerOp()
 	switch {
+	case t.Kind == history.Dump:
+		rule = Dumps
 	case t.item.Slot == history.CounterSlot && got > s.value:
 		rule = AppliedOnce
 	case writer != nil && writer.Result != history.OK:

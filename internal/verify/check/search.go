@@ -41,7 +41,7 @@ type register struct {
 func (r *run) search(k *key) {
 	var strong []touch
 	for _, t := range k.placed {
-		exact := t.item.Action == history.Saw && t.MaxAge == 0 && t.Kind != history.Feed
+		exact := t.item.Action == history.Saw && t.MaxAge == 0 && t.Kind != history.Feed && t.Kind != history.Dump
 		if exact || t.item.Changes() {
 			strong = append(strong, t)
 		}

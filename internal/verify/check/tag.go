@@ -56,7 +56,25 @@ func (r *run) traceValues(t *tag) {
 	r.count(NoDirtyReads, traced)
 }
 
+// vanished reports whether f is a plain write to a write-once key that the sweep
+// found absent. Such a write has explained nothing up to then.
+func (r *run) vanished(f *fact) bool {
+	return f.mayApply() && f.Via == history.Plain && !f.Is(history.Private) && !f.placed() && r.swept
+}
+
+func (r *run) checkVanished(f *fact) {
+	switch {
+	case f.Result == history.OK:
+		r.fail(Durable, proof{f.Op}, "the sweep did not find an acknowledged write")
+	case f.sighting != nil:
+		r.fail(NoDirtyReads, proof{f.Op, f.sighting}, "a write was seen, and the sweep did not find it")
+	}
+}
+
 func (r *run) traceValue(read *fact, saw history.Item, put touch) {
+	if put.fact != nil && (put.sighting == nil || read.End < put.sighting.End) {
+		put.sighting = read.Op
+	}
 	switch {
 	case put.fact == nil || put.item.Slot != saw.Slot:
 		r.fail(ExactReads, proof{read.Op}, "key #%d showed a value that nobody wrote to it", saw.Slot)
@@ -78,6 +96,10 @@ func (r *run) checkTag(t *tag) {
 	keys := map[history.Slot]*key{}
 	for _, f := range t.facts {
 		if f.Kind == history.Copy || f.Result == history.Refused || !f.Kind.Writes() && !f.answered() {
+			continue
+		}
+		if r.vanished(f) {
+			r.checkVanished(f)
 			continue
 		}
 		for i := range f.Items {
@@ -169,7 +191,7 @@ func (r *run) checkReadBack(k *key) {
 			readBack = true
 		}
 	}
-	if last == nil || !r.swept() {
+	if last == nil || !r.swept {
 		return
 	}
 	r.count(Durable, acknowledged)

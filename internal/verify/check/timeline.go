@@ -43,7 +43,7 @@ func newTimeline(h *history.History) Timeline {
 		switch {
 		case op.Is(history.LagProbe):
 			s.lag = append(s.lag, took) // A refusal counts as the time that it took.
-		case op.Is(history.Local|history.Final) || op.Kind == history.Feed:
+		case op.Is(history.Local|history.Final) || op.Is(history.Piped) || op.Kind == history.Feed || op.Kind == history.Dump:
 		case !succeeded(op):
 			bucket.Failed++
 		case op.Kind.Writes():

@@ -22,6 +22,8 @@ const (
 	Fresh
 	Linearizable
 	FeedComplete
+	PipelineOrder
+	Dumps
 	Expiry
 	WriteGaps
 	CopiesAgree
@@ -41,6 +43,8 @@ var ruleTexts = [rules]struct{ name, promise, claim string }{
 	Fresh:           {"fresh", "P4", "no answer is older than its age allows"},
 	Linearizable:    {"linearizable", "P5", "writes and age-0 reads are linearizable"},
 	FeedComplete:    {"feed", "P2", "the change feed has no gap or repeat"},
+	PipelineOrder:   {"pipelines", "", "a pipeline takes effect in the order sent"},
+	Dumps:           {"backups", "", "a backup holds each shard as it was at one position"},
 	Expiry:          {"expiry", "", "keys expire neither early nor much too late"},
 	WriteGaps:       {"write-gaps", "P5", "writes resume in time"},
 	CopiesAgree:     {"copies", "P2", "every copy ends with the same data"},

@@ -22,8 +22,9 @@ const Random = "random"
 const MinNodes = 5
 
 var (
-	threeRegions = devcluster.Options{Nodes: 9, Shards: 8, Regions: 3, Fanout: 2, Controls: 3}
-	oneRegion    = devcluster.Options{Nodes: 7, Shards: 4, Regions: 1, Fanout: 2, Controls: 1}
+	threeRegions  = devcluster.Options{Nodes: 9, Shards: 8, Regions: 3, Fanout: 2, Controls: 3}
+	oneRegion     = devcluster.Options{Nodes: 7, Shards: 4, Regions: 1, Fanout: 2, Controls: 1}
+	threeControls = devcluster.Options{Nodes: 7, Shards: 4, Regions: 1, Fanout: 2, Controls: 3}
 	// With one sync set, every shard has the same tree.
 	deepTree = devcluster.Options{Nodes: 15, Shards: 4, Regions: 1, Fanout: 2, Controls: 1, SyncSets: 1}
 	doubling = devcluster.Options{Nodes: 6, Spares: 6, Shards: 8, Regions: 3, Fanout: 2, Controls: 1}
@@ -71,13 +72,22 @@ var operations = []Scenario{
 	{"rolling-restart", "restart every node in turn; no request may fail", threeRegions, (*nemesis).rollingRestart},
 }
 
+var disasters = []Scenario{
+	{"control-folder", "a control member returns with an empty or old folder, during a failover", threeControls, (*nemesis).controlFolder},
+	{"control-replace", "replace a control member, during a failover", threeControls, (*nemesis).controlReplace},
+	{"control-rollback", "the control store goes back, and only an evicted member's side reaches it", threeControls, (*nemesis).controlRollback},
+	{"control-loss", "every control member loses its folder, and recover rebuilds the store", threeControls, (*nemesis).controlLoss},
+	{"members-loss", "a whole sync set is destroyed, and recover accepts the loss", oneRegion, (*nemesis).membersLoss},
+	{"backup", "back up and export during the single faults, and restore", threeRegions, (*nemesis).backUp},
+}
+
 // Scenarios lists everything that Find knows.
 func Scenarios() []Scenario {
 	general := []Scenario{
 		{Random, "the single faults, from kill to kill-all, in an order drawn from the seed", threeRegions, nil},
 		{"none", "no fault", threeRegions, func(*nemesis) {}},
 	}
-	return slices.Concat(general, single, named, operations)
+	return slices.Concat(general, single, named, operations, disasters)
 }
 
 // Find looks a scenario up by name.

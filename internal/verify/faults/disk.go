@@ -13,11 +13,13 @@ import (
 	"github.com/cascade-kv/cascade/internal/fault"
 )
 
-func (n *nemesis) empty(node *devcluster.Node) {
-	entries, err := os.ReadDir(node.Dir)
-	n.must(err)
-	for _, entry := range entries {
-		n.must(os.RemoveAll(filepath.Join(node.Dir, entry.Name())))
+func (n *nemesis) empty(processes ...*devcluster.Process) {
+	for _, p := range processes {
+		entries, err := os.ReadDir(p.Dir)
+		n.must(err)
+		for _, entry := range entries {
+			n.must(os.RemoveAll(filepath.Join(p.Dir, entry.Name())))
+		}
 	}
 }
 
@@ -25,33 +27,44 @@ func (n *nemesis) wipe() {
 	node := n.victim()
 	defer n.begin("wipe %s", n.name(node))()
 	node.Kill()
-	n.empty(node)
+	n.empty(node.Process)
 	n.restart(node.Process)
 }
 
-// oldFolder either swaps the folder for the copy, or writes the copy over the
-// same files, as a disk's snapshot would. The second keeps file identity, so only
-// the other members can tell.
 func (n *nemesis) oldFolder() {
 	node, inPlace := n.victim(), n.IntN(2) == 0
 	defer n.begin("roll back the folder of %s (in place: %t)", n.name(node), inPlace)()
-	old := node.Dir + ".old"
-	defer func() { n.must(os.RemoveAll(old)) }()
-	node.Pause()
-	n.sleep(ruleDelay) // SIGSTOP takes a moment to reach every thread.
-	n.must(os.CopyFS(old, os.DirFS(node.Dir)))
-	node.Resume()
+	rollBack := n.saveFolders(node.Process)
 	n.hold(time.Second, 3*time.Second)
-	if !n.awaitHealth() {
-		return
+	if n.awaitHealth() {
+		rollBack(inPlace)
+		n.restart(node.Process)
 	}
-	node.Kill()
-	if inPlace {
-		n.must(overwrite(node.Dir, old))
-	} else {
-		n.must(errors.Join(os.RemoveAll(node.Dir), os.Rename(old, node.Dir)))
+}
+
+// saveFolders copies the processes' folders as of one moment. The result kills them, and
+// either swaps each folder for its copy, or writes the copy over the same files, as a
+// disk's snapshot would. The second keeps file identity, so only others can tell.
+func (n *nemesis) saveFolders(processes ...*devcluster.Process) (rollBack func(inPlace bool)) {
+	const old = ".old"
+	for _, p := range processes {
+		p.Pause()
+		defer p.Resume()
 	}
-	n.restart(node.Process)
+	n.sleep(ruleDelay) // SIGSTOP takes a moment to reach every thread.
+	for _, p := range processes {
+		n.must(os.CopyFS(p.Dir+old, os.DirFS(p.Dir)))
+	}
+	return func(inPlace bool) {
+		killTogether(processes...)
+		for _, p := range processes {
+			if inPlace {
+				n.must(errors.Join(overwrite(p.Dir, p.Dir+old), os.RemoveAll(p.Dir+old)))
+			} else {
+				n.must(errors.Join(os.RemoveAll(p.Dir), os.Rename(p.Dir+old, p.Dir)))
+			}
+		}
+	}
 }
 
 // overwrite makes dir's files equal to old's, and keeps the inodes of those in both.

@@ -193,8 +193,7 @@ func (n *nemesis) loneSurvivor() {
 	}
 	defer n.begin("destroy %s and %s, and restart %s", a.ID, b.ID, n.name(survivor))()
 	killTogether(survivor.Process, a.Process, b.Process)
-	n.empty(a)
-	n.empty(b)
+	n.empty(a.Process, b.Process)
 	n.restart(survivor.Process)
 	if n.write("writes resume from one restarted member") != nil {
 		n.expectEverywhere("the last write before the loss is on every copy", last, n.others(a, b))

@@ -1,8 +1,8 @@
 // Package faults breaks a cluster on this machine while a workload runs.
 //
 // It stays within the fault model: a fault begins only when every shard has three
-// live members, and leaves at least one of their disks intact. It asks nodes for
-// their status to aim and to wait, never to judge an answer.
+// live members, and leaves every confirmed write on some disk. It asks nodes for
+// their status to aim, to wait and to follow epochs, never to judge an answer.
 package faults
 
 import (
@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/control"
@@ -45,6 +46,8 @@ type nemesis struct {
 	router   *route.Router
 	store    *control.Client
 	log      *slog.Logger
+	epochs   epochs
+	ballast  sync.Once
 	err      error // The harness's own failures, which say nothing of the product.
 
 	// The shard that the current fault aims at, and its members when it began.
@@ -139,7 +142,9 @@ func (n *nemesis) within(limit time.Duration, condition func() error) error {
 
 // ask surveys every node but these, which would only delay the answer.
 func (n *nemesis) ask(except ...*devcluster.Node) *survey.Survey {
-	return survey.Ask(n.ctx, n.router, ids(n.others(except...)))
+	s := survey.Ask(n.ctx, n.router, ids(n.others(except...)))
+	n.epochs.note(s)
+	return s
 }
 
 // rest lets the load run on a whole cluster, so that each fault finds every client
@@ -163,7 +168,8 @@ func (n *nemesis) awaitHealth() bool {
 		return whole(s)
 	})
 	if !n.expect("no process ends unless a fault ends it", n.cluster.Crashes()) ||
-		!n.expect(fmt.Sprintf("the cluster is whole within %v of a repair", healLimit), err) {
+		!n.expect(fmt.Sprintf("the cluster is whole within %v of a repair", healLimit), err) ||
+		!n.expect("no epoch goes back or is given out twice", n.epochs.check(s)) {
 		return false
 	}
 	n.shard, n.members = shard.ID(n.IntN(s.Layout.Shards())), nil
@@ -231,6 +237,19 @@ func ids(nodes []*devcluster.Node) []shard.NodeID {
 		names[i] = node.ID
 	}
 	return names
+}
+
+func processes(nodes []*devcluster.Node) (all []*devcluster.Process) {
+	for _, node := range nodes {
+		all = append(all, node.Process)
+	}
+	return all
+}
+
+func (n *nemesis) imposeAll(nodes []*devcluster.Node, rules fault.Rules) {
+	for _, node := range nodes {
+		n.impose(node, rules)
+	}
 }
 
 // impose sets a node's fault rules, and returns the function that lifts them.

@@ -65,12 +65,13 @@ const (
 	Scan     // Has an item for every slot in the range covered, absent or not.
 	Feed     // Has an item for every change to the tag in (After, Position].
 	Copy     // One node's whole copy of a tag. The only item holds its digest.
+	Dump     // One tag's rows in a backup or an export, like a Scan. Start is when the command began.
 	Kinds
 )
 
 var kindNames = [Kinds]string{
 	"put", "delete", "compare-and-set", "increment", "batch", "delete-tag",
-	"get", "multi-get", "scan", "feed", "copy",
+	"get", "multi-get", "scan", "feed", "copy", "dump",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -114,11 +115,13 @@ type Flags uint8
 
 // The flags.
 const (
-	Local    Flags = 1 << iota // Node's own copy had to answer or refuse.
-	Final                      // Part of the sweep after the load.
-	Private                    // On a tag that only one session uses, one operation at a time.
-	LagProbe                   // Sent on a write's acknowledgement, for that write's position.
-	Repeated                   // Sent again, with the same request id, after an unknown outcome.
+	Local      Flags = 1 << iota // Node's own copy had to answer or refuse.
+	Final                        // Part of the sweep after the load.
+	Private                      // On a tag that only one session uses, one operation at a time.
+	LagProbe                     // Sent on a write's acknowledgement, for that write's position.
+	Repeated                     // Sent again, with the same request id, after an unknown outcome.
+	Piped                        // One of a RESP pipeline, which has a Session to itself.
+	Unanswered                   // Its pipeline's connection ended before the reply.
 )
 
 // Action is what an Item says about its key.

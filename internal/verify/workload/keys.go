@@ -16,7 +16,7 @@ import (
 // A recorder's tags are, in order: the shared ones, on which all clients
 // contend; one private tag for each client; and as many more as it takes to have
 // a ledger in every shard. A ledger's keys are written once, so the sweep can
-// read every one of those writes back.
+// read every one of those writes back. Transactions contend for its counter.
 const (
 	sharedTags = 32
 	tagSlots   = 8            // In a shared or private tag, the counter included.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/verify/history"
 )
 
@@ -140,6 +141,12 @@ func (r *Recorder) Load(ctx context.Context, stop <-chan struct{}) {
 	for tag := range history.Tag(watchedTags) {
 		launch(func(a actor) { a.watch(tag) })
 	}
+	for range pipers {
+		launch(func(a actor) { a.keepPiping(ctx) })
+	}
+	for range transactors {
+		launch(func(a actor) { a.keepTransacting(ctx) })
+	}
 	select {
 	case <-stop:
 	case <-ctx.Done():
@@ -184,9 +191,5 @@ func (a actor) anyAge() time.Duration {
 
 // Sleep waits for d, and reports whether ctx is still live.
 func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
+	return clock.Sleep(ctx, d) == nil && ctx.Err() == nil
 }

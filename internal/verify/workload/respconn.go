@@ -70,6 +70,14 @@ func (r reply) err() error {
 	return fmt.Errorf("%w: %s", errorWords[word], reason)
 }
 
+// says requires that r is this status.
+func (r reply) says(status string) error {
+	if err := r.err(); err != nil || r.kind == '+' && string(r.text) == status {
+		return err
+	}
+	return malformed("got %q, want %s", r.text, status)
+}
+
 func dialRESP(ctx context.Context, addr, credentialsDir string) (*respConn, error) {
 	credentials, err := auth.Load(credentialsDir)
 	if err != nil {
@@ -84,7 +92,8 @@ func dialRESP(ctx context.Context, addr, credentialsDir string) (*respConn, erro
 	}
 	conn = tls.Client(conn, credentials.DialTLS(auth.Node))
 	c := &respConn{conn: conn, in: bufio.NewReader(conn)}
-	answer, err := c.do(ctx, "AUTH", credentials.Token())
+	var answer reply
+	err = c.pipeline(ctx, [][]string{{"AUTH", credentials.Token()}}, func(r reply) { answer = r })
 	if err = errors.Join(err, answer.err()); err != nil {
 		c.close()
 		return nil, err
@@ -98,22 +107,28 @@ func (c *respConn) close() {
 	}
 }
 
-// do sends one command. After an error the connection is unusable.
-func (c *respConn) do(ctx context.Context, args ...string) (reply, error) {
+// pipeline sends the commands at once, and passes on each reply as it arrives. After
+// an error the connection is unusable.
+func (c *respConn) pipeline(ctx context.Context, commands [][]string, take func(reply)) error {
 	stop := context.AfterFunc(ctx, func() { _ = c.conn.SetDeadline(time.Unix(1, 0)) })
-	command := fmt.Appendf(nil, "*%d\r\n", len(args))
-	for _, arg := range args {
-		command = fmt.Appendf(command, "$%d\r\n%s\r\n", len(arg), arg)
+	var text []byte
+	for _, args := range commands {
+		text = fmt.Appendf(text, "*%d\r\n", len(args))
+		for _, arg := range args {
+			text = fmt.Appendf(text, "$%d\r\n%s\r\n", len(arg), arg)
+		}
 	}
-	var r reply
-	_, err := c.conn.Write(command)
-	if err == nil {
-		r, err = c.read(0)
+	_, err := c.conn.Write(text)
+	for i := 0; i < len(commands) && err == nil; i++ {
+		var r reply
+		if r, err = c.read(0); err == nil {
+			take(r)
+		}
 	}
 	if !stop() {
-		return reply{}, ctx.Err()
+		return ctx.Err()
 	}
-	return r, err
+	return err
 }
 
 func (c *respConn) read(depth int) (reply, error) {

@@ -38,15 +38,28 @@ func (d *respDriver) disconnect() {
 }
 
 func (d *respDriver) do(ctx context.Context, args ...string) (reply, error) {
-	if err := d.connect(ctx); err != nil {
+	var last reply
+	if err := d.pipeline(ctx, [][]string{args}, func(r reply) { last = r }); err != nil {
 		return reply{}, err
 	}
-	r, err := d.conn.do(ctx, args...)
+	return last, last.err()
+}
+
+func (d *respDriver) pipeline(ctx context.Context, commands [][]string, take func(reply)) error {
+	err := d.connect(ctx)
+	if err == nil {
+		err = d.conn.pipeline(ctx, commands, take)
+	}
 	if err != nil {
 		d.disconnect()
-		return r, err
 	}
-	return r, r.err()
+	return err
+}
+
+// withValue returns a command with the key and the value of the put that an op begins with.
+func (d *respDriver) withValue(command string, op *history.Op) []string {
+	key := d.Key(op.Tag, op.Items[0].Slot)
+	return []string{command, key, string(encode(key, op.Items[0].Value))}
 }
 
 // call sends an op's command, and checks the shape of an array that comes back.
@@ -153,12 +166,11 @@ func (d *respDriver) multiGetAt(ctx context.Context, op *history.Op) error {
 
 func (d *respDriver) write(ctx context.Context, op *history.Op, requestID string) error {
 	if op.Via == history.Plain {
-		key := d.keys(op)[0]
-		r, err := d.call(ctx, op, "", "SET", key, string(encode(key, op.Items[0].Value)))
-		if err == nil && string(r.text) != "OK" {
-			return malformed("SET got %q", r.text)
+		r, err := d.call(ctx, op, "", d.withValue("SET", op)...)
+		if err != nil {
+			return err
 		}
-		return err
+		return r.says("OK")
 	}
 	steps := d.steps(op)
 	args, shape := slices.Concat([]string{"CS." + steps[0][0]}, steps[0][1:], []string{"ID", requestID}), "::"

@@ -1,0 +1,206 @@
+package faults
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	client "github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/verify/workload"
+)
+
+const (
+	// Ballast makes a shard take long enough to read for a fault to hit its donor midway.
+	ballastRows  = 256
+	ballastBytes = 64 << 10
+	dumpPause    = 500 * time.Millisecond
+	// dumpTime is about how long a backup or a restore takes.
+	dumpTime = 200 * time.Millisecond
+)
+
+// dump is a backup or an export, read from its documented format by no code of the product.
+type dump struct {
+	rows      workload.Rows
+	expiries  map[string]int64  // In Unix milliseconds.
+	positions []client.Position // By shard. An export has none.
+}
+
+// backUp keeps taking backups and exports during one of the single faults, and records
+// each as a read. It then restores a backup.
+func (n *nemesis) backUp() {
+	n.ballast.Do(n.addBallast)
+	dir := filepath.Join(n.cluster.Dir, "dumps")
+	n.must(os.MkdirAll(dir, 0o750))
+	defer func() { n.must(os.RemoveAll(dir)) }()
+	folder, file := filepath.Join(dir, "backup"), filepath.Join(dir, "export")
+	running, stop := context.WithCancel(n.ctx)
+	var taking sync.WaitGroup
+	var failures [2]error
+	taking.Go(func() { failures[0] = n.keepDumping(running, "backup", folder, readBackup) })
+	taking.Go(func() { failures[1] = n.keepDumping(running, "export", file, readExport) })
+	n.hold(0, dumpTime)
+	single[n.IntN(len(single))].play(n)
+	stop()
+	taking.Wait()
+	if n.expect("backups and exports finish, if need be with --resume", errors.Join(failures[:]...)) {
+		n.expect("a restored cluster holds the backup's rows", n.restore(folder, filepath.Join(dir, "cluster")))
+	}
+}
+
+func (n *nemesis) addBallast() {
+	for i := range ballastRows {
+		value := make([]byte, ballastBytes)
+		_, _ = rand.Read(value) // It never fails.
+		_, err := n.recorder.Client().Put(n.ctx, fmt.Sprint("ballast-", i), value, client.TTL(24*time.Hour))
+		if err != nil {
+			n.expect("a healthy cluster takes a write", err)
+			return
+		}
+	}
+}
+
+// keepDumping runs a command again and again until running ends. The last result stays at path.
+func (n *nemesis) keepDumping(running context.Context, command, path string, read func(string) (dump, error)) error {
+	for more := true; more; more = workload.Sleep(running, dumpPause) {
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+		start, args := n.recorder.Now(), []string{command, path, "--addr", strings.Join(n.cluster.Addrs(), ",")}
+		err := cascade(n.ctx, n.cluster, args...)
+		if err != nil {
+			n.log.Info("a command must be resumed", "error", err)
+			err = n.within(healLimit, func() error { return cascade(n.ctx, n.cluster, append(args, "--resume")...) })
+		}
+		if err != nil {
+			return err
+		}
+		d, err := read(path)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		for i := range ballastRows {
+			if key := fmt.Sprint("ballast-", i); len(d.rows[key]) != ballastBytes || d.expiries[key] == 0 {
+				return fmt.Errorf("%s has %d bytes for %s, which expire at %d", path, len(d.rows[key]), key, d.expiries[key])
+			}
+		}
+		n.recorder.RecordDump(start, d.rows, d.positions)
+	}
+	return nil
+}
+
+// restore fills a cluster of another size, while one of its nodes and the command are killed.
+func (n *nemesis) restore(folder, dir string) error {
+	want, err := readBackup(folder)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, 2*healLimit)
+	defer cancel()
+	target, err := devcluster.Start(ctx, devcluster.Options{Binary: n.primary().Argv[0], Dir: dir, Nodes: 4, Shards: 3})
+	if err != nil {
+		return err
+	}
+	defer target.Stop()
+	if err := target.WaitReady(ctx); err != nil {
+		return err
+	}
+	addr, victim := "--addr="+strings.Join(target.Addrs(), ","), target.Nodes[n.IntN(len(target.Nodes))]
+	defer time.AfterFunc(time.Duration(n.Int64N(int64(dumpTime))), victim.Kill).Stop()
+	brief, stop := context.WithTimeout(ctx, time.Duration(n.Int64N(int64(2*dumpTime))))
+	defer stop()
+	// If the first was killed with all its work done, the second rightly refuses. The rows decide.
+	var refusal error
+	if cascade(brief, target, "restore", folder, addr) != nil {
+		refusal = cascade(ctx, target, "restore", folder, addr, "--resume")
+	}
+	file := filepath.Join(dir, "export")
+	if err := cascade(ctx, target, "export", file, addr); err != nil {
+		return err
+	}
+	got, err := readExport(file)
+	if err == nil {
+		err = got.equals(want)
+	}
+	if err != nil {
+		return errors.Join(err, refusal)
+	}
+	return nil
+}
+
+// equals lets the rows whose time has passed be absent.
+func (d dump) equals(want dump) error {
+	now := time.Now().UnixMilli()
+	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(d.rows)), maps.Keys(want.rows)) {
+		value, present := d.rows[key]
+		wanted, known := want.rows[key]
+		if at := want.expiries[key]; !present && at != 0 && at <= now {
+			continue
+		}
+		if present != known || !bytes.Equal(value, wanted) || d.expiries[key] != want.expiries[key] {
+			return fmt.Errorf("%s holds %.40q until %d, want %.40q until %d", key, value, d.expiries[key], wanted, want.expiries[key])
+		}
+	}
+	return nil
+}
+
+func newDump() dump { return dump{rows: workload.Rows{}, expiries: map[string]int64{}} }
+
+func readExport(path string) (dump, error) {
+	d := newDump()
+	lines, err := os.ReadFile(path)
+	return d, errors.Join(err, d.addLines(lines))
+}
+
+func readBackup(folder string) (dump, error) {
+	var manifest struct {
+		Shards []struct{ Position client.Position }
+	}
+	d := newDump()
+	text, err := os.ReadFile(filepath.Join(folder, "manifest.json"))
+	if err = errors.Join(err, json.Unmarshal(text, &manifest)); err != nil {
+		return d, err
+	}
+	decoder, err := zstd.NewReader(nil)
+	if err != nil {
+		return d, err
+	}
+	defer decoder.Close()
+	for id, part := range manifest.Shards {
+		packed, readErr := os.ReadFile(filepath.Join(folder, fmt.Sprintf("shard-%05d.jsonl.zst", id)))
+		lines, unpackErr := decoder.DecodeAll(packed, nil)
+		err = errors.Join(err, readErr, unpackErr, d.addLines(lines))
+		d.positions = append(d.positions, part.Position)
+	}
+	return d, err
+}
+
+func (d dump) addLines(lines []byte) error {
+	for line := range bytes.Lines(lines) {
+		var row struct {
+			Key, Value string
+			Bytes      []byte `json:"value_base64"`
+			ExpiresAt  int64  `json:"expires_at_ms"`
+		}
+		if err := json.Unmarshal(line, &row); err != nil {
+			return err
+		}
+		if _, repeated := d.rows[row.Key]; repeated {
+			return fmt.Errorf("the key %q is there twice", row.Key)
+		}
+		d.rows[row.Key], d.expiries[row.Key] = append(row.Bytes, row.Value...), row.ExpiresAt
+	}
+	return nil
+}
