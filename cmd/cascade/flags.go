@@ -85,6 +85,9 @@ func (b *byteSize) Set(text string) error {
 	if err != nil || n > math.MaxInt64 {
 		return fmt.Errorf("%q is not a size such as 512MiB", text)
 	}
+	if 0 < n && n < 1<<20 {
+		return fmt.Errorf("%q is less than 1MiB; give a unit, as in 512MiB", text)
+	}
 	*b = byteSize(n)
 	return nil
 }

@@ -13,7 +13,10 @@ func TestMistakesAreExplained(t *testing.T) {
 	}
 	defer silent.Close()
 	for line, want := range map[string]string{
-		"put key":                                 `an argument is missing; the usage is "cascade put KEY VALUE`,
+		"put key":               `an argument is missing; the usage is "cascade put KEY VALUE`,
+		"up --memory 512":       "give a unit",
+		"node --max-clients -1": "at least 1",
+		"node --region= --listen 127.0.0.1:0 --resp 127.0.0.1:0 --http 127.0.0.1:0 --dir " + t.TempDir(): "needs a region",
 		"put key two words":                       `unexpected argument "words"`,
 		"control members ad":                      `unexpected argument "ad"`,
 		"get k --addr 127.0.0.1":                  `"127.0.0.1" is not HOST:PORT`,

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/cascade-kv/cascade/internal/auth"
@@ -22,6 +24,9 @@ SIGINT or SIGTERM makes it hand over its roles and stop, within about two second
       --listen 10.0.0.7:7016 --resp 10.0.0.7:7017 --http 10.0.0.7:7018 --credentials /etc/cascade/node`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if o.MaxClients < 0 {
+				return fmt.Errorf("--max-clients must be at least 1, not %d", o.MaxClients)
+			}
 			o.Logger, o.Threads = newLogger(cmd), threads.Govern(cmd.Context())
 			node.LimitMemory(o)
 			return node.Run(cmd.Context(), o)

@@ -43,5 +43,5 @@ func (l *listeners) describe(o Options) (placement.Node, error) {
 		}
 		*addr = net.JoinHostPort(host, port)
 	}
-	return node, nil
+	return node, node.Check()
 }
