@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,9 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/keepalive"
 
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -35,26 +32,7 @@ const (
 	DefaultPeerListen = "127.0.0.1:7001"
 )
 
-// Raft's timing, in milliseconds. An election timeout of a second is over four
-// round trips of the longest links, and still lets a lost region's shards fail
-// over before their proofs run out. A lone member cannot lose an election, but
-// waits for one at every start.
-const (
-	heartbeatMs     = 100
-	electionMs      = 1000
-	loneHeartbeatMs = 50
-	loneElectionMs  = 250
-)
-
-const (
-	keepRevisions   = "10000"
-	maxRequestBytes = 8 << 20
-	// raftSnapshotEvery bounds the entries that a member keeps in memory, and
-	// replays at start.
-	raftSnapshotEvery = 5000
-	serverKeepalive   = 30 * time.Second
-	handoverTimeout   = 700 * time.Millisecond
-)
+const handoverTimeout = 700 * time.Millisecond
 
 // Member configures one member of the embedded control store.
 type Member struct {
@@ -193,71 +171,6 @@ func whileLeader(ctx context.Context, server *etcdserver.EtcdServer, work func(c
 		endTerm()
 		wg.Wait()
 	}
-}
-
-func (m Member) etcdConfig(level zap.AtomicLevel) (*embed.Config, error) {
-	c := embed.NewConfig()
-	c.Name, c.Dir = cmp.Or(m.Name, DefaultName), m.Dir
-	c.ListenClientUrls = []url.URL{{Scheme: "http", Host: m.Listen}}
-	c.ListenPeerUrls = []url.URL{{Scheme: "https", Host: m.PeerListen}}
-	if m.Spec != nil {
-		if err := m.Spec.Check(); err != nil {
-			return nil, err
-		}
-	}
-	c.AdvertiseClientUrls = c.ListenClientUrls
-	members := m.Members
-	if len(members) == 0 {
-		members = []string{c.Name + "=" + m.PeerListen}
-	}
-	if err := setMembers(c, members); err != nil {
-		return nil, err
-	}
-	c.TickMs, c.ElectionMs = heartbeatMs, electionMs
-	if len(members) == 1 {
-		c.TickMs, c.ElectionMs = loneHeartbeatMs, loneElectionMs
-	}
-	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, keepRevisions
-	c.MaxRequestBytes, c.SnapshotCount, c.EnableGRPCGateway = maxRequestBytes, raftSnapshotEvery, false
-	c.GRPCKeepAliveInterval = serverKeepalive
-	c.GRPCAdditionalServerOptions = []grpc.ServerOption{
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveEvery / 2, PermitWithoutStream: true}),
-	}
-	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
-	core := quietCore{zapcore.NewCore(encoder, zapcore.Lock(os.Stderr), level)}
-	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewTee(core, diskWatch{zapcore.NewNopCore(), m})).Named("etcd"))
-	return c, nil
-}
-
-// quietCore drops an error that a healthy new member logs: etcd tries to record
-// its storage version before its first commit, and succeeds on a later try.
-type quietCore struct{ zapcore.Core }
-
-func (q quietCore) Check(e zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
-	if e.Message == "failed to update storage version" {
-		return checked
-	}
-	return q.Core.Check(e, checked)
-}
-
-func setMembers(c *embed.Config, members []string) error {
-	var cluster []string
-	c.AdvertisePeerUrls = nil
-	for _, member := range members {
-		name, addr, _ := strings.Cut(member, "=")
-		peer, err := urlOf(addr)
-		if err != nil {
-			return fmt.Errorf("member %q is not NAME=HOST:PORT", member)
-		}
-		if cluster = append(cluster, name+"="+peer[0].String()); name == c.Name {
-			c.AdvertisePeerUrls = peer
-		}
-	}
-	if c.AdvertisePeerUrls == nil {
-		return fmt.Errorf("the members %s do not include this one, %s", strings.Join(members, ","), c.Name)
-	}
-	c.InitialCluster = strings.Join(cluster, ",")
-	return nil
 }
 
 // urlOf makes a missing host loopback, so that only "0.0.0.0" opens the store to all.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/folder"
@@ -199,7 +200,7 @@ func (n *node) vetStore(ctx context.Context, boot shard.BootID) {
 			case <-ctx.Done():
 			}
 		}
-		if !pause(ctx, vetEvery) {
+		if clock.Sleep(ctx, vetEvery) != nil {
 			return
 		}
 	}
@@ -226,7 +227,7 @@ func (n *node) report(verdict error) {
 // keepStanding saves the store's count of swaps, off the path of a failover, and
 // records when a new or repaired folder is complete again.
 func (n *node) keepStanding(ctx context.Context) {
-	for wait := catchUpPoll; pause(ctx, wait); {
+	for wait := catchUpPoll; clock.Sleep(ctx, wait) == nil; {
 		var caughtUp shard.BootID
 		if wait = savePoll; !n.storeStatus().Intact {
 			n.engine.step(func(c *core.Core) {
@@ -279,15 +280,5 @@ func (n *node) checked(call configCall) configCall {
 			}
 		}
 		return stored, err
-	}
-}
-
-// pause waits for d, and returns false if ctx ends first.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

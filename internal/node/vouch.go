@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -69,7 +70,7 @@ func (n *node) vouchForStore(ctx context.Context) {
 		}
 		vouched = restart
 		// This spares the next failover a trip to the store.
-		n.tasks.Go(func() { _ = pause(ctx, vouchGrace) && n.readVouchers(ctx, restart, held) == nil })
+		n.tasks.Go(func() { _ = clock.Sleep(ctx, vouchGrace) == nil && n.readVouchers(ctx, restart, held) == nil })
 		return nil
 	})
 }
