@@ -73,3 +73,15 @@ such proof would be quicker, but would take away the brief wait that a read is p
 
 The shortcut for a position far ahead had two holes. It fired only if the primary was not asked first. And on a new
 connection, whose age is near zero, every copy answered `STALE` without waiting for a proof. It now takes 2 ms.
+
+## Locating from far away
+
+`locate` has two seconds. With TLS the seed takes four round trips, and the shard's nodes four more. Through a tunnel
+that delayed every packet, the command printed an empty primary with exit code 0 from 215 ms away, since it stopped at 1.7 s.
+
+| Option | Why, or why not |
+|---|---|
+| The seed asks the others | It saves nothing if the seed's own connections are cold, and a seed that is cut off would report a healthy shard as silent. |
+| The first request goes with the greeting | It saves two trips, but is sent before a wire version is agreed. |
+| Always wait 1.9 s | A busy machine may need more than the rest to start the process. |
+| **Wait 1.5 s, or up to 1.9 s if the seed was slow** | Whole answers took 1.76 s from 215 ms away, and 1.88 s from 230 ms. Beyond that it fails, and names `--timeout`. |
