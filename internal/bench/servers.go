@@ -36,7 +36,7 @@ func combine(a, b wire.Counts, op func(a, b uint64) uint64) wire.Counts {
 	return wire.Counts{
 		Reads: op(a.Reads, b.Reads), RefusedReads: op(a.RefusedReads, b.RefusedReads), Writes: op(a.Writes, b.Writes),
 		TreeBytes: op(a.TreeBytes, b.TreeBytes), FarBytes: op(a.FarBytes, b.FarBytes), Snapshots: op(a.Snapshots, b.Snapshots),
-		Reattaches: op(a.Reattaches, b.Reattaches), Takeovers: op(a.Takeovers, b.Takeovers),
+		Reattaches: op(a.Reattaches, b.Reattaches), Returns: op(a.Returns, b.Returns), Takeovers: op(a.Takeovers, b.Takeovers),
 		Evictions: op(a.Evictions, b.Evictions), Alarms: op(a.Alarms, b.Alarms),
 	}
 }

@@ -111,6 +111,10 @@ func (b *Branch) count(from *peer.Peer, entries []shard.Entry) {
 func (b *Branch) confirm(from *peer.Peer, m *wire.Feed) {
 	if b.last != from.ID && b.last != "" {
 		b.copy.Note(replica.Reattached, from.ID, b.why)
+		if b.why == MovedBack {
+			b.host.Counts.Returns++
+		}
+		b.why = ""
 	}
 	b.last, b.parentBoot, b.pace, b.fedAt = from.ID, from.Boot, m.Pace, b.host.Now
 	// A small backlog comes on the live lane, where it also keeps other shards waiting.

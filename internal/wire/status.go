@@ -47,6 +47,7 @@ type Counts struct {
 	FarBytes     uint64 `json:"far_bytes"` // The entries among TreeBytes that came from another region.
 	Snapshots    uint64 `json:"snapshots"`
 	Reattaches   uint64 `json:"reattaches"`
+	Returns      uint64 `json:"returns"` // The Reattaches that blamed nobody, and only went back to a better parent.
 	Takeovers    uint64 `json:"takeovers"`
 	Evictions    uint64 `json:"evictions"`
 	Alarms       uint64 `json:"alarms"`

@@ -103,8 +103,9 @@ func (d *drill) round(ctx context.Context, number int) (*Round, error) {
 	}
 	during, repaired, err := d.strike(ctx, in, r, hit, focus)
 	healing := d.load.Open(focus)
-	r.noteRefusals(before, survey.Ask(ctx, d.load.Observer(), in.others()))
-	r.noteMoves(before, d.eventsSince(ctx, began, in.others()))
+	struck := survey.Ask(ctx, d.load.Observer(), in.others())
+	r.noteRefusals(before, struck)
+	r.noteMoves(before, struck, d.eventsSince(ctx, began, in.others()))
 
 	healed := time.Now()
 	var after *survey.Survey
@@ -163,30 +164,37 @@ func (r *Round) noteRefusals(before *scene, now *survey.Survey) {
 
 // noteMoves sorts the nodes that changed parent during the fault. One that moved back
 // to a better parent is still getting over an earlier fault, or follows a new sync set.
-func (r *Round) noteMoves(before *scene, events map[shard.NodeID][]wire.Event) {
+// The counts decide. Events only give a reason, since a node keeps few and reports them late.
+func (r *Round) noteMoves(before *scene, now *survey.Survey, events map[shard.NodeID][]wire.Event) {
 	feeders := r.Victims
 	if r.ShardsHit > 0 {
 		feeders = slices.Concat(feeders, before.members())
 	}
 	for _, node := range before.Layout.Nodes {
-		var reasons []string
-		for _, e := range events[node.ID] {
-			if e.Kind == string(replica.Reattached) {
-				reasons = append(reasons, e.Reason)
-			}
-		}
-		blames := slices.IndexFunc(reasons, func(why string) bool { return why != tree.MovedBack })
+		_, counts := bench.Growth(before.Survey, now, node.ID)
 		switch {
-		case len(reasons) == 0:
-		case blames < 0:
-			r.MovedBack = append(r.MovedBack, node.ID)
-		default:
+		case slices.Contains(r.Victims, node.ID):
+		case now.Status[node.ID] == nil:
+			r.Uncounted = append(r.Uncounted, node.ID)
+		case counts.Reattaches > counts.Returns:
 			r.Reattached = append(r.Reattached, node.ID)
 			if !slices.Contains(feeders, node.ID) && !before.fedBy(node.ID, feeders) {
-				r.Strays = append(r.Strays, Stray{Node: node.ID, Reason: reasons[blames]})
+				r.Strays = append(r.Strays, Stray{Node: node.ID, Reason: blameIn(events[node.ID])})
 			}
+		case counts.Returns > 0:
+			r.MovedBack = append(r.MovedBack, node.ID)
 		}
 	}
+}
+
+// blameIn returns the first reason for leaving a parent, or "" if none was reported.
+func blameIn(events []wire.Event) string {
+	for _, e := range events {
+		if e.Kind == string(replica.Reattached) && e.Reason != tree.MovedBack {
+			return e.Reason
+		}
+	}
+	return ""
 }
 
 // noteCatchUp compares the cluster before the fault with its state once healthy again.

@@ -60,15 +60,16 @@ func TestVictims(t *testing.T) {
 
 func TestStrayReattachAndFloodAreReported(t *testing.T) {
 	before, after := twoRegions(), twoRegions()
-	after.Status["d"].Counts = wire.Counts{TreeBytes: 150}
-	after.Status["f"].Counts = wire.Counts{TreeBytes: 150}
-	after.Status["g"].Counts = wire.Counts{TreeBytes: 350, RefusedReads: 4, Snapshots: 1}
+	after.Status["d"].Counts = wire.Counts{TreeBytes: 150, Reattaches: 2, Returns: 2}
+	after.Status["f"].Counts = wire.Counts{TreeBytes: 150, Reattaches: 1}
+	after.Status["g"].Counts = wire.Counts{TreeBytes: 350, RefusedReads: 4, Snapshots: 1, Reattaches: 2, Returns: 1}
+	delete(after.Status, "c")
 	r := Round{Victims: names{"e"}, Affected: before.beneath(names{"e"})}
 	r.noteRefusals(before, after.Survey)
 	back, away := wire.Event{Kind: string(replica.Reattached), Reason: tree.MovedBack}, wire.Event{Kind: string(replica.Reattached), Reason: "silent"}
-	r.noteMoves(before, map[shard.NodeID][]wire.Event{"d": {back}, "f": {away}, "g": {away, back}})
-	if !slices.Equal(r.Reattached, names{"f", "g"}) || !slices.Equal(r.MovedBack, names{"d"}) {
-		t.Errorf("%v left their parents, and %v moved back", r.Reattached, r.MovedBack)
+	r.noteMoves(before, after.Survey, map[shard.NodeID][]wire.Event{"g": {back, away}}) // The others' events are lost.
+	if !slices.Equal(r.Reattached, names{"f", "g"}) || !slices.Equal(r.MovedBack, names{"d"}) || !slices.Equal(r.Uncounted, names{"c"}) {
+		t.Errorf("%v left their parents, %v moved back, and %v were not counted", r.Reattached, r.MovedBack, r.Uncounted)
 	}
 	r.noteCatchUp(before, after.Survey)
 	if !slices.Equal(r.Strays, []Stray{{"g", "silent"}}) || r.TreeBytesRatio != 3 || r.RefusedReads != 4 || r.Snapshots != 1 {

@@ -31,6 +31,7 @@ type Round struct {
 	Reattached   []shard.NodeID `json:"reattached"`    // They left a parent that they blamed, until healing.
 	MovedBack    []shard.NodeID `json:"moved_back"`    // They only returned to a better one.
 	Strays       []Stray        `json:"strays"`        // Reattached, though fed by no victim or changed sync set.
+	Uncounted    []shard.NodeID `json:"uncounted"`     // They did not answer, so whether they moved is not known.
 	Snapshots    uint64         `json:"snapshots"`
 	Takeovers    uint64         `json:"takeovers"`
 	Evictions    uint64         `json:"evictions"`
@@ -128,6 +129,7 @@ type Totals struct {
 	Reattached     int     `json:"reattached"`
 	MovedBack      int     `json:"moved_back"`
 	Strays         int     `json:"strays"`
+	Uncounted      int     `json:"uncounted"`
 	Snapshots      uint64  `json:"snapshots"`
 	Alarms         uint64  `json:"alarms"`
 	TreeBytesRatio float64 `json:"max_tree_bytes_ratio"`
@@ -167,7 +169,7 @@ func (r *Report) conclude(wrong bench.Wrong, unfinished error) {
 		writes, reads := round.failed()
 		t.FailedWrites, t.FailedReads, t.RefusedReads = t.FailedWrites+writes, t.FailedReads+reads, t.RefusedReads+round.RefusedReads
 		t.Reattached, t.Strays = t.Reattached+len(round.Reattached), t.Strays+len(round.Strays)
-		t.MovedBack += len(round.MovedBack)
+		t.MovedBack, t.Uncounted = t.MovedBack+len(round.MovedBack), t.Uncounted+len(round.Uncounted)
 		t.Snapshots, t.Alarms = t.Snapshots+round.Snapshots, t.Alarms+round.Alarms
 		t.TreeBytesRatio, t.FarBytesRatio = max(t.TreeBytesRatio, round.TreeBytesRatio), max(t.FarBytesRatio, round.FarBytesRatio)
 	}
@@ -194,6 +196,9 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "%-25s%d writes, %d reads\n", "Failed", t.FailedWrites, t.FailedReads)
 	fmt.Fprintf(w, "%-25s%d reads, by affected followers\n", "Refused", t.RefusedReads)
 	fmt.Fprintf(w, "%-25s%d nodes, %d of them with a healthy parent; %d more moved back to a better one\n", "Reattached", t.Reattached, t.Strays, t.MovedBack)
+	if t.Uncounted > 0 {
+		fmt.Fprintf(w, "%-25s%d nodes did not answer, and may have moved or refused\n", "Not counted", t.Uncounted)
+	}
 	fmt.Fprintf(w, "%-25s%d\n", "Snapshots", t.Snapshots)
 	if t.TreeBytesRatio > 0 {
 		fmt.Fprintf(w, "%-25sat most %.2f times a healthy follower's\n", "Tree bytes", t.TreeBytesRatio)
