@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cascade-kv/cascade/internal/malloc"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -67,7 +68,13 @@ type Options struct {
 func (o *Options) eighths(n int64) int64 { return o.Memory / 8 * n }
 
 // Unmanaged returns how much of a store's memory lies outside the Go heap.
-func Unmanaged(memory int64) int64 { return memory / 8 * rowCacheEighths }
+func Unmanaged(memory int64) int64 {
+	if malloc.Used {
+		// The holes between the blocks have measured a third of their size.
+		return memory/8*rowCacheEighths + memory/8*blockCacheEighths*3/2
+	}
+	return memory / 8 * rowCacheEighths
+}
 
 // Store is the state of all of a node's shards. A shard that was never written
 // is empty, at the zero point. Every method is safe from any goroutine.

@@ -1,0 +1,6 @@
+//go:build !cgo
+
+package malloc
+
+// Used reports that the program has a C heap.
+const Used = false
