@@ -160,6 +160,8 @@ func (s *story) nodeFact(n *node, name string) string {
 		return n.status(0).Problem
 	case "serving":
 		return yesNo(n.status(0).Serving, "yes", "no")
+	case "installs": // Since its start.
+		return fmt.Sprint(n.process.core.Counts().Snapshots)
 	case "indexed": // The most receipts that it has read in one step.
 		return strconv.Itoa(n.process.mostIndexed)
 	case "parents": // How many it has, over all shards.

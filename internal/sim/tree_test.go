@@ -87,6 +87,24 @@ func TestT5CatchUpComesFromALogWhileAnyHasIt(t *testing.T) {
 	`)
 }
 
+func TestT5AChildTakesNoSecondSnapshotBecauseItsParentsIsNewer(t *testing.T) {
+	tell(t, `
+		cluster keep=0
+		load 20ms
+		wipe f1 f2
+		advance 4s
+		snapshots 5s
+		start f2
+		within 5s f2.problem~snapshot
+		keep-log a b c
+		advance 10ms
+		snapshots 10ms
+		start f1
+		advance 8s
+		expect f1,f2.installs=1 f1,f2.serving=yes
+	`)
+}
+
 func TestT5ASnapshotSurvivesItsDonorsDeath(t *testing.T) {
 	tell(t, `
 		cluster nodes=6 keep=0

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/fault"
+	server "github.com/cascade-kv/cascade/internal/node"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -19,6 +20,10 @@ var (
 	dataMegabytes = flag.Int("data-mb", 400, "size of the data that is rebuilt")
 	followers     = flag.Int("followers", 2, "followers that are wiped together; at least 2")
 )
+
+// headStart is long enough for a child to give up on its parent, and to take
+// snapshots that are older than those which the parent then gets.
+const headStart = 3 * time.Second
 
 func (r *rig) wipe(n *devcluster.Node) {
 	n.Kill()
@@ -43,16 +48,17 @@ func TestRebuild(t *testing.T) {
 	r := start(t, devcluster.Options{Followers: *followers, Shards: 16})
 	data := rows{prefix: "d", count: *dataMegabytes * 1000, bytes: 1000}
 	load, node := r.startLoad(r.Nodes[3].ID, r.Nodes[4].ID), r.Nodes[4]
-	began := time.Now()
+	began, peak := time.Now(), r.watchMemory(r.Nodes...)
 	r.store(data)
 	r.awaitFresh(r.Nodes...)
 	t.Logf("stored %d MB in %v", *dataMegabytes, time.Since(began))
 	load.lap()
 
-	r.timeRebuild(data, node)
+	r.timeRebuild(data, 0, node)
 	r.must(node.Restart())
 	t.Logf("fresh %v after a kill and restart", r.awaitFresh(node))
-	r.timeRebuild(data, r.Nodes[3:]...)
+	r.timeRebuild(data, 0, r.Nodes[3:]...)
+	r.timeRebuild(data, headStart, node, r.Nodes[3])
 	r.wantNoFailover()
 	f := load.lap()
 	if t.Logf("meanwhile: writes %v, reads %v", f.Writes.Latency, f.Reads.Latency); f.Writes.Failed+f.Reads.Failed > 0 {
@@ -62,20 +68,26 @@ func TestRebuild(t *testing.T) {
 	r.interruptRebuild(node)
 	r.check(data, node)
 	load.finish()
+	most := peak()
+	if t.Logf("at most %d MB resident in the whole test", most/megabyte); most > server.DefaultMemory {
+		t.Errorf("a node outgrew its %d MB", server.DefaultMemory/megabyte)
+	}
 }
 
-// timeRebuild wipes nodes together, and checks that each gets the data only once.
-func (r *rig) timeRebuild(data rows, nodes ...*devcluster.Node) {
+// timeRebuild wipes nodes together and starts them some time apart. Each must get the data only once.
+func (r *rig) timeRebuild(data rows, apart time.Duration, nodes ...*devcluster.Node) {
 	for _, n := range nodes {
 		r.wipe(n)
 	}
-	peak := r.watchMemory(r.Nodes...)
-	for _, n := range nodes {
+	began, peak := time.Now(), r.watchMemory(r.Nodes...)
+	for i, n := range nodes {
+		time.Sleep(time.Until(began.Add(time.Duration(i) * apart)))
 		r.must(n.Restart())
 	}
-	taken, size := r.awaitFresh(nodes...), uint64(data.count*data.bytes)
-	r.t.Logf("%d rebuilt in %v, %.0f MB/s each; at most %d MB resident",
-		len(nodes), taken, float64(size)/megabyte/taken.Seconds(), peak()/megabyte)
+	r.awaitFresh(nodes...)
+	taken, size := time.Since(began), uint64(data.count*data.bytes)
+	r.t.Logf("%d rebuilt, starting %v apart, in %v, %.0f MB/s each; at most %d MB resident",
+		len(nodes), apart, taken, float64(size)/megabyte/taken.Seconds(), peak()/megabyte)
 	for _, n := range nodes {
 		counts := r.status(n).Counts
 		r.t.Logf("%s installed %d snapshots, and received %d MB", n.Name, counts.Snapshots, counts.TreeBytes/megabyte)

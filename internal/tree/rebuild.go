@@ -2,6 +2,7 @@ package tree
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -25,6 +26,9 @@ func (r *rebuild) need(source shard.NodeID, base shard.Position, now shard.Insta
 	}
 }
 
+// logSearch bounds the wait for a candidate that may still have the log.
+const logSearch = 3 * time.Second
+
 // reviewRebuild starts a snapshot if one is needed, and reports whether the copy
 // is frozen. It first leaves a moment to find a parent that still has the log.
 func (b *Branch) reviewRebuild() bool {
@@ -37,10 +41,22 @@ func (b *Branch) reviewRebuild() bool {
 	case r.since == 0:
 	case c.Committed().Position >= r.atLeast || c.IsMember() || b.parent != nil && b.attachedAt >= r.since:
 		*r = rebuild{}
-	case now.Sub(r.since) > offerLife:
+	case now.Sub(r.since) > logSearch || now.Sub(r.since) > offerLife && !slices.ContainsFunc(b.candidates, b.mayHaveLog):
 		b.fetch(b.nearDonor())
 	}
 	return c.Frozen()
+}
+
+// mayHaveLog reports that a candidate has yet to answer a probe, or could spare this
+// copy a snapshot.
+func (b *Branch) mayHaveLog(cand *candidate) bool {
+	if cand == b.parent || !b.viable(cand) || !b.hasLog(cand) {
+		return false
+	}
+	if !b.offered(cand) {
+		return cand.probedAt > cand.offeredAt
+	}
+	return cand.offer.Committed > b.copy.Committed().Position
 }
 
 // nearDonor prefers a neighbour to a source in another region. Ranks do not

@@ -197,7 +197,7 @@ func (b *Branch) seek(orphan bool) {
 		if b.viable(cand) && !b.offered(cand) && now.Sub(b.doubt.since) < 2*probeEvery+cand.peer.Allowance() {
 			return // A moment's wait for the better candidate saves a second move.
 		}
-		insideViable = insideViable || !cand.outside && b.viable(cand)
+		insideViable = insideViable || !cand.outside && b.viable(cand) && b.hasLog(cand)
 	}
 }
 
