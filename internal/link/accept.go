@@ -86,16 +86,22 @@ func (m *Mesh) serve(tcp net.Conn) {
 	case KindPeer:
 		m.servePeer(newLaneConn(nc), hello)
 	case KindClient:
-		c := NewConn(m.gated(nc, Clients))
-		defer c.Close()
-		defer context.AfterFunc(m.ctx, func() { c.Close() })()
-		o.Client(c, hello)
+		m.serveClient(m.gated(nc, Clients), hello)
+	case KindBundle:
+		m.serveBundled(newLaneConn(m.gated(nc, Clients)), hello)
 	case KindStream, KindBackup:
 		stream := m.gated(nc, hello.Node)
 		defer stream.Close()
 		defer context.AfterFunc(m.ctx, func() { stream.Close() })()
 		o.Stream(stream, hello.Node)
 	}
+}
+
+func (m *Mesh) serveClient(nc net.Conn, h Hello) {
+	c := NewConn(nc)
+	defer c.Close()
+	defer context.AfterFunc(m.ctx, func() { c.Close() })()
+	m.options.Client(c, h)
 }
 
 // receiveHello returns the connection to answer on, even with an error. On
@@ -137,7 +143,7 @@ func (m *Mesh) receiveHello(nc net.Conn) (net.Conn, Hello, error) {
 func (m *Mesh) admit(h Hello) error {
 	o, client, stream := &m.options, h.Kind.fromClient(), h.Kind == KindStream || h.Kind == KindBackup
 	switch {
-	case m.accepted[h.Kind] == nil, h.Kind == KindClient && o.Client == nil, stream && o.Stream == nil:
+	case m.accepted[h.Kind] == nil, client && !stream && o.Client == nil, stream && o.Stream == nil:
 		return refusal("node %s takes no connections of kind %q", o.Self, h.Kind)
 	case h.Cluster != o.Cluster && (!client || h.Cluster != ""):
 		return refusal("node %s belongs to cluster %q, not %q", o.Self, o.Cluster, h.Cluster)

@@ -136,12 +136,24 @@ func (c *Conn) explain(readErr error) error {
 
 // Send writes or copies the frame, and never blocks. Any error but
 // ErrFrameTooLarge means that the connection is finished.
-func (c *Conn) Send(frame []byte) error { return c.send(nil, frame) }
+func (c *Conn) Send(frame []byte) error { return c.send(nil, nil, frame) }
 
-func (c *Conn) send(prefix, frame []byte) error {
+// send writes earlier frames, which have their lengths, and then a frame in two parts.
+func (c *Conn) send(earlier, prefix, frame []byte) error {
 	size := len(prefix) + len(frame)
 	if size > c.limit {
 		return fmt.Errorf("%w: %d bytes, limit %d", ErrFrameTooLarge, size, c.limit)
+	}
+	var length [lengthBytes]byte
+	binary.BigEndian.PutUint32(length[:], uint32(size))
+	return c.put(earlier, length[:], prefix, frame)
+}
+
+// put writes or copies bytes that make up whole frames.
+func (c *Conn) put(parts ...[]byte) error {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -151,11 +163,9 @@ func (c *Conn) send(prefix, frame []byte) error {
 	if c.err != nil {
 		return c.err
 	}
-	var length [lengthBytes]byte
-	binary.BigEndian.PutUint32(length[:], uint32(size))
-	c.enqueue(length[:])
-	c.enqueue(prefix)
-	c.enqueue(frame)
+	for _, part := range parts {
+		c.enqueue(part)
+	}
 	for !c.draining && c.backlog > 0 {
 		pending := c.out[0][c.written:]
 		n, err := c.socket.tryWrite(pending)

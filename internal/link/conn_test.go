@@ -9,7 +9,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -116,10 +115,8 @@ func FuzzReorder(f *testing.F) {
 	f.Add([]byte{2, 0, 2, 1, 1, 5, 3})
 	f.Fuzz(func(t *testing.T, order []byte) {
 		var got []byte
-		l := &inLane{conns: []*Conn{nil}}
-		l.init(&Mesh{faults: noFaults{}, options: Options{Deliver: func(_ shard.NodeID, frames [][]byte) {
-			got = append(got, bytes.Join(frames, nil)...)
-		}}}, "a")
+		l := &merger{conns: []*Conn{nil}}
+		l.init(t.Context(), func(frames [][]byte) { got = append(got, bytes.Join(frames, nil)...) })
 		for _, i := range order {
 			must(t, l.place(sessionID{}, append(binary.BigEndian.AppendUint64(nil, uint64(i)), i)))
 			l.deliver()

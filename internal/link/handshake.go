@@ -40,9 +40,11 @@ const (
 	KindStream Kind = "stream"
 	// KindBackup is a stream for a client with the admin token. It carries no node's name.
 	KindBackup Kind = "backup"
+	// KindBundle is one of several connections that together are one client's.
+	KindBundle Kind = "bundle"
 )
 
-func (k Kind) fromClient() bool { return k == KindClient || k == KindBackup }
+func (k Kind) fromClient() bool { return k == KindClient || k == KindBackup || k == KindBundle }
 
 // Hello opens every connection.
 type Hello struct {
@@ -60,6 +62,8 @@ type Hello struct {
 	Lane    wire.Lane `json:"lane,omitempty"`
 	Mesh    uint64    `json:"mesh,omitempty"`    // Drawn when the dialler starts.
 	Session uint64    `json:"session,omitempty"` // Rises within one Mesh.
+
+	Bundle string `json:"bundle,omitempty"` // Random, and the same on all of a bundle's connections.
 }
 
 // Welcome answers a Hello.
@@ -126,9 +130,6 @@ func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
 	if d.hello.Kind == KindPeer {
 		tuneLane(tcp)
 	}
-	if d.far {
-		tuneLongLink(tcp)
-	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { tcp.Close() })
@@ -139,6 +140,9 @@ func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
 	if err != nil {
 		nc.Close()
 		return nil, Welcome{}, fmt.Errorf("connect to %s: %w", d.addr, err)
+	}
+	if isFar(welcome.Region, d.hello.Region) {
+		tuneLongLink(tcp)
 	}
 	return nc, welcome, nil
 }

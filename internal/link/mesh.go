@@ -75,7 +75,8 @@ type Mesh struct {
 	handshakes slots
 	accepted   map[Kind]slots
 
-	hushed atomic.Pointer[intake]
+	hushed  atomic.Pointer[intake]
+	bundles assembly
 
 	mu    sync.RWMutex
 	peers map[shard.NodeID]*peer
@@ -101,6 +102,7 @@ func newMesh(o Options, t tuning) *Mesh {
 		handshakes: make(slots, min(max(o.MaxClients, minHandshakes), maxHandshakes)),
 		accepted: map[Kind]slots{
 			KindClient: make(slots, o.MaxClients),
+			KindBundle: make(slots, max(o.MaxClients, bundleShape.size())),
 			KindPeer:   make(slots, maxPeerConns),
 			KindStream: make(slots, maxStreams),
 			KindBackup: make(slots, maxBackups),
@@ -199,7 +201,10 @@ func (m *Mesh) dialerFor(to shard.NodeID, kind Kind) (dialer, error) {
 	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: connectTimeout, far: m.isFar(region)}, nil
 }
 
-func (m *Mesh) isFar(r shard.Region) bool { return r != "" && r != m.options.Region }
+func (m *Mesh) isFar(r shard.Region) bool { return isFar(m.options.Region, r) }
+
+// isFar reports that a region is known, and is not a node's own.
+func isFar(node, other shard.Region) bool { return other != "" && other != node }
 
 // reportIfDown calls Down if err is the peer's own doing, and not silence.
 func (m *Mesh) reportIfDown(peer shard.NodeID, err error) {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"net"
@@ -19,7 +20,12 @@ const sequenceBytes = 8
 // shape is how a lane spreads over connections. Frames take turns among the
 // stripes. A small frame goes out on every connection of its stripe, and a large
 // one, whose bytes cost more, on the first few.
-type shape struct{ stripes, copies, largeCopies int }
+type shape struct {
+	stripes, copies, largeCopies int
+	smallBytes                   int // The largest small frame. Zero means smallFrameBytes.
+}
+
+func (sh shape) size() int { return sh.stripes * sh.copies }
 
 const smallFrameBytes = 2 << 10
 
@@ -66,12 +72,17 @@ type session struct {
 	conns    []*Conn // Stripe by stripe.
 	turn     int
 	sequence uint64
+	trail    trail
+}
+
+func newSession(sh shape, conns []*Conn) *session {
+	return &session{shape: sh, conns: conns, trail: trail{conns: conns, gap: 2 * denseGap}}
 }
 
 // dialSession confirms the connections only once it has them all. So the peer
 // ignores those that were given up, as many are while it is paused.
 func dialSession(ctx context.Context, d dialer, sh shape) (*session, error) {
-	s := &session{shape: sh, conns: make([]*Conn, sh.stripes*sh.copies)}
+	s := newSession(sh, make([]*Conn, sh.size()))
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range s.conns {
 		group.Go(func() error {
@@ -92,6 +103,14 @@ func dialSession(ctx context.Context, d dialer, sh shape) (*session, error) {
 	return s, nil
 }
 
+// confirmed waits for the dialler's first mark. It may still be waiting for the
+// session's other connections.
+func confirmed(c *Conn) bool {
+	unconfirmed := time.AfterFunc(2*handshakeTimeout, func() { sayGoodbye([]*Conn{c}) })
+	mark, err := c.ReadFrame()
+	return unconfirmed.Stop() && err == nil && len(mark) == 0
+}
+
 func (s *session) close() {
 	for _, c := range s.conns {
 		if c != nil {
@@ -102,25 +121,32 @@ func (s *session) close() {
 
 func (s *session) stripe(i int) []*Conn { return s.conns[i*s.copies : (i+1)*s.copies] }
 
-// send uses the next stripe in turn, unless another has less waiting.
-func (s *session) send(frame []byte) {
-	best, least := s.turn, s.stripeBacklog(s.turn)
+// nextStripe returns the next in turn, unless another has less waiting.
+func (s *session) nextStripe() (best, least int) {
+	best, least = s.turn, s.stripeBacklog(s.turn)
 	for i := 1; i < s.stripes && least > 0; i++ {
 		stripe := (s.turn + i) % s.stripes
 		if waiting := s.stripeBacklog(stripe); waiting < least {
 			best, least = stripe, waiting
 		}
 	}
+	return best, least
+}
+
+func (s *session) send(frame []byte) {
+	best, _ := s.nextStripe()
 	s.turn = (best + 1) % s.stripes
 	var prefix [sequenceBytes]byte
 	binary.BigEndian.PutUint64(prefix[:], s.sequence)
 	s.sequence++
 	conns := s.stripe(best)
-	if len(frame) > smallFrameBytes {
+	if len(frame) > cmp.Or(s.smallBytes, smallFrameBytes) {
 		conns = conns[:s.largeCopies]
 	}
-	for _, c := range conns {
-		_ = c.send(prefix[:], frame) // The connection's reader reports a failure.
+	if s.copies == 1 {
+		_ = conns[0].send(nil, prefix[:], frame) // The connection's reader reports a failure.
+	} else {
+		s.trail.send(conns, prefix[:], frame)
 	}
 }
 

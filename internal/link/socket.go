@@ -24,7 +24,13 @@ type socket struct {
 	// Once borrowed, reads use fd, which their caller keeps open, and never wait.
 	borrowed bool
 	fd       uintptr
+
+	oneWay bool // Nothing is sent back, so TCP's acknowledgements travel alone.
+	reads  uint8
 }
+
+// delayAcksEvery is in reads. The kernel ends the delay by itself after a quiet moment.
+const delayAcksEvery = 16
 
 // errNothingYet is the one error after which tls.Conn can go on reading.
 var errNothingYet = os.ErrDeadlineExceeded
@@ -65,7 +71,7 @@ func (s *socket) bottom() *socket {
 
 // wakeAt sets how many bytes must wait before the socket counts as readable.
 func (s *socket) wakeAt(bytes int) {
-	_ = s.raw.Control(func(fd uintptr) { setLowWater(fd, int32(bytes)) })
+	_ = s.raw.Control(func(fd uintptr) { setOptionNow(fd, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, int32(bytes)) })
 }
 
 // tryWrite writes what it can at once. The rest of p must follow by Write.
@@ -140,6 +146,9 @@ func (s *socket) readReady(fd uintptr) bool {
 		s.reading.err = io.EOF
 	default:
 		s.reading.buf = buf[:len(buf)+n]
+		if s.reads++; s.oneWay && s.reads%delayAcksEvery == 0 {
+			delayAcks(fd)
+		}
 	}
 	return true
 }

@@ -24,6 +24,6 @@ func direct(call, fd uintptr, p []byte) (int, error) {
 	return int(n), nil
 }
 
-func setLowWater(fd uintptr, bytes int32) {
-	_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&bytes)), unsafe.Sizeof(bytes), 0)
+func setOptionNow(fd, level, option uintptr, value int32) {
+	_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, fd, level, option, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
 }

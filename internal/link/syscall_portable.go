@@ -10,6 +10,6 @@ func readNow(fd uintptr, p []byte) (int, error) { return syscall.Read(int(fd), p
 
 func writeNow(fd uintptr, p []byte) (int, error) { return syscall.Write(int(fd), p) }
 
-func setLowWater(fd uintptr, bytes int32) {
-	_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, int(bytes))
+func setOptionNow(fd, level, option uintptr, value int32) {
+	_ = syscall.SetsockoptInt(int(fd), int(level), int(option), int(value))
 }

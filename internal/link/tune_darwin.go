@@ -6,4 +6,6 @@ import "net"
 
 func tuneLane(net.Conn) {}
 
+func delayAcks(uintptr) {}
+
 func tuneLongLink(net.Conn) {}

@@ -59,6 +59,9 @@ func renewBBR(fd int) {
 	}
 }
 
+// delayAcks makes the kernel acknowledge every second frame, and not each one.
+func delayAcks(fd uintptr) { setOptionNow(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) }
+
 func setCongestion(fd int, name string) error {
 	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 }

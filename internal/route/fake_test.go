@@ -36,12 +36,13 @@ func refusing(code wire.Code) behaviour {
 }
 
 type fakeNode struct {
-	id            shard.NodeID
-	mesh          *link.Mesh
-	behaviour     atomic.Pointer[behaviour]
-	frames, reads atomic.Int64
-	mu            sync.Mutex
-	writes        []shard.Write // Without their ops.
+	id                     shard.NodeID
+	mesh                   *link.Mesh
+	behaviour              atomic.Pointer[behaviour]
+	frames, reads          atomic.Int64
+	bundles, bundledFrames atomic.Int64
+	mu                     sync.Mutex
+	writes                 []shard.Write // Without their ops.
 }
 
 func (n *fakeNode) behave(b behaviour) { n.behaviour.Store(&b) }
@@ -77,7 +78,7 @@ func newFakeCluster(t testing.TB) *fakeCluster {
 		region := layout.Distances.Regions[i/6]
 		n.mesh = link.NewMesh(link.Options{
 			Cluster: layout.Cluster, Self: n.id, Region: region, Listener: listener,
-			Client: func(conn *link.Conn, _ link.Hello) { f.serve(n, conn) },
+			Client: func(conn *link.Conn, h link.Hello) { f.serve(n, conn, h.Kind == link.KindBundle) },
 		})
 		t.Cleanup(n.kill)
 		f.nodes = append(f.nodes, n)
@@ -100,13 +101,18 @@ func (f *fakeCluster) elect(epoch shard.Epoch, members ...shard.NodeID) {
 	f.config.Store(config)
 }
 
-func (f *fakeCluster) serve(n *fakeNode, conn *link.Conn) {
+func (f *fakeCluster) serve(n *fakeNode, conn *link.Conn, bundled bool) {
+	if bundled {
+		n.bundles.Add(1)
+	}
 	var req wire.Request
 	var response wire.Response
 	var out []byte
 	for {
 		frame, err := conn.ReadFrame()
-		n.frames.Add(1)
+		if n.frames.Add(1); bundled {
+			n.bundledFrames.Add(1)
+		}
 		for out = out[:0]; err == nil && len(frame) > 0; {
 			frame, err = req.Decode(frame)
 			f.answer(n, &req, &response)

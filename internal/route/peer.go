@@ -120,21 +120,31 @@ func (r *Router) connect(p *peer, now shard.Instant) {
 	}()
 }
 
+func (r *Router) dialOptions(p *peer) link.ClientOptions {
+	return link.ClientOptions{Cluster: r.Layout().Cluster, Node: p.ID, Region: r.opts.Region, Credentials: r.opts.Credentials}
+}
+
+// listen takes answers from conn until ctx ends. If conn ends first, so does n.
+func (r *Router) listen(ctx context.Context, p *peer, n *connection, conn *link.Conn) {
+	context.AfterFunc(ctx, func() { conn.Close() })
+	go func() { r.disconnect(p, n, r.read(p, n, conn)) }()
+}
+
 // serve dials p and writes to it until the connection ends.
 func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-	conn, _, err := link.DialClient(dialing, p.Addr, link.ClientOptions{
-		Cluster: r.Layout().Cluster, Node: p.ID, Region: r.opts.Region, Credentials: r.opts.Credentials,
-	})
+	conn, _, err := link.DialClient(dialing, p.Addr, r.dialOptions(p))
 	cancel()
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, func() { conn.Close() })
-	go func() { r.disconnect(p, n, r.read(p, n, conn)) }()
+	r.listen(ctx, p, n, conn)
 	var frame []byte
+	wider, far := widener{}, r.opts.Region != "" && r.opts.Region != p.Region
 	for {
 		select {
+		case bundle := <-wider.ready:
+			conn = bundle // Answers may still come on the first connection, which stays open.
 		case <-n.wake:
 		case <-n.release.C:
 		case <-ctx.Done():
@@ -145,6 +155,9 @@ func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 		}
 		if err := conn.Send(frame); err != nil {
 			return err
+		}
+		if far && wider.due(r.now()) {
+			wider.start(ctx, r, p, n)
 		}
 		// What stays queued here can still be sent elsewhere, or fail for certain.
 		if err := conn.WaitBacklog(ctx, wire.FullFrameBytes); err != nil {

@@ -252,3 +252,30 @@ func TestUnusableLayoutsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyFarWriterMovesToABundle(t *testing.T) {
+	f := newFakeCluster(t)
+	near, far := f.dial(t, Options{Region: "near"}), f.dial(t, Options{Region: "far"})
+	for range 4 * wideFrames {
+		must(t, near, put("k"))
+	}
+	if n := f.nodes[0].bundles.Load(); n != 0 {
+		t.Fatalf("a near client opened %d bundles", n)
+	}
+	eventually(t, "a write takes the bundle", func() bool {
+		must(t, far, put("k"))
+		return f.nodes[0].bundledFrames.Load() > 0
+	})
+	seen := map[shard.RequestID]bool{}
+	for _, w := range f.nodes[0].seen() {
+		if seen[w.ID] {
+			t.Fatal("the node got a write twice")
+		}
+		seen[w.ID] = true
+	}
+	f.elect(2, "n1", "n2")
+	f.nodes[0].kill()
+	if node := must(t, far, put("k")); node != "n1" || f.nodes[0].bundles.Load() != 1 {
+		t.Fatalf("%s answered, after %d bundles", node, f.nodes[0].bundles.Load())
+	}
+}
