@@ -84,6 +84,9 @@ func (p *Pacer) Arrive(now shard.Instant, overlaps bool) shard.Instant {
 	return max(now, due)
 }
 
+// Holding reports that requests are many, and their callers independent.
+func (p *Pacer) Holding() bool { return p.holding }
+
 // Sent records that a batch left.
 func (p *Pacer) Sent(now shard.Instant) {
 	p.lastBatch = now

@@ -13,6 +13,7 @@ import (
 
 // mark is the moment that a story's counts start from.
 type mark struct {
+	frames    int
 	events    int
 	treeBytes []uint64 // By node.
 	committed int      // Bytes.
@@ -23,7 +24,7 @@ var eventFacts = map[string]replica.EventKind{
 }
 
 func (s *story) mark() {
-	s.marked = mark{events: len(s.events), committed: s.committedBytes}
+	s.marked = mark{frames: s.network.frames, events: len(s.events), committed: s.committedBytes}
 	for _, n := range s.nodes {
 		s.marked.treeBytes = append(s.marked.treeBytes, n.treeBytes())
 	}
@@ -129,6 +130,8 @@ func (s *story) fact(name string) string {
 			sets[nameList(shard.Nodes(s.store.config(t.id).Members))] = true
 		}
 		return strconv.Itoa(len(sets))
+	case "frames": // That all nodes have sent.
+		return strconv.Itoa(s.network.frames - s.marked.frames)
 	case "gap":
 		return s.load.longestGap().String()
 	}

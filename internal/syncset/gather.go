@@ -61,10 +61,10 @@ func (g *gathering) holds(p *primary) bool {
 	return true
 }
 
-// Gather comes before the Flush of any Set. It marks the copies whose batch is due.
+// Gather comes before the Flush of any Set. It marks the copies whose batch or notice is due.
 func (n *Node) Gather() {
 	g := &n.gathering
-	if !g.due(n.host.Now) {
+	if n.notices.begin(n.host.Now, g); !g.due(n.host.Now) {
 		return
 	}
 	for _, s := range g.sets {

@@ -29,6 +29,7 @@ type Node struct {
 	throttle     throttle
 	receipts     receiptBudget
 	gathering    gathering
+	notices      notices
 
 	// Memory that every write and message reuses.
 	scratch mutate.Scratch
@@ -60,6 +61,7 @@ func (n *Node) Tick() {
 	n.backlogged = n.host.State.Backlogged()
 	n.throttle.tick(n.host)
 	n.receipts.tick()
+	n.notices.tick()
 }
 
 // Flush asks for one fsync that covers what every Set wrote in this step. It
@@ -72,7 +74,11 @@ func (n *Node) Flush() shard.Instant {
 		n.wantSync = false
 		n.host.Log.Sync()
 	}
-	return n.gathering.finish(n.host.Now)
+	next := n.gathering.finish(n.host.Now)
+	if latest := n.notices.latest(&n.gathering); len(n.notices.sets) > 0 && (next == 0 || latest < next) {
+		return latest
+	}
+	return next
 }
 
 // Synced reports that the log is durable up to mark.

@@ -19,6 +19,7 @@ type primary struct {
 	others   []*other
 	batches  []batch // Sent to the disk and the others, and not yet committed.
 	flushed  shard.Position
+	noticed  shard.Position // The commit position that the others may be told.
 	ownDisk  progress
 	roundDue bool
 	roundEnd shard.Instant // Of the last round that it ended.
@@ -55,6 +56,7 @@ type other struct {
 	shard.Member
 	progress
 	peer     *peer.Peer
+	near     bool // It is in the primary's region.
 	standing standing
 	since    shard.Instant  // When the primary first addressed it.
 	goal     shard.Position // What an invited joiner must reach to be counted.
@@ -85,7 +87,9 @@ func (s *Set) takeOver() {
 	s.follow(leader{})
 	s.node.throttle.excuse(s.host.Now)
 	p := &primary{Set: s, ownDisk: progress{delay: s.node.delayOf(s.host.Self.Node)}}
-	s.primary = p
+	if s.primary = p; s.scouting != nil {
+		p.search, s.scouting = s.scouting.search, nil
+	}
 	p.inherit()
 	p.reconfigure()
 	p.start = p.append(shard.Draft{}).Point
@@ -108,6 +112,7 @@ func (p *primary) address(m shard.Member, standing standing) {
 		Member: m, peer: p.host.Peers.Get(m.Node), standing: standing, since: p.host.Now,
 		sent: p.copy.Last(), goal: p.copy.Last().Position, progress: progress{delay: p.node.delayOf(m.Node)},
 	}
+	o.near = p.host.Layout.RegionOf(m.Node) == p.host.Layout.RegionOf(p.host.Self.Node)
 	p.others = append(p.others, o)
 	p.copy.Inform(o.peer, wire.Live, 0)
 	p.roundDue = true
@@ -131,6 +136,11 @@ func (p *primary) tick() {
 	}
 	p.expireKeys()
 	p.measureDelays()
+	for _, o := range p.others {
+		if o.standing == listed && o.near {
+			p.node.notices.observe(o.peer.RoundTrip())
+		}
+	}
 }
 
 // flush writes this step's entries to the disk and the others at once (S2).
@@ -146,6 +156,10 @@ func (p *primary) flush() {
 		round, p.roundDue = p.host.Now, false
 	}
 	proof := c.Proofs.Newest()
+	// A proof counts only once its position is applied (F3), so its notice never waits.
+	if commit := c.Committed().Position; commit > p.noticed && (proof.At > p.provenAt || !p.node.notices.holds(p)) {
+		p.noticed = commit
+	}
 	for _, o := range p.others {
 		if p.send(o, round); proof.At > p.provenAt && o.standing == listed {
 			o.peer.Send(wire.Live, c.ID, &wire.Proof{At: proof.At, Point: proof.Point})
@@ -157,7 +171,7 @@ func (p *primary) flush() {
 // send brings one node up to date, as far as its link has room.
 func (p *primary) send(o *other, round shard.Instant) {
 	c := p.copy
-	last, commit := p.flushed, c.Committed().Position
+	last, commit := p.flushed, p.noticed
 	for (o.sent.Position < last || o.told < commit || round != 0) && o.peer.Backlog(wire.Live) < maxBacklogBytes {
 		entries, ok := c.Read(o.sent.Position+1, last, maxAppendBytes)
 		if !ok {

@@ -23,27 +23,34 @@ const (
 	answerLife = 3 * pingEvery
 )
 
+func (s *Set) newSearch(members []shard.Member) search {
+	id, layout, nodes := s.copy.ID, s.host.Layout, shard.Nodes(members)
+	found := search{members: slices.Clone(members), since: s.host.Now}
+	for _, node := range layout.Recruits(id, nodes) {
+		if len(members) < shard.FullSet || !layout.Confined(id, append(nodes, node)) {
+			found.options = append(found.options, s.host.Peers.Get(node))
+		}
+	}
+	return found
+}
+
+// inReach returns the options that the search has got to.
+func (s *search) inReach(now shard.Instant) []*peer.Peer {
+	if now.Sub(s.since) < choiceWait {
+		return s.options[:min(len(s.options), firstOptions)]
+	}
+	return s.options
+}
+
 // recruit invites the best follower that answers, if the sound members need one (S5).
 func (p *primary) recruit(members []shard.Member) {
-	id, layout, now := p.copy.ID, p.host.Layout, p.host.Now
-	nodes := shard.Nodes(members)
-	full := len(members) >= shard.FullSet
-	if full && !p.confined || p.host.Leaving {
+	if len(members) >= shard.FullSet && !p.confined || p.host.Leaving {
 		return
 	}
 	if !slices.Equal(members, p.search.members) {
-		p.search = search{members: slices.Clone(members), since: now}
-		for _, node := range layout.Recruits(id, nodes) {
-			if !full || !layout.Confined(id, append(nodes, node)) {
-				p.search.options = append(p.search.options, p.host.Peers.Get(node))
-			}
-		}
+		p.search = p.newSearch(members)
 	}
-	options, waited := p.search.options, now.Sub(p.search.since)
-	if waited < choiceWait {
-		options = options[:min(len(options), firstOptions)]
-	}
-	best := p.choose(options)
+	best := p.choose(p.search.inReach(p.host.Now))
 	if chosen := p.chosen(); chosen != nil {
 		if best = chosen; p.dismissed(chosen) || p.node.benched(chosen.Member()) {
 			return

@@ -24,6 +24,7 @@ func (s *Set) Close() {
 	s.follow(leader{})
 	g := &s.node.gathering
 	g.sets = slices.DeleteFunc(g.sets, func(other *Set) bool { return other == s })
+	s.node.notices.sets = slices.DeleteFunc(s.node.notices.sets, func(other *Set) bool { return other == s })
 }
 
 // weighs reports whether an answer counts. A joiner may have freed its copy between

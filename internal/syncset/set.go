@@ -25,9 +25,11 @@ type Set struct {
 	leader    leader   // The primary whose entries it accepts otherwise.
 	term      term
 	suspicion suspicion // As a secondary (S7).
+	scouting  *scouting // Set while it proposes itself with no other member that answers.
 	recovery  *recovery // Set while the config lists an earlier boot (S9).
 	disk      disk
 	gathered  bool      // Its node lists it as waiting for the next batch.
+	unnoticed bool      // And as waiting to tell of a commit.
 	receipts  *receipts // Set while it leads, and from soon after it becomes a secondary (W2).
 	loading   *loading  // Set until then.
 	urgent    bool      // Its node lists it as waiting to take over.
@@ -49,7 +51,9 @@ func (n *Node) New(c *replica.Copy) *Set {
 func (s *Set) Reconfigure() {
 	config := s.copy.Config()
 	s.adoptedAt, s.proposal = s.host.Now, nil
-	s.suspicion, s.recovery = suspicion{}, nil
+	if s.suspicion, s.recovery = (suspicion{}), nil; config.Primary() != s.host.Self {
+		s.scouting = nil
+	}
 	if s.term.primary != config.Primary() {
 		s.term = term{primary: config.Primary(), predecessor: s.term.primary, since: s.host.Now, deposedUs: s.primary != nil}
 	}

@@ -47,6 +47,7 @@ type record struct {
 
 // Relayout follows a change of the layout.
 func (s *Set) Relayout() {
+	s.scouting = nil
 	if p := s.primary; p != nil {
 		p.confined = s.host.Layout.Confined(s.copy.ID, shard.Nodes(s.copy.Config().Members))
 		p.search, p.course.charted = search{}, false

@@ -75,7 +75,7 @@ func (s *Set) reviewPrimary() {
 		if waited := now.Sub(s.proposedAt); s.proposal != nil && waited > resendEvery && waited < swapLife {
 			s.readConfig()
 		}
-		doubt.since = 0
+		doubt.since, s.scouting = 0, nil
 		return
 	}
 	if s.cause = reason; doubt.since == 0 {
@@ -100,7 +100,9 @@ func (s *Set) reviewPrimary() {
 		// A config lists two members. Of two lost ones, a silent one may come back as it was.
 		members[1] = others[slices.IndexFunc(others, func(m shard.Member) bool { return m != s.host.Self })]
 	}
-	s.propose(members)
+	if s.propose(members); witness == nil {
+		s.scout()
+	}
 }
 
 // mistrustsItself reports that a secondary with nobody to ask should wait a little,

@@ -1,0 +1,32 @@
+package syncset
+
+import (
+	"github.com/cascade-kv/cascade/internal/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// scouting is the search that a secondary starts while its takeover is on its way, if
+// it will need a joiner before it can commit. After a region's loss the control store
+// takes about as long to elect a leader as a far joiner does to find and connect to.
+type scouting struct {
+	search search
+	warmed *peer.Peer // The option whose lanes it has opened.
+}
+
+func (s *Set) scout() {
+	if s.scouting == nil {
+		s.scouting = &scouting{search: s.newSearch([]shard.Member{s.host.Self})}
+	}
+	var best *peer.Peer
+	for _, option := range s.scouting.search.inReach(s.host.Now) {
+		if option.Watch(pingEvery); best == nil && option.Answers(answerLife) {
+			best = option
+		}
+	}
+	if best != nil && best != s.scouting.warmed {
+		// The answer takes the Live lane too, so this opens it both ways.
+		s.scouting.warmed = best
+		best.Send(wire.Live, s.copy.ID, &wire.Probe{Known: s.copy.Config().Epoch})
+	}
+}
