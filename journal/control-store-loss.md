@@ -3,8 +3,8 @@
 The protocol needs one config for each (shard, epoch), ever. Reading the code showed four ways to break
 that or get stuck: a restored store has the right cluster id; a member without its disk could vote; an
 emptied store drew a new id, which locked restarted nodes out; and a copied node dialled the addresses in
-its saved layout. The safety arguments below are by hand, with their cases in `derive_test.go`. They are
-not in the simulator.
+its saved layout. The safety arguments below were made by hand, with their cases in `derive_test.go`. The
+simulator later [found three holes](#what-the-simulator-found) in how they were carried out.
 
 ## A member without its own disk
 
@@ -75,6 +75,16 @@ commit old-epoch entries that a rival's uncommitted start entry would outrank in
 
 With two blind holders the shard is refused. They could have been the whole sync set of a swap that only
 they knew, and nothing that the others hold rules it out.
+
+## What the simulator found
+
+About one seed in 600 failed once it ran the production rebuild under the other faults.
+
+| Hole | Result | Now |
+|---|---|---|
+| An emptied node counted as caught up on any proof, even an old one from a stale parent. | With one more blind holder, confirmed writes were dropped, under the words "without loss". | The proof must be from after its boot began, and its log synced. |
+| A follower could become the only member with entries that came after the seal's one fsync. | A power loss in the next second lost confirmed writes. | A sealed copy syncs each change, and is named only once it reports that done. Syncing alone would leave the same window on a slow disk. |
+| A primary that had stepped down, and was sealed before it read the new config, seemed about to take over. | The shard was never rebuilt. | A copy reports that it has seen a higher epoch. |
 
 ## Measured
 

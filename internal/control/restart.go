@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -38,6 +39,19 @@ const (
 
 // InQuestion reports that swaps need nodes to vouch for the store.
 func (r Restart) InQuestion() bool { return r != NoRestart && r != waived }
+
+// VouchGrace is how long every node that can reach a restarted store gets to do so.
+const VouchGrace = 2 * time.Second
+
+// Vouched is rule S10. It reports whether a config may be swapped, given who holds
+// its shard, who has vouched, and how long ago the proposer heard of the restart.
+func Vouched(config shard.Config, holders, vouchers []shard.NodeID, waited time.Duration) bool {
+	vouched := func(nodes []shard.NodeID) int {
+		return len(slices.DeleteFunc(slices.Clone(nodes), func(n shard.NodeID) bool { return !slices.Contains(vouchers, n) }))
+	}
+	members, most := vouched(shard.Nodes(config.Members)) == len(config.Members), 2*vouched(holders) > len(holders)
+	return members && most || (members || most) && waited > VouchGrace
+}
 
 // latest holds until the next restart.
 func (r Restart) latest() clientv3.Cmp {

@@ -56,6 +56,11 @@ type Core struct {
 	feeder  feeder
 	floor   shard.Epoch // See Seal.
 
+	bootedAt   shard.Instant
+	synced     replica.Mark
+	proven     bool         // Every copy has had a proof from after bootedAt.
+	provenMark replica.Mark // Where the log ended then.
+
 	kept     []shard.ID // By the layout, in order.
 	disposal Disposal
 	erasures []erasure
@@ -69,6 +74,8 @@ type unit struct {
 	set     *syncset.Set
 	branch  *tree.Branch
 	surplus bool // The layout no longer has it here.
+
+	sealedEnd logEnd // See syncIfSealed.
 }
 
 // New replays the log, and returns a Core in its first step. Call End next.
@@ -79,7 +86,7 @@ func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.Gather, syncset.DefaultGather), cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
 		trees: tree.NewNode(host, o.Release),
 		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, floor: o.Floor, disposal: o.Disposal,
-		answered: o.Answered,
+		answered: o.Answered, bootedAt: now,
 	}
 	c.SetLayout(o.Layout)
 	for _, id := range o.Stored {
@@ -164,7 +171,7 @@ func (c *Core) noticeNewBoot() {
 	if c.boot == c.host.Self.Boot {
 		return
 	}
-	c.boot = c.host.Self.Boot
+	c.boot, c.bootedAt, c.proven = c.host.Self.Boot, c.host.Now, false
 	for _, u := range c.units {
 		u.reconfigure()
 	}
@@ -201,6 +208,7 @@ func (c *Core) review() {
 
 // Synced reports that the log is durable up to mark.
 func (c *Core) Synced(mark replica.Mark) {
+	c.synced = mark
 	c.sets.Synced(mark)
 	c.eraseStates(mark)
 }

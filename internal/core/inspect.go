@@ -69,6 +69,7 @@ func (c *Core) Copies() []wire.CopyStatus {
 		status := &copies[i]
 		*status = wire.CopyStatus{
 			Config: u.copy.Config(), Role: wire.Follower, Age: -1, Committed: u.copy.Committed(), Last: u.copy.Last(),
+			Outdated: u.copy.Highest() > u.copy.Config().Epoch, Unsynced: c.unsynced(u),
 		}
 		if proven := u.copy.Proven(); proven != 0 {
 			status.Age = c.host.Now.Sub(proven)

@@ -1,6 +1,17 @@
 package core
 
-import "github.com/cascade-kv/cascade/internal/shard"
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// logEnd is where a copy's log ends, and the mark from which that is durable.
+type logEnd struct {
+	point shard.Point
+	mark  replica.Mark
+}
 
 // Seal makes the node adopt no more configs below floor. A lost control store may
 // have stored configs that this node has not heard of. Once it is sealed they can
@@ -9,8 +20,24 @@ import "github.com/cascade-kv/cascade/internal/shard"
 func (c *Core) Seal(floor shard.Epoch) {
 	if floor > c.floor {
 		c.floor, c.reread = floor, reread{}
-		c.host.Log.Sync() // A rebuild may name a follower as a member.
+		for _, u := range c.units {
+			c.syncIfSealed(u)
+		}
 	}
+}
+
+// syncIfSealed keeps a copy's log durable until the rebuild has given it a config,
+// since that may name a follower as a member.
+func (c *Core) syncIfSealed(u *unit) {
+	if u.copy.Config().Epoch < c.floor && u.copy.Last() != u.sealedEnd.point {
+		u.sealedEnd = logEnd{u.copy.Last(), c.host.Log.End()}
+		c.host.Log.Sync()
+	}
+}
+
+// unsynced reports that a copy waits for a rebuild, and that a power loss could shorten its log.
+func (c *Core) unsynced(u *unit) bool {
+	return u.copy.Config().Epoch < c.floor && (u.copy.Last() != u.sealedEnd.point || c.synced < u.sealedEnd.mark)
 }
 
 // Floor returns the highest floor given to Seal.
@@ -24,12 +51,16 @@ func (c *Core) Highest(id shard.ID) shard.Epoch {
 	return 0
 }
 
-// Proven reports that every copy has held a proof since the node started.
+// Proven reports that the disk durably holds all that any earlier boot can have
+// acknowledged. A proof from after this boot began shows that for one copy, and an
+// older one, as a stale parent passes on, does not. Ask again until it is true.
 func (c *Core) Proven() bool {
-	for _, u := range c.units {
-		if u.copy.Proven() == 0 {
+	if !c.proven {
+		if slices.ContainsFunc(c.units, func(u *unit) bool { return u.copy.Proven() <= c.bootedAt }) {
 			return false
 		}
+		c.proven, c.provenMark = true, c.host.Log.End()
+		c.host.Log.Sync()
 	}
-	return true
+	return c.boot == c.host.Self.Boot && c.synced >= c.provenMark
 }

@@ -65,6 +65,7 @@ func (c *Core) End() (shard.Instant, error) {
 			changed.Forget()
 		}
 		changed.Keep()
+		c.syncIfSealed(u)
 	}
 	host.Changed = host.Changed[:0]
 	return min(c.tickAt, cmp.Or(releaseAt, c.tickAt), cmp.Or(batchAt, c.tickAt), cmp.Or(indexAt, c.tickAt)), nil

@@ -13,12 +13,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// vouchGrace is how long every node that can reach a restarted store gets to do so.
-	vouchGrace = 2 * time.Second
-	// heldLife is how long a node reports a swap that it held back. The core repeats it sooner.
-	heldLife = 2 * time.Second
-)
+// heldLife is how long a node reports a swap that it held back. The core repeats it sooner.
+const heldLife = 2 * time.Second
 
 // vouching is a node's part in rule S10: a store that has restarted may have gone
 // back, and takes a shard's swap only once enough of its nodes have found that it did not.
@@ -32,11 +28,7 @@ type vouching struct {
 
 // allows reports whether a config may be swapped, given who holds its shard.
 func (v *vouching) allows(config shard.Config, holders []shard.NodeID) bool {
-	vouched := func(nodes []shard.NodeID) int {
-		return len(slices.DeleteFunc(slices.Clone(nodes), func(n shard.NodeID) bool { return !slices.Contains(v.vouchers, n) }))
-	}
-	members, most := vouched(shard.Nodes(config.Members)) == len(config.Members), 2*vouched(holders) > len(holders)
-	return !v.restart.InQuestion() || members && most || (members || most) && time.Since(v.heardAt) > vouchGrace
+	return !v.restart.InQuestion() || control.Vouched(config, holders, v.vouchers, time.Since(v.heardAt))
 }
 
 // holding reports that a swap waits for nodes that may not come.
@@ -70,7 +62,7 @@ func (n *node) vouchForStore(ctx context.Context) {
 		}
 		vouched = restart
 		// This spares the next failover a trip to the store.
-		n.tasks.Go(func() { _ = clock.Sleep(ctx, vouchGrace) == nil && n.readVouchers(ctx, restart, held) == nil })
+		n.tasks.Go(func() { _ = clock.Sleep(ctx, control.VouchGrace) == nil && n.readVouchers(ctx, restart, held) == nil })
 		return nil
 	})
 }
@@ -116,7 +108,7 @@ func (n *node) swapConfigs(ctx context.Context, batch []shard.Config) ([]shard.C
 	var held error
 	if v := &n.vouching; len(allowed) < len(batch) {
 		v.mu.Lock()
-		if time.Since(v.heardAt) > vouchGrace {
+		if time.Since(v.heardAt) > control.VouchGrace {
 			v.heldAt, held = time.Now(), control.ErrUnvouched
 		}
 		v.mu.Unlock()

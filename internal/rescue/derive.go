@@ -22,6 +22,8 @@ var (
 	errUnsealed = errors.New("has not heard of the rebuild; check its --control")
 	// errUnconfirmed reports nodes that may be running out of reach.
 	errUnconfirmed = errors.New("start them, or make sure that they are stopped and add --members-stopped")
+	// errUnsynced reports that a power loss could still shorten the complete log.
+	errUnsynced = errors.New("has yet to sync its log; run this again")
 	// errMayLose reports that a confirmed write may be in no log that answered.
 	errMayLose = errors.New("start every node that has its own disk, or add --members-stopped --accept-loss")
 )
@@ -45,6 +47,11 @@ func collect(s *survey.Survey, id shard.ID, floor shard.Epoch) evidence {
 		}
 	}
 	return e
+}
+
+// Derive is a rebuild's judgement of one shard. It does no I/O, so the simulator runs it too.
+func Derive(s *survey.Survey, id shard.ID, floor shard.Epoch, stopped bool) (shard.Config, error) {
+	return collect(s, id, floor).derive(stopped)
 }
 
 // derive returns a config at the floor whose intact members hold every committed
@@ -76,11 +83,14 @@ func (e evidence) derive(stopped bool) (shard.Config, error) {
 	best := cmp.Or(primary, e.highestLog())
 	for _, c := range e.copies {
 		switch {
-		case c.Config.Primary() == c.Member && c.Role != wire.Primary:
+		case c.Config.Primary() == c.Member && c.Role != wire.Primary && !c.Outdated: // An outdated one ignores its win (S7).
 			return shard.Config{}, fmt.Errorf("%s is about to take over; run this again", c.Member.Node)
 		case primary == nil && !best.reaches(c.Committed), best.Last.Position.Generation() != e.generation():
 			return shard.Config{}, fmt.Errorf("no log is known to be complete; %w", errMayLose)
 		}
+	}
+	if primary == nil && best.Unsynced { // A primary has synced all that it committed.
+		return shard.Config{}, fmt.Errorf("%s %w", best.Member.Node, errUnsynced)
 	}
 	return e.config(best.Member, e.absentees(best.Member.Node)[0]), nil
 }

@@ -92,6 +92,17 @@ func TestDerivedConfigsHoldEveryCommit(t *testing.T) {
 			change: func(s scene) { s.restart(at(9, 5), "c"); s["b"].Copies[0].Last = at(12, 5) },
 			want:   alone("a", 7, "b"),
 		},
+		"a follower's log that is not yet on its disk": {
+			change: func(s scene) {
+				s.restart(at(8, 5), "a", "b", "c", "e")
+				s["d"].Copies[0].Unsynced = true
+			},
+			refusal: errUnsynced,
+		},
+		"a primary that stepped down and was sealed before it read why": {
+			change: func(s scene) { s["a"].Copies[0].Role, s["a"].Copies[0].Outdated = wire.Secondary, true },
+			want:   alone("a", 7, "b"),
+		},
 		"a highest log that lacks a commit": {
 			change:  func(s scene) { s.restart(at(9, 5), "a"); s.restart(at(8, 6), "b") },
 			refusal: errMayLose,

@@ -65,5 +65,7 @@ type CopyStatus struct {
 	Last      shard.Point    `json:"last"`
 	Proposed  []shard.Member `json:"proposed,omitempty"` // Joiners that a primary's unsettled swaps name (S6).
 	Problem   string         `json:"problem,omitempty"`  // Why the copy waits, in words for an operator.
+	Outdated  bool           `json:"outdated,omitempty"` // It has seen a higher epoch than its config's.
+	Unsynced  bool           `json:"unsynced,omitempty"` // It is sealed, and Last is not yet durable.
 	Trail     Trail          `json:"trail,omitzero"`     // Only for Examine.
 }
