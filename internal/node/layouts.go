@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 	"sync"
+	"weak"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,23 +21,24 @@ const keptChanges = 512
 // layouts is what a node keeps so that a new layout costs it and its clients little.
 type layouts struct {
 	mu      sync.Mutex
-	changes []placement.Change // The latest, in order.
-	encoded []byte
-	of      *placement.Layout // Which one is encoded.
+	changes []placement.Change             // The latest, in order.
+	encoded weak.Pointer[[]byte]           // It is as large as the layout, and seldom asked for.
+	of      weak.Pointer[placement.Layout] // Which one is encoded.
 }
 
 func (n *node) encodeLayout() ([]byte, error) {
 	l := &n.layouts
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if layout := n.layout.Load(); l.of != layout {
-		encoded, err := json.Marshal(layout)
-		if err != nil {
-			return nil, err
-		}
-		l.encoded, l.of = encoded, layout
+	layout := n.layout.Load()
+	if kept := l.encoded.Value(); kept != nil && l.of.Value() == layout {
+		return *kept, nil
 	}
-	return l.encoded, nil
+	encoded, err := json.Marshal(layout)
+	if err == nil {
+		l.encoded, l.of = weak.Make(&encoded), weak.Make(layout)
+	}
+	return encoded, err
 }
 
 func (n *node) saveLayout() error {

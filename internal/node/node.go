@@ -108,7 +108,7 @@ type node struct {
 	events  events
 	trails  meter.Trails
 	mesh    *link.Mesh
-	router  *route.Router
+	router  forwarder
 	serving atomic.Bool
 
 	servingSince shard.Instant
@@ -215,7 +215,7 @@ func (n *node) serve(boot shard.BootID) {
 		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds,
 		Disposal: disposal{n}, Stored: slices.Concat(n.state.Shards(), n.log.Shards()),
 	}, clock.Now(), clock.Wall()))
-	n.router = n.newRouter(layout)
+	n.router.connect = func() *route.Router { return n.newRouter(n.layout.Load()) }
 	n.onClose(func() {
 		n.serving.Store(false)
 		n.engine.stop()
@@ -232,7 +232,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.tasks.Go(func() { configs.reads.run(ctx) })
 	n.tasks.Go(func() { n.store.WatchLayout(ctx, layout, n.adoptLayout) })
 	redis := resp.NewServer(resp.Options{
-		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: n.router, Logger: n.Logger,
+		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
 		Authorize: n.respAccess(), MaxConnections: n.maxClients(),
 	})
 	n.tasks.Go(func() { _ = redis.Serve(n.credentials.Listener(n.listeners.resp, respNeedsTLS)) })
