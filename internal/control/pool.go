@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,10 +68,13 @@ func (e endpoint) commit(ctx context.Context, t txn) (*clientv3.TxnResponse, err
 }
 
 // keepWarm reconnects after each loss, which gRPC would put off until a call.
-func (e endpoint) keepWarm() {
+func (e endpoint) keepWarm(ready func()) {
 	for state := e.conn.GetState(); state != connectivity.Shutdown; state = e.conn.GetState() {
 		if state == connectivity.Idle {
 			e.conn.Connect()
+		}
+		if state == connectivity.Ready {
+			ready()
 		}
 		e.conn.WaitForStateChange(context.Background(), state)
 	}
@@ -82,13 +86,16 @@ type pool struct {
 	endpoints []endpoint
 	preferred atomic.Int32 // The endpoint that answered last.
 	strain    atomic.Int32 // Queued calls that have timed out since a quick answer.
+
+	mu        sync.Mutex
+	connected chan struct{} // Closed and replaced when any endpoint connects.
 }
 
 func newPool(o Options) (*pool, error) {
 	if len(o.Endpoints) == 0 {
 		return nil, errors.New("no address of the control store was given")
 	}
-	p := &pool{}
+	p := &pool{connected: make(chan struct{})}
 	for _, addr := range o.Endpoints {
 		var conn *grpc.ClientConn
 		_, _, err := net.SplitHostPort(addr)
@@ -101,7 +108,7 @@ func newPool(o Options) (*pool, error) {
 		}
 		e := endpoint{addr: addr, conn: conn}
 		p.endpoints = append(p.endpoints, e)
-		go e.keepWarm()
+		go e.keepWarm(p.announce)
 	}
 	return p, nil
 }
@@ -132,17 +139,38 @@ func (p *pool) close() {
 	}
 }
 
-// Cut reports whether connections to half of the members or more are failing. It
-// sends nothing.
-func (c *Client) Cut() bool {
-	failing := 0
-	for _, e := range c.pool.endpoints {
-		if e.conn.GetState() == connectivity.TransientFailure {
-			failing++
+func (p *pool) announce() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	close(p.connected)
+	p.connected = make(chan struct{})
+}
+
+// awaitAny waits while every connection is failing, since any call would fail at once.
+func (p *pool) awaitAny(ctx context.Context) {
+	p.mu.Lock()
+	connected := p.connected
+	p.mu.Unlock()
+	if p.failing() == len(p.endpoints) {
+		select {
+		case <-connected:
+		case <-ctx.Done():
 		}
 	}
-	return 2*failing >= len(c.pool.endpoints)
 }
+
+func (p *pool) failing() (n int) {
+	for _, e := range p.endpoints {
+		if e.conn.GetState() == connectivity.TransientFailure {
+			n++
+		}
+	}
+	return n
+}
+
+// Cut reports whether connections to half of the members or more are failing. It
+// sends nothing.
+func (c *Client) Cut() bool { return 2*c.pool.failing() >= len(c.pool.endpoints) }
 
 func (p *pool) current() endpoint { return p.endpoints[p.preferred.Load()] }
 

@@ -54,6 +54,7 @@ func (c *Client) bulk(ctx context.Context, op clientv3.Op) (endpoint, *clientv3.
 // follow passes what read finds to found, and then each later put to the watched
 // keys, until something fails. found never gets an empty batch.
 func (c *Client) follow(ctx context.Context, read clientv3.Op, watch *etcdserverpb.WatchCreateRequest, found func([]*mvccpb.KeyValue) error) error {
+	c.pool.awaitAny(ctx)
 	e, reply, err := c.bulk(ctx, read)
 	if err != nil {
 		return err

@@ -33,7 +33,7 @@ func BenchmarkLongLink(b *testing.B) {
 		for _, rtt := range []float64{62, 215} {
 			for _, loss := range []float64{0, 0.1, 1} {
 				for _, sh := range []shape{{1, 1, 1, 0}, {8, 1, 1, 0}, {4, 2, 2, 0}, {8, 2, 2, 0}, {4, 3, 3, 0}, {6, 3, 2, 0}} {
-					name := fmt.Sprintf("%dB/%vms/%vpct/%dx%d", load.bytes, rtt, loss, sh.stripes, sh.copies)
+					name := fmt.Sprintf("%dB/%dHz/%vms/%vpct/%dx%d", load.bytes, load.perSecond, rtt, loss, sh.stripes, sh.copies)
 					b.Run(name, func(b *testing.B) { measureLongLink(b, sh, rtt, loss, load.bytes, load.perSecond) })
 				}
 			}
