@@ -25,7 +25,7 @@ type pipedKey struct {
 	slot history.Slot
 }
 
-// overdue is a write that every strict read must show, once a later one has been seen.
+// overdue is a write that took effect, and the first later one to be seen, if any was.
 type overdue struct {
 	write, later *fact
 }
@@ -47,10 +47,20 @@ func (r *run) checkPipelines() {
 		if read.Kind != history.Get || !read.answered() || len(read.Items) != 1 || read.Items[0].Value != history.Absent {
 			continue
 		}
-		d, owed := due[pipedKey{read.Tag, read.Items[0].Slot}]
-		if owed && d.later.sighting.End < read.Start && (read.MaxAge == 0 || read.Via == history.Plain && read.Node == d.write.Node) {
-			r.fail(PipelineOrder, proof{d.write.Op, d.later.Op, d.later.sighting, read.Op}, "a write was missed after a later one had been seen")
+		if d, owed := due[pipedKey{read.Tag, read.Items[0].Slot}]; owed {
+			r.checkMiss(read, d)
 		}
+	}
+}
+
+// checkMiss judges a read that did not find a piped write.
+func (r *run) checkMiss(read *fact, d overdue) {
+	sameNode := read.Via == history.Plain && read.Node == d.write.Node
+	switch {
+	case d.later != nil && d.later.sighting.End < read.Start && (read.MaxAge == 0 || sameNode):
+		r.fail(PipelineOrder, proof{d.write.Op, d.later.Op, d.later.sighting, read.Op}, "a write was missed after a later one had been seen")
+	case sameNode && d.write.Result == history.OK && d.write.End < read.Start:
+		r.fail(Sessions, proof{d.write.Op, read.Op}, "a node missed a write that it had acknowledged on another connection")
 	}
 }
 
@@ -67,10 +77,9 @@ func (r *run) checkPipeline(pipeline []*fact, due map[pipedKey]overdue) {
 		}
 		values[f.Items[0].Value] = f
 		switch {
-		case firstSeen == nil:
 		case f.landed():
 			due[pipedKey{f.Tag, f.Items[0].Slot}] = overdue{f, firstSeen}
-		case f.Is(history.Unanswered) && r.swept && f.End-f.Start < refusalTime:
+		case firstSeen != nil && f.Is(history.Unanswered) && r.swept && f.End-f.Start < refusalTime:
 			r.fail(PipelineOrder, proof{f.Op, firstSeen.Op, firstSeen.sighting}, "what remains of a pipeline is not its beginning")
 		}
 		if shard := r.ShardOf[f.Tag]; f.placed() {

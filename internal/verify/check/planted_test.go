@@ -146,6 +146,11 @@ var planted = []struct {
 		plain(s.add(h.Get, 0, h.Item{Slot: 2, Value: 2}), 0)
 		plain(s.get(h.Absent, 0, 0), 0).Node = 1
 	}},
+	{"a pool that misses its own write", Sessions, func(s *story) {
+		s.piped(h.OK)
+		s.now += time.Second
+		plain(s.get(h.Absent, 0, 0), 0).Node = 1
+	}},
 	{"a hole in what remains of a pipeline", PipelineOrder, func(s *story) {
 		for _, op := range s.piped(h.Unknown, h.Unknown) {
 			op.Flags |= h.Unanswered

@@ -17,7 +17,8 @@ const (
 )
 
 // keepPiping sends pipelines of puts to ledgers, with some reads between them, while
-// an observer tries to catch a later put ahead of an earlier one.
+// an observer tries to catch a later put ahead of an earlier one. Another connection to
+// the same node then reads the last put, as one of a pool would.
 func (a actor) keepPiping(ctx context.Context) {
 	d := &respDriver{Recorder: a.Recorder, pick: a.anyNode}
 	neighbour := &respDriver{Recorder: a.Recorder}
@@ -27,8 +28,9 @@ func (a actor) keepPiping(ctx context.Context) {
 		if a.percent(10) {
 			d.disconnect()
 		}
-		dialling, cancel := context.WithTimeout(ctx, attemptTimeout)
-		err := d.connect(dialling)
+		order := [...]string{"ALL", "ALL", "ALL", "SHARD"}[a.IntN(4)]
+		ordering, cancel := context.WithTimeout(ctx, attemptTimeout)
+		_, err := d.do(ordering, "CS.ORDER", order)
 		if cancel(); err != nil {
 			continue
 		}
@@ -40,9 +42,11 @@ func (a actor) keepPiping(ctx context.Context) {
 		watching, stop := context.WithCancel(ctx)
 		var observer sync.WaitGroup
 		observer.Go(func() { a.observe(ctx, watching, puts, neighbour) })
-		d.runPipeline(ctx, ops)
+		d.runPipeline(ctx, ops, order == "SHARD")
 		stop()
 		observer.Wait()
+		pooled := puts[len(puts)-1].get(history.Plain, history.DefaultAge)
+		a.attempt(ctx, pooled, attemptTimeout, func(ctx context.Context) error { return neighbour.get(ctx, pooled) })
 	}
 }
 
@@ -76,13 +80,21 @@ func (a actor) drawPipeline() (ops []*history.Op, keys []ledgerKey) {
 	return ops, keys
 }
 
-// runPipeline sends and records the ops, on a connection that is open.
-func (d *respDriver) runPipeline(ctx context.Context, ops []*history.Op) {
+// runPipeline sends and records the ops, on a connection that is open. With byShard, each
+// shard's ops count as a pipeline of their own.
+func (d *respDriver) runPipeline(ctx context.Context, ops []*history.Op, byShard bool) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	commands, session, start := make([][]string, len(ops)), d.newSession(), d.Now()
+	commands, sessions, start := make([][]string, len(ops)), map[int]history.Session{}, d.Now()
 	for i, op := range ops {
-		op.Flags, op.Session, op.Node, op.Start = history.Piped, session, d.node, start
+		part := 0
+		if byShard {
+			part = d.ShardOf[op.Tag]
+		}
+		if sessions[part] == 0 {
+			sessions[part] = d.newSession()
+		}
+		op.Flags, op.Session, op.Node, op.Start = history.Piped, sessions[part], d.node, start
 		switch {
 		case op.Kind == history.Get:
 			commands[i] = []string{"GET", d.keys(op)[0]}
