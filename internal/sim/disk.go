@@ -45,10 +45,11 @@ type contents struct {
 	boots         []shard.BootID
 	durableLogs   []segment
 	durableStates []*image
+	standing
 }
 
 func (c contents) clone() contents {
-	c = contents{slices.Clone(c.boots), slices.Clone(c.durableLogs), slices.Clone(c.durableStates)}
+	c = contents{slices.Clone(c.boots), slices.Clone(c.durableLogs), slices.Clone(c.durableStates), c.standing}
 	for i := range c.durableLogs {
 		c.durableLogs[i].entries = slices.Clone(c.durableLogs[i].entries)
 	}

@@ -54,7 +54,7 @@ func (n *node) start() {
 			Log: diskLog{n.disk}, State: diskState{n.disk}, Boots: n.disk,
 			Network: p, Control: p, Snapshots: p, Observer: p,
 		},
-		Self: shard.Member{Node: n.ID, Boot: boot}, Layout: n.layout, Release: tree.DefaultRelease,
+		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.disk.floor, Layout: n.layout, Release: tree.DefaultRelease,
 		Disposal: p, Stored: n.disk.stored(),
 	}, p.now(), n.wall())
 	p.endStep()

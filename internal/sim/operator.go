@@ -21,7 +21,9 @@ func (c *cluster) survivors(id shard.ID) (nodes []*node) {
 }
 
 // rescue does what `cascade recover` does, and reports whether it changed anything.
-func (c *cluster) rescue(id shard.ID) bool { return len(c.survivors(id)) == 0 && c.promote(id) }
+func (c *cluster) rescue(id shard.ID) bool {
+	return c.store.sound() && len(c.survivors(id)) == 0 && c.promote(id)
+}
 
 // promote starts a new generation from the most advanced copy that runs.
 func (c *cluster) promote(id shard.ID) bool {

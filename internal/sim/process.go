@@ -31,6 +31,8 @@ type process struct {
 	runsAt  moment // No step comes before it.
 	paused  bool
 	leaving bool
+	heard   restart // The store's last that it knows of.
+	heardAt moment
 	leaveBy moment // Set once the core knows that it is leaving.
 
 	published []published // Indexed by shard, like fences.

@@ -18,7 +18,7 @@ const faultTime = 15 * time.Second
 type Summary struct {
 	Simulated                            time.Duration
 	Faults, Commits, Epochs, Generations int
-	ChangesFed                           int
+	ChangesFed, Rebuilds                 int
 	Events                               map[replica.EventKind]int
 }
 
@@ -28,6 +28,7 @@ func (s *Summary) Add(other Summary) {
 	s.Faults += other.Faults
 	s.Commits += other.Commits
 	s.ChangesFed += other.ChangesFed
+	s.Rebuilds += other.Rebuilds
 	s.Epochs += other.Epochs
 	s.Generations += other.Generations
 	if s.Events == nil {
@@ -193,7 +194,7 @@ func (c *cluster) summary(faults int) Summary {
 	for _, t := range c.truths {
 		config := c.store.config(t.id)
 		s.Commits += len(t.timeline)
-		s.Epochs += int(config.Epoch)
+		s.Epochs += len(c.store.history[t.id])
 		s.Generations += int(config.Generation)
 	}
 	for _, e := range c.events {

@@ -37,6 +37,8 @@ func traceOutput(t *testing.T) io.Writer {
 
 func TestRandom(t *testing.T) { runRandom(t, Random) }
 
+func TestForgetting(t *testing.T) { runRandom(t, Forgetting) }
+
 // play runs one seed.
 type play func(Seed, io.Writer) (Summary, error)
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,9 +14,10 @@ const storeTime = 2 * time.Millisecond
 // store is the control store. It lives in the first region.
 type store struct {
 	cluster *cluster
-	history [][]shard.Config // Every config of each shard, from epoch 1 on.
+	history [][]shard.Config // Every config of each shard, in the order stored.
 	watched bool             // The nodes that a change concerns are told of it.
 	storeFaults
+	memory
 	parked []func() // Swaps that wait to land.
 }
 
@@ -42,10 +44,11 @@ func (s *store) config(id shard.ID) shard.Config { return s.history[id][len(s.hi
 
 // configAt returns the config of an epoch, or the zero Config.
 func (s *store) configAt(id shard.ID, epoch shard.Epoch) shard.Config {
-	if epoch == 0 || epoch > s.config(id).Epoch {
+	i, found := slices.BinarySearchFunc(s.history[id], epoch, func(c shard.Config, e shard.Epoch) int { return cmp.Compare(c.Epoch, e) })
+	if !found {
 		return shard.Config{}
 	}
-	return s.history[id][epoch-1]
+	return s.history[id][i]
 }
 
 func (s *store) put(next shard.Config) {
@@ -88,7 +91,12 @@ func (s *store) tell(p *process, config shard.Config) {
 // Read implements replica.Control.
 func (p *process) Read(id shard.ID) {
 	if s := &p.cluster.store; !s.down && !p.node.storeCut {
-		p.cluster.after(s.trip(p.node), func() { s.tell(p, s.config(id)) })
+		floor := p.node.disk.floor
+		p.cluster.after(s.trip(p.node), func() {
+			if s.serves(floor) {
+				s.tell(p, s.held(id))
+			}
+		})
 	}
 }
 
@@ -97,14 +105,20 @@ func (p *process) Swap(next shard.Config) {
 	c, s := p.cluster, &p.cluster.store
 	c.logf("%s shard %d: proposes epoch %d as %v", p.node.ID, next.Shard, next.Epoch, next.Members)
 	c.truths[next.Shard].checkProposal(p, next)
+	floor, heard := p.node.disk.floor, p.heard
 	land := func() {
-		if s.config(next.Shard).Epoch == next.Epoch-1 {
+		wins := s.serves(floor) && heard == s.inQuestion && s.held(next.Shard).Epoch == next.Epoch-1
+		if _, forgot := s.forgotten[next.Shard]; wins && forgot {
+			s.checkSecondSwap(p, next.Shard)
+		} else if wins {
 			s.put(next)
 		}
-		s.tell(p, s.config(next.Shard))
+		if s.serves(floor) {
+			s.tell(p, s.held(next.Shard))
+		}
 	}
 	switch {
-	case s.down || p.node.storeCut:
+	case s.down || p.node.storeCut || !p.maySwap(next.Shard):
 		return
 	case s.parking:
 		s.parked = append(s.parked, land)
