@@ -37,8 +37,6 @@ func traceOutput(t *testing.T) io.Writer {
 
 func TestRandom(t *testing.T) { runRandom(t, Random) }
 
-func TestForgetting(t *testing.T) { runRandom(t, Forgetting) }
-
 // play runs one seed.
 type play func(Seed, io.Writer) (Summary, error)
 

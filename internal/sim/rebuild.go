@@ -38,12 +38,11 @@ func Forgetting(seed Seed, trace io.Writer) (Summary, error) {
 	r := &rebuilder{cluster: c}
 	r.look()
 	clients, m, saboteur := c.randomClients(), c.newMischief(), c.newClient(c.nodes[0].Region)
-	saboteur.every(pick(c.rng, 2*time.Second, 6*time.Second), func() {
-		c.store.restart(pick(c.rng, 0, 1, 1, 5))
-		c.store.lost = c.store.lost || c.chance(0.15)
-	})
+	saboteur.every(pick(c.rng, 2*time.Second, 6*time.Second, time.Minute), c.store.sabotage)
+	c.store.lastWords = pick(c.rng, 0, 0.1, 0.4)
 	c.advance(faultTime)
 	m.stop()
+	c.store.lastWords = 0
 	for _, k := range append(clients, saboteur) {
 		k.stopped = true
 	}

@@ -112,6 +112,11 @@ func (p *process) Swap(next shard.Config) {
 			s.checkSecondSwap(p, next.Shard)
 		} else if wins {
 			s.put(next)
+			if c.chance(s.lastWords) {
+				s.sabotage()
+				c.after(c.upTo(4*time.Second), func() { s.tell(p, next) })
+				return
+			}
 		}
 		if s.serves(floor) {
 			s.tell(p, s.held(next.Shard))

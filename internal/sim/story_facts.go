@@ -161,6 +161,8 @@ func (s *story) nodeFact(n *node, name string) string {
 		return string(n.status(0).Parent)
 	case "problem":
 		return n.status(0).Problem
+	case "caught-up": // A rebuild of the store may trust its disk.
+		return yesNo(n.process.core.Proven(), "yes", "no")
 	case "serving":
 		return yesNo(n.status(0).Serving, "yes", "no")
 	case "installs": // Since its start.

@@ -23,6 +23,8 @@ type memory struct {
 	inQuestion  restart
 	restartedAt moment
 	vouchers    []shard.NodeID
+	// lastWords is the chance that the store restarts just after a swap, whose reply then comes late.
+	lastWords float64
 }
 
 // standing is what a node's folder holds for a rebuild of the store.
@@ -40,6 +42,11 @@ func (s *store) held(id shard.ID) shard.Config {
 }
 
 func (s *store) sound() bool { return !s.lost && len(s.forgotten) == 0 }
+
+func (s *store) sabotage() {
+	s.restart(pick(s.cluster.rng, 0, 1, 1, 5))
+	s.lost = s.lost || s.cluster.chance(0.15)
+}
 
 // restart may take the store back by some swaps of each shard, though not past a rebuild.
 func (s *store) restart(mostForgotten int) {
@@ -76,12 +83,18 @@ func (s *store) keepVisiting() {
 		if p == nil || p.paused {
 			continue
 		}
-		if !n.disk.Verified(n.disk.caughtUp) && p.core.Proven() {
-			n.disk.caughtUp = p.core.Self().Boot
+		if !n.disk.Verified(n.disk.caughtUp) {
+			p.input(p.noteCaughtUp)
 		}
 		if !s.down && !n.storeCut {
 			c.after(s.trip(n), func() { p.input(p.visit) })
 		}
+	}
+}
+
+func (p *process) noteCaughtUp() {
+	if p.core.Proven() {
+		p.node.disk.caughtUp = p.core.Self().Boot
 	}
 }
 
