@@ -73,3 +73,32 @@ at age 0 again. If the two ends agree, the tag was the same at every position be
 passed. The history showed that the stranded write had a lifetime of 300 ms. One ledger key in 16 had been made to
 expire, and scenarios draw their keys from the same ledger. Only the ledger's own writer sets a lifetime now. The
 scenario's assertions, seed and timing are unchanged.
+
+## Commands that name no position
+
+A plain `SET` and an `EXEC` say only that they worked. Left at no position, each would excuse one change of its key, as a
+write of unknown outcome does, and a lost one would pass. So each also writes a key that nothing else does. The sweep's
+version of that key places the whole transaction, and its absence shows that it never applied. The existing replay then
+judges `WATCH` as a condition, with no rule of its own. A backup is likewise one long read at the manifest's position.
+
+Order across shards has no position at all. So an observer races each pipeline: whenever it finds one key, it reads an earlier one.
+
+Accepting a loss would end the checks, since any write may then be missing. `members-loss` therefore stalls the members'
+disks first. Nothing more commits, the followers get the rest, and the record must be flawless across the generations.
+
+Each break below was made once, in a build that was not kept, and run for 5 to 15 s.
+
+| Break | Failed |
+|---|---|
+| Pipelines keep order only within a shard | `pipelines`, 229 times |
+| `EXEC` ignores `WATCH`; reads inside `MULTI` are not checked | `linearizable`, over 100 times each |
+| The manifest states an earlier position; a donor may be behind | `backups`, over 100 times each |
+| `restore` drops expiry times | `assertions` |
+| Nobody need vouch for a restarted store | `exact-reads`, `fresh`, `linearizable`, and one epoch with two configs |
+| A rebuilt store starts at epoch 1 | `recover` itself refused, so `assertions` and `write-gaps` |
+| A new control member never votes | `assertions`, in both scenarios |
+| An accepted loss keeps the generation | `assertions` |
+
+The simulator's `TestForgetting` caught five of six breaks within 2,000 seeds each: no vouching, no wait for vouchers, no
+seal, trusting two blind holders, and trusting an old proof. It missed a rebuild that keeps any running primary's members, which
+only `derive_test.go` covers. The missing seal showed only once the store was made to restart just after a swap, with the reply late.
