@@ -88,10 +88,11 @@ func isDamage(err error) bool {
 	return errors.Is(err, wal.ErrDamaged) || errors.Is(err, state.ErrDamaged)
 }
 
-// giveUp follows a failure of the disk. A full disk has lost nothing. After any
-// other failure the folder no longer vouches for what was acknowledged (S9).
+// giveUp follows a failure of the disk. Running out of space or of descriptors
+// has lost nothing, and may strike all members alike. After any other failure the
+// folder no longer vouches for what was acknowledged (S9).
 func (n *node) giveUp(err error) error {
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
 		err = errors.Join(err, n.folder.EraseBoots())
 	}
 	return fmt.Errorf("the disk failed, so the node has left its sync sets and stopped: %w", err)
