@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -33,7 +34,8 @@ func (l *Log) repair(r *recovery) error {
 	if _, err := l.flush(); err != nil {
 		return err
 	}
-	return l.store.drop(first)
+	dropped, err := l.store.drop(first)
+	return errors.Join(err, l.store.remove(dropped...))
 }
 
 // salvage returns the shard's furthest run of entries that the hash chain proves

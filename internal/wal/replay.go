@@ -47,7 +47,7 @@ func (r *recovery) scan() {
 }
 
 func (s *scanner) take(g segment, n sectorNumber, b sector) {
-	if b.blank() {
+	if g.unwritten(b, s.store.salt, n) {
 		s.tail = min(s.tail, n)
 		return
 	}

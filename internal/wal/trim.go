@@ -100,7 +100,7 @@ func (l *Log) retire(oldest segment) error {
 	if err := l.awaitSync(end); err != nil {
 		return err
 	}
-	return l.store.drop(oldest.end)
+	return l.store.recycle(oldest)
 }
 
 func (l *Log) shardIDs() []shard.ID {
