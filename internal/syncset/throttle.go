@@ -28,7 +28,10 @@ type throttle struct {
 	excusedUntil shard.Instant
 	pinchedUntil shard.Instant
 	written      map[shard.ID]int // Bytes in this window.
-	quota        int              // Bytes a window for each shard, or zero for no limit.
+	// owed is what each shard has written while pinched, less minQuota for each window
+	// since. Without it, large writes would pass one a window, whatever their size.
+	owed  map[shard.ID]int
+	quota int // Bytes a window for each shard, or zero for no limit.
 }
 
 // excuse notes that a sync set has been unable to prove anything. That makes every
@@ -41,18 +44,31 @@ func (t *throttle) pinch(now shard.Instant) { t.pinchedUntil = now.Add(RoundEver
 
 // admit reports whether a shard may write this many more bytes, and counts them.
 func (t *throttle) admit(id shard.ID, bytes int, now shard.Instant) bool {
-	if t.quota > 0 && t.written[id] >= t.quota || now < t.pinchedUntil && t.written[id] >= minQuota {
+	pinched := now < t.pinchedUntil
+	if t.quota > 0 && t.written[id] >= t.quota || pinched && max(t.written[id], t.owed[id]) >= minQuota {
 		return false
 	}
 	if t.written == nil {
-		t.written = make(map[shard.ID]int)
+		t.written, t.owed = make(map[shard.ID]int), make(map[shard.ID]int)
 	}
-	t.written[id] += bytes + entryBytes
+	if t.written[id] += bytes + entryBytes; pinched {
+		t.owed[id] += bytes + entryBytes
+	}
 	return true
 }
 
+// repay ends a window.
+func (t *throttle) repay(now shard.Instant) {
+	for id := range t.owed {
+		if t.owed[id] -= minQuota; t.owed[id] <= 0 || now >= t.pinchedUntil {
+			delete(t.owed, id)
+		}
+	}
+	clear(t.written)
+}
+
 func (t *throttle) tick(host *replica.Host) {
-	if host.Now < t.windowEndsAt || len(t.written) == 0 && t.quota == 0 {
+	if host.Now < t.windowEndsAt || len(t.written)+len(t.owed) == 0 && t.quota == 0 {
 		return
 	}
 	t.windowEndsAt = host.Now.Add(throttleWindow)
@@ -75,7 +91,7 @@ func (t *throttle) tick(host *replica.Host) {
 	default:
 		t.quota += t.quota / 4
 	}
-	clear(t.written)
+	t.repay(host.Now)
 }
 
 // DefaultReceiptBytes is the default bound on a node's memory of request ids.

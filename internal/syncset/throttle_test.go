@@ -21,3 +21,19 @@ func TestBackloggedSecondarySlowsWritesAtOnceAndNotToZero(t *testing.T) {
 		t.Error("writes stay slow after the secondary has stopped asking")
 	}
 }
+
+func TestLargeWritesKeepToABackloggedSecondarysQuota(t *testing.T) {
+	const windows, size = 100, 10 * minQuota
+	var th throttle
+	now, admitted := shard.Instant(time.Hour), 0
+	for range windows {
+		for th.pinch(now); th.admit(0, size-entryBytes, now); {
+			admitted += size
+		}
+		th.repay(now)
+		now = now.Add(throttleWindow)
+	}
+	if admitted != windows*minQuota {
+		t.Errorf("%d bytes were admitted, want %d", admitted, windows*minQuota)
+	}
+}
