@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -133,6 +134,9 @@ func (c *codec) write(w *shard.Write) {
 		number(c, &w.Parts[i].Ops)
 	}
 	list(c, &w.Ops, shard.MaxBatchKeys)
+	if !c.decoding {
+		c.buf = slices.Grow(c.buf, opsBytes(w.Ops))
+	}
 	for i := range w.Ops {
 		op := &w.Ops[i]
 		number(c, &op.Kind)
@@ -144,6 +148,16 @@ func (c *codec) write(w *shard.Write) {
 		number(c, &op.Version)
 		c.flag(&op.Optional)
 	}
+}
+
+// opsBytes estimates the encoded size of ops. A buffer that grew op by op would
+// leave several times its size in garbage.
+func opsBytes(ops []shard.Op) (size int) {
+	const usualFields = 12
+	for i := range ops {
+		size += len(ops[i].Key) + len(ops[i].Value) + usualFields
+	}
+	return size
 }
 
 // IsRead reports whether the read rule (R1) governs r.
