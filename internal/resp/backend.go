@@ -31,6 +31,7 @@ type backend struct {
 	lastIDs []atomic.Uint64 // By shard.
 	pools   []pool          // By shard.
 	writers atomic.Int32    // Lanes with plain writes under way.
+	crowded atomic.Int32    // Connections that wait for room.
 	// stopping says that a write which began now could not be answered before the node stops.
 	stopping atomic.Bool
 }
@@ -46,6 +47,9 @@ func newBackend(opts Options) *backend {
 		shunned: make([]atomic.Int64, opts.Shards),
 		pools:   make([]pool, opts.Shards),
 		turns:   turns{lines: map[string]*line{}},
+	}
+	for i := range b.pools {
+		b.pools[i].places = make(chan struct{}, poolPlaces)
 	}
 	_, _ = rand.Read(b.nonce[:]) // Never fails.
 	return b

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -43,13 +44,15 @@ func (c *conn) reserve() bool {
 	}
 	if !c.server.room.TryAcquire(int64(want)) {
 		c.turn.End()
+		c.server.backend.crowded.Add(1)
+		defer c.server.backend.crowded.Add(-1)
 		ctx, cancel := context.WithTimeout(c.server.ctx, maxRoomWait)
 		defer cancel()
 		if c.shedding = c.server.room.Acquire(ctx, int64(want)) != nil; c.shedding {
 			return false
 		}
 	}
-	w.reserved = want
+	w.jobs, w.reserved = slices.Grow(w.jobs, want-len(w.jobs)), want
 	return true
 }
 

@@ -22,7 +22,8 @@ type lane struct {
 	shard shard.ID
 	jobs  []*job
 	// urgent says that more of the pipeline waits for these jobs.
-	urgent bool
+	urgent  bool
+	started share // See startPooled.
 
 	blocker *lane             // See troubles.
 	doubts  []shard.RequestID // Writes that ended UNKNOWN and may still commit.
@@ -101,11 +102,7 @@ func (l *lane) readMerged(ctx context.Context, jobs []*job) {
 // gets the reply that it would have had alone. A failed entry wrote nothing, and
 // is tried again without the job that failed and those behind it.
 func (l *lane) writeMerged(ctx context.Context, jobs []*job) int {
-	ops, bytes := make([]shard.Op, 0, len(jobs)), 0
-	for _, j := range jobs {
-		ops, bytes = append(ops, j.step.ops...), bytes+j.step.writeBytes()
-	}
-	r := l.writePooled(ctx, ops, bytes)
+	r := l.writePooled(ctx, jobs)
 	if r.failure != shard.NoFailure && len(jobs) > 1 {
 		culprit := 0
 		for seen := len(jobs[0].step.ops); seen <= r.failedOp() && culprit < len(jobs)-1; seen += len(jobs[culprit].step.ops) {
@@ -116,13 +113,19 @@ func (l *lane) writeMerged(ctx context.Context, jobs []*job) int {
 		}
 		jobs = jobs[:1]
 	}
+	r.deal(jobs)
+	return len(jobs)
+}
+
+// deal gives each job its part of what came of their merged write.
+func (r *result) deal(jobs []*job) {
+	numbers := r.numbers
 	for _, j := range jobs {
-		if j.result = r; r.refusal == nil {
+		if j.result = *r; r.refusal == nil {
 			n := len(j.step.ops)
-			j.result.numbers, r.numbers = r.numbers[:n], r.numbers[n:]
+			j.result.numbers, numbers = numbers[:n], numbers[n:]
 		}
 	}
-	return len(jobs)
 }
 
 // writeEach sends the jobs together, and gives each an entry of its own.

@@ -115,13 +115,24 @@ func (c *conn) runLanes(jobs []*job, run func(*lane)) {
 		l.jobs = append(l.jobs, j)
 	}
 	var others sync.WaitGroup
-	first := lanes[jobs[0].shard]
+	var own *lane
 	for _, l := range lanes {
-		if l != first {
+		switch {
+		case l.startPooled():
+		case own == nil:
+			own = l
+		default:
 			others.Go(func() { run(l) })
 		}
 	}
-	run(first)
+	if own != nil {
+		run(own)
+	}
+	for _, l := range lanes {
+		if l.started.pooledWrite != nil && !l.finishPooled() {
+			others.Go(func() { run(l) })
+		}
+	}
 	others.Wait()
 	for _, l := range lanes {
 		c.remember(l)

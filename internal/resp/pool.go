@@ -3,21 +3,32 @@ package resp
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// poolAbove is how many plain writes must be under way on the node before they look for company.
-const poolAbove = 16
+const (
+	// poolAbove is how many lanes must be writing on the node before they look for company.
+	poolAbove = 16
+	// While connections wait for room, their windows start one by one, and few are runnable
+	// together. So a shard's next entry stays open until fewer than poolPlaces are in
+	// flight, or for maxPlaceWait, which bounds what that costs between regions.
+	poolPlaces   = 2
+	maxPlaceWait = 50 * time.Millisecond
+)
 
 // pool merges the plain writes of different connections to one shard into one entry.
 // The first writer lets whatever else is runnable go ahead, and then sends all that has
-// joined. So nothing waits for the network or a timer, and the busier the node is, the
-// less each write costs.
+// joined. So the busier the node is, the less each write costs.
 type pool struct {
-	mu   sync.Mutex
-	open *pooledWrite // Still takes writes, or is nil.
+	places chan struct{} // Taken by the entries that a crowd has in flight.
+
+	mu    sync.Mutex
+	open  *pooledWrite // Still takes writes, or is nil.
+	usual int          // The ops in the last one that was sent.
 }
 
 type pooledWrite struct {
@@ -27,25 +38,51 @@ type pooledWrite struct {
 	result result
 }
 
-// join returns the pooled write that the ops are now part of, and where they start in it.
-// Whoever starts at zero must call sendPooled.
-func (p *pool) join(ops []shard.Op, bytes int, urgent bool) (w *pooledWrite, first int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if w = p.open; w == nil || len(w.write.Ops)+len(ops) > shard.MaxBatchKeys || w.bytes+bytes > maxMergedBytes {
-		w = &pooledWrite{done: make(chan struct{})}
-		p.open = w
-	}
-	first = len(w.write.Ops)
-	w.write.Ops, w.write.Urgent, w.bytes = append(w.write.Ops, ops...), w.write.Urgent || urgent, w.bytes+bytes
-	return w, first
+// share is the part that a lane's jobs have in a pooled write. If it starts at the
+// first op, its lane must call sendPooled.
+type share struct {
+	*pooledWrite
+	first, ops int
 }
 
-// sendPooled lets no more writes join w, and settles it.
-func (b *backend) sendPooled(ctx context.Context, id shard.ID, w *pooledWrite) {
-	p := &b.pools[id]
+func (p *pool) join(jobs []*job, urgent bool) share {
+	ops, bytes := 0, 0
+	for _, j := range jobs {
+		ops, bytes = ops+len(j.step.ops), bytes+j.step.writeBytes()
+	}
 	p.mu.Lock()
-	if p.open == w {
+	defer p.mu.Unlock()
+	w := p.open
+	if w == nil || len(w.write.Ops)+ops > shard.MaxBatchKeys || w.bytes+bytes > maxMergedBytes {
+		w = &pooledWrite{write: shard.Write{Ops: make([]shard.Op, 0, max(ops, p.usual))}, done: make(chan struct{})}
+		p.open = w
+	}
+	first := len(w.write.Ops)
+	w.write.Ops, w.write.Urgent, w.bytes = appendOps(w.write.Ops, jobs), w.write.Urgent || urgent, w.bytes+bytes
+	return share{w, first, ops}
+}
+
+func appendOps(ops []shard.Op, jobs []*job) []shard.Op {
+	ops = slices.Grow(ops, len(jobs))
+	for _, j := range jobs {
+		ops = append(ops, j.step.ops...)
+	}
+	return ops
+}
+
+// sendPooled lets whatever is runnable join w, and then settles it.
+func (b *backend) sendPooled(ctx context.Context, id shard.ID, w *pooledWrite) {
+	runtime.Gosched()
+	p := &b.pools[id]
+	if b.crowded.Load() > 0 {
+		select {
+		case p.places <- struct{}{}:
+			defer func() { <-p.places }()
+		case <-time.After(maxPlaceWait):
+		}
+	}
+	p.mu.Lock()
+	if p.usual = len(w.write.Ops); p.open == w {
 		p.open = nil
 	}
 	p.mu.Unlock()
@@ -54,28 +91,62 @@ func (b *backend) sendPooled(ctx context.Context, id shard.ID, w *pooledWrite) {
 	close(w.done)
 }
 
-// writePooled is write for the ops of plain commands, which show no position.
-func (l *lane) writePooled(ctx context.Context, ops []shard.Op, bytes int) result {
-	defer l.writers.Add(-1)
-	if l.writers.Add(1) <= poolAbove {
-		return l.write(ctx, shard.Write{Ops: ops})[0]
+// await returns what came of a share. If that is a failure, nothing was written.
+func (l *lane) await(s share) result {
+	<-s.done
+	r := s.result
+	if r.refusal == nil {
+		r.numbers = r.numbers[s.first:][:s.ops]
+	} else if r.unsettled() {
+		l.note(&r, []shard.RequestID{s.write.ID})
 	}
-	if refusal := l.obstacle(ctx); refusal != nil {
-		return result{refusal: refusal}
-	}
-	w, first := l.pools[l.shard].join(ops, bytes, l.urgent)
-	if first == 0 {
-		runtime.Gosched()
-		l.sendPooled(ctx, l.shard, w)
-	}
-	<-w.done
-	r := w.result
-	switch {
-	case r.failure != shard.NoFailure && len(ops) < len(w.write.Ops):
-		return l.write(ctx, shard.Write{Ops: ops})[0] // Nothing was written, perhaps through another's fault.
-	case r.refusal == nil:
-		r.numbers = r.numbers[first:][:len(ops)]
-	}
-	l.note(&r, []shard.RequestID{w.write.ID})
 	return r
+}
+
+// writePooled is write for plain commands, which show no position.
+func (l *lane) writePooled(ctx context.Context, jobs []*job) result {
+	defer l.writers.Add(-1)
+	if l.writers.Add(1) > poolAbove {
+		if refusal := l.obstacle(ctx); refusal != nil {
+			return result{refusal: refusal}
+		}
+		s := l.pools[l.shard].join(jobs, l.urgent)
+		if s.first == 0 {
+			l.sendPooled(ctx, l.shard, s.pooledWrite)
+		}
+		if r := l.await(s); r.failure == shard.NoFailure || s.ops == len(s.write.Ops) {
+			return r
+		} // The fault may have been another's.
+	}
+	return l.write(ctx, shard.Write{Ops: appendOps(nil, jobs)})[0]
+}
+
+// startPooled starts a lane that has nothing but one entry's worth of plain writes, and
+// reports whether it did. It does not wait, so a window over many shards needs a goroutine
+// for each entry, and not for each lane. In a crowd those cost more than their few writes.
+func (l *lane) startPooled() bool {
+	troubled := l.blocker != nil || l.outage != nil || len(l.doubts) > 0 || l.stopping.Load()
+	if troubled || l.jobs[0].kind != plainWrite || mergeable(l.jobs) < len(l.jobs) {
+		return false
+	}
+	l.writers.Add(1)
+	if l.started = l.pools[l.shard].join(l.jobs, l.urgent); l.started.first == 0 {
+		go func(w *pooledWrite) {
+			ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
+			defer cancel()
+			l.sendPooled(ctx, l.shard, w)
+		}(l.started.pooledWrite)
+	}
+	return true
+}
+
+// finishPooled answers the jobs of startPooled. It reports false if they have yet to be run.
+func (l *lane) finishPooled() bool {
+	r := l.await(l.started)
+	l.started = share{}
+	if l.writers.Add(-1); r.failure != shard.NoFailure {
+		return false
+	}
+	r.deal(l.jobs)
+	return true
 }

@@ -3,6 +3,7 @@ package resp
 import (
 	"encoding/binary"
 	"testing"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -14,7 +15,7 @@ func playPooled(t *testing.T, f *fakeCluster, script string) (clients []*client)
 	s, addr := f.serve(t, Options{})
 	s.backend.writers.Add(poolAbove)
 	p := &s.backend.pools[shardOfA]
-	w, _ := p.join(put([]byte("{a}:first"), nil), 0, false)
+	w := p.join([]*job{{step: step{ops: put([]byte("{a}:first"), nil)}}}, false).pooledWrite
 	commands, patterns := splitScript(script)
 	for i, command := range commands {
 		clients = append(clients, dial(t, addr))
@@ -62,6 +63,32 @@ func TestUnknownPooledWriteCannotOvertakeALaterOne(t *testing.T) {
 	straggler := <-late
 	f.commit(&straggler)
 	c.play("GET {a}:2 => 'new'")
+}
+
+func TestCrowdsEntryWaitsForAPlaceButNotForLong(t *testing.T) {
+	f := newFake()
+	s, _ := f.serve(t, Options{})
+	b, p := s.backend, &s.backend.pools[shardOfA]
+	b.crowded.Add(1)
+	for range poolPlaces {
+		p.places <- struct{}{} // Entries that never end.
+	}
+	set := []*job{{step: step{ops: put([]byte("a"), nil)}}}
+	w, began := p.join(set, false).pooledWrite, time.Now()
+	b.sendPooled(t.Context(), shardOfA, w)
+	if waited := time.Since(began); waited < maxPlaceWait || w.result.refusal != nil || len(p.places) != poolPlaces {
+		t.Errorf("it waited %v, got %v, and left %d places taken", waited, w.result.refusal, len(p.places))
+	}
+	<-p.places
+	if b.sendPooled(t.Context(), shardOfA, p.join(set, false).pooledWrite); len(p.places) != poolPlaces-1 {
+		t.Error("an entry kept its place")
+	}
+}
+
+func TestFailedWriteFailsNoOtherOfAWindowOverManyShards(t *testing.T) {
+	c := newFake().connect(t)
+	c.play("CS.ORDER SHARD => +OK\nSET {a}:text x => +OK")
+	c.playAtOnce("INCR a => :1\nINCR b => :1\nINCR {a}:text => -ERR value is not an integer...\nINCR a => :2\nINCR b => :2")
 }
 
 func TestRequestIDsCountUpward(t *testing.T) {

@@ -52,8 +52,10 @@ func (s *stream) fill(limit int) error {
 	switch {
 	case size == 0 || size > min(2*limit, maxReadBytes) && len(unread) == 0:
 		s.buf = make([]byte, 0, minReadBytes)
-	case len(unread) == size || s.filled && size < limit:
+	case len(unread) == size:
 		s.buf = make([]byte, 0, 2*size)
+	case s.filled && 2*size <= limit:
+		s.buf = make([]byte, 0, max(2*size, crowdedReadBytes))
 	}
 	s.buf, s.start = append(s.buf[:0], unread...), 0
 

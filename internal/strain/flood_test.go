@@ -96,11 +96,12 @@ func TestFloodThroughRESP(t *testing.T) {
 // replies counts what RESP connections got.
 type replies struct {
 	answered, shed atomic.Uint64
-	taken          time.Duration
+	taken, cpu     time.Duration // The CPU is that of all nodes.
 }
 
 func (c *replies) String() string {
-	return fmt.Sprintf("%.0f/s answered and %.0f/s shed", c.perSecond(&c.answered), c.perSecond(&c.shed))
+	each := c.cpu / time.Duration(max(1, c.answered.Load()))
+	return fmt.Sprintf("%.0f/s answered, at %v of CPU each, and %.0f/s shed", c.perSecond(&c.answered), each, c.perSecond(&c.shed))
 }
 
 func (c *replies) perSecond(count *atomic.Uint64) float64 {
@@ -110,7 +111,7 @@ func (c *replies) perSecond(count *atomic.Uint64) float64 {
 // pipeline keeps depth commands in flight on each connection. Every command must
 // get a reply, and no error but OVERLOADED.
 func (r *rig) pipeline(n *devcluster.Node, connections, depth int, order string, text script, d time.Duration) *replies {
-	counts, began := new(replies), time.Now()
+	counts, spent, began := new(replies), r.cpu(), time.Now()
 	ctx, cancel := context.WithTimeout(r.t.Context(), d)
 	defer cancel()
 	var all errgroup.Group
@@ -135,8 +136,15 @@ func (r *rig) pipeline(n *devcluster.Node, connections, depth int, order string,
 		})
 	}
 	r.must(all.Wait())
-	counts.taken = time.Since(began)
+	counts.taken, counts.cpu = time.Since(began), r.cpu()-spent
 	return counts
+}
+
+func (r *rig) cpu() (total time.Duration) {
+	for _, n := range r.Nodes {
+		total += r.status(n).CPU
+	}
+	return total
 }
 
 // mix is what RESP connections send.
