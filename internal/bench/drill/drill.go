@@ -202,7 +202,7 @@ func (r *Round) noteCatchUp(before *scene, after *survey.Survey) {
 	counts := bench.ServersBetween(before.Survey, after, time.Second).Counts
 	r.Snapshots, r.Takeovers, r.Evictions, r.Alarms = counts.Snapshots, counts.Takeovers, counts.Evictions, counts.Alarms
 	var most, far uint64
-	var healthy []uint64
+	var healthy, unmoved []uint64
 	for _, node := range before.followers() {
 		_, counts := bench.Growth(before.Survey, after, node)
 		if slices.Contains(r.Affected, node) || slices.Contains(r.Victims, node) {
@@ -210,6 +210,12 @@ func (r *Round) noteCatchUp(before *scene, after *survey.Survey) {
 		} else {
 			healthy = append(healthy, counts.TreeBytes)
 		}
+		if counts.Reattaches == 0 && !slices.Contains(r.Victims, node) {
+			unmoved = append(unmoved, counts.TreeBytes)
+		}
+	}
+	if len(healthy) == 0 && r.ShardsHit == 0 {
+		healthy = unmoved // One cursor has fed each of them, so they got every entry once.
 	}
 	if slices.Sort(healthy); len(healthy) > 0 && healthy[len(healthy)/2] > 0 {
 		stream := float64(healthy[len(healthy)/2])

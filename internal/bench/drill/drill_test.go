@@ -77,6 +77,19 @@ func TestStrayReattachAndFloodAreReported(t *testing.T) {
 	}
 }
 
+func TestFloodIsReportedWhenEveryFollowerIsAffected(t *testing.T) {
+	before, after := twoRegions(), twoRegions()
+	for _, node := range before.followers() {
+		after.Status[node].Counts = wire.Counts{TreeBytes: before.Status[node].Counts.TreeBytes + 100}
+	}
+	after.Status["g"].Counts.TreeBytes += 100
+	after.Status["g"].Counts.Reattaches++
+	r := Round{Victims: names{"e"}, Affected: without(before.followers(), names{"e"})}
+	if r.noteCatchUp(before, after.Survey); r.TreeBytesRatio != 2 {
+		t.Errorf("the ratio is %v, want 2", r.TreeBytesRatio)
+	}
+}
+
 func TestHealthNeedsCurrentMembersAndFreshCopies(t *testing.T) {
 	restarted, stale := twoRegions(), twoRegions()
 	restarted.Status["b"].Boot++

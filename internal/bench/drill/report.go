@@ -37,7 +37,8 @@ type Round struct {
 	Evictions    uint64         `json:"evictions"`
 	Alarms       uint64         `json:"alarms"`
 	// TreeBytesRatio is the most that a victim or an affected follower received,
-	// over the median of the other followers. It is zero if there are none.
+	// over the median of the other followers. If a follower's fault leaves no others,
+	// it is over the median of those that kept their parents. Otherwise it is then zero.
 	TreeBytesRatio float64 `json:"tree_bytes_ratio"`
 	// FarBytesRatio is what they all received from other regions, over that median.
 	FarBytesRatio float64 `json:"far_bytes_ratio"`
