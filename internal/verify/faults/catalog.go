@@ -79,6 +79,7 @@ var disasters = []Scenario{
 	{"control-loss", "every control member loses its folder, and recover rebuilds the store", threeControls, (*nemesis).controlLoss},
 	{"members-loss", "a whole sync set is destroyed, and recover accepts the loss", oneRegion, (*nemesis).membersLoss},
 	{"backup", "back up and export during the single faults, and restore", threeRegions, (*nemesis).backUp},
+	{"faulty-move", "a single fault or a lost control store while shards move", doubling, (*nemesis).faultyMove},
 }
 
 // Scenarios lists everything that Find knows.

@@ -176,6 +176,11 @@ func (n *nemesis) rebuildStore(flags ...string) {
 		return errors.New("none does")
 	}))
 	n.operate(append([]string{"recover"}, flags...)...)
+	n.expect("the rebuilt store answers", n.within(failoverLimit, func() error {
+		standing, err := n.store.Standing(n.ctx)
+		n.store.Bind(standing.Cluster, standing.Floor)
+		return err
+	}))
 }
 
 // membersLoss destroys a whole sync set. Its disks stall first, so that the followers get

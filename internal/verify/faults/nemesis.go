@@ -147,6 +147,15 @@ func (n *nemesis) ask(except ...*devcluster.Node) *survey.Survey {
 	return s
 }
 
+// layout reads the store's layout, and routes by it.
+func (n *nemesis) layout() (*placement.Layout, error) {
+	layout, err := n.store.Layout(n.ctx)
+	if err == nil {
+		n.router.SetLayout(layout)
+	}
+	return layout, err
+}
+
 // rest lets the load run on a whole cluster, so that each fault finds every client
 // at work, and their answers show what the last fault left behind.
 func (n *nemesis) rest() bool {
@@ -165,18 +174,26 @@ func (n *nemesis) awaitHealth() bool {
 			return nil
 		}
 		s = n.ask()
-		return whole(s)
+		err := whole(s)
+		if err != nil {
+			_, _ = n.layout() // A shard may have moved. A store that is down says nothing of the nodes.
+		}
+		return err
 	})
 	if !n.expect("no process ends unless a fault ends it", n.cluster.Crashes()) ||
 		!n.expect(fmt.Sprintf("the cluster is whole within %v of a repair", healLimit), err) ||
 		!n.expect("no epoch goes back or is given out twice", n.epochs.check(s)) {
 		return false
 	}
-	n.shard, n.members = shard.ID(n.IntN(s.Layout.Shards())), nil
-	for _, member := range s.Config(n.shard).Members {
+	n.aim(s.Config(shard.ID(n.IntN(s.Layout.Shards()))))
+	return true
+}
+
+func (n *nemesis) aim(config shard.Config) {
+	n.shard, n.members = config.Shard, nil
+	for _, member := range config.Members {
 		n.members = append(n.members, n.cluster.Node(member.Node))
 	}
-	return true
 }
 
 // whole requires three unrestarted members in every shard, and every copy serving.

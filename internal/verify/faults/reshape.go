@@ -15,6 +15,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/survey"
 )
 
+// rateStep is how often the rate of copying grows by its default. The data grows with the
+// run, and at a fixed rate no limit on a move's time could hold.
+const rateStep = 20 * time.Second
+
 // planned begins a change that no request may notice. Go clients and a Redis
 // connection to one node work on every shard until the result is called.
 func (n *nemesis) planned(through *devcluster.Node, format string, args ...any) (end func()) {
@@ -46,11 +50,9 @@ func (n *nemesis) setPolicy(change func(*placement.Policy)) {
 // and the layout is as wanted. Nodes in down are not asked.
 func (n *nemesis) awaitLayout(claim string, wanted func(*placement.Layout, survey.Progress) bool, down ...*devcluster.Node) {
 	n.expect(fmt.Sprintf("%s within %v", claim, healLimit), n.within(healLimit, func() error {
-		layout, err := n.store.Layout(n.ctx)
-		if err != nil {
+		if _, err := n.layout(); err != nil {
 			return err
 		}
-		n.router.SetLayout(layout)
 		s := n.ask(down...)
 		for node, status := range s.Status {
 			if planned := len(s.Layout.ShardsOf(node)); len(status.Copies) != planned {
@@ -91,7 +93,7 @@ func (n *nemesis) regroup() {
 		size /= 2
 	}
 	n.setPolicy(func(p *placement.Policy) {
-		p.Followers = size - shard.FullSet
+		p.Followers, p.Rate = size-shard.FullSet, placement.DefaultRate*int64(1+n.recorder.Now()/rateStep)
 	})
 }
 
@@ -107,36 +109,57 @@ func (n *nemesis) grow() {
 	n.awaitGroups()
 }
 
-// interruptedMove kills the planner and a member of a moving shard, at any stage.
-func (n *nemesis) interruptedMove() {
-	defer n.begin("move shards, and kill the planner and a node meanwhile")()
+// startMove regroups the cluster slowly, and aims at a shard at any stage of its move.
+func (n *nemesis) startMove() bool {
 	n.setPolicy(func(p *placement.Policy) { p.Moves = 1 })
 	n.regroup()
 	var moving shard.ID
 	began := n.expect("a shard starts to move", n.within(healLimit, func() error {
-		layout, err := n.store.Layout(n.ctx)
+		layout, err := n.layout()
 		if err != nil {
 			return err
 		}
 		i := slices.IndexFunc(layout.Homes, func(h placement.Home) bool { return h.Move.Stage != "" })
-		if n.router.SetLayout(layout); i < 0 {
+		if i < 0 {
 			return errors.New("none moves")
 		}
 		moving = shard.ID(i)
 		return nil
 	}))
-	if !began {
+	n.hold(0, 2500*time.Millisecond)
+	return began && n.expect("a moving shard has three members", n.within(failoverLimit, func() error {
+		config := survey.Shard(n.ctx, n.router, moving).Config(moving)
+		if n.aim(config); len(n.members) < shard.FullSet {
+			return fmt.Errorf("the members are %v", config.Members)
+		}
+		return nil
+	}))
+}
+
+// interruptedMove kills the planner and a member of a moving shard.
+func (n *nemesis) interruptedMove() {
+	defer n.begin("move shards, and kill the planner and a node meanwhile")()
+	if !n.startMove() {
 		return
 	}
-	n.hold(0, 2500*time.Millisecond)
-	members := survey.Shard(n.ctx, n.router, moving).Config(moving).Members
-	victims := slices.Clone(n.cluster.Controls)
-	if len(members) > 0 {
-		victims = append(victims, n.cluster.Node(members[n.IntN(len(members))].Node).Process)
-	}
+	victims := append(slices.Clone(n.cluster.Controls), n.members[n.IntN(len(n.members))].Process)
 	killTogether(victims...)
 	n.hold(0, time.Second)
 	n.restart(victims...)
+	n.awaitGroups()
+}
+
+// faultyMove aims one of the single faults at a moving shard, or loses the control store.
+func (n *nemesis) faultyMove() {
+	defer n.begin("move shards")()
+	if !n.startMove() {
+		return
+	}
+	if n.IntN(4) == 0 {
+		n.controlLoss()
+	} else {
+		single[n.IntN(len(single))].play(n)
+	}
 	n.awaitGroups()
 }
 
