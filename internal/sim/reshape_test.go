@@ -65,7 +65,7 @@ func TestSlowMoveKeepsItsPaceAndSlowsNoWrite(t *testing.T) {
 	p := c.newPlanner()
 	spares := c.layout.Holders(0)[:6]
 	p.order(func(l *placement.Layout) error { return l.Retire(placement.Drained, spares...) })
-	load := c.newLoad(2*time.Millisecond, 1000)
+	load := c.newLoad(5*time.Millisecond, 2500) // Few enough entries to be replayed.
 	c.advance(15 * time.Second)
 	load.gap = 0
 	written, began := c.committedBytes, c.now
@@ -88,12 +88,27 @@ func TestSlowMoveKeepsItsPaceAndSlowsNoWrite(t *testing.T) {
 	}
 }
 
+func TestLongLogMovesAsOneSnapshotForEachNode(t *testing.T) {
+	t.Parallel()
+	c := calmCluster(t, shape{nodes: 7, shards: 1, fanout: 2})
+	p, spares := c.newPlanner(), c.layout.Holders(0)[:4]
+	p.order(func(l *placement.Layout) error { return l.Retire(placement.Drained, spares...) })
+	c.newLoad(time.Millisecond, 10)
+	c.advance(10 * time.Second)
+	p.order(func(l *placement.Layout) error { return l.Restore(spares...) })
+	c.advance(time.Second)
+	done := c.await(time.Minute, lookEvery, func() bool { return len(c.layout.Newcomers) == 0 })
+	if installed := c.summary(0).Events[replica.Installed]; !done || installed != len(spares) {
+		t.Errorf("%d snapshots were installed: %s", installed, p.undone())
+	}
+}
+
 func TestNewcomersEachKeepThePaceAndStopForAPause(t *testing.T) {
 	t.Parallel()
 	c := calmCluster(t, shape{nodes: 8, shards: 4})
 	p, spares := c.newPlanner(), c.layout.Holders(0)[1:5]
 	p.order(func(l *placement.Layout) error { return l.Retire(placement.Drained, spares...) })
-	load := c.newLoad(2*time.Millisecond, 1000)
+	load := c.newLoad(5*time.Millisecond, 2500) // Few enough entries to be replayed.
 	c.advance(15 * time.Second)
 	load.gap = 0
 	pause := func(paused bool) {

@@ -33,6 +33,9 @@ func (b *Branch) Review() {
 	if b.reviewRebuild() || len(b.candidates) == 0 || b.parent == nil && !b.hasRoom(0) {
 		return
 	}
+	if b.seed() {
+		return
+	}
 	if b.ticket == 0 {
 		b.attach(b.candidates[0], false)
 	}

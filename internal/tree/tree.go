@@ -159,6 +159,10 @@ func (b *Branch) Describe(status *wire.CopyStatus) {
 	case b.copy.Fetching():
 		status.Problem = "it is installing a snapshot from " + string(b.rebuild.donor)
 	case status.Problem != "" || status.Serving || b.copy.IsMember():
+	case b.halted():
+		status.Problem = `it is new, and waits for "cascade rebalance resume"`
+	case b.ticket == 0 && b.host.Layout.Arriving(b.copy.ID, b.host.Self.Node):
+		status.Problem = "it is new, and waits for its parent to have the shard"
 	case b.parent == nil:
 		status.Problem = "no parent will feed it"
 	case b.pace != wire.Streaming:

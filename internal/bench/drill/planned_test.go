@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,12 +19,16 @@ import (
 
 const plannedCalm = 15 * time.Second
 
+var moveRate = flag.Int64("drill.rate", placement.DefaultRate>>20, "the MiB a second at which BenchmarkDoubling copies")
+
 // BenchmarkDoubling starts as many nodes again, and measures until half of the shards have moved.
 func BenchmarkDoubling(b *testing.B) {
 	measurePlanned(b, true, func(b *testing.B, c *devcluster.Cluster, cluster shard.ClusterID) {
 		store, err := control.Dial(control.Options{Endpoints: c.ControlAddrs, Cluster: cluster})
 		must(b, err)
 		defer store.Close()
+		_, err = store.Order(b.Context(), func(l *placement.Layout) error { l.Policy.Rate = *moveRate << 20; return nil })
+		must(b, err)
 		must(b, c.Grow())
 		for {
 			must(b, clock.Sleep(b.Context(), 200*time.Millisecond))
