@@ -64,6 +64,9 @@ func (s *snapshots) donate(conn net.Conn, to shard.NodeID) {
 	if to == link.Clients {
 		donor = s.backups
 	}
+	// A quiet node has one processor, and commits and reads would wait for each chunk.
+	s.node.Threads.Busy(true)
+	defer s.node.Threads.Busy(false)
 	if err := donor.Serve(s.ctx, conn); err != nil {
 		s.node.Logger.Debug("a snapshot was not delivered", "to", to, "error", err)
 	}
@@ -104,6 +107,8 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 	if s.node.layout.Load().Halted(id, s.node.ID) {
 		return errHalted
 	}
+	s.node.Threads.Busy(true)
+	defer s.node.Threads.Busy(false)
 	dial := func(ctx context.Context) (net.Conn, error) { return s.node.mesh.DialStream(ctx, donor) }
 	received := func(bytes int) {
 		s.node.snapshotBytes.Add(uint64(bytes))
