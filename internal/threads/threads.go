@@ -80,10 +80,12 @@ func (g *Governor) observe(cores float64) {
 
 // Busy reports that a long job has begun, or with false that it has ended.
 // Requests would otherwise wait behind it for the scheduler's 10 ms time slice.
+// The job's own goroutine makes both calls.
 func (g *Governor) Busy(begun bool) {
 	if g == nil {
 		return
 	}
+	giveWay(begun)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if begun {
