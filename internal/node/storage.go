@@ -64,7 +64,7 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 	began := time.Now()
 	n.state, err = state.Open(state.Options{
 		FS: fs, Dir: n.folder.StateDir(), Memory: memoryOf(n.Options).state(), BeforeRepair: beforeRepair, Failed: n.fail,
-		Busy: n.Threads.Busy, VerifyBytes: verifyBytes,
+		Busy: n.Threads.Busy, Waiting: n.Threads.Waiting, VerifyBytes: verifyBytes,
 	})
 	if err != nil {
 		return 0, err

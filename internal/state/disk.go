@@ -67,7 +67,7 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 	d := &disk{fs: opts.FS, dir: opts.Dir, lock: lock, wedged: make(chan struct{}), holders: map[io.Closer]struct{}{}}
 	d.compactAt, d.verifyBytes = drawCompactAt(), cmp.Or(opts.VerifyBytes, DefaultVerifyBytes)
 	d.opts = &pebble.Options{
-		FS:                    pacedFS{dirGuardFS{quickFS{d.fs, &d.coldUntil}, d}, d},
+		FS:                    &pacedFS{dirGuardFS{quickFS{d.fs, &d.coldUntil}, d}, d, opts.Waiting},
 		Lock:                  lock,
 		DisableWAL:            true,
 		FormatMajorVersion:    pebbleFormat,

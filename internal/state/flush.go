@@ -10,7 +10,7 @@ import (
 )
 
 // rowsPerSlice is how many rows a flush handles before it lets readers run.
-const rowsPerSlice = 1024
+const rowsPerSlice = 256
 
 // frozenShard is one shard's part of a flush.
 type frozenShard struct {

@@ -32,7 +32,15 @@ func (d *disk) hurried() bool { return d.depth.Load() > d.compactAt+hurryAfter |
 // nodes which share a machine or a disk do not take it from each other's readers.
 type pacedFS struct {
 	vfs.FS
-	disk *disk
+	disk    *disk
+	waiting func(begun bool)
+}
+
+// Remove is called after a compaction has ended, for each file that it replaced.
+func (fs pacedFS) Remove(name string) error {
+	fs.waiting(true)
+	defer fs.waiting(false)
+	return fs.FS.Remove(name)
 }
 
 func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

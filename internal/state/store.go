@@ -63,6 +63,8 @@ type Options struct {
 	Failed func(error)
 	// Busy is told when a flush or a compaction begins, and with false when it ends.
 	Busy func(begun bool)
+	// Waiting is told likewise of other waits for the disk that can be long.
+	Waiting func(begun bool)
 }
 
 func (o *Options) eighths(n int64) int64 { return o.Memory / 8 * n }
@@ -140,6 +142,9 @@ func Open(opts Options) (*Store, error) {
 	}
 	if opts.Busy == nil {
 		opts.Busy = func(bool) {}
+	}
+	if opts.Waiting == nil {
+		opts.Waiting = func(bool) {}
 	}
 	if opts.FS == nil {
 		opts.FS = vfs.Default

@@ -1,4 +1,5 @@
-// Package threads keeps GOMAXPROCS as low as a node's load allows.
+// Package threads keeps GOMAXPROCS as low as a node's load allows, and keeps its
+// requests from waiting behind its background work.
 //
 // A follower mostly sleeps, and wakes a thousand times a second for a few
 // microseconds of work. With a processor to spare, Go's scheduler wakes a second
@@ -43,6 +44,7 @@ type Governor struct {
 // Govern starts a Governor that works until ctx ends. It returns nil if the
 // GOMAXPROCS variable has fixed the number.
 func Govern(ctx context.Context) *Governor {
+	shortenSlices()
 	if os.Getenv("GOMAXPROCS") != "" {
 		return nil
 	}
@@ -80,12 +82,10 @@ func (g *Governor) observe(cores float64) {
 
 // Busy reports that a long job has begun, or with false that it has ended.
 // Requests would otherwise wait behind it for the scheduler's 10 ms time slice.
-// The job's own goroutine makes both calls.
 func (g *Governor) Busy(begun bool) {
 	if g == nil {
 		return
 	}
-	giveWay(begun)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if begun {

@@ -2,4 +2,4 @@
 
 package threads
 
-func giveWay(bool) {}
+func shortenSlices() {}
