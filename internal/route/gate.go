@@ -15,6 +15,9 @@ const (
 	// A standing queue is cut to what is answered in keptQueue, or to leastOpen.
 	keptQueue = 500 * time.Millisecond
 	leastOpen = 64
+	// It may also hold usualQueue of the load that was answered before it formed. So a
+	// disk that stalls for less than that costs an ordinary load no request.
+	usualQueue = time.Second
 	// limitLife is how long a limit outlasts the queue that set it.
 	limitLife = 3 * time.Second
 	// From crowdedCalls on, a shard gets only its even share of maxCalls.
@@ -33,7 +36,8 @@ type gate struct {
 	// Guarded by Router.mu.
 	windowEndsAt shard.Instant
 	answers      int32
-	quick        bool // Some answer in this window did not queue.
+	usual        int32 // Answers in usualQueue, in the busiest recent window with no queue or limit.
+	quick        bool  // Some answer in this window did not queue.
 }
 
 // gates are one shard's.
@@ -105,16 +109,17 @@ func (g *gate) limited(now shard.Instant) bool { return int64(now) < g.limitEnds
 func (g *gate) answered(delay time.Duration, now shard.Instant) {
 	if now >= g.windowEndsAt {
 		limit := g.limit.Load()
+		// A crowded node answers in bursts, so a window may have run long.
+		lasted := gateWindow + now.Sub(g.windowEndsAt)
+		answeredIn := func(d time.Duration) int32 { return int32(time.Duration(g.answers) * d / lasted) }
 		switch {
 		case !g.quick && g.answers > 0:
-			// A crowded node answers in bursts, so a window may have run long.
-			lasted := gateWindow + now.Sub(g.windowEndsAt)
-			limit = max(leastOpen, int32(time.Duration(g.answers)*keptQueue/lasted))
+			limit = max(leastOpen, answeredIn(keptQueue), g.usual)
 			g.limitEndsAt.Store(int64(now.Add(limitLife)))
 		case limit < maxCalls && g.limited(now):
 			limit *= 2
 		default:
-			limit = 0
+			limit, g.usual = 0, max(answeredIn(usualQueue), g.usual-g.usual/8)
 		}
 		g.limit.Store(limit)
 		g.windowEndsAt, g.answers, g.quick = now.Add(gateWindow), 0, false

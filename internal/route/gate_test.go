@@ -25,6 +25,11 @@ func TestGateClosesOnlyOnAStandingQueue(t *testing.T) {
 		t.Error("it sheds although some answers are quick")
 	}
 	run(3, slow)
+	if limit := g.limit.Load(); r.shed(g) == nil || limit != perWindow*int32(usualQueue/gateWindow) {
+		t.Errorf("a standing queue under the usual load has the limit %d", limit)
+	}
+	g.usual = 0 // As if the load had come out of nothing.
+	run(1, slow)
 	if limit := g.limit.Load(); r.shed(g) == nil || limit != perWindow*int32(keptQueue/gateWindow) {
 		t.Errorf("a standing queue has the limit %d", limit)
 	}
@@ -42,6 +47,25 @@ func TestGateClosesOnlyOnAStandingQueue(t *testing.T) {
 	now = now.Add(time.Second)
 	if run(1, slow); g.limit.Load() != 0 {
 		t.Error("the late answers after an outage set a limit")
+	}
+}
+
+func TestStallShedsNoneOfTheUsualLoad(t *testing.T) {
+	const every, stall = 5 * time.Millisecond, 700 * time.Millisecond
+	r := &Router{gates: make([]gates, 1)}
+	g, now := &r.gates[0].writes, r.now()
+	for range time.Second / every {
+		now = now.Add(every)
+		g.answered(0, now)
+	}
+	for range 4 {
+		g.open.Store(int32(stall / every))
+		if now = now.Add(stall); r.shed(g) != nil {
+			t.Fatalf("%d calls wait, and the limit is %d", g.open.Load(), g.limit.Load())
+		}
+		for range g.open.Load() {
+			g.answered(stall, now)
+		}
 	}
 }
 
