@@ -96,12 +96,15 @@ func TestFloodThroughRESP(t *testing.T) {
 // replies counts what RESP connections got.
 type replies struct {
 	answered, shed atomic.Uint64
-	taken, cpu     time.Duration // The CPU is that of all nodes.
+	taken, cpu     time.Duration // The CPU is that of all nodes, or zero if it was not measured.
 }
 
 func (c *replies) String() string {
-	each := c.cpu / time.Duration(max(1, c.answered.Load()))
-	return fmt.Sprintf("%.0f/s answered, at %v of CPU each, and %.0f/s shed", c.perSecond(&c.answered), each, c.perSecond(&c.shed))
+	text := fmt.Sprintf("%.0f/s answered and %.0f/s shed", c.perSecond(&c.answered), c.perSecond(&c.shed))
+	if c.cpu > 0 {
+		text += fmt.Sprintf(", %v of CPU an answer", c.cpu/time.Duration(max(1, c.answered.Load())))
+	}
+	return text
 }
 
 func (c *replies) perSecond(count *atomic.Uint64) float64 {
