@@ -52,18 +52,57 @@ disk. One run each. Figures are p99 in ms, before and during the moves.
 | Paced at 16 MiB/s | memory | 1.18, 1.30 | 3.83, 5.49 | 79 |
 | Arriving copies are not counted as lagging | real | 1.22, 1.41 | 4.25, 7.21 | 0 |
 
-[The docs](../docs/resizing.md#measured) have the later runs. At 8 MiB/s write p99 rose by 41, 64 and 64%, and at 4 MiB/s by 35 and
-38%, so that is the default. Why writes feel it more than reads was not established; all nodes shared one disk.
+With log replay, at 8 MiB/s write p99 rose by 41, 64 and 64%, and at 4 MiB/s by 35 and
+38%, so that was the default for a time. Why writes feel it more than reads was not established; all nodes shared one disk.
 
 From 9 nodes, the first build gave 1.16, 1.25 and 4.44, 7.56, and the fourth 1.14, 1.22 and 6.62, 6.30.
 
 Asking every second cut the slowest read from 246 to 63 ms: before, all of a shard's readers were refused at once. The 79
 failures were a surprise. Paced copies lag on purpose, they were most of the shard's followers, and so the primary shed writes.
 
+## Snapshots instead of replay
+
+`verify --scenario interrupted-move`, with `cascade bench` writing a million keys and then 4,200 a second beside it, missed its
+minute. New copies replayed the whole log, a parent's children shared one rate, and each entry was charged 512 bytes more.
+
+| Build | That scenario | Doubling 21 nodes takes |
+|---|---|---|
+| Replay, with 4 MiB/s shared by the children | Missed, while shards were copying | 122 s |
+| Each child has the rate, and newcomers are paced (bb72452) | Missed, while newcomers were copying | |
+| Snapshots (3096c56), at 8 MiB/s | Missed likewise | 68 s |
+| The same at 16 MiB/s | Passed; its slowest round took 46 s | 53 and 54 s |
+
+One run of the scenario each, on a busy machine. So the limit is a matter of bytes over rate, and 4 MiB/s would have given a
+node six hours for a group's 86 GB. The default is now 16 MiB/s.
+
+Write p99 during those two doublings was 54 and 16 ms. A quiet node runs on one processor, and the donor is a secondary, so commits
+could wait behind the chunks that it read. With a processor for each snapshot (3ce3fe5) it was 8.7 ms. Other work on those
+cores varied, so this does not isolate the cause. [The docs](../docs/resizing.md#measured) have the later runs.
+
+## A change feed that is behind a move
+
+A new copy's log began at its snapshot, so a `Watch` from before that got `TRIMMED` once the old nodes had freed theirs.
+
+| Option | Verdict |
+|---|---|
+| Switch only when the feeds in progress have passed the snapshot | Nodes do not know of a reader that is between two requests, or stopped at a checkpoint. |
+| Old nodes keep their copies for a while | Delays every drain, and the time is a guess. |
+| **Send the donor's log after the snapshot** | Chosen, and the only one built. It is appended and never applied, and T7 already keeps a log that passes through the state. It adds at most a log's 256 MiB to all of a group's shards. |
+
+If that transfer fails, the copy goes on without it.
+
+## Size and load, on real processes
+
+Six nodes and eight shards, left alone. With 600 MB in one shard, or with 60,000 reads/s on one key, two groups went from
+four shards each to three and five, once the planner had watched for its ten minutes. With two sync sets in one group nothing
+used to move. Now a shard changed its primary a minute after that.
+
 ## Wrong guesses
 
 - That a paced node may fetch four snapshots at once. It held all of its donor's places, so siblings were served one after
   another. One at a time, four shards of 56 MB reached six nodes in 58 s instead of 115.
+- That a node which refuses a backup's read has failed. After a move all the old holders refuse that shard, and a backup then
+  ranked them all alike for their other shards, members too.
 - That a weighted mean over 10 minutes is calm enough. On real machines it moved a shard after a hot spell of 20 s, five
   after a change of planner, and about ten while a region was cut off. Samples are now capped, a new planner moves only
   toward fewer shards, and nothing starts while a tenth of the nodes are silent.

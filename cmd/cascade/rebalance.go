@@ -37,7 +37,7 @@ command changes its policy, and waits until nothing is left to move.` + interrup
 	planner, f := newPlannerFlags(cmd), cmd.Flags()
 	f.IntVar(&given.Followers, "followers", 0, "followers of each shard, beside its 3 members")
 	f.IntVar(&given.Moves, "moves", 0, fmt.Sprintf("shards that one group gives or takes at a time (at first %d)", placement.DefaultMoves))
-	f.Var((*byteSize)(&given.Rate), "rate", fmt.Sprintf("bytes a second at which a node copies the shards that move to it (at first %dMiB)", placement.DefaultRate>>20))
+	f.Var((*byteSize)(&given.Rate), "rate", fmt.Sprintf("bytes a second at which a node builds new copies (at first %dMiB)", placement.DefaultRate>>20))
 	f.DurationVar(&given.ReplaceAfter, "replace-after", 0, fmt.Sprintf("how long a node may be silent before it is replaced (at first %v)", placement.DefaultReplaceAfter))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return planner.order(cmd, func(l *placement.Layout) error {
