@@ -16,26 +16,38 @@ func (l *Layout) Halted(id shard.ID, node shard.NodeID) bool {
 }
 
 // reviewNewcomers ends the pacing of those that have caught up, and of those that a
-// group needs now, because its other nodes could not fill a sync set.
+// group needs now.
 func (l *Layout) reviewNewcomers(facts Facts) {
 	if len(l.Newcomers) == 0 {
 		return
 	}
 	for i, g := range l.Groups {
 		var newcomers []shard.NodeID
-		var others []Node
+		var others, absent []Node
 		for _, id := range g.Nodes {
 			if n, _ := l.Node(id); l.Newcomers[id] {
 				newcomers = append(newcomers, id)
 			} else if facts.Silence(id) < absentAfter {
 				others = append(others, n)
+			} else {
+				absent = append(absent, n)
 			}
 		}
 		for _, node := range newcomers {
 			lacks := func(id shard.ID) bool { return l.Homes[id].Group == i && !facts.Serves(node, id) }
-			if countHosts(others) < shard.FullSet || !slices.ContainsFunc(l.shardsIn(i), lacks) {
+			if l.needs(node, others, absent) || !slices.ContainsFunc(l.shardsIn(i), lacks) {
 				delete(l.Newcomers, node)
 			}
 		}
 	}
+}
+
+// needs reports that without a newcomer, the nodes that answer cannot fill a sync set,
+// or only within one region where they used to have two.
+func (l *Layout) needs(newcomer shard.NodeID, others, absent []Node) bool {
+	if countHosts(others) < shard.FullSet {
+		return true
+	}
+	elsewhere := func(n Node) bool { return n.Region != others[0].Region }
+	return !l.LocalSync && l.RegionOf(newcomer) != others[0].Region && !slices.ContainsFunc(others, elsewhere) && slices.ContainsFunc(absent, elsewhere)
 }
