@@ -78,8 +78,9 @@ func TestFloodThroughRESP(t *testing.T) {
 	for _, m := range []mix{{1, "ALL"}, {0, "ALL"}, {0.1, "ALL"}, {1, "SHARD"}, {0.1, "SHARD"}} {
 		peak, text := r.watchMemory(r.Nodes...), m.commands()
 		// The peak is the best of these. An ordered pipeline gains from connections, and not from depth.
+		// Each lasts as long as the flood, or it could end before it has paid for its compactions.
 		for _, size := range [][2]int{{32, 256}, {256, 32}} {
-			t.Logf("%+v: %d connections %v", m, size[0], r.pipeline(primary, size[0], size[1], m.order, text, *floodFor/4))
+			t.Logf("%+v: %d connections %v", m, size[0], r.pipeline(primary, size[0], size[1], m.order, text, *floodFor))
 		}
 		flood := r.pipeline(primary, 1000, 256, m.order, text, *floodFor)
 		most, f := peak(), load.lap()
