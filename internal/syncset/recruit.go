@@ -49,6 +49,9 @@ func (p *primary) recruit(members []shard.Member) {
 	}
 	if !slices.Equal(members, p.search.members) {
 		p.search = p.newSearch(members)
+		for _, option := range p.search.inReach(p.host.Now) {
+			p.openLanes(option)
+		}
 	}
 	best := p.choose(p.search.inReach(p.host.Now))
 	if chosen := p.chosen(); chosen != nil {

@@ -25,8 +25,15 @@ func (s *Set) scout() {
 		}
 	}
 	if best != nil && best != s.scouting.warmed {
-		// The answer takes the Live lane too, so this opens it both ways.
 		s.scouting.warmed = best
-		best.Send(wire.Live, s.copy.ID, &wire.Probe{Known: s.copy.Config().Epoch})
+		s.openLanes(best)
+	}
+}
+
+// openLanes makes a node in another region ready for entries. Each direction takes three
+// round trips to dial, and the answer to a probe takes the Live lane too.
+func (s *Set) openLanes(to *peer.Peer) {
+	if layout := s.host.Layout; layout.RegionOf(to.ID) != layout.RegionOf(s.host.Self.Node) {
+		to.Send(wire.Live, s.copy.ID, &wire.Probe{Known: s.copy.Config().Epoch})
 	}
 }

@@ -79,7 +79,9 @@ func (s *Set) reviewPrimary() {
 		return
 	}
 	if s.cause = reason; doubt.since == 0 {
-		doubt.since = now
+		if doubt.since = now; witness != nil {
+			s.openLanes(witness)
+		}
 	}
 	members := []shard.Member{s.host.Self, config.Primary()}
 	if witness != nil {
