@@ -16,7 +16,7 @@ Each cell is p50 / p99 / p99.9 in ms beyond the one-way delay. Delay and loss ar
 0.1%, 30 s at 1%. A 90 s run holds only a handful of double losses, so its p99.9 is rough. The last column
 ran later on a quieter machine, which is worth up to 5 ms in the tails (compare the 0% rows).
 
-    go test ./internal/link -run '^$' -bench 'LongLink/5000B/215ms/0.1pct' -benchtime 90x
+    go test ./internal/link -run '^$' -bench 'LongLink/5000B/250Hz/215ms/0.1pct' -benchtime 90x
 
 | Frames | RTT ms | Loss | 1x1 | 8x1 | 4x2 | 8x2 | 4x3 | 6x3, large frames twice |
 |---|---|---|---|---|---|---|---|---|
@@ -56,6 +56,30 @@ ran later on a quieter machine, which is worth up to 5 ms in the tails (compare 
 
 The price is twice the bytes on long links, 18 connections a Live lane, and three writes a small frame.
 A secondary 215 ms away that gets 4,000 frames a second still misses the write target (p99 28 ms).
+
+## Clients in another region
+
+Far writers' p99 was 133 ms beyond their round trips, at any load. Their one connection had no copies, and the client's end never restarted BBR.
+
+| Option | Outcome |
+|---|---|
+| Several connections, with no copies and no order | By arithmetic 1% of writes are still late with 32 of them, and answers no longer share frames. Not built. |
+| The client repeats a slow write on another connection | It hears nothing for a round trip, by when the stall is over. Not built. |
+| A lane's sessions, one each way, as a byte stream under the client's connection | Chosen (0e84883). Nothing above the link changed. p99 fell to 8 or 9 ms, as for near writers. |
+
+Only a busy connection becomes a bundle, or 3,000 forwarding nodes would each open eight to every far primary. The restart of BBR was not measured apart.
+
+## Copies that cost no packets
+
+Bundles doubled far clients' packets, from 5,900 a second a group to 12,500, and all of them on the primary's machine. So in a dense stream a frame now takes
+one connection, and its copy rides with the next frame on another. That brought them back to 6,900. A frame whose packet is held up is late by one gap,
+and the chance that two neighbours are stalled is lower than for a stripe, since each connection carries half as many packets. Large frames are
+still copied at once: on an ordinary MTU they would save no packets. One run each, on a busy machine, with 300 B at 500/s and 0.1% emulated loss:
+
+| Shape, round trip | Copies at once: p99, p99.9 in ms | Riding |
+|---|---|---|
+| 4x2, 215 ms | 6.3, 23 | 5.9, 34 |
+| 6x3, 62 ms | 7.9, 19 | 5.3, 13 |
 
 ## Not measured
 

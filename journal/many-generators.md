@@ -16,8 +16,8 @@ These were weighed by reasoning. Only the first was built.
 | Shared keys, with acknowledgements sent between generators | All, late | 200,000 more messages a second to each of five regions |
 
 Far writers turned out to matter. At 0.1% loss their p99 is 150 to 180 ms beyond their round trips, against 6 to 25 ms for near ones. Links between
-nodes [hide a loss with copies](long-links.md), and a client's one connection does not, so a lost packet holds every write behind it for a round
-trip. That is the likely cause; no run without loss was made. The report gives both figures, and judges by the worse.
+nodes [hide a loss with copies](long-links.md), and a client's one connection did not, so a lost packet held every write behind it for a round
+trip. [Bundles](long-links.md#clients-in-another-region) later fixed that. The report gives both figures, and judges by the worse.
 
 ## Smaller choices
 

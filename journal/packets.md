@@ -48,10 +48,61 @@ second or more, so followers lost and gained whole clients all the time. A hedge
 So the typical generator gained, and the totals hardly did: they are set by the few worst machines, and one generator accounts for three quarters of the
 second run's shortfall. About 25 other commits lie between the runs. Only 48 was tried.
 
+## Packets by kind
+
+Four groups at their peak, on 84 cores. The counts are TCP's own for each connection between two machines, in thousands a second a group: data, and then
+bare acknowledgements. Proofs share the feed's frames.
+
+| Kind | Before (7b1a0fe) | After (b532aed) | What changed |
+|---|---|---|---|
+| Clients in the region, nearly all reads | 40.1, 1.7 | 41.4, 2.0 | |
+| Clients in other regions, nearly all writes | 4.6, 1.4 | 5.2, 1.6 | [Copies that ride](long-links.md#copies-that-cost-no-packets) |
+| The feed and the sync set, in a region | 9.9, 8.4 | 5.2, 2.6 | Fewer notices; `TCP_QUICKACK` off |
+| The same between regions, with copies | 4.8, 4.6 | 1.9, 1.9 | Fewer notices; copies that ride |
+| Pings and other quiet lanes | 0.8, 0.8 | 0.8, 0.8 | |
+| The control store | 0.1, 0.1 | 0.1, 0.1 | |
+
+I had put the traffic between nodes at over half, and suspected the pings. It was 38%, and nearly half of that was acknowledgements: a lane carries
+nothing back, so Linux acknowledged every frame. With the delay turned on it acknowledges every second one.
+
+**Fewer notices.** Each commit that a secondary hears of sends a frame down all 60 edges. The wait could go at the secondaries or at the primary. A secondary
+does not know its round trip to its children, and the far one pings nobody near. The primary knows its trip to the near secondary, and its wait also
+removes the notices' own frames. So it tells of commits every 16 such trips, with a batch, up to 8 ms apart. Under 6 ms it does not wait at all (3253f16).
+Servers' busy cores fell from 7.9 to 7.0 a group, and median lag rose from 1.5 to 6 ms. Lag's limit is on p99, which stalls set.
+
+**A gap of 2 ms between read frames** was tried once more with the cores that this freed. It took 81,000 packets and 7.7 cores, where 3 ms took 64,000
+and 7.0. Read p99 was 17 ms against 25 at the peak, and 5.3 against 5.0 to 5.4 at a quarter of it. Neither meets 5 ms, so the gap stays.
+
+## A wrong guess: the stalls were a lack of CPU
+
+With servers 35 to 70% busy, reads and writes still stalled for hundreds of milliseconds, and members were evicted as silent. A probe on each machine timed
+its own wake-ups, its fsyncs, and ICMP pings to two others. Only the pings stalled, for 0.2 to 1.1 s, a pair of machines at a time, and more often under more
+load. So the evictions are the failure detector at work on a path that really is silent.
+
+Waiting out such a stall would take 1.2 s of patience, and every real failure would pay for it, when the gap after a machine's death is already over its
+2 s. Asking the other secondary first would spare real failures, but needs a new message, and the logs showed several peers losing a machine at once. Neither was built.
+
+## A region's loss: 4.5 s
+
+Four groups repeated it: 2.3 s until the store had a leader and took the takeover, and then 1.9 s to find a joiner. The survivor first waited 0.6 s for the
+nearest other region, which was the lost one, and then dialled four lanes one after another. It now searches while it waits for the store (3253f16).
+The same cut then gave 1.9 s and 1.4 s, and a gap of 3.7 s against 4.5, in one run each.
+
+When a far secondary is paused, the same dials made gaps of 2.2 to 2.4 s. The Live lanes now open together with the first ping (02d13d5). On one machine, with
+emulated delay and no TLS, the member was out after 0.81 to 0.85 s, against 0.87 to 0.96 s, in three runs each. A real dial takes three times the trips.
+
+## The control store's absence, and the layout
+
+With the store down, an idle node took 9.1 ms of CPU a second, against 6.1 ms. Half of that was watches that tried every member each second. They now sleep
+until a member connects (b532aed): 7.5 ms against 6.0. The rest is dials, which stay, since nodes have 2 s to vouch for a store that restarts. Under load on four groups
+the rise was still 13% in one run, and none could be seen in one run before the change, so the gain is not established there.
+
+Of the 3.2 MB that a node kept for a fleet of 3,000, half was a router that most nodes never use, and a fifth the encoded layout. Both are now made on demand
+(e354464). The last 1.0 MB stays. Without it a node could not describe the cluster to a client, or restart and forward while the store is down.
+
 ## Not tried
 
 | Idea | Why it might pay, and why not yet |
 |---|---|
-| Release to the tree every 10 ms where trips are slow | The tree and the other traffic between nodes are now over half of the servers' packets. It would add up to 10 ms of lag. |
 | One connection for all the nodes of a machine | Each of 24 nodes on a machine sends its own frames. Groups would have to share machines, and so failures. |
 | Clients on the servers' machines | It would avoid the network for reads, and so measure less. |
