@@ -106,6 +106,8 @@ used to move. Now a shard changed its primary a minute after that.
 - That a weighted mean over 10 minutes is calm enough. On real machines it moved a shard after a hot spell of 20 s, five
   after a change of planner, and about ten while a region was cut off. Samples are now capped, a new planner moves only
   toward fewer shards, and nothing starts while a tenth of the nodes are silent.
+- That a new planner's first sample is as good as any. One that started during a bulk load kept that skew for minutes, and left two
+  groups at three shards and five (seed 3 of the scenario above). In its first ten minutes a planner now forgets load faster than it learns it.
 - That a group that is short of hosts can always close. If every group is, each waits for another. A model found this, and
   the simulator found its twin: a member from outside the group stayed for ever if the planned one was drained.
 - The simulator's operator accepted a loss while the old primary was only frozen. On waking, that primary confirmed a write

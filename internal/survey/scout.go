@@ -193,9 +193,12 @@ func (s *Scout) weigh(now time.Time) {
 		s.loads, s.firstWeighedAt = rates, now
 	}
 	share := min(1, now.Sub(s.weighedAt).Seconds()/loadMemory.Seconds())
+	// The first sample may have caught a burst, so a young scout forgets load faster.
+	fading := min(1, max(share, 2*now.Sub(s.weighedAt).Seconds()/max(1, now.Sub(s.firstWeighedAt).Seconds())-share))
 	var meanSize, meanLoad float64
 	for id, rate := range rates {
-		s.loads[id] += share * (min(rate, maxSurge*(s.loads[id]+s.meanLoad+notableReads)) - s.loads[id])
+		change := min(rate, maxSurge*(s.loads[id]+s.meanLoad+notableReads)) - s.loads[id]
+		s.loads[id] += share*max(change, 0) + fading*min(change, 0)
 		meanSize, meanLoad = meanSize+s.sizes[id]/shards, meanLoad+s.loads[id]/shards
 	}
 	s.weights, s.weighedAt, s.meanLoad = make([]float64, len(rates)), now, meanLoad

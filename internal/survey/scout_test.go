@@ -35,7 +35,11 @@ func TestOnlyLastingLoadOrSizeGainsWeight(t *testing.T) {
 		}
 		return s.Weights()
 	}
-	serve(time.Minute, 1)
+	serve(time.Second, 100)
+	if weights, _ := serve(20*time.Second, 1); weights[0] > 1.2 {
+		t.Errorf("a burst at the first look left the weight %.2f", weights[0])
+	}
+	serve(40*time.Second, 1)
 	if weights, seasoned := serve(20*time.Second, 100); weights[0] > 1.2 || seasoned {
 		t.Errorf("a hot spell gave the weight %.2f (seasoned: %t)", weights[0], seasoned)
 	}
