@@ -19,7 +19,10 @@ import (
 
 const plannedCalm = 15 * time.Second
 
-var moveRate = flag.Int64("drill.rate", placement.DefaultRate>>20, "the MiB a second at which BenchmarkDoubling copies")
+var (
+	moveRate  = flag.Int64("drill.rate", placement.DefaultRate>>20, "the MiB a second at which BenchmarkDoubling copies")
+	nodeReads = flag.Int("drill.reads", bench.SliceReads/bench.SliceNodes, "the reads a second for each node, during a planned change")
+)
 
 // BenchmarkDoubling starts as many nodes again, and measures until half of the shards have moved.
 func BenchmarkDoubling(b *testing.B) {
@@ -55,7 +58,7 @@ func BenchmarkRollingRestart(b *testing.B) {
 }
 
 // measurePlanned compares a change with the calm before it. The load has the slice's
-// keys and writes, and its reads for each node.
+// keys and writes, and by default its reads for each node.
 func measurePlanned(b *testing.B, spares bool, change func(*testing.B, *devcluster.Cluster, shard.ClusterID)) {
 	for _, nodes := range []int{3, 9, 21, bench.SliceNodes} {
 		b.Run(fmt.Sprint("nodes=", nodes), func(b *testing.B) {
@@ -65,7 +68,7 @@ func measurePlanned(b *testing.B, spares bool, change func(*testing.B, *devclust
 			}
 			opts := bench.Options{
 				Workload: bench.Plain, Seed: rand.Uint64(), Duration: plannedCalm, Warmup: 3 * time.Second, Keys: bench.SliceKeys, ValueBytes: 200,
-				WriteRate: bench.SliceWrites, ReadRate: float64(bench.SliceReads / bench.SliceNodes * nodes),
+				WriteRate: bench.SliceWrites, ReadRate: float64(*nodeReads * nodes),
 			}
 			bench.TuneProcess(opts)
 			c := devclustertest.Start(b, shape)
