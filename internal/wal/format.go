@@ -8,7 +8,7 @@ import (
 )
 
 // Format numbers the layout of the log's files and records.
-const Format = 2
+const Format = 1
 
 // CheckFormat refuses a log that has any file of a newer format, and changes nothing.
 // It leaves every other fault to Open.

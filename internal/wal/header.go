@@ -14,7 +14,7 @@ import (
 
 // Every file begins with one sector:
 //
-//	checksum:4 magic:8 format:4 salt:4 first:8 end:8 synced:8 length:1 cluster shift:8
+//	checksum:4 magic:8 format:4 salt:4 first:8 end:8 synced:8 length:1 cluster
 //
 // Later formats must keep the first three fields, so that this version can tell
 // a newer file from a damaged one.
@@ -34,7 +34,6 @@ type header struct {
 	salt       salt
 	first, end sectorNumber
 	synced     sectorNumber // In the head file: at least this much was durable.
-	shift      sectorNumber // See segment. Format 1 has none, which reads as zero.
 }
 
 func (h *header) encode(dst []byte) []byte {
@@ -45,7 +44,6 @@ func (h *header) encode(dst []byte) []byte {
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(n))
 	}
 	dst = append(append(dst, byte(len(h.cluster))), h.cluster...)
-	dst = binary.LittleEndian.AppendUint64(dst, uint64(h.shift))
 	dst = append(dst, blankSector[len(dst):]...)
 	binary.LittleEndian.PutUint32(dst, crc32.Checksum(dst[4:], castagnoli))
 	return dst
@@ -68,7 +66,6 @@ func readHeader(f vfs.File, cluster shard.ClusterID) (header, error) {
 		end:     sectorNumber(binary.LittleEndian.Uint64(b[28:])),
 		synced:  sectorNumber(binary.LittleEndian.Uint64(b[36:])),
 		cluster: shard.ClusterID(b[45:][:b[44]]),
-		shift:   sectorNumber(binary.LittleEndian.Uint64(b[45+int(b[44]):])),
 	}
 	if h.cluster != cluster {
 		return header{}, fmt.Errorf("%w, %s, and this node is in %s", ErrOtherCluster, h.cluster, cluster)

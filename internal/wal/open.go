@@ -170,8 +170,7 @@ func (r *recovery) openSegment(first sectorNumber) error {
 	}
 	// At least one sector, so that a repair never reuses the file's name.
 	g.end = first + sectorNumber(max(info.Size()/sectorBytes-1, 1))
-	h, err := readHeader(f, s.cluster)
-	switch g.shift = h.shift; {
+	switch h, err := readHeader(f, s.cluster); {
 	case errors.Is(err, errBadHeader):
 		r.damaged("%s: %v", name, err)
 	case err != nil:

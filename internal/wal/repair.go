@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -34,8 +33,7 @@ func (l *Log) repair(r *recovery) error {
 	if _, err := l.flush(); err != nil {
 		return err
 	}
-	dropped, err := l.store.drop(first)
-	return errors.Join(err, l.store.remove(dropped...))
+	return l.store.drop(first)
 }
 
 // salvage returns the shard's furthest run of entries that the hash chain proves

@@ -47,7 +47,7 @@ func (r *recovery) scan() {
 }
 
 func (s *scanner) take(g segment, n sectorNumber, b sector) {
-	if g.unwritten(b, s.store.salt, n) {
+	if b.blank() {
 		s.tail = min(s.tail, n)
 		return
 	}

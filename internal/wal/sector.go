@@ -10,9 +10,8 @@ import (
 //
 //	checksum:4 firstRecord:2 flags:2 payload:504
 //
-// Each is written once, over zeros or over an intact sector of a known lower number.
-// Both count as blank. So after a crash every sector is either intact or blank, and
-// one that is neither proves damage, even at the log's end.
+// Each is written once, over zeros. So after a crash every sector is either
+// intact or blank, and one that is neither proves damage, even at the log's end.
 const (
 	sectorBytes       = 512
 	sectorHeaderBytes = 8

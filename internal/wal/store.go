@@ -33,15 +33,7 @@ const (
 // its full length from the start, so a shorter one was truncated.
 type segment struct {
 	first, end sectorNumber
-	// shift is not zero in a file that was used before. Each of its sectors then had
-	// a number lower by this much.
-	shift sectorNumber
-	file  vfs.File
-}
-
-// unwritten reports whether b is what sector n held when the segment was added.
-func (g segment) unwritten(b sector, salt salt, n sectorNumber) bool {
-	return b.blank() || g.shift != 0 && b.intact(salt, n-g.shift)
+	file       vfs.File
 }
 
 func segmentName(first sectorNumber) string { return fmt.Sprintf("%016x%s", first, segmentSuffix) }
@@ -65,7 +57,6 @@ type store struct {
 
 	growing sync.Mutex    // Held while a segment is added.
 	end     atomic.Uint64 // The sectorNumber at which the next segment begins.
-	spare   segment       // A dropped one whose file is kept, if not zero. Guarded by growing.
 
 	// inUse is held for reading from looking up a place until its bytes are read,
 	// and keeps segments from being removed meanwhile.
@@ -101,10 +92,9 @@ func (s *store) find(n sectorNumber) (segment, bool) {
 	return list[i], true
 }
 
-// reach adds segments until sector n exists. A sync into space that was written
-// before changes no metadata and is faster. A full log has its spare for that. One
-// that is still growing may fill the space with zeros, which writes every byte twice.
-// An unfilled segment is a sparse file.
+// reach adds segments until sector n exists. A sync into space that was filled
+// beforehand changes no metadata and is faster, but filling writes every byte
+// twice. An unfilled segment is a sparse file.
 func (s *store) reach(n sectorNumber, fill bool) error {
 	if n < s.limit() {
 		return nil
@@ -125,24 +115,17 @@ func (s *store) reach(n sectorNumber, fill bool) error {
 // add creates g, and names it in the head before any record can go into it.
 func (s *store) add(g segment, fill bool) error {
 	path := s.path(segmentName(g.first))
-	var err error
-	if old := s.spare; old.end-old.first == g.end-g.first {
-		s.spare, g.shift = segment{}, g.first-old.first
-		err = durable.Reuse(s.fs, s.path(segmentName(old.first)), path, func(f vfs.File) error {
-			if fill { // A write that ends within a page would have to read it first.
-				_ = f.Prefetch(0, g.offset(g.end))
-			}
-			return s.writeHeader(f, g)
-		})
-	} else {
-		err = durable.Create(s.fs, path, func(f vfs.File) error {
-			from := g.end - 1
-			if g.file = f; fill {
-				from = g.first
-			}
-			return errors.Join(s.writeHeader(f, g), g.erase(from, g.end))
-		})
-	}
+	err := durable.Create(s.fs, path, func(f vfs.File) error {
+		h := header{cluster: s.cluster, salt: s.salt, first: g.first, end: g.end}
+		if _, err := f.WriteAt(h.encode(nil), 0); err != nil {
+			return err
+		}
+		g.file = f
+		if fill {
+			return g.erase(g.first, g.end)
+		}
+		return g.erase(g.end-1, g.end)
+	})
 	if err != nil {
 		return err
 	}
@@ -157,12 +140,6 @@ func (s *store) add(g segment, fill bool) error {
 	s.segments = append(slices.Clip(s.segments), g)
 	s.end.Store(uint64(g.end))
 	return nil
-}
-
-func (s *store) writeHeader(f vfs.File, g segment) error {
-	h := header{cluster: s.cluster, salt: s.salt, first: g.first, end: g.end, shift: g.shift}
-	_, err := f.WriteAt(h.encode(nil), 0)
-	return err
 }
 
 // erase blanks sectors. It syncs as it goes, so that the log's own syncs never
@@ -183,46 +160,24 @@ func (g segment) erase(from, to sectorNumber) error {
 	return nil
 }
 
-// drop ends the segments that begin below first, and returns them with their files
-// closed. Nothing may refer to them. Open removes any such file that is left.
-func (s *store) drop(first sectorNumber) (dropped []segment, err error) {
+// drop removes the segments that begin below first. Nothing may refer to them.
+func (s *store) drop(first sectorNumber) error {
 	if err := s.head.updateDurably(func(h *header) { h.first = first }); err != nil {
-		return nil, err
+		return err
 	}
 	s.inUse.Lock()
 	s.mu.Lock()
 	count := sort.Search(len(s.segments), func(i int) bool { return s.segments[i].first >= first })
-	dropped, s.segments = s.segments[:count], s.segments[count:]
+	dropped := s.segments[:count]
+	s.segments = s.segments[count:]
 	s.mu.Unlock()
 	s.inUse.Unlock()
-	for _, g := range dropped {
-		err = errors.Join(err, g.file.Close())
-	}
-	return dropped, err
-}
 
-func (s *store) remove(dropped ...segment) (err error) {
+	var err error
 	for _, g := range dropped {
-		err = errors.Join(err, s.fs.Remove(s.path(segmentName(g.first))))
+		err = errors.Join(err, g.file.Close(), s.fs.Remove(s.path(segmentName(g.first))))
 	}
 	return err
-}
-
-// recycle drops the oldest segment, all of which must have been written and synced.
-// It becomes the spare if it has the usual size and there is none.
-func (s *store) recycle(oldest segment) error {
-	if _, err := s.drop(oldest.end); err != nil {
-		return err
-	}
-	s.growing.Lock()
-	kept := s.spare.end == 0 && oldest.end-oldest.first == s.maxSectors
-	if kept {
-		s.spare = oldest
-	}
-	if s.growing.Unlock(); kept {
-		return nil
-	}
-	return s.remove(oldest)
 }
 
 // read fills dst with the sectors from n on, and checks them.

@@ -100,7 +100,7 @@ func (l *Log) retire(oldest segment) error {
 	if err := l.awaitSync(end); err != nil {
 		return err
 	}
-	return l.store.recycle(oldest)
+	return l.store.drop(oldest.end)
 }
 
 func (l *Log) shardIDs() []shard.ID {

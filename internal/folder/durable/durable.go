@@ -44,22 +44,7 @@ func Create(fs vfs.FS, path string, fill func(vfs.File) error) error {
 	if err != nil {
 		return err
 	}
-	return publish(fs, f, draft, path, fill)
-}
-
-// Reuse is Create on the blocks of the file at old, which a crash may leave changed.
-func Reuse(fs vfs.FS, old, path string, change func(vfs.File) error) error {
-	f, err := fs.OpenReadWrite(old, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return publish(fs, f, old, path, change)
-}
-
-// publish fills, syncs and closes f, and only then gives it its name.
-func publish(fs vfs.FS, f vfs.File, draft, path string, fill func(vfs.File) error) error {
-	err := fill(f)
-	if err == nil {
+	if err = fill(f); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
