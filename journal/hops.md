@@ -68,6 +68,20 @@ every member's disk", this is the largest gain left for the real lag. It was not
 That is 23% fewer bytes for 2% more CPU, with values whose second half is one repeated sentence. But a frame mixes different users' values, so under
 TLS its length would tell a writer how much of a guess matched someone else's data. That is no default for a messaging app.
 
+## Tried: no tree at all
+
+With leaves asleep, a send wakes nobody, so the members might feed all sixty themselves. A throwaway build, three alternating runs of
+`cascade bench --slice --keys 100000 --duration 6s` on 14 vCPUs:
+
+| | Excess lag p50, ms | p99 | Server cores |
+|---|---|---|---|
+| **Two levels, fanout 8** | 0.22, 0.16, 0.17 | 1.10, 0.79, 0.77 | 3.87, 3.67, 3.82 |
+| Each secondary feeds 30 | 0.19, 0.15, 0.15 | 0.87, 0.74, 0.80 | 3.66, 3.70, 3.27 |
+| Each member feeds 20 | 0.09, 0.12, 0.10 | 0.66, 0.94, 0.68 | 3.49, 3.80, 3.64 |
+
+The p99 is within the noise. The last row's median is lower partly because the primary answers later. Every follower would move at a failover, and a region
+of ten nodes, which is what six regions have, gains nothing.
+
 ## Not built
 
 | Option | Why not |

@@ -43,8 +43,19 @@ segment is filled, in the background, only if `Sync` was called since the last w
 slice that is 3 nodes of 63. The price is that a follower which joins a sync set syncs into sparse
 segments until it has used up those that it has.
 
-Recycling old segments would spare members the second write. It was not built or measured: the
-saving would be about 1.3 MB/s a member, and "never written" would no longer be simply zeros.
+## Built and removed: using old segments again
+
+In `4dd9dd7` a full log renames its oldest file for the next segment, and a sector that is intact under its old number counts as blank. A profile had shown
+4% of the slice's CPU in allocating the log's pages, and members would no longer write zeros first. Two clusters at the same moment, with full logs:
+
+| | New files | Old files |
+|---|---|---|
+| The log's share of the CPU of 15 nodes, one profile | 4.5% | 4.3% |
+| 256 writers on three nodes, thousand writes/s | 95, 123, 142 | 93, 123, 142 |
+| Their p99, ms | 16.6, 9.4, 5.0 | 18.1, 9.2, 5.0 |
+
+The allocation did not show in either profile. It had probably been a new VM touching its memory for the first time. I should have taken a second profile before
+I changed a format.
 
 ## Other choices
 

@@ -74,8 +74,20 @@ With a million keys, flushes and compactions decide the tail and the peak. In ei
 after the bulk load took 1.52 and 1.70 cores, and the three before them 1.11 to 1.18. On the Murmur mix, reads that miss the row cache are 16% of a node,
 since each opens every level of the tree of files.
 
-Not tried:
+Later work found that [a sync kept the only processor](background-work.md), which had set the tail and the peak.
 
-- An `epoll` loop of our own. The scheduler's own code is 6%, and a loop would keep some of that.
-- Compacting once and shipping the files, or compacting as soon as a bulk load ends.
-- Separate rings for rows and for pages, so that a page of 3 KB does not push out twenty rows.
+## One reader loop
+
+`internal/link/loops` in `f53dcbf` runs 60 servers that do nothing but answer 1,100 small frames a second each, and a 25 ms tick. Three runs on 14 vCPUs:
+
+| Waiting for a frame | Cores |
+|---|---|
+| **A goroutine for each connection** | 1.46, 1.40, 1.49 |
+| One `epoll` loop, with ordinary system calls | 5.29, 5.11, 5.40 |
+| One `epoll` loop that never tells the scheduler, on a processor of its own | 1.41, 1.48, 1.57 |
+
+I had expected 5% from a loop. The ordinary one is probably slow because the runtime's monitor takes its processor back at every wait. The table also gives the floor: on that machine the whole slice took 3.8 cores,
+and Valkey 4.7. Half of Valkey's leaves 0.9 cores for everything but the frames of reads.
+
+Not tried: separate rings for rows and for pages, so that a page of 3 KB does not push out twenty rows. In a minute of the mix most misses are of pages that the
+node has never read, so more room would not help there.

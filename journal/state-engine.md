@@ -67,7 +67,16 @@ noise. Compression was expected to cost CPU and showed none, so it stays on for 
   every file's checksums are verified instead. Pebble exits on a failed manifest write and panics on a failed folder sync
   in a marker move. Both now park that goroutine and tell the node.
 
-## Not done
+## Compacting once and shipping the files
 
-Compacting once and shipping the files to followers was not built. Compaction and flushing take about equal CPU in a
-profile at Zipf 0.8, so it could save at most a part of the 6 µs, and would send the data down the tree a second time.
+`BenchmarkShip` in `b45afb2` gives one store 270 s of the slice's writes on a million keys and compacts it. It then sends the resulting files over
+loopback to a second store, which ingests them in place of its own. Three runs on two processors:
+
+| | CPU for each copy | More bytes on each edge of the tree |
+|---|---|---|
+| Every copy compacts | 1.13, 1.87, 1.33 s | none |
+| Files are shipped, both ends counted, without TLS | 0.13, 0.18, 0.18 s | 135 MB, or 40% of the stream |
+
+Shipping would save about 0.3 of the slice's 4 to 8 cores. It was not taken further. The bytes grow with the depth of the tree of files, so with 86 GB a node they would be several times the
+stream, on long links too. All copies of a node's shards would have to flush at the same positions, which sets them working at the same moment. And one node's bad file
+would reach sixty copies with good checksums.

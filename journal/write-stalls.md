@@ -27,5 +27,8 @@ cause and not a proven one.
 **The reattaches are separate.** Short runs with no stall count as many, 172 on 19 nodes. They come in the first seconds, and are
 probably children going back to their planned parents after the start.
 
+**After a bulk load the device itself is slow.** Counted every 2 s during a preload of the Murmur slice, the virtual disk took about 1,350 MB/s for
+10 s, and then 420 MB/s for as long as it was kept busy. That looks like a limit with a burst allowance. Stalls of 90 to 240 ms come mostly in the first seconds after a preload.
+
 **Nothing was changed.** A write needs all three disks, and here they are one. Members need a disk that other programs do not flood.
-Recycling segments would save the removals, which were not the cause, and a blank sector would no longer mean "never written".
+[Using old segments again](log.md#built-and-removed-using-old-segments-again) saved the removals, and changed nothing.
