@@ -25,7 +25,7 @@ I had tried two processors all the time, and had rejected them for a tenth more 
 | Other ways | Why not |
 |---|---|
 | Hand the processor over at once, by linking to the runtime's private `entersyscallblock` | It would replace Pebble's file layer, and wake a thread for each sync of a member. Not built. |
-| Followers sync every 512 KiB, so that each sync is short | Worse. At three slices, write p99 was 9.0 to 26 ms in twelve runs, with a median of 17, against 10. The disk's cost is the number of syncs. |
+| Followers sync every 512 KiB, so that each sync is short | Worse. At three slices, write p99 was 9.0 to 26 ms in twelve runs, with a median of 17. The usual median was 10, with 92 and 238 just after the preload. The disk's cost is the number of syncs. |
 
 ## A frame waited for a compaction's time slice
 
@@ -45,7 +45,7 @@ raised lag in the second table.
 | **Every thread asks for 0.3 ms slices** (`eab7e88`) | 2.5, 1.6 | 1.8, 1.6 |
 
 `SCHED_IDLE` was best, and is unsafe: on a full machine that thread starves, and the collector and Pebble's lock wait for it. An ordinary user also cannot undo it.
-The long slice needs a locked thread, and Pebble passes every 4 KiB block to a second goroutine. With it the Murmur slice took 21 cores in one run, and not 15.
+The long slice needs a locked thread, and Pebble passes every 4 KiB block to a second goroutine. With it the Murmur slice took 21 cores in one run, and not 15 to 17.
 Short slices need neither. On a machine that ran nothing else, I could not tell their gain from the differences between its hosts.
 
 ## What did not help
