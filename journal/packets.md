@@ -69,6 +69,7 @@ nothing back, so Linux acknowledged every frame. With the delay turned on it ack
 does not know its round trip to its children, and the far one pings nobody near. The primary knows its trip to the near secondary, and its wait also
 removes the notices' own frames. So it tells of commits every 16 such trips, with a batch, up to 8 ms apart. Under 6 ms it does not wait at all (3253f16).
 Servers' busy cores fell from 7.9 to 7.0 a group, and median lag rose from 1.5 to 6 ms. Lag's limit is on p99, which stalls set.
+It applies only where a secondary is far. With six regions the distance makes lag p99 about 110 ms, but in one region the wait would have multiplied it.
 
 **A gap of 2 ms between read frames** was tried once more with the cores that this freed. It took 81,000 packets and 7.7 cores, where 3 ms took 64,000
 and 7.0. Read p99 was 17 ms against 25 at the peak, and 5.3 against 5.0 to 5.4 at a quarter of it. Neither meets 5 ms, so the gap stays.

@@ -4,19 +4,29 @@ import "testing"
 
 func TestOnAFastNetworkNoNoticeWaits(t *testing.T) {
 	tell(t, `
-		cluster nodes=12
+		cluster nodes=12 regions=2
 		load 500us
-		during 300ms *.lag<2ms
+		during 300ms b.lag<2ms
 	`)
 }
 
-func TestOnASlowNetworkABusyTreeSendsFewerFrames(t *testing.T) {
+func TestInOneRegionNoNoticeWaits(t *testing.T) {
 	tell(t, `
 		cluster nodes=12
 		delay a b,c 1ms
 		advance 61s # The quick trips are forgotten.
 		load 500us
-		during 1s *.lag<13ms
+		during 1s *.lag<3ms
+	`)
+}
+
+func TestOnASlowNetworkABusyTreeSendsFewerFrames(t *testing.T) {
+	tell(t, `
+		cluster nodes=12 regions=2
+		delay a b,c 1ms
+		advance 61s
+		load 500us
+		during 1s b.lag<13ms
 		expect frames<3300
 		kill a # Its last notices never leave.
 		settle
@@ -25,11 +35,11 @@ func TestOnASlowNetworkABusyTreeSendsFewerFrames(t *testing.T) {
 
 func TestOnASlowNetworkALoneWriteIsNoticedAtOnce(t *testing.T) {
 	tell(t, `
-		cluster nodes=12
+		cluster nodes=12 regions=2
 		delay a b,c 1ms
 		advance 61s
 		load 5ms
-		during 1s *.lag<3ms
+		during 1s b.lag<3ms
 	`)
 }
 

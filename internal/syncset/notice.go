@@ -17,7 +17,8 @@ const (
 // notices paces how often a busy primary tells its secondaries of commits. Each notice
 // sends a frame down every edge of the tree. Within a region a trip is mostly CPU, so
 // where trips are slow, frames are dear: notices then wait, and leave with a batch.
-// The writes are answered no later.
+// The writes are answered no later. That is only for sync sets that span regions, where
+// distance is most of the lag. In one region the wait would be nearly all of it.
 type notices struct {
 	trip   time.Duration // The shortest to a secondary in this region, so far in this tick.
 	gap    time.Duration // Zero if notices never wait.

@@ -136,9 +136,11 @@ func (p *primary) tick() {
 	}
 	p.expireKeys()
 	p.measureDelays()
-	for _, o := range p.others {
-		if o.standing == listed && o.near {
-			p.node.notices.observe(o.peer.RoundTrip())
+	if slices.ContainsFunc(p.others, func(o *other) bool { return o.standing == listed && !o.near }) {
+		for _, o := range p.others {
+			if o.standing == listed && o.near {
+				p.node.notices.observe(o.peer.RoundTrip())
+			}
 		}
 	}
 }
