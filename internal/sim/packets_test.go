@@ -6,7 +6,7 @@ func TestOnAFastNetworkNoNoticeWaits(t *testing.T) {
 	tell(t, `
 		cluster nodes=12 regions=2
 		load 500us
-		during 300ms b.lag<2ms
+		during 300ms us-east.lag<2ms
 	`)
 }
 
@@ -26,7 +26,7 @@ func TestOnASlowNetworkABusyTreeSendsFewerFrames(t *testing.T) {
 		delay a b,c 1ms
 		advance 61s
 		load 500us
-		during 1s b.lag<13ms
+		during 1s us-east.lag<13ms
 		expect frames<3300
 		kill a # Its last notices never leave.
 		settle
@@ -39,7 +39,7 @@ func TestOnASlowNetworkALoneWriteIsNoticedAtOnce(t *testing.T) {
 		delay a b,c 1ms
 		advance 61s
 		load 5ms
-		during 1s b.lag<3ms
+		during 1s us-east.lag<3ms
 	`)
 }
 
