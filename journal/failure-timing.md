@@ -102,3 +102,12 @@ and a swap is repeated after as long, so it was probably one of those. Its logs 
 Alone on the machine at `6c4cd76`, the client shed 44,829 writes in 30 region losses. The gate took any answer 100 ms later than the trip to the primary for a queue. But a write also goes to the far secondary, and after
 a region's loss that can be 100 ms or more away. So the gate's limit was probably already in force when the next failover began. It now
 allows for that trip, and ignores writes that were repeated. The two changes were made together. Six losses then failed no write.
+
+## Counting the nodes that moved
+
+The drill read moves from the nodes' events, of which a node keeps 32, and reports them 100 ms late. It now reads counters. In 16 stalls no follower
+left a healthy parent. A first set of six in one region, beside other load, had worst lags of 532, 524 and 589 ms for a stalled head, and 418, 508 and 350 ms
+for a slow parent.
+
+Two region cuts on a busy machine healed slowly, and I suspected a recent change. But `7b1a0fe` then took 9.2 s too, with write p99 at 107 ms during
+the cut and 182 ms on healing.

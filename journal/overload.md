@@ -49,8 +49,31 @@ for each write, they filled their share of a 256 MiB node in about 18 s, and nea
 With `GET`s the crowd still got 68, 71 and 68%. Its connections had 16 KiB each for replies, so a pipeline took four writes from
 a buffer that had left the processor's caches. Deep pipelines now borrow one of 64 larger buffers, newest first (`2a5662f`).
 
-Still short in some runs: after `CS.ORDER SHARD` the crowd got 69, 69, 82, 87, 69 and 86%. Its small read buffers hold about
-70 commands, so each shard's goroutine carries four. Refusing a command before it is planned was tried with the rest, and kept.
+## A crowd of unordered pipelines
+
+After `CS.ORDER SHARD` the crowd got 69, 69, 82, 87, 69 and 86% of the peak. Its small read buffers hold about 70 commands, so each shard's
+goroutine carried four. Rates on the shared core varied too much to compare, so these are µs of CPU an answer, over all five nodes, in four runs of 8 s.
+
+| Change | Peak | Crowd |
+|---|---|---|
+| None | 16.8 to 19.8 | 20.8 to 29.1 |
+| Lanes join their pools with no goroutine; a small entry stays open 20 ms while connections wait for room | 13.1 to 15.3 | 17.5 to 20.1 |
+| Instead, two entries in flight for a shard while connections wait for room | 13.0 to 14.0 | 16.1 to 17.7 |
+| Also read buffers within their share; they had grown to twice that | 12.9 to 14.5 | 15.8 to 19.3 |
+
+The last was kept, with two buffers sized once (`bfcb27f`). Two entries in flight at all times was a little cheaper still, but would add up to
+a round trip between regions. Never shedding, buffers of 64 KiB and half the room each left the share about as it was.
+
+The crowd became about a quarter cheaper, and so did the peak. Six more runs of 10 s, against 32 connections, kept 95, 80, 78, 86, 91 and 84%, so the share
+is still short in some. What is left is at the primary, and most of it is the collector: near its limit on a node of 256 MiB, it took about 10% of the core, and 2% at the peak.
+
+The test was also unfair. Its peak lasted a quarter as long and ended before its compactions, so even the followers spent a fifth less on a write. Both now last as long.
+
+## A stall is not overload
+
+In a rebuild, writes took up to half a second for a moment, probably because of the shared disk. A shard with about 160 writes a second then had 64 in flight,
+which was the client's least limit, and 34 were shed. Adding 150 ms to every member's syncs for 2 s shed 211 and 132. A higher floor for all would lengthen every real
+overload's queue by the same amount for each client and shard. The limit is now also at least a second of the load from before the queue (`f8f734c`), and the same stall sheds none.
 
 ## Pipelines took 1.4 GB
 

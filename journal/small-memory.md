@@ -50,3 +50,16 @@ page that is touched.
 
 This frees less than the figure suggests. The pages stay in the page cache, shared by all nodes on the machine, until the
 kernel wants them. What changed is that the resident size now counts what the node uses. Its own memory is 10 to 12 MB, as before.
+
+## The C heap
+
+Nodes of 768 MiB (805 MB) had reached 856 to 901 MB in rebuilds. `go build` and `go test` turn cgo on where there is a C compiler, and Pebble
+then takes its blocks from `malloc`. The collector's limit assumed that they were on the Go heap. A bulk load alone took nodes to 799 MB with the
+C heap nearly empty, so a full block cache of 64 MiB explains the excess. I did not see the 901 again.
+
+glibc also keeps freed blocks in an arena for each thread. `/proc/PID/smaps` showed C heaps of 215 and 280 MiB, and two far larger ones that
+I do not trust, since the node's own figure never confirmed them. With one arena it was 82 to 84 MiB. The limit now leaves room for 96 (`4ea2e35`),
+and the rebuild test checks every node throughout: 575, 771, 701 and 701 MB at most. Forbidding cgo would break plain `go build` and the race detector.
+
+Reading the throttle showed another hole. A backlogged secondary's quota let one write through in each window, whatever its size. What a
+shard overdraws is now carried forward.

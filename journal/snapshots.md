@@ -39,3 +39,16 @@ included, on a busy shared 32-vCPU AMD EPYC VM (`BenchmarkFetch`).
 |---|---|
 | Blocks not compressed, built with cgo | 205, 209, 231 |
 | Blocks compressed, no cgo (as shipped) | 180, 181, 190 |
+
+## The rebuild test that failed once in five
+
+One 5 GB run at `f6ec196` failed a check, and its output was lost. Twelve runs of 400 MB and one of 5 GB passed. I first suspected the donor's
+death, and killed each node in turn at various moments, with and without a restart: twelve more passes. Two real faults fit a run that
+goes on to its end. Which of them it was cannot be known.
+
+**A second snapshot.** With the child started 3 s before its wiped parent, it installed 27 snapshots for 16 shards; 1.5 s was not enough. It had
+fetched from a member, and its parent's snapshots were then newer than its own. The members had the log between the two, but a follower asks no
+member while a neighbour seems able to feed it. A parent that needs over 30 s for its shards should lead to the same, and 5 GB take 25 s.
+A neighbour without the log no longer counts, and a snapshot waits for the candidates that were asked (`6fd8371`). The test now forces that order.
+
+**Shed writes.** A later 5 GB run failed with 34 writes [shed by the client](overload.md#a-stall-is-not-overload).
