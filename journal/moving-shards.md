@@ -79,6 +79,11 @@ Write p99 during those two doublings was 54 and 16 ms. A quiet node runs on one 
 could wait behind the chunks that it read. With a processor for each snapshot (3ce3fe5) it was 8.7 ms. Other work on those
 cores varied, so this does not isolate the cause. [The docs](../docs/resizing.md#measured) have the later runs.
 
+They show the price of the faster default: on one machine write p99 now rises by more than half, where replay at 4 MiB/s stayed
+under it. The disk is not the cause, since a run in memory went from 4.13 to 8.34 ms. The generator is late too, which points to
+bursts of processor time. 8 MiB/s on 14 cores was no better (5.00, 11.0). Only the receiver is paced, so a donor fills the socket's buffers
+at once. A trial that paced the donor too gave 4.39, 6.37; 4.71, 8.64; and 4.47, 7.67. That is within the noise, and it is not in the product.
+
 ## A change feed that is behind a move
 
 A new copy's log began at its snapshot, so a `Watch` from before that got `TRIMMED` once the old nodes had freed theirs.
