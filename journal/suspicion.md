@@ -56,6 +56,15 @@ A secondary asks the other one before it takes over. When it could not, it went 
 
 Reading the control store first would also prove that the secondary can hear, but adds a long round trip to every lost region.
 
+## A primary in a deaf region
+
+On separate machines, a primary's region could send and heard nothing for 20 s, and its shards took no write for 22 s. The primary found its far member
+silent and recruited a neighbour. Its swap got out as the first packet on an open connection. All three members were then deaf, so nobody could take over.
+
+A longer wait before dropping a far member would race with the control store's election, and would slow every ordinary loss of one. Instead the primary
+proposes nothing until it has heard, since the fault, from another region or from the control store. It asks both while it recruits, so a healthy
+primary loses no time. The far secondary's takeover then wins.
+
 The first version made a deposed primary wait the 1.5 s as well, after the 2 s that it already yields. Two of 3,655 random
 seeds then left a follower without a proof for over 5 s. It is now exempt.
 

@@ -183,6 +183,12 @@ func (u *unit) reconfigure() {
 	u.branch.Review()
 }
 
+// StoreAnswered takes the control store's answer to a read or a swap.
+func (c *Core) StoreAnswered(config shard.Config) {
+	c.host.StoreHeardAt = c.host.Now
+	c.Adopt(config)
+}
+
 // Adopt takes a config that the control store held at some time.
 func (c *Core) Adopt(config shard.Config) {
 	if u := c.unit(config.Shard); u != nil && config.Epoch >= c.floor && u.copy.Adopt(config) {

@@ -90,7 +90,7 @@ func (q *configQueue) run(ctx context.Context) {
 		failing = err != nil
 		q.node.engine.step(func(c *core.Core) {
 			for _, config := range stored {
-				c.Adopt(config)
+				c.StoreAnswered(config)
 			}
 		})
 	}

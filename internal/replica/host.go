@@ -62,6 +62,8 @@ type Host struct {
 	Layout *placement.Layout
 	Peers  *peer.Table
 	Counts wire.Counts
+	// StoreHeardAt is when the control store last answered a read or a swap.
+	StoreHeardAt shard.Instant
 	// Changed lists the copies that have something to send, apply or publish.
 	Changed []*Copy
 	// Err is the first failure of the disk. The node says nothing more after it.

@@ -84,7 +84,7 @@ func (s *store) trip(n *node) time.Duration {
 
 func (s *store) tell(p *process, config shard.Config) {
 	if p != nil && !p.node.storeCut && !p.node.storeDeaf && !s.cluster.chance(s.lostReplies) {
-		s.cluster.after(s.trip(p.node), func() { p.input(func() { p.core.Adopt(config) }) })
+		s.cluster.after(s.trip(p.node), func() { p.input(func() { p.core.StoreAnswered(config) }) })
 	}
 }
 

@@ -59,6 +59,16 @@ func TestASecondaryInADeafRegionDeposesNobody(t *testing.T) {
 	`)
 }
 
+func TestAPrimaryInADeafRegionDoesNotEvictItsFarMember(t *testing.T) {
+	tell(t, `
+		cluster nodes=9 regions=3
+		load 20ms
+		mute us-west,eu-west us-east
+		mute-store us-east
+		within 10s primary=c writable=yes
+	`)
+}
+
 func TestALoneSecondaryChecksAClosedConnection(t *testing.T) {
 	tell(t, `
 		cluster nodes=3

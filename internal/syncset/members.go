@@ -103,6 +103,10 @@ func (p *primary) reviewMembers() {
 	if joiner == nil {
 		p.recruit(members)
 	}
+	if p.regionMayBeDeaf() {
+		p.readConfig()
+		return
+	}
 	if joiner != nil && p.ready(joiner) {
 		joiner.standing = proposed
 		members = p.with(members, joiner.Member)
@@ -112,6 +116,16 @@ func (p *primary) reviewMembers() {
 	if config := p.copy.Config(); unsettled || len(members) != len(config.Members) {
 		p.propose(members) // Also when nothing changes: only a later config settles a swap (S6).
 	}
+}
+
+// regionMayBeDeaf reports that a far member is lost, and that since then nothing has
+// come from another region or from the control store. A swap could still get out. It
+// would evict the one member that others can reach, and leave nobody to take over.
+func (p *primary) regionMayBeDeaf() bool {
+	return slices.ContainsFunc(p.others, func(o *other) bool {
+		lost := o.standing == listed && !o.near && (o.fault == silent || o.fault == closed)
+		return lost && p.host.StoreHeardAt < o.faultAt && !p.hearsFrom(p.host.Layout.RegionOf(o.Node))
+	})
 }
 
 // spare adds the faulty members that must stay for now: to keep two members
