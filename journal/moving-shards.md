@@ -73,7 +73,7 @@ minute. New copies replayed the whole log, a parent's children shared one rate, 
 | The same at 16 MiB/s | Passed; its slowest round took 46 s | 53 and 54 s |
 
 One run of the scenario each, on a busy machine. So the limit is a matter of bytes over rate, and 4 MiB/s would have given a
-node six hours for a group's 86 GB. The default is now 16 MiB/s.
+node six hours for a group's 86 GB. So 16 MiB/s became the default.
 
 Write p99 during those two doublings was 54 and 16 ms. A quiet node runs on one processor, and the donor is a secondary, so commits
 could wait behind the chunks that it read. With a processor for each snapshot (3ce3fe5) it was 8.7 ms. Other work on those
@@ -83,6 +83,8 @@ They show the price of the faster default: on one machine write p99 now rises by
 under it. The disk is not the cause, since a run in memory went from 4.13 to 8.34 ms. The generator is late too, which points to
 bursts of processor time. 8 MiB/s on 14 cores was no better (5.00, 11.0). Only the receiver is paced, so a donor fills the socket's buffers
 at once. A trial that paced the donor too gave 4.39, 6.37; 4.71, 8.64; and 4.47, 7.67. That is within the noise, and it is not in the product.
+
+The default went back to 4 MiB/s. Growing should not hurt the load unless the operator asks for speed. With a million keys beside it, the scenario needs a higher `--rate`.
 
 ## A change feed that is behind a move
 
