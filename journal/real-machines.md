@@ -110,3 +110,23 @@ So the old sweep could blame a copy for the recorder's own link. That fits the f
 | The lone survivor's first recruit took over from it within 0.3 s, saying that the primary's connection had closed, though it was running. The first writes came 1.3 s later. | Fixed in the simulator, as is the next |
 | When a region could send but not hear, its secondary took over from a healthy primary, and was itself replaced 3 s later. That was the 7.5 s gap. | See [suspicion](suspicion.md) |
 | Two wiped machines, of three nodes each, installed their last snapshots 17 s and 34 s after they started. | |
+
+## The third run
+
+Commit c4899dd, on the same shape and load, for the full 30 minutes, with three recorders that now also send pipelines and
+transactions. Of its 42 faults, 21 were drawn at random. A lost disk was a power loss and an emptied folder. The figures are in
+`docs/guarantees.md`.
+
+**A deaf region kept its shards.** The region of a primary and its near secondary could send, and heard nothing. The primary
+found its far secondary silent, and recruited a neighbour. Its swap was the first packet on an open connection, so it reached the
+store although no answer could return. The one member that others could reach was now evicted, and 29 shards took no write until
+the cut ended. The second run had made only a secondary's region deaf. The simulator reproduced it in a story of five lines, but its random
+runs had never drawn it: their lasting faults spoil one node or one link, and leave the store alone.
+
+Since e04b79d, a primary that has lost a far member swaps only once it has heard from another region or from the store. A second run, of
+250 s on fresh folders, made each of the three regions with primaries deaf in turn. The gaps were 6.8, 2.7 and 5.7 s. The first and
+last are long enough for reads to be refused, and hit more shards than had their primary there. In the first, the deaf secondary of another
+sync set deposed its healthy primary 3.5 s into the cut, and was replaced 2.7 s later. That is still open. The last was not looked into.
+
+A full power loss took 9.0 s in that run, with little data, against 8.0 to 8.8 s in the long one. So the size of the folders is
+probably not what fills the 10 s. The 30 minutes were not repeated after the fix.
