@@ -18,7 +18,7 @@ moment, on 14 vCPUs of an EPYC VM whose disk was shared, with `cascade bench --s
 | The same again | 1.02, 0.93 | 3.36, 1.59 | 3.41, 1.96 | 18.8, 6.7 | 1.77, 1.84 |
 | 13 nodes, three times those rates | 2.91, 1.36 | 6.79, 2.53 | 6.59, 2.40 | 18.8, 11.5 | 1.83, 1.85 |
 
-Alone on a 32-vCPU machine, the next search for the peak found 3.4 slices, where the last had found 1.2.
+Alone on a 32-vCPU machine, the next search for the peak found 3.4 slices, where the last had found 1.2. Later searches on other hosts found 2.8 and 1.7, so only part of that is this change.
 
 I had tried two processors all the time, and had rejected them for a tenth more CPU and no visible gain. That comparison looked only at p99, on a noisy machine.
 

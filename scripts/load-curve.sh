@@ -25,8 +25,8 @@ plot() {
 		set ylabel "p99 in ms (a point for each run)"
 		set logscale y
 		set xrange [-0.1:3.1]
-		set yrange [0.5:50]
-		set ytics (0.5, 1, 2, 5, 10, 20, 50)
+		set yrange [0.5:250]
+		set ytics (0.5, 1, 2, 5, 10, 20, 50, 100, 200)
 		set grid
 		set key top left
 		plot "$data" using 1:4 title "Write" pointtype 5, "" using 1:3 title "Read" pointtype 9, "" using 1:2 title "Excess lag" pointtype 7
