@@ -15,7 +15,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/survey"
 )
 
-// rateStep is how often the rate of copying grows by its default. The data grows with the
+// rateStep is how often faultyMove's rate of copying grows by its default. The data grows with the
 // run, and at a fixed rate no limit on a move's time could hold.
 const rateStep = 20 * time.Second
 
@@ -93,7 +93,7 @@ func (n *nemesis) regroup() {
 		size /= 2
 	}
 	n.setPolicy(func(p *placement.Policy) {
-		p.Followers, p.Rate = size-shard.FullSet, placement.DefaultRate*int64(1+n.recorder.Now()/rateStep)
+		p.Followers = size - shard.FullSet
 	})
 }
 
@@ -152,6 +152,8 @@ func (n *nemesis) interruptedMove() {
 // faultyMove aims one of the single faults at a moving shard, or loses the control store.
 func (n *nemesis) faultyMove() {
 	defer n.begin("move shards")()
+	n.setPolicy(func(p *placement.Policy) { p.Rate = placement.DefaultRate * int64(1+n.recorder.Now()/rateStep) })
+	defer n.setPolicy(func(p *placement.Policy) { p.Rate = placement.DefaultRate })
 	if !n.startMove() {
 		return
 	}
