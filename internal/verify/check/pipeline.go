@@ -11,9 +11,11 @@ import (
 // and goes on with other shards.
 const refusalTime = 4 * time.Second
 
-// mayShareEntry reports whether two writes may have one position: a node merges plain SETs.
+// mayShareEntry reports whether two writes may have one position: a node merges plain SETs
+// that are in flight together.
 func mayShareEntry(a, b *fact) bool {
-	return a.Node == b.Node && a.Kind == history.Put && b.Kind == history.Put && a.Via == history.Plain && b.Via == history.Plain
+	inTurn := a.Result == history.OK && a.End < b.Start || b.Result == history.OK && b.End < a.Start
+	return !inTurn && a.Node == b.Node && a.Kind == history.Put && b.Kind == history.Put && a.Via == history.Plain && b.Via == history.Plain
 }
 
 // landed reports whether a write is known to have taken effect.

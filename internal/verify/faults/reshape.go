@@ -109,12 +109,11 @@ func (n *nemesis) grow() {
 	n.awaitGroups()
 }
 
-// startMove regroups the cluster slowly, and aims at a shard at any stage of its move.
-func (n *nemesis) startMove() bool {
+// startMove regroups the cluster slowly, and returns a shard at any stage of its move.
+func (n *nemesis) startMove() (moving shard.ID, began bool) {
 	n.setPolicy(func(p *placement.Policy) { p.Moves = 1 })
 	n.regroup()
-	var moving shard.ID
-	began := n.expect("a shard starts to move", n.within(healLimit, func() error {
+	began = n.expect("a shard starts to move", n.within(healLimit, func() error {
 		layout, err := n.layout()
 		if err != nil {
 			return err
@@ -127,7 +126,12 @@ func (n *nemesis) startMove() bool {
 		return nil
 	}))
 	n.hold(0, 2500*time.Millisecond)
-	return began && n.expect("a moving shard has three members", n.within(failoverLimit, func() error {
+	return moving, began
+}
+
+// aimAtMove waits for the three members that the single faults need.
+func (n *nemesis) aimAtMove(moving shard.ID) bool {
+	return n.expect("a moving shard has three members", n.within(failoverLimit, func() error {
 		config := survey.Shard(n.ctx, n.router, moving).Config(moving)
 		if n.aim(config); len(n.members) < shard.FullSet {
 			return fmt.Errorf("the members are %v", config.Members)
@@ -139,10 +143,15 @@ func (n *nemesis) startMove() bool {
 // interruptedMove kills the planner and a member of a moving shard.
 func (n *nemesis) interruptedMove() {
 	defer n.begin("move shards, and kill the planner and a node meanwhile")()
-	if !n.startMove() {
+	moving, began := n.startMove()
+	if !began {
 		return
 	}
-	victims := append(slices.Clone(n.cluster.Controls), n.members[n.IntN(len(n.members))].Process)
+	members := survey.Shard(n.ctx, n.router, moving).Config(moving).Members
+	victims := slices.Clone(n.cluster.Controls)
+	if len(members) > 0 {
+		victims = append(victims, n.cluster.Node(members[n.IntN(len(members))].Node).Process)
+	}
 	killTogether(victims...)
 	n.hold(0, time.Second)
 	n.restart(victims...)
@@ -154,7 +163,7 @@ func (n *nemesis) faultyMove() {
 	defer n.begin("move shards")()
 	n.setPolicy(func(p *placement.Policy) { p.Rate = placement.DefaultRate * int64(1+n.recorder.Now()/rateStep) })
 	defer n.setPolicy(func(p *placement.Policy) { p.Rate = placement.DefaultRate })
-	if !n.startMove() {
+	if moving, began := n.startMove(); !began || !n.aimAtMove(moving) {
 		return
 	}
 	if n.IntN(4) == 0 {
