@@ -12,6 +12,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
 )
 
@@ -77,7 +78,7 @@ func pauseCommand(name, short string, paused bool) *cobra.Command {
 type verdict func(*placement.Layout, survey.Progress) string
 
 func untilRest() verdict {
-	var version uint64
+	var version shard.LayoutVersion
 	var since time.Time
 	return func(l *placement.Layout, p survey.Progress) string {
 		if l.Version != version || len(p.Moves) > 0 || p.Busy() && !l.Policy.Paused {

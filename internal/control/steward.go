@@ -28,7 +28,7 @@ type steward struct {
 	scout  *survey.Scout
 
 	firstArrival, lastArrival time.Time
-	restingAt                 uint64 // The last version that left nothing to do.
+	restingAt                 shard.LayoutVersion // The last version that left nothing to do.
 	restingSince              time.Time
 }
 

@@ -84,7 +84,7 @@ func describeState(state placement.State) string {
 }
 
 // revise answers wire.Revise.
-func (n *node) revise(have uint64, out *wire.Response) (err error) {
+func (n *node) revise(have shard.LayoutVersion, out *wire.Response) (err error) {
 	l := &n.layouts
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -49,7 +49,7 @@ func planned(t testing.TB, count, shards int) []byte {
 func TestARouterThatStartsLateHasTheNewestLayout(t *testing.T) {
 	n := fleet(t, planned(t, 63, 4))
 	defer n.router.Close()
-	for version := uint64(2); version < 4; version++ {
+	for version := shard.LayoutVersion(2); version < 4; version++ {
 		next := *n.layout.Load()
 		next.Version = version
 		n.layout.Store(&next)

@@ -14,13 +14,13 @@ var ErrOtherBase = errors.New("the change is for another layout")
 // Change is the difference between two layouts. A shard's move takes about a
 // hundred bytes of it, however large the cluster is.
 type Change struct {
-	From    uint64            `json:"from"`
-	Version uint64            `json:"version"`
-	Nodes   []Node            `json:"nodes,omitempty"` // New or changed.
-	Gone    []shard.NodeID    `json:"gone,omitempty"`
-	Groups  map[int]Group     `json:"groups,omitempty"`
-	Homes   map[shard.ID]Home `json:"homes,omitempty"`
-	Orders  *Orders           `json:"orders,omitempty"`
+	From    shard.LayoutVersion `json:"from"`
+	Version shard.LayoutVersion `json:"version"`
+	Nodes   []Node              `json:"nodes,omitempty"` // New or changed.
+	Gone    []shard.NodeID      `json:"gone,omitempty"`
+	Groups  map[int]Group       `json:"groups,omitempty"`
+	Homes   map[shard.ID]Home   `json:"homes,omitempty"`
+	Orders  *Orders             `json:"orders,omitempty"`
 }
 
 // Diff returns what makes next out of an earlier layout of its cluster.

@@ -58,14 +58,14 @@ type Home struct {
 // Layout is the planner's statement of where everything should be. It is never
 // changed in place.
 type Layout struct {
-	Cluster   shard.ClusterID `json:"cluster"`
-	Version   uint64          `json:"version"` // Rises with each change.
-	Fanout    int             `json:"fanout"`
-	LocalSync bool            `json:"local_sync"` // Keep a sync set in one region.
-	Distances Distances       `json:"distances"`
-	Nodes     []Node          `json:"nodes"` // Sorted by ID, as strings.
-	Groups    []Group         `json:"groups"`
-	Homes     []Home          `json:"homes"` // Indexed by shard.
+	Cluster   shard.ClusterID     `json:"cluster"`
+	Version   shard.LayoutVersion `json:"version"`
+	Fanout    int                 `json:"fanout"`
+	LocalSync bool                `json:"local_sync"` // Keep a sync set in one region.
+	Distances Distances           `json:"distances"`
+	Nodes     []Node              `json:"nodes"` // Sorted by ID, as strings.
+	Groups    []Group             `json:"groups"`
+	Homes     []Home              `json:"homes"` // Indexed by shard.
 	Orders
 }
 

@@ -31,6 +31,9 @@ func (g Generation) Origin() Position { return Position(g) << generationShift }
 // Epoch numbers a shard's configs. The first is 1, and zero means "none known".
 type Epoch uint64
 
+// LayoutVersion numbers the layouts of a cluster. It rises with each change.
+type LayoutVersion uint64
+
 // Hash covers an entry and every entry before it.
 type Hash uint64
 

@@ -12,7 +12,7 @@ import (
 
 // Progress is how far the cluster is from what the planner wants.
 type Progress struct {
-	Layout  uint64                           `json:"layout"` // Its version.
+	Layout  shard.LayoutVersion              `json:"layout"`
 	Policy  placement.Policy                 `json:"policy"`
 	Groups  []GroupProgress                  `json:"groups"`
 	Moves   []MoveProgress                   `json:"moves"`

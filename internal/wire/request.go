@@ -65,7 +65,7 @@ type Request struct {
 	Tag     []byte
 	Write   shard.Write
 	Since   Micros
-	Version uint64
+	Version shard.LayoutVersion
 }
 
 // Append encodes r at the end of frame.
