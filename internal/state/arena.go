@@ -20,7 +20,7 @@ type Arena struct {
 // Reset frees the arena for reuse. Rows read into it are no longer valid.
 func (a *Arena) Reset() {
 	if cap(a.buf) > maxKeptArenaBytes {
-		*a = Arena{}
+		*a = Arena{MemoryOnly: a.MemoryOnly}
 	}
 	a.buf = a.buf[:0]
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,5 +32,22 @@ func TestMemoryOnlyReadsSucceedOnceTheRowsWereFetched(t *testing.T) {
 		if rows, _, err := read(&Arena{MemoryOnly: true}); err != nil || len(rows) != 1 || string(rows[0].Value) != "1" {
 			t.Errorf("a warm %s got %s, %v", name, describe(rows...), err)
 		}
+	}
+}
+
+func TestALargeAnswerLeavesAnArenaMemoryOnly(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openSound(t, fs)
+	write(t, s, 0, put("cold", "1"))
+	check(t, s.Close())
+	s = openSound(t, fs)
+	defer func() { check(t, s.Close()) }()
+	write(t, s, 0, put("large", strings.Repeat("x", 2*maxKeptArenaBytes)))
+	arena := Arena{MemoryOnly: true}
+	_, _, err := s.Get(0, [][]byte{[]byte("large")}, nil, &arena)
+	check(t, err)
+	arena.Reset()
+	if _, _, err := s.Get(0, [][]byte{[]byte("cold")}, nil, &arena); !errors.Is(err, ErrOnDisk) {
+		t.Errorf("a cold get after a large answer got %v, want ErrOnDisk", err)
 	}
 }
