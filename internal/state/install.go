@@ -12,6 +12,8 @@ import (
 // writer keeps in memory, and the size of later compactions.
 const installFileBytes = 32 << 20
 
+var errInstallOver = errors.New("the install is over")
+
 // Install is a snapshot being received. Until Commit it changes nothing that a
 // reader or a restart can see. It is for one goroutine.
 type Install struct {
@@ -26,6 +28,14 @@ type Install struct {
 // time. The caller must call Close.
 func (s *Store) BeginInstall(id shard.ID, point shard.Point, time shard.LogTime) *Install {
 	return &Install{store: s, records: records{id: id, at: point.Position}, progress: progress{point, time}}
+}
+
+// Erase durably empties a shard, as if it had never been written. Nothing may be
+// applied to the shard meanwhile.
+func (s *Store) Erase(id shard.ID) error {
+	nothing := s.BeginInstall(id, shard.Point{}, 0)
+	defer nothing.Close()
+	return nothing.Commit()
 }
 
 // Add stages the next chunk from Snapshot.Read. After an error, the install can
@@ -62,7 +72,7 @@ func (in *Install) Commit() error {
 	if in.err != nil {
 		return in.err
 	}
-	in.err = errors.New("the install is over")
+	in.err = errInstallOver
 	s, sh := in.store, in.store.shard(in.id)
 	for _, f := range in.files {
 		_ = f.finish() // Outside the lock. The ingest reports an error.
@@ -114,5 +124,5 @@ func (in *Install) Close() {
 	for _, f := range in.files {
 		f.discard()
 	}
-	in.files, in.err = nil, errors.New("the install is over")
+	in.files, in.err = nil, errInstallOver
 }

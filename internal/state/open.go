@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
+	"github.com/cascade-kv/cascade/internal/folder/durable"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -59,7 +60,7 @@ func openDisk(opts Options) (*disk, map[shard.ID]progress, error) {
 	if err := opts.FS.MkdirAll(opts.Dir, 0o700); err != nil {
 		return nil, nil, err
 	}
-	if err := syncDir(opts.FS, opts.FS.PathDir(opts.Dir)); err != nil {
+	if err := durable.SyncDir(opts.FS, opts.FS.PathDir(opts.Dir)); err != nil {
 		return nil, nil, err
 	}
 	lock, err := pebble.LockDirectory(opts.Dir, opts.FS)
@@ -209,13 +210,5 @@ func removeFiles(fs vfs.FS, dir string, chosen func(name string) bool) error {
 			}
 		}
 	}
-	return syncDir(fs, dir)
-}
-
-func syncDir(fs vfs.FS, name string) error {
-	dir, err := fs.OpenDir(name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.SyncDir(fs, dir)
 }

@@ -287,7 +287,7 @@ func FuzzOpen(f *testing.F) {
 		}
 		o := newOwner(t).open(files.mount(t), damageBudget)
 		defer o.Close()
-		for _, id := range o.shardIDs() {
+		for _, id := range o.Shards() {
 			if s := contents(t, o.Log, id); !mend && !s.within(v.model[id]) {
 				t.Fatalf("shard %d holds entries that were never written: %v", id, s)
 			}

@@ -65,6 +65,9 @@ func (all indexes) each(yield func(shard.ID, *index) bool) {
 	}
 }
 
+// empty reports that the log has neither entries nor a base for the shard.
+func (x *index) empty() bool { return x.Last == shard.Point{} }
+
 // after returns the places of the entries above position, which is from Base to
 // Last.
 func (x *index) after(position shard.Position) []place {

@@ -213,8 +213,8 @@ func (r *recovery) tidy() error {
 // synced: after a failed sync the cache holds pages that it takes to be clean.
 func (r *recovery) settleTail() error {
 	s := r.store
-	chunk := chunks.Get().(*[chunkSectors * sectorBytes]byte)
-	defer chunks.Put(chunk)
+	chunk := borrowChunk()
+	defer chunk.giveBack()
 	for _, g := range s.list() {
 		from, to := max(r.head.synced, g.first), min(r.written, g.end)
 		if from >= to {

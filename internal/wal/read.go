@@ -95,8 +95,8 @@ func (s *store) load(fetches []fetch) error {
 	if len(fetches) == 0 {
 		return nil
 	}
-	chunk := chunks.Get().(*[chunkSectors * sectorBytes]byte)
-	defer chunks.Put(chunk)
+	chunk := borrowChunk()
+	defer chunk.giveBack()
 	var first, end sectorNumber // What chunk holds.
 	for i, f := range fetches {
 		for at, dst := f.place.start(), f.bytes; len(dst) > 0; {

@@ -17,8 +17,8 @@ type scanner struct {
 }
 
 func (r *recovery) scan() {
-	chunk := chunks.Get().(*[chunkSectors * sectorBytes]byte)
-	defer chunks.Put(chunk)
+	chunk := borrowChunk()
+	defer chunk.giveBack()
 	s := scanner{recovery: r, records: assembler{emit: r.replay}, next: r.head.first}
 	r.tail = r.store.limit()
 	covered := r.head.first

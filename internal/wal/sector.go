@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"sync"
 )
 
 // A sector is the unit that a disk writes wholly or not at all:
@@ -18,10 +19,13 @@ const (
 	payloadBytes      = sectorBytes - sectorHeaderBytes
 
 	noRecord = 0xffff // As firstRecord: none begins in this sector.
-	// afterSync flags a sector that was written only after all before it were
-	// durable. A blank sector before it cannot be a torn write.
-	afterSync = 1
 )
+
+type sectorFlags uint16
+
+// afterSync flags a sector that was written only after all before it were
+// durable. A blank sector before it cannot be a torn write.
+const afterSync sectorFlags = 1
 
 // sectorNumber counts sectors from the start of the stream.
 type sectorNumber uint64
@@ -45,15 +49,26 @@ var (
 	blankSector = make([]byte, sectorBytes)
 )
 
+// chunkSectors is the most that one call reads or writes.
+const chunkSectors = 512
+
+// chunk is the buffer for such a call.
+type chunk [chunkSectors * sectorBytes]byte
+
+var chunks = sync.Pool{New: func() any { return new(chunk) }}
+
+func borrowChunk() *chunk  { return chunks.Get().(*chunk) }
+func (c *chunk) giveBack() { chunks.Put(c) }
+
 type sector []byte
 
 func (s sector) checksum(salt salt, n sectorNumber) uint32 {
 	return crc32.Update(uint32(salt)^uint32(n), castagnoli, s[4:sectorBytes])
 }
 
-func (s sector) seal(salt salt, n sectorNumber, firstRecord int, flags uint16) {
+func (s sector) seal(salt salt, n sectorNumber, firstRecord int, flags sectorFlags) {
 	binary.LittleEndian.PutUint16(s[4:], uint16(firstRecord))
-	binary.LittleEndian.PutUint16(s[6:], flags)
+	binary.LittleEndian.PutUint16(s[6:], uint16(flags))
 	binary.LittleEndian.PutUint32(s, s.checksum(salt, n))
 }
 
@@ -63,5 +78,7 @@ func (s sector) intact(salt salt, n sectorNumber) bool {
 
 func (s sector) blank() bool      { return bytes.Equal(s, blankSector) }
 func (s sector) firstRecord() int { return int(binary.LittleEndian.Uint16(s[4:])) }
-func (s sector) afterSync() bool  { return binary.LittleEndian.Uint16(s[6:])&afterSync != 0 }
-func (s sector) payload() []byte  { return s[sectorHeaderBytes:sectorBytes] }
+func (s sector) afterSync() bool {
+	return sectorFlags(binary.LittleEndian.Uint16(s[6:]))&afterSync != 0
+}
+func (s sector) payload() []byte { return s[sectorHeaderBytes:sectorBytes] }

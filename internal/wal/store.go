@@ -25,7 +25,6 @@ const (
 	maxStretch        = 8 // How many times that size one large batch may make a segment.
 	segmentsInBudget  = 32
 
-	chunkSectors  = 512 // The most that one call reads or writes.
 	segmentSuffix = ".log"
 )
 

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -103,15 +102,9 @@ func (l *Log) retire(oldest segment) error {
 	return l.store.drop(oldest.end)
 }
 
-func (l *Log) shardIDs() []shard.ID {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.Sorted(maps.Keys(maps.Collect(l.shards.each)))
-}
-
 func (l *Log) plan(limit address) []clearance {
 	var plans []clearance
-	for _, id := range l.shardIDs() {
+	for _, id := range l.Shards() {
 		c := clearance{id: id, durable: l.opts.Durable(id)}
 		l.mu.Lock()
 		x := l.shards[id]
@@ -188,7 +181,7 @@ func (l *Log) restate(limit address) (end address, free bool) {
 		return 0, false
 	}
 	for id, x := range l.shards.each {
-		if x.Last != (shard.Point{}) {
+		if !x.empty() {
 			l.add(baseRecord, id, encodeBase(x.Base, x.Committed))
 		}
 	}

@@ -139,6 +139,18 @@ func (l *Log) Extent(id shard.ID) replica.Extent {
 	return replica.Extent{}
 }
 
+// Shards returns the shards of which the log holds anything, in order.
+func (l *Log) Shards() (ids []shard.ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for id, x := range l.shards.each {
+		if !x.empty() {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // Append adds entries, which replace everything from the first one's position
 // on. It keeps no reference to them. A gap fails the log.
 func (l *Log) Append(id shard.ID, entries []shard.Entry) {

@@ -2,14 +2,10 @@ package wal
 
 import (
 	"math/rand/v2"
-	"sync"
 
 	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
-
-// chunks holds buffers of chunkSectors sectors.
-var chunks = sync.Pool{New: func() any { return new([chunkSectors * sectorBytes]byte) }}
 
 // add buffers a record. The caller holds mu.
 func (l *Log) add(kind recordKind, id shard.ID, body []byte) place {
@@ -101,8 +97,8 @@ func (l *Log) flush() (address, error) {
 
 // write makes a padded batch durable, one segment at a time.
 func (s *store) write(batch buffer) error {
-	chunk := chunks.Get().(*[chunkSectors * sectorBytes]byte)
-	defer chunks.Put(chunk)
+	chunk := borrowChunk()
+	defer chunk.giveBack()
 	f := framer{batch: batch, salt: s.salt, next: batch.start.sector()}
 	end := batch.end().sector()
 	if err := s.reach(end-1, false); err != nil {
@@ -131,8 +127,8 @@ type framer struct {
 	batch  buffer
 	salt   salt
 	next   sectorNumber
-	flags  uint16 // For the next sector only.
-	record int    // The offset in the batch of the first record not yet framed.
+	flags  sectorFlags // For the next sector only.
+	record int         // The offset in the batch of the first record not yet framed.
 }
 
 func (f *framer) fill(dst []byte) {

@@ -4,14 +4,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// Erase durably empties a shard, as if it had never been written. Nothing may be
-// applied to the shard meanwhile.
-func (s *Store) Erase(id shard.ID) error {
-	nothing := s.BeginInstall(id, shard.Point{}, 0)
-	defer nothing.Close()
-	return nothing.Commit()
-}
-
 // Shards returns the shards that have had an entry applied, in order.
 func (s *Store) Shards() (ids []shard.ID) {
 	for _, sh := range s.allShards() {
