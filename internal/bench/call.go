@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -63,7 +64,7 @@ type source struct {
 	req  wire.Request
 	// The calls of the multi-get that is being drawn.
 	byShard map[shard.ID]*call
-	byGroup map[int]*call
+	byGroup map[placement.GroupID]*call
 }
 
 // newCall returns a call about one key.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -164,7 +165,7 @@ func (m *murmur) read(s *source) {
 // multiGet reads profiles through one client a group, with a request for each shard.
 func (m *murmur) multiGet(s *source) {
 	if s.byShard == nil {
-		s.byShard, s.byGroup = map[shard.ID]*call{}, map[int]*call{}
+		s.byShard, s.byGroup = map[shard.ID]*call{}, map[placement.GroupID]*call{}
 	}
 	byShard, byGroup := s.byShard, s.byGroup
 	defer clear(byShard)

@@ -49,7 +49,7 @@ func (r *reader) session(rng *rand.Rand) *session {
 
 // shardView says where one shard's requests start from.
 type shardView struct {
-	group   int // At the start.
+	group   placement.GroupID // At the start.
 	primary shard.NodeID
 	region  shard.Region  // The primary's.
 	writer  *route.Router // A client in the primary's region, unless the whole load is in another.

@@ -62,7 +62,7 @@ func (n *node) unready() string {
 	}
 	if layout := n.layout.Load(); layout.States[n.ID] != "" && layout.States[n.ID] != placement.Dead {
 		return placement.OutOfService + string(layout.States[n.ID])
-	} else if layout.GroupOf(n.ID) < 0 {
+	} else if layout.GroupOf(n.ID) == placement.NoGroup {
 		return "it waits for the planner to give it a group"
 	} else if other := n.namesake(layout); other != "" {
 		return "the cluster looks for a node of this --id at " + other

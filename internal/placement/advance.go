@@ -75,13 +75,13 @@ func (l *Layout) noticeDeaths(facts Facts) {
 // out of the layout those that are being removed and have freed their copies.
 func (l *Layout) releaseNodes(facts Facts) {
 	l.Nodes = slices.DeleteFunc(l.Nodes, func(n Node) bool {
-		if l.States[n.ID] != Removing || l.GroupOf(n.ID) >= 0 || !facts.Empty(n.ID) && facts.Silence(n.ID) < absentAfter {
+		if l.States[n.ID] != Removing || l.GroupOf(n.ID) != NoGroup || !facts.Empty(n.ID) && facts.Silence(n.ID) < absentAfter {
 			return false
 		}
 		l.States[n.ID] = Removed
 		return true
 	})
-	for i, g := range l.Groups {
+	for i, g := range l.EachGroup {
 		if !g.Closing && !slices.ContainsFunc(g.Nodes, l.outgoing) {
 			continue
 		}
@@ -102,7 +102,7 @@ func (l *Layout) releaseNodes(facts Facts) {
 // dispensable reports that a group's shards have full sync sets without a node, and
 // that any node which came in its place has caught up. A dead node that has no
 // replacement stays, since it may come back with its copies.
-func (l *Layout) dispensable(facts Facts, group int, ids []shard.ID, node shard.NodeID) bool {
+func (l *Layout) dispensable(facts Facts, group GroupID, ids []shard.ID, node shard.NodeID) bool {
 	staying := l.staying(group)
 	if _, transferred := l.Transfers[node]; transferred && l.Policy.Paused || l.States[node] == Dead && len(staying) < l.Policy.groupSize() {
 		return false
@@ -115,7 +115,7 @@ func (l *Layout) dispensable(facts Facts, group int, ids []shard.ID, node shard.
 }
 
 // expects reports that some node is in transfer to a group.
-func (l *Layout) expects(group int) bool {
+func (l *Layout) expects(group GroupID) bool {
 	for _, to := range l.Transfers {
 		if to == group {
 			return true
@@ -125,7 +125,7 @@ func (l *Layout) expects(group int) bool {
 }
 
 // staying returns the nodes of a group that are not to leave it, in rank order.
-func (l *Layout) staying(group int) (nodes []Node) {
+func (l *Layout) staying(group GroupID) (nodes []Node) {
 	for _, id := range l.Groups[group].Nodes {
 		if n, _ := l.Node(id); !l.outgoing(id) {
 			nodes = append(nodes, n)
@@ -148,13 +148,13 @@ func (l *Layout) Unsettled() (nodes []shard.NodeID) {
 		}
 	}
 	leaving := func(node shard.NodeID) bool { return l.outgoing(node) && l.States[node] != Dead }
-	for i, g := range l.Groups {
+	for i, g := range l.EachGroup {
 		if busy[i] || slices.ContainsFunc(g.Nodes, leaving) {
 			nodes = append(nodes, g.Nodes...)
 		}
 	}
 	for _, n := range l.Nodes {
-		if l.States[n.ID] == Removing && l.GroupOf(n.ID) < 0 || l.Newcomers[n.ID] && !l.Policy.Paused {
+		if l.States[n.ID] == Removing && l.GroupOf(n.ID) == NoGroup || l.Newcomers[n.ID] && !l.Policy.Paused {
 			nodes = append(nodes, n.ID)
 		}
 	}

@@ -165,7 +165,7 @@ func (m *model) settle() {
 
 // shares returns how many shards each open group has, in rising order.
 func (m *model) shares() (shards []int) {
-	for i, g := range m.layout.Groups {
+	for i, g := range m.layout.EachGroup {
 		if !g.Closing {
 			shards = append(shards, len(m.layout.shardsIn(i)))
 		}
@@ -241,7 +241,7 @@ func TestNewGroupTakesItsShareOfEveryRegion(t *testing.T) {
 	m.settle()
 	for _, team := range newRoster(m.layout).teams {
 		if team.regions["r0"] != 4 || team.regions["r1"] != 1 || team.regions["r2"] != 1 {
-			t.Errorf("group %d has the regions %v", team.index, team.regions)
+			t.Errorf("group %d has the regions %v", team.group, team.regions)
 		}
 	}
 }

@@ -18,14 +18,14 @@ type Change struct {
 	Version shard.LayoutVersion `json:"version"`
 	Nodes   []Node              `json:"nodes,omitempty"` // New or changed.
 	Gone    []shard.NodeID      `json:"gone,omitempty"`
-	Groups  map[int]Group       `json:"groups,omitempty"`
+	Groups  map[GroupID]Group   `json:"groups,omitempty"`
 	Homes   map[shard.ID]Home   `json:"homes,omitempty"`
 	Orders  *Orders             `json:"orders,omitempty"`
 }
 
 // Diff returns what makes next out of an earlier layout of its cluster.
 func Diff(old, next *Layout) Change {
-	c := Change{From: old.Version, Version: next.Version, Groups: map[int]Group{}, Homes: map[shard.ID]Home{}}
+	c := Change{From: old.Version, Version: next.Version, Groups: map[GroupID]Group{}, Homes: map[shard.ID]Home{}}
 	if !slices.Equal(old.Nodes, next.Nodes) {
 		c.Nodes = slices.DeleteFunc(slices.Clone(next.Nodes), func(n Node) bool { was, _ := old.Node(n.ID); return was == n })
 		for _, n := range old.Nodes {
@@ -34,8 +34,8 @@ func Diff(old, next *Layout) Change {
 			}
 		}
 	}
-	for i, g := range next.Groups {
-		if i >= len(old.Groups) || g.Closing != old.Groups[i].Closing || !slices.Equal(g.Nodes, old.Groups[i].Nodes) {
+	for i, g := range next.EachGroup {
+		if int(i) >= len(old.Groups) || g.Closing != old.Groups[i].Closing || !slices.Equal(g.Nodes, old.Groups[i].Nodes) {
 			c.Groups[i] = g
 		}
 	}
@@ -69,10 +69,10 @@ func (l *Layout) Apply(changes ...Change) (*Layout, error) {
 			next.Nodes = slices.DeleteFunc(next.Nodes, func(n Node) bool { return slices.Contains(c.Gone, n.ID) })
 		}
 		for _, i := range slices.Sorted(maps.Keys(c.Groups)) {
-			if i == len(next.Groups) {
+			if int(i) == len(next.Groups) {
 				next.Groups = append(next.Groups, Group{})
 			}
-			if i < 0 || i >= len(next.Groups) {
+			if i < 0 || int(i) >= len(next.Groups) {
 				return nil, ErrOtherBase
 			}
 			next.Groups[i] = c.Groups[i]

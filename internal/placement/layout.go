@@ -31,6 +31,12 @@ type Group struct {
 	Closing bool `json:"closing,omitempty"`
 }
 
+// GroupID is an index into Layout.Groups.
+type GroupID int
+
+// NoGroup is the group of a node that is in none.
+const NoGroup GroupID = -1
+
 // Stage is how far a shard's move has come.
 type Stage string
 
@@ -42,13 +48,13 @@ const (
 
 // Move is a shard's passage between two groups. Both hold it meanwhile.
 type Move struct {
-	Stage Stage `json:"stage"` // Empty if the shard is not moving.
-	Other int   `json:"other"` // The group that is not the shard's home.
+	Stage Stage   `json:"stage"` // Empty if the shard is not moving.
+	Other GroupID `json:"other"` // The group that is not the shard's home.
 }
 
 // Home is where one shard lives.
 type Home struct {
-	Group   int            `json:"group"`   // An index into Layout.Groups.
+	Group   GroupID        `json:"group"`
 	Members []shard.NodeID `json:"members"` // The planned sync set, primary first.
 	// Region is where the primary belongs, while the group cannot seat it there.
 	Region shard.Region `json:"region,omitempty"`
@@ -112,13 +118,22 @@ func (l *Layout) Keepers(id shard.ID) []shard.NodeID {
 }
 
 // involves reports whether a group holds the shard, as its home or as guests.
-func (h Home) involves(group int) bool {
+func (h Home) involves(group GroupID) bool {
 	return h.Group == group || h.Move.Stage != "" && h.Move.Other == group
 }
 
-// GroupOf returns the index of a node's group, or -1. No node is in two.
-func (l *Layout) GroupOf(node shard.NodeID) int {
-	return slices.IndexFunc(l.Groups, func(g Group) bool { return slices.Contains(g.Nodes, node) })
+// GroupOf returns a node's group, or NoGroup. No node is in two.
+func (l *Layout) GroupOf(node shard.NodeID) GroupID {
+	return GroupID(slices.IndexFunc(l.Groups, func(g Group) bool { return slices.Contains(g.Nodes, node) }))
+}
+
+// EachGroup yields the groups, in order.
+func (l *Layout) EachGroup(yield func(GroupID, Group) bool) {
+	for i, g := range l.Groups {
+		if !yield(GroupID(i), g) {
+			return
+		}
+	}
 }
 
 // ShardsOf returns the shards that a node keeps, in order.
@@ -126,7 +141,7 @@ func (l *Layout) ShardsOf(node shard.NodeID) []shard.ID {
 	return l.shardsIn(l.GroupOf(node))
 }
 
-func (l *Layout) shardsIn(group int) (ids []shard.ID) {
+func (l *Layout) shardsIn(group GroupID) (ids []shard.ID) {
 	for id, home := range l.Homes {
 		if home.involves(group) {
 			ids = append(ids, shard.ID(id))

@@ -45,7 +45,7 @@ func (l *Layout) atHome(id shard.ID, members []shard.NodeID) bool {
 
 // burden is what a group, or one of its sync sets, will hold when the moves under way have ended.
 type burden struct {
-	index    int
+	home     Home // The group, and for a sync set its members too.
 	weight   float64
 	shards   int
 	moves    int
@@ -67,7 +67,7 @@ func (l *Layout) startMoves(facts Facts) {
 	}
 	all, mean := l.burdens(weights)
 	targets := slices.DeleteFunc(slices.Clone(all), func(b *burden) bool {
-		return l.Groups[b.index].Closing || l.expects(b.index) || !l.running(facts, b.index)
+		return l.Groups[b.home.Group].Closing || l.expects(b.home.Group) || !l.running(facts, b.home.Group)
 	})
 	full := func(b *burden) bool { return b.moves >= l.Policy.Moves }
 	room := &space{Layout: l, facts: facts}
@@ -78,9 +78,9 @@ func (l *Layout) startMoves(facts Facts) {
 		}
 		to := slices.MinFunc(targets, lighter)
 		from := slices.MaxFunc(sources, func(a, b *burden) int {
-			return cmp.Or(First(l.Groups[b.index].Closing, l.Groups[a.index].Closing), lighter(a, b))
+			return cmp.Or(First(l.Groups[b.home.Group].Closing, l.Groups[a.home.Group].Closing), lighter(a, b))
 		})
-		closing := l.Groups[from.index].Closing
+		closing := l.Groups[from.home.Group].Closing
 		bar := mean
 		if closing && len(l.Full) > 0 {
 			bar = math.Inf(1) // The groups that have room take more than their share.
@@ -92,14 +92,14 @@ func (l *Layout) startMoves(facts Facts) {
 			continue
 		}
 		id := from.movables[i]
-		if facts.SyncSet(id) != nil && !room.reserve(facts.Size(id), l.Groups[to.index].Nodes...) {
+		if facts.SyncSet(id) != nil && !room.reserve(facts.Size(id), l.Groups[to.home.Group].Nodes...) {
 			targets = slices.DeleteFunc(targets, func(b *burden) bool { return b == to })
 			continue
 		}
 		if from.movables = slices.Delete(from.movables, i, i+1); facts.SyncSet(id) == nil {
 			continue // It would only hold up the moves that can end.
 		}
-		l.Homes[id].Move = Move{Stage: Copying, Other: to.index}
+		l.Homes[id].Move = Move{Stage: Copying, Other: to.home.Group}
 		from.give(to, weights[id])
 	}
 }
@@ -114,7 +114,7 @@ func (l *Layout) troubled(facts Facts) bool {
 }
 
 // running reports that a group answers on enough hosts for a sync set.
-func (l *Layout) running(facts Facts, group int) bool {
+func (l *Layout) running(facts Facts, group GroupID) bool {
 	var nodes []Node
 	for _, id := range l.Groups[group].Nodes {
 		if n, _ := l.Node(id); facts.Answered(id) {
@@ -127,8 +127,8 @@ func (l *Layout) running(facts Facts, group int) bool {
 // burdens returns each group's burden, and the mean weight of an open group.
 func (l *Layout) burdens(weights []float64) (all []*burden, mean float64) {
 	open := 0
-	for i, g := range l.Groups {
-		if all = append(all, &burden{index: i}); !g.Closing {
+	for i, g := range l.EachGroup {
+		if all = append(all, &burden{home: Home{Group: i}}); !g.Closing {
 			open++
 		}
 	}

@@ -21,7 +21,7 @@ func (l *Layout) reviewNewcomers(facts Facts) {
 	if len(l.Newcomers) == 0 {
 		return
 	}
-	for i, g := range l.Groups {
+	for i, g := range l.EachGroup {
 		var newcomers []shard.NodeID
 		var others, absent []Node
 		for _, id := range g.Nodes {

@@ -27,7 +27,7 @@ type Orders struct {
 	Policy Policy                 `json:"policy,omitzero"`
 	States map[shard.NodeID]State `json:"states,omitempty"`
 	// Transfers gives the next group of each node that is about to change its own.
-	Transfers map[shard.NodeID]int `json:"transfers,omitempty"`
+	Transfers map[shard.NodeID]GroupID `json:"transfers,omitempty"`
 	// Newcomers are building their first copies in a group, at the pace of a move.
 	Newcomers map[shard.NodeID]bool `json:"newcomers,omitempty"`
 	// Full has the nodes whose disks are too full for what the planner would give them.
@@ -103,7 +103,7 @@ func (l *Layout) clone() *Layout {
 }
 
 // writable copies a map that may be nil.
-func writable[V State | int | bool](m map[shard.NodeID]V) map[shard.NodeID]V {
+func writable[V State | GroupID | bool](m map[shard.NodeID]V) map[shard.NodeID]V {
 	next := make(map[shard.NodeID]V, len(m))
 	maps.Copy(next, m)
 	return next
@@ -118,8 +118,8 @@ func (l *Layout) inService() []Node {
 // leave too few hosts for a sync set.
 func (l *Layout) Retire(state State, nodes ...shard.NodeID) error {
 	for _, node := range nodes {
-		if _, known := l.Node(node); !known && l.States[node] != Removed {
-			return fmt.Errorf("the cluster has no node %q", node)
+		if err := l.checkKnown(node); err != nil {
+			return err
 		}
 		if now := l.States[node]; now != Removed && now != Removing {
 			l.States[node] = state
@@ -132,11 +132,19 @@ func (l *Layout) Retire(state State, nodes ...shard.NodeID) error {
 	return nil
 }
 
+// checkKnown refuses a name that the cluster has never had.
+func (l *Layout) checkKnown(node shard.NodeID) error {
+	if _, known := l.Node(node); !known && l.States[node] != Removed {
+		return fmt.Errorf("the cluster has no node %q", node)
+	}
+	return nil
+}
+
 // Restore undoes Retire, within Edit.
 func (l *Layout) Restore(nodes ...shard.NodeID) error {
 	for _, node := range nodes {
-		if _, known := l.Node(node); !known && l.States[node] != Removed {
-			return fmt.Errorf("the cluster has no node %q", node)
+		if err := l.checkKnown(node); err != nil {
+			return err
 		}
 		if l.States[node] != Dead {
 			delete(l.States, node)

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -48,21 +47,12 @@ func Plan(spec Spec, nodes []Node) (Layout, error) {
 			chooser.seats[node]++
 		}
 		for i, id := 0, g; id < spec.Shards; i, id = i+1, id+len(groups) {
-			layout.Homes[id] = Home{Group: g, Members: sets[i%len(sets)]}
+			layout.Homes[id] = Home{Group: GroupID(g), Members: sets[i%len(sets)]}
 		}
 		layout.Groups = append(layout.Groups, Group{Nodes: chooser.rank(group)})
 	}
 	return layout, nil
 }
-
-func byID(a, b Node) int { return cmp.Compare(a.ID, b.ID) }
-
-func byPlace(a, b Node) int {
-	return cmp.Or(byNumber(a.Region, b.Region), byNumber(a.Host, b.Host), byNumber(a.ID, b.ID))
-}
-
-// byNumber orders names so that n2 comes before n10.
-func byNumber[S ~string](a, b S) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 
 // deal hands the nodes out like cards, sorted by region and host, so that the
 // groups' shares of any region or host differ by one at most. It makes fewer

@@ -26,9 +26,7 @@ func newChooser(spec Spec, nodes []Node) *chooser {
 			c.regions = append(c.regions, n.Region)
 		}
 	}
-	// Regions that Distances lists come first, in its order.
-	place := func(r shard.Region) uint { return uint(slices.Index(spec.Distances.Regions, r)) }
-	slices.SortFunc(c.regions, func(a, b shard.Region) int { return cmp.Or(cmp.Compare(place(a), place(b)), byNumber(a, b)) })
+	slices.SortFunc(c.regions, func(a, b shard.Region) int { return cmp.Or(AsListed(spec.Distances.Regions, a, b), byNumber(a, b)) })
 	return c
 }
 
@@ -69,17 +67,12 @@ func (c *chooser) seat(group []Node, home shard.Region, keep []shard.NodeID) []s
 		steps := func(r shard.Region) int {
 			return (slices.Index(c.regions, r) - slices.Index(c.regions, home) + len(c.regions)) % len(c.regions)
 		}
-		misplaced := func(n Node) int {
-			if (n.Region == home) == (seat < local) {
-				return 0
-			}
-			return 1
-		}
+		belongs := func(n Node) bool { return (n.Region == home) == (seat < local) }
 		n := slices.MinFunc(free, func(a, b Node) int {
 			return cmp.Or(
-				cmp.Compare(misplaced(a), misplaced(b)),
+				First(belongs(a), belongs(b)),
 				cmp.Compare(c.spec.Distances.Between(home, a.Region), c.spec.Distances.Between(home, b.Region)),
-				cmp.Compare(uint(slices.Index(keep, a.ID)), uint(slices.Index(keep, b.ID))),
+				AsListed(keep, a.ID, b.ID),
 				cmp.Compare(steps(a.Region), steps(b.Region)),
 				cmp.Compare(c.seats[a.ID], c.seats[b.ID]),
 				cmp.Compare(c.primaries[a.ID], c.primaries[b.ID]),

@@ -10,7 +10,8 @@ import (
 // no move. It copies nothing, and the primaries get there by their usual steps.
 func (l *Layout) evenPrimaries(facts Facts) {
 	weights, seasoned := facts.Weights()
-	for group, sets := range l.plannedSets() {
+	for i, sets := range l.plannedSets() {
+		group := GroupID(i)
 		if len(sets) < 2 || weights == nil || !l.calm(facts, group) {
 			continue
 		}
@@ -29,7 +30,7 @@ func (l *Layout) evenPrimaries(facts Facts) {
 }
 
 // calm reports that a group has no move, and that all of its nodes stay and answer.
-func (l *Layout) calm(facts Facts, group int) bool {
+func (l *Layout) calm(facts Facts, group GroupID) bool {
 	return !slices.ContainsFunc(l.Homes, func(h Home) bool { return h.Move.Stage != "" && h.involves(group) }) &&
 		!slices.ContainsFunc(l.Groups[group].Nodes, func(n shard.NodeID) bool { return l.outgoing(n) || l.Newcomers[n] || !facts.Answered(n) })
 }
@@ -69,7 +70,7 @@ func hasSet(sets [][]shard.NodeID, set []shard.NodeID) bool {
 func (l *Layout) evenSets(sets []plannedSet, weights []float64, seasoned bool) {
 	burdens, mean := make([]*burden, len(sets)), 0.0
 	for i, set := range sets {
-		burdens[i] = &burden{index: i, shards: len(set.shards), movables: set.shards}
+		burdens[i] = &burden{home: set.Home, shards: len(set.shards), movables: set.shards}
 		for _, id := range set.shards {
 			burdens[i].weight += weights[id]
 		}
@@ -85,6 +86,6 @@ func (l *Layout) evenSets(sets []plannedSet, weights []float64, seasoned bool) {
 		id := from.movables[i]
 		from.movables = slices.Delete(from.movables, i, i+1)
 		from.give(to, weights[id])
-		l.Homes[id].Members, l.Homes[id].Region = sets[to.index].Members, sets[to.index].Region
+		l.Homes[id].Members, l.Homes[id].Region = to.home.Members, to.home.Region
 	}
 }

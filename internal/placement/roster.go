@@ -18,7 +18,7 @@ type roster struct {
 
 // team is the nodes that a group will have.
 type team struct {
-	index   int
+	group   GroupID
 	nodes   []Node
 	regions map[shard.Region]int
 	hosts   map[string]int
@@ -52,15 +52,15 @@ func (t *team) spares(n Node) bool {
 
 func newRoster(l *Layout) *roster {
 	r, placed := &roster{Layout: l}, make(map[shard.NodeID]bool, len(l.Nodes))
-	for i := range l.Groups {
-		r.teams = append(r.teams, &team{index: i, regions: map[shard.Region]int{}, hosts: map[string]int{}, empty: true})
+	for i := range l.EachGroup {
+		r.teams = append(r.teams, &team{group: i, regions: map[shard.Region]int{}, hosts: map[string]int{}, empty: true})
 	}
 	for _, home := range l.Homes {
 		if r.teams[home.Group].empty = false; home.Move.Stage != "" {
 			r.teams[home.Move.Other].empty = false
 		}
 	}
-	for i, g := range l.Groups {
+	for i, g := range l.EachGroup {
 		for _, id := range g.Nodes {
 			to, transferred := l.Transfers[id]
 			if placed[id] = true; !transferred {
@@ -78,15 +78,15 @@ func newRoster(l *Layout) *roster {
 
 // open returns the teams that are not closing.
 func (r *roster) open() []*team {
-	return slices.DeleteFunc(slices.Clone(r.teams), func(t *team) bool { return r.Groups[t.index].Closing })
+	return slices.DeleteFunc(slices.Clone(r.teams), func(t *team) bool { return r.Groups[t.group].Closing })
 }
 
 // regroup forms as many groups as the nodes in service fill, gives every such node
 // a group, and closes the groups that cannot be kept up.
 func (l *Layout) regroup(facts Facts) {
-	for i, g := range l.Groups {
+	for i, g := range l.EachGroup {
 		if countHosts(l.staying(i)) < shard.FullSet { // It needs the nodes that it was to give away.
-			maps.DeleteFunc(l.Transfers, func(n shard.NodeID, _ int) bool { return slices.Contains(g.Nodes, n) })
+			maps.DeleteFunc(l.Transfers, func(n shard.NodeID, _ GroupID) bool { return slices.Contains(g.Nodes, n) })
 		}
 	}
 	r, size := newRoster(l), l.Policy.groupSize()
@@ -114,15 +114,15 @@ func (l *Layout) regroup(facts Facts) {
 // merge is for when no open group has enough hosts. One that still runs on enough,
 // with its drained nodes, takes every shard, and then the other groups' nodes.
 func (r *roster) merge(facts Facts) {
-	able := slices.DeleteFunc(slices.Clone(r.teams), func(t *team) bool { return t.empty || !r.running(facts, t.index) })
+	able := slices.DeleteFunc(slices.Clone(r.teams), func(t *team) bool { return t.empty || !r.running(facts, t.group) })
 	if len(able) == 0 {
 		return
 	}
 	heir := slices.MinFunc(able, func(a, b *team) int {
-		return cmp.Or(First(b.cramped(), a.cramped()), First(r.Groups[b.index].Closing, r.Groups[a.index].Closing))
+		return cmp.Or(First(b.cramped(), a.cramped()), First(r.Groups[b.group].Closing, r.Groups[a.group].Closing))
 	})
 	for _, t := range r.teams {
-		if r.Groups[t.index].Closing = false; t != heir {
+		if r.Groups[t.group].Closing = false; t != heir {
 			r.close(t)
 		}
 	}
@@ -154,21 +154,10 @@ func (r *roster) closeDownTo(groups int) {
 }
 
 func (r *roster) close(t *team) {
-	r.Groups[t.index].Closing = true
+	r.Groups[t.group].Closing = true
 	for _, n := range t.nodes {
 		delete(r.Transfers, n.ID)
 	}
-}
-
-// First orders true before false.
-func First(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return -1
-	}
-	return 1
 }
 
 // fill places the idle nodes, and then transfers others to the groups that need them.
@@ -176,7 +165,7 @@ func First(a, b bool) int {
 func (r *roster) fill(facts Facts) {
 	open, room := r.open(), &space{Layout: r.Layout, facts: facts}
 	for _, n := range r.idle {
-		roomy := slices.DeleteFunc(slices.Clone(open), func(t *team) bool { return !room.fits(n.ID, t.index) })
+		roomy := slices.DeleteFunc(slices.Clone(open), func(t *team) bool { return !room.fits(n.ID, t.group) })
 		if len(roomy) == 0 {
 			r.Full[n.ID] = true
 			continue
@@ -189,8 +178,8 @@ func (r *roster) fill(facts Facts) {
 			)
 		})
 		t.add(n)
-		room.reserve(room.groupBytes(t.index), n.ID)
-		r.addFollower(t.index, n.ID)
+		room.reserve(room.groupBytes(t.group), n.ID)
+		r.addFollower(t.group, n.ID)
 	}
 	for again := true; again; {
 		again = false
@@ -210,7 +199,7 @@ func (r *roster) transferTo(to *team, open []*team, room *space) bool {
 	var bestMerit []int
 	for _, from := range open {
 		for _, n := range from.nodes {
-			if from == to || !r.mayTransfer(n, from, to) || !room.fits(n.ID, to.index) {
+			if from == to || !r.mayTransfer(n, from, to) || !room.fits(n.ID, to.group) {
 				continue
 			}
 			merit := []int{
@@ -225,8 +214,8 @@ func (r *roster) transferTo(to *team, open []*team, room *space) bool {
 	if source != nil {
 		source.drop(best)
 		to.add(best)
-		room.reserve(room.groupBytes(to.index), best.ID)
-		r.Transfers[best.ID] = to.index
+		room.reserve(room.groupBytes(to.group), best.ID)
+		r.Transfers[best.ID] = to.group
 	}
 	return source != nil
 }
@@ -251,7 +240,7 @@ func (l *Layout) seated(node shard.NodeID) bool {
 
 // addFollower ranks a node below the group's followers, so that none of them
 // gets a new parent, and above the nodes that are meant for sync sets.
-func (l *Layout) addFollower(group int, id shard.NodeID) {
+func (l *Layout) addFollower(group GroupID, id shard.NodeID) {
 	ranks := l.Groups[group].Nodes
 	at := len(ranks)
 	for at > 0 && slices.ContainsFunc(l.Homes, func(h Home) bool { return h.Group == group && slices.Contains(h.Members, ranks[at-1]) }) {
@@ -265,7 +254,7 @@ func (l *Layout) addFollower(group int, id shard.NodeID) {
 
 // dropFollower gives a node's rank to the lowest follower of its region, so that
 // few others get a new parent.
-func (l *Layout) dropFollower(group int, id shard.NodeID) {
+func (l *Layout) dropFollower(group GroupID, id shard.NodeID) {
 	delete(l.Newcomers, id)
 	ranks := slices.Clone(l.Groups[group].Nodes)
 	at := slices.Index(ranks, id)

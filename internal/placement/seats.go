@@ -33,7 +33,7 @@ func (l *Layout) chooser(groups [][]plannedSet) *chooser {
 	c := newChooser(Spec{LocalSync: l.LocalSync, Distances: l.Distances}, l.Nodes)
 	for group, sets := range groups {
 		for _, set := range sets {
-			c.count(l.staying(group), set.Members)
+			c.count(l.staying(GroupID(group)), set.Members)
 		}
 	}
 	return c
@@ -41,7 +41,7 @@ func (l *Layout) chooser(groups [][]plannedSet) *chooser {
 
 // eligible returns the nodes of a group that may have a seat in a shard, with the
 // lowest follower first. They are those that serve it, and the seated.
-func (l *Layout) eligible(facts Facts, group int, id shard.ID, seated []shard.NodeID) []Node {
+func (l *Layout) eligible(facts Facts, group GroupID, id shard.ID, seated []shard.NodeID) []Node {
 	nodes := slices.DeleteFunc(l.staying(group), func(n Node) bool { return !facts.Serves(n.ID, id) && !slices.Contains(seated, n.ID) })
 	slices.Reverse(nodes)
 	return nodes
@@ -101,7 +101,7 @@ func (l *Layout) pressed(id shard.ID, members []shard.NodeID) bool {
 
 // settleIn makes a group a shard's home, in the sync set with the fewest shards or
 // in a new one. It does nothing if too few of the group's copies serve.
-func (l *Layout) settleIn(facts Facts, id shard.ID, group int, groups [][]plannedSet, c *chooser) {
+func (l *Layout) settleIn(facts Facts, id shard.ID, group GroupID, groups [][]plannedSet, c *chooser) {
 	nodes := l.eligible(facts, group, id, nil)
 	if len(groups[group]) < l.Policy.SyncSets && countHosts(nodes) >= shard.FullSet {
 		groups[group] = append(groups[group], plannedSet{Home: Home{Members: c.syncSet(nodes)}})

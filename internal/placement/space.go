@@ -57,7 +57,7 @@ func (s *space) measure() {
 			moving[home.Move.Other] += size
 		}
 	}
-	for i, g := range s.Groups {
+	for i, g := range s.EachGroup {
 		for _, node := range g.Nodes {
 			coming := moving[i]
 			if s.Newcomers[node] {
@@ -68,7 +68,7 @@ func (s *space) measure() {
 	}
 }
 
-func (s *space) lacking(node shard.NodeID, group int) (bytes int64) {
+func (s *space) lacking(node shard.NodeID, group GroupID) (bytes int64) {
 	for _, id := range s.shardsIn(group) {
 		if !s.facts.Serves(node, id) {
 			bytes += s.facts.Size(id)
@@ -82,13 +82,13 @@ func (s *space) add(v volume, more usage) {
 }
 
 // groupBytes returns what a node must copy to join a group.
-func (s *space) groupBytes(group int) int64 {
+func (s *space) groupBytes(group GroupID) int64 {
 	s.measure()
 	return s.groups[group]
 }
 
 // fits reports that a node has room for all of a group's shards.
-func (s *space) fits(node shard.NodeID, group int) bool {
+func (s *space) fits(node shard.NodeID, group GroupID) bool {
 	return len(s.tooFull(s.groupBytes(group), node)) == 0
 }
 

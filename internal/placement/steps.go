@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -24,10 +25,7 @@ func (l *Layout) Steps(id shard.ID, members []shard.NodeID) (steps []Step, urgen
 	fit := func(n shard.NodeID) bool { return !l.Unwanted(id, n) || outsider }
 	secondaries := slices.Clone(members[1:])
 	slices.SortStableFunc(secondaries, func(a, b shard.NodeID) int {
-		if order := First(l.Unwanted(id, a), l.Unwanted(id, b)); order != 0 {
-			return order
-		}
-		return First(unplanned(a), unplanned(b))
+		return cmp.Or(First(l.Unwanted(id, a), l.Unwanted(id, b)), First(unplanned(a), unplanned(b)))
 	})
 	for _, node := range planned {
 		// Only the planned primary may take a planned seat, which saves a handover.

@@ -23,6 +23,27 @@ type Copy struct {
 	wire.CopyStatus
 }
 
+// copiesOf sorts a shard's keepers into those that showed a copy, and the others.
+func copiesOf(s *survey.Survey, id shard.ID) (copies []Copy, silent []shard.NodeID) {
+	for _, node := range s.Keepers(id) {
+		if status := s.Copy(node, id); status != nil {
+			copies = append(copies, Copy{Member: shard.Member{Node: node, Boot: s.Status[node].Boot}, CopyStatus: *status})
+		} else {
+			silent = append(silent, node)
+		}
+	}
+	return copies, silent
+}
+
+// byLog puts the higher log first. Among equals the planned members go first, so that
+// a group's shards end up sharing a sync set again.
+func byLog(a, b Copy, planned []shard.NodeID) int {
+	return cmp.Or(
+		placement.First(a.Last.Outranks(b.Last), b.Last.Outranks(a.Last)),
+		placement.AsListed(planned, a.Member.Node, b.Member.Node),
+	)
+}
+
 // Proposal is how one shard would be recovered.
 type Proposal struct {
 	Stored shard.Config
@@ -35,20 +56,15 @@ type Proposal struct {
 // error is ErrNotWaiting if the shard works, or has a member that can take over.
 func Assess(s *survey.Survey, stored shard.Config) (Proposal, error) {
 	p := Proposal{Stored: stored}
-	for _, node := range s.Keepers(stored.Shard) {
-		status := s.Copy(node, stored.Shard)
-		if status == nil {
-			p.Silent = append(p.Silent, node)
-			continue
-		}
-		c := Copy{Member: shard.Member{Node: node, Boot: s.Status[node].Boot}, CopyStatus: *status}
+	p.Copies, p.Silent = copiesOf(s, stored.Shard)
+	for _, c := range p.Copies {
+		node := c.Member.Node
 		if c.Writable {
 			return p, fmt.Errorf("shard %d %w: %s takes its writes", stored.Shard, ErrNotWaiting, node)
 		}
 		if stored.Has(c.Member) && c.Role != wire.Follower && c.Last.Position.Generation() == stored.Generation {
 			return p, fmt.Errorf("shard %d %w: its member %s is running and intact", stored.Shard, ErrNotWaiting, node)
 		}
-		p.Copies = append(p.Copies, c)
 	}
 	if err := p.choose(s); err != nil {
 		return p, fmt.Errorf("shard %d cannot be recovered: %w", stored.Shard, err)
@@ -72,16 +88,9 @@ func (p *Proposal) choose(s *survey.Survey) error {
 		return fmt.Errorf("it has used all %d generations", shard.MaxGeneration)
 	}
 
-	// Among equals the planned members go first, so that a group's shards end up
-	// sharing a sync set again.
-	planned := func(c Copy) uint { return uint(slices.Index(s.Layout.Homes[p.Stored.Shard].Members, c.Member.Node)) }
-	committed := p.Committed()
+	planned, committed := s.Layout.Homes[p.Stored.Shard].Members, p.Committed()
 	slices.SortStableFunc(p.Copies, func(a, b Copy) int {
-		return cmp.Or(
-			placement.First(a.reaches(committed), b.reaches(committed)),
-			placement.First(a.Last.Outranks(b.Last), b.Last.Outranks(a.Last)),
-			cmp.Compare(planned(a), planned(b)),
-		)
+		return cmp.Or(placement.First(a.reaches(committed), b.reaches(committed)), byLog(a, b, planned))
 	})
 	primary, _ := s.Layout.Node(p.Copies[0].Member.Node)
 	partners := slices.DeleteFunc(slices.Clone(p.Copies), func(c Copy) bool {
@@ -91,7 +100,7 @@ func (p *Proposal) choose(s *survey.Survey) error {
 	if len(partners) == 0 {
 		return fmt.Errorf("its best copy is on %s, and a sync set needs a second node on another host; start one, even with an empty folder", primary.ID)
 	}
-	partner := slices.MinFunc(partners, func(a, b Copy) int { return cmp.Compare(planned(a), planned(b)) })
+	partner := slices.MinFunc(partners, func(a, b Copy) int { return placement.AsListed(planned, a.Member.Node, b.Member.Node) })
 	p.Next = shard.Config{
 		Shard: p.Stored.Shard, Epoch: epoch + 1, Generation: generation + 1,
 		Members: []shard.Member{p.Copies[0].Member, partner.Member},

@@ -39,13 +39,7 @@ type evidence struct {
 
 func collect(s *survey.Survey, id shard.ID, floor shard.Epoch) evidence {
 	e := evidence{Survey: s, id: id, floor: floor}
-	for _, node := range s.Keepers(id) {
-		if status := s.Copy(node, id); status != nil {
-			e.copies = append(e.copies, Copy{Member: shard.Member{Node: node, Boot: s.Status[node].Boot}, CopyStatus: *status})
-		} else {
-			e.silent = append(e.silent, node)
-		}
-	}
+	e.copies, e.silent = copiesOf(s, id)
 	return e
 }
 
@@ -125,21 +119,12 @@ func (e evidence) closed(primary *Copy) bool {
 	return primary.Config.Generation == e.generation()
 }
 
-// highestLog chooses among intact disks. Of equal logs it prefers a planned member's.
+// highestLog chooses among intact disks.
 func (e evidence) highestLog() *Copy {
 	best := slices.MinFunc(e.copies, func(a, b Copy) int {
-		return cmp.Or(
-			placement.First(e.intact(a), e.intact(b)),
-			placement.First(a.Last.Outranks(b.Last), b.Last.Outranks(a.Last)),
-			cmp.Compare(e.planned(a.Member.Node), e.planned(b.Member.Node)),
-		)
+		return cmp.Or(placement.First(e.intact(a), e.intact(b)), byLog(a, b, e.Layout.Homes[e.id].Members))
 	})
 	return &best
-}
-
-// planned ranks the nodes of the first sync set before all others.
-func (e evidence) planned(node shard.NodeID) uint {
-	return uint(slices.Index(e.Layout.Homes[e.id].Members, node))
 }
 
 // absentees returns stand-ins for the planned members, but for one node.

@@ -29,10 +29,10 @@ func checkLayout(l *placement.Layout) error {
 		return fmt.Errorf("it has %d shards", l.Shards())
 	}
 	for id, home := range l.Homes {
-		if home.Group < 0 || home.Group >= len(l.Groups) || len(l.Groups[home.Group].Nodes) == 0 {
+		if home.Group < 0 || int(home.Group) >= len(l.Groups) || len(l.Groups[home.Group].Nodes) == 0 {
 			return fmt.Errorf("shard %d has no nodes", id)
 		}
-		if home.Move.Other < 0 || home.Move.Other >= len(l.Groups) {
+		if home.Move.Other < 0 || int(home.Move.Other) >= len(l.Groups) {
 			return fmt.Errorf("shard %d moves to no group", id)
 		}
 	}

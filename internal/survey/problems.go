@@ -83,7 +83,7 @@ func (s *Survey) examineNode(f *findings, node shard.NodeID, addr string) {
 		f.add(finding{Warning, "address unknown: the node that was asked started from a copied folder", "It learns addresses from the control store. Start that, or ask another node."}, node)
 	case status == nil && state == placement.Dead:
 		f.add(finding{Warning, "silent for so long that it has been given up", `Start it again, or add a node and run "cascade remove".`}, node)
-	case status == nil && state != "" && s.Layout.GroupOf(node) < 0: // It is drained, so it may be stopped.
+	case status == nil && state != "" && s.Layout.GroupOf(node) == placement.NoGroup: // It is drained, so it may be stopped.
 	case status == nil:
 		what := "no answer"
 		if strings.Contains(s.Silent[node], "connection refused") {

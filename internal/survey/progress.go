@@ -28,19 +28,19 @@ type Progress struct {
 
 // GroupProgress is one group that has nodes.
 type GroupProgress struct {
-	Group   int  `json:"group"`
-	Nodes   int  `json:"nodes"`
-	Shards  int  `json:"shards"`
-	Closing bool `json:"closing,omitempty"`
+	Group   placement.GroupID `json:"group"`
+	Nodes   int               `json:"nodes"`
+	Shards  int               `json:"shards"`
+	Closing bool              `json:"closing,omitempty"`
 }
 
 // MoveProgress is one shard on its way between groups.
 type MoveProgress struct {
-	Shard   shard.ID        `json:"shard"`
-	From    int             `json:"from"`
-	To      int             `json:"to"`
-	Stage   placement.Stage `json:"stage"`
-	Waiting []shard.NodeID  `json:"waiting"` // New copies that do not serve, or old members.
+	Shard   shard.ID          `json:"shard"`
+	From    placement.GroupID `json:"from"`
+	To      placement.GroupID `json:"to"`
+	Stage   placement.Stage   `json:"stage"`
+	Waiting []shard.NodeID    `json:"waiting"` // New copies that do not serve, or old members.
 }
 
 // Departure is what a node still has to give up. One that is silent may have more.
@@ -68,8 +68,8 @@ func (s *Survey) Progress() Progress {
 			p.Astray = append(p.Astray, id)
 		}
 	}
-	groupOf := map[shard.NodeID]int{}
-	for i, g := range l.Groups {
+	groupOf := map[shard.NodeID]placement.GroupID{}
+	for i, g := range l.EachGroup {
 		if len(g.Nodes) > 0 {
 			p.Groups = append(p.Groups, GroupProgress{Group: i, Nodes: len(g.Nodes), Shards: shards[i], Closing: g.Closing})
 		}

@@ -184,7 +184,7 @@ func (n *nemesis) drain() {
 	defer n.planned(victim, "drain and undrain %v, for %s", nodes, n.name(victim))()
 	inGroups := func(want bool) func(*placement.Layout, survey.Progress) bool {
 		return func(l *placement.Layout, _ survey.Progress) bool {
-			return !slices.ContainsFunc(nodes, func(node shard.NodeID) bool { return (l.GroupOf(node) >= 0) != want })
+			return !slices.ContainsFunc(nodes, func(node shard.NodeID) bool { return (l.GroupOf(node) != placement.NoGroup) != want })
 		}
 	}
 	n.order(func(l *placement.Layout) error { return l.Retire(placement.Drained, nodes...) })
@@ -213,10 +213,10 @@ func (n *nemesis) replace() {
 	victim.Kill()
 	n.addSpares()
 	n.awaitLayout("the dead node is replaced", func(l *placement.Layout, _ survey.Progress) bool {
-		return l.States[victim.ID] == placement.Dead && l.GroupOf(victim.ID) < 0
+		return l.States[victim.ID] == placement.Dead && l.GroupOf(victim.ID) == placement.NoGroup
 	}, victim)
 	n.restart(victim.Process)
-	n.awaitLayout("the node is back in service", func(l *placement.Layout, _ survey.Progress) bool { return l.GroupOf(victim.ID) >= 0 })
+	n.awaitLayout("the node is back in service", func(l *placement.Layout, _ survey.Progress) bool { return l.GroupOf(victim.ID) != placement.NoGroup })
 }
 
 // rollingRestart restarts every node as an upgrade does: SIGTERM, start, and on to
