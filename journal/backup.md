@@ -28,6 +28,20 @@ The first test of that floor put followers 60 ms away and compared backups with 
 three times out of three with the floor removed. The test now cuts the only follower off until it has been asked, and
 fails without the floor.
 
+## A killed import's last writes
+
+An import was killed while a primary was frozen for 0.13 s, too short for a failover, and the next began at once. The node
+then read both connections in turn. In 2 of 25 tries, older lines overwrote 224 and 1,101 of 7,000 keys.
+
+| Option | Verdict |
+|---|---|
+| Request ids drawn from the batch's content | Exact for two minutes, but rounds would have to be cut alike in every run, and an intended repeat would store nothing. |
+| A fence key in each shard, tested by every batch | Exact, but leaves keys in the user's data, and two imports at once would stop each other. |
+| The node drops what a closed connection sent | The close waits behind the data that it should cancel. |
+| `--from-line` waits for a round of every primary, and a second more | Chosen: 0 of 60 tries. It does not cover a write that the network holds for longer. |
+
+Only the last was built.
+
 ## Measured
 
 A million rows with 200-byte random values, three runs, on 12 cores of a shared 32-vCPU AMD EPYC VM whose load average was

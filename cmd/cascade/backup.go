@@ -119,6 +119,11 @@ bad line stops the import, with every line before it stored and none after it.` 
 			}
 		}
 		defer input.Close()
+		if cmd.Flags().Changed("from-line") {
+			if err := cluster.AwaitStrays(cmd.Context()); err != nil {
+				return "", err
+			}
+		}
 		done, err := cluster.Import(cmd.Context(), input, backup.Line(*first))
 		if err != nil && done.Rows > 0 {
 			err = fmt.Errorf("%w\nEvery line through %d is stored. To go on, run it again with --from-line %d", err, done.Through, done.Through+1)

@@ -5,9 +5,37 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/textfile"
 )
+
+// drainTime is how long a primary that runs gets to read what its sockets hold.
+const drainTime = time.Second
+
+// AwaitStrays lets the writes that a killed import left on their way land. They may sit
+// in the sockets of a stalled primary, and must not overwrite the lines that follow them.
+func (c *Cluster) AwaitStrays(ctx context.Context) error {
+	asking, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
+	defer cancel()
+	var primaries errgroup.Group
+	primaries.SetLimit(batchesInFlight)
+	for id := range shard.ID(c.shards) {
+		primaries.Go(func() error {
+			_, err := c.committed(asking, id)
+			return err
+		})
+	}
+	if err := primaries.Wait(); err != nil {
+		return err
+	}
+	return clock.Sleep(ctx, drainTime)
+}
 
 // Import stores the rows in r's JSON Lines, from line first on. It stops at a bad
 // line, with every line before it stored and none after it. Even with an error, the

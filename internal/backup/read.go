@@ -52,10 +52,9 @@ func (e sinkError) Unwrap() error { return e.error }
 // readShard gives to sink every row of a shard at one position, which reflects all
 // writes that were acknowledged before the call.
 func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (origin, error) {
-	// A read at age zero is linearizable (R1), so its position is such a floor.
-	floor := c.router.Do(ctx, &wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{shard.KeyIn(id, c.shards)}}, route.Plan{})
-	if floor.Err != nil {
-		return origin{}, fmt.Errorf("learn how far shard %d has committed: %w", id, floor.Err)
+	floor, err := c.committed(ctx, id)
+	if err != nil {
+		return origin{}, err
 	}
 	var last error
 	for pass := range maxPasses {
@@ -73,7 +72,7 @@ func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (ori
 			if _, member := config.Listed(node); spare && (member || c.hasFailed(node)) {
 				break
 			}
-			at, err := c.readFrom(ctx, node, id, floor.Response.Position, sink)
+			at, err := c.readFrom(ctx, node, id, floor, sink)
 			switch {
 			case err == nil || ctx.Err() != nil || isFinal(err):
 				return origin{node, at}, err
@@ -87,6 +86,16 @@ func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (ori
 		}
 	}
 	return origin{}, fmt.Errorf("no node gave shard %d; the last was %w", id, last)
+}
+
+// committed returns a position at or above every write that was acknowledged before the
+// call. It reads at age zero, so the shard's primary has just taken part in a round (R1).
+func (c *Cluster) committed(ctx context.Context, id shard.ID) (shard.Position, error) {
+	result := c.router.Do(ctx, &wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{shard.KeyIn(id, c.shards)}}, route.Plan{})
+	if result.Err != nil {
+		return 0, fmt.Errorf("learn how far shard %d has committed: %w", id, result.Err)
+	}
+	return result.Response.Position, nil
 }
 
 func (c *Cluster) readFrom(ctx context.Context, node shard.NodeID, id shard.ID, floor shard.Position, sink rowSink) (shard.Point, error) {
