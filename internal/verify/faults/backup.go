@@ -38,6 +38,14 @@ type dump struct {
 	positions []client.Position // By shard. An export has none.
 }
 
+// dumpLine is one line of it, or of an import.
+type dumpLine struct {
+	Key       string `json:"key"`
+	Value     string `json:"value,omitempty"`
+	Bytes     []byte `json:"value_base64,omitempty"`
+	ExpiresAt int64  `json:"expires_at_ms,omitempty"`
+}
+
 // backUp keeps taking backups and exports during one of the single faults, and records
 // each as a read. It then restores a backup.
 func (n *nemesis) backUp() {
@@ -189,11 +197,7 @@ func readBackup(folder string) (dump, error) {
 
 func (d dump) addLines(lines []byte) error {
 	for line := range bytes.Lines(lines) {
-		var row struct {
-			Key, Value string
-			Bytes      []byte `json:"value_base64"`
-			ExpiresAt  int64  `json:"expires_at_ms"`
-		}
+		var row dumpLine
 		if err := json.Unmarshal(line, &row); err != nil {
 			return err
 		}

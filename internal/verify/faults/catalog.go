@@ -80,6 +80,7 @@ var disasters = []Scenario{
 	{"members-loss", "a whole sync set is destroyed, and recover accepts the loss", oneRegion, (*nemesis).membersLoss},
 	{"backup", "back up and export during the single faults, and restore", threeRegions, (*nemesis).backUp},
 	{"faulty-move", "a single fault or a lost control store while shards move", doubling, (*nemesis).faultyMove},
+	{"import", "import during the single faults, with bad lines, interrupts and kills", threeRegions, (*nemesis).importRows},
 }
 
 // Scenarios lists everything that Find knows.

@@ -9,12 +9,17 @@ import (
 	"github.com/cascade-kv/cascade/internal/devcluster"
 )
 
-// cascade runs a command as an operator does. Ending ctx kills it.
-func cascade(ctx context.Context, c *devcluster.Cluster, args ...string) error {
+// command is a command as an operator gives it. Ending ctx kills it.
+func command(ctx context.Context, c *devcluster.Cluster, args ...string) *exec.Cmd {
 	if dir := c.Credentials.Dir(); dir != "" {
 		args = append(args, "--credentials", dir)
 	}
-	out, err := exec.CommandContext(ctx, c.Controls[0].Argv[0], args...).CombinedOutput()
+	return exec.CommandContext(ctx, c.Controls[0].Argv[0], args...)
+}
+
+// cascade runs a command, whose output goes into any error.
+func cascade(ctx context.Context, c *devcluster.Cluster, args ...string) error {
+	out, err := command(ctx, c, args...).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("cascade %s: %w: %s", strings.Join(args, " "), err, out)
 	}
