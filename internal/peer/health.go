@@ -13,6 +13,14 @@ const (
 	usualWindow = 30 * time.Second
 	// maxJitter caps how much longer a jittery link makes anyone wait.
 	maxJitter = 100 * time.Millisecond
+	// outageAfter is the wait for an answer, beyond the usual, that shows that the link was out.
+	outageAfter = 500 * time.Millisecond
+	// HealWait is the longest that one connection may take to follow another back after a cut.
+	HealWait = time.Second
+	// A link is sluggish once every answer has been sluggishBy late for sluggishAfter.
+	// A proof crosses it three times or more, and would arrive nearly spent.
+	sluggishBy    = 800 * time.Millisecond
+	sluggishAfter = time.Second
 )
 
 // health is what pings have shown. It decides only timing, never safety. Only
@@ -22,6 +30,7 @@ type health struct {
 	waitingSince shard.Instant // The first ping since the last answer.
 	downAt       shard.Instant // When a connection closed, if nothing was answered since.
 	answeredAt   shard.Instant
+	resumedAt    shard.Instant // When an answer last ended an outage.
 	answeredPing shard.Instant // When the newest answered ping was sent.
 	answeredBoot shard.BootID
 
@@ -30,12 +39,21 @@ type health struct {
 	jitter       time.Duration
 	lastTrip     time.Duration
 	late         lateness
+	overdueSince shard.Instant // Every answer from then on was sluggishBy late.
 }
 
 func (p *Peer) answered(sent shard.Instant) {
 	now := p.table.local.Now
 	if p.waitingSince != 0 && p.answeredBoot == p.Boot {
+		if p.silent(outageAfter) {
+			p.resumedAt = now
+		}
 		p.late.observe(now, now.Sub(p.waitingSince)-p.RoundTrip())
+	}
+	if now.Sub(sent)-p.RoundTrip() < sluggishBy {
+		p.overdueSince = 0
+	} else if p.overdueSince == 0 || now.Sub(p.answeredAt) > sluggishBy {
+		p.overdueSince = now
 	}
 	p.waitingSince, p.answeredAt, p.lastTrip = 0, now, now.Sub(sent)
 	if sent >= p.answeredPing {
@@ -74,15 +92,33 @@ func (p *Peer) Queueing() time.Duration {
 	return trip - p.RoundTrip()
 }
 
+// Sluggish reports that answers keep coming, and have all been very late since a time.
+// Such a peer is never Lost. What waited out a stall comes at once, and does not count.
+func (p *Peer) Sluggish(since shard.Instant) bool {
+	return p.overdueSince != 0 && p.answeredAt.Sub(max(p.overdueSince, since)) > sluggishAfter
+}
+
+// Prompt reports that the last answer was not that late.
+func (p *Peer) Prompt() bool { return p.overdueSince == 0 && p.RoundTrip() < sluggishBy }
+
 // Down reports that a connection closed, and that nothing was answered since.
 func (p *Peer) Down() bool { return p.downAt != 0 && !p.excused() }
 
 // Lost reports that a watched peer is down, or that a ping has waited for longer
 // than patience, the link's allowance and the slack.
 func (p *Peer) Lost(patience time.Duration) bool {
+	return (p.silent(patience) || p.downAt != 0) && !p.excused()
+}
+
+func (p *Peer) silent(patience time.Duration) bool {
 	local := p.table.local
-	silent := p.waitingSince != 0 && local.Now.Sub(max(p.waitingSince, local.AwokeAt)) > patience+p.Allowance()+p.Slack()
-	return (silent || p.downAt != 0) && !p.excused()
+	return p.waitingSince != 0 && local.Now.Sub(max(p.waitingSince, local.AwokeAt)) > patience+p.Allowance()+p.Slack()
+}
+
+// Healing reports that pings have just come back after an outage. The other lanes are
+// other connections, and may not have yet. A link that keeps failing gets slack instead.
+func (p *Peer) Healing() bool {
+	return p.resumedAt != 0 && p.table.local.Now.Sub(p.resumedAt) < HealWait
 }
 
 func (p *Peer) excused() bool {

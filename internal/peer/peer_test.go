@@ -153,3 +153,19 @@ func TestAStepSendsOneFrameForEachLane(t *testing.T) {
 	a.table.Flush()
 	expect(t, len(a.frames) == 2 && len(a.frames[wire.Control]) < 20, "one ping and one frame of messages go out")
 }
+
+func TestOnlyARunOfLateAnswersMakesALinkSluggish(t *testing.T) {
+	p := newPair()
+	p.ping(time.Millisecond)
+	p.ping(2 * time.Second)
+	expect(t, !p.a.other.Sluggish(0) && !p.a.other.Prompt(), "one stall is no run")
+	expect(t, p.a.other.Healing(), "its end is noticed")
+	for range 30 { // Each answer takes a second, and they come 100 ms apart.
+		p.pass(100 * time.Millisecond)
+		p.a.other.OnPong(&wire.Pong{Asker: p.a.Self.Boot, Sent: p.a.Now.Add(-time.Second), Read: p.b.Now})
+	}
+	expect(t, p.a.other.Sluggish(0) && !p.a.other.Healing(), "a run of them is sluggish")
+	expect(t, !p.a.other.Sluggish(p.a.Now.Add(-patience)), "only what came since a time counts")
+	p.ping(time.Millisecond)
+	expect(t, !p.a.other.Sluggish(0) && p.a.other.Prompt(), "one prompt answer ends it")
+}

@@ -119,9 +119,10 @@ func (c *cluster) obstruct(these, those []*node) func() {
 		l.obstruction = how
 	}
 	return func() {
+		backoff := pick(c.rng, 0, 0, time.Second)
 		for _, l := range links {
-			c.logf("link %s to %s heals", l.from.ID, l.to.ID)
-			c.network.heal(l)
+			c.logf("link %s to %s heals within %v", l.from.ID, l.to.ID, backoff)
+			c.network.thaw(l, backoff)
 		}
 	}
 }

@@ -220,13 +220,31 @@ func (l *link) open() bool { return !l.cut && !l.held[wire.Bulk] }
 // heal ends a link's obstruction, and sends on what waited.
 func (w *network) heal(l *link) {
 	l.obstruction = obstruction{}
-	for i := range l.lanes {
-		lane := &l.lanes[i]
-		for _, frame := range lane.waiting {
-			w.carry(l, lane, frame)
-		}
-		lane.waiting = nil
+	for lane := range wire.Lanes {
+		w.release(l, lane)
 	}
+}
+
+// thaw heals a link as TCP does. Each lane that was stopped has backed off, and
+// resumes in its own time.
+func (w *network) thaw(l *link, longest time.Duration) {
+	if l.cut {
+		l.hold()
+	}
+	l.obstruction = obstruction{held: l.held}
+	for lane := range wire.Lanes {
+		if l.held[lane] {
+			w.cluster.after(w.cluster.upTo(longest), func() { w.release(l, lane) })
+		}
+	}
+}
+
+func (w *network) release(l *link, which wire.Lane) {
+	lane := &l.lanes[which]
+	for _, frame := range lane.waiting {
+		w.carry(l, lane, frame)
+	}
+	l.held[which], lane.waiting = false, nil
 }
 
 func (w *network) healAll() {

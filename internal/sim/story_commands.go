@@ -32,7 +32,7 @@ var nodeCommands = map[string]func(*node){
 	"keep-log":          func(n *node) { n.disk.keep = keepAll },
 	"cut-store":         func(n *node) { n.storeCut = true },
 	"mute-store":        func(n *node) { n.storeDeaf = true },
-	"mend-store":        func(n *node) { n.storeCut = false },
+	"mend-store":        func(n *node) { n.storeCut, n.storeDeaf = false, false },
 }
 
 var storeStates = map[string]storeFaults{
@@ -63,6 +63,11 @@ var commands = map[string]func(s *story, args []string){
 		s.network.healAll()
 		for _, n := range s.nodes {
 			n.storeCut, n.storeDeaf = false, false
+		}
+	},
+	"thaw": func(s *story, args []string) {
+		for _, l := range slices.Concat(s.network.links...) {
+			s.network.thaw(l, s.duration(args[0]))
 		}
 	},
 	"starve": func(s *story, args []string) {

@@ -176,11 +176,13 @@ func TestAFarSecondaryThatNobodyHearsDeposesNobody(t *testing.T) {
 
 func TestADeposedPrimaryThatHearsOnlyItsRegionReturnsInTime(t *testing.T) {
 	tell(t, `
-		cluster nodes=3 regions=2
+		cluster nodes=4 regions=2
 		load 20ms
 		cut-store a,b
-		mute c *
+		mute c a,b
+		drop c f1 Append         # f1 answers, so c takes over, but it cannot recruit
 		within 3s primary=c
+		kill f1
 		mend-store a,b
 		within 4s primary=a writable=yes
 	`)

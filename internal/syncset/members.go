@@ -49,7 +49,9 @@ func (p *primary) judge(o *other) {
 		o.fault = restarted
 	case o.peer.Down():
 		o.fault = closed
-	case o.peer.Lost(primaryPatience) || now.Sub(max(o.heardAt, o.since, p.host.AwokeAt)) > patience+o.peer.Allowance()+o.peer.Slack():
+	case o.peer.Lost(primaryPatience):
+		o.fault = silent
+	case now.Sub(max(o.heardAt, o.since, p.host.AwokeAt)) > patience+o.peer.Allowance()+o.peer.Slack() && !o.peer.Healing():
 		o.fault = silent
 	case p.node.slow(&o.progress):
 		o.fault = slow
@@ -104,7 +106,6 @@ func (p *primary) reviewMembers() {
 		p.recruit(members)
 	}
 	if p.regionMayBeDeaf() {
-		p.readConfig()
 		return
 	}
 	if joiner != nil && p.ready(joiner) {
@@ -118,19 +119,26 @@ func (p *primary) reviewMembers() {
 	}
 }
 
-// regionMayBeDeaf reports that a far member is lost, and that since then nothing has
-// come from another region or from the control store. A swap could still get out. It
+// regionMayBeDeaf reports that a far member is lost, and that the fault may be here. A swap
 // would evict the one member that others can reach, and leave nobody to take over.
 func (p *primary) regionMayBeDeaf() bool {
 	return slices.ContainsFunc(p.others, func(o *other) bool {
-		lost := o.standing == listed && !o.near && (o.fault == silent || o.fault == closed)
-		return lost && p.host.StoreHeardAt < o.faultAt && !p.hearsFrom(p.host.Layout.RegionOf(o.Node))
+		return o.standing == listed && !o.near && (o.fault == silent || o.fault == closed) && p.mayBeDeaf(o.Node, o.faultAt)
 	})
 }
 
-// spare adds the faulty members that must stay for now: to keep two members
-// (S1), or to give a joiner time to take their place.
+// alone reports that every member is lost, or well on the way, and that no joiner is proposed.
+// Dropping one would commit nothing, and the swap might beat their takeover.
+func (p *primary) alone() bool {
+	return !slices.ContainsFunc(p.others, func(o *other) bool {
+		return o.standing >= proposed && o.fault < silent && !o.peer.Lost(primaryPatience/2)
+	})
+}
+
+// spare adds the faulty members that must stay for now: to keep two members (S1), or
+// to give a joiner time to take their place. A primary that is alone keeps them all.
 func (p *primary) spare(members []shard.Member) []shard.Member {
+	alone := p.alone()
 	faulty := slices.DeleteFunc(slices.Clone(p.others), func(o *other) bool { return o.standing != listed || o.fault == sound })
 	slices.SortStableFunc(faulty, func(a, b *other) int { return cmp.Compare(a.fault, b.fault) })
 	for _, o := range faulty {
@@ -142,7 +150,7 @@ func (p *primary) spare(members []shard.Member) []shard.Member {
 			hold = leaverHold
 		}
 		waiting := p.host.Now.Sub(o.faultAt) < hold && len(members) < shard.FullSet
-		if (waiting || len(members) < shard.MinSet) && !slices.Contains(nodes, o.Node) {
+		if (waiting || alone && len(members) < shard.FullSet || len(members) < shard.MinSet) && !slices.Contains(nodes, o.Node) {
 			members = append(members, o.Member)
 		}
 	}

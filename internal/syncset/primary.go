@@ -87,11 +87,15 @@ func (s *Set) takeOver() {
 	s.follow(leader{})
 	s.node.throttle.excuse(s.host.Now)
 	p := &primary{Set: s, ownDisk: progress{delay: s.node.delayOf(s.host.Self.Node)}}
-	if s.primary = p; s.scouting != nil {
-		p.search, s.scouting = s.scouting.search, nil
-	}
+	s.primary = p
 	p.inherit()
 	p.reconfigure()
+	if s.scouting != nil {
+		p.search, s.scouting = s.scouting.search, nil
+		for _, o := range p.others {
+			o.faultAt = p.search.since // The wait for a joiner began then.
+		}
+	}
 	p.start = p.append(shard.Draft{}).Point
 	if p.start.Epoch > 1 {
 		c.Note(replica.TookOver, "", s.cause)

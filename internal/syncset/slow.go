@@ -33,6 +33,10 @@ func (p *primary) measureDelays() {
 	for _, o := range p.others {
 		if o.standing == listed {
 			p.observe(&o.progress, o.peer.RoundTrip())
+			if o.fault >= silent || o.peer.Healing() {
+				o.delay.smooth, o.slowFor = 0, 0 // An outage is judged as silence.
+				continue
+			}
 			o.delay.starved = p.host.Peers.Slack() > 0 && o.peer.Lateness() > o.delay.smooth/4
 			disks = append(disks, &o.progress)
 		}

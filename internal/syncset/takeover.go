@@ -13,6 +13,7 @@ type suspicion struct {
 	since    shard.Instant // Zero while the primary is well.
 	askedAt  shard.Instant
 	agreedAt shard.Instant // When the other secondary last said that it is lost too.
+	aside    misgiving     // That the others work on without it.
 }
 
 // term says since when this node has known the config's primary. It spans changes
@@ -32,22 +33,35 @@ func (s *Set) yields() bool {
 	return t.deposedUs && s.leader.heardAt < t.since && s.host.Now.Sub(t.since) < yieldFor
 }
 
-// lostPrimary says why a secondary has lost its primary, or returns "".
-func (s *Set) lostPrimary() string {
+// loss is why a secondary has lost its primary.
+type loss string
+
+const (
+	notLost          loss = ""
+	primaryRestarted loss = "the primary restarted"
+	primaryClosed    loss = "the primary's connection closed"
+	primarySilent    loss = "the primary is silent"
+	shardSilent      loss = "the primary sends nothing for this shard"
+	primarySluggish  loss = "the primary's links are slow"
+)
+
+func (s *Set) lostPrimary() loss {
 	primary := s.copy.Config().Primary()
 	p := s.host.Peers.Get(primary.Node)
 	p.Watch(pingEvery)
 	switch {
 	case p.Replaced(primary.Boot, s.adoptedAt):
-		return "the primary restarted"
+		return primaryRestarted
 	case p.Down():
-		return "the primary's connection closed"
+		return primaryClosed
 	case p.Lost(secondaryPatience):
-		return "the primary is silent"
-	case s.host.Now.Sub(max(s.leader.heardAt, s.term.since, s.host.AwokeAt)) > shardPatience+p.Allowance()+p.Slack():
-		return "the primary sends nothing for this shard"
+		return primarySilent
+	case s.host.Now.Sub(max(s.leader.heardAt, s.term.since, s.host.AwokeAt)) > shardPatience+p.Allowance()+p.Slack() && !p.Healing():
+		return shardSilent
+	case p.Sluggish(s.term.since):
+		return primarySluggish
 	}
-	return ""
+	return notLost
 }
 
 // witness returns the other secondary, if there is one that still answers.
@@ -70,7 +84,7 @@ func (s *Set) reviewPrimary() {
 	now, config, doubt := s.host.Now, s.copy.Config(), &s.suspicion
 	other, witness := s.witness()
 	reason := s.lostPrimary()
-	if reason == "" || !s.copy.InGeneration() || s.yields() {
+	if reason == notLost || !s.copy.InGeneration() || s.yields() {
 		// A takeover that it no longer wants may have landed all the same.
 		if waited := now.Sub(s.proposedAt); s.proposal != nil && waited > resendEvery && waited < swapLife {
 			s.readConfig()
@@ -78,67 +92,71 @@ func (s *Set) reviewPrimary() {
 		doubt.since, s.scouting = 0, nil
 		return
 	}
-	if s.cause = reason; doubt.since == 0 {
+	if s.cause = string(reason); doubt.since == 0 {
 		if doubt.since = now; witness != nil {
 			s.openLanes(witness)
 		}
 	}
+	deaf := reason == primarySilent && s.mayBeDeaf(config.Primary().Node, doubt.since)
 	members := []shard.Member{s.host.Self, config.Primary()}
 	if witness != nil {
-		if now.Sub(doubt.askedAt) >= Tick/2 {
-			doubt.askedAt = now
-			witness.Send(wire.Control, s.copy.ID, &wire.Suspect{Epoch: config.Epoch})
-		}
-		waited := now.Sub(doubt.since)
-		agreed := now.Sub(doubt.agreedAt) < witnessPatience+witness.Allowance()+witness.Slack()
-		deferring := s.successors()[0] == other && !witness.Leaving && waited < deference+2*witness.Allowance()
-		if deferring || !agreed && waited < overruleAfter {
+		if !s.backedBy(other, witness, reason) {
 			return
 		}
 		members[1] = other
-	} else if s.mistrustsItself() || s.term.deposedUs && !s.reachesRecruit() {
+	} else if s.scout(); s.mistrustsItself(reason) || s.term.deposedUs && !s.reachesRecruit() {
 		return
 	} else if others := s.successors(); len(others) > 1 && s.host.Peers.Get(config.Primary().Node).Down() {
 		// A config lists two members. Of two lost ones, a silent one may come back as it was.
 		members[1] = others[slices.IndexFunc(others, func(m shard.Member) bool { return m != s.host.Self })]
 	}
-	if s.propose(members); witness == nil {
-		s.scout()
+	if !deaf {
+		s.propose(members)
 	}
 }
 
-// mistrustsItself reports that a secondary with nobody to ask should wait a little,
-// because the fault may be its own.
-func (s *Set) mistrustsItself() bool {
-	primary, waited := s.copy.Config().Primary(), s.host.Now.Sub(s.suspicion.since)
-	p := s.host.Peers.Get(primary.Node)
+// backedBy asks the other secondary, and reports that this one may go ahead.
+func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool {
+	now, doubt := s.host.Now, &s.suspicion
+	if now.Sub(doubt.askedAt) >= Tick/2 {
+		doubt.askedAt = now
+		witness.Send(wire.Control, s.copy.ID, &wire.Suspect{Epoch: s.copy.Config().Epoch})
+	}
+	waited := now.Sub(doubt.since)
+	agreed := now.Sub(doubt.agreedAt) < witnessPatience+witness.Allowance()+witness.Slack()
 	switch {
-	case p.Replaced(primary.Boot, s.adoptedAt):
+	case s.successors()[0] == other && !witness.Leaving && waited < deference+2*witness.Allowance():
 		return false
-	case p.Down():
+	case reason == primarySluggish:
+		return agreed && witness.Prompt() // Otherwise its own links may be no better.
+	}
+	return agreed || waited >= overruleAfter
+}
+
+// mistrustsItself reports that a secondary with nobody to ask should wait, because
+// the fault may be its own.
+func (s *Set) mistrustsItself(reason loss) bool {
+	now, doubt := s.host.Now, &s.suspicion
+	p, waited := s.host.Peers.Get(s.copy.Config().Primary().Node), now.Sub(doubt.since)
+	switch {
+	case reason == primaryClosed:
 		// A connection to the primary's previous run is reset only when it is next used.
 		return waited < redialWait+redialTrips*p.RoundTrip()+p.Slack()
-	case !p.Lost(secondaryPatience):
-		return false // Pings get through both ways.
-	case s.term.deposedUs || waited >= deafWait:
-		return false // One that was deposed has waited already, and needs a recruit that answers.
+	case reason == primarySluggish:
+		return !s.reachesRecruit()
+	case reason == primarySilent && !s.term.deposedUs: // One that was deposed has waited already.
+		// A member that sends and does not answer runs, and the primary is about to drop this one.
+		unheard := slices.ContainsFunc(s.copy.Config().Members, func(m shard.Member) bool {
+			return m != s.host.Self && s.hears(m)
+		})
+		aside := doubt.aside.holds(unheard || !s.hearsAsFarAs(p.ID), doubt.since.Add(-secondaryPatience), now)
+		return aside && (waited < deafWait || !s.reachesRecruit())
 	}
-	unheard := s.host.Now.Sub(p.HeardAt) < answerLife // The primary runs, and is about to drop it.
-	return unheard || !s.hearsFrom(s.host.Layout.RegionOf(primary.Node))
+	return false
 }
 
-// hearsFrom reports that frames still arrive from as far as a region: from any node
-// if it is this one's own, and otherwise from any other region.
-func (s *Set) hearsFrom(region shard.Region) bool {
-	layout := s.host.Layout
-	own := layout.RegionOf(s.host.Self.Node)
-	return slices.ContainsFunc(s.host.Peers.All(), func(p *peer.Peer) bool {
-		return p.HeardAt != 0 && s.host.Now.Sub(p.HeardAt) < answerLife && (region == own || layout.RegionOf(p.ID) != own)
-	})
-}
-
-// reachesRecruit reports that some other holder answers. A deposed primary that
-// nobody answers could commit nothing, and would only depose one that can.
+// reachesRecruit reports that some other holder answers. A member that nobody
+// answers could commit nothing, and might depose one that can.
 func (s *Set) reachesRecruit() bool {
 	recruits := s.host.Layout.Recruits(s.copy.ID, []shard.NodeID{s.host.Self.Node})
 	recruits = slices.DeleteFunc(recruits, func(node shard.NodeID) bool {
@@ -149,10 +167,11 @@ func (s *Set) reachesRecruit() bool {
 	if s.host.Now.Sub(s.suspicion.since) < choiceWait {
 		recruits = recruits[:min(len(recruits), firstOptions)]
 	}
+	sluggish := s.lostPrimary() == primarySluggish // Then only better links are a gain.
 	return slices.ContainsFunc(recruits, func(node shard.NodeID) bool {
 		p := s.host.Peers.Get(node)
 		p.Watch(pingEvery)
-		return p.Answers(answerLife)
+		return p.Answers(answerLife) && (p.Prompt() || !sluggish)
 	})
 }
 
@@ -178,7 +197,7 @@ func (s *Set) isSecondaryIn(epoch shard.Epoch) bool {
 func (s *Set) onSuspect(from *peer.Peer, m *wire.Suspect) {
 	s.copy.Inform(from, wire.Control, m.Epoch)
 	if s.copy.See(m.Epoch); s.isSecondaryIn(m.Epoch) {
-		from.Send(wire.Control, s.copy.ID, &wire.Opinion{Epoch: m.Epoch, Lost: s.lostPrimary() != ""})
+		from.Send(wire.Control, s.copy.ID, &wire.Opinion{Epoch: m.Epoch, Lost: s.lostPrimary() != notLost})
 		s.onOpinion(from, m.Epoch, true)
 	}
 }

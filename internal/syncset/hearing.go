@@ -1,0 +1,48 @@
+package syncset
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// misgiving is when a member last had cause to think that a fault is its own.
+type misgiving struct{ at shard.Instant }
+
+// holds reports that there is cause now, or was too lately. Links return one by one after
+// a cut, since each has backed off for about as long as the cut lasted.
+func (m *misgiving) holds(cause bool, since, now shard.Instant) bool {
+	if cause {
+		m.at = now
+	}
+	return now.Sub(m.at) <= min(m.at.Sub(since), peer.HealWait)
+}
+
+// mayBeDeaf reports that a member must not yet act on another's silence, because since it
+// found that, nothing has come from as far away or from the control store, which it asks.
+// Its swap could still get out, and would give the shard to those who cannot hear.
+func (s *Set) mayBeDeaf(silent shard.NodeID, since shard.Instant) bool {
+	noNews := s.host.StoreHeardAt < since && !s.hearsAsFarAs(silent)
+	if noNews {
+		s.readConfig()
+	}
+	return s.deafness.holds(noNews, since, s.host.Now)
+}
+
+// hears reports that frames still arrive from a member.
+func (s *Set) hears(m shard.Member) bool {
+	p := s.host.Peers.Get(m.Node)
+	return p.Member() == m && s.host.Now.Sub(p.HeardAt) < answerLife
+}
+
+// hearsAsFarAs reports that frames still arrive from as far away as a node: from anyone
+// if it is in this one's region, and otherwise from any other region.
+func (s *Set) hearsAsFarAs(node shard.NodeID) bool {
+	layout := s.host.Layout
+	own := layout.RegionOf(s.host.Self.Node)
+	near := layout.RegionOf(node) == own
+	return slices.ContainsFunc(s.host.Peers.All(), func(p *peer.Peer) bool {
+		return p.HeardAt != 0 && s.host.Now.Sub(p.HeardAt) < answerLife && (near || layout.RegionOf(p.ID) != own)
+	})
+}
