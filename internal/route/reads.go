@@ -39,9 +39,9 @@ const (
 
 // group is the router's view of a placement.Group.
 //
-// The reader changes only when its connection ends, or when another node serves
-// a read that it did not. So a failover, which makes every copy refuse alike,
-// moves nobody.
+// The reader changes only when its connection ends, or when another node serves a
+// read that it did not, or a review's. So a failover, which makes every copy refuse
+// alike, moves nobody.
 type group struct {
 	order      []*peer // Preferred first, then nearest first, and otherwise at random.
 	reader     *peer
@@ -210,8 +210,9 @@ func (r *Router) readServed(c *call, p *peer, now shard.Instant) {
 	}
 }
 
-// review brings a group back to a nearer, preferred or less burdened node. It
-// tries that node with a spare copy of a real read, so no caller waits on it.
+// review brings a group back to the first node in its order that is well, so clients
+// stay spread as they were drawn. It tries that node with a spare copy of a real read,
+// so no caller waits on it.
 func (r *Router) review(req *wire.Request, now shard.Instant) {
 	g := r.groupOf(req.Shard)
 	if now < g.nextReview || g.reader == nil {
@@ -250,8 +251,7 @@ func (r *Router) challenger(g *group, now shard.Instant) *peer {
 		return nil
 	}
 	gain := r.reluctance(g.reader, now) - r.reluctance(best, now)
-	nearer := best.ID == r.opts.Prefer || best.distance < g.reader.distance && g.reader.ID != r.opts.Prefer
-	if gain < 0 || gain == 0 && !nearer {
+	if gain < 0 || gain == 0 && slices.Index(g.order, best) > slices.Index(g.order, g.reader) {
 		return nil
 	}
 	return best

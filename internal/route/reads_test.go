@@ -75,6 +75,22 @@ func TestReadsGoFarThenToMembersAndComeBack(t *testing.T) {
 	eventually(t, "reads are near again", func() bool { return must(t, r, get("k")) == "n4" })
 }
 
+func TestReadsReturnToTheFollowerThatTheyDrew(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{})
+	r.mu.Lock()
+	drawn := r.reader(r.groups[0], r.now()).ID
+	r.mu.Unlock()
+	node := f.nodes[drawn[1]-'0']
+	node.behave(silent)
+	if answered := must(t, r, get("k")); answered == drawn {
+		t.Fatalf("%s answered while it was silent", drawn)
+	}
+	node.heal()
+	eventually(t, "reads are back", func() bool { return must(t, r, get("k")) == drawn })
+}
+
 func TestOverloadIsRetriedLittleAndSparesMembers(t *testing.T) {
 	f := newFakeCluster(t)
 	r := f.dial(t, Options{})
