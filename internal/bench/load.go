@@ -59,6 +59,8 @@ type Load struct {
 	mu     sync.Mutex
 	latest *survey.Survey
 	absent []shard.NodeID
+	// followsSince has the nodes that are read from, and when each was first seen in that role.
+	followsSince map[shard.NodeID]time.Duration
 
 	running sync.WaitGroup
 	stop    context.CancelFunc
@@ -226,10 +228,13 @@ func (l *Load) SetAbsent(nodes []shard.NodeID) {
 func (l *Load) aim() {
 	t := l.newTopology(l.latest, l.absent)
 	l.topology.Store(&t)
+	before, now := l.followsSince, l.now()
+	l.followsSince = map[shard.NodeID]time.Duration{}
 	// A client that only reads never hears that its node has left the sync set, and
 	// would go on sparing it.
 	for _, id := range l.shards {
 		for _, r := range t[id].readers {
+			l.followsSince[r.node.ID] = cmp.Or(before[r.node.ID], now)
 			if slices.Contains(l.layout.Homes[id].Members, r.node.ID) {
 				plan := route.Plan{Node: r.node.ID, Timeout: readTimeout}
 				r.router.Submit(&wire.Request{Verb: wire.Locate, Shard: id}, plan, route.ReceiverFunc(func(*route.Result) {}))

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/clock"
@@ -37,7 +38,7 @@ func (l *Load) measure(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	least, followers := l.leastReads(figures.readsByNode)
+	least, followers := l.leastReads(w, figures.readsByNode)
 	r := &Report{
 		Setup: l.Setup(), Figures: figures, Servers: ServersBetween(before, after, taken),
 		GeneratorCores: cpu.Seconds() / taken.Seconds(), LeastShare: shareOfMean(least, followers, figures.Reads.Answered),
@@ -78,18 +79,22 @@ func (l *Load) watch(ctx context.Context, phase string, w *Window, d time.Durati
 	return nil
 }
 
-// leastReads returns the reads of the follower that served fewest, and the number of followers.
-func (l *Load) leastReads(byNode map[shard.NodeID]uint64) (least uint64, followers int) {
-	seen := map[*reader]bool{}
-	for _, view := range *l.topology.Load() {
-		for _, r := range view.readers {
-			if reads := byNode[r.node.ID]; len(seen) == 0 || reads < least {
-				least = reads
-			}
-			seen[r] = true
+// leastReads returns the reads of the follower that served fewest in a window, and the
+// number of followers. One that was a member when the window opened is not judged,
+// since clients spare members.
+func (l *Load) leastReads(w *Window, byNode map[shard.NodeID]uint64) (least uint64, followers int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var reads []uint64
+	for node, since := range l.followsSince {
+		if since <= w.opened {
+			reads = append(reads, byNode[node])
 		}
 	}
-	return least, len(seen)
+	if len(reads) > 0 {
+		least = slices.Min(reads)
+	}
+	return least, len(l.followsSince)
 }
 
 func shareOfMean(reads uint64, followers int, all uint64) float64 {

@@ -179,3 +179,27 @@ func TestDemoPrintsUntilCancelled(t *testing.T) {
 		t.Fatalf("printed %q, and returned %v", line, err)
 	}
 }
+
+func TestAFormerMemberIsJudgedFromTheNextWindow(t *testing.T) {
+	l, err := Start(t.Context(), new(fakeCluster).start(t, 1), smallLoad(Plain))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	former, w := l.view(0).readers[0].node.ID, l.Open(Focus{})
+	served := map[shard.NodeID]uint64{}
+	for _, r := range l.view(0).readers[1:] {
+		served[r.node.ID] = 7
+	}
+	if least, _ := l.leastReads(w, served); least != 0 {
+		t.Fatalf("a follower served nothing, and the least is %d", least)
+	}
+	l.SetAbsent([]shard.NodeID{former}) // As a member is, it is then not read from.
+	w = l.Open(Focus{})
+	time.Sleep(time.Millisecond)
+	l.SetAbsent(nil)
+	during, _ := l.leastReads(w, served)
+	if after, _ := l.leastReads(l.Open(Focus{}), served); during != 7 || after != 0 {
+		t.Fatalf("the least is %d in the window of its return, and then %d", during, after)
+	}
+}
