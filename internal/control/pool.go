@@ -4,18 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"strings"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/keepalive"
 )
 
 const (
@@ -27,19 +22,12 @@ const (
 	// maxStrain is how often the timeout of a queued call may double.
 	maxStrain = 2
 
-	minRedial      = 25 * time.Millisecond
-	maxRedial      = 750 * time.Millisecond
-	connectTimeout = 2 * time.Second
-	// keepaliveEvery is the shortest interval that gRPC allows a client.
-	keepaliveEvery = 10 * time.Second
-	// keepaliveTimeout also becomes the socket's TCP_USER_TIMEOUT, so a cut
-	// connection is replaced, and does not sit out TCP's growing backoff.
-	keepaliveTimeout = 3 * time.Second
-
-	maxReplyBytes = 64 << 20
-	// bufferBytes is below gRPC's default, since every node keeps a connection
-	// to every member.
-	bufferBytes = 4 << 10
+	// While calls are being made, every failing member is dialled after pauses that grow.
+	minRedial = 25 * time.Millisecond
+	maxRedial = 750 * time.Millisecond
+	eagerFor  = 5 * time.Second // After each call.
+	// Otherwise the members are dialled in turn. Any majority of five is then reached within VouchGrace.
+	idleRedial = 600 * time.Millisecond
 )
 
 // txn is an etcd transaction that can be sent to any endpoint, more than once.
@@ -48,44 +36,17 @@ type txn struct {
 	then, otherwise []clientv3.Op
 }
 
-// endpoint is a connection to one etcd member.
-type endpoint struct {
-	addr string
-	conn *grpc.ClientConn
-}
-
-func (e endpoint) commit(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
-	kv := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(e.conn), nil)
-	reply, err := kv.Txn(ctx).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
-	// gRPC has only this text for a server that hung up on its greeting.
-	if err != nil && strings.Contains(err.Error(), "error reading server preface") {
-		err = fmt.Errorf("%w; if it uses credentials, check --credentials", err)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("control store at %s: %w", e.addr, err)
-	}
-	return reply, nil
-}
-
-// keepWarm reconnects after each loss, which gRPC would put off until a call.
-func (e endpoint) keepWarm(ready func()) {
-	for state := e.conn.GetState(); state != connectivity.Shutdown; state = e.conn.GetState() {
-		if state == connectivity.Idle {
-			e.conn.Connect()
-		}
-		if state == connectivity.Ready {
-			ready()
-		}
-		e.conn.WaitForStateChange(context.Background(), state)
-	}
-}
-
 // pool chooses among the members itself. etcd's own client spreads calls over
 // all of them, and keeps sending a share to one that is paused.
 type pool struct {
-	endpoints []endpoint
-	preferred atomic.Int32 // The endpoint that answered last.
+	endpoints []*endpoint
+	preferred atomic.Int32 // The endpoint that connected first, or has answered in its place.
 	strain    atomic.Int32 // Queued calls that have timed out since a quick answer.
+
+	calledAt atomic.Pointer[time.Time]
+	called   chan struct{} // Gets a value for a call,
+	failed   chan struct{} // and this for a connection that starts to fail.
+	stop     context.CancelFunc
 
 	mu        sync.Mutex
 	connected chan struct{} // Closed and replaced when any endpoint connects.
@@ -95,55 +56,79 @@ func newPool(o Options) (*pool, error) {
 	if len(o.Endpoints) == 0 {
 		return nil, errors.New("no address of the control store was given")
 	}
-	p := &pool{connected: make(chan struct{})}
+	ctx, stop := context.WithCancel(context.Background())
+	p := &pool{connected: make(chan struct{}), called: make(chan struct{}, 1), failed: make(chan struct{}, 1), stop: stop}
+	p.calledAt.Store(new(time.Time))
 	for _, addr := range o.Endpoints {
-		var conn *grpc.ClientConn
-		_, _, err := net.SplitHostPort(addr)
-		if err == nil {
-			conn, err = grpc.NewClient("passthrough:///"+addr, dialOptions(o)...)
-		}
+		e, err := newEndpoint(addr, o)
 		if err != nil {
 			p.close()
 			return nil, fmt.Errorf("control store address %q is not HOST:PORT: %w", addr, err)
 		}
-		e := endpoint{addr: addr, conn: conn}
 		p.endpoints = append(p.endpoints, e)
-		go e.keepWarm(p.announce)
 	}
+	for i, e := range p.endpoints {
+		go e.keepWarm(func() { p.announce(int32(i)) }, func() { signal(p.failed) })
+	}
+	go p.redial(ctx)
 	return p, nil
 }
 
-func dialOptions(o Options) []grpc.DialOption {
-	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(transportFor(o.Credentials)),
-		grpc.WithNoProxy(),
-		grpc.WithIdleTimeout(0),
-		grpc.WithReadBufferSize(bufferBytes),
-		grpc.WithWriteBufferSize(bufferBytes),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveEvery, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: minRedial, Multiplier: 1.5, Jitter: 0.2, MaxDelay: maxRedial},
-			MinConnectTimeout: connectTimeout,
-		}),
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
-	if o.Dialer != nil {
-		options = append(options, grpc.WithContextDialer(o.Dialer))
-	}
-	return options
 }
 
 func (p *pool) close() {
+	p.stop()
 	for _, e := range p.endpoints {
 		_ = e.conn.Close()
 	}
 }
 
-func (p *pool) announce() {
+// announce reports that an endpoint has connected. The first is probably the nearest,
+// so a fleet's calls and watches spread over the members.
+func (p *pool) announce(i int32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.current().conn.GetState() != connectivity.Ready {
+		p.preferred.Store(i)
+	}
 	close(p.connected)
 	p.connected = make(chan struct{})
+}
+
+// redial paces the dials of failing members. A node whose shards are healthy makes no
+// calls, so an outage costs it little.
+func (p *pool) redial(ctx context.Context) {
+	for pause, turn := minRedial, rand.N(len(p.endpoints)); ctx.Err() == nil; {
+		var due <-chan time.Time
+		var called <-chan struct{}
+		eager := time.Since(*p.calledAt.Load()) < eagerFor
+		switch {
+		case p.failing() == 0:
+		case eager:
+			due, pause = time.After(pause-rand.N(pause/4)), min(pause*3/2, maxRedial)
+		default:
+			due, called = time.After(idleRedial), p.called
+		}
+		select {
+		case <-ctx.Done():
+		case <-p.failed:
+			pause = minRedial
+		case <-called:
+			pause = minRedial
+		case <-due:
+			turn++
+			for i, e := range p.endpoints {
+				if eager || i == turn%len(p.endpoints) {
+					e.redial()
+				}
+			}
+		}
+	}
 }
 
 // awaitAny waits while every connection is failing, since any call would fail at once.
@@ -172,7 +157,7 @@ func (p *pool) failing() (n int) {
 // sends nothing.
 func (c *Client) Cut() bool { return 2*c.pool.failing() >= len(c.pool.endpoints) }
 
-func (p *pool) current() endpoint { return p.endpoints[p.preferred.Load()] }
+func (p *pool) current() *endpoint { return p.endpoints[p.preferred.Load()] }
 
 // commit is for the calls that few make, and that a failover waits for.
 func (p *pool) commit(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
@@ -203,6 +188,8 @@ func (p *pool) queue(ctx context.Context, t txn) (*clientv3.TxnResponse, error) 
 func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duration) (*clientv3.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	p.calledAt.Store(new(time.Now()))
+	signal(p.called)
 	type result struct {
 		from  int32
 		reply *clientv3.TxnResponse
@@ -226,7 +213,7 @@ func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duratio
 		case <-hedge:
 		case r := <-results:
 			if r.err == nil {
-				p.preferred.Store(r.from)
+				p.preferred.CompareAndSwap(first, r.from)
 				return r.reply, nil
 			}
 			if failed++; failed == count || ctx.Err() != nil {

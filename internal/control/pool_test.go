@@ -2,13 +2,16 @@ package control
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 )
 
 // slowStore answers every transaction, but later than callTimeout.
@@ -54,4 +57,68 @@ func TestQueuedCallsOutwaitABusyStoreAndSpareItCopies(t *testing.T) {
 	if copies := store.asked.Load(); copies > 2 {
 		t.Errorf("the call that was answered went to %d members", copies)
 	}
+}
+
+func TestAnAbsentStoreIsDialledSeldomUntilItIsNeeded(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		dials := make(chan string, 1000)
+		members := []string{"a:1", "b:1", "c:1", "d:1", "e:1"}
+		p, err := newPool(Options{Endpoints: members, Dialer: func(_ context.Context, addr string) (net.Conn, error) {
+			dials <- addr
+			return nil, errors.New("refused")
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer p.close()
+		want := func(within time.Duration, count, distinct int) {
+			t.Helper()
+			time.Sleep(within)
+			synctest.Wait()
+			got, seen := len(dials), map[string]bool{}
+			for range got {
+				seen[<-dials] = true
+			}
+			if got > count || len(seen) < distinct {
+				t.Fatalf("%d dials of %d members in %v, want at most %d of at least %d", got, len(seen), within, count, distinct)
+			}
+		}
+		want(0, len(members), len(members))
+		for range 10 {
+			want(VouchGrace, 4, len(members)/2+1)
+		}
+		if _, err := p.commit(t.Context(), txn{}); err == nil {
+			t.Fatal("an absent store answered")
+		}
+		want(minRedial, len(members), len(members))
+		want(eagerFor+maxRedial, cap(dials), len(members))
+		want(time.Minute, int(time.Minute/idleRedial)+1, len(members))
+	})
+}
+
+func TestAMemberThatNeverGreetsIsLeftLaterEachTime(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		dialled := make(chan time.Time)
+		p, err := newPool(Options{Endpoints: []string{"a:1"}, Dialer: func(context.Context, string) (net.Conn, error) {
+			socket, _ := net.Pipe()
+			dialled <- time.Now()
+			return socket, nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer p.close()
+		last := <-dialled
+		for _, strain := range []int{0, 1, 2, 2} {
+			next, patience := <-dialled, connectTimeout<<strain
+			if waited := next.Sub(last); waited < patience || waited > patience+idleRedial {
+				t.Fatalf("dialled again after %v, want %v", waited, patience)
+			}
+			if last = next; p.current().conn.GetState() != connectivity.TransientFailure {
+				t.Fatal("the member does not count as failing")
+			}
+		}
+	})
 }

@@ -40,9 +40,9 @@ func (c *Client) readLayout(ctx context.Context, key string) (*placement.Layout,
 
 // bulk is guarded for large values. A small call finds an endpoint that works,
 // so that the large one can be slow, and is sent only once.
-func (c *Client) bulk(ctx context.Context, op clientv3.Op) (endpoint, *clientv3.TxnResponse, error) {
+func (c *Client) bulk(ctx context.Context, op clientv3.Op) (*endpoint, *clientv3.TxnResponse, error) {
 	if _, err := c.guard(ctx, c.pool.queue); err != nil {
-		return endpoint{}, nil, err
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()

@@ -1,0 +1,116 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/keepalive"
+)
+
+const (
+	connectTimeout = 2 * time.Second
+	// grpcRedial leaves redialling to the pool. gRPC also allows a dial that long, so dial
+	// has limits of its own.
+	grpcRedial = time.Hour
+	// keepaliveEvery is the shortest interval that gRPC allows a client.
+	keepaliveEvery = 10 * time.Second
+	// keepaliveTimeout also becomes the socket's TCP_USER_TIMEOUT, so a cut
+	// connection is replaced, and does not sit out TCP's growing backoff.
+	keepaliveTimeout = 3 * time.Second
+
+	maxReplyBytes = 64 << 20
+	// bufferBytes is below gRPC's default, since every node keeps a connection
+	// to every member.
+	bufferBytes = 4 << 10
+)
+
+// endpoint is a connection to one etcd member.
+type endpoint struct {
+	addr   string
+	conn   *grpc.ClientConn
+	open   func(ctx context.Context, addr string) (net.Conn, error)
+	strain atomic.Int32 // Greetings that have timed out since one did not.
+}
+
+func newEndpoint(addr string, o Options) (_ *endpoint, err error) {
+	if _, _, err := net.SplitHostPort(addr); err != nil {
+		return nil, err
+	}
+	e := &endpoint{addr: addr, open: o.Dialer}
+	if e.open == nil {
+		e.open = func(ctx context.Context, addr string) (net.Conn, error) {
+			return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+		}
+	}
+	e.conn, err = grpc.NewClient("passthrough:///"+addr,
+		grpc.WithContextDialer(e.dial),
+		grpc.WithTransportCredentials(transportFor(o.Credentials)),
+		grpc.WithIdleTimeout(0),
+		grpc.WithReadBufferSize(bufferBytes),
+		grpc.WithWriteBufferSize(bufferBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveEvery, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: grpcRedial, MaxDelay: grpcRedial, Multiplier: 1}}),
+	)
+	return e, err
+}
+
+// dial opens a socket, and closes it unless the member greets it in time. The wait grows,
+// or a fleet that connects at once would keep a member busy with handshakes that it has left.
+func (e *endpoint) dial(ctx context.Context, addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	socket, err := e.open(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	strain := e.strain.Load()
+	time.AfterFunc(connectTimeout<<strain, func() {
+		if e.conn.GetState() != connectivity.Ready && socket.Close() == nil {
+			e.strain.Store(min(strain+1, maxStrain))
+		}
+	})
+	return socket, nil
+}
+
+// redial has no effect unless the last dial has failed.
+func (e *endpoint) redial() { e.conn.ResetConnectBackoff() }
+
+// keepWarm reconnects after each loss, which gRPC would put off until a call. A
+// connection counts as failing from its first failed dial until one succeeds.
+func (e *endpoint) keepWarm(ready, failing func()) {
+	for state := e.conn.GetState(); state != connectivity.Shutdown; state = e.conn.GetState() {
+		switch state {
+		case connectivity.Idle:
+			e.conn.Connect()
+		case connectivity.Ready:
+			e.strain.Store(0)
+			ready()
+		case connectivity.TransientFailure:
+			failing()
+		}
+		e.conn.WaitForStateChange(context.Background(), state)
+	}
+}
+
+func (e *endpoint) commit(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
+	kv := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(e.conn), nil)
+	reply, err := kv.Txn(ctx).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
+	// gRPC has only this text for a server that hung up on its greeting.
+	if err != nil && strings.Contains(err.Error(), "error reading server preface") {
+		err = fmt.Errorf("%w; if it uses credentials, check --credentials", err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("control store at %s: %w", e.addr, err)
+	}
+	return reply, nil
+}
