@@ -81,14 +81,14 @@ type unit struct {
 // New replays the log, and returns a Core in its first step. Call End next.
 func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 	host := &replica.Host{World: o.World, Local: peer.Local{Self: o.Self, Now: now, AwokeAt: now}, Wall: wall}
-	host.Peers = peer.NewTable(&host.Local, o.World.Network)
+	host.Layout, host.Peers = o.Layout, peer.NewTable(&host.Local, o.World.Network)
 	c := &Core{
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.Gather, syncset.DefaultGather), cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
 		trees: tree.NewNode(host, o.Release),
 		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, floor: o.Floor, disposal: o.Disposal,
 		answered: o.Answered, bootedAt: now,
 	}
-	c.SetLayout(o.Layout)
+	c.fitLayout()
 	for _, id := range o.Stored {
 		c.open(id)
 	}

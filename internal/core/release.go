@@ -32,8 +32,17 @@ type erasure struct {
 // SetLayout takes a newer layout. The node starts a copy of each shard that is new
 // to it, and frees each one that it has lost as soon as that is safe (S11).
 func (c *Core) SetLayout(layout *placement.Layout) {
+	old := c.host.Layout
 	c.host.Layout = layout
-	c.kept = layout.ShardsOf(c.host.Self.Node)
+	// A move between other groups must not restart this one's search for a joiner.
+	surplus := slices.ContainsFunc(c.units, func(u *unit) bool { return u.surplus })
+	if surplus || placement.Diff(old, layout).Concerns(old, c.host.Self.Node) {
+		c.fitLayout()
+	}
+}
+
+func (c *Core) fitLayout() {
+	c.kept = c.host.Layout.ShardsOf(c.host.Self.Node)
 	for _, u := range c.units {
 		u.surplus = !c.keeps(u.copy.ID)
 		u.set.Relayout()

@@ -26,7 +26,7 @@ type Change struct {
 // Diff returns what makes next out of an earlier layout of its cluster.
 func Diff(old, next *Layout) Change {
 	c := Change{From: old.Version, Version: next.Version, Groups: map[GroupID]Group{}, Homes: map[shard.ID]Home{}}
-	if !slices.Equal(old.Nodes, next.Nodes) {
+	if !alike(old.Nodes, next.Nodes) {
 		c.Nodes = slices.DeleteFunc(slices.Clone(next.Nodes), func(n Node) bool { was, _ := old.Node(n.ID); return was == n })
 		for _, n := range old.Nodes {
 			if _, stays := next.Node(n.ID); !stays {
@@ -35,12 +35,12 @@ func Diff(old, next *Layout) Change {
 		}
 	}
 	for i, g := range next.EachGroup {
-		if int(i) >= len(old.Groups) || g.Closing != old.Groups[i].Closing || !slices.Equal(g.Nodes, old.Groups[i].Nodes) {
+		if int(i) >= len(old.Groups) || g.Closing != old.Groups[i].Closing || !alike(g.Nodes, old.Groups[i].Nodes) {
 			c.Groups[i] = g
 		}
 	}
 	for id, h := range next.Homes {
-		if was := old.Homes[id]; h.Group != was.Group || h.Move != was.Move || h.Region != was.Region || !slices.Equal(h.Members, was.Members) {
+		if was := old.Homes[id]; h.Group != was.Group || h.Move != was.Move || h.Region != was.Region || !alike(h.Members, was.Members) {
 			c.Homes[shard.ID(id)] = h
 		}
 	}
@@ -50,13 +50,22 @@ func Diff(old, next *Layout) Change {
 	return c
 }
 
-func (c Change) empty() bool {
-	return len(c.Nodes)+len(c.Gone)+len(c.Groups)+len(c.Homes) == 0 && c.Orders == nil
+// alike is slices.Equal, and quick for what a layout shares with the one before it.
+func alike[E comparable](a, b []E) bool {
+	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
 }
+
+// Regroups reports whether a change alters any node or group.
+func (c Change) Regroups() bool { return len(c.Nodes)+len(c.Gone)+len(c.Groups) > 0 }
+
+func (c Change) empty() bool { return !c.Regroups() && len(c.Homes) == 0 && c.Orders == nil }
 
 // Apply returns the layout after some changes in a row.
 func (l *Layout) Apply(changes ...Change) (*Layout, error) {
-	next := l.clone()
+	next := new(*l)
+	if next.Homes = slices.Clone(l.Homes); slices.ContainsFunc(changes, Change.Regroups) {
+		next.Nodes, next.Groups = slices.Clone(l.Nodes), slices.Clone(l.Groups)
+	}
 	for _, c := range changes {
 		if c.From != next.Version {
 			return nil, ErrOtherBase
@@ -93,10 +102,11 @@ func (l *Layout) Apply(changes ...Change) (*Layout, error) {
 // Concerns reports whether a change to a layout matters to a node's own copies,
 // or to whom it can reach.
 func (c Change) Concerns(old *Layout, node shard.NodeID) bool {
+	group := old.GroupOf(node)
 	for id, home := range c.Homes {
-		if group := old.GroupOf(node); home.involves(group) || old.Homes[id].involves(group) {
+		if home.involves(group) || old.Homes[id].involves(group) {
 			return true
 		}
 	}
-	return len(c.Nodes)+len(c.Gone)+len(c.Groups) > 0 || c.Orders != nil
+	return c.Regroups() || c.Orders != nil
 }
