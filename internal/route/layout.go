@@ -143,44 +143,59 @@ func (r *Router) SetLayout(layout *placement.Layout) {
 }
 
 func (r *Router) adopt(layout *placement.Layout) {
-	old, oldPeers, oldGroups := r.Layout(), r.peers, r.groups
-	sameNodes := old != nil && slices.Equal(old.Nodes, layout.Nodes)
+	r.moving = slices.ContainsFunc(layout.Homes, func(h placement.Home) bool { return h.Move.Stage != "" })
+	if old := r.layout.Swap(layout); old != nil {
+		if change := placement.Diff(old, layout); !change.Regroups() {
+			for id := range change.Homes {
+				r.countMembers(r.syncSets[id], -1)
+				r.guessSyncSet(id)
+			}
+			return
+		}
+	}
+	r.regroup(layout)
+}
+
+// regroup goes through every node and shard.
+func (r *Router) regroup(layout *placement.Layout) {
+	oldPeers, oldGroups := r.peers, r.groups
 	r.peers = make(map[shard.NodeID]*peer, len(layout.Nodes))
 	for _, node := range layout.Nodes {
 		p := oldPeers[node.ID]
 		if p == nil || p.Node != node {
-			p = &peer{Node: node}
+			p = &peer{Node: node, lot: rand.Uint64()}
 		}
 		p.memberships, p.distance = 0, layout.Distances.Between(r.opts.Region, node.Region)
 		r.peers[node.ID] = p
 	}
-	for id, home := range layout.Homes {
-		if config := &r.syncSets[id]; config.Epoch == 0 || !keeps(layout, shard.ID(id), config.Primary().Node) {
-			*config = shard.Config{Shard: shard.ID(id)}
-			for _, node := range home.Members {
-				config.Members = append(config.Members, shard.Member{Node: node})
-			}
-		}
-		r.countMembers(r.syncSets[id], +1)
+	for id := range shard.ID(layout.Shards()) {
+		r.guessSyncSet(id)
 	}
-	r.moving = slices.ContainsFunc(layout.Homes, func(h placement.Home) bool { return h.Move.Stage != "" })
 	r.groups = make([]*group, len(layout.Groups))
 	for i, g := range layout.Groups {
-		if i < len(oldGroups) && sameNodes && slices.Equal(g.Nodes, old.Groups[i].Nodes) {
-			r.groups[i] = oldGroups[i]
-			continue
-		}
 		r.groups[i] = r.newGroup(g)
 		if i < len(oldGroups) && slices.Contains(r.groups[i].order, oldGroups[i].reader) {
 			r.groups[i].reader = oldGroups[i].reader
 		}
 	}
-	r.layout.Store(layout)
 	for id, p := range oldPeers {
 		if r.peers[id] != p && p.conn != nil {
 			r.drop(p, errors.New("the node has moved or left"), r.now())
 		}
 	}
+}
+
+// guessSyncSet takes the layout's plan, unless a config is known that still fits, and
+// counts the members.
+func (r *Router) guessSyncSet(id shard.ID) {
+	layout, config := r.Layout(), &r.syncSets[id]
+	if config.Epoch == 0 || !keeps(layout, id, config.Primary().Node) {
+		*config = shard.Config{Shard: id}
+		for _, node := range layout.Homes[id].Members {
+			config.Members = append(config.Members, shard.Member{Node: node})
+		}
+	}
+	r.countMembers(*config, +1)
 }
 
 func keeps(layout *placement.Layout, id shard.ID, node shard.NodeID) bool {
@@ -189,8 +204,8 @@ func keeps(layout *placement.Layout, id shard.ID, node shard.NodeID) bool {
 
 func (r *Router) newGroup(from placement.Group) *group {
 	g := new(group)
-	for _, i := range rand.Perm(len(from.Nodes)) {
-		g.order = append(g.order, r.peers[from.Nodes[i]])
+	for _, id := range from.Nodes {
+		g.order = append(g.order, r.peers[id])
 	}
 	rank := func(p *peer) time.Duration {
 		if p.ID == r.opts.Prefer {
@@ -198,6 +213,6 @@ func (r *Router) newGroup(from placement.Group) *group {
 		}
 		return p.distance
 	}
-	slices.SortStableFunc(g.order, func(a, b *peer) int { return cmp.Compare(rank(a), rank(b)) })
+	slices.SortFunc(g.order, func(a, b *peer) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.lot, b.lot)) })
 	return g
 }

@@ -33,6 +33,7 @@ var errSilent = errors.New("the node has stopped answering")
 type peer struct {
 	placement.Node
 	distance    time.Duration // The usual round trip.
+	lot         uint64        // Orders nodes that are equally near. It lasts, so a new layout moves few readers.
 	memberships int           // The sync sets that it is known to be in.
 
 	conn         *connection // Nil until needed, and after a failure.

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -237,5 +239,27 @@ func TestReadEndsOnProofThatItsPositionHasNotCommitted(t *testing.T) {
 	result := f.dial(t, Options{}).Do(t.Context(), get("k"), Plan{Timeout: shard.MaxAge})
 	if wantCode(t, result, wire.Behind); result.Err.Cause != nil {
 		t.Fatal(result.Err)
+	}
+}
+
+func TestNewLayoutsKeepTheDrawAndSpareThePlannedMembers(t *testing.T) {
+	layout := newFakeCluster(t).layout.Load()
+	r := New(layout, Options{Region: "near"})
+	defer r.Close()
+	drawn := slices.Clone(r.groups[0].order)
+	apply := func(c placement.Change) {
+		c.From, c.Version = layout.Version, layout.Version+1
+		layout, _ = layout.Apply(c)
+		r.SetLayout(layout)
+	}
+	apply(placement.Change{Nodes: []placement.Node{{ID: "spare"}}})
+	if !slices.Equal(r.groups[0].order, drawn) {
+		t.Error("a node outside the group changed its order")
+	}
+	apply(placement.Change{Homes: map[shard.ID]placement.Home{0: {Members: []shard.NodeID{"n3", "n1", "n2"}}}})
+	for node, want := range map[shard.NodeID]int{"n0": fakeShards - 1, "n1": fakeShards, "n3": 1} {
+		if got := r.peers[node].memberships; got != want {
+			t.Errorf("%s is in %d sync sets, want %d", node, got, want)
+		}
 	}
 }
