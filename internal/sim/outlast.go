@@ -10,7 +10,7 @@ import (
 
 const outlastTime = 12 * time.Second
 
-// lastingFaults each spoil one node or one link, and leave the control store alone.
+// lastingFaults each spoil one node, one link or one region. The rest can reach the control store.
 var lastingFaults = []fault{
 	func(_ *cluster, n *node) func() { n.kill(); return nil },
 	func(_ *cluster, n *node) func() { n.cutPower(true); return nil },
@@ -18,6 +18,26 @@ var lastingFaults = []fault{
 	func(_ *cluster, n *node) func() { n.pause(); return nil },
 	func(_ *cluster, n *node) func() { n.disk.failing = true; return nil },
 	(*cluster).slowDisk, (*cluster).isolate, (*cluster).isolate, (*cluster).cutPair, (*cluster).cutPair,
+	(*cluster).deafenRegion, (*cluster).deafenRegion,
+}
+
+// deafenRegion lets a node's region hear nothing from outside, though its swaps get out.
+// It leaves alone a region that some shard cannot do without.
+func (c *cluster) deafenRegion(n *node) func() {
+	within := func(other *node) bool { return other.Region == n.Region }
+	for _, t := range c.truths {
+		memberOutside := slices.ContainsFunc(c.store.config(t.id).Members, func(m shard.Member) bool { return !within(c.byID[m.Node]) })
+		if !memberOutside || len(slices.DeleteFunc(c.holders(t.id), within)) < shard.MinSet {
+			return nil
+		}
+	}
+	c.logf("%s goes deaf", n.Region)
+	for _, l := range slices.Concat(c.network.links...) {
+		if within(l.to) && !within(l.from) {
+			l.cut, l.to.storeDeaf = true, true
+		}
+	}
+	return nil
 }
 
 // outlast gives a healthy cluster one fault that never ends. Writes must go on
@@ -44,7 +64,7 @@ func (c *cluster) outlast() {
 		}
 		for _, t := range c.truths {
 			for _, n := range c.holders(t.id) {
-				if n != victim && !stuckLane && !n.status(t.id).Serving {
+				if n != victim && !n.storeDeaf && !stuckLane && !n.status(t.id).Serving {
 					c.failf("one fault on %s has left %s without a proof:%s", victim.ID, n.ID, c.describe(t.id))
 				}
 			}
