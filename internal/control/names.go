@@ -104,7 +104,7 @@ func (c *Client) DefendName(ctx context.Context, node placement.Node, boot shard
 	key, claimKey, self := nodePrefix+string(node.ID), claimPrefix+string(node.ID), marshal(registration{Node: node, Boot: boot})
 	retry(ctx, func() {
 		// A failure shows in the caller's other calls, so it is only retried here.
-		_ = c.follow(ctx, clientv3.OpGet(claimKey), &etcdserverpb.WatchCreateRequest{Key: []byte(claimKey)}, func(claims []*mvccpb.KeyValue) error {
+		_ = c.follow(ctx, c.small, clientv3.OpGet(claimKey), &etcdserverpb.WatchCreateRequest{Key: []byte(claimKey)}, func(claims []*mvccpb.KeyValue) error {
 			claimant := string(claims[len(claims)-1].Value)
 			if claimant == node.Addr {
 				return nil

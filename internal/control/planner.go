@@ -180,7 +180,7 @@ func (p *planner) followNodes(ctx context.Context) error {
 func (p *planner) watchNodes(ctx context.Context, latest chan map[shard.NodeID]registration) error {
 	known := map[shard.NodeID]registration{}
 	watch := &etcdserverpb.WatchCreateRequest{Key: []byte(nodePrefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(nodePrefix))}
-	return p.client.follow(ctx, clientv3.OpGet(nodePrefix, clientv3.WithPrefix()), watch, func(kvs []*mvccpb.KeyValue) error {
+	return p.client.follow(ctx, p.client.bulk, clientv3.OpGet(nodePrefix, clientv3.WithPrefix()), watch, func(kvs []*mvccpb.KeyValue) error {
 		for _, kv := range kvs {
 			var r registration
 			if json.Unmarshal(kv.Value, &r) != nil || r.Check() != nil {

@@ -95,7 +95,7 @@ func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, had
 // ones, until ctx ends. It repeats one after an error or an outage.
 func (c *Client) WatchRestarts(ctx context.Context, seen func(Restart) error) {
 	retry(ctx, func() {
-		_ = c.follow(ctx, clientv3.OpGet(restartKey), &etcdserverpb.WatchCreateRequest{Key: []byte(restartKey)}, func(kvs []*mvccpb.KeyValue) error {
+		_ = c.follow(ctx, c.small, clientv3.OpGet(restartKey), &etcdserverpb.WatchCreateRequest{Key: []byte(restartKey)}, func(kvs []*mvccpb.KeyValue) error {
 			return seen(Restart(kvs[len(kvs)-1].Value))
 		})
 	})

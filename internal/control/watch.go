@@ -51,11 +51,20 @@ func (c *Client) bulk(ctx context.Context, op clientv3.Op) (*endpoint, *clientv3
 	return e, reply, err
 }
 
+// small is guarded for a value that fits the call which finds the endpoint.
+func (c *Client) small(ctx context.Context, op clientv3.Op) (*endpoint, *clientv3.TxnResponse, error) {
+	reply, err := c.guard(ctx, c.pool.queue, op)
+	return c.pool.current(), reply, err
+}
+
+// fetcher is bulk or small.
+type fetcher func(context.Context, clientv3.Op) (*endpoint, *clientv3.TxnResponse, error)
+
 // follow passes what read finds to found, and then each later put to the watched
 // keys, until something fails. found never gets an empty batch.
-func (c *Client) follow(ctx context.Context, read clientv3.Op, watch *etcdserverpb.WatchCreateRequest, found func([]*mvccpb.KeyValue) error) error {
+func (c *Client) follow(ctx context.Context, fetch fetcher, read clientv3.Op, watch *etcdserverpb.WatchCreateRequest, found func([]*mvccpb.KeyValue) error) error {
 	c.pool.awaitAny(ctx)
-	e, reply, err := c.bulk(ctx, read)
+	e, reply, err := fetch(ctx, read)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -14,6 +15,8 @@ import (
 const (
 	minRetry = 25 * time.Millisecond
 	maxRetry = time.Second
+	// promptStore is how long a folder stays untouched, in case the control store is not its own.
+	promptStore = 100 * time.Millisecond
 	// complainEvery is how often a node that waits for the control store says so.
 	complainEvery = 5 * time.Second
 )
@@ -36,17 +39,13 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 	if err := errors.Join(n.loadStanding(self), n.disown(ctx)); err != nil {
 		return 0, err
 	}
-	cluster, err := n.findCluster(ctx)
-	if err != nil {
-		return 0, err
-	}
-	boot, err := n.openStorage(cluster)
+	boot, err := n.openForCluster(ctx)
 	if err != nil {
 		return 0, err
 	}
 
 	kept := n.folder.Standing()
-	n.store.Bind(cluster, kept.Floor)
+	n.store.Bind(n.folder.Cluster(), kept.Floor)
 	n.store.Remember(kept.Floor, kept.Swaps)
 	n.defendName(boot)
 	if saved := n.savedLayout(); saved != nil {
@@ -54,6 +53,36 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 		return boot, nil
 	}
 	return boot, n.enrol(ctx, boot)
+}
+
+// openForCluster opens the storage, unless the control store is another cluster's. After a power
+// loss the store is starting too, so a node that has been placed opens it while it waits for the answer.
+func (n *node) openForCluster(ctx context.Context) (shard.BootID, error) {
+	var cluster shard.ClusterID
+	var findErr error
+	own, placed, found := n.folder.Cluster(), n.savedLayout() != nil, make(chan struct{})
+	go func() {
+		defer close(found)
+		cluster, findErr = n.findCluster(ctx)
+	}()
+	var impatient <-chan time.Time
+	if placed {
+		impatient = time.After(promptStore)
+	}
+	select {
+	case <-found:
+		if findErr != nil {
+			return 0, findErr
+		}
+		return n.openStorage(cluster)
+	case <-impatient:
+	}
+	boot, err := n.openStorage(own)
+	<-found
+	if err = cmp.Or(err, findErr); err != nil {
+		return 0, err
+	}
+	return boot, n.folder.Bind(cluster)
 }
 
 // findCluster asks the control store whose it is, so that Bind can refuse a folder

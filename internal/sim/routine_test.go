@@ -185,3 +185,14 @@ func TestARegionCutOffForAMinuteFetchesItsBacklogOnce(t *testing.T) {
 		expect eu-central.imported<1.2 installed=none gap<300ms
 	`)
 }
+
+func TestALoneSurvivorFindsItsRecruitDuringTheGrace(t *testing.T) {
+	tell(t, `
+		cluster nodes=18 regions=6
+		load 20ms
+		crash us-east c
+		start c
+		within 4s writable=yes
+		expect epoch=3 gap<2700ms
+	`)
+}

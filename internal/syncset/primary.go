@@ -77,6 +77,7 @@ func (s *Set) takeOver() {
 	if !c.InGeneration() {
 		c.Rebase()
 		s.receipts = nil // The promoted tail's requests count too (W2).
+		s.scouting = nil // The operator may have named other members.
 	}
 	if s.receipts == nil {
 		s.loadReceipts()
@@ -91,10 +92,8 @@ func (s *Set) takeOver() {
 	p.inherit()
 	p.reconfigure()
 	if s.scouting != nil {
-		p.search, s.scouting = s.scouting.search, nil
-		for _, o := range p.others {
-			o.faultAt = p.search.since // The wait for a joiner began then.
-		}
+		p.resume(s.scouting.search)
+		s.scouting = nil
 	}
 	p.start = p.append(shard.Draft{}).Point
 	if p.start.Epoch > 1 {

@@ -71,6 +71,9 @@ func (s *Set) reviewRecovery() {
 		r.obstacle = fmt.Sprintf("it restarted, and waits for %s to replace it", survivor)
 		return
 	}
+	if r.asks > 1 {
+		s.scout()
+	}
 	if r.obstacle = s.obstacle(); r.obstacle != "" {
 		return
 	}

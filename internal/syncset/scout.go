@@ -6,9 +6,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// scouting is the search that a secondary starts while its takeover is on its way, if
-// it will need a joiner before it can commit. After a region's loss the control store
-// takes about as long to elect a leader as a far joiner does to find and connect to.
+// scouting is the search that a member starts before its takeover, if it will need a
+// joiner before it can commit. After a region's loss the control store takes about as long
+// to elect a leader as a far joiner does to find and connect to, and so does a recovery's grace.
 type scouting struct {
 	search search
 	warmed *peer.Peer // The option whose lanes it has opened.
@@ -17,6 +17,11 @@ type scouting struct {
 func (s *Set) scout() {
 	if s.scouting == nil {
 		s.scouting = &scouting{search: s.newSearch([]shard.Member{s.host.Self})}
+	}
+	for _, m := range s.copy.Config().Members {
+		if m.Node != s.host.Self.Node {
+			s.host.Peers.Get(m.Node).Watch(pingEvery)
+		}
 	}
 	var best *peer.Peer
 	for _, option := range s.scouting.search.inReach(s.host.Now) {
@@ -27,6 +32,16 @@ func (s *Set) scout() {
 	if best != nil && best != s.scouting.warmed {
 		s.scouting.warmed = best
 		s.openLanes(best)
+	}
+}
+
+// resume goes on from what the scouting found, so that a new primary waits for nothing twice.
+func (p *primary) resume(scouted search) {
+	p.search = scouted
+	for _, o := range p.others {
+		if o.faultAt = scouted.since; o.peer.Replaced(o.Boot, scouted.since) {
+			o.fault = restarted
+		}
 	}
 }
 
