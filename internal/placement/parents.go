@@ -81,10 +81,14 @@ func (l *Layout) Shortcuts(id shard.ID, members []shard.NodeID, node shard.NodeI
 	return local
 }
 
-// RanksAbove reports whether parent may feed child without being a member.
-func (l *Layout) RanksAbove(id shard.ID, parent, child shard.NodeID) bool {
-	holders := l.treeOf(id, parent)
-	return l.RegionOf(parent) == l.RegionOf(child) && slices.Index(holders, parent) < slices.Index(holders, child)
+// MayFeed reports whether parent may feed child without being a member: if it ranks
+// above it in their region. While a shard is copied, its holders rank above its guests.
+func (l *Layout) MayFeed(id shard.ID, parent, child shard.NodeID) bool {
+	ranks := l.treeOf(id, parent)
+	if ranks != nil && l.Homes[id].Move.Stage == Copying {
+		ranks = l.Keepers(id)
+	}
+	return l.RegionOf(parent) == l.RegionOf(child) && slices.Index(ranks, parent) < slices.Index(ranks, child)
 }
 
 // Sources orders a sync set, given primary first, as parents for a node: the

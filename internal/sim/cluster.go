@@ -33,6 +33,7 @@ type cluster struct {
 	truths  []*truth // Indexed by shard.
 	writes  map[shard.RequestID]*write
 
+	noDonors         bool          // Every snapshot is refused.
 	snapshotTime     time.Duration // The longest that a transfer takes.
 	snapshotFailures float64
 

@@ -21,6 +21,7 @@ type image struct {
 	point   shard.Point
 	receipt shard.Receipt
 	rows    rows
+	bytes   int64 // Of all the entries that made it. A transfer is taken to be as large.
 	prev    *image
 	next    *image // The last one made from this, which every copy then shares.
 }
@@ -29,7 +30,7 @@ func (im *image) apply(e shard.Entry) *image {
 	if im.next != nil && im.next.point == e.Point {
 		return im.next
 	}
-	next := &image{point: e.Point, receipt: e.Receipt(), rows: make(rows, len(im.rows)), prev: im}
+	next := &image{point: e.Point, receipt: e.Receipt(), rows: make(rows, len(im.rows)), bytes: im.bytes + int64(len(e.Bytes())), prev: im}
 	maps.Copy(next.rows, im.rows)
 	for effect := range e.Effects() {
 		switch effect.Kind {

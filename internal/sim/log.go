@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -40,12 +41,27 @@ func (d *disk) write(id shard.ID, change func(*segment)) {
 	d.unsynced = append(d.unsynced, record{id, change})
 }
 
-// trim drops old entries, but none that the durable state lacks.
+// holdTime is how long a donor keeps the log after a snapshot that it has sent.
+const holdTime = time.Minute
+
+// logHold keeps a shard's entries after a position.
+type logHold struct {
+	shard shard.ID
+	after shard.Position
+	until moment
+}
+
+// trim drops old entries, but none that is held or that the durable state lacks.
 func (d *disk) trim() {
 	for id := range d.logs {
 		log := &d.logs[id]
 		spare := shard.Position(max(0, len(log.entries)-d.keep))
 		to := min(log.base.Position+spare, log.committed, d.durableStates[id].point.Position)
+		for _, h := range d.node.process.holds {
+			if h.shard == shard.ID(id) && d.node.cluster.now < h.until {
+				to = min(to, h.after)
+			}
+		}
 		if to > log.base.Position {
 			d.write(shard.ID(id), func(s *segment) { s.base, s.entries = s.pointAt(to), s.entries[to-s.base.Position:] })
 		}

@@ -39,6 +39,9 @@ type process struct {
 	fences    []fence
 	waiting   []*read
 
+	holds   []logHold
+	fetched int64 // Bytes of snapshots.
+
 	indexed, mostIndexed int // Receipts read in this step, and in any.
 }
 

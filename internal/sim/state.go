@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -78,7 +79,8 @@ func (s diskState) Backlogged() bool { return s.backlogged }
 func (d *disk) install(id shard.ID, im *image) { d.states[id], d.durableStates[id] = im, im }
 
 // Fetch implements replica.Snapshots. The transfer fails if the donor stops or is
-// cut off on the way. The new state is durable before the core hears of it.
+// cut off on the way. It keeps to the layout's pace, and the donor keeps the log after
+// it. The new state is durable before the core hears of it.
 func (p *process) Fetch(id shard.ID, from shard.NodeID, atLeast shard.Position) {
 	c, donor := p.cluster, p.cluster.byID[from]
 	c.logf("%s shard %d: asks %s for a snapshot from %d on", p.node.ID, id, from, atLeast)
@@ -87,14 +89,20 @@ func (p *process) Fetch(id shard.ID, from shard.NodeID, atLeast shard.Position) 
 	c.after(3*there.delay, func() {
 		source, im := donor.process, donor.disk.states[id]
 		reachable := func() bool { return source != nil && source.alive() && !source.paused && there.open() && back.open() }
-		if !reachable() || !source.core.CanDonate(id) || im.point.Position < atLeast {
+		if c.noDonors || !reachable() || !source.core.CanDonate(id) || im.point.Position < atLeast {
 			c.after(back.delay, func() { report(false) })
 			return
 		}
-		c.after(back.delay+c.upTo(c.snapshotTime), func() {
+		takes := back.delay + c.upTo(c.snapshotTime)
+		if pace := p.node.layout.PaceOf(id, p.node.ID); pace != 0 {
+			takes += time.Duration(im.bytes) * time.Second / time.Duration(pace)
+		}
+		source.holds = append(source.holds, logHold{id, im.point.Position, c.now.add(takes + holdTime)})
+		c.after(takes, func() {
 			installed := p.alive() && reachable() && !c.chance(c.snapshotFailures)
 			if installed {
 				p.node.disk.install(id, im)
+				p.fetched += im.bytes
 			}
 			report(installed)
 		})

@@ -24,7 +24,7 @@ const (
 	holdTime = time.Minute
 	// minWritesPerSecond keeps a donor with a small budget from seeming silent.
 	minWritesPerSecond = 10
-	maxWriteBytes      = 2 * chunkBytes
+	chunksPerWrite     = 2
 )
 
 // Options configures a Donor. Only Store is required. The functions are called
@@ -70,8 +70,9 @@ func NewDonor(opts Options) *Donor {
 	return &Donor{opts: opts, silence: maxSilence, sessions: map[sessionID]*session{}}
 }
 
-// Serve answers one receiver, and closes conn. Its error is only for the log.
-func (d *Donor) Serve(ctx context.Context, conn net.Conn) error {
+// Serve answers one receiver at its pace, which may be nil, and closes conn. Its error
+// is only for the log.
+func (d *Donor) Serve(ctx context.Context, conn net.Conn, pace Pace) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	s := &stream{conn: conn, silence: d.silence}
@@ -80,7 +81,7 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn) error {
 		return err
 	}
 	if kind == pastFrame {
-		return d.givePast(ctx, s, payload)
+		return d.givePast(ctx, s, payload, NewThrottle(pace))
 	}
 	if kind != requestFrame {
 		return unexpected(kind)
@@ -96,7 +97,7 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn) error {
 	if ses.id != req.Session {
 		cursor = nil
 	}
-	err = d.give(ctx, s, ses, cursor)
+	err = d.give(ctx, s, ses, cursor, NewThrottle(pace))
 	d.leave(ses, err == nil || errors.Is(err, ErrRefused))
 	return err
 }
@@ -143,16 +144,16 @@ func (d *Donor) admit(req request) (*session, error) {
 }
 
 // give sends a session's snapshot from cursor on, and waits to hear that it came.
-func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.Cursor) error {
+func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.Cursor, throttle *Throttle) error {
 	snap := ses.snapshot
 	if err := s.send(encode(offerFrame, offer{ses.id, snap.Point, snap.Time}, nil)); err != nil {
 		return err
 	}
-	hold := d.holder(ses.shard, snap.Point.Position)
+	send := d.sender(s, ses.shard, snap.Point.Position, throttle)
 	var frame []byte
 	for {
 		var err error
-		frame, cursor, err = snap.Read(beginFrame(frame, chunkFrame), cursor, chunkBytes)
+		frame, cursor, err = snap.Read(beginFrame(frame, chunkFrame), cursor, throttle.chunkBytes(ses.shard))
 		if err == nil && len(frame) == headerBytes {
 			if d.opts.Allow(ses.shard) {
 				break
@@ -164,7 +165,7 @@ func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.
 			return errors.Join(err, refuse(s, err))
 		}
 		frame = s.seal(frame)
-		if err := d.pace(ctx, s, frame, hold); err != nil {
+		if err := send(ctx, frame); err != nil {
 			return err
 		}
 	}
@@ -176,32 +177,28 @@ func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.
 	return err
 }
 
-// holder returns a function that keeps the log after a position, for as long as it is called.
-func (d *Donor) holder(id shard.ID, after shard.Position) func() {
+// sender returns a function that writes a frame as fast as the budget and the throttle
+// allow. For as long as it writes, it keeps the shard's log after a position.
+func (d *Donor) sender(s *stream, id shard.ID, after shard.Position, throttle *Throttle) func(context.Context, []byte) error {
 	var held time.Time
-	return func() {
-		if time.Since(held) > holdTime/4 {
-			held = time.Now()
-			d.opts.Hold(id, after, holdTime)
+	return func(ctx context.Context, b []byte) error {
+		for budget := d.opts.Budget; len(b) > 0; {
+			n := min(len(b), chunksPerWrite*throttle.chunkBytes(id))
+			if limit := budget.Limit(); limit != rate.Inf {
+				n = max(1, min(budget.Burst(), int(min(limit/minWritesPerSecond, rate.Limit(n)))))
+			}
+			if err := errors.Join(throttle.Wait(ctx, id, n), budget.WaitN(ctx, n)); err != nil {
+				return err
+			}
+			if time.Since(held) > holdTime/4 {
+				held = time.Now()
+				d.opts.Hold(id, after, holdTime)
+			}
+			if err := s.write(b[:n]); err != nil {
+				return err
+			}
+			b = b[n:]
 		}
+		return nil
 	}
-}
-
-// pace writes b as fast as the budget allows.
-func (d *Donor) pace(ctx context.Context, s *stream, b []byte, beforeWrite func()) error {
-	for budget := d.opts.Budget; len(b) > 0; {
-		n := min(len(b), maxWriteBytes)
-		if limit := budget.Limit(); limit != rate.Inf {
-			n = max(1, min(n, budget.Burst(), int(min(limit/minWritesPerSecond, maxWriteBytes))))
-		}
-		if err := budget.WaitN(ctx, n); err != nil {
-			return err
-		}
-		beforeWrite()
-		if err := s.write(b[:n]); err != nil {
-			return err
-		}
-		b = b[n:]
-	}
-	return nil
 }

@@ -124,7 +124,7 @@ func parseEntries(chunk []byte, prev, snapshot shard.Point) (entries []shard.Ent
 }
 
 // givePast answers a span.
-func (d *Donor) givePast(ctx context.Context, s *stream, payload []byte) error {
+func (d *Donor) givePast(ctx context.Context, s *stream, payload []byte, throttle *Throttle) error {
 	want, _, err := decode[span](payload)
 	if err != nil {
 		return err
@@ -136,9 +136,9 @@ func (d *Donor) givePast(ctx context.Context, s *stream, payload []byte) error {
 	if err := s.send(encode(offerFrame, offer{Point: last}, nil)); err != nil {
 		return err
 	}
-	hold := d.holder(want.Shard, last.Position)
+	send := d.sender(s, want.Shard, last.Position, throttle)
 	for frame := []byte(nil); last.Position < want.Through; {
-		entries, err := d.opts.Log.Read(want.Shard, last.Position+1, want.Through, chunkBytes)
+		entries, err := d.opts.Log.Read(want.Shard, last.Position+1, want.Through, throttle.chunkBytes(want.Shard))
 		if len(entries) == 0 {
 			return errors.Join(err, refuse(s, ErrRefused))
 		}
@@ -147,7 +147,7 @@ func (d *Donor) givePast(ctx context.Context, s *stream, payload []byte) error {
 			frame = append(binary.AppendUvarint(frame, uint64(len(e.Bytes()))), e.Bytes()...)
 		}
 		last = entries[len(entries)-1].Point
-		if err := d.pace(ctx, s, s.seal(frame), hold); err != nil {
+		if err := send(ctx, s.seal(frame)); err != nil {
 			return err
 		}
 	}

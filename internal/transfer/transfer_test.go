@@ -83,7 +83,7 @@ func serve(t testing.TB, d *Donor) dialer {
 	var served sync.WaitGroup
 	served.Go(func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			served.Go(func() { _ = d.Serve(t.Context(), conn) })
+			served.Go(func() { _ = d.Serve(t.Context(), conn, nil) })
 		}
 	})
 	t.Cleanup(func() { _ = listener.Close(); served.Wait() })
@@ -250,7 +250,7 @@ func TestSilenceTimesOutAtBothEnds(t *testing.T) {
 	d := NewDonor(Options{Store: store})
 	d.silence = f.silence
 	conn, _ := mute(t.Context())
-	if err := d.Serve(t.Context(), conn); !errors.Is(err, ErrSilent) {
+	if err := d.Serve(t.Context(), conn, nil); !errors.Is(err, ErrSilent) {
 		t.Errorf("donor: %v", err)
 	}
 }
@@ -305,7 +305,7 @@ func TestDonorRefusesBadRequests(t *testing.T) {
 			_, _ = far.Write(c.sent)
 			_, _ = io.Copy(io.Discard, far)
 		}()
-		if err := d.Serve(t.Context(), near); !errors.Is(err, c.want) {
+		if err := d.Serve(t.Context(), near, nil); !errors.Is(err, c.want) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

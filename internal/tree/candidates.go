@@ -21,7 +21,7 @@ type candidate struct {
 }
 
 // listCandidates orders the possible parents: those above this follower in its
-// region, then the sync set (T3).
+// region, then the sync set (T3), and for a new copy its donor.
 func (b *Branch) listCandidates() {
 	c, layout, self := b.copy, b.host.Layout, b.host.Self.Node
 	old := b.candidates
@@ -33,7 +33,8 @@ func (b *Branch) listCandidates() {
 			members = layout.Homes[c.ID].Members
 		}
 		inside := append(layout.Shortcuts(c.ID, members, self), layout.Parents(c.ID, self)...)
-		for i, node := range slices.Concat(inside, layout.Sources(members, self)) {
+		sources := layout.Sources(members, self)
+		for i, node := range slices.Concat(inside, sources, b.listDonor(members)) {
 			if findCandidate(b.candidates, node) != nil {
 				continue
 			}
@@ -41,7 +42,7 @@ func (b *Branch) listCandidates() {
 			if cand == nil {
 				cand = &candidate{peer: b.host.Peers.Get(node)}
 			}
-			cand.outside = i >= len(inside)
+			cand.outside = i >= len(inside) && i < len(inside)+len(sources)
 			b.candidates = append(b.candidates, cand)
 		}
 	}

@@ -59,8 +59,8 @@ func (u *catchUp) pump(now shard.Instant) shard.Instant {
 	u.pumpedAt = now
 	for work, idle := 0, 0; u.credit > 0 && work < maxPumpCost && idle < len(u.queue); {
 		next := u.queue[0]
-		cost, charge := u.serve(next)
-		if work, u.credit, idle = work+cost, u.credit-charge, idle+1; cost > 0 {
+		sent := u.serve(next)
+		if work, u.credit, idle = work+sent.cost(), u.credit-sent.charged(sent.cost()), idle+1; sent.bytes > 0 {
 			idle = 0
 		}
 		u.queue = append(u.queue[1:], next)
@@ -70,18 +70,19 @@ func (u *catchUp) pump(now shard.Instant) shard.Instant {
 }
 
 // serve gives a child its turn. A move is in no hurry, so it keeps to the operator's pace.
-func (u *catchUp) serve(ch *backlog) (cost, charge int) {
+func (u *catchUp) serve(ch *backlog) (sent slice) {
 	host := ch.branch.host
 	if !host.Layout.Arriving(ch.branch.copy.ID, ch.peer.ID) {
 		return ch.send()
 	}
 	if paid := u.paidUntil[ch.peer]; paid <= host.Now {
-		if cost, charge = ch.send(); u.paidUntil == nil {
+		if sent = ch.send(); u.paidUntil == nil {
 			u.paidUntil = map[*peer.Peer]shard.Instant{}
 		}
-		u.paidUntil[ch.peer] = max(paid, host.Now.Add(-pumpEvery)).Add(time.Duration(charge) * time.Second / time.Duration(host.Layout.Policy.Pace()))
+		takes := time.Duration(sent.charged(sent.bytes)) * time.Second / time.Duration(host.Layout.Policy.Pace())
+		u.paidUntil[ch.peer] = max(paid, host.Now.Add(-pumpEvery)).Add(takes)
 	}
-	return cost, charge
+	return sent
 }
 
 // budget returns what one pump may spend. Commits wait for a member's steps, and
@@ -126,20 +127,29 @@ func (l *uplink) review(now shard.Instant, queue []*backlog) float64 {
 	return l.share
 }
 
-// send sends one slice of the log. It returns its cost, and the part that counts
-// against the budget.
-func (ch *backlog) send() (cost, charge int) {
+// slice is the part of a log that a child gets in one turn.
+type slice struct {
+	bytes, entries int
+	free           int // Entries that only keep up with the live rate.
+}
+
+func (s slice) cost() int { return s.bytes + s.entries*entryCost }
+
+// charged returns the part of the slice's bytes or cost that counts against a limit.
+func (s slice) charged(whole int) int { return whole * (s.entries - s.free) / max(s.entries, 1) }
+
+// send sends one slice of the log.
+func (ch *backlog) send() (sent slice) {
 	b, from := ch.branch, ch.sent
 	if ch.gone || ch.pace != wire.CatchingUp || ch.peer.Backlog(wire.Bulk) >= bulkBacklog {
-		return 0, 0
+		return slice{}
 	}
 	committed := b.copy.Committed().Position
-	if cost = b.sendEntries(ch.child, wire.Bulk, sliceBytes); cost > 0 {
+	if sent.bytes = b.sendEntries(ch.child, wire.Bulk, sliceBytes); sent.bytes > 0 {
 		entries := ch.sent - from
 		free := min(entries, committed-min(committed, ch.covered))
 		ch.covered += free
-		cost += int(entries) * entryCost
-		charge = cost * int(entries-free) / int(entries)
+		sent.entries, sent.free = int(entries), int(free)
 	}
 	b.sendProof(ch.child, wire.Bulk)
 	if !ch.gone && ch.sent >= committed {
@@ -147,5 +157,5 @@ func (ch *backlog) send() (cost, charge int) {
 		ch.pace = wire.CaughtUp
 		ch.peer.Send(wire.Bulk, b.copy.ID, &wire.Feed{Ticket: ch.ticket, Pace: ch.pace})
 	}
-	return cost, charge
+	return sent
 }

@@ -11,5 +11,6 @@ func (b *Branch) Close() {
 	b.detach()
 	b.dropChildren(func(ch *child) bool { return b.decline(ch.peer, ch.ticket, wire.Unwilling) })
 	b.node.held = slices.DeleteFunc(b.node.held, func(other *Branch) bool { return other == b })
+	b.node.turns.leave(b)
 	b.node.branches--
 }

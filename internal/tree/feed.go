@@ -49,7 +49,7 @@ func (b *Branch) decline(p *peer.Peer, ticket wire.Ticket, why wire.Objection) b
 // mayFeed reports that feeding a node can form no cycle (T3), and passes on
 // nothing doubtful.
 func (b *Branch) mayFeed(p *peer.Peer) bool {
-	return !b.copy.Tainted() && (b.copy.IsMember() || b.host.Layout.RanksAbove(b.copy.ID, b.host.Self.Node, p.ID))
+	return !b.copy.Tainted() && (b.copy.IsMember() || b.host.Layout.MayFeed(b.copy.ID, b.host.Self.Node, p.ID))
 }
 
 // willing reports that the branch would take or keep a node as its child. The cap

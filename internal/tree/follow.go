@@ -17,6 +17,7 @@ type upstream struct {
 	parent     *candidate
 	parentBoot shard.BootID // Zero until the parent confirms the attachment.
 	last       shard.NodeID // The last parent that confirmed one.
+	donor      shard.NodeID // Builds a new copy, and feeds it until it can join its tree.
 	why        string       // The reason for leaving that one.
 	ticket     wire.Ticket
 	attachedAt shard.Instant
@@ -109,7 +110,9 @@ func (b *Branch) count(from *peer.Peer, entries []shard.Entry) {
 }
 
 func (b *Branch) confirm(from *peer.Peer, m *wire.Feed) {
-	if b.last != from.ID && b.last != "" {
+	if b.last != from.ID && b.last != "" && b.last == b.donor {
+		b.donor, b.why = "", "" // Leaving a donor is no repair.
+	} else if b.last != from.ID && b.last != "" {
 		b.copy.Note(replica.Reattached, from.ID, b.why)
 		if b.why == MovedBack {
 			b.host.Counts.Returns++

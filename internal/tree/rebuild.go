@@ -81,7 +81,7 @@ func (b *Branch) anyDonor() shard.NodeID {
 }
 
 func (b *Branch) fetch(donor shard.NodeID) {
-	if donor != "" {
+	if donor != "" && b.takeTurn() {
 		b.detach()
 		b.rebuild.donor = donor
 		b.copy.Fetch(donor, b.rebuild.atLeast)
@@ -108,5 +108,6 @@ func (b *Branch) Fetched(installed bool) {
 	} else {
 		*r = rebuild{failures: r.failures + 1, retryAt: b.host.Now.Add(fetchRetry)}
 	}
+	b.node.turns.leave(b)
 	b.Review()
 }

@@ -19,6 +19,7 @@ type doubt struct {
 	gap        shard.Position // How far ahead that one was then.
 	measured   int64          // And at its last offer.
 	foundAt    shard.Instant  // When a candidate first answered well.
+	seeder     *candidate     // The last that an empty copy asked for the shard.
 }
 
 // Review is rule T3. A follower leaves a parent that is gone or holds things up.
@@ -37,7 +38,7 @@ func (b *Branch) Review() {
 		return
 	}
 	if b.ticket == 0 {
-		b.attach(b.candidates[0], false)
+		b.attach(b.firstParent(), false)
 	}
 	stale := now.Sub(c.Proven()) > b.usual+staleAfter+b.slack()
 	if b.parent != nil && !stale && !b.parentGone() {
@@ -120,7 +121,7 @@ func (b *Branch) keep() {
 	if b.copy.Committed().Epoch > b.copy.Config().Epoch {
 		b.probe(b.parent, returnEvery) // An announcement was lost. The answer brings the config.
 	}
-	if b.doubt.since != 0 || b.followExample() {
+	if b.doubt.since != 0 || b.leaveDonor() || b.followExample() {
 		return
 	}
 	for _, cand := range b.candidates {

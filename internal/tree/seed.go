@@ -3,41 +3,98 @@ package tree
 import (
 	"slices"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
+// The planner's new copies are built from snapshots, however short the log. Replaying
+// takes steps from both nodes, for which their other shards' commits wait.
+
+// After seedSilence without an offer, or maxSeedFailures, a copy attaches like any other.
 const (
-	// maxReplay is the longest log from which the planner's new copies are built.
-	// Replaying takes steps from both nodes, and a snapshot is made beside them.
-	maxReplay = 4096
-	// After seedSilence without an offer, or maxSeedFailures, a copy attaches like any other.
 	seedSilence     = 2 * time.Second
 	maxSeedFailures = 20
 )
 
-// seed gives an empty, arriving copy a snapshot from its parent, once that has the
-// shard. It reports whether the copy should wait, and not attach.
+// listDonor returns an arriving copy's donor, if it has one. That is fixed once the copy has begun.
+func (b *Branch) listDonor(members []shard.NodeID) []shard.NodeID {
+	c, layout, self := b.copy, b.host.Layout, b.host.Self.Node
+	if !layout.Arriving(c.ID, self) {
+		return nil
+	}
+	if c.Committed().Position == 0 && !c.Fetching() {
+		b.donor = layout.Donor(c.ID, members, self)
+	}
+	if b.donor == "" {
+		return nil
+	}
+	return []shard.NodeID{b.donor}
+}
+
+// seed gives an empty, arriving copy a snapshot. It reports whether the copy should
+// wait, and not attach.
 func (b *Branch) seed() bool {
 	c, r, now := b.copy, &b.rebuild, b.host.Now
 	if b.ticket != 0 || c.Committed().Position != 0 || r.failures >= maxSeedFailures || !b.host.Layout.Arriving(c.ID, b.host.Self.Node) {
 		return false
 	}
-	i := slices.IndexFunc(b.candidates, b.viable)
-	if i < 0 {
+	from := b.seeder()
+	if from == nil {
 		return false
 	}
-	parent := b.candidates[i]
-	if b.doubt.since == 0 {
-		b.doubt.since = now
+	if b.doubt.since == 0 || b.doubt.seeder != from {
+		b.doubt.since, b.doubt.seeder = now, from
 	}
-	switch b.probe(parent, b.idleInterval()); {
-	case !b.offered(parent):
-		return now.Sub(max(b.doubt.since, parent.offeredAt)) < seedSilence
-	case parent.offer.Committed == 0 || now < r.retryAt:
+	switch b.probe(from, b.idleInterval()); {
+	case !b.offered(from):
+		return now.Sub(max(b.doubt.since, from.offeredAt)) < seedSilence
+	case from.offer.Committed == 0 || now < r.retryAt:
 		return true
-	case parent.offer.Committed <= maxReplay:
-		return false
 	}
-	r.atLeast = maxReplay
-	b.fetch(parent.peer.ID)
+	r.atLeast = 1
+	if b.fetch(from.peer.ID); c.Fetching() {
+		b.donor = from.peer.ID
+	}
 	return true
+}
+
+// seeder returns the donor while that is well, and otherwise the best parent, or nil.
+// After a failure each gets a try in turn.
+func (b *Branch) seeder() *candidate {
+	if donor := findCandidate(b.candidates, b.donor); donor != nil && b.rebuild.failures%2 == 0 && b.viable(donor) {
+		if b.probe(donor, b.idleInterval()); !b.offered(donor) || b.host.Now.Sub(donor.offer.Proven) < shard.MaxAge {
+			return donor
+		}
+	}
+	if i := slices.IndexFunc(b.candidates, b.viable); i >= 0 {
+		return b.candidates[i]
+	}
+	return nil
+}
+
+// firstParent returns the donor of a copy that it has just built, since only the donor
+// has kept the log after the snapshot. Any other copy starts with its best parent.
+func (b *Branch) firstParent() *candidate {
+	if donor := findCandidate(b.candidates, b.donor); donor != nil && b.copy.Committed().Position != 0 {
+		return donor
+	}
+	return b.candidates[0]
+}
+
+// leaveDonor moves a fresh copy into its tree as soon as its parent there is fresh
+// too, and reports whether it did.
+func (b *Branch) leaveDonor() bool {
+	best := b.candidates[0]
+	switch {
+	case b.parent.peer.ID != b.donor || b.parentBoot == 0 || b.pace != wire.Streaming:
+	case b.parent == best:
+		b.donor = ""
+	case best.goodOffers > 0 && b.usable(best) && b.hasLog(best):
+		b.attach(best, false)
+		return true
+	default:
+		b.probe(best, b.idleInterval())
+	}
+	return false
 }

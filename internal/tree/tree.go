@@ -24,6 +24,7 @@ type Node struct {
 	census     census
 	example    example
 	closing    closing
+	turns      turns
 	branches   int
 	// Messages are built here, since one on the stack would escape to the heap.
 	feed  wire.Feed
@@ -162,7 +163,7 @@ func (b *Branch) Describe(status *wire.CopyStatus) {
 	case b.halted():
 		status.Problem = `it is new, and waits for "cascade rebalance resume"`
 	case b.ticket == 0 && b.host.Layout.Arriving(b.copy.ID, b.host.Self.Node):
-		status.Problem = "it is new, and waits for its parent to have the shard"
+		status.Problem = "it is new, and waits for its turn, or for its parent to have the shard"
 	case b.parent == nil:
 		status.Problem = "no parent will feed it"
 	case b.pace != wire.Streaming:

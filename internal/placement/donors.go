@@ -1,0 +1,41 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// takersPerDonor is how many new copies one node builds at a time. It leaves one of a
+// donor's four places for a repair.
+const takersPerDonor = 3
+
+// Donor returns the node from which an arriving copy is built, given the sync set with
+// its primary first. The followers of its region share that work, so no new copy waits
+// for another and no commit for any. Secondaries stand in where there is no follower.
+// It returns "" if the donors are too few, and the copy must wait for its parent's.
+func (l *Layout) Donor(id shard.ID, members []shard.NodeID, node shard.NodeID) shard.NodeID {
+	region := l.RegionOf(node)
+	unfit := func(n shard.NodeID) bool { return l.RegionOf(n) != region || l.Newcomers[n] || l.States[n] == Dead }
+	donors := slices.DeleteFunc(slices.Clone(l.Holders(id)), func(n shard.NodeID) bool {
+		return unfit(n) || slices.Contains(members, n) || !l.MayFeed(id, n, node)
+	})
+	if len(donors) == 0 {
+		donors = slices.DeleteFunc(slices.Clone(members[1:]), unfit)
+	}
+	takers := slices.DeleteFunc(l.Neighbours(id, node), func(n shard.NodeID) bool { return !l.Arriving(id, n) })
+	turn := slices.Index(takers, node)
+	if turn < 0 || turn >= takersPerDonor*len(donors) {
+		return ""
+	}
+	return donors[len(donors)-1-turn%len(donors)] // The lowest followers feed the fewest.
+}
+
+// PaceOf returns the bytes a second at which a node takes a snapshot of a shard. It is
+// zero, for no limit, unless the planner has caused the copy.
+func (l *Layout) PaceOf(id shard.ID, node shard.NodeID) int64 {
+	if int(id) >= l.Shards() || !l.Arriving(id, node) {
+		return 0
+	}
+	return l.Policy.Pace()
+}
