@@ -33,11 +33,12 @@ type fakeShard struct {
 // fakeCluster is one store behind several listeners. Nodes n00 to n02 are the
 // sync set of every shard.
 type fakeCluster struct {
-	layout placement.Layout
-	shards []fakeShard
-	far    bool          // The last node is in a region of its own.
-	lie    lie           // May be nil.
-	delay  time.Duration // Of every read that names a least position.
+	layout  placement.Layout
+	shards  []fakeShard
+	far     bool          // The last node is in a region of its own.
+	joining shard.NodeID  // A newcomer, which refuses every read. May be empty.
+	lie     lie           // May be nil.
+	delay   time.Duration // Of every read that names a least position.
 }
 
 func (f *fakeCluster) start(t testing.TB, shards int) (addr string) {
@@ -56,6 +57,9 @@ func (f *fakeCluster) start(t testing.TB, shards int) (addr string) {
 		id := shard.NodeID(fmt.Sprintf("n%02d", i))
 		f.layout.Nodes = append(f.layout.Nodes, placement.Node{ID: id, Region: "here", Addr: listeners[i].Addr().String()})
 		f.layout.Groups[0].Nodes = append(f.layout.Groups[0].Nodes, id)
+	}
+	if f.joining != "" {
+		f.layout.Newcomers = map[shard.NodeID]bool{f.joining: true}
 	}
 	if f.far {
 		f.layout.Nodes[fakeNodes-1].Region = "there"
@@ -78,6 +82,9 @@ func (f *fakeCluster) serve(node shard.NodeID, conn *link.Conn) {
 		for out = out[:0]; err == nil && len(frame) > 0; {
 			frame, err = req.Decode(frame)
 			answer := f.answer(node, &req)
+			if node == f.joining && req.Verb == wire.Get {
+				answer.Refusal = *wire.Refuse(wire.Stale, "it is new")
+			}
 			if f.delay > 0 && req.Verb == wire.Get && req.After > 0 {
 				late := answer.Append(nil)
 				time.AfterFunc(f.delay, func() { _ = conn.Send(late) })

@@ -123,7 +123,9 @@ func (l *Load) storeRound(ctx context.Context, round []seedBatch, nodes []shard.
 	}
 	waiting, waitCtx := errgroup.WithContext(ctx)
 	for _, node := range nodes {
-		waiting.Go(func() error { return l.awaitNode(waitCtx, l.readers[node]) })
+		if !l.layout.Newcomers[node] { // It may copy for hours.
+			waiting.Go(func() error { return l.awaitNode(waitCtx, l.readers[node]) })
+		}
 	}
 	if err := waiting.Wait(); err != nil {
 		return fmt.Errorf("waiting for the data to reach every copy: %w", err)

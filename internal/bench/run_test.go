@@ -163,6 +163,12 @@ func TestRefusalsCountAsLate(t *testing.T) {
 	}
 }
 
+func TestNewcomersDoNotCountAsLagging(t *testing.T) {
+	if r := mustRun(t, (&fakeCluster{joining: "n04"}).start(t, 2), smallLoad(Plain)); !r.Passed || r.Lag.Late != 0 {
+		t.Fatalf("passed %v, late share %v", r.Passed, r.Lag.Late)
+	}
+}
+
 func TestDemoPrintsUntilCancelled(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

@@ -55,7 +55,8 @@ type shardView struct {
 	writer  *route.Router // A client in the primary's region, unless the whole load is in another.
 	// trips are from the writer to the primary, and from there to the farthest secondary, and back.
 	trips time.Duration
-	// followers are those whose lag is sampled. Only a writer in the primary's region has any.
+	// followers are those whose lag is sampled, so no newcomer, which no client reads.
+	// Only a writer in the primary's region has any.
 	followers []shard.NodeID
 	readers   []*reader // At the followers, or at the members if there are none.
 	near      []*reader // The readers in the primary's region, if it has any.
@@ -85,7 +86,7 @@ func (l *Load) newView(id shard.ID, set, absent []shard.NodeID) shardView {
 		v.trips = max(v.trips, now.Distances.Between(v.region, now.RegionOf(node)))
 	}
 	if v.writer = l.writers[v.region]; v.writer != nil {
-		v.followers = slices.DeleteFunc(slices.Clone(now.Holders(id)), idle)
+		v.followers = slices.DeleteFunc(slices.Clone(now.Holders(id)), func(n shard.NodeID) bool { return idle(n) || now.Newcomers[n] })
 	} else {
 		v.writer = l.writers[l.nodes[0].Region]
 		v.trips += now.Distances.Between(v.writer.Region(), v.region)
