@@ -247,7 +247,7 @@ func (b *Branch) move(to *candidate) {
 
 // explore looks past a parent or neighbour that stays stale while others are not.
 func (b *Branch) explore() {
-	if b.parent != nil && b.host.Layout.Arriving(b.copy.ID, b.host.Self.Node) && b.blame() == "" {
+	if b.parent != nil && b.parent.peer.ID != b.donor && b.host.Layout.Arriving(b.copy.ID, b.host.Self.Node) && b.blame() == "" {
 		return // Nobody reads this copy yet, and its parent may take long to get its own.
 	}
 	now, d := b.host.Now, &b.doubt

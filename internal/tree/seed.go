@@ -17,7 +17,8 @@ const (
 	maxSeedFailures = 20
 )
 
-// listDonor returns an arriving copy's donor, if it has one. That is fixed once the copy has begun.
+// listDonor returns an arriving copy's donor, for as long as that keeps the shard. The
+// choice is fixed once the copy has begun.
 func (b *Branch) listDonor(members []shard.NodeID) []shard.NodeID {
 	c, layout, self := b.copy, b.host.Layout, b.host.Self.Node
 	if !layout.Arriving(c.ID, self) {
@@ -26,7 +27,7 @@ func (b *Branch) listDonor(members []shard.NodeID) []shard.NodeID {
 	if c.Committed().Position == 0 && !c.Fetching() {
 		b.donor = layout.Donor(c.ID, members, self)
 	}
-	if b.donor == "" {
+	if !slices.Contains(layout.Keepers(c.ID), b.donor) {
 		return nil
 	}
 	return []shard.NodeID{b.donor}
