@@ -23,6 +23,7 @@ type model struct {
 	green   bool                   // The weights are not seasoned.
 	size    int64                  // Of every shard.
 	disks   map[shard.NodeID]int64 // What is free on a node that has no copy.
+	foreign int64                  // What other programs keep on each of those disks.
 	moves   int
 	largest int // The bytes of the largest change to homes alone.
 }
@@ -52,7 +53,7 @@ func (m *model) Disk(node shard.NodeID) Disk {
 	if !known {
 		return Disk{}
 	}
-	return Disk{Bytes: bytes, Free: bytes - m.size*int64(len(m.built.ShardsOf(node)))}
+	return Disk{Bytes: bytes + m.foreign, Free: bytes - m.size*int64(len(m.built.ShardsOf(node)))}
 }
 
 func (m *model) Serves(node shard.NodeID, id shard.ID) bool {

@@ -59,7 +59,7 @@ func (b *burden) give(to *burden, weight float64) {
 	to.weight, to.shards, to.moves = to.weight+weight, to.shards+1, to.moves+1
 }
 
-// startMoves empties the closing groups, and evens out the others' weights.
+// startMoves relieves full disks, empties the closing groups, and evens out the others' weights.
 func (l *Layout) startMoves(facts Facts) {
 	weights, seasoned := facts.Weights()
 	if weights == nil || l.troubled(facts) {
@@ -71,6 +71,7 @@ func (l *Layout) startMoves(facts Facts) {
 	})
 	full := func(b *burden) bool { return b.moves >= l.Policy.Moves }
 	room := &space{Layout: l, facts: facts}
+	room.relieve(all, targets, weights)
 	for sources := slices.Clone(all); ; {
 		sources, targets = slices.DeleteFunc(sources, full), slices.DeleteFunc(targets, full)
 		if len(sources) == 0 || len(targets) == 0 {
@@ -96,12 +97,20 @@ func (l *Layout) startMoves(facts Facts) {
 			targets = slices.DeleteFunc(targets, func(b *burden) bool { return b == to })
 			continue
 		}
-		if from.movables = slices.Delete(from.movables, i, i+1); facts.SyncSet(id) == nil {
-			continue // It would only hold up the moves that can end.
+		if facts.SyncSet(id) == nil { // It would only hold up the moves that can end.
+			from.movables = slices.Delete(from.movables, i, i+1)
+			continue
 		}
-		l.Homes[id].Move = Move{Stage: Copying, Other: to.home.Group}
-		from.give(to, weights[id])
+		l.startMove(from, to, i, weights)
 	}
+}
+
+// startMove begins to copy one of a group's movables to another group.
+func (l *Layout) startMove(from, to *burden, movable int, weights []float64) {
+	id := from.movables[movable]
+	from.movables = slices.Delete(from.movables, movable, movable+1)
+	l.Homes[id].Move = Move{Stage: Copying, Other: to.home.Group}
+	from.give(to, weights[id])
 }
 
 // troubled reports that several nodes in service, and over a tenth, are silent. A

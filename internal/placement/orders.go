@@ -30,7 +30,7 @@ type Orders struct {
 	Transfers map[shard.NodeID]GroupID `json:"transfers,omitempty"`
 	// Newcomers are building their first copies in a group, at the pace of a move.
 	Newcomers map[shard.NodeID]bool `json:"newcomers,omitempty"`
-	// Full has the nodes whose disks are too full for what the planner would give them.
+	// Full has the nodes whose disks are nearly full, or too full for what the planner would give them.
 	Full map[shard.NodeID]bool `json:"full,omitempty"`
 }
 

@@ -13,6 +13,8 @@ const (
 	spareShare = 4
 )
 
+func spare(held int64) int64 { return leastFree + held/spareShare }
+
 // Disk is the file system under a node's folder. The zero value is one that is not known.
 type Disk struct {
 	Bytes int64 `json:"bytes"`
@@ -102,7 +104,7 @@ func (s *space) tooFull(bytes int64, nodes ...shard.NodeID) []shard.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node shard.NodeID) bool {
 		v := s.volumeOf(node)
 		left := s.facts.Disk(node).Free - s.used[v].coming - more[v]
-		return bytes == 0 || v.bytes == 0 || left >= leastFree+(s.used[v].held+more[v])/spareShare
+		return bytes == 0 || v.bytes == 0 || left >= spare(s.used[v].held+more[v])
 	})
 }
 

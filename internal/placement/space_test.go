@@ -42,3 +42,26 @@ func TestNodesOnOneHostShareItsDisk(t *testing.T) {
 		t.Errorf("the groups are %v, and %v are full", m.layout.Groups, m.layout.Full)
 	}
 }
+
+func TestShardsLeaveADiskThatWritesHaveFilled(t *testing.T) {
+	m := newModel(t, Spec{Shards: 20}, planFleet(6, 1, 1))
+	small := m.layout.Groups[0].Nodes[0]
+	m.size, m.disks = gib, map[shard.NodeID]int64{small: 16 * gib}
+	if m.settle(); m.moves > 0 || len(m.layout.Full) > 0 {
+		t.Fatalf("with room to spare, %d shards moved and %v are full", m.moves, m.layout.Full)
+	}
+	m.size = gib * 3 / 2
+	// One would do, but its space returns only after the next has started.
+	if m.settle(); m.moves != 2 || len(m.layout.ShardsOf(small)) != 8 || !m.layout.Full[small] {
+		t.Errorf("%d moves left the shares %v, and %v full", m.moves, m.shares(), m.layout.Full)
+	}
+}
+
+func TestDiskThatSomethingElseFillsIsOnlyNamed(t *testing.T) {
+	m := newModel(t, Spec{Shards: 20}, planFleet(6, 1, 1))
+	node := m.layout.Groups[0].Nodes[0]
+	m.size, m.disks, m.foreign = gib, map[shard.NodeID]int64{node: 11 * gib}, 100*gib
+	if m.settle(); m.moves > 0 || !m.layout.Full[node] {
+		t.Errorf("%d shards moved, and %v are full", m.moves, m.layout.Full)
+	}
+}

@@ -103,7 +103,7 @@ func (s *Survey) examineNode(f *findings, node shard.NodeID, addr string) {
 	case status.Leaving:
 		f.add(finding{Warning, "shutting down", "It hands its roles over first."}, node)
 	case s.Layout.Full[node]:
-		f.add(finding{Warning, "too little free disk for the copies that the planner would give it",
+		f.add(finding{Warning, "too little free disk for its copies, or for those that the planner would give it",
 			"Free or add space, or drain the node. The planner then goes on by itself."}, node)
 	}
 }
