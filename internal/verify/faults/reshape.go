@@ -15,10 +15,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/survey"
 )
 
-// rateStep is how often faultyMove's rate of copying grows by its default. The data grows with the
-// run, and at a fixed rate no limit on a move's time could hold.
-const rateStep = 20 * time.Second
-
 // planned begins a change that no request may notice. Go clients and a Redis
 // connection to one node work on every shard until the result is called.
 func (n *nemesis) planned(through *devcluster.Node, format string, args ...any) (end func()) {
@@ -161,8 +157,6 @@ func (n *nemesis) interruptedMove() {
 // faultyMove aims one of the single faults at a moving shard, or loses the control store.
 func (n *nemesis) faultyMove() {
 	defer n.begin("move shards")()
-	n.setPolicy(func(p *placement.Policy) { p.Rate = placement.DefaultRate * int64(1+n.recorder.Now()/rateStep) })
-	defer n.setPolicy(func(p *placement.Policy) { p.Rate = placement.DefaultRate })
 	if moving, began := n.startMove(); !began || !n.aimAtMove(moving) {
 		return
 	}
