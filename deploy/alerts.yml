@@ -35,6 +35,20 @@ groups:
         annotations:
           summary: "{{ $value }} shards led by {{ $labels.instance }} have only two members"
 
+      - alert: CascadeControlStoreUnusable
+        expr: avg by (cluster) (cascade_control_store_usable) < 0.5
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Most nodes cannot use the control store, so no failover can happen"
+
+      - alert: CascadeControlMemberDown
+        expr: max by (cluster) (cascade_control_members_unreached) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some node cannot reach {{ $value }} of the control members"
+
       - alert: CascadeNodeDown
         expr: up{job="cascade"} == 0
         for: 5m

@@ -71,3 +71,21 @@ tests:
           - {labels: '{alertname="CascadeSyncSetFlapping"}', value: 1}
           - {labels: '{alertname="CascadeDamagedCopy"}', value: 1}
           - {labels: '{alertname="CascadeWritesSlow"}', value: 1}
+
+  - name: a control member restarts, then stays down, and then so does the next
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cascade",instance="a"}', values: 1x30}
+      - {series: 'cascade_control_members_unreached{instance="a"}', values: 0 1 0 0 0 1x15 2x10}
+      - {series: 'cascade_control_store_usable{instance="a"}', values: 1x20 0x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 12m, exp_samples: []}
+      - expr: *firing
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="CascadeControlMemberDown"}', value: 1}
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="CascadeControlMemberDown"}', value: 1}
+          - {labels: '{alertname="CascadeControlStoreUnusable"}', value: 1}

@@ -108,7 +108,7 @@ func (p *pool) redial(ctx context.Context) {
 		var called <-chan struct{}
 		eager := time.Since(*p.calledAt.Load()) < eagerFor
 		switch {
-		case p.failing() == 0:
+		case len(p.failing()) == 0:
 		case eager:
 			due, pause = time.After(pause-rand.N(pause/4)), min(pause*3/2, maxRedial)
 		default:
@@ -136,7 +136,7 @@ func (p *pool) awaitAny(ctx context.Context) {
 	p.mu.Lock()
 	connected := p.connected
 	p.mu.Unlock()
-	if p.failing() == len(p.endpoints) {
+	if len(p.failing()) == len(p.endpoints) {
 		select {
 		case <-connected:
 		case <-ctx.Done():
@@ -144,18 +144,22 @@ func (p *pool) awaitAny(ctx context.Context) {
 	}
 }
 
-func (p *pool) failing() (n int) {
+// failing returns the addresses whose last dial has failed.
+func (p *pool) failing() (addrs []string) {
 	for _, e := range p.endpoints {
 		if e.conn.GetState() == connectivity.TransientFailure {
-			n++
+			addrs = append(addrs, e.addr)
 		}
 	}
-	return n
+	return addrs
 }
 
-// Cut reports whether connections to half of the members or more are failing. It
-// sends nothing.
-func (c *Client) Cut() bool { return 2*c.pool.failing() >= len(c.pool.endpoints) }
+// Unreached returns the members to which connections are failing, and whether those are
+// half of them or more. It sends nothing.
+func (c *Client) Unreached() (addrs []string, cut bool) {
+	addrs = c.pool.failing()
+	return addrs, 2*len(addrs) >= len(c.pool.endpoints)
+}
 
 func (p *pool) current() *endpoint { return p.endpoints[p.preferred.Load()] }
 

@@ -61,6 +61,13 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("primaries", "Shards that this node leads.", primaries)
 	gauge("primaries_unwritable", "Shards that this node leads, and that take no writes.", unwritable)
 	gauge("sync_sets_short", "Shards that this node leads with fewer than three members.", short)
+
+	usable := 1.0
+	if status.Boot == 0 || status.Store.Cut || status.Store.Trouble != "" || status.Rebuilding() {
+		usable = 0
+	}
+	gauge("control_store_usable", "0 while the node starts, cannot reach a majority of the control store, or waits for its rebuild.", usable)
+	gauge("control_members_unreached", "Addresses in --control that the node cannot connect to.", float64(len(status.Store.Unreached)))
 }
 
 // describeNode gives the metrics that do not come from the protocol.

@@ -117,9 +117,20 @@ func (l *lab) survey() *survey.Survey {
 	return survey.All(l.t.Context(), router)
 }
 
+// healthy requires a warning for each control member that is down, and no other problem.
 func (l *lab) healthy() {
 	l.t.Helper()
-	l.await("no problems", func() bool { return len(l.survey().Problems()) == 0 })
+	var down []string
+	for i, member := range l.Controls {
+		if !member.Alive() {
+			down = append(down, l.ControlAddrs[i])
+		}
+	}
+	l.await(fmt.Sprint("no problems but the control members ", down), func() bool {
+		return slices.EqualFunc(l.survey().Problems(), down, func(p survey.Problem, addr string) bool {
+			return p.What == "cannot reach the control member at "+addr
+		})
+	})
 	l.writesGoOn()
 }
 

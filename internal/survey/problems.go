@@ -8,7 +8,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Severity orders problems, worst first.
@@ -64,6 +63,7 @@ func (s *Survey) Problems() []Problem {
 	f := &findings{problems: []Problem{}, index: map[finding]int{}}
 	for _, node := range s.Layout.Nodes {
 		s.examineNode(f, node.ID, node.Addr)
+		s.examineControl(f, node.ID)
 	}
 	spread := slices.ContainsFunc(s.Layout.Nodes, func(n placement.Node) bool { return n.Region != s.Layout.Nodes[0].Region })
 	for id := range shard.ID(s.Layout.Shards()) {
@@ -94,7 +94,7 @@ func (s *Survey) examineNode(f *findings, node shard.NodeID, addr string) {
 		f.add(finding{Warning, what, "Check the process and its network. A restarted node catches up by itself."}, node)
 	case status.Store.Trouble != "":
 		f.add(finding{Warning, "no sync set can change: " + status.Store.Trouble, rebuildAdvice}, node)
-	case slices.ContainsFunc(status.Copies, func(c wire.CopyStatus) bool { return c.Config.Epoch < status.Store.Floor }):
+	case status.Rebuilding():
 		f.add(finding{Warning, "some sync sets cannot change: the rebuild of the control store is not finished", rebuildAdvice}, node)
 	case status.Store.Cut:
 		f.add(finding{Warning, "cannot reach a majority of the control store", "Start its members, or check --control. No failover can happen without it."}, node)
@@ -105,6 +105,16 @@ func (s *Survey) examineNode(f *findings, node shard.NodeID, addr string) {
 	case s.Layout.Full[node]:
 		f.add(finding{Warning, "too little free disk for its copies, or for those that the planner would give it",
 			"Free or add space, or drain the node. The planner then goes on by itself."}, node)
+	}
+}
+
+// examineControl finds the control members that are down while a majority is up.
+func (s *Survey) examineControl(f *findings, node shard.NodeID) {
+	if status := s.Status[node]; status != nil && !status.Store.Cut {
+		for _, addr := range status.Store.Unreached {
+			f.add(finding{Warning, "cannot reach the control member at " + addr,
+				`Start it or replace it; see "cascade control members". If it was removed, take it out of --control.`}, node)
+		}
 	}
 }
 

@@ -84,6 +84,16 @@ func TestStatusWarnsOfAnUnreachableControlStore(t *testing.T) {
 	}
 }
 
+func TestStatusNamesAControlMemberThatIsDown(t *testing.T) {
+	s := surveyOf(func(copies) {})
+	for _, status := range s.Status {
+		status.Store.Unreached = []string{"10.0.0.2:7000"}
+	}
+	if problems := s.Problems(); len(problems) != 1 || !strings.HasSuffix(problems[0].What, "10.0.0.2:7000") {
+		t.Errorf("got %v, want one problem that names the member", problems)
+	}
+}
+
 func TestLocateUsesTheNewestConfigAndNullsTheSilent(t *testing.T) {
 	got, err := json.Marshal(surveyOf(func(c copies) {
 		c["n4"].Config = config(3, "n1", "n2")

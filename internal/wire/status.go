@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -29,12 +30,19 @@ type NodeStatus struct {
 	At      Micros        `json:"at,omitempty"` // Only for Examine.
 }
 
-// StoreStatus is what a node contributes to rebuilding a lost control store.
+// Rebuilding reports that a rebuild of the control store has yet to give some copy a config.
+func (s *NodeStatus) Rebuilding() bool {
+	return slices.ContainsFunc(s.Copies, func(c CopyStatus) bool { return c.Config.Epoch < s.Store.Floor })
+}
+
+// StoreStatus is what a node sees of the control store, and contributes to rebuilding it.
 type StoreStatus struct {
 	Trouble string      `json:"trouble,omitempty"` // Why it refuses a store that answers.
 	Cut     bool        `json:"cut,omitempty"`     // It cannot connect to a majority of the members.
 	Floor   shard.Epoch `json:"floor,omitempty"`   // It adopts no config below this epoch.
 	Intact  bool        `json:"intact,omitempty"`  // Its folder has lost nothing since it last caught up.
+	// Unreached has the addresses of the members that it cannot connect to.
+	Unreached []string `json:"unreached,omitempty"`
 }
 
 // Counts are totals since the node started. Changes of role or parent count
