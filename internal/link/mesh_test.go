@@ -220,3 +220,35 @@ func TestStreamEndsAfterItsLastByte(t *testing.T) {
 		t.Fatalf("got %d bytes and %v, want %d", len(got), err, len(want))
 	}
 }
+
+func width(l *outLane) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.session.conns)
+}
+
+func TestAFarLiveLaneWidensOnlyWhenBusyAndLosesNothing(t *testing.T) {
+	n := newTestNet(t)
+	n.wan = twoRegions(20, 2)
+	a, b := n.start("a", "east"), n.start("b", "west")
+	lane := &a.peer("b").out[wire.Live]
+	for range busyFrames - 1 {
+		exchange(t, a, b, wire.Live)
+	}
+	if expectNone(t, b.frames); width(lane) != n.tuning.farStart.size() {
+		t.Fatalf("a quiet lane has %d connections", width(lane))
+	}
+	sent := 0
+	send := func() { a.Send("b", wire.Live, numbered(sent, 8+sent%2*5000)); sent++ }
+	eventually(t, "the lane widens", func() bool { send(); return width(lane) == n.tuning.far[wire.Live].size() })
+	for range 100 {
+		send()
+	}
+	for i := range sent {
+		if !bytes.Equal(next(t, b.frames), numbered(i, 8+i%2*5000)) {
+			t.Fatalf("frame %d of %d is wrong", i, sent)
+		}
+	}
+	a.Redial("b")
+	expectNone(t, b.downs)
+}

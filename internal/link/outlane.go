@@ -34,6 +34,7 @@ type outLane struct {
 	mu      sync.Mutex
 	session *session // Nil while not connected.
 	dials   uint64
+	narrow  *narrow // Nil unless the session has yet to ask for its full shape.
 	// Frames queue during a dial or an injected delay. A pump goroutine runs
 	// whenever the queue is not empty.
 	queue      []queuedFrame
@@ -67,7 +68,7 @@ func (l *outLane) send(frame []byte) {
 		return
 	}
 	if l.session != nil && len(l.queue) == 0 && delay == 0 && !l.stalled() {
-		l.session.send(frame)
+		l.transmit(frame)
 		return
 	}
 	if l.mesh.ctx.Err() != nil {
@@ -131,7 +132,7 @@ func (l *outLane) flush() time.Duration {
 			return wait
 		}
 		if !l.mesh.faults.Mute(l.to) {
-			l.session.send(head.frame)
+			l.transmit(head.frame)
 		}
 		l.queue[0] = queuedFrame{}
 		l.queue, l.queueBytes = l.queue[1:], l.queueBytes-len(head.frame)-queueOverhead
@@ -140,7 +141,7 @@ func (l *outLane) flush() time.Duration {
 }
 
 func (l *outLane) connect() {
-	s, err := l.dial()
+	s, start, err := l.dial()
 	l.mu.Lock()
 	switch {
 	case err != nil:
@@ -149,11 +150,9 @@ func (l *outLane) connect() {
 	case l.mesh.ctx.Err() != nil:
 		s.close()
 	default:
-		l.session, l.backoff = s, 0
+		l.session, l.narrow, l.backoff = s, start, 0
 		l.idle = time.AfterFunc(l.mesh.tuning.idleAfter, func() { l.closeIfIdle(s) })
-		for _, c := range s.conns {
-			l.mesh.running.Go(func() { l.watch(s, c) })
-		}
+		l.watchAll(s, s.conns)
 	}
 	l.mu.Unlock()
 	if _, refused := asRefusal(err); refused {
@@ -162,23 +161,29 @@ func (l *outLane) connect() {
 	l.mesh.reportIfDown(l.to, err)
 }
 
-func (l *outLane) dial() (*session, error) {
+func (l *outLane) dial() (*session, *narrow, error) {
 	m := l.mesh
 	healing, cancel := context.WithTimeout(m.ctx, connectTimeout)
 	defer cancel()
 	if err := m.awaitHealed(healing, l.to); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	d, err := m.dialerFor(l.to, KindPeer)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	l.dials++ // Only the pump touches it.
 	d.hello.Lane, d.hello.Mesh, d.hello.Session = l.lane, m.id, l.dials
+	sh := m.tuning.near
 	if d.far {
-		return dialSession(m.ctx, d, m.tuning.far[l.lane])
+		sh = m.tuning.far[l.lane]
 	}
-	return dialSession(m.ctx, d, m.tuning.near)
+	var start *narrow
+	if d.far && l.lane == wire.Live && m.tuning.farStart.size() < sh.size() {
+		sh, start = m.tuning.farStart, &narrow{dialer: d, full: sh}
+	}
+	s, err := dialSession(m.ctx, d, sh)
+	return s, start, err
 }
 
 func (l *outLane) backOff() {
@@ -194,6 +199,12 @@ func (l *outLane) peerIsUp() {
 	select {
 	case l.retry <- struct{}{}:
 	default:
+	}
+}
+
+func (l *outLane) watchAll(s *session, conns []*Conn) {
+	for _, c := range conns {
+		l.mesh.running.Go(func() { l.watch(s, c) })
 	}
 }
 

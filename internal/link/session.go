@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,6 +34,7 @@ const smallFrameBytes = 2 << 10
 type tuning struct {
 	near         shape
 	far          [wire.Lanes]shape
+	farStart     shape         // Of a Live lane, until it is busy.
 	idleAfter    time.Duration // An unused lane closes after one to two of these.
 	helloTimeout time.Duration
 	speaks       wire.Versions
@@ -46,6 +48,7 @@ var defaultTuning = tuning{
 		wire.Live:    {stripes: 6, copies: 3, largeCopies: 2},
 		wire.Bulk:    {stripes: 4, copies: 1, largeCopies: 1},
 	},
+	farStart:     shape{stripes: 1, copies: 2, largeCopies: 2},
 	idleAfter:    45 * time.Second,
 	helloTimeout: handshakeTimeout,
 	speaks:       wire.Spoken(),
@@ -65,8 +68,7 @@ func sayGoodbye(conns []*Conn) {
 	}
 }
 
-// session is the sending side of one set of a lane's connections. They are
-// dialled together and end together.
+// session is the sending side of one set of a lane's connections. They end together.
 type session struct {
 	shape
 	conns    []*Conn // Stripe by stripe.
@@ -82,25 +84,46 @@ func newSession(sh shape, conns []*Conn) *session {
 // dialSession confirms the connections only once it has them all. So the peer
 // ignores those that were given up, as many are while it is paused.
 func dialSession(ctx context.Context, d dialer, sh shape) (*session, error) {
-	s := newSession(sh, make([]*Conn, sh.size()))
+	conns, err := dialAll(ctx, d, sh.size())
+	if err != nil {
+		return nil, err
+	}
+	confirm(conns)
+	return newSession(sh, conns), nil
+}
+
+func dialAll(ctx context.Context, d dialer, count int) ([]*Conn, error) {
+	conns := make([]*Conn, count)
 	group, ctx := errgroup.WithContext(ctx)
-	for i := range s.conns {
+	for i := range conns {
 		group.Go(func() error {
 			nc, _, err := d.dial(ctx)
 			if err == nil {
-				s.conns[i] = newLaneConn(nc)
+				conns[i] = newLaneConn(nc)
 			}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
-		s.close()
+		closeAll(conns)
 		return nil, err
 	}
-	for _, c := range s.conns {
+	return conns, nil
+}
+
+func confirm(conns []*Conn) {
+	for _, c := range conns {
 		_ = c.Send(nil) // The connection's reader reports a failure.
 	}
-	return s, nil
+}
+
+// widen adds the connections that a larger shape needs. The receiver knows no shape.
+func (s *session) widen(sh shape, more []*Conn) {
+	confirm(more)
+	s.trail.mu.Lock()
+	defer s.trail.mu.Unlock()
+	s.shape, s.conns = sh, slices.Concat(s.conns, more)
+	s.trail.conns = s.conns
 }
 
 // confirmed waits for the dialler's first mark. It may still be waiting for the
@@ -111,8 +134,10 @@ func confirmed(c *Conn) bool {
 	return unconfirmed.Stop() && err == nil && len(mark) == 0
 }
 
-func (s *session) close() {
-	for _, c := range s.conns {
+func (s *session) close() { closeAll(s.conns) }
+
+func closeAll(conns []*Conn) {
+	for _, c := range conns {
 		if c != nil {
 			c.Close()
 		}
