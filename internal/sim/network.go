@@ -56,6 +56,7 @@ type obstruction struct {
 
 // uplink is one queue that all of a node's frames to other regions share.
 type uplink struct {
+	nearToo  bool          // So do those within its region.
 	byteTime time.Duration // Zero for no such queue.
 	freeAt   moment
 }
@@ -148,7 +149,7 @@ func (w *network) post(l *link, which wire.Lane, frame []byte) {
 func (w *network) carry(l *link, lane *lane, frame []byte) {
 	c := w.cluster
 	lane.freeAt = max(lane.freeAt, c.now).add(time.Duration(len(frame)) * byteTime)
-	if up := &l.from.uplink; up.byteTime > 0 && l.from.Region != l.to.Region {
+	if up := &l.from.uplink; up.byteTime > 0 && (up.nearToo || l.from.Region != l.to.Region) {
 		up.freeAt = max(up.freeAt, c.now).add(time.Duration(len(frame)) * up.byteTime)
 		lane.freeAt = max(lane.freeAt, up.freeAt)
 	}

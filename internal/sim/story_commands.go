@@ -77,7 +77,7 @@ var commands = map[string]func(s *story, args []string){
 	},
 	"uplink": func(s *story, args []string) {
 		for _, n := range s.named(args[0]) {
-			n.uplink.byteTime = time.Microsecond / time.Duration(s.number(args[1]))
+			n.uplink.byteTime, n.uplink.nearToo = time.Microsecond/time.Duration(s.number(args[1])), slices.Contains(args, "all")
 		}
 	},
 	"stormy": func(s *story, _ []string) {

@@ -211,3 +211,18 @@ func TestABusyShardDoesNotTakeTheSlowRoadAfterAStall(t *testing.T) {
 		expect moved=f15,f16,f17
 	`)
 }
+
+func TestAPrimaryDoesNotDrownItselfInARecruitsBacklog(t *testing.T) {
+	tell(t, `
+		cluster nodes=12 regions=2
+		uplink * 5 all
+		load 50ms 10000
+		isolate us-west
+		advance 20s
+		mark
+		thaw 1s
+		mend-store *
+		during 15s primary=a b.member=yes
+		expect *.serving=yes gap<1500ms epoch=3 size=3
+	`)
+}

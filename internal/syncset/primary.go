@@ -228,8 +228,8 @@ func (p *primary) onReject(from *peer.Peer, m *wire.Reject) {
 	}
 	trimmed := m.Committed.Position < c.Base()
 	switch {
-	case o.standing == invited && p.canCommit() && (trimmed || m.Committed.Position+maxJoinGap < c.Committed().Position):
-		p.dismiss(o)
+	case o.standing == invited && p.canCommit() && (trimmed || c.IsBacklog(m.Committed.Position, joinGap)):
+		p.dismiss(o) // It catches up from the tree first. Such a burst from here would hold up the pings.
 	case trimmed:
 		o.heardAt = p.host.Now
 		from.Send(wire.Live, c.ID, &wire.Reinstall{Base: c.Base()})

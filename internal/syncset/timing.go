@@ -80,7 +80,6 @@ const (
 	maxSpareExpiries = 3000
 	// maxExpiryLookupBytes is the part of a tick's reading that expiry may take.
 	maxExpiryLookupBytes = 16 << 20
-	// maxJoinGap is how far behind a recruit may be while the shard can commit
-	// without it. One that is further behind first catches up from the tree.
-	maxJoinGap = 16384
+	// joinGap is how many old entries a recruit may lack while the shard can commit without it.
+	joinGap = 16
 )

@@ -29,18 +29,6 @@ type backlog struct {
 	covered shard.Position
 }
 
-// isBacklog reports that the entries after a position are too many for the live lane.
-// What a busy shard wrote during one repair is not: a slow start would double the lag.
-func (b *Branch) isBacklog(after shard.Position) bool {
-	c := b.copy
-	if committed := c.Committed().Position; after+liveGap >= committed || after+recentGap < committed {
-		return after+liveGap < committed
-	}
-	first, _ := c.Read(after+1, after+1, 1)
-	_, newest := b.host.State.Applied(c.ID)
-	return len(first) == 0 || first[0].Receipt().Time+recentFor < newest
-}
-
 func (u *catchUp) add(ch *child) {
 	b, layout := ch.branch, ch.branch.host.Layout
 	far := layout.RegionOf(ch.peer.ID) != layout.RegionOf(b.host.Self.Node)

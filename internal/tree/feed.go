@@ -87,7 +87,7 @@ func (b *Branch) onAttach(from *peer.Peer, m *wire.Attach) {
 		branch: b, peer: from, boot: from.Boot, ticket: m.Ticket, known: c.Config().Epoch,
 		sent: m.From.Position, unchecked: m.From,
 	}
-	if !m.Resume && b.isBacklog(m.From.Position) {
+	if !m.Resume && b.copy.IsBacklog(m.From.Position, liveGap) {
 		ch.pace = wire.CatchingUp
 	}
 	if !b.check(ch) {

@@ -63,9 +63,6 @@ const (
 	backlogGrace = 16 << 20
 	// liveGap is how far behind a child may be and still start on the live lane.
 	liveGap = 256
-	// It may be recentGap behind if it lacks only recentFor milliseconds of the log.
-	recentGap = 16384
-	recentFor = 1500
 
 	// Catch-up spends pumpCost each pumpEvery, about 130 MB/s for a node. A shard's
 	// entries lie scattered in the log, so each costs entryCost beyond its bytes. That
