@@ -233,20 +233,26 @@ func (s *Store) Apply(id shard.ID, entries []shard.Entry) error {
 	sh := s.shard(id)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
+	size := 0
 	for i := range entries {
+		size += len(entries[i].Bytes())
 		if got, want := entries[i].Position, sh.point.Position+shard.Position(i+1); got != want {
 			return fmt.Errorf("shard %d: cannot apply position %d where %d is due", id, got, want)
 		}
 	}
 	before := sh.active.size()
 	t := s.writable(sh)
+	if size >= warmAheadBytes {
+		s.applyWarming(sh, entries)
+	} else {
+		for _, e := range entries {
+			for effect := range e.Effects() {
+				s.applyEffect(sh, effect, s.cacheKey(sh.rows, effect.Key), e.Position)
+			}
+		}
+	}
 	var receipt shard.Receipt
 	for _, e := range entries {
-		for effect := range e.Effects() {
-			k := s.cacheKey(sh.rows, effect.Key)
-			t.apply(effect, k.hash, e.Position)
-			s.writeThrough(sh, k, effect, e.Position)
-		}
 		receipt = e.Receipt()
 		t.remember(receipt)
 	}
@@ -258,9 +264,10 @@ func (s *Store) Apply(id shard.ID, entries []shard.Entry) error {
 // spareRowBytes lets a cached row stay in place when its version gains a digit.
 const spareRowBytes = 2
 
-// writeThrough makes the cache agree with an effect, so that a read which finds its
-// row there need not look at the tables.
-func (s *Store) writeThrough(sh *shardState, k cacheKey, e shard.Effect, position shard.Position) {
+// applyEffect changes the active table. It makes the cache agree, so that a read
+// which finds its row there need not look at the tables.
+func (s *Store) applyEffect(sh *shardState, e shard.Effect, k cacheKey, position shard.Position) {
+	sh.active.apply(e, k.hash, position)
 	switch e.Kind {
 	case shard.Put:
 		var head [2 * binary.MaxVarintLen64]byte

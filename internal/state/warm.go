@@ -17,6 +17,8 @@ const (
 	warmBatch = 32
 	// warmBytes is how much of a row is fetched. The processor goes on by itself.
 	warmBytes = 320
+	// warmAheadBytes of entries may be more than one call of WarmWrites can keep near.
+	warmAheadBytes = 8 << 10
 )
 
 // chain is one key's lookup in progress.
@@ -41,8 +43,45 @@ func (s *Store) WarmWrites(keys []shard.Key) {
 	var batch [warmBatch]chain
 	for some := range slices.Chunk(keys, warmBatch) {
 		s.warmCache(some, batch[:len(some)])
+		for i := range some {
+			c := &batch[i]
+			c.sh.mu.RLock()
+			c.table = c.sh.active
+			c.sh.mu.RUnlock()
+		}
 		warmTables(batch[:len(some)])
 	}
+}
+
+// applyWarming applies the effects of entries a batch at a time, and warms each batch first.
+func (s *Store) applyWarming(sh *shardState, entries []shard.Entry) {
+	var (
+		effects   [warmBatch]shard.Effect
+		positions [warmBatch]shard.Position
+		keys      [warmBatch]shard.Key
+		chains    [warmBatch]chain
+		n         int
+	)
+	apply := func() {
+		s.warmCache(keys[:n], chains[:n])
+		for i := range n {
+			chains[i].table = sh.active
+		}
+		warmTables(chains[:n])
+		for i, e := range effects[:n] {
+			s.applyEffect(sh, e, cacheKey{sh.rows, e.Key, chains[i].hash}, positions[i])
+		}
+		n = 0
+	}
+	for _, e := range entries {
+		for effect := range e.Effects() {
+			effects[n], positions[n], keys[n] = effect, e.Position, shard.Key{Shard: sh.id, Key: effect.Key}
+			if n++; n == warmBatch {
+				apply()
+			}
+		}
+	}
+	apply()
 }
 
 // warmCache fills in a chain for each key, as far as its shard.
@@ -82,12 +121,11 @@ func (s *stripe) warm(hash uint64) {
 func warmFrom(b []byte, start int) { prefetch.Slice(b[start:min(start+warmBytes, len(b))]) }
 
 // warmTables reads the tables with no lock, since only Apply changes these parts.
+// It drops the chains that have none.
 func warmTables(all []chain) {
 	chains := all[:0]
 	for _, c := range all {
-		c.sh.mu.RLock()
-		c.table = c.sh.active
-		if c.sh.mu.RUnlock(); c.table != nil {
+		if c.table != nil {
 			prefetch.Object(c.table)
 			chains = append(chains, c)
 		}
