@@ -198,6 +198,14 @@ func (c *cache) put(k cacheKey, head, body []byte, spare int) {
 	}
 }
 
+// mayHave reports false only if k has no value.
+func (c *cache) mayHave(k cacheKey) bool {
+	s, hash := c.stripe(k.hash)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.index != nil && *s.slot(hash)>>slotOffsetBits == hash>>slotOffsetBits
+}
+
 // remove drops k's value.
 func (c *cache) remove(k cacheKey) {
 	s, hash := c.stripe(k.hash)

@@ -265,16 +265,16 @@ func (s *Store) Apply(id shard.ID, entries []shard.Entry) error {
 const spareRowBytes = 2
 
 // applyEffect changes the active table. It makes the cache agree, so that a read
-// which finds its row there need not look at the tables.
+// which finds its row there need not look at the tables. The new rows of a list are
+// left out: scans do not use them, and they would push out the rows that are in use.
 func (s *Store) applyEffect(sh *shardState, e shard.Effect, k cacheKey, position shard.Position) {
-	sh.active.apply(e, k.hash, position)
-	switch e.Kind {
-	case shard.Put:
+	switch listed := sh.active.apply(e, k.hash, position); {
+	case e.Kind == shard.Put && (!listed || s.cache.mayHave(k)):
 		var head [2 * binary.MaxVarintLen64]byte
 		s.cache.put(k, appendRowHead(head[:0], shard.Row{Version: position, ExpiresAt: e.ExpiresAt}), e.Value, spareRowBytes)
-	case shard.Delete:
+	case e.Kind == shard.Delete:
 		s.cache.remove(k)
-	case shard.DeleteTag:
+	case e.Kind == shard.DeleteTag:
 		sh.erasing = true
 	}
 }

@@ -17,6 +17,9 @@ const (
 	nodeBytes       = int64(unsafe.Sizeof(node{})) + 24 // With its share of the slots.
 )
 
+// A tag that gets more than listRows rows between two flushes is taken for a list.
+const listRows = 4
+
 // ref is an index into table.nodes. Zero means none.
 type ref uint32
 
@@ -34,7 +37,8 @@ type node struct {
 	// children order the rows of one tag. A tag's first child is the root.
 	children [2]ref
 	kind     nodeKind
-	erased   bool // Of a tag: its rows in older layers are gone.
+	erased   bool   // Of a tag: its rows in older layers are gone.
+	rows     uint32 // Of a tag: how many this table has.
 }
 
 type nodeKind uint8
@@ -178,35 +182,41 @@ func (t *table) ensureTag(tag []byte) ref {
 	return t.add(tag, hash, tagNode)
 }
 
-func (t *table) ensureRow(key []byte, hash uint32) ref {
+// ensureRow returns key's node, and whether that is a new row of a list.
+func (t *table) ensureRow(key []byte, hash uint32) (r ref, listed bool) {
 	if r := t.find(key, hash, false); r != 0 {
-		return r
+		return r, false
 	}
 	tag := shard.Tag(key)
 	if tag == nil {
-		return t.add(key, hash, plainRow)
+		return t.add(key, hash, plainRow), false
 	}
 	owner, r := t.ensureTag(tag), t.add(key, hash, taggedRow)
 	t.nodes[owner].children[0] = t.insert(t.root(owner), r, key)
-	return r
+	t.nodes[owner].rows++
+	return r, t.nodes[owner].rows > listRows
 }
 
-// apply takes an effect, with the hash of its key.
-func (t *table) apply(e shard.Effect, hash uint64, position shard.Position) {
+// apply takes an effect, with the hash of its key. It reports whether that added a row to a list.
+func (t *table) apply(e shard.Effect, hash uint64, position shard.Position) (listed bool) {
+	var r ref
 	switch e.Kind {
 	case shard.Put:
-		t.put(t.ensureRow(e.Key, uint32(hash)), e, position)
+		r, listed = t.ensureRow(e.Key, uint32(hash))
+		t.put(r, e, position)
 	case shard.Delete:
-		t.erase(t.ensureRow(e.Key, uint32(hash)))
+		r, _ = t.ensureRow(e.Key, uint32(hash))
+		t.erase(r)
 	case shard.DeleteTag:
 		if len(e.Key) == 0 {
-			return // No key has the empty tag.
+			return false // No key has the empty tag.
 		}
 		tag := t.ensureTag(e.Key)
 		t.nodes[tag].erased = true
 		t.erasures++
 		t.walk(t.root(tag), t.erase)
 	}
+	return listed
 }
 
 func (t *table) put(r ref, e shard.Effect, position shard.Position) {

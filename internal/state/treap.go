@@ -1,6 +1,10 @@
 package state
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/cascade-kv/cascade/internal/prefetch"
+)
 
 // The rows of one tag in a table form a treap: a search tree by key that is a
 // heap by hash. The hash is seeded at random, so no order of keys unbalances it.
@@ -12,11 +16,10 @@ func (t *table) insert(root, r ref, key []byte) ref {
 	if root == 0 {
 		return r
 	}
-	side := 0
-	if bytes.Compare(key, t.key(root)) > 0 {
+	top, side := &t.nodes[root], 0
+	if t.warmChildren(top); bytes.Compare(key, t.at(top.key)) > 0 {
 		side = 1
 	}
-	top := &t.nodes[root]
 	child := t.insert(top.children[side], r, key)
 	if t.nodes[child].hash <= top.hash {
 		top.children[side] = child
@@ -25,6 +28,12 @@ func (t *table) insert(root, r ref, key []byte) ref {
 	top.children[side] = t.nodes[child].children[1-side]
 	t.nodes[child].children[1-side] = root
 	return child
+}
+
+// warmChildren lets the misses of n's children overlap the miss of its key.
+func (t *table) warmChildren(n *node) {
+	prefetch.Object(&t.nodes[n.children[0]])
+	prefetch.Object(&t.nodes[n.children[1]])
 }
 
 // walk visits a tree's rows in key order.
@@ -44,6 +53,8 @@ func (t *table) scan(root ref, w *window, visit func(ref) bool) bool {
 	}
 	for root != 0 {
 		n := &t.nodes[root]
+		t.warmChildren(n)
+		warmFrom(t.chunks[n.key.chunk], int(n.key.start)) // The value usually follows its key.
 		switch key := t.at(n.key); {
 		case bytes.Compare(key, w.low) < 0:
 			root = n.children[1]
