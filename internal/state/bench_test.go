@@ -193,3 +193,23 @@ func BenchmarkReverseScan(b *testing.B) {
 		return rows, err
 	})
 }
+
+// BenchmarkUncachedScan reads pages of all users alike from the files, three of which
+// are flushes that have not been compacted.
+func BenchmarkUncachedScan(b *testing.B) {
+	const users = benchKeys / inboxRows
+	n := loadedNode(b, inboxKey)
+	check(b, n.disk.db.Compact(b.Context(), nil, []byte{0xff}, false))
+	newest := inboxRows
+	written := func() []byte { newest++; return fmt.Appendf(inboxPrefix(rand.N(users)), "%08d", newest) }
+	for range minCompactAt - 1 {
+		n.apply(n.draft(users/4, func(int) []byte { return written() }))
+		n.settle()
+	}
+	wanted := func() []byte { return inboxPrefix(rand.N(users)) }
+	timeReads(b, n, written, wanted, func(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena) ([]shard.Row, error) {
+		from := append(slices.Clip(keys[0]), 0xff) // Only a first page is cached.
+		rows, _, err := n.Scan(id, shard.Range{Prefix: keys[0], From: from, Limit: inboxRows, Reverse: true}, rows, arena)
+		return rows, err
+	})
+}

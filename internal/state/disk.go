@@ -92,6 +92,7 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 			},
 		},
 	}
+	d.opts.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newTagCollector}
 	d.opts.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	d.opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// An ingest that is queued like a memtable would not be durable on return.
@@ -190,7 +191,7 @@ type iterator struct {
 }
 
 // iterate opens an iterator, on pinned if that is given. It does no I/O.
-func (d *disk) iterate(pinned *pebble.EventuallyFileOnlySnapshot, low, high []byte) (iterator, error) {
+func (d *disk) iterate(pinned *pebble.EventuallyFileOnlySnapshot, low, high []byte, filters ...pebble.BlockPropertyFilter) (iterator, error) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if d.closed {
@@ -200,7 +201,8 @@ func (d *disk) iterate(pinned *pebble.EventuallyFileOnlySnapshot, low, high []by
 	if pinned != nil {
 		source = pinned
 	}
-	it, err := source.NewIter(&pebble.IterOptions{LowerBound: low, UpperBound: high})
+	filters = slices.Grow(filters, 1) // Pebble adds one of its own for each file.
+	it, err := source.NewIter(&pebble.IterOptions{LowerBound: low, UpperBound: high, PointKeyFilters: filters})
 	if err != nil {
 		return iterator{}, d.fail(err)
 	}

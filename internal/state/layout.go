@@ -40,6 +40,15 @@ func appendTagKey(dst []byte, id shard.ID, tag []byte) []byte {
 
 func tagKeyBytes(tag []byte) int { return sectionKeyBytes + 2 + len(tag) }
 
+// storedTag returns the tag of a row's stored key, and nothing for any other key.
+func storedTag(key []byte) []byte {
+	start := tagKeyBytes(nil)
+	if len(key) < start || section(key[sectionKeyBytes-1]) != rowSection {
+		return nil
+	}
+	return key[start:min(len(key), start+int(binary.BigEndian.Uint16(key[sectionKeyBytes:])))]
+}
+
 // compareTags orders tags as their stored keys are ordered.
 func compareTags(a, b []byte) int { return cmp.Or(cmp.Compare(len(a), len(b)), bytes.Compare(a, b)) }
 

@@ -109,7 +109,7 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 		sh.mu.RUnlock()
 		return 0, ErrOnDisk
 	}
-	it, err := s.disk.iterate(sh.pinned, sc.storedKey(sc.low), sc.storedKey(sc.high))
+	it, err := s.disk.iterate(sh.pinned, sc.storedKey(sc.low), sc.storedKey(sc.high), hashTag(sc.tag))
 	sh.mu.RUnlock()
 	if err != nil {
 		return 0, err

@@ -283,3 +283,33 @@ func TestAFlushKeepsAPageCached(t *testing.T) {
 		t.Fatalf("got %s, want rows 20 and 18", describe(rows...))
 	}
 }
+
+func TestListsDoNotPushRowsOutOfTheCache(t *testing.T) {
+	s, inMemory := openForTest(t), &Arena{MemoryOnly: true}
+	write(t, s, 0, put("{u}:profile", "p"))
+	value := strings.Repeat("v", 1000)
+	for list := range 4 * MinMemory / len(value) / 100 {
+		var rows []shard.Effect
+		for i := range 100 {
+			rows = append(rows, put(fmt.Sprintf("{%d}:%d", list, i), value))
+		}
+		write(t, s, 0, rows...)
+	}
+	check(t, s.Flush())
+	_, _, err := s.Get(0, [][]byte{[]byte("{u}:profile")}, nil, inMemory)
+	check(t, err)
+}
+
+func TestACachedRowOfAListStaysCurrent(t *testing.T) {
+	s := openForTest(t)
+	for _, value := range []string{"old", "new"} {
+		for i := range 2 * listRows {
+			write(t, s, 0, put(fmt.Sprint("{u}:", i), value))
+		}
+		check(t, s.Flush())
+		row, err := s.Lookup(0, fmt.Append(nil, "{u}:", 2*listRows-1))
+		if check(t, err); string(row.Value) != value {
+			t.Fatalf("got %q, want %q", row.Value, value)
+		}
+	}
+}
