@@ -131,3 +131,17 @@ func TestAShortCutBetweenRegionsChangesNothing(t *testing.T) {
 		during 5s epoch=1
 	`)
 }
+
+func TestAPrimaryDoesNotTakeItsDiskForSlowWhileTheOthersAreAway(t *testing.T) {
+	tell(t, `
+		cluster nodes=3
+		fsync * 100ms
+		load 10ms
+		advance 1s
+		cut-store b,c
+		cut a b,c
+		advance 1500ms
+		mend
+		during 4s took-over=none
+	`)
+}

@@ -28,15 +28,14 @@ func (p *primary) observe(disk *progress, roundTrip time.Duration) {
 // measureDelays finds the member, if any, that is far slower than all the others.
 // Overload slows them alike, so it evicts nobody.
 func (p *primary) measureDelays() {
+	if p.excuseOutages() {
+		return // Nobody can be compared with a member that is away.
+	}
 	disks := append(make([]*progress, 0, shard.FullSet), &p.ownDisk)
 	p.observe(&p.ownDisk, 0)
 	for _, o := range p.others {
 		if o.standing == listed {
 			p.observe(&o.progress, o.peer.RoundTrip())
-			if o.fault >= silent || o.peer.Healing() {
-				o.delay.smooth, o.slowFor = 0, 0 // An outage is judged as silence.
-				continue
-			}
 			o.delay.starved = p.host.Peers.Slack() > 0 && o.peer.Lateness() > o.delay.smooth/4
 			disks = append(disks, &o.progress)
 		}
@@ -61,6 +60,17 @@ func (p *primary) measureDelays() {
 			disk.slowFor, disk.delay.soundAt = disk.slowFor+Tick, 0
 		}
 	}
+}
+
+// excuseOutages forgets the delays of members that are lost or just back, since an outage
+// is judged as silence. It reports whether there are any.
+func (p *primary) excuseOutages() (found bool) {
+	for _, o := range p.others {
+		if o.standing == listed && (o.fault >= silent || o.peer.Healing()) {
+			*o.delay, o.slowFor, found = delay{proven: o.delay.proven}, 0, true
+		}
+	}
+	return found
 }
 
 func (n *Node) keepsUp(d *delay) {
