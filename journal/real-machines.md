@@ -126,7 +126,38 @@ runs had never drawn it: their lasting faults spoil one node or one link, and le
 Since e04b79d, a primary that has lost a far member swaps only once it has heard from another region or from the store. A second run, of
 250 s on fresh folders, made each of the three regions with primaries deaf in turn. The gaps were 6.8, 2.7 and 5.7 s. The first and
 last are long enough for reads to be refused, and hit more shards than had their primary there. In the first, the deaf secondary of another
-sync set deposed its healthy primary 3.5 s into the cut, and was replaced 2.7 s later. That is still open. The last was not looked into.
+sync set deposed its healthy primary 3.5 s into the cut, and was replaced 2.7 s later. [That is fixed](suspicion.md#a-secondary-with-nobody-to-ask) in the simulator. In the
+last, the control store took no swap for about 3 s, probably because its leader was in the deaf region.
 
 A full power loss took 9.0 s in that run, with little data, against 8.0 to 8.8 s in the long one. So the size of the folders is
 probably not what fills the 10 s. The 30 minutes were not repeated after the fix.
+
+## Where a recovery's time goes
+
+From the nodes' logs of the third run, in seconds:
+
+| Step | Every machine lost power, in the short run | Lone survivor |
+|---|---|---|
+| Opening the state and the log, and replay | 0.4 to 1.1 | 1.4 |
+| The rest of the start, which is mostly a question to the control store | 0.7 to 1.0 | 0.4 |
+| From there to the takeover | 1.5 and 2.9, for the two primaries | 2.8, of which S9's grace is 2 |
+| From there until no lost member was listed | 0.4 and 1.9 | 0.7 to 1.0 |
+
+The rest of each gap lay before the processes were started, and in the clients. Commit b907cb5 shortens no grace, and overlaps or drops what else it can:
+
+- The folder is opened while the store is asked whose it is. So a folder is no longer untouched if a wrong store takes over 100 ms to say so.
+- The watch for the store's restarts (S10) begins with one call, and not two.
+- A restarted member finds and dials its recruit during the grace, and learns meanwhile which members have restarted. One had taken a restarted far
+  member for sound, recruited nearby, and then held the far one for a second.
+- It no longer spends a swap on dropping one lost member of two (f4889d2).
+
+Loopback hides all of this, so two scratch builds put the store in ap-southeast and added a second to the opening of the state. Each ran once, at the same time as the other:
+
+    cascade verify --scenario NAME --wan internal/wan/regions.json --secure --nodes 12 --regions 6 --clients 4 --duration 60s --seed 1
+
+| Scenario | Longest gap at 3676680 | With these changes |
+|---|---|---|
+| `kill-all` | 4.5 s, in 10 faults | 2.9 s, in 12 |
+| `lone-survivor` | 4.8 s, in 6 | 4.3 s, in 7 |
+
+Both runs of `kill-all` failed `enough`, since such a cluster is down for most of the run, and passed every other check. Separate machines have not run the change.

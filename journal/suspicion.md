@@ -2,7 +2,7 @@
 
 Fixed timeouts of a few hundred milliseconds repair a fault quickly. They also blamed healthy nodes in several ways, and
 each repair is work for a cluster that may be short of processor time already. Every case below has a story in
-`internal/sim/suspicion_test.go` or `together_test.go` that fails without its change.
+`internal/sim/suspicion_test.go`, `hearing_test.go` or `together_test.go` that fails without its change.
 
 ## Starved machines
 
@@ -54,7 +54,24 @@ A secondary asks the other one before it takes over. When it could not, it went 
 | A secondary in a deaf region deposed a healthy primary, for a gap of 7.5 s | The primary holds a far member for 1 s while it recruits, so the secondary's 850 ms won. Its swap got out, and it never heard that it had. | One that hears no other region, or that hears the primary and gets no answer, waits 1.5 s for the primary to drop it. |
 | A recruit took over from a running primary whose "connection closed" | Probably a connection to the primary's run before a power loss, which is reset only when it is next used. The story reproduces the effect from that cause. | It gives the primary 200 ms and four round trips to answer on a new connection. |
 
-Reading the control store first would also prove that the secondary can hear, but adds a long round trip to every lost region.
+The 1.5 s was a race, which the secondary won whenever the primary's swap was slow. On separate machines the control store answered nobody for 2.5 s
+of such a cut, and the gap was 6.8 s. Two secondaries in one deaf region did not even wait, since each had the other's word.
+
+| Option | Verdict |
+|---|---|
+| Wait longer | Still a race, and a lost region pays for it. Not built. |
+| Always read the control store first | Proves that it can hear, but adds a long round trip to every lost region. Not built. |
+| The primary's rule, below: no swap until something has come from as far as the primary, or from the store | Chosen (f4889d2). A survivor that hears a third region loses no time. |
+
+One that hears the store and no member also needs a recruit that answers, since it could commit nothing without one. Simulated gaps for a lost region, on one seed:
+
+| Regions | Before | After | With the store down for 2 s, before | After |
+|---|---|---|---|---|
+| 6 | 1.57 s | 1.57 s | | |
+| 3 | 1.62 s | 1.62 s | 2.61 s | 2.61 s |
+| 2 | 3.24 s | 2.38 s | 3.25 s | 3.38 s |
+
+The last was 3.88 s at first. A new primary held its lost predecessor for a second while it looked for a far recruit, although it had been looking since before its takeover.
 
 ## A primary in a deaf region
 
@@ -67,6 +84,39 @@ primary loses no time. The far secondary's takeover then wins.
 
 The first version made a deposed primary wait the 1.5 s as well, after the 2 s that it already yields. Two of 3,655 random
 seeds then left a follower without a proof for over 5 s. It is now exempt.
+
+## A primary whose links slow down
+
+Four of about 277,000 random seeds left healthy copies without a proof, after one node's links gained 0.8 s each way. I had taken that node for the far secondary.
+In the three seeds that still replayed, it was the primary. It lost one secondary a moment before the other, and its swap beat their takeover. Late answers then flowed again, so it was never
+silent, and it led on links that a proof has to cross three times. A scratch test that draws only such delays, on 3 to 7 nodes, counted the failures:
+
+| Build | Failed |
+|---|---|
+| Before | 7 of 5,893 |
+| A primary that has lost every member drops none | 6 of 5,418 |
+| Nor one whose last member is halfway to silent | 6 of 5,626 |
+| And a secondary replaces a primary whose every answer is 0.8 s late for a second | 0 of 8,180 |
+
+The first two could not be enough: one answer that was on its way restarts the wait, so no order of timeouts holds. They stay because they spare a useless swap, and
+give the quicker repair. The third needs a witness or a recruit that answers promptly, so slow links everywhere depose nobody.
+
+## After a cut
+
+The simulator healed every link at once. Real connections have backed off, and return one by one. With lanes that do so, and with one queue for all that a node
+sends, it showed four ways to lose a healthy member:
+
+| Seen | Cause | Now |
+|---|---|---|
+| A member of the healed region deposed the primary, or evicted the far secondary | Its first news came from somebody else. | Its doubt lasts as long again as the cut, up to 1 s. |
+| The same, for silence on one shard | Pings were back before the live lane. | The other lanes get 1 s. |
+| A far secondary was evicted as slow after a cut of under a second | The outage counted as slowness, and its average took half a second to fall. | An outage counts only as silence. |
+| The primary was deposed a second after the cut healed, in 20 of 20 seeds | It invited a follower of the healed region, and sent it the whole backlog with no budget. Its pings waited behind that. | It passes over a recruit that lacks over 16 entries and 1.5 s of the log (10fce7b). At the tree's 256 entries, a link of 3 MB/s still failed 19 of 20. |
+
+None of these is proved to be what real machines met. There, in two cuts, two primaries each evicted a near secondary within 70 ms of each other, 0.9 and 10 s after the healing.
+Both times all four were on the same two machines, so the path between those probably [stalled](packets.md), as it also did with no cut.
+
+Still open: if all that a secondary sends shares 3 MB/s or less, the backlog that it feeds delays its acknowledgements, and it is evicted as slow. At 5 MB/s it stays.
 
 ## Shards that drifted apart
 
