@@ -82,12 +82,12 @@ func (n *nemesis) addBallast() {
 
 // keepDumping runs a command again and again until running ends. The last result stays at path.
 func (n *nemesis) keepDumping(running context.Context, command, path string, read func(string) (dump, error)) error {
-	for more := true; more; more = workload.Sleep(running, dumpPause) {
+	for run, more := 0, true; more; run, more = run+1, workload.Sleep(running, dumpPause) {
 		if err := os.RemoveAll(path); err != nil {
 			return err
 		}
 		start, args := n.recorder.Now(), []string{command, path, "--addr", strings.Join(n.cluster.Addrs(), ",")}
-		err := cascade(n.ctx, n.cluster, args...)
+		err := n.dumpOnce(run, path, args)
 		if err != nil {
 			n.log.Info("a command must be resumed", "error", err)
 			err = n.within(healLimit, func() error { return cascade(n.ctx, n.cluster, append(args, "--resume")...) })
@@ -107,6 +107,20 @@ func (n *nemesis) keepDumping(running context.Context, command, path string, rea
 		n.recorder.RecordDump(start, d.rows, d.positions)
 	}
 	return nil
+}
+
+// dumpOnce kills every second run, each a little later than the last.
+func (n *nemesis) dumpOnce(run int, path string, args []string) error {
+	if run%2 == 0 {
+		return cascade(n.ctx, n.cluster, args...)
+	}
+	brief, stop := context.WithTimeout(n.ctx, dumpTime*time.Duration(run%8)/8)
+	defer stop()
+	err := cascade(brief, n.cluster, args...)
+	if info, absent := os.Stat(path); absent == nil && !info.IsDir() && brief.Err() != nil {
+		return nil // An export's file appears only when it is whole.
+	}
+	return err
 }
 
 // restore fills a cluster of another size, while one of its nodes and the command are killed.
