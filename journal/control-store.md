@@ -37,7 +37,7 @@ Three member processes, one follower paused with SIGSTOP, then 12 reads in a row
 | Ours, starting at the paused member | 0 of 12 | 0.25 s, then 2 ms |
 
 etcd's client keeps sending every third call to the paused member. Ours keeps a connection to each,
-prefers the one that answered last, and also asks the next after 250 ms of silence. Sending a swap twice
+prefers the one that connected first or has answered in its place, and also asks the next after 250 ms of silence. Sending a swap twice
 is safe, because its result is what the store holds and not whether this attempt won.
 
 With the leader paused instead, a swap landed after 1.46 s in each of three tries: one failed call of

@@ -54,7 +54,7 @@ ran later on a quieter machine, which is worth up to 5 ms in the tails (compare 
 | Control | 1x2 | Little traffic, and one loss should not look like silence. Not measured separately. |
 | Bulk | 4x1 | Needs several congestion windows, not low delay. Not measured separately. |
 
-The price is twice the bytes on long links, 18 connections a Live lane, and three writes a small frame.
+The price is twice the bytes on long links, 18 connections a [busy](packets.md#a-failovers-thousand-handshakes) Live lane, and three writes a small frame.
 A secondary 215 ms away that gets 4,000 frames a second still misses the write target (p99 28 ms).
 
 ## Clients in another region

@@ -92,14 +92,64 @@ The same cut then gave 1.9 s and 1.4 s, and a gap of 3.7 s against 4.5, in one r
 When a far secondary is paused, the same dials made gaps of 2.2 to 2.4 s. The Live lanes now open together with the first ping (02d13d5). On one machine, with
 emulated delay and no TLS, the member was out after 0.81 to 0.85 s, against 0.87 to 0.96 s, in three runs each. A real dial takes three times the trips.
 
-## The control store's absence, and the layout
+## The control store's absence
 
 With the store down, an idle node took 9.1 ms of CPU a second, against 6.1 ms. Half of that was watches that tried every member each second. They now sleep
-until a member connects (b532aed): 7.5 ms against 6.0. The rest is dials, which stay, since nodes have 2 s to vouch for a store that restarts. Under load on four groups
-the rise was still 13% in one run, and none could be seen in one run before the change, so the gain is not established there.
+until a member connects (b532aed). Under load on four groups the rise was still 13%, from dials: five every 0.75 s. I had left them, since nodes have 2 s to
+vouch for a store that restarts.
+
+| Option | Outcome |
+|---|---|
+| **A node that makes no calls dials one member every 0.6 s, in turn** | Chosen (bd7b2de). Any three of five are tried within the 2 s. A shard in trouble makes calls, and a call brings back the old pace. |
+| Back off to many seconds | Not built. A follower that has seen more than a rolled-back store would object too late. |
+| Only members dial, and the tree tells the followers | Not built. It would save the last quarter of the dials, for a new message that S10 would rest on. |
+
+On one busy machine, with five members. The CPU is that of 63 idle nodes, in ms a second each. Both builds ran at once, three times.
+
+| | Before | After |
+|---|---|---|
+| Store up, down, up again | 5.4, 7.0, 5.1; 5.1, 8.0, 6.2; 5.8, 6.9, 5.4 | 5.4, 5.6, 5.2; 5.2, 6.6, 6.2; 5.8, 5.6, 5.3 |
+| From the store's start to a write, if the primary died in the outage (12 nodes, six times) | 2.3 to 3.1 s | 2.5 to 2.8 s |
+| The same, if it dies as the store starts | 2.4 to 2.7 s | 2.4 to 3.0 s |
+
+A store that has lost only its majority still takes connections, so watches go on calling it. That case was not changed or measured.
+
+## The layout
 
 Of the 3.2 MB that a node kept for a fleet of 3,000, half was a router that most nodes never use, and a fifth the encoded layout. Both are now made on demand
-(e354464). The last 1.0 MB stays. Without it a node could not describe the cluster to a client, or restart and forward while the store is down.
+(e354464). A third of the rest was 4,096 copies of 47 sync sets (ef85b00). The last 0.6 MB stays. Without it a node could not describe the cluster to a client,
+or restart and forward while the store is down.
+
+The time mattered more than the memory, and the benchmark had left out the worst of it. Each move of a shard anywhere made every node list its parents again, and
+restarted every primary's search for a joiner. A group is now left alone unless the change concerns it. In three runs each on a busy machine, taking a move fell
+from 0.5 to 0.15 ms, and with a router from 2 ms to the same 0.15 (21bdb4e). A change of any node or group still reaches every core, and is saved by every node.
+
+## The follower that served nothing
+
+I had blamed clients that did not come back to a slow follower. But on four groups every figure of 0 came with a replaced member, and it was that member: the
+bench took it for a follower that had been there all along. Pausing a secondary of nine nodes gave 0.00 twice, and 0.99 twice once such a node is left out (5b5e308).
+
+The bench's clients do come back, since each prefers a follower. An ordinary client did not: it stayed wherever a hedge had moved it, so a follower that had
+restarted got no readers again. It now returns to the one that it drew. A follower on a machine with no CPU to spare still loses its readers again and again, as it should.
+
+## A failover's thousand handshakes
+
+One group ran on 30 machines of one core, at its peak. When the primary's machine was paused, the takeover took 1.1 s, and the write gap 7.9 s. The two members
+that were left had each gained 1,300 sockets. After 1.45 s without a proof every follower asks the members for an offer. An offer takes the Live lane, and between
+regions that lane had 18 connections. So a failover that was a little slow became very slow. That may also be the unexplained 3.9 s on four groups.
+
+| Option | Outcome |
+|---|---|
+| **A far Live lane starts with two connections, and adds the rest once it is busy** | Chosen (509ef05). The receiver needed no change. |
+| Offers take the Control lane | Not built. An offer must be as late as the feed would be, or followers move to a parent whose feed is stuck. |
+| Deep followers ask later | Not built. They already move only after 3.6 s, of the 5 s that their proof lasts. |
+
+In a second run, on other machines, those members gained about 550 sockets, and the gap was 4.6 s. A second paused primary gave 5.8 s, and a far secondary 3.0 s,
+though it was replaced in 1.4 s. `cascade verify`, whose few writes queue behind no others of its own, saw 7.0 s in the first run and 2.6 s in the second. The primary's core was
+full before each fault, so the backlog drained slowly. On one machine with CPU to spare, a paused primary's gap was 0.85 to 0.86 s with either build, in two runs of six.
+
+That second build also let a node on one core have processors for its disk waits, which I expected to help. On one machine it left read p99 at 1.5 ms, and raised
+write p99.9 from 6 to 8 ms to 20 to 41 ms, in three runs each. It was dropped.
 
 ## Not tried
 
