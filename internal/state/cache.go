@@ -34,6 +34,7 @@ type bucket [8]uint64
 type cache struct {
 	mapped  sync.RWMutex // Guards mapping for those who hold no stripe's lock.
 	mapping []byte
+	waiting func(begun bool) // See Options.Waiting.
 	stripes [cacheStripes]stripe
 }
 
@@ -41,8 +42,10 @@ type stripe struct {
 	mu    sync.Mutex
 	index []bucket // Nil once closed.
 	ring  []byte
-	head  uint64   // The next record's offset. It only rises, and wraps onto ring.
-	_     [64]byte // Keeps neighbours' locks off this cache line.
+	// untouched is the end of ring, whose huge pages nobody has asked for yet.
+	untouched []byte
+	head      uint64   // The next record's offset. It only rises, and wraps onto ring.
+	_         [64]byte // Keeps neighbours' locks off this cache line.
 }
 
 // cacheKey names a cached value.
@@ -52,20 +55,20 @@ type cacheKey struct {
 	hash  uint64 // Of key alone, so that its record can be fetched before its space is known.
 }
 
-func newCache(size int64) (*cache, error) {
+func newCache(size int64, waiting func(begun bool)) (*cache, error) {
 	const bucketBytes = int(unsafe.Sizeof(bucket{}))
 	each := int(size) / cacheStripes / bucketBytes * bucketBytes
 	mapping, err := unix.Mmap(-1, 0, each*cacheStripes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		return nil, fmt.Errorf("reserve %d bytes for the row cache: %w", size, err)
 	}
-	c := &cache{mapping: mapping}
+	c := &cache{mapping: mapping, waiting: waiting}
 	buckets := each / bytesPerCacheSlot / len(bucket{})
 	for i := range c.stripes {
 		own, s := mapping[i*each:(i+1)*each], &c.stripes[i]
 		s.index = unsafe.Slice((*bucket)(unsafe.Pointer(&own[0])), buckets)
 		s.ring = own[buckets*bucketBytes:]
-		adviseHugePages(s.ring)
+		s.untouched = adviseHugePages(s.ring)
 		s.head = uint64(len(s.ring)) // Above an empty slot's offset, so that one is replaced first.
 	}
 	return c, nil
@@ -195,6 +198,7 @@ func (c *cache) put(k cacheKey, head, body []byte, spare int) {
 		r.set(head, body)
 	} else {
 		*slot = s.write(hash, k, head, body, size+spare)
+		c.populateAhead(s)
 	}
 }
 

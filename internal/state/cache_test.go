@@ -8,7 +8,7 @@ import (
 
 // The hashes are poor on purpose: few buckets, and few fingerprints, zero among them.
 func TestCacheNeverReturnsAnOutdatedValue(t *testing.T) {
-	c, err := newCache(256 << 10)
+	c, err := newCache(256<<10, func(bool) {})
 	check(t, err)
 	defer c.close()
 	random := rand.New(rand.NewPCG(1, 2))

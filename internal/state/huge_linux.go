@@ -2,18 +2,20 @@ package state
 
 import (
 	"os"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// smallRingBytes of each ring keep small pages, so that a small store stays small.
-const smallRingBytes = 1 << 20
-
 // adviseHugePages spares lookups in a large ring most of their page-table walks.
-func adviseHugePages(ring []byte) {
-	past := int(uintptr(unsafe.Pointer(&ring[0])) % uintptr(os.Getpagesize()))
-	if len(ring) > 2*smallRingBytes {
-		_ = unix.Madvise(ring[smallRingBytes-past:], unix.MADV_HUGEPAGE) // Only advice.
+// It returns the part of the ring that has them, from the start of a page.
+func adviseHugePages(ring []byte) (huge []byte) {
+	if len(ring) <= 2*smallRingBytes {
+		return nil
 	}
+	huge = ring[smallRingBytes-pastBoundary(ring, os.Getpagesize()):]
+	_ = unix.Madvise(huge, unix.MADV_HUGEPAGE) // Only advice.
+	return huge
 }
+
+// populate takes the page faults of memory that is about to be written.
+func populate(pages []byte) { _ = unix.Madvise(pages, unix.MADV_POPULATE_WRITE) }

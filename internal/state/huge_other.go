@@ -2,4 +2,6 @@
 
 package state
 
-func adviseHugePages([]byte) {}
+func adviseHugePages([]byte) []byte { return nil }
+
+func populate([]byte) {}

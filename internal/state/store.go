@@ -149,7 +149,7 @@ func Open(opts Options) (*Store, error) {
 	if opts.FS == nil {
 		opts.FS = vfs.Default
 	}
-	cache, err := newCache(opts.eighths(rowCacheEighths))
+	cache, err := newCache(opts.eighths(rowCacheEighths), opts.Waiting)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,35 @@
+package state
+
+import "unsafe"
+
+const (
+	hugePageBytes = 2 << 20
+	// smallRingBytes of each ring keep small pages, so that a small store stays small.
+	smallRingBytes = 1 << 20
+	// populateAheadBytes is how near a ring's head comes to a new huge page before that is fetched.
+	populateAheadBytes = 256 << 10
+)
+
+func pastBoundary(b []byte, boundary int) int {
+	return int(uintptr(unsafe.Pointer(&b[0])) % uintptr(boundary))
+}
+
+// populateAhead fetches a stripe's next huge page in the background, if its head is near.
+// A virtual machine can take 5 ms to find one, which a read or a step would otherwise wait.
+func (c *cache) populateAhead(s *stripe) {
+	written, touched := s.head-uint64(len(s.ring)), uint64(len(s.ring)-len(s.untouched))
+	if len(s.untouched) == 0 || written+populateAheadBytes < touched {
+		return
+	}
+	page := s.untouched[:min(len(s.untouched), hugePageBytes-pastBoundary(s.untouched, hugePageBytes))]
+	s.untouched = s.untouched[len(page):]
+	go func() {
+		c.mapped.RLock()
+		defer c.mapped.RUnlock()
+		if c.mapping != nil {
+			c.waiting(true)
+			defer c.waiting(false)
+			populate(page)
+		}
+	}()
+}
