@@ -49,7 +49,7 @@ func (s *Store) WarmWrites(keys []shard.Key) {
 			c.table = c.sh.active
 			c.sh.mu.RUnlock()
 		}
-		warmTables(batch[:len(some)])
+		s.warmTables(some, batch[:len(some)])
 	}
 }
 
@@ -67,7 +67,7 @@ func (s *Store) applyWarming(sh *shardState, entries []shard.Entry) {
 		for i := range n {
 			chains[i].table = sh.active
 		}
-		warmTables(chains[:n])
+		s.warmTables(keys[:n], chains[:n])
 		for i, e := range effects[:n] {
 			s.applyEffect(sh, e, cacheKey{sh.rows, e.Key, chains[i].hash}, positions[i])
 		}
@@ -120,14 +120,17 @@ func (s *stripe) warm(hash uint64) {
 
 func warmFrom(b []byte, start int) { prefetch.Slice(b[start:min(start+warmBytes, len(b))]) }
 
-// warmTables reads the tables with no lock, since only Apply changes these parts.
-// It drops the chains that have none.
-func warmTables(all []chain) {
-	chains := all[:0]
-	for _, c := range all {
+// warmTables follows each key's chain into its table, and that of its tag. It takes
+// no lock, since only Apply changes these parts.
+func (s *Store) warmTables(keys []shard.Key, rows []chain) {
+	chains := make([]chain, 0, 2*warmBatch)
+	for i, c := range rows {
 		if c.table != nil {
 			prefetch.Object(c.table)
 			chains = append(chains, c)
+			if tag := shard.Tag(keys[i].Key); tag != nil {
+				chains = append(chains, chain{hash: maphash.Bytes(s.seed, tag), table: c.table})
+			}
 		}
 	}
 	for _, c := range chains {
