@@ -92,7 +92,7 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 			},
 		},
 	}
-	d.opts.BlockPropertyCollectors = tagCollectors(false)
+	d.opts.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newTagCollector}
 	d.opts.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	d.opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// An ingest that is queued like a memtable would not be durable on return.

@@ -43,7 +43,6 @@ func (f *staging) ready() bool {
 		if file, f.err = d.fs.Create(f.path, vfs.WriteCategoryUnspecified); f.err == nil {
 			file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 			options := d.opts.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
-			options.BlockPropertyCollectors = tagCollectors(true)
 			f.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 		}
 	}
