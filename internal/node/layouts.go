@@ -2,8 +2,10 @@ package node
 
 import (
 	"encoding/json"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 	"weak"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +19,14 @@ import (
 
 // keptChanges is how many changes a client may miss and still not need a whole layout.
 const keptChanges = 512
+
+// Every node of two groups takes each step of a move: it saves the layout, gives or
+// installs a snapshot, or frees a copy. Each first waits a random time up to these, so
+// that nodes which share a disk or processors do not stall them together.
+const (
+	stepSpread  = 200 * time.Millisecond
+	eraseSpread = 500 * time.Millisecond
+)
 
 // layouts is what a node keeps so that a new layout costs it and its clients little.
 type layouts struct {
@@ -54,6 +64,9 @@ func (n *node) saveLayout() error {
 func (n *node) adoptLayout(layout *placement.Layout) {
 	old, l := n.layout.Load(), &n.layouts
 	change := placement.Diff(old, layout)
+	if !change.Regroups() && change.Orders == nil && change.Concerns(old, n.ID) {
+		time.Sleep(rand.N(stepSpread))
+	}
 	l.mu.Lock()
 	l.changes = append(l.changes[max(0, len(l.changes)+1-keptChanges):], change)
 	n.layout.Store(layout)
@@ -139,6 +152,7 @@ func (d disposal) Withdraw(id shard.ID) {
 
 func (d disposal) Erase(id shard.ID) {
 	d.tasks.Go(func() {
+		time.Sleep(rand.N(eraseSpread))
 		if err := d.state.Erase(id); err != nil {
 			d.fail(err)
 			return

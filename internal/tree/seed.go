@@ -11,8 +11,10 @@ import (
 // The planner's new copies are built from snapshots, however short the log. Replaying
 // takes steps from both nodes, for which their other shards' commits wait.
 
-// After seedSilence without an offer, or maxSeedFailures, a copy attaches like any other.
 const (
+	// donorPatience lets a donor get the layout, and its connection open.
+	donorPatience = time.Second
+	// After seedSilence without an offer, or maxSeedFailures, a copy attaches like any other.
 	seedSilence     = 2 * time.Second
 	maxSeedFailures = 20
 )
@@ -50,7 +52,7 @@ func (b *Branch) seed() bool {
 	switch b.probe(from, b.idleInterval()); {
 	case !b.offered(from):
 		return now.Sub(max(b.doubt.since, from.offeredAt)) < seedSilence
-	case from.offer.Committed == 0 || now < r.retryAt:
+	case !from.offer.Willing || from.offer.Committed == 0 || now < r.retryAt:
 		return true
 	}
 	r.atLeast = 1
@@ -63,8 +65,10 @@ func (b *Branch) seed() bool {
 // seeder returns the donor while that is well, and otherwise the best parent, or nil.
 // After a failure each gets a try in turn.
 func (b *Branch) seeder() *candidate {
-	if donor := findCandidate(b.candidates, b.donor); donor != nil && b.rebuild.failures%2 == 0 && b.viable(donor) {
-		if b.probe(donor, b.idleInterval()); !b.offered(donor) || b.host.Now.Sub(donor.offer.Proven) < shard.MaxAge {
+	donor, d, now := findCandidate(b.candidates, b.donor), &b.doubt, b.host.Now
+	early := d.seeder == nil || d.seeder == donor && now.Sub(d.since) < donorPatience
+	if donor != nil && b.rebuild.failures%2 == 0 && (early || b.viable(donor)) {
+		if b.probe(donor, b.idleInterval()); !b.offered(donor) || now.Sub(donor.offer.Proven) < shard.MaxAge {
 			return donor
 		}
 	}
