@@ -69,13 +69,14 @@ func awaitLayout(b *testing.B, load *bench.Load, wanted func(*placement.Layout) 
 }
 
 func awaitDoubled(b *testing.B, load *bench.Load) {
+	const leeway = 4 // Shards. The planner evens out weights, not counts.
 	awaitLayout(b, load, func(l *placement.Layout) bool {
 		if len(l.Groups) < 2 || slices.ContainsFunc(l.Homes, func(h placement.Home) bool { return h.Move.Stage != "" }) {
 			return false
 		}
 		moved := len(l.ShardsOf(l.Groups[1].Nodes[0]))
 		b.ReportMetric(float64(moved), "shards-moved")
-		return moved > 0
+		return 2*(moved+leeway) >= l.Shards()
 	})
 }
 
