@@ -145,7 +145,7 @@ regions that lane had 18 connections. So a failover that was a little slow becam
 | Deep followers ask later | Not built. They already move only after 3.6 s, of the 5 s that their proof lasts. |
 
 In a second run, on other machines, those members gained about 550 sockets, and the gap was 4.6 s. A second paused primary gave 5.8 s, and a far secondary 3.0 s,
-though it was replaced in 1.4 s. `cascade verify`, whose few writes queue behind no others of its own, saw 7.0 s in the first run and 2.6 s in the second. The primary's core was
+though it was replaced in 1.4 s. `cascade verify`, on four of the shards, saw 7.0 s in the first run and 2.6 s in the second. The primary's core was
 full before each fault, so the backlog drained slowly. On one machine with CPU to spare, a paused primary's gap was 0.85 to 0.86 s with either build, in two runs of six.
 
 That second build also let a node on one core have processors for its disk waits, which I expected to help. On one machine it left read p99 at 1.5 ms, and raised
