@@ -101,6 +101,10 @@ silent, and it led on links that a proof has to cross three times. A scratch tes
 The first two could not be enough: one answer that was on its way restarts the wait, so no order of timeouts holds. They stay because they spare a useless swap, and
 give the quicker repair. The third needs a witness or a recruit that answers promptly, so slow links everywhere depose nobody.
 
+Of 37,224 more seeds, one failed in the tree. A follower left a healthy parent for the old primary, whose proof was newer, and heard too late that it had been replaced.
+While it still serves, a follower now passes over a candidate with such links, unless its parent has them too. Another 34,316 passed. If the parent never recovers,
+the follower refuses reads for a moment before it moves.
+
 ## After a cut
 
 The simulator healed every link at once. Real connections have backed off, and return one by one. With lanes that do so, and with one queue for all that a node
@@ -117,6 +121,8 @@ None of these is proved to be what real machines met. There, in two cuts, two pr
 Both times all four were on the same two machines, so the path between those probably [stalled](packets.md), as it also did with no cut.
 
 Still open: if all that a secondary sends shares 3 MB/s or less, the backlog that it feeds delays its acknowledgements, and it is evicted as slow. At 5 MB/s it stays.
+And when a cut ends just as a far secondary loses patience, a follower's frames may come before any member's. That looks like the loss of both members, so it takes
+over: in 2 of 20 seeds that were timed for it.
 
 ## Shards that drifted apart
 

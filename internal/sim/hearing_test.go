@@ -145,3 +145,16 @@ func TestAPrimaryDoesNotTakeItsDiskForSlowWhileTheOthersAreAway(t *testing.T) {
 		during 4s took-over=none
 	`)
 }
+
+func TestAFollowerDoesNotLeaveAPromptParentForSlowLinks(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		load 20ms
+		expect f1.parent=b
+		delay a,c f1 620ms
+		delay f1 a,c 620ms
+		drop a b Proof           # so only the slow ones have newer proofs
+		during 4s f1.parent=b
+		within 5s f1.parent!=b f1.serving=yes
+	`)
+}

@@ -215,6 +215,12 @@ func (b *Branch) tooFar(cand *candidate) bool {
 	return 0 < left && left < needed
 }
 
+// slowerThanParent reports that the copy still serves, and that a candidate answers far
+// later than the parent. Its proofs would arrive too old, and so would the news to leave it.
+func (b *Branch) slowerThanParent(cand *candidate) bool {
+	return b.parent != nil && b.parent.peer.Prompt() && !cand.peer.Prompt() && b.host.Now.Sub(b.copy.Proven()) < shard.MaxAge
+}
+
 // awaitsOthers is asked once a candidate will do. When a long cut heals, the nearest
 // node answers first, and the parent or a better candidate is only a moment behind.
 func (b *Branch) awaitsOthers() bool {
@@ -258,7 +264,7 @@ func (b *Branch) explore() {
 	var better *candidate
 	for _, cand := range b.candidates {
 		b.probe(cand, b.idleInterval())
-		if better == nil && cand != b.parent && b.usable(cand) && cand.offer.Proven.Sub(floor) > 2*staleAfter {
+		if better == nil && cand != b.parent && b.usable(cand) && cand.offer.Proven.Sub(floor) > 2*staleAfter && !b.slowerThanParent(cand) {
 			better = cand
 		}
 	}
