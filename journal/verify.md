@@ -102,3 +102,10 @@ Each break below was made once, in a build that was not kept, and run for 5 to 1
 The simulator's `TestForgetting` caught five of six breaks within 2,000 seeds each: no vouching, no wait for vouchers, no
 seal, trusting two blind holders, and trusting an old proof. It missed a rebuild that keeps any running primary's members, which
 only `derive_test.go` covers. The missing seal showed only once the store was made to restart just after a swap, with the reply late.
+
+## Stale members that nobody can correct
+
+`wipe` and `old-folder` spoil one node, and `lone-survivor` brings the intact member back first. In all three, somebody who knows
+more is there to correct a stale node, so none tested that a node distrusts its own folder. A build in which every disk counts as
+verified (S9) passed `lone-survivor`. `stale-members` cuts the followers off before it copies the folders, and keeps the intact member
+away. The same build failed it within 4 s, with a lost write, and then positions that were given out twice.

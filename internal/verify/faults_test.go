@@ -4,6 +4,9 @@ package verify_test
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"runtime"
 	"testing"
 	"time"
@@ -17,8 +20,21 @@ import (
 // that no scenario asked for.
 const coresPerRun = 5
 
+// buildEtcd puts a stock etcd first on PATH.
+func buildEtcd(t *testing.T) {
+	dir := t.TempDir()
+	if out, err := exec.Command("go", "build", "-o", filepath.Join(dir, "etcd"), "go.etcd.io/etcd/server/v3").CombinedOutput(); err != nil {
+		t.Fatalf("build etcd: %v\n%s", err, out)
+	}
+	//nolint:usetesting // Tests that run in parallel cannot use t.Setenv.
+	if err := os.Setenv("PATH", dir+string(os.PathListSeparator)+os.Getenv("PATH")); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // TestFaults plays every scenario by itself, and several mixtures.
 func TestFaults(t *testing.T) {
+	buildEtcd(t)
 	slots := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerRun))
 	play := func(scenario string, seed uint64, duration time.Duration) {
 		t.Run(fmt.Sprintf("%s/seed=%d", scenario, seed), func(t *testing.T) {

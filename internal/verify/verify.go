@@ -64,28 +64,10 @@ func Record(ctx context.Context, r Recording) error {
 	if err := r.validate(); err != nil {
 		return err
 	}
-	return record(ctx, r, func(*workload.Recorder) error {
+	return workload.Record(ctx, r.Options, r.Recovery, func(*workload.Recorder) error {
 		workload.Sleep(ctx, r.Duration)
 		return ctx.Err()
 	})
-}
-
-// record keeps the load going for as long as during runs.
-func record(ctx context.Context, r Recording, during func(*workload.Recorder) error) error {
-	recorder, err := workload.Open(ctx, r.Options)
-	if err != nil {
-		return err
-	}
-	stop := make(chan struct{})
-	go func() {
-		defer close(stop)
-		err = during(recorder)
-	}()
-	recorder.Load(ctx, stop)
-	if <-stop; err == nil {
-		recorder.Sweep(ctx, r.Recovery)
-	}
-	return errors.Join(cmp.Or(err, ctx.Err()), recorder.Close())
 }
 
 // Judging says how to check histories, and where the outcome goes.
@@ -193,7 +175,7 @@ func recordWithFaults(ctx context.Context, o Options, scenario faults.Scenario, 
 	}
 	o.Log.Info("cluster ready", "nodes", len(cluster.Nodes), "scenario", scenario.Name, "seed", o.Seed)
 	o.Addr, o.Credentials = strings.Join(cluster.Addrs(), ","), cluster.ClientCredentials()
-	return record(ctx, o.Recording, func(r *workload.Recorder) error {
+	return workload.Record(ctx, o.Options, o.Recovery, func(r *workload.Recorder) error {
 		return faults.Run(ctx, cluster, r, scenario, o.Duration, o.Log)
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -50,9 +49,18 @@ type dumpLine struct {
 // each as a read. It then restores a backup.
 func (n *nemesis) backUp() {
 	n.ballast.Do(n.addBallast)
-	dir := filepath.Join(n.cluster.Dir, "dumps")
-	n.must(os.MkdirAll(dir, 0o750))
-	defer func() { n.must(os.RemoveAll(dir)) }()
+	n.inScratch(n.dumpAndRestore)
+}
+
+// inScratch runs play in a new folder, which stays if play fails.
+func (n *nemesis) inScratch(play func(dir string) (held bool)) {
+	dir, err := os.MkdirTemp(n.cluster.Dir, "dumps-")
+	if n.must(err); err == nil && play(dir) {
+		n.must(os.RemoveAll(dir))
+	}
+}
+
+func (n *nemesis) dumpAndRestore(dir string) bool {
 	folder, file := filepath.Join(dir, "backup"), filepath.Join(dir, "export")
 	running, stop := context.WithCancel(n.ctx)
 	var taking sync.WaitGroup
@@ -63,16 +71,17 @@ func (n *nemesis) backUp() {
 	single[n.IntN(len(single))].play(n)
 	stop()
 	taking.Wait()
-	if n.expect("backups and exports finish, if need be with --resume", errors.Join(failures[:]...)) {
-		n.expect("a restored cluster holds the backup's rows", n.restore(folder, filepath.Join(dir, "cluster")))
-	}
+	return n.expect("backups and exports finish, if need be with --resume", errors.Join(failures[:]...)) &&
+		n.expect("a restored cluster holds the backup's rows", n.restore(folder, filepath.Join(dir, "cluster"), nil))
 }
+
+func ballastKey(i int) string { return fmt.Sprint("ballast-", i) }
 
 func (n *nemesis) addBallast() {
 	for i := range ballastRows {
 		value := make([]byte, ballastBytes)
 		_, _ = rand.Read(value) // It never fails.
-		_, err := n.recorder.Client().Put(n.ctx, fmt.Sprint("ballast-", i), value, client.TTL(24*time.Hour))
+		_, err := n.recorder.Client().Put(n.ctx, ballastKey(i), value, client.TTL(24*time.Hour))
 		if err != nil {
 			n.expect("a healthy cluster takes a write", err)
 			return
@@ -86,7 +95,7 @@ func (n *nemesis) keepDumping(running context.Context, command, path string, rea
 		if err := os.RemoveAll(path); err != nil {
 			return err
 		}
-		start, args := n.recorder.Now(), []string{command, path, "--addr", strings.Join(n.cluster.Addrs(), ",")}
+		start, args := n.recorder.Now(), []string{command, path, addrFlag(n.cluster)}
 		err := n.dumpOnce(run, path, args)
 		if err != nil {
 			n.log.Info("a command must be resumed", "error", err)
@@ -100,7 +109,7 @@ func (n *nemesis) keepDumping(running context.Context, command, path string, rea
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		for i := range ballastRows {
-			if key := fmt.Sprint("ballast-", i); len(d.rows[key]) != ballastBytes || d.expiries[key] == 0 {
+			if key := ballastKey(i); len(d.rows[key]) != ballastBytes || d.expiries[key] == 0 {
 				return fmt.Errorf("%s has %d bytes for %s, which expire at %d", path, len(d.rows[key]), key, d.expiries[key])
 			}
 		}
@@ -123,8 +132,11 @@ func (n *nemesis) dumpOnce(run int, path string, args []string) error {
 	return err
 }
 
+// sequel goes on with a cluster that holds just these rows, from the backup in folder.
+type sequel func(ctx context.Context, target *devcluster.Cluster, folder string, rows dump) error
+
 // restore fills a cluster of another size, while one of its nodes and the command are killed.
-func (n *nemesis) restore(folder, dir string) error {
+func (n *nemesis) restore(folder, dir string, then sequel) error {
 	want, err := readBackup(folder)
 	if err != nil {
 		return err
@@ -139,8 +151,9 @@ func (n *nemesis) restore(folder, dir string) error {
 	if err := target.WaitReady(ctx); err != nil {
 		return err
 	}
-	addr, victim := "--addr="+strings.Join(target.Addrs(), ","), target.Nodes[n.IntN(len(target.Nodes))]
-	defer time.AfterFunc(time.Duration(n.Int64N(int64(dumpTime))), victim.Kill).Stop()
+	addr, victim := addrFlag(target), target.Nodes[n.IntN(len(target.Nodes))]
+	killed := make(chan struct{})
+	defer time.AfterFunc(time.Duration(n.Int64N(int64(dumpTime))), func() { victim.Kill(); close(killed) }).Stop()
 	brief, stop := context.WithTimeout(ctx, time.Duration(n.Int64N(int64(2*dumpTime))))
 	defer stop()
 	// If the first was killed with all its work done, the second rightly refuses. The rows decide.
@@ -148,18 +161,27 @@ func (n *nemesis) restore(folder, dir string) error {
 	if cascade(brief, target, "restore", folder, addr) != nil {
 		refusal = cascade(ctx, target, "restore", folder, addr, "--resume")
 	}
-	file := filepath.Join(dir, "export")
-	if err := cascade(ctx, target, "export", file, addr); err != nil {
-		return err
-	}
-	got, err := readExport(file)
+	got, err := export(ctx, target, "export")
 	if err == nil {
 		err = got.equals(want)
 	}
 	if err != nil {
 		return errors.Join(err, refusal)
 	}
-	return nil
+	if then == nil {
+		return nil
+	}
+	<-killed
+	return then(ctx, target, folder, want)
+}
+
+// export returns a cluster's rows, by way of a new file in its folder.
+func export(ctx context.Context, c *devcluster.Cluster, name string) (dump, error) {
+	file := filepath.Join(c.Dir, name)
+	if err := cascade(ctx, c, "export", file, addrFlag(c)); err != nil {
+		return dump{}, err
+	}
+	return readExport(file)
 }
 
 // equals lets the rows whose time has passed be absent.

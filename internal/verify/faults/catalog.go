@@ -81,6 +81,9 @@ var disasters = []Scenario{
 	{"backup", "back up and export during the single faults, and restore", threeRegions, (*nemesis).backUp},
 	{"faulty-move", "a single fault or a lost control store while shards move", doubling, (*nemesis).faultyMove},
 	{"import", "import during the single faults, with bad lines, interrupts and kills", threeRegions, (*nemesis).importRows},
+	{"stale-members", "two members return with old or empty folders, before the intact one", oneRegion, (*nemesis).staleMembers},
+	{"restored", "restore a backup, and put the new cluster under load and crashes", oneRegion, (*nemesis).useRestored},
+	{"own-etcd", "faults while the control store is the etcd program on PATH", threeRegions, (*nemesis).ownEtcd},
 }
 
 // Scenarios lists everything that Find knows.

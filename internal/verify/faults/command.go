@@ -14,8 +14,10 @@ func command(ctx context.Context, c *devcluster.Cluster, args ...string) *exec.C
 	if dir := c.Credentials.Dir(); dir != "" {
 		args = append(args, "--credentials", dir)
 	}
-	return exec.CommandContext(ctx, c.Controls[0].Argv[0], args...)
+	return exec.CommandContext(ctx, c.Nodes[0].Argv[0], args...)
 }
+
+func addrFlag(c *devcluster.Cluster) string { return "--addr=" + strings.Join(c.Addrs(), ",") }
 
 // cascade runs a command, whose output goes into any error.
 func cascade(ctx context.Context, c *devcluster.Cluster, args ...string) error {

@@ -168,7 +168,7 @@ func (im *importer) writeInput(bad lineNumber) error {
 
 // run imports from a line on. With stop, it is interrupted or killed at a random time.
 func (im *importer) run(first lineNumber, resume, stop bool) (out string, stopped bool, err error) {
-	args := []string{"import", im.path, "--addr", strings.Join(im.cluster.Addrs(), ",")}
+	args := []string{"import", im.path, addrFlag(im.cluster)}
 	limit, signal := 2*healLimit, syscall.SIGKILL
 	if stop {
 		limit = time.Duration(1 + im.random.Int64N(int64(importTime)))

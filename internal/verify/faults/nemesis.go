@@ -48,7 +48,8 @@ type nemesis struct {
 	log      *slog.Logger
 	epochs   epochs
 	ballast  sync.Once
-	err      error // The harness's own failures, which say nothing of the product.
+	planner  *devcluster.Process // Set once the store is an etcd of the user's.
+	err      error               // The harness's own failures, which say nothing of the product.
 
 	// The shard that the current fault aims at, and its members when it began.
 	shard   shard.ID
@@ -71,6 +72,11 @@ func Run(ctx context.Context, c *devcluster.Cluster, r *workload.Recorder, s Sce
 	defer store.Close()
 	const stream = 1 << 32 // Apart from the workload's.
 	n := &nemesis{Rand: rand.New(rand.NewPCG(r.Seed, stream)), ctx: ctx, cluster: c, recorder: r, router: router, store: store, log: log}
+	defer func() {
+		if n.planner != nil {
+			n.planner.Kill()
+		}
+	}()
 	var deck []Scenario
 	for end, played := time.Now().Add(d), false; n.err == nil; played = true {
 		if !n.rest() || played && time.Now().After(end) {

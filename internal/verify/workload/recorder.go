@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -44,6 +45,25 @@ type Recorder struct {
 	values   atomic.Uint64
 	requests atomic.Uint64
 	sessions atomic.Uint32
+}
+
+// Record keeps the load going for as long as during runs. It then sweeps, and waits
+// up to recovery for the cluster.
+func Record(ctx context.Context, options Options, recovery time.Duration, during func(*Recorder) error) error {
+	recorder, err := Open(ctx, options)
+	if err != nil {
+		return err
+	}
+	stop := make(chan struct{})
+	go func() {
+		defer close(stop)
+		err = during(recorder)
+	}()
+	recorder.Load(ctx, stop)
+	if <-stop; err == nil {
+		recorder.Sweep(ctx, recovery)
+	}
+	return errors.Join(cmp.Or(err, ctx.Err()), recorder.Close())
 }
 
 // Open connects to the cluster and starts the history.
