@@ -53,7 +53,7 @@ func (in *Install) write(key, value []byte) error {
 		return err
 	}
 	if n := len(in.files); n == 0 || in.files[n-1].bytes >= installFileBytes {
-		in.files = append(in.files, disk.stage())
+		in.files = append(in.files, &staging{disk: disk, trickle: true})
 	}
 	file := in.files[len(in.files)-1]
 	if file.write(change{key: key, value: value}); file.bytes >= installFileBytes {

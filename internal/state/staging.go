@@ -15,6 +15,8 @@ const (
 	// bytesPerSync spreads a file's write-back out, so that the log's fsyncs do
 	// not queue behind one large burst.
 	bytesPerSync = 512 << 10
+	// trickleBytes does so for a snapshot, which all of a group's nodes finish together.
+	trickleBytes = 128 << 10
 )
 
 // change is one stored key to set or delete.
@@ -26,11 +28,12 @@ type change struct {
 // staging is a sorted file on its way into Pebble. It is created by the first
 // write, and after an error it writes nothing more.
 type staging struct {
-	disk   *disk
-	path   string
-	writer *sstable.Writer // Nil before the first write and after finish.
-	bytes  int
-	err    error
+	disk    *disk
+	path    string
+	writer  *sstable.Writer // Nil before the first write and after finish.
+	trickle bool
+	bytes   int
+	err     error
 }
 
 func (d *disk) stage() *staging { return &staging{disk: d} }
@@ -41,7 +44,11 @@ func (f *staging) ready() bool {
 		f.path = d.fs.PathJoin(d.dir, fmt.Sprint(stagingPrefix, d.staged.Add(1)))
 		var file vfs.File
 		if file, f.err = d.fs.Create(f.path, vfs.WriteCategoryUnspecified); f.err == nil {
-			file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+			if f.trickle {
+				file = &tricklingFile{File: file}
+			} else {
+				file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+			}
 			options := d.opts.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
 			f.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 		}
@@ -82,4 +89,19 @@ func (f *staging) discard() {
 	if f.path != "" {
 		_ = f.disk.fs.Remove(f.path)
 	}
+}
+
+// tricklingFile leaves its last sync little to write. Pebble's own keeps over a megabyte back.
+type tricklingFile struct {
+	vfs.File
+	written, started int64
+}
+
+func (f *tricklingFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	if f.written += int64(n); err == nil && f.written-f.started >= trickleBytes {
+		f.started = f.written - f.written%trickleBytes
+		_, err = f.SyncTo(f.started)
+	}
+	return n, err
 }
