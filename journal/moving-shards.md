@@ -77,14 +77,38 @@ node six hours for a group's 86 GB. So 16 MiB/s became the default.
 
 Write p99 during those two doublings was 54 and 16 ms. A quiet node runs on one processor, and the donor is a secondary, so commits
 could wait behind the chunks that it read. With a processor for each snapshot (3ce3fe5) it was 8.7 ms. Other work on those
-cores varied, so this does not isolate the cause. [The docs](../docs/resizing.md#measured) have the later runs.
+cores varied, so this does not isolate the cause. [The docs](../docs/resizing.md#measured) have today's runs.
 
-They show the price of the faster default: on one machine write p99 now rises by more than half, where replay at 4 MiB/s stayed
-under it. The disk is not the cause, since a run in memory went from 4.13 to 8.34 ms. The generator is late too, which points to
-bursts of processor time. 8 MiB/s on 14 cores was no better (5.00, 11.0). Only the receiver is paced, so a donor fills the socket's buffers
-at once. A trial that paced the donor too gave 4.39, 6.37; 4.71, 8.64; and 4.47, 7.67. That is within the noise, and it is not in the product.
+At 16 MiB/s write p99 rose by 73 to 99% on one machine, so the default went back to 4 MiB/s. It then rose by 32, 52 and 42%.
 
-The default went back to 4 MiB/s. Growing should not hurt the load unless the operator asks for speed. With a million keys beside it, the scenario needs a higher `--rate`.
+## What delayed writes, and what slowed a move
+
+A trace of every write was laid beside every long step, flush, install and saved layout on all 42 nodes.
+
+| Found | Change |
+|---|---|
+| Most slow writes fell in the first 20 s. A log of under 4,096 entries was replayed, and the preload's entries are large. The new nodes' steps took 30 to 70 ms, and some of those nodes were members by then. | Every new copy is a snapshot. |
+| Each level of the new tree waited for the one above, and a donor has four places for eight children. | The old group's followers are the donors (ededd8a). The doubling takes 62 s, not 91. |
+| A paced replay was charged 512 bytes more for each entry, so entries of 1 KB came at two thirds of the rate. A test had been given larger entries, which hid it. | The pace counts bytes alone. |
+| All nodes now took each step together. | Each waits a random moment first (a7fb86b). With 18 nodes on 8 vCPUs, write p99 was 11.2 and 10.3 ms without that, and 8.97 and 9.10 with it. At 16 MiB/s it was 38.1 and 10.5. |
+| 16 nodes would finish a snapshot within 0.1 s, each with over a megabyte to sync, and commits stalled for 20 to 40 ms. | A snapshot is written back as it arrives (b58cee7). Write p99 went from 8.27 ms to 5.50, 5.91 and 5.93. Other work used the disk in the first of these runs only, so this does not isolate the cause. |
+
+On separate machines none of this showed in p99: the build from before went from 8.02 to 9.84 ms, in 99 s. The docs' runs there are
+of ededd8a, before the last two changes. Two groups alone raise p99 by about a tenth there.
+
+Taking the snapshot from one node and the log after it from another would fail for large shards: a gigabyte takes longer than
+a busy log lasts, and only the donor holds its log back. So the donor is the first parent too. The simulator then found a copy that stayed with
+a donor which had freed the shard (seed 1126), and a node that chose itself (1563).
+
+The default stays at 4 MiB/s. At 16 the aim was met on separate machines and on 32 cores, but missed by far on 18. The price is that `faulty-move`
+misses its minute after about 4.5 minutes, when a node has 240 MB of log and 30 of state. Its moves did keep the rate; a merge copies one and a half
+times the data. Letting a closing group keep its copies would save a third at best, and nothing where the log is trimmed before the merge
+ends. Feeding those copies meanwhile needs a node in two groups. Neither was built.
+
+## A disk that fills
+
+A move away starts at half of the spare room that a move toward a disk needs, so nothing goes back and forth. It stops when data is
+under half of what fills the disk. Otherwise one runaway file on one node would empty a group of 63 onto the others.
 
 ## A change feed that is behind a move
 
