@@ -24,3 +24,20 @@ The same commit makes a registered node that waits for its layout ask the store 
 
 Nodes still call the store in their first seconds in proportion to the fleet, and it is the slowest part of a start. In the 41 s, with 83 nodes to 4 cores,
 44 takeovers happened before the fleet was ready, and members had opened connections to most of their groups: up to 1,264 sockets on one node.
+
+## On control members of one core
+
+On 1,000 machines of one core (c1bf71b, one run) the start stopped halfway; [Scale](../docs/scale.md#one-core-a-machine) has the times. A rehearsal with 63 nodes could not
+show it. I had kept the members at one core like every other machine, knowing that two cores had needed 41 s.
+
+Between 80 and 90 s, over a thousand running nodes logged that the store did not answer. In the next 70 s no node started. The members had no profile taken,
+so the cause is inferred from the logs and the code:
+
+- A group proves nothing until its members have started. Meanwhile each of its running nodes reads all 87 configs every 2 to 4 s. A planned member that has no
+  config yet asks again 100 ms after each failure. So every node that starts adds load, until those that still need the layout get no answer in time.
+- Each member ended with 6,000 to 8,000 sockets, where the nodes need 3,000. Connections that time out and are dialled again would explain that, and each costs a handshake.
+- On this network the first packet between two of so many machines can wait for seconds.
+
+This was also the first run at full size since nodes [redial differently](packets.md#the-control-stores-absence) and start at the nearest member. Its part is not known.
+
+Nothing has been built for it. The first thing to try is that a follower asks the store only after its members have failed to answer, and far less often while calls time out.

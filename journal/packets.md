@@ -74,6 +74,27 @@ It applies only where a secondary is far. With six regions the distance makes la
 **A gap of 2 ms between read frames** was tried once more with the cores that this freed. It took 81,000 packets and 7.7 cores, where 3 ms took 64,000
 and 7.0. Read p99 was 17 ms against 25 at the peak, and 5.3 against 5.0 to 5.4 at a quarter of it. Neither meets 5 ms, so the gap stays.
 
+### The runs
+
+252 nodes ran on 18 servers of 3 cores, with 6 generators of 5 cores that also ran the control store. That is 84 cores for 8.4% of the peak, on the same
+network and with the same data a group. A quarter of the frames between nodes of a region stayed inside a machine, which few do at full size.
+
+Each build had three runs on a new cluster: 40 s at a quarter of that load, and then 40 s at all of it. About 30 other commits lie between the builds.
+No answer was wrong, and **no run was held**. In each build's first run, one generator had a slow network: its ping took 14 ms at the median. It was then replaced.
+
+| | Limit | Quarter, `7b1a0fe` | Quarter, `b532aed` | Whole, `7b1a0fe` | Whole, `b532aed` |
+|---|---|---|---|---|---|
+| Served, % | 99.99 | 100, 100, 100 | 100, 100, 100 | 99.87, 99.998, 99.999 | 99.95, 99.999, 99.999 |
+| Read p99 | 5 | 6.1, 6.0, 12 | 5.4, 5.02, 5.3 | 179, 34, 37 | 195, 25, 25 |
+| Write p99 beyond its trips | 10 | 133, 135, 133 | 7.7, 9.3, 7.7 | 322, 223, 831 | 86, 102, 120 |
+| Lag p50 | | 0.5, 0.4, 0.7 | 5.8, 5.9, 6.0 | 1.6, 1.2, 1.6 | 5.6, 6.0, 6.3 |
+| Lag p99 | 50 | 7.6, 7.1, 30 | 12, 13, 64 | 377, 185, 461 | 46, 215, 104 |
+| Least busy follower | 0.5 | 0.64, 0.60, 0.48 | 0.61, 0, 0.13 | 0, 0.13, 0 | 0.36, 0, 0.20 |
+| Members replaced | | 0, 0, 0 | 0, 1, 1 | 2, 1, 1 | 0, 1, 1 |
+| Thousand packets a second between machines, a group | | | | 80, 77, 78 | 67, 64, 64 |
+| Busy cores of servers, a group | | | | 8.1, 7.9, 7.9 | 7.0, 7.0, 7.0 |
+| Busy cores of generators, a group | | | | 3.3, 3.5, 3.3 | 3.3, 3.4, 3.4 |
+
 ## A wrong guess: the stalls were a lack of CPU
 
 With servers 35 to 70% busy, reads and writes still stalled for hundreds of milliseconds, and members were evicted as silent. A probe on each machine timed
@@ -89,7 +110,7 @@ Four groups repeated it: 2.3 s until the store had a leader and took the takeove
 nearest other region, which was the lost one, and then dialled four lanes one after another. It now searches while it waits for the store (3253f16).
 The same cut then gave 1.9 s and 1.4 s, and a gap of 3.7 s against 4.5, in one run each.
 
-When a far secondary is paused, the same dials made gaps of 2.2 to 2.4 s. The Live lanes now open together with the first ping (02d13d5). On one machine, with
+When a far secondary was paused, the same dials made gaps of 2.2 to 2.4 s. The Live lanes now open together with the first ping (02d13d5). On one machine, with
 emulated delay and no TLS, the member was out after 0.81 to 0.85 s, against 0.87 to 0.96 s, in three runs each. A real dial takes three times the trips.
 
 ## The control store's absence
@@ -126,8 +147,8 @@ from 0.5 to 0.15 ms, and with a router from 2 ms to the same 0.15 (21bdb4e). A c
 
 ## The follower that served nothing
 
-I had blamed clients that did not come back to a slow follower. But on four groups every figure of 0 came with a replaced member, and it was that member: the
-bench took it for a follower that had been there all along. Pausing a secondary of nine nodes gave 0.00 twice, and 0.99 twice once such a node is left out (5b5e308).
+I had blamed clients that did not come back to a slow follower. But on four groups every figure of 0 came with a replaced member, and the
+bench took such a node for a follower that had been there all along. Pausing a secondary of nine nodes gave 0.00 twice, and 0.99 twice once such a node is left out (5b5e308).
 
 The bench's clients do come back, since each prefers a follower. An ordinary client did not: it stayed wherever a hedge had moved it, so a follower that had
 restarted got no readers again. It now returns to the one that it drew. A follower on a machine with no CPU to spare still loses its readers again and again, as it should.
@@ -150,6 +171,20 @@ full before each fault, so the backlog drained slowly. On one machine with CPU t
 
 That second build also let a node on one core have processors for its disk waits, which I expected to help. On one machine it left read p99 at 1.5 ms, and raised
 write p99.9 from 6 to 8 ms to 20 to 41 ms, in three runs each. It was dropped.
+
+## Runs of one and ten groups
+
+At the whole peak for their size. Times are in ms. The builds of `46ea0fb`, `867ad90` and `0e6a26e` were made just before those commits were rebased.
+
+| Groups | Commit | Servers; generators | Time | Served | Read p99 | Lag p99 | Note |
+|---|---|---|---|---|---|---|---|
+| 1 | `190b43e` | 18 × 2; 6 × 3 cores | 20 s | 100% | 11.6 | 71 | Both secondaries were far |
+| 1 | `46ea0fb` | The same | 10 s each | 100%, 100% | 5.0, 5.3 | 5.2, 13 | Two gaps between frames |
+| 10 | `30a3f2a` | 42 × 3; 12 × 6 | 20 s | 99.24% | 729 | 1,139 | 78% served at 1.5 times the peak |
+| 10 | `e8c1730` | 36 × 4; 12 × 5 | 80 s | 96.5 to 99.97% | 401 to 1,401 | 72 to 75 | 84% at 1.25 times |
+| 10 | `867ad90` | The same | 55 s | 96.5% | 5,014 | 43 | Faults followed. Generators fell behind for good and lost track of moved shards, so the bench failed. `verify` passed. |
+| 10 | `0e6a26e` | The same | 110 s | 99.83 to 99.98% | 252 to 268 | 30 to 53 | Then a power loss, with a gap of 2.2 s, and a cut region, with 4.4 s |
+| 10 | `fc43eaa` | The same | 90 s | 99.68 to 99.78% | 17 to 557 | 13 to 32 | |
 
 ## Not tried
 
