@@ -101,9 +101,31 @@ a busy log lasts, and only the donor holds its log back. So the donor is the fir
 a donor which had freed the shard (seed 1126), and a node that chose itself (1563).
 
 The default stays at 4 MiB/s. At 16 the aim was met on separate machines and on 32 cores, but missed by far on 18. The price is that `faulty-move`
-misses its minute after about 4.5 minutes, when a node has 240 MB of log and 30 of state. Its moves did keep the rate; a merge copies one and a half
+[misses its minute](#how-long-a-change-may-take) after about 4.5 minutes. A merge copies one and a half
 times the data. Letting a closing group keep its copies would save a third at best, and nothing where the log is trimmed before the merge
 ends. Feeding those copies meanwhile needs a node in two groups. Neither was built.
+
+## How long a change may take
+
+`verify` gave every change a minute, whatever there was to copy. In `faulty-move --duration 5m --seed 1` a merge missed that, though
+the nodes' byte counters rose by 4 MiB/s during each copy. Now the data is measured before the change. What the rate can copy in a minute
+still gets a minute. More gets its bytes over the rate, a tenth for the writes meanwhile, and 5 s for each move.
+
+The size of the folders would have been far too kind: a log of 256 MiB is mostly freed copies and padding. So `verify` opens a copy of each
+node's log in memory, and counts the entries. That delays each change by a second or two.
+
+| Run, at 4 MiB/s | MiB measured | Limit | Took |
+|---|---|---|---|
+| One merge of `grow`, with 100 MiB of extra rows | 268 | 94 s | 87 s |
+| The same, in a build that copies at half the rate | 274 | 96 s | Over 156 s: fails |
+| The last merge of `faulty-move --duration 5m --seed 1` | 202 | 60 s | About 71 s: fails |
+
+**So that command still fails.** Its data fits the minute at the rate, in 51 s. But the switches take about 3 s each, and the writes
+meanwhile add a tenth or more. A merge of roughly 170 to 240 MiB can thus miss its minute while it keeps the rate, and a long run passes through
+those sizes. The longer limit for all sizes would have allowed 76 s. It was not taken, since it would pass runs that used to fail.
+
+In that merge one of two newcomers that were watched also copied nothing for 3 s and for 1 s, when it began to take its shards from the other.
+The cause is not known. The other never paused, and was 5 s late too.
 
 ## A disk that fills
 
