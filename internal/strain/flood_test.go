@@ -24,7 +24,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-var floodFor = flag.Duration("flood-for", 3*time.Second, "how long each overload lasts")
+var (
+	floodFor   = flag.Duration("flood-for", 3*time.Second, "how long each overload lasts")
+	floodOrder = flag.String("flood-order", "", "flood RESP only after this CS.ORDER (default: both)")
+)
 
 const floodMemory = 256 << 20
 
@@ -76,6 +79,9 @@ func TestFloodThroughRESP(t *testing.T) {
 	r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
 	load, primary := r.startLoad(), r.Nodes[0]
 	for _, m := range []mix{{1, "ALL"}, {0, "ALL"}, {0.1, "ALL"}, {1, "SHARD"}, {0.1, "SHARD"}} {
+		if *floodOrder != "" && m.order != *floodOrder {
+			continue
+		}
 		peak, text := r.watchMemory(r.Nodes...), m.commands()
 		// The peak is the best of these. An ordered pipeline gains from connections, and not from depth.
 		// Each lasts as long as the flood, or it could end before it has paid for its compactions.
