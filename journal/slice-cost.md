@@ -91,3 +91,19 @@ and Valkey 4.7. Half of Valkey's leaves 0.9 cores for everything but the frames 
 
 Not tried: separate rings for rows and for pages, so that a page of 3 KB does not push out twenty rows. In a minute of the mix most misses are of pages that the
 node has never read, so more room would not help there.
+
+## A saturated follower
+
+The aim is twice Valkey's reads on one core, with 32 in flight on a connection. Cascade has 1.25 to 1.35 times. One profile of `go -C peers run . --case reads`, through the Go client's protocol:
+
+| Share | Work |
+|---|---|
+| 35% | Sending a frame of answers, nearly all in the kernel, which on loopback also delivers it and wakes the client |
+| 10% | Reading a frame |
+| 12% | Waiting for memory, with the misses of a frame's keys overlapped |
+| 16% | The lookups themselves |
+| 13% | Decoding and checking requests |
+| 14% | Encoding answers, the read rule, and the rest |
+
+Valkey pays the first three too. To reach twice its rate, the last three would have to shrink to a quarter. The lead already came from [overlapping the misses](cold-caches.md),
+which took it from 0.73. A faster coder of numbers could give about 5%, and was not built.
