@@ -76,7 +76,7 @@ that `cascade up` takes its nodes' names from `--host`.
 ## The second run
 
 Commit 8a650c6, on the same shape, with 0.1% loss throughout. `cascade import` first brought each node to 400 MB of state
-and 250 MB of log. The same load then ran, with four recorders for 800 s and the 17 faults in `docs/guarantees.md`. It was
+and 250 MB of log. The same load then ran, with four recorders for 800 s and 17 faults. It was
 run once. All 2,037,077 operations were checked together at the default limits, this time with expiry, and every check held.
 So that expiry could be judged, no primary's clock was stepped. `cascade bench` found none of 20,340,447 answers wrong, and
 again exited with a failure, since 98.3% of its reads succeeded. Its limits on speed were missed too.
@@ -114,8 +114,8 @@ So the old sweep could blame a copy for the recorder's own link. That fits the f
 ## The third run
 
 Commit c4899dd, on the same shape and load, for the full 30 minutes, with three recorders that now also send pipelines and
-transactions. Of its 42 faults, 21 were drawn at random. A lost disk was a power loss and an emptied folder. The figures are in
-`docs/guarantees.md`.
+transactions. Of its 42 faults, 21 were drawn at random. A lost disk was a power loss and an emptied folder. On 3,846,135 operations
+every check held but `write-gaps`, which failed in one fault, with 22.3 s. The lone survivor took 9.2 s.
 
 **A deaf region kept its shards.** The region of a primary and its near secondary could send, and heard nothing. The primary
 found its far secondary silent, and recruited a neighbour. Its swap was the first packet on an open connection, so it reached the
@@ -160,4 +160,37 @@ Loopback hides all of this, so two scratch builds put the store in ap-southeast 
 | `kill-all` | 4.5 s, in 10 faults | 2.9 s, in 12 |
 | `lone-survivor` | 4.8 s, in 6 | 4.3 s, in 7 |
 
-Both runs of `kill-all` failed `enough`, since such a cluster is down for most of the run, and passed every other check. Separate machines have not run the change.
+Both runs of `kill-all` failed `enough`, since such a cluster is down for most of the run, and passed every other check.
+
+## The fourth run
+
+Commit 01cf9ad, on the same shape, with 0.1% loss throughout. The figures are in `docs/guarantees.md`.
+
+    cascade bench --addr ADDRS --workload murmur --keys 2000 --writes 4200 --reads 20000 --duration 1860s
+    cascade verify record --addr ADDRS --duration 1840s --recovery 2m --out FILE    # in three regions
+
+Of the 45 faults, 21 were drawn at random. One more power loss fell in the final sweep. The clients' machines were outside the aimed cuts, so they
+could still ask a deaf region. Where a whole sync set was lost, two of its machines were frozen first, so that none could recruit while the power was cut from one after another.
+
+**The overlaps above did not show.** The three full power losses took 8.0, 9.6 and 8.4 s, against 8.0 to 8.8 s before. In the longest, the processes started 2 s
+into the gap, the takeovers came 4.1 to 4.8 s later, the sets were refilled over the next 2 s, and the last shard's write was acknowledged 7.6 s after the start. `bench`
+reported a gap of 10.1 s, and does not say when. It also sent 1.8 s late at p99, on a machine that was seen at 100% of its CPU, so the excess may be its own. That is not established.
+
+**Which reads fail.** `bench` exits with 1 if over 1% do, as they did in every earlier run. In the short repeat of the third run,
+95% of the failed calls ended in the 12 s of its one full power loss. This time a scratch build of the generator listed every failed call.
+
+| Sent during | Reads | Errors |
+|---|---|---|
+| The three full power losses | 198,479 | 95% `STALE`: a restarted copy has no proof until its shard commits, which is later than the read's 5 s |
+| The two losses of a whole sync set | 2,122 | `STALE` |
+| A deaf region that held every primary | 3,012 | `BEHIND`, `STALE` and `OVERLOADED`, nearly all to the clients of that region |
+| Eight other faults, or the seconds after them | 769 | Mostly `STALE`, to clients of a deaf or restarted region |
+
+So the share follows the number of full power losses in a run. The last two rows break no promise, but other regions could have answered. The sampled errors name a
+copy in the client's own region. The budget for retries is the likely cause, which was not tested.
+
+| Also seen | Cause |
+|---|---|
+| The first deaf region held up all 86 shards, and no swap landed for 5 s | Probably the control store's leader was there |
+| 9,954 writes of 7.8 million got `OVERLOADED`, 25 of them in the 45 s before the first fault | 5,338 came from the primaries' throttle for lagging secondaries or followers, and the rest from the client's own limit. Why either acts with no fault is not established. |
+| A secondary was evicted as slow, 1.5 s after it was recruited for two more sync sets | Not established |
