@@ -14,7 +14,7 @@ import (
 // A new cluster's policy.
 const (
 	DefaultMoves        = 4
-	DefaultRate         = 4 << 20
+	DefaultRate         = 8 << 20
 	MinRate             = 1 << 20
 	DefaultReplaceAfter = 10 * time.Minute
 	// MinReplaceAfter outlasts a restart, and the time that it takes to notice one.
