@@ -100,19 +100,19 @@ Taking the snapshot from one node and the log after it from another would fail f
 a busy log lasts, and only the donor holds its log back. So the donor is the first parent too. The simulator then found a copy that stayed with
 a donor which had freed the shard (seed 1126), and a node that chose itself (1563).
 
-The default stays at 4 MiB/s. At 16 the aim was met on separate machines and on 32 cores, but missed by far on 18. The price is that `faulty-move`
-[misses its minute](#how-long-a-change-may-take) after about 4.5 minutes. A merge copies one and a half
+At 4 MiB/s, 21 nodes doubled in 62 s and write p99 rose by 23, 37 and 24%. At 16 the aim was met on separate machines and on 32 cores, but missed by far on 18.
+At 4, `faulty-move` [missed its minute](#how-long-a-change-may-take) after about 4.5 minutes. The default is now 8. A merge copies one and a half
 times the data. Letting a closing group keep its copies would save a third at best, and nothing where the log is trimmed before the merge
 ends. Feeding those copies meanwhile needs a node in two groups. Neither was built.
 
 ## How long a change may take
 
 `verify` gave every change a minute, whatever there was to copy. In `faulty-move --duration 5m --seed 1` a merge missed that, though
-the nodes' byte counters rose by 4 MiB/s during each copy. Now the data is measured before the change. What the rate can copy in a minute
-still gets a minute. More gets its bytes over the rate, a tenth for the writes meanwhile, and 5 s for each move.
+the nodes' byte counters rose by 4 MiB/s during each copy. In `4c4ba67` the data was measured before the change. What the rate could copy in a minute
+still got a minute. More got its bytes over the rate, a tenth for the writes meanwhile, and 5 s for each move.
 
-The size of the folders would have been far too kind: a log of 256 MiB is mostly freed copies and padding. So `verify` opens a copy of each
-node's log in memory, and counts the entries. That delays each change by a second or two.
+The size of the folders would have been far too kind: a log of 256 MiB is mostly freed copies and padding. So `verify` opened a copy of each
+node's log in memory, and counted the entries. That delayed each change by a second or two.
 
 | Run, at 4 MiB/s | MiB measured | Limit | Took |
 |---|---|---|---|
@@ -120,12 +120,16 @@ node's log in memory, and counts the entries. That delays each change by a secon
 | The same, in a build that copies at half the rate | 274 | 96 s | Over 156 s: fails |
 | The last merge of `faulty-move --duration 5m --seed 1` | 202 | 60 s | About 71 s: fails |
 
-**So that command still fails.** Its data fits the minute at the rate, in 51 s. But the switches take about 3 s each, and the writes
+**So that command still failed.** Its data fits the minute at the rate, in 51 s. But the switches take about 3 s each, and the writes
 meanwhile add a tenth or more. A merge of roughly 170 to 240 MiB can thus miss its minute while it keeps the rate, and a long run passes through
 those sizes. The longer limit for all sizes would have allowed 76 s. It was not taken, since it would pass runs that used to fail.
 
 In that merge one of two newcomers that were watched also copied nothing for 3 s and for 1 s, when it began to take its shards from the other.
 The cause is not known. The other never paused, and was 5 s late too.
+
+That check was removed. It was looser than the minute for large changes, and took its limit from the product's own logs. The default rate was doubled instead, since both 4 and
+16 MiB/s had met the aim for a doubling. At 8 the command passes within the plain minute, with a merge of 192 MiB, and so does a run of ten minutes, with 347. Those runs shared
+their cores. This moves the size at which the minute is missed, to about 400 MiB, and does not remove it. The price may be a thinner margin for a doubling: one run of three rose by 49%.
 
 ## A disk that fills
 

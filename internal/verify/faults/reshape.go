@@ -44,10 +44,8 @@ func (n *nemesis) setPolicy(change func(*placement.Policy)) {
 
 // awaitLayout waits until nothing is under way, no node has a copy beyond the layout's,
 // and the layout is as wanted. Nodes in down are not asked.
-func (n *nemesis) awaitLayout(claim string, work chore, wanted func(*placement.Layout, survey.Progress) bool, down ...*devcluster.Node) {
-	limit := work.limit(n.router.Layout().Policy.Pace())
-	n.log.Info("wait until "+claim, "mib_to_copy", work.bytes>>20, "limit", limit)
-	n.expect(fmt.Sprintf("%s within %v", claim, limit), n.within(limit, func() error {
+func (n *nemesis) awaitLayout(claim string, wanted func(*placement.Layout, survey.Progress) bool, down ...*devcluster.Node) {
+	n.expect(fmt.Sprintf("%s within %v", claim, healLimit), n.within(healLimit, func() error {
 		if _, err := n.layout(); err != nil {
 			return err
 		}
@@ -82,36 +80,35 @@ func (n *nemesis) addSpares() bool {
 
 // regroup doubles the cluster the first time. Later it changes the number of
 // followers, so that the groups merge into one, or that one splits in two.
-func (n *nemesis) regroup() chore {
-	sizes, layout := n.measure(), n.router.Layout()
+func (n *nemesis) regroup() {
 	if n.addSpares() {
-		return sizes.toSplit()
+		return
 	}
-	size, work := len(n.cluster.Nodes), sizes.toMerge(layout)
-	if len(layout.Holders(0)) == size {
-		size, work = size/2, sizes.toSplit()
+	size := len(n.cluster.Nodes)
+	if len(n.router.Layout().Holders(0)) == size {
+		size /= 2
 	}
 	n.setPolicy(func(p *placement.Policy) {
 		p.Followers = size - shard.FullSet
 	})
-	return work
 }
 
-func (n *nemesis) awaitGroups(work chore) {
-	n.awaitLayout("the shards are spread evenly over full groups", work, func(l *placement.Layout, p survey.Progress) bool {
+func (n *nemesis) awaitGroups() {
+	n.awaitLayout("the shards are spread evenly over full groups", func(l *placement.Layout, p survey.Progress) bool {
 		return len(l.Nodes) == len(n.cluster.Nodes) && evenGroups(l, p)
 	})
 }
 
 func (n *nemesis) grow() {
 	defer n.planned(n.cluster.Nodes[0], "grow or regroup the cluster")()
-	n.awaitGroups(n.regroup())
+	n.regroup()
+	n.awaitGroups()
 }
 
 // startMove regroups the cluster slowly, and returns a shard at any stage of its move.
-func (n *nemesis) startMove() (moving shard.ID, work chore, began bool) {
+func (n *nemesis) startMove() (moving shard.ID, began bool) {
 	n.setPolicy(func(p *placement.Policy) { p.Moves = 1 })
-	work = n.regroup()
+	n.regroup()
 	began = n.expect("a shard starts to move", n.within(healLimit, func() error {
 		layout, err := n.layout()
 		if err != nil {
@@ -125,7 +122,7 @@ func (n *nemesis) startMove() (moving shard.ID, work chore, began bool) {
 		return nil
 	}))
 	n.hold(0, 2500*time.Millisecond)
-	return moving, work, began
+	return moving, began
 }
 
 // aimAtMove waits for the three members that the single faults need.
@@ -142,7 +139,7 @@ func (n *nemesis) aimAtMove(moving shard.ID) bool {
 // interruptedMove kills the planner and a member of a moving shard.
 func (n *nemesis) interruptedMove() {
 	defer n.begin("move shards, and kill the planner and a node meanwhile")()
-	moving, work, began := n.startMove()
+	moving, began := n.startMove()
 	if !began {
 		return
 	}
@@ -154,14 +151,13 @@ func (n *nemesis) interruptedMove() {
 	killTogether(victims...)
 	n.hold(0, time.Second)
 	n.restart(victims...)
-	n.awaitGroups(work)
+	n.awaitGroups()
 }
 
 // faultyMove aims one of the single faults at a moving shard, or loses the control store.
 func (n *nemesis) faultyMove() {
 	defer n.begin("move shards")()
-	moving, work, began := n.startMove()
-	if !began || !n.aimAtMove(moving) {
+	if moving, began := n.startMove(); !began || !n.aimAtMove(moving) {
 		return
 	}
 	if n.IntN(4) == 0 {
@@ -169,7 +165,7 @@ func (n *nemesis) faultyMove() {
 	} else {
 		single[n.IntN(len(single))].play(n)
 	}
-	n.awaitGroups(work)
+	n.awaitGroups()
 }
 
 // drain empties a node or its whole region, and then undoes that.
@@ -186,10 +182,9 @@ func (n *nemesis) drain() {
 		}
 	}
 	n.order(func(l *placement.Layout) error { return l.Retire(placement.Drained, nodes...) })
-	n.awaitLayout("the drained nodes are empty", nothingToCopy, inGroups(false))
-	work := n.measure().toJoin(n.router.Layout())
+	n.awaitLayout("the drained nodes are empty", inGroups(false))
 	n.order(func(l *placement.Layout) error { return l.Restore(nodes...) })
-	n.awaitLayout("the nodes are back in service", work, inGroups(true))
+	n.awaitLayout("the nodes are back in service", inGroups(true))
 }
 
 // remove retires one node each time, for as long as there are enough.
@@ -200,7 +195,7 @@ func (n *nemesis) remove() {
 	}
 	defer n.planned(n.others(victim)[0], "remove %s", n.name(victim))()
 	n.order(func(l *placement.Layout) error { return l.Retire(placement.Removing, victim.ID) })
-	n.awaitLayout("the node is gone", nothingToCopy, func(l *placement.Layout, _ survey.Progress) bool { return l.States[victim.ID] == placement.Removed })
+	n.awaitLayout("the node is gone", func(l *placement.Layout, _ survey.Progress) bool { return l.States[victim.ID] == placement.Removed })
 	victim.Kill()
 }
 
@@ -209,15 +204,13 @@ func (n *nemesis) replace() {
 	victim := n.victim()
 	defer n.begin("kill %s until it is replaced", n.name(victim))()
 	n.setPolicy(func(p *placement.Policy) { p.ReplaceAfter = placement.MinReplaceAfter })
-	work := n.measure().toJoin(n.router.Layout())
 	victim.Kill()
 	n.addSpares()
-	n.awaitLayout("the dead node is replaced", work, func(l *placement.Layout, _ survey.Progress) bool {
+	n.awaitLayout("the dead node is replaced", func(l *placement.Layout, _ survey.Progress) bool {
 		return l.States[victim.ID] == placement.Dead && l.GroupOf(victim.ID) == placement.NoGroup
 	}, victim)
-	work = n.measure(victim).toJoin(n.router.Layout())
 	n.restart(victim.Process)
-	n.awaitLayout("the node is back in service", work, func(l *placement.Layout, _ survey.Progress) bool { return l.GroupOf(victim.ID) != placement.NoGroup })
+	n.awaitLayout("the node is back in service", func(l *placement.Layout, _ survey.Progress) bool { return l.GroupOf(victim.ID) != placement.NoGroup })
 }
 
 // rollingRestart restarts every node as an upgrade does: SIGTERM, start, and on to
