@@ -35,6 +35,9 @@ one run. The changes were not measured apart.
 
 A saturated follower went from 0.73 of Valkey's reads to 1.0 and 1.1 in two runs at that point.
 
+A step fetches at most 512 keys ahead, so bulk writes missed for all the rest in turn. `Apply` now fetches 32 at a time for large entries. In a saturated
+cluster's profile, applying and fetching went from 26% of the core to 18%; the two profiles were of different runs.
+
 ## What did not help
 
 Three alternating runs each of `cascade bench --slice --keys 100000 --duration 6s` at `192d9b4`, alone on the machine. These were

@@ -69,6 +69,20 @@ is still short in some. What is left is at the primary, and most of it is the co
 
 The test was also unfair. Its peak lasted a quarter as long and ended before its compactions, so even the followers spent a fifth less on a write. Both now last as long.
 
+Later profiles of four clusters at once, 20 s for each load, gave a different picture. The crowd kept 96, 103, 89 and 91%. Its connections took 9% of the core against 5%, the
+collector 6% against 5%, and 2% more was idle. That explains a loss of a tenth. But the share swings far more between runs than that, and no slow run has been caught in a profile.
+
+| `SET`s after `CS.ORDER SHARD` | Share of the peak, % |
+|---|---|
+| 8 s, busy machine, all loads in turn | 86, 102, 62, 76, 31 |
+| 8 s, busy machine, fewer loads before it | 62, 79, 76, 84, 90, 90, 96, 85, 80 |
+| 30 s, busy machine | 104, 81, 69, 92, 97, 68 |
+| 30 s, three clusters alone on the machine | 67, 97, 48 |
+
+I was sure that the swings came from other work on the machine, and the last row refutes that. A slow run uses its whole core. One untested guess is that near its limit
+the collector gives pages back and takes them again, and that this VM is [slow to find pages](inboxes.md#that-made-the-tail-worse). Windows that span several read buffers were
+not built: by the profile they save 3%, and fewer connections would then have room, so more would be shed.
+
 ## A stall is not overload
 
 In a rebuild, writes took up to half a second for a moment, probably because of the shared disk. A shard with about 160 writes a second then had 64 in flight,
