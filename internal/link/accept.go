@@ -84,6 +84,7 @@ func (m *Mesh) serve(tcp net.Conn) {
 	}
 	switch hello.Kind {
 	case KindPeer:
+		m.peer(hello.Node).version.Store(uint32(hello.Version))
 		m.servePeer(newLaneConn(nc), hello)
 	case KindClient:
 		m.serveClient(m.gated(nc, Clients), hello)
@@ -99,6 +100,7 @@ func (m *Mesh) serve(tcp net.Conn) {
 
 func (m *Mesh) serveClient(nc net.Conn, h Hello) {
 	c := NewConn(nc)
+	c.version = h.Version
 	defer c.Close()
 	defer context.AfterFunc(m.ctx, func() { c.Close() })()
 	m.options.Client(c, h)

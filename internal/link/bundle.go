@@ -43,7 +43,9 @@ func DialBundle(ctx context.Context, addr string, o ClientOptions) (*Conn, error
 	for _, c := range s.conns {
 		go b.receive(c)
 	}
-	return NewConn(b), nil
+	c := NewConn(b)
+	c.version = s.conns[0].version
+	return c, nil
 }
 
 func newBundle(s *session) *bundle {

@@ -51,8 +51,9 @@ func release(b []byte) {
 // Conn carries length-prefixed frames. One goroutine at a time may call
 // ReadFrame and Buffered. Everything else is safe from any goroutine.
 type Conn struct {
-	socket *socket
-	limit  int // The largest frame.
+	socket  *socket
+	limit   int // The largest frame.
+	version wire.Version
 
 	in    []byte // Received bytes, of which in[taken:] are not yet returned.
 	taken int
@@ -69,6 +70,9 @@ type Conn struct {
 
 // NewConn frames a connection whose handshake is over.
 func NewConn(nc net.Conn) *Conn { return &Conn{socket: newSocket(nc), limit: wire.MaxFrameBytes} }
+
+// Version returns the wire version that the handshake chose.
+func (c *Conn) Version() wire.Version { return c.version }
 
 // RemoteAddr returns the address of the other end.
 func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }

@@ -100,7 +100,9 @@ func DialClient(ctx context.Context, addr string, o ClientOptions) (*Conn, Welco
 	if err != nil {
 		return nil, Welcome{}, err
 	}
-	return NewConn(nc), welcome, nil
+	c := NewConn(nc)
+	c.version = welcome.Version
+	return c, welcome, nil
 }
 
 // DialBackup opens a byte stream to a node's Options.Stream, as a client.

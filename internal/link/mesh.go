@@ -87,6 +87,8 @@ type Mesh struct {
 type peer struct {
 	out [wire.Lanes]outLane
 	in  [wire.Lanes]inLane
+
+	version atomic.Uint32 // The wire.Version of the latest connection.
 }
 
 // NewMesh starts accepting connections.
@@ -132,6 +134,12 @@ func (m *Mesh) Send(to shard.NodeID, lane wire.Lane, frame []byte) {
 
 // Backlog returns the bytes of a lane that wait for the network.
 func (m *Mesh) Backlog(to shard.NodeID, lane wire.Lane) int { return m.peer(to).out[lane].backlog() }
+
+// Version returns the wire version of the latest connection to or from a peer, or zero
+// if there has been none.
+func (m *Mesh) Version(with shard.NodeID) wire.Version {
+	return wire.Version(m.peer(with).version.Load())
+}
 
 // DialStream opens a byte stream to a peer's Options.Stream. The caller closes it.
 func (m *Mesh) DialStream(ctx context.Context, to shard.NodeID) (net.Conn, error) {
@@ -183,7 +191,7 @@ func (m *Mesh) peer(id shard.NodeID) *peer {
 	if p = m.peers[id]; p == nil {
 		p = new(peer)
 		for lane := range wire.Lanes {
-			p.out[lane].init(m, id, lane)
+			p.out[lane].init(m, p, id, lane)
 			p.in[lane].init(m, id)
 		}
 		m.peers[id] = p

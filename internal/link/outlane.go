@@ -27,6 +27,7 @@ const (
 // outLane sends one lane's frames to one peer.
 type outLane struct {
 	mesh  *Mesh
+	peer  *peer
 	to    shard.NodeID
 	lane  wire.Lane
 	retry chan struct{} // Cuts a backoff short.
@@ -51,8 +52,8 @@ type queuedFrame struct {
 	due   time.Time
 }
 
-func (l *outLane) init(m *Mesh, to shard.NodeID, lane wire.Lane) {
-	l.mesh, l.to, l.lane, l.retry = m, to, lane, make(chan struct{}, 1)
+func (l *outLane) init(m *Mesh, p *peer, to shard.NodeID, lane wire.Lane) {
+	l.mesh, l.peer, l.to, l.lane, l.retry = m, p, to, lane, make(chan struct{}, 1)
 }
 
 func (l *outLane) stalled() bool { return l.lane != wire.Control && l.mesh.faults.StallLive() }
@@ -151,6 +152,7 @@ func (l *outLane) connect() {
 		s.close()
 	default:
 		l.session, l.narrow, l.backoff = s, start, 0
+		l.peer.version.Store(uint32(s.conns[0].version))
 		l.idle = time.AfterFunc(l.mesh.tuning.idleAfter, func() { l.closeIfIdle(s) })
 		l.watchAll(s, s.conns)
 	}

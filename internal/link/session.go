@@ -97,9 +97,10 @@ func dialAll(ctx context.Context, d dialer, count int) ([]*Conn, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range conns {
 		group.Go(func() error {
-			nc, _, err := d.dial(ctx)
+			nc, welcome, err := d.dial(ctx)
 			if err == nil {
 				conns[i] = newLaneConn(nc)
+				conns[i].version = welcome.Version
 			}
 			return err
 		})

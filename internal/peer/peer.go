@@ -20,11 +20,12 @@ type Peer struct {
 	Below   Census        // What its last ping said of its subtree.
 	Report  Census        // What our pings say of ours.
 
-	table  *Table
-	frames [wire.Lanes]wire.Encoder
-	queued bool
-	unsent [wire.Lanes]backlog
-	clock  freshness.Clock
+	table   *Table
+	version wire.Version // Zero if the network must be asked again.
+	frames  [wire.Lanes]wire.Encoder
+	queued  bool
+	unsent  [wire.Lanes]backlog
+	clock   freshness.Clock
 	health
 }
 
@@ -38,8 +39,23 @@ type backlog struct {
 // Member returns the run of the peer that was last heard.
 func (p *Peer) Member() shard.Member { return shard.Member{Node: p.ID, Boot: p.Boot} }
 
-// Send queues a message until the table's Flush. It keeps no reference to m.
+// Version returns the wire version in use with the peer, or zero before any connection.
+func (p *Peer) Version() wire.Version {
+	if p.version == 0 {
+		p.version = p.table.network.Version(p.ID)
+	}
+	return p.version
+}
+
+// Send queues a message until the table's Flush. It keeps no reference to m. A message
+// that the peer is not known to understand is lost.
 func (p *Peer) Send(lane wire.Lane, id shard.ID, m wire.Message) {
+	if v := p.Version(); v < wire.Spoken().Newest && wire.Since(m) > max(v, wire.V1) {
+		if v == 0 {
+			p.Ping() // Makes the connection that will tell.
+		}
+		return
+	}
 	p.frames[lane].Add(p.table.local.Self.Boot, id, m)
 	if p.frames[lane].Len() >= wire.FullFrameBytes {
 		p.flush(lane)
@@ -71,6 +87,7 @@ func (p *Peer) Heard(boot shard.BootID) {
 	p.HeardAt = p.table.local.Now
 	if boot != p.Boot {
 		p.Boot, p.clock, p.Leaving, p.downAt = boot, freshness.Clock{}, false, 0
+		p.version = 0
 	}
 }
 

@@ -85,6 +85,9 @@ func (c *cluster) delay(from, to shard.Region) time.Duration {
 
 func (w *network) link(from, to *node) *link { return w.links[from.index][to.index] }
 
+// Version implements peer.Network.
+func (*process) Version(shard.NodeID) wire.Version { return wire.Spoken().Newest }
+
 // Backlog implements peer.Network.
 func (p *process) Backlog(to shard.NodeID, lane wire.Lane) int {
 	return max(0, p.cluster.network.link(p.node, p.cluster.byID[to]).lanes[lane].unread-socketBytes)

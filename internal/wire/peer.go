@@ -19,6 +19,18 @@ var constructors = []func() slab{
 	blank[Append], blank[Ack], blank[Reject], blank[Reinstall], blank[Suspect], blank[Opinion],
 	blank[Handover], blank[Inquiry], blank[Report],
 	blank[Attach], blank[Detach], blank[Decline], blank[Feed], blank[Probe], blank[Offer],
+	// Version 2:
+}
+
+// kindsOfV1 counts the kinds up to Offer.
+const kindsOfV1 = 20
+
+// Since returns the first version that has m's kind.
+func Since(m Message) Version {
+	if kinds[reflect.TypeOf(m)] < kindsOfV1 {
+		return V1
+	}
+	return V2
 }
 
 var kinds = func() map[reflect.Type]kind {

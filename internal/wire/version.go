@@ -5,6 +5,13 @@ import "fmt"
 // Version numbers the encoding of everything in this package.
 type Version uint16
 
+// The versions. Each only adds to the one before: an older verb or kind of message
+// keeps its encoding, and a newer one is sent only to an end that speaks it.
+const (
+	V1 Version = iota + 1
+	V2
+)
+
 // Versions is every Version from Oldest to Newest.
 type Versions struct {
 	Oldest Version `json:"oldest"`
@@ -13,7 +20,7 @@ type Versions struct {
 
 // Spoken returns the versions that this program speaks. A release keeps the newest
 // version of the release before it, so that nodes can be upgraded one at a time.
-func Spoken() Versions { return Versions{Oldest: 1, Newest: 1} }
+func Spoken() Versions { return Versions{Oldest: V1, Newest: V2} }
 
 // Has reports whether v is one of the versions.
 func (r Versions) Has(v Version) bool { return r.Oldest <= v && v <= r.Newest }
