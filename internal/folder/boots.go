@@ -105,7 +105,9 @@ func (f *Folder) readBoots() ([]bootRecord, error) {
 	}
 	// An emptied log or state would take itself for a new one.
 	for _, name := range []string{logName, stateName} {
-		if names, err := f.fs.List(f.path(name)); err != nil || len(names) == 0 {
+		if names, err := f.fs.List(f.path(name)); err != nil {
+			return nil, fmt.Errorf("the %s folder is unusable: %w", name, err)
+		} else if len(names) == 0 {
 			return nil, fmt.Errorf("the %s folder was emptied", name)
 		}
 	}

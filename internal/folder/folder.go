@@ -57,6 +57,8 @@ type Folder struct {
 	label    label
 	boots    []bootRecord // Oldest first.
 	distrust error
+	// What these files hold. They are read by Open, which can report a failure.
+	layout, standing []byte
 }
 
 // Open locks the folder of the given node. It creates a folder that is missing
@@ -106,11 +108,20 @@ func (f *Folder) inspect() error {
 	if err != nil {
 		return err
 	}
+	if f.layout, err = f.readOptional(layoutName, maxLayoutBytes); err != nil {
+		return err
+	}
+	if f.standing, err = f.readOptional(standingName, maxLabelBytes); err != nil {
+		return err
+	}
 	if !has(bootsName) && !has(logName) && !has(stateName) {
 		f.mustErase = true // No node has run here yet, so there is nothing to distrust.
 		return nil
 	}
 	boots, bootsDamage := f.readBoots()
+	if bootsDamage != nil && !isDamage(bootsDamage) {
+		return bootsDamage
+	}
 	if f.distrust = cmp.Or(labelDamage, bootsDamage); f.distrust == nil {
 		f.boots = boots
 	}
@@ -172,13 +183,25 @@ func (f *Folder) StateDir() string { return f.path(stateName) }
 func (f *Folder) SaveLayout(layout []byte) error {
 	f.savingLayout.Lock()
 	defer f.savingLayout.Unlock()
-	return f.explain(durable.WriteFile(f.fs, f.path(layoutName), seal(layout)))
+	return f.save(layoutName, layout, &f.layout)
 }
 
-// Layout returns the last saved layout, or nil if it is missing or damaged.
+// save replaces a sealed file durably, and then its copy in memory.
+func (f *Folder) save(name string, contents []byte, kept *[]byte) error {
+	if err := durable.WriteFile(f.fs, f.path(name), seal(contents)); err != nil {
+		return f.explain(err)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	*kept = contents
+	return nil
+}
+
+// Layout returns the last saved layout, or nil if it was missing or damaged.
 func (f *Folder) Layout() []byte {
-	layout, _ := f.readSealed(layoutName, maxLayoutBytes)
-	return layout
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.layout
 }
 
 // Close releases the folder.

@@ -214,10 +214,15 @@ func TestLayoutIsChecked(t *testing.T) {
 	dir, _ := used(t)
 	f := open(t, dir, vfs.Default)
 	must(t, f.SaveLayout([]byte("two\nlines")))
-	if got := f.Layout(); string(got) != "two\nlines" {
-		t.Errorf("got %q", got)
+	for range 2 {
+		if got := f.Layout(); string(got) != "two\nlines" {
+			t.Errorf("got %q", got)
+		}
+		must(t, f.Close())
+		f = open(t, dir, vfs.Default)
 	}
-	if must(t, flip(filepath.Join(dir, layoutName))); f.Layout() != nil {
+	must(t, errors.Join(f.Close(), flip(filepath.Join(dir, layoutName))))
+	if f = open(t, dir, vfs.Default); f.Layout() != nil {
 		t.Errorf("got %q from a damaged file", f.Layout())
 	}
 }

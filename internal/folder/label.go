@@ -26,6 +26,13 @@ var labelNames = [...]string{"cascade-node", "cascade-node.copy"}
 
 var errChecksum = errors.New("its checksum does not match")
 
+// isDamage tells a file that is missing or wrong from one that the system could not
+// read. The second may pass, so nothing is forgotten or replaced because of it.
+func isDamage(err error) bool {
+	var errno syscall.Errno
+	return err != nil && (!errors.As(err, &errno) || errors.Is(err, os.ErrNotExist) || errno == syscall.ENOTDIR)
+}
+
 // label says whose folder this is. Every later format must keep the seal and
 // the format field, so that this version can refuse it.
 type label struct {
@@ -51,13 +58,22 @@ func (f *Folder) readSealed(name string, limit int64) ([]byte, error) {
 	return contents, nil
 }
 
+// readOptional returns nil for a sealed file that is missing or damaged.
+func (f *Folder) readOptional(name string, limit int64) ([]byte, error) {
+	contents, err := f.readSealed(name, limit)
+	if isDamage(err) {
+		return nil, nil
+	}
+	return contents, err
+}
+
 // readLabel takes the cluster from any intact copy. It returns the damage that
 // it found apart from a reason to refuse the folder.
 func (f *Folder) readLabel() (damage, refusal error) {
 	var clusters [len(labelNames)]shard.ClusterID
 	for i, name := range labelNames {
 		text, err := f.readSealed(name, maxLabelBytes)
-		if errors.Is(err, os.ErrNotExist) || errors.Is(err, errChecksum) || errors.Is(err, syscall.EIO) {
+		if isDamage(err) {
 			damage = fmt.Errorf("the file %s is unusable: %w", name, err)
 			continue
 		} else if err != nil {

@@ -24,7 +24,9 @@ type Standing struct {
 
 // Standing returns what was last saved, or zeros if that is missing or damaged.
 func (f *Folder) Standing() (s Standing) {
-	if text, err := f.readSealed(standingName, maxLabelBytes); err != nil || json.Unmarshal(text, &s) != nil {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if json.Unmarshal(f.standing, &s) != nil {
 		return Standing{}
 	}
 	return s
@@ -36,7 +38,7 @@ func (f *Folder) SaveStanding(s Standing) error {
 	if err != nil {
 		return err
 	}
-	return f.explain(durable.WriteFile(f.fs, f.path(standingName), seal(text)))
+	return f.save(standingName, text, &f.standing)
 }
 
 // Disown empties the folder and frees it from its cluster. The caller must know

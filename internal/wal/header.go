@@ -53,8 +53,11 @@ func (h *header) encode(dst []byte) []byte {
 // leave the log alone.
 func readHeader(f vfs.File, cluster shard.ClusterID) (header, error) {
 	b := make([]byte, sectorBytes)
-	if n, _ := f.ReadAt(b, 0); n < sectorBytes ||
-		binary.LittleEndian.Uint32(b) != crc32.Checksum(b[4:], castagnoli) || string(b[4:12]) != magic {
+	n, err := readAt(f, b, 0)
+	if err != nil {
+		return header{}, err
+	}
+	if n < sectorBytes || binary.LittleEndian.Uint32(b) != crc32.Checksum(b[4:], castagnoli) || string(b[4:12]) != magic {
 		return header{}, errBadHeader
 	}
 	if found := binary.LittleEndian.Uint32(b[12:]); found > Format {

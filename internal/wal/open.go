@@ -16,8 +16,9 @@ import (
 )
 
 // Open opens or creates a log. All that it then holds is durable. A damaged log
-// is repaired, after Options.BeforeRepair. A folder without any of the log's
-// files counts as new; package folder notices one that was emptied.
+// is repaired, after Options.BeforeRepair. One that cannot be read is left as it is.
+// A folder without any of the log's files counts as new; package folder notices one
+// that was emptied.
 func Open(opts Options) (*Log, error) {
 	opts.setDefaults()
 	segmentBytes := min(max(opts.Budget/segmentsInBudget, minSegmentBytes), maxSegmentBytes)
@@ -73,11 +74,18 @@ func (l *Log) recover() error {
 	if err := r.openFiles(); err != nil {
 		return err
 	}
-	r.scan()
+	if err := r.scan(); err != nil {
+		return err
+	}
 	for id, h := range r.histories {
-		if r.damage == nil {
-			*l.index(id) = *r.conclude(id, h)
+		if r.damage != nil {
+			break
 		}
+		x, err := r.conclude(id, h)
+		if err != nil {
+			return err
+		}
+		*l.index(id) = *x
 	}
 	if r.damage != nil {
 		if err := l.opts.BeforeRepair(l.explain(r.damage)); err != nil {

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -16,7 +17,11 @@ func (l *Log) repair(r *recovery) error {
 	}
 	clear(l.shards)
 	for id, h := range r.histories {
-		*l.index(id) = *r.salvage(h, l.opts.Durable(id))
+		x, err := r.salvage(h, l.opts.Durable(id))
+		if err != nil {
+			return err
+		}
+		*l.index(id) = *x
 		var slots []slot
 		l.shards[id].below(first.address(), func(s slot) { slots = append(slots, s) })
 		for _, s := range slots {
@@ -39,13 +44,15 @@ func (l *Log) repair(r *recovery) error {
 // salvage returns the shard's furthest run of entries that the hash chain proves
 // and that the state can continue from. A lost record may have been a cut, so
 // consecutive positions alone prove nothing.
-func (r *recovery) salvage(h *history, durable shard.Position) *index {
+func (r *recovery) salvage(h *history, durable shard.Position) (*index, error) {
 	base, last := h.base, h.base
 	var run []slot
 	for _, s := range h.live() {
 		e, err := r.store.entry(s)
 		switch {
+		case errors.Is(err, ErrDamaged):
 		case err != nil:
+			return nil, err
 		case e.Follows(last):
 			run, last = append(run, s), e.Point
 		case e.Position <= durable:
@@ -61,5 +68,5 @@ func (r *recovery) salvage(h *history, durable shard.Position) *index {
 			committed = h.committed
 		}
 	}
-	return newIndex(base, last, committed, run)
+	return newIndex(base, last, committed, run), nil
 }

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sort"
 
@@ -16,7 +17,7 @@ type scanner struct {
 	next    sectorNumber // The sector that follows the last intact one.
 }
 
-func (r *recovery) scan() {
+func (r *recovery) scan() error {
 	chunk := borrowChunk()
 	defer chunk.giveBack()
 	s := scanner{recovery: r, records: assembler{emit: r.replay}, next: r.head.first}
@@ -29,9 +30,12 @@ func (r *recovery) scan() {
 		covered = g.end
 		for n := g.first; n < g.end; n += chunkSectors {
 			part := chunk[:min(g.end-n, chunkSectors)*sectorBytes]
-			got, err := g.file.ReadAt(part, g.offset(n))
+			got, err := readAt(g.file, part, g.offset(n))
+			if err != nil {
+				return err
+			}
 			if got < len(part) {
-				r.damaged("read %s: %v", segmentName(g.first), err)
+				r.damaged("%s is cut short", segmentName(g.first))
 			}
 			for i := range got / sectorBytes {
 				s.take(g, n+sectorNumber(i), part[i*sectorBytes:][:sectorBytes])
@@ -44,6 +48,7 @@ func (r *recovery) scan() {
 	if r.tail < r.head.synced {
 		r.damaged("it ends at sector %d, but was synced up to %d", r.tail, r.head.synced)
 	}
+	return nil
 }
 
 func (s *scanner) take(g segment, n sectorNumber, b sector) {
@@ -159,10 +164,13 @@ func newIndex(base, last shard.Point, committed shard.Position, slots []slot) *i
 }
 
 // conclude returns a shard's index, from a stream in which no damage was found.
-func (r *recovery) conclude(id shard.ID, h *history) *index {
+func (r *recovery) conclude(id shard.ID, h *history) (*index, error) {
 	slots, last := h.live(), h.base
 	if len(slots) > 0 {
 		e, err := r.store.entry(slots[len(slots)-1])
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
 		if err != nil || e.Position-h.base.Position != shard.Position(len(slots)) {
 			r.damaged("shard %d lacks entries after %d", id, h.base.Position)
 		}
@@ -170,5 +178,5 @@ func (r *recovery) conclude(id shard.ID, h *history) *index {
 	}
 	x := newIndex(h.base, last, h.committed, slots)
 	x.lastMoved = h.lastMoved
-	return x
+	return x, nil
 }

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sort"
 	"strconv"
@@ -179,6 +180,16 @@ func (s *store) drop(first sectorNumber) error {
 	return err
 }
 
+// readAt reads less than dst only at the end of the file. Its errors are the device's.
+// They say nothing of what the file holds, so they are never damage.
+func readAt(f vfs.File, dst []byte, offset int64) (int, error) {
+	n, err := f.ReadAt(dst, offset)
+	if errors.Is(err, io.EOF) {
+		return n, nil
+	}
+	return n, err
+}
+
 // read fills dst with the sectors from n on, and checks them.
 func (s *store) read(dst []byte, n sectorNumber) error {
 	for len(dst) > 0 {
@@ -187,8 +198,10 @@ func (s *store) read(dst []byte, n sectorNumber) error {
 			return fmt.Errorf("%w: no segment holds sector %d", ErrDamaged, n)
 		}
 		part := dst[:min(len(dst), int(g.end-n)*sectorBytes)]
-		if got, err := g.file.ReadAt(part, g.offset(n)); got < len(part) {
-			return fmt.Errorf("%w: read %s: %w", ErrDamaged, segmentName(g.first), err)
+		if got, err := readAt(g.file, part, g.offset(n)); err != nil {
+			return err
+		} else if got < len(part) {
+			return fmt.Errorf("%w: %s is cut short", ErrDamaged, segmentName(g.first))
 		}
 		for b := range slices.Chunk(part, sectorBytes) {
 			if !sector(b).intact(s.salt, n) {
