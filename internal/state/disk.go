@@ -76,6 +76,9 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 		BytesPerSync:          bytesPerSync,
 		L0CompactionThreshold: 2 * int(d.compactAt), // Pebble counts each twice.
 		L0StopWritesThreshold: 2 * maxL0Depth,
+		// The threshold above counts only the files that overlap at one key. Flushes in
+		// key order form a staircase, which is deep for readers and nowhere deep by that count.
+		L0CompactionFileThreshold: maxL0Depth / 2,
 		// Its errors do not tell damage from a failing device. verifyFiles does.
 		DisableConsistencyCheck: true,
 		Logger:                  pebbleLogger{d},
@@ -168,7 +171,8 @@ func (d *disk) ingest(excise *pebble.KeyRange, files ...*staging) error {
 }
 
 // awaitCompactions waits until Pebble has room for a flush, since an ingest
-// never stalls by itself. It returns false if stop closes first.
+// never stalls by itself. It returns false if stop closes first. Each sublevel has
+// a file, so while this waits Pebble is past its threshold of files, and compacts.
 func (d *disk) awaitCompactions(stop <-chan struct{}) bool {
 	for d.err() == nil {
 		_ = d.guard(func() error { d.depth.Store(d.db.Metrics().Levels[0].Sublevels); return nil })
