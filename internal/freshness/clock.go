@@ -43,5 +43,8 @@ func (c *Clock) Translate(t, now shard.Instant) shard.Instant {
 
 func (c *Clock) bound(t shard.Instant) shard.Instant {
 	elapsed := t.Sub(c.theirs)
-	return c.ours.Add(elapsed - (elapsed.Abs()+DriftDivisor-1)/DriftDivisor)
+	return c.ours.Add(elapsed - Drift(elapsed))
 }
+
+// Drift returns the most by which two clocks may disagree about a span of time.
+func Drift(span time.Duration) time.Duration { return (span.Abs() + DriftDivisor - 1) / DriftDivisor }

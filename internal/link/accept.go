@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -78,7 +79,11 @@ func (m *Mesh) serve(tcp net.Conn) {
 		tuneLongLink(tcp)
 	}
 	nc = o.WAN.Wrap(nc, o.Region, hello.Region)
-	if err := writeGreeting(nc, Welcome{Cluster: o.Cluster, Node: o.Self, Region: o.Region, Version: hello.Version}); err != nil {
+	welcome := Welcome{Cluster: o.Cluster, Node: o.Self, Region: o.Region, Version: hello.Version}
+	if hello.Kind == KindClient && hello.Version >= wire.V2 {
+		welcome.Clock = clock.Now()
+	}
+	if err := writeGreeting(nc, welcome); err != nil {
 		nc.Close()
 		return
 	}

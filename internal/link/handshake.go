@@ -71,7 +71,8 @@ type Welcome struct {
 	Cluster shard.ClusterID `json:"cluster"`
 	Node    shard.NodeID    `json:"node"`
 	Region  shard.Region    `json:"region"`
-	Version wire.Version    `json:"version"` // Of all frames on this connection.
+	Version wire.Version    `json:"version"`         // Of all frames on this connection.
+	Clock   shard.Instant   `json:"clock,omitempty"` // The node's, for a client of version 2.
 }
 
 // RefusedError reports a handshake that one end turned down.

@@ -45,6 +45,7 @@ type client struct {
 
 	// The reading goroutine's own.
 	turn     admit.Turn
+	sent     wire.Sent // The last that the client gave.
 	batch    []wire.Request
 	keys     []shard.Key // Of the batch's gets.
 	response wire.Response
@@ -148,6 +149,8 @@ func (c *client) decode(frame []byte) (rest []byte, err error) {
 		if frame, err = req.Decode(frame); err != nil {
 			return nil, err
 		}
+		c.sent = cmp.Or(req.Sent, c.sent)
+		req.Sent = c.sent
 		if bad := c.check(req, len(c.node.reads.gates)); bad != nil {
 			c.out = (&wire.Response{Call: req.Call, Verb: req.Verb, Refusal: *bad}).Append(c.out)
 			break
@@ -240,12 +243,17 @@ func (c *client) submit(arrival shard.Instant) {
 	}
 	meter := c.node.reads.meter
 	c.node.engine.step(func(core *core.Core) {
+		now := clock.Now() // The node may have been paused since the arrival.
 		for i := range c.batch {
 			req := &c.batch[i]
 			if req.Verb != wire.Change {
 				continue
 			}
 			call, id := req.Call, req.Shard
+			if late := overdue(req, now); late != nil {
+				c.answer(call, syncset.Result{Refusal: late, Config: core.Config(id)})
+				continue
+			}
 			meter.Writing(req, arrival)
 			core.Write(id, &req.Write, func(r syncset.Result) {
 				if c.answer(call, r); r.Refusal == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/threads"
@@ -20,6 +21,8 @@ func (n *node) describe(req *wire.Request) *wire.Response {
 	switch req.Verb {
 	case wire.Locate:
 		n.engine.step(func(c *core.Core) { out.Config = c.Config(req.Shard) })
+	case wire.Time:
+		out.Clock = clock.Now()
 	case wire.Describe:
 		out.Document, err = n.encodeLayout()
 	case wire.Revise:

@@ -51,6 +51,7 @@ type connection struct {
 	due      shard.Instant // When the queue should leave, or zero if it is empty.
 	pacer    pace.Pacer
 	trip     pace.Trip
+	clock    nodeClock
 	owedFrom shard.Instant // The first send since the node was last heard, or zero.
 	wake     chan struct{}
 	release  *time.Timer // Wakes the writer at due.
@@ -134,11 +135,13 @@ func (r *Router) listen(ctx context.Context, p *peer, n *connection, conn *link.
 // serve dials p and writes to it until the connection ends.
 func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-	conn, _, err := link.DialClient(dialing, p.Addr, r.dialOptions(p))
+	dialled := r.now()
+	conn, welcome, err := link.DialClient(dialing, p.Addr, r.dialOptions(p))
 	cancel()
 	if err != nil {
 		return err
 	}
+	r.greeted(n, dialled, welcome.Clock)
 	r.listen(ctx, p, n, conn)
 	var frame []byte
 	wider, far := widener{}, r.opts.Region != "" && r.opts.Region != p.Region
@@ -179,11 +182,13 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 	}
 	r.calls.warmQueued(n.queue)
 	now, taken := r.now(), 0
+	r.sampleClock(p, now)
+	times := stamper{clock: &n.clock, now: now}
 	for ; taken < len(n.queue) && len(frame) < wire.FullFrameBytes; taken++ {
 		// After a pause this may run before the timer, and a late repeat may apply twice (W2).
 		if c := r.calls.get(n.queue[taken]); c != nil && now < c.deadline {
 			if a := c.open(p); a != nil && a.stage == queued {
-				a.stage, frame = sent, append(frame, c.body...)
+				a.stage, frame = sent, times.append(frame, c)
 			}
 		}
 	}

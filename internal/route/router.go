@@ -112,7 +112,8 @@ func (r *Router) Credentials() *auth.Credentials { return r.opts.Credentials }
 // and the caller may reuse req and its bytes at once.
 //
 // A write without an id gets one. Set Write.Repeat if the id is an end user's
-// own, because that user may have sent it before.
+// own, because that user may have sent it before. A Deadline in req is on this
+// machine's clock, and ends the call if the plan has not by then.
 func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 	prefetch.Object(r)
 	bad := req.Check(len(r.syncSets))
@@ -165,6 +166,10 @@ func (r *Router) newCall(req *wire.Request, plan Plan, to Receiver, now shard.In
 	c.id, c.verb, c.shard, c.plan, c.to = own.Call, own.Verb, own.Shard, plan, to
 	c.after, c.maxAge, c.keys, c.repeat = own.After, own.MaxAge, len(own.Keys), own.Write.Repeat
 	c.began, c.deadline, c.slot = now, now.Add(min(timeout, maxTimeout)), noSlot
+	if req.Deadline != 0 {
+		c.deadline = min(c.deadline, req.Deadline)
+	}
+	own.Deadline, own.Sent = 0, wire.Sent{} // Each attempt gets its own.
 	c.body, c.gate = own.Append(c.body), r.gateOf(req, plan)
 	return c
 }

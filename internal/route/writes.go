@@ -79,6 +79,7 @@ func (r *Router) writeDue(c *call, now shard.Instant) {
 }
 
 func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
+	p.doubtClock()
 	r.suspect(p, now)
 	r.pause(c, firstWritePause, now)
 }

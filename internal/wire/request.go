@@ -51,6 +51,8 @@ const (
 	// Weigh returns the node's Pulse as JSON in Document, with only its Copies, its
 	// Sizes, and each shard's Traffic since it started.
 	Weigh
+	// Time returns a reading of the node's Clock. It is of version 2.
+	Time
 )
 
 // Request is one call from a client.
@@ -66,6 +68,11 @@ type Request struct {
 	Write   shard.Write
 	Since   Micros
 	Version shard.LayoutVersion
+	// Deadline, if not zero, is the last moment at which a write may start, on the clock
+	// of the node that gets it (W3). A node that passes the request to a Router keeps it.
+	Deadline shard.Instant
+	// Sent comes with a frame's first read, and holds for the reads that follow.
+	Sent Sent
 }
 
 // Append encodes r at the end of frame.
@@ -84,6 +91,7 @@ func (r *Request) Decode(frame []byte) ([]byte, error) {
 }
 
 func (r *Request) walk(c *codec) {
+	c.times(r)
 	number(c, &r.Call)
 	number(c, &r.Verb)
 	number(c, &r.Shard)
@@ -110,7 +118,7 @@ func (r *Request) walk(c *codec) {
 		number(c, &r.Since)
 	case Revise:
 		number(c, &r.Version)
-	case Locate, Describe, Inspect, Examine, Weigh:
+	case Locate, Describe, Inspect, Examine, Weigh, Time:
 	default:
 		c.fail()
 	}

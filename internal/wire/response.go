@@ -47,6 +47,7 @@ type Response struct {
 	Entries  []shard.Entry
 	Config   shard.Config // Also comes with any refusal, if the node knows one.
 	Document []byte
+	Clock    shard.Instant
 	// Uncommitted comes with Behind. The copy has proved that the position had not
 	// committed when the read arrived, so no other copy need be asked.
 	Uncommitted bool
@@ -107,6 +108,8 @@ func (r *Response) walk(c *codec) {
 		}
 	case Follow:
 		c.entries(&r.Entries)
+	case Time:
+		number(c, &r.Clock)
 	case Locate:
 		c.config(&r.Config)
 	case Describe, Inspect, Examine, Measure, Revise, Weigh:

@@ -1,0 +1,68 @@
+package wire
+
+import "github.com/cascade-kv/cascade/internal/shard"
+
+// A request's times belong to one attempt and to the clock of one node. So they travel
+// as prefixes, which a client puts before a request that it has encoded only once. A
+// prefix is a zero, a tag that is no verb, and its fields. Both are of version 2.
+const (
+	deadlineTag = 0x7e
+	sentTag     = 0x7f
+)
+
+// Sent says when a client sent a frame, in terms of the node's clock (R4). The client's
+// clock ran on if the node's stopped, so the node then finds Latest in its own future.
+type Sent struct {
+	// Reading is one that the node gave this client earlier. It is zero if nothing is said.
+	Reading shard.Instant
+	// Latest is Reading, plus the most time that can have passed since.
+	Latest shard.Instant
+}
+
+// AppendDeadline gives the next request in a frame its Deadline.
+func AppendDeadline(frame []byte, deadline shard.Instant) []byte {
+	c := codec{buf: append(frame, 0, deadlineTag)}
+	number(&c, &deadline)
+	return c.buf
+}
+
+// Append gives the next request in a frame its Sent.
+func (s Sent) Append(frame []byte) []byte {
+	c := codec{buf: append(frame, 0, sentTag)}
+	s.walk(&c)
+	return c.buf
+}
+
+func (s *Sent) walk(c *codec) {
+	number(c, &s.Reading)
+	number(c, &s.Latest)
+}
+
+// times walks a request's prefixes.
+func (c *codec) times(r *Request) {
+	if !c.decoding {
+		if r.Sent != (Sent{}) {
+			c.buf = r.Sent.Append(c.buf)
+		}
+		if r.Deadline != 0 {
+			c.buf = AppendDeadline(c.buf, r.Deadline)
+		}
+		return
+	}
+	r.Sent, r.Deadline = Sent{}, 0
+	if c.prefix(sentTag) {
+		r.Sent.walk(c)
+	}
+	if c.prefix(deadlineTag) {
+		number(c, &r.Deadline)
+	}
+}
+
+// prefix takes the head of a prefix, if one with this tag comes next.
+func (c *codec) prefix(tag byte) bool {
+	found := len(c.buf) >= 2 && c.buf[0] == 0 && c.buf[1] == tag
+	if found {
+		c.buf = c.buf[2:]
+	}
+	return found
+}
