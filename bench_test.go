@@ -37,7 +37,7 @@ func BenchmarkOperations(b *testing.B) {
 	s := stopwatch{
 		B: b, ctx: b.Context(),
 		client: must(cascade.Dial(b.Context(), follower.Addr, cascade.Options{Prefer: follower.ID})),
-		redis:  redis.NewClient(&redis.Options{Addr: follower.RESP, MaxRetries: -1}),
+		redis:  redis.NewClient(&redis.Options{Addr: follower.RESP, MaxRetries: -1, OnConnect: readOnly}),
 	}
 	defer s.client.Close()
 	defer s.redis.Close()
@@ -49,6 +49,9 @@ func BenchmarkOperations(b *testing.B) {
 	s.removals()
 	s.values()
 }
+
+// readOnly gives plain Redis reads the age that the Go client's have.
+func readOnly(ctx context.Context, conn *redis.Conn) error { return conn.ReadOnly(ctx).Err() }
 
 // both times an operation through the Go client and through RESP.
 func (s stopwatch) both(name string, viaGo, viaRESP func()) {

@@ -67,8 +67,14 @@ func isolateFollower(ctx context.Context, s *site, c cluster) (*devcluster.Proce
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	core := s.cpus[len(s.cpus)-1:]
-	resp := func(addr string) func() (batchReader, error) {
-		return func() (batchReader, error) { return dialRESP(addr) }
+	resp := func(addr string, setUp ...string) func() (batchReader, error) {
+		return func() (batchReader, error) {
+			conn, err := dialRESP(addr)
+			if err == nil && len(setUp) > 0 {
+				_, err = conn.do(setUp...)
+			}
+			return conn, err
+		}
 	}
 	if c, ok := c.(*cascadeCluster); ok {
 		node := c.dev.Node(c.shards[0].Followers[0])
@@ -77,7 +83,7 @@ func isolateFollower(ctx context.Context, s *site, c cluster) (*devcluster.Proce
 			return nil, nil, err
 		}
 		native := func() (batchReader, error) { return dialNative(node.Addr, len(c.shards)) }
-		return node.Process, []protocol{{entrant{cascadeName, "Go"}, native}, {entrant{cascadeName, "RESP"}, resp(node.RESP)}}, c.dev.WaitReady(ctx)
+		return node.Process, []protocol{{entrant{cascadeName, "Go"}, native}, {entrant{cascadeName, "RESP"}, resp(node.RESP, "READONLY")}}, c.dev.WaitReady(ctx)
 	}
 	server := s.processes[syncCopies]
 	copy(server.Argv, core.command())

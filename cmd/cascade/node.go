@@ -11,6 +11,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/threads"
 )
 
+const respReadOnlyHelp = "start Redis connections as if they had sent READONLY: quicker reads, safe for a pool aimed at one node; writes still work"
+
 func newNodeCommand() *cobra.Command {
 	var o node.Options
 	cmd := &cobra.Command{
@@ -39,6 +41,7 @@ SIGINT or SIGTERM makes it hand over its roles and stop, within about two second
 	f.StringVar(&o.Dir, "dir", "cascade-node", "`folder` for this node's data")
 	f.StringVar(&o.Listen, "listen", "127.0.0.1:7016", "`address` for other nodes and Go clients")
 	f.StringVar(&o.RESPListen, "resp", "127.0.0.1:7017", "`address` for Redis clients")
+	f.BoolVar(&o.RESPReadOnly, "resp-readonly", false, respReadOnlyHelp)
 	f.StringVar(&o.HTTPListen, "http", "127.0.0.1:7018", "`address` for the dashboard, health checks and metrics")
 	f.StringVar(&o.Advertise, "advertise", "", advertiseHelp)
 	f.StringVar(&o.Credentials, "credentials", "", serverCredentialsHelp(auth.Node))

@@ -36,6 +36,7 @@ on base-port + 16 + 4i, and on the next two ports for RESP and HTTP.`,
 	f.StringVar(&m.Credentials, "credentials", "", serverCredentialsHelp(auth.Node))
 	f.StringSliceVar(&m.Control, "control", []string{control.DefaultListen}, controlHelp)
 	f.Var((*byteSize)(&m.Memory), "memory", memoryHelp)
+	f.BoolVar(&m.RESPReadOnly, "resp-readonly", false, respReadOnlyHelp)
 	f.StringVar(&m.WAN, "wan", "", wanHelp)
 	return cmd
 }

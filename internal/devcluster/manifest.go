@@ -103,6 +103,9 @@ func (m Machine) node(id string, ports portRange, index int) *Node {
 	}
 	n.flags("id", id, "region", string(m.Region), "host", m.Host, "listen", n.Addr, "resp", n.RESP, "http", n.HTTP,
 		"advertise", m.Advertise, "control", strings.Join(m.Control, ","), "wan", m.WAN, "credentials", m.Credentials)
+	if m.RESPReadOnly {
+		n.Argv = append(n.Argv, "--resp-readonly")
+	}
 	if m.Memory != 0 {
 		n.flags("memory", strconv.FormatInt(m.Memory, 10))
 	}

@@ -38,6 +38,7 @@ type Machine struct {
 	Control       []string
 	Memory        int64
 	WAN           string
+	RESPReadOnly  bool
 	Credentials   string // The nodes' folder. Empty is allowed only on loopback.
 }
 

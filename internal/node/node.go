@@ -40,8 +40,9 @@ type Options struct {
 	Advertise                      string // The host name that others use. Empty means the listen host.
 	Control                        []string
 
-	Credentials string // The nodes' folder. Empty is allowed only on loopback.
-	MaxClients  int    // On each client port. Zero means the default.
+	Credentials  string // The nodes' folder. Empty is allowed only on loopback.
+	MaxClients   int    // On each client port. Zero means the default.
+	RESPReadOnly bool   // Redis connections start as if they had sent READONLY.
 
 	Memory int64  // For the whole process, in bytes. Zero means DefaultMemory.
 	WAN    string // A file of emulated delays between regions, or empty.
@@ -233,7 +234,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.tasks.Go(func() { n.store.WatchLayout(ctx, layout, n.adoptLayout) })
 	redis := resp.NewServer(resp.Options{
 		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
-		Authorize: n.respAccess(), MaxConnections: n.maxClients(),
+		Authorize: n.respAccess(), MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
 	})
 	n.tasks.Go(func() { _ = redis.Serve(n.credentials.Listener(n.listeners.resp, respNeedsTLS)) })
 	n.onClose(redis.Close)

@@ -18,6 +18,10 @@ import (
 // shunTime is how long reads do not wait for a copy that was found stale.
 const shunTime = time.Second
 
+// shunning has the Instants until which a copy is not waited for. One that gets no new
+// proof at once may still be young enough for the quick reads.
+type shunning struct{ quick, linearizable atomic.Int64 }
+
 // backend is the read path and the write path, as all connections share them.
 type backend struct {
 	shards  int
@@ -25,7 +29,7 @@ type backend struct {
 	local   Local
 	router  Router
 	session *route.Session // Holds only positions that a node has answered with.
-	shunned []atomic.Int64 // For each shard, an Instant until which its copy is not waited for.
+	shunned []shunning     // By shard.
 	turns   turns
 	nonce   shard.RequestID
 	lastIDs []atomic.Uint64 // By shard.
@@ -44,7 +48,7 @@ func newBackend(opts Options) *backend {
 		local:   opts.Local,
 		router:  opts.Router,
 		session: route.NewSession(opts.Cluster, opts.Shards),
-		shunned: make([]atomic.Int64, opts.Shards),
+		shunned: make([]shunning, opts.Shards),
 		pools:   make([]pool, opts.Shards),
 		turns:   turns{lines: map[string]*line{}},
 	}
@@ -66,8 +70,9 @@ func (b *backend) newID(home shard.ID) shard.RequestID {
 
 // view is what a connection adds to the read rule.
 type view struct {
-	arrival shard.Instant
-	maxAge  time.Duration // For reads that name none.
+	arrival  shard.Instant
+	maxAge   time.Duration // The most that any read may have.
+	readOnly bool          // Plain reads may be that old too.
 	// resumed holds the connection's CS.RESUME tokens, or is nil. A token is only
 	// a client's word, so it never reaches the shared session.
 	resumed *route.Session
@@ -95,13 +100,16 @@ func (b *backend) read(ctx context.Context, req *wire.Request, v *view, onlyLoca
 	if req.Verb != wire.Follow {
 		b.raise(req, v)
 	}
-	shunned := &b.shunned[req.Shard]
+	shunned := &b.shunned[req.Shard].quick
+	if req.MaxAge == 0 {
+		shunned = &b.shunned[req.Shard].linearizable
+	}
 	if onlyLocal || clock.Now() >= shard.Instant(shunned.Load()) {
 		own := b.local.Read(ctx, req, v.arrival)
 		if onlyLocal || own.Code == wire.OK || own.Code == wire.TooLarge || own.Uncommitted {
 			return b.accept(req, own)
 		}
-		if own.Code == wire.Stale && req.MaxAge == v.maxAge { // A caller's own strict age says little about the copy.
+		if own.Code == wire.Stale && (req.MaxAge == v.maxAge || req.MaxAge == 0) { // A caller's own strict age says little about the copy.
 			shunned.Store(int64(clock.Now().Add(shunTime)))
 		}
 	}

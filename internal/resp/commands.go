@@ -69,7 +69,7 @@ func plainCommands() []command {
 		return command{name: name, arity: arity, needs: auth.ReadWrite, keys: keys, plan: plan}
 	}
 	return []command{
-		read("get", 2, oneKey, replyValue), // Outside MULTI, see holdGet.
+		read("get", 2, oneKey, replyValue), // After READONLY, see holdGet.
 		read("mget", -2, allKeys, replyValues),
 		read("exists", -2, allKeys, replyCount),
 		read("strlen", 2, oneKey, replyLength),
@@ -131,6 +131,8 @@ func connectionCommands() []command {
 		{name: "ping", arity: -1, needs: auth.ReadOnly, run: (*conn).ping},
 		{name: "echo", arity: 2, needs: auth.ReadOnly, run: (*conn).echo},
 		{name: "select", arity: 2, needs: auth.ReadOnly, run: (*conn).selectDB},
+		{name: "readonly", arity: 1, needs: auth.ReadOnly, inMulti: forbidden, run: setReadOnly(true)},
+		{name: "readwrite", arity: 1, needs: auth.ReadOnly, inMulti: forbidden, run: setReadOnly(false)},
 		{name: "client", arity: -2, needs: auth.ReadOnly, run: (*conn).client},
 		{name: "config", arity: -2, needs: auth.ReadOnly, run: (*conn).config},
 		{name: "info", arity: -1, needs: auth.ReadOnly, run: (*conn).info},

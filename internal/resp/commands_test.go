@@ -144,7 +144,7 @@ func TestScripts(t *testing.T) {
 
 func TestReadRule(t *testing.T) {
 	f := newFake()
-	_, addr := f.serve(t, Options{})
+	_, addr := f.serve(t, Options{ReadOnly: true})
 	writer, reader := dial(t, addr), dial(t, addr)
 	lastRead := func() (req wire.Request) {
 		f.locked(func() { req = f.lastRead })

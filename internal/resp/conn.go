@@ -34,6 +34,7 @@ type conn struct {
 	birth   route.Birth
 	view    view // Of the present batch.
 	window  window
+	shared  sharedRead
 	multi   transaction
 	queuing bool // Between MULTI and EXEC.
 
@@ -62,6 +63,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		stream: stream{socket: socket, serverBacklog: &s.backlogBytes},
 		out:    output{protocol: resp2},
 		birth:  route.NewBirth(),
+		view:   view{readOnly: s.opts.ReadOnly},
 		turn:   s.line.Turn(),
 	}
 	c.out.spill = c.flush
@@ -82,6 +84,7 @@ func (c *conn) serve() {
 		c.runBatch()
 		c.limitStranger()
 		c.settle()
+		c.shared.end()
 		c.endBatch()
 		c.flush()
 		c.shrink()
@@ -218,6 +221,7 @@ func (c *conn) answerNow(reply func(*output, *result)) bool {
 	if !c.tryRead() {
 		return false
 	}
+	c.shared.end()
 	c.result = result{shard: c.request.Shard, position: c.response.Position, rows: c.response.Rows}
 	reply(&c.out, &c.result)
 	return true
@@ -237,6 +241,8 @@ func (c *conn) startStep(plan planner, a args) {
 		c.startSpread(s)
 	case bad != nil:
 		c.fail(bad)
+	case len(s.ops) == 0 && !c.view.readOnly:
+		c.enqueue(&job{kind: plainRead, shard: id, step: s, linearizable: true})
 	case len(s.ops) == 0:
 		c.request = wire.Request{Verb: wire.Get, Shard: id, Keys: s.keys, MaxAge: c.view.maxAge}
 		if !c.answerNow(s.reply) {

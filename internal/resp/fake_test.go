@@ -72,6 +72,11 @@ func (f *fakeCluster) locked(do func()) {
 
 func (f *fakeCluster) Warm([]shard.Key) {}
 
+func (f *fakeCluster) Applied(id shard.ID) (applied shard.Position) {
+	f.locked(func() { applied = shard.Position(len(f.logs[id])) })
+	return applied
+}
+
 func (f *fakeCluster) TryRead(req *wire.Request, _ shard.Instant, out *wire.Response, _ *state.Arena) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -6,16 +6,16 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// This file is the hot path, and allocates nothing. A lookup mostly waits for memory,
-// so neighbouring GETs are parsed first, and their rows fetched side by side.
+// This file is the hot path of a READONLY connection, and allocates nothing. A lookup mostly
+// waits for memory, so neighbouring GETs are parsed first, and their rows fetched side by side.
 
 // maxHeldGets is about how many rows a processor's first cache holds.
 const maxHeldGets = 32
 
-// holdGet keeps a command for answerGets, if it is a GET that dispatch would start.
-// Its key stays in the read buffer.
+// holdGet keeps a command for answerGets, if it is a GET that dispatch would start
+// and that need not wait. Its key stays in the read buffer.
 func (c *conn) holdGet(a args) bool {
-	if len(a) != 2 || !is(a[0], "get") || c.queuing || c.login.access < auth.ReadOnly {
+	if len(a) != 2 || !is(a[0], "get") || !c.view.readOnly || c.queuing || c.login.access < auth.ReadOnly {
 		return false
 	}
 	if c.gets = append(c.gets, shard.Key{Shard: shard.Of(a[1], c.server.opts.Shards), Key: a[1]}); len(c.gets) == maxHeldGets {

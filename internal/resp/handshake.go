@@ -41,6 +41,7 @@ func (c *conn) reset(args) {
 	c.endMulti()
 	c.logOut()
 	c.name, c.out.protocol, c.view.resumed, c.order = "", resp2, nil, acrossShards
+	c.view.readOnly = c.server.opts.ReadOnly
 	c.out.status("RESET")
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -69,8 +70,13 @@ func mergeable(jobs []*job) int {
 	return len(jobs)
 }
 
+// get reads at the age of a CS. read, whatever the connection's mode.
 func (l *lane) get(ctx context.Context, keys [][]byte) result {
-	return l.read(ctx, &wire.Request{Verb: wire.Get, Shard: l.shard, Keys: keys, MaxAge: l.view.maxAge}, l.view, false)
+	return l.getWithin(ctx, keys, l.view.maxAge)
+}
+
+func (l *lane) getWithin(ctx context.Context, keys [][]byte, maxAge time.Duration) result {
+	return l.read(ctx, &wire.Request{Verb: wire.Get, Shard: l.shard, Keys: keys, MaxAge: maxAge}, l.view, false)
 }
 
 func (l *lane) readMerged(ctx context.Context, jobs []*job) {
@@ -80,7 +86,7 @@ func (l *lane) readMerged(ctx context.Context, jobs []*job) {
 	}
 	r := result{refusal: l.readOutage}
 	if r.refusal == nil {
-		if r = l.get(ctx, keys); ctx.Err() != nil {
+		if r = l.getWithin(ctx, keys, l.view.plainAge()); ctx.Err() != nil {
 			l.readOutage = r.refusal
 		}
 	}

@@ -68,7 +68,7 @@ func (w waitingCopy) Read(ctx context.Context, req *wire.Request, arrival shard.
 // The read of a ends first. Then a and b are written, and only then is b read.
 func TestReadsThatRanSideBySideAnswerInOrder(t *testing.T) {
 	f, readA, written := newFake(), make(chan struct{}, 2), make(chan struct{})
-	_, addr := f.serve(t, Options{Local: waitingCopy{f, func(req *wire.Request, _ shard.Instant, read func()) {
+	_, addr := f.serve(t, Options{ReadOnly: true, Local: waitingCopy{f, func(req *wire.Request, _ shard.Instant, read func()) {
 		if req.Shard != shardOfA {
 			<-written
 		}
@@ -91,7 +91,7 @@ func TestLinearizableReadBeginsAfterTheCommandBefore(t *testing.T) {
 		endedAt.Store(int64(clock.Now()))
 		return nil
 	}
-	_, addr := f.serve(t, Options{Local: waitingCopy{f, func(req *wire.Request, arrival shard.Instant, read func()) {
+	_, addr := f.serve(t, Options{ReadOnly: true, Local: waitingCopy{f, func(req *wire.Request, arrival shard.Instant, read func()) {
 		read()
 		if early := shard.Instant(endedAt.Swap(int64(clock.Now()))).Sub(arrival); early > 0 && req.MaxAge == 0 {
 			t.Errorf("the age of a read of %s counts from %v before its turn", req.Keys, early)

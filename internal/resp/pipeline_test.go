@@ -206,7 +206,7 @@ func TestCloseAnswersCommandsInFlight(t *testing.T) {
 func hotConn() (runBatch func() []byte) {
 	f := newFake()
 	f.rows["key:000000000042"] = shard.Row{Value: make([]byte, 100), Version: 1}
-	c := newConn(NewServer(Options{Shards: testShards, Local: f, Router: f}), nil, 1)
+	c := newConn(NewServer(Options{Shards: testShards, Local: f, Router: f, ReadOnly: true}), nil, 1)
 	c.logOut()
 	c.stream.buf = []byte(strings.Repeat(encode("GET", "key:000000000042"), 32))
 	return func() []byte {
@@ -234,7 +234,7 @@ func BenchmarkBatchOf32Gets(b *testing.B) {
 }
 
 func TestDeepPipelinesShareSpareBuffers(t *testing.T) {
-	s, addr := newFake().serve(t, Options{})
+	s, addr := newFake().serve(t, Options{ReadOnly: true})
 	play := func(size int) {
 		c, value := dial(t, addr), strings.Repeat("v", size)
 		c.send(encode("SET", "k", value) + strings.Repeat("GET k\r\n", 3*maxHeldGets))

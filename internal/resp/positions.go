@@ -19,6 +19,7 @@ type readOptions struct {
 	after  shard.Position
 	maxAge time.Duration
 	local  bool
+	shared bool // It is a plain read at age 0: see sharedRead.
 }
 
 func parsePosition(name string, word []byte) (shard.Position, *wire.Refusal) {
@@ -43,7 +44,7 @@ func (c *conn) parseReadOptions(words args, page *shard.Range) (o readOptions, b
 		case is(word, "maxage") && hasValue:
 			i++
 			ms, ok := parseInt(words[i])
-			if o.maxAge = time.Duration(ms) * time.Millisecond; !ok || ms < 0 || ms > shard.MaxAge.Milliseconds() {
+			if o.maxAge = min(time.Duration(ms)*time.Millisecond, c.view.maxAge); !ok || ms < 0 || ms > shard.MaxAge.Milliseconds() {
 				bad = invalid("MAXAGE must be from 0 to %d ms", shard.MaxAge.Milliseconds())
 			}
 		case page != nil && is(word, "rev"):

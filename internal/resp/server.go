@@ -27,6 +27,8 @@ import (
 type Local interface {
 	// Warm prepares for reads of these keys, which need not be held here.
 	Warm(keys []shard.Key)
+	// Applied returns a committed position of a shard, or 0 if it is not held here.
+	Applied(id shard.ID) shard.Position
 	// TryRead answers a Get or Scan if the read rule allows it right now, without
 	// waiting or allocating. The response's slices are reused by the next call
 	// with the same scratch.
@@ -59,6 +61,9 @@ type Options struct {
 	// Authorize says what a token allows. Nil lets everyone do everything. A busy
 	// connection asks again about once a second, so that a withdrawn token stops.
 	Authorize func(token string) auth.Access
+
+	// ReadOnly starts every connection as if it had sent READONLY.
+	ReadOnly bool
 
 	MaxConnections int           // Zero means DefaultMaxConnections.
 	Timeout        time.Duration // For all attempts at one command. Zero means DefaultTimeout.

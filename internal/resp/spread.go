@@ -14,7 +14,7 @@ var errSpreadTooLarge = wire.Refuse(wire.TooLarge, "the values have more than %d
 
 // startSpread answers a plain read whose keys lie in several shards.
 func (c *conn) startSpread(s step) {
-	found, bad := c.readSpread(s.keys, readOptions{maxAge: c.view.maxAge})
+	found, bad := c.readSpread(s.keys, readOptions{maxAge: c.view.plainAge(), shared: !c.view.readOnly})
 	all := result{refusal: bad, rows: make([]shard.Row, len(found))}
 	for i := range found {
 		all.rows[i] = found[i].rows[0]
@@ -27,7 +27,10 @@ func (c *conn) startSpread(s step) {
 // side by side.
 func (c *conn) readSpread(keys [][]byte, options readOptions) ([]result, *wire.Refusal) {
 	c.settle()
-	c.stampFor(options)
+	if !options.shared {
+		c.shared.end()
+		c.stampFor(options)
+	}
 	if len(keys) > shard.MaxBatchKeys {
 		return nil, wire.Refuse(wire.TooLarge, "a batch has %d keys; the limit is %d", len(keys), shard.MaxBatchKeys)
 	}
@@ -48,19 +51,21 @@ func (c *conn) readSpread(keys [][]byte, options readOptions) ([]result, *wire.R
 		if bad := j.request.Check(c.server.opts.Shards); bad != nil {
 			return nil, bad
 		}
-		if c.request = *j.request; !c.answerNow(j.keep) {
+		if c.request = *j.request; options.shared || !c.answerNow(j.keep) {
 			waiting = append(waiting, j)
 		}
 		if weigh(&j.result); j.result.refusal != nil {
 			return nil, j.result.refusal
 		}
 	}
-	if len(waiting) > 0 {
-		c.runLanes(waiting, func(l *lane) {
-			only := l.jobs[0]
-			l.run()
-			weigh(&only.result)
-		})
+	run := func(l *lane) {
+		l.run()
+		weigh(&l.jobs[0].result)
+	}
+	if options.shared {
+		c.readTogether(waiting, run)
+	} else if len(waiting) > 0 {
+		c.runLanes(waiting, run)
 	}
 	found := make([]result, len(keys))
 	for i, j := range owners {

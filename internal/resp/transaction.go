@@ -105,7 +105,7 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 
 func (t *transaction) runReads(ctx context.Context, l *lane) *wire.Refusal {
 	keys := t.keys(false)
-	req := wire.Request{Verb: wire.Get, Shard: t.shard, Keys: slices.Clone(keys), MaxAge: l.view.maxAge}
+	req := wire.Request{Verb: wire.Get, Shard: t.shard, Keys: slices.Clone(keys), MaxAge: l.view.plainAge()}
 	for _, watch := range t.watches {
 		req.Keys, req.MaxAge = append(req.Keys, watch.Key), 0
 	}

@@ -39,6 +39,17 @@ type job struct {
 	onlyLocal   bool
 	transaction *transaction
 	result      result
+
+	linearizable bool // It is a plainRead at age 0.
+	recent       bool // See markRecent.
+}
+
+// keys returns the keys of a read.
+func (j *job) keys() [][]byte {
+	if j.kind == ownRequest {
+		return j.request.Keys
+	}
+	return j.step.keys
 }
 
 // rows returns how many values, at most a megabyte each, the job may come to hold.
@@ -59,18 +70,20 @@ func (j *job) writes() bool {
 // strict reports that the job may not start before those of other shards have ended.
 // Any other can be run early, and again if that turns out to matter.
 func (j *job) strict() bool {
-	return j.writes() || j.kind == ownRequest && (j.request.MaxAge == 0 || j.request.Verb == wire.Follow)
+	return j.writes() || j.linearizable || j.kind == ownRequest && (j.request.MaxAge == 0 || j.request.Verb == wire.Follow)
 }
 
 // window holds the pipelined commands that have started and are not yet answered.
 // Those of one shard form a lane and run in order. Lanes run side by side, so a
-// strict job shares a window only with jobs of its own shard.
+// strict job shares a window only with jobs of its own shard. The exception is a
+// window of nothing but linearizable reads: see readInOrder.
 type window struct {
 	jobs     []*job // The first is never an onlyReply.
 	rows     int
 	reserved int // Of the server's room.
 
 	writes, strict bool // Some job does, or is.
+	mixed          bool // Some job is not a linearizable read.
 	spread         bool // The jobs are of several shards.
 }
 
@@ -78,15 +91,18 @@ func (w *window) spreadBy(j *job) bool {
 	return w.spread || len(w.jobs) > 0 && j.kind != onlyReply && j.shard != w.jobs[0].shard
 }
 
+func (w *window) mixedBy(j *job) bool { return w.mixed || !j.linearizable && !isOnlyReply(j) }
+
 func (c *conn) enqueue(j *job) {
 	w := &c.window
-	if c.order == acrossShards && w.spreadBy(j) && (w.strict || j.strict()) {
+	if c.order == acrossShards && w.spreadBy(j) && w.mixedBy(j) && (w.strict || j.strict()) {
 		c.settle()
 	}
 	if len(w.jobs) == freeJobs && !c.reserve() || c.shedding {
 		c.shed()
 		return
 	}
+	w.mixed = w.mixedBy(j)
 	w.spread, w.writes, w.strict = w.spreadBy(j), w.writes || j.writes(), w.strict || j.strict()
 	w.jobs, w.rows = append(w.jobs, j), w.rows+j.rows()
 	if len(w.jobs) == w.reserved || w.rows >= maxWindowRows {
@@ -105,13 +121,10 @@ func (c *conn) settle() {
 		c.repliedAt = now
 		c.flush()
 	}
-	if w.strict {
-		c.stamp()
-	}
-	if !w.spread {
-		c.runLane(w.jobs, c.order == acrossShards && len(c.stream.unread()) > 0)
-	} else if c.runLanes(w.jobs, (*lane).run); c.order == acrossShards {
-		c.rereadOvertaken(w.jobs)
+	if w.mixed {
+		c.runMixed(&w)
+	} else {
+		c.readInOrder(w.jobs)
 	}
 	c.release(w.reserved)
 	for _, j := range w.jobs {
@@ -119,4 +132,15 @@ func (c *conn) settle() {
 		c.flushIfFull()
 	}
 	c.stamp()
+}
+
+func (c *conn) runMixed(w *window) {
+	if c.shared.end(); w.strict {
+		c.stamp()
+	}
+	if !w.spread {
+		c.runLane(w.jobs, c.order == acrossShards && len(c.stream.unread()) > 0)
+	} else if c.runLanes(w.jobs, (*lane).run); c.order == acrossShards {
+		c.rereadOvertaken(w.jobs)
+	}
 }
