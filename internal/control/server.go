@@ -131,6 +131,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	go func() { stop(awaitFailure(running, etcd)) }()
 	go door.cross(running, etcd.Server, hadData)
 	go m.earnVote(running, etcd.Server, config.Name)
+	go m.timeOutStreams(running, etcd.Server)
 	var trimming sync.WaitGroup
 	trimming.Go(func() { trimHistory(running, etcd.Server) })
 	defer func() { stop(nil); trimming.Wait() }() // It reads etcd's files, so it ends first.

@@ -84,6 +84,7 @@ var disasters = []Scenario{
 	{"stale-members", "two members return with old or empty folders, before the intact one", oneRegion, (*nemesis).staleMembers},
 	{"restored", "restore a backup, and put the new cluster under load and crashes", oneRegion, (*nemesis).useRestored},
 	{"own-etcd", "faults while the control store is the etcd program on PATH", threeRegions, (*nemesis).ownEtcd},
+	{"control-cut", "a control member is cut off, and its vote is needed 3 s after that heals", threeControls, (*nemesis).controlCut},
 }
 
 // Scenarios lists everything that Find knows.
