@@ -34,7 +34,7 @@ func TTL(d time.Duration) WriteOption {
 	return WriteOption{expiry: shard.ExpiryAfter, millis: millis}
 }
 
-// ExpiresAt makes the key of a Put or Expire expire at t, by the primary's clock.
+// ExpiresAt makes the key of a Put or Expire expire at t, by the cluster's clocks.
 func ExpiresAt(t time.Time) WriteOption {
 	return WriteOption{expiry: shard.ExpiryAt, millis: max(t.UnixMilli(), 1)}
 }
@@ -42,10 +42,11 @@ func ExpiresAt(t time.Time) WriteOption {
 // KeepTTL makes a Put leave the key's expiry as it is. By default Put clears it.
 func KeepTTL() WriteOption { return WriteOption{expiry: shard.ExpiryKeep} }
 
-// RequestID names a write. For two minutes, any write to the shard with the same
-// name, from any client, changes nothing and gets the first one's outcome. It
-// is the way to settle ErrUnknown; the client's own retries need no name. An
-// empty name gets ErrInvalid.
+// RequestID names a write. For two minutes, a repeat of it with the same name, from
+// any client, changes nothing and gets the first one's outcome. It is the way to
+// settle ErrUnknown; the client's own retries need no name. A repeat must have the
+// same keys, values and options: a different write to the shard with that name gets
+// ErrInvalid, as does an empty name.
 func RequestID(name string) WriteOption { return WriteOption{id: shard.NameRequest([]byte(name))} }
 
 // emptyName is the id that all callers who forgot a name would share, so that only

@@ -10,8 +10,21 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// Lookup returns a key's row at the end of the primary's log.
+// Log is the end of the primary's log.
+type Log interface {
+	Row(key []byte) shard.Row
+	// DeletedFrom reports whether a key may have been deleted at a position or later.
+	DeletedFrom(key []byte, from shard.Position) bool
+}
+
+// Lookup is a Log that has rows and no past.
 type Lookup func(key []byte) shard.Row
+
+// Row implements Log.
+func (l Lookup) Row(key []byte) shard.Row { return l(key) }
+
+// DeletedFrom implements Log.
+func (Lookup) DeletedFrom([]byte, shard.Position) bool { return false }
 
 // maxEffectBytes bounds an entry. Changing an expiry logs the value again, so
 // effects can be larger than the ops that caused them.
@@ -19,11 +32,12 @@ const maxEffectBytes = shard.MaxBatchBytes + shard.MaxBatchKeys*len("-9223372036
 
 // evaluation is a write in progress.
 type evaluation struct {
-	lookup   Lookup
+	log      Log
 	position shard.Position
 	now      shard.WallTime
 	effects  []shard.Effect
 	lookedUp int // Bytes of values.
+	due      [][]byte
 
 	// Each key's and tag's last effect among effects[:indexed], counted from 1.
 	lastOfKey, lastOfTag map[string]int
@@ -35,7 +49,8 @@ type evaluation struct {
 const maxUnindexed = 16
 
 // Evaluate returns the effects and the outcome of ops, as the entry at position.
-// A write that fails has no effects. Only ops that need a key's row look it up.
+// A write that fails has no effects. Only ops that need a key's row look it up,
+// and to them a key that is due is absent.
 func Evaluate(ops []shard.Op, lookup Lookup, position shard.Position, now shard.WallTime) ([]shard.Effect, shard.Outcome) {
 	return new(Scratch).Evaluate(ops, lookup, position, now)
 }
@@ -44,16 +59,19 @@ func Evaluate(ops []shard.Op, lookup Lookup, position shard.Position, now shard.
 type Scratch struct {
 	effects [4]shard.Effect
 	results [4]int64
+	// Due has the keys that the last write took as absent because they were due.
+	Due [][]byte
 }
 
 // Evaluate is the package's Evaluate, with results that last until its next call.
-func (s *Scratch) Evaluate(ops []shard.Op, lookup Lookup, position shard.Position, now shard.WallTime) ([]shard.Effect, shard.Outcome) {
-	e := evaluation{lookup: lookup, position: position, now: now, effects: slices.Grow(s.effects[:0], len(ops))}
+func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now shard.WallTime) ([]shard.Effect, shard.Outcome) {
+	e := evaluation{log: log, position: position, now: now, effects: slices.Grow(s.effects[:0], len(ops))}
 	results := slices.Grow(s.results[:0], len(ops))[:len(ops)]
 	size := 0
 	for i := range ops {
 		before := len(e.effects)
 		result, failure := e.run(&ops[i])
+		s.Due = e.due
 		for _, effect := range e.effects[before:] {
 			size += len(effect.Key) + len(effect.Value)
 		}
@@ -74,7 +92,7 @@ func (e *evaluation) run(op *shard.Op) (int64, shard.Failure) {
 	if !blind {
 		row = e.row(op.Key)
 	}
-	if op.If == shard.IfVersion && row.Version != op.Version || op.If == shard.IfExists && !row.Exists() {
+	if !e.holds(op, row) {
 		if op.Optional {
 			return 0, shard.NoFailure
 		}
@@ -102,6 +120,19 @@ func (e *evaluation) run(op *shard.Op) (int64, shard.Failure) {
 	return 1, shard.NoFailure
 }
 
+// holds tests an op's condition.
+func (e *evaluation) holds(op *shard.Op, row shard.Row) bool {
+	switch op.If {
+	case shard.IfVersion:
+		watched := op.Kind == shard.OpCheck && op.Number != 0 // See shard.Unchanged.
+		return row.Version == op.Version && (!watched || !e.log.DeletedFrom(op.Key, shard.Position(op.Number)))
+	case shard.IfExists:
+		return row.Exists()
+	default:
+		return true
+	}
+}
+
 // row returns a key's row after the effects so far.
 func (e *evaluation) row(key []byte) shard.Row {
 	if len(e.effects)-e.indexed > maxUnindexed {
@@ -119,8 +150,11 @@ func (e *evaluation) row(key []byte) shard.Row {
 	if last := max(e.lastOfKey[string(key)], e.lastOfTag[string(tag)]); last > 0 {
 		return RowAfter(e.effects[last-1], e.position)
 	}
-	row := e.lookup(key)
-	e.lookedUp += len(row.Value)
+	row := e.log.Row(key)
+	if e.lookedUp += len(row.Value); row.Due(e.now) {
+		e.due = append(e.due, key)
+		return shard.Row{}
+	}
 	return row
 }
 

@@ -9,7 +9,7 @@ const (
 	OpDelete                      // Result: 1 if the key existed, else 0.
 	OpIncrement                   // Adds Number to a decimal int64, absent being 0, and keeps the expiry. Result: the sum.
 	OpExpire                      // Changes only the expiry. Result: 1 if the key exists, else 0; with ExpiryNever, 1 only if it had one.
-	OpCheck                       // Only tests the condition. Result: 1.
+	OpCheck                       // Only tests the condition; see also Unchanged. Result: 1.
 	OpDeleteTag                   // Deletes every key whose tag is Key. Takes no condition. Result: 1.
 )
 
@@ -30,7 +30,7 @@ type Expiry uint8
 const (
 	ExpiryNever Expiry = iota
 	ExpiryKeep         // As the key does now.
-	ExpiryAfter        // Op.Number milliseconds from now, by the primary's wall clock.
+	ExpiryAfter        // Op.Number milliseconds from now.
 	ExpiryAt           // At the WallTime in Op.Number.
 )
 
@@ -46,6 +46,20 @@ type Op struct {
 	Version  Position
 	Optional bool // A failed condition skips this op, and does not fail the write.
 }
+
+// Unchanged returns an op that fails if a key has been written since a read found it
+// with this version at this position. An absent key has no version to show that, so
+// Number is then the first position at which it must not have been deleted.
+func Unchanged(key []byte, version, readAt Position) Op {
+	op := Op{Kind: OpCheck, Key: key, If: IfVersion, Version: version}
+	if version == 0 {
+		op.Number = int64(readAt + 1)
+	}
+	return op
+}
+
+// Due reports whether the key's time has come by now.
+func (r Row) Due(now WallTime) bool { return r.ExpiresAt != 0 && r.ExpiresAt <= now }
 
 // Shard returns the shard that the op belongs to.
 func (o *Op) Shard(shards int) ID {
@@ -107,6 +121,7 @@ const (
 	NotAnInteger
 	IntegerOverflow
 	EffectsTooLarge
+	RequestReused // Its id belongs to a different write.
 )
 
 // Outcome is what a write's caller is told, the first time and on any repeat.

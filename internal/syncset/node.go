@@ -30,6 +30,7 @@ type Node struct {
 	receipts     receiptBudget
 	gathering    gathering
 	notices      notices
+	deletions    mutate.Deletions
 
 	// Memory that every write and message reuses.
 	scratch mutate.Scratch

@@ -111,6 +111,13 @@ func (r *receipts) find(id shard.RequestID) shard.Receipt {
 	return shard.Receipt{}
 }
 
+// counted reports that a new id continues a run. A program counts such ids, and
+// uses none twice. The ids that callers choose are hashes, and form no runs.
+func (r *receipts) counted(id shard.RequestID) bool {
+	key, _ := splitID(id)
+	return slices.ContainsFunc(r.buckets, func(b bucket) bool { return b.runs[key].position != 0 })
+}
+
 // stepBack moves to the run's previous receipt, if there is one.
 func (r *run) stepBack(way []byte) bool {
 	offset, n := binary.Uvarint(way)

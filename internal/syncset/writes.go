@@ -27,6 +27,7 @@ type writes struct {
 	bytes       int
 	uncommitted map[shard.RequestID]shard.Position
 	overlay     mutate.Overlay
+	deletions   *mutate.Term
 	// No waiter is settled by this commit position and this proof.
 	checked struct {
 		position shard.Position
@@ -51,6 +52,7 @@ type waiter struct {
 func (p *primary) inherit() {
 	_, p.timeBase = p.host.State.Applied(p.copy.ID)
 	p.timeBaseAt, p.uncommitted = p.host.Awake(), make(map[shard.RequestID]shard.Position)
+	p.deletions = p.node.deletions.Begin(p.copy.Last().Position)
 	for _, e := range p.copy.After(p.copy.Applied()) {
 		receipt := e.Receipt()
 		p.timeBase, p.uncommitted[receipt.Request] = receipt.Time, e.Position
@@ -63,6 +65,7 @@ func (p *primary) append(d shard.Draft) shard.Entry {
 	d.Time = p.timeBase + shard.LogTime(p.host.Awake().Sub(p.timeBaseAt)/time.Millisecond)
 	e := d.After(p.copy.Last())
 	p.copy.Append(e)
+	p.deletions.Note(d.Effects, e.Position)
 	return e
 }
 
@@ -106,7 +109,7 @@ func (s *Set) takeSeries(writes []shard.Write, reply Reply) {
 // take queues the answer to a write that was admitted.
 func (s *Set) take(w *shard.Write, reply Reply) {
 	p := s.primary
-	answer := p.recall(w.ID)
+	answer := p.recall(w)
 	if answer.position == 0 {
 		answer = p.evaluate(w)
 	}
@@ -157,35 +160,54 @@ func (p *primary) blocked() bool {
 	return len(p.batches) > 0 && p.host.Now.Sub(max(p.batches[0].at, p.host.AwokeAt)) > blockedAfter
 }
 
-// recall returns the answer of an earlier attempt, with position zero if the
-// log holds none (W2).
-func (p *primary) recall(id shard.RequestID) waiter {
-	if id == (shard.RequestID{}) {
+// reused is the answer to a write whose id another one has taken.
+var reused = shard.Outcome{Failure: shard.RequestReused, Results: []int64{0}}.Pack()
+
+// recall answers a write whose id the log holds. Otherwise the position is zero (W2).
+func (p *primary) recall(w *shard.Write) waiter {
+	if w.ID == (shard.RequestID{}) {
 		return waiter{}
 	}
-	receipt := p.receipts.find(id)
-	if position, ok := p.uncommitted[id]; ok {
+	receipt := p.receipts.find(w.ID)
+	if position, ok := p.uncommitted[w.ID]; ok {
 		receipt = p.copy.After(position - 1)[0].Receipt()
+	}
+	if receipt.Position != 0 && !receipt.Outcome.Answers(w.Ops) {
+		receipt.Outcome = reused
 	}
 	return waiter{position: receipt.Position, outcome: receipt.Outcome}
 }
 
 // evaluate runs a write against the end of the log, and logs its effects (W1).
 func (p *primary) evaluate(w *shard.Write) waiter {
-	last := p.copy.Last().Position
-	effects, outcome := p.node.scratch.Evaluate(w.Ops, p.lookup, last+1, p.host.Wall)
+	last, scratch := p.copy.Last().Position, &p.node.scratch
+	effects, outcome := scratch.Evaluate(w.Ops, p, last+1, p.host.Wall)
+	if len(scratch.Due) > 0 && p.host.Err == nil {
+		// Their deletes come first, so that no later read or primary finds what this write did not.
+		p.expire(scratch.Due)
+		return p.evaluate(w)
+	}
 	if outcome.Failure != shard.NoFailure && !w.Repeat || p.host.Err != nil {
 		p.copy.Want(p.host.Now)
 		return waiter{position: last, outcome: outcome.Pack(), unlogged: true}
 	}
 	draft := shard.Draft{Request: w.ID, Outcome: outcome.Pack(), Effects: effects}
+	// Only an id that a caller chose can be used twice, and such a write is always a Repeat.
+	if w.Repeat && !p.receipts.counted(w.ID) {
+		draft.Outcome = draft.Outcome.WithFingerprint(shard.FingerprintOf(w.Ops))
+	}
 	e := p.append(draft)
 	p.uncommitted[w.ID] = e.Position
 	return waiter{position: e.Position, outcome: draft.Outcome, bytes: len(e.Bytes())}
 }
 
-// lookup returns a key's row at the end of the log.
-func (p *primary) lookup(key []byte) shard.Row {
+// DeletedFrom implements mutate.Log.
+func (p *primary) DeletedFrom(key []byte, from shard.Position) bool {
+	return p.deletions.DeletedFrom(key, from)
+}
+
+// Row implements mutate.Log.
+func (p *primary) Row(key []byte) shard.Row {
 	applied := p.copy.Applied()
 	if row, ok := p.overlay.Lookup(key, applied, p.copy.After(applied)); ok {
 		return row
@@ -194,31 +216,6 @@ func (p *primary) lookup(key []byte) shard.Row {
 	p.host.Fail(err)
 	p.node.lookedUp += len(row.Value)
 	return row
-}
-
-// expireKeys logs a delete for the keys whose time has come.
-func (p *primary) expireKeys() {
-	if !p.started() || p.blocked() || p.node.lookedUp >= maxExpiryLookupBytes {
-		return
-	}
-	keys, err := p.host.State.Expired(p.copy.ID, p.host.Wall, maxExpiredKeys+p.node.spareExpiries)
-	p.host.Fail(err)
-	p.node.spareExpiries -= max(0, len(keys)-maxExpiredKeys)
-	var deletes []shard.Effect
-	for _, key := range keys {
-		if p.node.lookedUp >= maxExpiryLookupBytes {
-			break // The rest are still due in the next tick.
-		}
-		if at := p.lookup(key).ExpiresAt; at != 0 && at <= p.host.Wall {
-			deletes = append(deletes, shard.Effect{Kind: shard.Delete, Key: key})
-		}
-	}
-	if p.host.Err != nil {
-		return
-	}
-	for some := range slices.Chunk(deletes, shard.MaxBatchKeys) {
-		p.append(shard.Draft{Effects: some})
-	}
 }
 
 // answer replies to the writes whose answers have become true.

@@ -131,6 +131,8 @@ func Explain(o shard.Outcome) *Refusal {
 		return Refuse(Invalid, "value is not an integer or out of range")
 	case shard.IntegerOverflow:
 		return Refuse(Invalid, "increment or decrement would overflow")
+	case shard.RequestReused:
+		return Refuse(Invalid, "this ID was used for a different write, so nothing was written; give each write its own")
 	default:
 		return Refuse(TooLarge, "the write would store more than %d bytes, or delete or test values of more than %d",
 			shard.MaxBatchBytes, shard.MaxLookupBytes)
