@@ -34,6 +34,7 @@ type benchFlags struct {
 	slice       bool
 	scale       float64
 	part        partFlags
+	timeline    bool // Each interval is reported.
 
 	fault  []string
 	faults int
@@ -54,6 +55,7 @@ It exits with 0 if every answer was right and nearly every request succeeded.
 Whether the load was also held, within the limits on speed, is in the report.`,
 		Example: `  cascade bench
   cascade bench --slice --duration 60s --wan internal/wan/regions.json
+  cascade bench --slice --workload murmur --clients 2000 --warmup 10s
   cascade bench --followers 0 --writers 256
   cascade bench --fault kill-primary --faults 30`,
 		Args: cobra.NoArgs,
@@ -64,6 +66,11 @@ Whether the load was also held, within the limits on speed, is in the report.`,
 			if b.fillIn(cmd); cmd.Flags().Changed("part") {
 				return b.runPart(cmd.Context(), cmd.OutOrStdout())
 			}
+			if b.timeline {
+				if err := b.part.CheckTimeline(b.load); err != nil {
+					return err
+				}
+			}
 			if err := b.load.Check(); err != nil {
 				return err
 			}
@@ -73,7 +80,7 @@ Whether the load was also held, within the limits on speed, is in the report.`,
 	b.addLoadFlags(cmd)
 	b.part.add(cmd)
 	b.addClusterFlags(cmd)
-	cmd.AddCommand(newBenchMergeCommand())
+	cmd.AddCommand(newBenchMergeCommand(), newBenchEchoCommand())
 	cmd.Flags().SortFlags = false
 	return cmd
 }
@@ -93,11 +100,16 @@ func (b *benchFlags) addLoadFlags(cmd *cobra.Command) {
 	f.Float64Var(&o.ReadRate, "reads", 10000, "reads a second, open-loop")
 	f.IntVar(&o.Writers, "writers", 0, "closed-loop writers; --writes and --reads then default to 0")
 	f.IntVar(&o.Readers, "readers", 0, "closed-loop readers; --writes and --reads then default to 0")
+	f.IntVar(&o.Clients, "clients", 0, "a crowd of this many independent clients makes all writes and a fifth of the reads")
+	f.DurationVar(&o.ReconnectAt, "reconnect-at", 0, "all of the crowd dials again at once, this long into the measured time")
+	f.StringSliceVar(&o.Ping, "ping", nil, "also time plain UDP pings to these `addresses`, where \"cascade bench echo\" runs")
 	f.BoolVar(&b.slice, "slice", false, "default to 63 nodes, 86 shards, 4200 writes/s, 315000 reads/s and ten times the keys")
 	f.Float64Var(&b.scale, "scale", 1, "multiply both rates by this")
 	f.Float64Var(&o.Burst.WriteRate, "burst-writes", 0, "after the measured time, add this many writes a second")
 	f.Float64Var(&o.Burst.ReadRate, "burst-reads", 0, "after the measured time, add this many reads a second")
 	f.DurationVar(&o.Burst.For, "burst-for", 20*time.Second, "how long that burst lasts")
+	f.DurationVar(&o.Burst.At, "burst-at", 0, "begin that burst this long into the measured time, and not after it")
+	f.BoolVar(&o.Burst.RESP, "burst-resp", false, "send that burst through Redis connections")
 	f.BoolVar(&o.Burst.HotShard, "hot-shard", false, "aim the burst at one shard, and measure lag on the others; with --part, aim the whole load")
 	f.StringSliceVar(&b.fault, "fault", nil, "repeat each of these `faults` under the load: "+strings.Join(drill.Names(), ", "))
 	f.IntVar(&b.faults, "faults", 3, "how many times to repeat each")
@@ -115,6 +127,7 @@ func (b *benchFlags) addClusterFlags(cmd *cobra.Command) {
 // check refuses flags that make no sense, or that would be ignored.
 func (b *benchFlags) check(cmd *cobra.Command) error {
 	given := cmd.Flags().Changed
+	b.timeline = given("interval") || b.load.Burst.At > 0 || b.load.ReconnectAt > 0
 	if err := settleShape(cmd, &b.shape); err != nil {
 		return err
 	}
@@ -134,6 +147,8 @@ func (b *benchFlags) check(cmd *cobra.Command) error {
 		return errors.New("--faults and --fault-hold need --fault")
 	case len(b.fault) > 0 && (given("burst-writes") || given("burst-reads")):
 		return errors.New("a burst cannot go with --fault")
+	case len(b.fault) > 0 && b.timeline:
+		return errors.New("--interval, --burst-at and --reconnect-at cannot go with --fault")
 	case len(b.fault) > 0 && given("duration"):
 		return errors.New("--duration cannot go with --fault, whose length comes from --faults")
 	case b.load.Workload == bench.Murmur && given("value-bytes"):
@@ -146,6 +161,9 @@ func (b *benchFlags) check(cmd *cobra.Command) error {
 func (b *benchFlags) fillIn(cmd *cobra.Command) {
 	given, o := cmd.Flags().Changed, &b.load
 	o.Progress, o.Scratch = cmd.ErrOrStderr(), b.addr == "" && b.shape.Dir == ""
+	if b.timeline && !given("interval") {
+		b.part.Interval = time.Second
+	}
 	if !given("seed") {
 		o.Seed = rand.Uint64N(maxDrawnSeed)
 	}
@@ -187,6 +205,13 @@ func (b *benchFlags) run(ctx context.Context, out io.Writer) error {
 	measure := func(addr, credentials string) (err error) {
 		if b.load.Credentials, err = auth.Load(credentials); err != nil {
 			return err
+		}
+		if b.timeline {
+			merged, err := bench.RunTimeline(ctx, addr, b.load, b.part.Interval)
+			if err != nil {
+				return err
+			}
+			return b.print(out, merged, merged.Passed)
 		}
 		report, err := bench.Run(ctx, addr, b.load)
 		if err != nil {

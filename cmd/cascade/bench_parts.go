@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -28,7 +29,7 @@ func (p *partFlags) add(cmd *cobra.Command) {
 	f.StringVar((*string)(&p.Region), "region", "", "with --part: this machine's region")
 	f.Func("start", "with --part: when measuring starts on every machine, as an RFC 3339 `time` or Unix seconds", p.setStart)
 	f.Float64SliceVar(&p.Stages, "stages", []float64{1}, "with --part: multiply the rates by each of these `factors` in turn, for --duration each")
-	f.DurationVar(&p.Interval, "interval", 10*time.Second, "with --part: the time between two records")
+	f.DurationVar(&p.Interval, "interval", 10*time.Second, "report a timeline with this step; --part always does, and --burst-at and --reconnect-at make it 1s")
 	f.StringVar(&p.out, "out", "", "with --part: the `file` for \"cascade bench merge\"")
 	cmd.MarkFlagsRequiredTogether("part", "region", "start", "out")
 }
@@ -61,8 +62,8 @@ func (p *partFlags) check(cmd *cobra.Command) error {
 		return errors.New("--part needs the --addr of a running cluster")
 	case given("part") && given("json"):
 		return errors.New("--json cannot go with --part; give it to \"cascade bench merge\"")
-	case !given("part") && (given("stages") || given("interval")):
-		return errors.New("--stages and --interval need --part")
+	case !given("part") && given("stages"):
+		return errors.New("the factors of --stages need --part")
 	}
 	return nil
 }
@@ -117,4 +118,22 @@ for each stage. The exit code is that of one bench that made the whole load.`,
 	f.StringSliceVar(&s.Excused, "excuse", nil, "`hosts` or regions that a fault hit, whose own slow lag samples do not count")
 	f.BoolVar(&b.json, "json", false, "print the report as JSON")
 	return cmd
+}
+
+func newBenchEchoCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "echo HOST:PORT",
+		Short: "Answer the UDP pings of a generator",
+		Long: `Answer the pings of "cascade bench --ping" on this UDP address, until stopped. Run it
+beside the nodes, to see what their machine and the network add to every request.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			conn, err := net.ListenPacket("udp", args[0])
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			return bench.Echo(cmd.Context(), conn)
+		},
+	}
 }

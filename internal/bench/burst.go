@@ -24,6 +24,9 @@ type Burst struct {
 	WriteRate float64       `json:"write_rate"`
 	ReadRate  float64       `json:"read_rate"`
 	For       time.Duration `json:"for_ns"`
+	// At is when it begins in a run with a timeline. In any other, it follows the measured time.
+	At   time.Duration `json:"at_ns,omitempty"`
+	RESP bool          `json:"resp,omitempty"` // It comes from Redis clients.
 	// HotShard sends it all to one shard. Lag is then measured only on the others.
 	HotShard bool `json:"hot_shard"`
 }
@@ -34,6 +37,10 @@ func (b Burst) check(workload Workload) error {
 	switch {
 	case b.wanted() && b.For <= 0:
 		return errors.New("a burst must last longer than zero")
+	case (b.At > 0 || b.RESP) && !b.wanted():
+		return errors.New("a burst needs a rate of reads or writes")
+	case b.HotShard && b.At > 0:
+		return errors.New("a burst in the middle of a run cannot have a hot shard")
 	case b.HotShard && !b.wanted():
 		return errors.New("a hot shard needs a burst of reads or writes")
 	case b.HotShard && workload != Plain:
@@ -62,7 +69,7 @@ func (l *Load) burst(ctx context.Context) (*BurstReport, error) {
 	b, hot := l.opts.Burst, l.hotSlots()
 	bursting, stop := context.WithCancel(ctx)
 	w := l.Open(Focus{})
-	l.startOpenLoops(bursting, b.WriteRate, b.ReadRate, hot)
+	l.startBurst(bursting, hot)
 	err := l.watch(ctx, "burst", w, b.For)
 	if stop(); err != nil {
 		return nil, err
@@ -76,6 +83,24 @@ func (l *Load) burst(ctx context.Context) (*BurstReport, error) {
 	r.PeakMemory, r.Servers = <-peak, ServersBetween(before, l.Survey(ctx), time.Since(began))
 	r.Figures, err = w.Figures(ctx)
 	return r, err
+}
+
+func (l *Load) startBurst(ctx context.Context, only []slot) {
+	b, writers, readers := l.opts.Burst, l.redis, l.redis
+	if b.RESP && b.WriteRate > 0 && b.ReadRate > 0 { // On one connection, reads would wait behind writes.
+		writers, readers = l.redis[:len(l.redis)/2], l.redis[len(l.redis)/2:]
+	}
+	l.startOpenLoops(ctx, b.WriteRate, 0, aim{only: only, clients: writers})
+	l.startOpenLoops(ctx, 0, b.ReadRate, aim{only: only, clients: readers})
+}
+
+// overlaps reports whether a burst in the middle of a run touches this stretch of time.
+func (b Burst) overlaps(from, to time.Duration) bool {
+	return b.At > 0 && from < b.At+b.For && to > b.At
+}
+
+func (f *Figures) normal() bool {
+	return f.Reads.Failed+f.Writes.Failed == 0 && max(f.Reads.Latency.P99, f.WriteExcess.P99, f.Lag.Excess.P99) <= calmP99
 }
 
 // hotSlots returns the keys that a burst is confined to, or nil.
@@ -123,7 +148,7 @@ func (l *Load) awaitCalm(ctx context.Context) (time.Duration, error) {
 		if err != nil {
 			return 0, err
 		}
-		if f.Reads.Failed+f.Writes.Failed > 0 || max(f.Reads.Latency.P99, f.WriteExcess.P99, f.Lag.Excess.P99) > calmP99 {
+		if !f.normal() {
 			calmFrom = w.opened
 		}
 	}

@@ -40,7 +40,7 @@ type call struct {
 	due     time.Duration
 	verb    wire.Verb
 	items   []item
-	reader  *reader
+	client  *client
 	session *session
 	least   bounds
 
@@ -53,13 +53,19 @@ type call struct {
 
 var calls = sync.Pool{New: func() any { return new(call) }}
 
+// aim narrows a stream of requests.
+type aim struct {
+	only    []slot    // The keys to draw from, if not all.
+	clients []*client // Those that send everything, if not the load's usual ones.
+}
+
 // source is a stream of requests, used by one goroutine at a time.
 type source struct {
 	load *Load
 	rng  *rand.Rand
 	loop *closedLoop
 	due  time.Duration // When the next request is scheduled to start.
-	only []slot        // The keys to draw from, if not all.
+	aim
 	keys [][]byte
 	req  wire.Request
 	// The calls of the multi-get that is being drawn.
@@ -89,19 +95,49 @@ func (c *call) add(key slot) {
 func (c *call) shard() shard.ID { return c.items[0].shard }
 
 // checked returns the highest position of c's shard that its session was told.
-func (c *call) checked() *mark { return &c.session.checked[c.load.inGroup[c.shard()]] }
+func (c *call) checked() *mark {
+	if c.session.wide {
+		return &c.session.checked[c.shard()]
+	}
+	return &c.session.checked[c.load.inGroup[c.shard()]]
+}
 
-// anyReader gives c a uniformly drawn follower and one of its sessions.
+// thinClient gives c a thin client, if the stream has its own, or else for this share of
+// the calls if there is a crowd. It reports whether it did.
+func (s *source) thinClient(c *call, share float64) bool {
+	switch crowd := s.load.crowd; {
+	case s.clients != nil:
+		c.client = pick(s.rng, s.clients)
+	case crowd != nil && s.rng.Float64() < share:
+		c.client = crowd.draw(s.rng, s.due)
+	default:
+		return false
+	}
+	c.session = c.client.own
+	return true
+}
+
+func (s *source) busyClient(c *call, among []*reader) {
+	r := pick(s.rng, among)
+	c.client, c.session = &r.client, r.session(s.rng)
+}
+
+// anyReader gives c one of the crowd, or a uniformly drawn follower and one of its sessions.
 func (s *source) anyReader(c *call) {
-	c.reader = pick(s.rng, s.load.view(c.shard()).readers)
-	c.session = c.reader.session(s.rng)
+	if !s.thinClient(c, CrowdReadShare) {
+		s.busyClient(c, s.load.view(c.shard()).readers)
+	}
+}
+
+// anyWriter gives c one of the crowd, if there is one.
+func (s *source) anyWriter(c *call) {
+	if !s.thinClient(c, 1) {
+		s.nearReader(c)
+	}
 }
 
 // nearReader gives c a session in its primary's region.
-func (s *source) nearReader(c *call) {
-	c.reader = pick(s.rng, s.load.view(c.shard()).near)
-	c.session = c.reader.session(s.rng)
-}
+func (s *source) nearReader(c *call) { s.busyClient(c, s.load.view(c.shard()).near) }
 
 func (s *source) get(c *call) {
 	s.keys = s.keys[:0]
@@ -122,7 +158,7 @@ func (s *source) read(c *call) {
 	s.req.After, s.req.MaxAge = 0, shard.MaxAge
 	c.least = bounds{session: c.checked().get(), overdue: s.load.checker.shards[id].overdue.get()}
 	s.open(c)
-	c.reader.router.Submit(&s.req, route.Plan{Timeout: readTimeout, Session: c.session.carried}, c)
+	c.client.submit(&s.req, route.Plan{Timeout: readTimeout, Session: c.session.carried}, c)
 }
 
 // put overwrites c's key, with op's condition if it has one.
@@ -132,16 +168,27 @@ func (s *source) put(c *call, size int, op shard.Op) {
 	s.change(c, op)
 }
 
-// change sends a write from the primary's region.
+// writer returns the client that sends c, which is a write.
+func (c *call) writer(view *shardView) *client {
+	if c.client.own != nil {
+		return c.client
+	}
+	return &view.writer.client
+}
+
+// change sends a write. It samples lag only in the primary's region, since an
+// acknowledgement that has travelled gives the followers a head start.
 func (s *source) change(c *call, op shard.Op) {
 	id := c.shard()
 	s.req.Verb, s.req.Write = wire.Change, shard.Write{Ops: append(s.req.Write.Ops[:0], op)}
 	c.least.session = max(s.load.checker.shards[id].acked.get(), c.checked().get())
 	view := s.load.view(id)
-	c.conditional, c.sampled = op.If != shard.Always, len(view.followers) > 0 && !s.load.isHot(id) && s.load.lag.sample(c.due)
+	writer := c.writer(view)
+	c.conditional = op.If != shard.Always
+	c.sampled = writer.region == view.region && len(view.followers) > 0 && !s.load.isHot(id) && s.load.lag.sample(c.due)
 	s.open(c)
 	c.window.gaps[id].sent(c.due)
-	view.writer.Submit(&s.req, route.Plan{Timeout: requestTimeout, Session: c.session.carried}, c)
+	writer.submit(&s.req, route.Plan{Timeout: requestTimeout, Session: c.session.carried}, c)
 }
 
 func (s *source) open(c *call) {
@@ -172,7 +219,7 @@ func (c *call) Receive(r *route.Result) {
 }
 
 func (c *call) endRead(r *route.Result, now time.Duration) {
-	c.window.recordRead(c.reader.index, r, now-c.due, len(c.items))
+	c.window.recordRead(c.client.lane, r, now-c.due, len(c.items))
 	if r.Err != nil {
 		return
 	}
@@ -180,7 +227,7 @@ func (c *call) endRead(r *route.Result, now time.Duration) {
 		c.load.checkGet(c.items, &r.Response, c.least)
 	} else {
 		c.load.checker.readAt(c.shard(), r.Response.Position, c.least)
-		c.paged.sawPage(c.items[0], &r.Response)
+		c.paged.sawPage(c.items[0], &r.Response, c.client.bare)
 	}
 	c.checked().raise(r.Response.Position)
 }
@@ -199,7 +246,11 @@ func (l *Load) checkGet(items []item, answer *wire.Response, least bounds) {
 func (c *call) endWrite(r *route.Result, now time.Duration) {
 	it, at, check := c.items[0], r.Response.Position, c.load.checker
 	view := c.load.view(it.shard)
-	c.window.recordWrite(it.shard, r.Err == nil, c.due, now, view)
+	from, trips := c.writer(view).region, view.syncTrip
+	if from != view.region {
+		trips += c.load.current.Load().Distances.Between(from, view.region)
+	}
+	c.window.recordWrite(it.shard, r.Err, c.due, now, trips, from == view.region)
 	if r.Err != nil {
 		if r.Err.Code != wire.Unknown && c.value != 0 {
 			check.neverWritten(it, c.value)
@@ -214,7 +265,7 @@ func (c *call) endWrite(r *route.Result, now time.Duration) {
 		c.load.lag.probe(c.window, it, at, now)
 	}
 	if r.Node != view.primary && c.load.current.Load().Homes[it.shard].Group == view.group {
-		c.load.moved.Store(true)
+		c.load.doubted.Store(new(it.shard))
 	}
 	check.ackedAt(it.shard, at, c.least.session)
 	if c.value != 0 {
@@ -233,6 +284,8 @@ func (c *call) refused(failure shard.Failure, at shard.Position) {
 		check.fail("key %s: a valid write failed: %v", it.key, wire.Explain(shard.Outcome{Failure: failure}))
 		return
 	}
-	check.readAt(it.shard, at, c.least)
+	if !c.client.bare {
+		check.readAt(it.shard, at, c.least)
+	}
 	check.neverWritten(it, c.value)
 }

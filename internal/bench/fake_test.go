@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +40,7 @@ type fakeCluster struct {
 	joining shard.NodeID  // A newcomer, which refuses every read. May be empty.
 	lie     lie           // May be nil.
 	delay   time.Duration // Of every read that names a least position.
+	writers atomic.Int64  // The connections that have carried a write.
 }
 
 func (f *fakeCluster) start(t testing.TB, shards int) (addr string) {
@@ -77,10 +79,15 @@ func (f *fakeCluster) start(t testing.TB, shards int) (addr string) {
 func (f *fakeCluster) serve(node shard.NodeID, conn *link.Conn) {
 	var req wire.Request
 	var out []byte
+	var wrote bool
 	for {
 		frame, err := conn.ReadFrame()
 		for out = out[:0]; err == nil && len(frame) > 0; {
 			frame, err = req.Decode(frame)
+			if req.Verb == wire.Change && !wrote {
+				wrote = true
+				f.writers.Add(1)
+			}
 			answer := f.answer(node, &req)
 			if node == f.joining && req.Verb == wire.Get {
 				answer.Refusal = *wire.Refuse(wire.Stale, "it is new")

@@ -11,6 +11,7 @@ import (
 type Traffic struct {
 	Answered  uint64  `json:"answered"`
 	Failed    uint64  `json:"failed"`
+	Shed      uint64  `json:"shed"` // The part of Failed that was refused as overload.
 	PerSecond float64 `json:"per_second"`
 	Served    float64 `json:"served_share"` // Answered within a second.
 	Latency   Spread  `json:"latency"`
@@ -30,11 +31,12 @@ type Figures struct {
 	Reads       Traffic           `json:"reads"`
 	Writes      Traffic           `json:"writes"`
 	WriteExcess Spread            `json:"write_excess"`               // Latency less the round trips to the primary and within the sync set.
-	NearExcess  Spread            `json:"near_write_excess,omitzero"` // That of the writers in the primary's region, if there are others.
+	NearExcess  Spread            `json:"near_write_excess,omitzero"` // That of the writers in the primary's region.
 	WriteGap    Millis            `json:"write_gap_ms"`
 	Lag         Lag               `json:"lag"`
 	AffectedLag Lag               `json:"affected_lag,omitzero"`
 	SendDelay   Spread            `json:"send_delay"` // The generator's own share of every latency.
+	Pings       Spread            `json:"pings,omitzero"`
 	Failures    map[string]uint64 `json:"failures,omitempty"`
 	Failure     string            `json:"failure_example,omitempty"`
 
@@ -102,7 +104,7 @@ func (w *Window) glance(now time.Duration) glance {
 }
 
 func (t *tally) traffic(seconds float64) Traffic {
-	traffic := Traffic{Answered: t.Answered, Failed: t.Failed, Served: 1, Latency: t.Latency.spread()}
+	traffic := Traffic{Answered: t.Answered, Failed: t.Failed, Shed: t.Shed, Served: 1, Latency: t.Latency.spread()}
 	if all := t.Answered + t.Failed; all > 0 {
 		traffic.PerSecond, traffic.Served = float64(t.Answered)/seconds, float64(t.Answered-t.Slow)/float64(all)
 	}

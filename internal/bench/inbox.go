@@ -33,6 +33,7 @@ type inbox struct {
 type listed struct {
 	number  int
 	version shard.Position
+	bare    bool // The page gave no version.
 }
 
 // add numbers a new row.
@@ -82,7 +83,9 @@ func (b *inbox) check(page []listed, full bool, at shard.Position) error {
 			continue
 		}
 		switch version := page[0].version; {
-		case version == 0 || version > at || (m.put != 0 && version != m.put):
+		case m.put > at:
+			return fmt.Errorf("row %d has the wrong version, since it was put at %d", i, m.put)
+		case !page[0].bare && (version == 0 || version > at || (m.put != 0 && version != m.put)):
 			return fmt.Errorf("row %d has the wrong version %d", i, version)
 		case m.deleted != 0 && m.deleted <= at:
 			return fmt.Errorf("row %d was deleted at %d", i, m.deleted)

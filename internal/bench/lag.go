@@ -51,7 +51,7 @@ func (m *lagMeter) calibrate(ctx context.Context, t topology) {
 			p, it := path{view.region, follower}, m.load.samples[id]
 			if _, known := m.trips.Load(p); !known && !started[p] && it.key != nil {
 				started[p] = true
-				measuring.Go(func() { m.measureTrip(ctx, view.writer, p, it) })
+				measuring.Go(func() { m.measureTrip(ctx, view.writer.router, p, it) })
 			}
 		}
 	}
@@ -100,7 +100,7 @@ func (m *lagMeter) probe(w *Window, it item, at shard.Position, acked time.Durat
 	}
 	it.key = slices.Clone(it.key)
 	w.enter()
-	p := &lagProbe{meter: m, window: w, writer: view.writer, path: path{view.region, follower}, item: it, at: at, acked: acked}
+	p := &lagProbe{meter: m, window: w, writer: view.writer.router, path: path{view.region, follower}, item: it, at: at, acked: acked}
 	p.ask()
 }
 

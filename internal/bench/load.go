@@ -7,9 +7,11 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,7 +41,10 @@ type Load struct {
 	observer *route.Router // For surveys, so that they queue behind no load.
 	scout    *route.Router // Follows the whole layout. It may be the observer.
 	readers  map[shard.NodeID]*reader
-	writers  map[shard.Region]*route.Router
+	writers  map[shard.Region]*busy
+	crowd    *crowd    // Nil without one.
+	redis    []*client // Those of a burst through RESP.
+	pinged   []net.Conn
 	workload workload
 	checker  *checker
 	lag      lagMeter
@@ -54,7 +59,7 @@ type Load struct {
 	window   atomic.Pointer[Window]
 	topology atomic.Pointer[topology]
 	hot      atomic.Pointer[shard.ID] // The shard that a burst is aimed at, if any.
-	moved    atomic.Bool              // A primary is not where topology says.
+	doubted  atomic.Pointer[shard.ID] // One whose write was answered by a node other than its primary in topology.
 
 	mu     sync.Mutex
 	latest *survey.Survey
@@ -64,6 +69,8 @@ type Load struct {
 
 	running sync.WaitGroup
 	stop    context.CancelFunc
+	open    context.Context // Ends at Close, with the connections that are not the Go client's.
+	hangUp  context.CancelFunc
 }
 
 // Start connects to the cluster at addr, stores the workload's data, and sends
@@ -72,11 +79,10 @@ func Start(ctx context.Context, addr string, opts Options) (*Load, error) {
 	if err := opts.Check(); err != nil {
 		return nil, err
 	}
-	observer, err := route.Dial(ctx, route.Seeds(addr), route.Options{Credentials: opts.Credentials})
+	l, err := dial(ctx, addr, opts)
 	if err != nil {
 		return nil, err
 	}
-	l := newLoad(observer, observer, wholeScope(observer.Layout()), opts)
 	if err := l.start(ctx); err != nil {
 		l.Close()
 		return nil, err
@@ -84,15 +90,25 @@ func Start(ctx context.Context, addr string, opts Options) (*Load, error) {
 	return l, nil
 }
 
+// dial returns a load on the whole cluster.
+func dial(ctx context.Context, addr string, opts Options) (*Load, error) {
+	observer, err := route.Dial(ctx, route.Seeds(addr), route.Options{Credentials: opts.Credentials})
+	if err != nil {
+		return nil, err
+	}
+	return newLoad(observer, observer, wholeScope(observer.Layout()), opts), nil
+}
+
 func newLoad(scout, observer *route.Router, own scope, opts Options) *Load {
 	opts.prefix = cmp.Or(opts.prefix, "bench")
 	layout := own.layout
 	l := &Load{
 		opts: opts, origin: time.Now(), scope: own, scout: scout, observer: observer, stop: func() {},
-		readers: map[shard.NodeID]*reader{}, writers: map[shard.Region]*route.Router{},
+		readers: map[shard.NodeID]*reader{}, writers: map[shard.Region]*busy{},
 		samples: make([]item, layout.Shards()), seeded: make([]shard.Position, layout.Shards()),
 	}
 	l.lag.load, l.pace = l, rate.NewLimiter(rate.Inf, batchBytes)
+	l.open, l.hangUp = context.WithCancel(context.Background())
 	l.current.Store(layout)
 	counted := make([]uint16, len(layout.Groups))
 	for _, home := range layout.Homes {
@@ -106,7 +122,7 @@ func newLoad(scout, observer *route.Router, own scope, opts Options) *Load {
 	for i, node := range own.nodes {
 		l.readers[node.ID] = newReader(layout, node, i, opts.Credentials)
 		if l.writers[node.Region] == nil {
-			l.writers[node.Region] = route.New(layout, route.Options{Region: node.Region, Credentials: opts.Credentials})
+			l.writers[node.Region] = newBusy(layout, i, route.Options{Region: node.Region, Credentials: opts.Credentials})
 		}
 	}
 	if opts.Workload == Murmur {
@@ -120,21 +136,27 @@ func newLoad(scout, observer *route.Router, own scope, opts Options) *Load {
 	return l
 }
 
-func (l *Load) start(ctx context.Context) error {
+func (l *Load) getReady(ctx context.Context) error {
 	if err := l.prepare(ctx); err != nil {
 		return err
 	}
 	l.settle(ctx)
 	l.lag.calibrate(ctx, *l.topology.Load())
+	return nil
+}
 
+func (l *Load) start(ctx context.Context) error {
+	if err := l.getReady(ctx); err != nil {
+		return err
+	}
 	ctx = l.startChores(ctx)
-	l.startOpenLoops(ctx, l.opts.WriteRate, l.opts.ReadRate, nil)
+	l.startOpenLoops(ctx, l.opts.WriteRate, l.opts.ReadRate, aim{})
 	l.startClosedLoops(ctx, l.opts.Writers, l.workload.write)
 	l.startClosedLoops(ctx, l.opts.Readers, l.workload.read)
 	return nil
 }
 
-// prepare stores the workload's data.
+// prepare stores the workload's data, and dials the clients.
 func (l *Load) prepare(ctx context.Context) error {
 	first := l.Survey(ctx)
 	var up []shard.NodeID
@@ -151,7 +173,10 @@ func (l *Load) prepare(ctx context.Context) error {
 	for id := range l.seeded {
 		l.seeded[id] = l.checker.shards[id].acked.get()
 	}
-	return nil
+	if err := l.gather(ctx); err != nil {
+		return err
+	}
+	return errors.Join(l.dialRedis(ctx), l.dialPings())
 }
 
 // startChores returns a context that ends with the load.
@@ -163,6 +188,12 @@ func (l *Load) startChores(ctx context.Context) context.Context {
 	l.every(ctx, func() { l.moveSessions(rng) })
 	l.every(ctx, func() { l.followPrimaries(ctx) })
 	l.every(ctx, func() { l.followLayout(ctx) })
+	for _, conn := range l.pinged {
+		l.running.Go(func() { l.ping(ctx, conn) })
+	}
+	if l.crowd != nil {
+		l.crowd.rampFrom, l.crowd.rampFor = l.now(), l.opts.Warmup/2
+	}
 	return ctx
 }
 
@@ -186,7 +217,12 @@ func (l *Load) moveSessions(rng *rand.Rand) {
 
 // followPrimaries surveys only after a change, since a survey costs the servers too.
 func (l *Load) followPrimaries(ctx context.Context) {
-	if l.moved.Swap(false) {
+	id := l.doubted.Swap(nil)
+	if id == nil {
+		return
+	}
+	found := l.observer.Do(ctx, &wire.Request{Verb: wire.Locate, Shard: *id}, route.Plan{Timeout: time.Second})
+	if config := found.Response.Config; found.Err != nil || config.Epoch == 0 || config.Primary().Node != l.view(*id).primary {
 		l.survey(ctx, l.window.Load().focus.Excused) // Waiting for a victim would keep the writers in the wrong region.
 		l.lag.calibrate(ctx, *l.topology.Load())
 	}
@@ -216,12 +252,15 @@ func (l *Load) survey(ctx context.Context, except []shard.NodeID) *survey.Survey
 	return s
 }
 
-// SetAbsent stops the readers that are pinned to these nodes, as when their whole
-// region is lost. A later call replaces the list.
+// SetAbsent stops the readers that are pinned to these nodes, and the crowd of a region
+// that has no others, as when that region is lost. A later call replaces the list.
 func (l *Load) SetAbsent(nodes []shard.NodeID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.absent = slices.Clone(nodes)
+	if l.crowd != nil {
+		l.crowd.keep(slices.DeleteFunc(slices.Clone(l.nodes), func(n placement.Node) bool { return slices.Contains(nodes, n.ID) }))
+	}
 	l.aim()
 }
 
@@ -267,7 +306,12 @@ func (l *Load) Close() {
 		r.router.Close()
 	}
 	for _, w := range l.writers {
-		w.Close()
+		w.router.Close()
+	}
+	if l.hangUp(); l.crowd != nil {
+		for _, p := range l.crowd.programs {
+			p.current.close()
+		}
 	}
 	l.observer.Close()
 	l.scout.Close()

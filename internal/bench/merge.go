@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"os"
 	"slices"
 	"time"
 )
@@ -20,6 +21,7 @@ type Selection struct {
 // Merged is the result of a load that many generators made.
 type Merged struct {
 	Generators int       `json:"generators"`
+	Start      time.Time `json:"start"`
 	Portion    float64   `json:"portion"` // Of the whole load, that they made.
 	Timeline   []Row     `json:"timeline"`
 	Stages     []*Report `json:"stages"`
@@ -30,6 +32,7 @@ type Merged struct {
 type Row struct {
 	From       float64 `json:"from_s"`
 	Generators int     `json:"generators"`
+	Health     Health  `json:"health"`
 	Figures
 	Servers        Servers `json:"servers"`
 	GeneratorCores float64 `json:"generator_cores"`
@@ -55,9 +58,10 @@ func (t *total) add(i *interval, excused []string) {
 	t.GeneratorCores, t.Wrong.Count = t.GeneratorCores+i.GeneratorCores, t.Wrong.Count+i.Wrong.Count
 }
 
-func (t *total) row() Row {
+func (t *total) row(regions int) Row {
+	figures := t.figures((t.To - t.From).Seconds())
 	return Row{
-		From: t.From.Seconds(), Generators: t.generators, Figures: t.figures((t.To - t.From).Seconds()),
+		From: t.From.Seconds(), Generators: t.generators, Health: figures.health(regions), Figures: figures,
 		Servers: t.Servers, GeneratorCores: t.GeneratorCores, Wrong: t.Wrong.Count,
 	}
 }
@@ -75,30 +79,51 @@ type merger struct {
 
 // Merge adds up the files of one load's generators. A wrong answer counts whenever it came.
 func Merge(paths []string, s Selection) (*Merged, error) {
-	m := &merger{Selection: s, parts: map[string]bool{}, totals: map[time.Duration]*total{}}
+	m := newMerger(s)
 	for _, path := range paths {
-		if err := m.read(path); err != nil {
+		f, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(m.read(path, f), f.Close()); err != nil {
 			return nil, err
 		}
 	}
+	return m.merged()
+}
+
+func newMerger(s Selection) *merger {
+	return &merger{Selection: s, parts: map[string]bool{}, totals: map[time.Duration]*total{}}
+}
+
+func (m *merger) inBurst(t *total) bool { return m.first.Setup.Options.Burst.overlaps(t.From, t.To) }
+
+// merged gives a burst a report of its own, as if it were a stage.
+func (m *merger) merged() (*Merged, error) {
 	if len(m.totals) == 0 {
 		return nil, errors.New("the files have no whole interval in that time")
 	}
-	merged, stages := &Merged{Generators: len(paths), Portion: m.portion, Passed: true}, map[int][]*total{}
+	merged := &Merged{Generators: len(m.parts), Start: m.first.Share.Start, Portion: m.portion, Passed: true}
+	var stages [][]*total
+	var last *total
 	for _, from := range slices.Sorted(maps.Keys(m.totals)) {
 		t := m.totals[from]
-		merged.Timeline, stages[t.Stage] = append(merged.Timeline, t.row()), append(stages[t.Stage], t)
+		if last == nil || t.Stage != last.Stage || m.inBurst(t) != m.inBurst(last) {
+			stages = append(stages, nil)
+		}
+		stages[len(stages)-1], last = append(stages[len(stages)-1], t), t
+		merged.Timeline = append(merged.Timeline, t.row(m.first.Setup.Regions))
 	}
-	for _, stage := range slices.Sorted(maps.Keys(stages)) {
-		r := m.report(stages[stage])
+	for _, stage := range stages {
+		r := m.report(stage)
 		merged.Stages, merged.Passed = append(merged.Stages, r), merged.Passed && r.Passed
 	}
 	return merged, nil
 }
 
-func (m *merger) read(path string) error {
+func (m *merger) read(path string, records io.Reader) error {
 	var wrong Wrong
-	end, err := readRecords(path, m.admit, func(i *interval) {
+	end, err := readRecords(path, records, m.admit, func(i *interval) {
 		if wrong = i.Wrong; i.From < m.From || m.To > 0 && i.To > m.To {
 			return
 		}
@@ -135,9 +160,12 @@ func (m *merger) admit(h *head) error {
 
 // report sums up one stage's intervals.
 func (m *merger) report(totals []*total) *Report {
-	r := &Report{Setup: m.first.Setup, Wrong: m.wrong, LeastShare: math.Inf(1)}
+	r := &Report{Setup: m.first.Setup, Wrong: m.wrong}
 	scale := m.first.Share.Stages[totals[0].Stage]
 	r.Options.WriteRate, r.Options.ReadRate = scale*r.Options.WriteRate, scale*r.Options.ReadRate
+	if r.InBurst = m.inBurst(totals[0]); r.InBurst {
+		r.Options.WriteRate, r.Options.ReadRate = r.Options.WriteRate+r.Options.Burst.WriteRate, r.Options.ReadRate+r.Options.Burst.ReadRate
+	}
 	var sums Sums
 	var taken time.Duration
 	short := 0
@@ -150,7 +178,7 @@ func (m *merger) report(totals []*total) *Report {
 		r.Servers.add(t.Servers, weight)
 		r.Servers.Silent, r.Servers.MeanMemory = max(r.Servers.Silent, t.Servers.Silent), t.Servers.MeanMemory
 		r.GeneratorCores += weight * t.GeneratorCores
-		r.LeastShare = min(r.LeastShare, shareOfMean(t.LeastReads, t.Followers, t.Reads.Answered))
+		r.LeastShare += weight * shareOfMean(t.LeastReads, t.Followers, t.Reads.Answered) // No follower's own mean is lower.
 		if t.generators < len(m.parts) {
 			short++
 		}
@@ -171,28 +199,4 @@ func (m *merger) firstUnfinished() error {
 		return nil
 	}
 	return fmt.Errorf("%d generators did not finish, such as %w", len(m.unfinished), m.unfinished[0])
-}
-
-const rowHeading = "  from  reads/s  served% p99 ms  writes/s failed  over ms gap ms  lag p99 p99.9 ms late  cores: servers, generators" +
-	"  takeovers, evictions, reattaches, snapshots"
-
-// String gives the row under rowHeading.
-func (r Row) String() string {
-	c := r.Servers.Counts
-	return fmt.Sprintf("%5.0fs %8.0f %8.4f %6.1f %9.0f %6d %8.1f %6.0f %8.1f %8.1f %4.0f %15.1f %11.1f  %d, %d, %d, %d; %d silent, %d wrong",
-		r.From, r.Reads.PerSecond, 100*r.Reads.Served, r.Reads.Latency.P99, r.Writes.PerSecond, r.Writes.Failed, r.WriteExcess.P99, r.WriteGap,
-		r.Lag.Excess.P99, r.Lag.Excess.P999, r.Lag.Late*float64(r.Lag.Excess.Count), r.Servers.Cores, r.GeneratorCores,
-		c.Takeovers, c.Evictions, c.Reattaches, c.Snapshots, r.Servers.Silent, r.Wrong)
-}
-
-// Print writes the timeline, and a report for each stage.
-func (m *Merged) Print(w io.Writer) {
-	fmt.Fprintf(w, "%d generators\n\n%s\n", m.Generators, rowHeading)
-	for _, row := range m.Timeline {
-		fmt.Fprintln(w, row)
-	}
-	for _, r := range m.Stages {
-		fmt.Fprintf(w, "\nOffered %.0f writes/s and %.0f reads/s:", m.Portion*r.Options.WriteRate, m.Portion*r.Options.ReadRate)
-		r.Print(w)
-	}
 }

@@ -34,7 +34,7 @@ func (l *Load) followLayout(ctx context.Context) {
 func (l *Load) adopt(layout *placement.Layout) {
 	l.observer.SetLayout(layout)
 	for _, w := range l.writers {
-		w.SetLayout(layout)
+		w.router.SetLayout(layout)
 	}
 	for _, r := range l.readers {
 		r.router.SetLayout(layout)

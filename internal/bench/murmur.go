@@ -183,7 +183,7 @@ func (m *murmur) multiGet(s *source) {
 			first, byGroup[group] = c, c
 			s.anyReader(c)
 		}
-		c.reader, c.session, byShard[it.shard] = first.reader, first.session, c
+		c.client, c.session, byShard[it.shard] = first.client, first.session, c
 	}
 	for _, c := range byShard {
 		s.get(c)
@@ -198,13 +198,13 @@ func (m *murmur) readPage(s *source, c *call) {
 	s.scan(c, shard.Range{Prefix: it.key, Limit: pageRows, Reverse: true})
 }
 
-func (m *murmur) sawPage(it item, answer *wire.Response) {
-	if err := m.checkPage(it.slot.user(), it.key, answer); err != nil {
+func (m *murmur) sawPage(it item, answer *wire.Response, bare bool) {
+	if err := m.checkPage(it.slot.user(), it.key, answer, bare); err != nil {
 		m.checker.fail("page of %s at position %d: %v", it.key, answer.Position, err)
 	}
 }
 
-func (m *murmur) checkPage(user int, prefix []byte, answer *wire.Response) error {
+func (m *murmur) checkPage(user int, prefix []byte, answer *wire.Response, bare bool) error {
 	if len(answer.Rows) > pageRows {
 		return fmt.Errorf("it has %d rows, not %d", len(answer.Rows), pageRows)
 	}
@@ -218,7 +218,7 @@ func (m *murmur) checkPage(user int, prefix []byte, answer *wire.Response) error
 		if _, err := hex.Decode(number[:], digits); err != nil {
 			return fmt.Errorf("the row %q has no number: %w", row.Key, err)
 		}
-		page = append(page, listed{number: int(binary.BigEndian.Uint32(number[:])), version: row.Version})
+		page = append(page, listed{number: int(binary.BigEndian.Uint32(number[:])), version: row.Version, bare: bare})
 	}
 	return m.inboxes[user].check(page, len(page) == pageRows, answer.Position)
 }

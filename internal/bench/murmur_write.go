@@ -23,7 +23,7 @@ func (m *murmur) write(s *source) {
 // nil. Some writes are then read back at once, by the same session.
 func (m *murmur) newWrite(s *source, key slot, readBack func(*source, *call), acked func(item, *wire.Response)) *call {
 	c := s.newCall(key)
-	s.nearReader(c)
+	s.anyWriter(c)
 	again := s.rng.Float64() < readBackShare
 	c.then = func(answer *wire.Response) {
 		if acked != nil {
@@ -32,7 +32,7 @@ func (m *murmur) newWrite(s *source, key slot, readBack func(*source, *call), ac
 		if again {
 			own := &source{load: c.load, due: c.load.now()}
 			read := own.newCall(key)
-			read.reader, read.session = c.reader, c.session
+			read.client, read.session = c.client, c.session
 			readBack(own, read)
 		}
 	}

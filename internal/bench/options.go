@@ -48,7 +48,12 @@ type Options struct {
 	ReadRate   float64       `json:"read_rate"`
 	Writers    int           `json:"writers"` // Closed loops, each with one request in flight.
 	Readers    int           `json:"readers"`
-	Burst      Burst         `json:"burst,omitzero"` // Follows the measured time.
+	Burst      Burst         `json:"burst,omitzero"`
+
+	// Clients is the size of the crowd, which makes all writes and a fifth of the reads.
+	Clients     int           `json:"clients,omitempty"`
+	ReconnectAt time.Duration `json:"reconnect_at_ns,omitempty"` // When all of the crowd dials again. Zero means never.
+	Ping        []string      `json:"-"`                         // Addresses at which Echo runs.
 
 	Progress    io.Writer         `json:"-"` // May be nil.
 	Credentials *auth.Credentials `json:"-"` // Nil for an open cluster.
@@ -73,6 +78,12 @@ func (o Options) Check() error {
 		return fmt.Errorf("a rate must be from 0 to %d a second", maxRate)
 	case min(o.Writers, o.Readers) < 0 || max(o.Writers, o.Readers) > maxLoops:
 		return fmt.Errorf("the numbers of writers and readers must be from 0 to %d", maxLoops)
+	case o.Clients < 0 || o.Clients > maxLoops:
+		return fmt.Errorf("the number of clients must be from 0 to %d, not %d", maxLoops, o.Clients)
+	case o.ReconnectAt < 0 || o.Burst.At < 0:
+		return errors.New("a reconnection or a burst cannot come before the start")
+	case o.ReconnectAt > 0 && o.Clients == 0:
+		return errors.New("only a crowd of clients can reconnect")
 	}
 	return o.Burst.check(o.Workload)
 }

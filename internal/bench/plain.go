@@ -63,7 +63,7 @@ func (p *plain) read(s *source) {
 
 func (p *plain) write(s *source) {
 	c := p.draw(s)
-	s.nearReader(c)
+	s.anyWriter(c)
 	s.put(c, p.valueBytes, shard.Op{})
 }
 

@@ -165,7 +165,7 @@ func (l *Load) store(ctx context.Context, rows []seedRow) error {
 		req.Write.Ops = append(req.Write.Ops, shard.Op{Kind: shard.OpPut, Key: row.key, Value: row.value})
 	}
 	before := l.checker.shards[id].acked.get()
-	answer, err := insist(ctx, l.view(id).writer, &req, route.Plan{Timeout: route.MaxWriteTimeout})
+	answer, err := insist(ctx, l.view(id).writer.router, &req, route.Plan{Timeout: route.MaxWriteTimeout})
 	if err != nil {
 		return err
 	}

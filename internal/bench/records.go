@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -35,8 +34,10 @@ func (h *head) name() string {
 // run describes what all parts of one load must agree on.
 func (h *head) run() string {
 	o, s := h.Setup.Options, h.Share
-	return fmt.Sprintf("cluster %s from %s, %s with %d keys, %.0f writes/s and %.0f reads/s times %v for %v each, by %v, hot shard %v",
-		h.Cluster, s.Start.UTC().Format(time.RFC3339Nano), o.Workload, o.Keys, o.WriteRate, o.ReadRate, s.Stages, o.Duration, s.Interval, s.HotShard)
+	return fmt.Sprintf("cluster %s from %s, %s with %d keys, %.0f writes/s and %.0f reads/s times %v for %v each, by %v, hot shard %v, "+
+		"%d clients that reconnect at %v, burst %+v",
+		h.Cluster, s.Start.UTC().Format(time.RFC3339Nano), o.Workload, o.Keys, o.WriteRate, o.ReadRate, s.Stages, o.Duration, s.Interval, s.HotShard,
+		o.Clients, o.ReconnectAt, o.Burst)
 }
 
 // interval is what one generator saw of the requests that started in one stretch of time.
@@ -67,12 +68,7 @@ func (e *ending) problems() []string {
 
 // readRecords passes on a file's records. The file of a generator that still runs,
 // or was killed, may end in the middle of one.
-func readRecords(path string, onHead func(*head) error, onInterval func(*interval)) (*ending, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
+func readRecords(path string, f io.Reader, onHead func(*head) error, onInterval func(*interval)) (*ending, error) {
 	in := json.NewDecoder(f)
 	var first record
 	if in.Decode(&first) != nil || first.Head == nil {

@@ -14,6 +14,7 @@ const (
 	heldWriteP99   Millis = 10 // Above the sync set's round trip.
 	heldLagP99     Millis = 25
 	heldFarLagP99  Millis = 50 // With several regions.
+	heldAbovePings Millis = 2  // How far read p99 may be above that of plain pings.
 	heldLeastShare        = 0.5
 )
 
@@ -36,8 +37,12 @@ func (l *Load) Setup() Setup {
 
 // String describes the setup on one line.
 func (s Setup) String() string {
-	return fmt.Sprintf("%s workload, seed %d, %d keys; nodes %d, shards %d, regions %d",
+	text := fmt.Sprintf("%s workload, seed %d, %d keys; nodes %d, shards %d, regions %d",
 		s.Options.Workload, s.Options.Seed, s.Options.Keys, s.Nodes, s.Shards, s.Regions)
+	if s.Options.Clients > 0 {
+		text += fmt.Sprintf("; a crowd of %d", s.Options.Clients)
+	}
+	return text
 }
 
 // Report is the result of a steady load.
@@ -49,6 +54,7 @@ type Report struct {
 	GeneratorCores float64      `json:"generator_cores"`
 	Wrong          Wrong        `json:"wrong"`
 	Burst          *BurstReport `json:"burst,omitempty"`
+	InBurst        bool         `json:"in_burst,omitempty"` // It covers a burst in mid-run, in which requests may fail.
 
 	Passed   bool     `json:"passed"` // Correct, and nearly every request succeeded.
 	Problems []string `json:"problems,omitempty"`
@@ -63,32 +69,41 @@ func (r *Report) judge(unfinished error) {
 	}
 	enough := func(name string, t Traffic, asked bool) {
 		all := t.Answered + t.Failed
-		if asked && (all == 0 || float64(t.Answered) < enoughAnswered*float64(all)) {
+		if asked && !r.InBurst && (all == 0 || float64(t.Answered) < enoughAnswered*float64(all)) {
 			r.Problems = append(r.Problems, fmt.Sprintf("only %d of %d %s succeeded", t.Answered, all, name))
 		}
 	}
 	enough("reads", r.Reads, r.Options.ReadRate > 0 || r.Options.Readers > 0)
 	enough("writes", r.Writes, r.Options.WriteRate > 0 || r.Options.Writers > 0)
 
-	miss := func(missed bool, format string, args ...any) {
-		if missed {
-			r.Misses = append(r.Misses, fmt.Sprintf(format, args...))
-		}
+	r.Misses = append(r.Misses, r.misses(r.Regions)...)
+	if r.Reads.Answered > 0 && r.LeastShare < heldLeastShare {
+		r.Misses = append(r.Misses, fmt.Sprintf("a follower served only %.2f of the mean", r.LeastShare))
 	}
-	lagLimit := heldLagP99
-	if r.Regions > 1 {
-		lagLimit = heldFarLagP99
+	if len(r.Misses) > 0 && r.SendDelay.P99 > heldReadP99/2 {
+		r.Misses = append(r.Misses, fmt.Sprintf("the generator itself sent late (p99 %v), so this machine may be short of CPU", r.SendDelay.P99))
 	}
-	miss(r.Reads.Served < heldServed, "the served share is %s, below %s", percent(r.Reads.Served), percent(heldServed))
-	miss(r.Reads.Latency.P99 > heldReadP99, "read p99 is %v, above %v", r.Reads.Latency.P99, heldReadP99)
-	miss(r.WriteExcess.P99 > heldWriteP99, "write p99 is %v beyond the sync set's round trip, above %v", r.WriteExcess.P99, heldWriteP99)
-	miss(r.Lag.Excess.P99 > lagLimit, "excess lag p99 is %v, above %v", r.Lag.Excess.P99, lagLimit)
-	miss(r.Lag.Late > 0.01, "%s of lag samples were late or refused", percent(r.Lag.Late))
-	miss(r.Reads.Answered > 0 && r.LeastShare < heldLeastShare, "a follower served only %.2f of the mean", r.LeastShare)
-	miss(len(r.Misses) > 0 && r.SendDelay.P99 > heldReadP99/2,
-		"the generator itself sent late (p99 %v), so this machine may be short of CPU", r.SendDelay.P99)
 	r.Passed = len(r.Problems) == 0
 	r.Held = r.Passed && len(r.Misses) == 0
+}
+
+// misses returns the limits on speed that the figures break.
+func (f *Figures) misses(regions int) (misses []string) {
+	miss := func(missed bool, format string, args ...any) {
+		if missed {
+			misses = append(misses, fmt.Sprintf(format, args...))
+		}
+	}
+	readLimit, writeLimit, lagLimit := max(heldReadP99, f.Pings.P99+heldAbovePings), heldWriteP99+f.Pings.P99, heldLagP99
+	if regions > 1 {
+		lagLimit = heldFarLagP99
+	}
+	miss(f.Reads.Served < heldServed, "the served share is %s, below %s", percent(f.Reads.Served), percent(heldServed))
+	miss(f.Reads.Latency.P99 > readLimit, "read p99 is %v, above %v", f.Reads.Latency.P99, readLimit)
+	miss(f.WriteExcess.P99 > writeLimit, "write p99 is %v beyond its round trips, above %v", f.WriteExcess.P99, writeLimit)
+	miss(f.Lag.Excess.P99 > lagLimit, "excess lag p99 is %v, above %v", f.Lag.Excess.P99, lagLimit)
+	miss(f.Lag.Late > 0.01, "%s of lag samples were late or refused", percent(f.Lag.Late))
+	return misses
 }
 
 // Problems lists what makes any run fail, given the error of Load.Finish.
@@ -126,18 +141,27 @@ func (r *Report) Print(w io.Writer) {
 	}
 	if r.Writes.Latency.Count > 0 {
 		line("Writes", "%v", r.Writes.Latency)
-		line("", "%.0f/s, %d failed, longest gap %v", r.Writes.PerSecond, r.Writes.Failed, r.WriteGap)
-	}
-	if r.NearExcess.Count > 0 {
+		line("", "%.0f/s, %d failed, %d of them shed; longest gap %v", r.Writes.PerSecond, r.Writes.Failed, r.Writes.Shed, r.WriteGap)
 		line("Beyond trips", "%v", r.WriteExcess)
+	}
+	if r.NearExcess.Count > 0 && r.NearExcess.Count < r.WriteExcess.Count {
 		line("", "%v, from the primary's region", r.NearExcess)
+	}
+	if r.Pings.Count > 0 {
+		line("Pings", "%v", r.Pings)
 	}
 	if r.Failure != "" {
 		line("Failures", "%v, such as: %s", r.Failures, r.Failure)
 	}
 	line("Servers", "%.2f cores; %d MB a node, %d MB at most; %d silent, %d restarted",
 		r.Servers.Cores, r.Servers.MeanMemory/1e6, r.Servers.MaxMemory/1e6, r.Servers.Silent, r.Servers.Restarted)
-	line("", "%d takeovers, %d evictions, %d reattaches, %d snapshots", counts.Takeovers, counts.Evictions, counts.Reattaches, counts.Snapshots)
+	if member, cores := busiest(r.Servers.Members); member != "" {
+		host, hostCores := busiest(r.Servers.MemberHosts)
+		line("", "members %.2f cores, followers %.2f; the busiest member is %s with %.2f, and their busiest host %s with %.2f",
+			r.Servers.MemberCores, r.Servers.Cores-r.Servers.MemberCores, member, cores, host, hostCores)
+	}
+	line("", "%d shards changed their sync set; %d takeovers, %d evictions, %d reattaches, %d snapshots",
+		len(r.Servers.Changed), counts.Takeovers, counts.Evictions, counts.Reattaches, counts.Snapshots)
 	line("Generator", "%.2f cores; its own send delay, counted above: p50 %v, p99 %v", r.GeneratorCores, r.SendDelay.P50, r.SendDelay.P99)
 	line("Checked", "%d answers, %d wrong", r.Reads.Answered+r.Writes.Answered, r.Wrong.Count)
 	if r.Burst != nil {

@@ -10,8 +10,9 @@ import (
 const (
 	spareThreads   = 3
 	readsPerThread = 125_000
-	readsPerWrite  = 5 // What a write costs the generator, with its share of lag samples.
-	murmurWeight   = 2 // Pages cost more to check than values.
+	readsPerWrite  = 5      // What a write costs the generator, with its share of lag samples.
+	murmurWeight   = 2      // Pages cost more to check than values.
+	thinPerThread  = 12_000 // A thin client's request has its own packets and wake-ups.
 	gcPercent      = 400
 )
 
@@ -36,8 +37,15 @@ func sendingThreads(writes, reads float64) float64 {
 
 // busyThreads also allows for checking the answers.
 func (o Options) busyThreads(writes, reads float64) float64 {
+	threads := sendingThreads(writes, reads)
 	if o.Workload == Murmur {
-		return murmurWeight * sendingThreads(writes, reads)
+		threads *= murmurWeight
 	}
-	return sendingThreads(writes, reads)
+	if o.Clients > 0 {
+		threads += (writes + CrowdReadShare*reads) / thinPerThread
+	}
+	if o.Burst.RESP {
+		threads += (o.Burst.WriteRate + o.Burst.ReadRate) / thinPerThread
+	}
+	return threads
 }

@@ -27,12 +27,12 @@ const (
 func (l *Load) newSource() *source { return &source{load: l, rng: l.newRand()} }
 
 // startOpenLoops splits the offered rates among as few streams as will carry them.
-func (l *Load) startOpenLoops(ctx context.Context, writes, reads float64, only []slot) {
+func (l *Load) startOpenLoops(ctx context.Context, writes, reads float64, at aim) {
 	rate := writes + reads/l.workload.readsPerDraw()
 	streams := math.Ceil(sendingThreads(writes, reads))
 	for range int(streams) {
 		s := l.newSource()
-		s.only = only
+		s.aim = at
 		l.running.Go(func() {
 			s.stream(ctx, rate/streams, func() {
 				if s.rng.Float64()*rate < writes {
@@ -82,7 +82,7 @@ func (l *Load) ProbeWrites(ctx context.Context, id shard.ID) {
 	l.running.Go(func() {
 		s.stream(ctx, 1/probeGap.Seconds(), func() {
 			c := s.newCall(it.slot)
-			s.nearReader(c)
+			s.nearReader(c) // One busy client, so that the gap is the cluster's own.
 			s.put(c, minValueBytes, shard.Op{})
 		})
 	})

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -17,6 +18,13 @@ type Servers struct {
 	MeanMemory uint64      `json:"mean_memory_bytes"` // At its end.
 	MaxMemory  uint64      `json:"max_memory_bytes"`
 	Counts     wire.Counts `json:"counts"`
+
+	// MemberCores is the part of Cores that the members of sync sets used.
+	MemberCores float64                  `json:"member_cores"`
+	Members     map[shard.NodeID]float64 `json:"members,omitempty"`      // The cores of each.
+	MemberHosts map[string]float64       `json:"member_hosts,omitempty"` // The cores of all nodes on each host that has a member.
+	// Changed has the new epoch of each shard whose sync set changed.
+	Changed map[shard.ID]shard.Epoch `json:"changed,omitempty"`
 }
 
 // Growth returns the CPU that a node used between two surveys, and how its
@@ -43,8 +51,8 @@ func combine(a, b wire.Counts, op func(a, b uint64) uint64) wire.Counts {
 
 // ServersBetween compares two surveys that were taken some time apart.
 func ServersBetween(before, after *survey.Survey, apart time.Duration) Servers {
-	var s Servers
-	asked := 0
+	s := Servers{Members: map[shard.NodeID]float64{}, MemberHosts: map[string]float64{}, Changed: changes(before, after)}
+	asked, hosts := 0, map[string]float64{}
 	for _, node := range after.Layout.Nodes {
 		from, to := before.Status[node.ID], after.Status[node.ID]
 		if _, silent := after.Silent[node.ID]; to == nil && !silent {
@@ -58,17 +66,63 @@ func ServersBetween(before, after *survey.Survey, apart time.Duration) Servers {
 			s.Restarted++
 		}
 		cpu, counts := Growth(before, after, node.ID)
-		s.add(Servers{Cores: cpu.Seconds() / apart.Seconds(), Counts: counts, MaxMemory: to.Memory}, 1)
+		cores := cpu.Seconds() / apart.Seconds()
+		s.add(Servers{Cores: cores, Counts: counts, MaxMemory: to.Memory}, 1)
 		s.MeanMemory += to.Memory
+		if hosts[node.Host] += cores; isMember(from) || isMember(to) {
+			s.MemberCores, s.Members[node.ID], s.MemberHosts[node.Host] = s.MemberCores+cores, cores, 0
+		}
+	}
+	for host := range s.MemberHosts {
+		s.MemberHosts[host] = hosts[host]
 	}
 	s.MeanMemory /= uint64(max(1, asked-s.Silent))
 	return s
+}
+
+func isMember(node *wire.NodeStatus) bool {
+	return slices.ContainsFunc(node.Copies, func(c wire.CopyStatus) bool { return c.Role == wire.Primary || c.Role == wire.Secondary })
+}
+
+func changes(before, after *survey.Survey) map[shard.ID]shard.Epoch {
+	changed := map[shard.ID]shard.Epoch{}
+	for id := range shard.ID(after.Layout.Shards()) {
+		if from, to := before.Config(id).Epoch, after.Config(id).Epoch; from != 0 && to > from {
+			changed[id] = to
+		}
+	}
+	return changed
+}
+
+// busiest returns the node or host that used the most cores.
+func busiest[Name comparable](cores map[Name]float64) (name Name, most float64) {
+	for other, used := range cores {
+		if used >= most {
+			name, most = other, used
+		}
+	}
+	return name, most
+}
+
+// folded returns into, made if need be, with each of other's values combined into it.
+func folded[K comparable, V any](into, other map[K]V, combine func(have, more V) V) map[K]V {
+	if into == nil && len(other) > 0 {
+		into = map[K]V{}
+	}
+	for key, more := range other {
+		into[key] = combine(into[key], more)
+	}
+	return into
 }
 
 // add takes in other nodes, or with a weight below 1 another stretch of time.
 func (s *Servers) add(other Servers, weight float64) {
 	s.Cores, s.Restarted, s.MaxMemory = s.Cores+weight*other.Cores, s.Restarted+other.Restarted, max(s.MaxMemory, other.MaxMemory)
 	s.Counts = combine(s.Counts, other.Counts, func(a, b uint64) uint64 { return a + b })
+	weighted := func(have, more float64) float64 { return have + weight*more }
+	s.MemberCores = weighted(s.MemberCores, other.MemberCores)
+	s.Members, s.MemberHosts = folded(s.Members, other.Members, weighted), folded(s.MemberHosts, other.MemberHosts, weighted)
+	s.Changed = folded(s.Changed, other.Changed, func(a, b shard.Epoch) shard.Epoch { return max(a, b) })
 }
 
 // ownCPU returns the CPU that this process has used, without its children's.

@@ -33,7 +33,6 @@ type Share struct {
 
 // Check returns the reason that s cannot be part of this load, or nil.
 func (s Share) Check(o Options) error {
-	badStage := func(f float64) bool { return !(f > 0) || f*max(o.ReadRate, o.WriteRate, 1) > maxRate }
 	switch {
 	case s.Region == "":
 		return errors.New("a part of a load needs the region that this machine is in")
@@ -41,12 +40,25 @@ func (s Share) Check(o Options) error {
 		return fmt.Errorf("a part is numbered from 1 to the number of parts, so %d/%d is not one", s.Part, s.Parts)
 	case s.Start.IsZero():
 		return errors.New("a part of a load needs the time at which all parts start")
+	}
+	return s.CheckTimeline(o)
+}
+
+// CheckTimeline returns the reason that this load cannot be recorded by s's stages and
+// intervals, or nil.
+func (s Share) CheckTimeline(o Options) error {
+	badStage := func(f float64) bool { return !(f > 0) || f*max(o.ReadRate, o.WriteRate, 1) > maxRate }
+	switch length := time.Duration(len(s.Stages)) * o.Duration; {
 	case s.Interval < time.Second/10:
 		return fmt.Errorf("the interval must be at least 100ms, not %v", s.Interval)
 	case len(s.Stages) == 0 || slices.ContainsFunc(s.Stages, badStage):
 		return fmt.Errorf("each stage must be above 0, and keep the rates within %d a second", maxRate)
-	case o.Writers > 0 || o.Readers > 0 || o.Burst.wanted():
-		return errors.New("a part of a load has neither closed loops nor a burst")
+	case o.Writers > 0 || o.Readers > 0:
+		return errors.New("a load with a timeline has no closed loops")
+	case o.Burst.wanted() && o.Burst.At == 0:
+		return errors.New("in a load with a timeline, a burst needs the time at which it begins")
+	case length > 0 && max(o.Burst.At, o.ReconnectAt) >= length:
+		return fmt.Errorf("a burst or a reconnection must begin within the run's %v", length)
 	}
 	return o.Check()
 }
@@ -135,12 +147,17 @@ func (s Share) options(o Options, own scope, regions []shard.Region) Options {
 	o.Seed += uint64(region)<<48 + uint64(s.Part)
 	o.Keys = max(1, int(math.Round(float64(o.Keys)*own.portion)))
 	o.WriteRate, o.ReadRate = o.WriteRate*own.portion, o.ReadRate*own.portion
+	o.Burst.WriteRate, o.Burst.ReadRate = o.Burst.WriteRate*own.portion, o.Burst.ReadRate*own.portion
+	if o.Clients > 0 { // Every generator needs one, and the first ones take the remainder.
+		generators, rank := len(regions)*s.Parts, (s.Part-1)*len(regions)+region
+		o.Clients = max(1, (o.Clients+generators-1-rank)/generators)
+	}
 	return o
 }
 
 // regionsOf returns the regions that have nodes, in order.
-func regionsOf(layout *placement.Layout) (regions []shard.Region) {
-	for _, n := range layout.Nodes {
+func regionsOf(nodes []placement.Node) (regions []shard.Region) {
+	for _, n := range nodes {
 		regions = append(regions, n.Region)
 	}
 	slices.SortFunc(regions, cmp.Compare)

@@ -41,6 +41,12 @@ func RunShare(ctx context.Context, addr string, opts Options, share Share, out i
 	}
 	l.Survey(ctx)
 	l.lag.calibrate(ctx, *l.topology.Load())
+	return r.complete(ctx)
+}
+
+// complete runs the load to its end, and returns what made it fail.
+func (r *recorder) complete(ctx context.Context) (problems []string, err error) {
+	l := r.load
 	if err := r.run(ctx); err != nil {
 		return nil, err
 	}
@@ -72,7 +78,7 @@ func newShare(ctx context.Context, addr string, opts Options, share Share) (_ *L
 	if err != nil {
 		return nil, nil, err
 	}
-	regions := regionsOf(whole)
+	regions := regionsOf(whole.Nodes)
 	h := &head{
 		Format: recordFormat, Cluster: whole.Cluster, Share: share, Portion: own.portion,
 		Setup: Setup{Options: opts, Nodes: len(whole.Nodes), Shards: whole.Shards(), Regions: len(regions)},
@@ -125,10 +131,11 @@ func (r *recorder) run(ctx context.Context) error {
 	written := make(chan error, 1)
 	go func() { written <- r.write() }()
 	running := l.startChores(ctx)
+	l.startEvents(running, share.Start)
 	var err error
 	for first, next := 0, 0; next < len(share.Stages) && err == nil; first = next {
 		offering, stop := context.WithCancel(running)
-		l.startOpenLoops(offering, share.Stages[first]*l.opts.WriteRate, share.Stages[first]*l.opts.ReadRate, nil)
+		l.startOpenLoops(offering, share.Stages[first]*l.opts.WriteRate, share.Stages[first]*l.opts.ReadRate, aim{})
 		for next < len(share.Stages) && share.Stages[next] == share.Stages[first] {
 			next++
 		}
@@ -208,7 +215,7 @@ func (r *recorder) write() (err error) {
 		if i := <-done; i != nil && err == nil {
 			var one total
 			one.add(i, nil)
-			r.load.opts.Say("%v", one.row())
+			r.load.opts.Say("%v", one.row(len(regionsOf(r.load.current.Load().Nodes))))
 			err = r.out.Encode(record{Interval: i})
 		}
 	}

@@ -32,7 +32,7 @@ func fleetOf(t *testing.T, nodes, shards int) *placement.Layout {
 func TestPartsCoverEveryNodeOnceAndKnowOnlyTheirGroups(t *testing.T) {
 	const parts = 8
 	whole, readers, portion := fleetOf(t, 3000, 4096), map[shard.NodeID]int{}, 0.0
-	for _, region := range regionsOf(whole) {
+	for _, region := range regionsOf(whole.Nodes) {
 		for part := 1; part <= parts; part++ {
 			own, err := Share{Region: region, Part: part, Parts: parts}.scope(whole)
 			if err != nil {

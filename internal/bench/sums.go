@@ -15,6 +15,7 @@ type Sums struct {
 	WriteExcess histogram         `json:"write_excess"`
 	NearExcess  histogram         `json:"near_excess"` // The part of WriteExcess that started in the primary's region.
 	SendDelay   histogram         `json:"send_delay"`
+	Pings       histogram         `json:"pings"`
 	Lag         lagTally          `json:"lag"`
 	SlowLag     []*placeLag       `json:"slow_lag,omitempty"` // Samples that are not in Lag.
 	WriteGap    Millis            `json:"write_gap_ms"`
@@ -53,6 +54,7 @@ func (s *Sums) add(other *Sums, excused []string) {
 	s.WriteExcess.merge(&other.WriteExcess)
 	s.NearExcess.merge(&other.NearExcess)
 	s.SendDelay.merge(&other.SendDelay)
+	s.Pings.merge(&other.Pings)
 	s.Lag.add(&other.Lag)
 	for _, slow := range other.SlowLag {
 		if slow != nil && !slices.Contains(excused, slow.Host) && !slices.Contains(excused, string(slow.Region)) {
@@ -74,6 +76,7 @@ func (s *Sums) countFailures(word string, n uint64) {
 
 func (t *tally) add(other *tally) {
 	t.Answered, t.Failed, t.Slow = t.Answered+other.Answered, t.Failed+other.Failed, t.Slow+other.Slow
+	t.Shed += other.Shed
 	t.Latency.merge(&other.Latency)
 }
 
@@ -87,7 +90,7 @@ func (s *Sums) figures(seconds float64) Figures {
 	return Figures{
 		Seconds: seconds, Reads: s.Reads.traffic(seconds), Writes: s.Writes.traffic(seconds),
 		WriteExcess: s.WriteExcess.spread(), NearExcess: s.NearExcess.spread(), WriteGap: s.WriteGap,
-		Lag: s.Lag.figures(), SendDelay: s.SendDelay.spread(),
+		Lag: s.Lag.figures(), SendDelay: s.SendDelay.spread(), Pings: s.Pings.spread(),
 		Failures: s.Failures, Failure: s.Failure, readsByNode: s.readsByNode,
 	}
 }

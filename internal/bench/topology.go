@@ -11,6 +11,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const sessionsPerReader = 8
@@ -21,18 +22,30 @@ type session struct {
 	// checked is the checker's record of what this user was told, by the shard's place in
 	// its group. A session stays in one group, whose shards then share a few cache lines.
 	checked []mark
+	wide    bool // It reads every group, so checked is by shard.
+}
+
+// busy is a client that carries the requests of many sessions.
+type busy struct {
+	client
+	router *route.Router
+}
+
+func newBusy(layout *placement.Layout, lane int, opts route.Options) *busy {
+	router := route.New(layout, opts)
+	submit := func(req *wire.Request, plan route.Plan, to route.Receiver) { router.Submit(req, plan, to) }
+	return &busy{client: client{lane: lane, region: opts.Region, submit: submit}, router: router}
 }
 
 // reader is a client that is pinned to one node, and runs in that node's region.
 type reader struct {
-	index    int
+	*busy
 	node     placement.Node
-	router   *route.Router
 	sessions [sessionsPerReader]atomic.Pointer[session]
 }
 
 func newReader(layout *placement.Layout, node placement.Node, index int, credentials *auth.Credentials) *reader {
-	r := &reader{index: index, node: node, router: route.New(layout, route.Options{Region: node.Region, Prefer: node.ID, Credentials: credentials})}
+	r := &reader{node: node, busy: newBusy(layout, index, route.Options{Region: node.Region, Prefer: node.ID, Credentials: credentials})}
 	held := len(layout.ShardsOf(node.ID))
 	for i := range r.sessions {
 		r.sessions[i].Store(&session{
@@ -51,10 +64,10 @@ func (r *reader) session(rng *rand.Rand) *session {
 type shardView struct {
 	group   placement.GroupID // At the start.
 	primary shard.NodeID
-	region  shard.Region  // The primary's.
-	writer  *route.Router // A client in the primary's region, unless the whole load is in another.
-	// trips are from the writer to the primary, and from there to the farthest secondary, and back.
-	trips time.Duration
+	region  shard.Region // The primary's.
+	writer  *busy        // A client in the primary's region, unless the whole load is in another.
+	// syncTrip is from the primary to the farthest secondary, and back.
+	syncTrip time.Duration
 	// followers are those whose lag is sampled, so no newcomer, which no client reads.
 	// Only a writer in the primary's region has any.
 	followers []shard.NodeID
@@ -83,13 +96,12 @@ func (l *Load) newView(id shard.ID, set, absent []shard.NodeID) shardView {
 	v := shardView{group: l.layout.Homes[id].Group, primary: set[0], region: now.RegionOf(set[0])}
 	idle := func(node shard.NodeID) bool { return slices.Contains(set, node) || slices.Contains(absent, node) }
 	for _, node := range set {
-		v.trips = max(v.trips, now.Distances.Between(v.region, now.RegionOf(node)))
+		v.syncTrip = max(v.syncTrip, now.Distances.Between(v.region, now.RegionOf(node)))
 	}
 	if v.writer = l.writers[v.region]; v.writer != nil {
 		v.followers = slices.DeleteFunc(slices.Clone(now.Holders(id)), func(n shard.NodeID) bool { return idle(n) || now.Newcomers[n] })
 	} else {
 		v.writer = l.writers[l.nodes[0].Region]
-		v.trips += now.Distances.Between(v.writer.Region(), v.region)
 	}
 	var spare []*reader
 	for _, node := range l.layout.Holders(id) {

@@ -10,6 +10,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const (
@@ -44,15 +45,18 @@ type Window struct {
 type tally struct {
 	Answered uint64    `json:"answered"`
 	Failed   uint64    `json:"failed"`
+	Shed     uint64    `json:"shed,omitempty"` // The part of Failed that was refused as overload.
 	Slow     uint64    `json:"slow"`
 	Latency  histogram `json:"latency"`
 }
 
 // record counts a failure as lasting its whole timeout, so that a quick refusal
 // cannot improve a percentile.
-func (t *tally) record(ok bool, taken, timeout time.Duration, n int) time.Duration {
-	if !ok {
-		t.Failed += uint64(n)
+func (t *tally) record(err *route.Error, taken, timeout time.Duration, n int) time.Duration {
+	if err != nil {
+		if t.Failed += uint64(n); err.Code == wire.Overloaded {
+			t.Shed += uint64(n)
+		}
 		taken = max(taken, timeout)
 	} else if t.Answered += uint64(n); taken > servedWithin {
 		t.Slow += uint64(n)
@@ -160,7 +164,7 @@ func (w *Window) recordRead(reader int, r *route.Result, taken time.Duration, ke
 	lane := &w.lanes[reader%readLanes]
 	lane.mu.Lock()
 	defer lane.mu.Unlock()
-	lane.record(r.Err == nil, taken, readTimeout, keys)
+	lane.record(r.Err, taken, readTimeout, keys)
 	if r.Err == nil {
 		if lane.byNode == nil {
 			lane.byNode = map[shard.NodeID]uint64{}
@@ -169,12 +173,12 @@ func (w *Window) recordRead(reader int, r *route.Result, taken time.Duration, ke
 	}
 }
 
-func (w *Window) recordWrite(id shard.ID, ok bool, due, now time.Duration, view *shardView) {
-	w.gaps[id].ended(ok, now)
+func (w *Window) recordWrite(id shard.ID, err *route.Error, due, now, trips time.Duration, near bool) {
+	w.gaps[id].ended(err == nil, now)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	excess := w.rest.Writes.record(ok, now-due, requestTimeout, 1) - view.trips
-	if w.rest.WriteExcess.record(excess, 1); w.placeOf != nil && view.writer.Region() == view.region {
+	excess := w.rest.Writes.record(err, now-due, requestTimeout, 1) - trips
+	if w.rest.WriteExcess.record(excess, 1); near {
 		w.rest.NearExcess.record(excess, 1)
 	}
 }

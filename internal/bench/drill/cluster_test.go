@@ -19,7 +19,7 @@ func TestKilledPrimaryOnRealProcesses(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	opts := bench.Options{Workload: bench.Murmur, Seed: 1, Duration: time.Second, Keys: 50, ValueBytes: 200, WriteRate: 100, ReadRate: 500}
+	opts := bench.Options{Workload: bench.Murmur, Seed: 1, Duration: time.Second, Keys: 50, ValueBytes: 200, WriteRate: 100, ReadRate: 500, Clients: 8}
 	reports, err := Run(t.Context(), devclustertest.Start(t, shape), []Fault{f}, 1, opts)
 	if err != nil {
 		t.Fatal(err)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/bench"
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/devcluster"
@@ -39,7 +40,11 @@ type drill struct {
 // waiting for full health before each. The cluster's shape must have passed
 // through every Fault.Fit. A fault that it does not recover from is the last.
 func Run(ctx context.Context, c *devcluster.Cluster, faults []Fault, times int, opts bench.Options) ([]*Report, error) {
-	opts.Credentials = c.Credentials
+	credentials, err := auth.Load(c.ClientCredentials())
+	if err != nil {
+		return nil, err
+	}
+	opts.Credentials = credentials
 	load, err := bench.Start(ctx, strings.Join(c.Addrs(), ","), opts)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,111 @@
+#!/usr/bin/env bash
+# Starts one machine's part of a test cluster that spans many, with TLS and tokens.
+# docs/bench.md describes a whole run.
+set -euo pipefail
+
+usage() {
+	cat >&2 <<'TEXT'
+usage: rig.sh control   OPTIONS [-- flags of "cascade control"]
+       rig.sh server    OPTIONS [-- flags of "cascade up"]
+       rig.sh generator OPTIONS [-- flags of "cascade bench"]
+       rig.sh stop      --out DIR
+
+Every role needs:
+  --credentials DIR  the folder that "cascade init" made
+  --out DIR          for logs, process ids and a generator's records
+  --index I          the machine's number from 0: among the control members, among the
+                     servers, or among the generators of its region
+and takes:
+  --binary FILE      runs the role (default ./cascade)
+  --port P           the first port, the same on all machines (default 7000)
+  --bind IP          what a control member or a server listens on (default: its address)
+
+control:    --controls HOST,...  --data DIR
+server:     --controls HOST,...  --data DIR  --addr HOST  --region NAME
+            --nodes N --machines M   N nodes in all, dealt out to M servers by --index
+            [--echo-binary FILE]     answers pings (default ./cascade)
+generator:  --servers HOST,...   --region NAME  --start UNIX-SECONDS  [--parts N]
+            The servers are those of its own region.
+
+A control member or a server keeps running in the background, until "stop". A generator
+stays in the foreground, and writes OUT/REGION-INDEX.part for "cascade bench merge".
+TEXT
+	exit 2
+}
+
+declare -A option=([binary]=./cascade [echo-binary]=./cascade [port]=7000 [parts]=1)
+known=" credentials out index binary port bind controls data addr region nodes machines echo-binary servers start parts "
+
+need() {
+	for name; do
+		[[ -n ${option[$name]:-} ]] || { echo "rig.sh $role needs --$name" >&2; exit 2; }
+	done
+}
+
+# with_port LIST OFFSET gives each address of a list the port at that offset.
+with_port() {
+	local port=$((option[port] + $2))
+	echo "${1//,/:$port,}:$port"
+}
+
+# background NAME COMMAND... fails if the command does not last a second.
+background() {
+	local file=${option[out]}/$1
+	shift
+	"$@" >>"$file.log" 2>&1 </dev/null &
+	echo $! >"$file.pid"
+	sleep 1
+	kill -0 $! 2>/dev/null || { rm "$file.pid"; tail -n 5 "$file.log" >&2; exit 1; }
+}
+
+control() {
+	need credentials index controls data
+	local addrs members=() i=${option[index]}
+	IFS=, read -ra addrs <<<"${option[controls]}"
+	for n in "${!addrs[@]}"; do members+=("c$n=$(with_port "${addrs[n]}" 1)"); done
+	local bind=${option[bind]:-${addrs[i]}}
+	background "c$i" "${option[binary]}" control --dir "${option[data]}/c$i" --name "c$i" \
+		--credentials "${option[credentials]}/control" --members "$(IFS=,; echo "${members[*]}")" \
+		--listen "$(with_port "$bind" 0)" --peer-listen "$(with_port "$bind" 1)" "$@"
+}
+
+server() {
+	need credentials index controls data addr region nodes machines
+	local host=m${option[index]} bind=${option[bind]:-${option[addr]}}
+	local nodes=$(((option[nodes] + option[machines] - 1 - option[index]) / option[machines]))
+	mkdir -p "${option[data]}/$host" "${option[out]}/$host"
+	ln -sfn "$(realpath "${option[out]}/$host")" "${option[data]}/$host/logs"
+	background "$host" "${option[binary]}" up --dir "${option[data]}/$host" --host "$host" --nodes "$nodes" \
+		--region "${option[region]}" --bind "$bind" --advertise "${option[addr]}" --base-port "${option[port]}" \
+		--credentials "${option[credentials]}/node" --control "$(with_port "${option[controls]}" 0)" "$@"
+	background "$host-echo" "${option[echo-binary]}" bench echo "$(with_port "$bind" 15)"
+}
+
+generator() {
+	need credentials index servers region start
+	local file=${option[out]}/${option[region]}-${option[index]}
+	exec "${option[binary]}" bench --addr "$(with_port "${option[servers]}" 16)" --ping "$(with_port "${option[servers]}" 15)" \
+		--credentials "${option[credentials]}/clients/read-write" --region "${option[region]}" \
+		--part "$((option[index] + 1))/${option[parts]}" --start "${option[start]}" --out "$file.part" "$@"
+}
+
+stop() {
+	local pids=()
+	for file in "${option[out]}"/*.pid; do
+		[[ -f $file ]] && pids+=("$(<"$file")") && rm "$file"
+	done
+	for pid in "${pids[@]}"; do kill "$pid" 2>/dev/null || true; done
+	for pid in "${pids[@]}"; do tail --pid "$pid" --sleep-interval 0.1 -f /dev/null; done
+}
+
+role=${1:-}
+[[ $role =~ ^(control|server|generator|stop)$ ]] || usage
+shift
+while (($# > 0)) && [[ $1 != -- ]]; do
+	[[ $# -ge 2 && $1 == --* && $known == *" ${1#--} "* ]] || usage
+	option[${1#--}]=$2
+	shift 2
+done
+need out
+mkdir -p "${option[out]}"
+"$role" "${@:2}"
