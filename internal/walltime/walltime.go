@@ -1,0 +1,155 @@
+// Package walltime gives a node the time of day by a vote among the hosts that it
+// hears from, so that no one machine's clock decides when a key expires (W3). It is
+// pure: no I/O, clock or goroutine.
+package walltime
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/freshness"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+const (
+	// Tolerance is how far two clocks may differ and still agree.
+	Tolerance = 500 * time.Millisecond
+	// sampleLife is how long a host's last answer votes.
+	sampleLife = 5 * time.Second
+	// rounding bounds what whole milliseconds add to the difference of two readings.
+	rounding offset = 2
+)
+
+// offset is a wall clock less this node's monotonic clock, in milliseconds. It stays
+// the same until that wall clock is set, but for drift.
+type offset int64
+
+func millis(i shard.Instant) offset { return offset(time.Duration(i).Milliseconds()) }
+
+func offsetOf(wall shard.WallTime, at shard.Instant) offset { return offset(wall) - millis(at) }
+
+func (o offset) distance(other offset) offset { return max(o-other, other-o) }
+
+// sample bounds the offset of another host's clock.
+type sample struct {
+	least, most offset
+	at          shard.Instant // When the question was sent.
+}
+
+// aged allows for the drift until a later time.
+func (s sample) aged(now shard.Instant) sample {
+	drift := (millis(now) - millis(s.at)) / freshness.DriftDivisor
+	return sample{s.least - drift, s.most + drift, now}
+}
+
+// vote returns own if the host may have the same time, so that a slow link moves no
+// correct clock.
+func (s sample) vote(own offset) offset {
+	if s.least <= own && own <= s.most {
+		return own
+	}
+	return s.least + (s.most-s.least)/2
+}
+
+// Span is a time that is known to lie between two bounds. They are equal, unless only
+// two clocks are known and have never agreed. A deadline is set from Latest and has
+// passed by Earliest, so doubt never shortens a life.
+type Span struct{ Earliest, Latest shard.WallTime }
+
+// Exactly returns the Span of a time that is not in doubt.
+func Exactly(t shard.WallTime) Span { return Span{t, t} }
+
+// Reading is the outcome of a vote. The monotonic clock carries it on.
+type Reading struct {
+	earliest, latest offset
+	// Agreed says that it rests on more than one host's clock.
+	Agreed bool
+}
+
+// At returns the time at an instant when this node's wall clock reads own.
+func (r Reading) At(now shard.Instant, own shard.WallTime) Span {
+	carry := func(o offset) shard.WallTime {
+		if o.distance(offsetOf(own, now)) <= rounding {
+			return own
+		}
+		return shard.WallTime(o + millis(now))
+	}
+	return Span{carry(r.earliest), carry(r.latest)}
+}
+
+// Clock holds what a node knows of other hosts' wall clocks. The zero Clock knows nothing.
+type Clock struct {
+	Reading
+	samples map[string]sample // By host. This node's own is not among them.
+	votes   []offset
+	survey  survey
+}
+
+// Observe takes what another host's wall clock read between sent and now.
+func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instant) {
+	old, known := c.samples[host]
+	if sent < old.at || sent > now {
+		return
+	}
+	s := sample{offsetOf(wall, now) - rounding, offsetOf(wall, sent) + rounding, sent}
+	// A slow answer says little. An earlier one narrows it, unless the clock has been set since.
+	if old = old.aged(now); known && s.most-s.least > old.most-old.least && old.least <= s.most && s.least <= old.most {
+		s.least, s.most = max(s.least, old.least), min(s.most, old.most)
+	}
+	if c.samples == nil {
+		c.samples = make(map[string]sample)
+	}
+	c.samples[host] = s
+}
+
+// Hears reports whether a host has a vote.
+func (c *Clock) Hears(host string, now shard.Instant) bool {
+	return c.heardWithin(host, sampleLife, now)
+}
+
+func (c *Clock) heardWithin(host string, d time.Duration, now shard.Instant) bool {
+	s, known := c.samples[host]
+	return known && now.Sub(s.at) <= d
+}
+
+// Vote renews the Reading, with the median of the hosts' clocks. A tie goes to the
+// clock that is nearer to the last agreed time, which is the one that was not set.
+func (c *Clock) Vote(now shard.Instant, wall shard.WallTime) {
+	own := offsetOf(wall, now)
+	c.votes = append(c.votes[:0], own)
+	for _, s := range c.samples {
+		if now.Sub(s.at) <= sampleLife {
+			c.votes = append(c.votes, s.aged(now).vote(own))
+		}
+	}
+	slices.Sort(c.votes)
+	n := len(c.votes)
+	low, high := c.votes[(n-1)/2], c.votes[n/2]
+	switch {
+	case c.Agreed && n == 1: // The last agreed time runs on.
+	case c.Agreed:
+		c.agree(low, high, c.earliest)
+	case n > 2 || n == 2 && high-low <= offset(Tolerance.Milliseconds()):
+		c.agree(low, high, own)
+	default:
+		c.Reading = Reading{earliest: low, latest: high}
+	}
+}
+
+func (c *Clock) agree(low, high, near offset) {
+	if high.distance(near) < low.distance(near) {
+		low = high
+	}
+	c.Reading = Reading{earliest: low, latest: low, Agreed: true}
+}
+
+// Skew returns how far this node's wall clock is ahead of the others, or below zero behind.
+func (r Reading) Skew(now shard.Instant, own shard.WallTime) time.Duration {
+	const century = shard.WallTime(100 * 365 * 24 * time.Hour / time.Millisecond) // A Duration holds little more.
+	span := r.At(now, own)
+	others := span.Earliest
+	if others == own {
+		others = span.Latest
+	}
+	return time.Duration(min(max(own-others, -century), century)) * time.Millisecond
+}

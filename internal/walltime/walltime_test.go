@@ -1,0 +1,110 @@
+package walltime
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+const year = 365 * 24 * time.Hour
+
+// observer is a node whose own monotonic clock is right.
+type observer struct {
+	Clock
+	elapsed time.Duration
+}
+
+func (o *observer) now() shard.Instant { return shard.Instant(time.Hour + o.elapsed) }
+
+func (o *observer) wall(skew time.Duration) shard.WallTime {
+	return 1_800_000_000_000 + shard.WallTime((o.elapsed + skew).Milliseconds())
+}
+
+// hear takes an answer that is out and back on its way.
+func (o *observer) hear(host string, skew, out, back time.Duration) {
+	sent := o.now()
+	o.elapsed += out
+	wall := o.wall(skew)
+	o.elapsed += back
+	o.Observe(host, wall, sent, o.now())
+}
+
+// vote returns the errors of the bounds, once hosts with these skews have answered. The first is its own.
+func (o *observer) vote(skews ...time.Duration) [2]time.Duration {
+	o.elapsed += sampleLife + time.Second
+	for i, skew := range skews[1:] {
+		o.hear(fmt.Sprint(i), skew, time.Millisecond, time.Millisecond)
+	}
+	o.Vote(o.now(), o.wall(skews[0]))
+	span := o.At(o.now(), o.wall(skews[0]))
+	return [2]time.Duration{time.Duration(span.Earliest-o.wall(0)) * time.Millisecond, time.Duration(span.Latest-o.wall(0)) * time.Millisecond}
+}
+
+func TestNoOneClockDecides(t *testing.T) {
+	for _, wrong := range []time.Duration{year, -year, 2 * time.Second, -2 * time.Second} {
+		for hosts := 1; hosts <= 6; hosts++ {
+			for at := range hosts {
+				var o observer
+				if hosts < 3 {
+					o.vote(0, 0) // Without a majority, it takes an earlier agreement.
+				}
+				skews := make([]time.Duration, hosts)
+				skews[at] = wrong
+				if got := o.vote(skews...); got != [2]time.Duration{} {
+					t.Errorf("with the skews %v, the time is off by %v", skews, got)
+				}
+			}
+		}
+	}
+}
+
+func TestTwoClocksThatNeverAgreedGiveBothTimes(t *testing.T) {
+	var o observer
+	if got := o.vote(year, 0); got != [2]time.Duration{0, year} || o.Agreed || o.Skew(o.now(), o.wall(year)) != year {
+		t.Errorf("the time is off by %v", got)
+	}
+}
+
+func TestAMajorityThatIsSetRightIsFollowed(t *testing.T) {
+	var o observer
+	o.vote(year, year, year)
+	if got := o.vote(year, 0, 0); got != [2]time.Duration{} || o.Skew(o.now(), o.wall(year)) != year {
+		t.Errorf("the time is off by %v", got)
+	}
+}
+
+func TestSlowAnswersMoveNothing(t *testing.T) {
+	for _, own := range []time.Duration{0, time.Second, year} {
+		var o observer
+		o.vote(0, 0, 0)
+		o.hear("0", 0, 0, 2*time.Second)
+		o.hear("1", 0, 0, 2*time.Second)
+		o.Vote(o.now(), o.wall(own))
+		if off := o.At(o.now(), o.wall(own)).Latest - o.wall(0); off < -10 || off > 10 {
+			t.Errorf("with its own clock %v ahead, the time is off by %d ms", own, off)
+		}
+	}
+}
+
+func TestItAsksOtherHostsAndPassesOverSilentOnes(t *testing.T) {
+	layout := new(placement.Layout)
+	for _, id := range []string{"a1", "a2", "b1", "b2", "c1", "d1"} {
+		layout.Nodes = append(layout.Nodes, placement.Node{ID: shard.NodeID(id), Host: id[:1]})
+	}
+	var o observer
+	for _, want := range [][]shard.NodeID{nil, {"b1", "c1"}, {"d1"}, nil} {
+		var got []shard.NodeID
+		for _, node := range o.Missing(layout, "a1", o.now(), func(id shard.NodeID) bool { return id != "c1" }) {
+			if got = append(got, node.ID); node.ID != "c1" {
+				o.hear(node.Host, 0, 0, 0)
+			}
+		}
+		if o.elapsed += AskEvery; !slices.Equal(got, want) {
+			t.Fatalf("it asked %v, want %v", got, want)
+		}
+	}
+}
