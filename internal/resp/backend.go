@@ -28,6 +28,7 @@ type backend struct {
 	timeout time.Duration
 	local   Local
 	router  Router
+	now     func() shard.WallTime
 	session *route.Session // Holds only positions that a node has answered with.
 	shunned []shunning     // By shard.
 	turns   turns
@@ -47,10 +48,14 @@ func newBackend(opts Options) *backend {
 		timeout: opts.Timeout,
 		local:   opts.Local,
 		router:  opts.Router,
+		now:     opts.TimeOfDay,
 		session: route.NewSession(opts.Cluster, opts.Shards),
 		shunned: make([]shunning, opts.Shards),
 		pools:   make([]pool, opts.Shards),
 		turns:   turns{lines: map[string]*line{}},
+	}
+	if b.now == nil {
+		b.now = clock.Wall
 	}
 	for i := range b.pools {
 		b.pools[i].places = make(chan struct{}, poolPlaces)

@@ -61,7 +61,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		server: s,
 		id:     id,
 		stream: stream{socket: socket, serverBacklog: &s.backlogBytes},
-		out:    output{protocol: resp2},
+		out:    output{protocol: resp2, now: s.backend.now},
 		birth:  route.NewBirth(),
 		view:   view{readOnly: s.opts.ReadOnly},
 		turn:   s.line.Turn(),

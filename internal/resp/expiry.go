@@ -53,10 +53,10 @@ func (s timeScale) applyPositive(op *shard.Op, word, command []byte) *wire.Refus
 	return bad
 }
 
-// deadline returns when op makes its key expire, by this node's clock.
-func deadline(op *shard.Op) shard.WallTime {
+// deadline returns when op makes its key expire.
+func deadline(op *shard.Op, now shard.WallTime) shard.WallTime {
 	if op.Expiry == shard.ExpiryAfter {
-		return clock.Wall() + shard.WallTime(op.Number)
+		return now + min(shard.WallTime(op.Number), math.MaxInt64-now)
 	}
 	return shard.WallTime(op.Number)
 }
@@ -112,7 +112,7 @@ func planExpire(scale timeScale) planner {
 		}
 		if flags != (expireFlags{}) {
 			s.keys = a[1:2]
-			s.guard = func(row shard.Row) bool { return flags.allow(row.ExpiresAt, deadline(&op)) }
+			s.guard = func(row shard.Row, now shard.WallTime) bool { return flags.allow(row.ExpiresAt, deadline(&op, now)) }
 		}
 		return s, nil
 	}
@@ -135,7 +135,7 @@ func replyExpiry(scale timeScale) func(*output, *result) {
 		default:
 			at := row.ExpiresAt
 			if scale.expiry == shard.ExpiryAfter {
-				at = max(0, at-clock.Wall())
+				at = max(0, at-o.now())
 			}
 			whole, part := int64(at)/scale.milliseconds, int64(at)%scale.milliseconds
 			o.integer(whole + 2*part/scale.milliseconds) // To the nearest unit.

@@ -2,7 +2,6 @@ package resp
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -203,7 +202,7 @@ func (l *lane) removeDoubts(ctx context.Context) *wire.Refusal {
 	if len(l.doubts) == 0 {
 		return nil
 	}
-	never := []shard.Op{{Kind: shard.OpCheck, Key: shard.KeyIn(l.shard, l.shards), If: shard.IfVersion, Version: math.MaxInt64}}
+	never := []shard.Op{l.impossible()}
 	fences := make([]shard.Write, len(l.doubts))
 	for i, id := range l.doubts {
 		fences[i] = shard.Write{ID: id, Repeat: true, Ops: never}

@@ -93,31 +93,6 @@ func (c *conn) discard(args) {
 	c.out.ok()
 }
 
-// watch notes the keys' versions at age 0, so that only a later write breaks the
-// transaction. If it fails, the next EXEC does too: a client that pipelines has
-// not seen the error, and must not get an unguarded write.
-func (c *conn) watch(a args) {
-	if c.queuing {
-		c.reject(invalid("WATCH inside MULTI is not allowed"))
-		return
-	}
-	t, keys := &c.multi, a.clone()[1:]
-	var found []result
-	bad := t.admit(&step{keys: keys}, a, c.server.opts.Shards)
-	if bad == nil {
-		found, bad = c.readSpread(keys, readOptions{})
-	}
-	if bad != nil {
-		t.doomed = bad
-		c.out.refusal(bad)
-		return
-	}
-	for i, key := range keys {
-		t.watches = append(t.watches, checkVersion(key, found[i].rows[0].Version))
-	}
-	c.out.ok()
-}
-
 func (c *conn) unwatch(args) {
 	c.multi = transaction{}
 	c.acknowledge("OK")

@@ -58,6 +58,9 @@ type Options struct {
 	Router  Router
 	Logger  *slog.Logger // Nil means slog.Default().
 
+	// TimeOfDay gives the time by which keys expire. Nil means this machine's wall clock.
+	TimeOfDay func() shard.WallTime
+
 	// Authorize says what a token allows. Nil lets everyone do everything. A busy
 	// connection asks again about once a second, so that a withdrawn token stops.
 	Authorize func(token string) auth.Access

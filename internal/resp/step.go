@@ -13,8 +13,8 @@ import (
 type step struct {
 	keys [][]byte   // Read, before the ops.
 	ops  []shard.Op // Written atomically.
-	// guard, if set, sees the row of keys[0] and says whether the ops happen.
-	guard func(shard.Row) bool
+	// guard, if set, sees the row of keys[0] and the time, and says whether the ops happen.
+	guard func(shard.Row, shard.WallTime) bool
 	reply func(*output, *result)
 }
 

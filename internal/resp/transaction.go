@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/mutate"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -79,7 +78,7 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 			ops = append(ops, checkVersion(key, before.rows[i].Version))
 		}
 		checks := len(ops)
-		ops, writers := t.rehearse(keys, before.rows, ops)
+		ops, writers := t.rehearse(keys, before.rows, ops, l.now)
 		if bad := (&step{ops: ops}).check(t.shard, l.shards); bad != nil {
 			return bad
 		}
@@ -118,11 +117,8 @@ func (t *transaction) runReads(ctx context.Context, l *lane) *wire.Refusal {
 			return r.refusal
 		}
 	}
-	for i, watch := range t.watches {
-		t.broken = t.broken || r.rows[len(keys)+i].Version != watch.Version
-	}
-	t.rehearse(keys, r.rows, nil)
-	return nil
+	t.rehearse(keys, r.rows, nil, l.now)
+	return t.judgeWatches(ctx, l, r.rows[len(keys):])
 }
 
 func checkVersion(key []byte, version shard.Position) shard.Op {
@@ -132,7 +128,7 @@ func checkVersion(key []byte, version shard.Position) shard.Op {
 // rehearse plays the steps on the rows that were read, and gives each step the
 // rows that it would see. It appends the ops to send, and returns the results of
 // the steps that they belong to.
-func (t *transaction) rehearse(keys [][]byte, rows []shard.Row, ops []shard.Op) (_ []shard.Op, writers []*result) {
+func (t *transaction) rehearse(keys [][]byte, rows []shard.Row, ops []shard.Op, now func() shard.WallTime) (_ []shard.Op, writers []*result) {
 	known := make(map[string]*shard.Row, len(keys))
 	for i, key := range keys {
 		known[string(key)] = &rows[i]
@@ -143,12 +139,12 @@ func (t *transaction) rehearse(keys [][]byte, rows []shard.Row, ops []shard.Op) 
 		for _, key := range s.keys {
 			r.rows = append(r.rows, *known[string(key)])
 		}
-		if s.guard != nil && !s.guard(r.rows[0]) {
+		if s.guard != nil && !s.guard(r.rows[0], now()) {
 			continue
 		}
 		for _, op := range s.ops { // A step that can fail has only one.
 			if row := known[string(op.Key)]; row != nil {
-				r.refusal = wire.Explain(shard.Outcome{Failure: rehearseOp(op, row)})
+				r.refusal = wire.Explain(shard.Outcome{Failure: rehearseOp(op, row, now())})
 			}
 		}
 		if r.refusal == nil {
@@ -158,10 +154,14 @@ func (t *transaction) rehearse(keys [][]byte, rows []shard.Row, ops []shard.Op) 
 	return ops, writers
 }
 
-// rehearseOp does to row what the primary will do to the key.
-func rehearseOp(op shard.Op, row *shard.Row) shard.Failure {
+// rehearseOp does to row what the primary will do to the key. Whether the key is
+// due is the primary's decision: if so, the check of its version fails.
+func rehearseOp(op shard.Op, row *shard.Row, now shard.WallTime) shard.Failure {
 	const someVersion = 1 // Plain commands ask only whether a version is zero.
-	effects, outcome := mutate.Evaluate([]shard.Op{op}, func([]byte) shard.Row { return *row }, someVersion, clock.Wall())
+	if row.Due(now) {
+		now = row.ExpiresAt - 1
+	}
+	effects, outcome := mutate.Evaluate([]shard.Op{op}, func([]byte) shard.Row { return *row }, someVersion, now)
 	for _, effect := range effects {
 		*row = mutate.RowAfter(effect, someVersion)
 	}

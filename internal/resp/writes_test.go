@@ -15,6 +15,7 @@ func TestWritesOnARealCluster(t *testing.T) {
 	for name, test := range map[string]func(t *testing.T, c, other *client){
 		"a reused id is refused":        testReusedID,
 		"to a write, a due key is gone": testDueKeys,
+		"WATCH":                         testWatch,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, dial(t, addrs[4]), dial(t, addrs[3])) })
 	}
@@ -58,6 +59,53 @@ func testDueKeys(_ *testing.T, c, _ *client) {
 			c.play("SET " + key + " 7 PX 20 => +OK")
 			time.Sleep(pastDeadline)
 			c.play(strings.ReplaceAll(script, " K ", " "+key+" "))
+		}
+	}
+}
+
+func testWatch(t *testing.T, c, other *client) {
+	for i, story := range []struct {
+		before, meanwhile string
+		aborts            bool
+	}{
+		{"SET K 1 PX 20; wait", "wait; wait; wait", false},
+		{"SET K 1 PX 20; wait", "", false},
+		{"SET K 1 PX 300", "outlive", true},
+		{"SET K 1 EX 100", "", false},
+		{"", "SET K 1; DEL K", true},
+		{"", "SET K 1; CS.DELTAG {K}", true},
+		{"", "SET K 1 PX 20; wait", true},
+		{"", "DEL K; SET K-beside 1; DEL K-beside", false},
+		{"SET K 1; DEL K", "", false},
+	} {
+		for j, body := range []string{"SET K 2", "GET K"} {
+			tag := fmt.Sprintf("watched-%d-%d", i, j)
+			fill := strings.NewReplacer("{K}", tag, " K", " {"+tag+"}").Replace
+			run := func(steps string) {
+				for step := range strings.SplitSeq(fill(steps), "; ") {
+					switch step {
+					case "":
+					case "wait":
+						time.Sleep(pastDeadline)
+					case "outlive":
+						for other.do("%s", fill("PTTL K")) > ":0" {
+							time.Sleep(time.Millisecond)
+						}
+						time.Sleep(5 * time.Millisecond)
+					default:
+						if answer := other.do("%s", step); strings.HasPrefix(answer, "-") {
+							t.Fatalf("%s: %s", step, answer)
+						}
+					}
+				}
+			}
+			run(story.before)
+			c.play(fill("WATCH K => +OK"))
+			run(story.meanwhile)
+			c.play(fill("MULTI => +OK\n" + body + " => +QUEUED"))
+			if got := c.do("EXEC"); story.aborts != (got == "*-1") || strings.HasPrefix(got, "-") {
+				t.Errorf("%s; WATCH K; %s; then EXEC of %s got %s", story.before, story.meanwhile, body, got)
+			}
 		}
 	}
 }

@@ -1,0 +1,94 @@
+package resp
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// watch notes the keys' versions at age 0, so that only a later write breaks the
+// transaction. If it fails, the next EXEC does too: a client that pipelines has
+// not seen the error, and must not get an unguarded write.
+func (c *conn) watch(a args) {
+	if c.queuing {
+		c.reject(invalid("WATCH inside MULTI is not allowed"))
+		return
+	}
+	t, keys := &c.multi, a.clone()[1:]
+	var found []result
+	bad := t.admit(&step{keys: keys}, a, c.server.opts.Shards)
+	if bad == nil {
+		found, bad = c.readUnexpired(t.shard, keys)
+	}
+	if bad != nil {
+		t.doomed = bad
+		c.out.refusal(bad)
+		return
+	}
+	for i, key := range keys {
+		t.watches = append(t.watches, shard.Unchanged(key, found[i].rows[0].Version, found[i].position))
+	}
+	c.out.ok()
+}
+
+// readUnexpired reads keys at age 0, after the deletes of those that are due. Such a
+// key is gone already, so its delete must not count as a change.
+func (c *conn) readUnexpired(id shard.ID, keys [][]byte) ([]result, *wire.Refusal) {
+	found, bad := c.readSpread(keys, readOptions{})
+	var due []shard.Op
+	for i := range found {
+		if row := found[i].rows[0]; row.ExpiresAt != 0 && row.Due(c.server.backend.now()) {
+			due = append(due, shard.Op{Kind: shard.OpCheck, Key: keys[i], If: shard.IfExists, Optional: true})
+		}
+	}
+	if len(due) == 0 {
+		return found, bad
+	}
+	c.runLanes([]*job{{kind: ownRequest, shard: id}}, func(l *lane) {
+		ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
+		defer cancel()
+		_, bad = l.test(ctx, due)
+	})
+	if bad != nil {
+		return nil, bad
+	}
+	return c.readSpread(keys, readOptions{})
+}
+
+// judgeWatches decides whether a transaction that only reads is broken, given the
+// rows of its watched keys. Only the primary knows whether an absent key has existed
+// meanwhile, and whether a key is due.
+func (t *transaction) judgeWatches(ctx context.Context, l *lane, rows []shard.Row) *wire.Refusal {
+	for i, watch := range t.watches {
+		t.broken = t.broken || rows[i].Version != watch.Version
+	}
+	if t.broken || !slices.ContainsFunc(rows, func(row shard.Row) bool { return !row.Exists() || row.ExpiresAt != 0 }) {
+		return nil
+	}
+	held, bad := l.test(ctx, t.watches)
+	t.broken = !held
+	return bad
+}
+
+// impossible returns a check that cannot hold.
+func (l *lane) impossible() shard.Op {
+	return checkVersion(shard.KeyIn(l.shard, l.shards), math.MaxInt64)
+}
+
+// test has the primary try checks, and reports whether they hold. Where there is room
+// it adds one that fails, so that the primary logs nothing but the keys that are due.
+func (l *lane) test(ctx context.Context, checks []shard.Op) (bool, *wire.Refusal) {
+	ops := append(slices.Clip(checks), l.impossible())
+	r := l.change(ctx, l.shard, []shard.Write{{Ops: ops[:min(len(ops), shard.MaxBatchKeys)]}}, true)[0]
+	switch {
+	case r.refusal == nil || r.failure == shard.ConditionFailed:
+		return r.refusal == nil || r.failedOp() == len(checks), nil
+	case r.refusal.Code == wire.Unknown: // Checks write nothing, whatever became of them.
+		return false, wire.Refuse(wire.Unavailable, "%s", r.refusal.Reason)
+	default:
+		return false, r.refusal
+	}
+}
