@@ -37,6 +37,8 @@ type Options struct {
 	// Answered, if set, is called when a step has replied to the writes that it settles,
 	// and before the longer work of applying them.
 	Answered func()
+	// Adopted, if set, is told each config that a copy takes. It must not call back.
+	Adopted func(shard.Config)
 }
 
 // Core is one run of one node.
@@ -47,7 +49,8 @@ type Core struct {
 	byID  []*unit // Nil where the node has no copy.
 	units []*unit
 
-	answered func() // May be nil.
+	answered func()             // May be nil.
+	adopted  func(shard.Config) // May be nil.
 
 	boot    shard.BootID // That the units were last configured for.
 	tickAt  shard.Instant
@@ -86,7 +89,7 @@ func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.Gather, syncset.DefaultGather), cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
 		trees: tree.NewNode(host, o.Release),
 		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, floor: o.Floor, disposal: o.Disposal,
-		answered: o.Answered, bootedAt: now,
+		answered: o.Answered, adopted: o.Adopted, bootedAt: now,
 	}
 	c.fitLayout()
 	for _, id := range o.Stored {
@@ -192,7 +195,9 @@ func (c *Core) StoreAnswered(config shard.Config) {
 // Adopt takes a config that the control store held at some time.
 func (c *Core) Adopt(config shard.Config) {
 	if u := c.unit(config.Shard); u != nil && config.Epoch >= c.floor && u.copy.Adopt(config) {
-		u.reconfigure()
+		if u.reconfigure(); c.adopted != nil {
+			c.adopted(config)
+		}
 	}
 }
 
