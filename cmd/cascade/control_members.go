@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/control"
 )
 
@@ -41,19 +40,7 @@ up before it votes.`
 // membersCommand makes a change, if there is one, and then lists the members.
 func membersCommand(use, short string, args int, change memberChange) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(args)}
-	var o control.Options
-	var credentials string
-	cmd.Flags().StringSliceVar(&o.Endpoints, "control", []string{control.DefaultListen}, controlHelp)
-	credentialsFlag(cmd, &credentials)
-	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if o.Credentials, err = auth.Load(credentials); err != nil {
-			return err
-		}
-		store, err := control.Dial(o)
-		if err != nil {
-			return err
-		}
-		defer store.Close()
+	return withStore(cmd, func(cmd *cobra.Command, store *control.Client, o control.Options, args []string) error {
 		if change != nil {
 			if err := change(cmd, store, args); err != nil {
 				return err
@@ -68,8 +55,7 @@ func membersCommand(use, short string, args int, change memberChange) *cobra.Com
 			return err
 		}
 		return printMembers(cmd, members)
-	}
-	return cmd
+	})
 }
 
 func printMembers(cmd *cobra.Command, members []control.MemberInfo) error {

@@ -9,13 +9,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/placement"
 )
 
 // Defaults and help of the flags that several commands have.
 const (
 	defaultBasePort = 7000
 	defaultDataDir  = "cascade-data"
-	defaultRegion   = "r0"
+	defaultRegion   = string(placement.DefaultRegion)
 
 	memoryHelp    = "memory for a node's whole process, such as 2GiB (default 768MiB)"
 	wanHelp       = "emulate the delay and loss between regions in this JSON `file`"

@@ -35,7 +35,7 @@ var (
 // putLayout returns the operations that store a layout. old may be nil.
 func putLayout(old, next *placement.Layout) []clientv3.Op {
 	change := ""
-	if old != nil {
+	if old != nil && old.Distances.Equal(next.Distances) { // An earlier release finds the table only in a whole layout.
 		if change = marshal(placement.Diff(old, next)); len(change) > maxChangeBytes {
 			change = ""
 		}

@@ -104,7 +104,10 @@ func (p *planner) found(ctx context.Context, want *placement.Spec) error {
 	if want == nil {
 		return nil
 	}
-	return contradiction(p.spec, want.WithDefaults())
+	if err := contradiction(p.spec, want.WithDefaults()); err != nil {
+		return err
+	}
+	return p.checkTable(ctx, want.Distances)
 }
 
 func contradiction(stored, want placement.Spec) error {
@@ -120,7 +123,6 @@ func contradiction(stored, want placement.Spec) error {
 	differ("fanout", fmt.Sprint(stored.Fanout), fmt.Sprint(want.Fanout))
 	differ("sync-sets", fmt.Sprint(stored.SyncSets), fmt.Sprint(want.SyncSets))
 	differ("local-sync", fmt.Sprint(stored.LocalSync), fmt.Sprint(want.LocalSync))
-	differ("regions", fmt.Sprint(stored.Distances), fmt.Sprint(want.Distances))
 	if found == nil {
 		return nil
 	}
@@ -164,7 +166,7 @@ func (p *planner) followNodes(ctx context.Context) error {
 			return context.Cause(ctx)
 		case known := <-latest:
 			if layout == nil {
-				layout, err = p.begin(ctx, known)
+				layout, err = p.begin(ctx, p.founders(known))
 			}
 			if layout != nil {
 				return p.tend(ctx, layout, known, latest)
@@ -241,7 +243,7 @@ func (p *planner) draft(ctx context.Context, known map[shard.NodeID]registration
 	if draft, err := p.client.readLayout(ctx, draftKey); draft != nil || err != nil {
 		return draft, err
 	}
-	draft, err := placement.Plan(p.spec, nodesOf(known))
+	draft, err := p.firstPlan(nodesOf(known))
 	if err != nil {
 		p.report(err)
 		return nil, nil

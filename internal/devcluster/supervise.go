@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -114,7 +115,8 @@ func (p *Process) keepRunning(ctx context.Context, log *slog.Logger) {
 		if time.Since(began) > steadyRun {
 			delay = minRestartDelay
 		}
-		log.Warn("node ended", "node", p.Name, "outcome", p.Outcome(), "restart_in", delay, "log", p.Log)
+		tail := p.LogTail()
+		log.Warn("node ended", "node", p.Name, "outcome", p.Outcome(), "last_line", tail[strings.LastIndexByte(tail, '\n')+1:], "restart_in", delay, "log", p.Log)
 		if clock.Sleep(ctx, delay) != nil {
 			return
 		}

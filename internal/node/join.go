@@ -39,6 +39,9 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 	if err := errors.Join(n.loadStanding(self), n.disown(ctx)); err != nil {
 		return 0, err
 	}
+	if err := n.checkRegion(ctx, self); err != nil {
+		return 0, err
+	}
 	boot, err := n.openForCluster(ctx)
 	if err != nil {
 		return 0, err
@@ -117,16 +120,18 @@ func (n *node) persist(ctx context.Context, call func(context.Context) error) er
 func (n *node) awaitLayout(ctx context.Context) error {
 	watch, stop := context.WithCancel(ctx)
 	defer stop()
-	var saveErr error
+	var failure error
 	n.store.WatchLayout(watch, nil, func(layout *placement.Layout) {
 		n.checkName(layout)
 		if _, placed := layout.Node(n.ID); placed && n.namesake(layout) == "" {
 			n.layout.Store(layout)
-			saveErr = n.saveLayout()
+			failure = n.saveLayout()
+			stop()
+		} else if failure = layout.CheckRegion(n.standing.self); failure != nil {
 			stop()
 		} else if layout.States[n.ID] == placement.Removed {
 			n.Logger.Error("a node of this name was removed; use another --id, or let it back in with `cascade undrain`")
 		}
 	})
-	return errors.Join(ctx.Err(), saveErr)
+	return errors.Join(ctx.Err(), failure)
 }

@@ -21,6 +21,8 @@ type Change struct {
 	Groups  map[GroupID]Group   `json:"groups,omitempty"`
 	Homes   map[shard.ID]Home   `json:"homes,omitempty"`
 	Orders  *Orders             `json:"orders,omitempty"`
+
+	Distances *Distances `json:"distances,omitempty"`
 }
 
 // Diff returns what makes next out of an earlier layout of its cluster.
@@ -47,6 +49,9 @@ func Diff(old, next *Layout) Change {
 	if !old.equal(next.Orders) {
 		c.Orders = &next.Orders
 	}
+	if !old.Distances.Equal(next.Distances) {
+		c.Distances = &next.Distances
+	}
 	return c
 }
 
@@ -55,8 +60,10 @@ func alike[E comparable](a, b []E) bool {
 	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
 }
 
-// Regroups reports whether a change alters any node or group.
-func (c Change) Regroups() bool { return len(c.Nodes)+len(c.Gone)+len(c.Groups) > 0 }
+// Regroups reports whether a change alters any node, group or region.
+func (c Change) Regroups() bool {
+	return len(c.Nodes)+len(c.Gone)+len(c.Groups) > 0 || c.Distances != nil
+}
 
 func (c Change) empty() bool { return !c.Regroups() && len(c.Homes) == 0 && c.Orders == nil }
 
@@ -91,6 +98,9 @@ func (l *Layout) Apply(changes ...Change) (*Layout, error) {
 				return nil, ErrOtherBase
 			}
 			next.Homes[id] = home
+		}
+		if c.Distances != nil {
+			next.Distances = *c.Distances
 		}
 		if c.Orders != nil {
 			next.Orders = *c.Orders

@@ -87,12 +87,13 @@ func countHosts(nodes []Node) int {
 
 // Admit returns the layout with these nodes in it, and whether that is a change.
 // A new node is in no group until Advance places it, and a removed one stays out.
+// So does one in an unknown region.
 // A known node keeps its group and rank, and may change the rest.
 func Admit(layout Layout, nodes ...Node) (Layout, bool) {
 	layout.Nodes = slices.Clone(layout.Nodes)
 	changed := false
 	for _, n := range nodes {
-		if layout.States[n.ID] != Removed && layout.putNode(n) {
+		if layout.States[n.ID] != Removed && layout.CheckRegion(n) == nil && layout.putNode(n) {
 			changed = true
 		}
 	}

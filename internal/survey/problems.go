@@ -64,6 +64,10 @@ func (s *Survey) Problems() []Problem {
 	for _, node := range s.Layout.Nodes {
 		s.examineNode(f, node.ID, node.Addr)
 		s.examineControl(f, node.ID)
+		if s.Layout.Distances.Unlisted(node.Region) {
+			f.add(finding{Warning, fmt.Sprintf("the table of regions lacks %q, so its nodes count as far from all others", node.Region),
+				`Restart them with the right --region, or run "cascade regions add".`}, node.ID)
+		}
 	}
 	spread := slices.ContainsFunc(s.Layout.Nodes, func(n placement.Node) bool { return n.Region != s.Layout.Nodes[0].Region })
 	for id := range shard.ID(s.Layout.Shards()) {

@@ -9,7 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	maxDelayMillis = 10_000
+	maxDelayMillis = float64(placement.MaxRoundTrip / time.Millisecond)
 	maxLossPercent = 50
 )
 
@@ -34,11 +34,11 @@ type Profile struct {
 func Load(path string) (*Profile, error) {
 	data, err := textfile.Read(path)
 	if err != nil {
-		return nil, fmt.Errorf("read WAN profile: %w", err)
+		return nil, fmt.Errorf("read the table of regions: %w", err)
 	}
 	p, err := parse(data)
 	if err != nil {
-		return nil, fmt.Errorf("WAN profile %s: %w", path, err)
+		return nil, fmt.Errorf("table of regions %s: %w", path, err)
 	}
 	return p, nil
 }
@@ -61,8 +61,6 @@ func parse(data []byte) (*Profile, error) {
 	switch {
 	case !utf8.Valid(data): // The decoder would alter the name, which then matches no node's region.
 		return nil, errors.New("it is not UTF-8; save it again in that encoding")
-	case hasNullRoundTrip(data):
-		return nil, errors.New("rtt_ms holds a null; give every round trip")
 	case decoder.More():
 		return nil, errors.New("there is more text after the closing brace")
 	case len(p.Regions) == 0:
@@ -70,14 +68,12 @@ func parse(data []byte) (*Profile, error) {
 	case len(p.RTT) != len(p.Regions):
 		return nil, fmt.Errorf("rtt_ms has %d rows for %d regions", len(p.RTT), len(p.Regions))
 	case p.Jitter < 0 || p.Jitter > maxDelayMillis:
-		return nil, fmt.Errorf("jitter_ms is %v, and must be from 0 to %d", p.Jitter, maxDelayMillis)
+		return nil, fmt.Errorf("jitter_ms is %v, and must be from 0 to %v", p.Jitter, maxDelayMillis)
 	case p.Loss < 0 || p.Loss > maxLossPercent:
 		return nil, fmt.Errorf("loss_pct is %v, and must be from 0 to %d", p.Loss, maxLossPercent)
 	}
-	for i := range p.Regions {
-		if err := p.checkRow(i); err != nil {
-			return nil, err
-		}
+	if err := p.settleTable(data); err != nil {
+		return nil, err
 	}
 	return &p, nil
 }
@@ -95,37 +91,4 @@ func explain(err error, data []byte) error {
 		return errors.New("it is empty")
 	}
 	return err
-}
-
-// hasNullRoundTrip looks for what the decoder would take for zero.
-func hasNullRoundTrip(data []byte) bool {
-	var p struct {
-		RTT [][]*float64 `json:"rtt_ms"`
-	}
-	_ = json.Unmarshal(data, &p) // Other faults are reported elsewhere.
-	return slices.Contains(slices.Concat(p.RTT...), nil)
-}
-
-// checkRow assumes that the rows before i are valid.
-func (p *Profile) checkRow(i int) error {
-	from, row := p.Regions[i], p.RTT[i]
-	switch {
-	case from == "":
-		return fmt.Errorf("region %d has no name", i+1)
-	case slices.Index(p.Regions, from) != i:
-		return fmt.Errorf("region %s is listed twice", from)
-	case len(row) != len(p.Regions):
-		return fmt.Errorf("the rtt_ms row of %s has %d values for %d regions", from, len(row), len(p.Regions))
-	case row[i] != 0:
-		return fmt.Errorf("rtt_ms from %s to itself is %v, and must be 0", from, row[i])
-	}
-	for j, to := range p.Regions {
-		if row[j] < 0 || row[j] > maxDelayMillis {
-			return fmt.Errorf("rtt_ms from %s to %s is %v, and must be from 0 to %d", from, to, row[j], maxDelayMillis)
-		}
-		if j < i && row[j] != p.RTT[j][i] {
-			return fmt.Errorf("rtt_ms from %s to %s is %v, but %v the other way", from, to, row[j], p.RTT[j][i])
-		}
-	}
-	return nil
 }

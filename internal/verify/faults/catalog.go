@@ -85,6 +85,7 @@ var disasters = []Scenario{
 	{"restored", "restore a backup, and put the new cluster under load and crashes", oneRegion, (*nemesis).useRestored},
 	{"own-etcd", "faults while the control store is the etcd program on PATH", threeRegions, (*nemesis).ownEtcd},
 	{"control-cut", "a control member is cut off, and its vote is needed 3 s after that heals", threeControls, (*nemesis).controlCut},
+	{"wrong-region", "a member starts in an unknown region, and the operator then adds that", threeRegions, (*nemesis).wrongRegion},
 }
 
 // Scenarios lists everything that Find knows.
