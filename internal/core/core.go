@@ -136,7 +136,10 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 	case *wire.Ping:
 		from.OnPing(m)
 	case *wire.Pong:
-		from.OnPong(m)
+		awaited := c.sets.Awaits(from)
+		if from.OnPong(m); awaited {
+			c.review()
+		}
 	case *wire.Announce:
 		c.Adopt(m.Config)
 	default:

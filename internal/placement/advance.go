@@ -101,10 +101,12 @@ func (l *Layout) releaseNodes(facts Facts) {
 
 // dispensable reports that a group's shards have full sync sets without a node, and
 // that any node which came in its place has caught up. A dead node that has no
-// replacement stays, since it may come back with its copies.
+// replacement stays, since it may come back with its copies. Only a node in a second
+// region replaces the last one there (S12).
 func (l *Layout) dispensable(facts Facts, group GroupID, ids []shard.ID, node shard.NodeID) bool {
 	staying := l.staying(group)
-	if _, transferred := l.Transfers[node]; transferred && l.Policy.Paused || l.States[node] == Dead && len(staying) < l.Policy.groupSize() {
+	_, transferred := l.Transfers[node]
+	if transferred && l.Policy.Paused || l.States[node] == Dead && (len(staying) < l.Policy.groupSize() || l.lastAfar(node, staying)) {
 		return false
 	}
 	return !slices.ContainsFunc(ids, func(id shard.ID) bool {
@@ -112,6 +114,13 @@ func (l *Layout) dispensable(facts Facts, group GroupID, ids []shard.ID, node sh
 		return len(members) < shard.FullSet || slices.Contains(members, node) || slices.Contains(l.Homes[id].Members, node) ||
 			l.Homes[id].Group == group && !caughtUp(facts, staying, id)
 	})
+}
+
+// lastAfar reports that a node is all that gives the copies on these others a second region.
+func (l *Layout) lastAfar(node shard.NodeID, others []Node) bool {
+	home := others[0].Region
+	return !l.LocalSync && !l.Policy.OneRegion && l.RegionOf(node) != home &&
+		!slices.ContainsFunc(others, func(n Node) bool { return n.Region != home && !l.Newcomers[n.ID] })
 }
 
 // expects reports that some node is in transfer to a group.

@@ -47,6 +47,8 @@ type Policy struct {
 	Rate         int64         `json:"rate_bytes,omitempty"` // See Pace.
 	ReplaceAfter time.Duration `json:"replace_after_ns"`
 	Paused       bool          `json:"paused,omitempty"` // No new copy is started.
+	// OneRegion lets a sync set commit within one region while it finds no member in another.
+	OneRegion bool `json:"one_region,omitempty"`
 }
 
 // Policy returns the policy that a cluster of this shape starts with.

@@ -8,15 +8,29 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
+// InOneRegion reports that some nodes are all in the same region.
+func (l *Layout) InOneRegion(nodes []shard.NodeID) bool {
+	home := l.RegionOf(nodes[0])
+	return !slices.ContainsFunc(nodes[1:], func(n shard.NodeID) bool { return l.RegionOf(n) != home })
+}
+
+// spansRegions reports that a shard should survive the loss of a region. Only an
+// operator ends that: a node still counts after the planner has given it up for dead.
+func (l *Layout) spansRegions(id shard.ID) bool {
+	planned := l.Homes[id].Members
+	home := l.RegionOf(planned[0])
+	return !l.LocalSync && (!l.InOneRegion(planned) || slices.ContainsFunc(l.Holders(id), func(n shard.NodeID) bool {
+		return l.RegionOf(n) != home && !l.Newcomers[n] && (!l.outgoing(n) || l.States[n] == Dead && !l.Policy.OneRegion)
+	}))
+}
+
+// NeedsTwoRegions reports that a shard may commit only with members in two regions (S12).
+func (l *Layout) NeedsTwoRegions(id shard.ID) bool { return !l.Policy.OneRegion && l.spansRegions(id) }
+
 // Confined reports that a sync set is all in one region, although the shard
 // should survive that region's loss.
 func (l *Layout) Confined(id shard.ID, members []shard.NodeID) bool {
-	home := l.RegionOf(members[0])
-	elsewhere := func(n shard.NodeID) bool { return l.RegionOf(n) != home }
-	return !l.LocalSync && !slices.ContainsFunc(members, elsewhere) &&
-		slices.ContainsFunc(l.Homes[id].Members, func(n shard.NodeID) bool {
-			return l.RegionOf(n) != l.RegionOf(l.Homes[id].Members[0])
-		})
+	return l.InOneRegion(members) && l.spansRegions(id)
 }
 
 // Recruits returns the nodes that could join these members, given primary first.

@@ -63,6 +63,7 @@ func TestADeafSecondaryThatReachesTheStoreDeposesNobody(t *testing.T) {
 func TestTwoSecondariesInADeafRegionDeposeNobody(t *testing.T) {
 	tell(t, `
 		cluster nodes=4 regions=2
+		allow-one-region
 		load 20ms
 		cut-store b
 		kill f1
@@ -83,6 +84,7 @@ func TestTwoSecondariesInADeafRegionDeposeNobody(t *testing.T) {
 func TestTheLastSurvivorsRegionTakesOverOnTheStoresWord(t *testing.T) {
 	tell(t, `
 		cluster nodes=6 regions=2
+		allow-one-region
 		load 20ms
 		crash us-east
 		store down

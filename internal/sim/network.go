@@ -42,6 +42,7 @@ type link struct {
 	lanes     [wire.Lanes]lane
 	used      bool // Since either end last stopped.
 	refusedAt moment
+	closedAt  moment
 	bytes     int // Sent since a story's mark.
 	obstruction
 }
@@ -192,6 +193,7 @@ func (w *network) arrive(l *link, lane *lane, frame []byte) {
 
 // close tells a link's receiver that its connection has closed.
 func (w *network) close(l *link) {
+	l.closedAt = w.cluster.now
 	if p := l.to.process; p != nil && !l.cut && !l.held[wire.Control] {
 		w.cluster.after(l.delay+l.extra, func() { p.input(func() { p.core.Closed(l.from.ID) }) })
 	}

@@ -41,7 +41,8 @@ func (c *cluster) deafenRegion(n *node) func() {
 }
 
 // outlast gives a healthy cluster one fault that never ends. Writes must go on
-// (P5), and the copies that the fault does not touch must never run out of proof.
+// (P5), and the copies that the fault does not touch must never run out of proof. If it
+// leaves a shard one region, the operator allows that.
 func (c *cluster) outlast() {
 	if c.err != nil || slices.ContainsFunc(c.nodes, func(n *node) bool { return n.process == nil }) {
 		return
@@ -52,6 +53,9 @@ func (c *cluster) outlast() {
 	l, victim := c.newLoad(100*time.Millisecond, 10), c.victim()
 	c.logf("a lasting fault begins on %s", victim.ID)
 	pick(c.rng, lastingFaults...)(c, victim)
+	if c.leavesOneRegion(func(n *node) bool { return n == victim || n.storeDeaf }) {
+		c.after(c.upTo(time.Second), c.allowOneRegion)
+	}
 	stuckLane := false // Pings hide it, so getting round it may take longer than a proof lasts.
 	for _, l := range slices.Concat(c.network.links...) {
 		l.cut, l.dropped = l.cut || l.dropped != nil, nil // No real link loses one kind of message for ever.

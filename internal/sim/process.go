@@ -117,6 +117,7 @@ func (p *process) endStep() {
 	p.serveReads()
 	for _, t := range c.truths {
 		t.checkHolder(p.node)
+		t.noteFitness(p.node)
 	}
 	if p.leaveBy != 0 && (!p.core.Needed() || c.now > p.leaveBy) {
 		p.node.disk.syncTo(p.node.disk.end())

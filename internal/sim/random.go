@@ -181,10 +181,10 @@ func (c *cluster) endFaults(spareOne bool) {
 	}
 }
 
-// dependsOn reports that S9 may make a shard wait for a node. Until an operator's
+// dependsOn reports that S9 or S12 may make a shard wait for a node. Until an operator's
 // generation has a commit, its second member can neither take over nor be counted.
 func (c *cluster) dependsOn(n *node) bool {
-	return slices.ContainsFunc(c.truths, func(t *truth) bool {
+	return c.leavesOneRegion(func(other *node) bool { return other == n }) || slices.ContainsFunc(c.truths, func(t *truth) bool {
 		return slices.Equal(c.survivors(t.id), []*node{n}) || t.head.point.Position <= c.store.config(t.id).Generation.Origin()
 	})
 }

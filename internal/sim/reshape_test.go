@@ -103,8 +103,11 @@ func TestLateAnswerDoesNotSeatAFreedCopy(t *testing.T) {
 		c.advance(3 * time.Second)
 		primary, joiner := c.byID["a"], c.byID["f1"]
 		answers, appends := c.network.link(joiner, primary), c.network.link(primary, joiner)
-		answers.held[wire.Live] = true
+		joiner.pause() // So the primary goes on with two members, and with its proofs.
 		c.byID["c"].kill()
+		c.advance(time.Second)
+		answers.held[wire.Live] = true
+		joiner.resume()
 		c.advance(100 * time.Millisecond)
 		appends.dropped = []string{"Append"}
 		without, _ := c.layout.Edit(func(l *placement.Layout) error {

@@ -103,15 +103,16 @@ var commands = map[string]func(s *story, args []string){
 		p, config := s.named(args[0])[0].process, s.store.configAt(0, shard.Epoch(s.number(args[1])))
 		p.input(func() { p.core.Adopt(config) })
 	},
-	"wall":      func(s *story, args []string) { s.named(args[0])[0].wallSkew = s.duration(args[1]) },
-	"snapshots": func(s *story, args []string) { s.snapshotTime = s.duration(args[0]) },
-	"advance":   func(s *story, args []string) { s.advance(s.duration(args[0])) },
-	"promote":   func(s *story, _ []string) { s.promote(0) },
-	"mark":      func(s *story, _ []string) { s.mark() },
-	"load":      (*story).startLoad,
-	"expect":    (*story).expect,
-	"within":    (*story).within,
-	"during":    (*story).during,
+	"wall":             func(s *story, args []string) { s.named(args[0])[0].wallSkew = s.duration(args[1]) },
+	"snapshots":        func(s *story, args []string) { s.snapshotTime = s.duration(args[0]) },
+	"advance":          func(s *story, args []string) { s.advance(s.duration(args[0])) },
+	"promote":          func(s *story, _ []string) { s.promote(0) },
+	"allow-one-region": func(s *story, _ []string) { s.allowOneRegion() },
+	"mark":             func(s *story, _ []string) { s.mark() },
+	"load":             (*story).startLoad,
+	"expect":           (*story).expect,
+	"within":           (*story).within,
+	"during":           (*story).during,
 	"settle": func(s *story, _ []string) {
 		if s.load != nil {
 			s.load.stopped = true

@@ -25,16 +25,16 @@ func tell(t *testing.T, script string) {
 
 func TestAFalseStoryFails(t *testing.T) {
 	for script, want := range map[string]string{
-		"put k=v":                           "begins with",
-		"cluster size=3":                    "no setting",
-		"cluster\ndance":                    "no command",
-		"cluster\nkill z":                   "no node",
-		"cluster\nexpect mood=good":         "no fact",
-		"cluster\nexpect primary=b":         "primary is a",
-		"cluster\nwithin 1s epoch=2":        "epoch is 1",
-		"cluster\nkill a\nduring 1s size=3": "size is 2",
-		"cluster\nput k=v => pending":       "confirmed",
-		"cluster\nput k=v => !confirmed":    "confirmed",
+		"put k=v":                              "begins with",
+		"cluster size=3":                       "no setting",
+		"cluster\ndance":                       "no command",
+		"cluster\nkill z":                      "no node",
+		"cluster\nexpect mood=good":            "no fact",
+		"cluster\nexpect primary=b":            "primary is a",
+		"cluster\nwithin 1s epoch=2":           "epoch is 1",
+		"cluster\nkill a\nduring 1s primary=a": "primary is b",
+		"cluster\nput k=v => pending":          "confirmed",
+		"cluster\nput k=v => !confirmed":       "confirmed",
 	} {
 		if err := Play(script, 1, nil); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want an error with %q", script, err, want)

@@ -167,6 +167,7 @@ func TestTheBusiestOfBusyMachinesIsNotEvictedForAMoment(t *testing.T) {
 func TestAFarSecondaryThatNobodyHearsDeposesNobody(t *testing.T) {
 	tell(t, `
 		cluster nodes=3 regions=2
+		allow-one-region
 		load 20ms
 		mute c *
 		during 6s primary=a
@@ -177,6 +178,7 @@ func TestAFarSecondaryThatNobodyHearsDeposesNobody(t *testing.T) {
 func TestADeposedPrimaryThatHearsOnlyItsRegionReturnsInTime(t *testing.T) {
 	tell(t, `
 		cluster nodes=4 regions=2
+		allow-one-region
 		load 20ms
 		cut-store a,b
 		mute c a,b
@@ -215,6 +217,7 @@ func TestABusyShardDoesNotTakeTheSlowRoadAfterAStall(t *testing.T) {
 func TestAPrimaryDoesNotDrownItselfInARecruitsBacklog(t *testing.T) {
 	tell(t, `
 		cluster nodes=12 regions=2
+		allow-one-region
 		uplink * 5 all
 		load 50ms 10000
 		isolate us-west

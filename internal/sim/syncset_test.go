@@ -137,8 +137,7 @@ func TestS5AJoinerIsProposedOnlyOnceItsLogIsDurable(t *testing.T) {
 		load 10ms
 		fsync f1 300ms
 		kill c
-		within 100ms members=a,b
-		during 140ms members=a,b
+		during 140ms members=a,b,c
 		fsync f1 1ms
 		within 3s members=a,b,f1
 	`)
@@ -280,6 +279,7 @@ func TestS8ARestartedSecondaryAcknowledgesNothing(t *testing.T) {
 		answer k=v               => pending
 		store up
 		within 1s writable=yes size=3
+		advance 1ms              # for the reply to arrive
 		answer k=v               => confirmed
 	`)
 }

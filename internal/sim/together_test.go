@@ -22,8 +22,8 @@ func TestShardsHoldOutForTheSameRecruit(t *testing.T) {
 		cluster nodes=8 shards=4
 		load 20ms
 		drop a f5 Append@2
-		kill c
-		advance 1500ms
+		fsync c 40ms              # while it still acknowledges, no write waits for a recruit
+		advance 2700ms
 		heal a f5
 		advance 3s
 		expect sets=1 members=a,b,f5 gap<100ms

@@ -17,6 +17,7 @@ type truth struct {
 	swaps    []moment                           // When each config was stored.
 	logged   map[shard.RequestID]shard.Position // In head's history.
 	authors  map[shard.Point]shard.Member       // Who first wrote each entry.
+	fitness  map[*node]fitness
 }
 
 // era is one generation's history.
@@ -35,6 +36,7 @@ func newTruth(c *cluster, id shard.ID) *truth {
 	return &truth{
 		cluster: c, id: id, head: empty, eras: map[shard.Generation]*era{0: {images: []*image{empty}}},
 		logged: make(map[shard.RequestID]shard.Position), authors: make(map[shard.Point]shard.Member),
+		fitness: make(map[*node]fitness),
 	}
 }
 
@@ -112,6 +114,7 @@ func (t *truth) committed(n *node, entries []shard.Entry) {
 	c.logf("%s shard %d: commits %s", n.ID, t.id, describePoint(last.Point))
 	t.timeline = append(t.timeline, commit{c.now, last.Position})
 	t.checkMembers()
+	t.checkSpread(n)
 }
 
 // rebased starts a generation from whatever the promoted copy held.

@@ -39,10 +39,18 @@ func (s *Set) hears(m shard.Member) bool {
 // hearsAsFarAs reports that frames still arrive from as far away as a node: from anyone
 // if it is in this one's region, and otherwise from any other region.
 func (s *Set) hearsAsFarAs(node shard.NodeID) bool {
+	if s.host.Layout.InOneRegion([]shard.NodeID{s.host.Self.Node, node}) {
+		return slices.ContainsFunc(s.host.Peers.All(), s.heardLately)
+	}
+	return s.hearsAnotherRegion()
+}
+
+func (s *Set) hearsAnotherRegion() bool {
 	layout := s.host.Layout
 	own := layout.RegionOf(s.host.Self.Node)
-	near := layout.RegionOf(node) == own
-	return slices.ContainsFunc(s.host.Peers.All(), func(p *peer.Peer) bool {
-		return p.HeardAt != 0 && s.host.Now.Sub(p.HeardAt) < answerLife && (near || layout.RegionOf(p.ID) != own)
-	})
+	return slices.ContainsFunc(s.host.Peers.All(), func(p *peer.Peer) bool { return s.heardLately(p) && layout.RegionOf(p.ID) != own })
+}
+
+func (s *Set) heardLately(p *peer.Peer) bool {
+	return p.HeardAt != 0 && s.host.Now.Sub(p.HeardAt) < answerLife
 }

@@ -3,7 +3,6 @@ package syncset
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -19,17 +18,19 @@ const (
 	leaving
 	slow
 	silent
+	hung
 	closed
 	restarted
 )
 
 func (f fault) String() string {
-	return [...]string{"is well", "is shutting down", "is slow", "is silent", "closed its connection", "restarted"}[f]
+	return [...]string{"is well", "is shutting down", "is slow", "is silent", "has a disk that hangs", "closed its connection", "restarted"}[f]
 }
 
 // roster is a primary's state for changing its sync set.
 type roster struct {
 	confined      bool // The members are all in one region, and should not be.
+	needsFar      bool // It commits nothing while they are (S12).
 	search        search
 	course        course
 	dismissals    map[shard.NodeID]shard.Instant
@@ -53,6 +54,8 @@ func (p *primary) judge(o *other) {
 		o.fault = silent
 	case now.Sub(max(o.heardAt, o.since, p.host.AwokeAt)) > patience+o.peer.Allowance()+o.peer.Slack() && !o.peer.Healing():
 		o.fault = silent
+	case o.diskHangs():
+		o.fault = hung
 	case p.node.slow(&o.progress):
 		o.fault = slow
 	case o.peer.Leaving:
@@ -68,18 +71,17 @@ func (p *primary) judge(o *other) {
 	}
 }
 
-// canCommit reports that a config without any joiner could commit.
-func (p *primary) canCommit() bool {
-	return slices.ContainsFunc(p.others, func(o *other) bool { return o.standing == listed && o.fault < silent })
-}
-
 // reviewMembers moves the sync set toward three sound members (S4, S5, S6).
 func (p *primary) reviewMembers() {
-	var joiner *other
 	settled := p.proposal == nil && !p.confined && len(p.others) == shard.FullSet-1
+	members := append(make([]shard.Member, 0, shard.FullSet), p.host.Self)
 	for _, o := range p.others {
 		p.judge(o)
-		settled = settled && o.standing == listed && o.fault == sound
+		if o.standing == listed && o.fault == sound {
+			members = append(members, o.Member)
+		} else {
+			settled = false
+		}
 	}
 	p.considerHandover()
 	if settled {
@@ -87,30 +89,16 @@ func (p *primary) reviewMembers() {
 		p.steer()
 		return
 	}
-	members := []shard.Member{p.host.Self}
-	for _, o := range slices.Clone(p.others) {
-		switch {
-		case o.standing == listed && o.fault == sound:
-			members = append(members, o.Member)
-		case o.standing != listed && p.reviewJoiner(o):
-			joiner = o
-		}
-	}
 	if len(members) < shard.FullSet {
 		p.course.troubledAt = p.host.Now
-	} else if joiner != nil && p.needless(joiner) {
-		p.dismiss(joiner)
-		joiner = nil
 	}
-	if joiner == nil {
-		p.recruit(members)
-	}
+	joiners := p.reviewJoiners(members)
 	if p.regionMayBeDeaf() {
 		return
 	}
-	if joiner != nil && p.ready(joiner) {
-		joiner.standing = proposed
-		members = p.with(members, joiner.Member)
+	for _, o := range joiners {
+		o.standing = proposed
+		members = p.with(members, o.Member)
 	}
 	members = p.spare(members)
 	unsettled := p.proposal != nil || slices.ContainsFunc(p.others, func(o *other) bool { return o.standing == proposed })
@@ -135,22 +123,23 @@ func (p *primary) alone() bool {
 	})
 }
 
-// spare adds the faulty members that must stay for now: to keep two members (S1), or
-// to give a joiner time to take their place. A primary that is alone keeps them all.
+// spare adds the faulty members that stay for now. One leaves when a joiner takes its place
+// (S12). If none can be found, it leaves all the same, unless it is needed for two members
+// (S1) or two regions, or is quick enough to join again. A primary that is alone keeps them all.
 func (p *primary) spare(members []shard.Member) []shard.Member {
-	alone := p.alone()
-	faulty := slices.DeleteFunc(slices.Clone(p.others), func(o *other) bool { return o.standing != listed || o.fault == sound })
-	slices.SortStableFunc(faulty, func(a, b *other) int { return cmp.Compare(a.fault, b.fault) })
-	for _, o := range faulty {
-		nodes := shard.Nodes(members)
-		var hold time.Duration
-		if !p.confined && p.host.Layout.Confined(p.copy.ID, nodes) && !p.host.Layout.Confined(p.copy.ID, append(nodes, o.Node)) {
-			hold = farMemberHold
-		} else if o.fault == leaving && p.search.options != nil {
-			hold = leaverHold
-		}
-		waiting := p.host.Now.Sub(o.faultAt) < hold && len(members) < shard.FullSet
-		if (waiting || alone && len(members) < shard.FullSet || len(members) < shard.MinSet) && !slices.Contains(nodes, o.Node) {
+	others := slices.DeleteFunc(slices.Clone(p.others), func(o *other) bool {
+		return o.standing != listed || o.fault == sound ||
+			slices.ContainsFunc(members, func(m shard.Member) bool { return p.host.Layout.SameHost(m.Node, o.Node) })
+	})
+	slices.SortStableFunc(others, func(a, b *other) int { return cmp.Compare(a.fault, b.fault) })
+	faulty := make([]shard.Member, len(others))
+	for i, o := range others {
+		faulty[i] = o.Member
+	}
+	members = p.keepFar(members, faulty)
+	for _, o := range others {
+		stays := !p.search.failed || o.fault == slow && o.delay.smooth < joinPatience || p.alone() || len(members) < shard.MinSet
+		if stays && len(members) < shard.FullSet && !slices.Contains(members, o.Member) {
 			members = append(members, o.Member)
 		}
 	}
@@ -183,8 +172,8 @@ func (p *primary) reconfigure() {
 			p.address(m, listed)
 		}
 	}
-	p.confined, p.course.charted = p.host.Layout.Confined(c.ID, shard.Nodes(config.Members)), false
-	p.roundDue = true
+	p.noteRegions()
+	p.course.charted, p.roundDue = false, true
 	c.Touch()
 	if p.start.Position != 0 && !p.outdated() {
 		p.commit()
@@ -197,7 +186,7 @@ func (p *primary) evicted(o *other) {
 	switch o.charge {
 	case sound:
 		reason = "another took its place"
-	case slow:
+	case slow, hung:
 		p.node.benchSlow(o.Member)
 	case silent, closed:
 		p.node.bench(o.Member, silentCooldown)
@@ -222,9 +211,10 @@ func (p *primary) deaf() bool {
 }
 
 // considerHandover asks a secondary to take over from a primary that is leaving,
-// is deaf, or has a slow disk. If the best one does not, the next is asked.
+// is deaf, or has a slow or hung disk. If the best one does not, the next is asked.
 func (p *primary) considerHandover() {
-	deaf, slowDisk := p.deaf(), p.node.slow(&p.ownDisk)
+	deaf, hangs := p.deaf(), p.ownDiskHangs()
+	slowDisk := hangs || p.node.slow(&p.ownDisk)
 	if !p.host.Leaving && !slowDisk && !deaf {
 		p.handoverSince = 0
 		return
@@ -232,7 +222,10 @@ func (p *primary) considerHandover() {
 	if p.handoverSince == 0 {
 		p.handoverSince = p.host.Now
 	}
-	fit := slices.DeleteFunc(p.successors(), func(m shard.Member) bool { return p.find(m).fault != sound && !deaf })
+	fit := slices.DeleteFunc(p.successors(), func(m shard.Member) bool {
+		o := p.find(m)
+		return !deaf && (o.fault != sound || hangs && o.synced <= p.ownDisk.synced)
+	})
 	if len(fit) > 0 {
 		successor := fit[int(p.host.Now.Sub(p.handoverSince)/handoverWait)%len(fit)]
 		p.find(successor).peer.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch, Slow: slowDisk})

@@ -22,6 +22,7 @@ type Node struct {
 	cooldowns    map[shard.NodeID]cooldown
 	records      map[shard.NodeID]*record
 	choice       choice
+	recruiting   bool          // Since the last tick, a primary has found nobody to invite.
 	slowBar      time.Duration // How long a member that has never kept up must be slow.
 	roundAt      shard.Instant
 	roundDue     bool
@@ -59,6 +60,7 @@ func (n *Node) Tick() {
 		d.tick()
 	}
 	n.spareExpiries, n.spareLoads, n.lookedUp = maxSpareExpiries, loadsPerStep, 0
+	n.recruiting = false
 	n.backlogged = n.host.State.Backlogged()
 	n.throttle.tick(n.host)
 	n.receipts.tick()

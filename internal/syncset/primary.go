@@ -39,6 +39,8 @@ type progress struct {
 	synced  shard.Position
 	delay   *delay
 	slowFor time.Duration
+	// owedSince is when it was first seen to lack what it was sent, if it has synced nothing since.
+	owedSince shard.Instant
 }
 
 // standing says whether the primary waits for another node.
@@ -138,6 +140,7 @@ func (p *primary) tick() {
 		p.copy.Touch()
 	}
 	p.expireKeys()
+	p.noteDebts()
 	p.measureDelays()
 	if slices.ContainsFunc(p.others, func(o *other) bool { return o.standing == listed && !o.near }) {
 		for _, o := range p.others {
@@ -228,7 +231,7 @@ func (p *primary) onReject(from *peer.Peer, m *wire.Reject) {
 	}
 	trimmed := m.Committed.Position < c.Base()
 	switch {
-	case o.standing == invited && p.canCommit() && (trimmed || c.IsBacklog(m.Committed.Position, joinGap)):
+	case o.standing == invited && p.tooFarBehind(o, m.Committed.Position):
 		p.dismiss(o) // It catches up from the tree first. Such a burst from here would hold up the pings.
 	case trimmed:
 		o.heardAt = p.host.Now
@@ -237,6 +240,7 @@ func (p *primary) onReject(from *peer.Peer, m *wire.Reject) {
 		// If its committed entry differs from ours, it learns so from the next append.
 		if point, ok := c.PointAt(m.Committed.Position); ok && point != o.sent {
 			o.sent, o.attempt = point, o.attempt+1
+			p.roundDue = p.roundDue || o.round == 0 // Its first round was rejected too.
 			c.Touch()
 		}
 	}
@@ -247,7 +251,7 @@ func (p *primary) onSynced() {
 	p.commit()
 }
 
-// commit is rule S2.
+// commit is rules S2 and S12.
 func (p *primary) commit() {
 	floor := p.ownDisk.synced
 	for _, o := range p.others {
@@ -255,7 +259,7 @@ func (p *primary) commit() {
 			floor = min(floor, o.synced)
 		}
 	}
-	if floor < p.start.Position || floor <= p.copy.Committed().Position {
+	if floor < p.start.Position || floor <= p.copy.Committed().Position || !p.spread() {
 		return
 	}
 	first := !p.started()
@@ -290,6 +294,9 @@ func (p *primary) prove() {
 func (p *primary) problem() string {
 	if p.outdated() {
 		return "it has seen a later epoch, and waits for that config from the control store"
+	}
+	if lack := p.shortfall(); lack != "" {
+		return lack
 	}
 	for _, o := range p.others {
 		if o.standing >= proposed && o.fault >= silent {

@@ -1,6 +1,7 @@
 package syncset
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/peer"
@@ -8,42 +9,39 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// search is a primary's hunt for a joiner.
-type search struct {
-	members []shard.Member // The sound members that it is for.
-	options []*peer.Peer   // Best first.
-	since   shard.Instant
-}
-
-const (
-	// firstOptions is how many nodes a search pings at first. If none of them will
-	// do within choiceWait, it pings all.
-	firstOptions = 3
-	// answerLife is how long a recruit's last answer to a ping counts.
-	answerLife = 3 * pingEvery
-)
-
-func (s *Set) newSearch(members []shard.Member) search {
-	id, layout, nodes := s.copy.ID, s.host.Layout, shard.Nodes(members)
-	found := search{members: slices.Clone(members), since: s.host.Now}
-	for _, node := range layout.Recruits(id, nodes) {
-		if len(members) < shard.FullSet || !layout.Confined(id, append(nodes, node)) {
-			found.options = append(found.options, s.host.Peers.Get(node))
+// reviewJoiners finds what the sound members lack, and returns the joiners to propose.
+// Of two that are needed, the first waits for the second, which saves a swap.
+func (p *primary) reviewJoiners(members []shard.Member) []*other {
+	joiners := slices.DeleteFunc(slices.Clone(p.others), func(o *other) bool { return o.standing == listed })
+	joiners = slices.DeleteFunc(joiners, func(o *other) bool { return !p.reviewJoiner(o) })
+	slices.SortStableFunc(joiners, func(a, b *other) int { return cmp.Compare(b.standing, a.standing) })
+	var ready []*other
+	filled, catchingUp := false, 0
+	for _, o := range joiners {
+		switch {
+		case o.standing < proposed && (filled || p.needless(o, members)):
+			p.drop(o)
+		case filled:
+		case !p.ready(o):
+			catchingUp++
+		case len(members) < shard.MinSet:
+			ready, members = append(ready, o), append(slices.Clip(members), o.Member)
+		default:
+			ready, filled = append(ready, o), true
 		}
 	}
-	return found
-}
-
-// inReach returns the options that the search has got to.
-func (s *search) inReach(now shard.Instant) []*peer.Peer {
-	if now.Sub(s.since) < choiceWait {
-		return s.options[:min(len(s.options), firstOptions)]
+	if !filled {
+		p.recruit(members, catchingUp)
 	}
-	return s.options
+	if filled || p.search.failed || len(ready) > 0 && ready[0].standing == proposed {
+		return ready
+	}
+	return nil
 }
 
-// recruit invites the best follower that answers, if the sound members need one (S5).
-func (p *primary) recruit(members []shard.Member) {
+// recruit keeps up the search for a joiner, if these members need one, and invites the best
+// follower that answers (S5). While writes wait, failures raise the number invited at once.
+func (p *primary) recruit(members []shard.Member, catchingUp int) {
 	if len(members) >= shard.FullSet && !p.confined || p.host.Leaving {
 		return
 	}
@@ -53,37 +51,87 @@ func (p *primary) recruit(members []shard.Member) {
 			p.openLanes(option)
 		}
 	}
-	best := p.choose(p.search.inReach(p.host.Now))
-	if chosen := p.chosen(); chosen != nil {
-		if best = chosen; p.dismissed(chosen) || p.node.benched(chosen.Member()) {
-			return
-		}
+	for _, option := range p.search.inReach(p.host.Now) {
+		option.Watch(pingEvery)
 	}
-	if best != nil {
+	wanted := 1
+	if !p.search.failed && p.acknowledging() < shard.FullSet {
+		failures := len(p.search.ruledOut)
+		wanted = min(max(1, failures*failures), maxInvited)
+	}
+	for ; catchingUp < wanted; catchingUp++ {
+		best := p.choose()
+		if best == nil {
+			p.node.recruiting = true
+			break
+		}
 		p.course.joining = placement.Step{}
 		p.address(best.Member(), invited)
 	}
+	p.reviewSearch()
 }
 
-// choose returns the first option that answers, unless a better one still may.
-func (p *primary) choose(options []*peer.Peer) *peer.Peer {
-	var best *peer.Peer
-	undecided := false
-	for _, option := range options {
-		option.Watch(pingEvery)
-		switch {
-		case best != nil || p.find(option.Member()) != nil:
-		case p.node.benched(option.Member()) && p.canCommit():
-		case option.Answers(answerLife) && !p.dismissed(option):
-			best = option
-		case !option.Lost(choiceWait) && !option.Leaving && !option.Answers(answerLife):
-			undecided = true
-		}
+// Awaits reports that an answer from a node may end a search, so that the sets should be
+// reviewed when it comes, and not at the next tick.
+func (n *Node) Awaits(from *peer.Peer) bool { return n.recruiting && !from.Answers(answerLife) }
+
+// choose returns the node to invite, or nil. One that sits out a cooldown is still better
+// than two disks.
+func (p *primary) choose() *peer.Peer {
+	options := p.search.inReach(p.host.Now)
+	fit := func(option *peer.Peer) bool { return !p.dismissed(option) && !p.node.benched(option.Member()) }
+	if chosen := p.chosen(); chosen != nil && fit(chosen) {
+		return chosen
+	} else if chosen != nil && p.acknowledging() == shard.FullSet {
+		return nil
+	}
+	best, undecided := p.first(options, fit)
+	if best == nil && (p.acknowledging() < shard.FullSet || !p.canCommit()) && len(options) == len(p.search.options) {
+		best, _ = p.first(options, func(option *peer.Peer) bool { return !p.dismissed(option) })
 	}
 	if undecided && p.host.Now.Sub(p.search.since) < 2*choiceWait {
 		return nil
 	}
 	return best
+}
+
+// first returns the first option that answers and fits, and whether a better one still may.
+func (p *primary) first(options []*peer.Peer, fit func(*peer.Peer) bool) (best *peer.Peer, undecided bool) {
+	for _, option := range options {
+		switch {
+		case p.find(option.Member()) != nil || !fit(option):
+		case option.Answers(answerLife):
+			return option, undecided
+		case !unreachable(option):
+			undecided = true
+		}
+	}
+	return nil, undecided
+}
+
+// acknowledging counts the members that commits can wait for, with the primary.
+func (p *primary) acknowledging() int {
+	count := 1
+	for _, o := range p.others {
+		if o.standing == listed && o.fault < silent {
+			count++
+		}
+	}
+	return count
+}
+
+// tooFarBehind reports that a joiner whose log ends at a position should not be fed from
+// here. One without a copy is fed only as a last resort, since a snapshot takes long.
+func (p *primary) tooFarBehind(o *other, position shard.Position) bool {
+	trimmed := position < p.copy.Base()
+	if !trimmed && !p.copy.IsBacklog(position, joinGap) {
+		return false
+	}
+	if trimmed || position == 0 || p.canCommit() && p.search.overdue(p.host.Now) {
+		p.ruleOut(o)
+		return p.canCommit() || !p.search.failed
+	}
+	return p.canCommit()
 }
 
 // reviewJoiner moves a joiner along, and reports whether it is still wanted.
@@ -98,6 +146,7 @@ func (p *primary) reviewJoiner(o *other) bool {
 	case o.standing == proposed:
 		return o.fault == sound
 	case o.fault != sound || late && (o.standing == counted && p.ownDisk.synced >= p.start.Position || p.canCommit()) && !p.ready(o):
+		p.ruleOut(o)
 		p.dismiss(o)
 		return false
 	case o.standing == invited && o.round != 0 && o.synced >= o.goal:
@@ -113,22 +162,29 @@ func (p *primary) ready(o *other) bool {
 	return o.standing >= counted && o.round >= p.roundEnd && o.synced >= max(p.copy.Committed().Position, p.start.Position)
 }
 
-// needless reports that a full, sound set has no use for a joiner. It was invited
-// for a member that has since recovered, and would only push that one out.
-func (p *primary) needless(o *other) bool {
-	return o.standing < proposed && !p.confined && p.course.joining.Node != o.Node
+// needless reports that the sound members have no use for a joiner. It was invited for one
+// that has since recovered, and would only push that one out, or take a far member's place.
+func (p *primary) needless(o *other, members []shard.Member) bool {
+	return len(members) == shard.FullSet && !p.confined && p.course.joining.Node != o.Node ||
+		len(members) >= shard.MinSet && p.lacksRegion(append(shard.Nodes(members), o.Node))
 }
 
-// dismiss drops a joiner that no swap has named.
+// dismiss drops a joiner that has failed.
 func (p *primary) dismiss(o *other) {
-	p.others = slices.DeleteFunc(p.others, func(x *other) bool { return x == o })
 	if p.dismissals == nil {
 		p.dismissals = make(map[shard.NodeID]shard.Instant)
 	}
 	p.dismissals[o.Node] = p.host.Now
-	if o.standing == counted {
+	if o.standing == counted || o.fault == hung {
 		p.node.bench(o.Member, silentCooldown)
 	}
+	p.search.putLast(o.peer)
+	p.drop(o)
+}
+
+// drop stops waiting for a joiner that no swap has named.
+func (p *primary) drop(o *other) {
+	p.others = slices.DeleteFunc(p.others, func(x *other) bool { return x == o })
 	p.commit()
 	p.prove()
 }

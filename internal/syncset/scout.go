@@ -1,12 +1,14 @@
 package syncset
 
 import (
+	"slices"
+
 	"github.com/cascade-kv/cascade/internal/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// scouting is the search that a member starts before its takeover, if it will need a
+// scouting is the search that a member starts before its takeover, since it will need a
 // joiner before it can commit. After a region's loss the control store takes about as long
 // to elect a leader as a far joiner does to find and connect to, and so does a recovery's grace.
 type scouting struct {
@@ -14,9 +16,12 @@ type scouting struct {
 	warmed *peer.Peer // The option whose lanes it has opened.
 }
 
-func (s *Set) scout() {
-	if s.scouting == nil {
-		s.scouting = &scouting{search: s.newSearch([]shard.Member{s.host.Self})}
+func (s *Set) scout() { s.scoutFor([]shard.Member{s.host.Self}) }
+
+// scoutFor looks for a node to join these members.
+func (s *Set) scoutFor(members []shard.Member) {
+	if s.scouting == nil || !slices.Equal(s.scouting.search.members, members) {
+		s.scouting = &scouting{search: s.newSearch(members)}
 	}
 	for _, m := range s.copy.Config().Members {
 		if m.Node != s.host.Self.Node {

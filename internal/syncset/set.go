@@ -227,7 +227,7 @@ func (s *Set) Describe(status *wire.CopyStatus) {
 	case s.copy.IsMember():
 		status.Role = wire.Secondary
 		if s.suspicion.since != 0 {
-			status.Problem = "it has lost the primary, and no takeover has been stored yet"
+			status.Problem = s.hindrance()
 		}
 	case s.recovery != nil:
 		status.Problem = s.recovery.obstacle

@@ -9,7 +9,9 @@ import (
 // advance moves a disk's progress, and notes how long that took.
 func (p *primary) advance(disk *progress, to shard.Position, roundTrip time.Duration) {
 	p.observe(disk, roundTrip)
-	disk.synced = max(disk.synced, to)
+	if to > disk.synced {
+		disk.synced, disk.owedSince = to, 0
+	}
 }
 
 // observe notes how long the oldest batch that a disk lacks has waited for it.

@@ -49,8 +49,11 @@ type record struct {
 func (s *Set) Relayout() {
 	s.scouting = nil
 	if p := s.primary; p != nil {
-		p.confined = s.host.Layout.Confined(s.copy.ID, shard.Nodes(s.copy.Config().Members))
-		p.search, p.course.charted = search{}, false
+		p.noteRegions()
+		p.renewSearch()
+		if p.course.charted = false; s.Leads() {
+			p.commit() // An operator may have allowed one region.
+		}
 	}
 }
 

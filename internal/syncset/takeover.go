@@ -100,10 +100,10 @@ func (s *Set) reviewPrimary() {
 	deaf := reason == primarySilent && s.mayBeDeaf(config.Primary().Node, doubt.since)
 	members := []shard.Member{s.host.Self, config.Primary()}
 	if witness != nil {
-		if !s.backedBy(other, witness, reason) {
+		members[1] = other
+		if s.scoutFor(members); !s.backedBy(other, witness, reason) {
 			return
 		}
-		members[1] = other
 	} else if s.scout(); s.mistrustsItself(reason) || s.term.deposedUs && !s.reachesRecruit() {
 		return
 	} else if others := s.successors(); len(others) > 1 && s.host.Peers.Get(config.Primary().Node).Down() {
@@ -111,7 +111,7 @@ func (s *Set) reviewPrimary() {
 		members[1] = others[slices.IndexFunc(others, func(m shard.Member) bool { return m != s.host.Self })]
 	}
 	if !deaf {
-		s.propose(members)
+		s.propose(s.keepFar(members, config.Members))
 	}
 }
 
@@ -155,14 +155,14 @@ func (s *Set) mistrustsItself(reason loss) bool {
 	return false
 }
 
-// reachesRecruit reports that some other holder answers. A member that nobody
-// answers could commit nothing, and might depose one that can.
+// reachesRecruit reports that some other holder answers, in another region if it needs one. A member
+// that nobody answers could commit nothing, and might depose one that can.
 func (s *Set) reachesRecruit() bool {
 	recruits := s.host.Layout.Recruits(s.copy.ID, []shard.NodeID{s.host.Self.Node})
 	recruits = slices.DeleteFunc(recruits, func(node shard.NodeID) bool {
 		m, listed := s.copy.Config().Listed(node)
 		p := s.host.Peers.Get(node)
-		return listed && !p.Replaced(m.Boot, s.adoptedAt)
+		return listed && !p.Replaced(m.Boot, s.adoptedAt) || s.lacksRegion([]shard.NodeID{s.host.Self.Node, node})
 	})
 	if s.host.Now.Sub(s.suspicion.since) < choiceWait {
 		recruits = recruits[:min(len(recruits), firstOptions)]
@@ -228,5 +228,5 @@ func (s *Set) onHandover(from *peer.Peer, m *wire.Handover) {
 	if !m.Slow || len(members) < shard.MinSet {
 		members = append(members, config.Primary())
 	}
-	s.propose(members)
+	s.propose(s.keepFar(members, config.Members))
 }

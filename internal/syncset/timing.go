@@ -23,7 +23,7 @@ const (
 	// answer on a new one. If it may be deaf or unheard, it gives the primary time to drop it.
 	redialWait  = 200 * time.Millisecond
 	redialTrips = 4
-	deafWait    = farMemberHold + 500*time.Millisecond
+	deafWait    = 1500 * time.Millisecond
 	// yieldFor is how long a deposed primary leaves an unheard successor to recruit.
 	yieldFor = 2 * time.Second
 	// deference is the head start of the better successor.
@@ -33,9 +33,6 @@ const (
 	// swapLife is how long a secondary looks for the outcome of a swap that it gave up.
 	swapLife = time.Minute
 
-	// A primary waits this long for a joiner before it drops a member anyway.
-	farMemberHold = time.Second
-	leaverHold    = 300 * time.Millisecond
 	// choiceWait is how long a primary waits to hear from a better recruit.
 	choiceWait   = 300 * time.Millisecond
 	joinPatience = time.Second
@@ -59,6 +56,7 @@ const (
 	maxCooldown    = time.Minute
 
 	// blockedAfter is how long nothing may commit before new writes are refused.
+	// A disk that syncs nothing for that long hangs.
 	blockedAfter = 2 * time.Second
 	// answerWithin is when a write that has not committed is answered Unknown.
 	answerWithin = 3 * time.Second

@@ -1,0 +1,53 @@
+package sim
+
+import "testing"
+
+func TestHungDisksAreEvicted(t *testing.T) {
+	for name, fault := range map[string]string{
+		"both secondaries":                 "fsync b,c 1h",
+		"the primary and its successor":    "fsync a,b 1h",
+		"the primary and the other":        "fsync a,c 1h",
+		"all three":                        "fsync a,b,c 1h",
+		"the successor, before a failover": "fsync b 1h \n kill a",
+		"the other, before a failover":     "fsync c 1h \n kill a",
+		"one, beside a dead one":           "fsync b 1h \n kill c",
+		"the primary, beside a dead one":   "fsync a 1h \n kill c",
+		"the first recruit of a survivor":  "fsync f5 1h \n kill a,b",
+	} {
+		for _, regions := range []string{"1", "2"} {
+			t.Run(name+" in "+regions, func(t *testing.T) {
+				tell(t, `
+					cluster nodes=8 regions=`+regions+`
+					load 50ms
+					`+fault+`
+					advance 10s
+					expect writable=yes size=3 gap<6s
+				`)
+			})
+		}
+	}
+}
+
+func TestAHungDiskIsEvictedWithNobodyToReplaceIt(t *testing.T) {
+	for _, hung := range []string{"a", "c"} {
+		t.Run(hung, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=3
+				load 50ms
+				fsync `+hung+` 1h
+				advance 15s
+				expect size=2 gap<4s
+			`)
+		})
+	}
+}
+
+func TestDisksThatAreAllSlowDoNotHang(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		load 50ms
+		fsync * 1s
+		advance 10s
+		expect epoch=1
+	`)
+}

@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// reachedAfter is how long a follower must have been fit before a primary has no excuse
+// for committing without it. That covers the wait for one that has returned to catch up.
+const reachedAfter = 5 * time.Second
+
+// fitness is since when nothing has kept a copy from joining its sync set.
+type fitness struct {
+	process      *process
+	since, until moment
+}
+
+// checkSpread checks rule S12 when a primary has committed.
+func (t *truth) checkSpread(primary *node) {
+	c, layout, config := t.cluster, primary.layout, primary.process.core.Config(t.id)
+	afar := func(id shard.NodeID) bool { return c.byID[id].Region != primary.Region }
+	if spansRegions(layout, t.id) && !slices.ContainsFunc(shard.Nodes(config.Members), afar) {
+		c.failf("S12: %s committed to shard %d within one region%s", primary.ID, t.id, c.describe(t.id))
+	}
+	if len(config.Members) == shard.FullSet || !t.fit(primary) {
+		return
+	}
+	var holding, ready []shard.NodeID
+	for _, id := range layout.Keepers(t.id) {
+		if _, member := config.Listed(id); member {
+			continue
+		}
+		if n := c.byID[id]; n.disk.holds(t.id, t.head.point) {
+			holding = append(holding, id)
+		} else if t.fit(n) {
+			ready = append(ready, id)
+		}
+	}
+	if len(holding) == 0 && len(ready) > 0 {
+		c.failf("S12: %s committed to shard %d on two disks, and could reach %v%s", primary.ID, t.id, ready, c.describe(t.id))
+	}
+}
+
+// spansRegions reports that a shard has copies in two regions, and that no operator has given one up.
+func spansRegions(l *placement.Layout, id shard.ID) bool {
+	regions := make(map[shard.Region]bool)
+	for _, n := range l.Holders(id) {
+		if _, moves := l.Transfers[n]; !moves && !l.Newcomers[n] && (l.States[n] == "" || l.States[n] == placement.Dead) {
+			regions[l.RegionOf(n)] = true
+		}
+	}
+	return len(regions) > 1 && !l.LocalSync && !l.Policy.OneRegion
+}
+
+func (t *truth) fit(n *node) bool {
+	f, now := t.fitness[n], t.cluster.now
+	return f.process == n.process && now.sub(f.since) > reachedAfter && now.sub(f.until) < lookEvery && t.fitNow(n)
+}
+
+// noteFitness follows a node's step.
+func (t *truth) noteFitness(n *node) {
+	f, now := t.fitness[n], t.cluster.now
+	if f.process != n.process || now.sub(f.until) > lookEvery || !t.fitNow(n) {
+		f.process, f.since = n.process, now
+	}
+	f.until = now
+	t.fitness[n] = f
+}
+
+// fitNow reports that a node is well, has a recent proof of this generation, and has sound links to the primary.
+func (t *truth) fitNow(n *node) bool {
+	c, p := t.cluster, n.process
+	if p == nil || p.paused || p.leaving || n.starvedFor > 0 || n.disk.syncTime != usualSyncTime || n.disk.failing ||
+		c.network.weather != (weather{}) || len(c.store.history) == 0 || p.now().Sub(p.published[t.id].proven) > shard.MaxAge/2 {
+		return false
+	}
+	config := c.store.config(t.id)
+	primary := c.byID[config.Primary().Node]
+	return n.disk.states[t.id].point.Position.Generation() == config.Generation &&
+		c.network.link(n, primary).clear() && c.network.link(primary, n).clear()
+}
+
+// clear reports that a link has no fault, and has not just been reset.
+func (l *link) clear() bool {
+	return !l.cut && l.extra == 0 && l.dropped == nil && !slices.Contains(l.held[:], true) && l.from.uplink.byteTime == 0 &&
+		(l.closedAt == 0 || l.from.cluster.now.sub(l.closedAt) > lookEvery)
+}
+
+// allowOneRegion does what `cascade one-region allow` does.
+func (c *cluster) allowOneRegion() {
+	c.logf("the operator allows one region")
+	c.layout, _ = c.layout.Edit(func(l *placement.Layout) error { l.Policy.OneRegion = true; return nil })
+	for _, n := range c.nodes {
+		if p, layout := n.process, c.layout; p != nil && !n.storeDeaf && !n.storeCut {
+			p.input(func() { p.take(layout) })
+		}
+	}
+}
+
+// leavesOneRegion reports that some shard needs two regions, and would have one without these nodes.
+func (c *cluster) leavesOneRegion(lost func(*node) bool) bool {
+	return slices.ContainsFunc(c.truths, func(t *truth) bool {
+		left := slices.DeleteFunc(c.holders(t.id), lost)
+		return spansRegions(c.layout, t.id) && !slices.ContainsFunc(left, func(n *node) bool { return n.Region != left[0].Region })
+	})
+}

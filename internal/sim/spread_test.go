@@ -1,0 +1,144 @@
+package sim
+
+import "testing"
+
+// Rule S12: a commit needs two regions, and three disks while a third can be reached.
+
+func TestS12NothingIsConfirmedWithinOneRegion(t *testing.T) {
+	tell(t, `
+		cluster nodes=9 regions=3
+		put k=old                 => confirmed
+		pause us-west,eu-west
+		advance 5s
+		put k=new                 => !confirmed
+		during 20s writable=no c.member=yes a.problem~regions
+		answer k=new              => !confirmed
+		crash us-east
+		resume us-west,eu-west
+		within 5s primary=c writable=yes generation=0
+		get c k 0s                => !absent
+	`)
+}
+
+func TestS12ATakeoverKeepsTheFarMember(t *testing.T) {
+	tell(t, `
+		cluster nodes=6 regions=2
+		load 20ms
+		pause us-west
+		kill a
+		within 3s primary=b
+		during 10s writable=no c.member=yes
+		resume us-west
+		within 2s writable=yes size=3
+	`)
+}
+
+func TestS12TheOperatorAllowsOneRegion(t *testing.T) {
+	tell(t, `
+		cluster nodes=6 regions=2
+		load 20ms
+		crash us-west
+		during 8s primary=a epoch=1
+		expect writable=no a.problem~one-region
+		allow-one-region
+		within 1s writable=yes size=3
+		start us-west
+		settle
+	`)
+}
+
+func TestS12ALoneFarMemberSaysWhyItWaits(t *testing.T) {
+	tell(t, `
+		cluster nodes=6 regions=2
+		load 20ms
+		crash us-east
+		advance 5s
+		expect writable=no c.problem~one-region
+		allow-one-region
+		within 2s primary=c writable=yes size=3
+	`)
+}
+
+func TestS12TheSideWithTwoRegionsGoesOn(t *testing.T) {
+	tell(t, `
+		cluster nodes=9 regions=3
+		load 20ms
+		cut us-east us-west,eu-west
+		within 4s primary=c writable=yes
+		during 10s primary=c
+		expect gap<4s
+	`)
+}
+
+func TestS12AFarMemberThatOnlyThePrimaryLacksTakesOver(t *testing.T) {
+	tell(t, `
+		cluster nodes=3 regions=2
+		load 20ms
+		cut a c
+		advance 15s
+		expect members=b,c gap<5s *.serving=yes
+	`)
+}
+
+func TestS12WritesWaitForAThirdDisk(t *testing.T) {
+	for _, victim := range []string{"a", "c"} {
+		t.Run(victim, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=4
+				advance 3s
+				fsync f1 400ms
+				kill `+victim+`
+				advance 100ms
+				put k=v               => pending
+				advance 1500ms
+				answer k=v            => confirmed
+				expect f1.member=yes
+			`)
+		})
+	}
+}
+
+func TestS12AKilledPrimaryIsReplacedWithThreeMembers(t *testing.T) {
+	tell(t, `
+		cluster nodes=63 shards=4
+		load 10ms
+		kill a
+		advance 1s
+		expect size=3 gap<100ms
+	`)
+}
+
+func TestS12TwoDisksDoWhileNoThirdAnswers(t *testing.T) {
+	tell(t, `
+		cluster nodes=9
+		load 20ms
+		pause f1,f2,f3,f4,f5,f6
+		kill c
+		within 1s members=a,b writable=yes
+		advance 3s
+		resume f1
+		within 2s members=a,b,f1
+		expect gap<1s
+	`)
+}
+
+func TestS12TheOneRecruitThatWorksIsFoundAmongMany(t *testing.T) {
+	tell(t, `
+		cluster nodes=15
+		load 20ms
+		fsync f2,f3,f4,f5,f6,f7,f8,f9,f10,f11,f12 1h
+		kill c
+		within 5s members=a,b,f1
+		expect epoch=2
+	`)
+}
+
+func TestS12ASlowMemberStaysUntilItIsReplaced(t *testing.T) {
+	tell(t, `
+		cluster nodes=3
+		load 20ms
+		fsync c 200ms
+		during 10s members=a,b,c
+		expect gap<500ms
+	`)
+}

@@ -1,0 +1,38 @@
+package syncset
+
+import "github.com/cascade-kv/cascade/internal/shard"
+
+// A slow disk is found by comparing it with the others. A hung one is found by the clock
+// alone, since the others may be hung too, or lost, or new to this term.
+
+// noteDebts starts the clock of each disk that lacks something that was sent to it.
+// Any progress stops it.
+func (p *primary) noteDebts() {
+	p.ownDisk.owe(p.flushed, p.host.Now)
+	for _, o := range p.others {
+		if o.round == 0 || o.fault == silent || o.fault == closed {
+			o.owedSince = 0 // The entries may not have arrived.
+		} else {
+			o.owe(o.sent.Position, p.host.Now)
+		}
+	}
+}
+
+func (d *progress) owe(sent shard.Position, now shard.Instant) {
+	if d.synced >= sent {
+		d.owedSince = 0
+	} else if d.owedSince == 0 {
+		d.owedSince = now
+	}
+}
+
+// diskHangs reports that a node has answered a round from long after entries that it has
+// still not synced. Rounds travel behind entries, so a slow link does not look like that.
+func (o *other) diskHangs() bool {
+	return o.owedSince != 0 && o.round.Sub(o.owedSince) > blockedAfter+o.peer.Slack()
+}
+
+func (p *primary) ownDiskHangs() bool {
+	since := p.ownDisk.owedSince
+	return since != 0 && p.host.Now.Sub(max(since, p.host.AwokeAt)) > blockedAfter+p.host.Peers.Slack()
+}
