@@ -52,6 +52,7 @@ type options struct {
 	NATSKeys      int           `json:"nats_keys"`
 	Scale         float64       `json:"scale"`
 	Followers     int           `json:"followers"`
+	Clients       int           `json:"clients"`
 	Coalesce      time.Duration `json:"coalesce_ns"`
 	ServerCPUs    cpuSet        `json:"server_cpus"`
 	GeneratorCPUs cpuSet        `json:"generator_cpus"`
@@ -86,6 +87,7 @@ func parse(args []string, usage io.Writer) (options, error) {
 	f.IntVar(&o.NATSKeys, "nats-keys", bench.SliceKeys/10, "the most keys that NATS gets in slice and peak, since its mirrors take minutes to fill")
 	f.Float64Var(&o.Scale, "scale", 1, "the multiple of the slice's load, and where peak starts its search")
 	f.IntVar(&o.Followers, "followers", bench.SliceNodes-syncCopies, "followers in slice and peak; reads fall in proportion")
+	f.IntVar(&o.Clients, "clients", 0, "in slice and peak, a crowd of this many independent clients makes all writes and a fifth of the reads")
 	f.DurationVar(&o.Coalesce, "coalesce", clientHold, "the least time that a peer's busy connection gathers requests in slice and peak")
 	f.Var(&o.ServerCPUs, "cpus", "the servers' cores, such as 0-15 (default: the first half, 16 at most)")
 	f.Var(&o.GeneratorCPUs, "generator-cpus", "the generator's cores (default: all others)")
@@ -124,6 +126,8 @@ func (o *options) check() error {
 		return fmt.Errorf("--scale must be above 0 and at most %d", maxScale)
 	case o.Followers < 1 || o.Followers > bench.SliceNodes-syncCopies:
 		return fmt.Errorf("--followers must be from 1 to %d", bench.SliceNodes-syncCopies)
+	case o.Clients < 0 || o.Clients > maxClients:
+		return fmt.Errorf("--clients must be from 0 to %d", maxClients)
 	case o.basePort < 1024 || o.basePort+portsUsed > 65536:
 		return fmt.Errorf("--base-port must be from 1024 to %d", 65536-portsUsed)
 	}

@@ -34,6 +34,7 @@ const (
 // natsCluster is an R3 key-value bucket, and leaf servers with a mirror each.
 type natsCluster struct {
 	first   *devcluster.Process
+	entry   int // The server that writers connect to.
 	writer  *natsConn
 	direct  string // The prefix of a direct get's subject.
 	readers []*natsConn
@@ -54,11 +55,11 @@ func startNATS(ctx context.Context, s *site) (cluster, error) {
 		return nil, err
 	}
 	c := &natsCluster{first: s.processes[leader], direct: "$JS.API.DIRECT.GET." + bucketStream + "." + keySubject}
-	entry := leader
+	c.entry = leader
 	if s.failover {
-		entry = (leader + 1) % syncCopies
+		c.entry = (leader + 1) % syncCopies
 	}
-	if c.writer, err = dialNATS(ctx, s, entry, s.coalesce); err != nil {
+	if c.writer, err = dialNATS(ctx, s, c.entry, s.coalesce); err != nil {
 		return nil, err
 	}
 	if s.followers == 0 {

@@ -18,7 +18,7 @@ type trial func(name string, run int, scale float64, length time.Duration) (bool
 // measurePeak finds the highest multiple of the slice that most of its runs hold.
 func (l *lab) measurePeak(e entrant, s *site, c cluster, try trial) error {
 	holds := func(scale float64) (bool, error) { return l.mostlyHeld(scale, try) }
-	if valkey, ok := c.(*valkeyCluster); ok { // Either setting may be its better one.
+	if valkey, ok := c.(*valkeyCluster); ok && len(s.crowd) == 0 { // Either setting may be its better one.
 		holds = func(scale float64) (bool, error) {
 			for _, lanes := range []int{thriftyLanes, quickLanes} {
 				l.say("valkey's writing connections: %d", lanes)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,13 +55,13 @@ func (f *fakeCluster) fill(_ context.Context, rows iter.Seq2[string, []byte]) er
 
 func (f *fakeCluster) leader() *devcluster.Process { return nil }
 
-func offerTo(t *testing.T, f *fakeCluster) result {
+func offerTo(t *testing.T, f *fakeCluster, crowd ...cluster) result {
 	t.Helper()
 	l := &lab{keys: newKeyspace(1000), options: options{GeneratorCPUs: cpuSet{0, 1}}}
 	if err := f.fill(t.Context(), l.keys.rows(0)); err != nil {
 		t.Fatal(err)
 	}
-	r, err := l.offer(t.Context(), &site{keys: l.keys, shape: shape{followers: 2}}, f, 1, 0.05, 300*time.Millisecond)
+	r, err := l.offer(t.Context(), &site{keys: l.keys, crowd: crowd, shape: shape{followers: 2}}, f, 1, 0.05, 300*time.Millisecond)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -80,6 +81,32 @@ func TestAnotherKeysValueIsWrong(t *testing.T) {
 	}
 	if r := offerTo(t, &fakeCluster{swapped: true}); r.Wrong.Count == 0 || r.Figures[heldRuns] != 0 {
 		t.Errorf("swapped values gave %v", r)
+	}
+}
+
+// countingClient notes how many requests go through it.
+type countingClient struct {
+	cluster
+	puts, gets atomic.Int64
+}
+
+func (c *countingClient) put(key string, value []byte, done func(error)) {
+	c.puts.Add(1)
+	c.cluster.put(key, value, done)
+}
+
+func (c *countingClient) get(follower int, key string, done func([]byte, error)) {
+	c.gets.Add(1)
+	c.cluster.get(follower, key, done)
+}
+
+func TestTheCrowdMakesAllWritesAndAFifthOfTheReads(t *testing.T) {
+	f := &fakeCluster{}
+	a, b := &countingClient{cluster: f}, &countingClient{cluster: f}
+	offerTo(t, f, a, b)
+	// In 1.3 s, 273 writes and 682 reads are due.
+	if puts, gets := a.puts.Load()+b.puts.Load(), a.gets.Load()+b.gets.Load(); puts < 200 || gets < 70 || gets > 210 || a.puts.Load() < puts/3 {
+		t.Errorf("the crowd made %d writes and %d reads, and its first client %d of the writes", puts, gets, a.puts.Load())
 	}
 }
 
@@ -160,7 +187,7 @@ func TestReplies(t *testing.T) {
 }
 
 func TestBadFlagsAreRefused(t *testing.T) {
-	for _, args := range []string{"--case nope", "--systems redis", "--runs 0", "--scale NaN", "--keys 0", "--cpus 3-1", "--followers 61", "--base-port 65500", "slice"} {
+	for _, args := range []string{"--case nope", "--systems redis", "--runs 0", "--scale NaN", "--keys 0", "--clients -1", "--cpus 3-1", "--followers 61", "--base-port 65500", "slice"} {
 		if _, err := parse(strings.Fields(args), io.Discard); err == nil {
 			t.Errorf("%s was accepted", args)
 		}

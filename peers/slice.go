@@ -46,6 +46,9 @@ func (l *lab) measureReplicated(ctx context.Context) {
 			if err := l.preload(ctx, e, s, c); err != nil {
 				return err
 			}
+			if err := s.dialCrowd(ctx, c.(crowded), l.Clients); err != nil {
+				return err
+			}
 			try := func(name string, run int, scale float64, length time.Duration) (bool, error) {
 				r, err := l.offer(ctx, s, c, run, scale, length)
 				if r.Case, r.entrant = name, e; ctx.Err() == nil {
@@ -71,6 +74,7 @@ type openLoad struct {
 	*ledger
 	window
 	cluster cluster
+	crowd   []cluster
 	keys    *keyspace
 
 	reads  []tally // By follower, to spread the locking.
@@ -85,7 +89,7 @@ func (l *lab) offer(ctx context.Context, s *site, c cluster, run int, scale floa
 	streams := math.Ceil(readRate / streamRate)
 	// Idle threads spin at every wake-up, and would be counted as the generator's cost.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(len(l.GeneratorCPUs), spareThreads+2*int(streams))))
-	o := &openLoad{ledger: newLedger(), window: window{warmUp, warmUp + length}, cluster: c, keys: s.keys, reads: make([]tally, s.followers)}
+	o := &openLoad{ledger: newLedger(), window: window{warmUp, warmUp + length}, cluster: c, crowd: s.crowd, keys: s.keys, reads: make([]tally, s.followers)}
 
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
@@ -106,7 +110,7 @@ func (l *lab) offer(ctx context.Context, s *site, c cluster, run int, scale floa
 	writeRate := scale * bench.SliceWrites
 	markers := min(markerRate, writeRate/2)
 	start(0, markers, o.markerWriter())
-	start(1, writeRate-markers, func(rng *rand.Rand, due time.Duration) { o.write(o.keys.draw(rng), due, nil) })
+	start(1, writeRate-markers, func(rng *rand.Rand, due time.Duration) { o.write(rng, o.keys.draw(rng), due, nil) })
 	for i := range int(streams) {
 		start(2+i, readRate/streams, o.read)
 	}
@@ -138,7 +142,7 @@ func (o *openLoad) read(rng *rand.Rand, due time.Duration) {
 	if counted {
 		o.reads[follower].begin()
 	}
-	o.cluster.get(follower, key, func(value []byte, err error) {
+	o.reader(rng).get(follower, key, func(value []byte, err error) {
 		if counted {
 			o.reads[follower].end(o.now()-due, err)
 		}
@@ -149,12 +153,12 @@ func (o *openLoad) read(rng *rand.Rand, due time.Duration) {
 }
 
 // write calls acked, if it is not nil, when a counted write succeeds.
-func (o *openLoad) write(key string, due time.Duration, acked func(bench.Digest)) {
+func (o *openLoad) write(rng *rand.Rand, key string, due time.Duration, acked func(bench.Digest)) {
 	counted := o.holds(due)
 	if counted {
 		o.writes[0].begin()
 	}
-	o.put(o.cluster, key, func(digest bench.Digest, err error) {
+	o.put(o.writer(rng), key, func(digest bench.Digest, err error) {
 		if !counted {
 			return
 		}
@@ -171,7 +175,7 @@ func (o *openLoad) markerWriter() func(*rand.Rand, time.Duration) {
 	return func(rng *rand.Rand, due time.Duration) {
 		key, follower := fmt.Sprint("m", sent%markerKeys), rng.IntN(len(o.reads))
 		sent++
-		o.write(key, due, func(digest bench.Digest) {
+		o.write(rng, key, due, func(digest bench.Digest) {
 			o.lag[0].begin()
 			o.poll(follower, key, digest, o.now())
 		})

@@ -85,6 +85,7 @@ type site struct {
 
 	processes []*devcluster.Process
 	closers   []func()
+	crowd     []cluster
 }
 
 func (s *site) port(i int) string { return strconv.Itoa(s.basePort + i) }
