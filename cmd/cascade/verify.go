@@ -106,6 +106,7 @@ func recordingFlags(cmd *cobra.Command, r *verify.Recording) {
 	flags.DurationVar(&r.Duration, "duration", verify.DefaultDuration, "how long the load runs")
 	flags.Uint64Var(&r.Seed, "seed", 0, "decides the load and the faults (default: drawn at random)")
 	flags.IntVar(&r.Clients, "clients", verify.DefaultClients, "sessions that run at once")
+	flags.IntVar(&r.Crowd, "crowd", 0, "further sessions, each on a Go client of its own, that send a few requests a second")
 	flags.IntVar(&r.Sample, "sample", 0, "with --addr: keep to so many shards, drawn at random, and to their nodes (default: all)")
 	flags.DurationVar(&r.Recovery, "recovery", verify.DefaultRecovery, "how long the final sweep waits for the cluster")
 	flags.StringSliceVar(&r.Gone, "gone", nil, "nodes that will not return, and that the final sweep skips")

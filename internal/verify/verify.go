@@ -53,6 +53,8 @@ func (r Recording) validate() error {
 		return fmt.Errorf("the time for recovery must not be negative, as %v is", r.Recovery)
 	case r.Sample < 0:
 		return fmt.Errorf("a sample cannot have %d shards", r.Sample)
+	case r.Crowd < 0 || r.Crowd > MaxClients:
+		return fmt.Errorf("a crowd must have 0 to %d clients, not %d", MaxClients, r.Crowd)
 	case r.Clients < MinClients || r.Clients > MaxClients:
 		return fmt.Errorf("there must be %d to %d clients, not %d", MinClients, MaxClients, r.Clients)
 	}

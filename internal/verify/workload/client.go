@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/verify/history"
 )
 
@@ -41,7 +42,7 @@ type choice struct {
 // runClient runs the client with this number: half use the Go client, a quarter
 // the CS. commands and a quarter plain Redis commands.
 func (a actor) runClient(ctx context.Context, number int) {
-	c := &client{actor: a, session: a.newSession(), zipf: rand.NewZipf(a.Rand, 1.2, 2, sharedTags-1)}
+	c := a.newClient()
 	resp, spare := &respDriver{Recorder: a.Recorder, pick: a.anyNode}, &respDriver{Recorder: a.Recorder, pick: a.anyNode}
 	defer resp.disconnect()
 	defer spare.disconnect()
@@ -52,10 +53,19 @@ func (a actor) runClient(ctx context.Context, number int) {
 	case 2:
 		mix = c.plainMix(resp, spare, history.Tag(sharedTags+number))
 	default:
-		mix = c.goMix()
+		mix = c.goMix(c.anyClient)
 	}
-	for Sleep(a.running, time.Duration(a.ExpFloat64()*float64(phasePauses[int(a.Now()/phase)%len(phasePauses)]))) {
-		draw := a.IntN(100)
+	c.keepActing(ctx, mix, 1)
+}
+
+func (a actor) newClient() *client {
+	return &client{actor: a, session: a.newSession(), zipf: rand.NewZipf(a.Rand, 1.2, 2, sharedTags-1)}
+}
+
+// keepActing multiplies each pause by slowness.
+func (c *client) keepActing(ctx context.Context, mix []choice, slowness float64) {
+	for Sleep(c.running, time.Duration(slowness*c.ExpFloat64()*float64(phasePauses[int(c.Now()/phase)%len(phasePauses)]))) {
+		draw := c.IntN(100)
 		for _, option := range mix {
 			if draw -= option.weight; draw < 0 {
 				option.act(ctx)
@@ -65,13 +75,13 @@ func (a actor) runClient(ctx context.Context, number int) {
 	}
 }
 
-func (c *client) goMix() []choice {
-	d := &goDriver{c.Recorder, c.anyClient().NewSession()}
+func (c *client) goMix(anyClient func() *cascade.Client) []choice {
+	d := &goDriver{c.Recorder, anyClient().NewSession()}
 	c.via, c.driver = history.GoClient, d
 	return []choice{
 		{36, c.get}, {10, c.scan}, {8, func(ctx context.Context) { c.multiGet(ctx, d) }},
 		{14, c.put}, {4, c.delete}, {7, c.compareAndSet}, {9, c.increment}, {7, c.batch},
-		{5, func(context.Context) { c.moveSession(d) }},
+		{5, func(context.Context) { c.moveSession(d, anyClient()) }},
 	}
 }
 
@@ -161,8 +171,8 @@ func (c *client) multiGet(ctx context.Context, d *goDriver) {
 
 // moveSession carries the session by token to a client that has other followers,
 // often in another region.
-func (c *client) moveSession(d *goDriver) {
-	op, next := c.newOp(history.Get, 0), c.anyClient().NewSession()
+func (c *client) moveSession(d *goDriver, to *cascade.Client) {
+	op, next := c.newOp(history.Get, 0), to.NewSession()
 	op.Start = c.Now()
 	if err := next.Resume(d.session.Token()); err != nil {
 		c.finish(op, malformed("the session's own token was refused: %v", err))

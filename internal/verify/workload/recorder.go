@@ -26,6 +26,7 @@ type Options struct {
 	Path    string // Of the history.
 	Seed    uint64
 	Clients int      // How many sessions run at once.
+	Crowd   int      // How many more run slowly, each on a Go client of its own.
 	Sample  int      // If not zero, all keys lie in so many shards, and only their holders are asked.
 	Gone    []string // Nodes that the sweep need not hear from.
 
@@ -41,7 +42,8 @@ type Recorder struct {
 	options  Options
 	nodes    []cascade.Node
 	clients  []*cascade.Client // Spread over regions and followers.
-	ledgers  []*ledger         // By shard. Nil outside a sample.
+	crowd    []*cascade.Client
+	ledgers  []*ledger // By shard. Nil outside a sample.
 	values   atomic.Uint64
 	requests atomic.Uint64
 	sessions atomic.Uint32
@@ -90,6 +92,9 @@ func Open(ctx context.Context, options Options) (*Recorder, error) {
 		}
 		r.clients = append(r.clients, client)
 	}
+	if err := r.dialCrowd(ctx); err != nil {
+		return nil, errors.Join(err, r.hangUp())
+	}
 	if r.Writer, err = history.Create(options.Path, header); err != nil {
 		return nil, errors.Join(err, r.hangUp())
 	}
@@ -128,8 +133,10 @@ func (r *Recorder) Close() error { return errors.Join(r.hangUp(), r.Writer.Close
 
 func (r *Recorder) hangUp() error {
 	var err error
-	for _, client := range r.clients {
-		err = errors.Join(err, client.Close())
+	for _, client := range slices.Concat(r.clients, r.crowd) {
+		if client != nil { // Its dial failed.
+			err = errors.Join(err, client.Close())
+		}
 	}
 	return err
 }
@@ -166,6 +173,9 @@ func (r *Recorder) Load(ctx context.Context, stop <-chan struct{}) {
 	}
 	for range transactors {
 		launch(func(a actor) { a.keepTransacting(ctx) })
+	}
+	for _, own := range r.crowd {
+		launch(func(a actor) { a.runInCrowd(ctx, own) })
 	}
 	select {
 	case <-stop:

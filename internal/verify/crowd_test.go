@@ -1,0 +1,36 @@
+package verify_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/verify"
+	"github.com/cascade-kv/cascade/internal/verify/history"
+)
+
+func TestACrowdIsRecordedAndChecked(t *testing.T) {
+	r := recording(1, verify.MinClients, 2*time.Second)
+	r.Addr, r.Path, r.Crowd = devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 2}).Addr(), filepath.Join(t.TempDir(), "history"), 100
+	if err := verify.Record(t.Context(), r); err != nil {
+		t.Fatal(err)
+	}
+	if err := verify.Check(judging(t), r.Path); err != nil {
+		t.Error(err)
+	}
+	h, err := history.Read(r.Path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sessions := map[history.Session]bool{}
+	for _, op := range h.Ops {
+		if op.Via == history.GoClient {
+			sessions[op.Session] = true
+		}
+	}
+	if len(sessions) < r.Crowd/2 {
+		t.Errorf("with a crowd of %d, %d Go sessions made a request", r.Crowd, len(sessions))
+	}
+}
