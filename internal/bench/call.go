@@ -124,7 +124,7 @@ func (s *source) busyClient(c *call, among []*reader) {
 
 // anyReader gives c one of the crowd, or a uniformly drawn follower and one of its sessions.
 func (s *source) anyReader(c *call) {
-	if !s.thinClient(c, CrowdReadShare) {
+	if !s.thinClient(c, s.load.opts.crowdReads()) {
 		s.busyClient(c, s.load.view(c.shard()).readers)
 	}
 }

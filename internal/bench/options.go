@@ -52,6 +52,7 @@ type Options struct {
 
 	// Clients is the size of the crowd, which makes all writes and a fifth of the reads.
 	Clients     int           `json:"clients,omitempty"`
+	CrowdOnly   bool          `json:"crowd_only,omitempty"`      // It makes the other reads too.
 	ReconnectAt time.Duration `json:"reconnect_at_ns,omitempty"` // When all of the crowd dials again. Zero means never.
 	Ping        []string      `json:"-"`                         // Addresses at which Echo runs.
 
@@ -86,6 +87,14 @@ func (o Options) Check() error {
 		return errors.New("only a crowd of clients can reconnect")
 	}
 	return o.Burst.check(o.Workload)
+}
+
+// crowdReads returns the share of the reads that the crowd makes.
+func (o *Options) crowdReads() float64 {
+	if o.CrowdOnly {
+		return 1
+	}
+	return CrowdReadShare
 }
 
 // Say prints a line of progress.

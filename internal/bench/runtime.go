@@ -10,9 +10,9 @@ import (
 const (
 	spareThreads   = 3
 	readsPerThread = 125_000
-	readsPerWrite  = 5      // What a write costs the generator, with its share of lag samples.
-	murmurWeight   = 2      // Pages cost more to check than values.
-	thinPerThread  = 12_000 // A thin client's request has its own packets and wake-ups.
+	readsPerWrite  = 5    // What a write costs the generator, with its share of lag samples.
+	murmurWeight   = 2    // Pages cost more to check than values.
+	thinPerThread  = 3000 // A thin client's request has its own packets and wake-ups.
 	gcPercent      = 400
 )
 
@@ -42,7 +42,7 @@ func (o Options) busyThreads(writes, reads float64) float64 {
 		threads *= murmurWeight
 	}
 	if o.Clients > 0 {
-		threads += (writes + CrowdReadShare*reads) / thinPerThread
+		threads += (writes + o.crowdReads()*reads) / thinPerThread
 	}
 	if o.Burst.RESP {
 		threads += (o.Burst.WriteRate + o.Burst.ReadRate) / thinPerThread
