@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -112,12 +113,15 @@ func (c *Credentials) AcceptTLS(askCertificate bool) *tls.Config {
 }
 
 // Listener puts TLS on a port for clients. One that does not start with TLS is
-// sent plainReply, which should say so in the port's protocol.
-func (c *Credentials) Listener(l net.Listener, plainReply string) net.Listener {
+// sent plainReply, which should say so in the port's protocol. Each handshake first
+// calls turn, which may wait or refuse.
+func (c *Credentials) Listener(l net.Listener, plainReply string, turn func(context.Context) error) net.Listener {
 	if c == nil {
 		return l
 	}
-	return listener{l, c.AcceptTLS(false), plainReply}
+	config := c.AcceptTLS(false)
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, turn(hello.Context()) }
+	return listener{l, config, plainReply}
 }
 
 type listener struct {

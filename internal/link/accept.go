@@ -80,7 +80,7 @@ func (m *Mesh) serve(tcp net.Conn) {
 	}
 	nc = o.WAN.Wrap(nc, o.Region, hello.Region)
 	welcome := Welcome{Cluster: o.Cluster, Node: o.Self, Region: o.Region, Version: hello.Version}
-	if hello.Kind == KindClient && hello.Version >= wire.V2 {
+	if (hello.Kind == KindClient || hello.Kind == KindBundle) && hello.Version >= wire.V2 {
 		welcome.Clock = clock.Now()
 	}
 	if err := writeGreeting(nc, welcome); err != nil {
@@ -105,7 +105,7 @@ func (m *Mesh) serve(tcp net.Conn) {
 
 func (m *Mesh) serveClient(nc net.Conn, h Hello) {
 	c := NewConn(nc)
-	c.version = h.Version
+	c.welcome.Version = h.Version
 	defer c.Close()
 	defer context.AfterFunc(m.ctx, func() { c.Close() })()
 	m.options.Client(c, h)

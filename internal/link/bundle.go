@@ -30,22 +30,22 @@ type bundle struct {
 	out *session
 }
 
-// DialBundle connects like DialClient, over several connections. That suits a busy
-// client in another region: it sends all but large frames twice, which hides lost packets.
-func DialBundle(ctx context.Context, addr string, o ClientOptions) (*Conn, error) {
+// DialBundle connects like DialClient, over several connections. That suits a
+// forwarder in another region: it sends all but large frames twice, which hides lost packets.
+func DialBundle(ctx context.Context, addr string, o ClientOptions) (*Conn, Welcome, error) {
 	d := o.dialer(addr, KindBundle)
 	d.hello.Bundle = rand.Text()
 	s, err := dialSession(ctx, d, bundleShape)
 	if err != nil {
-		return nil, err
+		return nil, Welcome{}, err
 	}
 	b := newBundle(s)
 	for _, c := range s.conns {
 		go b.receive(c)
 	}
 	c := NewConn(b)
-	c.version = s.conns[0].version
-	return c, nil
+	c.welcome = s.conns[0].welcome
+	return c, c.welcome, nil
 }
 
 func newBundle(s *session) *bundle {

@@ -13,7 +13,7 @@ import (
 
 func dialBundle(t *testing.T, addr string) *Conn {
 	t.Helper()
-	c, err := DialBundle(t.Context(), addr, ClientOptions{Region: "west"})
+	c, _, err := DialBundle(t.Context(), addr, ClientOptions{Region: "west"})
 	must(t, err)
 	t.Cleanup(func() { c.Close() })
 	return c

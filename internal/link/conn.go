@@ -53,7 +53,7 @@ func release(b []byte) {
 type Conn struct {
 	socket  *socket
 	limit   int // The largest frame.
-	version wire.Version
+	welcome Welcome
 
 	in    []byte // Received bytes, of which in[taken:] are not yet returned.
 	taken int
@@ -72,7 +72,7 @@ type Conn struct {
 func NewConn(nc net.Conn) *Conn { return &Conn{socket: newSocket(nc), limit: wire.MaxFrameBytes} }
 
 // Version returns the wire version that the handshake chose.
-func (c *Conn) Version() wire.Version { return c.version }
+func (c *Conn) Version() wire.Version { return c.welcome.Version }
 
 // RemoteAddr returns the address of the other end.
 func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }

@@ -63,6 +63,10 @@ type Hello struct {
 	Mesh    uint64    `json:"mesh,omitempty"`    // Drawn when the dialler starts.
 	Session uint64    `json:"session,omitempty"` // Rises within one Mesh.
 
+	// Forwarder marks a node that sends the writes of many clients. They must not wait
+	// for each other's refusals.
+	Forwarder bool `json:"forwarder,omitempty"`
+
 	Bundle string `json:"bundle,omitempty"` // Random, and the same on all of a bundle's connections.
 }
 
@@ -92,6 +96,7 @@ type ClientOptions struct {
 	Node    shard.NodeID    // If set, another node refuses.
 	Region  shard.Region    // Where the client is. Empty means no emulated delay.
 
+	Forwarder   bool // See Hello.Forwarder.
 	Credentials *auth.Credentials
 }
 
@@ -102,7 +107,7 @@ func DialClient(ctx context.Context, addr string, o ClientOptions) (*Conn, Welco
 		return nil, Welcome{}, err
 	}
 	c := NewConn(nc)
-	c.version = welcome.Version
+	c.welcome = welcome
 	return c, welcome, nil
 }
 
@@ -113,7 +118,7 @@ func DialBackup(ctx context.Context, addr string, o ClientOptions) (net.Conn, er
 }
 
 func (o ClientOptions) dialer(addr string, kind Kind) dialer {
-	hello := Hello{Kind: kind, Speaks: wire.Spoken(), Cluster: o.Cluster, To: o.Node, Region: o.Region}
+	hello := Hello{Kind: kind, Speaks: wire.Spoken(), Cluster: o.Cluster, To: o.Node, Region: o.Region, Forwarder: o.Forwarder}
 	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: handshakeTimeout}
 }
 

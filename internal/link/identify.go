@@ -3,9 +3,12 @@ package link
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
+	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/admit"
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -13,12 +16,33 @@ import (
 // denial is a refusal that clients report as NOAUTH.
 func denial(reason string) error { return refusal("%v %s", wire.NoAuth, reason) }
 
+// serverProtocol is what a server offers in the first message of a TLS handshake, long
+// before its certificate is seen. It earns only a place ahead of the clients.
+const serverProtocol = "cascade-server"
+
+// paceHandshake makes a client wait its turn, without a slot that a peer may need.
+func (m *Mesh) paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if m.options.Handshakes == nil || slices.Contains(hello.SupportedProtos, serverProtocol) {
+		return nil, nil
+	}
+	m.handshakes.give()
+	defer func() { m.handshakes <- struct{}{} }()
+	return nil, m.options.Handshakes.Wait(m.ctx)
+}
+
 // secureDialled puts TLS on a connection to a node, if there are credentials.
 func secureDialled(tcp net.Conn, kind Kind, credentials *auth.Credentials) (net.Conn, error) {
 	if credentials == nil {
 		return tcp, nil
 	}
-	c, err := handshake(tcp, tls.Client, credentials.DialTLS(auth.Node))
+	config := credentials.DialTLS(auth.Node)
+	if len(config.Certificates) > 0 {
+		config.NextProtos = []string{serverProtocol}
+	}
+	c, err := handshake(tcp, tls.Client, config)
+	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+		return nil, fmt.Errorf("%w (%w)", admit.ErrTooManyHandshakes, err)
+	}
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 		return nil, refusal("credentials were given, but no node that uses them listens there")
 	}

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cascade-kv/cascade/internal/admit"
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wan"
@@ -57,6 +58,7 @@ type Options struct {
 	Faults      Faults            // Nil in production.
 	Credentials *auth.Credentials // A node's. Nil means plain TCP, open to all.
 	MaxClients  int
+	Handshakes  *admit.Handshakes // Paces the TLS handshakes of all but the cluster's servers.
 	Logger      *slog.Logger
 }
 
@@ -115,6 +117,7 @@ func newMesh(o Options, t tuning) *Mesh {
 	}
 	if o.Credentials != nil {
 		m.tls = o.Credentials.AcceptTLS(true)
+		m.tls.GetConfigForClient = m.paceHandshake
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.running.Go(m.acceptAll)

@@ -100,7 +100,7 @@ func dialAll(ctx context.Context, d dialer, count int) ([]*Conn, error) {
 			nc, welcome, err := d.dial(ctx)
 			if err == nil {
 				conns[i] = newLaneConn(nc)
-				conns[i].version = welcome.Version
+				conns[i].welcome = welcome
 			}
 			return err
 		})

@@ -42,15 +42,17 @@ type client struct {
 	node   *node
 	conn   *link.Conn
 	access auth.Access // The mesh closes conn if this changes.
+	shared bool        // It is a forwarder's, and carries many clients' writes.
 
 	// The reading goroutine's own.
-	turn     admit.Turn
-	sent     wire.Sent // The last that the client gave.
-	batch    []wire.Request
-	keys     []shard.Key // Of the batch's gets.
-	response wire.Response
-	arena    state.Arena
-	out      []byte
+	turn      admit.Turn
+	sent      wire.Sent // The last that the client gave.
+	batch     []wire.Request
+	keys      []shard.Key // Of the batch's gets.
+	response  wire.Response
+	arena     state.Arena
+	out       []byte
+	fruitless int // Requests since the last flush that achieved nothing, less those that did.
 
 	mu      sync.Mutex
 	answers []byte // To writes, from whichever step settles them.
@@ -62,10 +64,10 @@ type client struct {
 
 // serveClient answers each frame of requests with one frame, except for what has
 // to wait.
-func (n *node) serveClient(ctx context.Context, conn *link.Conn, access auth.Access) {
+func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hello) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &client{ctx: ctx, node: n, conn: conn, access: access, turn: n.clients.Turn()}
+	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, turn: n.clients.Turn()}
 	n.engine.step(func(*core.Core) {}) // Waits for the node's first step.
 	for {
 		frame, err := conn.ReadFrame()
@@ -76,9 +78,31 @@ func (n *node) serveClient(ctx context.Context, conn *link.Conn, access auth.Acc
 			c.hangUp(err)
 			return
 		}
-		if !conn.Buffered() && c.flush() != nil {
+		if !conn.Buffered() && (c.flush() != nil || c.backOff() != nil) {
 			return
 		}
+	}
+}
+
+// backOff rests a connection whose last requests were mostly in vain. Programs of wire
+// version 1 retry and search without bound, and would keep a troubled node from recovering.
+func (c *client) backOff() error {
+	vain := c.fruitless > 0 && !c.shared
+	if c.fruitless = 0; vain {
+		if rest := c.node.backoff.Fruitless(time.Now()); rest > 0 {
+			return clock.Sleep(c.ctx, rest)
+		}
+	}
+	return nil
+}
+
+// count notes whether a request stands a chance here.
+func (c *client) count(req *wire.Request, now shard.Instant) {
+	switch {
+	case req.Verb == wire.Locate && c.conn.Version() < wire.V2, req.IsRead() && c.node.reads.gates[req.Shard].unfed(now):
+		c.fruitless++
+	default:
+		c.fruitless--
 	}
 }
 
@@ -155,6 +179,9 @@ func (c *client) decode(frame []byte) (rest []byte, err error) {
 			c.out = (&wire.Response{Call: req.Call, Verb: req.Verb, Refusal: *bad}).Append(c.out)
 			break
 		}
+		if req.Verb != wire.Change || c.node.config(req.Shard).Primary().Node == c.node.ID {
+			req.Forward = 0 // A primary takes its own writes.
+		}
 		if c.batch = batch; req.Verb == wire.Change {
 			items += len(req.Write.Ops)
 		} else if req.Verb == wire.Get {
@@ -173,7 +200,10 @@ func (c *client) serveBatch() error {
 	c.node.state.WarmReads(c.keys)
 	c.arena.MemoryOnly = c.node.reads.fetchesAside(arrival)
 	for i := range c.batch {
-		switch req := &c.batch[i]; {
+		req := &c.batch[i]
+		switch c.count(req, arrival); {
+		case req.Forward != 0:
+			c.forward(req)
 		case req.Verb == wire.Change:
 		case !req.IsRead():
 			c.out = c.node.describe(req).Append(c.out)
@@ -238,7 +268,7 @@ func (c *client) readLater(encoded []byte, arrival shard.Instant) {
 // submit hands the batch's writes to the protocol in one step, so that they share frames and
 // an fsync.
 func (c *client) submit(arrival shard.Instant) {
-	if !slices.ContainsFunc(c.batch, func(req wire.Request) bool { return req.Verb == wire.Change }) {
+	if !slices.ContainsFunc(c.batch, func(req wire.Request) bool { return req.Verb == wire.Change && req.Forward == 0 }) {
 		return
 	}
 	meter := c.node.reads.meter
@@ -246,7 +276,7 @@ func (c *client) submit(arrival shard.Instant) {
 		now := clock.Now() // The node may have been paused since the arrival.
 		for i := range c.batch {
 			req := &c.batch[i]
-			if req.Verb != wire.Change {
+			if req.Verb != wire.Change || req.Forward != 0 {
 				continue
 			}
 			call, id := req.Call, req.Shard
@@ -270,15 +300,21 @@ func (c *client) answer(call wire.CallID, r syncset.Result) {
 	if r.Refusal != nil {
 		response.Refusal = *r.Refusal
 	}
+	if c.queueAnswer(&response) {
+		c.node.engine.answered = append(c.node.engine.answered, c)
+	}
+}
+
+// queueAnswer reports that the caller must see to flushAnswers.
+func (c *client) queueAnswer(response *wire.Response) (first bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.answers) >= wire.FullFrameBytes {
 		c.sendAnswers()
 	}
-	if len(c.answers) == 0 {
-		c.node.engine.answered = append(c.node.engine.answered, c)
-	}
+	first = len(c.answers) == 0
 	c.answers = response.Append(c.answers)
+	return first
 }
 
 func (c *client) flushAnswers(leastBytes int) {

@@ -1,62 +1,78 @@
 package node
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// forwarder makes its router when a Redis client first needs one. A router knows every
-// node and shard, and goes through them all at each change of the layout. A node that
-// serves only Go clients forwards nothing.
+// forwarder takes the writes of a region's clients to the primaries, in shared frames.
+// It learns who those are from the node's tree.
 type forwarder struct {
-	connect func() *route.Router // With the newest layout.
+	lazyRouter
+	configs []atomic.Pointer[shard.Config] // By shard: the last that the node's copy adopted.
 
-	mu     sync.Mutex
-	router atomic.Pointer[route.Router]
-	closed bool
+	mu       sync.Mutex
+	answered []*client // Those with answers from the batch that is being delivered.
 }
 
-// Do implements resp.Router.
-func (f *forwarder) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
-	router := f.router.Load()
-	if router == nil {
-		router = f.open()
-	}
-	return router.Do(ctx, req, plan)
-}
-
-func (f *forwarder) open() *route.Router {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.router.Load() == nil {
-		router := f.connect()
-		if f.closed {
-			router.Close()
+func (f *forwarder) init(n *node, shards int) {
+	f.configs = make([]atomic.Pointer[shard.Config], shards)
+	f.connect = func() *route.Router {
+		router := route.New(n.layout.Load(), route.Options{
+			Region: n.Region, Self: n.ID, Credentials: n.credentials, Forwarder: true, Delivered: f.flush,
+		})
+		for id := range shard.ID(shards) {
+			router.Learn(n.config(id))
 		}
-		f.router.Store(router)
-	}
-	return f.router.Load()
-}
-
-// SetLayout comes after the node has stored the layout, where connect finds it.
-func (f *forwarder) SetLayout(layout *placement.Layout) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if router := f.router.Load(); router != nil {
-		router.SetLayout(layout)
+		return router
 	}
 }
 
-func (f *forwarder) Close() {
+// adopted runs inside a step.
+func (f *forwarder) adopted(config shard.Config) {
+	f.configs[config.Shard].Store(&config)
+	f.tell(func(r *route.Router) { r.Learn(config) })
+}
+
+// config returns the newest that the node's copy knows, without a step.
+func (n *node) config(id shard.ID) shard.Config {
+	if config := n.forwarder.configs[id].Load(); config != nil && n.reads.gates[id].held.Load() {
+		return *config
+	}
+	return shard.Config{Shard: id}
+}
+
+func (c *client) forward(req *wire.Request) {
+	f, call := &c.node.forwarder, req.Call
+	if !c.node.reads.gates[req.Shard].held.Load() {
+		refusal := wire.Refuse(wire.NoCopy, "%s does not hold shard %d", c.node.ID, req.Shard)
+		c.out = (&wire.Response{Call: call, Verb: wire.Change, Refusal: *refusal}).Append(c.out)
+		return
+	}
+	f.open().Forward(req, route.ReceiverFunc(func(result *route.Result) {
+		response := result.Reply(call)
+		if result.Err != nil {
+			response.Config = c.node.config(result.Shard)
+		}
+		if c.queueAnswer(&response) {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.answered = append(f.answered, c)
+		}
+	}))
+}
+
+// flush gives each client one frame for a frame of the primary's answers.
+func (f *forwarder) flush() {
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.closed = true
-	if router := f.router.Load(); router != nil {
-		router.Close()
+	answered := f.answered
+	f.answered = nil
+	f.mu.Unlock()
+	for _, c := range answered {
+		c.flushAnswers(0)
 	}
 }

@@ -72,6 +72,7 @@ func (n *node) adoptLayout(layout *placement.Layout) {
 	n.layout.Store(layout)
 	l.mu.Unlock()
 	n.router.SetLayout(layout)
+	n.forwarder.SetLayout(layout)
 	for _, now := range change.Nodes {
 		if was, _ := old.Node(now.ID); was.Addr != now.Addr {
 			n.mesh.Redial(now.ID)

@@ -103,14 +103,16 @@ type node struct {
 
 	displaced chan struct{} // A layout has another address for this node's id.
 
-	engine  engine
-	reads   reads
-	clients *admit.Line
-	events  events
-	trails  meter.Trails
-	mesh    *link.Mesh
-	router  forwarder
-	serving atomic.Bool
+	engine    engine
+	reads     reads
+	clients   *admit.Line
+	events    events
+	trails    meter.Trails
+	mesh      *link.Mesh
+	router    lazyRouter // For Redis clients.
+	forwarder forwarder
+	backoff   *admit.Backoff
+	serving   atomic.Bool
 
 	servingSince shard.Instant
 
@@ -194,6 +196,9 @@ func (n *node) serve(boot shard.BootID) {
 	n.reads.init(n, layout.Shards())
 	n.servingSince = clock.Now()
 	n.events.logger, n.clients = n.Logger, admit.NewLine()
+	n.forwarder.init(n, layout.Shards())
+	n.backoff = admit.NewBackoff()
+	handshakes := admit.NewHandshakes()
 	configs, snapshots := newConfigs(n), newSnapshots(ctx, n)
 
 	// The mesh calls into the engine at once, so the engine stays locked until it exists.
@@ -202,9 +207,9 @@ func (n *node) serve(boot shard.BootID) {
 		Cluster: layout.Cluster, Self: n.ID, Region: n.Region, Listener: n.listeners.peer,
 		Resolve: n.resolve, Deliver: n.deliver, Stream: snapshots.donate,
 		Down:   func(peer shard.NodeID) { n.engine.step(func(c *core.Core) { c.Closed(peer) }) },
-		Client: func(conn *link.Conn, h link.Hello) { n.serveClient(ctx, conn, h.Access) },
+		Client: func(conn *link.Conn, h link.Hello) { n.serveClient(ctx, conn, h) },
 		WAN:    n.wan, Faults: networkFaults(n.faults), Logger: n.Logger,
-		Credentials: n.credentials, MaxClients: n.maxClients(),
+		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes,
 	})
 	n.reads.hush.mesh, n.engine.hush = n.mesh, &n.reads.hush
 	n.engine.start(n.fail, core.New(core.Options{
@@ -213,7 +218,7 @@ func (n *node) serve(boot shard.BootID) {
 			Control: configs, Snapshots: snapshots, Observer: observer{&n.reads, &n.events},
 		},
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.store.Floor(), Layout: layout, Release: tree.DefaultRelease,
-		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds,
+		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds, Adopted: n.forwarder.adopted,
 		Disposal: disposal{n}, Stored: slices.Concat(n.state.Shards(), n.log.Shards()),
 	}, clock.Now(), clock.Wall()))
 	n.router.connect = func() *route.Router { return n.newRouter(n.layout.Load()) }
@@ -222,6 +227,7 @@ func (n *node) serve(boot shard.BootID) {
 		n.engine.stop()
 		cancel()
 		n.router.Close()
+		n.forwarder.Close()
 		_ = n.mesh.Close()
 		n.tasks.Wait()
 	})
@@ -236,7 +242,7 @@ func (n *node) serve(boot shard.BootID) {
 		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
 		Authorize: n.respAccess(), MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
 	})
-	n.tasks.Go(func() { _ = redis.Serve(n.credentials.Listener(n.listeners.resp, respNeedsTLS)) })
+	n.tasks.Go(func() { _ = redis.Serve(n.credentials.Listener(n.listeners.resp, respNeedsTLS, handshakes.Wait)) })
 	n.onClose(redis.Close)
 	n.serving.Store(true)
 }

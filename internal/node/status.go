@@ -20,7 +20,7 @@ func (n *node) describe(req *wire.Request) *wire.Response {
 	var err error
 	switch req.Verb {
 	case wire.Locate:
-		n.engine.step(func(c *core.Core) { out.Config = c.Config(req.Shard) })
+		out.Config = n.config(req.Shard)
 	case wire.Time:
 		out.Clock = clock.Now()
 	case wire.Describe:

@@ -28,10 +28,14 @@ type call struct {
 
 	pauses    int // Waits so far, which make the next one longer.
 	overloads int
-	paid      bool   // The budget has been charged for the next attempt.
-	last      *Error // The latest setback.
-	unsure    bool   // An attempt was sent, and its fate will never be known.
-	repeat    bool   // The body has Write.Repeat.
+	paid      bool          // The budget has been charged for the next attempt.
+	last      *Error        // The latest setback.
+	unsure    bool          // An attempt was sent, and its fate will never be known.
+	repeat    bool          // The body has Write.Repeat.
+	setBack   bool          // It has waited for something other than a queue.
+	urgent    bool          // A write that waits for no company.
+	sentAt    shard.Instant // Of the write's last attempt.
+	detours   int           // Forwarders that have handed the write back.
 	// overtaken still owes an answer to an attempt that has since been repeated. A
 	// failed condition there was not logged, so it does not bind the repeat.
 	overtaken *connection
@@ -47,9 +51,11 @@ type packed struct {
 	id         wire.CallID
 	sameBucket *call
 	deadline   shard.Instant
-	body       []byte     // The encoded request.
-	attempts   []attempt  // Those of this pass over the nodes. A write has one at most.
-	first      [1]attempt // The memory for attempts, as long as one is enough.
+	body       []byte        // The encoded request.
+	reading    shard.Instant // Of this machine's clock, by the client whose write this is, or zero.
+	forwarded  bool          // The write's attempt is on a forwarder.
+	attempts   []attempt     // Those of this pass over the nodes. A write has one at most.
+	first      [1]attempt    // The memory for attempts, as long as one is enough.
 }
 
 type stage uint8
@@ -128,6 +134,11 @@ func (c *call) waiting() (n int) {
 		}
 	}
 	return n
+}
+
+// tried reports that this pass has an attempt on p.
+func (c *call) tried(p *peer) bool {
+	return slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.peer == p })
 }
 
 // newPass makes the nodes that refused eligible again.

@@ -108,7 +108,7 @@ func BenchmarkTakeover(b *testing.B) {
 					f.nodes[0].kill()
 				}
 				_, done := begin(r, put("k"), Plan{})
-				time.Sleep(takeover + rand.N(slowPoll))
+				time.Sleep(takeover + rand.N(slowWrite))
 				f.elect(2, "n1", "n2")
 				start := time.Now()
 				if result := <-done; result.Err != nil {

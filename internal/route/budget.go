@@ -1,6 +1,7 @@
 package route
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -11,32 +12,40 @@ const (
 	// Hedges and retries may add this share to a client's load, so that overload
 	// cannot feed on itself.
 	retryShare = 0.1
-	// retryBurst covers all that a busy client has in flight when a follower freezes.
-	retryBurst = 8192
-	// retriesPerSecond lets a client with no new requests finish its old ones.
-	retriesPerSecond = 100
+	// The balance drifts toward idleRetries over budgetLife. So it holds about a second
+	// of the client's own calls, and a thin client saves up nothing.
+	idleRetries = 20
+	budgetLife  = 10 * time.Second
 
 	maxOverloads  = 3 // Refusals for overload that end a call.
 	overloadPause = 20 * time.Millisecond
 
-	maxPause = 250 * time.Millisecond // Between two attempts of a call that keeps being refused.
+	maxPause = 256 * time.Millisecond // Between two attempts of a call that keeps being refused.
 )
 
 // budget is a token bucket for extra attempts, filled by first attempts.
 type budget struct {
-	tokens float64
-	filled shard.Instant
+	tokens  float64
+	settled shard.Instant
 }
 
-func newBudget(now shard.Instant) budget { return budget{tokens: retryBurst, filled: now} }
+func newBudget(now shard.Instant) budget { return budget{tokens: idleRetries, settled: now} }
 
-func (b *budget) earn() { b.tokens = min(b.tokens+retryShare, retryBurst) }
+func (b *budget) earn(now shard.Instant) {
+	b.settle(now)
+	b.tokens += retryShare
+}
 
-func (b *budget) spend(now shard.Instant) bool {
-	if now > b.filled {
-		b.tokens, b.filled = min(b.tokens+now.Sub(b.filled).Seconds()*retriesPerSecond, retryBurst), now
+func (b *budget) settle(now shard.Instant) {
+	if elapsed := now.Sub(b.settled); elapsed >= maxPause {
+		b.tokens = idleRetries + (b.tokens-idleRetries)*math.Exp(-elapsed.Seconds()/budgetLife.Seconds())
+		b.settled = now
 	}
-	if b.tokens < 1 {
+}
+
+// spend takes a token, if that leaves as many as reserve.
+func (b *budget) spend(reserve int, now shard.Instant) bool {
+	if b.settle(now); b.tokens < float64(1+reserve) {
 		return false
 	}
 	b.tokens--
@@ -46,12 +55,14 @@ func (b *budget) spend(now shard.Instant) bool {
 // backOff handles a refusal for overload.
 func (r *Router) backOff(c *call, now shard.Instant) {
 	c.overloads++
-	if c.overloads >= maxOverloads || !r.budget.spend(now) {
+	wait := max(c.last.Wait, overloadPause<<c.overloads)
+	if c.overloads >= maxOverloads || !r.budget.spend(0, now) {
+		c.last.Wait = wait
 		r.fail(c, c.last)
 		return
 	}
 	c.paid = true
-	r.schedule(c, now.Add(jitter(overloadPause<<c.overloads)), now)
+	r.schedule(c, now.Add(jitter(wait)), now)
 }
 
 // pause makes c wait, twice as long each time up to maxPause.

@@ -48,6 +48,16 @@ func (r *Result) Clone() Result {
 	return own
 }
 
+// Reply returns a forwarded write's end, as the answer to the client's own call.
+func (r *Result) Reply(call wire.CallID) wire.Response {
+	if r.Err != nil {
+		return wire.Response{Call: call, Verb: wire.Change, Refusal: r.Err.Refusal}
+	}
+	response := r.Response
+	response.Call, response.Forwarded = call, true
+	return response
+}
+
 // Detach moves the rows' keys and values out of the connection's buffer. Small
 // ones share an allocation, so a caller that keeps one holds sharedBytes at most.
 func Detach(rows []shard.Row) {

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/admit"
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -34,6 +36,12 @@ func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
 		}
 	}
 	found := describeAny(ctx, seeds, opts, nil)
+	for began := time.Now(); errors.Is(found.err, admit.ErrTooManyHandshakes) && time.Since(began) < DefaultTimeout; {
+		if clock.Sleep(ctx, jitter(refreshGap)) != nil {
+			break
+		}
+		found = describeAny(ctx, seeds, opts, nil)
+	}
 	if found.err != nil {
 		return nil, found.err
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -41,6 +42,8 @@ type fakeNode struct {
 	behaviour              atomic.Pointer[behaviour]
 	frames, reads          atomic.Int64
 	bundles, bundledFrames atomic.Int64
+	clients, forwarded     atomic.Int64
+	forwarder              *Router
 	mu                     sync.Mutex
 	writes                 []shard.Write // Without their ops.
 }
@@ -89,6 +92,10 @@ func newFakeCluster(t testing.TB) *fakeCluster {
 		layout.Homes = append(layout.Homes, placement.Home{Members: []shard.NodeID{"n0", "n1", "n2"}})
 	}
 	f.layout.Store(layout)
+	for i, n := range f.nodes {
+		n.forwarder = New(layout, Options{Region: layout.Nodes[i].Region, Self: n.id, Forwarder: true})
+		t.Cleanup(n.forwarder.Close)
+	}
 	f.elect(1, "n0", "n1", "n2")
 	return f
 }
@@ -99,10 +106,15 @@ func (f *fakeCluster) elect(epoch shard.Epoch, members ...shard.NodeID) {
 		config.Members = append(config.Members, shard.Member{Node: node, Boot: 1})
 	}
 	f.config.Store(config)
+	for _, n := range f.nodes {
+		for id := range shard.ID(fakeShards) {
+			n.forwarder.Learn(shard.Config{Shard: id, Epoch: epoch, Members: config.Members})
+		}
+	}
 }
 
 func (f *fakeCluster) serve(n *fakeNode, conn *link.Conn, bundled bool) {
-	if bundled {
+	if n.clients.Add(1); bundled {
 		n.bundles.Add(1)
 	}
 	var req wire.Request
@@ -115,6 +127,10 @@ func (f *fakeCluster) serve(n *fakeNode, conn *link.Conn, bundled bool) {
 		}
 		for out = out[:0]; err == nil && len(frame) > 0; {
 			frame, err = req.Decode(frame)
+			if req.Forward != 0 && n.behaviour.Load() == nil {
+				n.forward(conn, &req)
+				continue
+			}
 			f.answer(n, &req, &response)
 			if b := n.behaviour.Load(); b == nil || (*b)(&req, &response) {
 				out = response.Append(out)
@@ -124,6 +140,15 @@ func (f *fakeCluster) serve(n *fakeNode, conn *link.Conn, bundled bool) {
 			return
 		}
 	}
+}
+
+func (n *fakeNode) forward(conn *link.Conn, req *wire.Request) {
+	n.forwarded.Add(1)
+	call := req.Call
+	n.forwarder.Forward(req, ReceiverFunc(func(result *Result) {
+		response := result.Reply(call)
+		_ = conn.Send(response.Append(nil))
+	}))
 }
 
 // answer echoes keys as values, at the position that the read asked for.
@@ -145,6 +170,8 @@ func (f *fakeCluster) answer(n *fakeNode, req *wire.Request, response *wire.Resp
 		if response.Config.Primary().Node != n.id {
 			response.Refusal = *wire.Refuse(wire.Unavailable, "not the primary")
 		}
+	case wire.Time:
+		response.Clock = clock.Now()
 	case wire.Describe:
 		response.Document, _ = json.Marshal(f.layout.Load())
 	}
@@ -156,6 +183,13 @@ func (f *fakeCluster) dial(t testing.TB, opts Options) *Router {
 		t.Fatal(err)
 	}
 	t.Cleanup(r.Close)
+	return r
+}
+
+// dialDirect returns a client that has no follower to forward its writes.
+func (f *fakeCluster) dialDirect(t testing.TB, opts Options) *Router {
+	r := f.dial(t, opts)
+	r.groups[0].forwarders = []*peer{}
 	return r
 }
 

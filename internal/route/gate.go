@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	// A standing queue is cut to what is answered in keptQueue, or to leastOpen.
 	keptQueue = 500 * time.Millisecond
 	leastOpen = 64
+	// The forwarders of a group all queue for one primary, and for each of its shards.
+	leastForwarded = 8
 	// It may also hold usualQueue of the load that was answered before it formed. So a
 	// disk that stalls for less than that costs an ordinary load no request.
 	usualQueue = time.Second
@@ -33,7 +36,11 @@ type gate struct {
 	limit       atomic.Int32 // Zero means none.
 	limitEndsAt atomic.Int64
 
+	least int32 // The lowest limit. Zero means leastOpen.
+
 	// Guarded by Router.mu.
+	outage       outage
+	seeking      bool // See seekPrimary.
 	windowEndsAt shard.Instant
 	answers      int32
 	usual        int32 // Answers in usualQueue, in the busiest recent window with no queue or limit.
@@ -55,19 +62,21 @@ func (r *Router) gateOf(req *wire.Request, plan Plan) *gate {
 	return nil
 }
 
-// trip returns how long p takes to answer c when nothing queues. A write also goes
-// to the farthest secondary and back.
+// trip returns how long p takes to answer c when nothing queues. A write goes on to
+// the primary, and from there to the farthest secondary and back.
 func (r *Router) trip(c *call, p *peer) time.Duration {
+	primary := r.primary(c.shard)
+	if c.verb != wire.Change || primary == nil {
+		return p.distance
+	}
 	var farthest time.Duration
-	if c.verb == wire.Change {
-		distances := r.Layout().Distances
-		for _, m := range r.syncSets[c.shard].Members {
-			if member := r.peers[m.Node]; member != nil {
-				farthest = max(farthest, distances.Between(p.Region, member.Region))
-			}
+	distances := r.Layout().Distances
+	for _, m := range r.syncSets[c.shard].Secondaries() {
+		if member := r.peers[m.Node]; member != nil {
+			farthest = max(farthest, distances.Between(primary.Region, member.Region))
 		}
 	}
-	return p.distance + farthest
+	return p.distance + distances.Between(p.Region, primary.Region) + farthest
 }
 
 // count notes that a call has started, or with -1 that it has ended.
@@ -100,7 +109,7 @@ func (r *Router) shed(g *gate) *wire.Refusal {
 
 var (
 	errManyCalls = wire.Refuse(wire.Overloaded, "this client already has too many requests in flight")
-	errLongQueue = wire.Refuse(wire.Overloaded, "the shard answers more slowly than this client asks")
+	errLongQueue = &wire.Refusal{Code: wire.Overloaded, Reason: "the shard answers more slowly than it is asked", Wait: keptQueue}
 )
 
 func (g *gate) limited(now shard.Instant) bool { return int64(now) < g.limitEndsAt.Load() }
@@ -114,7 +123,7 @@ func (g *gate) answered(delay time.Duration, now shard.Instant) {
 		answeredIn := func(d time.Duration) int32 { return int32(time.Duration(g.answers) * d / lasted) }
 		switch {
 		case !g.quick && g.answers > 0:
-			limit = max(leastOpen, answeredIn(keptQueue), g.usual)
+			limit = max(cmp.Or(g.least, leastOpen), answeredIn(keptQueue), g.usual)
 			g.limitEndsAt.Store(int64(now.Add(limitLife)))
 		case limit < maxCalls && g.limited(now):
 			limit *= 2

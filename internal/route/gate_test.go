@@ -80,7 +80,7 @@ func TestBusyShardLeavesRoomForOthers(t *testing.T) {
 
 func TestAFarSecondaryIsNoQueue(t *testing.T) {
 	f := newFakeCluster(t)
-	r := f.dial(t, Options{Region: "near"})
+	r := f.dialDirect(t, Options{Region: "near"})
 	f.elect(2, "n1", "n2", "n6")
 	req := put("k")
 	must(t, r, req)

@@ -77,18 +77,45 @@ func (r *Router) outdatedBy(c *call, response *wire.Response) bool {
 	return response.Config.Epoch == 0 || slices.ContainsFunc(response.Config.Members, stranger)
 }
 
-// keepUp asks for changes on a connection that a call to this shard has just used.
-func (r *Router) keepUp(id shard.ID, now shard.Instant) {
+// keepUp follows the cluster's changes, on a connection that req has just used.
+func (r *Router) keepUp(req *wire.Request, now shard.Instant) {
 	first := r.nextPoll == 0
 	if r.nextPoll = now.Add(pollEvery); r.moving {
 		r.nextPoll = now.Add(movingPollEvery)
 	}
-	for _, p := range [...]*peer{r.groupOf(id).reader, r.primary(id)} {
-		if p != nil && p.conn != nil && !first && r.opts.Self == "" { // A node has the control store.
-			r.revise(p, now)
-			return
+	if r.opts.Forwarder {
+		r.openMembers(req.Shard, now)
+		return
+	}
+	g := r.groupOf(req.Shard)
+	used := g.reader
+	if req.Verb == wire.Change {
+		used = cmp.Or(g.forwarder, r.primary(req.Shard))
+	}
+	if first || used == nil || used.conn == nil {
+		return
+	}
+	// The config shows a reader that has become a member.
+	r.ask(&wire.Request{Verb: wire.Locate, Shard: req.Shard}, used, now, func(*Result) {})
+	if g.chosen {
+		r.reviewForwarder(req.Shard, now)
+	}
+	if r.opts.Self == "" { // A node has the control store.
+		r.revise(used, now)
+	}
+}
+
+// reviseOrRefresh looks for a newer layout, with no new connection if one is in use.
+func (r *Router) reviseOrRefresh(now shard.Instant) {
+	for _, g := range r.groups {
+		for _, p := range [...]*peer{g.reader, g.forwarder} {
+			if p != nil && p.conn != nil && p.conn.heardAt != 0 {
+				r.nextPoll = min(r.nextPoll, now)
+				return
+			}
 		}
 	}
+	r.refresh(now)
 }
 
 // revise asks a node for the changes since the router's layout, on the connection
@@ -149,6 +176,7 @@ func (r *Router) adopt(layout *placement.Layout) {
 			for id := range change.Homes {
 				r.countMembers(r.syncSets[id], -1)
 				r.guessSyncSet(id)
+				r.groupOf(id).forwarders = nil // They avoid the planned members' hosts.
 			}
 			return
 		}

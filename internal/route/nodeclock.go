@@ -2,6 +2,7 @@ package route
 
 import (
 	"github.com/cascade-kv/cascade/internal/freshness"
+	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -34,12 +35,16 @@ func (s sample) latest(t shard.Instant) shard.Instant {
 type nodeClock struct {
 	best         sample // For deadlines: it puts the node's clock furthest on.
 	older, newer sample // For reads, whose proofs must be from after the sample in use.
-	askAt        shard.Instant
-	asking       bool
+	lastRead     shard.Instant
+	// steadySince is the first sample's time, or that of the last to show that our own
+	// clock had stopped. A deadline from before it cannot be translated (W3).
+	steadySince shard.Instant
+	askAt       shard.Instant
+	asking      bool
 }
 
 func newNodeClock(s sample) nodeClock {
-	return nodeClock{best: s, older: s, newer: s, askAt: s.answered.Add(sampleEvery)}
+	return nodeClock{best: s, older: s, newer: s, lastRead: s.read, steadySince: s.answered, askAt: s.answered.Add(sampleEvery)}
 }
 
 func (k *nodeClock) known() bool { return k.best.read != 0 }
@@ -47,6 +52,9 @@ func (k *nodeClock) known() bool { return k.best.read != 0 }
 // observe takes a sample. It starts afresh if a clock has stopped, or drifted for long.
 func (k *nodeClock) observe(s sample) {
 	now := s.answered
+	if k.lastRead = s.read; k.older.latest(now) < s.earliest(now) {
+		k.steadySince = now
+	}
 	if s.asked.Sub(k.newer.asked) >= sampleEvery {
 		k.older, k.newer = k.newer, s
 	}
@@ -73,17 +81,21 @@ func (s *stamper) append(frame []byte, c *call) []byte {
 	case !k.known():
 	case c.verb == wire.Change:
 		frame = wire.AppendDeadline(frame, k.best.earliest(c.deadline))
+		if c.forwarded {
+			frame = wire.AppendForward(frame, k.lastRead)
+		}
 	case !s.stamped:
 		s.stamped, frame = true, wire.Sent{Reading: k.older.read, Latest: k.older.latest(s.now)}.Append(frame)
 	}
 	return append(frame, c.body...)
 }
 
-// greeted takes the reading in a node's greeting, before anything is sent.
-func (r *Router) greeted(n *connection, dialled, read shard.Instant) {
+// greeted takes what a node's greeting says, before anything is sent.
+func (r *Router) greeted(p *peer, n *connection, dialled shard.Instant, welcome link.Welcome) {
 	r.mu.Lock()
 	defer r.unlock()
-	n.clock = newNodeClock(sample{dialled, read, r.now()})
+	n.clock = newNodeClock(sample{dialled, welcome.Clock, r.now()})
+	p.old, p.redial = welcome.Version < wire.V2, 0
 }
 
 // sampleClock asks for another reading, if one is due.
@@ -103,9 +115,10 @@ func (r *Router) sampleClock(p *peer, now shard.Instant) {
 	}), now), now)
 }
 
-// doubtClock follows a refusal that a poor sample may have caused. The next frame asks for another.
-func (p *peer) doubtClock() {
+// doubtClock asks for another sample, after a refusal that a poor one may have caused.
+func (r *Router) doubtClock(p *peer, now shard.Instant) {
 	if p.conn != nil {
 		p.conn.clock.askAt = 0
+		r.sampleClock(p, now)
 	}
 }

@@ -82,10 +82,17 @@ func retriable(code wire.Code) bool {
 }
 
 func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.Instant) {
-	if c.plan.Node == "" && c.verb != wire.Change {
+	switch {
+	case c.plan.Node != "":
+	case c.verb == wire.Change:
+		r.writeServed(c, p, now)
+	default:
 		r.readServed(c, p, now)
 	}
-	if c.gate != nil && !c.unsure { // A write that waited out a failover met no queue.
+	if c.gate != nil {
+		c.gate.outage = outage{}
+	}
+	if c.gate != nil && !c.unsure && !c.setBack { // A call that waited out a failover met no queue.
 		delay := now.Sub(c.began)
 		if delay >= standingDelay { // A shorter one is quick whatever the trip.
 			delay -= r.trip(c, p)
@@ -93,7 +100,12 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 		c.gate.answered(delay, now)
 	}
 	c.result = Result{Response: *response, Shard: c.shard, Node: p.ID}
-	if known := r.syncSets[c.shard]; c.verb == wire.Locate && c.plan.Node == "" && known.Epoch > response.Config.Epoch {
+	switch known := r.syncSets[c.shard]; {
+	case response.Forwarded:
+		c.result.Node = response.Config.Primary().Node
+	case r.opts.Forwarder && known.Primary().Node != p.ID: // It has been replaced since.
+		c.result.Response.Config = shard.Config{Members: []shard.Member{{Node: p.ID}}}
+	case r.opts.Forwarder, c.verb == wire.Locate && c.plan.Node == "" && known.Epoch > response.Config.Epoch:
 		c.result.Response.Config = known
 	}
 	r.end(c)
@@ -149,6 +161,9 @@ func (r *Router) unlock() {
 	c := r.ended
 	r.ended, r.tail = nil, nil
 	r.mu.Unlock()
+	if c != nil && r.opts.Delivered != nil {
+		defer r.opts.Delivered()
+	}
 	for c != nil {
 		if c.plan.Session != nil && c.result.Err == nil {
 			c.plan.Session.Observe(c.shard, c.result.Response.Position)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/link"
@@ -18,7 +17,8 @@ import (
 
 const (
 	dialTimeout = 3 * time.Second
-	redialGap   = 20 * time.Millisecond // The least time between two dials of one node.
+	redialGap   = 20 * time.Millisecond // Between two dials of one node. It doubles while they fail.
+	dialTrips   = 3                     // TCP, TLS and the greeting.
 	downFor     = time.Second           // How long reads avoid a node whose connection ended.
 	// maxSilence ends a connection that owes answers. After a partition, a new
 	// connection works long before TCP retransmits on the old one.
@@ -41,22 +41,27 @@ type peer struct {
 	nextDial     shard.Instant
 	downUntil    shard.Instant
 	shunnedUntil shard.Instant
-	search       search
-	locates      atomic.Int32
+	redial       time.Duration // The gap after the last dial, or zero if that succeeded.
+
+	old        bool          // It spoke wire version 1, and so forwards nothing.
+	wroteAt    shard.Instant // When it last answered a write.
+	avoidUntil shard.Instant // As a forwarder.
 }
 
 // connection is one link.Conn's life, from before the dial.
 type connection struct {
-	queue    []wire.CallID // May name calls that have since ended.
-	due      shard.Instant // When the queue should leave, or zero if it is empty.
-	pacer    pace.Pacer
-	trip     pace.Trip
-	clock    nodeClock
-	owedFrom shard.Instant // The first send since the node was last heard, or zero.
-	wake     chan struct{}
-	release  *time.Timer // Wakes the writer at due.
-	watchdog *time.Timer
-	watching bool
+	queue     []wire.CallID // May name calls that have since ended.
+	due       shard.Instant // When the queue should leave, or zero if it is empty.
+	pacer     pace.Pacer
+	trip      pace.Trip
+	clock     nodeClock
+	owedFrom  shard.Instant // The first send since the node was last heard, or zero.
+	heardAt   shard.Instant
+	nextCheck shard.Instant // See checkForwarder.
+	wake      chan struct{}
+	release   *time.Timer // Wakes the writer at due.
+	watchdog  *time.Timer
+	watching  bool
 	// While answers are delivered, the requests that they prompt wait for each other.
 	delivering bool
 	cancel     context.CancelFunc
@@ -71,7 +76,7 @@ func (n *connection) signal() {
 
 // heard notes that the node has answered.
 func (n *connection) heard(now shard.Instant) {
-	if n.owedFrom != 0 {
+	if n.heardAt = now; n.owedFrom != 0 {
 		n.trip.Observe(now.Sub(n.owedFrom))
 		n.pacer.Gap, n.owedFrom = n.trip.FrameGap(), 0
 	}
@@ -112,7 +117,8 @@ func (r *Router) connect(p *peer, now shard.Instant) {
 	n.pacer.Gap = n.trip.FrameGap()
 	n.watchdog = time.AfterFunc(maxSilence, func() { r.watch(p, n) })
 	n.watching = true
-	p.conn, p.nextDial = n, max(now, p.nextDial).Add(redialGap)
+	p.redial = min(max(2*p.redial, redialGap), maxPause)
+	p.conn, p.nextDial = n, max(now, p.nextDial).Add(jitter(p.redial))
 	go func() {
 		defer n.watchdog.Stop()
 		if wait > 0 {
@@ -122,33 +128,32 @@ func (r *Router) connect(p *peer, now shard.Instant) {
 	}()
 }
 
-func (r *Router) dialOptions(p *peer) link.ClientOptions {
-	return link.ClientOptions{Cluster: r.Layout().Cluster, Node: p.ID, Region: r.opts.Region, Credentials: r.opts.Credentials}
-}
-
-// listen takes answers from conn until ctx ends. If conn ends first, so does n.
-func (r *Router) listen(ctx context.Context, p *peer, n *connection, conn *link.Conn) {
-	context.AfterFunc(ctx, func() { conn.Close() })
-	go func() { r.disconnect(p, n, r.read(p, n, conn)) }()
+// dial connects to p. A forwarder's link to another region is a bundle, which hides lost packets.
+func (r *Router) dial(ctx context.Context, p *peer) (*link.Conn, link.Welcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	o := link.ClientOptions{
+		Cluster: r.Layout().Cluster, Node: p.ID, Region: r.opts.Region, Credentials: r.opts.Credentials, Forwarder: r.opts.Forwarder,
+	}
+	if r.opts.Forwarder && r.opts.Region != p.Region {
+		return link.DialBundle(ctx, p.Addr, o)
+	}
+	return link.DialClient(ctx, p.Addr, o)
 }
 
 // serve dials p and writes to it until the connection ends.
 func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
-	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 	dialled := r.now()
-	conn, welcome, err := link.DialClient(dialing, p.Addr, r.dialOptions(p))
-	cancel()
+	conn, welcome, err := r.dial(ctx, p)
 	if err != nil {
 		return err
 	}
-	r.greeted(n, dialled, welcome.Clock)
-	r.listen(ctx, p, n, conn)
+	r.greeted(p, n, dialled, welcome)
+	context.AfterFunc(ctx, func() { conn.Close() })
+	go func() { r.disconnect(p, n, r.read(p, n, conn)) }()
 	var frame []byte
-	wider, far := widener{}, r.opts.Region != "" && r.opts.Region != p.Region
 	for {
 		select {
-		case bundle := <-wider.ready:
-			conn = bundle // Answers may still come on the first connection, which stays open.
 		case <-n.wake:
 		case <-n.release.C:
 		case <-ctx.Done():
@@ -159,9 +164,6 @@ func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 		}
 		if err := conn.Send(frame); err != nil {
 			return err
-		}
-		if far && wider.due(r.now()) {
-			wider.start(ctx, r, p, n)
 		}
 		// What stays queued here can still be sent elsewhere, or fail for certain.
 		if err := conn.WaitBacklog(ctx, wire.FullFrameBytes); err != nil {
@@ -187,7 +189,11 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 	for ; taken < len(n.queue) && len(frame) < wire.FullFrameBytes; taken++ {
 		// After a pause this may run before the timer, and a late repeat may apply twice (W2).
 		if c := r.calls.get(n.queue[taken]); c != nil && now < c.deadline {
-			if a := c.open(p); a != nil && a.stage == queued {
+			switch a := c.open(p); {
+			case a == nil || a.stage != queued:
+			case c.reading != 0 && c.reading < n.clock.steadySince:
+				r.fail(c, refuse(wire.Unavailable, "%s must hear from the client again before it forwards to %s", r.opts.Self, p.ID))
+			default:
 				a.stage, frame = sent, times.append(frame, c)
 			}
 		}
@@ -296,7 +302,7 @@ func (r *Router) drop(p *peer, err error, now shard.Instant) {
 			r.lost(c, p, *why, now)
 		}
 	}
-	r.refresh(now)
+	r.reviseOrRefresh(now)
 }
 
 // connectionError keeps the code of a node that turned the client itself away.

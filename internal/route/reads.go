@@ -23,7 +23,8 @@ const (
 	// for each would outnumber all the others just when the nodes are slow.
 	hedgeStep = shard.Instant(3 * time.Millisecond)
 
-	// One pass tries this many nodes, and pauses before the next.
+	// One pass tries this many nodes, and pauses before the next. It reaches the members
+	// only if it runs out of followers.
 	maxRegionTries   = 3
 	maxFollowerTries = 6
 	maxPassTries     = maxFollowerTries + shard.FullSet
@@ -43,6 +44,7 @@ const (
 // read that it did not, or a review's. So a failover, which makes every copy refuse
 // alike, moves nobody.
 type group struct {
+	way
 	order      []*peer // Preferred first, then nearest first, and otherwise at random.
 	reader     *peer
 	nextReview shard.Instant
@@ -56,7 +58,6 @@ const (
 	regionTried = 1 << iota
 	shunned
 	member
-	followersTried
 	newcomer
 	self
 	down
@@ -99,9 +100,6 @@ nodes:
 		if inRegion >= maxRegionTries {
 			against += regionTried
 		}
-		if len(tried) >= maxFollowerTries && p.memberships == 0 {
-			against += followersTried
-		}
 		if best == nil || against < least {
 			best, least = p, against
 		}
@@ -140,13 +138,24 @@ func (r *Router) startRead(c *call, now shard.Instant) {
 	r.schedule(c, hedgeAt(now, patience(p, c.verb, c.maxAge)), now)
 }
 
-// hedge adds an attempt to a read that is slow, refused or rested, if the budget allows.
+// hedge adds an attempt to a read that is slow, refused or rested. Only the group's
+// reader may be asked without a charge to the budget.
 func (r *Router) hedge(c *call, now shard.Instant) {
-	if c.paid || r.budget.spend(now) {
+	// A pass that has begun goes first, or a small budget would never reach another region.
+	reserve := 0
+	if len(c.attempts) == 1 && c.waiting() == 0 {
+		reserve = maxFollowerTries
+	}
+	switch {
+	case !c.tried(r.reader(r.groupOf(c.shard), now)):
+		if r.mayRetry(c, now) {
+			r.retryRead(c, now)
+		}
+	case c.paid || r.budget.spend(reserve, now):
 		c.paid = false
 		r.retryRead(c, now)
-	} else {
-		r.pause(c, firstReadPause, now)
+	default:
+		r.endPass(c, now)
 	}
 }
 
@@ -154,33 +163,45 @@ func (r *Router) hedge(c *call, now shard.Instant) {
 func (r *Router) retryRead(c *call, now shard.Instant) {
 	g := r.groupOf(c.shard)
 	p := r.reader(g, now)
-	if len(c.attempts) > 0 {
+	if c.tried(p) {
 		p = r.choose(g, c.attempts, now)
+	}
+	if primary := r.primary(c.shard); c.otherFarBehind && primary != nil && !c.tried(primary) {
+		p = primary // Only it can say that the position does not exist.
 	}
 	// Members carry the writes, so the followers' overload must not spill onto them.
 	crowded := c.overloads > 0 || c.gate != nil && c.gate.limited(now) && c.waiting() > 0
-	spills := p != nil && crowded && p.memberships > 0 && len(c.attempts) > 0
-	if p != nil && !spills && len(c.attempts) < maxPassTries {
+	limit := maxFollowerTries
+	if p != nil && p.memberships > 0 {
+		if limit = maxPassTries; crowded {
+			limit = 1
+		}
+	}
+	if p != nil && len(c.attempts) < limit {
 		doublings := min(max(c.waiting()-1, 0), maxHedgeDoubling)
 		r.send(c, p, now, false)
 		r.schedule(c, hedgeAt(now, patience(p, c.verb, c.maxAge)<<doublings), now)
 		return
 	}
-	if c.hopeless(now) {
+	if c.last != nil && c.last.Code == wire.Trimmed && c.waiting() == 0 {
+		r.fail(c, c.last) // Another pass would end the same way.
+		return
+	}
+	r.endPass(c, now)
+}
+
+// endPass makes a read wait, and then start over with the nodes that refused.
+func (r *Router) endPass(c *call, now shard.Instant) {
+	// A copy that still lacks a real position after shard.MaxAge would be stale instead.
+	if c.last != nil && c.last.Code == wire.Behind && now.Sub(c.began) > shard.MaxAge {
 		r.fail(c, c.last)
 		return
 	}
-	c.newPass()
-	r.pause(c, firstReadPause, now)
-}
-
-// hopeless reports, after a whole pass, that another would end the same way. A
-// copy that still lacks a real position after shard.MaxAge would be stale instead.
-func (c *call) hopeless(now shard.Instant) bool {
-	if c.last == nil {
-		return false
+	if c.newPass(); c.waiting() > 0 {
+		r.pause(c, firstReadPause, now)
+	} else {
+		r.rest(c, firstReadPause, now)
 	}
-	return c.last.Code == wire.Trimmed && c.waiting() == 0 || c.last.Code == wire.Behind && now.Sub(c.began) > shard.MaxAge
 }
 
 func (r *Router) readRefused(c *call, p *peer, response *wire.Response, now shard.Instant) {

@@ -101,7 +101,7 @@ func TestOverloadIsRetriedLittleAndSparesMembers(t *testing.T) {
 	}
 	wantCode(t, r.Do(t.Context(), get("k"), Plan{}), wire.Overloaded)
 	r.mu.Lock()
-	r.budget = budget{filled: r.now().Add(time.Hour)}
+	r.budget = budget{settled: r.now().Add(time.Hour)}
 	r.mu.Unlock()
 	const calls = 200
 	for range calls {

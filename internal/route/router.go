@@ -41,6 +41,11 @@ type Options struct {
 	Region shard.Region // Where the caller is. Dial's default is the region of the node that answered.
 	Prefer shard.NodeID // The follower to read from, in its group, whenever it is healthy.
 	Self   shard.NodeID // A node that forwards: reads go back to it only as a last resort.
+	// Forwarder makes the router a node's own, which takes other clients' writes to the
+	// primaries. The node tells it of each config, by Learn.
+	Forwarder bool
+	// Delivered, if set, is called after each batch of Receivers.
+	Delivered func()
 
 	Credentials *auth.Credentials // Nil for an open cluster.
 }
@@ -55,6 +60,7 @@ type Router struct {
 	seeds  []string // Empty if layouts come only from SetLayout.
 	reach  time.Duration
 	nonce  shard.RequestID
+	phase  shard.Instant   // See mayRetry.
 	ctx    context.Context // Ends at Close.
 	stop   context.CancelFunc
 	layout atomic.Pointer[placement.Layout]
@@ -86,7 +92,13 @@ func New(layout *placement.Layout, opts Options) *Router {
 		gates:    make([]gates, layout.Shards()),
 		syncSets: make([]shard.Config, layout.Shards()),
 	}
+	for i := range r.gates {
+		if opts.Forwarder {
+			r.gates[i].writes.least = leastForwarded
+		}
+	}
 	rand.Read(r.nonce[:])
+	r.phase = shard.Instant(binary.LittleEndian.Uint32(r.nonce[:]))
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.budget = newBudget(r.now())
 	r.agenda.timer = time.AfterFunc(time.Hour, r.tick)
@@ -133,13 +145,13 @@ func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 		r.fail(c, refuse(wire.Overloaded, "this client already has %d requests of %d bytes in flight", r.calls.count, r.callBytes))
 		return id
 	}
-	r.budget.earn()
+	r.budget.earn(now)
 	r.start(c, now)
 	if plan.Node == "" && (req.Verb == wire.Get || req.Verb == wire.Scan) {
 		r.review(req, now)
 	}
 	if now > r.nextPoll && plan.Node == "" {
-		r.keepUp(req.Shard, now)
+		r.keepUp(req, now)
 	}
 	return id
 }
@@ -165,11 +177,12 @@ func (r *Router) newCall(req *wire.Request, plan Plan, to Receiver, now shard.In
 	c := freeCalls.Get().(*call)
 	c.id, c.verb, c.shard, c.plan, c.to = own.Call, own.Verb, own.Shard, plan, to
 	c.after, c.maxAge, c.keys, c.repeat = own.After, own.MaxAge, len(own.Keys), own.Write.Repeat
+	c.urgent, c.reading = own.Write.Urgent, req.Forward
 	c.began, c.deadline, c.slot = now, now.Add(min(timeout, maxTimeout)), noSlot
 	if req.Deadline != 0 {
 		c.deadline = min(c.deadline, req.Deadline)
 	}
-	own.Deadline, own.Sent = 0, wire.Sent{} // Each attempt gets its own.
+	own.Deadline, own.Sent, own.Forward = 0, wire.Sent{}, 0 // Each attempt gets its own.
 	c.body, c.gate = own.Append(c.body), r.gateOf(req, plan)
 	return c
 }

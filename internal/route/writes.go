@@ -2,6 +2,7 @@ package route
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -9,55 +10,38 @@ import (
 )
 
 const (
-	// slowWrite is how long a write may take, on top of the trip to its primary,
-	// before the router asks whether that is still the primary. No takeover
-	// for silence comes sooner.
+	// slowWrite is how long a write may take, on top of its trips, before the router
+	// looks into it. No takeover for silence comes sooner.
 	slowWrite = 250 * time.Millisecond
 	// A refused write is sent again after a growing pause, or as soon as a new
 	// primary is known.
 	firstWritePause = 2 * time.Millisecond
-
-	// A search polls quickly just after a connection ends, when a takeover is
-	// imminent, and lasts while any write renews it.
-	quickPoll     = 8 * time.Millisecond
-	quickPollsFor = time.Second
-	slowPoll      = 50 * time.Millisecond
-	searchLife    = 2 * max(maxPause, slowWrite)
-	// A member other than those known may win, so followers are asked as well.
-	followerPoll  = 100 * time.Millisecond
-	locateTimeout = time.Second
-	// maxLocates bounds the questions open on one node, which may be silent too.
-	maxLocates = 1024
 )
-
-// search is the polling for one primary's successors, shared by all its shards.
-type search struct {
-	running       bool
-	until         shard.Instant
-	quickUntil    shard.Instant
-	nextFollowers shard.Instant
-}
 
 func (r *Router) primary(id shard.ID) *peer { return r.peers[r.syncSets[id].Primary().Node] }
 
-// sendWrite sends c to the primary, in place of any open attempt.
+// sendWrite sends c to a forwarder or to the primary, in place of any open attempt.
 func (r *Router) sendWrite(c *call, now shard.Instant) {
 	if !c.repeat && len(c.attempts) > 0 && c.attempts[0].stage == sent {
 		c.overtaken = c.attempts[0].peer.conn
 	}
 	c.forget()
-	p := r.primary(c.shard)
+	p := r.forwarderFor(c, now)
+	if c.forwarded = p != nil; p == nil {
+		p = r.primary(c.shard)
+	}
 	if p == nil {
 		c.last = refuse(wire.Unavailable, "the primary, %s, is not in the layout", r.syncSets[c.shard].Primary().Node)
 		r.refresh(now)
-		r.pause(c, firstWritePause, now)
+		r.rest(c, firstWritePause, now)
 		return
 	}
 	if c.unsure && !c.repeat {
 		c.markRepeat()
 	}
-	r.send(c, p, now, false)
-	r.schedule(c, now.Add(slowWrite+p.distance), now)
+	c.sentAt = now
+	r.send(c, p, now, r.opts.Forwarder && !c.urgent)
+	r.schedule(c, now.Add(slowWrite+r.trip(c, p)), now)
 }
 
 func (c *call) markRepeat() {
@@ -70,21 +54,47 @@ func (c *call) markRepeat() {
 // writeDue handles a write that has rested, or is slow. A slow one stays open,
 // since repeating it to the same primary could not end it sooner.
 func (r *Router) writeDue(c *call, now shard.Instant) {
-	if c.waiting() == 0 {
-		r.sendWrite(c, now)
+	switch {
+	case c.waiting() == 0:
+		if r.mayRetry(c, now) {
+			r.sendWrite(c, now)
+		}
 		return
+	case c.forwarded:
+		r.checkForwarder(c.attempts[0].peer, c.shard, now)
+	default:
+		r.seekPrimary(c, now)
 	}
-	r.suspect(c.attempts[0].peer, now)
 	r.schedule(c, now.Add(slowWrite), now)
 }
 
+// writeFailed handles a refusal by p, or the end of its connection.
 func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
-	p.doubtClock()
-	r.suspect(p, now)
-	r.pause(c, firstWritePause, now)
+	r.doubtClock(p, now)
+	switch {
+	case c.forwarded && p.conn == nil: // It says nothing of the shard, and loads no node.
+		r.sendWrite(c, now)
+		return
+	case c.forwarded:
+		if c.last.Code == wire.NoCopy || now.Sub(c.sentAt) > forwardFor/2 {
+			c.detours++ // After a quicker refusal, it has not really tried.
+		}
+	default:
+		c.detours = 0
+		r.groupOf(c.shard).chosen = false
+		r.seekPrimary(c, now)
+	}
+	r.rest(c, firstWritePause, now)
 }
 
-// learn adopts a newer config, and sends the shard's writes to a new primary.
+// Learn tells a forwarder's router of a config that its node has adopted.
+func (r *Router) Learn(config shard.Config) {
+	r.mu.Lock()
+	defer r.unlock()
+	r.learn(config, r.now())
+}
+
+// learn adopts a newer config, and sends the shard's direct writes to a new primary.
 func (r *Router) learn(config shard.Config, now shard.Instant) {
 	if len(config.Members) == 0 || int(config.Shard) >= len(r.syncSets) || config.Epoch <= r.syncSets[config.Shard].Epoch {
 		return
@@ -93,12 +103,16 @@ func (r *Router) learn(config shard.Config, now shard.Instant) {
 	r.syncSets[config.Shard] = config
 	r.countMembers(old, -1)
 	r.countMembers(config, +1)
+	writes := &r.gates[config.Shard].writes
 	if old.Primary().Node == config.Primary().Node {
 		return
 	}
+	if writes.outage = (outage{}); writes.open.Load() == 0 {
+		return
+	}
 	for _, c := range r.calls.all() {
-		if c.verb == wire.Change && c.shard == config.Shard && c.plan.Node == "" {
-			c.pauses = 0
+		if c.gate == writes && (!c.forwarded || c.waiting() == 0) {
+			c.pauses, c.setBack = 0, true
 			r.sendWrite(c, now)
 		}
 	}
@@ -112,57 +126,36 @@ func (r *Router) countMembers(config shard.Config, change int) {
 	}
 }
 
-// suspect starts or renews the search for p's successors.
-func (r *Router) suspect(p *peer, now shard.Instant) {
-	p.search.until = now.Add(searchLife)
-	if !p.search.running {
-		p.search = search{running: true, until: p.search.until, nextFollowers: now.Add(followerPoll)}
-		if p.conn == nil {
-			p.search.quickUntil = now.Add(quickPollsFor)
-		}
-		// A refusal usually names the successor, which leaves nothing to ask by then.
-		time.AfterFunc(time.Millisecond, func() { r.poll(p) })
-	}
-}
-
-// poll asks about every shard that p is believed to lead.
-func (r *Router) poll(p *peer) {
-	r.mu.Lock()
-	defer r.unlock()
-	now, layout := r.now(), r.Layout()
-	if p.search.running = now < p.search.until && r.ctx.Err() == nil; !p.search.running {
+// seekPrimary asks one node who leads the shard of a direct write that is in trouble.
+// A forwarder need not ask, since its tree tells it.
+func (r *Router) seekPrimary(c *call, now shard.Instant) {
+	g := c.gate
+	if r.opts.Forwarder || g.seeking {
 		return
 	}
-	askFollowers, draw := now >= p.search.nextFollowers, rand.Uint()
-	if askFollowers {
-		p.search.nextFollowers = now.Add(followerPoll)
+	// The client's own follower may be cut off too, so a long outage brings in others.
+	group := r.groupOf(c.shard)
+	witnesses := []*peer{r.reader(group, now)}
+	for _, m := range r.syncSets[c.shard].Secondaries() {
+		witnesses = append(witnesses, r.peers[m.Node])
 	}
-	for i, config := range r.syncSets {
-		if config.Primary().Node != p.ID {
-			continue
-		}
-		id := shard.ID(i)
-		for _, m := range config.Secondaries() {
-			r.locate(id, r.peers[m.Node], now)
-		}
-		if askFollowers {
-			holders := layout.Holders(id)
-			r.locate(id, r.peers[holders[draw%uint(len(holders))]], now)
-			r.locate(id, r.reader(r.groupOf(id), now), now)
-		}
-	}
-	every := slowPoll
-	if now < p.search.quickUntil {
-		every = quickPoll
-	}
-	time.AfterFunc(every, func() { r.poll(p) })
+	witnesses = slices.DeleteFunc(witnesses, func(p *peer) bool { return p == nil || p == r.primary(c.shard) || now < p.downUntil })
+	witnesses = append(witnesses, group.order[rand.N(len(group.order))])
+	p := witnesses[int(g.outage.lasted(now)/forwardFor)%len(witnesses)]
+	g.seeking = true
+	r.ask(&wire.Request{Verb: wire.Locate, Shard: c.shard}, p, now, func(*Result) { g.seeking = false })
 }
 
-// locate asks one node for a shard's config. Every answer passes through learn.
-func (r *Router) locate(id shard.ID, p *peer, now shard.Instant) {
-	if p != nil && p.locates.Load() < maxLocates {
-		p.locates.Add(1)
-		req := wire.Request{Verb: wire.Locate, Shard: id}
-		r.start(r.newCall(&req, Plan{Node: p.ID, Timeout: locateTimeout}, ReceiverFunc(func(*Result) { p.locates.Add(-1) }), now), now)
+// ask puts a question of the router's own to p. Every config in an answer passes
+// through learn. then runs under the lock.
+func (r *Router) ask(req *wire.Request, p *peer, now shard.Instant, then func(*Result)) {
+	timeout := 2*slowWrite + p.distance*3/2
+	if p.conn == nil {
+		timeout += dialTrips * p.distance
 	}
+	r.start(r.newCall(req, Plan{Node: p.ID, Timeout: timeout}, ReceiverFunc(func(result *Result) {
+		r.mu.Lock()
+		defer r.unlock()
+		then(result)
+	}), now), now)
 }

@@ -15,7 +15,7 @@ import (
 
 func TestRedirectedWriteIsNoRepeat(t *testing.T) {
 	f := newFakeCluster(t)
-	r := f.dial(t, Options{})
+	r := f.dialDirect(t, Options{})
 	f.elect(2, "n1", "n2")
 	must(t, r, put("{k}1"))
 	must(t, r, put("{k}2"))
@@ -29,7 +29,7 @@ func TestLostWriteIsRepeatedOnTheNewPrimary(t *testing.T) {
 	for name, dies := range map[string]bool{"killed": true, "silent": false} {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeCluster(t)
-			r := f.dial(t, Options{})
+			r := f.dialDirect(t, Options{})
 			f.nodes[0].behave(silent)
 			_, done := begin(r, put("k"), Plan{})
 			eventually(t, "n0 has the write", func() bool { return len(f.nodes[0].seen()) == 1 })
@@ -43,18 +43,13 @@ func TestLostWriteIsRepeatedOnTheNewPrimary(t *testing.T) {
 			if again := f.nodes[2].seen(); len(again) != 1 || !again[0].Repeat || again[0].ID != f.nodes[0].seen()[0].ID {
 				t.Fatalf("the new primary saw %v", again)
 			}
-			eventually(t, "the one search has served every shard", func() bool {
-				r.mu.Lock()
-				defer r.mu.Unlock()
-				return r.peers["n0"].memberships == 0
-			})
 		})
 	}
 }
 
 func TestLateConflictDoesNotAnswerForARepeat(t *testing.T) {
 	f := newFakeCluster(t)
-	r := f.dial(t, Options{})
+	r := f.dialDirect(t, Options{})
 	holding := func(until <-chan struct{}, failure shard.Failure) behaviour {
 		return func(req *wire.Request, response *wire.Response) bool {
 			if req.Verb == wire.Change {
@@ -92,7 +87,7 @@ func TestLateConflictIsToldApartFromARepeatOnTheSameConnection(t *testing.T) {
 	for name, toRepeat := range answers {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeCluster(t)
-			r := f.dial(t, Options{})
+			r := f.dialDirect(t, Options{})
 			f.nodes[0].behave(silent)
 			f.nodes[2].behave(silent)
 			id, done := begin(r, put("k"), Plan{})
@@ -119,7 +114,7 @@ func TestLateConflictIsToldApartFromARepeatOnTheSameConnection(t *testing.T) {
 
 func TestClientThatWasAwayRepeatsNoWritePastItsDeadline(t *testing.T) {
 	f := newFakeCluster(t)
-	r := f.dial(t, Options{})
+	r := f.dialDirect(t, Options{})
 	if before, now, after := clock.Now(), r.now(), clock.Now(); now < before || now > after {
 		t.Error("deadlines are not on the clock that counts through suspend")
 	}
@@ -145,7 +140,7 @@ func TestClientThatWasAwayRepeatsNoWritePastItsDeadline(t *testing.T) {
 
 func TestFollowersNameThePrimaryWhenEveryKnownMemberIsGone(t *testing.T) {
 	f := newFakeCluster(t)
-	r := f.dial(t, Options{})
+	r := f.dialDirect(t, Options{})
 	for _, n := range f.nodes[:3] {
 		n.kill()
 	}
@@ -157,7 +152,7 @@ func TestFollowersNameThePrimaryWhenEveryKnownMemberIsGone(t *testing.T) {
 
 func TestWriteThatWasNeverSentIsUnavailable(t *testing.T) {
 	f := newFakeCluster(t)
-	r := f.dial(t, Options{})
+	r := f.dialDirect(t, Options{})
 	f.nodes[0].kill()
 	wantCode(t, r.Do(t.Context(), put("k"), Plan{Timeout: 100 * time.Millisecond}), wire.Unavailable)
 }
@@ -182,7 +177,7 @@ func TestUnsettledWriteEndsUnknownWhateverFollows(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFakeCluster(t)
-			r := f.dial(t, Options{})
+			r := f.dialDirect(t, Options{})
 			f.nodes[0].behave(silent)
 			id, done := begin(r, put("k"), Plan{Timeout: time.Second})
 			eventually(t, "n0 has the write", func() bool { return len(f.nodes[0].seen()) == 1 })
@@ -197,14 +192,14 @@ func TestUnknownAnswerIsSettledByARepeat(t *testing.T) {
 	f.nodes[0].behave(func(req *wire.Request, response *wire.Response) bool {
 		return req.Write.Repeat || refusing(wire.Unknown)(req, response)
 	})
-	must(t, f.dial(t, Options{}), put("k"))
+	must(t, f.dialDirect(t, Options{}), put("k"))
 }
 
 func TestSilentConnectionIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := newFakeCluster(t)
 	f.nodes[0].behave(func(req *wire.Request, _ *wire.Response) bool { return req.Write.Repeat })
-	must(t, f.dial(t, Options{}), put("k"))
+	must(t, f.dialDirect(t, Options{}), put("k"))
 }
 
 func TestCancelledContextSendsNothing(t *testing.T) {
@@ -250,32 +245,5 @@ func TestUnusableLayoutsAreRefused(t *testing.T) {
 		if _, err := parseLayout([]byte(document)); err == nil {
 			t.Errorf("accepted %s", document)
 		}
-	}
-}
-
-func TestABusyFarWriterMovesToABundle(t *testing.T) {
-	f := newFakeCluster(t)
-	near, far := f.dial(t, Options{Region: "near"}), f.dial(t, Options{Region: "far"})
-	for range 4 * wideFrames {
-		must(t, near, put("k"))
-	}
-	if n := f.nodes[0].bundles.Load(); n != 0 {
-		t.Fatalf("a near client opened %d bundles", n)
-	}
-	eventually(t, "a write takes the bundle", func() bool {
-		must(t, far, put("k"))
-		return f.nodes[0].bundledFrames.Load() > 0
-	})
-	seen := map[shard.RequestID]bool{}
-	for _, w := range f.nodes[0].seen() {
-		if seen[w.ID] {
-			t.Fatal("the node got a write twice")
-		}
-		seen[w.ID] = true
-	}
-	f.elect(2, "n1", "n2")
-	f.nodes[0].kill()
-	if node := must(t, far, put("k")); node != "n1" || f.nodes[0].bundles.Load() != 1 {
-		t.Fatalf("%s answered, after %d bundles", node, f.nodes[0].bundles.Load())
 	}
 }

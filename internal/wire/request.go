@@ -14,7 +14,7 @@ import (
 type CallID uint64
 
 // Verb says what a Request asks for. A node answers from its own copy or
-// refuses; it never forwards a Request.
+// refuses; it passes on only a write that is marked Forward.
 type Verb uint8
 
 // The verbs, with the fields that each uses and the fields of its answer.
@@ -73,6 +73,9 @@ type Request struct {
 	Deadline shard.Instant
 	// Sent comes with a frame's first read, and holds for the reads that follow.
 	Sent Sent
+	// Forward, if not zero, asks the node to pass a write on to the primary. It is the
+	// newest reading of the node's clock that Deadline rests on.
+	Forward shard.Instant
 }
 
 // Append encodes r at the end of frame.
@@ -271,6 +274,9 @@ func checkParts(w *shard.Write) *Refusal {
 type Refusal struct {
 	Code   Code
 	Reason string
+	// Wait is how long an Overloaded caller should rest before it asks again. Only the
+	// answer to a Forward has one.
+	Wait time.Duration
 }
 
 // Refuse returns a Refusal with a formatted reason.

@@ -51,6 +51,8 @@ type Response struct {
 	// Uncommitted comes with Behind. The copy has proved that the position had not
 	// committed when the read arrived, so no other copy need be asked.
 	Uncommitted bool
+	// Forwarded says that another node took the write: the primary of Config.
+	Forwarded bool
 }
 
 // Answer is what came of one write of a series.
@@ -74,10 +76,39 @@ func (r *Response) Decode(frame []byte) ([]byte, error) {
 	return c.buf, c.err()
 }
 
+// In version 2, these stand on the wire for a code and the field that comes with it.
+const (
+	forwardedOK   Code = 0x7e // Config.
+	overloadedFor Code = 0x7f // Wait.
+)
+
+func (c *codec) code(r *Response) {
+	code := r.Code
+	switch {
+	case code == OK && r.Forwarded:
+		code = forwardedOK
+	case code == Overloaded && r.Wait > 0:
+		code = overloadedFor
+	}
+	if number(c, &code); c.decoding {
+		r.Code, r.Wait, r.Forwarded = code, 0, false
+	}
+	switch code {
+	case forwardedOK:
+		if c.config(&r.Config); c.decoding {
+			r.Code, r.Forwarded = OK, true
+		}
+	case overloadedFor:
+		if number(c, &r.Wait); c.decoding {
+			r.Code = Overloaded
+		}
+	}
+}
+
 func (r *Response) walk(c *codec) {
 	number(c, &r.Call)
 	number(c, &r.Verb)
-	number(c, &r.Code)
+	c.code(r)
 	number(c, &r.Position)
 	if r.Code != OK {
 		text(c, &r.Reason)

@@ -4,8 +4,10 @@ import "github.com/cascade-kv/cascade/internal/shard"
 
 // A request's times belong to one attempt and to the clock of one node. So they travel
 // as prefixes, which a client puts before a request that it has encoded only once. A
-// prefix is a zero, a tag that is no verb, and its fields. Both are of version 2.
+// prefix is a zero, a tag that is no verb, and its fields. They are of version 2, as is
+// the one that asks a node to forward this attempt.
 const (
+	forwardTag  = 0x7d
 	deadlineTag = 0x7e
 	sentTag     = 0x7f
 )
@@ -23,6 +25,13 @@ type Sent struct {
 func AppendDeadline(frame []byte, deadline shard.Instant) []byte {
 	c := codec{buf: append(frame, 0, deadlineTag)}
 	number(&c, &deadline)
+	return c.buf
+}
+
+// AppendForward gives the next request in a frame its Forward. It follows the deadline.
+func AppendForward(frame []byte, reading shard.Instant) []byte {
+	c := codec{buf: append(frame, 0, forwardTag)}
+	number(&c, &reading)
 	return c.buf
 }
 
@@ -47,14 +56,20 @@ func (c *codec) times(r *Request) {
 		if r.Deadline != 0 {
 			c.buf = AppendDeadline(c.buf, r.Deadline)
 		}
+		if r.Forward != 0 {
+			c.buf = AppendForward(c.buf, r.Forward)
+		}
 		return
 	}
-	r.Sent, r.Deadline = Sent{}, 0
+	r.Sent, r.Deadline, r.Forward = Sent{}, 0, 0
 	if c.prefix(sentTag) {
 		r.Sent.walk(c)
 	}
 	if c.prefix(deadlineTag) {
 		number(c, &r.Deadline)
+	}
+	if c.prefix(forwardTag) {
+		number(c, &r.Forward)
 	}
 }
 

@@ -1,0 +1,150 @@
+package route
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// forwardFor is how long a forwarder tries before it hands a write back. It outlasts
+	// most failovers, and leaves time for every detour within ten seconds (P5).
+	forwardFor = 3 * time.Second
+	// A write that this many forwarders have handed back goes to the primary itself.
+	maxDetours = 2
+	// avoidFor is how long a client stays away from a forwarder that handed back a write
+	// which another way then delivered.
+	avoidFor = 10 * time.Second
+)
+
+// way is how a group's writes reach their primaries.
+//
+// They go through a follower in the client's region that all its clients agree on, so
+// a primary has a few connections however many clients there are. Without such a
+// follower they go directly.
+type way struct {
+	forwarders []*peer // Best first. Nil until the group's first write.
+	forwarder  *peer   // Nil means directly.
+	chosen     bool
+}
+
+// forwarders lists those of the nearest region in which the group has nodes.
+func (r *Router) forwarders(id placement.GroupID) []*peer {
+	g := r.groups[id]
+	nearest := slices.MinFunc(g.order, func(a, b *peer) int { return cmp.Compare(a.distance, b.distance) })
+	nodes, active := r.Layout().Forwarders(id, nearest.Region)
+	peers := make([]*peer, len(nodes))
+	for i, node := range nodes {
+		peers[i] = r.peers[node]
+	}
+	slices.SortFunc(peers[:active], func(a, b *peer) int { return cmp.Compare(a.lot, b.lot) })
+	return peers
+}
+
+// mayForward reports that nothing is known against p.
+func (r *Router) mayForward(p *peer, now shard.Instant) bool {
+	return p.memberships == 0 && !p.old && now >= p.downUntil && !r.Layout().Newcomers[p.ID]
+}
+
+// bestForwarder returns the first that may forward, is not avoided and is not skip, or nil.
+func (r *Router) bestForwarder(g *group, skip *peer, now shard.Instant) *peer {
+	for _, p := range g.forwarders {
+		if p != skip && now >= p.avoidUntil && r.mayForward(p, now) {
+			return p
+		}
+	}
+	return nil
+}
+
+// forwarderFor returns the node for a write's next attempt, or nil for the primary.
+func (r *Router) forwarderFor(c *call, now shard.Instant) *peer {
+	if r.opts.Forwarder || r.primary(c.shard) != nil && r.primary(c.shard).ID == r.opts.Self {
+		return nil
+	}
+	g := r.groupOf(c.shard)
+	if g.forwarders == nil {
+		g.forwarders = r.forwarders(r.Layout().Homes[c.shard].Group)
+	}
+	if !g.chosen || g.forwarder != nil && !r.mayForward(g.forwarder, now) {
+		g.forwarder, g.chosen = r.bestForwarder(g, nil, now), true
+	}
+	switch {
+	case c.detours == 0 || g.forwarder == nil:
+		return g.forwarder
+	case c.detours < maxDetours:
+		return r.bestForwarder(g, g.forwarder, now)
+	}
+	return nil
+}
+
+// writeServed moves the group to the way that delivered a write, if its own way handed
+// that back and has delivered nothing since. So one stuck shard moves nobody.
+func (r *Router) writeServed(c *call, p *peer, now shard.Instant) {
+	if p.wroteAt = now; c.detours == 0 {
+		return
+	}
+	if g := r.groupOf(c.shard); g.forwarder != nil && g.forwarder.wroteAt < c.began {
+		g.forwarder.avoidUntil = now.Add(avoidFor)
+		if g.forwarder = nil; c.forwarded && slices.Contains(g.forwarders, p) {
+			g.forwarder = p
+		}
+	}
+}
+
+// checkForwarder tells a forwarder that waits for a failover from one that has stopped.
+func (r *Router) checkForwarder(p *peer, id shard.ID, now shard.Instant) {
+	n := p.conn
+	if now < n.nextCheck || now.Sub(n.heardAt) < slowWrite {
+		return
+	}
+	n.nextCheck = now.Add(2 * slowWrite)
+	r.ask(&wire.Request{Verb: wire.Locate, Shard: id}, p, now, func(result *Result) {
+		if result.Err != nil && errors.Is(result.Err, context.DeadlineExceeded) && p.conn == n && n.heardAt < now {
+			r.drop(p, errSilent, r.now())
+		}
+	})
+}
+
+// reviewForwarder brings a group back to a better forwarder, once that has a fresh copy.
+// Any forwarder is better than none.
+func (r *Router) reviewForwarder(id shard.ID, now shard.Instant) {
+	g := r.groupOf(id)
+	i := slices.IndexFunc(g.forwarders, func(p *peer) bool {
+		return p == g.forwarder || r.mayForward(p, now) && (g.forwarder == nil || now >= p.avoidUntil)
+	})
+	if i < 0 || g.forwarders[i] == g.forwarder {
+		return
+	}
+	best := g.forwarders[i]
+	fresh := &wire.Request{Verb: wire.Get, Shard: id, MaxAge: pollEvery, Keys: [][]byte{nil}}
+	fresh.Keys[0] = shard.KeyIn(id, len(r.syncSets))
+	r.ask(fresh, best, now, func(result *Result) {
+		if result.Err == nil {
+			g.forwarder, best.avoidUntil = best, 0
+		} else {
+			best.avoidUntil = r.now().Add(avoidFor)
+		}
+	})
+}
+
+// openMembers keeps a forwarder connected to the secondaries too, so that a takeover
+// waits for no handshake.
+func (r *Router) openMembers(id shard.ID, now shard.Instant) {
+	for _, m := range r.syncSets[id].Members {
+		if p := r.peers[m.Node]; p != nil && p.conn == nil {
+			r.connect(p, now)
+		}
+	}
+}
+
+// Forward passes on a write that a client marked so. Only a router with
+// Options.Forwarder takes one.
+func (r *Router) Forward(req *wire.Request, to Receiver) {
+	r.Submit(req, Plan{Timeout: forwardFor}, to)
+}
