@@ -13,30 +13,31 @@ var (
 	errSync = fmt.Errorf("injected fault: %w", syscall.EIO)
 )
 
-// FS returns fs with the disk rules applied. A full disk refuses overwrites
-// too, as a copy-on-write file system does.
-func (in *Injector) FS(fs vfs.FS) vfs.FS {
+// FS returns fs with the disk rules applied to a node's folder. A full disk refuses
+// overwrites too, as a copy-on-write file system does.
+func (in *Injector) FS(fs vfs.FS, dir string) vfs.FS {
 	if in == nil {
 		return fs
 	}
-	return &disk{FS: fs, in: in}
+	return &disk{FS: fs, in: in, used: usedSpace{dir: dir}}
 }
 
 type disk struct {
 	vfs.FS
-	in *Injector
+	in   *Injector
+	used usedSpace
 }
 
 func (d *disk) wrap(f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &file{File: f, in: d.in}, nil
+	return &file{File: f, in: d.in, disk: d}, nil
 }
 
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if d.in.Rules().DiskFull {
-		return nil, errFull
+	if err := d.take(0); err != nil {
+		return nil, err
 	}
 	return d.wrap(d.FS.Create(name, category))
 }
@@ -55,21 +56,29 @@ func (d *disk) Unwrap() vfs.FS { return d.FS }
 
 type file struct {
 	vfs.File
-	in *Injector
+	in   *Injector
+	disk *disk
 }
 
 func (f *file) Write(p []byte) (int, error) {
-	if f.in.Rules().DiskFull {
-		return 0, errFull
+	if err := f.disk.take(int64(len(p))); err != nil {
+		return 0, err
 	}
 	return f.File.Write(p)
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
-	if f.in.Rules().DiskFull {
-		return 0, errFull
+	if err := f.disk.take(int64(len(p))); err != nil {
+		return 0, err
 	}
 	return f.File.WriteAt(p, offset)
+}
+
+func (f *file) Preallocate(offset, length int64) error {
+	if err := f.disk.take(length); err != nil {
+		return err
+	}
+	return f.File.Preallocate(offset, length)
 }
 
 func (f *file) Sync() error { return f.in.sync(f.File.Sync) }

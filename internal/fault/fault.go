@@ -31,6 +31,7 @@ type Rules struct {
 	NoControl   bool           `json:"noControl,omitempty"`   // The control store is out of reach.
 	DiskDelay   time.Duration  `json:"diskDelay,omitempty"`   // Added to each sync.
 	DiskFull    bool           `json:"diskFull,omitempty"`    // Writes fail with ENOSPC.
+	DiskBytes   int64          `json:"diskBytes,omitempty"`   // The disk has this size, and holds only the node's folder.
 	FailSync    bool           `json:"failSync,omitempty"`    // Syncs fail with EIO.
 	SkipSync    bool           `json:"skipSync,omitempty"`    // Syncs succeed and do nothing.
 	SendDelay   time.Duration  `json:"sendDelay,omitempty"`   // Added to live and bulk frames, not to pings.

@@ -58,7 +58,7 @@ func TestAMisspeltRuleIsRefused(t *testing.T) {
 
 func TestNilHasNoFaults(t *testing.T) {
 	var in *Injector
-	if in.Rules().DiskFull || in.Changed() != nil || in.FS(vfs.Default) != vfs.Default || in.Close() != nil {
+	if in.Rules().DiskFull || in.Changed() != nil || in.FS(vfs.Default, "") != vfs.Default || in.Close() != nil {
 		t.Error("a nil injector did something")
 	}
 }
@@ -67,9 +67,9 @@ func TestDiskRules(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		in, set := watch(t)
 		mem := vfs.NewCrashableMem()
-		f, err := in.FS(mem).Create("file", vfs.WriteCategoryUnspecified)
+		f, err := in.FS(mem, "").Create("file", vfs.WriteCategoryUnspecified)
 		must(t, err)
-		root, err := in.FS(mem).OpenDir("/")
+		root, err := in.FS(mem, "").OpenDir("/")
 		must(t, err)
 		must(t, root.Sync())
 		durableBytes := func() int64 {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/folder/durable"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/volume"
 )
 
 // The reasons for which a folder is refused. It is then left untouched.
@@ -94,7 +95,7 @@ func (f *Folder) inspect() error {
 		return err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool {
-		return name == "lost+found" || name == memoryLockName || strings.HasSuffix(name, durable.DraftSuffix)
+		return name == "lost+found" || name == memoryLockName || name == volume.ReserveName || strings.HasSuffix(name, durable.DraftSuffix)
 	})
 	if len(names) == 0 {
 		f.relabel, f.mustErase = true, true

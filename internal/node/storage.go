@@ -35,7 +35,7 @@ func (s loggedState) Backlogged() bool { return s.Store.Backlogged() || s.log.Ba
 // openFolder checks every format before anything is written, since the label that
 // would tell of a newer one may be lost.
 func (n *node) openFolder() (err error) {
-	fs := n.faults.FS(vfs.Default)
+	fs := n.faults.FS(vfs.Default, n.Dir)
 	if n.folder, err = folder.Open(n.Dir, fs, n.ID); err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 		n.Logger.Error("repairing damage; what is missing will come from other nodes", "reason", reason)
 		return n.folder.EraseBoots()
 	}
-	fs := n.faults.FS(vfs.Default)
+	fs := n.faults.FS(vfs.Default, n.Dir)
 	var verifyBytes int64
 	if n.repairing {
 		verifyBytes = state.VerifyAll

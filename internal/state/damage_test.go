@@ -178,15 +178,18 @@ func TestDeviceErrorsAreReportedAndLoseNothing(t *testing.T) {
 			BeforeRepair: func(reason error) error { t.Errorf("operation %d: repair for %v", n, reason); return reason },
 		})
 		var durable shard.Position
-		installed := false
+		installed, staged := false, false
 		if err == nil {
 			if err = errors.Join(tryWrite(s, 0, put("k", "v")), s.Flush()); err == nil {
 				in := s.BeginInstall(1, snap.Point, snap.Time)
 				chunk, _, readErr := snap.Read(nil, nil, 1000)
 				err = errors.Join(readErr, in.Add(chunk), in.Commit())
 				in.Close()
+				staged = true
 			}
-			if durable, installed = s.Durable(0), err == nil; err != nil && errors.Is(<-failed, ErrDamaged) {
+			// A snapshot that finds no room is dropped, and the store carries on.
+			stopped := err != nil && (!staged || s.disk.err() != nil)
+			if durable, installed = s.Durable(0), err == nil; errors.Is(err, ErrDamaged) || stopped && errors.Is(<-failed, ErrDamaged) {
 				t.Errorf("operation %d: %v", n, err)
 			}
 		}

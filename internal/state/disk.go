@@ -17,6 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/cascade-kv/cascade/internal/volume"
 )
 
 const (
@@ -52,6 +54,10 @@ type disk struct {
 	compactAt int32
 	depth     atomic.Int32 // Uncompacted flushes, as of the last flush.
 
+	compactionBytes atomic.Int64 // See measure.
+	crampedUntil    atomic.Int64 // A shard.Instant. See compactionEnded.
+	reclaiming      atomic.Bool
+
 	failure atomic.Pointer[error]
 	failed  atomic.Pointer[func(error)] // Set once Open has succeeded.
 	wedged  chan struct{}               // Closed when Pebble has given up.
@@ -84,12 +90,15 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 		Logger:                  pebbleLogger{d},
 		EventListener: &pebble.EventListener{
 			CompactionBegin: func(pebble.CompactionInfo) { opts.Busy(true) },
-			CompactionEnd:   func(pebble.CompactionInfo) { opts.Busy(false) },
+			CompactionEnd: func(info pebble.CompactionInfo) {
+				d.compactionEnded(info.Err)
+				opts.Busy(false)
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				_ = d.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
 			},
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) && !volume.NoRoom(err) {
 					_ = d.fail(err)
 				}
 			},
@@ -175,9 +184,8 @@ func (d *disk) ingest(excise *pebble.KeyRange, files ...*staging) error {
 // a file, so while this waits Pebble is past its threshold of files, and compacts.
 func (d *disk) awaitCompactions(stop <-chan struct{}) bool {
 	for d.err() == nil {
-		_ = d.guard(func() error { d.depth.Store(d.db.Metrics().Levels[0].Sublevels); return nil })
-		if d.depth.Load() < maxL0Depth {
-			break
+		if d.measure(); d.depth.Load() < maxL0Depth || d.cramped() {
+			break // On a full disk, it may take the deletes in this flush to make a compaction fit.
 		}
 		select {
 		case <-stop:

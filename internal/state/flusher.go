@@ -54,8 +54,10 @@ func (s *Store) startFlusher() {
 	f.threshold.Store(jitter(s.opts.eighths(flushEighths)))
 	go func() {
 		defer close(f.stopped)
+		s.disk.measure()
 		// A flush that fails has told the owner, and no later one could succeed.
 		for f.wait() && s.disk.awaitCompactions(f.stop) && s.Flush() == nil {
+			s.disk.measure()
 			f.threshold.Store(jitter(s.opts.eighths(flushEighths)))
 		}
 	}()

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/volume"
 )
 
 // installFileBytes ends a staged file. It bounds the index that the file's
@@ -53,16 +54,21 @@ func (in *Install) write(key, value []byte) error {
 		return err
 	}
 	if n := len(in.files); n == 0 || in.files[n-1].bytes >= installFileBytes {
-		in.files = append(in.files, &staging{disk: disk, trickle: true})
+		in.files = append(in.files, &staging{disk: disk, kind: volume.Snapshot})
 	}
 	file := in.files[len(in.files)-1]
 	if file.write(change{key: key, value: value}); file.bytes >= installFileBytes {
 		_ = file.finish()
 	}
-	if file.err != nil {
-		return disk.fail(file.err)
+	return in.check(file.err)
+}
+
+// check takes the error of a staged file. A lack of room ends only the install.
+func (in *Install) check(err error) error {
+	if err == nil || volume.NoRoom(err) {
+		return err
 	}
-	return nil
+	return in.store.disk.fail(err)
 }
 
 // Commit atomically and durably replaces the shard with what was added. Readers
@@ -75,7 +81,9 @@ func (in *Install) Commit() error {
 	in.err = errInstallOver
 	s, sh := in.store, in.store.shard(in.id)
 	for _, f := range in.files {
-		_ = f.finish() // Outside the lock. The ingest reports an error.
+		if err := in.check(f.finish()); err != nil { // Outside the lock.
+			return err
+		}
 	}
 	s.flusher.mu.Lock()
 	defer s.flusher.mu.Unlock()

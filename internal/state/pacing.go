@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cascade-kv/cascade/internal/volume"
 )
 
 const (
@@ -19,14 +21,15 @@ const (
 	compactionSlice = time.Millisecond
 	restFactor      = 3
 	maxRest         = 20 * time.Millisecond
-
-	compactionFiles vfs.DiskWriteCategory = "pebble-compaction"
 )
 
 func drawCompactAt() int32 { return minCompactAt + rand.Int32N(maxCompactAt-minCompactAt+1) }
 
-// hurried reports that compactions are falling behind, or that the store is closing.
-func (d *disk) hurried() bool { return d.depth.Load() > d.compactAt+hurryAfter || d.err() != nil }
+// hurried reports that compactions are falling behind, that the disk needs their space
+// back, or that the store is closing.
+func (d *disk) hurried() bool {
+	return d.depth.Load() > d.compactAt+hurryAfter || d.reclaiming.Load() || d.err() != nil
+}
 
 // pacedFS keeps compactions to a quarter of a core while they keep up, so that
 // nodes which share a machine or a disk do not take it from each other's readers.
@@ -44,9 +47,13 @@ func (fs pacedFS) Remove(name string) error {
 }
 
 func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category != volume.Compaction {
+		return fs.FS.Create(name, category)
+	}
+	fs.disk.restIfCramped()
 	file, err := fs.FS.Create(name, category)
-	if err != nil || category != compactionFiles {
-		return file, err
+	if err != nil {
+		return nil, err
 	}
 	return &pacedFile{File: file, disk: fs.disk, restedAt: time.Now()}, nil
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cascade-kv/cascade/internal/volume"
 )
 
 // stuckFS keeps compactions from writing until it is freed.
@@ -21,7 +23,7 @@ func newStuckFS(fs vfs.FS) *stuckFS {
 }
 
 func (fs *stuckFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == compactionFiles {
+	if category == volume.Compaction {
 		fs.once.Do(func() { close(fs.stuck) })
 		<-fs.free
 	}

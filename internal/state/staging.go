@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cascade-kv/cascade/internal/volume"
 )
 
 const (
@@ -28,23 +30,23 @@ type change struct {
 // staging is a sorted file on its way into Pebble. It is created by the first
 // write, and after an error it writes nothing more.
 type staging struct {
-	disk    *disk
-	path    string
-	writer  *sstable.Writer // Nil before the first write and after finish.
-	trickle bool
-	bytes   int
-	err     error
+	disk   *disk
+	path   string
+	writer *sstable.Writer // Nil before the first write and after finish.
+	kind   vfs.DiskWriteCategory
+	bytes  int
+	err    error
 }
 
-func (d *disk) stage() *staging { return &staging{disk: d} }
+func (d *disk) stage() *staging { return &staging{disk: d, kind: volume.Flush} }
 
 func (f *staging) ready() bool {
 	if f.path == "" {
 		d := f.disk
 		f.path = d.fs.PathJoin(d.dir, fmt.Sprint(stagingPrefix, d.staged.Add(1)))
 		var file vfs.File
-		if file, f.err = d.fs.Create(f.path, vfs.WriteCategoryUnspecified); f.err == nil {
-			if f.trickle {
+		if file, f.err = d.fs.Create(f.path, f.kind); f.err == nil {
+			if f.kind == volume.Snapshot {
 				file = &tricklingFile{File: file}
 			} else {
 				file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})

@@ -64,6 +64,7 @@ func (s *Survey) Problems() []Problem {
 	for _, node := range s.Layout.Nodes {
 		s.examineNode(f, node.ID, node.Addr)
 		s.examineControl(f, node.ID)
+		s.examineDisk(f, node.ID)
 		if s.Layout.Distances.Unlisted(node.Region) {
 			f.add(finding{Warning, fmt.Sprintf("the table of regions lacks %q, so its nodes count as far from all others", node.Region),
 				`Restart them with the right --region, or run "cascade regions add".`}, node.ID)
@@ -132,6 +133,8 @@ func (s *Survey) examineSyncSet(f *findings, id shard.ID, spread bool) {
 	case !s.Writable(id):
 		f.add(finding{Outage, "no writes are taken", "A failover takes seconds. If this lasts, start the members and the control store; " +
 			`if no member's disk is left, see "cascade recover --help".`}, config.Primary().Node, id)
+	case s.refusing(id) != "":
+		f.add(finding{Outage, s.refusing(id), "Reads go on, and writes resume by themselves once that disk is put right."}, "", id)
 	case len(config.Members) < min(shard.FullSet, len(s.Layout.Holders(id))):
 		f.add(finding{Warning, fmt.Sprintf("the sync set has %d of %d members", len(config.Members), shard.FullSet),
 			"The primary recruits a healthy follower on another host. If this lasts, restart or add a node."}, "", id)

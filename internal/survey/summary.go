@@ -40,11 +40,12 @@ type Tally struct {
 // NodeSummary is one node, without its copies.
 type NodeSummary struct {
 	placement.Node
-	Up     bool          `json:"up"`
-	Error  string        `json:"error,omitempty"`
-	CPU    time.Duration `json:"cpu_ns"`
-	Memory uint64        `json:"memory_bytes"`
-	Counts wire.Counts   `json:"counts"`
+	Up     bool            `json:"up"`
+	Error  string          `json:"error,omitempty"`
+	CPU    time.Duration   `json:"cpu_ns"`
+	Memory uint64          `json:"memory_bytes"`
+	Disk   wire.DiskStatus `json:"disk,omitzero"`
+	Counts wire.Counts     `json:"counts"`
 }
 
 // ShardSummary is one shard, without its followers.
@@ -71,7 +72,7 @@ func (s *Survey) Summarise() Summary {
 		sum.Regions[i].add(status)
 		n := NodeSummary{Node: node, Error: s.Silent[node.ID]}
 		if status != nil {
-			n.Up, n.CPU, n.Memory, n.Counts = true, status.CPU, status.Memory, status.Counts
+			n.Up, n.CPU, n.Memory, n.Disk, n.Counts = true, status.CPU, status.Memory, status.Disk, status.Counts
 		}
 		sum.Nodes = append(sum.Nodes, n)
 	}
@@ -80,7 +81,7 @@ func (s *Survey) Summarise() Summary {
 		config := s.Config(id)
 		one := ShardSummary{
 			Shard: id, Epoch: config.Epoch, Primary: config.Primary().Node,
-			Secondaries: shard.Nodes(config.Secondaries()), Writable: s.Writable(id),
+			Secondaries: shard.Nodes(config.Secondaries()), Writable: s.Writable(id) && s.refusing(id) == "",
 		}
 		for _, c := range s.copies[id] {
 			one.Position = max(one.Position, c.Committed.Position)
@@ -98,7 +99,7 @@ func (t *Tally) add(status *wire.NodeStatus) {
 	t.Memory += status.Memory
 	for _, c := range status.Copies {
 		t.Copies++
-		if c.Writable {
+		if c.Writable && c.Refusing == "" {
 			t.Primaries++
 		}
 		if c.Serving {

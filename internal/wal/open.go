@@ -21,18 +21,15 @@ import (
 // that was emptied.
 func Open(opts Options) (*Log, error) {
 	opts.setDefaults()
-	segmentBytes := min(max(opts.Budget/segmentsInBudget, minSegmentBytes), maxSegmentBytes)
 	l := &Log{
-		opts: opts,
-		store: &store{
-			fs: opts.FS, dir: opts.Dir, cluster: opts.Cluster,
-			maxSectors: sectorNumber(segmentBytes / sectorBytes),
-		},
-		wake: make(signal, 1), chores: make(signal, 1), flushed: make(signal, 1),
+		opts:  opts,
+		store: &store{fs: opts.FS, dir: opts.Dir, cluster: opts.Cluster},
+		wake:  make(signal, 1), chores: make(signal, 1), flushed: make(signal, 1),
 		lazy: time.NewTimer(lazyDelay),
 		stop: make(chan struct{}),
 	}
 	l.lazy.Stop()
+	l.store.budget.Store(opts.Budget)
 	if err := l.recover(); err != nil {
 		l.lazy.Stop()
 		return nil, errors.Join(l.explain(err), l.store.close())

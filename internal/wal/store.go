@@ -48,12 +48,12 @@ func (g segment) offset(n sectorNumber) int64 { return int64(n-g.first+1) * sect
 
 // store is the log's files, as one array of sectors.
 type store struct {
-	fs         vfs.FS
-	dir        string
-	cluster    shard.ClusterID
-	salt       salt
-	maxSectors sectorNumber // In one segment.
-	head       head
+	fs      vfs.FS
+	dir     string
+	cluster shard.ClusterID
+	salt    salt
+	budget  atomic.Int64 // See Options.Budget and Log.Fit.
+	head    head
 
 	growing sync.Mutex    // Held while a segment is added.
 	end     atomic.Uint64 // The sectorNumber at which the next segment begins.
@@ -75,6 +75,13 @@ func (s *store) list() []segment {
 }
 
 func (s *store) limit() sectorNumber { return sectorNumber(s.end.Load()) }
+
+// maxSectors is the size of a segment in a log that has reached its budget.
+func (s *store) maxSectors() sectorNumber {
+	return sectorNumber(min(max(s.budget.Load()/segmentsInBudget, minSegmentBytes), maxSegmentBytes) / sectorBytes)
+}
+
+func (s *store) overBudget() bool { return int64(s.sectors())*sectorBytes > s.budget.Load() }
 
 func (s *store) sectors() (total sectorNumber) {
 	for _, g := range s.list() {
@@ -102,9 +109,9 @@ func (s *store) reach(n sectorNumber, fill bool) error {
 	s.growing.Lock()
 	defer s.growing.Unlock()
 	for n >= s.limit() {
-		size := min(max(s.sectors(), firstSegmentBytes/sectorBytes), s.maxSectors)
+		size := min(max(s.sectors(), firstSegmentBytes/sectorBytes), s.maxSectors())
 		// A segment costs three syncs, so a disk that is far behind gets one for its whole backlog.
-		size = max(size, min(n+1-s.limit(), maxStretch*s.maxSectors))
+		size = max(size, min(n+1-s.limit(), maxStretch*s.maxSectors()))
 		if err := s.add(segment{first: s.limit(), end: s.limit() + size}, fill); err != nil {
 			return fmt.Errorf("add a segment: %w", err)
 		}

@@ -11,7 +11,7 @@ func TestALargeBatchTakesFewSegments(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	o, m := newOwner(t).open(fs, modelBudget), model{}
 	before := len(o.store.list())
-	m.extend(o.Log, 0, 6*int(o.store.maxSectors)*sectorBytes)
+	m.extend(o.Log, 0, 6*int(o.store.maxSectors())*sectorBytes)
 	o.sync()
 	if added := len(o.store.list()) - before; added > 2 { // The second is added ahead of need.
 		t.Errorf("a batch of six segments' size added %d", added)

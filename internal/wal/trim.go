@@ -12,6 +12,21 @@ import (
 // again.
 const trimRetry = 500 * time.Millisecond
 
+const (
+	// On a disk that is filling up, the log keeps to one part in freeShare of what is free,
+	// down to minBudget. Flushes shrink with it, and several nodes may share the disk.
+	freeShare = 16
+	minBudget = 4 << 20
+)
+
+// Fit lowers the budget to suit the free space on the disk, or raises it again.
+func (l *Log) Fit(freeBytes int64) {
+	budget := min(l.opts.Budget, max(freeBytes/freeShare, minBudget))
+	if l.store.budget.Swap(budget) > budget && l.store.overBudget() {
+		l.chores.send()
+	}
+}
+
 // errPinned reports that the oldest segment has to stay for now.
 var errPinned = errors.New("the oldest segment is still needed")
 
@@ -54,7 +69,7 @@ func (l *Log) doChores() error {
 				return err
 			}
 		}
-		if int64(l.store.sectors())*sectorBytes <= l.opts.Budget {
+		if !l.store.overBudget() {
 			return nil
 		}
 		oldest := l.store.list()[0]

@@ -59,7 +59,7 @@ func (l *Log) write() {
 func (l *Log) runway(end address) sectorNumber {
 	list := l.store.list()
 	newest := list[len(list)-1]
-	return end.sector() + min(newest.end-newest.first, l.store.maxSectors)/2
+	return end.sector() + min(newest.end-newest.first, l.store.maxSectors())/2
 }
 
 // flush makes every buffered record durable, and returns where they end. Only

@@ -26,6 +26,7 @@ type NodeStatus struct {
 	Memory  uint64        `json:"memory_bytes"`
 	Counts  Counts        `json:"counts"`
 	Copies  []CopyStatus  `json:"copies"`
+	Disk    DiskStatus    `json:"disk,omitzero"`
 	Store   StoreStatus   `json:"store,omitzero"`
 	At      Micros        `json:"at,omitempty"` // Only for Examine.
 }
@@ -73,6 +74,7 @@ type CopyStatus struct {
 	Last      shard.Point    `json:"last"`
 	Proposed  []shard.Member `json:"proposed,omitempty"` // Joiners that a primary's unsettled swaps name (S6).
 	Problem   string         `json:"problem,omitempty"`  // Why the copy waits, in words for an operator.
+	Refusing  string         `json:"refusing,omitempty"` // Why a writable primary turns writes away, likewise.
 	Outdated  bool           `json:"outdated,omitempty"` // It has seen a higher epoch than its config's.
 	Unsynced  bool           `json:"unsynced,omitempty"` // It is sealed, and Last is not yet durable.
 	Trail     Trail          `json:"trail,omitzero"`     // Only for Examine.

@@ -37,6 +37,7 @@ type Ack struct {
 	// Backlogged says that the sender's disk is behind. It cannot stop its feed, so only
 	// the primary can bound its memory.
 	Backlogged bool
+	Space      Space // Of the sender's disk.
 }
 
 func (m *Ack) walk(c *codec) {
@@ -44,7 +45,7 @@ func (m *Ack) walk(c *codec) {
 	number(c, &m.Known)
 	c.point(&m.Synced)
 	number(c, &m.Round)
-	c.flag(&m.Backlogged)
+	c.pressure(&m.Backlogged, &m.Space)
 }
 
 // Reject refuses an Append, for its epoch or because its Prev does not match.

@@ -1,0 +1,25 @@
+package survey
+
+import (
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// examineDisk finds a disk that takes no more.
+func (s *Survey) examineDisk(f *findings, node shard.NodeID) {
+	switch status := s.Status[node]; {
+	case status == nil:
+	case status.Disk.Space != wire.Ample:
+		f.add(finding{Warning, "the disk is full", "Free or add space, delete keys, or add nodes. The node then goes on by itself."}, node)
+	case status.Disk.Stalled > 0:
+		f.add(finding{Warning, "the disk is so far behind that it takes no more", "Check the disk, and what else uses it. The node's log has more."}, node)
+	}
+}
+
+// refusing says why a shard's primary turns writes away, or returns "".
+func (s *Survey) refusing(id shard.ID) string {
+	if c := s.Copy(s.Config(id).Primary().Node, id); c != nil {
+		return c.Refusing
+	}
+	return ""
+}

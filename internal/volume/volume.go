@@ -1,0 +1,179 @@
+// Package volume keeps a node alive on a disk that runs out of room. It measures the
+// free space, so that writes can be refused in time. It holds a little back in a reserve
+// file, in case another program takes the rest. And it lets a write that finds no room
+// wait for some, where it would otherwise stop the node.
+package volume
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// ReserveName is the file in a node's folder that holds space back. It has no contents.
+const ReserveName = "reserve"
+
+const (
+	// pollEvery bounds how long space that others take or give goes unnoticed.
+	pollEvery = 250 * time.Millisecond
+
+	// The margins are in units of a share of the disk, so that a small disk stays usable.
+	unitShare      = 32
+	maxUnit        = 32 << 20
+	fullUnits      = 4 // For the writes that are under way when the disk is found full.
+	exhaustedUnits = 2
+	maxReserveFile = 16 << 20
+	// stride is how many bytes are written between two looks at a disk that is nearly full.
+	stride = 256 << 10
+)
+
+// NoRoom reports that an error is for lack of space, on the disk or in a quota.
+func NoRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// Volume is the file system under one node's folder. It is safe for concurrent use.
+type Volume struct {
+	fs     vfs.FS
+	dir    string
+	done   <-chan struct{}
+	logger *slog.Logger
+
+	waiting atomic.Int32  // Writes that have found no room.
+	credit  atomic.Int64  // Bytes that may be written before Watch must look again.
+	changed chan struct{} // Wakes Watch.
+
+	mu       sync.Mutex // Held while the reserve file changes.
+	reserved bool
+}
+
+// New returns the volume of a folder. Once ctx ends, no write waits for room.
+func New(ctx context.Context, fs vfs.FS, dir string, logger *slog.Logger) *Volume {
+	return &Volume{fs: fs, dir: dir, done: ctx.Done(), logger: logger, changed: make(chan struct{}, 1)}
+}
+
+// usage is the size of a disk and what is free of it. The zero value is not known.
+type usage struct{ bytes, free int64 }
+
+func (u usage) unit() int64        { return min(u.bytes/unitShare, maxUnit) }
+func (u usage) reserveFile() int64 { return min(u.unit(), maxReserveFile) }
+
+func (v *Volume) usage() usage {
+	disk, err := v.fs.GetDiskUsage(v.dir)
+	if err != nil {
+		return usage{}
+	}
+	return usage{int64(disk.TotalBytes), int64(disk.AvailBytes)}
+}
+
+// Watch reports the disk's status now and then, and soon after it may have changed,
+// until ctx ends. workspace is what the node needs to write out what it already has.
+func (v *Volume) Watch(ctx context.Context, workspace func() int64, report func(wire.DiskStatus)) {
+	ticker := time.NewTicker(pollEvery)
+	defer ticker.Stop()
+	for space := wire.Ample; ; {
+		status := v.look(workspace(), space)
+		space = status.Space
+		report(status)
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-v.changed:
+		}
+	}
+}
+
+func (v *Volume) look(workspace int64, was wire.Space) wire.DiskStatus {
+	u := v.usage()
+	status := wire.DiskStatus{Bytes: u.bytes, Free: u.free, Reserve: fullUnits*u.unit() + workspace}
+	if was != wire.Ample {
+		status.Reserve += u.unit() // So that the answer does not change with every write.
+	}
+	roomy := u.bytes == 0 || status.Free >= status.Reserve
+	if v.waiting.Load() > 0 || roomy && !v.reserve(u) {
+		status.Free = 0 // Whatever the file system says. It leaves quotas out.
+		status.Space = wire.Exhausted
+	} else if status.Free < exhaustedUnits*u.unit() {
+		status.Space = wire.Exhausted
+	} else if !roomy {
+		status.Space = wire.Full
+	}
+	// Other nodes may be writing the same entries to the same disk.
+	v.credit.Store(max(stride, (status.Free-status.Reserve)/unitShare))
+	return status
+}
+
+func (v *Volume) wake() {
+	select {
+	case v.changed <- struct{}{}:
+	default:
+	}
+}
+
+// wrote has Watch look again before this node's own writes can fill the disk.
+func (v *Volume) wrote(bytes int) {
+	if v.credit.Add(int64(-bytes)) < 0 {
+		v.wake()
+	}
+}
+
+// reserve makes sure of the reserve file, and reports false if there is no room for it.
+// A file system that cannot allocate ahead goes without.
+func (v *Volume) reserve(u usage) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.reserved {
+		return true
+	}
+	path := v.fs.PathJoin(v.dir, ReserveName)
+	file, err := v.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(file.Preallocate(0, u.reserveFile()), file.Close())
+	}
+	if v.reserved = !NoRoom(err); !v.reserved {
+		_ = v.fs.Remove(path) // It may have got part of the space.
+	}
+	return v.reserved
+}
+
+// release gives the reserve file's space back, and reports whether there was any.
+func (v *Volume) release() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.reserved = false
+	return v.fs.Remove(v.fs.PathJoin(v.dir, ReserveName)) == nil
+}
+
+// persist repeats a step for as long as it fails for lack of room. Unless patient, it
+// gives up once the reserve file is spent.
+func (v *Volume) persist(patient bool, step func() error) error {
+	err := step()
+	if !NoRoom(err) {
+		return err
+	}
+	v.waiting.Add(1)
+	defer v.wake()
+	defer v.waiting.Add(-1)
+	if v.release() {
+		err = step()
+	}
+	if patient && NoRoom(err) {
+		v.logger.Warn("a write waits for room on the disk", "dir", v.dir, "error", err)
+	}
+	for ; patient && NoRoom(err); err = step() {
+		v.wake()
+		select {
+		case <-v.done:
+			return err
+		case <-time.After(pollEvery):
+		}
+	}
+	return err
+}

@@ -1,0 +1,37 @@
+package wire
+
+import "time"
+
+// Space says how short of room a node's disk is.
+type Space uint8
+
+// The degrees of Space, in order.
+const (
+	Ample Space = iota
+	// Full means that only the reserve is left. The node's sync sets take only deletes.
+	Full
+	// Exhausted means that most of the reserve has gone too. A follower pauses its feed.
+	Exhausted
+)
+
+// DiskStatus describes the file system under a node's folder.
+type DiskStatus struct {
+	Bytes   int64 `json:"bytes"`
+	Free    int64 `json:"free_bytes"`
+	Reserve int64 `json:"reserve_bytes"` // With less than this free, the disk is full.
+	Space   Space `json:"space,omitempty"`
+	// Stalled is how long the disk has been too far behind to take more, once that has lasted.
+	Stalled time.Duration `json:"stalled_ns,omitempty"`
+}
+
+// pressure walks a secondary's word on its disk, in one number. An end that knows only
+// Backlogged takes a full disk for that, and so slows its writes.
+func (c *codec) pressure(backlogged *bool, space *Space) {
+	packed := uint16(*space) << 1
+	if *backlogged {
+		packed |= 1
+	}
+	if number(c, &packed); c.decoding {
+		*backlogged, *space = packed&1 != 0, Space(packed>>1)
+	}
+}
