@@ -46,6 +46,11 @@ func (r *rescuer) resetStore(ctx context.Context) error {
 	if err := clock.Sleep(ctx, strayTime); err != nil {
 		return err
 	}
+	if found.Cluster == "" { // A store that had only just started has drawn an id by now.
+		if found, err = insist(ctx, r.store.Standing); err != nil {
+			return err
+		}
+	}
 	strays, err := insist(ctx, r.store.Strays)
 	if err != nil {
 		return err
