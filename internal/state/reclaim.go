@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/volume"
 )
 
@@ -16,6 +19,8 @@ const (
 	crampedRest = 2 * time.Second
 	// filesPerCompaction is about how many files of the lowest level one compaction rewrites.
 	filesPerCompaction = 6
+	// longerThanAnyKey allows for a stored key's tag and prefix.
+	longerThanAnyKey = 3 * shard.MaxKeyBytes
 )
 
 // Workspace estimates the free disk that the next flush and the next compaction need.
@@ -38,45 +43,76 @@ func (d *disk) measure() {
 }
 
 // Reclaim gives back the disk space of the rows that were deleted. Pebble alone would wait
-// for more writes to push the deletes down, and a full disk takes none. Reclaim moves one
-// file at a time, so it needs only the Workspace. It must return before Close is called.
+// for more writes to push the deletes down, and a full disk takes none. It must return
+// before Close is called.
+//
+// A compaction needs room for all that it rewrites, and a few deletes may span the whole
+// store. So Reclaim first cuts their files where those of the lowest level end, and then
+// rewrites one of these at a time.
 func (s *Store) Reclaim(ctx context.Context) error {
 	d := s.disk
 	d.reclaiming.Store(true)
 	defer d.reclaiming.Store(false)
-	if err := s.Flush(); err != nil {
-		return err
-	}
-	for {
-		d.measure()
-		var key []byte
-		err := d.guard(func() (err error) {
-			if key, err = d.nextToPush(); key == nil {
-				return err
-			}
-			// This takes the file that holds the key in each level into the level below.
-			return d.db.Compact(ctx, key, slices.Concat(key, []byte{0}), false)
+	defer d.measure()
+	err := s.Flush()
+	for hiding, more := map[string]bool{}, true; more && err == nil; {
+		err = d.guard(func() (err error) {
+			more, err = d.reclaimStep(ctx, hiding)
+			return cmp.Or(err, ctx.Err())
 		})
-		if err != nil || key == nil {
-			return err
-		}
 	}
+	return err
 }
 
-// nextToPush returns a key of the lowest file that may hide rows beneath it, or nil.
-func (d *disk) nextToPush() ([]byte, error) {
+// reclaimStep makes some cuts or one compaction, and reports whether there was any to make.
+// hiding names the files on disk that have deletes, which Pebble forgets for a while after a cut.
+func (d *disk) reclaimStep(ctx context.Context, hiding map[string]bool) (bool, error) {
 	levels, err := d.db.SSTables()
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	for level, tables := range slices.Backward(levels[:len(levels)-1]) {
-		hides := func(t pebble.SSTableInfo) bool { return level == 0 || t.TableStats.NumDeletions > 0 }
-		if i := slices.IndexFunc(tables, hides); i >= 0 {
-			return tables[i].Smallest.UserKey, nil
+	upper, lowest := levels[:len(levels)-1], levels[len(levels)-1]
+	var next []byte
+	var cuts [][]byte
+	for level, tables := range upper {
+		for _, t := range tables {
+			if name := t.BackingSSTNum.String(); level == 0 || t.TableStats.NumDeletions > 0 || hiding[name] {
+				hiding[name], next = true, t.Smallest.UserKey
+				cuts = append(cuts, cutsAround(next, upper, lowest)...)
+			}
 		}
 	}
-	return nil, nil
+	slices.SortFunc(cuts, bytes.Compare)
+	for _, cut := range slices.CompactFunc(cuts, bytes.Equal) {
+		if err := d.db.Excise(ctx, pebble.KeyRange{Start: cut, End: successor(cut)}); err != nil {
+			return false, d.fail(err)
+		}
+	}
+	if len(cuts) > 0 || next == nil {
+		return next != nil, nil
+	}
+	// This takes the file that holds the key in each level into the level below.
+	return true, d.db.Compact(ctx, next, successor(next), false)
 }
+
+// cutsAround returns the ends of the lowest level's files on either side of a key, if an
+// upper file crosses them.
+func cutsAround(key []byte, upper [][]pebble.SSTableInfo, lowest []pebble.SSTableInfo) (cuts [][]byte) {
+	at, _ := slices.BinarySearchFunc(lowest, key, func(t pebble.SSTableInfo, key []byte) int { return bytes.Compare(t.Largest.UserKey, key) })
+	for _, t := range lowest[max(at-1, 0):min(at+1, len(lowest))] {
+		// No stored key is this long, so the cut removes none.
+		cut := slices.Concat(t.Largest.UserKey, make([]byte, longerThanAnyKey))
+		crosses := func(t pebble.SSTableInfo) bool {
+			return bytes.Compare(t.Smallest.UserKey, cut) < 0 && bytes.Compare(successor(cut), t.Largest.UserKey) < 0
+		}
+		if slices.ContainsFunc(upper, func(tables []pebble.SSTableInfo) bool { return slices.ContainsFunc(tables, crosses) }) {
+			cuts = append(cuts, cut)
+		}
+	}
+	return cuts
+}
+
+func successor(key []byte) []byte { return slices.Concat(key, []byte{0}) }
 
 // compactionEnded notes whether compactions lack room. One that does has changed nothing.
 func (d *disk) compactionEnded(err error) {

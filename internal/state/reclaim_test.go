@@ -64,6 +64,52 @@ func TestReclaimGivesBackWhatWasDeleted(t *testing.T) {
 	}
 }
 
+// tightFS counts the most files that any one compaction has written.
+type tightFS struct {
+	vfs.FS
+	created, most atomic.Int64
+}
+
+func (fs *tightFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == volume.Compaction {
+		fs.most.Store(max(fs.most.Load(), fs.created.Add(1)))
+	}
+	return fs.FS.Create(name, category)
+}
+
+// A few deletes all over the store must not need room for a second copy of it.
+func TestReclaimRewritesOneFileAtATime(t *testing.T) {
+	t.Parallel()
+	const shards = 12
+	fs := &tightFS{FS: vfs.NewMem()}
+	opts := Options{FS: fs, Dir: testDir, Busy: func(bool) { fs.created.Store(0) }, BeforeRepair: func(reason error) error { return reason }}
+	s, err := Open(opts)
+	check(t, err)
+	value := make([]byte, 1<<20)
+	for id := range shard.ID(shards) {
+		rand.Read(value)
+		write(t, s, id, put("a", string(value)), put("b", string(value)), put("{tag}c", string(value)), put("z", string(value)))
+		check(t, s.Flush())
+	}
+	before := storedBytes(s)
+	for id := range shard.ID(shards) {
+		write(t, s, id, shard.Effect{Kind: shard.Delete, Key: []byte("a")}, shard.Effect{Kind: shard.DeleteTag, Key: []byte("tag")})
+	}
+	check(t, s.Reclaim(t.Context()))
+	if left := storedBytes(s); left > before*6/10 || fs.most.Load() > 1 {
+		t.Errorf("%d of %d bytes are left, and one compaction wrote %d files", left, before, fs.most.Load())
+	}
+	check(t, s.Close())
+	s, err = Open(opts)
+	check(t, err)
+	defer s.Close()
+	for id := range shard.ID(shards) {
+		if rows := countStored(t, s, id, rowSection); rows != 2 || s.Position(id) != 2 {
+			t.Errorf("shard %d has %d rows at %d", id, rows, s.Position(id))
+		}
+	}
+}
+
 func TestCompactionsAndSnapshotsWithoutRoomStopNothing(t *testing.T) {
 	t.Parallel()
 	fs := &crampedFS{FS: vfs.NewMem()}
