@@ -56,7 +56,7 @@ func (c *Core) Highest(id shard.ID) shard.Epoch {
 // older one, as a stale parent passes on, does not. Ask again until it is true.
 func (c *Core) Proven() bool {
 	if !c.proven {
-		if slices.ContainsFunc(c.units, func(u *unit) bool { return u.copy.Proven() <= c.bootedAt }) {
+		if slices.ContainsFunc(c.units, func(u *unit) bool { return u.copy.Date().Anchor <= c.bootedAt }) {
 			return false
 		}
 		c.proven, c.provenMark = true, c.host.Log.End()

@@ -38,6 +38,7 @@ func (c *Core) End() (shard.Instant, error) {
 		c.tick()
 	}
 	c.noticeNewBoot()
+	c.noticeStop()
 	for _, changed := range host.Changed {
 		c.byID[changed.ID].set.Answer()
 	}
@@ -69,6 +70,16 @@ func (c *Core) End() (shard.Instant, error) {
 	}
 	host.Changed = host.Changed[:0]
 	return min(c.tickAt, cmp.Or(releaseAt, c.tickAt), cmp.Or(batchAt, c.tickAt), cmp.Or(indexAt, c.tickAt)), nil
+}
+
+// noticeStop withdraws every proof from readers if this step has shown that the node's
+// clock stood still (F5).
+func (c *Core) noticeStop() {
+	if c.host.StoppedAt == c.host.Now {
+		for _, u := range c.units {
+			u.copy.Touch()
+		}
+	}
 }
 
 func (u *unit) send(now shard.Instant) {

@@ -1,5 +1,5 @@
 // Package freshness holds the rules that bound a read's age with local clocks
-// only: F2, F3 and R1. It is pure: no I/O, clock or goroutine.
+// only: F2 to F4, R1 and R4. It is pure: no I/O, clock or goroutine.
 package freshness
 
 import (
@@ -14,6 +14,8 @@ const (
 	DriftDivisor = 1000
 	// sampleLife is how long a good sample may keep newer ones out.
 	sampleLife = 10 * time.Second
+	// outrunBy is the lead that shows a stopped clock. It is ten times the most drift in a sampleLife.
+	outrunBy = 10 * sampleLife / DriftDivisor
 )
 
 // Clock turns one boot of a peer's time into ours, rounding toward older (F2).
@@ -39,6 +41,11 @@ func (c *Clock) Translate(t, now shard.Instant) shard.Instant {
 		return 0
 	}
 	return max(0, min(c.bound(t), now))
+}
+
+// Outran reports that the peer's clock, which read t by now, has counted time that ours has not.
+func (c *Clock) Outran(t, now shard.Instant) bool {
+	return c.ours != 0 && c.bound(t).Sub(now) > outrunBy
 }
 
 func (c *Clock) bound(t shard.Instant) shard.Instant {

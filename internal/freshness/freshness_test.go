@@ -56,7 +56,7 @@ func TestClockKeepsTheSampleThatProvesMost(t *testing.T) {
 }
 
 func proof(at int, position shard.Position) Proof {
-	return Proof{At: ms(at), Point: shard.Point{Position: position}}
+	return ProofOfRound(ms(at), shard.Point{Position: position})
 }
 
 func TestLedgerCountsOnlyProofsThatWereReached(t *testing.T) {
@@ -136,7 +136,7 @@ func TestReadRule(t *testing.T) {
 		"age zero, before":            {Bound{Arrival: ms(7)}, 0, ms(6), ms(8), Stale},
 		"age zero, after":             {Bound{Arrival: ms(7)}, 0, ms(7), ms(8), Fresh},
 	} {
-		if got := c.bound.Judge(c.applied, c.proven, c.now); got != c.want {
+		if got := c.bound.Judge(c.applied, Date{c.proven, c.proven}, c.now); got != c.want {
 			t.Errorf("%s: got verdict %d, want %d", name, got, c.want)
 		}
 	}

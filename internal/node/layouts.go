@@ -12,6 +12,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/core"
+	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -147,7 +148,7 @@ func (n *node) homely(copies []wire.CopyStatus) []wire.CopyStatus {
 type disposal struct{ *node }
 
 func (d disposal) Withdraw(id shard.ID) {
-	d.reads.Readable(id, 0, 0)
+	d.reads.Readable(id, 0, freshness.Date{})
 	d.reads.gates[id].held.Store(false)
 }
 

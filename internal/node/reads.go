@@ -45,7 +45,8 @@ type reads struct {
 type gate struct {
 	held    atomic.Bool
 	applied atomic.Uint64
-	proven  atomic.Int64
+	proven  atomic.Int64 // With anchor, the newest proof's freshness.Date.
+	anchor  atomic.Int64
 	wanted  atomic.Int64 // When a read last asked for an early proof.
 
 	mu      sync.Mutex
@@ -58,13 +59,14 @@ func (r *reads) init(n *node, shards int) {
 }
 
 // Readable implements replica.Observer.
-func (r *reads) Readable(id shard.ID, applied shard.Position, proven shard.Instant) {
+func (r *reads) Readable(id shard.ID, applied shard.Position, proven freshness.Date) {
 	g := &r.gates[id]
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.held.Store(true)
 	same := g.applied.Swap(uint64(applied)) == uint64(applied)
-	if same = g.proven.Swap(int64(proven)) == int64(proven) && same; !same && g.changed != nil {
+	same = g.proven.Swap(int64(proven.At)) == int64(proven.At) && same
+	if same = g.anchor.Swap(int64(proven.Anchor)) == int64(proven.Anchor) && same; !same && g.changed != nil {
 		close(g.changed)
 		g.changed = nil
 	}
@@ -80,19 +82,25 @@ func (g *gate) next() <-chan struct{} {
 	return g.changed
 }
 
+// date loads the anchor first. An older anchor with a newer time is still true.
+func (g *gate) date() freshness.Date {
+	anchor := shard.Instant(g.anchor.Load())
+	return freshness.Date{Anchor: anchor, At: shard.Instant(g.proven.Load())}
+}
+
 func (g *gate) judge(bound freshness.Bound, now shard.Instant) freshness.Verdict {
-	proven := shard.Instant(g.proven.Load())
+	proven := g.date()
 	return bound.Judge(shard.Position(g.applied.Load()), proven, now)
 }
 
 // disproves reports whether a position had certainly not committed by a moment (F1).
 // The proof is loaded first, since it speaks only of what was applied before it.
 func (g *gate) disproves(position shard.Position, at shard.Instant) bool {
-	return shard.Instant(g.proven.Load()) >= at && shard.Position(g.applied.Load()) < position
+	return shard.Instant(g.anchor.Load()) >= at && shard.Position(g.applied.Load()) < position
 }
 
 func boundOf(req *wire.Request, arrival shard.Instant) freshness.Bound {
-	return freshness.Bound{After: req.After, MaxAge: req.MaxAge, Arrival: arrival}
+	return freshness.Bound{After: req.After, MaxAge: req.MaxAge, Arrival: arrival, Sent: req.Sent}
 }
 
 // TryRead answers a Get or Scan if the read rule allows it now. The answer's
@@ -120,7 +128,7 @@ func (r *reads) fill(req *wire.Request, out *wire.Response, arena *state.Arena) 
 	if errors.Is(err, state.ErrTooLarge) {
 		out.Refusal = *wire.Refuse(wire.TooLarge, "the values pass %d bytes; ask for fewer keys", shard.MaxBatchBytes)
 	}
-	if err != nil || out.Position < req.After || r.gates[req.Shard].proven.Load() == 0 {
+	if err != nil || out.Position < req.After || r.gates[req.Shard].anchor.Load() == 0 {
 		return false
 	}
 	r.served.Add(uint64(max(1, len(req.Keys))))
@@ -207,11 +215,11 @@ func (r *reads) await(ctx context.Context, id shard.ID, bound freshness.Bound, d
 		deadline = min(deadline, now.Add(unfedReadWait))
 	}
 	if bound.After > shard.Position(g.applied.Load())+maxWaitGap {
-		bound.MaxAge = shard.MaxAge // So that a copy which is being fed says Behind, not Stale.
+		bound.MaxAge, bound.Sent = shard.MaxAge, wire.Sent{} // So that a copy which is being fed says Behind, not Stale.
 		now := clock.Now()
-		return r.explain(id, bound, bound.Judge(0, shard.Instant(g.proven.Load()), now), now)
+		return r.explain(id, bound, bound.Judge(0, g.date(), now), now)
 	}
-	for asked := false; ; {
+	for {
 		changed, now := g.next(), clock.Now()
 		verdict := g.judge(bound, now)
 		switch {
@@ -219,9 +227,8 @@ func (r *reads) await(ctx context.Context, id shard.ID, bound freshness.Bound, d
 			return nil
 		case now >= deadline || ctx.Err() != nil:
 			return r.explain(id, bound, verdict, now)
-		case verdict == freshness.Stale && !asked:
-			asked = true
-			r.want(id, bound.Needs(now), now)
+		case verdict == freshness.Stale:
+			r.want(id, now)
 		}
 		timer := time.NewTimer(deadline.Sub(now))
 		select {
@@ -233,11 +240,12 @@ func (r *reads) await(ctx context.Context, id shard.ID, bound freshness.Bound, d
 	}
 }
 
-// want asks for a proof from now on, unless another read's request will do. A crowd
-// of new connections would otherwise queue for the engine, ahead of the pings.
-func (r *reads) want(id shard.ID, needs, now shard.Instant) {
-	if g := &r.gates[id]; shard.Instant(g.wanted.Load()) < needs {
-		g.wanted.Store(int64(now))
+// want asks for a proof from now on, unless a request is open. The reads that its proof
+// leaves waiting then share the next. So the engine takes one step for a round, however
+// many reads there are, and they do not queue for it ahead of the pings.
+func (r *reads) want(id shard.ID, now shard.Instant) {
+	g := &r.gates[id]
+	if open := g.wanted.Load(); open <= g.anchor.Load() && g.wanted.CompareAndSwap(open, int64(now)) {
 		r.node.engine.step(func(c *core.Core) { c.Want(id, now) })
 	}
 }
@@ -248,10 +256,12 @@ func (r *reads) explain(id shard.ID, bound freshness.Bound, verdict freshness.Ve
 	switch {
 	case verdict == freshness.Behind:
 		return wire.Refuse(wire.Behind, "shard %d on %s is at position %d, not yet %d", id, self, g.applied.Load(), bound.After)
-	case proven == 0:
+	case g.date().Anchor == 0:
 		return wire.Refuse(wire.Stale, "shard %d on %s has no proof of freshness yet", id, self)
+	case g.date().Anchor < bound.Sent.Reading:
+		return wire.Refuse(wire.Stale, "shard %d on %s has had no proof of freshness since this client read the node's clock", id, self)
 	default:
 		return wire.Refuse(wire.Stale, "shard %d on %s may be %v behind, and the read allows %v",
-			id, self, now.Sub(proven).Round(time.Millisecond), bound.MaxAge.Round(time.Millisecond))
+			id, self, max(now, bound.Sent.Latest).Sub(proven).Round(time.Millisecond), bound.MaxAge.Round(time.Millisecond))
 	}
 }

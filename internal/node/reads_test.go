@@ -5,16 +5,19 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
+
+func provenAt(at shard.Instant) freshness.Date { return freshness.Date{Anchor: at, At: at} }
 
 func TestAQueuedReadDoesNotCallACommittedPositionUncommitted(t *testing.T) {
 	n := new(node)
 	n.reads.init(n, 1)
 	// The read arrived, then came a proof at 41, and then its session saw 42 elsewhere.
 	arrival := clock.Now().Add(-time.Second)
-	n.reads.Readable(0, 41, arrival.Add(time.Millisecond))
+	n.reads.Readable(0, 41, provenAt(arrival.Add(time.Millisecond)))
 	out := n.reads.wait(t.Context(), &wire.Request{Verb: wire.Get, After: 42, MaxAge: shard.MaxAge}, arrival)
 	if out.Code != wire.Behind || out.Uncommitted {
 		t.Fatalf("got %v, which must leave other copies to be asked", &out.Refusal)
@@ -24,7 +27,7 @@ func TestAQueuedReadDoesNotCallACommittedPositionUncommitted(t *testing.T) {
 func TestAReadFarAheadKeepsItsAgeWhenASnapshotLands(t *testing.T) {
 	n := new(node)
 	n.reads.init(n, 1)
-	n.reads.Readable(0, 1, clock.Now().Add(-time.Second))
+	n.reads.Readable(0, 1, provenAt(clock.Now().Add(-time.Second)))
 	g := &n.reads.gates[0]
 	// The read stops at the lock after its first look at the gate.
 	g.mu.Lock()

@@ -26,6 +26,7 @@ type Peer struct {
 	queued  bool
 	unsent  [wire.Lanes]backlog
 	clock   freshness.Clock
+	history freshness.History
 	health
 }
 
@@ -87,13 +88,14 @@ func (p *Peer) Heard(boot shard.BootID) {
 	p.HeardAt = p.table.local.Now
 	if boot != p.Boot {
 		p.Boot, p.clock, p.Leaving, p.downAt = boot, freshness.Clock{}, false, 0
-		p.version = 0
+		p.version, p.history = 0, freshness.History{}
 	}
 }
 
 // Translate turns a time in the frame being handled into ours (F2). It returns
 // zero until that boot has answered a ping.
 func (p *Peer) Translate(t shard.Instant) shard.Instant {
+	p.noticeStop(t)
 	return p.clock.Translate(t, p.table.local.Now)
 }
 
@@ -126,6 +128,7 @@ func (p *Peer) Watch(every time.Duration) {
 // OnPing answers a ping.
 func (p *Peer) OnPing(m *wire.Ping) {
 	local := p.table.local
+	p.noticeStop(m.Sent)
 	p.Leaving = p.Leaving || m.Leaving
 	p.Below = Census{Followers: m.Followers, Lagging: m.Lagging}
 	p.Send(wire.Control, 0, &wire.Pong{Asker: p.Boot, Sent: m.Sent, Read: local.Now, Leaving: local.Leaving})
@@ -138,6 +141,8 @@ func (p *Peer) OnPong(m *wire.Pong) {
 		return
 	}
 	p.Leaving = p.Leaving || m.Leaving
+	p.noticeStop(m.Read)
+	p.history.Add(freshness.Exchange{Sent: m.Sent, Read: m.Read})
 	p.clock.Observe(m.Sent, m.Read, local.Now)
 	p.answered(m.Sent)
 }

@@ -31,6 +31,8 @@ type Local struct {
 	// Nobody is accused of a silence that began before it.
 	AwokeAt shard.Instant
 	Paused  time.Duration // In all, since the start.
+	// StoppedAt is when a peer's clock last showed that this node's had stood still (F5).
+	StoppedAt shard.Instant
 }
 
 // Awake is a clock that stands still while the node is paused. Request ids age by
@@ -49,7 +51,8 @@ type Table struct {
 	byID      map[shard.NodeID]*Peer
 	all       []*Peer // In order of first use, so that runs repeat exactly.
 	unsent    []*Peer
-	late      lateness // This node's own.
+	late      lateness        // This node's own.
+	proof     wire.DatedProof // Built here, since one on the stack would escape to the heap.
 }
 
 // NewTable returns an empty table.

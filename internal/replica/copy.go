@@ -86,7 +86,7 @@ func (c *Copy) Touch() {
 // Publish tells readers what is applied and proven, and ends a step's changes.
 func (c *Copy) Publish() {
 	c.changed = false
-	c.host.Observer.Readable(c.ID, c.applied, c.Proven())
+	c.host.Observer.Readable(c.ID, c.applied, c.Date())
 }
 
 // Prove takes a proof, with its time already on this node's clock.
@@ -111,6 +111,15 @@ func (c *Copy) countProofs() {
 
 // Proven returns the time of the newest proof that counts, or zero.
 func (c *Copy) Proven() shard.Instant { return c.Proofs.Newest().At }
+
+// Date returns what is certain about that time (F4). It has no anchor if nothing is, or if
+// the node's own clock is known to have stopped since (F5).
+func (c *Copy) Date() freshness.Date {
+	if date := c.Proofs.Newest().Date; date.Anchor != 0 && date.Anchor >= c.host.StoppedAt {
+		return date
+	}
+	return freshness.Date{At: c.Proven()}
+}
 
 // Want notes that somebody waits for a proof from at or later.
 func (c *Copy) Want(at shard.Instant) {

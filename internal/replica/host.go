@@ -4,6 +4,7 @@
 package replica
 
 import (
+	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/peer"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -37,9 +38,9 @@ type Snapshots interface {
 
 // Observer is told what the protocol did. It must not call back.
 type Observer interface {
-	// Readable publishes a copy's applied position and its newest proof, which
-	// is zero if the copy must not be read.
-	Readable(id shard.ID, applied shard.Position, proven shard.Instant)
+	// Readable publishes a copy's applied position and the date of its newest proof,
+	// which is zero if the copy must not be read.
+	Readable(id shard.ID, applied shard.Position, proven freshness.Date)
 	Happened(e Event)
 }
 

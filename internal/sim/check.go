@@ -49,12 +49,12 @@ func (t *truth) applied(n *node) {
 	}
 }
 
-// checkPublished checks a proof against true time (F1, F2, F3).
+// checkPublished checks a proof against true time (F1 to F4).
 func (t *truth) checkPublished(p *process, now published) {
 	c, state := t.cluster, p.node.disk.states[t.id].point
-	at := p.clock.when(now.proven)
+	at := p.clock.when(now.proven.Anchor).add(p.clock.span(now.proven.At.Sub(now.proven.Anchor)))
 	switch owed := t.committedBefore(at.add(-clockGrain / 2)); {
-	case now.proven > p.now():
+	case now.proven.At > p.now():
 		c.failf("F2: %s published a proof of shard %d from the future", p.node.ID, t.id)
 	case now.applied < owed:
 		c.failf("P4: %s claims to have all that shard %d had committed by %v; it has applied %d, and %d had committed",

@@ -17,6 +17,7 @@ var faults = []fault{
 	func(_ *cluster, n *node) func() { n.cutPower(true); return n.start },
 	func(_ *cluster, n *node) func() { n.leave(); return n.start },
 	func(_ *cluster, n *node) func() { n.pause(); return n.resume },
+	func(_ *cluster, n *node) func() { n.freeze(); return n.resume },
 	func(_ *cluster, n *node) func() { n.disk.failing = true; return n.start },
 	func(_ *cluster, n *node) func() { n.storeCut = true; return func() { n.storeCut = false } },
 	func(_ *cluster, n *node) func() {

@@ -23,7 +23,7 @@ func (f *feed) next() {
 	n, from := c.byID[pick(c.rng, c.layout.Holders(f.shard)...)], f.at
 	p := n.process
 	n.read(&read{
-		shard: f.shard, Bound: freshness.Bound{After: from.point.Position, MaxAge: shard.MaxAge},
+		shard: f.shard, Bound: freshness.Bound{After: from.point.Position, MaxAge: shard.MaxAge}, timeless: true,
 		answer: func(im *image, _ freshness.Verdict) {
 			if im == nil {
 				return

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -138,7 +139,10 @@ func (l *link) filter(frame []byte) []byte {
 	return kept.Take()
 }
 
-func kindOf(m wire.Message) string { return reflect.TypeOf(m).Elem().Name() }
+// kindOf names a message. A proof has one name in every version.
+func kindOf(m wire.Message) string {
+	return strings.TrimPrefix(reflect.TypeOf(m).Elem().Name(), "Dated")
+}
 
 func (w *network) post(l *link, which wire.Lane, frame []byte) {
 	lane := &l.lanes[which]

@@ -116,6 +116,7 @@ func (n *node) resume() {
 	if p := n.process; p != nil && p.paused {
 		n.cluster.logf("%s resumes", n.ID)
 		p.paused = false
+		p.clock.restart(n.cluster)
 		// Timers may fire before the sockets are read.
 		if n.cluster.chance(0.5) {
 			p.core.Begin(p.now(), n.wall())

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/core"
+	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -48,7 +49,7 @@ type process struct {
 // published is what a copy last told its readers.
 type published struct {
 	applied shard.Position
-	proven  shard.Instant
+	proven  freshness.Date
 	held    bool
 }
 
@@ -129,9 +130,9 @@ func (p *process) endStep() {
 }
 
 // Readable implements replica.Observer.
-func (p *process) Readable(id shard.ID, applied shard.Position, proven shard.Instant) {
+func (p *process) Readable(id shard.ID, applied shard.Position, proven freshness.Date) {
 	now := published{applied, proven, true}
-	if now != p.published[id] && proven != 0 {
+	if now != p.published[id] && proven.Anchor != 0 {
 		p.cluster.truths[id].checkPublished(p, now)
 	}
 	p.published[id] = now

@@ -6,30 +6,50 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// readWait is how long a copy keeps a read waiting before it refuses.
-const readWait = time.Second
+const (
+	// readWait is how long a copy keeps a read waiting before it refuses.
+	readWait  = time.Second
+	sampleAge = 2 * shard.MaxAge
+)
 
 // read is one attempt to read a whole shard on one node.
 type read struct {
 	freshness.Bound
-	shard   shard.ID
-	arrived moment
-	answer  func(*image, freshness.Verdict) // The image is nil for a refusal.
+	shard         shard.ID
+	timeless      bool // Its client does not say when it sent it, as a Redis client does not.
+	sent, arrived moment
+	answer        func(*image, freshness.Verdict) // The image is nil for a refusal.
 }
 
 // read sends a read to a node. No answer comes if the process ends first.
 func (n *node) read(r *read) {
 	if p := n.process; p != nil {
+		if r.sent = p.cluster.now; !r.timeless {
+			r.Sent = p.stamp()
+		}
 		p.input(func() {
 			r.Arrival, r.arrived = p.now(), p.cluster.now
 			p.waiting = append(p.waiting, r)
 			if at := p.published[r.shard]; r.Judge(at.applied, at.proven, r.Arrival) == freshness.Stale {
-				p.core.Want(r.shard, r.Needs(r.Arrival))
+				p.core.Want(r.shard, r.Arrival)
 			}
 		})
 	}
+}
+
+// stamp is what a client says of the present, by a reading that it took sampleAge ago,
+// or when it last connected.
+func (p *process) stamp() wire.Sent {
+	now := p.cluster.now
+	asked := max(now.add(-sampleAge), p.clock.dialledAt)
+	elapsed, reading := now.sub(asked), p.clock.read(asked)
+	if p.clock.when(reading) < asked.add(-clockGrain/2) {
+		reading = reading.Add(clockGrain) // The clock stood still, so the answer came after that.
+	}
+	return wire.Sent{Reading: reading, Latest: reading.Add(elapsed + freshness.Drift(elapsed))}
 }
 
 // serveReads answers the reads that the read rule now allows (R1).
@@ -55,7 +75,16 @@ func (t *truth) checkRead(n *node, r *read, im *image) {
 	c, position := t.cluster, im.point.Position
 	// An age is measured on the copy's clock, which may run slow.
 	stretch := func(d time.Duration) time.Duration { return d + d/freshness.DriftDivisor + clockGrain/2 }
-	owed := t.committedBefore(max(r.arrived.add(-stretch(r.MaxAge)), c.now.add(-stretch(shard.MaxAge))))
+	// It may also stop. That excuses nothing at age 0, nor before a Go client sent the read.
+	p := n.process
+	lost := p.clock.lost(p.clock.when(p.published[t.id].proven.Anchor), c.now)
+	since := max(r.arrived.add(-stretch(r.MaxAge)), c.now.add(-stretch(shard.MaxAge))).add(-lost)
+	if r.MaxAge == 0 {
+		since = r.arrived.add(-stretch(0))
+	} else if !r.timeless {
+		since = max(since, r.sent.add(-stretch(stretch(r.MaxAge))))
+	}
+	owed := t.committedBefore(since)
 	switch {
 	case !t.isCommitted(im.point):
 		c.failf("P2: %s served %s of shard %d, which is not committed", n.ID, describePoint(im.point), t.id)

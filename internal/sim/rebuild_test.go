@@ -18,7 +18,8 @@ func TestAnOldProofDoesNotMakeAnEmptiedDiskWhole(t *testing.T) {
 		advance 1500ms
 		heal f1 f2
 		during 1s f2.caught-up=no
-		get f2 k                 => old
+		log f2                   => k=old !k=new
+		get f2 k redis           => STALE  # the proof is from before f2's first exchange with f1
 		mend
 		within 5s f2.caught-up=yes
 	`)

@@ -74,7 +74,7 @@ func (t *truth) noteFitness(n *node) {
 func (t *truth) fitNow(n *node) bool {
 	c, p := t.cluster, n.process
 	if p == nil || p.paused || p.leaving || n.starvedFor > 0 || n.disk.syncTime != usualSyncTime || n.disk.failing ||
-		c.network.weather != (weather{}) || len(c.store.history) == 0 || p.now().Sub(p.published[t.id].proven) > shard.MaxAge/2 {
+		c.network.weather != (weather{}) || len(c.store.history) == 0 || p.now().Sub(p.published[t.id].proven.At) > shard.MaxAge/2 {
 		return false
 	}
 	config := c.store.config(t.id)

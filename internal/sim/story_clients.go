@@ -72,8 +72,8 @@ func (s *story) send(r *request, where []string) string {
 	return r.answer
 }
 
-// get is the command `get node key [age] [latest]`. With `latest` it reads as a
-// session that has seen the last commit.
+// get is the command `get node key [age] [latest] [redis]`. With `latest` it reads as a
+// session that has seen the last commit. With `redis` it does not say when it was sent.
 func (s *story) get(args []string) string {
 	answer := "pending"
 	r := &read{Bound: freshness.Bound{MaxAge: shard.MaxAge}, answer: func(im *image, verdict freshness.Verdict) {
@@ -85,9 +85,12 @@ func (s *story) get(args []string) string {
 		answer = yesNo(row.Exists(), string(row.Value), "absent")
 	}}
 	for _, option := range args[2:] {
-		if option == "latest" {
+		switch option {
+		case "latest":
 			r.After = s.truths[0].head.point.Position
-		} else {
+		case "redis":
+			r.timeless = true
+		default:
 			r.MaxAge = s.duration(option)
 		}
 	}

@@ -15,6 +15,7 @@ var nodeCommands = map[string]func(*node){
 	"start":             (*node).start,
 	"restart":           func(n *node) { n.kill(); n.start() },
 	"pause":             (*node).pause,
+	"freeze":            (*node).freeze,
 	"resume":            (*node).resume,
 	"leave":             (*node).leave,
 	"wipe":              (*node).wipe,

@@ -170,7 +170,7 @@ func (p *primary) flush() {
 	}
 	for _, o := range p.others {
 		if p.send(o, round); proof.At > p.provenAt && o.standing == listed {
-			o.peer.Send(wire.Live, c.ID, &wire.Proof{At: proof.At, Point: proof.Point})
+			o.peer.SendProof(wire.Live, c.ID, proof, 0, 0)
 		}
 	}
 	p.provenAt = proof.At
@@ -284,9 +284,9 @@ func (p *primary) prove() {
 			at = min(at, o.round)
 		}
 	}
-	if at > p.copy.Proven() && p.started() {
+	if at > p.copy.Date().Anchor && at > p.roundEnd && p.started() {
 		p.roundEnd = at
-		p.copy.Prove(freshness.Proof{At: at, Point: p.copy.Committed()})
+		p.copy.Prove(freshness.ProofOfRound(at, p.copy.Committed()))
 	}
 }
 

@@ -223,7 +223,7 @@ func (p *primary) answer() {
 	if !p.started() || p.host.Err != nil {
 		return
 	}
-	position, proven := p.copy.Committed().Position, p.copy.Proven()
+	position, proven := p.copy.Committed().Position, p.copy.Date().Anchor
 	if position == p.checked.position && proven == p.checked.proven {
 		return
 	}

@@ -187,8 +187,7 @@ func (b *Branch) sendProof(ch *child, lane wire.Lane) {
 	if ch.proven = proof.At; answers {
 		ch.wants = 0
 	}
-	b.node.proof = wire.Proof{At: proof.At, Point: proof.Point, Ticket: ch.ticket, Sent: ch.sent}
-	ch.peer.Send(lane, b.copy.ID, &b.node.proof)
+	ch.peer.SendProof(lane, b.copy.ID, proof, ch.ticket, ch.sent)
 }
 
 func (b *Branch) onWantProof(from *peer.Peer) {

@@ -130,9 +130,10 @@ func (b *Branch) confirm(from *peer.Peer, m *wire.Feed) {
 }
 
 // onProof takes a proof from anyone, since it is true whoever passes it on.
-func (b *Branch) onProof(from *peer.Peer, m *wire.Proof) {
-	c, at := b.copy, from.Translate(m.At)
-	c.Prove(freshness.Proof{At: at, Point: m.Point})
+func (b *Branch) onProof(from *peer.Peer, m *wire.DatedProof) {
+	c, date := b.copy, b.Date(from, m)
+	at := max(from.Translate(m.At), date.At)
+	c.Prove(freshness.Proof{At: at, Date: date, Point: m.Point})
 	if !b.current(from, m.Ticket) {
 		return
 	}
@@ -159,20 +160,4 @@ func (b *Branch) onDecline(from *peer.Peer, m *wire.Decline) {
 		b.copy.Taint(from.ID, "its parent has committed a different entry")
 	}
 	b.Review()
-}
-
-// AskForProof sends a reader's demand for an early round toward the primary. The
-// ping that goes with it makes the answer count as no older than the demand (F2).
-func (b *Branch) AskForProof() {
-	var up *peer.Peer
-	switch {
-	case b.copy.IsMember():
-		up = b.host.Peers.Get(b.copy.Config().Primary().Node)
-	case b.parent != nil:
-		up = b.parent.peer
-	}
-	if up != nil && up.ID != b.host.Self.Node {
-		up.Ping()
-		up.Send(wire.Control, b.copy.ID, &wire.WantProof{})
-	}
 }

@@ -26,9 +26,7 @@ type Node struct {
 	closing    closing
 	turns      turns
 	branches   int
-	// Messages are built here, since one on the stack would escape to the heap.
-	feed  wire.Feed
-	proof wire.Proof
+	feed       wire.Feed // Built here, since one on the stack would escape to the heap.
 }
 
 // NewNode returns the shared state for a host's trees. Members release entries
@@ -49,6 +47,7 @@ type Branch struct {
 	children []*child
 	held     bool
 	upstream
+	rounds
 	rebuild rebuild
 }
 
@@ -84,8 +83,14 @@ func (b *Branch) Handle(from *peer.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Feed:
 		b.onFeed(from, m)
-	case *wire.Proof:
+	case *wire.DatedProof:
 		b.onProof(from, m)
+	case *wire.Proof: // A node of version 1 has only its clock's word to give.
+		b.onProof(from, &wire.DatedProof{Proof: *m, Anchor: m.At, Certain: m.At})
+	case *wire.WantRound:
+		b.onWantRound(from, m)
+	case *wire.Echo:
+		b.onEcho(from, m)
 	case *wire.WantProof:
 		b.onWantProof(from)
 	case *wire.Attach:
@@ -106,6 +111,9 @@ func (b *Branch) Handle(from *peer.Peer, m wire.Message) {
 // Flush forwards what the copy has newly committed or proven. A member holds it
 // until the node's next release, so that the wait is paid once, at the top.
 func (b *Branch) Flush() {
+	if len(b.askers) > 0 {
+		b.answerAskers()
+	}
 	if !b.copy.IsMember() || len(b.children) == 0 {
 		b.feedChildren()
 		return

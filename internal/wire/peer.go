@@ -20,6 +20,7 @@ var constructors = []func() slab{
 	blank[Handover], blank[Inquiry], blank[Report],
 	blank[Attach], blank[Detach], blank[Decline], blank[Feed], blank[Probe], blank[Offer],
 	// Version 2:
+	blank[DatedProof], blank[WantRound], blank[Echo],
 }
 
 // kindsOfV1 counts the kinds up to Offer.

@@ -1,0 +1,96 @@
+package sim
+
+import "testing"
+
+// In these stories a node is frozen with its clock, so it wakes with proofs that look new.
+
+func TestAFrozenFollowerServesNothingStale(t *testing.T) {
+	tell(t, `
+		cluster
+		put k=old                => confirmed
+		get f1 k 0s              => old
+		freeze f1
+		isolate f1
+		advance 2s
+		put k=new                => confirmed
+		advance 8s
+		resume f1
+		get f1 k 0s redis        => STALE
+		get f1 k                 => STALE
+		mend
+		advance 2s
+		get f1 k 0s redis        => new
+		settle
+	`)
+}
+
+func TestProofsThatWaitedOutAFreezeAnswerNoReadAtAgeZero(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		put k=old                => confirmed
+		get f1 k 0s              => old
+		freeze f1
+		hold * f1
+		advance 400ms
+		drop * f1 Feed Proof Pong Offer
+		put k=new                => confirmed
+		advance 10s
+		resume f1
+		mute f1 *
+		thaw 100ms
+		get f1 k 0s redis        => !old
+		settle
+	`)
+}
+
+func TestAFrozenParentPassesOnNoOldProofAsNew(t *testing.T) {
+	tell(t, `
+		cluster nodes=5 fanout=1
+		put k=old                => confirmed
+		expect f2.parent=f1
+		freeze f1
+		cut f1,f2 a,b,c
+		put k=new                => confirmed
+		advance 10s
+		resume f1
+		advance 1s
+		get f2 k redis           => STALE
+		settle
+	`)
+}
+
+func TestAFrozenMemberServesNothingStale(t *testing.T) {
+	for _, member := range []string{"a", "b"} {
+		t.Run(member, func(t *testing.T) {
+			tell(t, `
+				cluster
+				put k=old                => confirmed
+				freeze `+member+`
+				isolate `+member+`
+				advance 3s
+				put k=new                => confirmed
+				advance 7s
+				resume `+member+`
+				get `+member+` k 0s redis => STALE
+				get `+member+` k          => STALE
+				settle
+			`)
+		})
+	}
+}
+
+func TestANodeThatHearsOfItsFreezeWithdrawsItsProofs(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		put k=old                => confirmed
+		freeze f1
+		drop * f1 Feed Proof
+		advance 1s
+		put k=new                => confirmed
+		advance 10s
+		resume f1
+		advance 300ms
+		get f1 k redis           => STALE
+		settle
+	`)
+}
