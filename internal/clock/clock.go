@@ -30,6 +30,10 @@ func Now() shard.Instant { return system.now() }
 // Wall returns the time of day. It may jump either way.
 func Wall() shard.WallTime { return shard.WallTime(time.Now().UnixMilli()) }
 
+// StopInPauses makes Now leave out the time for which the process is frozen, as a paused
+// virtual machine's clock does. It is a fault for tests, and relies on Now being called often.
+func StopInPauses(on bool) { system.stopsInPauses.Store(on) }
+
 func runtimeClocks(start time.Time) func() (awake, wall time.Duration) {
 	return func() (awake, wall time.Duration) {
 		t := time.Now()
@@ -45,6 +49,8 @@ type clock struct {
 	cheap func() (awake, wall time.Duration)
 	boot  func() time.Duration
 
+	stopsInPauses atomic.Bool
+
 	mu   sync.Mutex // Serializes calibrate.
 	last atomic.Pointer[calibration]
 }
@@ -53,6 +59,7 @@ type calibration struct {
 	at     time.Duration // By the awake clock.
 	skew   time.Duration // The wall clock less the awake clock.
 	offset time.Duration // The boot clock less the awake clock. It never falls.
+	lost   time.Duration // In pauses that were left out.
 }
 
 func newClock(cheap func() (awake, wall time.Duration), boot func() time.Duration) *clock {
@@ -67,24 +74,28 @@ func (c *clock) now() shard.Instant {
 	cal := c.last.Load()
 	if awake-cal.at > recheckAfter || (wall-awake-cal.skew).Abs() > maxSkew {
 		cal = c.calibrate()
-		awake = cal.at
 	}
-	return shard.Instant(origin + awake + cal.offset)
+	return shard.Instant(origin + max(awake, cal.at) + cal.offset - cal.lost)
 }
 
 func (c *clock) calibrate() *calibration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	cal := *c.last.Load()
+	old := c.last.Load()
+	cal := *old
 	for range maxSamples {
 		// The skew is taken first, so a suspend in the middle is noticed again.
 		before, wall := c.cheap()
 		boot := c.boot()
 		after, _ := c.cheap()
-		cal = calibration{at: after, skew: wall - before, offset: max(cal.offset, boot-after)}
+		cal = calibration{at: after, skew: wall - before, offset: max(cal.offset, boot-after), lost: old.lost}
 		if after-before < maxSkew/10 {
 			break
 		}
+	}
+	// No reading under the old calibration was later than recheckAfter.
+	if gap := cal.at - old.at; gap > 2*recheckAfter && c.stopsInPauses.Load() {
+		cal.lost += gap - recheckAfter
 	}
 	c.last.Store(&cal)
 	return &cal

@@ -29,6 +29,21 @@ func TestCountsSuspendsAndIgnoresTheWallClock(t *testing.T) {
 	}
 }
 
+func TestAClockThatStopsInPausesLeavesThemOut(t *testing.T) {
+	var now time.Duration
+	c := newClock(func() (time.Duration, time.Duration) { return now, now }, func() time.Duration { return now })
+	c.stopsInPauses.Store(true)
+	for _, step := range []struct{ real, counted time.Duration }{
+		{time.Minute, recheckAfter}, {recheckAfter / 2, recheckAfter / 2}, {recheckAfter, recheckAfter},
+	} {
+		before := c.now()
+		now += step.real
+		if got := c.now().Sub(before); got != step.counted {
+			t.Errorf("counted %v of %v, want %v", got, step.real, step.counted)
+		}
+	}
+}
+
 func TestNowIsFarAboveZeroAndNeverFalls(t *testing.T) {
 	var readers sync.WaitGroup
 	for range 4 {

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -37,6 +38,7 @@ type Rules struct {
 	SendDelay   time.Duration  `json:"sendDelay,omitempty"`   // Added to live and bulk frames, not to pings.
 	StallLive   bool           `json:"stallLive,omitempty"`   // Live and bulk frames are held; pings pass.
 	UnreadLive  bool           `json:"unreadLive,omitempty"`  // Live and bulk frames are not read; pings are.
+	ClockStops  bool           `json:"clockStops,omitempty"`  // The monotonic clock leaves out a time in which the process is frozen.
 }
 
 // Write replaces the rules in the file at path. A reader sees the old rules or
@@ -130,6 +132,7 @@ func (in *Injector) load() error {
 }
 
 func (in *Injector) publish(rules Rules) {
+	clock.StopInPauses(rules.ClockStops)
 	close(in.current.Swap(&edition{rules: rules, replaced: make(chan struct{})}).replaced)
 }
 
