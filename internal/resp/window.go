@@ -99,7 +99,12 @@ func (c *conn) enqueue(j *job) {
 		c.settle()
 	}
 	if len(w.jobs) == freeJobs && !c.reserve() || c.shedding {
-		c.shed()
+		if !isOnlyReply(j) {
+			c.shed()
+			return
+		}
+		c.settle() // Its command has taken effect, so it must not be refused.
+		j.step.reply(&c.out, &j.result)
 		return
 	}
 	w.mixed = w.mixedBy(j)
