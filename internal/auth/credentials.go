@@ -7,6 +7,7 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -101,67 +102,98 @@ func (c *Credentials) Dir() string {
 	return c.dir
 }
 
-// reload adopts the folder's content if it has changed and can be used.
+// reload adopts whatever has changed in the folder and can be used, and returns why the
+// rest cannot. No file waits for an unrelated one, so that a revocation always counts.
 func (c *Credentials) reload() error {
 	c.reloading.Lock()
 	defer c.reloading.Unlock()
 	old := c.current.Load()
-	found, err := readFiles(c.dir)
-	if err == nil && old != nil && found == old.files {
-		return nil
+	var e edition
+	if old != nil {
+		e = *old
 	}
-	e := &edition{files: found}
-	if err == nil {
-		err = c.parse(e)
+	found, err := readFiles(c.dir, e.files)
+	if old == nil || found != old.files {
+		err = cmp.Or(err, c.adopt(&e, found))
 	}
 	if err != nil {
-		return fmt.Errorf("credentials in %s: %w", c.dir, err)
+		err = fmt.Errorf("credentials in %s: %w", c.dir, err)
+	}
+	if old == nil && err != nil || old != nil && e.files == old.files {
+		return err
 	}
 	e.replaced, e.replace = context.WithCancel(context.Background())
-	if c.current.Store(e); old != nil {
+	if c.current.Store(&e); old != nil {
 		old.replace()
-	}
-	return nil
-}
-
-func readFiles(dir string) (f files, err error) {
-	for name, content := range map[string]*string{TrustFile: &f.trust, IdentityFile: &f.identity, HashesFile: &f.hashes, TokenFile: &f.token} {
-		data, err := textfile.Read(filepath.Join(dir, name))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return f, err
-		}
-		*content = string(bytes.TrimSpace(data))
-	}
-	return f, nil
-}
-
-func (c *Credentials) parse(e *edition) (err error) {
-	e.roots = x509.NewCertPool()
-	switch {
-	case !e.roots.AppendCertsFromPEM([]byte(e.trust)):
-		return fmt.Errorf("no usable %s; name one of the folders that \"cascade init\" lists", TrustFile)
-	case c.role != "" && e.files.identity == "":
-		return fmt.Errorf("no %s; this command needs the folder %q that \"cascade init\" makes", IdentityFile, c.role)
-	case c.role == Node && e.hashes == "":
-		return fmt.Errorf("no list of %s; this command needs the folder %q that \"cascade init\" makes", HashesFile, c.role)
-	case e.files.identity == "" && e.token == "":
-		return fmt.Errorf("both %s and %s are missing or empty", TokenFile, IdentityFile)
-	}
-	if e.files.identity != "" {
-		if err := e.parseIdentity(c.role, c.hosts); err != nil {
-			return fmt.Errorf("%s: %w", IdentityFile, err)
-		}
-	}
-	tokens, err := parseTokens(e.hashes)
-	e.tokens = make(map[tokenHash]Access, len(tokens))
-	for _, t := range tokens {
-		e.tokens[t.hash] = t.Access
 	}
 	return err
 }
 
-// Watch rereads the folder every second until ctx ends. While it cannot be used,
-// as in the middle of a copy, the last good content stays in force.
+// readFiles keeps the earlier content of a file that cannot be read.
+func readFiles(dir string, f files) (_ files, failure error) {
+	for name, content := range map[string]*string{TrustFile: &f.trust, IdentityFile: &f.identity, HashesFile: &f.hashes, TokenFile: &f.token} {
+		data, err := textfile.Read(filepath.Join(dir, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			failure = err
+			continue
+		}
+		*content = string(bytes.TrimSpace(data))
+	}
+	return f, failure
+}
+
+// adopt puts into e what can be used of the files that were found.
+func (c *Credentials) adopt(e *edition, found files) error {
+	err := c.adoptKeys(e, found.trust, found.identity, found.token)
+	if err != nil && e.roots != nil {
+		// Of two files that must agree, one may still agree with the other's last good content.
+		_ = c.adoptKeys(e, found.trust, e.files.identity, e.token)
+		_ = c.adoptKeys(e, e.trust, found.identity, found.token)
+	}
+	return cmp.Or(err, c.adoptTokens(e, found.hashes))
+}
+
+// adoptKeys takes what the party trusts and what it presents. After an error, e is unchanged.
+func (c *Credentials) adoptKeys(e *edition, trust, identity, token string) error {
+	next := *e
+	next.trust, next.files.identity, next.token = trust, identity, token
+	next.roots, next.identity = x509.NewCertPool(), nil
+	switch {
+	case e.roots != nil && next.files == e.files:
+		return nil
+	case !next.roots.AppendCertsFromPEM([]byte(trust)):
+		return fmt.Errorf("no usable %s; name one of the folders that \"cascade init\" lists", TrustFile)
+	case c.role != "" && identity == "":
+		return fmt.Errorf("no %s; this command needs the folder %q that \"cascade init\" makes", IdentityFile, c.role)
+	case identity == "" && token == "":
+		return fmt.Errorf("both %s and %s are missing or empty", TokenFile, IdentityFile)
+	case identity != "":
+		if err := next.parseIdentity(c.role, c.hosts); err != nil {
+			return fmt.Errorf("%s: %w", IdentityFile, err)
+		}
+	}
+	*e = next
+	return nil
+}
+
+// adoptTokens takes the list of token hashes. After an error, e is unchanged.
+func (c *Credentials) adoptTokens(e *edition, hashes string) error {
+	if c.role == Node && hashes == "" {
+		return fmt.Errorf("no list of %s; this command needs the folder %q that \"cascade init\" makes", HashesFile, c.role)
+	}
+	grants, err := parseTokens(hashes)
+	if err != nil {
+		return err
+	}
+	e.hashes, e.tokens = hashes, make(map[tokenHash]Access, len(grants))
+	for _, g := range grants {
+		e.tokens[g.hash] = g.Access
+	}
+	return nil
+}
+
+// Watch rereads the folder every second until ctx ends. While a file cannot be used,
+// as in the middle of a copy, its last good content stays in force.
 func (c *Credentials) Watch(ctx context.Context, log *slog.Logger) {
 	if c == nil {
 		return
