@@ -14,7 +14,7 @@ import (
 // Feed selects the writes that Watch yields.
 type Feed struct {
 	Tag   string   // Only changes under this tag, given without braces. It implies the shard.
-	Shard ShardID  // Without a Tag: every change in this shard.
+	Shard ShardID  // Without a Tag: every change in this shard, for the admin token only.
 	After Position // Exclusive. Zero is the start of the log; a read's Position goes on from that read.
 }
 

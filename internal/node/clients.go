@@ -229,6 +229,9 @@ func (c *client) check(req *wire.Request, shards int) *wire.Refusal {
 	if req.Verb == wire.Change && c.access < auth.ReadWrite {
 		return wire.Refuse(wire.NoPerm, "this token is %s", c.access)
 	}
+	if req.Verb == wire.Follow && len(req.Tag) == 0 && c.access < auth.Admin {
+		return wire.ErrWholeShard
+	}
 	return req.Check(shards)
 }
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/core"
@@ -32,21 +31,30 @@ func (r *reads) follow(ctx context.Context, req *wire.Request, out *wire.Respons
 			return wire.Refuse(wire.Trimmed, "the log of shard %d on %s no longer holds position %d", req.Shard, r.node.ID, out.Position+1)
 		}
 		out.Position += shard.Position(len(entries))
-		out.Entries = slices.DeleteFunc(entries, func(e shard.Entry) bool { return !touches(e, req.Tag) })
+		out.Entries = underTag(entries, req.Tag)
 	}
 	return nil
 }
 
-// touches reports whether an entry changes a key with this tag. Every entry
-// touches the empty tag.
-func touches(e shard.Entry, tag []byte) bool {
+// underTag keeps only the changes of keys with this tag, or all for the empty tag. One
+// entry may hold the writes of unrelated clients, whose keys a tag's reader must not learn.
+// So the entries that it makes keep their positions, and not their hashes.
+func underTag(entries []shard.Entry, tag []byte) []shard.Entry {
 	if len(tag) == 0 {
-		return true
+		return entries
 	}
-	for effect := range e.Effects() {
-		if effect.Under(tag) {
-			return true
+	kept := entries[:0]
+	var effects []shard.Effect
+	for _, e := range entries {
+		effects = effects[:0]
+		for effect := range e.Effects() {
+			if effect.Under(tag) {
+				effects = append(effects, effect)
+			}
+		}
+		if len(effects) > 0 {
+			kept = append(kept, shard.Draft{Epoch: e.Epoch, Effects: effects}.After(shard.Point{Position: e.Position - 1}))
 		}
 	}
-	return false
+	return kept
 }

@@ -36,7 +36,7 @@ func (l *login) refusal(command string) *wire.Refusal {
 func (c *conn) logOut() {
 	c.login.access, c.login.token = auth.None, ""
 	if c.server.opts.Authorize == nil {
-		c.login.access = auth.ReadWrite
+		c.login.access = auth.Admin
 	}
 }
 

@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -16,6 +17,8 @@ func (c *conn) csChanges(a args) {
 	case bad != nil:
 	case !is(a[3], "after"):
 		bad = invalid("syntax error: AFTER must follow the shard or tag")
+	case is(a[1], "shard") && c.login.access < auth.Admin:
+		bad = wire.ErrWholeShard
 	case is(a[1], "shard") && isNumber && n >= 0 && n < int64(shards):
 		req.Shard = shard.ID(n)
 	case is(a[1], "tag"):

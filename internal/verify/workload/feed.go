@@ -62,6 +62,9 @@ func (r *Recorder) follow(ctx context.Context, via history.Via, tag history.Tag,
 	}
 	defer flush(nil)
 	for event, err := range all {
+		if feed.Tag == "" && errors.Is(err, cascade.ErrNoPerm) && r.options.Credentials != "" {
+			return after // Any token but the admin's follows only tags.
+		}
 		if err == nil {
 			err = r.addEvent(&op, event, feed.Tag == "")
 		} else {
