@@ -25,13 +25,13 @@ write that was acknowledged before the backup began.
 A secure cluster needs the admin token.`,
 		Args: cobra.ExactArgs(1),
 	}
-	resume := cmd.Flags().Bool("resume", false, "keep the shards that an earlier run left in the folder")
+	resume := cmd.Flags().Bool("resume", false, "keep the shards that an unfinished run left in the folder")
 	cmd.RunE = newClusterFlag(cmd).withBulk(func(cmd *cobra.Command, cluster *backup.Cluster, args []string) (string, error) {
 		m, err := cluster.Backup(cmd.Context(), args[0], *resume)
 		if err != nil {
 			return "", err
 		}
-		return "backed up " + describeManifest(m), nil
+		return "backed up " + describeManifest(m) + describeStart(m, *resume), nil
 	})
 	return cmd
 }
@@ -93,7 +93,7 @@ position. A secure cluster needs the admin token.` + linesHelp,
 		if err != nil {
 			return "", err
 		}
-		return "exported " + describeManifest(m), nil
+		return "exported " + describeManifest(m) + describeStart(m, *resume), nil
 	})
 	return cmd
 }
@@ -140,11 +140,23 @@ func describeManifest(m *backup.Manifest) string {
 	return fmt.Sprintf("%d rows of %d shards (%.1f MB)", rows, shards, float64(bytes)/1e6)
 }
 
-func describeLoaded(done backup.Loaded) string {
-	if done.Expired > 0 {
-		return fmt.Sprintf("%d rows (%d had expired already, and left no key)", done.Rows, done.Expired)
+// describeStart says how old the shards may be that a resumed run kept.
+func describeStart(m *backup.Manifest, resumed bool) string {
+	if !resumed {
+		return ""
 	}
-	return fmt.Sprintf("%d rows", done.Rows)
+	return ", with every write from before " + m.Started.Format(time.RFC3339) + ","
+}
+
+func describeLoaded(done backup.Loaded) string {
+	text := fmt.Sprintf("%d rows", done.Rows)
+	if done.Expired > 0 {
+		text += fmt.Sprintf(" (%d had expired already, and left no key)", done.Expired)
+	}
+	if done.Kept > 0 {
+		text += fmt.Sprintf(" (%d keys existed by then, and were left as they were)", done.Kept)
+	}
+	return text
 }
 
 // withBulk makes a command's RunE out of a job that moves many rows and says what it

@@ -26,7 +26,7 @@ func partPath(dir string, id shard.ID) string {
 }
 
 // Backup writes every shard into dir, which must be new or empty. With resume, it
-// keeps the shards that an earlier run left whole there.
+// keeps the shards that an unfinished run left whole there.
 func (c *Cluster) Backup(ctx context.Context, dir string, resume bool) (*Manifest, error) {
 	if err := durable.MakeDir(vfs.Default, filepath.Clean(dir)); err != nil {
 		return nil, err
@@ -52,12 +52,12 @@ func (c *Cluster) Backup(ctx context.Context, dir string, resume bool) (*Manifes
 		part, err := c.saveShard(ctx, dir, id, &t)
 		mu.Lock()
 		defer mu.Unlock()
-		if m.Shards[id], m.Finished = part, (time.Time{}); err == nil {
+		if m.Shards[id] = part; err == nil {
 			checkpoint.Do(func() { err = m.write(path) })
 		}
 		return err
 	})
-	if err == nil && m.Finished.IsZero() {
+	if err == nil {
 		m.Finished = now()
 	}
 	if err = errors.Join(err, m.write(path)); err != nil {
@@ -73,7 +73,12 @@ func (c *Cluster) beginBackup(folder *os.File, resume bool) (*Manifest, error) {
 	case err != nil:
 		return nil, err
 	case begun && resume:
-		return c.resumeManifest(path)
+		m, err := c.resumeManifest(path)
+		if err == nil && !m.Finished.IsZero() {
+			return nil, fmt.Errorf("the backup in %s was finished at %s, and lacks the writes since; name a new folder",
+				folder.Name(), m.Finished.Format(time.RFC3339))
+		}
+		return m, err
 	case begun:
 		return nil, fmt.Errorf("%s already holds a backup; name a new folder, or finish that one with --resume", folder.Name())
 	case slices.ContainsFunc(names, func(name string) bool { return name != manifestName+durable.DraftSuffix }):

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,7 +36,16 @@ type Loaded struct {
 	Through Line  // Every line up to this one is stored.
 	Rows    int64 // Read from those lines, in this run.
 	Expired int64 // Among Rows, those whose time had passed, so that they left no key.
+	Kept    int64 // Among Rows, those that a restore left out because their key existed.
 }
+
+// onConflict says what a load does to a key that exists.
+type onConflict uint8
+
+const (
+	overwrite onConflict = iota
+	keepExisting
+)
 
 // round is the rows that are written together. It holds only the last row for
 // each key, so its batches may commit in any order.
@@ -107,6 +117,12 @@ func (in *inbox) close(err error) {
 //
 // An interrupted load does not wait for source, which may be blocked on a pipe.
 func (c *Cluster) load(ctx context.Context, before Line, source func(emitter) error, stored func(context.Context, Loaded) error) (Loaded, error) {
+	return c.loadWith(ctx, overwrite, before, source, stored)
+}
+
+func (c *Cluster) loadWith(
+	ctx context.Context, policy onConflict, before Line, source func(emitter) error, stored func(context.Context, Loaded) error,
+) (Loaded, error) {
 	in := new(inbox)
 	in.changed.L = &in.mu
 	defer in.close(nil)
@@ -122,27 +138,41 @@ func (c *Cluster) load(ctx context.Context, before Line, source func(emitter) er
 		if r.rows == nil {
 			return done, err
 		}
-		if err := c.writeRound(writing, r); err != nil {
+		kept, err := c.writeRound(writing, r, policy)
+		if err != nil {
 			return done, err
 		}
-		done = Loaded{Through: r.Through, Rows: done.Rows + r.Rows, Expired: done.Expired + r.Expired}
+		done = Loaded{Through: r.Through, Rows: done.Rows + r.Rows, Expired: done.Expired + r.Expired, Kept: done.Kept + kept}
 		if err := stored(writing, done); err != nil {
 			return done, err
 		}
 	}
 }
 
-func (c *Cluster) writeRound(ctx context.Context, r round) error {
+// writeRound returns how many rows it left out for a key that exists.
+func (c *Cluster) writeRound(ctx context.Context, r round, policy onConflict) (int64, error) {
 	type batch struct {
 		ops   []shard.Op
 		bytes int
 	}
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(batchesInFlight)
-	send := func(b batch) { writes.Go(func() error { return c.write(ctx, b.ops...) }) }
+	var kept atomic.Int64
+	send := func(b batch) {
+		writes.Go(func() error {
+			outcome, err := c.commit(ctx, b.ops)
+			for _, applied := range outcome.Results {
+				kept.Add(1 - applied)
+			}
+			return err
+		})
+	}
 	filling := map[shard.ID]batch{}
 	for _, row := range r.rows {
 		op := shard.Op{Kind: shard.OpPut, Key: row.Key, Value: row.Value}
+		if policy == keepExisting {
+			op.If, op.Optional = shard.IfVersion, true
+		}
 		if row.ExpiresAt != 0 {
 			op.Expiry, op.Number = shard.ExpiryAt, int64(row.ExpiresAt)
 		}
@@ -157,13 +187,19 @@ func (c *Cluster) writeRound(ctx context.Context, r round) error {
 	for _, b := range filling {
 		send(b)
 	}
-	return writes.Wait()
+	err := writes.Wait()
+	return kept.Load(), err
 }
 
-// write commits ops, which share a shard. The router outlasts a failover by itself,
+func (c *Cluster) write(ctx context.Context, ops ...shard.Op) error {
+	_, err := c.commit(ctx, ops)
+	return err
+}
+
+// commit writes ops, which share a shard. The router outlasts a failover by itself,
 // but gives up on an overload, which a bulk load has to wait out. Every attempt has
 // one id, and ends while the shard still remembers that (W2).
-func (c *Cluster) write(ctx context.Context, ops ...shard.Op) error {
+func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
 	defer cancel()
 	req := wire.Request{Verb: wire.Change, Shard: ops[0].Shard(c.shards), Write: shard.Write{Ops: ops}}
@@ -171,13 +207,14 @@ func (c *Cluster) write(ctx context.Context, ops ...shard.Op) error {
 	for {
 		result := c.router.Do(ctx, &req, route.Plan{})
 		if result.Err == nil {
-			if refusal := wire.Explain(result.Response.Outcome.Unpack()); refusal != nil {
-				return refusal
+			outcome := result.Response.Outcome.Unpack()
+			if refusal := wire.Explain(outcome); refusal != nil {
+				return shard.Outcome{}, refusal
 			}
-			return nil
+			return outcome, nil
 		}
 		if code := result.Err.Code; code != wire.Overloaded && code != wire.Unknown || clock.Sleep(ctx, retryPause) != nil {
-			return result.Err
+			return shard.Outcome{}, result.Err
 		}
 		req.Write.Repeat = true
 	}

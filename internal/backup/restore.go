@@ -21,7 +21,8 @@ import (
 const markerPrefix = "cascade:restoring:"
 
 // Restore checks the backup in dir, and stores its rows. The cluster must be empty,
-// or with resume hold an unfinished restore of the same backup.
+// or with resume hold an unfinished restore of the same backup. A key that an
+// application writes meanwhile is newer than the backup, and is kept.
 func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded, error) {
 	m, err := Check(ctx, dir, c.progress)
 	if err != nil {
@@ -37,7 +38,7 @@ func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded,
 	_, rows, _ := m.Total()
 	defer report(c.progress, func() string { return fmt.Sprintf("stored %d of %d rows", through.Load(), rows) })()
 	source := func(emit emitter) error { return readParts(dir, m, before+1, emit) }
-	done, err := c.load(ctx, before, source, func(ctx context.Context, done Loaded) error {
+	done, err := c.loadWith(ctx, keepExisting, before, source, func(ctx context.Context, done Loaded) error {
 		through.Store(int64(done.Through))
 		return c.mark(ctx, marker, done.Through)
 	})

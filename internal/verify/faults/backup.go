@@ -129,6 +129,9 @@ func (n *nemesis) dumpOnce(run int, path string, args []string) error {
 	if info, absent := os.Stat(path); absent == nil && !info.IsDir() && brief.Err() != nil {
 		return nil // An export's file appears only when it is whole.
 	}
+	if err != nil && brief.Err() != nil && cascade(n.ctx, n.cluster, "restore", path, "--check") == nil {
+		return nil // A backup that was killed with all its work done cannot be resumed.
+	}
 	return err
 }
 
