@@ -40,7 +40,7 @@ type choice struct {
 }
 
 // runClient runs the client with this number: half use the Go client, a quarter
-// the CS. commands and a quarter plain Redis commands.
+// the CS. commands and a quarter plain Redis commands. Half of those send READONLY.
 func (a actor) runClient(ctx context.Context, number int) {
 	c := a.newClient()
 	resp, spare := &respDriver{Recorder: a.Recorder, pick: a.anyNode}, &respDriver{Recorder: a.Recorder, pick: a.anyNode}
@@ -51,6 +51,7 @@ func (a actor) runClient(ctx context.Context, number int) {
 	case 1:
 		mix = c.extendedMix(resp)
 	case 2:
+		resp.readOnly, spare.readOnly = number%8 != 2, number%8 != 2
 		mix = c.plainMix(resp, spare, history.Tag(sharedTags+number))
 	default:
 		mix = c.goMix(c.anyClient)

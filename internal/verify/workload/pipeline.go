@@ -21,12 +21,13 @@ const (
 // the same node then reads the last put, as one of a pool would.
 func (a actor) keepPiping(ctx context.Context) {
 	d := &respDriver{Recorder: a.Recorder, pick: a.anyNode}
-	neighbour := &respDriver{Recorder: a.Recorder}
+	neighbour := &respDriver{Recorder: a.Recorder, readOnly: true}
 	defer d.disconnect()
 	defer neighbour.disconnect()
 	for Sleep(a.running, pipelinePause) {
 		if a.percent(10) {
 			d.disconnect()
+			d.readOnly = a.percent(50)
 		}
 		order := [...]string{"ALL", "ALL", "ALL", "SHARD"}[a.IntN(4)]
 		ordering, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -97,7 +98,7 @@ func (d *respDriver) runPipeline(ctx context.Context, ops []*history.Op, byShard
 		op.Flags, op.Session, op.Node, op.Start = history.Piped, sessions[part], d.node, start
 		switch {
 		case op.Kind == history.Get:
-			commands[i] = []string{"GET", d.keys(op)[0]}
+			commands[i], op.MaxAge = []string{"GET", d.keys(op)[0]}, d.plainAge
 		case op.Via == history.Plain:
 			commands[i] = d.withValue("SET", op)
 		default:

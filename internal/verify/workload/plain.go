@@ -22,7 +22,7 @@ func (c *client) plainMix(d, spare *respDriver, own history.Tag) []choice {
 		switch {
 		case c.percent(10):
 			d.disconnect()
-		case c.percent(20):
+		case c.percent(20) || !d.readOnly:
 			hop(ctx, d, spare)
 		}
 		getOwn(ctx, op.Items[0].Slot)
@@ -43,7 +43,13 @@ func (c *client) plainMix(d, spare *respDriver, own history.Tag) []choice {
 // hop moves a session by token to a connection that has been open for a while,
 // so that the token protects it and the age of a new connection does not. If
 // that fails, the session goes on over a new connection.
+//
+// Without READONLY it needs no token. The two connections are then a pool over several nodes.
 func hop(ctx context.Context, d, spare *respDriver) {
+	if !spare.readOnly && (spare.conn == nil || spare.plainAge == 0) {
+		*d, *spare = *spare, *d
+		return
+	}
 	if d.conn == nil {
 		return // A token from another node would not hold this session.
 	}

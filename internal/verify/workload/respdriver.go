@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/verify/history"
@@ -17,6 +18,9 @@ type respDriver struct {
 	pick func() history.Node // Where to connect next.
 	node history.Node
 	conn *respConn
+
+	readOnly bool          // Its connections send READONLY.
+	plainAge time.Duration // What the present connection promises of plain reads.
 }
 
 func (d *respDriver) connect(ctx context.Context) error {
@@ -25,11 +29,29 @@ func (d *respDriver) connect(ctx context.Context) error {
 	}
 	d.node = d.pick()
 	conn, err := dialRESP(ctx, d.nodes[d.node-1].RESP, d.options.Credentials)
+	if err == nil {
+		err = d.chooseReads(ctx, conn)
+	}
 	if err != nil {
+		conn.close()
 		return fmt.Errorf("%w: nothing was sent: %w", cascade.ErrUnavailable, err)
 	}
 	d.conn = conn
 	return nil
+}
+
+// chooseReads names the mode, since a node may have either as its default. A node of the
+// first release knows neither command, and reads as after READONLY.
+func (d *respDriver) chooseReads(ctx context.Context, conn *respConn) error {
+	command := "READWRITE"
+	if d.plainAge = history.DefaultAge; d.readOnly {
+		command = "READONLY"
+	}
+	return conn.pipeline(ctx, [][]string{{command}}, func(r reply) {
+		if !d.readOnly && r.err() == nil {
+			d.plainAge = 0
+		}
+	})
 }
 
 func (d *respDriver) disconnect() {
@@ -98,7 +120,7 @@ func (d *respDriver) get(ctx context.Context, op *history.Op) error {
 	key := d.Key(op.Tag, op.Items[0].Slot)
 	if op.Via == history.Plain {
 		r, err := d.call(ctx, op, "", "GET", key)
-		if err == nil {
+		if op.MaxAge = d.plainAge; err == nil {
 			d.fill(op, 0, r, 0)
 		}
 		return err
@@ -121,6 +143,7 @@ func (d *respDriver) fillAt(op *history.Op, i int, r reply) error {
 
 func (d *respDriver) multiGet(ctx context.Context, op *history.Op) error {
 	r, err := d.call(ctx, op, strings.Repeat("$", len(op.Items)), append([]string{"MGET"}, d.keys(op)...)...)
+	op.MaxAge = d.plainAge
 	for i := 0; i < len(op.Items) && err == nil; i++ {
 		d.fill(op, i, r.list[i], 0)
 	}
