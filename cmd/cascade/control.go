@@ -58,7 +58,7 @@ starts take the first start's shape flags, or none of them.`,
 			return control.Serve(cmd.Context(), member)
 		},
 	}
-	cmd.AddCommand(newMembersCommand())
+	cmd.AddCommand(newMembersCommand(), newAbandonCommand())
 	f := cmd.Flags()
 	f.StringVar(&member.Dir, "dir", "cascade-control", "`folder` for this member's data")
 	f.StringVar(&member.Name, "name", control.DefaultName, "this member's name in --members")

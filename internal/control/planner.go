@@ -134,7 +134,7 @@ func (p *planner) run(ctx context.Context) {
 	defer p.dismissScout()
 	retry(ctx, func() {
 		err := p.followNodes(ctx)
-		if errors.Is(err, errBadValue) || errors.Is(err, ErrNoCluster) || errors.Is(err, ErrLost) || pastLimit(err) {
+		if errors.Is(err, errBadValue) || errors.Is(err, ErrNoCluster) || errors.Is(err, ErrLost) || errors.Is(err, ErrSecondCluster) || pastLimit(err) {
 			p.report(err)
 		}
 	})
@@ -208,8 +208,8 @@ func nodesOf(known map[shard.NodeID]registration) []placement.Node {
 // draft fixes the plan before that, in case other nodes have come by the time
 // that a planner resumes.
 func (p *planner) begin(ctx context.Context, known map[shard.NodeID]registration) (*placement.Layout, error) {
-	if len(known) < p.spec.Nodes {
-		_, err := p.client.guarded(ctx) // It fails if the store has been rebuilt meanwhile.
+	unopposed, err := p.mayFound(ctx) // It also fails if the store has been rebuilt meanwhile.
+	if err != nil || len(known) < p.spec.Nodes {
 		return nil, err
 	}
 	draft, err := p.draft(ctx, known)
@@ -231,7 +231,7 @@ func (p *planner) begin(ctx context.Context, known map[shard.NodeID]registration
 	if _, err := p.client.putConfigs(ctx, configs, neverHadOne); err != nil {
 		return nil, err
 	}
-	if err := p.client.swap(ctx, []clientv3.Cmp{unpublished}, append(putLayout(nil, draft), clientv3.OpDelete(draftKey))...); err != nil {
+	if err := p.client.swap(ctx, append(unopposed, unpublished), append(putLayout(nil, draft), clientv3.OpDelete(draftKey))...); err != nil {
 		return nil, err
 	}
 	p.log.Info("placed the shards", "nodes", len(draft.Nodes), "groups", len(draft.Groups))

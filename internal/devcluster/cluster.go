@@ -16,6 +16,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
+// NewClusterVariable in a node's environment says that no earlier cluster can exist, so that
+// it need not listen for one. It is no flag, since a command line is run again after a loss.
+const NewClusterVariable = "CASCADE_NEW_CLUSTER"
+
 // maxStarting bounds the processes that are being started at one time.
 const maxStarting = 8
 
@@ -82,6 +86,9 @@ func (c *Cluster) start(ctx context.Context, o Options) (err error) {
 		group.Go(p.Restart)
 	}
 	for _, n := range c.Nodes {
+		if !c.Resumed {
+			n.firstEnv = []string{NewClusterVariable + "=1"}
+		}
 		group.Go(n.start)
 	}
 	if err := group.Wait(); err != nil {

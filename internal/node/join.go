@@ -8,6 +8,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/control"
+	"github.com/cascade-kv/cascade/internal/folder"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -42,7 +43,13 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 	if err := n.checkRegion(ctx, self); err != nil {
 		return 0, err
 	}
+	if err := n.listenForEarlierCluster(ctx); err != nil {
+		return 0, err
+	}
 	boot, err := n.openForCluster(ctx)
+	if errors.Is(err, folder.ErrOtherCluster) {
+		n.reportRefusal(ctx)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -123,7 +130,9 @@ func (n *node) awaitLayout(ctx context.Context) error {
 	var failure error
 	n.store.WatchLayout(watch, nil, func(layout *placement.Layout) {
 		n.checkName(layout)
-		if _, placed := layout.Node(n.ID); placed && n.namesake(layout) == "" {
+		if failure = control.Halted(layout); failure != nil {
+			stop()
+		} else if _, placed := layout.Node(n.ID); placed && n.namesake(layout) == "" {
 			n.layout.Store(layout)
 			failure = n.saveLayout()
 			stop()

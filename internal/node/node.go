@@ -48,6 +48,8 @@ type Options struct {
 	WAN    string // A file of emulated delays between regions, or empty.
 	Faults string // A file of fault rules, or empty.
 	Logger *slog.Logger
+	// NewCluster says that no earlier cluster can exist, so an empty node does not listen for one.
+	NewCluster bool
 	// Threads is told of long jobs. It may be nil.
 	Threads *threads.Governor
 }
@@ -102,6 +104,7 @@ type node struct {
 	vouching vouching
 
 	displaced chan struct{} // A layout has another address for this node's id.
+	missing   sync.Map      // Its keys are the peers that have hung up, and not answered since.
 
 	engine    engine
 	reads     reads
@@ -157,7 +160,7 @@ func (n *node) run(ctx context.Context) error {
 		n.drain()
 		return nil
 	case err := <-n.failed:
-		if n.engine.stop(); errors.Is(err, control.ErrNameTaken) {
+		if n.engine.stop(); errors.Is(err, control.ErrNameTaken) || errors.Is(err, control.ErrSecondCluster) {
 			return err
 		}
 		return n.giveUp(err)
@@ -206,7 +209,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.mesh = link.NewMesh(link.Options{
 		Cluster: layout.Cluster, Self: n.ID, Region: n.Region, Listener: n.listeners.peer,
 		Resolve: n.resolve, Deliver: n.deliver, Stream: snapshots.donate,
-		Down:   func(peer shard.NodeID) { n.engine.step(func(c *core.Core) { c.Closed(peer) }) },
+		Down:   n.peerClosed,
 		Client: func(conn *link.Conn, h link.Hello) { n.serveClient(ctx, conn, h) },
 		WAN:    n.wan, Faults: networkFaults(n.faults), Logger: n.Logger,
 		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes,
@@ -237,7 +240,8 @@ func (n *node) serve(boot shard.BootID) {
 	n.tasks.Go(func() { n.keepStanding(ctx) })
 	n.tasks.Go(func() { configs.swaps.run(ctx) })
 	n.tasks.Go(func() { configs.reads.run(ctx) })
-	n.tasks.Go(func() { n.store.WatchLayout(ctx, layout, n.adoptLayout) })
+	n.tasks.Go(func() { n.store.WatchLayout(ctx, layout, n.adoptUnlessHalted) })
+	n.tasks.Go(func() { n.opposeSecondCluster(ctx) })
 	redis := resp.NewServer(resp.Options{
 		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
 		Authorize: n.respAccess(), MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,

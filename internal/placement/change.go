@@ -22,7 +22,8 @@ type Change struct {
 	Homes   map[shard.ID]Home   `json:"homes,omitempty"`
 	Orders  *Orders             `json:"orders,omitempty"`
 
-	Distances *Distances `json:"distances,omitempty"`
+	Distances *Distances       `json:"distances,omitempty"`
+	Displaced *shard.ClusterID `json:"displaced,omitempty"`
 }
 
 // Diff returns what makes next out of an earlier layout of its cluster.
@@ -52,6 +53,9 @@ func Diff(old, next *Layout) Change {
 	if !old.Distances.Equal(next.Distances) {
 		c.Distances = &next.Distances
 	}
+	if old.Displaced != next.Displaced {
+		c.Displaced = &next.Displaced
+	}
 	return c
 }
 
@@ -65,7 +69,9 @@ func (c Change) Regroups() bool {
 	return len(c.Nodes)+len(c.Gone)+len(c.Groups) > 0 || c.Distances != nil
 }
 
-func (c Change) empty() bool { return !c.Regroups() && len(c.Homes) == 0 && c.Orders == nil }
+func (c Change) empty() bool {
+	return !c.Regroups() && len(c.Homes) == 0 && c.Orders == nil && c.Displaced == nil
+}
 
 // Apply returns the layout after some changes in a row.
 func (l *Layout) Apply(changes ...Change) (*Layout, error) {
@@ -101,6 +107,9 @@ func (l *Layout) Apply(changes ...Change) (*Layout, error) {
 		}
 		if c.Distances != nil {
 			next.Distances = *c.Distances
+		}
+		if c.Displaced != nil {
+			next.Displaced = *c.Displaced
 		}
 		if c.Orders != nil {
 			next.Orders = *c.Orders

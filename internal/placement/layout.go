@@ -72,6 +72,8 @@ type Layout struct {
 	Nodes     []Node              `json:"nodes"` // Sorted by ID, as strings.
 	Groups    []Group             `json:"groups"`
 	Homes     []Home              `json:"homes"` // Indexed by shard.
+	// Displaced is an earlier cluster on whose emptied nodes this one was founded. While it is set, no node serves.
+	Displaced shard.ClusterID `json:"displaced,omitempty"`
 	Orders
 }
 

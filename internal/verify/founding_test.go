@@ -1,0 +1,82 @@
+//go:build faults
+
+package verify_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/control"
+	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+)
+
+// TestALateClusterHaltsItsSuccessor is no scenario, since nothing can keep the second
+// cluster from answering while every node that knows better is frozen or stopped.
+func TestALateClusterHaltsItsSuccessor(t *testing.T) {
+	for way, hide := range map[string]func(*devcluster.Process){"frozen": (*devcluster.Process).Pause, "stopped": (*devcluster.Process).Kill} {
+		t.Run(way, func(t *testing.T) {
+			c := devclustertest.Start(t, devcluster.Options{Nodes: 6, Shards: 1})
+			store, members, followers := c.Controls[0], c.Nodes[:3], c.Nodes[3:]
+			operate := func(args ...string) string {
+				out, err := exec.CommandContext(t.Context(), store.Argv[0], args...).CombinedOutput()
+				if err != nil {
+					t.Fatalf("cascade %v: %v: %s", args, err, out)
+				}
+				return string(out)
+			}
+			startEmpty := func() {
+				lost := []*devcluster.Process{store, followers[0].Process, followers[1].Process, followers[2].Process}
+				for _, p := range lost {
+					p.Kill()
+				}
+				for _, p := range lost {
+					if err := errors.Join(os.RemoveAll(p.Dir), p.Restart()); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			operate("put", "k", "confirmed", "--addr", c.Addr())
+			for _, n := range members {
+				hide(n.Process)
+			}
+			store.Argv[slices.Index(store.Argv, "--nodes")+1], store.Argv[slices.Index(store.Argv, "--followers")+1] = "3", "0"
+			startEmpty()
+			devclustertest.WaitReady(t, c)
+
+			for _, n := range members {
+				if n.Resume(); !n.Alive() {
+					_ = exec.CommandContext(t.Context(), n.Argv[0], n.Argv[1:]...).Run() // It is refused.
+				}
+			}
+			began := time.Now()
+			for _, n := range followers {
+				select {
+				case <-n.Exited():
+				case <-time.After(time.Minute):
+				}
+				if !strings.Contains(n.LogTail(), control.ErrSecondCluster.Error()) || n.Alive() {
+					t.Fatalf("%s was not halted", n.ID)
+				}
+			}
+			t.Logf("the second cluster halted after %v", time.Since(began))
+
+			startEmpty()
+			for _, n := range members {
+				if !n.Alive() && n.Restart() != nil {
+					t.Fatalf("%s did not start", n.ID)
+				}
+			}
+			operate("recover", "--control", c.ControlAddrs[0], "--members-stopped", "--accept-loss")
+			devclustertest.WaitReady(t, c)
+			if got := operate("get", "k", "--addr", followers[0].Addr); strings.TrimSpace(got) != "confirmed" {
+				t.Errorf("the recovered cluster holds %q", got)
+			}
+		})
+	}
+}
