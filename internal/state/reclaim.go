@@ -23,8 +23,11 @@ const (
 	longerThanAnyKey = 3 * shard.MaxKeyBytes
 )
 
-// Workspace estimates the free disk that the next flush and the next compaction need.
-func (s *Store) Workspace() int64 { return s.flusher.unflushed.Load() + s.disk.compactionBytes.Load() }
+// Needs estimates how much of the disk must stay free. Files differ in size, so Reclaim
+// gets room for two.
+func (s *Store) Needs() volume.Needs {
+	return volume.Needs{Workspace: s.flusher.unflushed.Load() + s.disk.compactionBytes.Load(), Reclaim: 2 * s.disk.fileBytes.Load()}
+}
 
 // measure notes the depth of level 0, and the size of the largest compaction that may be due.
 func (d *disk) measure() {
@@ -35,7 +38,8 @@ func (d *disk) measure() {
 			below += level.TablesSize
 		}
 		lowest := levels[len(levels)-1]
-		rewritten := max(d.opts.LBaseMaxBytes, filesPerCompaction*lowest.TablesSize/max(lowest.TablesCount, 1))
+		d.fileBytes.Store(lowest.TablesSize / max(lowest.TablesCount, 1))
+		rewritten := max(d.opts.LBaseMaxBytes, filesPerCompaction*d.fileBytes.Load())
 		d.compactionBytes.Store(levels[0].TablesSize + min(below, rewritten))
 		d.depth.Store(levels[0].Sublevels)
 		return nil

@@ -26,11 +26,11 @@ const (
 	pollEvery = 250 * time.Millisecond
 
 	// The margins are in units of a share of the disk, so that a small disk stays usable.
-	unitShare      = 32
-	maxUnit        = 32 << 20
-	fullUnits      = 4 // For the writes that are under way when the disk is found full.
-	exhaustedUnits = 2
-	maxReserveFile = 16 << 20
+	unitShare        = 32
+	maxUnit          = 32 << 20
+	fullUnits        = 4 // For the writes that are under way when the disk is found full.
+	exhaustedUnits   = 2
+	reserveFileBytes = 16 << 20 // Before what the data adds, and at most a unit.
 	// stride is how many bytes are written between two looks at a disk that is nearly full.
 	stride = 256 << 10
 )
@@ -50,7 +50,7 @@ type Volume struct {
 	changed chan struct{} // Wakes Watch.
 
 	mu       sync.Mutex // Held while the reserve file changes.
-	reserved bool
+	reserved int64      // Its size, as far as this run has made sure of it.
 }
 
 // New returns the volume of a folder. Once ctx ends, no write waits for room.
@@ -62,7 +62,7 @@ func New(ctx context.Context, fs vfs.FS, dir string, logger *slog.Logger) *Volum
 type usage struct{ bytes, free int64 }
 
 func (u usage) unit() int64        { return min(u.bytes/unitShare, maxUnit) }
-func (u usage) reserveFile() int64 { return min(u.unit(), maxReserveFile) }
+func (u usage) reserveFile() int64 { return min(u.unit(), reserveFileBytes) }
 
 func (v *Volume) usage() usage {
 	disk, err := v.fs.GetDiskUsage(v.dir)
@@ -72,13 +72,19 @@ func (v *Volume) usage() usage {
 	return usage{int64(disk.TotalBytes), int64(disk.AvailBytes)}
 }
 
+// Needs are the free bytes that a node's state needs to go on.
+type Needs struct {
+	Workspace int64 // To write out what it has, and for its next compaction.
+	Reclaim   int64 // To give back the space of deleted rows. The reserve file has this much more.
+}
+
 // Watch reports the disk's status now and then, and soon after it may have changed,
-// until ctx ends. workspace is what the node needs to write out what it already has.
-func (v *Volume) Watch(ctx context.Context, workspace func() int64, report func(wire.DiskStatus)) {
+// until ctx ends.
+func (v *Volume) Watch(ctx context.Context, needs func() Needs, report func(wire.DiskStatus)) {
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for space := wire.Ample; ; {
-		status := v.look(workspace(), space)
+		status := v.look(needs(), space)
 		space = status.Space
 		report(status)
 		select {
@@ -90,17 +96,22 @@ func (v *Volume) Watch(ctx context.Context, workspace func() int64, report func(
 	}
 }
 
-func (v *Volume) look(workspace int64, was wire.Space) wire.DiskStatus {
+func (v *Volume) look(needs Needs, was wire.Space) wire.DiskStatus {
 	u := v.usage()
-	status := wire.DiskStatus{Bytes: u.bytes, Free: u.free, Reserve: fullUnits*u.unit() + workspace}
+	status := wire.DiskStatus{Bytes: u.bytes, Free: u.free, Reserve: fullUnits*u.unit() + needs.Workspace}
+	// It takes a unit more to leave a degree, so that the answer does not change with every write.
+	least := exhaustedUnits * u.unit()
 	if was != wire.Ample {
-		status.Reserve += u.unit() // So that the answer does not change with every write.
+		status.Reserve += u.unit()
+	}
+	if was == wire.Exhausted {
+		least += u.unit()
 	}
 	roomy := u.bytes == 0 || status.Free >= status.Reserve
-	if v.waiting.Load() > 0 || roomy && !v.reserve(u) {
+	if v.waiting.Load() > 0 || roomy && !v.reserve(u.reserveFile()+needs.Reclaim) {
 		status.Free = 0 // Whatever the file system says. It leaves quotas out.
 		status.Space = wire.Exhausted
-	} else if status.Free < exhaustedUnits*u.unit() {
+	} else if status.Free < least {
 		status.Space = wire.Exhausted
 	} else if !roomy {
 		status.Space = wire.Full
@@ -126,28 +137,29 @@ func (v *Volume) wrote(bytes int) {
 
 // reserve makes sure of the reserve file, and reports false if there is no room for it.
 // A file system that cannot allocate ahead goes without.
-func (v *Volume) reserve(u usage) bool {
+func (v *Volume) reserve(bytes int64) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.reserved {
+	if v.reserved >= bytes {
 		return true
 	}
 	path := v.fs.PathJoin(v.dir, ReserveName)
 	file, err := v.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		err = errors.Join(file.Preallocate(0, u.reserveFile()), file.Close())
+		err = errors.Join(file.Preallocate(0, bytes), file.Close())
 	}
-	if v.reserved = !NoRoom(err); !v.reserved {
+	if v.reserved = bytes; NoRoom(err) {
+		v.reserved = 0
 		_ = v.fs.Remove(path) // It may have got part of the space.
 	}
-	return v.reserved
+	return !NoRoom(err)
 }
 
 // release gives the reserve file's space back, and reports whether there was any.
 func (v *Volume) release() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.reserved = false
+	v.reserved = 0
 	return v.fs.Remove(v.fs.PathJoin(v.dir, ReserveName)) == nil
 }
 
@@ -158,16 +170,17 @@ func (v *Volume) persist(patient bool, step func() error) error {
 	if !NoRoom(err) {
 		return err
 	}
-	v.waiting.Add(1)
 	defer v.wake()
-	defer v.waiting.Add(-1)
 	if v.release() {
 		err = step()
 	}
-	if patient && NoRoom(err) {
-		v.logger.Warn("a write waits for room on the disk", "dir", v.dir, "error", err)
+	if !patient || !NoRoom(err) {
+		return err
 	}
-	for ; patient && NoRoom(err); err = step() {
+	v.logger.Warn("a write waits for room on the disk", "dir", v.dir, "error", err)
+	v.waiting.Add(1)
+	defer v.waiting.Add(-1)
+	for ; NoRoom(err); err = step() {
 		v.wake()
 		select {
 		case <-v.done:

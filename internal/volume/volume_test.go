@@ -68,11 +68,12 @@ func TestSpaceFollowsWhatIsFree(t *testing.T) {
 		{workspace + fullUnits*testUnit, wire.Ample},
 		{workspace + fullUnits*testUnit - 1, wire.Full},
 		{exhaustedUnits*testUnit - 1, wire.Exhausted},
+		{exhaustedUnits * testUnit, wire.Exhausted},
 		{workspace + fullUnits*testUnit, wire.Full},
 		{workspace + (fullUnits+1)*testUnit, wire.Ample},
 	} {
 		d.free.Store(step.free)
-		if space = v.look(workspace, space).Space; space != step.want {
+		if space = v.look(Needs{Workspace: workspace}, space).Space; space != step.want {
 			t.Fatalf("with %d bytes free: got %d, want %d", step.free, space, step.want)
 		}
 	}
@@ -81,23 +82,23 @@ func TestSpaceFollowsWhatIsFree(t *testing.T) {
 func TestAWriteWaitsOutAQuota(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, d := newVolume(t.Context())
-		v.look(0, wire.Ample)
+		v.look(Needs{}, wire.Ample)
 		if _, err := d.Stat(ReserveName); err != nil {
 			t.Fatal(err)
 		}
 		d.quota.Store(true)
 		result := write(v, vfs.WriteCategoryUnspecified)
-		if _, err := d.Stat(ReserveName); err == nil || len(result) > 0 || v.look(0, wire.Ample).Space != wire.Exhausted {
+		if _, err := d.Stat(ReserveName); err == nil || len(result) > 0 || v.look(Needs{}, wire.Ample).Space != wire.Exhausted {
 			t.Fatal("want the reserve file spent, the write waiting, and the disk exhausted")
 		}
 		d.quota.Store(false)
 		if err := <-result; err != nil {
 			t.Fatal(err)
 		}
-		if d.quota.Store(true); v.look(0, wire.Exhausted).Space != wire.Exhausted {
+		if d.quota.Store(true); v.look(Needs{}, wire.Exhausted).Space != wire.Exhausted {
 			t.Fatal("a disk without room for the reserve file passes for ample")
 		}
-		if d.quota.Store(false); v.look(0, wire.Exhausted).Space != wire.Ample {
+		if d.quota.Store(false); v.look(Needs{}, wire.Exhausted).Space != wire.Ample {
 			t.Fatal("the disk stays full")
 		}
 	})
