@@ -119,10 +119,8 @@ bad line stops the import, with every line before it stored and none after it.` 
 			}
 		}
 		defer input.Close()
-		if cmd.Flags().Changed("from-line") {
-			if err := cluster.AwaitStrays(cmd.Context()); err != nil {
-				return "", err
-			}
+		if err := cluster.AwaitStrays(cmd.Context()); err != nil {
+			return "", err
 		}
 		done, err := cluster.Import(cmd.Context(), input, backup.Line(*first))
 		if err != nil && done.Rows > 0 {

@@ -5,21 +5,22 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/textfile"
 )
 
-// drainTime is how long a primary that runs gets to read what its sockets hold.
-const drainTime = time.Second
+// drainTime is when the last attempt that a load has sent is past its deadline (W3).
+const drainTime = attemptLife + attemptLife/freshness.DriftDivisor
 
-// AwaitStrays lets the writes that a killed import left on their way land. They may sit
-// in the sockets of a stalled primary, and must not overwrite the lines that follow them.
+// AwaitStrays waits until no write that a killed import left on its way can land, and
+// overwrite the lines that follow it. It first hears from every primary, since the clock
+// of one that is paused may stand still.
 func (c *Cluster) AwaitStrays(ctx context.Context) error {
 	asking, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
 	defer cancel()

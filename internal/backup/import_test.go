@@ -18,7 +18,7 @@ func TestStraysAreAwaitedForAsLongAsAPrimaryStalls(t *testing.T) {
 	done := make(chan error, 1)
 	time.Sleep(drainTime / 10) // SIGSTOP takes a moment to reach every thread.
 	go func() { done <- c.AwaitStrays(t.Context()) }()
-	time.Sleep(2 * drainTime)
+	time.Sleep(drainTime + time.Second)
 	resumed := time.Now()
 	for _, node := range cluster.Nodes {
 		node.Resume()

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,11 @@ const (
 	batchBytes      = 256 << 10
 	batchesInFlight = 1024
 	retryPause      = 50 * time.Millisecond
+	// attemptLife is the deadline of one attempt at a batch. Every import waits that long
+	// before it writes, in case one was killed just before.
+	attemptLife = 3 * time.Second
+	// Batches that missed it go again so many at a time, or a slow link would make each one late.
+	lateBatches = 4
 	// stopGrace lets an interrupted load finish its round, so that it leaves no
 	// write on its way that could land after a later one.
 	stopGrace = 5 * time.Second
@@ -196,16 +202,15 @@ func (c *Cluster) write(ctx context.Context, ops ...shard.Op) error {
 	return err
 }
 
-// commit writes ops, which share a shard. The router outlasts a failover by itself,
-// but gives up on an overload, which a bulk load has to wait out. Every attempt has
-// one id, and ends while the shard still remembers that (W2).
+// commit writes ops, which share a shard. It waits out a failover or an overload.
+// Every attempt has one id, and ends while the shard still remembers that (W2).
 func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
 	defer cancel()
 	req := wire.Request{Verb: wire.Change, Shard: ops[0].Shard(c.shards), Write: shard.Write{Ops: ops}}
 	rand.Read(req.Write.ID[:])
-	for {
-		result := c.router.Do(ctx, &req, route.Plan{})
+	for late := false; ; req.Write.Repeat = true {
+		result := c.router.Do(ctx, &req, route.Plan{Timeout: attemptLife})
 		if result.Err == nil {
 			outcome := result.Response.Outcome.Unpack()
 			if refusal := wire.Explain(outcome); refusal != nil {
@@ -213,9 +218,16 @@ func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Outcome, er
 			}
 			return outcome, nil
 		}
-		if code := result.Err.Code; code != wire.Overloaded && code != wire.Unknown || clock.Sleep(ctx, retryPause) != nil {
+		expired, code := errors.Is(result.Err.Cause, context.DeadlineExceeded), result.Err.Code
+		if !expired && code != wire.Overloaded && code != wire.Unknown || clock.Sleep(ctx, retryPause) != nil {
 			return shard.Outcome{}, result.Err
 		}
-		req.Write.Repeat = true
+		if expired && !late {
+			if c.late.Acquire(ctx, 1) != nil {
+				return shard.Outcome{}, result.Err
+			}
+			late = true
+			defer c.late.Release(1)
+		}
 	}
 }

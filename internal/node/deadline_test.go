@@ -1,61 +1,16 @@
 package node_test
 
 import (
-	"io"
-	"net"
-	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
-
-// heldWriter stands for a network that keeps bytes for as long as held is locked.
-type heldWriter struct {
-	io.Writer
-	held *sync.RWMutex
-}
-
-func (w heldWriter) Write(p []byte) (int, error) {
-	w.held.RLock()
-	defer w.held.RUnlock()
-	return w.Writer.Write(p)
-}
-
-// relay forwards one connection to addr. It closes done when the node has hung up.
-func relay(t *testing.T, addr string, held *sync.RWMutex) (from string, done <-chan struct{}) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	noError(t, err)
-	t.Cleanup(func() { listener.Close() })
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		client, err := listener.Accept()
-		if err != nil {
-			return
-		}
-		defer client.Close()
-		node, err := net.Dial("tcp", addr)
-		if err != nil {
-			return
-		}
-		defer node.Close()
-		go func() {
-			_, _ = io.Copy(heldWriter{node, held}, client)
-			_ = node.(*net.TCPConn).CloseWrite()
-		}()
-		_, _ = io.Copy(client, node)
-		_, _ = io.Copy(io.Discard, node)
-	}()
-	return listener.Addr().String(), ended
-}
 
 func putRequest(key, value string) *wire.Request {
 	return &wire.Request{Verb: wire.Change, Write: shard.Write{Ops: []shard.Op{{Kind: shard.OpPut, Key: []byte(key), Value: []byte(value)}}}}
@@ -83,16 +38,11 @@ func TestAWriteHeldPastItsDeadlineNeverLands(t *testing.T) {
 		"the caller's timeout":         func(_ *wire.Request, plan *route.Plan) { plan.Timeout = short },
 		"a forwarded write's deadline": func(req *wire.Request, _ *route.Plan) { req.Deadline = clock.Now().Add(short) },
 	} {
-		var held sync.RWMutex
-		var delivered <-chan struct{}
-		layout := *direct.Layout()
-		layout.Nodes = slices.Clone(layout.Nodes)
-		node := &layout.Nodes[slices.IndexFunc(layout.Nodes, func(n placement.Node) bool { return n.ID == primary })]
-		node.Addr, delivered = relay(t, node.Addr, &held)
-		slow := route.New(&layout, route.Options{})
+		relay := devclustertest.NewRelay(t, direct.Layout())
+		slow := route.New(relay.Layout, route.Options{})
 		do(t, slow, putRequest("k", "warm"), route.Plan{Node: primary})
 
-		held.Lock()
+		deliver := relay.Hold()
 		req, plan := putRequest("k", "old"), route.Plan{Node: primary}
 		limit(req, &plan)
 		if end := slow.Do(t.Context(), req, plan); end.Err == nil {
@@ -100,8 +50,7 @@ func TestAWriteHeldPastItsDeadlineNeverLands(t *testing.T) {
 		}
 		slow.Close()
 		do(t, direct, putRequest("k", "new"), route.Plan{})
-		held.Unlock()
-		<-delivered
+		deliver()
 		do(t, direct, putRequest("other", ""), route.Plan{}) // It commits after whatever was let in.
 
 		rows := do(t, direct, &wire.Request{Verb: wire.Get, Keys: [][]byte{[]byte("k")}}, route.Plan{}).Rows

@@ -27,8 +27,8 @@ const (
 	importKeys  = 16_000
 	// importTime is about how long an import of it takes.
 	importTime = 400 * time.Millisecond
-	// resumeTime is about how long a run with --from-line waits before it writes.
-	resumeTime = time.Second
+	// startTime is about how long a run waits before it writes.
+	startTime = 3 * time.Second
 	// maxStops is how many runs of one import may be interrupted or killed.
 	maxStops = 2
 )
@@ -68,7 +68,7 @@ func (n *nemesis) importRows() {
 	done := make(chan error, 1)
 	im.draw()
 	go func() { done <- im.keepImporting(running) }()
-	n.hold(0, importTime/2)
+	n.hold(startTime, startTime+importTime/2)
 	single[n.IntN(len(single))].play(n)
 	stop()
 	n.expect("an import stores what it says, stops at a bad line, and goes on with --from-line", <-done)
@@ -175,9 +175,9 @@ func (im *importer) run(first lineNumber, resume, stop bool) (out string, stoppe
 		signal = [...]syscall.Signal{syscall.SIGINT, syscall.SIGKILL}[im.random.IntN(2)]
 	}
 	if resume {
-		args, limit = append(args, "--from-line", fmt.Sprint(first)), limit+resumeTime
+		args = append(args, "--from-line", fmt.Sprint(first))
 	}
-	ctx, cancel := context.WithTimeout(im.ctx, limit)
+	ctx, cancel := context.WithTimeout(im.ctx, startTime+limit)
 	defer cancel()
 	cmd := command(ctx, im.cluster, args...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(signal) }
