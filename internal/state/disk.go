@@ -55,7 +55,7 @@ type disk struct {
 	depth     atomic.Int32 // Uncompacted flushes, as of the last flush.
 
 	compactionBytes atomic.Int64 // See measure.
-	fileBytes       atomic.Int64 // On average, in the lowest level.
+	reclaimBytes    atomic.Int64
 	crampedUntil    atomic.Int64 // A shard.Instant. See compactionEnded.
 	reclaiming      atomic.Bool
 

@@ -19,17 +19,19 @@ const (
 	crampedRest = 2 * time.Second
 	// filesPerCompaction is about how many files of the lowest level one compaction rewrites.
 	filesPerCompaction = 6
+	// Reclaim rewrites one, but they differ in size. It gets at most a share of the data.
+	filesPerReclaim = 2
+	reclaimShare    = 8
 	// longerThanAnyKey allows for a stored key's tag and prefix.
 	longerThanAnyKey = 3 * shard.MaxKeyBytes
 )
 
-// Needs estimates how much of the disk must stay free. Files differ in size, so Reclaim
-// gets room for two.
+// Needs estimates how much of the disk must stay free.
 func (s *Store) Needs() volume.Needs {
-	return volume.Needs{Workspace: s.flusher.unflushed.Load() + s.disk.compactionBytes.Load(), Reclaim: 2 * s.disk.fileBytes.Load()}
+	return volume.Needs{Workspace: s.flusher.unflushed.Load() + s.disk.compactionBytes.Load(), Reclaim: s.disk.reclaimBytes.Load()}
 }
 
-// measure notes the depth of level 0, and the size of the largest compaction that may be due.
+// measure notes the depth of level 0, and the room that compactions need.
 func (d *disk) measure() {
 	_ = d.guard(func() error {
 		levels := d.db.Metrics().Levels
@@ -38,8 +40,9 @@ func (d *disk) measure() {
 			below += level.TablesSize
 		}
 		lowest := levels[len(levels)-1]
-		d.fileBytes.Store(lowest.TablesSize / max(lowest.TablesCount, 1))
-		rewritten := max(d.opts.LBaseMaxBytes, filesPerCompaction*d.fileBytes.Load())
+		fileBytes := lowest.TablesSize / max(lowest.TablesCount, 1)
+		rewritten := max(d.opts.LBaseMaxBytes, filesPerCompaction*fileBytes)
+		d.reclaimBytes.Store(min(filesPerReclaim*fileBytes, below/reclaimShare))
 		d.compactionBytes.Store(levels[0].TablesSize + min(below, rewritten))
 		d.depth.Store(levels[0].Sublevels)
 		return nil
