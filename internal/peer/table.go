@@ -24,6 +24,7 @@ type Network interface {
 // Local is what the table needs to know of its own node. Its owner keeps it
 // current.
 type Local struct {
+	Disk    wire.DiskStatus // As of its last change of Space or Stalled.
 	Self    shard.Member
 	Now     shard.Instant
 	Leaving bool
