@@ -87,10 +87,10 @@ func (b *Branch) onFeed(from *peer.Peer, m *wire.Feed) {
 	}
 }
 
-// hasRoom reports that the copy may take this many more bytes. While the disk is
-// behind, each copy has a small grace, so a hot shard stops and its neighbours do not.
+// hasRoom reports that the copy may take this many more bytes. While the disk is behind or
+// out of room, each copy has a small grace, so a hot shard stops and its neighbours do not.
 func (b *Branch) hasRoom(bytes int) bool {
-	if !b.host.State.Backlogged() {
+	if !b.host.State.Backlogged() && b.host.Disk.Space != wire.Exhausted {
 		b.overdrawn = 0
 		return true
 	}
