@@ -76,7 +76,7 @@ func (s *Set) acknowledge() {
 		return
 	}
 	ack := &s.node.ack
-	*ack = wire.Ack{Epoch: l.epoch, Known: c.Config().Epoch, Round: l.round, Backlogged: s.node.backlogged}
+	*ack = wire.Ack{Epoch: l.epoch, Known: c.Config().Epoch, Round: l.round, Backlogged: s.node.backlogged, Space: s.host.Disk.Space}
 	if c.Holds(s.disk.synced) {
 		ack.Synced = s.disk.synced
 	}

@@ -24,6 +24,7 @@ type primary struct {
 	roundDue bool
 	roundEnd shard.Instant // Of the last round that it ended.
 	provenAt shard.Instant // Of the last proof sent.
+	relief   relief
 	writes
 	roster
 }
@@ -68,6 +69,7 @@ type other struct {
 	round    shard.Instant // The last that it answered.
 	heardAt  shard.Instant
 	faultAt  shard.Instant // When it was first found at fault, or zero.
+	space    wire.Space    // Of its disk, as it last said.
 	fault    fault
 	charge   fault // Its last fault, kept while a swap that may drop it is on its way.
 }
@@ -203,7 +205,7 @@ func (p *primary) onAck(from *peer.Peer, m *wire.Ack) {
 	if o == nil || m.Epoch < p.start.Epoch || !o.weighs(m) {
 		return // Another boot, or an answer from before the takeover, proves nothing.
 	}
-	if o.heardAt = p.host.Now; m.Backlogged {
+	if o.heardAt, o.space = p.host.Now, m.Space; m.Backlogged {
 		p.node.throttle.pinch(p.host.Now)
 	}
 	if m.Synced.Position > o.synced && p.copy.Holds(m.Synced) {
