@@ -75,6 +75,7 @@ func (c *Core) Copies() []wire.CopyStatus {
 			status.Age = c.host.Now.Sub(proven)
 			status.Serving = status.Age <= c.servingAge(u.copy.ID)
 		}
+		status.Refusing = u.set.Refusing()
 		u.set.Describe(status)
 		u.branch.Describe(status)
 	}
