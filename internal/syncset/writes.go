@@ -142,6 +142,8 @@ func (s *Set) admit(w *shard.Write) *wire.Refusal {
 		return wire.Refuse(wire.Overloaded, "the disk of shard %d's primary is behind", id)
 	case s.node.receipts.spent():
 		return wire.Refuse(wire.Overloaded, "the primary of shard %d has little memory left for request ids", id)
+	case p.lacksRoom(w):
+		return wire.Refuse(wire.Overloaded, "shard %d: %s", id, p.refusing())
 	case !s.node.throttle.admit(id, size, s.host.Now):
 		return wire.Refuse(wire.Overloaded, "a secondary of shard %d, or most of its followers, are behind", id)
 	}
