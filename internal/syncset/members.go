@@ -16,6 +16,7 @@ type fault uint8
 const (
 	sound fault = iota
 	leaving
+	spaceless
 	slow
 	silent
 	hung
@@ -24,7 +25,7 @@ const (
 )
 
 func (f fault) String() string {
-	return [...]string{"is well", "is shutting down", "is slow", "is silent", "has a disk that hangs", "closed its connection", "restarted"}[f]
+	return [...]string{"is well", "is shutting down", "has no room on its disk", "is slow", "is silent", "has a disk that hangs", "closed its connection", "restarted"}[f]
 }
 
 // roster is a primary's state for changing its sync set.
@@ -58,6 +59,8 @@ func (p *primary) judge(o *other) {
 		o.fault = hung
 	case p.node.slow(&o.progress):
 		o.fault = slow
+	case p.aloneExhausted(o):
+		o.fault = spaceless
 	case o.peer.Leaving:
 		o.fault = leaving
 	default:
@@ -86,7 +89,9 @@ func (p *primary) reviewMembers() {
 	p.considerHandover()
 	if settled {
 		p.search = search{}
-		p.steer()
+		if !p.relieve() {
+			p.steer()
+		}
 		return
 	}
 	if len(members) < shard.FullSet {
@@ -188,6 +193,8 @@ func (p *primary) evicted(o *other) {
 		reason = "another took its place"
 	case slow, hung:
 		p.node.benchSlow(o.Member)
+	case spaceless:
+		p.node.bench(o.Member, slowCooldown)
 	case silent, closed:
 		p.node.bench(o.Member, silentCooldown)
 	case leaving, restarted:

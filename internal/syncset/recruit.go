@@ -21,6 +21,8 @@ func (p *primary) reviewJoiners(members []shard.Member) []*other {
 		switch {
 		case o.standing < proposed && (filled || p.needless(o, members)):
 			p.drop(o)
+		case p.tooFull(o, members):
+			p.dismiss(o)
 		case filled:
 		case !p.ready(o):
 			catchingUp++
