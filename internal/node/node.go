@@ -147,6 +147,8 @@ func (n *node) run(ctx context.Context) error {
 	if err := n.prepare(); err != nil {
 		return err
 	}
+	n.openVolume(ctx)
+	defer n.stopWaiting()
 	boot, err := n.join(ctx)
 	if err != nil {
 		return err
@@ -235,6 +237,8 @@ func (n *node) serve(boot shard.BootID) {
 		n.tasks.Wait()
 	})
 
+	n.tasks.Go(func() { n.watchDisk(ctx) })
+	n.tasks.Go(func() { n.reclaimSpace(ctx) })
 	n.tasks.Go(func() { n.vetStore(ctx, boot) })
 	n.tasks.Go(func() { n.vouchForStore(ctx) })
 	n.tasks.Go(func() { n.keepStanding(ctx) })

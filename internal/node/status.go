@@ -44,7 +44,7 @@ func (n *node) describe(req *wire.Request) *wire.Response {
 
 // status describes the node. It has no copies until the node serves.
 func (n *node) status() wire.NodeStatus {
-	status := wire.NodeStatus{Node: n.ID, CPU: threads.CPU(), Memory: processMemory(), Store: n.storeStatus()}
+	status := wire.NodeStatus{Node: n.ID, CPU: threads.CPU(), Memory: processMemory(), Store: n.storeStatus(), Disk: n.disk()}
 	n.engine.step(func(c *core.Core) {
 		status.Boot, status.Leaving, status.Counts, status.Copies = c.Self().Boot, c.Leaving(), c.Counts(), c.Copies()
 		status.Store.Floor = c.Floor()

@@ -1,8 +1,12 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -11,16 +15,22 @@ import (
 	"github.com/cascade-kv/cascade/internal/folder"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/state"
+	"github.com/cascade-kv/cascade/internal/volume"
 	"github.com/cascade-kv/cascade/internal/wal"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // storage is what a node keeps on disk.
 type storage struct {
+	volume *volume.Volume
 	folder *folder.Folder
 	state  *state.Store
 	log    *wal.Log
 
 	stateTook, logTook time.Duration // To open.
+
+	stopWaiting func() // Fails the writes that wait for room.
+	diskStatus  atomic.Pointer[wire.DiskStatus]
 }
 
 // loggedState is a state that is also backlogged when the log is. Nothing waits for
@@ -32,10 +42,16 @@ type loggedState struct {
 
 func (s loggedState) Backlogged() bool { return s.Store.Backlogged() || s.log.Backlogged() }
 
+// openVolume comes before any use of the disk. No write waits for room once ctx has ended.
+func (n *node) openVolume(ctx context.Context) {
+	ctx, n.stopWaiting = context.WithCancel(ctx)
+	n.volume = volume.New(ctx, n.faults.FS(vfs.Default, n.Dir), n.Dir, n.Logger)
+}
+
 // openFolder checks every format before anything is written, since the label that
 // would tell of a newer one may be lost.
 func (n *node) openFolder() (err error) {
-	fs := n.faults.FS(vfs.Default, n.Dir)
+	fs := n.volume.FS()
 	if n.folder, err = folder.Open(n.Dir, fs, n.ID); err != nil {
 		return err
 	}
@@ -56,7 +72,7 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 		n.Logger.Error("repairing damage; what is missing will come from other nodes", "reason", reason)
 		return n.folder.EraseBoots()
 	}
-	fs := n.faults.FS(vfs.Default, n.Dir)
+	fs := n.volume.FS()
 	var verifyBytes int64
 	if n.repairing {
 		verifyBytes = state.VerifyAll
@@ -88,11 +104,20 @@ func isDamage(err error) bool {
 	return errors.Is(err, wal.ErrDamaged) || errors.Is(err, state.ErrDamaged)
 }
 
-// giveUp follows a failure of the disk. Running out of space or of descriptors
-// has lost nothing, and may strike all members alike. After any other failure the
-// folder no longer vouches for what was acknowledged (S9).
+// lostNothing reports a failure that leaves all that was synced as it was: a lack of
+// space, quota, memory or descriptors, or a file that could not be read.
+func lostNothing(err error) bool {
+	var failed *os.PathError
+	read := errors.As(err, &failed) && slices.Contains([]string{"open", "stat", "read"}, failed.Op)
+	shortage := volume.NoRoom(err) || errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+	return (read || shortage) && !isDamage(err)
+}
+
+// giveUp follows a failure of the disk. One that has lost nothing may strike all members
+// alike, so they must stay able to recover. After any other, the folder no longer vouches
+// for what was acknowledged (S9).
 func (n *node) giveUp(err error) error {
-	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+	if n.stopWaiting(); !lostNothing(err) {
 		err = errors.Join(err, n.folder.EraseBoots())
 	}
 	return fmt.Errorf("the disk failed, so the node has left its sync sets and stopped: %w", err)

@@ -143,13 +143,10 @@ func (n *nemesis) damage(verb string, change func(data []byte, at int) []byte) {
 	n.must(os.WriteFile(filepath.Join(node.Dir, name), change(content, at), 0o600))
 }
 
-func (n *nemesis) fullDisk()   { n.breakDisk("fill the disk", fault.Rules{DiskFull: true}) }
-func (n *nemesis) failedSync() { n.breakDisk("fail the fsyncs", fault.Rules{FailSync: true}) }
-
-func (n *nemesis) breakDisk(what string, rules fault.Rules) {
+func (n *nemesis) failedSync() {
 	node := n.victim()
-	defer n.begin("%s of %s", what, n.name(node))()
-	lift := n.impose(node, rules)
+	defer n.begin("fail the fsyncs of %s", n.name(node))()
+	lift := n.impose(node, fault.Rules{FailSync: true})
 	n.expect("a node with a broken disk exits with an error", n.within(failoverLimit, func() error {
 		if outcome := node.Outcome(); node.Alive() || outcome == "exit status 0" {
 			return fmt.Errorf("%s: %s", node.ID, outcome)
