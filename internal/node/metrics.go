@@ -48,7 +48,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		if c.Role != wire.Primary {
 			continue
 		}
-		if primaries++; !c.Writable {
+		if primaries++; !c.Writable || c.Refusing != "" {
 			unwritable++
 		}
 		if len(c.Config.Members) < shard.FullSet {
@@ -59,8 +59,18 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("copies_stale", "Copies that refuse reads.", stale)
 	gauge("proof_age_max_seconds", "The greatest age of any copy's newest proof.", oldest.Seconds())
 	gauge("primaries", "Shards that this node leads.", primaries)
-	gauge("primaries_unwritable", "Shards that this node leads, and that take no writes.", unwritable)
+	gauge("primaries_unwritable", "Shards that this node leads, and that take no writes or only deletes.", unwritable)
 	gauge("sync_sets_short", "Shards that this node leads with fewer than three members.", short)
+
+	full := 0.0
+	if status.Disk.Space != wire.Ample {
+		full = 1
+	}
+	gauge("disk_bytes", "The size of the file system under the node's folder.", float64(status.Disk.Bytes))
+	gauge("disk_free_bytes", "What is free of it.", float64(status.Disk.Free))
+	gauge("disk_reserve_bytes", "With less than this free, the disk is full.", float64(status.Disk.Reserve))
+	gauge("disk_full", "1 while the disk is full. The node's sync sets replace it, or else take only deletes.", full)
+	gauge("disk_stalled_seconds", "How long the disk has been too far behind to take more, or 0.", status.Disk.Stalled.Seconds())
 
 	usable := 1.0
 	if status.Boot == 0 || status.Store.Cut || status.Store.Trouble != "" || status.Rebuilding() {
