@@ -8,8 +8,6 @@ import (
 	"time"
 	"weak"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/freshness"
@@ -117,7 +115,7 @@ func (n *node) revise(have shard.LayoutVersion, out *wire.Response) (err error) 
 // weigh answers wire.Weigh.
 func (n *node) weigh() wire.Pulse {
 	p := wire.Pulse{Node: n.ID, Traffic: n.reads.meter.Lifetime(clock.Now().Sub(n.servingSince)), Sizes: map[shard.ID]uint64{}}
-	if disk, err := vfs.Default.GetDiskUsage(n.Dir); err == nil {
+	if disk, err := n.volume.FS().GetDiskUsage(n.Dir); err == nil {
 		p.DiskBytes, p.FreeBytes = int64(disk.TotalBytes), int64(disk.AvailBytes)
 	}
 	var copies []wire.CopyStatus
