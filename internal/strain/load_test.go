@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/bench"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -29,8 +30,13 @@ type background struct {
 	window *bench.Window
 }
 
-func (r *rig) startLoad(excused ...shard.NodeID) *background {
-	load, err := bench.Start(r.t.Context(), r.Addr(), steady)
+func (r *rig) startLoad(excused ...shard.NodeID) *background { return r.offer(steady, excused...) }
+
+func (r *rig) offer(opts bench.Options, excused ...shard.NodeID) *background {
+	var err error
+	opts.Credentials, err = auth.Load(r.ClientCredentials())
+	r.must(err)
+	load, err := bench.Start(r.t.Context(), r.Addr(), opts)
 	r.must(err)
 	r.t.Cleanup(load.Close)
 	focus := bench.Focus{Excused: excused}

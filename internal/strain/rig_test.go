@@ -42,20 +42,23 @@ type rig struct {
 	observer *route.Router
 }
 
-func start(t *testing.T, o devcluster.Options) *rig {
+func start(t *testing.T, o devcluster.Options) *rig { return startOn(t, *cpus, o) }
+
+// startOn confines the cluster to these processors, unless the list is empty.
+func startOn(t *testing.T, processors string, o devcluster.Options) *rig {
 	o.BasePort, o.Faults = *basePort, true
-	if *cpus != "" {
+	if processors != "" {
 		o.Binary = filepath.Join(t.TempDir(), "cascade")
-		script := fmt.Sprintf("#!/bin/sh\nexec taskset -c %s %q \"$@\"\n", *cpus, devclustertest.Binary(t))
+		script := fmt.Sprintf("#!/bin/sh\nexec taskset -c %s %q \"$@\"\n", processors, devclustertest.Binary(t))
 		if err := os.WriteFile(o.Binary, []byte(script), 0o700); err != nil {
 			t.Fatal(err)
 		}
 	}
 	r := &rig{Cluster: devclustertest.Start(t, o), t: t}
 	var err error
-	r.client, err = cascade.Dial(t.Context(), r.Addr(), cascade.Options{})
+	r.client, err = cascade.Dial(t.Context(), r.Addr(), cascade.Options{Credentials: r.ClientCredentials()})
 	r.must(err)
-	r.observer, err = route.Dial(t.Context(), route.Seeds(r.Addr()), route.Options{})
+	r.observer, err = route.Dial(t.Context(), route.Seeds(r.Addr()), route.Options{Credentials: r.Credentials})
 	r.must(err)
 	t.Cleanup(func() {
 		for _, p := range r.Processes() {

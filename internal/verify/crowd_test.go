@@ -14,16 +14,7 @@ import (
 func TestACrowdIsRecordedAndChecked(t *testing.T) {
 	r := recording(1, verify.MinClients, 2*time.Second)
 	r.Addr, r.Path, r.Crowd = devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 2}).Addr(), filepath.Join(t.TempDir(), "history"), 100
-	if err := verify.Record(t.Context(), r); err != nil {
-		t.Fatal(err)
-	}
-	if err := verify.Check(judging(t), r.Path); err != nil {
-		t.Error(err)
-	}
-	h, err := history.Read(r.Path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	h := recordAndCheck(t, r)
 	sessions := map[history.Session]bool{}
 	for _, op := range h.Ops {
 		if op.Via == history.GoClient {

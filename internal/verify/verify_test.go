@@ -40,6 +40,21 @@ func run(t *testing.T, scenario string, r verify.Recording, shape devcluster.Opt
 	}
 }
 
+func recordAndCheck(t *testing.T, r verify.Recording) *history.History {
+	t.Helper()
+	if err := verify.Record(t.Context(), r); err != nil {
+		t.Fatal(err)
+	}
+	if err := verify.Check(judging(t), r.Path); err != nil {
+		t.Error(err)
+	}
+	h, err := history.Read(r.Path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return h
+}
+
 func TestPromisesHoldWhileNodesRestart(t *testing.T) {
 	run(t, "restart", recording(1, 8, 4*time.Second), devcluster.Options{Nodes: 5, Shards: 4, Regions: 1, Controls: 1})
 }
@@ -70,16 +85,7 @@ func TestASampleKeepsToItsShardsAndTheirNodes(t *testing.T) {
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 8, Followers: 1, Shards: 6})
 	r := recording(1, 8, 2*time.Second)
 	r.Addr, r.Path, r.Sample = cluster.Addr(), filepath.Join(t.TempDir(), "a"), 1
-	if err := verify.Record(t.Context(), r); err != nil {
-		t.Fatal(err)
-	}
-	if err := verify.Check(judging(t), r.Path); err != nil {
-		t.Error(err)
-	}
-	h, err := history.Read(r.Path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	h := recordAndCheck(t, r)
 	if len(h.Covered()) != 1 || len(h.Nodes) != 4 {
 		t.Errorf("the record covers shards %v on nodes %v, want one shard on its four", h.Covered(), h.Nodes)
 	}
