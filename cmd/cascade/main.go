@@ -46,7 +46,7 @@ Run "cascade dev" to start a cluster on this machine.`,
 	root.AddCommand(
 		newStatusCommand(), newLocateCommand(), newTopCommand(), newVersionCommand(),
 		newDevCommand(), newControlCommand(), newNodeCommand(), newUpCommand(),
-		newInitCommand(), newTokenCommand(), newCertCommand(), newRecoverCommand(), newRebalanceCommand(), newRegionsCommand(),
+		newInitCommand(), newTokenCommand(), newCertCommand(), newRecoverCommand(), newRebalanceCommand(), newOneRegionCommand(), newRegionsCommand(),
 		newBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand(),
 		newBenchCommand(), newVerifyCommand(),
 	)
