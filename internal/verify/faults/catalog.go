@@ -86,6 +86,11 @@ var disasters = []Scenario{
 	{"own-etcd", "faults while the control store is the etcd program on PATH", threeRegions, (*nemesis).ownEtcd},
 	{"control-cut", "a control member is cut off, and its vote is needed 3 s after that heals", threeControls, (*nemesis).controlCut},
 	{"wrong-region", "a member starts in an unknown region, and the operator then adds that", threeRegions, (*nemesis).wrongRegion},
+	{"silent-regions", "all regions but a primary's freeze, and that one is then destroyed", threeRegions, (*nemesis).silentRegions},
+	{"one-region", "all regions but a primary's freeze, and the operator allows one region", threeRegions, (*nemesis).oneRegionAllowed},
+	{"third-disk", "a member dies while every recruit is slow", oneRegion, (*nemesis).thirdDisk},
+	{"hung-disks", "the disks of two members hang", oneRegion, (*nemesis).hungDisks},
+	{"hung-failover", "a secondary's disk hangs just before the primary dies", oneRegion, (*nemesis).hungFailover},
 }
 
 // Scenarios lists everything that Find knows.
