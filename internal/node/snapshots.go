@@ -27,11 +27,11 @@ const (
 
 // snapshots gives and takes whole shards, beside the protocol's steps.
 type snapshots struct {
-	ctx   context.Context
-	node  *node
-	donor *transfer.Donor
-	slots chan struct{}
-	moves *transfer.Throttle // For the copies that arrive here.
+	ctx                context.Context
+	node               *node
+	donor              *transfer.Donor
+	slots, urgentSlots chan struct{}
+	moves              *transfer.Throttle // For the copies that arrive here.
 	// backups has its own places, so that a client never keeps a node from
 	// rebuilding, and it holds no log, since a client asks for no entries.
 	backups *transfer.Donor
@@ -44,7 +44,7 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 	}
 	budget := rate.NewLimiter(donorRate, donorBurst)
 	return &snapshots{
-		ctx: ctx, node: n, slots: make(chan struct{}, maxFetches),
+		ctx: ctx, node: n, slots: make(chan struct{}, maxFetches), urgentSlots: make(chan struct{}, maxUrgentFetches),
 		moves:   transfer.NewThrottle(n.paceOf(n.ID)),
 		donor:   transfer.NewDonor(transfer.Options{Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow}),
 		backups: transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow}),
@@ -75,18 +75,12 @@ func (s *snapshots) Fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 	})
 }
 
-// paceOf returns the pace at which a node takes snapshots.
-func (n *node) paceOf(taker shard.NodeID) transfer.Pace {
-	return func(id shard.ID) int64 { return n.layout.Load().PaceOf(id, taker) }
-}
-
 func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Position) error {
-	select {
-	case s.slots <- struct{}{}:
-		defer func() { <-s.slots }()
-	case <-s.ctx.Done():
-		return s.ctx.Err()
+	free, err := s.takeSlot(s.ctx, id)
+	if err != nil {
+		return err
 	}
+	defer free()
 	s.node.Threads.Busy(true)
 	defer s.node.Threads.Busy(false)
 	dial := func(ctx context.Context) (net.Conn, error) { return s.node.mesh.DialStream(ctx, donor) }
@@ -96,7 +90,7 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 	}
 	for retries := 0; ; retries++ {
 		at, err := transfer.Fetch(s.ctx, dial, s.node.state, id, atLeast, received)
-		if err == nil && s.node.layout.Load().Arriving(id, s.node.ID) {
+		if err == nil && s.node.layout.Load().Arriving(id, s.node.ID) && s.node.urgency(id, s.node.ID) != core.Urgent {
 			// The nodes that have the log may be about to go, and change feeds still read it.
 			if err := transfer.FetchPast(s.ctx, dial, s.node.log, id, at, received); err != nil && s.ctx.Err() == nil {
 				s.node.Logger.Info("a new copy's log starts at its snapshot", "shard", id, "donor", donor, "reason", err)

@@ -65,10 +65,12 @@ func NewDonor(opts Options) *Donor {
 		opts.Allow = func(shard.ID) bool { return true }
 	}
 	if opts.Budget == nil {
-		opts.Budget = rate.NewLimiter(rate.Inf, 0)
+		opts.Budget = unlimited()
 	}
 	return &Donor{opts: opts, silence: maxSilence, sessions: map[sessionID]*session{}}
 }
+
+func unlimited() *rate.Limiter { return rate.NewLimiter(rate.Inf, 0) }
 
 // Serve answers one receiver at its pace, which may be nil, and closes conn. Its error
 // is only for the log.
@@ -90,14 +92,15 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn, pace Pace) error {
 	if err != nil {
 		return err
 	}
-	ses, err := d.admit(req)
+	throttle := NewThrottle(pace)
+	ses, err := d.admit(req, throttle)
 	if err != nil {
 		return errors.Join(err, refuse(s, err))
 	}
 	if ses.id != req.Session {
 		cursor = nil
 	}
-	err = d.give(ctx, s, ses, cursor, NewThrottle(pace))
+	err = d.give(ctx, s, ses, cursor, throttle)
 	d.leave(ses, err == nil || errors.Is(err, ErrRefused))
 	return err
 }
@@ -114,7 +117,7 @@ func refuse(s *stream, reason error) error {
 }
 
 // admit returns the session that a request resumes, or else a new one.
-func (d *Donor) admit(req request) (*session, error) {
+func (d *Donor) admit(req request, throttle *Throttle) (*session, error) {
 	if req.Version != protocolVersion || req.Format != state.Format {
 		return nil, fmt.Errorf("%w: it has protocol %d and format %d, not %d and %d",
 			ErrRefused, protocolVersion, state.Format, req.Version, req.Format)
@@ -129,7 +132,7 @@ func (d *Donor) admit(req request) (*session, error) {
 	if applied < req.After {
 		return nil, fmt.Errorf("%w: it is at %d", ErrBehind, applied)
 	}
-	ses, err := d.reserve(req.Shard)
+	ses, err := d.reserve(req.Shard, throttle.urgent(req.Shard))
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +185,11 @@ func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.
 func (d *Donor) sender(s *stream, id shard.ID, after shard.Position, throttle *Throttle) func(context.Context, []byte) error {
 	var held time.Time
 	return func(ctx context.Context, b []byte) error {
-		for budget := d.opts.Budget; len(b) > 0; {
+		budget := d.opts.Budget
+		if throttle.urgent(id) {
+			budget = unlimited()
+		}
+		for len(b) > 0 {
 			n := min(len(b), chunksPerWrite*throttle.chunkBytes(id))
 			if limit := budget.Limit(); limit != rate.Inf {
 				n = max(1, min(budget.Burst(), int(min(limit/minWritesPerSecond, rate.Limit(n)))))

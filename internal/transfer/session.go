@@ -43,8 +43,8 @@ func (d *Donor) resume(req request) *session {
 	return ses
 }
 
-// reserve takes one of the donor's places for a new session.
-func (d *Donor) reserve(id shard.ID) (*session, error) {
+// reserve takes one of the donor's places for a new session. An urgent one needs none.
+func (d *Donor) reserve(id shard.ID, urgent bool) (*session, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, ses := range d.sessions {
@@ -52,7 +52,7 @@ func (d *Donor) reserve(id shard.ID) (*session, error) {
 			d.end(ses)
 		}
 	}
-	if len(d.sessions) >= d.opts.MaxConcurrent {
+	if len(d.sessions) >= d.opts.MaxConcurrent && !urgent {
 		return nil, ErrBusy
 	}
 	// Drawn at random, so that no other donor or boot takes it for its own.

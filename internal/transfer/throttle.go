@@ -18,6 +18,10 @@ const (
 // Pace returns the bytes a second at which a shard is copied now, or zero for no limit.
 type Pace func(shard.ID) int64
 
+// Urgent is the pace of a snapshot for which writes wait. It has no limit, and counts
+// against neither its donor's budget nor its places.
+const Urgent = -1
+
 // Throttle keeps to a pace. The receiver's bounds what it takes from all donors. The
 // donor has one too, or it would fill the socket's buffers, and the network's queues, at once.
 type Throttle struct {
@@ -36,7 +40,7 @@ func NewThrottle(pace Pace) *Throttle {
 // Wait returns once the pace allows this many more bytes of a shard.
 func (t *Throttle) Wait(ctx context.Context, id shard.ID, bytes int) error {
 	pace := t.pace(id)
-	if pace == 0 {
+	if pace <= 0 {
 		return nil
 	}
 	t.limiter.SetLimit(rate.Limit(pace))
@@ -48,8 +52,10 @@ func (t *Throttle) Wait(ctx context.Context, id shard.ID, bytes int) error {
 	return nil
 }
 
+func (t *Throttle) urgent(id shard.ID) bool { return t.pace(id) == Urgent }
+
 func (t *Throttle) chunkBytes(id shard.ID) int {
-	if t.pace(id) == 0 {
+	if t.pace(id) <= 0 {
 		return chunkBytes
 	}
 	return pacedChunkBytes

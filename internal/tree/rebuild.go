@@ -17,6 +17,8 @@ type rebuild struct {
 	donor    shard.NodeID
 	failures int
 	retryAt  shard.Instant
+	// summonedAt is when a primary last said that it cannot commit without this copy.
+	summonedAt shard.Instant
 }
 
 // need notes that source's log starts at base, after this copy's end.
@@ -81,7 +83,7 @@ func (b *Branch) anyDonor() shard.NodeID {
 }
 
 func (b *Branch) fetch(donor shard.NodeID) {
-	if donor != "" && b.takeTurn() {
+	if donor != "" && (b.Summoned() || b.takeTurn()) {
 		b.detach()
 		b.rebuild.donor = donor
 		b.copy.Fetch(donor, b.rebuild.atLeast)
@@ -92,10 +94,17 @@ func (b *Branch) fetch(donor shard.NodeID) {
 func (b *Branch) onReinstall(from *peer.Peer, m *wire.Reinstall) {
 	c := b.copy
 	leads := c.Config().Primary() == b.host.Self
+	b.rebuild.summonedAt = b.host.Now
 	if !leads && !c.Frozen() && m.Base > c.Committed().Position && b.host.Now >= b.rebuild.retryAt {
 		b.rebuild.atLeast = m.Base
 		b.fetch(from.ID)
 	}
+}
+
+// Summoned reports that a shard's writes wait for this copy's snapshot. The primary says
+// so again with every round.
+func (b *Branch) Summoned() bool {
+	return b.rebuild.summonedAt != 0 && b.host.Now.Sub(b.rebuild.summonedAt) < logSearch
 }
 
 // Fetched ends a snapshot. Children that are behind it are declined when their
