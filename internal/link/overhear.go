@@ -52,11 +52,12 @@ func Overhear(ctx context.Context, listener *net.TCPListener, credentials *auth.
 // overhear reads a greeting, and reports whether it is a node's.
 func (m *Mesh) overhear(ctx context.Context, tcp net.Conn) (Hello, bool) {
 	defer context.AfterFunc(ctx, func() { tcp.Close() })()
+	defer tcp.Close()
 	nc, err := m.secureAccepted(tcp)
-	defer nc.Close()
 	if err != nil {
 		return Hello{}, false
 	}
+	defer nc.Close()
 	hello, err := readGreeting[Hello](nc)
 	return hello, err == nil && m.identify(nc, &hello) == nil && !hello.Kind.fromClient() && hello.Cluster != ""
 }

@@ -21,6 +21,7 @@ import (
 func TestALateClusterHaltsItsSuccessor(t *testing.T) {
 	for way, hide := range map[string]func(*devcluster.Process){"frozen": (*devcluster.Process).Pause, "stopped": (*devcluster.Process).Kill} {
 		t.Run(way, func(t *testing.T) {
+			t.Parallel()
 			c := devclustertest.Start(t, devcluster.Options{Nodes: 6, Shards: 1})
 			store, members, followers := c.Controls[0], c.Nodes[:3], c.Nodes[3:]
 			operate := func(args ...string) string {
@@ -67,12 +68,15 @@ func TestALateClusterHaltsItsSuccessor(t *testing.T) {
 			t.Logf("the second cluster halted after %v", time.Since(began))
 
 			startEmpty()
-			for _, n := range members {
-				if !n.Alive() && n.Restart() != nil {
-					t.Fatalf("%s did not start", n.ID)
+			rebuild := []string{"recover", "--control", c.ControlAddrs[0]}
+			if !members[0].Alive() {
+				if err := errors.Join(members[0].Restart(), members[1].Restart(), members[2].Restart()); err != nil {
+					t.Fatal(err)
 				}
+				// No running member can say that the emptied nodes were never in the sync set.
+				rebuild = append(rebuild, "--members-stopped", "--accept-loss")
 			}
-			operate("recover", "--control", c.ControlAddrs[0], "--members-stopped", "--accept-loss")
+			t.Log(operate(rebuild...))
 			devclustertest.WaitReady(t, c)
 			if got := operate("get", "k", "--addr", followers[0].Addr); strings.TrimSpace(got) != "confirmed" {
 				t.Errorf("the recovered cluster holds %q", got)
