@@ -24,7 +24,6 @@ type Network interface {
 // Local is what the table needs to know of its own node. Its owner keeps it
 // current.
 type Local struct {
-	Disk    wire.DiskStatus // As of its last change of Space or Stalled.
 	Self    shard.Member
 	Now     shard.Instant
 	Leaving bool
@@ -34,6 +33,8 @@ type Local struct {
 	Paused  time.Duration // In all, since the start.
 	// StoppedAt is when a peer's clock last showed that this node's had stood still (F5).
 	StoppedAt shard.Instant
+	// Disk is as of its last change of Space or Stalled.
+	Disk wire.DiskStatus
 }
 
 // Awake is a clock that stands still while the node is paused. Request ids age by

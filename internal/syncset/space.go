@@ -15,8 +15,9 @@ import (
 
 // relief is a primary's search for members that have room.
 type relief struct {
-	joiner shard.NodeID                   // The last that it invited.
-	fullAt map[shard.NodeID]shard.Instant // When each joiner turned out to be full too.
+	roomyAt shard.Instant                  // When its own disk last had room.
+	joiner  shard.NodeID                   // The last that it invited.
+	fullAt  map[shard.NodeID]shard.Instant // When each joiner turned out to be full too.
 }
 
 // fullMember returns a member whose disk is full, or "".
@@ -69,10 +70,15 @@ func (p *primary) aloneExhausted(o *other) bool {
 // relieve takes a sound sync set one step toward members that all have room, by S5 or S7.
 // It reports whether it found a step to take.
 func (p *primary) relieve() bool {
+	if p.host.Disk.Space == wire.Ample {
+		p.relief.roomyAt = p.host.Now
+	}
 	if p.fullMember() == "" || !p.started() || p.host.Leaving {
 		return false
 	}
-	roomy := slices.IndexFunc(p.others, func(o *other) bool { return o.space == wire.Ample && o.heardAt != 0 })
+	// Equal disks fill together, so a successor must have had room for a while longer.
+	since := max(p.relief.roomyAt, p.adoptedAt)
+	roomy := slices.IndexFunc(p.others, func(o *other) bool { return o.space == wire.Ample && o.round.Sub(since) > stepGap })
 	if p.host.Disk.Space != wire.Ample && roomy >= 0 {
 		p.others[roomy].peer.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch})
 		return true

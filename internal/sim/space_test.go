@@ -1,0 +1,76 @@
+package sim
+
+import "testing"
+
+func TestAFullClusterKeepsItsMembersAndTakesOnlyDeletes(t *testing.T) {
+	for _, fault := range []string{"fill-disk", "exhaust-disk"} {
+		t.Run(fault, func(t *testing.T) {
+			tell(t, `
+				cluster
+				put k=v => confirmed
+				put other=v => confirmed
+				`+fault+` *
+				during 15s primary=a size=3 writable=yes
+				put k=new => OVERLOADED
+				delete k => confirmed
+				get f2 k 0s => absent
+				kill a
+				within 5s primary=b size=3 writable=yes
+				get f2 other 0s => v
+				delete other => confirmed
+				free-disk *
+				advance 300ms
+				put k=new => confirmed
+			`)
+		})
+	}
+}
+
+func TestFullMembersGiveWayToFollowersWithRoom(t *testing.T) {
+	for _, regions := range []string{"1", "2"} {
+		for _, full := range []string{"a", "b", "c", "b,c", "a,b,c", "a,b,c,f5"} {
+			for _, fault := range []string{"fill-disk", "exhaust-disk"} {
+				t.Run(fault+" "+full+" in "+regions, func(t *testing.T) {
+					tell(t, `
+						cluster nodes=8 regions=`+regions+`
+						load 50ms
+						`+fault+` `+full+`
+						advance 5s
+						put k=v => confirmed
+						expect size=3 gap<4s
+					`)
+				})
+			}
+		}
+	}
+}
+
+func TestAFullNodeGetsItsPlannedPlaceBackOnlyWithRoom(t *testing.T) {
+	tell(t, `
+		cluster
+		fill-disk a
+		within 2s primary=b
+		advance 2s
+		put k=v => confirmed
+		during 70s primary=b
+		put l=v => confirmed
+		free-disk a
+		within 70s primary=a
+	`)
+}
+
+func TestOneExhaustedDiskDoesNotStopThreeNodes(t *testing.T) {
+	for _, full := range []string{"a", "c"} {
+		t.Run(full, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=3
+				load 50ms
+				exhaust-disk `+full+`
+				advance 20s
+				expect size=2 gap<2s
+				free-disk `+full+`
+				within 10s size=3
+			`)
+		})
+	}
+}
