@@ -82,3 +82,25 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "One write in a hundred takes over a second on {{ $labels.instance }}"
+
+      - alert: CascadeDiskFilling
+        expr: >
+          cascade_disk_free_bytes - cascade_disk_reserve_bytes < 0.1 * cascade_disk_bytes
+          unless cascade_disk_full == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Less than a tenth of the disk of {{ $labels.instance }} is left for writes"
+
+      - alert: CascadeDiskFull
+        expr: max_over_time(cascade_disk_full[1m]) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full"
+
+      - alert: CascadeDiskStalled
+        expr: cascade_disk_stalled_seconds > 60
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has taken no more for {{ $value }} s"

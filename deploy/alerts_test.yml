@@ -89,3 +89,31 @@ tests:
         exp_samples:
           - {labels: '{alertname="CascadeControlMemberDown"}', value: 1}
           - {labels: '{alertname="CascadeControlStoreUnusable"}', value: 1}
+
+  - name: a disk fills up, is full on and off, and deletes make room
+    interval: 30s
+    input_series:
+      - {series: 'up{job="cascade",instance="a"}', values: 1x80}
+      - {series: 'cascade_disk_bytes{instance="a"}', values: 1000x80}
+      - {series: 'cascade_disk_reserve_bytes{instance="a"}', values: 20x80}
+      - {series: 'cascade_disk_free_bytes{instance="a"}', values: 500x9 100x29 15x19 500x20}
+      - {series: 'cascade_disk_full{instance="a"}', values: 0x39 1 0 1 0 1 0 1x13 0x20}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: []}
+      - {expr: *firing, eval_time: 18m, exp_samples: [{labels: '{alertname="CascadeDiskFilling"}', value: 1}]}
+      - {expr: *firing, eval_time: 35m, exp_samples: []}
+    alert_rule_test:
+      - alertname: CascadeDiskFull
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: The disk of a is full}
+
+  - name: a disk that is behind for a moment is quiet, and one that stays so is not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cascade",instance="a"}', values: 1x10}
+      - {series: 'cascade_disk_stalled_seconds{instance="a"}', values: 0 5 0 0 10+60x6}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="CascadeDiskStalled"}', value: 1}]}
