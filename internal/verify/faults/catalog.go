@@ -91,6 +91,7 @@ var disasters = []Scenario{
 	{"third-disk", "a member dies while every recruit is slow", oneRegion, (*nemesis).thirdDisk},
 	{"hung-disks", "the disks of two members hang", oneRegion, (*nemesis).hungDisks},
 	{"hung-failover", "a secondary's disk hangs just before the primary dies", oneRegion, (*nemesis).hungFailover},
+	{"second-cluster", "the control store and three followers are emptied, and must found no cluster", threeControls, (*nemesis).secondCluster},
 }
 
 // Scenarios lists everything that Find knows.
