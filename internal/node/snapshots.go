@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -13,6 +14,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/transfer"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const (
@@ -81,6 +83,9 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 		return err
 	}
 	defer free()
+	if s.node.disk().Space == wire.Exhausted {
+		return syscall.ENOSPC
+	}
 	s.node.Threads.Busy(true)
 	defer s.node.Threads.Busy(false)
 	dial := func(ctx context.Context) (net.Conn, error) { return s.node.mesh.DialStream(ctx, donor) }
