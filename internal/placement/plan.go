@@ -30,7 +30,7 @@ func Plan(spec Spec, nodes []Node) (Layout, error) {
 			return Layout{}, fmt.Errorf("two nodes are named %s", n.ID)
 		}
 	}
-	groups, err := deal(nodes, min(len(nodes)/(shard.FullSet+spec.Followers), spec.Shards))
+	groups, err := deal(nodes, min(len(nodes)/(shard.FullSet+spec.Followers), spec.Shards), spec.LocalSync)
 	if err != nil {
 		return Layout{}, err
 	}
@@ -56,8 +56,9 @@ func Plan(spec Spec, nodes []Node) (Layout, error) {
 
 // deal hands the nodes out like cards, sorted by region and host, so that the
 // groups' shares of any region or host differ by one at most. It makes fewer
-// groups than asked if one would have too few hosts for a sync set.
-func deal(nodes []Node, count int) ([][]Node, error) {
+// groups than asked if one would have too few hosts for a sync set, or would lack
+// the second region that its shards need (S12).
+func deal(nodes []Node, count int, localSync bool) ([][]Node, error) {
 	nodes = slices.SortedFunc(slices.Values(nodes), byPlace)
 	cramped := func(group []Node) bool { return countHosts(group) < shard.FullSet }
 	if cramped(nodes) {
@@ -68,10 +69,14 @@ func deal(nodes []Node, count int) ([][]Node, error) {
 		for i, n := range nodes {
 			groups[i%count] = append(groups[i%count], n)
 		}
-		if !slices.ContainsFunc(groups, cramped) {
+		if !slices.ContainsFunc(groups, cramped) && (localSync || count == 1 || sameRegion(nodes) || !slices.ContainsFunc(groups, sameRegion)) {
 			return groups, nil
 		}
 	}
+}
+
+func sameRegion(nodes []Node) bool {
+	return !slices.ContainsFunc(nodes, func(n Node) bool { return n.Region != nodes[0].Region })
 }
 
 // countHosts counts the nodes' hosts, up to as many as a sync set needs.

@@ -50,6 +50,11 @@ func (t *team) spares(n Node) bool {
 	return len(t.hosts) > shard.FullSet || !t.cramped() && t.hosts[n.Host] > 1
 }
 
+// spansBy reports that the team would be within one region without n, and is not with it.
+func (t *team) spansBy(n Node) bool {
+	return t.regions[n.Region] == 1 && sameRegion(slices.DeleteFunc(slices.Clone(t.nodes), func(other Node) bool { return other.ID == n.ID }))
+}
+
 func newRoster(l *Layout) *roster {
 	r, placed := &roster{Layout: l}, make(map[shard.NodeID]bool, len(l.Nodes))
 	for i := range l.EachGroup {
@@ -128,8 +133,10 @@ func (r *roster) merge(facts Facts) {
 	}
 }
 
-// form opens more groups, and reports whether every group then has enough hosts.
+// form opens more groups, and reports whether every group then has enough hosts, and
+// no more groups than before lack a second region.
 func (l *Layout) form(facts Facts, extra int) bool {
+	confined := newRoster(l).confined()
 	for range extra {
 		if i := slices.IndexFunc(l.Groups, func(g Group) bool { return g.Closing && len(g.Nodes) == 0 }); i >= 0 {
 			l.Groups[i] = Group{}
@@ -139,7 +146,20 @@ func (l *Layout) form(facts Facts, extra int) bool {
 	}
 	r := newRoster(l)
 	r.fill(facts)
-	return !slices.ContainsFunc(r.open(), (*team).cramped)
+	return !slices.ContainsFunc(r.open(), (*team).cramped) && r.confined() <= confined
+}
+
+// confined counts the open teams that are within one region, in a cluster that needs two (S12).
+func (r *roster) confined() (count int) {
+	if r.LocalSync || sameRegion(r.inService()) {
+		return 0
+	}
+	for _, t := range r.open() {
+		if sameRegion(t.nodes) {
+			count++
+		}
+	}
+	return count
 }
 
 // closeDownTo closes the smallest groups, until no more than this many are open.
@@ -230,7 +250,7 @@ func (r *roster) mayTransfer(n Node, from, to *team) bool {
 	} else if from.empty {
 		worthwhile = worthwhile && ahead > 1
 	}
-	return worthwhile && from.spares(n) && !r.outgoing(n.ID)
+	return worthwhile && from.spares(n) && !r.outgoing(n.ID) && (r.LocalSync || !from.spansBy(n))
 }
 
 // seated reports that some planned sync set has a node.
