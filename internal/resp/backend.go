@@ -24,35 +24,37 @@ type shunning struct{ quick, linearizable atomic.Int64 }
 
 // backend is the read path and the write path, as all connections share them.
 type backend struct {
-	shards  int
-	timeout time.Duration
-	local   Local
-	router  Router
-	now     func() shard.WallTime
-	session *route.Session // Holds only positions that a node has answered with.
-	shunned []shunning     // By shard.
-	turns   turns
-	nonce   shard.RequestID
-	lastIDs []atomic.Uint64 // By shard.
-	pools   []pool          // By shard.
-	writers atomic.Int32    // Lanes with plain writes under way.
-	crowded atomic.Int32    // Connections that wait for room.
+	shards    int
+	timeout   time.Duration
+	local     Local
+	router    Router
+	now       func() shard.WallTime
+	session   *route.Session // Holds only positions that a node has answered with.
+	shunned   []shunning     // By shard.
+	deletions []deletions    // By shard.
+	turns     turns
+	nonce     shard.RequestID
+	lastIDs   []atomic.Uint64 // By shard.
+	pools     []pool          // By shard.
+	writers   atomic.Int32    // Lanes with plain writes under way.
+	crowded   atomic.Int32    // Connections that wait for room.
 	// stopping says that a write which began now could not be answered before the node stops.
 	stopping atomic.Bool
 }
 
 func newBackend(opts Options) *backend {
 	b := &backend{
-		lastIDs: make([]atomic.Uint64, opts.Shards),
-		shards:  opts.Shards,
-		timeout: opts.Timeout,
-		local:   opts.Local,
-		router:  opts.Router,
-		now:     opts.TimeOfDay,
-		session: route.NewSession(opts.Cluster, opts.Shards),
-		shunned: make([]shunning, opts.Shards),
-		pools:   make([]pool, opts.Shards),
-		turns:   turns{lines: map[string]*line{}},
+		lastIDs:   make([]atomic.Uint64, opts.Shards),
+		shards:    opts.Shards,
+		timeout:   opts.Timeout,
+		local:     opts.Local,
+		router:    opts.Router,
+		now:       opts.TimeOfDay,
+		session:   route.NewSession(opts.Cluster, opts.Shards),
+		shunned:   make([]shunning, opts.Shards),
+		deletions: make([]deletions, opts.Shards),
+		pools:     make([]pool, opts.Shards),
+		turns:     turns{lines: map[string]*line{}},
 	}
 	if b.now == nil {
 		b.now = clock.Wall

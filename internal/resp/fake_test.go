@@ -72,6 +72,8 @@ func (f *fakeCluster) locked(do func()) {
 
 func (f *fakeCluster) Warm([]shard.Key) {}
 
+func (f *fakeCluster) AwaitProofs(context.Context, []shard.ID, shard.Instant) {}
+
 func (f *fakeCluster) Applied(id shard.ID) (applied shard.Position) {
 	f.locked(func() { applied = shard.Position(len(f.logs[id])) })
 	return applied

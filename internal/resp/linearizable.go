@@ -1,8 +1,6 @@
 package resp
 
 import (
-	"bytes"
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -17,10 +15,6 @@ import (
 // written before then is what its key held at that instant, so its read takes effect there.
 // A row that may be newer puts its read later, and the reads of other shards behind it
 // need a new instant.
-
-// maxSearchedEntries is how much of a log is searched for a deletion. Past that, another
-// round costs less.
-const maxSearchedEntries = 256
 
 // sharedRead is the instant at which a run of linearizable reads takes effect. It ends with
 // the batch, or at any other command that touches data. The zero value has ended.
@@ -76,6 +70,9 @@ func (c *conn) readInOrder(jobs []*job) {
 			spread := slices.ContainsFunc(jobs, func(j *job) bool { return j.shard != jobs[0].shard })
 			c.beginSharedRead(spread || len(c.stream.unread()) > 0)
 		}
+		if jobs = c.readOwnCopy(jobs); len(jobs) == 0 || !c.shared.admits(jobs[0]) {
+			continue
+		}
 		c.readShared(jobs, (*lane).run)
 		// A refusal shows nothing, so it needs no place in the order.
 		for len(jobs) > 0 && (c.shared.admits(jobs[0]) || jobs[0].result.refusal != nil) {
@@ -83,6 +80,38 @@ func (c *conn) readInOrder(jobs []*job) {
 			jobs = jobs[1:]
 		}
 	}
+}
+
+// readOwnCopy answers the first jobs from the node's own copy for as long as it can, and
+// returns the rest. It needs no goroutine for each shard, and works in the connection's
+// turn, so that a crowd of such reads does not hold up the node's writes.
+func (c *conn) readOwnCopy(jobs []*job) []*job {
+	b, now := c.server.backend, clock.Now()
+	c.view.arrival = c.shared.at
+	var ids []shard.ID
+	for _, j := range jobs {
+		if !isOnlyReply(j) && now >= shard.Instant(b.shunned[j.shard].linearizable.Load()) && !slices.Contains(ids, j.shard) {
+			ids = append(ids, j.shard)
+		}
+	}
+	c.pause()
+	b.local.AwaitProofs(c.server.ctx, ids, c.shared.at)
+	c.turn.Begin(len(jobs) * c.commandBytes)
+	defer c.turn.End()
+	for ; len(jobs) > 0 && c.shared.admits(jobs[0]); jobs = jobs[1:] {
+		j := jobs[0]
+		if isOnlyReply(j) {
+			continue
+		}
+		c.request = wire.Request{Verb: wire.Get, Shard: j.shard, Keys: j.step.keys}
+		if !b.tryRead(&c.request, &c.view, &c.response, &c.scratch) {
+			break
+		}
+		j.keep(nil, &result{shard: j.shard, position: c.response.Position, rows: c.response.Rows})
+		c.markRecent(j)
+		c.shared.note(j)
+	}
+	return jobs
 }
 
 // readTogether runs the parts of one linearizable read, which have no order among themselves.
@@ -100,61 +129,22 @@ func (c *conn) readTogether(parts []*job, run func(*lane)) {
 func (c *conn) readShared(jobs []*job, run func(*lane)) {
 	c.view.arrival = c.shared.at
 	c.runLanes(jobs, func(l *lane) {
-		if run(l); c.order == acrossShards {
-			l.markRecent(c.shared.committed)
+		run(l)
+		for _, j := range l.jobs {
+			c.markRecent(j)
 		}
 	})
 }
 
-// markRecent marks the lane's reads whose rows may have changed after the committed position.
-func (l *lane) markRecent(committed *[]shard.Position) {
-	if committed == nil {
-		for _, j := range l.jobs {
-			j.recent = true
-		}
+// markRecent says whether a read's rows may have changed after the instant.
+func (c *conn) markRecent(j *job) {
+	if j.recent = c.order == acrossShards && c.shared.committed == nil; c.shared.committed == nil {
 		return
 	}
-	log := deletions{lane: l, after: (*committed)[l.shard]}
-	for _, j := range l.jobs {
-		j.recent = false
-		for i, row := range j.result.rows {
-			j.recent = j.recent || row.Version > log.after || !row.Exists() && log.mayRemove(j.keys()[i], j.result.position)
-		}
-	}
-}
-
-// deletions dates an absent row, which has no version, by the log after a position.
-type deletions struct {
-	lane           *lane
-	after, through shard.Position
-	found          []shard.Effect
-}
-
-// mayRemove reports whether the key may have been deleted by position.
-func (d *deletions) mayRemove(key []byte, position shard.Position) bool {
-	if position <= d.after {
-		return false
-	}
-	if d.through == 0 && position-d.after <= maxSearchedEntries {
-		d.search()
-	}
-	return d.through < position || slices.ContainsFunc(d.found, func(e shard.Effect) bool {
-		return e.Kind == shard.Delete && bytes.Equal(e.Key, key) || e.Kind == shard.DeleteTag && bytes.Equal(e.Key, shard.Tag(key))
-	})
-}
-
-func (d *deletions) search() {
-	l := d.lane
-	ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
-	defer cancel()
-	page := l.read(ctx, &wire.Request{Verb: wire.Follow, Shard: l.shard, After: d.after, MaxAge: shard.MaxAge}, l.view, false)
-	d.through = max(d.after, page.position)
-	for _, entry := range page.entries {
-		for effect := range entry.Effects() {
-			if effect.Kind != shard.Put {
-				d.found = append(d.found, effect)
-			}
-		}
+	since := (*c.shared.committed)[j.shard]
+	for i, row := range j.result.rows {
+		j.recent = j.recent || row.Version > since ||
+			!row.Exists() && c.server.backend.mayHaveDeleted(c.server.ctx, &c.view, j.keys()[i], since, &j.result)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/state"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -56,10 +57,20 @@ func TestMaxAgeDoesNotReachBackPastTheConnection(t *testing.T) {
 // test write once the first round has ended.
 type roundCounter struct {
 	*fakeCluster
+	waits  bool
 	mu     sync.Mutex
 	rounds map[shard.Instant]bool
 	// during, if set, makes each read of the first round, by calling read.
 	during func(req *wire.Request, read func())
+}
+
+// TryRead answers, unless the test wants the reads to wait side by side.
+func (r *roundCounter) TryRead(req *wire.Request, arrival shard.Instant, out *wire.Response, _ *state.Arena) bool {
+	if r.waits {
+		return false
+	}
+	*out = *r.Read(context.Background(), req, arrival)
+	return true
 }
 
 func (r *roundCounter) Read(ctx context.Context, req *wire.Request, arrival shard.Instant) (out *wire.Response) {
@@ -78,8 +89,8 @@ func (r *roundCounter) Read(ctx context.Context, req *wire.Request, arrival shar
 }
 
 // countRounds runs commands as one batch, however a socket would have split them.
-func countRounds(t *testing.T, f *fakeCluster, during func(*wire.Request, func()), commands ...string) (replies string, rounds int) {
-	counter := &roundCounter{fakeCluster: f, rounds: map[shard.Instant]bool{}, during: during}
+func countRounds(t *testing.T, f *fakeCluster, waits bool, during func(*wire.Request, func()), commands ...string) (replies string, rounds int) {
+	counter := &roundCounter{fakeCluster: f, waits: waits, rounds: map[shard.Instant]bool{}, during: during}
 	s, _ := f.serve(t, Options{Local: counter})
 	c := newConn(s, nil, 1)
 	c.logOut()
@@ -103,7 +114,7 @@ func TestAPipelineOfReadsWaitsForOneRound(t *testing.T) {
 		commands = append(commands, fmt.Sprintf("GET k%d", i), fmt.Sprintf("EXISTS absent%d", i), fmt.Sprintf("MGET k%d absent%d", i, i))
 	}
 	commands = append(commands, slices.Repeat([]string{"GET k1", "GET k2", "GET absent"}, maxWindowRows)...)
-	var writes sync.Map
+	var writes *sync.Map
 	otherWrites := func(req *wire.Request, read func()) {
 		if _, done := writes.LoadOrStore(req.Shard, true); !done {
 			f.apply(put(shard.KeyIn(req.Shard, testShards), nil)[0])
@@ -111,8 +122,11 @@ func TestAPipelineOfReadsWaitsForOneRound(t *testing.T) {
 		}
 		read()
 	}
-	if replies, rounds := countRounds(t, f, otherWrites, commands...); rounds != 1 || strings.Count(replies, "v") != 400+2*maxWindowRows {
-		t.Errorf("%d rounds gave %.200s", rounds, replies)
+	for _, waits := range []bool{false, true} {
+		writes = new(sync.Map)
+		if replies, rounds := countRounds(t, f, waits, otherWrites, commands...); rounds != 1 || strings.Count(replies, "v") != 400+2*maxWindowRows {
+			t.Errorf("%d rounds gave %.200s", rounds, replies)
+		}
 	}
 }
 
@@ -142,15 +156,22 @@ func TestAReadThatWasOvertakenIsRepeated(t *testing.T) {
 			f.apply(c.change)
 			close(written)
 		}
-		if got, rounds := countRounds(t, f, overtake, c.read, "GET {b}value"); got != c.reply+" $3 new" || rounds != 2 {
+		if got, rounds := countRounds(t, f, true, overtake, c.read, "GET {b}value"); got != c.reply+" $3 new" || rounds != 2 {
 			t.Errorf("%s: %d rounds gave %s", name, rounds, got)
+		}
+
+		// The node's own copy reads in turn, but its proof for the value's shard is still too old.
+		f.apply(put(pointer, []byte("old"))[0])
+		change := func(_ *wire.Request, read func()) { f.apply(c.change); read() }
+		if got, rounds := countRounds(t, f, false, change, c.read, "GET {b}value"); got != c.reply+" $3 new" || rounds != 2 {
+			t.Errorf("%s, on the own copy: %d rounds gave %s", name, rounds, got)
 		}
 	}
 }
 
 func TestAReadSharesNoRoundAcrossAnotherCommand(t *testing.T) {
 	for _, between := range []string{"SET c 1", "CS.GET c", "CS.MGET 2 c d"} {
-		if _, rounds := countRounds(t, newFake(), nil, "MGET a b", between, "MGET a b"); rounds != 2 {
+		if _, rounds := countRounds(t, newFake(), false, nil, "MGET a b", between, "MGET a b"); rounds != 2 {
 			t.Errorf("the reads around %s had %d rounds", between, rounds)
 		}
 	}

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"context"
+
+	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/freshness"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Applied implements resp.Local.
+func (r *reads) Applied(id shard.ID) shard.Position {
+	return shard.Position(r.gates[id].applied.Load())
+}
+
+// AwaitProofs implements resp.Local. It asks for all of the proofs before it waits for
+// any. It waits only briefly, since each read that is left then waits by itself.
+func (r *reads) AwaitProofs(ctx context.Context, ids []shard.ID, arrival shard.Instant) {
+	bound, now := freshness.Bound{Arrival: arrival}, clock.Now()
+	for _, id := range ids {
+		if g := &r.gates[id]; g.held.Load() && g.judge(bound, now) != freshness.Fresh {
+			r.want(id, now)
+		}
+	}
+	if !r.enter() {
+		return
+	}
+	defer r.leave()
+	for _, id := range ids {
+		if r.await(ctx, id, bound, now.Add(unfedReadWait)) != nil {
+			return
+		}
+	}
+}
