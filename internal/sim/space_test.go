@@ -45,6 +45,7 @@ func TestFullMembersGiveWayToFollowersWithRoom(t *testing.T) {
 	}
 }
 
+// The return that failed has doubled the wait for the next, to two minutes.
 func TestAFullNodeGetsItsPlannedPlaceBackOnlyWithRoom(t *testing.T) {
 	tell(t, `
 		cluster
@@ -55,7 +56,7 @@ func TestAFullNodeGetsItsPlannedPlaceBackOnlyWithRoom(t *testing.T) {
 		during 70s primary=b
 		put l=v => confirmed
 		free-disk a
-		within 70s primary=a
+		within 130s primary=a
 	`)
 }
 
