@@ -92,6 +92,7 @@ var disasters = []Scenario{
 	{"hung-disks", "the disks of two members hang", oneRegion, (*nemesis).hungDisks},
 	{"hung-failover", "a secondary's disk hangs just before the primary dies", oneRegion, (*nemesis).hungFailover},
 	{"second-cluster", "the control store and three followers are emptied, and must found no cluster", threeControls, (*nemesis).secondCluster},
+	{"stopped-clock", "nodes freeze with their clocks, as paused virtual machines do", oneRegion, (*nemesis).stoppedClock},
 }
 
 // Scenarios lists everything that Find knows.
