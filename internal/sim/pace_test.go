@@ -145,9 +145,14 @@ func TestMovesTakeTheirBytesOverTheRateAndSpareTheMembers(t *testing.T) {
 		l.Policy.Followers, l.Policy.Rate = 7, placement.MinRate
 		return l.Restore(spares...)
 	})
+	// The simulator brings a layout to each node after a random wait, which is no part of the rate.
+	c.await(time.Minute, lookEvery, func() bool {
+		return !slices.ContainsFunc(spares, func(id shard.NodeID) bool { return !c.byID[id].layout.Arriving(3, id) })
+	})
+	told := c.now
 	moved := c.await(2*time.Minute, lookEvery, func() bool { return c.layout.Homes[2].Group == 1 && c.layout.Homes[3].Group == 1 })
 	least := time.Duration(c.committedBytes/2) * time.Second / placement.MinRate
-	if taken := c.now.sub(began); !moved || taken < least*9/10 || taken > least*11/10 {
+	if taken := c.now.sub(began); !moved || taken < least*9/10 || c.now.sub(told) > least*21/20 {
 		t.Errorf("the rate allows %v, and it took %v: %s", least, taken, p.undone())
 	}
 	installed := 0
