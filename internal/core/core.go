@@ -135,6 +135,9 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 	switch m := a.Message.(type) {
 	case *wire.Ping:
 		from.OnPing(m)
+		c.tellTime(from, m)
+	case *wire.TimeOfDay:
+		c.onTime(from, m)
 	case *wire.Pong:
 		awaited := c.sets.Awaits(from)
 		if from.OnPong(m); awaited {

@@ -98,6 +98,7 @@ func (c *Core) tick() {
 	c.tickAt = c.host.Now.Add(syncset.Tick)
 	warmObjects(c.units)
 	warmParts(c.units)
+	c.voteOnTime()
 	c.sets.Tick()
 	for _, u := range c.units {
 		u.set.Tick()

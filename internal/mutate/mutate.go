@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/walltime"
 )
 
 // Log is the end of the primary's log.
@@ -34,7 +35,7 @@ const maxEffectBytes = shard.MaxBatchBytes + shard.MaxBatchKeys*len("-9223372036
 type evaluation struct {
 	log      Log
 	position shard.Position
-	now      shard.WallTime
+	now      walltime.Span
 	effects  []shard.Effect
 	lookedUp int // Bytes of values.
 	due      [][]byte
@@ -52,7 +53,7 @@ const maxUnindexed = 16
 // A write that fails has no effects. Only ops that need a key's row look it up,
 // and to them a key that is due is absent.
 func Evaluate(ops []shard.Op, lookup Lookup, position shard.Position, now shard.WallTime) ([]shard.Effect, shard.Outcome) {
-	return new(Scratch).Evaluate(ops, lookup, position, now)
+	return new(Scratch).Evaluate(ops, lookup, position, walltime.Exactly(now))
 }
 
 // Scratch is memory for evaluating short writes.
@@ -64,7 +65,7 @@ type Scratch struct {
 }
 
 // Evaluate is the package's Evaluate, with results that last until its next call.
-func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now shard.WallTime) ([]shard.Effect, shard.Outcome) {
+func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now walltime.Span) ([]shard.Effect, shard.Outcome) {
 	e := evaluation{log: log, position: position, now: now, effects: slices.Grow(s.effects[:0], len(ops))}
 	results := slices.Grow(s.results[:0], len(ops))[:len(ops)]
 	size := 0
@@ -151,7 +152,7 @@ func (e *evaluation) row(key []byte) shard.Row {
 		return RowAfter(e.effects[last-1], e.position)
 	}
 	row := e.log.Row(key)
-	if e.lookedUp += len(row.Value); row.Due(e.now) {
+	if e.lookedUp += len(row.Value); row.Due(e.now.Earliest) {
 		e.due = append(e.due, key)
 		return shard.Row{}
 	}
@@ -186,10 +187,11 @@ func (e *evaluation) put(op *shard.Op, value []byte, old shard.Row) {
 		effect.ExpiresAt = old.ExpiresAt
 	case shard.ExpiryAfter, shard.ExpiryAt:
 		effect.ExpiresAt = shard.WallTime(op.Number)
+		passed := effect.ExpiresAt <= e.now.Earliest
 		if op.Expiry == shard.ExpiryAfter {
-			effect.ExpiresAt = e.now + min(effect.ExpiresAt, math.MaxInt64-e.now)
+			effect.ExpiresAt, passed = e.now.Latest+min(effect.ExpiresAt, math.MaxInt64-e.now.Latest), op.Number <= 0
 		}
-		if effect.ExpiresAt <= e.now {
+		if passed {
 			effect = shard.Effect{Kind: shard.Delete, Key: op.Key}
 		}
 	case shard.ExpiryNever:

@@ -8,6 +8,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/peer"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/walltime"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -59,7 +60,8 @@ type World struct {
 type Host struct {
 	World
 	peer.Local
-	Wall   shard.WallTime
+	Wall   shard.WallTime // This machine's own. Expiry goes by TimeOfDay.
+	Clocks walltime.Clock
 	Layout *placement.Layout
 	Peers  *peer.Table
 	Counts wire.Counts
@@ -70,6 +72,9 @@ type Host struct {
 	// Err is the first failure of the disk. The node says nothing more after it.
 	Err error
 }
+
+// TimeOfDay returns the time by which keys expire (W3).
+func (h *Host) TimeOfDay() walltime.Span { return h.Clocks.At(h.Now, h.Wall) }
 
 // Fail records a failure of the disk, and reports whether err is one.
 func (h *Host) Fail(err error) bool {

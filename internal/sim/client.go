@@ -126,6 +126,8 @@ func (k *client) randomWrite(id shard.ID) *write {
 			op.Kind, op.Expiry, op.Number = shard.OpExpire, pick(c.rng, shard.ExpiryAfter, shard.ExpiryNever), 1+c.rng.Int64N(300)
 		case 11:
 			op.Expiry = shard.ExpiryKeep
+		case 12:
+			op = shard.Unchanged(op.Key, k.seen[id].rows[key].Version, k.seen[id].point.Position)
 		}
 		ops[i] = op
 	}

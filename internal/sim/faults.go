@@ -27,7 +27,7 @@ var faults = []fault{
 	func(c *cluster, n *node) func() { n.wallSkew = c.upTo(2*time.Hour) - time.Hour; return nil },
 	(*cluster).starve, (*cluster).damageDisk, (*cluster).slowDisk, (*cluster).stopMembers,
 	(*cluster).isolate, (*cluster).cutPair, (*cluster).partition, (*cluster).resetConnection,
-	(*cluster).storm, (*cluster).upsetStore, (*cluster).callOperator,
+	(*cluster).storm, (*cluster).upsetStore, (*cluster).callOperator, (*cluster).stepOneClock,
 }
 
 func (c *cluster) damageDisk(n *node) func() {

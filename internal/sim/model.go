@@ -62,7 +62,7 @@ func (t *truth) checkEntry(im *image) {
 		c.failf("W2: the clock of shard %d went back at position %d", t.id, position)
 	}
 	w := c.writes[id]
-	if w == nil {
+	if t.checkLifetimes(im, w); w == nil {
 		for key, row := range im.prev.rows {
 			if now := im.rows[key]; !sameRow(row, now) && (row.ExpiresAt == 0 || now.Exists()) {
 				c.failf("W1: position %d of shard %d has no request, and does more than expire keys", position, t.id)
@@ -71,6 +71,11 @@ func (t *truth) checkEntry(im *image) {
 		return
 	}
 	want, outcome := model(im.prev.rows, w.Ops, position)
+	if got := im.receipt.Outcome.Unpack(); w.failedOnWatch(got) {
+		want, outcome = im.prev.rows, got
+	} else if got.Failure == shard.NoFailure {
+		t.checkWatches(im, w)
+	}
 	switch {
 	case t.logged[id] != 0:
 		c.failf("W2: %v committed at both %d and %d", w, t.logged[id], position)
@@ -118,6 +123,9 @@ func (t *truth) checkAnswer(w *write, position shard.Position, outcome shard.Out
 	}
 	// A failure that was not logged is a linearizable read.
 	_, want := model(im.rows, w.Ops, position+1)
+	if w.failedOnWatch(outcome) {
+		want = outcome
+	}
 	if owed := t.committedBefore(since); outcome.Failure == shard.NoFailure || !sameOutcome(outcome, want) || position < owed {
 		c.failf("W1: %v was answered %v at position %d; that position gives %v, and %d had committed", w, outcome, position, want, owed)
 	}

@@ -21,6 +21,7 @@ var questions = map[string]func(s *story, args []string) string{
 	"put":    writeCommand(shard.Op{Kind: shard.OpPut}),
 	"create": writeCommand(shard.Op{Kind: shard.OpPut, If: shard.IfVersion}),
 	"lend":   writeCommand(shard.Op{Kind: shard.OpPut, Expiry: shard.ExpiryAfter, Number: 1000}),
+	"lease":  writeCommand(shard.Op{Kind: shard.OpPut, Expiry: shard.ExpiryAfter, Number: time.Hour.Milliseconds()}),
 	"bulk":   writeCommand(shard.Op{Kind: shard.OpPut, Value: make([]byte, shard.MaxValueBytes)}),
 	"incr":   writeCommand(shard.Op{Kind: shard.OpIncrement, Number: 1}),
 	"delete": writeCommand(shard.Op{Kind: shard.OpDelete}),

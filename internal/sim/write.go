@@ -14,8 +14,9 @@ import (
 type write struct {
 	shard.Write
 	shard    shard.ID
-	doubtful int  // Attempts that were sent, and not refused for certain.
-	done     bool // The client has its outcome, or has given up.
+	since    moment // No attempt was sent before.
+	doubtful int    // Attempts that were sent, and not refused for certain.
+	done     bool   // The client has its outcome, or has given up.
 	result   syncset.Result
 
 	parts            []*write // If it is a series.
@@ -23,7 +24,7 @@ type write struct {
 }
 
 func (c *cluster) newWrite(id shard.ID, ops ...shard.Op) *write {
-	w := &write{shard: id, Write: shard.Write{Ops: ops}}
+	w := &write{shard: id, since: c.now, Write: shard.Write{Ops: ops}}
 	binary.BigEndian.PutUint64(w.ID[:], uint64(len(c.writes)+1))
 	c.writes[w.ID] = w
 	return w
@@ -46,7 +47,7 @@ func (w *write) void() bool {
 // The request takes delay to get there, and the answer as long to come back.
 func (c *cluster) attempt(w *write, to *node, delay time.Duration, answer func(syncset.Result)) {
 	request, p := w.Write, to.process
-	request.Repeat = w.doubtful > 0
+	request.Repeat = w.Repeat || w.doubtful > 0
 	w.doubtful++
 	if p == nil {
 		if !to.dark {
@@ -86,6 +87,9 @@ func (c *cluster) answered(w *write, by *node, r syncset.Result, since moment) {
 		return
 	}
 	c.logf("%s answers %v at %d: %v", by.ID, w, r.Position, r.Outcome.Unpack())
+	if c.writes[w.ID] != w {
+		return // It reuses an id, and its sender judges the answer.
+	}
 	if t := c.truths[w.shard]; !t.checkInherited(w, by, r.Position, r.Outcome.Unpack()) {
 		t.checkAnswer(w, r.Position, r.Outcome.Unpack(), since)
 	}

@@ -4,14 +4,26 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
+
+// awaitsClocks reports that the time of day is in doubt, and that a member has yet
+// to give its own (W3). Nothing could commit without that member anyway.
+func (p *primary) awaitsClocks() bool {
+	host := p.host
+	return !host.Clocks.Sure(host.Now, host.Wall) && slices.ContainsFunc(p.others, func(o *other) bool {
+		node, _ := host.Layout.Node(o.Node)
+		votes := o.peer.Version() != wire.V1 && !host.Layout.SameHost(o.Node, host.Self.Node)
+		return o.standing == listed && votes && !host.Clocks.Hears(node.Host, host.Now)
+	})
+}
 
 // expireKeys logs a delete for the keys whose time has come.
 func (p *primary) expireKeys() {
-	if !p.started() || p.blocked() || p.node.lookedUp >= maxExpiryLookupBytes {
+	if !p.started() || p.blocked() || p.awaitsClocks() || p.node.lookedUp >= maxExpiryLookupBytes {
 		return
 	}
-	now := p.host.Wall
+	now := p.host.TimeOfDay().Earliest
 	keys, err := p.host.State.Expired(p.copy.ID, now, maxExpiredKeys+p.node.spareExpiries)
 	p.host.Fail(err)
 	p.node.spareExpiries -= max(0, len(keys)-maxExpiredKeys)

@@ -136,6 +136,8 @@ func (s *Set) admit(w *shard.Write) *wire.Refusal {
 		return wire.Refuse(wire.Unavailable, "%s is not the primary of shard %d", s.host.Self.Node, id)
 	case p.blocked():
 		return wire.Refuse(wire.Unavailable, "shard %d commits nothing: %s", id, p.problem())
+	case p.awaitsClocks():
+		return wire.Refuse(wire.Unavailable, "the primary of shard %d has yet to hear the time from its members", id)
 	case len(p.waiters) >= maxShardWrites || p.full():
 		return wire.Refuse(wire.Overloaded, "too many writes wait on shard %d's primary", id)
 	case s.host.State.Backlogged():
@@ -183,7 +185,7 @@ func (p *primary) recall(w *shard.Write) waiter {
 // evaluate runs a write against the end of the log, and logs its effects (W1).
 func (p *primary) evaluate(w *shard.Write) waiter {
 	last, scratch := p.copy.Last().Position, &p.node.scratch
-	effects, outcome := scratch.Evaluate(w.Ops, p, last+1, p.host.Wall)
+	effects, outcome := scratch.Evaluate(w.Ops, p, last+1, p.host.TimeOfDay())
 	if len(scratch.Due) > 0 && p.host.Err == nil {
 		// Their deletes come first, so that no later read or primary finds what this write did not.
 		p.expire(scratch.Due)

@@ -83,6 +83,24 @@ type Clock struct {
 	samples map[string]sample // By host. This node's own is not among them.
 	votes   []offset
 	survey  survey
+
+	own      offset        // At the last vote.
+	jumpedAt shard.Instant // When its own clock last jumped ahead. Earlier answers do not vote.
+	jumped   bool          // No other host has voted since.
+}
+
+// Sure reports that a time has been agreed, and that nothing has put it in doubt since.
+func (c *Clock) Sure(now shard.Instant, wall shard.WallTime) bool {
+	c.noticeJump(now, offsetOf(wall, now))
+	return c.Agreed && !c.jumped
+}
+
+// noticeJump doubts all that is known once the wall clock gains on the monotonic one.
+// Either it was set, or the other stood still in a paused machine. Only new answers tell which.
+func (c *Clock) noticeJump(now shard.Instant, own offset) {
+	if c.Agreed && own-c.own > offset(Tolerance.Milliseconds()) {
+		c.own, c.jumpedAt, c.jumped = own, now, true
+	}
 }
 
 // Observe takes what another host's wall clock read between sent and now.
@@ -109,21 +127,23 @@ func (c *Clock) Hears(host string, now shard.Instant) bool {
 
 func (c *Clock) heardWithin(host string, d time.Duration, now shard.Instant) bool {
 	s, known := c.samples[host]
-	return known && now.Sub(s.at) <= d
+	return known && s.at >= c.jumpedAt && now.Sub(s.at) <= d
 }
 
 // Vote renews the Reading, with the median of the hosts' clocks. A tie goes to the
 // clock that is nearer to the last agreed time, which is the one that was not set.
 func (c *Clock) Vote(now shard.Instant, wall shard.WallTime) {
 	own := offsetOf(wall, now)
-	c.votes = append(c.votes[:0], own)
-	for _, s := range c.samples {
-		if now.Sub(s.at) <= sampleLife {
+	c.noticeJump(now, own)
+	c.own, c.votes = own, append(c.votes[:0], own)
+	for host, s := range c.samples {
+		if c.Hears(host, now) {
 			c.votes = append(c.votes, s.aged(now).vote(own))
 		}
 	}
 	slices.Sort(c.votes)
 	n := len(c.votes)
+	c.jumped = c.jumped && n == 1
 	low, high := c.votes[(n-1)/2], c.votes[n/2]
 	switch {
 	case c.Agreed && n == 1: // The last agreed time runs on.

@@ -108,3 +108,17 @@ func TestItAsksOtherHostsAndPassesOverSilentOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterAPauseOnlyNewAnswersCount(t *testing.T) {
+	const pause = 3 * time.Second // Every wall clock has gained that on the monotonic one.
+	var o observer
+	o.vote(0, 0, 0)
+	o.elapsed += time.Millisecond
+	if o.Vote(o.now(), o.wall(pause)); o.Sure(o.now(), o.wall(pause)) || o.Hears("0", o.now()) {
+		t.Fatal("it trusts what it heard before the pause")
+	}
+	o.hear("0", pause, 0, 0)
+	if o.Vote(o.now(), o.wall(pause)); !o.Sure(o.now(), o.wall(pause)) || o.At(o.now(), o.wall(pause)) != Exactly(o.wall(pause)) {
+		t.Errorf("the time is %v, want %v", o.At(o.now(), o.wall(pause)), o.wall(pause))
+	}
+}

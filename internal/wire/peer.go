@@ -21,6 +21,7 @@ var constructors = []func() slab{
 	blank[Attach], blank[Detach], blank[Decline], blank[Feed], blank[Probe], blank[Offer],
 	// Version 2:
 	blank[DatedProof], blank[WantRound], blank[Echo],
+	blank[TimeOfDay],
 }
 
 // kindsOfV1 counts the kinds up to Offer.

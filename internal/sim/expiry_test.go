@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// The story's checks hold each deadline and each delete to the true time.
+func TestW3OneWrongClockNeitherEndsNorStretchesALife(t *testing.T) {
+	for _, skew := range []string{"8760h", "-8760h"} {
+		for name, fault := range map[string]string{
+			"primary":            "wall a %s",
+			"secondary":          "wall b %s",
+			"successor":          "wall b %s\nkill a\nwithin 2s primary=b writable=yes",
+			"one of two members": "kill c,f1,f2\nadvance 7s\nwall a %s",
+			"from its start":     "wall a %s\nrestart *\nwithin 5s writable=yes",
+		} {
+			t.Run(name+skew, func(t *testing.T) {
+				tell(t, fmt.Sprintf(`
+					cluster
+					lease long=v             => confirmed
+					`+fault+`
+					advance 200ms
+					lend k=v                 => confirmed
+					advance 800ms
+					get b k 0s               => v
+					advance 400ms
+					get b k 0s               => absent
+					get b long 0s            => v
+				`, skew))
+			})
+		}
+	}
+}
+
+func TestW1ToAWriteADueKeyIsAbsent(t *testing.T) {
+	for late := 2 * time.Millisecond; late < 50*time.Millisecond; late += 15 * time.Millisecond {
+		t.Run(late.String(), func(t *testing.T) {
+			tell(t, fmt.Sprintf(`
+				cluster
+				lend n=7                 => confirmed
+				advance %v
+				incr n                   => confirmed 1
+				advance 2s
+				get f2 n 0s              => 1
+			`, time.Second+late))
+		})
+	}
+}
+
+func TestW2AReusedIDIsRefusedByEveryLaterPrimary(t *testing.T) {
+	s := &story{requests: make(map[string]*request)}
+	if err := s.begin([]string{"cluster", "keep=1"}, 1, traceOutput(t)); err != nil {
+		t.Fatal(err)
+	}
+	first := s.newWrite(0, shard.Op{Kind: shard.OpIncrement, Key: []byte("n"), Number: 1})
+	first.Repeat = true // As for any id that a caller chooses.
+	for range 4 {
+		other := &write{Write: shard.Write{ID: first.ID, Repeat: true, Ops: []shard.Op{{Kind: shard.OpDelete, Key: []byte("n")}}}}
+		if got := s.send(&request{write: first}, nil); got != "confirmed 1" {
+			t.Fatalf("the first write got %s", got)
+		}
+		if got := s.send(&request{write: other}, nil); got != "ERR" {
+			t.Fatalf("the other write got %s", got)
+		}
+		primary := s.named("primary")[0]
+		primary.wipe()
+		primary.start()
+		if s.advance(5 * time.Second); s.err != nil {
+			t.Fatal(s.err)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+# When a key expires, and by whose clock
+
+## A key that is due
+
+The primary swept for due keys every 50 ms, and a write in between saw the old row. `INCR` 5 ms after a deadline gave 8 for 7, in three tries of three.
+
+Reading a due row as absent is not enough. A failed condition logs nothing, so a read could find the key after a write had not, and a new primary with
+a slower clock could revive it. So the primary logs the delete first, in an entry of its own, and evaluates again. Expiry stays a logged delete for the
+change feed and for both checkers. Reads still show the state at their position, so they can see a key until the next sweep.
+
+## WATCH
+
+It erred in three ways. The late delete of a key that was already due broke the transaction. A deadline that passed without a sweep did not. And an absent
+key has no version, so one that came and went was missed. The first two are mended by asking the primary. For the third:
+
+| Option | Why not |
+|---|---|
+| Tombstones in the state | A new format, a write for each delete on every copy, and a rule for removing them |
+| The Redis node reads the change feed up to `EXEC` | It misses what commits between that read and the write. |
+| The primary reads its log from the watched position | Exact, but the work grows with the shard's traffic, under the protocol's lock. |
+| One position for each bucket of keys | With 4,096 buckets, 1,000 unrelated deletes would break 22% of watches. |
+| **The primary remembers its node's last 32,768 to 65,536 deletions** | Chosen. Beyond those, or across a failover, the watch fails, which a Redis client retries. |
+
+The position travels in a field that a check did not use, so an old primary ignores it and answers as it always did.
+
+## The clock
+
+The primary's own wall clock set each deadline and acted on it. In the simulator, one that was a year ahead deleted a key with an hour to live within
+50 ms. One that was a year behind set deadlines that every correct clock took as long past.
+
+| Option | Why not |
+|---|---|
+| Count lives in log time | It stands still while a shard is down, and `EXPIREAT`, backups and `EXPIRETIME` need a time of day. |
+| Limit how fast the time may move against the monotonic clock | It cannot tell a wrong step from a correction, and knows nothing after a restart. |
+| Delete only when every member's clock agrees | One slow clock would keep every key, and setting a deadline is not covered. |
+| Secondaries refuse an entry whose time is off | One wrong clock would stop a shard's writes. |
+| The control store's clock | It is one machine's too, and on the data path. |
+| **The median of the hosts that a node hears from** | Chosen. It rides on the answers to pings, costs nothing for each write, and serves a follower's `TTL` too. |
+
+Details that mattered:
+
+- The vote is by host. Ten nodes on one machine have one clock.
+- An answer bounds the other clock only to within its round trip. A host votes for this node's own time if that is within the bounds, so a slow link moves no
+  correct clock. Otherwise it votes for the middle.
+- With two hosts there is no median. The last agreed time, carried on by the monotonic clock, shows which of them was set. If they have never agreed, nothing can.
+  A deadline is then set by the later clock and acted on by the earlier, and `status` warns on both.
+- A primary that has just started has only its own clock. It refuses writes until its members have answered a ping, which costs nothing, since it could commit none.
+  A member of the last release has no vote, so a primary that hears no newer node goes by its own clock, as before.
+- The first version carried the agreed time through a pause of the machine, in which the monotonic clock stands still. In 7 of 180 simulated runs a primary woke, was still the primary,
+  and counted lives from up to 2.6 s ago. Now a wall clock that gains half a second on the monotonic one voids every vote, and the primary waits for a new one. If both clocks stood still,
+  only a round before each write would tell, which would double the latency of every write with a lifetime. That case is left, until the next ping is answered.
+
+The extra pings changed the simulator's random draws, and a test of the copy rate failed by 0.02 s. The pings were the first suspect, and wrongly. Over 14 seeds the move
+took 21.5 s on average with and without them. The test was counting the simulator's own random delay of layouts.
