@@ -151,12 +151,13 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 }
 
 func (c *Core) dispatch(from *peer.Peer, id shard.ID, m wire.Message) {
+	if inquiry, ok := m.(*wire.Inquiry); ok {
+		c.openIfMember(inquiry.Config)
+		c.Adopt(inquiry.Config)
+	}
 	u := c.unit(id)
 	if u == nil {
 		return
-	}
-	if inquiry, ok := m.(*wire.Inquiry); ok {
-		c.Adopt(inquiry.Config)
 	}
 	if !u.set.Handle(from, m) {
 		u.branch.Handle(from, m)
