@@ -5,37 +5,38 @@ import (
 	"errors"
 	"runtime"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const (
-	// A TLS handshake and its packets cost a small machine about a millisecond, so this
-	// is a quarter of each processor.
-	handshakesPerProcessor = 250
+	// A TLS handshake and its packets cost a small machine about a millisecond, so one in
+	// each handshakeGap is a quarter of a processor.
+	handshakeGap = 4 * time.Millisecond
 	// longestHandshakeWait is under a client's three seconds for a dial, so the node does
 	// no work for one that has given up.
-	longestHandshakeWait = 2500 * time.Millisecond
+	longestHandshakeWait = 2 * time.Second
 )
 
-// ErrTooManyHandshakes reports a handshake that would have had to wait too long.
+// ErrTooManyHandshakes reports a handshake that waited too long for its turn.
 var ErrTooManyHandshakes = errors.New("too many clients are connecting at once")
 
 // Handshakes paces the TLS handshakes of a node's clients, on all of its ports.
-type Handshakes struct{ pace *rate.Limiter }
+//
+// Each takes a place, which a timer frees. Timers run late on a machine that is short
+// of processor time, so such a machine lets fewer clients in.
+type Handshakes struct{ places chan struct{} }
 
-// NewHandshakes returns the pace for this machine.
-func NewHandshakes() *Handshakes {
-	perSecond := handshakesPerProcessor * runtime.NumCPU()
-	return &Handshakes{rate.NewLimiter(rate.Limit(perSecond), perSecond/10)}
-}
+// NewHandshakes returns a Handshakes with a place for each processor.
+func NewHandshakes() *Handshakes { return &Handshakes{make(chan struct{}, runtime.NumCPU())} }
 
-// Wait returns when a handshake may do its costly part, or refuses at once.
+// Wait returns when a handshake may do its costly part.
 func (h *Handshakes) Wait(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, longestHandshakeWait)
 	defer cancel()
-	if h.pace.Wait(ctx) != nil {
+	select {
+	case h.places <- struct{}{}:
+		time.AfterFunc(handshakeGap, func() { <-h.places })
+		return nil
+	case <-ctx.Done():
 		return ErrTooManyHandshakes
 	}
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"time"
@@ -20,14 +21,21 @@ func denial(reason string) error { return refusal("%v %s", wire.NoAuth, reason) 
 // before its certificate is seen. It earns only a place ahead of the clients.
 const serverProtocol = "cascade-server"
 
-// paceHandshake makes a client wait its turn, without a slot that a peer may need.
+// paceHandshake makes a client wait its turn, without a slot that a peer may need. It
+// ends a handshake whose dialler has given up, as all that queued during a pause have.
 func (m *Mesh) paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if m.options.Handshakes == nil || slices.Contains(hello.SupportedProtos, serverProtocol) {
-		return nil, nil
+	socket := hello.Conn.(*records).socket
+	if m.options.Handshakes != nil && !slices.Contains(hello.SupportedProtos, serverProtocol) && !socket.ended() {
+		m.handshakes.give()
+		defer func() { m.handshakes <- struct{}{} }()
+		if err := m.options.Handshakes.Wait(m.ctx); err != nil {
+			return nil, err
+		}
 	}
-	m.handshakes.give()
-	defer func() { m.handshakes <- struct{}{} }()
-	return nil, m.options.Handshakes.Wait(m.ctx)
+	if socket.ended() {
+		return nil, io.EOF
+	}
+	return nil, nil
 }
 
 // secureDialled puts TLS on a connection to a node, if there are credentials.

@@ -69,6 +69,17 @@ func (s *socket) bottom() *socket {
 	return s
 }
 
+// ended reports that the other end has closed, and that all it sent has been read.
+func (s *socket) ended() (ended bool) {
+	if s.raw != nil {
+		_ = s.raw.Control(func(fd uintptr) {
+			n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+			ended = n == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
+		})
+	}
+	return ended
+}
+
 // wakeAt sets how many bytes must wait before the socket counts as readable.
 func (s *socket) wakeAt(bytes int) {
 	_ = s.raw.Control(func(fd uintptr) { setOptionNow(fd, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, int32(bytes)) })

@@ -14,6 +14,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/core"
+	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/state"
@@ -209,6 +210,9 @@ func (c *client) serveBatch() error {
 			c.out = c.node.describe(req).Append(c.out)
 		case req.Verb != wire.Follow && c.node.reads.TryRead(req, arrival, &c.response, &c.arena):
 			c.out = c.response.Append(c.out)
+		case c.node.reads.gates[req.Shard].unfed(arrival):
+			reads := &c.node.reads
+			c.out = reads.refuse(req, reads.explain(req.Shard, boundOf(req, arrival), freshness.Stale, arrival)).Append(c.out)
 		default:
 			c.readLater(req.Append(nil), arrival)
 		}

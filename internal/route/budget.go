@@ -16,6 +16,8 @@ const (
 	// of the client's own calls, and a thin client saves up nothing.
 	idleRetries = 20
 	budgetLife  = 10 * time.Second
+	// dialCost is what an attempt costs if it needs a new connection.
+	dialCost = 2
 
 	maxOverloads  = 3 // Refusals for overload that end a call.
 	overloadPause = 20 * time.Millisecond
@@ -43,12 +45,12 @@ func (b *budget) settle(now shard.Instant) {
 	}
 }
 
-// spend takes a token, if that leaves as many as reserve.
-func (b *budget) spend(reserve int, now shard.Instant) bool {
-	if b.settle(now); b.tokens < float64(1+reserve) {
+// spend takes tokens, if that leaves as many as reserve.
+func (b *budget) spend(cost, reserve int, now shard.Instant) bool {
+	if b.settle(now); b.tokens < float64(cost+reserve) {
 		return false
 	}
-	b.tokens--
+	b.tokens -= float64(cost)
 	return true
 }
 
@@ -56,7 +58,7 @@ func (b *budget) spend(reserve int, now shard.Instant) bool {
 func (r *Router) backOff(c *call, now shard.Instant) {
 	c.overloads++
 	wait := max(c.last.Wait, overloadPause<<c.overloads)
-	if c.overloads >= maxOverloads || !r.budget.spend(0, now) {
+	if c.overloads >= maxOverloads || !r.budget.spend(1, 0, now) {
 		c.last.Wait = wait
 		r.fail(c, c.last)
 		return

@@ -83,6 +83,14 @@ func (r *Router) forwarderFor(c *call, now shard.Instant) *peer {
 	return nil
 }
 
+// detour gives a write that was handed back another way, if the budget allows.
+func (r *Router) detour(c *call, now shard.Instant) {
+	c.detours++
+	if p := cmp.Or(r.forwarderFor(c, now), r.primary(c.shard)); p != nil && p.conn == nil && !r.budget.spend(dialCost, 0, now) {
+		c.detours--
+	}
+}
+
 // writeServed moves the group to the way that delivered a write, if its own way handed
 // that back and has delivered nothing since. So one stuck shard moves nobody.
 func (r *Router) writeServed(c *call, p *peer, now shard.Instant) {
@@ -100,10 +108,10 @@ func (r *Router) writeServed(c *call, p *peer, now shard.Instant) {
 // checkForwarder tells a forwarder that waits for a failover from one that has stopped.
 func (r *Router) checkForwarder(p *peer, id shard.ID, now shard.Instant) {
 	n := p.conn
-	if now < n.nextCheck || now.Sub(n.heardAt) < slowWrite {
-		return
+	if !n.greeted || now < n.nextCheck || now.Sub(n.heardAt) < slowWrite {
+		return // A dial has its own limit, and another would cost another handshake.
 	}
-	n.nextCheck = now.Add(2 * slowWrite)
+	n.nextCheck = now.Add(pollEvery)
 	r.ask(&wire.Request{Verb: wire.Locate, Shard: id}, p, now, func(result *Result) {
 		if result.Err != nil && errors.Is(result.Err, context.DeadlineExceeded) && p.conn == n && n.heardAt < now {
 			r.drop(p, errSilent, r.now())

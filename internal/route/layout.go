@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	refreshGap = 2 * time.Second // The least time between two fetches of the layout.
+	refreshGap          = 2 * time.Second // The least time between two fetches of the layout.
+	maxRefreshDoublings = 2               // Of that time, while they fail.
 	// A router in use asks for changes this often, and more often while shards move.
 	// So its reads leave a shard's old group before that frees its copies.
 	pollEvery       = time.Second
@@ -55,12 +56,16 @@ func (r *Router) refresh(now shard.Instant) {
 	if len(r.seeds) == 0 || now < r.nextRefresh || r.ctx.Err() != nil {
 		return
 	}
-	r.nextRefresh = now.Add(refreshGap)
+	r.refreshes = min(r.refreshes+1, maxRefreshDoublings)
+	r.nextRefresh = now.Add(jitter(refreshGap << r.refreshes))
 	nodes := r.Layout().Nodes
 	addrs := append([]string{nodes[rand.N(len(nodes))].Addr, nodes[rand.N(len(nodes))].Addr}, r.seeds...)
 	go func() {
 		if found := describeAny(r.ctx, addrs, r.opts, r.Layout()); found.err == nil {
 			r.SetLayout(found.layout)
+			r.mu.Lock()
+			defer r.unlock()
+			r.refreshes = 0
 		}
 	}()
 }

@@ -95,7 +95,7 @@ func (r *Router) greeted(p *peer, n *connection, dialled shard.Instant, welcome 
 	r.mu.Lock()
 	defer r.unlock()
 	n.clock = newNodeClock(sample{dialled, welcome.Clock, r.now()})
-	p.old, p.redial = welcome.Version < wire.V2, 0
+	n.greeted, p.old, p.redial = true, welcome.Version < wire.V2, 0
 }
 
 // sampleClock asks for another reading, if one is due.

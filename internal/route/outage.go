@@ -26,7 +26,11 @@ func (o *outage) lasted(now shard.Instant) time.Duration {
 // rest makes a call wait after a failure that any other call to its shard would have met.
 func (r *Router) rest(c *call, first time.Duration, now shard.Instant) {
 	if c.setBack = true; c.gate != nil {
-		c.gate.outage.lasted(now)
+		if o := &c.gate.outage; o.lasted(now) > maxPause {
+			o.putOff(now, r.phase)
+			r.schedule(c, o.nextTry, now)
+			return
+		}
 	}
 	r.pause(c, first, now)
 }
@@ -42,9 +46,13 @@ func (r *Router) mayRetry(c *call, now shard.Instant) bool {
 		r.schedule(c, o.nextTry, now)
 		return false
 	}
-	// Tries are a quarter to half of the outage apart. They fall on multiples of a power
-	// of two, so those of a client's shards share frames, and those of two clients do not.
-	gap := shard.Instant(1) << bits.Len64(uint64(min(max(o.lasted(now)/4, firstWritePause), maxPause/2)))
-	o.nextTry = now + gap - (now+r.phase)%gap
+	o.putOff(now, r.phase)
 	return true
+}
+
+// putOff sets the next try. Tries are a quarter to half of the outage apart, and fall on
+// multiples of a power of two from the client's own phase, so its shards share frames.
+func (o *outage) putOff(now, phase shard.Instant) {
+	gap := shard.Instant(1) << bits.Len64(uint64(min(max(o.lasted(now)/4, firstWritePause), 2*maxPause)))
+	o.nextTry = now + gap - (now+phase)%gap
 }

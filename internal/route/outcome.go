@@ -68,7 +68,7 @@ func (r *Router) lost(c *call, p *peer, why Error, now shard.Instant) {
 	case c.verb == wire.Change:
 		r.writeFailed(c, p, now)
 	default:
-		r.retryRead(c, now) // It costs no budget: a lost attempt loads no node.
+		r.hedge(c, now)
 	}
 }
 

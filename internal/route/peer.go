@@ -55,6 +55,7 @@ type connection struct {
 	pacer     pace.Pacer
 	trip      pace.Trip
 	clock     nodeClock
+	greeted   bool
 	owedFrom  shard.Instant // The first send since the node was last heard, or zero.
 	heardAt   shard.Instant
 	nextCheck shard.Instant // See checkForwarder.

@@ -141,53 +141,54 @@ func (r *Router) startRead(c *call, now shard.Instant) {
 // hedge adds an attempt to a read that is slow, refused or rested. Only the group's
 // reader may be asked without a charge to the budget.
 func (r *Router) hedge(c *call, now shard.Instant) {
-	// A pass that has begun goes first, or a small budget would never reach another region.
-	reserve := 0
-	if len(c.attempts) == 1 && c.waiting() == 0 {
-		reserve = maxFollowerTries
-	}
-	switch {
-	case !c.tried(r.reader(r.groupOf(c.shard), now)):
-		if r.mayRetry(c, now) {
-			r.retryRead(c, now)
+	p := r.reader(r.groupOf(c.shard), now)
+	if !c.tried(p) {
+		if !r.mayRetry(c, now) {
+			return
 		}
-	case c.paid || r.budget.spend(reserve, now):
-		c.paid = false
-		r.retryRead(c, now)
-	default:
+	} else if p = r.nextInPass(c, now); p == nil && c.last != nil && c.last.Code == wire.Trimmed && c.waiting() == 0 {
+		r.fail(c, c.last) // Another pass would end the same way.
+		return
+	} else if p == nil || !r.payForHedge(c, p, now) {
 		r.endPass(c, now)
+		return
 	}
+	doublings := min(max(c.waiting()-1, 0), maxHedgeDoubling)
+	r.send(c, p, now, false)
+	r.schedule(c, hedgeAt(now, patience(p, c.verb, c.maxAge)<<doublings), now)
 }
 
-// retryRead tries the next node, or ends the pass.
-func (r *Router) retryRead(c *call, now shard.Instant) {
-	g := r.groupOf(c.shard)
-	p := r.reader(g, now)
-	if c.tried(p) {
-		p = r.choose(g, c.attempts, now)
+func (r *Router) payForHedge(c *call, p *peer, now shard.Instant) bool {
+	cost, reserve := 1, 0
+	if p.conn == nil {
+		cost = dialCost
 	}
+	// A pass that has begun goes first, or a small budget would never reach another region.
+	if len(c.attempts) == 1 && c.waiting() == 0 {
+		reserve = maxPassTries
+	}
+	paid := c.paid
+	c.paid = false
+	return paid || r.budget.spend(cost, reserve, now)
+}
+
+// nextInPass returns the node for a read's next attempt, or nil if its pass is over.
+func (r *Router) nextInPass(c *call, now shard.Instant) *peer {
+	p := r.choose(r.groupOf(c.shard), c.attempts, now)
 	if primary := r.primary(c.shard); c.otherFarBehind && primary != nil && !c.tried(primary) {
 		p = primary // Only it can say that the position does not exist.
 	}
-	// Members carry the writes, so the followers' overload must not spill onto them.
-	crowded := c.overloads > 0 || c.gate != nil && c.gate.limited(now) && c.waiting() > 0
 	limit := maxFollowerTries
 	if p != nil && p.memberships > 0 {
-		if limit = maxPassTries; crowded {
-			limit = 1
+		// Members carry the writes, so the followers' overload must not spill onto them.
+		if limit = maxPassTries; c.overloads > 0 || c.gate != nil && c.gate.limited(now) && c.waiting() > 0 {
+			return nil
 		}
 	}
-	if p != nil && len(c.attempts) < limit {
-		doublings := min(max(c.waiting()-1, 0), maxHedgeDoubling)
-		r.send(c, p, now, false)
-		r.schedule(c, hedgeAt(now, patience(p, c.verb, c.maxAge)<<doublings), now)
-		return
+	if len(c.attempts) >= limit {
+		return nil
 	}
-	if c.last != nil && c.last.Code == wire.Trimmed && c.waiting() == 0 {
-		r.fail(c, c.last) // Another pass would end the same way.
-		return
-	}
-	r.endPass(c, now)
+	return p
 }
 
 // endPass makes a read wait, and then start over with the nodes that refused.

@@ -77,6 +77,7 @@ type Router struct {
 	agenda      agenda
 	budget      budget
 	nextRefresh shard.Instant // Before this, no layout is fetched.
+	refreshes   int           // Fetches since the last that succeeded.
 	nextRevise  shard.Instant // Nor are changes to it.
 	nextPoll    shard.Instant // When it next asks for changes without a reason.
 	moving      bool          // Some shard in the layout is.

@@ -41,7 +41,11 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 	}
 	c.sentAt = now
 	r.send(c, p, now, r.opts.Forwarder && !c.urgent)
-	r.schedule(c, now.Add(slowWrite+r.trip(c, p)), now)
+	if r.opts.Forwarder {
+		r.schedule(c, c.deadline, now) // Its tree tells it of a new primary.
+	} else {
+		r.schedule(c, now.Add(slowWrite+r.trip(c, p)), now)
+	}
 }
 
 func (c *call) markRepeat() {
@@ -70,14 +74,17 @@ func (r *Router) writeDue(c *call, now shard.Instant) {
 
 // writeFailed handles a refusal by p, or the end of its connection.
 func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
-	r.doubtClock(p, now)
+	held := c.forwarded && now.Sub(c.sentAt) > forwardFor/2 // After a quicker refusal, it has not really tried.
+	if !held {
+		r.doubtClock(p, now)
+	}
 	switch {
 	case c.forwarded && p.conn == nil: // It says nothing of the shard, and loads no node.
 		r.sendWrite(c, now)
 		return
 	case c.forwarded:
-		if c.last.Code == wire.NoCopy || now.Sub(c.sentAt) > forwardFor/2 {
-			c.detours++ // After a quicker refusal, it has not really tried.
+		if c.last.Code == wire.NoCopy || held {
+			r.detour(c, now)
 		}
 	default:
 		c.detours = 0
