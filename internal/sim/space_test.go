@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
 
 func TestAFullClusterKeepsItsMembersAndTakesOnlyDeletes(t *testing.T) {
 	for _, fault := range []string{"fill-disk", "exhaust-disk"} {
@@ -74,4 +78,26 @@ func TestOneExhaustedDiskDoesNotStopThreeNodes(t *testing.T) {
 			`)
 		})
 	}
+}
+
+func TestAFollowerWithoutRoomTakesDeletesAndPausesForPuts(t *testing.T) {
+	var puts, deletes string
+	for i := range 600 { // Their keys alone are more than the copy's grace.
+		key := fmt.Sprint(i, strings.Repeat("k", 1000))
+		puts, deletes = puts+"put "+key+" => confirmed\n", deletes+"delete "+key+" => confirmed\n"
+	}
+	tell(t, `
+		cluster shards=32
+		`+puts+`
+		exhaust-disk f2
+		`+deletes+`
+		put k=v => confirmed
+		get f2 k 0s => v
+		bulk large => confirmed
+		put k=new => confirmed
+		get f2 k 0s => STALE
+		free-disk f2
+		advance 3s
+		get f2 k 0s => new
+	`)
 }

@@ -69,7 +69,7 @@ func (b *Branch) onFeed(from *peer.Peer, m *wire.Feed) {
 	if c.IsMember() || c.Frozen() {
 		return
 	}
-	if current && !b.hasRoom(size(m.Entries)) {
+	if current && !b.makesRoom(m.Entries) && !b.hasRoom(size(m.Entries)) {
 		b.detach() // The parent's log holds the rest until this disk has room.
 		return
 	}
@@ -96,6 +96,21 @@ func (b *Branch) hasRoom(bytes int) bool {
 	}
 	b.overdrawn += bytes
 	return !b.pastGrace()
+}
+
+// makesRoom reports that the disk lacks only space, and that these entries only delete.
+func (b *Branch) makesRoom(entries []shard.Entry) bool {
+	if b.host.Disk.Space != wire.Exhausted || b.host.State.Backlogged() {
+		return false
+	}
+	for _, e := range entries {
+		for effect := range e.Effects() {
+			if effect.Kind == shard.Put {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (b *Branch) pastGrace() bool { return b.overdrawn > backlogGrace/b.node.branches }
