@@ -42,6 +42,21 @@ then read both connections in turn. In 2 of 25 tries, older lines overwrote 224 
 
 Only the last was built.
 
+## Old data that passes for new
+
+`backup --resume` on a finished folder succeeded, so a nightly job with that flag kept its first backup for ever. Taking it again in place would destroy
+a good backup before the next is whole, so it is refused. A restore checked once that the cluster was empty, and then overwrote. Each of its rows is now
+conditional on an absent key, which also makes a resumed round and a late write of a killed run harmless.
+
+A feed's position is a bare integer, and a restored cluster gives the same integers out again. That is still open. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Refuse positions from before the restore ended | The positions that skip writes are the later ones. |
+| Pad each log past the backup's position | The old cluster went on after its backup, by an unknown amount, and a real log has billions of entries. |
+| Found every cluster in a random generation | It makes every position 14 digits or more, for the sake of the few that are restored. |
+| The restore has each primary swap to a new generation | This is the right shape: old positions then get `TRIMMED`, and old versions never match. But only an operator changes a generation (S1), and until its first commit the other members can neither take over nor recover. A primary that died then would stop its shard. It needs a takeover by a member that is still in the old generation, with writes held during the swap, and the simulator must check that first. |
+
 ## Measured
 
 A million rows with 200-byte random values, three runs, on 12 cores of a shared 32-vCPU AMD EPYC VM whose load average was
