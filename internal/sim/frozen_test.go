@@ -53,6 +53,7 @@ func TestAFrozenParentPassesOnNoOldProofAsNew(t *testing.T) {
 		put k=new                => confirmed
 		advance 10s
 		resume f1
+		restart f2
 		advance 1s
 		get f2 k redis           => STALE
 		settle
