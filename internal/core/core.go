@@ -162,8 +162,8 @@ func (c *Core) dispatch(from *peer.Peer, id shard.ID, m wire.Message) {
 	if !u.set.Handle(from, m) {
 		u.branch.Handle(from, m)
 	}
-	if offer, ok := m.(*wire.Offer); ok {
-		c.considerRelease(u, from, offer)
+	if u.surplus && !u.copy.Fetching() {
+		c.considerRelease(u, from, m)
 	}
 	c.noticeNewBoot()
 }

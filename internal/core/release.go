@@ -79,17 +79,24 @@ func (c *Core) askForRelease() {
 	c.asks++
 	for _, u := range c.units {
 		if holders := c.host.Layout.Holders(u.copy.ID); u.surplus {
-			// The first answer may come before the two clocks are related (F2).
+			// The probe brings the config. An offer may come before the two clocks are related (F2).
 			p := c.host.Peers.Get(holders[(uint64(c.boot)+c.asks/2)%uint64(len(holders))])
-			p.Ping()
+			u.branch.AskOf(p)
 			p.Send(wire.Control, u.copy.ID, &wire.Probe{Known: u.copy.Config().Epoch})
 		}
 	}
 }
 
-// considerRelease frees a surplus copy if an offer's proof allows it.
-func (c *Core) considerRelease(u *unit, from *peer.Peer, offer *wire.Offer) {
-	if !u.surplus || u.copy.Fetching() || !u.set.Released(from.Translate(offer.Proven)) {
+// considerRelease frees a surplus copy if a proof allows it. An offer's time rests on
+// clocks, so it counts only from a node that has no dated proof to give.
+func (c *Core) considerRelease(u *unit, from *peer.Peer, m wire.Message) {
+	var proven shard.Instant
+	if proof, ok := m.(*wire.DatedProof); ok {
+		proven = u.branch.Date(from, proof).Anchor
+	} else if offer, ok := m.(*wire.Offer); ok && from.Version() < wire.V2 {
+		proven = from.Translate(offer.Proven)
+	}
+	if !u.set.Released(proven) {
 		return
 	}
 	host, id := c.host, u.copy.ID
