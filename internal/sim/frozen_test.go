@@ -48,13 +48,16 @@ func TestAFrozenParentPassesOnNoOldProofAsNew(t *testing.T) {
 		cluster nodes=5 fanout=1
 		put k=old                => confirmed
 		expect f2.parent=f1
+		hold-live f1 f2
+		advance 150ms
 		freeze f1
 		cut f1,f2 a,b,c
 		put k=new                => confirmed
 		advance 10s
 		resume f1
-		restart f2
-		advance 1s
+		advance 600ms
+		heal f1 f2
+		advance 100ms
 		get f2 k redis           => STALE
 		settle
 	`)
