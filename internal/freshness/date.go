@@ -52,11 +52,11 @@ func (h *History) Add(e Exchange) {
 	case n > 0 && (e.Sent <= all[n-1].Sent || e.Read < all[n-1].Read):
 		return
 	case n > 1 && all[n-1].Sent.Sub(all[n-2].Sent) < exchangeGap:
-		all = all[:n-1]
+		h.exchanges = all[:n-1]
 	case n == maxExchanges:
-		all = slices.Delete(all, 0, 1)
+		h.exchanges = slices.Delete(all, 0, 1)
 	}
-	h.exchanges = append(all, e)
+	h.exchanges = append(h.exchanges, e)
 }
 
 // Date turns the peer's date into ours, by the last exchange that came before it.
