@@ -59,8 +59,14 @@ func (l *lateness) slack(now shard.Instant) time.Duration {
 	return min(slackFactor*l.habitual(now), maxSlack)
 }
 
-// Lateness returns by how much the peer's answers have lately been late, again and again.
-func (p *Peer) Lateness() time.Duration { return p.late.habitual(p.table.local.Now) }
+// Lateness returns the most by which the peer's answers have lately been late, if they
+// have been again and again. The habitual delay would trail a load that has just risen.
+func (p *Peer) Lateness() time.Duration {
+	if habitual := p.late.habitual(p.table.local.Now); habitual != 0 {
+		return max(habitual, p.late.longest[habit-1])
+	}
+	return 0
+}
 
 // Late notes that this node began a step so much later than it meant to.
 func (t *Table) Late(by time.Duration) { t.late.observe(t.local.Now, by) }

@@ -140,7 +140,7 @@ func TestMovesTakeTheirBytesOverTheRateAndSpareTheMembers(t *testing.T) {
 	for _, n := range c.nodes {
 		n.disk.keep, n.disk.flushes = 200, 1
 	}
-	members, seen, began := c.layout.Homes[0].Members, len(c.events), c.now
+	members, seen := c.layout.Homes[0].Members, len(c.events)
 	p.order(func(l *placement.Layout) error {
 		l.Policy.Followers, l.Policy.Rate = 7, placement.MinRate
 		return l.Restore(spares...)
@@ -150,6 +150,11 @@ func TestMovesTakeTheirBytesOverTheRateAndSpareTheMembers(t *testing.T) {
 		return !slices.ContainsFunc(spares, func(id shard.NodeID) bool { return !c.byID[id].layout.Arriving(3, id) })
 	})
 	told := c.now
+	// A node can copy nothing before it hears of the move, which the simulator delays at random.
+	c.await(time.Minute, lookEvery, func() bool {
+		return !slices.ContainsFunc(spares, func(id shard.NodeID) bool { return len(c.byID[id].layout.ShardsOf(id)) == 0 })
+	})
+	began := c.now
 	moved := c.await(2*time.Minute, lookEvery, func() bool { return c.layout.Homes[2].Group == 1 && c.layout.Homes[3].Group == 1 })
 	least := time.Duration(c.committedBytes/2) * time.Second / placement.MinRate
 	if taken := c.now.sub(began); !moved || taken < least*9/10 || c.now.sub(told) > least*21/20 {

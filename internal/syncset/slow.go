@@ -51,7 +51,7 @@ func (p *primary) measureDelays() {
 		}
 		switch keepsUp := disk.delay.smooth <= slowFloor+slowFactor*others; {
 		case keepsUp && disk.delay.starved: // Its delays come and go, so one good moment clears little.
-			disk.slowFor = max(0, disk.slowFor-Tick/starvedFactor)
+			disk.slowFor = max(0, disk.slowFor-Tick/starvedFactor/starvedFactor)
 			p.node.keepsUp(disk.delay)
 		case keepsUp:
 			disk.slowFor = 0

@@ -68,7 +68,8 @@ func (b *Branch) seeder() *candidate {
 	donor, d, now := findCandidate(b.candidates, b.donor), &b.doubt, b.host.Now
 	early := d.seeder == nil || d.seeder == donor && now.Sub(d.since) < donorPatience
 	if donor != nil && b.rebuild.failures%2 == 0 && (early || b.viable(donor)) {
-		if b.probe(donor, b.idleInterval()); !b.offered(donor) || now.Sub(donor.offer.Proven) < shard.MaxAge {
+		// The first offer may overtake the answer to a ping, and its proof then has no time yet (F2).
+		if b.probe(donor, b.idleInterval()); !b.offered(donor) || early && donor.offer.Proven == 0 || now.Sub(donor.offer.Proven) < shard.MaxAge {
 			return donor
 		}
 	}
