@@ -30,13 +30,22 @@ func (c *Client) ReadConfigs(ctx context.Context, ids []shard.ID) ([]shard.Confi
 	return c.eachShard(ctx, c.pool.queue, ids, ops)
 }
 
-// SwapConfigs stores each config whose shard is at the epoch before it (S1), unless
+// Swap replaces a config with the next one (S1).
+type Swap struct{ From, Next shard.Config }
+
+// SwapConfigs makes each swap whose shard still has the config that it is from, unless
 // the store has restarted since last (S10). It returns, in order, what the store held
 // afterwards, whether the swap won or lost. After an error, any of the swaps may have
 // landed or may yet land (S6).
-func (c *Client) SwapConfigs(ctx context.Context, last Restart, next []shard.Config) ([]shard.Config, error) {
+func (c *Client) SwapConfigs(ctx context.Context, last Restart, swaps []Swap) ([]shard.Config, error) {
+	next := make([]shard.Config, len(swaps))
+	for i, swap := range swaps {
+		next[i] = swap.Next
+	}
 	return c.putConfigs(ctx, next, func(i int) []clientv3.Cmp {
-		return append(stampIs(configKey(next[i].Shard), next[i].Epoch-1), last.latest())
+		// The epoch alone would not do: a store that went back may have given it out again.
+		same := clientv3.Compare(clientv3.Value(configKey(next[i].Shard)), "=", encodeConfig(swaps[i].From))
+		return []clientv3.Cmp{same, last.latest()}
 	})
 }
 
@@ -112,12 +121,17 @@ func batchSize(ids []shard.ID) int {
 
 // configOf decodes the answer to a get, or to a transaction that ends in one.
 func configOf(id shard.ID, op *etcdserverpb.ResponseOp) (shard.Config, error) {
-	if nested := op.GetResponseTxn().GetResponses(); len(nested) > 0 {
-		op = nested[len(nested)-1]
-	}
-	value := valueOf(op)
+	value := valueOf(lastOf(op))
 	if value == nil {
 		return shard.Config{Shard: id}, nil
 	}
 	return decodeConfig(id, value)
+}
+
+// lastOf returns the answer to a transaction's last op, or op itself if it is none.
+func lastOf(op *etcdserverpb.ResponseOp) *etcdserverpb.ResponseOp {
+	if nested := op.GetResponseTxn().GetResponses(); len(nested) > 0 {
+		return nested[len(nested)-1]
+	}
+	return op
 }

@@ -130,10 +130,10 @@ func placed(t testing.TB, shards int) (m Member, c *Client, stop func()) {
 	return m, c, stop
 }
 
-func successors(configs []shard.Config, members ...shard.Member) []shard.Config {
-	next := make([]shard.Config, len(configs))
+func successors(configs []shard.Config, members ...shard.Member) []Swap {
+	next := make([]Swap, len(configs))
 	for i, c := range configs {
-		next[i] = c.Next(members)
+		next[i] = Swap{c, c.Next(members)}
 	}
 	return next
 }
@@ -149,9 +149,12 @@ func TestEachSwapHasItsOwnCompare(t *testing.T) {
 		t.Fatalf("the first config is %+v", first[0])
 	}
 	next := successors(first, pair...)
-	next[1].Epoch, next[2].Epoch = 1, 3
-	want := append([]shard.Config(nil), next...)
-	want[1], want[2], want[shards] = first[1], first[2], shard.Config{Shard: shards}
+	var want []shard.Config
+	for _, swap := range next {
+		want = append(want, swap.Next)
+	}
+	next[1].From.Epoch, next[2].From.Epoch, next[3].From.Members = 0, 2, pair
+	want[1], want[2], want[3], want[shards] = first[1], first[2], first[3], shard.Config{Shard: shards}
 	got, err := c.SwapConfigs(t.Context(), NoRestart, next)
 	if must(t, err); !reflect.DeepEqual(got, want) || !reflect.DeepEqual(readAll(t, c, shards+1), want) {
 		t.Fatalf("got %+v", got)
@@ -170,9 +173,10 @@ func TestOneSwapWinsEachEpoch(t *testing.T) {
 	t.Parallel()
 	_, c, _ := placed(t, 1)
 	for epoch := shard.Epoch(2); epoch < 12; epoch++ {
-		var rivals []shard.Config
+		var rivals []Swap
+		from := readAll(t, c, 1)
 		for boot := range shard.BootID(6) {
-			rivals = append(rivals, shard.Config{Epoch: epoch, Members: []shard.Member{{Node: "x", Boot: boot}, pair[1]}})
+			rivals = append(rivals, successors(from, shard.Member{Node: "x", Boot: boot}, pair[1])...)
 		}
 		got, err := c.SwapConfigs(t.Context(), NoRestart, rivals) // Repeats of a shard race in separate transactions.
 		must(t, err)
@@ -252,6 +256,7 @@ func TestPlannerResumesItsDraft(t *testing.T) {
 	must(t, err)
 	stop()
 	serve(t, m)
+	c = dial(t, Options{Endpoints: []string{m.Listen}, Cluster: first.Cluster}) // The last one has seen that layout.
 	if l := watch(t, c)(4); !reflect.DeepEqual(l.Homes, first.Homes) || !reflect.DeepEqual(readAll(t, c, 4), want) {
 		t.Errorf("got homes %+v and configs %+v", l.Homes, readAll(t, c, 4))
 	}
@@ -325,11 +330,14 @@ func BenchmarkSwap(b *testing.B) {
 		b.Run(fmt.Sprint("batch=", batch), func(b *testing.B) {
 			configs := readAll(b, c, shards)
 			for b.Loop() {
-				configs = successors(configs, pair...)
+				swaps := successors(configs, pair...)
+				for i, swap := range swaps {
+					configs[i] = swap.Next
+				}
 				var wg sync.WaitGroup
 				for i := 0; i < shards; i += batch {
 					wg.Go(func() {
-						if _, err := c.SwapConfigs(b.Context(), NoRestart, configs[i:i+batch]); err != nil {
+						if _, err := c.SwapConfigs(b.Context(), NoRestart, swaps[i:i+batch]); err != nil {
 							b.Error(err)
 						}
 					})

@@ -43,6 +43,7 @@ func (c *Client) Reset(ctx context.Context, found Standing, layout *placement.La
 		clientv3.OpPut(clusterKey, string(layout.Cluster)), clientv3.OpPut(floorKey, stamp(floor)),
 		clientv3.OpTxn([]clientv3.Cmp{missing(specKey)}, []clientv3.Op{clientv3.OpPut(specKey, marshal(spec.WithDefaults()))}, nil),
 		clientv3.OpDelete(configPrefix, clientv3.WithPrefix()), clientv3.OpDelete(strayPrefix, clientv3.WithPrefix()),
+		clientv3.OpDelete(watermarkPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(doubtKey), clientv3.OpDelete(draftKey), clientv3.OpPut(restartKey, string(waived)),
 	}
 	if ops = append(ops, putLayout(nil, layout)...); found.Cluster != layout.Cluster {

@@ -23,8 +23,8 @@ const (
 )
 
 // ErrUnvouched reports a swap that waits for more nodes to vouch for the store.
-var ErrUnvouched = errors.New("the control store restarted, and neither all of a shard's members nor most of its nodes " +
-	"have vouched for it since; if the others are gone for good, give `cascade recover` --members-stopped --accept-loss")
+var ErrUnvouched = errors.New("the control store restarted, and the nodes that would know if it has gone back " +
+	"have not answered since; start them, or if they are gone for good, give `cascade recover` --members-stopped --accept-loss")
 
 // Restart names one start of a member from its old folder. A disk that was rolled
 // back in place looks like any other, so after each such start the store may have
@@ -40,18 +40,8 @@ const (
 // InQuestion reports that swaps need nodes to vouch for the store.
 func (r Restart) InQuestion() bool { return r != NoRestart && r != waived }
 
-// VouchGrace is how long every node that can reach a restarted store gets to do so.
+// VouchGrace is how long every node that can reach a restarted store takes to do so.
 const VouchGrace = 2 * time.Second
-
-// Vouched is rule S10. It reports whether a config may be swapped, given who holds
-// its shard, who has vouched, and how long ago the proposer heard of the restart.
-func Vouched(config shard.Config, holders, vouchers []shard.NodeID, waited time.Duration) bool {
-	vouched := func(nodes []shard.NodeID) int {
-		return len(slices.DeleteFunc(slices.Clone(nodes), func(n shard.NodeID) bool { return !slices.Contains(vouchers, n) }))
-	}
-	members, most := vouched(shard.Nodes(config.Members)) == len(config.Members), 2*vouched(holders) > len(holders)
-	return members && most || (members || most) && waited > VouchGrace
-}
 
 // latest holds until the next restart.
 func (r Restart) latest() clientv3.Cmp {

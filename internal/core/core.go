@@ -196,11 +196,19 @@ func (u *unit) reconfigure() {
 // StoreAnswered takes the control store's answer to a read or a swap.
 func (c *Core) StoreAnswered(config shard.Config) {
 	c.host.StoreHeardAt = c.host.Now
-	c.Adopt(config)
+	c.adopt(config)
 }
 
 // Adopt takes a config that the control store held at some time.
 func (c *Core) Adopt(config shard.Config) {
+	if u := c.unit(config.Shard); u != nil && u.set.Doubts(config) {
+		u.copy.See(config.Epoch) // So it asks the store.
+		return
+	}
+	c.adopt(config)
+}
+
+func (c *Core) adopt(config shard.Config) {
 	if u := c.unit(config.Shard); u != nil && config.Epoch >= c.floor && u.copy.Adopt(config) {
 		if u.reconfigure(); c.adopted != nil {
 			c.adopted(config)

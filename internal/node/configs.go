@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/core"
@@ -37,63 +36,36 @@ type configCall func(context.Context, []shard.Config) ([]shard.Config, error)
 // configQueue holds the latest request of each shard, and sends them together.
 // What fails is dropped, since the core asks again.
 type configQueue struct {
-	node    *node
-	call    configCall
-	wake    chan struct{}
-	mu      sync.Mutex
-	pending map[shard.ID]shard.Config
+	*latest[shard.Config]
+	node *node
+	call configCall
 }
 
 func newConfigQueue(n *node, call configCall) *configQueue {
-	return &configQueue{node: n, call: call, wake: make(chan struct{}, 1), pending: make(map[shard.ID]shard.Config)}
+	return &configQueue{latest: newLatest[shard.Config](), node: n, call: call}
 }
 
-func (q *configQueue) add(config shard.Config) {
-	q.mu.Lock()
-	q.pending[config.Shard] = config
-	q.mu.Unlock()
-	select {
-	case q.wake <- struct{}{}:
-	default:
-	}
-}
-
-// take waits for the step in progress, so that all of its requests go together.
-func (q *configQueue) take() (batch []shard.Config) {
-	q.node.engine.step(func(c *core.Core) {
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		batch = slices.DeleteFunc(slices.Collect(maps.Values(q.pending)), func(next shard.Config) bool {
-			return next.Epoch != 0 && next.Epoch <= c.Config(next.Shard).Epoch
-		})
-		clear(q.pending)
-	})
-	return batch
-}
+func (q *configQueue) add(config shard.Config) { q.put(config.Shard, config) }
 
 func (q *configQueue) run(ctx context.Context) {
-	failing := false
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-q.wake:
-		}
-		batch := q.take()
-		if len(batch) == 0 {
-			continue
-		}
-		stored, err := q.call(ctx, batch)
+	n, failing := q.node, false
+	q.serve(ctx, &n.engine, func(batch map[shard.ID]shard.Config) {
+		restart := n.vouching.last()
+		stored, err := q.call(ctx, slices.Collect(maps.Values(batch)))
 		if err != nil && !failing && ctx.Err() == nil {
 			q.complain(err)
 		}
 		failing = err != nil
-		q.node.engine.step(func(c *core.Core) {
+		n.engine.step(func(c *core.Core) {
+			take := c.StoreAnswered
+			if n.vouching.last() != restart {
+				take = c.Adopt // The store may since have forgotten them.
+			}
 			for _, config := range stored {
-				c.StoreAnswered(config)
+				take(config)
 			}
 		})
-	}
+	})
 }
 
 func (q *configQueue) complain(err error) {

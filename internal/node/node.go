@@ -204,7 +204,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.forwarder.init(n, layout.Shards())
 	n.backoff = admit.NewBackoff()
 	handshakes := admit.NewHandshakes()
-	configs, snapshots := newConfigs(n), newSnapshots(ctx, n)
+	configs, snapshots, witness := newConfigs(n), newSnapshots(ctx, n), newWitness(n)
 
 	// The mesh calls into the engine at once, so the engine stays locked until it exists.
 	n.engine.mu.Lock()
@@ -220,7 +220,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.engine.start(n.fail, core.New(core.Options{
 		World: replica.World{
 			Log: n.log, State: markedState{loggedState{n.state, n.log}, &n.trails, n.reads.gates}, Boots: n.folder, Network: n.mesh,
-			Control: configs, Snapshots: snapshots, Observer: observer{&n.reads, &n.events},
+			Control: configs, Snapshots: keeper{n, snapshots}, Witness: witness, Observer: observer{&n.reads, &n.events},
 		},
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.store.Floor(), Layout: layout, Release: tree.DefaultRelease,
 		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds, Adopted: n.forwarder.adopted,
@@ -239,6 +239,7 @@ func (n *node) serve(boot shard.BootID) {
 
 	n.tasks.Go(func() { n.watchDisk(ctx) })
 	n.tasks.Go(func() { n.reclaimSpace(ctx) })
+	witness.start(ctx)
 	n.tasks.Go(func() { n.vetStore(ctx, boot) })
 	n.tasks.Go(func() { n.vouchForStore(ctx) })
 	n.tasks.Go(func() { n.keepStanding(ctx) })

@@ -34,7 +34,8 @@ var errDisowned = errors.New("this node joined an emptied control store, which h
 
 // standing is the node's side of detecting and rebuilding a lost control store.
 type standing struct {
-	self placement.Node
+	self    placement.Node
+	intents folder.Intents // As found at the start.
 
 	saving  sync.Mutex // Taken before mu, so that a status never waits for the disk.
 	mu      sync.Mutex
@@ -55,9 +56,16 @@ func (n *node) savedLayout() *placement.Layout {
 // folder may belong to a cluster that still runs elsewhere, so it forgets where
 // the other nodes are, and dials nobody until its own control store says.
 func (n *node) loadStanding(self placement.Node) error {
+	intents, lost, err := n.folder.LoadIntents()
+	if err != nil {
+		return err
+	}
 	n.standing.mu.Lock()
 	defer n.standing.mu.Unlock()
 	n.standing.self, n.standing.saved = self, n.folder.Standing()
+	if n.standing.intents = intents; lost {
+		n.standing.saved.CaughtUp = 0 // It is no witness until it has caught up again.
+	}
 	layout := n.savedLayout()
 	if layout == nil || !errors.Is(n.folder.Distrusted(), folder.ErrCopied) {
 		return nil
@@ -229,7 +237,7 @@ func (n *node) report(verdict error) {
 func (n *node) keepStanding(ctx context.Context) {
 	for wait := catchUpPoll; clock.Sleep(ctx, wait) == nil; {
 		var caughtUp shard.BootID
-		if wait = savePoll; !n.storeStatus().Intact {
+		if wait = savePoll; !n.intact() {
 			n.engine.step(func(c *core.Core) {
 				if c.Proven() {
 					caughtUp = c.Self().Boot
@@ -252,32 +260,51 @@ func (n *node) keepStanding(ctx context.Context) {
 
 func (n *node) storeStatus() wire.StoreStatus {
 	n.standing.mu.Lock()
-	defer n.standing.mu.Unlock()
-	caughtUp, trouble := n.standing.saved.CaughtUp, n.standing.trouble
+	trouble := n.standing.trouble
+	n.standing.mu.Unlock()
 	if trouble == "" && n.vouching.holding() {
 		trouble = control.ErrUnvouched.Error()
 	}
-	return wire.StoreStatus{Trouble: trouble, Intact: caughtUp != 0 && n.folder.Verified(caughtUp)}
+	status := wire.StoreStatus{Trouble: trouble, Intact: n.intact()}
+	if n.serving.Load() {
+		status.Conflicts = n.folder.Overwritten(conflictPrefix)
+	}
+	return status
+}
+
+// intact reports that the folder has lost nothing since it last caught up.
+func (n *node) intact() bool {
+	n.standing.mu.Lock()
+	defer n.standing.mu.Unlock()
+	caughtUp := n.standing.saved.CaughtUp
+	return caughtUp != 0 && n.folder.Verified(caughtUp)
 }
 
 // checked makes a call to the store catch it showing an epoch below one that the
-// node had seen before it asked. That includes the epochs in the node's log.
+// node had seen before it asked, or other members for an epoch. That includes the epochs in
+// the node's log and intents.
 func (n *node) checked(call configCall) configCall {
 	return func(ctx context.Context, batch []shard.Config) ([]shard.Config, error) {
-		floor, seen := n.store.Floor(), make([]shard.Epoch, len(batch))
+		floor, seen, known := n.store.Floor(), make([]shard.Epoch, len(batch)), make([]shard.Config, len(batch))
 		n.engine.step(func(c *core.Core) {
 			for i, config := range batch {
-				seen[i] = c.Highest(config.Shard)
+				seen[i], known[i] = c.Highest(config.Shard), c.Config(config.Shard)
 			}
 		})
 		stored, err := call(ctx, batch)
 		for i, config := range stored {
+			var reason string
+			switch {
+			case config.Rivals(known[i]):
+				reason = fmt.Sprintf("it gave epoch %d of shard %d out twice", config.Epoch, config.Shard)
 			// A rebuild leaves a shard without a config for a while, but never with an old one.
-			if config.Epoch < seen[i] && (config.Epoch != 0 || floor == 0) {
-				reason := fmt.Sprintf("it shows epoch %d of shard %d, and %s has seen %d", config.Epoch, config.Shard, n.ID, seen[i])
-				n.store.Accuse(floor, reason)
-				return nil, fmt.Errorf("%w: %s", control.ErrLost, reason)
+			case config.Epoch < seen[i] && (config.Epoch != 0 || floor == 0):
+				reason = fmt.Sprintf("it shows epoch %d of shard %d, and %s has seen %d", config.Epoch, config.Shard, n.ID, seen[i])
+			default:
+				continue
 			}
+			n.store.Accuse(floor, reason)
+			return nil, fmt.Errorf("%w: %s", control.ErrLost, reason)
 		}
 		return stored, err
 	}

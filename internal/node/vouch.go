@@ -16,19 +16,22 @@ import (
 // heldLife is how long a node reports a swap that it held back. The core repeats it sooner.
 const heldLife = 2 * time.Second
 
+var errNotIntact = errors.New("the folder may have lost what this node would vouch for")
+
 // vouching is a node's part in rule S10: a store that has restarted may have gone
 // back, and takes a shard's swap only once enough of its nodes have found that it did not.
 type vouching struct {
 	mu       sync.Mutex
-	restart  control.Restart
+	restart  control.Restart // It changes only within a step.
 	heardAt  time.Time
 	vouchers []shard.NodeID // For that restart, as last read.
 	heldAt   time.Time      // When a swap was last held back after the grace.
 }
 
-// allows reports whether a config may be swapped, given who holds its shard.
-func (v *vouching) allows(config shard.Config, holders []shard.NodeID) bool {
-	return !v.restart.InQuestion() || control.Vouched(config, holders, v.vouchers, time.Since(v.heardAt))
+func (v *vouching) last() control.Restart {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.restart
 }
 
 // holding reports that a swap waits for nodes that may not come.
@@ -38,15 +41,20 @@ func (v *vouching) holding() bool {
 	return time.Since(v.heldAt) < heldLife
 }
 
+func (v *vouching) hear(c *core.Core, restart control.Restart) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if restart != v.restart {
+		v.restart, v.heardAt, v.vouchers = restart, time.Now(), nil
+		c.StoreRestarted()
+	}
+}
+
 // vouchForStore compares the store with what the node has seen, after each restart.
 func (n *node) vouchForStore(ctx context.Context) {
-	v, vouched := &n.vouching, control.NoRestart
+	vouched := control.NoRestart
 	n.store.WatchRestarts(ctx, func(restart control.Restart) error {
-		v.mu.Lock()
-		if restart != v.restart {
-			v.restart, v.heardAt, v.vouchers = restart, time.Now(), nil
-		}
-		v.mu.Unlock()
+		n.engine.step(func(c *core.Core) { n.vouching.hear(c, restart) })
 		if !restart.InQuestion() || restart == vouched {
 			return nil
 		}
@@ -54,30 +62,32 @@ func (n *node) vouchForStore(ctx context.Context) {
 		for _, id := range n.layout.Load().ShardsOf(n.ID) {
 			held = append(held, shard.Config{Shard: id})
 		}
-		if _, err := n.checked(n.readConfigs)(ctx, held); err != nil {
+		intact := n.intact()
+		stored, err := n.checked(n.readConfigs)(ctx, held)
+		if err != nil {
 			return err
+		}
+		if !intact {
+			return errNotIntact
 		}
 		if err := n.store.Vouch(ctx, restart, n.ID); err != nil {
 			return err
 		}
 		vouched = restart
 		// This spares the next failover a trip to the store.
-		n.tasks.Go(func() { _ = clock.Sleep(ctx, control.VouchGrace) == nil && n.readVouchers(ctx, restart, held) == nil })
+		n.tasks.Go(func() { _ = clock.Sleep(ctx, control.VouchGrace) == nil && n.readVouchers(ctx, restart, stored) == nil })
 		return nil
 	})
 }
 
-// readVouchers finds out which holders of these shards have vouched.
+// readVouchers finds out which members of these configs have vouched.
 func (n *node) readVouchers(ctx context.Context, restart control.Restart, configs []shard.Config) error {
 	var nodes []shard.NodeID
 	for _, config := range configs {
-		for _, node := range slices.Concat(n.layout.Load().Holders(config.Shard), shard.Nodes(config.Members)) {
-			if !slices.Contains(nodes, node) {
-				nodes = append(nodes, node)
-			}
-		}
+		nodes = append(nodes, shard.Nodes(config.Members)...)
 	}
-	found, err := n.store.Vouchers(ctx, restart, nodes)
+	slices.Sort(nodes)
+	found, err := n.store.Vouchers(ctx, restart, slices.Compact(nodes))
 	v := &n.vouching
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -89,45 +99,48 @@ func (n *node) readVouchers(ctx context.Context, restart control.Restart, config
 
 // swapConfigs sends the swaps that S10 allows. The core repeats the others.
 func (n *node) swapConfigs(ctx context.Context, batch []shard.Config) ([]shard.Config, error) {
-	current := make([]shard.Config, len(batch))
-	running := n.engine.step(func(c *core.Core) {
-		for i, next := range batch {
-			current[i] = c.Config(next.Shard)
-		}
-	})
-	if !running {
-		return nil, nil
-	}
-	restart, allowed := n.sift(batch, current)
-	if len(allowed) < len(batch) {
-		if err := n.readVouchers(ctx, restart, current); err != nil {
+	restart, allowed, unvouched := n.sift(batch)
+	if len(unvouched) > 0 {
+		if err := n.readVouchers(ctx, restart, unvouched); err != nil {
 			return nil, err
 		}
-		restart, allowed = n.sift(batch, current)
+		restart, allowed, unvouched = n.sift(batch)
 	}
 	var held error
-	if v := &n.vouching; len(allowed) < len(batch) {
+	if v := &n.vouching; len(unvouched) > 0 {
 		v.mu.Lock()
 		if time.Since(v.heardAt) > control.VouchGrace {
 			v.heldAt, held = time.Now(), control.ErrUnvouched
 		}
 		v.mu.Unlock()
 	}
-	stored, err := n.checked(func(ctx context.Context, next []shard.Config) ([]shard.Config, error) {
-		return n.store.SwapConfigs(ctx, restart, next)
-	})(ctx, allowed)
+	from := make([]shard.Config, len(allowed))
+	for i, swap := range allowed {
+		from[i] = swap.From
+	}
+	stored, err := n.checked(func(ctx context.Context, _ []shard.Config) ([]shard.Config, error) {
+		return n.store.SwapConfigs(ctx, restart, allowed)
+	})(ctx, from)
 	return stored, errors.Join(err, held)
 }
 
-// sift returns the swaps that may go ahead for as long as restart is the last.
-func (n *node) sift(batch, current []shard.Config) (restart control.Restart, allowed []shard.Config) {
-	v, layout := &n.vouching, n.layout.Load()
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for i, next := range batch {
-		if v.allows(current[i], layout.Holders(next.Shard)) {
-			allowed = append(allowed, next)
+// sift returns the swaps that may go ahead for as long as restart is the last, and the
+// configs that the others are from.
+func (n *node) sift(batch []shard.Config) (restart control.Restart, allowed []control.Swap, unvouched []shard.Config) {
+	n.engine.step(func(c *core.Core) {
+		v := &n.vouching
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		restart = v.restart
+		for _, next := range batch {
+			switch from := c.Config(next.Shard); {
+			case from.Epoch+1 != next.Epoch: // It has been overtaken.
+			case !restart.InQuestion() || c.Vouched(next.Shard, v.vouchers):
+				allowed = append(allowed, control.Swap{From: from, Next: next})
+			default:
+				unvouched = append(unvouched, from)
+			}
 		}
-	}
-	return v.restart, allowed
+	})
+	return restart, allowed, unvouched
 }

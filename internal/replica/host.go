@@ -52,6 +52,7 @@ type World struct {
 	Boots     Boots
 	Network   peer.Network
 	Control   Control
+	Witness   Witness
 	Snapshots Snapshots
 	Observer  Observer
 }

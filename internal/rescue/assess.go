@@ -11,6 +11,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/syncset"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -57,12 +58,13 @@ type Proposal struct {
 func Assess(s *survey.Survey, stored shard.Config) (Proposal, error) {
 	p := Proposal{Stored: stored}
 	p.Copies, p.Silent = copiesOf(s, stored.Shard)
+	stranded := slices.ContainsFunc(p.Copies, func(c Copy) bool { return c.Problem == syncset.Unwitnessed })
 	for _, c := range p.Copies {
 		node := c.Member.Node
 		if c.Writable {
 			return p, fmt.Errorf("shard %d %w: %s takes its writes", stored.Shard, ErrNotWaiting, node)
 		}
-		if stored.Has(c.Member) && c.Role != wire.Follower && c.Last.Position.Generation() == stored.Generation {
+		if !stranded && stored.Has(c.Member) && c.Role != wire.Follower && c.Last.Position.Generation() == stored.Generation {
 			return p, fmt.Errorf("shard %d %w: its member %s is running and intact", stored.Shard, ErrNotWaiting, node)
 		}
 	}

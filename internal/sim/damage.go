@@ -17,8 +17,7 @@ func (n *node) wipe() {
 
 func (n *node) backUp() { n.disk.backup = n.disk.clone() }
 
-// rollBack restores the last backup. If that goes unnoticed, it is outside the
-// fault model unless another copy has seen past it.
+// rollBack restores the last backup, as a copy that is noticed or in place.
 func (n *node) rollBack(noticed bool) {
 	n.cutPower(false)
 	n.cluster.logf("%s is rolled back", n.ID)

@@ -52,7 +52,7 @@ func (n *node) start() {
 	p.core = core.New(core.Options{
 		World: replica.World{
 			Log: diskLog{n.disk}, State: diskState{n.disk}, Boots: n.disk,
-			Network: p, Control: p, Snapshots: p, Observer: p,
+			Network: p, Control: p, Witness: p, Snapshots: p, Observer: p,
 		},
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.disk.floor, Layout: n.layout, Release: tree.DefaultRelease,
 		Disposal: p, Stored: n.disk.stored(),

@@ -33,10 +33,7 @@ func Forgetting(seed Seed, trace io.Writer) (Summary, error) {
 	}
 	c.logf("shape: %+v", s)
 	c.vary()
-	c.store.forgotten = map[shard.ID]shard.Config{}
-	c.store.keepVisiting()
-	r := &rebuilder{cluster: c}
-	r.look()
+	r := c.newRebuilder()
 	clients, m, saboteur := c.randomClients(), c.newMischief(), c.newClient(c.nodes[0].Region)
 	saboteur.every(pick(c.rng, 2*time.Second, 6*time.Second, time.Minute), c.store.sabotage)
 	c.store.lastWords = pick(c.rng, 0, 0.1, 0.4)
@@ -46,6 +43,20 @@ func Forgetting(seed Seed, trace io.Writer) (Summary, error) {
 	for _, k := range append(clients, saboteur) {
 		k.stopped = true
 	}
+	return r.finish(seed, s, m.count)
+}
+
+func (c *cluster) newRebuilder() *rebuilder {
+	c.store.forgotten = map[shard.ID]shard.Config{}
+	c.store.keepVisiting()
+	r := &rebuilder{cluster: c}
+	r.look()
+	return r
+}
+
+// finish ends the faults, and requires a sound store and a full recovery.
+func (r *rebuilder) finish(seed Seed, s shape, faults int) (Summary, error) {
+	c := r.cluster
 	c.endFaults(false)
 	c.store.lost, r.mayLose = c.store.lost || r.unnoticed(), true
 	if !c.await(rebuiltWithin, lookEvery, c.store.sound) {
@@ -55,7 +66,7 @@ func Forgetting(seed Seed, trace io.Writer) (Summary, error) {
 	if c.err != nil {
 		return Summary{}, fmt.Errorf("seed %d, %+v: %w", seed, s, c.err)
 	}
-	summary := c.summary(m.count)
+	summary := c.summary(faults)
 	summary.Rebuilds = r.rebuilds
 	return summary, nil
 }
@@ -85,6 +96,7 @@ func (r *rebuilder) look() {
 	}
 	if s.lost {
 		s.lost, s.floor, s.inQuestion = false, s.floor+epochGap, 0
+		clear(s.watermarks)
 		r.logf("the store gets the floor %d", s.floor)
 		for _, t := range r.truths {
 			s.forgotten[t.id] = shard.Config{Shard: t.id}

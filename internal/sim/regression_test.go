@@ -61,6 +61,7 @@ func TestAJoinerTakesOverFromAPrimaryThatDiedWhileAddingIt(t *testing.T) {
 		kill c
 		within 1s members=a,b,f1
 		kill a b                 # before f1 is told
+		start c                  # as the witness of its swap
 		within 1s primary=f1
 	`)
 }

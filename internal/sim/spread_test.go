@@ -25,7 +25,7 @@ func TestS12ATakeoverKeepsTheFarMember(t *testing.T) {
 		cluster nodes=6 regions=2
 		load 20ms
 		pause us-west
-		kill a
+		restart a                # b's swap needs half of the nodes as witnesses
 		within 3s primary=b
 		during 10s writable=no c.member=yes
 		resume us-west

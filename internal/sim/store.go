@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 	"time"
 
@@ -13,9 +14,10 @@ const storeTime = 2 * time.Millisecond
 
 // store is the control store. It lives in the first region.
 type store struct {
-	cluster *cluster
-	history [][]shard.Config // Every config of each shard, in the order stored.
-	watched bool             // The nodes that a change concerns are told of it.
+	cluster    *cluster
+	history    [][]shard.Config // Every config of each shard, in the order stored.
+	watermarks map[shard.ID]shard.Point
+	watched    bool // The nodes that a change concerns are told of it.
 	storeFaults
 	memory
 	parked []func() // Swaps that wait to land.
@@ -31,6 +33,7 @@ type storeFaults struct {
 }
 
 func (s *store) bootstrap() {
+	s.watermarks = map[shard.ID]shard.Point{}
 	for id, home := range s.cluster.layout.Homes {
 		config := shard.Config{Shard: shard.ID(id), Epoch: 1}
 		for _, member := range home.Members {
@@ -84,8 +87,20 @@ func (s *store) trip(n *node) time.Duration {
 
 func (s *store) tell(p *process, config shard.Config) {
 	if p != nil && !p.node.storeCut && !p.node.storeDeaf && !s.cluster.chance(s.lostReplies) {
-		s.cluster.after(s.trip(p.node), func() { p.input(func() { p.core.StoreAnswered(config) }) })
+		heard := p.heard
+		s.cluster.after(s.trip(p.node), func() { p.takeAnswer(heard, config) })
 	}
+}
+
+// takeAnswer takes the answer to a call that was made when heard was the last restart.
+func (p *process) takeAnswer(heard restart, config shard.Config) {
+	p.input(func() {
+		if heard == p.heard {
+			p.core.StoreAnswered(config)
+		} else {
+			p.core.Adopt(config)
+		}
+	})
 }
 
 // Read implements replica.Control.
@@ -104,17 +119,21 @@ func (p *process) Read(id shard.ID) {
 func (p *process) Swap(next shard.Config) {
 	c, s := p.cluster, &p.cluster.store
 	c.logf("%s shard %d: proposes epoch %d as %v", p.node.ID, next.Shard, next.Epoch, next.Members)
-	c.truths[next.Shard].checkProposal(p, next)
+	from := p.core.Config(next.Shard)
+	if !s.void(from) {
+		c.truths[next.Shard].checkProposal(p, next)
+	}
 	floor, heard := p.node.disk.floor, p.heard
 	land := func() {
-		wins := s.serves(floor) && heard == s.inQuestion && s.held(next.Shard).Epoch == next.Epoch-1
+		wins := s.serves(floor) && heard == s.inQuestion && reflect.DeepEqual(s.held(next.Shard), from)
 		if _, forgot := s.forgotten[next.Shard]; wins && forgot {
-			s.checkSecondSwap(p, next.Shard)
-		} else if wins {
+			s.voidForgotten(p, next.Shard)
+		}
+		if wins {
 			s.put(next)
 			if c.chance(s.lastWords) {
 				s.sabotage()
-				c.after(c.upTo(4*time.Second), func() { s.tell(p, next) })
+				c.after(c.upTo(4*time.Second), func() { p.takeAnswer(heard, next) })
 				return
 			}
 		}

@@ -533,6 +533,7 @@ func TestW2RequestIDsTravelInSnapshots(t *testing.T) {
 		kill c
 		within 1s members=a,b,f1
 		kill a b
+		start c                  # as the witness of its swap
 		within 2s primary=f1
 		start a
 		within 3s writable=yes

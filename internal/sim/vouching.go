@@ -1,10 +1,10 @@
 package sim
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -16,13 +16,13 @@ type restart int
 
 // memory is how far the store can be believed (S10). The zero value is a store that never restarted.
 type memory struct {
-	forgotten   map[shard.ID]shard.Config // What it holds instead of a shard's last config.
-	lost        bool                      // It is empty, or a node has caught it going back.
-	floor       shard.Epoch
-	restarts    restart
-	inQuestion  restart
-	restartedAt moment
-	vouchers    []shard.NodeID
+	forgotten  map[shard.ID]shard.Config // What it holds instead of a shard's last config.
+	lost       bool                      // It is empty, or a node has caught it going back.
+	floor      shard.Epoch
+	restarts   restart
+	inQuestion restart
+	voided     []shard.Config // Forgotten before they took effect, and then replaced.
+	vouchers   []shard.NodeID
 	// lastWords is the chance that the store restarts just after a swap, whose reply then comes late.
 	lastWords float64
 }
@@ -31,6 +31,7 @@ type memory struct {
 type standing struct {
 	floor    shard.Epoch
 	caughtUp shard.BootID
+	intents  map[shard.ID]shard.Intent
 }
 
 // held returns the config that the store answers with.
@@ -44,19 +45,21 @@ func (s *store) held(id shard.ID) shard.Config {
 func (s *store) sound() bool { return !s.lost && len(s.forgotten) == 0 }
 
 func (s *store) sabotage() {
-	s.restart(pick(s.cluster.rng, 0, 1, 1, 5))
+	most := pick(s.cluster.rng, 0, 1, 1, 5)
+	s.restart(func([]shard.Config) int { return s.cluster.rng.IntN(most + 1) })
 	s.lost = s.lost || s.cluster.chance(0.15)
 }
 
 // restart may take the store back by some swaps of each shard, though not past a rebuild.
-func (s *store) restart(mostForgotten int) {
+func (s *store) restart(forgets func(history []shard.Config) int) {
 	c := s.cluster
 	s.restarts++
-	s.inQuestion, s.restartedAt, s.vouchers = s.restarts, c.now, nil
+	s.inQuestion, s.vouchers = s.restarts, nil
 	for id, history := range s.history {
-		old := history[max(0, len(history)-1-c.rng.IntN(mostForgotten+1))]
+		old := history[max(0, len(history)-1-forgets(history))]
 		if old.Epoch >= s.floor && old.Epoch < s.held(shard.ID(id)).Epoch {
 			s.forgotten[old.Shard] = old
+			delete(s.watermarks, old.Shard)
 		}
 	}
 	c.logf("store restarts, and holds %+v instead of the last configs", s.forgotten)
@@ -68,7 +71,7 @@ func (s *store) serves(floor shard.Epoch) bool { return !s.lost && floor == s.fl
 // vet marks the store if a node has seen more of a shard than it holds.
 func (p *process) vet(id shard.ID) {
 	s := &p.cluster.store
-	if held := s.held(id).Epoch; held != 0 && held < p.core.Highest(id) && !s.lost {
+	if held := s.held(id); held.Epoch != 0 && (held.Epoch < p.core.Highest(id) || held.Rivals(p.core.Config(id))) && !s.lost {
 		p.cluster.logf("%s shard %d: catches the store going back", p.node.ID, id)
 		s.lost = true
 	}
@@ -105,34 +108,41 @@ func (p *process) visit() {
 		p.core.Seal(s.floor)
 	}
 	if p.heard != s.inQuestion {
-		p.heard, p.heardAt = s.inQuestion, p.cluster.now
+		p.heard = s.inQuestion
+		p.core.StoreRestarted()
 	}
 	for _, id := range n.layout.ShardsOf(n.ID) {
 		p.vet(id)
 	}
-	if !s.lost && !slices.Contains(s.vouchers, n.ID) {
+	if !s.lost && p.Intact() && !slices.Contains(s.vouchers, n.ID) {
 		s.vouchers = append(s.vouchers, n.ID)
 	}
 }
 
 // maySwap is the production rule.
 func (p *process) maySwap(id shard.ID) bool {
-	c := p.cluster
-	return p.heard == 0 || control.Vouched(p.core.Config(id), p.node.layout.Holders(id), c.store.vouchers, c.now.sub(p.heardAt))
+	return p.heard == 0 || p.core.Vouched(id, p.cluster.store.vouchers)
 }
 
-// checkSecondSwap judges a swap that would give an epoch out again. The fault model admits
-// that if enough nodes have reached the store and none of them remembers. The run then goes
-// on as if one that does had come just in time.
-func (s *store) checkSecondSwap(p *process, id shard.ID) {
-	const promisedWait = 2 * time.Second
-	c, holders := s.cluster, s.cluster.holders(id)
-	away := func(node shard.NodeID) bool { return !slices.Contains(s.vouchers, node) }
-	members := !slices.ContainsFunc(shard.Nodes(s.held(id).Members), away)
-	most := 2*len(slices.DeleteFunc(slices.Clone(holders), func(n *node) bool { return away(n.ID) })) > len(holders)
-	if waited := c.now.sub(s.restartedAt); !members && !most || members != most && waited < promisedWait {
-		c.failf("S10: %s won epoch %d of shard %d again, %v after a restart that only %v vouched for",
-			p.node.ID, s.held(id).Epoch+1, id, waited, s.vouchers)
+// voidForgotten judges a swap that gives an epoch out again. That is harmless only if no
+// forgotten config has taken effect, and none does later, which the other checks then show.
+func (s *store) voidForgotten(p *process, id shard.ID) {
+	c, history := s.cluster, s.history[id]
+	kept := 1 + slices.IndexFunc(history, func(config shard.Config) bool { return config.Epoch == s.held(id).Epoch })
+	for _, config := range history[kept:] {
+		primary := c.byID[config.Primary().Node]
+		leads := primary.runs(config.Primary()) && reflect.DeepEqual(primary.process.core.Config(id), config)
+		if leads || c.truths[id].head.point.Epoch >= config.Epoch {
+			c.failf("S10: %s won epoch %d of shard %d again, after %+v had taken effect; only %v vouched for the store",
+				p.node.ID, s.held(id).Epoch+1, id, config, s.vouchers)
+		}
 	}
-	s.lost = true
+	c.logf("store shard %d: %+v never take effect", id, history[kept:])
+	s.voided, s.history[id] = append(s.voided, history[kept:]...), history[:kept:kept]
+	delete(s.forgotten, id)
+}
+
+// void reports that a config was replaced under its own epoch.
+func (s *store) void(config shard.Config) bool {
+	return slices.ContainsFunc(s.voided, func(v shard.Config) bool { return reflect.DeepEqual(v, config) })
 }

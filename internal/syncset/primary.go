@@ -261,7 +261,7 @@ func (p *primary) commit() {
 			floor = min(floor, o.synced)
 		}
 	}
-	if floor < p.start.Position || floor <= p.copy.Committed().Position || !p.spread() {
+	if floor < p.start.Position || floor <= p.copy.Committed().Position || !p.spread() || !p.remembersEpoch() {
 		return
 	}
 	first := !p.started()

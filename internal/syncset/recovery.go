@@ -11,10 +11,11 @@ import (
 
 // recovery is a restarted member's inquiry into one config (S9).
 type recovery struct {
-	askedAt  shard.Instant
-	asks     int
-	reports  map[shard.NodeID]report
-	obstacle string // Why it may not take over, for an operator.
+	askedAt   shard.Instant
+	asks      int
+	reports   map[shard.NodeID]report
+	watermark *shard.Point // The control store's, once it has answered (S13).
+	obstacle  string       // Why it may not take over, for an operator.
 }
 
 type report struct {
@@ -60,7 +61,9 @@ func (s *Set) reviewRecovery() {
 		if r.asks > 0 && survivor == "" {
 			asked = s.informants()
 		}
-		r.askedAt, r.asks = s.host.Now, r.asks+1
+		if r.askedAt, r.asks = s.host.Now, r.asks+1; r.watermark == nil && survivor == "" {
+			s.host.Witness.Watermark(s.copy.ID, shard.Point{})
+		}
 		for _, node := range asked {
 			if _, member := config.Listed(node); node != s.host.Self.Node && (member || r.reports[node].at == 0) {
 				s.host.Peers.Get(node).Send(wire.Control, s.copy.ID, &wire.Inquiry{Config: config})
@@ -153,6 +156,11 @@ func (s *Set) obstacle() string {
 		return "it restarted, and too few copies answer to show that it holds every committed write"
 	case silentMembers > 0 && waited < recoveryGrace:
 		return "it restarted, and waits for the other members"
+	case s.recovery.watermark == nil:
+		return "it restarted, and waits for the control store"
+	case !c.Contains(*s.recovery.watermark):
+		return fmt.Sprintf("its disk has gone back: it lacks committed position %d; start the other members, "+
+			"or accept a loss with `cascade recover`", s.recovery.watermark.Position)
 	}
 	return ""
 }

@@ -35,6 +35,10 @@ type Set struct {
 	loading   *loading  // Set until then.
 	urgent    bool      // Its node lists it as waiting to take over.
 
+	testimonies testimonies // S10 and S13.
+	declaration declaration
+	watermark   watermark
+
 	vouchedAt  shard.Instant // Since then it has neither acknowledged nor led (S11).
 	adoptedAt  shard.Instant
 	readAt     shard.Instant
@@ -45,7 +49,9 @@ type Set struct {
 
 // New returns the sync-set side of a copy.
 func (n *Node) New(c *replica.Copy) *Set {
-	return &Set{node: n, host: n.host, copy: c, vouchedAt: n.host.Now}
+	s := &Set{node: n, host: n.host, copy: c, vouchedAt: n.host.Now}
+	s.loadIntent()
+	return s
 }
 
 // Reconfigure follows a change of the copy's config, or of the node's boot.
@@ -92,6 +98,7 @@ func (s *Set) Tick() {
 	}
 	if s.primary != nil {
 		s.primary.expireWaiters()
+		s.tickWatermark()
 	}
 	s.Review()
 }
@@ -117,6 +124,7 @@ func (s *Set) Review() {
 	case !s.copy.Frozen() && s.readyToLead():
 		s.takeOver()
 	}
+	s.anticipate()
 }
 
 func (s *Set) readConfig() {
@@ -137,7 +145,7 @@ func (s *Set) propose(members []shard.Member) {
 		return
 	}
 	s.proposal, s.proposedAt = members, s.host.Now
-	s.host.Control.Swap(s.copy.Config().Next(members))
+	s.declare()
 }
 
 // Handle takes a message, and reports whether it belongs to the sync set.
@@ -163,6 +171,10 @@ func (s *Set) Handle(from *peer.Peer, m wire.Message) bool {
 		s.onInquiry(from, m)
 	case *wire.Report:
 		s.onReport(from, m)
+	case *wire.Canvass:
+		s.onCanvass(from, m)
+	case *wire.Testimony:
+		s.onTestimony(from, m)
 	default:
 		return false
 	}
@@ -232,6 +244,9 @@ func (s *Set) Describe(status *wire.CopyStatus) {
 	case s.recovery != nil:
 		status.Problem = s.recovery.obstacle
 	}
+	if !status.Writable && s.unwitnessed() {
+		status.Problem = Unwitnessed
+	}
 }
 
 // disk tracks how far a log is durable, along one primary's line.
@@ -271,6 +286,8 @@ func (s *Set) onSynced(mark replica.Mark) {
 	}
 	s.disk.waiting = slices.Delete(s.disk.waiting, 0, n)
 	switch {
+	case n == 0 && s.primary != nil:
+		s.primary.ownDisk.owedSince = 0 // An earlier fsync has ended, so the disk does not hang.
 	case n == 0:
 	case s.Leads():
 		s.primary.onSynced()

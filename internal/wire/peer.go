@@ -22,6 +22,7 @@ var constructors = []func() slab{
 	// Version 2:
 	blank[DatedProof], blank[WantRound], blank[Echo],
 	blank[TimeOfDay],
+	blank[Canvass], blank[Testimony],
 }
 
 // kindsOfV1 counts the kinds up to Offer.

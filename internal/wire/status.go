@@ -42,6 +42,8 @@ type StoreStatus struct {
 	Cut     bool        `json:"cut,omitempty"`     // It cannot connect to a majority of the members.
 	Floor   shard.Epoch `json:"floor,omitempty"`   // It adopts no config below this epoch.
 	Intact  bool        `json:"intact,omitempty"`  // Its folder has lost nothing since it last caught up.
+	// Conflicts counts the logs that it has kept of copies which another history replaced.
+	Conflicts int `json:"conflicts,omitempty"`
 	// Unreached has the addresses of the members that it cannot connect to.
 	Unreached []string `json:"unreached,omitempty"`
 }

@@ -1,0 +1,42 @@
+package core
+
+import "github.com/cascade-kv/cascade/internal/shard"
+
+// IntentSaved reports that the last Witness.SaveIntent of a shard, or an earlier one, is durable.
+func (c *Core) IntentSaved(id shard.ID) {
+	if u := c.unit(id); u != nil {
+		u.set.IntentSaved()
+	}
+}
+
+// WatermarkIs takes the control store's answer to Witness.Watermark.
+func (c *Core) WatermarkIs(id shard.ID, p shard.Point) {
+	if u := c.unit(id); u != nil {
+		u.set.WatermarkIs(p)
+	}
+}
+
+// StoreRestarted reports that the control store may have gone back. It comes before the
+// node vouches for it. The answers to earlier calls must then go to Adopt, as hearsay.
+func (c *Core) StoreRestarted() {
+	for _, u := range c.units {
+		u.set.StoreRestarted()
+	}
+}
+
+// Vouched reports whether a shard's swap may go to a store that has restarted, given the
+// nodes that have vouched for it since (S10). Ask again with each repeat of the swap.
+func (c *Core) Vouched(id shard.ID, vouchers []shard.NodeID) bool {
+	u := c.unit(id)
+	return u != nil && u.set.Vouched(vouchers)
+}
+
+// Superseded reports that another copy contradicts this one, or that an operator has
+// started a later generation than the one in its log.
+func (c *Core) Superseded(id shard.ID) (conflicts, abandoned bool) {
+	u := c.unit(id)
+	if u == nil {
+		return false, false
+	}
+	return u.copy.Tainted(), u.copy.Last().Position.Generation() < u.copy.Config().Generation
+}

@@ -1,0 +1,17 @@
+package replica
+
+import "github.com/cascade-kv/cascade/internal/shard"
+
+// Witness keeps the records by which an old disk or an old control store is found out.
+// No method blocks.
+type Witness interface {
+	// Intent returns the shard's intent that the disk holds (S10).
+	Intent(id shard.ID) shard.Intent
+	// SaveIntent starts to replace it. The node's owner is told when that is durable.
+	SaveIntent(id shard.ID, intent shard.Intent)
+	// Intact reports that the disk has lost nothing since it last caught up.
+	Intact() bool
+	// Watermark raises the shard's watermark in the control store to a committed point,
+	// unless it is there already (S13). What the store then holds may come back.
+	Watermark(id shard.ID, committed shard.Point)
+}

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+const (
+	// witnessedWithin is the fault model's bound on how long a commit may be known to the members alone.
+	witnessedWithin = time.Second
+	// temptFor is longer than the nodes that know too little need to go on by themselves.
+	temptFor = 8 * time.Second
+)
+
+// RollingBack takes disks of members, or the control store, back in place. Those that have
+// seen past that moment then stay away, and those that have not are tempted to go on.
+func RollingBack(seed Seed, trace io.Writer) (Summary, error) {
+	s := randomShape(rand.New(rand.NewPCG(uint64(seed), 4)))
+	c, err := newCluster(seed, s, trace)
+	if err != nil {
+		return Summary{}, fmt.Errorf("seed %d: %w", seed, err)
+	}
+	c.logf("shape: %+v", s)
+	r, l := c.newRebuilder(), c.newLoad(50*time.Millisecond, 10)
+	c.advance(2*time.Second + c.upTo(time.Second))
+	pick(c.rng, c.rollMembersBack, c.rollStoreBack)(c.store.config(c.shardOf(c.nodes[0])))
+	c.advance(temptFor)
+	l.stopped = true
+	return r.finish(seed, s, 1)
+}
+
+// split cuts every link between some nodes and the rest, and returns the rest.
+func (c *cluster) split(inside []*node) (outside []*node) {
+	outside = slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return slices.Contains(inside, n) })
+	for _, l := range slices.Concat(c.network.between(inside, outside), c.network.between(outside, inside)) {
+		l.cut = true
+	}
+	return outside
+}
+
+// shuffledMembers returns a config's nodes in any order.
+func (c *cluster) shuffledMembers(config shard.Config) (nodes []*node) {
+	for _, i := range c.rng.Perm(len(config.Members)) {
+		nodes = append(nodes, c.byID[config.Members[i].Node])
+	}
+	return nodes
+}
+
+// rollMembersBack lets the members commit without most of their followers, and brings one
+// or two of them back with the disks that they had before.
+func (c *cluster) rollMembersBack(config shard.Config) {
+	members := c.shuffledMembers(config)
+	old := members[:1+c.rng.IntN(len(members)-1)]
+	c.split(append(members, pick(c.rng, c.nodes...)))
+	for _, n := range old {
+		n.backUp()
+	}
+	c.advance(witnessedWithin + c.upTo(2*time.Second) + 2*c.delay(world.Regions[0], world.Regions[4]) + time.Second/2)
+	for _, n := range members {
+		pick(c.rng, n.kill, func() { n.cutPower(true) })()
+	}
+	c.network.healAll()
+	for _, n := range old {
+		n.rollBack(false)
+		n.start()
+	}
+}
+
+// rollStoreBack lets one side of a partition change the sync sets, and then shows the
+// store as it was before to the other side.
+func (c *cluster) rollStoreBack(config shard.Config) {
+	ahead := c.shuffledMembers(config)[:1+c.rng.IntN(len(config.Members)-1)]
+	for range pick(c.rng, 0, 1, 1, c.rng.IntN(len(c.nodes))) {
+		ahead = append(ahead, pick(c.rng, c.nodes...))
+	}
+	behind := c.split(ahead)
+	for _, n := range behind {
+		n.storeCut = true
+	}
+	c.advance(time.Second + c.upTo(5*time.Second))
+	stopped := c.chance(0.5)
+	for _, n := range c.nodes {
+		if n.storeCut = !n.storeCut; stopped {
+			n.cutPower(true)
+		}
+	}
+	c.store.restart(func(history []shard.Config) int { return len(history) })
+	for _, n := range behind {
+		n.start()
+	}
+}

@@ -1,0 +1,5 @@
+package sim
+
+import "testing"
+
+func TestRollingBack(t *testing.T) { runRandom(t, RollingBack) }

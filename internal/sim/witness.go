@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"maps"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Intent implements replica.Witness.
+func (p *process) Intent(id shard.ID) shard.Intent { return p.node.disk.intents[id] }
+
+// SaveIntent implements replica.Witness.
+func (p *process) SaveIntent(id shard.ID, intent shard.Intent) {
+	c, d := p.cluster, p.node.disk
+	c.after(d.syncTime/2+c.upTo(d.syncTime), func() {
+		switch {
+		case !p.alive():
+		case d.failing:
+			p.input(func() { p.core.Fail(errDisk) })
+		default:
+			saved := map[shard.ID]shard.Intent{} // A backup shares the old one.
+			maps.Copy(saved, d.intents)
+			saved[id] = saved[id].With(intent)
+			d.intents = saved
+			p.input(func() { p.core.IntentSaved(id) })
+		}
+	})
+}
+
+// Intact implements replica.Witness.
+func (p *process) Intact() bool { return p.node.disk.Verified(p.node.disk.caughtUp) }
+
+// Watermark implements replica.Witness.
+func (p *process) Watermark(id shard.ID, committed shard.Point) {
+	c, s, n := p.cluster, &p.cluster.store, p.node
+	if s.down || n.storeCut {
+		return
+	}
+	floor := n.disk.floor
+	c.after(s.trip(n), func() {
+		if !s.serves(floor) {
+			return
+		}
+		if committed.Position > s.watermarks[id].Position {
+			s.watermarks[id] = committed
+		}
+		if held := s.watermarks[id]; !n.storeDeaf && !c.chance(s.lostReplies) {
+			c.after(s.trip(n), func() { p.input(func() { p.core.WatermarkIs(id, held) }) })
+		}
+	})
+}

@@ -1,0 +1,174 @@
+package syncset
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Unwitnessed is the problem of a copy whose swap cannot find its witnesses.
+const Unwitnessed = "its sync set cannot change until most of the members or half of the shard's nodes answer; " +
+	"if the others are gone for good, give `cascade recover` --members-stopped --accept-loss"
+
+// declaration is a proposer's side of rule S10. A control store that has gone back would
+// give an epoch out again, so every swap first leaves an intent with most of the members
+// or with half of the shard's nodes. Whoever swaps after a restart of the store then
+// hears from a quorum that meets both.
+type declaration struct {
+	intent  shard.Intent  // It covers every proposal on this epoch.
+	since   shard.Instant // When it first asked for that one to be saved.
+	askedAt shard.Instant
+	wide    bool          // It then asked the followers too.
+	pending bool          // The last proposal has yet to be sent.
+	sent    shard.Epoch   // Of the last config that it sent a swap for.
+	doubted shard.Epoch   // That one, if the store has restarted since.
+	heardAt shard.Instant // Of the last restart.
+}
+
+// witnessQuorum returns how many of a shard's holders do as well as most of its members.
+func witnessQuorum(holders int) int { return max(shard.MinSet, holders/2) }
+
+// intend asks for an intent to be saved that names this node and some joiners.
+func (s *Set) intend(joiners ...shard.NodeID) {
+	d := &s.declaration
+	intent := shard.Intent{Epoch: s.copy.Config().Epoch, Nodes: append(joiners, s.host.Self.Node)}
+	if !d.intent.Covers(intent) {
+		d.intent, d.since, d.askedAt = d.intent.With(intent), s.host.Now, 0
+		s.saveIntent(d.intent)
+	}
+	if s.witnessed() {
+		return
+	}
+	// In a large group the members usually do. The others are asked if too few of those run, or once they are late.
+	asked, running, patience := shard.Nodes(s.copy.Config().Members), 1, Tick
+	for _, node := range asked {
+		if p := s.host.Peers.Get(node); node != s.host.Self.Node && !p.Lost(witnessPatience) {
+			running, patience = running+1, max(patience, Tick+p.Allowance())
+		}
+	}
+	small := witnessQuorum(len(s.host.Layout.Holders(s.copy.ID))) == shard.MinSet
+	wide := small || running < shard.MinSet || s.host.Now.Sub(d.since) >= patience
+	if wide == d.wide && s.host.Now.Sub(d.askedAt) < resendEvery {
+		return
+	}
+	if d.askedAt, d.wide = s.host.Now, wide; wide {
+		asked = s.informants()
+	}
+	for _, node := range asked {
+		if !s.witnesses(node) {
+			s.canvass(node, d.intent)
+		}
+	}
+}
+
+// anticipate finds the witnesses for a swap while the node still waits for other things.
+func (s *Set) anticipate() {
+	if !s.copy.IsMember() && s.recovery == nil {
+		return
+	}
+	s.rememberEpoch()
+	var joiners []shard.NodeID
+	if s.primary != nil {
+		for _, o := range s.primary.others {
+			if o.standing != listed {
+				joiners = append(joiners, o.Node)
+			}
+		}
+	}
+	expected := joiners != nil || s.suspicion.since != 0 || s.scouting != nil || s.proposing()
+	if expected && !s.outdated() {
+		s.intend(joiners...)
+	}
+}
+
+// declare sends the proposal as soon as its intent has enough witnesses.
+func (s *Set) declare() {
+	s.intend(shard.Nodes(slices.DeleteFunc(slices.Clone(s.proposal[1:]), s.copy.Config().Has))...)
+	s.declaration.pending = true
+	s.swapIfWitnessed()
+}
+
+// proposing reports that a proposal has yet to be sent. One that has not been repeated
+// lately may no longer be wanted.
+func (s *Set) proposing() bool {
+	return s.declaration.pending && s.proposal != nil && s.host.Now.Sub(s.proposedAt) < reportLife
+}
+
+func (s *Set) witnesses(node shard.NodeID) bool {
+	return s.testimony(node).Intent.Covers(s.declaration.intent)
+}
+
+func (s *Set) witnessed() bool {
+	members, holders := shard.Nodes(s.copy.Config().Members), s.host.Layout.Holders(s.copy.ID)
+	return 2*count(members, s.witnesses) > len(members) || count(holders, s.witnesses) >= witnessQuorum(len(holders))
+}
+
+func (s *Set) swapIfWitnessed() {
+	if d, config := &s.declaration, s.copy.Config(); s.proposing() && !s.outdated() && s.witnessed() {
+		d.pending, d.sent = false, config.Epoch
+		s.host.Control.Swap(config.Next(s.proposal))
+	}
+}
+
+// unwitnessed reports that a swap has waited for its witnesses for long.
+func (s *Set) unwitnessed() bool {
+	return s.proposing() && s.host.Now.Sub(s.declaration.since) > recoveryGrace
+}
+
+// rememberEpoch saves an epoch that has no start entry. What commits in it may be entries
+// of an earlier one, and after a restart nothing else would show that it took effect.
+func (s *Set) rememberEpoch() {
+	epoch, unmarked := s.copy.Config().Epoch, s.term.since < s.adoptedAt
+	if s.primary != nil {
+		unmarked = s.primary.start.Epoch < epoch
+	}
+	if unmarked && s.testimonies.intent.Epoch < epoch {
+		s.saveIntent(shard.Intent{Epoch: epoch})
+	}
+}
+
+// remembersEpoch reports that the primary's disk will show its epoch once it commits.
+func (p *primary) remembersEpoch() bool {
+	return max(p.start.Epoch, p.testimonies.saved) >= p.copy.Config().Epoch
+}
+
+// StoreRestarted notes that the control store may have forgotten this node's last swap.
+func (s *Set) StoreRestarted() {
+	s.declaration.doubted, s.declaration.heardAt = s.declaration.sent, s.host.Now
+}
+
+// Doubts reports that only the store itself can say that this node leads in a config.
+// The node may have vouched for a store that has forgotten it.
+func (s *Set) Doubts(config shard.Config) bool {
+	epoch := s.copy.Config().Epoch
+	return epoch != 0 && s.declaration.doubted == epoch && config.Epoch > epoch && config.Primary() == s.host.Self
+}
+
+// Vouched reports that no swap of the config can have taken effect before the control
+// store restarted. The vouchers have found nothing missing from it since. If it reports
+// false, it has asked the other nodes.
+func (s *Set) Vouched(vouchers []shard.NodeID) bool {
+	config, holders := s.copy.Config(), s.host.Layout.Holders(s.copy.ID)
+	members := shard.Nodes(config.Members)
+	vouched := func(node shard.NodeID) bool { return slices.Contains(vouchers, node) }
+	if count(members, vouched) == len(members) {
+		return true
+	}
+	answered := func(node shard.NodeID) bool { return s.testimony(node).Sent > s.declaration.heardAt }
+	intact := func(node shard.NodeID) bool { return answered(node) && s.testimony(node).Intact }
+	intent, everyone := shard.Intent{Epoch: config.Epoch}, true
+	for _, node := range s.informants() {
+		intent = intent.With(s.testimony(node).Intent)
+		everyone = everyone && (answered(node) || !slices.Contains(holders, node) && !slices.Contains(members, node))
+		if !vouched(node) || !intact(node) {
+			s.canvass(node, shard.Intent{Epoch: config.Epoch})
+		}
+	}
+	// What a lost disk knew is gone. If every node answers, there is nobody left to wait for.
+	knowsOfNone := func(node shard.NodeID) bool {
+		settled := node == s.host.Self.Node || !s.testimony(node).Swapping
+		return vouched(node) || settled && (intact(node) || everyone && answered(node))
+	}
+	quorum := everyone || 2*count(members, intact) >= len(members) && len(holders)-count(holders, intact) < witnessQuorum(len(holders))
+	return quorum && !s.outdated() && count(intent.Nodes, knowsOfNone) == len(intent.Nodes)
+}

@@ -1,0 +1,128 @@
+package syncset
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// testimonies is what a copy says as a witness, and what it has heard from others.
+type testimonies struct {
+	intent  shard.Intent // Saved, or on its way to the disk.
+	saved   shard.Epoch  // Of the one on the disk.
+	waiting []asker      // For the disk.
+	heard   map[shard.NodeID]wire.Testimony
+}
+
+type asker struct {
+	peer *peer.Peer
+	boot shard.BootID
+	wire.Canvass
+}
+
+// loadIntent takes up what an earlier run saved.
+func (s *Set) loadIntent() {
+	s.testimonies.intent = s.host.Witness.Intent(s.copy.ID)
+	s.testimonies.saved = s.testimonies.intent.Epoch
+	s.copy.See(s.testimonies.saved)
+}
+
+func (s *Set) saveIntent(intent shard.Intent) {
+	if t := &s.testimonies; !t.intent.Covers(intent) {
+		t.intent = t.intent.With(intent)
+		s.copy.See(intent.Epoch)
+		s.host.Witness.SaveIntent(s.copy.ID, t.intent)
+	}
+}
+
+func (s *Set) canvass(node shard.NodeID, intent shard.Intent) {
+	if node == s.host.Self.Node {
+		return
+	}
+	p := s.host.Peers.Get(node)
+	if p.Version() == wire.V1 {
+		p.Watch(pingEvery)
+	}
+	p.Send(wire.Control, s.copy.ID, &wire.Canvass{Sent: s.host.Now, Intent: intent})
+}
+
+func (s *Set) onCanvass(from *peer.Peer, m *wire.Canvass) {
+	t, a := &s.testimonies, asker{from, from.Boot, *m}
+	if len(m.Intent.Nodes) > 0 {
+		s.saveIntent(m.Intent)
+	}
+	if !s.testify(a) {
+		t.waiting = append(slices.DeleteFunc(t.waiting, func(b asker) bool { return b.peer == from }), a)
+	}
+}
+
+// testify answers a canvass, and reports false if it must wait for the disk.
+func (s *Set) testify(to asker) bool {
+	answer := s.ownTestimony()
+	if len(to.Intent.Nodes) > 0 && !answer.Intent.Covers(to.Intent) {
+		return false
+	}
+	if answer.Asker, answer.Sent = to.boot, to.Sent; answer.Intent.Epoch < to.Intent.Epoch {
+		answer.Intent = shard.Intent{}
+	}
+	to.peer.Send(wire.Control, s.copy.ID, &answer)
+	return true
+}
+
+func (s *Set) ownTestimony() wire.Testimony {
+	return wire.Testimony{
+		Sent: s.host.Now, Intent: s.host.Witness.Intent(s.copy.ID), Highest: s.copy.Highest(), Committed: s.copy.Committed().Position,
+		Intact: s.host.Witness.Intact(), Swapping: s.declaration.sent == s.copy.Config().Epoch && s.declaration.sent != 0,
+	}
+}
+
+// IntentSaved follows Witness.SaveIntent.
+func (s *Set) IntentSaved() {
+	s.testimonies.waiting = slices.DeleteFunc(s.testimonies.waiting, s.testify)
+	if s.testimonies.saved = s.host.Witness.Intent(s.copy.ID).Epoch; s.Leads() {
+		s.primary.commit()
+	}
+	s.swapIfWitnessed()
+}
+
+func (s *Set) onTestimony(from *peer.Peer, m *wire.Testimony) {
+	t := &s.testimonies
+	if m.Asker != s.host.Self.Boot {
+		return
+	}
+	if t.heard == nil {
+		t.heard = make(map[shard.NodeID]wire.Testimony)
+	}
+	// The answer to a canvass that waited for the disk comes after those to later ones.
+	latest, old := *m, t.heard[from.ID]
+	if old.Sent > m.Sent {
+		latest = old
+	}
+	latest.Intent = old.Intent.With(m.Intent)
+	t.heard[from.ID] = latest
+	s.copy.See(m.Highest)
+	s.swapIfWitnessed()
+}
+
+// testimony returns what a node last said, or zeros. A release that keeps no intents
+// agrees to everything while it runs, so that it can be upgraded.
+func (s *Set) testimony(node shard.NodeID) wire.Testimony {
+	if node == s.host.Self.Node {
+		return s.ownTestimony()
+	}
+	if p := s.host.Peers.Get(node); p.Version() == wire.V1 && p.HeardAt != 0 && s.host.Now.Sub(p.HeardAt) < reportLife {
+		return wire.Testimony{Sent: p.HeardAt, Intent: s.declaration.intent, Intact: true}
+	}
+	return s.testimonies.heard[node]
+}
+
+func count(nodes []shard.NodeID, meets func(shard.NodeID) bool) (n int) {
+	for _, node := range nodes {
+		if meets(node) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,47 @@
+package wire
+
+import "github.com/cascade-kv/cascade/internal/shard"
+
+// Canvass asks a copy for its Testimony about the config of Intent.Epoch. If the intent
+// names any node, the copy saves it before it answers (S10).
+type Canvass struct {
+	Sent   shard.Instant
+	Intent shard.Intent
+}
+
+func (m *Canvass) walk(c *codec) {
+	number(c, &m.Sent)
+	c.intent(&m.Intent)
+}
+
+// Testimony answers a Canvass.
+type Testimony struct {
+	Asker     shard.BootID
+	Sent      shard.Instant // The Canvass's, on the asker's clock.
+	Intent    shard.Intent  // As saved. It is left out if it is older than the one asked about.
+	Highest   shard.Epoch
+	Committed shard.Position
+	Intact    bool // The sender's folder has lost nothing since it last caught up.
+	Swapping  bool // It has proposed a swap, and has not learned the outcome.
+}
+
+func (m *Testimony) walk(c *codec) {
+	number(c, &m.Asker)
+	number(c, &m.Sent)
+	c.intent(&m.Intent)
+	number(c, &m.Highest)
+	number(c, &m.Committed)
+	c.flag(&m.Intact)
+	c.flag(&m.Swapping)
+}
+
+func (c *codec) intent(v *shard.Intent) {
+	number(c, &v.Epoch)
+	if c.decoding {
+		v.Nodes = nil // Intents are kept, so their memory is never reused.
+	}
+	list(c, &v.Nodes, shard.MaxIntentNodes)
+	for i := range v.Nodes {
+		text(c, &v.Nodes[i])
+	}
+}
