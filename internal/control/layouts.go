@@ -40,7 +40,7 @@ func putLayout(old, next *placement.Layout) []clientv3.Op {
 			change = ""
 		}
 	}
-	return []clientv3.Op{clientv3.OpPut(layoutKey, encodeLayout(next)), clientv3.OpPut(changeKey, change)}
+	return []clientv3.Op{clientv3.OpPut(layoutKey, encodeLayout(next)), clientv3.OpPut(changeKey, change), clientv3.OpPut(digestKey, digestOf(next))}
 }
 
 // swap runs ops if the condition holds.
@@ -101,6 +101,9 @@ func (c *Client) WatchLayout(ctx context.Context, have *placement.Layout, change
 		have = new(placement.Layout)
 	}
 	retry(ctx, func() {
+		if c.pool.awaitAny(ctx); c.checkLayout(ctx, have) != nil {
+			return
+		}
 		// The comparison spares a reconnecting node a layout that it has.
 		read := clientv3.OpTxn([]clientv3.Cmp{stampAtLeast(layoutKey, have.Version+1)}, []clientv3.Op{clientv3.OpGet(layoutKey)}, nil)
 		// A failure shows in the caller's other calls, so it is only retried here.

@@ -107,8 +107,8 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 		}
 		return err
 	}
-	hadData, door := m.hasData(), make(threshold)
-	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions, grpc.ChainUnaryInterceptor(door.intercept))
+	hadData, door, roll := m.hasData(), make(threshold), &rollCall{credentials: given}
+	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions, grpc.ChainUnaryInterceptor(door.intercept, roll.intercept))
 	rpc := make(chan *grpc.Server, 1)
 	config.ServiceRegister = func(s *grpc.Server) { rpc <- s }
 	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.
@@ -130,6 +130,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 
 	go func() { stop(awaitFailure(running, etcd)) }()
 	go door.cross(running, etcd.Server, hadData)
+	go roll.run(running, etcd.Server)
 	go m.earnVote(running, etcd.Server, config.Name)
 	go m.timeOutStreams(running, etcd.Server)
 	var trimming sync.WaitGroup

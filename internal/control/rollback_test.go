@@ -1,0 +1,105 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+func TestAMemberThatRanOnTakesNoSwapAheadOfTheOthersRestarts(t *testing.T) {
+	t.Parallel()
+	members, stops := make([]Member, 3), make([]func(), 3)
+	var peers []string
+	for i := range members {
+		members[i] = newMember(t, placement.Spec{Nodes: 3, Shards: 1})
+		members[i].Name = fmt.Sprint("c", i)
+		peers = append(peers, members[i].Name+"="+members[i].PeerListen)
+	}
+	for i := range members {
+		members[i].Members = peers
+		stops[i] = serve(t, members[i])
+	}
+	c := dial(t, Options{Endpoints: []string{members[0].Listen}})
+	join(t, c, 0, 3)
+	watch(t, c)(3)
+	first := readAll(t, c, 1)
+	stops[1]()
+	stops[2]()
+
+	for range 8 { // Some swap is on its way when the quorum returns.
+		background(t, func(ctx context.Context) {
+			retry(ctx, func() { _, _ = c.SwapConfigs(ctx, NoRestart, successors(first, pair...)) })
+		})
+	}
+	serve(t, members[1])
+	serve(t, members[2])
+	var last Restart
+	eventually(t, func() error {
+		reply, err := c.guarded(t.Context(), clientv3.OpGet(restartKey))
+		if err != nil {
+			return err
+		}
+		if last = Restart(valueOf(reply.Responses[0])); entryOf(reply.Responses[0]).GetVersion() < 2 {
+			return errors.New("a restart is not recorded")
+		}
+		return nil
+	})
+	if now := readAll(t, c, 1)[0]; now.Epoch != 1 {
+		t.Fatalf("%+v was stored by a swap that knew of no restart", now)
+	}
+	eventually(t, func() error {
+		got, err := c.SwapConfigs(t.Context(), last, successors(first, pair...))
+		if err == nil && got[0].Epoch != 2 {
+			err = fmt.Errorf("a swap that knows of the restart left %+v", got)
+		}
+		return err
+	})
+}
+
+func TestAForgottenLayoutIsNoticed(t *testing.T) {
+	t.Parallel()
+	m, c, _ := placed(t, 1)
+	stored, err := c.Layout(t.Context())
+	must(t, err)
+	newer, rival, encodedOtherwise := *stored, *stored, *stored
+	newer.Version += 100
+	rival.States = map[shard.NodeID]placement.State{"n0": placement.Dead}
+	encodedOtherwise.Fanout++
+	for _, have := range []struct {
+		*placement.Layout
+		want error
+	}{{stored, nil}, {&encodedOtherwise, nil}, {&newer, ErrLost}, {&rival, ErrLost}} {
+		node := dial(t, Options{Endpoints: []string{m.Listen}, Cluster: stored.Cluster})
+		if have.want != nil {
+			background(t, func(ctx context.Context) { node.WatchLayout(ctx, have.Layout, func(*placement.Layout) {}) })
+		} else {
+			must(t, node.checkLayout(t.Context(), have.Layout))
+		}
+		eventually(t, func() error {
+			if _, err := node.guarded(t.Context()); !errors.Is(err, have.want) {
+				return fmt.Errorf("a node with %+v got %v, want %v", have.Layout, err, have.want)
+			}
+			return nil
+		})
+	}
+}
+
+func TestWatermarksOnlyRise(t *testing.T) {
+	t.Parallel()
+	_, c, _ := placed(t, 1)
+	at := func(position shard.Position) shard.Point {
+		return shard.Point{Position: position, Epoch: 1, Hash: 1<<64 - 1}
+	}
+	for _, step := range []struct{ give, want shard.Point }{{}, {at(9), at(9)}, {at(8), at(9)}, {at(10), at(10)}, {want: at(10)}} {
+		held, err := c.RaiseWatermarks(t.Context(), []Watermark{{Point: step.give}, {Shard: 1}})
+		if must(t, err); held[0].Point != step.want || held[1] != (Watermark{Shard: 1}) {
+			t.Errorf("%+v left %+v", step.give, held)
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/clock"
+)
+
+// rollEvery is how often a member looks for new members to connect to.
+const rollEvery = time.Second
+
+var errNoRoll = status.Error(codes.Unavailable, "most control members do not answer this one on their --listen addresses")
+
+// rollCall keeps a member from taking a swap until most members are past their thresholds.
+// A member that ran on, but had fallen behind, can form a quorum with others that have gone
+// back. Any majority includes one of those, and it has then recorded its restart (S10).
+type rollCall struct {
+	credentials *auth.Credentials
+	server      atomic.Pointer[etcdserver.EtcdServer]
+
+	mu     sync.Mutex
+	others map[string]*Client // By address.
+}
+
+func (r *rollCall) intercept(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
+	countsSwap := func(op *etcdserverpb.RequestOp) bool { return string(op.GetRequestPut().GetKey()) == swapsKey }
+	if t, ok := request.(*etcdserverpb.TxnRequest); ok && slices.ContainsFunc(t.Success, countsSwap) {
+		if err := r.call(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return serve(ctx, request)
+}
+
+func (r *rollCall) call(ctx context.Context) error {
+	server := r.server.Load()
+	if server == nil {
+		return errNoRoll
+	}
+	others, needed := r.connect(server)
+	if needed == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	answers := make(chan error, len(others))
+	for _, other := range others {
+		go func() {
+			_, err := other.pool.commit(ctx, txn{then: []clientv3.Op{clientv3.OpGet(restartKey, clientv3.WithSerializable())}})
+			answers <- err
+		}()
+	}
+	// A leader that has lost its quorum would log the swap, and commit it ahead of those restarts.
+	if _, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(restartKey)}); err != nil {
+		return errors.Join(errNoRoll, err)
+	}
+	for range others {
+		if <-answers != nil {
+			continue
+		}
+		if needed--; needed == 0 {
+			return nil
+		}
+	}
+	return errNoRoll
+}
+
+// connect returns a client of each other voter, and how many of them make a majority with this member.
+func (r *rollCall) connect(server *etcdserver.EtcdServer) (others []*Client, needed int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	voters, stale := server.Cluster().Members(), r.others
+	r.others = map[string]*Client{}
+	count := 0
+	for _, m := range voters {
+		if m.IsLearner {
+			continue
+		}
+		addr := reachable(hostOf(m.ClientURLs), hostOf(m.PeerURLs))
+		if count++; m.ID == server.MemberID() || r.others[addr] != nil {
+			continue
+		}
+		if other := stale[addr]; other != nil {
+			r.others[addr] = other
+			delete(stale, addr)
+		} else if other, err := Dial(Options{Endpoints: []string{addr}, Credentials: r.credentials}); err == nil {
+			r.others[addr] = other // One that has never started has no address.
+		}
+	}
+	for _, other := range stale {
+		other.Close()
+	}
+	return slices.Collect(maps.Values(r.others)), count / 2
+}
+
+// run keeps the connections ready for a failover, until ctx ends.
+func (r *rollCall) run(ctx context.Context, server *etcdserver.EtcdServer) {
+	r.server.Store(server)
+	for clock.Sleep(ctx, rollEvery) == nil {
+		r.connect(server)
+	}
+	r.server.Store(nil)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, other := range r.others {
+		other.Close()
+	}
+	clear(r.others)
+}
