@@ -46,7 +46,7 @@ func (s scene) restart(last shard.Point, nodes ...shard.NodeID) {
 	}
 }
 
-func (s scene) derive(stopped bool) (shard.Config, error) {
+func (s scene) evidence() evidence {
 	answers := survey.New(&placement.Layout{
 		Groups: []placement.Group{{Nodes: []shard.NodeID{"d", "e", "a", "b", "c"}}},
 		Homes:  []placement.Home{{Members: []shard.NodeID{"a", "b", "c"}}},
@@ -54,7 +54,7 @@ func (s scene) derive(stopped bool) (shard.Config, error) {
 	for _, status := range s {
 		answers.Add(status)
 	}
-	return collect(answers, 0, testFloor).derive(stopped)
+	return collect(answers, 0, testFloor)
 }
 
 func TestDerivedConfigsHoldEveryCommit(t *testing.T) {
@@ -110,7 +110,7 @@ func TestDerivedConfigsHoldEveryCommit(t *testing.T) {
 	} {
 		s := newScene()
 		c.change(s)
-		got, err := s.derive(c.stopped)
+		got, err := s.evidence().derive(c.stopped)
 		if !errors.Is(err, c.refusal) || !reflect.DeepEqual(got.Members, c.want) || err == nil && got.Epoch != testFloor {
 			t.Errorf("%s: got %+v, %v; want %v, %v", name, got, err, c.want, c.refusal)
 		}

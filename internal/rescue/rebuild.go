@@ -158,7 +158,7 @@ func (r *rescuer) rebuildConfigs(ctx context.Context) (unsafe, err error) {
 			if err := r.create(ctx, steady); err != nil {
 				return nil, err
 			}
-			fmt.Fprintf(r.Out, "Sync sets rebuilt without loss: %d.\n", len(steady))
+			fmt.Fprintf(r.Out, "Sync sets rebuilt: %d.\n", len(steady))
 			r.rebuilt = append(r.rebuilt, steady...)
 		}
 		if late && r.Confirmed {
@@ -203,6 +203,9 @@ func (r *rescuer) judge(ctx context.Context) (verdicts, error) {
 			return v, fmt.Errorf("%w; run this again", verdict)
 		}
 		config, refusal := e.derive(r.Stopped || r.Confirmed)
+		if r.before[e.id] = e; !r.Confirmed {
+			refusal = cmp.Or(e.forked(), refusal)
+		}
 		if refusal == nil {
 			v.safe[stored.Shard] = config
 			continue

@@ -48,7 +48,8 @@ type rescuer struct {
 	router *route.Router
 
 	rebuilt []shard.Config
-	lossy   []shard.Config // What a rebuild stores once a loss is accepted.
+	before  map[shard.ID]evidence // What each was rebuilt from.
+	lossy   []shard.Config        // What a rebuild stores once a loss is accepted.
 }
 
 // Outcome counts the shards that Run dealt with.
@@ -61,14 +62,16 @@ type Outcome struct {
 // Run rebuilds a lost control store, as far as that loses nothing. It then shows
 // how the waiting shards would be recovered and, if that is confirmed, recovers them.
 func Run(ctx context.Context, o Options) (Outcome, error) {
-	r := &rescuer{Options: o}
+	r := &rescuer{Options: o, before: map[shard.ID]evidence{}}
 	defer r.close()
 	if err := r.connect(ctx); err != nil {
 		return Outcome{}, err
 	}
 	unsafe, err := r.rebuildConfigs(ctx)
 	if err == nil && len(r.rebuilt) > 0 {
-		err = r.awaitWritable(ctx, r.rebuilt)
+		if err = r.awaitWritable(ctx, r.rebuilt); err == nil {
+			r.audit(ctx)
+		}
 	}
 	outcome := Outcome{Rebuilt: len(r.rebuilt)}
 	if err != nil {

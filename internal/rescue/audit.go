@@ -1,0 +1,95 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+var (
+	errForked = errors.New("one must be given up, and its copies then keep their logs in `overwritten`; " +
+		"add --members-stopped --accept-loss")
+	errUncompared = errors.New("has yet to compare its copy with the primary's")
+)
+
+// forked reports two copies that cannot be of one history, as far as their ends show.
+func (e evidence) forked() error {
+	for i, a := range e.copies {
+		for _, b := range e.copies[:i] {
+			rivals := a.Role == wire.Primary && b.Role == wire.Primary && a.Config.Rivals(b.Config)
+			if rivals || contradict(a.Committed, b.Committed) || contradict(b.Committed, a.Committed) {
+				return fmt.Errorf("%s and %s hold different histories; %w", b.Member.Node, a.Member.Node, errForked)
+			}
+		}
+	}
+	return nil
+}
+
+// contradict reports that no log can pass through a and then through b.
+func contradict(a, b shard.Point) bool {
+	if a.Position.Generation() != b.Position.Generation() || a.Position == 0 {
+		return false
+	}
+	return a.Position == b.Position && a != b || a.Position < b.Position && a.Epoch > b.Epoch
+}
+
+// doubt says why a rebuilt shard is not known to hold every confirmed write, or returns nil.
+// Only a copy itself can tell whether its whole log agrees with the primary's, which a
+// proof from within age shows. before is from before the shard got its config.
+func doubt(before, now evidence, age time.Duration) error {
+	if before.forked() != nil {
+		return errors.New("their copies held different histories")
+	}
+	if len(now.silent) > 0 {
+		return fmt.Errorf("%s did not answer", names(now.silent))
+	}
+	primary := now.primary()
+	for _, c := range now.copies {
+		if node := c.Member.Node; now.Status[node].Store.Conflicts > 0 || now.Status[node].Counts.Alarms > 0 {
+			return fmt.Errorf("%s has found a conflicting or damaged copy; see its log", node)
+		}
+	}
+	for _, c := range now.copies {
+		if primary == nil || c.Config.Epoch < now.floor || c.Age < 0 || c.Age > age {
+			return fmt.Errorf("%s %w", c.Member.Node, errUncompared)
+		}
+	}
+	for _, c := range before.copies {
+		if c.Committed.Position > primary.Committed.Position {
+			return fmt.Errorf("%s had committed more than the primary holds", c.Member.Node)
+		}
+	}
+	return nil
+}
+
+// audit says of the rebuilt shards whether they are known to have lost nothing.
+func (r *rescuer) audit(ctx context.Context) {
+	var counts map[string]int
+	for began, waiting := time.Now(), true; waiting && time.Since(began) < sealTime && clock.Sleep(ctx, writablePoll) == nil; {
+		age := time.Since(began)
+		answers := survey.All(ctx, r.router)
+		counts, waiting = map[string]int{}, false
+		for _, config := range r.rebuilt {
+			reason := ""
+			if err := doubt(r.before[config.Shard], collect(answers, config.Shard, r.store.Floor()), age); err != nil {
+				reason, waiting = err.Error(), waiting || errors.Is(err, errUncompared)
+			}
+			counts[reason]++
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(counts)) {
+		if reason == "" {
+			fmt.Fprintf(r.Out, "Sync sets rebuilt without loss: %d.\n", counts[reason])
+		} else {
+			fmt.Fprintf(r.Out, "Sync sets that may have lost writes: %d, since %s.\n", counts[reason], reason)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package rescue
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+func TestTwoHistoriesAreNotRebuiltUnasked(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*wire.CopyStatus)
+		want   error
+	}{
+		"a copy that lags":                 {func(c *wire.CopyStatus) { c.Committed = at(3, 4) }, nil},
+		"two primaries of an epoch":        {func(c *wire.CopyStatus) { c.Role, c.Config.Members = wire.Primary, running("d", "e") }, errForked},
+		"two entries at a position":        {func(c *wire.CopyStatus) { c.Committed.Hash++ }, errForked},
+		"a later epoch that began earlier": {func(c *wire.CopyStatus) { c.Committed = at(7, 6) }, errForked},
+	} {
+		s := newScene()
+		c.change(&s["d"].Copies[0])
+		if err := s.evidence().forked(); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+func TestNoLossIsReportedOnlyOnceEveryCopyAgrees(t *testing.T) {
+	for want, change := range map[string]func(before, now scene){
+		"":                    func(_, _ scene) {},
+		"d did not answer":    func(_, now scene) { now.silence("d") },
+		"d has found":         func(_, now scene) { now["d"].Store.Conflicts = 1 },
+		"e has found":         func(_, now scene) { now["e"].Counts.Alarms = 1 },
+		"d has yet to":        func(_, now scene) { now["d"].Copies[0].Age = time.Minute },
+		"e has yet to":        func(_, now scene) { now["e"].Copies[0].Config.Epoch = 5 },
+		"d had committed":     func(before, _ scene) { before["d"].Copies[0].Committed = at(12, 5) },
+		"different histories": func(before, _ scene) { before["d"].Copies[0].Committed.Hash++ },
+	} {
+		before, now := newScene(), newScene()
+		for _, status := range now {
+			status.Copies[0].Config.Epoch = testFloor
+		}
+		change(before, now)
+		err := doubt(before.evidence(), now.evidence(), time.Second)
+		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
