@@ -76,7 +76,8 @@ func (m Member) distrust() error {
 }
 
 // diskWatch reads etcd's log for the two signs that a folder is old although its
-// files kept their identity. Either would otherwise end every start.
+// files kept their identity. Either would otherwise end every start. It also hears
+// of calls from another store.
 type diskWatch struct {
 	zapcore.Core
 	member Member
@@ -90,6 +91,8 @@ func (w diskWatch) Check(e zapcore.Entry, checked *zapcore.CheckedEntry) *zapcor
 	switch {
 	case e.Message == "data-dir used by this member must be removed":
 		w.member.removed.Store(true)
+	case e.Message == "request cluster ID mismatch":
+		signal(w.member.strangers)
 	case e.Level >= zapcore.DPanicLevel && strings.Contains(e.Message, "Was the raft log corrupted, truncated, or lost?"):
 		// Raft panics next, on a goroutine of its own.
 		w.member.Logger.Error("this member's folder has gone back in time; start it again, and it will catch up from the others")

@@ -49,7 +49,8 @@ type Member struct {
 	Credentials string
 	Logger      *slog.Logger
 
-	removed *atomic.Bool // etcd has said that the folder's member is no longer one.
+	removed   *atomic.Bool  // etcd has said that the folder's member is no longer one.
+	strangers chan struct{} // A member of another store has called.
 }
 
 // Serve runs a member until ctx ends. The member that etcd elects as its leader
@@ -88,6 +89,7 @@ func Serve(ctx context.Context, m Member) error {
 }
 
 func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
+	m.strangers = make(chan struct{}, 1)
 	running, stop := untilTrustChanges(ctx, given)
 	defer stop(nil)
 	level := zap.NewAtomicLevelAt(zap.ErrorLevel)
@@ -133,6 +135,9 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	go roll.run(running, etcd.Server)
 	go m.earnVote(running, etcd.Server, config.Name)
 	go m.timeOutStreams(running, etcd.Server)
+	if !hadData && len(m.Members) <= 1 {
+		go func() { stop(m.refuseSecondStore(running, etcd.Server)) }()
+	}
 	var trimming sync.WaitGroup
 	trimming.Go(func() { trimHistory(running, etcd.Server) })
 	defer func() { stop(nil); trimming.Wait() }() // It reads etcd's files, so it ends first.
