@@ -36,7 +36,13 @@ reporter's saved layout, which a wrong `--control` does not give. It must not ha
 from another cluster looks. And there must be two reporters, as many as a commit needs.
 
 The new cluster stops, and not the old one, because the old one has the data. Its folders are left as they are. On loopback it
-halted 1.1 s after three frozen members woke. `cascade control abandon` chooses the new cluster instead.
+halted about 1.1 s after three frozen members woke. `cascade control abandon` chooses the new cluster instead.
+
+## A second store
+
+A member that still listed only itself, after the store had grown, founded a store of its own when it lost its disk. Waiting for the
+others before each lone start would slow every new cluster. They dial it ten times a second, and etcd logs each such call, so it starts at
+once and gives the new store up on the first. The nodes' 4 s wait keeps shards out of it meanwhile.
 
 ## What is left
 
