@@ -38,6 +38,7 @@ type Rules struct {
 	SendDelay   time.Duration  `json:"sendDelay,omitempty"`   // Added to live and bulk frames, not to pings.
 	StallLive   bool           `json:"stallLive,omitempty"`   // Live and bulk frames are held; pings pass.
 	UnreadLive  bool           `json:"unreadLive,omitempty"`  // Live and bulk frames are not read; pings are.
+	WallOffset  time.Duration  `json:"wallOffset,omitempty"`  // Added to the wall clock.
 	ClockStops  bool           `json:"clockStops,omitempty"`  // The monotonic clock leaves out a time in which the process is frozen.
 }
 

@@ -27,6 +27,7 @@ type engine struct {
 	wakeAt   shard.Instant
 	answered []*client // Those that got answers to writes in this step.
 
+	time timeOfDay
 	mark atomic.Uint64 // The log's last report, until a step takes it.
 }
 
@@ -77,7 +78,7 @@ func (e *engine) run(input func(*core.Core)) bool {
 		return false
 	}
 	now := clock.Now()
-	e.core.Begin(now, clock.Wall())
+	e.core.Begin(now, e.time.own())
 	input(e.core)
 	if mark := e.mark.Swap(0); mark != 0 {
 		e.core.Synced(replica.Mark(mark))
@@ -110,6 +111,7 @@ func (e *engine) rest(until, now shard.Instant) {
 // finish ends a step, and unlocks the engine.
 func (e *engine) finish(now shard.Instant) {
 	next, err := e.core.End()
+	e.time.publish(e.core.TimeOfDay(), now)
 	if err != nil {
 		e.core = nil
 		e.fail(err)

@@ -58,6 +58,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("copies", "Shards held.", float64(len(status.Copies)))
 	gauge("copies_stale", "Copies that refuse reads.", stale)
 	gauge("proof_age_max_seconds", "The greatest age of any copy's newest proof.", oldest.Seconds())
+	gauge("clock_skew_seconds", "How far the wall clock is ahead of the other hosts', or below zero behind.", status.ClockSkew.Seconds())
 	gauge("primaries", "Shards that this node leads.", primaries)
 	gauge("primaries_unwritable", "Shards that this node leads, and that take no writes or only deletes.", unwritable)
 	gauge("sync_sets_short", "Shards that this node leads with fewer than three members.", short)

@@ -217,6 +217,7 @@ func (n *node) serve(boot shard.BootID) {
 		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes,
 	})
 	n.reads.hush.mesh, n.engine.hush = n.mesh, &n.reads.hush
+	n.engine.time.faults = n.faults
 	n.engine.start(n.fail, core.New(core.Options{
 		World: replica.World{
 			Log: n.log, State: markedState{loggedState{n.state, n.log}, &n.trails, n.reads.gates}, Boots: n.folder, Network: n.mesh,
@@ -225,7 +226,7 @@ func (n *node) serve(boot shard.BootID) {
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.store.Floor(), Layout: layout, Release: tree.DefaultRelease,
 		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds, Adopted: n.forwarder.adopted,
 		Disposal: disposal{n}, Stored: slices.Concat(n.state.Shards(), n.log.Shards()),
-	}, clock.Now(), clock.Wall()))
+	}, clock.Now(), n.engine.time.own()))
 	n.router.connect = func() *route.Router { return n.newRouter(n.layout.Load()) }
 	n.onClose(func() {
 		n.serving.Store(false)
@@ -249,7 +250,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.tasks.Go(func() { n.opposeSecondCluster(ctx) })
 	redis := resp.NewServer(resp.Options{
 		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
-		Authorize: n.respAccess(), MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
+		Authorize: n.respAccess(), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
 	})
 	n.tasks.Go(func() { _ = redis.Serve(n.credentials.Listener(n.listeners.resp, respNeedsTLS, handshakes.Wait)) })
 	n.onClose(redis.Close)

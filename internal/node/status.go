@@ -47,7 +47,7 @@ func (n *node) status() wire.NodeStatus {
 	status := wire.NodeStatus{Node: n.ID, CPU: threads.CPU(), Memory: processMemory(), Store: n.storeStatus(), Disk: n.disk()}
 	n.engine.step(func(c *core.Core) {
 		status.Boot, status.Leaving, status.Counts, status.Copies = c.Self().Boot, c.Leaving(), c.Counts(), c.Copies()
-		status.Store.Floor = c.Floor()
+		status.Store.Floor, status.ClockSkew = c.Floor(), c.ClockSkew()
 		status.Store.Unreached, status.Store.Cut = n.store.Unreached()
 	})
 	status.Counts.Reads, status.Counts.RefusedReads = n.reads.served.Load(), n.reads.refused.Load()

@@ -64,6 +64,7 @@ func (s *Survey) Problems() []Problem {
 	for _, node := range s.Layout.Nodes {
 		s.examineNode(f, node.ID, node.Addr)
 		s.examineControl(f, node.ID)
+		s.examineClock(f, node.ID)
 		s.examineDisk(f, node.ID)
 		if s.Layout.Distances.Unlisted(node.Region) {
 			f.add(finding{Warning, fmt.Sprintf("the table of regions lacks %q, so its nodes count as far from all others", node.Region),

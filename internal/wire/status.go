@@ -29,6 +29,8 @@ type NodeStatus struct {
 	Disk    DiskStatus    `json:"disk,omitzero"`
 	Store   StoreStatus   `json:"store,omitzero"`
 	At      Micros        `json:"at,omitempty"` // Only for Examine.
+	// ClockSkew is how far its wall clock is ahead of the other hosts', or below zero behind.
+	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
 }
 
 // Rebuilding reports that a rebuild of the control store has yet to give some copy a config.

@@ -103,7 +103,7 @@ func Scenarios() []Scenario {
 		{Random, "the single faults, from kill to kill-all, in an order drawn from the seed", threeRegions, nil},
 		{"none", "no fault", threeRegions, func(*nemesis) {}},
 	}
-	return slices.Concat(general, single, named, operations, disasters, rollbacks)
+	return slices.Concat(general, single, named, operations, disasters, rollbacks, writeRules)
 }
 
 // Find looks a scenario up by name.

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/fault"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/syncset"
+	"github.com/cascade-kv/cascade/internal/walltime"
+)
+
+// firstVoteWait is how long after its start a node waits for other hosts' clocks.
+const firstVoteWait = 2 * walltime.AskEvery
+
+// timeOfDay is this machine's wall clock, and what the protocol has published of the vote on it (W3).
+type timeOfDay struct {
+	faults  *fault.Injector
+	reading atomic.Pointer[walltime.Reading]
+	waitEnd shard.Instant // Set before the first reading.
+}
+
+func (t *timeOfDay) own() shard.WallTime {
+	if t.faults == nil {
+		return clock.Wall()
+	}
+	return clock.Wall() + shard.WallTime(t.faults.Rules().WallOffset.Milliseconds())
+}
+
+// publish runs after each step.
+func (t *timeOfDay) publish(r walltime.Reading, now shard.Instant) {
+	last := t.reading.Load()
+	if last == nil {
+		t.waitEnd = now.Add(firstVoteWait)
+	}
+	if last == nil || *last != r {
+		t.reading.Store(new(r))
+	}
+}
+
+// agreed returns the time by which keys expire.
+func (t *timeOfDay) agreed() shard.WallTime {
+	for !t.reading.Load().Agreed && clock.Now() < t.waitEnd {
+		time.Sleep(syncset.Tick)
+	}
+	return t.reading.Load().At(clock.Now(), t.own()).Latest
+}
