@@ -7,21 +7,24 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/verify/workload"
 )
 
-// With little memory a node flushes often, so a small import has as many flushes as a large one.
+// A node with little memory flushes about once for each part, so this small input makes
+// more flushes than a gigabyte does by default.
 const (
-	sortedRows   = 32 << 10
+	sortedRows   = 24 << 10
+	sortedParts  = 128
 	sortedBytes  = 4 << 10
-	sortedShards = 64
+	sortedShards = 160
 	sortedMemory = 32 << 20
+	lastWords    = 200 // Of a failed import's output.
 )
 
 // sortedImport imports rows shard by shard, as an export has them. It uses a cluster of its
@@ -34,11 +37,6 @@ func (n *nemesis) sortedImport() {
 }
 
 func (n *nemesis) importSorted(dir string) error {
-	path := filepath.Join(dir, "sorted.jsonl")
-	want, err := writeSorted(path)
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(n.ctx, healLimit)
 	defer cancel()
 	target, err := devcluster.Start(ctx, devcluster.Options{
@@ -51,29 +49,47 @@ func (n *nemesis) importSorted(dir string) error {
 	if err := target.WaitReady(ctx); err != nil {
 		return err
 	}
-	if err := cascade(ctx, target, "import", path, addrFlag(target)); err != nil {
-		return err
+	input := &parts{ctx: ctx, keys: sortedKeys(), rows: newDump()}
+	cmd := command(ctx, target, "import", "-", addrFlag(target))
+	cmd.Stdin = input
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("cascade import: %w: %s", err, out[max(0, len(out)-lastWords):])
 	}
 	got, err := export(ctx, target, "export")
 	if err != nil {
 		return err
 	}
-	return errors.Join(got.equals(want), target.Crashes())
+	return errors.Join(got.equals(input.rows), target.Crashes())
 }
 
-func writeSorted(path string) (dump, error) {
+func sortedKeys() []string {
 	keys := make([]string, sortedRows)
 	for i := range keys {
 		keys[i] = fmt.Sprintf("sorted-%06d", i)
 	}
 	shardOf := func(key string) shard.ID { return shard.Of([]byte(key), sortedShards) }
 	slices.SortStableFunc(keys, func(a, b string) int { return cmp.Compare(shardOf(a), shardOf(b)) })
-	var lines bytes.Buffer
-	for _, key := range keys {
-		if err := json.NewEncoder(&lines).Encode(dumpLine{Key: key, Value: strings.Repeat(key, sortedBytes/len(key))}); err != nil {
-			return dump{}, err
+	return keys
+}
+
+// parts is an input that pauses after each part, so that the import writes them one by one.
+type parts struct {
+	ctx   context.Context
+	keys  []string // Those that are left.
+	lines bytes.Buffer
+	rows  dump // Those that were read.
+}
+
+func (p *parts) Read(dst []byte) (int, error) {
+	if p.lines.Len() == 0 && len(p.keys) > 0 && workload.Sleep(p.ctx, pollPause) {
+		for _, key := range p.keys[:sortedRows/sortedParts] {
+			line := dumpLine{Key: key, Value: strings.Repeat(key, sortedBytes/len(key))}
+			if err := json.NewEncoder(&p.lines).Encode(line); err != nil {
+				return 0, err
+			}
+			p.rows.rows[key] = []byte(line.Value)
 		}
+		p.keys = p.keys[sortedRows/sortedParts:]
 	}
-	rows := newDump()
-	return rows, errors.Join(rows.addLines(lines.Bytes()), os.WriteFile(path, lines.Bytes(), 0o600))
+	return p.lines.Read(dst)
 }
