@@ -108,12 +108,13 @@ func (v *Volume) look(needs Needs, was wire.Space) wire.DiskStatus {
 		least += u.unit()
 	}
 	roomy := u.bytes == 0 || status.Free >= status.Reserve
-	if v.waiting.Load() > 0 || roomy && !v.reserve(u.reserveFile()+needs.Reclaim) {
+	switch {
+	case v.waiting.Load() > 0 || roomy && !v.reserve(u.reserveFile()+needs.Reclaim):
 		status.Free = 0 // Whatever the file system says. It leaves quotas out.
 		status.Space = wire.Exhausted
-	} else if status.Free < least {
+	case status.Free < least:
 		status.Space = wire.Exhausted
-	} else if !roomy {
+	case !roomy:
 		status.Space = wire.Full
 	}
 	// Other nodes may be writing the same entries to the same disk.
