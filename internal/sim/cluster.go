@@ -32,7 +32,7 @@ type cluster struct {
 	store   store
 	truths  []*truth // Indexed by shard.
 	writes  map[shard.RequestID]*write
-	froze   bool // Some monotonic clock has stood still.
+	frozen  []*node // Their monotonic clocks have stood still.
 
 	noDonors         bool          // Every snapshot is refused.
 	snapshotTime     time.Duration // The longest that a transfer takes.

@@ -36,12 +36,13 @@ func (c *cluster) stepOneClock(n *node) func() {
 func (t *truth) checkLifetimes(im *image, w *write) {
 	c, position := t.cluster, im.point.Position
 	wrong, slack := c.wrongClocks(), roundingSlack+time.Duration(c.now)/freshness.DriftDivisor
-	if len(wrong) > 1 {
+	// A wall clock that is set back while its machine is paused can hide the pause.
+	if len(wrong) > 1 || len(wrong) == 1 && slices.Contains(c.frozen, wrong[0]) {
 		return
 	} else if len(wrong) == 1 {
 		slack += wrongClockSlack
 	}
-	if c.froze {
+	if len(c.frozen) > 0 {
 		slack += walltime.Tolerance // A shorter pause goes unnoticed until the next ping.
 	}
 	latest := wallAt(c.now.add(slack))

@@ -34,7 +34,7 @@ type process struct {
 	exhausted bool // Its disk has no room.
 	leaving   bool
 	heard     restart // The store's last that it knows of.
-	leaveBy   moment // Set once the core knows that it is leaving.
+	leaveBy   moment  // Set once the core knows that it is leaving.
 
 	published []published // Indexed by shard, like fences.
 	fences    []fence

@@ -85,7 +85,7 @@ type Clock struct {
 	survey  survey
 
 	own      offset        // At the last vote.
-	jumpedAt shard.Instant // When its own clock last jumped ahead. Earlier answers do not vote.
+	jumpedAt shard.Instant // When its own clock last jumped. Earlier answers do not vote.
 	jumped   bool          // No other host has voted since.
 }
 
@@ -95,10 +95,10 @@ func (c *Clock) Sure(now shard.Instant, wall shard.WallTime) bool {
 	return c.Agreed && !c.jumped
 }
 
-// noticeJump doubts all that is known once the wall clock gains on the monotonic one.
+// noticeJump doubts all that is known once the wall clock moves against the monotonic one.
 // Either it was set, or the other stood still in a paused machine. Only new answers tell which.
 func (c *Clock) noticeJump(now shard.Instant, own offset) {
-	if c.Agreed && own-c.own > offset(Tolerance.Milliseconds()) {
+	if len(c.votes) > 0 && own.distance(c.own) > offset(Tolerance.Milliseconds()) {
 		c.own, c.jumpedAt, c.jumped = own, now, true
 	}
 }

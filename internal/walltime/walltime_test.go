@@ -36,6 +36,7 @@ func (o *observer) hear(host string, skew, out, back time.Duration) {
 // vote returns the errors of the bounds, once hosts with these skews have answered. The first is its own.
 func (o *observer) vote(skews ...time.Duration) [2]time.Duration {
 	o.elapsed += sampleLife + time.Second
+	o.Vote(o.now(), o.wall(skews[0]))
 	for i, skew := range skews[1:] {
 		o.hear(fmt.Sprint(i), skew, time.Millisecond, time.Millisecond)
 	}
@@ -110,15 +111,29 @@ func TestItAsksOtherHostsAndPassesOverSilentOnes(t *testing.T) {
 }
 
 func TestAfterAPauseOnlyNewAnswersCount(t *testing.T) {
-	const pause = 3 * time.Second // Every wall clock has gained that on the monotonic one.
-	var o observer
-	o.vote(0, 0, 0)
-	o.elapsed += time.Millisecond
-	if o.Vote(o.now(), o.wall(pause)); o.Sure(o.now(), o.wall(pause)) || o.Hears("0", o.now()) {
-		t.Fatal("it trusts what it heard before the pause")
-	}
-	o.hear("0", pause, 0, 0)
-	if o.Vote(o.now(), o.wall(pause)); !o.Sure(o.now(), o.wall(pause)) || o.At(o.now(), o.wall(pause)) != Exactly(o.wall(pause)) {
-		t.Errorf("the time is %v, want %v", o.At(o.now(), o.wall(pause)), o.wall(pause))
+	const pause = 3 * time.Second // Every right wall clock has gained that on the monotonic one.
+	for name, c := range map[string]struct {
+		before []time.Duration
+		own    time.Duration
+	}{
+		"agreed":             {[]time.Duration{0, 0, 0}, pause},
+		"set back meanwhile": {[]time.Duration{0, 0, 0}, -year},
+		"not yet agreed":     {[]time.Duration{0}, pause},
+	} {
+		var o observer
+		o.vote(c.before...)
+		asked := o.now()
+		o.elapsed += time.Millisecond
+		o.Observe("0", o.wall(0), asked, o.now()) // It waited out the pause in a socket.
+		o.Observe("1", o.wall(0), asked, o.now())
+		if o.Vote(o.now(), o.wall(c.own)); o.Sure(o.now(), o.wall(c.own)) || o.Hears("0", o.now()) {
+			t.Errorf("%s: it trusts what it heard before the pause", name)
+		}
+		o.hear("0", pause, 0, 0)
+		o.hear("1", pause, 0, 0)
+		o.Vote(o.now(), o.wall(c.own))
+		if got := o.At(o.now(), o.wall(c.own)); !o.Sure(o.now(), o.wall(c.own)) || got != Exactly(o.wall(pause)) {
+			t.Errorf("%s: the time is %v, want %v", name, got, o.wall(pause))
+		}
 	}
 }
