@@ -6,10 +6,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap/zapcore"
 
 	"github.com/cascade-kv/cascade/internal/folder"
@@ -27,24 +27,44 @@ func (m Member) data(names ...string) string {
 	return filepath.Join(append([]string{m.Dir, dataDir}, names...)...)
 }
 
-func (m Member) hasData() bool { return wal.Exist(m.data("wal")) }
+func (m Member) hasData() (bool, error) {
+	entries, err := os.ReadDir(m.data("wal"))
+	if folder.IsDamage(err) {
+		return false, nil
+	}
+	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return filepath.Ext(e.Name()) == ".wal" }), err
+}
 
 func (m Member) fingerprint() ([]byte, error) {
 	return folder.Fingerprint(vfs.Default, m.Dir, m.data(), m.data("snap"))
 }
 
 // trusted reports that the folder is the very one that this member last wrote.
-// A copy may lack votes and entries that the member has acknowledged.
-func (m Member) trusted() bool {
+// A copy may lack votes and entries that the member has acknowledged. A folder
+// that cannot be read gives an error, since it may be sound.
+func (m Member) trusted() (bool, error) {
+	var recorded []byte
 	now, err := m.fingerprint()
-	recorded, _ := os.ReadFile(m.data(identityFile))
-	return err == nil && bytes.Equal(now, recorded) && m.hasData()
+	if err == nil {
+		recorded, err = os.ReadFile(m.data(identityFile))
+	}
+	if err != nil && !folder.IsDamage(err) {
+		return false, err
+	}
+	if err != nil || !bytes.Equal(now, recorded) {
+		return false, nil
+	}
+	return m.hasData()
 }
 
 // startAfresh sets any data aside, and leaves an empty folder that is trusted
 // once etcd has written to it.
 func (m Member) startAfresh() error {
-	if m.hasData() {
+	hasData, err := m.hasData()
+	if err != nil {
+		return err
+	}
+	if hasData {
 		aside := filepath.Join(m.Dir, untrustedDir)
 		m.Logger.Warn("the folder was copied, restored or left behind, so its data is not used", "kept_in", aside)
 		if err := os.RemoveAll(aside); err != nil {

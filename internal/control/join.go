@@ -40,8 +40,8 @@ type joiner struct {
 
 // enter completes the config of a member whose folder is empty or not trusted.
 func (m Member) enter(ctx context.Context, config *embed.Config, given *auth.Credentials) (err error) {
-	if m.trusted() {
-		return nil
+	if trusted, err := m.trusted(); trusted || err != nil {
+		return err
 	}
 	j := &joiner{Member: m, config: config, given: given, self: config.AdvertisePeerUrls[0].Host}
 	for member := range strings.SplitSeq(config.InitialCluster, ",") {

@@ -109,7 +109,11 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 		}
 		return err
 	}
-	hadData, door, roll := m.hasData(), make(threshold), &rollCall{credentials: given}
+	hadData, err := m.hasData()
+	if err != nil {
+		return err
+	}
+	door, roll := make(threshold), &rollCall{credentials: given}
 	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions, grpc.ChainUnaryInterceptor(door.intercept, roll.intercept))
 	rpc := make(chan *grpc.Server, 1)
 	config.ServiceRegister = func(s *grpc.Server) { rpc <- s }
@@ -198,7 +202,12 @@ func (m Member) checkDir() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if m.Spec == nil && len(m.Members) <= 1 && m.hasData() && !m.trusted() {
+	hasData, dataErr := m.hasData()
+	trusted, trustErr := m.trusted()
+	if err := cmp.Or(dataErr, trustErr); err != nil {
+		return err
+	}
+	if m.Spec == nil && len(m.Members) <= 1 && hasData && !trusted {
 		return fmt.Errorf("%s was copied or restored, so its data cannot be used; start with the shape flags, then run `cascade recover`: %w", m.Dir, errNoSpec)
 	}
 	if db, err := os.Open(filepath.Join(m.Dir, "member", "snap", "db")); err == nil {

@@ -120,7 +120,7 @@ func (f *Folder) inspect() error {
 		return nil
 	}
 	boots, bootsDamage := f.readBoots()
-	if bootsDamage != nil && !isDamage(bootsDamage) {
+	if bootsDamage != nil && !IsDamage(bootsDamage) {
 		return bootsDamage
 	}
 	if f.distrust = cmp.Or(labelDamage, bootsDamage); f.distrust == nil {

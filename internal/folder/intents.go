@@ -22,7 +22,7 @@ func (f *Folder) LoadIntents() (intents Intents, lost bool, err error) {
 	intents = Intents{}
 	text, err := f.readSealed(intentsName, maxIntentsBytes)
 	switch {
-	case isDamage(err):
+	case IsDamage(err):
 		return intents, !errors.Is(err, os.ErrNotExist), nil
 	case err == nil:
 		err = json.Unmarshal(text, &intents)

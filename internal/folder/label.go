@@ -26,9 +26,9 @@ var labelNames = [...]string{"cascade-node", "cascade-node.copy"}
 
 var errChecksum = errors.New("its checksum does not match")
 
-// isDamage tells a file that is missing or wrong from one that the system could not
+// IsDamage tells a file that is missing or wrong from one that the system could not
 // read. The second may pass, so nothing is forgotten or replaced because of it.
-func isDamage(err error) bool {
+func IsDamage(err error) bool {
 	var errno syscall.Errno
 	return err != nil && (!errors.As(err, &errno) || errors.Is(err, os.ErrNotExist) || errno == syscall.ENOTDIR)
 }
@@ -61,7 +61,7 @@ func (f *Folder) readSealed(name string, limit int64) ([]byte, error) {
 // readOptional returns nil for a sealed file that is missing or damaged.
 func (f *Folder) readOptional(name string, limit int64) ([]byte, error) {
 	contents, err := f.readSealed(name, limit)
-	if isDamage(err) {
+	if IsDamage(err) {
 		return nil, nil
 	}
 	return contents, err
@@ -73,7 +73,7 @@ func (f *Folder) readLabel() (damage, refusal error) {
 	var clusters [len(labelNames)]shard.ClusterID
 	for i, name := range labelNames {
 		text, err := f.readSealed(name, maxLabelBytes)
-		if isDamage(err) {
+		if IsDamage(err) {
 			damage = fmt.Errorf("the file %s is unusable: %w", name, err)
 			continue
 		} else if err != nil {
