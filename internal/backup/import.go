@@ -6,8 +6,6 @@ import (
 	"io"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/route"
@@ -24,15 +22,11 @@ const drainTime = attemptLife + attemptLife/freshness.DriftDivisor
 func (c *Cluster) AwaitStrays(ctx context.Context) error {
 	asking, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
 	defer cancel()
-	var primaries errgroup.Group
-	primaries.SetLimit(batchesInFlight)
-	for id := range shard.ID(c.shards) {
-		primaries.Go(func() error {
-			_, err := c.committed(asking, id)
-			return err
-		})
-	}
-	if err := primaries.Wait(); err != nil {
+	err := c.everyShard(func(id shard.ID) error {
+		_, err := c.committed(asking, id)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	return clock.Sleep(ctx, drainTime)

@@ -45,13 +45,9 @@ type Loaded struct {
 	Kept    int64 // Among Rows, those that a restore left out because their key existed.
 }
 
-// onConflict says what a load does to a key that exists.
-type onConflict uint8
-
-const (
-	overwrite onConflict = iota
-	keepExisting
-)
+// locks holds each shard's shard.RestoreLock. A load that has them writes only while they
+// exist, and keeps the keys that it finds. One that has none overwrites.
+type locks [][]byte
 
 // round is the rows that are written together. It holds only the last row for
 // each key, so its batches may commit in any order.
@@ -123,11 +119,11 @@ func (in *inbox) close(err error) {
 //
 // An interrupted load does not wait for source, which may be blocked on a pipe.
 func (c *Cluster) load(ctx context.Context, before Line, source func(emitter) error, stored func(context.Context, Loaded) error) (Loaded, error) {
-	return c.loadWith(ctx, overwrite, before, source, stored)
+	return c.loadWith(ctx, nil, before, source, stored)
 }
 
 func (c *Cluster) loadWith(
-	ctx context.Context, policy onConflict, before Line, source func(emitter) error, stored func(context.Context, Loaded) error,
+	ctx context.Context, held locks, before Line, source func(emitter) error, stored func(context.Context, Loaded) error,
 ) (Loaded, error) {
 	in := new(inbox)
 	in.changed.L = &in.mu
@@ -144,7 +140,7 @@ func (c *Cluster) loadWith(
 		if r.rows == nil {
 			return done, err
 		}
-		kept, err := c.writeRound(writing, r, policy)
+		kept, err := c.writeRound(writing, r, held)
 		if err != nil {
 			return done, err
 		}
@@ -156,7 +152,7 @@ func (c *Cluster) loadWith(
 }
 
 // writeRound returns how many rows it left out for a key that exists.
-func (c *Cluster) writeRound(ctx context.Context, r round, policy onConflict) (int64, error) {
+func (c *Cluster) writeRound(ctx context.Context, r round, held locks) (int64, error) {
 	type batch struct {
 		ops   []shard.Op
 		bytes int
@@ -176,7 +172,7 @@ func (c *Cluster) writeRound(ctx context.Context, r round, policy onConflict) (i
 	filling := map[shard.ID]batch{}
 	for _, row := range r.rows {
 		op := shard.Op{Kind: shard.OpPut, Key: row.Key, Value: row.Value}
-		if policy == keepExisting {
+		if held != nil {
 			op.If, op.Optional = shard.IfVersion, true
 		}
 		if row.ExpiresAt != 0 {
@@ -184,6 +180,9 @@ func (c *Cluster) writeRound(ctx context.Context, r round, policy onConflict) (i
 		}
 		id := op.Shard(c.shards)
 		b := filling[id]
+		if held != nil && b.ops == nil {
+			b.ops = append(b.ops, shard.Op{Kind: shard.OpCheck, Key: held[id], If: shard.IfExists})
+		}
 		b.ops, b.bytes = append(b.ops, op), b.bytes+len(row.Key)+len(row.Value)
 		if filling[id] = b; len(b.ops) == shard.MaxBatchKeys || b.bytes >= batchBytes {
 			delete(filling, id)

@@ -18,11 +18,12 @@ import (
 // markerPrefix starts the key that counts a restore's rows until it finishes. The
 // rest is the manifest's checksum, so no row of the backup has that key, and a run
 // can resume only into a cluster that this backup was being restored to.
-const markerPrefix = "cascade:restoring:"
+const markerPrefix = shard.RestorePrefix
 
 // Restore checks the backup in dir, and stores its rows. The cluster must be empty,
-// or with resume hold an unfinished restore of the same backup. A key that an
-// application writes meanwhile is newer than the backup, and is kept.
+// or with resume hold an unfinished restore of the same backup. Before the first row,
+// each shard gets new positions and stops taking other writes. A key that an application
+// has written by then is newer than the backup, and is kept.
 func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded, error) {
 	m, err := Check(ctx, dir, c.progress)
 	if err != nil {
@@ -37,13 +38,23 @@ func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded,
 	through.Store(int64(before))
 	_, rows, _ := m.Total()
 	defer report(c.progress, func() string { return fmt.Sprintf("stored %d of %d rows", through.Load(), rows) })()
+	held := make(locks, c.shards)
+	err = c.everyShard(func(id shard.ID) error {
+		if held[id] = shard.RestoreLock(id, c.shards); before > 0 && int64(before) == rows {
+			return nil // Some shards may be in use already.
+		}
+		return c.lock(ctx, id, held[id], m.renewedGeneration())
+	})
+	if err != nil {
+		return Loaded{}, unfinished(err)
+	}
 	source := func(emit emitter) error { return readParts(dir, m, before+1, emit) }
-	done, err := c.loadWith(ctx, keepExisting, before, source, func(ctx context.Context, done Loaded) error {
+	done, err := c.loadWith(ctx, held, before, source, func(ctx context.Context, done Loaded) error {
 		through.Store(int64(done.Through))
 		return c.mark(ctx, marker, done.Through)
 	})
 	if err == nil {
-		err = c.write(context.WithoutCancel(ctx), shard.Op{Kind: shard.OpDelete, Key: marker})
+		err = c.endRestore(context.WithoutCancel(ctx), held, marker)
 	}
 	if err != nil {
 		return done, unfinished(err)
@@ -78,6 +89,15 @@ func (c *Cluster) beginRestore(ctx context.Context, marker []byte, resume bool) 
 		return 0, err
 	}
 	return 0, c.mark(ctx, marker, 0)
+}
+
+// endRestore opens the shards to other writes. The marker goes last, so that this can be resumed too.
+func (c *Cluster) endRestore(ctx context.Context, held locks, marker []byte) error {
+	remove := func(key []byte) error { return c.write(ctx, shard.Op{Kind: shard.OpDelete, Key: key}) }
+	if err := c.everyShard(func(id shard.ID) error { return remove(held[id]) }); err != nil {
+		return err
+	}
+	return remove(marker)
 }
 
 func (c *Cluster) mark(ctx context.Context, marker []byte, through Line) error {

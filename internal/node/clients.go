@@ -230,7 +230,7 @@ func (c *client) serveBatch() error {
 }
 
 func (c *client) check(req *wire.Request, shards int) *wire.Refusal {
-	if req.Verb == wire.Change && c.access < auth.ReadWrite {
+	if req.Verb == wire.Change && c.access < auth.ReadWrite || req.Verb == wire.Renew && c.access < auth.Admin {
 		return wire.Refuse(wire.NoPerm, "this token is %s", c.access)
 	}
 	if req.Verb == wire.Follow && len(req.Tag) == 0 && c.access < auth.Admin {

@@ -23,6 +23,8 @@ func (n *node) describe(req *wire.Request) *wire.Response {
 		out.Config = n.config(req.Shard)
 	case wire.Time:
 		out.Clock = clock.Now()
+	case wire.Renew:
+		n.engine.step(func(c *core.Core) { c.Renew(req.Shard, req.Generation) })
 	case wire.Describe:
 		out.Document, err = n.encodeLayout()
 	case wire.Revise:

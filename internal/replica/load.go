@@ -115,13 +115,24 @@ func (c *Copy) InGeneration() bool {
 	return !c.Frozen() && c.Last().Position.Generation() == c.config.Generation
 }
 
+// MayLead reports whether the log belongs to the config's generation, or could start it (S14).
+func (c *Copy) MayLead() bool { return !c.Frozen() && c.config.Generation.Continues(c.Last()) }
+
+// origin returns the point at which this log would start the config's generation.
+func (c *Copy) origin() shard.Point {
+	g := c.config.Generation
+	if g.Renewed() {
+		return g.RenewedAt(c.Last())
+	}
+	return shard.Point{Position: g.Origin(), Epoch: c.config.Epoch, Hash: c.Last().Hash}
+}
+
 // Rebase makes the whole log the start of the config's generation. Every other
 // copy then finds its position gone, and reinstalls.
 func (c *Copy) Rebase() {
-	last := c.Last()
-	c.Commit(last.Position)
+	origin := c.origin()
+	c.Commit(c.Last().Position)
 	c.Apply()
-	origin := shard.Point{Position: c.config.Generation.Origin(), Epoch: c.config.Epoch, Hash: last.Hash}
 	if !c.host.Fail(c.host.State.Rebase(c.ID, origin)) {
 		c.restartAt(origin)
 	}

@@ -64,7 +64,7 @@ func Assess(s *survey.Survey, stored shard.Config) (Proposal, error) {
 		if c.Writable {
 			return p, fmt.Errorf("shard %d %w: %s takes its writes", stored.Shard, ErrNotWaiting, node)
 		}
-		if !stranded && stored.Has(c.Member) && c.Role != wire.Follower && c.Last.Position.Generation() == stored.Generation {
+		if !stranded && stored.Has(c.Member) && c.Role != wire.Follower && stored.Generation.Continues(c.Last) {
 			return p, fmt.Errorf("shard %d %w: its member %s is running and intact", stored.Shard, ErrNotWaiting, node)
 		}
 	}
@@ -104,7 +104,7 @@ func (p *Proposal) choose(s *survey.Survey) error {
 	}
 	partner := slices.MinFunc(partners, func(a, b Copy) int { return placement.AsListed(planned, a.Member.Node, b.Member.Node) })
 	p.Next = shard.Config{
-		Shard: p.Stored.Shard, Epoch: epoch + 1, Generation: generation + 1,
+		Shard: p.Stored.Shard, Epoch: epoch + 1, Generation: generation.AfterLoss(),
 		Members: []shard.Member{p.Copies[0].Member, partner.Member},
 	}
 	return nil

@@ -14,7 +14,7 @@ type ID uint16
 // bits hold the generation, and the whole stays below 2^53.
 type Position uint64
 
-// Generation counts the times that an operator accepted a loss on a shard.
+// Generation rises when an operator accepts a loss on a shard, or restores a backup into it.
 type Generation uint16
 
 const generationShift = 44

@@ -19,13 +19,13 @@ func (t *truth) checkMembers() {
 }
 
 func (t *truth) checkHolder(n *node) {
-	c, head := t.cluster, t.head.point
+	c, head := t.cluster, t.lastEntry()
 	if len(c.store.history) == 0 {
 		return
 	}
 	config := c.store.config(t.id)
-	if head.Position <= config.Generation.Origin() {
-		return // Nothing has committed since the start, or since an operator accepted a loss.
+	if t.awaitsPromotedCommit() {
+		return
 	}
 	if m, listed := config.Listed(n.ID); listed && n.disk.intact(m.Boot) && !n.disk.holds(t.id, head) {
 		c.failf("P1: %s is an intact member of shard %d in epoch %d, and its disk lacks the committed %s%s",
@@ -73,8 +73,9 @@ func (t *truth) checkProposal(p *process, next shard.Config) {
 	nodes := shard.Nodes(next.Members)
 	slices.Sort(nodes)
 	adds := slices.ContainsFunc(next.Secondaries(), func(m shard.Member) bool { return !old.Has(m) })
+	renews := next.Generation > old.Generation && next.Generation.Renewed() && old.Primary() == self
 	switch {
-	case !listed || next.Primary() != self || next.Generation != old.Generation:
+	case !listed || next.Primary() != self || next.Generation != old.Generation && !renews:
 		c.failf("S1: %v proposed %+v after %+v", self, next, old)
 	case len(next.Members) < shard.MinSet || len(next.Members) > shard.FullSet || len(slices.Compact(nodes)) < len(next.Members):
 		c.failf("S1: %v proposed the members %v", self, next.Members)

@@ -12,7 +12,7 @@ func (c *cluster) survivors(id shard.ID) (nodes []*node) {
 	config := c.store.config(id)
 	for _, m := range config.Members {
 		n := c.byID[m.Node]
-		inGeneration := n.disk.durableStates[id].point.Position.Generation() == config.Generation
+		inGeneration := config.Generation.Continues(n.disk.durableStates[id].point)
 		if n.disk.intact(m.Boot) && (inGeneration || m == config.Primary() && n.runs(m)) {
 			nodes = append(nodes, n)
 		}
@@ -45,7 +45,7 @@ func (c *cluster) promote(id shard.ID) bool {
 	primary := running[best]
 	partner := pick(c.rng, slices.Delete(running, best, best+1)...)
 	next := c.store.config(id).Next([]shard.Member{primary.process.core.Self(), partner.process.core.Self()})
-	next.Generation++
+	next.Generation = next.Generation.AfterLoss()
 	c.logf("the operator accepts a loss on shard %d", id)
 	c.store.put(next)
 	return true

@@ -41,7 +41,9 @@ func (s *Summary) Add(other Summary) {
 
 // Random runs the cluster, the workload and the faults that a seed draws. It then
 // ends the faults and requires a full recovery. trace may be nil.
-func Random(seed Seed, trace io.Writer) (Summary, error) {
+func Random(seed Seed, trace io.Writer) (Summary, error) { return random(seed, trace) }
+
+func random(seed Seed, trace io.Writer, moreClients ...func(*cluster) *client) (Summary, error) {
 	s := randomShape(rand.New(rand.NewPCG(uint64(seed), 1)))
 	c, err := newCluster(seed, s, trace)
 	if err != nil {
@@ -50,6 +52,9 @@ func Random(seed Seed, trace io.Writer) (Summary, error) {
 	c.logf("shape: %+v", s)
 	c.vary()
 	clients := c.randomClients()
+	for _, start := range moreClients {
+		clients = append(clients, start(c))
+	}
 	m := c.newMischief()
 	c.advance(faultTime)
 	m.stop()
@@ -185,7 +190,7 @@ func (c *cluster) endFaults(spareOne bool) {
 // generation has a commit, its second member can neither take over nor be counted.
 func (c *cluster) dependsOn(n *node) bool {
 	return c.leavesOneRegion(func(other *node) bool { return other == n }) || slices.ContainsFunc(c.truths, func(t *truth) bool {
-		return slices.Equal(c.survivors(t.id), []*node{n}) || t.head.point.Position <= c.store.config(t.id).Generation.Origin()
+		return slices.Equal(c.survivors(t.id), []*node{n}) || t.awaitsPromotedCommit()
 	})
 }
 

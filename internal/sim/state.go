@@ -65,10 +65,10 @@ func (s diskState) Rebase(id shard.ID, origin shard.Point) error {
 		s.install(id, s.states[id])
 		return nil
 	}
-	renamed := *s.states[id]
+	renamed, last := *s.states[id], s.states[id].point
 	renamed.point, renamed.next = origin, nil
 	s.install(id, &renamed)
-	s.node.cluster.truths[id].rebased(s.node, &renamed)
+	s.node.cluster.truths[id].rebased(s.node, last, &renamed)
 	return nil
 }
 

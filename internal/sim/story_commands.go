@@ -110,6 +110,7 @@ var commands = map[string]func(s *story, args []string){
 	"wall":             func(s *story, args []string) { s.named(args[0])[0].wallSkew = s.duration(args[1]) },
 	"snapshots":        func(s *story, args []string) { s.snapshotTime = s.duration(args[0]) },
 	"advance":          func(s *story, args []string) { s.advance(s.duration(args[0])) },
+	"renew":            func(s *story, _ []string) { s.renew(0) },
 	"promote":          func(s *story, _ []string) { s.promote(0) },
 	"allow-one-region": func(s *story, _ []string) { s.allowOneRegion() },
 	"mark":             func(s *story, _ []string) { s.mark() },

@@ -12,7 +12,8 @@ type truth struct {
 	cluster  *cluster
 	id       shard.ID
 	eras     map[shard.Generation]*era
-	head     *image // After the last commit.
+	head     *image      // After the last commit.
+	sealed   shard.Point // The last entry before the last renewal.
 	timeline []commit
 	swaps    []moment                           // When each config was stored.
 	logged   map[shard.RequestID]shard.Position // In head's history.
@@ -42,11 +43,11 @@ func newTruth(c *cluster, id shard.ID) *truth {
 
 // imageAt returns the state at a committed position, or nil.
 func (t *truth) imageAt(position shard.Position) *image {
-	e, i := t.eras[position.Generation()], int(position-position.Generation().Origin())
-	if e == nil || i >= len(e.images) {
+	e := t.eras[position.Generation()]
+	if e == nil || position-e.images[0].point.Position >= shard.Position(len(e.images)) {
 		return nil
 	}
-	return e.images[i]
+	return e.images[position-e.images[0].point.Position]
 }
 
 func (t *truth) isCommitted(p shard.Point) bool {
@@ -84,7 +85,13 @@ func (t *truth) promoted(n *node, position shard.Position) bool {
 		return false
 	}
 	config := n.process.core.Config(t.id)
-	return config.Generation > position.Generation() && config.Primary() == n.process.core.Self()
+	return config.Generation > position.Generation() && !config.Generation.Renewed() && config.Primary() == n.process.core.Self()
+}
+
+// awaitsPromotedCommit reports that nothing has committed since the start, or since an operator accepted a loss.
+func (t *truth) awaitsPromotedCommit() bool {
+	g := t.cluster.store.config(t.id).Generation
+	return !g.Renewed() && t.head.point.Position <= g.Origin()
 }
 
 // committed takes the entries that a node has just recorded as committed.
@@ -118,12 +125,16 @@ func (t *truth) committed(n *node, entries []shard.Entry) {
 }
 
 // rebased starts a generation from whatever the promoted copy held.
-func (t *truth) rebased(n *node, origin *image) {
+func (t *truth) rebased(n *node, last shard.Point, origin *image) {
 	generation := origin.point.Position.Generation()
+	if generation.Renewed() {
+		t.renewed(n, last, origin)
+		return
+	}
 	if t.eras[generation] != nil || t.cluster.store.configAt(t.id, origin.point.Epoch-1).Generation >= generation {
 		t.cluster.failf("S9: %s started generation %d of shard %d without an operator", n.ID, generation, t.id)
 	}
-	t.eras[generation] = &era{images: []*image{origin}, inherited: origin.receipts()}
+	t.begin(origin)
 	if generation < t.head.point.Position.Generation() {
 		return // The operator has since promoted another copy.
 	}

@@ -20,7 +20,7 @@ func (p *primary) awaitsClocks() bool {
 
 // expireKeys logs a delete for the keys whose time has come.
 func (p *primary) expireKeys() {
-	if !p.started() || p.blocked() || p.awaitsClocks() || p.node.lookedUp >= maxExpiryLookupBytes {
+	if !p.started() || p.renewing() || p.blocked() || p.awaitsClocks() || p.node.lookedUp >= maxExpiryLookupBytes {
 		return
 	}
 	now := p.host.TimeOfDay().Earliest

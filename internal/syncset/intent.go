@@ -106,7 +106,7 @@ func (s *Set) witnessed() bool {
 func (s *Set) swapIfWitnessed() {
 	if d, config := &s.declaration, s.copy.Config(); s.proposing() && !s.outdated() && s.witnessed() {
 		d.pending, d.sent = false, config.Epoch
-		s.host.Control.Swap(config.Next(s.proposal))
+		s.host.Control.Swap(s.proposedConfig())
 	}
 }
 

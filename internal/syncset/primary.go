@@ -25,6 +25,7 @@ type primary struct {
 	roundEnd shard.Instant // Of the last round that it ended.
 	provenAt shard.Instant // Of the last proof sent.
 	relief   relief
+	renewal  renewal
 	writes
 	roster
 }
@@ -94,6 +95,7 @@ func (s *Set) takeOver() {
 	p := &primary{Set: s, ownDisk: progress{delay: s.node.delayOf(s.host.Self.Node)}}
 	s.primary = p
 	p.inherit()
+	p.findRestoreLock()
 	p.reconfigure()
 	if s.scouting != nil {
 		p.resume(s.scouting.search)
@@ -304,6 +306,9 @@ func (p *primary) problem() string {
 		if o.standing >= proposed && o.fault >= silent {
 			return fmt.Sprintf("%s %s; it takes the control store and another node to replace it", o.Node, o.fault)
 		}
+	}
+	if p.sealed() {
+		return "it waits for the control store to start a new generation for a restore"
 	}
 	if !p.started() || p.blocked() {
 		return "it waits for its members to acknowledge"

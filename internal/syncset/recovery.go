@@ -42,7 +42,7 @@ func (s *Set) onInquiry(from *peer.Peer, m *wire.Inquiry) {
 // acknowledged.
 func (s *Set) verifiedIn(config shard.Config) bool {
 	listed, ok := config.Listed(s.host.Self.Node)
-	return ok && s.host.Boots.Verified(listed.Boot) && s.copy.Last().Position.Generation() == config.Generation
+	return ok && s.host.Boots.Verified(listed.Boot) && config.Generation.Continues(s.copy.Last())
 }
 
 func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
@@ -108,7 +108,7 @@ func (s *Set) survivor() shard.NodeID {
 	config := s.copy.Config()
 	for _, m := range config.Members {
 		r := s.recovery.reports[m.Node]
-		if r.from == m && s.answers(r) && r.Last.Position.Generation() == config.Generation {
+		if r.from == m && s.answers(r) && config.Generation.Continues(r.Last) {
 			return m.Node
 		}
 	}
@@ -150,7 +150,7 @@ func (s *Set) obstacle() string {
 	}
 	enough := followers > silentFollowers || followers+silentFollowers == 0 && members > 0
 	switch {
-	case !verified || !c.InGeneration():
+	case !verified || !c.MayLead():
 		return "no member that answers has an intact disk; bring one back, or accept a loss with `cascade recover`"
 	case !enough && (silentMembers > 0 || waited < recoveryGrace):
 		return "it restarted, and too few copies answer to show that it holds every committed write"

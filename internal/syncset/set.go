@@ -121,6 +121,7 @@ func (s *Set) Review() {
 		s.reviewPrimary()
 	case s.primary != nil:
 		s.primary.reviewMembers()
+		s.primary.reviewRenewal()
 	case !s.copy.Frozen() && s.readyToLead():
 		s.takeOver()
 	}

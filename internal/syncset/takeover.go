@@ -84,7 +84,7 @@ func (s *Set) reviewPrimary() {
 	now, config, doubt := s.host.Now, s.copy.Config(), &s.suspicion
 	other, witness := s.witness()
 	reason := s.lostPrimary()
-	if reason == notLost || !s.copy.InGeneration() || s.yields() {
+	if reason == notLost || !s.copy.MayLead() || s.yields() {
 		// A takeover that it no longer wants may have landed all the same.
 		if waited := now.Sub(s.proposedAt); s.proposal != nil && waited > resendEvery && waited < swapLife {
 			s.readConfig()
@@ -213,7 +213,7 @@ func (s *Set) onOpinion(from *peer.Peer, epoch shard.Epoch, lost bool) {
 // is fenced, so a handover that fails costs nothing.
 func (s *Set) onHandover(from *peer.Peer, m *wire.Handover) {
 	config := s.copy.Config()
-	if !s.isSecondaryIn(m.Epoch) || from.Member() != config.Primary() || !s.copy.InGeneration() || s.host.Leaving {
+	if !s.isSecondaryIn(m.Epoch) || from.Member() != config.Primary() || !s.copy.MayLead() || s.host.Leaving {
 		return
 	}
 	members := []shard.Member{s.host.Self}

@@ -53,6 +53,9 @@ const (
 	Weigh
 	// Time returns a reading of the node's Clock. It is of version 2.
 	Time
+	// Renew asks a primary to go on in Generation (S14), and answers at once. Any other node
+	// ignores it. It needs the admin token, and is of version 2.
+	Renew
 )
 
 // Request is one call from a client.
@@ -68,6 +71,8 @@ type Request struct {
 	Write   shard.Write
 	Since   Micros
 	Version shard.LayoutVersion
+	// Generation is one that a renewal may start.
+	Generation shard.Generation
 	// Deadline, if not zero, is the last moment at which a write may start, on the clock
 	// of the node that gets it (W3). A node that passes the request to a Router keeps it.
 	Deadline shard.Instant
@@ -121,6 +126,8 @@ func (r *Request) walk(c *codec) {
 		number(c, &r.Since)
 	case Revise:
 		number(c, &r.Version)
+	case Renew:
+		number(c, &r.Generation)
 	case Locate, Describe, Inspect, Examine, Weigh, Time:
 	default:
 		c.fail()
@@ -190,6 +197,10 @@ func (r *Request) Check(shards int) *Refusal {
 		return r.checkRange(shards)
 	case Change:
 		return r.checkWrite(shards)
+	case Renew:
+		if !r.Generation.Renewed() || r.Generation > shard.MaxGeneration {
+			return Refuse(Invalid, "a restore cannot start generation %d", r.Generation)
+		}
 	}
 	return nil
 }

@@ -139,6 +139,7 @@ func (r *Response) walk(c *codec) {
 		}
 	case Follow:
 		c.entries(&r.Entries)
+	case Renew:
 	case Time:
 		number(c, &r.Clock)
 	case Locate:

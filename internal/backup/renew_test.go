@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+func put(t *testing.T, c *Cluster, key string) shard.Position {
+	t.Helper()
+	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: []byte(key), Value: []byte("v")}))
+	position, err := c.committed(t.Context(), 0)
+	must(t, err)
+	return position
+}
+
+func TestARestoredClusterGivesOutNoOldPosition(t *testing.T) {
+	t.Parallel()
+	start := func() *Cluster {
+		return connect(t, devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1}), "")
+	}
+	old, dir := start(), t.TempDir()
+	for i := range 10 {
+		put(t, old, fmt.Sprint("before", i))
+	}
+	_, err := old.Backup(t.Context(), dir, false)
+	must(t, err)
+	positions := []shard.Position{put(t, old, "after")}
+	for range 2 { // The second time, a position of the first restored cluster is old too.
+		c := start()
+		_, err := c.Restore(t.Context(), dir, false)
+		must(t, err)
+		own := put(t, c, "first")
+		for i := range 20 {
+			put(t, c, fmt.Sprint("new", i))
+		}
+		for i, position := range positions {
+			feed := c.router.Do(t.Context(), &wire.Request{Verb: wire.Follow, After: position, MaxAge: shard.MaxAge}, route.Plan{Timeout: 3 * time.Second})
+			if feed.Err == nil || feed.Err.Code != wire.Trimmed && (i == 0 || feed.Err.Code != wire.Behind) {
+				t.Errorf("a feed after the old position %d got %d entries and the error %v", position, len(feed.Response.Entries), feed.Err)
+			}
+		}
+		positions = append(positions, own)
+	}
+}
+
+func TestADeleteIsNotUndoneByARowThatArrivesLater(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1})
+	c, dir := connect(t, cluster, ""), t.TempDir()
+	rows := table{"{t}a": {value: "old"}, "{t}b": {value: "old"}}
+	_, err := c.Import(t.Context(), rows.lines(), 1)
+	must(t, err)
+	m, err := c.Backup(t.Context(), dir, false)
+	must(t, err)
+	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDeleteTag, Key: []byte("t")}))
+
+	// A restore that was killed before its first row.
+	_, err = c.beginRestore(t.Context(), []byte(markerPrefix+m.Checksum), false)
+	must(t, err)
+	must(t, c.lock(t.Context(), 0, shard.RestoreLock(0, 1), m.renewedGeneration()))
+	remove := shard.Op{Kind: shard.OpDelete, Key: []byte("{t}a")}
+	refused := func() {
+		t.Helper()
+		result := c.router.Do(t.Context(), &wire.Request{Verb: wire.Change, Write: shard.Write{Ops: []shard.Op{remove}}}, route.Plan{Timeout: time.Second})
+		if result.Err == nil {
+			t.Fatal("a delete was confirmed during a restore")
+		}
+		wantError(t, result.Err, "until `cascade restore` has finished")
+	}
+	refused()
+	cluster.Node(survey.Shard(t.Context(), c.router, 0).Config(0).Primary().Node).Kill()
+	must(t, c.mark(t.Context(), []byte(markerPrefix+m.Checksum), 0)) // Waits for the next primary.
+	refused()
+
+	_, err = c.Restore(t.Context(), dir, true)
+	must(t, err)
+	must(t, c.write(t.Context(), remove))
+	exported(t, c).mustEqual(t, table{"{t}b": {value: "old"}})
+}

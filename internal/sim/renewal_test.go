@@ -1,0 +1,51 @@
+package sim
+
+import "testing"
+
+func TestRenewing(t *testing.T) { runRandom(t, Renewing) }
+
+func TestARenewalKeepsTheDataAndChangesThePositions(t *testing.T) {
+	tell(t, `
+		cluster
+		put k=old                => confirmed
+		renew
+		put k=held               => UNAVAILABLE
+		within 2s generation=8 writable=yes
+		advance 2s
+		get f2 k 0s              => old
+		put k=new                => confirmed
+		settle
+	`)
+}
+
+// The secondaries cannot have the new generation, since its snapshot takes too long.
+const renewedOnThePrimaryAlone = `
+	cluster
+	put k=old                => confirmed
+	snapshots 3s
+	renew
+	within 1s generation=8
+	advance 100ms
+	snapshots 10ms
+`
+
+func TestASecondaryFinishesTheRenewalOfALostPrimary(t *testing.T) {
+	tell(t, renewedOnThePrimaryAlone+`
+		kill a
+		within 10s primary!=a writable=yes generation=8
+		advance 2s
+		get f2 k 0s              => old
+		settle
+	`)
+}
+
+func TestALoneRestartedMemberFinishesARenewal(t *testing.T) {
+	tell(t, renewedOnThePrimaryAlone+`
+		crash a,b,c
+		start c
+		within 10s primary=c writable=yes generation=8
+		advance 2s
+		get f2 k 0s              => old
+		settle
+	`)
+}
