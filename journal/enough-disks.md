@@ -63,8 +63,11 @@ before syncing the start entry. Comparing with the fastest would blame both seco
 
 A disk now hangs if it syncs nothing for 2 s. The evidence for another node is its answer to a round that was sent 2 s after the entries,
 on the same lane, so a slow link cannot look like it. The same test covers a joiner, which a lone survivor used to wait for without end.
-In `cascade verify` the longest gap was 4.2 s with two hung members, and 2.2 s with one that hung before a failover. The first is twice
-the wait because a hung primary hands over before its successor has found the other hung disk.
+In `cascade verify` the longest gap was 2.7 s with two hung members, and 2.2 s with one that hung before a failover.
+
+At first it was 4.2 s, because the waits came one after the other. With hung disks as a lasting fault, 2 of 594 random runs in the simulator
+then let followers run out of proof. Now a hung primary replaces a hung secondary before it hands over, since its own rounds still give proofs.
+And a joiner that has owed an fsync for 300 ms gets a rival. Comparing the two members' positions did not work: disks that hang 20 ms apart stop at different ones.
 
 ## Only empty nodes are left
 

@@ -20,8 +20,8 @@ func TestHungDisksAreEvicted(t *testing.T) {
 					cluster nodes=8 regions=`+regions+`
 					load 50ms
 					`+fault+`
-					advance 10s
-					expect writable=yes size=3 gap<6s
+					during 10s f1.serving=yes
+					expect writable=yes size=3 gap<4s
 				`)
 			})
 		}

@@ -10,7 +10,7 @@ import (
 
 const outlastTime = 12 * time.Second
 
-// lastingFaults each spoil one node, one link or one region. The rest can reach the control store.
+// lastingFaults each spoil one node, two disks, one link or one region. The rest can reach the control store.
 var lastingFaults = []fault{
 	func(_ *cluster, n *node) func() { n.kill(); return nil },
 	func(_ *cluster, n *node) func() { n.cutPower(true); return nil },
@@ -18,7 +18,19 @@ var lastingFaults = []fault{
 	func(_ *cluster, n *node) func() { n.pause(); return nil },
 	func(_ *cluster, n *node) func() { n.disk.failing = true; return nil },
 	(*cluster).slowDisk, (*cluster).isolate, (*cluster).isolate, (*cluster).cutPair, (*cluster).cutPair,
-	(*cluster).deafenRegion, (*cluster).deafenRegion,
+	(*cluster).deafenRegion, (*cluster).deafenRegion, (*cluster).hangDisks,
+}
+
+// hangDisks hangs a node's disk, and another if every shard has enough nodes without the two.
+func (c *cluster) hangDisks(n *node) func() {
+	other := c.victim()
+	lost := func(x *node) bool { return x == n || x == other }
+	short := func(t *truth) bool { return len(slices.DeleteFunc(c.holders(t.id), lost)) < shard.MinSet }
+	if n.disk.syncTime = time.Hour; !slices.ContainsFunc(c.truths, short) && !c.leavesOneRegion(lost) {
+		other.disk.syncTime = time.Hour
+	}
+	c.logf("the disk of %s hangs, and that of %s takes %v", n.ID, other.ID, other.disk.syncTime)
+	return nil
 }
 
 // deafenRegion lets a node's region hear nothing from outside, though its swaps get out.

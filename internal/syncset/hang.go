@@ -1,6 +1,11 @@
 package syncset
 
-import "github.com/cascade-kv/cascade/internal/shard"
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
 
 // A slow disk is found by comparing it with the others. A hung one is found by the clock
 // alone, since the others may be hung too, or lost, or new to this term.
@@ -26,13 +31,23 @@ func (d *progress) owe(sent shard.Position, now shard.Instant) {
 	}
 }
 
-// diskHangs reports that a node has answered a round from long after entries that it has
+// owesFor reports that a node has answered a round from this long after entries that it has
 // still not synced. Rounds travel behind entries, so a slow link does not look like that.
-func (o *other) diskHangs() bool {
-	return o.owedSince != 0 && o.round.Sub(o.owedSince) > blockedAfter+o.peer.Slack()
+func (o *other) owesFor(d time.Duration) bool {
+	return o.owedSince != 0 && o.round.Sub(o.owedSince) > d+o.peer.Slack()
 }
+
+func (o *other) diskHangs() bool { return o.owesFor(blockedAfter) }
 
 func (p *primary) ownDiskHangs() bool {
 	since := p.ownDisk.owedSince
 	return since != 0 && p.host.Now.Sub(max(since, p.host.AwokeAt)) > blockedAfter+p.host.Peers.Slack()
+}
+
+// replacesHungFirst reports that a primary whose disk hangs has a member whose disk may hang too.
+// A successor would take as long again to find that out, and would make no proof meanwhile.
+func (p *primary) replacesHungFirst() bool {
+	return !p.search.failed && slices.ContainsFunc(p.others, func(o *other) bool {
+		return o.standing == listed && o.owesFor(choiceWait)
+	})
 }

@@ -130,7 +130,8 @@ func (p *primary) alone() bool {
 
 // spare adds the faulty members that stay for now. One leaves when a joiner takes its place
 // (S12). If none can be found, it leaves all the same, unless it is needed for two members
-// (S1) or two regions, or is quick enough to join again. A primary that is alone keeps them all.
+// (S1) or two regions, or is slow and yet quick enough to join again. A primary that is
+// alone keeps them all.
 func (p *primary) spare(members []shard.Member) []shard.Member {
 	others := slices.DeleteFunc(slices.Clone(p.others), func(o *other) bool {
 		return o.standing != listed || o.fault == sound ||
@@ -220,7 +221,7 @@ func (p *primary) deaf() bool {
 // considerHandover asks a secondary to take over from a primary that is leaving,
 // is deaf, or has a slow or hung disk. If the best one does not, the next is asked.
 func (p *primary) considerHandover() {
-	deaf, hangs := p.deaf(), p.ownDiskHangs()
+	deaf, hangs := p.deaf(), p.ownDiskHangs() && !p.replacesHungFirst()
 	slowDisk := hangs || p.node.slow(&p.ownDisk)
 	if !p.host.Leaving && !slowDisk && !deaf {
 		p.handoverSince = 0
@@ -231,7 +232,7 @@ func (p *primary) considerHandover() {
 	}
 	fit := slices.DeleteFunc(p.successors(), func(m shard.Member) bool {
 		o := p.find(m)
-		return !deaf && (o.fault != sound || hangs && o.synced <= p.ownDisk.synced)
+		return !deaf && (o.fault != sound || hangs && o.owesFor(choiceWait))
 	})
 	if len(fit) > 0 {
 		successor := fit[int(p.host.Now.Sub(p.handoverSince)/handoverWait)%len(fit)]

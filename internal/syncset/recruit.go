@@ -25,7 +25,9 @@ func (p *primary) reviewJoiners(members []shard.Member) []*other {
 			p.dismiss(o)
 		case filled:
 		case !p.ready(o):
-			catchingUp++
+			if !o.owesFor(choiceWait) { // Otherwise its disk may hang, and another is invited beside it.
+				catchingUp++
+			}
 		case len(members) < shard.MinSet:
 			ready, members = append(ready, o), append(slices.Clip(members), o.Member)
 		default:
