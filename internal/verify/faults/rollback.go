@@ -66,7 +66,8 @@ func failoverRollback(lagging int) func(*nemesis) {
 		apart := fault.Rules{MuteTo: ids(ahead), DeafTo: ids(ahead), NoControl: true}
 		n.imposeAll(behind, apart)
 		n.sleep(ruleDelay)
-		last := n.write("two members go on by themselves")
+		last := n.recorder.Put(n.ctx, int(n.shard), failoverLimit) // In one call, which has to find its way past the followers.
+		confirmed := n.expect(fmt.Sprintf("two members go on by themselves within %v", failoverLimit), n.failed(last))
 		n.imposeAll(ahead, fault.Rules{NoControl: true})
 		if n.sleep(ruleDelay); stopped {
 			killTogether(processes(ahead)...)
@@ -84,7 +85,7 @@ func failoverRollback(lagging int) func(*nemesis) {
 			n.restart(processes(ahead)...)
 		}
 		n.rebuildStore()
-		if claim(); last != nil {
+		if claim(); confirmed {
 			n.expectEverywhere("the write after the failover is on every copy", last, n.others())
 		}
 	}
