@@ -18,9 +18,9 @@ func (c *Core) WatermarkIs(id shard.ID, p shard.Point) {
 
 // StoreRestarted reports that the control store may have gone back. It comes before the
 // node vouches for it. The answers to earlier calls must then go to Adopt, as hearsay.
-func (c *Core) StoreRestarted() {
+func (c *Core) StoreRestarted(restart shard.Restart) {
 	for _, u := range c.units {
-		u.set.StoreRestarted()
+		u.set.StoreRestarted(restart)
 	}
 }
 

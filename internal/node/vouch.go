@@ -46,7 +46,7 @@ func (v *vouching) hear(c *core.Core, restart control.Restart) {
 	defer v.mu.Unlock()
 	if restart != v.restart {
 		v.restart, v.heardAt, v.vouchers = restart, time.Now(), nil
-		c.StoreRestarted()
+		c.StoreRestarted(shard.Restart(restart))
 	}
 }
 

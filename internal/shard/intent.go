@@ -10,24 +10,32 @@ const MaxIntentNodes = 1 << 12
 type Intent struct {
 	Epoch Epoch    `json:"epoch"`
 	Nodes []NodeID `json:"nodes"` // Those that proposed a swap, and the joiners that they named.
+	// Lacked is the last epoch whose config listed the node although its disk lacked a
+	// committed entry (S9). It concerns only the node that saved it.
+	Lacked Epoch `json:"lacked,omitempty"`
 }
 
 // Covers reports that i says all that other does.
 func (i Intent) Covers(other Intent) bool {
 	missing := func(node NodeID) bool { return !slices.Contains(i.Nodes, node) }
-	return i.Epoch > other.Epoch || i.Epoch == other.Epoch && !slices.ContainsFunc(other.Nodes, missing)
+	return i.Lacked >= other.Lacked && (i.Epoch > other.Epoch || i.Epoch == other.Epoch && !slices.ContainsFunc(other.Nodes, missing))
 }
 
 // With returns an Intent that covers both.
 func (i Intent) With(other Intent) Intent {
-	switch {
-	case i.Epoch > other.Epoch:
-		return i
-	case i.Epoch < other.Epoch:
-		i.Nodes = nil
+	both := Intent{Epoch: max(i.Epoch, other.Epoch), Lacked: max(i.Lacked, other.Lacked)}
+	for _, one := range []Intent{i, other} {
+		if one.Epoch == both.Epoch {
+			both.Nodes = append(both.Nodes, one.Nodes...)
+		}
 	}
-	return Intent{Epoch: other.Epoch, Nodes: slices.Compact(slices.Sorted(slices.Values(slices.Concat(i.Nodes, other.Nodes))))}
+	slices.Sort(both.Nodes)
+	both.Nodes = slices.Compact(both.Nodes)
+	return both
 }
+
+// Restart names one start of a control member from its old folder (S10).
+type Restart string
 
 // Rivals reports that two configs have one epoch and differ. Only a control store that
 // has gone back gives such out.

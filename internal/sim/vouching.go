@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -109,7 +110,7 @@ func (p *process) visit() {
 	}
 	if p.heard != s.inQuestion {
 		p.heard = s.inQuestion
-		p.core.StoreRestarted()
+		p.core.StoreRestarted(shard.Restart(fmt.Sprint(p.heard)))
 	}
 	for _, id := range n.layout.ShardsOf(n.ID) {
 		p.vet(id)

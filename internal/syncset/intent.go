@@ -22,7 +22,8 @@ type declaration struct {
 	pending bool          // The last proposal has yet to be sent.
 	sent    shard.Epoch   // Of the last config that it sent a swap for.
 	doubted shard.Epoch   // That one, if the store has restarted since.
-	heardAt shard.Instant // Of the last restart.
+	heardAt shard.Instant // Of restart.
+	restart shard.Restart
 }
 
 // witnessQuorum returns how many of a shard's holders do as well as most of its members.
@@ -133,8 +134,9 @@ func (p *primary) remembersEpoch() bool {
 }
 
 // StoreRestarted notes that the control store may have forgotten this node's last swap.
-func (s *Set) StoreRestarted() {
-	s.declaration.doubted, s.declaration.heardAt = s.declaration.sent, s.host.Now
+func (s *Set) StoreRestarted(restart shard.Restart) {
+	d := &s.declaration
+	d.doubted, d.restart, d.heardAt = d.sent, restart, s.host.Now
 }
 
 // Doubts reports that only the store itself can say that this node leads in a config.
@@ -166,7 +168,8 @@ func (s *Set) Vouched(vouchers []shard.NodeID) bool {
 	}
 	// What a lost disk knew is gone. If every node answers, there is nobody left to wait for.
 	knowsOfNone := func(node shard.NodeID) bool {
-		settled := node == s.host.Self.Node || !s.testimony(node).Swapping
+		// One that has not heard of the restart would still believe a late answer to its swap.
+		settled := !s.testimony(node).Swapping || s.testimony(node).Restart == s.declaration.restart
 		return vouched(node) || settled && (intact(node) || everyone && answered(node))
 	}
 	quorum := everyone || 2*count(members, intact) >= len(members) && len(holders)-count(holders, intact) < witnessQuorum(len(holders))

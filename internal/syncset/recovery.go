@@ -42,7 +42,19 @@ func (s *Set) onInquiry(from *peer.Peer, m *wire.Inquiry) {
 // acknowledged.
 func (s *Set) verifiedIn(config shard.Config) bool {
 	listed, ok := config.Listed(s.host.Self.Node)
-	return ok && s.host.Boots.Verified(listed.Boot) && config.Generation.Continues(s.copy.Last())
+	return ok && s.host.Boots.Verified(listed.Boot) && config.Generation.Continues(s.copy.Last()) && !s.lacked(config)
+}
+
+// lacked reports that a restarted member has been fed a committed entry that its disk did
+// not hold. So either the config is outdated or the disk went back, and may still lack the
+// commits that no follower got. Catching up removes the evidence, so that is saved.
+func (s *Set) lacked(config shard.Config) bool {
+	found, committed := s.testimonies.found, s.copy.Committed()
+	fed := committed.Position > config.Generation.Origin() && (committed.Position > found.Position || committed.Epoch > found.Epoch)
+	if fed && s.recovery != nil && config.Epoch == s.copy.Config().Epoch {
+		s.saveIntent(shard.Intent{Lacked: config.Epoch})
+	}
+	return s.testimonies.intent.Lacked >= config.Epoch
 }
 
 func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
@@ -55,6 +67,7 @@ func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
 func (s *Set) reviewRecovery() {
 	r, config := s.recovery, s.copy.Config()
 	survivor := s.survivor()
+	s.lacked(config)
 	if s.host.Now.Sub(r.askedAt) >= resendEvery {
 		// While a survivor may answer, the followers need not be troubled.
 		asked := shard.Nodes(config.Members)

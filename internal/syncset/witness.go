@@ -11,6 +11,7 @@ import (
 // testimonies is what a copy says as a witness, and what it has heard from others.
 type testimonies struct {
 	intent  shard.Intent // Saved, or on its way to the disk.
+	found   shard.Point  // Where the log ended when the copy was opened.
 	saved   shard.Epoch  // Of the one on the disk.
 	waiting []asker      // For the disk.
 	heard   map[shard.NodeID]wire.Testimony
@@ -25,7 +26,7 @@ type asker struct {
 // loadIntent takes up what an earlier run saved.
 func (s *Set) loadIntent() {
 	s.testimonies.intent = s.host.Witness.Intent(s.copy.ID)
-	s.testimonies.saved = s.testimonies.intent.Epoch
+	s.testimonies.saved, s.testimonies.found = s.testimonies.intent.Epoch, s.copy.Last()
 	s.copy.See(s.testimonies.saved)
 }
 
@@ -72,10 +73,14 @@ func (s *Set) testify(to asker) bool {
 }
 
 func (s *Set) ownTestimony() wire.Testimony {
-	return wire.Testimony{
-		Sent: s.host.Now, Intent: s.host.Witness.Intent(s.copy.ID), Highest: s.copy.Highest(), Committed: s.copy.Committed().Position,
-		Intact: s.host.Witness.Intact(), Swapping: s.declaration.sent == s.copy.Config().Epoch && s.declaration.sent != 0,
+	own := wire.Testimony{
+		Sent: s.host.Now, Intent: s.host.Witness.Intent(s.copy.ID), Highest: s.copy.Highest(),
+		Committed: s.copy.Committed().Position, Intact: s.host.Witness.Intact(),
 	}
+	if d := &s.declaration; d.sent != 0 && d.sent == s.copy.Config().Epoch {
+		own.Swapping, own.Restart = true, d.restart
+	}
+	return own
 }
 
 // IntentSaved follows Witness.SaveIntent.

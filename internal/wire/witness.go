@@ -21,8 +21,9 @@ type Testimony struct {
 	Intent    shard.Intent  // As saved. It is left out if it is older than the one asked about.
 	Highest   shard.Epoch
 	Committed shard.Position
-	Intact    bool // The sender's folder has lost nothing since it last caught up.
-	Swapping  bool // It has proposed a swap, and has not learned the outcome.
+	Intact    bool          // The sender's folder has lost nothing since it last caught up.
+	Swapping  bool          // It has proposed a swap, and has not learned the outcome.
+	Restart   shard.Restart // If so, the control store's last that it has heard of.
 }
 
 func (m *Testimony) walk(c *codec) {
@@ -33,10 +34,12 @@ func (m *Testimony) walk(c *codec) {
 	number(c, &m.Committed)
 	c.flag(&m.Intact)
 	c.flag(&m.Swapping)
+	text(c, &m.Restart)
 }
 
 func (c *codec) intent(v *shard.Intent) {
 	number(c, &v.Epoch)
+	number(c, &v.Lacked)
 	if c.decoding {
 		v.Nodes = nil // Intents are kept, so their memory is never reused.
 	}

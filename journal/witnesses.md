@@ -1,0 +1,72 @@
+# Disks that go back: leave witnesses first
+
+A folder that is overwritten in place, or a volume snapshot, looks intact. The rules used to find that out only if someone
+who had seen further happened to answer, and the fault model excused the rest. Three reproductions showed that the rest
+is easy to reach, and each is now a scenario of `cascade verify`:
+
+| Scenario | Before |
+|---|---|
+| `disk-rollback` | The old disk recovered with the cut-off followers as its majority. 1,130 checks of `durable` failed in 13,000 operations, although two members were intact. |
+| `failover-rollback`, `lagging-rollback` | The old primary won epoch 2 a second time, and took writes beside the real one. |
+| `layout-rollback` | No node noticed. |
+
+## What has to give
+
+Take members a, b and c, and four followers. P5 promised that b and c go on by themselves. It also promised that a and the
+followers go on after a restart of the store, with b and c away. If the store forgot the first, the second sees exactly what
+it would see had b and c died. The two sides share no node, so no design keeps both promises. The choice is who waits.
+
+| Option | Who waits | Verdict |
+|---|---|---|
+| Every epoch needs a majority of the shard's nodes | Any failover that has lost most followers, with no fault of the store | It would cover an outside etcd too. But it puts a trip to the median follower into every failover, and stops two healthy members. Not built. |
+| After a restart, every member must vouch | Any shard that loses one machine in a power cut | Too common. Not built. |
+| Two quorums: a small one before each swap, and a large one after a restart | A lone member without half of the nodes; and, after a restart, a side with under half of the members | Chosen. |
+
+The small quorum is most of the members, or half of the nodes. It first rounded that half up. Several stories then failed, since two
+nodes of five could no longer go on. Rounding down costs the large quorum one node, and leaves groups of up to five as they were.
+
+Only members vouch at the store. Followers testify to the member that asks them, so they need not reach the store.
+
+## Before the swap, or after
+
+My first design had witnesses store the new epoch before its first commit. But an epoch that was won and not yet witnessed can
+then be given out again, and a takeover can chain on it. Skipping epochs after a restart mends the first, until a second rollback makes
+the skip collide; a skip by the wall clock would pass a rebuild's floor. An **intent** that is saved before the swap keeps one config for each epoch.
+It names the proposer and its joiners, since one of them must know of anything that followed. Its price is a false alarm: if a proposer dies
+between its intent and its swap, and the store restarts before any other swap, the shard waits for that node or for the operator.
+
+Three small clauses close the gaps between winning and knowing it:
+
+- A swap compares the whole config, so that the holder of a forgotten one cannot swap its namesake.
+- A proposer that has heard of a restart believes only a new answer from the store about its own leadership.
+- A primary saves an epoch that has no start entry before it commits in it. I first appended an entry instead. That cost a
+  round trip in each failover, and two stories missed their limits: 105 ms against 100, and over 750 ms after a region's loss.
+
+Waiting for witnesses only once the swap was due made a lone survivor's gap 2.78 s against a limit of 2.7 s. Intents now go out when a
+primary is first suspected or a joiner invited, beside waits that exist anyway.
+
+## Two members that go back beside one that lagged
+
+The one that ran on was never held at its threshold, and could take a swap before the others had recorded their restarts. Holding every
+member after each election would miss a paused leader that keeps its term. Asking from the nodes would stop a node that reaches only one member. So the
+member that takes a swap first reads from a majority, each behind its own threshold. It also confirms its quorum, or a cut-off leader would log the swap and
+commit it later, ahead of the restarts. This costs about one round trip among the members, and nothing in a store of one.
+
+## An old disk on a node
+
+| Option | Verdict |
+|---|---|
+| Record the files' change times | It catches `cp -a` but no snapshot, and a recursive `chown` would disqualify every disk at once. Not built. |
+| A flag in the config while the primary is alone | A lone survivor could then never recover, and the flag would have to travel in messages that the last release fixed. Not built. |
+| Write each shard's position to the store all the time | Simplest, but about 600 transactions a second at full size, by arithmetic. Not built. |
+| Use the tree's census | It counts nodes and not shards, and trails a cut by over a second. Not built. |
+| Poll half of the followers four times a second, and write a **watermark** only when they fall short | Chosen. A lone survivor that has everything still recovers. |
+
+The simulator then found a hole that needs no cut at all, on 6 seeds of 936. An old disk caught up from its parent while it waited, and so
+held everything that any follower or the watermark showed. It then recovered without the last commits, which no follower had got.
+A restarted member that is fed a committed entry while the config still lists it now saves that fact, and no longer counts as verified.
+
+## What is left
+
+[The fault model](../docs/guarantees.md#what-no-design-can-detect) lists it. One more limit is not tested: the two quorums are counted in each side's
+own layout, so they need not meet if a shard changed groups in the time that the store forgot. Any node that saw the move then stops the store when it reconnects.
