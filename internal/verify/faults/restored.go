@@ -52,16 +52,9 @@ func (n *nemesis) loadRestored(ctx context.Context, target *devcluster.Cluster, 
 	if err != nil {
 		return err
 	}
-	h, err := history.Read(options.Path)
+	h, err := judge(options.Path)
 	if err != nil {
 		return err
-	}
-	checker := check.New(check.DefaultLimits())
-	if err := checker.Add(h); err != nil {
-		return err
-	}
-	if verdict := checker.Verdict(); !verdict.Held() {
-		return errors.New(report.Text(verdict))
 	}
 	if cascade(ctx, target, "restore", folder, addrFlag(target)) == nil {
 		return errors.New("a restore into a cluster that is in use succeeded")
@@ -72,6 +65,22 @@ func (n *nemesis) loadRestored(ctx context.Context, target *devcluster.Cluster, 
 	}
 	maps.DeleteFunc(got.rows, func(key string, _ []byte) bool { return strings.HasPrefix(key, "{verify-"+h.Recorder) })
 	return got.equals(rows)
+}
+
+// judge reads a history, and fails with the report unless every check held.
+func judge(path string) (*history.History, error) {
+	h, err := history.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	checker := check.New(check.DefaultLimits())
+	if err := checker.Add(h); err != nil {
+		return nil, err
+	}
+	if verdict := checker.Verdict(); !verdict.Held() {
+		return nil, errors.New(report.Text(verdict))
+	}
+	return h, nil
 }
 
 // changeRestored requires a restored row's version to serve one conditional write, and no second.
