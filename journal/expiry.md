@@ -48,7 +48,7 @@ Details that mattered:
   A member of the last release has no vote, so a primary that hears no newer node goes by its own clock, as before.
 - The first version carried the agreed time through a pause of the machine, in which the monotonic clock stands still. In 7 of 180 simulated runs a primary woke, was still the primary,
   and counted lives from up to 2.6 s ago. Now a wall clock that moves half a second against the monotonic one voids every vote, and the primary waits for a new one.
-  Later seeds showed that this must hold before the first agreement too, and for a clock that was set back during the pause. If both clocks stood still,
+  Later seeds showed that this must hold before the first agreement too, for a clock that was set back during the pause, and for short pauses that add up. If both clocks stood still,
   only a round before each write would tell, which would double the latency of every write with a lifetime. That case is left, until the next ping is answered.
 
 The extra pings changed the simulator's random draws, and a test of the copy rate failed by 0.02 s. The pings were the first suspect, and wrongly. Over 14 seeds the move

@@ -20,6 +20,7 @@ func (c *Core) onTime(from *peer.Peer, m *wire.TimeOfDay) {
 		return
 	}
 	node, _ := host.Layout.Node(from.ID)
+	host.Clocks.Doubt(host.StoppedAt)
 	if host.Clocks.Observe(node.Host, m.Wall, m.Sent, host.Now); !host.Clocks.Sure(host.Now, host.Wall) {
 		host.Clocks.Vote(host.Now, host.Wall)
 	}

@@ -84,7 +84,7 @@ type Clock struct {
 	votes   []offset
 	survey  survey
 
-	own      offset        // At the last vote.
+	own      offset        // At the first vote or the last jump, so that small jumps add up.
 	jumpedAt shard.Instant // When its own clock last jumped. Earlier answers do not vote.
 	jumped   bool          // No other host has voted since.
 }
@@ -98,8 +98,19 @@ func (c *Clock) Sure(now shard.Instant, wall shard.WallTime) bool {
 // noticeJump doubts all that is known once the wall clock moves against the monotonic one.
 // Either it was set, or the other stood still in a paused machine. Only new answers tell which.
 func (c *Clock) noticeJump(now shard.Instant, own offset) {
-	if len(c.votes) > 0 && own.distance(c.own) > offset(Tolerance.Milliseconds()) {
-		c.own, c.jumpedAt, c.jumped = own, now, true
+	if len(c.votes) == 0 {
+		c.own = own
+	} else if own.distance(c.own) > offset(Tolerance.Milliseconds()) {
+		c.own = own
+		c.Doubt(now)
+	}
+}
+
+// Doubt voids the answers to questions from before a time at which one of this node's
+// clocks was found to have jumped or stood still.
+func (c *Clock) Doubt(at shard.Instant) {
+	if at > c.jumpedAt {
+		c.jumpedAt, c.jumped = at, true
 	}
 }
 
@@ -135,7 +146,7 @@ func (c *Clock) heardWithin(host string, d time.Duration, now shard.Instant) boo
 func (c *Clock) Vote(now shard.Instant, wall shard.WallTime) {
 	own := offsetOf(wall, now)
 	c.noticeJump(now, own)
-	c.own, c.votes = own, append(c.votes[:0], own)
+	c.votes = append(c.votes[:0], own)
 	for host, s := range c.samples {
 		if c.Hears(host, now) {
 			c.votes = append(c.votes, s.aged(now).vote(own))

@@ -137,3 +137,15 @@ func TestAfterAPauseOnlyNewAnswersCount(t *testing.T) {
 		}
 	}
 }
+
+func TestShortPausesAddUp(t *testing.T) {
+	var o observer
+	o.vote(0, 0, 0)
+	for _, paused := range []time.Duration{Tolerance * 3 / 4, Tolerance * 3 / 2} {
+		o.elapsed += time.Millisecond
+		o.Vote(o.now(), o.wall(paused))
+	}
+	if o.Hears("0", o.now()) {
+		t.Error("it trusts what it heard before the pauses")
+	}
+}
