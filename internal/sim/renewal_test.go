@@ -49,3 +49,22 @@ func TestALoneRestartedMemberFinishesARenewal(t *testing.T) {
 		settle
 	`)
 }
+
+// The start of a renewed generation is no entry, so a member that is fed it has lacked nothing.
+func TestAMemberThatIsFedARenewalsStartCanStillRecover(t *testing.T) {
+	tell(t, `
+		cluster
+		put k=old                => confirmed
+		drop a b,c Append
+		renew
+		within 1s generation=8
+		store down
+		restart b,c
+		advance 5s
+		crash a,b
+		mend
+		store up
+		within 10s primary=c writable=yes generation=8
+		settle
+	`)
+}

@@ -51,7 +51,8 @@ func (s *Set) verifiedIn(config shard.Config) bool {
 func (s *Set) lacked(config shard.Config) bool {
 	found, committed := s.testimonies.found, s.copy.Committed()
 	fed := committed.Position > config.Generation.Origin() && (committed.Position > found.Position || committed.Epoch > found.Epoch)
-	if fed && s.recovery != nil && config.Epoch == s.copy.Config().Epoch {
+	renamed := config.Generation.Renewed() && committed == config.Generation.RenewedAt(found) // Its own log's end (S14).
+	if fed && !renamed && s.recovery != nil && config.Epoch == s.copy.Config().Epoch {
 		s.saveIntent(shard.Intent{Lacked: config.Epoch})
 	}
 	return s.testimonies.intent.Lacked >= config.Epoch
