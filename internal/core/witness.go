@@ -32,11 +32,12 @@ func (c *Core) Vouched(id shard.ID, vouchers []shard.NodeID) bool {
 }
 
 // Superseded reports that another copy contradicts this one, or that an operator has
-// started a later generation than the one in its log.
+// accepted a loss in a later generation than the one in its log.
 func (c *Core) Superseded(id shard.ID) (conflicts, abandoned bool) {
 	u := c.unit(id)
 	if u == nil {
 		return false, false
 	}
-	return u.copy.Tainted(), u.copy.Last().Position.Generation() < u.copy.Config().Generation
+	generation := u.copy.Config().Generation
+	return u.copy.Tainted(), u.copy.Last().Position.Generation() < generation && !generation.Renewed()
 }
