@@ -121,7 +121,8 @@ func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instan
 		return
 	}
 	s := sample{offsetOf(wall, now) - rounding, offsetOf(wall, sent) + rounding, sent}
-	// A slow answer says little. An earlier one narrows it, unless the clock has been set since.
+	// A slow answer says little. An earlier one narrows it, unless either host's clock has jumped since.
+	known = known && old.at >= c.jumpedAt
 	if old = old.aged(now); known && s.most-s.least > old.most-old.least && old.least <= s.most && s.least <= old.most {
 		s.least, s.most = max(s.least, old.least), min(s.most, old.most)
 	}

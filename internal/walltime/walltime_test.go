@@ -149,3 +149,15 @@ func TestShortPausesAddUp(t *testing.T) {
 		t.Error("it trusts what it heard before the pauses")
 	}
 }
+
+func TestAnAnswerFromBeforeAPauseNarrowsNoLaterOne(t *testing.T) {
+	const pause = 600 * time.Millisecond
+	var o observer
+	o.vote(0, 0)
+	o.elapsed += time.Millisecond
+	o.Vote(o.now(), o.wall(pause))
+	o.hear("0", pause, 0, time.Second)
+	if o.Vote(o.now(), o.wall(pause)); o.At(o.now(), o.wall(pause)) != Exactly(o.wall(pause)) {
+		t.Errorf("the time is %v, want %v", o.At(o.now(), o.wall(pause)), o.wall(pause))
+	}
+}
