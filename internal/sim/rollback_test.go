@@ -29,6 +29,26 @@ func TestS9AnOldDiskThatHasCaughtUpIsStillOld(t *testing.T) {
 	`)
 }
 
+func TestS9AnOldDiskDoesNotSpeakForAnotherThatCaughtUp(t *testing.T) {
+	tell(t, `
+		cluster
+		backup b c
+		put k=seen               => confirmed
+		advance 100ms
+		cut f1,f2 a,b,c
+		put k=unseen             => confirmed
+		crash a b c
+		mend
+		rollback-silently b c
+		drop f1,f2,c b Feed
+		start b c
+		during 6s epoch=1
+		start a
+		within 5s writable=yes
+		get a k 0s               => unseen
+	`)
+}
+
 func TestS13AnOldDiskFallsShortOfTheWatermark(t *testing.T) {
 	tell(t, `
 		cluster

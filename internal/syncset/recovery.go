@@ -49,10 +49,7 @@ func (s *Set) verifiedIn(config shard.Config) bool {
 // not hold. So either the config is outdated or the disk went back, and may still lack the
 // commits that no follower got. Catching up removes the evidence, so that is saved.
 func (s *Set) lacked(config shard.Config) bool {
-	found, committed := s.testimonies.found, s.copy.Committed()
-	fed := committed.Position > config.Generation.Origin() && (committed.Position > found.Position || committed.Epoch > found.Epoch)
-	renamed := config.Generation.Renewed() && committed == config.Generation.RenewedAt(found) // Its own log's end (S14).
-	if fed && !renamed && s.recovery != nil && config.Epoch == s.copy.Config().Epoch {
+	if s.recovery != nil && config.Epoch == s.copy.Config().Epoch && s.beyond(s.copy.Committed(), s.testimonies.found) {
 		s.saveIntent(shard.Intent{Lacked: config.Epoch})
 	}
 	return s.testimonies.intent.Lacked >= config.Epoch
@@ -159,7 +156,7 @@ func (s *Set) obstacle() string {
 			return fmt.Sprintf("%s restarted with the same log, and goes first", node)
 		default:
 			members++
-			verified = verified || r.Verified
+			verified = verified || r.Verified && !s.fallsShort(r.Last)
 		}
 	}
 	enough := followers > silentFollowers || followers+silentFollowers == 0 && members > 0
@@ -177,6 +174,26 @@ func (s *Set) obstacle() string {
 			"or accept a loss with `cascade recover`", s.recovery.watermark.Position)
 	}
 	return ""
+}
+
+// fallsShort reports that a log which ends here lacks an entry that is known to be committed.
+// Its disk has then gone back, and says nothing of how far the commits went.
+func (s *Set) fallsShort(last shard.Point) bool {
+	lacks := func(committed shard.Point) bool { return s.beyond(committed, last) }
+	for _, r := range s.recovery.reports {
+		if lacks(r.Committed) {
+			return true
+		}
+	}
+	return lacks(s.copy.Committed()) || s.recovery.watermark != nil && lacks(*s.recovery.watermark)
+}
+
+// beyond reports that a log which ends at last cannot hold a committed entry. The origin
+// of a generation is none.
+func (s *Set) beyond(committed, last shard.Point) bool {
+	generation := s.copy.Config().Generation
+	renamed := generation.Renewed() && committed == generation.RenewedAt(last) // That log's own end (S14).
+	return committed.Position > generation.Origin() && !renamed && (committed.Position > last.Position || committed.Epoch > last.Epoch)
 }
 
 // listedBefore reports that the config lists m before this node.
