@@ -45,9 +45,10 @@ type Options struct {
 // after a second without an answer, or up to five if the last one did too, and
 // leaves retrying to its caller.
 type Client struct {
-	pool    *pool
-	cluster atomic.Pointer[shard.ClusterID]
-	witness witness
+	pool          *pool
+	cluster       atomic.Pointer[shard.ClusterID]
+	witness       witness
+	missedRestart chan struct{} // Gets a value when a swap shows one that WatchRestarts has not.
 }
 
 // Dial returns at once, and connects in the background.
@@ -59,7 +60,7 @@ func Dial(o Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{pool: p, witness: witness{alerts: make(chan struct{}, 1)}}
+	c := &Client{pool: p, witness: witness{alerts: make(chan struct{}, 1)}, missedRestart: make(chan struct{}, 1)}
 	c.cluster.Store(&o.Cluster)
 	return c, nil
 }

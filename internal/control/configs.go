@@ -42,11 +42,17 @@ func (c *Client) SwapConfigs(ctx context.Context, last Restart, swaps []Swap) ([
 	for i, swap := range swaps {
 		next[i] = swap.Next
 	}
-	return c.putConfigs(ctx, next, func(i int) []clientv3.Cmp {
+	stored, err := c.putConfigs(ctx, next, func(i int) []clientv3.Cmp {
 		// The epoch alone would not do: a store that went back may have given it out again.
 		same := clientv3.Compare(clientv3.Value(configKey(next[i].Shard)), "=", encodeConfig(swaps[i].From))
 		return []clientv3.Cmp{same, last.latest()}
 	})
+	for i, config := range stored {
+		if config.Epoch == swaps[i].From.Epoch {
+			signal(c.missedRestart)
+		}
+	}
+	return stored, err
 }
 
 // Override is an operator's replacement of a config, which may skip epochs (S9).

@@ -85,6 +85,15 @@ func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, had
 // ones, until ctx ends. It repeats one after an error or an outage.
 func (c *Client) WatchRestarts(ctx context.Context, seen func(Restart) error) {
 	retry(ctx, func() {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			select {
+			case <-c.missedRestart: // The member that it watches may be frozen, which takes long to show.
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
 		_ = c.follow(ctx, c.small, clientv3.OpGet(restartKey), &etcdserverpb.WatchCreateRequest{Key: []byte(restartKey)}, func(kvs []*mvccpb.KeyValue) error {
 			return seen(Restart(kvs[len(kvs)-1].Value))
 		})

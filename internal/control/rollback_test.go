@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -101,5 +102,25 @@ func TestWatermarksOnlyRise(t *testing.T) {
 		if must(t, err); held[0].Point != step.want || held[1] != (Watermark{Shard: 1}) {
 			t.Errorf("%+v left %+v", step.give, held)
 		}
+	}
+}
+
+func TestASwapThatMeetsAnUnknownRestartRenewsTheWatch(t *testing.T) {
+	t.Parallel()
+	_, c, _ := placed(t, 1)
+	must(t, c.WaiveVouching(t.Context()))
+	var heard atomic.Int32
+	background(t, func(ctx context.Context) {
+		c.WatchRestarts(ctx, func(Restart) error { heard.Add(1); return nil })
+	})
+	for times := range int32(2) {
+		eventually(t, func() error {
+			if heard.Load() <= times {
+				return fmt.Errorf("the last restart was read %d times", heard.Load())
+			}
+			return nil
+		})
+		_, err := c.SwapConfigs(t.Context(), NoRestart, successors(readAll(t, c, 1), pair...))
+		must(t, err)
 	}
 }
