@@ -1,11 +1,13 @@
 package faults
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/fault"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -59,15 +61,21 @@ func failoverRollback(lagging int) func(*nemesis) {
 		behind, controls := n.others(ahead...), n.someControls(len(n.cluster.Controls))
 		defer n.begin("roll the control store back past a failover to %v (which then stop: %t)", ids(ahead), stopped)()
 		claim := n.unclaim("the store has gone back, and the nodes that know it are away")
-		for _, p := range controls[:lagging] {
-			p.Pause()
+		if lagging > 0 {
+			// Once the others have reconnected, nothing more waits in the paused member's sockets.
+			controls[0].Pause()
+			n.restart(controls[lagging:]...)
+			n.sleep(control.VouchGrace)
+			n.expect("every member vouches for the restarted store", n.within(healLimit, n.membersVouched))
 		}
 		rollBack := n.saveFolders(controls[lagging:]...)
 		apart := fault.Rules{MuteTo: ids(ahead), DeafTo: ids(ahead), NoControl: true}
 		n.imposeAll(behind, apart)
 		n.sleep(ruleDelay)
-		last := n.recorder.Put(n.ctx, int(n.shard), failoverLimit) // In one call, which has to find its way past the followers.
-		confirmed := n.expect(fmt.Sprintf("two members go on by themselves within %v", failoverLimit), n.failed(last))
+		followers := processes(n.others(n.members...))
+		killTogether(followers...) // Clients would otherwise keep sending their writes through them.
+		last := n.write("two members go on by themselves")
+		n.restart(followers...)
 		n.imposeAll(ahead, fault.Rules{NoControl: true})
 		if n.sleep(ruleDelay); stopped {
 			killTogether(processes(ahead)...)
@@ -85,10 +93,22 @@ func failoverRollback(lagging int) func(*nemesis) {
 			n.restart(processes(ahead)...)
 		}
 		n.rebuildStore()
-		if claim(); confirmed {
+		if claim(); last != nil {
 			n.expectEverywhere("the write after the failover is on every copy", last, n.others())
 		}
 	}
+}
+
+func (n *nemesis) membersVouched() error {
+	ctx, found := context.WithTimeout(n.ctx, failoverLimit)
+	defer found()
+	var last control.Restart
+	n.store.WatchRestarts(ctx, func(r control.Restart) error { last = r; found(); return nil })
+	vouchers, err := n.store.Vouchers(n.ctx, last, ids(n.members))
+	if err == nil && (!last.InQuestion() || len(vouchers) < len(n.members)) {
+		err = fmt.Errorf("only %v have", vouchers)
+	}
+	return err
 }
 
 func (n *nemesis) noneLeads(nodes []*devcluster.Node) error {
