@@ -1,6 +1,7 @@
 package rescue_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,8 +10,10 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/fault"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/syncset"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -86,4 +89,23 @@ func TestAnOperatorVouchesForNodesThatAreGone(t *testing.T) {
 	if config := l.survey().Config(0); config.Generation != 0 {
 		t.Errorf("the intact member did not simply take over: %+v", config)
 	}
+}
+
+func TestAnOperatorPromotesAMemberThatHasTooFewWitnesses(t *testing.T) {
+	t.Parallel()
+	l := load(t, devclustertest.Start(t, devcluster.Options{Nodes: 6, Shards: shards, SyncSets: 1}))
+	l.healthy()
+	gone, behind := l.halves()
+	kept := l.survey().Config(0).Members[shard.MinSet].Node
+	behind = slices.DeleteFunc(behind, func(id shard.NodeID) bool { return id == kept })
+	gone = append(gone, behind[1:]...)
+	for _, id := range gone {
+		l.Node(id).Pause()
+	}
+	for _, id := range gone {
+		l.Node(id).Kill()
+	}
+	l.awaitTrouble(errors.New(syncset.Unwitnessed))
+	l.succeed("recover", "--members-stopped", "--accept-loss")
+	l.writesGoOn()
 }

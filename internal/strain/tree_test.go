@@ -4,6 +4,7 @@ package strain
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -138,6 +139,13 @@ func TestDivergedCopyStopsAndIsRebuilt(t *testing.T) {
 	})
 	if c := r.status(node).Counts; c.Snapshots != 1 || !strings.Contains(node.LogTail(), "level=ERROR") {
 		t.Errorf("want one snapshot and an error in the log, got %d and:\n%s", c.Snapshots, node.LogTail())
+	}
+	files, _ := filepath.Glob(filepath.Join(node.Dir, "overwritten", "conflict-*"))
+	if len(files) != 1 || r.status(node).Store.Conflicts != 1 {
+		t.Fatalf("the overwritten copy is kept in %v, and the node reports %+v", files, r.status(node).Store)
+	}
+	if kept, err := os.ReadFile(files[0]); !strings.Contains(string(kept), `"op":"put","key":"a","value":"forged"}`) {
+		t.Errorf("the kept writes are %s, %v", kept, err)
 	}
 	r.wantNoFailover()
 }

@@ -104,6 +104,9 @@ func (s *Survey) examineNode(f *findings, node shard.NodeID, addr string) {
 		f.add(finding{Warning, "some sync sets cannot change: the rebuild of the control store is not finished", rebuildAdvice}, node)
 	case status.Store.Cut:
 		f.add(finding{Warning, "cannot reach a majority of the control store", "Start its members, or check --control. No failover can happen without it."}, node)
+	case status.Store.Conflicts > 0:
+		f.add(finding{Warning, "held another history of a shard, and has kept its writes",
+			`They are in the folder "overwritten" of its data folder. Write again those that you need, and then delete the files.`}, node)
 	case status.Counts.Alarms > 0:
 		f.add(finding{Warning, "raised an alarm since it started", "Read the node's log, and check its disk."}, node)
 	case status.Leaving:
