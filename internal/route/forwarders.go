@@ -32,6 +32,7 @@ type way struct {
 	forwarders []*peer // Best first. Nil until the group's first write.
 	forwarder  *peer   // Nil means directly.
 	chosen     bool
+	nextScout  shard.Instant
 }
 
 // forwarders lists those of the nearest region in which the group has nodes.
@@ -83,6 +84,20 @@ func (r *Router) forwarderFor(c *call, now shard.Instant) *peer {
 	return nil
 }
 
+// startWrite makes a write's first attempt. Callers may give up before a forwarder hands
+// anything back. So while it delivers nothing, a new write now and then tries another way.
+func (r *Router) startWrite(c *call, now shard.Instant) {
+	if g := r.groupOf(c.shard); g.forwarder != nil && g.forwarder.owesSince != 0 && now >= g.nextScout {
+		if turns := int(now.Sub(g.forwarder.owesSince) / forwardFor); turns > 0 {
+			g.nextScout = now.Add(pollEvery)
+			for range 1 + (turns-1)%maxDetours {
+				r.detour(c, now)
+			}
+		}
+	}
+	r.sendWrite(c, now)
+}
+
 // detour gives a write that was handed back another way, if the budget allows.
 func (r *Router) detour(c *call, now shard.Instant) {
 	c.detours++
@@ -94,10 +109,10 @@ func (r *Router) detour(c *call, now shard.Instant) {
 // writeServed moves the group to the way that delivered a write, if its own way handed
 // that back and has delivered nothing since. So one stuck shard moves nobody.
 func (r *Router) writeServed(c *call, p *peer, now shard.Instant) {
-	if p.wroteAt = now; c.detours == 0 {
+	if p.owesSince = 0; c.detours == 0 {
 		return
 	}
-	if g := r.groupOf(c.shard); g.forwarder != nil && g.forwarder.wroteAt < c.began {
+	if g := r.groupOf(c.shard); g.forwarder != nil && g.forwarder.owesSince != 0 && g.forwarder.owesSince <= c.began {
 		g.forwarder.avoidUntil = now.Add(avoidFor)
 		if g.forwarder = nil; c.forwarded && slices.Contains(g.forwarders, p) {
 			g.forwarder = p
@@ -134,7 +149,7 @@ func (r *Router) reviewForwarder(id shard.ID, now shard.Instant) {
 	fresh.Keys[0] = shard.KeyIn(id, len(r.syncSets))
 	r.ask(fresh, best, now, func(result *Result) {
 		if result.Err == nil {
-			g.forwarder, best.avoidUntil = best, 0
+			g.forwarder, best.avoidUntil, best.owesSince = best, 0, 0
 		} else {
 			best.avoidUntil = r.now().Add(avoidFor)
 		}

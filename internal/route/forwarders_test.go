@@ -122,6 +122,19 @@ func TestAWriteGoesDirectlyIfNoForwarderReachesThePrimary(t *testing.T) {
 	}
 }
 
+func TestCallersWhoGiveUpEarlyLeaveForwardersThatAreCutOff(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{})
+	through(t, r)
+	f.nodes[0].behave(silent)
+	f.config.Store(&shard.Config{Epoch: 2, Members: []shard.Member{{Node: "n1"}, {Node: "n2"}}}) // No follower hears of it.
+	eventually(t, "a write succeeds", func() bool { return r.Do(t.Context(), put("k"), Plan{Timeout: time.Second}).Err == nil })
+	if node := must(t, r, put("k")); node != "n1" {
+		t.Fatalf("%s confirmed the next write", node)
+	}
+}
+
 // Such a forwarder cannot tell how long ago its client gave up.
 func TestAForwarderWhoseClockStoppedSendsNoOlderWrite(t *testing.T) {
 	f := newFakeCluster(t)

@@ -44,7 +44,7 @@ type peer struct {
 	redial       time.Duration // The gap after the last dial, or zero if that succeeded.
 
 	old        bool          // It spoke wire version 1, and so forwards nothing.
-	wroteAt    shard.Instant // When it last answered a write.
+	owesSince  shard.Instant // The first write sent to it since it last delivered one, or zero.
 	avoidUntil shard.Instant // As a forwarder.
 }
 

@@ -203,7 +203,7 @@ func (r *Router) start(c *call, now shard.Instant) {
 	case c.plan.Node != "":
 		r.startLocal(c, now)
 	case c.verb == wire.Change:
-		r.sendWrite(c, now)
+		r.startWrite(c, now)
 	default:
 		r.startRead(c, now)
 	}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -39,7 +40,7 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 	if c.unsure && !c.repeat {
 		c.markRepeat()
 	}
-	c.sentAt = now
+	c.sentAt, p.owesSince = now, cmp.Or(p.owesSince, now)
 	r.send(c, p, now, r.opts.Forwarder && !c.urgent)
 	if r.opts.Forwarder {
 		r.schedule(c, c.deadline, now) // Its tree tells it of a new primary.
@@ -87,14 +88,14 @@ func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
 			r.detour(c, now)
 		}
 	default:
+		r.seekPrimary(c, now)
 		c.detours = 0
 		r.groupOf(c.shard).chosen = false
-		r.seekPrimary(c, now)
 	}
 	r.rest(c, firstWritePause, now)
 }
 
-// Learn tells a forwarder's router of a config that its node has adopted.
+// Learn tells a node's router of a config that the node has adopted.
 func (r *Router) Learn(config shard.Config) {
 	r.mu.Lock()
 	defer r.unlock()
@@ -142,7 +143,10 @@ func (r *Router) seekPrimary(c *call, now shard.Instant) {
 	}
 	// The client's own follower may be cut off too, so a long outage brings in others.
 	group := r.groupOf(c.shard)
-	witnesses := []*peer{r.reader(group, now)}
+	var witnesses []*peer
+	if c.detours == 0 {
+		witnesses = append(witnesses, r.reader(group, now))
+	}
 	for _, m := range r.syncSets[c.shard].Secondaries() {
 		witnesses = append(witnesses, r.peers[m.Node])
 	}
