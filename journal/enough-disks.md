@@ -30,6 +30,9 @@ other holder is ruled out: it answers no ping, has no copy, did not sync within 
 My first version gave up on the whole search after 2.5 s. That would commit on two disks beside a healthy follower, whenever three bad
 ones ranked above it. Trying each for a second would take a minute. So the number invited at once grows with the square of the failures.
 
+I also took a follower for one without a copy if the primary's log no longer reached back to it. The simulator's check failed on 3 of 1,861 seeds,
+where that follower was only a moment behind. It now gets the same 2.5 s as any that lags.
+
 The gap in commits in the simulator, as the median of nine seeds, in ms:
 
 | Fault | Before | Three members (chosen) | A counted joiner is enough |

@@ -125,17 +125,23 @@ func (p *primary) acknowledging() int {
 }
 
 // tooFarBehind reports that a joiner whose log ends at a position should not be fed from
-// here. One without a copy is fed only as a last resort, since a snapshot takes long.
+// here. While the members could commit, it gets time to catch up from the tree, unless it is
+// empty. Otherwise one that needs a snapshot is the last resort, since that takes long.
 func (p *primary) tooFarBehind(o *other, position shard.Position) bool {
 	trimmed := position < p.copy.Base()
-	if !trimmed && !p.copy.IsBacklog(position, joinGap) {
+	switch {
+	case !trimmed && !p.copy.IsBacklog(position, joinGap):
 		return false
-	}
-	if trimmed || position == 0 || p.canCommit() && p.search.overdue(p.host.Now) {
+	case p.canCommit():
+		if position == 0 || p.search.overdue(p.host.Now) {
+			p.ruleOut(o)
+		}
+		return true
+	case trimmed || position == 0:
 		p.ruleOut(o)
-		return p.canCommit() || !p.search.failed
+		return !p.search.failed
 	}
-	return p.canCommit()
+	return false
 }
 
 // reviewJoiner moves a joiner along, and reports whether it is still wanted.
