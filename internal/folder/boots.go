@@ -44,6 +44,7 @@ type bootRecord struct {
 	Number uint64
 	Boot   shard.BootID
 	Files  identities
+	Link   identity // Zero if there was none.
 }
 
 func encodeBoots(boots []bootRecord) []byte {
@@ -103,6 +104,13 @@ func (f *Folder) readBoots() ([]bootRecord, error) {
 			return nil, fmt.Errorf("%s %w", witness.description, ErrCopied)
 		}
 	}
+	link, err := f.identifyLink()
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(boots, func(b bootRecord) bool { return b.Link != 0 && b.Link != link }) {
+		return nil, fmt.Errorf("%s %w", linkName, ErrCopied)
+	}
 	// An emptied log or state would take itself for a new one.
 	for _, name := range []string{logName, stateName} {
 		if names, err := f.fs.List(f.path(name)); err != nil {
@@ -131,7 +139,7 @@ func identifyFile(fs vfs.FS, path string) (id identity, err error) {
 		return 0, err
 	}
 	if fd := file.Fd(); fd != vfs.InvalidFd { // Files in memory have no identity.
-		id, err = identityOf(int(fd))
+		id, err = identityOf(int(fd), "")
 	}
 	return id, errors.Join(err, file.Close())
 }
@@ -169,6 +177,9 @@ func (f *Folder) NewBoot() (shard.BootID, error) {
 		return 0, f.explain(err)
 	}
 	record := bootRecord{Boot: shard.BootID(max(rand.Uint64(), 1)), Files: files}
+	if record.Link, err = f.makeLink(); err != nil {
+		return 0, f.explain(err)
+	}
 	if len(f.boots) > 0 {
 		record.Number = f.boots[len(f.boots)-1].Number + 1
 	}
