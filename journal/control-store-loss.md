@@ -31,6 +31,8 @@ stored epoch with their own. The first to notice writes a mark that fails everyo
 
 ## A rollback that no witness reaches
 
+[Witnesses](witnesses.md) have since replaced the quorum that is chosen here.
+
 That left the store open until the first such node called. It was a real hole, and
 `TestAnEvictedMemberCannotTakeOverThroughARolledBackStore` showed it on four processes: a secondary and a follower are cut
 off, the primary evicts the secondary, and the store goes back and is reachable only by those two. The secondary won

@@ -57,6 +57,7 @@ commit it later, ahead of the restarts. This costs about one round trip among th
 | Option | Verdict |
 |---|---|
 | Record the files' change times | It catches `cp -a` but no snapshot, and a recursive `chown` would disqualify every disk at once. Not built. |
+| Record the identity of a symbolic link | `cp -a` must replace a link, and `chown` does not. Built, beside the watermark, since it catches no snapshot either. |
 | A flag in the config while the primary is alone | A lone survivor could then never recover, and the flag would have to travel in messages that the last release fixed. Not built. |
 | Write each shard's position to the store all the time | Simplest, but about 600 transactions a second at full size, by arithmetic. Not built. |
 | Use the tree's census | It counts nodes and not shards, and trails a cut by over a second. Not built. |
@@ -65,6 +66,11 @@ commit it later, ahead of the restarts. This costs about one round trip among th
 The simulator then found a hole that needs no cut at all, on 6 seeds of 936. An old disk caught up from its parent while it waited, and so
 held everything that any follower or the watermark showed. It then recovered without the last commits, which no follower had got.
 A restarted member that is fed a committed entry while the config still lists it now saves that fact, and no longer counts as verified.
+That was half of it: on 6 more seeds two disks had gone back, and the one that had not been fed spoke for the one that had. A member's log must now reach
+every commit that the recovering member knows of, or its disk does not count.
+
+`lagging-rollback` found a stall that has nothing to do with rollbacks. A node whose watch was on a frozen member heard of another's restart only
+13 s later, and all its swaps lost meanwhile. A swap that loses with its config unchanged now renews the watch.
 
 ## What is left
 
