@@ -22,8 +22,8 @@ const drainTime = attemptLife + attemptLife/freshness.DriftDivisor
 func (c *Cluster) AwaitStrays(ctx context.Context) error {
 	asking, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
 	defer cancel()
-	err := c.everyShard(func(id shard.ID) error {
-		_, err := c.committed(asking, id)
+	err := eachShardBy(asking, c.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
+		_, err := c.committed(ctx, id)
 		return err
 	})
 	if err != nil {

@@ -163,8 +163,12 @@ func (c *Cluster) noteFailure(node shard.NodeID, err error) {
 
 // eachShard runs job for shards 0 to n-1, a few at a time, until one fails.
 func eachShard(ctx context.Context, n int, job func(context.Context, shard.ID) error) error {
+	return eachShardBy(ctx, n, shardsAtOnce, job)
+}
+
+func eachShardBy(ctx context.Context, n, atOnce int, job func(context.Context, shard.ID) error) error {
 	jobs, running := errgroup.WithContext(ctx)
-	jobs.SetLimit(shardsAtOnce)
+	jobs.SetLimit(atOnce)
 	for id := range shard.ID(n) {
 		jobs.Go(func() error {
 			if err := running.Err(); err != nil {

@@ -4,8 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-
-	"golang.org/x/sync/errgroup"
+	"math/rand/v2"
 
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/route"
@@ -13,6 +12,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/survey"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
+
+// renewalsAtOnce is for each group. A renewal makes every copy flush or reinstall, and a node
+// with hundreds to do is evicted.
+const renewalsAtOnce = 16
 
 // renewedGeneration returns the first generation that a renewal may start above all of the
 // backup's positions. After the last one it starts again, so that every backup can be restored.
@@ -27,14 +30,13 @@ func (m *Manifest) renewedGeneration() shard.Generation {
 	return highest.AfterRenewal()
 }
 
-// everyShard runs a short job for all shards at once.
-func (c *Cluster) everyShard(job func(shard.ID) error) error {
-	var jobs errgroup.Group
-	jobs.SetLimit(batchesInFlight)
-	for id := range shard.ID(c.shards) {
-		jobs.Go(func() error { return job(id) })
-	}
-	return jobs.Wait()
+// lockAll returns once every shard is reserved for a restore of m.
+func (c *Cluster) lockAll(ctx context.Context, m *Manifest, held locks) error {
+	order := rand.Perm(c.shards) // Neighbours may share their nodes.
+	return eachShardBy(ctx, c.shards, renewalsAtOnce*len(c.router.Layout().Groups), func(ctx context.Context, turn shard.ID) error {
+		id := shard.ID(order[turn])
+		return c.lock(ctx, id, held[id], m.renewedGeneration())
+	})
 }
 
 // lock reserves a shard for the restore, in a generation of at least least. The lock takes

@@ -39,14 +39,13 @@ func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded,
 	_, rows, _ := m.Total()
 	defer report(c.progress, func() string { return fmt.Sprintf("stored %d of %d rows", through.Load(), rows) })()
 	held := make(locks, c.shards)
-	err = c.everyShard(func(id shard.ID) error {
-		if held[id] = shard.RestoreLock(id, c.shards); before > 0 && int64(before) == rows {
-			return nil // Some shards may be in use already.
+	for id := range held {
+		held[id] = shard.RestoreLock(shard.ID(id), c.shards)
+	}
+	if before == 0 || int64(before) < rows { // Otherwise some shards may be in use already.
+		if err := c.lockAll(ctx, m, held); err != nil {
+			return Loaded{}, unfinished(err)
 		}
-		return c.lock(ctx, id, held[id], m.renewedGeneration())
-	})
-	if err != nil {
-		return Loaded{}, unfinished(err)
 	}
 	source := func(emit emitter) error { return readParts(dir, m, before+1, emit) }
 	done, err := c.loadWith(ctx, held, before, source, func(ctx context.Context, done Loaded) error {
@@ -93,11 +92,13 @@ func (c *Cluster) beginRestore(ctx context.Context, marker []byte, resume bool) 
 
 // endRestore opens the shards to other writes. The marker goes last, so that this can be resumed too.
 func (c *Cluster) endRestore(ctx context.Context, held locks, marker []byte) error {
-	remove := func(key []byte) error { return c.write(ctx, shard.Op{Kind: shard.OpDelete, Key: key}) }
-	if err := c.everyShard(func(id shard.ID) error { return remove(held[id]) }); err != nil {
+	err := eachShardBy(ctx, c.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
+		return c.write(ctx, shard.Op{Kind: shard.OpDelete, Key: held[id]})
+	})
+	if err != nil {
 		return err
 	}
-	return remove(marker)
+	return c.write(ctx, shard.Op{Kind: shard.OpDelete, Key: marker})
 }
 
 func (c *Cluster) mark(ctx context.Context, marker []byte, through Line) error {
