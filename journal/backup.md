@@ -48,14 +48,7 @@ Only the last was built.
 a good backup before the next is whole, so it is refused. A restore checked once that the cluster was empty, and then overwrote. Each of its rows is now
 conditional on an absent key, which also makes a resumed round and a late write of a killed run harmless.
 
-A feed's position is a bare integer, and a restored cluster gives the same integers out again. That is still open. None of these was built:
-
-| Option | Why not |
-|---|---|
-| Refuse positions from before the restore ended | The positions that skip writes are the later ones. |
-| Pad each log past the backup's position | The old cluster went on after its backup, by an unknown amount, and a real log has billions of entries. |
-| Found every cluster in a random generation | It makes every position 14 digits or more, for the sake of the few that are restored. |
-| The restore has each primary swap to a new generation | This is the right shape: old positions then get `TRIMMED`, and old versions never match. But only an operator changes a generation (S1), and until its first commit the other members can neither take over nor recover. A primary that died then would stop its shard. It needs a takeover by a member that is still in the old generation, with writes held during the swap, and the simulator must check that first. |
+A restored cluster also gave the old positions out again. [Restored positions](restored-positions.md) has that decision.
 
 ## Measured
 
