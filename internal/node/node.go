@@ -251,6 +251,7 @@ func (n *node) serve(boot shard.BootID) {
 	redis := resp.NewServer(resp.Options{
 		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
 		Authorize: n.respAccess(), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
+		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir,
 	})
 	n.tasks.Go(func() { _ = redis.Serve(n.credentials.Listener(n.listeners.resp, respNeedsTLS, handshakes.Wait)) })
 	n.onClose(redis.Close)

@@ -63,7 +63,7 @@ func (c *conn) reviewLogin() {
 
 // limitStranger ends a connection that has no token and is within a long command.
 func (c *conn) limitStranger() {
-	if c.login.access == auth.None && len(c.stream.unread()) > maxStrangerBytes && !c.done {
+	if c.login.access == auth.None && len(c.stream.unread()) >= maxStrangerBytes && !c.done {
 		c.fail(c.login.refusal(""))
 		c.done = true
 	}

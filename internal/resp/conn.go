@@ -28,6 +28,7 @@ type conn struct {
 	stream stream
 	parser parser
 	out    output
+	held   holdings
 	// While a spare is borrowed, it is out's buffer, and ownBuf is the usual one.
 	spare, ownBuf []byte
 
@@ -60,7 +61,8 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c := &conn{
 		server: s,
 		id:     id,
-		stream: stream{socket: socket, serverBacklog: &s.backlogBytes},
+		stream: stream{socket: socket, serverBacklog: &s.backlogBytes, backlog: spool{folder: &s.spools}, replies: spool{folder: &s.spools}},
+		held:   holdings{input: stake{of: &s.leases}, answers: stake{of: &s.leases}, loan: stake{of: &s.loans}, queued: stake{of: &s.transactions}},
 		out:    output{protocol: resp2, now: s.backend.now},
 		birth:  route.NewBirth(),
 		view:   view{readOnly: s.opts.ReadOnly},
@@ -72,6 +74,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 
 func (c *conn) serve() {
 	defer c.stream.close()
+	defer c.held.releaseAll()
 	c.server.open.Add(1)
 	defer c.server.open.Add(-1)
 	c.logOut()
@@ -79,13 +82,14 @@ func (c *conn) serve() {
 		c.login.patience = time.AfterFunc(loginTime, func() { _ = c.stream.socket.Close() })
 		defer c.login.patience.Stop()
 	}
-	for !c.done && !c.server.closing.Load() && c.stream.fill(c.server.readLimit()) == nil {
+	for !c.done && !c.server.closing.Load() && c.receive() == nil {
 		c.shedding = false
 		c.runBatch()
 		c.limitStranger()
 		c.settle()
 		c.shared.end()
 		c.endBatch()
+		c.unload()
 		c.flush()
 		c.shrink()
 	}
@@ -94,7 +98,7 @@ func (c *conn) serve() {
 // runBatch starts every whole command that has arrived.
 func (c *conn) runBatch() {
 	c.stamp()
-	c.repliedAt = c.view.arrival
+	c.repliedAt, c.held.free = c.view.arrival, c.server.readLimit()
 	c.reviewLogin()
 	defer c.turn.End()
 	for !c.done {
@@ -116,11 +120,12 @@ func (c *conn) runBatch() {
 			if len(c.parser.args) > 0 {
 				c.dispatch(c.parser.args)
 			}
+			c.endCommand()
 		case oversized, malformed:
 			c.reject(c.parser.problem)
 			c.done = c.done || status == malformed
+			c.flushIfFull()
 		}
-		c.flushIfFull()
 	}
 }
 
@@ -141,18 +146,31 @@ func (c *conn) flushIfFull() {
 
 func (c *conn) flush() {
 	c.turn.End()
-	if len(c.out.buf) > 0 && c.stream.write(c.out.buf) != nil {
-		c.done = true
-		_ = c.stream.socket.Close() // So that no later write waits again.
+	switch {
+	case len(c.out.buf) == 0:
+	case c.held.loan.bytes == 0:
+		if c.stream.write(c.out.buf) != nil {
+			c.drop()
+		}
+	case c.stream.replies.add(c.out.buf) != nil:
+		c.stream.replies.discard()
+		c.drop()
 	}
 	c.returnSpare()
 	c.out.buf = c.out.buf[:0]
 }
 
+// drop ends a connection whose replies cannot be delivered.
+func (c *conn) drop() {
+	c.done = true
+	_ = c.stream.socket.Close() // So that no later write waits again.
+}
+
 // shrink gives up the room that a large answer needed.
 func (c *conn) shrink() {
 	if cap(c.out.buf) > 8*min(flushBytes, c.server.readLimit()/2) {
-		c.out.buf, c.scratch, c.response, c.result = nil, state.Arena{}, wire.Response{}, result{}
+		c.out.buf = nil
+		c.forgetAnswers()
 	}
 }
 
@@ -213,7 +231,7 @@ func (c *conn) finishWrites() {
 // tryRead answers c.request, which must be valid, into c.response, if no earlier
 // command is unfinished and the node's own copy need not wait.
 func (c *conn) tryRead() bool {
-	return len(c.window.jobs) == 0 && c.server.backend.tryRead(&c.request, &c.view, &c.response, &c.scratch)
+	return len(c.window.jobs) == 0 && c.readOwn()
 }
 
 // answerNow is tryRead, and then the reply.

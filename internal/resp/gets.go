@@ -45,7 +45,7 @@ func (c *conn) answerGets() {
 		} else {
 			c.startStep(reading(replyValue), args{nil, get.Key})
 		}
-		c.flushIfFull()
+		c.endCommand()
 	}
 	clear(c.gets) // They would keep a large buffer alive.
 	c.gets, c.oneKey[0] = c.gets[:0], nil

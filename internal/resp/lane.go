@@ -19,6 +19,7 @@ type lane struct {
 	*backend
 	ctx   context.Context
 	view  *view
+	held  *holdings
 	shard shard.ID
 	jobs  []*job
 	// urgent says that more of the pipeline waits for these jobs.
@@ -35,10 +36,17 @@ type lane struct {
 
 func (l *lane) run() {
 	for jobs := l.jobs; len(jobs) > 0; {
+		if l.held.lacksRoom() {
+			(&result{refusal: errNoRoom}).deal(jobs)
+			return
+		}
 		n := mergeable(jobs)
 		ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
 		switch j := jobs[0]; j.kind {
 		case plainRead:
+			if !l.held.sampled() {
+				n = 1
+			}
 			l.readMerged(ctx, jobs[:n])
 		case plainWrite:
 			n = l.writeMerged(ctx, jobs[:n])
@@ -69,6 +77,11 @@ func mergeable(jobs []*job) int {
 	return len(jobs)
 }
 
+// read is the backend's, within the connection's memory.
+func (l *lane) read(ctx context.Context, req *wire.Request, v *view, onlyLocal bool) result {
+	return l.held.within(req, func() result { return l.backend.read(ctx, req, v, onlyLocal) })
+}
+
 // get reads at the age of a CS. read, whatever the connection's mode.
 func (l *lane) get(ctx context.Context, keys [][]byte) result {
 	return l.getWithin(ctx, keys, l.view.maxAge)
@@ -85,7 +98,7 @@ func (l *lane) readMerged(ctx context.Context, jobs []*job) {
 	}
 	r := result{refusal: l.readOutage}
 	if r.refusal == nil {
-		if r = l.getWithin(ctx, keys, l.view.plainAge()); ctx.Err() != nil {
+		if r = l.getWithin(ctx, keys, l.view.plainAge()); ctx.Err() != nil && r.refusal != errNoRoom {
 			l.readOutage = r.refusal
 		}
 	}

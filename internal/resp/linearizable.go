@@ -104,7 +104,7 @@ func (c *conn) readOwnCopy(jobs []*job) []*job {
 			continue
 		}
 		c.request = wire.Request{Verb: wire.Get, Shard: j.shard, Keys: j.step.keys}
-		if !b.tryRead(&c.request, &c.view, &c.response, &c.scratch) {
+		if !c.readOwn() {
 			break
 		}
 		j.keep(nil, &result{shard: j.shard, position: c.response.Position, rows: c.response.Rows})

@@ -50,9 +50,15 @@ func (c *conn) queue(cmd *command, a args) {
 		c.reject(problem)
 		return
 	}
+	if size := t.size; size > c.held.free && !c.held.queued.raiseTo(size) {
+		c.reject(errQueueFull)
+		return
+	}
 	t.steps = append(t.steps, s)
 	c.acknowledge("QUEUED")
 }
+
+var errQueueFull = wire.Refuse(wire.Overloaded, "too many large transactions are open on this node")
 
 // admit checks that a step is in the transaction's shard and within its limits.
 func (t *transaction) admit(s *step, a args, shards int) *wire.Refusal {

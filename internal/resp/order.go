@@ -48,7 +48,7 @@ func (c *conn) csOrder(a args) {
 func (c *conn) lane(id shard.ID) *lane {
 	l := c.troubles.lanes[id]
 	if l == nil {
-		l = &lane{backend: c.server.backend, ctx: c.server.ctx, view: &c.view, shard: id}
+		l = &lane{backend: c.server.backend, ctx: c.server.ctx, view: &c.view, held: &c.held, shard: id}
 	}
 	l.jobs, l.urgent, l.blocker = nil, false, c.troubles.blocker
 	return l

@@ -70,6 +70,11 @@ type Options struct {
 	// ReadOnly starts every connection as if it had sent READONLY.
 	ReadOnly bool
 
+	// Memory is the whole node's. Large commands and replies get a part of it, and
+	// beyond that wait for their clients in files. Zero means DefaultMemory.
+	Memory   int64
+	SpoolDir string // For those files. Empty means the system's temporary folder.
+
 	MaxConnections int           // Zero means DefaultMaxConnections.
 	Timeout        time.Duration // For all attempts at one command. Zero means DefaultTimeout.
 }
@@ -88,9 +93,12 @@ type Server struct {
 	backlogBytes atomic.Int64 // Over all connections.
 	open         atomic.Int32
 	spares       spares
+	spools       spoolFolder
 	line         *admit.Line
 	room         *semaphore.Weighted // For jobs in windows.
 	undecided    *semaphore.Weighted // For connections that are being accepted or turned away.
+
+	leases, loans, transactions budget
 
 	mu        sync.Mutex
 	listeners []net.Listener
@@ -107,6 +115,9 @@ func NewServer(opts Options) *Server {
 	s := &Server{opts: opts, backend: newBackend(opts), started: time.Now(), conns: map[*conn]struct{}{}}
 	s.line, s.room = admit.NewLine(), semaphore.NewWeighted(maxServerJobs)
 	s.undecided = semaphore.NewWeighted(int64(min(max(opts.MaxConnections, minUndecided), maxUndecided)))
+	memory := cmp.Or(opts.Memory, DefaultMemory)
+	s.leases, s.loans = newBudget(memory/leaseShare), newBudget(memory/loanShare)
+	s.transactions, s.spools.dir = newBudget(max(memory/transactionShare, maxCommandBytes)), opts.SpoolDir
 	s.ctx, s.abort = context.WithCancel(context.Background())
 	return s
 }

@@ -27,6 +27,16 @@ func (c *conn) startSpread(s step) {
 // side by side.
 func (c *conn) readSpread(keys [][]byte, options readOptions) ([]result, *wire.Refusal) {
 	c.settle()
+	found, bad := c.readParts(keys, options)
+	if c.held.lacking {
+		c.shared.end()
+		c.borrow(min(len(keys)*shard.MaxValueBytes, maxSpreadBytes))
+		return c.readParts(keys, options)
+	}
+	return found, bad
+}
+
+func (c *conn) readParts(keys [][]byte, options readOptions) ([]result, *wire.Refusal) {
 	if !options.shared {
 		c.shared.end()
 		c.stampFor(options)

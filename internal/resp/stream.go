@@ -1,7 +1,7 @@
 package resp
 
 import (
-	"bytes"
+	"cmp"
 	"io"
 	"net"
 	"sync"
@@ -17,7 +17,7 @@ const (
 	stallLimit  = time.Minute            // A client that takes no reply for this long is dropped.
 	lingerTime  = 200 * time.Millisecond
 
-	maxBacklogBytes       = 64 << 20
+	maxBacklogBytes       = maxSpoolBytes - 2*spoolChunkBytes
 	maxServerBacklogBytes = 256 << 20
 )
 
@@ -26,15 +26,18 @@ const (
 // Many clients send a whole pipeline before they read any reply. If the server
 // just blocked in a write, both sides would wait for ever once the sockets are
 // full. So while a write is stalled, a second goroutine moves input to a backlog.
-// Keeping commands, and not their replies, means that memory follows the bytes
+// Keeping commands, and not their replies, means that its size follows the bytes
 // received.
 type stream struct {
 	socket net.Conn
 	buf    []byte // buf[start:] is received and not yet used.
 	start  int
 	filled bool // The last read left no room, so more is probably waiting.
+	loaded bool // buf is one command from a spool, and has a loan.
 
-	backlog       bytes.Buffer  // The rescuer's, while there is one.
+	next          []byte        // Came with the end of that command.
+	replies       spool         // Written during a loan.
+	backlog       spool         // The rescuer's, while there is one.
 	serverBacklog *atomic.Int64 // Bytes in all backlogs.
 
 	mu       sync.Mutex
@@ -59,21 +62,52 @@ func (s *stream) fill(limit int) error {
 	}
 	s.buf, s.start = append(s.buf[:0], unread...), 0
 
-	var n int
-	var err error
-	if room := s.buf[len(s.buf):cap(s.buf)]; s.backlog.Len() == 0 {
-		n, err = s.socket.Read(room)
-	} else {
-		n, err = s.backlog.Read(room)
-		if s.serverBacklog.Add(int64(-n)); s.backlog.Len() == 0 {
-			s.backlog = bytes.Buffer{}
-		}
-	}
+	n, err := s.read(s.buf[len(s.buf):cap(s.buf)])
 	s.buf = s.buf[:len(s.buf)+n]
 	if s.filled = len(s.buf) == cap(s.buf); n > 0 {
 		return nil
 	}
 	return err
+}
+
+// read takes input from wherever the oldest is.
+func (s *stream) read(p []byte) (n int, err error) {
+	switch {
+	case len(s.next) > 0:
+		n = copy(p, s.next)
+		s.next = s.next[n:]
+	case s.backlog.size() > 0:
+		n, err = s.backlog.take(p)
+		s.serverBacklog.Add(int64(-n))
+	default:
+		n, err = s.socket.Read(p)
+	}
+	return n, err
+}
+
+// dropLoaded lets go of a command that came from a spool, and reports whether there was one.
+func (s *stream) dropLoaded() bool {
+	if !s.loaded {
+		return false
+	}
+	s.buf, s.start, s.loaded = append(make([]byte, 0, minReadBytes), s.unread()...), 0, false
+	return true
+}
+
+// sendSpooled writes the replies that were put aside.
+func (s *stream) sendSpooled() error {
+	defer s.replies.discard()
+	chunk := make([]byte, min(s.replies.size(), 2*spoolChunkBytes))
+	for s.replies.size() > 0 {
+		n, err := s.replies.take(chunk)
+		if err == nil {
+			err = s.write(chunk[:n])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *stream) write(replies []byte) error {
@@ -112,8 +146,8 @@ func (s *stream) rescue() {
 	s.mu.Unlock()
 
 	_ = s.socket.SetWriteDeadline(time.Now().Add(stallLimit))
-	chunk := make([]byte, 32<<10)
-	for s.backlog.Len() < maxBacklogBytes && s.serverBacklog.Load() < maxServerBacklogBytes {
+	chunk := make([]byte, spoolChunkBytes)
+	for s.backlog.size() < maxBacklogBytes && s.serverBacklog.Load() < maxServerBacklogBytes {
 		if s.readAhead(chunk) != nil {
 			return
 		}
@@ -122,24 +156,25 @@ func (s *stream) rescue() {
 
 // arrives reports whether there is more input within a time, and keeps it for fill.
 func (s *stream) arrives(within time.Duration) bool {
-	if s.backlog.Len() == 0 {
+	if len(s.next)+s.backlog.size() == 0 {
 		_ = s.socket.SetReadDeadline(time.Now().Add(within))
 		_ = s.readAhead(make([]byte, minReadBytes))
 		_ = s.socket.SetReadDeadline(time.Time{})
 	}
-	return s.backlog.Len() > 0
+	return len(s.next)+s.backlog.size() > 0
 }
 
 // readAhead moves input to the backlog. If an error lasts, fill meets it again.
 func (s *stream) readAhead(chunk []byte) error {
 	n, err := s.socket.Read(chunk)
-	s.backlog.Write(chunk[:n])
 	s.serverBacklog.Add(int64(n))
-	return err
+	return cmp.Or(s.backlog.add(chunk[:n]), err)
 }
 
 func (s *stream) close() {
-	s.serverBacklog.Add(int64(-s.backlog.Len()))
+	s.serverBacklog.Add(int64(-s.backlog.size()))
+	s.backlog.discard()
+	s.replies.discard()
 	hangUp(s.socket)
 }
 

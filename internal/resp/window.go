@@ -126,26 +126,17 @@ func (c *conn) settle() {
 		c.repliedAt = now
 		c.flush()
 	}
-	if w.mixed {
-		c.runMixed(&w)
-	} else {
-		c.readInOrder(w.jobs)
-	}
-	c.release(w.reserved)
-	for _, j := range w.jobs {
-		j.step.answer(&c.out, &j.result)
-		c.flushIfFull()
-	}
+	c.runWindow(&w)
 	c.stamp()
 }
 
-func (c *conn) runMixed(w *window) {
+func (c *conn) runMixed(w *window, jobs []*job) {
 	if c.shared.end(); w.strict {
 		c.stamp()
 	}
 	if !w.spread {
-		c.runLane(w.jobs, c.order == acrossShards && len(c.stream.unread()) > 0)
-	} else if c.runLanes(w.jobs, (*lane).run); c.order == acrossShards {
-		c.rereadOvertaken(w.jobs)
+		c.runLane(jobs, c.order == acrossShards && len(c.stream.unread()) > 0)
+	} else if c.runLanes(jobs, (*lane).run); c.order == acrossShards {
+		c.rereadOvertaken(jobs)
 	}
 }

@@ -1,0 +1,94 @@
+//go:build faults
+
+package strain
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/redis/go-redis/v9"
+
+	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+const (
+	slowClients = 500
+	slowMemory  = 256 << 20
+	promptCalls = 20
+)
+
+// dawdle sends input at once, and then reads a little every so often until the test ends.
+func dawdle(t *testing.T, addr string, input []byte) {
+	conn, err := net.Dial("tcp", addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	_ = conn.(*net.TCPConn).SetReadBuffer(16 << 10)
+	go func() { _, _ = conn.Write(input) }()
+	go func() {
+		for little := make([]byte, 1024); err == nil; time.Sleep(100 * time.Millisecond) {
+			_, err = conn.Read(little)
+		}
+	}()
+}
+
+// wantServed calls serve for a while, and then checks the most memory that a node has had.
+func (r *rig) wantServed(n *devcluster.Node, serve func() error) {
+	var took []time.Duration
+	for range promptCalls {
+		began := time.Now()
+		r.must(serve())
+		took = append(took, time.Since(began))
+	}
+	slices.Sort(took)
+	process, err := procfs.NewProc(n.PID())
+	r.must(err)
+	status, err := process.NewStatus()
+	r.must(err)
+	r.t.Logf("at most %d MiB resident, %.2f times --memory; another client's median was %v, and its worst %v",
+		status.VmHWM>>20, float64(status.VmHWM)/slowMemory, took[len(took)/2], took[len(took)-1])
+	if status.VmHWM > slowMemory*5/4 {
+		r.t.Errorf("%s had %d MiB resident", n.Name, status.VmHWM>>20)
+	}
+}
+
+func TestSlowRedisClientsWithLargeValues(t *testing.T) {
+	value := make([]byte, shard.MaxValueBytes)
+	_, _ = rand.Read(value)
+	set := fmt.Sprintf("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$%d\r\n%s\r\n", len(value), value)
+	r := start(t, devcluster.Options{Nodes: 6, Shards: 4, Memory: slowMemory})
+	for i, input := range []string{
+		strings.Repeat("GET big\r\n", 16),
+		"READONLY\r\n" + strings.Repeat("GET big\r\n", 16),
+		set[:len(set)-100],
+	} {
+		t.Run([]string{"GET", "READONLY", "SET"}[i], func(t *testing.T) {
+			n := r.Nodes[shard.FullSet+i]
+			prompt := redis.NewClient(&redis.Options{Addr: n.RESP, MaxRetries: -1, ReadTimeout: time.Minute})
+			defer prompt.Close()
+			r.t = t
+			r.must(prompt.Set(t.Context(), "big", value, 0).Err())
+			shared := []byte(input)
+			for range slowClients {
+				dawdle(t, n.RESP, shared)
+			}
+			r.wantServed(n, func() error {
+				r.must(prompt.Set(t.Context(), "own", value, 0).Err())
+				got, err := prompt.Get(t.Context(), "own").Bytes()
+				if err == nil && !bytes.Equal(got, value) {
+					err = fmt.Errorf("got %d wrong bytes", len(got))
+				}
+				return err
+			})
+		})
+	}
+}
