@@ -50,7 +50,7 @@ func (s *Session) prepare(req *wire.Request, plan route.Plan, opts []ReadOption)
 		}
 	}
 	if plan.Session != nil {
-		req.MaxAge = s.client.birth.Cap(req.MaxAge)
+		req.MaxAge = s.seen.CapNow(s.client.birth.Cap(req.MaxAge))
 	}
 	return plan
 }

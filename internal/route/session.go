@@ -19,6 +19,7 @@ type Session struct {
 	cluster shard.ClusterID
 	shards  int
 	pages   []atomic.Pointer[page]
+	barrier atomic.Int64 // When the last barrier token was resumed, or zero.
 }
 
 // NewSession returns an empty session.
@@ -68,6 +69,7 @@ func (s *Session) Observe(id shard.ID, position shard.Position) {
 
 // Merge raises s to every position that other holds.
 func (s *Session) Merge(other *Session) {
+	s.raiseBarrier(shard.Instant(other.barrier.Load()))
 	for id := range shard.ID(other.shards) {
 		s.Observe(id, other.After(id))
 	}
@@ -86,10 +88,11 @@ const driftShare = 500
 
 // Cap lowers a read's greatest age to b's own. The node counts back from the
 // read's arrival, which is later than now, so delay only makes the cap stricter.
-func (b Birth) Cap(maxAge time.Duration) time.Duration {
+func (b Birth) Cap(maxAge time.Duration) time.Duration { return capAge(maxAge, time.Since(b.at)) }
+
+func capAge(maxAge, age time.Duration) time.Duration {
 	if maxAge > shard.MaxAge {
 		return maxAge // Bad input stays bad, whatever the client's age.
 	}
-	age := time.Since(b.at)
 	return min(maxAge, age-age/driftShare)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -21,18 +22,22 @@ import (
 // signature: a token grants nothing, and a false position only makes its
 // holder's own reads fail.
 const (
-	tokenVersion  = 1
-	tokenHead     = 1 + 8
-	tokenTail     = 4
-	maxTokenChars = (tokenHead + shard.MaxShards*(3+8) + tokenTail) * 4 / 3
-	positionLimit = 1 << 53
+	tokenVersion   = 1
+	barrierVersion = 2 // It has no pairs.
+	tokenHead      = 1 + 8
+	tokenTail      = 4
+	maxTokenChars  = (tokenHead + shard.MaxShards*(3+8) + tokenTail) * 4 / 3
+	positionLimit  = 1 << 53
 )
 
 var tokenEncoding = base64.RawURLEncoding.Strict()
 
 // Token exports the session's positions for these shards, or for all if none is named.
 func (s *Session) Token(only ...shard.ID) string {
-	raw := binary.LittleEndian.AppendUint64([]byte{tokenVersion}, xxh3.HashString(string(s.cluster)))
+	if s.behindBarrier() {
+		return s.BarrierToken()
+	}
+	raw := s.tokenHead(tokenVersion)
 	next := shard.ID(0)
 	add := func(id shard.ID) {
 		if position := s.After(id); position != 0 && id >= next {
@@ -48,17 +53,28 @@ func (s *Session) Token(only ...shard.ID) string {
 			add(id)
 		}
 	}
+	return sealToken(raw)
+}
+
+func (s *Session) tokenHead(version byte) []byte {
+	return binary.LittleEndian.AppendUint64([]byte{version}, xxh3.HashString(string(s.cluster)))
+}
+
+func sealToken(raw []byte) string {
 	return tokenEncoding.EncodeToString(binary.LittleEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw)))
 }
 
 // Resume merges a token into the session. A bad token changes nothing, and gets
 // an *Error with the code Invalid.
 func (s *Session) Resume(token string) error {
-	pairs, bad := s.unseal(token)
+	body, bad := s.unseal(token)
 	if bad != nil {
 		return bad
 	}
-	parsed := NewSession(s.cluster, s.shards)
+	parsed, pairs := NewSession(s.cluster, s.shards), body[tokenHead:]
+	if body[0] == barrierVersion {
+		parsed.raiseBarrier(clock.Now())
+	}
 	for next := uint64(0); len(pairs) > 0; next++ {
 		gap, n := binary.Uvarint(pairs)
 		position, m := binary.Uvarint(pairs[max(n, 0):])
@@ -73,7 +89,7 @@ func (s *Session) Resume(token string) error {
 	return nil
 }
 
-// unseal checks all of a token but its pairs, and returns those.
+// unseal checks all of a token but its pairs, and returns it without its checksum.
 func (s *Session) unseal(token string) ([]byte, *Error) {
 	if len(token) > maxTokenChars {
 		return nil, refuse(wire.Invalid, "the session token is malformed: it is longer than any real one")
@@ -86,10 +102,10 @@ func (s *Session) unseal(token string) ([]byte, *Error) {
 	switch {
 	case crc32.ChecksumIEEE(body) != binary.LittleEndian.Uint32(sum):
 		return nil, refuse(wire.Invalid, "the session token fails its checksum: it was cut short or altered")
-	case body[0] != tokenVersion:
-		return nil, refuse(wire.Invalid, "the session token has format %d, and this version reads %d", body[0], tokenVersion)
+	case body[0] != tokenVersion && body[0] != barrierVersion:
+		return nil, refuse(wire.Invalid, "the session token has format %d, and this version reads %d and %d", body[0], tokenVersion, barrierVersion)
 	case binary.LittleEndian.Uint64(body[1:]) != xxh3.HashString(string(s.cluster)):
 		return nil, refuse(wire.Invalid, "the session token belongs to another cluster")
 	}
-	return body[tokenHead:], nil
+	return body, nil
 }
