@@ -122,7 +122,11 @@ func (m *Mesh) receiveHello(nc net.Conn) (net.Conn, Hello, error) {
 	if err != nil {
 		return nc, Hello{}, err
 	}
-	hello, err := readGreeting[Hello](nc)
+	greeting, err := m.options.Redis.divert(ctx, nc)
+	if err != nil {
+		return nc, Hello{}, err
+	}
+	hello, err := readGreeting[Hello](greeting)
 	if err == nil {
 		err = m.identify(nc, &hello) // First, since other refusals name the cluster.
 	}
@@ -170,6 +174,9 @@ func (m *Mesh) admit(h Hello) error {
 }
 
 func (m *Mesh) turnAway(nc net.Conn, err error) {
+	if errors.Is(err, errHandedOver) {
+		return
+	}
 	defer nc.Close()
 	refused, ok := asRefusal(err)
 	if !ok {

@@ -57,6 +57,7 @@ type Options struct {
 	WAN         *wan.Profile      // Delays the connections that this node accepts.
 	Faults      Faults            // Nil in production.
 	Credentials *auth.Credentials // A node's. Nil means plain TCP, open to all.
+	Redis       *Guests           // Takes the connections that speak the Redis protocol.
 	MaxClients  int
 	Handshakes  *admit.Handshakes // Paces the TLS handshakes of all but the cluster's servers.
 	Logger      *slog.Logger

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"sync"
 )
@@ -34,11 +35,11 @@ type secureConn struct {
 
 // handshake takes tls.Client or tls.Server as side.
 func handshake(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*secureConn, error) {
-	c := &secureConn{Conn: tcp, records: records{socket: newSocket(tcp), handshaking: true}}
+	c := &secureConn{Conn: tcp, records: records{socket: newSocket(tcp), direct: true}}
 	c.session = side(&c.records, config)
 	c.open, c.end = context.WithCancel(context.Background())
 	err := c.session.Handshake()
-	c.records.handshaking = false
+	c.records.direct = false
 	return c, err
 }
 
@@ -52,13 +53,15 @@ func (c *secureConn) CloseWrite() error { return closeWrite(c.Conn) }
 
 // Read waits for one record, and then also takes those that came with it, so that
 // frames are handled in the same batches as without TLS.
-func (c *secureConn) Read(p []byte) (int, error) {
-	n, err := c.session.Read(p)
-	c.records.atHandOnly = true
+func (c *secureConn) Read(p []byte) (int, error) { return c.records.open(c.session, p) }
+
+func (r *records) open(session io.Reader, p []byte) (int, error) {
+	n, err := session.Read(p)
+	r.atHandOnly = true
 	for more, stop := 0, err; stop == nil && n < len(p); n += more {
-		more, stop = c.session.Read(p[n:]) // tls.Conn repeats an error that lasts.
+		more, stop = session.Read(p[n:]) // tls.Conn repeats an error that lasts.
 	}
-	c.records.atHandOnly = false
+	r.atHandOnly = false
 	return n, err
 }
 
@@ -112,7 +115,7 @@ var sealBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // records is the connection that tls.Conn sees.
 type records struct {
 	*socket
-	handshaking bool // Writes go straight to the socket.
+	direct bool // Writes go straight to the socket, as in a handshake.
 
 	in         []byte // A borrowed chunk, of which in[taken:] is not yet opened.
 	taken      int
@@ -140,7 +143,7 @@ func (r *records) Read(p []byte) (n int, err error) {
 }
 
 func (r *records) Write(p []byte) (int, error) {
-	if r.handshaking {
+	if r.direct {
 		return r.socket.Write(p)
 	}
 	r.mu.Lock()
