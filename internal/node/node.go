@@ -21,7 +21,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/meter"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/replica"
-	"github.com/cascade-kv/cascade/internal/resp"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/threads"
@@ -203,7 +202,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.events.logger, n.clients = n.Logger, admit.NewLine()
 	n.forwarder.init(n, layout.Shards())
 	n.backoff = admit.NewBackoff()
-	handshakes := admit.NewHandshakes()
+	handshakes, guests := admit.NewHandshakes(), link.NewGuests(n.listeners.peer.Addr())
 	configs, snapshots, witness := newConfigs(n), newSnapshots(ctx, n), newWitness(n)
 
 	// The mesh calls into the engine at once, so the engine stays locked until it exists.
@@ -214,7 +213,7 @@ func (n *node) serve(boot shard.BootID) {
 		Down:   n.peerClosed,
 		Client: func(conn *link.Conn, h link.Hello) { n.serveClient(ctx, conn, h) },
 		WAN:    n.wan, Faults: networkFaults(n.faults), Logger: n.Logger,
-		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes,
+		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes, Redis: guests,
 	})
 	n.reads.hush.mesh, n.engine.hush = n.mesh, &n.reads.hush
 	n.engine.time.faults = n.faults
@@ -248,13 +247,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.tasks.Go(func() { configs.reads.run(ctx) })
 	n.tasks.Go(func() { n.store.WatchLayout(ctx, layout, n.adoptUnlessHalted) })
 	n.tasks.Go(func() { n.opposeSecondCluster(ctx) })
-	redis := resp.NewServer(resp.Options{
-		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
-		Authorize: n.respAccess(), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
-		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir,
-	})
-	n.tasks.Go(func() { _ = redis.Serve(n.credentials.Listener(n.listeners.resp, respNeedsTLS, handshakes.Wait)) })
-	n.onClose(redis.Close)
+	n.serveRedis(ctx, guests, handshakes)
 	n.serving.Store(true)
 }
 

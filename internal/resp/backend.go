@@ -11,6 +11,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/slots"
 	"github.com/cascade-kv/cascade/internal/state"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -83,12 +84,17 @@ type view struct {
 	// resumed holds the connection's CS.RESUME tokens, or is nil. A token is only
 	// a client's word, so it never reaches the shared session.
 	resumed *route.Session
+	owners  *slots.Map // Nil unless it is a cluster client's.
 }
 
 func (b *backend) raise(req *wire.Request, v *view) {
 	req.After = max(req.After, b.session.After(req.Shard))
 	if v.resumed != nil {
 		req.After = max(req.After, v.resumed.After(req.Shard))
+		req.MaxAge = v.resumed.Cap(req.MaxAge, v.arrival)
+	}
+	if v.owners != nil && req.MaxAge > 0 {
+		req.MaxAge = min(req.MaxAge, v.owners.MaxAge(req.Shard, v.arrival))
 	}
 }
 

@@ -103,10 +103,10 @@ func plainCommands() []command {
 func positionCommands() []command {
 	table := []command{
 		{name: "cs.get", arity: -2, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csGet},
-		{name: "cs.mget", arity: -3, needs: auth.ReadOnly, start: (*conn).csMGet},
+		{name: "cs.mget", arity: -3, needs: auth.ReadOnly, keys: keySpan{2, 2, 1}, start: (*conn).csMGet},
 		{name: "cs.scan", arity: -2, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csScan},
 		{name: "cs.changes", arity: -5, needs: auth.ReadOnly, start: (*conn).csChanges},
-		{name: "cs.token", arity: -1, needs: auth.ReadOnly, run: (*conn).csToken},
+		{name: "cs.token", arity: -1, needs: auth.ReadOnly, keys: allKeys, run: (*conn).csToken},
 		{name: "cs.resume", arity: 2, needs: auth.ReadOnly, run: (*conn).csResume},
 		{name: "cs.order", arity: 2, needs: auth.ReadOnly, run: (*conn).csOrder},
 		{name: "cs.set", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpPut, replyPlace)},
@@ -137,6 +137,8 @@ func connectionCommands() []command {
 		{name: "config", arity: -2, needs: auth.ReadOnly, run: (*conn).config},
 		{name: "info", arity: -1, needs: auth.ReadOnly, run: (*conn).info},
 		{name: "command", arity: -1, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).command},
+		{name: "cluster", arity: -2, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).cluster},
+		{name: "asking", arity: 1, needs: auth.ReadOnly, run: func(c *conn, _ args) { c.out.ok() }},
 		{name: "multi", arity: 1, needs: auth.ReadOnly, inMulti: runsAtOnce, start: (*conn).beginMulti},
 		{name: "exec", arity: 1, needs: auth.ReadOnly, inMulti: runsAtOnce, start: (*conn).exec},
 		{name: "discard", arity: 1, needs: auth.ReadOnly, inMulti: runsAtOnce, run: (*conn).discard},

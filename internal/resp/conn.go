@@ -200,6 +200,7 @@ func (c *conn) dispatch(a args) {
 		c.reject(errArity(cmd.name))
 	case c.login.access < cmd.needs:
 		c.reject(c.login.refusal(cmd.name))
+	case c.redirect(cmd, a):
 	case c.queuing && cmd.inMulti != runsAtOnce:
 		c.queue(cmd, a.clone())
 	case c.shedding && cmd.needs == auth.ReadWrite:

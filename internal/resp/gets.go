@@ -18,7 +18,11 @@ func (c *conn) holdGet(a args) bool {
 	if len(a) != 2 || !is(a[0], "get") || !c.view.readOnly || c.queuing || c.login.access < auth.ReadOnly {
 		return false
 	}
-	if c.gets = append(c.gets, shard.Key{Shard: shard.Of(a[1], c.server.opts.Shards), Key: a[1]}); len(c.gets) == maxHeldGets {
+	id := shard.Of(a[1], c.server.opts.Shards)
+	if c.view.owners != nil && !c.view.owners.First(id) {
+		return false
+	}
+	if c.gets = append(c.gets, shard.Key{Shard: id, Key: a[1]}); len(c.gets) == maxHeldGets {
 		c.borrowSpare()
 		c.answerGets()
 	}

@@ -40,7 +40,7 @@ func (c *conn) quit(args) {
 func (c *conn) reset(args) {
 	c.endMulti()
 	c.logOut()
-	c.name, c.out.protocol, c.view.resumed, c.order = "", resp2, nil, acrossShards
+	c.name, c.out.protocol, c.view.resumed, c.order = "", resp2, nil, c.defaultOrder()
 	c.view.readOnly = c.server.opts.ReadOnly
 	c.out.status("RESET")
 }
@@ -78,7 +78,7 @@ func (c *conn) hello(a args) {
 	o.integer(int64(wanted))
 	o.text("id")
 	o.integer(c.id)
-	for _, word := range []string{"mode", "standalone", "role", "master", "modules"} {
+	for _, word := range []string{"mode", c.mode(), "role", "master", "modules"} {
 		o.text(word)
 	}
 	o.array(0)
@@ -170,13 +170,17 @@ func (c *conn) info(a args) {
 			text = fmt.Appendf(text, "# "+title+"\n"+format+"\n\n", values...)
 		}
 	}
-	section("Server", "redis_version:%s\nserver_name:cascade\nredis_mode:standalone\nprocess_id:%d\nuptime_in_seconds:%d",
-		redisVersion, os.Getpid(), time.Since(s.started)/time.Second)
+	section("Server", "redis_version:%s\nserver_name:cascade\nredis_mode:%s\nprocess_id:%d\nuptime_in_seconds:%d",
+		redisVersion, c.mode(), os.Getpid(), time.Since(s.started)/time.Second)
 	section("Clients", "connected_clients:%d\nmaxclients:%d", connected, s.opts.MaxConnections)
 	section("Persistence", "loading:0")
 	section("Stats", "total_connections_received:%d\nrejected_connections:%d", accepted, rejected)
 	section("Replication", "role:master") // Every node takes writes.
-	section("Cluster", "cluster_enabled:0")
+	if s.opts.Owners != nil {             // Older cluster clients ask this of the node that they start from.
+		section("Cluster", "cluster_enabled:1")
+	} else {
+		section("Cluster", "cluster_enabled:0")
+	}
 	section("Cascade", "cascade_node:%s\ncascade_cluster:%s\ncascade_shards:%d", s.opts.Node, s.opts.Cluster, s.opts.Shards)
 	c.out.bulk(bytes.ReplaceAll(bytes.TrimSuffix(text, []byte("\n")), []byte("\n"), []byte("\r\n")))
 }

@@ -169,7 +169,11 @@ func (c *conn) csToken(a args) {
 	for _, key := range a[1:] {
 		only = append(only, shard.Of(key, c.server.opts.Shards))
 	}
-	c.out.text(session.Token(only...))
+	if c.knowsPositions(only) {
+		c.out.text(session.ShortToken(only...))
+	} else {
+		c.out.text(session.BarrierToken())
+	}
 }
 
 func (c *conn) csResume(a args) {

@@ -19,6 +19,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/slots"
 	"github.com/cascade-kv/cascade/internal/state"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -58,6 +59,7 @@ type Options struct {
 	Shards  int
 	Local   Local
 	Router  Router
+	Owners  *slots.Map   // For Redis Cluster clients. Nil means that there are none.
 	Logger  *slog.Logger // Nil means slog.Default().
 
 	// TimeOfDay gives the time by which keys expire. Nil means this machine's wall clock.
@@ -133,7 +135,12 @@ const (
 
 // Serve accepts connections until Close, which closes the listener, and then
 // returns nil.
-func (s *Server) Serve(listener net.Listener) error {
+func (s *Server) Serve(listener net.Listener) error { return s.serve(listener, nil) }
+
+// ServeCluster is Serve for the address that Redis Cluster clients are sent to.
+func (s *Server) ServeCluster(listener net.Listener) error { return s.serve(listener, s.opts.Owners) }
+
+func (s *Server) serve(listener net.Listener, owners *slots.Map) error {
 	s.mu.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mu.Unlock()
@@ -146,7 +153,7 @@ func (s *Server) Serve(listener net.Listener) error {
 			return nil
 		}
 		socket, err := listener.Accept()
-		if err != nil || !s.admit(socket) {
+		if err != nil || !s.admit(socket, owners) {
 			s.undecided.Release(1)
 		}
 		switch {
@@ -166,7 +173,7 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 // admit serves a connection, or reports that it is being turned away.
-func (s *Server) admit(socket net.Conn) (rejecting bool) {
+func (s *Server) admit(socket net.Conn, owners *slots.Map) (rejecting bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -179,6 +186,8 @@ func (s *Server) admit(socket net.Conn) (rejecting bool) {
 	default:
 		s.accepted++
 		c := newConn(s, socket, s.accepted)
+		c.view.owners = owners
+		c.order = c.defaultOrder()
 		s.conns[c] = struct{}{}
 		s.serving.Go(func() {
 			c.serve()

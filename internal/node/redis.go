@@ -1,0 +1,37 @@
+package node
+
+import (
+	"context"
+	"net"
+
+	"github.com/cascade-kv/cascade/internal/admit"
+	"github.com/cascade-kv/cascade/internal/link"
+	"github.com/cascade-kv/cascade/internal/resp"
+	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/slots"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// serveRedis takes standalone Redis clients on their own port, and cluster clients from the mesh's.
+func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *admit.Handshakes) {
+	layout := n.layout.Load()
+	redis := resp.NewServer(resp.Options{
+		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
+		Authorize: n.respAccess(), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
+		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir,
+		Owners: slots.New(ctx, slots.Options{Self: n.ID, Layout: n.layout.Load, Probe: n.takesClusterClients}),
+	})
+	listener := n.listeners.resp
+	if n.credentials != nil {
+		listener = link.BatchRecords(listener, func(l net.Listener) net.Listener { return n.credentials.Listener(l, respNeedsTLS, handshakes.Wait) })
+	}
+	n.tasks.Go(func() { _ = redis.Serve(listener) })
+	n.tasks.Go(func() { _ = redis.ServeCluster(guests) })
+	n.onClose(redis.Close)
+}
+
+func (n *node) takesClusterClients(ctx context.Context, id shard.NodeID) bool {
+	router := n.router.open()
+	return router.Do(ctx, &wire.Request{Verb: wire.Locate}, route.Plan{Node: id}).Err == nil && !router.IsOld(id)
+}
