@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/route"
@@ -40,6 +41,11 @@ func TestARestoredClusterGivesOutNoOldPosition(t *testing.T) {
 		own := put(t, c, "first")
 		for i := range 20 {
 			put(t, c, fmt.Sprint("new", i))
+		}
+		for version := range positions[0] {
+			if c.write(t.Context(), shard.Op{Kind: shard.OpCheck, Key: []byte("before0"), If: shard.IfVersion, Version: version}) == nil {
+				t.Errorf("the old version %d matches a restored row", version)
+			}
 		}
 		for i, position := range positions {
 			feed := c.router.Do(t.Context(), &wire.Request{Verb: wire.Follow, After: position, MaxAge: shard.MaxAge}, route.Plan{Timeout: 3 * time.Second})
@@ -84,4 +90,22 @@ func TestADeleteIsNotUndoneByARowThatArrivesLater(t *testing.T) {
 	must(t, err)
 	must(t, c.write(t.Context(), remove))
 	exported(t, c).mustEqual(t, table{"{t}b": {value: "old"}})
+}
+
+func TestOnlyAnAdminRenewsAndOnlyToARestoresGeneration(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Secure: true})
+	ask := func(access auth.Access, g shard.Generation) error {
+		c := connect(t, cluster, cluster.Master.Client(access.String()))
+		result := c.router.Do(t.Context(), &wire.Request{Verb: wire.Renew, Generation: g}, route.Plan{Node: cluster.Nodes[0].ID})
+		if result.Err == nil {
+			return nil
+		}
+		return result.Err
+	}
+	first := shard.Generation(0).AfterRenewal()
+	wantError(t, ask(auth.ReadWrite, first), "NOPERM")
+	wantError(t, ask(auth.Admin, first+1), "cannot start generation")
+	wantError(t, ask(auth.Admin, shard.MaxGeneration+1), "cannot start generation")
+	must(t, ask(auth.Admin, first))
 }
