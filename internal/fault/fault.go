@@ -31,6 +31,7 @@ type Rules struct {
 	DeafClients bool           `json:"deafClients,omitempty"` // Nothing sent by clients arrives.
 	NoControl   bool           `json:"noControl,omitempty"`   // The control store is out of reach.
 	DiskDelay   time.Duration  `json:"diskDelay,omitempty"`   // Added to each sync.
+	ReadDelay   time.Duration  `json:"readDelay,omitempty"`   // Added to each random read of the state's files, as if none were cached.
 	DiskFull    bool           `json:"diskFull,omitempty"`    // Writes fail with ENOSPC.
 	DiskBytes   int64          `json:"diskBytes,omitempty"`   // The disk has this size, and holds only the node's folder.
 	FailSync    bool           `json:"failSync,omitempty"`    // Syncs fail with EIO.

@@ -32,10 +32,10 @@ type quickFS struct {
 
 func (fs quickFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, opts...)
-	if err != nil || file.Fd() == vfs.InvalidFd {
-		return file, err
+	if err != nil {
+		return nil, err
 	}
-	return quickFile{file, file.Fd(), fs.coldUntil}, nil
+	return quickFile{file, fs.coldUntil}, nil
 }
 
 func (fs quickFS) Unwrap() vfs.FS { return fs.FS }
@@ -43,7 +43,6 @@ func (fs quickFS) Unwrap() vfs.FS { return fs.FS }
 // quickFile relies on Pebble, which never closes a file that is being read.
 type quickFile struct {
 	vfs.File
-	fd        uintptr
 	coldUntil *atomic.Int64
 }
 
@@ -51,7 +50,7 @@ func (f quickFile) ReadAt(p []byte, offset int64) (int, error) {
 	if len(p) > maxQuickBytes {
 		return f.File.ReadAt(p, offset)
 	}
-	if readCached(f.fd, p, offset) == len(p) {
+	if fd := f.Fd(); fd != vfs.InvalidFd && readCached(fd, p, offset) == len(p) {
 		return len(p), nil
 	}
 	began := clock.Now()

@@ -1,0 +1,37 @@
+package fault
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Open applies Rules.ReadDelay to Pebble's tables. A file that is read in order
+// is spared, since the kernel would read ahead of it.
+func (d *disk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.Open(name, opts...)
+	if err != nil || !strings.HasSuffix(name, ".sst") || slices.Contains(opts, vfs.SequentialReadsOption) {
+		return f, err
+	}
+	return coldFile{f, d.in}, nil
+}
+
+type coldFile struct {
+	vfs.File
+	in *Injector
+}
+
+func (f coldFile) ReadAt(p []byte, offset int64) (int, error) {
+	time.Sleep(f.in.Rules().ReadDelay)
+	return f.File.ReadAt(p, offset)
+}
+
+// Fd hides the descriptor while reads are delayed, as it would be a way around the rule.
+func (f coldFile) Fd() uintptr {
+	if f.in.Rules().ReadDelay > 0 {
+		return vfs.InvalidFd
+	}
+	return f.File.Fd()
+}
