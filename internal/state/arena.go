@@ -10,6 +10,8 @@ const maxKeptArenaBytes = 256 << 10
 type Arena struct {
 	// MemoryOnly makes a read that needs the disk fail with ErrOnDisk.
 	MemoryOnly bool
+	// Brief does the same to a scan that finds many of the older rows deleted.
+	Brief bool
 
 	buf     []byte
 	scratch []byte      // For keys and pages that no answer refers to.
@@ -20,7 +22,7 @@ type Arena struct {
 // Reset frees the arena for reuse. Rows read into it are no longer valid.
 func (a *Arena) Reset() {
 	if cap(a.buf) > maxKeptArenaBytes {
-		*a = Arena{MemoryOnly: a.MemoryOnly}
+		*a = Arena{MemoryOnly: a.MemoryOnly, Brief: a.Brief}
 	}
 	a.buf = a.buf[:0]
 }

@@ -1,8 +1,10 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,6 +34,15 @@ func openSound(t reporter, fs vfs.FS) *Store {
 	t.Helper()
 	s, err := Open(Options{FS: fs, Dir: testDir, Memory: MinMemory, BeforeRepair: func(reason error) error { return reason }})
 	check(t, err)
+	return s
+}
+
+// openSpacious opens a store that flushes only when it is told to. A nil fs is one in memory.
+func openSpacious(t *testing.T, fs vfs.FS) *Store {
+	t.Helper()
+	s, err := Open(Options{FS: cmp.Or(fs, vfs.FS(vfs.NewMem())), Dir: testDir, Memory: 64 << 20})
+	check(t, err)
+	t.Cleanup(func() { check(t, s.Close()) })
 	return s
 }
 

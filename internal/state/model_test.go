@@ -127,6 +127,13 @@ func (m *machine) checkScan(t *rapid.T, id shard.ID, r shard.Range) {
 	if want := m.now(id).scan(r); position != m.now(id).point.Position || !slices.EqualFunc(got, want, sameRows) {
 		t.Fatalf("scan %+v at %d:\n got %.600s\nwant %.600s", r, position, describe(got...), describe(want...))
 	}
+	if sc := newScanner(id, r, nil, &Arena{}); bytes.Compare(sc.low, sc.high) < 0 {
+		_, err := m.store.scanPastDeletes(m.store.shard(id), &sc)
+		check(t, err)
+		if sc.finish(); !slices.EqualFunc(sc.rows, got, sameRows) {
+			t.Fatalf("scan %+v past deletes:\n got %.600s\nwant %.600s", r, describe(sc.rows...), describe(got...))
+		}
+	}
 }
 
 func (m *machine) scan(t *rapid.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -12,6 +13,7 @@ import (
 type window struct {
 	low, high []byte
 	reverse   bool
+	liveOnly  bool // A table may leave out deleted rows.
 }
 
 func newWindow(r shard.Range) window {
@@ -58,10 +60,15 @@ type scanner struct {
 	rows    []shard.Row
 	room    pageBudget
 	full    bool
+	// spareDeletes is how many more of the tables' deletes gather may pass. It gives up below zero.
+	spareDeletes int
 }
 
 func newScanner(id shard.ID, r shard.Range, rows []shard.Row, arena *Arena) scanner {
-	return scanner{window: newWindow(r), id: id, tag: shard.Tag(r.Prefix), arena: arena, rows: rows, room: pageBudget{r.Limit, shard.MaxPageBytes}}
+	return scanner{
+		window: newWindow(r), id: id, tag: shard.Tag(r.Prefix), arena: arena, rows: rows,
+		room: pageBudget{r.Limit, shard.MaxPageBytes}, spareDeletes: math.MaxInt,
+	}
 }
 
 // Scan appends one page of a range's rows to rows, in the range's order, and
@@ -88,7 +95,13 @@ func (s *Store) Scan(id shard.ID, r shard.Range, rows []shard.Row, arena *Arena)
 func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position, error) {
 	sh.mu.RLock()
 	position := sh.point.Position
-	if bytes.Compare(sc.low, sc.high) >= 0 || sc.gather(sh.active, sh.frozen) {
+	sc.spareDeletes = maxGatheredDeletes
+	done := bytes.Compare(sc.low, sc.high) >= 0 || sc.gather(sh.active, sh.frozen)
+	if sc.spareDeletes < 0 {
+		sh.mu.RUnlock()
+		return s.scanPastDeletes(sh, sc)
+	}
+	if done {
 		sh.mu.RUnlock()
 		return position, nil
 	}
@@ -145,12 +158,12 @@ func (sc *scanner) gather(active, frozen *table) (erased bool) {
 	if room := sc.room; tag != 0 {
 		active.scan(active.root(tag), &sc.window, func(r ref) bool {
 			overlay = append(overlay, sc.arena.keepRow(active.row(r)))
-			return room.spend(overlay[len(overlay)-1])
+			return sc.goesOn(&room, overlay[len(overlay)-1])
 		})
 	}
 	sc.arena.overlay, sc.overlay = overlay, overlay
-	if erased {
-		return true
+	if erased || sc.spareDeletes < 0 {
+		return erased
 	}
 	if tag, erased = frozen.findTag(sc.tag); tag == 0 {
 		return false
@@ -166,11 +179,19 @@ func (sc *scanner) gather(active, frozen *table) (erased bool) {
 			return true
 		}
 		merged = append(merged, sc.arena.keepRow(row))
-		return room.spend(row)
+		return sc.goesOn(&room, row)
 	})
 	merged = append(merged, overlay...)
 	sc.overlay = merged
 	return erased
+}
+
+// goesOn counts a row that gather took, and reports whether it should take another.
+func (sc *scanner) goesOn(room *pageBudget, row shard.Row) bool {
+	if !row.Exists() {
+		sc.spareDeletes--
+	}
+	return room.spend(row) && sc.spareDeletes >= 0
 }
 
 func (sc *scanner) deletes() int {

@@ -38,6 +38,7 @@ type node struct {
 	children [2]ref
 	kind     nodeKind
 	erased   bool   // Of a tag: its rows in older layers are gone.
+	live     bool   // Of a tag's row: it exists, or one below it in the treap does.
 	rows     uint32 // Of a tag: how many this table has.
 }
 
@@ -182,16 +183,25 @@ func (t *table) ensureTag(tag []byte) ref {
 	return t.add(tag, hash, tagNode)
 }
 
-// ensureRow returns key's node, and whether that is a new row of a list.
-func (t *table) ensureRow(key []byte, hash uint32) (r ref, listed bool) {
+// setRow gives key's node a version, which is zero for a delete. It returns the node,
+// and whether that is a new row of a list.
+func (t *table) setRow(key []byte, hash uint32, version shard.Position) (r ref, listed bool) {
 	if r := t.find(key, hash, false); r != 0 {
+		n := &t.nodes[r]
+		existed := n.version != 0
+		if n.version = version; n.kind == taggedRow && existed != (version != 0) {
+			t.relabel(t.root(t.ensureTag(shard.Tag(key))), key)
+		}
 		return r, false
 	}
 	tag := shard.Tag(key)
 	if tag == nil {
-		return t.add(key, hash, plainRow), false
+		r = t.add(key, hash, plainRow)
+		t.nodes[r].version = version
+		return r, false
 	}
 	owner, r := t.ensureTag(tag), t.add(key, hash, taggedRow)
+	t.nodes[r].version, t.nodes[r].live = version, version != 0
 	t.nodes[owner].children[0] = t.insert(t.root(owner), r, key)
 	t.nodes[owner].rows++
 	return r, t.nodes[owner].rows > listRows
@@ -202,11 +212,11 @@ func (t *table) apply(e shard.Effect, hash uint64, position shard.Position) (lis
 	var r ref
 	switch e.Kind {
 	case shard.Put:
-		r, listed = t.ensureRow(e.Key, uint32(hash))
-		t.put(r, e, position)
+		r, listed = t.setRow(e.Key, uint32(hash), position)
+		t.put(r, e)
 	case shard.Delete:
-		r, _ = t.ensureRow(e.Key, uint32(hash))
-		t.erase(r)
+		r, _ = t.setRow(e.Key, uint32(hash), 0)
+		t.nodes[r].expires = 0
 	case shard.DeleteTag:
 		if len(e.Key) == 0 {
 			return false // No key has the empty tag.
@@ -214,12 +224,12 @@ func (t *table) apply(e shard.Effect, hash uint64, position shard.Position) (lis
 		tag := t.ensureTag(e.Key)
 		t.nodes[tag].erased = true
 		t.erasures++
-		t.walk(t.root(tag), t.erase)
+		t.erase(t.root(tag))
 	}
 	return listed
 }
 
-func (t *table) put(r ref, e shard.Effect, position shard.Position) {
+func (t *table) put(r ref, e shard.Effect) {
 	n := &t.nodes[r]
 	if length := uint32(len(e.Value)); length <= n.room {
 		n.value.length = length
@@ -233,7 +243,5 @@ func (t *table) put(r ref, e shard.Effect, position shard.Position) {
 		t.expiries.add(expiring{e.ExpiresAt, r})
 		t.bytes += int64(unsafe.Sizeof(expiring{}))
 	}
-	n.version, n.expires = position, e.ExpiresAt
+	n.expires = e.ExpiresAt
 }
-
-func (t *table) erase(r ref) { t.nodes[r].version, t.nodes[r].expires = 0, 0 }

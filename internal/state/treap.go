@@ -22,12 +22,36 @@ func (t *table) insert(root, r ref, key []byte) ref {
 	}
 	child := t.insert(top.children[side], r, key)
 	if t.nodes[child].hash <= top.hash {
-		top.children[side] = child
+		top.children[side], top.live = child, top.live || t.nodes[child].live
 		return root
 	}
 	top.children[side] = t.nodes[child].children[1-side]
 	t.nodes[child].children[1-side] = root
+	t.label(top)
+	t.label(&t.nodes[child])
 	return child
+}
+
+func (t *table) label(n *node) {
+	n.live = n.version != 0 || t.nodes[n.children[0]].live || t.nodes[n.children[1]].live
+}
+
+// relabel follows the deletion of one of a tree's rows, or its return.
+func (t *table) relabel(root ref, key []byte) {
+	n := &t.nodes[root]
+	t.warmChildren(n)
+	if order := bytes.Compare(key, t.at(n.key)); order != 0 {
+		t.relabel(n.children[max(order, 0)], key)
+	}
+	t.label(n)
+}
+
+// erase deletes a tree's rows.
+func (t *table) erase(root ref) {
+	for n := &t.nodes[root]; n.live; n = &t.nodes[n.children[1]] {
+		n.version, n.expires, n.live = 0, 0, false
+		t.erase(n.children[0])
+	}
 }
 
 // warmChildren lets the misses of n's children overlap the miss of its key.
@@ -51,7 +75,7 @@ func (t *table) scan(root ref, w *window, visit func(ref) bool) bool {
 	if w.reverse {
 		first = 1
 	}
-	for root != 0 {
+	for root != 0 && (t.nodes[root].live || !w.liveOnly) {
 		n := &t.nodes[root]
 		t.warmChildren(n)
 		warmFrom(t.chunks[n.key.chunk], int(n.key.start)) // The value usually follows its key.

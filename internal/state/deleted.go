@@ -1,0 +1,115 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// maxGatheredDeletes bounds the deleted rows that a scan passes while it holds its
+// shard's lock, and the hidden rows that it passes with Arena.Brief.
+const maxGatheredDeletes = 256
+
+// hider tells which keys a shard's tables decided at one position, without holding
+// the lock for longer than a lookup. A table only gains nodes, so those that it had
+// then are the ones below a count.
+type hider struct {
+	sh             *shardState
+	active, frozen *table
+	nodes          ref // Of active.
+	brief          bool
+	hidden         int
+}
+
+func (h *hider) inActive(key []byte) bool {
+	if h.active == nil {
+		return false
+	}
+	h.sh.mu.RLock()
+	defer h.sh.mu.RUnlock()
+	r := h.active.find(key, h.active.hash(key), false)
+	return r != 0 && r < h.nodes
+}
+
+func (h *hider) inFrozen(key []byte) bool {
+	return h.frozen != nil && h.frozen.find(key, h.frozen.hash(key), false) != 0
+}
+
+// pass counts a hidden row, and reports whether the scan may go on.
+func (h *hider) pass() bool {
+	h.hidden++
+	return !h.gaveUp()
+}
+
+func (h *hider) gaveUp() bool { return h.brief && h.hidden > maxGatheredDeletes }
+
+// scanPastDeletes is scan for a window with many deleted rows. Its overlay has only rows
+// that exist, and it asks the tables about each older row instead.
+func (s *Store) scanPastDeletes(sh *shardState, sc *scanner) (shard.Position, error) {
+	sh.mu.RLock()
+	position := sh.point.Position
+	h := hider{sh: sh, active: sh.active, frozen: sh.frozen, brief: sc.arena.Brief}
+	if h.active != nil {
+		h.nodes = ref(len(h.active.nodes))
+	}
+	sc.overlay = nil
+	if erased := sc.gatherLive(h.active, nil); erased {
+		sh.mu.RUnlock()
+		return position, nil
+	}
+	it, err := s.disk.iterate(sh.pinned, sc.storedKey(sc.low), sc.storedKey(sc.high), hashTag(sc.tag))
+	sh.mu.RUnlock()
+	if err != nil {
+		return 0, err
+	}
+	erased := sc.gatherLive(h.frozen, &h)
+	slices.SortFunc(sc.overlay, func(a, b shard.Row) int { return sc.compare(a.Key, b.Key) })
+	switch {
+	case h.gaveUp() || !erased && sc.arena.MemoryOnly:
+		err = ErrOnDisk
+	case !erased:
+		err = sc.offerUnhidden(it, &h)
+	}
+	return position, it.finish(err)
+}
+
+// gatherLive adds up to a page of a table's rows to the overlay, other than those that
+// h's active table hides. It reports whether the table hides all older rows of the tag.
+func (sc *scanner) gatherLive(t *table, h *hider) (erased bool) {
+	tag, erased := t.findTag(sc.tag)
+	if tag == 0 {
+		return false
+	}
+	live, room := sc.window, sc.room
+	live.liveOnly = true
+	t.scan(t.root(tag), &live, func(r ref) bool {
+		row := t.row(r)
+		switch {
+		case !row.Exists():
+			return true
+		case h != nil && h.inActive(row.Key):
+			return h.pass()
+		}
+		sc.overlay = append(sc.overlay, sc.arena.keepRow(row))
+		return room.spend(row)
+	})
+	return erased
+}
+
+func (sc *scanner) offerUnhidden(it iterator, h *hider) error {
+	for ok := it.start(sc.reverse); ok && !sc.full; ok = it.step(sc.reverse) {
+		key := it.Key()[tagKeyBytes(sc.tag):]
+		// An overlay row that hides this one may fill the page.
+		for len(sc.overlay) > 0 && !sc.full && sc.compare(sc.overlay[0].Key, key) <= 0 {
+			sc.takeOverlay()
+		}
+		if !h.inFrozen(key) && !h.inActive(key) {
+			if err := sc.offer(sc.arena.keep(key), sc.arena.keep(it.Value())); err != nil {
+				return err
+			}
+		} else if !h.pass() {
+			return ErrOnDisk
+		}
+	}
+	return nil
+}
