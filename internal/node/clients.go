@@ -28,9 +28,9 @@ const (
 	clientBacklog = 1 << 20
 	// clientStall is how long a client may leave more than that unread.
 	clientStall = 10 * time.Second
-	// A client's waiting reads may take this much of the node's places and memory,
-	// so that one which never reads starves no other.
-	maxClientWaiting   = maxWaitingReads / 2
+	// A client's waiting reads may take one of this many shares of the node's places, and
+	// this much memory, so that one which never reads starves no other.
+	clientShares       = 2
 	maxClientHeldBytes = 16 << 20
 	// maxBatch bounds the requests and keys that are handled together, and so how
 	// long a step takes.
@@ -59,7 +59,7 @@ type client struct {
 	answers []byte // To writes, from whichever step settles them.
 
 	later     sync.Mutex // Reads that had to wait answer one at a time.
-	waiting   atomic.Int32
+	waiting   places
 	heldBytes atomic.Int64 // Of changes that were read for it and not yet sent.
 }
 
@@ -239,20 +239,31 @@ func (c *client) check(req *wire.Request, shards int) *wire.Refusal {
 	return req.Check(shards)
 }
 
+// enter takes one of the client's places for a request that waits, and one of the node's.
+func (c *client) enter(verb wire.Verb) bool {
+	if !c.waiting.take(verb, clientShares) {
+		return false
+	}
+	if !c.node.reads.enter(verb) {
+		c.waiting.free(verb)
+		return false
+	}
+	return true
+}
+
 // readLater answers an encoded read on its own goroutine, since it may wait. Its
 // rows are read only when the client has room for them.
 func (c *client) readLater(encoded []byte, arrival shard.Instant) {
 	reads := &c.node.reads
 	req := new(wire.Request)
 	_, _ = req.Decode(encoded)
-	if c.waiting.Load() >= maxClientWaiting || !reads.enter() {
+	if !c.enter(req.Verb) {
 		c.out = reads.refuse(req, reads.overloaded()).Append(c.out)
 		return
 	}
-	c.waiting.Add(1)
 	go func() {
-		defer c.waiting.Add(-1)
-		defer reads.leave()
+		defer c.waiting.free(req.Verb)
+		defer reads.leave(req.Verb)
 		out := reads.wait(c.ctx, req, arrival)
 		reads.fetch(req, out)
 		size := int64(0)

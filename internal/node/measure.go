@@ -39,6 +39,7 @@ func (s markedState) Apply(id shard.ID, entries []shard.Entry) error {
 	err := s.State.Apply(id, entries)
 	if err == nil && len(entries) > 0 {
 		s.trails.Applied(id, entries, time.Now)
+		s.gates[id].watches.applied(entries)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Applied implements resp.Local.
@@ -22,10 +23,10 @@ func (r *reads) AwaitProofs(ctx context.Context, ids []shard.ID, arrival shard.I
 			r.want(id, now)
 		}
 	}
-	if !r.enter() {
+	if !r.enter(wire.Get) {
 		return
 	}
-	defer r.leave()
+	defer r.leave(wire.Get)
 	for _, id := range ids {
 		if r.await(ctx, id, bound, now.Add(unfedReadWait)) != nil {
 			return

@@ -31,8 +31,9 @@ const (
 // unless a read has to wait, or finds frames on a hushed lane.
 type reads struct {
 	node    *node
-	gates   []gate // By shard.
-	waiting atomic.Int32
+	gates   []gate       // By shard.
+	waiting atomic.Int32 // Of both kinds.
+	places  places
 	served  atomic.Uint64
 	refused atomic.Uint64
 	meter   *meter.Meter
@@ -51,6 +52,8 @@ type gate struct {
 
 	mu      sync.Mutex
 	changed chan struct{} // Nil unless somebody waits.
+
+	watches watches
 }
 
 func (r *reads) init(n *node, shards int) {
@@ -61,6 +64,7 @@ func (r *reads) init(n *node, shards int) {
 // Readable implements replica.Observer.
 func (r *reads) Readable(id shard.ID, applied shard.Position, proven freshness.Date) {
 	g := &r.gates[id]
+	g.watches.published(applied, proven.At)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.held.Store(true)
@@ -107,6 +111,7 @@ func boundOf(req *wire.Request, arrival shard.Instant) freshness.Bound {
 // bytes are in arena, which it resets.
 func (r *reads) TryRead(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
 	r.hush.pull(arrival)
+	arena.Brief = true
 	if r.gates[req.Shard].judge(boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) {
 		return false
 	}
@@ -138,26 +143,51 @@ func (r *reads) fill(req *wire.Request, out *wire.Response, arena *state.Arena) 
 // Read answers a Get, Scan or Follow from this node's copy, after waiting briefly
 // if the read rule needs it, or refuses.
 func (r *reads) Read(ctx context.Context, req *wire.Request, arrival shard.Instant) *wire.Response {
-	if !r.enter() {
+	if !r.enter(req.Verb) {
 		return r.refuse(req, r.overloaded())
 	}
-	defer r.leave()
+	defer r.leave(req.Verb)
 	return r.finish(req, r.wait(ctx, req, arrival))
 }
 
-// enter takes a place among the waiting reads, if there is one.
-func (r *reads) enter() bool {
-	switch waiting := r.waiting.Add(1); {
-	case waiting > maxWaitingReads:
-		r.leave()
+// places counts the requests that wait.
+type places struct{ reads, watchers atomic.Int32 }
+
+func (p *places) of(verb wire.Verb) (taken *atomic.Int32, most int32) {
+	if verb == wire.Follow {
+		return &p.watchers, maxWatchers
+	}
+	return &p.reads, maxWaitingReads
+}
+
+// take takes a place if there is one, where p has one of some equal shares of the node's.
+func (p *places) take(verb wire.Verb, shares int32) bool {
+	taken, most := p.of(verb)
+	if taken.Add(1) > most/shares {
+		taken.Add(-1)
 		return false
-	case waiting == 1:
+	}
+	return true
+}
+
+func (p *places) free(verb wire.Verb) {
+	taken, _ := p.of(verb)
+	taken.Add(-1)
+}
+
+// enter takes a place among the waiting requests, if there is one.
+func (r *reads) enter(verb wire.Verb) bool {
+	if !r.places.take(verb, 1) {
+		return false
+	}
+	if r.waiting.Add(1) == 1 {
 		r.hush.review()
 	}
 	return true
 }
 
-func (r *reads) leave() {
+func (r *reads) leave(verb wire.Verb) {
+	r.places.free(verb)
 	if r.waiting.Add(-1) == 0 {
 		r.hush.review()
 	}
@@ -230,13 +260,18 @@ func (r *reads) await(ctx context.Context, id shard.ID, bound freshness.Bound, d
 		case verdict == freshness.Stale:
 			r.want(id, now)
 		}
-		timer := time.NewTimer(deadline.Sub(now))
-		select {
-		case <-changed:
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-		timer.Stop()
+		waitFor(ctx, changed, deadline)
+	}
+}
+
+// waitFor returns when a channel is closed, at the deadline, or when ctx ends.
+func waitFor(ctx context.Context, closed <-chan struct{}, deadline shard.Instant) {
+	timer := time.NewTimer(deadline.Sub(clock.Now()))
+	defer timer.Stop()
+	select {
+	case <-closed:
+	case <-timer.C:
+	case <-ctx.Done():
 	}
 }
 

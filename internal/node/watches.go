@@ -1,0 +1,128 @@
+package node
+
+import (
+	"sync"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// watches knows which of a shard's tags are being watched, and where each last changed.
+// So a write wakes only the watchers of its own tag, and the others read no log.
+type watches struct {
+	mu      sync.Mutex
+	seen    shard.Position         // Every entry up to here is reflected.
+	tags    map[string]*watchedTag // The empty tag stands for the whole shard.
+	sweptAt shard.Instant
+}
+
+type watchedTag struct {
+	last shard.Position // The tag has not changed after this.
+	lull *lull          // Nil unless somebody has waited since.
+	used bool           // Since the last sweep.
+}
+
+// lull is a stretch of the log that leaves a tag alone.
+type lull struct {
+	ended chan struct{}
+	end   shard.Position // Its last position. It is zero until ended is closed.
+}
+
+func (t *watchedTag) endLull(end shard.Position) {
+	if t.lull != nil {
+		t.lull.end = end
+		close(t.lull.ended)
+		t.lull = nil
+	}
+}
+
+func (t *watchedTag) change(at shard.Position) {
+	if t != nil {
+		t.endLull(at - 1)
+		t.last = at
+	}
+}
+
+// applied takes entries that the state now reflects.
+func (w *watches) applied(entries []shard.Entry) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.skipTo(entries[0].Position - 1)
+	w.seen = entries[len(entries)-1].Position
+	if len(w.tags) == 0 {
+		return
+	}
+	whole := w.tags[""]
+	for _, e := range entries {
+		whole.change(e.Position)
+		for effect := range e.Effects() {
+			if effect.Kind == shard.DeleteTag {
+				w.tags[string(effect.Key)].change(e.Position)
+			} else {
+				w.tags[string(shard.Tag(effect.Key))].change(e.Position)
+			}
+		}
+	}
+}
+
+// published takes the copy's position, which a snapshot moves without any entries. As
+// the copy's proofs advance, it also forgets the tags that nobody asks about any more.
+func (w *watches) published(applied shard.Position, proven shard.Instant) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.skipTo(applied); proven.Sub(w.sweptAt) < 2*maxReadWait {
+		return
+	}
+	w.sweptAt = proven
+	for tag, t := range w.tags {
+		if !t.used {
+			t.endLull(w.seen)
+			delete(w.tags, tag)
+		}
+		t.used = false
+	}
+}
+
+// skipTo forgets every tag, unless position is the one last seen.
+func (w *watches) skipTo(position shard.Position) {
+	if position == w.seen {
+		return
+	}
+	for _, t := range w.tags {
+		t.endLull(w.seen)
+	}
+	w.seen, w.tags = position, nil
+}
+
+// next returns the lull that a tag is in, if it has not changed after a position.
+// Otherwise it returns how far the log must be read.
+func (w *watches) next(tag []byte, after shard.Position) (*lull, shard.Position) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	t := w.tags[string(tag)]
+	if t == nil {
+		if w.tags == nil {
+			w.tags = make(map[string]*watchedTag)
+		}
+		t = &watchedTag{last: w.seen}
+		w.tags[string(tag)] = t
+	}
+	if t.used = true; after < t.last {
+		return nil, t.last
+	}
+	if t.lull == nil {
+		t.lull = &lull{ended: make(chan struct{})}
+	}
+	return t.lull, 0
+}
+
+// reach returns how far a lull has lasted.
+func (w *watches) reach(l *lull) shard.Position {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	select {
+	case <-l.ended:
+		return l.end
+	default:
+		return w.seen
+	}
+}
