@@ -141,7 +141,18 @@ func (l *latencies) report(b *testing.B, name string) {
 
 // measure runs a job, and reports its cost and what the bystander saw.
 func (c *largeCluster) measure(b *testing.B, job func()) {
-	const key = "{0}bystander"
+	const key = "0" // In the shard of the first tag.
+	other, err := cascade.Dial(b.Context(), c.Addr(), cascade.Options{})
+	c.check(err)
+	defer other.Close()
+	visit := func() error {
+		_, err := other.Put(b.Context(), key, nil)
+		if err == nil {
+			_, err = other.Get(b.Context(), key)
+		}
+		return err
+	}
+	c.check(visit())
 	var others latencies
 	var bystander sync.WaitGroup
 	var done atomic.Bool
@@ -149,11 +160,7 @@ func (c *largeCluster) measure(b *testing.B, job func()) {
 	bystander.Go(func() {
 		for ; !done.Load(); time.Sleep(2 * time.Millisecond) {
 			began := time.Now()
-			_, err := c.Put(b.Context(), key, nil)
-			if err == nil {
-				_, err = c.Get(b.Context(), key)
-			}
-			others.note(began, err)
+			others.note(began, visit())
 		}
 	})
 	b.ResetTimer()
