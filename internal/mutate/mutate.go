@@ -87,10 +87,15 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 	return e.effects, shard.Outcome{Results: results}
 }
 
+// LooksUp reports whether evaluating an op needs its key's row.
+func LooksUp(op *shard.Op) bool {
+	blind := op.Kind == shard.OpDeleteTag || op.Kind == shard.OpPut && op.If == shard.Always && op.Expiry != shard.ExpiryKeep
+	return !blind
+}
+
 func (e *evaluation) run(op *shard.Op) (int64, shard.Failure) {
 	var row shard.Row
-	blind := op.Kind == shard.OpDeleteTag || op.Kind == shard.OpPut && op.If == shard.Always && op.Expiry != shard.ExpiryKeep
-	if !blind {
+	if LooksUp(op) {
 		row = e.row(op.Key)
 	}
 	if !e.holds(op, row) {

@@ -50,10 +50,13 @@ type client struct {
 	sent      wire.Sent // The last that the client gave.
 	batch     []wire.Request
 	keys      []shard.Key // Of the batch's gets.
+	writes    []write     // Those of the batch that need not wait.
 	response  wire.Response
 	arena     state.Arena
 	out       []byte
 	fruitless int // Requests since the last flush that achieved nothing, less those that did.
+
+	parking parking
 
 	mu      sync.Mutex
 	answers []byte // To writes, from whichever step settles them.
@@ -281,35 +284,6 @@ func (c *client) readLater(encoded []byte, arrival shard.Instant) {
 			_ = c.conn.Send(reads.finish(req, out).Append(nil))
 		}
 	}()
-}
-
-// submit hands the batch's writes to the protocol in one step, so that they share frames and
-// an fsync.
-func (c *client) submit(arrival shard.Instant) {
-	if !slices.ContainsFunc(c.batch, func(req wire.Request) bool { return req.Verb == wire.Change && req.Forward == 0 }) {
-		return
-	}
-	meter := c.node.reads.meter
-	c.node.engine.step(func(core *core.Core) {
-		now := clock.Now() // The node may have been paused since the arrival.
-		for i := range c.batch {
-			req := &c.batch[i]
-			if req.Verb != wire.Change || req.Forward != 0 {
-				continue
-			}
-			call, id := req.Call, req.Shard
-			if late := overdue(req, now); late != nil {
-				c.answer(call, syncset.Result{Refusal: late, Config: core.Config(id)})
-				continue
-			}
-			meter.Writing(req, arrival)
-			core.Write(id, &req.Write, func(r syncset.Result) {
-				if c.answer(call, r); r.Refusal == nil {
-					meter.Wrote(id, arrival)
-				}
-			})
-		}
-	})
 }
 
 // answer runs inside a step.

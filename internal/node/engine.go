@@ -29,6 +29,8 @@ type engine struct {
 
 	time timeOfDay
 	mark atomic.Uint64 // The log's last report, until a step takes it.
+
+	parkedBytes atomic.Int64 // Of the writes that wait for their rows.
 }
 
 // start ends a new core's first step. The caller has locked the engine.

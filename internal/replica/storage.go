@@ -56,14 +56,15 @@ type State interface {
 	Apply(id shard.ID, entries []shard.Entry) error
 	// WarmWrites is a hint that entries which change these keys are applied next.
 	WarmWrites(keys []shard.Key)
-	// Lookup returns a key's row at Applied. The row stays valid.
+	// Lookup returns a key's row at Applied. The row stays valid. It may wait for the disk,
+	// unless the owner has fetched the rows of a write before its step.
 	Lookup(id shard.ID, key []byte) (shard.Row, error)
 	// ReceiptsAfter visits one page of the receipts after last, oldest first, and
 	// reports whether more may follow. The pages hold those of the applied entries that
 	// have a request id and are within shard.RequestMemory of the last entry's time.
 	ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.Receipt)) (more bool, err error)
-	// Expired returns up to limit keys that expire at or before now. It is
-	// nearly free when there are none.
+	// Expired returns up to limit keys whose rows at Applied expire at or before now. It is
+	// nearly free when there are none. It waits for no disk, so some may come only in a later call.
 	Expired(id shard.ID, now shard.WallTime, limit int) ([][]byte, error)
 	// Rebase durably renames the applied point, to start a new generation.
 	Rebase(id shard.ID, origin shard.Point) error

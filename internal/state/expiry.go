@@ -3,7 +3,6 @@ package state
 import (
 	"container/heap"
 	"encoding/binary"
-	"hash/maphash"
 	"math"
 	"slices"
 
@@ -11,14 +10,11 @@ import (
 )
 
 // The expiry index is written blind: a row that is overwritten or deleted leaves
-// its index row behind. Expired checks each against the row, and flushes sweep
-// the stale ones away.
-const (
-	maxStalePerCall = 256     // Bounds the disk reads of one Expired that finds nothing.
-	maxReadPerCall  = 4 << 20 // Bounds the bytes of values that it reads.
-	sweepFactor     = 2       // Index rows checked for each one that a flush may have made stale.
-	minSweep        = 16
-)
+// its index row behind. Each is checked against its row before use, and flushes
+// sweep the stale ones away.
+
+// maxStalePerCall bounds the stale rows of a table's index that one Expired passes.
+const maxStalePerCall = 2048
 
 // expiryKey is a place in a shard's expiry index. The zero value is its start.
 type expiryKey struct {
@@ -81,18 +77,20 @@ func (k *keySet) add(key string) {
 	(*k)[key] = struct{}{}
 }
 
-// expired adds t's due keys to found, other than those that newer decides.
-func (t *table) expired(now shard.WallTime, limit int, newer *table, found *keySet) {
+// expired adds t's due keys to found, other than those that newer decides. It gives up after some stale ones.
+func (t *table) expired(now shard.WallTime, limit, stale int, newer *table, found *keySet) {
 	if t == nil {
 		return
 	}
 	var live []expiring
-	for len(*found) < limit && len(t.expiries) > 0 && t.expiries[0].at <= now {
+	for len(*found) < limit && stale > 0 && len(t.expiries) > 0 && t.expiries[0].at <= now {
 		e := heap.Pop(&t.expiries).(expiring)
 		key := t.key(e.row)
 		if _, hidden := newer.lookup(key, uint64(t.nodes[e.row].hash)); !hidden && t.nodes[e.row].expires == e.at {
 			found.add(string(key))
 			live = append(live, e)
+		} else {
+			stale--
 		}
 	}
 	for _, e := range live {
@@ -100,70 +98,26 @@ func (t *table) expired(now shard.WallTime, limit int, newer *table, found *keyS
 	}
 }
 
-// Expired returns up to limit keys that expire at or before now. It reads the
-// disk only when something there is due. A call that meets many stale index rows,
-// or large values, may return fewer keys than it could. The next goes on from there.
+// Expired returns up to limit keys that expire at or before now. It touches only
+// memory, so it may return fewer keys than are due. Later calls return the others.
 func (s *Store) Expired(id shard.ID, now shard.WallTime, limit int) ([][]byte, error) {
 	sh := s.shard(id)
 	var found keySet
 	sh.mu.Lock()
-	sh.active.expired(now, limit, nil, &found)
-	sh.frozen.expired(now, limit, sh.active, &found)
-	due := sh.expiryFloor.rank <= expiryRank(now)
+	sh.active.expired(now, limit, maxStalePerCall+sh.lastExpired, nil, &found)
+	sh.frozen.expired(now, limit, maxStalePerCall+sh.lastExpired, sh.active, &found)
+	wanted := sh.dueOnDisk(now, limit, &found)
+	sh.scouting, sh.lastExpired = sh.scouting || wanted > 0, len(found)
 	sh.mu.Unlock()
-	if due && len(found) < limit {
-		if err := s.expiredOnDisk(sh, now, limit, &found); err != nil {
-			return nil, err
-		}
+	if wanted > 0 {
+		s.scout(sh, now+scoutAhead, wanted)
 	}
-	sh.lastExpired = len(found)
 	var keys [][]byte
 	for key := range found {
 		keys = append(keys, []byte(key))
 	}
 	slices.SortFunc(keys, slices.Compare)
-	return keys, nil
-}
-
-func (s *Store) expiredOnDisk(sh *shardState, now shard.WallTime, limit int, found *keySet) error {
-	sh.mu.RLock()
-	view := sh.view
-	it, err := s.disk.iterate(sh.pinned, sh.expiryFloor.stored(sh.id), appendSection(nil, sh.id, expirySection+1))
-	sh.mu.RUnlock()
-	if err != nil {
-		return err
-	}
-	floor, stale, read := endOfExpiries, 0, 0
-	for ok := it.First(); ok; ok = it.Next() {
-		e := parseExpiryKey(it.Key())
-		done := e.rank > expiryRank(now) || len(*found) == limit || stale == maxStalePerCall+sh.lastExpired || read >= maxReadPerCall
-		if !done {
-			row, err := s.Lookup(sh.id, []byte(e.key))
-			if err != nil {
-				return it.finish(err)
-			}
-			if read += len(row.Value); !e.describes(row) {
-				stale++
-				continue
-			}
-			found.add(e.key)
-		}
-		if floor == endOfExpiries {
-			floor = e
-		}
-		if done {
-			break
-		}
-	}
-	if err := it.finish(nil); err != nil {
-		return err
-	}
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	if sh.view == view {
-		sh.expiryFloor = floor
-	}
-	return nil
+	return keys, s.disk.err()
 }
 
 // expiryChanges returns what a flush writes to the expiry index, and notes in f
@@ -182,42 +136,6 @@ func (s *Store) expiryChanges(f *frozenShard) ([]change, error) {
 			suspects++
 		}
 	}
-	swept, err := s.sweep(f, minSweep+sweepFactor*suspects)
+	swept, err := s.sweep(f, suspects)
 	return append(added, swept...), err
-}
-
-// sweep checks the next rows of the index against the state that f leaves on
-// disk, and returns deletes for the stale ones. Followers never call Expired,
-// so this is what bounds their index.
-func (s *Store) sweep(f *frozenShard, rows int) ([]change, error) {
-	id := f.sh.id
-	index, err := s.disk.iterate(nil, f.sh.swept.stored(id), appendSection(nil, id, expirySection+1))
-	if err != nil {
-		return nil, err
-	}
-	disk, err := s.disk.iterate(nil, nil, nil)
-	if err != nil {
-		return nil, index.finish(err)
-	}
-	var deletes []change
-	f.sh.swept = expiryKey{}
-	for ok := index.First(); ok && err == nil; ok = index.Next() {
-		e := parseExpiryKey(index.Key())
-		if rows--; rows < 0 {
-			f.sh.swept = e
-			break
-		}
-		key := []byte(e.key)
-		row, decided := f.table.lookup(key, maphash.Bytes(s.seed, key))
-		if !decided {
-			var stored []byte
-			if stored, err = disk.storedRow(appendRowKey(nil, id, key)); err == nil {
-				row, err = parseRow(key, stored)
-			}
-		}
-		if !e.describes(row) {
-			deletes = append(deletes, change{key: e.stored(id), delete: true})
-		}
-	}
-	return deletes, index.finish(disk.finish(err))
 }

@@ -32,6 +32,7 @@ func (s *Store) flush(shards []*shardState) error {
 	}
 	s.opts.Busy(true)
 	defer s.opts.Busy(false)
+	s.sweeper.beginFlush()
 	file := s.disk.stage()
 	defer file.discard()
 	var written []*frozenShard
@@ -70,6 +71,8 @@ func (s *Store) retire(f *frozenShard) {
 	sh := f.sh
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
+	sh.refreshHeld(f.table)
+	sh.forgetScouted(f.table)
 	sh.frozen, sh.view = nil, sh.view+1
 	sh.erasing = sh.active != nil && sh.active.erasures > 0
 	if f.earliest <= sh.expiryFloor.rank {

@@ -95,8 +95,17 @@ func (s *Store) fromMemory(sh *shardState, row *shard.Row, arena *Arena) {
 		found.Key = row.Key
 		*row = arena.keepValue(found)
 	} else if !sh.erasing || !s.fromCache(k, row, arena) {
-		*row = shard.Row{Key: row.Key, Version: onDisk}
+		sh.fromHeld(row, arena)
 	}
+}
+
+func (sh *shardState) fromHeld(row *shard.Row, arena *Arena) {
+	found := shard.Row{Version: onDisk}
+	if held := sh.held[string(row.Key)]; held != nil && held.known {
+		found = arena.keepValue(held.row)
+	}
+	found.Key = row.Key
+	*row = found
 }
 
 func (s *Store) fromCache(k cacheKey, row *shard.Row, arena *Arena) bool {

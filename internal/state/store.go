@@ -42,6 +42,7 @@ const (
 	rowCacheEighths   = 5
 	blockCacheEighths = 1
 	flushEighths      = 1 // Tables of this size are flushed, while as much again fills.
+	heldEighths       = 1 // At most, for the moment between a fetch and its step.
 	backlogEighths    = 3 // Unflushed tables of this size shed writes.
 )
 
@@ -89,6 +90,10 @@ type Store struct {
 	spaces  atomic.Uint64 // The last cacheSpace given out.
 	shards  [shard.MaxShards]atomic.Pointer[shardState]
 	closing sync.Once
+
+	sweeper   sweeper
+	readers   readers
+	heldBytes atomic.Int64
 }
 
 // progress is how far a shard has been applied.
@@ -119,15 +124,19 @@ type shardState struct {
 	// view changes before and after the disk does. It tells a reader whether what
 	// it read from disk may still be cached.
 	view diskView
-	// expiryFloor is a place in the disk's expiry index. All below it is stale.
+	held map[string]*heldRow // See Hold.
+	// expiryFloor is a place in the disk's expiry index. All below it is stale, or in scouted.
 	expiryFloor expiryKey
+	scouted     []*scouted
+	scouting    bool
 	// lastExpired is how many keys Expired last returned. Their deletes have left
-	// that many stale index rows in the next call's way. Only Expired uses it.
+	// that many stale index rows in the next call's way.
 	lastExpired int
 
 	position atomic.Uint64 // Mirrors point.Position.
 	durable  atomic.Uint64
 	swept    expiryKey // Where the next sweep starts. Guarded by flusher.mu.
+	unswept  int       // The checks that its index is owed. Guarded by flusher.mu.
 }
 
 // Open opens the store in opts.Dir, or creates it. A store that it finds

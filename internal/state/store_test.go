@@ -180,33 +180,8 @@ func TestExpiredGetsPastManyStaleRows(t *testing.T) {
 	write(t, s, 0, append(puts, shard.Effect{Kind: shard.Put, Key: []byte("due"), ExpiresAt: 2})...)
 	check(t, s.Flush())
 	write(t, s, 0, shard.Effect{Kind: shard.DeleteTag, Key: []byte("t")})
-	var keys [][]byte
-	for range 5 { // A flush that the first write asked for may void one call's progress.
-		var err error
-		keys, err = s.Expired(0, 2, 10)
-		check(t, err)
-	}
-	if fmt.Sprintf("%s", keys) != "[due]" {
+	if keys := settledExpired(t, s, 0, 2, 10); fmt.Sprintf("%s", keys) != "[due]" {
 		t.Fatalf("expired %q", keys)
-	}
-}
-
-func TestExpiredReadsABoundedSizeOfValues(t *testing.T) {
-	const due = 12
-	s := openForTest(t)
-	for i := range due {
-		write(t, s, 0, shard.Effect{Kind: shard.Put, Key: []byte{byte(i)}, Value: make([]byte, shard.MaxValueBytes), ExpiresAt: 1})
-	}
-	check(t, s.Flush())
-	for left := due; left > 0; {
-		keys, err := s.Expired(0, 2, due)
-		if check(t, err); len(keys) == 0 || len(keys) > due/2 {
-			t.Fatalf("one call read %d of %d values of a megabyte", len(keys), left)
-		}
-		for _, key := range keys {
-			write(t, s, 0, shard.Effect{Kind: shard.Delete, Key: key})
-			left--
-		}
 	}
 }
 

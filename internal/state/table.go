@@ -149,6 +149,14 @@ func (t *table) lookup(key []byte, hash uint64) (shard.Row, bool) {
 	return shard.Row{}, erased
 }
 
+// decides is lookup for a key whose hash is not at hand.
+func (t *table) decides(key string) (shard.Row, bool) {
+	if t == nil {
+		return shard.Row{}, false
+	}
+	return t.lookup([]byte(key), maphash.String(t.seed, key))
+}
+
 func (t *table) add(key []byte, hash uint32, kind nodeKind) ref {
 	if 2*len(t.nodes) > len(t.slots) {
 		old := t.slots

@@ -20,23 +20,18 @@ func (p *primary) awaitsClocks() bool {
 
 // expireKeys logs a delete for the keys whose time has come.
 func (p *primary) expireKeys() {
-	if !p.started() || p.renewing() || p.blocked() || p.awaitsClocks() || p.node.lookedUp >= maxExpiryLookupBytes {
+	if !p.started() || p.renewing() || p.blocked() || p.awaitsClocks() {
 		return
 	}
 	now := p.host.TimeOfDay().Earliest
 	keys, err := p.host.State.Expired(p.copy.ID, now, maxExpiredKeys+p.node.spareExpiries)
 	p.host.Fail(err)
 	p.node.spareExpiries -= max(0, len(keys)-maxExpiredKeys)
-	var due [][]byte
-	for _, key := range keys {
-		if p.node.lookedUp >= maxExpiryLookupBytes {
-			break // The rest are still due in the next tick.
-		}
-		if p.Row(key).Due(now) {
-			due = append(due, key)
-		}
-	}
-	p.expire(due)
+	applied := p.copy.Applied()
+	p.expire(slices.DeleteFunc(keys, func(key []byte) bool {
+		row, written := p.overlay.Lookup(key, applied, p.copy.After(applied))
+		return written && !row.Due(now)
+	}))
 }
 
 // expire logs the deletion of keys that are due, in entries of their own.

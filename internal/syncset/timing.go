@@ -74,10 +74,8 @@ const (
 	maxBacklogBytes = 8 << 20
 	// In one tick, each shard may expire maxExpiredKeys, and all of a node's shards
 	// together maxSpareExpiries more.
-	maxExpiredKeys   = 1000
-	maxSpareExpiries = 3000
-	// maxExpiryLookupBytes is the part of a tick's reading that expiry may take.
-	maxExpiryLookupBytes = 16 << 20
+	maxExpiredKeys   = 100
+	maxSpareExpiries = 7000
 	// joinGap is how many old entries a recruit may lack while the shard can commit without it.
 	joinGap = 16
 )
