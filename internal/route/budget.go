@@ -16,8 +16,9 @@ const (
 	// of the client's own calls, and a thin client saves up nothing.
 	idleRetries = 20
 	budgetLife  = 10 * time.Second
-	// dialCost is what an attempt costs if it needs a new connection.
-	dialCost = 2
+	// Extra attempts may open extraDials connections at once, and one in each extraDialGap.
+	extraDials   = 2
+	extraDialGap = 1500 * time.Millisecond
 
 	maxOverloads  = 3 // Refusals for overload that end a call.
 	overloadPause = 20 * time.Millisecond
@@ -29,6 +30,7 @@ const (
 type budget struct {
 	tokens  float64
 	settled shard.Instant
+	dialled shard.Instant // The time that extra dials have used up.
 }
 
 func newBudget(now shard.Instant) budget { return budget{tokens: idleRetries, settled: now} }
@@ -45,20 +47,36 @@ func (b *budget) settle(now shard.Instant) {
 	}
 }
 
-// spend takes tokens, if that leaves as many as reserve.
-func (b *budget) spend(cost, reserve int, now shard.Instant) bool {
-	if b.settle(now); b.tokens < float64(cost+reserve) {
+// spend takes a token, if that leaves as many as reserve.
+func (b *budget) spend(reserve int, now shard.Instant) bool {
+	if b.settle(now); b.tokens < float64(1+reserve) {
 		return false
 	}
-	b.tokens -= float64(cost)
+	b.tokens--
 	return true
+}
+
+// mayDial reports that an extra attempt on p needs no new connection, or may have one. A
+// handshake costs a node as much as a hundred reads.
+func (r *Router) mayDial(p *peer, now shard.Instant) bool {
+	b := &r.budget
+	if p.conn != nil {
+		return true
+	}
+	// A client has a share for each group, as it has a reader for each.
+	gap := extraDialGap / time.Duration(len(r.groups))
+	next := max(b.dialled, now.Add(-extraDials*extraDialGap)).Add(gap)
+	if next <= now {
+		b.dialled = next
+	}
+	return next <= now
 }
 
 // backOff handles a refusal for overload.
 func (r *Router) backOff(c *call, now shard.Instant) {
 	c.overloads++
 	wait := max(c.last.Wait, overloadPause<<c.overloads)
-	if c.overloads >= maxOverloads || !r.budget.spend(1, 0, now) {
+	if c.overloads >= maxOverloads || !r.budget.spend(0, now) {
 		c.last.Wait = wait
 		r.fail(c, c.last)
 		return

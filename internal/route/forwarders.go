@@ -101,7 +101,7 @@ func (r *Router) startWrite(c *call, now shard.Instant) {
 // detour gives a write that was handed back another way, if the budget allows.
 func (r *Router) detour(c *call, now shard.Instant) {
 	c.detours++
-	if p := cmp.Or(r.forwarderFor(c, now), r.primary(c.shard)); p != nil && p.conn == nil && !r.budget.spend(dialCost, 0, now) {
+	if p := cmp.Or(r.forwarderFor(c, now), r.primary(c.shard)); p != nil && !r.mayDial(p, now) {
 		c.detours--
 	}
 }
@@ -109,7 +109,7 @@ func (r *Router) detour(c *call, now shard.Instant) {
 // writeServed moves the group to the way that delivered a write, if its own way handed
 // that back and has delivered nothing since. So one stuck shard moves nobody.
 func (r *Router) writeServed(c *call, p *peer, now shard.Instant) {
-	if p.owesSince = 0; c.detours == 0 {
+	if c.detours == 0 {
 		return
 	}
 	if g := r.groupOf(c.shard); g.forwarder != nil && g.forwarder.owesSince != 0 && g.forwarder.owesSince <= c.began {

@@ -5,7 +5,11 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
+
+// troubledAfter is longer than any healthy write, and than most failovers.
+const troubledAfter = time.Second
 
 // outage is a time in which a shard has served none of this client's reads, or writes.
 // One call at a time then tries again for all of them, so the retries that a node gets
@@ -50,9 +54,39 @@ func (r *Router) mayRetry(c *call, now shard.Instant) bool {
 	return true
 }
 
-// putOff sets the next try. Tries are a quarter to half of the outage apart, and fall on
-// multiples of a power of two from the client's own phase, so its shards share frames.
-func (o *outage) putOff(now, phase shard.Instant) {
-	gap := shard.Instant(1) << bits.Len64(uint64(min(max(o.lasted(now)/4, firstWritePause), 2*maxPause)))
-	o.nextTry = now + gap - (now+phase)%gap
+// putOff sets the next try.
+func (o *outage) putOff(now, phase shard.Instant) { o.nextTry = nextBeat(o.lasted(now), now, phase) }
+
+// nextBeat returns a moment up to half of an outage away. Such moments are multiples of a
+// power of two from the client's own phase, so all that a client sends then shares frames.
+func nextBeat(lasted time.Duration, now, phase shard.Instant) shard.Instant {
+	gap := shard.Instant(1) << bits.Len64(uint64(min(max(lasted/4, firstWritePause), 2*maxPause)))
+	return now + gap - (now+phase)%gap
+}
+
+// leavesAt returns when an attempt on p should be sent. Once p has served no call of its
+// kind for a while, even new ones wait for a beat, or for its next answer. So a node in
+// trouble gets far fewer frames than a healthy one.
+func (r *Router) leavesAt(c *call, p *peer, now shard.Instant) shard.Instant {
+	since := p.refusesSince
+	if c.verb == wire.Change {
+		since = p.owesSince
+	}
+	if c.gate == nil || since == 0 || r.opts.Forwarder || now.Sub(since) < troubledAfter || now.Sub(p.triedAt) > troubledAfter {
+		return now
+	}
+	return nextBeat(now.Sub(since), now-shard.Instant(time.Millisecond), r.phase) // One that waited for this beat keeps it.
+}
+
+// served ends the wait of what is queued for p.
+func (p *peer) served(c *call, now shard.Instant) {
+	since := &p.refusesSince
+	if c.verb == wire.Change {
+		since = &p.owesSince
+	}
+	if n := p.conn; *since != 0 && now.Sub(*since) >= troubledAfter && n != nil && n.due != 0 {
+		n.due = now
+		n.signal()
+	}
+	*since = 0
 }

@@ -91,6 +91,7 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 	}
 	if c.gate != nil {
 		c.gate.outage = outage{}
+		p.served(c, now)
 	}
 	if c.gate != nil && !c.unsure && !c.setBack { // A call that waited out a failover met no queue.
 		delay := now.Sub(c.began)

@@ -43,9 +43,11 @@ type peer struct {
 	shunnedUntil shard.Instant
 	redial       time.Duration // The gap after the last dial, or zero if that succeeded.
 
-	old        bool          // It spoke wire version 1, and so forwards nothing.
-	owesSince  shard.Instant // The first write sent to it since it last delivered one, or zero.
-	avoidUntil shard.Instant // As a forwarder.
+	old          bool          // It spoke wire version 1, and so forwards nothing.
+	owesSince    shard.Instant // The first write sent to it since it last delivered one, or zero.
+	refusesSince shard.Instant // The first read that it found stale since it last served one, or zero.
+	triedAt      shard.Instant // When an attempt was last queued for it.
+	avoidUntil   shard.Instant // As a forwarder.
 }
 
 // connection is one link.Conn's life, from before the dial.
@@ -83,13 +85,14 @@ func (n *connection) heard(now shard.Instant) {
 	}
 }
 
-// send opens an attempt on p. Only a paced one may wait for company.
-func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) {
+// send opens an attempt on p. Only a paced one may wait for company. It returns when the
+// attempt will leave.
+func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Instant {
 	if p.conn == nil {
 		r.connect(p, now)
 	}
-	n, due := p.conn, now
-	if paced {
+	n, due := p.conn, r.leavesAt(c, p, now)
+	if p.triedAt = now; paced && due == now {
 		due = n.pacer.Arrive(now, p.inFlight > 0)
 	}
 	c.attempts = append(c.attempts, attempt{peer: p})
@@ -105,10 +108,11 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) {
 		if n.due = now; !n.delivering {
 			n.signal()
 		}
-	case n.due == 0:
+	case n.due == 0 || due < n.due:
 		n.due = due
 		n.release.Reset(due.Sub(now))
 	}
+	return due
 }
 
 func (r *Router) connect(p *peer, now shard.Instant) {

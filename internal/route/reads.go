@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,11 +24,12 @@ const (
 	// for each would outnumber all the others just when the nodes are slow.
 	hedgeStep = shard.Instant(3 * time.Millisecond)
 
-	// One pass tries this many nodes, and pauses before the next. It reaches the members
-	// only if it runs out of followers.
-	maxRegionTries   = 3
-	maxFollowerTries = 6
-	maxPassTries     = maxFollowerTries + shard.FullSet
+	// One pass tries this many nodes, and pauses before the next. That shows whether a
+	// node, its region or the whole shard is at fault. Only in a small group does a pass
+	// go on to the other followers, and then to the members.
+	maxRegionTries   = 2
+	maxFollowerTries = 4
+	smallGroup       = 9
 	firstReadPause   = 20 * time.Millisecond
 
 	reviewEvery = 500 * time.Millisecond // How often a group looks for a better reader.
@@ -55,7 +57,8 @@ func (r *Router) groupOf(id shard.ID) *group { return r.groups[r.Layout().Homes[
 
 // Reasons not to read from a node. Each outweighs all those above it.
 const (
-	regionTried = 1 << iota
+	hostTried = 1 << iota
+	regionTried
 	shunned
 	member
 	newcomer
@@ -96,6 +99,9 @@ nodes:
 			if a.peer.Region == p.Region {
 				inRegion++
 			}
+			if a.peer.Host == p.Host && p.Host != "" {
+				against |= hostTried
+			}
 		}
 		if inRegion >= maxRegionTries {
 			against += regionTried
@@ -134,8 +140,8 @@ func hedgeAt(now shard.Instant, patience time.Duration) shard.Instant {
 
 func (r *Router) startRead(c *call, now shard.Instant) {
 	p := r.reader(r.groupOf(c.shard), now)
-	r.send(c, p, now, c.verb == wire.Get || c.verb == wire.Scan)
-	r.schedule(c, hedgeAt(now, patience(p, c.verb, c.maxAge)), now)
+	leaves := r.send(c, p, now, c.verb == wire.Get || c.verb == wire.Scan)
+	r.schedule(c, hedgeAt(leaves, patience(p, c.verb, c.maxAge)), now)
 }
 
 // hedge adds an attempt to a read that is slow, refused or rested. Only the group's
@@ -154,38 +160,32 @@ func (r *Router) hedge(c *call, now shard.Instant) {
 		return
 	}
 	doublings := min(max(c.waiting()-1, 0), maxHedgeDoubling)
-	r.send(c, p, now, false)
-	r.schedule(c, hedgeAt(now, patience(p, c.verb, c.maxAge)<<doublings), now)
+	r.schedule(c, hedgeAt(r.send(c, p, now, false), patience(p, c.verb, c.maxAge)<<doublings), now)
 }
 
 func (r *Router) payForHedge(c *call, p *peer, now shard.Instant) bool {
-	cost, reserve := 1, 0
-	if p.conn == nil {
-		cost = dialCost
-	}
 	// A pass that has begun goes first, or a small budget would never reach another region.
+	reserve := 0
 	if len(c.attempts) == 1 && c.waiting() == 0 {
-		reserve = maxPassTries
+		reserve = smallGroup
 	}
 	paid := c.paid
 	c.paid = false
-	return paid || r.budget.spend(cost, reserve, now)
+	return (paid || r.budget.spend(reserve, now)) && (len(r.groupOf(c.shard).order) <= smallGroup || r.mayDial(p, now))
 }
 
 // nextInPass returns the node for a read's next attempt, or nil if its pass is over.
 func (r *Router) nextInPass(c *call, now shard.Instant) *peer {
-	p := r.choose(r.groupOf(c.shard), c.attempts, now)
 	if primary := r.primary(c.shard); c.otherFarBehind && primary != nil && !c.tried(primary) {
-		p = primary // Only it can say that the position does not exist.
+		return primary // Only it can say that the position does not exist.
 	}
-	limit := maxFollowerTries
-	if p != nil && p.memberships > 0 {
-		// Members carry the writes, so the followers' overload must not spill onto them.
-		if limit = maxPassTries; c.overloads > 0 || c.gate != nil && c.gate.limited(now) && c.waiting() > 0 {
-			return nil
-		}
+	g := r.groupOf(c.shard)
+	if len(g.order) > smallGroup && len(c.attempts) >= maxFollowerTries {
+		return nil
 	}
-	if len(c.attempts) >= limit {
+	// Members carry the writes, so the followers' overload must not spill onto them.
+	p := r.choose(g, c.attempts, now)
+	if p != nil && p.memberships > 0 && (c.overloads > 0 || c.gate != nil && c.gate.limited(now) && c.waiting() > 0) {
 		return nil
 	}
 	return p
@@ -206,6 +206,9 @@ func (r *Router) endPass(c *call, now shard.Instant) {
 }
 
 func (r *Router) readRefused(c *call, p *peer, response *wire.Response, now shard.Instant) {
+	if response.Code == wire.Stale && c.maxAge == shard.MaxAge {
+		p.refusesSince = cmp.Or(p.refusesSince, now)
+	}
 	if response.Code == wire.Behind && c.after > response.Position+maxUncommitted {
 		// The primary is only a belief, so its word needs a second copy to agree.
 		if p == r.primary(c.shard) {
