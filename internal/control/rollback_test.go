@@ -84,7 +84,7 @@ func TestAForgottenLayoutIsNoticed(t *testing.T) {
 		}
 		eventually(t, func() error {
 			if _, err := node.guarded(t.Context()); !errors.Is(err, have.want) {
-				return fmt.Errorf("a node with %+v got %v, want %v", have.Layout, err, have.want)
+				return errors.Join(fmt.Errorf("a node with %+v should get %w", have.Layout, have.want), err)
 			}
 			return nil
 		})

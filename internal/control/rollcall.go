@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -60,7 +59,8 @@ func (r *rollCall) call(ctx context.Context) error {
 	answers := make(chan error, len(others))
 	for _, other := range others {
 		go func() {
-			_, err := other.pool.commit(ctx, txn{then: []clientv3.Op{clientv3.OpGet(restartKey, clientv3.WithSerializable())}})
+			// It reads nothing, since a read that skips Raft panics a member that is stopping.
+			_, err := other.pool.commit(ctx, txn{})
 			answers <- err
 		}()
 	}
