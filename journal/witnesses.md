@@ -49,7 +49,7 @@ primary is first suspected or a joiner invited, beside waits that exist anyway.
 
 The one that ran on was never held at its threshold, and could take a swap before the others had recorded their restarts. Holding every
 member after each election would miss a paused leader that keeps its term. Asking from the nodes would stop a node that reaches only one member. So the
-member that takes a swap first reads from a majority, each behind its own threshold. It also confirms its quorum, or a cut-off leader would log the swap and
+member that takes a swap first hears from a majority, each behind its own threshold. It also confirms its quorum, or a cut-off leader would log the swap and
 commit it later, ahead of the restarts. This costs about one round trip among the members, and nothing in a store of one.
 
 ## An old disk on a node
@@ -71,6 +71,22 @@ every commit that the recovering member knows of, or its disk does not count.
 
 `lagging-rollback` found a stall that has nothing to do with rollbacks. A node whose watch was on a frozen member heard of another's restart only
 13 s later, and all its swaps lost meanwhile. A swap that loses with its config unchanged now renews the watch.
+
+## Measured
+
+One run each, on a shared 32-vCPU VM with a load average near 40:
+
+```sh
+cascade bench --nodes 15 --shards 86 --writes 1000 --reads 2000 --keys 5000 --fault kill-primary --faults 8 --fault-hold 1s
+```
+
+| | Write gap, median | Worst |
+|---|---|---|
+| Without witnesses | 48 ms | 65 ms |
+| With them | 65 ms | 90 ms |
+
+With 18 nodes in six regions, three losses of a region stopped writes for 1.7, 1.7 and 2.3 s without witnesses, and for 1.6, 1.7 and 2.8 s with them.
+`TestRollingBack` passed 2,780 new seeds.
 
 ## What is left
 

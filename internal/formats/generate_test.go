@@ -132,6 +132,11 @@ func forgetMachine(t *testing.T, dir string) {
 	for _, name := range []string{"cluster.json", "logs", "control/c0/fixtures"} { // The last holds a key that etcd draws again.
 		must(t, os.RemoveAll(filepath.Join(dir, name)))
 	}
+	links, err := filepath.Glob(filepath.Join(dir, "nodes", "*", "boots.link")) // An archive holds none, and a copy needs none.
+	must(t, err)
+	for _, link := range links {
+		must(t, os.Remove(link))
+	}
 }
 
 func writeJSON[T any](t *testing.T, path string, v T) {
