@@ -5,6 +5,7 @@ import (
 	"net"
 
 	"github.com/cascade-kv/cascade/internal/admit"
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/resp"
 	"github.com/cascade-kv/cascade/internal/route"
@@ -20,7 +21,7 @@ func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *
 		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
 		Authorize: n.respAccess(), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
 		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir,
-		Owners: slots.New(ctx, slots.Options{Self: n.ID, Layout: n.layout.Load, Probe: n.takesClusterClients}),
+		Owners: slots.New(ctx, slots.Options{Self: n.ID, Layout: n.layout.Load, Now: clock.Now, Probe: n.takesClusterClients}),
 	})
 	listener := n.listeners.resp
 	if n.credentials != nil {

@@ -58,9 +58,9 @@ func (m *Map) startProbe(n *neighbour) <-chan struct{} {
 func (m *Map) probe(n *neighbour) {
 	ctx, cancel := context.WithTimeout(m.ctx, probeTimeout)
 	defer cancel()
-	sent := clock.Now()
+	sent := m.opts.Now()
 	up := m.opts.Probe(ctx, n.ID)
-	now := clock.Now()
+	now := m.opts.Now()
 	if !up || now.Sub(shard.Instant(n.heardAt.Load())) > probeTimeout {
 		n.steadySince.Store(int64(now))
 	}
@@ -73,19 +73,19 @@ func (m *Map) probe(n *neighbour) {
 	n.up, n.judgedAt, n.probing = up, now, nil
 }
 
-func (n *neighbour) verdict() (up bool, age time.Duration) {
+func (n *neighbour) verdict(now shard.Instant) (up bool, age time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.judgedAt == 0 {
 		return false, 2 * verdictLife
 	}
-	return n.up, clock.Now().Sub(n.judgedAt)
+	return n.up, now.Sub(n.judgedAt)
 }
 
 // answers reports whether a node is up. It waits for a probe if the last answer is older
 // than trusted, or the last silence older than verdictLife. If ctx ends first, it gives up.
 func (m *Map) answers(ctx context.Context, n *neighbour, trusted time.Duration) bool {
-	up, age := n.verdict()
+	up, age := n.verdict(m.opts.Now())
 	if up && age <= trusted || !up && age <= verdictLife {
 		if age > probeEvery {
 			m.startProbe(n)
@@ -94,14 +94,14 @@ func (m *Map) answers(ctx context.Context, n *neighbour, trusted time.Duration) 
 	}
 	select {
 	case <-m.startProbe(n):
-		up, _ = n.verdict()
+		up, _ = n.verdict(m.opts.Now())
 		return up
 	case <-ctx.Done():
 		return false
 	}
 }
 
-// watch keeps in touch with the nodes that would stand in for this one.
+// watch follows the layout, and keeps in touch with the nodes that would stand in for this one.
 func (m *Map) watch() {
 	for {
 		probed := map[*neighbour]bool{nil: true}

@@ -18,7 +18,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -27,6 +26,7 @@ import (
 type Options struct {
 	Self   shard.NodeID
 	Layout func() *placement.Layout
+	Now    func() shard.Instant
 	// Probe reports whether a node answers before ctx ends, and takes cluster clients.
 	Probe func(ctx context.Context, node shard.NodeID) bool
 }
@@ -39,7 +39,6 @@ type Map struct {
 
 	mu         sync.Mutex
 	neighbours map[shard.NodeID]*neighbour
-	watching   sync.Once
 }
 
 // table is what follows from one layout.
@@ -49,6 +48,9 @@ type table struct {
 	// firstSince says, by shard, since when this node has been first, with no move under way. Zero means that it is not.
 	firstSince []shard.Instant
 	seconds    []*neighbour // By shard: who would stand in for this node, or nil.
+	// keptUntil says, by shard, how long this node stays an owner though a layout has put
+	// another first. That one may not have the layout yet, and would send the client back.
+	keptUntil []shard.Instant
 }
 
 // New returns a Map that probes other nodes until ctx ends.
@@ -66,12 +68,18 @@ func (m *Map) current() *table {
 	if old == nil || old.layout != layout {
 		m.table.Store(m.build(layout, old))
 	}
+	if old == nil {
+		go m.watch()
+	}
 	return m.table.Load()
 }
 
 func (m *Map) build(layout *placement.Layout, old *table) *table {
-	n, now := layout.Shards(), clock.Now()
-	t := &table{layout: layout, ranks: make([][]*neighbour, n), firstSince: make([]shard.Instant, n), seconds: make([]*neighbour, n)}
+	n, now := layout.Shards(), m.opts.Now()
+	t := &table{
+		layout: layout, ranks: make([][]*neighbour, n), seconds: make([]*neighbour, n),
+		firstSince: make([]shard.Instant, n), keptUntil: make([]shard.Instant, n),
+	}
 	self, _ := layout.Node(m.opts.Self)
 	self.ID = m.opts.Self // It may have been removed.
 	for id, nodes := range rank(layout, self.Region) {
@@ -84,6 +92,11 @@ func (m *Map) build(layout *placement.Layout, old *table) *table {
 			t.ranks[id] = append(t.ranks[id], m.neighbour(node))
 		}
 		t.ranks[id] = append(t.ranks[id], m.neighbour(self))
+		if old != nil {
+			if t.keptUntil[id] = old.keptUntil[id]; len(old.ranks[id]) == 1 {
+				t.keptUntil[id] = now.Add(probeTimeout)
+			}
+		}
 		if place != 0 || layout.Homes[id].Move.Stage != "" {
 			continue
 		}
@@ -148,7 +161,11 @@ func (m *Map) First(id shard.ID) bool { return len(m.current().ranks[id]) == 1 }
 
 // Owner returns a shard's owner. It may wait for probes.
 func (m *Map) Owner(id shard.ID) placement.Node {
-	rank := m.current().ranks[id]
+	t := m.current()
+	rank := t.ranks[id]
+	if m.opts.Now() < t.keptUntil[id] {
+		rank = rank[len(rank)-1:]
+	}
 	for _, n := range rank[:len(rank)-1] {
 		if m.answers(m.ctx, n, verdictLife) {
 			return n.Node
@@ -159,7 +176,6 @@ func (m *Map) Owner(id shard.ID) placement.Node {
 
 // MaxAge returns how old a read of a shard may be that arrived at a given time.
 func (m *Map) MaxAge(id shard.ID, arrival shard.Instant) time.Duration {
-	m.watching.Do(func() { go m.watch() })
 	t := m.current()
 	since := t.firstSince[id]
 	if second := t.seconds[id]; second != nil {
@@ -187,7 +203,7 @@ func (m *Map) Ranges() (ranges []Range) {
 	t := m.current()
 	ctx, cancel := context.WithTimeout(m.ctx, probeEvery)
 	defer cancel()
-	began, probed := clock.Now(), map[*neighbour]bool{}
+	began, probed := m.opts.Now(), map[*neighbour]bool{}
 	for _, rank := range t.ranks {
 		for _, n := range rank[:len(rank)-1] {
 			if !probed[n] {
@@ -198,7 +214,7 @@ func (m *Map) Ranges() (ranges []Range) {
 	}
 	firstSlot := func(id int) int { return (id*shard.MaxShards + len(t.ranks) - 1) / len(t.ranks) }
 	for id, rank := range t.ranks {
-		for len(rank) > 1 && !m.answers(ctx, rank[0], clock.Now().Sub(began)) {
+		for len(rank) > 1 && !m.answers(ctx, rank[0], m.opts.Now().Sub(began)) {
 			rank = rank[1:]
 		}
 		if last := len(ranges) - 1; last < 0 || ranges[last].Owner != rank[0].Node {
