@@ -18,6 +18,8 @@ type respDriver struct {
 	pick func() history.Node // Where to connect next.
 	node history.Node
 	conn *respConn
+	// clusterAddr, if set, is the one address that it uses, as part of a cluster client.
+	clusterAddr string
 
 	readOnly bool          // Its connections send READONLY.
 	plainAge time.Duration // What the present connection promises of plain reads.
@@ -28,7 +30,11 @@ func (d *respDriver) connect(ctx context.Context) error {
 		return nil
 	}
 	d.node = d.pick()
-	conn, err := dialRESP(ctx, d.nodes[d.node-1].RESP, d.options.Credentials)
+	addr := d.clusterAddr
+	if addr == "" {
+		addr = d.nodes[d.node-1].RESP
+	}
+	conn, err := dialRESP(ctx, addr, d.options.Credentials)
 	if err == nil {
 		err = d.chooseReads(ctx, conn)
 	}
@@ -63,6 +69,9 @@ func (d *respDriver) do(ctx context.Context, args ...string) (reply, error) {
 	var last reply
 	if err := d.pipeline(ctx, [][]string{args}, func(r reply) { last = r }); err != nil {
 		return reply{}, err
+	}
+	if d.clusterAddr != "" && last.moved() {
+		return last, errMoved
 	}
 	return last, last.err()
 }
