@@ -3,6 +3,7 @@
 package resp
 
 import (
+	"flag"
 	"fmt"
 	"net"
 	"os/exec"
@@ -14,6 +15,8 @@ import (
 
 // These tests need redis-cli, redis-benchmark, valkey-server, Debian's
 // python3-redis, and Node with `npm ci` run in testdata. A missing tool fails them.
+
+var python = flag.String("python", "/usr/bin/python3", "a Python that has redis-py")
 
 func runTool(t *testing.T, input string, argv ...string) string {
 	t.Helper()
@@ -61,7 +64,7 @@ func TestStockClients(t *testing.T) {
 			t.Errorf("redis-benchmark printed %s", got)
 		}
 	})
-	t.Run("python3-redis", func(t *testing.T) { runTool(t, "", "/usr/bin/python3", "clients.py", port, other) })
+	t.Run("python3-redis", func(t *testing.T) { runTool(t, "", *python, "clients.py", port, other) })
 	t.Run("ioredis and node-redis", func(t *testing.T) { runTool(t, "", "node", "clients.js", port, other) })
 }
 

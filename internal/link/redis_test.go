@@ -1,0 +1,48 @@
+package link
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/auth/authtest"
+)
+
+func TestOneReadTakesAllTheRecordsThatHaveArrived(t *testing.T) {
+	const records = 40
+	credentials := authtest.Load(t, authtest.Init(t).Server(auth.Node))
+	tcp, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	listener := BatchRecords(tcp, func(l net.Listener) net.Listener { return tls.NewListener(l, credentials.AcceptTLS(false)) })
+	defer listener.Close()
+	sent := make(chan error, 1)
+	go func() {
+		client, err := tls.Dial("tcp", tcp.Addr().String(), credentials.DialTLS(auth.Node))
+		if err == nil {
+			defer client.Close()
+			_, err = client.Read(make([]byte, 1))
+		}
+		for i := 0; i < records && err == nil; i++ {
+			_, err = client.Write([]byte("x"))
+		}
+		sent <- err
+	}()
+	server, err := listener.Accept()
+	must(t, err)
+	defer server.Close()
+	_, err = server.Write([]byte("!"))
+	must(t, err)
+	must(t, <-sent)
+	reads := 0
+	for got := 0; got < records; reads++ {
+		n, err := server.Read(make([]byte, 1024))
+		if got += n; err != nil && err != io.EOF {
+			t.Fatal(err)
+		}
+	}
+	if reads > records/4 { // Loopback may still be delivering the last few.
+		t.Errorf("%d records took %d reads", records, reads)
+	}
+}
