@@ -96,7 +96,7 @@ func TestOnlyAnAdminRenewsAndOnlyToARestoresGeneration(t *testing.T) {
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Secure: true})
 	ask := func(access auth.Access, g shard.Generation) error {
-		c := connect(t, cluster, cluster.Master.Client(access.String()))
+		c := connect(t, cluster, access.String())
 		result := c.router.Do(t.Context(), &wire.Request{Verb: wire.Renew, Generation: g}, route.Plan{Node: cluster.Nodes[0].ID})
 		if result.Err == nil {
 			return nil
