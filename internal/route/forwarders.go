@@ -87,12 +87,18 @@ func (r *Router) forwarderFor(c *call, now shard.Instant) *peer {
 // startWrite makes a write's first attempt. Callers may give up before a forwarder hands
 // anything back. So while it delivers nothing, a new write now and then tries another way.
 func (r *Router) startWrite(c *call, now shard.Instant) {
-	if g := r.groupOf(c.shard); g.forwarder != nil && g.forwarder.owesSince != 0 && now >= g.nextScout {
-		if turns := int(now.Sub(g.forwarder.owesSince) / forwardFor); turns > 0 {
+	if g := r.groupOf(c.shard); g.forwarder != nil {
+		detours := scoutDetours(g.forwarder.owesSince, now)
+		switch {
+		case detours > 0 && now >= g.nextScout:
 			g.nextScout = now.Add(pollEvery)
-			for range 1 + (turns-1)%maxDetours {
-				r.detour(c, now)
-			}
+		case detours > 0:
+			detours = c.gate.bypass.detours
+		default:
+			detours = c.gate.bypass.detoursFor(now)
+		}
+		for range detours {
+			r.detour(c, now)
 		}
 	}
 	r.sendWrite(c, now)
@@ -107,17 +113,19 @@ func (r *Router) detour(c *call, now shard.Instant) {
 }
 
 // writeServed moves the group to the way that delivered a write, if its own way handed
-// that back and has delivered nothing since. So one stuck shard moves nobody.
+// that back and has delivered nothing since. So one stuck shard moves only itself.
 func (r *Router) writeServed(c *call, p *peer, now shard.Instant) {
-	if c.detours == 0 {
-		return
-	}
-	if g := r.groupOf(c.shard); g.forwarder != nil && g.forwarder.owesSince != 0 && g.forwarder.owesSince <= c.began {
+	g := r.groupOf(c.shard)
+	if c.detours > 0 && g.forwarder != nil && g.forwarder.owesSince != 0 && g.forwarder.owesSince <= c.began {
 		g.forwarder.avoidUntil = now.Add(avoidFor)
 		if g.forwarder = nil; c.forwarded && slices.Contains(g.forwarders, p) {
 			g.forwarder = p
 		}
 	}
+	if g.forwarder == nil || g.forwarder == p {
+		c.detours = 0
+	}
+	c.gate.bypass.served(c.detours, now)
 }
 
 // checkForwarder tells a forwarder that waits for a failover from one that has stopped.

@@ -40,6 +40,7 @@ type gate struct {
 
 	// Guarded by Router.mu.
 	outage       outage
+	bypass       bypass
 	seeking      bool // See seekPrimary.
 	windowEndsAt shard.Instant
 	answers      int32

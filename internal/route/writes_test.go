@@ -43,6 +43,11 @@ func TestLostWriteIsRepeatedOnTheNewPrimary(t *testing.T) {
 			if again := f.nodes[2].seen(); len(again) != 1 || !again[0].Repeat || again[0].ID != f.nodes[0].seen()[0].ID {
 				t.Fatalf("the new primary saw %v", again)
 			}
+			for id := range shard.ID(fakeShards) {
+				if node := must(t, r, put(string(shard.KeyIn(id, fakeShards)))); node != "n2" {
+					t.Errorf("%s confirmed a write to shard %d", node, id)
+				}
+			}
 		})
 	}
 }
