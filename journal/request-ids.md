@@ -30,3 +30,15 @@ Each part of a series is marked too, and is spared because its id continues a ru
 
 A client of the last release does not know the new failure, and reports it as `TOOLARGE`. A refusal in place of an outcome would have given it the
 right word. It would also have broken the way in which an old node settles an unknown write: that sends a different write under the same id on purpose, and needs a position.
+
+## Clients that write seldom
+
+A client's ids form a run only if it writes one shard several times within 30 s and 4,096 calls. One of 2,000 clients hardly does, so most writes
+took an entry of a Go map. The test offers 8,400 writes/s for 150 s over 86 shards, with 21,000 more in the last 30 s. Writes are slowed from 96 MiB.
+
+| Option | Bytes a write | Verdict |
+|---|---|---|
+| A Go map of runs | 54 counted, 65 on the heap | 98 MiB by the count, which also missed a sixth of the memory. |
+| A 64-bit hash in place of the id | | A collision would drop a write and confirm it. Not built. |
+| Longer runs | | A client writes a shard 1.5 times in a bucket at that rate, however they are cut. Not built. |
+| Runs in a slice, found through 4-byte slots | 35 counted, 35 on the heap | Chosen: 64 MiB. A look-up and an insertion took 0.8 µs against 1.0, in one run each on a busy machine. |

@@ -2,6 +2,7 @@ package syncset
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -15,8 +16,6 @@ const (
 	receiptLife = time.Duration(shard.RequestMemory+2*bucketSpan) * time.Millisecond
 	// serialMask covers the bits in which the ids of one run differ. It bounds a search.
 	serialMask = 1<<12 - 1
-	// runBytes is about what a run takes in its map.
-	runBytes = 64
 )
 
 // receipts indexes the applied writes of the last shard.RequestMemory by request
@@ -25,7 +24,7 @@ const (
 //
 // A client counts its ids upward in their first bytes. Ids that differ only in
 // the lowest bits therefore form a run, stored as differences, in about six bytes
-// each. Any other id is a run of its own.
+// each. Any other id is a run of its own, in about forty.
 type receipts struct {
 	buckets []bucket
 	addedAt shard.Instant
@@ -33,14 +32,16 @@ type receipts struct {
 
 type bucket struct {
 	start shard.LogTime
-	runs  map[shard.RequestID]run
+	first shard.Position
+	runs  runTable
 	// A record is its outcome, and the way back to the run's previous receipt.
 	records []byte
 }
 
 // run is the newest receipt of a run.
 type run struct {
-	position shard.Position
+	key      shard.RequestID // Its ids, without their serials.
+	position uint32          // From the bucket's first.
 	offset   uint32
 	serial   int16
 	highest  int16 // Of all its serials. A new request is above it, and needs no search.
@@ -57,16 +58,16 @@ func (r *receipts) add(receipt shard.Receipt, now shard.Instant) int {
 	if receipt.Request == (shard.RequestID{}) {
 		return 0
 	}
-	if n := len(r.buckets); n == 0 || receipt.Time >= r.buckets[n-1].start+bucketSpan {
-		r.forget(receipt.Time)
-		r.buckets = append(r.buckets, bucket{start: receipt.Time, runs: make(map[shard.RequestID]run)})
-	}
 	r.addedAt = now
-	b := &r.buckets[len(r.buckets)-1]
+	b := r.bucketFor(receipt)
 	key, serial := splitID(receipt.Request)
-	last, continues := b.runs[key]
-	next := run{position: receipt.Position, offset: uint32(len(b.records)), serial: serial, highest: max(serial, last.highest)}
-	b.runs[key] = next
+	newest, continues := b.runs.put(key)
+	last := *newest
+	next := run{
+		key: key, position: uint32(receipt.Position - b.first), offset: uint32(len(b.records)),
+		serial: serial, highest: max(serial, last.highest),
+	}
+	*newest = next
 	b.records = append(binary.AppendUvarint(b.records, uint64(len(receipt.Outcome))), receipt.Outcome...)
 	if !continues {
 		b.records = append(b.records, 0)
@@ -76,6 +77,20 @@ func (r *receipts) add(receipt shard.Receipt, now shard.Instant) int {
 	b.records = binary.AppendUvarint(b.records, uint64(next.position-last.position))
 	b.records = binary.AppendVarint(b.records, int64(next.serial-last.serial))
 	return len(b.records) - int(next.offset)
+}
+
+// bucketFor returns the last bucket, or a new one if a receipt does not fit there.
+func (r *receipts) bucketFor(receipt shard.Receipt) *bucket {
+	if n := len(r.buckets); n > 0 {
+		b := &r.buckets[n-1]
+		if receipt.Time < b.start+bucketSpan && receipt.Position-b.first <= math.MaxUint32 && !b.runs.full() {
+			return b
+		}
+		b.runs.trim()
+	}
+	r.forget(receipt.Time)
+	r.buckets = append(r.buckets, bucket{start: receipt.Time, first: receipt.Position})
+	return &r.buckets[len(r.buckets)-1]
 }
 
 func (r *receipts) forget(now shard.LogTime) {
@@ -89,7 +104,7 @@ func (r *receipts) age(now shard.Instant) (bytes int) {
 		r.forget(r.buckets[n-1].start + shard.LogTime(now.Sub(r.addedAt)/time.Millisecond))
 	}
 	for _, b := range r.buckets {
-		bytes += len(b.runs)*runBytes + cap(b.records)
+		bytes += b.runs.bytes() + cap(b.records)
 	}
 	return bytes
 }
@@ -97,13 +112,15 @@ func (r *receipts) age(now shard.Instant) (bytes int) {
 // find returns a request's position and outcome, or the zero Receipt.
 func (r *receipts) find(id shard.RequestID) shard.Receipt {
 	key, serial := splitID(id)
-	for _, b := range slices.Backward(r.buckets) {
-		at, more := b.runs[key]
+	hash := hashOf(key)
+	for i := range slices.Backward(r.buckets) {
+		b := &r.buckets[i]
+		at, more := b.runs.get(key, hash)
 		for more = more && serial <= at.highest; more; {
 			length, n := binary.Uvarint(b.records[at.offset:])
 			record := b.records[int(at.offset)+n:]
 			if at.serial == serial {
-				return shard.Receipt{Position: at.position, Outcome: record[:length]}
+				return shard.Receipt{Position: b.first + shard.Position(at.position), Outcome: record[:length]}
 			}
 			more = at.stepBack(record[length:])
 		}
@@ -115,7 +132,11 @@ func (r *receipts) find(id shard.RequestID) shard.Receipt {
 // uses none twice. The ids that callers choose are hashes, and form no runs.
 func (r *receipts) counted(id shard.RequestID) bool {
 	key, _ := splitID(id)
-	return slices.ContainsFunc(r.buckets, func(b bucket) bool { return b.runs[key].position != 0 })
+	hash := hashOf(key)
+	return slices.ContainsFunc(r.buckets, func(b bucket) bool {
+		_, found := b.runs.get(key, hash)
+		return found
+	})
 }
 
 // stepBack moves to the run's previous receipt, if there is one.
@@ -126,6 +147,6 @@ func (r *run) stepBack(way []byte) bool {
 	}
 	position, m := binary.Uvarint(way[n:])
 	serial, _ := binary.Varint(way[n+m:])
-	r.offset, r.position, r.serial = r.offset-uint32(offset), r.position-shard.Position(position), r.serial-int16(serial)
+	r.offset, r.position, r.serial = r.offset-uint32(offset), r.position-uint32(position), r.serial-int16(serial)
 	return true
 }
