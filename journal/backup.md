@@ -45,8 +45,8 @@ Only the last was built.
 ## Old data that passes for new
 
 `backup --resume` on a finished folder succeeded, so a nightly job with that flag kept its first backup for ever. Taking it again in place would destroy
-a good backup before the next is whole, so it is refused. A restore checked once that the cluster was empty, and then overwrote. Each of its rows is now
-conditional on an absent key, which also makes a resumed round and a late write of a killed run harmless.
+a good backup before the next is whole, so it is refused. A restore checked once that the cluster was empty, and then overwrote. It now locks
+other writes out, and makes its rows conditional on an absent key if any came first.
 
 A restored cluster also gave the old positions out again. [Restored positions](restored-positions.md) has that decision.
 

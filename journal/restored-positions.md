@@ -41,6 +41,14 @@ Deleting an absent key logs nothing, so a row that arrived later brought the key
 neither that nor anything before a failover. So a shard now refuses other writes while it holds a lock key from before its renewal. A primary looks
 the key up only until it first finds it gone, and a shard that was never restored pays one comparison with nil.
 
+The lock also makes the condition on each row needless, if the shards are still empty once they are locked. So the restore looks again, and keeps the
+condition only if it finds a key. A million rows into four nodes with five shards, in seconds, with the load average between 40 and 110:
+
+| | This | `99a3844`, in turn with it |
+|---|---|---|
+| Every row conditional | 11.1, 11.2, 10.9 | 5.6, 4.8, 5.1 |
+| Conditional only beside other keys (chosen) | 6.3, 9.3, 6.2 | 4.9, 4.9, 5.7 |
+
 ## What failed
 
 - The simulator found a shard that waited for an operator beside an intact member. That member had restarted and been fed the new starting point. Recovery

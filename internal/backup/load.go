@@ -45,9 +45,11 @@ type Loaded struct {
 	Kept    int64 // Among Rows, those that a restore left out because their key existed.
 }
 
-// locks holds each shard's shard.RestoreLock. A load that has them writes only while they
-// exist, and keeps the keys that it finds. One that has none overwrites.
-type locks [][]byte
+// guards are the conditions on a restore's writes. An import has none.
+type guards struct {
+	locks        [][]byte // Each shard's shard.RestoreLock. A batch is stored only while that exists.
+	keepExisting bool     // It costs the primary a lookup for each row.
+}
 
 // round is the rows that are written together. It holds only the last row for
 // each key, so its batches may commit in any order.
@@ -119,11 +121,11 @@ func (in *inbox) close(err error) {
 //
 // An interrupted load does not wait for source, which may be blocked on a pipe.
 func (c *Cluster) load(ctx context.Context, before Line, source func(emitter) error, stored func(context.Context, Loaded) error) (Loaded, error) {
-	return c.loadWith(ctx, nil, before, source, stored)
+	return c.loadWith(ctx, guards{}, before, source, stored)
 }
 
 func (c *Cluster) loadWith(
-	ctx context.Context, held locks, before Line, source func(emitter) error, stored func(context.Context, Loaded) error,
+	ctx context.Context, g guards, before Line, source func(emitter) error, stored func(context.Context, Loaded) error,
 ) (Loaded, error) {
 	in := new(inbox)
 	in.changed.L = &in.mu
@@ -140,7 +142,7 @@ func (c *Cluster) loadWith(
 		if r.rows == nil {
 			return done, err
 		}
-		kept, err := c.writeRound(writing, r, held)
+		kept, err := c.writeRound(writing, r, g)
 		if err != nil {
 			return done, err
 		}
@@ -152,7 +154,7 @@ func (c *Cluster) loadWith(
 }
 
 // writeRound returns how many rows it left out for a key that exists.
-func (c *Cluster) writeRound(ctx context.Context, r round, held locks) (int64, error) {
+func (c *Cluster) writeRound(ctx context.Context, r round, g guards) (int64, error) {
 	type batch struct {
 		ops   []shard.Op
 		bytes int
@@ -172,7 +174,7 @@ func (c *Cluster) writeRound(ctx context.Context, r round, held locks) (int64, e
 	filling := map[shard.ID]batch{}
 	for _, row := range r.rows {
 		op := shard.Op{Kind: shard.OpPut, Key: row.Key, Value: row.Value}
-		if held != nil {
+		if g.keepExisting {
 			op.If, op.Optional = shard.IfVersion, true
 		}
 		if row.ExpiresAt != 0 {
@@ -180,8 +182,8 @@ func (c *Cluster) writeRound(ctx context.Context, r round, held locks) (int64, e
 		}
 		id := op.Shard(c.shards)
 		b := filling[id]
-		if held != nil && b.ops == nil {
-			b.ops = append(b.ops, shard.Op{Kind: shard.OpCheck, Key: held[id], If: shard.IfExists})
+		if g.locks != nil && b.ops == nil {
+			b.ops = append(b.ops, shard.Op{Kind: shard.OpCheck, Key: g.locks[id], If: shard.IfExists})
 		}
 		b.ops, b.bytes = append(b.ops, op), b.bytes+len(row.Key)+len(row.Value)
 		if filling[id] = b; len(b.ops) == shard.MaxBatchKeys || b.bytes >= batchBytes {

@@ -31,11 +31,11 @@ func (m *Manifest) renewedGeneration() shard.Generation {
 }
 
 // lockAll returns once every shard is reserved for a restore of m.
-func (c *Cluster) lockAll(ctx context.Context, m *Manifest, held locks) error {
+func (c *Cluster) lockAll(ctx context.Context, m *Manifest, locks [][]byte) error {
 	order := rand.Perm(c.shards) // Neighbours may share their nodes.
 	return eachShardBy(ctx, c.shards, renewalsAtOnce*len(c.router.Layout().Groups), func(ctx context.Context, turn shard.ID) error {
 		id := shard.ID(order[turn])
-		return c.lock(ctx, id, held[id], m.renewedGeneration())
+		return c.lock(ctx, id, locks[id], m.renewedGeneration())
 	})
 }
 

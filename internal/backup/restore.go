@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -38,22 +39,17 @@ func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded,
 	through.Store(int64(before))
 	_, rows, _ := m.Total()
 	defer report(c.progress, func() string { return fmt.Sprintf("stored %d of %d rows", through.Load(), rows) })()
-	held := make(locks, c.shards)
-	for id := range held {
-		held[id] = shard.RestoreLock(shard.ID(id), c.shards)
-	}
-	if before == 0 || int64(before) < rows { // Otherwise some shards may be in use already.
-		if err := c.lockAll(ctx, m, held); err != nil {
-			return Loaded{}, unfinished(err)
-		}
+	g, err := c.guard(ctx, m, before)
+	if err != nil {
+		return Loaded{}, unfinished(err)
 	}
 	source := func(emit emitter) error { return readParts(dir, m, before+1, emit) }
-	done, err := c.loadWith(ctx, held, before, source, func(ctx context.Context, done Loaded) error {
+	done, err := c.loadWith(ctx, g, before, source, func(ctx context.Context, done Loaded) error {
 		through.Store(int64(done.Through))
 		return c.mark(ctx, marker, done.Through)
 	})
 	if err == nil {
-		err = c.endRestore(context.WithoutCancel(ctx), held, marker)
+		err = c.endRestore(context.WithoutCancel(ctx), g.locks, marker)
 	}
 	if err != nil {
 		return done, unfinished(err)
@@ -78,22 +74,47 @@ func (c *Cluster) beginRestore(ctx context.Context, marker []byte, resume bool) 
 		}
 		return Line(rows), nil
 	}
-	err := eachShard(ctx, c.shards, func(ctx context.Context, id shard.ID) error {
-		_, err := c.readShard(ctx, id, noRows{})
-		return err
-	})
-	if occupied, ok := errors.AsType[sinkError](err); ok {
-		return 0, occupied
-	} else if err != nil {
+	if err := c.findRow(ctx, noRows{}); err != nil {
 		return 0, err
 	}
 	return 0, c.mark(ctx, marker, 0)
 }
 
+// findRow returns a sinkError if the cluster has a row that sink refuses.
+func (c *Cluster) findRow(ctx context.Context, sink noRows) error {
+	return eachShard(ctx, c.shards, func(ctx context.Context, id shard.ID) error {
+		_, err := c.readShard(ctx, id, sink)
+		if occupied, ok := errors.AsType[sinkError](err); ok {
+			return occupied
+		}
+		return err
+	})
+}
+
+// guard locks the shards for the rows after before. If they then hold nothing, no
+// application's key can be in the way of any row.
+func (c *Cluster) guard(ctx context.Context, m *Manifest, before Line) (guards, error) {
+	g := guards{locks: make([][]byte, c.shards)}
+	for id := range g.locks {
+		g.locks[id] = shard.RestoreLock(shard.ID(id), c.shards)
+	}
+	if _, rows, _ := m.Total(); before > 0 && int64(before) == rows {
+		return g, nil // Only the end is left, and some shards may be in use already.
+	}
+	err := c.lockAll(ctx, m, g.locks)
+	if err == nil {
+		err = c.findRow(ctx, noRows{butOwn: true})
+	}
+	if _, g.keepExisting = errors.AsType[sinkError](err); g.keepExisting {
+		return g, nil
+	}
+	return g, err
+}
+
 // endRestore opens the shards to other writes. The marker goes last, so that this can be resumed too.
-func (c *Cluster) endRestore(ctx context.Context, held locks, marker []byte) error {
+func (c *Cluster) endRestore(ctx context.Context, locks [][]byte, marker []byte) error {
 	err := eachShardBy(ctx, c.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
-		return c.write(ctx, shard.Op{Kind: shard.OpDelete, Key: held[id]})
+		return c.write(ctx, shard.Op{Kind: shard.OpDelete, Key: locks[id]})
 	})
 	if err != nil {
 		return err
@@ -106,11 +127,16 @@ func (c *Cluster) mark(ctx context.Context, marker []byte, through Line) error {
 }
 
 // noRows is a rowSink that fails at the first row.
-type noRows struct{}
+type noRows struct {
+	butOwn bool // It passes over a restore's own keys.
+}
 
 func (noRows) begin() error { return nil }
 
-func (noRows) add(row shard.Row) error {
+func (n noRows) add(row shard.Row) error {
+	if n.butOwn && bytes.HasPrefix(row.Key, []byte(shard.RestorePrefix)) {
+		return nil
+	}
 	return fmt.Errorf("the cluster already has data, such as the key %.100q, and no unfinished restore of this backup; restore into a new cluster", row.Key)
 }
 
