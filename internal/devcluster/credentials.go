@@ -29,9 +29,14 @@ func (c *Cluster) serverCredentials(role auth.Role) string {
 }
 
 // ClientCredentials returns the folder of the read-write token, or "" in an open cluster.
-func (c *Cluster) ClientCredentials() string {
+func (c *Cluster) ClientCredentials() string { return c.tokenFolder(auth.ReadWrite) }
+
+// AdminCredentials is ClientCredentials for the admin token.
+func (c *Cluster) AdminCredentials() string { return c.tokenFolder(auth.Admin) }
+
+func (c *Cluster) tokenFolder(access auth.Access) string {
 	if c.Master == "" {
 		return ""
 	}
-	return c.Master.Client(auth.ReadWrite.String())
+	return c.Master.Client(access.String())
 }

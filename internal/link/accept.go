@@ -92,9 +92,9 @@ func (m *Mesh) serve(tcp net.Conn) {
 		m.peer(hello.Node).version.Store(uint32(hello.Version))
 		m.servePeer(newLaneConn(nc), hello)
 	case KindClient:
-		m.serveClient(m.gated(nc, Clients), hello)
+		m.serveClient(m.gated(nc, hello.Node), hello)
 	case KindBundle:
-		m.serveBundled(newLaneConn(m.gated(nc, Clients)), hello)
+		m.serveBundled(newLaneConn(m.gated(nc, hello.Node)), hello)
 	case KindStream, KindBackup:
 		stream := m.gated(nc, hello.Node)
 		defer stream.Close()
@@ -136,7 +136,7 @@ func (m *Mesh) receiveHello(nc net.Conn) (net.Conn, Hello, error) {
 	if err != nil {
 		return nc, hello, err
 	}
-	if hello.Kind.fromClient() {
+	if hello.Kind.fromClient() && (!hello.Forwarder || hello.Kind == KindBackup) {
 		hello.Node = Clients
 	}
 	if m.partitioned(hello.Node) {

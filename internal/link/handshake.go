@@ -96,7 +96,8 @@ type ClientOptions struct {
 	Node    shard.NodeID    // If set, another node refuses.
 	Region  shard.Region    // Where the client is. Empty means no emulated delay.
 
-	Forwarder   bool // See Hello.Forwarder.
+	Forwarder   bool  // See Hello.Forwarder.
+	From        *Mesh // A forwarder's own, if it has one. Faults between the two nodes then apply.
 	Credentials *auth.Credentials
 }
 
@@ -119,7 +120,10 @@ func DialBackup(ctx context.Context, addr string, o ClientOptions) (net.Conn, er
 
 func (o ClientOptions) dialer(addr string, kind Kind) dialer {
 	hello := Hello{Kind: kind, Speaks: wire.Spoken(), Cluster: o.Cluster, To: o.Node, Region: o.Region, Forwarder: o.Forwarder}
-	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: handshakeTimeout}
+	if o.From != nil {
+		hello.Node = o.From.options.Self
+	}
+	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: handshakeTimeout, gatedBy: o.From}
 }
 
 type dialer struct {
@@ -128,9 +132,15 @@ type dialer struct {
 	credentials    *auth.Credentials
 	connectTimeout time.Duration
 	far            bool
+	gatedBy        *Mesh // May be nil.
 }
 
 func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
+	if d.gatedBy != nil {
+		if err := d.gatedBy.awaitHealed(ctx, d.hello.To); err != nil {
+			return nil, Welcome{}, fmt.Errorf("connect to %s: %w", d.addr, err)
+		}
+	}
 	tcp, err := (&net.Dialer{Timeout: d.connectTimeout}).DialContext(ctx, "tcp", d.addr)
 	if err != nil {
 		return nil, Welcome{}, err
@@ -151,6 +161,9 @@ func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
 	}
 	if isFar(welcome.Region, d.hello.Region) {
 		tuneLongLink(tcp)
+	}
+	if d.gatedBy != nil {
+		nc = d.gatedBy.gated(nc, d.hello.To)
 	}
 	return nc, welcome, nil
 }

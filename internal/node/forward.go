@@ -23,7 +23,7 @@ func (f *forwarder) init(n *node, shards int) {
 	f.configs = make([]atomic.Pointer[shard.Config], shards)
 	f.connect = func() *route.Router {
 		router := route.New(n.layout.Load(), route.Options{
-			Region: n.Region, Self: n.ID, Credentials: n.credentials, Forwarder: true, Delivered: f.flush,
+			Region: n.Region, Self: n.ID, Credentials: n.credentials, Forwarder: true, Mesh: n.mesh, Delivered: f.flush,
 		})
 		for id := range shard.ID(shards) {
 			router.Learn(n.config(id))

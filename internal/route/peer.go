@@ -139,6 +139,7 @@ func (r *Router) dial(ctx context.Context, p *peer) (*link.Conn, link.Welcome, e
 	defer cancel()
 	o := link.ClientOptions{
 		Cluster: r.Layout().Cluster, Node: p.ID, Region: r.opts.Region, Credentials: r.opts.Credentials, Forwarder: r.opts.Forwarder,
+		From: r.opts.Mesh,
 	}
 	if r.opts.Forwarder && r.opts.Region != p.Region {
 		return link.DialBundle(ctx, p.Addr, o)

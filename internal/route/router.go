@@ -18,6 +18,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/prefetch"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -44,6 +45,7 @@ type Options struct {
 	// Forwarder makes the router a node's own, which takes other clients' writes to the
 	// primaries. The node tells it of each config, by Learn.
 	Forwarder bool
+	Mesh      *link.Mesh // A forwarder's node's, for the faults of a test.
 	// Delivered, if set, is called after each batch of Receivers.
 	Delivered func()
 

@@ -97,13 +97,14 @@ var disasters = []Scenario{
 	{"stopped-clock", "nodes freeze with their clocks, as paused virtual machines do", oneRegion, (*nemesis).stoppedClock},
 }
 
-// Scenarios lists everything that Find knows.
+// Scenarios lists everything that Find knows. A new one goes last, since the tests take
+// each seed from its place.
 func Scenarios() []Scenario {
 	general := []Scenario{
 		{Random, "the single faults, from kill to kill-all, in an order drawn from the seed", threeRegions, nil},
 		{"none", "no fault", threeRegions, func(*nemesis) {}},
 	}
-	return slices.Concat(general, single, named, operations, disasters, rollbacks, writeRules)
+	return slices.Concat(general, single, named, operations, disasters, rollbacks, writeRules, forwarding)
 }
 
 // Find looks a scenario up by name.
