@@ -59,6 +59,10 @@ func (p *planner) tend(ctx context.Context, layout *placement.Layout, known map[
 			if l.Version > s.layout.Version {
 				s.layout = l
 			}
+		case <-p.client.Alerts(): // After a rebuild the watch hears nothing, and an idle round makes no call.
+			if _, err := p.client.guarded(ctx); err != nil {
+				return err
+			}
 		default:
 		}
 	}
