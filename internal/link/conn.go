@@ -58,6 +58,8 @@ type Conn struct {
 	in    []byte // Received bytes, of which in[taken:] are not yet returned.
 	taken int
 
+	heldIn, heldOut holding // The reader's, and under mu.
+
 	mu       sync.Mutex
 	out      [][]byte // Chunks waiting for the socket.
 	written  int      // How much of out[0] the socket has taken.
@@ -124,6 +126,7 @@ func (c *Conn) makeRoom(size int) {
 	case c.taken > 0:
 		c.in = old[:copy(old, rest)]
 	}
+	c.heldIn.note(cap(c.in), c.taken)
 	c.taken = 0
 }
 
@@ -178,6 +181,7 @@ func (c *Conn) put(parts ...[]byte) error {
 			go c.drain()
 		}
 	}
+	c.heldOut.note(c.backlog, 0)
 	return c.err
 }
 
@@ -227,6 +231,7 @@ func (c *Conn) drain() {
 		n, err := c.socket.Write(pending)
 		c.mu.Lock()
 		c.advance(n, err)
+		c.heldOut.note(c.backlog, n)
 	}
 	c.draining = false
 	closed := c.closed

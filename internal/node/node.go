@@ -211,7 +211,7 @@ func (n *node) serve(boot shard.BootID) {
 		Cluster: layout.Cluster, Self: n.ID, Region: n.Region, Listener: n.listeners.peer,
 		Resolve: n.resolve, Deliver: n.deliver, Stream: snapshots.donate,
 		Down:   n.peerClosed,
-		Client: func(conn *link.Conn, h link.Hello) { n.serveClient(ctx, conn, h) },
+		Client: n.clientServer(ctx),
 		WAN:    n.wan, Faults: networkFaults(n.faults), Logger: n.Logger,
 		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes, Redis: guests,
 	})

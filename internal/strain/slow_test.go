@@ -15,8 +15,11 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/redis/go-redis/v9"
 
+	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const (
@@ -91,4 +94,35 @@ func TestSlowRedisClientsWithLargeValues(t *testing.T) {
 			})
 		})
 	}
+}
+
+// greeted returns a Go client's connection, on which the test does the talking.
+func greeted(t *testing.T, addr string) *link.Conn {
+	conn, _, err := link.DialClient(t.Context(), addr, link.ClientOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func TestSlowGoClientsWithLargeValues(t *testing.T) {
+	value := make([]byte, shard.MaxValueBytes)
+	_, _ = rand.Read(value)
+	r := start(t, devcluster.Options{Nodes: 4, Shards: 1, Memory: slowMemory})
+	n := r.Nodes[shard.FullSet]
+	_, err := r.client.Put(t.Context(), "big", value)
+	r.must(err)
+	var gets []byte
+	for call := range wire.CallID(16) {
+		gets = (&wire.Request{Call: call + 1, Verb: wire.Get, MaxAge: shard.MaxAge, Keys: [][]byte{[]byte("big")}}).Append(gets)
+	}
+	for range slowClients {
+		r.must(greeted(t, n.Addr).Send(gets))
+	}
+	r.wantServed(n, func() error {
+		time.Sleep(5 * poll)
+		_, err := r.client.Get(t.Context(), "big", cascade.Local(n.ID))
+		return err
+	})
 }
