@@ -190,7 +190,7 @@ func (c *conn) fail(problem *wire.Refusal) {
 
 func (c *conn) dispatch(a args) {
 	cmd := lookUp(a[0])
-	if cmd != nil && cmd.needs != auth.ReadWrite {
+	if cmd != nil && cmd.needs != auth.ReadWrite && (cmd.plan == nil || c.view.readOnly) { // Otherwise see runTogether.
 		c.finishWrites()
 	}
 	switch {

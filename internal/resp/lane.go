@@ -24,6 +24,7 @@ type lane struct {
 	jobs  []*job
 	// urgent says that more of the pipeline waits for these jobs.
 	urgent  bool
+	beside  bool  // Other lanes run at the same time, and are answered with it.
 	started share // See startPooled.
 
 	blocker *lane             // See troubles.
@@ -35,10 +36,19 @@ type lane struct {
 }
 
 func (l *lane) run() {
+	together := l.blocker == nil && l.outage == nil && l.readOutage == nil // Until it has failed once.
 	for jobs := l.jobs; len(jobs) > 0; {
 		if l.held.lacksRoom() {
 			(&result{refusal: errNoRoom}).deal(jobs)
 			return
+		}
+		if together {
+			if n := l.interleaved(jobs); n > 0 {
+				if together = l.runTogether(jobs[:n]); together {
+					jobs = jobs[n:]
+				}
+				continue
+			}
 		}
 		n := mergeable(jobs)
 		ctx, cancel := context.WithTimeout(l.ctx, l.timeout)

@@ -50,7 +50,7 @@ func (c *conn) lane(id shard.ID) *lane {
 	if l == nil {
 		l = &lane{backend: c.server.backend, ctx: c.server.ctx, view: &c.view, held: &c.held, shard: id}
 	}
-	l.jobs, l.urgent, l.blocker = nil, false, c.troubles.blocker
+	l.jobs, l.urgent, l.beside, l.blocker = nil, false, false, c.troubles.blocker
 	return l
 }
 
@@ -110,7 +110,7 @@ func (c *conn) runLanes(jobs []*job, run func(*lane)) {
 		l := lanes[j.shard]
 		if l == nil {
 			l = c.lane(j.shard)
-			lanes[j.shard] = l
+			lanes[j.shard], l.beside = l, true
 		}
 		l.jobs = append(l.jobs, j)
 	}

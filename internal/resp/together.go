@@ -1,0 +1,90 @@
+package resp
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// This file lets a shard's writes and linearizable reads share one round trip, where each
+// change from one kind to the other would cost its own. The reads come from a near copy,
+// and the writes go in one entry, on condition that the keys read are unchanged. So all of
+// them take effect at that entry, in order.
+
+var errReadInDoubt = wire.Refuse(wire.Unavailable, "not read, because the writes around it could not be settled")
+
+// interleaved returns how many of the first jobs can share an entry, or zero if that is
+// not worth it. A conflict wastes a round trip, so it must save two, or one for which
+// other lanes would wait as well.
+func (l *lane) interleaved(jobs []*job) (n int) {
+	if !slices.ContainsFunc(jobs[:min(len(jobs), shard.MaxBatchKeys)], func(j *job) bool { return j.kind != jobs[0].kind }) {
+		return 0
+	}
+	keys, size, changes := 0, 0, 0
+	var read map[string]bool
+	overwrites := func(op shard.Op) bool { return read[string(op.Key)] }
+	for _, j := range jobs {
+		keys, size = keys+len(j.step.keys)+len(j.step.ops), size+j.step.writeBytes()
+		if !j.linearizable && j.kind != plainWrite || keys > shard.MaxBatchKeys || size > maxMergedBytes {
+			break
+		}
+		// A read must show the state at some position (R2), so its key changes no more in this entry.
+		if slices.ContainsFunc(j.step.ops, overwrites) {
+			break
+		}
+		for _, key := range j.step.keys {
+			if read == nil {
+				read = map[string]bool{}
+			}
+			read[string(key)] = true
+		}
+		if n > 0 && j.kind != jobs[n-1].kind {
+			changes++
+		}
+		n++
+	}
+	if changes == 0 || changes == 1 && !l.beside {
+		return 0
+	}
+	return n
+}
+
+// runTogether reports whether it has answered the jobs. If not, it has written nothing.
+func (l *lane) runTogether(jobs []*job) bool {
+	ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
+	defer cancel()
+	t := transaction{shard: l.shard, steps: make([]step, len(jobs)), results: make([]result, len(jobs))}
+	for i, j := range jobs {
+		t.steps[i] = j.step
+	}
+	keys := t.keys(false)
+	before := l.get(ctx, keys)
+	if before.refusal != nil {
+		return false
+	}
+	ops := make([]shard.Op, len(keys))
+	for i, key := range keys {
+		ops[i] = checkVersion(key, before.rows[i].Version)
+	}
+	ops, writers := t.rehearse(keys, before.rows, ops, l.now)
+	r := l.write(ctx, shard.Write{Ops: ops})[0]
+	if r.refusal != nil && r.refusal.Code != wire.Unknown {
+		return false
+	}
+	if r.refusal == nil {
+		numbers := r.numbers[len(keys):]
+		for _, own := range writers {
+			numbers = numbers[copy(own.numbers, numbers):]
+		}
+	}
+	for i, j := range jobs {
+		if j.result = t.results[i]; r.refusal != nil && j.linearizable {
+			j.result.refusal = errReadInDoubt
+		} else if r.refusal != nil {
+			j.result.refusal = r.refusal
+		}
+	}
+	return true
+}
