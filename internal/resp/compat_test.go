@@ -14,7 +14,8 @@ import (
 )
 
 // These tests need redis-cli, redis-benchmark, valkey-server, Debian's
-// python3-redis, and Node with `npm ci` run in testdata. A missing tool fails them.
+// python3-redis, and Node with `npm ci` run in testdata and in examples/node.
+// A missing tool fails them.
 
 var python = flag.String("python", "/usr/bin/python3", "a Python that has redis-py")
 
@@ -35,6 +36,7 @@ func portOf(addr string) string {
 }
 
 func TestStockClients(t *testing.T) {
+	t.Parallel()
 	addrs := startCluster(t)
 	port, other := portOf(addrs[0]), portOf(addrs[len(addrs)-1])
 	t.Run("redis-cli", func(t *testing.T) {
@@ -66,6 +68,13 @@ func TestStockClients(t *testing.T) {
 	})
 	t.Run("python3-redis", func(t *testing.T) { runTool(t, "", *python, "clients.py", port, other) })
 	t.Run("ioredis and node-redis", func(t *testing.T) { runTool(t, "", "node", "clients.js", port, other) })
+	t.Run("the examples", func(t *testing.T) {
+		for program, example := range map[string]string{*python: "python/rename.py", "node": "node/rename.js"} {
+			if got := runTool(t, "", program, "../../../examples/"+example, addrs[0], addrs[len(addrs)-1]); got != "Ada\nGrace\n" {
+				t.Errorf("%s printed %q", example, got)
+			}
+		}
+	})
 }
 
 func startValkey(t *testing.T) string {
@@ -83,6 +92,7 @@ func startValkey(t *testing.T) string {
 }
 
 func TestSameRepliesAsValkey(t *testing.T) {
+	t.Parallel()
 	addrs, valkeyAddr := startCluster(t), startValkey(t)
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
