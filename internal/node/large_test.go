@@ -41,7 +41,7 @@ func startLarge(t testing.TB, shards int, memory int64) *largeCluster {
 	var err error
 	c.Client, err = cascade.Dial(t.Context(), c.Addr(), cascade.Options{})
 	c.check(err)
-	t.Cleanup(func() { c.Client.Close() })
+	t.Cleanup(func() { c.Close() })
 	return c
 }
 
@@ -105,8 +105,8 @@ func (c *largeCluster) cpu() (total time.Duration) {
 }
 
 func (c *largeCluster) epochs() (sum int) {
-	for id := range cascade.ShardID(c.Client.Shards()) {
-		at, err := c.Client.Locate(c.t.Context(), id)
+	for id := range cascade.ShardID(c.Shards()) {
+		at, err := c.Locate(c.t.Context(), id)
 		c.check(err)
 		sum += int(at.Epoch)
 	}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -32,8 +33,10 @@ func TestAColdWriteKeepsItsOrderAndItsPrimary(t *testing.T) {
 			t.Fatalf("call %d was answered first: %v", got.Call, got.Error())
 		}
 	}
+	ctx, cancel := context.WithTimeout(t.Context(), answerWithin)
+	defer cancel()
 	for found := false; !found; {
-		item, err := c.Get(t.Context(), rowKey(0, 0), cascade.MaxAge(0))
+		item, err := c.Get(ctx, rowKey(0, 0), cascade.MaxAge(0))
 		noError(t, err)
 		found = item.Version != 0 && len(item.Value) == 0
 	}

@@ -10,7 +10,7 @@ const maxKeptArenaBytes = 256 << 10
 type Arena struct {
 	// MemoryOnly makes a read that needs the disk fail with ErrOnDisk.
 	MemoryOnly bool
-	// Brief does the same to a scan that finds many of the older rows deleted.
+	// Brief does the same to a scan that would pass many deleted rows.
 	Brief bool
 
 	buf     []byte

@@ -6,8 +6,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// maxGatheredDeletes bounds the deleted rows that a scan passes while it holds its
-// shard's lock, and the hidden rows that it passes with Arena.Brief.
+// maxGatheredDeletes bounds the deleted rows that a scan passes while it holds its shard's lock.
 const maxGatheredDeletes = 256
 
 // hider tells which keys a shard's tables decided at one position, without holding
@@ -17,8 +16,6 @@ type hider struct {
 	sh             *shardState
 	active, frozen *table
 	nodes          ref // Of active.
-	brief          bool
-	hidden         int
 }
 
 func (h *hider) inActive(key []byte) bool {
@@ -35,20 +32,12 @@ func (h *hider) inFrozen(key []byte) bool {
 	return h.frozen != nil && h.frozen.find(key, h.frozen.hash(key), false) != 0
 }
 
-// pass counts a hidden row, and reports whether the scan may go on.
-func (h *hider) pass() bool {
-	h.hidden++
-	return !h.gaveUp()
-}
-
-func (h *hider) gaveUp() bool { return h.brief && h.hidden > maxGatheredDeletes }
-
 // scanPastDeletes is scan for a window with many deleted rows. Its overlay has only rows
 // that exist, and it asks the tables about each older row instead.
 func (s *Store) scanPastDeletes(sh *shardState, sc *scanner) (shard.Position, error) {
 	sh.mu.RLock()
 	position := sh.point.Position
-	h := hider{sh: sh, active: sh.active, frozen: sh.frozen, brief: sc.arena.Brief}
+	h := hider{sh: sh, active: sh.active, frozen: sh.frozen}
 	if h.active != nil {
 		h.nodes = ref(len(h.active.nodes))
 	}
@@ -57,7 +46,7 @@ func (s *Store) scanPastDeletes(sh *shardState, sc *scanner) (shard.Position, er
 		sh.mu.RUnlock()
 		return position, nil
 	}
-	it, err := s.disk.iterate(sh.pinned, sc.storedKey(sc.low), sc.storedKey(sc.high), hashTag(sc.tag))
+	it, err := s.openWindow(sh, sc)
 	sh.mu.RUnlock()
 	if err != nil {
 		return 0, err
@@ -65,7 +54,7 @@ func (s *Store) scanPastDeletes(sh *shardState, sc *scanner) (shard.Position, er
 	erased := sc.gatherLive(h.frozen, &h)
 	slices.SortFunc(sc.overlay, func(a, b shard.Row) int { return sc.compare(a.Key, b.Key) })
 	switch {
-	case h.gaveUp() || !erased && sc.arena.MemoryOnly:
+	case sc.effort.gaveUp() || !erased && sc.arena.MemoryOnly:
 		err = ErrOnDisk
 	case !erased:
 		err = sc.offerUnhidden(it, &h)
@@ -88,7 +77,7 @@ func (sc *scanner) gatherLive(t *table, h *hider) (erased bool) {
 		case !row.Exists():
 			return true
 		case h != nil && h.inActive(row.Key):
-			return h.pass()
+			return sc.effort.spend(1)
 		}
 		sc.overlay = append(sc.overlay, sc.arena.keepRow(row))
 		return room.spend(row)
@@ -107,7 +96,7 @@ func (sc *scanner) offerUnhidden(it iterator, h *hider) error {
 			if err := sc.offer(sc.arena.keep(key), sc.arena.keep(it.Value())); err != nil {
 				return err
 			}
-		} else if !h.pass() {
+		} else if !sc.effort.spend(1) {
 			return ErrOnDisk
 		}
 	}

@@ -37,7 +37,7 @@ func TestAScanDoesNotVisitTheDeletedRowsOfATable(t *testing.T) {
 
 // Each write deletes the list's first row, and brings back the one before it.
 func TestAScanPastDeletedRowsOnDiskKeepsToItsPosition(t *testing.T) {
-	const deleted, writes = 8 * maxGatheredDeletes, 2000
+	const deleted, writes = 2 * spareBlocks * rowsPerBlock, 2000
 	s, whole := openSpacious(t, nil), shard.Range{Prefix: []byte("{t}"), Limit: 5}
 	write(t, s, 0, listEffects(shard.Put, deleted+1)...)
 	check(t, s.Flush())
@@ -55,6 +55,24 @@ func TestAScanPastDeletedRowsOnDiskKeepsToItsPosition(t *testing.T) {
 		check(t, err)
 		if done = int(position) - 2; len(rows) != 1 || string(rows[0].Key) != string(listKey(deleted-done)) {
 			t.Fatalf("after %d writes, found %s", done, describe(rows...))
+		}
+	}
+}
+
+func TestABriefScanGivesUpAmongFlushedDeletes(t *testing.T) {
+	const deleted = 60_000
+	s, whole := openSpacious(t, nil), shard.Range{Prefix: []byte("{t}"), Limit: 5}
+	write(t, s, 0, listEffects(shard.Put, deleted+1)...)
+	check(t, s.Flush())
+	defer s.disk.db.NewSnapshot().Close() // It keeps a compaction from dropping the deletes.
+	write(t, s, 0, listEffects(shard.Delete, deleted)...)
+	check(t, s.Flush())
+	if _, _, err := s.Scan(0, whole, nil, &Arena{Brief: true}); !errors.Is(err, ErrOnDisk) {
+		t.Errorf("a brief scan gave %v", err)
+	}
+	for _, brief := range []bool{false, true} { // The second finds the page in the cache.
+		if rows, _, err := s.Scan(0, whole, nil, &Arena{Brief: brief}); err != nil || len(rows) != 1 || string(rows[0].Key) != string(listKey(deleted)) {
+			t.Errorf("found %s, and %v", describe(rows...), err)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -62,6 +63,7 @@ type scanner struct {
 	full    bool
 	// spareDeletes is how many more of the tables' deletes gather may pass. It gives up below zero.
 	spareDeletes int
+	effort       *effort // Nil until it reads a file.
 }
 
 func newScanner(id shard.ID, r shard.Range, rows []shard.Row, arena *Arena) scanner {
@@ -84,7 +86,7 @@ func (s *Store) Scan(id shard.ID, r shard.Range, rows []shard.Row, arena *Arena)
 	}
 	sc := newScanner(id, r, rows, arena)
 	position, err := s.scan(s.shard(id), r, &sc)
-	if err != nil {
+	if err = cmp.Or(sc.effort.end(), err); err != nil {
 		return rows, 0, err
 	}
 	sc.finish()
@@ -122,14 +124,14 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 		sh.mu.RUnlock()
 		return 0, ErrOnDisk
 	}
-	it, err := s.disk.iterate(sh.pinned, sc.storedKey(sc.low), sc.storedKey(sc.high), hashTag(sc.tag))
+	it, err := s.openWindow(sh, sc)
 	sh.mu.RUnlock()
 	if err != nil {
 		return 0, err
 	}
 	if cacheable {
 		read, fits := sc.readPage(it, needed+sparePageRows)
-		if err := it.Error(); err != nil {
+		if err := it.Error(); err != nil || sc.effort.gaveUp() {
 			return 0, it.finish(err)
 		}
 		if fits {

@@ -1,0 +1,55 @@
+package state
+
+// A scan's effort is counted in rows. It may read spareBlocks, and one more for each row of
+// its page up to mostPageBlocks, before it counts as long.
+const (
+	rowsPerBlock   = 64
+	spareBlocks    = 64
+	mostPageBlocks = 512
+)
+
+// effort notices a scan that passes many deleted rows. Pebble passes those of its files within
+// one call, so effort is also the scan's block filter, which can end it by refusing every block.
+type effort struct {
+	tagHash
+	left  int
+	brief bool             // A long scan gives up, and what it has read is void.
+	busy  func(begun bool) // Otherwise it tells Options.Busy.
+}
+
+// spend reports whether the scan may go on.
+func (e *effort) spend(rows int) bool {
+	if e.left >= 0 {
+		if e.left -= rows; e.left < 0 && !e.brief {
+			e.busy(true)
+		}
+	}
+	return !e.gaveUp()
+}
+
+func (e *effort) gaveUp() bool { return e.brief && e.left < 0 }
+
+// end returns ErrOnDisk if the scan gave up. A nil effort read no file.
+func (e *effort) end() error {
+	switch {
+	case e == nil || e.left >= 0:
+	case e.brief:
+		return ErrOnDisk
+	default:
+		e.busy(false)
+	}
+	return nil
+}
+
+// Intersects implements pebble.BlockPropertyFilter.
+func (e *effort) Intersects(filter []byte) (bool, error) {
+	has, err := e.tagHash.Intersects(filter)
+	return has && e.spend(rowsPerBlock), err
+}
+
+// openWindow opens an iterator on the disk's part of a scan. The caller holds sh.mu.
+func (s *Store) openWindow(sh *shardState, sc *scanner) (iterator, error) {
+	blocks := spareBlocks + min(sc.room.rows, mostPageBlocks)
+	sc.effort = &effort{tagHash: hashTag(sc.tag), left: blocks * rowsPerBlock, brief: sc.arena.Brief, busy: s.opts.Busy}
+	return s.disk.iterate(sh.pinned, sc.storedKey(sc.low), sc.storedKey(sc.high), sc.effort)
+}
