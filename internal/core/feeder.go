@@ -28,7 +28,7 @@ func (c *Core) Feeder() shard.NodeID {
 // note sees every message, since one can end the node's rest before the next tick.
 func (f *feeder) note(m wire.Message) {
 	switch m.(type) {
-	case *wire.Attach, *wire.Append:
+	case *wire.Attach, *wire.Standby, *wire.Append:
 		f.parent = nil
 	}
 }

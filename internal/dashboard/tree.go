@@ -31,6 +31,7 @@ type treeNode struct {
 	Region   shard.Region   `json:"region"`
 	Role     wire.Role      `json:"role"`
 	Parent   shard.NodeID   `json:"parent,omitempty"`
+	Standby  shard.NodeID   `json:"standby,omitempty"`
 	State    copyState      `json:"state"`
 	Position shard.Position `json:"position"`
 	Lag      *meter.Lag     `json:"lag"`
@@ -52,7 +53,7 @@ func treeOf(s *survey.Survey, id shard.ID) tree {
 			n.Role = wire.Secondary
 		}
 		if c := s.Copy(node, id); c != nil {
-			n.Position, n.ProofAge, n.Problem = c.Committed.Position, c.Age, c.Problem
+			n.Position, n.ProofAge, n.Problem, n.Standby = c.Committed.Position, c.Age, c.Problem, c.Standby
 			switch {
 			case s.Fresh(node, id):
 				n.State = fresh

@@ -16,7 +16,7 @@ const nodesPerForwarder = 12
 //
 // Every client computes the same order, so a primary hears from only those few. Hosts
 // take turns, so that the next forwarder survives the loss of the last one's machine.
-// Hosts with a planned member come last, and before them the host of the head.
+// Hosts with a planned member come last, and before them those of the head and its standby.
 func (l *Layout) Forwarders(group GroupID, region shard.Region) (order []shard.NodeID, active int) {
 	type candidate struct {
 		Node
@@ -37,7 +37,7 @@ func (l *Layout) Forwarders(group GroupID, region shard.Region) (order []shard.N
 		case n.Region != region:
 		case seated[id]:
 			load[n.Host] += memberLoad
-		case len(near) == 0:
+		case len(near) < heads:
 			load[n.Host] += headLoad
 			fallthrough
 		default:
@@ -45,8 +45,8 @@ func (l *Layout) Forwarders(group GroupID, region shard.Region) (order []shard.N
 		}
 	}
 	// Leaves go first, since they delay nobody's feed. Recruits come from the last ranks.
-	feeding := min(len(near), (len(near)+l.Fanout-2)/max(l.Fanout, 1))
-	near = slices.Concat(near[max(feeding, 0):], near[:max(feeding, 0)])
+	feeding := min(len(near), max(heads, (len(near)+l.Fanout-2)/max(l.Fanout, 1)))
+	near = slices.Concat(near[feeding:], near[:feeding])
 	turns := map[string]int{}
 	for i := range near {
 		near[i].turn = turns[near[i].Host]

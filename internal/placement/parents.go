@@ -7,9 +7,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// deputies is how many of a region's first ranks every follower knows. When the
+// Deputies is how many of a region's first ranks every follower knows. When the
 // head fails, the next of them fetches the stream for all the others.
-const deputies = 3
+const Deputies = 3
 
 // treeOf returns the group with which a node holds a shard, or nil. The two groups
 // of a move have a tree each, so that neither is rearranged by it.
@@ -20,6 +20,12 @@ func (l *Layout) treeOf(id shard.ID, node shard.NodeID) []shard.NodeID {
 		}
 	}
 	return nil
+}
+
+// HostOf returns a node's machine, or "" for an unknown node.
+func (l *Layout) HostOf(id shard.NodeID) string {
+	n, _ := l.Node(id)
+	return n.Host
 }
 
 // Neighbours returns the nodes of a keeper's group in its region, itself included,
@@ -52,7 +58,7 @@ func (l *Layout) Parents(id shard.ID, node shard.NodeID) []shard.NodeID {
 		firstUncle := grandparent*l.Fanout + 1
 		ranks = append(ranks, firstUncle+(rank-1)%l.Fanout, grandparent)
 	}
-	for deputy := range deputies {
+	for deputy := range Deputies {
 		ranks = append(ranks, deputy)
 	}
 	var parents []shard.NodeID

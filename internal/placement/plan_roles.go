@@ -16,7 +16,8 @@ type chooser struct {
 
 	seats     map[shard.NodeID]int // Sync sets that a node is in.
 	primaries map[shard.NodeID]int
-	hostLoad  map[string]int // Seats and region heads on a host.
+	hostLoad  map[string]int        // Seats and region heads on a host.
+	nearHead  map[shard.NodeID]bool // The nodes on the hosts of their own group's heads.
 }
 
 func newChooser(spec Spec, nodes []Node) *chooser {
@@ -73,6 +74,7 @@ func (c *chooser) seat(group []Node, home shard.Region, keep []shard.NodeID) []s
 				First(belongs(a), belongs(b)),
 				cmp.Compare(c.spec.Distances.Between(home, a.Region), c.spec.Distances.Between(home, b.Region)),
 				AsListed(keep, a.ID, b.ID),
+				First(!c.nearHead[a.ID], !c.nearHead[b.ID]),
 				cmp.Compare(steps(a.Region), steps(b.Region)),
 				cmp.Compare(c.seats[a.ID], c.seats[b.ID]),
 				cmp.Compare(c.primaries[a.ID], c.primaries[b.ID]),
@@ -130,10 +132,10 @@ func (c *chooser) rank(group []Node) []shard.NodeID {
 			cmp.Compare(c.hostLoad[a.Host], c.hostLoad[b.Host]),
 		)
 	})
-	ranks, headed := make([]shard.NodeID, 0, len(group)), map[shard.Region]bool{}
+	ranks, headed := make([]shard.NodeID, 0, len(group)), map[shard.Region]int{}
 	for _, n := range followers {
-		if ranks = append(ranks, n.ID); !headed[n.Region] {
-			headed[n.Region] = true
+		if ranks = append(ranks, n.ID); headed[n.Region] < heads {
+			headed[n.Region]++
 			c.hostLoad[n.Host]++
 		}
 	}

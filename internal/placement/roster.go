@@ -278,11 +278,8 @@ func (l *Layout) dropFollower(group GroupID, id shard.NodeID) {
 	delete(l.Newcomers, id)
 	ranks := slices.Clone(l.Groups[group].Nodes)
 	at := slices.Index(ranks, id)
-	for i := len(ranks) - 1; i > at; i-- {
-		if l.RegionOf(ranks[i]) == l.RegionOf(id) && !l.seated(ranks[i]) && !l.Newcomers[ranks[i]] {
-			ranks[at], at = ranks[i], i
-			break
-		}
+	if i := l.successor(ranks, at); i > at {
+		ranks[at], at = ranks[i], i
 	}
 	l.Groups[group].Nodes = slices.Delete(ranks, at, at+1)
 }

@@ -31,6 +31,7 @@ func (l *Layout) plannedSets() [][]plannedSet {
 // chooser returns one that knows of these sync sets.
 func (l *Layout) chooser(groups [][]plannedSet) *chooser {
 	c := newChooser(Spec{LocalSync: l.LocalSync, Distances: l.Distances}, l.Nodes)
+	c.nearHead = l.nearHeads()
 	for group, sets := range groups {
 		for _, set := range sets {
 			c.count(l.staying(GroupID(group)), set.Members)

@@ -30,10 +30,14 @@ type weather struct {
 
 // network carries frames between nodes.
 type network struct {
-	cluster *cluster
-	links   [][]*link // By sender and receiver.
-	weather weather
-	frames  int // Sent so far.
+	cluster  *cluster
+	links    [][]*link // By sender and receiver.
+	weather  weather
+	frames   int // Sent so far.
+	probes   int // Sent since a story began counting.
+	counting bool
+	// firstVersion has the nodes that speak only version 1 of the wire protocol.
+	firstVersion map[shard.NodeID]bool
 }
 
 // link is one direction between two nodes.
@@ -72,6 +76,7 @@ type lane struct {
 
 func (w *network) connect() {
 	c := w.cluster
+	w.firstVersion = map[shard.NodeID]bool{}
 	for _, from := range c.nodes {
 		row := make([]*link, len(c.nodes))
 		for i, to := range c.nodes {
@@ -88,7 +93,12 @@ func (c *cluster) delay(from, to shard.Region) time.Duration {
 func (w *network) link(from, to *node) *link { return w.links[from.index][to.index] }
 
 // Version implements peer.Network.
-func (*process) Version(shard.NodeID) wire.Version { return wire.Spoken().Newest }
+func (p *process) Version(with shard.NodeID) wire.Version {
+	if old := p.cluster.network.firstVersion; old[with] || old[p.node.ID] {
+		return wire.V1
+	}
+	return wire.Spoken().Newest
+}
 
 // Backlog implements peer.Network.
 func (p *process) Backlog(to shard.NodeID, lane wire.Lane) int {
@@ -110,6 +120,9 @@ func (p *process) Send(to shard.NodeID, lane wire.Lane, frame []byte) {
 	if lane == wire.Live {
 		p.checkFences(frame)
 	}
+	if lane == wire.Control {
+		w.countProbes(frame)
+	}
 	frame = l.filter(frame)
 	lost := l.cut || len(frame) == 0 || c.chance(w.weather.loss)
 	if c.trace != nil {
@@ -121,6 +134,18 @@ func (p *process) Send(to shard.NodeID, lane wire.Lane, frame []byte) {
 	w.post(l, lane, frame)
 	if c.chance(w.weather.duplicates) {
 		w.post(l, lane, frame)
+	}
+}
+
+func (w *network) countProbes(frame []byte) {
+	if !w.counting {
+		return
+	}
+	d := wire.NewDecoder(frame)
+	for _, m := d.Next(); m != nil; _, m = d.Next() {
+		if _, probe := m.(*wire.Probe); probe {
+			w.probes++
+		}
 	}
 }
 

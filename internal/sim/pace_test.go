@@ -145,9 +145,9 @@ func TestMovesTakeTheirBytesOverTheRateAndSpareTheMembers(t *testing.T) {
 		l.Policy.Followers, l.Policy.Rate = 7, placement.MinRate
 		return l.Restore(spares...)
 	})
-	// The simulator brings a layout to each node after a random wait, which is no part of the rate.
+	// The simulator brings a layout to each taker and donor after a random wait, which is no part of the rate.
 	c.await(time.Minute, lookEvery, func() bool {
-		return !slices.ContainsFunc(spares, func(id shard.NodeID) bool { return !c.byID[id].layout.Arriving(3, id) })
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.layout.Arriving(3, spares[0]) })
 	})
 	told := c.now
 	// A node can copy nothing before it hears of the move, which the simulator delays at random.

@@ -12,6 +12,7 @@ import (
 // shape is the size of a cluster. Zero fields mean one of each, and the default fan-out.
 type shape struct {
 	nodes, regions, shards, groups, fanout, syncSets int
+	hosts                                            int // In each region. Zero gives each node its own.
 	localSync                                        bool
 }
 
@@ -35,6 +36,9 @@ func (s shape) plan() (*placement.Layout, error) {
 		name := fmt.Sprint("n", i+1)
 		region := world.Regions[i%min(max(s.regions, 1), len(world.Regions))]
 		nodes[i] = placement.Node{ID: shard.NodeID(name), Region: region, Host: name, Addr: name}
+		if s.hosts > 0 {
+			nodes[i].Host = fmt.Sprint(region, i/max(s.regions, 1)%s.hosts)
+		}
 	}
 	layout, err := placement.Plan(placement.Spec{
 		Shards: max(s.shards, 1), Nodes: s.nodes, Followers: s.nodes/max(s.groups, 1) - shard.FullSet,

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 const (
@@ -55,6 +57,7 @@ func (s *story) begin(words []string, seed Seed, trace io.Writer) (err error) {
 	size, keep := shape{nodes: 5}, keepAll
 	settings := map[string]*int{
 		"nodes": &size.nodes, "regions": &size.regions, "shards": &size.shards, "fanout": &size.fanout, "keep": &keep,
+		"hosts": &size.hosts,
 	}
 	if words[0] != "cluster" {
 		return errors.New("a story begins with `cluster`")
@@ -116,15 +119,18 @@ func (s *story) do(verb string, args []string) string {
 }
 
 // named returns the nodes in a list such as "a,f1". An item may also be a region,
-// "primary", or "*" for all.
+// "primary", "*" for all, or "@f1" for those on f1's machine.
 func (s *story) named(list string) (nodes []*node) {
 	for name := range strings.SplitSeq(list, ",") {
 		if name == "primary" {
 			name = string(s.store.config(0).Primary().Node)
 		}
-		before := len(nodes)
+		before, host := len(nodes), ""
+		if owner, found := strings.CutPrefix(name, "@"); found {
+			host = s.layout.HostOf(shard.NodeID(owner))
+		}
 		for _, n := range s.nodes {
-			if name == "*" || name == string(n.ID) || name == string(n.Region) {
+			if name == "*" || name == string(n.ID) || name == string(n.Region) || host == n.Host {
 				nodes = append(nodes, n)
 			}
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -132,6 +133,8 @@ func (s *story) fact(name string) string {
 		return strconv.Itoa(len(sets))
 	case "frames": // That all nodes have sent.
 		return strconv.Itoa(s.network.frames - s.marked.frames)
+	case "probes":
+		return strconv.Itoa(s.network.probes)
 	case "gap":
 		return s.load.longestGap().String()
 	}
@@ -159,6 +162,8 @@ func (s *story) nodeFact(n *node, name string) string {
 		return string(n.status(0).Role)
 	case "parent":
 		return string(n.status(0).Parent)
+	case "standby":
+		return string(cmp.Or(n.status(0).Standby, "none"))
 	case "problem":
 		return n.status(0).Problem
 	case "caught-up": // A rebuild of the store may trust its disk.

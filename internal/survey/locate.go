@@ -20,10 +20,11 @@ type Location struct {
 }
 
 // Follower is one node of a tree. Parent and Position are nil if it did not
-// answer, and Parent also while it has none.
+// answer, and Parent also while it has none. Standby is its second source, if it has one.
 type Follower struct {
 	ID       shard.NodeID    `json:"id"`
 	Parent   *shard.NodeID   `json:"parent"`
+	Standby  shard.NodeID    `json:"standby,omitempty"`
 	Position *shard.Position `json:"position"`
 }
 
@@ -40,7 +41,7 @@ func (s *Survey) Locate(id shard.ID) Location {
 		}
 		f := Follower{ID: node}
 		if c := s.Copy(node, id); c != nil {
-			f.Position = &c.Committed.Position
+			f.Position, f.Standby = &c.Committed.Position, c.Standby
 			if c.Parent != "" {
 				f.Parent = &c.Parent
 			}
@@ -123,6 +124,9 @@ func (d *drawing) describe(node shard.NodeID) string {
 		text += fmt.Sprintf(", lag over %v", lag.Time.Round(time.Millisecond))
 	} else if lag != nil {
 		text += fmt.Sprintf(", lag %v", lag.Time.Round(time.Millisecond/10))
+	}
+	if c.Standby != "" {
+		text += ", standby " + string(c.Standby)
 	}
 	if c.Problem != "" {
 		text += ": " + c.Problem

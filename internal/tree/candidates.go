@@ -9,15 +9,14 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// candidate is a possible parent.
+// candidate is what one copy knows of a possible parent.
 type candidate struct {
-	peer       *peer.Peer
-	outside    bool       // A member, and neither a shortcut nor above this follower in its region.
-	offer      wire.Offer // Its Proven is on our clock.
-	offeredAt  shard.Instant
-	probedAt   shard.Instant
-	refusedAt  shard.Instant
-	goodOffers int
+	peer      *peer.Peer
+	outside   bool       // A member, and neither a shortcut nor above this follower in its region.
+	offer     wire.Offer // Its Proven is on our clock.
+	offeredAt shard.Instant
+	probedAt  shard.Instant
+	refused   bool // It has declined this copy, and made no good offer since.
 }
 
 // listCandidates orders the possible parents: those above this follower in its
@@ -46,9 +45,17 @@ func (b *Branch) listCandidates() {
 			b.candidates = append(b.candidates, cand)
 		}
 	}
+	if s := b.standby.source; s != nil && !slices.Contains(b.candidates, s) {
+		b.dropStandby()
+	}
 	if b.parent != nil && !slices.Contains(b.candidates, b.parent) {
 		b.why = "its parent left the sync set"
 		b.detach()
+	}
+	if len(b.candidates) == 0 {
+		b.withdraw()
+	} else if b.route != nil {
+		b.reroute()
 	}
 }
 
@@ -65,32 +72,69 @@ func findCandidate(candidates []*candidate, node shard.NodeID) *candidate {
 func (b *Branch) probe(cand *candidate, every time.Duration) {
 	if b.host.Now.Sub(cand.probedAt) >= every {
 		cand.probedAt = b.host.Now
-		cand.peer.Watch(every)
+		cand.peer.Watch(max(every, quietEvery))
 		cand.peer.Send(wire.Control, b.copy.ID, &wire.Probe{Known: b.copy.Config().Epoch})
 	}
 }
 
+// onOffer tells the route what it shows of a source.
 func (b *Branch) onOffer(from *peer.Peer, m *wire.Offer) {
-	cand := findCandidate(b.candidates, from.ID)
+	cand, now := findCandidate(b.candidates, from.ID), b.host.Now
 	if cand == nil {
 		return
 	}
-	cand.offer, cand.offeredAt = *m, b.host.Now
+	cand.offer, cand.offeredAt = *m, now
 	cand.offer.Proven = from.Translate(m.Proven)
+	able, behind := m.Willing && b.hasLog(cand), b.aheadOf(cand, cand.offer.Proven)
+	ahead := cand.offer.Proven.Sub(min(b.delivered.proven, b.copy.Proven())) > 2*staleAfter
 	switch {
-	case !b.usable(cand) || b.host.Now.Sub(cand.offer.Proven) >= b.usual+staleAfter+from.Allowance():
-		cand.goodOffers = 0
-	case b.doubt.since == 0: // Those asked for in doubt come too close together to show much.
-		cand.goodOffers++
-	}
-	if cand == b.doubt.better {
-		b.measure(m.Committed)
-	}
-	if cand == b.parent && m.Feeding != b.ticket && b.host.Now.Sub(b.attachedAt) > attachWait+2*from.Allowance()+from.Slack() {
-		b.attach(cand, false) // It has forgotten this child.
-		b.backlogEnd = m.Committed
+	case b.route == nil:
+	case (ahead || b.parent == nil) && m.Willing && !able && cand != b.parent:
+		b.passedBy(cand)
+	case cand.refused:
+		if able && (!behind || b.parent == nil) {
+			cand.refused = false
+			b.reroute()
+		}
+	case cand == b.parent && m.Feeding != b.ticket && b.attachIsOld():
+		b.route.reattach()
+	case !able || behind:
+		b.fault(cand)
+	case ahead:
+		b.route.sourceAt(from).aheadAt = now
 	}
 	b.Review()
+}
+
+// aheadOf reports that the copy has a much newer proof than one that a candidate has just named.
+func (b *Branch) aheadOf(cand *candidate, proven shard.Instant) bool {
+	return b.copy.Proven().Sub(proven) > staleAfter+cand.peer.Allowance()+cand.peer.Slack()
+}
+
+// fault holds something against a source, for all of the route's copies.
+func (b *Branch) fault(cand *candidate) {
+	if b.route == nil {
+		return
+	}
+	if s := b.route.sourceAt(cand.peer); s != nil {
+		s.faultAt, b.node.reviewDue = b.host.Now, true
+	}
+}
+
+// askRefusers finds out when a candidate that has refused the copy would take it again.
+func (b *Branch) askRefusers() {
+	if len(b.route.sources) == len(b.candidates) {
+		return
+	}
+	every := checkEvery
+	if b.parent == nil {
+		every = b.node.probeInterval()
+	}
+	for _, cand := range b.candidates {
+		if cand.refused {
+			b.probe(cand, every)
+		}
+	}
 }
 
 // offered reports that a candidate's offer is recent.
@@ -98,15 +142,9 @@ func (b *Branch) offered(cand *candidate) bool {
 	return b.host.Now.Sub(cand.offeredAt) <= offerLife+cand.peer.Allowance()+cand.peer.Slack()
 }
 
-// usable reports that a candidate has just offered to feed this follower.
-func (b *Branch) usable(cand *candidate) bool {
-	return b.offered(cand) && cand.offer.Willing && b.viable(cand)
-}
-
 // viable reports that nothing is known against a candidate.
 func (b *Branch) viable(cand *candidate) bool {
-	refused := b.host.Now.Sub(cand.refusedAt) < refusalLife || b.offered(cand) && !cand.offer.Willing
-	return !refused && !cand.peer.Leaving && !cand.peer.Lost(parentPatience)
+	return !gone(cand.peer) && (!b.offered(cand) || cand.offer.Willing)
 }
 
 // hasLog reports that a candidate's log reaches back to this copy.

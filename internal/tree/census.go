@@ -35,7 +35,7 @@ func (s *census) add(b *Branch) {
 	} else if b.pastGrace() && b.last != "" {
 		// It has stopped its feed for its disk's sake, and its last parent must hear so.
 		up, s.advancing, s.lagging = b.host.Peers.Get(b.last), true, true
-		up.Watch(parentPingEvery)
+		up.Watch(pingEvery)
 	}
 	if up != nil && !slices.Contains(s.above, up) {
 		s.above = append(s.above, up)
@@ -44,7 +44,6 @@ func (s *census) add(b *Branch) {
 
 // Tick comes after the Tick of every Branch.
 func (n *Node) Tick() {
-	n.closing.tick(n.host.Now)
 	s := &n.census
 	var sum peer.Census
 	if s.advancing {

@@ -8,9 +8,9 @@ import (
 
 // Close takes a copy out of its tree for good.
 func (b *Branch) Close() {
-	b.detach()
+	b.withdraw()
 	b.dropChildren(func(ch *child) bool { return b.decline(ch.peer, ch.ticket, wire.Unwilling) })
 	b.node.held = slices.DeleteFunc(b.node.held, func(other *Branch) bool { return other == b })
 	b.node.turns.leave(b)
-	b.node.branches--
+	b.node.branches = slices.DeleteFunc(b.node.branches, func(other *Branch) bool { return other == b })
 }

@@ -33,11 +33,13 @@ func (b *Branch) childAt(p *peer.Peer) *child {
 	return nil
 }
 
+// dropChildren applies to watchers too.
 func (b *Branch) dropChildren(drop func(*child) bool) {
-	b.children = slices.DeleteFunc(b.children, func(ch *child) bool {
+	gone := func(ch *child) bool {
 		ch.gone = ch.gone || drop(ch)
 		return ch.gone
-	})
+	}
+	b.children, b.watchers = slices.DeleteFunc(b.children, gone), slices.DeleteFunc(b.watchers, gone)
 }
 
 // decline tells a node that it is not fed from here. It returns true.
@@ -75,7 +77,7 @@ func (b *Branch) onProbe(from *peer.Peer, m *wire.Probe) {
 func (b *Branch) onAttach(from *peer.Peer, m *wire.Attach) {
 	c := b.copy
 	c.Inform(from, wire.Control, m.Known)
-	if old := b.childAt(from); old != nil && old.ticket >= m.Ticket {
+	if b.outdated(from, m.Ticket) {
 		return
 	}
 	willing := b.willing(from)

@@ -7,7 +7,7 @@ import (
 
 // LeafOf returns the parent of a follower that is fed live and feeds nobody, or nil.
 func (b *Branch) LeafOf() *peer.Peer {
-	if b.parent == nil || len(b.children) > 0 || b.pace != wire.Streaming || b.doubt.since != 0 {
+	if b.parent == nil || len(b.children)+len(b.watchers) > 0 || b.standby.pulled || b.pace != wire.Streaming || b.route.doubt.since != 0 {
 		return nil
 	}
 	return b.parent.peer

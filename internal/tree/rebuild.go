@@ -17,6 +17,7 @@ type rebuild struct {
 	donor    shard.NodeID
 	failures int
 	retryAt  shard.Instant
+	passedAt shard.Instant // Since when only nodes without the log have been ahead.
 	// summonedAt is when a primary last said that it cannot commit without this copy.
 	summonedAt shard.Instant
 }
@@ -41,24 +42,29 @@ func (b *Branch) reviewRebuild() bool {
 		r.atLeast = 0
 		b.fetch(b.anyDonor())
 	case r.since == 0:
-	case c.Committed().Position >= r.atLeast || c.IsMember() || b.parent != nil && b.attachedAt >= r.since:
+	case c.Committed().Position >= r.atLeast || c.IsMember() || b.parentBoot != 0 && b.attachedAt >= r.since:
 		*r = rebuild{}
-	case now.Sub(r.since) > logSearch || now.Sub(r.since) > offerLife && !slices.ContainsFunc(b.candidates, b.mayHaveLog):
+	case now.Sub(r.since) > logSearch || now.Sub(r.since) > offerLife && !b.mayFindLog():
 		b.fetch(b.nearDonor())
 	}
 	return c.Frozen()
 }
 
-// mayHaveLog reports that a candidate has yet to answer a probe, or could spare this
-// copy a snapshot.
-func (b *Branch) mayHaveLog(cand *candidate) bool {
-	if cand == b.parent || !b.viable(cand) || !b.hasLog(cand) {
-		return false
+// mayFindLog reports that some candidate that could spare this copy a snapshot has yet to be tried.
+func (b *Branch) mayFindLog() bool {
+	return b.parentBoot == 0 && b.route != nil && slices.ContainsFunc(b.route.sources, func(s *source) bool { return !gone(s.peer) })
+}
+
+// passedBy takes the offer of a candidate that is ahead, and whose log starts too late. The parent is
+// probably installing a snapshot, and will pass it on. If nothing comes, the copy takes its own.
+func (b *Branch) passedBy(cand *candidate) {
+	r, now := &b.rebuild, b.host.Now
+	if b.fault(cand); r.passedAt == 0 {
+		r.passedAt = now
 	}
-	if !b.offered(cand) {
-		return cand.probedAt > cand.offeredAt
+	if b.parent == nil || now.Sub(r.passedAt) > snapshotWait {
+		r.need(cand.peer.ID, cand.offer.Base, now)
 	}
-	return cand.offer.Committed > b.copy.Committed().Position
 }
 
 // nearDonor prefers a neighbour to a source in another region. Ranks do not
@@ -84,7 +90,7 @@ func (b *Branch) anyDonor() shard.NodeID {
 
 func (b *Branch) fetch(donor shard.NodeID) {
 	if donor != "" && (b.Summoned() || b.takeTurn()) {
-		b.detach()
+		b.withdraw()
 		b.rebuild.donor = donor
 		b.copy.Fetch(donor, b.rebuild.atLeast)
 	}
@@ -114,6 +120,9 @@ func (b *Branch) Fetched(installed bool) {
 	b.copy.Fetched(r.donor, installed)
 	if installed {
 		*r = rebuild{}
+		for _, cand := range b.candidates {
+			cand.refused = false
+		}
 	} else {
 		*r = rebuild{failures: r.failures + 1, retryAt: b.host.Now.Add(fetchRetry)}
 	}

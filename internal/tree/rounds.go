@@ -39,6 +39,9 @@ func (b *Branch) AskForProof() {
 	if up != nil && up.ID != b.host.Self.Node {
 		b.AskOf(up)
 	}
+	if b.standby.pulled {
+		b.AskOf(b.standby.source.peer)
+	}
 }
 
 // AskOf asks a node for a proof from after now. One of version 1 sends no echo, so a

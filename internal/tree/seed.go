@@ -19,6 +19,14 @@ const (
 	maxSeedFailures = 20
 )
 
+// seeding is how a copy that the planner has ordered gets its start.
+type seeding struct {
+	donor   shard.NodeID  // Builds the copy, and feeds it until it can join its tree.
+	seeded  bool          // It has its snapshot, after which only the donor has kept the log.
+	asked   *candidate    // The last that the empty copy asked for the shard,
+	askedAt shard.Instant // and since when.
+}
+
 // listDonor returns an arriving copy's donor, for as long as that keeps the shard. The
 // choice is fixed once the copy has begun.
 func (b *Branch) listDonor(members []shard.NodeID) []shard.NodeID {
@@ -46,12 +54,12 @@ func (b *Branch) seed() bool {
 	if from == nil {
 		return false
 	}
-	if b.doubt.since == 0 || b.doubt.seeder != from {
-		b.doubt.since, b.doubt.seeder = now, from
+	if b.askedAt == 0 || b.asked != from {
+		b.askedAt, b.asked = now, from
 	}
-	switch b.probe(from, b.idleInterval()); {
+	switch b.probe(from, b.node.probeInterval()); {
 	case !b.offered(from):
-		return now.Sub(max(b.doubt.since, from.offeredAt)) < seedSilence
+		return now.Sub(max(b.askedAt, from.offeredAt)) < seedSilence
 	case !from.offer.Willing || from.offer.Committed == 0 || now < r.retryAt:
 		return true
 	}
@@ -65,11 +73,11 @@ func (b *Branch) seed() bool {
 // seeder returns the donor while that is well, and otherwise the best parent, or nil.
 // After a failure each gets a try in turn.
 func (b *Branch) seeder() *candidate {
-	donor, d, now := findCandidate(b.candidates, b.donor), &b.doubt, b.host.Now
-	early := d.seeder == nil || d.seeder == donor && now.Sub(d.since) < donorPatience
+	donor, now := findCandidate(b.candidates, b.donor), b.host.Now
+	early := b.asked == nil || b.asked == donor && now.Sub(b.askedAt) < donorPatience
 	if donor != nil && b.rebuild.failures%2 == 0 && (early || b.viable(donor)) {
 		// The first offer may overtake the answer to a ping, and its proof then has no time yet (F2).
-		if b.probe(donor, b.idleInterval()); !b.offered(donor) || early && donor.offer.Proven == 0 || now.Sub(donor.offer.Proven) < shard.MaxAge {
+		if b.probe(donor, b.node.probeInterval()); !b.offered(donor) || early && donor.offer.Proven == 0 || now.Sub(donor.offer.Proven) < shard.MaxAge {
 			return donor
 		}
 	}
@@ -79,28 +87,23 @@ func (b *Branch) seeder() *candidate {
 	return nil
 }
 
-// firstParent returns the donor of a copy that it has just built, since only the donor
-// has kept the log after the snapshot. Any other copy starts with its best parent.
-func (b *Branch) firstParent() *candidate {
-	if donor := findCandidate(b.candidates, b.donor); donor != nil && b.copy.Committed().Position != 0 {
-		return donor
-	}
-	return b.candidates[0]
-}
-
-// leaveDonor moves a fresh copy into its tree as soon as its parent there is fresh
-// too, and reports whether it did.
-func (b *Branch) leaveDonor() bool {
+// leaveDonor moves a fresh copy into its tree as soon as its parent there is fresh too.
+func (b *Branch) leaveDonor() {
 	best := b.candidates[0]
 	switch {
-	case b.parent.peer.ID != b.donor || b.parentBoot == 0 || b.pace != wire.Streaming:
+	case b.parent == nil:
+		return
+	case b.parent.peer.ID != b.donor:
+	case b.parentBoot == 0 || b.pace != wire.Streaming || b.stale():
+		return
 	case b.parent == best:
 		b.donor = ""
-	case best.goodOffers > 0 && b.usable(best) && b.hasLog(best):
+	case b.offered(best) && b.viable(best) && b.hasLog(best) && !best.refused && !b.aheadOf(best, best.offer.Proven):
 		b.attach(best, false)
-		return true
 	default:
-		b.probe(best, b.idleInterval())
+		b.probe(best, b.node.probeInterval())
+		return
 	}
-	return false
+	b.seeded = false
+	b.reroute()
 }

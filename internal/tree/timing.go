@@ -10,44 +10,32 @@ const (
 	DefaultRelease = 2 * time.Millisecond
 	spareReleases  = 3
 
-	parentPingEvery = 250 * time.Millisecond
-	backupPingEvery = 2 * time.Second
-	probeEvery      = 40 * time.Millisecond // While a follower is in doubt. Just under a tick.
-	idleProbeEvery  = 200 * time.Millisecond
+	pingEvery = 250 * time.Millisecond // Of a parent. A standby gets half as many.
 	// proofGap is the least time between the proofs sent to a child that has not asked.
 	proofGap = 50 * time.Millisecond
+	// A standby tells of new entries every progressEvery. A parent that has not delivered
+	// them after as long again is late.
+	progressEvery = 25 * time.Millisecond
+	// quietEvery is how often a standby tells of its proofs, and a stale follower probes.
+	quietEvery = 200 * time.Millisecond
 
 	// staleAfter is how much older than usual a proof may get before a follower
 	// looks into it: a few missed proofs.
 	staleAfter = 250 * time.Millisecond
 	maxUsual   = 700 * time.Millisecond
-	// parentPatience is how long a stale follower waits for an answer to a ping.
+	// parentPatience is how long a follower waits for an answer to a ping.
 	parentPatience = 200 * time.Millisecond
-	// A parent that has had a proof newer by withheldBy, for withheldFor, is not forwarding.
-	withheldBy  = 200 * time.Millisecond
-	withheldFor = 100 * time.Millisecond
-	// newerBy is the least difference between two proofs that is not rounding.
-	newerBy = 50 * time.Millisecond
-	// exploreAfter is how long a follower trusts a stale parent to repair its own feed.
-	exploreAfter = 1200 * time.Millisecond
-	// A better candidate must stay better for this long. One outside the region
-	// must for longer, and for longer still at each lower rank, so that one
-	// follower fetches the backlog for all.
-	insideWait  = 300 * time.Millisecond
-	outsideWait = time.Second
-	outsideStep = 400 * time.Millisecond
-	// reconnectWait is added after a long cut, when the head must first open its connections.
-	reconnectWait = 2 * time.Second
-	healWait      = 300 * time.Millisecond
-	snapshotWait  = 30 * time.Second
+	// leaveAfter is how long another source must stay ahead of a parent.
+	leaveAfter   = time.Second
+	snapshotWait = 30 * time.Second
+	// A source that is not in use is probed every checkEvery, and must be sound for
+	// a route's patience before that goes back to it.
+	checkEvery  = time.Second
+	minPatience = 5 * time.Second
+	maxPatience = 2 * time.Minute
 
 	offerLife    = 300 * time.Millisecond
-	attachWait   = 300 * time.Millisecond
-	refusalLife  = 250 * time.Millisecond
 	childLife    = 2 * time.Second
-	returnEvery  = time.Second // How often a displaced follower probes better parents.
-	returnAfter  = 5           // Good offers in a row before it moves back, at first.
-	maxReturn    = 120
 	fetchRetry   = 500 * time.Millisecond
 	laggingAfter = time.Second
 )

@@ -22,11 +22,15 @@ type Node struct {
 	catchUp    catchUp
 	caughtAt   shard.Instant // When catch-up for any shard last arrived.
 	census     census
-	example    example
-	closing    closing
 	turns      turns
-	branches   int
-	feed       wire.Feed // Built here, since one on the stack would escape to the heap.
+	branches   []*Branch
+	owed       []*Branch // Those whose parent is behind their standby.
+	routes     []*route
+	reviewDue  bool          // The routes must decide before this step ends.
+	watched    bool          // Some branch may have watchers.
+	toldAt     shard.Instant // When they were last told of progress.
+	progress   wire.Progress // Built here, as feed is.
+	feed       wire.Feed     // Built here, since one on the stack would escape to the heap.
 }
 
 // NewNode returns the shared state for a host's trees. Members release entries
@@ -37,7 +41,7 @@ func NewNode(host *replica.Host, release time.Duration) *Node {
 
 // catchUpIdle reports that no catch-up is arriving. Shards take turns under one
 // budget, so a pause on one of them shows nothing.
-func (n *Node) catchUpIdle() bool { return n.host.Now.Sub(n.caughtAt) > exploreAfter }
+func (n *Node) catchUpIdle() bool { return n.host.Now.Sub(n.caughtAt) > laggingAfter }
 
 // Branch is one copy's place in its shard's tree.
 type Branch struct {
@@ -45,16 +49,18 @@ type Branch struct {
 	host     *replica.Host
 	copy     *replica.Copy
 	children []*child
+	watchers []*child // Those whose standby this is.
 	held     bool
 	upstream
 	rounds
+	seeding
 	rebuild rebuild
 }
 
 // New returns the tree's side of a copy.
 func (n *Node) New(c *replica.Copy) *Branch {
 	b := &Branch{node: n, host: n.host, copy: c}
-	n.branches++
+	n.branches = append(n.branches, b)
 	b.Reconfigure()
 	return b
 }
@@ -75,7 +81,6 @@ func (b *Branch) Tick() {
 	b.reviewChildren()
 	b.Review()
 	b.node.census.add(b)
-	b.node.closing.gaps += b.doubt.measured
 }
 
 // Handle takes a message that belongs to the tree.
@@ -95,6 +100,10 @@ func (b *Branch) Handle(from *peer.Peer, m wire.Message) {
 		b.onWantProof(from)
 	case *wire.Attach:
 		b.onAttach(from, m)
+	case *wire.Standby:
+		b.onStandby(from, m)
+	case *wire.Progress:
+		b.onProgress(from, m)
 	case *wire.Detach:
 		b.dropChildren(func(ch *child) bool { return ch.peer == from && ch.ticket == m.Ticket })
 	case *wire.Decline:
@@ -135,15 +144,14 @@ func (b *Branch) Holding() bool { return b.held }
 // Flush comes after the Flush of every changed Branch. It returns when it must
 // next be called, or zero.
 func (n *Node) Flush() shard.Instant {
-	next := n.catchUp.pump(n.host.Now)
+	next := sooner(n.catchUp.pump(n.host.Now), n.reviewOwed())
+	n.reviewRoutes()
+	n.tellProgress()
 	if len(n.held) == 0 {
 		return next
 	}
 	if due := n.releasedAt.Add(n.release); n.host.Now < due {
-		if next == 0 || due < next {
-			next = due
-		}
-		return next
+		return sooner(next, due)
 	}
 	if slices.ContainsFunc(n.held, (*Branch).hasEntries) { // Proofs alone must not make the next entries wait.
 		n.releasedAt = max(n.releasedAt.Add(n.release), n.host.Now.Add(-spareReleases*n.release))
@@ -161,6 +169,9 @@ func (n *Node) Flush() shard.Instant {
 func (b *Branch) Describe(status *wire.CopyStatus) {
 	if b.parent != nil {
 		status.Parent = b.parent.peer.ID
+	}
+	if b.standby.proven != 0 {
+		status.Standby = b.standby.source.peer.ID
 	}
 	switch {
 	case b.copy.Tainted():

@@ -23,6 +23,7 @@ var constructors = []func() slab{
 	blank[DatedProof], blank[WantRound], blank[Echo],
 	blank[TimeOfDay],
 	blank[Canvass], blank[Testimony],
+	blank[Standby], blank[Progress],
 }
 
 // kindsOfV1 counts the kinds up to Offer.

@@ -74,6 +74,7 @@ type CopyStatus struct {
 	Serving   bool           `json:"serving"`  // Holds a proof no older than shard.MaxAge.
 	Age       time.Duration  `json:"age_ns"`   // Of the newest proof, or -1 without one.
 	Parent    shard.NodeID   `json:"parent,omitempty"`
+	Standby   shard.NodeID   `json:"standby,omitempty"` // The second source, once it has answered.
 	Committed shard.Point    `json:"committed"`
 	Last      shard.Point    `json:"last"`
 	Proposed  []shard.Member `json:"proposed,omitempty"` // Joiners that a primary's unsettled swaps name (S6).

@@ -88,17 +88,23 @@ function edge(n) {
 
 const clip = (text, most) => (text.length > most ? `${text.slice(0, most / 2)}…${text.slice(1 - most / 2)}` : text);
 
+function caption(n) {
+  if (n.role !== 'follower') return `${n.role} · ${n.region}`;
+  return n.standby ? `${n.region} · standby ${n.standby}` : n.region;
+}
+
 function node(n) {
   const y = n.y + (n.depth ? ROW / 2 : 13);
   const figure = n.state === 'silent' ? 'no answer' : figures[find('#show').value](n);
   const details = [
     `${n.id} in ${n.region}: ${n.role}, ${n.state}`,
     n.state !== 'silent' && `position ${figures.position(n)}, lag ${figures.lag(n)}, staleness ${figures.proof(n)}`,
+    n.standby && `parent ${n.parent}, standby ${n.standby}`,
     n.problem,
   ];
   const box = n.depth ? [] : [
     svg('rect', { x: n.x, y: n.y, width: n.width, height: BOX, rx: 7 }),
-    svg('text', { x: dotX(n) + 9, y: y + 14, class: 'caption' }, clip(n.role === 'follower' ? n.region : `${n.role} · ${n.region}`, 2 * MAX_NAME)),
+    svg('text', { x: dotX(n) + 9, y: y + 14, class: 'caption' }, clip(caption(n), 2 * MAX_NAME)),
   ];
   return tint(svg('g', { class: n.state },
     svg('title', {}, details.filter(Boolean).join('\n')), ...box,
