@@ -91,7 +91,7 @@ func (b *Branch) followStandby() {
 	if forgotten {
 		s.proven = 0
 	}
-	if pulled := (r.secondHead() || r.pulling()) && !b.outOfReach(); p.Version() >= wire.V2 && (pulled != s.pulled || forgotten) {
+	if pulled := (r.secondHead() || !r.standby.outside || r.pulling()) && !b.outOfReach(); p.Version() >= wire.V2 && (pulled != s.pulled || forgotten) {
 		b.askStandby(pulled)
 	}
 }
