@@ -56,20 +56,12 @@ func (r *route) chooseStandby() {
 			choice = s
 		}
 	}
-	if read && r.secondHead() && !gone(r.sources[len(r.sources)-1].peer) {
-		choice = r.sources[len(r.sources)-1]
-	}
 	if choice != r.standby {
 		r.standby, r.lateSince = choice, 0
 	}
 	if choice != nil {
 		choice.peer.Watch(2 * pingEvery)
 	}
-}
-
-// secondHead reports that the follower takes the whole stream from the primary as well.
-func (r *route) secondHead() bool {
-	return r.place.rank == 1 && r.parent != nil && !r.parent.outside && r.sources[len(r.sources)-1].outside
 }
 
 // pulling reports that the parent was lately behind the standby, so the copies take entries from both.
@@ -91,7 +83,7 @@ func (b *Branch) followStandby() {
 	if forgotten {
 		s.proven = 0
 	}
-	if pulled := (r.secondHead() || !r.standby.outside || r.pulling()) && !b.outOfReach(); p.Version() >= wire.V2 && (pulled != s.pulled || forgotten) {
+	if pulled := r.pulling() && !b.outOfReach(); p.Version() >= wire.V2 && (pulled != s.pulled || forgotten) {
 		b.askStandby(pulled)
 	}
 }
