@@ -227,6 +227,7 @@ func TestS9AReportAboutAnEarlierConfigVouchesForNobody(t *testing.T) {
 		lose-boots b
 		hold c b
 		cut-store b c
+		drop a b Announce Append   # Or c might report on epoch 2 as well.
 		start a b c
 		tell b 1
 		within 1s epoch=2
