@@ -144,7 +144,9 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 			c.review()
 		}
 	case *wire.Announce:
-		c.Adopt(m.Config)
+		if u := c.unit(m.Config.Shard); u != nil && !u.set.Premature(from, m.Config) {
+			c.Adopt(m.Config)
+		}
 	default:
 		c.dispatch(from, a.Shard, m)
 	}
