@@ -13,11 +13,12 @@ import (
 // the excess lag of one region's other followers over 8 s of a fault, and the whole group's traffic.
 func BenchmarkOneMachinesFault(b *testing.B) {
 	const near, far = "eu-west", "ap-southeast"
-	const pause, slow = "pause @X", "delay @X * 120ms"
+	const pause, slow, capped = "pause @X", "delay @X * 120ms", "uplink @X 2 all"
 	for _, f := range []struct{ name, region, victim, fault string }{
 		{"none", near, "", ""},
 		{"head-pauses", near, "head", pause}, {"head-pauses", far, "head", pause},
 		{"head-slows", near, "head", slow}, {"head-slows", far, "head", slow},
+		{"head-capped", near, "head", capped}, {"head-capped", far, "head", capped},
 		{"secondary-pauses", near, "b", pause}, {"secondary-pauses", far, "b", pause},
 		{"primary-pauses", near, "a", pause}, {"primary-pauses", far, "a", pause},
 	} {
@@ -58,6 +59,11 @@ func (s *story) reportLag(b *testing.B, followers []*node) {
 		}
 		return false
 	})
+	for i := range followers { // What has yet to arrive is at least this late.
+		for _, c := range t.timeline[seen[i]:] {
+			lags = append(lags, s.now.sub(c.at)-s.delay(world.Regions[0], followers[i].Region))
+		}
+	}
 	if s.err != nil {
 		b.Fatal(s.err)
 	}

@@ -37,23 +37,21 @@ type standby struct {
 // that it takes a neighbour on that machine. Only a region's deputies look outside it. Copies that
 // nobody reads need none.
 func (r *route) chooseStandby() {
-	now := r.host.Now
 	read := !r.place.arriving && slices.ContainsFunc(r.branches, (*Branch).serves)
 	var choice *source
 	for _, s := range r.sources {
 		if r.parent == nil || !read || s.outside && (choice != nil || r.place.rank >= placement.Deputies) {
 			break
 		}
-		if s == r.parent {
-			continue
-		}
-		if s == r.standby && r.silent(s) || s != r.standby && gone(s.peer) || !s.peer.Prompt() || s.faultAt != 0 && now.Sub(s.faultAt) < 2*checkEvery {
+		switch {
+		case s == r.parent:
+		case !r.sound(s):
 			r.check(s)
-		} else if s.machine != r.parent.machine {
+		case choice == nil || s.machine != r.parent.machine:
 			choice = s
+		}
+		if choice != nil && choice.machine != r.parent.machine {
 			break
-		} else if choice == nil {
-			choice = s
 		}
 	}
 	if choice != r.standby {
@@ -62,6 +60,12 @@ func (r *route) chooseStandby() {
 	if choice != nil {
 		choice.peer.Watch(2 * pingEvery)
 	}
+}
+
+// sound reports that a source answers in time, and has had no fault since it was last checked.
+func (r *route) sound(s *source) bool {
+	lost := s == r.standby && r.silent(s) || s != r.standby && gone(s.peer)
+	return !lost && s.peer.Prompt() && (s.faultAt == 0 || r.host.Now.Sub(s.faultAt) >= 2*checkEvery)
 }
 
 // pulling reports that the parent was lately behind the standby, so the copies take entries from both.

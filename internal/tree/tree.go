@@ -1,5 +1,5 @@
 // Package tree carries committed entries and proofs from a sync set to its
-// followers: rules T1 to T5 of docs/architecture.md. It is pure: no I/O, clock or
+// followers: rules T1 to T5 and T8 of docs/architecture.md. It is pure: no I/O, clock or
 // goroutine.
 package tree
 
