@@ -3,17 +3,22 @@ package workload
 import (
 	"context"
 	"fmt"
-	"maps"
 	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/verify/history"
 )
 
-const clusterClients = 2
+const (
+	clusterClients = 3
+	// keptUnnamed is how long a connection outlasts its node's shards. Stock clients hang up
+	// sooner or later, and one that is kept lacks the protection of a new one (R3).
+	keptUnnamed = 4 * time.Second
+)
 
 var errMoved = fmt.Errorf("%w: MOVED", cascade.ErrUnavailable)
 
@@ -24,13 +29,13 @@ type clusterDriver struct {
 	seeds  []string               // The standalone ports of its region.
 	owners []string               // By shard. Nil after trouble.
 	nodes  map[string]*respDriver // By address.
+	named  map[string]time.Time   // When each was last an owner.
 }
 
 // runClusterClient is a session whose reads must never go backwards, whichever nodes give them.
-func (a actor) runClusterClient(ctx context.Context) {
-	d := &clusterDriver{actor: a, nodes: map[string]*respDriver{}}
-	defer d.keepOnly(nil)
-	region := a.nodes[a.anyNode()-1].Region
+func (a actor) runClusterClient(ctx context.Context, region cascade.Region) {
+	d := &clusterDriver{actor: a, nodes: map[string]*respDriver{}, named: map[string]time.Time{}}
+	defer func() { d.hangUp(time.Now()) }()
 	for _, n := range a.nodes {
 		if n.Region == region {
 			d.seeds = append(d.seeds, n.RESP)
@@ -57,7 +62,7 @@ func (a actor) runClusterClient(ctx context.Context) {
 		c.write(ctx, d, op, manner{firstTimeout: attemptTimeout})
 		c.read(ctx, c.newOp(history.Get, op.Tag, history.Item{Slot: op.Items[0].Slot}))
 	})
-	c.keepActing(ctx, []choice{{45, read(history.Plain)}, {45, read(history.Extended)}, {9, write}, {1, func(context.Context) { d.owners = nil }}}, 1)
+	c.keepActing(ctx, []choice{{43, read(history.Plain)}, {43, read(history.Extended)}, {9, write}, {5, func(context.Context) { d.owners = nil }}}, 1)
 }
 
 // discover asks any node of the region for the owners. One of the first release knows none.
@@ -87,19 +92,20 @@ func (d *clusterDriver) discover(ctx context.Context) bool {
 		return false
 	}
 	d.owners = owners
-	d.keepOnly(owners)
+	d.hangUp(time.Now().Add(-keptUnnamed))
+	for _, addr := range owners {
+		d.named[addr] = time.Now()
+	}
 	return true
 }
 
-// keepOnly hangs up on the nodes that own nothing, as stock clients do.
-func (d *clusterDriver) keepOnly(owners []string) {
-	maps.DeleteFunc(d.nodes, func(addr string, node *respDriver) bool {
-		if !slices.Contains(owners, addr) {
+// hangUp closes the connections to nodes that were last named before a time.
+func (d *clusterDriver) hangUp(before time.Time) {
+	for addr, node := range d.nodes {
+		if d.named[addr].Before(before) {
 			node.disconnect()
-			return true
 		}
-		return false
-	})
+	}
 }
 
 // at makes one attempt on the owner of an op's shard.
