@@ -93,6 +93,10 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 		c.gate.outage = outage{}
 		p.served(c, now)
 	}
+	if n := p.conn; r.opts.Forwarder && c.verb == wire.Change {
+		const weight = 64
+		n.excess += (min(now.Sub(c.began)-r.trip(c, p), troubledAfter) - n.excess) / weight
+	}
 	if c.gate != nil && !c.unsure && !c.setBack { // A call that waited out a failover met no queue.
 		delay := now.Sub(c.began)
 		if delay >= standingDelay { // A shorter one is quick whatever the trip.

@@ -59,6 +59,8 @@ type connection struct {
 	clock     nodeClock
 	greeted   bool
 	owedFrom  shard.Instant // The first send since the node was last heard, or zero.
+	sentAt    shard.Instant
+	excess    time.Duration // What a forwarder's recent writes took beyond their trips.
 	heardAt   shard.Instant
 	nextCheck shard.Instant // See checkForwarder.
 	wake      chan struct{}
@@ -94,6 +96,9 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Ins
 	n, due := p.conn, r.leavesAt(c, p, now)
 	if p.triedAt = now; paced && due == now {
 		due = n.pacer.Arrive(now, p.inFlight > 0)
+		if p.inFlight > 0 {
+			due = max(due, n.sentAt.Add(pace.Stretch(n.excess)))
+		}
 	}
 	c.attempts = append(c.attempts, attempt{peer: p})
 	p.inFlight++
@@ -211,6 +216,7 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 		n.release.Stop()
 	}
 	n.pacer.Sent(now)
+	n.sentAt = now
 	if n.owedFrom == 0 && len(frame) > 0 {
 		n.owedFrom = now
 	}

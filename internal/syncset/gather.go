@@ -29,6 +29,10 @@ type gathering struct {
 	sets  []*Set // Those whose entries wait.
 	sent  bool   // A batch left in this step.
 
+	sentAt    shard.Instant
+	stretch   time.Duration // See pace.Stretch.
+	stretchAt shard.Instant // The round in which that was measured.
+
 	// The last batch is on the disk once the log is synced up to mark. The next waits
 	// for that until syncingUntil, so that a stalled disk is still seen as one.
 	mark         replica.Mark
@@ -41,7 +45,9 @@ func (g *gathering) due(now shard.Instant) bool {
 
 // arrive notes a write that was logged.
 func (g *gathering) arrive(now shard.Instant, bytes int, overlaps, urgent bool) {
-	g.dueAt = g.pacer.Arrive(now, overlaps)
+	if g.dueAt = g.pacer.Arrive(now, overlaps); g.pacer.Holding() && overlaps {
+		g.dueAt = max(g.dueAt, g.sentAt.Add(g.stretch))
+	}
 	if urgent {
 		bytes = fullBatchBytes
 	}
@@ -64,6 +70,14 @@ func (g *gathering) holds(p *primary) bool {
 // Gather comes before the Flush of any Set. It marks the copies whose batch or notice is due.
 func (n *Node) Gather() {
 	g := &n.gathering
+	if g.stretchAt != n.roundAt {
+		g.stretch, g.stretchAt = 0, n.roundAt
+		for _, d := range n.delays {
+			if d.current {
+				g.stretch = max(g.stretch, pace.Stretch(d.smooth))
+			}
+		}
+	}
 	if n.notices.begin(n.host.Now, g); !g.due(n.host.Now) {
 		return
 	}
@@ -89,7 +103,7 @@ func (g *gathering) synced(mark replica.Mark) {
 // A wait for the disk needs no timer: the end of the sync is a step.
 func (g *gathering) finish(now shard.Instant) shard.Instant {
 	if g.sent {
-		g.sent, g.bytes = false, 0
+		g.sent, g.bytes, g.sentAt = false, 0, now
 		g.pacer.Sent(now)
 	}
 	if len(g.sets) == 0 || g.dueAt <= now {
