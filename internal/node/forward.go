@@ -21,21 +21,25 @@ type forwarder struct {
 
 func (f *forwarder) init(n *node, shards int) {
 	f.configs = make([]atomic.Pointer[shard.Config], shards)
-	f.connect = func() *route.Router {
-		router := route.New(n.layout.Load(), route.Options{
-			Region: n.Region, Self: n.ID, Credentials: n.credentials, Forwarder: true, Mesh: n.mesh, Delivered: f.flush,
-		})
-		for id := range shard.ID(shards) {
-			router.Learn(n.config(id))
-		}
-		return router
+	f.connect = func() *route.Router { return n.informedRouter(route.Options{Forwarder: true, Mesh: n.mesh, Delivered: f.flush}) }
+}
+
+// informedRouter returns a router that knows the newest layout, and the configs of the node's copies.
+func (n *node) informedRouter(o route.Options) *route.Router {
+	o.Region, o.Self, o.Credentials = n.Region, n.ID, n.credentials
+	router := route.New(n.layout.Load(), o)
+	for id := range n.forwarder.configs {
+		router.Learn(n.config(shard.ID(id)))
 	}
+	return router
 }
 
 // adopted runs inside a step.
-func (f *forwarder) adopted(config shard.Config) {
-	f.configs[config.Shard].Store(&config)
-	f.tell(func(r *route.Router) { r.Learn(config) })
+func (n *node) adopted(config shard.Config) {
+	n.forwarder.configs[config.Shard].Store(&config)
+	learn := func(r *route.Router) { r.Learn(config) }
+	n.forwarder.tell(learn)
+	n.router.tell(learn)
 }
 
 // config returns the newest that the node's copy knows, without a step.

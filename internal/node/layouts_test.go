@@ -18,7 +18,7 @@ func fleet(t testing.TB, encoded []byte) *node {
 		t.Fatal(err)
 	}
 	n.layout.Store(layout)
-	n.router.connect = func() *route.Router { return n.newRouter(n.layout.Load()) }
+	n.router.connect = func() *route.Router { return n.informedRouter(route.Options{}) }
 	n.reads.init(n, layout.Shards())
 	if _, err := n.encodeLayout(); err != nil {
 		t.Fatal(err)

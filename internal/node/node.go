@@ -223,10 +223,10 @@ func (n *node) serve(boot shard.BootID) {
 			Control: configs, Snapshots: keeper{n, snapshots}, Witness: witness, Observer: observer{&n.reads, &n.events},
 		},
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.store.Floor(), Layout: layout, Release: tree.DefaultRelease,
-		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds, Adopted: n.forwarder.adopted,
+		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds, Adopted: n.adopted,
 		Disposal: disposal{n}, Stored: slices.Concat(n.state.Shards(), n.log.Shards()),
 	}, clock.Now(), n.engine.time.own()))
-	n.router.connect = func() *route.Router { return n.newRouter(n.layout.Load()) }
+	n.router.connect = func() *route.Router { return n.informedRouter(route.Options{}) }
 	n.onClose(func() {
 		n.serving.Store(false)
 		n.engine.stop()
