@@ -30,6 +30,19 @@ func TestShardsHoldOutForTheSameRecruit(t *testing.T) {
 	`)
 }
 
+func TestAShardTakesAnotherRecruitOnlyOnceTheChoiceIsOld(t *testing.T) {
+	tell(t, `
+		cluster nodes=8 shards=4
+		load 20ms
+		drop a f5 Append@0
+		fsync c 40ms
+		during 4s members=a,b,c   # its own invitation of f5 ran out before this
+		expect sets=2
+		within 1s members=a,b,f4
+		expect gap<100ms
+	`)
+}
+
 func TestShardsGiveUpOnARecruitThatOthersHave(t *testing.T) {
 	tell(t, `
 		cluster nodes=8 shards=4
