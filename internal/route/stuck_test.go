@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // The forwarder cannot reach one primary, and keeps delivering to another.
@@ -32,5 +33,24 @@ func TestOneShardLeavesAForwarderThatServesTheOthers(t *testing.T) {
 	}
 	if next := through(t, r); next != first.id {
 		t.Errorf("the other shards moved from %s to %s", first.id, next)
+	}
+}
+
+// The old primary and every follower are on one side of a partition, and the client reaches both.
+func TestAWriteFindsAPrimaryThatOnlyTheSecondariesKnowOf(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{})
+	through(t, r)
+	f.nodes[0].behave(refusing(wire.Unavailable))
+	for _, n := range f.nodes[1:3] {
+		n.behave(func(req *wire.Request, response *wire.Response) bool {
+			response.Refusal = wire.Refusal{}
+			response.Config = shard.Config{Shard: req.Shard, Epoch: 2, Members: []shard.Member{{Node: "n1"}, {Node: "n2"}}}
+			return true
+		})
+	}
+	if result := r.Do(t.Context(), put("k"), Plan{Timeout: 10 * time.Second}); result.Err != nil || result.Node != "n1" {
+		t.Fatalf("got %v from %s", result.Err, result.Node)
 	}
 }

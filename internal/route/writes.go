@@ -61,6 +61,9 @@ func (c *call) markRepeat() {
 func (r *Router) writeDue(c *call, now shard.Instant) {
 	switch {
 	case c.waiting() == 0:
+		if !c.forwarded && !c.paid {
+			c.detours = 0 // Every way has failed, so it begins again.
+		}
 		if r.mayRetry(c, now) {
 			r.sendWrite(c, now)
 		}
@@ -89,8 +92,12 @@ func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
 		}
 	default:
 		r.seekPrimary(c, now)
-		c.detours = 0
-		r.groupOf(c.shard).chosen = false
+		if r.groupOf(c.shard).chosen = false; c.detours > 0 {
+			// The forwarders may never hear of the primary that the search finds, so it waits for that.
+			c.setBack = true
+			r.schedule(c, now.Add(pollEvery), now)
+			return
+		}
 	}
 	r.rest(c, firstWritePause, now)
 }

@@ -72,10 +72,7 @@ func failoverRollback(lagging int) func(*nemesis) {
 		apart := fault.Rules{MuteTo: ids(ahead), DeafTo: ids(ahead), NoControl: true}
 		n.imposeAll(behind, apart)
 		n.sleep(ruleDelay)
-		followers := processes(n.others(n.members...))
-		killTogether(followers...) // Clients would otherwise keep sending their writes through them.
 		last := n.write("two members go on by themselves")
-		n.restart(followers...)
 		n.imposeAll(ahead, fault.Rules{NoControl: true})
 		if n.sleep(ruleDelay); stopped {
 			killTogether(processes(ahead)...)
