@@ -1,6 +1,6 @@
 # Forwarders under faults
 
-Writes go through a follower in the client's region. Every fault scenario passed with that, and three faults hid behind those passes.
+Writes go through a follower in the client's region. Random faults under load passed with that, and three defects hid behind those passes.
 
 ## No cut reached a forwarder
 
