@@ -2,7 +2,6 @@ package link
 
 import (
 	"crypto/tls"
-	"io"
 	"net"
 	"testing"
 
@@ -38,9 +37,8 @@ func TestOneReadTakesAllTheRecordsThatHaveArrived(t *testing.T) {
 	reads := 0
 	for got := 0; got < records; reads++ {
 		n, err := server.Read(make([]byte, 1024))
-		if got += n; err != nil && err != io.EOF {
-			t.Fatal(err)
-		}
+		must(t, err)
+		got += n
 	}
 	if reads > records/4 { // Loopback may still be delivering the last few.
 		t.Errorf("%d records took %d reads", records, reads)

@@ -88,7 +88,12 @@ type view struct {
 }
 
 func (b *backend) raise(req *wire.Request, v *view) {
-	req.After = max(req.After, b.session.After(req.Shard))
+	if req.After = max(req.After, b.session.After(req.Shard)); v.resumed != nil || v.owners != nil {
+		v.narrow(req)
+	}
+}
+
+func (v *view) narrow(req *wire.Request) {
 	if v.resumed != nil {
 		req.After = max(req.After, v.resumed.After(req.Shard))
 		req.MaxAge = v.resumed.Cap(req.MaxAge, v.arrival)

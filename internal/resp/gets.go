@@ -44,9 +44,17 @@ func (c *conn) answerGets() {
 		c.request.Verb, c.request.Shard, c.request.Keys = wire.Get, get.Shard, c.oneKey[:]
 		c.request.After, c.request.MaxAge = 0, c.view.maxAge
 		// The size is all that Request.Check could object to, and it would hash the key again.
-		if len(get.Key) <= shard.MaxKeyBytes && c.tryRead() {
+		switch {
+		case len(get.Key) > shard.MaxKeyBytes || len(c.window.jobs) > 0 || c.held.usual > c.held.free ||
+			!c.server.backend.tryRead(&c.request, &c.view, &c.response, &c.scratch):
+			c.startStep(reading(replyValue), args{nil, get.Key})
+		case len(c.response.Rows[0].Value) <= c.held.free: // It is sent at once, and so needs no accounting.
 			c.out.value(&c.response.Rows[0])
-		} else {
+			c.flushIfFull()
+			continue
+		case c.keepResponse():
+			c.out.value(&c.response.Rows[0])
+		default:
 			c.startStep(reading(replyValue), args{nil, get.Key})
 		}
 		c.endCommand()

@@ -72,7 +72,7 @@ func (e *commandEnd) find(next []byte) (own int, found bool) {
 	earlier := len(e.header)
 	all := next
 	if earlier > 0 {
-		all = append(e.header, next...)
+		all = slices.Concat(e.header, next)
 	}
 	used, status := e.skipper.skip(all)
 	if status == parsed {

@@ -162,9 +162,11 @@ func (c *conn) borrow(bytes int) {
 
 // readOwn answers c.request into c.response, if that needs no wait and there is room.
 func (c *conn) readOwn() bool {
-	if !c.held.expect(&c.request) || !c.server.backend.tryRead(&c.request, &c.view, &c.response, &c.scratch) {
-		return false
-	}
+	return c.held.expect(&c.request) && c.server.backend.tryRead(&c.request, &c.view, &c.response, &c.scratch) && c.keepResponse()
+}
+
+// keepResponse drops c.response unless there is room for it.
+func (c *conn) keepResponse() bool {
 	if !c.held.admit(&c.request, c.response.Rows, nil) {
 		c.forgetAnswers()
 		return false

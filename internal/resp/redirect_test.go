@@ -20,7 +20,7 @@ func TestOnlyClusterClientsAreRedirected(t *testing.T) {
 	defer stock.Close()
 	var owner string
 	eventually(t, "the owners are named", func() bool {
-		ranges, err := stock.ClusterSlots(t.Context()).Result()
+		ranges, err := stock.ClusterSlots(t.Context()).Result() //nolint:staticcheck // Cluster clients still send it.
 		if err != nil {
 			t.Fatal(err)
 		}
