@@ -43,5 +43,7 @@ Connections that all turn from small values to large ones at one moment can stil
 | Half of a `SET` | 2.5 | 0.33 to 0.38 |
 | Gets on the Go port | 5.7 | 0.74, 0.75 |
 
+Those nodes held almost no data. With 300 MB stored and read first, so that the caches were full, the three Redis rows were 0.89, 0.90 and 0.86.
+
 The prompt Redis client's median for a write and a read was 61 to 69 ms, on a machine with a load average of 35. Its worst was 1.3 to 2.6 s,
 in line behind the crowd's first values, which their sockets take at once.

@@ -74,10 +74,7 @@ func (l *lane) runTogether(jobs []*job) bool {
 		return false
 	}
 	if r.refusal == nil {
-		numbers := r.numbers[len(keys):]
-		for _, own := range writers {
-			numbers = numbers[copy(own.numbers, numbers):]
-		}
+		dealNumbers(r.numbers[len(keys):], writers)
 	}
 	for i, j := range jobs {
 		if j.result = t.results[i]; r.refusal != nil && j.linearizable {

@@ -85,10 +85,7 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 		r := l.write(ctx, shard.Write{Ops: ops})[0]
 		switch {
 		case r.refusal == nil:
-			numbers := r.numbers[checks:]
-			for _, own := range writers {
-				numbers = numbers[copy(own.numbers, numbers):]
-			}
+			dealNumbers(r.numbers[checks:], writers)
 			return nil
 		case r.failure == shard.ConditionFailed && r.failedOp() < len(t.watches):
 			t.broken = true
@@ -119,6 +116,13 @@ func (t *transaction) runReads(ctx context.Context, l *lane) *wire.Refusal {
 	}
 	t.rehearse(keys, r.rows, nil, l.now)
 	return t.judgeWatches(ctx, l, r.rows[len(keys):])
+}
+
+// dealNumbers gives each step that wrote the results of its own ops.
+func dealNumbers(numbers []int64, writers []*result) {
+	for _, own := range writers {
+		numbers = numbers[copy(own.numbers, numbers):]
+	}
 }
 
 func checkVersion(key []byte, version shard.Position) shard.Op {
