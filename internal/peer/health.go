@@ -48,7 +48,9 @@ func (p *Peer) answered(sent shard.Instant) {
 		if p.silent(outageAfter) {
 			p.resumedAt = now
 		}
-		p.late.observe(now, now.Sub(p.waitingSince)-p.RoundTrip())
+		late := now.Sub(p.waitingSince) - p.RoundTrip()
+		p.late.observe(now, late)
+		p.table.stall.delayed(now, late)
 	}
 	if now.Sub(sent)-p.RoundTrip() < sluggishBy {
 		p.overdueSince = 0

@@ -55,6 +55,14 @@ func (l *lateness) habitual(now shard.Instant) time.Duration {
 	return max(l.before, l.longest[0])
 }
 
+// worst returns the longest delay that was still remembered at a time.
+func (l *lateness) worst(at shard.Instant) time.Duration {
+	if at.Sub(l.lastAt) > calmAfter {
+		return 0
+	}
+	return max(l.before, l.longest[habit-1])
+}
+
 func (l *lateness) slack(now shard.Instant) time.Duration {
 	return min(slackFactor*l.habitual(now), maxSlack)
 }
@@ -62,14 +70,17 @@ func (l *lateness) slack(now shard.Instant) time.Duration {
 // Lateness returns the most by which the peer's answers have lately been late, if they
 // have been again and again. The habitual delay would trail a load that has just risen.
 func (p *Peer) Lateness() time.Duration {
-	if habitual := p.late.habitual(p.table.local.Now); habitual != 0 {
-		return max(habitual, p.late.longest[habit-1])
+	if p.Habit() != 0 {
+		return p.late.worst(p.table.local.Now)
 	}
 	return 0
 }
 
 // Late notes that this node began a step so much later than it meant to.
-func (t *Table) Late(by time.Duration) { t.late.observe(t.local.Now, by) }
+func (t *Table) Late(by time.Duration) {
+	t.late.observe(t.local.Now, by)
+	t.stall.stopped(t.local.Now, by)
+}
 
 // Slack returns the part of every peer's Slack that is due to this node.
 func (t *Table) Slack() time.Duration { return t.late.slack(t.local.Now) }

@@ -28,6 +28,7 @@ type Peer struct {
 	clock   freshness.Clock
 	history freshness.History
 	health
+	fellow
 }
 
 // backlog is what the network last said of a lane. An empty lane stays empty until
@@ -88,7 +89,7 @@ func (p *Peer) Heard(boot shard.BootID) {
 	p.HeardAt = p.table.local.Now
 	if boot != p.Boot {
 		p.Boot, p.clock, p.Leaving, p.downAt = boot, freshness.Clock{}, false, 0
-		p.version, p.history = 0, freshness.History{}
+		p.version, p.history, p.busy = 0, freshness.History{}, false
 	}
 }
 
@@ -112,6 +113,7 @@ func (p *Peer) Ping() {
 	p.Send(wire.Control, 0, &wire.Ping{
 		Sent: local.Now, Leaving: local.Leaving, Followers: p.Report.Followers, Lagging: p.Report.Lagging,
 	})
+	p.tellLoad()
 }
 
 // Watch keeps pings going at this interval, for as long as it is called.
@@ -130,8 +132,9 @@ func (p *Peer) OnPing(m *wire.Ping) {
 	local := p.table.local
 	p.noticeStop(m.Sent)
 	p.Leaving = p.Leaving || m.Leaving
-	p.Below = Census{Followers: m.Followers, Lagging: m.Lagging}
+	p.Below, p.busy = Census{Followers: m.Followers, Lagging: m.Lagging}, false
 	p.Send(wire.Control, 0, &wire.Pong{Asker: p.Boot, Sent: m.Sent, Read: local.Now, Leaving: local.Leaving})
+	p.tellLoad()
 }
 
 // OnPong takes the answer to a ping.
@@ -140,7 +143,7 @@ func (p *Peer) OnPong(m *wire.Pong) {
 	if m.Asker != local.Self.Boot || m.Sent > local.Now {
 		return
 	}
-	p.Leaving = p.Leaving || m.Leaving
+	p.Leaving, p.busy = p.Leaving || m.Leaving, false
 	p.noticeStop(m.Read)
 	p.history.Add(freshness.Exchange{Sent: m.Sent, Read: m.Read})
 	p.clock.Observe(m.Sent, m.Read, local.Now)

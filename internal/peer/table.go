@@ -53,7 +53,9 @@ type Table struct {
 	byID      map[shard.NodeID]*Peer
 	all       []*Peer // In order of first use, so that runs repeat exactly.
 	unsent    []*Peer
-	late      lateness        // This node's own.
+	late      lateness // This node's own.
+	stall     stall
+	load      time.Duration   // See JudgeLoad.
 	proof     wire.DatedProof // Built here, since one on the stack would escape to the heap.
 }
 

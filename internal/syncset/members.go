@@ -32,6 +32,7 @@ func (f fault) String() string {
 type roster struct {
 	confined      bool // The members are all in one region, and should not be.
 	needsFar      bool // It commits nothing while they are (S12).
+	inheritedLoad bool // Its predecessor was busy, and it has yet to show that it can keep up.
 	search        search
 	course        course
 	dismissals    map[shard.NodeID]shard.Instant
@@ -51,9 +52,9 @@ func (p *primary) judge(o *other) {
 		o.fault = restarted
 	case o.peer.Down():
 		o.fault = closed
-	case o.peer.Lost(primaryPatience):
+	case o.peer.Failed(primaryPatience, o.since):
 		o.fault = silent
-	case now.Sub(max(o.heardAt, o.since, p.host.AwokeAt)) > patience+o.peer.Allowance()+o.peer.Slack() && !o.peer.Healing():
+	case p.quietOnShard(o.peer, o.heardAt, o.since, patience):
 		o.fault = silent
 	case o.diskHangs():
 		o.fault = hung
@@ -89,7 +90,7 @@ func (p *primary) reviewMembers() {
 	p.considerHandover()
 	if settled {
 		p.search = search{}
-		if !p.relieve() {
+		if !p.relieve() && !p.shedLoad() {
 			p.steer()
 		}
 		return
@@ -199,9 +200,6 @@ func (p *primary) evicted(o *other) {
 	case silent, closed:
 		p.node.bench(o.Member, silentCooldown)
 	case leaving, restarted:
-	}
-	if o.charge >= silent {
-		p.node.throttle.excuse(p.host.Now)
 	}
 	*o.delay = delay{}
 	p.copy.Note(replica.Evicted, o.Node, reason)

@@ -28,6 +28,7 @@ type Node struct {
 	roundDue     bool
 	backlogged   bool // The state was, at the last tick.
 	throttle     throttle
+	load         load
 	receipts     receiptBudget
 	gathering    gathering
 	notices      notices
@@ -45,7 +46,7 @@ type Node struct {
 // NewNode returns the shared state for a host's sync sets.
 func NewNode(host *replica.Host, gather time.Duration, receiptBytes int) *Node {
 	n := &Node{host: host, delays: make(map[shard.NodeID]*delay), cooldowns: make(map[shard.NodeID]cooldown)}
-	n.records = make(map[shard.NodeID]*record)
+	n.records, n.load.busyAt = make(map[shard.NodeID]*record), make(map[shard.NodeID]shard.Instant)
 	n.gathering.pacer.Gap, n.receipts.bytes = gather, receiptBytes
 	return n
 }
@@ -62,6 +63,7 @@ func (n *Node) Tick() {
 	n.spareExpiries, n.spareLoads, n.lookedUp = maxSpareExpiries, loadsPerStep, 0
 	n.recruiting = false
 	n.backlogged = n.host.State.Backlogged()
+	n.load.tick(n.host.Peers, now)
 	n.throttle.tick(n.host)
 	n.receipts.tick()
 	n.notices.tick()
@@ -101,6 +103,7 @@ type delay struct {
 	smooth   time.Duration
 	current  bool          // The last tick had something to measure.
 	starved  bool          // It and this node are both short of processor time, which explains much of it.
+	shared   bool          // They are about equally short of it.
 	soundAt  shard.Instant // Since when it has kept up, or zero.
 	proven   bool          // It has, for provenAfter.
 }

@@ -91,9 +91,9 @@ func (s *Set) takeOver() {
 		return
 	}
 	s.follow(leader{})
-	s.node.throttle.excuse(s.host.Now)
 	p := &primary{Set: s, ownDisk: progress{delay: s.node.delayOf(s.host.Self.Node)}}
 	s.primary = p
+	p.inheritedLoad = s.term.predecessor.Node != "" && s.host.Peers.Get(s.term.predecessor.Node).Busy()
 	p.inherit()
 	p.findRestoreLock()
 	p.reconfigure()
@@ -143,6 +143,7 @@ func (p *primary) tick() {
 		p.roundDue = true
 		p.copy.Touch()
 	}
+	p.excuseStall()
 	p.expireKeys()
 	p.noteDebts()
 	p.measureDelays()
@@ -270,7 +271,6 @@ func (p *primary) commit() {
 	p.copy.Commit(floor)
 	p.batches = slices.DeleteFunc(p.batches, func(b batch) bool { return b.end <= floor })
 	if first {
-		p.node.throttle.excuse(p.host.Now)
 		p.prove()
 	}
 }
@@ -289,6 +289,7 @@ func (p *primary) prove() {
 		}
 	}
 	if at > p.copy.Date().Anchor && at > p.roundEnd && p.started() {
+		p.excuseStall()
 		p.roundEnd = at
 		p.copy.Prove(freshness.ProofOfRound(at, p.copy.Committed()))
 	}

@@ -89,6 +89,7 @@ func (s *Set) Reconfigure() {
 func (s *Set) Tick() {
 	if s.copy.IsMember() && !s.copy.Frozen() {
 		s.indexed()
+		s.compare()
 	}
 	if s.receipts != nil {
 		s.node.receipts.counting += s.receipts.age(s.host.Awake())
@@ -162,6 +163,8 @@ func (s *Set) Handle(from *peer.Peer, m wire.Message) bool {
 		if s.copy.See(m.Highest); s.Leads() {
 			s.primary.onReject(from, m)
 		}
+	case *wire.Busy:
+		from.OnBusy()
 	case *wire.Suspect:
 		s.onSuspect(from, m)
 	case *wire.Opinion:

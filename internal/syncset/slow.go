@@ -38,6 +38,7 @@ func (p *primary) measureDelays() {
 	for _, o := range p.others {
 		if o.standing == listed {
 			p.observe(&o.progress, o.peer.RoundTrip())
+			o.delay.shared = o.peer.SharesLoad(o.since)
 			o.delay.starved = p.host.Peers.Slack() > 0 && o.peer.Lateness() > o.delay.smooth/4
 			disks = append(disks, &o.progress)
 		}
@@ -56,6 +57,7 @@ func (p *primary) measureDelays() {
 		case keepsUp:
 			disk.slowFor = 0
 			p.node.keepsUp(disk.delay)
+		case disk.delay.shared: // A recruit would meet the same load.
 		case disk.delay.current && disk.delay.starved:
 			disk.slowFor, disk.delay.soundAt = disk.slowFor+Tick/starvedFactor, 0
 		case disk.delay.current:

@@ -70,6 +70,8 @@ func (p *primary) steer() {
 		wait := r.wait(now)
 		if way.urgent {
 			wait = urgentAfter
+		} else if to.Busy() {
+			continue
 		}
 		calm := now.Sub(max(r.wellSince, way.troubledAt)) >= wait && now.Sub(p.adoptedAt) >= stepGap
 		if !calm || !p.started() || p.host.Leaving || p.dismissed(to) {

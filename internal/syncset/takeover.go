@@ -2,6 +2,7 @@ package syncset
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -54,14 +55,26 @@ func (s *Set) lostPrimary() loss {
 		return primaryRestarted
 	case p.Down():
 		return primaryClosed
-	case p.Lost(secondaryPatience):
+	case p.Failed(secondaryPatience, s.term.since):
 		return primarySilent
-	case s.host.Now.Sub(max(s.leader.heardAt, s.term.since, s.host.AwokeAt)) > shardPatience+p.Allowance()+p.Slack() && !p.Healing():
+	case s.quietOnShard(p, s.leader.heardAt, s.term.since, shardPatience):
 		return shardSilent
-	case p.Sluggish(s.term.since):
+	case p.Sluggish(s.term.since) && !s.onlyBusy(p):
 		return primarySluggish
 	}
 	return notLost
+}
+
+// quietOnShard reports that a member, which has been one since a time, has said nothing of this shard for too long.
+func (s *Set) quietOnShard(p *peer.Peer, heardAt, since shard.Instant, patience time.Duration) bool {
+	from := max(heardAt, since, s.host.AwokeAt)
+	over := s.host.Now.Sub(from) - patience - p.Allowance() - p.Slack()
+	return over > 0 && over > p.Grace(since, from) && !p.Healing()
+}
+
+// onlyBusy reports that load explains a primary's late answers. It hands over by itself if that would help.
+func (s *Set) onlyBusy(primary *peer.Peer) bool {
+	return primary.SharesLoad(s.term.since) || primary.Busy() && s.host.Now.Sub(s.copy.Proven()) < shardPatience
 }
 
 // witness returns the other secondary, if there is one that still answers.

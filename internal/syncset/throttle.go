@@ -18,6 +18,8 @@ const (
 	censusLife = time.Second
 	// excusedFor lets a first proof go down the tree, and a new count come back up.
 	excusedFor = 2 * time.Second
+	// stalledAfter is the age of the primary's own proof that explains most of a follower's second.
+	stalledAfter = 700 * time.Millisecond
 )
 
 // throttle slows a primary's heaviest shards while most of the followers that
@@ -37,6 +39,13 @@ type throttle struct {
 // excuse notes that a sync set has been unable to prove anything. That makes every
 // follower look late, just when the writes that waited come back.
 func (t *throttle) excuse(now shard.Instant) { t.excusedUntil = now.Add(excusedFor) }
+
+// excuseStall does so while the primary's newest proof is itself late, whatever the cause.
+func (p *primary) excuseStall() {
+	if p.host.Now.Sub(p.roundEnd) > stalledAfter {
+		p.node.throttle.excuse(p.host.Now)
+	}
+}
 
 // pinch holds every shard to minQuota, because a secondary's disk is behind. A quota
 // that fell by steps would let it fill several times its share of memory first.

@@ -24,6 +24,7 @@ var constructors = []func() slab{
 	blank[TimeOfDay],
 	blank[Canvass], blank[Testimony],
 	blank[Standby], blank[Progress],
+	blank[Busy],
 }
 
 // kindsOfV1 counts the kinds up to Offer.

@@ -1,0 +1,119 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// busyFrom is the habitual delay from which a node counts as short of processor time.
+	busyFrom = 50 * time.Millisecond
+	// swampedFrom is the delay from which it is far behind with its work.
+	swampedFrom = slackFactor * busyFrom
+	// maxGrace bounds the wait for a busy member, unless this node is swamped.
+	// A failover still ends within P5's 10 s.
+	maxGrace = 5 * time.Second
+)
+
+// fellow is what a node keeps of a peer that has been in a sync set with it.
+type fellow struct {
+	busy   bool
+	joined bool
+	shard  shard.ID // One that both hold.
+}
+
+// Join notes that the peer and this node are members of a shard. It is then told when this node is busy.
+func (p *Peer) Join(id shard.ID) { p.joined, p.shard = true, id }
+
+func (p *Peer) tellLoad() {
+	if p.joined && p.table.Busy() {
+		p.Send(wire.Control, p.shard, &wire.Busy{})
+	}
+}
+
+// stall is a long stop of this node, and the spell of delays that follows it. What stopped
+// this node may have stopped its peers, and a backlog takes about as long as its stop.
+type stall struct {
+	length time.Duration
+	at     shard.Instant // When the last stop ended.
+	until  shard.Instant
+}
+
+func (s *stall) stopped(now shard.Instant, length time.Duration) {
+	if s.delayed(now, length); length < outageAfter {
+		return
+	}
+	if now >= s.until {
+		s.length = 0
+	}
+	s.length, s.at, s.until = max(s.length, length), now, now.Add(calmAfter)
+}
+
+// delayed prolongs the spell, if a delay of any kind began in it.
+func (s *stall) delayed(now shard.Instant, by time.Duration) {
+	if by >= swampedFrom && now.Add(-by) < s.until {
+		s.until = now.Add(calmAfter)
+	}
+}
+
+// Habit returns how late the peer's answers are again and again, or zero.
+func (p *Peer) Habit() time.Duration { return p.late.habitual(p.table.local.Now) }
+
+// JudgeLoad decides whether this node is busy, from its own steps and from the least Habit
+// of its fellow members. A node that never rests is on time, and only reads its sockets late.
+func (t *Table) JudgeLoad(fellows time.Duration) {
+	t.load = max(t.late.habitual(t.local.Now), fellows)
+}
+
+// Busy reports that this node is short of processor time.
+func (t *Table) Busy() bool { return t.load >= busyFrom }
+
+// OnBusy takes the message that follows a busy peer's ping or answer.
+func (p *Peer) OnBusy() { p.busy = true }
+
+// Busy reports that the peer was short of processor time when it last pinged or answered.
+func (p *Peer) Busy() bool { return p.busy }
+
+// covers reports that at some time, this node was getting over a stop that came after another.
+func (s *stall) covers(at, after shard.Instant) bool { return s.at > after && at < s.until }
+
+// SharesLoad reports that this node is about as hard pressed as a peer that has been its fellow
+// member since a time. Replacing the peer would then only add to the work.
+func (p *Peer) SharesLoad(since shard.Instant) bool {
+	t := p.table
+	return t.Busy() && p.busy && p.Habit() <= slackFactor*t.load || t.stall.covers(t.local.Now, since)
+}
+
+// Grace returns how much longer than its Slack to wait for a peer that has been a fellow
+// member since a time, and has owed an answer since another. It is zero unless one is busy.
+func (p *Peer) Grace(since, owed shard.Instant) time.Duration {
+	var wait time.Duration
+	t := p.table
+	stalled := t.stall.covers(owed, since)
+	// Frames that waited out the stop do not show that the peer runs again. An answer does.
+	if stalled && (p.answeredPing >= t.stall.at || t.Slack() > 0) {
+		wait = t.stall.length
+	}
+	if t.Busy() {
+		wait = max(wait, slackFactor*max(p.late.worst(owed), p.lastTrip-p.RoundTrip()))
+	}
+	if t.load < swampedFrom { // Otherwise this node is too far behind to do better, or to tell.
+		wait = min(wait, maxGrace)
+	}
+	// The wait counts from its last frame. That has a bound unless both are busy, since it may be deaf.
+	fromFrame := max(wait, p.Slack()) + max(0, p.HeardAt.Sub(owed))
+	switch {
+	case t.Busy() && p.busy:
+		wait = fromFrame
+	case t.Busy() || p.busy || stalled:
+		wait = max(wait, min(fromFrame, maxGrace))
+	}
+	return max(0, wait-p.Slack())
+}
+
+// Failed is Lost for a peer that has been a fellow member since a time. It allows for Grace.
+func (p *Peer) Failed(patience time.Duration, since shard.Instant) bool {
+	return p.Lost(patience) && p.Lost(patience+p.Grace(since, max(p.waitingSince, p.table.local.AwokeAt)))
+}

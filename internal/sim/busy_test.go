@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+// In these stories the members are short of processor time, together or alone.
+
+func TestMembersThatStoppedTogetherWaitForEachOthersBacklog(t *testing.T) {
+	tell(t, `
+		cluster nodes=9 regions=3
+		load 20ms
+		pause a b c
+		advance 7s
+		resume a b c
+		advance 200ms
+		pause a                  # it works through its clients' requests
+		advance 3s
+		resume a
+		advance 200ms
+		pause b
+		advance 2s
+		resume b
+		during 8s epoch=1
+		mark
+		pause a
+		within 1s primary=b writable=yes
+	`)
+}
+
+func TestAPrimaryThatStaysStoppedGetsNoGrace(t *testing.T) {
+	tell(t, `
+		cluster
+		load 20ms
+		pause a
+		advance 50ms
+		pause b c
+		advance 7s
+		resume b c
+		within 1s primary=b writable=yes
+	`)
+}
+
+func TestAPrimaryThatDiesInItsBacklogIsReplacedAtOnce(t *testing.T) {
+	tell(t, `
+		cluster
+		load 20ms
+		pause a b c
+		advance 7s
+		resume a b c
+		advance 200ms
+		kill a
+		within 250ms primary=b writable=yes
+	`)
+}
+
+func TestMembersThatAreBusyTogetherAllStay(t *testing.T) {
+	tell(t, `
+		cluster
+		load 20ms
+		starve * 300ms
+		advance 2s
+		starve * 800ms
+		advance 3s
+		starve * 1500ms
+		advance 5s
+		starve a 3500ms
+		during 30s epoch=1
+		starve * 300ms
+		during 60s epoch=1
+	`)
+}
+
+func TestABusyPrimaryIsNotSilentWhileItsFramesArrive(t *testing.T) {
+	tell(t, `
+		cluster
+		load 20ms
+		starve a 200ms
+		advance 3s
+		drop a b,c Pong          # it gets to its pings last
+		advance 3s
+		heal a b,c
+		during 3s epoch=1
+		pause a
+		within 2s primary=b writable=yes
+	`)
+}
+
+func TestAPrimaryThatCannotKeepUpHandsOverToACalmSecondary(t *testing.T) {
+	tell(t, `
+		cluster shards=4
+		load 20ms
+		starve a 200ms
+		during 35s epoch=1       # a burst of requests would be over by now
+		within 10s primary=b writable=yes sets=1
+		within 15s a.member=no
+		advance 1s
+		mark
+		during 100s primary=b a.member=no
+		expect took-over=none gap<100ms
+	`)
+}
+
+func TestLoadThatFollowsTheShardsMovesThemOnce(t *testing.T) {
+	tell(t, `
+		cluster nodes=3
+		load 50ms
+		starve a 200ms
+		within 45s primary=b
+		starve a 0s
+		starve b 200ms
+		during 55s primary=b
+		within 15s primary=a     # as the plan has it
+		starve b 0s
+		starve a 200ms
+		during 100s primary=a
+	`)
+}
+
+func TestWritesThatWaitedOutAStallAreNotShed(t *testing.T) {
+	tell(t, `
+		cluster nodes=12 regions=3
+		load 2ms 2000
+		store down
+		pause c
+		advance 1800ms
+		resume c
+	`+strings.Repeat("put k=v => !OVERLOADED\n", 20)+`
+		expect epoch=1
+	`)
+}
