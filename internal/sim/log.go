@@ -96,7 +96,10 @@ func (l diskLog) Commit(id shard.ID, position shard.Position) {
 	if position > log.last() {
 		c.failf("%s committed position %d of shard %d, and its log ends at %d", l.node.ID, position, id, log.last())
 	} else if position > log.committed {
-		c.truths[id].committed(l.node, log.entries[log.committed-log.base.Position:position-log.base.Position])
+		// The state may be ahead of the log's record. What lies between was checked when it was applied,
+		// and may have been damaged since.
+		from := max(log.committed, min(l.node.disk.states[id].point.Position, position-1))
+		c.truths[id].committed(l.node, log.entries[from-log.base.Position:position-log.base.Position])
 		l.write(id, func(s *segment) { s.committed = position })
 	}
 }
