@@ -120,6 +120,10 @@ func (r *Router) writeServed(c *call, p *peer, now shard.Instant) {
 		g.forwarder.avoidUntil = now.Add(avoidFor)
 		if g.forwarder = nil; c.forwarded && slices.Contains(g.forwarders, p) {
 			g.forwarder = p
+		} else {
+			for _, failed := range g.forwarders { // A fresh copy would not show that one reaches the primary.
+				failed.avoidUntil = now.Add(avoidFor)
+			}
 		}
 	}
 	if g.forwarder == nil || g.forwarder == p {
@@ -143,11 +147,10 @@ func (r *Router) checkForwarder(p *peer, id shard.ID, now shard.Instant) {
 }
 
 // reviewForwarder brings a group back to a better forwarder, once that has a fresh copy.
-// Any forwarder is better than none.
 func (r *Router) reviewForwarder(id shard.ID, now shard.Instant) {
 	g := r.groupOf(id)
 	i := slices.IndexFunc(g.forwarders, func(p *peer) bool {
-		return p == g.forwarder || r.mayForward(p, now) && (g.forwarder == nil || now >= p.avoidUntil)
+		return p == g.forwarder || r.mayForward(p, now) && now >= p.avoidUntil
 	})
 	if i < 0 || g.forwarders[i] == g.forwarder {
 		return
