@@ -22,6 +22,7 @@ type Node struct {
 	cooldowns    map[shard.NodeID]cooldown
 	records      map[shard.NodeID]*record
 	choice       choice
+	reserves     reserves
 	recruiting   bool          // Since the last tick, a primary has found nobody to invite.
 	slowBar      time.Duration // How long a member that has never kept up must be slow.
 	roundAt      shard.Instant
@@ -64,6 +65,7 @@ func (n *Node) Tick() {
 	n.recruiting = false
 	n.backlogged = n.host.State.Backlogged()
 	n.load.tick(n.host.Peers, now)
+	n.reserves.tick(now)
 	n.throttle.tick(n.host)
 	n.receipts.tick()
 	n.notices.tick()

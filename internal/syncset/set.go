@@ -90,6 +90,7 @@ func (s *Set) Tick() {
 	if s.copy.IsMember() && !s.copy.Frozen() {
 		s.indexed()
 		s.compare()
+		s.keepReserves()
 	}
 	if s.receipts != nil {
 		s.node.receipts.counting += s.receipts.age(s.host.Awake())

@@ -1,0 +1,68 @@
+package syncset
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// reserveEvery is how often the connections that a repair would need are used. A lane closes after 45 s unused.
+const reserveEvery = 10 * time.Second
+
+// reserves keeps a member's long connections open to those that it would need if it lost
+// the others, or either of them. A dial takes three round trips each way, and writes would wait for it.
+type reserves struct {
+	at   shard.Instant
+	done [][]shard.Member // The sync sets that have had their turn then. Their shards share their recruits.
+}
+
+func (r *reserves) tick(now shard.Instant) {
+	if now.Sub(r.at) >= reserveEvery {
+		r.at, r.done = now, nil
+	}
+}
+
+func (s *Set) keepReserves() {
+	r, members := &s.node.reserves, s.copy.Config().Members
+	if slices.ContainsFunc(r.done, func(done []shard.Member) bool { return slices.Equal(done, members) }) {
+		return
+	}
+	r.done = append(r.done, members)
+	self := s.host.Self
+	for _, m := range members {
+		if m == self {
+			continue
+		}
+		s.openLanes(s.host.Peers.Get(m.Node)) // Secondaries send each other no entries until one takes over.
+		s.reserveFor(nil, self, m)
+	}
+	// With the primary's region lost, it needs two.
+	lost := []shard.NodeID{members[0].Node}
+	if s.host.Layout.InOneRegion(append(lost, self.Node)) {
+		return
+	}
+	if first, found := s.reserveFor(lost, self); found {
+		s.reserveFor(lost, self, first)
+	}
+}
+
+// reserveFor opens the lanes to the node that a search for these members would choose,
+// outside the region of any lost node.
+func (s *Set) reserveFor(lost []shard.NodeID, members ...shard.Member) (shard.Member, bool) {
+	layout, tried := s.host.Layout, 0
+	for _, option := range s.newSearch(members).options {
+		if _, listed := s.copy.Config().Listed(option.ID); listed || len(lost) > 0 && layout.InOneRegion(append(lost, option.ID)) {
+			continue
+		}
+		if layout.InOneRegion([]shard.NodeID{s.host.Self.Node, option.ID}) {
+			return option.Member(), true // A dial costs next to nothing.
+		}
+		option.Ping()
+		s.openLanes(option)
+		if tried++; option.Answers(2*reserveEvery) || tried == firstOptions {
+			return option.Member(), true
+		}
+	}
+	return shard.Member{}, false
+}
