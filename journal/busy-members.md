@@ -29,6 +29,9 @@ Five times the writes on those two cores is far more than they can do. Clients t
 and answers came up to 28 s late. With every wait bounded at 5 s there were one and two takeovers in two runs. That is why a member that is
 200 ms behind itself has no such bound. The price is that a primary which stops on such a machine may be replaced after more than 10 s.
 
+That did not cure it. Each of three later runs still had one takeover, over 25 s after the burst began, when most writes had
+been failing for over 10 s. Traces of two showed the accuser's own steps 110 to 350 ms late, and the primary's answers 9 to 18 s late. The client work that a member takes on has to be bounded instead.
+
 ## Handing over
 
 A capped machine and a burst of requests look alike from inside, and a burst would follow the shards.

@@ -38,7 +38,8 @@ func TestARepairDialsNoOtherRegion(t *testing.T) {
 			primary := c.byID[config.Primary().Node]
 			for _, m := range config.Secondaries() {
 				n := c.byID[m.Node]
-				if n.Region != primary.Region && !(slices.Contains(open, c.network.link(primary, n)) && slices.Contains(open, c.network.link(n, primary))) {
+				warm := slices.Contains(open, c.network.link(primary, n)) && slices.Contains(open, c.network.link(n, primary))
+				if n.Region != primary.Region && !warm {
 					t.Errorf("%s had to dial %s", primary.ID, n.ID)
 				}
 			}
