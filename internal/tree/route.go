@@ -24,6 +24,7 @@ type route struct {
 
 	lateSince, lateAt shard.Instant // The last unbroken time for which the parent was behind the standby.
 	doubt             doubt
+	recovering        bool // No copy served, and not all have been fresh since.
 }
 
 // place is what a route must know of where its copies stand.

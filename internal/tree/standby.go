@@ -35,12 +35,12 @@ type standby struct {
 
 // chooseStandby takes the best sound source that would outlive the parent's machine. Failing
 // that it takes a neighbour on that machine. Only a region's deputies look outside it. Copies that
-// nobody reads need none.
+// nobody reads need none, and the end of a backlog must not come twice.
 func (r *route) chooseStandby() {
-	read := !r.place.arriving && slices.ContainsFunc(r.branches, (*Branch).serves)
+	r.recovering = r.recovering && r.doubt.since != 0 || !slices.ContainsFunc(r.branches, (*Branch).serves)
 	var choice *source
 	for _, s := range r.sources {
-		if r.parent == nil || !read || s.outside && (choice != nil || r.place.rank >= placement.Deputies) {
+		if r.parent == nil || r.place.arriving || r.recovering || s.outside && (choice != nil || r.place.rank >= placement.Deputies) {
 			break
 		}
 		switch {
