@@ -9,7 +9,7 @@ The accuser's own steps were only about 150 ms late, so its [slack](suspicion.md
 | Option | Verdict |
 |---|---|
 | A higher bound on slack | Slack needs three delays, and the first one already deposes. Not built. |
-| Count any frame as an answer | A deaf primary sends frames too, and would stay. Kept only for members that are known to be busy, and for at most 5 s unless both are. |
+| Count any frame as an answer | A deaf primary sends frames too, and would stay. Kept only for members that are known to be busy, and for at most 5 s. |
 | After its own stop, a member waits as long again | Chosen, up to 5 s. |
 | A busy member waits four times the other's last delay | Chosen. A member that is as far behind would do no better. |
 
@@ -26,11 +26,12 @@ In three runs since, no sync set changed. I had expected that to shorten the out
 The members spend that time on their clients, takeover or not.
 
 Five times the writes on those two cores is far more than they can do. Clients then opened 7,000 connections, the members spent their time on handshakes,
-and answers came up to 28 s late. With every wait bounded at 5 s there were one and two takeovers in two runs. That is why a member that is
-200 ms behind itself has no such bound. The price is that a primary which stops on such a machine may be replaced after more than 10 s.
+and answers came up to 28 s late. With every wait bounded at 5 s there were one and two takeovers in two runs. So a member that was
+200 ms behind itself was given no such bound (a0f65c4). The price was that a primary which stopped on such a machine might be replaced after more than 10 s.
 
 That did not cure it. Each of three later runs still had one takeover, over 25 s after the burst began, when most writes had
 been failing for over 10 s. Traces of two showed the accuser's own steps 110 to 350 ms late, and the primary's answers 9 to 18 s late. The client work that a member takes on has to be bounded instead.
+Since the unbounded wait broke P5 and bought nothing, every wait is bounded at 5 s again.
 
 ## Handing over
 

@@ -12,8 +12,7 @@ const (
 	busyFrom = 50 * time.Millisecond
 	// swampedFrom is the delay from which it is far behind with its work.
 	swampedFrom = slackFactor * busyFrom
-	// maxGrace bounds the wait for a busy member, unless this node is swamped.
-	// A failover still ends within P5's 10 s.
+	// maxGrace bounds the wait for a busy member, so that a failover ends within P5's 10 s.
 	maxGrace = 5 * time.Second
 )
 
@@ -99,18 +98,10 @@ func (p *Peer) Grace(since, owed shard.Instant) time.Duration {
 	if t.Busy() {
 		wait = max(wait, slackFactor*max(p.late.worst(owed), p.lastTrip-p.RoundTrip()))
 	}
-	if t.load < swampedFrom { // Otherwise this node is too far behind to do better, or to tell.
-		wait = min(wait, maxGrace)
+	if t.Busy() || p.busy || stalled { // The wait counts from its last frame.
+		wait = max(wait, p.Slack()) + max(0, p.HeardAt.Sub(owed))
 	}
-	// The wait counts from its last frame. That has a bound unless both are busy, since it may be deaf.
-	fromFrame := max(wait, p.Slack()) + max(0, p.HeardAt.Sub(owed))
-	switch {
-	case t.Busy() && p.busy:
-		wait = fromFrame
-	case t.Busy() || p.busy || stalled:
-		wait = max(wait, min(fromFrame, maxGrace))
-	}
-	return max(0, wait-p.Slack())
+	return max(0, min(wait, maxGrace)-p.Slack())
 }
 
 // Failed is Lost for a peer that has been a fellow member since a time. It allows for Grace.
