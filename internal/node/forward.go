@@ -21,7 +21,9 @@ type forwarder struct {
 
 func (f *forwarder) init(n *node, shards int) {
 	f.configs = make([]atomic.Pointer[shard.Config], shards)
-	f.connect = func() *route.Router { return n.informedRouter(route.Options{Forwarder: true, Mesh: n.mesh, Delivered: f.flush}) }
+	f.connect = func() *route.Router {
+		return n.informedRouter(route.Options{Forwarder: true, Mesh: n.mesh, Delivered: f.flush})
+	}
 }
 
 // informedRouter returns a router that knows the newest layout, and the configs of the node's copies.
