@@ -104,3 +104,16 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} has taken no more for {{ $value }} s"
+
+      - alert: CascadeCertificateExpiring
+        expr: count by (cluster) (cascade_certificate_expiring > 0)
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificates of {{ $value }} nodes expire within 30 days"
+
+      - alert: CascadeNeedsAttention
+        expr: count by (cluster) (cascade_other_problems > 0)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "cascade status lists a lasting problem on {{ $value }} nodes"

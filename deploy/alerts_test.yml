@@ -117,3 +117,17 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 4m, exp_samples: []}
       - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="CascadeDiskStalled"}', value: 1}]}
+
+  - name: a passing problem is quiet, and a lasting one or an old certificate is not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cascade",instance="a"}', values: 1x30}
+      - {series: 'cascade_other_problems{instance="a"}', values: 0 1 1 0 0 2x25}
+      - {series: 'cascade_certificate_expiring{instance="a"}', values: 0x20 1x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 12m, exp_samples: []}
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="CascadeNeedsAttention"}', value: 1}
+          - {labels: '{alertname="CascadeCertificateExpiring"}', value: 1}

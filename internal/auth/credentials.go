@@ -223,11 +223,26 @@ func (c *Credentials) Watch(ctx context.Context, log *slog.Logger) {
 	}
 }
 
-func (e *edition) checkExpiry() error {
+// Expiring returns when the party's certificate expires, or the zero time unless that is near.
+func (c *Credentials) Expiring() time.Time {
+	if c == nil {
+		return time.Time{}
+	}
+	return c.current.Load().expiring()
+}
+
+func (e *edition) expiring() time.Time {
 	for _, identity := range e.identity {
 		if end := identity.Leaf.NotAfter; time.Until(end) < expiryNotice {
-			return fmt.Errorf("the certificate expires on %s; run \"cascade cert renew\"", end.Format(time.DateOnly))
+			return end
 		}
+	}
+	return time.Time{}
+}
+
+func (e *edition) checkExpiry() error {
+	if end := e.expiring(); !end.IsZero() {
+		return fmt.Errorf("the certificate expires on %s; run \"cascade cert renew\"", end.Format(time.DateOnly))
 	}
 	return nil
 }

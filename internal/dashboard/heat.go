@@ -45,7 +45,7 @@ func (o *Overview) addHeat(s *survey.Survey, pulses []*wire.Pulse) {
 	heat := make([]byte, len(shards))
 	for id := range shard.ID(len(shards)) {
 		shards[id].Shard, shards[id].Primary = id, s.Config(id).Primary().Node
-		if heat[id] = 'x'; s.Writable(id) {
+		if heat[id] = 'x'; s.TakesWrites(id) {
 			o.Writable++
 			heat[id] = '0' + byte(math.Ceil(shards[id].load()/max(most, 1)*9))
 		}

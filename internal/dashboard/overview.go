@@ -44,6 +44,7 @@ type Overview struct {
 // Problem is a survey.Problem whose size does not grow with the cluster.
 type Problem struct {
 	Severity survey.Severity `json:"severity"`
+	Alert    survey.Alert    `json:"alert"`
 	Where    string          `json:"where"`
 	What     string          `json:"what"`
 	Advice   string          `json:"advice"`
@@ -93,7 +94,7 @@ func (w *Watcher) Look(ctx context.Context, router *route.Router) *Overview {
 func (o *Overview) addProblems(all []survey.Problem) {
 	o.Problems, o.MoreProblems = []Problem{}, max(0, len(all)-maxProblems)
 	for _, p := range all[:len(all)-o.MoreProblems] {
-		short := Problem{Severity: p.Severity, Where: p.Where(), What: p.What, Advice: p.Advice}
+		short := Problem{Severity: p.Severity, Alert: p.Alert, Where: p.Where(), What: p.What, Advice: p.Advice}
 		if len(p.Shards) > 0 {
 			short.Shard = &p.Shards[0]
 		}

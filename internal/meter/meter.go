@@ -82,10 +82,29 @@ func (m *Meter) Writing(req *wire.Request, arrival shard.Instant) {
 	}
 }
 
-// Wrote notes a write that a primary has just answered with an outcome.
-func (m *Meter) Wrote(id shard.ID, arrival shard.Instant) {
-	m.WriteLatency.add(clock.Now().Sub(arrival), 1)
-	m.shards[id].writes.Add(1)
+// KeysOf returns how many writes a request counts as. It is one for each key that it
+// changes, because a node merges its Redis clients' commands into shared requests.
+func KeysOf(w *shard.Write) (keys uint64) {
+	for i := range w.Ops {
+		if w.Ops[i].Kind != shard.OpCheck {
+			keys++
+		}
+	}
+	return keys
+}
+
+// Wrote notes a write of some keys that a primary has just answered with an outcome.
+func (m *Meter) Wrote(id shard.ID, keys uint64, arrival shard.Instant) {
+	m.WriteLatency.add(clock.Now().Sub(arrival), keys)
+	m.shards[id].writes.Add(keys)
+}
+
+// Writes returns the keys written so far.
+func (m *Meter) Writes() (keys uint64) {
+	for id := range m.shards {
+		keys += m.shards[id].writes.Load()
+	}
+	return keys
 }
 
 func (m *Meter) watched(now shard.Instant) bool { return now < shard.Instant(m.watchedUntil.Load()) }

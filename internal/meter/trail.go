@@ -66,15 +66,11 @@ func (t *Trails) Of(id shard.ID) []wire.Mark {
 	return nil
 }
 
-// Busiest returns the n shards whose oldest marks are the most recent.
-func (t *Trails) Busiest(n int) []shard.ID {
-	var ids []shard.ID
-	for id, held := range t.byShard {
-		if held.marks != nil {
-			ids = append(ids, shard.ID(id))
-		}
-	}
-	slices.SortFunc(ids, func(a, b shard.ID) int { return cmp.Compare(t.byShard[b].marks[0].At, t.byShard[a].marks[0].At) })
+// Latest returns the n of these shards that were marked last, since only a recent write shows a lag.
+func (t *Trails) Latest(among []shard.ID, n int) []shard.ID {
+	ids := slices.DeleteFunc(slices.Clone(among), func(id shard.ID) bool { return int(id) >= len(t.byShard) || t.byShard[id].marks == nil })
+	markedAt := func(id shard.ID) wire.Micros { return t.byShard[id].marks[len(t.byShard[id].marks)-1].At }
+	slices.SortFunc(ids, func(a, b shard.ID) int { return cmp.Compare(markedAt(b), markedAt(a)) })
 	return ids[:min(len(ids), n)]
 }
 

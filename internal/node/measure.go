@@ -66,20 +66,23 @@ func (n *node) examine(id shard.ID) wire.NodeStatus {
 
 // pulse summarises the node, with its events after since.
 func (n *node) pulse(since wire.Micros) wire.Pulse {
-	p := wire.Pulse{Node: n.ID, Memory: processMemory(), Trails: map[shard.ID]wire.Trail{}, Events: n.events.since(since)}
+	p := wire.Pulse{Node: n.ID, Trails: map[shard.ID]wire.Trail{}, Events: n.events.since(since)}
 	p.Traffic = n.reads.meter.Traffic(clock.Now(), meter.Usage{CPU: threads.CPU(), Refused: n.reads.refused.Load()})
-	var copies []wire.CopyStatus
-	n.engine.step(func(c *core.Core) {
-		copies, p.Leaving, p.Alarms, p.At = c.Copies(), c.Leaving(), c.Counts().Alarms, wire.MicrosOf(time.Now())
-		sample := n.trails.Busiest(followedTrails)
+	status := n.statusAnd(func(copies []wire.CopyStatus) {
+		p.At = wire.MicrosOf(time.Now())
+		var followed []shard.ID
+		for _, held := range copies {
+			if held.Role != wire.Primary {
+				followed = append(followed, held.Config.Shard)
+			}
+		}
+		sample := n.trails.Latest(followed, followedTrails)
 		for _, held := range copies {
 			if held.Role == wire.Primary || slices.Contains(sample, held.Config.Shard) {
 				p.Trails[held.Config.Shard] = n.trail(held)
 			}
 		}
 	})
-	for _, held := range copies {
-		p.AddCopy(held)
-	}
+	p.SetStatus(status)
 	return p
 }

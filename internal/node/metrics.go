@@ -9,6 +9,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/meter"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/survey"
 	"github.com/cascade-kv/cascade/internal/version"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -31,7 +32,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	counts := status.Counts
 	counter("reads_total", "Keys and pages read from this node's copies.", counts.Reads)
 	counter("reads_refused_total", "Reads that this node's copies refused.", counts.RefusedReads)
-	counter("writes_total", "Writes answered as a primary.", counts.Writes)
+	counter("writes_total", "Keys written as a primary.", counts.Writes)
 	counter("tree_received_bytes_total", "Bytes of entries and snapshots from parents and donors, duplicates too.", counts.TreeBytes)
 	counter("snapshots_installed_total", "Shards replaced by a snapshot.", counts.Snapshots)
 	counter("reattach_total", "Changes of parent, for each shard.", counts.Reattaches)
@@ -79,6 +80,13 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("control_store_usable", "0 while the node starts, cannot reach a majority of the control store, or waits for its rebuild.", usable)
 	gauge("control_members_unreached", "Addresses in --control that the node cannot connect to.", float64(len(status.Store.Unreached)))
+
+	var alerts map[survey.Alert]int
+	if layout := c.node.servedLayout(); layout != nil {
+		alerts = survey.OwnAlerts(layout, &status)
+	}
+	gauge("certificate_expiring", "1 while the node's certificate has less than 30 days left.", float64(alerts[survey.CertificateExpiring]))
+	gauge("other_problems", "Problems of this node that cascade status lists, and that have no alert of their own.", float64(alerts[survey.NeedsAttention]))
 }
 
 // describeNode gives the metrics that do not come from the protocol.

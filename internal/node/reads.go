@@ -198,7 +198,9 @@ func (r *reads) overloaded() *wire.Refusal {
 }
 
 func (r *reads) refuse(req *wire.Request, why *wire.Refusal) *wire.Response {
-	r.refused.Add(1)
+	if why.Code != wire.NoCopy { // That read is only passed on to a node that holds the shard.
+		r.refused.Add(1)
+	}
 	applied := shard.Position(r.gates[req.Shard].applied.Load())
 	return &wire.Response{Call: req.Call, Verb: req.Verb, Refusal: *why, Position: applied}
 }

@@ -45,13 +45,19 @@ func (n *node) describe(req *wire.Request) *wire.Response {
 }
 
 // status describes the node. It has no copies until the node serves.
-func (n *node) status() wire.NodeStatus {
+func (n *node) status() wire.NodeStatus { return n.statusAnd(func([]wire.CopyStatus) {}) }
+
+// statusAnd also calls inStep, inside the step that describes the copies.
+func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 	status := wire.NodeStatus{Node: n.ID, CPU: threads.CPU(), Memory: processMemory(), Store: n.storeStatus(), Disk: n.disk()}
 	n.engine.step(func(c *core.Core) {
 		status.Boot, status.Leaving, status.Counts, status.Copies = c.Self().Boot, c.Leaving(), c.Counts(), c.Copies()
 		status.Store.Floor, status.ClockSkew = c.Floor(), c.ClockSkew()
 		status.Store.Unreached, status.Store.Cut = n.store.Unreached()
+		status.Counts.Writes = n.reads.meter.Writes()
+		inStep(status.Copies)
 	})
+	status.Expiring = n.credentials.Expiring()
 	status.Counts.Reads, status.Counts.RefusedReads = n.reads.served.Load(), n.reads.refused.Load()
 	status.Counts.TreeBytes += n.snapshotBytes.Load()
 	return status

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/core"
+	"github.com/cascade-kv/cascade/internal/meter"
 	"github.com/cascade-kv/cascade/internal/mutate"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/state"
@@ -172,19 +173,19 @@ func (p *parking) take(ready []write) (_ []write, more bool) {
 
 // write runs inside a step.
 func (c *client) write(core *core.Core, writes []write) {
-	meter := c.node.reads.meter
+	traffic := c.node.reads.meter
 	now := clock.Now() // The node may have been paused since the arrival.
 	for i := range writes {
 		req, arrival := writes[i].req, writes[i].arrival
-		call, id := req.Call, req.Shard
+		call, id, keys := req.Call, req.Shard, meter.KeysOf(&req.Write)
 		if late := overdue(req, now); late != nil {
 			c.answer(call, syncset.Result{Refusal: late, Config: core.Config(id)})
 			continue
 		}
-		meter.Writing(req, arrival)
+		traffic.Writing(req, arrival)
 		core.Write(id, &req.Write, func(r syncset.Result) {
 			if c.answer(call, r); r.Refusal == nil {
-				meter.Wrote(id, arrival)
+				traffic.Wrote(id, keys, arrival)
 			}
 		})
 	}

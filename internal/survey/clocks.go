@@ -21,5 +21,5 @@ func (s *Survey) examineClock(f *findings, node shard.NodeID) {
 		direction = "behind"
 	}
 	skew := status.ClockSkew.Abs().Round(100 * time.Millisecond)
-	f.add(finding{Warning, fmt.Sprintf("clock skew: its wall clock is %v %s the other hosts'", skew, direction), ClockAdvice}, node)
+	f.add(finding{Warning, NeedsAttention, fmt.Sprintf("clock skew: its wall clock is %v %s the other hosts'", skew, direction), ClockAdvice}, node)
 }

@@ -10,9 +10,9 @@ func (s *Survey) examineDisk(f *findings, node shard.NodeID) {
 	switch status := s.Status[node]; {
 	case status == nil:
 	case status.Disk.Space != wire.Ample:
-		f.add(finding{Warning, "the disk is full", "Free or add space, delete keys, or add nodes. The node then goes on by itself."}, node)
+		f.add(finding{Warning, DiskFull, "the disk is full", "Free or add space, delete keys, or add nodes. The node then goes on by itself."}, node)
 	case status.Disk.Stalled > 0:
-		f.add(finding{Warning, "the disk is so far behind that it takes no more", "Check the disk, and what else uses it. The node's log has more."}, node)
+		f.add(finding{Warning, DiskStalled, "the disk is so far behind that it takes no more", "Check the disk, and what else uses it. The node's log has more."}, node)
 	}
 }
 
@@ -23,3 +23,6 @@ func (s *Survey) refusing(id shard.ID) string {
 	}
 	return ""
 }
+
+// TakesWrites reports that a shard is writable, and that no disk makes it turn writes away.
+func (s *Survey) TakesWrites(id shard.ID) bool { return s.Writable(id) && s.refusing(id) == "" }

@@ -22,6 +22,7 @@ const (
 // Problem is one thing that is wrong, with all the shards or nodes that share it.
 type Problem struct {
 	Severity Severity       `json:"severity"`
+	Alert    Alert          `json:"alert"`
 	What     string         `json:"what"`
 	Shards   []shard.ID     `json:"shards,omitempty"`
 	Nodes    []shard.NodeID `json:"nodes,omitempty"`
@@ -31,6 +32,7 @@ type Problem struct {
 // finding is a Problem without its shards and nodes.
 type finding struct {
 	severity     Severity
+	alert        Alert
 	what, advice string
 }
 
@@ -40,12 +42,14 @@ type findings struct {
 	named    []map[shard.NodeID]bool // By problem.
 }
 
+func newFindings() *findings { return &findings{problems: []Problem{}, index: map[finding]int{}} }
+
 func (f *findings) add(found finding, node shard.NodeID, ids ...shard.ID) {
 	i, known := f.index[found]
 	if !known {
 		i = len(f.problems)
 		f.index[found], f.named = i, append(f.named, map[shard.NodeID]bool{})
-		f.problems = append(f.problems, Problem{Severity: found.severity, What: found.what, Advice: found.advice})
+		f.problems = append(f.problems, Problem{Severity: found.severity, Alert: found.alert, What: found.what, Advice: found.advice})
 	}
 	p := &f.problems[i]
 	for _, id := range ids {
@@ -60,18 +64,11 @@ func (f *findings) add(found finding, node shard.NodeID, ids ...shard.ID) {
 
 // Problems returns what is wrong, worst first, for a survey of all nodes.
 func (s *Survey) Problems() []Problem {
-	f := &findings{problems: []Problem{}, index: map[finding]int{}}
+	f := newFindings()
 	for _, node := range s.Layout.Nodes {
-		s.examineNode(f, node.ID, node.Addr)
-		s.examineControl(f, node.ID)
-		s.examineClock(f, node.ID)
-		s.examineDisk(f, node.ID)
-		if s.Layout.Distances.Unlisted(node.Region) {
-			f.add(finding{Warning, fmt.Sprintf("the table of regions lacks %q, so its nodes count as far from all others", node.Region),
-				`Restart them with the right --region, or run "cascade regions add".`}, node.ID)
-		}
+		s.examineNode(f, node)
 	}
-	spread := slices.ContainsFunc(s.Layout.Nodes, func(n placement.Node) bool { return n.Region != s.Layout.Nodes[0].Region })
+	spread := s.spansRegions()
 	for id := range shard.ID(s.Layout.Shards()) {
 		s.examineSyncSet(f, id, spread)
 		s.examineCopies(f, id)
@@ -80,15 +77,31 @@ func (s *Survey) Problems() []Problem {
 	return f.problems
 }
 
+func (s *Survey) spansRegions() bool {
+	return slices.ContainsFunc(s.Layout.Nodes, func(n placement.Node) bool { return n.Region != s.Layout.Nodes[0].Region })
+}
+
+func (s *Survey) examineNode(f *findings, node placement.Node) {
+	s.examineProcess(f, node.ID, node.Addr)
+	s.examineControl(f, node.ID)
+	s.examineClock(f, node.ID)
+	s.examineDisk(f, node.ID)
+	s.examineCertificate(f, node.ID)
+	if s.Layout.Distances.Unlisted(node.Region) {
+		f.add(finding{Warning, NeedsAttention, fmt.Sprintf("the table of regions lacks %q, so its nodes count as far from all others", node.Region),
+			`Restart them with the right --region, or run "cascade regions add".`}, node.ID)
+	}
+}
+
 const rebuildAdvice = `Start every node and the control store, then run "cascade recover --control ADDRS". Healthy shards carry on meanwhile.`
 
-func (s *Survey) examineNode(f *findings, node shard.NodeID, addr string) {
+func (s *Survey) examineProcess(f *findings, node shard.NodeID, addr string) {
 	status, state := s.Status[node], s.Layout.States[node]
 	switch {
 	case addr == "" && strings.Contains(s.Silent[node], "missing address"):
-		f.add(finding{Warning, "address unknown: the node that was asked started from a copied folder", "It learns addresses from the control store. Start that, or ask another node."}, node)
+		f.add(finding{Warning, NeedsAttention, "address unknown: the node that was asked started from a copied folder", "It learns addresses from the control store. Start that, or ask another node."}, node)
 	case status == nil && state == placement.Dead:
-		f.add(finding{Warning, "silent for so long that it has been given up", `Start it again, or add a node and run "cascade remove".`}, node)
+		f.add(finding{Warning, NodeDown, "silent for so long that it has been given up", `Start it again, or add a node and run "cascade remove".`}, node)
 	case status == nil && state != "" && s.Layout.GroupOf(node) == placement.NoGroup: // It is drained, so it may be stopped.
 	case status == nil:
 		what := "no answer"
@@ -97,33 +110,38 @@ func (s *Survey) examineNode(f *findings, node shard.NodeID, addr string) {
 		} else if !strings.HasPrefix(s.Silent[node], "no answer") {
 			what += ": " + strings.ReplaceAll(s.Silent[node], addr, "its address")
 		}
-		f.add(finding{Warning, what, "Check the process and its network. A restarted node catches up by itself."}, node)
-	case status.Store.Trouble != "":
-		f.add(finding{Warning, "no sync set can change: " + status.Store.Trouble, rebuildAdvice}, node)
-	case status.Rebuilding():
-		f.add(finding{Warning, "some sync sets cannot change: the rebuild of the control store is not finished", rebuildAdvice}, node)
-	case status.Store.Cut:
-		f.add(finding{Warning, "cannot reach a majority of the control store", "Start its members, or check --control. No failover can happen without it."}, node)
-	case status.Store.Conflicts > 0:
-		f.add(finding{Warning, "held another history of a shard, and has kept its writes",
-			`They are in the folder "overwritten" of its data folder. Write again those that you need, and then delete the files.`}, node)
-	case status.Counts.Alarms > 0:
-		f.add(finding{Warning, "raised an alarm since it started", "Read the node's log, and check its disk."}, node)
+		f.add(finding{Warning, NodeDown, what, "Check the process and its network. A restarted node catches up by itself."}, node)
 	case status.Leaving:
-		f.add(finding{Warning, "shutting down", "It hands its roles over first."}, node)
+		f.add(finding{Warning, NeedsAttention, "shutting down", "It hands its roles over first."}, node)
 	case s.Layout.Full[node]:
-		f.add(finding{Warning, "too little free disk for its copies, or for those that the planner would give it",
+		f.add(finding{Warning, NeedsAttention, "too little free disk for its copies, or for those that the planner would give it",
 			"Free or add space, or drain the node. The planner then goes on by itself."}, node)
+	}
+	if status != nil && status.Store.Conflicts > 0 {
+		f.add(finding{Warning, NeedsAttention, "held another history of a shard, and has kept its writes",
+			`They are in the folder "overwritten" of its data folder. Write again those that you need, and then delete the files.`}, node)
+	}
+	if status != nil && status.Counts.Alarms > 0 {
+		f.add(finding{Warning, DamagedCopy, "raised an alarm since it started", "Read the node's log, and check its disk."}, node)
 	}
 }
 
-// examineControl finds the control members that are down while a majority is up.
+// examineControl finds what keeps a node from using the control store, or some of its members.
 func (s *Survey) examineControl(f *findings, node shard.NodeID) {
-	if status := s.Status[node]; status != nil && !status.Store.Cut {
-		for _, addr := range status.Store.Unreached {
-			f.add(finding{Warning, "cannot reach the control member at " + addr,
-				`Start it or replace it; see "cascade control members". If it was removed, take it out of --control.`}, node)
-		}
+	status := s.Status[node]
+	switch {
+	case status == nil:
+		return
+	case status.Store.Trouble != "":
+		f.add(finding{Warning, ControlStoreUnusable, "no sync set can change: " + status.Store.Trouble, rebuildAdvice}, node)
+	case status.Rebuilding():
+		f.add(finding{Warning, ControlStoreUnusable, "some sync sets cannot change: the rebuild of the control store is not finished", rebuildAdvice}, node)
+	case status.Store.Cut:
+		f.add(finding{Warning, ControlStoreUnusable, "cannot reach a majority of the control store", "Start its members, or check --control. No failover can happen without it."}, node)
+	}
+	for _, addr := range status.Store.Unreached {
+		f.add(finding{Warning, ControlMemberDown, "cannot reach the control member at " + addr,
+			`Start it or replace it; see "cascade control members". If it was removed, take it out of --control.`}, node)
 	}
 }
 
@@ -133,19 +151,37 @@ func (s *Survey) examineSyncSet(f *findings, id shard.ID, spread bool) {
 	regions := s.regionsOf(shard.Nodes(config.Members))
 	switch {
 	case config.Epoch == 0:
-		f.add(finding{Outage, "no node that answered knows the sync set", "Start the shard's nodes and the control store."}, "", id)
+		f.add(finding{Outage, ShardsUnwritable, "no node that answered knows the sync set", "Start the shard's nodes and the control store."}, "", id)
 	case !s.Writable(id):
-		f.add(finding{Outage, "no writes are taken", "A failover takes seconds. If this lasts, start the members and the control store; " +
+		f.add(finding{Outage, ShardsUnwritable, "no writes are taken", "A failover takes seconds. If this lasts, start the members and the control store; " +
 			`if no member's disk is left, see "cascade recover --help".`}, config.Primary().Node, id)
 	case s.refusing(id) != "":
-		f.add(finding{Outage, s.refusing(id), "Reads go on, and writes resume by themselves once that disk is put right."}, "", id)
-	case len(config.Members) < min(shard.FullSet, len(s.Layout.Holders(id))):
-		f.add(finding{Warning, fmt.Sprintf("the sync set has %d of %d members", len(config.Members), shard.FullSet),
+		f.add(finding{Outage, ShardsUnwritable, s.refusing(id), "Reads go on, and writes resume by themselves once that disk is put right."}, "", id)
+	}
+	if s.Copy(config.Primary().Node, id) != nil && len(config.Members) < min(shard.FullSet, len(s.Layout.Holders(id))) {
+		f.add(finding{Warning, SyncSetShort, fmt.Sprintf("the sync set has %d of %d members", len(config.Members), shard.FullSet),
 			"The primary recruits a healthy follower on another host. If this lasts, restart or add a node."}, "", id)
 	}
 	if len(regions) == 1 && !s.Layout.LocalSync && spread {
-		f.add(finding{Warning, fmt.Sprintf("the sync set is all in region %s, so losing it could lose writes", regions[0]),
+		f.add(finding{Warning, NeedsAttention, fmt.Sprintf("the sync set is all in region %s, so losing it could lose writes", regions[0]),
 			"Restore the nodes or links of another region, or add nodes there."}, "", id)
+	}
+}
+
+func (s *Survey) examineCopy(f *findings, node shard.NodeID, id shard.ID, severity Severity) {
+	switch c := s.Copy(node, id); {
+	case s.Status[node] == nil || s.Layout.Newcomers[node]: // Progress shows a newcomer.
+	case c == nil:
+		f.add(finding{Warning, NeedsAttention, "a planned copy has not started", "The node takes it up when it hears the new placement from the control store."}, node, id)
+	case c.Problem != "":
+		alert := CopiesStale
+		if c.Serving {
+			alert = NeedsAttention
+		}
+		f.add(finding{severity, alert, c.Problem, "The copy carries on by itself once this is put right. The node's log has more."}, node, id)
+	case !c.Serving:
+		f.add(finding{Warning, CopiesStale, "a copy has no fresh proof, and refuses reads",
+			`"cascade locate KEY" shows the tree. Clients read from other copies meanwhile.`}, node, id)
 	}
 }
 
@@ -154,22 +190,13 @@ func (s *Survey) examineCopies(f *findings, id shard.ID) {
 	if !s.Writable(id) {
 		severity = Outage
 	}
-	const advice = `"cascade locate KEY" shows the tree. Clients read from other copies meanwhile.`
 	for _, node := range s.Layout.Holders(id) {
 		c := s.Copy(node, id)
 		serving = serving || c != nil && c.Serving
-		switch {
-		case s.Status[node] == nil || s.Layout.Newcomers[node]: // Progress shows a newcomer.
-		case c == nil:
-			f.add(finding{Warning, "a planned copy has not started", "The node takes it up when it hears the new placement from the control store."}, node, id)
-		case c.Problem != "":
-			f.add(finding{severity, c.Problem, "The copy carries on by itself once this is put right. The node's log has more."}, node, id)
-		case !c.Serving:
-			f.add(finding{Warning, "a copy has no fresh proof, and refuses reads", advice}, node, id)
-		}
+		s.examineCopy(f, node, id, severity)
 	}
 	if !serving {
-		f.add(finding{Outage, "no copy serves reads", "Reads resume as soon as the shard takes writes."}, "", id)
+		f.add(finding{Outage, ShardsUnwritable, "no copy serves reads", "Reads resume as soon as the shard takes writes."}, "", id)
 	}
 }
 

@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/cascade-kv/cascade/internal/route"
@@ -33,11 +34,11 @@ func (s *Survey) askPulses(ctx context.Context, router *route.Router, nodes []sh
 }
 
 func (s *Survey) addPulse(p *wire.Pulse) {
-	s.Status[p.Node] = &wire.NodeStatus{Node: p.Node, Leaving: p.Leaving, Counts: wire.Counts{Alarms: p.Alarms}}
+	s.Status[p.Node] = cmp.Or(p.Status, &wire.NodeStatus{Node: p.Node, Leaving: p.Leaving, Counts: wire.Counts{Alarms: p.Alarms}})
 	for _, alike := range p.Copies {
 		shared := &wire.CopyStatus{
 			Config:   shard.Config{Epoch: alike.Epoch, Members: alike.Members},
-			Writable: alike.Writable, Serving: alike.Serving, Problem: alike.Problem,
+			Writable: alike.Writable, Serving: alike.Serving, Problem: alike.Problem, Refusing: alike.Refusing,
 		}
 		for _, id := range alike.Shards {
 			s.addCopy(p.Node, id, shared)

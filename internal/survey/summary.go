@@ -81,7 +81,7 @@ func (s *Survey) Summarise() Summary {
 		config := s.Config(id)
 		one := ShardSummary{
 			Shard: id, Epoch: config.Epoch, Primary: config.Primary().Node,
-			Secondaries: shard.Nodes(config.Secondaries()), Writable: s.Writable(id) && s.refusing(id) == "",
+			Secondaries: shard.Nodes(config.Secondaries()), Writable: s.TakesWrites(id),
 		}
 		for _, c := range s.copies[id] {
 			one.Position = max(one.Position, c.Committed.Position)

@@ -26,6 +26,9 @@ type Pulse struct {
 	Leaving bool         `json:"leaving,omitempty"`
 	Alarms  uint64       `json:"alarms,omitempty"`
 	Memory  uint64       `json:"memory_bytes"`
+	// Status is the answer to Inspect without its copies and most counts, so that both show the
+	// same problems. A node of wire version 1 gives only Leaving and Alarms.
+	Status *NodeStatus `json:"status,omitempty"`
 	// OldestProof is among the copies that serve.
 	OldestProof time.Duration `json:"oldest_proof_ns"`
 	Copies      []AlikeCopies `json:"copies"`
@@ -49,6 +52,7 @@ type AlikeCopies struct {
 	Writable bool           `json:"writable,omitempty"`
 	Serving  bool           `json:"serving,omitempty"`
 	Problem  string         `json:"problem,omitempty"`
+	Refusing string         `json:"refusing,omitempty"`
 }
 
 // Traffic is what a node served in the last few seconds. Its Window is zero if
@@ -98,9 +102,19 @@ type Event struct {
 	Shards int          `json:"shards"`
 }
 
+// SetStatus takes what a pulse tells of a node's status.
+func (p *Pulse) SetStatus(status NodeStatus) {
+	for _, c := range status.Copies {
+		p.AddCopy(c)
+	}
+	status.Store.Rebuilding = status.Rebuilding()
+	status.Copies, status.Counts = nil, Counts{Alarms: status.Counts.Alarms}
+	p.Status, p.Leaving, p.Alarms, p.Memory = &status, status.Leaving, status.Counts.Alarms, status.Memory
+}
+
 // AddCopy files a copy with those that are like it.
 func (p *Pulse) AddCopy(c CopyStatus) {
-	own := AlikeCopies{Writable: c.Writable, Serving: c.Serving, Problem: c.Problem}
+	own := AlikeCopies{Writable: c.Writable, Serving: c.Serving, Problem: c.Problem, Refusing: c.Refusing}
 	if _, listed := c.Config.Listed(p.Node); listed || !c.Serving {
 		own.Epoch, own.Members = c.Config.Epoch, c.Config.Members
 	}
@@ -109,7 +123,7 @@ func (p *Pulse) AddCopy(c CopyStatus) {
 	}
 	i := slices.IndexFunc(p.Copies, func(a AlikeCopies) bool {
 		return a.Epoch == own.Epoch && a.Writable == own.Writable && a.Serving == own.Serving && a.Problem == own.Problem &&
-			slices.Equal(a.Members, own.Members)
+			a.Refusing == own.Refusing && slices.Equal(a.Members, own.Members)
 	})
 	if i < 0 {
 		i, p.Copies = len(p.Copies), append(p.Copies, own)

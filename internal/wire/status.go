@@ -24,18 +24,20 @@ type NodeStatus struct {
 	Leaving bool          `json:"leaving"`
 	CPU     time.Duration `json:"cpu_ns"` // Used by the process since it started.
 	Memory  uint64        `json:"memory_bytes"`
-	Counts  Counts        `json:"counts"`
+	Counts  Counts        `json:"counts,omitzero"`
 	Copies  []CopyStatus  `json:"copies"`
 	Disk    DiskStatus    `json:"disk,omitzero"`
 	Store   StoreStatus   `json:"store,omitzero"`
 	At      Micros        `json:"at,omitempty"` // Only for Examine.
 	// ClockSkew is how far its wall clock is ahead of the other hosts', or below zero behind.
 	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
+	// Expiring is when its certificate expires, once that is near.
+	Expiring time.Time `json:"certificate_expiring,omitzero"`
 }
 
 // Rebuilding reports that a rebuild of the control store has yet to give some copy a config.
 func (s *NodeStatus) Rebuilding() bool {
-	return slices.ContainsFunc(s.Copies, func(c CopyStatus) bool { return c.Config.Epoch < s.Store.Floor })
+	return s.Store.Rebuilding || slices.ContainsFunc(s.Copies, func(c CopyStatus) bool { return c.Config.Epoch < s.Store.Floor })
 }
 
 // StoreStatus is what a node sees of the control store, and contributes to rebuilding it.
@@ -44,6 +46,8 @@ type StoreStatus struct {
 	Cut     bool        `json:"cut,omitempty"`     // It cannot connect to a majority of the members.
 	Floor   shard.Epoch `json:"floor,omitempty"`   // It adopts no config below this epoch.
 	Intact  bool        `json:"intact,omitempty"`  // Its folder has lost nothing since it last caught up.
+	// Rebuilding stands in for the copies that a pulse leaves out. See NodeStatus.Rebuilding.
+	Rebuilding bool `json:"rebuilding,omitempty"`
 	// Conflicts counts the logs that it has kept of copies which another history replaced.
 	Conflicts int `json:"conflicts,omitempty"`
 	// Unreached has the addresses of the members that it cannot connect to.
