@@ -31,7 +31,7 @@ Three alternating runs of `cascade bench --slice --keys 100000 --duration 8s`, a
 
 The median falls by a quarter. The gains in p99 and in cores are inside the noise, and a read pays 0.04 ms for the entries that it applies.
 I had expected 6% of the cores, and a wider tree to win once sends were cheap. Neither happened. An unread leaf also shows a few
-milliseconds of lag on the dashboard that no reader would see.
+milliseconds of lag on the dashboard that no reader would see, so it [stays awake while somebody watches](problems.md).
 
 ## Built and removed: secondaries that commit between them
 

@@ -38,10 +38,16 @@ func (f *clusterFlag) seeds() string {
 }
 
 func (f *clusterFlag) explain(err error) error {
-	if errors.Is(err, cascade.ErrUnavailable) {
+	switch {
+	case !errors.Is(err, cascade.ErrUnavailable):
+		return err
+	case errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("%w\nA node answers only once it has been placed, and a new cluster places none until all of its --nodes have started. "+
+			"Start the rest, and check the control store", err)
+	case f.seeds() == defaultSeeds:
 		return fmt.Errorf("%w\nStart a cluster with \"cascade dev\", or name a running node with --addr or CASCADE_ADDR", err)
 	}
-	return err
+	return fmt.Errorf("%w\nStart that node, or name a running one with --addr or CASCADE_ADDR", err)
 }
 
 // withClient makes a command's RunE out of a function that needs a client.

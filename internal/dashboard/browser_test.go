@@ -5,6 +5,8 @@ package dashboard
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -101,10 +103,12 @@ func TestBrowser(t *testing.T) {
 	b.shows("#tree-title", "Shard "+strconv.Itoa(hotShard))
 	b.do(chromedp.SendKeys(chromedp.CSS("#key"), "{a&b}:c\r"))
 	b.shows("#tree-title", fmt.Sprint("Shard ", shard.Of([]byte("{a&b}:c"), shards)))
+	b.expect("document.querySelector('#key').value === '{a&b}:c'")
 	b.do(chromedp.SendKeys(chromedp.CSS("#show"), "p"))
 	b.shows("#tree .figure", "1,000,300")
 	b.do(chromedp.Click(chromedp.CSS("#heat")))
 	b.expect("Math.abs(document.querySelector('#shard').value - 2048) < 300")
+	b.expect("document.querySelector('#key').value === ''")
 
 	b.do(chromedp.Navigate(server.URL + "/?again#shard=1"))
 	f.meshes[f.layout.Homes[1].Members[0]].Close()
@@ -120,4 +124,29 @@ func TestBrowser(t *testing.T) {
 	b.mu.Unlock()
 	server.Close()
 	b.shows("#health", "No data")
+}
+
+func TestBrowserKeepsItsPlaceAndKnowsItsAge(t *testing.T) {
+	board, _ := startFake(t, 12, 16).dashboard(t)
+	var frozen sync.RWMutex
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		frozen.RLock()
+		defer frozen.RUnlock()
+		board.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	b := open(t, server.URL)
+	b.shows("#events", " Jan ")
+	b.expect(`(window.button = document.querySelector('#hot-shards button'), button.focus(),
+		getSelection().selectAllChildren(document.querySelector('#regions td span')), window.shownAt = updated.textContent, true)`)
+	b.expect("updated.textContent !== shownAt")
+	b.expect("document.activeElement === button && String(getSelection()) === '<i>r0'")
+
+	frozen.Lock()
+	thaw := sync.OnceFunc(frozen.Unlock)
+	defer thaw()
+	b.shows("#summary", "Waiting for this node") // A request that has timed out says something else.
+	b.shows("#health", "No data")
+	thaw()
+	b.shows("#health", "Healthy")
 }

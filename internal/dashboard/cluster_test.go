@@ -65,7 +65,9 @@ func TestRealCluster(t *testing.T) {
 		url = c.Nodes[1].URL
 	}
 	await(t, url+"/api/overview", func(o Overview) bool {
-		return o.Total.Up == 4 && o.Writable == 8 && slices.ContainsFunc(o.Events, func(e Event) bool { return e.Kind == "took over" && e.Reason != "" })
+		return o.Total.Up == 4 && o.Writable == 8 && slices.ContainsFunc(o.Events, func(e Event) bool {
+			return e.Kind == "took over" && e.Reason != "" && e.Peers == "node "+string(primary.ID)
+		})
 	})
 }
 

@@ -148,7 +148,7 @@ func (d *Dashboard) serveTree(w http.ResponseWriter, r *http.Request) {
 func chosenShard(r *http.Request, shards int) (shard.ID, error) {
 	query := r.URL.Query()
 	if query.Has("key") {
-		return shard.Of([]byte(query.Get("key")), shards), nil
+		return shard.Of([]byte(parseKey(query.Get("key"))), shards), nil
 	}
 	id, err := strconv.Atoi(query.Get("shard"))
 	if err != nil || id < 0 || id >= shards {

@@ -73,7 +73,7 @@ func TestOverviewOfThreeThousandNodes(t *testing.T) {
 	if o.HotShards[0].Shard != hotShard || len(o.Heat) != shards || strings.IndexByte(o.Heat, '9') != hotShard {
 		t.Errorf("hottest %+v, heat %.20s", o.HotShards[0], o.Heat)
 	}
-	if len(o.HotKeys) != 1 || o.HotKeys[0].Key != markup+`\x1b\xff` || o.HotKeys[0].Reads != float64(5*readsEach*hotCopies) {
+	if len(o.HotKeys) != 1 || o.HotKeys[0].Key != `"`+markup+`\x1b\xff"` || o.HotKeys[0].Reads != float64(5*readsEach*hotCopies) {
 		t.Errorf("hot keys %+v", o.HotKeys)
 	}
 	if len(o.Events) != 1 || o.Events[0].Copies != 2*nodes || !strings.HasPrefix(o.Events[0].Nodes, "3000 nodes") {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strconv"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
@@ -26,7 +25,7 @@ const minKeySamples = 5
 
 // HotKey is a key's estimated load on the nodes where it is among the hottest.
 type HotKey struct {
-	Key   string   `json:"key"` // Any bytes that are not plain text are escaped as in Go.
+	Key   string   `json:"key"` // See showKey.
 	Shard shard.ID `json:"shard"`
 	Rates
 	samples int
@@ -61,8 +60,7 @@ func keyLoads(pulses []*wire.Pulse) []HotKey {
 			i, known := index[name]
 			if !known {
 				i, index[name] = len(keys), len(keys)
-				quoted := strconv.Quote(name.Key)
-				keys = append(keys, HotKey{Key: quoted[1 : len(quoted)-1], Shard: seen.Shard})
+				keys = append(keys, HotKey{Key: showKey(name.Key), Shard: seen.Shard})
 			}
 			keys[i].samples += seen.Samples
 			keys[i].count(seen.Reads, seen.Writes, p.Traffic.Window)

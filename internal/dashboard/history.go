@@ -60,6 +60,7 @@ func (h *history) add(pulses []*wire.Pulse) []Event {
 			in.peers[e.Peer] = true
 		}
 	}
+	h.expire(pulses)
 	events := []Event{}
 	for _, incidents := range h.byKind {
 		for _, in := range incidents {
@@ -70,6 +71,17 @@ func (h *history) add(pulses []*wire.Pulse) []Event {
 	}
 	slices.SortFunc(events, func(a, b Event) int { return cmp.Or(cmp.Compare(b.At, a.At), cmp.Compare(a.Kind, b.Kind)) })
 	return events
+}
+
+// expire goes by the slowest of the nodes' clocks, so that one which is ahead hides nothing.
+func (h *history) expire(pulses []*wire.Pulse) {
+	if len(pulses) == 0 {
+		return
+	}
+	now := slices.MinFunc(pulses, func(a, b *wire.Pulse) int { return cmp.Compare(a.At, b.At) }).At
+	for kind, incidents := range h.byKind {
+		h.byKind[kind] = slices.DeleteFunc(incidents, func(in *incident) bool { return now.Sub(in.At) > wire.EventLife })
+	}
 }
 
 func (h *history) incidentOf(e *wire.Event) *incident {

@@ -24,8 +24,8 @@ const (
 
 	// minWindow lets viewers share a window, rather than cut each other's short.
 	minWindow = time.Second
-	// maxWindow is how long after the last viewer the node stops looking at keys.
-	maxWindow = 30 * time.Second
+	// WatchedFor is how long after the last viewer the node stops looking at keys.
+	WatchedFor = 30 * time.Second
 )
 
 // Meter counts a node's reads and writes. It is safe for concurrent use.
@@ -137,7 +137,7 @@ func (m *Meter) Traffic(now shard.Instant, usage Usage) wire.Traffic {
 		m.closed = to.since(from)
 		m.closed.HotKeys = hot
 	}
-	m.watchedUntil.Store(int64(now.Add(maxWindow)))
+	m.watchedUntil.Store(int64(now.Add(WatchedFor)))
 	return m.closed
 }
 

@@ -16,9 +16,8 @@ const (
 	// gatherFor is how long events are gathered before they are logged. Shards
 	// change together, and one line should say so.
 	gatherFor = 100 * time.Millisecond
-	// A node remembers its last keptEvents, for up to eventLife.
+	// A node remembers its last keptEvents, for up to wire.EventLife.
 	keptEvents = 32
-	eventLife  = time.Hour
 
 	fetchFailed replica.EventKind = "could not fetch a snapshot"
 )
@@ -40,7 +39,8 @@ type events struct {
 	logger   *slog.Logger
 	mu       sync.Mutex
 	gathered []gathered
-	recent   []wire.Event // Oldest first.
+	recent   []wire.Event              // Oldest first.
+	leaders  map[shard.ID]shard.NodeID // The last other node to lead each shard.
 }
 
 // gathered is the same event on some number of shards. It names the first.
@@ -50,9 +50,23 @@ type gathered struct {
 	shards int
 }
 
+// ledBy notes that another node leads a shard, so that a takeover can name it.
+func (l *events) ledBy(id shard.ID, primary shard.NodeID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.leaders == nil {
+		l.leaders = map[shard.ID]shard.NodeID{}
+	}
+	l.leaders[id] = primary
+}
+
 func (l *events) add(e replica.Event) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if e.Kind == replica.TookOver {
+		e.Peer = l.leaders[e.Shard]
+		delete(l.leaders, e.Shard)
+	}
 	i := slices.IndexFunc(l.gathered, func(g gathered) bool { return g.Kind == e.Kind && g.Peer == e.Peer && g.Reason == e.Reason })
 	if i >= 0 {
 		l.gathered[i].shards++
@@ -103,7 +117,7 @@ func (l *events) remember(g gathered) {
 
 // since returns the remembered events after a time.
 func (l *events) since(after wire.Micros) []wire.Event {
-	after = max(after, wire.MicrosOf(time.Now().Add(-eventLife)))
+	after = max(after, wire.MicrosOf(time.Now().Add(-wire.EventLife)))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(l.recent), func(e wire.Event) bool { return e.At <= after })

@@ -39,6 +39,9 @@ func (n *node) informedRouter(o route.Options) *route.Router {
 // adopted runs inside a step.
 func (n *node) adopted(config shard.Config) {
 	n.forwarder.configs[config.Shard].Store(&config)
+	if primary := config.Primary().Node; primary != n.ID {
+		n.events.ledBy(config.Shard, primary)
+	}
 	learn := func(r *route.Router) { r.Learn(config) }
 	n.forwarder.tell(learn)
 	n.router.tell(learn)

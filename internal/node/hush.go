@@ -3,6 +3,7 @@ package node
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -18,6 +19,7 @@ type hush struct {
 
 	mu     sync.Mutex
 	feeder shard.NodeID
+	awake  *time.Timer // Nil unless an operator watches.
 }
 
 // follow takes what core.Feeder now says.
@@ -28,11 +30,29 @@ func (h *hush) follow(feeder shard.NodeID) {
 	h.review()
 }
 
-// review follows a change in whether any read waits.
+// stayAwake is for an operator who watches. A sleeping leaf with no reads applies
+// entries late, and would show a lag that no reader could see.
+func (h *hush) stayAwake(d time.Duration) {
+	defer h.review()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.awake != nil {
+		h.awake.Reset(d)
+		return
+	}
+	h.awake = time.AfterFunc(d, func() {
+		h.mu.Lock()
+		h.awake = nil
+		h.mu.Unlock()
+		h.review()
+	})
+}
+
+// review follows a change in whether any read waits, or an operator watches.
 func (h *hush) review() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.waiting.Load() > 0 {
+	if h.waiting.Load() > 0 || h.awake != nil {
 		h.mesh.Hush("")
 	} else {
 		h.mesh.Hush(h.feeder)

@@ -13,6 +13,34 @@ export const html = (tag, attributes, ...children) => fill(document.createElemen
 export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
 
+// show is replaceChildren that touches only what differs, so that focus and selected text stay.
+export function show(parent, children) {
+  const old = [...parent.childNodes];
+  children.forEach((next, i) => (old[i] ? update(old[i], next) : parent.append(next)));
+  old.slice(children.length).forEach((gone) => gone.remove());
+}
+
+function update(old, next) {
+  if (old.nodeName !== next.nodeName) return old.replaceWith(next);
+  if (old.nodeType === Node.TEXT_NODE) return old.data === next.data || old.replaceWith(next);
+  for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of next.attributes) {
+    if (old.getAttribute(name) === value) continue;
+    if (name === 'style') old.style.cssText = value; // The page's policy refuses it as an attribute.
+    else old.setAttribute(name, value);
+  }
+  return show(old, [...next.childNodes]);
+}
+
+export const showText = (selector, text) => show(find(selector), [new Text(text)]);
+
+// showList is for rows that change places. They stay, dimmed, while some of their text is selected.
+export function showList(parent, rows) {
+  const { isCollapsed, anchorNode, focusNode } = getSelection();
+  const held = !isCollapsed && parent.contains(anchorNode) && parent.contains(focusNode);
+  if (!parent.classList.toggle('outdated', held)) show(parent, rows);
+}
+
 export const shardLink = (shard, text = shard) => html('button', { 'data-shard': shard }, text);
 
 export const problem = (severity, heading, text, advice) =>
@@ -45,3 +73,5 @@ export function duration(ns) {
 }
 
 export const timeOfDay = (micros) => new Date(micros / 1000).toLocaleTimeString('en-GB');
+
+export const day = (micros) => new Date(micros / 1000).toLocaleDateString('en-GB', { day: 'numeric', month: 'short' });

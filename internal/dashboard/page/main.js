@@ -1,15 +1,19 @@
 // Polls the node that served the page, while the page is visible.
 
-import { find } from './dom.js';
+import { find, showText } from './dom.js';
 import { drawHeat, onHeatClick } from './heat.js';
 import { drawOverview, setHealth } from './overview.js';
 import { drawTree } from './tree.js';
 
 const POLL_MS = 1000;
+// Figures are not current after OUTDATED_MS with no answer. A gathering that waits for a silent node takes less.
+const OUTDATED_MS = 4000;
 const TIMEOUT_MS = 15000;
 
 let overview = null;
 let tree = null;
+let answeredAt = performance.now();
+let keyShard = null; // Of the key in the box.
 
 // The chosen shard is in the address, so that a link can name it.
 const chosen = () => Number(/^#shard=(\d+)$/.exec(location.hash)?.[1] ?? 0);
@@ -27,13 +31,34 @@ async function refreshOverview() {
     const next = await ask('api/overview');
     if (next.at !== overview?.at) drawOverview(next);
     overview = next;
+    answeredAt = performance.now();
     drawHeat(next.heat, chosen());
+    find('main').classList.remove('outdated');
   } catch (error) {
-    overview = null;
-    setHealth('outage', 'No data');
-    find('#summary').textContent = `${error.message.trim()}. Every node serves this page.`;
+    showNoData(error.message.trim());
   }
-  find('main').classList.toggle('outdated', !overview);
+}
+
+function showNoData(why) {
+  overview = null;
+  setHealth('outage', 'No data');
+  showText('#summary', `${why}. Every node serves this page.`);
+  find('main').classList.add('outdated');
+}
+
+function checkAge() {
+  if (!overview || performance.now() - answeredAt < OUTDATED_MS) return;
+  if (document.hidden) document.title = 'Cascade'; // A hidden tab asks nothing, so it knows nothing.
+  else showNoData('Waiting for this node to answer');
+}
+
+async function findKey({ target }) {
+  try {
+    keyShard = (await ask(`api/tree?key=${encodeURIComponent(target.value)}`)).shard;
+    choose(keyShard);
+  } catch (error) {
+    showText('#tree-note', error.message);
+  }
 }
 
 async function refreshTree() {
@@ -42,7 +67,7 @@ async function refreshTree() {
     const next = await ask(`api/tree?shard=${shard}`);
     if (shard === chosen()) drawTree(tree = next);
   } catch (error) {
-    find('#tree-note').textContent = `not current: ${error.message}`;
+    showText('#tree-note', `not current: ${error.message}`);
   }
 }
 
@@ -53,6 +78,7 @@ async function poll(refresh) {
 
 function showChosen() {
   find('#shard').value = chosen();
+  if (chosen() !== keyShard) find('#key').value = '';
   if (overview) drawHeat(overview.heat, chosen());
 }
 
@@ -68,9 +94,9 @@ addEventListener('click', ({ target }) => {
 onHeatClick(choose);
 find('#show').addEventListener('change', () => tree && drawTree(tree));
 find('#shard').addEventListener('change', ({ target }) => choose(Math.max(0, Math.trunc(target.value))));
-find('#key').addEventListener('change', ({ target }) => ask(`api/tree?key=${encodeURIComponent(target.value)}`)
-  .then((found) => choose(found.shard), (error) => { find('#tree-note').textContent = error.message; }));
+find('#key').addEventListener('change', findKey);
 
 showChosen();
 poll(refreshOverview);
 poll(refreshTree);
+setInterval(checkAge, POLL_MS / 4);

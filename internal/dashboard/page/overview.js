@@ -1,6 +1,6 @@
 // Draws everything that comes from api/overview, except the map of shards.
 
-import { NONE, bytes, count, duration, find, html, problem, shardLink, svg, timeOfDay, tint, whole } from './dom.js';
+import { NONE, bytes, count, day, duration, find, html, problem, shardLink, show, showList, showText, svg, timeOfDay, tint, whole } from './dom.js';
 
 const HISTORY_POINTS = 60;
 const HOT_SHARDS = 6;
@@ -20,30 +20,30 @@ export function drawOverview(o) {
   if (!o.measuring) history.push(o.total);
   if (history.length > HISTORY_POINTS) history.shift();
   drawHealth(o);
-  find('#tiles').replaceChildren(...tiles.map((t) => tile(t, o)));
-  fillTable('#regions', o.regions.map((r) => regionRow(r, o.measuring)));
+  show(find('#tiles'), tiles.map((t) => tile(t, o)));
+  show(find('#regions tbody'), o.regions.map((r) => row(regionRow(r, o.measuring))));
   const rates = (hot) => [count(hot.reads_per_s), count(hot.writes_per_s)];
   fillTable('#hot-shards', o.hot_shards.slice(0, HOT_SHARDS).map((s) => [shardLink(s.shard), s.primary, ...rates(s)]));
   fillTable('#hot-keys', o.hot_keys.slice(0, HOT_KEYS).map((k) => [html('span', { title: k.key }, k.key), shardLink(k.shard), ...rates(k)]));
-  find('#events').replaceChildren(...(o.events.length ? o.events.map(event) : [html('li', { class: 'dim' }, 'None in the last hour.')]));
+  showList(find('#events'), o.events.length ? o.events.map(event) : [html('li', { class: 'dim' }, 'None in the last hour.')]);
 }
 
 export function setHealth(severity, text) {
   find('#health').className = `pill ${severity}`;
-  find('#health').textContent = text;
+  showText('#health', text);
   document.title = `${text} · Cascade`;
 }
 
 function drawHealth(o) {
   const worst = o.problems[0]?.severity ?? 'good';
   setHealth(worst, { good: 'Healthy', warning: 'Degraded', outage: 'Outage' }[worst]);
-  find('#summary').textContent =
-    `${whole(o.total.up)} of ${whole(o.total.nodes)} nodes up · ${whole(o.writable)} of ${whole(o.heat.length)} shards take writes`;
-  find('#updated').textContent = `cluster ${o.cluster} · ${timeOfDay(o.at)}`;
+  showText('#summary',
+    `${whole(o.total.up)} of ${whole(o.total.nodes)} nodes up · ${whole(o.writable)} of ${whole(o.heat.length)} shards take writes`);
+  show(find('#updated'), [new Text(`cluster ${o.cluster} · `), new Text(timeOfDay(o.at))]);
   const rows = o.problems.map((p) =>
     problem(p.severity, `${p.where}:`, [p.what, ' ', p.shard == null ? '' : shardLink(p.shard, 'Show tree')], p.advice));
   if (o.more_problems) rows.push(html('div', { class: 'dim' }, `And ${o.more_problems} more; "cascade status --json" lists all.`));
-  find('#problems').replaceChildren(...rows);
+  show(find('#problems'), rows);
 }
 
 function tile({ label, format, pick }, o) {
@@ -58,9 +58,9 @@ function tile({ label, format, pick }, o) {
       ...(values.length > 1 ? [svg('polygon', { points: `0,1 ${points} ${last},1` }), svg('polyline', { points })] : [])));
 }
 
-function fillTable(selector, rows) {
-  find(`${selector} tbody`).replaceChildren(...rows.map((cells) => html('tr', {}, ...cells.map((cell) => html('td', {}, cell)))));
-}
+const row = (cells) => html('tr', {}, ...cells.map((cell) => html('td', {}, cell)));
+
+const fillTable = (selector, rows) => showList(find(`${selector} tbody`), rows.map(row));
 
 function regionRow(r, measuring) {
   const flag = (bad, text) => html('span', { class: bad ? 'warning' : '' }, text);
@@ -78,12 +78,12 @@ function regionRow(r, measuring) {
 }
 
 const severities = { 'took over': 'warning', 'evicted a member': 'warning', 'found a damaged copy': 'outage' };
-const peerWords = { 'stepped down': 'for', 'changed parent': 'to', 'installed a snapshot': 'from' };
+const peerWords = { 'took over': 'from', 'stepped down': 'for', 'changed parent': 'to', 'installed a snapshot': 'from' };
 
 function event(e) {
   const word = peerWords[e.kind];
   const peers = e.peers && (word ? ` ${word} ${e.peers}` : `: ${e.peers}`);
-  return html('li', {}, html('time', { title: new Date(e.at / 1000).toString() }, timeOfDay(e.at)),
+  return html('li', {}, html('time', { title: new Date(e.at / 1000).toString() }, `${day(e.at)} ${timeOfDay(e.at)}`),
     html('div', {}, `${e.nodes} `, html('b', { class: severities[e.kind] ?? '' }, e.kind), peers,
       html('div', { class: 'dim' }, e.reason && `${e.reason} · `, shardLink(e.shard, e.copies > 1 ? `${whole(e.copies)} copies` : `shard ${e.shard}`))));
 }

@@ -1,7 +1,7 @@
 // Draws one shard's tree. Members and nodes with large subtrees are boxes at the
 // top. Each smaller subtree hangs below them as an indented list.
 
-import { NONE, duration, find, problem, svg, tint, whole } from './dom.js';
+import { NONE, duration, find, problem, show, showText, svg, tint, whole } from './dom.js';
 
 const MAX_LIST = 14;
 const COLUMN = { least: 150, most: 215, gap: 26 };
@@ -21,10 +21,10 @@ const figures = {
 export function drawTree(tree) {
   const primary = tree.nodes.find((n) => n.role === 'primary');
   const followers = tree.nodes.filter((n) => n.role === 'follower').length;
-  find('#tree-title').textContent = `Shard ${tree.shard}`;
-  find('#tree-note').textContent = primary && primary.state !== 'silent'
-    ? `epoch ${tree.epoch} · position ${whole(primary.position)} · ${followers} followers` : 'no primary answers';
-  find('#stale').replaceChildren(...tree.stale.map(({ nodes, why, advice }) =>
+  showText('#tree-title', `Shard ${tree.shard}`);
+  showText('#tree-note', primary && primary.state !== 'silent'
+    ? `epoch ${tree.epoch} · position ${whole(primary.position)} · ${followers} followers` : 'no primary answers');
+  show(find('#stale'), tree.stale.map(({ nodes, why, advice }) =>
     problem('warning', `Stale on ${nodes.length > MAX_NAMED ? `${nodes.length} nodes` : nodes.join(', ')}:`, [why], advice)));
 
   const { placed, columns } = place(forest(tree.nodes));
@@ -33,7 +33,7 @@ export function drawTree(tree) {
   for (const n of placed) Object.assign(n, { x: n.column * pitch + COLUMN.gap / 2, width: pitch - COLUMN.gap });
   picture.setAttribute('width', columns * pitch);
   picture.setAttribute('height', Math.max(...placed.map((n) => n.y + (n.depth ? ROW : BOX))) + 2);
-  picture.replaceChildren(...placed.filter((n) => n.above).map(edge), ...placed.map(node));
+  show(picture, [...placed.filter((n) => n.above).map(edge), ...placed.map((n) => node(n, placed.find((s) => s.id === n.standby)))]);
 }
 
 // forest links nodes to their parents. Answers from different moments may form a
@@ -93,8 +93,16 @@ function caption(n) {
   return n.standby ? `${n.region} · standby ${n.standby}` : n.region;
 }
 
-function node(n) {
-  const y = n.y + (n.depth ? ROW / 2 : 13);
+const dotY = (n) => n.y + (n.depth ? ROW / 2 : 13);
+
+// A line to the standby shows only under the pointer, since all of them would hide the tree.
+function standbyLine(n, standby) {
+  const bend = Math.min(dotX(n), dotX(standby)) - COLUMN.gap;
+  return svg('path', { class: 'standby', d: `M${dotX(n)},${dotY(n)}Q${bend},${(dotY(n) + dotY(standby)) / 2} ${dotX(standby)},${dotY(standby)}` });
+}
+
+function node(n, standby) {
+  const y = dotY(n);
   const figure = n.state === 'silent' ? 'no answer' : figures[find('#show').value](n);
   const details = [
     `${n.id} in ${n.region}: ${n.role}, ${n.state}`,
@@ -107,7 +115,7 @@ function node(n) {
     svg('text', { x: dotX(n) + 9, y: y + 14, class: 'caption' }, clip(caption(n), 2 * MAX_NAME)),
   ];
   return tint(svg('g', { class: n.state },
-    svg('title', {}, details.filter(Boolean).join('\n')), ...box,
+    svg('title', {}, details.filter(Boolean).join('\n')), ...box, ...(standby ? [standbyLine(n, standby)] : []),
     svg('circle', { cx: dotX(n), cy: y, r: 3.5 }),
     svg('text', { x: dotX(n) + 9, y }, clip(n.id, MAX_NAME)),
     svg('text', { x: n.x + n.width - 9, y, class: 'figure' }, figure)), n.region);
