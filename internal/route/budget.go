@@ -82,7 +82,7 @@ func (r *Router) backOff(c *call, now shard.Instant) {
 		return
 	}
 	c.paid = true
-	r.schedule(c, now.Add(jitter(wait)), now)
+	r.schedule(c, nextBeat(wait, now.Add(wait/2), r.phase), now)
 }
 
 // pause makes c wait, twice as long each time up to maxPause.

@@ -33,6 +33,8 @@ type way struct {
 	forwarder  *peer   // Nil means directly.
 	chosen     bool
 	nextScout  shard.Instant
+	directAt   shard.Instant // When it last left them all.
+	stuckUntil shard.Instant // When its forwarder last delivered again, after a long time.
 }
 
 // forwarders lists those of the nearest region in which the group has nodes.
@@ -84,9 +86,9 @@ func (r *Router) forwarderFor(c *call, now shard.Instant) *peer {
 	return nil
 }
 
-// startWrite makes a write's first attempt. Callers may give up before a forwarder hands
-// anything back. So while it delivers nothing, a new write now and then tries another way.
-func (r *Router) startWrite(c *call, now shard.Instant) {
+// chooseWay sets a write's detours, when it is new or has been handed back. While the
+// forwarder delivers nothing, one write a second tries another way for all of them.
+func (r *Router) chooseWay(c *call, now shard.Instant) {
 	if g := r.groupOf(c.shard); g.forwarder != nil {
 		detours := scoutDetours(g.forwarder.owesSince, now)
 		switch {
@@ -95,13 +97,15 @@ func (r *Router) startWrite(c *call, now shard.Instant) {
 		case detours > 0:
 			detours = c.gate.bypass.detours
 		default:
+			if b := &c.gate.bypass; b.owedSince < g.stuckUntil {
+				b.owedSince = 0 // All shards waited, so that says nothing of this one.
+			}
 			detours = c.gate.bypass.detoursFor(now)
 		}
 		for range detours {
 			r.detour(c, now)
 		}
 	}
-	r.sendWrite(c, now)
 }
 
 // detour gives a write that was handed back another way, if the budget allows.
@@ -116,20 +120,39 @@ func (r *Router) detour(c *call, now shard.Instant) {
 // that back and has delivered nothing since. So one stuck shard moves only itself.
 func (r *Router) writeServed(c *call, p *peer, now shard.Instant) {
 	g := r.groupOf(c.shard)
-	if c.detours > 0 && g.forwarder != nil && g.forwarder.owesSince != 0 && g.forwarder.owesSince <= c.began {
+	if g.unstick(p, now); c.detours > 0 && g.forwarder != nil && scoutDetours(g.forwarder.owesSince, now) > 0 {
+		g.stuckUntil = now
 		g.forwarder.avoidUntil = now.Add(avoidFor)
 		if g.forwarder = nil; c.forwarded && slices.Contains(g.forwarders, p) {
 			g.forwarder = p
 		} else {
-			for _, failed := range g.forwarders { // A fresh copy would not show that one reaches the primary.
-				failed.avoidUntil = now.Add(avoidFor)
-			}
+			g.goDirect(now)
 		}
 	}
-	if g.forwarder == nil || g.forwarder == p {
+	if g.forwarder == nil || g.forwarder == p || c.began < g.stuckUntil {
 		c.detours = 0
 	}
 	c.gate.bypass.served(c.detours, now)
+}
+
+// unstick notes that p has shown that it reaches a primary.
+func (w *way) unstick(p *peer, now shard.Instant) {
+	if p == w.forwarder && scoutDetours(p.owesSince, now) > 0 {
+		w.stuckUntil = now
+	}
+}
+
+// goDirect follows a write that only the primary itself took. That is chance when a primary
+// comes back, so the first time, the client returns to any forwarder with a fresh copy.
+func (w *way) goDirect(now shard.Instant) {
+	var until shard.Instant
+	if now.Sub(w.directAt) < 3*avoidFor {
+		until = now.Add(avoidFor)
+	}
+	for _, p := range w.forwarders {
+		p.avoidUntil = until
+	}
+	w.directAt = now
 }
 
 // checkForwarder tells a forwarder that waits for a failover from one that has stopped.
@@ -156,13 +179,16 @@ func (r *Router) reviewForwarder(id shard.ID, now shard.Instant) {
 		return
 	}
 	best := g.forwarders[i]
+	if !r.mayDial(best, now) {
+		return
+	}
 	fresh := &wire.Request{Verb: wire.Get, Shard: id, MaxAge: pollEvery, Keys: [][]byte{nil}}
 	fresh.Keys[0] = shard.KeyIn(id, len(r.syncSets))
 	r.ask(fresh, best, now, func(result *Result) {
 		if result.Err == nil {
 			g.forwarder, best.avoidUntil, best.owesSince = best, 0, 0
 		} else {
-			best.avoidUntil = r.now().Add(avoidFor)
+			best.avoidUntil = r.now().Add(pollEvery)
 		}
 	})
 }

@@ -141,9 +141,9 @@ func (r *Router) revise(p *peer, now shard.Instant) {
 		}
 		r.mu.Lock()
 		defer r.unlock()
-		if err != nil {
+		if err != nil && (result.Err == nil || result.Err.Cause == nil) { // A slow node is no reason to dial others.
 			r.refresh(r.now())
-		} else if next != have {
+		} else if err == nil && next != have {
 			r.nextRevise = 0
 		}
 	}), now), now)

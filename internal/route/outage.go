@@ -72,6 +72,9 @@ func (r *Router) leavesAt(c *call, p *peer, now shard.Instant) shard.Instant {
 	if c.verb == wire.Change {
 		since = p.owesSince
 	}
+	if c.forwarded && now < p.slowUntil {
+		return nextBeat(troubledAfter, now-shard.Instant(time.Millisecond), r.phase)
+	}
 	if c.gate == nil || since == 0 || r.opts.Forwarder || now.Sub(since) < troubledAfter || now.Sub(p.triedAt) > troubledAfter {
 		return now
 	}

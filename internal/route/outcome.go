@@ -44,6 +44,10 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 
 func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.Instant) {
 	c.unsure = c.unsure || response.Code == wire.Unknown
+	if response.Wait > 0 && c.forwarded {
+		r.groupOf(c.shard).unstick(p, now)
+		p.owesSince, p.slowUntil, c.gate.bypass.owedSince = 0, now.Add(response.Wait), 0
+	}
 	switch {
 	case c.plan.Node != "" || !retriable(response.Code):
 		r.fail(c, c.last)
@@ -95,6 +99,7 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 	}
 	if n := p.conn; r.opts.Forwarder && c.verb == wire.Change {
 		const weight = 64
+		p.deliveredAt = now
 		n.excess += (min(now.Sub(c.began)-r.trip(c, p), troubledAfter) - n.excess) / weight
 	}
 	if c.gate != nil && !c.unsure && !c.setBack { // A call that waited out a failover met no queue.
@@ -125,6 +130,9 @@ func (r *Router) abandon(c *call, cause error) {
 		failure.Reason += fmt.Sprintf("; gave up after %v: %v", waited, cause)
 	} else if len(c.attempts) > 0 {
 		failure.Node = c.attempts[len(c.attempts)-1].peer.ID
+	}
+	if p := r.primary(c.shard); r.opts.Forwarder && p != nil && r.now().Sub(p.deliveredAt) < troubledAfter {
+		failure.Wait = keptQueue
 	}
 	failure.Cause = cause
 	r.fail(c, failure)

@@ -47,6 +47,8 @@ type peer struct {
 	owesSince    shard.Instant // The first write sent to it since it last delivered one, or zero.
 	refusesSince shard.Instant // The first read that it found stale since it last served one, or zero.
 	triedAt      shard.Instant // When an attempt was last queued for it.
+	deliveredAt  shard.Instant // When it last confirmed a forwarder's write.
+	slowUntil    shard.Instant // The end of the wait that it last asked for, as a forwarder.
 	avoidUntil   shard.Instant // As a forwarder.
 }
 

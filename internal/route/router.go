@@ -205,7 +205,8 @@ func (r *Router) start(c *call, now shard.Instant) {
 	case c.plan.Node != "":
 		r.startLocal(c, now)
 	case c.verb == wire.Change:
-		r.startWrite(c, now)
+		r.chooseWay(c, now)
+		r.sendWrite(c, now)
 	default:
 		r.startRead(c, now)
 	}

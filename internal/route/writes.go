@@ -2,7 +2,6 @@ package route
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -70,25 +69,32 @@ func (r *Router) writeDue(c *call, now shard.Instant) {
 		return
 	case c.forwarded:
 		r.checkForwarder(c.attempts[0].peer, c.shard, now)
-	default:
+	case c.attempts[0].peer.owesSince != 0 && now.Sub(c.attempts[0].peer.owesSince) >= slowWrite:
 		r.seekPrimary(c, now)
 	}
-	r.schedule(c, now.Add(slowWrite), now)
+	r.schedule(c, nextBeat(max(now.Sub(c.began), 2*slowWrite), now, r.phase), now)
 }
 
 // writeFailed handles a refusal by p, or the end of its connection.
 func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
 	held := c.forwarded && now.Sub(c.sentAt) > forwardFor/2 // After a quicker refusal, it has not really tried.
-	if !held {
+	if !held && c.last.Code == wire.Unavailable {
 		r.doubtClock(p, now)
 	}
 	switch {
 	case c.forwarded && p.conn == nil: // It says nothing of the shard, and loads no node.
 		r.sendWrite(c, now)
 		return
+	case c.forwarded && c.last.Wait > 0:
+		c.detours = 0
+		r.schedule(c, nextBeat(2*c.last.Wait, now, r.phase), now)
+		return
 	case c.forwarded:
-		if c.last.Code == wire.NoCopy || held {
-			r.detour(c, now)
+		if c.last.Code == wire.NoCopy {
+			p.avoidUntil, r.groupOf(c.shard).chosen = now.Add(avoidFor), false
+		} else if held {
+			c.detours = 0
+			r.chooseWay(c, now)
 		}
 	default:
 		r.seekPrimary(c, now)
@@ -158,8 +164,12 @@ func (r *Router) seekPrimary(c *call, now shard.Instant) {
 		witnesses = append(witnesses, r.peers[m.Node])
 	}
 	witnesses = slices.DeleteFunc(witnesses, func(p *peer) bool { return p == nil || p == r.primary(c.shard) || now < p.downUntil })
-	witnesses = append(witnesses, group.order[rand.N(len(group.order))])
+	// All shards ask the same nodes, so they share connections and frames.
+	witnesses = append(witnesses, group.order[int(now/shard.Instant(pollEvery))%len(group.order)])
 	p := witnesses[int(g.outage.lasted(now)/forwardFor)%len(witnesses)]
+	if len(group.order) > smallGroup && !r.mayDial(p, now) {
+		return
+	}
 	g.seeking = true
 	r.ask(&wire.Request{Verb: wire.Locate, Shard: c.shard}, p, now, func(*Result) { g.seeking = false })
 }

@@ -285,8 +285,8 @@ func checkParts(w *shard.Write) *Refusal {
 type Refusal struct {
 	Code   Code
 	Reason string
-	// Wait is how long an Overloaded caller should rest before it asks again. Only the
-	// answer to a Forward has one.
+	// Wait is how long the caller should rest before it asks again. Only the answer to a
+	// Forward has one. It says that the primary is only slow, so no other way would help.
 	Wait time.Duration
 }
 

@@ -78,8 +78,8 @@ func (r *Response) Decode(frame []byte) ([]byte, error) {
 
 // In version 2, these stand on the wire for a code and the field that comes with it.
 const (
-	forwardedOK   Code = 0x7e // Config.
-	overloadedFor Code = 0x7f // Wait.
+	forwardedOK Code = 0x7e // Config.
+	refusedFor  Code = 0x7f // The true code, and Wait.
 )
 
 func (c *codec) code(r *Response) {
@@ -87,8 +87,8 @@ func (c *codec) code(r *Response) {
 	switch {
 	case code == OK && r.Forwarded:
 		code = forwardedOK
-	case code == Overloaded && r.Wait > 0:
-		code = overloadedFor
+	case code != OK && r.Wait > 0:
+		code = refusedFor
 	}
 	if number(c, &code); c.decoding {
 		r.Code, r.Wait, r.Forwarded = code, 0, false
@@ -98,9 +98,10 @@ func (c *codec) code(r *Response) {
 		if c.config(&r.Config); c.decoding {
 			r.Code, r.Forwarded = OK, true
 		}
-	case overloadedFor:
-		if number(c, &r.Wait); c.decoding {
-			r.Code = Overloaded
+	case refusedFor:
+		number(c, &r.Code)
+		if number(c, &r.Wait); r.Code == OK || r.Code >= forwardedOK || r.Wait <= 0 {
+			c.fail()
 		}
 	}
 }
