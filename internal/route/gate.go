@@ -17,7 +17,7 @@ const (
 	keptQueue = 500 * time.Millisecond
 	leastOpen = 64
 	// The forwarders of a group all queue for one primary, and for each of its shards.
-	leastForwarded = 8
+	leastForwarded = 32
 	// It may also hold usualQueue of the load that was answered before it formed. So a
 	// disk that stalls for less than that costs an ordinary load no request.
 	usualQueue = time.Second
