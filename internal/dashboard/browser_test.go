@@ -142,6 +142,13 @@ func TestBrowserKeepsItsPlaceAndKnowsItsAge(t *testing.T) {
 	b.expect("updated.textContent !== shownAt")
 	b.expect("document.activeElement === button && String(getSelection()) === '<i>r0'")
 
+	const lines = "[...document.querySelectorAll('#tree .standby')].filter((l) => getComputedStyle(l).visibility === 'visible').length"
+	b.shows("#tree", "standby")
+	b.expect(lines + " === 0")
+	b.do(chromedp.Click(chromedp.CSS("#tree g:has(.standby) circle")))
+	b.expect(lines + " === 1")
+	b.photograph("standby")
+
 	frozen.Lock()
 	thaw := sync.OnceFunc(frozen.Unlock)
 	defer thaw()

@@ -116,6 +116,7 @@ func (f *fakeCluster) copy(node shard.NodeID, id shard.ID) wire.CopyStatus {
 	c.Trail = fakeTrail(c.Writable)
 	if c.Committed.Position = c.Trail.Applied; !slices.Contains(members, node) {
 		c.Parent = append(f.layout.Parents(id, node), members[1])[0]
+		c.Standby = members[2]
 	}
 	return c
 }
@@ -133,7 +134,8 @@ func fakeTrail(primary bool) wire.Trail {
 }
 
 func (f *fakeCluster) pulse(node shard.NodeID) wire.Pulse {
-	p := wire.Pulse{Node: node, At: fakeNow, Memory: 1 << 30, Trails: map[shard.ID]wire.Trail{}}
+	p := wire.Pulse{Node: node, At: fakeNow, Trails: map[shard.ID]wire.Trail{}}
+	p.SetStatus(wire.NodeStatus{Node: node, Boot: 1 << 60, CPU: time.Hour, Memory: 1 << 30, Disk: wire.DiskStatus{Bytes: 1 << 40, Free: 1 << 39, Reserve: 1 << 30}})
 	t := &p.Traffic
 	t.Window, t.CPU, t.ReadLatency = 2*time.Second, 100*time.Millisecond, meter.Histogram{0, 0, 0, 320, 4160, 3200, 1600, 640, 320, 64, 32, 32}
 	for i, id := range f.layout.ShardsOf(node) {
