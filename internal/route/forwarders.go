@@ -67,7 +67,7 @@ func (r *Router) bestForwarder(g *group, skip *peer, now shard.Instant) *peer {
 
 // forwarderFor returns the node for a write's next attempt, or nil for the primary.
 func (r *Router) forwarderFor(c *call, now shard.Instant) *peer {
-	if true || r.primary(c.shard) != nil && r.primary(c.shard).ID == r.opts.Self {
+	if r.opts.Forwarder || r.primary(c.shard) != nil && r.primary(c.shard).ID == r.opts.Self {
 		return nil
 	}
 	g := r.groupOf(c.shard)
