@@ -59,6 +59,8 @@ func (c *call) markRepeat() {
 // since repeating it to the same primary could not end it sooner.
 func (r *Router) writeDue(c *call, now shard.Instant) {
 	switch {
+	case c.waiting() == 0 && c.last != nil && c.last.Wait > 0 && !c.paid && !r.budget.spend(0, now):
+		// The primary is slow, so old writes must leave room for new ones.
 	case c.waiting() == 0:
 		if !c.forwarded && !c.paid {
 			c.detours = 0 // Every way has failed, so it begins again.
