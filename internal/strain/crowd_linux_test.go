@@ -1,0 +1,102 @@
+//go:build faults
+
+package strain
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/cascade-kv/cascade/internal/bench"
+	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+var (
+	crowdSize   = flag.Int("clients", 300, "size of the crowd")
+	crowdWarmup = flag.Duration("warmup", 8*time.Second, "the crowd starts during the first half of this time")
+)
+
+const (
+	crowdRate = 2000 // Puts a second, and as many gets.
+	// The load must be served again this soon after a stop has ended, and then for servedFor.
+	backWithin = 5 * time.Second
+	servedFor  = 3 * time.Second
+	// leastServed of the reads, and of the writes, must be answered within a second.
+	leastServed = 0.99
+)
+
+func TestCrowdIsServedAfterThePrimaryStops(t *testing.T) { stopUnderACrowd(t, 1, 2*time.Second) }
+
+// stopUnderACrowd stops some members, the primary first, of a cluster that has little CPU
+// to spare. What the clients do meanwhile must not keep it down.
+func stopUnderACrowd(t *testing.T, members int, stop time.Duration) {
+	r := startOn(t, cmp.Or(*cpus, twoProcessors(t)), devcluster.Options{Nodes: 24, Shards: 86, Secure: true, WAN: "../wan/regions.json"})
+	opts := steady
+	opts.Clients, opts.CrowdOnly, opts.WriteRate, opts.ReadRate, opts.Warmup = *crowdSize, true, crowdRate, crowdRate, *crowdWarmup
+	at, err := r.client.Locate(t.Context(), 0)
+	r.must(err)
+	victims := append([]shard.NodeID{at.Primary}, at.Secondaries...)[:members]
+	load := r.offer(opts, victims...)
+	r.must(load.WarmUp(t.Context()))
+
+	measure := func(d time.Duration) *bench.Window {
+		w := load.Open(load.focus)
+		time.Sleep(d)
+		return w
+	}
+	before := measure(servedFor)
+	margin := measure(time.Second) // So that no request of the calm time meets the stop.
+	for _, id := range victims {
+		r.Node(id).Pause()
+	}
+	during := measure(stop)
+	for _, id := range victims {
+		r.Node(id).Resume()
+	}
+	recovering, after := measure(backWithin), measure(servedFor)
+	load.Open(load.focus)
+
+	r.wantShare("before the stop", before, leastServed)
+	r.wantShare("just before the stop", margin, 0)
+	r.wantShare("during the stop", during, 0)
+	r.wantShare("just after it", recovering, 0)
+	r.wantShare(fmt.Sprint(backWithin, " after it"), after, leastServed)
+	load.finish()
+}
+
+func (r *rig) wantShare(when string, w *bench.Window, least float64) {
+	r.t.Helper()
+	f, err := w.Figures(r.t.Context())
+	r.must(err)
+	report := r.t.Logf
+	// A crowd that is too busy retrying to send has no failures to show.
+	starved := least > 0 && min(f.Writes.PerSecond, f.Reads.PerSecond) < 0.9*crowdRate
+	if starved || min(f.Writes.Served, f.Reads.Served) < least {
+		report = r.t.Errorf
+	}
+	report("%s, %.1f%% of %d writes and %.1f%% of %d reads were answered within a second; %d writes and %d reads failed: %v",
+		when, 100*f.Writes.Served, f.Writes.Latency.Count, 100*f.Reads.Served, f.Reads.Latency.Count, f.Writes.Failed, f.Reads.Failed, f.Failures)
+}
+
+// twoProcessors returns the last two that this process may use.
+func twoProcessors(t *testing.T) string {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		t.Fatal(err)
+	}
+	if set.Count() < 4 {
+		t.Skip("the servers need two processors, and the crowd two others")
+	}
+	var allowed []int
+	for cpu := 0; len(allowed) < set.Count(); cpu++ {
+		if set.IsSet(cpu) {
+			allowed = append(allowed, cpu)
+		}
+	}
+	return fmt.Sprintf("%d,%d", allowed[len(allowed)-2], allowed[len(allowed)-1])
+}
