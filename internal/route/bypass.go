@@ -20,7 +20,7 @@ func (b *bypass) detoursFor(now shard.Instant) int {
 	b.owedSince = cmp.Or(b.owedSince, now)
 	switch further := scoutDetours(b.owedSince, now); {
 	case further > 0 && now >= b.nextScout:
-		b.nextScout = now.Add(pollEvery)
+		b.nextScout = scoutAfter(b.owedSince, now)
 		return (b.detours + further) % (maxDetours + 1)
 	case b.detours > 0 && now >= b.nextTry:
 		b.nextTry = now.Add(avoidFor)
@@ -34,6 +34,11 @@ func (b *bypass) served(detours int, now shard.Instant) {
 		b.nextTry = now.Add(avoidFor)
 	}
 	b.detours, b.owedSince = min(detours, maxDetours), 0
+}
+
+// scoutAfter returns when the next write may scout. That is never later than the next way's turn.
+func scoutAfter(owedSince, now shard.Instant) shard.Instant {
+	return now.Add(pollEvery - now.Sub(owedSince)%pollEvery)
 }
 
 // scoutDetours takes the other ways in turn, once one has owed a write for too long.

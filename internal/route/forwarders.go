@@ -34,6 +34,7 @@ type way struct {
 	chosen     bool
 	nextScout  shard.Instant
 	directAt   shard.Instant // When it last left them all.
+	reached    *peer         // The primary that then took its write.
 	stuckUntil shard.Instant // When its forwarder last delivered again, after a long time.
 }
 
@@ -93,7 +94,7 @@ func (r *Router) chooseWay(c *call, now shard.Instant) {
 		detours := scoutDetours(g.forwarder.owesSince, now)
 		switch {
 		case detours > 0 && now >= g.nextScout:
-			g.nextScout = now.Add(pollEvery)
+			g.nextScout = scoutAfter(g.forwarder.owesSince, now)
 		case detours > 0:
 			detours = c.gate.bypass.detours
 		default:
@@ -121,18 +122,32 @@ func (r *Router) detour(c *call, now shard.Instant) {
 func (r *Router) writeServed(c *call, p *peer, now shard.Instant) {
 	g := r.groupOf(c.shard)
 	if g.unstick(p, now); c.detours > 0 && g.forwarder != nil && scoutDetours(g.forwarder.owesSince, now) > 0 {
-		g.stuckUntil = now
-		g.forwarder.avoidUntil = now.Add(avoidFor)
+		left := g.forwarder
+		g.stuckUntil, left.avoidUntil = now, now.Add(avoidFor)
 		if g.forwarder = nil; c.forwarded && slices.Contains(g.forwarders, p) {
 			g.forwarder = p
 		} else {
-			g.goDirect(now)
+			g.goDirect(p, now)
 		}
+		r.takeBack(g, left, c, now)
 	}
 	if g.forwarder == nil || g.forwarder == p || c.began < g.stuckUntil {
 		c.detours = 0
 	}
 	c.gate.bypass.served(c.detours, now)
+}
+
+// takeBack sends the writes that wait on a forwarder the way that their group's scout has found.
+func (r *Router) takeBack(g *group, left *peer, scout *call, now shard.Instant) {
+	for _, c := range r.calls.all() {
+		if c == scout || !c.forwarded || c.open(left) == nil || r.groupOf(c.shard) != g {
+			continue
+		}
+		if p := cmp.Or(g.forwarder, r.primary(c.shard)); p != nil && p != left && r.mayDial(p, now) {
+			c.detours, c.setBack = 0, true
+			r.sendWrite(c, now)
+		}
+	}
 }
 
 // unstick notes that p has shown that it reaches a primary.
@@ -144,7 +159,7 @@ func (w *way) unstick(p *peer, now shard.Instant) {
 
 // goDirect follows a write that only the primary itself took. That is chance when a primary
 // comes back, so the first time, the client returns to any forwarder with a fresh copy.
-func (w *way) goDirect(now shard.Instant) {
+func (w *way) goDirect(primary *peer, now shard.Instant) {
 	var until shard.Instant
 	if now.Sub(w.directAt) < 3*avoidFor {
 		until = now.Add(avoidFor)
@@ -152,7 +167,12 @@ func (w *way) goDirect(now shard.Instant) {
 	for _, p := range w.forwarders {
 		p.avoidUntil = until
 	}
-	w.directAt = now
+	w.directAt, w.reached = now, primary
+}
+
+// justLeft reports that the group has just gone direct. Its other shards may have yet to find their primaries.
+func (w *way) justLeft(now shard.Instant) bool {
+	return w.forwarder == nil && w.directAt != 0 && now.Sub(w.directAt) < maxDetours*forwardFor
 }
 
 // checkForwarder tells a forwarder that waits for a failover from one that has stopped.

@@ -193,3 +193,32 @@ func TestAThinClientSavesUpNoRetries(t *testing.T) {
 		t.Fatalf("it may retry %.0f times", b.tokens)
 	}
 }
+
+// One write finds the way for all. The others must not sit out the forwarder again, nor return to it.
+func TestEveryShardLeavesForwardersThatAreCutOff(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{})
+	through(t, r)
+	old := *f.config.Load()
+	cutOff := func(req *wire.Request, response *wire.Response) bool {
+		response.Config.Epoch, response.Config.Members = old.Epoch, old.Members
+		return refusing(wire.Unavailable)(req, response) && req.Forward == 0
+	}
+	f.nodes[0].behave(cutOff)
+	for _, n := range f.nodes[3:] {
+		n.behave(cutOff)
+	}
+	f.config.Store(&shard.Config{Epoch: 2, Members: []shard.Member{{Node: "n1"}, {Node: "n2"}}})
+	var waiting []waiter
+	for id := range shard.ID(fakeShards) {
+		_, done := begin(r, put(string(shard.KeyIn(id, fakeShards))), Plan{Timeout: patient})
+		waiting = append(waiting, done)
+	}
+	eventually(t, "a write succeeds", func() bool { return r.Do(t.Context(), put("k"), Plan{Timeout: time.Second}).Err == nil })
+	for id, done := range waiting {
+		if result := <-done; result.Err != nil || result.Node != "n1" {
+			t.Errorf("shard %d: got %v from %s", id, result.Err, result.Node)
+		}
+	}
+}

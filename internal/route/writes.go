@@ -100,7 +100,8 @@ func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
 		}
 	default:
 		r.seekPrimary(c, now)
-		if r.groupOf(c.shard).chosen = false; c.detours > 0 {
+		g := r.groupOf(c.shard)
+		if g.chosen = g.chosen && g.justLeft(now); c.detours > 0 || g.chosen {
 			// The forwarders may never hear of the primary that the search finds, so it waits for that.
 			c.setBack = true
 			r.schedule(c, now.Add(pollEvery), now)
@@ -159,7 +160,7 @@ func (r *Router) seekPrimary(c *call, now shard.Instant) {
 	// The client's own follower may be cut off too, so a long outage brings in others.
 	group := r.groupOf(c.shard)
 	var witnesses []*peer
-	if c.detours == 0 {
+	if c.detours == 0 && !group.justLeft(now) {
 		witnesses = append(witnesses, r.reader(group, now))
 	}
 	for _, m := range r.syncSets[c.shard].Secondaries() {
@@ -169,6 +170,9 @@ func (r *Router) seekPrimary(c *call, now shard.Instant) {
 	// All shards ask the same nodes, so they share connections and frames.
 	witnesses = append(witnesses, group.order[int(now/shard.Instant(pollEvery))%len(group.order)])
 	p := witnesses[int(g.outage.lasted(now)/forwardFor)%len(witnesses)]
+	if group.justLeft(now) && slices.Contains(witnesses, group.reached) {
+		p = group.reached // It has just shown that it is not cut off.
+	}
 	if len(group.order) > smallGroup && !r.mayDial(p, now) {
 		return
 	}
