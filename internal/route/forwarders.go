@@ -109,6 +109,21 @@ func (r *Router) chooseWay(c *call, now shard.Instant) {
 	}
 }
 
+// scoutsLastWay makes a held write the first scout of the last way, if no other has come by.
+// Waiting for one to be handed back would leave too little of the ten seconds (P5).
+func (r *Router) scoutsLastWay(c *call, now shard.Instant) bool {
+	g := r.groupOf(c.shard)
+	if g.forwarder == nil || g.forwarder.owesSince == 0 || c.deadline.Sub(now) < forwardFor/2 { // A scout needs time to search.
+		return false
+	}
+	turn, primary := g.forwarder.owesSince.Add(maxDetours*forwardFor), r.primary(c.shard)
+	if now < turn || g.nextScout > turn || primary == nil || !r.mayDial(primary, now) {
+		return false
+	}
+	c.detours, g.nextScout = maxDetours, scoutAfter(g.forwarder.owesSince, now)
+	return true
+}
+
 // detour gives a write that was handed back another way, if the budget allows.
 func (r *Router) detour(c *call, now shard.Instant) {
 	c.detours++
@@ -138,9 +153,10 @@ func (r *Router) writeServed(c *call, p *peer, now shard.Instant) {
 }
 
 // takeBack sends the writes that wait on a forwarder the way that their group's scout has found.
+// If that is the direct one, every forwarder has failed.
 func (r *Router) takeBack(g *group, left *peer, scout *call, now shard.Instant) {
 	for _, c := range r.calls.all() {
-		if c == scout || !c.forwarded || c.open(left) == nil || r.groupOf(c.shard) != g {
+		if c == scout || !c.forwarded || r.groupOf(c.shard) != g || g.forwarder != nil && c.open(left) == nil {
 			continue
 		}
 		if p := cmp.Or(g.forwarder, r.primary(c.shard)); p != nil && p != left && r.mayDial(p, now) {

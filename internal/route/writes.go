@@ -69,6 +69,9 @@ func (r *Router) writeDue(c *call, now shard.Instant) {
 			r.sendWrite(c, now)
 		}
 		return
+	case c.forwarded && r.scoutsLastWay(c, now):
+		r.sendWrite(c, now)
+		return
 	case c.forwarded:
 		r.checkForwarder(c.attempts[0].peer, c.shard, now)
 	case c.attempts[0].peer.owesSince != 0 && now.Sub(c.attempts[0].peer.owesSince) >= slowWrite:
