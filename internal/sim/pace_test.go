@@ -149,15 +149,10 @@ func TestMovesTakeTheirBytesOverTheRateAndSpareTheMembers(t *testing.T) {
 	c.await(time.Minute, lookEvery, func() bool {
 		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.layout.Arriving(3, spares[0]) })
 	})
-	told := c.now
-	// A node can copy nothing before it hears of the move, which the simulator delays at random.
-	c.await(time.Minute, lookEvery, func() bool {
-		return !slices.ContainsFunc(spares, func(id shard.NodeID) bool { return len(c.byID[id].layout.ShardsOf(id)) == 0 })
-	})
 	began := c.now
 	moved := c.await(2*time.Minute, lookEvery, func() bool { return c.layout.Homes[2].Group == 1 && c.layout.Homes[3].Group == 1 })
 	least := time.Duration(c.committedBytes/2) * time.Second / placement.MinRate
-	if taken := c.now.sub(began); !moved || taken < least*9/10 || c.now.sub(told) > least*21/20 {
+	if taken := c.now.sub(began); !moved || taken < least*9/10 || taken > least*21/20 {
 		t.Errorf("the rate allows %v, and it took %v: %s", least, taken, p.undone())
 	}
 	installed := 0
