@@ -51,3 +51,11 @@ In a real cluster of 6 nodes at 2,000 writes/s, the primary was stopped for 80 m
 
 Followers look late after any stall of the primary's proofs, and the throttle then shed the writes that had waited. It had three excuses: a takeover,
 its first commit and an eviction. One rule replaces them: the count is ignored until 2 s after the primary's own proof was last 0.7 s old.
+
+## Waits that added up
+
+The bound of 5 s had no test. In a story with swamped members and a deaf primary, one secondary waited its 5.6 s, and then 3 s more for the other to agree.
+Writes stopped for 10.0 s in 2 seeds of 30. A smaller bound would bring back takeovers under load, so it was not tried. Instead a secondary stops waiting for the
+other once the primary has been silent for longer than the primary would wait for it. The longest gap of those seeds is now 7.9 s.
+
+With a primary whose every step takes up to 3.5 s, one seed of 30 still had a gap of 11.8 s, against 12.3 s before. Its cause was not traced.

@@ -12,8 +12,8 @@ const (
 	busyFrom = 50 * time.Millisecond
 	// swampedFrom is the delay from which it is far behind with its work.
 	swampedFrom = slackFactor * busyFrom
-	// maxGrace bounds the wait for a busy member, so that a failover ends within P5's 10 s.
-	maxGrace = 5 * time.Second
+	// MaxGrace bounds the wait for a busy member, so that a failover ends within P5's 10 s.
+	MaxGrace = 5 * time.Second
 )
 
 // fellow is what a node keeps of a peer that has been in a sync set with it.
@@ -101,7 +101,7 @@ func (p *Peer) Grace(since, owed shard.Instant) time.Duration {
 	if t.Busy() || p.busy || stalled { // The wait counts from its last frame.
 		wait = max(wait, p.Slack()) + max(0, p.HeardAt.Sub(owed))
 	}
-	return max(0, min(wait, maxGrace)-p.Slack())
+	return max(0, min(wait, MaxGrace)-p.Slack())
 }
 
 // Failed is Lost for a peer that has been a fellow member since a time. It allows for Grace.

@@ -72,6 +72,36 @@ func TestMembersThatAreBusyTogetherAllStay(t *testing.T) {
 	`)
 }
 
+// The waits of swamped members must not add up. A second of the ten is left for the client.
+func TestP5BoundsTheWaitOfSwampedMembers(t *testing.T) {
+	for name, fault := range map[string]string{
+		"stopped":  "pause a",
+		"deaf":     "mute b,c a",
+		"unheard":  "mute a b,c",
+		"no pongs": "drop a b,c Pong",
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, `
+				cluster
+				load 20ms
+				starve a,b,c 300ms
+				advance 2s
+				starve a,b,c 800ms
+				advance 3s
+				starve a,b,c 1500ms
+				advance 5s
+				starve b,c 300ms
+				advance 2s
+				expect epoch=1
+				mark
+				`+fault+`
+				advance 15s
+				expect writable=yes gap<9s
+			`)
+		})
+	}
+}
+
 func TestABusyPrimaryIsNotSilentWhileItsFramesArrive(t *testing.T) {
 	tell(t, `
 		cluster

@@ -143,7 +143,14 @@ func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool
 	case reason == primarySluggish:
 		return agreed && witness.Prompt() // Otherwise its own links may be no better.
 	}
-	return agreed || waited >= overruleAfter
+	return agreed || waited >= overruleAfter || reason == primarySilent && s.outwaited()
+}
+
+// outwaited reports that the primary has been silent for longer than any member waits for a busy one.
+// If it still ran, it would have dropped this secondary by now.
+func (s *Set) outwaited() bool {
+	p := s.host.Peers.Get(s.copy.Config().Primary().Node)
+	return p.Lost(secondaryPatience + peer.MaxGrace + deafWait/2 - p.Slack())
 }
 
 // mistrustsItself reports that a secondary with nobody to ask should wait, because
