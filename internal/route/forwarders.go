@@ -183,7 +183,7 @@ func (w *way) goDirect(primary *peer, now shard.Instant) {
 	for _, p := range w.forwarders {
 		p.avoidUntil = until
 	}
-	w.directAt, w.reached = now, primary
+	w.directAt, w.reached, w.chosen = now, primary, true
 }
 
 // justLeft reports that the group has just gone direct. Its other shards may have yet to find their primaries.

@@ -222,3 +222,17 @@ func TestEveryShardLeavesForwardersThatAreCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalOfAnotherScoutDoesNotUndoGoingDirect(t *testing.T) {
+	r := newFakeCluster(t).dial(t, Options{})
+	through(t, r)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	g, now := r.groups[0], r.now()
+	g.forwarder.owesSince = now.Add(-maxDetours * forwardFor)
+	g.chosen = false // As the old primary's refusal of a scout leaves it.
+	r.writeServed(&call{gate: &r.gates[0].writes, detours: maxDetours}, r.peers["n1"], now)
+	if r.forwarderFor(&call{shard: 1}, now) != nil {
+		t.Fatal("the next write went back to a forwarder")
+	}
+}
