@@ -236,3 +236,19 @@ func TestARefusalOfAnotherScoutDoesNotUndoGoingDirect(t *testing.T) {
 		t.Fatal("the next write went back to a forwarder")
 	}
 }
+
+func TestTheSearchOfAScoutThatGaveUpServesTheNextWrite(t *testing.T) {
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{})
+	through(t, r)
+	f.elect(2, "n1", "n2")
+	r.mu.Lock()
+	id := (put("k").Shard + 1) % fakeShards
+	r.seekPrimary(&call{gate: &r.gates[id].writes, shard: id, detours: maxDetours}, r.now())
+	r.unlock()
+	eventually(t, "the shard's writes go directly", func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.gates[id].writes.bypass.detours == maxDetours
+	})
+}

@@ -180,7 +180,13 @@ func (r *Router) seekPrimary(c *call, now shard.Instant) {
 		return
 	}
 	g.seeking = true
-	r.ask(&wire.Request{Verb: wire.Locate, Shard: c.shard}, p, now, func(*Result) { g.seeking = false })
+	scout, known := c.detours >= maxDetours, r.syncSets[c.shard].Primary().Node
+	r.ask(&wire.Request{Verb: wire.Locate, Shard: c.shard}, p, now, func(result *Result) {
+		// A scout's caller may have given up by now, so the shard's next write goes on from here.
+		if g.seeking = false; scout && result.Err == nil && result.Response.Config.Primary().Node != known {
+			g.bypass.detours = maxDetours
+		}
+	})
 }
 
 // ask puts a question of the router's own to p. Every config in an answer passes
