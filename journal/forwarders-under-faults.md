@@ -29,3 +29,18 @@ It now waits up to a second for that answer, and goes directly.
 | Redis client, 70 to 140 ms between regions | 12.6 s | 8.7 s |
 
 The margin to 10 s is small. A shorter `forwardFor` would widen it, and would send more clients round during an ordinary failover. That was not measured.
+
+## One shard found the way, and the others did not
+
+That table wrote to one shard. Once only one write a second tried another way, four shards at once took up to 12.7 s, and 18.7 s between regions. The other writes sat out
+the forwarder again, and the old primary's refusal then sent the group back to it. These steps were measured in turn, with 70 to 140 ms between regions:
+
+| Step | Longest gap |
+|---|---|
+| Held writes follow the scout, and a refusal leaves the group direct | 12.3 s, since the search asked nodes that were cut off |
+| The search asks the member that answered the scout | 9.7 s |
+| Any held write may scout at 6 s | 13.3 s, since a write about to time out used up the turn |
+| Only one with 1.5 s left may, and writes on the second forwarder follow too | 7.8 s |
+
+With 140 to 220 ms and a timeout of 1 s, seven clients of eight still took over 10 s, up to 16 s, because the search outlasted each scout. The shard's next write now goes on from
+that search, and one of ten did, at 10.4 s. What these steps cost a crowd of thousands after a stall was not measured.
