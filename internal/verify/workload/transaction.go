@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,9 @@ func (d *respDriver) transact(ctx context.Context, op *history.Op, watch bool) e
 		item.Action = history.Expected
 		op.Items = slices.Insert(op.Items, 0, item)
 	}
+	var watchedAbsentOn cascade.NodeID
 	if watch {
+		primary := d.primaryOf(ctx, counter)
 		replies, err := d.all(ctx, []string{"WATCH", counter}, body[0])
 		if errors.Is(err, errMalformed) {
 			return err
@@ -51,7 +54,9 @@ func (d *respDriver) transact(ctx context.Context, op *history.Op, watch bool) e
 		if err != nil {
 			return fmt.Errorf("%w: no write was sent: %s", cascade.ErrUnavailable, err.Error())
 		}
-		expect(replies[1])
+		if expect(replies[1]); replies[1].kind == 0 {
+			watchedAbsentOn = primary
+		}
 		body, shape = body[1:], shape[1:]
 	}
 	replies, err := d.all(ctx, slices.Concat([][]string{{"MULTI"}}, body, [][]string{{"EXEC"}})...)
@@ -60,6 +65,10 @@ func (d *respDriver) transact(ctx context.Context, op *history.Op, watch bool) e
 	}
 	switch exec := replies[len(replies)-1]; {
 	case exec.kind == 0:
+		// Only the old primary knew that the key had not come and gone, so this says nothing of the key.
+		if watchedAbsentOn != "" && cmp.Or(d.primaryOf(ctx, counter), watchedAbsentOn) != watchedAbsentOn {
+			return fmt.Errorf("%w: the primary changed while an absent key was watched", cascade.ErrUnavailable)
+		}
 		return cascade.ErrConflict
 	case !exec.is(shape):
 		return malformed("EXEC did not get a reply shaped %q", shape)
@@ -69,6 +78,12 @@ func (d *respDriver) transact(ctx context.Context, op *history.Op, watch bool) e
 		}
 		return nil
 	}
+}
+
+// primaryOf returns the primary of a key's shard, or "" if no node says.
+func (r *Recorder) primaryOf(ctx context.Context, key string) cascade.NodeID {
+	at, _ := r.Client().Locate(ctx, r.Client().ShardOf(key))
+	return at.Primary
 }
 
 // all sends the commands at once, and fails if any of them does.
