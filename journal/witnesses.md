@@ -72,6 +72,12 @@ every commit that the recovering member knows of, or its disk does not count.
 `lagging-rollback` found a stall that has nothing to do with rollbacks. A node whose watch was on a frozen member heard of another's restart only
 13 s later, and all its swaps lost meanwhile. A swap that loses with its config unchanged now renews the watch.
 
+That renewal could starve itself. A lost swap cancelled the whole attempt, including the read that would have ended the losses. Once the pause between attempts
+had grown past the 250 ms between swaps, every attempt began with a cancellation waiting. `failover-rollback` met this on seed 7401, where it looked like a primary
+that could not recruit. The store's Raft log showed otherwise: the primary had both joiners, and sent 2,908 swaps that all named the restart from before the rebuild.
+A lost swap now ends only the watch, after the read has been delivered. Dropping the waiting signal alone would not do, since a far read can take longer
+than 250 ms. The simulator could not have found it, because it has no etcd client.
+
 ## Measured
 
 One run each, on a shared 32-vCPU VM with a load average near 40:

@@ -84,7 +84,17 @@ func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, had
 // WatchRestarts calls seen with the last Restart, if there was one, and with later
 // ones, until ctx ends. It repeats one after an error or an outage.
 func (c *Client) WatchRestarts(ctx context.Context, seen func(Restart) error) {
+	found := func(kvs []*mvccpb.KeyValue) error { return seen(Restart(kvs[len(kvs)-1].Value)) }
 	retry(ctx, func() {
+		select {
+		case <-c.missedRestart: // The read answers it.
+		default:
+		}
+		// Swaps keep losing until this read is through, so they may end only the watch.
+		from, err := c.catchUp(ctx, c.small, clientv3.OpGet(restartKey), found)
+		if err != nil {
+			return
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go func() {
@@ -94,9 +104,7 @@ func (c *Client) WatchRestarts(ctx context.Context, seen func(Restart) error) {
 			case <-ctx.Done():
 			}
 		}()
-		_ = c.follow(ctx, c.small, clientv3.OpGet(restartKey), &etcdserverpb.WatchCreateRequest{Key: []byte(restartKey)}, func(kvs []*mvccpb.KeyValue) error {
-			return seen(Restart(kvs[len(kvs)-1].Value))
-		})
+		_ = from.watchPuts(ctx, &etcdserverpb.WatchCreateRequest{Key: []byte(restartKey)}, found)
 	})
 }
 

@@ -124,3 +124,27 @@ func TestASwapThatMeetsAnUnknownRestartRenewsTheWatch(t *testing.T) {
 		must(t, err)
 	}
 }
+
+func TestSwapsThatMeetAnUnknownRestartDoNotKeepItFromBeingRead(t *testing.T) {
+	t.Parallel()
+	_, c, _ := placed(t, 1)
+	must(t, c.WaiveVouching(t.Context()))
+	swaps := successors(readAll(t, c, 1), pair...)
+	_, err := c.SwapConfigs(t.Context(), NoRestart, swaps)
+	must(t, err)
+	background(t, func(ctx context.Context) {
+		for ctx.Err() == nil { // A primary that cannot commit repeats its swap faster than a watch is renewed.
+			_, _ = c.SwapConfigs(ctx, NoRestart, swaps)
+		}
+	})
+	var heard atomic.Bool
+	background(t, func(ctx context.Context) {
+		c.WatchRestarts(ctx, func(last Restart) error { heard.Store(last == waived); return nil })
+	})
+	eventually(t, func() error {
+		if !heard.Load() {
+			return errors.New("the last restart was never read")
+		}
+		return nil
+	})
+}

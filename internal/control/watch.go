@@ -63,34 +63,53 @@ type fetcher func(context.Context, clientv3.Op) (*endpoint, *clientv3.TxnRespons
 // follow passes what read finds to found, and then each later put to the watched
 // keys, until something fails. found never gets an empty batch.
 func (c *Client) follow(ctx context.Context, fetch fetcher, read clientv3.Op, watch *etcdserverpb.WatchCreateRequest, found func([]*mvccpb.KeyValue) error) error {
+	from, err := c.catchUp(ctx, fetch, read, found)
+	if err != nil {
+		return err
+	}
+	return from.watchPuts(ctx, watch, found)
+}
+
+// cursor is where a watch goes on from a read.
+type cursor struct {
+	endpoint *endpoint
+	revision int64
+}
+
+// catchUp is the first half of follow.
+func (c *Client) catchUp(ctx context.Context, fetch fetcher, read clientv3.Op, found func([]*mvccpb.KeyValue) error) (cursor, error) {
 	c.pool.awaitAny(ctx)
 	e, reply, err := fetch(ctx, read)
 	if err != nil {
-		return err
+		return cursor{}, err
 	}
 	op := reply.Responses[0]
 	if nested := op.GetResponseTxn().GetResponses(); len(nested) > 0 {
 		op = nested[0]
 	}
-	kvs := op.GetResponseRange().GetKvs()
+	if kvs := op.GetResponseRange().GetKvs(); len(kvs) > 0 {
+		err = found(kvs)
+	}
+	return cursor{e, reply.Header.Revision}, err
+}
 
+// watchPuts is the second half of follow.
+func (from cursor) watchPuts(ctx context.Context, watch *etcdserverpb.WatchCreateRequest, found func([]*mvccpb.KeyValue) error) error {
 	// A member that is cut off from the others ends such a stream.
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
-	stream, err := etcdserverpb.NewWatchClient(e.conn).Watch(ctx)
+	stream, err := etcdserverpb.NewWatchClient(from.endpoint.conn).Watch(ctx)
 	if err != nil {
 		return err
 	}
-	watch.StartRevision = reply.Header.Revision + 1
+	watch.StartRevision = from.revision + 1
 	watch.Filters = []etcdserverpb.WatchCreateRequest_FilterType{etcdserverpb.WatchCreateRequest_NODELETE}
 	err = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: watch}})
 	for err == nil {
-		if len(kvs) > 0 {
-			if err := found(kvs); err != nil {
-				return err
-			}
+		var kvs []*mvccpb.KeyValue
+		if kvs, err = nextPuts(stream); len(kvs) > 0 {
+			err = found(kvs)
 		}
-		kvs, err = nextPuts(stream)
 	}
 	return err
 }
