@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -260,7 +261,12 @@ func (c *client) readLater(encoded []byte, arrival shard.Instant) {
 	reads := &c.node.reads
 	req := new(wire.Request)
 	_, _ = req.Decode(encoded)
-	if !c.enter(req.Verb) {
+	if req.Verb == wire.Follow {
+		// Earlier requests read their changes first, so a client that takes none shows it
+		// before thousands more have started.
+		runtime.Gosched()
+	}
+	if req.Verb == wire.Follow && c.heldBytes.Load() > maxClientHeldBytes/2 || !c.enter(req.Verb) {
 		c.out = reads.refuse(req, reads.overloaded()).Append(c.out)
 		return
 	}
