@@ -122,9 +122,12 @@ func (g *gate) answered(delay time.Duration, now shard.Instant) {
 		// A crowded node answers in bursts, so a window may have run long.
 		lasted := gateWindow + now.Sub(g.windowEndsAt)
 		answeredIn := func(d time.Duration) int32 { return int32(time.Duration(g.answers) * d / lasted) }
+		least := cmp.Or(g.least, leastOpen)
+		// Slow answers to a few calls are no queue, and a limit would only shed the next burst.
+		queued := g.open.Load() >= least/2 || g.limited(now)
 		switch {
-		case !g.quick && g.answers > 0:
-			limit = max(cmp.Or(g.least, leastOpen), answeredIn(keptQueue), g.usual)
+		case !g.quick && g.answers > 0 && queued:
+			limit = max(least, answeredIn(keptQueue), g.usual)
 			g.limitEndsAt.Store(int64(now.Add(limitLife)))
 		case limit < maxCalls && g.limited(now):
 			limit *= 2

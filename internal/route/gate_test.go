@@ -92,3 +92,14 @@ func TestAFarSecondaryIsNoQueue(t *testing.T) {
 		t.Fatalf("a write is allowed %v more than a read, want %v", write-read, want)
 	}
 }
+
+func TestALoneSlowAnswerShedsNoLaterBurst(t *testing.T) {
+	r := &Router{gates: make([]gates, 1)}
+	g, now := &r.gates[0].writes, r.now()
+	g.open.Store(1)
+	g.answered(time.Second, now)
+	g.answered(0, now.Add(gateWindow))
+	if g.open.Store(10 * leastOpen); r.shed(g) != nil {
+		t.Error("one slow call was taken for a queue")
+	}
+}
