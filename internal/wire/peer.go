@@ -25,17 +25,23 @@ var constructors = []func() slab{
 	blank[Canvass], blank[Testimony],
 	blank[Standby], blank[Progress],
 	blank[Busy],
+	// Version 3:
 }
 
-// kindsOfV1 counts the kinds up to Offer.
-const kindsOfV1 = 20
+const (
+	kindsOfV1 = 20 // Up to Offer.
+	kindsOfV2 = 29 // Up to Busy.
+)
 
 // Since returns the first version that has m's kind.
 func Since(m Message) Version {
-	if kinds[reflect.TypeOf(m)] < kindsOfV1 {
+	switch k := kinds[reflect.TypeOf(m)]; {
+	case k < kindsOfV1:
 		return V1
+	case k < kindsOfV2:
+		return V2
 	}
-	return V2
+	return V3
 }
 
 var kinds = func() map[reflect.Type]kind {

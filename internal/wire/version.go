@@ -10,6 +10,7 @@ type Version uint16
 const (
 	V1 Version = iota + 1
 	V2
+	V3
 )
 
 // Versions is every Version from Oldest to Newest.
@@ -20,7 +21,7 @@ type Versions struct {
 
 // Spoken returns the versions that this program speaks. A release keeps the newest
 // version of the release before it, so that nodes can be upgraded one at a time.
-func Spoken() Versions { return Versions{Oldest: V1, Newest: V2} }
+func Spoken() Versions { return Versions{Oldest: V1, Newest: V3} }
 
 // Has reports whether v is one of the versions.
 func (r Versions) Has(v Version) bool { return r.Oldest <= v && v <= r.Newest }

@@ -239,3 +239,12 @@ func FuzzResponse(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) { reencode[Response](t, frame) })
 }
+
+func TestReleasedKindsKeepTheirNumbers(t *testing.T) {
+	if got := kinds[reflect.TypeOf(&Offer{})]; got != kindsOfV1-1 {
+		t.Errorf("Offer is kind %d", got)
+	}
+	if got := kinds[reflect.TypeOf(&Busy{})]; got != kindsOfV2-1 {
+		t.Errorf("Busy is kind %d", got)
+	}
+}
