@@ -26,7 +26,7 @@ const (
 	maxFailures = 20
 )
 
-func traceOutput(t *testing.T) io.Writer {
+func traceOutput(t testing.TB) io.Writer {
 	if !*traceFlag {
 		return nil
 	}

@@ -3,6 +3,8 @@ package sim
 import (
 	"strings"
 	"testing"
+
+	"github.com/cascade-kv/cascade/internal/knownbug"
 )
 
 // storySeeds is how many ways the chances of a story are drawn.
@@ -12,6 +14,19 @@ const storySeeds = 3
 func tell(t *testing.T, script string) {
 	t.Helper()
 	t.Parallel()
+	playSeeds(t, script)
+}
+
+// tellOfBug is tell for a bug that is still open. The script must pass as far as setUp, and is expected to fail in the rest.
+func tellOfBug(t *testing.T, name, setUp, rest string) {
+	t.Helper()
+	bug := knownbug.Open(t, name)
+	tell(t, setUp)
+	playSeeds(bug, setUp+"\n"+rest)
+}
+
+func playSeeds(t testing.TB, script string) {
+	t.Helper()
 	first, last := Seed(1), Seed(storySeeds)
 	if *seedFlag != 0 {
 		first, last = Seed(*seedFlag), Seed(*seedFlag)
@@ -41,3 +56,5 @@ func TestAFalseStoryFails(t *testing.T) {
 		}
 	}
 }
+
+var _ = tellOfBug

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/bench"
 	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -30,11 +31,16 @@ const (
 	leastServed = 0.99
 )
 
-func TestCrowdIsServedAfterThePrimaryStops(t *testing.T) { stopUnderACrowd(t, 1, 2*time.Second) }
+func TestCrowdIsServedAfterThePrimaryStops(t *testing.T) { stopUnderACrowd(t, t, 1, 2*time.Second) }
+
+// The stop outlasts every follower's proof, so reads are refused too.
+func TestCrowdIsServedAfterAllMembersStop(t *testing.T) {
+	stopUnderACrowd(t, knownbug.Open(t, "k34-crowd-after-members-stop"), shard.FullSet, 7*time.Second)
+}
 
 // stopUnderACrowd stops some members, the primary first, of a cluster that has little CPU
-// to spare. What the clients do meanwhile must not keep it down.
-func stopUnderACrowd(t *testing.T, members int, stop time.Duration) {
+// to spare. What the clients do meanwhile must not keep it down, which is reported on verdict.
+func stopUnderACrowd(t *testing.T, verdict testing.TB, members int, stop time.Duration) {
 	r := startOn(t, cmp.Or(*cpus, twoProcessors(t)), devcluster.Options{Nodes: 24, Shards: 86, Secure: true, WAN: "../wan/regions.json"})
 	opts := steady
 	opts.Clients, opts.CrowdOnly, opts.WriteRate, opts.ReadRate, opts.Warmup = *crowdSize, true, crowdRate, crowdRate, *crowdWarmup
@@ -61,23 +67,23 @@ func stopUnderACrowd(t *testing.T, members int, stop time.Duration) {
 	recovering, after := measure(backWithin), measure(servedFor)
 	load.Open(load.focus)
 
-	r.wantShare("before the stop", before, leastServed)
-	r.wantShare("just before the stop", margin, 0)
-	r.wantShare("during the stop", during, 0)
-	r.wantShare("just after it", recovering, 0)
-	r.wantShare(fmt.Sprint(backWithin, " after it"), after, leastServed)
+	r.wantShare(t, "before the stop", before, leastServed)
+	r.wantShare(t, "just before the stop", margin, 0)
+	r.wantShare(t, "during the stop", during, 0)
+	r.wantShare(t, "just after it", recovering, 0)
+	r.wantShare(verdict, fmt.Sprint(backWithin, " after it"), after, leastServed)
 	load.finish()
 }
 
-func (r *rig) wantShare(when string, w *bench.Window, least float64) {
-	r.t.Helper()
+func (r *rig) wantShare(t testing.TB, when string, w *bench.Window, least float64) {
+	t.Helper()
 	f, err := w.Figures(r.t.Context())
 	r.must(err)
-	report := r.t.Logf
+	report := t.Logf
 	// A crowd that is too busy retrying to send has no failures to show.
 	starved := least > 0 && min(f.Writes.PerSecond, f.Reads.PerSecond) < 0.9*crowdRate
 	if starved || min(f.Writes.Served, f.Reads.Served) < least {
-		report = r.t.Errorf
+		report = t.Errorf
 	}
 	report("%s, %.1f%% of %d writes and %.1f%% of %d reads were answered within a second; %d writes and %d reads failed: %v",
 		when, 100*f.Writes.Served, f.Writes.Latency.Count, 100*f.Reads.Served, f.Reads.Latency.Count, f.Writes.Failed, f.Reads.Failed, f.Failures)
