@@ -40,7 +40,8 @@ type call struct {
 	// failed condition there was not logged, so it does not bind the repeat.
 	overtaken *connection
 
-	primaryFarBehind, otherFarBehind bool // Who has refused from nowhere near the position.
+	primaryFarBehind, otherFarBehind bool       // Who has refused from nowhere near the position.
+	search                           *logSearch // Nil unless a copy has said Trimmed.
 
 	result Result
 	next   *call

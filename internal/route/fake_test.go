@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -66,19 +67,22 @@ type fakeCluster struct {
 	config atomic.Pointer[shard.Config] // Of every shard.
 }
 
-func newFakeCluster(t testing.TB) *fakeCluster {
+func newFakeCluster(t testing.TB) *fakeCluster { return newFakeClusterOf(t, 8) }
+
+// newFakeClusterOf puts the nodes past n7 in region far too.
+func newFakeClusterOf(t testing.TB, nodes int) *fakeCluster {
 	f := new(fakeCluster)
 	layout := &placement.Layout{
 		Cluster: "fake", Version: 1, Groups: make([]placement.Group, 1),
 		Distances: placement.Distances{Regions: []shard.Region{"near", "far"}, RTT: [][]float64{{0, 5}, {5, 0}}},
 	}
-	for i := range 8 {
+	for i := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
 		n := &fakeNode{id: shard.NodeID(fmt.Sprint("n", i))}
-		region := layout.Distances.Regions[i/6]
+		region := layout.Distances.Regions[min(i/6, 1)]
 		n.mesh = link.NewMesh(link.Options{
 			Cluster: layout.Cluster, Self: n.id, Region: region, Listener: listener,
 			Client: func(conn *link.Conn, h link.Hello) { f.serve(n, conn, h.Kind == link.KindBundle) },
@@ -88,12 +92,13 @@ func newFakeCluster(t testing.TB) *fakeCluster {
 		layout.Nodes = append(layout.Nodes, placement.Node{ID: n.id, Region: region, Addr: listener.Addr().String()})
 		layout.Groups[0].Nodes = append(layout.Groups[0].Nodes, n.id)
 	}
+	slices.SortFunc(layout.Nodes, func(a, b placement.Node) int { return cmp.Compare(a.ID, b.ID) })
 	for range fakeShards {
 		layout.Homes = append(layout.Homes, placement.Home{Members: []shard.NodeID{"n0", "n1", "n2"}})
 	}
 	f.layout.Store(layout)
 	for i, n := range f.nodes {
-		n.forwarder = New(layout, Options{Region: layout.Nodes[i].Region, Self: n.id, Forwarder: true})
+		n.forwarder = New(layout, Options{Region: layout.Distances.Regions[min(i/6, 1)], Self: n.id, Forwarder: true})
 		t.Cleanup(n.forwarder.Close)
 	}
 	f.elect(1, "n0", "n1", "n2")

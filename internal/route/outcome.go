@@ -125,6 +125,9 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 func (r *Router) abandon(c *call, cause error) {
 	waited := r.now().Sub(c.began).Round(time.Millisecond)
 	failure := refuse(wire.Unavailable, "no answer after %v: %v", waited, cause)
+	if c.search != nil {
+		c.last = r.searchEnded(c, cause)
+	}
 	if c.last != nil {
 		failure = c.last
 		failure.Reason += fmt.Sprintf("; gave up after %v: %v", waited, cause)
@@ -143,8 +146,8 @@ func (r *Router) abandon(c *call, cause error) {
 func (r *Router) fail(c *call, failure *Error) {
 	c.forget()
 	switch {
-	case c.verb == wire.Change && c.unsure && failure.Code != wire.Unknown:
-		failure.Code, failure.Reason = wire.Unknown, "the write may or may not commit: "+failure.Reason
+	case c.verb == wire.Change && c.unsure:
+		failure.MakeUnknown()
 	case c.verb != wire.Change && failure.Code == wire.Unknown:
 		failure.Code = wire.Unavailable
 	}

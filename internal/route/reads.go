@@ -148,14 +148,14 @@ func (r *Router) startRead(c *call, now shard.Instant) {
 // reader may be asked without a charge to the budget.
 func (r *Router) hedge(c *call, now shard.Instant) {
 	p := r.reader(r.groupOf(c.shard), now)
-	if !c.tried(p) {
+	if c.search != nil && c.search.nextPass != 0 {
+		r.searchLogs(c, now)
+		return
+	} else if !c.tried(p) {
 		if !r.mayRetry(c, now) {
 			return
 		}
-	} else if p = r.nextInPass(c, now); p == nil && c.last != nil && c.last.Code == wire.Trimmed && c.waiting() == 0 {
-		r.fail(c, c.last) // Another pass would end the same way.
-		return
-	} else if p == nil || !r.payForHedge(c, p, now) {
+	} else if p = r.nextInPass(c, now); p == nil || !r.payForHedge(c, p, now) {
 		r.endPass(c, now)
 		return
 	}
@@ -193,6 +193,10 @@ func (r *Router) nextInPass(c *call, now shard.Instant) *peer {
 
 // endPass makes a read wait, and then start over with the nodes that refused.
 func (r *Router) endPass(c *call, now shard.Instant) {
+	if c.search != nil {
+		r.searchLogs(c, now)
+		return
+	}
 	// A copy that still lacks a real position after shard.MaxAge would be stale instead.
 	if c.last != nil && c.last.Code == wire.Behind && now.Sub(c.began) > shard.MaxAge {
 		r.fail(c, c.last)
@@ -206,6 +210,7 @@ func (r *Router) endPass(c *call, now shard.Instant) {
 }
 
 func (r *Router) readRefused(c *call, p *peer, response *wire.Response, now shard.Instant) {
+	c.noteLacking(p)
 	if response.Code == wire.Stale && c.maxAge == shard.MaxAge {
 		p.refusesSince = cmp.Or(p.refusesSince, now)
 	}
