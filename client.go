@@ -61,6 +61,7 @@ type Client struct {
 	birth   route.Birth
 	shards  int
 	timeout time.Duration
+	doubts  doubts
 }
 
 // Dial connects to a cluster through any node's address, or through the first

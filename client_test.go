@@ -17,9 +17,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
 )
 
-func connect(t *testing.T, addr string, opts cascade.Options) *cascade.Client {
+func connect(t *testing.T, addr string) *cascade.Client {
 	t.Helper()
-	client := must(cascade.Dial(t.Context(), addr, opts))
+	client := must(cascade.Dial(t.Context(), addr, cascade.Options{}))
 	t.Cleanup(func() { client.Close() })
 	return client
 }
@@ -40,15 +40,17 @@ func wantError(t *testing.T, got, want error) {
 
 func TestCluster(t *testing.T) {
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 6, Shards: 4})
-	client := connect(t, cluster.Addr(), cascade.Options{})
+	client := connect(t, cluster.Addr())
 	t.Setenv("CASCADE_ADDR", cluster.Addr())
 	t.Run("Examples", testExamples)
 	for name, test := range map[string]func(*testing.T, *cascade.Client){
 		"Values": testValues, "Conditions": testConditions, "RequestID": testRequestID, "Expiry": testExpiry,
 		"MultiGet": testMultiGet, "Scan": testScan, "ReadRule": testReadRule, "BadInput": testBadInput, "Async": testAsync,
+		"NoOptionCancelsAnother": testNoOptionCancelsAnother, "ExpirySurvivesBeingWrittenBack": testExpirySurvivesBeingWrittenBack,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, client) })
 	}
+	t.Run("RepeatStaysUnknown", func(t *testing.T) { testRepeatStaysUnknown(t, cluster) })
 	t.Run("Failover", func(t *testing.T) { testFailover(t, cluster) })
 }
 
@@ -226,7 +228,7 @@ func testFailover(t *testing.T, cluster *devcluster.Cluster) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	const key, steps = "{f}count", 90
-	c := connect(t, cluster.Addr(), cascade.Options{})
+	c := connect(t, cluster.Addr())
 	feed := cascade.Feed{Tag: "f", After: must(c.Head(ctx, c.ShardOf(key)))}
 	watched := make(chan error, 1)
 	go func() {

@@ -46,8 +46,10 @@ type gathering struct {
 }
 
 func (s *Session) multiGet(keys []string, plan route.Plan, opts []ReadOption, done func([]Item, error)) []wire.CallID {
-	if len(keys) == 0 {
-		done(nil, nil)
+	req := wire.Request{Verb: wire.Get}
+	plan, err := s.prepare(&req, plan, opts)
+	if err != nil || len(keys) == 0 {
+		done(nil, err)
 		return nil
 	}
 	g := &gathering{items: make([]Item, len(keys)), places: map[ShardID][]int{}, done: done}
@@ -59,8 +61,6 @@ func (s *Session) multiGet(keys []string, plan route.Plan, opts []ReadOption, do
 	}
 	g.pending = len(g.places)
 	calls := make([]wire.CallID, 0, len(g.places))
-	req := wire.Request{Verb: wire.Get}
-	plan = s.prepare(&req, plan, opts)
 	for id, places := range g.places {
 		req.Shard, req.Keys = id, slices.Grow(req.Keys[:0], len(places))
 		for _, i := range places {

@@ -11,11 +11,12 @@ import (
 )
 
 // ReadOption changes one read. It is a plain value, so passing one allocates nothing.
+// No option cancels another: the strictest After and MaxAge hold, and two different
+// nodes for Local get ErrInvalid.
 type ReadOption struct {
 	after     Position
-	maxAge    time.Duration
-	hasMaxAge bool
-	node      NodeID
+	maxAge    setting[time.Duration]
+	node      setting[NodeID]
 	noSession bool
 }
 
@@ -24,35 +25,34 @@ func After(position Position) ReadOption { return ReadOption{after: position} }
 
 // MaxAge makes a read reflect every write confirmed more than age ago. The
 // default and the limit is five seconds. Zero makes the read linearizable.
-func MaxAge(age time.Duration) ReadOption { return ReadOption{maxAge: age, hasMaxAge: true} }
+func MaxAge(age time.Duration) ReadOption { return ReadOption{maxAge: given(age)} }
 
 // Local sends a read at once to this node alone, which answers from its own
 // copy or refuses. Nothing is retried.
-func Local(node NodeID) ReadOption { return ReadOption{node: node} }
+func Local(node NodeID) ReadOption { return ReadOption{node: setting[NodeID]{node, node != ""}} }
 
 // NoSession makes a read neither use nor advance the session, and lifts a new
 // client's cap on age. Such a read may go backwards.
 func NoSession() ReadOption { return ReadOption{noSession: true} }
 
 // prepare applies the read rule and the options to req and plan.
-func (s *Session) prepare(req *wire.Request, plan route.Plan, opts []ReadOption) route.Plan {
-	req.After, req.MaxAge, plan.Session = 0, shard.MaxAge, s.seen
+func (s *Session) prepare(req *wire.Request, plan route.Plan, opts []ReadOption) (route.Plan, error) {
+	var all ReadOption
 	for _, o := range opts {
-		req.After = max(req.After, o.after)
-		if o.hasMaxAge {
-			req.MaxAge = o.maxAge
+		if !all.node.merge(o.node) {
+			return plan, invalid("a read can be local to only one node")
 		}
-		if o.node != "" {
-			plan.Node = o.node
+		if !all.maxAge.merge(o.maxAge) {
+			all.maxAge.value = min(all.maxAge.value, o.maxAge.value)
 		}
-		if o.noSession {
-			plan.Session = nil
-		}
+		all.after, all.noSession = max(all.after, o.after), all.noSession || o.noSession
 	}
-	if plan.Session != nil {
-		req.MaxAge = s.seen.CapNow(s.client.birth.Cap(req.MaxAge))
+	all.maxAge.merge(given(shard.MaxAge))
+	req.After, req.MaxAge, plan.Node = all.after, all.maxAge.value, all.node.value
+	if !all.noSession {
+		req.MaxAge, plan.Session = s.seen.CapNow(s.client.birth.Cap(req.MaxAge)), s.seen
 	}
-	return plan
+	return plan, nil
 }
 
 // Row is a key's state.
@@ -121,7 +121,11 @@ func (g *getter) Receive(r *route.Result) {
 func (s *Session) Get(ctx context.Context, key string, opts ...ReadOption) (Item, error) {
 	g := s.newGetter(key)
 	defer getters.Put(g)
-	result := s.client.router.Do(ctx, &g.req, s.prepare(&g.req, s.client.plan(ctx), opts))
+	plan, err := s.prepare(&g.req, s.client.plan(ctx), opts)
+	if err != nil {
+		return Item{}, err
+	}
+	result := s.client.router.Do(ctx, &g.req, plan)
 	return itemOf(key, &result, 0)
 }
 
@@ -130,6 +134,11 @@ func (s *Session) Get(ctx context.Context, key string, opts ...ReadOption) (Item
 // copy the item's Value to keep it.
 func (s *Session) GetAsync(key string, done func(Item, error), opts ...ReadOption) {
 	g := s.newGetter(key)
+	plan, err := s.prepare(&g.req, route.Plan{Timeout: s.client.timeout}, opts)
+	if err != nil {
+		done(Item{}, err)
+		return
+	}
 	g.done = done
-	s.client.router.Submit(&g.req, s.prepare(&g.req, route.Plan{Timeout: s.client.timeout}, opts), g)
+	s.client.router.Submit(&g.req, plan, g)
 }

@@ -49,14 +49,22 @@ func pageOf(r *route.Result) (Page, error) {
 // Scan reads one page. For the next, set From to this page's last key.
 func (s *Session) Scan(ctx context.Context, r Range, opts ...ReadOption) (Page, error) {
 	req := s.scanRequest(r)
-	result := s.client.router.Do(ctx, req, s.prepare(req, s.client.plan(ctx), opts))
+	plan, err := s.prepare(req, s.client.plan(ctx), opts)
+	if err != nil {
+		return Page{}, err
+	}
+	result := s.client.router.Do(ctx, req, plan)
 	return pageOf(&result)
 }
 
 // ScanAsync is to Scan what GetAsync is to Get.
 func (s *Session) ScanAsync(r Range, done func(Page, error), opts ...ReadOption) {
 	req := s.scanRequest(r)
-	plan := s.prepare(req, route.Plan{Timeout: s.client.timeout}, opts)
+	plan, err := s.prepare(req, route.Plan{Timeout: s.client.timeout}, opts)
+	if err != nil {
+		done(Page{}, err)
+		return
+	}
 	s.client.router.Submit(req, plan, route.ReceiverFunc(func(r *route.Result) { done(pageOf(r)) }))
 }
 

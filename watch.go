@@ -81,7 +81,10 @@ func (s *Session) follow(ctx context.Context, feed Feed, opts []ReadOption, yiel
 		timeout = max(s.client.timeout, minFeedTimeout)
 	}
 	for {
-		plan := s.prepare(&req, route.Plan{Timeout: timeout}, opts)
+		plan, err := s.prepare(&req, route.Plan{Timeout: timeout}, opts)
+		if err != nil {
+			return err
+		}
 		req.After = feed.After
 		result := s.client.router.Do(ctx, &req, plan)
 		if result.Err != nil {

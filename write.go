@@ -61,6 +61,9 @@ func (s *Session) Batch(ctx context.Context, ops ...Op) (Written, error) {
 	plan := s.client.plan(ctx)
 	plan.Session = s.seen
 	result := s.client.router.Do(ctx, &w.req, plan)
+	if w.req.Write.Repeat {
+		s.client.doubts.widen(result.Err)
+	}
 	return writtenOf(&result)
 }
 
@@ -79,7 +82,11 @@ func (s *Session) BatchAsync(done func(Written, error), ops ...Op) {
 		return
 	}
 	defer w.recycle()
-	s.client.router.Submit(&w.req, route.Plan{Timeout: s.client.timeout, Session: s.seen}, writtenFunc(done))
+	var to route.Receiver = writtenFunc(done)
+	if w.req.Write.Repeat {
+		to = namedFunc{&s.client.doubts, done}
+	}
+	s.client.router.Submit(&w.req, route.Plan{Timeout: s.client.timeout, Session: s.seen}, to)
 }
 
 type writtenFunc func(Written, error)
@@ -105,23 +112,22 @@ func (s *Session) newWriter(ops []Op) (*writer, error) {
 	}
 	w := writers.Get().(*writer)
 	write := shard.Write{Ops: slices.Grow(w.ops[:0], len(ops))[:len(ops)]}
+	var id setting[shard.RequestID]
 	for i, o := range ops {
-		switch kind := o.op.Kind; {
-		case o.op.Expiry != shard.ExpiryNever && kind != shard.OpPut && kind != shard.OpExpire:
-			return nil, invalid("only Put and Expire take an expiry")
-		case kind == shard.OpDeleteTag && (bytes.ContainsRune(o.op.Key, '}')):
+		switch {
+		case o.bad != "":
+			return nil, invalid("%s", o.bad)
+		case o.op.Kind == shard.OpDeleteTag && bytes.ContainsRune(o.op.Key, '}'):
 			return nil, invalid("give the tag %q without braces", o.op.Key)
-		case o.id == shard.RequestID{}:
-		case o.id == emptyName:
+		case o.id.value == emptyName:
 			return nil, invalid("a request id must not be empty")
-		case write.Repeat && write.ID != o.id:
+		case !id.merge(o.id):
 			return nil, invalid("a batch can have only one request id")
-		default:
-			// The caller may have sent this id before, so that attempt may be on its way.
-			write.ID, write.Repeat = o.id, true
 		}
 		write.Ops[i] = o.op
 	}
+	// The caller may have sent this id before, so that attempt may be on its way.
+	write.ID, write.Repeat = id.value, id.given
 	w.req = wire.Request{Verb: wire.Change, Shard: write.Ops[0].Shard(s.client.shards), Write: write}
 	return w, nil
 }

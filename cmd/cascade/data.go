@@ -7,13 +7,38 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 func newDataCommands() []*cobra.Command {
-	return []*cobra.Command{newGetCommand(), newPutCommand(), newDelCommand(), newScanCommand(), newWatchCommand()}
+	commands := []*cobra.Command{newGetCommand(), newPutCommand(), newDelCommand(), newScanCommand(), newWatchCommand()}
+	for _, cmd := range commands {
+		for _, name := range []string{"if-version", "id", "ttl", "after", "max-age", "local"} {
+			if flag := cmd.Flags().Lookup(name); flag != nil {
+				flag.Value, flag.DefValue = &soleValue{Value: flag.Value}, "" // Each default is zero, which the help leaves out.
+			}
+		}
+	}
+	return commands
+}
+
+// soleValue is a flag that a second value would otherwise cancel without a word.
+type soleValue struct {
+	pflag.Value
+	given bool
+}
+
+func (v *soleValue) Set(text string) error {
+	before := v.String()
+	err := v.Value.Set(text)
+	if err == nil && v.given && v.String() != before {
+		return errors.New("it was already given another value")
+	}
+	v.given = true
+	return err
 }
 
 // readFlags are the flags of the read rule.

@@ -44,6 +44,10 @@ func TestDataCommands(t *testing.T) {
 	run("put {u}a -", 0)
 	run("put {u}b text", 0)
 	run("put {u}b other --if-version 0", exitConflict)
+	run("put {u}b other --if-version 1000 --if-version 0", 1)
+	run("put {u}b other --ttl 1h --ttl 1ms", 1)
+	run("del {u}b --id a --id b", 1)
+	run("get {u}b --max-age 0 --max-age 5s", 1)
 	for line, want := range map[string]string{
 		"get {u}a":                 binary,
 		"scan {u}":                 "{u}a\t\"\\x00\\x1b\\xff\\n\"\n{u}b\ttext\n",

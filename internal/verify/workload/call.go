@@ -90,6 +90,10 @@ type manner struct {
 // outcome is known.
 func (r *Recorder) write(ctx context.Context, d driver, op *history.Op, m manner) {
 	id := r.newRequestID()
+	_, goClient := d.(*goDriver)
+	if goClient && m.abandon && !m.repeatAnyway {
+		id = "" // Only a write without a name can be refused for good, which is to be checked too.
+	}
 	try := func(op *history.Op, timeout time.Duration) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
@@ -99,8 +103,8 @@ func (r *Recorder) write(ctx context.Context, d driver, op *history.Op, m manner
 	try(op, m.firstTimeout)
 	for op.Result == history.Unknown && !m.abandon && r.Now()-op.Start < settleFor && ctx.Err() == nil {
 		op.Flags |= history.Repeated
-		if try(op, attemptTimeout); op.Result == history.Refused {
-			op.Result = history.Unknown // A refusal says nothing of the earlier attempts.
+		if try(op, attemptTimeout); op.Result == history.Refused && !goClient {
+			op.Result = history.Unknown // RESP's words speak of one attempt.
 		}
 		if op.Result == history.Unknown {
 			Sleep(ctx, retryPause)

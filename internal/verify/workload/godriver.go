@@ -114,7 +114,11 @@ func (d *goDriver) page(ctx context.Context, op *history.Op, r cascade.Range, mo
 }
 
 func (d *goDriver) write(ctx context.Context, op *history.Op, requestID string) error {
-	ops, items := d.batchOf(op, cascade.RequestID(requestID))
+	var id cascade.WriteOption
+	if requestID != "" {
+		id = cascade.RequestID(requestID)
+	}
+	ops, items := d.batchOf(op, id)
 	written, err := d.session.Batch(ctx, ops...)
 	if err != nil {
 		return err

@@ -1,0 +1,85 @@
+package cascade_test
+
+import (
+	"context"
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/devcluster"
+)
+
+func testNoOptionCancelsAnother(t *testing.T, c *cascade.Client) {
+	ctx, exists := t.Context(), cascade.IfExists()
+	old := must(c.Put(ctx, "two", nil)).Position
+	must(c.Put(ctx, "two", nil, cascade.IfVersion(old), exists, exists))
+	for _, err := range []error{
+		failure(c.Put(ctx, "two", nil, cascade.IfVersion(old), exists)),
+		failure(c.Put(ctx, "two", nil, exists, cascade.IfVersion(old))),
+		failure(c.Put(ctx, "two", nil, cascade.IfVersion(0), exists)),
+		failure(c.Put(ctx, "two: absent", nil, exists, cascade.IfVersion(0))),
+	} {
+		wantError(t, err, cascade.ErrConflict)
+	}
+	nodes := c.Nodes()
+	here, there := cascade.Local(nodes[0].ID), cascade.Local(nodes[1].ID)
+	for _, err := range []error{
+		failure(c.Put(ctx, "two", nil, cascade.IfVersion(1), cascade.IfVersion(2))),
+		failure(c.Put(ctx, "two", nil, cascade.TTL(time.Hour), cascade.KeepTTL())),
+		failure(c.Put(ctx, "two", nil, cascade.ExpiresAt(time.Time{}), cascade.TTL(time.Hour))),
+		failure(c.Put(ctx, "two", nil, cascade.RequestID("a"), cascade.RequestID("b"))),
+		failure(c.Get(ctx, "two", cascade.MaxAge(-1), cascade.MaxAge(time.Second))),
+		failure(c.Get(ctx, "two", here, there)),
+		failure(c.MultiGet(ctx, []string{"two"}, here, there)),
+		failure(c.Scan(ctx, cascade.Range{Prefix: "{two}"}, here, there)),
+	} {
+		wantError(t, err, cascade.ErrInvalid)
+	}
+}
+
+func testExpirySurvivesBeingWrittenBack(t *testing.T, c *cascade.Client) {
+	ctx, last := t.Context(), time.UnixMilli(math.MaxInt64)
+	for _, test := range []struct{ given, want time.Time }{{}, {last, last}, {time.Unix(1<<62, 0), last}} {
+		must(c.Put(ctx, "back", nil, cascade.TTL(time.Hour)))
+		must(c.Expire(ctx, "back", cascade.ExpiresAt(test.given)))
+		must(c.Put(ctx, "back", nil, cascade.ExpiresAt(must(c.Get(ctx, "back")).ExpiresAt)))
+		if item := must(c.Get(ctx, "back")); !item.Exists() || !item.ExpiresAt.Equal(test.want) {
+			t.Errorf("given %v: got %+v, want a key that expires at %v", test.given, item.Row, test.want)
+		}
+	}
+	if must(c.Put(ctx, "back", nil, cascade.ExpiresAt(time.Unix(-1<<62, 0)))); must(c.Get(ctx, "back")).Exists() {
+		t.Error("a time long past left the key")
+	}
+}
+
+// testRepeatStaysUnknown repeats a write that waits in its primary's log, in ways that are each refused.
+func testRepeatStaysUnknown(t *testing.T, cluster *devcluster.Cluster) {
+	c, id := connect(t, cluster.Addr()), cascade.RequestID("payment")
+	must(c.Put(t.Context(), "balance", []byte("0")))
+	secondaries := must(c.Locate(t.Context(), c.ShardOf("balance"))).Secondaries
+	for _, node := range secondaries {
+		cluster.Node(node).Pause()
+	}
+	brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	closed := connect(t, cluster.Addr())
+	closed.Close()
+	pay := cascade.IncrementOp("balance", 100, id)
+	failures := []error{failure(c.Batch(brief, pay)), failure(c.Batch(brief, pay)), failure(closed.Batch(t.Context(), pay))}
+	closed.BatchAsync(func(_ cascade.Written, err error) { failures = append(failures, err) }, pay)
+	for _, node := range secondaries {
+		cluster.Node(node).Resume()
+	}
+	for _, err := range failures {
+		if wantError(t, err, cascade.ErrUnknown); errors.Is(err, cascade.ErrUnavailable) {
+			t.Errorf("%v says that nothing will be written", err)
+		}
+	}
+	wantError(t, failures[2], cascade.ErrClosed)
+	wantError(t, failure(closed.Put(t.Context(), "balance", nil)), cascade.ErrUnavailable)
+	if sum := must(c.Batch(t.Context(), pay)).Results[0]; sum != 100 {
+		t.Errorf("the balance is %d, want 100", sum)
+	}
+}
