@@ -6,6 +6,7 @@ set -euo pipefail
 usage() {
 	cat >&2 <<'TEXT'
 usage: rig.sh control   OPTIONS [-- flags of "cascade control"]
+       rig.sh found     OPTIONS
        rig.sh server    OPTIONS [-- flags of "cascade up"]
        rig.sh generator OPTIONS [-- flags of "cascade bench"]
        rig.sh stop      --out DIR
@@ -21,6 +22,7 @@ and takes:
   --bind IP          what a control member or a server listens on (default: its address)
 
 control:    --controls HOST,...  --data DIR
+found:      --controls HOST,...     once, when every control member has been started
 server:     --controls HOST,...  --data DIR  --addr HOST  --region NAME
             --nodes N --machines M   N nodes in all, dealt out to M servers by --index
             [--echo-binary FILE]     answers pings (default ./cascade)
@@ -69,6 +71,11 @@ control() {
 		--listen "$(with_port "$bind" 0)" --peer-listen "$(with_port "$bind" 1)" "$@"
 }
 
+found() {
+	need credentials controls
+	"${option[binary]}" control found --credentials "${option[credentials]}/node" --control "$(with_port "${option[controls]}" 0)"
+}
+
 server() {
 	need credentials index controls data addr region nodes machines
 	local host=m${option[index]} bind=${option[bind]:-${option[addr]}}
@@ -99,7 +106,7 @@ stop() {
 }
 
 role=${1:-}
-[[ $role =~ ^(control|server|generator|stop)$ ]] || usage
+[[ $role =~ ^(control|found|server|generator|stop)$ ]] || usage
 shift
 while (($# > 0)) && [[ $1 != -- ]]; do
 	[[ $# -ge 2 && $1 == --* && $known == *" ${1#--} "* ]] || usage

@@ -24,9 +24,10 @@ func newControlCommand() *cobra.Command {
 		Long: `Run one member of the control store: an embedded etcd that holds each shard's
 sync set, and the planner that places shards. Reads and writes never pass through it.
 
-The first start needs the cluster's shape. Shards are placed once --nodes nodes
-have registered. Later nodes become followers, or form groups of their own. Later
-starts take the first start's shape flags, or none of them.`,
+The first start needs the cluster's shape. Shards are placed once you have run
+"cascade control found" and --nodes nodes have registered. Later nodes become
+followers, or form groups of their own. Later starts take
+the first start's shape flags, or none of them.`,
 		Example: `  cascade control --dir /var/lib/cascade-control --nodes 9 --shards 64
   cascade control --dir /var/lib/cascade-control --nodes 9 --name a --credentials /etc/cascade/control \
       --listen 10.0.0.1:7000 --peer-listen 10.0.0.1:7001 \
@@ -58,7 +59,7 @@ starts take the first start's shape flags, or none of them.`,
 			return control.Serve(cmd.Context(), member)
 		},
 	}
-	cmd.AddCommand(newMembersCommand(), newAbandonCommand())
+	cmd.AddCommand(newFoundCommand(), newMembersCommand(), newAbandonCommand())
 	f := cmd.Flags()
 	f.StringVar(&member.Dir, "dir", "cascade-control", "`folder` for this member's data")
 	f.StringVar(&member.Name, "name", control.DefaultName, "this member's name in --members")

@@ -53,7 +53,9 @@ folder, dev brings the same cluster back.`,
 func runDev(ctx context.Context, o devcluster.Options, demo bool, out, errOut io.Writer) error {
 	began := time.Now()
 	c, err := devcluster.Start(ctx, o)
-	if err != nil {
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer c.Stop()

@@ -2,13 +2,11 @@ package main
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/control"
-	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/node"
 	"github.com/cascade-kv/cascade/internal/threads"
 )
@@ -32,7 +30,6 @@ SIGINT or SIGTERM makes it hand over its roles and stop, within about two second
 				return fmt.Errorf("--max-clients must be at least 1, not %d", o.MaxClients)
 			}
 			o.Logger, o.Threads = newLogger(cmd), threads.Govern(cmd.Context())
-			o.NewCluster = os.Getenv(devcluster.NewClusterVariable) == "1"
 			node.LimitMemory(o)
 			return node.Run(cmd.Context(), o)
 		},

@@ -86,8 +86,18 @@ func testNode(i int) placement.Node {
 	return placement.Node{ID: shard.NodeID(name), Region: shard.Region(fmt.Sprint("r", i%6)), Host: name, Addr: "no-port-so-never-dialled-" + name}
 }
 
-// join registers nodes from up to to, each with its number plus one as its boot.
+// join founds the cluster if from is zero, and registers nodes from up to to.
 func join(t testing.TB, c *Client, from, to int) {
+	if from == 0 {
+		if _, err := c.Found(t.Context()); !errors.Is(err, errFounded) {
+			must(t, err)
+		}
+	}
+	register(t, c, from, to)
+}
+
+// register gives each node its number plus one as its boot.
+func register(t testing.TB, c *Client, from, to int) {
 	var cluster shard.ClusterID
 	eventually(t, func() (err error) { cluster, err = c.Cluster(t.Context()); return err })
 	for i := from; i < to; i++ {

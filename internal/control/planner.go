@@ -64,7 +64,7 @@ func runPlanner(ctx context.Context, store Options, spec *placement.Spec, log *s
 	founding, founded := context.WithCancel(ctx)
 	defer founded()
 	retry(founding, func() {
-		if err = p.found(ctx, spec); err == nil || errors.Is(err, ErrSpec) {
+		if err = p.settle(ctx, spec); err == nil || errors.Is(err, ErrSpec) {
 			founded()
 		}
 	})
@@ -78,9 +78,9 @@ func runPlanner(ctx context.Context, store Options, spec *placement.Spec, log *s
 	return err
 }
 
-// found draws the cluster's id and stores its spec, unless that has been done,
+// settle draws the cluster's id and stores its spec, unless that has been done,
 // and binds the client to the result.
-func (p *planner) found(ctx context.Context, want *placement.Spec) error {
+func (p *planner) settle(ctx context.Context, want *placement.Spec) error {
 	read := []clientv3.Op{clientv3.OpGet(clusterKey), clientv3.OpGet(specKey)}
 	t := txn{when: []clientv3.Cmp{missing(clusterKey)}, then: read, otherwise: read}
 	if want != nil {
@@ -134,7 +134,8 @@ func (p *planner) run(ctx context.Context) {
 	defer p.dismissScout()
 	retry(ctx, func() {
 		err := p.followNodes(ctx)
-		if errors.Is(err, errBadValue) || errors.Is(err, ErrNoCluster) || errors.Is(err, ErrLost) || errors.Is(err, ErrSecondCluster) || pastLimit(err) {
+		if errors.Is(err, errBadValue) || errors.Is(err, ErrNoCluster) || errors.Is(err, ErrLost) || errors.Is(err, ErrSecondCluster) ||
+			errors.Is(err, ErrUnfounded) || pastLimit(err) {
 			p.report(err)
 		}
 	})

@@ -45,6 +45,7 @@ func (c *Client) Reset(ctx context.Context, found Standing, layout *placement.La
 		clientv3.OpDelete(configPrefix, clientv3.WithPrefix()), clientv3.OpDelete(strayPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(watermarkPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(doubtKey), clientv3.OpDelete(draftKey), clientv3.OpPut(restartKey, string(waived)),
+		clientv3.OpPut(abandonedKey, ""), // The operator has chosen this cluster over any other.
 	}
 	if ops = append(ops, putLayout(nil, layout)...); found.Cluster != layout.Cluster {
 		ops = append(ops, clientv3.OpPut(supersededKey, string(found.Cluster)))

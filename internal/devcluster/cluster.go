@@ -16,10 +16,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// NewClusterVariable in a node's environment says that no earlier cluster can exist, so that
-// it need not listen for one. It is no flag, since a command line is run again after a loss.
-const NewClusterVariable = "CASCADE_NEW_CLUSTER"
-
 // maxStarting bounds the processes that are being started at one time.
 const maxStarting = 8
 
@@ -60,7 +56,7 @@ type Node struct {
 }
 
 // Start starts the cluster in o.Dir, making it first if need be. It returns once
-// the processes run; call WaitReady next. Ending ctx later does not stop them.
+// the processes run and the cluster is founded; call WaitReady next. Ending ctx later does not stop them.
 // If the options are bad or something is in use, it changes nothing on disk.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
 	c := &Cluster{}
@@ -86,15 +82,19 @@ func (c *Cluster) start(ctx context.Context, o Options) (err error) {
 		group.Go(p.Restart)
 	}
 	for _, n := range c.Nodes {
-		if !c.Resumed {
-			n.firstEnv = []string{NewClusterVariable + "=1"}
-		}
 		group.Go(n.start)
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return writeJSON(filepath.Join(c.Dir, manifestFile), c.Manifest())
+	if err := writeJSON(filepath.Join(c.Dir, manifestFile), c.Manifest()); err != nil || !s.Unfounded {
+		return err
+	}
+	if err := c.Found(ctx); err != nil {
+		return err
+	}
+	s.Unfounded = false
+	return writeJSON(filepath.Join(c.Dir, settingsFile), s)
 }
 
 // Grow starts the spares, and makes them some of the Nodes.

@@ -24,6 +24,9 @@ import (
 // TestMain lets the test binary stand in for cascade, so that these tests are
 // about processes, ports and folders alone.
 func TestMain(m *testing.M) {
+	if slices.Contains(os.Args, "found") {
+		return
+	}
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		fmt.Println("stand-in failed:", standIn())
 		os.Exit(1)

@@ -68,6 +68,8 @@ type settings struct {
 	BasePort int            `json:"base_port"`
 	Memory   int64          `json:"memory_bytes"`
 	Secure   bool           `json:"secure"`
+	// Unfounded is set until a start has founded the cluster. No later one does, even if the store is emptied.
+	Unfounded bool `json:"unfounded,omitempty"`
 	// Where the cluster last ran, to notice a copy.
 	Dir   string `json:"dir"`
 	Inode uint64 `json:"inode"`
@@ -128,7 +130,7 @@ func newSettings(o Options, distances placement.Distances) settings {
 		Fanout: o.Fanout, SyncSets: o.SyncSets, LocalSync: o.LocalSync, Distances: distances,
 	}
 	return settings{
-		Format: settingsFormat, Spec: spec.WithDefaults(), Regions: regions,
+		Format: settingsFormat, Unfounded: true, Spec: spec.WithDefaults(), Regions: regions,
 		Controls: cmp.Or(o.Controls, 1), BasePort: cmp.Or(o.BasePort, o.DefaultPort), Memory: o.Memory,
 	}
 }

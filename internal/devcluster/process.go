@@ -31,8 +31,6 @@ type Process struct {
 	Log  string   // The file that gets its output.
 	Argv []string // Runs it again, from any folder.
 
-	firstEnv []string // Added to the environment of its first run.
-
 	mu  sync.Mutex
 	run *run
 }
@@ -75,7 +73,6 @@ func (p *Process) Restart() error {
 	defer log.Close()
 	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
-	cmd.Env, p.firstEnv = append(os.Environ(), p.firstEnv...), nil
 
 	r, started := &run{exited: make(chan struct{})}, make(chan error)
 	go func() {

@@ -43,9 +43,6 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 	if err := n.checkRegion(ctx, self); err != nil {
 		return 0, err
 	}
-	if err := n.listenForEarlierCluster(ctx); err != nil {
-		return 0, err
-	}
 	boot, err := n.openForCluster(ctx)
 	if errors.Is(err, folder.ErrOtherCluster) {
 		n.reportRefusal(ctx)

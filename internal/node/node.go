@@ -47,8 +47,6 @@ type Options struct {
 	WAN    string // A file of emulated delays between regions, or empty.
 	Faults string // A file of fault rules, or empty.
 	Logger *slog.Logger
-	// NewCluster says that no earlier cluster can exist, so an empty node does not listen for one.
-	NewCluster bool
 	// Threads is told of long jobs. It may be nil.
 	Threads *threads.Governor
 }
@@ -103,7 +101,6 @@ type node struct {
 	vouching vouching
 
 	displaced chan struct{} // A layout has another address for this node's id.
-	missing   sync.Map      // Its keys are the peers that have hung up, and not answered since.
 
 	engine    engine
 	reads     reads
@@ -262,6 +259,9 @@ func (n *node) resolve(id shard.NodeID) (string, shard.Region, bool) {
 	peer, ok := layout.Node(id)
 	return peer.Addr, peer.Region, ok && peer.Addr != "" && n.namesake(layout) == ""
 }
+
+// peerClosed hears that a peer has closed or refused a connection.
+func (n *node) peerClosed(peer shard.NodeID) { n.engine.step(func(c *core.Core) { c.Closed(peer) }) }
 
 func (n *node) deliver(from shard.NodeID, frames [][]byte) {
 	n.engine.step(func(c *core.Core) {

@@ -66,7 +66,7 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 // unready says why the node should get no traffic yet, or returns "".
 func (n *node) unready() string {
 	if !n.serving.Load() {
-		return "it is opening its folder, or waiting for the control store to place it"
+		return "it is opening its folder, or waiting for the control store to place it; a new cluster needs `cascade control found`"
 	}
 	status := n.status()
 	if status.Leaving || status.Boot == 0 {

@@ -419,6 +419,7 @@ func TestAnOutsideEtcdWorksAndIsRebuilt(t *testing.T) {
 	for _, p := range c.Processes() {
 		must(t, p.Restart())
 	}
+	must(t, c.Found(t.Context()))
 	devclustertest.WaitReady(t, c)
 	l := load(t, c)
 	l.failOver()

@@ -16,8 +16,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
 )
 
-// TestALateClusterHaltsItsSuccessor is no scenario, since nothing can keep the second
-// cluster from answering while every node that knows better is frozen or stopped.
+// TestALateClusterHaltsItsSuccessor is no scenario, since an operator founds the second
+// cluster by mistake while every node that knows better is frozen or stopped.
 func TestALateClusterHaltsItsSuccessor(t *testing.T) {
 	for way, hide := range map[string]func(*devcluster.Process){"frozen": (*devcluster.Process).Pause, "stopped": (*devcluster.Process).Kill} {
 		t.Run(way, func(t *testing.T) {
@@ -48,6 +48,7 @@ func TestALateClusterHaltsItsSuccessor(t *testing.T) {
 			}
 			store.Argv[slices.Index(store.Argv, "--nodes")+1], store.Argv[slices.Index(store.Argv, "--followers")+1] = "3", "0"
 			startEmpty()
+			operate("control", "found", "--control", c.ControlAddrs[0])
 			devclustertest.WaitReady(t, c)
 
 			for _, n := range members {

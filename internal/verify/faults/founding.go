@@ -11,7 +11,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// foundingTakes is longer than empty nodes need to found a cluster, if nothing stops them.
+// foundingTakes is longer than empty nodes need to start a cluster, if the store lets them.
 const foundingTakes = 7 * time.Second
 
 // secondCluster empties the control store and enough followers for a cluster of their own.
