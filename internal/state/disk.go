@@ -58,6 +58,7 @@ type disk struct {
 	reclaimBytes    atomic.Int64
 	crampedUntil    atomic.Int64 // A shard.Instant. See compactionEnded.
 	reclaiming      atomic.Bool
+	reclaimer       sync.Mutex // Held while reclaiming.
 
 	failure atomic.Pointer[error]
 	failed  atomic.Pointer[func(error)] // Set once Open has succeeded.
@@ -161,7 +162,7 @@ func (d *disk) ingest(excise *pebble.KeyRange, files ...*staging) error {
 		if err := f.finish(); err != nil {
 			return d.fail(err)
 		}
-		paths = append(paths, f.path)
+		paths = append(paths, f.paths...)
 	}
 	err := d.guard(func() error {
 		if excise == nil {

@@ -21,7 +21,7 @@ type frozenShard struct {
 	earliest    uint64 // The least expiryRank among the table's rows.
 }
 
-// flush writes the shards' tables to one file, and adds that to Pebble in one
+// flush writes the shards' tables to a file, and adds that to Pebble in one
 // step. So rows, receipts and the applied point are durable together or not at
 // all. The shards are in order.
 func (s *Store) flush(shards []*shardState) error {
@@ -35,14 +35,9 @@ func (s *Store) flush(shards []*shardState) error {
 	s.sweeper.beginFlush()
 	file := s.disk.stage()
 	defer file.discard()
-	var written []*frozenShard
-	for _, sh := range shards {
-		if f := s.freeze(sh); f != nil {
-			if err := s.writeShard(file, f); err != nil {
-				return s.disk.fail(err)
-			}
-			written = append(written, f)
-		}
+	written, err := s.writeShards(file, shards)
+	if err != nil {
+		return s.disk.fail(err)
 	}
 	if len(written) == 0 {
 		return nil
@@ -82,7 +77,18 @@ func (s *Store) retire(f *frozenShard) {
 	s.flusher.unflushed.Add(-f.table.size())
 }
 
-func (s *Store) writeShard(file *staging, f *frozenShard) error {
+// writeShards freezes and writes the shards that have changed.
+func (s *Store) writeShards(file *staging, shards []*shardState) (written []*frozenShard, err error) {
+	purge := purger{store: s, file: file}
+	for i := 0; i < len(shards) && err == nil; i++ {
+		if f := s.freeze(shards[i]); f != nil {
+			written, err = append(written, f), s.writeShard(file, &purge, f)
+		}
+	}
+	return written, purge.finish(err)
+}
+
+func (s *Store) writeShard(file *staging, purge *purger, f *frozenShard) error {
 	expiries, err := s.expiryChanges(f)
 	if err != nil {
 		return err
@@ -96,7 +102,7 @@ func (s *Store) writeShard(file *staging, f *frozenShard) error {
 	for _, c := range changes {
 		file.write(c)
 	}
-	if err := s.writeRows(file, f); err != nil {
+	if err := s.writeRows(file, purge, f); err != nil {
 		return err
 	}
 	file.writeProgress(f.sh.id, f.progress)
@@ -105,13 +111,14 @@ func (s *Store) writeShard(file *staging, f *frozenShard) error {
 
 // writeRows writes the table's rows in order, and brings the cache up to date
 // where Apply could not: its pages, and the rows of erased tags.
-func (s *Store) writeRows(file *staging, f *frozenShard) error {
+func (s *Store) writeRows(file *staging, purge *purger, f *frozenShard) error {
 	t, count := f.table, 0
 	var c change
 	var arena Arena
 	write := func(r ref) {
 		row := t.row(r)
 		c = change{appendRowKey(c.key[:0], f.sh.id, row.Key), appendRow(c.value[:0], row), !row.Exists()}
+		purge.deleteBelow(c.key)
 		file.write(c)
 		if c.delete && t.erasures > 0 {
 			s.cache.remove(s.cacheKey(f.rows, row.Key))
@@ -125,31 +132,17 @@ func (s *Store) writeRows(file *staging, f *frozenShard) error {
 	}
 	for _, tag := range t.sorted(tagNode, compareTags) {
 		if t.nodes[tag.ref].erased {
-			// The range hides only older files' rows, not those written next.
-			start := appendTagKey(nil, f.sh.id, tag.key)
-			file.deleteRange(start, prefixEnd(start))
-			if err := s.uncacheTag(f.rows, start); err != nil {
+			if err := purge.begin(f.rows, appendTagKey(nil, f.sh.id, tag.key)); err != nil {
 				return err
 			}
 		}
 		t.walk(t.root(tag.ref), write)
+		purge.end()
 		if err := s.refreshPages(f, tag.key, &arena); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// uncacheTag drops the cached copies of the disk's rows under a tag's stored key.
-func (s *Store) uncacheTag(space cacheSpace, tagKey []byte) error {
-	it, err := s.disk.iterate(nil, tagKey, prefixEnd(tagKey))
-	if err != nil {
-		return err
-	}
-	for ok := it.First(); ok; ok = it.Next() {
-		s.cache.remove(s.cacheKey(space, it.Key()[len(tagKey):]))
-	}
-	return it.finish(nil)
 }
 
 type keyedRef struct {

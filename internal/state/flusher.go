@@ -1,6 +1,7 @@
 package state
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -20,8 +21,9 @@ type flusher struct {
 	threshold atomic.Int64
 	dirtied   chan struct{} // There is something to flush.
 	urgent    chan struct{} // It should not wait.
-	stop      chan struct{}
-	stopped   chan struct{}
+	stop      <-chan struct{}
+	cancel    context.CancelFunc // Closes stop.
+	running   sync.WaitGroup
 }
 
 // jitter returns a random amount from half of n up to n.
@@ -50,17 +52,19 @@ func (f *flusher) grew(bytes int64) {
 func (s *Store) startFlusher() {
 	f := &s.flusher
 	f.dirtied, f.urgent = make(chan struct{}, 1), make(chan struct{}, 1)
-	f.stop, f.stopped = make(chan struct{}), make(chan struct{})
+	ctx, cancel := context.WithCancel(context.Background())
+	f.stop, f.cancel = ctx.Done(), cancel
 	f.threshold.Store(jitter(s.opts.eighths(flushEighths)))
-	go func() {
-		defer close(f.stopped)
+	// Damage and failed writes reach the owner by themselves. After any other error, compactions come in their own time.
+	f.running.Go(func() { _ = s.disk.relieve(ctx) })
+	f.running.Go(func() {
 		s.disk.measure()
 		// A flush that fails has told the owner, and no later one could succeed.
 		for f.wait() && s.disk.awaitCompactions(f.stop) && s.Flush() == nil {
 			s.disk.measure()
 			f.threshold.Store(jitter(s.opts.eighths(flushEighths)))
 		}
-	}()
+	})
 }
 
 // wait returns when a flush is due, or false when the store closes. No timer
@@ -91,8 +95,8 @@ func (f *flusher) wait() bool {
 }
 
 func (s *Store) stopFlusher() {
-	close(s.flusher.stop)
-	<-s.flusher.stopped
+	s.flusher.cancel()
+	s.flusher.running.Wait()
 }
 
 // FlushSoon starts a flush of all that is applied, and does not wait for it.

@@ -221,7 +221,8 @@ func (m *machine) startFlush(t *rapid.T) {
 		}
 		s.retire(f)
 	}
-	check(t, s.writeShard(file, f))
+	purge := purger{store: s, file: file}
+	check(t, purge.finish(s.writeShard(file, &purge, f)))
 	if ingestNow {
 		check(t, s.disk.ingest(nil, file))
 	}

@@ -57,12 +57,20 @@ func (d *disk) measure() {
 // store. So Reclaim first cuts their files where those of the lowest level end, and then
 // rewrites one of these at a time.
 func (s *Store) Reclaim(ctx context.Context) error {
-	d := s.disk
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	return s.disk.compactDeletes(ctx, map[string]bool{})
+}
+
+// compactDeletes takes every file with deletes down to the lowest level. hiding names some that are known.
+func (d *disk) compactDeletes(ctx context.Context, hiding map[string]bool) (err error) {
+	d.reclaimer.Lock()
+	defer d.reclaimer.Unlock()
 	d.reclaiming.Store(true)
 	defer d.reclaiming.Store(false)
 	defer d.measure()
-	err := s.Flush()
-	for hiding, more := map[string]bool{}, true; more && err == nil; {
+	for more := true; more && err == nil; {
 		err = d.guard(func() (err error) {
 			more, err = d.reclaimStep(ctx, hiding)
 			return cmp.Or(err, ctx.Err())

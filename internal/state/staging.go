@@ -27,11 +27,12 @@ type change struct {
 	delete     bool
 }
 
-// staging is a sorted file on its way into Pebble. It is created by the first
-// write, and after an error it writes nothing more.
+// staging is a sorted file on its way into Pebble, in parts if it has many range tombstones.
+// It is created by the first write, and after an error it writes nothing more.
 type staging struct {
 	disk   *disk
-	path   string
+	paths  []string
+	ranges int             // The tombstones of the last part.
 	writer *sstable.Writer // Nil before the first write and after finish.
 	kind   vfs.DiskWriteCategory
 	bytes  int
@@ -41,11 +42,12 @@ type staging struct {
 func (d *disk) stage() *staging { return &staging{disk: d, kind: volume.Flush} }
 
 func (f *staging) ready() bool {
-	if f.path == "" {
+	if f.writer == nil && f.err == nil {
 		d := f.disk
-		f.path = d.fs.PathJoin(d.dir, fmt.Sprint(stagingPrefix, d.staged.Add(1)))
+		path := d.fs.PathJoin(d.dir, fmt.Sprint(stagingPrefix, d.staged.Add(1)))
+		f.paths, f.ranges = append(f.paths, path), 0
 		var file vfs.File
-		if file, f.err = d.fs.Create(f.path, f.kind); f.err == nil {
+		if file, f.err = d.fs.Create(path, f.kind); f.err == nil {
 			if f.kind == volume.Snapshot {
 				file = &tricklingFile{File: file}
 			} else {
@@ -70,8 +72,13 @@ func (f *staging) write(c change) {
 	f.bytes += len(c.key) + len(c.value)
 }
 
+// deleteRange adds a range that lies above every key so far.
 func (f *staging) deleteRange(start, end []byte) {
+	if f.ranges == maxRangesPerFile {
+		_ = f.finish()
+	}
 	if f.ready() {
+		f.ranges++
 		f.err = f.writer.DeleteRange(start, end)
 	}
 }
@@ -88,8 +95,8 @@ func (f *staging) finish() error {
 // discard removes the file, unless Pebble took it. Open removes any that is left.
 func (f *staging) discard() {
 	_ = f.finish()
-	if f.path != "" {
-		_ = f.disk.fs.Remove(f.path)
+	for _, path := range f.paths {
+		_ = f.disk.fs.Remove(path)
 	}
 }
 
