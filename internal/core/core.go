@@ -114,14 +114,14 @@ func (c *Core) Deliver(from shard.NodeID, frame []byte) error {
 	if p == c.feeder.parent {
 		c.feeder.frames++
 	}
-	leaving := p.Leaving
+	leaving := p.Leaving()
 	for s.messages = d.Batch(s.messages, maxWarmMessages); len(s.messages) > 0; s.messages = d.Batch(s.messages, maxWarmMessages) {
 		c.warmUnits(s.messages)
 		for i := 0; i < len(s.messages) && c.host.Err == nil; i++ {
 			c.handle(p, s.messages[i])
 		}
 	}
-	if p.Leaving != leaving {
+	if p.Leaving() != leaving {
 		c.review()
 	}
 	if err := d.Err(); err != nil {

@@ -39,7 +39,7 @@ func (c *Core) Needed() bool {
 	return slices.ContainsFunc(c.units, func(u *unit) bool {
 		staying := slices.ContainsFunc(u.copy.Config().Members, func(m shard.Member) bool {
 			p := c.host.Peers.Get(m.Node)
-			return m != c.host.Self && !p.Leaving && !p.Down()
+			return m != c.host.Self && !p.Leaving() && !p.Down()
 		})
 		return u.copy.IsMember() && staying
 	})

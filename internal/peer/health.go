@@ -27,6 +27,7 @@ const (
 // answers count, since a peer that we hear may still not hear us.
 type health struct {
 	pingedAt     shard.Instant
+	watchedAt    shard.Instant // The same, on the Awake clock.
 	waitingSince shard.Instant // The first ping since the last answer.
 	downAt       shard.Instant // When a connection closed, if nothing was answered since.
 	answeredAt   shard.Instant
@@ -109,8 +110,14 @@ func (p *Peer) Down() bool { return p.downAt != 0 && !p.excused() }
 // Lost reports that a watched peer is down, or that a ping has waited for longer
 // than patience, the link's allowance and the slack.
 func (p *Peer) Lost(patience time.Duration) bool {
-	return (p.silent(patience) || p.downAt != 0) && !p.excused()
+	return (p.silent(patience) || p.downAt != 0) && p.watched() && !p.excused()
 }
+
+// watched reports that the peer was pinged lately, so that its failures are still news.
+func (p *Peer) watched() bool { return p.table.local.Awake().Sub(p.watchedAt) <= forgetAfter }
+
+// Leaving reports that the peer is shutting down. One that has long been quiet may have started again.
+func (p *Peer) Leaving() bool { return p.leaving && p.table.local.Now.Sub(p.HeardAt) <= forgetAfter }
 
 func (p *Peer) silent(patience time.Duration) bool {
 	local := p.table.local
@@ -131,7 +138,7 @@ func (p *Peer) excused() bool {
 // means to stay.
 func (p *Peer) Answers(within time.Duration) bool {
 	return p.answeredAt != 0 && p.table.local.Now.Sub(p.answeredAt) <= within &&
-		p.answeredBoot == p.Boot && p.downAt == 0 && !p.Leaving
+		p.answeredBoot == p.Boot && p.downAt == 0 && !p.leaving
 }
 
 // Replaced reports that boot, which existed by since, has ended: another one

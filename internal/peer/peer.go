@@ -16,7 +16,6 @@ type Peer struct {
 	ID      shard.NodeID
 	Boot    shard.BootID  // Of the last frame heard.
 	HeardAt shard.Instant // When that was.
-	Leaving bool          // It is shutting down.
 	Below   Census        // What its last ping said of its subtree.
 	Report  Census        // What our pings say of ours.
 
@@ -24,6 +23,7 @@ type Peer struct {
 	version wire.Version // Zero if the network must be asked again.
 	frames  [wire.Lanes]wire.Encoder
 	queued  bool
+	leaving bool // The boot that was last heard has said that it is shutting down.
 	unsent  [wire.Lanes]backlog
 	clock   freshness.Clock
 	history freshness.History
@@ -88,7 +88,7 @@ func (p *Peer) Backlog(lane wire.Lane) int {
 func (p *Peer) Heard(boot shard.BootID) {
 	p.HeardAt = p.table.local.Now
 	if boot != p.Boot {
-		p.Boot, p.clock, p.Leaving, p.downAt = boot, freshness.Clock{}, false, 0
+		p.Boot, p.clock, p.leaving, p.downAt = boot, freshness.Clock{}, false, 0
 		p.version, p.history, p.busy = 0, freshness.History{}, false
 	}
 }
@@ -106,7 +106,7 @@ func (p *Peer) Ping() {
 	if p.pingedAt == local.Now {
 		return
 	}
-	p.pingedAt = local.Now
+	p.pingedAt, p.watchedAt = local.Now, local.Awake()
 	if p.waitingSince == 0 {
 		p.waitingSince = local.Now
 	}
@@ -118,11 +118,10 @@ func (p *Peer) Ping() {
 
 // Watch keeps pings going at this interval, for as long as it is called.
 func (p *Peer) Watch(every time.Duration) {
-	since := p.table.local.Now.Sub(p.pingedAt)
-	if since > forgetAfter {
+	if !p.watched() {
 		p.waitingSince, p.downAt = 0, 0
 	}
-	if since >= every-every/4 { // Callers come on ticks, which are not exact.
+	if p.table.local.Now.Sub(p.pingedAt) >= every-every/4 { // Callers come on ticks, which are not exact.
 		p.Ping()
 	}
 }
@@ -131,7 +130,7 @@ func (p *Peer) Watch(every time.Duration) {
 func (p *Peer) OnPing(m *wire.Ping) {
 	local := p.table.local
 	p.noticeStop(m.Sent)
-	p.Leaving = p.Leaving || m.Leaving
+	p.leaving = p.leaving || m.Leaving
 	p.Below, p.busy = Census{Followers: m.Followers, Lagging: m.Lagging}, false
 	p.Send(wire.Control, 0, &wire.Pong{Asker: p.Boot, Sent: m.Sent, Read: local.Now, Leaving: local.Leaving})
 	p.tellLoad()
@@ -143,7 +142,7 @@ func (p *Peer) OnPong(m *wire.Pong) {
 	if m.Asker != local.Self.Boot || m.Sent > local.Now {
 		return
 	}
-	p.Leaving, p.busy = p.Leaving || m.Leaving, false
+	p.leaving, p.busy = p.leaving || m.Leaving, false
 	p.noticeStop(m.Read)
 	p.history.Add(freshness.Exchange{Sent: m.Sent, Read: m.Read})
 	p.clock.Observe(m.Sent, m.Read, local.Now)

@@ -125,12 +125,12 @@ func TestANewBootIsAStranger(t *testing.T) {
 	b := p.a.other
 	p.b.Leaving = true
 	p.ping(time.Millisecond)
-	expect(t, b.Leaving && !b.Answers(time.Second), "b is leaving")
+	expect(t, b.Leaving() && !b.Answers(time.Second), "b is leaving")
 	since := p.a.Now
 	p.b = newEnd("b", "a", 3, 200*time.Hour)
 	p.b.other.Ping()
 	p.b.deliver(p.a)
-	expect(t, !b.Leaving && b.Translate(p.b.Now) == 0, "the old boot's state and clock are dropped")
+	expect(t, !b.Leaving() && b.Translate(p.b.Now) == 0, "the old boot's state and clock are dropped")
 	expect(t, !b.Replaced(2, since), "a frame alone may be an old one")
 	p.ping(time.Millisecond)
 	expect(t, b.Replaced(2, since) && !b.Replaced(3, since), "boot 3 has replaced boot 2")
@@ -170,4 +170,27 @@ func TestOnlyARunOfLateAnswersMakesALinkSluggish(t *testing.T) {
 	expect(t, !p.a.other.Sluggish(p.a.Now.Add(-patience)), "only what came since a time counts")
 	p.ping(time.Millisecond)
 	expect(t, !p.a.other.Sluggish(0) && p.a.other.Prompt(), "one prompt answer ends it")
+}
+
+func TestAPeerIsNotLostOnOldEvidence(t *testing.T) {
+	p := newPair()
+	b := p.a.other
+	p.ping(time.Millisecond)
+	b.Ping()
+	b.Closed()
+	p.pass(time.Second)
+	expect(t, b.Lost(patience), "b is lost")
+	p.pass(time.Minute)
+	expect(t, !b.Lost(patience), "a peer that nobody has asked since may be back")
+	p.a.Paused += time.Minute
+	expect(t, b.Lost(patience), "a late step of this node forgets nothing")
+}
+
+func TestAPeerIsNotLeavingOnOldEvidence(t *testing.T) {
+	p := newPair()
+	p.b.Leaving = true
+	p.ping(time.Millisecond)
+	expect(t, p.a.other.Leaving(), "b is leaving")
+	p.pass(10 * time.Second)
+	expect(t, !p.a.other.Leaving(), "it may have restarted since")
 }

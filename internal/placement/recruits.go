@@ -8,10 +8,34 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// InOneRegion reports that some nodes are all in the same region.
+// InOneRegion reports that some nodes are all in the same region. One that the layout
+// lacks, such as a member that has been removed, is no proof of a second region.
 func (l *Layout) InOneRegion(nodes []shard.NodeID) bool {
-	home := l.RegionOf(nodes[0])
-	return !slices.ContainsFunc(nodes[1:], func(n shard.NodeID) bool { return l.RegionOf(n) != home })
+	home := l.firstRegion(nodes)
+	return !slices.ContainsFunc(nodes, func(id shard.NodeID) bool {
+		n, known := l.Node(id)
+		return known && n.Region != home
+	})
+}
+
+// firstRegion returns that of the first of these nodes that the layout has.
+func (l *Layout) firstRegion(nodes []shard.NodeID) shard.Region {
+	for _, id := range nodes {
+		if n, known := l.Node(id); known {
+			return n.Region
+		}
+	}
+	return ""
+}
+
+// Hosts returns how many hosts some nodes run on.
+func (l *Layout) Hosts(nodes []shard.NodeID) (count int) {
+	for i, node := range nodes {
+		if !slices.ContainsFunc(nodes[:i], func(n shard.NodeID) bool { return l.SameHost(n, node) }) {
+			count++
+		}
+	}
+	return count
 }
 
 // spansRegions reports that a shard should survive the loss of a region. Only an
@@ -48,7 +72,7 @@ func (l *Layout) Recruits(id shard.ID, members []shard.NodeID) []shard.NodeID {
 		n, _ := l.Node(m)
 		hosts = append(hosts, n.Host)
 	}
-	home, confined := l.RegionOf(members[0]), l.Confined(id, members)
+	home, confined := l.firstRegion(members), l.Confined(id, members)
 	var recruits []recruit
 	for _, holder := range slices.Backward(l.Keepers(id)) {
 		n, _ := l.Node(holder)

@@ -51,9 +51,9 @@ func (l *Layout) mayReplace(id shard.ID, members []shard.NodeID, old, node shard
 	return !clash && !slices.Contains(members, node) && !l.Confined(id, append(rest, node))
 }
 
-// SameHost reports whether two nodes run on one host.
+// SameHost reports whether two nodes are known to run on one host.
 func (l *Layout) SameHost(a, b shard.NodeID) bool {
 	one, _ := l.Node(a)
 	other, _ := l.Node(b)
-	return one.Host == other.Host
+	return a == b || one.Host == other.Host && one.Host != ""
 }

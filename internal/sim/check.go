@@ -77,8 +77,10 @@ func (t *truth) checkProposal(p *process, next shard.Config) {
 	switch {
 	case !listed || next.Primary() != self || next.Generation != old.Generation && !renews:
 		c.failf("S1: %v proposed %+v after %+v", self, next, old)
-	case len(next.Members) < shard.MinSet || len(next.Members) > shard.FullSet || len(slices.Compact(nodes)) < len(next.Members):
+	case len(next.Members) < shard.MinSet || len(next.Members) > shard.FullSet || len(slices.Compact(slices.Clone(nodes))) < len(next.Members):
 		c.failf("S1: %v proposed the members %v", self, next.Members)
+	case p.node.layout.Hosts(nodes) < len(nodes) && p.node.layout.Hosts(shard.Nodes(old.Members)) > 1:
+		c.failf("S12: %v proposed members that share a host: %v", self, next.Members)
 	case adds && old.Primary() != self:
 		c.failf("S7: %v added a member while taking over: %v after %v", self, next.Members, old.Members)
 	}

@@ -27,14 +27,14 @@ type process struct {
 	core    *core.Core
 	clock   clock
 
-	inbox     []func()
-	stepAt    moment // Of the step that is scheduled, or zero.
-	runsAt    moment // No step comes before it.
-	paused    bool
-	exhausted bool // Its disk has no room.
-	leaving   bool
-	heard     restart // The store's last that it knows of.
-	leaveBy   moment  // Set once the core knows that it is leaving.
+	inbox   []func()
+	stepAt  moment // Of the step that is scheduled, or zero.
+	runsAt  moment // No step comes before it.
+	paused  bool
+	short   bool // Its disk is full or exhausted.
+	leaving bool
+	heard   restart // The store's last that it knows of.
+	leaveBy moment  // Set once the core knows that it is leaving.
 
 	published []published // Indexed by shard, like fences.
 	fences    []fence

@@ -5,7 +5,7 @@ import "github.com/cascade-kv/cascade/internal/wire"
 // setSpace tells a running node how short of room its disk is. The disk takes writes all the same.
 func (n *node) setSpace(space wire.Space) {
 	if p := n.process; p != nil {
-		p.exhausted = space == wire.Exhausted
+		p.short = space != wire.Ample
 		p.input(func() { p.core.SetDisk(wire.DiskStatus{Space: space}) })
 	}
 }

@@ -25,12 +25,16 @@ func (t *truth) checkSpread(primary *node) {
 	if spansRegions(layout, t.id) && !slices.ContainsFunc(shard.Nodes(config.Members), afar) {
 		c.failf("S12: %s committed to shard %d within one region%s", primary.ID, t.id, c.describe(t.id))
 	}
-	if len(config.Members) == shard.FullSet || !t.fit(primary) {
+	hosts := layout.Hosts(shard.Nodes(config.Members))
+	if hosts < shard.MinSet {
+		c.failf("S12: %s committed to shard %d on one host%s", primary.ID, t.id, c.describe(t.id))
+	}
+	if hosts == shard.FullSet || !t.fit(primary) {
 		return
 	}
 	var holding, ready []shard.NodeID
 	for _, id := range layout.Keepers(t.id) {
-		if _, member := config.Listed(id); member {
+		if layout.Hosts(append(shard.Nodes(config.Members), id)) == hosts {
 			continue
 		}
 		if n := c.byID[id]; n.disk.holds(t.id, t.head.point) {
@@ -73,7 +77,7 @@ func (t *truth) noteFitness(n *node) {
 // fitNow reports that a node is well, has a recent proof of this generation, and has sound links to the primary.
 func (t *truth) fitNow(n *node) bool {
 	c, p := t.cluster, n.process
-	if p == nil || p.paused || p.leaving || n.starvedFor > 0 || n.disk.syncTime != usualSyncTime || n.disk.failing || p.exhausted ||
+	if p == nil || p.paused || p.leaving || n.starvedFor > 0 || n.disk.syncTime != usualSyncTime || n.disk.failing || p.short ||
 		c.network.weather != (weather{}) || len(c.store.history) == 0 || p.now().Sub(p.published[t.id].proven.At) > shard.MaxAge/2 {
 		return false
 	}
@@ -92,7 +96,19 @@ func (l *link) clear() bool {
 // allowOneRegion does what `cascade one-region allow` does.
 func (c *cluster) allowOneRegion() {
 	c.logf("the operator allows one region")
-	c.layout, _ = c.layout.Edit(func(l *placement.Layout) error { l.Policy.OneRegion = true; return nil })
+	c.relayout(func(l *placement.Layout) { l.Policy.OneRegion = true })
+}
+
+// rehost changes the layout as a node does that is started with another's --host.
+func (c *cluster) rehost(n, beside *node) {
+	c.relayout(func(l *placement.Layout) {
+		l.Nodes[slices.IndexFunc(l.Nodes, func(x placement.Node) bool { return x.ID == n.ID })].Host = l.HostOf(beside.ID)
+	})
+}
+
+// relayout edits the layout, and gives it at once to the nodes that hear the control store.
+func (c *cluster) relayout(change func(*placement.Layout)) {
+	c.layout, _ = c.layout.Edit(func(l *placement.Layout) error { change(l); return nil })
 	for _, n := range c.nodes {
 		if p, layout := n.process, c.layout; p != nil && !n.storeDeaf && !n.storeCut {
 			p.input(func() { p.take(layout) })

@@ -114,6 +114,7 @@ var commands = map[string]func(s *story, args []string){
 	"renew":            func(s *story, _ []string) { s.renew(0) },
 	"promote":          func(s *story, _ []string) { s.promote(0) },
 	"allow-one-region": func(s *story, _ []string) { s.allowOneRegion() },
+	"rehost":           func(s *story, args []string) { s.rehost(s.named(args[0])[0], s.named(args[1])[0]) },
 	"count-probes":     func(s *story, _ []string) { s.network.counting = true },
 	"mark":             func(s *story, _ []string) { s.mark() },
 	"load":             (*story).startLoad,

@@ -148,7 +148,7 @@ func (s *Survey) examineControl(f *findings, node shard.NodeID) {
 // examineSyncSet is told whether the cluster has several regions.
 func (s *Survey) examineSyncSet(f *findings, id shard.ID, spread bool) {
 	config := s.Config(id)
-	regions := s.regionsOf(shard.Nodes(config.Members))
+	members := shard.Nodes(config.Members)
 	switch {
 	case config.Epoch == 0:
 		f.add(finding{Outage, ShardsUnwritable, "no node that answered knows the sync set", "Start the shard's nodes and the control store."}, "", id)
@@ -162,8 +162,12 @@ func (s *Survey) examineSyncSet(f *findings, id shard.ID, spread bool) {
 		f.add(finding{Warning, SyncSetShort, fmt.Sprintf("the sync set has %d of %d members", len(config.Members), shard.FullSet),
 			"The primary recruits a healthy follower on another host. If this lasts, restart or add a node."}, "", id)
 	}
-	if len(regions) == 1 && !s.Layout.LocalSync && spread {
-		f.add(finding{Warning, NeedsAttention, fmt.Sprintf("the sync set is all in region %s, so losing it could lose writes", regions[0]),
+	if s.Layout.Hosts(members) < len(members) {
+		f.add(finding{Warning, SyncSetShort, "two members of the sync set are on one host",
+			"The primary replaces one of them. If this lasts, check the nodes' --host and the control store."}, "", id)
+	}
+	if len(members) > 0 && s.Layout.InOneRegion(members) && !s.Layout.LocalSync && spread {
+		f.add(finding{Warning, NeedsAttention, fmt.Sprintf("the sync set is all in region %s, so losing it could lose writes", s.Layout.RegionOf(members[0])),
 			"Restore the nodes or links of another region, or add nodes there."}, "", id)
 	}
 }
@@ -198,13 +202,4 @@ func (s *Survey) examineCopies(f *findings, id shard.ID) {
 	if !serving {
 		f.add(finding{Outage, ShardsUnwritable, "no copy serves reads", "Reads resume as soon as the shard takes writes."}, "", id)
 	}
-}
-
-func (s *Survey) regionsOf(nodes []shard.NodeID) (regions []shard.Region) {
-	for _, node := range nodes {
-		if region := s.Layout.RegionOf(node); !slices.Contains(regions, region) {
-			regions = append(regions, region)
-		}
-	}
-	return regions
 }

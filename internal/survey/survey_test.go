@@ -126,3 +126,11 @@ n3 (r1): no answer
 		t.Fatalf("a cycle was drawn as:\n%s", &out)
 	}
 }
+
+func TestStatusReportsMembersThatShareAHost(t *testing.T) {
+	s := surveyOf(func(copies) {})
+	s.Layout.Nodes[0].Host, s.Layout.Nodes[2].Host = "h", "h"
+	if got := s.Problems(); len(got) != 1 || !strings.Contains(got[0].What, "on one host") {
+		t.Errorf("got %+v, want a warning of members on one host", got)
+	}
+}

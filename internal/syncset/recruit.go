@@ -18,18 +18,19 @@ func (p *primary) reviewJoiners(members []shard.Member) []*other {
 	var ready []*other
 	filled, catchingUp := false, 0
 	for _, o := range joiners {
+		joined, useful := p.with(members, o.Member)
 		switch {
-		case o.standing < proposed && (filled || p.needless(o, members)):
-			p.drop(o)
+		case o.standing < proposed && (filled || !useful):
+			p.drop(o) // It may have been invited for a member that has since recovered.
 		case p.tooFull(o, members):
 			p.dismiss(o)
-		case filled:
+		case filled || !useful: // Commits wait for it until a swap without it has won (S6).
 		case !p.ready(o):
 			if !o.owesFor(choiceWait) { // Otherwise its disk may hang, and another is invited beside it.
 				catchingUp++
 			}
 		case len(members) < shard.MinSet:
-			ready, members = append(ready, o), append(slices.Clip(members), o.Member)
+			ready, members = append(ready, o), joined
 		default:
 			ready, filled = append(ready, o), true
 		}
@@ -170,13 +171,6 @@ func (p *primary) reviewJoiner(o *other) bool {
 // fsynced everything committed and the start entry (S5). No proof has passed it by (S11).
 func (p *primary) ready(o *other) bool {
 	return o.standing >= counted && o.round >= p.roundEnd && o.synced >= max(p.copy.Committed().Position, p.start.Position)
-}
-
-// needless reports that the sound members have no use for a joiner. It was invited for one
-// that has since recovered, and would only push that one out, or take a far member's place.
-func (p *primary) needless(o *other, members []shard.Member) bool {
-	return len(members) == shard.FullSet && !p.confined && p.course.joining.Node != o.Node ||
-		len(members) >= shard.MinSet && p.lacksRegion(append(shard.Nodes(members), o.Node))
 }
 
 // dismiss drops a joiner that has failed.

@@ -69,7 +69,7 @@ func (s *search) putLast(option *peer.Peer) {
 	}
 }
 
-func unreachable(option *peer.Peer) bool { return option.Lost(choiceWait) || option.Leaving }
+func unreachable(option *peer.Peer) bool { return option.Lost(choiceWait) || option.Leaving() }
 
 // ruleOut notes that a joiner cannot be the third disk now.
 func (p *primary) ruleOut(o *other) {

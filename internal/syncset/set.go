@@ -144,6 +144,7 @@ func (s *Set) outdated() bool { return s.copy.Highest() > s.copy.Config().Epoch 
 // propose swaps the config for one with these members (S1). A swap may be lost,
 // so the caller repeats it until a later config is adopted.
 func (s *Set) propose(members []shard.Member) {
+	members = s.conform(members, s.copy.Config().Members)
 	if slices.Equal(members, s.proposal) && s.host.Now.Sub(s.proposedAt) < resendEvery {
 		return
 	}

@@ -106,10 +106,22 @@ func (p *primary) inviteInPlaceOf(full *other) bool {
 	return false
 }
 
-// tooFull reports that a joiner would only make a set of three sound members refuse writes.
-// A member that the layout is taking away must go all the same.
+// tooFull reports that a joiner would only make sound members refuse writes. Fewer than three
+// take it all the same if one of them is full too, or as a last resort if they could commit
+// nothing. So does a set with a member that the layout is taking away.
 func (p *primary) tooFull(o *other, members []shard.Member) bool {
-	if o.space == wire.Ample || o.standing >= proposed || len(members) < shard.FullSet || p.confined || p.course.urgent && p.relief.joiner != o.Node {
+	if o.space == wire.Ample || o.standing >= proposed {
+		return false
+	}
+	if len(members) < shard.FullSet || p.confined {
+		roomy := p.host.Disk.Space == wire.Ample && !slices.ContainsFunc(members[1:], func(m shard.Member) bool { return p.find(m).space != wire.Ample })
+		if !roomy {
+			return false
+		}
+		p.ruleOut(o)
+		return !p.search.failed || len(members) >= shard.MinSet && !p.lacksRegion(shard.Nodes(members))
+	}
+	if p.course.urgent && p.relief.joiner != o.Node {
 		return false
 	}
 	if p.relief.fullAt == nil {

@@ -12,13 +12,13 @@ import (
 
 // spread reports that the config's members are enough for a commit.
 func (p *primary) spread() bool {
-	return (!p.confined || !p.needsFar) && (len(p.copy.Config().Members) == shard.FullSet || p.search.failed)
+	return (!p.confined || !p.needsFar) && (p.hosts == shard.FullSet || p.hosts == shard.MinSet && p.search.failed)
 }
 
-// noteRegions follows a change of the config or the layout.
-func (p *primary) noteRegions() {
-	layout, id := p.host.Layout, p.copy.ID
-	p.confined, p.needsFar = layout.Confined(id, shard.Nodes(p.copy.Config().Members)), layout.NeedsTwoRegions(id)
+// noteSpread follows a change of the config or the layout.
+func (p *primary) noteSpread() {
+	layout, id, members := p.host.Layout, p.copy.ID, shard.Nodes(p.copy.Config().Members)
+	p.hosts, p.confined, p.needsFar = layout.Hosts(members), layout.Confined(id, members), layout.NeedsTwoRegions(id)
 }
 
 // lacksRegion reports that these members could commit nothing, since they are all in one region.
@@ -26,19 +26,71 @@ func (s *Set) lacksRegion(members []shard.NodeID) bool {
 	return s.host.Layout.InOneRegion(members) && s.host.Layout.NeedsTwoRegions(s.copy.ID)
 }
 
-// keepFar adds the first of the old members that gives the new ones a second region, if they
-// need one. However lost it seems, it holds every committed entry, and only a member can
-// take over if their own region is the one that is cut off or destroyed.
-func (s *Set) keepFar(members, old []shard.Member) []shard.Member {
-	if !s.lacksRegion(shard.Nodes(members)) {
-		return members
-	}
-	for _, m := range old {
-		if !s.host.Layout.InOneRegion([]shard.NodeID{members[0].Node, m.Node}) {
-			return append(members[:min(len(members), shard.FullSet-1)], m)
+// sharesHost reports that a node is one of these members, or on the host of one.
+func (s *Set) sharesHost(node shard.NodeID, members []shard.Member) bool {
+	return slices.ContainsFunc(members, func(m shard.Member) bool { return s.host.Layout.SameHost(m.Node, node) })
+}
+
+// conform returns the set nearest to the wanted one that S1 and S12 allow. Every proposal passes
+// through it. It drops each member whose host an earlier one has, and fills up from the old
+// members, best first, until there are two regions and two members.
+func (s *Set) conform(wanted, old []shard.Member) []shard.Member {
+	members := make([]shard.Member, 0, shard.FullSet)
+	for _, m := range wanted {
+		if !s.sharesHost(m.Node, members) {
+			members = append(members, m)
 		}
 	}
+	// However lost the far one seems, it holds every committed entry, and only a member can
+	// take over if their own region is the one that is cut off or destroyed.
+	for _, m := range old {
+		if nodes := shard.Nodes(members); s.lacksRegion(nodes) && !s.lacksRegion(append(nodes, m.Node)) && !s.sharesHost(m.Node, members) {
+			members = append(members[:min(len(members), shard.FullSet-1)], m)
+		}
+	}
+	for _, m := range old {
+		if len(members) < shard.MinSet && !s.sharesHost(m.Node, members) {
+			members = append(members, m)
+		}
+	}
+	if len(members) < shard.MinSet {
+		// The old members were all on one host. Such a set can only recruit.
+		members = append(members, old[slices.IndexFunc(old, func(m shard.Member) bool { return m.Node != members[0].Node })])
+	}
 	return members
+}
+
+// with returns sound members with a joiner among them, or false if it would make them no better.
+// A full set gives up the secondary that the joiner was invited to replace, or its last for a second region.
+func (p *primary) with(members []shard.Member, joiner shard.Member) ([]shard.Member, bool) {
+	layout, id, step, full := p.host.Layout, p.copy.ID, p.course.joining, len(members) == shard.FullSet
+	next := slices.DeleteFunc(slices.Clone(members), func(m shard.Member) bool {
+		return step.Node == joiner.Node && step.Replaces == m.Node && (full || layout.SameHost(m.Node, joiner.Node))
+	})
+	confined, displaces := layout.Confined(id, shard.Nodes(members)), len(next) == shard.FullSet
+	next = next[:min(len(next), shard.FullSet-1)]
+	if p.sharesHost(joiner.Node, next) {
+		return members, false
+	}
+	next = append(next, joiner)
+	nodes := shard.Nodes(next)
+	narrow := layout.Confined(id, nodes)
+	if displaces && (!confined || narrow) || narrow && !confined || len(next) == shard.FullSet && p.lacksRegion(nodes) {
+		return members, false
+	}
+	return next, true
+}
+
+// crowded reports that a member is on the host of the primary, or of an earlier member that is sound.
+// An earlier release may have stored such a set, or the layout may have changed under it.
+func (p *primary) crowded(o *other) bool {
+	if o.standing != listed || p.hosts == len(p.copy.Config().Members) {
+		return false
+	}
+	earlier := p.others[:slices.Index(p.others, o)]
+	return p.host.Layout.SameHost(p.host.Self.Node, o.Node) || slices.ContainsFunc(earlier, func(x *other) bool {
+		return x.standing == listed && x.fault == sound && p.host.Layout.SameHost(x.Node, o.Node)
+	})
 }
 
 // canCommit reports that the members which still acknowledge could commit without waiting for a joiner.
@@ -69,7 +121,7 @@ func (p *primary) shortfall() string {
 	case p.needsFar && !p.canCommit():
 		return p.regionProblem("it has no working member")
 	case !p.spread():
-		return "it has two members, and is recruiting a third before it commits"
+		return "its members are on too few hosts, and it is recruiting another before it commits"
 	}
 	return ""
 }

@@ -1,7 +1,6 @@
 package syncset
 
 import (
-	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/peer"
@@ -49,7 +48,7 @@ type record struct {
 func (s *Set) Relayout() {
 	s.scouting = nil
 	if p := s.primary; p != nil {
-		p.noteRegions()
+		p.noteSpread()
 		p.renewSearch()
 		if p.course.charted = false; s.Leads() {
 			p.commit() // An operator may have allowed one region.
@@ -114,15 +113,4 @@ func (r *record) wait(now shard.Instant) time.Duration {
 		return r.patience
 	}
 	return min(2*r.patience, maxReturn)
-}
-
-// with adds a joiner to members. A full set gives up the secondary that the joiner
-// was invited to replace, or else its last.
-func (p *primary) with(members []shard.Member, joiner shard.Member) []shard.Member {
-	step, full := p.course.joining, len(members) == shard.FullSet
-	members = slices.DeleteFunc(members, func(m shard.Member) bool {
-		replaced := step.Node == joiner.Node && step.Replaces == m.Node && (full || p.host.Layout.SameHost(m.Node, joiner.Node))
-		return m.Node == joiner.Node || replaced
-	})
-	return append(members[:min(len(members), shard.FullSet-1)], joiner)
 }

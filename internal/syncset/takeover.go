@@ -124,7 +124,7 @@ func (s *Set) reviewPrimary() {
 		members[1] = others[slices.IndexFunc(others, func(m shard.Member) bool { return m != s.host.Self })]
 	}
 	if !deaf {
-		s.propose(s.keepFar(members, config.Members))
+		s.propose(members)
 	}
 }
 
@@ -138,7 +138,7 @@ func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool
 	waited := now.Sub(doubt.since)
 	agreed := now.Sub(doubt.agreedAt) < witnessPatience+witness.Allowance()+witness.Slack()
 	switch {
-	case s.successors()[0] == other && !witness.Leaving && waited < deference+2*witness.Allowance():
+	case s.successors()[0] == other && !witness.Leaving() && waited < deference+2*witness.Allowance():
 		return false
 	case reason == primarySluggish:
 		return agreed && witness.Prompt() // Otherwise its own links may be no better.
@@ -245,8 +245,8 @@ func (s *Set) onHandover(from *peer.Peer, m *wire.Handover) {
 		s.cause = "the primary's disk is slow"
 		s.node.bench(config.Primary(), slowCooldown)
 	}
-	if !m.Slow || len(members) < shard.MinSet {
+	if !m.Slow {
 		members = append(members, config.Primary())
 	}
-	s.propose(s.keepFar(members, config.Members))
+	s.propose(members)
 }

@@ -41,7 +41,7 @@ func (r *route) review() {
 	switch {
 	case r.parent == nil:
 		r.replace("")
-	case r.parent.peer.Leaving:
+	case r.parent.peer.Leaving():
 		r.replace("its parent is shutting down")
 	case r.parent.peer.Down():
 		r.replace("its parent's connection closed")
@@ -60,11 +60,11 @@ func (r *route) review() {
 	r.chooseStandby()
 }
 
-func gone(p *peer.Peer) bool { return p.Leaving || p.Lost(parentPatience) }
+func gone(p *peer.Peer) bool { return p.Leaving() || p.Lost(parentPatience) }
 
 // silent is gone, for a source in use. One whose frames still come is only slow.
 func (r *route) silent(s *source) bool {
-	return gone(s.peer) && (s.peer.Leaving || r.host.Now.Sub(s.peer.HeardAt) > quietEvery+s.peer.Slack())
+	return gone(s.peer) && (s.peer.Leaving() || r.host.Now.Sub(s.peer.HeardAt) > quietEvery+s.peer.Slack())
 }
 
 // stale reports that the parent has missed a few proofs.
