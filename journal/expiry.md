@@ -40,8 +40,11 @@ The primary's own wall clock set each deadline and acted on it. In the simulator
 Details that mattered:
 
 - The vote is by host. Ten nodes on one machine have one clock.
-- An answer bounds the other clock only to within its round trip. A host votes for this node's own time if that is within the bounds, so a slow link moves no
-  correct clock. Otherwise it votes for the middle.
+- An answer bounds the other clock only to within its round trip. A host votes for the time within those bounds that is nearest to this node's own, so a slow link moves no
+  correct clock. If that is over half a second away, this node's clock is wrong, and the host votes for the middle.
+  At first it voted for the middle as soon as this node's time was outside the bounds at all. An answer that is slow on its way back has the true time at its very edge,
+  so a pause of 16 ms moved such a vote by 0.4 s, and a later pause added its own length. One seed of `TestForgetting` found that. The several pauses in its trace
+  suggested that they had added up unnoticed, but they had not.
 - With two hosts there is no median. The last agreed time, carried on by the monotonic clock, shows which of them was set. If they have never agreed, nothing can.
   A deadline is then set by the later clock and acted on by the earlier, and `status` warns on both.
 - A primary that has just started has only its own clock. It refuses writes until its members have answered a ping, which costs nothing, since it could commit none.
@@ -49,7 +52,11 @@ Details that mattered:
 - The first version carried the agreed time through a pause of the machine, in which the monotonic clock stands still. In 7 of 180 simulated runs a primary woke, was still the primary,
   and counted lives from up to 2.6 s ago. Now a wall clock that moves half a second against the monotonic one voids every vote, and the primary waits for a new one.
   Later seeds showed that this must hold before the first agreement too, for a clock that was set back during the pause, and for short pauses that add up. If both clocks stood still,
-  only a round before each write would tell, which would double the latency of every write with a lifetime. That case is left, until the next ping is answered.
+  only a round before each write would tell, which would double the latency of every write with a lifetime. That case is left, until a peer's clock shows the pause.
+  The votes were at first voided only by the next answer to a ping, although any ping or proof could have shown the pause before that.
+- A pause and one wrong clock together cut lives by 6.7 s, in seed 1688899680 of `TestRandom` at `4da8b8d`. The woken primary heard the slow clock first, and the tie went to it,
+  because the pause had left the last agreed time behind too. A jump is now settled only by a host that agrees or by a third, and the last agreed time breaks a tie only if the
+  other host confirms it. With just two hosts, a clock that is behind by about the length of the pause still looks like the right one.
 
 The extra pings changed the simulator's random draws, and a test of the copy rate failed by 0.02 s. The pings were the first suspect, and wrongly. Over 14 seeds the move
 took 21.5 s on average with and without them. The test was counting the simulator's own random delay of layouts.

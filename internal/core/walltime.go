@@ -20,8 +20,8 @@ func (c *Core) onTime(from *peer.Peer, m *wire.TimeOfDay) {
 		return
 	}
 	node, _ := host.Layout.Node(from.ID)
-	host.Clocks.Doubt(host.StoppedAt)
-	if host.Clocks.Observe(node.Host, m.Wall, m.Sent, host.Now); !host.Clocks.Sure(host.Now, host.Wall) {
+	sure := host.SureOfTime() // First, so that an answer from before a pause narrows no later one.
+	if host.Clocks.Observe(node.Host, m.Wall, m.Sent, host.Now); !sure {
 		host.Clocks.Vote(host.Now, host.Wall)
 	}
 }

@@ -77,6 +77,13 @@ type Host struct {
 // TimeOfDay returns the time by which keys expire (W3).
 func (h *Host) TimeOfDay() walltime.Span { return h.Clocks.At(h.Now, h.Wall) }
 
+// SureOfTime reports that the time of day is agreed, and that neither of this node's
+// clocks has been found to jump or stand still since.
+func (h *Host) SureOfTime() bool {
+	h.Clocks.Doubt(h.StoppedAt)
+	return h.Clocks.Sure(h.Now, h.Wall)
+}
+
 // Fail records a failure of the disk, and reports whether err is one.
 func (h *Host) Fail(err error) bool {
 	if h.Err == nil {

@@ -74,3 +74,66 @@ func TestW2AReusedIDIsRefusedByEveryLaterPrimary(t *testing.T) {
 		}
 	}
 }
+
+// The first pause voids the quick answers, and the second is too short to be noticed.
+func TestW3AShortPauseIsNotMagnifiedBySlowAnswers(t *testing.T) {
+	tell(t, `
+		cluster
+		store down
+		delay * a 2s
+		freeze a
+		advance 3s
+		resume a
+		advance 6s
+		freeze a
+		advance 30ms
+		resume a
+		advance 100ms
+		lease k=v                => pending
+		settle
+		get b k 0s               => v
+	`)
+}
+
+// The wall clock stands still with the other, so only a peer's ping shows the pause.
+func TestW3APrimaryDoubtsTheTimeOnceAnyPeerShowsThatItWasPaused(t *testing.T) {
+	tell(t, `
+		cluster
+		store down
+		freeze a
+		advance 10s
+		wall a -10s
+		drop * a TimeOfDay
+		resume a
+		advance 200ms
+		lend k=v                 => UNAVAILABLE
+		mend
+		advance 500ms
+		lend k=v                 => confirmed
+		advance 800ms
+		get b k 0s               => v
+	`)
+}
+
+// The time that was agreed before the pause is behind by the pause, and so nearer to the wrong clock.
+func TestW3APausedPrimaryDoesNotSideWithAWrongClock(t *testing.T) {
+	for _, behind := range []string{"4s", "6s"} {
+		t.Run(behind, func(t *testing.T) {
+			tell(t, `
+				cluster
+				store down
+				wall b -`+behind+`
+				advance 1s
+				freeze a
+				advance 4s
+				drop c a TimeOfDay
+				resume a
+				advance 200ms
+				lease k=v                => UNAVAILABLE
+				mend
+				advance 500ms
+				lease k=v                => confirmed
+			`)
+		})
+	}
+}

@@ -11,7 +11,7 @@ import (
 // to give its own (W3). Nothing could commit without that member anyway.
 func (p *primary) awaitsClocks() bool {
 	host := p.host
-	return !host.Clocks.Sure(host.Now, host.Wall) && slices.ContainsFunc(p.others, func(o *other) bool {
+	return !host.SureOfTime() && slices.ContainsFunc(p.others, func(o *other) bool {
 		node, _ := host.Layout.Node(o.Node)
 		votes := o.peer.Version() != wire.V1 && !host.Layout.SameHost(o.Node, host.Self.Node)
 		return o.standing == listed && votes && !host.Clocks.Hears(node.Host, host.Now)

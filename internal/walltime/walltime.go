@@ -30,6 +30,10 @@ func offsetOf(wall shard.WallTime, at shard.Instant) offset { return offset(wall
 
 func (o offset) distance(other offset) offset { return max(o-other, other-o) }
 
+func (o offset) agrees(other offset) bool {
+	return o.distance(other) <= offset(Tolerance.Milliseconds())
+}
+
 // sample bounds the offset of another host's clock.
 type sample struct {
 	least, most offset
@@ -42,11 +46,11 @@ func (s sample) aged(now shard.Instant) sample {
 	return sample{s.least - drift, s.most + drift, now}
 }
 
-// vote returns own if the host may have the same time, so that a slow link moves no
-// correct clock.
+// vote returns the time nearest to own that the host may have, if the two agree. So a
+// slow link moves no correct clock, and adds nothing to a pause too short to be noticed.
 func (s sample) vote(own offset) offset {
-	if s.least <= own && own <= s.most {
-		return own
+	if nearest := min(max(own, s.least), s.most); nearest.agrees(own) {
+		return nearest
 	}
 	return s.least + (s.most-s.least)/2
 }
@@ -86,7 +90,7 @@ type Clock struct {
 
 	own      offset        // At the first vote or the last jump, so that small jumps add up.
 	jumpedAt shard.Instant // When its own clock last jumped. Earlier answers do not vote.
-	jumped   bool          // No other host has voted since.
+	jumped   bool          // No other host has voted since, or only one that disagrees.
 }
 
 // Sure reports that a time has been agreed, and that nothing has put it in doubt since.
@@ -100,7 +104,7 @@ func (c *Clock) Sure(now shard.Instant, wall shard.WallTime) bool {
 func (c *Clock) noticeJump(now shard.Instant, own offset) {
 	if len(c.votes) == 0 {
 		c.own = own
-	} else if own.distance(c.own) > offset(Tolerance.Milliseconds()) {
+	} else if !own.agrees(c.own) {
 		c.own = own
 		c.Doubt(now)
 	}
@@ -148,20 +152,26 @@ func (c *Clock) Vote(now shard.Instant, wall shard.WallTime) {
 	own := offsetOf(wall, now)
 	c.noticeJump(now, own)
 	c.votes = append(c.votes[:0], own)
+	confirmed := false
 	for host, s := range c.samples {
-		if c.Hears(host, now) {
-			c.votes = append(c.votes, s.aged(now).vote(own))
+		if s = s.aged(now); c.Hears(host, now) {
+			c.votes = append(c.votes, s.vote(own))
+			confirmed = confirmed || s.vote(c.earliest).agrees(c.earliest)
 		}
 	}
 	slices.Sort(c.votes)
 	n := len(c.votes)
-	c.jumped = c.jumped && n == 1
 	low, high := c.votes[(n-1)/2], c.votes[n/2]
+	tied := n == 2 && !low.agrees(high)
+	if c.jumped && tied && !confirmed {
+		c.Agreed = false // A pause may have left the last agreed time behind.
+	}
+	c.jumped = c.jumped && (n == 1 || tied)
 	switch {
 	case c.Agreed && n == 1: // The last agreed time runs on.
 	case c.Agreed:
 		c.agree(low, high, c.earliest)
-	case n > 2 || n == 2 && high-low <= offset(Tolerance.Milliseconds()):
+	case n > 1 && !tied:
 		c.agree(low, high, own)
 	default:
 		c.Reading = Reading{earliest: low, latest: high}

@@ -161,3 +161,16 @@ func TestAnAnswerFromBeforeAPauseNarrowsNoLaterOne(t *testing.T) {
 		t.Errorf("the time is %v, want %v", o.At(o.now(), o.wall(pause)), o.wall(pause))
 	}
 }
+
+func TestAnUnnoticedPauseCostsNoMoreThanItsLength(t *testing.T) {
+	for pause := 10 * time.Millisecond; pause <= Tolerance; pause += 70 * time.Millisecond {
+		var o observer
+		o.hear("0", 0, 0, 2*time.Second)
+		o.hear("1", 0, 0, 2*time.Second)
+		o.Vote(o.now(), o.wall(0))
+		o.Vote(o.now(), o.wall(pause))
+		if got := o.At(o.now(), o.wall(pause)).Latest; got < o.wall(0) || got > o.wall(pause) {
+			t.Errorf("after a pause of %v, the time is off by %d ms", pause, got-o.wall(pause))
+		}
+	}
+}
