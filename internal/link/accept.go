@@ -81,7 +81,9 @@ func (m *Mesh) serve(tcp net.Conn) {
 	nc = o.WAN.Wrap(nc, o.Region, hello.Region)
 	welcome := Welcome{Cluster: o.Cluster, Node: o.Self, Region: o.Region, Version: hello.Version}
 	if (hello.Kind == KindClient || hello.Kind == KindBundle) && hello.Version >= wire.V2 {
-		welcome.Clock = clock.Now()
+		if welcome.Clock = clock.Now(); hello.Version >= wire.V3 && o.TimeOfDay != nil {
+			welcome.Wall = o.TimeOfDay()
+		}
 	}
 	if err := writeGreeting(nc, welcome); err != nil {
 		nc.Close()

@@ -77,6 +77,7 @@ type Welcome struct {
 	Region  shard.Region    `json:"region"`
 	Version wire.Version    `json:"version"`         // Of all frames on this connection.
 	Clock   shard.Instant   `json:"clock,omitempty"` // The node's, for a client of version 2.
+	Wall    shard.WallTime  `json:"wall,omitempty"`  // The cluster's time of day, for a client of version 3.
 }
 
 // RefusedError reports a handshake that one end turned down.

@@ -54,10 +54,11 @@ type Options struct {
 	Stream func(conn net.Conn, from shard.NodeID)
 
 	// The rest is optional.
-	WAN         *wan.Profile      // Delays the connections that this node accepts.
-	Faults      Faults            // Nil in production.
-	Credentials *auth.Credentials // A node's. Nil means plain TCP, open to all.
-	Redis       *Guests           // Takes the connections that speak the Redis protocol.
+	WAN         *wan.Profile          // Delays the connections that this node accepts.
+	Faults      Faults                // Nil in production.
+	Credentials *auth.Credentials     // A node's. Nil means plain TCP, open to all.
+	Redis       *Guests               // Takes the connections that speak the Redis protocol.
+	TimeOfDay   func() shard.WallTime // What clients are told. It must not block.
 	MaxClients  int
 	Handshakes  *admit.Handshakes // Paces the TLS handshakes of all but the cluster's servers.
 	Logger      *slog.Logger

@@ -204,16 +204,16 @@ func (n *node) serve(boot shard.BootID) {
 
 	// The mesh calls into the engine at once, so the engine stays locked until it exists.
 	n.engine.mu.Lock()
+	n.engine.time.faults = n.faults
 	n.mesh = link.NewMesh(link.Options{
 		Cluster: layout.Cluster, Self: n.ID, Region: n.Region, Listener: n.listeners.peer,
 		Resolve: n.resolve, Deliver: n.deliver, Stream: snapshots.donate,
 		Down:   n.peerClosed,
 		Client: n.clientServer(ctx),
 		WAN:    n.wan, Faults: networkFaults(n.faults), Logger: n.Logger,
-		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes, Redis: guests,
+		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes, Redis: guests, TimeOfDay: n.engine.time.latest,
 	})
 	n.reads.hush.mesh, n.engine.hush = n.mesh, &n.reads.hush
-	n.engine.time.faults = n.faults
 	n.engine.start(n.fail, core.New(core.Options{
 		World: replica.World{
 			Log: n.log, State: markedState{loggedState{n.state, n.log}, &n.trails, n.reads.gates}, Boots: n.folder, Network: n.mesh,

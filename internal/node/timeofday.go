@@ -39,10 +39,21 @@ func (t *timeOfDay) publish(r walltime.Reading, now shard.Instant) {
 	}
 }
 
-// agreed returns the time by which keys expire.
+// span returns the time by which keys expire. Before the first vote that is this machine's own.
+func (t *timeOfDay) span() walltime.Span {
+	reading := t.reading.Load()
+	if reading == nil {
+		return walltime.Exactly(t.own())
+	}
+	return reading.At(clock.Now(), t.own())
+}
+
+func (t *timeOfDay) latest() shard.WallTime { return t.span().Latest }
+
+// agreed is span, after a short wait for other hosts' clocks if the node has just started.
 func (t *timeOfDay) agreed() shard.WallTime {
 	for !t.reading.Load().Agreed && clock.Now() < t.waitEnd {
 		time.Sleep(syncset.Tick)
 	}
-	return t.reading.Load().At(clock.Now(), t.own()).Latest
+	return t.latest()
 }

@@ -65,6 +65,11 @@ type fakeCluster struct {
 	nodes  []*fakeNode
 	layout atomic.Pointer[placement.Layout]
 	config atomic.Pointer[shard.Config] // Of every shard.
+	ahead  atomic.Int64                 // Milliseconds, of its time of day.
+}
+
+func (f *fakeCluster) timeOfDay() shard.WallTime {
+	return clock.Wall() + shard.WallTime(f.ahead.Load())
 }
 
 func newFakeCluster(t testing.TB) *fakeCluster { return newFakeClusterOf(t, 8) }
@@ -84,7 +89,7 @@ func newFakeClusterOf(t testing.TB, nodes int) *fakeCluster {
 		n := &fakeNode{id: shard.NodeID(fmt.Sprint("n", i))}
 		region := layout.Distances.Regions[min(i/6, 1)]
 		n.mesh = link.NewMesh(link.Options{
-			Cluster: layout.Cluster, Self: n.id, Region: region, Listener: listener,
+			Cluster: layout.Cluster, Self: n.id, Region: region, Listener: listener, TimeOfDay: f.timeOfDay,
 			Client: func(conn *link.Conn, h link.Hello) { f.serve(n, conn, h.Kind == link.KindBundle) },
 		})
 		t.Cleanup(n.kill)
@@ -176,7 +181,7 @@ func (f *fakeCluster) answer(n *fakeNode, req *wire.Request, response *wire.Resp
 			response.Refusal = *wire.Refuse(wire.Unavailable, "not the primary")
 		}
 	case wire.Time:
-		response.Clock = clock.Now()
+		response.Clock, response.Wall = clock.Now(), f.timeOfDay()
 	case wire.Describe:
 		response.Document, _ = json.Marshal(f.layout.Load())
 	}

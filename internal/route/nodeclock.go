@@ -41,6 +41,7 @@ type nodeClock struct {
 	steadySince shard.Instant
 	askAt       shard.Instant
 	asking      bool
+	lead        lead // From the last sample.
 }
 
 func newNodeClock(s sample) nodeClock {
@@ -95,6 +96,7 @@ func (r *Router) greeted(p *peer, n *connection, dialled shard.Instant, welcome 
 	r.mu.Lock()
 	defer r.unlock()
 	n.clock = newNodeClock(sample{dialled, welcome.Clock, r.now()})
+	n.clock.lead = lead{welcome.Wall, n.clock.steadySince}
 	n.greeted, p.old, p.redial = true, welcome.Version < wire.V2, 0
 }
 
@@ -111,6 +113,7 @@ func (r *Router) sampleClock(p *peer, now shard.Instant) {
 		k.asking, k.askAt = false, now.Add(sampleEvery)
 		if result.Err == nil && result.Response.Clock != 0 {
 			k.observe(sample{now, result.Response.Clock, r.now()})
+			k.lead = lead{result.Response.Wall, r.now()}
 		}
 	}), now), now)
 }

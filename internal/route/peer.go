@@ -206,6 +206,8 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 			case a == nil || a.stage != queued:
 			case c.reading != 0 && c.reading < n.clock.steadySince:
 				r.fail(c, refuse(wire.Unavailable, "%s must hear from the client again before it forwards to %s", r.opts.Self, p.ID))
+			case c.verb == wire.Change && c.outlived(n.clock.lead):
+				r.fail(c, refuse(wire.Unknown, "the write may or may not have committed: its sender was paused for too long to repeat it"))
 			default:
 				a.stage, frame = sent, times.append(frame, c)
 			}

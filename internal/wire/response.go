@@ -48,6 +48,7 @@ type Response struct {
 	Config   shard.Config // Also comes with any refusal, if the node knows one.
 	Document []byte
 	Clock    shard.Instant
+	Wall     shard.WallTime
 	// Uncommitted comes with Behind. The copy has proved that the position had not
 	// committed when the read arrived, so no other copy need be asked.
 	Uncommitted bool
@@ -110,7 +111,11 @@ func (r *Response) walk(c *codec) {
 	number(c, &r.Call)
 	number(c, &r.Verb)
 	c.code(r)
-	number(c, &r.Position)
+	if r.Verb == Time {
+		number(c, &r.Wall) // In version 2, a position that is zero and that nobody reads.
+	} else {
+		number(c, &r.Position)
+	}
 	if r.Code != OK {
 		text(c, &r.Reason)
 		c.config(&r.Config)

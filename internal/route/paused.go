@@ -1,0 +1,32 @@
+package route
+
+import "github.com/cascade-kv/cascade/internal/shard"
+
+// A shard remembers a request id for twice MaxWriteTimeout, which the router counts on its
+// own clock. That stops while its machine is paused. The cluster's time of day does not,
+// and can be compared from one node to another, so each reading of a node's clock comes
+// with it. A pause after the last reading is the business of the attempt's deadline (W3).
+
+// maxUnseenPause may pass between a write's attempts without the router's clock counting it.
+const maxUnseenPause = MaxWriteTimeout / 2
+
+// lead relates the cluster's time of day to the router's clock. It is zero for a node of
+// wire version 1 or 2, which does not tell the time.
+type lead struct {
+	wall shard.WallTime
+	when shard.Instant
+}
+
+// at returns the time of day at another moment, unless the router's clock stopped in between.
+func (l lead) at(now shard.Instant) shard.WallTime {
+	return l.wall + shard.WallTime(now.Sub(l.when).Milliseconds())
+}
+
+// outlived reports that a write may be older than its shard's memory of ids, by the lead
+// of the connection that it is about to leave on. A repeat could then apply twice (W2).
+func (c *call) outlived(present lead) bool {
+	if !c.unsure || c.firstLead.wall == 0 {
+		c.firstLead = present
+	}
+	return present.wall-c.firstLead.at(present.when) > shard.WallTime(maxUnseenPause.Milliseconds())
+}

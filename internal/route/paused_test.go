@@ -1,0 +1,41 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// The cluster's time moves on and the router's does not, as when its machine is paused.
+func TestAWriteIsNotRepeatedAfterALongPause(t *testing.T) {
+	for _, pause := range []time.Duration{20 * time.Second, 160 * time.Second} {
+		for name, repeat := range map[string]func(*fakeCluster){
+			"on a new connection": func(f *fakeCluster) { f.nodes[0].kill(); f.elect(2, "n2", "n1") },
+			"on the same one":     func(f *fakeCluster) { f.nodes[0].behave(refusing(wire.Unavailable)) },
+		} {
+			t.Run(pause.String()+" "+name, func(t *testing.T) {
+				f := newFakeCluster(t)
+				r := f.dialDirect(t, Options{})
+				f.nodes[0].behave(refusing(wire.Unknown))
+				_, done := begin(r, put("k"), Plan{})
+				eventually(t, "n0 has the write twice", func() bool { return len(f.nodes[0].seen()) > 1 })
+				f.ahead.Store(pause.Milliseconds())
+				repeat(f)
+				// A real node refuses each attempt whose deadline rests on an older reading of its clock.
+				eventually(t, "the router has read a clock again", func() bool {
+					r.mu.Lock()
+					defer r.unlock()
+					n := r.primary(put("k").Shard).conn
+					return n != nil && n.clock.lead.at(r.now()) > f.timeOfDay()-1000 || len(done) > 0
+				})
+				f.nodes[0].heal()
+				if result := <-done; pause > maxUnseenPause {
+					wantCode(t, result, wire.Unknown)
+				} else if result.Err != nil {
+					t.Fatal(result.Err)
+				}
+			})
+		}
+	}
+}
