@@ -82,6 +82,11 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 		if failure != shard.NoFailure {
 			return nil, shard.Outcome{Failure: failure, Results: []int64{int64(i)}}
 		}
+		if window, bound := windowOf(&ops[i]); bound {
+			if result = int64(now.Latest); !window.holds(now) {
+				return nil, shard.Outcome{Failure: shard.ConditionFailed, Results: []int64{int64(i), int64(now.Earliest), int64(now.Latest)}}
+			}
+		}
 		results[i] = result
 	}
 	return e.effects, shard.Outcome{Results: results}

@@ -51,9 +51,9 @@ func (t *timeOfDay) span() walltime.Span {
 func (t *timeOfDay) latest() shard.WallTime { return t.span().Latest }
 
 // agreed is span, after a short wait for other hosts' clocks if the node has just started.
-func (t *timeOfDay) agreed() shard.WallTime {
+func (t *timeOfDay) agreed() walltime.Span {
 	for !t.reading.Load().Agreed && clock.Now() < t.waitEnd {
 		time.Sleep(syncset.Tick)
 	}
-	return t.latest()
+	return t.span()
 }

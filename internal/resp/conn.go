@@ -63,7 +63,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		id:     id,
 		stream: stream{socket: socket, serverBacklog: &s.backlogBytes, backlog: spool{folder: &s.spools}, replies: spool{folder: &s.spools}},
 		held:   holdings{input: stake{of: &s.leases}, answers: stake{of: &s.leases}, loan: stake{of: &s.loans}, queued: stake{of: &s.transactions}},
-		out:    output{protocol: resp2, now: s.backend.now},
+		out:    output{protocol: resp2, now: s.timeIn},
 		birth:  route.NewBirth(),
 		view:   view{readOnly: s.opts.ReadOnly},
 		turn:   s.line.Turn(),

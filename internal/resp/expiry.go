@@ -53,12 +53,12 @@ func (s timeScale) applyPositive(op *shard.Op, word, command []byte) *wire.Refus
 	return bad
 }
 
-// deadline returns when op makes its key expire.
-func deadline(op *shard.Op, now shard.WallTime) shard.WallTime {
+// deadlineOf returns when op makes its key expire.
+func deadlineOf(op *shard.Op, now shard.WallTime) deadline {
 	if op.Expiry == shard.ExpiryAfter {
-		return now + min(shard.WallTime(op.Number), math.MaxInt64-now)
+		return deadline{now + min(shard.WallTime(op.Number), math.MaxInt64-now), true}
 	}
-	return shard.WallTime(op.Number)
+	return deadline{at: shard.WallTime(op.Number)}
 }
 
 // expireFlags are EXPIRE's conditions on the key's present expiry.
@@ -89,11 +89,12 @@ func parseExpireFlags(words args) (expireFlags, *wire.Refusal) {
 	return f, nil
 }
 
-func (f expireFlags) allow(present, wanted shard.WallTime) bool {
-	if present == 0 { // Never, which is later than any time.
+func (f expireFlags) allow(op *shard.Op, h *rehearsal, row *rehearsedRow) bool {
+	if row.ExpiresAt == 0 { // Never, which is later than any time.
 		return !f.xx && !f.gt
 	}
-	return !f.nx && (!f.gt || wanted > present) && (!f.lt || wanted < present)
+	present, wanted := deadline{row.ExpiresAt, row.relative}, deadlineOf(op, h.guess.Latest)
+	return !f.nx && (!f.gt || h.later(wanted, present)) && (!f.lt || h.later(present, wanted))
 }
 
 func planExpire(scale timeScale) planner {
@@ -112,7 +113,7 @@ func planExpire(scale timeScale) planner {
 		}
 		if flags != (expireFlags{}) {
 			s.keys = a[1:2]
-			s.guard = func(row shard.Row, now shard.WallTime) bool { return flags.allow(row.ExpiresAt, deadline(&op, now)) }
+			s.guard = func(h *rehearsal, row *rehearsedRow) bool { return flags.allow(&op, h, row) }
 		}
 		return s, nil
 	}
@@ -122,8 +123,7 @@ func planPersist(a args) (step, *wire.Refusal) {
 	return step{ops: []shard.Op{{Kind: shard.OpExpire, Key: a[1], Expiry: shard.ExpiryNever}}, reply: replySum}, nil
 }
 
-// replyExpiry answers TTL and its kin. A key whose time has passed shows zero
-// until its delete is logged.
+// replyExpiry answers TTL and its kin.
 func replyExpiry(scale timeScale) func(*output, *result) {
 	return func(o *output, r *result) {
 		row := r.rows[0]
@@ -135,7 +135,11 @@ func replyExpiry(scale timeScale) func(*output, *result) {
 		default:
 			at := row.ExpiresAt
 			if scale.expiry == shard.ExpiryAfter {
-				at = max(0, at-o.now())
+				now := r.now
+				if now == 0 {
+					now = o.now(r.shard)
+				}
+				at = max(0, at-now)
 			}
 			whole, part := int64(at)/scale.milliseconds, int64(at)%scale.milliseconds
 			o.integer(whole + 2*part/scale.milliseconds) // To the nearest unit.

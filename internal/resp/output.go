@@ -20,7 +20,7 @@ const (
 type output struct {
 	buf      []byte
 	protocol protocol
-	now      func() shard.WallTime // For replies that say how long a key has left.
+	now      func(shard.ID) shard.WallTime // For replies that say how long a key has left.
 	// spill, if set, sends and empties buf. A short command can ask for one large
 	// value many times, so even a single reply is not collected whole.
 	spill func()

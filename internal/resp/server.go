@@ -21,6 +21,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/slots"
 	"github.com/cascade-kv/cascade/internal/state"
+	"github.com/cascade-kv/cascade/internal/walltime"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -63,7 +64,7 @@ type Options struct {
 	Logger  *slog.Logger // Nil means slog.Default().
 
 	// TimeOfDay gives the time by which keys expire. Nil means this machine's wall clock.
-	TimeOfDay func() shard.WallTime
+	TimeOfDay func() walltime.Span
 
 	// Authorize says what a token allows. Nil lets everyone do everything. A busy
 	// connection asks again about once a second, so that a withdrawn token stops.

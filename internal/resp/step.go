@@ -13,8 +13,8 @@ import (
 type step struct {
 	keys [][]byte   // Read, before the ops.
 	ops  []shard.Op // Written atomically.
-	// guard, if set, sees the row of keys[0] and the time, and says whether the ops happen.
-	guard func(shard.Row, shard.WallTime) bool
+	// guard, if set, sees the row of keys[0], and says whether the ops happen.
+	guard func(*rehearsal, *rehearsedRow) bool
 	reply func(*output, *result)
 }
 
@@ -27,6 +27,7 @@ type result struct {
 	rows     []shard.Row // One for each key.
 	numbers  []int64     // One for each op. All are zero if the guard said no.
 	entries  []shard.Entry
+	now      shard.WallTime // At which a write saw the rows, or zero.
 }
 
 func (s *step) answer(o *output, r *result) {

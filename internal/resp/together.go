@@ -64,17 +64,14 @@ func (l *lane) runTogether(jobs []*job) bool {
 	if before.refusal != nil {
 		return false
 	}
-	ops := make([]shard.Op, len(keys))
-	for i, key := range keys {
-		ops[i] = checkVersion(key, before.rows[i].Version)
-	}
-	ops, writers := t.rehearse(keys, before.rows, ops, l.now)
+	h := rehearsal{keys: keys, rows: before.rows, guess: l.now()}
+	ops, writers := h.play(&t)
 	r := l.write(ctx, shard.Write{Ops: ops})[0]
 	if r.refusal != nil && r.refusal.Code != wire.Unknown {
 		return false
 	}
 	if r.refusal == nil {
-		dealNumbers(r.numbers[len(keys):], writers)
+		h.confirm(&t, writers, r.numbers)
 	}
 	for i, j := range jobs {
 		if j.result = t.results[i]; r.refusal != nil && j.linearizable {

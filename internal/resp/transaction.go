@@ -64,6 +64,7 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 		}
 		defer endTurn()
 	}
+	h := rehearsal{guess: l.now()}
 	for ctx.Err() == nil {
 		// The read may be old, since the write checks it. After a conflict the
 		// session holds the position that was missed.
@@ -73,23 +74,22 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 				return before.refusal
 			}
 		}
-		ops := slices.Clone(t.watches)
-		for i, key := range keys {
-			ops = append(ops, checkVersion(key, before.rows[i].Version))
-		}
-		checks := len(ops)
-		ops, writers := t.rehearse(keys, before.rows, ops, l.now)
+		h.keys, h.rows = keys, before.rows
+		ops, writers := h.play(t)
+		ops = slices.Concat(t.watches, ops)
 		if bad := (&step{ops: ops}).check(t.shard, l.shards); bad != nil {
 			return bad
 		}
 		r := l.write(ctx, shard.Write{Ops: ops})[0]
-		switch {
+		switch primaryTime, missed := mutate.Missed(r.numbers); {
 		case r.refusal == nil:
-			dealNumbers(r.numbers[checks:], writers)
+			h.confirm(t, writers, r.numbers[len(t.watches):])
 			return nil
 		case r.failure == shard.ConditionFailed && r.failedOp() < len(t.watches):
 			t.broken = true
 			return nil
+		case missed:
+			h.guess = primaryTime
 		case r.failure == shard.NotAnInteger || r.failure == shard.IntegerOverflow:
 			keys = t.keys(true) // Redis fails only that command, so it must be found and left out.
 		case r.failure != shard.ConditionFailed:
@@ -114,62 +114,12 @@ func (t *transaction) runReads(ctx context.Context, l *lane) *wire.Refusal {
 			return r.refusal
 		}
 	}
-	t.rehearse(keys, r.rows, nil, l.now)
+	(&rehearsal{keys: keys, rows: r.rows}).play(t) // Without ops, nothing needs the time before the replies.
 	return t.judgeWatches(ctx, l, r.rows[len(keys):])
-}
-
-// dealNumbers gives each step that wrote the results of its own ops.
-func dealNumbers(numbers []int64, writers []*result) {
-	for _, own := range writers {
-		numbers = numbers[copy(own.numbers, numbers):]
-	}
 }
 
 func checkVersion(key []byte, version shard.Position) shard.Op {
 	return shard.Op{Kind: shard.OpCheck, Key: key, If: shard.IfVersion, Version: version}
-}
-
-// rehearse plays the steps on the rows that were read, and gives each step the
-// rows that it would see. It appends the ops to send, and returns the results of
-// the steps that they belong to.
-func (t *transaction) rehearse(keys [][]byte, rows []shard.Row, ops []shard.Op, now func() shard.WallTime) (_ []shard.Op, writers []*result) {
-	known := make(map[string]*shard.Row, len(keys))
-	for i, key := range keys {
-		known[string(key)] = &rows[i]
-	}
-	for i := range t.steps {
-		s, r := &t.steps[i], &t.results[i]
-		*r = result{numbers: make([]int64, len(s.ops))}
-		for _, key := range s.keys {
-			r.rows = append(r.rows, *known[string(key)])
-		}
-		if s.guard != nil && !s.guard(r.rows[0], now()) {
-			continue
-		}
-		for _, op := range s.ops { // A step that can fail has only one.
-			if row := known[string(op.Key)]; row != nil {
-				r.refusal = wire.Explain(shard.Outcome{Failure: rehearseOp(op, row, now())})
-			}
-		}
-		if r.refusal == nil {
-			ops, writers = append(ops, s.ops...), append(writers, r)
-		}
-	}
-	return ops, writers
-}
-
-// rehearseOp does to row what the primary will do to the key. Whether the key is
-// due is the primary's decision: if so, the check of its version fails.
-func rehearseOp(op shard.Op, row *shard.Row, now shard.WallTime) shard.Failure {
-	const someVersion = 1 // Plain commands ask only whether a version is zero.
-	if row.Due(now) {
-		now = row.ExpiresAt - 1
-	}
-	effects, outcome := mutate.Evaluate([]shard.Op{op}, func([]byte) shard.Row { return *row }, someVersion, now)
-	for _, effect := range effects {
-		*row = mutate.RowAfter(effect, someVersion)
-	}
-	return outcome.Failure
 }
 
 func (t *transaction) replyAlone(o *output, _ *result) { t.steps[0].answer(o, &t.results[0]) }

@@ -40,7 +40,7 @@ func (c *conn) readUnexpired(id shard.ID, keys [][]byte) ([]result, *wire.Refusa
 	found, bad := c.readSpread(keys, readOptions{})
 	var due []shard.Op
 	for i := range found {
-		if row := found[i].rows[0]; row.ExpiresAt != 0 && row.Due(c.server.backend.now()) {
+		if row := found[i].rows[0]; row.ExpiresAt != 0 && row.Due(c.server.backend.now().Latest) {
 			due = append(due, shard.Op{Kind: shard.OpCheck, Key: keys[i], If: shard.IfExists, Optional: true})
 		}
 	}

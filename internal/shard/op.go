@@ -9,7 +9,7 @@ const (
 	OpDelete                      // Result: 1 if the key existed, else 0.
 	OpIncrement                   // Adds Number to a decimal int64, absent being 0, and keeps the expiry. Result: the sum.
 	OpExpire                      // Changes only the expiry. Result: 1 if the key exists, else 0; with ExpiryNever, 1 only if it had one.
-	OpCheck                       // Only tests the condition; see also Unchanged. Result: 1.
+	OpCheck                       // Only tests the condition; see also Unchanged and mutate.Window. Result: 1.
 	OpDeleteTag                   // Deletes every key whose tag is Key. Takes no condition. Result: 1.
 )
 
@@ -127,5 +127,5 @@ const (
 // Outcome is what a write's caller is told, the first time and on any repeat.
 type Outcome struct {
 	Failure Failure
-	Results []int64 // One for each op. After a failure, only the index of the op that failed.
+	Results []int64 // One for each op. After a failure, the index of the op that failed; see also mutate.Missed.
 }
