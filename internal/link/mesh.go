@@ -58,7 +58,7 @@ type Options struct {
 	Faults      Faults                // Nil in production.
 	Credentials *auth.Credentials     // A node's. Nil means plain TCP, open to all.
 	Redis       *Guests               // Takes the connections that speak the Redis protocol.
-	TimeOfDay   func() shard.WallTime // What clients are told. It must not block.
+	TimeOfDay   func() shard.WallTime // What clients are told.
 	MaxClients  int
 	Handshakes  *admit.Handshakes // Paces the TLS handshakes of all but the cluster's servers.
 	Logger      *slog.Logger

@@ -211,7 +211,7 @@ func (n *node) serve(boot shard.BootID) {
 		Down:   n.peerClosed,
 		Client: n.clientServer(ctx),
 		WAN:    n.wan, Faults: networkFaults(n.faults), Logger: n.Logger,
-		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes, Redis: guests, TimeOfDay: n.engine.time.latest,
+		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes, Redis: guests, TimeOfDay: n.toldTime,
 	})
 	n.reads.hush.mesh, n.engine.hush = n.mesh, &n.reads.hush
 	n.engine.start(n.fail, core.New(core.Options{

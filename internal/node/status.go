@@ -22,7 +22,7 @@ func (n *node) describe(req *wire.Request) *wire.Response {
 	case wire.Locate:
 		out.Config = n.config(req.Shard)
 	case wire.Time:
-		out.Clock, out.Wall = clock.Now(), n.engine.time.latest()
+		out.Clock, out.Wall = clock.Now(), n.toldTime()
 	case wire.Renew:
 		n.engine.step(func(c *core.Core) { c.Renew(req.Shard, req.Generation) })
 	case wire.Describe:

@@ -48,12 +48,19 @@ func (t *timeOfDay) span() walltime.Span {
 	return reading.At(clock.Now(), t.own())
 }
 
-func (t *timeOfDay) latest() shard.WallTime { return t.span().Latest }
-
 // agreed is span, after a short wait for other hosts' clocks if the node has just started.
 func (t *timeOfDay) agreed() walltime.Span {
 	for !t.reading.Load().Agreed && clock.Now() < t.waitEnd {
 		time.Sleep(syncset.Tick)
 	}
 	return t.span()
+}
+
+// toldTime is the time of day that clients get with each reading of the node's clock (W2).
+func (n *node) toldTime() shard.WallTime {
+	now := n.engine.time.span().Latest
+	if router := n.forwarder.router.Load(); router != nil {
+		return router.TimeOfDay(now)
+	}
+	return now
 }

@@ -45,6 +45,7 @@ type fakeNode struct {
 	bundles, bundledFrames atomic.Int64
 	clients, forwarded     atomic.Int64
 	forwarder              *Router
+	wasPaused              atomic.Bool // Its own time has missed fakeCluster.ahead.
 	mu                     sync.Mutex
 	writes                 []shard.Write // Without their ops.
 }
@@ -72,6 +73,13 @@ func (f *fakeCluster) timeOfDay() shard.WallTime {
 	return clock.Wall() + shard.WallTime(f.ahead.Load())
 }
 
+func (f *fakeCluster) timeOn(n *fakeNode) shard.WallTime {
+	if n.wasPaused.Load() {
+		return n.forwarder.TimeOfDay(clock.Wall())
+	}
+	return f.timeOfDay()
+}
+
 func newFakeCluster(t testing.TB) *fakeCluster { return newFakeClusterOf(t, 8) }
 
 // newFakeClusterOf puts the nodes past n7 in region far too.
@@ -89,8 +97,9 @@ func newFakeClusterOf(t testing.TB, nodes int) *fakeCluster {
 		n := &fakeNode{id: shard.NodeID(fmt.Sprint("n", i))}
 		region := layout.Distances.Regions[min(i/6, 1)]
 		n.mesh = link.NewMesh(link.Options{
-			Cluster: layout.Cluster, Self: n.id, Region: region, Listener: listener, TimeOfDay: f.timeOfDay,
-			Client: func(conn *link.Conn, h link.Hello) { f.serve(n, conn, h.Kind == link.KindBundle) },
+			Cluster: layout.Cluster, Self: n.id, Region: region, Listener: listener,
+			TimeOfDay: func() shard.WallTime { return f.timeOn(n) },
+			Client:    func(conn *link.Conn, h link.Hello) { f.serve(n, conn, h.Kind == link.KindBundle) },
 		})
 		t.Cleanup(n.kill)
 		f.nodes = append(f.nodes, n)
@@ -181,7 +190,7 @@ func (f *fakeCluster) answer(n *fakeNode, req *wire.Request, response *wire.Resp
 			response.Refusal = *wire.Refuse(wire.Unavailable, "not the primary")
 		}
 	case wire.Time:
-		response.Clock, response.Wall = clock.Now(), f.timeOfDay()
+		response.Clock, response.Wall = clock.Now(), f.timeOn(n)
 	case wire.Describe:
 		response.Document, _ = json.Marshal(f.layout.Load())
 	}

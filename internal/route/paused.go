@@ -30,3 +30,18 @@ func (c *call) outlived(present lead) bool {
 	}
 	return present.wall-c.firstLead.at(present.when) > shard.WallTime(maxUnseenPause.Milliseconds())
 }
+
+// TimeOfDay returns the time that a forwarder tells its clients, given the node's own. That is
+// behind after a pause, which a client on the same machine has shared. A write goes on only
+// over a connection that is older than the client's reading, so its lead is counted here.
+func (r *Router) TimeOfDay(own shard.WallTime) shard.WallTime {
+	r.mu.Lock()
+	defer r.unlock()
+	now := r.now()
+	for _, p := range r.peers {
+		if p.conn != nil && p.conn.clock.lead.wall != 0 {
+			own = max(own, p.conn.clock.lead.at(now))
+		}
+	}
+	return own
+}

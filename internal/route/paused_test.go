@@ -39,3 +39,32 @@ func TestAWriteIsNotRepeatedAfterALongPause(t *testing.T) {
 		}
 	}
 }
+
+func TestAForwarderThatSharedThePauseDoesNotHideIt(t *testing.T) {
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{})
+	through(t, r)
+	for _, n := range f.nodes[3:] {
+		n.wasPaused.Store(true)
+	}
+	f.nodes[0].behave(silent)
+	before := len(f.nodes[0].seen())
+	_, done := begin(r, put("k"), Plan{})
+	eventually(t, "n0 has the write", func() bool { return len(f.nodes[0].seen()) > before })
+	f.ahead.Store((160 * time.Second).Milliseconds())
+	for _, n := range f.nodes[:2] { // The forwarder's connections have broken meanwhile.
+		n.kill()
+	}
+	for _, n := range f.nodes[3:] {
+		n.forwarder.mu.Lock()
+		if p := n.forwarder.peers["n2"]; p.conn != nil {
+			n.forwarder.drop(p, errSilent, r.now())
+		}
+		n.forwarder.unlock()
+	}
+	f.elect(2, "n2", "n1")
+	wantCode(t, <-done, wire.Unknown)
+	if again := f.nodes[2].seen(); len(again) > 0 {
+		t.Errorf("the new primary saw %v", again)
+	}
+}

@@ -11,6 +11,9 @@ attempt's deadline came from a new reading of the receiver's clock.
 A node now tells the cluster's time of day with each reading of its clock. A write whose fate is unknown is not sent again once that time has
 gained 30 s on the sender's clock, and ends as `UNKNOWN`. A pause after the last reading is still caught by the attempt's deadline.
 
+The first version still failed on real processes, because the paused node was its own forwarder, and told itself a time that had stopped too. A forwarder
+now tells the latest time that its connections to the members have shown.
+
 | Option | Why not |
 |---|---|
 | Compare a node's monotonic clock with an earlier reading of it | The repeat usually goes to a node that the sender has never read. |
@@ -19,4 +22,4 @@ gained 30 s on the sender's clock, and ends as `UNKNOWN`. A pause after the last
 It costs a few bytes in a greeting. It needs the sender and the nodes to be upgraded. If every clock of the cluster is set forward by over 30 s, writes
 that are being repeated at that moment end as `UNKNOWN`.
 
-`TestAWriteIsNotRepeatedAfterALongPause` shows it.
+`TestAWriteIsNotRepeatedAfterALongPause` and `TestAForwarderThatSharedThePauseDoesNotHideIt` show it.
