@@ -6,7 +6,7 @@ The primary swept for due keys every 50 ms, and a write in between saw the old r
 
 Reading a due row as absent is not enough. A failed condition logs nothing, so a read could find the key after a write had not, and a new primary with
 a slower clock could revive it. So the primary logs the delete first, in an entry of its own, and evaluates again. Expiry stays a logged delete for the
-change feed and for both checkers. Reads still show the state at their position, so they can see a key until the next sweep.
+change feed and for both checkers. Reads show the state at their position, so one that meets a due key [waits for its delete](bugs/k14-read-after-deadline.md).
 
 ## WATCH
 

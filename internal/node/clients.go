@@ -273,6 +273,7 @@ func (c *client) readLater(encoded []byte, arrival shard.Instant) {
 	go func() {
 		defer c.waiting.free(req.Verb)
 		defer reads.leave(req.Verb)
+		deadline := clock.Now().Add(maxReadWait)
 		out := reads.wait(c.ctx, req, arrival)
 		reads.fetch(req, out)
 		size := int64(0)
@@ -284,12 +285,23 @@ func (c *client) readLater(encoded []byte, arrival shard.Instant) {
 			out, size = reads.refuse(req, reads.overloaded()), 0
 		}
 		defer c.heldBytes.Add(-size)
-		c.later.Lock()
-		defer c.later.Unlock()
-		if c.awaitRoom() == nil && c.ctx.Err() == nil {
-			_ = c.conn.Send(reads.finish(req, out).Append(nil))
+		for due := c.sendLater(req, out, arrival); due != nil; {
+			due = c.sendLater(req, reads.outlive(c.ctx, req, due, deadline), arrival)
 		}
 	}()
+}
+
+// sendLater finishes a read and sends its answer, unless that would show the keys that it returns.
+func (c *client) sendLater(req *wire.Request, out *wire.Response, arrival shard.Instant) (due [][]byte) {
+	c.later.Lock()
+	defer c.later.Unlock()
+	if c.awaitRoom() != nil || c.ctx.Err() != nil {
+		return nil
+	}
+	if out, due = c.node.reads.finish(req, out, arrival); due == nil {
+		_ = c.conn.Send(out.Append(nil))
+	}
+	return due
 }
 
 // answer runs inside a step.

@@ -54,6 +54,7 @@ type gate struct {
 	changed chan struct{} // Nil unless somebody waits.
 
 	watches watches
+	errands errands
 }
 
 func (r *reads) init(n *node, shards int) {
@@ -112,7 +113,7 @@ func boundOf(req *wire.Request, arrival shard.Instant) freshness.Bound {
 func (r *reads) TryRead(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
 	r.hush.pull(arrival)
 	arena.Brief = true
-	if r.gates[req.Shard].judge(boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) {
+	if r.gates[req.Shard].judge(boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) || r.dueKeys(req, out, arrival) != nil {
 		return false
 	}
 	r.meter.Read(req, arrival)
@@ -147,7 +148,12 @@ func (r *reads) Read(ctx context.Context, req *wire.Request, arrival shard.Insta
 		return r.refuse(req, r.overloaded())
 	}
 	defer r.leave(req.Verb)
-	return r.finish(req, r.wait(ctx, req, arrival))
+	deadline := clock.Now().Add(maxReadWait)
+	out, due := r.finish(req, r.wait(ctx, req, arrival), arrival)
+	for due != nil {
+		out, due = r.finish(req, r.outlive(ctx, req, due, deadline), arrival)
+	}
+	return out
 }
 
 // places counts the requests that wait.
@@ -229,12 +235,19 @@ func (r *reads) wait(ctx context.Context, req *wire.Request, arrival shard.Insta
 	return out
 }
 
-// finish is the part of Read that takes memory.
-func (r *reads) finish(req *wire.Request, out *wire.Response) *wire.Response {
-	if out.Code != wire.OK || req.Verb == wire.Follow || r.fill(req, out, new(state.Arena)) || out.Code != wire.OK {
-		return out
+// finish is the part of Read that takes memory. In place of an answer that would show keys
+// which are due, it returns those, for outlive.
+func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Instant) (_ *wire.Response, due [][]byte) {
+	switch {
+	case out.Code != wire.OK || req.Verb == wire.Follow:
+	case r.fill(req, out, new(state.Arena)):
+		if due = r.dueKeys(req, out, arrival); due != nil {
+			return nil, due
+		}
+	case out.Code == wire.OK:
+		out = r.refuse(req, wire.Refuse(wire.Stale, "%s cannot read its copy of shard %d", r.node.ID, req.Shard))
 	}
-	return r.refuse(req, wire.Refuse(wire.Stale, "%s cannot read its copy of shard %d", r.node.ID, req.Shard))
+	return out, nil
 }
 
 // await waits until a copy meets a bound, and otherwise says how it falls short.

@@ -7,13 +7,12 @@ import (
 )
 
 // checkExpiry judges the reads that follow a put with an expiry. The put's life
-// began between its Start and End. Its delete is a write, so it may wait as long
-// as any other, and a read may then be as old as its age allows.
+// began between its Start and End. No read that is sent after that life may show it.
 func (r *run) checkExpiry(k *key) {
 	if !slices.ContainsFunc(k.writes, func(w touch) bool { return w.item.Action == history.StoredBrief }) {
 		return
 	}
-	unclaimed := r.events(history.Unclaimed)
+	old := r.events(history.OldRelease)
 	var put touch
 	judged := 0
 	for _, t := range k.placed {
@@ -26,15 +25,13 @@ func (r *run) checkExpiry(k *key) {
 		judged++
 		earliest := put.Start + history.BriefLife - r.limits.ClockSkew
 		latest := put.End + history.BriefLife + r.limits.ClockSkew
-		for _, e := range unclaimed {
-			if e.Start < t.Start {
-				latest = max(latest, e.End)
-			}
+		if slices.ContainsFunc(old, func(e history.Event) bool { return t.Start <= e.End }) {
+			latest += r.limits.MaxGap + t.MaxAge
 		}
 		switch {
 		case t.item.Value == history.Absent && t.End < earliest && !k.mayBeRemovedBy(t):
 			r.fail(Expiry, proof{put.Op, t.Op}, "key #%d was gone %v into a life of %v", k.slot, t.End-put.Start, history.BriefLife)
-		case t.item.Value == put.item.Value && t.Kind != history.Feed && r.limits.MaxGap > 0 && t.Start-t.MaxAge > latest+r.limits.MaxGap:
+		case t.item.Value == put.item.Value && t.Kind != history.Feed && t.Start > latest:
 			r.fail(Expiry, proof{put.Op, t.Op}, "key #%d was still there %v into a life of %v", k.slot, t.Start-put.End, history.BriefLife)
 		}
 	}

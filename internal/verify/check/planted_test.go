@@ -226,9 +226,9 @@ var planted = []struct {
 		s.put(1, 1).Items[0].Action = h.StoredBrief
 		s.get(h.Absent, 0, 2)
 	}},
-	{"a key that never expires", Expiry, func(s *story) {
+	{"a key that is read after its time", Expiry, func(s *story) {
 		s.put(1, 1).Items[0].Action = h.StoredBrief
-		s.now += time.Minute
+		s.now += h.BriefLife + time.Second
 		s.get(1, 1, 1)
 	}},
 	{"an erasure missing from the feed", FeedComplete, func(s *story) {

@@ -45,7 +45,7 @@ var ruleTexts = [rules]struct{ name, promise, claim string }{
 	FeedComplete:    {"feed", "P2", "the change feed has no gap or repeat"},
 	PipelineOrder:   {"pipelines", "", "a pipeline takes effect in the order sent"},
 	Dumps:           {"backups", "", "a backup holds each shard as it was at one position"},
-	Expiry:          {"expiry", "", "keys expire neither early nor much too late"},
+	Expiry:          {"expiry", "", "keys expire neither early nor late"},
 	WriteGaps:       {"write-gaps", "P5", "writes resume in time"},
 	CopiesAgree:     {"copies", "P2", "every copy ends with the same data"},
 	WellFormed:      {"replies", "", "every reply has its documented form"},

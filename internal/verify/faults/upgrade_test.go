@@ -16,6 +16,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/verify/history"
 	"github.com/cascade-kv/cascade/internal/verify/workload"
 )
 
@@ -106,7 +107,11 @@ func testUpgrade(t *testing.T, release string, shape devcluster.Options, first, 
 		Addr: strings.Join(cluster.Addrs(), ","), Credentials: cluster.ClientCredentials(),
 		Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8,
 	}
-	upgrade := Scenario{play: func(n *nemesis) { first(n); second(n) }}
+	upgrade := Scenario{play: func(n *nemesis) {
+		defer n.recorder.Mark(history.OldRelease, n.recorder.Now(), "")
+		first(n)
+		second(n)
+	}}
 	err := workload.Record(t.Context(), options, healLimit, func(r *workload.Recorder) error {
 		return Run(t.Context(), cluster, r, upgrade, 0, slog.New(slog.NewTextHandler(t.Output(), nil)))
 	})

@@ -211,6 +211,7 @@ const (
 	Fault        EventKind = "fault"         // From a fault's start to its repair.
 	Unclaimed    EventKind = "unclaimed"     // The write gap is not promised during this time.
 	StoppedClock EventKind = "stopped-clock" // A node may not know that its clock stood still.
+	OldRelease   EventKind = "old-release"   // Nodes of an earlier release ran, which show a key until its delete is logged.
 	Assertion    EventKind = "assertion"     // A scenario's own check.
 )
 
