@@ -107,7 +107,7 @@ func (c *Credentials) AcceptTLS(askCertificate bool) *tls.Config {
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}
 	if askCertificate {
-		config.MinVersion, config.ClientAuth = tls.VersionTLS13, tls.RequestClientCert
+		config.ClientAuth = tls.RequestClientCert
 	}
 	return config
 }

@@ -90,7 +90,11 @@ func (m *Mesh) identify(nc net.Conn, h *Hello) error {
 		return nil
 	}
 	c := nc.(*secureConn)
-	chain := c.session.ConnectionState().PeerCertificates
+	secured := c.session.ConnectionState()
+	if secured.Version < tls.VersionTLS13 {
+		return denial("only Redis clients may use a version of TLS below 1.3")
+	}
+	chain := secured.PeerCertificates
 	judge := func() (auth.Access, error) {
 		distrust := credentials.VerifyServer(chain)
 		switch access := credentials.Check(token); {

@@ -2,7 +2,9 @@ package link
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/auth"
@@ -42,5 +44,30 @@ func TestOneReadTakesAllTheRecordsThatHaveArrived(t *testing.T) {
 	}
 	if reads > records/4 { // Loopback may still be delivering the last few.
 		t.Errorf("%d records took %d reads", records, reads)
+	}
+}
+
+func TestOnlyRedisClientsMayUseTLS12(t *testing.T) {
+	master, guests := authtest.Init(t), NewGuests(nil)
+	node := newTestNet(t).start("a", "", with(t, master.Server(auth.Node)), func(o *Options) { o.Redis, o.Client = guests, func(*Conn, Hello) {} })
+	credentials := authtest.Load(t, master.Client("read-only"))
+	dial := func() net.Conn {
+		config := credentials.DialTLS(auth.Node)
+		config.MinVersion, config.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
+		c, err := tls.Dial("tcp", node.addr, config)
+		must(t, err)
+		t.Cleanup(func() { _ = c.Close() })
+		return c
+	}
+	_, err := dial().Write([]byte("*"))
+	must(t, err)
+	guest, err := guests.Accept()
+	must(t, err)
+	must(t, guest.Close())
+
+	other := dial()
+	must(t, writeGreeting(other, Hello{Kind: KindClient, Token: credentials.Token()}))
+	if answer, _ := io.ReadAll(other); !strings.Contains(string(answer), "below 1.3") {
+		t.Errorf("a Go client got %q", answer)
 	}
 }

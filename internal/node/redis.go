@@ -21,7 +21,7 @@ func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *
 		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
 		Authorize: n.respAccess(), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
 		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir,
-		Owners: slots.New(ctx, slots.Options{Self: n.ID, Layout: n.layout.Load, Now: clock.Now, Probe: n.takesClusterClients}),
+		Owners: slots.New(ctx, slots.Options{Self: n.ID, Layout: n.layout.Load, Now: clock.Now, Probe: n.probeOwner, Fed: n.reads.anyFed}),
 	})
 	listener := n.listeners.resp
 	if n.credentials != nil {
@@ -32,7 +32,24 @@ func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *
 	n.onClose(redis.Close)
 }
 
-func (n *node) takesClusterClients(ctx context.Context, id shard.NodeID) bool {
+func (n *node) probeOwner(ctx context.Context, id shard.NodeID) error {
 	router := n.router.open()
-	return router.Do(ctx, &wire.Request{Verb: wire.Locate}, route.Plan{Node: id}).Err == nil && !router.IsOld(id)
+	if err := router.Do(ctx, &wire.Request{Verb: wire.Locate}, route.Plan{Node: id}).Err; err != nil {
+		return err
+	}
+	if router.IsOld(id) {
+		return slots.ErrTooOld
+	}
+	return nil
+}
+
+// anyFed reports whether any copy has a recent proof.
+func (r *reads) anyFed() bool {
+	now := clock.Now()
+	for id := range r.gates {
+		if proven := r.gates[id].date().At; proven != 0 && now.Sub(proven) <= unfedAfter {
+			return true
+		}
+	}
+	return false
 }

@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const (
 	loginTime      = 30 * time.Second // So that strangers cannot hold every connection.
-	reviewInterval = time.Second
+	reviewInterval = 100 * time.Millisecond
 	// maxStrangerBytes of an unfinished command are kept for a client without a token.
 	// With whole commands, strangers could fill the node's memory.
 	maxStrangerBytes = 16 << 10
@@ -18,45 +19,65 @@ const (
 
 // login is what a connection may do.
 type login struct {
-	access   auth.Access
-	token    string
-	reviewed shard.Instant
-	patience *time.Timer // Closes the connection, until its first good token.
+	authorize func(token string) auth.Access // See Options.
+	access    auth.Access
+	token     string
+	reviewed  shard.Instant
+	patience  *time.Timer // Closes the connection, while it has no good token.
 }
 
 var errBadToken = wire.Refuse(wire.NoAuth, "the token is not valid")
 
-func (l *login) refusal(command string) *wire.Refusal {
-	if l.access == auth.None {
+func errAccess(access auth.Access, command string) *wire.Refusal {
+	if access == auth.None {
 		return wire.Refuse(wire.NoAuth, "Authentication required.")
 	}
 	return wire.Refuse(wire.NoPerm, "this token is read-only, and cannot run '%s'", command)
 }
 
+// present returns what the token allows at this moment. Lanes may call it together.
+func (l *login) present() auth.Access {
+	if l.token == "" {
+		return l.access
+	}
+	return l.authorize(l.token)
+}
+
+func (l *login) stopWaiting() {
+	if l.patience != nil {
+		l.patience.Stop()
+		l.patience = nil
+	}
+}
+
 func (c *conn) logOut() {
-	c.login.access, c.login.token = auth.None, ""
-	if c.server.opts.Authorize == nil {
-		c.login.access = auth.Admin
+	l := &c.login
+	if l.access, l.token = auth.None, ""; l.authorize == nil {
+		l.access = auth.Admin
+	} else if l.patience == nil {
+		l.patience = time.AfterFunc(loginTime, func() { _ = c.stream.socket.Close() })
 	}
 }
 
 // logIn reports whether the token is good. An open server takes any, so that a
 // program runs unchanged against a development cluster.
 func (c *conn) logIn(token string) bool {
-	if c.server.opts.Authorize == nil {
+	l := &c.login
+	if l.authorize == nil {
 		return true
 	}
-	access := c.server.opts.Authorize(token)
+	access := l.authorize(token)
 	if access != auth.None {
-		c.login.access, c.login.token, c.login.reviewed = access, token, c.view.arrival
-		c.login.patience.Stop()
+		l.access, l.token, l.reviewed = access, token, clock.Now()
+		l.stopWaiting()
 	}
 	return access != auth.None
 }
 
+// reviewLogin comes before each command, since those before it may have taken any time.
 func (c *conn) reviewLogin() {
 	l := &c.login
-	if l.reviewed != 0 && l.access != auth.None && c.view.arrival.Sub(l.reviewed) >= reviewInterval && !c.logIn(l.token) {
+	if l.token != "" && clock.Now().Sub(l.reviewed) >= reviewInterval && !c.logIn(l.token) {
 		c.logOut()
 	}
 }
@@ -64,7 +85,7 @@ func (c *conn) reviewLogin() {
 // limitStranger ends a connection that has no token and is within a long command.
 func (c *conn) limitStranger() {
 	if c.login.access == auth.None && len(c.stream.unread()) >= maxStrangerBytes && !c.done {
-		c.fail(c.login.refusal(""))
+		c.fail(errAccess(auth.None, ""))
 		c.done = true
 	}
 }

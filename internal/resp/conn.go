@@ -2,7 +2,6 @@ package resp
 
 import (
 	"net"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/admit"
 	"github.com/cascade-kv/cascade/internal/auth"
@@ -23,7 +22,10 @@ type conn struct {
 	id     int64
 	name   string
 	login  login
-	done   bool // No further command runs.
+	done   bool // No further command runs, not even one in the window.
+	// cutOff says that the node was so when a cluster client's batch began, and dismissed
+	// that the client has ever been sent away for that.
+	cutOff, dismissed bool
 
 	stream stream
 	parser parser
@@ -32,21 +34,24 @@ type conn struct {
 	// While a spare is borrowed, it is out's buffer, and ownBuf is the usual one.
 	spare, ownBuf []byte
 
-	birth   route.Birth
-	view    view // Of the present batch.
-	window  window
-	shared  sharedRead
-	multi   transaction
-	queuing bool // Between MULTI and EXEC.
+	birth      route.Birth
+	view       view // Of the present batch.
+	window     window
+	unanswered int // Jobs of the window that is running.
+	shared     sharedRead
+	multi      transaction
+	queuing    bool // Between MULTI and EXEC.
 
 	order     order
 	troubles  troubles
 	repliedAt shard.Instant // No reply is older.
 
-	turn         admit.Turn
-	commandBytes int  // Of the present command.
-	workedBytes  int  // Of the commands since the connection last waited for another node.
-	shedding     bool // The commands in hand found no room.
+	turn          admit.Turn
+	commandAt     offset // Of the present command.
+	commandBytes  int
+	batchCommands int  // So far, the present one included.
+	workedBytes   int  // Of the commands since the connection last waited for another node.
+	shedding      bool // The commands in hand found no room.
 
 	// Reused by reads that the node's own copy answers at once.
 	gets     []shard.Key
@@ -66,6 +71,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		out:    output{protocol: resp2, now: s.timeIn},
 		birth:  route.NewBirth(),
 		view:   view{readOnly: s.opts.ReadOnly},
+		login:  login{authorize: s.opts.Authorize},
 		turn:   s.line.Turn(),
 	}
 	c.out.spill = c.flush
@@ -78,10 +84,7 @@ func (c *conn) serve() {
 	c.server.open.Add(1)
 	defer c.server.open.Add(-1)
 	c.logOut()
-	if c.login.access == auth.None {
-		c.login.patience = time.AfterFunc(loginTime, func() { _ = c.stream.socket.Close() })
-		defer c.login.patience.Stop()
-	}
+	defer c.login.stopWaiting()
 	for !c.done && !c.server.closing.Load() && c.receive() == nil {
 		c.shedding = false
 		c.runBatch()
@@ -89,6 +92,7 @@ func (c *conn) serve() {
 		c.settle()
 		c.shared.end()
 		c.endBatch()
+		c.endDismissal()
 		c.unload()
 		c.flush()
 		c.shrink()
@@ -97,14 +101,16 @@ func (c *conn) serve() {
 
 // runBatch starts every whole command that has arrived.
 func (c *conn) runBatch() {
+	c.cutOff = c.view.owners != nil && c.view.owners.CutOff()
 	c.stamp()
-	c.repliedAt, c.held.free = c.view.arrival, c.server.readLimit()
-	c.reviewLogin()
+	c.repliedAt, c.held.free, c.batchCommands = c.view.arrival, c.server.readLimit(), 0
 	defer c.turn.End()
 	for !c.done {
 		if c.workedBytes > admit.SmallBytes {
 			c.turn.Begin(len(c.stream.unread()))
 		}
+		c.commandAt = c.stream.cursor()
+		c.batchCommands++
 		used, status := c.parser.next(c.stream.unread())
 		c.stream.start, c.commandBytes, c.workedBytes = c.stream.start+used, used, c.workedBytes+used
 		if status == parsed && c.holdGet(c.parser.args) {
@@ -122,7 +128,7 @@ func (c *conn) runBatch() {
 			}
 			c.endCommand()
 		case oversized, malformed:
-			c.reject(c.parser.problem)
+			c.reject(c.parser.name, c.parser.problem)
 			c.done = c.done || status == malformed
 			c.flushIfFull()
 		}
@@ -146,6 +152,7 @@ func (c *conn) flushIfFull() {
 
 func (c *conn) flush() {
 	c.turn.End()
+	c.sealFences()
 	switch {
 	case len(c.out.buf) == 0:
 	case c.held.loan.bytes == 0:
@@ -174,11 +181,9 @@ func (c *conn) shrink() {
 	}
 }
 
-// reject answers a command that will not run. That dooms an open transaction.
-func (c *conn) reject(problem *wire.Refusal) {
-	if c.queuing && c.multi.doomed == nil {
-		c.multi.doomed = problem
-	}
+// reject answers a command that will not run.
+func (c *conn) reject(name string, problem *wire.Refusal) {
+	c.doom(name, problem)
 	c.fail(problem)
 }
 
@@ -193,18 +198,18 @@ func (c *conn) dispatch(a args) {
 	if cmd != nil && cmd.needs != auth.ReadWrite && (cmd.plan == nil || c.view.readOnly) { // Otherwise see runTogether.
 		c.finishWrites()
 	}
-	switch {
+	switch c.reviewLogin(); {
 	case cmd == nil:
-		c.reject(invalid("unknown command '%.*s'; COMMAND LIST shows what Cascade has", maxQuotedBytes, a[0]))
+		c.reject("", invalid("unknown command '%.*s'; COMMAND LIST shows what Cascade has", maxQuotedBytes, a[0]))
 	case !cmd.takes(len(a)):
-		c.reject(errArity(cmd.name))
+		c.reject(cmd.name, errArity(cmd.name))
 	case c.login.access < cmd.needs:
-		c.reject(c.login.refusal(cmd.name))
+		c.reject(cmd.name, errAccess(c.login.access, cmd.name))
 	case c.redirect(cmd, a):
 	case c.queuing && cmd.inMulti != runsAtOnce:
 		c.queue(cmd, a.clone())
 	case c.shedding && cmd.needs == auth.ReadWrite:
-		c.shed()
+		c.shed(true)
 	case cmd.start != nil:
 		cmd.start(c, a)
 	case cmd.plan != nil:

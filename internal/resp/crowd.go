@@ -13,7 +13,7 @@ const (
 	maxServerJobs = 16384
 	// freeJobs is the window that a connection has without asking.
 	freeJobs = 8
-	// readWindowJobs is the room that a window of reads takes. It holds few jobs,
+	// readWindowJobs is the most room that a window of reads takes. It holds few jobs,
 	// but they wake together, each shard's on a goroutine of its own.
 	readWindowJobs = 4 * maxWindowRows
 	// maxRoomWait is how long a pipeline waits for room before it is shed.
@@ -26,11 +26,16 @@ const (
 	crowdedReadBytes = 16 << 10
 )
 
-var crowdedReply = "-" + wire.Refuse(wire.Overloaded, "too many commands wait on this node").Error() + "\r\n"
+var (
+	errCrowded   = wire.Refuse(wire.Overloaded, "too many commands wait on this node")
+	crowdedReply = "-" + errCrowded.Error() + "\r\n"
+)
 
 // shed refuses the present command, in its turn and as cheaply as it can.
-func (c *conn) shed() {
-	c.settle()
+func (c *conn) shed(write bool) {
+	if c.settle(); write {
+		c.fenceAll(errCrowded)
+	}
 	c.out.buf = append(c.out.buf, crowdedReply...)
 }
 
@@ -40,7 +45,7 @@ func (c *conn) reserve() bool {
 	w := &c.window
 	want := min(freeJobs+1+len(c.stream.unread())/max(1, min(c.commandBytes, longCommandBytes)), maxWindowJobs)
 	if w.rows > 0 {
-		want = readWindowJobs
+		want = min(want, readWindowJobs)
 	}
 	if !c.server.room.TryAcquire(int64(want)) {
 		c.turn.End()

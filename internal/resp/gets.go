@@ -19,9 +19,6 @@ func (c *conn) holdGet(a args) bool {
 		return false
 	}
 	id := shard.Of(a[1], c.server.opts.Shards)
-	if c.view.owners != nil && !c.view.owners.First(id) {
-		return false
-	}
 	if c.gets = append(c.gets, shard.Key{Shard: id, Key: a[1]}); len(c.gets) == maxHeldGets {
 		c.borrowSpare()
 		c.answerGets()
@@ -44,7 +41,9 @@ func (c *conn) answerGets() {
 		c.request.Verb, c.request.Shard, c.request.Keys = wire.Get, get.Shard, c.oneKey[:]
 		c.request.After, c.request.MaxAge = 0, c.view.maxAge
 		// The size is all that Request.Check could object to, and it would hash the key again.
-		switch {
+		switch c.reviewLogin(); {
+		case c.login.access < auth.ReadOnly:
+			c.fail(errAccess(c.login.access, "get"))
 		case len(get.Key) > shard.MaxKeyBytes || len(c.window.jobs) > 0 || c.held.usual > c.held.free ||
 			!c.server.backend.tryRead(&c.request, &c.view, &c.response, &c.scratch):
 			c.startStep(reading(replyValue), args{nil, get.Key})

@@ -41,7 +41,7 @@ func (c *conn) reset(args) {
 	c.endMulti()
 	c.logOut()
 	c.name, c.out.protocol, c.view.resumed, c.order = "", resp2, nil, c.defaultOrder()
-	c.view.readOnly = c.server.opts.ReadOnly
+	c.view.setReadOnly(c.server.opts.ReadOnly)
 	c.out.status("RESET")
 }
 
@@ -100,7 +100,7 @@ func (c *conn) helloOptions(words args) *wire.Refusal {
 		}
 	}
 	if c.login.access == auth.None {
-		return c.login.refusal("hello")
+		return errAccess(auth.None, "hello")
 	}
 	return c.setName(name)
 }

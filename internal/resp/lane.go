@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -20,6 +21,7 @@ type lane struct {
 	ctx   context.Context
 	view  *view
 	held  *holdings
+	login *login
 	shard shard.ID
 	jobs  []*job
 	// urgent says that more of the pipeline waits for these jobs.
@@ -30,46 +32,93 @@ type lane struct {
 	blocker *lane             // See troubles.
 	doubts  []shard.RequestID // Writes that ended UNKNOWN and may still commit.
 	doubted bool              // That happened to these jobs.
-	// outage is why a write could not be settled. The writes behind it are refused
-	// at once, and do not each wait out the timeout. readOutage is the same for reads.
-	outage, readOutage *wire.Refusal
+	fence   fence
+	// readOutage is why a read got no answer. Those behind it are refused at once, and
+	// do not each wait out the timeout.
+	readOutage *wire.Refusal
 }
 
-func (l *lane) run() {
-	together := l.blocker == nil && l.outage == nil && l.readOutage == nil // Until it has failed once.
-	for jobs := l.jobs; len(jobs) > 0; {
+func (l *lane) run() { l.runJobs(l.jobs) }
+
+func (l *lane) runJobs(jobs []*job) {
+	together := l.blocker == nil && l.readOutage == nil // Until it has failed once.
+	for len(jobs) > 0 {
 		if l.held.lacksRoom() {
 			(&result{refusal: errNoRoom}).deal(jobs)
 			return
 		}
-		if together {
-			if n := l.interleaved(jobs); n > 0 {
-				if together = l.runTogether(jobs[:n]); together {
-					jobs = jobs[n:]
-				}
-				continue
-			}
+		access, fenced := l.login.present(), l.fence.covers(jobs[0].at)
+		if refusal := l.bar(jobs[0], access); refusal != nil {
+			jobs[0].result, jobs = result{refusal: refusal}, jobs[1:]
+			continue
 		}
-		n := mergeable(jobs)
-		ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
-		switch j := jobs[0]; j.kind {
-		case plainRead:
-			if !l.held.sampled() {
-				n = 1
-			}
-			l.readMerged(ctx, jobs[:n])
-		case plainWrite:
-			n = l.writeMerged(ctx, jobs[:n])
-		case atomicSteps:
-			j.result.refusal = j.transaction.run(ctx, l)
-		case ownEntry:
-			l.writeEach(ctx, jobs[:n])
-		default:
-			j.result = l.read(ctx, j.request, l.view, j.onlyLocal)
+		n := 0
+		if together && !fenced && access >= auth.ReadWrite {
+			n = l.interleaved(jobs)
 		}
-		cancel()
+		if n == 0 {
+			n = l.runFirst(jobs)
+		} else if together = l.runTogether(jobs[:n]); !together {
+			continue
+		}
+		l.fenceFailed(jobs[:n])
 		jobs = jobs[n:]
 	}
+}
+
+// bar returns why a job may not start, or nil.
+func (l *lane) bar(j *job, access auth.Access) *wire.Refusal {
+	switch {
+	case access == auth.None:
+		return errAccess(access, "")
+	case j.changes() && access < auth.ReadWrite:
+		return wire.Refuse(wire.NoPerm, "this token has become read-only")
+	case j.changes() && l.fence.covers(j.at):
+		return l.fence.refusal
+	}
+	return nil
+}
+
+// runFirst runs the first jobs that can share a request, and returns their number.
+func (l *lane) runFirst(jobs []*job) int {
+	n := mergeable(jobs)
+	ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
+	defer cancel()
+	switch j := jobs[0]; j.kind {
+	case plainRead:
+		if !l.held.sampled() {
+			n = 1
+		}
+		l.readMerged(ctx, jobs[:n])
+	case plainWrite:
+		n = l.writeMerged(ctx, jobs[:n])
+	case atomicSteps:
+		j.result.refusal = j.transaction.run(ctx, l)
+	case ownEntry:
+		l.writeEach(ctx, jobs[:n])
+	default:
+		j.result = l.read(ctx, j.request, l.view, j.onlyLocal)
+	}
+	return n
+}
+
+// fenceFailed follows each request, and raises the fence if its writes have failed. What
+// failed only for being merged with those then runs again: the deletes at the start, if a
+// full disk was the cause, and the reads.
+func (l *lane) fenceFailed(jobs []*job) {
+	first := slices.IndexFunc(jobs, func(j *job) bool { return j.changes() && j.result.unsettled() })
+	if first < 0 {
+		return
+	}
+	failure := jobs[first].result.refusal
+	if failure.Code != wire.Unknown {
+		if adder := slices.IndexFunc(jobs, (*job).adds); adder > first && failure.TakesDeletes() {
+			l.runJobs(jobs[:adder])
+			jobs = jobs[adder:]
+		}
+		l.runJobs(slices.DeleteFunc(slices.Clone(jobs), (*job).writes))
+	}
+	l.fence = fenceBehind(failure)
 }
 
 // mergeable returns how many of the first jobs can share one request.
@@ -186,16 +235,14 @@ func (l *lane) write(ctx context.Context, writes ...shard.Write) []result {
 	return results
 }
 
-// note remembers a request that ran out of attempts, and the ids that the node gave its writes.
+// note remembers a request that may yet commit, by the ids that the node gave its writes.
 func (l *lane) note(r *result, ids []shard.RequestID) {
-	if !r.unsettled() {
+	if r.refusal == nil || r.refusal.Code != wire.Unknown {
 		return
 	}
-	if l.outage = r.refusal; l.outage.Code == wire.Unknown {
-		l.doubts, l.doubted = ids, true
-		if len(ids) == 0 { // Any entry that commits decides those logged before it.
-			l.doubts = []shard.RequestID{l.newID(l.shard)}
-		}
+	l.doubts, l.doubted = ids, true
+	if len(ids) == 0 { // Any entry that commits decides those logged before it.
+		l.doubts = []shard.RequestID{l.newID(l.shard)}
 	}
 }
 
@@ -207,12 +254,12 @@ func (l *lane) obstacle(ctx context.Context) *wire.Refusal {
 		return errStopping
 	}
 	for _, earlier := range []*lane{l.blocker, l} {
-		if earlier != nil && earlier.outage == nil {
-			earlier.outage = earlier.removeDoubts(ctx)
+		if earlier == nil {
+			continue
 		}
-		if earlier != nil && earlier.outage != nil {
+		if bad := earlier.removeDoubts(ctx); bad != nil {
 			return wire.Refuse(wire.Unavailable, "not attempted, because this connection's earlier write to shard %d could not be settled: %s",
-				earlier.shard, earlier.outage.Reason)
+				earlier.shard, bad.Reason)
 		}
 	}
 	return nil
@@ -226,11 +273,11 @@ func (l *lane) removeDoubts(ctx context.Context) *wire.Refusal {
 		return nil
 	}
 	never := []shard.Op{l.impossible()}
-	fences := make([]shard.Write, len(l.doubts))
+	repeats := make([]shard.Write, len(l.doubts))
 	for i, id := range l.doubts {
-		fences[i] = shard.Write{ID: id, Repeat: true, Ops: never}
+		repeats[i] = shard.Write{ID: id, Repeat: true, Ops: never}
 	}
-	if r := l.change(ctx, l.shard, fences, true)[0]; r.position == 0 && r.refusal != nil {
+	if r := l.change(ctx, l.shard, repeats, true)[0]; r.position == 0 && r.refusal != nil {
 		return r.refusal
 	}
 	l.doubts = nil
@@ -239,7 +286,16 @@ func (l *lane) removeDoubts(ctx context.Context) *wire.Refusal {
 
 // unsettled reports whether a write ran out of attempts.
 func (r *result) unsettled() bool {
-	return r.refusal != nil && (r.refusal.Code == wire.Unknown || r.refusal.Code == wire.Unavailable || r.refusal.Code == wire.Overloaded)
+	return r.refusal != nil && r.refusal != errNoRoom && passing(r.refusal)
+}
+
+// passing reports that a refusal comes from the state of the cluster, and not from the command.
+func passing(r *wire.Refusal) bool {
+	switch r.Code {
+	case wire.Unknown, wire.Unavailable, wire.Overloaded, wire.Stale, wire.Behind, wire.NoCopy:
+		return true
+	}
+	return false
 }
 
 // failedOp returns the index of the op that made a write fail.

@@ -160,7 +160,7 @@ func (v *view) plainAge() time.Duration {
 // the connection reads, and not whether it may write.
 func setReadOnly(readOnly bool) func(*conn, args) {
 	return func(c *conn, _ args) {
-		c.view.readOnly = readOnly
+		c.view.setReadOnly(readOnly)
 		c.out.ok()
 	}
 }

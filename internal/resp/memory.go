@@ -62,7 +62,7 @@ func (s *stake) release() {
 type holdings struct {
 	input, answers stake // Leases.
 	loan           stake
-	queued         stake // For the commands after MULTI.
+	queued         stake // For watched keys, and the commands after MULTI.
 
 	mu    sync.Mutex // For lanes. The connection's goroutine needs it only while they run.
 	free  int        // Answers of this size need no lease.
@@ -188,7 +188,7 @@ func (c *conn) unload() {
 		c.sendLarge()
 		h.answers.release()
 	}
-	if h.queued.bytes > 0 && !c.queuing {
+	if h.queued.bytes > 0 && c.multi.retained == 0 {
 		h.queued.release()
 	}
 }
@@ -220,6 +220,7 @@ func (c *conn) forgetCommand() { c.parser.args, c.request = nil, wire.Request{} 
 // runWindow runs jobs and writes their replies. If it lacks room for all the answers, it
 // goes on in passes of as many jobs as last fitted.
 func (c *conn) runWindow(w *window) {
+	c.unanswered = len(w.jobs)
 	for jobs, stride := w.jobs, len(w.jobs); ; {
 		pass := jobs[:min(stride, len(jobs))]
 		if w.mixed {
@@ -247,6 +248,9 @@ func (c *conn) runWindow(w *window) {
 		if answered == 0 {
 			c.borrow(min(c.held.usual*jobs[0].rows(), shard.MaxBatchBytes))
 		}
+		if c.done {
+			return
+		}
 	}
 }
 
@@ -257,7 +261,7 @@ func (c *conn) answer(jobs []*job) int {
 			return i
 		}
 		j.step.answer(&c.out, &j.result)
-		jobs[i] = nil
+		jobs[i], c.unanswered = nil, c.unanswered-1
 		c.flushIfFull()
 	}
 	return len(jobs)

@@ -1,6 +1,9 @@
 package resp
 
 import (
+	"cmp"
+	"unsafe"
+
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -16,7 +19,7 @@ func (c *conn) acknowledge(status string) {
 
 func (c *conn) beginMulti(args) {
 	if c.queuing {
-		c.reject(invalid("MULTI calls can not be nested"))
+		c.reject("multi", invalid("MULTI calls can not be nested"))
 		return
 	}
 	c.queuing = true
@@ -36,7 +39,7 @@ func (c *conn) queue(cmd *command, a args) {
 	var bad *wire.Refusal
 	switch {
 	case cmd.inMulti == forbidden:
-		c.reject(invalid("Command '%s' not allowed inside a transaction", cmd.name))
+		c.reject(cmd.name, invalid("Command '%s' not allowed inside a transaction", cmd.name))
 		return
 	case cmd.plan == nil:
 		s.reply = func(*output, *result) { cmd.run(c, a) }
@@ -45,34 +48,57 @@ func (c *conn) queue(cmd *command, a args) {
 			s = step{reply: func(o *output, _ *result) { o.refusal(bad) }}
 		}
 	}
-	t := &c.multi
-	if problem := t.admit(&s, a, c.server.opts.Shards); problem != nil {
-		c.reject(problem)
+	if problem := c.admit(&s, a); problem != nil {
+		c.reject(cmd.name, problem)
 		return
 	}
-	if size := t.size; size > c.held.free && !c.held.queued.raiseTo(size) {
-		c.reject(errQueueFull)
-		return
-	}
-	t.steps = append(t.steps, s)
+	c.multi.steps = append(c.multi.steps, s)
 	c.acknowledge("QUEUED")
+}
+
+// doom makes the next EXEC fail, if the command that failed was a WATCH or was to be queued.
+// A client that pipelines has not seen the error, and must get no partial or unguarded write.
+func (c *conn) doom(name string, problem *wire.Refusal) {
+	switch t := &c.multi; {
+	case c.queuing:
+		t.doomed = cmp.Or(t.doomed, problem)
+	case name == "watch": // Its keys bind nothing now, and a pool may lend the connection out as it is.
+		*t = transaction{doomed: problem}
+	}
 }
 
 var errQueueFull = wire.Refuse(wire.Overloaded, "too many large transactions are open on this node")
 
-// admit checks that a step is in the transaction's shard and within its limits.
-func (t *transaction) admit(s *step, a args, shards int) *wire.Refusal {
+// What a transaction retains beside its words' bytes, at most: a slice for each word, and an
+// op or a step for each key, in a list that may have doubled.
+const (
+	wordOverhead = int(unsafe.Sizeof([]byte{}))
+	keyOverhead  = 2 * int(unsafe.Sizeof(shard.Op{})+unsafe.Sizeof(step{}))
+)
+
+// admit checks that a step is in the transaction's shard and within its limits, and takes
+// memory for it.
+func (c *conn) admit(s *step, a args) *wire.Refusal {
+	t, shards := &c.multi, c.server.opts.Shards
+	size, keys := 0, max(1, len(s.keys), len(s.ops))
 	for _, word := range a {
-		t.size += len(word)
+		size += len(word)
 	}
-	t.keyCount += max(1, len(s.keys), len(s.ops))
-	if t.keyCount > shard.MaxBatchKeys || t.size > maxCommandBytes {
+	if t.size, t.keyCount = t.size+size, t.keyCount+keys; t.keyCount > shard.MaxBatchKeys || t.size > maxCommandBytes {
 		return wire.Refuse(wire.TooLarge, "a transaction may have %d keys and %d bytes", shard.MaxBatchKeys, shard.MaxBatchBytes)
 	}
 	if id, touches := s.home(shards); touches && !t.placed {
 		t.shard, t.placed = id, true
 	}
-	return s.check(t.shard, shards)
+	if bad := s.check(t.shard, shards); bad != nil {
+		return bad
+	}
+	retained := t.retained + size + len(a)*wordOverhead + keys*keyOverhead
+	if retained > c.held.free && !c.held.queued.raiseTo(retained) {
+		return errQueueFull
+	}
+	t.retained = retained
+	return nil
 }
 
 func (c *conn) exec(args) {
@@ -82,8 +108,10 @@ func (c *conn) exec(args) {
 	}
 	t := c.endMulti()
 	if t.doomed != nil {
-		c.settle()
-		c.out.failure("EXECABORT Transaction discarded because of previous errors. The first: " + t.doomed.Error())
+		if c.settle(); passing(t.doomed) && t.doomed != errMoved {
+			c.fenceAll(t.doomed)
+		}
+		c.out.failure("EXECABORT Transaction discarded because of previous errors.") // ioredis matches the whole text.
 		return
 	}
 	t.results = make([]result, len(t.steps))

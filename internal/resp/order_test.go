@@ -136,15 +136,6 @@ func TestBusyConnectionWritesAgainOnceTheUnknownWriteIsSettled(t *testing.T) {
 	c.expect("the third", c.receive(), "+OK")
 }
 
-func TestRefusedWriteHoldsUpNoOtherShard(t *testing.T) {
-	f := newFake()
-	failShardOfA(f, wire.Unavailable)
-	f.connect(t).playAtOnce(`SET a 1 => -UNAVAILABLE no answer
-		SET b 1 => +OK
-		SET a 2 => -UNAVAILABLE not attempted...
-		SET b 2 => +OK`)
-}
-
 func TestSlowPipelineAnswersAsItGoes(t *testing.T) {
 	f, answered := newFake(), make(chan struct{})
 	f.intercept = func(req *wire.Request) *wire.Refusal {

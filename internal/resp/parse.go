@@ -59,6 +59,7 @@ type span struct{ start, end int }
 type parser struct {
 	args    args // Refer to the bytes last given to next.
 	problem *wire.Refusal
+	name    string // Of an oversized command, in lower case.
 
 	spans     []span
 	scanned   int  // Bytes of the current command that are understood.
@@ -85,14 +86,14 @@ func (p *parser) next(buf []byte) (used int, status parseStatus) {
 		return 0, status
 	}
 	p.scanned, p.argsLeft, p.spans = size, count, p.spans[:0]
-	if count > maxArgs {
-		return p.refuse(wire.Refuse(wire.TooLarge, "a command has %d arguments; a batch may have %d keys", count, shard.MaxBatchKeys))
-	}
 	return p.arguments(buf)
 }
 
 func (p *parser) arguments(buf []byte) (int, parseStatus) {
 	for ; p.argsLeft > 0; p.argsLeft-- {
+		if count := len(p.spans) + p.argsLeft; count > maxArgs && len(p.spans) > 0 { // The name comes first.
+			return p.refuse(buf, wire.Refuse(wire.TooLarge, "a command has %d arguments; a batch may have %d keys", count, shard.MaxBatchKeys))
+		}
 		length, size, status := p.header(buf[p.scanned:], '$', maxSkippedBytes)
 		if status != parsed {
 			return 0, status
@@ -101,9 +102,9 @@ func (p *parser) arguments(buf []byte) (int, parseStatus) {
 		end := start + length
 		switch {
 		case length > maxArgBytes:
-			return p.refuse(wire.Refuse(wire.TooLarge, "an argument has %d bytes; the limit is %d", length, maxArgBytes))
+			return p.refuse(buf, wire.Refuse(wire.TooLarge, "an argument has %d bytes; the limit is %d", length, maxArgBytes))
 		case end > maxCommandBytes:
-			return p.refuse(wire.Refuse(wire.TooLarge, "a command may hold %d bytes of keys and values", shard.MaxBatchBytes))
+			return p.refuse(buf, wire.Refuse(wire.TooLarge, "a command may hold %d bytes of keys and values", shard.MaxBatchBytes))
 		case end+2 > len(buf):
 			return 0, needMore
 		case buf[end] != '\r' || buf[end+1] != '\n':
@@ -150,7 +151,10 @@ func (p *parser) fail(format string, values ...any) parseStatus {
 
 // refuse gives up the current command. The error goes out at once, before the
 // declared bytes have come.
-func (p *parser) refuse(problem *wire.Refusal) (int, parseStatus) {
+func (p *parser) refuse(buf []byte, problem *wire.Refusal) (int, parseStatus) {
+	if p.name = ""; len(p.spans) > 0 {
+		p.name = keyword(buf[p.spans[0].start:p.spans[0].end])
+	}
 	used := p.scanned
 	p.problem, p.skipping, p.scanned = problem, true, 0
 	return used, oversized

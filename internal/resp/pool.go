@@ -26,9 +26,10 @@ const (
 type pool struct {
 	places chan struct{} // Taken by the entries that a crowd has in flight.
 
-	mu    sync.Mutex
-	open  *pooledWrite // Still takes writes, or is nil.
-	usual int          // The ops in the last one that was sent.
+	mu sync.Mutex
+	// open still takes writes, or is nil. Deletes go apart, since a full disk takes only those.
+	open, openDeletes *pooledWrite
+	usual             int // The ops in the last one that was sent.
 }
 
 type pooledWrite struct {
@@ -46,16 +47,19 @@ type share struct {
 }
 
 func (p *pool) join(jobs []*job, urgent bool) share {
-	ops, bytes := 0, 0
+	ops, bytes, open := 0, 0, &p.openDeletes
 	for _, j := range jobs {
+		if j.adds() {
+			open = &p.open
+		}
 		ops, bytes = ops+len(j.step.ops), bytes+j.step.writeBytes()
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	w := p.open
+	w := *open
 	if w == nil || len(w.write.Ops)+ops > shard.MaxBatchKeys || w.bytes+bytes > maxMergedBytes {
 		w = &pooledWrite{write: shard.Write{Ops: make([]shard.Op, 0, max(ops, p.usual))}, done: make(chan struct{})}
-		p.open = w
+		*open = w
 	}
 	first := len(w.write.Ops)
 	w.write.Ops, w.write.Urgent, w.bytes = appendOps(w.write.Ops, jobs), w.write.Urgent || urgent, w.bytes+bytes
@@ -84,6 +88,8 @@ func (b *backend) sendPooled(ctx context.Context, id shard.ID, w *pooledWrite) {
 	p.mu.Lock()
 	if p.usual = len(w.write.Ops); p.open == w {
 		p.open = nil
+	} else if p.openDeletes == w {
+		p.openDeletes = nil
 	}
 	p.mu.Unlock()
 	w.write.ID = b.newID(id)
@@ -97,7 +103,7 @@ func (l *lane) await(s share) result {
 	r := s.result
 	if r.refusal == nil {
 		r.numbers = r.numbers[s.first:][:s.ops]
-	} else if r.unsettled() {
+	} else {
 		l.note(&r, []shard.RequestID{s.write.ID})
 	}
 	return r
@@ -125,8 +131,8 @@ func (l *lane) writePooled(ctx context.Context, jobs []*job) result {
 // reports whether it did. It does not wait, so a window over many shards needs a goroutine
 // for each entry, and not for each lane. In a crowd those cost more than their few writes.
 func (l *lane) startPooled() bool {
-	troubled := l.blocker != nil || l.outage != nil || len(l.doubts) > 0 || l.stopping.Load()
-	if troubled || l.jobs[0].kind != plainWrite || mergeable(l.jobs) < len(l.jobs) {
+	troubled := l.blocker != nil || len(l.doubts) > 0 || l.stopping.Load()
+	if troubled || l.jobs[0].kind != plainWrite || mergeable(l.jobs) < len(l.jobs) || l.bar(l.jobs[0], l.login.present()) != nil {
 		return false
 	}
 	l.writers.Add(1)
@@ -148,5 +154,6 @@ func (l *lane) finishPooled() bool {
 		return false
 	}
 	r.deal(l.jobs)
+	l.fenceFailed(l.jobs)
 	return true
 }

@@ -35,7 +35,7 @@ func playPooled(t *testing.T, f *fakeCluster, script string) (clients []*client)
 
 func TestConnectionsShareAnEntryAndGetTheirOwnAnswers(t *testing.T) {
 	f := newFake()
-	playPooled(t, f, "INCRBY a 5 => :5\nSETNX a 1 => :0\nINCR a => :6\nDEL a => :1")
+	playPooled(t, f, "INCRBY a 5 => :5\nSETNX a 1 => :0\nINCR a => :6\nSET a 1 => +OK")
 	f.locked(func() {
 		if entries := len(f.logs[shardOfA]); entries != 1 {
 			t.Errorf("the writes took %d entries", entries)

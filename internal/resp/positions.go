@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// This file has the CS. commands that read, and those for tokens.
+// This file has the CS. commands that read.
 
 // defaultScanLimit is the size of a page of CS.SCAN without LIMIT.
 const defaultScanLimit = 100
@@ -62,6 +61,9 @@ func (c *conn) parseReadOptions(words args, page *shard.Range) (o readOptions, b
 		default:
 			bad = errOption(word)
 		}
+	}
+	if c.view.owners != nil && o.after == 0 {
+		o.maxAge = 0
 	}
 	return o, bad
 }
@@ -152,37 +154,4 @@ func replyPage(o *output, r *result) {
 		o.bulk(r.rows[i].Value)
 	}
 	o.place(r.shard, r.position)
-}
-
-func (c *conn) newSession() *route.Session {
-	return route.NewSession(c.server.opts.Cluster, c.server.opts.Shards)
-}
-
-func (c *conn) csToken(a args) {
-	session := c.server.backend.session
-	if c.view.resumed != nil {
-		session = c.newSession()
-		session.Merge(c.server.backend.session)
-		session.Merge(c.view.resumed)
-	}
-	var only []shard.ID
-	for _, key := range a[1:] {
-		only = append(only, shard.Of(key, c.server.opts.Shards))
-	}
-	if c.knowsPositions(only) {
-		c.out.text(session.ShortToken(only...))
-	} else {
-		c.out.text(session.BarrierToken())
-	}
-}
-
-func (c *conn) csResume(a args) {
-	if c.view.resumed == nil {
-		c.view.resumed = c.newSession()
-	}
-	if err := c.view.resumed.Resume(string(a[1])); err != nil {
-		c.out.failure(err.Error())
-		return
-	}
-	c.out.ok()
 }

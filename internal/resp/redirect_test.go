@@ -1,21 +1,28 @@
 package resp
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/slots"
 )
 
 func TestOnlyClusterClientsAreRedirected(t *testing.T) {
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 6, Regions: 2, Shards: testShards})
-	asked, slot := cluster.Nodes[0], int(slotOf([]byte("foo")))
+	asked, slot := cluster.Nodes[0], int(slots.SlotOf([]byte("foo")))
 	stock := redis.NewClient(&redis.Options{Addr: asked.RESP})
 	defer stock.Close()
 	var owner string
@@ -50,20 +57,109 @@ func TestOnlyClusterClientsAreRedirected(t *testing.T) {
 			got := c.do("GET foo")
 			return got == "'1'" && n.Addr == owner || got == fmt.Sprintf("-MOVED %d %s", slot, owner) && n.Addr != owner
 		})
-		if got := c.pipeline("MULTI", "SET foo 1", "EXEC"); strings.HasPrefix(got[2], "-EXECABORT") == (n.Addr == owner) {
+		if got := c.pipeline("MULTI", "SET foo 1", "EXEC"); got[2] != "[+OK]" {
 			t.Errorf("a transaction on %s got %q", n.Name, got)
 		}
 	}
 }
 
-func TestATokenWithoutPositionsMakesTheNextReadLinearizable(t *testing.T) {
-	f := newFake()
-	s, addr := f.serve(t, Options{ReadOnly: true})
-	c := dial(t, addr)
-	c.playAtOnce("CS.RESUME " + s.backend.session.BarrierToken() + " => +OK\nGET k => $-1")
-	f.locked(func() {
-		if f.lastRead.MaxAge != 0 {
-			t.Errorf("the read had age %v", f.lastRead.MaxAge)
-		}
+// region is a server for cluster clients, whose one neighbour is a probe's result.
+type region struct {
+	*fakeCluster
+	addr       string
+	own, other string // Keys of this node and of the neighbour.
+	down       atomic.Bool
+	unfed      atomic.Bool
+}
+
+func newRegion(t *testing.T, opts Options) *region {
+	r := &region{fakeCluster: newFake()}
+	layout := &placement.Layout{
+		Nodes:  []placement.Node{{ID: "n0", Host: "h0", Addr: "127.0.0.1:1"}, {ID: "n1", Host: "h1", Addr: "127.0.0.1:2"}},
+		Groups: []placement.Group{{Nodes: []shard.NodeID{"n0", "n1"}}}, Homes: make([]placement.Home, testShards),
+	}
+	opts.Owners = slots.New(t.Context(), slots.Options{
+		Self: "n0", Now: clock.Now, Layout: func() *placement.Layout { return layout }, Fed: func() bool { return !r.unfed.Load() },
+		Probe: func(context.Context, shard.NodeID) error {
+			if r.down.Load() {
+				return io.EOF
+			}
+			return nil
+		},
 	})
+	for i := 0; r.own == "" || r.other == ""; i++ {
+		key, ranges := fmt.Sprint("k", i), opts.Owners.Ranges()
+		if ranges[slices.IndexFunc(ranges, func(r slots.Range) bool { return r.Last >= int(slots.SlotOf([]byte(key))) })].Owner.ID == "n0" {
+			r.own = key
+		} else {
+			r.other = key
+		}
+	}
+	s, _ := r.serve(t, opts)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = s.ServeCluster(listener) }()
+	r.addr = listener.Addr().String()
+	return r
+}
+
+// cutOff returns once the node has noticed.
+func (r *region) cutOff(t *testing.T, cut bool) {
+	r.down.Store(cut)
+	r.unfed.Store(cut)
+	c := dial(t, r.addr)
+	eventually(t, "the node noticed", func() bool { return strings.Contains(c.do("CLUSTER INFO"), "state:fail") == cut })
+}
+
+func TestOnlyALoneReadIsRedirected(t *testing.T) {
+	r := newRegion(t, Options{})
+	c, keyed := dial(t, r.addr), strings.NewReplacer("key", r.other).Replace
+	c.playAtOnce(keyed("GET key => $-1\nSET key 1 => +OK\nSET key 2 => +OK\nGET key => '2'"))
+	c.play(keyed(`SET key 3 => +OK
+		WATCH key => +OK
+		GET key => '3'
+		MULTI => +OK
+		GET key => +QUEUED
+		INCR key => +QUEUED
+		EXEC => ['3' :4]
+		GET key => -MOVED ... 127.0.0.1:2`))
+}
+
+func TestAClusterClientsReadsAreLinearizableUnlessTheyNameAPosition(t *testing.T) {
+	r := newRegion(t, Options{ReadOnly: true})
+	c := dial(t, r.addr)
+	c.play("SET {" + r.own + "} 1 => +OK")
+	for _, mode := range []string{"PING", "READONLY", "RESET"} {
+		c.do("%s", mode)
+		for _, read := range []string{"GET key", "MGET key b", "EXISTS key", "CS.GET key", "CS.GET key MAXAGE 5000", "CS.MGET 2 key b", "CS.SCAN {key}", "CS.GET key AFTER 1"} {
+			got := c.do("%s", strings.ReplaceAll(read, "key", r.own))
+			r.locked(func() {
+				if age := r.lastRead.MaxAge; got[0] == '-' || (age > 0) != strings.Contains(read, "AFTER") {
+					t.Errorf("after %s, %s had age %v and got %s", mode, read, age, got)
+				}
+			})
+		}
+	}
+}
+
+func TestANodeThatIsCutOffLetsItsClientsGo(t *testing.T) {
+	r := newRegion(t, Options{})
+	c, keyed := dial(t, r.addr), strings.NewReplacer("key", r.own).Replace
+	c.play(keyed("SET key 1 => +OK"))
+	r.cutOff(t, true)
+	c.playAtOnce(keyed(`SET key 2 => -MOVED ... 127.0.0.1:2
+		CS.DELTAG key => -MOVED ... 127.0.0.1:2
+		MULTI => +OK
+		INCR key => -MOVED ... 127.0.0.1:2
+		EXEC => -EXECABORT Transaction discarded because of previous errors.
+		SET key 3 => -MOVED ... 127.0.0.1:2`))
+	if named := c.do("CLUSTER NODES"); strings.Contains(named, "myself") {
+		t.Errorf("the node still names itself: %s", named)
+	}
+	r.cutOff(t, false)
+	c.play(keyed("SET key 4 => -MOVED ...")) // It may be the rest of a pipeline.
+	c.expectClosed()
+	dial(t, r.addr).play(keyed("GET key => '1'"))
 }

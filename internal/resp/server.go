@@ -67,10 +67,10 @@ type Options struct {
 	TimeOfDay func() walltime.Span
 
 	// Authorize says what a token allows. Nil lets everyone do everything. A busy
-	// connection asks again about once a second, so that a withdrawn token stops.
+	// connection asks again and again, so that a withdrawn token stops in mid-pipeline.
 	Authorize func(token string) auth.Access
 
-	// ReadOnly starts every connection as if it had sent READONLY.
+	// ReadOnly starts every standalone connection as if it had sent READONLY.
 	ReadOnly bool
 
 	// Memory is the whole node's. Large commands and replies get a part of it, and
@@ -120,7 +120,7 @@ func NewServer(opts Options) *Server {
 	s.undecided = semaphore.NewWeighted(int64(min(max(opts.MaxConnections, minUndecided), maxUndecided)))
 	memory := cmp.Or(opts.Memory, DefaultMemory)
 	s.leases, s.loans = newBudget(memory/leaseShare), newBudget(memory/loanShare)
-	s.transactions, s.spools.dir = newBudget(max(memory/transactionShare, maxCommandBytes)), opts.SpoolDir
+	s.transactions, s.spools.dir = newBudget(max(memory/transactionShare, 2*maxCommandBytes)), opts.SpoolDir
 	s.ctx, s.abort = context.WithCancel(context.Background())
 	return s
 }
@@ -188,6 +188,7 @@ func (s *Server) admit(socket net.Conn, owners *slots.Map) (rejecting bool) {
 		s.accepted++
 		c := newConn(s, socket, s.accepted)
 		c.view.owners = owners
+		c.view.setReadOnly(s.opts.ReadOnly)
 		c.order = c.defaultOrder()
 		s.conns[c] = struct{}{}
 		s.serving.Go(func() {

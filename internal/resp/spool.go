@@ -35,6 +35,9 @@ type spool struct {
 
 func (s *spool) size() int { return int(s.stored-s.taken) + len(s.newest) }
 
+// failed reports that an add has failed, and its bytes are still in memory.
+func (s *spool) failed() bool { return len(s.newest) > spoolChunkBytes }
+
 // add always keeps p. After an error it is in memory, so the caller must add no more.
 func (s *spool) add(p []byte) (err error) {
 	if len(s.newest)+len(p) > spoolChunkBytes {

@@ -17,9 +17,17 @@ const (
 	stallLimit  = time.Minute            // A client that takes no reply for this long is dropped.
 	lingerTime  = 200 * time.Millisecond
 
+	// quietTime is how long a client must send nothing, for its next command to count as
+	// the start of another pipeline. One that never does is waited for up to maxDrainWait.
+	quietTime    = 100 * time.Millisecond
+	maxDrainWait = 3 * quietTime
+
 	maxBacklogBytes       = maxSpoolBytes - 2*spoolChunkBytes
 	maxServerBacklogBytes = 256 << 20
 )
+
+// offset counts the bytes that a client has sent.
+type offset int64
 
 // stream is a connection's bytes in and out. One goroutine uses it.
 //
@@ -35,6 +43,7 @@ type stream struct {
 	filled bool // The last read left no room, so more is probably waiting.
 	loaded bool // buf is one command from a spool, and has a loan.
 
+	received      offset        // Taken from the socket.
 	next          []byte        // Came with the end of that command.
 	replies       spool         // Written during a loan.
 	backlog       spool         // The rescuer's, while there is one.
@@ -47,6 +56,11 @@ type stream struct {
 }
 
 func (s *stream) unread() []byte { return s.buf[s.start:] }
+
+// cursor returns the offset of what is unread.
+func (s *stream) cursor() offset {
+	return s.received - offset(len(s.unread())+len(s.next)+s.backlog.size())
+}
 
 // fill waits for more input. It moves what is unread. Only one large command
 // makes the buffer grow past limit.
@@ -81,6 +95,7 @@ func (s *stream) read(p []byte) (n int, err error) {
 		s.serverBacklog.Add(int64(-n))
 	default:
 		n, err = s.socket.Read(p)
+		s.received += offset(n)
 	}
 	return n, err
 }
@@ -147,12 +162,39 @@ func (s *stream) rescue() {
 
 	_ = s.socket.SetWriteDeadline(time.Now().Add(stallLimit))
 	chunk := make([]byte, spoolChunkBytes)
-	for s.backlog.size() < maxBacklogBytes && s.serverBacklog.Load() < maxServerBacklogBytes {
+	for s.hasBacklogRoom() {
 		if s.readAhead(chunk) != nil {
 			return
 		}
 	}
 }
+
+func (s *stream) hasBacklogRoom() bool {
+	return s.backlog.size() < maxBacklogBytes && s.serverBacklog.Load() < maxServerBacklogBytes && !s.backlog.failed()
+}
+
+// drain moves input to the backlog until the client pauses or ends, or has been waited for
+// long enough. It reports false if the backlog filled first.
+func (s *stream) drain() bool {
+	defer func() { _ = s.socket.SetReadDeadline(time.Time{}) }()
+	chunk := make([]byte, spoolChunkBytes)
+	for waited := time.Duration(0); waited < maxDrainWait; {
+		if s.backlog.size() > 0 && !s.hasBacklogRoom() {
+			return false
+		}
+		began := time.Now()
+		_ = s.socket.SetReadDeadline(began.Add(quietTime))
+		n, err := s.socket.Read(chunk)
+		waited += time.Since(began)
+		if _ = s.keep(chunk[:n]); err != nil { // If the backlog has failed, it has no more room.
+			break
+		}
+	}
+	return true
+}
+
+// silent reports that nothing is in hand, and that nothing comes for quietTime.
+func (s *stream) silent() bool { return len(s.unread()) == 0 && !s.arrives(quietTime) }
 
 // arrives reports whether there is more input within a time, and keeps it for fill.
 func (s *stream) arrives(within time.Duration) bool {
@@ -167,8 +209,13 @@ func (s *stream) arrives(within time.Duration) bool {
 // readAhead moves input to the backlog. If an error lasts, fill meets it again.
 func (s *stream) readAhead(chunk []byte) error {
 	n, err := s.socket.Read(chunk)
-	s.serverBacklog.Add(int64(n))
-	return cmp.Or(s.backlog.add(chunk[:n]), err)
+	return cmp.Or(s.keep(chunk[:n]), err)
+}
+
+func (s *stream) keep(input []byte) error {
+	s.received += offset(len(input))
+	s.serverBacklog.Add(int64(len(input)))
+	return s.backlog.add(input)
 }
 
 func (s *stream) close() {

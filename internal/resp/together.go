@@ -67,7 +67,7 @@ func (l *lane) runTogether(jobs []*job) bool {
 	h := rehearsal{keys: keys, rows: before.rows, guess: l.now()}
 	ops, writers := h.play(&t)
 	r := l.write(ctx, shard.Write{Ops: ops})[0]
-	if r.refusal != nil && r.refusal.Code != wire.Unknown {
+	if r.refusal != nil && !r.unsettled() {
 		return false
 	}
 	if r.refusal == nil {

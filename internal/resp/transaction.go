@@ -25,6 +25,7 @@ type transaction struct {
 
 	doomed   *wire.Refusal // The first error since MULTI.
 	size     int           // Bytes queued.
+	retained int           // Bytes of memory.
 	keyCount int           // Keys queued or watched. A command without one counts as one.
 }
 
@@ -51,9 +52,14 @@ func (t *transaction) keys(wary bool) [][]byte {
 	return keys
 }
 
+// changes reports whether any step writes.
+func (t *transaction) changes() bool {
+	return slices.ContainsFunc(t.steps, func(s step) bool { return len(s.ops) > 0 })
+}
+
 // run fills in the results, or returns why it cannot.
 func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
-	if !slices.ContainsFunc(t.steps, func(s step) bool { return len(s.ops) > 0 }) {
+	if !t.changes() {
 		return t.runReads(ctx, l)
 	}
 	keys := t.keys(false)

@@ -10,22 +10,20 @@ import (
 )
 
 // watch notes the keys' versions at age 0, so that only a later write breaks the
-// transaction. If it fails, the next EXEC does too: a client that pipelines has
-// not seen the error, and must not get an unguarded write.
+// transaction.
 func (c *conn) watch(a args) {
 	if c.queuing {
-		c.reject(invalid("WATCH inside MULTI is not allowed"))
+		c.reject("watch", invalid("WATCH inside MULTI is not allowed"))
 		return
 	}
 	t, keys := &c.multi, a.clone()[1:]
 	var found []result
-	bad := t.admit(&step{keys: keys}, a, c.server.opts.Shards)
+	bad := c.admit(&step{keys: keys}, a)
 	if bad == nil {
 		found, bad = c.readUnexpired(t.shard, keys)
 	}
 	if bad != nil {
-		t.doomed = bad
-		c.out.refusal(bad)
+		c.reject("watch", bad)
 		return
 	}
 	for i, key := range keys {

@@ -58,6 +58,9 @@ func Unchanged(key []byte, version, readAt Position) Op {
 	return op
 }
 
+// Adds reports whether the op may add data to a disk.
+func (o Op) Adds() bool { return o.Kind != OpDelete && o.Kind != OpDeleteTag && o.Kind != OpCheck }
+
 // Due reports whether the key's time has come by now.
 func (r Row) Due(now WallTime) bool { return r.ExpiresAt != 0 && r.ExpiresAt <= now }
 

@@ -2,31 +2,31 @@ package slots
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 const (
-	// probeTimeout is both how long a silent node keeps its shards, and how long it goes
-	// on reading behind the primary without word from the node that would stand in.
+	// probeTimeout is how long a silent node keeps its shards.
 	probeTimeout = time.Second
 	probeEvery   = probeTimeout / 4
 	// verdictLife outlasts the next probe, so that steady requests never wait for one.
 	verdictLife = 2 * probeTimeout
-	// settleTime is how long another node may still act on an old verdict or layout.
-	settleTime = verdictLife + probeTimeout
+	// A node that gets no proofs tries so many nodes of its region, and as many others.
+	maxContacts = 4
 )
 
-// neighbour is what the probes have shown of a node in this region.
+// ErrTooOld is a probe's result for a node that answers, and takes no cluster clients.
+var ErrTooOld = errors.New("the node takes no cluster clients")
+
+// neighbour is what the probes have shown of a node.
 type neighbour struct {
 	placement.Node
-	heardAt     atomic.Int64 // When the last probe was sent that it answered.
-	steadySince atomic.Int64 // Since when heardAt has never been older than probeTimeout.
 
 	mu       sync.Mutex
 	up       bool
@@ -58,19 +58,50 @@ func (m *Map) startProbe(n *neighbour) <-chan struct{} {
 func (m *Map) probe(n *neighbour) {
 	ctx, cancel := context.WithTimeout(m.ctx, probeTimeout)
 	defer cancel()
-	sent := m.opts.Now()
-	up := m.opts.Probe(ctx, n.ID)
-	now := m.opts.Now()
-	if !up || now.Sub(shard.Instant(n.heardAt.Load())) > probeTimeout {
-		n.steadySince.Store(int64(now))
-	}
-	if up {
-		n.heardAt.Store(int64(sent))
+	var up bool
+	if n.ID == m.opts.Self {
+		up = m.opts.Fed() || m.reachesAny(ctx, m.current().contacts)
+	} else {
+		up = m.opts.Probe(ctx, n.ID) == nil
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	close(n.probing)
-	n.up, n.judgedAt, n.probing = up, now, nil
+	n.up, n.judgedAt, n.probing = up, m.opts.Now(), nil
+}
+
+// reachesAny reports whether any of the nodes answers before ctx ends.
+func (m *Map) reachesAny(ctx context.Context, nodes []shard.NodeID) bool {
+	outcomes := make(chan error, len(nodes))
+	for _, id := range nodes {
+		go func() { outcomes <- m.opts.Probe(ctx, id) }()
+	}
+	for range nodes {
+		if err := <-outcomes; err == nil || errors.Is(err, ErrTooOld) {
+			return true
+		}
+	}
+	return false
+}
+
+// contacts returns the nodes by which one tells whether it is cut off. Each node has others.
+func contacts(layout *placement.Layout, self placement.Node) (chosen []shard.NodeID) {
+	var near, far []shard.NodeID
+	next := slices.IndexFunc(layout.Nodes, func(n placement.Node) bool { return n.ID == self.ID }) + 1
+	for _, n := range slices.Concat(layout.Nodes[next:], layout.Nodes[:max(next-1, 0)]) {
+		if n.Region == self.Region {
+			near = append(near, n.ID)
+		} else {
+			far = append(far, n.ID)
+		}
+	}
+	for _, nodes := range [][]shard.NodeID{near, far} {
+		count := min(len(nodes), maxContacts)
+		for i := range count {
+			chosen = append(chosen, nodes[i*len(nodes)/count])
+		}
+	}
+	return chosen
 }
 
 func (n *neighbour) verdict(now shard.Instant) (up bool, age time.Duration) {
@@ -98,21 +129,5 @@ func (m *Map) answers(ctx context.Context, n *neighbour, trusted time.Duration) 
 		return up
 	case <-ctx.Done():
 		return false
-	}
-}
-
-// watch follows the layout, and keeps in touch with the nodes that would stand in for this one.
-func (m *Map) watch() {
-	for {
-		probed := map[*neighbour]bool{nil: true}
-		for _, n := range m.current().seconds {
-			if !probed[n] {
-				probed[n] = true
-				m.startProbe(n)
-			}
-		}
-		if clock.Sleep(m.ctx, probeEvery) != nil {
-			return
-		}
 	}
 }

@@ -1,11 +1,9 @@
 // Package slots tells Redis Cluster clients which node of their region to use for each shard.
 //
-// Such a client carries no position, so its reads stay in order only while one node gives
-// them all. Each shard therefore has one owner in a region, and the others redirect to it.
-// Every node ranks the same candidates, and the first that answers is the owner.
+// Each shard has one owner in a region, so that the load is spread and goes to nodes that
+// hold the shard. Every node ranks the same candidates, and the first that answers is the owner.
 //
-// Only the first of the ranking may read behind the primary, and only while it hears from
-// the second. A stand-in's reads are linearizable, so it can be behind no earlier owner.
+// Ownership is only a hint. Nodes may disagree on it, and any node serves any key correctly.
 package slots
 
 import (
@@ -27,8 +25,10 @@ type Options struct {
 	Self   shard.NodeID
 	Layout func() *placement.Layout
 	Now    func() shard.Instant
-	// Probe reports whether a node answers before ctx ends, and takes cluster clients.
-	Probe func(ctx context.Context, node shard.NodeID) bool
+	// Probe returns nil if a node answers before ctx ends, and takes cluster clients.
+	Probe func(ctx context.Context, node shard.NodeID) error
+	// Fed reports whether any of this node's copies has just had a proof.
+	Fed func() bool
 }
 
 // Map is one node's view of who owns each shard. It does nothing until it is asked.
@@ -37,6 +37,8 @@ type Map struct {
 	ctx   context.Context
 	table atomic.Pointer[table]
 
+	referredAt [shard.MaxShards]atomic.Int64 // By slot: see Refer.
+
 	mu         sync.Mutex
 	neighbours map[shard.NodeID]*neighbour
 }
@@ -44,13 +46,11 @@ type Map struct {
 // table is what follows from one layout.
 type table struct {
 	layout *placement.Layout
+	self   *neighbour     // It is up unless it is cut off.
 	ranks  [][]*neighbour // By shard. Each ends with this node, at the latest.
-	// firstSince says, by shard, since when this node has been first, with no move under way. Zero means that it is not.
-	firstSince []shard.Instant
-	seconds    []*neighbour // By shard: who would stand in for this node, or nil.
-	// keptUntil says, by shard, how long this node stays an owner though a layout has put
-	// another first. That one may not have the layout yet, and would send the client back.
-	keptUntil []shard.Instant
+	// heirs has, by shard, the best candidate but this node, or nil.
+	heirs    []*neighbour
+	contacts []shard.NodeID
 }
 
 // New returns a Map that probes other nodes until ctx ends.
@@ -64,47 +64,29 @@ func (m *Map) current() *table {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	old, layout := m.table.Load(), m.opts.Layout()
-	if old == nil || old.layout != layout {
-		m.table.Store(m.build(layout, old))
-	}
-	if old == nil {
-		go m.watch()
+	if old, layout := m.table.Load(), m.opts.Layout(); old == nil || old.layout != layout {
+		m.table.Store(m.build(layout))
 	}
 	return m.table.Load()
 }
 
-func (m *Map) build(layout *placement.Layout, old *table) *table {
-	n, now := layout.Shards(), m.opts.Now()
-	t := &table{
-		layout: layout, ranks: make([][]*neighbour, n), seconds: make([]*neighbour, n),
-		firstSince: make([]shard.Instant, n), keptUntil: make([]shard.Instant, n),
-	}
+func (m *Map) build(layout *placement.Layout) *table {
 	self, _ := layout.Node(m.opts.Self)
 	self.ID = m.opts.Self // It may have been removed.
+	t := &table{
+		layout: layout, self: m.neighbour(self), contacts: contacts(layout, self),
+		ranks: make([][]*neighbour, layout.Shards()), heirs: make([]*neighbour, layout.Shards()),
+	}
 	for id, nodes := range rank(layout, self.Region) {
-		place := slices.IndexFunc(nodes, func(node placement.Node) bool { return node.ID == self.ID })
-		above := nodes
-		if place >= 0 {
-			above = nodes[:place]
-		}
-		for _, node := range above {
+		for _, node := range nodes {
+			if node.ID == self.ID {
+				break
+			}
 			t.ranks[id] = append(t.ranks[id], m.neighbour(node))
 		}
-		t.ranks[id] = append(t.ranks[id], m.neighbour(self))
-		if old != nil {
-			if t.keptUntil[id] = old.keptUntil[id]; len(old.ranks[id]) == 1 {
-				t.keptUntil[id] = now.Add(probeTimeout)
-			}
-		}
-		if place != 0 || layout.Homes[id].Move.Stage != "" {
-			continue
-		}
-		if t.firstSince[id] = now; old != nil {
-			t.firstSince[id] = cmp.Or(old.firstSince[id], now)
-		}
-		if len(nodes) > 1 {
-			t.seconds[id] = m.neighbour(nodes[1])
+		t.ranks[id] = append(t.ranks[id], t.self)
+		if i := slices.IndexFunc(nodes, func(node placement.Node) bool { return node.ID != self.ID }); i >= 0 {
+			t.heirs[id] = m.neighbour(nodes[i])
 		}
 	}
 	return t
@@ -156,38 +138,51 @@ func candidates(layout *placement.Layout, group placement.GroupID, region shard.
 	return nodes
 }
 
-// First reports, without waiting, that this node is a shard's owner whoever else is up.
-func (m *Map) First(id shard.ID) bool { return len(m.current().ranks[id]) == 1 }
+// Slot is a key's hash in the Redis Cluster protocol.
+type Slot int
 
-// Owner returns a shard's owner. It may wait for probes.
-func (m *Map) Owner(id shard.ID) placement.Node {
-	t := m.current()
-	rank := t.ranks[id]
-	if m.opts.Now() < t.keptUntil[id] {
-		rank = rank[len(rank)-1:]
+// SlotOf returns a key's slot.
+func SlotOf(key []byte) Slot { return Slot(shard.Of(key, shard.MaxShards)) }
+
+func (t *table) shardOf(slot Slot) int { return int(slot) * len(t.ranks) / shard.MaxShards }
+
+// referEvery is the least time between two referrals of one slot.
+const referEvery = time.Second
+
+// Refer returns a slot's owner, if that is another node and a client should be sent there.
+// It may wait for probes. It does so only once in referEvery, so a client that nodes of
+// different opinions send back and forth is served on its return.
+func (m *Map) Refer(slot Slot) (placement.Node, bool) {
+	t, now, last := m.current(), m.opts.Now(), &m.referredAt[slot]
+	rank, before := t.ranks[t.shardOf(slot)], last.Load()
+	if len(rank) == 1 || before != 0 && now.Sub(shard.Instant(before)) < referEvery || !last.CompareAndSwap(before, int64(now)) {
+		return placement.Node{}, false
 	}
-	for _, n := range rank[:len(rank)-1] {
-		if m.answers(m.ctx, n, verdictLife) {
-			return n.Node
-		}
-	}
-	return rank[len(rank)-1].Node
+	ctx, cancel := context.WithTimeout(m.ctx, probeEvery)
+	defer cancel()
+	owner := m.firstUp(ctx, rank, now)
+	return owner.Node, owner != t.self
 }
 
-// MaxAge returns how old a read of a shard may be that arrived at a given time.
-func (m *Map) MaxAge(id shard.ID, arrival shard.Instant) time.Duration {
+// firstUp returns the first node of a rank that has answered since a time, or else the last.
+// One that is slow to answer is passed over.
+func (m *Map) firstUp(ctx context.Context, rank []*neighbour, since shard.Instant) *neighbour {
+	for len(rank) > 1 && !m.answers(ctx, rank[0], m.opts.Now().Sub(since)) {
+		rank = rank[1:]
+	}
+	return rank[0]
+}
+
+// CutOff reports that this node gets no proofs and reaches no other. It may wait for probes.
+func (m *Map) CutOff() bool { return !m.answers(m.ctx, m.current().self, verdictLife) }
+
+// Heir returns the node that owns a slot in place of this one, if the region has another.
+func (m *Map) Heir(slot Slot) (placement.Node, bool) {
 	t := m.current()
-	since := t.firstSince[id]
-	if second := t.seconds[id]; second != nil {
-		if arrival.Sub(shard.Instant(second.heardAt.Load())) > probeTimeout {
-			return 0
-		}
-		since = max(since, shard.Instant(second.steadySince.Load()))
+	if heir := t.heirs[t.shardOf(slot)]; heir != nil {
+		return heir.Node, true
 	}
-	if since == 0 {
-		return 0
-	}
-	return max(0, arrival.Sub(since)-settleTime)
+	return placement.Node{}, false
 }
 
 // Range is a run of slots with one owner.
@@ -197,10 +192,9 @@ type Range struct {
 }
 
 // Ranges returns the owners of all slots, in order. A client asks because it is new or
-// has met trouble, so the nodes are probed afresh. One that is slow to answer is passed
-// over, which costs a redirection at worst.
+// has met trouble, so the nodes are probed afresh. A node that is cut off names its heirs.
 func (m *Map) Ranges() (ranges []Range) {
-	t := m.current()
+	t, cutOff := m.current(), m.CutOff()
 	ctx, cancel := context.WithTimeout(m.ctx, probeEvery)
 	defer cancel()
 	began, probed := m.opts.Now(), map[*neighbour]bool{}
@@ -214,11 +208,12 @@ func (m *Map) Ranges() (ranges []Range) {
 	}
 	firstSlot := func(id int) int { return (id*shard.MaxShards + len(t.ranks) - 1) / len(t.ranks) }
 	for id, rank := range t.ranks {
-		for len(rank) > 1 && !m.answers(ctx, rank[0], m.opts.Now().Sub(began)) {
-			rank = rank[1:]
+		owner := t.heirs[id]
+		if owner == nil || !cutOff {
+			owner = m.firstUp(ctx, rank, began)
 		}
-		if last := len(ranges) - 1; last < 0 || ranges[last].Owner != rank[0].Node {
-			ranges = append(ranges, Range{First: firstSlot(id), Owner: rank[0].Node})
+		if last := len(ranges) - 1; last < 0 || ranges[last].Owner != owner.Node {
+			ranges = append(ranges, Range{First: firstSlot(id), Owner: owner.Node})
 		}
 		ranges[len(ranges)-1].Last = firstSlot(id+1) - 1
 	}

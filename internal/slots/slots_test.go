@@ -43,12 +43,12 @@ func newWorld(t *testing.T) *world {
 	w := &world{maps: map[shard.NodeID]*Map{}}
 	w.layout.Store(newLayout())
 	for _, n := range w.layout.Load().Nodes {
-		w.maps[n.ID] = New(t.Context(), Options{Self: n.ID, Layout: w.layout.Load, Now: now, Probe: func(ctx context.Context, to shard.NodeID) bool {
+		w.maps[n.ID] = New(t.Context(), Options{Self: n.ID, Layout: w.layout.Load, Now: now, Fed: func() bool { return false }, Probe: func(ctx context.Context, to shard.NodeID) error {
 			_, deaf := w.cutOff.Load(to)
 			if _, mute := w.cutOff.Load(n.ID); deaf || mute {
 				<-ctx.Done()
 			}
-			return ctx.Err() == nil
+			return ctx.Err()
 		}})
 	}
 	return w
@@ -65,7 +65,7 @@ func TestNodesOfARegionAgreeOnOwnersInIt(t *testing.T) {
 			}
 			for _, slot := range []int{r.First, r.Last} {
 				id := shard.ID(slot * testShards / shard.MaxShards)
-				if w.maps[r.Owner.ID].Owner(id) != r.Owner || n.Region != "c" && !slices.Contains(layout.Holders(id), r.Owner.ID) {
+				if _, elsewhere := w.maps[r.Owner.ID].Refer(Slot(slot)); elsewhere || n.Region != "c" && !slices.Contains(layout.Holders(id), r.Owner.ID) {
 					t.Errorf("%s named %s for shard %d", n.ID, r.Owner.ID, id)
 				}
 			}
@@ -77,42 +77,23 @@ func TestNodesOfARegionAgreeOnOwnersInIt(t *testing.T) {
 	}
 }
 
-// While a stand-in serves a shard, no node may read it behind the primary.
-func TestNobodyReadsBehindAStandIn(t *testing.T) {
+func TestANodeThatIsCutOffNamesTheOwnersThatTheOthersDo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		first := w.maps["n00"].Owner(0).ID
-		watch := func(span time.Duration) (standIn, quick bool) {
-			for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-				standIn = false
-				for _, id := range []shard.NodeID{"n00", "n02", "n04"} {
-					if id != first && w.maps[id].Owner(0).ID == id {
-						if standIn = true; w.maps[id].MaxAge(0, now()) > 0 {
-							t.Fatalf("the stand-in %s reads behind the primary", id)
-						}
-					}
-				}
-				if quick = w.maps[first].MaxAge(0, now()) > 0; quick && standIn {
-					t.Fatal("the first reads behind the primary while another stands in")
-				}
-			}
-			return standIn, quick
+		cut := w.maps[w.maps["n00"].Ranges()[0].Owner.ID]
+		if cut.CutOff() {
+			t.Fatal("a node that reaches the others is cut off")
 		}
-		want := func(when string, span time.Duration, standIn, quick bool) {
-			if s, q := watch(span); s != standIn || q != quick {
-				t.Fatalf("%s: stand-in %v, quick reads %v", when, s, q)
-			}
+		w.cutOff.Store(cut.opts.Self, true)
+		time.Sleep(verdictLife + probeEvery)
+		if own, others := cut.Ranges(), w.maps["n01"].Ranges(); !cut.CutOff() || !slices.Equal(own, others) {
+			t.Errorf("it names %v, and the others %v", own, others)
 		}
-		want("at first", 2*settleTime, false, true)
-		w.cutOff.Store(first, true)
-		want("cut off", 2*settleTime, true, false)
-		w.cutOff.Delete(first)
-		want("just back", settleTime-probeEvery, false, false)
-		want("back", settleTime, false, true)
-		moving := newLayout()
-		moving.Homes[0].Move = placement.Move{Stage: placement.Copying, Other: 1}
-		w.layout.Store(moving)
-		want("during a move", 2*settleTime, false, false)
+		time.Sleep(verdictLife + probeTimeout)
+		cut.opts.Fed = func() bool { return true }
+		if cut.CutOff() {
+			t.Error("a node that gets proofs is cut off")
+		}
 	})
 }
 
@@ -120,17 +101,20 @@ func TestNodesWithDifferentLayoutsDoNotSendAClientToAndFro(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		early, late, moved := newWorld(t), newWorld(t), newLayout()
 		moved.Homes[0].Group = 1
-		from := early.maps[early.maps["n00"].Owner(0).ID]
-		if !from.First(0) {
-			t.Fatal("the owner is not first")
-		}
+		from := early.maps[early.maps["n00"].Ranges()[0].Owner.ID]
 		early.layout.Store(moved)
-		if to := from.Owner(0).ID; late.maps[to].Owner(0).ID != to {
-			t.Errorf("%s sends the client to %s, which sends it on", from.opts.Self, to)
-		}
-		time.Sleep(probeTimeout)
-		if to := from.Owner(0).ID; !slices.Contains(moved.Holders(0), to) {
-			t.Errorf("the client stays on %s", to)
+		for range 2 {
+			to, _ := from.Refer(0)
+			if !slices.Contains(moved.Holders(0), to.ID) {
+				t.Fatalf("the client was sent to %q", to.ID)
+			}
+			if back, _ := late.maps[to.ID].Refer(0); back.ID != from.opts.Self {
+				t.Fatalf("the node with the old layout names %q", back.ID)
+			}
+			if _, again := from.Refer(0); again {
+				t.Error("the client is sent away again")
+			}
+			time.Sleep(referEvery)
 		}
 	})
 }
