@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -31,22 +32,23 @@ func (c *Client) ReadConfigs(ctx context.Context, ids []shard.ID) ([]shard.Confi
 }
 
 // Swap replaces a config with the next one (S1).
-type Swap struct{ From, Next shard.Config }
+type Swap struct {
+	From, Next shard.Config
+	Layout     *placement.Layout // The shard's holders in it become the witnesses of Next.
+}
 
 // SwapConfigs makes each swap whose shard still has the config that it is from, unless
 // the store has restarted since last (S10). It returns, in order, what the store held
 // afterwards, whether the swap won or lost. After an error, any of the swaps may have
 // landed or may yet land (S6).
 func (c *Client) SwapConfigs(ctx context.Context, last Restart, swaps []Swap) ([]shard.Config, error) {
-	next := make([]shard.Config, len(swaps))
+	puts := make([]configPut, len(swaps))
 	for i, swap := range swaps {
-		next[i] = swap.Next
-	}
-	stored, err := c.putConfigs(ctx, next, func(i int) []clientv3.Cmp {
 		// The epoch alone would not do: a store that went back may have given it out again.
-		same := clientv3.Compare(clientv3.Value(configKey(next[i].Shard)), "=", encodeConfig(swaps[i].From))
-		return []clientv3.Cmp{same, last.latest()}
-	})
+		same := clientv3.Compare(clientv3.Value(configKey(swap.Next.Shard)), "=", encodeConfig(swap.From))
+		puts[i] = configPut{swap.Next, swap.Layout, []clientv3.Cmp{same, last.latest()}}
+	}
+	stored, err := c.putConfigs(ctx, puts)
 	for i, config := range stored {
 		if config.Epoch == swaps[i].From.Epoch {
 			signal(c.missedRestart)
@@ -63,28 +65,48 @@ type Override struct {
 
 // OverrideConfigs is SwapConfigs for an operator who accepts a loss.
 func (c *Client) OverrideConfigs(ctx context.Context, overrides []Override) ([]shard.Config, error) {
-	next := make([]shard.Config, len(overrides))
+	layout, err := c.Layout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	puts := make([]configPut, len(overrides))
 	for i, o := range overrides {
-		if next[i] = o.Next; o.Next.Epoch <= o.Stored {
+		if o.Next.Epoch <= o.Stored {
 			return nil, fmt.Errorf("shard %d: epoch %d does not follow %d", o.Next.Shard, o.Next.Epoch, o.Stored)
 		}
+		puts[i] = configPut{o.Next, layout, stampIs(configKey(o.Next.Shard), o.Stored)}
 	}
-	return c.putConfigs(ctx, next, func(i int) []clientv3.Cmp {
-		return stampIs(configKey(next[i].Shard), overrides[i].Stored)
-	})
+	return c.putConfigs(ctx, puts)
+}
+
+// configPut is a config to store, with the layout that gives it its witnesses.
+type configPut struct {
+	config shard.Config
+	layout *placement.Layout
+	when   []clientv3.Cmp
+}
+
+// firstPuts returns puts that take effect only for shards without a config, and under these conditions.
+func firstPuts(configs []shard.Config, layout *placement.Layout, when ...clientv3.Cmp) []configPut {
+	puts := make([]configPut, len(configs))
+	for i, config := range configs {
+		puts[i] = configPut{config, layout, append([]clientv3.Cmp{missing(configKey(config.Shard))}, when...)}
+	}
+	return puts
 }
 
 // putConfigs stores each config under its own condition.
-func (c *Client) putConfigs(ctx context.Context, next []shard.Config, when func(i int) []clientv3.Cmp) ([]shard.Config, error) {
-	ids, ops := make([]shard.ID, len(next)), make([]clientv3.Op, len(next))
-	for i, config := range next {
+func (c *Client) putConfigs(ctx context.Context, puts []configPut) ([]shard.Config, error) {
+	ids, ops := make([]shard.ID, len(puts)), make([]clientv3.Op, len(puts))
+	for i, put := range puts {
+		config := put.config
 		if config.Epoch == 0 || len(config.Members) < shard.MinSet {
 			return nil, fmt.Errorf("shard %d: a config needs an epoch and at least %d members", config.Shard, shard.MinSet)
 		}
 		key := configKey(config.Shard)
 		get := clientv3.OpGet(key)
 		ids[i] = config.Shard
-		ops[i] = clientv3.OpTxn(when(i), []clientv3.Op{clientv3.OpPut(key, encodeConfig(config)), get}, []clientv3.Op{get})
+		ops[i] = clientv3.OpTxn(put.when, []clientv3.Op{clientv3.OpPut(key, encodeConfig(config)), putWitnesses(config, put.layout), get}, []clientv3.Op{get})
 	}
 	return c.eachShard(ctx, c.pool.commit, ids, ops, clientv3.OpPut(swapsKey, ""))
 }

@@ -143,7 +143,7 @@ func placed(t testing.TB, shards int) (m Member, c *Client, stop func()) {
 func successors(configs []shard.Config, members ...shard.Member) []Swap {
 	next := make([]Swap, len(configs))
 	for i, c := range configs {
-		next[i] = Swap{c, c.Next(members)}
+		next[i] = Swap{From: c, Next: c.Next(members)}
 	}
 	return next
 }

@@ -228,8 +228,7 @@ func (p *planner) begin(ctx context.Context, known map[shard.NodeID]registration
 		}
 	}
 	unpublished := missing(layoutKey)
-	neverHadOne := func(i int) []clientv3.Cmp { return []clientv3.Cmp{missing(configKey(shard.ID(i))), unpublished} }
-	if _, err := p.client.putConfigs(ctx, configs, neverHadOne); err != nil {
+	if _, err := p.client.putConfigs(ctx, firstPuts(configs, draft, unpublished)); err != nil {
 		return nil, err
 	}
 	if err := p.client.swap(ctx, append(unopposed, unpublished), append(putLayout(nil, draft), clientv3.OpDelete(draftKey))...); err != nil {

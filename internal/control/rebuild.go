@@ -62,7 +62,11 @@ func (c *Client) Reset(ctx context.Context, found Standing, layout *placement.La
 // CreateConfigs stores each config whose shard has none, and returns what the
 // store held afterwards.
 func (c *Client) CreateConfigs(ctx context.Context, configs []shard.Config) ([]shard.Config, error) {
-	return c.putConfigs(ctx, configs, func(i int) []clientv3.Cmp { return []clientv3.Cmp{missing(configKey(configs[i].Shard))} })
+	layout, err := c.Layout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.putConfigs(ctx, firstPuts(configs, layout))
 }
 
 // rebind follows the store through a rebuild, which may change its cluster id.

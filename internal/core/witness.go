@@ -16,6 +16,13 @@ func (c *Core) WatermarkIs(id shard.ID, p shard.Point) {
 	}
 }
 
+// WitnessesAre takes the control store's answer to Witness.ReadWitnesses for an epoch.
+func (c *Core) WitnessesAre(id shard.ID, asked shard.Epoch, stored shard.Witnesses) {
+	if u := c.unit(id); u != nil {
+		u.set.WitnessesAre(asked, stored)
+	}
+}
+
 // StoreRestarted reports that the control store may have gone back. It comes before the
 // node vouches for it. The answers to earlier calls must then go to Adopt, as hearsay.
 func (c *Core) StoreRestarted(restart shard.Restart) {

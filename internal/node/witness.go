@@ -60,10 +60,14 @@ type witness struct {
 	saved      folder.Intents // Replaced only within a step.
 	intents    *latest[shard.Intent]
 	watermarks *latest[control.Watermark]
+	lists      *latest[shard.Epoch]
 }
 
 func newWitness(n *node) *witness {
-	return &witness{node: n, saved: n.standing.intents, intents: newLatest[shard.Intent](), watermarks: newLatest[control.Watermark]()}
+	return &witness{
+		node: n, saved: n.standing.intents,
+		intents: newLatest[shard.Intent](), watermarks: newLatest[control.Watermark](), lists: newLatest[shard.Epoch](),
+	}
 }
 
 func (w *witness) Intent(id shard.ID) shard.Intent { return w.saved[id] }
@@ -76,11 +80,16 @@ func (w *witness) Watermark(id shard.ID, committed shard.Point) {
 	w.watermarks.put(id, control.Watermark{Shard: id, Point: committed})
 }
 
+func (w *witness) ReadWitnesses(id shard.ID, epoch shard.Epoch) { w.lists.put(id, epoch) }
+
 func (w *witness) start(ctx context.Context) {
 	n := w.node
 	n.tasks.Go(func() { w.intents.serve(ctx, &n.engine, w.save) })
 	n.tasks.Go(func() {
 		w.watermarks.serve(ctx, &n.engine, func(batch map[shard.ID]control.Watermark) { w.raise(ctx, batch) })
+	})
+	n.tasks.Go(func() {
+		w.lists.serve(ctx, &n.engine, func(batch map[shard.ID]shard.Epoch) { w.readLists(ctx, batch) })
 	})
 }
 
@@ -109,6 +118,17 @@ func (w *witness) raise(ctx context.Context, batch map[shard.ID]control.Watermar
 	w.node.engine.step(func(c *core.Core) {
 		for _, mark := range held {
 			c.WatermarkIs(mark.Shard, mark.Point)
+		}
+	})
+}
+
+// readLists drops what fails, too.
+func (w *witness) readLists(ctx context.Context, asked map[shard.ID]shard.Epoch) {
+	ids := slices.Collect(maps.Keys(asked))
+	lists, _ := w.node.store.ReadWitnesses(ctx, ids)
+	w.node.engine.step(func(c *core.Core) {
+		for i, list := range lists {
+			c.WitnessesAre(ids[i], asked[ids[i]], list)
 		}
 	})
 }

@@ -9,6 +9,7 @@ type EventKind string
 const (
 	TookOver    EventKind = "took over"
 	SteppedDown EventKind = "stepped down"
+	Resigned    EventKind = "found that its disk has gone back"
 	Evicted     EventKind = "evicted a member"
 	Recruited   EventKind = "recruited a member"
 	Reattached  EventKind = "changed parent"

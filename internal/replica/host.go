@@ -95,9 +95,13 @@ func (h *Host) Fail(err error) bool {
 // Distrust makes the node a stranger to every sync set (S8, S9). It comes before
 // anything is discarded that the node may have acknowledged.
 func (h *Host) Distrust() {
-	if h.Fail(h.Boots.EraseBoots()) {
-		return
+	if !h.Fail(h.Boots.EraseBoots()) {
+		h.Reboot()
 	}
+}
+
+// Reboot ends the node's roles in every sync set, as a restart does (S8).
+func (h *Host) Reboot() {
 	if boot, err := h.Boots.NewBoot(); !h.Fail(err) {
 		h.Self.Boot = boot
 	}

@@ -14,4 +14,7 @@ type Witness interface {
 	// Watermark raises the shard's watermark in the control store to a committed point,
 	// unless it is there already (S13). What the store then holds may come back.
 	Watermark(id shard.ID, committed shard.Point)
+	// ReadWitnesses asks the control store for the witnesses of the config of an epoch.
+	// The last that it has stored for the shard may come back.
+	ReadWitnesses(id shard.ID, epoch shard.Epoch)
 }

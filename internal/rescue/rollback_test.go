@@ -65,10 +65,11 @@ func TestAnEvictedMemberCannotTakeOverThroughARolledBackStore(t *testing.T) {
 		}
 	}
 	l.awaitTrouble(control.ErrUnvouched)
-	l.writesGoOn()
+	l.awaitTrouble(errors.New(syncset.CommitsUnwitnessed)) // Its primary reaches neither the store nor the follower.
 
 	l.impose(slices.Concat(ahead, behind), fault.Rules{})
 	l.awaitTrouble(control.ErrLost)
+	l.writesGoOn()
 	l.rebuild()
 	l.healthy()
 }

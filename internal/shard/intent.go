@@ -34,6 +34,12 @@ func (i Intent) With(other Intent) Intent {
 	return both
 }
 
+// Witnesses are the nodes that held a shard when the config of an epoch was stored (S10).
+type Witnesses struct {
+	Epoch Epoch    `json:"epoch"`
+	Nodes []NodeID `json:"nodes"` // Sorted.
+}
+
 // Restart names one start of a control member from its old folder (S10).
 type Restart string
 

@@ -59,6 +59,7 @@ func (n *node) start() {
 	}, p.now(), n.wall())
 	p.endStep()
 	p.tendDisk()
+	p.keepStanding()
 }
 
 // kill ends the process. Its connections close, and what it wrote but did not

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"strings"
 	"testing"
 	"time"
 )
@@ -89,4 +90,230 @@ func TestS13FollowersThatKeepUpSpareTheStore(t *testing.T) {
 	if c.advance(10 * time.Second); !maps.Equal(before, c.store.watermarks) {
 		t.Errorf("the watermarks went from %v to %v", before, c.store.watermarks)
 	}
+}
+
+func TestS9EmptyFollowersAreNoWitnesses(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		backup c
+		put k=v                  => confirmed
+		advance 3s
+		crash *
+		rollback-silently c
+		wipe f1 f2
+		start c f1 f2
+		during 6s epoch=1
+		expect c.problem~few
+		start a
+		start b
+		within 5s writable=yes
+		get a k 0s               => v
+	`)
+}
+
+func TestS13AFollowerTestifiesOnlyToWhatItHasSynced(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		fsync f1,f2,f3 1h
+		never-flush f1 f2 f3
+		advance 2s
+		backup c
+		put k=v                  => confirmed
+		advance 1s
+		crash *
+		fsync f1,f2,f3 1ms
+		rollback-silently c
+		start c f1 f2 f3
+		during 6s epoch=1
+		expect c.problem~back
+		start a b
+		within 5s writable=yes
+		get a k 0s               => v
+	`)
+}
+
+func TestS9AFollowerIsNoWitnessForItsOwnMachine(t *testing.T) {
+	for _, member := range []string{"a", "b", "c"} {
+		t.Run(member, func(t *testing.T) {
+			tell(t, strings.ReplaceAll(`
+				cluster nodes=4 hosts=3
+				backup @M
+				put k=v                  => confirmed
+				advance 3s
+				crash *
+				rollback-silently @M
+				start @M f1
+				during 6s epoch=1
+				start *
+				within 5s writable=yes
+				get f1 k 0s              => v
+			`, "M", member))
+		})
+	}
+}
+
+func TestS9WithoutFollowersAnEmptyMemberIsNoWitness(t *testing.T) {
+	tell(t, `
+		cluster nodes=3
+		store down
+		backup c
+		put k=v                  => confirmed
+		advance 3s
+		put k=w                  => confirmed
+		crash *
+		store up
+		rollback-silently c
+		wipe b
+		start b c
+		during 6s epoch=1
+		start a
+		within 5s writable=yes
+		get a k 0s               => w
+	`)
+}
+
+func TestS13NothingCommitsBehindAnUnwitnessedCommit(t *testing.T) {
+	for _, cure := range []string{"mend-store a", "heal a,b,c f1,f2"} {
+		t.Run(cure, func(t *testing.T) {
+			tell(t, `
+				cluster
+				isolate a,b,c
+				put k=first              => confirmed
+				advance 2s
+				put k=second             => pending
+				expect a.problem~followers
+				get a k 0s               => first
+				`+cure+`
+				within 2s writable=yes
+				get a k 0s               => second
+			`)
+		})
+	}
+}
+
+func TestS13HalfOfTheFollowersDoWithoutTheStore(t *testing.T) {
+	tell(t, `
+		cluster nodes=7 regions=3
+		store down
+		kill f1 f2
+		load 20ms
+		advance 10s
+		expect gap<300ms
+	`)
+}
+
+func TestS9AReportAboutAnEarlierConfigCountsForNobody(t *testing.T) {
+	tell(t, `
+		cluster
+		crash a b c
+		lose-boots b
+		hold c b
+		cut-store b c
+		drop a b Announce Append   # Or c might report on epoch 2 as well.
+		start a b c
+		tell b 1
+		within 1s epoch=2
+		wipe a c
+		mend-store b
+		advance 5s
+		heal c b
+		during 2s epoch=2
+	`)
+}
+
+func TestS10NewNodesDoNotWitnessTheirOwnArrival(t *testing.T) {
+	tell(t, `
+		cluster
+		holders a,b,c *
+		within 1s epoch=2
+		advance 2s
+		crash b c
+		holders f1,f2,a,b,c a,f1,f2
+		advance 5s
+		isolate a,f1,f2
+		restart-store 2
+		start b c
+		within 8s primary!=a     # The simulator fails if a has gone on meanwhile.
+		mend
+		within 8s writable=yes
+	`)
+}
+
+func TestS10NewNodesWitnessOnceASwapHasNamedThem(t *testing.T) {
+	tell(t, `
+		cluster
+		holders a,b,c *
+		within 1s epoch=2
+		advance 2s
+		holders f1,f2,a,b,c *
+		within 1s epoch=3
+		during 3s epoch=3 members=a,b,c
+		wipe a b
+		within 5s primary=c writable=yes
+	`)
+}
+
+func TestS10APassingSuspicionLeavesNoIntent(t *testing.T) {
+	for _, lost := range []string{"b", "c"} {
+		t.Run(lost, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=6
+				store down
+				mute a b,c
+				drop b,c a Canvass
+				pause a
+				advance 1200ms
+				mend
+				resume a
+				advance 2s
+				restart-store
+				store up
+				during 3s epoch=1
+				advance 10s
+				expect members=a,b,c primary=a
+				crash *
+				restart-store
+				start a f1 f2 f3 `+map[string]string{"b": "c", "c": "b"}[lost]+`
+				within 10s writable=yes
+			`)
+		})
+	}
+}
+
+// The snapshot is so recent that nobody can stop the takeover, but the old disk finds no partner.
+func TestS9APrimaryThatIsShownACommitWhichItLacksResigns(t *testing.T) {
+	tell(t, `
+		cluster
+		cut f1,f2 a,b,c
+		backup c
+		put k=v                  => confirmed
+		put k=w                  => confirmed
+		advance 50ms
+		kill a b
+		rollback-silently c
+		mend
+		drop c f1,f2 Append
+		start c
+		within 5s primary=c
+		advance 1s
+		start a b
+		within 8s primary!=c writable=yes
+		get c k 0s               => w
+	`)
+}
+
+func TestS13TheLastSecondHasWitnessesToo(t *testing.T) {
+	tellOfBug(t, "k1-last-second", `
+		cluster
+		backup c
+		put k=v                  => confirmed
+		crash *
+		rollback-silently c
+	`, `
+		start c f1 f2
+		advance 5s
+		start a b
+		within 5s writable=yes
+		get a k 0s               => v
+	`)
 }

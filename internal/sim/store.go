@@ -17,7 +17,8 @@ type store struct {
 	cluster    *cluster
 	history    [][]shard.Config // Every config of each shard, in the order stored.
 	watermarks map[shard.ID]shard.Point
-	watched    bool // The nodes that a change concerns are told of it.
+	witnesses  []map[shard.Epoch][]shard.NodeID // By shard.
+	watched    bool                             // The nodes that a change concerns are told of it.
 	storeFaults
 	memory
 	parked []func() // Swaps that wait to land.
@@ -40,6 +41,8 @@ func (s *store) bootstrap() {
 			config.Members = append(config.Members, s.cluster.byID[member].process.core.Self())
 		}
 		s.history = append(s.history, []shard.Config{config})
+		s.witnesses = append(s.witnesses, map[shard.Epoch][]shard.NodeID{})
+		s.nameWitnesses(config, s.cluster.layout)
 	}
 }
 
@@ -58,6 +61,7 @@ func (s *store) put(next shard.Config) {
 	c, old := s.cluster, s.config(next.Shard)
 	c.logf("store shard %d: epoch %d is %v, generation %d", next.Shard, next.Epoch, next.Members, next.Generation)
 	s.history[next.Shard] = append(s.history[next.Shard], next)
+	s.nameWitnesses(next, c.layout)
 	c.truths[next.Shard].checkMembers()
 	c.truths[next.Shard].checkChurn()
 	if s.watched {
@@ -123,7 +127,7 @@ func (p *process) Swap(next shard.Config) {
 	if !s.void(from) {
 		c.truths[next.Shard].checkProposal(p, next)
 	}
-	floor, heard := p.node.disk.floor, p.heard
+	floor, heard, layout := p.node.disk.floor, p.heard, p.node.layout
 	land := func() {
 		wins := s.serves(floor) && heard == s.inQuestion && reflect.DeepEqual(s.held(next.Shard), from)
 		if _, forgot := s.forgotten[next.Shard]; wins && forgot {
@@ -131,6 +135,7 @@ func (p *process) Swap(next shard.Config) {
 		}
 		if wins {
 			s.put(next)
+			s.nameWitnesses(next, layout)
 			if c.chance(s.lastWords) {
 				s.sabotage()
 				c.after(c.upTo(4*time.Second), func() { p.takeAnswer(heard, next) })

@@ -115,6 +115,8 @@ var commands = map[string]func(s *story, args []string){
 	"promote":          func(s *story, _ []string) { s.promote(0) },
 	"allow-one-region": func(s *story, _ []string) { s.allowOneRegion() },
 	"rehost":           func(s *story, args []string) { s.rehost(s.named(args[0])[0], s.named(args[1])[0]) },
+	"holders":          (*story).setHolders,
+	"restart-store":    (*story).restartStore,
 	"count-probes":     func(s *story, _ []string) { s.network.counting = true },
 	"mark":             func(s *story, _ []string) { s.mark() },
 	"load":             (*story).startLoad,

@@ -87,18 +87,23 @@ func (s *store) keepVisiting() {
 		if p == nil || p.paused {
 			continue
 		}
-		if !n.disk.Verified(n.disk.caughtUp) {
-			p.input(p.noteCaughtUp)
-		}
 		if !s.down && !n.storeCut {
 			c.after(s.trip(n), func() { p.input(p.visit) })
 		}
 	}
 }
 
-func (p *process) noteCaughtUp() {
-	if p.core.Proven() {
-		p.node.disk.caughtUp = p.core.Self().Boot
+// keepStanding records when a new or repaired disk has caught up, for as long as the process lives.
+func (p *process) keepStanding() {
+	if !p.alive() {
+		return
+	}
+	if p.cluster.after(visitEvery, p.keepStanding); !p.paused && !p.Intact() {
+		p.input(func() {
+			if p.core.Proven() {
+				p.node.disk.caughtUp = p.core.Self().Boot
+			}
+		})
 	}
 }
 

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"maps"
+	"slices"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -47,5 +49,27 @@ func (p *process) Watermark(id shard.ID, committed shard.Point) {
 		if held := s.watermarks[id]; !n.storeDeaf && !c.chance(s.lostReplies) {
 			c.after(s.trip(n), func() { p.input(func() { p.core.WatermarkIs(id, held) }) })
 		}
+	})
+}
+
+// nameWitnesses stores a shard's holders in a layout with its config.
+func (s *store) nameWitnesses(config shard.Config, layout *placement.Layout) {
+	s.witnesses[config.Shard][config.Epoch] = slices.Sorted(slices.Values(layout.Holders(config.Shard)))
+}
+
+// ReadWitnesses implements replica.Witness.
+func (p *process) ReadWitnesses(id shard.ID, epoch shard.Epoch) {
+	c, s, n := p.cluster, &p.cluster.store, p.node
+	if s.down || n.storeCut {
+		return
+	}
+	floor := n.disk.floor
+	c.after(s.trip(n), func() {
+		if !s.serves(floor) || n.storeDeaf || c.chance(s.lostReplies) {
+			return
+		}
+		held := s.held(id).Epoch
+		stored := shard.Witnesses{Epoch: held, Nodes: s.witnesses[id][held]}
+		c.after(s.trip(n), func() { p.input(func() { p.core.WitnessesAre(id, epoch, stored) }) })
 	})
 }

@@ -12,7 +12,7 @@ const Unwitnessed = "its sync set cannot change until most of the members or hal
 
 // declaration is a proposer's side of rule S10. A control store that has gone back would
 // give an epoch out again, so every swap first leaves an intent with most of the members
-// or with half of the shard's nodes. Whoever swaps after a restart of the store then
+// or with half of the config's witnesses. Whoever swaps after a restart of the store then
 // hears from a quorum that meets both.
 type declaration struct {
 	intent  shard.Intent  // It covers every proposal on this epoch.
@@ -26,8 +26,8 @@ type declaration struct {
 	restart shard.Restart
 }
 
-// witnessQuorum returns how many of a shard's holders do as well as most of its members.
-func witnessQuorum(holders int) int { return max(shard.MinSet, holders/2) }
+// witnessQuorum returns how many of a config's witnesses do as well as most of its members.
+func witnessQuorum(witnesses []shard.NodeID) int { return max(shard.MinSet, len(witnesses)/2) }
 
 // intend asks for an intent to be saved that names this node and some joiners.
 func (s *Set) intend(joiners ...shard.NodeID) {
@@ -47,7 +47,8 @@ func (s *Set) intend(joiners ...shard.NodeID) {
 			running, patience = running+1, max(patience, Tick+p.Allowance())
 		}
 	}
-	small := witnessQuorum(len(s.host.Layout.Holders(s.copy.ID))) == shard.MinSet
+	witnesses, _ := s.witnessList()
+	small := witnessQuorum(witnesses) == shard.MinSet
 	wide := small || running < shard.MinSet || s.host.Now.Sub(d.since) >= patience
 	if wide == d.wide && s.host.Now.Sub(d.askedAt) < resendEvery {
 		return
@@ -68,6 +69,7 @@ func (s *Set) anticipate() {
 		return
 	}
 	s.rememberEpoch()
+	s.askForWitnesses()
 	var joiners []shard.NodeID
 	if s.primary != nil {
 		for _, o := range s.primary.others {
@@ -79,6 +81,18 @@ func (s *Set) anticipate() {
 	expected := joiners != nil || s.suspicion.since != 0 || s.scouting != nil || s.proposing()
 	if expected && !s.outdated() {
 		s.intend(joiners...)
+	} else {
+		s.reportIntent()
+	}
+}
+
+// reportIntent makes sure that the primary has an intent which this node has given up, since
+// the primary is the one to end it.
+func (s *Set) reportIntent() {
+	d, config := &s.declaration, s.copy.Config()
+	if d.intent.Epoch == config.Epoch && !s.witnesses(config.Primary().Node) && s.host.Now.Sub(d.askedAt) >= resendEvery {
+		d.askedAt = s.host.Now
+		s.canvass(config.Primary().Node, d.intent)
 	}
 }
 
@@ -100,8 +114,9 @@ func (s *Set) witnesses(node shard.NodeID) bool {
 }
 
 func (s *Set) witnessed() bool {
-	members, holders := shard.Nodes(s.copy.Config().Members), s.host.Layout.Holders(s.copy.ID)
-	return 2*count(members, s.witnesses) > len(members) || count(holders, s.witnesses) >= witnessQuorum(len(holders))
+	members := shard.Nodes(s.copy.Config().Members)
+	list, known := s.witnessList()
+	return 2*count(members, s.witnesses) > len(members) || known && count(list, s.witnesses) >= witnessQuorum(list)
 }
 
 func (s *Set) swapIfWitnessed() {
@@ -150,7 +165,8 @@ func (s *Set) Doubts(config shard.Config) bool {
 // store restarted. The vouchers have found nothing missing from it since. If it reports
 // false, it has asked the other nodes.
 func (s *Set) Vouched(vouchers []shard.NodeID) bool {
-	config, holders := s.copy.Config(), s.host.Layout.Holders(s.copy.ID)
+	config := s.copy.Config()
+	list, known := s.witnessList()
 	members := shard.Nodes(config.Members)
 	vouched := func(node shard.NodeID) bool { return slices.Contains(vouchers, node) }
 	if count(members, vouched) == len(members) {
@@ -161,7 +177,7 @@ func (s *Set) Vouched(vouchers []shard.NodeID) bool {
 	intent, everyone := shard.Intent{Epoch: config.Epoch}, true
 	for _, node := range s.informants() {
 		intent = intent.With(s.testimony(node).Intent)
-		everyone = everyone && (answered(node) || !slices.Contains(holders, node) && !slices.Contains(members, node))
+		everyone = everyone && (answered(node) || !slices.Contains(list, node) && !slices.Contains(members, node))
 		if !vouched(node) || !intact(node) {
 			s.canvass(node, shard.Intent{Epoch: config.Epoch})
 		}
@@ -172,6 +188,6 @@ func (s *Set) Vouched(vouchers []shard.NodeID) bool {
 		settled := !s.testimony(node).Swapping || s.testimony(node).Restart == s.declaration.restart
 		return vouched(node) || settled && (intact(node) || everyone && answered(node))
 	}
-	quorum := everyone || 2*count(members, intact) >= len(members) && len(holders)-count(holders, intact) < witnessQuorum(len(holders))
-	return quorum && !s.outdated() && count(intent.Nodes, knowsOfNone) == len(intent.Nodes)
+	quorum := everyone || 2*count(members, intact) >= len(members) && len(list)-count(list, intact) < witnessQuorum(list)
+	return known && quorum && !s.outdated() && count(intent.Nodes, knowsOfNone) == len(intent.Nodes)
 }

@@ -15,9 +15,11 @@ import (
 type Node struct {
 	host         *replica.Host
 	syncing      []*Set // Those that wait for an fsync.
+	keeping      []*Set // Those that wait for one to testify.
 	urgent       []*Set // Those that wait for their index, to take over.
 	wantSync     bool
-	pendingBytes int // Of the writes that wait for their commit.
+	memberSyncAt shard.Instant // When a member or a joiner last asked for an fsync.
+	pendingBytes int           // Of the writes that wait for their commit.
 	delays       map[shard.NodeID]*delay
 	cooldowns    map[shard.NodeID]cooldown
 	records      map[shard.NodeID]*record
@@ -63,6 +65,7 @@ func (n *Node) Tick() {
 	}
 	n.spareExpiries, n.spareLoads, n.lookedUp = maxSpareExpiries, loadsPerStep, 0
 	n.recruiting = false
+	n.wantSync = n.wantSync || len(n.keeping) > 0 && now.Sub(n.memberSyncAt) > RoundEvery
 	n.backlogged = n.host.State.Backlogged()
 	n.load.tick(n.host.Peers, now)
 	n.reserves.tick(now)
@@ -91,6 +94,7 @@ func (n *Node) Flush() shard.Instant {
 // Synced reports that the log is durable up to mark.
 func (n *Node) Synced(mark replica.Mark) {
 	n.gathering.synced(mark)
+	n.keeping = slices.DeleteFunc(n.keeping, func(s *Set) bool { return s.keep(mark) })
 	n.syncing = slices.DeleteFunc(n.syncing, func(s *Set) bool {
 		s.onSynced(mark)
 		s.disk.listed = len(s.disk.waiting) > 0

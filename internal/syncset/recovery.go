@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/peer"
+	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -33,7 +34,9 @@ func (s *Set) onInquiry(from *peer.Peer, m *wire.Inquiry) {
 	c.Inform(from, wire.Control, m.Config.Epoch)
 	answer := wire.Report{Epoch: m.Config.Epoch}
 	if !c.Tainted() {
-		answer.Verified, answer.Last, answer.Committed = s.verifiedIn(m.Config), c.Last(), c.Committed()
+		_, member := m.Config.Listed(s.host.Self.Node)
+		answer.Verified = s.verifiedIn(m.Config) || !member && s.host.Witness.Intact()
+		answer.Last, answer.Committed = s.lastIn(m.Config), c.Committed()
 	}
 	from.Send(wire.Control, c.ID, &answer)
 }
@@ -55,8 +58,33 @@ func (s *Set) lacked(config shard.Config) bool {
 	return s.testimonies.intent.Lacked >= config.Epoch
 }
 
+// lastIn returns how far the log counts in a recovery. A disk that has gone back may have
+// been written past the commits that it lacks.
+func (s *Set) lastIn(config shard.Config) shard.Point {
+	if s.lacked(config) {
+		return s.copy.Committed()
+	}
+	return s.copy.Last()
+}
+
+// resignsOver reports that a new primary has been shown an earlier commit which it lacks, so its
+// disk or its memory has gone back. It then goes on as if it had restarted, and is not verified.
+func (p *primary) resignsOver(committed shard.Point) bool {
+	c := p.copy
+	if !p.Leads() || p.started() || committed.Position <= c.Committed().Position || committed.Epoch >= p.start.Epoch || c.Contains(committed) {
+		return false
+	}
+	c.Note(replica.Resigned, "", fmt.Sprintf("it lacks committed position %d", committed.Position))
+	p.saveIntent(shard.Intent{Lacked: c.Config().Epoch})
+	p.host.Reboot()
+	return true
+}
+
 func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
 	if s.recovery != nil && m.Epoch == s.copy.Config().Epoch {
+		// An earlier release says nothing of a follower's disk.
+		_, member := s.copy.Config().Listed(from.ID)
+		m.Verified = m.Verified || !member && from.Version() < wire.V3
 		s.recovery.reports[from.ID] = report{Report: *m, from: from.Member(), at: s.host.Now}
 	}
 }
@@ -76,7 +104,7 @@ func (s *Set) reviewRecovery() {
 			s.host.Witness.Watermark(s.copy.ID, shard.Point{})
 		}
 		for _, node := range asked {
-			if _, member := config.Listed(node); node != s.host.Self.Node && (member || r.reports[node].at == 0) {
+			if _, member := config.Listed(node); node != s.host.Self.Node && (member || !s.remembers(node)) {
 				s.host.Peers.Get(node).Send(wire.Control, s.copy.ID, &wire.Inquiry{Config: config})
 			}
 		}
@@ -103,15 +131,42 @@ func (s *Set) reviewRecovery() {
 	s.propose(append([]shard.Member{s.host.Self}, others...))
 }
 
-// informants returns the shard's keepers, and any member that is not among them.
+// informants returns the shard's keepers, and any member or witness that is not among them.
 func (s *Set) informants() []shard.NodeID {
 	nodes := s.host.Layout.Keepers(s.copy.ID)
-	for _, m := range s.copy.Config().Members {
-		if !slices.Contains(nodes, m.Node) {
-			nodes = append(nodes, m.Node)
+	witnesses, _ := s.witnessList()
+	for _, node := range slices.Concat(shard.Nodes(s.copy.Config().Members), witnesses) {
+		if !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
 		}
 	}
 	return nodes
+}
+
+// remembers reports that a follower has answered, and still holds all that it has testified to (S13).
+func (s *Set) remembers(node shard.NodeID) bool {
+	r := s.recovery.reports[node]
+	return r.Verified && (r.Committed.Position != 0 || s.copy.Committed().Position == 0)
+}
+
+// crossChecked reports that the answers would show if the disks of all these members had gone back.
+// The followers must include one of any half that may have witnessed a commit. Where they are
+// too few for that, two disks check each other.
+func (s *Set) crossChecked(disks []shard.NodeID) bool {
+	config, c, checkable := s.copy.Config(), s.checkers(), false
+	for _, m := range config.Members {
+		if r := s.recovery.reports[m.Node]; r.from == m && s.answers(r) && !config.Generation.Continues(r.Last) {
+			return true // It has run all along, so nothing has committed since a loss was accepted.
+		}
+	}
+	for _, node := range disks {
+		if host := s.host.Layout.HostOf(node); slices.Contains(c.hosts, host) {
+			if checkable = true; !c.halfApartFrom(host, func(f shard.NodeID) bool { return !s.remembers(f) }) {
+				return true
+			}
+		}
+	}
+	return !checkable && len(disks) >= shard.MinSet
 }
 
 // survivor returns a member that has not restarted and still answers, or "".
@@ -134,8 +189,11 @@ func (s *Set) answers(r report) bool { return r.at != 0 && s.host.Now.Sub(r.at) 
 func (s *Set) obstacle() string {
 	c, config := s.copy, s.copy.Config()
 	waited := s.host.Now.Sub(max(s.adoptedAt, s.host.AwokeAt))
-	verified := s.verifiedIn(config)
-	var members, followers, silentMembers, silentFollowers int
+	var verified []shard.NodeID
+	if s.verifiedIn(config) {
+		verified = append(verified, s.host.Self.Node)
+	}
+	silentMembers := 0
 	for _, node := range s.informants() {
 		r := s.recovery.reports[node]
 		listed, isMember := config.Listed(node)
@@ -143,31 +201,26 @@ func (s *Set) obstacle() string {
 		case node == s.host.Self.Node:
 		case r.at != 0 && !c.Contains(r.Committed):
 			return fmt.Sprintf("%s holds committed position %d, which this restarted member lacks", node, r.Committed.Position)
-		case !isMember && !slices.Contains(s.host.Layout.Holders(c.ID), node): // A guest's copy may be unfinished.
-		case !isMember && r.at == 0:
-			silentFollowers++
 		case !isMember:
-			followers++
 		case r.from == listed || !s.answers(r): // An unrestarted member's answer never counts.
 			silentMembers++
-		case r.Last.Outranks(c.Last()):
+		case r.Last.Outranks(s.lastIn(config)):
 			return fmt.Sprintf("%s restarted with a higher log, and must take over", node)
 		case r.Last == c.Last() && s.listedBefore(listed) && waited < recoveryGrace:
 			return fmt.Sprintf("%s restarted with the same log, and goes first", node)
-		default:
-			members++
-			verified = verified || r.Verified && !s.fallsShort(r.Last)
+		case r.Verified && !s.fallsShort(r.Last):
+			verified = append(verified, node)
 		}
 	}
-	enough := followers > silentFollowers || followers+silentFollowers == 0 && members > 0
+	_, listKnown := s.witnessList()
 	switch {
-	case !verified || !c.MayLead():
+	case len(verified) == 0 || !c.MayLead():
 		return "no member that answers has an intact disk; bring one back, or accept a loss with `cascade recover`"
-	case !enough && (silentMembers > 0 || waited < recoveryGrace):
-		return "it restarted, and too few copies answer to show that it holds every committed write"
+	case (silentMembers > 0 || waited < recoveryGrace) && !s.crossChecked(verified):
+		return "it restarted, and too few intact copies answer to show that it holds every committed write"
 	case silentMembers > 0 && waited < recoveryGrace:
 		return "it restarted, and waits for the other members"
-	case s.recovery.watermark == nil:
+	case s.recovery.watermark == nil || !listKnown:
 		return "it restarted, and waits for the control store"
 	case !c.Contains(*s.recovery.watermark):
 		return fmt.Sprintf("its disk has gone back: it lacks committed position %d; start the other members, "+

@@ -37,7 +37,7 @@ type Set struct {
 
 	testimonies testimonies // S10 and S13.
 	declaration declaration
-	watermark   watermark
+	list        witnessList
 
 	vouchedAt  shard.Instant // Since then it has neither acknowledged nor led (S11).
 	adoptedAt  shard.Instant
@@ -80,6 +80,7 @@ func (s *Set) Reconfigure() {
 		}
 	}
 	if s.primary != nil {
+		s.primary.watermark = watermark{} // Other followers may have to show its commits now.
 		s.primary.reconfigure()
 	}
 	s.Review()
@@ -100,7 +101,7 @@ func (s *Set) Tick() {
 	}
 	if s.primary != nil {
 		s.primary.expireWaiters()
-		s.tickWatermark()
+		s.primary.tickWatermark()
 	}
 	s.Review()
 }
@@ -124,6 +125,7 @@ func (s *Set) Review() {
 	case s.primary != nil:
 		s.primary.reviewMembers()
 		s.primary.reviewRenewal()
+		s.primary.reviewWitnesses()
 	case !s.copy.Frozen() && s.readyToLead():
 		s.takeOver()
 	}
@@ -270,7 +272,7 @@ type unsynced struct {
 // sync asks for the log to become durable up to a point that it holds.
 func (s *Set) sync(p shard.Point) {
 	s.disk.waiting = append(s.disk.waiting, unsynced{s.host.Log.End(), p})
-	s.node.wantSync = true
+	s.node.wantSync, s.node.memberSyncAt = true, s.host.Now
 	if !s.disk.listed {
 		s.disk.listed = true
 		s.node.syncing = append(s.node.syncing, s)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/peer"
+	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -15,6 +16,17 @@ type testimonies struct {
 	saved   shard.Epoch  // Of the one on the disk.
 	waiting []asker      // For the disk.
 	heard   map[shard.NodeID]wire.Testimony
+
+	intentAt shard.Instant  // When the intent last grew.
+	kept     shard.Position // It is committed, and the disk holds it.
+	keeping  keeping
+}
+
+// keeping is an fsync that a copy has asked for, to testify to its latest commits (S13).
+type keeping struct {
+	mark      replica.Mark
+	committed shard.Position
+	asker     asker // Its peer is nil if there is no such fsync.
 }
 
 type asker struct {
@@ -32,7 +44,7 @@ func (s *Set) loadIntent() {
 
 func (s *Set) saveIntent(intent shard.Intent) {
 	if t := &s.testimonies; !t.intent.Covers(intent) {
-		t.intent = t.intent.With(intent)
+		t.intent, t.intentAt = t.intent.With(intent), s.host.Now
 		s.copy.See(intent.Epoch)
 		s.host.Witness.SaveIntent(s.copy.ID, t.intent)
 	}
@@ -53,10 +65,34 @@ func (s *Set) onCanvass(from *peer.Peer, m *wire.Canvass) {
 	t, a := &s.testimonies, asker{from, from.Boot, *m}
 	if len(m.Intent.Nodes) > 0 {
 		s.saveIntent(m.Intent)
+	} else if committed := s.copy.Committed().Position; committed > t.kept && t.keeping.asker.peer == nil {
+		t.keeping = keeping{s.host.Log.End(), committed, a}
+		s.node.awaitSync(s)
+		return
 	}
 	if !s.testify(a) {
 		t.waiting = append(slices.DeleteFunc(t.waiting, func(b asker) bool { return b.peer == from }), a)
 	}
+}
+
+// awaitSync gets a copy the fsync that it needs to testify. On a node that syncs as a member, it
+// waits for the next of those, since one more would delay that node's acknowledgements.
+func (n *Node) awaitSync(s *Set) {
+	n.keeping = append(n.keeping, s)
+	n.wantSync = n.wantSync || n.host.Now.Sub(n.memberSyncAt) > RoundEvery
+}
+
+// keep answers the canvass that waited for the log, and reports false if it must wait on.
+func (s *Set) keep(synced replica.Mark) bool {
+	t := &s.testimonies
+	if t.keeping.mark > synced {
+		return false
+	}
+	if t.kept = t.keeping.committed; t.keeping.asker.peer != nil {
+		s.testify(t.keeping.asker)
+	}
+	t.keeping = keeping{}
+	return true
 }
 
 // testify answers a canvass, and reports false if it must wait for the disk.
@@ -75,7 +111,7 @@ func (s *Set) testify(to asker) bool {
 func (s *Set) ownTestimony() wire.Testimony {
 	own := wire.Testimony{
 		Sent: s.host.Now, Intent: s.host.Witness.Intent(s.copy.ID), Highest: s.copy.Highest(),
-		Committed: s.copy.Committed().Position, Intact: s.host.Witness.Intact(),
+		Committed: min(s.testimonies.kept, s.copy.Committed().Position), Intact: s.host.Witness.Intact(),
 	}
 	if d := &s.declaration; d.sent != 0 && d.sent == s.copy.Config().Epoch {
 		own.Swapping, own.Restart = true, d.restart
@@ -123,9 +159,9 @@ func (s *Set) testimony(node shard.NodeID) wire.Testimony {
 	return s.testimonies.heard[node]
 }
 
-func count(nodes []shard.NodeID, meets func(shard.NodeID) bool) (n int) {
-	for _, node := range nodes {
-		if meets(node) {
+func count[T any](all []T, meets func(T) bool) (n int) {
+	for _, one := range all {
+		if meets(one) {
 			n++
 		}
 	}

@@ -20,10 +20,10 @@ type Testimony struct {
 	Sent      shard.Instant // The Canvass's, on the asker's clock.
 	Intent    shard.Intent  // As saved. It is left out if it is older than the one asked about.
 	Highest   shard.Epoch
-	Committed shard.Position
-	Intact    bool          // The sender's folder has lost nothing since it last caught up.
-	Swapping  bool          // It has proposed a swap, and has not learned the outcome.
-	Restart   shard.Restart // If so, the control store's last that it has heard of.
+	Committed shard.Position // From V3 on, only as far as it is synced.
+	Intact    bool           // The sender's folder has lost nothing since it last caught up.
+	Swapping  bool           // It has proposed a swap, and has not learned the outcome.
+	Restart   shard.Restart  // If so, the control store's last that it has heard of.
 }
 
 func (m *Testimony) walk(c *codec) {

@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// setHolders is the command `holders GROUP NODES`. The nodes get a layout whose one group is that.
+func (s *story) setHolders(args []string) {
+	next := *s.layout
+	next.Version, next.Groups = next.Version+1, slices.Clone(next.Groups)
+	next.Groups[0].Nodes = nil
+	for _, n := range s.named(args[0]) {
+		next.Groups[0].Nodes = append(next.Groups[0].Nodes, n.ID)
+	}
+	s.layout = &next
+	for _, n := range s.named(args[1]) {
+		p := n.process
+		p.input(func() { p.take(&next) })
+	}
+}
+
+// restartStore is the command `restart-store [EPOCH]`. The store forgets every config after that epoch.
+func (s *story) restartStore(args []string) {
+	if s.store.forgotten == nil {
+		s.store.forgotten = map[shard.ID]shard.Config{}
+		s.store.keepVisiting()
+	}
+	s.store.restart(func(history []shard.Config) int {
+		if len(args) == 0 {
+			return 0
+		}
+		return len(history) - s.number(args[0])
+	})
+}

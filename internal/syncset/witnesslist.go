@@ -1,0 +1,93 @@
+package syncset
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// intentLife is how long a primary leaves an intent that no swap has followed. That is as
+// long as a failover may take.
+const intentLife = 10 * time.Second
+
+// witnessList holds the nodes that were stored with a config as its witnesses. Every quorum
+// of S9, S10 and S13 is counted among them, since two that were counted under different
+// layouts need not meet. So only a swap changes them, and the old ones witness it.
+type witnessList struct {
+	epoch   shard.Epoch    // Of the last that the store has given.
+	nodes   []shard.NodeID // Sorted. There are none if an earlier release stored the config.
+	askedAt shard.Instant
+	matches shard.LayoutVersion // The last layout that was found to have these holders.
+}
+
+// witnessList returns the config's witnesses, and whether the store has said who they are.
+// Until it has, or if it names none, the holders stand in.
+func (s *Set) witnessList() (nodes []shard.NodeID, known bool) {
+	if known = s.list.epoch == s.copy.Config().Epoch; known && s.list.nodes != nil {
+		return s.list.nodes, true
+	}
+	return s.host.Layout.Holders(s.copy.ID), known
+}
+
+// askForWitnesses comes ahead of any need, so that no failover waits for the answer.
+func (s *Set) askForWitnesses() {
+	if epoch := s.copy.Config().Epoch; s.list.epoch != epoch && s.host.Now.Sub(s.list.askedAt) >= resendEvery {
+		s.list.askedAt = s.host.Now
+		s.host.Witness.ReadWitnesses(s.copy.ID, epoch)
+	}
+}
+
+// WitnessesAre takes the control store's answer to Witness.ReadWitnesses for an epoch.
+func (s *Set) WitnessesAre(asked shard.Epoch, stored shard.Witnesses) {
+	switch {
+	case asked != s.copy.Config().Epoch:
+		s.list.askedAt = 0
+	case stored.Epoch > asked:
+		if s.proposing() || s.recovery != nil {
+			s.readConfig()
+		}
+	case s.list.epoch != asked:
+		if s.list = (witnessList{epoch: asked}); stored.Epoch == asked {
+			s.list.nodes = stored.Nodes
+		}
+		if s.primary != nil {
+			s.primary.watermark.layout = 0
+		}
+		s.swapIfWitnessed()
+		s.Review()
+	}
+}
+
+// witnessesOutdated reports that the shard's holders are no longer the config's witnesses.
+func (s *Set) witnessesOutdated() bool {
+	list, layout := &s.list, s.host.Layout
+	if list.epoch != s.copy.Config().Epoch || list.matches == layout.Version {
+		return false
+	}
+	if slices.Equal(list.nodes, slices.Sorted(slices.Values(layout.Holders(s.copy.ID)))) {
+		list.matches = layout.Version
+	}
+	return list.matches != layout.Version
+}
+
+// intentLingers reports that a change of this config was begun, and seems to have been given up.
+func (s *Set) intentLingers() bool {
+	t := &s.testimonies
+	return t.intent.Epoch == s.copy.Config().Epoch && len(t.intent.Nodes) > 0 && s.host.Now.Sub(t.intentAt) > intentLife
+}
+
+// reviewWitnesses swaps a sound sync set for itself, to name new witnesses or to end an
+// intent, which lasts as long as its epoch. The swap has an intent of its own, so it is
+// begun only while the store answers.
+func (p *primary) reviewWitnesses() {
+	unsettled := func(o *other) bool { return o.standing != listed || o.fault != sound }
+	switch {
+	case !p.witnessesOutdated() && !p.intentLingers():
+	case p.proposal != nil || !p.started() || p.host.Leaving || slices.ContainsFunc(p.others, unsettled):
+	case p.host.Now.Sub(p.host.StoreHeardAt) > reportLife:
+		p.readConfig()
+	default:
+		p.propose(p.copy.Config().Members)
+	}
+}
