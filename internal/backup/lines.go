@@ -140,7 +140,10 @@ func explainJSON(err error) error {
 func readLines(r io.Reader, before, first Line, emit emitter) (Line, error) {
 	lines, at := bufio.NewScanner(r), before
 	lines.Buffer(make([]byte, ioBufferBytes), maxLineBytes)
-	for lines.Scan() && lines.Err() == nil { // After a failed read, the last line may be cut short.
+	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		return bufio.ScanLines(data, atEOF && lines.Err() == nil) // After a failed read, the last line may be cut short.
+	})
+	for lines.Scan() {
 		text := bytes.Trim(lines.Bytes(), lineSpace)
 		if at++; at < first || len(text) == 0 {
 			continue

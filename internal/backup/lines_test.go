@@ -90,3 +90,22 @@ func TestABadLineIsNamedAndEndsTheInput(t *testing.T) {
 		t.Errorf("a failed read: got %q, %v", got, err)
 	}
 }
+
+func TestBrokenUTF16EndsTheInputAtItsLine(t *testing.T) {
+	good := `{"key":"` + "\ufffd" + `","value":"` + strings.Repeat("😀x", 5000) + `"}` + "\n"
+	for order, half := range map[unicode.Endianness]string{unicode.LittleEndian: "\x3d\xd8", unicode.BigEndian: "\xdc\x00"} {
+		encode := func(mark unicode.BOMPolicy, text string) string {
+			encoded, err := unicode.UTF16(order, mark).NewEncoder().String(text)
+			must(t, err)
+			return encoded
+		}
+		start := encode(unicode.UseBOM, good+`{"key":"k`)
+		for _, text := range []string{start + half + encode(unicode.IgnoreBOM, `","value":""}`+"\n"+good), start + half, start + "x"} {
+			for _, r := range []io.Reader{strings.NewReader(text), iotest.OneByteReader(strings.NewReader(text))} {
+				if got, err := rewrite(r); got != good || err == nil || !strings.HasPrefix(err.Error(), "line 2: the UTF-16") {
+					t.Errorf("got %d of %d bytes, and %v", len(got), len(good), err)
+				}
+			}
+		}
+	}
+}

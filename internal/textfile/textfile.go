@@ -10,9 +10,9 @@ import (
 )
 
 // NewReader returns r's text as UTF-8. It honours and drops a byte order mark,
-// which Windows editors and shells add.
+// which Windows editors and shells add. UTF-16 that is broken gives an error.
 func NewReader(r io.Reader) io.Reader {
-	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
+	return transform.NewReader(transform.NewReader(r, new(wholeUTF16)), unicode.BOMOverride(transform.Nop))
 }
 
 // Read returns a small file's text, as NewReader gives it.
