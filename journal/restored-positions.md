@@ -38,8 +38,7 @@ The read is of the restored data, which is all that there is.
 ## A delete during a restore
 
 Deleting an absent key logs nothing, so a row that arrived later brought the key back. The primary's memory of deletions, which `WATCH` uses, sees
-neither that nor anything before a failover. So a shard now refuses other writes while it holds a lock key from before its renewal. A primary looks
-the key up only until it first finds it gone, and a shard that was never restored pays one comparison with nil.
+neither that nor anything before a failover. So a shard refuses other writes while it holds a [lock](restore-locks.md).
 
 The lock also makes the condition on each row needless, if the shards are still empty once they are locked. So the restore looks again, and keeps the
 condition only if it finds a key. A million rows into four nodes with five shards, in seconds, with the load average between 40 and 110:

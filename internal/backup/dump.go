@@ -71,6 +71,10 @@ func (d *dump) begin() error {
 }
 
 func (d *dump) add(row shard.Row) error {
+	if shard.Reserved(row.Key) {
+		return fmt.Errorf("the cluster holds only part of a backup, as its key %.100q shows; finish that with `cascade restore --resume`, "+
+			"or delete the key if no restore is under way", row.Key)
+	}
 	d.rows++
 	d.tally.rows.Add(1)
 	d.line = appendLine(d.line[:0], row)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/freshness"
-	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/textfile"
 )
@@ -20,9 +19,7 @@ const drainTime = attemptLife + attemptLife/freshness.DriftDivisor
 // overwrite the lines that follow it. It first hears from every primary, since the clock
 // of one that is paused may stand still.
 func (c *Cluster) AwaitStrays(ctx context.Context) error {
-	asking, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
-	defer cancel()
-	err := eachShardBy(asking, c.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
+	err := eachShardBy(ctx, c.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
 		_, err := c.committed(ctx, id)
 		return err
 	})
@@ -40,7 +37,12 @@ func (c *Cluster) Import(ctx context.Context, r io.Reader, first Line) (Loaded, 
 	through.Store(int64(first - 1))
 	defer report(c.progress, func() string { return fmt.Sprintf("stored through line %d", through.Load()) })()
 	source := func(emit emitter) error {
-		last, err := readLines(textfile.NewReader(r), 0, first, emit)
+		last, err := readLines(textfile.NewReader(r), 0, first, func(row shard.Row, line Line) error {
+			if shard.Reserved(row.Key) {
+				return fmt.Errorf("line %d: the key %.100q belongs to a restore, which had not finished when this was exported", line, row.Key)
+			}
+			return emit(row, line)
+		})
 		if err == nil && last < first-1 {
 			return fmt.Errorf("the input ends at line %d, before line %d", last, first)
 		}

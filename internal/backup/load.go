@@ -47,8 +47,8 @@ type Loaded struct {
 
 // guards are the conditions on a restore's writes. An import has none.
 type guards struct {
-	locks        [][]byte // Each shard's shard.RestoreLock. A batch is stored only while that exists.
-	keepExisting bool     // It costs the primary a lookup for each row.
+	locks        []*lock // By shard. A batch is stored only under its lock, and a shard without one gets none.
+	keepExisting bool    // It costs the primary a lookup for each row.
 }
 
 // round is the rows that are written together. It holds only the last row for
@@ -164,7 +164,7 @@ func (c *Cluster) writeRound(ctx context.Context, r round, g guards) (int64, err
 	var kept atomic.Int64
 	send := func(b batch) {
 		writes.Go(func() error {
-			outcome, err := c.commit(ctx, b.ops)
+			outcome, _, err := c.commit(ctx, b.ops)
 			for _, applied := range outcome.Results {
 				kept.Add(1 - applied)
 			}
@@ -183,7 +183,10 @@ func (c *Cluster) writeRound(ctx context.Context, r round, g guards) (int64, err
 		id := op.Shard(c.shards)
 		b := filling[id]
 		if g.locks != nil && b.ops == nil {
-			b.ops = append(b.ops, shard.Op{Kind: shard.OpCheck, Key: g.locks[id], If: shard.IfExists})
+			if g.locks[id] == nil {
+				continue
+			}
+			b.ops = append(b.ops, g.locks[id].check())
 		}
 		b.ops, b.bytes = append(b.ops, op), b.bytes+len(row.Key)+len(row.Value)
 		if filling[id] = b; len(b.ops) == shard.MaxBatchKeys || b.bytes >= batchBytes {
@@ -199,33 +202,33 @@ func (c *Cluster) writeRound(ctx context.Context, r round, g guards) (int64, err
 }
 
 func (c *Cluster) write(ctx context.Context, ops ...shard.Op) error {
-	_, err := c.commit(ctx, ops)
+	_, _, err := c.commit(ctx, ops)
 	return err
 }
 
-// commit writes ops, which share a shard. It waits out a failover or an overload.
+// commit writes ops, which share a shard, and returns their outcome and position. It waits out a failover or an overload.
 // Every attempt has one id, and ends while the shard still remembers that (W2).
-func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Outcome, error) {
+func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Outcome, shard.Position, error) {
 	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
 	defer cancel()
-	req := wire.Request{Verb: wire.Change, Shard: ops[0].Shard(c.shards), Write: shard.Write{Ops: ops}}
+	req := wire.Request{Verb: wire.Change, Shard: ops[0].Shard(c.shards), Write: shard.Write{Ops: ops}, Restoring: true}
 	rand.Read(req.Write.ID[:])
 	for late := false; ; req.Write.Repeat = true {
 		result := c.router.Do(ctx, &req, route.Plan{Timeout: attemptLife})
 		if result.Err == nil {
 			outcome := result.Response.Outcome.Unpack()
 			if refusal := wire.Explain(outcome); refusal != nil {
-				return shard.Outcome{}, refusal
+				return shard.Outcome{}, 0, refusal
 			}
-			return outcome, nil
+			return outcome, result.Response.Position, nil
 		}
 		expired, code := errors.Is(result.Err.Cause, context.DeadlineExceeded), result.Err.Code
 		if !expired && code != wire.Overloaded && code != wire.Unknown || clock.Sleep(ctx, retryPause) != nil {
-			return shard.Outcome{}, result.Err
+			return shard.Outcome{}, 0, result.Err
 		}
 		if expired && !late {
 			if c.late.Acquire(ctx, 1) != nil {
-				return shard.Outcome{}, result.Err
+				return shard.Outcome{}, 0, result.Err
 			}
 			late = true
 			defer c.late.Release(1)

@@ -62,7 +62,7 @@ func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (ori
 			return origin{}, err
 		}
 		// This also brings the layout up to date, if the shard has moved.
-		located := c.router.Do(ctx, &wire.Request{Verb: wire.Locate, Shard: id}, route.Plan{})
+		located := c.ask(ctx, &wire.Request{Verb: wire.Locate, Shard: id})
 		if located.Err != nil {
 			return origin{}, fmt.Errorf("locate shard %d: %w", id, located.Err)
 		}
@@ -91,11 +91,24 @@ func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (ori
 // committed returns a position at or above every write that was acknowledged before the
 // call. It reads at age zero, so the shard's primary has just taken part in a round (R1).
 func (c *Cluster) committed(ctx context.Context, id shard.ID) (shard.Position, error) {
-	result := c.router.Do(ctx, &wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{shard.KeyIn(id, c.shards)}}, route.Plan{})
+	_, at, err := c.get(ctx, id, shard.RestoreLock(id, c.shards))
+	return at, err
+}
+
+// get reads a restore's own keys at age zero, which a locked shard allows too.
+func (c *Cluster) get(ctx context.Context, id shard.ID, keys ...[]byte) ([]shard.Row, shard.Position, error) {
+	result := c.ask(ctx, &wire.Request{Verb: wire.Get, Shard: id, Keys: keys})
 	if result.Err != nil {
-		return 0, fmt.Errorf("learn how far shard %d has committed: %w", id, result.Err)
+		return nil, 0, fmt.Errorf("learn how far shard %d has committed: %w", id, result.Err)
 	}
-	return result.Response.Position, nil
+	return result.Response.Rows, result.Response.Position, nil
+}
+
+// ask waits out a failover or an overload for as long as a write does.
+func (c *Cluster) ask(ctx context.Context, req *wire.Request) route.Result {
+	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
+	defer cancel()
+	return c.router.Do(ctx, req, route.Plan{})
 }
 
 func (c *Cluster) readFrom(ctx context.Context, node shard.NodeID, id shard.ID, floor shard.Position, sink rowSink) (shard.Point, error) {

@@ -30,53 +30,44 @@ func (m *Manifest) renewedGeneration() shard.Generation {
 	return highest.AfterRenewal()
 }
 
-// lockAll returns once every shard is reserved for a restore of m.
-func (c *Cluster) lockAll(ctx context.Context, m *Manifest, locks [][]byte) error {
+// renewAll returns once every locked shard is in its lock's generation, or a later one.
+func (c *Cluster) renewAll(ctx context.Context, locks []*lock) error {
 	order := rand.Perm(c.shards) // Neighbours may share their nodes.
 	return eachShardBy(ctx, c.shards, renewalsAtOnce*len(c.router.Layout().Groups), func(ctx context.Context, turn shard.ID) error {
-		id := shard.ID(order[turn])
-		return c.lock(ctx, id, locks[id], m.renewedGeneration())
+		l := locks[order[turn]]
+		if l == nil {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
+		defer cancel()
+		for {
+			done, err := c.renew(ctx, l)
+			if done {
+				return err
+			}
+			if late := clock.Sleep(ctx, retryPause); late != nil {
+				return fmt.Errorf("give shard %d new positions: %w", l.shard, cmp.Or(err, late))
+			}
+		}
 	})
 }
 
-// lock reserves a shard for the restore, in a generation of at least least. The lock takes
-// effect with the renewal that follows it. Doing it again changes nothing.
-func (c *Cluster) lock(ctx context.Context, id shard.ID, key []byte, least shard.Generation) error {
-	if err := c.write(ctx, shard.Op{Kind: shard.OpPut, Key: key, If: shard.IfVersion, Optional: true}); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
-	defer cancel()
-	for {
-		done, err := c.renew(ctx, id, key, least)
-		if done {
-			return err
-		}
-		if late := clock.Sleep(ctx, retryPause); late != nil {
-			return fmt.Errorf("give shard %d new positions: %w", id, cmp.Or(err, late))
-		}
-	}
-}
-
 // renew asks a shard's primary for a renewal (S14), unless one has followed the lock. It
-// reports whether there is no use in asking again.
-func (c *Cluster) renew(ctx context.Context, id shard.ID, lock []byte, least shard.Generation) (done bool, err error) {
-	found := c.router.Do(ctx, &wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{lock}}, route.Plan{})
-	if found.Err != nil {
-		return false, found.Err
+// reports whether there is no use in asking again. A request that comes late names a
+// generation that the shard has reached, and so changes nothing.
+func (c *Cluster) renew(ctx context.Context, l *lock) (done bool, err error) {
+	at, err := c.committed(ctx, l.shard)
+	if err != nil {
+		return false, err
 	}
-	wanted := max(least, found.Response.Rows[0].Version.Generation().AfterRenewal())
-	if wanted > shard.MaxGeneration {
-		return true, fmt.Errorf("shard %d has used all its generations; restore into a new cluster", id)
-	}
-	if found.Response.Position.Generation() >= wanted {
+	if l.seen = at.Generation(); l.seen >= l.Generation {
 		return true, nil
 	}
-	primary := survey.Shard(ctx, c.router, id).Config(id).Primary().Node
+	primary := survey.Shard(ctx, c.router, l.shard).Config(l.shard).Primary().Node
 	if primary == "" {
 		return false, nil
 	}
-	asked := c.router.Do(ctx, &wire.Request{Verb: wire.Renew, Shard: id, Generation: wanted}, route.Plan{Node: primary, Timeout: attemptLife})
+	asked := c.router.Do(ctx, &wire.Request{Verb: wire.Renew, Shard: l.shard, Generation: l.Generation}, route.Plan{Node: primary, Timeout: attemptLife})
 	if asked.Err != nil {
 		return asked.Err.Code == wire.NoPerm || asked.Err.Code == wire.Invalid, asked.Err
 	}

@@ -64,14 +64,13 @@ func TestADeleteIsNotUndoneByARowThatArrivesLater(t *testing.T) {
 	rows := table{"{t}a": {value: "old"}, "{t}b": {value: "old"}}
 	_, err := c.Import(t.Context(), rows.lines(), 1)
 	must(t, err)
-	m, err := c.Backup(t.Context(), dir, false)
+	_, err = c.Backup(t.Context(), dir, false)
 	must(t, err)
 	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDeleteTag, Key: []byte("t")}))
 
 	// A restore that was killed before its first row.
-	_, err = c.beginRestore(t.Context(), []byte(markerPrefix+m.Checksum), false)
-	must(t, err)
-	must(t, c.lock(t.Context(), 0, shard.RestoreLock(0, 1), m.renewedGeneration()))
+	killed := begun(t, c, dir)
+	must(t, c.renewAll(t.Context(), killed.locks))
 	remove := shard.Op{Kind: shard.OpDelete, Key: []byte("{t}a")}
 	refused := func() {
 		t.Helper()
@@ -83,7 +82,7 @@ func TestADeleteIsNotUndoneByARowThatArrivesLater(t *testing.T) {
 	}
 	refused()
 	cluster.Node(survey.Shard(t.Context(), c.router, 0).Config(0).Primary().Node).Kill()
-	must(t, c.mark(t.Context(), []byte(markerPrefix+m.Checksum), 0)) // Waits for the next primary.
+	must(t, killed.mark(t.Context(), 0)) // Waits for the next primary.
 	refused()
 
 	_, err = c.Restore(t.Context(), dir, true)

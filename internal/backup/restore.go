@@ -1,140 +1,256 @@
 package backup
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// markerPrefix starts the key that counts a restore's rows until it finishes. The
-// rest is the manifest's checksum, so no row of the backup has that key, and a run
-// can resume only into a cluster that this backup was being restored to.
-const markerPrefix = shard.RestorePrefix
+// restore is one run of Restore.
+type restore struct {
+	*Cluster
+	dir      string
+	manifest *Manifest
+	rows     Line
+	// marker is the key that counts the stored rows, from when every shard is locked until the end. It ends in
+	// the manifest's checksum, so a run can resume only into a cluster that this backup was being restored to.
+	marker  []byte
+	through Line    // The marker's count when the run began.
+	head    *lock   // Of the marker's shard. It is taken first and released last.
+	locks   []*lock // By shard, those that the run holds.
+}
 
 // Restore checks the backup in dir, and stores its rows. The cluster must be empty,
 // or with resume hold an unfinished restore of the same backup. Before the first row,
-// each shard gets new positions and stops taking other writes. A key that an application
+// every shard stops serving others, and gets new positions. A key that an application
 // has written by then is newer than the backup, and is kept.
 func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded, error) {
+	r, err := c.newRestore(ctx, dir)
+	if err != nil {
+		return Loaded{}, err
+	}
+	if err := r.begin(ctx, resume); err != nil {
+		return Loaded{}, r.explain(err)
+	}
+	done, err := r.finish(ctx)
+	return done, r.explain(err)
+}
+
+func (c *Cluster) newRestore(ctx context.Context, dir string) (*restore, error) {
 	m, err := Check(ctx, dir, c.progress)
 	if err != nil {
-		return Loaded{}, err
+		return nil, err
 	}
-	marker := []byte(markerPrefix + m.Checksum)
-	before, err := c.beginRestore(ctx, marker, resume)
-	if err != nil {
-		return Loaded{}, err
-	}
-	var through atomic.Int64
-	through.Store(int64(before))
 	_, rows, _ := m.Total()
-	defer report(c.progress, func() string { return fmt.Sprintf("stored %d of %d rows", through.Load(), rows) })()
-	g, err := c.guard(ctx, m, before)
-	if err != nil {
-		return Loaded{}, unfinished(err)
-	}
-	source := func(emit emitter) error { return readParts(dir, m, before+1, emit) }
-	done, err := c.loadWith(ctx, g, before, source, func(ctx context.Context, done Loaded) error {
-		through.Store(int64(done.Through))
-		return c.mark(ctx, marker, done.Through)
-	})
-	if err == nil {
-		err = c.endRestore(context.WithoutCancel(ctx), g.locks, marker)
-	}
-	if err != nil {
-		return done, unfinished(err)
-	}
-	return done, nil
+	return &restore{Cluster: c, dir: dir, manifest: m, rows: Line(rows), marker: []byte(shard.RestorePrefix + m.Checksum), locks: make([]*lock, c.shards)}, nil
 }
 
-// beginRestore returns how many of the backup's rows the cluster has already.
-func (c *Cluster) beginRestore(ctx context.Context, marker []byte, resume bool) (Line, error) {
-	get := wire.Request{Verb: wire.Get, Shard: shard.Of(marker, c.shards), Keys: [][]byte{marker}}
-	found := c.router.Do(ctx, &get, route.Plan{})
-	if found.Err != nil {
-		return 0, found.Err
+// explain says whether a run that failed should be resumed.
+func (r *restore) explain(err error) error {
+	switch {
+	case conflicts(err) || errors.Is(err, errOverruled):
+		return errOverruled
+	case err != nil && r.head != nil:
+		return unfinished(err)
 	}
-	if row := found.Response.Rows[0]; row.Exists() {
-		if !resume {
-			return 0, unfinished(errors.New("the cluster holds a part of this backup"))
-		}
-		rows, err := strconv.ParseUint(string(row.Value), 10, 63)
-		if err != nil {
-			return 0, fmt.Errorf("the key %s has been changed: %w", marker, err)
-		}
-		return Line(rows), nil
-	}
-	if err := c.findRow(ctx, noRows{}); err != nil {
-		return 0, err
-	}
-	return 0, c.mark(ctx, marker, 0)
+	return err
 }
 
-// findRow returns a sinkError if the cluster has a row that sink refuses.
-func (c *Cluster) findRow(ctx context.Context, sink noRows) error {
-	return eachShard(ctx, c.shards, func(ctx context.Context, id shard.ID) error {
-		_, err := c.readShard(ctx, id, sink)
-		if occupied, ok := errors.AsType[sinkError](err); ok {
-			return occupied
-		}
-		return err
-	})
-}
-
-// guard locks the shards for the rows after before. If they then hold nothing, no
-// application's key can be in the way of any row.
-func (c *Cluster) guard(ctx context.Context, m *Manifest, before Line) (guards, error) {
-	g := guards{locks: make([][]byte, c.shards)}
-	for id := range g.locks {
-		g.locks[id] = shard.RestoreLock(shard.ID(id), c.shards)
+// begin returns once the run holds every lock that the restore has not released for good.
+func (r *restore) begin(ctx context.Context, resume bool) error {
+	begun, occupied, err := r.claim(ctx, resume)
+	for conflicts(err) { // Another run, or a failover, came between the look and the claim.
+		begun, occupied, err = r.claim(ctx, resume)
 	}
-	if _, rows, _ := m.Total(); before > 0 && int64(before) == rows {
-		return g, nil // Only the end is left, and some shards may be in use already.
-	}
-	err := c.lockAll(ctx, m, g.locks)
-	if err == nil {
-		err = c.findRow(ctx, noRows{butOwn: true})
-	}
-	if _, g.keepExisting = errors.AsType[sinkError](err); g.keepExisting {
-		return g, nil
-	}
-	return g, err
-}
-
-// endRestore opens the shards to other writes. The marker goes last, so that this can be resumed too.
-func (c *Cluster) endRestore(ctx context.Context, locks [][]byte, marker []byte) error {
-	err := eachShardBy(ctx, c.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
-		return c.write(ctx, shard.Op{Kind: shard.OpDelete, Key: locks[id]})
-	})
 	if err != nil {
 		return err
 	}
-	return c.write(ctx, shard.Op{Kind: shard.OpDelete, Key: marker})
+	if occupied == nil {
+		if err = r.takeRest(ctx, r.ending()); err == nil {
+			return r.mark(ctx, r.through)
+		}
+		if begun || !errors.Is(err, errOtherBackup) {
+			return err
+		}
+	}
+	// The restore never began, and now cannot.
+	if err := r.takeRest(ctx, true); err != nil {
+		return err
+	}
+	if err := r.release(ctx); err != nil {
+		return err
+	}
+	r.head = nil
+	return cmp.Or(occupied, errOtherBackup)
 }
 
-func (c *Cluster) mark(ctx context.Context, marker []byte, through Line) error {
-	return c.write(ctx, shard.Op{Kind: shard.OpPut, Key: marker, Value: strconv.AppendInt(nil, int64(through), 10)})
+// ending reports that an earlier run has stored every row, so that some shards may be in use already.
+func (r *restore) ending() bool { return r.through > 0 && r.through == r.rows }
+
+// claim takes the head's lock. If an earlier run left locks without having begun, and the cluster has been used since, occupied says so.
+func (r *restore) claim(ctx context.Context, resume bool) (begun bool, occupied, err error) {
+	head, err := r.readLock(ctx, shard.Of(r.marker, r.shards))
+	if err != nil {
+		return false, nil, err
+	}
+	marker, err := r.readMarker(ctx, head.shard)
+	if err != nil {
+		return false, nil, err
+	}
+	if begun = marker.Version != 0; !resume && (begun || head.version != 0) {
+		return false, nil, unfinished(errors.New("the cluster holds a part of this backup"))
+	}
+	if !begun && resume {
+		if begun, err = r.anyRenewed(ctx); err != nil {
+			return false, nil, err
+		}
+	}
+	if !begun {
+		if occupied, err = r.findRow(ctx); err != nil || occupied != nil && head.version == 0 {
+			return false, nil, cmp.Or(err, occupied)
+		}
+	}
+	inUse := r.ending() && head.version == 0 // An earlier release deleted the marker after the locks.
+	if err := r.take(ctx, head, marker); err != nil {
+		return false, nil, err
+	}
+	if r.head = head; !inUse {
+		r.locks[head.shard] = head
+	}
+	return begun, occupied, nil
 }
 
-// noRows is a rowSink that fails at the first row.
-type noRows struct {
-	butOwn bool // It passes over a restore's own keys.
+// readMarker sets through, and returns a check that the marker is still as it was.
+func (r *restore) readMarker(ctx context.Context, id shard.ID) (shard.Op, error) {
+	rows, at, err := r.get(ctx, id, r.marker)
+	if err != nil {
+		return shard.Op{}, err
+	}
+	var through uint64
+	if rows[0].Exists() {
+		if through, err = strconv.ParseUint(string(rows[0].Value), 10, 63); err != nil {
+			return shard.Op{}, fmt.Errorf("the key %s has been changed: %w", r.marker, err)
+		}
+	}
+	r.through = Line(through)
+	return shard.Unchanged(r.marker, rows[0].Version, at), nil
 }
+
+// anyRenewed shows that the restore has begun, even if an accepted loss has taken its marker.
+func (r *restore) anyRenewed(ctx context.Context) (bool, error) {
+	var renewed atomic.Bool
+	err := eachShardBy(ctx, r.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
+		l, err := r.readLock(ctx, id)
+		if err == nil && l.version != 0 && l.seen >= l.Generation {
+			renewed.Store(true)
+		} else if errors.Is(err, errOtherBackup) {
+			return nil
+		}
+		return err
+	})
+	return renewed.Load(), err
+}
+
+// finish stores the rows that are missing, and opens the shards.
+func (r *restore) finish(ctx context.Context) (Loaded, error) {
+	var through atomic.Int64
+	through.Store(int64(r.through))
+	defer report(r.progress, func() string { return fmt.Sprintf("stored %d of %d rows", through.Load(), r.rows) })()
+	if err := r.renewAll(ctx, r.locks); err != nil {
+		return Loaded{}, err
+	}
+	before := r.through
+	if slices.ContainsFunc(r.locks, func(l *lock) bool { return l != nil && !l.intact() }) {
+		before = 0
+	}
+	occupied, err := r.findRow(ctx)
+	if err != nil {
+		return Loaded{}, err
+	}
+	g := guards{locks: r.locks, keepExisting: occupied != nil}
+	done, err := r.loadWith(ctx, g, before, r.source(before), func(ctx context.Context, done Loaded) error {
+		if through.Store(int64(done.Through)); done.Through == r.rows {
+			return nil
+		}
+		return r.mark(ctx, done.Through)
+	})
+	if err == nil {
+		err = r.end(context.WithoutCancel(ctx))
+	}
+	return done, err
+}
+
+// source emits the rows after before. A backup that an earlier release took during a restore has that one's keys too.
+func (r *restore) source(before Line) func(emitter) error {
+	warn := sync.OnceFunc(func() {
+		fmt.Fprintln(r.progress, "this backup was taken during a restore, so it may lack rows of the backup that was being restored")
+	})
+	return func(emit emitter) error {
+		return readParts(r.dir, r.manifest, before+1, func(row shard.Row, line Line) error {
+			if shard.Reserved(row.Key) {
+				warn()
+				return nil
+			}
+			return emit(row, line)
+		})
+	}
+}
+
+// end opens the shards, unless one has lost rows while they were being stored.
+func (r *restore) end(ctx context.Context) error {
+	err := eachShardBy(ctx, r.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
+		if r.locks[id] == nil {
+			return nil
+		}
+		at, err := r.committed(ctx, id)
+		if err == nil && at.Generation() != r.locks[id].seen {
+			return cmp.Or(r.stillLeads(ctx), fmt.Errorf("shard %d was recovered with a loss during the restore", id))
+		}
+		return err
+	})
+	if err == nil {
+		err = r.mark(ctx, r.rows)
+	}
+	if err != nil {
+		return err
+	}
+	return r.release(ctx)
+}
+
+// mark counts rows as stored. The count never falls, since the last one says that shards may be in use.
+func (r *restore) mark(ctx context.Context, through Line) error {
+	return r.write(ctx, r.head.check(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: strconv.AppendInt(nil, int64(max(through, r.through)), 10)})
+}
+
+// findRow says in occupied that the cluster has a key other than locks and this backup's marker.
+func (r *restore) findRow(ctx context.Context) (occupied, err error) {
+	err = eachShard(ctx, r.shards, func(ctx context.Context, id shard.ID) error {
+		_, err := r.readShard(ctx, id, noRows{own: []string{string(r.marker), string(shard.RestoreLock(id, r.shards))}})
+		return err
+	})
+	if found, ok := errors.AsType[sinkError](err); ok {
+		return found, nil
+	}
+	return nil, err
+}
+
+// noRows is a rowSink that fails at the first row that is not its own.
+type noRows struct{ own []string }
 
 func (noRows) begin() error { return nil }
 
 func (n noRows) add(row shard.Row) error {
-	if n.butOwn && bytes.HasPrefix(row.Key, []byte(shard.RestorePrefix)) {
+	if slices.Contains(n.own, string(row.Key)) {
 		return nil
 	}
 	return fmt.Errorf("the cluster already has data, such as the key %.100q, and no unfinished restore of this backup; restore into a new cluster", row.Key)

@@ -240,6 +240,7 @@ func (c *client) check(req *wire.Request, shards int) *wire.Refusal {
 	if req.Verb == wire.Follow && len(req.Tag) == 0 && c.access < auth.Admin {
 		return wire.ErrWholeShard
 	}
+	req.Restoring = c.access >= auth.Admin
 	return req.Check(shards)
 }
 

@@ -48,7 +48,8 @@ type gate struct {
 	applied atomic.Uint64
 	proven  atomic.Int64 // With anchor, the newest proof's freshness.Date.
 	anchor  atomic.Int64
-	wanted  atomic.Int64 // When a read last asked for an early proof.
+	wanted  atomic.Int64  // When a read last asked for an early proof.
+	openIn  atomic.Uint64 // The last shard.Generation in which no restore was found to hold the shard.
 
 	mu      sync.Mutex
 	changed chan struct{} // Nil unless somebody waits.
@@ -136,6 +137,9 @@ func (r *reads) fill(req *wire.Request, out *wire.Response, arena *state.Arena) 
 	}
 	if err != nil || out.Position < req.After || r.gates[req.Shard].anchor.Load() == 0 {
 		return false
+	}
+	if r.mayBeRestoring(req, out.Position) {
+		return r.findOpen(req.Shard, out, arena) && r.fill(req, out, arena)
 	}
 	r.served.Add(uint64(max(1, len(req.Keys))))
 	return true

@@ -1,7 +1,5 @@
 package shard
 
-import "strconv"
-
 // renewalStride spaces the generations that a renewal starts. Those between are for
 // accepted losses, so a config shows which of the two began its generation.
 const renewalStride = 8
@@ -30,17 +28,4 @@ func (g Generation) Continues(last Point) bool { return last.Position.Generation
 func (g Generation) RenewedAt(last Point) Point {
 	last.Position = g.Origin() + Position(last.Hash)%(1<<(generationShift-1))
 	return last
-}
-
-// RestorePrefix starts the keys that a restore keeps in the cluster until it ends.
-const RestorePrefix = "cascade:restoring:"
-
-// RestoreLock returns the key that reserves a shard for a restore's writes.
-func RestoreLock(id ID, shards int) []byte {
-	var tag []byte
-	for n := int64(0); ; n++ {
-		if tag = strconv.AppendInt(tag[:0], n, 10); OfTag(tag, shards) == id {
-			return []byte(RestorePrefix + "{" + string(tag) + "}")
-		}
-	}
 }

@@ -1,16 +1,13 @@
 package syncset
 
-import (
-	"bytes"
-
-	"github.com/cascade-kv/cascade/internal/shard"
-)
+import "github.com/cascade-kv/cascade/internal/shard"
 
 // renewal is a primary's side of rule S14, by which a restore moves a shard to positions
 // that the backup's cluster never gave out.
 type renewal struct {
 	wanted shard.Generation // Above the config's, or zero. The log takes no entry meanwhile.
-	lock   []byte           // Set until the shard is known to have no shard.RestoreLock.
+	lock   []byte           // The shard.RestoreLock, once it has been needed.
+	open   bool             // The end of the log is known to hold no lock.
 }
 
 // Renew asks a primary for a higher generation. A successor knows nothing of a request
@@ -44,23 +41,20 @@ func (s *Set) proposedConfig() shard.Config {
 	return next
 }
 
-// findRestoreLock starts a term. A lock counts only if it is from before a renewal, so no
-// client can make one by writing its key.
-func (p *primary) findRestoreLock() {
-	if p.copy.Config().Generation.Renewed() {
-		p.renewal.lock = shard.RestoreLock(p.copy.ID, p.host.Layout.Shards())
-	}
-}
-
 // lockedAgainst reports that a restore is under way, and that the write is another's. A row
 // that arrives later could undo such a write, since deleting an absent key leaves no trace.
+// Each of a restore's own writes starts with a check of its lock, which no other may make.
 func (p *primary) lockedAgainst(w *shard.Write) bool {
 	r := &p.renewal
-	if r.lock == nil || len(w.Ops) > 0 && bytes.HasPrefix(w.Ops[0].Key, []byte(shard.RestorePrefix)) {
+	if len(w.Ops) > 0 && w.Ops[0].Kind == shard.OpCheck && shard.Reserved(w.Ops[0].Key) {
+		r.open = false
 		return false
 	}
-	if row := p.Row(r.lock); !row.Exists() || row.Version.Generation() == p.copy.Config().Generation {
-		r.lock = nil
+	if !r.open {
+		if r.lock == nil {
+			r.lock = shard.RestoreLock(p.copy.ID, p.host.Layout.Shards())
+		}
+		r.open = !p.Row(r.lock).Locks(p.copy.Config().Generation)
 	}
-	return r.lock != nil
+	return !r.open
 }

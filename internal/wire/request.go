@@ -82,6 +82,8 @@ type Request struct {
 	// Forward, if not zero, asks the node to pass a write on to the primary. It is the
 	// newest reading of the node's clock that Deadline rests on.
 	Forward shard.Instant
+	// Restoring lets a write put or test a shard.Reserved key. It is not sent: a node sets it for an admin.
+	Restoring bool
 }
 
 // Append encodes r at the end of frame.
@@ -262,6 +264,8 @@ func (r *Request) checkWrite(shards int) *Refusal {
 			return Refuse(Invalid, "operation %d is of an unknown kind", i)
 		case op.Kind == shard.OpDeleteTag && (len(op.Key) == 0 || op.If != shard.Always):
 			return Refuse(Invalid, "deleting a tag needs a tag that is not empty, and takes no condition")
+		case !r.Restoring && op.Kind != shard.OpDelete && op.Kind != shard.OpDeleteTag && shard.Reserved(op.Key):
+			return Refuse(Invalid, "only `cascade restore` may write keys that start with %q", shard.RestorePrefix)
 		}
 		size += len(op.Key) + len(op.Value)
 	}

@@ -1,0 +1,248 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// emptied is a cluster that has been backed up, and then emptied. Each of its shards had one row.
+type emptied struct {
+	*Cluster
+	processes *devcluster.Cluster
+	dir       string
+	rows      table
+}
+
+func newEmptied(t *testing.T) *emptied {
+	t.Parallel()
+	processes := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 3})
+	e := &emptied{Cluster: connect(t, processes, ""), processes: processes, dir: t.TempDir(), rows: table{}}
+	for id := range shard.ID(e.shards) {
+		e.rows[string(e.key(id))] = cell{value: "old"}
+	}
+	_, err := e.Import(t.Context(), e.rows.lines(), 1)
+	must(t, err)
+	_, err = e.Backup(t.Context(), e.dir, false)
+	must(t, err)
+	e.deleteAll(t)
+	return e
+}
+
+func (e *emptied) key(id shard.ID) []byte { return shard.KeyIn(id, e.shards) }
+
+func (e *emptied) deleteAll(t *testing.T) {
+	t.Helper()
+	for key := range e.rows {
+		must(t, e.write(t.Context(), shard.Op{Kind: shard.OpDelete, Key: []byte(key)}))
+	}
+}
+
+func (e *emptied) resume(t *testing.T) {
+	t.Helper()
+	_, err := e.Restore(t.Context(), e.dir, true)
+	must(t, err)
+	exported(t, e.Cluster).mustEqual(t, e.rows)
+}
+
+// wantLocked makes a request as an application would.
+func (e *emptied) wantLocked(t *testing.T, req wire.Request) {
+	t.Helper()
+	for range 30 {
+		result := e.router.Do(t.Context(), &req, route.Plan{Timeout: time.Second / 2})
+		if result.Err == nil {
+			t.Fatalf("shard %d answered %+v during a restore", req.Shard, req)
+		}
+		if strings.Contains(result.Err.Reason, "until `cascade restore` has finished") {
+			return
+		}
+	}
+	t.Fatalf("shard %d never said that it is being restored", req.Shard)
+}
+
+// begun returns a run that has stopped just after its beginning.
+func begun(t *testing.T, c *Cluster, dir string) *restore {
+	t.Helper()
+	r, err := c.newRestore(t.Context(), dir)
+	must(t, err)
+	must(t, r.begin(t.Context(), false))
+	return r
+}
+
+// claimed returns a run that has stopped after its first lock.
+func claimed(t *testing.T, e *emptied) *restore {
+	t.Helper()
+	r, err := e.newRestore(t.Context(), e.dir)
+	must(t, err)
+	_, _, err = r.claim(t.Context(), false)
+	must(t, err)
+	return r
+}
+
+func TestARestoreThatHasBegunHoldsEveryShard(t *testing.T) {
+	e := newEmptied(t)
+	killed := begun(t, e.Cluster, e.dir)
+	for id := range shard.ID(e.shards) {
+		e.wantLocked(t, wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: []shard.Op{{Kind: shard.OpDelete, Key: e.key(id)}}}})
+	}
+	e.wantLocked(t, wire.Request{Verb: wire.Change, Write: shard.Write{Ops: []shard.Op{{Kind: shard.OpDelete, Key: killed.locks[0].key}}}})
+
+	must(t, e.renewAll(t.Context(), killed.locks))
+	e.wantLocked(t, wire.Request{Verb: wire.Get, Keys: [][]byte{e.key(0)}, After: 1})
+	e.wantLocked(t, wire.Request{Verb: wire.Get, Keys: [][]byte{killed.locks[0].key, e.key(0)}})
+	e.wantLocked(t, wire.Request{Verb: wire.Scan, Range: shard.Range{Prefix: killed.locks[0].key, Limit: 1}})
+	_, err := e.Backup(t.Context(), t.TempDir(), false)
+	wantError(t, err, "only part of a backup")
+	_, err = e.Export(t.Context(), io.Discard)
+	wantError(t, err, "only part of a backup")
+
+	e.resume(t)
+	if got := e.router.Do(t.Context(), &wire.Request{Verb: wire.Get, Keys: [][]byte{e.key(0)}}, route.Plan{}); got.Err != nil || !got.Response.Rows[0].Exists() {
+		t.Errorf("after the restore, a read got %+v", got)
+	}
+}
+
+func TestARunThatWasOverruledChangesNothing(t *testing.T) {
+	t.Parallel()
+	for name, stall := range map[string]func(*testing.T, *emptied) (wake func() error){
+		"before its claim": func(t *testing.T, e *emptied) func() error {
+			r, err := e.newRestore(t.Context(), e.dir)
+			must(t, err)
+			head, err := r.readLock(t.Context(), shard.Of(r.marker, r.shards))
+			must(t, err)
+			return func() error { return r.explain(r.take(t.Context(), head)) }
+		},
+		"among its locks": func(t *testing.T, e *emptied) func() error {
+			r := claimed(t, e)
+			return func() error { return r.explain(r.takeRest(t.Context(), false)) }
+		},
+		"before its rows": func(t *testing.T, e *emptied) func() error {
+			r := begun(t, e.Cluster, e.dir)
+			return func() error {
+				_, err := r.finish(t.Context())
+				return r.explain(err)
+			}
+		},
+		"before it counts them": func(t *testing.T, e *emptied) func() error {
+			r := begun(t, e.Cluster, e.dir)
+			return func() error { return r.explain(r.mark(t.Context(), 1)) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := newEmptied(t)
+			wake := stall(t, e)
+			e.resume(t)
+			e.deleteAll(t)
+			if err := wake(); !errors.Is(err, errOverruled) {
+				t.Errorf("the first run ended with %v", err)
+			}
+			exported(t, e.Cluster).mustEqual(t, table{})
+			e.deleteAll(t) // No shard is locked.
+		})
+	}
+}
+
+func TestARestoreThatNeverBeganLetsGoOfAClusterInUse(t *testing.T) {
+	e := newEmptied(t)
+	used := e.key((claimed(t, e).head.shard + 1) % shard.ID(e.shards))
+	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: used, Value: []byte("live")}))
+	_, err := e.Restore(t.Context(), e.dir, true)
+	wantError(t, err, "already has data")
+	exported(t, e.Cluster).mustEqual(t, table{string(used): {value: "live"}})
+}
+
+func TestAResumedEndLeavesShardsInUseAlone(t *testing.T) {
+	e := newEmptied(t)
+	killed := begun(t, e.Cluster, e.dir)
+	must(t, e.renewAll(t.Context(), killed.locks))
+	open := killed.locks[(int(killed.head.shard)+1)%e.shards]
+	must(t, killed.mark(t.Context(), killed.rows))
+	must(t, e.write(t.Context(), open.check(), shard.Op{Kind: shard.OpDelete, Key: open.key}))
+	// No row was stored, as if the application had deleted its own, and the other shards had lost theirs.
+	loseRows(t, e, killed.head)
+	delete(e.rows, string(e.key(open.shard)))
+	e.resume(t)
+}
+
+// loseRows moves a shard to a later generation, as an accepted loss would.
+func loseRows(t *testing.T, e *emptied, l *lock) {
+	later := *l
+	later.Generation = l.Generation.AfterRenewal()
+	locks := make([]*lock, e.shards)
+	locks[l.shard] = &later
+	must(t, e.renewAll(t.Context(), locks))
+}
+
+func TestRowsThatALossMayHaveTakenAreStoredAgain(t *testing.T) {
+	e := newEmptied(t)
+	killed := begun(t, e.Cluster, e.dir)
+	must(t, e.renewAll(t.Context(), killed.locks))
+	must(t, killed.mark(t.Context(), killed.rows-1))
+	loseRows(t, e, killed.locks[0])
+	wantError(t, killed.end(t.Context()), "with a loss")
+	e.resume(t)
+}
+
+func TestARestoreThatAnEarlierReleaseLeftIsResumed(t *testing.T) {
+	e := newEmptied(t)
+	r, err := e.newRestore(t.Context(), e.dir)
+	must(t, err)
+	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: []byte("0")}))
+	for id := range shard.ID(e.shards) {
+		must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: shard.RestoreLock(id, e.shards)}))
+		r.locks[id], err = r.readLock(t.Context(), id)
+		must(t, err)
+	}
+	must(t, e.renewAll(t.Context(), r.locks))
+	e.wantLocked(t, wire.Request{Verb: wire.Change, Write: shard.Write{Ops: []shard.Op{{Kind: shard.OpDelete, Key: e.key(0)}}}})
+	e.resume(t)
+}
+
+func TestARestoresKeysInOldFilesAreNotStored(t *testing.T) {
+	e := newEmptied(t)
+	rows := maps.Clone(e.rows)
+	rows[string(shard.RestoreLock(0, e.shards))], rows[shard.RestorePrefix+"sum"] = cell{}, cell{value: "1"}
+	_, err := e.Import(t.Context(), table{shard.RestorePrefix + "sum": {}}.lines(), 1)
+	wantError(t, err, "line 1: the key")
+
+	r := begun(t, e.Cluster, e.dir)
+	var part bytes.Buffer
+	out := newCompressor()
+	out.Reset(&part)
+	_, err = io.Copy(out, rows.lines())
+	must(t, errors.Join(err, out.Close(), os.WriteFile(partPath(e.dir, 0), part.Bytes(), 0o600)))
+	r.rows, r.manifest.Shards = Line(len(rows)), []*Part{{Rows: int64(len(rows))}}
+	_, err = r.finish(t.Context())
+	must(t, err)
+	exported(t, e.Cluster).mustEqual(t, e.rows)
+}
+
+func TestOnlyAnAdminLocksAShard(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Secure: true})
+	c, key := connect(t, cluster, auth.ReadWrite.String()), shard.RestoreLock(0, 1)
+	wantError(t, c.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: key, Value: []byte("x")}), "only `cascade restore` may")
+	wantError(t, c.write(t.Context(), shard.Op{Kind: shard.OpCheck, Key: key}), "only `cascade restore` may")
+}
+
+func TestARestoreWaitsOutAnOutageWhileItReads(t *testing.T) {
+	e := newEmptied(t)
+	for _, node := range e.processes.Nodes[1:] {
+		node.Pause()
+		defer time.AfterFunc(route.DefaultTimeout+2*time.Second, node.Resume).Stop()
+	}
+	time.Sleep(drainTime / 10) // SIGSTOP takes a moment to reach every thread.
+	e.resume(t)
+}
