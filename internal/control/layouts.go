@@ -40,7 +40,7 @@ func putLayout(old, next *placement.Layout) []clientv3.Op {
 			change = ""
 		}
 	}
-	return []clientv3.Op{clientv3.OpPut(layoutKey, encodeLayout(next)), clientv3.OpPut(changeKey, change), clientv3.OpPut(digestKey, digestOf(next))}
+	return []clientv3.Op{clientv3.OpPut(layoutKey, encodeLayout(next)), clientv3.OpPut(changeKey, change), clientv3.OpPut(digestKey, digestOf(next)), putLater(next)}
 }
 
 // swap runs ops if the condition holds.
@@ -79,30 +79,48 @@ func (c *Client) Order(ctx context.Context, change func(*placement.Layout) error
 	}
 	c.Bind(s.Cluster, s.Floor)
 	for {
-		old, err := c.Layout(ctx)
-		if err != nil {
-			return nil, err
-		}
-		next, err := old.Edit(change)
-		if err == nil {
-			err = c.replaceLayout(ctx, old, next)
-		}
-		if !errors.Is(err, errOvertaken) {
+		if next, err := c.tryOrder(ctx, change); !errors.Is(err, errOvertaken) {
 			return next, err
 		}
 	}
 }
 
+func (c *Client) tryOrder(ctx context.Context, change func(*placement.Layout) error) (*placement.Layout, error) {
+	old, err := c.Layout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	later, err := c.laterOf(ctx, old)
+	if err != nil {
+		return nil, err
+	}
+	next, err := old.Edit(func(l *placement.Layout) error {
+		l.SetLater(later)
+		return change(l)
+	})
+	if err == nil {
+		err = c.replaceLayout(ctx, old, next)
+	}
+	return next, err
+}
+
 // WatchLayout calls changed with each layout after the one that the caller has, in
-// rising order, though it may skip some. have may be nil. It outlasts outages and
+// rising order, though it may skip some. If an earlier release saved have, the
+// first may be the same version with all its fields. have may be nil. It outlasts outages and
 // compaction, and returns only when ctx ends.
 func (c *Client) WatchLayout(ctx context.Context, have *placement.Layout, changed func(*placement.Layout)) {
 	if have == nil {
 		have = new(placement.Layout)
 	}
 	retry(ctx, func() {
-		if c.pool.awaitAny(ctx); c.checkLayout(ctx, have) != nil {
+		c.pool.awaitAny(ctx)
+		whole, err := c.checkLayout(ctx, have)
+		if err != nil {
 			return
+		}
+		if whole != have {
+			have = whole
+			changed(whole)
 		}
 		// The comparison spares a reconnecting node a layout that it has.
 		read := clientv3.OpTxn([]clientv3.Cmp{stampAtLeast(layoutKey, have.Version+1)}, []clientv3.Op{clientv3.OpGet(layoutKey)}, nil)

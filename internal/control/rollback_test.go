@@ -80,7 +80,8 @@ func TestAForgottenLayoutIsNoticed(t *testing.T) {
 		if have.want != nil {
 			background(t, func(ctx context.Context) { node.WatchLayout(ctx, have.Layout, func(*placement.Layout) {}) })
 		} else {
-			must(t, node.checkLayout(t.Context(), have.Layout))
+			_, err := node.checkLayout(t.Context(), have.Layout)
+			must(t, err)
 		}
 		eventually(t, func() error {
 			if _, err := node.guarded(t.Context()); !errors.Is(err, have.want) {

@@ -30,6 +30,7 @@ type steward struct {
 	firstArrival, lastArrival time.Time
 	restingAt                 shard.LayoutVersion // The last version that left nothing to do.
 	restingSince              time.Time
+	wholeAt                   shard.LayoutVersion // The last version that is known to have all its fields.
 }
 
 // tend keeps the layout in step with the registrations, the operator's orders and
@@ -91,7 +92,15 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node) error {
 	if s.scout.Look(old); admitted.Version == s.restingAt && time.Since(s.restingSince) < restingRound {
 		return nil
 	}
+	later := old.Later()
+	if old.Version != s.wholeAt {
+		var err error
+		if later, err = s.client.laterOf(ctx, old); err != nil {
+			return err
+		}
+	}
 	next, _ := admitted.Edit(func(l *placement.Layout) error {
+		l.SetLater(later)
 		if l.Policy == (placement.Policy{}) { // An earlier release made the layout.
 			l.Policy = s.spec.Policy()
 		}
@@ -99,6 +108,7 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node) error {
 		return nil
 	})
 	if next.Version == old.Version {
+		s.wholeAt = old.Version
 		if len(old.Unsettled()) == 0 && !arriving {
 			s.restingAt, s.restingSince = old.Version, time.Now()
 		}
@@ -108,7 +118,7 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node) error {
 	if err := s.client.replaceLayout(ctx, old, next); err != nil {
 		return err
 	}
-	s.layout = next
+	s.layout, s.wholeAt = next, next.Version
 	s.describe(old, placement.Diff(old, next))
 	return nil
 }

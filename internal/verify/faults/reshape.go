@@ -215,8 +215,9 @@ func (n *nemesis) replace() {
 
 // rollingRestart restarts every node as an upgrade does: SIGTERM, start, and on to
 // the next as soon as the node says that it is ready.
-func (n *nemesis) rollingRestart() {
-	nodes := n.others()
+func (n *nemesis) rollingRestart() { n.restartInTurn(n.others()) }
+
+func (n *nemesis) restartInTurn(nodes []*devcluster.Node) {
 	n.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	for i, node := range nodes {
 		end := n.planned(nodes[(i+1)%len(nodes)], "restart %s in its turn", node.ID)

@@ -16,15 +16,17 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/survey"
 	"github.com/cascade-kv/cascade/internal/verify/history"
 	"github.com/cascade-kv/cascade/internal/verify/workload"
 )
 
-// lastRelease is the commit that every later one must be able to replace, process by process.
-const lastRelease = "99a384406d2297704ef4134bd152e848db2c9c79"
+// releases are the commits that every later one must be able to replace, process by process.
+var releases = []string{"99a384406d2297704ef4134bd152e848db2c9c79", "76475298dd11db0cdaadbe56f05c1201177a9304"}
 
-// buildRelease returns a folder with the last release's cascade, and an application that uses its client.
-func buildRelease(t *testing.T) string {
+// buildRelease returns a folder with a release's cascade, and an application that uses its client.
+func buildRelease(t *testing.T, commit string) string {
 	dir := t.TempDir()
 	run := func(in string, args ...string) {
 		t.Helper()
@@ -34,7 +36,7 @@ func buildRelease(t *testing.T) string {
 			t.Fatalf("%s: %v\n%s", cmd, err, out)
 		}
 	}
-	run("../../..", "git", "archive", "-o", filepath.Join(dir, "source.tar"), lastRelease)
+	run("../../..", "git", "archive", "-o", filepath.Join(dir, "source.tar"), commit)
 	run(dir, "tar", "-xf", "source.tar")
 	run(".", "cp", "-R", "testdata/application", filepath.Join(dir, "cmd"))
 	run(dir, "go", "build", "-o", "bin/", "./cmd/cascade", "./cmd/application")
@@ -85,21 +87,52 @@ func (n *nemesis) restartControls() {
 	}
 }
 
-func TestUpgradeFromTheLastReleaseFailsNoRequest(t *testing.T) {
-	release := buildRelease(t)
-	t.Run("control members first", func(t *testing.T) {
-		testUpgrade(t, release, devcluster.Options{Nodes: 6, Regions: 3, Secure: true}, (*nemesis).restartControls, (*nemesis).rollingRestart)
-	})
-	t.Run("nodes first", func(t *testing.T) {
-		testUpgrade(t, release, devcluster.Options{Nodes: 5}, (*nemesis).rollingRestart, (*nemesis).restartControls)
+// changeHalfway gives orders with both releases' commands, and adds a node. Release 99a3844 does not know the first order.
+func (n *nemesis) changeHalfway(release string, order bool) {
+	defer n.planned(n.cluster.Nodes[0], "give orders and add a node")()
+	n.setPolicy(func(p *placement.Policy) { p.OneRegion = order })
+	for _, verb := range []string{"pause", "resume"} {
+		cmd := command(n.ctx, n.cluster, "rebalance", verb, "--control", strings.Join(n.cluster.ControlAddrs, ","))
+		cmd.Path = filepath.Join(release, "cascade")
+		if out, err := cmd.CombinedOutput(); err != nil {
+			n.must(fmt.Errorf("%s: %w: %s", cmd, err, out))
+		}
+	}
+	n.addSpares()
+	n.awaitLayout("the node is added, and the order stands", func(l *placement.Layout, _ survey.Progress) bool {
+		return len(l.Nodes) == len(n.cluster.Nodes) && l.Policy.OneRegion == order && !l.Policy.Paused
 	})
 }
 
-func testUpgrade(t *testing.T, release string, shape devcluster.Options, first, second func(*nemesis)) {
+func TestUpgradeFromEachReleaseFailsNoRequest(t *testing.T) {
+	for _, commit := range releases {
+		release := buildRelease(t, commit)
+		t.Run(commit[:7], func(t *testing.T) {
+			t.Parallel()
+			t.Run("control members first", func(t *testing.T) {
+				testUpgrade(t, release, devcluster.Options{Nodes: 6, Spares: 1, Regions: 3, Secure: true}, func(n *nemesis) {
+					old := n.others()
+					n.restartControls()
+					n.changeHalfway(release, true)
+					n.restartInTurn(old)
+				})
+			})
+			t.Run("nodes first", func(t *testing.T) {
+				testUpgrade(t, release, devcluster.Options{Nodes: 5, Spares: 1}, func(n *nemesis) {
+					n.rollingRestart()
+					n.changeHalfway(release, false)
+					n.restartControls()
+				})
+			})
+		})
+	}
+}
+
+func testUpgrade(t *testing.T, release string, shape devcluster.Options, upgrade func(*nemesis)) {
 	shape.Binary, shape.Shards, shape.Controls, shape.Fanout = filepath.Join(release, "cascade"), 4, 3, 2
 	cluster := devclustertest.Start(t, shape)
 	rows := importRows(t, cluster)
-	for _, p := range cluster.Processes() {
+	for _, p := range append(cluster.Processes(), cluster.Spares[0].Process) {
 		p.Argv[0] = devclustertest.Binary(t) // From its next start on.
 	}
 	stopApplication := startApplication(t, filepath.Join(release, "application"), cluster)
@@ -107,13 +140,12 @@ func testUpgrade(t *testing.T, release string, shape devcluster.Options, first, 
 		Addr: strings.Join(cluster.Addrs(), ","), Credentials: cluster.ClientCredentials(),
 		Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8,
 	}
-	upgrade := Scenario{play: func(n *nemesis) {
+	scenario := Scenario{play: func(n *nemesis) {
 		defer n.recorder.Mark(history.OldRelease, n.recorder.Now(), "")
-		first(n)
-		second(n)
+		upgrade(n)
 	}}
 	err := workload.Record(t.Context(), options, healLimit, func(r *workload.Recorder) error {
-		return Run(t.Context(), cluster, r, upgrade, 0, slog.New(slog.NewTextHandler(t.Output(), nil)))
+		return Run(t.Context(), cluster, r, scenario, 0, slog.New(slog.NewTextHandler(t.Output(), nil)))
 	})
 	if err := stopApplication(); err != nil {
 		t.Errorf("the release's client: %v", err)
