@@ -48,7 +48,7 @@ the first start's shape flags, or none of them.`,
 			if slices.ContainsFunc([]string{"nodes", "shards", "followers", "fanout", "sync-sets", "local-sync", "regions"}, given) {
 				member.Spec = &spec
 			}
-			member.Logger = newLogger(cmd)
+			member.Logger, member.EtcdLog = newLogger(cmd), cmd.ErrOrStderr()
 			if len(external) > 0 {
 				credentials, err := auth.Load(member.Credentials)
 				if err != nil {

@@ -7,9 +7,12 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/cascade-kv/cascade/internal/logqueue"
 )
 
 func main() { os.Exit(run()) }
@@ -20,11 +23,28 @@ func run() int {
 	// The first signal asks for a clean stop. A second one ends the process.
 	context.AfterFunc(ctx, stop)
 
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "cascade:", err)
+	root := newRootCommand()
+	if cmd, _, _ := root.Find(os.Args[1:]); slices.Contains(servers, cmd.CommandPath()) {
+		queue := queueLog(root)
+		defer func() { _ = queue.Sync() }()
+	}
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(root.ErrOrStderr(), "cascade:", err)
 		return exitCode(err)
 	}
 	return 0
+}
+
+// servers are the commands that must outlive the reader of their log.
+var servers = []string{"cascade node", "cascade control", "cascade up"}
+
+// queueLog sees to it that logging neither holds up nor ends the process.
+func queueLog(root *cobra.Command) *logqueue.Queue {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Ignoring it would pass on to children.
+	queue := logqueue.New(os.Stderr)
+	root.SetErr(queue)
+	slog.SetDefault(newLogger(root))
+	return queue
 }
 
 func newRootCommand() *cobra.Command {

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"net/url"
 	"os"
 	"strings"
@@ -64,7 +65,7 @@ func (m Member) etcdConfig(level zap.AtomicLevel) (*embed.Config, error) {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveEvery / 2, PermitWithoutStream: true}),
 	}
 	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
-	core := quietCore{zapcore.NewCore(encoder, zapcore.Lock(os.Stderr), level)}
+	core := quietCore{zapcore.NewCore(encoder, zapcore.Lock(zapcore.AddSync(cmp.Or[io.Writer](m.EtcdLog, os.Stderr))), level)}
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewTee(core, diskWatch{zapcore.NewNopCore(), m})).Named("etcd"))
 	return c, nil
 }

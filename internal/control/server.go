@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -48,6 +49,7 @@ type Member struct {
 	// Credentials is the members' folder. Empty is allowed only on loopback.
 	Credentials string
 	Logger      *slog.Logger
+	EtcdLog     io.Writer // Nil means standard error.
 
 	removed   *atomic.Bool  // etcd has said that the folder's member is no longer one.
 	strangers chan struct{} // A member of another store has called.
