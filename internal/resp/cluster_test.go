@@ -85,3 +85,18 @@ func TestPipelinedWritesKeepTheirOrderThroughAFailover(t *testing.T) {
 		}
 	}
 }
+
+func TestAWatchOnAnAbsentKeyOutlivesItsPrimary(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 5, Shards: 1})
+	other, watchers := dial(t, cluster.Nodes[3].RESP), map[string]*client{}
+	for _, key := range []string{"written", "read", "fleeting"} {
+		watchers[key] = dial(t, cluster.Nodes[4].RESP)
+		watchers[key].play("WATCH " + key + " => +OK\nMULTI => +OK")
+	}
+	other.play("SET fleeting 1 => +OK\nDEL fleeting => :1")
+	cluster.Nodes[0].Kill()
+	eventually(t, "another primary took over", func() bool { return other.do("SET k 1") == "+OK" })
+	watchers["written"].play("SET written 1 => +QUEUED\nEXEC => [+OK]")
+	watchers["read"].play("GET read => +QUEUED\nEXEC => [$-1]")
+	watchers["fleeting"].play("SET fleeting 2 => +QUEUED\nEXEC => *-1")
+}

@@ -26,6 +26,7 @@ type conn struct {
 	// cutOff says that the node was so when a cluster client's batch began, and dismissed
 	// that the client has ever been sent away for that.
 	cutOff, dismissed bool
+	referredAt        shard.Instant // When it began, or a read last got MOVED.
 
 	stream stream
 	parser parser
@@ -64,15 +65,16 @@ type conn struct {
 
 func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c := &conn{
-		server: s,
-		id:     id,
-		stream: stream{socket: socket, serverBacklog: &s.backlogBytes, backlog: spool{folder: &s.spools}, replies: spool{folder: &s.spools}},
-		held:   holdings{input: stake{of: &s.leases}, answers: stake{of: &s.leases}, loan: stake{of: &s.loans}, queued: stake{of: &s.transactions}},
-		out:    output{protocol: resp2, now: s.timeIn},
-		birth:  route.NewBirth(),
-		view:   view{readOnly: s.opts.ReadOnly},
-		login:  login{authorize: s.opts.Authorize},
-		turn:   s.line.Turn(),
+		server:     s,
+		id:         id,
+		stream:     stream{socket: socket, serverBacklog: &s.backlogBytes, backlog: spool{folder: &s.spools}, replies: spool{folder: &s.spools}},
+		held:       holdings{input: stake{of: &s.leases}, answers: stake{of: &s.leases}, loan: stake{of: &s.loans}, queued: stake{of: &s.transactions}},
+		out:        output{protocol: resp2, now: s.timeIn},
+		birth:      route.NewBirth(),
+		referredAt: clock.Now(),
+		view:       view{readOnly: s.opts.ReadOnly},
+		login:      login{authorize: s.opts.Authorize},
+		turn:       s.line.Turn(),
 	}
 	c.out.spill = c.flush
 	return c
@@ -216,6 +218,7 @@ func (c *conn) dispatch(a args) {
 		c.startStep(cmd.plan, a)
 	default:
 		c.settle()
+		c.shared.end() // It is a barrier, or may change how later reads are made.
 		cmd.run(c, a)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/slots"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -41,10 +42,11 @@ func (c *conn) redirect(cmd *command, a args) bool {
 		return false
 	}
 	c.turn.End()
-	owner, elsewhere := owners.Refer(slot)
-	if !elsewhere || c.stream.arrives(aloneTime) {
+	owner, referred := owners.Refer(slot, c.referredAt)
+	if !referred || c.stream.arrives(aloneTime) {
 		return false
 	}
+	c.referredAt = clock.Now()
 	c.moved(slot, owner)
 	return true
 }

@@ -163,3 +163,12 @@ func TestANodeThatIsCutOffLetsItsClientsGo(t *testing.T) {
 	c.expectClosed()
 	dial(t, r.addr).play(keyed("GET key => '1'"))
 }
+
+func TestAStandInMakesItsClientsRenewTheirMaps(t *testing.T) {
+	r := newRegion(t, Options{})
+	c, read := dial(t, r.addr), "GET "+r.own
+	c.play(read + " => $-1")
+	r.down.Store(true)
+	eventually(t, "the client was referred", func() bool { return strings.HasSuffix(c.do("%s", read), " 127.0.0.1:1") })
+	c.play(read + " => $-1\nGET " + r.other + " => $-1")
+}

@@ -92,8 +92,9 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 			h.confirm(t, writers, r.numbers[len(t.watches):])
 			return nil
 		case r.failure == shard.ConditionFailed && r.failedOp() < len(t.watches):
-			t.broken = true
-			return nil
+			if bad := t.reviewWatches(ctx, l, &r); bad != nil || t.broken {
+				return bad
+			}
 		case missed:
 			h.guess = primaryTime
 		case r.failure == shard.NotAnInteger || r.failure == shard.IntegerOverflow:

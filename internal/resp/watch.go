@@ -66,9 +66,59 @@ func (t *transaction) judgeWatches(ctx context.Context, l *lane, rows []shard.Ro
 	if t.broken || !slices.ContainsFunc(rows, func(row shard.Row) bool { return !row.Exists() || row.ExpiresAt != 0 }) {
 		return nil
 	}
-	held, bad := l.test(ctx, t.watches)
-	t.broken = !held
-	return bad
+	for !t.broken {
+		failed, bad := l.test(ctx, t.watches)
+		if failed == nil {
+			return bad
+		}
+		if bad := t.reviewWatches(ctx, l, failed); bad != nil {
+			return bad
+		}
+	}
+	return nil
+}
+
+var errLogUnread = wire.Refuse(wire.Unavailable, "nothing was written, because the log of a watched key could not be read in time")
+
+// reviewWatches follows a write that failed on a watch. A primary also fails that of an absent
+// key when it cannot remember far enough back, or the key's tag was deleted. The log tells
+// whether such a key has existed, unless it has been trimmed. If none has, their watches go on from the failure.
+func (t *transaction) reviewWatches(ctx context.Context, l *lane, failed *result) *wire.Refusal {
+	if culprit := t.watches[failed.failedOp()]; culprit.Version != 0 || shard.Position(culprit.Number) > failed.position {
+		t.broken = true
+		return nil
+	}
+	since, at := map[string]shard.Position{}, failed.position
+	for _, watch := range slices.Backward(t.watches) { // A key's first watch counts.
+		if watch.Version == 0 {
+			since[string(watch.Key)], at = shard.Position(watch.Number), min(at, shard.Position(watch.Number-1))
+		}
+	}
+	for at < failed.position {
+		page := l.backend.read(ctx, &wire.Request{Verb: wire.Follow, Shard: l.shard, After: at, MaxAge: shard.MaxAge}, l.view, false)
+		if ctx.Err() != nil || page.refusal != nil && passing(page.refusal) {
+			return errLogUnread
+		}
+		if at, t.broken = page.position, page.refusal != nil || writesAny(page.entries, since); t.broken {
+			return nil
+		}
+	}
+	for i, watch := range t.watches {
+		t.watches[i] = shard.Unchanged(watch.Key, watch.Version, failed.position)
+	}
+	return nil
+}
+
+// writesAny reports whether the entries put any of the keys, at its position or later.
+func writesAny(entries []shard.Entry, since map[string]shard.Position) bool {
+	for _, entry := range entries {
+		for effect := range entry.Effects() {
+			if from, watched := since[string(effect.Key)]; watched && effect.Kind == shard.Put && entry.Position >= from {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // impossible returns a check that cannot hold.
@@ -76,17 +126,19 @@ func (l *lane) impossible() shard.Op {
 	return checkVersion(shard.KeyIn(l.shard, l.shards), math.MaxInt64)
 }
 
-// test has the primary try checks, and reports whether they hold. Where there is room
+// test has the primary try checks, and returns the result if one fails. Where there is room
 // it adds one that fails, so that the primary logs nothing but the keys that are due.
-func (l *lane) test(ctx context.Context, checks []shard.Op) (bool, *wire.Refusal) {
+func (l *lane) test(ctx context.Context, checks []shard.Op) (failed *result, _ *wire.Refusal) {
 	ops := append(slices.Clip(checks), l.impossible())
 	r := l.change(ctx, l.shard, []shard.Write{{Ops: ops[:min(len(ops), shard.MaxBatchKeys)]}}, true)[0]
 	switch {
-	case r.refusal == nil || r.failure == shard.ConditionFailed:
-		return r.refusal == nil || r.failedOp() == len(checks), nil
+	case r.refusal == nil || r.failure == shard.ConditionFailed && r.failedOp() == len(checks):
+		return nil, nil
+	case r.failure == shard.ConditionFailed:
+		return &r, nil
 	case r.refusal.Code == wire.Unknown: // Checks write nothing, whatever became of them.
-		return false, wire.Refuse(wire.Unavailable, "%s", r.refusal.Reason)
+		return nil, wire.Refuse(wire.Unavailable, "%s", r.refusal.Reason)
 	default:
-		return false, r.refusal
+		return nil, r.refusal
 	}
 }

@@ -77,6 +77,7 @@ func testWatch(t *testing.T, c, other *client) {
 		{"", "SET K 1 PX 20; wait", true},
 		{"", "DEL K; SET K-beside 1; DEL K-beside", false},
 		{"SET K 1; DEL K", "", false},
+		{"", "SET K-beside 1; CS.DELTAG {K}", false},
 	} {
 		for j, body := range []string{"SET K 2", "GET K"} {
 			tag := fmt.Sprintf("watched-%d-%d", i, j)

@@ -31,6 +31,7 @@ type neighbour struct {
 	mu       sync.Mutex
 	up       bool
 	judgedAt shard.Instant
+	lostAt   shard.Instant // When its present silence was first noticed, or zero.
 	probing  chan struct{} // If not nil, closed when the probe in flight ends.
 }
 
@@ -68,6 +69,25 @@ func (m *Map) probe(n *neighbour) {
 	defer n.mu.Unlock()
 	close(n.probing)
 	n.up, n.judgedAt, n.probing = up, m.opts.Now(), nil
+	if up {
+		n.lostAt = 0
+	} else if n.lostAt == 0 {
+		n.lostAt = n.judgedAt
+	}
+}
+
+// lastLoss returns when the last of these nodes fell silent, or zero if all answer. It does
+// not wait, but keeps the verdicts fresh for as long as it is called.
+func (m *Map) lastLoss(nodes []*neighbour, now shard.Instant) (last shard.Instant) {
+	for _, n := range nodes {
+		n.mu.Lock()
+		lostAt, due := n.lostAt, now.Sub(n.judgedAt) > probeTimeout
+		n.mu.Unlock()
+		if last = max(last, lostAt); due {
+			m.startProbe(n)
+		}
+	}
+	return last
 }
 
 // reachesAny reports whether any of the nodes answers before ctx ends.

@@ -51,6 +51,7 @@ type table struct {
 	// heirs has, by shard, the best candidate but this node, or nil.
 	heirs    []*neighbour
 	contacts []shard.NodeID
+	wards    []*neighbour // The owners that this node would be the first to stand in for.
 }
 
 // New returns a Map that probes other nodes until ctx ends.
@@ -85,6 +86,9 @@ func (m *Map) build(layout *placement.Layout) *table {
 			t.ranks[id] = append(t.ranks[id], m.neighbour(node))
 		}
 		t.ranks[id] = append(t.ranks[id], t.self)
+		if rank := t.ranks[id]; len(rank) == 2 && !slices.Contains(t.wards, rank[0]) {
+			t.wards = append(t.wards, rank[0])
+		}
 		if i := slices.IndexFunc(nodes, func(node placement.Node) bool { return node.ID != self.ID }); i >= 0 {
 			t.heirs[id] = m.neighbour(nodes[i])
 		}
@@ -149,19 +153,22 @@ func (t *table) shardOf(slot Slot) int { return int(slot) * len(t.ranks) / shard
 // referEvery is the least time between two referrals of one slot.
 const referEvery = time.Second
 
-// Refer returns a slot's owner, if that is another node and a client should be sent there.
-// It may wait for probes. It does so only once in referEvery, so a client that nodes of
+// Refer returns a slot's owner, if a client that was last referred at a given time should be
+// sent there. That is so if the owner is another node, or this one has since come to stand in
+// for any: a client that hears nothing from a dead owner has no other cause to renew its map.
+//
+// It may wait for probes. It refers a slot only once in referEvery, so a client that nodes of
 // different opinions send back and forth is served on its return.
-func (m *Map) Refer(slot Slot) (placement.Node, bool) {
+func (m *Map) Refer(slot Slot, told shard.Instant) (placement.Node, bool) {
 	t, now, last := m.current(), m.opts.Now(), &m.referredAt[slot]
-	rank, before := t.ranks[t.shardOf(slot)], last.Load()
-	if len(rank) == 1 || before != 0 && now.Sub(shard.Instant(before)) < referEvery || !last.CompareAndSwap(before, int64(now)) {
+	rank, before, outdated := t.ranks[t.shardOf(slot)], last.Load(), m.lastLoss(t.wards, now) > told
+	if len(rank) == 1 && !outdated || before != 0 && now.Sub(shard.Instant(before)) < referEvery || !last.CompareAndSwap(before, int64(now)) {
 		return placement.Node{}, false
 	}
 	ctx, cancel := context.WithTimeout(m.ctx, probeEvery)
 	defer cancel()
 	owner := m.firstUp(ctx, rank, now)
-	return owner.Node, owner != t.self
+	return owner.Node, owner != t.self || outdated
 }
 
 // firstUp returns the first node of a rank that has answered since a time, or else the last.

@@ -65,7 +65,7 @@ func TestNodesOfARegionAgreeOnOwnersInIt(t *testing.T) {
 			}
 			for _, slot := range []int{r.First, r.Last} {
 				id := shard.ID(slot * testShards / shard.MaxShards)
-				if _, elsewhere := w.maps[r.Owner.ID].Refer(Slot(slot)); elsewhere || n.Region != "c" && !slices.Contains(layout.Holders(id), r.Owner.ID) {
+				if _, elsewhere := w.maps[r.Owner.ID].Refer(Slot(slot), now()); elsewhere || n.Region != "c" && !slices.Contains(layout.Holders(id), r.Owner.ID) {
 					t.Errorf("%s named %s for shard %d", n.ID, r.Owner.ID, id)
 				}
 			}
@@ -104,14 +104,14 @@ func TestNodesWithDifferentLayoutsDoNotSendAClientToAndFro(t *testing.T) {
 		from := early.maps[early.maps["n00"].Ranges()[0].Owner.ID]
 		early.layout.Store(moved)
 		for range 2 {
-			to, _ := from.Refer(0)
+			to, _ := from.Refer(0, now())
 			if !slices.Contains(moved.Holders(0), to.ID) {
 				t.Fatalf("the client was sent to %q", to.ID)
 			}
-			if back, _ := late.maps[to.ID].Refer(0); back.ID != from.opts.Self {
+			if back, _ := late.maps[to.ID].Refer(0, now()); back.ID != from.opts.Self {
 				t.Fatalf("the node with the old layout names %q", back.ID)
 			}
-			if _, again := from.Refer(0); again {
+			if _, again := from.Refer(0, now()); again {
 				t.Error("the client is sent away again")
 			}
 			time.Sleep(referEvery)
