@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 func TestTheLogGivesSpaceBackToAFillingDisk(t *testing.T) {
@@ -27,4 +29,28 @@ func TestTheLogGivesSpaceBackToAFillingDisk(t *testing.T) {
 		t.Fatalf("with room again, the log keeps only %d bytes", o.size())
 	}
 	o.expect(m)
+}
+
+// Before a segment goes, every shard's base is written again. With this many shards, that is more than a segment.
+func TestTrimmingFreesMoreThanItWrites(t *testing.T) {
+	o := newOwner(t).open(vfs.NewMem(), minBudget)
+	defer o.Close()
+	const entryBytes, entries = 1 << 14, 3 * minBudget >> 14
+	m := model{}
+	for id := range shard.ID(shard.MaxShards) {
+		if id > 0 {
+			o.Append(id, []shard.Entry{entryAfter(shard.Point{}, 1, 1)})
+			o.Commit(id, 1)
+			o.setDurable(id, 1)
+		}
+	}
+	for i := 0; i < entries && o.size() < 4*minBudget; i++ {
+		m.extend(o.Log, 0, entryBytes)
+		o.setDurable(0, m[0].end())
+		o.sync()
+	}
+	o.await("the budget", func() bool { return o.size() <= minBudget || o.size() > 4*minBudget })
+	if size := o.size(); size > 2*minBudget {
+		t.Fatalf("the log has grown to %d bytes", size)
+	}
 }

@@ -17,6 +17,8 @@ const (
 	// down to minBudget. Flushes shrink with it, and several nodes may share the disk.
 	freeShare = 16
 	minBudget = 4 << 20
+	// A trim frees at least retireGain times what it writes. With shard.MaxShards, that is half of minBudget.
+	retireGain = 3
 )
 
 // Fit lowers the budget to suit the free space on the disk, or raises it again.
@@ -72,14 +74,26 @@ func (l *Log) doChores() error {
 		if !l.store.overBudget() {
 			return nil
 		}
-		oldest := l.store.list()[0]
-		if oldest.end.address() >= synced {
+		end := l.worthRetiring()
+		if end.address() >= synced {
 			return errPinned
 		}
-		if err := l.retire(oldest); err != nil {
+		if err := l.retire(end); err != nil {
 			return err
 		}
 	}
+}
+
+// worthRetiring returns the end of the fewest old segments that are well worth what restate writes, or else of the last.
+func (l *Log) worthRetiring() (end sectorNumber) {
+	restated := len(l.Shards()) * (recordHeaderBytes + baseBytes)
+	segments := l.store.list()
+	for _, g := range segments {
+		if end = g.end; int(end-segments[0].first)*payloadBytes >= retireGain*restated {
+			break
+		}
+	}
+	return end
 }
 
 // clearance is what must happen to one shard before a segment can go.
@@ -90,10 +104,10 @@ type clearance struct {
 	moves   []slot // The entries to copy forward.
 }
 
-// retire removes the oldest segment. All that is still needed from it is first
+// retire removes the segments up to a sector. All that is still needed from them is first
 // written again and synced, so a crash at any point loses nothing.
-func (l *Log) retire(oldest segment) error {
-	limit := oldest.end.address()
+func (l *Log) retire(upTo sectorNumber) error {
+	limit := upTo.address()
 	plans := l.plan(limit)
 	if slices.ContainsFunc(plans, func(c clearance) bool { return len(c.moves) > 0 }) {
 		l.opts.Pressure()
@@ -114,7 +128,7 @@ func (l *Log) retire(oldest segment) error {
 	if err := l.awaitSync(end); err != nil {
 		return err
 	}
-	return l.store.drop(oldest.end)
+	return l.store.drop(upTo)
 }
 
 func (l *Log) plan(limit address) []clearance {
