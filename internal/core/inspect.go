@@ -66,18 +66,30 @@ func (c *Core) servingAge(id shard.ID) time.Duration {
 func (c *Core) Copies() []wire.CopyStatus {
 	copies := make([]wire.CopyStatus, len(c.units))
 	for i, u := range c.units {
-		status := &copies[i]
-		*status = wire.CopyStatus{
-			Config: u.copy.Config(), Role: wire.Follower, Age: -1, Committed: u.copy.Committed(), Last: u.copy.Last(),
-			Outdated: u.copy.Highest() > u.copy.Config().Epoch, Unsynced: c.unsynced(u),
-		}
-		if proven := u.copy.Proven(); proven != 0 {
-			status.Age = c.host.Now.Sub(proven)
-			status.Serving = status.Age <= c.servingAge(u.copy.ID)
-		}
-		status.Refusing = u.set.Refusing()
-		u.set.Describe(status)
-		u.branch.Describe(status)
+		c.describeCopy(u, &copies[i])
 	}
 	return copies
+}
+
+// Copy describes one copy, if the node has it.
+func (c *Core) Copy(id shard.ID) (status wire.CopyStatus, held bool) {
+	u := c.unit(id)
+	if u != nil {
+		c.describeCopy(u, &status)
+	}
+	return status, u != nil
+}
+
+func (c *Core) describeCopy(u *unit, status *wire.CopyStatus) {
+	*status = wire.CopyStatus{
+		Config: u.copy.Config(), Role: wire.Follower, Age: -1, Committed: u.copy.Committed(), Last: u.copy.Last(),
+		Outdated: u.copy.Highest() > u.copy.Config().Epoch, Unsynced: c.unsynced(u),
+	}
+	if proven := u.copy.Proven(); proven != 0 {
+		status.Age = c.host.Now.Sub(proven)
+		status.Serving = status.Age <= c.servingAge(u.copy.ID)
+	}
+	status.Refusing = u.set.Refusing()
+	u.set.Describe(status)
+	u.branch.Describe(status)
 }

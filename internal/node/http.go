@@ -22,7 +22,7 @@ func (n *node) httpHandler() http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if why := n.unready(); why != "" {
+		if why := n.observers.readiness.get(n.unready); why != "" {
 			http.Error(w, why, http.StatusServiceUnavailable)
 			return
 		}

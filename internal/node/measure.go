@@ -54,11 +54,9 @@ func (n *node) examine(id shard.ID) wire.NodeStatus {
 	status := wire.NodeStatus{Node: n.ID}
 	n.engine.step(func(c *core.Core) {
 		status.Boot, status.Leaving, status.At = c.Self().Boot, c.Leaving(), wire.MicrosOf(time.Now())
-		for _, held := range c.Copies() {
-			if held.Config.Shard == id {
-				held.Trail = n.trail(held)
-				status.Copies = append(status.Copies, held)
-			}
+		if held, ok := c.Copy(id); ok {
+			held.Trail = n.trail(held)
+			status.Copies = append(status.Copies, held)
 		}
 	})
 	return status
@@ -66,7 +64,13 @@ func (n *node) examine(id shard.ID) wire.NodeStatus {
 
 // pulse summarises the node, with its events after since.
 func (n *node) pulse(since wire.Micros) wire.Pulse {
-	p := wire.Pulse{Node: n.ID, Trails: map[shard.ID]wire.Trail{}, Events: n.events.since(since)}
+	p := n.observers.pulse.get(n.takePulse)
+	p.Events = n.events.since(since)
+	return p
+}
+
+func (n *node) takePulse() wire.Pulse {
+	p := wire.Pulse{Node: n.ID, Trails: map[shard.ID]wire.Trail{}}
 	p.Traffic = n.reads.meter.Traffic(clock.Now(), meter.Usage{CPU: threads.CPU(), Refused: n.reads.refused.Load()})
 	n.reads.hush.stayAwake(meter.WatchedFor)
 	status := n.statusAnd(func(copies []wire.CopyStatus) {

@@ -94,11 +94,12 @@ type node struct {
 	wan         *wan.Profile
 	faults      *fault.Injector
 	storage
-	store    *control.Client
-	layout   atomic.Pointer[placement.Layout]
-	layouts  layouts
-	standing standing
-	vouching vouching
+	store     *control.Client
+	layout    atomic.Pointer[placement.Layout]
+	layouts   layouts
+	observers observers
+	standing  standing
+	vouching  vouching
 
 	displaced chan struct{} // A layout has another address for this node's id.
 

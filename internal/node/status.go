@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"runtime/metrics"
+	"slices"
 
 	"github.com/prometheus/procfs"
 
@@ -30,7 +31,7 @@ func (n *node) describe(req *wire.Request) *wire.Response {
 	case wire.Revise:
 		err = n.revise(req.Version, out)
 	case wire.Weigh:
-		out.Document, err = json.Marshal(n.weigh())
+		out.Document, err = json.Marshal(n.observers.weight.get(n.weigh))
 	case wire.Examine:
 		out.Document, err = json.Marshal(n.examine(req.Shard))
 	case wire.Measure:
@@ -45,7 +46,9 @@ func (n *node) describe(req *wire.Request) *wire.Response {
 }
 
 // status describes the node. It has no copies until the node serves.
-func (n *node) status() wire.NodeStatus { return n.statusAnd(func([]wire.CopyStatus) {}) }
+func (n *node) status() wire.NodeStatus {
+	return n.observers.status.get(func() wire.NodeStatus { return n.statusAnd(func([]wire.CopyStatus) {}) })
+}
 
 // statusAnd also calls inStep, inside the step that describes the copies.
 func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
@@ -79,7 +82,7 @@ func (n *node) unready() string {
 	} else if other := n.namesake(layout); other != "" {
 		return "the cluster looks for a node of this --id at " + other
 	}
-	for _, c := range n.homely(status.Copies) {
+	for _, c := range n.homely(slices.Clone(status.Copies)) {
 		switch {
 		case c.Serving && (c.Role != wire.Primary || c.Writable):
 		case c.Problem != "":

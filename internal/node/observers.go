@@ -1,0 +1,47 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// observerRest is how many times its own length passes before a look at every copy is repeated.
+	observerRest = 7
+	// maxObserverRest keeps a look that a pause made long from making the node seem silent afterwards.
+	maxObserverRest = 100 * time.Millisecond
+)
+
+// observers shares the looks at every copy, which hold the engine's lock, so that no number of callers can crowd the protocol out.
+type observers struct {
+	readiness shared[string]
+	status    shared[wire.NodeStatus]
+	pulse     shared[wire.Pulse]
+	weight    shared[wire.Pulse]
+}
+
+// shared is a look that is taken once for all who wait for it.
+type shared[T any] struct {
+	mu    sync.Mutex
+	value T
+	began shard.Instant
+	took  time.Duration
+}
+
+// get returns the result of a look that began after the call. Callers must not change what it refers to.
+func (s *shared[T]) get(look func() T) T {
+	asked := clock.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.began <= asked {
+		time.Sleep(s.began.Add(s.took + min(observerRest*s.took, maxObserverRest)).Sub(clock.Now()))
+		s.began = clock.Now()
+		s.value = look()
+		s.took = clock.Now().Sub(s.began)
+	}
+	return s.value
+}
