@@ -102,5 +102,5 @@ acknowledged write was missing in any.
 
 ## Not covered
 
-- A node admitted in a layout that only silent nodes have seen is not counted as blind.
-- After a restart of a whole group, two dead followers are enough to need `--accept-loss`.
+- [A holder that no answering node has heard of](bugs/k6-unseen-holder.md) is not counted as blind.
+- After a restart of every member, [two dead followers](bugs/k29-dead-followers.md) are enough to need `--accept-loss`.

@@ -16,17 +16,20 @@ func newDrainCommands() []*cobra.Command {
 	retire := func(state placement.State) nodeOrder {
 		return func(l *placement.Layout, nodes ...shard.NodeID) error { return l.Retire(state, nodes...) }
 	}
-	drain := nodeCommand("drain", "Empty nodes of their roles and copies", "Drained", retire(placement.Drained))
+	drain := nodeCommand("drain", "Empty nodes of their roles and copies", "Drained", retire(placement.Drained),
+		placement.Drained, placement.Removing, placement.Removed)
 	drain.Long = `Move every role off some nodes, and free their copies. No shard has fewer than
 three members meanwhile. The nodes keep running, and forward Redis commands.
 "cascade undrain" puts them back in service.
 
 A restart needs no drain: a node that gets SIGTERM hands its roles over.` + interruptHelp
 	drain.Example = "  cascade drain n4\n  cascade drain --region eu-west"
-	remove := nodeCommand("remove", "Drain nodes, and take them out of the cluster", "Removed, and safe to stop", retire(placement.Removing))
+	remove := nodeCommand("remove", "Drain nodes, and take them out of the cluster", "Removed, and safe to stop", retire(placement.Removing),
+		placement.Removing, placement.Removed)
 	remove.Long = `Drain some nodes, and then take them out of the cluster. It works on nodes that
 are down too. Their names stay barred until "cascade undrain".` + interruptHelp
-	undrain := nodeCommand("undrain", "Put drained or removed nodes back in service", "In service", (*placement.Layout).Restore)
+	undrain := nodeCommand("undrain", "Put drained or removed nodes back in service", "In service", (*placement.Layout).Restore,
+		"", placement.Dead)
 	undrain.Long = `Undo "cascade drain" or "cascade remove", finished or not. A removed node can be
 given only by its name.` + interruptHelp
 	return []*cobra.Command{drain, undrain, remove}
@@ -35,7 +38,8 @@ given only by its name.` + interruptHelp
 // nodeOrder is a change to some nodes, within placement.Layout.Edit.
 type nodeOrder func(l *placement.Layout, nodes ...shard.NodeID) error
 
-func nodeCommand(name, short, outcome string, order nodeOrder) *cobra.Command {
+// nodeCommand returns a command that gives an order. That stands for as long as each node has one of the states.
+func nodeCommand(name, short, outcome string, order nodeOrder, states ...placement.State) *cobra.Command {
 	cmd := &cobra.Command{Use: name + " [NODE...]", Short: short}
 	planner := newPlannerFlags(cmd)
 	hosts := cmd.Flags().StringSlice("host", nil, "every node on these `hosts`")
@@ -51,14 +55,23 @@ func nodeCommand(name, short, outcome string, order nodeOrder) *cobra.Command {
 			}
 			return order(l, nodes...)
 		}
-		return planner.order(cmd, change, func(l *placement.Layout, p survey.Progress) string {
-			if slices.ContainsFunc(nodes, func(node shard.NodeID) bool { return pending(l, p, node) }) {
-				return ""
+		return planner.order(cmd, change, func(l *placement.Layout, p survey.Progress) (string, error) {
+			if err := withdrawn(l, nodes, states); err != nil || slices.ContainsFunc(nodes, func(node shard.NodeID) bool { return pending(l, p, node) }) {
+				return "", err
 			}
-			return fmt.Sprintf("%s: %s.", outcome, survey.Named("node", nodes))
+			return fmt.Sprintf("%s: %s.", outcome, survey.Named("node", nodes)), nil
 		})
 	}
 	return cmd
+}
+
+// withdrawn reports the nodes that have none of the states.
+func withdrawn(l *placement.Layout, nodes []shard.NodeID, states []placement.State) error {
+	others := slices.DeleteFunc(slices.Clone(nodes), func(node shard.NodeID) bool { return slices.Contains(states, l.States[node]) })
+	if len(others) == 0 {
+		return nil
+	}
+	return fmt.Errorf(`the order was not carried out, since another has replaced it for %s; see "cascade status"`, survey.Named("node", others))
 }
 
 // pending reports that a node has not yet reached its state.

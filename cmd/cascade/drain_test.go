@@ -100,3 +100,37 @@ func TestClusterMovesToNewNodes(t *testing.T) {
 		t.Errorf("the watch gave %q", got)
 	}
 }
+
+func TestAnOrderThatIsWithdrawnFails(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Secure: true})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	o := operator{t, cluster}
+	cluster.Nodes[1].Kill() // The others are then too few to do without n0.
+	root, out := newRootCommand(), make(progress, 1)
+	root.SetArgs([]string{"remove", "n0", "--control", cluster.ControlAddrs[0], "--credentials", cluster.Credentials.Dir()})
+	root.SetOut(out)
+	ended := make(chan error, 1)
+	go func() { ended <- root.ExecuteContext(ctx) }()
+	select {
+	case <-out:
+	case err := <-ended:
+		t.Fatalf("remove ended with %v", err)
+	}
+	o.run(ctx, "undrain n0 --detach", "The order is stored")
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), "not carried out") {
+		t.Errorf("remove ended with %v", err)
+	}
+}
+
+// progress gets a value when a command prints something.
+type progress chan struct{}
+
+func (p progress) Write(text []byte) (int, error) {
+	select {
+	case p <- struct{}{}:
+	default:
+	}
+	return len(text), nil
+}

@@ -32,7 +32,7 @@ func oneRegionCommand(name, short string, allowed bool, outcome string) *cobra.C
 	planner := newPlannerFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		change := func(l *placement.Layout) error { l.Policy.OneRegion = allowed; return nil }
-		return planner.order(cmd, change, func(*placement.Layout, survey.Progress) string { return outcome })
+		return planner.order(cmd, change, func(*placement.Layout, survey.Progress) (string, error) { return outcome, nil })
 	}
 	return cmd
 }

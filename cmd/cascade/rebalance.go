@@ -74,21 +74,22 @@ func pauseCommand(name, short string, paused bool) *cobra.Command {
 	return cmd
 }
 
-// verdict returns the last words of a command whose order is carried out, or "".
-type verdict func(*placement.Layout, survey.Progress) string
+// verdict returns the last words of a command whose order is carried out, or "". An error
+// says that it never will be.
+type verdict func(*placement.Layout, survey.Progress) (string, error)
 
 func untilRest() verdict {
 	var version shard.LayoutVersion
 	var since time.Time
-	return func(l *placement.Layout, p survey.Progress) string {
+	return func(l *placement.Layout, p survey.Progress) (string, error) {
 		if l.Version != version || len(p.Moves) > 0 || p.Busy() && !l.Policy.Paused {
 			version, since = l.Version, time.Now()
 		}
 		if time.Since(since) < restFor {
-			return ""
+			return "", nil
 		}
 		return fmt.Sprintf("At rest: %s\nPolicy: --followers %d --moves %d --rate %dMiB --replace-after %v",
-			p.Shares(), l.Policy.Followers, l.Policy.Moves, l.Policy.Pace()>>20, l.Policy.ReplaceAfter)
+			p.Shares(), l.Policy.Followers, l.Policy.Moves, l.Policy.Pace()>>20, l.Policy.ReplaceAfter), nil
 	}
 }
 
@@ -129,20 +130,22 @@ func (p *plannerFlags) order(cmd *cobra.Command, change func(*placement.Layout) 
 	router := route.New(layout, route.Options{Credentials: p.store.Credentials})
 	defer router.Close()
 	shown := ""
-	err = survey.Await(cmd.Context(), router, store.Layout, func(progress survey.Progress) bool {
+	var failure error
+	err = survey.Await(cmd.Context(), router, store.Latest, func(progress survey.Progress) bool {
 		var text strings.Builder
 		if progress.Print(&text); text.String() != shown && progress.Busy() {
 			shown = text.String()
 			fmt.Fprintln(out, shown)
 		}
-		words := judge(router.Layout(), progress)
+		var words string
+		words, failure = judge(router.Layout(), progress)
 		if words != "" {
 			fmt.Fprintln(out, words)
 		}
-		return words != ""
+		return words != "" || failure != nil
 	})
 	if err != nil {
 		return fmt.Errorf("stopped watching, but the order stands: %w", context.Cause(cmd.Context()))
 	}
-	return nil
+	return failure
 }

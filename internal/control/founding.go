@@ -101,12 +101,11 @@ func (p *planner) mayFound(ctx context.Context) ([]clientv3.Cmp, error) {
 // If that cluster was founded on some of own's nodes, it is halted once nodes with data on two hosts
 // have said so: they may hold confirmed writes, or be confirming more. One stray machine halts nothing.
 func (c *Client) ReportDisplaced(ctx context.Context, own *placement.Layout, self shard.NodeID) error {
-	store := &Client{pool: c.pool} // c stays bound to the node's cluster.
-	s, err := store.Standing(ctx)
+	s, err := c.Standing(ctx)
 	if err != nil || !s.Placed || s.Cluster == own.Cluster || len(own.ShardsOf(self)) == 0 {
 		return err
 	}
-	store.Bind(s.Cluster, s.Floor)
+	store := c.at(s) // c stays bound to the node's cluster.
 	theirs, err := store.Layout(ctx)
 	if err != nil || theirs == nil || !displaces(theirs, own) {
 		return err

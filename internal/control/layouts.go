@@ -104,6 +104,18 @@ func (c *Client) tryOrder(ctx context.Context, change func(*placement.Layout) er
 	return next, err
 }
 
+// Latest is Layout for a command that outlasts a rebuild of its cluster's store. A node must not use it.
+func (c *Client) Latest(ctx context.Context) (*placement.Layout, error) {
+	s, err := c.Standing(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if s.Cluster == *c.cluster.Load() && s.Floor > c.Floor() {
+		c.Bind(s.Cluster, s.Floor)
+	}
+	return c.Layout(ctx)
+}
+
 // WatchLayout calls changed with each layout after the one that the caller has, in
 // rising order, though it may skip some. If an earlier release saved have, the
 // first may be the same version with all its fields. have may be nil. It outlasts outages and

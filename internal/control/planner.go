@@ -81,7 +81,7 @@ func runPlanner(ctx context.Context, store Options, spec *placement.Spec, log *s
 // settle draws the cluster's id and stores its spec, unless that has been done,
 // and binds the client to the result.
 func (p *planner) settle(ctx context.Context, want *placement.Spec) error {
-	read := []clientv3.Op{clientv3.OpGet(clusterKey), clientv3.OpGet(specKey)}
+	read := []clientv3.Op{clientv3.OpGet(clusterKey), clientv3.OpGet(specKey), clientv3.OpGet(guessedKey)}
 	t := txn{when: []clientv3.Cmp{missing(clusterKey)}, then: read, otherwise: read}
 	if want != nil {
 		id := strings.ToLower(rand.Text()[:clusterIDLetters])
@@ -103,6 +103,13 @@ func (p *planner) settle(ctx context.Context, want *placement.Spec) error {
 	p.client.cluster.Store(&cluster)
 	if want == nil {
 		return nil
+	}
+	if entryOf(values[2]) != nil && want.Shards == p.spec.Shards {
+		p.spec = want.WithDefaults()
+		replace := []clientv3.Op{clientv3.OpPut(specKey, marshal(p.spec)), clientv3.OpDelete(guessedKey)}
+		if _, err := p.client.pool.commit(ctx, txn{when: []clientv3.Cmp{clientv3.Compare(clientv3.Value(clusterKey), "=", string(cluster))}, then: replace}); err != nil {
+			return err
+		}
 	}
 	if err := contradiction(p.spec, want.WithDefaults()); err != nil {
 		return err

@@ -5,12 +5,65 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
+
+const (
+	// basisKey holds the version that the last rebuild's layout had before it.
+	basisKey = keyPrefix + "basis"
+	// guessedKey says that a rebuild made the spec up, so the next planner with shape flags replaces it.
+	guessedKey = keyPrefix + "guessed"
+)
+
+// layoutGap is how far a rebuild raises the layout's version, to pass any that a silent node may have.
+const layoutGap = 1_000_000
+
+// at returns a client of the store as it stands, whatever c has seen of it.
+func (c *Client) at(s Standing) *Client {
+	store := &Client{pool: c.pool}
+	store.Bind(s.Cluster, s.Floor)
+	return store
+}
+
+// LastLayout returns the layout that a store holds, even if it must be rebuilt, or nil.
+func (c *Client) LastLayout(ctx context.Context) (*placement.Layout, error) {
+	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
+	defer cancel()
+	reply, err := c.pool.current().commit(ctx, txn{then: []clientv3.Op{clientv3.OpGet(layoutKey)}})
+	if err != nil || valueOf(reply.Responses[0]) == nil {
+		return nil, err
+	}
+	return decodeLayout(valueOf(reply.Responses[0]))
+}
+
+// OfferLayout is for a node that has yet to follow the rebuild that s shows. If that began from an
+// older layout than own, and some shard still has no config, own takes its place. Otherwise the
+// shard would be judged by nodes that have given it away.
+func (c *Client) OfferLayout(ctx context.Context, s Standing, own *placement.Layout, self placement.Node) error {
+	store := c.at(s)
+	reply, err := store.guarded(ctx, clientv3.OpGet(basisKey), clientv3.OpGet(configPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly()))
+	if err != nil {
+		return err
+	}
+	basis, configs := string(valueOf(reply.Responses[0])), reply.Responses[1].GetResponseRange().GetCount()
+	if basis == "" || basis >= stamp(own.Version) || configs >= int64(own.Shards()) {
+		return nil
+	}
+	stored, err := store.Layout(ctx)
+	if err != nil || stored.Elsewhere(self) { // Its folder may be of a copy of the cluster.
+		return err
+	}
+	next, _ := placement.Admit(*own, stored.Nodes...)
+	next.Version = max(stored.Version+1, own.Version+layoutGap)
+	next.Groups = slices.Concat(own.Groups, make([]placement.Group, max(0, len(stored.Groups)-len(own.Groups)))) // No change drops a group.
+	when := append(stampIs(layoutKey, stored.Version), clientv3.Compare(clientv3.Value(basisKey), "=", basis))
+	return store.swap(ctx, when, append(putLayout(nil, &next), clientv3.OpPut(basisKey, stamp(own.Version)))...)
+}
 
 // Strays returns the nodes that wait for the store to be rebuilt.
 func (c *Client) Strays(ctx context.Context) ([]Stray, error) {
@@ -30,8 +83,11 @@ func (c *Client) Strays(ctx context.Context) ([]Stray, error) {
 
 // Reset begins a rebuild. In one step the store takes the layout's cluster and a
 // new floor, and forgets every config. A swap never creates a config, so each
-// shard then stays as it is until CreateConfigs gives it one.
-func (c *Client) Reset(ctx context.Context, found Standing, layout *placement.Layout, floor shard.Epoch) error {
+// shard then stays as it is until CreateConfigs gives it one. newest is the highest
+// version of any layout that was found, which need not be the one that was chosen.
+func (c *Client) Reset(ctx context.Context, found Standing, layout placement.Layout, newest shard.LayoutVersion, floor shard.Epoch) error {
+	basis := layout.Version
+	layout.Version = max(basis, newest) + layoutGap
 	if found.Placed && found.Cluster != layout.Cluster {
 		return fmt.Errorf("%w: it holds %s, not %s", ErrWrongCluster, found.Cluster, layout.Cluster)
 	}
@@ -40,14 +96,14 @@ func (c *Client) Reset(ctx context.Context, found Standing, layout *placement.La
 		Fanout: layout.Fanout, LocalSync: layout.LocalSync, Distances: layout.Distances,
 	}
 	ops := []clientv3.Op{
-		clientv3.OpPut(clusterKey, string(layout.Cluster)), clientv3.OpPut(floorKey, stamp(floor)),
-		clientv3.OpTxn([]clientv3.Cmp{missing(specKey)}, []clientv3.Op{clientv3.OpPut(specKey, marshal(spec.WithDefaults()))}, nil),
+		clientv3.OpPut(clusterKey, string(layout.Cluster)), clientv3.OpPut(floorKey, stamp(floor)), clientv3.OpPut(basisKey, stamp(basis)),
+		clientv3.OpTxn([]clientv3.Cmp{missing(specKey)}, []clientv3.Op{clientv3.OpPut(specKey, marshal(spec.WithDefaults())), clientv3.OpPut(guessedKey, "")}, nil),
 		clientv3.OpDelete(configPrefix, clientv3.WithPrefix()), clientv3.OpDelete(strayPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(watermarkPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(doubtKey), clientv3.OpDelete(draftKey), clientv3.OpPut(restartKey, string(waived)),
 		clientv3.OpPut(abandonedKey, ""), // The operator has chosen this cluster over any other.
 	}
-	if ops = append(ops, putLayout(nil, layout)...); found.Cluster != layout.Cluster {
+	if ops = append(ops, putLayout(nil, &layout)...); found.Cluster != layout.Cluster {
 		ops = append(ops, clientv3.OpPut(supersededKey, string(found.Cluster)))
 	}
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -197,6 +198,7 @@ func (c *Client) judge(seen memory, s Standing) error {
 
 // Vet says whether a node can use the store. If the error is ErrLost, the store
 // has been told: it then takes no swap from any node, and knows where this one is.
+// If it is ErrNameTaken, the node has no business with this store.
 func (c *Client) Vet(ctx context.Context, self placement.Node) (Standing, error) {
 	seen, cluster, key := c.witness.recall(), *c.cluster.Load(), strayPrefix+string(self.ID)
 	reply, err := c.pool.queue(ctx, txn{then: append(standingOps(), clientv3.OpGet(key))})
@@ -205,6 +207,11 @@ func (c *Client) Vet(ctx context.Context, self placement.Node) (Standing, error)
 	}
 	s := standingOf(reply.Responses)
 	verdict := c.judge(seen, s)
+	if s.Doubt == "" && (errors.Is(verdict, ErrLost) || errors.Is(verdict, ErrRebuilt)) {
+		if err := c.at(s).identify(ctx, self, seen.floor > s.Floor); err != nil {
+			return s, err
+		}
+	}
 	var report []clientv3.Op
 	switch {
 	case s.Cluster != cluster && !s.Placed:
@@ -213,7 +220,8 @@ func (c *Client) Vet(ctx context.Context, self placement.Node) (Standing, error)
 		return s, verdict
 	case s.Doubt == "":
 		doubt := cmp.Or(c.witness.recall().accusation, "it is older than its last rebuild")
-		report = append(report, clientv3.OpPut(doubtKey, doubt))
+		// Nodes that make no call watch only for restarts. This one makes them all report.
+		report = append(report, clientv3.OpPut(doubtKey, doubt), clientv3.OpPut(restartKey, rand.Text()))
 	}
 	stray, _ := json.Marshal(Stray{Node: self, Cluster: cluster}) // It holds only strings.
 	if string(valueOf(reply.Responses[len(reply.Responses)-1])) != string(stray) {
@@ -224,4 +232,24 @@ func (c *Client) Vet(ctx context.Context, self placement.Node) (Standing, error)
 		_, _ = c.pool.commit(ctx, txn{when: s.unchanged(), then: report})
 	}
 	return s, verdict
+}
+
+// identify returns nil if a node that disagrees with the store may speak for its name. A copy of a
+// cluster keeps the cluster's id, so one of its nodes looks just like a witness. ahead says that
+// the node knows of a later rebuild than the store does.
+func (c *Client) identify(ctx context.Context, self placement.Node, ahead bool) error {
+	last, err := c.holderOf(ctx, self.ID)
+	if err != nil || last.revision == 0 || last.Addr == self.Addr {
+		return err
+	}
+	if ahead {
+		reply, err := c.guarded(ctx, clientv3.OpGet(restartKey), clientv3.OpGet(vouchPrefix+string(self.ID)))
+		if err != nil {
+			return err
+		}
+		if restart := Restart(valueOf(reply.Responses[0])); !restart.InQuestion() || restart == Restart(valueOf(reply.Responses[1])) {
+			return fmt.Errorf("%w: node %s belongs at %s, and this folder is from a copy of its cluster; check --control", ErrNameTaken, self.ID, last.Addr)
+		}
+	}
+	return c.claim(ctx, self, last)
 }

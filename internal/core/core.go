@@ -9,6 +9,7 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/peer"
@@ -28,6 +29,8 @@ type Options struct {
 	Floor   shard.Epoch   // See Core.Seal.
 	Gather  time.Duration // See syncset.DefaultGather.
 	Release time.Duration // See tree.DefaultRelease.
+
+	Seats map[shard.ID]shard.Seats // As Core.Seats last gave them.
 
 	Disposal Disposal
 	Stored   []shard.ID // The shards that the disk holds, whatever the layout says.
@@ -58,6 +61,7 @@ type Core struct {
 	scratch scratch
 	feeder  feeder
 	floor   shard.Epoch // See Seal.
+	seats   map[shard.ID]shard.Seats
 
 	bootedAt   shard.Instant
 	synced     replica.Mark
@@ -89,8 +93,9 @@ func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.Gather, syncset.DefaultGather), cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
 		trees: tree.NewNode(host, o.Release),
 		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, floor: o.Floor, disposal: o.Disposal,
-		answered: o.Answered, adopted: o.Adopted, bootedAt: now,
+		answered: o.Answered, adopted: o.Adopted, bootedAt: now, seats: map[shard.ID]shard.Seats{},
 	}
+	maps.Copy(c.seats, o.Seats)
 	c.fitLayout()
 	for _, id := range o.Stored {
 		c.open(id)
@@ -212,6 +217,7 @@ func (c *Core) Adopt(config shard.Config) {
 
 func (c *Core) adopt(config shard.Config) {
 	if u := c.unit(config.Shard); u != nil && config.Epoch >= c.floor && u.copy.Adopt(config) {
+		c.seats[config.Shard] = c.seats[config.Shard].With(config)
 		if u.reconfigure(); c.adopted != nil {
 			c.adopted(config)
 		}

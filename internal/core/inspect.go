@@ -83,7 +83,7 @@ func (c *Core) Copy(id shard.ID) (status wire.CopyStatus, held bool) {
 func (c *Core) describeCopy(u *unit, status *wire.CopyStatus) {
 	*status = wire.CopyStatus{
 		Config: u.copy.Config(), Role: wire.Follower, Age: -1, Committed: u.copy.Committed(), Last: u.copy.Last(),
-		Outdated: u.copy.Highest() > u.copy.Config().Epoch, Unsynced: c.unsynced(u),
+		Outdated: u.copy.Highest() > u.copy.Config().Epoch, Unsynced: c.unsynced(u), Tainted: u.copy.Tainted(), Past: c.past(u),
 	}
 	if proven := u.copy.Proven(); proven != 0 {
 		status.Age = c.host.Now.Sub(proven)

@@ -14,10 +14,12 @@ import (
 // askEvery is how often a surplus copy asks one of its shard's holders for a proof.
 const askEvery = 200 * time.Millisecond
 
-// Disposal frees the copies that a node no longer holds. Neither method blocks.
+// Disposal frees the copies that a node no longer holds. No method blocks.
 type Disposal interface {
 	// Withdraw tells readers that the node has no copy of a shard.
 	Withdraw(id shard.ID)
+	// Preserve starts to save a withdrawn copy for the operator. Core.Preserved follows once it has.
+	Preserve(id shard.ID, fate replica.Fate)
 	// Erase starts to empty a shard's state, durably. Core.Erased follows.
 	Erase(id shard.ID)
 }
@@ -91,8 +93,9 @@ func (c *Core) askForRelease() {
 // clocks, so it counts only from a node that has no dated proof to give.
 func (c *Core) considerRelease(u *unit, from *peer.Peer, m wire.Message) {
 	var proven shard.Instant
+	var point shard.Point
 	if proof, ok := m.(*wire.DatedProof); ok {
-		proven = u.branch.Date(from, proof).Anchor
+		proven, point = u.branch.Date(from, proof).Anchor, proof.Point
 	} else if offer, ok := m.(*wire.Offer); ok && from.Version() < wire.V2 {
 		proven = from.Translate(offer.Proven)
 	}
@@ -100,16 +103,39 @@ func (c *Core) considerRelease(u *unit, from *peer.Peer, m wire.Message) {
 		return
 	}
 	host, id := c.host, u.copy.ID
+	fate := c.FateOf(id, point)
+	if fate == replica.Ahead {
+		return
+	}
 	u.set.Close()
 	u.branch.Close()
 	c.byID[id] = nil
 	c.units = slices.DeleteFunc(c.units, func(other *unit) bool { return other == u })
 	host.Changed = slices.DeleteFunc(host.Changed, func(changed *replica.Copy) bool { return changed == u.copy })
 	c.disposal.Withdraw(id)
-	host.Log.Reset(id, shard.Point{})
-	c.erasures = append(c.erasures, erasure{id: id, emptyAt: host.Log.End()})
-	host.Log.Sync()
+	c.erasures = append(c.erasures, erasure{id: id})
+	if fate == replica.Continued {
+		c.Preserved(id)
+	} else {
+		c.disposal.Preserve(id, fate)
+	}
 	u.copy.Note(replica.Freed, "", "")
+}
+
+// FateOf is replica.Copy.Fate. Nothing of a copy may be destroyed before it is asked (S15).
+func (c *Core) FateOf(id shard.ID, next shard.Point) replica.Fate {
+	if u := c.unit(id); u != nil {
+		return u.copy.Fate(next, c.floor)
+	}
+	return replica.Continued
+}
+
+// Preserved reports that a withdrawn copy holds nothing more that could be missed.
+func (c *Core) Preserved(id shard.ID) {
+	delete(c.seats, id)
+	c.host.Log.Reset(id, shard.Point{})
+	c.erasures[slices.IndexFunc(c.erasures, func(e erasure) bool { return e.id == id })].emptyAt = c.host.Log.End()
+	c.host.Log.Sync()
 }
 
 func (c *Core) eraseStates(synced replica.Mark) {

@@ -37,14 +37,3 @@ func (c *Core) Vouched(id shard.ID, vouchers []shard.NodeID) bool {
 	u := c.unit(id)
 	return u != nil && u.set.Vouched(vouchers)
 }
-
-// Superseded reports that another copy contradicts this one, or that an operator has
-// accepted a loss in a later generation than the one in its log.
-func (c *Core) Superseded(id shard.ID) (conflicts, abandoned bool) {
-	u := c.unit(id)
-	if u == nil {
-		return false, false
-	}
-	generation := u.copy.Config().Generation
-	return u.copy.Tainted(), u.copy.Last().Position.Generation() < generation && !generation.Renewed()
-}

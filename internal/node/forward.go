@@ -39,6 +39,7 @@ func (n *node) informedRouter(o route.Options) *route.Router {
 // adopted runs inside a step.
 func (n *node) adopted(config shard.Config) {
 	n.forwarder.configs[config.Shard].Store(&config)
+	n.seats.touch()
 	if primary := config.Primary().Node; primary != n.ID {
 		n.events.ledBy(config.Shard, primary)
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -143,11 +145,25 @@ func (n *node) homely(copies []wire.CopyStatus) []wire.CopyStatus {
 }
 
 // disposal implements core.Disposal.
-type disposal struct{ *node }
+type disposal struct {
+	*node
+	ctx context.Context
+}
 
 func (d disposal) Withdraw(id shard.ID) {
 	d.reads.Readable(id, 0, freshness.Date{})
 	d.reads.gates[id].held.Store(false)
+}
+
+func (d disposal) Preserve(id shard.ID, fate replica.Fate) {
+	d.tasks.Go(func() {
+		for d.keep(id, fate) != nil {
+			if clock.Sleep(d.ctx, keepRetry) != nil {
+				return
+			}
+		}
+		d.engine.step(func(c *core.Core) { c.Preserved(id) })
+	})
 }
 
 func (d disposal) Erase(id shard.ID) {

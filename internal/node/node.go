@@ -100,6 +100,8 @@ type node struct {
 	observers observers
 	standing  standing
 	vouching  vouching
+	seats     seats
+	unkept    unkept
 
 	displaced chan struct{} // A layout has another address for this node's id.
 
@@ -218,11 +220,11 @@ func (n *node) serve(boot shard.BootID) {
 	n.engine.start(n.fail, core.New(core.Options{
 		World: replica.World{
 			Log: n.log, State: markedState{loggedState{n.state, n.log}, &n.trails, n.reads.gates}, Boots: n.folder, Network: n.mesh,
-			Control: configs, Snapshots: keeper{n, snapshots}, Witness: witness, Observer: observer{&n.reads, &n.events},
+			Control: configs, Snapshots: snapshots, Witness: witness, Observer: observer{&n.reads, &n.events},
 		},
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.store.Floor(), Layout: layout, Release: tree.DefaultRelease,
 		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds, Adopted: n.adopted,
-		Disposal: disposal{n}, Stored: slices.Concat(n.state.Shards(), n.log.Shards()),
+		Seats: n.seats.found, Disposal: disposal{n, ctx}, Stored: slices.Concat(n.state.Shards(), n.log.Shards()),
 	}, clock.Now(), n.engine.time.own()))
 	n.router.connect = func() *route.Router { return n.informedRouter(route.Options{}) }
 	n.onClose(func() {
@@ -241,6 +243,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.tasks.Go(func() { n.vetStore(ctx, boot) })
 	n.tasks.Go(func() { n.vouchForStore(ctx) })
 	n.tasks.Go(func() { n.keepStanding(ctx) })
+	n.tasks.Go(func() { n.keepSeats(ctx) })
 	n.tasks.Go(func() { configs.swaps.run(ctx) })
 	n.tasks.Go(func() { configs.reads.run(ctx) })
 	n.tasks.Go(func() { n.store.WatchLayout(ctx, layout, n.adoptUnlessHalted) })

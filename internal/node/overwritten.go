@@ -5,65 +5,147 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
 	"unicode/utf8"
 
 	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/state"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// A kept file's name starts with why its copy was overwritten.
 const (
-	conflictPrefix  = "conflict-"
-	abandonedPrefix = "abandoned-"
+	keepBatchBytes = 1 << 20
+	// keepRetry is the pause after a copy could not be saved.
+	keepRetry = 5 * time.Second
+	// keepHold stops the trimming of a log that is being saved. The copy's end lifts it sooner.
+	keepHold = 10 * time.Minute
 )
 
-const keepBatchBytes = 1 << 20
+var (
+	errGarbled = errors.New("the log is damaged, and is no other history")
+	errAhead   = errors.New("the snapshot is of an earlier history than this copy")
+)
 
-var errGarbled = errors.New("the log is damaged, and is no other history")
-
-// keeper saves a copy's log for the operator before a snapshot replaces it with another
-// history. The copy is frozen meanwhile.
-type keeper struct {
-	node *node
-	next replica.Snapshots
+// unkept has the shards whose copies stay as they are, because they could not be saved.
+type unkept struct {
+	mu     sync.Mutex
+	shards map[shard.ID]bool
 }
 
-// Fetch implements replica.Snapshots.
-func (k keeper) Fetch(id shard.ID, donor shard.NodeID, atLeast shard.Position) {
-	k.node.tasks.Go(func() {
-		var conflicts, abandoned bool
-		k.node.engine.step(func(c *core.Core) { conflicts, abandoned = c.Superseded(id) })
-		if conflicts {
-			k.keep(id, conflictPrefix)
-		} else if abandoned {
-			k.keep(id, abandonedPrefix)
+// set reports whether that is news.
+func (u *unkept) set(id shard.ID, stays bool) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	was := u.shards[id]
+	if delete(u.shards, id); stays {
+		if u.shards == nil {
+			u.shards = map[shard.ID]bool{}
 		}
-		k.next.Fetch(id, donor, atLeast)
-	})
+		u.shards[id] = true
+	}
+	return was != stays
 }
 
-func (k keeper) keep(id shard.ID, prefix string) {
-	n := k.node
-	extent := n.log.Extent(id)
-	if extent.Last == extent.Base {
-		return
+func (u *unkept) list() []shard.ID {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.Sorted(maps.Keys(u.shards))
+}
+
+// giveWay returns nil once a snapshot at next may replace a frozen copy (S15).
+func (n *node) giveWay(id shard.ID, next shard.Point) error {
+	fate := replica.Ahead // A node that has stopped judges nothing.
+	n.engine.step(func(c *core.Core) { fate = c.FateOf(id, next) })
+	switch fate {
+	case replica.Continued:
+		return nil
+	case replica.Ahead:
+		return errAhead
+	default:
+		return n.keep(id, fate)
 	}
-	name := fmt.Sprintf("%sshard%d-%d-%x.jsonl", prefix, id, extent.Last.Position, extent.Last.Hash)
+}
+
+// keep saves a copy for the operator. It returns nil if the copy may then be destroyed.
+func (n *node) keep(id shard.ID, fate replica.Fate) error {
+	extent, whole := n.log.Extent(id), fate == replica.Conflicting
+	if extent.Last.Position == 0 || extent.Last == extent.Base && !whole {
+		return nil
+	}
 	n.Threads.Busy(true)
 	defer n.Threads.Busy(false)
-	switch path, err := n.folder.KeepOverwritten(name, func(w io.Writer) error { return writeLog(w, n.log, id) }); {
-	case err == nil:
-		n.Logger.Warn("another history replaces this copy; the writes in its log are kept", "shard", id, "file", path)
-	case !errors.Is(err, errGarbled):
-		n.Logger.Error("another history replaces this copy, and its writes cannot be kept", "shard", id, "error", err)
+	n.log.Hold(id, extent.Base.Position, keepHold)
+	name := fmt.Sprintf("%s-shard%d-%d-%x.jsonl", fate, id, extent.Last.Position, extent.Last.Hash)
+	path, err := n.folder.KeepOverwritten(name, func(w io.Writer) error {
+		// Damage must repair itself even on a full disk, so it is looked for first.
+		if err := writeLog(io.Discard, n.log, id); err != nil {
+			return err
+		}
+		if whole {
+			if err := n.writeRows(w, id, n.log.Extent(id).Base.Position); err != nil {
+				return err
+			}
+		}
+		if err := writeLog(w, n.log, id); err != nil {
+			return err
+		}
+		n.Logger.Warn("another history takes the place of this copy; its writes are kept in the folder `overwritten`", "shard", id, "file", name)
+		return nil
+	})
+	if errors.Is(err, errGarbled) {
+		err = nil
 	}
+	if n.unkept.set(id, err != nil) && err != nil {
+		n.Logger.Error("a copy of another history cannot be saved, so it stays as it is", "shard", id, "file", path, "error", err)
+	}
+	return err
+}
+
+// writeRows writes the rows that were last written at or before a position. It stops
+// short of the room that the node's other shards need.
+func (n *node) writeRows(w io.Writer, id shard.ID, upTo shard.Position) error {
+	snapshot, err := n.state.Snapshot(id)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	out := newKeptEncoder(w)
+	rows := state.NewRowReader(id, snapshot.Point.Position, func(row shard.Row) error {
+		if row.Version > upTo {
+			return nil
+		}
+		if n.disk().Space != wire.Ample {
+			return syscall.ENOSPC
+		}
+		return out.Encode(lineOf(shard.Point{Position: row.Version}, shard.Effect{Kind: shard.Put, Key: row.Key, Value: row.Value, ExpiresAt: row.ExpiresAt}))
+	})
+	var chunk []byte
+	for cursor := state.Cursor(nil); ; {
+		if chunk, cursor, err = snapshot.Read(chunk[:0], cursor, keepBatchBytes); err != nil || len(chunk) == 0 {
+			return err
+		}
+		if err := rows.Add(chunk); err != nil {
+			return err
+		}
+	}
+}
+
+func newKeptEncoder(w io.Writer) *json.Encoder {
+	out := json.NewEncoder(w)
+	out.SetEscapeHTML(false)
+	return out
 }
 
 // keptLine is one effect. Bytes that are not UTF-8 go in base64, as in an export.
 type keptLine struct {
 	Position    shard.Position `json:"position"`
-	Epoch       shard.Epoch    `json:"epoch"`
+	Epoch       shard.Epoch    `json:"epoch,omitempty"`
 	Op          string         `json:"op"`
 	Key         *string        `json:"key,omitempty"`
 	KeyBase64   []byte         `json:"key_base64,omitempty"`
@@ -76,8 +158,7 @@ var keptOps = map[shard.EffectKind]string{shard.Put: "put", shard.Delete: "delet
 
 // writeLog writes every effect that the log holds of a shard, oldest first.
 func writeLog(w io.Writer, log replica.Log, id shard.ID) error {
-	out, extent := json.NewEncoder(w), log.Extent(id)
-	out.SetEscapeHTML(false)
+	out, extent := newKeptEncoder(w), log.Extent(id)
 	for prev := extent.Base; prev.Position < extent.Last.Position; {
 		entries, err := log.Read(id, prev.Position+1, extent.Last.Position, keepBatchBytes)
 		if errors.Is(err, replica.ErrTrimmed) {
@@ -101,15 +182,19 @@ func writeLog(w io.Writer, log replica.Log, id shard.ID) error {
 
 func writeEntry(out *json.Encoder, e shard.Entry) error {
 	for effect := range e.Effects() {
-		line := keptLine{Position: e.Position, Epoch: e.Epoch, Op: keptOps[effect.Kind], ExpiresAt: effect.ExpiresAt}
-		if line.Key, line.KeyBase64 = textOrBytes(effect.Key); effect.Kind == shard.Put {
-			line.Value, line.ValueBase64 = textOrBytes(effect.Value)
-		}
-		if err := out.Encode(line); err != nil {
+		if err := out.Encode(lineOf(e.Point, effect)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func lineOf(at shard.Point, effect shard.Effect) keptLine {
+	line := keptLine{Position: at.Position, Epoch: at.Epoch, Op: keptOps[effect.Kind], ExpiresAt: effect.ExpiresAt}
+	if line.Key, line.KeyBase64 = textOrBytes(effect.Key); effect.Kind == shard.Put {
+		line.Value, line.ValueBase64 = textOrBytes(effect.Value)
+	}
+	return line
 }
 
 func textOrBytes(b []byte) (*string, []byte) {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -78,6 +79,11 @@ func (s *snapshots) Fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 }
 
 func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Position) error {
+	allow := func(next shard.Point) error { return s.node.giveWay(id, next) }
+	if err := allow(shard.Point{}); err != nil { // It would be downloaded in vain.
+		_ = clock.Sleep(s.ctx, keepRetry)
+		return err
+	}
 	free, err := s.takeSlot(s.ctx, id)
 	if err != nil {
 		return err
@@ -94,7 +100,7 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 		_ = s.moves.Wait(s.ctx, id, bytes) // The context also ends the transfer.
 	}
 	for retries := 0; ; retries++ {
-		at, err := transfer.Fetch(s.ctx, dial, s.node.state, id, atLeast, received)
+		at, err := transfer.Fetch(s.ctx, dial, s.node.state, id, atLeast, received, allow)
 		if err == nil && s.node.layout.Load().Arriving(id, s.node.ID) && s.node.urgency(id, s.node.ID) != core.Urgent {
 			// The nodes that have the log may be about to go, and change feeds still read it.
 			if err := transfer.FetchPast(s.ctx, dial, s.node.log, id, at, received); err != nil && s.ctx.Err() == nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/folder"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -58,6 +59,10 @@ func (n *node) savedLayout() *placement.Layout {
 func (n *node) loadStanding(self placement.Node) error {
 	intents, lost, err := n.folder.LoadIntents()
 	if err != nil {
+		return err
+	}
+	n.seats.changed = make(chan struct{}, 1)
+	if n.seats.found, err = n.folder.LoadSeats(); err != nil {
 		return err
 	}
 	n.standing.mu.Lock()
@@ -183,16 +188,28 @@ func (n *node) raiseFloor(floor shard.Epoch) error {
 	return nil
 }
 
+// followRebuild first gives the store the node's layout, if the rebuild knew only an older one.
+// The node takes no layout from the store until it has raised its floor.
+func (n *node) followRebuild(ctx context.Context, store control.Standing) error {
+	if err := n.store.OfferLayout(ctx, store, n.layout.Load(), n.standing.self); err != nil {
+		return err
+	}
+	return n.raiseFloor(store.Floor)
+}
+
 // vetStore keeps the node registered with a store that it can believe. While all
 // is well it sleeps: every other call to the store checks the same conditions.
 func (n *node) vetStore(ctx context.Context, boot shard.BootID) {
 	for registered := false; ; {
 		store, err := n.store.Vet(ctx, n.standing.self)
 		if errors.Is(err, control.ErrRebuilt) {
-			if registered, err = false, n.raiseFloor(store.Floor); err == nil {
+			if registered, err = false, n.followRebuild(ctx, store); err == nil {
 				n.Logger.Info("the control store was rebuilt", "floor", store.Floor)
 				continue
 			}
+		}
+		if errors.Is(err, control.ErrNameTaken) {
+			n.fail(err)
 		}
 		if err == nil && !registered {
 			err = n.register(ctx, boot)
@@ -265,9 +282,9 @@ func (n *node) storeStatus() wire.StoreStatus {
 	if trouble == "" && n.vouching.holding() {
 		trouble = control.ErrUnvouched.Error()
 	}
-	status := wire.StoreStatus{Trouble: trouble, Intact: n.intact()}
+	status := wire.StoreStatus{Trouble: trouble, Intact: n.intact(), Unkept: n.unkept.list()}
 	if n.serving.Load() {
-		status.Conflicts = n.folder.Overwritten(conflictPrefix)
+		status.Conflicts = n.folder.Overwritten(string(replica.Conflicting))
 	}
 	return status
 }

@@ -60,6 +60,9 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 		status.Counts.Writes = n.reads.meter.Writes()
 		inStep(status.Copies)
 	})
+	if status.Rebuilding() {
+		status.Store.Boots = n.folder.Boots()
+	}
 	status.Expiring = n.credentials.Expiring()
 	status.Counts.Reads, status.Counts.RefusedReads = n.reads.served.Load(), n.reads.refused.Load()
 	status.Counts.TreeBytes += n.snapshotBytes.Load()

@@ -25,6 +25,7 @@ type vouching struct {
 	restart  control.Restart // It changes only within a step.
 	heardAt  time.Time
 	vouchers []shard.NodeID // For that restart, as last read.
+	waived   []shard.ID     // By an operator, likewise.
 	heldAt   time.Time      // When a swap was last held back after the grace.
 }
 
@@ -45,7 +46,7 @@ func (v *vouching) hear(c *core.Core, restart control.Restart) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if restart != v.restart {
-		v.restart, v.heardAt, v.vouchers = restart, time.Now(), nil
+		v.restart, v.heardAt, v.vouchers, v.waived = restart, time.Now(), nil, nil
 		c.StoreRestarted(shard.Restart(restart))
 	}
 }
@@ -97,11 +98,26 @@ func (n *node) readVouchers(ctx context.Context, restart control.Restart, config
 	return err
 }
 
+// readWaivers finds out for which shards an operator has accepted a loss. It spares an ordinary failover the call.
+func (n *node) readWaivers(ctx context.Context, restart control.Restart) error {
+	v := &n.vouching
+	if !v.holding() {
+		return nil
+	}
+	waived, err := n.store.Waived(ctx, restart)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if restart == v.restart && err == nil {
+		v.waived = waived
+	}
+	return err
+}
+
 // swapConfigs sends the swaps that S10 allows. The core repeats the others.
 func (n *node) swapConfigs(ctx context.Context, batch []shard.Config) ([]shard.Config, error) {
 	restart, allowed, unvouched := n.sift(batch)
 	if len(unvouched) > 0 {
-		if err := n.readVouchers(ctx, restart, unvouched); err != nil {
+		if err := errors.Join(n.readVouchers(ctx, restart, unvouched), n.readWaivers(ctx, restart)); err != nil {
 			return nil, err
 		}
 		restart, allowed, unvouched = n.sift(batch)
@@ -135,7 +151,7 @@ func (n *node) sift(batch []shard.Config) (restart control.Restart, allowed []co
 		for _, next := range batch {
 			switch from := c.Config(next.Shard); {
 			case from.Epoch+1 != next.Epoch: // It has been overtaken.
-			case !restart.InQuestion() || c.Vouched(next.Shard, v.vouchers):
+			case !restart.InQuestion() || slices.Contains(v.waived, next.Shard) || c.Vouched(next.Shard, v.vouchers):
 				allowed = append(allowed, control.Swap{From: from, Next: next, Layout: n.layout.Load()})
 			default:
 				unvouched = append(unvouched, from)

@@ -91,6 +91,12 @@ func (l *Layout) Node(id shard.NodeID) (Node, bool) {
 	return l.Nodes[i], true
 }
 
+// Elsewhere reports that the layout has a node's name at another address.
+func (l *Layout) Elsewhere(n Node) bool {
+	listed, known := l.Node(n.ID)
+	return known && listed.Addr != n.Addr
+}
+
 // RegionOf returns a node's region, or "" for an unknown node.
 func (l *Layout) RegionOf(id shard.NodeID) shard.Region {
 	n, _ := l.Node(id)

@@ -44,6 +44,9 @@ func (c *Copy) Adopt(config shard.Config) bool {
 	own, _ := config.Listed(c.host.Self.Node)
 	c.config, c.listed = config, own.Boot
 	c.See(config.Epoch)
+	if config.Epoch > c.committed.Epoch && config.Generation < c.committed.Position.Generation() {
+		c.Taint("", "its shard has gone on in an earlier generation")
+	}
 	return true
 }
 

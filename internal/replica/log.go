@@ -114,11 +114,12 @@ func (c *Copy) Holds(p shard.Point) bool {
 	return ok && at == p
 }
 
-// Contains is Holds, except that a point below the log's start counts (S9). So does
-// the one that a renewal makes of its end (S14).
+// Contains is Holds, except that a point below the log's start counts, unless its epoch shows
+// another history (S9). So does the one that a renewal makes of its end (S14).
 func (c *Copy) Contains(p shard.Point) bool {
 	at, ok := c.PointAt(p.Position)
-	return at == p || !ok && (p.Position < c.Last().Position || c.config.Generation.Renewed() && p == c.origin())
+	trimmed := p.Position < c.Last().Position && !p.Contradicts(c.committed)
+	return at == p || !ok && (trimmed || c.config.Generation.Renewed() && p == c.origin())
 }
 
 // Append adds a primary's own entry, which follows Last.

@@ -92,7 +92,7 @@ func (p *Proposal) choose(s *survey.Survey) error {
 
 	planned, committed := s.Layout.Homes[p.Stored.Shard].Members, p.Committed()
 	slices.SortStableFunc(p.Copies, func(a, b Copy) int {
-		return cmp.Or(placement.First(a.reaches(committed), b.reaches(committed)), byLog(a, b, planned))
+		return cmp.Or(placement.First(!a.Tainted, !b.Tainted), placement.First(a.reaches(committed), b.reaches(committed)), byLog(a, b, planned))
 	})
 	primary, _ := s.Layout.Node(p.Copies[0].Member.Node)
 	partners := slices.DeleteFunc(slices.Clone(p.Copies), func(c Copy) bool {
@@ -110,9 +110,11 @@ func (p *Proposal) choose(s *survey.Survey) error {
 	return nil
 }
 
-// Committed returns the highest point that any copy knows to be committed.
+// Committed returns the highest point that any sound copy knows to be committed.
 func (p *Proposal) Committed() shard.Point {
-	return slices.MaxFunc(p.Copies, func(a, b Copy) int { return cmp.Compare(a.Committed.Position, b.Committed.Position) }).Committed
+	return slices.MinFunc(p.Copies, func(a, b Copy) int {
+		return cmp.Or(placement.First(!a.Tainted, !b.Tainted), cmp.Compare(b.Committed.Position, a.Committed.Position))
+	}).Committed
 }
 
 // reaches reports whether the copy contains a committed point, as far as the ends

@@ -25,20 +25,12 @@ func (e evidence) forked() error {
 	for i, a := range e.copies {
 		for _, b := range e.copies[:i] {
 			rivals := a.Role == wire.Primary && b.Role == wire.Primary && a.Config.Rivals(b.Config)
-			if rivals || contradict(a.Committed, b.Committed) || contradict(b.Committed, a.Committed) {
+			if rivals || a.Committed.Contradicts(b.Committed) {
 				return fmt.Errorf("%s and %s hold different histories; %w", b.Member.Node, a.Member.Node, errForked)
 			}
 		}
 	}
 	return nil
-}
-
-// contradict reports that no log can pass through a and then through b.
-func contradict(a, b shard.Point) bool {
-	if a.Position.Generation() != b.Position.Generation() || a.Position == 0 {
-		return false
-	}
-	return a.Position == b.Position && a != b || a.Position < b.Position && a.Epoch > b.Epoch
 }
 
 // doubt says why a rebuilt shard is not known to hold every confirmed write, or returns nil.
@@ -50,6 +42,9 @@ func doubt(before, now evidence, age time.Duration) error {
 	}
 	if len(now.silent) > 0 {
 		return fmt.Errorf("%s did not answer", names(now.silent))
+	}
+	if slices.ContainsFunc(before.silent, func(n shard.NodeID) bool { return now.Status[n] == nil }) {
+		return fmt.Errorf("%s did not answer", names(before.silent))
 	}
 	primary := now.primary()
 	for _, c := range now.copies {

@@ -59,7 +59,7 @@ func (s scene) evidence() evidence {
 
 func TestDerivedConfigsHoldEveryCommit(t *testing.T) {
 	alone := func(node shard.NodeID, boot shard.BootID, absent shard.NodeID) []shard.Member {
-		return []shard.Member{{Node: node, Boot: boot}, {Node: absent, Boot: noBoot}}
+		return []shard.Member{{Node: node, Boot: boot}, {Node: absent, Boot: shard.NoBoot}}
 	}
 	for name, c := range map[string]struct {
 		change  func(scene)

@@ -29,6 +29,10 @@ func (p *Proposal) Print(w io.Writer) {
 		fmt.Fprintf(w, "  no answer, and may hold more: %s\n", names(p.Silent))
 	}
 	fmt.Fprintf(w, "  promote %s, with %s, as epoch %d of generation %d\n", best.Member.Node, p.Next.Members[1].Node, p.Next.Epoch, p.Next.Generation)
+	if best.Last.Position == 0 {
+		fmt.Fprintln(w, "  lost for good: every write, since the shard starts again empty")
+		return
+	}
 	fmt.Fprintf(w, "  lost for good: any confirmed write after position %d\n", best.Last.Position)
 	if unsure := best.Last.Position - min(best.Last.Position, p.Committed().Position); unsure > 0 {
 		fmt.Fprintf(w, "  kept, though perhaps never confirmed: the last %d entries\n", unsure)

@@ -25,6 +25,8 @@ const (
 	// epochGap is how far a rebuild skips, at least. The lost store would have had
 	// to take this many swaps of one shard unseen by every node that answers.
 	epochGap = 1_000_000
+	// floorStep is how many such gaps one floor lies above the last.
+	floorStep = 2
 	// strayTime is how long nodes get to notice a store that has just started.
 	strayTime = 2 * time.Second
 	// sealTime is how long they get to hear of a rebuild.
@@ -67,30 +69,36 @@ func (r *rescuer) resetStore(ctx context.Context) error {
 	if len(strays) == 0 {
 		return errors.New("the control store holds no usable cluster, and no node has asked it for one; start the nodes")
 	}
-	layout, err := r.newestLayout(ctx, strays)
+	stored, err := insist(ctx, r.store.LastLayout)
 	if err != nil {
 		return err
 	}
-	highest := max(found.Floor, highestEpoch(r.survey(ctx, layout)))
-	floor := (highest/epochGap + 2) * epochGap
-	layout.Version += epochGap // Above any that a silent node may have.
-	if err := r.store.Reset(ctx, found, layout, floor); err != nil {
+	layout, newest, err := chooseLayout(stored, strays, r.layoutsOf(ctx, strays))
+	if err != nil {
+		return err
+	}
+	nodes := make([]placement.Node, len(strays))
+	for i, stray := range strays {
+		nodes[i] = stray.Node
+	}
+	everyone, _ := placement.Admit(layout, nodes...)
+	highest := max(found.Floor, highestEpoch(r.survey(ctx, &everyone)))
+	floor := (highest/epochGap + floorStep) * epochGap
+	if err := r.store.Reset(ctx, found, layout, newest, floor); err != nil {
 		return fmt.Errorf("rebuild the control store: %w; run this again", err)
 	}
 	fmt.Fprintf(r.Out, "Rebuilding the control store of cluster %s from its nodes. Epochs go on from %d.\n", layout.Cluster, floor)
 	return nil
 }
 
-// newestLayout returns the newest layout that any stray holds, with the strays at
-// the addresses that they gave this store.
-func (r *rescuer) newestLayout(ctx context.Context, strays []control.Stray) (*placement.Layout, error) {
-	var newest *placement.Layout
+// layoutsOf returns each stray's layout, or nil for one that does not give it.
+func (r *rescuer) layoutsOf(ctx context.Context, strays []control.Stray) []*placement.Layout {
+	layouts := make([]*placement.Layout, len(strays))
 	var mu sync.Mutex
+	alike := map[shard.LayoutVersion]*placement.Layout{} // Thousands of nodes give the same large one.
 	var asking errgroup.Group
 	asking.SetLimit(maxAsking)
-	nodes := make([]placement.Node, len(strays))
 	for i, stray := range strays {
-		nodes[i] = stray.Node
 		asking.Go(func() error {
 			router, err := route.Dial(ctx, []string{stray.Addr}, route.Options{Credentials: r.Credentials})
 			if err != nil {
@@ -99,17 +107,45 @@ func (r *rescuer) newestLayout(ctx context.Context, strays []control.Stray) (*pl
 			defer router.Close()
 			mu.Lock()
 			defer mu.Unlock()
-			if l := router.Layout(); l.Cluster == stray.Cluster && (newest == nil || l.Version > newest.Version) {
-				newest = l
+			if l := router.Layout(); l.Cluster == stray.Cluster {
+				alike[l.Version] = cmp.Or(alike[l.Version], l)
+				layouts[i] = alike[l.Version]
 			}
 			return nil
 		})
 	}
-	if err := asking.Wait(); newest == nil {
-		return nil, errors.Join(errors.New("no node gave its layout"), err)
+	_ = asking.Wait() // A node that is left out offers its layout when it follows the rebuild.
+	return layouts
+}
+
+// chooseLayout returns the newest of the store's layout, which may be nil, and those that the strays
+// hold. It has the strays at the addresses that they gave. One that the store has at another address may
+// be of a copy of the cluster, so it counts only if all are so. newest is the highest version of any.
+func chooseLayout(stored *placement.Layout, strays []control.Stray, held []*placement.Layout) (_ placement.Layout, newest shard.LayoutVersion, _ error) {
+	suspect := func(s control.Stray) bool { return stored != nil && stored.Elsewhere(s.Node) }
+	allMoved := !slices.ContainsFunc(strays, func(s control.Stray) bool { return !suspect(s) })
+	var chosen *placement.Layout
+	var nodes []placement.Node
+	for i, l := range held {
+		believed := allMoved || !suspect(strays[i])
+		if believed {
+			nodes = append(nodes, strays[i].Node)
+		}
+		if l == nil {
+			continue
+		}
+		if newest = max(newest, l.Version); believed && (chosen == nil || l.Version > chosen.Version) {
+			chosen = l
+		}
 	}
-	layout, _ := placement.Admit(*newest, nodes...)
-	return &layout, nil
+	if stored != nil && (chosen == nil || stored.Version > chosen.Version) {
+		chosen = stored
+	}
+	if chosen == nil {
+		return placement.Layout{}, 0, errors.New("no node gave its layout; check that they run, and that this machine reaches them")
+	}
+	layout, _ := placement.Admit(*chosen, nodes...)
+	return layout, newest, nil
 }
 
 func (r *rescuer) survey(ctx context.Context, layout *placement.Layout) *survey.Survey {
@@ -123,6 +159,15 @@ func highestEpoch(s *survey.Survey) (highest shard.Epoch) {
 		highest = max(highest, status.Store.Floor)
 		for _, c := range status.Copies {
 			highest = max(highest, c.Config.Epoch, c.Last.Epoch)
+		}
+	}
+	return highest
+}
+
+func highestGeneration(s *survey.Survey) (highest shard.Generation) {
+	for _, status := range s.Status {
+		for _, c := range status.Copies {
+			highest = max(highest, c.Config.Generation, c.Last.Position.Generation())
 		}
 	}
 	return highest
@@ -190,6 +235,7 @@ func (r *rescuer) judge(ctx context.Context) (verdicts, error) {
 	}
 	r.router.SetLayout(layout)
 	answers := survey.All(ctx, r.router)
+	highest := highestGeneration(answers)
 	configs, err := r.readConfigs(ctx)
 	for _, stored := range configs {
 		if stored.Epoch != 0 {
@@ -211,7 +257,7 @@ func (r *rescuer) judge(ctx context.Context) (verdicts, error) {
 			continue
 		}
 		if v.refused[stored.Shard] = refusal; errors.Is(refusal, errMayLose) && len(e.copies) > 0 && !answers.Writable(e.id) {
-			v.lossy = append(v.lossy, e.abandon())
+			v.lossy = append(v.lossy, e.abandon(highest))
 		}
 	}
 	return v, err

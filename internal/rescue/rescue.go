@@ -47,6 +47,7 @@ type rescuer struct {
 	store  *control.Client
 	router *route.Router
 
+	waived  bool
 	rebuilt []shard.Config
 	before  map[shard.ID]evidence // What each was rebuilt from.
 	lossy   []shard.Config        // What a rebuild stores once a loss is accepted.
@@ -77,12 +78,18 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 	if err != nil {
 		return outcome, errors.Join(err, unsafe)
 	}
-	if outcome.Waived, err = r.waiveVouching(ctx); err != nil {
-		return outcome, err
+	var unvouched error
+	if waiting := r.unvouched(ctx); waiting && o.Confirmed {
+		if err := r.waiveVouching(ctx); err != nil {
+			return outcome, err
+		}
+		outcome.Waived = true
+	} else if waiting {
+		unvouched = control.ErrUnvouched
 	}
 	proposals, hopeless, err := r.settled(ctx)
 	if err != nil {
-		return outcome, err
+		return outcome, errors.Join(err, unvouched)
 	}
 	for _, p := range proposals {
 		p.Print(o.Out)
@@ -90,25 +97,35 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 	if outcome.Proposed = len(proposals); o.Confirmed && len(proposals) > 0 {
 		err = r.promote(ctx, proposals)
 	}
-	return outcome, errors.Join(err, unsafe, hopeless)
+	return outcome, errors.Join(err, unsafe, hopeless, unvouched)
 }
 
-// waiveVouching lets swaps go ahead that wait for nodes which are gone (S10).
-func (r *rescuer) waiveVouching(ctx context.Context) (bool, error) {
-	for _, status := range survey.All(ctx, r.router).Status {
-		if status.Store.Trouble != control.ErrUnvouched.Error() {
-			continue
+// unvouched reports that a swap, on a node of the shards in question, waits for nodes which may be gone (S10).
+func (r *rescuer) unvouched(ctx context.Context) bool {
+	answers := survey.All(ctx, r.router)
+	for node, status := range answers.Status {
+		holds := func(id shard.ID) bool { return answers.Copy(node, id) != nil }
+		if status.Store.Trouble == control.ErrUnvouched.Error() && (len(r.Shards) == 0 || slices.ContainsFunc(r.Shards, holds)) {
+			return true
 		}
-		if !r.Confirmed {
-			return false, control.ErrUnvouched
-		}
-		if err := r.store.WaiveVouching(ctx); err != nil {
-			return false, fmt.Errorf("%w; run this again", err)
-		}
-		fmt.Fprintln(r.Out, "Sync sets may change again. If the control store was rolled back, writes may be lost.")
-		return true, nil
 	}
-	return false, nil
+	return false
+}
+
+// waiveVouching lets the swaps of the shards in question go ahead without those nodes.
+func (r *rescuer) waiveVouching(ctx context.Context) (err error) {
+	which := "Sync sets"
+	if len(r.Shards) == 0 {
+		err = r.store.WaiveVouching(ctx)
+	} else {
+		which, err = "The sync sets of "+survey.Named("shard", r.Shards), r.store.WaiveShards(ctx, r.Shards)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; run this again", err)
+	}
+	r.waived = true
+	fmt.Fprintln(r.Out, which, "may change again. If the control store was rolled back, writes may be lost.")
+	return nil
 }
 
 func (r *rescuer) connect(ctx context.Context) (err error) {
@@ -205,7 +222,7 @@ func (r *rescuer) assess(ctx context.Context) (proposals []Proposal, hopeless, e
 			proposals = append(proposals, p)
 		case !errors.Is(err, ErrNotWaiting):
 			hopeless = errors.Join(hopeless, err)
-		case len(r.Shards) > 0:
+		case len(r.Shards) > 0 && !r.waived:
 			return nil, nil, err
 		}
 	}
@@ -222,13 +239,16 @@ func (r *rescuer) promote(ctx context.Context, proposals []Proposal) error {
 		return fmt.Errorf("some shards may have been promoted; run this again: %w", err)
 	}
 	var promoted []shard.Config
+	var ids []shard.ID
 	for i, config := range stored {
 		if config.Generation >= overrides[i].Next.Generation {
-			promoted = append(promoted, config)
+			promoted, ids = append(promoted, config), append(ids, config.Shard)
 		} else {
 			err = errors.Join(err, fmt.Errorf("shard %d changed meanwhile, and was left alone", config.Shard))
 		}
 	}
+	// Their next swaps must not wait for the nodes that have just been given up.
+	err = errors.Join(err, r.store.WaiveShards(ctx, ids))
 	return errors.Join(err, r.awaitWritable(ctx, promoted))
 }
 

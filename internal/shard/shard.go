@@ -53,6 +53,14 @@ func (p Point) Outranks(q Point) bool {
 	return p.Position > q.Position
 }
 
+// Contradicts reports that no log can pass through both points, as far as they alone show.
+func (p Point) Contradicts(q Point) bool {
+	if p.Position > q.Position {
+		p, q = q, p
+	}
+	return p.Position != 0 && (p.Epoch > q.Epoch || p.Position == q.Position && p != q)
+}
+
 // ClusterID is drawn once for a cluster. Folders and connections carry it.
 type ClusterID string
 

@@ -34,6 +34,7 @@ type cluster struct {
 	writes  map[shard.RequestID]*write
 	frozen  []*node // Their monotonic clocks have stood still.
 
+	careless         bool          // The operator says that a frozen primary has stopped.
 	noDonors         bool          // Every snapshot is refused.
 	snapshotTime     time.Duration // The longest that a transfer takes.
 	snapshotFailures float64

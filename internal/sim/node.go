@@ -55,7 +55,7 @@ func (n *node) start() {
 			Network: p, Control: p, Witness: p, Snapshots: p, Observer: p,
 		},
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.disk.floor, Layout: n.layout, Release: tree.DefaultRelease,
-		Disposal: p, Stored: n.disk.stored(),
+		Seats: n.disk.seats, Disposal: p, Stored: n.disk.stored(),
 	}, p.now(), n.wall())
 	p.endStep()
 	p.tendDisk()

@@ -22,7 +22,7 @@ func (c *cluster) survivors(id shard.ID) (nodes []*node) {
 
 // rescue does what `cascade recover` does, and reports whether it changed anything.
 func (c *cluster) rescue(id shard.ID) bool {
-	return c.store.sound() && len(c.survivors(id)) == 0 && c.promote(id)
+	return c.store.sound() && (len(c.survivors(id)) == 0 || c.careless) && c.promote(id)
 }
 
 // promote starts a new generation from the most advanced copy that runs.
@@ -32,7 +32,7 @@ func (c *cluster) promote(id shard.ID) bool {
 		return false
 	}
 	for _, n := range c.nodes {
-		if n.process != nil && n.process.paused && n.status(id).Role == wire.Primary {
+		if n.process != nil && n.process.paused && n.status(id).Role == wire.Primary && !c.careless {
 			n.kill() // That is what --members-stopped confirms.
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -38,7 +39,7 @@ func (p *planner) forget() {
 func (p *planner) run() {
 	c := p.cluster
 	c.after(planEvery, p.run)
-	if c.store.down || c.store.parking {
+	if c.store.down || c.store.parking || c.store.lost {
 		return
 	}
 	admitted, _ := placement.Admit(*c.layout, p.fleet...)
@@ -46,7 +47,7 @@ func (p *planner) run() {
 	p.order(func(l *placement.Layout) error { l.Advance(p, false); return nil })
 	for _, n := range c.nodes {
 		p.ask(n)
-		if process, layout := n.process, c.layout; process != nil && !n.storeCut && n.layout.Version < layout.Version && c.chance(0.5) {
+		if process, layout := n.process, c.layout; process != nil && !n.storeCut && n.disk.floor == c.store.floor && n.layout.Version < layout.Version && c.chance(0.5) {
 			c.after(c.store.trip(n)+c.upTo(p.lateBy), func() { process.input(func() { process.take(layout) }) })
 		}
 	}
@@ -63,7 +64,7 @@ func (p *process) take(layout *placement.Layout) {
 // order edits the layout. An order that is refused changes nothing.
 func (p *planner) order(change func(*placement.Layout) error) {
 	c := p.cluster
-	if next, _ := c.layout.Edit(change); next != c.layout {
+	if next, _ := c.layout.Edit(change); next != c.layout && !c.store.lost {
 		diff := placement.Diff(c.layout, next)
 		c.logf("layout %d: groups %+v, homes %+v, orders %+v", next.Version, diff.Groups, diff.Homes, next.Orders)
 		c.layout = next
@@ -126,6 +127,13 @@ func (p *planner) Disk(shard.NodeID) placement.Disk { return placement.Disk{} }
 
 // Withdraw implements core.Disposal.
 func (p *process) Withdraw(id shard.ID) { p.published[id], p.fences[id] = published{}, fence{} }
+
+// Preserve implements core.Disposal.
+func (p *process) Preserve(id shard.ID, fate replica.Fate) {
+	c := p.cluster
+	c.logf("%s shard %d: saves its copy as %s", p.node.ID, id, fate)
+	c.after(c.upTo(c.snapshotTime), func() { p.input(func() { p.core.Preserved(id) }) })
+}
 
 // Erase implements core.Disposal. The state is durably empty before the core hears of it.
 func (p *process) Erase(id shard.ID) {

@@ -43,7 +43,7 @@ func Forgetting(seed Seed, trace io.Writer) (Summary, error) {
 	for _, k := range append(clients, saboteur) {
 		k.stopped = true
 	}
-	return r.finish(seed, s, m.count)
+	return r.finish(seed, s, m.count, func() {})
 }
 
 func (c *cluster) newRebuilder() *rebuilder {
@@ -54,14 +54,15 @@ func (c *cluster) newRebuilder() *rebuilder {
 	return r
 }
 
-// finish ends the faults, and requires a sound store and a full recovery.
-func (r *rebuilder) finish(seed Seed, s shape, faults int) (Summary, error) {
+// finish ends the faults, and requires a sound store and a full recovery. It calls rebuilt between those two.
+func (r *rebuilder) finish(seed Seed, s shape, faults int, rebuilt func()) (Summary, error) {
 	c := r.cluster
 	c.endFaults(false)
 	c.store.lost, r.mayLose = c.store.lost || r.unnoticed(), true
 	if !c.await(rebuiltWithin, lookEvery, c.store.sound) {
 		c.failf("the store cannot be rebuilt: %w", r.refusal)
 	}
+	rebuilt()
 	c.settle()
 	if c.err != nil {
 		return Summary{}, fmt.Errorf("seed %d, %+v: %w", seed, s, c.err)
@@ -78,6 +79,8 @@ type rebuilder struct {
 	mayLose  bool
 	refusal  error
 	rebuilds int
+
+	forgetsLayout bool // A lost store has lost that too.
 }
 
 // unnoticed reports that the store holds an old config.
@@ -91,7 +94,7 @@ func (r *rebuilder) unnoticed() bool {
 func (r *rebuilder) look() {
 	s := &r.store
 	r.after(surveyTime+rebuildPause, r.look)
-	if s.down {
+	if s.down || s.lost && r.forgetsLayout && !r.recallLayout() {
 		return
 	}
 	if s.lost {
@@ -110,7 +113,7 @@ func (r *rebuilder) look() {
 			} else if p != nil {
 				answers.Add(&wire.NodeStatus{
 					Node: n.ID, Boot: p.core.Self().Boot, Copies: p.core.Copies(),
-					Store: wire.StoreStatus{Floor: p.core.Floor(), Intact: n.disk.Verified(n.disk.caughtUp)},
+					Store: wire.StoreStatus{Floor: p.core.Floor(), Intact: n.disk.Verified(n.disk.caughtUp), Boots: slices.Clone(n.disk.boots)},
 				})
 			}
 		})

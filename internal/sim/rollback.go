@@ -31,7 +31,7 @@ func RollingBack(seed Seed, trace io.Writer) (Summary, error) {
 	pick(c.rng, c.rollMembersBack, c.rollStoreBack)(c.store.config(c.shardOf(c.nodes[0])))
 	c.advance(temptFor)
 	l.stopped = true
-	return r.finish(seed, s, 1)
+	return r.finish(seed, s, 1, func() {})
 }
 
 // split cuts every link between some nodes and the rest, and returns the rest.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -99,7 +100,7 @@ func (p *process) Fetch(id shard.ID, from shard.NodeID, atLeast shard.Position) 
 		}
 		source.holds = append(source.holds, logHold{id, im.point.Position, c.now.add(takes + holdTime)})
 		c.after(takes, func() {
-			installed := p.alive() && reachable() && !c.chance(c.snapshotFailures)
+			installed := p.alive() && reachable() && !c.chance(c.snapshotFailures) && p.core.FateOf(id, im.point) != replica.Ahead
 			if installed {
 				p.node.disk.install(id, im)
 				p.fetched += im.bytes

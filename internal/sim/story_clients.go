@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,7 +30,10 @@ var questions = map[string]func(s *story, args []string) string{
 	"answer": func(s *story, args []string) string { return s.requests[args[0]].answer },
 	"get":    (*story).get,
 	"log":    (*story).log,
-	"rescue": func(s *story, _ []string) string { return yesNo(s.rescue(0), "promoted", "declined") },
+	"rescue": func(s *story, args []string) string {
+		s.careless = slices.Contains(args, "careless")
+		return yesNo(s.rescue(0), "promoted", "declined")
+	},
 }
 
 // request is a write that a story sends by hand.

@@ -20,6 +20,7 @@ type memory struct {
 	forgotten  map[shard.ID]shard.Config // What it holds instead of a shard's last config.
 	lost       bool                      // It is empty, or a node has caught it going back.
 	floor      shard.Epoch
+	basis      shard.LayoutVersion // Of the layout that the last rebuild has taken, if the store had lost its own.
 	restarts   restart
 	inQuestion restart
 	voided     []shard.Config // Forgotten before they took effect, and then replaced.
@@ -32,6 +33,7 @@ type memory struct {
 type standing struct {
 	floor    shard.Epoch
 	caughtUp shard.BootID
+	seats    map[shard.ID]shard.Seats
 	intents  map[shard.ID]shard.Intent
 }
 
@@ -87,6 +89,7 @@ func (s *store) keepVisiting() {
 		if p == nil || p.paused {
 			continue
 		}
+		p.input(func() { n.disk.seats = p.core.Seats() })
 		if !s.down && !n.storeCut {
 			c.after(s.trip(n), func() { p.input(p.visit) })
 		}
@@ -110,6 +113,7 @@ func (p *process) keepStanding() {
 func (p *process) visit() {
 	n, s := p.node, &p.cluster.store
 	if n.disk.floor < s.floor {
+		p.cluster.offerLayout(n.layout)
 		n.disk.floor = s.floor
 		p.core.Seal(s.floor)
 	}

@@ -37,6 +37,7 @@ type fetcher struct {
 	id        shard.ID
 	after     shard.Position
 	received  func(bytes int)
+	allow     func(shard.Point) error
 	silence   time.Duration
 
 	offer     offer
@@ -53,15 +54,16 @@ func (p permanent) Unwrap() error { return p.error }
 // Fetch replaces the store's copy of a shard with a donor's, and returns the new
 // applied point, which is at or above after. Each call of dial must reach the
 // same donor's Serve. It is called again to resume after a broken connection.
-// received, which may be nil, is told of each chunk's bytes.
+// received, which may be nil, is told of each chunk's bytes. allow, which may be
+// nil too, has the last word once the whole snapshot is staged.
 //
 // Nothing may be applied to the shard meanwhile. On an error the old copy is
 // whole. A busy donor gives ErrBusy at once: try another, or wait with jitter.
 func Fetch(ctx context.Context, dial func(context.Context) (net.Conn, error), store *state.Store,
-	id shard.ID, after shard.Position, received func(bytes int),
+	id shard.ID, after shard.Position, received func(bytes int), allow func(shard.Point) error,
 ) (shard.Point, error) {
 	begin := func(o offer) sink { return store.BeginInstall(id, o.Point, o.Time) }
-	f := fetcher{dial: dial, begin: begin, maxOffers: maxOffers, id: id, after: after, received: received, silence: maxSilence}
+	f := fetcher{dial: dial, begin: begin, maxOffers: maxOffers, id: id, after: after, received: received, allow: allow, silence: maxSilence}
 	return f.run(ctx)
 }
 
@@ -87,6 +89,9 @@ func (f *fetcher) run(ctx context.Context) (shard.Point, error) {
 	err := f.download(ctx)
 	if ctx.Err() != nil {
 		err = ctx.Err()
+	}
+	if err == nil && f.allow != nil {
+		err = f.allow(f.offer.Point)
 	}
 	if err == nil {
 		err = f.install.Commit()

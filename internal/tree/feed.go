@@ -108,6 +108,8 @@ func (b *Branch) onAttach(from *peer.Peer, m *wire.Attach) {
 func (b *Branch) check(ch *child) bool {
 	c := b.copy
 	switch {
+	case ch.unchecked.Epoch > c.Committed().Epoch && ch.unchecked.Contradicts(c.Committed()):
+		ch.gone = b.decline(ch.peer, ch.ticket, wire.Unwilling) // The child's history is the later one.
 	case ch.sent < c.Base():
 		ch.gone = b.decline(ch.peer, ch.ticket, wire.TooOld)
 	case ch.unchecked.Position == 0 || ch.unchecked.Position > c.Committed().Position:

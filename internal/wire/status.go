@@ -48,8 +48,12 @@ type StoreStatus struct {
 	Intact  bool        `json:"intact,omitempty"`  // Its folder has lost nothing since it last caught up.
 	// Rebuilding stands in for the copies that a pulse leaves out. See NodeStatus.Rebuilding.
 	Rebuilding bool `json:"rebuilding,omitempty"`
+	// Boots are the runs whose writes its folder holds. They are given only while some copy has a Past.
+	Boots []shard.BootID `json:"boots,omitempty"`
 	// Conflicts counts the logs that it has kept of copies which another history replaced.
 	Conflicts int `json:"conflicts,omitempty"`
+	// Unkept has the shards whose copies are of another history, and stay because they could not be saved.
+	Unkept []shard.ID `json:"unkept,omitempty"`
 	// Unreached has the addresses of the members that it cannot connect to.
 	Unreached []string `json:"unreached,omitempty"`
 }
@@ -86,5 +90,13 @@ type CopyStatus struct {
 	Refusing  string         `json:"refusing,omitempty"` // Why a writable primary turns writes away, likewise.
 	Outdated  bool           `json:"outdated,omitempty"` // It has seen a higher epoch than its config's.
 	Unsynced  bool           `json:"unsynced,omitempty"` // It is sealed, and Last is not yet durable.
+	Tainted   bool           `json:"tainted,omitempty"`  // It is damaged or of another history, and waits to be replaced.
+	Past      *Past          `json:"past,omitempty"`     // Only while it waits for a rebuild of the control store.
 	Trail     Trail          `json:"trail,omitzero"`     // Only for Examine.
+}
+
+// Past is what a copy knows of the configs that a lost control store held.
+type Past struct {
+	Seats  shard.Seats  `json:"seats"`
+	Intent shard.Intent `json:"intent"`
 }

@@ -1,0 +1,43 @@
+package folder
+
+import (
+	"encoding/json"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+const (
+	seatsName     = "seats"
+	maxSeatsBytes = 256 << 20
+)
+
+// Seats holds what each of a node's copies remembers of its shard's configs.
+type Seats map[shard.ID]shard.Seats
+
+// LoadSeats returns what was last saved, or nothing if that is missing or damaged.
+func (f *Folder) LoadSeats() (seats Seats, err error) {
+	text, err := f.readOptional(seatsName, maxSeatsBytes)
+	if err != nil || json.Unmarshal(text, &seats) != nil {
+		return nil, f.explain(err)
+	}
+	return seats, nil
+}
+
+// SaveSeats replaces the seats durably.
+func (f *Folder) SaveSeats(seats Seats) error {
+	text, err := json.Marshal(seats)
+	if err != nil {
+		return err
+	}
+	return f.save(seatsName, text, new([]byte))
+}
+
+// Boots returns every boot that is Verified.
+func (f *Folder) Boots() (boots []shard.BootID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, b := range f.boots {
+		boots = append(boots, b.Boot)
+	}
+	return boots
+}

@@ -1,0 +1,165 @@
+package rescue_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/control"
+	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/fault"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// cutPower kills every process, and starts the store with an empty folder.
+func (l *lab) cutPower() {
+	for _, p := range l.Processes() {
+		p.Kill()
+	}
+	l.wipe(l.Controls[0])
+}
+
+func (l *lab) start(nodes ...*devcluster.Node) {
+	l.t.Helper()
+	for _, n := range nodes {
+		must(l.t, n.Restart())
+	}
+	l.await("the nodes to refuse the store, or to follow its rebuild", func() bool {
+		return !slices.ContainsFunc(nodes, func(n *devcluster.Node) bool {
+			status := l.statusOf(n)
+			return status == nil || status.Store.Trouble == "" && status.Store.Floor == 0
+		})
+	})
+}
+
+// statusOf asks a node under its own layout.
+func (l *lab) statusOf(n *devcluster.Node) *wire.NodeStatus {
+	router, err := route.Dial(l.t.Context(), []string{n.Addr}, route.Options{})
+	if err != nil {
+		return nil
+	}
+	defer router.Close()
+	return survey.Ask(l.t.Context(), router, []shard.NodeID{n.ID}).Status[n.ID]
+}
+
+func TestShardsThatMovedWaitForTheirNodes(t *testing.T) {
+	t.Parallel()
+	l := load(t, devclustertest.Start(t, devcluster.Options{Nodes: 4, Followers: devcluster.NoFollowers, Spares: 3, Shards: shards}))
+	first, drained := l.Nodes[:3:3], l.Nodes[3]
+	l.succeed("drain", string(drained.ID))
+	drained.Kill()
+	must(t, l.Grow())
+	l.await("two groups", func() bool {
+		p := l.survey().Progress()
+		return len(p.Groups) == 2 && p.Groups[0].Shards == p.Groups[1].Shards && !p.Busy()
+	})
+	l.writesGoOn()
+	l.cutPower()
+
+	l.start(drained)
+	l.refuse("not rebuilt: 4", "recover")
+	l.start(first...)
+	l.refuse("not rebuilt: 2", "recover")
+	l.start(l.Nodes[4:]...)
+	l.succeed("recover")
+	l.healthy()
+}
+
+func TestFoldersThatTheirNodesHaveLeftCountForNothing(t *testing.T) {
+	t.Parallel()
+	l := load(t, devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: shards}))
+	for _, n := range l.Nodes {
+		n.Terminate()
+		must(t, errors.Join(os.Rename(n.Dir, n.Dir+".other"), n.Restart()))
+		l.await("the new folder", func() bool { status := l.statusOf(n); return status != nil && status.Store.Intact })
+		l.healthy()
+	}
+	swap := func() {
+		for _, n := range l.Nodes {
+			n.Kill()
+			must(t, errors.Join(os.Rename(n.Dir, n.Dir+".third"), os.Rename(n.Dir+".other", n.Dir), os.Rename(n.Dir+".third", n.Dir+".other")))
+		}
+		l.start(l.Nodes...)
+	}
+	l.cutPower()
+	swap()
+	l.refuse("not rebuilt: 4", "recover")
+	swap()
+	l.succeed("recover")
+	l.healthy()
+}
+
+func TestALossIsAcceptedOnlyForTheNamedShard(t *testing.T) {
+	l := newLab(t, devcluster.Options{})
+	l.healthy()
+	gone, _ := l.halves()
+	l.Controls[0].Kill()
+	for _, id := range gone {
+		l.Node(id).Kill()
+	}
+	must(t, l.Controls[0].Restart())
+	l.awaitTrouble(control.ErrUnvouched)
+	before := l.survey()
+	l.succeed("recover", "--shard", "0", "--members-stopped", "--accept-loss")
+	l.await("shard 0", func() bool { return l.survey().Writable(0) })
+	after := l.survey()
+	for id := shard.ID(1); id < shards; id++ {
+		if was, is := before.Config(id), after.Config(id); is.Epoch != was.Epoch {
+			t.Errorf("%+v became %+v", was, is)
+		}
+	}
+	for _, id := range gone {
+		must(t, l.Node(id).Restart())
+	}
+	l.healthy()
+}
+
+func TestAMemberThatIsFreedAfterALossSavesItsWrites(t *testing.T) {
+	t.Parallel()
+	l := &lab{Cluster: devclustertest.Start(t, devcluster.Options{Nodes: 5, Spares: 3, Shards: 1, Faults: true}), t: t}
+	members, followers := l.Nodes[:3:3], l.Nodes[3:5:5]
+	old := members[0]
+	for _, n := range followers {
+		n.Kill()
+	}
+	_, err := dial(t, l.Cluster).Put(t.Context(), "given up", nil)
+	must(t, err)
+	for _, n := range members {
+		n.Pause()
+	}
+	for _, n := range members {
+		n.Kill()
+	}
+	must(t, errors.Join(followers[0].Restart(), followers[1].Restart()))
+	l.await("the followers", func() bool { return l.statusOf(followers[0]) != nil && l.statusOf(followers[1]) != nil })
+	l.succeed("recover", "--members-stopped", "--accept-loss")
+	must(t, l.Grow())
+	l.await("the new nodes", func() bool { return len(l.survey().Layout.Nodes) == len(l.Nodes) })
+	l.succeed("drain", string(old.ID), "--detach")
+	l.await("the drain", func() bool { return l.survey().Layout.GroupOf(old.ID) == placement.NoGroup })
+
+	// It hears of its drain before any node can offer it a snapshot.
+	var others []shard.NodeID
+	for _, n := range l.Nodes[1:] {
+		others = append(others, n.ID)
+	}
+	must(t, errors.Join(old.SetFaults(fault.Rules{MuteTo: others, DeafTo: others}), old.Restart()))
+	l.await("its layout", func() bool { return strings.Contains(old.LogTail(), "state changed") })
+	must(t, old.SetFaults(fault.Rules{}))
+	l.await("the release", func() bool { status := l.statusOf(old); return status != nil && len(status.Copies) == 0 })
+	l.await("the saved write", func() bool {
+		files, _ := filepath.Glob(filepath.Join(old.Dir, "overwritten", "abandoned-*.jsonl"))
+		return slices.ContainsFunc(files, func(file string) bool {
+			text, _ := os.ReadFile(file)
+			return strings.Contains(string(text), "given up")
+		})
+	})
+}

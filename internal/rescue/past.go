@@ -1,0 +1,68 @@
+package rescue
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/syncset"
+)
+
+// seats returns every seat that the shard's copies remember.
+func (e evidence) seats() (all []shard.Seat) {
+	for _, c := range e.copies {
+		if c.Past != nil {
+			all = append(all, c.Past.Seats.Last...)
+		}
+	}
+	return all
+}
+
+// left reports a folder that its node has left: a config has listed a run from another
+// folder since this copy was last complete.
+func (e evidence) left(c Copy) bool {
+	return c.Past != nil && slices.ContainsFunc(e.past, func(s shard.Seat) bool {
+		return s.Node == c.Member.Node && s.Epoch > c.Past.Seats.Proven && s.Boot != shard.NoBoot && !slices.Contains(e.Status[s.Node].Store.Boots, s.Boot)
+	})
+}
+
+// lastEpoch returns that of the last config that any copy remembers.
+func (e evidence) lastEpoch() (last shard.Epoch) {
+	for _, s := range e.past {
+		last = max(last, s.Epoch)
+	}
+	return last
+}
+
+// lastSeated returns that config's members, and whoever an intent names for a later one (S10).
+func (e evidence) lastSeated() (nodes []shard.NodeID) {
+	last := e.lastEpoch()
+	for _, s := range e.past {
+		if s.Epoch == last {
+			nodes = append(nodes, s.Node)
+		}
+	}
+	for _, c := range e.copies {
+		if c.Past != nil && last != 0 && c.Past.Intent.Epoch >= last {
+			nodes = append(nodes, c.Past.Intent.Nodes...)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// settled reports that every node which may have been a member since the last remembered config
+// answers with an intact disk, so the blind ones do not matter. Those are too few to have witnessed
+// a swap alone (S10), and the others show no intent for a later epoch. An operator can name any two
+// nodes, but only once the members have stopped, and one of them has not.
+func (e evidence) settled(blind []shard.NodeID) bool {
+	last, running := e.lastEpoch(), false
+	for _, c := range e.copies {
+		if c.Past == nil || max(c.Past.Intent.Epoch, c.Last.Epoch) > last {
+			return false
+		}
+		running = running || slices.Contains(e.past, shard.Seat{Member: c.Member, Epoch: last})
+	}
+	shown := func(node shard.NodeID) bool { return e.Copy(node, e.id) != nil && !slices.Contains(blind, node) }
+	return running && !syncset.CouldWitness(blind, e.Layout.Holders(e.id)) &&
+		!slices.ContainsFunc(e.lastSeated(), func(node shard.NodeID) bool { return !shown(node) })
+}

@@ -1,0 +1,162 @@
+package rescue
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/control"
+	"github.com/cascade-kv/cascade/internal/knownbug"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// remember gives every copy the memory of the stored config, in which it was complete.
+func (s scene) remember() {
+	seats := shard.Seats{Proven: 5}.With(shard.Config{Epoch: 5, Members: running("a", "b", "c")})
+	for _, status := range s {
+		status.Copies[0].Past, status.Store.Boots = &wire.Past{Seats: seats}, []shard.BootID{7, 8}
+	}
+}
+
+func (s scene) past(node shard.NodeID) *wire.Past { return s[node].Copies[0].Past }
+
+// afterRestart returns a scene in which these nodes have restarted with their disks.
+func afterRestart(nodes ...shard.NodeID) scene {
+	s := newScene()
+	s.restart(at(9, 5), nodes...)
+	s.remember()
+	return s
+}
+
+func TestWhatACopyCannotShowDoesNotCount(t *testing.T) {
+	// In epoch 6, b ran from another folder.
+	moved := func(s scene) {
+		s.past("c").Seats = s.past("c").Seats.With(shard.Config{Epoch: 6, Members: append(running("a", "c"), shard.Member{Node: "b", Boot: 99})})
+		s["a"].Store.Intact = false
+	}
+	for name, c := range map[string]struct {
+		change func(scene)
+		want   error
+	}{
+		"one lost disk":                           {func(s scene) { s["a"].Store.Intact = false }, nil},
+		"only empty copies":                       {func(s scene) { s.restart(shard.Point{}, "a", "b", "c", "d", "e") }, errMayLose},
+		"an old copy among those that were freed": {func(s scene) { s.restart(shard.Point{}, "a", "b", "c", "d") }, errMayLose},
+		"a folder that its node has left":         {moved, errMayLose},
+		"a folder that has caught up since":       {func(s scene) { moved(s); s.past("b").Seats.Proven = 7 }, nil},
+		"a joiner that no layout has": {func(s scene) {
+			s.silence("a")
+			s.past("d").Intent = shard.Intent{Epoch: 5, Nodes: []shard.NodeID{"a", "x"}}
+		}, errMayLose},
+		"a member that no layout has": {func(s scene) {
+			s.silence("a")
+			s.past("d").Seats = s.past("d").Seats.With(shard.Config{Epoch: 6, Members: running("a", "x")})
+		}, errMayLose},
+		"a joiner of long ago": {func(s scene) {
+			s.silence("a")
+			s.past("d").Intent = shard.Intent{Epoch: 3, Nodes: []shard.NodeID{"a", "x"}}
+		}, nil},
+	} {
+		s := afterRestart("a", "b", "c", "d", "e")
+		c.change(s)
+		if _, err := s.evidence().derive(true); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+func TestDeadFollowersDoNotMatterWhileAMemberHasRun(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(scene)
+		want   error
+	}{
+		"nobody proposed them":               {func(scene) {}, nil},
+		"one was proposed":                   {func(s scene) { s.past("a").Intent = shard.Intent{Epoch: 5, Nodes: []shard.NodeID{"a", "d"}} }, errMayLose},
+		"a later config was left":            {func(s scene) { s.past("a").Intent = shard.Intent{Epoch: 6} }, errMayLose},
+		"they are half of the nodes":         {func(s scene) { s.silence("f") }, errMayLose},
+		"a member lost its disk":             {func(s scene) { s["a"].Store.Intact = false }, errMayLose},
+		"a member keeps no memory":           {func(s scene) { s["a"].Copies[0].Past = nil }, errMayLose},
+		"an operator may have promoted them": {func(s scene) { s["c"].Boot = 8 }, errMayLose},
+	} {
+		s := afterRestart("a", "b")
+		s.silence("d", "e")
+		s["f"] = afterRestart()["d"]
+		s["f"].Node = "f"
+		c.change(s)
+		e := s.evidence()
+		if s["f"] != nil {
+			e.Layout.Groups[0].Nodes = append(e.Layout.Groups[0].Nodes, "f")
+		}
+		if _, err := e.derive(false); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+func TestDeadFollowersDoNotMatterAfterEveryMemberRestarts(t *testing.T) {
+	bug := knownbug.Open(t, "k29-dead-followers")
+	s := afterRestart("a", "b", "c")
+	s.silence("d", "e")
+	if _, err := s.evidence().derive(true); err != nil {
+		bug.Error(err)
+	}
+}
+
+// While the others were down, a went on with a new node, and has since lost its disk.
+func TestAMemberThatNobodyHasHeardOfIsWaitedFor(t *testing.T) {
+	bug := knownbug.Open(t, "k6-unseen-holder")
+	s := afterRestart("a", "b", "c", "d", "e")
+	s.restart(shard.Point{}, "a")
+	s["a"].Store.Intact = false
+	if config, err := s.evidence().derive(false); err == nil {
+		bug.Errorf("the shard goes on as %+v", config)
+	}
+}
+
+func TestALossSkipsTheGenerationsThatNobodyShows(t *testing.T) {
+	after := func(s scene, rebuilds shard.Epoch, elsewhere shard.Generation) shard.Generation {
+		e := s.evidence()
+		e.floor *= rebuilds
+		return e.abandon(elsewhere).Generation.AfterLoss()
+	}
+	emptied := newScene()
+	emptied.silence("e")
+	emptied.restart(shard.Point{}, "a", "b", "c", "d")
+	first := after(emptied, 1, 0)
+	if restored := shard.Generation(0).AfterRenewal(); first <= restored {
+		t.Errorf("generation %d follows a restore that nobody shows", first)
+	}
+	if second := after(emptied, 2, 0); second <= first {
+		t.Errorf("generation %d follows %d, which nobody shows", second, first)
+	}
+	for _, shown := range []shard.Generation{80, 480} {
+		if got := after(emptied, 100, shown); got <= shown || got > shard.MaxGeneration {
+			t.Errorf("generation %d follows a restore to %d, which other shards show", got, shown)
+		}
+	}
+	if got := after(newScene(), 1, 80); got != 1 {
+		t.Errorf("every copy shows generation 0, and %d follows", got)
+	}
+}
+
+func TestARebuildTakesTheNewestLayoutOfItsOwnCluster(t *testing.T) {
+	a, b, copyOfB := placement.Node{ID: "a", Addr: "a"}, placement.Node{ID: "b", Addr: "b"}, placement.Node{ID: "b", Addr: "elsewhere"}
+	layout := func(v shard.LayoutVersion) *placement.Layout {
+		return &placement.Layout{Version: v, Nodes: []placement.Node{a, b}}
+	}
+	for name, c := range map[string]struct {
+		stored *placement.Layout
+		second placement.Node
+		want   shard.LayoutVersion
+	}{
+		"an empty store":               {nil, b, 9},
+		"a store that went back":       {layout(3), b, 9},
+		"a store that has seen more":   {layout(12), b, 12},
+		"a node of a copy, that marks": {layout(3), copyOfB, 5},
+	} {
+		got, newest, err := chooseLayout(c.stored, []control.Stray{{Node: a}, {Node: c.second}}, []*placement.Layout{layout(5), layout(9)})
+		if err != nil || got.Version != c.want || newest != 9 || got.Elsewhere(b) {
+			t.Errorf("%s: got %+v above %d, and %v", name, got, newest, err)
+		}
+	}
+}

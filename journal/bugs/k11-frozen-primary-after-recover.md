@@ -1,0 +1,14 @@
+# A frozen primary confirms a write whose loss has been accepted
+
+Status: open.
+
+The journal admitted it, and the tester of admitted faults showed it. A primary freezes, clocks and all, with a write on three disks and both acknowledgements on their way. The secondaries are destroyed.
+An operator wrongly gives `--members-stopped`, and promotes a follower. The primary wakes, and tells its client that the write is saved.
+
+No fix exists. Whatever a primary checks, there is a last check before it sends its answer, and in a run without faults that check must pass. In a second run everything is the same up to that moment. Then the
+machine stops, or the network holds the answer, for as long as the recovery takes. The recovery cannot wait for this primary, since its purpose is to go on without it. So the answer
+arrives after the write has been given up. A lease or a further round only moves the last check. A client could ask again, and the answer to that can be held in the same way.
+
+The write had committed before the recovery, so it is among those that `recover` shows as lost. A write that starts later cannot be confirmed like this, since it needs new acknowledgements from members that are gone.
+
+`TestAFrozenPrimaryConfirmsNothingAfterItsLossIsAccepted` is expected to fail.
