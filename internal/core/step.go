@@ -22,7 +22,7 @@ func (c *Core) Begin(now shard.Instant, wall shard.WallTime) {
 		c.host.Paused += late
 	}
 	// A starved node is always just back, and would never accuse anyone.
-	if late > pausedAfter+c.host.Peers.Slack() {
+	if late > pausedAfter+c.host.Peers.UsualLateness() {
 		c.host.AwokeAt = now
 	}
 	c.host.Now, c.host.Wall = now, wall

@@ -12,8 +12,10 @@ const (
 	busyFrom = 50 * time.Millisecond
 	// swampedFrom is the delay from which it is far behind with its work.
 	swampedFrom = slackFactor * busyFrom
-	// MaxGrace bounds the wait for a busy member, so that a failover ends within P5's 10 s.
-	MaxGrace = 5 * time.Second
+	// A busy node waits graceFactor times a peer's longest delay, which includes one of its own.
+	graceFactor = 3
+	// MaxWait bounds the whole wait for a busy member. The rest of P5's 10 s is for the failover's own steps.
+	MaxWait = 5 * time.Second
 )
 
 // fellow is what a node keeps of a peer that has been in a sync set with it.
@@ -66,6 +68,9 @@ func (t *Table) JudgeLoad(fellows time.Duration) {
 	t.load = max(t.late.habitual(t.local.Now), fellows)
 }
 
+// Load returns how late this node is again and again, or zero.
+func (t *Table) Load() time.Duration { return t.load }
+
 // Busy reports that this node is short of processor time.
 func (t *Table) Busy() bool { return t.load >= busyFrom }
 
@@ -85,7 +90,7 @@ func (p *Peer) SharesLoad(since shard.Instant) bool {
 	return t.Busy() && p.busy && p.Habit() <= slackFactor*t.load || t.stall.covers(t.local.Now, since)
 }
 
-// Grace returns how much longer than its Slack to wait for a peer that has been a fellow
+// Grace returns how much longer than usual to wait for a peer that has been a fellow
 // member since a time, and has owed an answer since another. It is zero unless one is busy.
 func (p *Peer) Grace(since, owed shard.Instant) time.Duration {
 	var wait time.Duration
@@ -96,15 +101,29 @@ func (p *Peer) Grace(since, owed shard.Instant) time.Duration {
 		wait = t.stall.length
 	}
 	if t.Busy() {
-		wait = max(wait, slackFactor*max(p.late.worst(owed), p.lastTrip-p.RoundTrip()))
+		wait = max(wait, graceFactor*max(p.late.worst(owed), p.lastTrip-p.RoundTrip()))
 	}
 	if t.Busy() || p.busy || stalled { // The wait counts from its last frame.
 		wait = max(wait, p.Slack()) + max(0, p.HeardAt.Sub(owed))
 	}
-	return max(0, min(wait, MaxGrace)-p.Slack())
+	return min(wait, MaxWait)
 }
 
-// Failed is Lost for a peer that has been a fellow member since a time. It allows for Grace.
+// Missed reports that a peer, which has been a fellow member since a time, still owes what a
+// healthy one does within patience, and that load does not explain it.
+func (p *Peer) Missed(owed shard.Instant, patience time.Duration, since shard.Instant) bool {
+	local := p.table.local
+	owed = max(owed, local.AwokeAt)
+	// A late answer to an old ping does not show that the peer still hears, so it buys no more time.
+	first := owed
+	if len(p.unanswered) > 0 {
+		first = min(first, max(p.unanswered[0], local.AwokeAt))
+	}
+	return p.overdue(owed, patience) &&
+		(local.Now.Sub(first) > MaxWait || local.Now.Sub(owed) > patience+p.Allowance()+p.Grace(since, owed))
+}
+
+// Failed is Lost for such a peer.
 func (p *Peer) Failed(patience time.Duration, since shard.Instant) bool {
-	return p.Lost(patience) && p.Lost(patience+p.Grace(since, max(p.waitingSince, p.table.local.AwokeAt)))
+	return p.Lost(patience) && (p.Down() || p.Missed(p.waitingSince, patience, since))
 }

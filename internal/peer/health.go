@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -11,6 +12,8 @@ const (
 	forgetAfter = 2 * time.Second
 	// usualWindow is how long the shortest round trip is remembered, at least.
 	usualWindow = 30 * time.Second
+	// maxUnanswered is how many pings are remembered, which covers MaxWait.
+	maxUnanswered = 64
 	// maxJitter caps how much longer a jittery link makes anyone wait.
 	maxJitter = 100 * time.Millisecond
 	// outageAfter is the wait for an answer, beyond the usual, that shows that the link was out.
@@ -27,9 +30,10 @@ const (
 // answers count, since a peer that we hear may still not hear us.
 type health struct {
 	pingedAt     shard.Instant
-	watchedAt    shard.Instant // The same, on the Awake clock.
-	waitingSince shard.Instant // The first ping since the last answer.
-	downAt       shard.Instant // When a connection closed, if nothing was answered since.
+	watchedAt    shard.Instant   // The same, on the Awake clock.
+	waitingSince shard.Instant   // The first ping since the last answer.
+	unanswered   []shard.Instant // The oldest pings after the newest answered one.
+	downAt       shard.Instant   // When a connection closed, if nothing was answered since.
 	answeredAt   shard.Instant
 	resumedAt    shard.Instant // When an answer last ended an outage.
 	answeredPing shard.Instant // When the newest answered ping was sent.
@@ -59,6 +63,7 @@ func (p *Peer) answered(sent shard.Instant) {
 		p.overdueSince = now
 	}
 	p.waitingSince, p.answeredAt, p.lastTrip = 0, now, now.Sub(sent)
+	p.unanswered = slices.DeleteFunc(p.unanswered, func(at shard.Instant) bool { return at <= sent })
 	if sent >= p.answeredPing {
 		p.answeredPing, p.answeredBoot = sent, p.Boot
 	}
@@ -120,8 +125,18 @@ func (p *Peer) watched() bool { return p.table.local.Awake().Sub(p.watchedAt) <=
 func (p *Peer) Leaving() bool { return p.leaving && p.table.local.Now.Sub(p.HeardAt) <= forgetAfter }
 
 func (p *Peer) silent(patience time.Duration) bool {
+	return p.waitingSince != 0 && p.overdue(p.waitingSince, patience)
+}
+
+// Behind reports that some ping is overdue, even if older ones have been answered meanwhile.
+func (p *Peer) Behind(patience time.Duration) bool {
+	return len(p.unanswered) > 0 && p.overdue(p.unanswered[0], patience)
+}
+
+// overdue reports that the peer has owed something for longer than patience, the link's allowance and the slack.
+func (p *Peer) overdue(owed shard.Instant, patience time.Duration) bool {
 	local := p.table.local
-	return p.waitingSince != 0 && local.Now.Sub(max(p.waitingSince, local.AwokeAt)) > patience+p.Allowance()+p.Slack()
+	return local.Now.Sub(max(owed, local.AwokeAt)) > patience+p.Allowance()+p.Slack()
 }
 
 // Healing reports that pings have just come back after an outage. The other lanes are

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,13 +9,14 @@ import (
 )
 
 const (
-	// latenessWindow is how long a delay is remembered, at least, unless none follows for calmAfter.
-	calmAfter      = 3 * time.Second
-	latenessWindow = 8 * time.Second
+	// A delay is remembered until none of its size has followed for calmAfter.
+	calmAfter = 3 * time.Second
 	// minLateness is the shortest delay that counts.
 	minLateness = 20 * time.Millisecond
-	// habit is how many delays in a window make a habit. Fewer are faults.
+	// habit is how many delays make a habit. Fewer are faults.
 	habit = 3
+	// maxDelays is how many are kept: the longest, and then the newest.
+	maxDelays = 32
 	// Waits grow by slackFactor times a habitual delay, up to maxSlack. A failover
 	// then still ends before the followers run out of proof.
 	slackFactor = 4
@@ -23,47 +25,52 @@ const (
 
 // lateness remembers the longest delays that a node has had and got over. A node
 // that is short of processor time has many, and replacing it would add to the work.
-type lateness struct {
-	longest [habit]time.Duration // In this window, shortest first.
-	before  time.Duration        // The habitual delay of the window before.
-	endsAt  shard.Instant
-	lastAt  shard.Instant // Of the last delay that was not tiny beside those.
+type lateness []delay // Longest first.
+
+type delay struct {
+	length    time.Duration
+	at, until shard.Instant // When it ended, and when it is forgotten.
 }
 
-func (l *lateness) observe(now shard.Instant, delay time.Duration) {
-	if delay < minLateness {
+func (l *lateness) observe(now shard.Instant, length time.Duration) {
+	if length < minLateness {
 		return
 	}
-	if now >= l.endsAt || now.Sub(l.lastAt) > 2*calmAfter {
-		last := l.longest[0]
-		if now.Sub(l.lastAt) > calmAfter {
-			last = 0
+	kept := slices.DeleteFunc(*l, func(d delay) bool { return d.until < now.Add(-length) || now.Sub(d.at) > usualWindow })
+	place := 0
+	for i := range kept {
+		if kept[i].length <= 8*length {
+			kept[i].until = now.Add(calmAfter)
 		}
-		*l = lateness{before: last, endsAt: now.Add(latenessWindow)}
+		if kept[i].length > length {
+			place++
+		}
 	}
-	l.longest[0] = max(l.longest[0], delay)
-	slices.Sort(l.longest[:])
-	if delay >= max(l.before, l.longest[0])/8 {
-		l.lastAt = now
+	if kept = slices.Insert(kept, place, delay{length, now, now.Add(calmAfter)}); len(kept) > maxDelays {
+		oldest := slices.MinFunc(kept[habit:], func(a, b delay) int { return cmp.Compare(a.at, b.at) })
+		i := slices.Index(kept, oldest)
+		kept = slices.Delete(kept, i, i+1)
 	}
+	*l = kept
 }
 
-func (l *lateness) habitual(now shard.Instant) time.Duration {
-	if now.Sub(l.lastAt) > calmAfter {
-		return 0
+// longest returns the nth longest delay that was still remembered at a time, or zero.
+func (l lateness) longest(nth int, at shard.Instant) time.Duration {
+	for _, d := range l {
+		if d.until >= at {
+			if nth--; nth == 0 {
+				return d.length
+			}
+		}
 	}
-	return max(l.before, l.longest[0])
+	return 0
 }
 
-// worst returns the longest delay that was still remembered at a time.
-func (l *lateness) worst(at shard.Instant) time.Duration {
-	if at.Sub(l.lastAt) > calmAfter {
-		return 0
-	}
-	return max(l.before, l.longest[habit-1])
-}
+func (l lateness) habitual(now shard.Instant) time.Duration { return l.longest(habit, now) }
 
-func (l *lateness) slack(now shard.Instant) time.Duration {
+func (l lateness) worst(at shard.Instant) time.Duration { return l.longest(1, at) }
+
+func (l lateness) slack(now shard.Instant) time.Duration {
 	return min(slackFactor*l.habitual(now), maxSlack)
 }
 
@@ -81,6 +88,9 @@ func (t *Table) Late(by time.Duration) {
 	t.late.observe(t.local.Now, by)
 	t.stall.stopped(t.local.Now, by)
 }
+
+// UsualLateness returns how late a step of this node may be without surprise. Unlike Slack it has no bound.
+func (t *Table) UsualLateness() time.Duration { return slackFactor * t.late.habitual(t.local.Now) }
 
 // Slack returns the part of every peer's Slack that is due to this node.
 func (t *Table) Slack() time.Duration { return t.late.slack(t.local.Now) }

@@ -107,6 +107,9 @@ func (p *Peer) Ping() {
 		return
 	}
 	p.pingedAt, p.watchedAt = local.Now, local.Awake()
+	if len(p.unanswered) < maxUnanswered {
+		p.unanswered = append(p.unanswered, local.Now)
+	}
 	if p.waitingSince == 0 {
 		p.waitingSince = local.Now
 	}
@@ -119,7 +122,7 @@ func (p *Peer) Ping() {
 // Watch keeps pings going at this interval, for as long as it is called.
 func (p *Peer) Watch(every time.Duration) {
 	if !p.watched() {
-		p.waitingSince, p.downAt = 0, 0
+		p.waitingSince, p.downAt, p.unanswered = 0, 0, nil
 	}
 	if p.table.local.Now.Sub(p.pingedAt) >= every-every/4 { // Callers come on ticks, which are not exact.
 		p.Ping()

@@ -160,3 +160,45 @@ func TestWritesThatWaitedOutAStallAreNotShed(t *testing.T) {
 		expect epoch=1
 	`)
 }
+
+func TestAFailoverAmongSwampedMembersTakesOneWaitAndAFewSteps(t *testing.T) {
+	for _, survivors := range []struct{ step, limit string }{{"300ms", "7500ms"}, {"3500ms", "20s"}} {
+		for name, fault := range map[string]string{"stopped": "pause a", "deaf": "mute b,c a", "unheard": "mute a b,c"} {
+			t.Run(name+" at "+survivors.step, func(t *testing.T) {
+				tell(t, `
+					cluster
+					load 100ms
+					starve a,b,c 300ms
+					advance 2s
+					starve a,b,c 800ms
+					advance 3s
+					starve a,b,c 1500ms
+					advance 5s
+					starve a 3500ms
+					starve b,c `+survivors.step+`
+					advance 7s
+					cut-store a
+					`+fault+`
+					within `+survivors.limit+` primary!=a writable=yes
+				`)
+			})
+		}
+	}
+}
+
+func TestP5HoldsAmongMembersWhoseStepsTakeSeconds(t *testing.T) {
+	tellOfBug(t, "k37-overloaded-members", `
+		cluster
+		load 100ms
+		starve a,b,c 300ms
+		advance 2s
+		starve a,b,c 800ms
+		advance 3s
+		starve a,b,c 1500ms
+		advance 5s
+		starve a,b,c 3500ms
+		advance 7s
+		cut-store a
+		mute b,c a
+	`, `within 10s primary!=a writable=yes`)
+}

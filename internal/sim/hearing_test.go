@@ -53,7 +53,7 @@ func TestADeafSecondaryThatReachesTheStoreDeposesNobody(t *testing.T) {
 		cluster
 		load 20ms
 		mute * c
-		cut-store a
+		cut-store a,b            # or b would take over, and rightly
 		during 4s primary=a
 		mend-store a
 		within 1s c.member=no writable=yes primary=a
@@ -99,7 +99,7 @@ func TestASecondaryThatWasCutOffWaitsForItsLinksToReturn(t *testing.T) {
 	tell(t, `
 		cluster nodes=18 regions=6
 		load 20ms
-		cut-store a              # so c is still a member afterwards
+		cut-store a,b            # so c is still a member afterwards
 		isolate us-west
 		advance 3s
 		mend-store us-west
@@ -158,5 +158,29 @@ func TestAFollowerDoesNotLeaveAPromptParentForSlowLinks(t *testing.T) {
 		drop a b Proof           # so only the slow ones have newer proofs
 		during 4s f1.parent=b
 		within 5s f1.parent!=b f1.serving=yes
+	`)
+}
+
+func TestATakeoverThatWaitsForItsWitnessesEndsWithItsCause(t *testing.T) {
+	tell(t, `
+		cluster nodes=3
+		load 10ms
+		drop b,c b,c Testimony
+		cut a b,c
+		advance 900ms
+		heal a b,c
+		drop a b,c Testimony
+		advance 150ms
+		mend
+		during 3s took-over=none
+	`)
+}
+
+func TestAFarSecondaryIsNotSlowForAShortQueueOnItsLink(t *testing.T) {
+	tell(t, `
+		cluster nodes=6 regions=2
+		load 10ms
+		delay a us-west 35ms
+		during 5s epoch=1
 	`)
 }

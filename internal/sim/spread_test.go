@@ -74,9 +74,20 @@ func TestS12AFarMemberThatOnlyThePrimaryLacksTakesOver(t *testing.T) {
 	tell(t, `
 		cluster nodes=3 regions=2
 		load 20ms
+		cut-store b
 		cut a c
 		advance 15s
 		expect members=b,c gap<5s *.serving=yes
+	`)
+}
+
+func TestS12AMemberThatReachesBothOthersTakesOver(t *testing.T) {
+	tell(t, `
+		cluster nodes=3 regions=2
+		load 20ms
+		cut a c
+		advance 15s
+		expect primary=b members=a,b,c gap<5s *.serving=yes
 	`)
 }
 

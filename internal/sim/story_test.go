@@ -1,14 +1,14 @@
 package sim
 
 import (
+	"flag"
 	"strings"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/knownbug"
 )
 
-// storySeeds is how many ways the chances of a story are drawn.
-const storySeeds = 3
+var storySeeds = flag.Int("sim.seeds", 3, "how many ways the chances of a story are drawn")
 
 // tell plays a script under each of a few seeds, or under -sim.seed.
 func tell(t *testing.T, script string) {
@@ -27,7 +27,7 @@ func tellOfBug(t *testing.T, name, setUp, rest string) {
 
 func playSeeds(t testing.TB, script string) {
 	t.Helper()
-	first, last := Seed(1), Seed(storySeeds)
+	first, last := Seed(1), Seed(*storySeeds)
 	if *seedFlag != 0 {
 		first, last = Seed(*seedFlag), Seed(*seedFlag)
 	}

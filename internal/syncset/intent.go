@@ -78,7 +78,7 @@ func (s *Set) anticipate() {
 			}
 		}
 	}
-	expected := joiners != nil || s.suspicion.since != 0 || s.scouting != nil || s.proposing()
+	expected := joiners != nil || (s.suspicion.since != 0 || s.scouting != nil) && !s.suspicion.excused || s.proposing()
 	if expected && !s.outdated() {
 		s.intend(joiners...)
 	} else {

@@ -22,6 +22,7 @@ type Node struct {
 	pendingBytes int           // Of the writes that wait for their commit.
 	delays       map[shard.NodeID]*delay
 	cooldowns    map[shard.NodeID]cooldown
+	bestTrips    map[shard.Region]time.Duration // In this tick, once somebody has asked.
 	records      map[shard.NodeID]*record
 	choice       choice
 	reserves     reserves
@@ -50,6 +51,7 @@ type Node struct {
 func NewNode(host *replica.Host, gather time.Duration, receiptBytes int) *Node {
 	n := &Node{host: host, delays: make(map[shard.NodeID]*delay), cooldowns: make(map[shard.NodeID]cooldown)}
 	n.records, n.load.busyAt = make(map[shard.NodeID]*record), make(map[shard.NodeID]shard.Instant)
+	n.bestTrips = make(map[shard.Region]time.Duration)
 	n.gathering.pacer.Gap, n.receipts.bytes = gather, receiptBytes
 	return n
 }
@@ -66,6 +68,7 @@ func (n *Node) Tick() {
 	n.spareExpiries, n.spareLoads, n.lookedUp = maxSpareExpiries, loadsPerStep, 0
 	n.recruiting = false
 	n.wantSync = n.wantSync || len(n.keeping) > 0 && now.Sub(n.memberSyncAt) > RoundEvery
+	clear(n.bestTrips)
 	n.backlogged = n.host.State.Backlogged()
 	n.load.tick(n.host.Peers, now)
 	n.reserves.tick(now)
@@ -108,8 +111,8 @@ type delay struct {
 	observed bool
 	smooth   time.Duration
 	current  bool          // The last tick had something to measure.
-	starved  bool          // It and this node are both short of processor time, which explains much of it.
-	shared   bool          // They are about equally short of it.
+	erratic  bool          // Its answers to pings are late again and again, which explains much of it.
+	shared   bool          // It and this node are about equally short of processor time.
 	soundAt  shard.Instant // Since when it has kept up, or zero.
 	proven   bool          // It has, for provenAfter.
 }

@@ -14,6 +14,7 @@ import (
 type recovery struct {
 	askedAt   shard.Instant
 	asks      int
+	turnOver  bool // The members that go first answer, and have done nothing (S16).
 	reports   map[shard.NodeID]report
 	watermark *shard.Point // The control store's, once it has answered (S13).
 	obstacle  string       // Why it may not take over, for an operator.
@@ -92,15 +93,17 @@ func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
 // reviewRecovery asks what the others hold, and proposes this node once S9 allows.
 func (s *Set) reviewRecovery() {
 	r, config := s.recovery, s.copy.Config()
+	r.turnOver = s.othersHadTheirTurn()
 	survivor := s.survivor()
+	waits := survivor != "" && !r.turnOver
 	s.lacked(config)
 	if s.host.Now.Sub(r.askedAt) >= resendEvery {
 		// While a survivor may answer, the followers need not be troubled.
 		asked := shard.Nodes(config.Members)
-		if r.asks > 0 && survivor == "" {
+		if r.asks > 0 && !waits {
 			asked = s.informants()
 		}
-		if r.askedAt, r.asks = s.host.Now, r.asks+1; r.watermark == nil && survivor == "" {
+		if r.askedAt, r.asks = s.host.Now, r.asks+1; r.watermark == nil && !waits {
 			s.host.Witness.Watermark(s.copy.ID, shard.Point{})
 		}
 		for _, node := range asked {
@@ -109,7 +112,7 @@ func (s *Set) reviewRecovery() {
 			}
 		}
 	}
-	if survivor != "" {
+	if survivor != "" && (waits || s.obstacle() != "") {
 		r.obstacle = fmt.Sprintf("it restarted, and waits for %s to replace it", survivor)
 		return
 	}
@@ -193,7 +196,7 @@ func (s *Set) obstacle() string {
 	if s.verifiedIn(config) {
 		verified = append(verified, s.host.Self.Node)
 	}
-	silentMembers := 0
+	silentMembers, higher := 0, shard.NodeID("")
 	for _, node := range s.informants() {
 		r := s.recovery.reports[node]
 		listed, isMember := config.Listed(node)
@@ -202,10 +205,10 @@ func (s *Set) obstacle() string {
 		case r.at != 0 && !c.Contains(r.Committed):
 			return fmt.Sprintf("%s holds committed position %d, which this restarted member lacks", node, r.Committed.Position)
 		case !isMember:
+		case s.answers(r) && r.Last.Outranks(s.lastIn(config)) && (r.from != listed || config.Generation.Continues(r.Last)):
+			silentMembers, higher = silentMembers+1, node
 		case r.from == listed || !s.answers(r): // An unrestarted member's answer never counts.
 			silentMembers++
-		case r.Last.Outranks(s.lastIn(config)):
-			return fmt.Sprintf("%s restarted with a higher log, and must take over", node)
 		case r.Last == c.Last() && s.listedBefore(listed) && waited < recoveryGrace:
 			return fmt.Sprintf("%s restarted with the same log, and goes first", node)
 		case r.Verified && !s.fallsShort(r.Last):
@@ -214,6 +217,8 @@ func (s *Set) obstacle() string {
 	}
 	_, listKnown := s.witnessList()
 	switch {
+	case higher != "" && (!s.recovery.turnOver || len(verified) < shard.MinSet): // Only two disks show that the rest of that log is unconfirmed.
+		return fmt.Sprintf("%s has a higher log, and must take over", higher)
 	case len(verified) == 0 || !c.MayLead():
 		return "no member that answers has an intact disk; bring one back, or accept a loss with `cascade recover`"
 	case (silentMembers > 0 || waited < recoveryGrace) && !s.crossChecked(verified):

@@ -26,7 +26,7 @@ func (p *primary) reviewJoiners(members []shard.Member) []*other {
 			p.dismiss(o)
 		case filled || !useful: // Commits wait for it until a swap without it has won (S6).
 		case !p.ready(o):
-			if !o.owesFor(choiceWait) { // Otherwise its disk may hang, and another is invited beside it.
+			if !o.owesFor(choiceWait) && !p.late(o) && o.lag == current { // Otherwise another is invited beside it.
 				catchingUp++
 			}
 		case len(members) < shard.MinSet:
@@ -80,8 +80,8 @@ func (p *primary) recruit(members []shard.Member, catchingUp int) {
 // reviewed when it comes, and not at the next tick.
 func (n *Node) Awaits(from *peer.Peer) bool { return n.recruiting && !from.Answers(answerLife) }
 
-// choose returns the node to invite, or nil. One that sits out a cooldown is still better
-// than two disks.
+// choose returns the node to invite, or nil. One with a slow link comes after the others,
+// and one that sits out a cooldown is still better than two disks.
 func (p *primary) choose() *peer.Peer {
 	options := p.search.inReach(p.host.Now)
 	fit := func(option *peer.Peer) bool { return !p.dismissed(option) && !p.node.benched(option.Member()) }
@@ -90,14 +90,23 @@ func (p *primary) choose() *peer.Peer {
 	} else if chosen != nil && p.acknowledging() == shard.FullSet {
 		return nil
 	}
-	best, undecided := p.first(options, fit)
-	if best == nil && (p.acknowledging() < shard.FullSet || !p.canCommit()) && len(options) == len(p.search.options) {
+	best, undecided := p.first(options, func(option *peer.Peer) bool { return fit(option) && !p.node.slowLink(option) })
+	all := len(options) == len(p.search.options)
+	if best == nil && all {
+		best, _ = p.first(options, func(option *peer.Peer) bool { return fit(option) && p.gainsBy(option) })
+	}
+	if best == nil && all && (p.acknowledging() < shard.FullSet || !p.canCommit()) {
 		best, _ = p.first(options, func(option *peer.Peer) bool { return !p.dismissed(option) })
 	}
 	if undecided && p.host.Now.Sub(p.search.since) < 2*choiceWait {
 		return nil
 	}
 	return best
+}
+
+// gainsBy reports that a node's link would hold commits up far less than any slow member does.
+func (p *primary) gainsBy(option *peer.Peer) bool {
+	return !slices.ContainsFunc(p.others, func(o *other) bool { return o.fault == slow && p.node.detour(option) > o.delay.smooth/2 })
 }
 
 // first returns the first option that answers and fits, and whether a better one still may.
@@ -125,13 +134,23 @@ func (p *primary) acknowledging() int {
 	return count
 }
 
+// lag is what a joiner needs before it can count, from the least to the most.
+type lag uint8
+
+const (
+	current lag = iota
+	needsBacklog
+	needsCopy // It is empty, or the log no longer reaches back to it.
+)
+
 // tooFarBehind reports that a joiner whose log ends at a position should not be fed from
 // here. While the members could commit, it gets time to catch up from the tree, unless it is
-// empty. Otherwise one that needs a snapshot is the last resort, since that takes long.
+// empty. Otherwise one that needs a whole copy is the last resort, since that takes long.
 func (p *primary) tooFarBehind(o *other, position shard.Position) bool {
 	trimmed := position < p.copy.Base()
 	switch {
 	case !trimmed && !p.copy.IsBacklog(position, joinGap):
+		o.lag = current
 		return false
 	case p.canCommit():
 		if position == 0 || p.search.overdue(p.host.Now) {
@@ -139,29 +158,46 @@ func (p *primary) tooFarBehind(o *other, position shard.Position) bool {
 		}
 		return true
 	case trimmed || position == 0:
-		p.ruleOut(o)
-		return !p.search.failed
+		if p.ruleOut(o); !p.search.failed {
+			return true
+		}
+		return !p.feed(o, needsCopy)
 	}
-	return false
+	return !p.feed(o, needsBacklog)
 }
 
-// reviewJoiner moves a joiner along, and reports whether it is still wanted.
-func (p *primary) reviewJoiner(o *other) bool {
-	patience := joinPatience + 4*o.peer.Allowance()
+// feed reports that a joiner which lags may be fed. It would share the link with those that are
+// being fed already, so it must lag less than they do, or they must have had their time.
+func (p *primary) feed(o *other, need lag) bool {
+	if o.lag == current && slices.ContainsFunc(p.others, func(x *other) bool {
+		return x.lag != current && x.lag <= need && p.host.Now.Sub(x.since) < copyPatience
+	}) {
+		return false
+	}
+	o.lag = need
+	return true
+}
+
+// late reports that a joiner has had as long as a healthy one needs for its next step.
+func (p *primary) late(o *other) bool {
 	since := max(o.since, p.host.AwokeAt)
 	if c := p.node.choice; o.standing == invited && c.joiner == o.Member {
 		since = max(since, c.at) // It is getting through the other shards.
 	}
-	late := p.host.Now.Sub(since) > patience
+	return p.host.Now.Sub(since)-(p.host.Paused-o.paused) > joinPatience+4*(o.peer.Allowance()-o.peer.RoundTrip()+o.fairTrip)
+}
+
+// reviewJoiner moves a joiner along, and reports whether it is still wanted.
+func (p *primary) reviewJoiner(o *other) bool {
 	switch {
 	case o.standing == proposed:
 		return o.fault == sound
-	case o.fault != sound || late && (o.standing == counted && p.ownDisk.synced >= p.start.Position || p.canCommit()) && !p.ready(o):
+	case o.fault != sound || p.late(o) && (o.standing == counted && p.ownDisk.synced >= p.start.Position || p.canCommit()) && !p.ready(o):
 		p.ruleOut(o)
 		p.dismiss(o)
 		return false
 	case o.standing == invited && o.round != 0 && o.synced >= o.goal:
-		o.standing, o.since = counted, p.host.Now
+		o.standing, o.since, o.paused, o.lag = counted, p.host.Now, p.host.Paused, current
 		p.noteChoice(o)
 	}
 	return true

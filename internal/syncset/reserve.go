@@ -12,6 +12,7 @@ const reserveEvery = 10 * time.Second
 
 // reserves keeps a member's long connections open to those that it would need if it lost
 // the others, or either of them. A dial takes three round trips each way, and writes would wait for it.
+// Their round trips also show what to expect of a member in the same region.
 type reserves struct {
 	at   shard.Instant
 	done [][]shard.Member // The sync sets that have had their turn then. Their shards share their recruits.
@@ -54,9 +55,6 @@ func (s *Set) reserveFor(lost []shard.NodeID, members ...shard.Member) (shard.Me
 	for _, option := range s.newSearch(members).options {
 		if _, listed := s.copy.Config().Listed(option.ID); listed || len(lost) > 0 && layout.InOneRegion(append(lost, option.ID)) {
 			continue
-		}
-		if layout.InOneRegion([]shard.NodeID{s.host.Self.Node, option.ID}) {
-			return option.Member(), true // A dial costs next to nothing.
 		}
 		option.Ping()
 		s.openLanes(option)

@@ -1,4 +1,4 @@
-// Package syncset is the protocol of a shard's sync set: rules S1 to S9, W1, W2
+// Package syncset is the protocol of a shard's sync set: rules S1 to S16, W1, W2
 // and F1 of docs/architecture.md. It is pure: no I/O, clock or goroutine.
 //
 // Invariant: every member of the current config whose disk is intact holds every
@@ -24,6 +24,7 @@ type Set struct {
 	primary   *primary // Set while this node leads.
 	leader    leader   // The primary whose entries it accepts otherwise.
 	term      term
+	turn      turn
 	suspicion suspicion // As a secondary (S7).
 	scouting  *scouting // Set while it means to take over with no other member that answers.
 	recovery  *recovery // Set while the config lists an earlier boot (S9).
@@ -62,6 +63,7 @@ func (s *Set) Reconfigure() {
 		s.scouting = nil
 	}
 	if s.term.primary != config.Primary() {
+		s.turn.begin(s.copy.Committed().Position)
 		s.term = term{primary: config.Primary(), predecessor: s.term.primary, since: s.host.Now, deposedUs: s.primary != nil}
 	}
 	// A new generation needs a new term, even under the same primary. So does a member
@@ -90,6 +92,7 @@ func (s *Set) Reconfigure() {
 func (s *Set) Tick() {
 	if s.copy.IsMember() && !s.copy.Frozen() {
 		s.indexed()
+		s.noteProgress()
 		s.compare()
 		s.keepReserves()
 	}
@@ -175,6 +178,8 @@ func (s *Set) Handle(from *peer.Peer, m wire.Message) bool {
 		s.onOpinion(from, m.Epoch, m.Lost)
 	case *wire.Handover:
 		s.onHandover(from, m)
+	case *wire.Yield:
+		s.onYield(from, m)
 	case *wire.Inquiry:
 		s.onInquiry(from, m)
 	case *wire.Report:

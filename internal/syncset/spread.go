@@ -48,14 +48,15 @@ func (s *Set) conform(wanted, old []shard.Member) []shard.Member {
 			members = append(members[:min(len(members), shard.FullSet-1)], m)
 		}
 	}
-	for _, m := range old {
-		if len(members) < shard.MinSet && !s.sharesHost(m.Node, members) {
-			members = append(members, m)
-		}
+	if len(members) >= shard.MinSet {
+		return members
 	}
-	if len(members) < shard.MinSet {
-		// The old members were all on one host. Such a set can only recruit.
-		members = append(members, old[slices.IndexFunc(old, func(m shard.Member) bool { return m.Node != members[0].Node })])
+	second := slices.IndexFunc(old, func(m shard.Member) bool { return !s.sharesHost(m.Node, members) })
+	if second < 0 { // The old members were all on one host. Such a set can only recruit.
+		second = slices.IndexFunc(old, func(m shard.Member) bool { return m.Node != members[0].Node })
+	}
+	if second >= 0 {
+		members = append(members, old[second])
 	}
 	return members
 }

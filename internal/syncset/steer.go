@@ -69,7 +69,7 @@ func (p *primary) steer() {
 		wait := r.wait(now)
 		if way.urgent {
 			wait = urgentAfter
-		} else if to.Busy() {
+		} else if to.Busy() || !p.node.asQuick(to, step.Replaces) {
 			continue
 		}
 		calm := now.Sub(max(r.wellSince, way.troubledAt)) >= wait && now.Sub(p.adoptedAt) >= stepGap

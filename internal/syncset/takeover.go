@@ -14,6 +14,7 @@ type suspicion struct {
 	since    shard.Instant // Zero while the primary is well.
 	askedAt  shard.Instant
 	agreedAt shard.Instant // When the other secondary last said that it is lost too.
+	excused  bool          // Load explains the primary's silence so far.
 	aside    misgiving     // That the others work on without it.
 }
 
@@ -55,7 +56,7 @@ func (s *Set) lostPrimary() loss {
 		return primaryRestarted
 	case p.Down():
 		return primaryClosed
-	case p.Failed(secondaryPatience, s.term.since):
+	case p.Lost(secondaryPatience):
 		return primarySilent
 	case s.quietOnShard(p, s.leader.heardAt, s.term.since, shardPatience):
 		return shardSilent
@@ -67,9 +68,7 @@ func (s *Set) lostPrimary() loss {
 
 // quietOnShard reports that a member, which has been one since a time, has said nothing of this shard for too long.
 func (s *Set) quietOnShard(p *peer.Peer, heardAt, since shard.Instant, patience time.Duration) bool {
-	from := max(heardAt, since, s.host.AwokeAt)
-	over := s.host.Now.Sub(from) - patience - p.Allowance() - p.Slack()
-	return over > 0 && over > p.Grace(since, from) && !p.Healing()
+	return p.Missed(max(heardAt, since), patience, since) && !p.Healing()
 }
 
 // onlyBusy reports that load explains a primary's late answers. It hands over by itself if that would help.
@@ -84,7 +83,7 @@ func (s *Set) witness() (shard.Member, *peer.Peer) {
 			continue
 		}
 		p := s.host.Peers.Get(m.Node)
-		if p.Watch(pingEvery); !p.Lost(witnessPatience) && !p.Replaced(m.Boot, s.adoptedAt) {
+		if p.Watch(pingEvery); !p.Failed(witnessPatience, s.term.since) && !p.Replaced(m.Boot, s.adoptedAt) {
 			return m, p
 		}
 	}
@@ -102,7 +101,10 @@ func (s *Set) reviewPrimary() {
 		if waited := now.Sub(s.proposedAt); s.proposal != nil && waited > resendEvery && waited < swapLife {
 			s.readConfig()
 		}
-		doubt.since, s.scouting = 0, nil
+		if doubt.since != 0 {
+			s.declaration.pending = false // One that still waits for its witnesses is never sent.
+		}
+		doubt.since, doubt.excused, s.scouting = 0, false, nil
 		return
 	}
 	if s.cause = string(reason); doubt.since == 0 {
@@ -111,6 +113,8 @@ func (s *Set) reviewPrimary() {
 		}
 	}
 	deaf := reason == primarySilent && s.mayBeDeaf(config.Primary().Node, doubt.since)
+	// The other's opinion and a recruit are sought during a busy primary's grace, and not after it.
+	doubt.excused = reason == primarySilent && !s.host.Peers.Get(config.Primary().Node).Failed(secondaryPatience, s.term.since)
 	members := []shard.Member{s.host.Self, config.Primary()}
 	if witness != nil {
 		members[1] = other
@@ -123,7 +127,7 @@ func (s *Set) reviewPrimary() {
 		// A config lists two members. Of two lost ones, a silent one may come back as it was.
 		members[1] = others[slices.IndexFunc(others, func(m shard.Member) bool { return m != s.host.Self })]
 	}
-	if !deaf {
+	if !deaf && !doubt.excused {
 		s.propose(members)
 	}
 }
@@ -143,14 +147,7 @@ func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool
 	case reason == primarySluggish:
 		return agreed && witness.Prompt() // Otherwise its own links may be no better.
 	}
-	return agreed || waited >= overruleAfter || reason == primarySilent && s.outwaited()
-}
-
-// outwaited reports that the primary has been silent for longer than any member waits for a busy one.
-// If it still ran, it would have dropped this secondary by now.
-func (s *Set) outwaited() bool {
-	p := s.host.Peers.Get(s.copy.Config().Primary().Node)
-	return p.Lost(secondaryPatience + peer.MaxGrace + deafWait/2 - p.Slack())
+	return agreed || waited >= overruleAfter
 }
 
 // mistrustsItself reports that a secondary with nobody to ask should wait, because
@@ -217,7 +214,8 @@ func (s *Set) isSecondaryIn(epoch shard.Epoch) bool {
 func (s *Set) onSuspect(from *peer.Peer, m *wire.Suspect) {
 	s.copy.Inform(from, wire.Control, m.Epoch)
 	if s.copy.See(m.Epoch); s.isSecondaryIn(m.Epoch) {
-		from.Send(wire.Control, s.copy.ID, &wire.Opinion{Epoch: m.Epoch, Lost: s.lostPrimary() != notLost})
+		lost := s.lostPrimary() != notLost || s.host.Peers.Get(s.copy.Config().Primary().Node).Behind(secondaryPatience)
+		from.Send(wire.Control, s.copy.ID, &wire.Opinion{Epoch: m.Epoch, Lost: lost})
 		s.onOpinion(from, m.Epoch, true)
 	}
 }
@@ -232,21 +230,30 @@ func (s *Set) onOpinion(from *peer.Peer, epoch shard.Epoch, lost bool) {
 // onHandover takes over on the primary's request. The primary goes on until it
 // is fenced, so a handover that fails costs nothing.
 func (s *Set) onHandover(from *peer.Peer, m *wire.Handover) {
-	config := s.copy.Config()
-	if !s.isSecondaryIn(m.Epoch) || from.Member() != config.Primary() || !s.copy.MayLead() || s.host.Leaving {
-		return
+	switch {
+	case !s.maySucceed(from, m.Epoch):
+	case m.Slow:
+		s.node.bench(from.Member(), slowCooldown)
+		s.succeed("the primary's disk is slow", false)
+	default:
+		s.succeed("the primary asked for it", true)
 	}
+}
+
+// maySucceed reports that a request to take over is from this secondary's primary, and that it is fit to lead.
+func (s *Set) maySucceed(from *peer.Peer, epoch shard.Epoch) bool {
+	return s.isSecondaryIn(epoch) && from.Member() == s.copy.Config().Primary() && s.copy.MayLead() && !s.host.Leaving
+}
+
+// succeed proposes this node in place of a primary that has asked for it.
+func (s *Set) succeed(cause string, keepPrimary bool) {
 	members := []shard.Member{s.host.Self}
 	if other, witness := s.witness(); witness != nil {
 		members = append(members, other)
 	}
-	s.cause = "the primary asked for it"
-	if m.Slow {
-		s.cause = "the primary's disk is slow"
-		s.node.bench(config.Primary(), slowCooldown)
+	if keepPrimary {
+		members = append(members, s.copy.Config().Primary())
 	}
-	if !m.Slow {
-		members = append(members, config.Primary())
-	}
+	s.cause = cause
 	s.propose(members)
 }

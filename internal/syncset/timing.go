@@ -37,6 +37,13 @@ const (
 	choiceWait   = 300 * time.Millisecond
 	joinPatience = time.Second
 	handoverWait = time.Second
+	// copyPatience is how long a joiner that is far behind is fed before another is too.
+	copyPatience = 10 * time.Second
+
+	// turnLength is how long a primary may go without progress before it offers the shard (S16).
+	// It doubles with each term in a row that has committed nothing.
+	turnLength   = 2500 * time.Millisecond
+	maxDoublings = 3
 
 	// A member is slow if its delay is above slowFloor plus slowFactor times the
 	// others' for slowAfter.

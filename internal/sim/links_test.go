@@ -1,0 +1,41 @@
+package sim
+
+import "testing"
+
+// In these stories one node's links are slower than those of its neighbours, and stay so.
+
+func TestANodeWithASlowLinkGetsItsSeatBackOnlyOnceItIsQuick(t *testing.T) {
+	for name, setUp := range map[string]string{
+		"a secondary":   "cluster \n delay * c 200ms \n load 250ms \n within 9s c.member=no \n during 80s c.member=no",
+		"a far one":     "cluster nodes=6 regions=2 \n delay * c 200ms \n load 250ms \n within 9s c.member=no \n during 80s c.member=no",
+		"the primary":   "cluster \n delay * a 1s \n load 250ms \n within 9s a.member=no \n during 80s a.member=no",
+		"an idle shard": "cluster nodes=6 regions=2 \n delay * b 200ms \n advance 70s \n load 250ms \n within 9s b.member=no",
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setUp+`
+				mend
+				within 70s members=a,b,c
+			`)
+		})
+	}
+}
+
+func TestARecruitWithASlowLinkComesLast(t *testing.T) {
+	tell(t, `
+		cluster
+		delay * f2 100ms
+		load 20ms
+		advance 11s
+		kill c
+		within 1s members=a,b,f1 epoch=2
+	`)
+}
+
+func TestASlowLinkIsNotExchangedForAnother(t *testing.T) {
+	tell(t, `
+		cluster
+		delay * c,f1,f2 100ms
+		load 50ms
+		during 30s epoch=1
+	`)
+}

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// Rule S16. In these stories a node answers every ping, and cannot do one thing that its role needs.
+
+func TestS16OneDisabledNodeStopsNoShard(t *testing.T) {
+	disabilities := map[string]string{
+		"cannot reach the store": "cut-store X",
+		"cannot hear the store":  "mute-store X",
+		"hears no live lane":     "hold-live * X",
+		"sends on no live lane":  "hold-live X *",
+		"cannot sync":            "fsync X 1h",
+		"reaches no follower":    "cut X f1,f2,f3",
+	}
+	for name, disability := range disabilities {
+		for _, nodes := range [][2]string{{"a", ""}, {"a", "b"}, {"a", "c"}, {"b", ""}, {"b", "a"}, {"b", "c"}, {"c", "a"}, {"c", "b"}} {
+			for _, regions := range []string{"1", "3"} {
+				disabled, dead := nodes[0], nodes[1]
+				t.Run(fmt.Sprintf("%s %s, %s dead, in %s", disabled, name, cmp.Or(dead, "none"), regions), func(t *testing.T) {
+					tell(t, `
+						cluster nodes=6 regions=`+regions+`
+						load 200ms
+						`+strings.ReplaceAll(disability, "X", disabled)+`
+						advance 400ms
+						`+yesNo(dead != "", "kill "+dead, "")+`
+						advance 10s
+						expect writable=yes gap<8s
+					`)
+				})
+			}
+		}
+	}
+}
+
+func TestS16ADiskThatHangsDuringASwapEndsTheTurn(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		pause c
+		put k=v                   => pending
+		advance 200ms
+		fsync a 1h
+		advance 8s
+		put l=v                   => confirmed
+	`)
+}
+
+func TestS16APrimaryThatCannotEvictASlowMemberYields(t *testing.T) {
+	tell(t, `
+		cluster
+		load 20ms
+		cut-store a
+		fsync c 200ms
+		within 8s c.member=no size=3 writable=yes
+	`)
+}
+
+func TestS16NobodyTakesOverWhoCouldDoNoBetter(t *testing.T) {
+	tell(t, `
+		cluster
+		load 20ms
+		store down
+		kill c
+		advance 8s
+		store up
+		within 1s writable=yes
+		during 3s took-over=none
+	`)
+}
+
+func TestS16ALateRecruitGetsARival(t *testing.T) {
+	tell(t, `
+		cluster nodes=8 hosts=4
+		load 20ms
+		delay a * 1500ms
+		hold-live * c
+		advance 12s
+		expect writable=yes gap<8s
+	`)
+}
+
+func TestAJoinerThatNeedsASnapshotBlocksNoIntactOne(t *testing.T) {
+	tell(t, `
+		cluster nodes=3 keep=5
+		load 20ms
+		advance 2s
+		keep-log *
+		snapshots 1h
+		kill b c
+		wipe b
+		start b
+		advance 3s
+		start c
+		within 2s c.member=yes writable=yes
+	`)
+}
+
+func TestS16RestartedMembersWaitOneTurnForOneThatCannotAct(t *testing.T) {
+	for name, fault := range map[string]string{
+		"a secondary without the store": "cut-store c \n restart a b",
+		"a primary that is deaf":        "hold-live * a \n advance 100ms \n restart b c",
+		"the highest log":               "mute a b,c \n advance 100ms \n kill a b c \n mend \n cut-store a \n start a b c",
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=6
+				load 20ms
+				`+fault+`
+				advance 12s
+				expect writable=yes gap<9s
+			`)
+		})
+	}
+}
+
+func TestS16OneDiskDoesNotOverruleAHigherLogThatAnswers(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		mute a b,c
+		put k=v                   => pending
+		kill a b c
+		mend
+		cut-store a
+		start a b
+		during 15s epoch=1
+		expect b.problem~higher
+	`)
+}

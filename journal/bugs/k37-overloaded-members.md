@@ -1,0 +1,12 @@
+# Members that are far short of processor time stop most writes
+
+Status: open.
+
+A crowd test found that five times the usual writes, on members with two cores between them, deposed healthy primaries and stopped most writes. The members spent their time on their clients'
+handshakes, and answered each other up to 28 s late. No wait that fits in P5's 10 s covers that. [The journal](../busy-members.md) has the attempts.
+
+A failover also needs about ten steps in a row, so it takes longer than 10 s once the survivors' own steps take seconds.
+
+The cure is to bound the client work that a member takes on, and not to wait longer.
+
+`TestP5HoldsAmongMembersWhoseStepsTakeSeconds` shows the late failover, and is expected to fail.
