@@ -94,7 +94,18 @@ cascade bench --nodes 15 --shards 86 --writes 1000 --reads 2000 --keys 5000 --fa
 With 18 nodes in six regions, three losses of a region stopped writes for 1.7, 1.7 and 2.3 s without witnesses, and for 1.6, 1.7 and 2.8 s with them.
 `TestRollingBack` passed 2,780 new seeds.
 
+## A store that does not say that it went back
+
+| Option | Verdict |
+|---|---|
+| A config counts only once most of the shard's nodes have saved it | It is exact for any store. But two members could then not go on alone, nor one region of two, nor a lone survivor among four nodes, and P5 promises all three. Not built. |
+| Every new connection to an outside etcd counts as a restart | A node's own restart makes one, so a lone survivor would always wait. Kept only for an etcd that serves no metrics. |
+| A change of Raft's term, or the age of a lease | An election changes both, and the loss of a region brings an election just when two members are gone. `etcdctl snapshot restore` can also repeat a term. Not built. |
+| The process's start, and its clock against the nodes' | Chosen. It raises no alarm for a cut, an election or a node's restart. |
+
+A store that is resumed so soon that it has lost under 3 s is not caught, nor one whose loss is hidden because a node's clock was that far ahead before.
+The argument under "What has to give" shows that only the first option closes that.
+
 ## What is left
 
-[The fault model](../docs/guarantees.md#what-no-design-can-detect) lists it. One more limit is not tested: the two quorums are counted in each side's
-own layout, so they need not meet if a shard changed groups in the time that the store forgot. Any node that saw the move then stops the store when it reconnects.
+[The fault model](../docs/guarantees.md#what-no-design-can-detect) lists it.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -36,6 +37,11 @@ type Options struct {
 	Credentials *auth.Credentials
 	// Cluster binds the client, if the id is known already. Otherwise Register does.
 	Cluster shard.ClusterID
+	// Examines makes the client tell the members its time, and record the restarts of outside
+	// ones (S10). A node must set it. An operator's machine should not, whatever its clock says.
+	Examines bool
+
+	clockAhead time.Duration // Only tests set it.
 }
 
 // Client talks to the control store. It is safe for concurrent use.

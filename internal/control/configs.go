@@ -42,6 +42,13 @@ type Swap struct {
 // afterwards, whether the swap won or lost. After an error, any of the swaps may have
 // landed or may yet land (S6).
 func (c *Client) SwapConfigs(ctx context.Context, last Restart, swaps []Swap) ([]shard.Config, error) {
+	if len(swaps) == 0 {
+		return nil, nil
+	}
+	ctx, err := c.pool.beforeSwap(ctx)
+	if err != nil {
+		return nil, err
+	}
 	puts := make([]configPut, len(swaps))
 	for i, swap := range swaps {
 		// The epoch alone would not do: a store that went back may have given it out again.

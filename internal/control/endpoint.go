@@ -35,10 +35,11 @@ const (
 
 // endpoint is a connection to one etcd member.
 type endpoint struct {
-	addr   string
-	conn   *grpc.ClientConn
-	open   func(ctx context.Context, addr string) (net.Conn, error)
-	strain atomic.Int32 // Greetings that have timed out since one did not.
+	addr     string
+	conn     *grpc.ClientConn
+	open     func(ctx context.Context, addr string) (net.Conn, error)
+	strain   atomic.Int32 // Greetings that have timed out since one did not.
+	examiner *examiner    // Nil unless Options.Examines.
 }
 
 func newEndpoint(addr string, o Options) (_ *endpoint, err error) {
@@ -51,7 +52,13 @@ func newEndpoint(addr string, o Options) (_ *endpoint, err error) {
 			return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
 		}
 	}
+	examining := grpc.DialOption(grpc.EmptyDialOption{})
+	if o.Examines {
+		e.examiner = &examiner{clock: steadyClock{time.Now(), o.clockAhead}, credentials: o.Credentials, connected: make(chan struct{}, 1)}
+		examining = grpc.WithPerRPCCredentials(e.examiner)
+	}
 	e.conn, err = grpc.NewClient("passthrough:///"+addr,
+		examining,
 		grpc.WithContextDialer(e.dial),
 		grpc.WithTransportCredentials(transportFor(o.Credentials)),
 		grpc.WithIdleTimeout(0),
@@ -73,6 +80,9 @@ func (e *endpoint) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if e.examiner != nil {
+		e.examiner.dials.Add(1)
+	}
 	strain := e.strain.Load()
 	time.AfterFunc(connectTimeout<<strain, func() {
 		if e.conn.GetState() != connectivity.Ready && socket.Close() == nil {
@@ -93,7 +103,9 @@ func (e *endpoint) keepWarm(ready, failing func()) {
 		case connectivity.Idle:
 			e.conn.Connect()
 		case connectivity.Ready:
-			e.strain.Store(0)
+			if e.strain.Store(0); e.examiner != nil {
+				signal(e.examiner.connected)
+			}
 			ready()
 		case connectivity.TransientFailure:
 			failing()

@@ -69,6 +69,9 @@ func newPool(o Options) (*pool, error) {
 	}
 	for i, e := range p.endpoints {
 		go e.keepWarm(func() { p.announce(int32(i)) }, func() { signal(p.failed) })
+		if o.Examines {
+			go e.keepExamining(ctx)
+		}
 	}
 	go p.redial(ctx)
 	return p, nil
@@ -161,6 +164,12 @@ func (c *Client) Unreached() (addrs []string, cut bool) {
 	return addrs, 2*len(addrs) >= len(c.pool.endpoints)
 }
 
+// noteCall makes the pool dial its failing members eagerly.
+func (p *pool) noteCall() {
+	p.calledAt.Store(new(time.Now()))
+	signal(p.called)
+}
+
 func (p *pool) current() *endpoint { return p.endpoints[p.preferred.Load()] }
 
 // commit is for the calls that few make, and that a failover waits for.
@@ -192,8 +201,7 @@ func (p *pool) queue(ctx context.Context, t txn) (*clientv3.TxnResponse, error) 
 func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duration) (*clientv3.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	p.calledAt.Store(new(time.Now()))
-	signal(p.called)
+	p.noteCall()
 	type result struct {
 		from  int32
 		reply *clientv3.TxnResponse

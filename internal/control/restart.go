@@ -51,11 +51,14 @@ func (r Restart) latest() clientv3.Cmp {
 	return clientv3.Compare(clientv3.Value(restartKey), "=", string(r))
 }
 
+// kvService starts the names of the methods that serve keys.
+const kvService = "/etcdserverpb.KV/"
+
 // threshold keeps a member from serving keys until it is closed.
 type threshold chan struct{}
 
 func (t threshold) intercept(ctx context.Context, request any, info *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
-	if strings.HasPrefix(info.FullMethod, "/etcdserverpb.KV/") {
+	if strings.HasPrefix(info.FullMethod, kvService) {
 		select {
 		case <-t:
 		case <-ctx.Done():
@@ -108,9 +111,10 @@ func (c *Client) WatchRestarts(ctx context.Context, seen func(Restart) error) {
 	})
 }
 
-// Vouch records that a node, having heard of r, found nothing missing from the store.
+// Vouch records that a node, having heard of r, found nothing missing from the store. A late
+// one has no effect, so it replaces none for a later restart.
 func (c *Client) Vouch(ctx context.Context, r Restart, node shard.NodeID) error {
-	_, err := c.guarded(ctx, clientv3.OpPut(vouchPrefix+string(node), string(r)))
+	_, err := c.guarded(ctx, clientv3.OpTxn([]clientv3.Cmp{r.latest()}, []clientv3.Op{clientv3.OpPut(vouchPrefix+string(node), string(r))}, nil))
 	return err
 }
 

@@ -97,7 +97,7 @@ func (r *rollCall) connect(server *etcdserver.EtcdServer) (others []*Client, nee
 		if other := stale[addr]; other != nil {
 			r.others[addr] = other
 			delete(stale, addr)
-		} else if other, err := Dial(Options{Endpoints: []string{addr}, Credentials: r.credentials}); err == nil {
+		} else if other, err := Dial(Options{Endpoints: []string{addr}, Credentials: r.credentials, Examines: true}); err == nil {
 			r.others[addr] = other // One that has never started has no address.
 		}
 	}

@@ -115,8 +115,8 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	if err != nil {
 		return err
 	}
-	door, roll := make(threshold), &rollCall{credentials: given}
-	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions, grpc.ChainUnaryInterceptor(door.intercept, roll.intercept))
+	door, resumed, roll := make(threshold), newResumption(), &rollCall{credentials: given}
+	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions, grpc.ChainUnaryInterceptor(door.intercept, resumed.intercept, roll.intercept))
 	rpc := make(chan *grpc.Server, 1)
 	config.ServiceRegister = func(s *grpc.Server) { rpc <- s }
 	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.
@@ -137,6 +137,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	}()
 
 	go func() { stop(awaitFailure(running, etcd)) }()
+	resumed.server.Store(etcd.Server)
 	go door.cross(running, etcd.Server, hadData)
 	go roll.run(running, etcd.Server)
 	go m.earnVote(running, etcd.Server, config.Name)

@@ -32,7 +32,9 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 	if err := n.openFolder(); err != nil {
 		return 0, err
 	}
-	n.store, err = control.Dial(control.Options{Endpoints: n.Control, Dialer: n.controlDialer(), Credentials: n.credentials, Cluster: n.folder.Cluster()})
+	n.store, err = control.Dial(control.Options{
+		Endpoints: n.Control, Dialer: n.controlDialer(), Credentials: n.credentials, Cluster: n.folder.Cluster(), Examines: true,
+	})
 	if err != nil {
 		return 0, err
 	}
