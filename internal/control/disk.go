@@ -1,17 +1,19 @@
 package control
 
 import (
-	"bytes"
+	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.uber.org/zap/zapcore"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/folder"
 	"github.com/cascade-kv/cascade/internal/folder/durable"
 )
@@ -20,8 +22,15 @@ import (
 const (
 	dataDir      = "member"           // etcd's own.
 	untrustedDir = "member.untrusted" // The last dataDir that was set aside. Nothing reads it.
-	identityFile = "identity"         // In dataDir.
+	identityFile = "identity"         // In dataDir, like the next three.
+	// These two show a restore over the folder, which keeps the identities of folders. `cp -a` replaces
+	// the link. rsync replaces only what has changed, so the pulse changes while the member runs.
+	linkFile  = "identity.link"
+	pulseFile = "pulse"
+	marksFile = "identity.marks" // Their identities. An earlier release has none.
 )
+
+const pulseEvery = 250 * time.Millisecond
 
 func (m Member) data(names ...string) string {
 	return filepath.Join(append([]string{m.Dir, dataDir}, names...)...)
@@ -35,24 +44,71 @@ func (m Member) hasData() (bool, error) {
 	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return filepath.Ext(e.Name()) == ".wal" }), err
 }
 
-func (m Member) fingerprint() ([]byte, error) {
-	return folder.Fingerprint(vfs.Default, m.Dir, m.data(), m.data("snap"))
+func (m Member) folders() []folder.File {
+	return []folder.File{{Path: m.Dir}, {Path: m.data()}, {Path: m.data("snap")}}
+}
+
+func (m Member) marks() []folder.File {
+	return []folder.File{{Path: m.data(), Entry: linkFile}, {Path: m.data(), Entry: pulseFile}}
+}
+
+// record saves the identities of some files under a name.
+func (m Member) record(name string, files []folder.File) error {
+	identity, err := folder.Fingerprint(vfs.Default, files...)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(vfs.Default, m.data(name), identity)
+}
+
+func (m Member) unchanged(name string, files []folder.File) (bool, error) {
+	recorded, err := os.ReadFile(m.data(name))
+	if err != nil {
+		return false, err
+	}
+	return folder.Unchanged(vfs.Default, recorded, files...)
+}
+
+// mark gives a trusted folder its marks, unless it has them, and keeps its pulse going until ctx ends.
+func (m Member) mark(ctx context.Context) error {
+	pulse, err := os.OpenFile(m.data(pulseFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = os.Stat(m.data(marksFile)); errors.Is(err, fs.ErrNotExist) {
+		if err = errors.Join(pulse.Sync(), m.marks()[0].Link(vfs.Default, identityFile)); err == nil {
+			err = m.record(marksFile, m.marks())
+		}
+	}
+	if err != nil {
+		return errors.Join(err, pulse.Close())
+	}
+	go func() {
+		defer pulse.Close()
+		// Its size changes too, since rsync compares times only to the second.
+		for beat := time.Now().UnixMicro(); ctx.Err() == nil; beat++ {
+			_ = pulse.Truncate(beat % 256)
+			_ = clock.Sleep(ctx, pulseEvery)
+		}
+	}()
+	return nil
 }
 
 // trusted reports that the folder is the very one that this member last wrote.
 // A copy may lack votes and entries that the member has acknowledged. A folder
 // that cannot be read gives an error, since it may be sound.
 func (m Member) trusted() (bool, error) {
-	var recorded []byte
-	now, err := m.fingerprint()
-	if err == nil {
-		recorded, err = os.ReadFile(m.data(identityFile))
+	same, err := m.unchanged(identityFile, m.folders())
+	if same {
+		if same, err = m.unchanged(marksFile, m.marks()); errors.Is(err, fs.ErrNotExist) {
+			same = true
+		}
 	}
-	if err != nil && !folder.IsDamage(err) {
+	if !same {
+		if folder.IsDamage(err) {
+			err = nil
+		}
 		return false, err
-	}
-	if err != nil || !bytes.Equal(now, recorded) {
-		return false, nil
 	}
 	return m.hasData()
 }
@@ -80,11 +136,7 @@ func (m Member) startAfresh() error {
 	if err := os.MkdirAll(m.data("snap"), 0o700); err != nil {
 		return err
 	}
-	identity, err := m.fingerprint()
-	if err != nil {
-		return err
-	}
-	return errors.Join(durable.WriteFile(vfs.Default, m.data(identityFile), identity), durable.SyncDir(vfs.Default, m.Dir))
+	return errors.Join(m.record(identityFile, m.folders()), durable.SyncDir(vfs.Default, m.Dir))
 }
 
 // distrust makes the next start set the data aside.

@@ -1,9 +1,13 @@
 package control
 
 import (
+	"bytes"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -28,4 +32,61 @@ func TestAMemberKeepsAFolderThatItCannotRead(t *testing.T) {
 			t.Errorf("%s: the data did not stay: %v", name, err)
 		}
 	}
+}
+
+// restoreChanged does as rsync: it replaces each file that differs from its backup, and no other.
+func restoreChanged(backup, dir string) error {
+	return fs.WalkDir(os.DirFS(backup), ".", func(name string, d fs.DirEntry, err error) error {
+		if err != nil || !d.Type().IsRegular() {
+			return err
+		}
+		path := filepath.Join(dir, name)
+		old, err := os.ReadFile(filepath.Join(backup, name))
+		if now, _ := os.ReadFile(path); err != nil || bytes.Equal(old, now) {
+			return err
+		}
+		return errors.Join(os.WriteFile(path+".new", old, 0o600), os.Rename(path+".new", path))
+	})
+}
+
+func TestAMemberNoticesABackupThatIsRestoredOverItsFolder(t *testing.T) {
+	t.Parallel()
+	for name, restore := range map[string]func(backup, dir string) error{
+		"cp -a": func(backup, dir string) error { return exec.Command("cp", "-a", backup+"/.", dir).Run() },
+		"rsync": restoreChanged,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, c, stop := placed(t, 1)
+			stop()
+			backup := filepath.Join(t.TempDir(), "backup")
+			must(t, exec.Command("cp", "-a", m.Dir, backup).Run())
+			stop = serve(t, m)
+			readAll(t, c, 1)
+			stop()
+			// The member's last pulse may have the size of the backup's, and rsync would go by its time.
+			must(t, os.WriteFile(filepath.Join(backup, dataDir, pulseFile), []byte("older"), 0o600))
+			if trusted, err := m.trusted(); !trusted {
+				t.Fatalf("a restart lost the folder: %v", err)
+			}
+			must(t, restore(backup, m.Dir))
+			if trusted, err := m.trusted(); trusted || err != nil {
+				t.Errorf("trusted: %t, error: %v", trusted, err)
+			}
+		})
+	}
+}
+
+func TestThePulseChangesWhileAMemberRuns(t *testing.T) {
+	t.Parallel()
+	m, _, _ := placed(t, 1)
+	first, err := os.Stat(m.data(pulseFile))
+	must(t, err)
+	eventually(t, func() error {
+		now, err := os.Stat(m.data(pulseFile))
+		if err == nil && (now.Size() == first.Size() || !os.SameFile(first, now)) {
+			err = errors.New("it stands still, or is another file")
+		}
+		return err
+	})
 }

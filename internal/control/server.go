@@ -111,6 +111,9 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 		}
 		return err
 	}
+	if err := m.mark(running); err != nil {
+		return err
+	}
 	hadData, err := m.hasData()
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/folder/durable"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wal"
 )
 
 // The boots file is a ring of slots, overwritten in place: that keeps its inode
@@ -34,17 +35,41 @@ var witnesses = [...]struct{ name, description string }{
 	{stateName, "the state folder"},
 }
 
-// identity is a hash of a file's inode and birth time. A copy has another.
-type identity uint64
-
-type identities [len(witnesses)]identity
+// linkName is a symbolic link, which `cp -a` over the folder replaces.
+const linkName = "boots.link"
 
 // bootRecord is one slot. A free slot has a zero Boot.
 type bootRecord struct {
-	Number uint64
-	Boot   shard.BootID
-	Files  identities
-	Link   identity // Zero if there was none.
+	Number uint32
+	// Head is the low half of the identity of the log's head, or zero from an earlier release, which
+	// reads it as the high half of Number. A restore that skips what has not changed, as rsync does,
+	// keeps the other files. The head changes with every sync.
+	Head  uint32
+	Boot  shard.BootID
+	Files [len(witnesses)]identity
+	Link  identity // Zero if there was none.
+}
+
+// sightings are the identities that a boot records.
+type sightings struct {
+	files      [len(witnesses)]sighting
+	link, head sighting
+}
+
+// replaced names a file that is not the one that a boot had, or returns "".
+func (now *sightings) replaced(b bootRecord) string {
+	for i, witness := range witnesses {
+		if !now.files[i].is(b.Files[i]) {
+			return witness.description
+		}
+	}
+	switch {
+	case b.Link != 0 && !now.link.is(b.Link):
+		return linkName
+	case b.Head != 0 && b.Head != uint32(now.head.lasting):
+		return "the log's head"
+	}
+	return ""
 }
 
 func encodeBoots(boots []bootRecord) []byte {
@@ -99,17 +124,10 @@ func (f *Folder) readBoots() ([]bootRecord, error) {
 	if err != nil {
 		return nil, err
 	}
-	for i, witness := range witnesses {
-		if slices.ContainsFunc(boots, func(b bootRecord) bool { return b.Files[i] != now[i] }) {
-			return nil, fmt.Errorf("%s %w", witness.description, ErrCopied)
+	for _, b := range boots {
+		if file := now.replaced(b); file != "" {
+			return nil, fmt.Errorf("%s %w", file, ErrCopied)
 		}
-	}
-	link, err := f.identifyLink()
-	if err != nil {
-		return nil, err
-	}
-	if slices.ContainsFunc(boots, func(b bootRecord) bool { return b.Link != 0 && b.Link != link }) {
-		return nil, fmt.Errorf("%s %w", linkName, ErrCopied)
 	}
 	// An emptied log or state would take itself for a new one.
 	for _, name := range []string{logName, stateName} {
@@ -122,46 +140,17 @@ func (f *Folder) readBoots() ([]bootRecord, error) {
 	return boots, nil
 }
 
-func (f *Folder) identify() (identities, error) {
-	var all identities
+func (f *Folder) identify() (now sightings, err error) {
 	for i, witness := range witnesses {
-		var err error
-		if all[i], err = identifyFile(f.fs, f.path(witness.name)); err != nil {
-			return all, fmt.Errorf("%s is unusable: %w", witness.description, err)
+		if now.files[i], err = (File{Path: f.path(witness.name)}).identify(f.fs); err != nil {
+			return now, fmt.Errorf("%s is unusable: %w", witness.description, err)
 		}
 	}
-	return all, nil
-}
-
-func identifyFile(fs vfs.FS, path string) (id identity, err error) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return 0, err
+	if now.link, err = (File{f.dir, linkName}).identify(f.fs); err != nil {
+		return now, err
 	}
-	if fd := file.Fd(); fd != vfs.InvalidFd { // Files in memory have no identity.
-		id, err = identityOf(int(fd), "")
-	}
-	return id, errors.Join(err, file.Close())
-}
-
-// ErrCopied reports a file that is not the one whose identity was recorded.
-var ErrCopied = errors.New("was copied, restored or replaced")
-
-// Fingerprint returns a text that stays the same for as long as the paths name
-// the same files. No copy of them has it.
-func Fingerprint(fs vfs.FS, paths ...string) (text []byte, err error) {
-	for _, path := range paths {
-		id, err := identifyFile(fs, path)
-		if err != nil {
-			return nil, err
-		}
-		text = fmt.Appendf(text, "%016x\n", id)
-	}
-	return text, nil
-}
-
-func hashIdentity(inode uint64, bornSeconds, bornNanos int64) identity {
-	return identity(xxh3.Hash(fmt.Append(nil, inode, bornSeconds, bornNanos)))
+	now.head, err = File{f.LogDir(), wal.HeadName}.identify(f.fs)
+	return now, err
 }
 
 // NewBoot draws a boot and records it durably. Call it after the log and the
@@ -172,13 +161,19 @@ func (f *Folder) NewBoot() (shard.BootID, error) {
 	if err := f.mend(); err != nil {
 		return 0, f.explain(err)
 	}
-	files, err := f.identify()
+	if err := (File{f.dir, linkName}).Link(f.fs, bootsName); err != nil {
+		return 0, f.explain(err)
+	}
+	now, err := f.identify()
 	if err != nil {
 		return 0, f.explain(err)
 	}
-	record := bootRecord{Boot: shard.BootID(max(rand.Uint64(), 1)), Files: files}
-	if record.Link, err = f.makeLink(); err != nil {
-		return 0, f.explain(err)
+	if err := f.spillBoots(); err != nil {
+		return 0, err
+	}
+	record := bootRecord{Boot: shard.BootID(max(rand.Uint64(), 1)), Link: now.link.lasting, Head: uint32(now.head.lasting)}
+	for i, file := range now.files {
+		record.Files[i] = file.lasting
 	}
 	if len(f.boots) > 0 {
 		record.Number = f.boots[len(f.boots)-1].Number + 1
@@ -194,7 +189,9 @@ func (f *Folder) NewBoot() (shard.BootID, error) {
 func (f *Folder) setBoots(boots []bootRecord) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.boots = boots
+	if f.boots = boots; boots == nil {
+		f.old = oldBoots{}
+	}
 }
 
 func (f *Folder) overwriteBoots(boots []bootRecord) error {
@@ -213,7 +210,8 @@ func (f *Folder) overwriteBoots(boots []bootRecord) error {
 func (f *Folder) Verified(boot shard.BootID) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return slices.ContainsFunc(f.boots, func(b bootRecord) bool { return b.Boot == boot })
+	_, old := slices.BinarySearch(f.old.Boots, boot)
+	return old || slices.ContainsFunc(f.boots, func(b bootRecord) bool { return b.Boot == boot })
 }
 
 // EraseBoots durably forgets every boot, the current one too. It needs no free

@@ -57,6 +57,7 @@ type Folder struct {
 	mu       sync.Mutex
 	label    label
 	boots    []bootRecord // Oldest first.
+	old      oldBoots
 	distrust error
 	// What these files hold. They are read by Open, which can report a failure.
 	layout, standing []byte
@@ -127,7 +128,8 @@ func (f *Folder) inspect() error {
 		f.boots = boots
 	}
 	f.mustErase = f.distrust != nil
-	return nil
+	f.old, err = f.readOldBoots(f.boots)
+	return err
 }
 
 // Cluster returns the cluster that the folder belongs to, or "" until Bind.

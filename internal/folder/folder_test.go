@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -177,17 +178,29 @@ func TestHarmedFoldersStartWithoutBoots(t *testing.T) { // S9
 	}
 }
 
-func TestBootsAreDurableAndBounded(t *testing.T) {
+func TestABootOutlastsAnyNumberOfStarts(t *testing.T) {
 	mem := vfs.NewCrashableMem()
-	f := open(t, "/a/node", mem)
-	oldest := boot(t, f)
-	for len(f.boots) < maxBoots {
-		f.boots = append(f.boots, bootRecord{Number: uint64(len(f.boots)), Boot: shard.BootID(len(f.boots))})
+	var all []shard.BootID
+	var f *Folder
+	restart := func() {
+		mem = mem.CrashClone(vfs.CrashCloneCfg{})
+		f = open(t, "/a/node", mem)
 	}
-	newest := boot(t, f)
-	f = open(t, "/a/node", mem.CrashClone(vfs.CrashCloneCfg{}))
-	if f.Verified(oldest) || !f.Verified(1) || !f.Verified(newest) || f.Cluster() != "c1" {
-		t.Errorf("kept %d boots, distrusted: %v", len(f.boots), f.Distrusted())
+	for restart(); len(all) < 2*maxBoots+10; {
+		if all = append(all, boot(t, f)); len(all)%maxBoots < 3 {
+			restart()
+		}
+	}
+	restart()
+	if i := slices.IndexFunc(all, func(id shard.BootID) bool { return !f.Verified(id) }); i >= 0 || f.Verified(1) {
+		t.Fatalf("boot %d is forgotten, or a stranger is verified; distrusted: %v", i, f.Distrusted())
+	}
+	must(t, f.EraseBoots())
+	for range 2 {
+		if boot(t, f); slices.ContainsFunc(all, f.Verified) {
+			t.Fatal("an erased boot is still verified")
+		}
+		restart()
 	}
 }
 

@@ -4,7 +4,7 @@ package folder
 
 import "golang.org/x/sys/unix"
 
-func identityOf(fd int, name string) (_ identity, err error) {
+func identityOf(fd int, name string) (_ sighting, err error) {
 	var s unix.Stat_t
 	if name == "" {
 		err = unix.Fstat(fd, &s)
@@ -12,5 +12,6 @@ func identityOf(fd int, name string) (_ identity, err error) {
 		err = unix.Fstatat(fd, name, &s, unix.AT_SYMLINK_NOFOLLOW)
 	}
 	seconds, nanos := s.Btim.Unix()
-	return hashIdentity(s.Ino, seconds, nanos), err
+	whole := hashIdentity(s.Ino, seconds, nanos)
+	return sighting{whole, whole}, err
 }

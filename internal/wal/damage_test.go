@@ -111,21 +111,21 @@ func TestDamagedFiles(t *testing.T) {
 		},
 	}
 	for harm, do := range harms {
-		for _, name := range append(v.unlit.segments(), headName) {
-			if harm == "another file" && name == headName {
+		for _, name := range append(v.unlit.segments(), HeadName) {
+			if harm == "another file" && name == HeadName {
 				continue
 			}
 			t.Run(harm+"/"+name, func(t *testing.T) {
 				files := v.unlit.clone()
 				do(files, name)
 				got := v.survive(t, files)
-				if name == headName && !newOwner(t).matches(got, v.model) {
+				if name == HeadName && !newOwner(t).matches(got, v.model) {
 					t.Errorf("losing only the head left %v, want %v", got, v.model)
 				}
 			})
 		}
 	}
-	t.Run("every segment deleted", func(t *testing.T) { v.survive(t, image{headName: v.unlit[headName]}) })
+	t.Run("every segment deleted", func(t *testing.T) { v.survive(t, image{HeadName: v.unlit[HeadName]}) })
 	t.Run("an older copy of the last segment", func(t *testing.T) {
 		files := v.closed.clone()
 		name, _ := files.sector(v.end - 1)
@@ -134,8 +134,8 @@ func TestDamagedFiles(t *testing.T) {
 	})
 	t.Run("a blank sector that the head does not cover", func(t *testing.T) {
 		files := v.unlit.clone()
-		h := header{cluster: testCluster, salt: salt(binary.LittleEndian.Uint32(files[headName][16:]))}
-		files[headName] = h.encode(nil)
+		h := header{cluster: testCluster, salt: salt(binary.LittleEndian.Uint32(files[HeadName][16:]))}
+		files[HeadName] = h.encode(nil)
 		_, b := files.sector(20)
 		clear(b)
 		v.survive(t, files)
@@ -242,7 +242,7 @@ func TestRefusalsTouchNothing(t *testing.T) { // B31
 			binary.LittleEndian.PutUint32(h, crc32.Checksum(h[4:], castagnoli))
 		},
 		errBoots: func(files image, opts *Options) {
-			delete(files, headName)
+			delete(files, HeadName)
 			opts.BeforeRepair = func(error) error { return errBoots }
 		},
 	} {
@@ -273,7 +273,7 @@ func TestReadReportsDamage(t *testing.T) {
 // that the record parser sees the bytes too.
 func FuzzOpen(f *testing.F) {
 	v := newVictim(f)
-	salt := salt(binary.LittleEndian.Uint32(v.closed[headName][16:]))
+	salt := salt(binary.LittleEndian.Uint32(v.closed[HeadName][16:]))
 	for offset := range uint16(26) {
 		f.Add(uint8(offset), offset, []byte{byte(offset), 0xff, 0xff}, true)
 		f.Add(uint8(offset), offset, []byte{0}, offset%2 == 0)

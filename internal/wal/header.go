@@ -22,8 +22,10 @@ const (
 	magic           = "CASCADEL"
 	maxClusterBytes = 255
 	maxSector       = sectorNumber(1) << 52 // Keeps addresses from overflowing.
-	headName        = "head"
 )
+
+// HeadName names the file that changes, in place, with every sync.
+const HeadName = "head"
 
 var errBadHeader = errors.New("its header is unreadable")
 

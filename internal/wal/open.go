@@ -139,7 +139,7 @@ func (r *recovery) openFiles() error {
 func (r *recovery) readHead() error {
 	s := r.store
 	r.head, r.headless = header{cluster: s.cluster, salt: salt(rand.Uint32())}, true
-	f, err := s.fs.Open(s.path(headName))
+	f, err := s.fs.Open(s.path(HeadName))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -200,12 +200,12 @@ func (r *recovery) tidy() error {
 	}
 	err := durable.SyncDir(s.fs, s.dir)
 	if err == nil && r.headless {
-		err = durable.WriteFile(s.fs, s.path(headName), r.head.encode(nil))
+		err = durable.WriteFile(s.fs, s.path(HeadName), r.head.encode(nil))
 	}
 	if err != nil {
 		return err
 	}
-	f, err := s.fs.OpenReadWrite(s.path(headName), vfs.WriteCategoryUnspecified)
+	f, err := s.fs.OpenReadWrite(s.path(HeadName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func TestAPassingErrorAtStartLosesNothing(t *testing.T) {
 
 func TestAPassingErrorDuringARepairLosesNothingMore(t *testing.T) {
 	files, m := syncedImage(t, 30)
-	delete(files, headName)
+	delete(files, HeadName)
 	openThroughOneError(t, files, func(n int64, o *owner, fs vfs.FS) {
 		if got := o.open(fs, 0).snapshot(); !o.matches(got, m) {
 			t.Fatalf("operation %d: the log holds %v, want %v", n, got, m)
