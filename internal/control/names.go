@@ -63,6 +63,12 @@ func (c *Client) Register(ctx context.Context, cluster shard.ClusterID, node pla
 	return err
 }
 
+// LastBoot returns the boot under which a name was last registered, or zero.
+func (c *Client) LastBoot(ctx context.Context, id shard.NodeID) (shard.BootID, error) {
+	last, err := c.holderOf(ctx, id)
+	return last.Boot, err
+}
+
 func (c *Client) holderOf(ctx context.Context, id shard.NodeID) (h holder, err error) {
 	reply, err := c.guard(ctx, c.pool.queue, clientv3.OpGet(nodePrefix+string(id)))
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// basisKey holds the version that the last rebuild's layout had before it.
+	// basisKey holds the floor of the last rebuild, and the version that its layout had before it.
 	basisKey = keyPrefix + "basis"
 	// guessedKey says that a rebuild made the spec up, so the next planner with shape flags replaces it.
 	guessedKey = keyPrefix + "guessed"
@@ -51,7 +52,8 @@ func (c *Client) OfferLayout(ctx context.Context, s Standing, own *placement.Lay
 		return err
 	}
 	basis, configs := string(valueOf(reply.Responses[0])), reply.Responses[1].GetResponseRange().GetCount()
-	if basis == "" || basis >= stamp(own.Version) || configs >= int64(own.Shards()) {
+	offered := stamp(s.Floor) + stamp(own.Version)
+	if !strings.HasPrefix(basis, stamp(s.Floor)) || basis >= offered || configs >= int64(own.Shards()) {
 		return nil
 	}
 	stored, err := store.Layout(ctx)
@@ -62,7 +64,7 @@ func (c *Client) OfferLayout(ctx context.Context, s Standing, own *placement.Lay
 	next.Version = max(stored.Version+1, own.Version+layoutGap)
 	next.Groups = slices.Concat(own.Groups, make([]placement.Group, max(0, len(stored.Groups)-len(own.Groups)))) // No change drops a group.
 	when := append(stampIs(layoutKey, stored.Version), clientv3.Compare(clientv3.Value(basisKey), "=", basis))
-	return store.swap(ctx, when, append(putLayout(nil, &next), clientv3.OpPut(basisKey, stamp(own.Version)))...)
+	return store.swap(ctx, when, append(putLayout(nil, &next), clientv3.OpPut(basisKey, offered))...)
 }
 
 // Strays returns the nodes that wait for the store to be rebuilt.
@@ -96,7 +98,7 @@ func (c *Client) Reset(ctx context.Context, found Standing, layout placement.Lay
 		Fanout: layout.Fanout, LocalSync: layout.LocalSync, Distances: layout.Distances,
 	}
 	ops := []clientv3.Op{
-		clientv3.OpPut(clusterKey, string(layout.Cluster)), clientv3.OpPut(floorKey, stamp(floor)), clientv3.OpPut(basisKey, stamp(basis)),
+		clientv3.OpPut(clusterKey, string(layout.Cluster)), clientv3.OpPut(floorKey, stamp(floor)), clientv3.OpPut(basisKey, stamp(floor)+stamp(basis)),
 		clientv3.OpTxn([]clientv3.Cmp{missing(specKey)}, []clientv3.Op{clientv3.OpPut(specKey, marshal(spec.WithDefaults())), clientv3.OpPut(guessedKey, "")}, nil),
 		clientv3.OpDelete(configPrefix, clientv3.WithPrefix()), clientv3.OpDelete(strayPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(watermarkPrefix, clientv3.WithPrefix()),

@@ -16,15 +16,20 @@ const waiverPrefix = keyPrefix + "waivers/"
 
 func waiverKey(id shard.ID) string { return fmt.Sprintf("%s%05d", waiverPrefix, id) }
 
-// WaiveShards is WaiveVouching for some shards, until the store next restarts.
-func (c *Client) WaiveShards(ctx context.Context, ids []shard.ID) error {
+// LastRestart returns the store's last Restart.
+func (c *Client) LastRestart(ctx context.Context) (Restart, error) {
 	reply, err := c.guarded(ctx, clientv3.OpGet(restartKey))
 	if err != nil {
-		return err
+		return NoRestart, err
 	}
-	last := Restart(valueOf(reply.Responses[0]))
-	if !last.InQuestion() {
-		return nil
+	return Restart(valueOf(reply.Responses[0])), nil
+}
+
+// WaiveShards is WaiveVouching for some shards, until the store next restarts.
+func (c *Client) WaiveShards(ctx context.Context, ids []shard.ID) error {
+	last, err := c.LastRestart(ctx)
+	if err != nil || !last.InQuestion() {
+		return err
 	}
 	for some := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(ids))), maxTxnShards) {
 		ops := make([]clientv3.Op, len(some))

@@ -20,6 +20,8 @@ type Standing struct {
 	// CaughtUp is a boot in which every copy held a proof. While that boot is
 	// Verified, the folder has lost nothing that a shard might depend on.
 	CaughtUp shard.BootID `json:"caught_up,string"`
+	// Left says that the node has run from another folder since then.
+	Left bool `json:"left,omitempty"`
 }
 
 // Standing returns what was last saved, or zeros if that is missing or damaged.

@@ -28,6 +28,9 @@ func (n *node) defendName(boot shard.BootID) {
 
 // register ends the node's run if its id is in use.
 func (n *node) register(ctx context.Context, boot shard.BootID) error {
+	if err := n.checkLastRun(ctx); err != nil {
+		return err
+	}
 	err := n.store.Register(ctx, n.folder.Cluster(), n.standing.self, boot)
 	if errors.Is(err, control.ErrNameTaken) {
 		n.fail(err)

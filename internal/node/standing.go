@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/clock"
@@ -37,6 +38,8 @@ var errDisowned = errors.New("this node joined an emptied control store, which h
 type standing struct {
 	self    placement.Node
 	intents folder.Intents // As found at the start.
+
+	lastRunChecked atomic.Bool
 
 	saving  sync.Mutex // Taken before mu, so that a status never waits for the disk.
 	mu      sync.Mutex
@@ -254,7 +257,7 @@ func (n *node) report(verdict error) {
 func (n *node) keepStanding(ctx context.Context) {
 	for wait := catchUpPoll; clock.Sleep(ctx, wait) == nil; {
 		var caughtUp shard.BootID
-		if wait = savePoll; !n.intact() {
+		if wait = savePoll; !n.reliable() {
 			n.engine.step(func(c *core.Core) {
 				if c.Proven() {
 					caughtUp = c.Self().Boot
@@ -265,6 +268,7 @@ func (n *node) keepStanding(ctx context.Context) {
 		}
 		floor, swaps := n.store.Swaps()
 		err := n.changeStanding(func(s *folder.Standing) {
+			s.Left = s.Left && caughtUp == 0
 			if s.CaughtUp = cmp.Or(caughtUp, s.CaughtUp); s.Floor == floor {
 				s.Swaps = swaps
 			}

@@ -63,12 +63,15 @@ func (n *node) vouchForStore(ctx context.Context) {
 		for _, id := range n.layout.Load().ShardsOf(n.ID) {
 			held = append(held, shard.Config{Shard: id})
 		}
-		intact := n.intact()
+		intact := n.reliable()
 		stored, err := n.checked(n.readConfigs)(ctx, held)
 		if err != nil {
 			return err
 		}
-		if !intact {
+		if err := n.checkLastRun(ctx); err != nil {
+			return err
+		}
+		if !intact || !n.reliable() {
 			return errNotIntact
 		}
 		if err := n.store.Vouch(ctx, restart, n.ID); err != nil {

@@ -74,7 +74,7 @@ func (w *witness) Intent(id shard.ID) shard.Intent { return w.saved[id] }
 
 func (w *witness) SaveIntent(id shard.ID, intent shard.Intent) { w.intents.put(id, intent) }
 
-func (w *witness) Intact() bool { return w.node.intact() }
+func (w *witness) Intact() bool { return w.node.reliable() }
 
 func (w *witness) Watermark(id shard.ID, committed shard.Point) {
 	w.watermarks.put(id, control.Watermark{Shard: id, Point: committed})

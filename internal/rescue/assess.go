@@ -110,6 +110,14 @@ func (p *Proposal) choose(s *survey.Survey) error {
 	return nil
 }
 
+// outrunSilent is for a store that may have gone back. The silent nodes may then hold later epochs and
+// generations than it knows. Their copies give way only to a higher epoch.
+func (p *Proposal) outrunSilent() {
+	if len(p.Silent) > 0 {
+		p.Next.Epoch += epochGap
+	}
+}
+
 // Committed returns the highest point that any sound copy knows to be committed.
 func (p *Proposal) Committed() shard.Point {
 	return slices.MinFunc(p.Copies, func(a, b Copy) int {

@@ -138,9 +138,12 @@ func TestAMemberThatIsFreedAfterALossSavesItsWrites(t *testing.T) {
 	for _, n := range members {
 		n.Kill()
 	}
-	must(t, errors.Join(followers[0].Restart(), followers[1].Restart()))
+	must(t, errors.Join(l.Controls[0].Restart(), followers[0].Restart(), followers[1].Restart()))
 	l.await("the followers", func() bool { return l.statusOf(followers[0]) != nil && l.statusOf(followers[1]) != nil })
 	l.succeed("recover", "--members-stopped", "--accept-loss")
+	if config := l.survey().Config(0); config.Epoch < 1000 {
+		t.Errorf("the store has restarted, so a silent node may have a later epoch than %+v", config)
+	}
 	must(t, l.Grow())
 	l.await("the new nodes", func() bool { return len(l.survey().Layout.Nodes) == len(l.Nodes) })
 	l.succeed("drain", string(old.ID), "--detach")
@@ -162,4 +165,40 @@ func TestAMemberThatIsFreedAfterALossSavesItsWrites(t *testing.T) {
 			return strings.Contains(string(text), "given up")
 		})
 	})
+}
+
+func TestAFolderThatWasLeftIsNoWitness(t *testing.T) {
+	t.Parallel()
+	l := &lab{Cluster: devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1}), t: t}
+	moved, stayed := l.Nodes[0], l.Nodes[1]
+	caughtUp := func(n *devcluster.Node) {
+		l.await("a whole folder", func() bool { status := l.statusOf(n); return status != nil && status.Store.Intact })
+	}
+	caughtUp(moved)
+	caughtUp(stayed)
+	moved.Kill()
+	must(t, errors.Join(os.Rename(moved.Dir, moved.Dir+".old"), moved.Restart()))
+	caughtUp(moved)
+	cluster := l.survey().Layout.Cluster
+	for _, p := range l.Processes() {
+		p.Kill()
+	}
+	must(t, errors.Join(os.RemoveAll(moved.Dir), os.Rename(moved.Dir+".old", moved.Dir), l.Controls[0].Restart(), moved.Restart()))
+	l.await("a warning", func() bool { return strings.Contains(moved.LogTail(), "another folder") })
+
+	must(t, stayed.Restart())
+	store, err := control.Dial(control.Options{Endpoints: l.ControlAddrs, Cluster: cluster})
+	must(t, err)
+	defer store.Close()
+	var vouchers []shard.NodeID
+	l.await("a vouch", func() bool {
+		restart, err := store.LastRestart(t.Context())
+		if err == nil && restart.InQuestion() {
+			vouchers, _ = store.Vouchers(t.Context(), restart, []shard.NodeID{moved.ID, stayed.ID})
+		}
+		return slices.Contains(vouchers, stayed.ID)
+	})
+	if slices.Contains(vouchers, moved.ID) {
+		t.Error("the old folder vouched for the store")
+	}
 }

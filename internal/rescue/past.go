@@ -33,6 +33,11 @@ func (e evidence) lastEpoch() (last shard.Epoch) {
 	return last
 }
 
+func (e evidence) wasLastListed(node shard.NodeID) bool {
+	last := e.lastEpoch()
+	return slices.ContainsFunc(e.past, func(s shard.Seat) bool { return s.Node == node && s.Epoch == last })
+}
+
 // lastSeated returns that config's members, and whoever an intent names for a later one (S10).
 func (e evidence) lastSeated() (nodes []shard.NodeID) {
 	last := e.lastEpoch()

@@ -160,3 +160,13 @@ func TestARebuildTakesTheNewestLayoutOfItsOwnCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestNewNodesDoNotStartAShardEmpty(t *testing.T) {
+	s := newScene()
+	s.restart(shard.Point{}, "a", "b", "c", "d", "e")
+	e := s.evidence()
+	e.Layout.Newcomers = map[shard.NodeID]bool{"a": true, "b": true, "c": true, "d": true, "e": true}
+	if config, err := e.derive(true); !errors.Is(err, errMayLose) {
+		t.Errorf("got %+v, %v", config, err)
+	}
+}

@@ -47,6 +47,7 @@ type rescuer struct {
 	store  *control.Client
 	router *route.Router
 
+	restart control.Restart // As it was found.
 	waived  bool
 	rebuilt []shard.Config
 	before  map[shard.ID]evidence // What each was rebuilt from.
@@ -144,6 +145,9 @@ func (r *rescuer) connect(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w; check --control", err)
 	}
+	if r.restart, err = insist(ctx, r.store.LastRestart); err != nil {
+		return err
+	}
 	if layout == nil {
 		return errors.New("the cluster has not placed its shards yet, so there is nothing to recover")
 	}
@@ -219,6 +223,9 @@ func (r *rescuer) assess(ctx context.Context) (proposals []Proposal, hopeless, e
 		}
 		switch p, err := Assess(answers, stored); {
 		case err == nil:
+			if r.restart.InQuestion() {
+				p.outrunSilent()
+			}
 			proposals = append(proposals, p)
 		case !errors.Is(err, ErrNotWaiting):
 			hopeless = errors.Join(hopeless, err)

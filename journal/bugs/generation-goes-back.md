@@ -9,7 +9,7 @@ The new generation came from the answering copies alone. A copy took any point b
 
 When two holders show no copy, the generation now starts above the highest that any shard shows, and skips 16 more for each rebuild that the store has had.
 That is an estimate, so nothing rests on it. A copy stops serving when it meets a later epoch at a lower position or in a lower generation, and no snapshot
-of an earlier epoch replaces a sound copy.
+of an earlier epoch replaces a sound copy. So that the new history does have the later epoch, a promotion skips a million of them if the store has restarted and some node is silent.
 
 Such a recovery uses up to half of the generations that are left. One with the control store in place still uses one.
 

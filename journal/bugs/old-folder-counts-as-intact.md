@@ -9,6 +9,8 @@ A folder knew only that it had lost nothing itself. The config that named a late
 Each node now saves, in the file `seats`, the boots that its shards' configs have listed, and the last epoch in which each of its own copies was complete. A copy counts as a lost disk
 if any copy remembers a later config with a boot of its node that the folder never had. Some node that saw such a config must answer.
 
+While the store is in place, a folder also finds out by itself: the last registration of its node has a boot that it never had. It is then no witness until it has caught up.
+
 It costs every node of a group one small write, 50 ms after a sync set changes.
 
-`TestFoldersThatTheirNodesHaveLeftCountForNothing` and `TestWhatACopyCannotShowDoesNotCount` show it.
+`TestFoldersThatTheirNodesHaveLeftCountForNothing`, `TestAFolderThatWasLeftIsNoWitness` and `TestWhatACopyCannotShowDoesNotCount` show it.
