@@ -52,11 +52,11 @@ Details that mattered:
 - The first version carried the agreed time through a pause of the machine, in which the monotonic clock stands still. In 7 of 180 simulated runs a primary woke, was still the primary,
   and counted lives from up to 2.6 s ago. Now a wall clock that moves half a second against the monotonic one voids every vote, and the primary waits for a new one.
   Later seeds showed that this must hold before the first agreement too, for a clock that was set back during the pause, and for short pauses that add up. If both clocks stood still,
-  only a round before each write would tell, which would double the latency of every write with a lifetime. That case is left, until a peer's clock shows the pause.
+  only another machine can tell, so a primary [asks one before each write with a lifetime](bugs/k8-paused-primary-shortens-lives.md).
   The votes were at first voided only by the next answer to a ping, although any ping or proof could have shown the pause before that.
 - A pause and one wrong clock together cut lives by 6.7 s, in seed 1688899680 of `TestRandom` at `4da8b8d`. The woken primary heard the slow clock first, and the tie went to it,
   because the pause had left the last agreed time behind too. A jump is now settled only by a host that agrees or by a third, and the last agreed time breaks a tie only if the
-  other host confirms it. With just two hosts, a clock that is behind by about the length of the pause still looks like the right one.
+  other host confirms it. Once a peer has shown the pause, it breaks none, since a clock that is behind by about that much would look like the right one.
 
 The extra pings changed the simulator's random draws, and a test of the copy rate failed by 0.02 s. The pings were the first suspect, and wrongly. Over 14 seeds the move
 took 21.5 s on average with and without them. The test was counting the simulator's own random delay of layouts.

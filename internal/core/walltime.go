@@ -21,9 +21,10 @@ func (c *Core) onTime(from *peer.Peer, m *wire.TimeOfDay) {
 	}
 	node, _ := host.Layout.Node(from.ID)
 	sure := host.SureOfTime() // First, so that an answer from before a pause narrows no later one.
-	if host.Clocks.Observe(node.Host, m.Wall, m.Sent, host.Now); !sure {
+	if host.Clocks.Observe(node.Host, m.Wall, m.Sent, host.Now) || !sure {
 		host.Clocks.Vote(host.Now, host.Wall)
 	}
+	c.sets.ReviewHeld()
 }
 
 // voteOnTime renews the time of day, and pings for the votes that are missing.

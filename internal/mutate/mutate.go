@@ -98,6 +98,12 @@ func LooksUp(op *shard.Op) bool {
 	return !blind
 }
 
+// NamesTime reports whether an op depends on the time of day, whatever its key holds.
+func NamesTime(op *shard.Op) bool {
+	_, bound := windowOf(op)
+	return bound || op.Expiry == shard.ExpiryAfter
+}
+
 func (e *evaluation) run(op *shard.Op) (int64, shard.Failure) {
 	var row shard.Row
 	if LooksUp(op) {

@@ -80,7 +80,7 @@ func (h *Host) TimeOfDay() walltime.Span { return h.Clocks.At(h.Now, h.Wall) }
 // SureOfTime reports that the time of day is agreed, and that neither of this node's
 // clocks has been found to jump or stand still since.
 func (h *Host) SureOfTime() bool {
-	h.Clocks.Doubt(h.StoppedAt)
+	h.Clocks.Stopped(h.StoppedAt)
 	return h.Clocks.Sure(h.Now, h.Wall)
 }
 

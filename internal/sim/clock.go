@@ -70,7 +70,6 @@ func (k clock) lost(from, to moment) (d time.Duration) {
 func (n *node) freeze() {
 	if p := n.process; p != nil && !p.paused {
 		n.pause()
-		n.cluster.frozen = append(n.cluster.frozen, n)
 		n.cluster.logf("%s's clock stops", n.ID)
 		p.clock.stops = append(p.clock.stops, stop{n.cluster.now, stillStopped})
 	}

@@ -32,7 +32,6 @@ type cluster struct {
 	store   store
 	truths  []*truth // Indexed by shard.
 	writes  map[shard.RequestID]*write
-	frozen  []*node // Their monotonic clocks have stood still.
 
 	careless         bool          // The operator says that a frozen primary has stopped.
 	noDonors         bool          // Every snapshot is refused.

@@ -9,13 +9,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/walltime"
 )
 
-const (
-	// wrongClockSlack is how far a wrong clock may move the vote: half of the slowest
-	// answer that counts.
-	wrongClockSlack = 2500 * time.Millisecond
-	// roundingSlack covers clocks that count whole milliseconds.
-	roundingSlack = 5 * time.Millisecond
-)
+// roundingSlack covers clocks that count whole milliseconds.
+const roundingSlack = 5 * time.Millisecond
 
 func wallAt(at moment) shard.WallTime {
 	return firstWall + shard.WallTime(time.Duration(at).Milliseconds())
@@ -36,14 +31,10 @@ func (c *cluster) stepOneClock(n *node) func() {
 func (t *truth) checkLifetimes(im *image, w *write) {
 	c, position := t.cluster, im.point.Position
 	wrong, slack := c.wrongClocks(), roundingSlack+time.Duration(c.now)/freshness.DriftDivisor
-	// A wall clock that is set back while its machine is paused can hide the pause.
-	if len(wrong) > 1 || len(wrong) == 1 && slices.Contains(c.frozen, wrong[0]) {
+	if len(wrong) > 1 {
 		return
 	} else if len(wrong) == 1 {
-		slack += wrongClockSlack
-	}
-	if len(c.frozen) > 0 {
-		slack += walltime.Tolerance // A shorter pause goes unnoticed until the next ping.
+		slack += walltime.Tolerance // Clocks that close count as agreeing.
 	}
 	latest := wallAt(c.now.add(slack))
 	if w == nil {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,6 +91,7 @@ func TestW3AShortPauseIsNotMagnifiedBySlowAnswers(t *testing.T) {
 		resume a
 		advance 100ms
 		lease k=v                => pending
+		advance 2500ms
 		settle
 		get b k 0s               => v
 	`)
@@ -135,5 +137,72 @@ func TestW3APausedPrimaryDoesNotSideWithAWrongClock(t *testing.T) {
 				lease k=v                => confirmed
 			`)
 		})
+	}
+}
+
+// The write waits in a socket, and is read before any peer's frame. Its life must count from no earlier than its sending.
+func TestW3APrimaryThatWakesShortensNoLife(t *testing.T) {
+	for _, pause := range []string{"60ms", "400ms", "6s"} {
+		for name, wall := range map[string]string{"one clock": "0s", "both clocks": "-" + pause} {
+			t.Run(pause+" of "+name, func(t *testing.T) {
+				tell(t, `
+					cluster
+					store down
+					advance 1s
+					freeze a
+					hold * a
+					advance `+pause+`
+					wall a `+wall+`
+					resume a
+					lend k=v                 => !confirmed
+					mend
+					advance 200ms
+					retry k=v                => confirmed
+					advance 700ms
+					get b k 0s               => v
+				`)
+			})
+		}
+	}
+}
+
+// The primary's clock jumps by the pause, and the only other one is behind by as much.
+func TestW3AClockThatIsBehindByThePauseDoesNotHideIt(t *testing.T) {
+	tell(t, `
+		cluster nodes=3
+		kill c
+		advance 7s
+		store down
+		wall b -3s
+		advance 1s
+		freeze a
+		advance 3s
+		resume a
+		advance 500ms
+		lease k=v                => confirmed
+	`)
+}
+
+// Each key is named so often that it alone passes the bound.
+func TestW1DueKeysCountTowardTheBoundOnLookups(t *testing.T) {
+	s := &story{requests: make(map[string]*request)}
+	if err := s.begin([]string{"cluster", "nodes=3"}, 1, traceOutput(t)); err != nil {
+		t.Fatal(err)
+	}
+	const life = 1003 * time.Millisecond
+	deadline := s.now.add(life)
+	var puts, deletes []shard.Op
+	for _, key := range []string{"a", "b", "c"} {
+		puts = append(puts, shard.Op{
+			Kind: shard.OpPut, Key: []byte(key), Value: make([]byte, shard.MaxValueBytes), Expiry: shard.ExpiryAt, Number: int64(wallAt(deadline)),
+		})
+		deletes = append(deletes, slices.Repeat([]shard.Op{{Kind: shard.OpDelete, Key: []byte(key)}}, 100)...)
+	}
+	s.send(&request{write: s.newWrite(0, puts...)}, nil)
+	s.advance(deadline.sub(s.now))
+	primary := s.named("primary")[0].process
+	s.send(&request{write: &write{Write: shard.Write{Ops: deletes}}}, nil)
+	if s.err != nil || primary.lookedUp > shard.MaxLookupBytes*5/4 {
+		t.Errorf("the primary looked up %d bytes: %v", primary.lookedUp, s.err)
 	}
 }

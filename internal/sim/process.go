@@ -44,6 +44,7 @@ type process struct {
 	fetched int64 // Bytes of snapshots.
 
 	indexed, mostIndexed int // Receipts read in this step, and in any.
+	lookedUp             int // Bytes of values, since the start.
 }
 
 // published is what a copy last told its readers.

@@ -35,7 +35,11 @@ func (s diskState) Lookup(id shard.ID, key []byte) (shard.Row, error) {
 	if s.failing {
 		return shard.Row{}, errDisk
 	}
-	return s.states[id].rows[string(key)], nil
+	row := s.states[id].rows[string(key)]
+	if p := s.node.process; p != nil {
+		p.lookedUp += len(row.Value)
+	}
+	return row, nil
 }
 
 // receiptPage is small, so that an index often takes several steps.

@@ -13,9 +13,13 @@ func (p *primary) awaitsClocks() bool {
 	host := p.host
 	return !host.SureOfTime() && slices.ContainsFunc(p.others, func(o *other) bool {
 		node, _ := host.Layout.Node(o.Node)
-		votes := o.peer.Version() != wire.V1 && !host.Layout.SameHost(o.Node, host.Self.Node)
-		return o.standing == listed && votes && !host.Clocks.Hears(node.Host, host.Now)
+		return p.tellsTime(o) && !host.Clocks.Hears(node.Host, host.Now)
 	})
+}
+
+// tellsTime reports that a node is a member whose clock has a vote here.
+func (p *primary) tellsTime(o *other) bool {
+	return o.standing == listed && o.peer.Version() != wire.V1 && !p.host.Layout.SameHost(o.Node, p.host.Self.Node)
 }
 
 // expireKeys logs a delete for the keys whose time has come.

@@ -20,6 +20,8 @@ type Node struct {
 	wantSync     bool
 	memberSyncAt shard.Instant // When a member or a joiner last asked for an fsync.
 	pendingBytes int           // Of the writes that wait for their commit.
+	heldBytes    int           // Of those that are held.
+	holding      []*primary    // Those that hold writes.
 	delays       map[shard.NodeID]*delay
 	cooldowns    map[shard.NodeID]cooldown
 	bestTrips    map[shard.Region]time.Duration // In this tick, once somebody has asked.
@@ -75,6 +77,7 @@ func (n *Node) Tick() {
 	n.throttle.tick(n.host)
 	n.receipts.tick()
 	n.notices.tick()
+	n.ReviewHeld()
 }
 
 // Flush asks for one fsync that covers what every Set wrote in this step. It

@@ -23,7 +23,8 @@ type Reply func(Result)
 
 // writes is a primary's state for W1 and W2.
 type writes struct {
-	waiters     []waiter // In order of arrival.
+	waiters     []waiter    // In order of arrival.
+	held        []heldWrite // Likewise.
 	bytes       int
 	uncommitted map[shard.RequestID]shard.Position
 	overlay     mutate.Overlay
@@ -71,10 +72,18 @@ func (p *primary) append(d shard.Draft) shard.Entry {
 
 // Write takes one attempt at a write. It keeps no reference to w.
 func (s *Set) Write(w *shard.Write, reply Reply) {
-	if refusal := s.admit(w); refusal != nil {
-		reply(Result{Refusal: refusal, Config: s.copy.Config()})
-		return
+	refusal := s.admit(w)
+	if refusal == nil {
+		refusal = s.pace(w)
 	}
+	if refusal != nil {
+		reply(Result{Refusal: refusal, Config: s.copy.Config()})
+	} else if !s.primary.hold(w, reply) {
+		s.begin(w, reply)
+	}
+}
+
+func (s *Set) begin(w *shard.Write, reply Reply) {
 	if len(w.Parts) > 0 {
 		s.takeSeries(w.Split(), reply)
 	} else {
@@ -127,10 +136,6 @@ func (s *Set) take(w *shard.Write, reply Reply) {
 
 func (s *Set) admit(w *shard.Write) *wire.Refusal {
 	id, p := s.copy.ID, s.primary
-	size := 0
-	for i := range w.Ops {
-		size += len(w.Ops[i].Key) + len(w.Ops[i].Value)
-	}
 	switch {
 	case s.host.Err != nil || !s.Leads():
 		return wire.Refuse(wire.Unavailable, "%s is not the primary of shard %d", s.host.Self.Node, id)
@@ -139,8 +144,8 @@ func (s *Set) admit(w *shard.Write) *wire.Refusal {
 	case p.renewing() || p.lockedAgainst(w):
 		return wire.Refuse(wire.Unavailable, "shard %d takes no writes until `cascade restore` has finished; if that was interrupted, run it with --resume", id)
 	case p.awaitsClocks():
-		return wire.Refuse(wire.Unavailable, "the primary of shard %d has yet to hear the time from its members", id)
-	case len(p.waiters) >= maxShardWrites || p.full():
+		return p.errNoTime()
+	case len(p.waiters)+len(p.held) >= maxShardWrites || p.node.heldBytes >= maxNodeBytes || p.full():
 		return wire.Refuse(wire.Overloaded, "too many writes wait on shard %d's primary", id)
 	case s.host.State.Backlogged():
 		return wire.Refuse(wire.Overloaded, "the disk of shard %d's primary is behind", id)
@@ -148,8 +153,18 @@ func (s *Set) admit(w *shard.Write) *wire.Refusal {
 		return wire.Refuse(wire.Overloaded, "the primary of shard %d has little memory left for request ids", id)
 	case p.lacksRoom(w):
 		return wire.Refuse(wire.Overloaded, "shard %d: %s", id, p.refusing())
-	case !s.node.throttle.admit(id, size, s.host.Now):
-		return wire.Refuse(wire.Overloaded, "a secondary of shard %d, or most of its followers, are behind", id)
+	}
+	return nil
+}
+
+// pace charges a write to the throttle.
+func (s *Set) pace(w *shard.Write) *wire.Refusal {
+	size := 0
+	for i := range w.Ops {
+		size += len(w.Ops[i].Key) + len(w.Ops[i].Value)
+	}
+	if !s.node.throttle.admit(s.copy.ID, size, s.host.Now) {
+		return wire.Refuse(wire.Overloaded, "a secondary of shard %d, or most of its followers, are behind", s.copy.ID)
 	}
 	return nil
 }
@@ -190,8 +205,10 @@ func (p *primary) evaluate(w *shard.Write) waiter {
 	effects, outcome := scratch.Evaluate(w.Ops, p, last+1, p.host.TimeOfDay())
 	if len(scratch.Due) > 0 && p.host.Err == nil {
 		// Their deletes come first, so that no later read or primary finds what this write did not.
-		p.expire(scratch.Due)
-		return p.evaluate(w)
+		if p.expire(scratch.Due); outcome.Failure != shard.EffectsTooLarge {
+			return p.evaluate(w)
+		}
+		last = p.copy.Last().Position // Another try would look up as much again.
 	}
 	if outcome.Failure != shard.NoFailure && !w.Repeat || p.host.Err != nil {
 		p.copy.Want(p.host.Now)
@@ -279,5 +296,6 @@ func (p *primary) expireWaiters() {
 }
 
 func (p *primary) abandon() {
+	p.dropHeld()
 	p.release(func(w *waiter) bool { return p.giveUp(w, "its primary was replaced during the write") })
 }

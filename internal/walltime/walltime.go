@@ -42,7 +42,7 @@ type sample struct {
 
 // aged allows for the drift until a later time.
 func (s sample) aged(now shard.Instant) sample {
-	drift := (millis(now) - millis(s.at)) / freshness.DriftDivisor
+	drift := millis(now)/freshness.DriftDivisor - millis(s.at)/freshness.DriftDivisor // So that short spans add up.
 	return sample{s.least - drift, s.most + drift, now}
 }
 
@@ -56,8 +56,8 @@ func (s sample) vote(own offset) offset {
 }
 
 // Span is a time that is known to lie between two bounds. They are equal, unless only
-// two clocks are known and have never agreed. A deadline is set from Latest and has
-// passed by Earliest, so doubt never shortens a life.
+// two clocks are known and have never agreed, or the node may just have been paused. A
+// deadline is set from Latest and has passed by Earliest, so doubt never shortens a life.
 type Span struct{ Earliest, Latest shard.WallTime }
 
 // Exactly returns the Span of a time that is not in doubt.
@@ -87,10 +87,14 @@ type Clock struct {
 	samples map[string]sample // By host. This node's own is not among them.
 	votes   []offset
 	survey  survey
+	agreed  offset // The last time that was.
+	gain    sample // The last answer that showed a small gain on this node's monotonic clock.
 
-	own      offset        // At the first vote or the last jump, so that small jumps add up.
-	jumpedAt shard.Instant // When its own clock last jumped. Earlier answers do not vote.
-	jumped   bool          // No other host has voted since, or only one that disagrees.
+	own       offset        // At the first vote or the last jump, so that small jumps add up.
+	jumpedAt  shard.Instant // When its own clock last jumped. Earlier answers do not vote.
+	stoppedAt shard.Instant
+	jumped    bool // No other host has voted since, or only one that disagrees.
+	stopped   bool // That jump is known to have been a stop of the monotonic clock.
 }
 
 // Sure reports that a time has been agreed, and that nothing has put it in doubt since.
@@ -106,25 +110,37 @@ func (c *Clock) noticeJump(now shard.Instant, own offset) {
 		c.own = own
 	} else if !own.agrees(c.own) {
 		c.own = own
-		c.Doubt(now)
+		c.doubt(now)
 	}
 }
 
-// Doubt voids the answers to questions from before a time at which one of this node's
+// Stopped takes the time at which the monotonic clock was last found to have stood still (F5).
+func (c *Clock) Stopped(at shard.Instant) {
+	if at > c.stoppedAt {
+		c.doubt(at)
+		c.stoppedAt, c.jumped, c.stopped = at, true, true
+	}
+}
+
+// doubt voids the answers to questions from before a time at which one of this node's
 // clocks was found to have jumped or stood still.
-func (c *Clock) Doubt(at shard.Instant) {
+func (c *Clock) doubt(at shard.Instant) {
 	if at > c.jumpedAt {
 		c.jumpedAt, c.jumped = at, true
 	}
 }
 
-// Observe takes what another host's wall clock read between sent and now.
-func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instant) {
+// Observe takes what another host's wall clock read between sent and now. It reports
+// that the clock has gained on this node's monotonic one, which calls for a Vote.
+func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instant) (gained bool) {
 	old, known := c.samples[host]
 	if sent < old.at || sent > now {
-		return
+		return false
 	}
 	s := sample{offsetOf(wall, now) - rounding, offsetOf(wall, sent) + rounding, sent}
+	if gained = known && s.least > old.aged(now).most && s.least.agrees(c.agreed); gained {
+		c.gain = s
+	}
 	// A slow answer says little. An earlier one narrows it, unless either host's clock has jumped since.
 	known = known && old.at >= c.jumpedAt
 	if old = old.aged(now); known && s.most-s.least > old.most-old.least && old.least <= s.most && s.least <= old.most {
@@ -134,11 +150,18 @@ func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instan
 		c.samples = make(map[string]sample)
 	}
 	c.samples[host] = s
+	return gained
 }
 
 // Hears reports whether a host has a vote.
 func (c *Clock) Hears(host string, now shard.Instant) bool {
 	return c.heardWithin(host, sampleLife, now)
+}
+
+// AnsweredSince reports whether a host's vote answers a question from this time or later.
+func (c *Clock) AnsweredSince(host string, since shard.Instant) bool {
+	s, known := c.samples[host]
+	return known && s.at >= max(since, c.jumpedAt)
 }
 
 func (c *Clock) heardWithin(host string, d time.Duration, now shard.Instant) bool {
@@ -156,25 +179,36 @@ func (c *Clock) Vote(now shard.Instant, wall shard.WallTime) {
 	for host, s := range c.samples {
 		if s = s.aged(now); c.Hears(host, now) {
 			c.votes = append(c.votes, s.vote(own))
-			confirmed = confirmed || s.vote(c.earliest).agrees(c.earliest)
+			confirmed = confirmed || s.vote(c.agreed).agrees(c.agreed)
 		}
 	}
 	slices.Sort(c.votes)
 	n := len(c.votes)
 	low, high := c.votes[(n-1)/2], c.votes[n/2]
 	tied := n == 2 && !low.agrees(high)
-	if c.jumped && tied && !confirmed {
+	if c.jumped && tied && (c.stopped || !confirmed) {
 		c.Agreed = false // A pause may have left the last agreed time behind.
 	}
 	c.jumped = c.jumped && (n == 1 || tied)
+	c.stopped = c.stopped && c.jumped
 	switch {
 	case c.Agreed && n == 1: // The last agreed time runs on.
+		c.agree(c.agreed, c.agreed, c.agreed)
 	case c.Agreed:
-		c.agree(low, high, c.earliest)
+		c.agree(low, high, c.agreed)
 	case n > 1 && !tied:
 		c.agree(low, high, own)
 	default:
 		c.Reading = Reading{earliest: low, latest: high}
+	}
+	c.allowForGain(own, now)
+}
+
+// allowForGain covers a pause that is too short to void the votes, which are then behind by
+// its length. One host's word for it may lengthen a life, and only two may end one.
+func (c *Clock) allowForGain(own offset, now shard.Instant) {
+	if g := c.gain.aged(now); c.Agreed && now.Sub(c.gain.at) <= sampleLife && g.least > c.agreed && g.least.agrees(c.agreed) {
+		c.earliest, c.latest = max(c.agreed, min(own, g.least)), g.least
 	}
 }
 
@@ -182,7 +216,7 @@ func (c *Clock) agree(low, high, near offset) {
 	if high.distance(near) < low.distance(near) {
 		low = high
 	}
-	c.Reading = Reading{earliest: low, latest: low, Agreed: true}
+	c.Reading, c.agreed = Reading{earliest: low, latest: low, Agreed: true}, low
 }
 
 // Skew returns how far this node's wall clock is ahead of the others, or below zero behind.

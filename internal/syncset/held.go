@@ -1,0 +1,115 @@
+package syncset
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/mutate"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A machine that has been paused cannot tell so from its own clocks. So a write whose
+// effects depend on the time of day is held until a member on another host has answered
+// a ping that was sent after the write came (W3). A pause before that ping shows in the
+// answer. One after it does no harm, since the time is then still past the write's arrival.
+
+// maxPeekedBytes of values are looked up to learn whether a write depends on the time.
+const maxPeekedBytes = shard.MaxValueBytes
+
+// heldWrite is a write that was admitted, and waits to be evaluated. The shard's later
+// writes wait behind it, so that it cannot overwrite one that its caller sent after giving up.
+type heldWrite struct {
+	encoded []byte // As a wire.Request.
+	reply   Reply
+	since   shard.Instant
+}
+
+// hold takes a write that must wait, and reports whether it must.
+func (p *primary) hold(w *shard.Write, reply Reply) bool {
+	if len(p.held) == 0 && (!slices.ContainsFunc(p.others, p.tellsTime) || !p.dependsOnTime(w)) {
+		return false
+	}
+	encoded := (&wire.Request{Verb: wire.Change, Write: *w}).Append(nil)
+	p.held = append(p.held, heldWrite{encoded: encoded, reply: reply, since: p.host.Now})
+	p.node.heldBytes += len(encoded)
+	if !slices.Contains(p.node.holding, p) {
+		p.node.holding = append(p.node.holding, p)
+	}
+	p.askTime()
+	return true
+}
+
+func (p *primary) dependsOnTime(w *shard.Write) bool {
+	before := p.node.lookedUp
+	defer func() { p.node.lookedUp = before }() // The evaluation counts them.
+	for i := range w.Ops {
+		op := &w.Ops[i]
+		if mutate.NamesTime(op) || mutate.LooksUp(op) && (p.Row(op.Key).ExpiresAt != 0 || p.node.lookedUp-before > maxPeekedBytes) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *primary) askTime() {
+	for _, o := range p.others {
+		if p.tellsTime(o) {
+			o.peer.Hurry()
+		}
+	}
+}
+
+// timeChecked reports that the time of day rests on an answer to a ping from since or later.
+func (p *primary) timeChecked(since shard.Instant) bool {
+	answered := func(o *other) bool {
+		node, _ := p.host.Layout.Node(o.Node)
+		return p.tellsTime(o) && p.host.Clocks.AnsweredSince(node.Host, since)
+	}
+	return !p.awaitsClocks() && slices.ContainsFunc(p.others, answered) || !slices.ContainsFunc(p.others, p.tellsTime)
+}
+
+// ReviewHeld goes on with the held writes, after an answer with the time of day or a tick.
+func (n *Node) ReviewHeld() {
+	n.holding = slices.DeleteFunc(n.holding, func(p *primary) bool {
+		p.reviewHeld()
+		return len(p.held) == 0
+	})
+}
+
+func (p *primary) reviewHeld() {
+	var req wire.Request
+	done := 0
+	for ; done < len(p.held); done++ {
+		h := &p.held[done]
+		ready := p.timeChecked(h.since)
+		if !ready && p.host.Now.Sub(h.since) <= answerWithin {
+			p.askTime()
+			break
+		}
+		p.node.heldBytes -= len(h.encoded)
+		_, _ = req.Decode(h.encoded) // It is this file's own encoding.
+		refusal := p.admit(&req.Write)
+		if refusal == nil && !ready {
+			refusal = p.errNoTime()
+		}
+		if refusal != nil {
+			h.reply(Result{Refusal: refusal, Config: p.copy.Config()})
+		} else {
+			p.begin(&req.Write, h.reply)
+		}
+	}
+	p.held = slices.Delete(p.held, 0, done)
+}
+
+// dropHeld refuses the held writes of a primary that is replaced.
+func (p *primary) dropHeld() {
+	for _, h := range p.held {
+		p.node.heldBytes -= len(h.encoded)
+		h.reply(Result{Refusal: p.errNoTime(), Config: p.copy.Config()})
+	}
+	p.held = nil
+}
+
+func (p *primary) errNoTime() *wire.Refusal {
+	return wire.Refuse(wire.Unavailable, "the primary of shard %d has yet to hear the time from its members", p.copy.ID)
+}
