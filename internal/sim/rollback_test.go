@@ -2,9 +2,12 @@ package sim
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 func TestRollingBack(t *testing.T) { runRandom(t, RollingBack) }
@@ -302,18 +305,59 @@ func TestS9APrimaryThatIsShownACommitWhichItLacksResigns(t *testing.T) {
 	`)
 }
 
-func TestS13TheLastSecondHasWitnessesToo(t *testing.T) {
-	tellOfBug(t, "k1-last-second", `
-		cluster
-		backup c
-		put k=v                  => confirmed
-		crash *
-		rollback-silently c
-	`, `
-		start c f1 f2
-		advance 5s
-		start a b
-		within 5s writable=yes
-		get a k 0s               => v
-	`)
+// A start checks only part of the state, so a member may find damage at any step of its recovery, and empty itself.
+func TestS9AMemberThatFindsDamageAfterItsTakeoverLosesNothing(t *testing.T) {
+	for _, after := range []string{"0s", "1ms", "2ms", "4ms", "8ms", "20ms", "100ms", "1s"} {
+		t.Run(after, func(t *testing.T) {
+			tell(t, `
+				cluster
+				cut f1,f2 a,b,c
+				put k=v                  => confirmed
+				crash a b c
+				mend
+				start c
+				within 5s primary=c
+				advance `+after+`
+				wipe c
+				start *
+				within 10s writable=yes
+				expect generation=0
+				get primary k 0s         => v
+			`)
+		})
+	}
+}
+
+// The store takes a swap, forgets it, and gets the proposer's vouch before its answer arrives.
+func TestS10ANodeThatHasVouchedIgnoresALateWin(t *testing.T) {
+	t.Parallel()
+	tempted := 0
+	for seed := range Seed(20) {
+		c, err := newCluster(seed, shape{nodes: 5}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := &c.store
+		s.forgotten, s.lastWords = map[shard.ID]shard.Config{}, 1
+		s.keepVisiting()
+		c.advance(3 * time.Second)
+		c.byID["a"].kill()
+		c.await(time.Second, time.Millisecond, func() bool { return s.restarts > 0 })
+		won := s.config(0)
+		proposer, vouched := c.byID[won.Primary().Node], false
+		s.lastWords, s.parking = 0, true
+		misled := c.await(5*time.Second, time.Millisecond, func() bool {
+			vouched = !s.sound() && slices.Contains(s.vouchers, proposer.ID)
+			return vouched && proposer.status(0).Config.Epoch == won.Epoch
+		})
+		if misled || c.err != nil {
+			t.Fatalf("seed %d: %s leads in a forgotten epoch: %v", seed, proposer.ID, c.err)
+		}
+		if vouched {
+			tempted++
+		}
+	}
+	if tempted == 0 {
+		t.Error("no proposer vouched for a store that had forgotten its swap")
+	}
 }

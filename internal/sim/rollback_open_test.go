@@ -1,0 +1,69 @@
+package sim
+
+import "testing"
+
+func TestS13TheLastSecondHasWitnessesToo(t *testing.T) {
+	tellOfBug(t, "k1-last-second", `
+		cluster
+		backup c
+		put k=v                  => confirmed
+		crash *
+		rollback-silently c
+	`, `
+		start c f1 f2
+		advance 5s
+		start a b
+		within 5s writable=yes
+		get a k 0s               => v
+	`)
+}
+
+func TestP1OutlastsARollbackOfEveryDisk(t *testing.T) {
+	tellOfBug(t, "k3-everything-goes-back", `
+		cluster
+		backup *
+		put k=v                  => confirmed
+		advance 3s
+		crash *
+		rollback-silently *
+		restart-store 1
+	`, `
+		start *
+		advance 5s
+		get a k 0s               => !absent
+	`)
+}
+
+func TestP5OutlastsAProposerThatDiesBeforeItsSwap(t *testing.T) {
+	tellOfBug(t, "k22-proposer-dies-before-its-swap", `
+		cluster nodes=6
+		store down
+		kill a
+		advance 1s
+		crash *
+		restart-store
+		store up
+		start a c f1 f2 f3
+	`, `
+		within 10s writable=yes
+	`)
+}
+
+func TestP5NeedsOnlyOneMemberAndTwoFollowers(t *testing.T) {
+	tellOfBug(t, "k39-lone-member", `
+		cluster nodes=8
+		kill a b f1 f2 f3
+	`, `
+		within 10s writable=yes
+	`)
+}
+
+func TestP5OutlastsTwoMembersThatDieAsTheStoreRestarts(t *testing.T) {
+	tellOfBug(t, "k39-lone-member", `
+		cluster
+		crash a b
+		restart-store
+	`, `
+		within 10s writable=yes
+	`)
+}

@@ -1,0 +1,18 @@
+# A shard waits for a proposer that died just before the store restarted
+
+Status: open.
+
+The journal of witnesses named it. A node saves an intent and dies, and the store restarts before any other swap. The shard then waits for that node, although intact members run.
+`status` says so, and `cascade recover --members-stopped --accept-loss` lets the member take over. If the store did not go back, that loses nothing.
+
+The node may have won a swap that the store forgot, and only it would know. [An intent that was given up now ends](stale-intent.md), so this takes a change that was under way in the last 10 s.
+
+Ignoring one silent node is not enough, though every config has a second member. The silent one may only be cut off, and can bring that member into its forgotten epoch later.
+A fix needs four parts, and none was built:
+
+- The other members and joiners durably promise to acknowledge nothing in that epoch.
+- The swap skips the epoch, and a second such proposer skips the first one's too.
+- If the silent node is the primary, it can have committed old entries in the new epoch without a word to anyone. The proposer's log must then contain the logs of all who promised.
+- The forgotten config may name other witnesses, with which the silent node could have gone on alone.
+
+`TestP5OutlastsAProposerThatDiesBeforeItsSwap` shows it.

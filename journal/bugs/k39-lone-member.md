@@ -1,0 +1,16 @@
+# A lone intact member can wait for nodes that are gone
+
+Status: open.
+
+The manual admits it, and the tester of histories showed both forms. In a group of six or more, a member that has lost both others waits unless half of the shard's witnesses run.
+And if a control member restarts before two members have vouched for it, and those die, the third waits. `status` says so in both cases, and names the command that ends the wait.
+
+Both waits come from S10, and some such wait is forced. A store that has restarted may have forgotten a swap, and only the nodes that saw the swap know of it. If any two
+disjoint sets of nodes may each swap, one before a restart and one after it, then a restore between them gives two primaries, because the second set sees just what it would
+if the first had died. So the sets must meet. Two members may go on alone, which forces the second wait. And if one member could go on with one follower, then after
+any restart of the store all nodes but one would have to answer. Half, rounded down, is the compromise.
+
+One thing is left to try. A member that restarts while the others keep their quorum without it cannot have made the store forget, so it need record no restart.
+That would confine the second wait to restarts of a majority. It needs the member to ask the others before it starts Raft, and to cast no vote until it has caught up.
+
+`TestP5NeedsOnlyOneMemberAndTwoFollowers` and `TestP5OutlastsTwoMembersThatDieAsTheStoreRestarts` show it.
