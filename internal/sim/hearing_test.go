@@ -77,7 +77,8 @@ func TestTwoSecondariesInADeafRegionDeposeNobody(t *testing.T) {
 		cut-store c
 		during 3s primary=c
 		mend-store c
-		within 2s members=c,f1 writable=yes
+		within 2s members=c,f1
+		within 3100ms writable=yes   # two silent hosts are waited for (S12)
 	`)
 }
 
@@ -143,6 +144,8 @@ func TestAPrimaryDoesNotTakeItsDiskForSlowWhileTheOthersAreAway(t *testing.T) {
 		cut-store b,c
 		cut a b,c
 		advance 1500ms
+		heal a b,c
+		advance 150ms            # a swap that is due at this very moment would win
 		mend
 		during 4s took-over=none
 	`)

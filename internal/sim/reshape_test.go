@@ -105,7 +105,7 @@ func TestLateAnswerDoesNotSeatAFreedCopy(t *testing.T) {
 		answers, appends := c.network.link(joiner, primary), c.network.link(primary, joiner)
 		joiner.pause() // So the primary goes on with two members, and with its proofs.
 		c.byID["c"].kill()
-		c.advance(time.Second)
+		c.advance(7 * time.Second)
 		answers.held[wire.Live] = true
 		joiner.resume()
 		c.advance(100 * time.Millisecond)

@@ -125,7 +125,9 @@ func TestS12TwoDisksDoWhileNoThirdAnswers(t *testing.T) {
 		load 20ms
 		pause f1,f2,f3,f4,f5,f6
 		kill c
-		within 1s members=a,b writable=yes
+		within 6500ms members=a,b writable=yes
+		advance 500ms
+		mark
 		advance 3s
 		resume f1
 		within 2s members=a,b,f1
@@ -152,4 +154,39 @@ func TestS12ASlowMemberStaysUntilItIsReplaced(t *testing.T) {
 		during 10s members=a,b,c
 		expect gap<500ms
 	`)
+}
+
+func TestS12AShortLossOfTwoHostsCostsNoDisk(t *testing.T) {
+	for _, member := range []string{"a", "c"} {
+		t.Run(member, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=6
+				pause `+member+`,f1,f2,f3
+				advance 1s
+				put k=v               => !confirmed
+				advance 500ms
+				answer k=v            => !confirmed
+				expect primary.problem~third
+				during 1s writable=no b.serving=yes
+				resume f1
+				within 1s size=3 writable=yes
+			`)
+		})
+	}
+}
+
+func TestS12ReadsGoOnWhileWritesWaitForAThirdDisk(t *testing.T) {
+	for _, member := range []string{"a", "c"} {
+		t.Run(member, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=6
+				load 20ms
+				pause `+member+`,f1,f2,f3
+				advance 1s
+				during 4700ms writable=no b.serving=yes
+				within 1s size=2 writable=yes
+				expect gap<7s
+			`)
+		})
+	}
 }

@@ -175,10 +175,13 @@ func TestS6AProposedJoinerIsAwaitedWhileItsSwapIsInDoubt(t *testing.T) {
 func TestS6ALostReplySettlesNothing(t *testing.T) {
 	tell(t, `
 		cluster
-		store loses-replies
+		store parks                              # a joiner is proposed only while the store answers
 		cut a c
 		put k=v                  => pending
-		within 1s c.member=no
+		within 1s parked=yes
+		store up
+		store loses-replies
+		within 10ms c.member=no
 		advance 1s
 		answer k=v               => pending
 		store up

@@ -131,3 +131,20 @@ func TestS16OneDiskDoesNotOverruleAHigherLogThatAnswers(t *testing.T) {
 		expect b.problem~higher
 	`)
 }
+
+func TestS6NoJoinerIsProposedIntoAnOutageOfTheStore(t *testing.T) {
+	for name, setUp := range map[string]string{
+		"a return to the plan": "kill c \n within 1s members=a,b,f2 \n start c \n advance 2s \n store down \n advance 65s \n mark \n restart c",
+		"a member's hiccup":    "store down \n pause c \n advance 1s \n resume c \n advance 1s \n mark \n restart f2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, `
+				cluster
+				load 200ms
+				`+setUp+`
+				advance 5s
+				expect writable=yes gap<1s
+			`)
+		})
+	}
+}

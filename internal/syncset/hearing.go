@@ -30,6 +30,18 @@ func (s *Set) mayBeDeaf(silent shard.NodeID, since shard.Instant) bool {
 	return s.deafness.holds(noNews, since, s.host.Now)
 }
 
+// hearsStore reports that the control store has lately answered, and asks it if not. Commits wait
+// for a joiner from its proposal until the swap is settled (S6), so none is proposed into an outage.
+func (s *Set) hearsStore() bool {
+	now, n := s.host.Now, s.node
+	age := now.Sub(s.host.StoreHeardAt)
+	if age > reportLife/2 && now.Sub(n.storeAskedAt) >= resendEvery {
+		n.storeAskedAt = now // One answer serves all of a node's shards.
+		s.readConfig()
+	}
+	return s.host.StoreHeardAt != 0 && age < reportLife+s.host.Peers.Slack()
+}
+
 // hears reports that frames still arrive from a member.
 func (s *Set) hears(m shard.Member) bool {
 	p := s.host.Peers.Get(m.Node)

@@ -30,6 +30,7 @@ type Node struct {
 	reserves     reserves
 	recruiting   bool          // Since the last tick, a primary has found nobody to invite.
 	slowBar      time.Duration // How long a member that has never kept up must be slow.
+	storeAskedAt shard.Instant
 	roundAt      shard.Instant
 	roundDue     bool
 	backlogged   bool // The state was, at the last tick.

@@ -13,9 +13,10 @@ type search struct {
 	options  []*peer.Peer   // Best first.
 	since    shard.Instant
 	ruledOut []*peer.Peer // They answer, but have no copy or did not sync in time.
-	// failed says that no other host with a copy could be reached, so two members may
+	// failed says that no other host with a copy could be reached, so two members may soon
 	// commit (S12). The search goes on, and commits wait for a joiner once it has caught up.
-	failed bool
+	failed   bool
+	conceded concession
 }
 
 const (
@@ -50,7 +51,7 @@ func (p *primary) renewSearch() {
 	}
 	p.search = p.newSearch(old.members)
 	if !slices.ContainsFunc(p.search.options, func(option *peer.Peer) bool { return !slices.Contains(old.options, option) }) {
-		p.search.since, p.search.ruledOut, p.search.failed = old.since, old.ruledOut, old.failed
+		p.search.since, p.search.ruledOut, p.search.failed, p.search.conceded = old.since, old.ruledOut, old.failed, old.conceded
 	}
 }
 
@@ -85,14 +86,15 @@ func (s *search) overdue(now shard.Instant) bool { return now.Sub(s.since) > sha
 // reviewSearch lets the search fail once no option is left.
 func (p *primary) reviewSearch() {
 	s := &p.search
-	if s.failed || s.members == nil {
+	if s.conceded == forWrites || s.members == nil {
 		return
 	}
 	hopeful := slices.ContainsFunc(s.options, func(option *peer.Peer) bool {
 		o := p.find(option.Member())
 		return !unreachable(option) && !slices.Contains(s.ruledOut, option) && (o == nil || o.fault == sound)
 	})
+	// An option that answers again during the wait has its chance.
 	if s.failed = !hopeful; s.failed {
-		p.commit()
+		p.reviewConcession()
 	}
 }

@@ -50,7 +50,7 @@ type Set struct {
 
 // New returns the sync-set side of a copy.
 func (n *Node) New(c *replica.Copy) *Set {
-	s := &Set{node: n, host: n.host, copy: c, vouchedAt: n.host.Now}
+	s := &Set{node: n, host: n.host, copy: c, vouchedAt: n.host.Now, turn: turn{wholeAt: n.host.Now}}
 	s.loadIntent()
 	return s
 }

@@ -73,7 +73,7 @@ func (p *primary) relieve() bool {
 	if p.host.Disk.Space == wire.Ample {
 		p.relief.roomyAt = p.host.Now
 	}
-	if p.fullMember() == "" || !p.started() || p.host.Leaving {
+	if p.fullMember() == "" || !p.started() || p.host.Leaving || !p.hearsStore() {
 		return false
 	}
 	// Equal disks fill together, so a successor must have had room for a while longer.

@@ -2,6 +2,7 @@ package syncset
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -10,9 +11,16 @@ import (
 // Rule S12 says which configs may commit: those with members in two regions, and on
 // three hosts unless no third can be had. It is the only rule that counts disks.
 
-// spread reports that the config's members are enough for a commit.
-func (p *primary) spread() bool {
-	return (!p.confined || !p.needsFar) && (p.hosts == shard.FullSet || p.hosts == shard.MinSet && p.search.failed)
+// commitLimit returns how far the config's members are enough for a commit.
+func (p *primary) commitLimit() shard.Position {
+	switch {
+	case p.confined && p.needsFar || p.hosts < shard.MinSet:
+	case p.hosts == shard.FullSet || p.search.conceded == forWrites:
+		return math.MaxUint64
+	case p.search.conceded == forReads:
+		return p.start.Position
+	}
+	return 0
 }
 
 // noteSpread follows a change of the config or the layout.
@@ -121,7 +129,9 @@ func (p *primary) shortfall() string {
 		return "its disk hangs, and no secondary has taken over yet"
 	case p.needsFar && !p.canCommit():
 		return p.regionProblem("it has no working member")
-	case !p.spread():
+	case p.search.failed && p.search.conceded < forWrites && p.acknowledging() == shard.MinSet:
+		return "no third host answers, and it waits a few seconds for one before it confirms writes on two disks"
+	case p.commitLimit() <= p.start.Position:
 		return "its members are on too few hosts, and it is recruiting another before it commits"
 	}
 	return ""

@@ -73,7 +73,7 @@ func (p *primary) steer() {
 			continue
 		}
 		calm := now.Sub(max(r.wellSince, way.troubledAt)) >= wait && now.Sub(p.adoptedAt) >= stepGap
-		if !calm || !p.started() || p.host.Leaving || p.dismissed(to) {
+		if !calm || !p.started() || p.host.Leaving || p.dismissed(to) || !p.hearsStore() {
 			continue
 		}
 		if !way.urgent && now.Sub(r.returnedAt) > ReturnAfter/2 {

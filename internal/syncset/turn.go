@@ -18,6 +18,7 @@ import (
 type turn struct {
 	committed  shard.Position // At the last tick.
 	keptUpAt   shard.Instant  // When that last moved, or nothing waited for it.
+	wholeAt    shard.Instant  // When the shard last made progress with three members.
 	termFrom   shard.Position // What was committed when the term began.
 	fruitless  int            // Terms in a row that have committed nothing.
 	askedAt    shard.Instant  // When it last considered taking the shard.
@@ -28,6 +29,9 @@ func (s *Set) noteProgress() {
 	t, committed := &s.turn, s.copy.Committed().Position
 	if committed != t.committed || committed >= s.copy.Last().Position {
 		t.committed, t.keptUpAt = committed, s.host.Now
+	}
+	if len(s.copy.Config().Members) == shard.FullSet {
+		t.wholeAt = max(t.wholeAt, s.progressAt())
 	}
 }
 
@@ -46,7 +50,7 @@ func (t *turn) begin(committed shard.Position) {
 // since the turn began, or has waited that long for a swap that it needs.
 func (p *primary) overtime() time.Duration {
 	since := p.progressAt()
-	if p.proposal == nil || !p.sealed() && !slices.ContainsFunc(p.others, func(o *other) bool { return o.fault != sound }) {
+	if !p.needsSwap() {
 		p.settledAt = p.host.Now
 	}
 	since = max(min(since, p.settledAt), p.term.since, p.host.AwokeAt)
@@ -66,6 +70,12 @@ func (p *primary) overtime() time.Duration {
 		}
 	}
 	return p.host.Now.Sub(since) - length - excuse
+}
+
+// needsSwap reports that only a swap stands between the primary and a new generation, or the eviction of a faulty member.
+func (p *primary) needsSwap() bool {
+	due := p.proposal != nil || slices.ContainsFunc(p.others, func(o *other) bool { return o.standing == counted })
+	return due && (p.sealed() || slices.ContainsFunc(p.others, func(o *other) bool { return o.fault != sound }))
 }
 
 // considerYield offers the shard to one more secondary with each second of overtime.
@@ -109,9 +119,8 @@ func (s *Set) othersHadTheirTurn() bool {
 // whose turn it was gets that long to go on by itself.
 func (s *Set) couldDoBetter() bool {
 	t, now, slack := &s.turn, s.host.Now, s.host.Peers.Slack()
-	s.readConfig()
-	able := s.reachesEnough() && now.Sub(s.host.StoreHeardAt) < reportLife+slack
-	if !able || now.Sub(t.askedAt) > reportLife+slack {
+	hearsStore, enough := s.hearsStore(), s.reachesEnough()
+	if !hearsStore || !enough || now.Sub(t.askedAt) > reportLife+slack {
 		t.readySince = now
 	}
 	t.askedAt = now
@@ -121,6 +130,7 @@ func (s *Set) couldDoBetter() bool {
 // reachesEnough reports that the nodes which answer this one could commit with it (S12).
 func (s *Set) reachesEnough() bool {
 	layout, reached := s.host.Layout, []shard.NodeID{s.host.Self.Node}
+	var absent []shard.NodeID
 	enough := func(hosts int) bool { return layout.Hosts(reached) >= hosts && !s.lacksRegion(reached) }
 	for _, node := range s.informants() {
 		if node == s.host.Self.Node {
@@ -128,11 +138,13 @@ func (s *Set) reachesEnough() bool {
 		}
 		p := s.host.Peers.Get(node)
 		if p.Watch(pingEvery); !p.Answers(answerLife + p.Allowance() + p.Slack()) {
+			absent = append(absent, node)
 			continue
 		}
 		if reached = append(reached, node); enough(shard.FullSet) {
 			return true
 		}
 	}
-	return enough(shard.MinSet)
+	absent = slices.DeleteFunc(absent, func(node shard.NodeID) bool { return layout.Hosts(append(reached, node)) == layout.Hosts(reached) })
+	return enough(shard.MinSet) && s.concede(absent, s.turn.wholeAt) == forWrites
 }

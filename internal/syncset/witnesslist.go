@@ -85,9 +85,7 @@ func (p *primary) reviewWitnesses() {
 	switch {
 	case !p.witnessesOutdated() && !p.intentLingers():
 	case p.proposal != nil || !p.started() || p.host.Leaving || slices.ContainsFunc(p.others, unsettled):
-	case p.host.Now.Sub(p.host.StoreHeardAt) > reportLife:
-		p.readConfig()
-	default:
+	case p.hearsStore():
 		p.propose(p.copy.Config().Members)
 	}
 }
