@@ -46,8 +46,13 @@ type Options struct {
 	DefaultPort int
 	Memory      int64 // Bytes for each node. Zero is the node's own default.
 	Spares      int   // Further nodes, which only Cluster.Grow starts. The folder does not remember them.
-	Faults      bool  // Gives each node a rules file, for Node.SetFaults.
-	Secure      bool  // Makes credentials in Dir, and requires them from then on.
+	// Faults gives each node a rules file, for Node.SetFaults. It gains only the means to break a node, so it
+	// is off outside tests. Its cost was not measured. See journal/verify.md.
+	Faults bool
+	// Secure makes credentials in Dir, and requires them from then on. It gains TLS and tokens, for 3 to 10%
+	// more processor time. It is off so that any local client can reach a cluster on loopback with no set-up.
+	// Turn it on to try or measure what a deployment runs. See journal/security.md.
+	Secure bool
 }
 
 // Files in a cluster's folder.

@@ -30,7 +30,9 @@ type Machine struct {
 	Nodes  int
 	Host   string // Node i is named Host-i.
 	// SeparateHosts counts each node as a host, so that a sync set may lie
-	// wholly on this machine.
+	// wholly on this machine. That lets a cluster start on fewer than three machines, and gains no speed.
+	// It is off because one machine's loss could then lose confirmed writes. Turn it on only for trials.
+	// See journal/enough-disks.md.
 	SeparateHosts bool
 	Region        shard.Region
 	Bind          string // The address to listen on.

@@ -41,7 +41,7 @@ type Options struct {
 
 	Credentials  string // The nodes' folder. Empty is allowed only on loopback.
 	MaxClients   int    // On each client port. Zero means the default.
-	RESPReadOnly bool   // Redis connections start as if they had sent READONLY.
+	RESPReadOnly bool   // See resp.Options.ReadOnly.
 
 	Memory int64  // For the whole process, in bytes. Zero means DefaultMemory.
 	WAN    string // A file of emulated delays between regions, or empty.

@@ -47,7 +47,10 @@ type Policy struct {
 	Rate         int64         `json:"rate_bytes,omitempty"` // See Pace.
 	ReplaceAfter time.Duration `json:"replace_after_ns"`
 	Paused       bool          `json:"paused,omitempty"` // No new copy is started.
-	// OneRegion lets a sync set commit within one region while it finds no member in another.
+	// OneRegion lets a sync set commit within one region while it finds no member in another. It gains
+	// writes and reads during the loss of every other region, and no speed. It is off because the writes of
+	// that time are lost if this region goes too. Turn it on for such an outage, or in a cluster of two regions
+	// that must outlast one with no operator. See journal/enough-disks.md.
 	OneRegion bool `json:"one_region,omitempty"`
 }
 

@@ -24,7 +24,10 @@ type Spec struct {
 	Fanout    int `json:"fanout"`
 	// SyncSets is the number of sync sets in a group. With one, a single fsync
 	// and a single stream of frames serve all of the group's shards.
-	SyncSets  int       `json:"sync_sets"`
+	SyncSets int `json:"sync_sets"`
+	// LocalSync keeps each sync set in one region. With six regions, that took a write's median from 67 ms
+	// to 3 (docs/performance.md). It is off because a lost region then loses confirmed writes. Turn it on
+	// only for data that can be made again. See journal/enough-disks.md.
 	LocalSync bool      `json:"local_sync"`
 	Distances Distances `json:"distances"`
 }

@@ -70,7 +70,10 @@ type Options struct {
 	// connection asks again and again, so that a withdrawn token stops in mid-pipeline.
 	Authorize func(token string) auth.Access
 
-	// ReadOnly starts every standalone connection as if it had sent READONLY.
+	// ReadOnly starts every standalone connection as if it had sent READONLY. That spares a
+	// read the round to the primary: 0.06 ms against 0.81 on one machine, and a round trip to its region on
+	// many. It is off because a pool over several nodes then misses its own writes. Turn it on where every
+	// pool is aimed at one node, and its client cannot send READONLY. See journal/linearizable-redis-reads.md.
 	ReadOnly bool
 
 	// Memory is the whole node's. Large commands and replies get a part of it, and
