@@ -194,3 +194,44 @@ copy in the client's own region. The budget for retries is the likely cause, whi
 | The first deaf region held up all 86 shards, and no swap landed for 5 s | Probably the control store's leader was there |
 | 9,954 writes of 7.8 million got `OVERLOADED`, 25 of them in the 45 s before the first fault | 5,338 came from the primaries' throttle for lagging secondaries or followers, and the rest from the client's own limit. Why either acts with no fault is not established. |
 | A secondary was evicted as slow, 1.5 s after it was recruited for two more sync sets | Not established |
+
+## The fifth run
+
+Both runs below were of unreleased builds that came after `7647529`, and whose changes to forwarders, links and flushes were not kept. The cluster had 24 machines of two cores. The figures are in `docs/guarantees.md`. It was the first run with faults under the
+crowd at its peak, and the first on machines of two cores. So it cannot say how much of the difference from the fourth run is the code's.
+
+    cascade bench --slice --workload murmur --keys 6000 --clients 2000 ...               # the first 10 minutes, in six regions
+    cascade bench --slice --workload murmur --keys 6000 --clients 0 --reads 20000 ...    # the last 10
+    cascade verify record --addr ADDRS --duration 1260s --recovery 90s --out FILE        # in three regions, and in a fourth for the last 10
+
+The faults were aimed with `cascade status`. As before, members were frozen first where several had to lose power together. A hung disk was a cap of 10 operations a second.
+
+`write-gaps` failed, and every other check held. These are the causes, as far as the logs show them:
+
+| Seen | Evidence | State after the run |
+|---|---|---|
+| The replay was long | After the first full power loss it took 1.5 to 11.5 s a node. Flushing in parts had let up to 150 s of writes gather in the log. | That way of flushing was not kept. |
+| The old members replayed more slowly than their neighbours | 11.5, 10.0 and 6.5 s, against 6.9, 3.6 and 2.2 s on the same machines. Clients were being told that too many were connecting, before the node had started. So their TLS handshakes probably took the time. | Open. Holding handshakes until the start might only move them into the recovery, and was not tried. |
+| Writes stayed slow long after the sync set had changed | In the cut between two regions, every sync set was whole within 4 s. For 14 s more, some shards' writes took longer than the 1.5 s for which a probe waits. A recruit is a follower, whose machine was already nearly full. | Open. That the processors were the limit is likely, and not established. |
+| Members were evicted as slow during a cut, twice in a row | The primary replaced one neighbour with another, and then that one, within 5 s. The gap was 16.6 s. | Open |
+| After a full power loss, the sync sets were refilled in several waves | On the lighter load, takeovers came 6 s after the start, and the last recruit 3 s later. | Open |
+
+A recorder's gap is an upper bound on the refusal, since most of its writes give up after 1.5 s. `bench` waits longer, and its longest gaps were 24.9 s under the crowd and 12.0 s after it.
+So the promise was missed by either measure.
+
+## A full power loss under the crowd, with the shorter replay
+
+This was one run of a later build, without recorders. The replay took at most 3.5 s, and it was no longer the problem. The cluster answered nothing until the load ended, and the write gap was 47 s.
+
+| Seconds after the power loss | What the logs show |
+|---|---|
+| 3 to 7 | The nodes have started. |
+| 9 to 11 | A restarted member recovers all 86 shards. It recruits nobody. |
+| 23 | Nodes refuse clients, since there are too many connections. |
+| 23 to 25 | A second member recovers all the shards from the first. |
+| 45 | A third does the same. The load ended at 35 s, but the generators were up to 20 s behind. |
+| 49 | A recruit replaces the first member, and the cluster becomes healthy. |
+
+The members' machines were at 100%, and the first one's three nodes did not answer for their status. Writes failed with the first member's address in their error.
+The likely cause is that clients whose forwarders had all died went straight to the members, and that their handshakes then filled those machines. That is inferred, and no profile was taken.
+The fifth run did recover under load, after 35 s. The two builds differ in how forwarders hold a backlog, and it is not known whether that matters here.
