@@ -16,8 +16,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/slots"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 func TestOnlyClusterClientsAreRedirected(t *testing.T) {
@@ -63,59 +65,76 @@ func TestOnlyClusterClientsAreRedirected(t *testing.T) {
 	}
 }
 
-// region is a server for cluster clients, whose one neighbour is a probe's result.
+// region is two servers for cluster clients, over one fake cluster.
 type region struct {
 	*fakeCluster
-	addr       string
-	own, other string // Keys of this node and of the neighbour.
-	down       atomic.Bool
-	unfed      atomic.Bool
+	addr, neighbour string
+	own, other      string      // Keys of the first and of its neighbour.
+	split           atomic.Bool // Their probes of each other fail.
+	alone           atomic.Bool // The first reaches nothing else either.
+}
+
+// cutRouter is a Router that reaches nothing while cut is set.
+type cutRouter struct {
+	Router
+	cut *atomic.Bool
+}
+
+func (r cutRouter) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
+	if r.cut.Load() {
+		return route.Result{Err: &route.Error{Refusal: *wire.Refuse(wire.Unavailable, "no answer")}}
+	}
+	return r.Router.Do(ctx, req, plan)
 }
 
 func newRegion(t *testing.T, opts Options) *region {
 	r := &region{fakeCluster: newFake()}
-	layout := &placement.Layout{
-		Nodes:  []placement.Node{{ID: "n0", Host: "h0", Addr: "127.0.0.1:1"}, {ID: "n1", Host: "h1", Addr: "127.0.0.1:2"}},
-		Groups: []placement.Group{{Nodes: []shard.NodeID{"n0", "n1"}}}, Homes: make([]placement.Home, testShards),
+	layout := &placement.Layout{Groups: []placement.Group{{Nodes: []shard.NodeID{"n0", "n1"}}}, Homes: make([]placement.Home, testShards)}
+	probe := func(context.Context, shard.NodeID) error {
+		if r.split.Load() {
+			return io.EOF
+		}
+		return nil
 	}
-	opts.Owners = slots.New(t.Context(), slots.Options{
-		Self: "n0", Now: clock.Now, Layout: func() *placement.Layout { return layout }, Fed: func() bool { return !r.unfed.Load() },
-		Probe: func(context.Context, shard.NodeID) error {
-			if r.down.Load() {
-				return io.EOF
-			}
-			return nil
-		},
-	})
+	for _, id := range layout.Groups[0].Nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		layout.Nodes = append(layout.Nodes, placement.Node{ID: id, Host: string(id), Addr: listener.Addr().String()})
+		cut := map[shard.NodeID]*atomic.Bool{"n0": &r.alone, "n1": new(atomic.Bool)}[id]
+		opts.Node, opts.Cluster, opts.Shards, opts.Local, opts.Router = id, "test", testShards, r, cutRouter{r, cut}
+		opts.Owners = slots.New(t.Context(), slots.Options{
+			Self: id, Now: clock.Now, Layout: func() *placement.Layout { return layout }, Probe: probe, Fed: func() bool { return !cut.Load() },
+		})
+		s := NewServer(opts)
+		go func() { _ = s.ServeCluster(listener) }()
+		t.Cleanup(s.Close)
+	}
+	r.addr, r.neighbour = layout.Nodes[0].Addr, layout.Nodes[1].Addr
+	ranges := opts.Owners.Ranges()
 	for i := 0; r.own == "" || r.other == ""; i++ {
-		key, ranges := fmt.Sprint("k", i), opts.Owners.Ranges()
+		key := fmt.Sprint("k", i)
 		if ranges[slices.IndexFunc(ranges, func(r slots.Range) bool { return r.Last >= int(slots.SlotOf([]byte(key))) })].Owner.ID == "n0" {
 			r.own = key
 		} else {
 			r.other = key
 		}
 	}
-	s, _ := r.serve(t, opts)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	go func() { _ = s.ServeCluster(listener) }()
-	r.addr = listener.Addr().String()
 	return r
 }
 
-// cutOff returns once the node has noticed.
+// cutOff returns once the first server has noticed.
 func (r *region) cutOff(t *testing.T, cut bool) {
-	r.down.Store(cut)
-	r.unfed.Store(cut)
+	r.split.Store(cut)
+	r.alone.Store(cut)
 	c := dial(t, r.addr)
 	eventually(t, "the node noticed", func() bool { return strings.Contains(c.do("CLUSTER INFO"), "state:fail") == cut })
 }
 
 func TestOnlyALoneReadIsRedirected(t *testing.T) {
 	r := newRegion(t, Options{})
-	c, keyed := dial(t, r.addr), strings.NewReplacer("key", r.other).Replace
+	c, keyed := dial(t, r.addr), strings.NewReplacer("key", r.other, "neighbour", r.neighbour).Replace
 	c.playAtOnce(keyed("GET key => $-1\nSET key 1 => +OK\nSET key 2 => +OK\nGET key => '2'"))
 	c.play(keyed(`SET key 3 => +OK
 		WATCH key => +OK
@@ -124,7 +143,7 @@ func TestOnlyALoneReadIsRedirected(t *testing.T) {
 		GET key => +QUEUED
 		INCR key => +QUEUED
 		EXEC => ['3' :4]
-		GET key => -MOVED ... 127.0.0.1:2`))
+		GET key => -MOVED ... neighbour`))
 }
 
 func TestAClusterClientsReadsAreLinearizableUnlessTheyNameAPosition(t *testing.T) {
@@ -146,15 +165,15 @@ func TestAClusterClientsReadsAreLinearizableUnlessTheyNameAPosition(t *testing.T
 
 func TestANodeThatIsCutOffLetsItsClientsGo(t *testing.T) {
 	r := newRegion(t, Options{})
-	c, keyed := dial(t, r.addr), strings.NewReplacer("key", r.own).Replace
+	c, keyed := dial(t, r.addr), strings.NewReplacer("key", r.own, "neighbour", r.neighbour).Replace
 	c.play(keyed("SET key 1 => +OK"))
 	r.cutOff(t, true)
-	c.playAtOnce(keyed(`SET key 2 => -MOVED ... 127.0.0.1:2
-		CS.DELTAG key => -MOVED ... 127.0.0.1:2
+	c.playAtOnce(keyed(`SET key 2 => -MOVED ... neighbour
+		CS.DELTAG key => -MOVED ... neighbour
 		MULTI => +OK
-		INCR key => -MOVED ... 127.0.0.1:2
+		INCR key => -MOVED ... neighbour
 		EXEC => -EXECABORT Transaction discarded because of previous errors.
-		SET key 3 => -MOVED ... 127.0.0.1:2`))
+		SET key 3 => -MOVED ... neighbour`))
 	if named := c.do("CLUSTER NODES"); strings.Contains(named, "myself") {
 		t.Errorf("the node still names itself: %s", named)
 	}
@@ -168,7 +187,7 @@ func TestAStandInMakesItsClientsRenewTheirMaps(t *testing.T) {
 	r := newRegion(t, Options{})
 	c, read := dial(t, r.addr), "GET "+r.own
 	c.play(read + " => $-1")
-	r.down.Store(true)
-	eventually(t, "the client was referred", func() bool { return strings.HasSuffix(c.do("%s", read), " 127.0.0.1:1") })
+	r.split.Store(true)
+	eventually(t, "the client was referred", func() bool { return strings.HasSuffix(c.do("%s", read), r.addr) })
 	c.play(read + " => $-1\nGET " + r.other + " => $-1")
 }

@@ -51,7 +51,7 @@ type table struct {
 	// heirs has, by shard, the best candidate but this node, or nil.
 	heirs    []*neighbour
 	contacts []shard.NodeID
-	wards    []*neighbour // The owners that this node would be the first to stand in for.
+	wards    []*neighbour // The owners that this node could stand in for.
 }
 
 // New returns a Map that probes other nodes until ctx ends.
@@ -86,7 +86,7 @@ func (m *Map) build(layout *placement.Layout) *table {
 			t.ranks[id] = append(t.ranks[id], m.neighbour(node))
 		}
 		t.ranks[id] = append(t.ranks[id], t.self)
-		if rank := t.ranks[id]; len(rank) == 2 && !slices.Contains(t.wards, rank[0]) {
+		if rank := t.ranks[id]; 1 < len(rank) && len(rank) <= len(nodes) && !slices.Contains(t.wards, rank[0]) {
 			t.wards = append(t.wards, rank[0])
 		}
 		if i := slices.IndexFunc(nodes, func(node placement.Node) bool { return node.ID != self.ID }); i >= 0 {
@@ -154,8 +154,8 @@ func (t *table) shardOf(slot Slot) int { return int(slot) * len(t.ranks) / shard
 const referEvery = time.Second
 
 // Refer returns a slot's owner, if a client that was last referred at a given time should be
-// sent there. That is so if the owner is another node, or this one has since come to stand in
-// for any: a client that hears nothing from a dead owner has no other cause to renew its map.
+// sent there. That is so if the owner is another node, or a ward has since fallen
+// silent: a client that hears nothing from a dead owner has no other cause to renew its map.
 //
 // It may wait for probes. It refers a slot only once in referEvery, so a client that nodes of
 // different opinions send back and forth is served on its return.

@@ -2,14 +2,9 @@ package check
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/verify/history"
 )
-
-// refusalTime is a little less than a node tries a write before it refuses that one
-// and goes on with other shards.
-const refusalTime = 4 * time.Second
 
 // mayShareEntry reports whether two writes may have one position: a node merges plain SETs
 // that are in flight together.
@@ -81,7 +76,7 @@ func (r *run) checkPipeline(pipeline []*fact, due map[pipedKey]overdue) {
 		switch {
 		case f.landed():
 			due[pipedKey{f.Tag, f.Items[0].Slot}] = overdue{f, firstSeen}
-		case firstSeen != nil && f.Is(history.Unanswered) && r.swept && f.End-f.Start < refusalTime:
+		case firstSeen != nil && r.swept:
 			r.fail(PipelineOrder, proof{f.Op, firstSeen.Op, firstSeen.sighting}, "what remains of a pipeline is not its beginning")
 		}
 		if shard := r.ShardOf[f.Tag]; f.placed() {

@@ -157,6 +157,8 @@ var planted = []struct {
 		}
 		s.sweep(1, 0, 1)
 	}},
+	{"a pipeline that goes on past a lost write", PipelineOrder, func(s *story) { s.piped(h.Unknown, h.OK); s.sweep(1, 0, 1) }},
+	{"a pipeline that goes on past a refused write", PipelineOrder, func(s *story) { s.piped(h.Refused, h.OK); s.sweep(1, 0, 1) }},
 	{"a piped read that a write overtook", PipelineOrder, func(s *story) {
 		read := plain(s.get(1, 0, 0), h.Piped)
 		read.Session, read.End = 1, time.Second
@@ -336,8 +338,7 @@ func TestLawfulOdditiesPass(t *testing.T) {
 			s.put(2, 0).Result = h.Unknown
 			s.swap(1, 1, 3, 0).Result = h.Conflict
 		},
-		"a pipeline that shares an entry":           func(s *story) { s.piped(h.OK, h.OK); s.sweep(1, 1, 1) },
-		"a pipeline that goes on past a lost write": func(s *story) { s.piped(h.Unknown, h.OK); s.sweep(1, 0, 1) },
+		"a pipeline that shares an entry": func(s *story) { s.piped(h.OK, h.OK); s.sweep(1, 1, 1) },
 		"an expiry": func(s *story) {
 			s.put(1, 1).Items[0].Action = h.StoredBrief
 			s.now += h.BriefLife

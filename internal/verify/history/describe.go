@@ -27,6 +27,7 @@ func (h *Header) Describe(op *Op) string {
 	part(!op.Kind.Writes() && op.MaxAge != DefaultAge, " MAXAGE %d", op.MaxAge.Milliseconds())
 	part(op.Is(Repeated), " (repeated)")
 	part(op.Is(Piped), " (piped)")
+	part(op.Is(Unanswered), " (unanswered)")
 	part(op.Is(Final), " (sweep)")
 	part(true, " -> %s", op.Result)
 	part(op.Position != 0, " at position %d", op.Position)

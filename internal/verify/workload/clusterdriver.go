@@ -62,7 +62,58 @@ func (a actor) runClusterClient(ctx context.Context, region cascade.Region) {
 		c.write(ctx, d, op, manner{firstTimeout: attemptTimeout})
 		c.read(ctx, c.newOp(history.Get, op.Tag, history.Item{Slot: op.Items[0].Slot}))
 	})
-	c.keepActing(ctx, []choice{{43, read(history.Plain)}, {43, read(history.Extended)}, {9, write}, {5, func(context.Context) { d.owners = nil }}}, 1)
+	mix := []choice{{5, func(context.Context) { d.owners = nil }}, {9, write}, {43, read(history.Plain)}, {43, read(history.Extended)}}
+	if !a.options.OldNodes {
+		elsewhere := &respDriver{Recorder: a.Recorder, pick: a.anyNode, readOnly: true}
+		defer elsewhere.disconnect()
+		mix = append([]choice{
+			{10, routed(func(ctx context.Context) { c.readAcrossOwners(ctx, d) })},
+			{4, routed(func(ctx context.Context) { c.carryToken(ctx, d, elsewhere) })},
+		}, mix...) // In place of some of the last.
+	}
+	c.keepActing(ctx, mix, 1)
+}
+
+// readAcrossOwners sends an MGET of two tags to the owner of the first, and then asks the
+// second's own.
+func (c *client) readAcrossOwners(ctx context.Context, d *clusterDriver) {
+	c.via = history.Plain
+	first := c.newOp(history.Get, c.sharedTag(), history.Item{Slot: c.valueSlot()})
+	second := c.newOp(history.Get, c.sharedTag(), history.Item{Slot: c.valueSlot()})
+	c.attempt(ctx, second, attemptTimeout, func(ctx context.Context) error {
+		return d.at(ctx, first, func(node *respDriver) error {
+			r, err := node.call(ctx, second, "$$", "MGET", d.keys(first)[0], d.keys(second)[0])
+			if second.MaxAge = node.plainAge; err == nil {
+				node.fill(second, 0, r.list[1], 0)
+			}
+			return err
+		})
+	})
+	c.read(ctx, c.newOp(history.Get, second.Tag, history.Item{Slot: second.Items[0].Slot}))
+}
+
+// carryToken writes, takes a token from another shard's owner, and reads on with it through a standalone connection.
+func (c *client) carryToken(ctx context.Context, d *clusterDriver, elsewhere *respDriver) {
+	c.via = history.Extended
+	put := c.newOp(history.Put, c.sharedTag(), c.stored(history.Slot(1+c.IntN(briefSlot-1))))
+	c.write(ctx, d, put, manner{firstTimeout: attemptTimeout})
+	read := c.newOp(history.Get, put.Tag, history.Item{Slot: put.Items[0].Slot})
+	answered := c.attempt(ctx, read, attemptTimeout, func(ctx context.Context) error {
+		err := d.at(ctx, &history.Op{Tag: c.sharedTag()}, func(node *respDriver) error {
+			token, err := node.do(ctx, "CS.TOKEN", d.keys(read)[0])
+			if err == nil {
+				_, err = elsewhere.do(ctx, "CS.RESUME", string(token.text))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return elsewhere.get(ctx, read)
+	})
+	if !answered || c.percent(5) {
+		elsewhere.disconnect()
+	}
 }
 
 // discover asks any node of the region for the owners. One of the first release knows none.

@@ -42,7 +42,7 @@ func (a actor) watch(tag history.Tag) {
 		if a.percent(50) {
 			at = a.follow(ctx, history.GoClient, tag, feed, d.session.Watch(ctx, feed))
 		} else {
-			at = a.follow(ctx, history.Extended, tag, feed, (&respDriver{Recorder: a.Recorder, pick: a.anyNode}).watch(ctx, feed))
+			at = a.follow(ctx, history.Extended, tag, feed, a.maybeClustered(&respDriver{Recorder: a.Recorder}).watch(ctx, feed))
 		}
 		cancel()
 	}

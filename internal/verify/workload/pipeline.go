@@ -27,7 +27,7 @@ func (a actor) keepPiping(ctx context.Context) {
 	for Sleep(a.running, pipelinePause) {
 		if a.percent(10) {
 			d.disconnect()
-			d.readOnly = a.percent(50)
+			a.maybeClustered(d).readOnly = a.percent(50)
 		}
 		order := [...]string{"ALL", "ALL", "ALL", "SHARD"}[a.IntN(4)]
 		ordering, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -121,8 +121,8 @@ func (d *respDriver) runPipeline(ctx context.Context, ops []*history.Op, byShard
 
 func (d *respDriver) takePiped(op *history.Op, r reply) error {
 	switch {
-	case r.err() != nil:
-		return r.err()
+	case d.errorOf(r) != nil:
+		return d.errorOf(r)
 	case op.Kind == history.Get:
 		d.fill(op, 0, r, 0)
 		return nil

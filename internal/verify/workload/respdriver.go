@@ -54,10 +54,22 @@ func (d *respDriver) chooseReads(ctx context.Context, conn *respConn) error {
 		command = "READONLY"
 	}
 	return conn.pipeline(ctx, [][]string{{command}}, func(r reply) {
-		if !d.readOnly && r.err() == nil {
+		if (!d.readOnly || d.linearizable()) && r.err() == nil {
 			d.plainAge = 0
 		}
 	})
+}
+
+// linearizable reports that every read without a position has age 0, as on the cluster port.
+func (d *respDriver) linearizable() bool { return d.clusterAddr != "" && !d.options.OldNodes }
+
+// maybeClustered makes the next connection a cluster client's, now and then, to any node.
+func (a actor) maybeClustered(d *respDriver) *respDriver {
+	if d.pick, d.clusterAddr = a.anyNode, ""; !a.options.OldNodes && a.percent(30) {
+		node := a.anyNode()
+		d.pick, d.clusterAddr = func() history.Node { return node }, a.nodes[node-1].Addr
+	}
+	return d
 }
 
 func (d *respDriver) disconnect() {
@@ -70,10 +82,14 @@ func (d *respDriver) do(ctx context.Context, args ...string) (reply, error) {
 	if err := d.pipeline(ctx, [][]string{args}, func(r reply) { last = r }); err != nil {
 		return reply{}, err
 	}
-	if d.clusterAddr != "" && last.moved() {
-		return last, errMoved
+	return last, d.errorOf(last)
+}
+
+func (d *respDriver) errorOf(r reply) error {
+	if d.clusterAddr != "" && r.moved() {
+		return errMoved
 	}
-	return last, last.err()
+	return r.err()
 }
 
 func (d *respDriver) pipeline(ctx context.Context, commands [][]string, take func(reply)) error {
@@ -137,6 +153,9 @@ func (d *respDriver) get(ctx context.Context, op *history.Op) error {
 	r, err := d.call(ctx, op, "$:::", withReadOptions(op, "CS.GET", key)...)
 	if err != nil {
 		return err
+	}
+	if d.linearizable() && op.After == 0 {
+		op.MaxAge = 0
 	}
 	return d.fillAt(op, 0, r)
 }

@@ -46,7 +46,10 @@ func (d *respDriver) transact(ctx context.Context, op *history.Op, watch bool) e
 	}
 	var watchedAbsentOn cascade.NodeID
 	if watch {
-		primary := d.primaryOf(ctx, counter)
+		var primary cascade.NodeID
+		if d.options.OldNodes {
+			primary = d.primaryOf(ctx, counter)
+		}
 		replies, err := d.all(ctx, []string{"WATCH", counter}, body[0])
 		if errors.Is(err, errMalformed) {
 			return err
@@ -65,7 +68,7 @@ func (d *respDriver) transact(ctx context.Context, op *history.Op, watch bool) e
 	}
 	switch exec := replies[len(replies)-1]; {
 	case exec.kind == 0:
-		// Only the old primary knew that the key had not come and gone, so this says nothing of the key.
+		// An old node does not read the log to learn that the key has not come and gone.
 		if watchedAbsentOn != "" && cmp.Or(d.primaryOf(ctx, counter), watchedAbsentOn) != watchedAbsentOn {
 			return fmt.Errorf("%w: the primary changed while an absent key was watched", cascade.ErrUnavailable)
 		}
