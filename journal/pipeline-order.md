@@ -60,3 +60,18 @@ So one connection's unrelated writes are 150 times slower than they were. A bulk
   before the error was read. It takes a client for done once that has sent nothing for 100 ms while the error is held back.
 
 A slow pipeline also sends its replies as it goes, and a node that is stopping refuses the writes that it has no time for.
+
+## One fence
+
+Each kind of failure once had its own reach: a refusal held back its shard to the end of the read buffer, `UNKNOWN` held back all shards, and a contended key or a shed write nothing.
+Testers found a hole behind each. Now any write that is refused, shed or unknown raises one fence, over the connection or over its shard, which covers the commands that start before some byte of the input.
+
+| Where the fence ends | Why, or why not |
+|---|---|
+| With the read buffer | It depends on the buffer's size, which starts at 4 KiB. |
+| When the client falls silent | A connection that a whole program shares never does, and would never write again. |
+| At the last byte that the node has read | The kernel may hold megabytes more, which the client sent long before. |
+| **At the last byte after a drain** | The node takes in the input until the client pauses for 100 ms, or has been waited for 300 ms, and only then sends the error. If the backlog fills first, the fence stays open until a later drain ends. |
+
+The manual had promised both that other shards go on after `UNAVAILABLE`, and that a broken connection leaves no hole. A node cannot know whether its error will be read, so the first promise had to go.
+`CS.ORDER SHARD` still has it.

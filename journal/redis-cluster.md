@@ -7,7 +7,24 @@ send nothing that a standalone one does not: the slots are fetched on a connecti
 A fourth port would need a flag, a field in the layout and a step in every upgrade. The port for nodes and Go clients is in the layout
 already, and its greeting cannot start with `*`. So it hands such connections over.
 
-## Replica reads that do not go backwards
+## Ownership is a hint
+
+The design in the next section failed. Its lease argued that a stand-in is never behind the owner, but the harm comes when any other node is ahead: by an `MGET`, a feed, a keyless write or a slow pipeline.
+A lease that a majority grants would still fail with a stopped clock, and a round among the region's nodes for each read would cover none of those four. So a read on the cluster port has age 0 unless it names a position.
+That costs a replica read the trip to the primary, 284 ms in place of 0.16 ms in the farthest of six regions.
+
+Any node can then serve any key, and `MOVED` only refreshes maps. It is dangerous, because the client resends that command behind later ones.
+
+| Who gets `MOVED` | Why, or why not |
+|---|---|
+| Every command at another node | A change of opinion in mid-pipeline reordered writes. |
+| A lone write too | The next write may be on its way, and would pass it. |
+| Nobody | Maps would stay stale, and nothing would tell a client of a dead machine. |
+| **A read that nothing follows for 5 ms** | At worst it shows a write that the client sent later without waiting for it. |
+
+A node refers a slot at most once a second. So two nodes that disagree cannot send a client to and fro, whatever the cause and however long it lasts.
+
+## Replica reads on a lease
 
 | Design | Why, or why not |
 |---|---|

@@ -43,8 +43,8 @@ func (s *service) runBusyGoRedis(ctx context.Context, addr string) {
 	}
 	for count := 1; ctx.Err() == nil; count++ {
 		var users errgroup.Group
-		for _, user := range "abcdefghijklmnopqrstuvwx" {
-			users.Go(func() error { return serve(fmt.Sprintf("{%c}:%s", user, s.name), count) })
+		for i := range 24 {
+			users.Go(func() error { return serve(fmt.Sprintf("{%d}:%s", i*7919, s.name), count) })
 		}
 		if err := users.Wait(); err != nil {
 			s.note(err.Error())

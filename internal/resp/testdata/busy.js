@@ -6,7 +6,7 @@ import { Cluster } from "ioredis";
 import { createCluster } from "redis";
 
 const [port, name, mode] = process.argv.slice(2);
-const users = [..."abcdefghijklmnopqrstuvwx"]; // As tags, they fall in every shard.
+const users = Array.from({ length: 24 }, (_, i) => i * 7919); // As tags, they fall in every shard.
 const io = name.startsWith("ioredis");
 const cluster = io
   ? new Cluster([{ host: "127.0.0.1", port }]).on("error", () => {})

@@ -13,7 +13,7 @@ cluster = RedisCluster(host="127.0.0.1", port=int(port), socket_timeout=2, socke
 
 for count in itertools.count(1):
     try:
-        for key in (f"{{{user}}}:{name}" for user in "abcdefghijklmnopqrstuvwx"):
+        for key in (f"{{{i * 7919}}}:{name}" for i in range(24)):
             cluster.set(key, count)
             token = cluster.execute_command("CS.TOKEN", key)
             pipe = cluster.pipeline(transaction=False)

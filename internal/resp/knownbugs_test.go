@@ -1,0 +1,87 @@
+package resp
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/knownbug"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/state"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// The client has not read the error when it sends its second write.
+func TestAWriteThatArrivesAfterTheErrorLeftDoesNotPassAnUnknownOne(t *testing.T) {
+	bug := knownbug.Open(t, "k15-unknown-lands-later")
+	f := newFake()
+	failShardOfA(f, wire.Unknown)
+	c := f.connect(t)
+	c.send("SET a 1\r\n")
+	if _, err := c.replies.Peek(1); err != nil {
+		t.Fatal(err)
+	}
+	c.send("SET b 1\r\n")
+	if c.expect("the first write", c.receive(), "-UNKNOWN ..."); c.receive() == "+OK" {
+		bug.Error("the second write is stored, and the first may still land")
+	}
+}
+
+// laggingCopy answers the reads that allow any age from an earlier state.
+type laggingCopy struct {
+	*fakeCluster
+	earlier *fakeCluster
+}
+
+func (l laggingCopy) TryRead(req *wire.Request, at shard.Instant, out *wire.Response, scratch *state.Arena) bool {
+	return req.MaxAge > 0 && l.earlier.TryRead(req, at, out, scratch)
+}
+
+func TestAReadOnlyPoolOverTwoNodesDoesNotGoBackwards(t *testing.T) {
+	bug := knownbug.Open(t, "k19-pools-and-resends")
+	f := newFake()
+	_, addr := f.serve(t, Options{Local: laggingCopy{f, newFake()}})
+	first, second := f.connect(t), dial(t, addr)
+	first.play("READONLY => +OK")
+	second.play("READONLY => +OK")
+	first.play("SET k new => +OK\nGET k => 'new'")
+	if got := second.do("GET k"); got != "'new'" {
+		bug.Errorf("the pool's next read got %s", got)
+	}
+}
+
+func TestAResentIncrementCountsOnce(t *testing.T) {
+	bug := knownbug.Open(t, "k19-pools-and-resends")
+	f := newFake()
+	lost := f.connect(t)
+	lost.send("INCR n\r\n")
+	eventually(t, "the increment committed", func() bool { return f.Applied(shard.Of([]byte("n"), testShards)) > 0 })
+	_ = lost.Close()
+	if got := f.connect(t).do("INCR n"); got != ":1" {
+		bug.Errorf("the resent increment got %s", got)
+	}
+}
+
+// A connection keeps up with a stream of writes only if their commits overlap.
+func TestUnrelatedWritesOfOneConnectionShareTheirWait(t *testing.T) {
+	bug := knownbug.Open(t, "k47-shared-connection-falls-behind")
+	f := newFake()
+	var inFlight atomic.Int32
+	var overlapped atomic.Bool
+	f.intercept = func(*wire.Request) *wire.Refusal {
+		if inFlight.Add(1) > 1 {
+			overlapped.Store(true)
+		}
+		time.Sleep(20 * time.Millisecond)
+		inFlight.Add(-1)
+		return nil
+	}
+	var script string
+	for i := range 5 {
+		script += fmt.Sprintf("SET a %d => +OK\nSET b %[1]d => +OK\n", i)
+	}
+	if f.connect(t).playAtOnce(script); !overlapped.Load() {
+		bug.Error("each write waited for the commit of the one before")
+	}
+}

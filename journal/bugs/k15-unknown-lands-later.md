@@ -1,0 +1,13 @@
+# An `UNKNOWN` write can land after a write that arrives later than its error
+
+Status: open.
+
+The journal admitted that an `UNKNOWN` write could land after later ones, if it had an `ID` or the client paused.
+
+Now [one fence](../pipeline-order.md#one-fence) refuses every write that arrived before the error left, with or without an `ID`, and however the client paused before that. `TestNoWritePassesOneThatFailed` shows it.
+No attempt starts after its call has ended, so a write with an `ID` passes a later one in its shard only if the client repeats it.
+
+One case is left: a write to another shard that arrives after the error, from a client that was silent for 100 ms and has not read the error. The node sees the same bytes at the same times
+as from a client that has read it and moved on, whose write the manual promises to take. Refusing both would let one dead shard stop all writes of every pooled connection that had touched it.
+
+`TestAWriteThatArrivesAfterTheErrorLeftDoesNotPassAnUnknownOne` is expected to fail.

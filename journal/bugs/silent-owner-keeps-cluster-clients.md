@@ -1,0 +1,13 @@
+# A cluster client that only writes waits for a machine without power
+
+Status: open.
+
+The tester of client libraries killed an owner and dropped its packets. ioredis and node-redis on their defaults could not write its keys 70 s later.
+
+They renew their maps only after `MOVED` or a closed connection, and a dead machine sends neither.
+
+The living holders now watch the owners, and answer one lone read on each connection with `MOVED` when one falls silent. That frees a client that reads, within seconds:
+`TestClusterClientsLeaveASilentOwner` shows it. It costs a probe a second for each owner, while a node gets such reads.
+
+A client that sends no lone read still waits. The same answer to a write would let later writes pass it, which is [how writes were lost](cluster-pipeline-reordered-by-moved.md).
+`TestAClusterClientThatOnlyWritesLeavesASilentOwner` is expected to fail.
