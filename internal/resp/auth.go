@@ -24,9 +24,25 @@ type login struct {
 	token     string
 	reviewed  shard.Instant
 	patience  *time.Timer // Closes the connection, while it has no good token.
+
+	// A stock client takes NOAUTH for a broken connection, and sends its whole pipeline again. So
+	// if a token is withdrawn while writing is set, the commands that lapse covers get NOPERM.
+	writing bool // It has sent a write since it was last silent.
+	lapse   fence
 }
 
-var errBadToken = wire.Refuse(wire.NoAuth, "the token is not valid")
+var (
+	errBadToken = wire.Refuse(wire.NoAuth, "the token is not valid")
+	errLapsed   = wire.Refuse(wire.NoPerm, "the token was withdrawn before this command's turn")
+)
+
+// denial returns why the present command is not allowed.
+func (c *conn) denial(command string) *wire.Refusal {
+	if c.login.access == auth.None && c.login.lapse.covers(c.commandAt) {
+		return errLapsed
+	}
+	return errAccess(c.login.access, command)
+}
 
 func errAccess(access auth.Access, command string) *wire.Refusal {
 	if access == auth.None {
@@ -78,13 +94,15 @@ func (c *conn) logIn(token string) bool {
 func (c *conn) reviewLogin() {
 	l := &c.login
 	if l.token != "" && clock.Now().Sub(l.reviewed) >= reviewInterval && !c.logIn(l.token) {
-		c.logOut()
+		if c.logOut(); l.writing {
+			l.lapse, c.troubles.unsealed = fence{end: endless}, true
+		}
 	}
 }
 
 // limitStranger ends a connection that has no token and is within a long command.
 func (c *conn) limitStranger() {
-	if c.login.access == auth.None && len(c.stream.unread()) >= maxStrangerBytes && !c.done {
+	if c.login.access == auth.None && len(c.stream.unread()) >= maxStrangerBytes && !c.done && !c.login.lapse.covers(c.commandAt) {
 		c.fail(errAccess(auth.None, ""))
 		c.done = true
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestATokenStopsInTheMiddleOfItsPipeline(t *testing.T) {
 	for left, script := range map[auth.Access]string{
-		auth.None:     "GETSET a 2 => -NOAUTH ...\nGET a => -NOAUTH ...\nSET b 1 => -NOAUTH ...\nPING => -NOAUTH ...",
+		auth.None:     "GETSET a 2 => -NOPERM the token was withdrawn...\nGET a => -NOPERM the token was withdrawn...\nSET b 1 => -NOPERM the token was withdrawn...\nPING => -NOPERM the token was withdrawn...",
 		auth.ReadOnly: "GETSET a 2 => -NOPERM ...\nGET a => '1'\nSET b 1 => -NOPERM ...",
 	} {
 		var withdrawn atomic.Bool
@@ -30,5 +30,8 @@ func TestATokenStopsInTheMiddleOfItsPipeline(t *testing.T) {
 		c := dial(t, addr)
 		c.play("AUTH token => +OK")
 		c.playAtOnce("SET a 1 => +OK\n" + script)
+		if left == auth.None {
+			c.play("GET a => -NOAUTH ...") // A client may send this one again.
+		}
 	}
 }

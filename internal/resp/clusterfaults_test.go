@@ -20,7 +20,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/knownbug"
 )
 
-// runBusyGoRedis is busy.py, but goes on with the other keys when one fails.
+// runBusyGoRedis is busy.js for go-redis.
 func (s *service) runBusyGoRedis(ctx context.Context, addr string) {
 	cluster := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr}, ReadOnly: true})
 	defer cluster.Close()
@@ -44,12 +44,18 @@ func (s *service) runBusyGoRedis(ctx context.Context, addr string) {
 	for count := 1; ctx.Err() == nil; count++ {
 		var users errgroup.Group
 		for i := range 24 {
-			users.Go(func() error { return serve(fmt.Sprintf("{%d}:%s", i*7919, s.name), count) })
+			users.Go(func() error { return serve(fmt.Sprintf("{%d}:%s:%d", i*7919, s.name, count), count) })
 		}
-		if err := users.Wait(); err != nil {
-			s.note(err.Error())
-		} else {
-			s.note("ok")
+		outcome := make(chan error, 1)
+		go func() { outcome <- users.Wait() }()
+		select {
+		case err := <-outcome:
+			if err != nil {
+				s.note(err.Error())
+			} else {
+				s.note("ok")
+			}
+		case <-time.After(2 * time.Second): // Users whose requests hang send others.
 		}
 	}
 }

@@ -87,7 +87,7 @@ func (c *conn) serve() {
 	defer c.server.open.Add(-1)
 	c.logOut()
 	defer c.login.stopWaiting()
-	for !c.done && !c.server.closing.Load() && c.receive() == nil {
+	for !c.done && !c.server.closing.Load() && c.awaitBatch() == nil {
 		c.shedding = false
 		c.runBatch()
 		c.limitStranger()
@@ -99,6 +99,17 @@ func (c *conn) serve() {
 		c.flush()
 		c.shrink()
 	}
+}
+
+// awaitBatch is receive, and notes a silence that ends a pipeline with writes.
+func (c *conn) awaitBatch() error {
+	if !c.login.writing {
+		return c.receive()
+	}
+	began, between := clock.Now(), len(c.stream.unread()) == 0
+	err := c.receive()
+	c.login.writing = !between || clock.Now().Sub(began) < quietTime
+	return err
 }
 
 // runBatch starts every whole command that has arrived.
@@ -206,7 +217,7 @@ func (c *conn) dispatch(a args) {
 	case !cmd.takes(len(a)):
 		c.reject(cmd.name, errArity(cmd.name))
 	case c.login.access < cmd.needs:
-		c.reject(cmd.name, errAccess(c.login.access, cmd.name))
+		c.reject(cmd.name, c.denial(cmd.name))
 	case c.redirect(cmd, a):
 	case c.queuing && cmd.inMulti != runsAtOnce:
 		c.queue(cmd, a.clone())

@@ -34,7 +34,7 @@ var (
 // shed refuses the present command, in its turn and as cheaply as it can.
 func (c *conn) shed(write bool) {
 	if c.settle(); write {
-		c.fenceAll(errCrowded)
+		c.fenceAll(fence{refusal: errCrowded, end: endless}) // The rest is shed with it.
 	}
 	c.out.buf = append(c.out.buf, crowdedReply...)
 }

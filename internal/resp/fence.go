@@ -34,9 +34,9 @@ func (t *troubles) fenced(command offset) bool {
 }
 
 // fenceAll follows the refusal of a write that reached no lane. Earlier commands must have settled.
-func (c *conn) fenceAll(failure *wire.Refusal) {
+func (c *conn) fenceAll(raised fence) {
 	if t := &c.troubles; !t.fence.covers(c.commandAt) {
-		t.fence, t.unsealed = fenceBehind(failure), true
+		t.fence, t.unsealed = raised, true
 	}
 }
 
@@ -48,6 +48,7 @@ func (c *conn) sealFences() {
 		return
 	}
 	t.fence.end, t.unsealed = min(t.fence.end, c.stream.received), false
+	c.login.lapse.end = min(c.login.lapse.end, c.stream.received)
 	for _, l := range t.lanes {
 		l.fence.end = min(l.fence.end, c.stream.received)
 	}

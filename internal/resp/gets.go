@@ -43,7 +43,7 @@ func (c *conn) answerGets() {
 		// The size is all that Request.Check could object to, and it would hash the key again.
 		switch c.reviewLogin(); {
 		case c.login.access < auth.ReadOnly:
-			c.fail(errAccess(c.login.access, "get"))
+			c.fail(c.denial("get"))
 		case len(get.Key) > shard.MaxKeyBytes || len(c.window.jobs) > 0 || c.held.usual > c.held.free ||
 			!c.server.backend.tryRead(&c.request, &c.view, &c.response, &c.scratch):
 			c.startStep(reading(replyValue), args{nil, get.Key})

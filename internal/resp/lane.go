@@ -69,6 +69,8 @@ func (l *lane) runJobs(jobs []*job) {
 // bar returns why a job may not start, or nil.
 func (l *lane) bar(j *job, access auth.Access) *wire.Refusal {
 	switch {
+	case access == auth.None && l.login.writing:
+		return errLapsed
 	case access == auth.None:
 		return errAccess(access, "")
 	case j.changes() && access < auth.ReadWrite:

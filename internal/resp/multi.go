@@ -109,7 +109,7 @@ func (c *conn) exec(args) {
 	t := c.endMulti()
 	if t.doomed != nil {
 		if c.settle(); passing(t.doomed) && t.doomed != errMoved {
-			c.fenceAll(t.doomed)
+			c.fenceAll(fenceBehind(t.doomed))
 		}
 		c.out.failure("EXECABORT Transaction discarded because of previous errors.") // ioredis matches the whole text.
 		return
