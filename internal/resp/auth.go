@@ -12,6 +12,9 @@ import (
 const (
 	loginTime      = 30 * time.Second // So that strangers cannot hold every connection.
 	reviewInterval = 100 * time.Millisecond
+	// graceTime is how long a pipeline with writes may go on after its token was last found
+	// good. With the second in which a node rereads its tokens, it stays below two.
+	graceTime = 750 * time.Millisecond
 	// maxStrangerBytes of an unfinished command are kept for a client without a token.
 	// With whole commands, strangers could fill the node's memory.
 	maxStrangerBytes = 16 << 10
@@ -25,8 +28,9 @@ type login struct {
 	reviewed  shard.Instant
 	patience  *time.Timer // Closes the connection, while it has no good token.
 
-	// A stock client takes NOAUTH for a broken connection, and sends its whole pipeline again. So
-	// if a token is withdrawn while writing is set, the commands that lapse covers get NOPERM.
+	// A stock client takes NOAUTH for a broken connection, and sends its whole pipeline again. So if
+	// a token is withdrawn while writing is set, the commands that lapse covers may end within
+	// graceTime, and otherwise get NOPERM.
 	writing bool // It has sent a write since it was last silent.
 	lapse   fence
 }
@@ -56,8 +60,13 @@ func (l *login) present() auth.Access {
 	if l.token == "" {
 		return l.access
 	}
-	return l.authorize(l.token)
+	if access := l.authorize(l.token); access != auth.None || !l.inGrace() {
+		return access
+	}
+	return l.access
 }
+
+func (l *login) inGrace() bool { return l.writing && clock.Now().Sub(l.reviewed) < graceTime }
 
 func (l *login) stopWaiting() {
 	if l.patience != nil {
@@ -84,7 +93,7 @@ func (c *conn) logIn(token string) bool {
 	}
 	access := l.authorize(token)
 	if access != auth.None {
-		l.access, l.token, l.reviewed = access, token, clock.Now()
+		l.access, l.token, l.reviewed, l.lapse = access, token, clock.Now(), fence{}
 		l.stopWaiting()
 	}
 	return access != auth.None
@@ -93,10 +102,14 @@ func (c *conn) logIn(token string) bool {
 // reviewLogin comes before each command, since those before it may have taken any time.
 func (c *conn) reviewLogin() {
 	l := &c.login
-	if l.token != "" && clock.Now().Sub(l.reviewed) >= reviewInterval && !c.logIn(l.token) {
-		if c.logOut(); l.writing {
-			l.lapse, c.troubles.unsealed = fence{end: endless}, true
-		}
+	if l.token == "" || clock.Now().Sub(l.reviewed) < reviewInterval || c.logIn(l.token) {
+		return
+	}
+	if l.writing && l.lapse.end == 0 {
+		l.lapse, c.troubles.unsealed = fence{end: endless}, true
+	}
+	if !l.inGrace() || !l.lapse.covers(c.commandAt) {
+		c.logOut()
 	}
 }
 

@@ -18,7 +18,7 @@ func TestATokenStopsInTheMiddleOfItsPipeline(t *testing.T) {
 		f := newFake()
 		f.intercept = func(*wire.Request) *wire.Refusal {
 			withdrawn.Store(true)
-			time.Sleep(reviewInterval)
+			time.Sleep(graceTime)
 			return nil
 		}
 		_, addr := f.serve(t, Options{Authorize: func(string) auth.Access {

@@ -35,10 +35,7 @@ func (p *primary) fullMember() shard.NodeID {
 
 // lacksRoom reports that a write may add data to a full disk.
 func (p *primary) lacksRoom(w *shard.Write) bool {
-	adds := func(op shard.Op) bool {
-		return op.Kind != shard.OpDelete && op.Kind != shard.OpDeleteTag && op.Kind != shard.OpCheck
-	}
-	return p.fullMember() != "" && slices.ContainsFunc(w.Ops, adds)
+	return p.fullMember() != "" && slices.ContainsFunc(w.Ops, shard.Op.Adds)
 }
 
 // Refusing says why a primary that could commit turns writes away, or returns "".
@@ -51,7 +48,7 @@ func (s *Set) Refusing() string {
 
 func (p *primary) refusing() string {
 	if full := p.fullMember(); full != "" {
-		return fmt.Sprintf("only deletes are taken, because the disk of %s is full", full)
+		return fmt.Sprintf("%s, because the disk of %s is full", wire.OnlyDeletes, full)
 	}
 	if p.host.Disk.Stalled > 0 {
 		return fmt.Sprintf("no writes are taken, because the disk of %s is far behind", p.host.Self.Node)

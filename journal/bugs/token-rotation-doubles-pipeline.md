@@ -6,7 +6,7 @@ The tester of clients replaced a token as the manual says, while pooled connecti
 
 The rest of such a pipeline got `NOAUTH`. redis-py takes that for a broken connection, logs in with the new token, and sends everything again.
 
-If the connection has written since its last silence of 100 ms, the commands that have arrived now get `NOPERM`, which is not resent. The next pipeline gets `NOAUTH` from its start. A busy writer therefore sees an error
-or two when its token is revoked.
+If the connection has written since its last silence of 100 ms, the commands that have arrived may now end within 0.75 s, which keeps a revocation within its two seconds. What is left then gets `NOPERM`,
+which is not resent. The next pipeline gets `NOAUTH` from its start. So a slow pipeline costs its program an error.
 
 `TestATokenStopsInTheMiddleOfItsPipeline` shows it.
