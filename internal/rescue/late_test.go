@@ -58,9 +58,11 @@ func TestShardsThatMovedWaitForTheirNodes(t *testing.T) {
 	drained.Kill()
 	must(t, l.Grow())
 	l.await("two groups", func() bool {
-		p := l.survey().Progress()
-		return len(p.Groups) == 2 && p.Groups[0].Shards == p.Groups[1].Shards && !p.Busy()
+		s := l.survey()
+		unfreed := func(n *devcluster.Node) bool { return s.Status[n.ID] == nil || len(s.Status[n.ID].Copies) != shards/2 }
+		return !s.Progress().Busy() && !slices.ContainsFunc(first, unfreed)
 	})
+	l.writesGoOn() // Twice, which gives the first group time to erase what it has freed.
 	l.writesGoOn()
 	l.cutPower()
 
