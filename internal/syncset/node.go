@@ -115,8 +115,9 @@ type delay struct {
 	observed bool
 	smooth   time.Duration
 	current  bool          // The last tick had something to measure.
-	erratic  bool          // Its answers to pings are late again and again, which explains much of it.
-	shared   bool          // It and this node are about equally short of processor time.
+	leeway   time.Duration // Half of the round trip that its distance explains.
+	starved  bool          // It and this node are both short of processor time, which explains much of it.
+	shared   bool          // They are about equally short of it.
 	soundAt  shard.Instant // Since when it has kept up, or zero.
 	proven   bool          // It has, for provenAfter.
 }
