@@ -120,8 +120,9 @@ func (l *Layout) inService() []Node {
 }
 
 // Retire gives nodes the state Drained or Removing, within Edit. It refuses to
-// leave too few hosts for a sync set.
+// leave too few hosts for a sync set, or to take a shard's second region unasked.
 func (l *Layout) Retire(state State, nodes ...shard.NodeID) error {
+	spread := l.spreadGroups()
 	for _, node := range nodes {
 		if err := l.checkKnown(node); err != nil {
 			return err
@@ -134,7 +135,7 @@ func (l *Layout) Retire(state State, nodes ...shard.NodeID) error {
 	if hosts := countHosts(l.inService()); hosts < shard.FullSet {
 		return fmt.Errorf("that would leave nodes on %d hosts, and a sync set needs %d; add a node first", hosts, shard.FullSet)
 	}
-	return nil
+	return l.checkSpread(spread)
 }
 
 // checkKnown refuses a name that the cluster has never had.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -38,14 +39,53 @@ func (l *Layout) Hosts(nodes []shard.NodeID) (count int) {
 	return count
 }
 
-// spansRegions reports that a shard should survive the loss of a region. Only an
-// operator ends that: a node still counts after the planner has given it up for dead.
+// spansRegions reports that a shard should survive the loss of a region. Only an operator ends that.
+// A node still counts after the planner has given it up for dead, and while its successor builds its copies.
 func (l *Layout) spansRegions(id shard.ID) bool {
 	planned := l.Homes[id].Members
 	home := l.RegionOf(planned[0])
+	afar := func(n shard.NodeID) bool { return l.RegionOf(n) != home }
 	return !l.LocalSync && (!l.InOneRegion(planned) || slices.ContainsFunc(l.Holders(id), func(n shard.NodeID) bool {
-		return l.RegionOf(n) != home && !l.Newcomers[n] && (!l.outgoing(n) || l.States[n] == Dead && !l.Policy.OneRegion)
+		return afar(n) && !l.Newcomers[n] && (!l.outgoing(n) || l.States[n] == Dead && !l.Policy.OneRegion ||
+			!l.Policy.OneRegion && slices.ContainsFunc(l.future(l.Homes[id].Group), afar))
 	}))
+}
+
+// future returns the nodes that a group has or is being given, but for those that are to leave it.
+// The dead may come back, so they count.
+func (l *Layout) future(group GroupID) []shard.NodeID {
+	nodes := slices.DeleteFunc(slices.Clone(l.Groups[group].Nodes), func(n shard.NodeID) bool { return l.outgoing(n) && l.States[n] != Dead })
+	for n, to := range l.Transfers {
+		if to == group {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// spreadGroups returns the groups that hold shards, and will have nodes in several regions.
+func (l *Layout) spreadGroups() (groups []GroupID) {
+	for i := range l.EachGroup {
+		if !l.InOneRegion(l.future(i)) && len(l.shardsIn(i)) > 0 {
+			groups = append(groups, i)
+		}
+	}
+	return groups
+}
+
+// checkSpread refuses a layout in which one of these groups is left within one region (S12). A group
+// that is left too few hosts is filled up or closed, so it may count on the other groups' regions.
+func (l *Layout) checkSpread(groups []GroupID) error {
+	if l.LocalSync || l.Policy.OneRegion {
+		return nil
+	}
+	for _, group := range groups {
+		if left := l.future(group); l.InOneRegion(left) && (countHosts(l.staying(group)) >= shard.FullSet || sameRegion(l.inService())) {
+			return fmt.Errorf("that would leave group %d in one region, whose loss would lose confirmed writes; first add a node in another region "+
+				"and let it join that group, or run \"cascade one-region allow\"", group)
+		}
+	}
+	return nil
 }
 
 // NeedsTwoRegions reports that a shard may commit only with members in two regions (S12).

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -42,6 +43,32 @@ func TestOnlyAnOperatorGivesUpTheSecondRegion(t *testing.T) {
 	if l := m.layout; l.States["n0"] != Dead || !l.NeedsTwoRegions(0) {
 		t.Fatalf("the planner should give the node up, and not its region: %+v", l)
 	}
-	_ = m.edit(func(l *Layout) error { return l.Retire(Drained, "n0") })
+	drain := func(l *Layout) error { return l.Retire(Drained, "n0") }
+	if err := m.edit(drain); err == nil || !strings.Contains(err.Error(), "one-region allow") {
+		t.Fatalf("draining the last far node: got %v, want a refusal that names the way out", err)
+	}
+	_ = m.edit(func(l *Layout) error { l.Policy.OneRegion = true; return nil })
+	if err := m.edit(drain); err != nil {
+		t.Fatal(err)
+	}
+	_ = m.edit(func(l *Layout) error { l.Policy.OneRegion = false; return nil })
 	m.restAndRequire(false)
+}
+
+func TestAFarNodeCountsUntilItsSuccessorServes(t *testing.T) {
+	fleet := lopsided(5, 2)
+	m := newModel(t, Spec{Shards: 2, Followers: 1}, fleet[1:])
+	m.admit(fleet[0])
+	_ = m.edit(func(l *Layout) error { l.Advance(m, false); return nil })
+	m.retire(Removing, fleet[1])
+	for range 100 {
+		_ = m.edit(func(l *Layout) error { l.Advance(m, false); return nil })
+		if !m.layout.NeedsTwoRegions(0) {
+			t.Fatalf("one region will do in %+v", m.layout)
+		}
+		m.round()
+	}
+	if m.layout.States[fleet[1].ID] != Removed {
+		t.Errorf("the old node is still there: %+v", m.layout)
+	}
 }
