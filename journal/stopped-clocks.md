@@ -62,7 +62,7 @@ Seven nodes, 86 shards, fanout 2. Closed-loop readers asked the four followers f
 The first row is mostly the idle cluster's own work. The primary's load does not grow with the readers, because a shard has one request in flight on
 each link. With 4,096 readers the followers served 70,000 and 147,000 reads/s, against 60,000 and 100,000.
 
-## What is left
+## Clients that tell no time
 
-A Redis client tells no time, so above age 0 a node that wakes cut off misleads it for up to 5 s. A client that is itself paused cannot know how old
-its write is. In both cases every clock that could tell has stopped.
+We first left two cases, on the ground that every clock which could tell had stopped. That was wrong, since other machines' clocks run. See
+[Redis reads](bugs/k13-stopped-clock-reads.md) and [a paused writer](bugs/k9-paused-writer-repeats.md).

@@ -55,13 +55,14 @@ type Core struct {
 	answered func()             // May be nil.
 	adopted  func(shard.Config) // May be nil.
 
-	boot    shard.BootID // That the units were last configured for.
-	tickAt  shard.Instant
-	reread  reread
-	scratch scratch
-	feeder  feeder
-	floor   shard.Epoch // See Seal.
-	seats   map[shard.ID]shard.Seats
+	boot     shard.BootID // That the units were last configured for.
+	tickAt   shard.Instant
+	reread   reread
+	scratch  scratch
+	feeder   feeder
+	lookouts lookouts
+	floor    shard.Epoch // See Seal.
+	seats    map[shard.ID]shard.Seats
 
 	bootedAt   shard.Instant
 	synced     replica.Mark
@@ -148,6 +149,7 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 		if from.OnPong(m); awaited {
 			c.review()
 		}
+		c.sight(from, m)
 	case *wire.Announce:
 		if u := c.unit(m.Config.Shard); u != nil && !u.set.Premature(from, m.Config) {
 			c.Adopt(m.Config)

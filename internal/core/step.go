@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// earlyTick lets a step that happens anyway run the timers, and save a wake-up.
-	earlyTick = syncset.Tick / 5
+	// EarlyTick lets a step that happens anyway run the timers, and save a wake-up.
+	EarlyTick = syncset.Tick / 5
 	// pausedAfter is the lateness of a tick that shows that the node itself was away.
 	pausedAfter = 150 * time.Millisecond
 )
@@ -34,7 +34,7 @@ func (c *Core) Begin(now shard.Instant, wall shard.WallTime) {
 // used again, and the writes that wait in it are never answered.
 func (c *Core) End() (shard.Instant, error) {
 	host := c.host
-	if host.Now >= c.tickAt.Add(-earlyTick) && host.Err == nil {
+	if host.Now >= c.tickAt.Add(-EarlyTick) && host.Err == nil {
 		c.tick()
 	}
 	c.noticeNewBoot()
@@ -99,6 +99,7 @@ func (c *Core) tick() {
 	warmObjects(c.units)
 	warmParts(c.units)
 	c.voteOnTime()
+	c.tickLookouts()
 	c.sets.Tick()
 	for _, u := range c.units {
 		u.set.Tick()

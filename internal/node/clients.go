@@ -216,7 +216,7 @@ func (c *client) serveBatch() error {
 			c.out = c.response.Append(c.out)
 		case c.node.reads.gates[req.Shard].unfed(arrival):
 			reads := &c.node.reads
-			c.out = reads.refuse(req, reads.explain(req.Shard, boundOf(req, arrival), freshness.Stale, arrival)).Append(c.out)
+			c.out = reads.refuse(req, reads.explain(req.Shard, reads.boundOf(req, arrival), freshness.Stale, arrival)).Append(c.out)
 		default:
 			c.readLater(req.Append(nil), arrival)
 		}

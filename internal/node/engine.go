@@ -27,19 +27,18 @@ type engine struct {
 	wakeAt   shard.Instant
 	answered []*client // Those that got answers to writes in this step.
 
-	time timeOfDay
-	mark atomic.Uint64 // The log's last report, until a step takes it.
+	time      timeOfDay
+	sightings sightings
+	mark      atomic.Uint64 // The log's last report, until a step takes it.
 
+	timerFrom   atomic.Int64 // From when a step may do what the timer is set for.
 	parkedBytes atomic.Int64 // Of the writes that wait for their rows.
 }
 
 // start ends a new core's first step. The caller has locked the engine.
 func (e *engine) start(fail func(error), c *core.Core) {
 	e.core, e.fail = c, fail
-	e.timer = time.AfterFunc(time.Hour, func() {
-		e.hush.mesh.Pull()
-		e.step(func(*core.Core) { e.wakeAt = 0 })
-	})
+	e.timer = time.AfterFunc(time.Hour, func() { e.step(func(*core.Core) { e.wakeAt = 0 }) })
 	e.finish(clock.Now())
 	e.takeMarks()
 }
@@ -53,6 +52,10 @@ func (e *engine) stop() {
 
 // step gives the core some input. It reports false if the node is not running.
 func (e *engine) step(input func(*core.Core)) bool {
+	// A step may do the timer's work in its place, and must not find a parent late whose feed is only hushed.
+	if from := shard.Instant(e.timerFrom.Load()); from != 0 && e.hush.mesh.Hushed() && clock.Now() >= from {
+		e.hush.mesh.Pull()
+	}
 	e.mu.Lock()
 	defer e.takeMarks()
 	return e.run(input)
@@ -106,6 +109,7 @@ func (e *engine) rest(until, now shard.Instant) {
 	}
 	if until != e.wakeAt {
 		e.wakeAt = until
+		e.timerFrom.Store(int64(until.Add(-core.EarlyTick)))
 		e.timer.Reset(until.Sub(now))
 	}
 }
@@ -114,6 +118,7 @@ func (e *engine) rest(until, now shard.Instant) {
 func (e *engine) finish(now shard.Instant) {
 	next, err := e.core.End()
 	e.time.publish(e.core.TimeOfDay(), now)
+	e.sightings.publish(e.core.Sighting())
 	if err != nil {
 		e.core = nil
 		e.fail(err)

@@ -105,8 +105,9 @@ func (g *gate) disproves(position shard.Position, at shard.Instant) bool {
 	return shard.Instant(g.anchor.Load()) >= at && shard.Position(g.applied.Load()) < position
 }
 
-func boundOf(req *wire.Request, arrival shard.Instant) freshness.Bound {
-	return freshness.Bound{After: req.After, MaxAge: req.MaxAge, Arrival: arrival, Sent: req.Sent}
+func (r *reads) boundOf(req *wire.Request, arrival shard.Instant) freshness.Bound {
+	sent := r.node.engine.sightings.last.Load().Apply(req.Sent, arrival)
+	return freshness.Bound{After: req.After, MaxAge: req.MaxAge, Arrival: arrival, Sent: sent}
 }
 
 // TryRead answers a Get or Scan if the read rule allows it now. The answer's
@@ -114,7 +115,7 @@ func boundOf(req *wire.Request, arrival shard.Instant) freshness.Bound {
 func (r *reads) TryRead(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
 	r.hush.pull(arrival)
 	arena.Brief = true
-	if r.gates[req.Shard].judge(boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) || r.dueKeys(req, out, arrival) != nil {
+	if r.gates[req.Shard].judge(r.boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) || r.dueKeys(req, out, arrival) != nil {
 		return false
 	}
 	r.meter.Read(req, arrival)
@@ -222,7 +223,8 @@ func (r *reads) wait(ctx context.Context, req *wire.Request, arrival shard.Insta
 	// A Redis command may have queued since it arrived, and taken a later position from its session.
 	began := clock.Now()
 	deadline := began.Add(maxReadWait)
-	refusal := r.await(ctx, req.Shard, boundOf(req, arrival), deadline)
+	r.awaitTime(ctx, req, arrival, deadline)
+	refusal := r.await(ctx, req.Shard, r.boundOf(req, arrival), deadline)
 	if refusal == nil && req.Verb == wire.Follow {
 		refusal = r.follow(ctx, req, out, deadline)
 	}
@@ -312,7 +314,9 @@ func (r *reads) explain(id shard.ID, bound freshness.Bound, verdict freshness.Ve
 		return wire.Refuse(wire.Behind, "shard %d on %s is at position %d, not yet %d", id, self, g.applied.Load(), bound.After)
 	case g.date().Anchor == 0:
 		return wire.Refuse(wire.Stale, "shard %d on %s has no proof of freshness yet", id, self)
-	case g.date().Anchor < bound.Sent.Reading:
+	case bound.Sent == wire.Untold && bound.MaxAge > 0:
+		return wire.Refuse(wire.Stale, "%s hears from no other host, so it cannot tell how old its copy of shard %d is", self, id)
+	case bound.Sent != wire.Untold && g.date().Anchor < bound.Sent.Reading:
 		return wire.Refuse(wire.Stale, "shard %d on %s has had no proof of freshness since this client read the node's clock", id, self)
 	default:
 		return wire.Refuse(wire.Stale, "shard %d on %s may be %v behind, and the read allows %v",

@@ -18,6 +18,7 @@ type Peer struct {
 	HeardAt shard.Instant // When that was.
 	Below   Census        // What its last ping said of its subtree.
 	Report  Census        // What our pings say of ours.
+	Lookout freshness.Lookout
 
 	table   *Table
 	version wire.Version // Zero if the network must be asked again.
@@ -89,6 +90,7 @@ func (p *Peer) Heard(boot shard.BootID) {
 	p.HeardAt = p.table.local.Now
 	if boot != p.Boot {
 		p.Boot, p.clock, p.leaving, p.downAt = boot, freshness.Clock{}, false, 0
+		p.Lookout = freshness.Lookout{}
 		p.version, p.history, p.busy = 0, freshness.History{}, false
 	}
 }

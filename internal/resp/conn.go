@@ -55,6 +55,7 @@ type conn struct {
 	shedding      bool // The commands in hand found no room.
 
 	// Reused by reads that the node's own copy answers at once.
+	sighted  shard.Instant // The last arrival that awaitSighting waited for.
 	gets     []shard.Key
 	oneKey   [1][]byte
 	request  wire.Request

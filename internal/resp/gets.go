@@ -40,6 +40,7 @@ func (c *conn) answerGets() {
 		c.oneKey[0] = get.Key
 		c.request.Verb, c.request.Shard, c.request.Keys = wire.Get, get.Shard, c.oneKey[:]
 		c.request.After, c.request.MaxAge = 0, c.view.maxAge
+		c.awaitSighting()
 		// The size is all that Request.Check could object to, and it would hash the key again.
 		switch c.reviewLogin(); {
 		case c.login.access < auth.ReadOnly:

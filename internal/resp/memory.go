@@ -162,6 +162,7 @@ func (c *conn) borrow(bytes int) {
 
 // readOwn answers c.request into c.response, if that needs no wait and there is room.
 func (c *conn) readOwn() bool {
+	c.awaitSighting()
 	return c.held.expect(&c.request) && c.server.backend.tryRead(&c.request, &c.view, &c.response, &c.scratch) && c.keepResponse()
 }
 

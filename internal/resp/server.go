@@ -66,6 +66,9 @@ type Options struct {
 	// TimeOfDay gives the time by which keys expire. Nil means this machine's wall clock.
 	TimeOfDay func() walltime.Span
 
+	// AwaitSighting waits briefly until Local can judge a quick read that arrived then (R6). It may be nil.
+	AwaitSighting func(ctx context.Context, arrival shard.Instant) bool
+
 	// Authorize says what a token allows. Nil lets everyone do everything. A busy
 	// connection asks again and again, so that a withdrawn token stops in mid-pipeline.
 	Authorize func(token string) auth.Access

@@ -43,3 +43,16 @@ func (s *Server) timeIn(id shard.ID) shard.WallTime {
 	}
 	return t.wall + shard.WallTime(clock.Now().Sub(t.at).Milliseconds())
 }
+
+// awaitSighting comes before the node's own copy tries c.request. A Redis client tells no time,
+// so a quick read needs another host's word that the node was not paused (R6). The commands that
+// arrived together share it.
+func (c *conn) awaitSighting() {
+	await := c.server.opts.AwaitSighting
+	if c.sighted == c.view.arrival || c.request.MaxAge == 0 || await == nil || len(c.window.jobs) > 0 {
+		return
+	}
+	c.turn.End()
+	await(c.server.ctx, c.view.arrival)
+	c.sighted = c.view.arrival
+}

@@ -1,6 +1,8 @@
 package route
 
 import (
+	"os"
+
 	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -41,6 +43,7 @@ type nodeClock struct {
 	steadySince shard.Instant
 	askAt       shard.Instant
 	asking      bool
+	shared      bool // The node is on our machine, so its clock stops whenever ours does.
 	lead        lead // From the last sample.
 }
 
@@ -85,6 +88,8 @@ func (s *stamper) append(frame []byte, c *call) []byte {
 		if c.forwarded {
 			frame = wire.AppendForward(frame, k.lastRead)
 		}
+	case !s.stamped && k.shared:
+		s.stamped, frame = true, wire.Untold.Append(frame)
 	case !s.stamped:
 		s.stamped, frame = true, wire.Sent{Reading: k.older.read, Latest: k.older.latest(s.now)}.Append(frame)
 	}
@@ -96,7 +101,7 @@ func (r *Router) greeted(p *peer, n *connection, dialled shard.Instant, welcome 
 	r.mu.Lock()
 	defer r.unlock()
 	n.clock = newNodeClock(sample{dialled, welcome.Clock, r.now()})
-	n.clock.lead = lead{welcome.Wall, n.clock.steadySince}
+	n.clock.lead, n.clock.shared = lead{welcome.Wall, n.clock.steadySince}, r.sharesMachine(p)
 	n.greeted, p.old, p.redial = true, welcome.Version < wire.V2, 0
 }
 
@@ -124,4 +129,14 @@ func (r *Router) doubtClock(p *peer, now shard.Instant) {
 		p.conn.clock.askAt = 0
 		r.sampleClock(p, now)
 	}
+}
+
+// thisMachine is the host that a node on this machine has by default.
+var thisMachine, _ = os.Hostname()
+
+func (r *Router) sharesMachine(p *peer) bool {
+	if r.opts.Self != "" {
+		return r.Layout().SameHost(r.opts.Self, p.ID)
+	}
+	return p.Host != "" && p.Host == thisMachine
 }

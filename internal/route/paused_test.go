@@ -1,9 +1,11 @@
 package route
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -66,5 +68,30 @@ func TestAForwarderThatSharedThePauseDoesNotHideIt(t *testing.T) {
 	wantCode(t, <-done, wire.Unknown)
 	if again := f.nodes[2].seen(); len(again) > 0 {
 		t.Errorf("the new primary saw %v", again)
+	}
+}
+
+func TestAReaderOnItsNodesMachineTellsNoTime(t *testing.T) {
+	f := newFakeCluster(t)
+	layout := *f.layout.Load()
+	layout.Nodes = slices.Clone(layout.Nodes)
+	layout.Nodes[3].Host, layout.Nodes[4].Host, layout.Nodes[5].Host = thisMachine, thisMachine, "elsewhere"
+	for _, n := range f.nodes {
+		n.behave(func(req *wire.Request, response *wire.Response) bool {
+			if req.Sent == wire.Untold {
+				response.Position++
+			}
+			return true
+		})
+	}
+	for _, self := range []shard.NodeID{"", "n3"} {
+		r := New(&layout, Options{Self: self})
+		defer r.Close()
+		for node, want := range map[shard.NodeID]bool{"n3": true, "n4": true, "n5": false} {
+			result := r.Do(t.Context(), get("k"), Plan{Node: node})
+			if untold := result.Response.Position > 0; result.Err != nil || untold != want {
+				t.Errorf("a read from %q on %s was untold: %v, %v", self, node, untold, result.Err)
+			}
+		}
 	}
 }

@@ -147,7 +147,7 @@ func (k *client) readAnything() {
 	id := shard.ID(c.rng.IntN(len(c.truths)))
 	age := pick(c.rng, 0, 0, c.upTo(200*time.Millisecond), c.upTo(shard.MaxAge), shard.MaxAge)
 	c.byID[pick(c.rng, c.layout.Holders(id)...)].read(&read{
-		shard: id, Bound: freshness.Bound{After: k.session[id], MaxAge: age},
+		shard: id, Bound: freshness.Bound{After: k.session[id], MaxAge: age}, timeless: c.chance(0.5),
 		answer: func(im *image, _ freshness.Verdict) {
 			if im != nil {
 				k.seen[id], k.session[id] = im, max(k.session[id], im.point.Position)

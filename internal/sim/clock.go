@@ -71,6 +71,9 @@ func (n *node) freeze() {
 	if p := n.process; p != nil && !p.paused {
 		n.pause()
 		n.cluster.logf("%s's clock stops", n.ID)
+		if len(p.clock.stops) == 0 {
+			n.stopped = append(n.stopped, &p.clock)
+		}
 		p.clock.stops = append(p.clock.stops, stop{n.cluster.now, stillStopped})
 	}
 }
@@ -82,4 +85,12 @@ func (k *clock) restart(c *cluster) {
 			k.dialledAt = c.now
 		}
 	}
+}
+
+// stoodStill returns for how long the node's clocks have stopped, over all its runs.
+func (n *node) stoodStill() (d time.Duration) {
+	for _, k := range n.stopped {
+		d += k.lost(0, n.cluster.now)
+	}
+	return d
 }

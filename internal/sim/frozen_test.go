@@ -16,6 +16,7 @@ func TestAFrozenFollowerServesNothingStale(t *testing.T) {
 		advance 8s
 		resume f1
 		get f1 k 0s redis        => STALE
+		get f1 k redis           => STALE
 		get f1 k                 => STALE
 		mend
 		advance 2s
@@ -76,6 +77,7 @@ func TestAFrozenMemberServesNothingStale(t *testing.T) {
 				advance 7s
 				resume `+member+`
 				get `+member+` k 0s redis => STALE
+				get `+member+` k redis    => STALE
 				get `+member+` k          => STALE
 				settle
 			`)
@@ -95,6 +97,42 @@ func TestANodeThatHearsOfItsFreezeWithdrawsItsProofs(t *testing.T) {
 		resume f1
 		advance 300ms
 		get f1 k redis           => STALE
+		settle
+	`)
+}
+
+// The read comes before any peer's frame, and those that follow bring the node no new proof.
+func TestR6AWokenNodeAsksAnotherHostBeforeItAnswers(t *testing.T) {
+	for pause, age := range map[string]string{"80ms": "200ms", "800ms": "500ms", "8s": "5s"} {
+		t.Run(pause, func(t *testing.T) {
+			tell(t, `
+				cluster
+				put k=old                => confirmed
+				advance 6s
+				drop * f1 Feed Proof DatedProof
+				put k=new                => confirmed
+				advance 130ms
+				freeze f1
+				hold * f1
+				advance `+pause+`
+				resume f1
+				thaw 20ms
+				get f1 k `+age+` redis   => !old
+				settle
+			`)
+		})
+	}
+}
+
+func TestR6QuickReadsNeedAnyOtherHostAndNoPrimary(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		put k=v                  => confirmed
+		get f1 k redis           => v
+		advance 1s
+		pause a,b,c,f2
+		advance 2s
+		get f1 k redis           => v
 		settle
 	`)
 }

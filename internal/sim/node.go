@@ -19,6 +19,7 @@ type node struct {
 	layout    *placement.Layout // The newest that it has heard of.
 	process   *process          // Nil while none runs.
 	dark      bool              // It has no power, so nothing refuses a connection.
+	stopped   []*clock          // Those of its runs that were ever frozen.
 	wallSkew  time.Duration
 	storeCut  bool // It cannot reach the control store.
 	storeDeaf bool // The store hears it, and it gets no answer.

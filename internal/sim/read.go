@@ -20,6 +20,8 @@ type read struct {
 	freshness.Bound
 	shard         shard.ID
 	timeless      bool // Its client does not say when it sent it, as a Redis client does not.
+	alone         bool // Its node shares a machine with all others, which a real pause would stop too.
+	lookoutLost   time.Duration
 	sent, arrived moment
 	answer        func(*image, freshness.Verdict) // The image is nil for a refusal.
 }
@@ -27,12 +29,15 @@ type read struct {
 // read sends a read to a node. No answer comes if the process ends first.
 func (n *node) read(r *read) {
 	if p := n.process; p != nil {
-		if r.sent = p.cluster.now; !r.timeless {
+		if r.sent, r.Sent = p.cluster.now, wire.Untold; !r.timeless {
 			r.Sent = p.stamp()
 		}
 		p.input(func() {
 			r.Arrival, r.arrived = p.now(), p.cluster.now
 			p.waiting = append(p.waiting, r)
+			if r.timeless && r.MaxAge > 0 {
+				p.core.WantSighting(r.Arrival)
+			}
 			if at := p.published[r.shard]; r.Judge(at.applied, at.proven, r.Arrival) == freshness.Stale {
 				p.core.Want(r.shard, r.Arrival)
 			}
@@ -57,6 +62,12 @@ func (p *process) serveReads() {
 	c := p.cluster
 	p.waiting = slices.DeleteFunc(p.waiting, func(r *read) bool {
 		at := p.published[r.shard]
+		if sighting := p.core.Sighting(); r.Sent == wire.Untold {
+			r.Sent = sighting.Apply(r.Sent, r.Arrival)
+			if r.alone = r.Sent == (wire.Sent{}); r.Sent != wire.Untold && !r.alone {
+				r.lookoutLost = c.byID[sighting.By].stoodStill()
+			}
+		}
 		verdict := r.Judge(at.applied, at.proven, p.now())
 		var im *image
 		if verdict == freshness.Fresh {
@@ -75,14 +86,17 @@ func (t *truth) checkRead(n *node, r *read, im *image) {
 	c, position := t.cluster, im.point.Position
 	// An age is measured on the copy's clock, which may run slow.
 	stretch := func(d time.Duration) time.Duration { return d + d/freshness.DriftDivisor + clockGrain/2 }
-	// It may also stop. That excuses nothing at age 0, nor before a Go client sent the read.
+	// It may also stop, and a read that has arrived is then answered that much later.
 	p := n.process
 	lost := p.clock.lost(p.clock.when(p.published[t.id].proven.Anchor), c.now)
 	since := max(r.arrived.add(-stretch(r.MaxAge)), c.now.add(-stretch(shard.MaxAge))).add(-lost)
-	if r.MaxAge == 0 {
+	switch {
+	case r.MaxAge == 0:
 		since = r.arrived.add(-stretch(0))
-	} else if !r.timeless {
+	case !r.timeless:
 		since = max(since, r.sent.add(-stretch(stretch(r.MaxAge))))
+	case !r.alone: // Only time for which the lookout stood still too can go unseen.
+		since = max(since, r.sent.add(-stretch(stretch(r.MaxAge))-r.lookoutLost))
 	}
 	owed := t.committedBefore(since)
 	switch {

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/cascade-kv/cascade/internal/shard"
+import (
+	"math"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
 
 // A request's times belong to one attempt and to the clock of one node. So they travel
 // as prefixes, which a client puts before a request that it has encoded only once. A
@@ -20,6 +24,11 @@ type Sent struct {
 	// Latest is Reading, plus the most time that can have passed since.
 	Latest shard.Instant
 }
+
+// Untold is the Sent of a read whose sender has no clock that runs while the node is paused.
+// The node then asks another host (R6). No proof is from after its Reading, so a node of
+// version 2 waits for a new one.
+var Untold = Sent{Reading: math.MaxInt64}
 
 // AppendDeadline gives the next request in a frame its Deadline.
 func AppendDeadline(frame []byte, deadline shard.Instant) []byte {

@@ -45,7 +45,6 @@ func (f frontier) before(t history.Time) (history.Position, *history.Op) {
 // needs no allowance.
 func (r *run) checkRealTime(facts []*fact, known frontier) {
 	var checked [rules]int
-	stops := r.events(history.StoppedClock)
 	for _, f := range facts {
 		switch {
 		case f.mayApply() && f.placed():
@@ -65,7 +64,7 @@ func (r *run) checkRealTime(facts []*fact, known frontier) {
 			if f.least > f.most && rule != Dumps {
 				r.fail(ExactReads, proof{f.Op}, "a multi-get showed values that its keys never held together")
 			}
-			if floor, by := known.before(f.Start - f.MaxAge - r.unnoticed(f.Op, stops)); f.most < floor {
+			if floor, by := known.before(f.Start - f.MaxAge); f.most < floor {
 				r.fail(rule, proof{by, f.Op}, "a read missed position %d, committed at least %v before it was sent",
 					floor, f.Start-by.End)
 			}
@@ -74,20 +73,6 @@ func (r *run) checkRealTime(facts []*fact, known frontier) {
 	r.count(Dumps, checked[Dumps])
 	r.count(Fresh, checked[Fresh])
 	r.count(Linearizable, checked[Linearizable])
-}
-
-// unnoticed returns how much older than its age a read may be because a node's clock
-// stood still. Only a Redis client's may, since it tells no time: on that node, and never at age 0.
-func (r *run) unnoticed(op *history.Op, stops []history.Event) history.Time {
-	if op.Via == history.GoClient || op.MaxAge == 0 || op.Node == 0 {
-		return 0
-	}
-	for _, stop := range stops {
-		if r.Nodes[op.Node-1] == stop.Text && op.End >= stop.Start && op.Start <= stop.End {
-			return stop.End - stop.Start
-		}
-	}
-	return 0
 }
 
 // checkSessions requires that a read in one shard is at or after the position

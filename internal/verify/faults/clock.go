@@ -25,7 +25,6 @@ func (n *nemesis) freeze(node *devcluster.Node) {
 	line := n.connect(node)
 	defer line.Close()
 	defer n.begin("freeze %s with its clock, and wake it cut off", n.name(node))()
-	defer n.recorder.Mark(history.StoppedClock, n.recorder.Now(), string(node.ID))
 	rules := n.isolation(node)
 	rules.ClockStops = true
 	defer n.impose(node, rules)()
@@ -37,6 +36,7 @@ func (n *nemesis) freeze(node *devcluster.Node) {
 		return
 	}
 	for _, read := range []*history.Op{
+		line.ReadBack(n.ctx, put, history.DefaultAge, answerLimit),
 		line.ReadBack(n.ctx, put, 0, answerLimit),
 		n.recorder.ReadBack(n.ctx, node.ID, put, answerLimit),
 	} {

@@ -1,0 +1,141 @@
+package core
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/freshness"
+	"github.com/cascade-kv/cascade/internal/peer"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A node whose machine was paused sees the same clocks as one that was not. So a read that
+// brings no time of its own waits until another host has answered a ping sent after it came (R6).
+
+const (
+	// A node asks its neighbour: the next one of its region that is on another host and answers.
+	// So each is asked by about one. A host can speak only for proofs from after its first answer,
+	// so the node keeps in touch with a few for keepNeighbours after such a read.
+	maxNeighbours  = 3
+	neighbourEvery = time.Second
+	keepNeighbours = time.Minute
+	// After lookoutPatience more than the usual trip, it also asks some of the other hosts that it knows.
+	lookoutPatience = 5 * time.Millisecond
+	maxLookouts     = 8
+)
+
+// lookouts is a node's state for R6.
+type lookouts struct {
+	sighting freshness.Sighting
+	wanted   shard.Instant // The newest arrival that waits or has waited.
+	since    shard.Instant // When the sighting last fell behind that.
+
+	layout     *placement.Layout // For which the next two were found.
+	alone      bool              // No other host exists, so a pause stops the primary too.
+	neighbours []shard.NodeID
+	best       *peer.Peer // May be nil.
+}
+
+// Sighting returns the newest word of another host.
+func (c *Core) Sighting() freshness.Sighting {
+	if c.findNeighbours(); c.lookouts.alone {
+		return freshness.Sighting{Asked: math.MaxInt64}
+	}
+	return c.lookouts.sighting
+}
+
+// WantSighting reports that a read waits for a sighting from at or later.
+func (c *Core) WantSighting(at shard.Instant) {
+	l := &c.lookouts
+	if l.sighting.Asked >= l.wanted {
+		l.since = c.host.Now
+	}
+	first := c.host.Now.Sub(l.wanted) > keepNeighbours
+	if l.wanted = max(l.wanted, at); first {
+		c.chooseLookout()
+	}
+	c.askLookouts()
+}
+
+// sight takes the answer to a ping, from any node.
+func (c *Core) sight(from *peer.Peer, m *wire.Pong) {
+	l, host := &c.lookouts, c.host
+	if m.Asker != host.Self.Boot || m.Sent > host.Now || host.Layout.SameHost(from.ID, host.Self.Node) {
+		return
+	}
+	sent := from.Lookout.Observe(freshness.Exchange{Sent: m.Sent, Read: m.Read}, host.Now)
+	// Of two answers to pings of one step, the one that reaches further back serves more proofs.
+	if m.Sent > l.sighting.Asked || m.Sent == l.sighting.Asked && sent.Reading < l.sighting.Sent.Reading {
+		l.sighting, l.since = freshness.Sighting{Asked: m.Sent, Sent: sent, By: from.ID}, host.Now
+		c.askLookouts()
+	}
+}
+
+func (c *Core) askLookouts() {
+	l, now := &c.lookouts, c.host.Now
+	if l.sighting.Asked >= l.wanted || now.Sub(l.wanted) > shard.MaxAge {
+		return
+	}
+	if l.best != nil {
+		if l.best.Hurry(); now.Sub(l.since) <= l.best.RoundTrip()+lookoutPatience {
+			return
+		}
+	}
+	asked := 0
+	for _, p := range c.host.Peers.All() {
+		if asked < maxLookouts && c.mayLookOut(p) {
+			p.Hurry()
+			asked++
+		}
+	}
+}
+
+func (c *Core) mayLookOut(p *peer.Peer) bool {
+	return p.Answers(shard.MaxAge) && !c.host.Layout.SameHost(p.ID, c.host.Self.Node)
+}
+
+func (c *Core) tickLookouts() {
+	if l := &c.lookouts; l.wanted != 0 && c.host.Now.Sub(l.wanted) <= keepNeighbours {
+		c.chooseLookout()
+		c.askLookouts()
+	}
+}
+
+// chooseLookout takes the first neighbour, unless another host answers much sooner.
+func (c *Core) chooseLookout() {
+	l := &c.lookouts
+	c.findNeighbours()
+	trip := func(p *peer.Peer) time.Duration { return p.RoundTrip() + p.Queueing() }
+	var quickest *peer.Peer
+	for _, p := range c.host.Peers.All() {
+		if c.mayLookOut(p) && (quickest == nil || trip(p) < trip(quickest)) {
+			quickest = p
+		}
+	}
+	l.best = quickest
+	for _, id := range slices.Backward(l.neighbours) {
+		p := c.host.Peers.Get(id)
+		if p.Watch(neighbourEvery); quickest != nil && c.mayLookOut(p) && trip(p) <= trip(quickest)+lookoutPatience {
+			l.best = p
+		}
+	}
+}
+
+func (c *Core) findNeighbours() {
+	l, layout, self := &c.lookouts, c.host.Layout, c.host.Self.Node
+	if l.layout == layout {
+		return
+	}
+	l.layout, l.alone, l.neighbours = layout, true, nil
+	own := slices.IndexFunc(layout.Nodes, func(n placement.Node) bool { return n.ID == self })
+	for i := 1; i <= len(layout.Nodes) && len(l.neighbours) < maxNeighbours; i++ {
+		if node := layout.Nodes[(own+i)%len(layout.Nodes)]; !layout.SameHost(node.ID, self) {
+			if l.alone = false; node.Region == layout.RegionOf(self) {
+				l.neighbours = append(l.neighbours, node.ID)
+			}
+		}
+	}
+}
