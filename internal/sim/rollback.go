@@ -13,6 +13,8 @@ import (
 const (
 	// witnessedWithin is the fault model's bound on how long a commit may be known to the members alone.
 	witnessedWithin = time.Second
+	// inFlightFor is how long after a backup an entry may commit that it already holds.
+	inFlightFor = 300 * time.Millisecond
 	// temptFor is longer than the nodes that know too little need to go on by themselves.
 	temptFor = 8 * time.Second
 )
@@ -60,7 +62,15 @@ func (c *cluster) rollMembersBack(config shard.Config) {
 	for _, n := range old {
 		n.backUp()
 	}
-	c.advance(witnessedWithin + c.upTo(2*time.Second) + 2*c.delay(world.Regions[0], world.Regions[4]) + time.Second/2)
+	backedUp, witnessed := c.now, witnessedWithin+2*c.delay(world.Regions[0], world.Regions[4])+time.Second/2
+	c.advance(witnessed + c.upTo(2*time.Second))
+	// The split may have stopped a shard for a while. The bound runs from the first commit that the old disks lack.
+	c.await(time.Minute, time.Millisecond, func() bool {
+		return !slices.ContainsFunc(c.truths, func(t *truth) bool {
+			first := slices.IndexFunc(t.timeline, func(commit commit) bool { return commit.at > backedUp.add(inFlightFor) })
+			return first >= 0 && c.now.sub(t.timeline[first].at) < witnessed
+		})
+	})
 	for _, n := range members {
 		pick(c.rng, n.kill, func() { n.cutPower(true) })()
 	}
