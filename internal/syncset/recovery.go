@@ -72,7 +72,9 @@ func (s *Set) lastIn(config shard.Config) shard.Point {
 // disk or its memory has gone back. It then goes on as if it had restarted, and is not verified.
 func (p *primary) resignsOver(committed shard.Point) bool {
 	c := p.copy
-	if !p.Leads() || p.started() || committed.Position <= c.Committed().Position || committed.Epoch >= p.start.Epoch || c.Contains(committed) {
+	// An entry from before the epoch of its own last commit is of a history that was given up long ago.
+	between := committed.Position > c.Committed().Position && committed.Epoch >= c.Committed().Epoch && committed.Epoch < p.start.Epoch
+	if !p.Leads() || p.started() || !between || c.Contains(committed) {
 		return false
 	}
 	c.Note(replica.Resigned, "", fmt.Sprintf("it lacks committed position %d", committed.Position))
