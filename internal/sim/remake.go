@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -15,7 +16,8 @@ import (
 const layoutGap = 1_000_000
 
 // Remaking is Reshaping with a control store that is emptied again and again, layout and all.
-// Each rebuild starts from the layout of the few nodes that happen to be asked first.
+// Each rebuild starts from the layout of the few nodes that happen to be asked first. In half of
+// the runs it is emptied only once, by a power cut after which the nodes return one by one.
 func Remaking(seed Seed, trace io.Writer) (Summary, error) {
 	rng := rand.New(rand.NewPCG(uint64(seed), 7))
 	s := shape{nodes: pick(rng, 6, 7, 8, 9, 12), regions: 1, shards: pick(rng, 2, 2, 4), fanout: pick(rng, 1, 2, 8), syncSets: 1}
@@ -30,14 +32,39 @@ func Remaking(seed Seed, trace io.Writer) (Summary, error) {
 	p.lateBy, r.forgetsLayout = pick(c.rng, 0, 300*time.Millisecond, 3*time.Second), true
 	operator, saboteur := c.newClient(c.nodes[0].Region), c.newClient(c.nodes[0].Region)
 	operator.every(pick(c.rng, 300*time.Millisecond, 2*time.Second), p.orderAnything)
-	saboteur.every(pick(c.rng, 4*time.Second, 10*time.Second), func() { c.store.lost = true })
+	blackout := c.chance(0.5)
+	if blackout {
+		m.stop()
+		c.victim().kill() // It keeps the first layout.
+	} else {
+		saboteur.every(pick(c.rng, 4*time.Second, 10*time.Second), func() { c.store.lost = true })
+	}
 	c.advance(reshapeTime)
 	m.stop()
 	for _, k := range append(clients, operator, saboteur) {
 		k.stopped = true
 	}
-	p.lateBy = 0
+	if p.lateBy = 0; blackout {
+		c.returnOneByOne()
+	}
 	return r.finish(seed, s, m.count, p.finish)
+}
+
+// returnOneByOne cuts all power and empties the store. The node with the oldest layout returns
+// first, and those that hold the first shard last.
+func (c *cluster) returnOneByOne() {
+	order, late := slices.Clone(c.nodes), c.layout.Holders(0)
+	slices.SortStableFunc(order, func(a, b *node) int {
+		return cmp.Or(placement.First(!slices.Contains(late, a.ID), !slices.Contains(late, b.ID)), cmp.Compare(a.layout.Version, b.layout.Version))
+	})
+	for _, n := range order {
+		n.cutPower(false)
+	}
+	c.store.lost = true
+	for _, n := range order {
+		n.start()
+		c.advance(3 * time.Second)
+	}
 }
 
 // recallLayout gives an emptied store the newest layout of some of the running nodes. It
