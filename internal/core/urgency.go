@@ -30,3 +30,9 @@ func (c *Core) Urgency(id shard.ID, taker shard.NodeID) Urgency {
 	}
 	return urgency
 }
+
+// DonorLost reports that the donor of a shard's snapshot has stopped answering.
+func (c *Core) DonorLost(id shard.ID) bool {
+	u := c.unit(id)
+	return u != nil && u.branch.DonorLost()
+}

@@ -97,6 +97,7 @@ type node struct {
 	store     *control.Client
 	layout    atomic.Pointer[placement.Layout]
 	layouts   layouts
+	misfits   misfits
 	observers observers
 	standing  standing
 	vouching  vouching

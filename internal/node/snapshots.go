@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/transfer"
+	"github.com/cascade-kv/cascade/internal/volume"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -71,7 +73,7 @@ func (s *snapshots) donate(conn net.Conn, to shard.NodeID) {
 func (s *snapshots) Fetch(id shard.ID, donor shard.NodeID, atLeast shard.Position) {
 	s.node.tasks.Go(func() {
 		err := s.fetch(id, donor, atLeast)
-		if err != nil && s.ctx.Err() == nil {
+		if err != nil && s.ctx.Err() == nil && !errors.Is(err, errStillNoRoom) {
 			s.node.events.add(failedFetch(id, donor, err))
 		}
 		s.node.engine.step(func(c *core.Core) { c.Fetched(id, err == nil) })
@@ -79,31 +81,47 @@ func (s *snapshots) Fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 }
 
 func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Position) error {
-	allow := func(next shard.Point) error { return s.node.giveWay(id, next) }
-	if err := allow(shard.Point{}); err != nil { // It would be downloaded in vain.
+	if err := s.node.giveWay(id, shard.Point{}); err != nil { // It would be downloaded in vain.
 		_ = clock.Sleep(s.ctx, keepRetry)
 		return err
 	}
-	free, err := s.takeSlot(s.ctx, id)
+	var received atomic.Int64
+	ctx, stop := s.whileDonorAnswers(id, &received)
+	defer stop()
+	free, err := s.takeSlot(ctx, id)
 	if err != nil {
-		return err
+		return context.Cause(ctx)
 	}
 	defer free()
-	if s.node.disk().Space == wire.Exhausted {
+	disk := s.node.disk()
+	if s.node.misfits.hopeless(id, disk.Free) {
+		return errStillNoRoom
+	}
+	if disk.Space == wire.Exhausted {
 		return syscall.ENOSPC
 	}
+	if err = s.download(ctx, id, donor, atLeast, &received); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	s.node.misfits.note(id, disk.Free, !volume.NoRoom(err))
+	return err
+}
+
+func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeID, atLeast shard.Position, count *atomic.Int64) error {
+	allow := func(next shard.Point) error { return s.node.giveWay(id, next) }
 	s.node.Threads.Busy(true)
 	defer s.node.Threads.Busy(false)
 	dial := func(ctx context.Context) (net.Conn, error) { return s.node.mesh.DialStream(ctx, donor) }
 	received := func(bytes int) {
+		count.Add(int64(bytes))
 		s.node.snapshotBytes.Add(uint64(bytes))
-		_ = s.moves.Wait(s.ctx, id, bytes) // The context also ends the transfer.
+		_ = s.moves.Wait(ctx, id, bytes) // The context also ends the transfer.
 	}
 	for retries := 0; ; retries++ {
-		at, err := transfer.Fetch(s.ctx, dial, s.node.state, id, atLeast, received, allow)
+		at, err := transfer.Fetch(ctx, dial, s.node.state, id, atLeast, received, allow)
 		if err == nil && s.node.layout.Load().Arriving(id, s.node.ID) && s.node.urgency(id, s.node.ID) != core.Urgent {
 			// The nodes that have the log may be about to go, and change feeds still read it.
-			if err := transfer.FetchPast(s.ctx, dial, s.node.log, id, at, received); err != nil && s.ctx.Err() == nil {
+			if err := transfer.FetchPast(ctx, dial, s.node.log, id, at, received); err != nil && ctx.Err() == nil {
 				s.node.Logger.Info("a new copy's log starts at its snapshot", "shard", id, "donor", donor, "reason", err)
 			}
 		}

@@ -63,6 +63,7 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 	if status.Rebuilding() {
 		status.Store.Boots = n.folder.Boots()
 	}
+	n.misfits.explain(status.Copies)
 	status.Expiring = n.credentials.Expiring()
 	status.Counts.Reads, status.Counts.RefusedReads = n.reads.served.Load(), n.reads.refused.Load()
 	status.Counts.TreeBytes += n.snapshotBytes.Load()

@@ -3,9 +3,11 @@ package sim
 import "github.com/cascade-kv/cascade/internal/wire"
 
 // setSpace tells a running node how short of room its disk is. The disk takes writes all the same.
-func (n *node) setSpace(space wire.Space) {
+func (n *node) setSpace(space wire.Space) { n.setDisk(wire.DiskStatus{Space: space}) }
+
+func (n *node) setDisk(disk wire.DiskStatus) {
 	if p := n.process; p != nil {
-		p.short = space != wire.Ample
-		p.input(func() { p.core.SetDisk(wire.DiskStatus{Space: space}) })
+		p.short = disk.Space != wire.Ample
+		p.input(func() { p.core.SetDisk(disk) })
 	}
 }

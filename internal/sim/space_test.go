@@ -101,3 +101,19 @@ func TestAFollowerWithoutRoomTakesDeletesAndPausesForPuts(t *testing.T) {
 		get f2 k 0s => new
 	`)
 }
+
+func TestAFollowerSpendsLittleOfItsLastRoomOnPuts(t *testing.T) {
+	tell(t, `
+		cluster
+		squeeze-disk f2
+		put k=v => confirmed
+		get f2 k 0s => v
+		bulk one => confirmed
+		bulk two => confirmed
+		put k=new => confirmed
+		get f2 k 0s => STALE
+		free-disk f2
+		advance 3s
+		get f2 k 0s => new
+	`)
+}

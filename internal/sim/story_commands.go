@@ -31,6 +31,7 @@ var nodeCommands = map[string]func(*node){
 	"fail-disk":         func(n *node) { n.disk.failing = true },
 	"fill-disk":         func(n *node) { n.setSpace(wire.Full) },
 	"exhaust-disk":      func(n *node) { n.setSpace(wire.Exhausted) },
+	"squeeze-disk":      func(n *node) { n.setDisk(wire.DiskStatus{Space: wire.Exhausted, Bytes: 128 << 20, Free: 4 << 20}) },
 	"free-disk":         func(n *node) { n.setSpace(wire.Ample) },
 	"flush":             func(n *node) { n.disk.flushState() },
 	"never-flush":       func(n *node) { n.disk.flushes = 0 },

@@ -89,7 +89,7 @@ func (b *Branch) onAttach(from *peer.Peer, m *wire.Attach) {
 		branch: b, peer: from, boot: from.Boot, ticket: m.Ticket, known: c.Config().Epoch,
 		sent: m.From.Position, unchecked: m.From,
 	}
-	if !m.Resume && b.copy.IsBacklog(m.From.Position, liveGap) {
+	if !m.Resume && b.copy.IsBacklog(m.From.Position, b.liveGapFor(from)) {
 		ch.pace = wire.CatchingUp
 	}
 	if !b.check(ch) {
@@ -101,6 +101,15 @@ func (b *Branch) onAttach(from *peer.Peer, m *wire.Attach) {
 		b.node.catchUp.add(ch)
 	}
 	b.feed(ch)
+}
+
+// liveGapFor returns how far behind a child may be and still start on the live lane. A node's
+// shards attach together, so over a long link they share the gap, or their sum would hold up its pings.
+func (b *Branch) liveGapFor(child *peer.Peer) shard.Position {
+	if layout := b.host.Layout; layout.RegionOf(child.ID) != layout.RegionOf(b.host.Self.Node) {
+		return liveGap / shard.Position(len(b.node.branches))
+	}
+	return liveGap
 }
 
 // check compares where a child attached with this log, once this copy has come

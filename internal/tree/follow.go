@@ -29,7 +29,8 @@ type upstream struct {
 	overdrawn  int // Bytes offered since the disk fell behind.
 	// usual is how old the parent's proofs are when they arrive, at best.
 	usual    time.Duration
-	loggedAt shard.LogTime // Of the last entry, when the route last measured its gain.
+	loggedAt shard.LogTime // Of the last entry, when the route last measured its gain,
+	wasStale bool          // and whether the copy was stale then.
 	standby  standby
 }
 
@@ -155,7 +156,15 @@ func (b *Branch) makesRoom(entries []shard.Entry) bool {
 	return true
 }
 
-func (b *Branch) pastGrace() bool { return b.overdrawn > backlogGrace/len(b.node.branches) }
+// pastGrace leaves most of an exhausted disk's last room for giving back the space of deleted rows.
+func (b *Branch) pastGrace() bool {
+	const roomShare = 4
+	grace := int64(backlogGrace)
+	if disk := b.host.Disk; disk.Space == wire.Exhausted && disk.Bytes != 0 {
+		grace = min(grace, disk.Free/roomShare)
+	}
+	return b.overdrawn > int(grace)/len(b.node.branches)
+}
 
 func (b *Branch) count(from *peer.Peer, entries []shard.Entry) {
 	bytes, layout := uint64(size(entries)), b.host.Layout
@@ -176,6 +185,7 @@ func (b *Branch) confirm(from *peer.Peer, m *wire.Feed) {
 		}
 	}
 	b.why, b.last, b.parentBoot, b.pace, b.fedAt = "", from.ID, from.Boot, m.Pace, b.host.Now
+	b.rebuild.unfed = false
 	if len(m.Entries) > 0 {
 		b.delivered.position = max(b.delivered.position, m.Entries[len(m.Entries)-1].Position)
 		b.rebuild.passedAt = 0

@@ -16,6 +16,7 @@ type rebuild struct {
 	atLeast  shard.Position
 	donor    shard.NodeID
 	failures int
+	unfed    bool // No parent has fed the copy since its last snapshot.
 	retryAt  shard.Instant
 	passedAt shard.Instant // Since when only nodes without the log have been ahead.
 	// summonedAt is when a primary last said that it cannot commit without this copy.
@@ -43,7 +44,7 @@ func (b *Branch) reviewRebuild() bool {
 		b.fetch(b.anyDonor())
 	case r.since == 0:
 	case c.Committed().Position >= r.atLeast || c.IsMember() || b.parentBoot != 0 && b.attachedAt >= r.since:
-		*r = rebuild{}
+		*r = rebuild{unfed: r.unfed}
 	case now.Sub(r.since) > logSearch || now.Sub(r.since) > offerLife && !b.mayFindLog():
 		b.fetch(b.nearDonor())
 	}
@@ -69,10 +70,13 @@ func (b *Branch) passedBy(cand *candidate) {
 
 // nearDonor prefers a neighbour to a source in another region. Ranks do not
 // matter, since a snapshot forms no cycle. A neighbour may be as far behind as
-// this copy, so every second try goes to the source.
+// this copy, so every second try goes to the source. Only a donor keeps the log after
+// its snapshot, so once one has led nowhere, the next must come from a possible parent.
 func (b *Branch) nearDonor() shard.NodeID {
 	layout, r, self := b.host.Layout, &b.rebuild, b.host.Self.Node
-	near := slices.DeleteFunc(layout.Neighbours(b.copy.ID, self), func(n shard.NodeID) bool { return n == self })
+	near := slices.DeleteFunc(layout.Neighbours(b.copy.ID, self), func(n shard.NodeID) bool {
+		return n == self || r.unfed && findCandidate(b.candidates, n) == nil
+	})
 	sourceIsNear := slices.Contains(near, r.source)
 	if len(near) == 0 || sourceIsNear == (r.failures%2 == 0) {
 		return r.source
@@ -113,18 +117,25 @@ func (b *Branch) Summoned() bool {
 	return b.rebuild.summonedAt != 0 && b.host.Now.Sub(b.rebuild.summonedAt) < logSearch
 }
 
+// DonorLost reports that the donor of the snapshot under way has stopped answering pings, which it keeps sending.
+func (b *Branch) DonorLost() bool {
+	donor := b.host.Peers.Get(b.rebuild.donor)
+	donor.Watch(pingEvery)
+	return donor.Lost(childLife)
+}
+
 // Fetched ends a snapshot. Children that are behind it are declined when their
 // cursors next move, so none resumes across the gap.
 func (b *Branch) Fetched(installed bool) {
 	r := &b.rebuild
 	b.copy.Fetched(r.donor, installed)
 	if installed {
-		*r = rebuild{}
+		*r = rebuild{unfed: true}
 		for _, cand := range b.candidates {
 			cand.refused = false
 		}
 	} else {
-		*r = rebuild{failures: r.failures + 1, retryAt: b.host.Now.Add(fetchRetry)}
+		*r = rebuild{failures: r.failures + 1, unfed: r.unfed, retryAt: b.host.Now.Add(fetchRetry)}
 	}
 	b.node.turns.leave(b)
 	b.Review()

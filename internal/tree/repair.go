@@ -45,8 +45,8 @@ func (r *route) review() {
 		r.replace("its parent is shutting down")
 	case r.parent.peer.Down():
 		r.replace("its parent's connection closed")
-	case troubled && r.silent(r.parent):
-		r.replace("its parent is silent")
+	case troubled && r.silent(r.parent) && (r.standby == nil || r.pulling() || r.parent.peer.Lost(leaveAfter)):
+		r.replace("its parent is silent") // While the standby has nothing newer, a short silence is only a reason to pull.
 	case troubled:
 		if rival := r.rival(); rival != nil {
 			r.leave(rival, "another node stayed ahead of its parent")
@@ -125,6 +125,7 @@ func (r *route) rival() *source {
 		d.rivalSince, due = now, false
 		for _, b := range r.branches {
 			_, b.loggedAt = r.host.State.Applied(b.copy.ID)
+			b.wasStale = b.stale()
 		}
 	}
 	if d.rival = s; !due || r.tooSlow(s) {
@@ -152,12 +153,16 @@ func (r *route) wait(s *source) time.Duration {
 }
 
 // gains reports that the stale copies have moved through their logs faster than time has passed,
-// so the parent is bringing them up to date. Shards take turns at that, so only the sum shows it.
+// so the parent is bringing them up to date. Shards take turns at that, so only the sum shows it,
+// and in the last round the gain is all in those that are no longer stale.
 func (r *route) gains(passed time.Duration) bool {
 	var moved, needed time.Duration
 	for _, b := range r.branches {
-		if _, at := r.host.State.Applied(b.copy.ID); b.stale() {
-			moved, needed = moved+time.Duration(at-b.loggedAt)*time.Millisecond, needed+passed
+		_, at := r.host.State.Applied(b.copy.ID)
+		if own := time.Duration(at-b.loggedAt) * time.Millisecond; b.stale() {
+			moved, needed = moved+own, needed+passed
+		} else if b.wasStale {
+			moved += max(0, own-passed)
 		}
 	}
 	return moved > needed+needed/10 || moved > 0 && r.place.arriving

@@ -31,6 +31,8 @@ type standby struct {
 	// owed is what the standby had at owedAt, and the parent has yet to deliver.
 	owed   reach
 	owedAt shard.Instant
+	told   reach // What it last said.
+	lapsed bool  // The parent was late with the last thing owed.
 }
 
 // chooseStandby takes the best sound source that would outlive the parent's machine. Failing
@@ -87,7 +89,7 @@ func (b *Branch) followStandby() {
 	if forgotten {
 		s.proven = 0
 	}
-	if pulled := r.pulling() && !b.outOfReach(); p.Version() >= wire.V2 && (pulled != s.pulled || forgotten) {
+	if pulled := (r.pulling() || r.silent(r.parent)) && !b.outOfReach(); p.Version() >= wire.V2 && (pulled != s.pulled || forgotten) {
 		b.askStandby(pulled)
 	}
 }
@@ -133,6 +135,7 @@ func (b *Branch) onProgress(from *peer.Peer, m *wire.Progress) {
 // standbyReached takes the standby's word of how far it is.
 func (b *Branch) standbyReached(r reach) {
 	s, now := &b.standby, b.host.Now
+	s.lapsed, s.told = b.parentBehind(), r
 	if s.heardAt, s.proven = now, max(s.proven, r.proven); r.proven != 0 && b.aheadOf(s.source, s.proven) {
 		b.fault(s.source)
 	} else if s.owedAt == 0 && !b.delivered.covers(r) {
@@ -154,7 +157,7 @@ func (n *Node) reviewOwed() (next shard.Instant) {
 	n.owed = slices.DeleteFunc(n.owed, func(b *Branch) bool {
 		s := &b.standby
 		if s.owedAt == 0 || b.delivered.covers(s.owed) {
-			s.owedAt = 0
+			s.owedAt, s.lapsed = 0, false
 			return true
 		}
 		due := s.owedAt.Add(grace / 2)
@@ -179,6 +182,9 @@ func sooner(a, b shard.Instant) shard.Instant {
 	return a
 }
 
+// parentBehind reports that the parent has been late, and has neither been on time nor drawn level since.
+func (b *Branch) parentBehind() bool { return b.standby.lapsed && !b.delivered.covers(b.standby.told) }
+
 // parentLate pulls for all of a route's copies, since the fault is seldom one shard's.
 func (b *Branch) parentLate() {
 	r := b.route
@@ -186,8 +192,8 @@ func (b *Branch) parentLate() {
 		return
 	}
 	b.node.reviewDue = b.node.reviewDue || !r.pulling()
-	if r.lateSince == 0 || b.host.Now.Sub(r.lateAt) > quietEvery {
+	if r.lateSince == 0 || !slices.ContainsFunc(r.branches, (*Branch).parentBehind) {
 		r.lateSince = b.host.Now
 	}
-	r.lateAt = b.host.Now
+	r.lateAt, b.standby.lapsed = b.host.Now, true
 }

@@ -1,0 +1,119 @@
+//go:build faults
+
+package node_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/fault"
+	"github.com/cascade-kv/cascade/internal/knownbug"
+	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// smallDisks is a cluster whose logs keep little, so that a node which is away needs snapshots.
+type smallDisks struct {
+	*devcluster.Cluster
+	t      *testing.T
+	client *cascade.Client
+	router *route.Router
+}
+
+func startSmallDisks(t *testing.T, nodes, shards int) *smallDisks {
+	t.Parallel()
+	s := &smallDisks{t: t, Cluster: devclustertest.Start(t, devcluster.Options{Nodes: nodes, Shards: shards, Memory: 64 << 20, Faults: true})}
+	var err error
+	s.client, err = cascade.Dial(t.Context(), s.Addr(), cascade.Options{})
+	noError(t, err)
+	t.Cleanup(func() { _ = s.client.Close() })
+	s.router, err = route.Dial(t.Context(), s.Addrs(), route.Options{})
+	noError(t, err)
+	t.Cleanup(s.router.Close)
+	for _, n := range s.Nodes {
+		noError(t, n.SetFaults(fault.Rules{DiskBytes: 400 << 20}))
+	}
+	return s
+}
+
+func (s *smallDisks) store(mebibytes int) {
+	value := make([]byte, 256<<10)
+	for i := 0; i < 4*mebibytes; {
+		rand.Read(value)
+		if _, err := s.client.Put(s.t.Context(), fmt.Sprint(i), value); err == nil {
+			i++
+		} else if !errors.Is(err, cascade.ErrOverloaded) {
+			s.t.Fatal(err)
+		}
+	}
+}
+
+// await returns a node's status once one of its copies has a problem with these words.
+func (s *smallDisks) await(n *devcluster.Node, words string) (status *wire.NodeStatus, problem string) {
+	s.t.Helper()
+	awaitDisk(s.t, n.Name+" says "+words, func() bool {
+		status = survey.Ask(s.t.Context(), s.router, []shard.NodeID{n.ID}).Status[n.ID]
+		return status != nil && slices.ContainsFunc(status.Copies, func(c wire.CopyStatus) bool {
+			problem = c.Problem
+			return strings.Contains(problem, words)
+		})
+	})
+	return status, problem
+}
+
+func (s *smallDisks) lastFollower() *devcluster.Node {
+	config := survey.Shard(s.t.Context(), s.router, 0).Config(0)
+	followers := slices.DeleteFunc(slices.Clone(s.router.Layout().Holders(0)), func(id shard.NodeID) bool { _, member := config.Listed(id); return member })
+	return s.Node(followers[len(followers)-1])
+}
+
+// One after another, each of these fetches would wait out the silence by itself, for minutes in all.
+func TestTheFetchesFromASilentDonorEndTogether(t *testing.T) {
+	s := startSmallDisks(t, 5, 128)
+	s.store(80)
+	node := s.lastFollower()
+	node.Kill()
+	noError(t, errors.Join(os.RemoveAll(node.Dir), node.SetFaults(fault.Rules{DiskDelay: 20 * time.Millisecond}), node.Restart()))
+	_, problem := s.await(node, "snapshot from ")
+	donor := s.Node(shard.NodeID(problem[strings.LastIndexByte(problem, ' ')+1:]))
+	donor.Pause()
+	defer donor.Kill()
+	noError(t, node.SetFaults(fault.Rules{}))
+	awaitDisk(t, "every copy serves", func() bool {
+		status := survey.Ask(t.Context(), s.router, []shard.NodeID{node.ID}).Status[node.ID]
+		return status != nil && !slices.ContainsFunc(status.Copies, func(c wire.CopyStatus) bool { return !c.Serving })
+	})
+}
+
+func TestASnapshotThatDoesNotFitWaitsForRoom(t *testing.T) {
+	const data = 64
+	s := startSmallDisks(t, 4, 1)
+	node := s.lastFollower()
+	s.store(data)
+	node.Terminate()
+	s.store(data)
+	noError(t, errors.Join(node.SetFaults(fault.Rules{DiskBytes: fault.UsedBytes(node.Dir) + data<<20*3/4}), node.Restart()))
+	status, problem := s.await(node, "does not fit")
+	awaitDisk(t, "it stops fetching", func() bool {
+		before := status.Counts.TreeBytes
+		time.Sleep(3 * time.Second) // Enough for several more tries.
+		status, problem = s.await(node, "")
+		return status.Counts.TreeBytes == before
+	})
+	if bug := knownbug.Open(t, "follower-needs-room-twice"); !status.Copies[0].Serving {
+		bug.Error("the data fits on its disk, but", problem)
+	}
+	noError(t, node.SetFaults(fault.Rules{}))
+	devclustertest.WaitReady(t, s.Cluster)
+}

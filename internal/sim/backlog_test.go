@@ -1,0 +1,45 @@
+package sim
+
+import "testing"
+
+// Each shard's backlog fits in one turn, so the shards that still wait have not moved at all.
+func TestARegionWaitsForItsHeadThroughTheLastRoundOfTurns(t *testing.T) {
+	tell(t, `
+		cluster nodes=12 regions=4 shards=64
+		uplink a,b,c 2
+		load 100ms 700
+		isolate eu-central
+		advance 2500ms
+		mend
+		within 25s *.serving=yes *.lag<300ms
+		expect f8,f9.parent=f7 epoch=1
+	`)
+}
+
+// Each shard lacks only 80 entries, but together they take the uplink for over a second.
+func TestManyShortBacklogsDoNotSilenceAMember(t *testing.T) {
+	tell(t, `
+		cluster nodes=12 regions=4 shards=16
+		uplink a,b,c 1
+		load 100ms 1200
+		isolate eu-central
+		advance 8s
+		mend
+		within 25s *.serving=yes *.lag<300ms
+		expect epoch=1 moved=none
+	`)
+}
+
+// Only a donor keeps the log after its snapshot, and the head's neighbours may not feed it.
+func TestT5AHeadWhoseSnapshotLeadsNowhereTakesTheNextFromItsSource(t *testing.T) {
+	tell(t, `
+		cluster nodes=12 regions=4 keep=0
+		load 20ms
+		kill f7
+		advance 6s
+		snapshots 20s
+		start f7
+		within 60s f7.serving=yes
+		expect f7.installs<3
+	`)
+}

@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestT8AParentThatIsOnTimeBetweenItsLapsesIsKept(t *testing.T) {
+	tell(t, `
+		cluster nodes=8 shards=4
+		load 2ms 1000
+		`+strings.Repeat(`
+		hold-live f1 f3
+		advance 70ms
+		mend
+		advance 80ms
+		`, 20)+`
+		expect moved=none
+	`)
+}
+
+func TestT8ASilenceOfTheParentMovesNobodyWhileTheShardIsStalled(t *testing.T) {
+	tell(t, `
+		cluster nodes=8
+		load 10ms
+		store down
+		pause a
+		advance 1500ms
+		pause f1
+		advance 800ms
+		resume f1
+		advance 1s
+		expect moved=none
+	`)
+}

@@ -1,0 +1,15 @@
+# A follower without room for two copies of a shard fetched it for ever
+
+Status: fixed.
+
+**Found by** the tester of storage.
+
+**How it showed.** It filled its disk with the snapshot, threw that away and began again: 9.7 GB in a minute.
+
+**Cause.** A failed fetch was repeated after half a second, whatever had made it fail.
+
+**Fix.** A snapshot that has filled the disk is not fetched again until an eighth more is free, or ten minutes have passed. `cascade status` says what the copy waits for.
+
+**Cost.** The follower serves that shard only once an operator has made room, which is [still open](follower-needs-room-twice.md).
+
+**Test.** `TestASnapshotThatDoesNotFitWaitsForRoom`.
