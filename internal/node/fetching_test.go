@@ -96,14 +96,35 @@ func TestTheFetchesFromASilentDonorEndTogether(t *testing.T) {
 	})
 }
 
-func TestASnapshotThatDoesNotFitWaitsForRoom(t *testing.T) {
+func TestAFullFollowerGetsTheDeletesThatWouldFreeIt(t *testing.T) {
 	const data = 64
+	bug, s := knownbug.Open(t, "k25-full-follower-misses-deletes"), startSmallDisks(t, 4, 1)
+	node := s.lastFollower()
+	noError(t, node.SetFaults(fault.Rules{DiskBytes: data << 20 * 3 / 4}))
+	s.store(data)
+	var last cascade.Written
+	for i := range 4 * data {
+		var err error
+		last, err = s.client.Delete(t.Context(), fmt.Sprint(i))
+		noError(t, err)
+	}
+	for deadline := time.Now().Add(15 * time.Second); ; time.Sleep(time.Second) {
+		if status, problem := s.await(node, ""); status.Copies[0].Committed.Position >= last.Position {
+			return
+		} else if time.Now().After(deadline) {
+			bug.Fatal("no key is left, but", problem)
+		}
+	}
+}
+
+func TestASnapshotThatDoesNotFitWaitsForRoom(t *testing.T) {
+	const data = 112
 	s := startSmallDisks(t, 4, 1)
 	node := s.lastFollower()
 	s.store(data)
 	node.Terminate()
-	s.store(data)
-	noError(t, errors.Join(node.SetFaults(fault.Rules{DiskBytes: fault.UsedBytes(node.Dir) + data<<20*3/4}), node.Restart()))
+	s.store(data / 2)
+	noError(t, errors.Join(node.SetFaults(fault.Rules{DiskBytes: fault.UsedBytes(node.Dir) + data<<20/2}), node.Restart()))
 	status, problem := s.await(node, "does not fit")
 	awaitDisk(t, "it stops fetching", func() bool {
 		before := status.Counts.TreeBytes
