@@ -42,9 +42,6 @@ stay, until the lasting fault was added. The simulator's own client was wrong on
 failure after it had sent a repeat, which could still succeed. A client must drop the answer to an attempt that it has
 replaced.
 
-Still open: with a stuck live lane and working pings, a failover takes one 2.5 s wait and more. Across regions that
-can pass the 5 s that a proof lasts, so the lasting-fault check requires only P5 there.
-
 ## Routine failures, in simulated time
 
 The worst of three seeds, with 0.2 ms local round trips and 0.5 ms fsyncs. No CPU time is charged.

@@ -33,3 +33,13 @@ func TestT8ASilenceOfTheParentMovesNobodyWhileTheShardIsStalled(t *testing.T) {
 		expect moved=none
 	`)
 }
+
+func TestAStuckLiveLaneLeavesNoFollowerWithoutAProof(t *testing.T) {
+	tell(t, `
+		cluster nodes=5 regions=5
+		load 100ms
+		advance 2s
+		hold-live * a
+		during 12s f1,f2.serving=yes
+	`)
+}

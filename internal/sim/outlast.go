@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const outlastTime = 12 * time.Second
@@ -68,10 +67,8 @@ func (c *cluster) outlast() {
 	if c.leavesOneRegion(func(n *node) bool { return n == victim || n.storeDeaf }) {
 		c.after(c.upTo(time.Second), c.allowOneRegion)
 	}
-	stuckLane := false // Pings hide it, so getting round it may take longer than a proof lasts.
 	for _, l := range slices.Concat(c.network.links...) {
 		l.cut, l.dropped = l.cut || l.dropped != nil, nil // No real link loses one kind of message for ever.
-		stuckLane = stuckLane || l.held[wire.Live] && !l.held[wire.Control]
 	}
 	c.await(outlastTime, lookEvery, func() bool {
 		if l.longestGap() > writableWithin {
@@ -80,7 +77,7 @@ func (c *cluster) outlast() {
 		}
 		for _, t := range c.truths {
 			for _, n := range c.holders(t.id) {
-				if n != victim && !n.storeDeaf && !stuckLane && !n.status(t.id).Serving {
+				if n != victim && !n.storeDeaf && !n.status(t.id).Serving {
 					c.failf("one fault on %s has left %s without a proof:%s", victim.ID, n.ID, c.describe(t.id))
 				}
 			}

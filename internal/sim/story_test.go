@@ -56,5 +56,3 @@ func TestAFalseStoryFails(t *testing.T) {
 		}
 	}
 }
-
-var _ = tellOfBug
