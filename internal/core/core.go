@@ -142,6 +142,8 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 	case *wire.Ping:
 		from.OnPing(m)
 		c.tellTime(from, m)
+	case *wire.Padding:
+		from.OnPadding(m)
 	case *wire.TimeOfDay:
 		c.onTime(from, m)
 	case *wire.Pong:

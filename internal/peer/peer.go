@@ -30,6 +30,7 @@ type Peer struct {
 	history freshness.History
 	health
 	fellow
+	padding
 }
 
 // backlog is what the network last said of a lane. An empty lane stays empty until

@@ -51,3 +51,27 @@ func TestDisksThatAreAllSlowDoNotHang(t *testing.T) {
 		expect epoch=1
 	`)
 }
+
+func TestAMemberWhoseStateAloneFallsBehindIsReplaced(t *testing.T) {
+	for _, member := range []string{"a", "c"} {
+		t.Run(member, func(t *testing.T) {
+			tell(t, `
+				cluster
+				load 50ms
+				backlog `+member+`,f2
+				within 9s `+member+`.member=no f1.member=yes writable=yes
+			`)
+		})
+	}
+}
+
+func TestMembersThatFallBehindTogetherStay(t *testing.T) {
+	tell(t, `
+		cluster
+		load 50ms
+		backlog b
+		advance 2s
+		backlog c
+		during 15s epoch=1
+	`)
+}

@@ -39,3 +39,18 @@ func TestASlowLinkIsNotExchangedForAnother(t *testing.T) {
 		during 30s epoch=1
 	`)
 }
+
+func TestAPrimaryThatLargePacketsDoNotReachIsReplaced(t *testing.T) {
+	for _, size := range []string{"nodes=3", "nodes=6", "nodes=30", "nodes=12 regions=3"} {
+		t.Run(size, func(t *testing.T) {
+			tell(t, `
+				cluster `+size+`
+				load 50ms
+				narrow * a
+				within 6s primary!=a writable=yes
+				during 5s primary!=a
+				expect writable=yes gap<5s
+			`)
+		})
+	}
+}

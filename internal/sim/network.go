@@ -52,10 +52,13 @@ type link struct {
 	obstruction
 }
 
+const packetBytes = 1400
+
 // obstruction is what a fault does to a link.
 type obstruction struct {
 	cut     bool             // Frames are lost.
 	held    [wire.Lanes]bool // Frames wait, as TCP makes them, until the link heals.
+	narrow  bool             // A frame that needs a full-sized packet waits, with all behind it.
 	extra   time.Duration
 	dropped []string // The kinds of message that are lost. Feed@2 means only those of shard 2.
 }
@@ -172,7 +175,7 @@ func kindOf(m wire.Message) string {
 func (w *network) post(l *link, which wire.Lane, frame []byte) {
 	lane := &l.lanes[which]
 	lane.unread += len(frame)
-	if l.held[which] {
+	if l.held[which] = l.held[which] || l.narrow && len(frame) > packetBytes; l.held[which] {
 		lane.waiting = append(lane.waiting, frame)
 		return
 	}

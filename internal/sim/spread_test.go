@@ -190,3 +190,34 @@ func TestS12ReadsGoOnWhileWritesWaitForAThirdDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestP5HoldsWhenOneOfTwoRegionsIsLost(t *testing.T) {
+	tellOfBug(t, "k40-no-second-region", `
+		cluster nodes=6 regions=2
+		load 50ms
+		crash us-west
+		within 4s a.problem~one-region
+	`, `within 6s writable=yes`)
+}
+
+func TestP5HoldsWhenAMemberIsLostWithoutTheStore(t *testing.T) {
+	tellOfBug(t, "k40-no-second-region", `
+		cluster
+		load 50ms
+		store down
+		kill c
+		within 1s a.problem~store
+	`, `within 9s writable=yes`)
+}
+
+func TestP5HoldsWhenOnlyEmptyNodesAreLeft(t *testing.T) {
+	tellOfBug(t, "k41-only-empty-nodes", `
+		cluster nodes=3 keep=5
+		load 50ms
+		advance 2s
+		snapshots 1m
+		wipe b c
+		start b c
+		within 3s a.problem~whole
+	`, `within 7s writable=yes`)
+}

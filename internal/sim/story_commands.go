@@ -32,6 +32,7 @@ var nodeCommands = map[string]func(*node){
 	"fill-disk":         func(n *node) { n.setSpace(wire.Full) },
 	"exhaust-disk":      func(n *node) { n.setSpace(wire.Exhausted) },
 	"squeeze-disk":      func(n *node) { n.setDisk(wire.DiskStatus{Space: wire.Exhausted, Bytes: 128 << 20, Free: 4 << 20}) },
+	"backlog":           func(n *node) { n.disk.backlogged = true },
 	"free-disk":         func(n *node) { n.setSpace(wire.Ample) },
 	"flush":             func(n *node) { n.disk.flushState() },
 	"never-flush":       func(n *node) { n.disk.flushes = 0 },
@@ -52,6 +53,7 @@ var commands = map[string]func(s *story, args []string){
 	"hold": oneWay(func(_ *story, l *link, _ []string) { l.hold() }),
 	"drop": oneWay(func(_ *story, l *link, kinds []string) { l.dropped = kinds }),
 
+	"narrow":    oneWay(func(_ *story, l *link, _ []string) { l.narrow = true }),
 	"hold-live": oneWay(func(_ *story, l *link, _ []string) { l.held[wire.Live] = true }),
 	"delay":     oneWay(func(s *story, l *link, rest []string) { l.extra = s.duration(rest[0]) }),
 	"reset":     oneWay(func(s *story, l *link, _ []string) { s.network.close(l) }),

@@ -26,6 +26,8 @@ func describeMessage(m wire.Message) string {
 	case *wire.Append:
 		return fmt.Sprintf("to=%d epoch=%d attempt=%d prev=%s commit=%d round=%d %s",
 			m.To, m.Epoch, m.Attempt, describePoint(m.Prev), m.Commit, m.Round, describeEntries(m.Entries))
+	case *wire.Padding:
+		return fmt.Sprint(len(m.Bytes), " bytes")
 	case *wire.Feed:
 		return fmt.Sprintf("ticket=%d pace=%d %s", m.Ticket, m.Pace, describeEntries(m.Entries))
 	}

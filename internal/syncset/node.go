@@ -73,6 +73,7 @@ func (n *Node) Tick() {
 	n.wantSync = n.wantSync || len(n.keeping) > 0 && now.Sub(n.memberSyncAt) > RoundEvery
 	clear(n.bestTrips)
 	n.backlogged = n.host.State.Backlogged()
+	n.delayOf(n.host.Self.Node).noteBacklog(n.backlogged, now)
 	n.load.tick(n.host.Peers, now)
 	n.reserves.tick(now)
 	n.throttle.tick(n.host)
@@ -111,15 +112,17 @@ func (n *Node) Synced(mark replica.Mark) {
 
 // delay is how long a member takes to acknowledge, beyond its link's round trip.
 type delay struct {
-	worst    time.Duration // Since the last tick.
-	observed bool
-	smooth   time.Duration
-	current  bool          // The last tick had something to measure.
-	leeway   time.Duration // Half of the round trip that its distance explains.
-	starved  bool          // It and this node are both short of processor time, which explains much of it.
-	shared   bool          // They are about equally short of it.
-	soundAt  shard.Instant // Since when it has kept up, or zero.
-	proven   bool          // It has, for provenAfter.
+	worst       time.Duration // Since the last tick.
+	observed    bool
+	smooth      time.Duration
+	current     bool          // The last tick had something to measure.
+	leeway      time.Duration // Half of the round trip that its distance explains.
+	starved     bool          // It and this node are both short of processor time, which explains much of it.
+	shared      bool          // They are about equally short of it.
+	soundAt     shard.Instant // Since when it has kept up, or zero.
+	behindSince shard.Instant // Since when its state has been far behind its log, or zero.
+	behindAt    shard.Instant // When it last was.
+	proven      bool          // It has, for provenAfter.
 }
 
 func (d *delay) observe(sample time.Duration) { d.worst, d.observed = max(d.worst, sample), true }

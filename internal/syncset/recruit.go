@@ -22,7 +22,7 @@ func (p *primary) reviewJoiners(members []shard.Member) []*other {
 		switch {
 		case o.standing < proposed && (filled || !useful):
 			p.drop(o) // It may have been invited for a member that has since recovered.
-		case p.tooFull(o, members):
+		case p.tooFull(o, members) || p.tooSlow(o):
 			p.dismiss(o)
 		case filled || !useful: // Commits wait for it until a swap without it has won (S6).
 		case !p.ready(o):
@@ -57,6 +57,9 @@ func (p *primary) recruit(members []shard.Member, catchingUp int) {
 		}
 	}
 	for _, option := range p.search.inReach(p.host.Now) {
+		if p.mayMissPackets() {
+			option.WatchFullSize()
+		}
 		option.Watch(pingEvery)
 	}
 	wanted := 1
@@ -114,7 +117,7 @@ func (p *primary) first(options []*peer.Peer, fit func(*peer.Peer) bool) (best *
 	for _, option := range options {
 		switch {
 		case p.find(option.Member()) != nil || !fit(option):
-		case option.Answers(answerLife):
+		case option.Answers(answerLife) && (!p.mayMissPackets() || option.CarriesFullSize()):
 			return option, undecided
 		case !unreachable(option):
 			undecided = true
@@ -122,6 +125,10 @@ func (p *primary) first(options []*peer.Peer, fit func(*peer.Peer) bool) (best *
 	}
 	return nil, undecided
 }
+
+// mayMissPackets reports that a primary which has worked has lost every secondary. If it is
+// the one that large packets do not reach, it must find no recruit, so that they can take over.
+func (p *primary) mayMissPackets() bool { return p.started() && p.acknowledging() == 1 }
 
 // acknowledging counts the members that commits can wait for, with the primary.
 func (p *primary) acknowledging() int {

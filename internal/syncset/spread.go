@@ -124,7 +124,10 @@ func (s *Set) regionProblem(lack string) string {
 
 // shortfall says what the primary lacks for a commit, or returns "".
 func (p *primary) shortfall() string {
+	empty := slices.IndexFunc(p.others, func(o *other) bool { return o.lag == needsCopy })
 	switch {
+	case empty >= 0 && !p.canCommit():
+		return fmt.Sprintf("it waits for %s to copy the whole shard; starting a node that still has its copy would end the wait", p.others[empty].Node)
 	case p.ownDiskHangs():
 		return "its disk hangs, and no secondary has taken over yet"
 	case p.needsFar && !p.canCommit():

@@ -52,6 +52,9 @@ const (
 	slowAfter  = 1200 * time.Millisecond
 	// starvedFactor stretches that on busy machines, where a recruit would be no better.
 	starvedFactor = 8
+	// So is one whose state has been far behind for behindAfter, if no other member's has within behindMemory.
+	behindAfter  = 3 * time.Second
+	behindMemory = 30 * time.Second
 	// A replacement that is slow from its start gets twice as long as the last, up to
 	// maxSlowAfter. One that has kept up for provenAfter shows that replacing works.
 	maxSlowAfter = 20 * time.Second

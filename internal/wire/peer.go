@@ -26,7 +26,7 @@ var constructors = []func() slab{
 	blank[Standby], blank[Progress],
 	blank[Busy],
 	// Version 3:
-	blank[Yield],
+	blank[Yield], blank[Padding],
 }
 
 const (

@@ -1,0 +1,44 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// Pings and acknowledgements are small, so they pass a path with a wrong MTU that stops
+// every write. Padding makes such a path fall silent, which is a fault that gets repaired.
+
+const padEvery = 2 * time.Second
+
+// fullPacket fills a jumbo frame.
+var fullPacket = wire.Padding{Bytes: make([]byte, 9000)}
+
+type padding struct {
+	padAskedAt, paddedAt shard.Instant
+}
+
+// WatchFullSize keeps asking the peer for a full-sized packet, for as long as it is called. All peers
+// are asked at the same moments, so that a fault here does not look like one of theirs.
+func (p *Peer) WatchFullSize() {
+	now := p.table.local.Now
+	if period := shard.Instant(padEvery); now/period != p.padAskedAt/period && p.Version() >= wire.V3 {
+		p.padAskedAt = now
+		p.Send(wire.Control, 0, &wire.Padding{})
+	}
+}
+
+// OnPadding takes a request for padding, or the answer to one.
+func (p *Peer) OnPadding(m *wire.Padding) {
+	if len(m.Bytes) == 0 {
+		p.Send(wire.Control, 0, &fullPacket)
+	} else {
+		p.paddedAt = p.table.local.Now
+	}
+}
+
+// CarriesFullSize reports that a full-sized packet has lately come from the peer, or that it is too old to send one.
+func (p *Peer) CarriesFullSize() bool {
+	return p.Version() < wire.V3 || p.paddedAt != 0 && p.table.local.Now.Sub(p.paddedAt) < 2*padEvery
+}
