@@ -75,3 +75,19 @@ func TestMembersThatFallBehindTogetherStay(t *testing.T) {
 		during 15s epoch=1
 	`)
 }
+
+func TestS12ANodeThatIsBehindIsStillTheThirdDisk(t *testing.T) {
+	tell(t, `
+		cluster nodes=3
+		load 50ms
+		pause c
+		within 2s members=a,b writable=yes
+		advance 1s
+		store down               # so it stays a joiner
+		backlog c
+		resume c
+		during 15s writable=yes
+		store up
+		within 1s members=a,b,c
+	`)
+}
