@@ -24,10 +24,19 @@ three members meanwhile. The nodes keep running, and forward Redis commands.
 
 A restart needs no drain: a node that gets SIGTERM hands its roles over.` + interruptHelp
 	drain.Example = "  cascade drain n4\n  cascade drain --region eu-west"
-	remove := nodeCommand("remove", "Drain nodes, and take them out of the cluster", "Removed, and safe to stop", retire(placement.Removing),
+	var remove *cobra.Command
+	removal := func(l *placement.Layout, nodes ...shard.NodeID) error {
+		if remove.Flags().Changed("region") {
+			return l.RemoveRegions(nodes...)
+		}
+		return l.Retire(placement.Removing, nodes...)
+	}
+	remove = nodeCommand("remove", "Drain nodes, and take them out of the cluster", "Removed, and safe to stop", removal,
 		placement.Removing, placement.Removed)
 	remove.Long = `Drain some nodes, and then take them out of the cluster. It works on nodes that
-are down too. Their names stay barred until "cascade undrain".` + interruptHelp
+are down too. Their names stay barred until "cascade undrain".
+
+If --region leaves only one region, writes are confirmed in that one from then on.` + interruptHelp
 	undrain := nodeCommand("undrain", "Put drained or removed nodes back in service", "In service", (*placement.Layout).Restore,
 		"", placement.Dead)
 	undrain.Long = `Undo "cascade drain" or "cascade remove", finished or not. A removed node can be

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -105,14 +104,14 @@ func register(t testing.TB, c *Client, from, to int) {
 	}
 }
 
-// watch returns a function that waits for a layout with this many nodes.
+// watch returns a function that waits for a layout with this many nodes. Later ones get no group, since they never answer.
 func watch(t testing.TB, c *Client) func(nodes int) *placement.Layout {
 	var latest atomic.Pointer[placement.Layout]
 	background(t, func(ctx context.Context) { c.WatchLayout(ctx, nil, latest.Store) })
 	return func(nodes int) *placement.Layout {
 		t.Helper()
 		eventually(t, func() error {
-			if l := latest.Load(); l == nil || len(l.Nodes) != nodes || slices.ContainsFunc(l.Nodes, func(n placement.Node) bool { return l.GroupOf(n.ID) < 0 }) {
+			if l := latest.Load(); l == nil || len(l.Nodes) != nodes {
 				return fmt.Errorf("no layout has %d nodes", nodes)
 			}
 			return nil
@@ -244,7 +243,7 @@ func TestWatchOutlastsCompactionAndRestart(t *testing.T) {
 	m.Spec = nil
 	serve(t, m)
 	join(t, c, 3, 5)
-	if l := await(5); l.Cluster != cluster || len(l.Holders(0)) != 5 || !reflect.DeepEqual(readAll(t, c, 4), configs) {
+	if l := await(5); l.Cluster != cluster || len(l.Holders(0)) != 3 || !reflect.DeepEqual(readAll(t, c, 4), configs) {
 		t.Errorf("the restart changed the cluster: %+v", l)
 	}
 }

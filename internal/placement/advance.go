@@ -23,6 +23,8 @@ type Facts interface {
 	Empty(node shard.NodeID) bool
 	// SyncSet returns a shard's members if it takes writes, and otherwise nil.
 	SyncSet(id shard.ID) []shard.NodeID
+	// Members returns them also if it takes none, provided that one of them answers.
+	Members(id shard.ID) []shard.NodeID
 	// Weights gives each shard's size and load as one number, about 1 on average.
 	// It is nil until they are known, and seasoned once they rest on a long watch.
 	Weights() (weights []float64, seasoned bool)
@@ -31,6 +33,8 @@ type Facts interface {
 	// Disk is what a node last said of its disk.
 	Disk(node shard.NodeID) Disk
 }
+
+func absent(facts Facts, node shard.NodeID) bool { return facts.Silence(node) >= absentAfter }
 
 // Advance takes the next steps toward a layout's orders, within Edit. It needs no
 // memory beyond the layout, so any planner can go on where another stopped. While
@@ -145,7 +149,7 @@ func (l *Layout) staying(group GroupID) (nodes []Node) {
 
 // caughtUp reports that all of these nodes serve a shard, but for the absent.
 func caughtUp(facts Facts, nodes []Node, id shard.ID) bool {
-	return !slices.ContainsFunc(nodes, func(n Node) bool { return !facts.Serves(n.ID, id) && facts.Silence(n.ID) < absentAfter })
+	return !slices.ContainsFunc(nodes, func(n Node) bool { return !facts.Serves(n.ID, id) && !absent(facts, n.ID) })
 }
 
 // Unsettled returns the nodes on whose progress some step waits.
@@ -163,7 +167,7 @@ func (l *Layout) Unsettled() (nodes []shard.NodeID) {
 		}
 	}
 	for _, n := range l.Nodes {
-		if l.States[n.ID] == Removing && l.GroupOf(n.ID) == NoGroup || l.Newcomers[n.ID] && !l.Policy.Paused {
+		if l.States[n.ID] == Removing && l.GroupOf(n.ID) == NoGroup || l.Newcomers[n.ID] && !l.Policy.Paused && l.States[n.ID] != Dead {
 			nodes = append(nodes, n.ID)
 		}
 	}

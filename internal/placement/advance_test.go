@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"testing"
@@ -19,6 +20,7 @@ type model struct {
 	built   *Layout // Whose copies serve.
 	members [][]shard.NodeID
 	dead    map[shard.NodeID]bool
+	silence time.Duration // Of the dead, if it is not an hour.
 	weights []float64
 	green   bool                   // The weights are not seasoned.
 	size    int64                  // Of every shard.
@@ -41,10 +43,33 @@ func newModel(t rapid.TB, spec Spec, nodes []Node) *model {
 	return m
 }
 
-func (m *model) Answered(node shard.NodeID) bool    { return !m.dead[node] }
-func (m *model) Empty(node shard.NodeID) bool       { return m.built.GroupOf(node) < 0 }
-func (m *model) SyncSet(id shard.ID) []shard.NodeID { return m.members[id] }
-func (m *model) Weights() ([]float64, bool)         { return m.weights, !m.green }
+func (m *model) Answered(node shard.NodeID) bool { return !m.dead[node] }
+func (m *model) Empty(node shard.NodeID) bool    { return m.built.GroupOf(node) < 0 }
+func (m *model) Weights() ([]float64, bool)      { return m.weights, !m.green }
+
+func (m *model) Members(id shard.ID) []shard.NodeID {
+	if !slices.ContainsFunc(m.members[id], m.Answered) {
+		return nil
+	}
+	return m.members[id]
+}
+
+func (m *model) SyncSet(id shard.ID) []shard.NodeID {
+	if members := m.members[id]; slices.ContainsFunc(members, m.isDead) || !m.commits(id, members) {
+		return nil
+	}
+	return m.members[id]
+}
+
+func (m *model) isDead(node shard.NodeID) bool { return m.dead[node] }
+
+func (m *model) commits(id shard.ID, members []shard.NodeID) bool {
+	return len(members) >= shard.MinSet && (!m.layout.NeedsTwoRegions(id) || !m.layout.InOneRegion(members))
+}
+
+func (m *model) holds(node shard.NodeID, id shard.ID) bool {
+	return !m.dead[node] && slices.Contains(m.built.Keepers(id), node)
+}
 
 func (m *model) Size(shard.ID) int64 { return m.size }
 
@@ -57,12 +82,12 @@ func (m *model) Disk(node shard.NodeID) Disk {
 }
 
 func (m *model) Serves(node shard.NodeID, id shard.ID) bool {
-	return !m.dead[node] && (slices.Contains(m.built.Holders(id), node) || slices.Contains(m.built.Guests(id), node))
+	return m.holds(node, id) && m.SyncSet(id) != nil
 }
 
 func (m *model) Silence(node shard.NodeID) time.Duration {
 	if m.dead[node] {
-		return time.Hour
+		return cmp.Or(m.silence, time.Hour)
 	}
 	return 0
 }
@@ -103,15 +128,44 @@ func (m *model) round() bool {
 	changed := m.layout != before || m.built != before
 	m.built = before
 	for i := range m.members {
-		changed = m.step(shard.ID(i)) || changed
+		changed = m.mend(shard.ID(i)) || m.step(shard.ID(i)) || changed
 		m.check(shard.ID(i))
 	}
 	return changed
 }
 
+// mend replaces dead members, and gains a third host or a second region, if the result commits.
+func (m *model) mend(id shard.ID) bool {
+	l, members := m.layout, slices.DeleteFunc(slices.Clone(m.members[id]), m.isDead)
+	recruit := func(members []shard.NodeID) []shard.NodeID {
+		for len(members) < shard.FullSet {
+			recruits := l.Recruits(id, members)
+			i := slices.IndexFunc(recruits, func(n shard.NodeID) bool { return m.holds(n, id) })
+			if i < 0 {
+				break
+			}
+			members = append(members, recruits[i])
+		}
+		return members
+	}
+	if len(members) == 0 {
+		return false
+	}
+	if members = recruit(members); len(members) == shard.FullSet && l.Confined(id, members) {
+		if wider := recruit(slices.Clone(members[:2])); !l.InOneRegion(wider) {
+			members = wider
+		}
+	}
+	if !m.commits(id, members) || slices.Equal(members, m.members[id]) {
+		return false
+	}
+	m.members[id] = members
+	return true
+}
+
 func (m *model) step(id shard.ID) bool {
 	members := m.members[id]
-	if slices.Equal(members, m.layout.Homes[id].Members) {
+	if len(m.SyncSet(id)) < shard.FullSet || slices.Equal(members, m.layout.Homes[id].Members) {
 		return false
 	}
 	steps, _ := m.layout.Steps(id, members)
@@ -137,18 +191,23 @@ func (m *model) check(id shard.ID) {
 			m.t.Fatalf("shard %d has the members %v and the home %+v, and %s does not keep it", id, members, l.Homes[id], node)
 		}
 	}
-	if l.SameHost(members[0], members[1]) || l.SameHost(members[0], members[2]) || l.SameHost(members[1], members[2]) {
+	if l.Hosts(members) < len(members) {
 		m.t.Fatalf("the members %v share a host", members)
 	}
 }
 
-// settle requires the layout to come to rest, with every order carried out.
-func (m *model) settle() {
+// rest requires the layout to come to rest.
+func (m *model) rest() {
 	for rounds := 0; m.round(); rounds++ {
 		if rounds > 1000 {
 			m.t.Fatalf("the layout never rests: %+v", m.layout)
 		}
 	}
+}
+
+// settle also requires every order to be carried out.
+func (m *model) settle() {
+	m.rest()
 	l := m.layout
 	for _, n := range l.Nodes {
 		if state, group := l.States[n.ID], l.GroupOf(n.ID); state == Removing || state == Drained && group >= 0 || state == "" && group < 0 && !l.Full[n.ID] {
@@ -240,7 +299,7 @@ func TestNewGroupTakesItsShareOfEveryRegion(t *testing.T) {
 	m := newModel(t, Spec{Shards: 4, Followers: 3}, fleet[:6])
 	m.admit(fleet...)
 	m.settle()
-	for _, team := range newRoster(m.layout).teams {
+	for _, team := range newRoster(m.layout, m).teams {
 		if team.regions["r0"] != 4 || team.regions["r1"] != 1 || team.regions["r2"] != 1 {
 			t.Errorf("group %d has the regions %v", team.group, team.regions)
 		}

@@ -15,32 +15,66 @@ const (
 	leastGainShare = 0.02
 )
 
-// advanceMoves takes each moving shard to its next stage, once it is ready for that.
+// fitness is how good a home a group is for a moving shard.
+type fitness int
+
+const (
+	unable  fitness = iota // It is stopped.
+	passing                // It is closing, so the shard would have to move again.
+	lasting
+)
+
+// advanceMoves takes each moving shard to its next stage, once it is ready for that. A move whose
+// target closes or stops is called off, whether or not the shard takes writes.
 func (l *Layout) advanceMoves(facts Facts) {
 	groups := l.plannedSets()
-	c := l.chooser(groups)
+	c, known := l.chooser(groups), map[GroupID]fitness{}
+	fit := func(group GroupID) fitness {
+		if _, judged := known[group]; !judged {
+			known[group] = l.fitness(facts, group)
+		}
+		return known[group]
+	}
 	for i, home := range l.Homes {
 		id, other := shard.ID(i), home.Move.Other
 		switch home.Move.Stage {
 		case Copying:
-			if l.Groups[other].Closing && l.atHome(id, facts.SyncSet(id)) {
+			if members := facts.Members(id); fit(other) < lasting && len(members) > 0 && l.atHome(id, members) {
 				l.Homes[id].Move = Move{}
-			} else if !l.Groups[other].Closing && caughtUp(facts, l.staying(other), id) {
-				l.settleIn(facts, id, other, groups, c)
+			} else if fit(other) == lasting || fit(other) > fit(home.Group) {
+				if caughtUp(facts, l.staying(other), id) || fit(home.Group) == unable && l.waitsForItsPlan(id) {
+					l.settleIn(facts, id, other, groups, c)
+				}
 			}
 		case Switching:
-			if l.atHome(id, facts.SyncSet(id)) {
+			if members := facts.SyncSet(id); len(members) == shard.FullSet && l.atHome(id, members) {
 				l.Homes[id].Move = Move{}
-			} else if l.Groups[home.Group].Closing && !l.Groups[other].Closing {
+			} else if fit(other) > fit(home.Group) {
 				l.settleIn(facts, id, other, groups, c)
 			}
 		}
 	}
 }
 
-// atHome reports that a shard has a full sync set, and no guest in it.
+func (l *Layout) fitness(facts Facts, group GroupID) fitness {
+	switch {
+	case l.stopped(facts, group):
+		return unable
+	case l.Groups[group].Closing:
+		return passing
+	}
+	return lasting
+}
+
+// atHome reports that none of a shard's members is a guest.
 func (l *Layout) atHome(id shard.ID, members []shard.NodeID) bool {
-	return len(members) == shard.FullSet && !slices.ContainsFunc(members, func(n shard.NodeID) bool { return !slices.Contains(l.Holders(id), n) })
+	return !slices.ContainsFunc(members, func(n shard.NodeID) bool { return !slices.Contains(l.Holders(id), n) })
+}
+
+// waitsForItsPlan reports that a moving shard needs a second region only because its plan seats a
+// node there that an operator has given up. No copy can serve until the shard has another plan.
+func (l *Layout) waitsForItsPlan(id shard.ID) bool {
+	return l.NeedsTwoRegions(id) && !l.spread(l.Homes[id].Group) && l.InOneRegion(slices.DeleteFunc(l.Keepers(id), l.outgoing))
 }
 
 // burden is what a group, or one of its sync sets, will hold when the moves under way have ended.
@@ -69,6 +103,7 @@ func (l *Layout) startMoves(facts Facts) {
 	targets := slices.DeleteFunc(slices.Clone(all), func(b *burden) bool {
 		return l.Groups[b.home.Group].Closing || l.expects(b.home.Group) || !l.running(facts, b.home.Group)
 	})
+	confined := slices.DeleteFunc(slices.Clone(targets), func(b *burden) bool { return len(l.crewOf(b.home.Group, facts.Answered).regions) > 1 })
 	full := func(b *burden) bool { return b.moves >= l.Policy.Moves }
 	room := &space{Layout: l, facts: facts}
 	room.relieve(all, targets, weights)
@@ -77,15 +112,22 @@ func (l *Layout) startMoves(facts Facts) {
 		if len(sources) == 0 || len(targets) == 0 {
 			return
 		}
-		to := slices.MinFunc(targets, lighter)
 		from := slices.MaxFunc(sources, func(a, b *burden) int {
 			return cmp.Or(First(l.Groups[b.home.Group].Closing, l.Groups[a.home.Group].Closing), lighter(a, b))
 		})
 		closing := l.Groups[from.home.Group].Closing
-		bar := mean
-		if closing && len(l.Full) > 0 {
-			bar = math.Inf(1) // The groups that have room take more than their share.
+		bar, takers := mean, targets
+		if closing && l.spread(from.home.Group) && len(confined) > 0 { // Only an operator takes a shard's second region.
+			takers = slices.DeleteFunc(slices.Clone(targets), func(b *burden) bool { return slices.Contains(confined, b) })
 		}
+		if len(takers) == 0 {
+			sources = slices.DeleteFunc(sources, func(b *burden) bool { return b == from })
+			continue
+		}
+		if closing && (len(l.Full) > 0 || len(takers) < len(targets)) {
+			bar = math.Inf(1) // The groups that can take shards take more than their share.
+		}
+		to := slices.MinFunc(takers, lighter)
 		i := from.choose(to, weights, bar, closing)
 		// Weights from a short watch may only go along with the numbers of shards.
 		if i < 0 || !seasoned && !closing && from.shards < to.shards+2 {
@@ -93,12 +135,13 @@ func (l *Layout) startMoves(facts Facts) {
 			continue
 		}
 		id := from.movables[i]
-		if facts.SyncSet(id) != nil && !room.reserve(facts.Size(id), l.Groups[to.home.Group].Nodes...) {
-			targets = slices.DeleteFunc(targets, func(b *burden) bool { return b == to })
+		// A shard that takes no writes would only hold up the moves that can end, unless guests are what it needs.
+		if facts.SyncSet(id) == nil && (!closing || len(facts.Members(id)) == 0) {
+			from.movables = slices.Delete(from.movables, i, i+1)
 			continue
 		}
-		if facts.SyncSet(id) == nil { // It would only hold up the moves that can end.
-			from.movables = slices.Delete(from.movables, i, i+1)
+		if !room.reserve(facts.Size(id), l.Groups[to.home.Group].Nodes...) {
+			targets = slices.DeleteFunc(targets, func(b *burden) bool { return b == to })
 			continue
 		}
 		l.startMove(from, to, i, weights)
@@ -120,17 +163,6 @@ func (l *Layout) troubled(facts Facts) bool {
 	all := len(nodes)
 	silent := len(slices.DeleteFunc(nodes, func(n Node) bool { return facts.Silence(n.ID) == 0 }))
 	return silent > max(1, all/10)
-}
-
-// running reports that a group answers on enough hosts for a sync set.
-func (l *Layout) running(facts Facts, group GroupID) bool {
-	var nodes []Node
-	for _, id := range l.Groups[group].Nodes {
-		if n, _ := l.Node(id); facts.Answered(id) {
-			nodes = append(nodes, n)
-		}
-	}
-	return countHosts(nodes) >= shard.FullSet
 }
 
 // burdens returns each group's burden, and the mean weight of an open group.

@@ -123,6 +123,26 @@ func (l *Layout) inService() []Node {
 // leave too few hosts for a sync set, or to take a shard's second region unasked.
 func (l *Layout) Retire(state State, nodes ...shard.NodeID) error {
 	spread := l.spreadGroups()
+	if err := l.retire(state, nodes); err != nil {
+		return err
+	}
+	return l.checkSpread(spread)
+}
+
+// RemoveRegions is Retire for an operator who has named whole regions for removal. If only one
+// region is left, that order is the word that the shards need no second.
+func (l *Layout) RemoveRegions(nodes ...shard.NodeID) error {
+	spread := l.spreadGroups()
+	if err := l.retire(Removing, nodes); err != nil {
+		return err
+	}
+	if sameRegion(slices.DeleteFunc(slices.Clone(l.Nodes), func(n Node) bool { return l.States[n.ID] == Removing })) {
+		return nil
+	}
+	return l.checkSpread(spread)
+}
+
+func (l *Layout) retire(state State, nodes []shard.NodeID) error {
 	for _, node := range nodes {
 		if err := l.checkKnown(node); err != nil {
 			return err
@@ -135,7 +155,7 @@ func (l *Layout) Retire(state State, nodes ...shard.NodeID) error {
 	if hosts := countHosts(l.inService()); hosts < shard.FullSet {
 		return fmt.Errorf("that would leave nodes on %d hosts, and a sync set needs %d; add a node first", hosts, shard.FullSet)
 	}
-	return l.checkSpread(spread)
+	return nil
 }
 
 // checkKnown refuses a name that the cluster has never had.
@@ -174,7 +194,7 @@ func (l *Layout) SetPolicy(p Policy) error {
 	}
 	more := p.Followers > l.Policy.Followers
 	if l.Policy = p; more {
-		newRoster(l).closeDownTo(nodes / p.groupSize())
+		newRoster(l, nil).closeDownTo(nodes / p.groupSize())
 	}
 	return nil
 }

@@ -40,15 +40,27 @@ func (l *Layout) Hosts(nodes []shard.NodeID) (count int) {
 }
 
 // spansRegions reports that a shard should survive the loss of a region. Only an operator ends that.
-// A node still counts after the planner has given it up for dead, and while its successor builds its copies.
+// A node still counts after the planner has given it up for dead, and while it waits for a successor.
 func (l *Layout) spansRegions(id shard.ID) bool {
 	planned := l.Homes[id].Members
 	home := l.RegionOf(planned[0])
 	afar := func(n shard.NodeID) bool { return l.RegionOf(n) != home }
 	return !l.LocalSync && (!l.InOneRegion(planned) || slices.ContainsFunc(l.Holders(id), func(n shard.NodeID) bool {
 		return afar(n) && !l.Newcomers[n] && (!l.outgoing(n) || l.States[n] == Dead && !l.Policy.OneRegion ||
-			!l.Policy.OneRegion && slices.ContainsFunc(l.future(l.Homes[id].Group), afar))
+			!l.Policy.OneRegion && l.hasSecondRegion())
 	}))
+}
+
+// hasSecondRegion reports that the nodes which no operator has retired are in several regions.
+func (l *Layout) hasSecondRegion() bool {
+	var first shard.Region
+	return slices.ContainsFunc(l.Nodes, func(n Node) bool {
+		if state := l.States[n.ID]; state != "" && state != Dead {
+			return false
+		}
+		first = cmp.Or(first, n.Region)
+		return n.Region != first
+	})
 }
 
 // future returns the nodes that a group has or is being given, but for those that are to leave it.
@@ -75,17 +87,27 @@ func (l *Layout) spreadGroups() (groups []GroupID) {
 
 // checkSpread refuses a layout in which one of these groups is left within one region (S12). A group
 // that is left too few hosts is filled up or closed, so it may count on the other groups' regions.
+// So may one for which another group has a far node to spare.
 func (l *Layout) checkSpread(groups []GroupID) error {
 	if l.LocalSync || l.Policy.OneRegion {
 		return nil
 	}
 	for _, group := range groups {
-		if left := l.future(group); l.InOneRegion(left) && (countHosts(l.staying(group)) >= shard.FullSet || sameRegion(l.inService())) {
+		if left := l.future(group); l.InOneRegion(left) && (countHosts(l.staying(group)) >= shard.FullSet || sameRegion(l.inService())) && !l.hasSpareFor(group) {
 			return fmt.Errorf("that would leave group %d in one region, whose loss would lose confirmed writes; first add a node in another region "+
 				"and let it join that group, or run \"cascade one-region allow\"", group)
 		}
 	}
 	return nil
+}
+
+// hasSpareFor reports that the planner can give a group a node in another region.
+func (l *Layout) hasSpareFor(group GroupID) bool {
+	r := newRoster(l, nil)
+	to := r.teams[group]
+	return !to.cramped() && slices.ContainsFunc(r.open(), func(from *team) bool {
+		return slices.ContainsFunc(from.nodes, func(n Node) bool { return to.widenedBy(n) && r.mayTransfer(n, from, to) })
+	})
 }
 
 // NeedsTwoRegions reports that a shard may commit only with members in two regions (S12).

@@ -12,53 +12,33 @@ import (
 // It counts only nodes in service, and a node in transfer with its next group.
 type roster struct {
 	*Layout
+	facts Facts
 	teams []*team // By group.
-	idle  []Node  // In no group.
+	idle  []Node  // In no group, and not silent.
 }
 
 // team is the nodes that a group will have.
 type team struct {
-	group   GroupID
-	nodes   []Node
-	regions map[shard.Region]int
-	hosts   map[string]int
-	empty   bool // It holds no shard, so a change of its nodes costs nothing.
+	crew
+	live  crew // Without the absent.
+	group GroupID
+	empty bool // It holds no shard, so a change of its nodes costs nothing.
 }
 
-func (t *team) add(n Node) {
-	t.nodes = append(t.nodes, n)
-	t.regions[n.Region]++
-	t.hosts[n.Host]++
+func (t *team) enlist(n Node) {
+	t.add(n)
+	t.live.add(n)
 }
 
-func (t *team) drop(n Node) {
-	t.nodes = slices.DeleteFunc(t.nodes, func(other Node) bool { return other.ID == n.ID })
-	t.regions[n.Region]--
-	if t.hosts[n.Host]--; t.hosts[n.Host] == 0 {
-		delete(t.hosts, n.Host)
-	}
-}
+// wants reports that the team's shards need n in order to have full sync sets that commit.
+func (t *team) wants(n Node) bool { return !t.empty && t.live.craves(n) }
 
-// cramped reports that the team has too few hosts for a sync set.
-func (t *team) cramped() bool { return len(t.hosts) < shard.FullSet }
-
-// craves reports that the team is cramped, and that n is on a host that it lacks.
-func (t *team) craves(n Node) bool { return t.cramped() && t.hosts[n.Host] == 0 }
-
-// spares reports that the team has enough hosts without n.
-func (t *team) spares(n Node) bool {
-	return len(t.hosts) > shard.FullSet || !t.cramped() && t.hosts[n.Host] > 1
-}
-
-// spansBy reports that the team would be within one region without n, and is not with it.
-func (t *team) spansBy(n Node) bool {
-	return t.regions[n.Region] == 1 && sameRegion(slices.DeleteFunc(slices.Clone(t.nodes), func(other Node) bool { return other.ID == n.ID }))
-}
-
-func newRoster(l *Layout) *roster {
-	r, placed := &roster{Layout: l}, make(map[shard.NodeID]bool, len(l.Nodes))
+// newRoster takes every node to answer if there are no facts.
+func newRoster(l *Layout, facts Facts) *roster {
+	r, placed := &roster{Layout: l, facts: facts}, make(map[shard.NodeID]bool, len(l.Nodes))
 	for i := range l.EachGroup {
-		r.teams = append(r.teams, &team{group: i, regions: map[shard.Region]int{}, hosts: map[string]int{}, empty: true})
+		spread := l.spread(i)
+		r.teams = append(r.teams, &team{crew: newCrew(spread), live: newCrew(spread), group: i, empty: true})
 	}
 	for _, home := range l.Homes {
 		if r.teams[home.Group].empty = false; home.Move.Stage != "" {
@@ -71,12 +51,16 @@ func newRoster(l *Layout) *roster {
 			if placed[id] = true; !transferred {
 				to = i
 			}
-			if n, _ := l.Node(id); l.States[id] == "" {
+			switch n, _ := l.Node(id); {
+			case l.States[id] != "":
+			case facts != nil && absent(facts, id):
 				r.teams[to].add(n)
+			default:
+				r.teams[to].enlist(n)
 			}
 		}
 	}
-	r.idle = slices.DeleteFunc(l.inService(), func(n Node) bool { return placed[n.ID] })
+	r.idle = slices.DeleteFunc(l.inService(), func(n Node) bool { return placed[n.ID] || facts != nil && !facts.Answered(n.ID) })
 	slices.SortFunc(r.idle, byPlace)
 	return r
 }
@@ -89,25 +73,30 @@ func (r *roster) open() []*team {
 // regroup forms as many groups as the nodes in service fill, gives every such node
 // a group, and closes the groups that cannot be kept up.
 func (l *Layout) regroup(facts Facts) {
-	for i, g := range l.EachGroup {
-		if countHosts(l.staying(i)) < shard.FullSet { // It needs the nodes that it was to give away.
-			maps.DeleteFunc(l.Transfers, func(n shard.NodeID, _ GroupID) bool { return slices.Contains(g.Nodes, n) })
-		}
+	l.reviewTransfers(facts)
+	r, size := newRoster(l, facts), l.Policy.groupSize()
+	if r.uniteStuck() {
+		return
 	}
-	r, size := newRoster(l), l.Policy.groupSize()
-	for extra := min(len(l.inService())/size, l.Shards()) - len(r.open()); extra > 0; extra /= 2 {
+	nodes := len(r.idle)
+	for _, t := range r.teams {
+		nodes += len(t.nodes)
+	}
+	wanted := min(nodes/size, l.Shards())
+	r.reopenUpTo(wanted)
+	for extra := wanted - len(r.open()); extra > 0; extra /= 2 {
 		if trial := l.clone(); trial.form(facts, extra) {
 			*l = *trial
 			return
 		}
 	}
-	r.fill(facts)
-	if !slices.ContainsFunc(r.open(), func(t *team) bool { return !t.cramped() }) {
-		r.merge(facts)
+	r.fill()
+	if !slices.ContainsFunc(r.open(), func(t *team) bool { return !t.lame() }) {
+		r.merge()
 		return
 	}
 	for _, t := range r.open() {
-		if t.cramped() {
+		if t.lame() {
 			r.close(t)
 		}
 	}
@@ -116,37 +105,70 @@ func (l *Layout) regroup(facts Facts) {
 	r.closeDownTo((present + size - 1) / size)
 }
 
-// merge is for when no open group has enough hosts. One that still runs on enough,
-// with its drained nodes, takes every shard, and then the other groups' nodes.
-func (r *roster) merge(facts Facts) {
-	able := slices.DeleteFunc(slices.Clone(r.teams), func(t *team) bool { return t.empty || !r.running(facts, t.group) })
-	if len(able) == 0 {
-		return
+// reviewTransfers calls off those of absent nodes, and of nodes that their groups have come to need.
+func (l *Layout) reviewTransfers(facts Facts) {
+	maps.DeleteFunc(l.Transfers, func(n shard.NodeID, _ GroupID) bool { return absent(facts, n) })
+	for i, g := range l.EachGroup {
+		if !slices.ContainsFunc(g.Nodes, l.outgoing) {
+			continue
+		}
+		left := l.crewOf(i, func(n shard.NodeID) bool { return !l.outgoing(n) && !absent(facts, n) })
+		maps.DeleteFunc(l.Transfers, func(id shard.NodeID, _ GroupID) bool {
+			n, _ := l.Node(id)
+			return slices.Contains(g.Nodes, id) && (left.lame() || !l.LocalSync && len(left.regions) == 1 && left.widenedBy(n))
+		})
 	}
-	heir := slices.MinFunc(able, func(a, b *team) int {
-		return cmp.Or(First(b.cramped(), a.cramped()), First(r.Groups[b.group].Closing, r.Groups[a.group].Closing))
-	})
+}
+
+// reopenUpTo takes back the closing of groups that are whole again, until this many are open.
+func (r *roster) reopenUpTo(groups int) {
+	open := len(r.open())
 	for _, t := range r.teams {
-		if r.Groups[t.group].Closing = false; t != heir {
-			r.close(t)
+		if open < groups && r.Groups[t.group].Closing && !t.empty && !t.lame() {
+			r.Groups[t.group].Closing = false
+			open++
 		}
 	}
 }
 
-// form opens more groups, and reports whether every group then has enough hosts, and
-// no more groups than before lack a second region.
+// merge is for when every open group is lame. One that still runs, with its drained nodes,
+// takes every shard, and then the other groups' nodes. If none does, they pool their nodes.
+func (r *roster) merge() {
+	holding := slices.DeleteFunc(slices.Clone(r.teams), func(t *team) bool { return t.empty })
+	heir := slices.MinFunc(holding, func(a, b *team) int {
+		return cmp.Or(
+			First(!r.stopped(r.facts, a.group), !r.stopped(r.facts, b.group)), First(b.lame(), a.lame()),
+			First(len(a.live.nodes) > 0, len(b.live.nodes) > 0), First(r.Groups[b.group].Closing, r.Groups[a.group].Closing),
+		)
+	})
+	runs := r.running(r.facts, heir.group)
+	r.Groups[heir.group].Closing = false
+	for _, t := range r.teams {
+		if t != heir && (runs || t.empty) {
+			r.close(t)
+		}
+	}
+	if r.stopped(r.facts, heir.group) {
+		r.pool(heir)
+	}
+}
+
+// form opens more groups, and reports whether no group is then lame, the new ones answer, and the
+// regions are shared out no worse than before. Two full groups of three cannot trade nodes later.
 func (l *Layout) form(facts Facts, extra int) bool {
-	confined := newRoster(l).confined()
+	before := newRoster(l, facts)
+	confined, slighted := before.confined(), before.slighted()
 	for range extra {
-		if i := slices.IndexFunc(l.Groups, func(g Group) bool { return g.Closing && len(g.Nodes) == 0 }); i >= 0 {
+		if i := slices.IndexFunc(l.Groups, func(g Group) bool { return g.Closing && len(g.Nodes) == 0 }); i >= 0 && before.teams[i].empty {
 			l.Groups[i] = Group{}
 		} else {
 			l.Groups = append(l.Groups, Group{})
 		}
 	}
-	r := newRoster(l)
-	r.fill(facts)
-	return !slices.ContainsFunc(r.open(), (*team).cramped) && r.confined() <= confined
+	r := newRoster(l, facts)
+	r.fill()
+	return !slices.ContainsFunc(r.open(), func(t *team) bool { return t.lame() || t.empty && t.live.lame() }) &&
+		r.confined() <= confined && r.slighted() <= slighted
 }
 
 // confined counts the open teams that are within one region, in a cluster that needs two (S12).
@@ -162,11 +184,24 @@ func (r *roster) confined() (count int) {
 	return count
 }
 
-// closeDownTo closes the smallest groups, until no more than this many are open.
+// slighted counts the open teams that need a region in which another has two nodes.
+func (r *roster) slighted() (count int) {
+	open := r.open()
+	for _, t := range open {
+		if !r.LocalSync && len(t.regions) < enoughRegions && slices.ContainsFunc(open, func(other *team) bool {
+			return slices.ContainsFunc(other.nodes, func(n Node) bool { return t.widenedBy(n) && other.regions[n.Region] > 1 })
+		}) {
+			count++
+		}
+	}
+	return count
+}
+
+// closeDownTo closes the worst groups, and of equals the smallest, until no more than this many are open.
 func (r *roster) closeDownTo(groups int) {
 	open := r.open()
 	slices.SortStableFunc(open, func(a, b *team) int {
-		return cmp.Or(First(b.cramped(), a.cramped()), cmp.Compare(len(b.nodes), len(a.nodes)))
+		return cmp.Or(First(b.lame(), a.lame()), First(a.spread, b.spread), cmp.Compare(len(b.nodes), len(a.nodes)))
 	})
 	for _, t := range open[min(len(open), max(groups, 1)):] {
 		r.close(t)
@@ -180,12 +215,14 @@ func (r *roster) close(t *team) {
 	}
 }
 
-// fill places the idle nodes, and then transfers others to the groups that need them.
-// A node whose disk is too small for any group stays idle.
-func (r *roster) fill(facts Facts) {
-	open, room := r.open(), &space{Layout: r.Layout, facts: facts}
+// fill places the idle nodes, and then transfers others to the groups that need them. A group whose
+// shards need an idle node comes first, even if it is closing. A node whose disk is too small for any group stays idle.
+func (r *roster) fill() {
+	open, room := r.open(), &space{Layout: r.Layout, facts: r.facts}
 	for _, n := range r.idle {
-		roomy := slices.DeleteFunc(slices.Clone(open), func(t *team) bool { return !room.fits(n.ID, t.group) })
+		roomy := slices.DeleteFunc(slices.Clone(r.teams), func(t *team) bool {
+			return r.Groups[t.group].Closing && !t.wants(n) || !room.fits(n.ID, t.group)
+		})
 		if len(roomy) == 0 {
 			r.Full[n.ID] = true
 			continue
@@ -193,22 +230,34 @@ func (r *roster) fill(facts Facts) {
 		// Clients read from their own region, so each region is shared out evenly.
 		t := slices.MinFunc(roomy, func(a, b *team) int {
 			return cmp.Or(
-				First(a.craves(n) && !a.empty, b.craves(n) && !b.empty), cmp.Compare(a.regions[n.Region], b.regions[n.Region]),
+				First(a.wants(n) && len(a.live.nodes) > 0, b.wants(n) && len(b.live.nodes) > 0), First(a.wants(n), b.wants(n)),
+				cmp.Compare(a.regions[n.Region], b.regions[n.Region]),
 				cmp.Compare(len(a.nodes), len(b.nodes)), cmp.Compare(a.hosts[n.Host], b.hosts[n.Host]),
 			)
 		})
-		t.add(n)
+		t.enlist(n)
 		room.reserve(room.groupBytes(t.group), n.ID)
 		r.addFollower(t.group, n.ID)
 	}
 	for again := true; again; {
 		again = false
 		for _, to := range open {
-			if needy := to.empty || to.cramped() || len(to.nodes) < r.Policy.groupSize(); needy && r.transferTo(to, open, room) {
+			if r.needy(to) && r.transferTo(to, open, room) {
 				again = true
 			}
 		}
 	}
+}
+
+// short reports that a team takes any node that another can spare.
+func (r *roster) short(t *team) bool {
+	return t.empty || t.cramped() || len(t.nodes) < r.Policy.groupSize()
+}
+
+// needy reports that a team may have use for another's node.
+func (r *roster) needy(t *team) bool {
+	return r.short(t) || !r.LocalSync && len(t.regions) < enoughRegions &&
+		slices.ContainsFunc(r.Nodes, t.widenedBy)
 }
 
 // transferTo finds one more node for a team, and reports whether it did. Of equals
@@ -218,7 +267,7 @@ func (r *roster) transferTo(to *team, open []*team, room *space) bool {
 	var source *team
 	var bestMerit []int
 	for _, from := range open {
-		for _, n := range from.nodes {
+		for _, n := range from.live.nodes {
 			if from == to || !r.mayTransfer(n, from, to) || !room.fits(n.ID, to.group) {
 				continue
 			}
@@ -233,24 +282,32 @@ func (r *roster) transferTo(to *team, open []*team, room *space) bool {
 	}
 	if source != nil {
 		source.drop(best)
-		to.add(best)
+		source.live.drop(best)
+		to.enlist(best)
 		room.reserve(room.groupBytes(to.group), best.ID)
 		r.Transfers[best.ID] = to.group
 	}
 	return source != nil
 }
 
-// mayTransfer holds if a transfer is worth the copies that it throws away. A new
-// group takes its share of every region. Any other takes only a spare node.
+// mayTransfer holds if a transfer is worth the copies that it throws away. A new group takes its
+// share of every region. Any other takes only a spare node, or one of a region that it needs.
+// Absent nodes do not make a node spare.
 func (r *roster) mayTransfer(n Node, from, to *team) bool {
 	ahead, aheadThere := len(from.nodes)-len(to.nodes), from.regions[n.Region]-to.regions[n.Region]
-	worthwhile := len(from.nodes) > r.Policy.groupSize() && (to.craves(n) || !to.cramped())
+	spare := len(from.live.nodes) > r.Policy.groupSize()
+	worthwhile := spare && r.short(to) && (to.craves(n) || !to.lame())
 	if to.empty {
-		worthwhile = aheadThere > 1 || ahead > 1 && aheadThere > 0 || to.craves(n) && ahead > 0
+		worthwhile = (aheadThere > 1 || ahead > 1 && aheadThere > 0 || to.craves(n) && ahead > 0) && (spare || len(from.live.nodes) == len(from.nodes))
 	} else if from.empty {
 		worthwhile = worthwhile && ahead > 1
 	}
-	return worthwhile && from.spares(n) && !r.outgoing(n.ID) && (r.LocalSync || !from.spansBy(n))
+	if !r.LocalSync && !to.empty && !to.cramped() && to.widenedBy(n) && (from.live.regions[n.Region] > 1 || to.stranded()) {
+		worthwhile = true
+	} else if !r.LocalSync && from.regions[n.Region] == 1 && len(from.regions) <= enoughRegions {
+		return false
+	}
+	return worthwhile && from.live.spares(n) && !from.live.lame() && !r.outgoing(n.ID) && (r.LocalSync || !from.live.spansBy(n))
 }
 
 // seated reports that some planned sync set has a node.

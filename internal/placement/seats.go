@@ -40,11 +40,34 @@ func (l *Layout) chooser(groups [][]plannedSet) *chooser {
 	return c
 }
 
-// eligible returns the nodes of a group that may have a seat in a shard, with the
-// lowest follower first. They are those that serve it, and the seated.
-func (l *Layout) eligible(facts Facts, group GroupID, id shard.ID, seated []shard.NodeID) []Node {
-	nodes := slices.DeleteFunc(l.staying(group), func(n Node) bool { return !facts.Serves(n.ID, id) && !slices.Contains(seated, n.ID) })
+// eligible returns the nodes of a group that may have a seat in some shards, with the lowest follower first.
+// They are the seated, and those that serve them all. No copy serves a shard that takes no writes, so there it is enough to answer.
+func (l *Layout) eligible(facts Facts, group GroupID, ids []shard.ID, seated []shard.NodeID) []Node {
+	down := map[shard.ID]bool{}
+	lacks := func(node shard.NodeID, id shard.ID) bool {
+		if facts.Serves(node, id) {
+			return false
+		}
+		if _, known := down[id]; !known {
+			down[id] = facts.SyncSet(id) == nil
+		}
+		return !down[id] || l.Newcomers[node]
+	}
+	nodes := slices.DeleteFunc(l.staying(group), func(n Node) bool {
+		return !slices.Contains(seated, n.ID) && (!facts.Answered(n.ID) || slices.ContainsFunc(ids, func(id shard.ID) bool { return lacks(n.ID, id) }))
+	})
 	slices.Reverse(nodes)
+	return nodes
+}
+
+// withStandIns adds as few of a group's outgoing nodes as make hosts enough for a sync set, the seated first.
+func (l *Layout) withStandIns(facts Facts, group GroupID, nodes []Node, seated []shard.NodeID) []Node {
+	for _, id := range slices.Concat(seated, l.Groups[group].Nodes) {
+		n, _ := l.Node(id)
+		if hosts := countHosts(nodes); hosts < shard.FullSet && l.outgoing(id) && facts.Answered(id) && countHosts(append(nodes, n)) > hosts {
+			nodes = append(nodes, n)
+		}
+	}
 	return nodes
 }
 
@@ -53,15 +76,19 @@ func (l *Layout) eligible(facts Facts, group GroupID, id shard.ID, seated []shar
 func (l *Layout) reseat(facts Facts) {
 	groups := l.plannedSets()
 	c := l.chooser(groups)
-	absent := func(n shard.NodeID) bool { return facts.Silence(n) >= absentAfter }
+	gone := func(n shard.NodeID) bool { return absent(facts, n) }
 	for _, set := range slices.Concat(groups...) {
 		seated := set.Members
-		pressed := func(id shard.ID) bool { return l.pressed(id, facts.SyncSet(id)) }
-		if slices.ContainsFunc(seated, absent) && slices.ContainsFunc(set.shards, pressed) {
-			// A node that has to go cannot wait for an absent one to take its seat.
-			seated = slices.DeleteFunc(slices.Clone(seated), absent)
+		pressed := func(id shard.ID) bool { return l.pressed(id, facts.Members(id)) }
+		// A node that has to go cannot wait for an absent one to take its seat.
+		urgent := slices.ContainsFunc(seated, gone) && slices.ContainsFunc(set.shards, pressed)
+		if urgent {
+			seated = slices.DeleteFunc(slices.Clone(seated), gone)
 		}
-		nodes := l.eligible(facts, set.Group, set.shards[0], seated)
+		nodes := l.eligible(facts, set.Group, set.shards, seated)
+		if urgent {
+			nodes = l.withStandIns(facts, set.Group, nodes, seated)
+		}
 		if countHosts(nodes) < shard.FullSet {
 			continue
 		}
@@ -103,7 +130,7 @@ func (l *Layout) pressed(id shard.ID, members []shard.NodeID) bool {
 // settleIn makes a group a shard's home, in the sync set with the fewest shards or
 // in a new one. It does nothing if too few of the group's copies serve.
 func (l *Layout) settleIn(facts Facts, id shard.ID, group GroupID, groups [][]plannedSet, c *chooser) {
-	nodes := l.eligible(facts, group, id, nil)
+	nodes := l.withStandIns(facts, group, l.eligible(facts, group, []shard.ID{id}, nil), nil)
 	if len(groups[group]) < l.Policy.SyncSets && countHosts(nodes) >= shard.FullSet {
 		groups[group] = append(groups[group], plannedSet{Home: Home{Members: c.syncSet(nodes)}})
 	}

@@ -101,10 +101,23 @@ func (p *planner) Serves(node shard.NodeID, id shard.ID) bool {
 }
 
 func (p *planner) SyncSet(id shard.ID) []shard.NodeID {
+	if !p.reckless && !p.newest(id).Writable {
+		return nil
+	}
+	return p.Members(id)
+}
+
+func (p *planner) Members(id shard.ID) []shard.NodeID {
 	if p.reckless {
 		return p.cluster.layout.Homes[id].Members
 	}
-	var newest wire.CopyStatus
+	if config := p.newest(id).Config; slices.ContainsFunc(shard.Nodes(config.Members), p.Answered) {
+		return shard.Nodes(config.Members)
+	}
+	return nil
+}
+
+func (p *planner) newest(id shard.ID) (newest wire.CopyStatus) {
 	for _, node := range p.cluster.layout.Keepers(id) {
 		for _, s := range p.heard[node] {
 			if s.Config.Shard == id && (s.Config.Epoch > newest.Config.Epoch || s.Config.Epoch == newest.Config.Epoch && s.Writable) {
@@ -112,10 +125,7 @@ func (p *planner) SyncSet(id shard.ID) []shard.NodeID {
 			}
 		}
 	}
-	if !newest.Writable {
-		return nil
-	}
-	return shard.Nodes(newest.Config.Members)
+	return newest
 }
 
 func (p *planner) Weights() ([]float64, bool) {

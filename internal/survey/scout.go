@@ -256,14 +256,21 @@ func (s *Scout) Serves(node shard.NodeID, id shard.ID) bool {
 
 // SyncSet takes the word of the newest primary.
 func (s *Scout) SyncSet(id shard.ID) []shard.NodeID {
+	if newest := s.newest(id); newest.Writable {
+		return shard.Nodes(newest.Members)
+	}
+	return nil
+}
+
+// Members takes the word of the newest member.
+func (s *Scout) Members(id shard.ID) []shard.NodeID { return shard.Nodes(s.newest(id).Members) }
+
+func (s *Scout) newest(id shard.ID) *wire.AlikeCopies {
 	newest := new(wire.AlikeCopies)
 	for _, node := range s.layout.Keepers(id) {
 		if c := s.copyOn(node, id); c != nil && (c.Epoch > newest.Epoch || c.Epoch == newest.Epoch && c.Writable) {
 			newest = c
 		}
 	}
-	if !newest.Writable {
-		return nil
-	}
-	return shard.Nodes(newest.Members)
+	return newest
 }
