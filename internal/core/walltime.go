@@ -21,6 +21,9 @@ func (c *Core) onTime(from *peer.Peer, m *wire.TimeOfDay) {
 	}
 	node, _ := host.Layout.Node(from.ID)
 	sure := host.SureOfTime() // First, so that an answer from before a pause narrows no later one.
+	if !from.Step.Kept(m.Wall, from.Read) {
+		host.Clocks.Unsteady()
+	}
 	if host.Clocks.Observe(node.Host, m.Wall, m.Sent, host.Now) || !sure {
 		host.Clocks.Vote(host.Now, host.Wall)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/walltime"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -19,6 +20,8 @@ type Peer struct {
 	Below   Census        // What its last ping said of its subtree.
 	Report  Census        // What our pings say of ours.
 	Lookout freshness.Lookout
+	Read    shard.Instant // Its clock, in its last answer to a ping.
+	Step    walltime.Step
 
 	table   *Table
 	version wire.Version // Zero if the network must be asked again.
@@ -149,6 +152,7 @@ func (p *Peer) OnPong(m *wire.Pong) {
 		return
 	}
 	p.leaving, p.busy = p.leaving || m.Leaving, false
+	p.Read = m.Read
 	p.noticeStop(m.Read)
 	p.history.Add(freshness.Exchange{Sent: m.Sent, Read: m.Read})
 	p.clock.Observe(m.Sent, m.Read, local.Now)

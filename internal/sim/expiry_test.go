@@ -206,3 +206,21 @@ func TestW1DueKeysCountTowardTheBoundOnLookups(t *testing.T) {
 		t.Errorf("the primary looked up %d bytes: %v", primary.lookedUp, s.err)
 	}
 }
+
+// As above, but the other machine is paused too, so its monotonic clock shows nothing.
+func TestW3AHostThatWasPausedTooBreaksNoTie(t *testing.T) {
+	tell(t, `
+		cluster nodes=3
+		kill c
+		advance 7s
+		store down
+		freeze b
+		advance 1s
+		freeze a
+		advance 3s
+		wall b -3s
+		resume a,b
+		advance 500ms
+		lease k=v                => confirmed
+	`)
+}

@@ -22,3 +22,25 @@ func TestAfterAPauseOneWrongHostShortensNoLife(t *testing.T) {
 		t.Errorf("the time is %v, want %v", got, want)
 	}
 }
+
+func TestASlowAnswerTakesNothingFromAPauseThatAQuickOneShowed(t *testing.T) {
+	const pause = 90 * time.Millisecond
+	var o observer
+	o.vote(0, 0, 0, 0, 0, 0, 0)
+	o.hear("0", pause, 0, 0)
+	o.hear("1", pause, 0, pause/2)
+	if o.Vote(o.now(), o.wall(pause)); o.At(o.now(), o.wall(pause)).Latest < o.wall(pause)-5 {
+		t.Errorf("the time is %v, want %v", o.At(o.now(), o.wall(pause)), o.wall(pause))
+	}
+}
+
+func TestAPauseShowsAlthoughTheHostsEarlierAnswersWereSlow(t *testing.T) {
+	const pause = 90 * time.Millisecond
+	var o observer
+	o.vote(0, 0, 0, 0)
+	o.hear("slow", 0, time.Second, time.Second)
+	o.hear("slow", pause, 0, 0)
+	if o.Vote(o.now(), o.wall(pause)); o.At(o.now(), o.wall(pause)).Earliest < o.wall(pause)-5 {
+		t.Errorf("the time is %v, want %v", o.At(o.now(), o.wall(pause)), o.wall(pause))
+	}
+}

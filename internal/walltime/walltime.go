@@ -94,7 +94,7 @@ type Clock struct {
 	jumpedAt  shard.Instant // When its own clock last jumped. Earlier answers do not vote.
 	stoppedAt shard.Instant
 	jumped    bool // No other host has voted since, or only one that disagrees.
-	stopped   bool // That jump is known to have been a stop of the monotonic clock.
+	stopped   bool // That jump may have been a stop of the monotonic clock.
 }
 
 // Sure reports that a time has been agreed, and that nothing has put it in doubt since.
@@ -122,6 +122,27 @@ func (c *Clock) Stopped(at shard.Instant) {
 	}
 }
 
+// Unsteady reports, before its answer is observed, that another host's two clocks have not
+// kept step either, or are new here. Its monotonic one then cannot show that ours ran on.
+func (c *Clock) Unsteady() {
+	for _, s := range c.samples {
+		if s.at >= c.jumpedAt {
+			return // The jump has been judged.
+		}
+	}
+	c.stopped = c.jumped
+}
+
+// Step follows how far another node's wall clock is ahead of its monotonic one.
+type Step struct{ lead offset }
+
+// Kept takes readings of both, and reports that neither has jumped or stood still since the last.
+func (s *Step) Kept(wall shard.WallTime, read shard.Instant) bool {
+	last := s.lead
+	s.lead = offsetOf(wall, read)
+	return s.lead.agrees(last)
+}
+
 // doubt voids the answers to questions from before a time at which one of this node's
 // clocks was found to have jumped or stood still.
 func (c *Clock) doubt(at shard.Instant) {
@@ -131,15 +152,15 @@ func (c *Clock) doubt(at shard.Instant) {
 }
 
 // Observe takes what another host's wall clock read between sent and now. It reports
-// that the clock has gained on this node's monotonic one, which calls for a Vote.
-func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instant) (gained bool) {
+// that the clock is a little ahead of the last Reading, which calls for a Vote.
+func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instant) (ahead bool) {
 	old, known := c.samples[host]
 	if sent < old.at || sent > now {
 		return false
 	}
 	s := sample{offsetOf(wall, now) - rounding, offsetOf(wall, sent) + rounding, sent}
-	if gained = known && s.least > old.aged(now).most && s.least.agrees(c.agreed); gained {
-		c.gain = s
+	if gained := known && s.least > old.aged(now).most && s.least.agrees(c.agreed); gained && (s.least > c.gain.aged(now).least || now.Sub(c.gain.at) > AskEvery) {
+		c.gain = s // A slower answer that shows less of the same pause must not replace it.
 	}
 	// A slow answer says little. An earlier one narrows it, unless either host's clock has jumped since.
 	known = known && old.at >= c.jumpedAt
@@ -150,7 +171,7 @@ func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instan
 		c.samples = make(map[string]sample)
 	}
 	c.samples[host] = s
-	return gained
+	return s.least > c.latest && s.least.agrees(c.agreed)
 }
 
 // Hears reports whether a host has a vote.
@@ -201,14 +222,23 @@ func (c *Clock) Vote(now shard.Instant, wall shard.WallTime) {
 	default:
 		c.Reading = Reading{earliest: low, latest: high}
 	}
-	c.allowForGain(own, now)
+	c.allowForPause(own, now)
 }
 
-// allowForGain covers a pause that is too short to void the votes, which are then behind by
-// its length. One host's word for it may lengthen a life, and only two may end one.
-func (c *Clock) allowForGain(own offset, now shard.Instant) {
-	if g := c.gain.aged(now); c.Agreed && now.Sub(c.gain.at) <= sampleLife && g.least > c.agreed && g.least.agrees(c.agreed) {
-		c.earliest, c.latest = max(c.agreed, min(own, g.least)), g.least
+// allowForPause covers a pause that is too short to void the votes, which are then behind by
+// its length. A host whose clock has gained may lengthen a life. To end one, it takes a host
+// and this node's own wall clock, both ahead of the vote.
+func (c *Clock) allowForPause(own offset, now shard.Instant) {
+	if !c.Agreed {
+		return
+	}
+	for host, s := range c.samples {
+		if both := min(own, s.aged(now).least); both > c.earliest && both.agrees(c.agreed) && c.Hears(host, now) {
+			c.earliest, c.latest = both, both
+		}
+	}
+	if g := c.gain.aged(now); now.Sub(c.gain.at) <= sampleLife && g.least > c.latest && g.least.agrees(c.agreed) {
+		c.latest = g.least
 	}
 }
 

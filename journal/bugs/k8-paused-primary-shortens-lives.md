@@ -14,7 +14,12 @@ them only together with the node's own wall clock.
 The first version voided all votes at any such gain. The simulator then showed primaries that refused writes for over 10 s: the bounds on a host's clock were never
 widened for drift while answers came less than a second apart, so gains kept appearing. That is mended, and a gain no longer stops anything.
 
+Sweeps of the simulator then found four more cases. With only two hosts, a clock that was behind by the length of the pause won the tie. The last agreed time now breaks
+no tie if the other host shows the pause, or if its own two clocks have not kept step. And a far host's slow answer replaced the larger gain that a near one had shown, or a slow earlier answer
+hid the gain. So any host that is ahead of the vote together with the node's own wall clock now counts.
+
 Such a write, and those behind it in its shard, wait one round trip to the nearest other member. A write that needs a key's row looks it up twice.
 
-`TestW3APrimaryThatWakesShortensNoLife` and `TestW3AClockThatIsBehindByThePauseDoesNotHideIt` show it. The simulator's check of lifetimes no longer
+`TestW3APrimaryThatWakesShortensNoLife`, `TestW3AClockThatIsBehindByThePauseDoesNotHideIt`, `TestW3AHostThatWasPausedTooBreaksNoTie` and
+`TestASlowAnswerTakesNothingFromAPauseThatAQuickOneShowed` show it. The simulator's check of lifetimes no longer
 allows anything for a pause, and allows a wrong clock the stated 0.5 s in place of 2.5 s.
