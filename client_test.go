@@ -51,6 +51,7 @@ func TestCluster(t *testing.T) {
 		t.Run(name, func(t *testing.T) { test(t, client) })
 	}
 	t.Run("RepeatStaysUnknown", func(t *testing.T) { testRepeatStaysUnknown(t, cluster) })
+	t.Run("ANewClientsTokenCoversItsStart", func(t *testing.T) { testANewClientsTokenCoversItsStart(t, cluster) })
 	t.Run("Failover", func(t *testing.T) { testFailover(t, cluster) })
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/knownbug"
 )
 
 func testNoOptionCancelsAnother(t *testing.T, c *cascade.Client) {
@@ -51,6 +52,19 @@ func testExpirySurvivesBeingWrittenBack(t *testing.T, c *cascade.Client) {
 	}
 	if must(c.Put(ctx, "back", nil, cascade.ExpiresAt(time.Unix(-1<<62, 0)))); must(c.Get(ctx, "back")).Exists() {
 		t.Error("a time long past left the key")
+	}
+}
+
+// A new client reads nothing from before its start. Whoever takes over its token should not either.
+func testANewClientsTokenCoversItsStart(t *testing.T, cluster *devcluster.Cluster) {
+	bug := knownbug.Open(t, "go-token-omits-start")
+	before := connect(t, cluster.Addr())
+	must(before.Put(t.Context(), "start", nil))
+	restarted := connect(t, cluster.Addr())
+	heir := before.NewSession()
+	check(heir.Resume(restarted.Token("start")))
+	if heir.Token("start") == before.NewSession().Token("start") {
+		bug.Error("the token binds its bearer to nothing")
 	}
 }
 
