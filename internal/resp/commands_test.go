@@ -182,8 +182,9 @@ func TestResumeBindsOneConnection(t *testing.T) {
 
 	_, addr := newFake().serve(t, Options{})
 	dial(t, addr).play(`CS.RESUME ` + token + ` => +OK
+		CS.TOKEN => ` + token + `
 		GET k => -BEHIND ...
-		CS.TOKEN => ` + token)
+		GET k => $-1`)
 	dial(t, addr).play(`GET k => $-1`)
 }
 

@@ -183,6 +183,8 @@ func (r *Router) unlock() {
 	for c != nil {
 		if c.plan.Session != nil && c.result.Err == nil {
 			c.plan.Session.Observe(c.shard, c.result.Response.Position)
+		} else if c.plan.Session != nil && c.result.Err.Code == wire.Behind && c.plan.Node == "" {
+			c.plan.Session.Disown(c.shard, c.after)
 		}
 		c.to.Receive(&c.result)
 		next := c.next

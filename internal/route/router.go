@@ -172,7 +172,9 @@ func (r *Router) newCall(req *wire.Request, plan Plan, to Receiver, now shard.In
 		}
 	case wire.Get, wire.Scan:
 		if plan.Session != nil {
+			// The barrier comes second, since it replaces a position. See Session.Disown.
 			own.After = max(own.After, plan.Session.After(req.Shard))
+			own.MaxAge = plan.Session.CapNow(own.MaxAge)
 		}
 	default:
 		plan.Session = nil

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/prefetch"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -20,6 +21,9 @@ type Session struct {
 	shards  int
 	pages   []atomic.Pointer[page]
 	barrier atomic.Int64 // When the last barrier token was resumed, or zero.
+	// claimed holds the positions of the tokens that it has resumed, or is nil. They are only
+	// somebody's word, so they are kept apart from those that nodes have given. See Disown.
+	claimed atomic.Pointer[Session]
 }
 
 // NewSession returns an empty session.
@@ -30,6 +34,13 @@ func NewSession(cluster shard.ClusterID, shards int) *Session {
 
 // After returns the least position that the session's next read may reflect.
 func (s *Session) After(id shard.ID) shard.Position {
+	if claimed := s.claimed.Load(); claimed != nil {
+		return max(s.observed(id), claimed.observed(id))
+	}
+	return s.observed(id)
+}
+
+func (s *Session) observed(id shard.ID) shard.Position {
 	if int(id) >= s.shards {
 		return 0
 	}
@@ -51,7 +62,7 @@ func (s *Session) warm(id shard.ID) {
 
 // Observe records a position. Call it before the answer reaches its caller.
 func (s *Session) Observe(id shard.ID, position shard.Position) {
-	if position <= s.After(id) || int(id) >= s.shards {
+	if position <= s.observed(id) || int(id) >= s.shards {
 		return
 	}
 	slot := &s.pages[id/pageShards]
@@ -73,6 +84,25 @@ func (s *Session) Merge(other *Session) {
 	for id := range shard.ID(other.shards) {
 		s.Observe(id, other.After(id))
 	}
+}
+
+// claim merges the positions of a token.
+func (s *Session) claim(token *Session) {
+	s.claimed.CompareAndSwap(nil, NewSession(s.cluster, s.shards))
+	s.raiseBarrier(shard.Instant(token.barrier.Load()))
+	s.claimed.Load().Merge(token)
+}
+
+// Disown follows a read that no copy could serve at a position. If only a token named that, the
+// token may be forged, and must fail no further read. A barrier takes its place, which covers
+// whatever true position it stood for or had replaced.
+func (s *Session) Disown(id shard.ID, position shard.Position) {
+	claimed := s.claimed.Load()
+	if claimed == nil || position <= s.observed(id) || claimed.observed(id) != position {
+		return
+	}
+	s.raiseBarrier(clock.Now())
+	claimed.pages[id/pageShards].Load()[id%pageShards].CompareAndSwap(uint64(position), 0)
 }
 
 // Birth is when a client or a connection began. Its reads must reflect all that

@@ -19,8 +19,8 @@ import (
 //
 // where cluster is a hash of the cluster's id, and gap counts the shards skipped
 // since the previous pair. The checksum catches damage and editing, and is no
-// signature: a token grants nothing, and a false position only makes its
-// holder's own reads fail.
+// signature: a token grants nothing, and a false position fails only the
+// first read that it binds.
 const (
 	tokenVersion   = 1
 	barrierVersion = 2 // It has no pairs.
@@ -85,7 +85,7 @@ func (s *Session) Resume(token string) error {
 		parsed.Observe(shard.ID(next), shard.Position(position))
 		pairs = pairs[n+m:]
 	}
-	s.Merge(parsed)
+	s.claim(parsed)
 	return nil
 }
 

@@ -1,0 +1,38 @@
+package route
+
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+func TestAForgedTokenFailsOneReadAndLosesNoTruePosition(t *testing.T) {
+	const committed = 100
+	f := newFakeCluster(t)
+	for _, n := range f.nodes {
+		n.behave(func(req *wire.Request, r *wire.Response) bool {
+			switch {
+			case !req.IsRead():
+			case req.After > committed:
+				r.Code, r.Uncommitted = wire.Behind, true
+			case req.MaxAge < shard.MaxAge:
+				r.Position = committed
+			}
+			return true
+		})
+	}
+	r, id := f.dial(t, Options{}), get("k").Shard
+	shared := NewSession("fake", fakeShards)
+	for _, position := range []shard.Position{committed, 1 << 40} {
+		other := NewSession("fake", fakeShards)
+		other.Observe(id, position)
+		if err := shared.Resume(other.Token()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	wantCode(t, r.Do(t.Context(), get("k"), Plan{Session: shared}), wire.Behind)
+	if result := r.Do(t.Context(), get("k"), Plan{Session: shared}); result.Err != nil || result.Response.Position != committed {
+		t.Fatalf("the next read got position %d, %v", result.Response.Position, result.Err)
+	}
+}
