@@ -20,7 +20,7 @@ every member is waiting do they found a store, under a random token. The price i
 needs all of them.
 
 Files rolled back in place keep their identity. Raft then panics in `commitTo`, at every start. The
-member now spots that log entry and distrusts its folder, so it dies once.
+member now spots that log entry and distrusts its folder, so it exits once.
 
 ## Noticing a store that went back
 

@@ -40,13 +40,13 @@ up before it votes.`
 // membersCommand makes a change, if there is one, and then lists the members.
 func membersCommand(use, short string, args int, change memberChange) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(args)}
-	return withStore(cmd, func(cmd *cobra.Command, store *control.Client, o control.Options, args []string) error {
+	return withStore(cmd, func(cmd *cobra.Command, store *control.Client, _ control.Options, args []string) error {
 		if change != nil {
 			if err := change(cmd, store, args); err != nil {
 				return err
 			}
 		}
-		members, err := store.Probe(cmd.Context(), o)
+		members, err := store.Probe(cmd.Context())
 		if err != nil && change != nil {
 			fmt.Fprintln(cmd.OutOrStdout(), "Done, but the members cannot be listed just now:", err)
 			return nil

@@ -266,10 +266,13 @@ func (c *Credentials) While(ctx context.Context, valid func() bool) {
 	}
 }
 
-// Trusted returns the trusted authorities, in a form that is only for comparing.
+// Trusted returns the trusted authorities, in PEM.
 func (c *Credentials) Trusted() string {
 	if c == nil {
 		return ""
 	}
 	return c.current.Load().trust
 }
+
+// Identity returns a server's last good key and certificate, in PEM.
+func (c *Credentials) Identity() string { return c.current.Load().files.identity }

@@ -39,7 +39,7 @@ func TestAnEmptiedMemberThatListsOnlyItselfFoundsNoSecondStore(t *testing.T) {
 	emptied.Members = peers
 	serve(t, emptied)
 	eventually(t, func() error {
-		listed, err := c.Probe(t.Context(), Options{})
+		listed, err := c.Probe(t.Context())
 		if err == nil && (len(listed) != len(members) || slices.ContainsFunc(listed, func(m MemberInfo) bool { return !m.Answers })) {
 			err = fmt.Errorf("the members are %+v", listed)
 		}

@@ -51,6 +51,7 @@ type Options struct {
 // after a second without an answer, or up to five if the last one did too, and
 // leaves retrying to its caller.
 type Client struct {
+	options       Options
 	pool          *pool
 	cluster       atomic.Pointer[shard.ClusterID]
 	witness       witness
@@ -66,7 +67,7 @@ func Dial(o Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{pool: p, witness: witness{alerts: make(chan struct{}, 1)}, missedRestart: make(chan struct{}, 1)}
+	c := &Client{options: o, pool: p, witness: witness{alerts: make(chan struct{}, 1)}, missedRestart: make(chan struct{}, 1)}
 	c.cluster.Store(&o.Cluster)
 	return c, nil
 }

@@ -110,7 +110,8 @@ func (m Member) trusted() (bool, error) {
 		}
 		return false, err
 	}
-	return m.hasData()
+	hasData, err := m.hasData()
+	return hasData && m.progress() > blank, err
 }
 
 // startAfresh sets any data aside, and leaves an empty folder that is trusted
@@ -160,17 +161,21 @@ func (diskWatch) Enabled(level zapcore.Level) bool { return level >= zapcore.War
 func (w diskWatch) With([]zapcore.Field) zapcore.Core { return w }
 
 func (w diskWatch) Check(e zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
-	switch {
-	case e.Message == "data-dir used by this member must be removed":
+	switch e.Message {
+	case "data-dir used by this member must be removed":
 		w.member.removed.Store(true)
-	case e.Message == "request cluster ID mismatch":
+	case "request cluster ID mismatch":
 		signal(w.member.strangers)
-	case e.Level >= zapcore.DPanicLevel && strings.Contains(e.Message, "Was the raft log corrupted, truncated, or lost?"):
-		// Raft panics next, on a goroutine of its own.
-		w.member.Logger.Error("this member's folder has gone back in time; start it again, and it will catch up from the others")
-		if err := w.member.distrust(); err != nil {
-			w.member.Logger.Error("empty the folder first", "error", err)
-		}
 	}
 	return checked
+}
+
+// OnWrite takes the place of etcd's panics. They come on goroutines of its own, which cannot go on.
+func (w diskWatch) OnWrite(e *zapcore.CheckedEntry, _ []zapcore.Field) {
+	advice := "the control store cannot go on with this member's folder; start it again with an empty one, and it will catch up from the others"
+	if strings.Contains(e.Message, "Was the raft log corrupted, truncated, or lost?") && w.member.distrust() == nil {
+		advice = "this member's folder has gone back in time; start it again, and it will catch up from the others"
+	}
+	w.member.Logger.Error(advice+"; if most members were rolled back, "+rebuildAdvice, "etcd", e.Message)
+	os.Exit(1)
 }

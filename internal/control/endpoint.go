@@ -12,8 +12,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
 )
 
 const (
@@ -40,6 +43,8 @@ type endpoint struct {
 	open     func(ctx context.Context, addr string) (net.Conn, error)
 	strain   atomic.Int32 // Greetings that have timed out since one did not.
 	examiner *examiner    // Nil unless Options.Examines.
+
+	checkedAt atomic.Pointer[time.Time] // When a watch last found the member current.
 }
 
 func newEndpoint(addr string, o Options) (_ *endpoint, err error) {
@@ -65,7 +70,7 @@ func newEndpoint(addr string, o Options) (_ *endpoint, err error) {
 		grpc.WithReadBufferSize(bufferBytes),
 		grpc.WithWriteBufferSize(bufferBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveEvery, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveEvery, Timeout: keepaliveTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: grpcRedial, MaxDelay: grpcRedial, Multiplier: 1}}),
 	)
 	return e, err
@@ -99,6 +104,7 @@ func (e *endpoint) redial() { e.conn.ResetConnectBackoff() }
 // connection counts as failing from its first failed dial until one succeeds.
 func (e *endpoint) keepWarm(ready, failing func()) {
 	for state := e.conn.GetState(); state != connectivity.Shutdown; state = e.conn.GetState() {
+		ctx, left := context.WithCancel(context.Background())
 		switch state {
 		case connectivity.Idle:
 			e.conn.Connect()
@@ -106,12 +112,30 @@ func (e *endpoint) keepWarm(ready, failing func()) {
 			if e.strain.Store(0); e.examiner != nil {
 				signal(e.examiner.connected)
 			}
+			go e.holdStream(ctx)
 			ready()
 		case connectivity.TransientFailure:
 			failing()
 		}
-		e.conn.WaitForStateChange(context.Background(), state)
+		e.conn.WaitForStateChange(ctx, state)
+		left()
 	}
+}
+
+// holdStream keeps a silent stream open until ctx ends, so that gRPC goes on pinging. A stock
+// etcd hangs up on a client that pings without one, and gRPC then doubles its interval for good.
+func (e *endpoint) holdStream(ctx context.Context) {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	retry(ctx, func() {
+		stream, err := grpc_health_v1.NewHealthClient(e.conn).Watch(ctx, &grpc_health_v1.HealthCheckRequest{})
+		for err == nil {
+			_, err = stream.Recv()
+		}
+		if status.Code(err) == codes.Unimplemented {
+			giveUp()
+		}
+	})
 }
 
 func (e *endpoint) commit(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {

@@ -61,12 +61,14 @@ func (m Member) etcdConfig(level zap.AtomicLevel) (*embed.Config, error) {
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, keepRevisions
 	c.MaxRequestBytes, c.SnapshotCount, c.EnableGRPCGateway = maxRequestBytes, raftSnapshotEvery, false
 	c.GRPCKeepAliveInterval = serverKeepalive
+	// Nodes of earlier releases ping on connections that have no stream.
 	c.GRPCAdditionalServerOptions = []grpc.ServerOption{
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveEvery / 2, PermitWithoutStream: true}),
 	}
 	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
 	core := quietCore{zapcore.NewCore(encoder, zapcore.Lock(zapcore.AddSync(cmp.Or[io.Writer](m.EtcdLog, os.Stderr))), level)}
-	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewTee(core, diskWatch{zapcore.NewNopCore(), m})).Named("etcd"))
+	watch := diskWatch{zapcore.NewNopCore(), m}
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewTee(core, watch), zap.WithPanicHook(watch)).Named("etcd"))
 	return c, nil
 }
 

@@ -30,12 +30,13 @@ var errNotInvited = errors.New("the control store has no member at this address"
 // joins as a new one without a vote or, if no member has data, they found a new store.
 type joiner struct {
 	Member
-	config *embed.Config
-	given  *auth.Credentials
-	lobby  *lobby
-	self   string   // This member's peer address.
-	others []string // Those of the others in Members.
-	quorum bool     // The last try found one.
+	config  *embed.Config
+	given   *auth.Credentials
+	lobby   *lobby
+	self    string   // This member's peer address.
+	others  []string // Those of the others in Members.
+	quorum  bool     // The last try found one.
+	outcast bool     // Its store removed it, and so runs on.
 }
 
 // enter completes the config of a member whose folder is empty or not trusted.
@@ -49,11 +50,17 @@ func (m Member) enter(ctx context.Context, config *embed.Config, given *auth.Cre
 			j.others = append(j.others, hostOf([]string{peer}))
 		}
 	}
+	if j.outcast, err = m.wasRemoved(); err != nil {
+		return err
+	}
 	if len(j.others) == 0 {
+		if j.outcast {
+			return errOutcast
+		}
 		config.InitialClusterToken = rand.Text()
 		return m.startAfresh()
 	}
-	if j.lobby, err = openLobby(config); err != nil {
+	if j.lobby, err = openLobby(config, !j.outcast); err != nil {
 		return err
 	}
 	defer j.lobby.close()
@@ -80,7 +87,7 @@ func (m Member) enter(ctx context.Context, config *embed.Config, given *auth.Cre
 }
 
 func (j *joiner) explain(reason error) {
-	if j.quorum {
+	if j.quorum || j.outcast {
 		j.Logger.Warn("waiting to join the control store", "reason", reason)
 		return
 	}
@@ -101,6 +108,8 @@ func (j *joiner) try(ctx context.Context) error {
 		absent = append(absent, peer)
 	}
 	switch first := slices.Min(j.others); {
+	case j.outcast:
+		return errOutcast
 	case len(absent) > 0:
 		return fmt.Errorf("no answer from %s", strings.Join(absent, ", "))
 	case j.Spec == nil:
@@ -156,7 +165,7 @@ func (j *joiner) join(ctx context.Context, endpoints []string) error {
 	}
 	j.config.InitialCluster, j.config.ClusterState = strings.Join(cluster, ","), embed.ClusterStateFlagExisting
 	j.Logger.Info("joined the control store, without a vote until it has caught up")
-	return nil
+	return j.forgetRemoval()
 }
 
 // earnVote has a learner promoted. The leader refuses until it has caught up.

@@ -26,25 +26,37 @@ const (
 
 // lobby lets members that have no data find out that none of them has any.
 type lobby struct {
+	lobbyClient
 	server   *http.Server
 	listener net.Listener
-	client   *http.Client
 	token    chan string // Of a new store, from the member that founds it.
 }
 
-func openLobby(c *embed.Config) (*lobby, error) {
+// lobbyClient calls the peer ports of other members.
+type lobbyClient struct{ client *http.Client }
+
+func newLobbyClient(c *embed.Config) (lobbyClient, error) {
+	dialer, err := transport.NewTransport(c.PeerTLSInfo, connectTimeout)
+	if err != nil {
+		return lobbyClient{}, err
+	}
+	dialer.DisableKeepAlives = true
+	return lobbyClient{&http.Client{Transport: dialer, Timeout: connectTimeout}}, nil
+}
+
+// openLobby takes the peer port. Unless mayFound, the others find nobody waiting there.
+func openLobby(c *embed.Config, mayFound bool) (*lobby, error) {
 	if err := c.Validate(); err != nil { // It also sets up the logger that PeerSelfCert needs.
 		return nil, err
 	}
 	if err := c.PeerSelfCert(); err != nil {
 		return nil, err
 	}
-	dialer, err := transport.NewTransport(c.PeerTLSInfo, connectTimeout)
+	client, err := newLobbyClient(c)
 	if err != nil {
 		return nil, err
 	}
-	dialer.Proxy, dialer.DisableKeepAlives = nil, true
-	l := &lobby{client: &http.Client{Transport: dialer, Timeout: connectTimeout}, token: make(chan string, 1)}
+	l := &lobby{lobbyClient: client, token: make(chan string, 1)}
 	if l.listener, err = transport.NewListener(c.ListenPeerUrls[0].Host, "https", &c.PeerTLSInfo); err != nil {
 		return nil, err
 	}
@@ -61,6 +73,9 @@ func openLobby(c *embed.Config) (*lobby, error) {
 		default:
 		}
 	})
+	if !mayFound {
+		mux = http.NewServeMux()
+	}
 	l.server = &http.Server{Handler: mux, ReadHeaderTimeout: connectTimeout, ErrorLog: log.New(io.Discard, "", 0)}
 	go func() { _ = l.server.Serve(l.listener) }()
 	return l, nil
@@ -73,7 +88,7 @@ func (l *lobby) close() {
 	_ = l.listener.Close() // Serve may not have taken it yet.
 }
 
-func (l *lobby) ask(ctx context.Context, method, peer, path, body string) ([]byte, error) {
+func (l lobbyClient) ask(ctx context.Context, method, peer, path, body string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+peer+path, strings.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -90,14 +105,14 @@ func (l *lobby) ask(ctx context.Context, method, peer, path, body string) ([]byt
 }
 
 // waits reports that the member at peer is in its lobby.
-func (l *lobby) waits(ctx context.Context, peer string) bool {
+func (l lobbyClient) waits(ctx context.Context, peer string) bool {
 	_, err := l.ask(ctx, http.MethodGet, peer, lobbyPath, "")
 	return err == nil
 }
 
 // endpoints returns the client addresses that the running member at peer knows,
 // other than those of the member at self.
-func (l *lobby) endpoints(ctx context.Context, peer, self string) (addrs []string) {
+func (l lobbyClient) endpoints(ctx context.Context, peer, self string) (addrs []string) {
 	var members []struct{ PeerURLs, ClientURLs []string }
 	if text, err := l.ask(ctx, http.MethodGet, peer, membersPath, ""); err != nil || json.Unmarshal(text, &members) != nil {
 		return nil

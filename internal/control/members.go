@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,6 +22,8 @@ const invitePrefix = keyPrefix + "invited/"
 
 // memberTimeout bounds a change of the members.
 const memberTimeout = 5 * time.Second
+
+var errNoQuorumLeft = errors.New("the control store would have no quorum")
 
 // MemberState says how far a member has come.
 type MemberState string
@@ -87,21 +90,32 @@ func (c *Client) Members(ctx context.Context) ([]MemberInfo, error) {
 }
 
 // Probe is Members, and also asks each one whether it runs.
-func (c *Client) Probe(ctx context.Context, o Options) ([]MemberInfo, error) {
+func (c *Client) Probe(ctx context.Context) ([]MemberInfo, error) {
 	members, err := c.Members(ctx)
+	var asking sync.WaitGroup
 	for i, m := range members {
-		o.Endpoints = []string{m.Listen}
-		one, err := Dial(o)
-		if err != nil {
-			continue // It has never started.
-		}
-		call, cancel := context.WithTimeout(ctx, callTimeout)
-		status, err := etcdserverpb.NewMaintenanceClient(one.pool.current().conn).Status(call, &etcdserverpb.StatusRequest{})
-		members[i].Answers = err == nil && status.Header.MemberId == m.id
-		cancel()
-		one.Close()
+		asking.Go(func() { members[i].Answers = c.answers(ctx, m) })
 	}
+	asking.Wait()
 	return members, err
+}
+
+// answers asks a voter for a read, which one that is cut off or has a hung disk cannot serve.
+func (c *Client) answers(ctx context.Context, m MemberInfo) bool {
+	one, err := Dial(Options{Endpoints: []string{m.Listen}, Dialer: c.options.Dialer, Credentials: c.options.Credentials})
+	if err != nil {
+		return false // It has never started.
+	}
+	defer one.Close()
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	e := one.pool.current()
+	if m.State != Voting {
+		status, err := etcdserverpb.NewMaintenanceClient(e.conn).Status(ctx, &etcdserverpb.StatusRequest{})
+		return err == nil && status.Header.MemberId == m.id
+	}
+	reply, err := e.commit(ctx, currentRead)
+	return err == nil && reply.Header.MemberId == m.id
 }
 
 // Invite lets a member with an empty folder join. It changes no quorum.
@@ -127,7 +141,7 @@ func (c *Client) write(ctx context.Context, op clientv3.Op) error {
 	return err
 }
 
-// Remove takes a member out for good, or withdraws its invitation. etcd refuses
+// Remove takes a member out for good, or withdraws its invitation. It refuses
 // if the members that are left and running would be no quorum.
 func (c *Client) Remove(ctx context.Context, name string) error {
 	members, err := c.Members(ctx)
@@ -144,7 +158,32 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 	if err := c.write(ctx, clientv3.OpDelete(invitePrefix+name)); err != nil || members[i].id == 0 {
 		return err
 	}
+	if members[i].State == Voting {
+		// This follows the write, since a hung disk shows only once it has something to save.
+		if err := c.checkQuorumWithout(ctx, name); err != nil {
+			return err
+		}
+	}
 	return c.expel(ctx, members[i].id)
+}
+
+// checkQuorumWithout asks the members themselves. etcd counts one that has gone silent as running for five seconds.
+func (c *Client) checkQuorumWithout(ctx context.Context, name string) error {
+	members, err := c.Probe(ctx)
+	if err != nil {
+		return err
+	}
+	rest := slices.DeleteFunc(members, func(m MemberInfo) bool { return m.Name == name || m.State != Voting })
+	var silent []string
+	for _, m := range rest {
+		if !m.Answers {
+			silent = append(silent, m.Name)
+		}
+	}
+	if 2*len(silent) >= len(rest) {
+		return fmt.Errorf("%w without %s, since there is no answer from %s; start or replace what is down first", errNoQuorumLeft, name, strings.Join(silent, ", "))
+	}
+	return nil
 }
 
 // Replace removes a member and invites another, which may have the same name.

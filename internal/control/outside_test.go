@@ -14,6 +14,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.uber.org/zap"
 
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
@@ -30,16 +31,26 @@ type front struct {
 	sockets []net.Conn
 }
 
-// startOutside returns fronts of a plain etcd that holds a cluster with one shard.
-func startOutside(t *testing.T, count int) (fronts []*front, addrs []string) {
-	config, addr := embed.NewConfig(), devclustertest.FreeAddr(t)
+// plainConfig is that of an etcd which Cascade does not run.
+func plainConfig(t *testing.T) *embed.Config {
+	config := embed.NewConfig()
 	config.Dir, config.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
 	config.TickMs, config.ElectionMs = loneHeartbeatMs, loneElectionMs
-	config.ListenClientUrls = []url.URL{{Scheme: "http", Host: addr}}
+	config.ListenClientUrls = []url.URL{{Scheme: "http", Host: devclustertest.FreeAddr(t)}}
 	config.ListenPeerUrls = []url.URL{{Scheme: "http", Host: devclustertest.FreeAddr(t)}}
+	return config
+}
+
+func startPlain(t *testing.T, config *embed.Config) (server *etcdserver.EtcdServer, addr string) {
 	etcd, err := embed.StartEtcd(config)
 	must(t, err)
 	t.Cleanup(etcd.Close)
+	return etcd.Server, config.ListenClientUrls[0].Host
+}
+
+// startOutside returns fronts of a plain etcd that holds a cluster with one shard.
+func startOutside(t *testing.T, count int) (fronts []*front, addrs []string) {
+	_, addr := startPlain(t, plainConfig(t))
 	setUp := dial(t, Options{Endpoints: []string{addr}})
 	eventually(t, func() error {
 		_, err := setUp.pool.commit(t.Context(), txn{then: []clientv3.Op{

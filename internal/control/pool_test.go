@@ -10,8 +10,13 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/test/bufconn"
 )
 
 // slowStore answers every transaction, but later than callTimeout.
@@ -119,6 +124,47 @@ func TestAMemberThatNeverGreetsIsLeftLaterEachTime(t *testing.T) {
 			if last = next; p.current().conn.GetState() != connectivity.TransientFailure {
 				t.Fatal("the member does not count as failing")
 			}
+		}
+	})
+}
+
+// mutedConn drops what it is given once muted is set.
+type mutedConn struct {
+	net.Conn
+	muted *atomic.Bool
+}
+
+func (c mutedConn) Write(p []byte) (int, error) {
+	if c.muted.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func TestAStockEtcdThatHangsIsNoticedAsSoonAfterAnIdleHour(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		listener := bufconn.Listen(1 << 16)
+		server := grpc.NewServer(grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
+		grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+		go func() { _ = server.Serve(listener) }()
+		defer server.Stop()
+		var dials atomic.Int32
+		var muted atomic.Bool
+		p, err := newPool(Options{Endpoints: []string{"a:1"}, Dialer: func(ctx context.Context, _ string) (net.Conn, error) {
+			dials.Add(1)
+			socket, err := listener.DialContext(ctx)
+			return mutedConn{socket, &muted}, err
+		}})
+		must(t, err)
+		defer p.close()
+		if time.Sleep(time.Hour); dials.Load() != 1 {
+			t.Errorf("the member hung up %d times", dials.Load()-1)
+		}
+		before := dials.Load()
+		muted.Store(true)
+		if time.Sleep(keepaliveEvery + keepaliveTimeout + time.Second); dials.Load() == before {
+			t.Error("the silent member was not noticed")
 		}
 	})
 }

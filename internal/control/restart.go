@@ -68,20 +68,26 @@ func (t threshold) intercept(ctx context.Context, request any, info *grpc.UnaryS
 	return serve(ctx, request)
 }
 
-// cross records a new Restart if the member had data, and then lets clients in.
-func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, hadData bool) {
-	if !hadData {
+// cross records a new Restart if the member has restarted, and then lets clients in. It gives up if check fails.
+func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, restarted bool, check func(context.Context) error) (err error) {
+	if !restarted {
 		close(t)
-		return
+		return nil
 	}
 	untilDone(ctx, server, callTimeout, func(call context.Context) bool {
+		if err = check(call); err != nil {
+			return true
+		}
+		put, cancel := context.WithTimeout(ctx, callTimeout) // The check may have used up call.
+		defer cancel()
 		// Each try has its own name, so that a late one brings no old vouches back.
-		_, err := server.Put(call, &etcdserverpb.PutRequest{Key: []byte(restartKey), Value: []byte(rand.Text())})
-		if err == nil {
+		_, failure := server.Put(put, &etcdserverpb.PutRequest{Key: []byte(restartKey), Value: []byte(rand.Text())})
+		if failure == nil {
 			close(t)
 		}
-		return err == nil
+		return failure == nil
 	})
+	return err
 }
 
 // WatchRestarts calls seen with the last Restart, if there was one, and with later

@@ -56,27 +56,39 @@ func (r *rollCall) call(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	answers := make(chan error, len(others))
-	for _, other := range others {
-		go func() {
-			// It reads nothing, since a read that skips Raft panics a member that is stopping.
-			_, err := other.pool.commit(ctx, txn{})
-			answers <- err
-		}()
-	}
+	present := make(chan bool, 1)
+	// It reads nothing, since a read that skips Raft panics a member that is stopping.
+	go func() { present <- answered(ctx, others, txn{}, needed) }()
 	// A leader that has lost its quorum would log the swap, and commit it ahead of those restarts.
 	if _, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(restartKey)}); err != nil {
 		return errors.Join(errNoRoll, err)
 	}
-	for range others {
+	if !<-present {
+		return errNoRoll
+	}
+	return nil
+}
+
+// answered sends t to each of the members, and reports whether enough of them served it.
+func answered(ctx context.Context, members []*Client, t txn, enough int) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan error, len(members))
+	for _, member := range members {
+		go func() {
+			_, err := member.pool.commit(ctx, t)
+			answers <- err
+		}()
+	}
+	for range members {
 		if <-answers != nil {
 			continue
 		}
-		if needed--; needed == 0 {
-			return nil
+		if enough--; enough == 0 {
+			return true
 		}
 	}
-	return errNoRoll
+	return false
 }
 
 // connect returns a client of each other voter, and how many of them make a majority with this member.
@@ -107,12 +119,28 @@ func (r *rollCall) connect(server *etcdserver.EtcdServer) (others []*Client, nee
 	return slices.Collect(maps.Values(r.others)), count / 2
 }
 
-// run keeps the connections ready for a failover, until ctx ends.
-func (r *rollCall) run(ctx context.Context, server *etcdserver.EtcdServer) {
+// run keeps the connections ready for a failover, until ctx ends or compareWithLeader fails.
+func (r *rollCall) run(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
 	r.server.Store(server)
-	for clock.Sleep(ctx, rollEvery) == nil {
-		r.connect(server)
+	for err == nil && clock.Sleep(ctx, rollEvery) == nil {
+		err = compareWithLeader(ctx, server, r)
 	}
+	return err
+}
+
+// leader returns a client of the leader, or nil if that is unknown or this member.
+func (r *rollCall) leader(server *etcdserver.EtcdServer) *Client {
+	r.connect(server)
+	leader := server.Cluster().Member(server.Leader())
+	if leader == nil || leader.ID == server.MemberID() {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.others[reachable(hostOf(leader.ClientURLs), hostOf(leader.PeerURLs))]
+}
+
+func (r *rollCall) close() {
 	r.server.Store(nil)
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -2,9 +2,14 @@ package control
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"net"
+	"os"
 	"path/filepath"
+	"sync"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -12,6 +17,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/clock"
 )
 
 // Where etcd keeps a certificate that it makes for itself, and how long that lasts.
@@ -23,21 +29,64 @@ const (
 var errTrustChanged = errors.New("the trusted authorities changed")
 
 // protect sets who can use a member's ports. Its client port takes any server of
-// the cluster, and its peer port only other members.
-func protect(c *embed.Config, given *auth.Credentials) error {
+// the cluster, and its peer port only other members. Call release once etcd has stopped.
+//
+// etcd takes credentials only as files, and reads the identity for each connection. So it gets
+// copies of the last good content, and never the operator's own files.
+func (m Member) protect(ctx context.Context, c *embed.Config, given *auth.Credentials) (release func(), err error) {
 	if given == nil {
-		return keepBrowsersOut(c)
+		return func() {}, keepBrowsersOut(c)
 	}
-	identity := filepath.Join(given.Dir(), auth.IdentityFile) // etcd reads it for each connection.
+	trust, err := newPrivateFile(usableAuthorities(given.Trusted()))
+	if err != nil {
+		return nil, err
+	}
+	changed := given.Changed()
+	identity, err := newPrivateFile(given.Identity())
+	if err != nil {
+		trust.close()
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var copying sync.WaitGroup
+	copying.Go(func() { m.copyIdentity(ctx, given, changed, identity) })
 	c.ClientTLSInfo = transport.TLSInfo{
-		CertFile: identity, KeyFile: identity, TrustedCAFile: filepath.Join(given.Dir(), auth.TrustFile),
+		CertFile: identity.path, KeyFile: identity.path, TrustedCAFile: trust.path,
 		ClientCertAuth: true, SkipClientSANVerify: true, ServerName: auth.Control.ServerName(),
 	}
 	c.PeerTLSInfo = c.ClientTLSInfo
 	c.PeerTLSInfo.AllowedHostnames = []string{auth.Control.ServerName()}
 	c.TlsMinVersion = "TLS1.3"
 	c.ListenClientUrls[0].Scheme = "https"
-	return nil
+	return func() { cancel(); copying.Wait(); identity.close(); trust.close() }, nil
+}
+
+// copyIdentity keeps a copy up to date until ctx ends.
+func (m Member) copyIdentity(ctx context.Context, given *auth.Credentials, changed <-chan struct{}, to privateFile) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+		next := given.Changed()
+		if err := to.replace(given.Identity()); err == nil {
+			changed = next
+		} else {
+			m.Logger.Warn("cannot adopt the new certificate yet", "error", err)
+			_ = clock.Sleep(ctx, explainEvery)
+		}
+	}
+}
+
+// usableAuthorities drops the blocks that Cascade skips, and that etcd would refuse to start with.
+func usableAuthorities(trust string) (usable string) {
+	for block, rest := pem.Decode([]byte(trust)); block != nil; block, rest = pem.Decode(rest) {
+		if one := pem.EncodeToMemory(block); x509.NewCertPool().AppendCertsFromPEM(one) {
+			usable += string(one)
+		}
+	}
+	return usable
 }
 
 // keepBrowsersOut protects a member that has no credentials. A page cannot speak
@@ -56,6 +105,11 @@ func keepBrowsersOut(c *embed.Config) error {
 	c.HostWhitelist = map[string]struct{}{"localhost": {}, c.ListenClientUrls[0].Hostname(): {}}
 	c.CORS = map[string]struct{}{"http://cascade.invalid": {}} // An empty set allows every origin.
 	c.PeerAutoTLS, c.SelfSignedCertValidity = true, selfSignedYears
+	// etcd does not sync that certificate, and makes another only if it is missing. Nobody checks it.
+	made := filepath.Join(c.Dir, selfSignedDir, "peer")
+	if _, err := tls.LoadX509KeyPair(filepath.Join(made, "cert.pem"), filepath.Join(made, "key.pem")); err != nil {
+		return os.RemoveAll(made)
+	}
 	return nil
 }
 

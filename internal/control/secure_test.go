@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/auth"
@@ -28,4 +29,49 @@ func TestANodeLeavesAMemberWhoseAuthorityWasRetired(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAMemberKeepsItsLastGoodCredentials(t *testing.T) {
+	t.Parallel()
+	master, s := authtest.Init(t), planTrio(t)
+	m := s.members[0]
+	m.Credentials = t.TempDir()
+	must(t, os.CopyFS(m.Credentials, os.DirFS(master.Server(auth.Control))))
+	copyTrust := func() { // With a byte order mark, and a block that is no certificate.
+		trust, err := os.ReadFile(filepath.Join(master.Server(auth.Control), auth.TrustFile))
+		must(t, err)
+		text := "\ufeff" + string(trust) + "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n"
+		must(t, os.WriteFile(filepath.Join(m.Credentials, auth.TrustFile), []byte(text), 0o600))
+	}
+	connect := func() {
+		t.Helper()
+		register(t, dial(t, Options{Endpoints: []string{m.Listen}, Credentials: authtest.Load(t, master.Server(auth.Node))}), 0, 1)
+	}
+	copyTrust()
+	serve(t, m)
+	connect()
+	must(t, os.Truncate(filepath.Join(m.Credentials, auth.IdentityFile), 100))
+	s.awaitLog(0, "the last good ones stay in use")
+	connect()
+	must(t, master.AddAuthority())
+	copyTrust()
+	s.awaitLog(0, "restarting the control store")
+	connect()
+
+	// Only a member that has adopted its renewed certificate is still trusted.
+	must(t, errors.Join(master.Renew(), master.RetireAuthority()))
+	identity, err := os.ReadFile(filepath.Join(master.Server(auth.Control), auth.IdentityFile))
+	must(t, errors.Join(err, os.WriteFile(filepath.Join(m.Credentials, auth.IdentityFile), identity, 0o600)))
+	connect()
+}
+
+func TestAnOpenMemberStartsAfterAPowerLossEmptiedItsCertificate(t *testing.T) {
+	t.Parallel()
+	m, c, stop := placed(t, 1)
+	stop()
+	for _, name := range []string{"cert.pem", "key.pem"} {
+		must(t, os.Truncate(filepath.Join(m.Dir, selfSignedDir, "peer", name), 0))
+	}
+	serve(t, m)
+	readAll(t, c, 1)
 }

@@ -12,7 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -53,6 +53,9 @@ type Member struct {
 
 	removed   *atomic.Bool  // etcd has said that the folder's member is no longer one.
 	strangers chan struct{} // A member of another store has called.
+	diverged  bool          // Its history was dropped, so its next start counts as a restart of the store (S10).
+
+	started func(*etcdserver.EtcdServer) // Only tests set it.
 }
 
 // Serve runs a member until ctx ends. The member that etcd elects as its leader
@@ -72,27 +75,39 @@ func Serve(ctx context.Context, m Member) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go given.Watch(ctx, m.Logger)
+	if err := avoidProxies(); err != nil {
+		return err
+	}
 	for {
 		err := m.serve(ctx, given)
-		if m.removed.Swap(false) && err != nil {
-			if len(m.Members) <= 1 { // Starting afresh would found a second store.
-				return fmt.Errorf("this member was removed from the control store: %w", err)
-			}
-			if err := m.distrust(); err != nil {
+		removed := m.removed.Swap(false) && err != nil
+		if removed {
+			err = fmt.Errorf("%w: %w", errRemoved, err)
+		}
+		switch {
+		case errors.Is(err, errTrustChanged) && !removed:
+			m.Logger.Info("restarting the control store, to trust other authorities")
+		case !removed && !errors.Is(err, errForgotten) && !errors.Is(err, errHalfFounded):
+			return err
+		case len(m.Members) <= 1: // Starting afresh would found a second store.
+			return fmt.Errorf("%w; to join again, it needs every member in --members", err)
+		default: // It joins again if its address is still a member's.
+			m.Logger.Warn("this member sets its data aside, and joins the others afresh", "reason", err)
+			m.diverged = m.diverged || errors.Is(err, errForgotten)
+			if err := m.leave(removed); err != nil {
 				return err
 			}
-			continue // It joins again if its address is still a member's.
 		}
-		if !errors.Is(err, errTrustChanged) {
-			return err
-		}
-		m.Logger.Info("restarting the control store, to trust other authorities")
 	}
 }
 
+// avoidProxies keeps etcd from calling the other members through the proxy that the environment
+// names. etcd has no setting for that, and a member calls nothing outside its cluster.
+func avoidProxies() error { return os.Setenv("NO_PROXY", "*") }
+
 func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	m.strangers = make(chan struct{}, 1)
-	running, stop := untilTrustChanges(ctx, given)
+	trusting, stop := untilTrustChanges(ctx, given)
 	defer stop(nil)
 	level := zap.NewAtomicLevelAt(zap.ErrorLevel)
 	config, err := m.etcdConfig(level)
@@ -102,24 +117,29 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	if err := m.checkDir(); err != nil {
 		return err
 	}
-	if err := protect(config, given); err != nil {
+	release, err := m.protect(trusting, config, given)
+	if err != nil {
 		return err
 	}
-	if err := m.enter(running, config, given); err != nil {
+	defer release()
+	if err := m.enter(trusting, config, given); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
 		return err
 	}
-	if err := m.mark(running); err != nil {
+	if err := m.mark(trusting); err != nil {
 		return err
 	}
-	hadData, err := m.hasData()
-	if err != nil {
+	r := &running{Member: m, door: make(threshold), resumed: newResumption(), roll: &rollCall{credentials: given}, lag: newLagGuard()}
+	if r.hadData, err = m.hasData(); err != nil {
 		return err
 	}
-	door, resumed, roll := make(threshold), newResumption(), &rollCall{credentials: given}
-	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions, grpc.ChainUnaryInterceptor(door.intercept, resumed.intercept, roll.intercept))
+	if r.neverLed = !r.hadData || m.progress() < elected; r.hadData {
+		m.followMove(config)
+	}
+	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions,
+		grpc.ChainUnaryInterceptor(r.door.intercept, r.resumed.intercept, r.roll.intercept), grpc.ChainStreamInterceptor(r.lag.intercept))
 	rpc := make(chan *grpc.Server, 1)
 	config.ServiceRegister = func(s *grpc.Server) { rpc <- s }
 	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.
@@ -139,55 +159,13 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 		etcd.Close()
 	}()
 
-	go func() { stop(awaitFailure(running, etcd)) }()
-	resumed.server.Store(etcd.Server)
-	go door.cross(running, etcd.Server, hadData)
-	go roll.run(running, etcd.Server)
-	go m.earnVote(running, etcd.Server, config.Name)
-	go m.timeOutStreams(running, etcd.Server)
-	if !hadData && len(m.Members) <= 1 {
-		go func() { stop(m.refuseSecondStore(running, etcd.Server)) }()
+	if m.started != nil {
+		m.started(etcd.Server)
 	}
-	var trimming sync.WaitGroup
-	trimming.Go(func() { trimHistory(running, etcd.Server) })
-	defer func() { stop(nil); trimming.Wait() }() // It reads etcd's files, so it ends first.
-	self := Options{Endpoints: []string{etcd.Clients[0].Addr().String()}, Credentials: given}
-	lead := func(p *planner, ctx context.Context) { whileLeader(ctx, etcd.Server, p.run) }
-	if err := runPlanner(running, self, m.Spec, m.Logger, lead); err != nil || ctx.Err() != nil {
+	if err := r.run(trusting, etcd, given); ctx.Err() == nil || errors.Is(err, ErrSpec) {
 		return err
 	}
-	return context.Cause(running)
-}
-
-// awaitFailure returns why etcd stopped, or nil once ctx ends.
-func awaitFailure(ctx context.Context, etcd *embed.Etcd) error {
-	select {
-	case <-ctx.Done():
-		return nil
-	case err := <-etcd.Err():
-		return fmt.Errorf("the control store failed: %w", err)
-	case <-etcd.Server.StopNotify():
-		return errors.New("the control store stopped by itself")
-	}
-}
-
-// whileLeader runs work whenever this member is etcd's leader, until ctx ends.
-// That needs no lease, so a new planner never waits for an old one's to run out.
-func whileLeader(ctx context.Context, server *etcdserver.EtcdServer, work func(context.Context)) {
-	for ctx.Err() == nil {
-		changed := server.LeaderChangedNotify()
-		term, endTerm := context.WithCancel(ctx)
-		var wg sync.WaitGroup
-		if server.Leader() == server.MemberID() {
-			wg.Go(func() { work(term) })
-		}
-		select {
-		case <-ctx.Done():
-		case <-changed:
-		}
-		endTerm()
-		wg.Wait()
-	}
+	return nil
 }
 
 // urlOf makes a missing host loopback, so that only "0.0.0.0" opens the store to all.
@@ -225,7 +203,7 @@ func (m Member) checkDir() error {
 		return nil
 	}
 	for _, e := range entries {
-		if e.Name() != dataDir && e.Name() != untrustedDir && e.Name() != selfSignedDir && e.Name() != "lost+found" {
+		if !slices.Contains([]string{dataDir, untrustedDir, selfSignedDir, removedFile, "lost+found"}, e.Name()) {
 			return fmt.Errorf("%s is not empty, and is not a control member's folder", m.Dir)
 		}
 	}

@@ -102,6 +102,7 @@ func (from cursor) watchPuts(ctx context.Context, watch *etcdserverpb.WatchCreat
 	if err != nil {
 		return err
 	}
+	go func() { from.endpoint.awaitLag(ctx, stream); cancel() }()
 	watch.StartRevision = from.revision + 1
 	watch.Filters = []etcdserverpb.WatchCreateRequest_FilterType{etcdserverpb.WatchCreateRequest_NODELETE}
 	err = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: watch}})

@@ -27,13 +27,12 @@ func (n *nemesis) failOver(claim string) {
 // awaitVotes waits until every control member runs and votes. It starts one again that
 // exits on finding that its folder went back.
 func (n *nemesis) awaitVotes(rolledBack ...*devcluster.Process) bool {
-	options := control.Options{Credentials: n.cluster.Credentials}
 	return n.expect(fmt.Sprintf("every control member votes within %v", healLimit), n.within(healLimit, func() error {
 		if len(rolledBack) > 0 && !rolledBack[0].Alive() {
 			n.restart(rolledBack[0])
 			rolledBack = nil
 		}
-		members, err := n.store.Probe(n.ctx, options)
+		members, err := n.store.Probe(n.ctx)
 		idle := func(m control.MemberInfo) bool { return m.State != control.Voting || !m.Answers }
 		if err == nil && (len(members) != len(n.cluster.Controls) || slices.ContainsFunc(members, idle)) {
 			err = fmt.Errorf("the members are %+v", members)

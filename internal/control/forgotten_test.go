@@ -1,0 +1,98 @@
+package control
+
+import (
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// save copies a stopped member's files, and returns a function that puts them back in place.
+func save(t *testing.T, dir string) (rollBack func()) {
+	old := map[string][]byte{}
+	eachFile := func(do func(path string) error) {
+		must(t, filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
+			if err != nil || !e.Type().IsRegular() {
+				return err
+			}
+			return do(path)
+		}))
+	}
+	eachFile(func(path string) (err error) { old[path], err = os.ReadFile(path); return err })
+	return func() {
+		eachFile(func(path string) error {
+			if data, had := old[path]; had {
+				return os.WriteFile(path, data, 0o600)
+			}
+			return os.Remove(path)
+		})
+	}
+}
+
+func registered(t *testing.T, c *Client) map[shard.NodeID]bool {
+	known := map[shard.NodeID]bool{}
+	if reply, err := c.pool.commit(t.Context(), txn{then: []clientv3.Op{clientv3.OpGet(nodePrefix, clientv3.WithPrefix())}}); err == nil {
+		for _, kv := range reply.Responses[0].GetResponseRange().GetKvs() {
+			known[shard.NodeID(kv.Key[len(nodePrefix):])] = true
+		}
+	}
+	return known
+}
+
+// Whose history prevails depends on who has the higher term.
+func TestMembersThatGoBackBesideACurrentOneAgreeAgainOrSayWhatToDo(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct{ forgottenStarts, laterStarts, laterWrites int }{
+		"the current member is ahead":      {1, 1, 1},
+		"the others have passed it":        {1, 1, 60},
+		"the others have had more leaders": {1, 3, 1},
+		"it has had more leaders":          {3, 1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newTrio(t)
+			s.awaitWhole()
+			s.stop(2, 1, 0)
+			first, second := save(t, s.members[0].Dir), save(t, s.members[1].Dir)
+			for range story.forgottenStarts {
+				s.start(0, 1, 2)
+				register(t, s.dial(2), 100, 130)
+				s.stop(2, 1, 0)
+			}
+			first()
+			second()
+			for range story.laterStarts {
+				s.stop(0, 1)
+				s.start(0, 1)
+				register(t, s.dial(0), 200, 200+story.laterWrites)
+			}
+			s.start(2)
+			defer func() {
+				for i := range s.members {
+					if text, _ := os.ReadFile(s.log(i)); t.Failed() {
+						t.Logf("the log of c%d:\n%s", i, text)
+					}
+				}
+			}()
+			clients := []*Client{s.dial(0), s.dial(1), s.dial(2)}
+			eventually(t, func() error {
+				if s.logged(0, "cascade recover") && s.logged(1, "cascade recover") {
+					return nil
+				}
+				want := registered(t, clients[2])
+				for _, c := range clients[:2] {
+					if got := registered(t, c); want["n100"] == want["n200"] || !maps.Equal(got, want) {
+						return fmt.Errorf("one member has %v, and another %v", got, want)
+					}
+				}
+				return nil
+			})
+		})
+	}
+}

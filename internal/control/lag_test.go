@@ -1,0 +1,96 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+)
+
+// hangDisk holds the lock under which etcd writes its file, until the test ends.
+func hangDisk(t *testing.T, server *etcdserver.EtcdServer) {
+	writes := server.Backend().BatchTx()
+	writes.LockOutsideApply()
+	t.Cleanup(writes.Unlock)
+}
+
+// plainTrio configures three members of an etcd that Cascade does not run.
+func plainTrio(t *testing.T) (configs []*embed.Config) {
+	for i := range 3 {
+		config := plainConfig(t)
+		config.Name, config.AdvertisePeerUrls = fmt.Sprint("c", i), config.ListenPeerUrls
+		config.TickMs, config.ElectionMs = heartbeatMs, electionMs
+		configs = append(configs, config)
+	}
+	return configs
+}
+
+func startPlainTrio(t *testing.T, configs []*embed.Config) (servers []*etcdserver.EtcdServer, addrs []string) {
+	var cluster []string
+	for _, config := range configs {
+		cluster = append(cluster, config.Name+"="+config.AdvertisePeerUrls[0].String())
+	}
+	for _, config := range configs {
+		config.InitialCluster = strings.Join(cluster, ",")
+		server, addr := startPlain(t, config)
+		servers, addrs = append(servers, server), append(addrs, addr)
+	}
+	return servers, addrs
+}
+
+func TestAWatchLeavesAMemberWhoseDiskHangs(t *testing.T) {
+	t.Parallel()
+	for name, start := range map[string]func(*testing.T) ([]*etcdserver.EtcdServer, []string){
+		"outside": func(t *testing.T) ([]*etcdserver.EtcdServer, []string) { return startPlainTrio(t, plainTrio(t)) },
+		"embedded": func(t *testing.T) (servers []*etcdserver.EtcdServer, addrs []string) {
+			s := newTrio(t)
+			s.awaitWhole()
+			for i, m := range s.members {
+				servers, addrs = append(servers, s.servers[i].Load()), append(addrs, m.Listen)
+			}
+			return servers, addrs
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			servers, addrs := start(t)
+			writer, watcher := dial(t, Options{Endpoints: addrs}), dial(t, Options{Endpoints: addrs})
+			var heard atomic.Value
+			var via atomic.Int32
+			fetch := func(ctx context.Context, op clientv3.Op) (*endpoint, *clientv3.TxnResponse, error) {
+				reply, err := watcher.pool.queue(ctx, txn{then: []clientv3.Op{op}})
+				via.Store(watcher.pool.preferred.Load())
+				return watcher.pool.endpoints[via.Load()], reply, err
+			}
+			background(t, func(ctx context.Context) {
+				retry(ctx, func() {
+					_ = watcher.follow(ctx, fetch, clientv3.OpGet("k"), &etcdserverpb.WatchCreateRequest{Key: []byte("k")}, func(kvs []*mvccpb.KeyValue) error {
+						heard.Store(string(kvs[len(kvs)-1].Value))
+						return nil
+					})
+				})
+			})
+			tell := func(value string) {
+				eventually(t, func() error { return writer.write(t.Context(), clientv3.OpPut("k", value)) })
+				eventually(t, func() error {
+					if heard.Load() != value {
+						return errors.New("the watcher has not heard " + value)
+					}
+					return nil
+				})
+			}
+			tell("first")
+			tell("second")
+			hangDisk(t, servers[via.Load()])
+			tell("third")
+		})
+	}
+}

@@ -1,0 +1,91 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+)
+
+// etcd counts the silent member as running, since its streams still carry heartbeats.
+func TestNoMemberIsRemovedIfTheRestWouldHaveNoQuorum(t *testing.T) {
+	t.Parallel()
+	s := newTrio(t)
+	s.awaitWhole()
+	leader := 0
+	for i := range s.servers {
+		if server := s.servers[i].Load(); server.Leader() == server.MemberID() {
+			leader = i
+		}
+	}
+	silent, healthy, c := (leader+1)%3, (leader+2)%3, s.dial(leader)
+	hangDisk(t, s.servers[silent].Load())
+	eventually(t, func() error {
+		err := c.Remove(t.Context(), s.members[healthy].Name)
+		if err == nil {
+			t.Fatal("the healthy member was removed")
+		}
+		if errors.Is(err, errNoQuorumLeft) && strings.Contains(err.Error(), "from "+s.members[silent].Name+";") {
+			return nil
+		}
+		return err
+	})
+	eventually(t, func() error { return c.Remove(t.Context(), s.members[silent].Name) })
+}
+
+func TestRemovedMembersFoundNoStore(t *testing.T) {
+	t.Parallel()
+	s := planTrio(t)
+	s.start(0, 1)
+	s.members[2].Members = s.peers()
+	ended := make(chan error, 1)
+	background(t, func(ctx context.Context) { ended <- Serve(ctx, s.members[2]) })
+	s.awaitWhole()
+	c := s.dial(0)
+	eventually(t, func() error { return c.Remove(t.Context(), "c2") })
+	if err := <-ended; !errors.Is(err, errNotInvited) {
+		t.Fatalf("the removed member ended with %v", err)
+	}
+
+	// The store is now out of its sight, and the others that it lists have no data either.
+	s.stop(0, 1)
+	s.members[0].Dir, s.members[1].Dir = t.TempDir(), t.TempDir()
+	s.start(0, 1, 2)
+	s.awaitLog(2, "founds no new one")
+	if _, err := s.dial(0).Cluster(t.Context()); err == nil {
+		t.Fatal("a store was founded")
+	}
+	s.stop(2)
+	s.members[2].Dir = t.TempDir()
+	s.start(2)
+	s.awaitWhole()
+}
+
+// Go reads the proxy's variables once, so this takes a process of its own.
+func TestMembersUseNoProxy(t *testing.T) {
+	t.Parallel()
+	const child = "CASCADE_TEST_PROXY"
+	if os.Getenv(child) == "" {
+		cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		cmd.Env = append(os.Environ(), child+"=1", "HTTPS_PROXY=http://"+listen(t).Addr().String(), "NO_PROXY=", "no_proxy=")
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	members, peers := map[string]Member{}, []string(nil)
+	for _, name := range []string{"a", "b"} {
+		members[name] = newMember(t, placement.Spec{Nodes: 3, Shards: 1})
+		// This address leads to loopback too, but Go would use the proxy for it.
+		peers = append(peers, name+"="+strings.Replace(members[name].PeerListen, "127.0.0.1", "0.0.0.0", 1))
+	}
+	for name, m := range members {
+		m.Name, m.Members = name, peers
+		serve(t, m)
+	}
+	register(t, dial(t, Options{Endpoints: []string{members["a"].Listen}}), 0, 1)
+}

@@ -1,0 +1,72 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.uber.org/zap"
+)
+
+// A founding can be cut short anywhere. Such a store has confirmed nothing, so its members found another.
+
+// foundersEvery gives the other founders time to leave their lobbies.
+const foundersEvery = 3 * time.Second
+
+var errHalfFounded = errors.New("its store has never had a leader, and too many of the other members have no data to elect one")
+
+// progress says how far a member's log has come.
+type progress int
+
+const (
+	blank   progress = iota // etcd makes the log before it saves the list of members. It has promised nothing.
+	founded                 // It has that list.
+	elected                 // It has seen an election, which begins only once most members have the list.
+)
+
+// progress reads the log. If that is damaged, etcd judges it.
+func (m Member) progress() progress {
+	if logs, _ := fs.Glob(os.DirFS(m.data("wal")), "*.wal"); len(logs) > 1 {
+		return elected
+	}
+	state, err := wal.Verify(zap.NewNop(), m.data("wal"), &walpb.Snapshot{})
+	switch {
+	case err != nil || state.GetTerm() > 1:
+		return elected
+	case state.GetCommit() > 0:
+		return founded
+	}
+	return blank
+}
+
+// awaitFounders returns errHalfFounded if the store can never elect its first leader. It returns nil once it has, or ctx ends.
+func awaitFounders(ctx context.Context, server *etcdserver.EtcdServer, config *embed.Config) error {
+	others, err := newLobbyClient(config)
+	if err != nil {
+		return err
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-server.ReadyNotify():
+			return nil
+		case <-time.After(foundersEvery):
+		}
+		members, waiting := server.Cluster().Members(), 0
+		for _, member := range members {
+			if member.ID != server.MemberID() && others.waits(ctx, hostOf(member.PeerURLs)) {
+				waiting++
+			}
+		}
+		if waiting > 0 && 2*waiting >= len(members) && server.Term() <= 1 {
+			return errHalfFounded
+		}
+	}
+}
