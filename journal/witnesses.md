@@ -94,6 +94,22 @@ cascade bench --nodes 15 --shards 86 --writes 1000 --reads 2000 --keys 5000 --fa
 With 18 nodes in six regions, three losses of a region stopped writes for 1.7, 1.7 and 2.3 s without witnesses, and for 1.6, 1.7 and 2.8 s with them.
 `TestRollingBack` passed 2,780 new seeds.
 
+## One disk is not enough
+
+Two promises cannot both hold without a loss. One is that a shard with healthy members goes on with neither its followers nor the store. The other is that a lone restarted member
+recovers by itself. In one run the members lose power at some moment, and two are destroyed. In another they are cut from everyone at that moment, confirm a write, and stop; one is then
+restored to that moment. The followers, the store and that member's disk are the same in both runs. It must go on in the first, and so it loses the write in the second.
+
+| Option | Verdict |
+|---|---|
+| Commit nothing while a commit has had no witness for 1.5 s | Built, and taken out again. It only bounded the loss: the isolated case still lost 102 writes. And it gave up the first promise. Three fault tests failed, since they write with no store and most followers away. |
+| A witness outside the sync set syncs each position before the commit | It closes the loss, and gives up the first promise at once, so it brings the same stalls and sooner. It also adds a round trip and an fsync to every write, across regions where a member has no follower near. Not built. |
+| Send witnesses the entries beside the members | No added trip, but the same stalls, and more copies of the stream between regions. Not built. |
+| Go on alone only if running followers saw the members' connections close | It keeps both promises when processes are killed, but not when power fails, and it still loses what was on its way to the followers. Not built. |
+| Two disks, or an operator's word | Chosen. It gives up the second promise, which needs two members gone and the third restarted. Writes pay nothing. |
+
+The operator's word is stored with the config's witnesses, and names one boot. The member then swaps as usual, so S10 still guards that swap, which an operator's own config would have passed by.
+
 ## A store that does not say that it went back
 
 | Option | Verdict |
@@ -108,4 +124,4 @@ The argument under "What has to give" shows that only the first option closes th
 
 ## What is left
 
-[The fault model](../docs/guarantees.md#what-no-design-can-detect) lists it.
+[The fault model](../docs/guarantees.md#what-goes-undetected) lists it.

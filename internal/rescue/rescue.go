@@ -58,6 +58,7 @@ type rescuer struct {
 type Outcome struct {
 	Rebuilt  int  // Their configs were restored to a lost control store.
 	Proposed int  // They have no intact member.
+	Trusted  int  // They go on from one restarted member.
 	Waived   bool // Sync sets may change without the nodes that have not vouched for the store.
 }
 
@@ -79,6 +80,11 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 	if err != nil {
 		return outcome, errors.Join(err, unsafe)
 	}
+	trusted, err := r.trustLoneMembers(ctx)
+	if outcome.Trusted = len(trusted); err != nil {
+		return outcome, errors.Join(err, unsafe)
+	}
+	slow := len(trusted) > 0 && !r.soonWritable(ctx, trusted)
 	var unvouched error
 	if waiting := r.unvouched(ctx); waiting && o.Confirmed {
 		if err := r.waiveVouching(ctx); err != nil {
@@ -97,6 +103,8 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 	}
 	if outcome.Proposed = len(proposals); o.Confirmed && len(proposals) > 0 {
 		err = r.promote(ctx, proposals)
+	} else if slow && len(proposals) == 0 && unvouched == nil {
+		err = r.awaitWritable(ctx, trusted)
 	}
 	return outcome, errors.Join(err, unsafe, hopeless, unvouched)
 }

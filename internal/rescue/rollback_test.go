@@ -13,6 +13,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/fault"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/survey"
 	"github.com/cascade-kv/cascade/internal/syncset"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -65,11 +66,10 @@ func TestAnEvictedMemberCannotTakeOverThroughARolledBackStore(t *testing.T) {
 		}
 	}
 	l.awaitTrouble(control.ErrUnvouched)
-	l.awaitTrouble(errors.New(syncset.CommitsUnwitnessed)) // Its primary reaches neither the store nor the follower.
+	l.writesGoOn()
 
 	l.impose(slices.Concat(ahead, behind), fault.Rules{})
 	l.awaitTrouble(control.ErrLost)
-	l.writesGoOn()
 	l.rebuild()
 	l.healthy()
 }
@@ -109,4 +109,26 @@ func TestAnOperatorPromotesAMemberThatHasTooFewWitnesses(t *testing.T) {
 	l.awaitTrouble(errors.New(syncset.Unwitnessed))
 	l.succeed("recover", "--members-stopped", "--accept-loss")
 	l.writesGoOn()
+}
+
+func TestRecoverLetsALoneRestartedMemberGoOn(t *testing.T) {
+	t.Parallel()
+	l := load(t, devclustertest.Start(t, devcluster.Options{Nodes: 5, Shards: shards, SyncSets: 1}))
+	l.healthy()
+	members := shard.Nodes(l.survey().Config(0).Members)
+	for _, id := range members {
+		l.Node(id).Pause()
+	}
+	for _, id := range members {
+		l.Node(id).Kill()
+	}
+	must(t, l.Node(members[shard.MinSet]).Restart())
+	l.await("every shard's wait", func() bool {
+		return slices.ContainsFunc(l.survey().Problems(), func(p survey.Problem) bool { return p.What == syncset.Alone && len(p.Shards) == shards })
+	})
+	l.succeed("recover")
+	l.writesGoOn()
+	if config := l.survey().Config(0); config.Generation != 0 {
+		t.Errorf("the member did not simply take over: %+v", config)
+	}
 }

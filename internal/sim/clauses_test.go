@@ -240,7 +240,7 @@ func TestS9AReportAboutAnEarlierConfigVouchesForNobody(t *testing.T) {
 }
 
 func TestS8ADamagedNodeGoesOnUnderANewRecordedBoot(t *testing.T) {
-	tell(t, `
+	tellOfLoneMember(t, `
 		cluster
 		never-flush c
 		put k=v                  => confirmed

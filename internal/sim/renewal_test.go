@@ -40,7 +40,7 @@ func TestASecondaryFinishesTheRenewalOfALostPrimary(t *testing.T) {
 }
 
 func TestALoneRestartedMemberFinishesARenewal(t *testing.T) {
-	tell(t, renewedOnThePrimaryAlone+`
+	tellOfLoneMember(t, renewedOnThePrimaryAlone+`
 		crash a,b,c
 		start c
 		within 10s primary=c writable=yes generation=8
@@ -52,7 +52,7 @@ func TestALoneRestartedMemberFinishesARenewal(t *testing.T) {
 
 // The start of a renewed generation is no entry, so a member that is fed it has lacked nothing.
 func TestAMemberThatIsFedARenewalsStartCanStillRecover(t *testing.T) {
-	tell(t, `
+	tellOfLoneMember(t, `
 		cluster
 		put k=old                => confirmed
 		drop a b,c Append

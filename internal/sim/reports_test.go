@@ -6,7 +6,7 @@ import "testing"
 
 // Kafka, KIP-101.
 func TestARestartedSecondaryKeepsAWriteThatItNeverHeardCommitted(t *testing.T) {
-	tell(t, `
+	tellOfLoneMember(t, `
 		cluster
 		hold c a
 		put k=v                  => pending
@@ -139,7 +139,7 @@ func TestALateSwapDoesNotAdmitANodeThatCameBackEmpty(t *testing.T) {
 
 // Kafka, KIP-966.
 func TestADamagedMemberNeverOverridesAnIntactOne(t *testing.T) {
-	tell(t, `
+	tellOfLoneMember(t, `
 		cluster
 		isolate f1,f2
 		backup a

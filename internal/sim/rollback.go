@@ -59,10 +59,19 @@ func (c *cluster) rollMembersBack(config shard.Config) {
 	members := c.shuffledMembers(config)
 	old := members[:1+c.rng.IntN(len(members)-1)]
 	c.split(append(members, pick(c.rng, c.nodes...)))
+	// One old disk is caught with no witness at all.
+	unwitnessed := len(old) == 1 && c.chance(0.5)
+	c.store.trustsAll = !unwitnessed // Otherwise the witnesses must catch it, whatever an operator says.
+	for _, n := range members {
+		n.storeCut = unwitnessed
+	}
 	for _, n := range old {
 		n.backUp()
 	}
 	backedUp, witnessed := c.now, witnessedWithin+2*c.delay(world.Regions[0], world.Regions[4])+time.Second/2
+	if unwitnessed {
+		witnessed = 0
+	}
 	c.advance(witnessed + c.upTo(2*time.Second))
 	// The split may have stopped a shard for a while. The bound runs from the first commit that the old disks lack.
 	c.await(time.Minute, time.Millisecond, func() bool {
@@ -73,6 +82,7 @@ func (c *cluster) rollMembersBack(config shard.Config) {
 	})
 	for _, n := range members {
 		pick(c.rng, n.kill, func() { n.cutPower(true) })()
+		n.storeCut = false
 	}
 	c.network.healAll()
 	for _, n := range old {

@@ -3,16 +3,16 @@ package sim
 import "testing"
 
 func TestS13TheLastSecondHasWitnessesToo(t *testing.T) {
-	tellOfBug(t, "k1-last-second", `
+	tellOfBug(t, "two-disks-go-back", `
 		cluster
-		backup c
+		backup b c
 		put k=v                  => confirmed
 		crash *
-		rollback-silently c
+		rollback-silently b c
 	`, `
-		start c f1 f2
+		start b c f1 f2
 		advance 5s
-		start a b
+		start a
 		within 5s writable=yes
 		get a k 0s               => v
 	`)

@@ -13,7 +13,7 @@ import (
 func TestRollingBack(t *testing.T) { runRandom(t, RollingBack) }
 
 func TestS9AnOldDiskThatHasCaughtUpIsStillOld(t *testing.T) {
-	tell(t, `
+	tellOfLoneMember(t, `
 		cluster
 		backup c
 		put k=seen               => confirmed
@@ -36,6 +36,7 @@ func TestS9AnOldDiskThatHasCaughtUpIsStillOld(t *testing.T) {
 func TestS9AnOldDiskDoesNotSpeakForAnotherThatCaughtUp(t *testing.T) {
 	tell(t, `
 		cluster
+		trust-lone-members
 		backup b c
 		put k=seen               => confirmed
 		advance 100ms
@@ -56,6 +57,7 @@ func TestS9AnOldDiskDoesNotSpeakForAnotherThatCaughtUp(t *testing.T) {
 func TestS13AnOldDiskFallsShortOfTheWatermark(t *testing.T) {
 	tell(t, `
 		cluster
+		trust-lone-members
 		advance 1500ms
 		cut f1,f2 a,b,c
 		backup c
@@ -98,6 +100,7 @@ func TestS13FollowersThatKeepUpSpareTheStore(t *testing.T) {
 func TestS9EmptyFollowersAreNoWitnesses(t *testing.T) {
 	tell(t, `
 		cluster nodes=6
+		trust-lone-members
 		backup c
 		put k=v                  => confirmed
 		advance 3s
@@ -117,6 +120,7 @@ func TestS9EmptyFollowersAreNoWitnesses(t *testing.T) {
 func TestS13AFollowerTestifiesOnlyToWhatItHasSynced(t *testing.T) {
 	tell(t, `
 		cluster nodes=6
+		trust-lone-members
 		fsync f1,f2,f3 1h
 		never-flush f1 f2 f3
 		advance 2s
@@ -140,6 +144,7 @@ func TestS9AFollowerIsNoWitnessForItsOwnMachine(t *testing.T) {
 		t.Run(member, func(t *testing.T) {
 			tell(t, strings.ReplaceAll(`
 				cluster nodes=4 hosts=3
+				trust-lone-members
 				backup @M
 				put k=v                  => confirmed
 				advance 3s
@@ -158,6 +163,7 @@ func TestS9AFollowerIsNoWitnessForItsOwnMachine(t *testing.T) {
 func TestS9WithoutFollowersAnEmptyMemberIsNoWitness(t *testing.T) {
 	tell(t, `
 		cluster nodes=3
+		trust-lone-members
 		store down
 		backup c
 		put k=v                  => confirmed
@@ -175,33 +181,41 @@ func TestS9WithoutFollowersAnEmptyMemberIsNoWitness(t *testing.T) {
 	`)
 }
 
-func TestS13NothingCommitsBehindAnUnwitnessedCommit(t *testing.T) {
-	for _, cure := range []string{"mend-store a", "heal a,b,c f1,f2"} {
-		t.Run(cure, func(t *testing.T) {
+func TestS9ALoneRestartedMemberWaitsForASecondDisk(t *testing.T) {
+	for name, witnesses := range map[string]string{"in the last second": "", "with no witness": "isolate a,b,c"} {
+		t.Run(name, func(t *testing.T) {
 			tell(t, `
 				cluster
-				isolate a,b,c
-				put k=first              => confirmed
-				advance 2s
-				put k=second             => pending
-				expect a.problem~followers
-				get a k 0s               => first
-				`+cure+`
-				within 2s writable=yes
-				get a k 0s               => second
+				`+witnesses+`
+				backup c
+				put k=v                  => confirmed
+				crash *
+				mend
+				rollback-silently c
+				start c f1 f2
+				during 15s epoch=1
+				expect c.problem~second c.problem~recover
+				start a
+				within 3s writable=yes
+				get primary k 0s         => v
 			`)
 		})
 	}
 }
 
-func TestS13HalfOfTheFollowersDoWithoutTheStore(t *testing.T) {
+func TestS9AnOperatorLetsOneRunOfALoneMemberGoOn(t *testing.T) {
 	tell(t, `
-		cluster nodes=7 regions=3
-		store down
-		kill f1 f2
-		load 20ms
-		advance 10s
-		expect gap<300ms
+		cluster
+		put k=v                  => confirmed
+		wipe a b
+		restart c
+		during 5s epoch=1
+		recover
+		restart c                # It may have been restored since.
+		during 5s epoch=1
+		recover
+		within 1s primary=c writable=yes generation=0
+		get f1 k 0s              => v
 	`)
 }
 
@@ -287,6 +301,7 @@ func TestS10APassingSuspicionLeavesNoIntent(t *testing.T) {
 func TestS9APrimaryThatIsShownACommitWhichItLacksResigns(t *testing.T) {
 	tell(t, `
 		cluster
+		trust-lone-members
 		cut f1,f2 a,b,c
 		backup c
 		put k=v                  => confirmed
@@ -311,6 +326,7 @@ func TestS9AMemberThatFindsDamageAfterItsTakeoverLosesNothing(t *testing.T) {
 		t.Run(after, func(t *testing.T) {
 			tell(t, `
 				cluster
+				trust-lone-members
 				cut f1,f2 a,b,c
 				put k=v                  => confirmed
 				crash a b c

@@ -187,7 +187,7 @@ func TestARegionCutOffForAMinuteFetchesItsBacklogOnce(t *testing.T) {
 }
 
 func TestALoneSurvivorFindsItsRecruitDuringTheGrace(t *testing.T) {
-	tell(t, `
+	tellOfLoneMember(t, `
 		cluster nodes=18 regions=6
 		load 20ms
 		crash us-east c

@@ -78,7 +78,9 @@ func (c *cluster) attend() bool {
 			only[0].start()
 			acted = true
 		}
-		acted = c.rescue(t.id) || acted
+		// Only a member that stays down calls for that. Otherwise the shard must go on by itself.
+		gone := slices.ContainsFunc(c.store.config(t.id).Members, func(m shard.Member) bool { return c.byID[m.Node].process == nil })
+		acted = c.rescue(t.id) || gone && c.trustLoneMember(t.id) || acted
 	}
 	return acted
 }

@@ -25,6 +25,16 @@ func tellOfBug(t *testing.T, name, setUp, rest string) {
 	playSeeds(bug, setUp+"\n"+rest)
 }
 
+// tellOfLoneMember is tell for a story in which one restarted member recovers a shard. As it stands, it
+// is expected to fail. It must pass if an operator lets such a member go on.
+func tellOfLoneMember(t *testing.T, script string) {
+	t.Helper()
+	bug := knownbug.Open(t, "lone-restarted-member-waits")
+	first, rest, _ := strings.Cut(strings.TrimSpace(script), "\n")
+	tell(t, first+"\ntrust-lone-members\n"+rest)
+	playSeeds(bug, script)
+}
+
 func playSeeds(t testing.TB, script string) {
 	t.Helper()
 	first, last := Seed(1), Seed(*storySeeds)

@@ -312,7 +312,7 @@ func TestS9AShardRecoversWhenEveryMemberRestarts(t *testing.T) {
 }
 
 func TestS9OneRestartedSurvivorIsEnough(t *testing.T) {
-	tell(t, `
+	tellOfLoneMember(t, `
 		cluster
 		put k=v                  => confirmed
 		wipe a b
@@ -396,7 +396,7 @@ func TestS9AnUnrestartedMembersAnswerNeverCounts(t *testing.T) {
 }
 
 func TestS9WaitsForAMajorityOfTheFollowers(t *testing.T) {
-	tell(t, `
+	tellOfLoneMember(t, `
 		cluster nodes=6
 		put k=v                  => confirmed
 		crash a b c f1 f2
@@ -409,7 +409,7 @@ func TestS9WaitsForAMajorityOfTheFollowers(t *testing.T) {
 }
 
 func TestS9GivesTheOtherMembersAGracePeriod(t *testing.T) {
-	tell(t, `
+	tellOfLoneMember(t, `
 		cluster
 		crash a b c
 		start c

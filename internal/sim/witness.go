@@ -6,6 +6,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/syncset"
 )
 
 // Intent implements replica.Witness.
@@ -54,6 +55,7 @@ func (p *process) Watermark(id shard.ID, committed shard.Point) {
 
 // nameWitnesses stores a shard's holders in a layout with its config.
 func (s *store) nameWitnesses(config shard.Config, layout *placement.Layout) {
+	delete(s.trusted, config.Shard)
 	s.witnesses[config.Shard][config.Epoch] = slices.Sorted(slices.Values(layout.Holders(config.Shard)))
 }
 
@@ -69,7 +71,22 @@ func (p *process) ReadWitnesses(id shard.ID, epoch shard.Epoch) {
 			return
 		}
 		held := s.held(id).Epoch
-		stored := shard.Witnesses{Epoch: held, Nodes: s.witnesses[id][held]}
+		stored := shard.Witnesses{Epoch: held, Nodes: s.witnesses[id][held], Trusted: s.trusted[id]}
+		if s.trustsAll {
+			stored.Trusted = p.core.Self()
+		}
 		c.after(s.trip(n), func() { p.input(func() { p.core.WitnessesAre(id, epoch, stored) }) })
 	})
+}
+
+// trustLoneMember does what `cascade recover` does for a member that waits only for a second one,
+// and reports whether it changed anything.
+func (c *cluster) trustLoneMember(id shard.ID) bool {
+	i := slices.IndexFunc(c.nodes, func(n *node) bool { return n.status(id).Problem == syncset.Alone })
+	if i < 0 || c.store.trusted[id] == c.nodes[i].process.core.Self() {
+		return false
+	}
+	c.logf("the operator lets %s go on alone in shard %d", c.nodes[i].ID, id)
+	c.store.trusted[id] = c.nodes[i].process.core.Self()
+	return true
 }

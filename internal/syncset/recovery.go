@@ -10,12 +10,17 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
+// Alone is the problem of a restarted member that has found nothing wrong with its disk, and no second one to compare it with.
+const Alone = "it restarted, and waits for a second member, since only that can show that its disk was not restored from a snapshot; " +
+	"start one, or if the others are gone for good and the disk was not restored, run `cascade recover`"
+
 // recovery is a restarted member's inquiry into one config (S9).
 type recovery struct {
 	askedAt   shard.Instant
 	asks      int
 	turnOver  bool // The members that go first answer, and have done nothing (S16).
 	reports   map[shard.NodeID]report
+	trusted   bool         // An operator has let this run go on alone.
 	watermark *shard.Point // The control store's, once it has answered (S13).
 	obstacle  string       // Why it may not take over, for an operator.
 }
@@ -108,6 +113,9 @@ func (s *Set) reviewRecovery() {
 		if r.askedAt, r.asks = s.host.Now, r.asks+1; r.watermark == nil && !waits {
 			s.host.Witness.Watermark(s.copy.ID, shard.Point{})
 		}
+		if !waits {
+			s.host.Witness.ReadWitnesses(s.copy.ID, config.Epoch) // They bring an operator's word.
+		}
 		for _, node := range asked {
 			if _, member := config.Listed(node); node != s.host.Self.Node && (member || !s.remembers(node)) {
 				s.host.Peers.Get(node).Send(wire.Control, s.copy.ID, &wire.Inquiry{Config: config})
@@ -158,12 +166,7 @@ func (s *Set) remembers(node shard.NodeID) bool {
 // The followers must include one of any half that may have witnessed a commit. Where they are
 // too few for that, two disks check each other.
 func (s *Set) crossChecked(disks []shard.NodeID) bool {
-	config, c, checkable := s.copy.Config(), s.checkers(), false
-	for _, m := range config.Members {
-		if r := s.recovery.reports[m.Node]; r.from == m && s.answers(r) && !config.Generation.Continues(r.Last) {
-			return true // It has run all along, so nothing has committed since a loss was accepted.
-		}
-	}
+	c, checkable := s.checkers(), false
 	for _, node := range disks {
 		if host := s.host.Layout.HostOf(node); slices.Contains(c.hosts, host) {
 			if checkable = true; !c.halfApartFrom(host, func(f shard.NodeID) bool { return !s.remembers(f) }) {
@@ -172,6 +175,16 @@ func (s *Set) crossChecked(disks []shard.NodeID) bool {
 		}
 	}
 	return !checkable && len(disks) >= shard.MinSet
+}
+
+// nothingCommitted reports that a member which has run all along lacks the config's generation.
+// Then no write has been confirmed since an operator accepted a loss, and no disk can lack one.
+func (s *Set) nothingCommitted() bool {
+	config := s.copy.Config()
+	return slices.ContainsFunc(config.Members, func(m shard.Member) bool {
+		r := s.recovery.reports[m.Node]
+		return r.from == m && s.answers(r) && !config.Generation.Continues(r.Last)
+	})
 }
 
 // survivor returns a member that has not restarted and still answers, or "".
@@ -223,15 +236,17 @@ func (s *Set) obstacle() string {
 		return fmt.Sprintf("%s has a higher log, and must take over", higher)
 	case len(verified) == 0 || !c.MayLead():
 		return "no member that answers has an intact disk; bring one back, or accept a loss with `cascade recover`"
-	case (silentMembers > 0 || waited < recoveryGrace) && !s.crossChecked(verified):
+	case (silentMembers > 0 || waited < recoveryGrace) && !s.crossChecked(verified) && !s.nothingCommitted():
 		return "it restarted, and too few intact copies answer to show that it holds every committed write"
-	case silentMembers > 0 && waited < recoveryGrace:
-		return "it restarted, and waits for the other members"
 	case s.recovery.watermark == nil || !listKnown:
 		return "it restarted, and waits for the control store"
 	case !c.Contains(*s.recovery.watermark):
 		return fmt.Sprintf("its disk has gone back: it lacks committed position %d; start the other members, "+
 			"or accept a loss with `cascade recover`", s.recovery.watermark.Position)
+	case silentMembers > 0 && len(verified) < shard.MinSet && !s.recovery.trusted && !s.nothingCommitted():
+		return Alone // The witnesses hear of a commit only after the client.
+	case silentMembers > 0 && waited < recoveryGrace:
+		return "it restarted, and waits for the other members"
 	}
 	return ""
 }

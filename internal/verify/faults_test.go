@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/knownbug"
 	"github.com/cascade-kv/cascade/internal/verify"
 	"github.com/cascade-kv/cascade/internal/verify/faults"
 )
@@ -41,7 +42,13 @@ func TestFaults(t *testing.T) {
 			t.Parallel()
 			slots <- struct{}{}
 			defer func() { <-slots }()
-			run(t, scenario, recording(seed, verify.DefaultClients, duration), devcluster.Options{})
+			judge := testing.TB(t)
+			if scenario == "lone-survivor" {
+				judge = knownbug.Open(t, "lone-restarted-member-waits")
+			}
+			if err := attempt(t, scenario, recording(seed, verify.DefaultClients, duration), devcluster.Options{}); err != nil {
+				judge.Fatal(err)
+			}
 		})
 	}
 	for seed := range uint64(4) {

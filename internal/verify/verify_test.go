@@ -30,14 +30,17 @@ func judging(t *testing.T) verify.Judging {
 // run plays a scenario on real processes. A failure names the folder that it kept.
 func run(t *testing.T, scenario string, r verify.Recording, shape devcluster.Options) {
 	t.Helper()
+	if err := attempt(t, scenario, r, shape); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func attempt(t *testing.T, scenario string, r verify.Recording, shape devcluster.Options) error {
 	shape.Binary = devclustertest.Binary(t)
-	err := verify.Run(t.Context(), verify.Options{
+	return verify.Run(t.Context(), verify.Options{
 		Recording: r, Judging: judging(t), Scenario: scenario, Cluster: shape,
 		Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func recordAndCheck(t *testing.T, r verify.Recording) *history.History {

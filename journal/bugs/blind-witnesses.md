@@ -13,7 +13,7 @@ The primary applies the same rule of hosts to the half that it polls. Where the 
 A new primary that a peer or the store shows an earlier commit which it lacks draws a new boot, and its disk no longer counts for that config.
 
 A polled follower syncs up to four times a second for each primary while writes arrive. One that is also a member waits for its next fsync instead, since an extra one
-took a story's write gap from under 100 ms to 110. A lone restarted member now waits for another member if half of the followers have lost their data.
+took a story's write gap from under 100 ms to 110. Restarted members now wait for the last one if half of the followers have lost their data.
 
 `TestS9EmptyFollowersAreNoWitnesses`, `TestS13AFollowerTestifiesOnlyToWhatItHasSynced`, `TestS9AFollowerIsNoWitnessForItsOwnMachine`,
 `TestS9WithoutFollowersAnEmptyMemberIsNoWitness` and `TestS9APrimaryThatIsShownACommitWhichItLacksResigns` show it.

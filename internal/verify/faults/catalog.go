@@ -22,10 +22,8 @@ const Random = "random"
 const MinNodes = 5
 
 var (
-	threeRegions = devcluster.Options{Nodes: 9, Shards: 8, Regions: 3, Fanout: 2, Controls: 3}
-	oneRegion    = devcluster.Options{Nodes: 7, Shards: 4, Regions: 1, Fanout: 2, Controls: 1}
-	// Half of the followers are left if three are emptied, so its shards go on without the store (S13).
-	sixFollowers  = devcluster.Options{Nodes: 9, Shards: 4, Regions: 1, Fanout: 2, Controls: 3}
+	threeRegions  = devcluster.Options{Nodes: 9, Shards: 8, Regions: 3, Fanout: 2, Controls: 3}
+	oneRegion     = devcluster.Options{Nodes: 7, Shards: 4, Regions: 1, Fanout: 2, Controls: 1}
 	threeControls = devcluster.Options{Nodes: 7, Shards: 4, Regions: 1, Fanout: 2, Controls: 3}
 	// With one sync set, every shard has the same tree.
 	deepTree = devcluster.Options{Nodes: 15, Shards: 4, Regions: 1, Fanout: 2, Controls: 1, SyncSets: 1}
@@ -95,7 +93,7 @@ var disasters = []Scenario{
 	{"third-disk", "a member dies while every recruit is slow", oneRegion, (*nemesis).thirdDisk},
 	{"hung-disks", "the disks of two members hang", oneRegion, (*nemesis).hungDisks},
 	{"hung-failover", "a secondary's disk hangs just before the primary dies", oneRegion, (*nemesis).hungFailover},
-	{"second-cluster", "the control store and three followers are emptied, and must found no cluster", sixFollowers, (*nemesis).secondCluster},
+	{"second-cluster", "the control store and three followers are emptied, and must found no cluster", threeControls, (*nemesis).secondCluster},
 	{"stopped-clock", "nodes freeze with their clocks, as paused virtual machines do", oneRegion, (*nemesis).stoppedClock},
 }
 
@@ -106,7 +104,8 @@ func Scenarios() []Scenario {
 		{Random, "the single faults, from kill to kill-all, in an order drawn from the seed", threeRegions, nil},
 		{"none", "no fault", threeRegions, func(*nemesis) {}},
 	}
-	return slices.Concat(general, single, named, operations, disasters, rollbacks, writeRules, forwarding)
+	attended := Scenario{"lone-recover", "as lone-survivor, and an operator runs recover", oneRegion, (*nemesis).loneRecover}
+	return slices.Concat(general, single, named, operations, disasters, rollbacks, writeRules, forwarding, []Scenario{attended})
 }
 
 // Find looks a scenario up by name.

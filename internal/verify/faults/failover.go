@@ -9,6 +9,8 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/fault"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/syncset"
 	"github.com/cascade-kv/cascade/internal/verify/history"
 	"github.com/cascade-kv/cascade/internal/verify/workload"
 )
@@ -184,7 +186,26 @@ func (n *nemesis) expectEverywhere(claim string, put *history.Op, nodes []*devcl
 
 // loneSurvivor leaves one restarted member. The destroyed nodes stay down until
 // writes have resumed.
-func (n *nemesis) loneSurvivor() {
+func (n *nemesis) loneSurvivor() { n.leaveOneMember(func(*devcluster.Node) {}) }
+
+// loneRecover is loneSurvivor with the operator that the member asks for (S9).
+func (n *nemesis) loneRecover() {
+	n.leaveOneMember(func(survivor *devcluster.Node) {
+		defer n.unclaim("the only member has restarted, and waits for an operator")()
+		n.expect("a lone restarted member says what it waits for", n.within(failoverLimit, func() error {
+			s := n.ask()
+			for id := range shard.ID(s.Layout.Shards()) {
+				if c := s.Copy(survivor.ID, id); !s.Writable(id) && (c == nil || c.Problem != syncset.Alone) {
+					return fmt.Errorf("shard %d is %+v", id, c)
+				}
+			}
+			return nil
+		}))
+		n.operate("recover")
+	})
+}
+
+func (n *nemesis) leaveOneMember(attend func(survivor *devcluster.Node)) {
 	order := n.Perm(len(n.members))
 	survivor, a, b := n.members[order[0]], n.members[order[1]], n.members[order[2]]
 	last := n.write("a healthy shard takes a write")
@@ -195,6 +216,7 @@ func (n *nemesis) loneSurvivor() {
 	killTogether(survivor.Process, a.Process, b.Process)
 	n.empty(a.Process, b.Process)
 	n.restart(survivor.Process)
+	attend(survivor)
 	if n.write("writes resume from one restarted member") != nil {
 		n.expectEverywhere("the last write before the loss is on every copy", last, n.others(a, b))
 	}

@@ -20,18 +20,11 @@ func (n *nemesis) staleMembers() {
 	emptied := stale[:n.IntN(len(stale)+1)]
 	defer n.begin("give %v old folders, empty %v, and keep %s away", ids(stale), ids(emptied), n.name(intact))()
 	claim := n.unclaim("the store is out of reach, and then the only intact member is down")
-	primary := n.connect(n.primary())
-	defer primary.Close()
-	n.imposeAll(n.others(n.members...), fault.Rules{MuteTo: ids(n.members), DeafTo: ids(n.members), NoControl: true})
-	n.sleep(time.Second)                                 // The store becomes the witness of every commit (S13).
 	n.imposeAll(n.members, fault.Rules{NoControl: true}) // So every shard keeps three members.
+	n.imposeAll(n.others(n.members...), fault.Rules{MuteTo: ids(n.members), DeafTo: ids(n.members), NoControl: true})
 	n.sleep(ruleDelay)
 	rollBack := n.saveFolders(processes(stale)...)
-	last := primary.Put(n.ctx, int(n.shard), time.Second)
-	if n.failed(last) != nil { // The copying took longer than a shard goes on without witnesses.
-		n.imposeAll(n.members, fault.Rules{})
-		last = n.write("a shard takes a write without its followers")
-	}
+	last := n.write("a healthy shard takes a write without the control store")
 	killTogether(processes(n.members)...)
 	rollBack(false)
 	n.empty(processes(emptied)...)
