@@ -39,7 +39,7 @@ Three small clauses close the gaps between winning and knowing it:
 
 - A swap compares the whole config, so that the holder of a forgotten one cannot swap its namesake.
 - A proposer that has heard of a restart believes only a new answer from the store about its own leadership.
-- A primary saves an epoch that has no start entry before it commits in it. I first appended an entry instead. That cost a
+- A primary saves an epoch that has no start entry before it commits in it, if that epoch dropped a member. I first appended an entry instead. That cost a
   round trip in each failover, and two stories missed their limits: 105 ms against 100, and over 750 ms after a region's loss.
 
 Waiting for witnesses only once the swap was due made a lone survivor's gap 2.78 s against a limit of 2.7 s. Intents now go out when a

@@ -143,9 +143,10 @@ func (s *Set) rememberEpoch() {
 	}
 }
 
-// remembersEpoch reports that the primary's disk will show its epoch once it commits.
+// remembersEpoch reports that, once the primary commits, its disk will show the last epoch that
+// dropped a member. What a later one commits is on every member of that one too.
 func (p *primary) remembersEpoch() bool {
-	return max(p.start.Epoch, p.testimonies.saved) >= p.copy.Config().Epoch
+	return max(p.start.Epoch, p.testimonies.saved) >= p.droppedIn
 }
 
 // StoreRestarted notes that the control store may have forgotten this node's last swap.
