@@ -56,11 +56,23 @@ func (n *node) config(id shard.ID) shard.Config {
 	return shard.Config{Shard: id}
 }
 
+func (n *node) notHeld(id shard.ID) wire.Refusal {
+	return *wire.Refuse(wire.NoCopy, "%s does not hold shard %d", n.ID, id)
+}
+
+// reach answers wire.Reach.
+func (n *node) reach(id shard.ID, out *wire.Response) {
+	if n.reads.gates[id].held.Load() {
+		out.Outlook, out.Config = n.forwarder.open().Outlook(id)
+	} else {
+		out.Refusal = n.notHeld(id)
+	}
+}
+
 func (c *client) forward(req *wire.Request) {
 	f, call := &c.node.forwarder, req.Call
 	if !c.node.reads.gates[req.Shard].held.Load() {
-		refusal := wire.Refuse(wire.NoCopy, "%s does not hold shard %d", c.node.ID, req.Shard)
-		c.out = (&wire.Response{Call: call, Verb: wire.Change, Refusal: *refusal}).Append(c.out)
+		c.out = (&wire.Response{Call: call, Verb: wire.Change, Refusal: c.node.notHeld(req.Shard)}).Append(c.out)
 		return
 	}
 	f.open().Forward(req, route.ReceiverFunc(func(result *route.Result) {

@@ -22,6 +22,8 @@ func (n *node) describe(req *wire.Request) *wire.Response {
 	switch req.Verb {
 	case wire.Locate:
 		out.Config = n.config(req.Shard)
+	case wire.Reach:
+		n.reach(req.Shard, out)
 	case wire.Time:
 		out.Clock, out.Wall = clock.Now(), n.toldTime()
 	case wire.Renew:

@@ -36,7 +36,7 @@ type call struct {
 	urgent    bool          // A write that waits for no company.
 	sentAt    shard.Instant // Of the write's last attempt.
 	firstLead lead          // Under which the first attempt that may have committed was sent.
-	detours   int           // Forwarders that have handed the write back.
+	own       bool          // The router asks for itself.
 	// overtaken still owes an answer to an attempt that has since been repeated. A
 	// failed condition there was not logged, so it does not bind the repeat.
 	overtaken *connection

@@ -2,6 +2,7 @@ package route
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -45,6 +46,7 @@ type fakeNode struct {
 	bundles, bundledFrames atomic.Int64
 	clients, forwarded     atomic.Int64
 	forwarder              *Router
+	frozen, staleReads     atomic.Bool
 	wasPaused              atomic.Bool // Its own time has missed fakeCluster.ahead.
 	mu                     sync.Mutex
 	writes                 []shard.Write // Without their ops.
@@ -53,6 +55,38 @@ type fakeNode struct {
 func (n *fakeNode) behave(b behaviour) { n.behaviour.Store(&b) }
 func (n *fakeNode) heal()              { n.behaviour.Store(nil) }
 func (n *fakeNode) kill()              { n.mesh.Close() }
+
+// freeze leaves even new connections unanswered.
+func (n *fakeNode) freeze() {
+	n.frozen.Store(true)
+	n.behave(silent)
+}
+
+// freezable takes connections as the kernel does for a frozen process.
+type freezable struct {
+	net.Listener
+	t      testing.TB
+	frozen *atomic.Bool
+}
+
+func (l freezable) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil || !l.frozen.Load() {
+			return conn, err
+		}
+		context.AfterFunc(l.t.Context(), func() { conn.Close() })
+	}
+}
+
+func listen(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
 
 func (n *fakeNode) seen() []shard.Write {
 	n.mu.Lock()
@@ -64,6 +98,7 @@ func (n *fakeNode) seen() []shard.Write {
 // n3 to n5 follow, all in region near; n6 and n7 follow in region far.
 type fakeCluster struct {
 	nodes  []*fakeNode
+	void   string // An address that never answers.
 	layout atomic.Pointer[placement.Layout]
 	config atomic.Pointer[shard.Config] // Of every shard.
 	ahead  atomic.Int64                 // Milliseconds, of its time of day.
@@ -84,20 +119,17 @@ func newFakeCluster(t testing.TB) *fakeCluster { return newFakeClusterOf(t, 8) }
 
 // newFakeClusterOf puts the nodes past n7 in region far too.
 func newFakeClusterOf(t testing.TB, nodes int) *fakeCluster {
-	f := new(fakeCluster)
+	f := &fakeCluster{void: listen(t).Addr().String()}
 	layout := &placement.Layout{
 		Cluster: "fake", Version: 1, Groups: make([]placement.Group, 1),
 		Distances: placement.Distances{Regions: []shard.Region{"near", "far"}, RTT: [][]float64{{0, 5}, {5, 0}}},
 	}
 	for i := range nodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+		listener := listen(t)
 		n := &fakeNode{id: shard.NodeID(fmt.Sprint("n", i))}
 		region := layout.Distances.Regions[min(i/6, 1)]
 		n.mesh = link.NewMesh(link.Options{
-			Cluster: layout.Cluster, Self: n.id, Region: region, Listener: listener,
+			Cluster: layout.Cluster, Self: n.id, Region: region, Listener: freezable{listener, t, &n.frozen},
 			TimeOfDay: func() shard.WallTime { return f.timeOn(n) },
 			Client:    func(conn *link.Conn, h link.Hello) { f.serve(n, conn, h.Kind == link.KindBundle) },
 		})
@@ -146,7 +178,7 @@ func (f *fakeCluster) serve(n *fakeNode, conn *link.Conn, bundled bool) {
 		}
 		for out = out[:0]; err == nil && len(frame) > 0; {
 			frame, err = req.Decode(frame)
-			if req.Forward != 0 && n.behaviour.Load() == nil {
+			if req.Forward != 0 && n.behaviour.Load() == nil && f.config.Load().Primary().Node != n.id {
 				n.forward(conn, &req)
 				continue
 			}
@@ -170,6 +202,10 @@ func (n *fakeNode) forward(conn *link.Conn, req *wire.Request) {
 	}))
 }
 
+func isProbe(req *wire.Request) bool {
+	return req.Verb == wire.Change && req.Write.Ops[0].Kind == shard.OpCheck
+}
+
 // answer echoes keys as values, at the position that the read asked for.
 func (f *fakeCluster) answer(n *fakeNode, req *wire.Request, response *wire.Response) {
 	*response = wire.Response{Call: req.Call, Verb: req.Verb, Config: *f.config.Load(), Rows: response.Rows[:0]}
@@ -178,17 +214,24 @@ func (f *fakeCluster) answer(n *fakeNode, req *wire.Request, response *wire.Resp
 	case wire.Get:
 		n.reads.Add(1)
 		response.Position = req.After
+		if n.staleReads.Load() {
+			response.Refusal = *wire.Refuse(wire.Stale, "no proof")
+		}
 		for _, key := range req.Keys {
 			response.Rows = append(response.Rows, shard.Row{Value: key, Version: 1})
 		}
 	case wire.Change:
-		n.mu.Lock()
-		n.writes = append(n.writes, shard.Write{ID: req.Write.ID, Repeat: req.Write.Repeat})
-		n.mu.Unlock()
+		if !isProbe(req) {
+			n.mu.Lock()
+			n.writes = append(n.writes, shard.Write{ID: req.Write.ID, Repeat: req.Write.Repeat})
+			n.mu.Unlock()
+		}
 		response.Position, response.Outcome = 7, shard.Outcome{Results: []int64{1}}.Pack()
 		if response.Config.Primary().Node != n.id {
 			response.Refusal = *wire.Refuse(wire.Unavailable, "not the primary")
 		}
+	case wire.Reach:
+		response.Outlook, response.Config = n.forwarder.Outlook(req.Shard)
 	case wire.Time:
 		response.Clock, response.Wall = clock.Now(), f.timeOn(n)
 	case wire.Describe:
@@ -208,7 +251,7 @@ func (f *fakeCluster) dial(t testing.TB, opts Options) *Router {
 // dialDirect returns a client that has no follower to forward its writes.
 func (f *fakeCluster) dialDirect(t testing.TB, opts Options) *Router {
 	r := f.dial(t, opts)
-	r.groups[0].forwarders = []*peer{}
+	r.groups[0].forwarders = new(forwarders)
 	return r
 }
 

@@ -21,10 +21,7 @@ func through(t *testing.T, r *Router) shard.NodeID {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.groups[0].forwarder == nil {
-		return ""
-	}
-	return r.groups[0].forwarder.ID
+	return r.wayOf(put("k").Shard).ID
 }
 
 func (f *fakeCluster) crowd(t *testing.T, size int) (clients []*Router) {
@@ -221,34 +218,4 @@ func TestEveryShardLeavesForwardersThatAreCutOff(t *testing.T) {
 			t.Errorf("shard %d: got %v from %s", id, result.Err, result.Node)
 		}
 	}
-}
-
-func TestARefusalOfAnotherScoutDoesNotUndoGoingDirect(t *testing.T) {
-	r := newFakeCluster(t).dial(t, Options{})
-	through(t, r)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	g, now := r.groups[0], r.now()
-	g.forwarder.owesSince = now.Add(-maxDetours * forwardFor)
-	g.chosen = false // As the old primary's refusal of a scout leaves it.
-	r.writeServed(&call{gate: &r.gates[0].writes, detours: maxDetours}, r.peers["n1"], now)
-	if r.forwarderFor(&call{shard: 1}, now) != nil {
-		t.Fatal("the next write went back to a forwarder")
-	}
-}
-
-func TestTheSearchOfAScoutThatGaveUpServesTheNextWrite(t *testing.T) {
-	f := newFakeCluster(t)
-	r := f.dial(t, Options{})
-	through(t, r)
-	f.elect(2, "n1", "n2")
-	r.mu.Lock()
-	id := (put("k").Shard + 1) % fakeShards
-	r.seekPrimary(&call{gate: &r.gates[id].writes, shard: id, detours: maxDetours}, r.now())
-	r.unlock()
-	eventually(t, "the shard's writes go directly", func() bool {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		return r.gates[id].writes.bypass.detours == maxDetours
-	})
 }

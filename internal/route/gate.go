@@ -40,8 +40,6 @@ type gate struct {
 
 	// Guarded by Router.mu.
 	outage       outage
-	bypass       bypass
-	seeking      bool // See seekPrimary.
 	windowEndsAt shard.Instant
 	answers      int32
 	usual        int32 // Answers in usualQueue, in the busiest recent window with no queue or limit.
@@ -49,7 +47,14 @@ type gate struct {
 }
 
 // gates are one shard's.
-type gates struct{ reads, writes gate }
+type gates struct {
+	reads, writes gate
+
+	// Guarded by Router.mu.
+	detour      *detour // Nil on the usual way.
+	debt        debt
+	deliveredAt shard.Instant // When a write last got through.
+}
 
 // gateOf returns nil for a Follow, which a node rightly holds, and for what is not load.
 func (r *Router) gateOf(req *wire.Request, plan Plan) *gate {

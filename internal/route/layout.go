@@ -92,32 +92,30 @@ func (r *Router) keepUp(req *wire.Request, now shard.Instant) {
 		r.openMembers(req.Shard, now)
 		return
 	}
-	g := r.groupOf(req.Shard)
-	used := g.reader
+	used := r.groupOf(req.Shard).reader
 	if req.Verb == wire.Change {
-		used = cmp.Or(g.forwarder, r.primary(req.Shard))
+		used = r.wayOf(req.Shard)
 	}
 	if first || used == nil || used.conn == nil {
 		return
 	}
 	// The config shows a reader that has become a member.
 	r.ask(&wire.Request{Verb: wire.Locate, Shard: req.Shard}, used, now, func(*Result) {})
-	if g.chosen {
-		r.reviewForwarder(req.Shard, now)
-	}
+	r.reviewDetour(req.Shard, now)
 	if r.opts.Self == "" { // A node has the control store.
 		r.revise(used, now)
 	}
 }
 
-// reviseOrRefresh looks for a newer layout, with no new connection if one is in use.
+// reviseOrRefresh looks for a newer layout, with no new connection if any node answers on an open one.
 func (r *Router) reviseOrRefresh(now shard.Instant) {
-	for _, g := range r.groups {
-		for _, p := range [...]*peer{g.reader, g.forwarder} {
-			if p != nil && p.conn != nil && p.conn.heardAt != 0 {
-				r.nextPoll = min(r.nextPoll, now)
-				return
-			}
+	if r.opts.Self != "" {
+		return
+	}
+	for _, p := range r.peers {
+		if p.conn != nil && p.conn.greeted && !p.failed(now) {
+			r.revise(p, now)
+			return
 		}
 	}
 	r.refresh(now)
@@ -183,6 +181,7 @@ func (r *Router) adopt(layout *placement.Layout) {
 				r.guessSyncSet(id)
 				r.groupOf(id).forwarders = nil // They avoid the planned members' hosts.
 			}
+			r.endLostDetours()
 			return
 		}
 	}
@@ -211,6 +210,7 @@ func (r *Router) regroup(layout *placement.Layout) {
 			r.groups[i].reader = oldGroups[i].reader
 		}
 	}
+	r.endLostDetours()
 	for id, p := range oldPeers {
 		if r.peers[id] != p && p.conn != nil {
 			r.drop(p, errors.New("the node has moved or left"), r.now())

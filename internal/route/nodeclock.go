@@ -102,7 +102,8 @@ func (r *Router) greeted(p *peer, n *connection, dialled shard.Instant, welcome 
 	defer r.unlock()
 	n.clock = newNodeClock(sample{dialled, welcome.Clock, r.now()})
 	n.clock.lead, n.clock.shared = lead{welcome.Wall, n.clock.steadySince}, r.sharesMachine(p)
-	n.greeted, p.old, p.redial = true, welcome.Version < wire.V2, 0
+	n.greeted, n.version, n.owedFrom = true, welcome.Version, 0
+	p.old, p.redial, p.down = welcome.Version < wire.V2, 0, false
 }
 
 // sampleClock asks for another reading, if one is due.

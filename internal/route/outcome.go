@@ -13,6 +13,9 @@ import (
 func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 	c := r.calls.get(response.Call)
 	if c == nil {
+		if response.Code != wire.OK || response.Forwarded {
+			r.learn(response.Config, now)
+		}
 		return // It ended first.
 	}
 	if c.overtaken == p.conn && response.Code == wire.OK && response.Outcome.Unpack().Failure != shard.NoFailure {
@@ -45,8 +48,10 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.Instant) {
 	c.unsure = c.unsure || response.Code == wire.Unknown
 	if response.Wait > 0 && c.forwarded {
-		r.groupOf(c.shard).unstick(p, now)
-		p.owesSince, p.slowUntil, c.gate.bypass.owedSince = 0, now.Add(response.Wait), 0
+		p.owesSince, p.slowUntil = 0, now.Add(response.Wait)
+	}
+	if c.verb == wire.Change && c.gate != nil && !r.opts.Forwarder && (response.Code == wire.Overloaded || !retriable(response.Code)) {
+		r.paid(c.shard, now) // Any other way would give the same answer.
 	}
 	switch {
 	case c.plan.Node != "" || !retriable(response.Code):
@@ -89,7 +94,7 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 	switch {
 	case c.plan.Node != "":
 	case c.verb == wire.Change:
-		r.writeServed(c, p, now)
+		r.paid(c.shard, now)
 	default:
 		r.readServed(c, p, now)
 	}
@@ -138,6 +143,7 @@ func (r *Router) abandon(c *call, cause error) {
 		failure.Wait = keptQueue
 	}
 	failure.Cause = cause
+	r.owe(c, false, r.now())
 	r.fail(c, failure)
 }
 

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/admit"
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/pace"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -19,7 +21,8 @@ const (
 	dialTimeout = 3 * time.Second
 	redialGap   = 20 * time.Millisecond // Between two dials of one node. It doubles while they fail.
 	dialTrips   = 3                     // TCP, TLS and the greeting.
-	downFor     = time.Second           // How long reads avoid a node whose connection ended.
+	// failedAfter is longer than a node holds any read, or makes a handshake wait its turn.
+	failedAfter = 2 * time.Second
 	// maxSilence ends a connection that owes answers. After a partition, a new
 	// connection works long before TCP retransmits on the old one.
 	maxSilence = 4 * time.Second
@@ -39,7 +42,7 @@ type peer struct {
 	conn         *connection // Nil until needed, and after a failure.
 	inFlight     int         // Open attempts.
 	nextDial     shard.Instant
-	downUntil    shard.Instant
+	down         bool // Its last connection or dial failed. Only its greeting ends that.
 	shunnedUntil shard.Instant
 	redial       time.Duration // The gap after the last dial, or zero if that succeeded.
 
@@ -49,26 +52,26 @@ type peer struct {
 	triedAt      shard.Instant // When an attempt was last queued for it.
 	deliveredAt  shard.Instant // When it last confirmed a forwarder's write.
 	slowUntil    shard.Instant // The end of the wait that it last asked for, as a forwarder.
-	avoidUntil   shard.Instant // As a forwarder.
 }
 
 // connection is one link.Conn's life, from before the dial.
 type connection struct {
-	queue     []wire.CallID // May name calls that have since ended.
-	due       shard.Instant // When the queue should leave, or zero if it is empty.
-	pacer     pace.Pacer
-	trip      pace.Trip
-	clock     nodeClock
-	greeted   bool
-	owedFrom  shard.Instant // The first send since the node was last heard, or zero.
-	sentAt    shard.Instant
-	excess    time.Duration // What a forwarder's recent writes took beyond their trips.
-	heardAt   shard.Instant
-	nextCheck shard.Instant // See checkForwarder.
-	wake      chan struct{}
-	release   *time.Timer // Wakes the writer at due.
-	watchdog  *time.Timer
-	watching  bool
+	queue    []wire.CallID // May name calls that have since ended.
+	due      shard.Instant // When the queue should leave, or zero if it is empty.
+	pacer    pace.Pacer
+	trip     pace.Trip
+	clock    nodeClock
+	greeted  bool
+	owedFrom shard.Instant // The dial, or the first send since the node was last heard, or zero.
+	sentAt   shard.Instant
+	excess   time.Duration // What a forwarder's recent writes took beyond their trips.
+	heardAt  shard.Instant
+	version  wire.Version
+	bundled  bool
+	wake     chan struct{}
+	release  *time.Timer // Wakes the writer at due.
+	watchdog *time.Timer
+	watching bool
 	// While answers are delivered, the requests that they prompt wait for each other.
 	delivering bool
 	cancel     context.CancelFunc
@@ -80,6 +83,16 @@ func (n *connection) signal() {
 	default:
 	}
 }
+
+// failed reports that p is down, or has owed an answer for too long. Only an answer ends that.
+func (p *peer) failed(now shard.Instant) bool {
+	n := p.conn
+	return p.down || n != nil && n.owedFrom != 0 && now.Sub(max(n.owedFrom, n.lastSign())) > failedAfter+dialTrips*p.distance
+}
+
+func (n *connection) lastSign() shard.Instant { return n.heardAt }
+
+func (n *connection) flowing(shard.Instant) bool { return false }
 
 // heard notes that the node has answered.
 func (n *connection) heard(now shard.Instant) {
@@ -126,7 +139,8 @@ func (r *Router) connect(p *peer, now shard.Instant) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	wait := p.nextDial.Sub(now)
 	n := &connection{wake: make(chan struct{}, 1), release: time.NewTimer(wait), cancel: cancel}
-	n.pacer.Gap = n.trip.FrameGap()
+	n.pacer.Gap, n.owedFrom = n.trip.FrameGap(), max(now, p.nextDial)
+	n.bundled = r.opts.Forwarder && r.opts.Region != p.Region && p.memberships > 0
 	n.watchdog = time.AfterFunc(maxSilence, func() { r.watch(p, n) })
 	n.watching = true
 	p.redial = min(max(2*p.redial, redialGap), maxPause)
@@ -140,15 +154,15 @@ func (r *Router) connect(p *peer, now shard.Instant) {
 	}()
 }
 
-// dial connects to p. A forwarder's link to another region is a bundle, which hides lost packets.
-func (r *Router) dial(ctx context.Context, p *peer) (*link.Conn, link.Welcome, error) {
+// dial connects to p. A forwarder's link to a member in another region is a bundle, which hides lost packets.
+func (r *Router) dial(ctx context.Context, p *peer, n *connection) (*link.Conn, link.Welcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	o := link.ClientOptions{
 		Cluster: r.Layout().Cluster, Node: p.ID, Region: r.opts.Region, Credentials: r.opts.Credentials, Forwarder: r.opts.Forwarder,
 		From: r.opts.Mesh,
 	}
-	if r.opts.Forwarder && r.opts.Region != p.Region {
+	if n.bundled {
 		return link.DialBundle(ctx, p.Addr, o)
 	}
 	return link.DialClient(ctx, p.Addr, o)
@@ -157,7 +171,7 @@ func (r *Router) dial(ctx context.Context, p *peer) (*link.Conn, link.Welcome, e
 // serve dials p and writes to it until the connection ends.
 func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 	dialled := r.now()
-	conn, welcome, err := r.dial(ctx, p)
+	conn, welcome, err := r.dial(ctx, p, n)
 	if err != nil {
 		return err
 	}
@@ -311,14 +325,36 @@ func (r *Router) disconnect(p *peer, n *connection, err error) {
 // drop ends p's connection, and moves on the calls that waited for it.
 func (r *Router) drop(p *peer, err error, now shard.Instant) {
 	p.conn.cancel()
-	p.conn, p.downUntil = nil, now.Add(downFor)
+	p.conn, p.down = nil, !errors.Is(err, admit.ErrTooManyHandshakes)
 	why := connectionError(p.Addr, err)
+	if !p.down { // It runs, and its neighbours are probably as busy.
+		p.nextDial = now.Add(jitter(refreshGap))
+	}
 	for _, c := range r.calls.all() {
 		if c.giveUp(p) {
 			r.lost(c, p, *why, now)
 		}
 	}
-	r.reviseOrRefresh(now)
+	if p.down {
+		r.reviseOrRefresh(now)
+	}
+}
+
+// costNothing reports a dial that the node's machine refused, so that there was no handshake.
+func costNothing(e *Error) bool { return errors.Is(e.Cause, syscall.ECONNREFUSED) }
+
+// hangUp ends p's connection, unless a caller needs it.
+func (r *Router) hangUp(p *peer) {
+	waiting := slices.DeleteFunc(r.calls.all(), func(c *call) bool { return c.open(p) == nil })
+	if p.conn == nil || slices.ContainsFunc(waiting, func(c *call) bool { return !c.own }) ||
+		slices.ContainsFunc(r.groups, func(g *group) bool { return g.reader == p }) {
+		return
+	}
+	p.conn.cancel()
+	p.conn = nil
+	for _, c := range waiting {
+		r.abandon(c, context.Canceled)
+	}
 }
 
 // connectionError keeps the code of a node that turned the client itself away.

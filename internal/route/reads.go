@@ -42,12 +42,12 @@ const (
 
 // group is the router's view of a placement.Group.
 //
-// The reader changes only when its connection ends, or when another node serves a
+// The reader changes only when it has failed, or when another node serves a
 // read that it did not, or a review's. So a failover, which makes every copy refuse
 // alike, moves nobody.
 type group struct {
-	way
-	order      []*peer // Preferred first, then nearest first, and otherwise at random.
+	forwarders *forwarders // Nil until they are needed.
+	order      []*peer     // Preferred first, then nearest first, and otherwise at random.
 	reader     *peer
 	nextReview shard.Instant
 	spurned    []*peer // Those that failed a review in this round.
@@ -80,7 +80,7 @@ func (r *Router) reluctance(p *peer, now shard.Instant) (sum int) {
 	if p.ID == r.opts.Self {
 		sum += self
 	}
-	if now < p.downUntil {
+	if p.failed(now) {
 		sum += down
 	}
 	return sum
@@ -113,11 +113,44 @@ nodes:
 	return best
 }
 
+// reader replaces one that has failed, whether or not any read has waited long enough to see that.
 func (r *Router) reader(g *group, now shard.Instant) *peer {
-	if g.reader == nil || now < g.reader.downUntil {
+	if g.reader == nil {
 		g.reader = r.choose(g, nil, now)
+	} else if g.reader.failed(now) {
+		if p := r.choose(g, failedNeighbours(g, now), now); p != nil && !p.failed(now) && r.mayReadFrom(g, p, now) {
+			g.reader = p
+		}
 	}
 	return g.reader
+}
+
+// failedNeighbours returns the failed nodes of the reader's region as attempts, so that the next
+// reader is on another host, and then in another region.
+func failedNeighbours(g *group, now shard.Instant) (failed []attempt) {
+	for _, p := range g.order {
+		if p.Region == g.reader.Region && p.failed(now) {
+			failed = append(failed, attempt{peer: p})
+		}
+	}
+	return failed
+}
+
+func (r *Router) mayReadFrom(g *group, p *peer, now shard.Instant) bool {
+	return len(g.order) <= smallGroup || r.mayDial(p, now)
+}
+
+// readersOf returns a shard's home. If the shard is moving and no node there is left, it
+// returns the other group that keeps a copy.
+func (r *Router) readersOf(id shard.ID, now shard.Instant) *group {
+	home := r.Layout().Homes[id]
+	g := r.groups[home.Group]
+	if home.Move.Stage != "" && len(r.groups[home.Move.Other].order) > 0 && r.reader(g, now).failed(now) {
+		if other := r.groups[home.Move.Other]; !r.reader(other, now).failed(now) {
+			return other
+		}
+	}
+	return g
 }
 
 // patience is how long an attempt on p may take before it counts as slow.
@@ -139,7 +172,7 @@ func hedgeAt(now shard.Instant, patience time.Duration) shard.Instant {
 }
 
 func (r *Router) startRead(c *call, now shard.Instant) {
-	p := r.reader(r.groupOf(c.shard), now)
+	p := r.reader(r.readersOf(c.shard, now), now)
 	leaves := r.send(c, p, now, c.verb == wire.Get || c.verb == wire.Scan)
 	r.schedule(c, hedgeAt(leaves, patience(p, c.verb, c.maxAge)), now)
 }
@@ -147,7 +180,7 @@ func (r *Router) startRead(c *call, now shard.Instant) {
 // hedge adds an attempt to a read that is slow, refused or rested. Only the group's
 // reader may be asked without a charge to the budget.
 func (r *Router) hedge(c *call, now shard.Instant) {
-	p := r.reader(r.groupOf(c.shard), now)
+	p := r.reader(r.readersOf(c.shard, now), now)
 	if c.search != nil && c.search.nextPass != 0 {
 		r.searchLogs(c, now)
 		return
@@ -171,7 +204,7 @@ func (r *Router) payForHedge(c *call, p *peer, now shard.Instant) bool {
 	}
 	paid := c.paid
 	c.paid = false
-	return (paid || r.budget.spend(reserve, now)) && (len(r.groupOf(c.shard).order) <= smallGroup || r.mayDial(p, now))
+	return (paid || r.budget.spend(reserve, now)) && r.mayReadFrom(r.groupOf(c.shard), p, now)
 }
 
 // nextInPass returns the node for a read's next attempt, or nil if its pass is over.
@@ -179,7 +212,7 @@ func (r *Router) nextInPass(c *call, now shard.Instant) *peer {
 	if primary := r.primary(c.shard); c.otherFarBehind && primary != nil && !c.tried(primary) {
 		return primary // Only it can say that the position does not exist.
 	}
-	g := r.groupOf(c.shard)
+	g := r.readersOf(c.shard, now)
 	if len(g.order) > smallGroup && len(c.attempts) >= maxFollowerTries {
 		return nil
 	}
@@ -254,7 +287,7 @@ func (r *Router) review(req *wire.Request, now shard.Instant) {
 		g.spurned = nil
 		best = r.challenger(g, now)
 	}
-	if best == nil {
+	if best == nil || g.reader.failed(now) && !r.mayReadFrom(g, best, now) {
 		return
 	}
 	judge := ReceiverFunc(func(result *Result) {
@@ -272,15 +305,14 @@ func (r *Router) review(req *wire.Request, now shard.Instant) {
 // challenger returns the best node that beats the reader, or nil. Each gets one turn
 // a round, or those that stay stale would keep a healthy one from ever being tried.
 func (r *Router) challenger(g *group, now shard.Instant) *peer {
-	left := g
-	if len(g.spurned) > 0 {
-		left = &group{order: slices.DeleteFunc(slices.Clone(g.order), func(p *peer) bool { return slices.Contains(g.spurned, p) })}
-	}
-	best := r.choose(left, nil, now)
-	if best == nil || best == g.reader {
+	// A node that has failed comes back only by answering, so it must be asked.
+	against := func(p *peer) int { return r.reluctance(p, now) &^ down }
+	left := slices.DeleteFunc(slices.Clone(g.order), func(p *peer) bool { return p == g.reader || slices.Contains(g.spurned, p) })
+	if len(left) == 0 {
 		return nil
 	}
-	gain := r.reluctance(g.reader, now) - r.reluctance(best, now)
+	best := slices.MinFunc(left, func(a, b *peer) int { return against(a) - against(b) })
+	gain := r.reluctance(g.reader, now) - against(best)
 	if gain < 0 || gain == 0 && slices.Index(g.order, best) > slices.Index(g.order, g.reader) {
 		return nil
 	}

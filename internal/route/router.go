@@ -74,6 +74,8 @@ type Router struct {
 	peers       map[shard.NodeID]*peer
 	groups      []*group
 	syncSets    []shard.Config // By shard: the newest known, or at epoch zero the layout's guess.
+	searches    map[leg]*search
+	inquiries   map[roster]*inquiry
 	calls       calls
 	callBytes   int
 	agenda      agenda
@@ -89,11 +91,13 @@ type Router struct {
 // New returns a router that is given its layouts by SetLayout.
 func New(layout *placement.Layout, opts Options) *Router {
 	r := &Router{
-		opts:     opts,
-		peers:    map[shard.NodeID]*peer{},
-		calls:    newCalls(),
-		gates:    make([]gates, layout.Shards()),
-		syncSets: make([]shard.Config, layout.Shards()),
+		opts:      opts,
+		peers:     map[shard.NodeID]*peer{},
+		searches:  map[leg]*search{},
+		inquiries: map[roster]*inquiry{},
+		calls:     newCalls(),
+		gates:     make([]gates, layout.Shards()),
+		syncSets:  make([]shard.Config, layout.Shards()),
 	}
 	for i := range r.gates {
 		if opts.Forwarder {
@@ -207,7 +211,6 @@ func (r *Router) start(c *call, now shard.Instant) {
 	case c.plan.Node != "":
 		r.startLocal(c, now)
 	case c.verb == wire.Change:
-		r.chooseWay(c, now)
 		r.sendWrite(c, now)
 	default:
 		r.startRead(c, now)

@@ -2,7 +2,6 @@ package route
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -26,11 +25,8 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 		c.overtaken = c.attempts[0].peer.conn
 	}
 	c.forget()
-	p := r.forwarderFor(c, now)
-	if c.forwarded = p != nil; p == nil {
-		p = r.primary(c.shard)
-	}
-	if p == nil {
+	p := r.wayOf(c.shard)
+	if c.forwarded = p != r.primary(c.shard); p == nil {
 		c.last = refuse(wire.Unavailable, "the primary, %s, is not in the layout", r.syncSets[c.shard].Primary().Node)
 		r.refresh(now)
 		r.rest(c, firstWritePause, now)
@@ -45,6 +41,9 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 		r.schedule(c, c.deadline, now) // Its tree tells it of a new primary.
 	} else {
 		r.schedule(c, now.Add(slowWrite+r.trip(c, p)), now)
+	}
+	if p.down {
+		r.owe(c, false, now)
 	}
 }
 
@@ -62,55 +61,33 @@ func (r *Router) writeDue(c *call, now shard.Instant) {
 	case c.waiting() == 0 && c.last != nil && c.last.Wait > 0 && !c.paid && !r.budget.spend(0, now):
 		// The primary is slow, so old writes must leave room for new ones.
 	case c.waiting() == 0:
-		if !c.forwarded && !c.paid {
-			c.detours = 0 // Every way has failed, so it begins again.
-		}
 		if r.mayRetry(c, now) {
 			r.sendWrite(c, now)
 		}
 		return
-	case c.forwarded && r.scoutsLastWay(c, now):
+	case c.open(r.wayOf(c.shard)) == nil && c.attempts[0].peer.failed(now):
 		r.sendWrite(c, now)
 		return
-	case c.forwarded:
-		r.checkForwarder(c.attempts[0].peer, c.shard, now)
-	case c.attempts[0].peer.owesSince != 0 && now.Sub(c.attempts[0].peer.owesSince) >= slowWrite:
-		r.seekPrimary(c, now)
+	default:
+		r.owe(c, false, now)
 	}
 	r.schedule(c, nextBeat(max(now.Sub(c.began), 2*slowWrite), now, r.phase), now)
 }
 
-// writeFailed handles a refusal by p, or the end of its connection.
+// writeFailed handles a refusal by p, or the end of its connection. Another way is for the search to find.
 func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
 	held := c.forwarded && now.Sub(c.sentAt) > forwardFor/2 // After a quicker refusal, it has not really tried.
 	if !held && c.last.Code == wire.Unavailable {
 		r.doubtClock(p, now)
 	}
-	switch {
-	case c.forwarded && p.conn == nil: // It says nothing of the shard, and loads no node.
-		r.sendWrite(c, now)
-		return
-	case c.forwarded && c.last.Wait > 0:
-		c.detours = 0
+	if c.forwarded && c.last.Wait > 0 && p.conn != nil {
+		if p.conn.version < wire.V3 { // It has no other means to say that it reaches the primary.
+			r.paid(c.shard, now)
+		}
 		r.schedule(c, nextBeat(2*c.last.Wait, now, r.phase), now)
 		return
-	case c.forwarded:
-		if c.last.Code == wire.NoCopy {
-			p.avoidUntil, r.groupOf(c.shard).chosen = now.Add(avoidFor), false
-		} else if held {
-			c.detours = 0
-			r.chooseWay(c, now)
-		}
-	default:
-		r.seekPrimary(c, now)
-		g := r.groupOf(c.shard)
-		if g.chosen = g.chosen && g.justLeft(now); c.detours > 0 || g.chosen {
-			// The forwarders may never hear of the primary that the search finds, so it waits for that.
-			c.setBack = true
-			r.schedule(c, now.Add(pollEvery), now)
-			return
-		}
 	}
+	r.owe(c, p == r.wayOf(c.shard) && p.conn != nil && (c.last.Code == wire.NoCopy || !c.forwarded || p.old), now)
 	r.rest(c, firstWritePause, now)
 }
 
@@ -121,7 +98,7 @@ func (r *Router) Learn(config shard.Config) {
 	r.learn(config, r.now())
 }
 
-// learn adopts a newer config, and sends the shard's direct writes to a new primary.
+// learn adopts a newer config, and sends the shard's writes again if it names a new primary.
 func (r *Router) learn(config shard.Config, now shard.Instant) {
 	if len(config.Members) == 0 || int(config.Shard) >= len(r.syncSets) || config.Epoch <= r.syncSets[config.Shard].Epoch {
 		return
@@ -137,12 +114,7 @@ func (r *Router) learn(config shard.Config, now shard.Instant) {
 	if writes.outage = (outage{}); writes.open.Load() == 0 {
 		return
 	}
-	for _, c := range r.calls.all() {
-		if c.gate == writes && (!c.forwarded || c.waiting() == 0) {
-			c.pauses, c.setBack = 0, true
-			r.sendWrite(c, now)
-		}
-	}
+	r.reroute(func(id shard.ID) bool { return id == config.Shard }, now)
 }
 
 func (r *Router) countMembers(config shard.Config, change int) {
@@ -153,42 +125,6 @@ func (r *Router) countMembers(config shard.Config, change int) {
 	}
 }
 
-// seekPrimary asks one node who leads the shard of a direct write that is in trouble.
-// A forwarder need not ask, since its tree tells it.
-func (r *Router) seekPrimary(c *call, now shard.Instant) {
-	g := c.gate
-	if r.opts.Forwarder || g.seeking {
-		return
-	}
-	// The client's own follower may be cut off too, so a long outage brings in others.
-	group := r.groupOf(c.shard)
-	var witnesses []*peer
-	if c.detours == 0 && !group.justLeft(now) {
-		witnesses = append(witnesses, r.reader(group, now))
-	}
-	for _, m := range r.syncSets[c.shard].Secondaries() {
-		witnesses = append(witnesses, r.peers[m.Node])
-	}
-	witnesses = slices.DeleteFunc(witnesses, func(p *peer) bool { return p == nil || p == r.primary(c.shard) || now < p.downUntil })
-	// All shards ask the same nodes, so they share connections and frames.
-	witnesses = append(witnesses, group.order[int(now/shard.Instant(pollEvery))%len(group.order)])
-	p := witnesses[int(g.outage.lasted(now)/forwardFor)%len(witnesses)]
-	if group.justLeft(now) && slices.Contains(witnesses, group.reached) {
-		p = group.reached // It has just shown that it is not cut off.
-	}
-	if len(group.order) > smallGroup && !r.mayDial(p, now) {
-		return
-	}
-	g.seeking = true
-	scout, known := c.detours >= maxDetours, r.syncSets[c.shard].Primary().Node
-	r.ask(&wire.Request{Verb: wire.Locate, Shard: c.shard}, p, now, func(result *Result) {
-		// A scout's caller may have given up by now, so the shard's next write goes on from here.
-		if g.seeking = false; scout && result.Err == nil && result.Response.Config.Primary().Node != known {
-			g.bypass.detours = maxDetours
-		}
-	})
-}
-
 // ask puts a question of the router's own to p. Every config in an answer passes
 // through learn. then runs under the lock.
 func (r *Router) ask(req *wire.Request, p *peer, now shard.Instant, then func(*Result)) {
@@ -196,9 +132,15 @@ func (r *Router) ask(req *wire.Request, p *peer, now shard.Instant, then func(*R
 	if p.conn == nil {
 		timeout += dialTrips * p.distance
 	}
-	r.start(r.newCall(req, Plan{Node: p.ID, Timeout: timeout}, ReceiverFunc(func(result *Result) {
+	r.askWithin(req, p, timeout, now, then)
+}
+
+func (r *Router) askWithin(req *wire.Request, p *peer, timeout time.Duration, now shard.Instant, then func(*Result)) {
+	c := r.newCall(req, Plan{Node: p.ID, Timeout: timeout}, ReceiverFunc(func(result *Result) {
 		r.mu.Lock()
 		defer r.unlock()
 		then(result)
-	}), now), now)
+	}), now)
+	c.own, c.forwarded = true, req.Verb == wire.Change && p != r.primary(req.Shard)
+	r.start(c, now)
 }

@@ -57,6 +57,9 @@ const (
 	// Renew asks a primary to go on in Generation (S14), and answers at once. Any other node
 	// ignores it. It needs the admin token, and is of version 2.
 	Renew
+	// Reach asks a node how the writes that it forwards to Shard fare. It answers at once, with
+	// its Outlook and the newest Config that it knows. It is of version 3.
+	Reach
 )
 
 // Request is one call from a client.
@@ -131,7 +134,7 @@ func (r *Request) walk(c *codec) {
 		number(c, &r.Version)
 	case Renew:
 		number(c, &r.Generation)
-	case Locate, Describe, Inspect, Examine, Weigh, Time:
+	case Locate, Describe, Inspect, Examine, Weigh, Time, Reach:
 	default:
 		c.fail()
 	}

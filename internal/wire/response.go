@@ -49,6 +49,7 @@ type Response struct {
 	Document []byte
 	Clock    shard.Instant
 	Wall     shard.WallTime
+	Outlook  Outlook
 	// Uncommitted comes with Behind. The copy has proved that the position had not
 	// committed when the read arrived, so no other copy need be asked.
 	Uncommitted bool
@@ -148,6 +149,9 @@ func (r *Response) walk(c *codec) {
 	case Renew:
 	case Time:
 		number(c, &r.Clock)
+	case Reach:
+		number(c, &r.Outlook)
+		c.config(&r.Config)
 	case Locate:
 		c.config(&r.Config)
 	case Describe, Inspect, Examine, Measure, Revise, Weigh:

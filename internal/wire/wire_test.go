@@ -101,7 +101,7 @@ func everyRequest() []Request {
 		{Verb: Follow, After: all.After, MaxAge: all.MaxAge, Tag: all.Tag},
 		{Verb: Change, Write: all.Write}, {Verb: Measure, Since: all.Since},
 		{Verb: Revise, Version: all.Version}, {Verb: Weigh}, {Verb: Locate}, {Verb: Describe}, {Verb: Inspect}, {Verb: Examine},
-		{Verb: Renew, Generation: all.Generation},
+		{Verb: Renew, Generation: all.Generation}, {Verb: Reach},
 	}
 	for i := range requests {
 		requests[i].Call, requests[i].Shard = all.Call, all.Shard
@@ -118,7 +118,7 @@ func everyResponse() []Response {
 	responses := []Response{
 		{Verb: Get, Rows: keyless}, {Verb: Scan, Rows: all.Rows}, {Verb: Change, Outcome: all.Outcome, Parts: all.Parts},
 		{Verb: Follow, Entries: all.Entries}, {Verb: Locate, Config: all.Config}, {Verb: Describe, Document: all.Document},
-		{Verb: Change, Refusal: *Refuse(Unavailable, "not here"), Config: all.Config},
+		{Verb: Change, Refusal: *Refuse(Unavailable, "not here"), Config: all.Config}, {Verb: Reach, Outlook: all.Outlook, Config: all.Config},
 	}
 	for i := range responses {
 		responses[i].Call, responses[i].Position = all.Call, all.Position

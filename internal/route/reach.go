@@ -1,0 +1,193 @@
+package route
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// This file is the forwarder's side of finding the way.
+
+const (
+	// forwardFor is how long a forwarder tries before it hands a write back.
+	forwardFor = 3 * time.Second
+	// inquiryFor outlasts the time for which a node holds a read that it cannot serve.
+	inquiryFor = 1200 * time.Millisecond
+	// outsiders is how many other followers an inquiry asks, when the members do not answer.
+	outsiders = 2
+)
+
+// Forward passes on a write that a client marked so. Only a router with
+// Options.Forwarder takes one.
+func (r *Router) Forward(req *wire.Request, to Receiver) {
+	r.Submit(req, Plan{Timeout: forwardFor}, to)
+}
+
+// openMembers keeps a forwarder connected to the secondaries too, so that a takeover
+// waits for no handshake.
+func (r *Router) openMembers(id shard.ID, now shard.Instant) {
+	for _, p := range r.members(id) {
+		if p.conn == nil {
+			r.connect(p, now)
+		}
+	}
+}
+
+// roster names a sync set's nodes. The shards that share one share their inquiries.
+type roster string
+
+func rosterOf(config shard.Config) roster {
+	var nodes []shard.NodeID
+	for _, m := range config.Members {
+		nodes = append(nodes, m.Node)
+	}
+	return roster(fmt.Sprint(nodes))
+}
+
+// inquiry finds out, once for all of a forwarder's clients, whether the fault is its own.
+type inquiry struct {
+	outlook wire.Outlook // The last inquiry's, until this one ends.
+	began   shard.Instant
+	open    int // Questions.
+	heard   []*peer
+	fresh   bool    // Some copy has proved that the primary leads.
+	called  []*peer // The followers that were asked.
+}
+
+// Outlook answers a wire.Reach from what the forwarder knows, and starts an inquiry if one is due.
+func (r *Router) Outlook(id shard.ID) (wire.Outlook, shard.Config) {
+	r.mu.Lock()
+	defer r.unlock()
+	now, config := r.now(), r.syncSets[id]
+	if now.Sub(r.gates[id].deliveredAt) < slowWrite {
+		return wire.Reached, config
+	}
+	q := r.inquiries[rosterOf(config)]
+	if q == nil {
+		q = r.inquire(id, wire.Stalled, now)
+	} else if q.open == 0 && now.Sub(q.began) >= answerWithin {
+		q = r.inquire(id, q.outlook, now)
+	}
+	if p := r.primary(id); p != nil && now.Sub(p.deliveredAt) < troubledAfter {
+		return wire.Reached, config
+	}
+	return q.outlook, config
+}
+
+func (r *Router) inquire(id shard.ID, meanwhile wire.Outlook, now shard.Instant) *inquiry {
+	q, name, members, primary := &inquiry{outlook: meanwhile, began: now, open: 1}, rosterOf(r.syncSets[id]), r.members(id), r.primary(id)
+	r.inquiries[name] = q
+	var answered func()
+	answered = func() {
+		if q.open--; q.open > 0 {
+			return
+		}
+		q.outlook = q.conclude(members, primary, r.opts.Region)
+		for _, p := range q.called {
+			r.hangUp(p)
+		}
+		time.AfterFunc(inquiryFor, func() {
+			r.mu.Lock()
+			defer r.unlock()
+			if r.inquiries[name] == q {
+				delete(r.inquiries, name)
+			}
+		})
+	}
+	for _, p := range members {
+		r.consult(q, id, p, now, answered)
+	}
+	// Members that run answer at once, so the others need not wait for the inquiry's end.
+	time.AfterFunc(slowWrite+farthest(members), func() {
+		r.mu.Lock()
+		defer r.unlock()
+		if len(q.heard) < len(members) && !q.heardOutside(r.opts.Region, primary) {
+			q.called = r.outsiders(id, r.now())
+		}
+		for _, p := range q.called {
+			r.consult(q, id, p, r.now(), answered)
+		}
+		answered()
+	})
+	return q
+}
+
+func farthest(peers []*peer) (distance time.Duration) {
+	for _, p := range peers {
+		distance = max(distance, p.distance)
+	}
+	return distance
+}
+
+// consult asks p for its config, and for a read that only a primary which leads can prove.
+// So a forwarder also learns of a takeover when its tree is cut.
+func (r *Router) consult(q *inquiry, id shard.ID, p *peer, now shard.Instant, answered func()) {
+	within, known := inquiryFor+p.distance, r.syncSets[id]
+	if p.conn == nil {
+		within += dialTrips * p.distance
+	}
+	q.open += 2
+	r.askWithin(&wire.Request{Verb: wire.Locate, Shard: id}, p, within, now, func(result *Result) {
+		if result.Err == nil {
+			q.heard = append(q.heard, p)
+		}
+		if result.Err == nil && result.Response.Config.Epoch > known.Epoch {
+			r.locateAll(rosterOf(known), p, r.now())
+		}
+		answered()
+	})
+	read := &wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{shard.KeyIn(id, len(r.gates))}}
+	r.askWithin(read, p, within, now, func(result *Result) {
+		q.fresh = q.fresh || result.Err == nil
+		answered()
+	})
+}
+
+// locateAll asks p about every shard that still has an outdated roster.
+func (r *Router) locateAll(outdated roster, p *peer, now shard.Instant) {
+	for id, config := range r.syncSets {
+		if rosterOf(config) == outdated {
+			r.ask(&wire.Request{Verb: wire.Locate, Shard: shard.ID(id)}, p, now, func(*Result) {})
+		}
+	}
+}
+
+// outsiders returns followers that the forwarder's own fault is least likely to touch.
+func (r *Router) outsiders(id shard.ID, now shard.Instant) (chosen []*peer) {
+	f := r.forwardersOf(id)
+	others := r.fitToForward(f.far)
+	if len(others) == 0 {
+		others = slices.DeleteFunc(r.fitToForward(f.near), func(p *peer) bool { return p.ID == r.opts.Self })
+	}
+	for len(chosen) < outsiders && len(others) > 0 {
+		first := others[rand.N(len(others))]
+		if i := slices.IndexFunc(others, func(p *peer) bool { return !p.failed(now) }); i >= 0 && len(chosen) == 0 {
+			first = others[i]
+		}
+		chosen, others = append(chosen, first), slices.DeleteFunc(others, func(p *peer) bool { return p == first })
+	}
+	return chosen
+}
+
+// heardOutside reports an answer from another region, other than the primary's own.
+func (q *inquiry) heardOutside(home shard.Region, primary *peer) bool {
+	return slices.ContainsFunc(q.heard, func(p *peer) bool { return p != primary && p.Region != home })
+}
+
+func (q *inquiry) conclude(members []*peer, primary *peer, home shard.Region) wire.Outlook {
+	heard := func(p *peer) bool { return slices.Contains(q.heard, p) }
+	switch {
+	case q.fresh && !heard(primary):
+	case q.fresh:
+		return wire.Stalled
+	case !slices.ContainsFunc(members, func(p *peer) bool { return !heard(p) }):
+		return wire.Reached
+	case q.heardOutside(home, primary) || slices.ContainsFunc(q.called, heard):
+		return wire.Stalled
+	}
+	return wire.CutOff
+}

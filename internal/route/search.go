@@ -1,0 +1,372 @@
+package route
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A write that is slow, refused or given up leaves a debt, which outlives its call. While a
+// shard has one, the router searches on its own clock, so a caller's timeout does not matter.
+//
+// A crowd that searched in a stall would bury the members. So the search first asks the
+// forwarder, which finds out once for all its clients whether another way could do better.
+
+const (
+	// answerWithin is how long a way may leave a question unanswered, beyond the trip.
+	answerWithin = 500 * time.Millisecond
+	// A way that cannot say how it fares is trusted for this long.
+	trustPrimaryFor = time.Second
+	trustOldFor     = 2500 * time.Millisecond
+	// stallFor is how long a client keeps away from members that no follower hears. It may
+	// be the only one that reaches them, and must then be writing again within ten seconds (P5).
+	stallFor = 4500 * time.Millisecond
+	// returnFor is the time that a stalled forwarder gets once another way has worked, since
+	// the members may have just come back.
+	returnFor = time.Second
+	// maxTried bounds the other ways that a search keeps probing.
+	maxTried = 6
+)
+
+// debt is a shard's writes since the last that got through.
+type debt struct {
+	search      *search // Nil if there is no debt.
+	since, last shard.Instant
+}
+
+// leg is what the shards of one search had in common when they fell into debt.
+type leg struct{ way, primary *peer }
+
+// search looks for a way that works.
+type search struct {
+	leg
+	shards []shard.ID // May name some whose debt has ended.
+	timer  *time.Timer
+	ended  bool
+
+	// What is known of the way.
+	outlook  wire.Outlook
+	unfit    bool          // It has said that it cannot take the writes.
+	askedAt  shard.Instant // Of the open question, or zero.
+	nextAsk  shard.Instant
+	probing  map[*peer]bool
+	tried    []*peer // The other ways, oldest first.
+	dialled  []*peer // Those of them whose connections are the search's own.
+	turn     int
+	nextTurn shard.Instant
+	found    *peer // Another way that has worked.
+	foundAt  shard.Instant
+}
+
+// owe notes that a write has not got through. If unfit, its way has said that it cannot take it.
+func (r *Router) owe(c *call, unfit bool, now shard.Instant) {
+	if r.opts.Forwarder || c.verb != wire.Change || c.gate == nil || r.ctx.Err() != nil {
+		return
+	}
+	g, at := &r.gates[c.shard], leg{r.wayOf(c.shard), r.primary(c.shard)}
+	if at.way == nil {
+		return
+	}
+	if g.debt.search == nil || g.debt.search.way != at.way {
+		s := r.searches[at]
+		if s == nil {
+			s = r.newSearch(at)
+		}
+		if !slices.Contains(s.shards, c.shard) {
+			s.shards = append(s.shards, c.shard)
+		}
+		g.debt = debt{search: s, since: max(c.began, g.deliveredAt)}
+	}
+	g.debt.last = now
+	if s := g.debt.search; unfit && !s.unfit {
+		s.unfit = true
+		s.timer.Reset(0)
+	}
+}
+
+// paid ends a shard's debt, since its way works.
+func (r *Router) paid(id shard.ID, now shard.Instant) {
+	r.gates[id].deliveredAt, r.gates[id].debt = now, debt{}
+}
+
+func (r *Router) newSearch(at leg) *search {
+	s := &search{leg: at, probing: map[*peer]bool{}}
+	s.timer = time.AfterFunc(0, func() {
+		r.mu.Lock()
+		defer r.unlock()
+		r.pursue(s, r.now())
+	})
+	r.searches[at] = s
+	return s
+}
+
+// owed drops the shards that need no search, and returns the start of the oldest debt, or zero.
+// A client that has stopped writing is owed nothing.
+func (r *Router) owed(s *search, now shard.Instant) (since shard.Instant) {
+	s.shards = slices.DeleteFunc(s.shards, func(id shard.ID) bool {
+		d := &r.gates[id].debt
+		if d.search == s && (r.wayOf(id) != s.way || now.Sub(d.last) > DefaultTimeout) {
+			*d = debt{}
+		}
+		if d.search == s && (since == 0 || d.since < since) {
+			since = d.since
+		}
+		return d.search != s
+	})
+	return since
+}
+
+// pursue is one beat of a search.
+func (r *Router) pursue(s *search, now shard.Instant) {
+	if s.ended {
+		return
+	}
+	since := r.owed(s, now)
+	if since == 0 || r.ctx.Err() != nil {
+		r.endSearch(s, nil)
+		return
+	}
+	// One shard may be down for a reason of its own, so each beat draws another.
+	id, age := s.shards[rand.N(len(s.shards))], now.Sub(since)
+	s.timer.Reset(nextBeat(max(age, 2*slowWrite), now, r.phase).Sub(now))
+	gone := s.wayIsGone(now)
+	if age < slowWrite && !gone {
+		return
+	}
+	r.questionWay(s, id, now)
+	stalled := !gone && s.outlook == wire.Stalled
+	switch {
+	case !r.doubts(s, id, age, now):
+		s.found = nil
+	case s.found != nil && (!stalled || now.Sub(s.foundAt) >= returnFor):
+		r.take(s, id, s.found, now)
+	default:
+		r.tryOthers(s, id, stalled, now)
+	}
+}
+
+// wayIsGone reports that the way does not even answer, or is of no use.
+func (s *search) wayIsGone(now shard.Instant) bool {
+	n := s.way.conn
+	return s.unfit || s.way.down || s.askedAt != 0 && n != nil && n.lastSign() < s.askedAt && now.Sub(s.askedAt) > answerWithin+s.way.distance*3/2
+}
+
+// doubts reports that another way may do better.
+func (r *Router) doubts(s *search, id shard.ID, age time.Duration, now shard.Instant) bool {
+	n := s.way.conn
+	switch {
+	case s.wayIsGone(now):
+		return true
+	case n == nil || !n.greeted: // A dial has its own limit, and another would cost another handshake.
+		return age > stallFor
+	case n.flowing(now):
+		return false
+	case s.way == r.primary(id):
+		return age > trustPrimaryFor
+	case n.version < wire.V3:
+		return age > trustOldFor
+	}
+	return s.outlook == wire.CutOff || s.outlook != wire.Reached && age > stallFor
+}
+
+// questionWay asks the way how it fares, and probes it, since all the callers may have left.
+func (r *Router) questionWay(s *search, id shard.ID, now shard.Instant) {
+	p := s.way
+	if p.conn != nil && p.conn.greeted && s.askedAt == 0 && now >= s.nextAsk {
+		question := &wire.Request{Verb: wire.Locate, Shard: id}
+		if p.conn.version >= wire.V3 && p != r.primary(id) {
+			question.Verb = wire.Reach
+		}
+		s.askedAt, s.nextAsk = now, now.Add(answerWithin)
+		r.askWithin(question, p, MaxWriteTimeout, now, func(result *Result) {
+			s.askedAt, s.outlook = 0, wire.NoOutlook
+			if result.Err == nil && question.Verb == wire.Reach {
+				s.outlook, s.unfit = result.Response.Outlook, false
+			}
+		})
+	}
+	if s.probing[p] || r.peers[p.ID] != p {
+		return
+	}
+	s.probing[p] = true
+	r.probe(id, p, now, func(result *Result) {
+		if delete(s.probing, p); result.Err == nil && !s.ended {
+			s.unfit, s.found = false, nil
+			if r.gates[id].debt.search == s {
+				r.paid(id, r.now())
+			}
+		}
+	})
+}
+
+// tryOthers probes the ways that are open, and one more if its turn has come.
+func (r *Router) tryOthers(s *search, id shard.ID, stalled bool, now shard.Instant) {
+	if s.way == s.primary && s.tried == nil { // Members that have named a new primary before can do so at once.
+		s.tried = slices.DeleteFunc(r.members(id), func(p *peer) bool { return p == s.way || p.conn == nil })
+	}
+	if now >= s.nextTurn {
+		r.takeTurn(s, id, stalled, now)
+	}
+	for _, p := range s.tried {
+		if p.conn != nil && r.peers[p.ID] == p {
+			r.tryWay(s, id, p, now)
+		}
+	}
+}
+
+func (r *Router) takeTurn(s *search, id shard.ID, stalled bool, now shard.Instant) {
+	ways := r.otherWays(s, id, stalled)
+	if len(ways) == 0 {
+		return
+	}
+	// The one that has waited longest goes next, so all come round again.
+	p := slices.MinFunc(ways, func(a, b *peer) int { return slices.Index(s.tried, a) - slices.Index(s.tried, b) })
+	if s.turn++; s.turn > maxTried {
+		r.reviseOrRefresh(now)
+	}
+	s.nextTurn = now.Add(extraDialGap)
+	s.tried = append(slices.DeleteFunc(s.tried, func(q *peer) bool { return q == p }), p)
+	if len(s.tried) > maxTried {
+		r.release(s, s.tried[0])
+		s.tried = s.tried[1:]
+	}
+	for _, q := range s.tried {
+		if stalled && q != p && q.conn != nil && !q.conn.greeted {
+			r.release(s, q) // Stopped members then find one handshake for each client, and no more.
+		}
+	}
+	if p.conn == nil && !slices.Contains(s.dialled, p) {
+		s.dialled = append(s.dialled, p)
+	}
+	r.tryWay(s, id, p, now)
+	if s.wayIsGone(now) && r.mayForward(p) {
+		// Any forwarder is better than none, and a crowd must come to rest on one even in a stall.
+		r.askWithin(&wire.Request{Verb: wire.Locate, Shard: id}, p, maxSilence, now, func(result *Result) {
+			if now := r.now(); result.Err == nil && result.Response.Config.Epoch != 0 && s.way != s.primary && r.mayForward(p) && s.wayIsGone(now) {
+				r.take(s, id, p, now)
+			}
+		})
+	}
+}
+
+// otherWays returns one way of each kind, since those of a kind tend to fail together: a near
+// follower, one in another region, one of the group that the shard is leaving or joining, the
+// members, and any other holder. In a stall, the forwarder has answered for the followers.
+func (r *Router) otherWays(s *search, id shard.ID, stalled bool) (ways []*peer) {
+	draw := func(kind []*peer) {
+		kind = slices.DeleteFunc(kind, func(p *peer) bool { return p == s.way || slices.Contains(ways, p) })
+		if i := slices.IndexFunc(kind, func(p *peer) bool { return !p.down }); len(kind) > 0 {
+			if i < 0 {
+				i = rand.N(len(kind))
+			}
+			ways = append(ways, kind[i])
+		}
+	}
+	// A kind's next node waits until every kind has had its turn.
+	drawOnce := func(kind []*peer) {
+		if i := slices.IndexFunc(kind, func(p *peer) bool { return slices.Contains(s.tried, p) }); i >= 0 {
+			kind = kind[i : i+1]
+		}
+		draw(kind)
+	}
+	if f := r.forwardersOf(id); !stalled {
+		drawOnce(r.fitToForward(f.near))
+		drawOnce(r.fitToForward(f.far))
+		drawOnce(r.peersOf(r.Layout().Guests(id)))
+	}
+	for _, p := range r.members(id) {
+		draw([]*peer{p})
+	}
+	if !stalled {
+		rest := r.peersOf(r.Layout().Keepers(id))
+		rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+		if s.turn >= len(ways) && s.turn%2 == 0 {
+			draw(rest)
+		}
+	}
+	return ways
+}
+
+// tryWay probes another way, unless a probe is on it.
+func (r *Router) tryWay(s *search, id shard.ID, p *peer, now shard.Instant) {
+	if s.probing[p] {
+		return
+	}
+	s.probing[p] = true
+	r.probe(id, p, now, func(result *Result) {
+		switch delete(s.probing, p); {
+		case s.ended:
+		case result.Err == nil && s.wayIsGone(r.now()):
+			r.take(s, id, p, r.now())
+		case result.Err == nil && s.found == nil:
+			s.found, s.foundAt = p, r.now()
+			s.timer.Reset(0)
+		case result.Err != nil && s.turn <= maxTried && (result.Err.Code == wire.NoCopy || costNothing(result.Err)):
+			s.nextTurn = 0
+			s.timer.Reset(0)
+		}
+	})
+}
+
+// take ends a search. All of the group's shards on its way go to p, except those that the
+// way has served meanwhile.
+func (r *Router) take(s *search, sought shard.ID, p *peer, now shard.Instant) {
+	if s.ended || r.peers[p.ID] != p {
+		s.found = nil
+		return
+	}
+	since, gone := r.owed(s, now), s.wayIsGone(now) && !s.unfit
+	d := &detour{via: p, sought: sought}
+	for id := range shard.ID(len(r.gates)) {
+		g := &r.gates[id]
+		if r.groupOf(id) == r.groupOf(sought) && r.wayOf(id) == s.way && (gone || g.debt.search != nil || g.deliveredAt <= since) {
+			g.detour, g.debt, g.writes.outage = d, debt{}, outage{}
+		}
+	}
+	p.owesSince = 0
+	r.reroute(func(id shard.ID) bool { return r.gates[id].detour == d }, now)
+	r.endSearch(s, p)
+}
+
+// endSearch hangs up on the ways that were not taken. A member that was stopped then finds
+// closed sockets, which cost it no handshake.
+func (r *Router) endSearch(s *search, taken *peer) {
+	s.ended = true
+	s.timer.Stop()
+	delete(r.searches, s.leg)
+	for _, id := range s.shards {
+		if d := &r.gates[id].debt; d.search == s {
+			*d = debt{}
+		}
+	}
+	for _, p := range s.tried {
+		if p != taken && (s.way != s.primary || p.memberships == 0) { // A direct writer needs the members.
+			r.release(s, p)
+		}
+	}
+}
+
+func (r *Router) release(s *search, p *peer) {
+	wanted := func(other *search) bool { return other != s && (other.way == p || slices.Contains(other.tried, p)) }
+	if slices.Contains(s.dialled, p) && !slices.ContainsFunc(slices.Collect(maps.Values(r.searches)), wanted) {
+		r.hangUp(p)
+	}
+}
+
+// probe sends a write by way of p, whose condition cannot hold. It changes nothing, and its
+// answer shows that p reaches a primary that leads its sync set (W1).
+func (r *Router) probe(id shard.ID, p *peer, now shard.Instant, then func(*Result)) {
+	never := shard.Op{Kind: shard.OpCheck, Key: shard.KeyIn(id, len(r.gates)), If: shard.IfVersion, Version: math.MaxInt64}
+	req := &wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: []shard.Op{never}}}
+	r.askWithin(req, p, maxSilence, now, func(result *Result) {
+		if result.Err != nil && result.Err.Code == wire.Unavailable && result.Err.Cause == nil && r.now().Sub(now) <= forwardFor/2 {
+			r.doubtClock(p, r.now())
+		}
+		then(result)
+	})
+}

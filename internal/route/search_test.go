@@ -1,0 +1,188 @@
+package route
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// timeouts are those of callers. The first ends before a write counts as slow, and the
+// third just after a forwarder has held one for half of its time.
+var timeouts = []time.Duration{200 * time.Millisecond, time.Second, 2 * time.Second, DefaultTimeout}
+
+func putIn(id shard.ID) *wire.Request { return put(string(shard.KeyIn(id, fakeShards))) }
+
+// cutOff cuts nodes off from all others. Clients still reach them.
+func (f *fakeCluster) cutOff(nodes ...*fakeNode) {
+	lost := *f.layout.Load()
+	lost.Version++
+	lost.Nodes = slices.Clone(lost.Nodes)
+	for i := range lost.Nodes {
+		lost.Nodes[i].Addr = f.void
+	}
+	for _, n := range nodes {
+		n.forwarder.SetLayout(&lost)
+	}
+}
+
+func freeze(nodes ...*fakeNode) {
+	for _, n := range nodes {
+		n.freeze()
+	}
+}
+
+// Each fault leaves a sync set that works, and that the client can reach.
+func TestEveryCallerWritesAgainWithinTenSeconds(t *testing.T) {
+	t.Parallel()
+	faults := map[string]func(f *fakeCluster, way *fakeNode){
+		"the forwarder is cut off":  func(f *fakeCluster, way *fakeNode) { f.cutOff(way) },
+		"the region is frozen":      func(f *fakeCluster, _ *fakeNode) { freeze(f.nodes[:6]...); f.elect(2, "n6", "n7") },
+		"only secondaries are left": func(f *fakeCluster, _ *fakeNode) { freeze(append(f.nodes[3:], f.nodes[0])...); f.elect(2, "n1", "n2") },
+		"every follower is cut off": func(f *fakeCluster, _ *fakeNode) { f.cutOff(f.nodes[3:]...) },
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeCluster(t)
+			way := f.node(through(t, f.dial(t, Options{})))
+			var clients []*Router
+			for range timeouts {
+				clients = append(clients, f.dial(t, Options{}))
+				through(t, clients[len(clients)-1])
+			}
+			fault(f, way)
+			var callers sync.WaitGroup
+			for i, timeout := range timeouts {
+				callers.Go(func() { wantEveryShardWritten(t, clients[i], timeout) })
+			}
+			callers.Wait()
+		})
+	}
+}
+
+// wantEveryShardWritten goes from shard to shard. Once one has taken a write, all must.
+func wantEveryShardWritten(t *testing.T, r *Router, timeout time.Duration) {
+	began, id := time.Now(), shard.ID(0)
+	for ; r.Do(t.Context(), putIn(id%fakeShards), Plan{Timeout: timeout}).Err != nil && time.Since(began) < patient; id++ {
+	}
+	if took := time.Since(began); took >= patient {
+		t.Errorf("with a timeout of %v, nothing was written for %v", timeout, took)
+		return
+	}
+	for id := range shard.ID(fakeShards) {
+		if err := r.Do(t.Context(), putIn(id), Plan{Timeout: forwardFor}).Err; err != nil {
+			t.Errorf("with a timeout of %v, a later write went back: %v", timeout, err)
+		}
+	}
+}
+
+func TestADirectWriterWithAShortTimeoutLeavesAFrozenPrimary(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.dialDirect(t, Options{})
+	must(t, r, put("k"))
+	f.nodes[0].freeze()
+	f.elect(2, "n2", "n1")
+	wantEveryShardWritten(t, r, timeouts[0])
+}
+
+func TestAForwarderThatFrozeGetsNoWriteUntilItAnswers(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{})
+	through(t, r)
+	freeze(append(f.nodes[3:], f.nodes[0])...)
+	f.elect(2, "n1", "n2")
+	must(t, r, put("k"))
+	for i, began := shard.ID(0), time.Now(); time.Since(began) < 2*dialTimeout; i++ {
+		if err := r.Do(t.Context(), putIn(i%fakeShards), Plan{Timeout: forwardFor}).Err; err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(pollEvery / 10)
+	}
+}
+
+func TestShortReadsLeaveFrozenFollowers(t *testing.T) {
+	t.Parallel()
+	f := newFakeClusterOf(t, 6)
+	r := f.dial(t, Options{})
+	must(t, r, get("k"))
+	freeze(f.nodes[3:]...)
+	read := get("k")
+	read.MaxAge = 0
+	eventually(t, "a read is served", func() bool { return r.Do(t.Context(), read, Plan{Timeout: timeouts[0]}).Err == nil })
+}
+
+func TestACrowdStaysWithItsForwardersWhileTheMembersAreStopped(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	clients := f.crowd(t, 40)
+	for _, r := range clients {
+		must(t, r, put("k"))
+	}
+	connections := func() (sum int64) {
+		for _, n := range f.nodes {
+			sum += n.clients.Load()
+		}
+		return sum
+	}
+	before := connections()
+	for _, n := range f.nodes {
+		n.staleReads.Store(true)
+	}
+	for _, n := range f.nodes[:3] {
+		n.behave(silent)
+	}
+	for _, r := range clients {
+		begin(r, put("k"), Plan{})
+	}
+	time.Sleep(stallFor - time.Second)
+	if more := connections() - before; more >= int64(len(clients))/2 {
+		t.Errorf("%d clients opened %d more connections", len(clients), more)
+	}
+}
+
+// twoGroups gives shard 0 a home of its own, on the last two nodes.
+func (f *fakeCluster) twoGroups(move placement.Move) {
+	next := *f.layout.Load()
+	next.Version++
+	all := next.Groups[0].Nodes
+	next.Groups = []placement.Group{{Nodes: all[:6]}, {Nodes: all[6:]}}
+	next.Homes = slices.Clone(next.Homes)
+	next.Homes[0] = placement.Home{Group: 1, Members: all[6:], Move: move}
+	f.layout.Store(&next)
+}
+
+func TestALayoutComesOverAnyOpenConnection(t *testing.T) {
+	for _, req := range []*wire.Request{putIn(0), get(string(shard.KeyIn(0, fakeShards)))} {
+		t.Run(fmt.Sprint("verb ", req.Verb), func(t *testing.T) {
+			t.Parallel()
+			f := newFakeCluster(t)
+			shrunk := *f.layout.Load()
+			f.twoGroups(placement.Move{})
+			r := f.dial(t, Options{})
+			must(t, r, get(string(shard.KeyIn(1, fakeShards))))
+			shrunk.Version, shrunk.Groups = r.Layout().Version+1, r.Layout().Groups[:1]
+			f.layout.Store(&shrunk)
+			f.nodes[6].kill()
+			f.nodes[7].kill()
+			must(t, r, req)
+		})
+	}
+}
+
+func TestAShardThatSwitchesToDeadNodesIsServedByItsOldGroup(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	f.twoGroups(placement.Move{Stage: placement.Switching})
+	f.nodes[6].kill()
+	f.nodes[7].kill()
+	must(t, f.dial(t, Options{}), putIn(0))
+	must(t, f.dial(t, Options{}), get(string(shard.KeyIn(0, fakeShards))))
+}

@@ -1,0 +1,12 @@
+package wire
+
+// Outlook is a forwarder's word on whether another way to a shard's primary could do better.
+type Outlook uint8
+
+// The outlooks.
+const (
+	NoOutlook Outlook = iota
+	Reached           // It delivers to the primary, or hears every member of a shard that nobody leads.
+	Stalled           // It delivers nothing, and no other follower is known to fare better.
+	CutOff            // The primary leads and does not answer it, or it hears too few nodes to tell.
+)
