@@ -17,6 +17,8 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
+
+	"github.com/cascade-kv/cascade/internal/resolve"
 )
 
 const (
@@ -54,7 +56,7 @@ func newEndpoint(addr string, o Options) (_ *endpoint, err error) {
 	e := &endpoint{addr: addr, open: o.Dialer}
 	if e.open == nil {
 		e.open = func(ctx context.Context, addr string) (net.Conn, error) {
-			return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+			return resolve.System.Dial(ctx, &net.Dialer{KeepAlive: -1}, addr)
 		}
 	}
 	examining := grpc.DialOption(grpc.EmptyDialOption{})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/fault"
 	"github.com/cascade-kv/cascade/internal/link"
+	"github.com/cascade-kv/cascade/internal/resolve"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -44,7 +45,7 @@ func (n *node) controlDialer() func(context.Context, string) (net.Conn, error) {
 		return nil
 	}
 	return func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		conn, err := resolve.System.Dial(ctx, new(net.Dialer), addr)
 		if err != nil {
 			return nil, err
 		}

@@ -72,6 +72,9 @@ func (n *node) adoptLayout(layout *placement.Layout) {
 	l.changes = append(l.changes[max(0, len(l.changes)+1-keptChanges):], change)
 	n.layout.Store(layout)
 	l.mu.Unlock()
+	if change.Regroups() || change.Concerns(old, n.ID) {
+		n.prepareNames(layout)
+	}
 	n.router.SetLayout(layout)
 	n.forwarder.SetLayout(layout)
 	for _, now := range change.Nodes {

@@ -202,6 +202,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.servingSince = clock.Now()
 	n.events.logger, n.clients = n.Logger, admit.NewLine()
 	n.forwarder.init(n, layout.Shards())
+	n.prepareNames(layout)
 	n.backoff = admit.NewBackoff()
 	handshakes, guests := admit.NewHandshakes(), link.NewGuests(n.listeners.peer.Addr())
 	configs, snapshots, witness := newConfigs(n), newSnapshots(ctx, n), newWitness(n)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/resolve"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -61,5 +62,24 @@ func (l *lazyRouter) Close() {
 	l.closed = true
 	if router := l.router.Load(); router != nil {
 		router.Close()
+	}
+}
+
+// prepareNames looks up the nodes that a failover may have to dial: all that keep one of this node's shards.
+func (n *node) prepareNames(layout *placement.Layout) {
+	own := layout.GroupOf(n.ID)
+	groups := map[placement.GroupID]bool{own: true}
+	for _, home := range layout.Homes {
+		if home.Move.Stage != "" && (home.Group == own || home.Move.Other == own) {
+			groups[home.Group], groups[home.Move.Other] = true, true
+		}
+	}
+	for id, group := range layout.EachGroup {
+		for _, node := range group.Nodes {
+			if groups[id] {
+				peer, _ := layout.Node(node)
+				resolve.System.Prepare(peer.Addr)
+			}
+		}
 	}
 }
