@@ -17,6 +17,7 @@ const (
 	minHandshakes = 64
 	maxHandshakes = 1024
 	maxPeerConns  = 4096
+	maxRouters    = 4096
 	maxStreams    = 256
 	maxBackups    = 32
 
@@ -72,7 +73,7 @@ func (m *Mesh) serve(tcp net.Conn) {
 		return
 	}
 	m.handshakes.give()
-	defer m.accepted[hello.Kind].give()
+	defer m.placesFor(hello).give()
 
 	o := &m.options
 	if m.isFar(hello.Region) {
@@ -169,10 +170,19 @@ func (m *Mesh) admit(h Hello) error {
 	case h.Lane >= wire.Lanes:
 		return refusal("there is no lane %d", h.Lane)
 	}
-	if !m.accepted[h.Kind].tryTake() {
+	if !m.placesFor(h).tryTake() {
 		return refusal(reasonFull)
 	}
 	return nil
+}
+
+// placesFor keeps other nodes' routers apart from clients. A forwarder before wire version 3
+// does not say that it is a router.
+func (m *Mesh) placesFor(h Hello) slots {
+	if (h.Router || h.Forwarder) && h.Access == auth.Admin && (h.Kind == KindClient || h.Kind == KindBundle) {
+		return m.routers
+	}
+	return m.accepted[h.Kind]
 }
 
 func (m *Mesh) turnAway(nc net.Conn, err error) {

@@ -10,9 +10,11 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -58,12 +60,15 @@ type Conn struct {
 	in    []byte // Received bytes, of which in[taken:] are not yet returned.
 	taken int
 
+	arrivingAt atomic.Int64
+
 	heldIn, heldOut holding // The reader's, and under mu.
 
 	mu       sync.Mutex
 	out      [][]byte // Chunks waiting for the socket.
 	written  int      // How much of out[0] the socket has taken.
 	backlog  int
+	sent     int64
 	draining bool          // A goroutine owns the socket's writing side.
 	progress chan struct{} // If not nil, closed when backlog falls or err is set.
 	err      error         // Why Send no longer works.
@@ -90,6 +95,9 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		if rest := c.in[c.taken:]; int64(len(rest)) >= size {
 			c.taken += int(size)
 			return rest[lengthBytes:size:size], nil
+		}
+		if size > lengthBytes {
+			c.arrivingAt.Store(int64(clock.Now()))
 		}
 		c.makeRoom(int(size))
 		var err error
@@ -187,6 +195,7 @@ func (c *Conn) put(parts ...[]byte) error {
 
 func (c *Conn) enqueue(p []byte) {
 	c.backlog += len(p)
+	c.sent += int64(len(p))
 	for len(p) > 0 {
 		if len(c.out) == 0 || len(c.out[len(c.out)-1]) == chunkBytes {
 			c.out = append(c.out, borrow())

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/resolve"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -66,6 +67,8 @@ type Hello struct {
 	// Forwarder marks a node that sends the writes of many clients. They must not wait
 	// for each other's refusals.
 	Forwarder bool `json:"forwarder,omitempty"`
+	// Router marks a node that passes on requests. It takes no place from a client.
+	Router bool `json:"router,omitempty"`
 
 	Bundle string `json:"bundle,omitempty"` // Random, and the same on all of a bundle's connections.
 }
@@ -98,6 +101,7 @@ type ClientOptions struct {
 	Region  shard.Region    // Where the client is. Empty means no emulated delay.
 
 	Forwarder   bool  // See Hello.Forwarder.
+	Router      bool  // See Hello.Router.
 	From        *Mesh // A forwarder's own, if it has one. Faults between the two nodes then apply.
 	Credentials *auth.Credentials
 }
@@ -120,7 +124,7 @@ func DialBackup(ctx context.Context, addr string, o ClientOptions) (net.Conn, er
 }
 
 func (o ClientOptions) dialer(addr string, kind Kind) dialer {
-	hello := Hello{Kind: kind, Speaks: wire.Spoken(), Cluster: o.Cluster, To: o.Node, Region: o.Region, Forwarder: o.Forwarder}
+	hello := Hello{Kind: kind, Speaks: wire.Spoken(), Cluster: o.Cluster, To: o.Node, Region: o.Region, Forwarder: o.Forwarder, Router: o.Router}
 	if o.From != nil {
 		hello.Node = o.From.options.Self
 	}
@@ -142,7 +146,7 @@ func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
 			return nil, Welcome{}, fmt.Errorf("connect to %s: %w", d.addr, err)
 		}
 	}
-	tcp, err := (&net.Dialer{Timeout: d.connectTimeout}).DialContext(ctx, "tcp", d.addr)
+	tcp, err := resolve.System.Dial(ctx, &net.Dialer{Timeout: d.connectTimeout}, d.addr)
 	if err != nil {
 		return nil, Welcome{}, err
 	}

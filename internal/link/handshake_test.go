@@ -133,7 +133,7 @@ func FuzzGreeting(f *testing.F) {
 	node := newTestNet(f).start("a", "east")
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if h, err := readGreeting[Hello](bytes.NewReader(input)); err == nil && node.admit(h) == nil {
-			node.accepted[h.Kind].give()
+			node.placesFor(h).give()
 			if h.Lane >= wire.Lanes || h.Kind != KindClient && (h.Cluster != "c1" || h.To != "a") {
 				t.Fatalf("admitted %+v", h)
 			}

@@ -78,6 +78,7 @@ type Mesh struct {
 
 	handshakes slots
 	accepted   map[Kind]slots
+	routers    slots
 
 	hushed  atomic.Pointer[intake]
 	bundles assembly
@@ -106,6 +107,7 @@ func newMesh(o Options, t tuning) *Mesh {
 		warning:    rate.Sometimes{Interval: warnEvery},
 		peers:      map[shard.NodeID]*peer{},
 		handshakes: make(slots, min(max(o.MaxClients, minHandshakes), maxHandshakes)),
+		routers:    make(slots, max(o.MaxClients, maxRouters)),
 		accepted: map[Kind]slots{
 			KindClient: make(slots, o.MaxClients),
 			KindBundle: make(slots, max(o.MaxClients, bundleShape.size())),

@@ -1,6 +1,10 @@
 package link
 
-import "net"
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
 
 // macOS is for development on loopback, where TCP's defaults do.
 
@@ -9,3 +13,8 @@ func tuneLane(net.Conn) {}
 func delayAcks(uintptr) {}
 
 func tuneLongLink(net.Conn) {}
+
+func unacknowledged(fd uintptr) int {
+	bytes, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NWRITE)
+	return bytes
+}

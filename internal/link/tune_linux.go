@@ -59,6 +59,12 @@ func renewBBR(fd int) {
 	}
 }
 
+// unacknowledged returns the bytes that the kernel has taken, and the other machine has not.
+func unacknowledged(fd uintptr) int {
+	bytes, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+	return bytes
+}
+
 // delayAcks makes the kernel acknowledge every second frame, and not each one.
 func delayAcks(fd uintptr) { setOptionNow(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) }
 

@@ -231,7 +231,7 @@ func (f *fakeCluster) answer(n *fakeNode, req *wire.Request, response *wire.Resp
 			response.Refusal = *wire.Refuse(wire.Unavailable, "not the primary")
 		}
 	case wire.Reach:
-		response.Outlook, response.Config = n.forwarder.Outlook(req.Shard)
+		response.Outlook, _ = n.forwarder.Outlook(req.Shard)
 	case wire.Time:
 		response.Clock, response.Wall = clock.Now(), f.timeOn(n)
 	case wire.Describe:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/resolve"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -47,6 +48,9 @@ func (r *Router) forwardersOf(id shard.ID) *forwarders {
 		} else {
 			g.forwarders.far = append(g.forwarders.far, peers...)
 		}
+	}
+	for _, p := range slices.Concat(r.members(id), g.forwarders.near, g.forwarders.far[:min(len(g.forwarders.far), 1)]) {
+		resolve.System.Prepare(p.Addr) // A search must not wait for a name server.
 	}
 	return g.forwarders
 }

@@ -97,12 +97,12 @@ func (s *stamper) append(frame []byte, c *call) []byte {
 }
 
 // greeted takes what a node's greeting says, before anything is sent.
-func (r *Router) greeted(p *peer, n *connection, dialled shard.Instant, welcome link.Welcome) {
+func (r *Router) greeted(p *peer, n *connection, conn *link.Conn, dialled shard.Instant, welcome link.Welcome) {
 	r.mu.Lock()
 	defer r.unlock()
 	n.clock = newNodeClock(sample{dialled, welcome.Clock, r.now()})
 	n.clock.lead, n.clock.shared = lead{welcome.Wall, n.clock.steadySince}, r.sharesMachine(p)
-	n.greeted, n.version, n.owedFrom = true, welcome.Version, 0
+	n.greeted, n.link, n.version, n.owedFrom = true, conn, welcome.Version, 0
 	p.old, p.redial, p.down = welcome.Version < wire.V2, 0, false
 }
 
@@ -141,3 +141,6 @@ func (r *Router) sharesMachine(p *peer) bool {
 	}
 	return p.Host != "" && p.Host == thisMachine
 }
+
+// readsClock reports that a sample is on its way from p.
+func (p *peer) readsClock() bool { return p != nil && p.conn != nil && p.conn.clock.asking }

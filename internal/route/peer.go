@@ -67,6 +67,8 @@ type connection struct {
 	excess   time.Duration // What a forwarder's recent writes took beyond their trips.
 	heardAt  shard.Instant
 	version  wire.Version
+	link     *link.Conn // Nil until it is greeted.
+	upload   upload
 	bundled  bool
 	wake     chan struct{}
 	release  *time.Timer // Wakes the writer at due.
@@ -90,13 +92,9 @@ func (p *peer) failed(now shard.Instant) bool {
 	return p.down || n != nil && n.owedFrom != 0 && now.Sub(max(n.owedFrom, n.lastSign())) > failedAfter+dialTrips*p.distance
 }
 
-func (n *connection) lastSign() shard.Instant { return n.heardAt }
-
-func (n *connection) flowing(shard.Instant) bool { return false }
-
 // heard notes that the node has answered.
 func (n *connection) heard(now shard.Instant) {
-	if n.heardAt = now; n.owedFrom != 0 {
+	if n.heardAt, n.upload.excused = now, 0; n.owedFrom != 0 {
 		n.trip.Observe(now.Sub(n.owedFrom))
 		n.pacer.Gap, n.owedFrom = n.trip.FrameGap(), 0
 	}
@@ -160,7 +158,7 @@ func (r *Router) dial(ctx context.Context, p *peer, n *connection) (*link.Conn, 
 	defer cancel()
 	o := link.ClientOptions{
 		Cluster: r.Layout().Cluster, Node: p.ID, Region: r.opts.Region, Credentials: r.opts.Credentials, Forwarder: r.opts.Forwarder,
-		From: r.opts.Mesh,
+		From: r.opts.Mesh, Router: r.opts.Self != "",
 	}
 	if n.bundled {
 		return link.DialBundle(ctx, p.Addr, o)
@@ -175,7 +173,7 @@ func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 	if err != nil {
 		return err
 	}
-	r.greeted(p, n, dialled, welcome)
+	r.greeted(p, n, conn, dialled, welcome)
 	context.AfterFunc(ctx, func() { conn.Close() })
 	go func() { r.disconnect(p, n, r.read(p, n, conn)) }()
 	var frame []byte
@@ -191,6 +189,9 @@ func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 		}
 		if err := conn.Send(frame); err != nil {
 			return err
+		}
+		if len(frame) >= largeFrame {
+			r.sentLarge(ctx, n)
 		}
 		// What stays queued here can still be sent elsewhere, or fail for certain.
 		if err := conn.WaitBacklog(ctx, wire.FullFrameBytes); err != nil {
@@ -253,7 +254,7 @@ func (r *Router) watch(p *peer, n *connection) {
 	if n.watching = p.conn == n && n.owedFrom != 0; !n.watching {
 		return
 	}
-	if left := maxSilence - now.Sub(n.owedFrom); left > 0 {
+	if left := maxSilence - now.Sub(max(n.owedFrom, n.flowedAt())); left > 0 {
 		n.watchdog.Reset(left)
 	} else {
 		r.drop(p, errSilent, now)

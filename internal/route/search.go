@@ -153,7 +153,7 @@ func (r *Router) pursue(s *search, now shard.Instant) {
 // wayIsGone reports that the way does not even answer, or is of no use.
 func (s *search) wayIsGone(now shard.Instant) bool {
 	n := s.way.conn
-	return s.unfit || s.way.down || s.askedAt != 0 && n != nil && n.lastSign() < s.askedAt && now.Sub(s.askedAt) > answerWithin+s.way.distance*3/2
+	return s.unfit || s.way.down || s.askedAt != 0 && n != nil && now.Sub(max(s.askedAt, n.lastSign())) > answerWithin+s.way.distance*3/2
 }
 
 // doubts reports that another way may do better.
@@ -256,7 +256,7 @@ func (r *Router) takeTurn(s *search, id shard.ID, stalled bool, now shard.Instan
 
 // otherWays returns one way of each kind, since those of a kind tend to fail together: a near
 // follower, one in another region, one of the group that the shard is leaving or joining, the
-// members, and any other holder. In a stall, the forwarder has answered for the followers.
+// members, and later any other holder. In a stall, the forwarder has answered for the followers.
 func (r *Router) otherWays(s *search, id shard.ID, stalled bool) (ways []*peer) {
 	draw := func(kind []*peer) {
 		kind = slices.DeleteFunc(kind, func(p *peer) bool { return p == s.way || slices.Contains(ways, p) })
@@ -282,12 +282,10 @@ func (r *Router) otherWays(s *search, id shard.ID, stalled bool) (ways []*peer) 
 	for _, p := range r.members(id) {
 		draw([]*peer{p})
 	}
-	if !stalled {
+	if s.turn >= len(ways) && s.turn%2 == 0 {
 		rest := r.peersOf(r.Layout().Keepers(id))
 		rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
-		if s.turn >= len(ways) && s.turn%2 == 0 {
-			draw(rest)
-		}
+		draw(rest)
 	}
 	return ways
 }
@@ -364,7 +362,7 @@ func (r *Router) probe(id shard.ID, p *peer, now shard.Instant, then func(*Resul
 	never := shard.Op{Kind: shard.OpCheck, Key: shard.KeyIn(id, len(r.gates)), If: shard.IfVersion, Version: math.MaxInt64}
 	req := &wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: []shard.Op{never}}}
 	r.askWithin(req, p, maxSilence, now, func(result *Result) {
-		if result.Err != nil && result.Err.Code == wire.Unavailable && result.Err.Cause == nil && r.now().Sub(now) <= forwardFor/2 {
+		if result.Err != nil && result.Err.Code == wire.Unavailable && result.Err.Cause == nil && !p.held(now, r.now()) {
 			r.doubtClock(p, r.now())
 		}
 		then(result)

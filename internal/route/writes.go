@@ -60,6 +60,9 @@ func (r *Router) writeDue(c *call, now shard.Instant) {
 	switch {
 	case c.waiting() == 0 && c.last != nil && c.last.Wait > 0 && !c.paid && !r.budget.spend(0, now):
 		// The primary is slow, so old writes must leave room for new ones.
+	case c.waiting() == 0 && !c.paid && r.wayOf(c.shard).readsClock():
+		r.pause(c, firstWritePause, now) // With the same reading, it would be refused again.
+		return
 	case c.waiting() == 0:
 		if r.mayRetry(c, now) {
 			r.sendWrite(c, now)
@@ -76,8 +79,7 @@ func (r *Router) writeDue(c *call, now shard.Instant) {
 
 // writeFailed handles a refusal by p, or the end of its connection. Another way is for the search to find.
 func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
-	held := c.forwarded && now.Sub(c.sentAt) > forwardFor/2 // After a quicker refusal, it has not really tried.
-	if !held && c.last.Code == wire.Unavailable {
+	if c.last.Code == wire.Unavailable && (!c.forwarded || !p.held(c.sentAt, now)) {
 		r.doubtClock(p, now)
 	}
 	if c.forwarded && c.last.Wait > 0 && p.conn != nil {
@@ -89,6 +91,11 @@ func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
 	}
 	r.owe(c, p == r.wayOf(c.shard) && p.conn != nil && (c.last.Code == wire.NoCopy || !c.forwarded || p.old), now)
 	r.rest(c, firstWritePause, now)
+}
+
+// held reports that p, as a forwarder, had a write for long enough to have really tried.
+func (p *peer) held(sentAt, now shard.Instant) bool {
+	return p.conn != nil && now.Sub(max(sentAt, p.conn.upload.movedAt)) > forwardFor/2
 }
 
 // Learn tells a node's router of a config that the node has adopted.

@@ -57,7 +57,7 @@ func TestLateConflictDoesNotAnswerForARepeat(t *testing.T) {
 	r := f.dialDirect(t, Options{})
 	holding := func(until <-chan struct{}, failure shard.Failure) behaviour {
 		return func(req *wire.Request, response *wire.Response) bool {
-			if req.Verb == wire.Change {
+			if req.Verb == wire.Change && !isProbe(req) {
 				<-until
 				response.Outcome = shard.Outcome{Failure: failure}.Pack()
 			}
