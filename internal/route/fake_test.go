@@ -171,6 +171,7 @@ func (f *fakeCluster) serve(n *fakeNode, conn *link.Conn, bundled bool) {
 	var req wire.Request
 	var response wire.Response
 	var out []byte
+	greeted := f.ahead.Load()
 	for {
 		frame, err := conn.ReadFrame()
 		if n.frames.Add(1); bundled {
@@ -178,11 +179,23 @@ func (f *fakeCluster) serve(n *fakeNode, conn *link.Conn, bundled bool) {
 		}
 		for out = out[:0]; err == nil && len(frame) > 0; {
 			frame, err = req.Decode(frame)
+			// The node's clock has run on for as long as the router's has stood still.
+			gained := time.Duration(f.ahead.Load()-greeted) * time.Millisecond
+			if n.wasPaused.Load() {
+				gained = 0
+			}
+			if req.Deadline != 0 {
+				if req.Deadline = req.Deadline.Add(-gained); gained > 0 && req.Deadline < clock.Now() {
+					out = (&wire.Response{Call: req.Call, Verb: req.Verb, Refusal: *wire.Refuse(wire.Unavailable, "overdue")}).Append(out)
+					continue
+				}
+			}
 			if req.Forward != 0 && n.behaviour.Load() == nil && f.config.Load().Primary().Node != n.id {
 				n.forward(conn, &req)
 				continue
 			}
 			f.answer(n, &req, &response)
+			response.Clock = response.Clock.Add(gained)
 			if b := n.behaviour.Load(); b == nil || (*b)(&req, &response) {
 				out = response.Append(out)
 			}
