@@ -81,8 +81,7 @@ func (r *Router) Outlook(id shard.ID) (wire.Outlook, shard.Config) {
 func (r *Router) inquire(id shard.ID, meanwhile wire.Outlook, now shard.Instant) *inquiry {
 	q, name, members, primary := &inquiry{outlook: meanwhile, began: now, open: 1}, rosterOf(r.syncSets[id]), r.members(id), r.primary(id)
 	r.inquiries[name] = q
-	var answered func()
-	answered = func() {
+	answered := func() {
 		if q.open--; q.open > 0 {
 			return
 		}

@@ -69,7 +69,8 @@ func TestEveryCallerWritesAgainWithinTenSeconds(t *testing.T) {
 // wantEveryShardWritten goes from shard to shard. Once one has taken a write, all must.
 func wantEveryShardWritten(t *testing.T, r *Router, timeout time.Duration) {
 	began, id := time.Now(), shard.ID(0)
-	for ; r.Do(t.Context(), putIn(id%fakeShards), Plan{Timeout: timeout}).Err != nil && time.Since(began) < patient; id++ {
+	for r.Do(t.Context(), putIn(id%fakeShards), Plan{Timeout: timeout}).Err != nil && time.Since(began) < patient {
+		id++
 	}
 	if took := time.Since(began); took >= patient {
 		t.Errorf("with a timeout of %v, nothing was written for %v", timeout, took)
