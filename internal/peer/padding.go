@@ -22,8 +22,9 @@ type padding struct {
 // WatchFullSize keeps asking the peer for a full-sized packet, for as long as it is called. All peers
 // are asked at the same moments, so that a fault here does not look like one of theirs.
 func (p *Peer) WatchFullSize() {
-	now := p.table.local.Now
-	if period := shard.Instant(padEvery); now/period != p.padAskedAt/period && p.Version() >= wire.V3 {
+	now, period := p.table.local.Now, shard.Instant(padEvery)
+	lost := p.paddedAt < p.padAskedAt && p.answeredPing > p.padAskedAt // A later ping has overtaken it.
+	if (lost || now/period != p.padAskedAt/period) && p.Version() >= wire.V3 {
 		p.padAskedAt = now
 		p.Send(wire.Control, 0, &wire.Padding{})
 	}

@@ -96,7 +96,7 @@ func TestAJoinerThatNeedsASnapshotBlocksNoIntactOne(t *testing.T) {
 		start b
 		advance 3s
 		start c
-		within 2s c.member=yes writable=yes
+		within 500ms c.member=yes writable=yes
 	`)
 }
 
