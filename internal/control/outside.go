@@ -50,12 +50,13 @@ var errUnexamined = errors.New("too few members of the control store have been c
 // run tells one process of an outside member from another, and from its own past.
 type run struct {
 	Start  float64       `json:"start"`  // By its wall clock, so it moves if that is set. Zero if it tells none.
-	Behind time.Duration `json:"behind"` // How far that clock has been behind a node's.
+	Behind time.Duration `json:"behind"` // How far that clock has been behind a node's, at most.
+	waited time.Duration // For the answer, which leaves Behind that uncertain.
 }
 
 // continues reports that the member cannot have gone back since it was found as earlier.
 func (r run) continues(earlier run) bool {
-	return r.Start != 0 && r.Start == earlier.Start && r.Behind <= earlier.Behind+maxLostTime+dateGrain
+	return r.Start != 0 && r.Start == earlier.Start && r.Behind-r.waited <= earlier.Behind+maxLostTime+dateGrain
 }
 
 // examiner is the side of an endpoint that keeps swaps from a member whose restart is not
@@ -229,6 +230,7 @@ func (e *endpoint) readRun(ctx context.Context) (run, error) {
 		return run{}, ctx.Err()
 	}
 	defer response.Body.Close()
+	answered := e.examiner.clock.now()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	metrics, _ := parser.TextToMetricFamilies(io.LimitReader(response.Body, maxMetricsBytes)) // What it could read will do.
 	start := metrics["process_start_time_seconds"].GetMetric()
@@ -236,5 +238,5 @@ func (e *endpoint) readRun(ctx context.Context) (run, error) {
 	if err != nil || len(start) == 0 {
 		return run{}, ctx.Err()
 	}
-	return run{Start: start[0].GetGauge().GetValue(), Behind: asked.Sub(date)}, nil
+	return run{Start: start[0].GetGauge().GetValue(), Behind: answered.Sub(date), waited: answered.Sub(asked)}, nil
 }
