@@ -22,11 +22,11 @@ func newRecoverCommand() *cobra.Command {
 that have no intact member, or adopt a cluster whose folders were copied.
 
 Start the control store and every node that you can, then run recover. It rebuilds
-the store at once, as far as that provably loses nothing. It also lets a restarted
-member go on that waits only for a second one, so do not run it for a member whose
-disk was restored from a snapshot while another may come back. For any shard that is
-left it shows each copy's position, the copy that would be promoted, and what may
-be lost. That happens only if you give both --members-stopped and --accept-loss.
+the store at once, as far as that provably loses nothing. For any shard that is
+left it shows the copy that would go on, and what may be lost. A restarted member
+that waits only for a second one loses nothing, unless its disk was restored from
+a snapshot. These shards go on only if you give both
+--members-stopped and --accept-loss.
 
 An old member that still runs, out of reach, could confirm writes that are then
 lost. Make sure that none does. With --addr, the control store must belong to

@@ -12,7 +12,8 @@ import (
 
 // trustLoneMembers lets each restarted member go on that waits only for a second disk (S9), and
 // returns the configs that those wait in. Such a member takes over by itself, with its whole log.
-func (r *rescuer) trustLoneMembers(ctx context.Context) (trusted []shard.Config, err error) {
+// Its disk may have gone back, so without a confirmation they are only shown, and counted as proposed.
+func (r *rescuer) trustLoneMembers(ctx context.Context) (trusted []shard.Config, proposed int, err error) {
 	answers := survey.All(ctx, r.router)
 	byNode := map[shard.NodeID][]shard.ID{}
 	for id := range shard.ID(answers.Layout.Shards()) {
@@ -22,20 +23,28 @@ func (r *rescuer) trustLoneMembers(ctx context.Context) (trusted []shard.Config,
 			continue
 		}
 		lone := copies[i]
+		if !r.Confirmed {
+			proposed, byNode[lone.Member.Node] = proposed+1, append(byNode[lone.Member.Node], id)
+			continue
+		}
 		done, err := insist(ctx, func(ctx context.Context) (bool, error) { return r.store.TrustAlone(ctx, lone.Config, lone.Member) })
 		if err != nil {
-			return trusted, fmt.Errorf("%w; run this again", err)
+			return trusted, 0, fmt.Errorf("%w; run this again", err)
 		}
 		if done {
 			trusted, byNode[lone.Member.Node] = append(trusted, lone.Config), append(byNode[lone.Member.Node], id)
 		}
 	}
+	goes := "goes"
+	if !r.Confirmed {
+		goes = "would go"
+	}
 	for _, node := range answers.Layout.Nodes {
 		if ids := byNode[node.ID]; ids != nil {
-			fmt.Fprintf(r.Out, "%s goes on alone in %s. Its disk holds every write that the other nodes know of.\n", node.ID, survey.Named("shard", ids))
+			fmt.Fprintf(r.Out, "%s %s on alone in %s. Nothing is lost unless its disk was restored from a snapshot.\n", node.ID, goes, survey.Named("shard", ids))
 		}
 	}
-	return trusted, nil
+	return trusted, proposed, nil
 }
 
 // soonWritable reports whether these shards take writes within settleTime.

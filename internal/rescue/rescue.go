@@ -57,7 +57,7 @@ type rescuer struct {
 // Outcome counts the shards that Run dealt with.
 type Outcome struct {
 	Rebuilt  int  // Their configs were restored to a lost control store.
-	Proposed int  // They have no intact member.
+	Proposed int  // They have no member that is known to be intact.
 	Trusted  int  // They go on from one restarted member.
 	Waived   bool // Sync sets may change without the nodes that have not vouched for the store.
 }
@@ -80,7 +80,7 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 	if err != nil {
 		return outcome, errors.Join(err, unsafe)
 	}
-	trusted, err := r.trustLoneMembers(ctx)
+	trusted, alone, err := r.trustLoneMembers(ctx)
 	if outcome.Trusted = len(trusted); err != nil {
 		return outcome, errors.Join(err, unsafe)
 	}
@@ -101,7 +101,7 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 	for _, p := range proposals {
 		p.Print(o.Out)
 	}
-	if outcome.Proposed = len(proposals); o.Confirmed && len(proposals) > 0 {
+	if outcome.Proposed = alone + len(proposals); o.Confirmed && len(proposals) > 0 {
 		err = r.promote(ctx, proposals)
 	} else if slow && len(proposals) == 0 && unvouched == nil {
 		err = r.awaitWritable(ctx, trusted)

@@ -126,7 +126,10 @@ func TestRecoverLetsALoneRestartedMemberGoOn(t *testing.T) {
 	l.await("every shard's wait", func() bool {
 		return slices.ContainsFunc(l.survey().Problems(), func(p survey.Problem) bool { return p.What == syncset.Alone && len(p.Shards) == shards })
 	})
-	l.succeed("recover")
+	if said, err := l.cascade("recover"); err != nil || !strings.Contains(said, "would go on alone") || l.survey().Writable(0) {
+		t.Fatalf("a disk that may have gone back was trusted without the flags: %s", said)
+	}
+	l.succeed("recover", "--members-stopped", "--accept-loss")
 	l.writesGoOn()
 	if config := l.survey().Config(0); config.Generation != 0 {
 		t.Errorf("the member did not simply take over: %+v", config)

@@ -12,7 +12,7 @@ import (
 
 // Alone is the problem of a restarted member that has found nothing wrong with its disk, and no second one to compare it with.
 const Alone = "it restarted, and waits for a second member, since only that can show that its disk was not restored from a snapshot; " +
-	"start one, or if the others are gone for good and the disk was not restored, run `cascade recover`"
+	"start one, or if the others are gone for good, run `cascade recover`"
 
 // recovery is a restarted member's inquiry into one config (S9).
 type recovery struct {

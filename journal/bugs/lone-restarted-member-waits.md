@@ -3,7 +3,7 @@
 Status: open.
 
 This is the price of [closing a loss](k1-disk-rollback.md). If two members are destroyed and the third restarts, writes no longer resume within 10 s. `status` says why, and
-`cascade recover` goes on with nothing lost. So does starting the other two with empty folders. A survivor that did not restart waits for nobody.
+`cascade recover` goes on with nothing lost. It needs both of its flags, since it cannot tell a restored disk either. So does starting the other two with empty folders. A survivor that did not restart waits for nobody.
 
 An intact disk and a restored one cannot be told apart there, unless every write first waits for a node outside the sync set.
 

@@ -201,7 +201,7 @@ func (n *nemesis) loneRecover() {
 			}
 			return nil
 		}))
-		n.operate("recover")
+		n.operate("recover", "--members-stopped", "--accept-loss")
 	})
 }
 
