@@ -199,8 +199,10 @@ func (c *Clock) Vote(now shard.Instant, wall shard.WallTime) {
 	confirmed := false
 	for host, s := range c.samples {
 		if s = s.aged(now); c.Hears(host, now) {
-			c.votes = append(c.votes, s.vote(own))
-			confirmed = confirmed || s.vote(c.agreed).agrees(c.agreed)
+			if vote, cast := c.voteOf(s, own, now); cast {
+				c.votes = append(c.votes, vote)
+				confirmed = confirmed || s.vote(c.agreed).agrees(c.agreed)
+			}
 		}
 	}
 	slices.Sort(c.votes)
@@ -223,6 +225,24 @@ func (c *Clock) Vote(now shard.Instant, wall shard.WallTime) {
 		c.Reading = Reading{earliest: low, latest: high}
 	}
 	c.allowForPause(own, now)
+}
+
+// voteOf returns a host's vote. If a quick answer disagrees with this node's clock, a slow one
+// sides with that where it can, and has no vote if it fits both.
+func (c *Clock) voteOf(s sample, own offset, now shard.Instant) (vote offset, cast bool) {
+	if vote = s.vote(own); s.least.agrees(s.most) {
+		return vote, true
+	}
+	fitsOwn, fitsRival := vote.agrees(own), false
+	for host, quick := range c.samples {
+		rival := quick.aged(now).vote(own)
+		if quick.least.agrees(quick.most) && c.Hears(host, now) && !rival.agrees(own) && s.vote(rival).agrees(rival) {
+			if !fitsRival || rival < vote { // The least, so that the map's order decides nothing.
+				vote, fitsRival = rival, true
+			}
+		}
+	}
+	return vote, !fitsOwn || !fitsRival
 }
 
 // allowForPause covers a pause that is too short to void the votes, which are then behind by

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/knownbug"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -172,5 +173,31 @@ func TestAnUnnoticedPauseCostsNoMoreThanItsLength(t *testing.T) {
 		if got := o.At(o.now(), o.wall(pause)).Latest; got < o.wall(0) || got > o.wall(pause) {
 			t.Errorf("after a pause of %v, the time is off by %d ms", pause, got-o.wall(pause))
 		}
+	}
+}
+
+func TestASlowAnswerDoesNotSideWithAWrongClock(t *testing.T) {
+	for _, own := range []time.Duration{1500 * time.Millisecond, year} {
+		var o observer
+		o.Vote(o.now(), o.wall(own))
+		o.hear("slow", 0, 4*time.Second, 0)
+		o.hear("quick", 0, 0, 0)
+		o.Vote(o.now(), o.wall(own))
+		if early := o.At(o.now(), o.wall(own)).Earliest - o.wall(0); early > 5 {
+			t.Errorf("with its own clock %v ahead, it ends lives %d ms early", own, early)
+		}
+	}
+}
+
+func TestAWrongClockEndsNoLifeWhileEveryAnswerIsSlow(t *testing.T) {
+	const own = 1500 * time.Millisecond
+	bug := knownbug.Open(t, "slow-answers-hide-wrong-clock")
+	var o observer
+	o.Vote(o.now(), o.wall(own))
+	o.hear("0", 0, 2*time.Second, 0)
+	o.hear("1", 0, 2*time.Second, 0)
+	o.Vote(o.now(), o.wall(own))
+	if early := o.At(o.now(), o.wall(own)).Earliest - o.wall(0); o.Sure(o.now(), o.wall(own)) && early > 5 {
+		bug.Errorf("it ends lives %d ms early", early)
 	}
 }

@@ -9,8 +9,12 @@ The simulator found two ways in which a primary that woke from a pause cut lives
 - After a pause, the last agreed time is behind too, so a tie went to a host whose clock was slow, and lives lost 6.7 s. A jump is now settled only
   by a host that agrees or by a third, and any peer's ping can raise the doubt.
 
+Once the simulator's allowance for a wrong clock was cut to 0.5 s, it found a third. A host that woke from a pause answered an old ping, and its wide bounds
+covered the primary's own wrong clock. Together they outvoted the one quick, right answer, and a key expired 1.4 s early. A slow answer that fits both now has no vote.
+[One case is open](slow-answers-hide-wrong-clock.md).
+
 After a pause, a primary that hears one disagreeing clock waits for its other member's. [Expiry](../expiry.md) has the details.
 
-`TestAnUnnoticedPauseCostsNoMoreThanItsLength`, `TestAfterAPauseOneWrongHostShortensNoLife` and the stories
+`TestASlowAnswerDoesNotSideWithAWrongClock`, `TestAnUnnoticedPauseCostsNoMoreThanItsLength`, `TestAfterAPauseOneWrongHostShortensNoLife` and the stories
 `TestW3AShortPauseIsNotMagnifiedBySlowAnswers`, `TestW3APrimaryDoubtsTheTimeOnceAnyPeerShowsThatItWasPaused` and
 `TestW3APausedPrimaryDoesNotSideWithAWrongClock` show it.
