@@ -3,9 +3,11 @@ package cascade
 import (
 	"context"
 	"iter"
+	"math/rand/v2"
 	"strings"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -86,7 +88,7 @@ func (s *Session) follow(ctx context.Context, feed Feed, opts []ReadOption, yiel
 			return err
 		}
 		req.After = feed.After
-		result := s.client.router.Do(ctx, &req, plan)
+		result := outlastOverload(ctx, plan, func(plan route.Plan) route.Result { return s.client.router.Do(ctx, &req, plan) })
 		if result.Err != nil {
 			return result.Err
 		}
@@ -100,6 +102,21 @@ func (s *Session) follow(ctx context.Context, feed Feed, opts []ReadOption, yiel
 			}
 		}
 		feed.After = max(feed.After, result.Response.Position)
+	}
+}
+
+// outlastOverload repeats a request that is shed, for as long as its plan allows. A caller
+// can repeat a read that has failed, but a watch would end.
+func outlastOverload(ctx context.Context, plan route.Plan, attempt func(route.Plan) route.Result) route.Result {
+	const firstPause, longestPause = 100 * time.Millisecond, time.Second
+	deadline := clock.Now().Add(plan.Timeout)
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		result := attempt(plan)
+		if result.Err == nil || result.Err.Code != wire.Overloaded || clock.Now() >= deadline {
+			return result
+		}
+		_ = clock.Sleep(ctx, pause-rand.N(pause/2)) // The next attempt reports a context that has ended.
+		plan.Timeout = max(deadline.Sub(clock.Now()), minFeedTimeout)
 	}
 }
 

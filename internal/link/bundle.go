@@ -21,7 +21,9 @@ type bundle struct {
 	arrived  net.Conn // Its writing end.
 	remote   net.Addr
 	in       merger
-	ended    atomic.Int32 // Connections.
+	ended    atomic.Int32  // Connections.
+	wanted   chan struct{} // Closed at the first Read. By then its reader has said what counts its bytes.
+	want     func()
 
 	ctx context.Context // Ends with the bundle.
 	end context.CancelFunc
@@ -51,6 +53,8 @@ func DialBundle(ctx context.Context, addr string, o ClientOptions) (*Conn, Welco
 func newBundle(s *session) *bundle {
 	b := &bundle{out: s, remote: s.conns[0].RemoteAddr()}
 	b.Conn, b.arrived = net.Pipe()
+	b.wanted = make(chan struct{})
+	b.want = sync.OnceFunc(func() { close(b.wanted) })
 	b.ctx, b.end = context.WithCancel(context.Background())
 	b.in.init(b.ctx, func(pieces [][]byte) {
 		for _, piece := range pieces {
@@ -81,6 +85,11 @@ func (b *bundle) receive(c *Conn) {
 		b.end()
 	}
 	time.AfterFunc(refusalLinger, b.end)
+}
+
+func (b *bundle) Read(p []byte) (int, error) {
+	b.want()
+	return b.Conn.Read(p)
 }
 
 // TryWrite sends what fits without a wait.
@@ -193,5 +202,9 @@ func (m *Mesh) serveBundled(c *Conn, h Hello) {
 	if last {
 		m.running.Go(func() { m.serveClient(b, h) })
 	}
-	b.receive(c)
+	select {
+	case <-b.wanted:
+		b.receive(c)
+	case <-b.ctx.Done():
+	}
 }

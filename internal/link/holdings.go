@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"io"
 	"sync"
+	"sync/atomic"
 )
 
 // progressBytes is how much a connection must move to count as no slower than a new one.
@@ -29,20 +30,32 @@ func (all *Holdings) Serve(c *Conn, serve func()) {
 	c.mu.Lock()
 	c.heldIn, c.heldOut = holding{all: all, socket: c.socket}, holding{all: all, socket: c.socket}
 	c.mu.Unlock()
+	nc := c.socket.Conn
+	if c.socket.gate != nil {
+		nc = c.socket.gate.Conn
+	}
+	if b, ok := nc.(*bundle); ok {
+		b.in.mu.Lock()
+		b.in.held = holding{all: all, socket: b}
+		b.in.mu.Unlock()
+	}
 	defer c.heldIn.note(0, 0)
 	serve()
 }
+
+// Evicted reports that Holdings has hung up on c. Its reader must let go of its frame.
+func (c *Conn) Evicted() bool { return c.heldIn.evicted.Load() || c.heldOut.evicted.Load() }
 
 // holding is the bytes that wait in one direction of a connection. Calls must not overlap.
 type holding struct {
 	all     *Holdings // Nil if there is no bound.
 	socket  io.Closer
 	counted bool
+	evicted atomic.Bool
 
 	// Under all.mu.
 	place        *list.Element
 	bytes, moved int
-	evicted      bool
 }
 
 // note says how many bytes wait, and how many have moved on since the last call.
@@ -60,7 +73,7 @@ func (all *Holdings) update(h *holding, bytes, moved int) {
 	if h.moved += moved; !h.counted || h.moved >= progressBytes {
 		all.remove(h)
 	}
-	if !h.counted || h.evicted {
+	if !h.counted || h.evicted.Load() {
 		return
 	}
 	if h.place == nil {
@@ -70,7 +83,7 @@ func (all *Holdings) update(h *holding, bytes, moved int) {
 	for all.total > all.limit {
 		slowest := all.line.Front().Value.(*holding)
 		all.remove(slowest)
-		slowest.evicted = true
+		slowest.evicted.Store(true)
 		go slowest.socket.Close()
 	}
 }

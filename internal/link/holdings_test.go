@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"net"
 	"testing"
+
+	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/auth/authtest"
 )
 
 func TestTheSlowestClientGivesWayToAPromptOne(t *testing.T) {
@@ -32,4 +35,41 @@ func TestTheSlowestClientGivesWayToAPromptOne(t *testing.T) {
 	_, err := slowClient.Write([]byte{0})
 	must(t, err)
 	must(t, next(t, slow))
+}
+
+func TestOnlyAServerIsBelievedToBeAForwarder(t *testing.T) {
+	master, believed := authtest.Init(t), make(chan bool, 1)
+	node := newTestNet(t).start("a", "", with(t, master.Server(auth.Node)), func(o *Options) {
+		o.Client = func(_ *Conn, h Hello) { believed <- h.Forwarder || h.Router }
+	})
+	for dir, want := range map[string]bool{master.Client("read-only"): false, master.Client("admin"): false, master.Server(auth.Node): true} {
+		c, _, err := DialClient(t.Context(), node.addr, ClientOptions{Forwarder: true, Router: true, Credentials: authtest.Load(t, dir)})
+		must(t, err)
+		if got := next(t, believed); got != want {
+			t.Errorf("with %s, the claim was believed: %v", dir, got)
+		}
+		c.Close()
+	}
+}
+
+func TestABundlesEarlyPiecesAreCounted(t *testing.T) {
+	const limit = maxEarlyBytes / 8
+	for name, faults := range map[string]func(*Options){"plain": func(*Options) {}, "behind a gate": new(testFaults).install} {
+		t.Run(name, func(t *testing.T) {
+			held, ended := NewHoldings(limit), make(chan struct{})
+			node := newTestNet(t).start("a", "east", faults, func(o *Options) {
+				o.Client = func(c *Conn, h Hello) {
+					held.Serve(c, func() { echoFrames(c, h) })
+					close(ended)
+				}
+			})
+			c := dialBundle(t, node.addr)
+			b := c.socket.Conn.(*bundle)
+			b.mu.Lock()
+			b.out.sequence++ // The first piece never comes.
+			b.mu.Unlock()
+			must(t, c.Send(make([]byte, 2*limit)))
+			next(t, ended)
+		})
+	}
 }

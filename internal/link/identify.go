@@ -81,7 +81,7 @@ func (m *Mesh) secureAccepted(tcp net.Conn) (net.Conn, error) {
 }
 
 // identify sets h.Access, or refuses. A server's certificate allows everything,
-// and a token only what a client does.
+// and a token only what a client does, whatever its hello claims.
 func (m *Mesh) identify(nc net.Conn, h *Hello) error {
 	token, client, credentials := h.Token, h.Kind.fromClient(), m.options.Credentials
 	h.Token = ""
@@ -107,6 +107,9 @@ func (m *Mesh) identify(nc net.Conn, h *Hello) error {
 		default:
 			return access, nil
 		}
+	}
+	if credentials.VerifyServer(chain) != nil {
+		h.Forwarder, h.Router = false, false
 	}
 	granted, err := judge()
 	if h.Access = granted; err == nil {

@@ -32,6 +32,8 @@ type merger struct {
 	early      map[uint64][]byte
 	earlyBytes int
 	ready      [][]byte // In order, and not yet delivered. They lie in their connection's buffer.
+	readyBytes int
+	held       holding // The early frames, until they have been delivered.
 }
 
 type sessionID struct{ mesh, number uint64 }
@@ -72,6 +74,7 @@ func (l *merger) end() {
 		sayGoodbye(l.conns)
 	}
 	l.conns, l.next, l.early, l.earlyBytes = nil, 0, nil, 0
+	l.held.note(0, 0)
 	l.advanced.Broadcast()
 }
 
@@ -119,10 +122,11 @@ func (l *merger) place(id sessionID, frame []byte) error {
 		}
 		l.early[sequence] = bytes.Clone(frame)
 		l.earlyBytes += len(frame) + queueOverhead
+		l.held.note(l.earlyBytes+l.readyBytes, 0)
 		return nil
 	}
 	for more := true; more; {
-		l.ready = append(l.ready, frame)
+		l.ready, l.readyBytes = append(l.ready, frame), l.readyBytes+len(frame)
 		l.next++
 		if frame, more = l.early[l.next]; more {
 			delete(l.early, l.next)
@@ -136,7 +140,8 @@ func (l *merger) place(id sessionID, frame []byte) error {
 func (l *merger) deliver() {
 	if len(l.ready) > 0 {
 		l.handle(l.ready)
+		l.held.note(l.earlyBytes, l.readyBytes)
 	}
 	clear(l.ready)
-	l.ready = l.ready[:0]
+	l.ready, l.readyBytes = l.ready[:0], 0
 }

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/admit"
@@ -29,13 +27,11 @@ const (
 	clientBacklog = 1 << 20
 	// clientStall is how long a client may leave more than that unread.
 	clientStall = 10 * time.Second
-	// A client's waiting reads may take one of this many shares of the node's places, and
-	// this much memory, so that one which never reads starves no other.
-	clientShares       = 2
-	maxClientHeldBytes = 16 << 20
 	// maxBatch bounds the requests and keys that are handled together, and so how
 	// long a step takes.
 	maxBatch = 256
+	// keptAnswerBytes is the largest buffer for answers to writes that a connection keeps.
+	keptAnswerBytes = 8 << 10
 )
 
 // client is one connection that speaks the Go client's protocol.
@@ -47,24 +43,19 @@ type client struct {
 	shared bool        // It is a forwarder's, and carries many clients' writes.
 
 	// The reading goroutine's own.
+	*desk     // Nil between frames, unless answers are gathering.
 	turn      admit.Turn
 	sent      wire.Sent // The last that the client gave.
-	batch     []wire.Request
-	keys      []shard.Key // Of the batch's gets.
-	writes    []write     // Those of the batch that need not wait.
-	response  wire.Response
-	arena     state.Arena
-	out       []byte
-	fruitless int // Requests since the last flush that achieved nothing, less those that did.
+	fruitless int       // Requests since the last flush that achieved nothing, less those that did.
 
 	parking parking
 
 	mu      sync.Mutex
 	answers []byte // To writes, from whichever step settles them.
 
-	later     sync.Mutex // Reads that had to wait answer one at a time.
-	waiting   places
-	heldBytes atomic.Int64 // Of changes that were read for it and not yet sent.
+	later   sync.Mutex // Reads that had to wait answer one at a time.
+	waiting places
+	feeds   chan struct{} // An element for each watch that is reading changes.
 }
 
 // serveClient answers each frame of requests with one frame, except for what has
@@ -73,6 +64,7 @@ func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hell
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, turn: n.clients.Turn()}
+	c.feeds = make(chan struct{}, maxClientFeeds)
 	n.engine.step(func(*core.Core) {}) // Waits for the node's first step.
 	for {
 		frame, err := conn.ReadFrame()
@@ -83,7 +75,7 @@ func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hell
 			c.hangUp(err)
 			return
 		}
-		if !conn.Buffered() && (c.flush() != nil || c.backOff() != nil) {
+		if !conn.Buffered() && (c.leaveDesk() != nil || c.backOff() != nil) {
 			return
 		}
 	}
@@ -120,7 +112,8 @@ func (c *client) hangUp(err error) {
 	if errors.Is(err, link.ErrFrameTooLarge) || errors.Is(err, wire.ErrLongList) {
 		last.Code = wire.TooLarge
 	}
-	c.conn.SendLast(last.Append(c.out))
+	_ = c.leaveDesk() // Then the last frame fails too.
+	c.conn.SendLast(last.Append(nil))
 }
 
 // awaitRoom waits until the client has taken most of its answers, and drops one
@@ -143,8 +136,8 @@ func (c *client) flush() error {
 		return nil
 	}
 	err := c.conn.Send(c.out)
-	if c.out = c.out[:0]; cap(c.out) > wire.FullFrameBytes {
-		c.out, c.arena = nil, state.Arena{}
+	if c.out = c.out[:0]; cap(c.out) > wire.FullFrameBytes || c.conn.Backlog() > clientBacklog {
+		c.dropBuffers()
 	}
 	if err != nil {
 		return err
@@ -157,11 +150,20 @@ func (c *client) flush() error {
 // one are still served.
 func (c *client) serveFrame(frame []byte) error {
 	defer c.turn.End()
+	if len(frame) > admit.SmallBytes { // It may have to wait for a turn.
+		if err := c.leaveDesk(); err != nil {
+			return err
+		}
+	}
 	for len(frame) > 0 {
+		if c.turn.Begin(len(frame)); c.conn.Evicted() {
+			return io.EOF // Nothing counts the frame any more.
+		}
 		var malformed error
-		c.turn.Begin(len(frame))
+		c.takeDesk()
 		frame, malformed = c.decode(frame)
-		if err := cmp.Or(c.serveBatch(), malformed); err != nil {
+		err := cmp.Or(c.serveBatch(), malformed)
+		if c.forgetBatch(); err != nil {
 			return err
 		}
 	}
@@ -171,7 +173,6 @@ func (c *client) serveFrame(frame []byte) error {
 // decode fills the batch with good requests, refuses the bad ones, and returns the
 // rest of the frame.
 func (c *client) decode(frame []byte) (rest []byte, err error) {
-	c.batch, c.keys = c.batch[:0], c.keys[:0]
 	for taken, items := 0, 0; len(frame) > 0 && taken < maxBatch && items < maxBatch; taken++ {
 		batch := slices.Grow(c.batch, 1)[:len(c.batch)+1] // Reuses the slices of an earlier request.
 		req := &batch[len(c.batch)]
@@ -211,26 +212,67 @@ func (c *client) serveBatch() error {
 			c.forward(req)
 		case req.Verb == wire.Change:
 		case !req.IsRead():
-			c.out = c.node.describe(req).Append(c.out)
-		case req.Verb != wire.Follow && c.node.reads.TryRead(req, arrival, &c.response, &c.arena):
-			c.out = c.response.Append(c.out)
-		case c.node.reads.gates[req.Shard].unfed(arrival):
-			reads := &c.node.reads
-			c.out = reads.refuse(req, reads.explain(req.Shard, reads.boundOf(req, arrival), freshness.Stale, arrival)).Append(c.out)
+			if err := c.describe(req); err != nil {
+				return err
+			}
+			arrival = clock.Now()
 		default:
-			c.readLater(req.Append(nil), arrival)
+			if err := c.read(req, arrival); err != nil {
+				return err
+			}
 		}
 		if len(c.out) >= wire.FullFrameBytes {
 			if err := c.flush(); err != nil {
 				return err
 			}
 			arrival = clock.Now()
+		} else if len(c.out) > state.SparingBytes {
+			c.turn.Begin(len(c.out)) // A small frame may ask for much.
 		}
 	}
 	if len(c.out) >= wire.FullFrameBytes {
 		return c.flush()
 	}
 	return nil
+}
+
+// read answers a read now if it can, and otherwise refuses it or lets it wait.
+func (c *client) read(req *wire.Request, arrival shard.Instant) error {
+	reads := &c.node.reads
+	if req.Verb != wire.Follow {
+		switch answered, large := reads.trySparing(req, arrival, &c.response, &c.arena); {
+		case answered:
+			c.out = c.response.Append(c.out)
+			return nil
+		case large:
+			if sent, err := c.readLarge(req, arrival); sent || err != nil {
+				return err
+			}
+		}
+	}
+	if reads.gates[req.Shard].unfed(arrival) {
+		c.out = reads.refuse(req, reads.explain(req.Shard, reads.boundOf(req, arrival), freshness.Stale, arrival)).Append(c.out)
+	} else {
+		c.readLater(req, arrival)
+	}
+	return nil
+}
+
+// describe answers a request about the cluster. A document is far larger than the request for
+// it, and may wait for a look at the node. So the connection waits with no buffer and no turn,
+// encodes in a turn, and sends at once, from when the bytes are counted.
+func (c *client) describe(req *wire.Request) error {
+	if !wantsDocument(req.Verb) {
+		c.out = c.node.describe(req, nil).Append(c.out)
+		return nil
+	}
+	if err := c.standAside(); err != nil {
+		return err
+	}
+	out := c.node.describe(req, func() { c.turn.Begin(admit.SmallBytes + 1) })
+	c.turn.Begin(len(out.Document))
+	c.out = out.Append(c.out)
+	return c.flush()
 }
 
 func (c *client) check(req *wire.Request, shards int) *wire.Refusal {
@@ -242,67 +284,6 @@ func (c *client) check(req *wire.Request, shards int) *wire.Refusal {
 	}
 	req.Restoring = c.access >= auth.Admin
 	return req.Check(shards)
-}
-
-// enter takes one of the client's places for a request that waits, and one of the node's.
-func (c *client) enter(verb wire.Verb) bool {
-	if !c.waiting.take(verb, clientShares) {
-		return false
-	}
-	if !c.node.reads.enter(verb) {
-		c.waiting.free(verb)
-		return false
-	}
-	return true
-}
-
-// readLater answers an encoded read on its own goroutine, since it may wait. Its
-// rows are read only when the client has room for them.
-func (c *client) readLater(encoded []byte, arrival shard.Instant) {
-	reads := &c.node.reads
-	req := new(wire.Request)
-	_, _ = req.Decode(encoded)
-	if req.Verb == wire.Follow {
-		// Earlier requests read their changes first, so a client that takes none shows it
-		// before thousands more have started.
-		runtime.Gosched()
-	}
-	if req.Verb == wire.Follow && c.heldBytes.Load() > maxClientHeldBytes/2 || !c.enter(req.Verb) {
-		c.out = reads.refuse(req, reads.overloaded()).Append(c.out)
-		return
-	}
-	go func() {
-		defer c.waiting.free(req.Verb)
-		defer reads.leave(req.Verb)
-		deadline := clock.Now().Add(maxReadWait)
-		out := reads.wait(c.ctx, req, arrival)
-		reads.fetch(req, out)
-		size := int64(0)
-		for _, e := range out.Entries {
-			size += int64(len(e.Bytes()))
-		}
-		if c.heldBytes.Add(size) > maxClientHeldBytes && size > 0 {
-			c.heldBytes.Add(-size)
-			out, size = reads.refuse(req, reads.overloaded()), 0
-		}
-		defer c.heldBytes.Add(-size)
-		for due := c.sendLater(req, out, arrival); due != nil; {
-			due = c.sendLater(req, reads.outlive(c.ctx, req, due, deadline), arrival)
-		}
-	}()
-}
-
-// sendLater finishes a read and sends its answer, unless that would show the keys that it returns.
-func (c *client) sendLater(req *wire.Request, out *wire.Response, arrival shard.Instant) (due [][]byte) {
-	c.later.Lock()
-	defer c.later.Unlock()
-	if c.awaitRoom() != nil || c.ctx.Err() != nil {
-		return nil
-	}
-	if out, due = c.node.reads.finish(req, out, arrival); due == nil {
-		_ = c.conn.Send(out.Append(nil))
-	}
-	return due
 }
 
 // answer runs inside a step.
@@ -339,6 +320,8 @@ func (c *client) flushAnswers(leastBytes int) {
 func (c *client) sendAnswers() {
 	if len(c.answers) > 0 {
 		_ = c.conn.Send(c.answers)
-		c.answers = c.answers[:0]
+		if c.answers = c.answers[:0]; cap(c.answers) > keptAnswerBytes {
+			c.answers = nil
+		}
 	}
 }

@@ -21,17 +21,18 @@ const (
 
 // follow fills out with the next changes. If there are none by the deadline, it
 // still says how far it looked.
-func (r *reads) follow(ctx context.Context, req *wire.Request, out *wire.Response, deadline shard.Instant) *wire.Refusal {
+func (r *reads) follow(ctx context.Context, req *wire.Request, out *wire.Response, deadline shard.Instant, pace *feedPace) *wire.Refusal {
 	watches := &r.gates[req.Shard].watches
 	out.Position = req.After
 	for len(out.Entries) == 0 && clock.Now() < deadline && ctx.Err() == nil {
+		pace.leave()
 		lull, last := watches.next(req.Tag, out.Position)
 		if lull != nil {
 			waitFor(ctx, lull.ended, deadline)
 			out.Position = max(out.Position, watches.reach(lull))
 			continue
 		}
-		if r.await(ctx, req.Shard, freshness.Bound{After: last, MaxAge: shard.MaxAge, Arrival: clock.Now()}, deadline) != nil {
+		if r.await(ctx, req.Shard, freshness.Bound{After: last, MaxAge: shard.MaxAge, Arrival: clock.Now()}, deadline) != nil || !pace.enter(deadline) {
 			break
 		}
 		entries, refusal := r.changes(req.Shard, out.Position, last)

@@ -29,6 +29,7 @@ func (f *forwarder) init(n *node, shards int) {
 // informedRouter returns a router that knows the newest layout, and the configs of the node's copies.
 func (n *node) informedRouter(o route.Options) *route.Router {
 	o.Region, o.Self, o.Credentials = n.Region, n.ID, n.credentials
+	o.CallBytes = memoryOf(n.Options).inTransit()
 	router := route.New(n.layout.Load(), o)
 	for id := range n.forwarder.configs {
 		router.Learn(n.config(shard.ID(id)))

@@ -117,6 +117,7 @@ func TestBadInputIsExplained(t *testing.T) {
 		want  string
 	}{
 		{"long key", encoded(wire.Request{Verb: wire.Get, Keys: [][]byte{make([]byte, shard.MaxKeyBytes+1)}}), "TOOLARGE a key"},
+		{"long tag", encoded(wire.Request{Verb: wire.Follow, Tag: make([]byte, shard.MaxKeyBytes+1)}), "TOOLARGE a tag"},
 		{"long value", puts(1, shard.MaxValueBytes+1), "TOOLARGE a value"},
 		{"heavy batch", puts(5, shard.MaxValueBytes), "TOOLARGE a batch"},
 		{"long batch", puts(shard.MaxBatchKeys+1, 1), "TOOLARGE malformed frame: a list is too long; the limit is 1000"},

@@ -8,8 +8,10 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/state"
 	"github.com/cascade-kv/cascade/internal/threads"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // DefaultMemory is the default of Options.Memory.
@@ -39,6 +41,16 @@ func (m memory) state() int64 {
 }
 
 func (m memory) receipts() int { return int(m / 4) }
+
+// inTransit is what may wait for slow Go clients, and also what each router may have in flight.
+// It always has room for the largest frame each way.
+func (m memory) inTransit() int { return max(int(m/8), 2*wire.MaxFrameBytes) }
+
+// waitingReads is for the keys of large reads that wait. A client's share holds the largest.
+func (m memory) waitingReads() int64 { return max(int64(m/16), clientShares*shard.MaxBatchBytes) }
+
+// largeAnswers is how many may be made at once. Each has three copies of up to a batch.
+func (m memory) largeAnswers() int { return max(2, int(m/(32*shard.MaxBatchBytes))) }
 
 func (m memory) goRuntime() int64 { return int64(m) - state.Unmanaged(m.state()) - programBytes }
 

@@ -18,10 +18,10 @@ const (
 
 // observers shares the looks at every copy, which hold the engine's lock, so that no number of callers can crowd the protocol out.
 type observers struct {
-	readiness shared[string]
-	status    shared[wire.NodeStatus]
-	pulse     shared[wire.Pulse]
-	weight    shared[wire.Pulse]
+	readiness          shared[string]
+	status             shared[wire.NodeStatus]
+	pulse              shared[wire.Pulse]
+	weight, inspection sharedDocument
 }
 
 // shared is a look that is taken once for all who wait for it.
@@ -44,4 +44,20 @@ func (s *shared[T]) get(look func() T) T {
 		s.took = clock.Now().Sub(s.began)
 	}
 	return s.value
+}
+
+// sharedDocument is a look that is also encoded once for all.
+type sharedDocument struct{ shared[document] }
+
+type document struct {
+	json []byte
+	err  error
+}
+
+func (s *sharedDocument) get(look func() ([]byte, error)) ([]byte, error) {
+	d := s.shared.get(func() (d document) {
+		d.json, d.err = look()
+		return d
+	})
+	return d.json, d.err
 }

@@ -34,7 +34,7 @@ func TestACrowdOfObserversTakesFewSteps(t *testing.T) {
 	n.serving.Store(true)
 	observers := []func(){
 		func() { handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/readyz", nil)) },
-		func() { _ = n.describe(&wire.Request{Verb: wire.Inspect}) },
+		func() { _ = n.describe(&wire.Request{Verb: wire.Inspect}, nil) },
 	}
 	n.engine.mu.Lock()
 	var asking sync.WaitGroup

@@ -40,6 +40,7 @@ type reads struct {
 	hush    hush
 
 	fetchers chan *fetcher // Those that are free.
+	bulk     bulk
 }
 
 // gate is what the protocol has published of one copy.
@@ -61,6 +62,7 @@ type gate struct {
 func (r *reads) init(n *node, shards int) {
 	r.node, r.gates, r.meter = n, make([]gate, shards), meter.New(shards)
 	r.fetchers, r.hush.waiting = newFetchers(), &r.waiting
+	r.bulk = make(bulk, memoryOf(n.Options).largeAnswers())
 }
 
 // Readable implements replica.Observer.
@@ -113,6 +115,25 @@ func (r *reads) boundOf(req *wire.Request, arrival shard.Instant) freshness.Boun
 // TryRead answers a Get or Scan if the read rule allows it now. The answer's
 // bytes are in arena, which it resets.
 func (r *reads) TryRead(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
+	answered, large := r.trySparing(req, arrival, out, arena)
+	if !large {
+		return answered
+	}
+	r.bulk.enter()
+	defer r.bulk.leave()
+	return r.tryInto(req, arrival, out, arena)
+}
+
+// trySparing is TryRead for an answer that needs no place in bulk, or else says that it is large.
+func (r *reads) trySparing(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) (answered, large bool) {
+	arena.Reset()
+	arena.Sparing = true
+	answered = r.tryInto(req, arrival, out, arena)
+	arena.Sparing = false
+	return answered, arena.Outgrown()
+}
+
+func (r *reads) tryInto(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
 	r.hush.pull(arrival)
 	arena.Brief = true
 	if r.gates[req.Shard].judge(r.boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) || r.dueKeys(req, out, arrival) != nil {
@@ -154,15 +175,18 @@ func (r *reads) Read(ctx context.Context, req *wire.Request, arrival shard.Insta
 	}
 	defer r.leave(req.Verb)
 	deadline := clock.Now().Add(maxReadWait)
-	out, due := r.finish(req, r.wait(ctx, req, arrival), arrival)
+	out, due := r.finish(req, r.wait(ctx, req, arrival, nil), arrival, nil)
 	for due != nil {
-		out, due = r.finish(req, r.outlive(ctx, req, due, deadline), arrival)
+		out, due = r.finish(req, r.outlive(ctx, req, due, deadline), arrival, nil)
 	}
 	return out
 }
 
 // places counts the requests that wait.
-type places struct{ reads, watchers atomic.Int32 }
+type places struct {
+	reads, watchers atomic.Int32
+	bytes           atomic.Int64 // Of the large reads that came on the wire port.
+}
 
 func (p *places) of(verb wire.Verb) (taken *atomic.Int32, most int32) {
 	if verb == wire.Follow {
@@ -217,8 +241,8 @@ func (r *reads) refuse(req *wire.Request, why *wire.Refusal) *wire.Response {
 }
 
 // wait is the part of Read that takes time. It returns a refusal, or a response
-// for finish to complete.
-func (r *reads) wait(ctx context.Context, req *wire.Request, arrival shard.Instant) *wire.Response {
+// for finish to complete. A Follow reads changes only while it has the pace, if there is one.
+func (r *reads) wait(ctx context.Context, req *wire.Request, arrival shard.Instant, pace *feedPace) *wire.Response {
 	out := &wire.Response{Call: req.Call, Verb: req.Verb}
 	// A Redis command may have queued since it arrived, and taken a later position from its session.
 	began := clock.Now()
@@ -226,7 +250,7 @@ func (r *reads) wait(ctx context.Context, req *wire.Request, arrival shard.Insta
 	r.awaitTime(ctx, req, arrival, deadline)
 	refusal := r.await(ctx, req.Shard, r.boundOf(req, arrival), deadline)
 	if refusal == nil && req.Verb == wire.Follow {
-		refusal = r.follow(ctx, req, out, deadline)
+		refusal = r.follow(ctx, req, out, deadline, pace)
 	}
 	if refusal != nil {
 		out = r.refuse(req, refusal)
@@ -242,16 +266,28 @@ func (r *reads) wait(ctx context.Context, req *wire.Request, arrival shard.Insta
 }
 
 // finish is the part of Read that takes memory. In place of an answer that would show keys
-// which are due, it returns those, for outlive.
-func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Instant) (_ *wire.Response, due [][]byte) {
-	switch {
-	case out.Code != wire.OK || req.Verb == wire.Follow:
-	case r.fill(req, out, new(state.Arena)):
-		if due = r.dueKeys(req, out, arrival); due != nil {
-			return nil, due
+// which are due, it returns those, for outlive. Any other goes to send too, if there is one.
+func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (_ *wire.Response, due [][]byte) {
+	if out.Code == wire.OK && req.Verb != wire.Follow {
+		arena := &state.Arena{Sparing: true}
+		filled := r.fill(req, out, arena)
+		if arena.Outgrown() {
+			r.bulk.enter()
+			defer r.bulk.leave()
+			arena.Sparing = false
+			filled = r.fill(req, out, arena)
 		}
-	case out.Code == wire.OK:
-		out = r.refuse(req, wire.Refuse(wire.Stale, "%s cannot read its copy of shard %d", r.node.ID, req.Shard))
+		if filled {
+			due = r.dueKeys(req, out, arrival)
+		} else if out.Code == wire.OK {
+			out = r.refuse(req, wire.Refuse(wire.Stale, "%s cannot read its copy of shard %d", r.node.ID, req.Shard))
+		}
+	}
+	if due != nil {
+		return nil, due
+	}
+	if send != nil {
+		send(out)
 	}
 	return out, nil
 }

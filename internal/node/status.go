@@ -15,8 +15,13 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// describe answers the requests that are about the cluster, not its data.
-func (n *node) describe(req *wire.Request) *wire.Response {
+func wantsDocument(verb wire.Verb) bool {
+	return slices.Contains([]wire.Verb{wire.Describe, wire.Revise, wire.Inspect, wire.Examine, wire.Measure, wire.Weigh}, verb)
+}
+
+// describe answers the requests that are about the cluster, not its data. It calls awaitTurn
+// before it encodes a large document for this caller alone.
+func (n *node) describe(req *wire.Request, awaitTurn func()) *wire.Response {
 	out := &wire.Response{Call: req.Call, Verb: req.Verb}
 	var err error
 	switch req.Verb {
@@ -31,15 +36,18 @@ func (n *node) describe(req *wire.Request) *wire.Response {
 	case wire.Describe:
 		out.Document, err = n.encodeLayout()
 	case wire.Revise:
+		awaitTurn()
 		err = n.revise(req.Version, out)
 	case wire.Weigh:
-		out.Document, err = json.Marshal(n.observers.weight.get(n.weigh))
+		out.Document, err = n.observers.weight.get(func() ([]byte, error) { return json.Marshal(n.weigh()) })
 	case wire.Examine:
 		out.Document, err = json.Marshal(n.examine(req.Shard))
 	case wire.Measure:
-		out.Document, err = json.Marshal(n.pulse(req.Since))
+		pulse := n.pulse(req.Since)
+		awaitTurn()
+		out.Document, err = json.Marshal(pulse)
 	default:
-		out.Document, err = json.Marshal(n.status())
+		out.Document, err = n.observers.inspection.get(func() ([]byte, error) { return json.Marshal(n.status()) })
 	}
 	if err != nil {
 		out.Refusal = *wire.Refuse(wire.Unavailable, "%v", err)

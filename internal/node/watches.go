@@ -1,6 +1,7 @@
 package node
 
 import (
+	"hash/maphash"
 	"sync"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -10,10 +11,18 @@ import (
 // So a write wakes only the watchers of its own tag, and the others read no log.
 type watches struct {
 	mu      sync.Mutex
-	seen    shard.Position         // Every entry up to here is reflected.
-	tags    map[string]*watchedTag // The empty tag stands for the whole shard.
+	seen    shard.Position          // Every entry up to here is reflected.
+	tags    map[tagHash]*watchedTag // The empty tag stands for the whole shard.
 	sweptAt shard.Instant
 }
+
+// tagHash stands for a tag, whose record outlives the requests that are charged for its bytes.
+// Tags with one hash only wake each other's watchers.
+type tagHash uint64
+
+var tagSeed = maphash.MakeSeed()
+
+func hashTag(tag []byte) tagHash { return tagHash(maphash.Bytes(tagSeed, tag)) }
 
 type watchedTag struct {
 	last shard.Position // The tag has not changed after this.
@@ -51,14 +60,14 @@ func (w *watches) applied(entries []shard.Entry) {
 	if len(w.tags) == 0 {
 		return
 	}
-	whole := w.tags[""]
+	whole := w.tags[hashTag(nil)]
 	for _, e := range entries {
 		whole.change(e.Position)
 		for effect := range e.Effects() {
 			if effect.Kind == shard.DeleteTag {
-				w.tags[string(effect.Key)].change(e.Position)
+				w.tags[hashTag(effect.Key)].change(e.Position)
 			} else {
-				w.tags[string(shard.Tag(effect.Key))].change(e.Position)
+				w.tags[hashTag(shard.Tag(effect.Key))].change(e.Position)
 			}
 		}
 	}
@@ -98,13 +107,13 @@ func (w *watches) skipTo(position shard.Position) {
 func (w *watches) next(tag []byte, after shard.Position) (*lull, shard.Position) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	t := w.tags[string(tag)]
+	t := w.tags[hashTag(tag)]
 	if t == nil {
 		if w.tags == nil {
-			w.tags = make(map[string]*watchedTag)
+			w.tags = make(map[tagHash]*watchedTag)
 		}
 		t = &watchedTag{last: w.seen}
-		w.tags[string(tag)] = t
+		w.tags[hashTag(tag)] = t
 	}
 	if t.used = true; after < t.last {
 		return nil, t.last

@@ -24,7 +24,7 @@ func TestAWatcherPassesOtherTagsWithoutReadingThem(t *testing.T) {
 		applyTo(w, shard.Put, "{other}k")
 	}
 	var out wire.Response
-	refusal := n.reads.follow(t.Context(), &wire.Request{Verb: wire.Follow, Tag: []byte("mine")}, &out, clock.Now().Add(100*time.Millisecond))
+	refusal := n.reads.follow(t.Context(), &wire.Request{Verb: wire.Follow, Tag: []byte("mine")}, &out, clock.Now().Add(100*time.Millisecond), nil)
 	if refusal != nil || out.Position != 100 {
 		t.Fatalf("got to %d, and %v", out.Position, refusal)
 	}

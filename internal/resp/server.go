@@ -34,8 +34,8 @@ type Local interface {
 	// AwaitProofs prepares for reads of these shards at age 0. It may give up at any time.
 	AwaitProofs(ctx context.Context, ids []shard.ID, arrival shard.Instant)
 	// TryRead answers a Get or Scan if the read rule allows it right now, without
-	// waiting or allocating. The response's slices are reused by the next call
-	// with the same scratch.
+	// waiting or allocating unless the answer is large. The response's slices are reused
+	// by the next call with the same scratch.
 	TryRead(req *wire.Request, arrival shard.Instant, out *wire.Response, scratch *state.Arena) bool
 	// Read answers a Get, Scan or Follow, after waiting up to a second if needed,
 	// or refuses. The response is the caller's to keep.

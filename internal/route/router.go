@@ -48,6 +48,8 @@ type Options struct {
 	Mesh      *link.Mesh // A forwarder's node's, for the faults of a test.
 	// Delivered, if set, is called after each batch of Receivers.
 	Delivered func()
+	// CallBytes bounds the requests in flight. The default is 256 MiB.
+	CallBytes int
 
 	Credentials *auth.Credentials // Nil for an open cluster.
 }
@@ -148,7 +150,7 @@ func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 	id := c.id
 	r.mu.Lock()
 	defer r.unlock()
-	if r.calls.count >= maxCalls || r.callBytes+len(c.body) > maxCallBytes {
+	if r.calls.count >= maxCalls || r.callBytes+len(c.body) > cmp.Or(r.opts.CallBytes, maxCallBytes) {
 		r.fail(c, refuse(wire.Overloaded, "this client already has %d requests of %d bytes in flight", r.calls.count, r.callBytes))
 		return id
 	}

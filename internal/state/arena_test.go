@@ -51,3 +51,32 @@ func TestALargeAnswerLeavesAnArenaMemoryOnly(t *testing.T) {
 		t.Errorf("a cold get after a large answer got %v, want ErrOnDisk", err)
 	}
 }
+
+func TestASparingArenaRefusesALargeAnswerWithoutCopyingIt(t *testing.T) {
+	s, large := openSpacious(t, vfs.NewMem()), strings.Repeat("x", 4*SparingBytes)
+	write(t, s, 0, put("{small}k", "1"), put("{large}k", large))
+	reads := map[string]func(tag string, a *Arena) ([]shard.Row, shard.Position, error){
+		"get": func(tag string, a *Arena) ([]shard.Row, shard.Position, error) {
+			return s.Get(0, [][]byte{[]byte(tag + "k")}, nil, a)
+		},
+		"scan": func(tag string, a *Arena) ([]shard.Row, shard.Position, error) {
+			return s.Scan(0, shard.Range{Prefix: []byte(tag), Limit: 5}, nil, a)
+		},
+	}
+	for _, place := range []string{"memory", "the disk"} {
+		for name, read := range reads {
+			arena := &Arena{Sparing: true}
+			if _, _, err := read("{large}", arena); !errors.Is(err, ErrOutgrown) || arena.kept > SparingBytes {
+				t.Errorf("a large %s from %s copied %d bytes, and got %v", name, place, arena.kept, err)
+			}
+			arena.Reset()
+			if rows, _, err := read("{small}", arena); err != nil || len(rows) != 1 || string(rows[0].Value) != "1" {
+				t.Errorf("a small %s from %s got %s, %v", name, place, describe(rows...), err)
+			}
+			if rows, _, err := read("{large}", new(Arena)); err != nil || len(rows) != 1 || string(rows[0].Value) != large {
+				t.Errorf("the next %s from %s got %d rows, and %v", name, place, len(rows), err)
+			}
+		}
+		check(t, s.Flush())
+	}
+}

@@ -93,7 +93,7 @@ func (sc *scanner) offerUnhidden(it iterator, h *hider) error {
 			sc.takeOverlay()
 		}
 		if !h.inFrozen(key) && !h.inActive(key) {
-			if err := sc.offer(sc.arena.keep(key), sc.arena.keep(it.Value())); err != nil {
+			if err := sc.offerCopy(key, it.Value()); err != nil {
 				return err
 			}
 		} else if !sc.effort.spend(1) {

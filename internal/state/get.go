@@ -26,7 +26,7 @@ func (s *Store) Get(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena) 
 		row := &rows[len(rows)-1]
 		row.Key = key
 		s.fromMemory(sh, row, arena)
-		if err := budget.spend(row); err != nil {
+		if err := budget.spend(row, arena); err != nil {
 			sh.mu.RUnlock()
 			return rows[:first], 0, err
 		}
@@ -49,7 +49,7 @@ func (s *Store) Get(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena) 
 	for i := first; i < len(rows) && err == nil; i++ {
 		if rows[i].Version == onDisk {
 			if rows[i], err = s.fromDisk(sh, view, it, rows[i].Key, arena); err == nil {
-				err = budget.spend(&rows[i])
+				err = budget.spend(&rows[i], arena)
 			}
 		}
 	}
@@ -73,7 +73,10 @@ func (s *Store) Lookup(id shard.ID, key []byte) (shard.Row, error) {
 // valueBudget is how many more bytes of values an answer may hold.
 type valueBudget int
 
-func (b *valueBudget) spend(row *shard.Row) error {
+func (b *valueBudget) spend(row *shard.Row, arena *Arena) error {
+	if arena.outgrows(0) {
+		return ErrOutgrown
+	}
 	if *b -= valueBudget(len(row.Value)); *b < 0 {
 		return fmt.Errorf("%w: the limit is %d bytes", ErrTooLarge, shard.MaxBatchBytes)
 	}

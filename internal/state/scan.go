@@ -89,6 +89,9 @@ func (s *Store) Scan(id shard.ID, r shard.Range, rows []shard.Row, arena *Arena)
 	if err = cmp.Or(sc.effort.end(), err); err != nil {
 		return rows, 0, err
 	}
+	if arena.Outgrown() {
+		return rows, 0, ErrOutgrown
+	}
 	sc.finish()
 	return sc.rows, position, nil
 }
@@ -143,7 +146,7 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 		}
 	}
 	for ok := it.start(sc.reverse); ok && !sc.full && err == nil; ok = it.step(sc.reverse) {
-		err = sc.offer(sc.arena.keep(it.Key()[tagKeyBytes(sc.tag):]), sc.arena.keep(it.Value()))
+		err = sc.offerCopy(it.Key()[tagKeyBytes(sc.tag):], it.Value())
 	}
 	return position, it.finish(err)
 }
@@ -211,6 +214,15 @@ func (sc *scanner) finish() {
 	for len(sc.overlay) > 0 && !sc.full {
 		sc.takeOverlay()
 	}
+}
+
+// offerCopy offers a row that is valid only until its iterator moves.
+func (sc *scanner) offerCopy(key, stored []byte) error {
+	if sc.arena.outgrows(len(key) + len(stored)) {
+		sc.full = true
+		return nil
+	}
+	return sc.offer(sc.arena.keep(key), sc.arena.keep(stored))
 }
 
 // offer takes the disk's next row, after the overlay's rows that precede it.

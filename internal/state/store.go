@@ -27,6 +27,7 @@ import (
 var (
 	ErrDamaged  = errors.New("the stored state is damaged")
 	ErrTooLarge = errors.New("the values are too large for one answer")
+	ErrOutgrown = errors.New("the rows are too large for a sparing arena")
 	ErrOnDisk   = errors.New("the rows are not in memory")
 	ErrClosed   = errors.New("the state is closed")
 )

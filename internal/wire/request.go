@@ -201,6 +201,10 @@ func (r *Request) Check(shards int) *Refusal {
 		return r.checkKeys(shards)
 	case Scan:
 		return r.checkRange(shards)
+	case Follow:
+		if len(r.Tag) > shard.MaxKeyBytes {
+			return Refuse(TooLarge, "a tag has %d bytes; the limit is %d", len(r.Tag), shard.MaxKeyBytes)
+		}
 	case Change:
 		return r.checkWrite(shards)
 	case Renew:

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// bulk is the node's few places for making a large answer. Nothing counts an answer until it
+// is sent, and its size shows only as it is read. So a read first tries with a sparing arena,
+// and starts again in one of these places. Its holder waits for no client and no turn.
+type bulk chan struct{}
+
+func (b bulk) enter() { b <- struct{}{} }
+func (b bulk) leave() { <-b }
+
+// readLarge tries a read again that has outgrown the desk's arena.
+func (c *client) readLarge(req *wire.Request, arrival shard.Instant) (sent bool, err error) {
+	if err := c.standAside(); err != nil {
+		return false, err
+	}
+	reads := &c.node.reads
+	reads.bulk.enter()
+	if sent = reads.tryInto(req, arrival, &c.response, &c.arena); sent {
+		err = c.send(&c.response)
+	}
+	c.dropBuffers()
+	if reads.bulk.leave(); err != nil {
+		return sent, err
+	}
+	return sent, c.awaitRoom()
+}
+
+// send gives an answer a frame of its own.
+func (c *client) send(out *wire.Response) error {
+	const fieldBytes = 32
+	size := fieldBytes
+	for i := range out.Rows {
+		size += len(out.Rows[i].Key) + len(out.Rows[i].Value) + fieldBytes
+	}
+	return c.conn.Send(out.Append(make([]byte, 0, size)))
+}
