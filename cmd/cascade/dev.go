@@ -58,7 +58,7 @@ func runDev(ctx context.Context, o devcluster.Options, demo bool, out, errOut io
 	} else if err != nil {
 		return err
 	}
-	defer c.Stop()
+	defer c.Dismiss()
 	fmt.Fprintf(out, "started %d nodes with %d shards; see %s\n", len(c.Nodes), c.Spec.Shards, filepath.Join(c.Dir, "cluster.json"))
 	if c.Master != "" {
 		fmt.Fprintf(out, "clients need: export CASCADE_CREDENTIALS=%s\n", c.ClientCredentials())

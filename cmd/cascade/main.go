@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/logqueue"
 )
 
@@ -22,6 +23,8 @@ func run() int {
 	defer stop()
 	// The first signal asks for a clean stop. A second one ends the process.
 	context.AfterFunc(ctx, stop)
+	ctx, release := signal.NotifyContext(ctx, devcluster.Dismissal)
+	defer release()
 
 	root := newRootCommand()
 	if cmd, _, _ := root.Find(os.Args[1:]); slices.Contains(servers, cmd.CommandPath()) {

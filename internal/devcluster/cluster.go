@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -148,20 +149,25 @@ func (c *Cluster) Crashes() error {
 
 // Stop terminates the nodes, which may need the control store while they drain,
 // and then the control members. It leaves Dir in place, and may be called again.
-func (c *Cluster) Stop() {
+func (c *Cluster) Stop() { c.stop(syscall.SIGTERM) }
+
+// Dismiss is Stop for a supervisor that has itself been told to stop.
+func (c *Cluster) Dismiss() { c.stop(Dismissal) }
+
+func (c *Cluster) stop(sig syscall.Signal) {
 	all := c.Processes()
-	terminateAll(all[len(c.Controls):])
-	terminateAll(c.Controls)
+	stopAll(all[len(c.Controls):], sig)
+	stopAll(c.Controls, sig)
 	c.ports.release()
 	if c.lock != nil {
 		_ = c.lock.Close()
 	}
 }
 
-func terminateAll(processes []*Process) {
+func stopAll(processes []*Process, sig syscall.Signal) {
 	var wg sync.WaitGroup
 	for _, p := range processes {
-		wg.Go(p.Terminate)
+		wg.Go(func() { p.stop(sig) })
 	}
 	wg.Wait()
 }

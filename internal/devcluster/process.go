@@ -119,7 +119,7 @@ func (p *Process) signal(sig syscall.Signal) *run {
 		return nil
 	}
 	p.run.paused = sig == syscall.SIGSTOP
-	p.run.stopped = p.run.stopped || sig == syscall.SIGKILL || sig == syscall.SIGTERM
+	p.run.stopped = p.run.stopped || sig == syscall.SIGKILL || sig == syscall.SIGTERM || sig == Dismissal
 	_ = p.run.process.Signal(sig) // It fails only if the process has ended.
 	return p.run
 }
@@ -133,8 +133,14 @@ func (p *Process) Kill() {
 
 // Terminate sends SIGTERM, and waits until the process is gone. It kills one
 // that takes more than a few seconds.
-func (p *Process) Terminate() {
-	r := p.signal(syscall.SIGTERM)
+func (p *Process) Terminate() { p.stop(syscall.SIGTERM) }
+
+// Dismissal asks a server for a clean stop, and never counts as the second signal that ends it at
+// once. A supervisor passes it on, since whoever stops the supervisor may signal its children too.
+const Dismissal = syscall.SIGUSR1
+
+func (p *Process) stop(sig syscall.Signal) {
+	r := p.signal(sig)
 	if r == nil {
 		return
 	}

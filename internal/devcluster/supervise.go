@@ -52,7 +52,7 @@ func Supervise(ctx context.Context, m Machine, log *slog.Logger) (err error) {
 	}
 	ports := portRange{m.BasePort, m.Nodes}
 	c := &Cluster{}
-	defer c.Stop()
+	defer c.Dismiss()
 	if err := m.check(ports); err != nil {
 		return err
 	}
