@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -124,6 +125,28 @@ func TestBrowser(t *testing.T) {
 	b.mu.Unlock()
 	server.Close()
 	b.shows("#health", "No data")
+}
+
+func TestBrowserLooksAKeyUpOnceItsNodeIsBack(t *testing.T) {
+	const key, shards = "{a&b}:c", 16
+	board, _ := startFake(t, 12, shards).dashboard(t)
+	var down atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if down.Load() {
+			http.Error(w, "down", http.StatusServiceUnavailable)
+			return
+		}
+		board.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	id := shard.Of([]byte(key), shards)
+	b := open(t, fmt.Sprint(server.URL, "/#shard=", (id+1)%shards))
+	b.shows("#health", "Healthy")
+	down.Store(true)
+	b.do(chromedp.SendKeys(chromedp.CSS("#key"), key+"\r"))
+	b.shows("#tree-note", "not the shard of this key")
+	down.Store(false)
+	b.expect(fmt.Sprintf("document.querySelector('#tree-title').textContent === 'Shard %d'", id))
 }
 
 func TestBrowserKeepsItsPlaceAndKnowsItsAge(t *testing.T) {

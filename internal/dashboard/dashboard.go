@@ -31,6 +31,8 @@ const (
 	// idleAfter is how long after the last request the connections to other nodes close.
 	idleAfter = 30 * time.Second
 	treeLife  = time.Second
+	// viewerSlack is how much later than it could an open page asks again, with silent nodes to wait for.
+	viewerSlack = 4 * time.Second
 	// maxTrees bounds the shards whose trees are gathered within one treeLife.
 	maxTrees = 32
 )
@@ -123,6 +125,10 @@ func (d *Dashboard) serveOverview(w http.ResponseWriter, _ *http.Request) {
 	}
 	body, err := d.overviews.get(struct{}{}, func() (any, time.Duration) {
 		overview := d.watcher.Look(context.Background(), router)
+		if overview.window > overview.Refresh+viewerSlack { // Nobody was looking, so these rates are not the present ones.
+			time.Sleep(minRefresh)
+			overview = d.watcher.Look(context.Background(), router)
+		}
 		return overview, overview.Refresh
 	})
 	reply(w, body, err)

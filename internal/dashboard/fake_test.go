@@ -38,6 +38,8 @@ type fakeCluster struct {
 	questions atomic.Int64
 	sent      atomic.Int64 // Bytes.
 	connected atomic.Int64
+	// staleAnswers is how many pulses are yet to cover a long time without a viewer.
+	staleAnswers atomic.Int64
 }
 
 func startFake(t testing.TB, nodes, shards int) *fakeCluster {
@@ -88,6 +90,10 @@ func (f *fakeCluster) serve(conn *link.Conn, node shard.NodeID, quiet, eventful 
 			answer := wire.Response{Call: req.Call, Verb: req.Verb, Document: quiet}
 			if req.Verb == wire.Examine {
 				answer.Document, _ = json.Marshal(wire.NodeStatus{Node: node, At: fakeNow, Copies: []wire.CopyStatus{f.copy(node, req.Shard)}})
+			} else if f.staleAnswers.Add(-1) >= 0 {
+				pulse := f.pulse(node)
+				pulse.Traffic.Window = 15 * time.Second
+				answer.Document, _ = json.Marshal(pulse)
 			} else if req.Since < fakeNow {
 				answer.Document = eventful
 			}

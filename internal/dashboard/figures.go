@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,6 +48,9 @@ func (r Rates) load() float64 { return r.Reads + r.Writes }
 type Spread struct {
 	P50 time.Duration `json:"p50_ns"`
 	P99 time.Duration `json:"p99_ns"`
+	// Either is only a lower bound if a time that is no longer is still growing.
+	P50Growing bool `json:"p50_growing,omitempty"`
+	P99Growing bool `json:"p99_growing,omitempty"`
 }
 
 func spreadOf(h meter.Histogram) *Spread {
@@ -60,10 +64,10 @@ func spreadOf(h meter.Histogram) *Spread {
 type tally struct {
 	Figures
 	reads, writes meter.Histogram
-	lags          []time.Duration
+	lags          []meter.Lag
 }
 
-func (t *tally) add(p *wire.Pulse, lags []time.Duration) {
+func (t *tally) add(p *wire.Pulse, lags []meter.Lag) {
 	t.Up++
 	t.Memory += p.Memory
 	t.OldestProof = max(t.OldestProof, p.OldestProof)
@@ -89,8 +93,12 @@ func (t *tally) add(p *wire.Pulse, lags []time.Duration) {
 func (t *tally) finish() Figures {
 	t.ReadLatency, t.WriteLatency = spreadOf(t.reads), spreadOf(t.writes)
 	if n := len(t.lags); n > 0 {
-		slices.Sort(t.lags)
-		t.Lag = &Spread{P50: t.lags[n/2], P99: t.lags[n*99/100]}
+		slices.SortFunc(t.lags, func(a, b meter.Lag) int { return cmp.Compare(a.Time, b.Time) })
+		growing := func(i int) bool {
+			return slices.ContainsFunc(t.lags[:i+1], func(lag meter.Lag) bool { return lag.Growing })
+		}
+		p50, p99 := n/2, n*99/100
+		t.Lag = &Spread{P50: t.lags[p50].Time, P99: t.lags[p99].Time, P50Growing: growing(p50), P99Growing: growing(p99)}
 	}
 	return t.Figures
 }
@@ -116,13 +124,13 @@ func newLagFinder(s *survey.Survey, pulses []*wire.Pulse) lagFinder {
 	return f
 }
 
-func (f lagFinder) of(p *wire.Pulse) (lags []time.Duration) {
+func (f lagFinder) of(p *wire.Pulse) (lags []meter.Lag) {
 	for id, trail := range p.Trails {
 		if int(id) >= len(f.trails) || f.primaries[id] == p.Node {
 			continue
 		}
 		if lag := meter.LagOf(trail, f.trails[id], p.At); lag != nil {
-			lags = append(lags, lag.Time)
+			lags = append(lags, *lag)
 		}
 	}
 	return lags

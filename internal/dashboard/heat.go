@@ -25,10 +25,12 @@ const minKeySamples = 5
 
 // HotKey is a key's estimated load on the nodes where it is among the hottest.
 type HotKey struct {
-	Key   string   `json:"key"` // See showKey.
+	Key   string   `json:"key"`           // See showKey.
+	Cut   bool     `json:"cut,omitempty"` // Key is only its beginning.
 	Shard shard.ID `json:"shard"`
 	Rates
 	samples int
+	whole   uint64
 }
 
 func (o *Overview) addHeat(s *survey.Survey, pulses []*wire.Pulse) {
@@ -56,11 +58,11 @@ func keyLoads(pulses []*wire.Pulse) []HotKey {
 	keys, index := []HotKey{}, map[HotKey]int{}
 	for _, p := range pulses {
 		for _, seen := range p.Traffic.HotKeys {
-			name := HotKey{Key: string(seen.Key), Shard: seen.Shard}
+			name := HotKey{Key: string(seen.Key), Shard: seen.Shard, whole: seen.Whole}
 			i, known := index[name]
 			if !known {
 				i, index[name] = len(keys), len(keys)
-				keys = append(keys, HotKey{Key: showKey(name.Key), Shard: seen.Shard})
+				keys = append(keys, HotKey{Key: showKey(name.Key), Cut: seen.Whole != 0, Shard: seen.Shard})
 			}
 			keys[i].samples += seen.Samples
 			keys[i].count(seen.Reads, seen.Writes, p.Traffic.Window)

@@ -39,6 +39,8 @@ type Overview struct {
 	HotShards []HotShard `json:"hot_shards"`
 	HotKeys   []HotKey   `json:"hot_keys"`
 	Events    []Event    `json:"events"` // Newest first.
+
+	window time.Duration // The longest that a rate is averaged over.
 }
 
 // Problem is a survey.Problem whose size does not grow with the cluster.
@@ -75,6 +77,7 @@ func (w *Watcher) Look(ctx context.Context, router *route.Router) *Overview {
 	for _, p := range pulses {
 		if p.Traffic.Window > 0 {
 			measured++
+			o.window = max(o.window, p.Traffic.Window)
 		}
 		if n := len(p.Events); n > 0 {
 			w.seen[p.Node] = p.Events[n-1].At

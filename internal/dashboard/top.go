@@ -25,6 +25,9 @@ func (o *Overview) PrintTop(w io.Writer, rows int) {
 		fmt.Fprintln(table, "\nSHARD\tREADS/S\tWRITES/S\tSHARE\tKEY")
 	}
 	for _, hot := range o.HotKeys[:min(rows, len(o.HotKeys))] {
+		if hot.Cut {
+			hot.Key += " (cut)"
+		}
 		fmt.Fprintf(table, "%d\t%.0f\t%.0f\t%.1f%%\t%s\n", hot.Shard, hot.Reads, hot.Writes, 100*hot.load()/total.load(), hot.Key)
 	}
 	table.Flush()

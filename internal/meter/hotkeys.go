@@ -17,9 +17,9 @@ const (
 	minSamples   = 2
 )
 
-// hotKeys finds the most used keys in fixed memory. Keys that share a slot vote:
-// each sighting of another key costs the holder one, and at none it loses the slot.
-// A key's counts cover only the time that it held its slot.
+// hotKeys finds the most used keys in fixed memory. A key may have either of two slots. If others
+// hold both, they vote on the weaker one: each sighting of another key costs the holder one, and at
+// none it loses the slot. A key's counts cover only the time that it held its slot.
 type hotKeys struct {
 	mu    sync.Mutex
 	slots []keySlot // Nil until a key is seen.
@@ -40,13 +40,19 @@ func (h *hotKeys) add(seen wire.HotKey) {
 	if h.slots == nil {
 		h.slots = make([]keySlot, keySlots)
 	}
-	slot := &h.slots[hash%keySlots]
+	slot, other := &h.slots[hash%keySlots], &h.slots[hash>>32%keySlots]
+	if slot.hash != hash && (other.hash == hash || other.votes < slot.votes) {
+		slot = other
+	}
 	if slot.hash != hash {
 		if slot.votes--; slot.votes > 0 {
 			return
 		}
 		slot.Key = append(slot.Key[:0], seen.Key[:min(len(seen.Key), maxKeyBytes)]...)
 		*slot = keySlot{HotKey: wire.HotKey{Shard: seen.Shard, Key: slot.Key}, hash: hash}
+		if len(seen.Key) > maxKeyBytes {
+			slot.Whole = hash
+		}
 	}
 	slot.votes++
 	slot.Samples++

@@ -3,7 +3,6 @@
 package meter
 
 import (
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -21,6 +20,8 @@ const (
 	spread = 0x9e3779b97f4a7c15
 	// Every write is counted, and the keys of one in writeSample are looked at.
 	writeSample = 4
+	// maxLooks bounds the keys of one request that are looked at.
+	maxLooks = 16
 
 	// minWindow lets viewers share a window, rather than cut each other's short.
 	minWindow = time.Second
@@ -49,36 +50,58 @@ func New(shards int) *Meter { return &Meter{shards: make([]load, shards)} }
 // Read notes a Get or Scan that has just been served. Most calls touch no clock
 // and no shared memory.
 func (m *Meter) Read(req *wire.Request, arrival shard.Instant) {
-	if sampled(req, arrival) {
-		m.sampleRead(req, arrival, clock.Now())
+	if samples := samplesOf(max(1, len(req.Keys)), readSample, lotOf(req, arrival)); samples > 0 {
+		m.sampleRead(req, samples, arrival, clock.Now())
 	}
 }
 
-// sampled draws its lot from the nanoseconds of the frame's arrival, and from what
+// lotOf draws a lot from the nanoseconds of the frame's arrival, and from what
 // tells the frame's reads apart. A counter would be shared by all cores, or beat
 // with a periodic load, and math/rand costs more than all the rest.
-func sampled(req *wire.Request, arrival shard.Instant) bool {
+func lotOf(req *wire.Request, arrival shard.Instant) uint32 {
 	lot := (uint64(arrival) + uint64(req.Call)<<32 + uint64(req.Shard)<<16) * spread
-	return (lot^lot>>32)*spread < math.MaxUint64/readSample
+	return uint32((lot ^ lot>>32) * spread >> 32)
 }
 
-func (m *Meter) sampleRead(req *wire.Request, arrival, now shard.Instant) {
-	key, weight := req.Range.Prefix, uint64(readSample)
-	if req.Verb == wire.Get {
-		key, weight = req.Keys[rand.IntN(len(req.Keys))], readSample*uint64(len(req.Keys))
+// samplesOf takes one in so many of a request's keys, and leaves only the remainder to the lot.
+// A request may be a whole pipeline, so one lot for all of it would count all or nothing.
+func samplesOf(keys, oneIn int, lot uint32) int {
+	return (keys + int(uint64(lot)*uint64(oneIn)>>32)) / oneIn
+}
+
+// eachSample calls look for up to maxLooks evenly spaced keys, with the number of keys that each stands for.
+func eachSample(keys, samples, oneIn int, look func(i int, weight uint64)) {
+	looks, first := min(samples, maxLooks), rand.IntN(keys)
+	for i := range looks {
+		look((first+i*keys/looks)%keys, uint64(samples*oneIn/looks))
 	}
-	m.ReadLatency.add(now.Sub(arrival), readSample)
-	m.shards[req.Shard].reads.Add(weight)
-	if m.watched(now) {
-		m.hot.add(wire.HotKey{Shard: req.Shard, Key: key, Reads: weight})
+}
+
+func (m *Meter) sampleRead(req *wire.Request, samples int, arrival, now shard.Instant) {
+	reads := uint64(samples * readSample)
+	m.ReadLatency.add(now.Sub(arrival), reads)
+	m.shards[req.Shard].reads.Add(reads)
+	switch {
+	case !m.watched(now):
+	case req.Verb == wire.Get:
+		eachSample(len(req.Keys), samples, readSample, func(i int, weight uint64) {
+			m.hot.add(wire.HotKey{Shard: req.Shard, Key: req.Keys[i], Reads: weight})
+		})
+	default:
+		m.hot.add(wire.HotKey{Shard: req.Shard, Key: req.Range.Prefix, Reads: reads})
 	}
 }
 
 // Writing notes the keys of a write that has arrived.
 func (m *Meter) Writing(req *wire.Request, arrival shard.Instant) {
-	if m.watched(arrival) && rand.Uint64()%writeSample == 0 {
-		ops := req.Write.Ops
-		m.hot.add(wire.HotKey{Shard: req.Shard, Key: ops[rand.IntN(len(ops))].Key, Writes: writeSample * uint64(len(ops))})
+	if !m.watched(arrival) {
+		return
+	}
+	ops := req.Write.Ops
+	if samples := samplesOf(len(ops), writeSample, rand.Uint32()); samples > 0 {
+		eachSample(len(ops), samples, writeSample, func(i int, weight uint64) {
+			m.hot.add(wire.HotKey{Shard: req.Shard, Key: ops[i].Key, Writes: weight})
+		})
 	}
 }
 

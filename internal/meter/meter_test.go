@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,7 +74,7 @@ func TestSampleFindsRatesAndTheHotKey(t *testing.T) {
 
 func TestViewersShareAWindowAndKeysAreIgnoredWithoutOne(t *testing.T) {
 	m, now := New(1), clock.Now()
-	m.sampleRead(get(0, "k"), now, now)
+	m.sampleRead(get(0, "k"), 1, now, now)
 	if first := m.Traffic(now, Usage{}); first.Window != 0 || m.hot.slots != nil {
 		t.Fatalf("before any viewer: %+v", first)
 	}
@@ -81,7 +83,7 @@ func TestViewersShareAWindowAndKeysAreIgnoredWithoutOne(t *testing.T) {
 		t.Fatalf("a second viewer got a window of %v", again.Window)
 	}
 	late := now.Add(time.Hour)
-	if m.sampleRead(get(0, "k"), late, late); m.hot.slots != nil || m.Traffic(late, Usage{}).Window != 0 {
+	if m.sampleRead(get(0, "k"), 1, late, late); m.hot.slots != nil || m.Traffic(late, Usage{}).Window != 0 {
 		t.Fatal("the meter went on for a viewer that had left")
 	}
 }
@@ -93,6 +95,42 @@ func TestHotKeysStayBounded(t *testing.T) {
 	}
 	if keys := h.take(); len(keys) != reportedKeys || len(keys[0].Key) != maxKeyBytes {
 		t.Fatalf("%d keys", len(keys))
+	}
+}
+
+func TestEveryKeyOfAMergedRequestCounts(t *testing.T) {
+	const keys, requests = 1000, 5
+	m, now := New(1), clock.Now()
+	m.Traffic(now, Usage{})
+	read, write := get(0, "read"), &wire.Request{Verb: wire.Change}
+	read.Keys, write.Write.Ops = slices.Repeat(read.Keys, keys), slices.Repeat([]shard.Op{{Key: []byte("written")}}, keys)
+	for range requests {
+		read.Call++
+		m.Read(read, now)
+		m.Writing(write, now)
+	}
+	got := m.Traffic(now.Add(time.Second), Usage{})
+	if len(got.Reads) != 1 || !near(got.Reads[0], keys*requests) || len(got.HotKeys) != 2 {
+		t.Fatalf("got %+v", got)
+	}
+	for _, hot := range got.HotKeys {
+		if !near(hot.Reads+hot.Writes, keys*requests) || hot.Samples < 50 {
+			t.Errorf("got %+v", hot)
+		}
+	}
+}
+
+func TestKeysThatShareASlotOrABeginningAreToldApart(t *testing.T) {
+	long := strings.Repeat("k", maxKeyBytes)
+	for _, pair := range [][2]string{{"hot", "user:58"}, {long + "a", long + "b"}} {
+		var h hotKeys
+		for i := range 200 {
+			h.add(wire.HotKey{Key: []byte(pair[i%2]), Reads: 1})
+		}
+		keys := h.take()
+		if len(keys) != 2 || keys[1].Reads != 100 || string(keys[0].Key) == string(keys[1].Key) && keys[0].Whole == keys[1].Whole {
+			t.Errorf("%q gave %+v", pair, keys)
+		}
 	}
 }
 
@@ -141,7 +179,7 @@ func TestLag(t *testing.T) {
 func TestReadDoesNotAllocate(t *testing.T) {
 	m, now, req := New(1), clock.Now(), get(0, "key")
 	m.Traffic(now, Usage{})
-	if n := testing.AllocsPerRun(100, func() { m.sampleRead(req, now, now) }); n != 0 {
+	if n := testing.AllocsPerRun(100, func() { m.sampleRead(req, 1, now, now) }); n != 0 {
 		t.Fatalf("%v allocations for a sampled read", n)
 	}
 }

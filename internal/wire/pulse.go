@@ -77,6 +77,8 @@ type HotKey struct {
 	Reads   uint64   `json:"reads,omitempty"`
 	Writes  uint64   `json:"writes,omitempty"`
 	Samples int      `json:"samples"` // That the counts rest on.
+	// Whole is the hash of a key that was cut, which tells it from others that begin alike.
+	Whole uint64 `json:"whole,omitempty,string"`
 }
 
 // Trail says when a copy applied some recent entries. All copies of a shard mark

@@ -72,6 +72,9 @@ export function duration(ns) {
   return ns >= 1e6 ? `${round(ns / 1e6)} ms` : `${round(ns / 1e3)} µs`;
 }
 
+// over marks a figure that is only a lower bound.
+export const over = (growing, text) => (growing ? `> ${text}` : text);
+
 export const timeOfDay = (micros) => new Date(micros / 1000).toLocaleTimeString('en-GB');
 
 export const day = (micros) => new Date(micros / 1000).toLocaleDateString('en-GB', { day: 'numeric', month: 'short' });

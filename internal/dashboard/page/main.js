@@ -14,6 +14,7 @@ let overview = null;
 let tree = null;
 let answeredAt = performance.now();
 let keyShard = null; // Of the key in the box.
+let unfound = false; // The key in the box has yet to be looked up.
 
 // The chosen shard is in the address, so that a link can name it.
 const chosen = () => Number(/^#shard=(\d+)$/.exec(location.hash)?.[1] ?? 0);
@@ -52,16 +53,21 @@ function checkAge() {
   else showNoData('Waiting for this node to answer');
 }
 
-async function findKey({ target }) {
+async function findKey() {
+  unfound = true;
   try {
-    keyShard = (await ask(`api/tree?key=${encodeURIComponent(target.value)}`)).shard;
+    keyShard = (await ask(`api/tree?key=${encodeURIComponent(find('#key').value)}`)).shard;
+    unfound = false;
     choose(keyShard);
   } catch (error) {
-    showText('#tree-note', error.message);
+    keyShard = null;
+    showText('#tree-note', `not the shard of this key: ${error.message}`);
   }
 }
 
 async function refreshTree() {
+  if (unfound) await findKey();
+  if (unfound) return;
   const shard = chosen();
   try {
     const next = await ask(`api/tree?shard=${shard}`);
@@ -78,7 +84,10 @@ async function poll(refresh) {
 
 function showChosen() {
   find('#shard').value = chosen();
-  if (chosen() !== keyShard) find('#key').value = '';
+  if (chosen() !== keyShard) {
+    find('#key').value = '';
+    unfound = false;
+  }
   if (overview) drawHeat(overview.heat, chosen());
 }
 

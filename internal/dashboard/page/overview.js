@@ -1,6 +1,6 @@
 // Draws everything that comes from api/overview, except the map of shards.
 
-import { NONE, bytes, count, day, duration, find, html, problem, shardLink, show, showList, showText, svg, timeOfDay, tint, whole } from './dom.js';
+import { NONE, bytes, count, day, duration, find, html, over, problem, shardLink, show, showList, showText, svg, timeOfDay, tint, whole } from './dom.js';
 
 const HISTORY_POINTS = 60;
 const HOT_SHARDS = 6;
@@ -11,7 +11,7 @@ const tiles = [
   { label: 'Writes/s', format: count, pick: (t) => t.writes_per_s },
   { label: 'Read latency, p99', format: duration, pick: (t) => t.read_latency?.p99_ns },
   { label: 'Write latency, p99', format: duration, pick: (t) => t.write_latency?.p99_ns },
-  { label: 'Lag, p99', format: duration, pick: (t) => t.lag?.p99_ns },
+  { label: 'Lag, p99', format: duration, pick: (t) => t.lag?.p99_ns, growing: (t) => t.lag?.p99_growing },
   { label: 'Staleness bound', format: duration, pick: (t) => (t.serving ? t.oldest_proof_ns : null) },
 ];
 const history = [];
@@ -24,7 +24,7 @@ export function drawOverview(o) {
   show(find('#regions tbody'), o.regions.map((r) => row(regionRow(r, o.measuring))));
   const rates = (hot) => [count(hot.reads_per_s), count(hot.writes_per_s)];
   fillTable('#hot-shards', o.hot_shards.slice(0, HOT_SHARDS).map((s) => [shardLink(s.shard), s.primary, ...rates(s)]));
-  fillTable('#hot-keys', o.hot_keys.slice(0, HOT_KEYS).map((k) => [html('span', { title: k.key }, k.key), shardLink(k.shard), ...rates(k)]));
+  fillTable('#hot-keys', o.hot_keys.slice(0, HOT_KEYS).map((k) => [keyName(k), shardLink(k.shard), ...rates(k)]));
   showList(find('#events'), o.events.length ? o.events.map(event) : [html('li', { class: 'dim' }, 'None in the last hour.')]);
 }
 
@@ -46,17 +46,19 @@ function drawHealth(o) {
   show(find('#problems'), rows);
 }
 
-function tile({ label, format, pick }, o) {
+function tile({ label, format, pick, growing }, o) {
   const values = history.map((total) => pick(total) ?? 0);
   const top = Math.max(...values, 1) * 1.1;
   const last = Math.max(values.length - 1, 1);
   const points = values.map((value, i) => `${i},${1 - value / top}`).join(' ');
   return html('section', { class: 'tile' },
     html('span', { class: 'dim' }, label),
-    html('b', {}, o.measuring ? '…' : format(pick(o.total))),
+    html('b', {}, o.measuring ? '…' : over(growing?.(o.total), format(pick(o.total)))),
     svg('svg', { viewBox: `0 0 ${last} 1`, preserveAspectRatio: 'none' },
       ...(values.length > 1 ? [svg('polygon', { points: `0,1 ${points} ${last},1` }), svg('polyline', { points })] : [])));
 }
+
+const keyName = ({ key, cut }) => html('span', { title: cut ? `A longer key that begins with ${key}` : key }, cut ? `(cut) ${key}` : key);
 
 const row = (cells) => html('tr', {}, ...cells.map((cell) => html('td', {}, cell)));
 
@@ -65,7 +67,7 @@ const fillTable = (selector, rows) => showList(find(`${selector} tbody`), rows.m
 function regionRow(r, measuring) {
   const flag = (bad, text) => html('span', { class: bad ? 'warning' : '' }, text);
   const share = (part, all) => flag(part < all, `${whole(part)} / ${whole(all)}`);
-  const spread = (s) => (s ? `${duration(s.p50_ns)} / ${duration(s.p99_ns)}` : NONE);
+  const spread = (s) => (s ? `${over(s.p50_growing, duration(s.p50_ns))} / ${over(s.p99_growing, duration(s.p99_ns))}` : NONE);
   const measured = (text) => (measuring || !r.up ? NONE : text);
   return [
     html('span', {}, tint(html('i', { class: 'dot' }), r.region), r.region),

@@ -1,7 +1,7 @@
 // Draws one shard's tree. Members and nodes with large subtrees are boxes at the
 // top. Each smaller subtree hangs below them as an indented list.
 
-import { NONE, duration, find, problem, show, showText, svg, tint, whole } from './dom.js';
+import { NONE, duration, find, over, problem, show, showText, svg, tint, whole } from './dom.js';
 
 const MAX_LIST = 14;
 const COLUMN = { least: 150, most: 215, gap: 26 };
@@ -13,7 +13,7 @@ const MAX_NAME = 14;
 const MAX_NAMED = 8;
 
 const figures = {
-  lag: (n) => (n.lag ? `${n.lag.growing ? '> ' : ''}${duration(n.lag.ns)}` : NONE),
+  lag: (n) => (n.lag ? over(n.lag.growing, duration(n.lag.ns)) : NONE),
   proof: (n) => (n.proof_age_ns < 0 ? 'no proof' : `≤ ${duration(n.proof_age_ns)}`),
   position: (n) => whole(n.position),
 };
