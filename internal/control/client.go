@@ -56,6 +56,7 @@ type Client struct {
 	cluster       atomic.Pointer[shard.ClusterID]
 	witness       witness
 	missedRestart chan struct{} // Gets a value when a swap shows one that WatchRestarts has not.
+	hearing       hearing
 }
 
 // Dial returns at once, and connects in the background.

@@ -125,6 +125,7 @@ func (c *Client) WatchLayout(ctx context.Context, have *placement.Layout, change
 		have = new(placement.Layout)
 	}
 	retry(ctx, func() {
+		defer c.hearing.lose()
 		c.pool.awaitAny(ctx)
 		whole, err := c.checkLayout(ctx, have)
 		if err != nil {
@@ -136,8 +137,8 @@ func (c *Client) WatchLayout(ctx context.Context, have *placement.Layout, change
 		}
 		// The comparison spares a reconnecting node a layout that it has.
 		read := clientv3.OpTxn([]clientv3.Cmp{stampAtLeast(layoutKey, have.Version+1)}, []clientv3.Op{clientv3.OpGet(layoutKey)}, nil)
-		// A failure shows in the caller's other calls, so it is only retried here.
-		_ = c.follow(ctx, c.bulk, read, &etcdserverpb.WatchCreateRequest{Key: []byte(changeKey)}, func(kvs []*mvccpb.KeyValue) error {
+		// A lasting failure shows in Unreached, so it is only retried here.
+		_ = c.follow(ctx, c.hearing.regainedBy(c.bulk), read, &etcdserverpb.WatchCreateRequest{Key: []byte(changeKey)}, func(kvs []*mvccpb.KeyValue) error {
 			layout, err := nextLayout(have, kvs)
 			if err == nil && layout.Cluster == *c.cluster.Load() && layout.Version > have.Version {
 				if layout.Version > have.Version+1 {

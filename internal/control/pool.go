@@ -158,10 +158,10 @@ func (p *pool) failing() (addrs []string) {
 }
 
 // Unreached returns the members to which connections are failing, and whether those are
-// half of them or more. It sends nothing.
+// half of them or more, or WatchLayout finds no quorum behind them. It sends nothing.
 func (c *Client) Unreached() (addrs []string, cut bool) {
 	addrs = c.pool.failing()
-	return addrs, 2*len(addrs) >= len(c.pool.endpoints)
+	return addrs, 2*len(addrs) >= len(c.pool.endpoints) || c.hearing.deaf()
 }
 
 // noteCall makes the pool dial its failing members eagerly.

@@ -141,7 +141,7 @@ func (s *Survey) examineControl(f *findings, node shard.NodeID) {
 	case status.Rebuilding():
 		f.add(finding{Warning, ControlStoreUnusable, "some sync sets cannot change: the rebuild of the control store is not finished", rebuildAdvice}, node)
 	case status.Store.Cut:
-		f.add(finding{Warning, ControlStoreUnusable, "cannot reach a majority of the control store", "Start its members, or check --control. No failover can happen without it."}, node)
+		f.add(finding{Warning, ControlStoreUnusable, "cannot reach a majority of the control store", "Start its members, or check --control and the links between them. No failover can happen without it."}, node)
 	}
 	for _, addr := range status.Store.Unreached {
 		f.add(finding{Warning, ControlMemberDown, "cannot reach the control member at " + addr,
