@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -64,14 +65,35 @@ func nodeCommand(name, short, outcome string, order nodeOrder, states ...placeme
 			}
 			return order(l, nodes...)
 		}
-		return planner.order(cmd, change, func(l *placement.Layout, p survey.Progress) (string, error) {
-			if err := withdrawn(l, nodes, states); err != nil || slices.ContainsFunc(nodes, func(node shard.NodeID) bool { return pending(l, p, node) }) {
-				return "", err
-			}
-			return fmt.Sprintf("%s: %s.", outcome, survey.Named("node", nodes)), nil
-		})
+		return planner.order(cmd, change, untilReached(&nodes, outcome, states))
 	}
 	return cmd
+}
+
+// untilReached waits for the nodes that an order has selected. It does not wait for one to be started.
+func untilReached(selected *[]shard.NodeID, outcome string, states []placement.State) verdict {
+	var busyAt time.Time
+	return func(l *placement.Layout, p survey.Progress) (string, error) {
+		nodes := *selected
+		if busyAt.IsZero() {
+			busyAt = time.Now()
+		}
+		if err := withdrawn(l, nodes, states); err != nil || slices.ContainsFunc(nodes, func(node shard.NodeID) bool { return pending(p, node) }) {
+			busyAt = time.Now()
+			return "", err
+		}
+		silent := slices.DeleteFunc(slices.Clone(nodes), func(node shard.NodeID) bool {
+			_, admitted := l.Node(node)
+			return (admitted || l.States[node] != "") && !slices.Contains(p.Silent, node)
+		})
+		switch {
+		case len(silent) == 0:
+			return fmt.Sprintf("%s: %s.", outcome, survey.Named("node", nodes)), nil
+		case time.Since(busyAt) < restFor:
+			return "", nil
+		}
+		return fmt.Sprintf("The order is stored, but there is no answer from %s. Each goes into service once it runs.", survey.Named("node", silent)), nil
+	}
 }
 
 // withdrawn reports the nodes that have none of the states.
@@ -84,9 +106,8 @@ func withdrawn(l *placement.Layout, nodes []shard.NodeID, states []placement.Sta
 }
 
 // pending reports that a node has not yet reached its state.
-func pending(l *placement.Layout, p survey.Progress, node shard.NodeID) bool {
-	_, admitted := l.Node(node)
-	return !admitted && l.States[node] == "" || slices.Contains(p.Idle, node) || slices.Contains(p.Filling, node) ||
+func pending(p survey.Progress, node shard.NodeID) bool {
+	return slices.Contains(p.Idle, node) || slices.Contains(p.Filling, node) ||
 		slices.ContainsFunc(p.Leaving, func(d survey.Departure) bool { return d.Node == node })
 }
 

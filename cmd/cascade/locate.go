@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
 )
@@ -48,7 +49,7 @@ longer --timeout.`,
 		ctx, cancel = context.WithTimeout(ctx, max(time.Until(end)-locateSpare, 2*router.Reach()))
 		defer cancel()
 		id := shard.Of([]byte(args[0]), router.Layout().Shards())
-		answers := survey.Shard(ctx, router, id)
+		answers := survey.UnderNewest(ctx, router, func(ctx context.Context, router *route.Router) *survey.Survey { return survey.Shard(ctx, router, id) })
 		if len(answers.Status) == 0 {
 			holder := router.Layout().Holders(id)[0]
 			return fmt.Errorf("none of the %d nodes of shard %d answered; if they are only far away, give a longer --timeout\n%s: %s",

@@ -24,7 +24,7 @@ Without --json, exits with 5 if some shard refuses writes or reads.`,
 			return err
 		}
 		defer router.Close()
-		summary := survey.All(cmd.Context(), router).Summarise()
+		summary := survey.UnderNewest(cmd.Context(), router, survey.All).Summarise()
 		if *asJSON {
 			return printDocument(cmd.OutOrStdout(), summary)
 		}

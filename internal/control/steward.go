@@ -148,6 +148,9 @@ func (s *steward) describe(old *placement.Layout, change placement.Change) {
 		if state == placement.Dead && old.States[node] != state {
 			log.Warn("a node has been silent for too long, and is being replaced", "node", node)
 		}
+		if state == placement.Drained && old.States[node] != state {
+			log.Warn("a node does not catch up, and is drained so that a move can end; mend it, and run `cascade undrain`", "node", node)
+		}
 	}
 	for _, node := range change.Gone {
 		log.Info("a node was removed", "node", node)

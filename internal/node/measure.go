@@ -49,10 +49,19 @@ func (n *node) trail(c wire.CopyStatus) wire.Trail {
 	return wire.Trail{Applied: c.Committed.Position, Marks: n.trails.Of(c.Config.Shard)}
 }
 
+// layoutVersion is zero until the node serves.
+func (n *node) layoutVersion() shard.LayoutVersion {
+	if layout := n.servedLayout(); layout != nil {
+		return layout.Version
+	}
+	return 0
+}
+
 // examine describes the node with only one of its copies.
 func (n *node) examine(id shard.ID) wire.NodeStatus {
 	status := wire.NodeStatus{Node: n.ID}
 	n.engine.step(func(c *core.Core) {
+		status.Layout = n.layoutVersion()
 		status.Boot, status.Leaving, status.At = c.Self().Boot, c.Leaving(), wire.MicrosOf(time.Now())
 		if held, ok := c.Copy(id); ok {
 			held.Trail = n.trail(held)

@@ -74,7 +74,7 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 		status.Store.Boots = n.folder.Boots()
 	}
 	n.misfits.explain(status.Copies)
-	status.Expiring = n.credentials.Expiring()
+	status.Expiring, status.Layout = n.credentials.Expiring(), n.layoutVersion()
 	status.Counts.Reads, status.Counts.RefusedReads = n.reads.served.Load(), n.reads.refused.Load()
 	status.Counts.TreeBytes += n.snapshotBytes.Load()
 	return status

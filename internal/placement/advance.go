@@ -19,6 +19,8 @@ type Facts interface {
 	Answered(node shard.NodeID) bool
 	// Serves reports that a node's copy of a shard is up to date.
 	Serves(node shard.NodeID, id shard.ID) bool
+	// SinceGain is how long a node has answered without any more of its copies beginning to serve.
+	SinceGain(node shard.NodeID) time.Duration
 	// Empty reports that a node has no copy left.
 	Empty(node shard.NodeID) bool
 	// SyncSet returns a shard's members if it takes writes, and otherwise nil.
@@ -45,6 +47,7 @@ func (l *Layout) Advance(facts Facts, arriving bool) {
 	l.releaseNodes(facts)
 	l.noticeDeaths(facts)
 	if !l.Policy.Paused && !arriving {
+		l.drainLaggards(facts)
 		l.regroup(facts)
 	}
 	l.reviewNewcomers(facts)

@@ -21,6 +21,8 @@ type model struct {
 	members [][]shard.NodeID
 	dead    map[shard.NodeID]bool
 	silence time.Duration // Of the dead, if it is not an hour.
+	laggard shard.NodeID  // It answers, and never serves.
+	quiet   time.Duration // Since any node gained a copy.
 	weights []float64
 	green   bool                   // The weights are not seasoned.
 	size    int64                  // Of every shard.
@@ -61,6 +63,8 @@ func (m *model) SyncSet(id shard.ID) []shard.NodeID {
 	return m.members[id]
 }
 
+func (m *model) SinceGain(shard.NodeID) time.Duration { return m.quiet }
+
 func (m *model) isDead(node shard.NodeID) bool { return m.dead[node] }
 
 func (m *model) commits(id shard.ID, members []shard.NodeID) bool {
@@ -82,7 +86,7 @@ func (m *model) Disk(node shard.NodeID) Disk {
 }
 
 func (m *model) Serves(node shard.NodeID, id shard.ID) bool {
-	return m.holds(node, id) && m.SyncSet(id) != nil
+	return m.holds(node, id) && m.SyncSet(id) != nil && node != m.laggard
 }
 
 func (m *model) Silence(node shard.NodeID) time.Duration {

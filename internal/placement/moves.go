@@ -96,7 +96,7 @@ func (b *burden) give(to *burden, weight float64) {
 // startMoves relieves full disks, empties the closing groups, and evens out the others' weights.
 func (l *Layout) startMoves(facts Facts) {
 	weights, seasoned := facts.Weights()
-	if weights == nil || l.troubled(facts) {
+	if weights == nil || l.troubled(func(n shard.NodeID) bool { return facts.Silence(n) > 0 }) {
 		return
 	}
 	all, mean := l.burdens(weights)
@@ -158,11 +158,22 @@ func (l *Layout) startMove(from, to *burden, movable int, weights []float64) {
 
 // troubled reports that several nodes in service, and over a tenth, are silent. A
 // move would then add to the trouble, and they would miss their copies.
-func (l *Layout) troubled(facts Facts) bool {
+func (l *Layout) troubled(silent func(shard.NodeID) bool) bool {
 	nodes := l.inService()
 	all := len(nodes)
-	silent := len(slices.DeleteFunc(nodes, func(n Node) bool { return facts.Silence(n.ID) == 0 }))
-	return silent > max(1, all/10)
+	return len(slices.DeleteFunc(nodes, func(n Node) bool { return !silent(n.ID) })) > max(1, all/10)
+}
+
+// HoldsMoves reports that the groups' shares of the shards are uneven, and that silent nodes keep the planner from evening them out.
+func (l *Layout) HoldsMoves(silent func(shard.NodeID) bool) bool {
+	all, _ := l.burdens(slices.Repeat([]float64{1}, l.Shards()))
+	open := slices.DeleteFunc(all, func(b *burden) bool { return l.Groups[b.home.Group].Closing })
+	if len(open) == 0 {
+		return false
+	}
+	least := slices.MinFunc(open, lighter)
+	return slices.MaxFunc(open, lighter).shards > least.shards+1 &&
+		(l.troubled(silent) || l.crewOf(least.home.Group, func(n shard.NodeID) bool { return !silent(n) }).lame())
 }
 
 // burdens returns each group's burden, and the mean weight of an open group.

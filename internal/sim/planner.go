@@ -132,6 +132,9 @@ func (p *planner) Weights() ([]float64, bool) {
 	return slices.Repeat([]float64{1}, len(p.cluster.truths)), true
 }
 
+// SinceGain matters only after ten minutes, which no run lasts.
+func (p *planner) SinceGain(shard.NodeID) time.Duration { return 0 }
+
 func (p *planner) Size(shard.ID) int64              { return 0 }
 func (p *planner) Disk(shard.NodeID) placement.Disk { return placement.Disk{} }
 

@@ -18,10 +18,13 @@ type Progress struct {
 	Moves   []MoveProgress                   `json:"moves"`
 	States  map[shard.NodeID]placement.State `json:"states"`
 	Leaving []Departure                      `json:"leaving"`
-	Idle    []shard.NodeID                   `json:"idle"`     // In service, and in no group yet.
+	Idle    []shard.NodeID                   `json:"idle"`     // They answer, are in service, and are in no group yet.
 	Filling []shard.NodeID                   `json:"filling"`  // They answer, and some of their copies do not serve.
 	Astray  []shard.ID                       `json:"off_plan"` // Their members are not the planned ones.
 	Full    []shard.NodeID                   `json:"full"`     // Their disks hold a step back.
+	Silent  []shard.NodeID                   `json:"silent"`   // They do not answer, and no operator has retired them.
+	// Held says that moves are due, and that the silent nodes keep them from starting.
+	Held bool `json:"moves_held"`
 	// Unserved counts the copies that those in Filling have yet to serve.
 	Unserved int `json:"unserved"`
 }
@@ -68,6 +71,8 @@ func (s *Survey) Progress() Progress {
 			p.Astray = append(p.Astray, id)
 		}
 	}
+	silent := func(node shard.NodeID) bool { return s.Status[node] == nil }
+	p.Held = l.HoldsMoves(silent)
 	groupOf := map[shard.NodeID]placement.GroupID{}
 	for i, g := range l.EachGroup {
 		if len(g.Nodes) > 0 {
@@ -85,10 +90,14 @@ func (s *Survey) Progress() Progress {
 		} else if placed {
 			d.Copies = shards[group]
 		}
-		switch state := l.States[n.ID]; {
+		state := l.States[n.ID]
+		if silent(n.ID) && (state == "" || state == placement.Dead) {
+			p.Silent = append(p.Silent, n.ID)
+		}
+		switch {
 		case d.Why != "" && (placed || d.Copies > 0 || state == placement.Removing):
 			p.Leaving = append(p.Leaving, d)
-		case state == "" && !placed:
+		case state == "" && !placed && !silent(n.ID):
 			p.Idle = append(p.Idle, n.ID)
 		case placed && s.unserved(n.ID, shards[group]) > 0:
 			p.Filling, p.Unserved = append(p.Filling, n.ID), p.Unserved+s.unserved(n.ID, shards[group])
@@ -145,7 +154,7 @@ func (s *Survey) moveProgress(id shard.ID, members []shard.NodeID) MoveProgress 
 // does not count, since it waits for calm.
 func (p Progress) Busy() bool {
 	closing := slices.ContainsFunc(p.Groups, func(g GroupProgress) bool { return g.Closing })
-	return closing || len(p.Moves)+len(p.Leaving)+len(p.Idle)+len(p.Filling) > 0
+	return closing || p.Held || len(p.Moves)+len(p.Leaving)+len(p.Idle)+len(p.Filling) > 0
 }
 
 // Print writes nothing for a cluster at rest with every node in service.
@@ -156,6 +165,9 @@ func (p Progress) Print(w io.Writer) {
 	}
 	if len(p.Moves) > 0 {
 		line("Moving: %s. %s", count(len(p.Moves), "shard"), p.Shares())
+	}
+	if p.Held {
+		line("No move starts while there is no answer from %s. %s", Named("node", p.Silent), p.Shares())
 	}
 	for _, m := range p.Moves[:min(len(p.Moves), maxNamed)] {
 		waits := ""

@@ -2,6 +2,7 @@ package survey
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -57,6 +58,7 @@ type sighting struct {
 	asking      bool
 	silentSince time.Time
 	answered    bool
+	gainedAt    time.Time // When a copy last began to serve, or the node to answer.
 	copies      map[shard.ID]*wire.AlikeCopies
 	disk        placement.Disk
 	traffic     wire.Traffic
@@ -89,8 +91,12 @@ func (s *Scout) Look(layout *placement.Layout) {
 	s.answers = map[shard.NodeID]*wire.Pulse{}
 	s.mu.Unlock()
 	for node, pulse := range answers {
-		s.take(s.nodes[node], pulse)
+		if seen := s.nodes[node]; seen != nil {
+			s.take(seen, pulse)
+		}
 	}
+	// What a removed node said is no word on one that comes back under its name.
+	maps.DeleteFunc(s.nodes, func(node shard.NodeID, _ *sighting) bool { return layout.States[node] == placement.Removed })
 	unsettled := layout.Unsettled()
 	for _, node := range unsettled {
 		s.askIfDue(node, now, max(closeLook, time.Duration(len(unsettled))*closePace))
@@ -134,6 +140,7 @@ func (s *Scout) askIfDue(node shard.NodeID, now time.Time, every time.Duration) 
 }
 
 func (s *Scout) take(seen *sighting, pulse *wire.Pulse) {
+	before := seen.copies
 	seen.asking, seen.answered, seen.copies = false, pulse != nil, nil
 	if pulse == nil {
 		if seen.rates = nil; seen.silentSince.IsZero() {
@@ -143,8 +150,14 @@ func (s *Scout) take(seen *sighting, pulse *wire.Pulse) {
 	}
 	seen.silentSince, seen.copies = time.Time{}, map[shard.ID]*wire.AlikeCopies{}
 	seen.disk = placement.Disk{Bytes: pulse.DiskBytes, Free: pulse.FreeBytes}
+	if before == nil {
+		seen.gainedAt = seen.askedAt
+	}
 	for i, alike := range pulse.Copies {
 		for _, id := range alike.Shards {
+			if alike.Serving && (before[id] == nil || !before[id].Serving) {
+				seen.gainedAt = seen.askedAt
+			}
 			seen.copies[id] = &pulse.Copies[i]
 		}
 	}
@@ -234,6 +247,14 @@ func (s *Scout) Silence(node shard.NodeID) time.Duration {
 // Answered is false for a node that has not been asked.
 func (s *Scout) Answered(node shard.NodeID) bool {
 	return s.nodes[node] != nil && s.nodes[node].answered
+}
+
+// SinceGain runs to the last question.
+func (s *Scout) SinceGain(node shard.NodeID) time.Duration {
+	if !s.Answered(node) {
+		return 0
+	}
+	return s.nodes[node].askedAt.Sub(s.nodes[node].gainedAt)
 }
 
 // Empty is false for a silent node.

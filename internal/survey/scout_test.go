@@ -51,3 +51,17 @@ func TestOnlyLastingLoadOrSizeGainsWeight(t *testing.T) {
 		t.Errorf("a large shard weighs %.2f, and an empty one %.2f", weights[1], weights[2])
 	}
 }
+
+func TestAScoutTimesANodeFromItsLastNewCopy(t *testing.T) {
+	seen := &sighting{askedAt: time.Now()}
+	s := &Scout{nodes: map[shard.NodeID]*sighting{"a": seen}}
+	for i, step := range []struct {
+		serving []shard.ID
+		want    time.Duration
+	}{{nil, 0}, {nil, time.Minute}, {[]shard.ID{0}, 0}, {[]shard.ID{0}, time.Minute}, {[]shard.ID{1}, 0}} {
+		seen.askedAt = seen.askedAt.Add(time.Minute)
+		if s.take(seen, &wire.Pulse{Copies: []wire.AlikeCopies{{Shards: step.serving, Serving: true}}}); s.SinceGain("a") != step.want {
+			t.Errorf("answer %d: got %v, want %v", i, s.SinceGain("a"), step.want)
+		}
+	}
+}

@@ -29,6 +29,8 @@ type NodeStatus struct {
 	Disk    DiskStatus    `json:"disk,omitzero"`
 	Store   StoreStatus   `json:"store,omitzero"`
 	At      Micros        `json:"at,omitempty"` // Only for Examine.
+	// Layout is the version that the node has. An earlier release gives none.
+	Layout shard.LayoutVersion `json:"layout,omitempty"`
 	// ClockSkew is how far its wall clock is ahead of the other hosts', or below zero behind.
 	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
 	// Expiring is when its certificate expires, once that is near.

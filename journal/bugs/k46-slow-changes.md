@@ -1,0 +1,11 @@
+# A change of the layout can take over a minute from about 400 MiB
+
+Status: open.
+
+Long runs of `faulty-move` showed it. At the default rate a minute copies 480 MiB. But when two groups merge, one copies the other's shards, and then the other's nodes copy nearly all shards again. That is about one and a half times the data.
+
+Uniting the groups at once would copy each shard only to the nodes that lack it. It is [used for repairs](../repairs.md), but it has no pace and clients would read from empty copies, so it does not suit a planned change. A higher `--rate` helps where there are spare processors.
+
+Two more limits were reported with it, and stand. A doubling refused writes as overloaded while other programs saturated the disk. A change feed that is further behind than the donor's log gets `TRIMMED` after a [move](../moving-shards.md).
+
+`TestAMergeOfWhatAMinuteCopiesEndsInAMinute` shows the first, and is expected to fail.
