@@ -85,16 +85,22 @@ func (l *Layout) reseat(facts Facts) {
 		if urgent {
 			seated = slices.DeleteFunc(slices.Clone(seated), gone)
 		}
-		nodes := l.eligible(facts, set.Group, set.shards, seated)
-		if urgent {
-			nodes = l.withStandIns(facts, set.Group, nodes, seated)
+		wanted := cmp.Or(set.Region, l.RegionOf(set.Members[0]))
+		choose := func(ids []shard.ID) (nodes []Node, region shard.Region, members []shard.NodeID) {
+			if nodes = l.eligible(facts, set.Group, ids, seated); urgent {
+				nodes = l.withStandIns(facts, set.Group, nodes, seated)
+			}
+			if countHosts(nodes) < shard.FullSet {
+				return nil, "", set.Members
+			}
+			region = c.refuge(nodes, wanted, l.RegionOf(set.Members[0]))
+			return nodes, region, c.seat(nodes, region, set.Members)
 		}
-		if countHosts(nodes) < shard.FullSet {
+		// One shard is enough to see that nothing is to change, and far cheaper.
+		if _, _, members := choose(set.shards[:1]); slices.Equal(members, set.Members) {
 			continue
 		}
-		wanted := cmp.Or(set.Region, l.RegionOf(set.Members[0]))
-		region := c.refuge(nodes, wanted, l.RegionOf(set.Members[0]))
-		members := c.seat(nodes, region, set.Members)
+		nodes, region, members := choose(set.shards)
 		if slices.Equal(members, set.Members) {
 			continue
 		}
