@@ -23,3 +23,4 @@ group, so that a restart moves nothing.
 
 The model behind the property tests used to call every shard writable, which hid all of this. It now has deaths, recruiting and the
 rule of two regions. `TestAnyDeathsAreMended` requires rest after any history, and full sync sets if the cluster has nodes enough.
+`TestThePlannerMendsGroupsWithoutNewNodes` plays the last two remedies on the real protocol, in the simulator.

@@ -6,6 +6,6 @@ The tester of the operator's tools stopped three new nodes just as a shard switc
 
 A switch was turned back only if the new group was closing, which took ten minutes or never happened.
 
-A move now turns back after its target has been stopped for 5 s. The copying that was done is lost.
+A move now turns back after its target has been stopped for 5 s, and the copying that was done is lost. Until then the Go client uses the old group.
 
-`TestAMoveToAGroupThatDiesIsCalledOff` shows it.
+`TestAMoveToAGroupThatDiesIsCalledOff` and `TestAShardThatSwitchesToDeadNodesIsServedByItsOldGroup` show it.
