@@ -88,13 +88,14 @@ func (f *fakeCluster) serve(conn *link.Conn, node shard.NodeID, quiet, eventful 
 			var req wire.Request
 			frame, err = req.Decode(frame)
 			answer := wire.Response{Call: req.Call, Verb: req.Verb, Document: quiet}
-			if req.Verb == wire.Examine {
+			switch {
+			case req.Verb == wire.Examine:
 				answer.Document, _ = json.Marshal(wire.NodeStatus{Node: node, At: fakeNow, Copies: []wire.CopyStatus{f.copy(node, req.Shard)}})
-			} else if f.staleAnswers.Add(-1) >= 0 {
+			case f.staleAnswers.Add(-1) >= 0:
 				pulse := f.pulse(node)
 				pulse.Traffic.Window = 15 * time.Second
 				answer.Document, _ = json.Marshal(pulse)
-			} else if req.Since < fakeNow {
+			case req.Since < fakeNow:
 				answer.Document = eventful
 			}
 			f.questions.Add(1)
