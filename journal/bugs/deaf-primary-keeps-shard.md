@@ -9,4 +9,4 @@ A primary took itself for deaf only if every member was silent and yet answered 
 Rule [S16](../turns.md) replaces the test. A secondary accepts the shard only if the primary's entries reach it. A late joiner gets a rival after a second, and followers with slow links are invited last.
 The two cases now take 3.6 and 6.3 s. The cost is that of S16.
 
-`TestS16OneDisabledNodeStopsNoShard` and `TestS16ALateRecruitGetsARival` show it.
+`TestS16OneDisabledNodeStopsNoShard` shows the first case. The second showed only on real processes, and `TestS16ALateRecruitGetsARival` guards the new rule against it.
