@@ -182,6 +182,7 @@ func (c *client) write(core *core.Core, writes []write) {
 			c.answer(call, syncset.Result{Refusal: late, Config: core.Config(id)})
 			continue
 		}
+		req.Write.StartBy = req.Deadline
 		traffic.Writing(req, arrival)
 		core.Write(id, &req.Write, func(r syncset.Result) {
 			if c.answer(call, r); r.Refusal == nil {

@@ -81,7 +81,9 @@ type Write struct {
 	// Urgent says that more writes wait for this one's answer, so a busy primary
 	// does not hold it back to share a batch.
 	Urgent bool
-	Ops    []Op
+	// StartBy, if not zero, is the request's deadline on the primary's clock (W3). It is not sent.
+	StartBy Instant
+	Ops     []Op
 	// Parts, if set, make this a series: several writes to one shard that take
 	// effect in order, each in an entry of its own. ID and Repeat are then unused.
 	Parts []Part

@@ -224,3 +224,26 @@ func TestW3AHostThatWasPausedTooBreaksNoTie(t *testing.T) {
 		lease k=v                => confirmed
 	`)
 }
+
+func TestW3AHeldWriteHoldsUpOnlyItsOwnTagAndKeepsItsDeadline(t *testing.T) {
+	tell(t, `
+		cluster
+		hold b,c a
+		lease {t}k=first         => pending
+		put {t}k=second          => pending
+		put other=v              => pending
+		log a                    => other=v !{t}k=first !{t}k=second
+		mend
+		advance 300ms
+		get b {t}k 0s            => second
+	`)
+	s := &story{requests: make(map[string]*request)}
+	if err := s.begin([]string{"cluster"}, 1, traceOutput(t)); err != nil {
+		t.Fatal(err)
+	}
+	late := s.newWrite(0, shard.Op{Kind: shard.OpPut, Key: []byte("k"), Expiry: shard.ExpiryAfter, Number: 1000})
+	late.StartBy = s.named("primary")[0].process.now()
+	if got := s.send(&request{write: late}, nil); got != "UNAVAILABLE" {
+		t.Errorf("a write that was held past its deadline got %s", got)
+	}
+}

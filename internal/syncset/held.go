@@ -3,6 +3,8 @@ package syncset
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/cascade-kv/cascade/internal/mutate"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -16,27 +18,52 @@ import (
 // maxPeekedBytes of values are looked up to learn whether a write depends on the time.
 const maxPeekedBytes = shard.MaxValueBytes
 
-// heldWrite is a write that was admitted, and waits to be evaluated. The shard's later
-// writes wait behind it, so that it cannot overwrite one that its caller sent after giving up.
+// heldWrite is a write that was admitted, and waits to be evaluated. Later writes to its
+// tags or keys wait behind it, so that it cannot overwrite one that its caller sent after giving up.
 type heldWrite struct {
 	encoded []byte // As a wire.Request.
 	reply   Reply
 	since   shard.Instant
+	startBy shard.Instant
 }
 
 // hold takes a write that must wait, and reports whether it must.
 func (p *primary) hold(w *shard.Write, reply Reply) bool {
-	if len(p.held) == 0 && (!slices.ContainsFunc(p.others, p.tellsTime) || !p.dependsOnTime(w)) {
+	behind := len(p.held) > 0 && slices.ContainsFunc(w.Ops, func(op shard.Op) bool { return p.heldScopes[scopeOf(&op)] > 0 })
+	if !behind && (!slices.ContainsFunc(p.others, p.tellsTime) || !p.dependsOnTime(w)) {
 		return false
 	}
+	p.countScopes(w, +1)
 	encoded := (&wire.Request{Verb: wire.Change, Write: *w}).Append(nil)
-	p.held = append(p.held, heldWrite{encoded: encoded, reply: reply, since: p.host.Now})
+	p.held = append(p.held, heldWrite{encoded: encoded, reply: reply, since: p.host.Now, startBy: w.StartBy})
 	p.node.heldBytes += len(encoded)
 	if !slices.Contains(p.node.holding, p) {
 		p.node.holding = append(p.node.holding, p)
 	}
 	p.askTime()
 	return true
+}
+
+// scope stands for a tag, or for a key that has none. Two that collide only wait for each other.
+type scope uint64
+
+func scopeOf(op *shard.Op) scope {
+	if tag := shard.Tag(op.Key); tag != nil && op.Kind != shard.OpDeleteTag {
+		return scope(xxh3.Hash(tag))
+	}
+	return scope(xxh3.Hash(op.Key))
+}
+
+func (p *primary) countScopes(w *shard.Write, change int) {
+	if p.heldScopes == nil {
+		p.heldScopes = make(map[scope]int)
+	}
+	for i := range w.Ops {
+		s := scopeOf(&w.Ops[i])
+		if p.heldScopes[s] += change; p.heldScopes[s] == 0 {
+			delete(p.heldScopes, s)
+		}
+	}
 }
 
 func (p *primary) dependsOnTime(w *shard.Write) bool {
@@ -88,8 +115,9 @@ func (p *primary) reviewHeld() {
 		}
 		p.node.heldBytes -= len(h.encoded)
 		_, _ = req.Decode(h.encoded) // It is this file's own encoding.
+		p.countScopes(&req.Write, -1)
 		refusal := p.admit(&req.Write)
-		if refusal == nil && !ready {
+		if late := h.startBy != 0 && p.host.Now > h.startBy; refusal == nil && (!ready || late) {
 			refusal = p.errNoTime()
 		}
 		if refusal != nil {
@@ -107,7 +135,7 @@ func (p *primary) dropHeld() {
 		p.node.heldBytes -= len(h.encoded)
 		h.reply(Result{Refusal: p.errNoTime(), Config: p.copy.Config()})
 	}
-	p.held = nil
+	p.held, p.heldScopes = nil, nil
 }
 
 func (p *primary) errNoTime() *wire.Refusal {

@@ -23,8 +23,9 @@ type Reply func(Result)
 
 // writes is a primary's state for W1 and W2.
 type writes struct {
-	waiters     []waiter    // In order of arrival.
-	held        []heldWrite // Likewise.
+	waiters     []waiter      // In order of arrival.
+	held        []heldWrite   // Likewise.
+	heldScopes  map[scope]int // How many of their ops each has.
 	bytes       int
 	uncommitted map[shard.RequestID]shard.Position
 	overlay     mutate.Overlay

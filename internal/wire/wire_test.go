@@ -95,6 +95,7 @@ func TestACutMessageIsMalformed(t *testing.T) {
 
 func everyRequest() []Request {
 	all := filled[Request]()
+	all.Write.StartBy = 0 // It is not sent.
 	requests := []Request{
 		{Verb: Get, After: all.After, MaxAge: all.MaxAge, Keys: all.Keys},
 		{Verb: Scan, After: all.After, MaxAge: all.MaxAge, Range: all.Range},

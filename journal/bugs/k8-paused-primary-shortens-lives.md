@@ -18,7 +18,10 @@ Sweeps of the simulator then found four more cases. With only two hosts, a clock
 no tie if the other host shows the pause, or if its own two clocks have not kept step. And a far host's slow answer replaced the larger gain that a near one had shown, or a slow earlier answer
 hid the gain. So any host that is ahead of the vote together with the node's own wall clock now counts.
 
-Such a write, and those behind it in its shard, wait one round trip to the nearest other member. A write that needs a key's row looks it up twice.
+At first all of a shard's later writes waited behind a held one. A primary that heard no member then logged nothing, which failed the `unconfirmed` scenarios, and on a slow link plain
+writes missed their 10 s. Now only writes to the same tag or key wait, and a held write is refused after its deadline.
+
+Such a write, and those behind it, wait one round trip to the nearest other member. A write that needs a key's row looks it up twice.
 
 `TestW3APrimaryThatWakesShortensNoLife`, `TestW3AClockThatIsBehindByThePauseDoesNotHideIt`, `TestW3AHostThatWasPausedTooBreaksNoTie` and
 `TestASlowAnswerTakesNothingFromAPauseThatAQuickOneShowed` show it. The simulator's check of lifetimes no longer
