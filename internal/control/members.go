@@ -111,7 +111,7 @@ func (c *Client) answers(ctx context.Context, m MemberInfo) bool {
 	defer cancel()
 	e := one.pool.current()
 	if m.State != Voting {
-		status, err := etcdserverpb.NewMaintenanceClient(e.conn).Status(ctx, &etcdserverpb.StatusRequest{})
+		status, err := e.status(ctx)
 		return err == nil && status.Header.MemberId == m.id
 	}
 	reply, err := e.commit(ctx, currentRead)

@@ -51,6 +51,14 @@ func RunPlanner(ctx context.Context, store Options, spec *placement.Spec, log *s
 			return err
 		}
 	}
+	keeper, err := Dial(store)
+	if err != nil {
+		return err
+	}
+	defer keeper.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go keeper.keepWithinQuota(ctx, log) // The planner cannot start in a store that is full.
 	return runPlanner(ctx, store, spec, log, (*planner).run)
 }
 

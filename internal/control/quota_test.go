@@ -1,0 +1,64 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+)
+
+const testQuota = 16 << 20
+
+var largePut = clientv3.OpPut("other", strings.Repeat("x", testQuota/32))
+
+func smallOutside(t *testing.T) (c *Client, plan func()) {
+	config := plainConfig(t)
+	config.QuotaBackendBytes = testQuota
+	_, addr := startPlain(t, config)
+	o := Options{Endpoints: []string{addr}}
+	return dial(t, o), func() {
+		background(t, func(ctx context.Context) {
+			if err := RunPlanner(ctx, o, &placement.Spec{Nodes: 3, Shards: 1}, quiet); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestThePlannerDropsAnOutsideEtcdsHistoryAtHalfItsQuota(t *testing.T) {
+	t.Parallel()
+	c, plan := smallOutside(t)
+	plan()
+	join(t, c, 0, 1)
+	for range 18 {
+		eventually(t, func() error { return c.write(t.Context(), largePut) })
+	}
+	eventually(t, func() error {
+		_, err := c.pool.commit(t.Context(), txn{then: []clientv3.Op{clientv3.OpGet("other", clientv3.WithRev(2))}})
+		if !errors.Is(err, rpctypes.ErrCompacted) {
+			return fmt.Errorf("a read of the past gave %w", err)
+		}
+		return nil
+	})
+}
+
+func TestThePlannerRelievesAnOutsideEtcdThatIsFull(t *testing.T) {
+	t.Parallel()
+	c, plan := smallOutside(t)
+	eventually(t, func() error {
+		if err := c.write(t.Context(), largePut); !errors.Is(err, rpctypes.ErrNoSpace) {
+			return fmt.Errorf("a write gave %w", err)
+		}
+		return nil
+	})
+	plan()
+	register(t, c, 0, 0)
+	join(t, c, 0, 3)
+	watch(t, c)(3)
+}
