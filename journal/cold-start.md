@@ -40,4 +40,21 @@ so the cause is inferred from the logs and the code:
 
 This was also the first run at full size since nodes [redial differently](packets.md#the-control-stores-absence) and start at the nearest member. Its part is not known.
 
-Nothing has been built for it. The first thing to try is that a follower asks the store only after its members have failed to answer, and far less often while calls time out.
+## On one machine
+
+One member was held to 3% of a core, by stopping and continuing its process, and 63 nodes with 480 shards started at once. Each figure is one run on a busy machine.
+All rows but the first have a planner that waits 7 s for its first configs, which placed the shards after 16 to 21 s and not 39.
+
+| Change | All ready |
+|---|---|
+| None | None after 72 s |
+| Only the planner's wait | None after 72 s |
+| Timeouts that double up to 38 s | None after 120 s |
+| The same, and followers ask a slow store less often | 123 s |
+| The same, and etcd does not write out its slow requests for a warning | 55 s |
+| The same, and large reads take turns | 45 s |
+| The same, with the timeouts as they were | 100 s |
+| **The same, and after a timeout a large read waits 15 s at a member that has just answered** | 42 s |
+
+I gave up the long timeouts although they worked. After an outage, a call could have waited 38 s at a member that was stuck, while the others were back.
+With three members at 5% and 960 shards, no node was ready after 104 s before, and all were after 41 s.

@@ -49,7 +49,7 @@ type Options struct {
 // A Client is bound to one cluster id, and every method but Cluster takes
 // effect only if the store holds that id. Every method but WatchLayout gives up
 // after a second without an answer, or up to five if the last one did too, and
-// leaves retrying to its caller.
+// leaves retrying to its caller. Swaps and large reads wait longer.
 type Client struct {
 	options       Options
 	pool          *pool

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -19,7 +20,19 @@ const (
 	maxTxnShards = 120
 	// maxTxnsInFlight bounds the transactions that one call has open.
 	maxTxnsInFlight = 8
+
+	// SwapRepeat is how long a swap has the store to itself. One that went to a leader which then
+	// died is never answered, so the caller sends the next while it still waits for this one.
+	SwapRepeat = callTimeout
+	// swapTimeout is etcd's own limit on a request.
+	swapTimeout = 7 * time.Second
 )
+
+// await is commit for a swap. A store with slow disks carries it out all the same, and each
+// repeat would only make it slower, so the answer is worth waiting for.
+func (p *pool) await(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
+	return p.race(ctx, t, swapTimeout, hedgeDelay)
+}
 
 // ReadConfigs returns the shards' current configs, in order. A shard that has
 // none gets a config with epoch zero.
@@ -28,7 +41,16 @@ func (c *Client) ReadConfigs(ctx context.Context, ids []shard.ID) ([]shard.Confi
 	for i, id := range ids {
 		ops[i] = clientv3.OpGet(configKey(id))
 	}
-	return c.eachShard(ctx, c.pool.queue, ids, ops)
+	if len(ids) < largeRead || c.pool.strain.Load() == 0 {
+		return c.eachShard(ctx, c.pool.queue, ids, ops)
+	}
+	// The last call timed out, perhaps in a readQueue. This one goes as in bulk, and so keeps its place there.
+	if _, err := c.guard(ctx, c.pool.queue); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
+	defer cancel()
+	return c.eachShard(ctx, c.pool.current().commit, ids, ops)
 }
 
 // Swap replaces a config with the next one (S1).
@@ -115,7 +137,7 @@ func (c *Client) putConfigs(ctx context.Context, puts []configPut) ([]shard.Conf
 		ids[i] = config.Shard
 		ops[i] = clientv3.OpTxn(put.when, []clientv3.Op{clientv3.OpPut(key, encodeConfig(config)), putWitnesses(config, put.layout), get}, []clientv3.Op{get})
 	}
-	return c.eachShard(ctx, c.pool.commit, ids, ops, clientv3.OpPut(swapsKey, ""))
+	return c.eachShard(ctx, c.pool.await, ids, ops, clientv3.OpPut(swapsKey, ""))
 }
 
 // eachShard runs one op for each id, and returns the config that each one read.

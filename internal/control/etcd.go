@@ -60,6 +60,8 @@ func (m Member) etcdConfig(level zap.AtomicLevel) (*embed.Config, error) {
 	}
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, keepRevisions
 	c.MaxRequestBytes, c.SnapshotCount, c.EnableGRPCGateway = maxRequestBytes, raftSnapshotEvery, false
+	// etcd would write out each slow request for a warning that nobody sees, just when it has no time to spare.
+	c.WarningApplyDuration, c.WarningUnaryRequestDuration = time.Hour, time.Hour
 	c.GRPCKeepAliveInterval = serverKeepalive
 	// Nodes of earlier releases ping on connections that have no stream.
 	c.GRPCAdditionalServerOptions = []grpc.ServerOption{

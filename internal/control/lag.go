@@ -82,7 +82,7 @@ func (m Member) checkLag(ctx context.Context, g *lagGuard, server *etcdserver.Et
 			lagging = true
 		case time.Now().After(warnAt) && ctx.Err() == nil:
 			warnAt = time.Now().Add(noQuorumEvery)
-			m.Logger.Warn("this member has no quorum; check that the others run at these addresses", "members", peerList(server))
+			m.Logger.Warn("this member has no quorum, or the store is too slow; check that the others run at these addresses", "members", peerList(server))
 		}
 	}
 }

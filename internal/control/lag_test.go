@@ -7,12 +7,15 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/cascade-kv/cascade/internal/knownbug"
 )
 
 // hangDisk holds the lock under which etcd writes its file, until the test ends.
@@ -92,5 +95,43 @@ func TestAWatchLeavesAMemberWhoseDiskHangs(t *testing.T) {
 			hangDisk(t, servers[via.Load()])
 			tell("third")
 		})
+	}
+}
+
+func TestASwapOutwaitsSlowDisks(t *testing.T) {
+	t.Parallel()
+	s := planTrio(t)
+	serve(t, s.members[0])
+	c := s.dial(0)
+	join(t, c, 0, 3)
+	watch(t, c)(3)
+	from, last := readAll(t, c, 1), lastRestart(t, c)
+	writes := s.servers[0].Load().Backend().BatchTx()
+	writes.LockOutsideApply()
+	time.AfterFunc(2*callTimeout, writes.Unlock)
+	if to, err := c.SwapConfigs(t.Context(), last, successors(from, pair...)); err != nil || to[0].Epoch != from[0].Epoch+1 {
+		t.Errorf("got %v, %v", to, err)
+	}
+}
+
+func TestASwapWaitsBehindAnotherWriteToSlowDisks(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "k48-slow-control-disks")
+	s := newTrio(t)
+	s.awaitWhole()
+	c := s.dial(0)
+	join(t, c, 0, 0)
+	watch(t, c)(3)
+	from, last := readAll(t, c, 1), lastRestart(t, c)
+	for i := range s.servers {
+		writes := s.servers[i].Load().Backend().BatchTx()
+		writes.LockOutsideApply()
+		time.AfterFunc(3*callTimeout, writes.Unlock)
+	}
+	if c.write(t.Context(), clientv3.OpPut("k", "")) == nil {
+		t.Log("the earlier write was not held up")
+	}
+	if _, err := c.SwapConfigs(t.Context(), last, successors(from, pair...)); err != nil {
+		bug.Error(err)
 	}
 }

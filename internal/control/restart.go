@@ -74,12 +74,14 @@ func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, res
 		close(t)
 		return nil
 	}
+	strain := 0
 	untilDone(ctx, server, callTimeout, func(call context.Context) bool {
 		if err = check(call); err != nil {
 			return true
 		}
-		put, cancel := context.WithTimeout(ctx, callTimeout) // The check may have used up call.
+		put, cancel := context.WithTimeout(ctx, callTimeout<<strain) // Slow disks may take longer than the first try.
 		defer cancel()
+		strain = min(strain+1, maxStrain)
 		// Each try has its own name, so that a late one brings no old vouches back.
 		_, failure := server.Put(put, &etcdserverpb.PutRequest{Key: []byte(restartKey), Value: []byte(rand.Text())})
 		if failure == nil {
@@ -120,7 +122,7 @@ func (c *Client) WatchRestarts(ctx context.Context, seen func(Restart) error) {
 // Vouch records that a node, having heard of r, found nothing missing from the store. A late
 // one has no effect, so it replaces none for a later restart.
 func (c *Client) Vouch(ctx context.Context, r Restart, node shard.NodeID) error {
-	_, err := c.guarded(ctx, clientv3.OpTxn([]clientv3.Cmp{r.latest()}, []clientv3.Op{clientv3.OpPut(vouchPrefix+string(node), string(r))}, nil))
+	_, err := c.guard(ctx, c.pool.queue, clientv3.OpTxn([]clientv3.Cmp{r.latest()}, []clientv3.Op{clientv3.OpPut(vouchPrefix+string(node), string(r))}, nil))
 	return err
 }
 

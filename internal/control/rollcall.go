@@ -37,7 +37,12 @@ type rollCall struct {
 
 func (r *rollCall) intercept(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
 	countsSwap := func(op *etcdserverpb.RequestOp) bool { return string(op.GetRequestPut().GetKey()) == swapsKey }
-	if t, ok := request.(*etcdserverpb.TxnRequest); ok && slices.ContainsFunc(t.Success, countsSwap) {
+	t, isTxn := request.(*etcdserverpb.TxnRequest)
+	if isTxn && len(t.Compare)+len(t.Success)+len(t.Failure) == 0 {
+		// Another member's roll call, which only has to get this far. etcd would make it wait for the disk.
+		return &etcdserverpb.TxnResponse{Header: &etcdserverpb.ResponseHeader{}, Succeeded: true}, nil
+	}
+	if isTxn && slices.ContainsFunc(t.Success, countsSwap) {
 		if err := r.call(ctx); err != nil {
 			return nil, err
 		}
@@ -60,7 +65,7 @@ func (r *rollCall) call(ctx context.Context) error {
 	// It reads nothing, since a read that skips Raft panics a member that is stopping.
 	go func() { present <- answered(ctx, others, txn{}, needed) }()
 	// A leader that has lost its quorum would log the swap, and commit it ahead of those restarts.
-	if _, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(restartKey)}); err != nil {
+	if err := server.LinearizableReadNotify(ctx); err != nil {
 		return errors.Join(errNoRoll, err)
 	}
 	if !<-present {

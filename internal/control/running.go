@@ -24,6 +24,7 @@ type running struct {
 	resumed *resumption
 	roll    *rollCall
 	lag     *lagGuard
+	reads   *readQueue
 }
 
 // run returns why the member must stop. Some of its tasks read etcd's files, so all end first.
@@ -31,6 +32,7 @@ func (r *running) run(ctx context.Context, etcd *embed.Etcd, given *auth.Credent
 	defer r.roll.close()
 	server, config := etcd.Server, etcd.Config()
 	r.resumed.server.Store(server)
+	r.reads.server.Store(server)
 	tasks, ctx := errgroup.WithContext(ctx)
 	chore := func(do func()) { tasks.Go(func() error { do(); return nil }) }
 	tasks.Go(func() error { return awaitFailure(ctx, etcd) })

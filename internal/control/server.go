@@ -131,7 +131,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	if err := m.mark(trusting); err != nil {
 		return err
 	}
-	r := &running{Member: m, door: make(threshold), resumed: newResumption(), roll: &rollCall{credentials: given}, lag: newLagGuard()}
+	r := &running{Member: m, door: make(threshold), resumed: newResumption(), roll: &rollCall{credentials: given}, lag: newLagGuard(), reads: newReadQueue()}
 	if r.hadData, err = m.hasData(); err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 		m.followMove(config)
 	}
 	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions,
-		grpc.ChainUnaryInterceptor(r.door.intercept, r.resumed.intercept, r.roll.intercept), grpc.ChainStreamInterceptor(r.lag.intercept))
+		grpc.ChainUnaryInterceptor(r.door.intercept, r.resumed.intercept, r.roll.intercept, r.reads.intercept), grpc.ChainStreamInterceptor(r.lag.intercept))
 	rpc := make(chan *grpc.Server, 1)
 	config.ServiceRegister = func(s *grpc.Server) { rpc <- s }
 	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.

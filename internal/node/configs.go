@@ -5,6 +5,9 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/core"
@@ -16,7 +19,8 @@ import (
 type configs struct{ reads, swaps *configQueue }
 
 func newConfigs(n *node) configs {
-	return configs{reads: newConfigQueue(n, n.checked(n.readConfigs)), swaps: newConfigQueue(n, n.swapConfigs)}
+	reads := &polling{read: n.checked(n.readConfigs), canWait: n.onlyFollows}
+	return configs{reads: newConfigQueue(n, reads.call, 0), swaps: newConfigQueue(n, n.swapConfigs, control.SwapRepeat)}
 }
 
 func (n *node) readConfigs(ctx context.Context, batch []shard.Config) ([]shard.Config, error) {
@@ -39,32 +43,49 @@ type configQueue struct {
 	*latest[shard.Config]
 	node *node
 	call configCall
+	// overlap is how long a call keeps the next one waiting. Zero means until it ends.
+	overlap time.Duration
+	failing atomic.Bool
 }
 
-func newConfigQueue(n *node, call configCall) *configQueue {
-	return &configQueue{latest: newLatest[shard.Config](), node: n, call: call}
+func newConfigQueue(n *node, call configCall, overlap time.Duration) *configQueue {
+	return &configQueue{latest: newLatest[shard.Config](), node: n, call: call, overlap: overlap}
 }
 
 func (q *configQueue) add(config shard.Config) { q.put(config.Shard, config) }
 
 func (q *configQueue) run(ctx context.Context) {
-	n, failing := q.node, false
-	q.serve(ctx, &n.engine, func(batch map[shard.ID]shard.Config) {
-		restart := n.vouching.last()
-		stored, err := q.call(ctx, slices.Collect(maps.Values(batch)))
-		if err != nil && !failing && ctx.Err() == nil {
-			q.complain(err)
+	var open sync.WaitGroup
+	defer open.Wait()
+	q.serve(ctx, &q.node.engine, func(batch map[shard.ID]shard.Config) {
+		ended := make(chan struct{})
+		open.Go(func() { q.send(ctx, batch); close(ended) })
+		var due <-chan time.Time
+		if q.overlap > 0 {
+			due = time.After(q.overlap)
 		}
-		failing = err != nil
-		n.engine.step(func(c *core.Core) {
-			take := c.StoreAnswered
-			if n.vouching.last() != restart {
-				take = c.Adopt // The store may since have forgotten them.
-			}
-			for _, config := range stored {
-				take(config)
-			}
-		})
+		select {
+		case <-ended:
+		case <-due:
+		}
+	})
+}
+
+func (q *configQueue) send(ctx context.Context, batch map[shard.ID]shard.Config) {
+	n := q.node
+	restart := n.vouching.last()
+	stored, err := q.call(ctx, slices.Collect(maps.Values(batch)))
+	if failing := q.failing.Swap(err != nil); err != nil && !failing && ctx.Err() == nil {
+		q.complain(err)
+	}
+	n.engine.step(func(c *core.Core) {
+		take := c.StoreAnswered
+		if n.vouching.last() != restart {
+			take = c.Adopt // The store may since have forgotten them.
+		}
+		for _, config := range stored {
+			take(config)
+		}
 	})
 }
 
