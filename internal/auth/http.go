@@ -35,6 +35,9 @@ func (c *Credentials) Guard(next http.Handler) http.Handler {
 	}))
 }
 
+// Knows reports whether a request has a valid token.
+func (c *Credentials) Knows(r *http.Request) bool { return c.Check(tokenOf(r)) != None }
+
 func accessFor(r *http.Request) Access {
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		return Admin

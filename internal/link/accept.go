@@ -46,17 +46,13 @@ func (s slots) give() { <-s }
 
 func (m *Mesh) acceptAll() {
 	for {
-		select {
-		case m.handshakes <- struct{}{}:
-		case <-m.ctx.Done():
-			return
-		}
 		tcp, err := m.options.Listener.Accept()
 		if err == nil {
+			m.lobby.Enter(m.ctx, tcp)
 			m.running.Go(func() { m.serve(tcp) })
 			continue
 		}
-		if m.handshakes.give(); m.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+		if m.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
 			return
 		}
 		m.warn("cannot accept connections", "error", err)
@@ -69,10 +65,10 @@ func (m *Mesh) serve(tcp net.Conn) {
 	nc, hello, err := m.receiveHello(tcp)
 	if err != nil {
 		m.turnAway(nc, err)
-		m.handshakes.give()
+		m.lobby.Leave(tcp, false)
 		return
 	}
-	m.handshakes.give()
+	m.lobby.Leave(tcp, true)
 	defer m.placesFor(hello).give()
 
 	o := &m.options

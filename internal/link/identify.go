@@ -26,8 +26,8 @@ const serverProtocol = "cascade-server"
 func (m *Mesh) paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	socket := hello.Conn.(*records).socket
 	if m.options.Handshakes != nil && !slices.Contains(hello.SupportedProtos, serverProtocol) && !socket.ended() {
-		m.handshakes.give()
-		defer func() { m.handshakes <- struct{}{} }()
+		m.lobby.Leave(socket.Conn, false)
+		defer m.lobby.Enter(m.ctx, socket.Conn)
 		if err := m.options.Handshakes.Wait(m.ctx); err != nil {
 			return nil, err
 		}

@@ -76,9 +76,9 @@ type Mesh struct {
 	running sync.WaitGroup
 	warning rate.Sometimes
 
-	handshakes slots
-	accepted   map[Kind]slots
-	routers    slots
+	lobby    *admit.Lobby // Connections in their handshake.
+	accepted map[Kind]slots
+	routers  slots
 
 	hushed  atomic.Pointer[intake]
 	bundles assembly
@@ -104,10 +104,10 @@ func newMesh(o Options, t tuning) *Mesh {
 	o.MaxClients = cmp.Or(max(o.MaxClients, 0), DefaultMaxClients)
 	m := &Mesh{
 		options: o, faults: o.Faults, id: rand.Uint64(), tuning: t,
-		warning:    rate.Sometimes{Interval: warnEvery},
-		peers:      map[shard.NodeID]*peer{},
-		handshakes: make(slots, min(max(o.MaxClients, minHandshakes), maxHandshakes)),
-		routers:    make(slots, max(o.MaxClients, maxRouters)),
+		warning: rate.Sometimes{Interval: warnEvery},
+		peers:   map[shard.NodeID]*peer{},
+		lobby:   admit.NewLobby(min(max(o.MaxClients, minHandshakes), maxHandshakes)),
+		routers: make(slots, max(o.MaxClients, maxRouters)),
 		accepted: map[Kind]slots{
 			KindClient: make(slots, o.MaxClients),
 			KindBundle: make(slots, max(o.MaxClients, bundleShape.size())),

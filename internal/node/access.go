@@ -5,12 +5,14 @@ import (
 	"crypto/tls"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"syscall"
 	"time"
 
 	"golang.org/x/net/netutil"
 
+	"github.com/cascade-kv/cascade/internal/admit"
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/link"
 )
@@ -64,11 +66,34 @@ func (n *node) serveHTTP() {
 		Handler: n.credentials.Guard(n.httpHandler()), MaxHeaderBytes: maxHTTPHeaderBytes,
 		ReadTimeout: httpTimeout, WriteTimeout: httpWriteTimeout, IdleTimeout: time.Minute,
 	}
-	listener := netutil.LimitListener(n.listeners.http, min(maxHTTPConnections, n.maxClients()))
+	connections := min(maxHTTPConnections, n.maxClients())
+	listener := netutil.LimitListener(n.listeners.http, connections)
 	if n.credentials != nil {
+		n.seatStrangers(server, admit.NewLobby(connections/2))
 		listener = tls.NewListener(listener, n.credentials.AcceptTLS(false))
 		server.ErrorLog = log.New(io.Discard, "", 0) // It would get a line for each failed handshake.
 	}
 	go func() { _ = server.Serve(listener) }()
 	n.onClose(func() { _ = server.Close() })
+}
+
+// seatStrangers keeps each of a server's connections in a lobby until it has shown a token.
+func (n *node) seatStrangers(server *http.Server, lobby *admit.Lobby) {
+	type connKey struct{}
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		lobby.Enter(ctx, conn)
+		return context.WithValue(ctx, connKey{}, conn)
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			lobby.Leave(conn, false)
+		}
+	}
+	next := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if n.credentials.Knows(r) {
+			lobby.Leave(r.Context().Value(connKey{}).(net.Conn), true)
+		}
+		next.ServeHTTP(w, r)
+	})
 }

@@ -68,10 +68,12 @@ func (l *login) present() auth.Access {
 
 func (l *login) inGrace() bool { return l.writing && clock.Now().Sub(l.reviewed) < graceTime }
 
-func (l *login) stopWaiting() {
-	if l.patience != nil {
+// stopWaiting follows a good token, or the end of the connection.
+func (c *conn) stopWaiting() {
+	if l := &c.login; l.patience != nil {
 		l.patience.Stop()
 		l.patience = nil
+		c.server.strangers.Leave(c.stream.socket, l.access != auth.None)
 	}
 }
 
@@ -81,6 +83,7 @@ func (c *conn) logOut() {
 		l.access = auth.Admin
 	} else if l.patience == nil {
 		l.patience = time.AfterFunc(loginTime, func() { _ = c.stream.socket.Close() })
+		c.server.strangers.Enter(c.server.ctx, c.stream.socket)
 	}
 }
 
@@ -94,7 +97,7 @@ func (c *conn) logIn(token string) bool {
 	access := l.authorize(token)
 	if access != auth.None {
 		l.access, l.token, l.reviewed, l.lapse = access, token, clock.Now(), fence{}
-		l.stopWaiting()
+		c.stopWaiting()
 	}
 	return access != auth.None
 }

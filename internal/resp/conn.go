@@ -87,7 +87,7 @@ func (c *conn) serve() {
 	c.server.open.Add(1)
 	defer c.server.open.Add(-1)
 	c.logOut()
-	defer c.login.stopWaiting()
+	defer c.stopWaiting()
 	for !c.done && !c.server.closing.Load() && c.awaitBatch() == nil {
 		c.shedding = false
 		c.runBatch()

@@ -106,6 +106,7 @@ type Server struct {
 	line         *admit.Line
 	room         *semaphore.Weighted // For jobs in windows.
 	undecided    *semaphore.Weighted // For connections that are being accepted or turned away.
+	strangers    *admit.Lobby        // Connections without a token. One gives way when all are taken.
 
 	leases, loans, transactions budget
 
@@ -124,6 +125,7 @@ func NewServer(opts Options) *Server {
 	s := &Server{opts: opts, backend: newBackend(opts), started: time.Now(), conns: map[*conn]struct{}{}}
 	s.line, s.room = admit.NewLine(), semaphore.NewWeighted(maxServerJobs)
 	s.undecided = semaphore.NewWeighted(int64(min(max(opts.MaxConnections, minUndecided), maxUndecided)))
+	s.strangers = admit.NewLobby(opts.MaxConnections)
 	memory := cmp.Or(opts.Memory, DefaultMemory)
 	s.leases, s.loans = newBudget(memory/leaseShare), newBudget(memory/loanShare)
 	s.transactions, s.spools.dir = newBudget(max(memory/transactionShare, 2*maxCommandBytes)), opts.SpoolDir
@@ -186,7 +188,7 @@ func (s *Server) admit(socket net.Conn, owners *slots.Map) (rejecting bool) {
 	switch {
 	case s.closing.Load():
 		_ = socket.Close()
-	case len(s.conns) >= s.opts.MaxConnections:
+	case len(s.conns) >= s.opts.MaxConnections && !s.strangers.Dismiss():
 		s.rejected++
 		s.serving.Go(func() { s.reject(socket) })
 		return true
