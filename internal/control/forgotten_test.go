@@ -80,9 +80,12 @@ func TestMembersThatGoBackBesideACurrentOneAgreeAgainOrSayWhatToDo(t *testing.T)
 					}
 				}
 			}()
+			advised := func(i int) bool {
+				return s.logged(i, rebuildAdvice) || s.logged(i, "sets its data aside") && s.logged(i, "start every member with an empty folder")
+			}
 			clients := []*Client{s.dial(0), s.dial(1), s.dial(2)}
 			eventually(t, func() error {
-				if s.logged(0, "cascade recover") && s.logged(1, "cascade recover") {
+				if advised(0) && advised(1) {
 					return nil
 				}
 				want := registered(t, clients[2])
