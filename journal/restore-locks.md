@@ -25,3 +25,5 @@ and went breaks, and so does a renewal.
 
 At first a run took the head on the condition of that lock alone. A live earlier run could then begin, or end, between the look at the progress key and the claim.
 The claim now checks the progress key too.
+
+A run also locked again any shard that had no lock, to make up for a loss. But a shard without a lock may have taken deletes, so [that undid them](bugs/resume-after-loss-undoes-deletes.md).

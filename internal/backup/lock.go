@@ -30,14 +30,18 @@ type lock struct {
 type lockValue struct {
 	Backup     string           `json:"backup"`         // The manifest's checksum.
 	Generation shard.Generation `json:"generation"`     // The one that the rows go into.
-	Late       bool             `json:"late,omitempty"` // Rows were counted as stored before this lock was made.
+	Bare       bool             `json:"bare,omitempty"` // It is only a run's claim, in a head that had been opened.
 }
 
 // check starts a write under the lock.
 func (l *lock) check() shard.Op { return shard.Unchanged(l.key, l.version, l.readAt) }
 
 // intact reports that the shard has every row that was counted as stored. An accepted loss would have changed its generation.
-func (l *lock) intact() bool { return !l.Late && l.seen == l.Generation }
+func (l *lock) intact() bool { return l.seen == l.Generation }
+
+// opened reports, of a restore that has begun, that the shard has lost its lock: at the end, or in an accepted loss. It may be in use
+// and so gets no more rows, which could undo a delete. Either came with a generation. Without one, an earlier release has not locked it yet.
+func (l *lock) opened() bool { return l.Bare || l.version == 0 && l.seen != 0 }
 
 func conflicts(err error) bool {
 	refusal, ok := errors.AsType[*wire.Refusal](err)
@@ -70,7 +74,6 @@ func (r *restore) readLock(ctx context.Context, id shard.ID) (*lock, error) {
 
 // take makes a lock the run's own, unless it has changed since it was read, or another check fails.
 func (r *restore) take(ctx context.Context, l *lock, checks ...shard.Op) error {
-	l.Late = l.Late || l.version == 0 && r.through > 0
 	value, err := json.Marshal(l.lockValue)
 	if err != nil {
 		return err
@@ -82,12 +85,12 @@ func (r *restore) take(ctx context.Context, l *lock, checks ...shard.Op) error {
 	return err
 }
 
-// takeRest locks the shards other than the head, or with onlyLocked those that are locked already.
-func (r *restore) takeRest(ctx context.Context, onlyLocked bool) error {
+// takeRest locks the shards other than the head, but for those that skip picks. That gets nil for another backup's lock.
+func (r *restore) takeRest(ctx context.Context, skip func(*lock) bool) error {
 	return eachShardBy(ctx, r.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
 		for id != r.head.shard {
 			l, err := r.readLock(ctx, id)
-			if onlyLocked && (errors.Is(err, errOtherBackup) || err == nil && l.version == 0) {
+			if (err == nil || errors.Is(err, errOtherBackup)) && skip(l) {
 				return nil
 			}
 			if err != nil {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
 	"maps"
@@ -13,8 +14,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/survey"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -58,10 +61,10 @@ func (e *emptied) resume(t *testing.T) {
 }
 
 // wantLocked makes a request as an application would.
-func (e *emptied) wantLocked(t *testing.T, req wire.Request) {
+func (c *Cluster) wantLocked(t *testing.T, req wire.Request) {
 	t.Helper()
 	for range 30 {
-		result := e.router.Do(t.Context(), &req, route.Plan{Timeout: time.Second / 2})
+		result := c.router.Do(t.Context(), &req, route.Plan{Timeout: time.Second / 2})
 		if result.Err == nil {
 			t.Fatalf("shard %d answered %+v during a restore", req.Shard, req)
 		}
@@ -126,7 +129,7 @@ func TestARunThatWasOverruledChangesNothing(t *testing.T) {
 		},
 		"among its locks": func(t *testing.T, e *emptied) func() error {
 			r := claimed(t, e)
-			return func() error { return r.explain(r.takeRest(t.Context(), false)) }
+			return func() error { return r.explain(r.takeRest(t.Context(), func(*lock) bool { return false })) }
 		},
 		"before its rows": func(t *testing.T, e *emptied) func() error {
 			r := begun(t, e.Cluster, e.dir)
@@ -183,6 +186,59 @@ func loseRows(t *testing.T, e *emptied, l *lock) {
 	locks := make([]*lock, e.shards)
 	locks[l.shard] = &later
 	must(t, e.renewAll(t.Context(), locks))
+}
+
+// A follower that died during the restore has been promoted, and has brought its lock back.
+func TestALockThatComesBackReopensNoOtherShard(t *testing.T) {
+	e := newEmptied(t)
+	first := begun(t, e.Cluster, e.dir)
+	_, err := first.finish(t.Context())
+	must(t, err)
+	e.deleteAll(t)
+	for _, old := range first.locks { // The head's brings the marker too.
+		value, err := json.Marshal(old.lockValue)
+		must(t, err)
+		must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: old.key, Value: value}))
+		if old == first.head {
+			must(t, e.write(t.Context(), shard.Op{Kind: shard.OpCheck, Key: old.key}, shard.Op{Kind: shard.OpPut, Key: first.marker, Value: []byte("0")}))
+		}
+		// This run is killed, so the next finds its claim.
+		killed, err := e.newRestore(t.Context(), e.dir)
+		must(t, err)
+		must(t, killed.begin(t.Context(), true))
+		_, err = e.Restore(t.Context(), e.dir, true)
+		must(t, err)
+		exported(t, e.Cluster).mustEqual(t, table{string(e.key(old.shard)): {value: "old"}})
+		e.deleteAll(t)
+	}
+}
+
+func TestShardsThatALossHasOpenedAreReported(t *testing.T) {
+	renewed := shard.Generation(0).AfterRenewal()
+	r := restore{Cluster: &Cluster{progress: io.Discard}, opened: []*lock{nil, {shard: 1, seen: renewed}}}
+	must(t, r.reportOpened())
+	r.opened[0] = &lock{seen: renewed.AfterLoss()}
+	if !r.opened[0].opened() {
+		t.Error("a shard that a loss has opened would get rows")
+	}
+	wantError(t, r.reportOpened(), "missing from shard 0,")
+}
+
+func TestARestoreRefusesNodesOfAnEarlierRelease(t *testing.T) {
+	answers := survey.New(&placement.Layout{Nodes: []placement.Node{{ID: "new"}, {ID: "old"}}})
+	answers.Status["new"] = &wire.NodeStatus{Boot: 1, Layout: 1}
+	must(t, checkReleases(answers))
+	answers.Status["old"] = &wire.NodeStatus{Boot: 1}
+	wantError(t, checkReleases(answers), "old runs an earlier release")
+}
+
+func TestARestoreWithoutLocksGoesOnFromItsMarker(t *testing.T) {
+	e := newEmptied(t)
+	r, err := e.newRestore(t.Context(), e.dir)
+	must(t, err)
+	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: []byte("1")}))
+	delete(e.rows, string(e.key(0))) // It was stored, and has been deleted since.
+	e.resume(t)
 }
 
 func TestRowsThatALossMayHaveTakenAreStoredAgain(t *testing.T) {

@@ -74,11 +74,7 @@ func TestADeleteIsNotUndoneByARowThatArrivesLater(t *testing.T) {
 	remove := shard.Op{Kind: shard.OpDelete, Key: []byte("{t}a")}
 	refused := func() {
 		t.Helper()
-		result := c.router.Do(t.Context(), &wire.Request{Verb: wire.Change, Write: shard.Write{Ops: []shard.Op{remove}}}, route.Plan{Timeout: time.Second})
-		if result.Err == nil {
-			t.Fatal("a delete was confirmed during a restore")
-		}
-		wantError(t, result.Err, "until `cascade restore` has finished")
+		c.wantLocked(t, wire.Request{Verb: wire.Change, Write: shard.Write{Ops: []shard.Op{remove}}})
 	}
 	refused()
 	cluster.Node(survey.Shard(t.Context(), c.router, 0).Config(0).Primary().Node).Kill()

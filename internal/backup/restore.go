@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/survey"
 )
 
 // restore is one run of Restore.
@@ -27,7 +28,8 @@ type restore struct {
 	marker  []byte
 	through Line    // The marker's count when the run began.
 	head    *lock   // Of the marker's shard. It is taken first and released last.
-	locks   []*lock // By shard, those that the run holds.
+	locks   []*lock // By shard, those under which the run stores rows.
+	opened  []*lock // By shard, those that it leaves alone.
 }
 
 // Restore checks the backup in dir, and stores its rows. The cluster must be empty,
@@ -39,11 +41,47 @@ func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded,
 	if err != nil {
 		return Loaded{}, err
 	}
+	if err := checkReleases(survey.All(ctx, c.router)); err != nil {
+		return Loaded{}, err
+	}
 	if err := r.begin(ctx, resume); err != nil {
 		return Loaded{}, r.explain(err)
 	}
 	done, err := r.finish(ctx)
-	return done, r.explain(err)
+	if err != nil {
+		return done, r.explain(err)
+	}
+	return done, r.reportOpened()
+}
+
+// checkReleases refuses a cluster with a node that would not heed a lock. Such a node names no layout.
+func checkReleases(answers *survey.Survey) error {
+	for _, node := range answers.Layout.Nodes {
+		if status := answers.Status[node.ID]; status != nil && status.Boot != 0 && status.Layout == 0 {
+			return fmt.Errorf("%s runs an earlier release, which cannot keep other writes out of this restore; upgrade every node first", node.ID)
+		}
+	}
+	return nil
+}
+
+// reportOpened names the shards that got no rows. One that is still in the generation of a renewal was opened with all of them.
+func (r *restore) reportOpened() error {
+	var whole, doubtful []shard.ID
+	for _, l := range r.opened {
+		if l != nil && l.seen.Renewed() {
+			whole = append(whole, l.shard)
+		} else if l != nil {
+			doubtful = append(doubtful, l.shard)
+		}
+	}
+	if len(whole) > 0 {
+		fmt.Fprintf(r.progress, "left alone, as an earlier run had finished there: %s\n", survey.Named("shard", whole))
+	}
+	if len(doubtful) > 0 {
+		return fmt.Errorf("the restore has ended, but rows may be missing from %s, which an accepted loss had opened to other writes; "+
+			"to be sure of every row, restore into a new cluster", survey.Named("shard", doubtful))
+	}
+	return nil
 }
 
 func (c *Cluster) newRestore(ctx context.Context, dir string) (*restore, error) {
@@ -52,7 +90,10 @@ func (c *Cluster) newRestore(ctx context.Context, dir string) (*restore, error) 
 		return nil, err
 	}
 	_, rows, _ := m.Total()
-	return &restore{Cluster: c, dir: dir, manifest: m, rows: Line(rows), marker: []byte(shard.RestorePrefix + m.Checksum), locks: make([]*lock, c.shards)}, nil
+	return &restore{
+		Cluster: c, dir: dir, manifest: m, rows: Line(rows), marker: []byte(shard.RestorePrefix + m.Checksum),
+		locks: make([]*lock, c.shards), opened: make([]*lock, c.shards),
+	}, nil
 }
 
 // explain says whether a run that failed should be resumed.
@@ -76,7 +117,7 @@ func (r *restore) begin(ctx context.Context, resume bool) error {
 		return err
 	}
 	if occupied == nil {
-		if err = r.takeRest(ctx, r.ending()); err == nil {
+		if err = r.takeRest(ctx, func(l *lock) bool { return begun && l != nil && r.leaves(l) }); err == nil {
 			return r.mark(ctx, r.through)
 		}
 		if begun || !errors.Is(err, errOtherBackup) {
@@ -84,7 +125,7 @@ func (r *restore) begin(ctx context.Context, resume bool) error {
 		}
 	}
 	// The restore never began, and now cannot.
-	if err := r.takeRest(ctx, true); err != nil {
+	if err := r.takeRest(ctx, func(l *lock) bool { return l == nil || l.version == 0 }); err != nil {
 		return err
 	}
 	if err := r.release(ctx); err != nil {
@@ -94,8 +135,13 @@ func (r *restore) begin(ctx context.Context, resume bool) error {
 	return cmp.Or(occupied, errOtherBackup)
 }
 
-// ending reports that an earlier run has stored every row, so that some shards may be in use already.
-func (r *restore) ending() bool { return r.through > 0 && r.through == r.rows }
+// leaves reports that a shard has been opened, and notes that.
+func (r *restore) leaves(l *lock) bool {
+	if l.opened() {
+		r.opened[l.shard] = l
+	}
+	return l.opened()
+}
 
 // claim takes the head's lock. If an earlier run left locks without having begun, and the cluster has been used since, occupied says so.
 func (r *restore) claim(ctx context.Context, resume bool) (begun bool, occupied, err error) {
@@ -120,11 +166,13 @@ func (r *restore) claim(ctx context.Context, resume bool) (begun bool, occupied,
 			return false, nil, cmp.Or(err, occupied)
 		}
 	}
-	inUse := r.ending() && head.version == 0 // An earlier release deleted the marker after the locks.
+	head.Bare = begun && head.opened()
 	if err := r.take(ctx, head, marker); err != nil {
 		return false, nil, err
 	}
-	if r.head = head; !inUse {
+	if r.head = head; head.Bare {
+		r.opened[head.shard] = head
+	} else {
 		r.locks[head.shard] = head
 	}
 	return begun, occupied, nil
@@ -179,9 +227,7 @@ func (r *restore) finish(ctx context.Context) (Loaded, error) {
 	}
 	g := guards{locks: r.locks, keepExisting: occupied != nil}
 	done, err := r.loadWith(ctx, g, before, r.source(before), func(ctx context.Context, done Loaded) error {
-		if through.Store(int64(done.Through)); done.Through == r.rows {
-			return nil
-		}
+		through.Store(int64(done.Through))
 		return r.mark(ctx, done.Through)
 	})
 	if err == nil {
@@ -218,18 +264,15 @@ func (r *restore) end(ctx context.Context) error {
 		}
 		return err
 	})
-	if err == nil {
-		err = r.mark(ctx, r.rows)
-	}
 	if err != nil {
 		return err
 	}
 	return r.release(ctx)
 }
 
-// mark counts rows as stored. The count never falls, since the last one says that shards may be in use.
+// mark counts rows as stored.
 func (r *restore) mark(ctx context.Context, through Line) error {
-	return r.write(ctx, r.head.check(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: strconv.AppendInt(nil, int64(max(through, r.through)), 10)})
+	return r.write(ctx, r.head.check(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: strconv.AppendInt(nil, int64(through), 10)})
 }
 
 // findRow says in occupied that the cluster has a key other than locks and this backup's marker.

@@ -1,0 +1,15 @@
+# During an upgrade, `restore --resume` undid confirmed deletes
+
+Status: fixed.
+
+**Found by** the tester of the erasing fixes.
+
+**How it showed.** On nodes of `7647529`, the new command opened the shards while it ran. After a restore that `99a3844` had begun, it started again from the first row.
+
+**Cause.** Those nodes ignore a lock that is written in the current generation, and nothing checked their release. A missing lock was also taken for a loss.
+
+**Fix.** `restore` refuses a cluster in which a node of an earlier release answers. A restore without locks goes on from its marker. Keys beyond it still come back if they were deleted meanwhile, since `99a3844` locked nothing and a delete leaves no trace.
+
+**Cost.** An unfinished restore must be finished before the upgrade, or after all of it.
+
+**Test.** `TestARestoreRefusesNodesOfAnEarlierRelease` and `TestARestoreWithoutLocksGoesOnFromItsMarker`.
