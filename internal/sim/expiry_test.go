@@ -225,14 +225,14 @@ func TestW3AHostThatWasPausedTooBreaksNoTie(t *testing.T) {
 	`)
 }
 
-func TestW3AHeldWriteHoldsUpOnlyItsOwnTagAndKeepsItsDeadline(t *testing.T) {
+func TestW3AHeldWriteHoldsUpOnlyItsOwnKeyAndKeepsItsDeadline(t *testing.T) {
 	tell(t, `
 		cluster
 		hold b,c a
 		lease {t}k=first         => pending
 		put {t}k=second          => pending
-		put other=v              => pending
-		log a                    => other=v !{t}k=first !{t}k=second
+		put {t}other=v           => pending
+		log a                    => {t}other=v !{t}k=first !{t}k=second
 		mend
 		advance 300ms
 		get b {t}k 0s            => second

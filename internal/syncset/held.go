@@ -19,7 +19,7 @@ import (
 const maxPeekedBytes = shard.MaxValueBytes
 
 // heldWrite is a write that was admitted, and waits to be evaluated. Later writes to its
-// tags or keys wait behind it, so that it cannot overwrite one that its caller sent after giving up.
+// keys wait behind it, so that it cannot overwrite one that its caller sent after giving up.
 type heldWrite struct {
 	encoded []byte // As a wire.Request.
 	reply   Reply
@@ -29,7 +29,7 @@ type heldWrite struct {
 
 // hold takes a write that must wait, and reports whether it must.
 func (p *primary) hold(w *shard.Write, reply Reply) bool {
-	behind := len(p.held) > 0 && slices.ContainsFunc(w.Ops, func(op shard.Op) bool { return p.heldScopes[scopeOf(&op)] > 0 })
+	behind := len(p.held) > 0 && slices.ContainsFunc(w.Ops, p.followsHeld)
 	if !behind && (!slices.ContainsFunc(p.others, p.tellsTime) || !p.dependsOnTime(w)) {
 		return false
 	}
@@ -44,14 +44,34 @@ func (p *primary) hold(w *shard.Write, reply Reply) bool {
 	return true
 }
 
-// scope stands for a tag, or for a key that has none. Two that collide only wait for each other.
-type scope uint64
+// scope is something that a held write touches. Two whose hashes collide only wait for each other.
+type scope struct {
+	kind scopeKind
+	hash uint64
+}
 
-func scopeOf(op *shard.Op) scope {
-	if tag := shard.Tag(op.Key); tag != nil && op.Kind != shard.OpDeleteTag {
-		return scope(xxh3.Hash(tag))
+type scopeKind uint8
+
+const (
+	oneKey   scopeKind = iota
+	someKey            // Of a tag.
+	everyKey           // Of a tag.
+)
+
+// scopesOf returns what an op touches, and what it must not overtake.
+func scopesOf(op *shard.Op) (touches, follows [2]scope) {
+	name := xxh3.Hash(op.Key)
+	if op.Kind == shard.OpDeleteTag {
+		touches = [2]scope{{everyKey, name}, {someKey, name}}
+		return touches, touches
 	}
-	return scope(xxh3.Hash(op.Key))
+	tag := xxh3.Hash(shard.Tag(op.Key))
+	return [2]scope{{oneKey, name}, {someKey, tag}}, [2]scope{{oneKey, name}, {everyKey, tag}}
+}
+
+func (p *primary) followsHeld(op shard.Op) bool {
+	_, follows := scopesOf(&op)
+	return p.heldScopes[follows[0]] > 0 || p.heldScopes[follows[1]] > 0
 }
 
 func (p *primary) countScopes(w *shard.Write, change int) {
@@ -59,9 +79,11 @@ func (p *primary) countScopes(w *shard.Write, change int) {
 		p.heldScopes = make(map[scope]int)
 	}
 	for i := range w.Ops {
-		s := scopeOf(&w.Ops[i])
-		if p.heldScopes[s] += change; p.heldScopes[s] == 0 {
-			delete(p.heldScopes, s)
+		touches, _ := scopesOf(&w.Ops[i])
+		for _, s := range touches {
+			if p.heldScopes[s] += change; p.heldScopes[s] == 0 {
+				delete(p.heldScopes, s)
+			}
 		}
 	}
 }

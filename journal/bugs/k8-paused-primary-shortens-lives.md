@@ -19,7 +19,7 @@ no tie if the other host shows the pause, or if its own two clocks have not kept
 hid the gain. So any host that is ahead of the vote together with the node's own wall clock now counts.
 
 At first all of a shard's later writes waited behind a held one. A primary that heard no member then logged nothing, which failed the `unconfirmed` scenarios, and on a slow link plain
-writes missed their 10 s. Now only writes to the same tag or key wait, and a held write is refused after its deadline.
+writes missed their 10 s. Now only writes to the same keys wait, and a held write is refused after its deadline.
 
 Such a write, and those behind it, wait one round trip to the nearest other member. A write that needs a key's row looks it up twice.
 

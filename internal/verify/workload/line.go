@@ -24,9 +24,13 @@ func (r *Recorder) Connect(ctx context.Context, node cascade.NodeID) (*Line, err
 // Close hangs up.
 func (l *Line) Close() { l.driver.disconnect() }
 
-// Put makes one attempt to write a new key in the shard.
+// Put makes one attempt to write a new key in the shard. The put names no lifetime, so that
+// even a primary which hears no other host logs it (W3).
 func (l *Line) Put(ctx context.Context, shard int, timeout time.Duration) *history.Op {
 	op := l.driver.newLedgerPut(shard, history.Extended)
+	for item := &op.Items[0]; expiresApart(item); {
+		item.Value = l.driver.newValue()
+	}
 	l.driver.Recorder.write(ctx, &l.driver, op, manner{firstTimeout: timeout, abandon: true})
 	return op
 }
