@@ -18,6 +18,12 @@ func (d *disk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	return coldFile{f, d.in}, nil
 }
 
+// ReadAt applies Rules.LogReadDelay. Only the log reads from the files that it writes.
+func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	time.Sleep(f.in.Rules().LogReadDelay)
+	return f.File.ReadAt(p, offset)
+}
+
 type coldFile struct {
 	vfs.File
 	in *Injector

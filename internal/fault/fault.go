@@ -25,22 +25,23 @@ const pollInterval = 20 * time.Millisecond
 // Rules are the faults in force on one node. The zero value has none.
 // Durations are nanoseconds in the file.
 type Rules struct {
-	MuteTo      []shard.NodeID `json:"muteTo,omitempty"`      // Nothing sent to these nodes arrives.
-	DeafTo      []shard.NodeID `json:"deafTo,omitempty"`      // Nothing sent by these nodes arrives.
-	MuteClients bool           `json:"muteClients,omitempty"` // Nothing sent to clients arrives.
-	DeafClients bool           `json:"deafClients,omitempty"` // Nothing sent by clients arrives.
-	NoControl   bool           `json:"noControl,omitempty"`   // The control store is out of reach.
-	DiskDelay   time.Duration  `json:"diskDelay,omitempty"`   // Added to each sync.
-	ReadDelay   time.Duration  `json:"readDelay,omitempty"`   // Added to each random read of the state's files, as if none were cached.
-	DiskFull    bool           `json:"diskFull,omitempty"`    // Writes fail with ENOSPC.
-	DiskBytes   int64          `json:"diskBytes,omitempty"`   // The disk has this size, and holds only the node's folder.
-	FailSync    bool           `json:"failSync,omitempty"`    // Syncs fail with EIO.
-	SkipSync    bool           `json:"skipSync,omitempty"`    // Syncs succeed and do nothing.
-	SendDelay   time.Duration  `json:"sendDelay,omitempty"`   // Added to live and bulk frames, not to pings.
-	StallLive   bool           `json:"stallLive,omitempty"`   // Live and bulk frames are held; pings pass.
-	UnreadLive  bool           `json:"unreadLive,omitempty"`  // Live and bulk frames are not read; pings are.
-	WallOffset  time.Duration  `json:"wallOffset,omitempty"`  // Added to the wall clock.
-	ClockStops  bool           `json:"clockStops,omitempty"`  // The monotonic clock leaves out a time in which the process is frozen.
+	MuteTo       []shard.NodeID `json:"muteTo,omitempty"`       // Nothing sent to these nodes arrives.
+	DeafTo       []shard.NodeID `json:"deafTo,omitempty"`       // Nothing sent by these nodes arrives.
+	MuteClients  bool           `json:"muteClients,omitempty"`  // Nothing sent to clients arrives.
+	DeafClients  bool           `json:"deafClients,omitempty"`  // Nothing sent by clients arrives.
+	NoControl    bool           `json:"noControl,omitempty"`    // The control store is out of reach.
+	DiskDelay    time.Duration  `json:"diskDelay,omitempty"`    // Added to each sync.
+	ReadDelay    time.Duration  `json:"readDelay,omitempty"`    // Added to each random read of the state's files, as if none were cached.
+	LogReadDelay time.Duration  `json:"logReadDelay,omitempty"` // Added to each read of the log's files.
+	DiskFull     bool           `json:"diskFull,omitempty"`     // Writes fail with ENOSPC.
+	DiskBytes    int64          `json:"diskBytes,omitempty"`    // The disk has this size, and holds only the node's folder.
+	FailSync     bool           `json:"failSync,omitempty"`     // Syncs fail with EIO.
+	SkipSync     bool           `json:"skipSync,omitempty"`     // Syncs succeed and do nothing.
+	SendDelay    time.Duration  `json:"sendDelay,omitempty"`    // Added to live and bulk frames, not to pings.
+	StallLive    bool           `json:"stallLive,omitempty"`    // Live and bulk frames are held; pings pass.
+	UnreadLive   bool           `json:"unreadLive,omitempty"`   // Live and bulk frames are not read; pings are.
+	WallOffset   time.Duration  `json:"wallOffset,omitempty"`   // Added to the wall clock.
+	ClockStops   bool           `json:"clockStops,omitempty"`   // The monotonic clock leaves out a time in which the process is frozen.
 }
 
 // Write replaces the rules in the file at path. A reader sees the old rules or
