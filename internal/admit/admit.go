@@ -56,6 +56,9 @@ func (t *Turn) Begin(bytes int) {
 	}
 }
 
+// Held reports whether the turn has begun.
+func (t *Turn) Held() bool { return t.held }
+
 // End gives up the turn, if it is held.
 func (t *Turn) End() {
 	if !t.held {

@@ -226,8 +226,12 @@ func (c *client) serveBatch() error {
 				return err
 			}
 			arrival = clock.Now()
-		} else if len(c.out) > state.SparingBytes {
-			c.turn.Begin(len(c.out)) // A small frame may ask for much.
+		} else if gathered := len(c.out); gathered > state.SparingBytes/2 && !c.turn.Held() && i+1 < len(c.batch) {
+			// A small frame may ask for much.
+			if err := c.standAside(); err != nil {
+				return err
+			}
+			c.turn.Begin(gathered)
 		}
 	}
 	if len(c.out) >= wire.FullFrameBytes {

@@ -127,6 +127,20 @@ func TestDocumentsAreSentOneByOne(t *testing.T) {
 	}
 }
 
+func TestASmallFrameGathersLittleBeforeItsTurn(t *testing.T) {
+	const valueBytes = 60_000
+	c, client := startOneShard(t)
+	written, err := client.Put(t.Context(), "k", make([]byte, valueBytes))
+	noError(t, err)
+	conn, get := dialRaw(t, c.Addr()), wire.Request{Verb: wire.Get, Keys: [][]byte{[]byte("k")}, After: written.Position, MaxAge: shard.MaxAge}
+	conn.ask(encoded(get))
+	_, err = conn.Write(frameOf(8, get))
+	noError(t, err)
+	if frame, err := conn.frames.ReadFrame(); err != nil || len(frame) > 2*valueBytes {
+		t.Errorf("the first frame has %d bytes, and %v", len(frame), err)
+	}
+}
+
 func TestChangesWaitForTheirClientInsteadOfBeingShed(t *testing.T) {
 	const watches = 100
 	c, client := startOneShard(t)
