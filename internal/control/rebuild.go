@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// basisKey holds the floor of the last rebuild, and the version that its layout had before it.
+	// basisKey holds the floor of the last rebuild, and the rank that its layout had before it.
 	basisKey = keyPrefix + "basis"
 	// guessedKey says that a rebuild made the spec up, so the next planner with shape flags replaces it.
 	guessedKey = keyPrefix + "guessed"
@@ -23,6 +23,15 @@ const (
 
 // layoutGap is how far a rebuild raises the layout's version, to pass any that a silent node may have.
 const layoutGap = 1_000_000
+
+// rankOf sorts by floor, and then as placement.Layout.Outranks does.
+func rankOf(floor shard.Epoch, l *placement.Layout) string {
+	return stamp(floor) + stamp(l.Recency()) + stamp(l.Version)
+}
+
+func countConfigs() clientv3.Op {
+	return clientv3.OpGet(configPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+}
 
 // at returns a client of the store as it stands, whatever c has seen of it.
 func (c *Client) at(s Standing) *Client {
@@ -47,21 +56,27 @@ func (c *Client) LastLayout(ctx context.Context) (*placement.Layout, error) {
 // shard would be judged by nodes that have given it away.
 func (c *Client) OfferLayout(ctx context.Context, s Standing, own *placement.Layout, self placement.Node) error {
 	store := c.at(s)
-	reply, err := store.guarded(ctx, clientv3.OpGet(basisKey), clientv3.OpGet(configPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly()))
+	reply, err := store.guarded(ctx, clientv3.OpGet(basisKey), countConfigs())
 	if err != nil {
 		return err
 	}
 	basis, configs := string(valueOf(reply.Responses[0])), reply.Responses[1].GetResponseRange().GetCount()
-	offered := stamp(s.Floor) + stamp(own.Version)
+	offered := rankOf(s.Floor, own)
 	if !strings.HasPrefix(basis, stamp(s.Floor)) || basis >= offered || configs >= int64(own.Shards()) {
 		return nil
 	}
+	// A copy of the cluster has its nodes at other addresses. Only a registration shows that, since
+	// the stored layout may be just what a stale node remembers.
+	last, err := store.holderOf(ctx, self.ID)
+	if err != nil || last.revision != 0 && last.Addr != self.Addr && own.Elsewhere(last.Node) {
+		return err
+	}
 	stored, err := store.Layout(ctx)
-	if err != nil || stored.Elsewhere(self) { // Its folder may be of a copy of the cluster.
+	if err != nil {
 		return err
 	}
 	next, _ := placement.Admit(*own, stored.Nodes...)
-	next.Version = max(stored.Version+1, own.Version+layoutGap)
+	next.Basis, next.Version = own.Recency(), max(stored.Version+1, own.Version+layoutGap)
 	next.Groups = slices.Concat(own.Groups, make([]placement.Group, max(0, len(stored.Groups)-len(own.Groups)))) // No change drops a group.
 	when := append(stampIs(layoutKey, stored.Version), clientv3.Compare(clientv3.Value(basisKey), "=", basis))
 	return store.swap(ctx, when, append(putLayout(nil, &next), clientv3.OpPut(basisKey, offered))...)
@@ -88,8 +103,8 @@ func (c *Client) Strays(ctx context.Context) ([]Stray, error) {
 // shard then stays as it is until CreateConfigs gives it one. newest is the highest
 // version of any layout that was found, which need not be the one that was chosen.
 func (c *Client) Reset(ctx context.Context, found Standing, layout placement.Layout, newest shard.LayoutVersion, floor shard.Epoch) error {
-	basis := layout.Version
-	layout.Version = max(basis, newest) + layoutGap
+	rank := rankOf(floor, &layout)
+	layout.Basis, layout.Version = layout.Recency(), max(layout.Version, newest)+layoutGap
 	if found.Placed && found.Cluster != layout.Cluster {
 		return fmt.Errorf("%w: it holds %s, not %s", ErrWrongCluster, found.Cluster, layout.Cluster)
 	}
@@ -98,7 +113,7 @@ func (c *Client) Reset(ctx context.Context, found Standing, layout placement.Lay
 		Fanout: layout.Fanout, LocalSync: layout.LocalSync, Distances: layout.Distances,
 	}
 	ops := []clientv3.Op{
-		clientv3.OpPut(clusterKey, string(layout.Cluster)), clientv3.OpPut(floorKey, stamp(floor)), clientv3.OpPut(basisKey, stamp(floor)+stamp(basis)),
+		clientv3.OpPut(clusterKey, string(layout.Cluster)), clientv3.OpPut(floorKey, stamp(floor)), clientv3.OpPut(basisKey, rank),
 		clientv3.OpTxn([]clientv3.Cmp{missing(specKey)}, []clientv3.Op{clientv3.OpPut(specKey, marshal(spec.WithDefaults())), clientv3.OpPut(guessedKey, "")}, nil),
 		clientv3.OpDelete(configPrefix, clientv3.WithPrefix()), clientv3.OpDelete(strayPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(watermarkPrefix, clientv3.WithPrefix()),
@@ -125,6 +140,22 @@ func (c *Client) CreateConfigs(ctx context.Context, configs []shard.Config) ([]s
 		return nil, err
 	}
 	return c.putConfigs(ctx, firstPuts(configs, layout))
+}
+
+// FinishRebuild lets the layout's version count again, if every shard has a config.
+func (c *Client) FinishRebuild(ctx context.Context) error {
+	floor := c.Floor() // Order follows a later rebuild, of which the count says nothing.
+	reply, err := c.guarded(ctx, countConfigs())
+	if err != nil {
+		return err
+	}
+	_, err = c.Order(ctx, func(l *placement.Layout) error {
+		if c.Floor() == floor && reply.Responses[0].GetResponseRange().GetCount() >= int64(l.Shards()) {
+			l.Basis = 0
+		}
+		return nil
+	})
+	return err
 }
 
 // rebind follows the store through a rebuild, which may change its cluster id.

@@ -29,7 +29,7 @@ func TestALateNodeBringsItsLayoutToAnUnfinishedRebuild(t *testing.T) {
 	_, c, _ := placed(t, 1)
 	basis, s := rebuild(t, c)
 	takes := func(ahead shard.LayoutVersion, self placement.Node) bool {
-		own := *basis
+		own, _ := placement.Admit(*basis, self)
 		own.Version, own.Fanout = basis.Version+ahead, 100+int(ahead)
 		eventually(t, func() error { return c.OfferLayout(t.Context(), s, &own, self) })
 		stored, err := c.Latest(t.Context())
@@ -50,9 +50,35 @@ func TestALateNodeBringsItsLayoutToAnUnfinishedRebuild(t *testing.T) {
 	case takes(6, elsewhere):
 		t.Error("the store took the layout of a copy of its cluster")
 	}
+	recency := func() shard.LayoutVersion {
+		must(t, c.FinishRebuild(t.Context()))
+		stored, err := c.Latest(t.Context())
+		must(t, err)
+		return stored.Recency()
+	}
+	if got := recency(); got != basis.Version+5 {
+		t.Errorf("an unfinished rebuild's layout counts as %d", got)
+	}
 	_, err := c.CreateConfigs(t.Context(), []shard.Config{{Epoch: s.Floor, Members: pair}})
 	if must(t, err); takes(7, testNode(0)) {
 		t.Error("a finished rebuild took another layout")
+	}
+	if got := recency(); got < layoutGap {
+		t.Errorf("a finished rebuild's layout counts as %d", got)
+	}
+}
+
+func TestALateNodeAtANewAddressBringsItsLayout(t *testing.T) {
+	t.Parallel()
+	_, c, _ := placed(t, 1)
+	own, s := rebuild(t, c)
+	moved := testNode(0)
+	moved.Addr = "elsewhere"
+	own.Version += 5
+	eventually(t, func() error { return c.OfferLayout(t.Context(), s, own, moved) })
+	stored, err := c.Latest(t.Context())
+	if must(t, err); stored.Recency() != own.Version {
+		t.Errorf("the store goes on from layout %d, not %d", stored.Recency(), own.Version)
 	}
 }
 

@@ -83,6 +83,7 @@ type unit struct {
 	branch  *tree.Branch
 	surplus bool // The layout no longer has it here.
 
+	openedAt  shard.Instant
 	sealedEnd logEnd // See syncIfSealed.
 }
 

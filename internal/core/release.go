@@ -66,7 +66,8 @@ func (c *Core) open(id shard.ID) {
 		return
 	}
 	held := replica.Open(c.host, id)
-	u := &unit{copy: held, set: c.sets.New(held), branch: c.trees.New(held), surplus: !c.keeps(id)}
+	u := &unit{copy: held, set: c.sets.New(held), branch: c.trees.New(held), surplus: !c.keeps(id), openedAt: c.host.Now}
+	c.noteIfEmpty(held)
 	c.byID[id], c.units = u, append(c.units, u)
 	c.host.Control.Read(id)
 }

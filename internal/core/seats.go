@@ -3,23 +3,40 @@ package core
 import (
 	"maps"
 
+	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// Seats returns what the node should save for Options.Seats. Ask after each new config,
+// Seats returns what the node should save for Options.Seats. Ask after each new config or layout,
 // and until Proven is true.
 func (c *Core) Seats() map[shard.ID]shard.Seats {
 	for _, u := range c.units {
 		config := u.copy.Config()
 		own, listed := config.Listed(c.host.Self.Node)
 		fresh := c.host.Now.Sub(u.copy.Proven()) <= shard.MaxAge && u.copy.Date().Anchor > c.bootedAt
-		if seats := c.seats[u.copy.ID]; fresh && (!listed || own == c.host.Self) && c.Proven() {
+		seats := c.seatsOf(u)
+		if fresh && (!listed || own == c.host.Self) && c.Proven() {
 			seats.Proven = max(seats.Proven, config.Epoch)
-			c.seats[u.copy.ID] = seats
 		}
+		c.seats[u.copy.ID] = seats
 	}
 	return maps.Clone(c.seats)
+}
+
+func (c *Core) seatsOf(u *unit) shard.Seats {
+	seats := c.seats[u.copy.ID]
+	seats.Refilled = seats.Refilled && u.copy.Date().Anchor <= u.openedAt
+	return seats
+}
+
+// noteIfEmpty is for a copy that has just been opened. Only a rebuild can bring back a layout
+// from before the node freed it.
+func (c *Core) noteIfEmpty(held *replica.Copy) {
+	if seats := c.seats[held.ID]; c.floor != 0 && held.Last().Position == 0 {
+		seats.Refilled = true
+		c.seats[held.ID] = seats
+	}
 }
 
 // past is a sealed copy's part in a rebuild of the control store. It is nil once that has given it a config.
@@ -27,5 +44,5 @@ func (c *Core) past(u *unit) *wire.Past {
 	if u.copy.Config().Epoch >= c.floor {
 		return nil
 	}
-	return &wire.Past{Seats: c.seats[u.copy.ID], Intent: c.host.Witness.Intent(u.copy.ID)}
+	return &wire.Past{Seats: c.seatsOf(u), Intent: c.host.Witness.Intent(u.copy.ID)}
 }

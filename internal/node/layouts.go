@@ -88,6 +88,7 @@ func (n *node) adoptLayout(layout *placement.Layout) {
 		}
 	}
 	n.engine.step(func(c *core.Core) { c.SetLayout(layout) })
+	n.seats.touch()
 	n.checkName(layout)
 	if state := layout.States[n.ID]; state != old.States[n.ID] {
 		n.Logger.Info("the node's state changed", "from", describeState(old.States[n.ID]), "to", describeState(state))

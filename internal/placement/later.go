@@ -1,13 +1,16 @@
 package placement
 
+import "github.com/cascade-kv/cascade/internal/shard"
+
 // Later is the fields of a Layout that release 99a3844 does not know. Its nodes save a layout without
 // them, and its commands and planner store one without them. Every new field belongs here.
 type Later struct {
-	OneRegion bool `json:"one_region,omitempty"`
+	OneRegion bool                `json:"one_region,omitempty"`
+	Basis     shard.LayoutVersion `json:"basis,omitempty"`
 }
 
 // Later returns those fields.
-func (l *Layout) Later() Later { return Later{OneRegion: l.Policy.OneRegion} }
+func (l *Layout) Later() Later { return Later{OneRegion: l.Policy.OneRegion, Basis: l.Basis} }
 
 // SetLater is for an Edit.
-func (l *Layout) SetLater(later Later) { l.Policy.OneRegion = later.OneRegion }
+func (l *Layout) SetLater(later Later) { l.Policy.OneRegion, l.Basis = later.OneRegion, later.Basis }

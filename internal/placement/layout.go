@@ -3,6 +3,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -79,6 +80,15 @@ type Layout struct {
 
 // Shards returns the number of shards.
 func (l *Layout) Shards() int { return len(l.Homes) }
+
+// Recency says how much a layout knows of where the shards are. A rebuild raises the version of
+// whichever layout it found, which counts only once every shard has been rebuilt under it.
+func (l *Layout) Recency() shard.LayoutVersion { return cmp.Or(l.Basis, l.Version) }
+
+// Outranks reports that a rebuild must prefer l to another layout of its cluster.
+func (l *Layout) Outranks(other *Layout) bool {
+	return cmp.Or(cmp.Compare(l.Recency(), other.Recency()), cmp.Compare(l.Version, other.Version)) > 0
+}
 
 // Node looks a node up by name.
 func (l *Layout) Node(id shard.NodeID) (Node, bool) {

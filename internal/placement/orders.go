@@ -32,11 +32,13 @@ type Orders struct {
 	Newcomers map[shard.NodeID]bool `json:"newcomers,omitempty"`
 	// Full has the nodes whose disks are nearly full, or too full for what the planner would give them.
 	Full map[shard.NodeID]bool `json:"full,omitempty"`
+	// Basis is the version that an unfinished rebuild of the control store began from. See Layout.Recency.
+	Basis shard.LayoutVersion `json:"basis,omitempty"`
 }
 
 func (o Orders) equal(other Orders) bool {
 	return o.Policy == other.Policy && maps.Equal(o.States, other.States) && maps.Equal(o.Transfers, other.Transfers) &&
-		maps.Equal(o.Newcomers, other.Newcomers) && maps.Equal(o.Full, other.Full)
+		maps.Equal(o.Newcomers, other.Newcomers) && maps.Equal(o.Full, other.Full) && o.Basis == other.Basis
 }
 
 // Policy is what an operator may change while the cluster runs.

@@ -50,9 +50,10 @@ func (l *lab) statusOf(n *devcluster.Node) *wire.NodeStatus {
 	return survey.Ask(l.t.Context(), router, []shard.NodeID{n.ID}).Status[n.ID]
 }
 
-func TestShardsThatMovedWaitForTheirNodes(t *testing.T) {
-	t.Parallel()
-	l := load(t, devclustertest.Start(t, devcluster.Options{Nodes: 4, Followers: devcluster.NoFollowers, Spares: 3, Shards: shards}))
+// afterAMove returns a cluster that has doubled and then lost its power and its store. A rebuild has begun
+// from a drained node, which missed the move. first is the group that gave two shards away.
+func afterAMove(t *testing.T) (l *lab, first []*devcluster.Node) {
+	l = load(t, devclustertest.Start(t, devcluster.Options{Nodes: 4, Followers: devcluster.NoFollowers, Spares: 3, Shards: shards}))
 	first, drained := l.Nodes[:3:3], l.Nodes[3]
 	l.succeed("drain", string(drained.ID))
 	drained.Kill()
@@ -68,11 +69,27 @@ func TestShardsThatMovedWaitForTheirNodes(t *testing.T) {
 
 	l.start(drained)
 	l.refuse("not rebuilt: 4", "recover")
-	l.start(first...)
-	l.refuse("not rebuilt: 2", "recover")
-	l.start(l.Nodes[4:]...)
-	l.succeed("recover")
-	l.healthy()
+	return l, first
+}
+
+func TestShardsThatMovedWaitForTheirNodes(t *testing.T) {
+	t.Parallel()
+	for name, emptiedAgain := range map[string]bool{"one rebuild": false, "two rebuilds": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l, first := afterAMove(t)
+			if emptiedAgain {
+				l.cutPower()
+				l.start(l.Nodes[3])
+			}
+			l.start(first...)
+			l.refuse("not rebuilt: 2", "recover")
+			l.start(l.Nodes[4:]...)
+			l.succeed("recover")
+			l.healthy()
+			l.await("the layout to count in full", func() bool { return l.survey().Layout.Basis == 0 })
+		})
+	}
 }
 
 func TestFoldersThatTheirNodesHaveLeftCountForNothing(t *testing.T) {

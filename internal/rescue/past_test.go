@@ -52,6 +52,14 @@ func TestWhatACopyCannotShowDoesNotCount(t *testing.T) {
 			s.silence("a")
 			s.past("d").Seats = s.past("d").Seats.With(shard.Config{Epoch: 6, Members: running("a", "x")})
 		}, errMayLose},
+		"copies that were refilled from an old one": {func(s scene) {
+			s.past("a").Seats.Refilled, s.past("b").Seats.Refilled = true, true
+		}, errMayLose},
+		"a joiner that answers without a copy": {func(s scene) {
+			s.silence("a")
+			s.past("d").Intent = shard.Intent{Epoch: 5, Nodes: []shard.NodeID{"a", "x"}}
+			s["x"] = &wire.NodeStatus{Node: "x", Store: s["d"].Store}
+		}, errMayLose},
 		"a joiner of long ago": {func(s scene) {
 			s.silence("a")
 			s.past("d").Intent = shard.Intent{Epoch: 3, Nodes: []shard.NodeID{"a", "x"}}
@@ -155,7 +163,21 @@ func TestARebuildTakesTheNewestLayoutOfItsOwnCluster(t *testing.T) {
 		"a node of a copy, that marks": {layout(3), copyOfB, 5},
 	} {
 		got, newest, err := chooseLayout(c.stored, []control.Stray{{Node: a}, {Node: c.second}}, []*placement.Layout{layout(5), layout(9)})
-		if err != nil || got.Version != c.want || newest != 9 || got.Elsewhere(b) {
+		if err != nil || got.Version != c.want || newest != max(9, c.want) || got.Elsewhere(b) {
+			t.Errorf("%s: got %+v above %d, and %v", name, got, newest, err)
+		}
+	}
+}
+
+func TestAnUnfinishedRebuildDoesNotMakeALayoutNewer(t *testing.T) {
+	moved := &placement.Layout{Version: 8}
+	for name, c := range map[string]struct {
+		basis shard.LayoutVersion
+		wins  bool
+	}{"from an older layout": {1, false}, "from the same one": {8, true}, "finished": {0, true}} {
+		rebuilt := &placement.Layout{Version: 1_000_001, Orders: placement.Orders{Basis: c.basis}}
+		got, newest, err := chooseLayout(nil, make([]control.Stray, 2), []*placement.Layout{rebuilt, moved})
+		if err != nil || (got.Version == rebuilt.Version) != c.wins || newest != rebuilt.Version {
 			t.Errorf("%s: got %+v above %d, and %v", name, got, newest, err)
 		}
 	}

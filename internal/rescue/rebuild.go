@@ -134,17 +134,21 @@ func chooseLayout(stored *placement.Layout, strays []control.Stray, held []*plac
 		if l == nil {
 			continue
 		}
-		if newest = max(newest, l.Version); believed && (chosen == nil || l.Version > chosen.Version) {
+		if newest = max(newest, l.Version); believed && (chosen == nil || l.Outranks(chosen)) {
 			chosen = l
 		}
 	}
-	if stored != nil && (chosen == nil || stored.Version > chosen.Version) {
+	if stored != nil {
+		newest = max(newest, stored.Version)
+	}
+	if stored != nil && (chosen == nil || stored.Outranks(chosen)) {
 		chosen = stored
 	}
 	if chosen == nil {
 		return placement.Layout{}, 0, errors.New("no node gave its layout; check that they run, and that this machine reaches them")
 	}
 	layout, _ := placement.Admit(*chosen, nodes...)
+	layout.Version = chosen.Version // New addresses do not make it outrank a late node's.
 	return layout, newest, nil
 }
 

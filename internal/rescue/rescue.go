@@ -71,6 +71,9 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 		return Outcome{}, err
 	}
 	unsafe, err := r.rebuildConfigs(ctx)
+	if err == nil && r.router.Layout().Basis != 0 {
+		_, err = insist(ctx, func(ctx context.Context) (struct{}, error) { return struct{}{}, r.store.FinishRebuild(ctx) })
+	}
 	if err == nil && len(r.rebuilt) > 0 {
 		if err = r.awaitWritable(ctx, r.rebuilt); err == nil {
 			r.audit(ctx)

@@ -23,6 +23,9 @@ type Seats struct {
 	// Proven is an epoch in which the copy was complete. So it holds all that its node
 	// acknowledged until then, from whichever folder.
 	Proven Epoch `json:"proven"`
+	// Refilled says that the copy began empty after a rebuild of the control store, and has had no
+	// proof since. Its node may have freed more than other copies have given back.
+	Refilled bool `json:"refilled,omitempty"`
 }
 
 // With returns the seats after a config has been seen.
@@ -45,5 +48,5 @@ func (s Seats) With(config Config) Seats {
 
 // Equal reports whether both say the same.
 func (s Seats) Equal(other Seats) bool {
-	return s.Proven == other.Proven && slices.Equal(s.Last, other.Last)
+	return s.Proven == other.Proven && s.Refilled == other.Refilled && slices.Equal(s.Last, other.Last)
 }

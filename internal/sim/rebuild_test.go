@@ -27,6 +27,8 @@ func TestAnOldProofDoesNotMakeAnEmptiedDiskWhole(t *testing.T) {
 
 func TestRemaking(t *testing.T) { runRandom(t, Remaking) }
 
+func TestRemakingFromAStaleLayout(t *testing.T) { runRandom(t, RemakingFromAStaleLayout) }
+
 func TestAFrozenPrimaryConfirmsNothingAfterItsLossIsAccepted(t *testing.T) {
 	tellOfBug(t, "k11-frozen-primary-after-recover", `
 		cluster

@@ -18,7 +18,15 @@ const layoutGap = 1_000_000
 // Remaking is Reshaping with a control store that is emptied again and again, layout and all.
 // Each rebuild starts from the layout of the few nodes that happen to be asked first. In half of
 // the runs it is emptied only once, by a power cut after which the nodes return one by one.
-func Remaking(seed Seed, trace io.Writer) (Summary, error) {
+func Remaking(seed Seed, trace io.Writer) (Summary, error) { return remake(seed, trace, false) }
+
+// RemakingFromAStaleLayout is Remaking's power cut, after which the store takes no late node's layout.
+// The nodes that have freed a shard then fill it again from the one that missed the move.
+func RemakingFromAStaleLayout(seed Seed, trace io.Writer) (Summary, error) {
+	return remake(seed, trace, true)
+}
+
+func remake(seed Seed, trace io.Writer, stale bool) (Summary, error) {
 	rng := rand.New(rand.NewPCG(uint64(seed), 7))
 	s := shape{nodes: pick(rng, 6, 7, 8, 9, 12), regions: 1, shards: pick(rng, 2, 2, 4), fanout: pick(rng, 1, 2, 8), syncSets: 1}
 	s.groups = pick(rng, 1, s.nodes/shard.FullSet)
@@ -32,9 +40,12 @@ func Remaking(seed Seed, trace io.Writer) (Summary, error) {
 	p.lateBy, r.forgetsLayout = pick(c.rng, 0, 300*time.Millisecond, 3*time.Second), true
 	operator, saboteur := c.newClient(c.nodes[0].Region), c.newClient(c.nodes[0].Region)
 	operator.every(pick(c.rng, 300*time.Millisecond, 2*time.Second), p.orderAnything)
-	blackout := c.chance(0.5)
+	blackout := c.chance(0.5) || stale
+	c.store.takesNoOffer = stale
 	if blackout {
-		m.stop()
+		if m.stop(); stale {
+			c.advance(200 * time.Millisecond) // So that it has something to fill the others with.
+		}
 		c.victim().kill() // It keeps the first layout.
 	} else {
 		saboteur.every(pick(c.rng, 4*time.Second, 10*time.Second), func() { c.store.lost = true })
@@ -58,7 +69,9 @@ func (c *cluster) returnOneByOne() {
 		return cmp.Or(placement.First(!slices.Contains(late, a.ID), !slices.Contains(late, b.ID)), cmp.Compare(a.layout.Version, b.layout.Version))
 	})
 	for _, n := range order {
-		n.cutPower(false)
+		if n.cutPower(false); c.store.takesNoOffer {
+			clear(n.disk.intents) // They would name the new holders. Release 99a3844 saved none.
+		}
 	}
 	c.store.lost = true
 	for _, n := range order {
@@ -85,7 +98,7 @@ func (r *rebuilder) recallLayout() bool {
 
 // offerLayout is what a node does before it follows a rebuild.
 func (c *cluster) offerLayout(own *placement.Layout) {
-	if s := &c.store; s.basis != 0 && own.Version > s.basis && len(s.forgotten) > 0 {
+	if s := &c.store; s.basis != 0 && !s.takesNoOffer && own.Version > s.basis && len(s.forgotten) > 0 {
 		c.replaceLayout(own, c.layout.Version+1)
 	}
 }

@@ -27,6 +27,8 @@ type memory struct {
 	vouchers   []shard.NodeID
 	// lastWords is the chance that the store restarts just after a swap, whose reply then comes late.
 	lastWords float64
+	// takesNoOffer makes a rebuild keep its first layout.
+	takesNoOffer bool
 }
 
 // standing is what a node's folder holds for a rebuild of the store.
