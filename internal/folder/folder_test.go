@@ -195,6 +195,9 @@ func TestABootOutlastsAnyNumberOfStarts(t *testing.T) {
 	if i := slices.IndexFunc(all, func(id shard.BootID) bool { return !f.Verified(id) }); i >= 0 || f.Verified(1) {
 		t.Fatalf("boot %d is forgotten, or a stranger is verified; distrusted: %v", i, f.Distrusted())
 	}
+	if len(f.boots) > maxBoots {
+		t.Errorf("the ring holds %d boots", len(f.boots))
+	}
 	must(t, f.EraseBoots())
 	for range 2 {
 		if boot(t, f); slices.ContainsFunc(all, f.Verified) {

@@ -60,6 +60,34 @@ func TestADeafSecondaryThatReachesTheStoreDeposesNobody(t *testing.T) {
 	`)
 }
 
+func TestADeafSecondaryLeavesAStuckPrimarysShardToTheOther(t *testing.T) {
+	tell(t, `
+		cluster
+		load 20ms
+		mute * c
+		cut-store a
+		during 3s primary=a
+		during 1s primary!=c
+		mend-store a
+		within 1s c.member=no writable=yes primary!=c
+	`)
+}
+
+func TestASecondaryThatWasCutOffLeavesAStuckPrimarysShardToTheOther(t *testing.T) {
+	tell(t, `
+		cluster nodes=18 regions=6
+		load 20ms
+		cut-store a
+		isolate us-west
+		advance 3s
+		mend-store us-west
+		advance 200ms
+		thaw 500ms
+		during 5s primary!=c
+		expect writable=yes
+	`)
+}
+
 func TestTwoSecondariesInADeafRegionDeposeNobody(t *testing.T) {
 	tell(t, `
 		cluster nodes=4 regions=2

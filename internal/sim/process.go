@@ -31,7 +31,7 @@ type process struct {
 	stepAt  moment // Of the step that is scheduled, or zero.
 	runsAt  moment // No step comes before it.
 	paused  bool
-	short   bool // Its disk is full or exhausted.
+	space   wire.Space
 	leaving bool
 	heard   restart // The store's last that it knows of.
 	leaveBy moment  // Set once the core knows that it is leaving.

@@ -7,7 +7,7 @@ func (n *node) setSpace(space wire.Space) { n.setDisk(wire.DiskStatus{Space: spa
 
 func (n *node) setDisk(disk wire.DiskStatus) {
 	if p := n.process; p != nil {
-		p.short = disk.Space != wire.Ample
+		p.space = disk.Space
 		p.input(func() { p.core.SetDisk(disk) })
 	}
 }

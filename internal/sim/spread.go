@@ -6,6 +6,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // reachedAfter is how long a follower must have been fit before a primary has no excuse
@@ -77,13 +78,15 @@ func (t *truth) noteFitness(n *node) {
 // fitNow reports that a node is well, has a recent proof of this generation, and has sound links to the primary.
 func (t *truth) fitNow(n *node) bool {
 	c, p := t.cluster, n.process
-	if p == nil || p.paused || p.leaving || n.starvedFor > 0 || n.disk.syncTime != usualSyncTime || n.disk.failing || p.short ||
+	if p == nil || p.paused || p.leaving || n.starvedFor > 0 || n.disk.syncTime != usualSyncTime || n.disk.failing || p.space == wire.Exhausted ||
 		c.network.weather != (weather{}) || len(c.store.history) == 0 || p.now().Sub(p.published[t.id].proven.At) > shard.MaxAge/2 {
 		return false
 	}
 	config := c.store.config(t.id)
 	primary := c.byID[config.Primary().Node]
-	return n.disk.states[t.id].point.Position.Generation() == config.Generation &&
+	// A full node would stop the puts that a primary with room still takes.
+	unwelcome := p.space == wire.Full && primary.process != nil && primary.process.space == wire.Ample
+	return !unwelcome && n.disk.states[t.id].point.Position.Generation() == config.Generation &&
 		c.network.link(n, primary).clear() && c.network.link(primary, n).clear()
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/knownbug"
+	"github.com/cascade-kv/cascade/internal/syncset"
 )
 
 var storySeeds = flag.Int("sim.seeds", 3, "how many ways the chances of a story are drawn")
@@ -26,22 +27,34 @@ func tellOfBug(t *testing.T, name, setUp, rest string) {
 }
 
 // tellOfLoneMember is tell for a story in which one restarted member recovers a shard. As it stands, it
-// is expected to fail. It must pass if an operator lets such a member go on.
+// is expected to fail, and only by that member's wait. It must pass if an operator lets the member go on.
 func tellOfLoneMember(t *testing.T, script string) {
 	t.Helper()
 	bug := knownbug.Open(t, "lone-restarted-member-waits")
 	first, rest, _ := strings.Cut(strings.TrimSpace(script), "\n")
 	tell(t, first+"\ntrust-lone-members\n"+rest)
-	playSeeds(bug, script)
+	for seed := range seeds {
+		if err := Play(script, seed, traceOutput(t)); err != nil && strings.Contains(err.Error(), syncset.Alone) {
+			bug.Error(err)
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
-func playSeeds(t testing.TB, script string) {
-	t.Helper()
+func seeds(yield func(Seed) bool) {
 	first, last := Seed(1), Seed(*storySeeds)
 	if *seedFlag != 0 {
 		first, last = Seed(*seedFlag), Seed(*seedFlag)
 	}
-	for seed := first; seed <= last; seed++ {
+	for seed := first; seed <= last && yield(seed); {
+		seed++
+	}
+}
+
+func playSeeds(t testing.TB, script string) {
+	t.Helper()
+	for seed := range seeds {
 		if err := Play(script, seed, traceOutput(t)); err != nil {
 			t.Fatalf("%v\nreplay: go test ./internal/sim -run '^%s$' -sim.seed %d -sim.trace", err, t.Name(), seed)
 		}

@@ -3,17 +3,20 @@
 package verify_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/knownbug"
 	"github.com/cascade-kv/cascade/internal/verify"
+	"github.com/cascade-kv/cascade/internal/verify/check"
 	"github.com/cascade-kv/cascade/internal/verify/faults"
 )
 
@@ -33,6 +36,14 @@ func buildEtcd(t *testing.T) {
 	}
 }
 
+// onlyWaited reports that a run broke no rule but those which a stop of writes breaks.
+func onlyWaited(err error) bool {
+	var violated verify.ViolatedError
+	return errors.As(err, &violated) && !slices.ContainsFunc(violated, func(rule check.Rule) bool {
+		return rule != check.WriteGaps && rule != check.Assertions && rule != check.Enough
+	})
+}
+
 // TestFaults plays every scenario by itself, and several mixtures.
 func TestFaults(t *testing.T) {
 	buildEtcd(t)
@@ -43,10 +54,11 @@ func TestFaults(t *testing.T) {
 			slots <- struct{}{}
 			defer func() { <-slots }()
 			judge := testing.TB(t)
-			if scenario == "lone-survivor" {
+			err := attempt(t, scenario, recording(seed, verify.DefaultClients, duration), devcluster.Options{})
+			if scenario == "lone-survivor" && (err == nil || onlyWaited(err)) {
 				judge = knownbug.Open(t, "lone-restarted-member-waits")
 			}
-			if err := attempt(t, scenario, recording(seed, verify.DefaultClients, duration), devcluster.Options{}); err != nil {
+			if err != nil {
 				judge.Fatal(err)
 			}
 		})

@@ -23,8 +23,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/verify/workload"
 )
 
-// ErrViolated reports that a check failed, or could not be decided.
-var ErrViolated = errors.New("not every check held")
+// ViolatedError lists the checks that failed, or could not be decided.
+type ViolatedError []check.Rule
+
+func (ViolatedError) Error() string { return "not every check held" }
 
 // Defaults and limits.
 const (
@@ -98,8 +100,14 @@ func Check(j Judging, paths ...string) error {
 	for _, path := range j.Pages {
 		err = errors.Join(err, os.WriteFile(path, page.Bytes(), 0o644))
 	}
-	if !verdict.Held() {
-		return errors.Join(ErrViolated, err)
+	var violated ViolatedError
+	for _, f := range verdict.Findings {
+		if !f.Held() {
+			violated = append(violated, f.Rule)
+		}
+	}
+	if violated != nil {
+		return errors.Join(violated, err)
 	}
 	return err
 }
