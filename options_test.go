@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/knownbug"
 )
 
@@ -95,5 +97,22 @@ func testRepeatStaysUnknown(t *testing.T, cluster *devcluster.Cluster) {
 	wantError(t, failure(closed.Put(t.Context(), "balance", nil)), cascade.ErrUnavailable)
 	if sum := must(c.Batch(t.Context(), pay)).Results[0]; sum != 100 {
 		t.Errorf("the balance is %d, want 100", sum)
+	}
+}
+
+// A write is repeated by another client, whose token may not write.
+func TestARefusedTokenDoesNotSpeakForAnotherClientsWrite(t *testing.T) {
+	bug := knownbug.Open(t, "refused-token-says-never-written")
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Secure: true})
+	dial := func(access auth.Access) *cascade.Client {
+		c := must(cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{Credentials: cluster.Master.Client(access.String())}))
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	first, second := dial(auth.ReadWrite), dial(auth.ReadOnly)
+	pay := cascade.IncrementOp("balance", 100, cascade.RequestID("payment"))
+	must(first.Batch(t.Context(), pay))
+	if _, err := second.Batch(t.Context(), pay); err != nil && !errors.Is(err, cascade.ErrUnknown) {
+		bug.Errorf("the repeat of a committed write got %v", err)
 	}
 }

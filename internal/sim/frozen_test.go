@@ -136,3 +136,24 @@ func TestR6QuickReadsNeedAnyOtherHostAndNoPrimary(t *testing.T) {
 		settle
 	`)
 }
+
+// The follower asks its neighbour for the time, and that one's clock has stood still for as long.
+func TestP4HoldsWhenTwoMachinesArePausedTogether(t *testing.T) {
+	tellOfBug(t, "two-machines-paused-together", `
+		cluster
+		put k=old                => confirmed
+		advance 1s
+		get f1 k redis           => old
+		get f2 k redis           => old
+		freeze f1,f2
+		cut f1,f2 a,b,c
+		advance 2s
+		put k=new                => confirmed
+		advance 8s
+		resume f1,f2
+		get f1 k 0s redis        => STALE
+	`, `
+		get f1 k redis           => !old
+		get f2 k redis           => !old
+	`)
+}

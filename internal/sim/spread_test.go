@@ -221,3 +221,18 @@ func TestP5HoldsWhenOnlyEmptyNodesAreLeft(t *testing.T) {
 		within 3s a.problem~whole
 	`, `within 7s writable=yes`)
 }
+
+func TestS12ALossOfTwoHostsForUnderTenSecondsCostsNoDisk(t *testing.T) {
+	for name, fault := range map[string]string{
+		"silent for 8 s":  "pause c,f1,f2,f3 \n advance 7s",
+		"stopped for 2 s": "kill c,f1,f2,f3 \n advance 1s",
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfBug(t, "k10-two-disks", "cluster nodes=6 \n"+fault, `
+				put k=v               => !confirmed
+				advance 1s
+				answer k=v            => !confirmed
+			`)
+		})
+	}
+}

@@ -148,3 +148,31 @@ func TestS6NoJoinerIsProposedIntoAnOutageOfTheStore(t *testing.T) {
 		})
 	}
 }
+
+// The followers have every write, but the members stop before those can record that they have caught up.
+func TestP5HoldsWhenMembersRestartBesideNewFollowers(t *testing.T) {
+	for name, restart := range map[string]string{
+		"one stays down":             "start b c",
+		"the highest log cannot act": "cut-store a \n start a b c",
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfBug(t, "new-followers-hold-recovery", `
+				cluster nodes=6
+				put k=v                   => confirmed
+				wipe f1 f2 f3
+				drop * f1,f2,f3 Proof
+				start f1 f2 f3
+				advance 1s
+				log f1                    => k=v
+				log f2                    => k=v
+				log f3                    => k=v
+				mute a b,c
+				put k=unconfirmed         => pending
+				kill a b c
+				mend
+				`+restart, `
+				within 10s writable=yes
+			`)
+		})
+	}
+}

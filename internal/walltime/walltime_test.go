@@ -201,3 +201,14 @@ func TestAWrongClockEndsNoLifeWhileEveryAnswerIsSlow(t *testing.T) {
 		bug.Errorf("it ends lives %d ms early", early)
 	}
 }
+
+func TestAClockThatIsALittleAheadEndsNoLife(t *testing.T) {
+	bug := knownbug.Open(t, "slightly-wrong-clock")
+	var fresh, agreed observer
+	agreed.vote(0, 0)
+	for name, o := range map[string]*observer{"after a start": &fresh, "after an agreement": &agreed} {
+		if early := o.vote(Tolerance*4/5, 0)[0]; early > 5*time.Millisecond {
+			bug.Errorf("%s, it ends lives %v early", name, early)
+		}
+	}
+}

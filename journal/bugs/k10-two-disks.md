@@ -1,6 +1,6 @@
 # A short silence gave up the third disk
 
-Status: fixed.
+Status: open.
 
 The tester of admitted limits put a secondary and all followers out of reach for two seconds, and then destroyed the other two members. The writes of those seconds had been confirmed on two disks, and were lost.
 
@@ -11,6 +11,8 @@ After 3 s the two members already end rounds, so that no follower runs out of pr
 
 Such a double fault now stops writes for 6 s, where it took one. Nodes that refuse connections are not waited for, since they do not run.
 
-A longer fault still ends with two disks, and no design avoids that. P5 promises writes within 10 s to any two nodes with a copy, and those cannot tell silent nodes from destroyed ones.
+A fault of over 10 s must end with two disks. P5 promises writes within that time to any two nodes with a copy, and those cannot tell silent nodes from destroyed ones.
+That does not force two cases which are left: a silence of 6 to 10 s, and nodes that are stopped for a moment, as in a restart, and so refuse connections.
 
 `TestS12AShortLossOfTwoHostsCostsNoDisk` shows it, with `TestS12ReadsGoOnWhileWritesWaitForAThirdDisk`.
+`TestS12ALossOfTwoHostsForUnderTenSecondsCostsNoDisk` shows the two cases, and is expected to fail.

@@ -4,8 +4,8 @@ Status: open.
 
 The manual has long said that a cluster of two regions stops when it loses one, and that a shard which loses a member stops while the control store has no majority. Both last longer than P5's 10 s.
 
-No fix keeps the other promises. The region that is left cannot tell a lost region from a cut. If it confirmed writes alone and was then lost itself, they would be gone, although a member of the
-sync set was intact. Likewise, two members without the store cannot know that the third has not taken over through it. Going on without that member would allow two primaries.
+No fix keeps the other promises. The region that is left cannot tell a lost region from a cut. If it confirmed writes alone and was then lost itself, they would be gone. That breaks the manual's promise of two regions, though not P1,
+since the far member would have left the sync set. Likewise, two members without the store cannot know that the third has not taken over through it. Going on without that member would allow two primaries.
 
 So the shard waits, and `status` says for what. `cascade one-region allow` ends the first wait at that risk, and a third region avoids it. Starting a majority of the store ends the second.
 

@@ -1,0 +1,13 @@
+# Restarted members wait for good beside new followers
+
+Status: open.
+
+A check of failovers on real processes found it. It killed all three members in a cluster's first second, and kept the one with the highest log from the control store. In 5 runs of 10, writes never
+resumed, although two members had their disks and every follower answered. `status` said that too few intact copies answer. With 3 s of warm-up, one run passed.
+
+A follower counts in a recovery (S9) only once its folder has recorded that it has caught up, which takes a freshness proof. If the members stop before that, no proof can come until one of them has
+taken over. The simulator shows the same wait with followers that were emptied, and have every write again. The rule came with [the fix for empty witnesses](blind-witnesses.md).
+
+The wait needs a third member that is down or cannot act, and ends when that one is back. No fix was tried. A folder that has run since the shard's founding has lost nothing, so it could count from the start.
+
+`TestP5HoldsWhenMembersRestartBesideNewFollowers` shows it, and is expected to fail.
