@@ -26,6 +26,7 @@ type conn struct {
 	// cutOff says that the node was so when a cluster client's batch began, and dismissed
 	// that the client has ever been sent away for that.
 	cutOff, dismissed bool
+	backAt            shard.Instant // Since when the node could serve a dismissed connection again.
 	referredAt        shard.Instant // When it began, or a read last got MOVED.
 
 	stream stream

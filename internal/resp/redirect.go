@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 
 // aloneTime is how long nothing must follow a read, for it to count as alone.
 const aloneTime = 5 * time.Millisecond
+
+const dismissalGrace = time.Second
 
 var (
 	errMoved  = wire.Refuse(wire.Unavailable, "a key's slot has moved to another node")
@@ -76,9 +79,14 @@ func (c *conn) dismiss(slot slots.Slot, write bool) bool {
 }
 
 // endDismissal closes a connection that was sent away, once the node can serve again and
-// no pipeline is under way.
+// no pipeline is under way. A client that never pauses gets dismissalGrace to finish one.
 func (c *conn) endDismissal() {
-	c.done = c.done || c.dismissed && !c.cutOff && c.stream.silent()
+	if !c.dismissed || c.cutOff {
+		c.backAt = 0
+		return
+	}
+	c.backAt = cmp.Or(c.backAt, clock.Now())
+	c.done = c.done || clock.Now().Sub(c.backAt) > dismissalGrace || c.stream.silent()
 }
 
 func (c *conn) moved(slot slots.Slot, to placement.Node) {

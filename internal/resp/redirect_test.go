@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -190,4 +191,20 @@ func TestAStandInMakesItsClientsRenewTheirMaps(t *testing.T) {
 	r.split.Store(true)
 	eventually(t, "the client was referred", func() bool { return strings.HasSuffix(c.do("%s", read), r.addr) })
 	c.play(read + " => $-1\nGET " + r.other + " => $-1")
+}
+
+func TestABusyConnectionThatWasSentAwayIsClosedToo(t *testing.T) {
+	r := newRegion(t, Options{})
+	c := dial(t, r.addr)
+	c.play("SET " + r.own + " 1 => +OK")
+	r.cutOff(t, true)
+	c.play("SET " + r.own + " 2 => -MOVED ...")
+	r.cutOff(t, false)
+	go func() { _, _ = io.Copy(io.Discard, c.replies) }()
+	for deadline := time.Now().Add(10 * dismissalGrace); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if _, err := io.WriteString(c.Conn, "SET "+r.own+" 3\r\n"); err != nil {
+			return
+		}
+	}
+	t.Error("the connection is still open")
 }
