@@ -40,8 +40,13 @@ func (s *snapshots) whileDonorAnswers(id shard.ID, received *atomic.Int64) (ctx 
 	return ctx, func() { cancel(nil) }
 }
 
-// noRoomRest is how long a snapshot that did not fit is left alone, unless more room appears. The shard may have shrunk by then.
-const noRoomRest = 10 * time.Minute
+// A snapshot that did not fit rests, unless more room appears. Something else may have filled the disk
+// for a moment, so the first rest is short, and each is restGrowth times the last.
+const (
+	firstNoRoomRest = 2 * time.Second
+	maxNoRoomRest   = 10 * time.Minute
+	restGrowth      = 4
+)
 
 // misfits remembers the snapshots that filled the disk.
 type misfits struct {
@@ -52,27 +57,29 @@ type misfits struct {
 type misfit struct {
 	free int64 // On the disk, when the fetch began.
 	at   shard.Instant
+	rest time.Duration
 }
 
 // note records how a fetch has ended that began with so much free.
-func (m *misfits) note(id shard.ID, free int64, fitted bool) {
+func (m *misfits) note(id shard.ID, free int64, fitted bool, now shard.Instant) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.byShard == nil {
 		m.byShard = map[shard.ID]misfit{}
 	}
+	rest := min(max(restGrowth*m.byShard[id].rest, firstNoRoomRest), maxNoRoomRest)
 	if delete(m.byShard, id); !fitted {
-		m.byShard[id] = misfit{free, clock.Now()}
+		m.byShard[id] = misfit{free, now, rest}
 	}
 }
 
 // hopeless reports that a fetch would only fill the disk again.
-func (m *misfits) hopeless(id shard.ID, free int64) bool {
+func (m *misfits) hopeless(id shard.ID, free int64, now shard.Instant) bool {
 	const gainShare = 8
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	last, failed := m.byShard[id]
-	return failed && free <= last.free+last.free/gainShare && clock.Now().Sub(last.at) < noRoomRest
+	return failed && free <= last.free+last.free/gainShare && now.Sub(last.at) < last.rest
 }
 
 // explain gives the copies that wait for room their problem.
@@ -81,7 +88,7 @@ func (m *misfits) explain(copies []wire.CopyStatus) {
 	defer m.mu.Unlock()
 	for i := range copies {
 		if last, failed := m.byShard[copies[i].Config.Shard]; failed && !copies[i].Serving {
-			copies[i].Problem = fmt.Sprintf("it needs a snapshot, which does not fit in the %d MiB free beside its old copy; add room, or empty the node's folder", last.free>>20)
+			copies[i].Problem = fmt.Sprintf("it needs a snapshot, which did not fit in the %d MiB free beside its old copy; if this lasts, add room, or empty the node's folder", last.free>>20)
 		}
 	}
 }

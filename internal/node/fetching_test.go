@@ -125,10 +125,10 @@ func TestASnapshotThatDoesNotFitWaitsForRoom(t *testing.T) {
 	node.Terminate()
 	s.store(data / 2)
 	noError(t, errors.Join(node.SetFaults(fault.Rules{DiskBytes: fault.UsedBytes(node.Dir) + data<<20/2}), node.Restart()))
-	status, problem := s.await(node, "does not fit")
+	status, problem := s.await(node, "did not fit")
 	awaitDisk(t, "it stops fetching", func() bool {
 		before := status.Counts.TreeBytes
-		time.Sleep(3 * time.Second) // Enough for several more tries.
+		time.Sleep(3 * time.Second) // Longer than the first rest.
 		status, problem = s.await(node, "")
 		return status.Counts.TreeBytes == before
 	})

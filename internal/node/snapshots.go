@@ -94,7 +94,7 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 	}
 	defer free()
 	disk := s.node.disk()
-	if s.node.misfits.hopeless(id, disk.Free) {
+	if s.node.misfits.hopeless(id, disk.Free, clock.Now()) {
 		return errStillNoRoom
 	}
 	if disk.Space == wire.Exhausted {
@@ -103,7 +103,7 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 	if err = s.download(ctx, id, donor, atLeast, &received); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	s.node.misfits.note(id, disk.Free, !volume.NoRoom(err))
+	s.node.misfits.note(id, disk.Free, !volume.NoRoom(err), clock.Now())
 	return err
 }
 

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A failed fetch was repeated after half a second, whatever had made it fail.
 
-**Fix.** A snapshot that has filled the disk is not fetched again until an eighth more is free, or ten minutes have passed. `cascade status` says what the copy waits for.
+**Fix.** A snapshot that has filled the disk rests until an eighth more is free, or for a time that grows from 2 s to ten minutes. `cascade status` says what the copy waits for.
 
 **Cost.** The follower serves that shard only once an operator has made room, which is [still open](follower-needs-room-twice.md).
 
