@@ -42,8 +42,8 @@ func TestOldLargeValuesDoNotFillTheStore(t *testing.T) {
 	await(4)
 }
 
+// It runs alone, since encoding its layout takes many seconds under the race detector.
 func TestPlannerReportsALayoutThatTheStoreRefuses(t *testing.T) {
-	t.Parallel()
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	must(t, err)
 	defer log.Close()

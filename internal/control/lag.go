@@ -96,18 +96,6 @@ func isCurrent(ctx context.Context, server *etcdserver.EtcdServer) bool {
 	})
 }
 
-// whileOpen keeps etcd from closing its files during a read. It returns zero if ctx ends or the member stops first.
-func whileOpen[T any](ctx context.Context, server *etcdserver.EtcdServer, read func() T) (result T) {
-	found := make(chan T, 1)
-	server.GoAttach(func() { found <- read() })
-	select {
-	case result = <-found:
-	case <-server.StoppingNotify():
-	case <-ctx.Done():
-	}
-	return result
-}
-
 // anyCurrent reports that another member serves reads.
 func (r *rollCall) anyCurrent(ctx context.Context, server *etcdserver.EtcdServer) bool {
 	others, _ := r.connect(server)

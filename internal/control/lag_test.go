@@ -15,6 +15,8 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
+	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/auth/authtest"
 	"github.com/cascade-kv/cascade/internal/knownbug"
 )
 
@@ -51,21 +53,30 @@ func startPlainTrio(t *testing.T, configs []*embed.Config) (servers []*etcdserve
 
 func TestAWatchLeavesAMemberWhoseDiskHangs(t *testing.T) {
 	t.Parallel()
-	for name, start := range map[string]func(*testing.T) ([]*etcdserver.EtcdServer, []string){
-		"outside": func(t *testing.T) ([]*etcdserver.EtcdServer, []string) { return startPlainTrio(t, plainTrio(t)) },
-		"embedded": func(t *testing.T) (servers []*etcdserver.EtcdServer, addrs []string) {
-			s := newTrio(t)
-			s.awaitWhole()
-			for i, m := range s.members {
-				servers, addrs = append(servers, s.servers[i].Load()), append(addrs, m.Listen)
+	for name, start := range map[string]func(*testing.T) ([]*etcdserver.EtcdServer, Options){
+		"outside": func(t *testing.T) ([]*etcdserver.EtcdServer, Options) {
+			servers, addrs := startPlainTrio(t, plainTrio(t))
+			return servers, Options{Endpoints: addrs}
+		},
+		"embedded": func(t *testing.T) (servers []*etcdserver.EtcdServer, o Options) {
+			master, s := authtest.Init(t), planTrio(t)
+			s.given = authtest.Load(t, master.Server(auth.Node))
+			for i := range s.members {
+				s.members[i].Credentials = master.Server(auth.Control)
 			}
-			return servers, addrs
+			s.start(0, 1, 2)
+			s.awaitWhole()
+			o.Credentials = s.given
+			for i, m := range s.members {
+				servers, o.Endpoints = append(servers, s.servers[i].Load()), append(o.Endpoints, m.Listen)
+			}
+			return servers, o
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			servers, addrs := start(t)
-			writer, watcher := dial(t, Options{Endpoints: addrs}), dial(t, Options{Endpoints: addrs})
+			servers, o := start(t)
+			writer, watcher := dial(t, o), dial(t, o)
 			var heard atomic.Value
 			var via atomic.Int32
 			fetch := func(ctx context.Context, op clientv3.Op) (*endpoint, *clientv3.TxnResponse, error) {

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
@@ -46,13 +45,5 @@ func (q *readQueue) intercept(ctx context.Context, request any, _ *grpc.UnarySer
 		return nil, ctx.Err()
 	}
 	runtime.Gosched() // Its predecessor has woken it ahead of all that waits for the processor.
-	type result struct {
-		reply any
-		err   error
-	}
-	served := whileOpen(ctx, server, func() *result { reply, err := serve(ctx, request); return &result{reply, err} })
-	if served == nil {
-		return nil, rpctypes.ErrGRPCStopped
-	}
-	return served.reply, served.err
+	return serve(ctx, request)
 }

@@ -62,7 +62,6 @@ func (r *rollCall) call(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	present := make(chan bool, 1)
-	// It reads nothing, since a read that skips Raft panics a member that is stopping.
 	go func() { present <- answered(ctx, others, txn{}, needed) }()
 	// A leader that has lost its quorum would log the swap, and commit it ahead of those restarts.
 	if err := server.LinearizableReadNotify(ctx); err != nil {

@@ -25,6 +25,7 @@ type running struct {
 	roll    *rollCall
 	lag     *lagGuard
 	reads   *readQueue
+	open    openGuard
 }
 
 // run returns why the member must stop. Some of its tasks read etcd's files, so all end first.
@@ -33,6 +34,7 @@ func (r *running) run(ctx context.Context, etcd *embed.Etcd, given *auth.Credent
 	server, config := etcd.Server, etcd.Config()
 	r.resumed.server.Store(server)
 	r.reads.server.Store(server)
+	r.open.server.Store(server)
 	tasks, ctx := errgroup.WithContext(ctx)
 	chore := func(do func()) { tasks.Go(func() error { do(); return nil }) }
 	tasks.Go(func() error { return awaitFailure(ctx, etcd) })

@@ -139,7 +139,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 		m.followMove(config)
 	}
 	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions,
-		grpc.ChainUnaryInterceptor(r.door.intercept, r.resumed.intercept, r.roll.intercept, r.reads.intercept), grpc.ChainStreamInterceptor(r.lag.intercept))
+		grpc.ChainUnaryInterceptor(r.door.intercept, r.resumed.intercept, r.roll.intercept, r.reads.intercept, r.open.intercept), grpc.ChainStreamInterceptor(r.lag.intercept))
 	rpc := make(chan *grpc.Server, 1)
 	config.ServiceRegister = func(s *grpc.Server) { rpc <- s }
 	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.

@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/placement"
 )
 
@@ -18,6 +19,7 @@ import (
 type trio struct {
 	t       *testing.T
 	members []Member
+	given   *auth.Credentials // For its clients.
 	logs    string
 	stops   [3]func()
 	servers [3]atomic.Pointer[etcdserver.EtcdServer]
@@ -82,7 +84,7 @@ func (s *trio) stop(which ...int) {
 }
 
 func (s *trio) dial(i int) *Client {
-	return dial(s.t, Options{Endpoints: []string{s.members[i].Listen}})
+	return dial(s.t, Options{Endpoints: []string{s.members[i].Listen}, Credentials: s.given})
 }
 
 // awaitWhole waits until each member takes a write, and knows all as voters at their present addresses.
