@@ -27,3 +27,9 @@ whether another way could do better.
 
 At first a forwarder that heard a leading primary counted as reaching it. One that answers questions and loses writes then held its clients for ever. It now counts as stalled
 until it delivers.
+
+## The search fed on slowness
+
+The first version hung up on every way that it had not taken, and took half a second of silence for a dead forwarder however busy the nodes were. With 2,000 clients on a cluster that had
+little processor time to spare, two of four starts collapsed: the clients made 500 dials a second, which kept the nodes slow. Now a connection that was greeted stays open, and any late answer
+makes the client patient for 4 s. The next four starts all came up. A fault that follows a late answer can therefore cost up to 4 s more.

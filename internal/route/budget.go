@@ -64,8 +64,11 @@ func (r *Router) mayDial(p *peer, now shard.Instant) bool {
 		return true
 	}
 	// A client has a share for each group, as it has a reader for each.
-	gap := extraDialGap / time.Duration(len(r.groups))
-	next := max(b.dialled, now.Add(-extraDials*extraDialGap)).Add(gap)
+	gap, saved := extraDialGap, extraDials*extraDialGap
+	if r.crowded(now) {
+		gap, saved = crowdedDialGap, crowdedDialGap
+	}
+	next := max(b.dialled, now.Add(-saved)).Add(gap / time.Duration(len(r.groups)))
 	if next <= now {
 		b.dialled = next
 	}

@@ -19,7 +19,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// seedDelay is how long one address has the question to itself.
+// seedDelay is short, since a caller waits for its first layout.
 const seedDelay = 100 * time.Millisecond
 
 // Seeds splits a list of addresses at commas and spaces.
@@ -35,12 +35,12 @@ func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
 			return nil, refuse(wire.Invalid, "the address %q is not HOST:PORT", seed)
 		}
 	}
-	found := describeAny(ctx, seeds, opts, nil)
+	found := describeAny(ctx, seeds, seedDelay, opts, nil)
 	for began := time.Now(); errors.Is(found.err, admit.ErrTooManyHandshakes) && time.Since(began) < DefaultTimeout; {
 		if clock.Sleep(ctx, jitter(refreshGap)) != nil {
 			break
 		}
-		found = describeAny(ctx, seeds, opts, nil)
+		found = describeAny(ctx, seeds, seedDelay, opts, nil)
 	}
 	if found.err != nil {
 		return nil, found.err
@@ -61,8 +61,8 @@ type description struct {
 	err    error
 }
 
-// describeAny asks each address in turn, without waiting long for a silent one.
-func describeAny(ctx context.Context, addrs []string, opts Options, have *placement.Layout) description {
+// describeAny asks each address in turn, and gives a silent one the question to itself for delay.
+func describeAny(ctx context.Context, addrs []string, delay time.Duration, opts Options, have *placement.Layout) description {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan description, len(addrs))
@@ -71,7 +71,7 @@ func describeAny(ctx context.Context, addrs []string, opts Options, have *placem
 		var next <-chan time.Time
 		if asked < len(addrs) {
 			go func(addr string) { answers <- describe(ctx, addr, opts, have) }(addrs[asked])
-			asked, next = asked+1, time.After(seedDelay)
+			asked, next = asked+1, time.After(delay)
 		}
 		select {
 		case <-next:

@@ -2,6 +2,7 @@ package route
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,15 +54,23 @@ func checkLayout(l *placement.Layout) error {
 
 // refresh fetches the layout in the background, since it may be outdated.
 func (r *Router) refresh(now shard.Instant) {
-	if len(r.seeds) == 0 || now < r.nextRefresh || r.ctx.Err() != nil {
+	if len(r.seeds) == 0 || now < r.nextRefresh || now < r.crowd.until && r.answering(now) == nil || r.ctx.Err() != nil {
 		return
 	}
 	r.refreshes = min(r.refreshes+1, maxRefreshDoublings)
 	r.nextRefresh = now.Add(jitter(refreshGap << r.refreshes))
 	nodes := r.Layout().Nodes
 	addrs := append([]string{nodes[rand.N(len(nodes))].Addr, nodes[rand.N(len(nodes))].Addr}, r.seeds...)
+	// If no node answers, a whole crowd may be asking. So each time, one silent address is enough.
+	delay, limit := seedDelay, DefaultTimeout
+	if r.answering(now) == nil {
+		delay, limit = dialTimeout, dialTimeout
+		rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	}
 	go func() {
-		if found := describeAny(r.ctx, addrs, r.opts, r.Layout()); found.err == nil {
+		ctx, cancel := context.WithTimeout(r.ctx, limit)
+		defer cancel()
+		if found := describeAny(ctx, addrs, delay, r.opts, r.Layout()); found.err == nil {
 			r.SetLayout(found.layout)
 			r.mu.Lock()
 			defer r.unlock()
@@ -112,13 +121,21 @@ func (r *Router) reviseOrRefresh(now shard.Instant) {
 	if r.opts.Self != "" {
 		return
 	}
+	if p := r.answering(now); p != nil {
+		r.revise(p, now)
+	} else {
+		r.refresh(now)
+	}
+}
+
+// answering returns any node that answers on an open connection, or nil.
+func (r *Router) answering(now shard.Instant) *peer {
 	for _, p := range r.peers {
 		if p.conn != nil && p.conn.greeted && !p.failed(now) {
-			r.revise(p, now)
-			return
+			return p
 		}
 	}
-	r.refresh(now)
+	return nil
 }
 
 // revise asks a node for the changes since the router's layout, on the connection

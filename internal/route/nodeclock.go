@@ -103,6 +103,9 @@ func (r *Router) greeted(p *peer, n *connection, conn *link.Conn, dialled shard.
 	n.clock = newNodeClock(sample{dialled, welcome.Clock, r.now()})
 	n.clock.lead, n.clock.shared = lead{welcome.Wall, n.clock.steadySince}, r.sharesMachine(p)
 	n.greeted, n.link, n.version, n.owedFrom = true, conn, welcome.Version, 0
+	if r.crowd.heard(); r.now().Sub(dialled) > 2*answerWithin+dialTrips*p.distance {
+		r.crowd.busy(r.now())
+	}
 	p.old, p.redial, p.down = welcome.Version < wire.V2, 0, false
 }
 

@@ -13,6 +13,9 @@ import (
 func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 	c := r.calls.get(response.Call)
 	if c == nil {
+		if response.Verb == wire.Locate {
+			r.crowd.busy(now)
+		}
 		if response.Code != wire.OK || response.Forwarded {
 			r.learn(response.Config, now)
 		}

@@ -69,6 +69,7 @@ type connection struct {
 	version  wire.Version
 	link     *link.Conn // Nil until it is greeted.
 	upload   upload
+	dialFor  time.Duration
 	bundled  bool
 	wake     chan struct{}
 	release  *time.Timer // Wakes the writer at due.
@@ -136,9 +137,13 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Ins
 func (r *Router) connect(p *peer, now shard.Instant) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	wait := p.nextDial.Sub(now)
+	r.crowd.dialled(now)
 	n := &connection{wake: make(chan struct{}, 1), release: time.NewTimer(wait), cancel: cancel}
 	n.pacer.Gap, n.owedFrom = n.trip.FrameGap(), max(now, p.nextDial)
 	n.bundled = r.opts.Forwarder && r.opts.Region != p.Region && p.memberships > 0
+	if n.dialFor = dialTimeout; r.crowded(now) {
+		n.dialFor = crowdedDialTimeout
+	}
 	n.watchdog = time.AfterFunc(maxSilence, func() { r.watch(p, n) })
 	n.watching = true
 	p.redial = min(max(2*p.redial, redialGap), maxPause)
@@ -154,7 +159,7 @@ func (r *Router) connect(p *peer, now shard.Instant) {
 
 // dial connects to p. A forwarder's link to a member in another region is a bundle, which hides lost packets.
 func (r *Router) dial(ctx context.Context, p *peer, n *connection) (*link.Conn, link.Welcome, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, n.dialFor)
 	defer cancel()
 	o := link.ClientOptions{
 		Cluster: r.Layout().Cluster, Node: p.ID, Region: r.opts.Region, Credentials: r.opts.Credentials, Forwarder: r.opts.Forwarder,
@@ -251,7 +256,7 @@ func (r *Router) watch(p *peer, n *connection) {
 	r.mu.Lock()
 	defer r.unlock()
 	now := r.now()
-	if n.watching = p.conn == n && n.owedFrom != 0; !n.watching {
+	if n.watching = p.conn == n && n.greeted && n.owedFrom != 0; !n.watching {
 		return
 	}
 	if left := maxSilence - now.Sub(max(n.owedFrom, n.flowedAt())); left > 0 {
@@ -285,6 +290,7 @@ func (r *Router) read(p *peer, n *connection, conn *link.Conn) error {
 			r.mu.Lock()
 			now := r.now()
 			n.heard(now)
+			r.crowd.heard()
 			r.calls.warmAnswered(batch)
 			// After a drop, a refusal could be mistaken for that of a later attempt.
 			for i := 0; i < len(batch) && p.conn == n; i++ {
@@ -330,6 +336,7 @@ func (r *Router) drop(p *peer, err error, now shard.Instant) {
 	why := connectionError(p.Addr, err)
 	if !p.down { // It runs, and its neighbours are probably as busy.
 		p.nextDial = now.Add(jitter(refreshGap))
+		r.crowd.busy(now)
 	}
 	for _, c := range r.calls.all() {
 		if c.giveUp(p) {

@@ -85,7 +85,14 @@ func (r *Router) inquire(id shard.ID, meanwhile wire.Outlook, now shard.Instant)
 		if q.open--; q.open > 0 {
 			return
 		}
-		q.outlook = q.conclude(members, primary, r.opts.Region)
+		for _, p := range members { // One that is only busy answers other calls meanwhile.
+			if p.conn != nil && p.conn.lastSign() > now {
+				q.heard = append(q.heard, p)
+			}
+		}
+		if q.outlook = q.conclude(members, primary, r.opts.Region); q.outlook == wire.CutOff && r.crowded(r.now()) {
+			q.outlook = wire.Stalled
+		}
 		for _, p := range q.called {
 			r.hangUp(p)
 		}

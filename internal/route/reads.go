@@ -137,7 +137,7 @@ func failedNeighbours(g *group, now shard.Instant) (failed []attempt) {
 }
 
 func (r *Router) mayReadFrom(g *group, p *peer, now shard.Instant) bool {
-	return len(g.order) <= smallGroup || r.mayDial(p, now)
+	return len(g.order) <= smallGroup && !r.crowded(now) || r.mayDial(p, now)
 }
 
 // readersOf returns a shard's home. If the shard is moving and no node there is left, it
@@ -287,7 +287,7 @@ func (r *Router) review(req *wire.Request, now shard.Instant) {
 		g.spurned = nil
 		best = r.challenger(g, now)
 	}
-	if best == nil || g.reader.failed(now) && !r.mayReadFrom(g, best, now) {
+	if best == nil || (g.reader.failed(now) || r.crowded(now)) && !r.mayReadFrom(g, best, now) {
 		return
 	}
 	judge := ReceiverFunc(func(result *Result) {

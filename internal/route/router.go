@@ -82,6 +82,7 @@ type Router struct {
 	callBytes   int
 	agenda      agenda
 	budget      budget
+	crowd       crowd
 	nextRefresh shard.Instant // Before this, no layout is fetched.
 	refreshes   int           // Fetches since the last that succeeded.
 	nextRevise  shard.Instant // Nor are changes to it.

@@ -37,6 +37,7 @@ const (
 type debt struct {
 	search      *search // Nil if there is no debt.
 	since, last shard.Instant
+	givenUp     bool // Some caller has.
 }
 
 // leg is what the shards of one search had in common when they fell into debt.
@@ -53,6 +54,7 @@ type search struct {
 	outlook  wire.Outlook
 	unfit    bool          // It has said that it cannot take the writes.
 	askedAt  shard.Instant // Of the open question, or zero.
+	passedAt shard.Instant // When the last question to be answered was asked. All that went before it has arrived.
 	nextAsk  shard.Instant
 	probing  map[*peer]bool
 	tried    []*peer // The other ways, oldest first.
@@ -82,7 +84,7 @@ func (r *Router) owe(c *call, unfit bool, now shard.Instant) {
 		}
 		g.debt = debt{search: s, since: max(c.began, g.deliveredAt)}
 	}
-	g.debt.last = now
+	g.debt.last, g.debt.givenUp = now, g.debt.givenUp || now >= c.deadline
 	if s := g.debt.search; unfit && !s.unfit {
 		s.unfit = true
 		s.timer.Reset(0)
@@ -128,13 +130,13 @@ func (r *Router) pursue(s *search, now shard.Instant) {
 	}
 	since := r.owed(s, now)
 	if since == 0 || r.ctx.Err() != nil {
-		r.endSearch(s, nil)
+		r.endSearch(s)
 		return
 	}
 	// One shard may be down for a reason of its own, so each beat draws another.
 	id, age := s.shards[rand.N(len(s.shards))], now.Sub(since)
 	s.timer.Reset(nextBeat(max(age, 2*slowWrite), now, r.phase).Sub(now))
-	gone := s.wayIsGone(now)
+	gone := r.wayIsGone(s, now)
 	if age < slowWrite && !gone {
 		return
 	}
@@ -151,20 +153,20 @@ func (r *Router) pursue(s *search, now shard.Instant) {
 }
 
 // wayIsGone reports that the way does not even answer, or is of no use.
-func (s *search) wayIsGone(now shard.Instant) bool {
+func (r *Router) wayIsGone(s *search, now shard.Instant) bool {
 	n := s.way.conn
-	return s.unfit || s.way.down || s.askedAt != 0 && n != nil && now.Sub(max(s.askedAt, n.lastSign())) > answerWithin+s.way.distance*3/2
+	return s.unfit || s.way.down || s.askedAt != 0 && n != nil && now.Sub(max(s.askedAt, n.lastSign())) > r.answerTime(s.way, now)
 }
 
 // doubts reports that another way may do better.
 func (r *Router) doubts(s *search, id shard.ID, age time.Duration, now shard.Instant) bool {
 	n := s.way.conn
 	switch {
-	case s.wayIsGone(now):
+	case r.wayIsGone(s, now):
 		return true
 	case n == nil || !n.greeted: // A dial has its own limit, and another would cost another handshake.
 		return age > stallFor
-	case n.flowing(now):
+	case n.flowing(now) && s.passedAt <= now.Add(-age): // The oldest write may not have arrived yet.
 		return false
 	case s.way == r.primary(id):
 		return age > trustPrimaryFor
@@ -174,7 +176,7 @@ func (r *Router) doubts(s *search, id shard.ID, age time.Duration, now shard.Ins
 	return s.outlook == wire.CutOff || s.outlook != wire.Reached && age > stallFor
 }
 
-// questionWay asks the way how it fares, and probes it, since all the callers may have left.
+// questionWay asks the way how it fares, and probes it if callers give up before it could answer.
 func (r *Router) questionWay(s *search, id shard.ID, now shard.Instant) {
 	p := s.way
 	if p.conn != nil && p.conn.greeted && s.askedAt == 0 && now >= s.nextAsk {
@@ -182,15 +184,21 @@ func (r *Router) questionWay(s *search, id shard.ID, now shard.Instant) {
 		if p.conn.version >= wire.V3 && p != r.primary(id) {
 			question.Verb = wire.Reach
 		}
-		s.askedAt, s.nextAsk = now, now.Add(answerWithin)
+		s.askedAt, s.nextAsk = now, now.Add(r.answerTime(p, now)-p.distance*3/2)
 		r.askWithin(question, p, MaxWriteTimeout, now, func(result *Result) {
 			s.askedAt, s.outlook = 0, wire.NoOutlook
+			if result.Err == nil {
+				s.passedAt = now
+			}
+			if result.Err == nil && r.now().Sub(now) > answerWithin+p.distance*3/2 {
+				r.crowd.busy(r.now())
+			}
 			if result.Err == nil && question.Verb == wire.Reach {
 				s.outlook, s.unfit = result.Response.Outlook, false
 			}
 		})
 	}
-	if s.probing[p] || r.peers[p.ID] != p {
+	if g := &r.gates[id]; s.probing[p] || r.peers[p.ID] != p || !g.debt.givenUp && g.writes.open.Load() > 0 {
 		return
 	}
 	s.probing[p] = true
@@ -226,10 +234,15 @@ func (r *Router) takeTurn(s *search, id shard.ID, stalled bool, now shard.Instan
 	}
 	// The one that has waited longest goes next, so all come round again.
 	p := slices.MinFunc(ways, func(a, b *peer) int { return slices.Index(s.tried, a) - slices.Index(s.tried, b) })
+	if p.conn == nil && !r.maySeek(now) {
+		return
+	}
 	if s.turn++; s.turn > maxTried {
 		r.reviseOrRefresh(now)
 	}
-	s.nextTurn = now.Add(extraDialGap)
+	if s.nextTurn = now.Add(extraDialGap); s.turn >= maxTried && r.answering(now) != nil {
+		s.nextTurn = now.Add(crowdedDialGap) // A node that answers will tell of any change.
+	}
 	s.tried = append(slices.DeleteFunc(s.tried, func(q *peer) bool { return q == p }), p)
 	if len(s.tried) > maxTried {
 		r.release(s, s.tried[0])
@@ -244,10 +257,10 @@ func (r *Router) takeTurn(s *search, id shard.ID, stalled bool, now shard.Instan
 		s.dialled = append(s.dialled, p)
 	}
 	r.tryWay(s, id, p, now)
-	if s.wayIsGone(now) && r.mayForward(p) {
+	if r.wayIsGone(s, now) && r.mayForward(p) {
 		// Any forwarder is better than none, and a crowd must come to rest on one even in a stall.
 		r.askWithin(&wire.Request{Verb: wire.Locate, Shard: id}, p, maxSilence, now, func(result *Result) {
-			if now := r.now(); result.Err == nil && result.Response.Config.Epoch != 0 && s.way != s.primary && r.mayForward(p) && s.wayIsGone(now) {
+			if now := r.now(); result.Err == nil && result.Response.Config.Epoch != 0 && s.way != s.primary && r.mayForward(p) && r.wayIsGone(s, now) {
 				r.take(s, id, p, now)
 			}
 		})
@@ -299,7 +312,7 @@ func (r *Router) tryWay(s *search, id shard.ID, p *peer, now shard.Instant) {
 	r.probe(id, p, now, func(result *Result) {
 		switch delete(s.probing, p); {
 		case s.ended:
-		case result.Err == nil && s.wayIsGone(r.now()):
+		case result.Err == nil && r.wayIsGone(s, r.now()):
 			r.take(s, id, p, r.now())
 		case result.Err == nil && s.found == nil:
 			s.found, s.foundAt = p, r.now()
@@ -318,7 +331,7 @@ func (r *Router) take(s *search, sought shard.ID, p *peer, now shard.Instant) {
 		s.found = nil
 		return
 	}
-	since, gone := r.owed(s, now), s.wayIsGone(now) && !s.unfit
+	since, gone := r.owed(s, now), r.wayIsGone(s, now) && !s.unfit
 	d := &detour{via: p, sought: sought}
 	for id := range shard.ID(len(r.gates)) {
 		g := &r.gates[id]
@@ -328,12 +341,12 @@ func (r *Router) take(s *search, sought shard.ID, p *peer, now shard.Instant) {
 	}
 	p.owesSince = 0
 	r.reroute(func(id shard.ID) bool { return r.gates[id].detour == d }, now)
-	r.endSearch(s, p)
+	r.endSearch(s)
 }
 
-// endSearch hangs up on the ways that were not taken. A member that was stopped then finds
-// closed sockets, which cost it no handshake.
-func (r *Router) endSearch(s *search, taken *peer) {
+// endSearch hangs up on the ways that have not answered. A member that was stopped then finds
+// closed sockets, which cost it no handshake. The others stay open, so that the next search needs none.
+func (r *Router) endSearch(s *search) {
 	s.ended = true
 	s.timer.Stop()
 	delete(r.searches, s.leg)
@@ -343,7 +356,7 @@ func (r *Router) endSearch(s *search, taken *peer) {
 		}
 	}
 	for _, p := range s.tried {
-		if p != taken && (s.way != s.primary || p.memberships == 0) { // A direct writer needs the members.
+		if p.conn != nil && !p.conn.greeted {
 			r.release(s, p)
 		}
 	}

@@ -127,13 +127,7 @@ func TestACrowdStaysWithItsForwardersWhileTheMembersAreStopped(t *testing.T) {
 	for _, r := range clients {
 		must(t, r, put("k"))
 	}
-	connections := func() (sum int64) {
-		for _, n := range f.nodes {
-			sum += n.clients.Load()
-		}
-		return sum
-	}
-	before := connections()
+	before := f.connections()
 	for _, n := range f.nodes {
 		n.staleReads.Store(true)
 	}
@@ -144,7 +138,7 @@ func TestACrowdStaysWithItsForwardersWhileTheMembersAreStopped(t *testing.T) {
 		begin(r, put("k"), Plan{})
 	}
 	time.Sleep(stallFor - time.Second)
-	if more := connections() - before; more >= int64(len(clients))/2 {
+	if more := f.connections() - before; more >= int64(len(clients))/2 {
 		t.Errorf("%d clients opened %d more connections", len(clients), more)
 	}
 }
@@ -186,4 +180,22 @@ func TestAShardThatSwitchesToDeadNodesIsServedByItsOldGroup(t *testing.T) {
 	f.nodes[7].kill()
 	must(t, f.dial(t, Options{}), putIn(0))
 	must(t, f.dial(t, Options{}), get(string(shard.KeyIn(0, fakeShards))))
+}
+
+func TestLargeAnswersKeepNoClientOnAForwarderThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{})
+	way := f.node(through(t, r))
+	f.cutOff(way)
+	large := get("k")
+	large.Keys = slices.Repeat([][]byte{append([]byte("{k}"), make([]byte, 500)...)}, 500)
+	var reads sync.WaitGroup
+	t.Cleanup(reads.Wait)
+	reads.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(answerWithin / 10) {
+			r.Do(t.Context(), large, Plan{Node: way.id})
+		}
+	})
+	wantEveryShardWritten(t, r, time.Second)
 }

@@ -1,0 +1,60 @@
+package route
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+func (f *fakeCluster) connections() (sum int64) {
+	for _, n := range f.nodes {
+		sum += n.clients.Load()
+	}
+	return sum
+}
+
+// If it did, every slow moment would bring each node a crowd's handshakes, and so another slow moment.
+func TestAClientDoesNotKeepDiallingNodesThatAreOnlySlow(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{})
+	through(t, r)
+	for _, n := range f.nodes {
+		n.behave(func(req *wire.Request, _ *wire.Response) bool {
+			if req.Verb == wire.Locate || req.Verb == wire.Reach {
+				time.Sleep(answerWithin + slowWrite)
+			}
+			return req.Verb != wire.Change
+		})
+	}
+	r.Do(t.Context(), put("k"), Plan{Timeout: patient})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	tried := slices.DeleteFunc(slices.Collect(maps.Values(r.peers)), func(p *peer) bool { return p.triedAt == 0 })
+	if len(tried) > 4 { // Its forwarder, one before it knew, and two at the pace of a crowd.
+		t.Errorf("it dialled %d nodes in %v", len(tried), patient)
+	}
+}
+
+func TestARouterThatHearsNoNodeDialsSeldom(t *testing.T) {
+	r := New(newFakeCluster(t).layout.Load(), Options{})
+	defer r.Close()
+	dials, began := 0, r.now()
+	for now := began; now.Sub(began) < time.Minute; now = now.Add(extraDialGap) {
+		if r.crowd.dialled(now); r.maySeek(now) {
+			dials++
+		}
+		if r.mayDial(r.peers["n3"], now) {
+			dials++
+		}
+	}
+	if most := int(aloneAfter/extraDialGap+time.Minute/crowdedDialGap) + 1; dials > most {
+		t.Errorf("it made %d extra dials in a minute, want at most %d", dials, most)
+	}
+	if r.crowd.heard(); r.crowded(began.Add(time.Minute)) {
+		t.Error("it is still patient after an answer")
+	}
+}
