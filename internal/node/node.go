@@ -204,7 +204,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.forwarder.init(n, layout.Shards())
 	n.prepareNames(layout)
 	n.backoff = admit.NewBackoff()
-	handshakes, guests := admit.NewHandshakes(), link.NewGuests(n.listeners.peer.Addr())
+	handshakes, guests := admit.NewHandshakes(n.recovering), link.NewGuests(n.listeners.peer.Addr())
 	configs, snapshots, witness := newConfigs(n), newSnapshots(ctx, n), newWitness(n)
 
 	// The mesh calls into the engine at once, so the engine stays locked until it exists.
