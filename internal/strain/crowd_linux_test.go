@@ -41,30 +41,17 @@ func TestCrowdIsServedAfterAllMembersStop(t *testing.T) {
 // stopUnderACrowd stops some members, the primary first, of a cluster that has little CPU
 // to spare. What the clients do meanwhile must not keep it down, which is reported on verdict.
 func stopUnderACrowd(t *testing.T, verdict testing.TB, members int, stop time.Duration) {
-	r := startOn(t, cmp.Or(*cpus, twoProcessors(t)), devcluster.Options{Nodes: 24, Shards: 86, Secure: true, WAN: "../wan/regions.json"})
-	opts := steady
-	opts.Clients, opts.CrowdOnly, opts.WriteRate, opts.ReadRate, opts.Warmup = *crowdSize, true, crowdRate, crowdRate, *crowdWarmup
-	at, err := r.client.Locate(t.Context(), 0)
-	r.must(err)
-	victims := append([]shard.NodeID{at.Primary}, at.Secondaries...)[:members]
-	load := r.offer(opts, victims...)
-	r.must(load.WarmUp(t.Context()))
-
-	measure := func(d time.Duration) *bench.Window {
-		w := load.Open(load.focus)
-		time.Sleep(d)
-		return w
-	}
-	before := measure(servedFor)
-	margin := measure(time.Second) // So that no request of the calm time meets the stop.
+	r, load, victims := startCrowd(t, members)
+	before := load.measure(servedFor)
+	margin := load.measure(time.Second) // So that no request of the calm time meets the stop.
 	for _, id := range victims {
 		r.Node(id).Pause()
 	}
-	during := measure(stop)
+	during := load.measure(stop)
 	for _, id := range victims {
 		r.Node(id).Resume()
 	}
-	recovering, after := measure(backWithin), measure(servedFor)
+	recovering, after := load.measure(backWithin), load.measure(servedFor)
 	load.Open(load.focus)
 
 	r.wantShare(t, "before the stop", before, leastServed)
@@ -73,6 +60,25 @@ func stopUnderACrowd(t *testing.T, verdict testing.TB, members int, stop time.Du
 	r.wantShare(t, "just after it", recovering, 0)
 	r.wantShare(verdict, fmt.Sprint(backWithin, " after it"), after, leastServed)
 	load.finish()
+}
+
+// startCrowd also returns the first members of the sync set, whose own lag is not judged.
+func startCrowd(t *testing.T, members int) (*rig, *background, []shard.NodeID) {
+	r := startOn(t, cmp.Or(*cpus, twoProcessors(t)), devcluster.Options{Nodes: 24, Shards: 86, Secure: true, WAN: "../wan/regions.json"})
+	opts := steady
+	opts.Clients, opts.CrowdOnly, opts.WriteRate, opts.ReadRate, opts.Warmup = *crowdSize, true, crowdRate, crowdRate, *crowdWarmup
+	at, err := r.client.Locate(t.Context(), 0)
+	r.must(err)
+	victims := append([]shard.NodeID{at.Primary}, at.Secondaries...)[:members]
+	load := r.offer(opts, victims...)
+	r.must(load.WarmUp(t.Context()))
+	return r, load, victims
+}
+
+func (b *background) measure(d time.Duration) *bench.Window {
+	w := b.Open(b.focus)
+	time.Sleep(d)
+	return w
 }
 
 func (r *rig) wantShare(t testing.TB, when string, w *bench.Window, least float64) {

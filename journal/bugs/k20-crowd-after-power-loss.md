@@ -1,0 +1,21 @@
+# A crowd keeps the cluster down after a full power loss
+
+Status: open.
+
+The project's runs on separate machines found it, and the tester of histories reproduced it with 24 nodes on two cores and 2,000 clients with TLS. After every process was restarted, nothing was
+written until the load ended.
+
+Every client dials its forwarder, other ways, readers and seeds, and gives each dial up after 3 s. The handshakes take the time that the nodes and the control store need to recover.
+
+A client that hears no node now dials seldom and waits longer, and asks one seed at a time. A node that has just started lets few clients in until its copies are fresh.
+These are single runs on a busy machine:
+
+| Clients | Before | With the clients' patience alone | With both |
+|---|---|---|---|
+| 600 | 18 s | Over 28 s | 11 s |
+| 2,000 | Over 28 s | Not run | Over 28 s |
+
+With 60 clients the same two cores take 9 to 10 s, so they leave no room for a crowd's handshakes. The control store gets one share in 27 of them. There is no run on separate machines since.
+Resuming TLS sessions was not tried, because a session would outlive its certificate.
+
+`TestCrowdIsServedAfterAPowerLoss` shows it, and is expected to fail. `TestARouterThatHearsNoNodeDialsSeldom` and `TestARecoveringNodeLetsFewClientsIn` cover what was done.

@@ -1,0 +1,13 @@
+# Under a crowd, writes come back late after a region is cut
+
+Status: open.
+
+The project's runs on separate machines found gaps of 17 to 30 s under a crowd, after a region went deaf, mute or was cut off. The tester of histories also saw a median of 25 s with no crowd,
+with 86 shards and a timeout of 1 s.
+
+The second case is fixed. Clients learned the new primary one shard at a time, and the [search](../finding-the-way.md) now moves all shards at once, in 4 to 5 s.
+
+The first remains where processor time is short. A whole region's clients must shake hands with nodes elsewhere, while a new sync set is recruited and a backlog drains. With 24 nodes on two
+cores and 300 clients, only 10% of writes were answered within a second 10 s after the cut. On twelve cores all were. There is no run on separate machines since.
+
+`TestCrowdIsServedWhileThePrimariesRegionIsDeaf` shows it, and is expected to fail.
