@@ -379,12 +379,13 @@ func TestThinRunsFail(t *testing.T) {
 	}
 	limits := Limits{MinOps: 2, MinSuccess: 0.1, Search: time.Minute}
 	for name, spoil := range map[string]func(s *story){
-		"":                        func(*story) {},
-		"no sweep":                func(s *story) { s.Events = nil },
-		"a torn file":             func(s *story) { s.Torn = true },
-		"too few writes":          func(s *story) { s.Ops = s.Ops[1:] },
-		"most reads refused":      func(s *story) { refuse(s, h.Get, 30) },
-		"a kind that never works": func(s *story) { refuse(s, h.Scan, minTries) },
+		"":                                     func(*story) {},
+		"no sweep":                             func(s *story) { s.Events = nil },
+		"a torn file":                          func(s *story) { s.Torn = true },
+		"too few writes":                       func(s *story) { s.Ops = s.Ops[1:] },
+		"most reads refused":                   func(s *story) { refuse(s, h.Get, 30) },
+		"most reads refused after a dark time": func(s *story) { s.event(h.Dark, 0, s.Ops[len(s.Ops)-1].End); refuse(s, h.Get, 30) },
+		"a kind that never works":              func(s *story) { refuse(s, h.Scan, minTries) },
 	} {
 		s := newStory("a")
 		s.put(1, 1)

@@ -91,8 +91,12 @@ func succeeded(op *history.Op) bool { return op.Result == history.OK || op.Resul
 func (r *run) checkShare(name string, counts func(*history.Op) bool) {
 	var tried, answered int
 	var failed *history.Op
+	dark := r.events(history.Dark)
 	for i := range r.Ops {
-		if op := &r.Ops[i]; counts(op) {
+		op := &r.Ops[i]
+		// A request that finds no process fails at once, so their number says only how quick the machine is.
+		unheard := func(e history.Event) bool { return e.Start <= op.Start && op.End <= e.End }
+		if counts(op) && !slices.ContainsFunc(dark, unheard) {
 			tried++
 			if succeeded(op) {
 				answered++

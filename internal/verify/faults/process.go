@@ -55,6 +55,7 @@ func (n *nemesis) killAll() {
 	defer n.unclaim("nothing runs")()
 	processes := n.cluster.Processes()
 	killTogether(processes...)
+	defer n.recorder.Mark(history.Dark, n.recorder.Now(), "")
 	n.hold(0, time.Second)
 	n.Shuffle(len(processes), func(i, j int) { processes[i], processes[j] = processes[j], processes[i] })
 	n.restart(processes...)
