@@ -177,5 +177,6 @@ func (w diskWatch) OnWrite(e *zapcore.CheckedEntry, _ []zapcore.Field) {
 		advice = "this member's folder has gone back in time; start it again, and it will catch up from the others"
 	}
 	w.member.Logger.Error(advice+"; if most members were rolled back, "+rebuildAdvice, "etcd", e.Message)
+	_ = w.member.etcdLog().Sync()
 	os.Exit(1)
 }

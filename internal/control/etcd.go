@@ -68,7 +68,7 @@ func (m Member) etcdConfig(level zap.AtomicLevel) (*embed.Config, error) {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveEvery / 2, PermitWithoutStream: true}),
 	}
 	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
-	core := quietCore{zapcore.NewCore(encoder, zapcore.Lock(zapcore.AddSync(cmp.Or[io.Writer](m.EtcdLog, os.Stderr))), level)}
+	core := quietCore{zapcore.NewCore(encoder, zapcore.Lock(m.etcdLog()), level)}
 	watch := diskWatch{zapcore.NewNopCore(), m}
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewTee(core, watch), zap.WithPanicHook(watch)).Named("etcd"))
 	return c, nil
@@ -103,4 +103,8 @@ func setMembers(c *embed.Config, members []string) error {
 	}
 	c.InitialCluster = strings.Join(cluster, ",")
 	return nil
+}
+
+func (m Member) etcdLog() zapcore.WriteSyncer {
+	return zapcore.AddSync(cmp.Or[io.Writer](m.EtcdLog, os.Stderr))
 }
