@@ -179,6 +179,7 @@ func (f *fakeCluster) serve(n *fakeNode, conn *link.Conn, bundled bool) {
 		}
 		for out = out[:0]; err == nil && len(frame) > 0; {
 			frame, err = req.Decode(frame)
+			req.Restoring = true
 			// The node's clock has run on for as long as the router's has stood still.
 			gained := time.Duration(f.ahead.Load()-greeted) * time.Millisecond
 			if n.wasPaused.Load() {
@@ -253,7 +254,7 @@ func (f *fakeCluster) answer(n *fakeNode, req *wire.Request, response *wire.Resp
 }
 
 func (f *fakeCluster) dial(t testing.TB, opts Options) *Router {
-	r, err := Dial(t.Context(), []string{f.layout.Load().Nodes[5].Addr}, opts)
+	r, err := Dial(t.Context(), []string{f.layout.Load().Nodes[min(5, len(f.nodes)-1)].Addr}, opts)
 	if err != nil {
 		t.Fatal(err)
 	}

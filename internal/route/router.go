@@ -87,6 +87,7 @@ type Router struct {
 	refreshes   int           // Fetches since the last that succeeded.
 	nextRevise  shard.Instant // Nor are changes to it.
 	nextPoll    shard.Instant // When it next asks for changes without a reason.
+	restoring   bool          // It has sent a write of a restore, and so may test a shard's lock.
 	moving      bool          // Some shard in the layout is.
 	ended, tail *call         // To deliver when mu is released.
 }
@@ -154,6 +155,9 @@ func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 	if r.calls.count >= maxCalls || r.callBytes+len(c.body) > cmp.Or(r.opts.CallBytes, maxCallBytes) {
 		r.fail(c, refuse(wire.Overloaded, "this client already has %d requests of %d bytes in flight", r.calls.count, r.callBytes))
 		return id
+	}
+	if req.Restoring && req.Verb == wire.Change && shard.Reserved(req.Write.Ops[0].Key) {
+		r.restoring = true
 	}
 	r.budget.earn(now)
 	r.start(c, now)

@@ -373,10 +373,16 @@ func (r *Router) release(s *search, p *peer) {
 // answer shows that p reaches a primary that leads its sync set (W1).
 func (r *Router) probe(id shard.ID, p *peer, now shard.Instant, then func(*Result)) {
 	never := shard.Op{Kind: shard.OpCheck, Key: shard.KeyIn(id, len(r.gates)), If: shard.IfVersion, Version: math.MaxInt64}
+	if r.restoring {
+		never.Key = shard.RestoreLock(id, len(r.gates)) // A locked shard refuses any other write.
+	}
 	req := &wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: []shard.Op{never}}}
 	r.askWithin(req, p, maxSilence, now, func(result *Result) {
 		if result.Err != nil && result.Err.Code == wire.Unavailable && result.Err.Cause == nil && !p.held(now, r.now()) {
 			r.doubtClock(p, r.now())
+		}
+		if result.Err != nil && result.Err.Code == wire.Overloaded && result.Err.Cause == nil {
+			result = new(Result) // Any other way would give the same answer.
 		}
 		then(result)
 	})

@@ -199,3 +199,30 @@ func TestLargeAnswersKeepNoClientOnAForwarderThatIsCutOff(t *testing.T) {
 	})
 	wantEveryShardWritten(t, r, time.Second)
 }
+
+// A shard that is being restored refuses every write that does not begin by testing its lock.
+func TestARestoreLeavesADeadForwarder(t *testing.T) {
+	t.Parallel()
+	f := newFakeClusterOf(t, 4)
+	r := f.dial(t, Options{})
+	through(t, r)
+	f.nodes[0].behave(func(req *wire.Request, response *wire.Response) bool {
+		return req.Verb != wire.Change || shard.Reserved(req.Write.Ops[0].Key) || refusing(wire.Unavailable)(req, response)
+	})
+	f.nodes[3].kill()
+	write := putIn(0)
+	write.Restoring, write.Write.Ops = true, slices.Insert(write.Write.Ops, 0, shard.Op{Kind: shard.OpCheck, Key: shard.RestoreLock(0, fakeShards)})
+	must(t, r, write)
+}
+
+func TestAWriteLeavesADeadForwarderForAPrimaryThatSheds(t *testing.T) {
+	t.Parallel()
+	f := newFakeClusterOf(t, 4)
+	r := f.dial(t, Options{})
+	through(t, r)
+	f.nodes[0].behave(refusing(wire.Overloaded))
+	f.nodes[3].kill()
+	eventually(t, "a write is shed", func() bool {
+		return r.Do(t.Context(), put("k"), Plan{Timeout: time.Second}).Err.Code == wire.Overloaded
+	})
+}
