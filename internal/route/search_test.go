@@ -66,15 +66,17 @@ func TestEveryCallerWritesAgainWithinTenSeconds(t *testing.T) {
 	}
 }
 
-// wantEveryShardWritten goes from shard to shard. Once one has taken a write, all must.
+// wantEveryShardWritten goes from shard to shard until each has taken a write, and then once more.
 func wantEveryShardWritten(t *testing.T, r *Router, timeout time.Duration) {
-	began, id := time.Now(), shard.ID(0)
-	for r.Do(t.Context(), putIn(id%fakeShards), Plan{Timeout: timeout}).Err != nil && time.Since(began) < patient {
-		id++
-	}
-	if took := time.Since(began); took >= patient {
-		t.Errorf("with a timeout of %v, nothing was written for %v", timeout, took)
-		return
+	began, written := time.Now(), map[shard.ID]bool{}
+	for id := shard.ID(0); len(written) < fakeShards; id = (id + 1) % fakeShards {
+		if r.Do(t.Context(), putIn(id), Plan{Timeout: timeout}).Err == nil {
+			written[id] = true
+		}
+		if took := time.Since(began); took >= patient {
+			t.Errorf("with a timeout of %v, %d shards were written in %v", timeout, len(written), took)
+			return
+		}
 	}
 	for id := range shard.ID(fakeShards) {
 		if err := r.Do(t.Context(), putIn(id), Plan{Timeout: forwardFor}).Err; err != nil {

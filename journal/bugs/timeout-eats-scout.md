@@ -8,4 +8,4 @@ One write a second was to try another way. That turn went to the write which the
 
 Callers' writes no longer search. The forwarder says that it is cut off, and the router's own [search](../finding-the-way.md) finds another in about 3 s.
 
-`TestEveryCallerWritesAgainWithinTenSeconds` shows it, with the forwarder cut off.
+`TestEveryCallerWritesAgainWithinTenSeconds` has this timeout. The old code fails it with every follower cut off, and with one it wins the race on loopback.
