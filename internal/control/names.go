@@ -69,6 +69,24 @@ func (c *Client) LastBoot(ctx context.Context, id shard.NodeID) (shard.BootID, e
 	return last.Boot, err
 }
 
+// NeverRan reports that no node of this name can have had a part in any shard's history. Only a store
+// that cannot have gone back knows that. A rebuilt one knows it once every shard has a new config.
+func (c *Client) NeverRan(ctx context.Context, id shard.NodeID) (bool, error) {
+	reply, err := c.guarded(ctx, clientv3.OpGet(nodePrefix+string(id)), clientv3.OpGet(restartKey), countConfigs())
+	if err != nil || entryOf(reply.Responses[0]) != nil {
+		return false, err
+	}
+	if restart := Restart(valueOf(reply.Responses[1])); restart != waived || c.Floor() == 0 {
+		return restart == NoRestart, nil
+	}
+	layout, err := c.Layout(ctx)
+	if err != nil {
+		return false, err
+	}
+	_, listed := layout.Node(id)
+	return !listed && reply.Responses[2].GetResponseRange().GetCount() >= int64(layout.Shards()), nil
+}
+
 func (c *Client) holderOf(ctx context.Context, id shard.NodeID) (h holder, err error) {
 	reply, err := c.guard(ctx, c.pool.queue, clientv3.OpGet(nodePrefix+string(id)))
 	if err != nil {

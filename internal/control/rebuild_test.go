@@ -145,3 +145,33 @@ func TestARebuildLeavesTheShapeToThePlanner(t *testing.T) {
 		t.Errorf("other flags than the first got %v", err)
 	}
 }
+
+func TestOnlyASoundStoreKnowsThatANodeNeverRan(t *testing.T) {
+	t.Parallel()
+	_, c, _ := placed(t, 1)
+	expect := func(when string, node int, want bool) {
+		t.Helper()
+		if got, err := c.NeverRan(t.Context(), testNode(node).ID); err != nil || got != want {
+			t.Errorf("%s, node %d: got %v, %v", when, node, got, err)
+		}
+	}
+	do := func(op clientv3.Op) {
+		_, err := c.guarded(t.Context(), op)
+		must(t, err)
+	}
+	expect("at first", 0, false)
+	expect("at first", 9, true)
+	do(clientv3.OpPut(restartKey, "restarted"))
+	expect("after a restart", 9, false)
+	must(t, c.WaiveVouching(t.Context()))
+	expect("after a waiver", 9, false)
+
+	_, s := rebuild(t, c)
+	c.Bind(s.Cluster, s.Floor)
+	do(clientv3.OpDelete(nodePrefix, clientv3.WithPrefix()))
+	expect("during a rebuild", 9, false)
+	_, err := c.CreateConfigs(t.Context(), []shard.Config{{Epoch: s.Floor, Members: pair}})
+	must(t, err)
+	expect("after a rebuild", 0, false)
+	expect("after a rebuild", 9, true)
+}

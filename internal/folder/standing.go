@@ -17,9 +17,11 @@ type Standing struct {
 	Floor shard.Epoch `json:"floor"`
 	// Swaps is how many swaps the store was seen to have counted since then.
 	Swaps int64 `json:"swaps"`
-	// CaughtUp is a boot in which every copy held a proof. While that boot is
+	// CaughtUp is a boot in which every copy held a proof, or the node's very first. While that boot is
 	// Verified, the folder has lost nothing that a shard might depend on.
 	CaughtUp shard.BootID `json:"caught_up,string"`
+	// First is the node's very first boot, if that is known, until a layout takes a shard from it.
+	First shard.BootID `json:"first,string,omitempty"`
 	// Left says that the node has run from another folder since then.
 	Left bool `json:"left,omitempty"`
 }

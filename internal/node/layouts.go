@@ -83,8 +83,13 @@ func (n *node) adoptLayout(layout *placement.Layout) {
 		}
 	}
 	if change.Concerns(old, n.ID) || layout.Version/keptChanges != old.Version/keptChanges {
-		if err := n.saveLayout(); err != nil {
+		err := n.noteSurplus(old, layout)
+		if err == nil {
+			err = n.saveLayout()
+		}
+		if err != nil {
 			n.fail(err)
+			return
 		}
 	}
 	n.engine.step(func(c *core.Core) { c.SetLayout(layout) })

@@ -2,9 +2,30 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/folder"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
+
+// checkFirstRun makes the folder of a node that is new to its cluster intact at once, since it can
+// have lost nothing. The call comes before the node registers, after which it looks like an emptied one.
+func (n *node) checkFirstRun(ctx context.Context, boot shard.BootID) error {
+	if first, err := n.store.NeverRan(ctx, n.ID); err != nil || !first {
+		return err
+	}
+	return n.changeStanding(func(s *folder.Standing) { s.CaughtUp, s.First = boot, boot })
+}
+
+// noteSurplus comes before the node can free a copy under a new layout.
+func (n *node) noteSurplus(old, next *placement.Layout) error {
+	kept := next.ShardsOf(n.ID)
+	if !slices.ContainsFunc(old.ShardsOf(n.ID), func(id shard.ID) bool { _, found := slices.BinarySearch(kept, id); return !found }) {
+		return nil
+	}
+	return n.changeStanding(func(s *folder.Standing) { s.First = 0 })
+}
 
 // checkLastRun finds out whether the node has run from another folder since it last ran from this
 // one. The folder then lacks what that run knew, and is no witness until it has caught up again.

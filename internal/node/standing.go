@@ -121,6 +121,9 @@ func (n *node) enrol(ctx context.Context, boot shard.BootID) error {
 				registered, err = false, n.raiseFloor(store.Floor)
 			}
 			if err == nil && !registered {
+				err = n.checkFirstRun(ctx, boot)
+			}
+			if err == nil && !registered {
 				err = n.register(ctx, boot)
 				registered = err == nil
 			}
@@ -281,12 +284,13 @@ func (n *node) keepStanding(ctx context.Context) {
 
 func (n *node) storeStatus() wire.StoreStatus {
 	n.standing.mu.Lock()
-	trouble := n.standing.trouble
+	trouble, saved := n.standing.trouble, n.standing.saved
 	n.standing.mu.Unlock()
 	if trouble == "" && n.vouching.holding() {
 		trouble = control.ErrUnvouched.Error()
 	}
 	status := wire.StoreStatus{Trouble: trouble, Intact: n.intact(), Unkept: n.unkept.list()}
+	status.Whole = status.Intact && saved.CaughtUp == saved.First
 	if n.serving.Load() {
 		status.Conflicts = n.folder.Overwritten(string(replica.Conflicting))
 	}

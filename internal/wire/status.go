@@ -48,6 +48,8 @@ type StoreStatus struct {
 	Cut     bool        `json:"cut,omitempty"`     // It cannot connect to a majority of the members.
 	Floor   shard.Epoch `json:"floor,omitempty"`   // It adopts no config below this epoch.
 	Intact  bool        `json:"intact,omitempty"`  // Its folder has lost nothing since it last caught up.
+	// Whole says that its folder has had all of its runs, and has neither lost nor freed a copy.
+	Whole bool `json:"whole,omitempty"`
 	// Rebuilding stands in for the copies that a pulse leaves out. See NodeStatus.Rebuilding.
 	Rebuilding bool `json:"rebuilding,omitempty"`
 	// Boots are the runs whose writes its folder holds. They are given only while some copy has a Past.

@@ -8,6 +8,6 @@ resumed, although two members had their disks and every follower answered. `stat
 A follower counts in a recovery (S9) only once its folder has recorded that it has caught up, which takes a freshness proof. If the members stop before that, no proof can come until one of them has
 taken over. The simulator shows the same wait with followers that were emptied, and have every write again. The rule came with [the fix for empty witnesses](blind-witnesses.md).
 
-The wait needs a third member that is down or cannot act, and ends when that one is back. No fix was tried. A folder that has run since the shard's founding has lost nothing, so it could count from the start.
+The wait needs a third member that is down or cannot act, and ends when that one is back. A node that has never run before [now counts from the start](new-nodes-count-as-lost-disks.md). An emptied one does not.
 
 `TestP5HoldsWhenMembersRestartBesideNewFollowers` shows it, and is expected to fail.
