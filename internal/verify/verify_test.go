@@ -37,12 +37,8 @@ func run(t *testing.T, scenario string, r verify.Recording, shape devcluster.Opt
 
 func attempt(t *testing.T, scenario string, r verify.Recording, shape devcluster.Options) error {
 	shape.Binary = devclustertest.Binary(t)
-	judge := judging(t)
-	if scenario == "kill-all" {
-		judge.MinSuccess = 0.8 // About half of its requests find no process, and are not counted.
-	}
 	return verify.Run(t.Context(), verify.Options{
-		Recording: r, Judging: judge, Scenario: scenario, Cluster: shape,
+		Recording: r, Judging: judging(t), Scenario: scenario, Cluster: shape,
 		Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 }

@@ -88,25 +88,29 @@ func (r *run) checkRun() {
 
 func succeeded(op *history.Op) bool { return op.Result == history.OK || op.Result == history.Conflict }
 
+// leastHeardShare is how much of the rest must be answered, for a run to be excused the requests that found no process.
+const leastHeardShare = 0.8
+
 func (r *run) checkShare(name string, counts func(*history.Op) bool) {
-	var tried, answered int
+	var tried, answered, unheard int
 	var failed *history.Op
 	dark := r.events(history.Dark)
 	for i := range r.Ops {
-		op := &r.Ops[i]
-		// A request that finds no process fails at once, so their number says only how quick the machine is.
-		unheard := func(e history.Event) bool { return e.Start <= op.Start && op.End <= e.End }
-		if counts(op) && !slices.ContainsFunc(dark, unheard) {
+		if op := &r.Ops[i]; counts(op) {
 			tried++
-			if succeeded(op) {
+			switch {
+			case succeeded(op):
 				answered++
-			} else {
+			case slices.ContainsFunc(dark, func(e history.Event) bool { return e.Start <= op.Start && op.End <= e.End }):
+				unheard++ // These fail at once, so their number says only how quick the machine is.
+			default:
 				failed = op
 			}
 		}
 	}
 	r.count(Enough, tried)
-	if answered < r.limits.MinOps || float64(answered) < r.limits.MinSuccess*float64(tried) {
+	needed := min(r.limits.MinSuccess*float64(tried), max(r.limits.MinSuccess, leastHeardShare)*float64(tried-unheard))
+	if answered < r.limits.MinOps || float64(answered) < needed {
 		r.fail(Enough, proof{failed}, "only %d of %d %s were answered; at least %d and %.0f%% must be",
 			answered, tried, name, r.limits.MinOps, 100*r.limits.MinSuccess)
 	}
