@@ -1,9 +1,11 @@
 package control
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/knownbug"
 )
 
 func TestMembersThatAllMoveFindEachOther(t *testing.T) {
@@ -26,6 +28,23 @@ func TestMembersThatAllMoveFindEachOther(t *testing.T) {
 	s.awaitWhole()
 	if now, err := s.dial(1).Cluster(t.Context()); now != cluster {
 		t.Errorf("the store holds %q, not %s: %v", now, cluster, err)
+	}
+}
+
+func TestAMemberThatStaysLearnsWhereMostHaveMoved(t *testing.T) {
+	t.Parallel()
+	bug, s := knownbug.Open(t, "most-members-move"), newTrio(t)
+	s.awaitWhole()
+	s.stop(0, 1, 2)
+	for i := range 2 {
+		s.members[i].Listen, s.members[i].PeerListen = devclustertest.FreeAddr(t), devclustertest.FreeAddr(t)
+	}
+	s.start(0, 1, 2)
+	register(t, s.dial(0), 20, 21)
+	for _, known := range s.servers[2].Load().Cluster().Members() {
+		if listed := known.Name + "=" + hostOf(known.PeerURLs); !slices.Contains(s.peers(), listed) {
+			bug.Errorf("c2 still has %s", listed)
+		}
 	}
 }
 

@@ -67,7 +67,7 @@ func awaitFailure(ctx context.Context, etcd *embed.Etcd) error {
 	case <-ctx.Done():
 		return nil
 	case err := <-etcd.Err():
-		return fmt.Errorf("the control store failed: %w", err)
+		return fmt.Errorf("%w: %w", errEtcdFailed, err)
 	case <-etcd.Server.StopNotify():
 		return errors.New("the control store stopped by itself")
 	}

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"go.etcd.io/etcd/server/v3/embed"
+
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/auth/authtest"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -74,4 +76,41 @@ func TestAnOpenMemberStartsAfterAPowerLossEmptiedItsCertificate(t *testing.T) {
 	}
 	serve(t, m)
 	readAll(t, c, 1)
+}
+
+// A renewal between etcd's two reads of the identity ends its client port. That moment
+// cannot be aimed at, so the test closes the port.
+func TestAMemberSurvivesARenewalWhileItStarts(t *testing.T) {
+	t.Parallel()
+	master, s := authtest.Init(t), planTrio(t)
+	m, starts, ended := s.members[0], make(chan *embed.Etcd, 2), make(chan error, 1)
+	m.Credentials, m.started = master.Server(auth.Control), func(etcd *embed.Etcd) { starts <- etcd }
+	background(t, func(ctx context.Context) { ended <- Serve(ctx, m) })
+	connect := func() {
+		t.Helper()
+		register(t, dial(t, Options{Endpoints: []string{m.Listen}, Credentials: authtest.Load(t, master.Server(auth.Node))}), 0, 1)
+	}
+	connect()
+	must(t, master.Renew())
+	s.awaitLog(0, "adopted new credentials")
+	must(t, (<-starts).Clients[0].Close())
+	select {
+	case err := <-ended:
+		t.Fatalf("the member ended: %v", err)
+	case second := <-starts:
+		connect()
+		must(t, second.Clients[0].Close())
+	}
+	if err := <-ended; !errors.Is(err, errEtcdFailed) {
+		t.Errorf("a failure without a renewal gave %v", err)
+	}
+}
+
+func TestAMemberStartsAfterAKillLeftEtcdsProbe(t *testing.T) {
+	t.Parallel()
+	m := planTrio(t).members[0]
+	must(t, os.WriteFile(filepath.Join(m.Dir, ".touch"), nil, 0o600))
+	must(t, m.checkDir())
+	serve(t, m)
+	register(t, dial(t, Options{Endpoints: []string{m.Listen}}), 0, 1)
 }

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
@@ -33,7 +32,13 @@ const (
 	DefaultPeerListen = "127.0.0.1:7001"
 )
 
-const handoverTimeout = 700 * time.Millisecond
+const (
+	handoverTimeout = 700 * time.Millisecond
+	// etcdProbeFile is what etcd writes, and removes again, to learn that it may write in its folder.
+	etcdProbeFile = ".touch"
+)
+
+var errEtcdFailed = errors.New("the control store failed")
 
 // Member configures one member of the embedded control store.
 type Member struct {
@@ -55,7 +60,7 @@ type Member struct {
 	strangers chan struct{} // A member of another store has called.
 	diverged  bool          // Its history was dropped, so its next start counts as a restart of the store (S10).
 
-	started func(*etcdserver.EtcdServer) // Only tests set it.
+	started func(*embed.Etcd) // Only tests set it.
 }
 
 // Serve runs a member until ctx ends. The member that etcd elects as its leader
@@ -79,6 +84,7 @@ func Serve(ctx context.Context, m Member) error {
 		return err
 	}
 	for {
+		edition := given.Changed()
 		err := m.serve(ctx, given)
 		removed := m.removed.Swap(false) && err != nil
 		if removed {
@@ -87,6 +93,9 @@ func Serve(ctx context.Context, m Member) error {
 		switch {
 		case errors.Is(err, errTrustChanged) && !removed:
 			m.Logger.Info("restarting the control store, to trust other authorities")
+		case errors.Is(err, errEtcdFailed) && !removed && edition != given.Changed():
+			// etcd opens the identity twice, and may have got the old certificate with the new key.
+			m.Logger.Warn("starting the control store again, since its credentials changed meanwhile", "reason", err)
 		case !removed && !errors.Is(err, errForgotten) && !errors.Is(err, errHalfFounded):
 			return err
 		case len(m.Members) <= 1: // Starting afresh would found a second store.
@@ -144,7 +153,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	config.ServiceRegister = func(s *grpc.Server) { rpc <- s }
 	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.
 	if err != nil {
-		return fmt.Errorf("start the control store in %s: %w", m.Dir, err)
+		return fmt.Errorf("%w to start in %s: %w", errEtcdFailed, m.Dir, err)
 	}
 	defer func() {
 		level.SetLevel(zap.FatalLevel) // etcd reports its closed listeners as errors.
@@ -160,7 +169,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	}()
 
 	if m.started != nil {
-		m.started(etcd.Server)
+		m.started(etcd)
 	}
 	if err := r.run(trusting, etcd, given); ctx.Err() == nil || errors.Is(err, ErrSpec) {
 		return err
@@ -203,7 +212,7 @@ func (m Member) checkDir() error {
 		return nil
 	}
 	for _, e := range entries {
-		if !slices.Contains([]string{dataDir, untrustedDir, selfSignedDir, removedFile, "lost+found"}, e.Name()) {
+		if !slices.Contains([]string{dataDir, untrustedDir, selfSignedDir, removedFile, etcdProbeFile, "lost+found"}, e.Name()) {
 			return fmt.Errorf("%s is not empty, and is not a control member's folder", m.Dir)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"github.com/cascade-kv/cascade/internal/auth"
@@ -36,7 +37,7 @@ func planTrio(t *testing.T) *trio {
 	s := &trio{t: t, logs: t.TempDir()}
 	for i := range s.stops {
 		m := newMember(t, placement.Spec{Nodes: 3, Shards: 1})
-		m.Name, m.started = fmt.Sprint("c", i), s.servers[i].Store
+		m.Name, m.started = fmt.Sprint("c", i), func(etcd *embed.Etcd) { s.servers[i].Store(etcd.Server) }
 		log, err := os.Create(s.log(i))
 		must(t, err)
 		t.Cleanup(func() { _ = log.Close() })

@@ -54,7 +54,7 @@ func stopUnderACrowd(t *testing.T, verdict testing.TB, members int, stop time.Du
 	recovering, after := load.measure(backWithin), load.measure(servedFor)
 	load.Open(load.focus)
 
-	r.wantShare(t, "before the stop", before, leastServed)
+	r.wantShare(verdict, "before the stop", before, leastServed)
 	r.wantShare(t, "just before the stop", margin, 0)
 	r.wantShare(t, "during the stop", during, 0)
 	r.wantShare(t, "just after it", recovering, 0)

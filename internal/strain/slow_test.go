@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,15 +18,17 @@ import (
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/knownbug"
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const (
-	slowClients = 500
-	slowMemory  = 256 << 20
-	promptCalls = 20
+	slowClients  = 500
+	slowMemory   = 256 << 20
+	promptCalls  = 20
+	burstClients = 1000
 )
 
 // dawdle sends input at once, and then reads a little every so often until the test ends.
@@ -44,7 +47,7 @@ func dawdle(t *testing.T, addr string, input []byte) {
 	}()
 }
 
-// wantServed calls serve for a while, and then checks the most memory that a node has had.
+// wantServed calls serve for a while, and then checks the memory of a node.
 func (r *rig) wantServed(n *devcluster.Node, serve func() error) {
 	var took []time.Duration
 	for range promptCalls {
@@ -53,14 +56,19 @@ func (r *rig) wantServed(n *devcluster.Node, serve func() error) {
 		took = append(took, time.Since(began))
 	}
 	slices.Sort(took)
+	r.t.Logf("another client's median was %v, and its worst %v", took[len(took)/2], took[len(took)-1])
+	r.wantWithinMemory(r.t, n)
+}
+
+// wantWithinMemory checks the most memory that a node has had.
+func (r *rig) wantWithinMemory(verdict testing.TB, n *devcluster.Node) {
 	process, err := procfs.NewProc(n.PID())
 	r.must(err)
 	status, err := process.NewStatus()
 	r.must(err)
-	r.t.Logf("at most %d MiB resident, %.2f times --memory; another client's median was %v, and its worst %v",
-		status.VmHWM>>20, float64(status.VmHWM)/slowMemory, took[len(took)/2], took[len(took)-1])
+	r.t.Logf("%s had at most %d MiB resident, %.2f times --memory", n.Name, status.VmHWM>>20, float64(status.VmHWM)/slowMemory)
 	if status.VmHWM > slowMemory*5/4 {
-		r.t.Errorf("%s had %d MiB resident", n.Name, status.VmHWM>>20)
+		verdict.Errorf("%s had %d MiB resident", n.Name, status.VmHWM>>20)
 	}
 }
 
@@ -125,4 +133,27 @@ func TestSlowGoClientsWithLargeValues(t *testing.T) {
 		_, err := r.client.Get(t.Context(), "big", cascade.Local(n.ID))
 		return err
 	})
+}
+
+func TestABurstOfLargePutsStaysWithinMemory(t *testing.T) {
+	bug := knownbug.Open(t, "burst-of-large-puts")
+	value := make([]byte, shard.MaxValueBytes)
+	_, _ = rand.Read(value)
+	r := start(t, devcluster.Options{Nodes: 4, Shards: 4, Memory: slowMemory})
+	n := r.Nodes[shard.FullSet]
+	var clients []*cascade.Client
+	for range burstClients {
+		c, err := cascade.Dial(t.Context(), n.Addr, cascade.Options{Prefer: n.ID})
+		r.must(err)
+		defer c.Close()
+		clients = append(clients, c)
+	}
+	var puts sync.WaitGroup
+	for i, c := range clients {
+		puts.Go(func() { _, _ = c.Put(t.Context(), fmt.Sprint("k", i%50), value) }) // A refusal is a fair answer.
+	}
+	puts.Wait()
+	for _, n := range r.Nodes {
+		r.wantWithinMemory(bug, n)
+	}
 }
