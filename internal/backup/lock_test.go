@@ -251,6 +251,31 @@ func TestRowsThatALossMayHaveTakenAreStoredAgain(t *testing.T) {
 	e.resume(t)
 }
 
+// A follower that died between the lock and the renewal has been promoted, into a generation below the lock's.
+func TestARenewalDoesNotHideThatRowsWereLost(t *testing.T) {
+	e := newEmptied(t)
+	killed, err := e.newRestore(t.Context(), e.dir)
+	must(t, err)
+	between := shard.Generation(0).AfterRenewal()
+	killed.manifest.Shards[0].Position = between.Origin()
+	must(t, killed.begin(t.Context(), false))
+	killed.locks[0].Generation = between
+	must(t, e.renewAll(t.Context(), killed.locks))
+	must(t, killed.mark(t.Context(), killed.rows))
+	e.resume(t)
+}
+
+func TestAShardThatHasLostItsLockIsNotRenewed(t *testing.T) {
+	e := newEmptied(t)
+	r := begun(t, e.Cluster, e.dir)
+	lost := r.locks[(int(r.head.shard)+1)%e.shards]
+	must(t, e.write(t.Context(), lost.check(), shard.Op{Kind: shard.OpDelete, Key: lost.key}))
+	wantError(t, e.renewAll(t.Context(), r.locks), "with a loss")
+	if at, err := e.committed(t.Context(), lost.shard); err != nil || at.Generation().Renewed() {
+		t.Errorf("the shard passes for a finished one, at %v: %v", at, err)
+	}
+}
+
 func TestARestoreThatAnEarlierReleaseLeftIsResumed(t *testing.T) {
 	e := newEmptied(t)
 	r, err := e.newRestore(t.Context(), e.dir)

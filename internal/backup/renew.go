@@ -56,12 +56,15 @@ func (c *Cluster) renewAll(ctx context.Context, locks []*lock) error {
 // reports whether there is no use in asking again. A request that comes late names a
 // generation that the shard has reached, and so changes nothing.
 func (c *Cluster) renew(ctx context.Context, l *lock) (done bool, err error) {
-	at, err := c.committed(ctx, l.shard)
+	rows, at, err := c.get(ctx, l.shard, l.key)
 	if err != nil {
 		return false, err
 	}
 	if l.seen = at.Generation(); l.seen >= l.Generation {
 		return true, nil
+	}
+	if !rows[0].Exists() { // Renewed without its lock, it would pass for a shard that has all its rows.
+		return true, lostDuringRestore(l.shard)
 	}
 	primary := survey.Shard(ctx, c.router, l.shard).Config(l.shard).Primary().Node
 	if primary == "" {

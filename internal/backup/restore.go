@@ -211,6 +211,13 @@ func (r *restore) anyRenewed(ctx context.Context) (bool, error) {
 
 // finish stores the rows that are missing, and opens the shards.
 func (r *restore) finish(ctx context.Context) (Loaded, error) {
+	// A renewal would hide a loss that came before it, so the count goes back first.
+	if r.through > 0 && slices.ContainsFunc(r.locks, func(l *lock) bool { return l != nil && l.seen != 0 && l.seen < l.Generation }) {
+		r.through = 0
+		if err := r.mark(ctx, 0); err != nil {
+			return Loaded{}, err
+		}
+	}
 	var through atomic.Int64
 	through.Store(int64(r.through))
 	defer report(r.progress, func() string { return fmt.Sprintf("stored %d of %d rows", through.Load(), r.rows) })()
@@ -260,7 +267,7 @@ func (r *restore) end(ctx context.Context) error {
 		}
 		at, err := r.committed(ctx, id)
 		if err == nil && at.Generation() != r.locks[id].seen {
-			return cmp.Or(r.stillLeads(ctx), fmt.Errorf("shard %d was recovered with a loss during the restore", id))
+			return cmp.Or(r.stillLeads(ctx), lostDuringRestore(id))
 		}
 		return err
 	})
@@ -268,6 +275,10 @@ func (r *restore) end(ctx context.Context) error {
 		return err
 	}
 	return r.release(ctx)
+}
+
+func lostDuringRestore(id shard.ID) error {
+	return fmt.Errorf("shard %d was recovered with a loss during the restore", id)
 }
 
 // mark counts rows as stored.

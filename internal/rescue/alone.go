@@ -23,6 +23,7 @@ func (r *rescuer) trustLoneMembers(ctx context.Context) (trusted []shard.Config,
 			continue
 		}
 		lone := copies[i]
+		r.lone = append(r.lone, id)
 		if !r.Confirmed {
 			proposed, byNode[lone.Member.Node] = proposed+1, append(byNode[lone.Member.Node], id)
 			continue

@@ -121,6 +121,34 @@ func TestAMemberThatNobodyHasHeardOfIsWaitedFor(t *testing.T) {
 	}
 }
 
+// An earlier release does not say that it has refilled a freed copy, here from d, which missed a move.
+func TestCopiesOfAnEarlierReleaseMayHaveBeenRefilled(t *testing.T) {
+	bug := knownbug.Open(t, "old-nodes-refill-from-a-stale-layout")
+	s := afterRestart("a", "b", "c", "d", "e")
+	s["d"].Layout = 1
+	for _, old := range []shard.NodeID{"a", "b", "c", "e"} {
+		s[old].Copies[0].Past = nil
+	}
+	if config, err := s.evidence().derive(false); err == nil {
+		bug.Errorf("the shard goes on as %+v", config)
+	}
+}
+
+// The shard moved from x and y under an earlier release, which saved no seats. Only d remembers a config.
+func TestMembersThatFreedAShardAreNotBlind(t *testing.T) {
+	bug := knownbug.Open(t, "freed-members-count-as-silent")
+	s := newScene()
+	s.restart(at(9, 5), "a", "b", "c", "e")
+	s.restart(at(2, 1), "d")
+	s["d"].Copies[0].Past = &wire.Past{Seats: shard.Seats{Proven: 1}.With(shard.Config{Epoch: 1, Members: running("x", "y")})}
+	for _, freed := range []shard.NodeID{"x", "y"} {
+		s[freed] = &wire.NodeStatus{Node: freed, Store: s["a"].Store}
+	}
+	if _, err := s.evidence().derive(true); err != nil {
+		bug.Error(err)
+	}
+}
+
 func TestALossSkipsTheGenerationsThatNobodyShows(t *testing.T) {
 	after := func(s scene, rebuilds shard.Epoch, elsewhere shard.Generation) shard.Generation {
 		e := s.evidence()

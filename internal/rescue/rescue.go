@@ -49,6 +49,7 @@ type rescuer struct {
 
 	restart control.Restart // As it was found.
 	waived  bool
+	lone    []shard.ID // Those that go on from one restarted member, or would.
 	rebuilt []shard.Config
 	before  map[shard.ID]evidence // What each was rebuilt from.
 	lossy   []shard.Config        // What a rebuild stores once a loss is accepted.
@@ -222,7 +223,8 @@ func (r *rescuer) assess(ctx context.Context) (proposals []Proposal, hopeless, e
 	}
 	answers := survey.All(ctx, r.router)
 	for _, stored := range configs {
-		if slices.ContainsFunc(r.rebuilt, func(c shard.Config) bool { return c.Shard == stored.Shard }) {
+		lone := slices.Contains(r.lone, stored.Shard)
+		if lone && !r.Confirmed || slices.ContainsFunc(r.rebuilt, func(c shard.Config) bool { return c.Shard == stored.Shard }) {
 			continue
 		}
 		if stored.Epoch == 0 { // rebuildConfigs has said why. Show what a loss would mean.
@@ -240,7 +242,7 @@ func (r *rescuer) assess(ctx context.Context) (proposals []Proposal, hopeless, e
 			proposals = append(proposals, p)
 		case !errors.Is(err, ErrNotWaiting):
 			hopeless = errors.Join(hopeless, err)
-		case len(r.Shards) > 0 && !r.waived:
+		case len(r.Shards) > 0 && !r.waived && !lone:
 			return nil, nil, err
 		}
 	}

@@ -109,6 +109,35 @@ func TestAFollowerReplacesWipedMembers(t *testing.T) {
 	recoverAll(t, c)
 }
 
+func TestOneShardGoesOnFromALoneMember(t *testing.T) {
+	t.Parallel()
+	c := filled(t)
+	checkEverywhere(t, c)
+	for _, n := range c.Nodes {
+		n.Pause()
+	}
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	must(t, errors.Join(c.Nodes[0].Restart(), c.Nodes[shard.FullSet].Restart()))
+	options := rescue.Options{Control: c.ControlAddrs, Shards: []shard.ID{0}, Wait: patience}
+	var shown strings.Builder
+	for deadline := time.Now().Add(patience); !strings.Contains(shown.String(), "would go on alone"); {
+		shown.Reset()
+		options.Out = &shown
+		if _, err := rescue.Run(t.Context(), options); time.Now().After(deadline) {
+			t.Fatalf("got %q, %v", &shown, err)
+		}
+	}
+	if strings.Contains(shown.String(), "promote") {
+		t.Errorf("two ways were shown for one shard:\n%s", &shown)
+	}
+	options.Confirmed = true
+	if outcome, err := rescue.Run(t.Context(), options); err != nil || outcome.Trusted != 1 {
+		t.Errorf("got %+v, %v", outcome, err)
+	}
+}
+
 func TestACopiedClusterIsAdopted(t *testing.T) {
 	t.Parallel()
 	original := filled(t)

@@ -5,7 +5,7 @@ Status: open.
 A crowd test found that five times the usual writes, on members with two cores between them, deposed healthy primaries and stopped most writes. The members spent their time on their clients'
 handshakes, and answered each other up to 28 s late. No wait that fits in P5's 10 s covers that. [The journal](../busy-members.md) has the attempts.
 
-A failover also needs about ten steps in a row, so it takes longer than 10 s once the survivors' own steps take seconds.
+A failover also needs about ten steps in a row, so it takes longer than 10 s once the survivors' own steps take seconds. With steps of up to 3.5 s, one seed of 30 had a write gap of 11.8 s. With steps of up to 1.5 s, the longest was 7.9 s.
 
 The cure is to bound the client work that a member takes on, and not to wait longer.
 

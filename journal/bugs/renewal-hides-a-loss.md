@@ -1,0 +1,15 @@
+# A restore's renewal hid that a shard had lost its rows
+
+Status: fixed.
+
+**Found by** the second tester of the erasing fixes, in two ways.
+
+**How it showed.** A loss was accepted during a restore, and `--resume` then exited with 0 although half of the rows were missing. In one way the promoted follower had no lock, and the run that still waited renewed the shard, which then passed for a finished one. In the other it had its lock, and the loss gave it a generation below the lock's, so the renewal made it look untouched.
+
+**Cause.** Both judgements went by the generation after the renewal, which the renewal itself had just set.
+
+**Fix.** A shard without its lock is not renewed, and the run ends with an error. If a shard is in a generation below its lock's although rows have been counted, the count goes back to zero before the renewal.
+
+**Cost.** None, but for the rows that are stored again. The read of the lock and the renewal are two requests, so a loss that is accepted between them is still missed.
+
+**Test.** `TestAShardThatHasLostItsLockIsNotRenewed` and `TestARenewalDoesNotHideThatRowsWereLost`.
