@@ -17,7 +17,7 @@ const writesWithin = 10 * time.Second
 
 func TestCrowdIsServedAfterAPowerLoss(t *testing.T) {
 	bug := knownbug.Open(t, "k20-crowd-after-power-loss")
-	r, load, _ := startCrowd(t, 0)
+	r, load, _ := startCrowd(t, scant, 0)
 	for _, p := range r.Processes() {
 		p.Kill()
 	}
@@ -33,7 +33,7 @@ func TestCrowdIsServedAfterAPowerLoss(t *testing.T) {
 
 func TestCrowdIsServedWhileThePrimariesRegionIsDeaf(t *testing.T) {
 	writes, reads := knownbug.Open(t, "k33-gaps-under-a-crowd"), knownbug.Open(t, "k44-failures-beside-healthy-nodes")
-	r, load, _ := startCrowd(t, 0)
+	r, load, _ := startCrowd(t, scant, 0)
 	var others []shard.NodeID
 	for _, n := range r.Nodes {
 		if n.Region != r.Nodes[0].Region {

@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,17 +33,28 @@ const (
 	leastServed = 0.99
 )
 
-func TestCrowdIsServedAfterThePrimaryStops(t *testing.T) { stopUnderACrowd(t, t, 1, 2*time.Second) }
+// How many processors the servers get. The crowd nearly fills scant, and on a slow machine overfills them.
+const scant, ample processors = 2, 4
+
+type processors int
+
+func TestCrowdIsServedAfterThePrimaryStops(t *testing.T) {
+	stopUnderACrowd(t, t, ample, 1, 2*time.Second)
+}
+
+func TestCrowdIsServedOnScantProcessorsAfterThePrimaryStops(t *testing.T) {
+	stopUnderACrowd(t, knownbug.Open(t, "crowd-on-scant-processors"), scant, 1, 2*time.Second)
+}
 
 // The stop outlasts every follower's proof, so reads are refused too.
 func TestCrowdIsServedAfterAllMembersStop(t *testing.T) {
-	stopUnderACrowd(t, knownbug.Open(t, "k34-crowd-after-members-stop"), shard.FullSet, 7*time.Second)
+	stopUnderACrowd(t, knownbug.Open(t, "k34-crowd-after-members-stop"), scant, shard.FullSet, 7*time.Second)
 }
 
-// stopUnderACrowd stops some members, the primary first, of a cluster that has little CPU
-// to spare. What the clients do meanwhile must not keep it down, which is reported on verdict.
-func stopUnderACrowd(t *testing.T, verdict testing.TB, members int, stop time.Duration) {
-	r, load, victims := startCrowd(t, members)
+// stopUnderACrowd stops some members, the primary first, of a cluster on few
+// processors. What the clients do meanwhile must not keep it down, which is reported on verdict.
+func stopUnderACrowd(t *testing.T, verdict testing.TB, room processors, members int, stop time.Duration) {
+	r, load, victims := startCrowd(t, room, members)
 	before := load.measure(servedFor)
 	margin := load.measure(time.Second) // So that no request of the calm time meets the stop.
 	for _, id := range victims {
@@ -59,12 +72,15 @@ func stopUnderACrowd(t *testing.T, verdict testing.TB, members int, stop time.Du
 	r.wantShare(t, "during the stop", during, 0)
 	r.wantShare(t, "just after it", recovering, 0)
 	r.wantShare(verdict, fmt.Sprint(backWithin, " after it"), after, leastServed)
-	load.finish()
+	if err := load.Finish(t.Context()); err != nil {
+		verdict.Errorf("the writes could not be read back: %v", err)
+	}
+	load.wantNothingWrong()
 }
 
 // startCrowd also returns the first members of the sync set, whose own lag is not judged.
-func startCrowd(t *testing.T, members int) (*rig, *background, []shard.NodeID) {
-	r := startOn(t, cmp.Or(*cpus, twoProcessors(t)), devcluster.Options{Nodes: 24, Shards: 86, Secure: true, WAN: "../wan/regions.json"})
+func startCrowd(t *testing.T, room processors, members int) (*rig, *background, []shard.NodeID) {
+	r := startOn(t, cmp.Or(*cpus, room.last(t)), devcluster.Options{Nodes: 24, Shards: 86, Secure: true, WAN: "../wan/regions.json"})
 	opts := steady
 	opts.Clients, opts.CrowdOnly, opts.WriteRate, opts.ReadRate, opts.Warmup = *crowdSize, true, crowdRate, crowdRate, *crowdWarmup
 	at, err := r.client.Locate(t.Context(), 0)
@@ -95,20 +111,20 @@ func (r *rig) wantShare(t testing.TB, when string, w *bench.Window, least float6
 		when, 100*f.Writes.Served, f.Writes.Latency.Count, 100*f.Reads.Served, f.Reads.Latency.Count, f.Writes.Failed, f.Reads.Failed, f.Failures)
 }
 
-// twoProcessors returns the last two that this process may use.
-func twoProcessors(t *testing.T) string {
+// last returns the last p processors that this process may use.
+func (p processors) last(t *testing.T) string {
 	var set unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &set); err != nil {
 		t.Fatal(err)
 	}
-	if set.Count() < 4 {
-		t.Skip("the servers need two processors, and the crowd two others")
+	if set.Count() < int(p+scant) {
+		t.Skipf("the servers need %d processors, and the crowd %d others", p, scant)
 	}
-	var allowed []int
+	var allowed []string
 	for cpu := 0; len(allowed) < set.Count(); cpu++ {
 		if set.IsSet(cpu) {
-			allowed = append(allowed, cpu)
+			allowed = append(allowed, strconv.Itoa(cpu))
 		}
 	}
-	return fmt.Sprintf("%d,%d", allowed[len(allowed)-2], allowed[len(allowed)-1])
+	return strings.Join(allowed[len(allowed)-int(p):], ",")
 }
