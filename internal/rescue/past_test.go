@@ -170,6 +170,11 @@ func TestALossSkipsTheGenerationsThatNobodyShows(t *testing.T) {
 			t.Errorf("generation %d follows a restore to %d, which other shards show", got, shown)
 		}
 	}
+	refilled := afterRestart("a", "b", "c", "d", "e")
+	refilled["a"].Store.Intact, refilled.past("b").Seats.Refilled = false, true
+	if got := after(refilled, 1, 0); got != first {
+		t.Errorf("generation %d follows what two copies only got from the others", got)
+	}
 	if got := after(newScene(), 1, 80); got != 1 {
 		t.Errorf("every copy shows generation 0, and %d follows", got)
 	}

@@ -4,7 +4,7 @@ Status: open.
 
 **Found by** the project's crowd test, when the machine's host became slower.
 
-**How it shows.** With 24 nodes on two processors, almost no write of 300 clients was answered within a second, even before the primary was stopped. That was so in five runs of five, and in two of two at 7647529. On a faster host both passed, and on four processors every run did.
+**How it shows.** With 24 nodes on two processors, almost no write of 300 clients was answered within a second, even before the primary was stopped. That was so in five runs of five, and in three of three at 7647529. On a faster host both passed, and on four processors every run did.
 
 **Cause.** It is not established. The crowd connects while it already sends its full load, and the cluster never works off that backlog. It is probably [the members' overload](k37-overloaded-members.md).
 
