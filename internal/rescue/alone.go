@@ -36,13 +36,13 @@ func (r *rescuer) trustLoneMembers(ctx context.Context) (trusted []shard.Config,
 			trusted, byNode[lone.Member.Node] = append(trusted, lone.Config), append(byNode[lone.Member.Node], id)
 		}
 	}
-	goes := "goes"
+	goes, otherwise := "goes", ""
 	if !r.Confirmed {
-		goes = "would go"
+		goes, otherwise = "would go", " If it then fails to take over, a copy is promoted, with a loss."
 	}
 	for _, node := range answers.Layout.Nodes {
 		if ids := byNode[node.ID]; ids != nil {
-			fmt.Fprintf(r.Out, "%s %s on alone in %s. Nothing is lost unless its disk was restored from a snapshot.\n", node.ID, goes, survey.Named("shard", ids))
+			fmt.Fprintf(r.Out, "%s %s on alone in %s. Nothing is lost unless its disk was restored from a snapshot.%s\n", node.ID, goes, survey.Named("shard", ids), otherwise)
 		}
 	}
 	return trusted, proposed, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -113,13 +114,19 @@ func TestOneShardGoesOnFromALoneMember(t *testing.T) {
 	t.Parallel()
 	c := filled(t)
 	checkEverywhere(t, c)
+	at, err := dial(t, c).Locate(t.Context(), 0)
+	must(t, err)
 	for _, n := range c.Nodes {
 		n.Pause()
 	}
 	for _, n := range c.Nodes {
 		n.Kill()
 	}
-	must(t, errors.Join(c.Nodes[0].Restart(), c.Nodes[shard.FullSet].Restart()))
+	for _, n := range c.Nodes {
+		if !slices.Contains(at.Secondaries, n.ID) {
+			must(t, n.Restart())
+		}
+	}
 	options := rescue.Options{Control: c.ControlAddrs, Shards: []shard.ID{0}, Wait: patience}
 	var shown strings.Builder
 	for deadline := time.Now().Add(patience); !strings.Contains(shown.String(), "would go on alone"); {
@@ -129,7 +136,7 @@ func TestOneShardGoesOnFromALoneMember(t *testing.T) {
 			t.Fatalf("got %q, %v", &shown, err)
 		}
 	}
-	if strings.Contains(shown.String(), "promote") {
+	if strings.Contains(shown.String(), "promote ") {
 		t.Errorf("two ways were shown for one shard:\n%s", &shown)
 	}
 	options.Confirmed = true

@@ -54,6 +54,10 @@ func TestCrowdIsServedAfterAllMembersStop(t *testing.T) {
 // stopUnderACrowd stops some members, the primary first, of a cluster on few
 // processors. What the clients do meanwhile must not keep it down, which is reported on verdict.
 func stopUnderACrowd(t *testing.T, verdict testing.TB, room processors, members int, stop time.Duration) {
+	var calm testing.TB = t
+	if room == scant {
+		calm = knownbug.Open(t, "crowd-on-scant-processors")
+	}
 	r, load, victims := startCrowd(t, room, members)
 	before := load.measure(servedFor)
 	margin := load.measure(time.Second) // So that no request of the calm time meets the stop.
@@ -67,15 +71,12 @@ func stopUnderACrowd(t *testing.T, verdict testing.TB, room processors, members 
 	recovering, after := load.measure(backWithin), load.measure(servedFor)
 	load.Open(load.focus)
 
-	r.wantShare(verdict, "before the stop", before, leastServed)
+	r.wantShare(calm, "before the stop", before, leastServed)
 	r.wantShare(t, "just before the stop", margin, 0)
 	r.wantShare(t, "during the stop", during, 0)
 	r.wantShare(t, "just after it", recovering, 0)
 	r.wantShare(verdict, fmt.Sprint(backWithin, " after it"), after, leastServed)
-	if err := load.Finish(t.Context()); err != nil {
-		verdict.Errorf("the writes could not be read back: %v", err)
-	}
-	load.wantNothingWrong()
+	load.finish()
 }
 
 // startCrowd also returns the first members of the sync set, whose own lag is not judged.

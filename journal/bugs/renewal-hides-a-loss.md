@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A shard without its lock is not renewed, and the run ends with an error. If a shard is in a generation below its lock's although rows have been counted, the count goes back to zero before the renewal.
 
-**Cost.** None, but for the rows that are stored again. The read of the lock and the renewal are two requests, so a loss that is accepted between them is still missed.
+**Cost.** None, but for the rows that are stored again. A reading of the code shows two windows that are left: a loss between the last read of a lock and its renewal, and a loss into a lower generation between a resumed run's taking of its locks and their renewal. Neither has been reproduced.
 
 **Test.** `TestAShardThatHasLostItsLockIsNotRenewed` and `TestARenewalDoesNotHideThatRowsWereLost`.
