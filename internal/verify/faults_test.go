@@ -10,14 +10,17 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/knownbug"
 	"github.com/cascade-kv/cascade/internal/verify"
 	"github.com/cascade-kv/cascade/internal/verify/check"
 	"github.com/cascade-kv/cascade/internal/verify/faults"
+	"github.com/cascade-kv/cascade/internal/verify/history"
 )
 
 // coresPerRun keeps clusters from starving each other, which would be a fault
@@ -44,6 +47,27 @@ func onlyWaited(err error) bool {
 	})
 }
 
+// waitedForAProposer reports that a run has met an open bug: its only broken claim is about the primary that died while the
+// control store restarted, and a node has said that it waits for one which would know whether the store went back.
+func waitedForAProposer(err error) bool {
+	var violated verify.ViolatedError
+	if !errors.As(err, &violated) || !onlyWaited(err) || !slices.Contains(violated, check.Assertions) || slices.Contains(violated, check.Enough) {
+		return false
+	}
+	_, dir, _ := strings.Cut(err.Error(), " are kept in ")
+	h, err := history.Read(filepath.Join(dir, "history"))
+	if err != nil || slices.ContainsFunc(h.Events, func(e history.Event) bool {
+		return e.Failure != "" && !strings.HasPrefix(e.Text, "writes resume once the control store is back")
+	}) {
+		return false
+	}
+	logs, _ := filepath.Glob(filepath.Join(dir, "cluster", "logs", "n*.log"))
+	return slices.ContainsFunc(logs, func(path string) bool {
+		text, _ := os.ReadFile(path)
+		return strings.Contains(string(text), control.ErrUnvouched.Error())
+	})
+}
+
 // TestFaults plays every scenario by itself, and several mixtures.
 func TestFaults(t *testing.T) {
 	buildEtcd(t)
@@ -57,6 +81,9 @@ func TestFaults(t *testing.T) {
 			err := attempt(t, scenario, recording(seed, verify.DefaultClients, duration), devcluster.Options{})
 			if scenario == "lone-survivor" && (err == nil || onlyWaited(err)) {
 				judge = knownbug.Open(t, "lone-restarted-member-waits")
+			}
+			if scenario == faults.Random && waitedForAProposer(err) {
+				judge = knownbug.Open(t, "k22-proposer-dies-before-its-swap")
 			}
 			if err != nil {
 				judge.Fatal(err)

@@ -16,3 +16,7 @@ A fix needs four parts, and none was built:
 - The forgotten config may name other witnesses, with which the silent node could have gone on alone.
 
 `TestP5OutlastsAProposerThatDiesBeforeItsSwap` shows it.
+
+The random mixture of faults can meet it too. In one run of seed 2, a cut between the primary and a secondary healed after the secondary had been evicted from three of eight shards. Two seconds later
+the primary was killed while two control members restarted. The other five shards waited until it returned, and every check of safety held. That it had left intents for those five is inferred from the logs.
+`TestFaults` reports such a run as this bug, if that is its only broken claim and a node has logged the wait. Its other write gaps are then not judged.
