@@ -10,17 +10,14 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/knownbug"
 	"github.com/cascade-kv/cascade/internal/verify"
 	"github.com/cascade-kv/cascade/internal/verify/check"
 	"github.com/cascade-kv/cascade/internal/verify/faults"
-	"github.com/cascade-kv/cascade/internal/verify/history"
 )
 
 // coresPerRun keeps clusters from starving each other, which would be a fault
@@ -44,27 +41,6 @@ func onlyWaited(err error) bool {
 	var violated verify.ViolatedError
 	return errors.As(err, &violated) && !slices.ContainsFunc(violated, func(rule check.Rule) bool {
 		return rule != check.WriteGaps && rule != check.Assertions && rule != check.Enough
-	})
-}
-
-// waitedForAProposer reports that a run has met an open bug: its only broken claim is about the primary that died while the
-// control store restarted, and a node has said that it waits for one which would know whether the store went back.
-func waitedForAProposer(err error) bool {
-	var violated verify.ViolatedError
-	if !errors.As(err, &violated) || !onlyWaited(err) || !slices.Contains(violated, check.Assertions) || slices.Contains(violated, check.Enough) {
-		return false
-	}
-	_, dir, _ := strings.Cut(err.Error(), " are kept in ")
-	h, err := history.Read(filepath.Join(dir, "history"))
-	if err != nil || slices.ContainsFunc(h.Events, func(e history.Event) bool {
-		return e.Failure != "" && !strings.HasPrefix(e.Text, "writes resume once the control store is back")
-	}) {
-		return false
-	}
-	logs, _ := filepath.Glob(filepath.Join(dir, "cluster", "logs", "n*.log"))
-	return slices.ContainsFunc(logs, func(path string) bool {
-		text, _ := os.ReadFile(path)
-		return strings.Contains(string(text), control.ErrUnvouched.Error())
 	})
 }
 

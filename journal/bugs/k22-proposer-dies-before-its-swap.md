@@ -17,6 +17,7 @@ A fix needs four parts, and none was built:
 
 `TestP5OutlastsAProposerThatDiesBeforeItsSwap` shows it.
 
-The random mixture of faults can meet it too. In one run of seed 2, a cut between the primary and a secondary healed after the secondary had been evicted from three of eight shards. Two seconds later
-the primary was killed while two control members restarted. The other five shards waited until it returned, and every check of safety held. That it had left intents for those five is inferred from the logs.
-`TestFaults` reports such a run as this bug, if that is its only broken claim and a node has logged the wait. Its other write gaps are then not judged.
+The random mixture of faults can meet it too. In one run of seed 2, a cut between the primary and a secondary healed after the secondary had been evicted from three of eight shards. Two control members
+were then killed, the primary a second later, and the members started again. The other five shards waited until it returned, and every check of safety held. That it had left intents for those five is inferred from the logs,
+and the newer rules of witnesses could have given the same message. Whether it is more frequent than at 7647529 is not known.
+`TestFaults` reports such a run as this bug, if a node logged the wait during that fault, and every check holds outside it. The other scenarios stay strict.
