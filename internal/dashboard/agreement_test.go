@@ -85,6 +85,9 @@ func checkFiring(t *testing.T, c *devcluster.Cluster, want []survey.Alert) {
 			samples = regexp.MustCompile(`(?m)^(cascade_\w+|up) (.*)`).FindAllStringSubmatch("up 1\n"+string(text), -1)
 		}
 		for _, s := range samples {
+			if s[1] == "cascade_disk_bytes" {
+				continue // How full this machine's disk is must not decide. deploy/alerts_test.yml covers that alert.
+			}
 			fmt.Fprintf(&script, "  - {series: '%s{job=\"cascade\",instance=%q}', values: '%s'}\n", s[1], n.ID, strings.Repeat(s[2]+" ", 21))
 		}
 	}
