@@ -29,7 +29,7 @@ const (
 
 func TestFloodThroughTheGoClient(t *testing.T) {
 	r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
-	load, crowd := r.startLoad(), r.newCrowd()
+	load, crowd := r.startLoad(), r.newCrowd(knownbug.Open(t, "flood-ends-in-unknown"))
 	for _, writeShare := range []float64{1, 0, 0.1} {
 		memory := r.watchMemory(r.Nodes...)
 		peak := crowd.run(writeShare, *floodFor/4, (*caller).closedLoop)
@@ -66,8 +66,8 @@ type crowd struct {
 	keys     []string
 }
 
-func (r *rig) newCrowd() *crowd {
-	c := &crowd{t: r.t, unknown: knownbug.Open(r.t, "flood-ends-in-unknown")}
+func (r *rig) newCrowd(unknown testing.TB) *crowd {
+	c := &crowd{t: r.t, unknown: unknown}
 	for range floodClients {
 		client, err := cascade.Dial(r.t.Context(), r.Addr(), cascade.Options{})
 		r.must(err)
