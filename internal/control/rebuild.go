@@ -102,7 +102,7 @@ func (c *Client) Strays(ctx context.Context) ([]Stray, error) {
 // new floor, and forgets every config. A swap never creates a config, so each
 // shard then stays as it is until CreateConfigs gives it one. newest is the highest
 // version of any layout that was found, which need not be the one that was chosen.
-func (c *Client) Reset(ctx context.Context, found Standing, layout placement.Layout, newest shard.LayoutVersion, floor shard.Epoch) error {
+func (c *Client) Reset(ctx context.Context, found Standing, layout placement.Layout, newest shard.LayoutVersion, floor shard.Epoch, originals Originals) error {
 	rank := rankOf(floor, &layout)
 	layout.Basis, layout.Version = layout.Recency(), max(layout.Version, newest)+layoutGap
 	if found.Placed && found.Cluster != layout.Cluster {
@@ -116,7 +116,7 @@ func (c *Client) Reset(ctx context.Context, found Standing, layout placement.Lay
 		clientv3.OpPut(clusterKey, string(layout.Cluster)), clientv3.OpPut(floorKey, stamp(floor)), clientv3.OpPut(basisKey, rank),
 		clientv3.OpTxn([]clientv3.Cmp{missing(specKey)}, []clientv3.Op{clientv3.OpPut(specKey, marshal(spec.WithDefaults())), clientv3.OpPut(guessedKey, "")}, nil),
 		clientv3.OpDelete(configPrefix, clientv3.WithPrefix()), clientv3.OpDelete(strayPrefix, clientv3.WithPrefix()),
-		clientv3.OpDelete(watermarkPrefix, clientv3.WithPrefix()),
+		clientv3.OpDelete(watermarkPrefix, clientv3.WithPrefix()), clientv3.OpPut(originalsKey, pack(floor, originals)),
 		clientv3.OpDelete(doubtKey), clientv3.OpDelete(draftKey), clientv3.OpPut(restartKey, string(waived)),
 		clientv3.OpPut(abandonedKey, ""), // The operator has chosen this cluster over any other.
 	}

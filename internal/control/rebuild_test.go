@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -18,7 +19,7 @@ func rebuild(t *testing.T, c *Client) (*placement.Layout, Standing) {
 	must(t, err)
 	found, err := c.Standing(t.Context())
 	must(t, err)
-	must(t, c.Reset(t.Context(), found, *layout, 0, found.Floor+100))
+	must(t, c.Reset(t.Context(), found, *layout, 0, found.Floor+100, nil))
 	found, err = c.Standing(t.Context())
 	must(t, err)
 	return layout, found
@@ -79,6 +80,25 @@ func TestALateNodeAtANewAddressBringsItsLayout(t *testing.T) {
 	stored, err := c.Latest(t.Context())
 	if must(t, err); stored.Recency() != own.Version {
 		t.Errorf("the store goes on from layout %d, not %d", stored.Recency(), own.Version)
+	}
+}
+
+func TestARebuildKeepsItsOriginals(t *testing.T) {
+	t.Parallel()
+	_, c, _ := placed(t, 1)
+	layout, s := rebuild(t, c)
+	seen := Originals{"n1": {0}}
+	must(t, c.Reset(t.Context(), s, *layout, 0, 200, seen))
+	for _, step := range []struct {
+		floor shard.Epoch
+		want  Originals
+	}{{200, seen}, {300, nil}} { // An earlier release sets the second floor, and leaves the list.
+		_, err := c.pool.commit(t.Context(), txn{then: []clientv3.Op{clientv3.OpPut(floorKey, stamp(step.floor))}})
+		must(t, err)
+		c.Bind(s.Cluster, step.floor)
+		if got, err := c.Originals(t.Context()); err != nil || !reflect.DeepEqual(got, step.want) {
+			t.Errorf("at the floor %d: got %v, %v", step.floor, got, err)
+		}
 	}
 }
 

@@ -60,7 +60,7 @@ func stampIs[N ~uint64](key string, n N) []clientv3.Cmp {
 func missing(key string) clientv3.Cmp { return clientv3.Compare(clientv3.CreateRevision(key), "=", 0) }
 
 // marshal encodes a type that JSON can always represent.
-func marshal[T shard.Config | registration | placement.Spec | *placement.Layout | placement.Change | placement.Later](v T) string {
+func marshal[T shard.Config | registration | placement.Spec | *placement.Layout | placement.Change | placement.Later | Originals](v T) string {
 	data, err := json.Marshal(v)
 	if err != nil {
 		panic(err)
@@ -78,22 +78,32 @@ func decodeConfig(id shard.ID, value []byte) (shard.Config, error) {
 	return c, nil
 }
 
-func encodeLayout(l *placement.Layout) string {
-	out := bytes.NewBufferString(stamp(l.Version))
+// pack compresses a large value, behind its stamp.
+func pack[N ~uint64, T *placement.Layout | Originals](n N, v T) string {
+	out := bytes.NewBufferString(stamp(n))
 	w := gzip.NewWriter(out)
-	_, _ = io.WriteString(w, marshal(l)) // Writing to memory cannot fail.
+	_, _ = io.WriteString(w, marshal(v)) // Writing to memory cannot fail.
 	_ = w.Close()
 	return out.String()
 }
 
-func decodeLayout(value []byte) (*placement.Layout, error) {
-	var l placement.Layout
+func unpack[T placement.Layout | Originals](value []byte, v *T) error {
 	r, err := gzip.NewReader(bytes.NewReader(value[min(stampBytes, len(value)):]))
 	if err == nil {
-		err = json.NewDecoder(io.LimitReader(r, maxLayoutBytes)).Decode(&l)
+		err = json.NewDecoder(io.LimitReader(r, maxLayoutBytes)).Decode(v)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("layout: %w: %w", errBadValue, err)
+		return fmt.Errorf("%w: %w", errBadValue, err)
+	}
+	return nil
+}
+
+func encodeLayout(l *placement.Layout) string { return pack(l.Version, l) }
+
+func decodeLayout(value []byte) (*placement.Layout, error) {
+	var l placement.Layout
+	if err := unpack(value, &l); err != nil {
+		return nil, fmt.Errorf("layout: %w", err)
 	}
 	return &l, nil
 }

@@ -67,7 +67,7 @@ func (c *Core) open(id shard.ID) {
 	}
 	held := replica.Open(c.host, id)
 	u := &unit{copy: held, set: c.sets.New(held), branch: c.trees.New(held), surplus: !c.keeps(id), openedAt: c.host.Now}
-	c.noteIfEmpty(held)
+	c.noteIfRefilled(held)
 	c.byID[id], c.units = u, append(c.units, u)
 	c.host.Control.Read(id)
 }

@@ -30,10 +30,11 @@ func (c *Core) seatsOf(u *unit) shard.Seats {
 	return seats
 }
 
-// noteIfEmpty is for a copy that has just been opened. Only a rebuild can bring back a layout
-// from before the node freed it.
-func (c *Core) noteIfEmpty(held *replica.Copy) {
-	if seats := c.seats[held.ID]; c.floor != 0 && held.Last().Position == 0 {
+// noteIfRefilled is for a copy that has just been opened. Only a rebuild can bring back a layout
+// from before the node freed it. An earlier release may have filled it since, and left no record.
+func (c *Core) noteIfRefilled(held *replica.Copy) {
+	seats, recorded := c.seats[held.ID]
+	if last := held.Last(); last.Epoch < c.floor && (last.Position == 0 || !recorded) {
 		seats.Refilled = true
 		c.seats[held.ID] = seats
 	}

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
@@ -51,10 +52,15 @@ func (s scene) evidence() evidence {
 		Groups: []placement.Group{{Nodes: []shard.NodeID{"d", "e", "a", "b", "c"}}},
 		Homes:  []placement.Home{{Members: []shard.NodeID{"a", "b", "c"}}},
 	})
-	for _, status := range s {
-		answers.Add(status)
+	originals := control.Originals{} // Nodes of an earlier release were there when the rebuild began.
+	for node, status := range s {
+		if answers.Add(status); len(status.Copies) > 0 && status.Copies[0].Past == nil {
+			originals[node] = []shard.ID{0}
+		}
 	}
-	return collect(answers, 0, testFloor)
+	e := collect(answers, 0, testFloor)
+	e.originals = originals
+	return e
 }
 
 func TestDerivedConfigsHoldEveryCommit(t *testing.T) {

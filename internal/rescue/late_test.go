@@ -8,10 +8,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/fault"
+	"github.com/cascade-kv/cascade/internal/folder"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -90,6 +93,30 @@ func TestShardsThatMovedWaitForTheirNodes(t *testing.T) {
 			l.await("the layout to count in full", func() bool { return l.survey().Layout.Basis == 0 })
 		})
 	}
+}
+
+// An earlier release leaves no seats and no first boot, so nothing in the folder says where its copies came from.
+func TestCopiesWithNoRecordOfAnUnfinishedRebuildAreNotIntact(t *testing.T) {
+	t.Parallel()
+	l := load(t, devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: shards}))
+	l.healthy()
+	l.cutPower()
+	l.start(l.Nodes[0])
+	l.refuse("not rebuilt: 4", "recover")
+	for _, n := range l.Nodes[1:] {
+		l.start(n)
+		l.await("its floor", func() bool { status := l.statusOf(n); return status != nil && status.Store.Floor != 0 })
+		n.Kill()
+		f, err := folder.Open(n.Dir, vfs.Default, n.ID)
+		must(t, err)
+		standing := f.Standing()
+		standing.First = 0
+		must(t, errors.Join(f.SaveStanding(standing), f.Close(), os.RemoveAll(filepath.Join(n.Dir, "seats"))))
+	}
+	l.start(l.Nodes[1:]...)
+	l.refuse("from other nodes since the rebuild began", "recover")
+	l.succeed("recover", "--members-stopped", "--accept-loss")
+	l.healthy()
 }
 
 func TestFoldersThatTheirNodesHaveLeftCountForNothing(t *testing.T) {

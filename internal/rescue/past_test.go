@@ -123,14 +123,29 @@ func TestAMemberThatNobodyHasHeardOfIsWaitedFor(t *testing.T) {
 
 // An earlier release does not say that it has refilled a freed copy, here from d, which missed a move.
 func TestCopiesOfAnEarlierReleaseMayHaveBeenRefilled(t *testing.T) {
-	bug := knownbug.Open(t, "old-nodes-refill-from-a-stale-layout")
-	s := afterRestart("a", "b", "c", "d", "e")
-	s["d"].Layout = 1
-	for _, old := range []shard.NodeID{"a", "b", "c", "e"} {
-		s[old].Copies[0].Past = nil
-	}
-	if config, err := s.evidence().derive(false); err == nil {
-		bug.Errorf("the shard goes on as %+v", config)
+	for name, c := range map[string]struct {
+		before func(*wire.NodeStatus) // What a and b showed when the rebuild began.
+		want   error
+	}{
+		"they had their copies":               {func(*wire.NodeStatus) {}, nil},
+		"they came later":                     {func(s *wire.NodeStatus) { s.Copies = nil }, errMayLose},
+		"they had only another shard":         {func(s *wire.NodeStatus) { s.Copies[0].Config.Shard = 1 }, errMayLose},
+		"their copies were empty":             {func(s *wire.NodeStatus) { s.Copies[0].Last = shard.Point{} }, errMayLose},
+		"they had followed a rebuild":         {func(s *wire.NodeStatus) { s.Store.Floor = 6 }, errMayLose},
+		"that one had given them a new epoch": {func(s *wire.NodeStatus) { s.Store.Floor = 5 }, nil},
+	} {
+		for _, upgraded := range []*wire.Past{nil, {Seats: shard.Seats{Refilled: true}}} {
+			before, now := afterRestart("a", "b"), afterRestart("a", "b", "c", "d", "e")
+			for _, old := range []shard.NodeID{"a", "b"} {
+				before[old].Store.Floor, now[old].Copies[0].Past = 0, upgraded
+				c.before(before[old])
+			}
+			e := now.evidence()
+			e.originals = originalsOf(before.evidence().Survey)
+			if _, err := e.derive(false); !errors.Is(err, c.want) {
+				t.Errorf("%s, upgraded since %t: got %v, want %v", name, upgraded != nil, err, c.want)
+			}
+		}
 	}
 }
 

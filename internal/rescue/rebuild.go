@@ -82,9 +82,10 @@ func (r *rescuer) resetStore(ctx context.Context) error {
 		nodes[i] = stray.Node
 	}
 	everyone, _ := placement.Admit(layout, nodes...)
-	highest := max(found.Floor, highestEpoch(r.survey(ctx, &everyone)))
+	answers := r.survey(ctx, &everyone)
+	highest := max(found.Floor, highestEpoch(answers))
 	floor := (highest/epochGap + floorStep) * epochGap
-	if err := r.store.Reset(ctx, found, layout, newest, floor); err != nil {
+	if err := r.store.Reset(ctx, found, layout, newest, floor, originalsOf(answers)); err != nil {
 		return fmt.Errorf("rebuild the control store: %w; run this again", err)
 	}
 	fmt.Fprintf(r.Out, "Rebuilding the control store of cluster %s from its nodes. Epochs go on from %d.\n", layout.Cluster, floor)
@@ -237,6 +238,10 @@ func (r *rescuer) judge(ctx context.Context) (verdicts, error) {
 	if err != nil {
 		return v, err
 	}
+	originals, err := insist(ctx, r.store.Originals)
+	if err != nil {
+		return v, err
+	}
 	r.router.SetLayout(layout)
 	answers := survey.All(ctx, r.router)
 	highest := highestGeneration(answers)
@@ -246,6 +251,7 @@ func (r *rescuer) judge(ctx context.Context) (verdicts, error) {
 			continue
 		}
 		e := collect(answers, stored.Shard, r.store.Floor())
+		e.originals = originals
 		if slices.ContainsFunc(e.copies, func(c Copy) bool { return max(c.Config.Epoch, c.Last.Epoch) >= e.floor }) {
 			// An earlier rebuild that none of the first nodes knew of has used this floor.
 			r.store.Accuse(e.floor, fmt.Sprintf("shard %d is past its floor", stored.Shard))

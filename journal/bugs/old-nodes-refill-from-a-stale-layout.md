@@ -1,13 +1,17 @@
-# With nodes of 7647529, a rebuild can still roll moved shards back
+# With nodes of 7647529, a rebuild rolled moved shards back
 
-Status: open.
+Status: fixed.
 
 **Found by** the second tester of the erasing fixes.
 
-**How it shows.** A first `recover` heard only a follower that had missed two moves, and refused. The old group returned, not yet upgraded, took the stale layout and refilled its freed copies. A second `recover`, with no flag, dropped 966 of 2,580 confirmed writes.
+**How it showed.** A first `recover` heard only a follower that had missed two moves, and refused. The old group returned, not yet upgraded, took the stale layout and refilled its freed copies. A second `recover`, with no flag, dropped 966 of 2,580 confirmed writes.
 
-**Cause.** The guards of [the fix](stale-layout-refills-freed-copies.md) all live in the node. An earlier release neither offers its newer layout nor marks a copy as refilled.
+**Cause.** The guards of [the fix](stale-layout-refills-freed-copies.md) all live in the node. An earlier release neither offers its newer layout nor marks a copy as refilled, and the absence of a mark counted as evidence.
 
-**What is left.** Refusing while such a node answers is not enough: it has refilled by then, and after its upgrade the copy looks like its own. The store should keep an unfinished rebuild's layout from such nodes, or record which ones took it.
+**Fix.** A rebuild begins by storing which copies such nodes hold, and only those count as their own. It leaves out a copy that has waited for an earlier rebuild, so emptying the store again hides nothing. A node that is upgraded meanwhile marks each copy that has no record and is below its floor.
 
-**Test.** `TestCopiesOfAnEarlierReleaseMayHaveBeenRefilled` is expected to fail.
+Keeping the layout from old nodes would have cost less, but the store cannot treat one client differently, and they need it for the shards that have been rebuilt.
+
+**Cost.** If two of a shard's nodes run an earlier release and start only after the rebuild began, `recover` asks for `--accept-loss`, although it then loses nothing if every node runs. The same holds for a rebuild that an earlier release's command began.
+
+**Test.** `TestCopiesOfAnEarlierReleaseMayHaveBeenRefilled`, `TestCopiesWithNoRecordOfAnUnfinishedRebuildAreNotIntact` and `TestARebuildKeepsItsOriginals`.
