@@ -52,3 +52,16 @@ func TestShardsGiveUpOnARecruitThatOthersHave(t *testing.T) {
 		within 5s members=a,b,f4
 	`)
 }
+
+func TestAMemberThatOneShardHasEvictedIsStillSlowForTheOthers(t *testing.T) {
+	tell(t, `
+		cluster nodes=8 shards=4
+		load 20ms
+		drop a f5 Append@0
+		fsync c 40ms
+		within 3s sets=2          # all but shard 0 have their recruit
+		advance 100ms
+		heal a f5
+		within 500ms sets=1 c.member=no
+	`)
+}

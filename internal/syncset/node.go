@@ -123,15 +123,20 @@ type delay struct {
 	behindSince shard.Instant // Since when its state has been far behind its log, or zero.
 	behindAt    shard.Instant // When it last was.
 	proven      bool          // It has, for provenAfter.
+	member      bool          // Some shard has had it as a member since the last tick.
+	evicted     bool          // Some shard has evicted it. It starts afresh once none has it, and no sooner.
 }
 
 func (d *delay) observe(sample time.Duration) { d.worst, d.observed = max(d.worst, sample), true }
 
 func (d *delay) tick() {
+	if d.evicted && !d.member {
+		*d = delay{}
+	}
 	if d.current = d.observed; d.current {
 		d.smooth += (d.worst - d.smooth) / 3
 	}
-	d.worst, d.observed = 0, false
+	d.worst, d.observed, d.member = 0, false, false
 }
 
 func (n *Node) delayOf(node shard.NodeID) *delay {
