@@ -158,6 +158,11 @@ func (r *Router) wayIsGone(s *search, now shard.Instant) bool {
 	return s.unfit || s.way.down || s.askedAt != 0 && n != nil && now.Sub(max(s.askedAt, n.lastSign())) > r.answerTime(s.way, now)
 }
 
+// endsAtPrimary reports that the way is no forwarder. The client may have learnt that since the search began.
+func (r *Router) endsAtPrimary(s *search) bool {
+	return s.way == s.primary || slices.ContainsFunc(s.shards, func(id shard.ID) bool { return r.primary(id) == s.way })
+}
+
 // doubts reports that another way may do better.
 func (r *Router) doubts(s *search, id shard.ID, age time.Duration, now shard.Instant) bool {
 	n := s.way.conn
@@ -259,8 +264,9 @@ func (r *Router) takeTurn(s *search, id shard.ID, stalled bool, now shard.Instan
 	r.tryWay(s, id, p, now)
 	if r.wayIsGone(s, now) && r.mayForward(p) {
 		// Any forwarder is better than none, and a crowd must come to rest on one even in a stall.
+		// The primary is left only for a way that has worked.
 		r.askWithin(&wire.Request{Verb: wire.Locate, Shard: id}, p, maxSilence, now, func(result *Result) {
-			if now := r.now(); result.Err == nil && result.Response.Config.Epoch != 0 && s.way != s.primary && r.mayForward(p) && r.wayIsGone(s, now) {
+			if now := r.now(); result.Err == nil && result.Response.Config.Epoch != 0 && !r.endsAtPrimary(s) && r.mayForward(p) && r.wayIsGone(s, now) {
 				r.take(s, id, p, now)
 			}
 		})

@@ -228,3 +228,37 @@ func TestAWriteLeavesADeadForwarderForAPrimaryThatSheds(t *testing.T) {
 		return r.Do(t.Context(), put("k"), Plan{Timeout: time.Second}).Err.Code == wire.Overloaded
 	})
 }
+
+// The search begins while the client takes its way for a forwarder.
+func TestARefusalOfTheNewPrimarySendsNobodyBackToAForwarderThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{})
+	through(t, r)
+	f.cutOff(f.nodes[3:]...)
+	f.node("n1").behave(func(req *wire.Request, _ *wire.Response) bool { return req.Verb != wire.Change })
+	r.mu.Lock()
+	way := r.peers["n1"]
+	r.gates[0].detour = &detour{via: way}
+	r.unlock()
+	holds := func(claim func(*search) bool) func() bool {
+		return func() bool {
+			r.mu.Lock()
+			defer r.unlock()
+			return r.wayOf(0) != way || r.gates[0].debt.search != nil && claim(r.gates[0].debt.search)
+		}
+	}
+	begin(r, putIn(0), Plan{})
+	eventually(t, "a search begins", holds(func(*search) bool { return true }))
+
+	f.elect(2, "n1", "n2")
+	f.node("n1").behave(refusing(wire.Unavailable))
+	f.node("n2").behave(refusing(wire.Unavailable))
+	begin(r, putIn(0), Plan{})
+	eventually(t, "a follower has had its turn", holds(func(s *search) bool { return s.turn > 1 }))
+	r.mu.Lock()
+	defer r.unlock()
+	if now := r.wayOf(0); now != way {
+		t.Errorf("the client went over to %s, which has delivered nothing", now.ID)
+	}
+}
