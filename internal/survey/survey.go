@@ -38,6 +38,9 @@ func timeoutFor(layout *placement.Layout, reach time.Duration, node shard.NodeID
 // maxParallel bounds the nodes being asked at once.
 const maxParallel = 1024
 
+// manyLate is more late answers than a few slow nodes would give.
+const manyLate = 16
+
 // Survey is what some nodes said at about one moment.
 type Survey struct {
 	Layout *placement.Layout
@@ -86,25 +89,39 @@ type question[Document any] struct {
 	take    func(*Document) // Called for one answer at a time.
 }
 
-// gather asks nodes in parallel, and notes in s those that do not answer.
+// gather asks nodes in parallel, and notes in s those that do not answer. Many answers at once can
+// be too much for the one who asks, so if many came late, it asks the silent nodes again.
 func gather[Document any](ctx context.Context, router *route.Router, s *Survey, nodes []shard.NodeID, q question[Document]) {
+	for q.askEach(ctx, router, s, nodes) >= manyLate && len(s.Silent) > 0 && ctx.Err() == nil {
+		nodes = slices.Collect(maps.Keys(s.Silent))
+		clear(s.Silent)
+	}
+}
+
+// askEach returns how many answers took over half of their time.
+func (q question[Document]) askEach(ctx context.Context, router *route.Router, s *Survey, nodes []shard.NodeID) (late int) {
 	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(maxParallel)
 	for _, node := range nodes {
 		asking.Go(func() error {
+			began := time.Now()
 			answer, silence := q.ask(ctx, router, node)
+			slow := time.Since(began) > timeoutFor(router.Layout(), router.Reach(), node)/2
 			mu.Lock()
 			defer mu.Unlock()
 			if answer == nil {
 				s.Silent[node] = silence
-			} else {
-				q.take(answer)
+				return nil
+			}
+			if q.take(answer); slow {
+				late++
 			}
 			return nil
 		})
 	}
 	_ = asking.Wait() // Failures are in s.Silent.
+	return late
 }
 
 func (q question[Document]) ask(ctx context.Context, router *route.Router, node shard.NodeID) (answer *Document, silence string) {
