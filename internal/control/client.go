@@ -41,7 +41,9 @@ type Options struct {
 	// ones (S10). A node must set it. An operator's machine should not, whatever its clock says.
 	Examines bool
 
-	clockAhead time.Duration // Only tests set it.
+	// Only tests set these.
+	clockAhead time.Duration
+	extraTime  time.Duration // For each call.
 }
 
 // Client talks to the control store. It is safe for concurrent use.

@@ -17,6 +17,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -51,8 +52,11 @@ func eventually(t testing.TB, try func() error) {
 	}
 }
 
+// skipFsync keeps other programs' use of the disk out of a test. None here loses power, and hangDisk stands for a slow disk.
+func skipFsync(config *embed.Config) { config.UnsafeNoFsync = true }
+
 func newMember(t testing.TB, spec placement.Spec) Member {
-	return Member{Dir: t.TempDir(), Listen: devclustertest.FreeAddr(t), PeerListen: devclustertest.FreeAddr(t), Spec: &spec, Logger: quiet}
+	return Member{Dir: t.TempDir(), Listen: devclustertest.FreeAddr(t), PeerListen: devclustertest.FreeAddr(t), Spec: &spec, Logger: quiet, adjust: skipFsync}
 }
 
 // background runs work until stop is called or the test ends.
@@ -80,6 +84,12 @@ func dial(t testing.TB, o Options) *Client {
 	return c
 }
 
+// dialLone is for tests of what a lone member answers. A client of the product gives up after a second, and leaves retrying to its caller.
+func dialLone(t testing.TB, o Options) *Client {
+	o.extraTime = patience
+	return dial(t, o)
+}
+
 func testNode(i int) placement.Node {
 	name := fmt.Sprint("n", i)
 	return placement.Node{ID: shard.NodeID(name), Region: shard.Region(fmt.Sprint("r", i%6)), Host: name, Addr: "no-port-so-never-dialled-" + name}
@@ -95,10 +105,14 @@ func join(t testing.TB, c *Client, from, to int) {
 	register(t, c, from, to)
 }
 
+func clusterOf(t testing.TB, c *Client) (cluster shard.ClusterID) {
+	eventually(t, func() (err error) { cluster, err = c.Cluster(t.Context()); return err })
+	return cluster
+}
+
 // register gives each node its number plus one as its boot.
 func register(t testing.TB, c *Client, from, to int) {
-	var cluster shard.ClusterID
-	eventually(t, func() (err error) { cluster, err = c.Cluster(t.Context()); return err })
+	cluster := clusterOf(t, c)
 	for i := from; i < to; i++ {
 		eventually(t, func() error { return c.Register(t.Context(), cluster, testNode(i), shard.BootID(i+1)) })
 	}
@@ -133,7 +147,7 @@ func readAll(t testing.TB, c *Client, shards int) (configs []shard.Config) {
 func placed(t testing.TB, shards int) (m Member, c *Client, stop func()) {
 	m = newMember(t, placement.Spec{Nodes: 3, Shards: shards})
 	stop = serve(t, m)
-	c = dial(t, Options{Endpoints: []string{m.Listen}})
+	c = dialLone(t, Options{Endpoints: []string{m.Listen}})
 	join(t, c, 0, 3)
 	watch(t, c)(3)
 	return m, c, stop
@@ -209,7 +223,7 @@ func TestForeignAndEmptiedStoresAcceptNothing(t *testing.T) {
 			t.Errorf("got %v and %v, want %v", swapErr, readErr, want)
 		}
 	}
-	stranger := dial(t, Options{Endpoints: []string{m.Listen}})
+	stranger := dialLone(t, Options{Endpoints: []string{m.Listen}})
 	refused(stranger, ErrUnbound)
 	if err := stranger.Register(t.Context(), "other", testNode(9), 1); !errors.Is(err, ErrWrongCluster) {
 		t.Errorf("a stranger registered: %v", err)
@@ -265,7 +279,7 @@ func TestPlannerResumesItsDraft(t *testing.T) {
 	must(t, err)
 	stop()
 	serve(t, m)
-	c = dial(t, Options{Endpoints: []string{m.Listen}, Cluster: first.Cluster}) // The last one has seen that layout.
+	c = dialLone(t, Options{Endpoints: []string{m.Listen}, Cluster: first.Cluster}) // The last one has seen that layout.
 	if l := watch(t, c)(4); !reflect.DeepEqual(l.Homes, first.Homes) || !reflect.DeepEqual(readAll(t, c, 4), want) {
 		t.Errorf("got homes %+v and configs %+v", l.Homes, readAll(t, c, 4))
 	}

@@ -71,6 +71,9 @@ func (m Member) etcdConfig(level zap.AtomicLevel) (*embed.Config, error) {
 	core := quietCore{zapcore.NewCore(encoder, zapcore.Lock(m.etcdLog()), level)}
 	watch := diskWatch{zapcore.NewNopCore(), m}
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewTee(core, watch), zap.WithPanicHook(watch)).Named("etcd"))
+	if m.adjust != nil {
+		m.adjust(c)
+	}
 	return c, nil
 }
 

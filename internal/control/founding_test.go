@@ -22,7 +22,7 @@ func TestOnlyAnOperatorFoundsACluster(t *testing.T) {
 	t.Parallel()
 	m := newMember(t, placement.Spec{Nodes: 3, Shards: 1})
 	serve(t, m)
-	c := dial(t, Options{Endpoints: []string{m.Listen}})
+	c := dialLone(t, Options{Endpoints: []string{m.Listen}})
 	register(t, c, 0, 3)
 	if layout, err := beginWithThree(t, m, c); layout != nil || !errors.Is(err, ErrUnfounded) {
 		t.Fatalf("got the layout %v and %v", layout, err)
@@ -31,7 +31,7 @@ func TestOnlyAnOperatorFoundsACluster(t *testing.T) {
 	if must(t, err); watch(t, c)(3).Cluster != cluster {
 		t.Errorf("the layout is not of %s", cluster)
 	}
-	if _, err := dial(t, Options{Endpoints: []string{m.Listen}}).Found(t.Context()); !errors.Is(err, errFounded) {
+	if _, err := dialLone(t, Options{Endpoints: []string{m.Listen}}).Found(t.Context()); !errors.Is(err, errFounded) {
 		t.Errorf("a second founding got %v", err)
 	}
 }
@@ -40,11 +40,11 @@ func TestNoClusterIsFoundedBesideAnEarlierOne(t *testing.T) {
 	t.Parallel()
 	m := newMember(t, placement.Spec{Nodes: 3, Shards: 1})
 	serve(t, m)
-	c := dial(t, Options{Endpoints: []string{m.Listen}})
+	c := dialLone(t, Options{Endpoints: []string{m.Listen}})
 	join(t, c, 0, 2)
 	unopposed, err := c.unopposed(t.Context())
 	must(t, err)
-	old := dial(t, Options{Endpoints: []string{m.Listen}, Cluster: "earlier"})
+	old := dialLone(t, Options{Endpoints: []string{m.Listen}, Cluster: "earlier"})
 	eventually(t, func() error {
 		_, verdict := old.Vet(t.Context(), testNode(9))
 		if strays, err := old.Strays(t.Context()); len(strays) == 0 || !errors.Is(verdict, ErrLost) {
@@ -84,7 +84,7 @@ func TestTwoDisplacedNodesHaltASecondCluster(t *testing.T) {
 	}
 	halts := func(own *placement.Layout, nodes ...shard.NodeID) bool {
 		for _, node := range nodes {
-			must(t, dial(t, Options{Endpoints: []string{m.Listen}, Cluster: own.Cluster}).ReportDisplaced(t.Context(), own, node))
+			must(t, dialLone(t, Options{Endpoints: []string{m.Listen}, Cluster: own.Cluster}).ReportDisplaced(t.Context(), own, node))
 		}
 		layout, err := c.Layout(t.Context())
 		must(t, err)

@@ -13,6 +13,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 )
@@ -42,21 +43,22 @@ func TestOldLargeValuesDoNotFillTheStore(t *testing.T) {
 	await(4)
 }
 
-// It runs alone, since encoding its layout takes many seconds under the race detector.
 func TestPlannerReportsALayoutThatTheStoreRefuses(t *testing.T) {
+	const limit = 1 << 20 // A layout past the real one takes many seconds to encode under the race detector.
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	must(t, err)
 	defer log.Close()
 	m := newMember(t, placement.Spec{Nodes: 3, Shards: 1})
 	m.Logger = slog.New(slog.NewTextHandler(log, nil))
+	m.adjust = func(config *embed.Config) { skipFsync(config); config.MaxRequestBytes = limit }
 	serve(t, m)
-	c := dial(t, Options{Endpoints: []string{m.Listen}})
+	c := dialLone(t, Options{Endpoints: []string{m.Listen}})
 	join(t, c, 0, 1)
-	if err := c.swap(t.Context(), nil, clientv3.OpPut(draftKey, strings.Repeat("x", maxRequestBytes))); !pastLimit(err) {
+	if err := c.swap(t.Context(), nil, clientv3.OpPut(draftKey, strings.Repeat("x", limit))); !pastLimit(err) {
 		t.Errorf("a value just past the limit gave %v", err)
 	}
 	for i := range 3 {
-		node, noise := testNode(i), make([]byte, maxRequestBytes*3/8)
+		node, noise := testNode(i), make([]byte, limit*5/8)
 		_, _ = rand.Read(noise)
 		node.HTTP = base64.StdEncoding.EncodeToString(noise)
 		eventually(t, func() error { return c.Register(t.Context(), *c.cluster.Load(), node, 1) })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -77,7 +78,7 @@ func TestAWatchLeavesAMemberWhoseDiskHangs(t *testing.T) {
 			t.Parallel()
 			servers, o := start(t)
 			writer, watcher := dial(t, o), dial(t, o)
-			var heard atomic.Value
+			var heard sync.Map // Each word has a key, since a spare copy of a write may land after the next one.
 			var via atomic.Int32
 			fetch := func(ctx context.Context, op clientv3.Op) (*endpoint, *clientv3.TxnResponse, error) {
 				reply, err := watcher.pool.queue(ctx, txn{then: []clientv3.Op{op}})
@@ -86,16 +87,18 @@ func TestAWatchLeavesAMemberWhoseDiskHangs(t *testing.T) {
 			}
 			background(t, func(ctx context.Context) {
 				retry(ctx, func() {
-					_ = watcher.follow(ctx, fetch, clientv3.OpGet("k"), &etcdserverpb.WatchCreateRequest{Key: []byte("k")}, func(kvs []*mvccpb.KeyValue) error {
-						heard.Store(string(kvs[len(kvs)-1].Value))
+					_ = watcher.follow(ctx, fetch, clientv3.OpGet("k", clientv3.WithPrefix()), &etcdserverpb.WatchCreateRequest{Key: []byte("k"), RangeEnd: []byte("l")}, func(kvs []*mvccpb.KeyValue) error {
+						for _, kv := range kvs {
+							heard.Store(string(kv.Value), true)
+						}
 						return nil
 					})
 				})
 			})
 			tell := func(value string) {
-				eventually(t, func() error { return writer.write(t.Context(), clientv3.OpPut("k", value)) })
+				eventually(t, func() error { return writer.write(t.Context(), clientv3.OpPut("k"+value, value)) })
 				eventually(t, func() error {
-					if heard.Load() != value {
+					if _, ok := heard.Load(value); !ok {
 						return errors.New("the watcher has not heard " + value)
 					}
 					return nil

@@ -12,8 +12,7 @@ func TestMembersThatAllMoveFindEachOther(t *testing.T) {
 	t.Parallel()
 	s := newTrio(t)
 	s.awaitWhole()
-	cluster, err := s.dial(0).Cluster(t.Context())
-	must(t, err)
+	cluster := clusterOf(t, s.dial(0))
 	for range 2 {
 		s.stop(0, 1, 2)
 		for i := range s.members {
@@ -26,8 +25,8 @@ func TestMembersThatAllMoveFindEachOther(t *testing.T) {
 	s.members[1].Dir = t.TempDir()
 	s.start(1)
 	s.awaitWhole()
-	if now, err := s.dial(1).Cluster(t.Context()); now != cluster {
-		t.Errorf("the store holds %q, not %s: %v", now, cluster, err)
+	if now := clusterOf(t, s.dial(1)); now != cluster {
+		t.Errorf("the store holds %q, not %s", now, cluster)
 	}
 }
 

@@ -35,6 +35,7 @@ type front struct {
 func plainConfig(t *testing.T) *embed.Config {
 	config := embed.NewConfig()
 	config.Dir, config.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
+	skipFsync(config)
 	config.TickMs, config.ElectionMs = loneHeartbeatMs, loneElectionMs
 	config.ListenClientUrls = []url.URL{{Scheme: "http", Host: devclustertest.FreeAddr(t)}}
 	config.ListenPeerUrls = []url.URL{{Scheme: "http", Host: devclustertest.FreeAddr(t)}}
@@ -188,7 +189,7 @@ func TestAMemberThatHasLostTimeRecordsARestart(t *testing.T) {
 	must(t, err)
 	// To a member that is resumed from its memory, every node seems ahead.
 	nodeAhead := func(by time.Duration) *Client {
-		return dial(t, Options{Endpoints: []string{m.Listen}, Cluster: cluster, Examines: true, clockAhead: by})
+		return dialLone(t, Options{Endpoints: []string{m.Listen}, Cluster: cluster, Examines: true, clockAhead: by})
 	}
 	if !swapWins(t, nodeAhead(0), NoRestart) {
 		t.Fatal("a swap lost before anything had happened")

@@ -40,6 +40,7 @@ type txn struct {
 // all of them, and keeps sending a share to one that is paused.
 type pool struct {
 	endpoints []*endpoint
+	extraTime time.Duration
 	preferred atomic.Int32 // The endpoint that connected first, or has answered in its place.
 	strain    atomic.Int32 // Queued calls that have timed out since a quick answer.
 
@@ -57,7 +58,7 @@ func newPool(o Options) (*pool, error) {
 		return nil, errors.New("no address of the control store was given")
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	p := &pool{connected: make(chan struct{}), called: make(chan struct{}, 1), failed: make(chan struct{}, 1), stop: stop}
+	p := &pool{extraTime: o.extraTime, connected: make(chan struct{}), called: make(chan struct{}, 1), failed: make(chan struct{}, 1), stop: stop}
 	p.calledAt.Store(new(time.Time))
 	for _, addr := range o.Endpoints {
 		e, err := newEndpoint(addr, o)
@@ -199,7 +200,7 @@ func (p *pool) queue(ctx context.Context, t txn) (*clientv3.TxnResponse, error) 
 // race sends t to the preferred endpoint, and to one more each time that one
 // fails or hedgeAfter passes. The first answer wins.
 func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duration) (*clientv3.TxnResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout+p.extraTime)
 	defer cancel()
 	p.noteCall()
 	type result struct {

@@ -37,31 +37,27 @@ func (s *slowStore) Txn(ctx context.Context, _ *etcdserverpb.TxnRequest) (*etcds
 
 func TestQueuedCallsOutwaitABusyStoreAndSpareItCopies(t *testing.T) {
 	t.Parallel()
-	store, server := new(slowStore), grpc.NewServer()
-	etcdserverpb.RegisterKVServer(server, store)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
-	addr := listener.Addr().String()
-	p, err := newPool(Options{Endpoints: []string{addr, addr, addr, addr, addr}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer p.close()
-	for tries := 0; ; tries++ {
-		store.asked.Store(0)
-		if _, err := p.queue(t.Context(), txn{}); err == nil {
-			break
-		} else if tries == maxStrain {
-			t.Fatal(err)
+	synctest.Test(t, func(t *testing.T) {
+		store, listener, server := new(slowStore), bufconn.Listen(1<<16), grpc.NewServer()
+		etcdserverpb.RegisterKVServer(server, store)
+		go func() { _ = server.Serve(listener) }()
+		defer server.Stop()
+		open := func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }
+		p, err := newPool(Options{Endpoints: []string{"a:1", "b:1", "c:1", "d:1", "e:1"}, Dialer: open})
+		must(t, err)
+		defer p.close()
+		for tries := 0; ; tries++ {
+			store.asked.Store(0)
+			if _, err := p.queue(t.Context(), txn{}); err == nil {
+				break
+			} else if tries == maxStrain {
+				t.Fatal(err)
+			}
 		}
-	}
-	if copies := store.asked.Load(); copies > 2 {
-		t.Errorf("the call that was answered went to %d members", copies)
-	}
+		if copies := store.asked.Load(); copies > 2 {
+			t.Errorf("the call that was answered went to %d members", copies)
+		}
+	})
 }
 
 func TestAnAbsentStoreIsDialledSeldomUntilItIsNeeded(t *testing.T) {

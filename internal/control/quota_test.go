@@ -22,7 +22,7 @@ func smallOutside(t *testing.T) (c *Client, plan func()) {
 	config.QuotaBackendBytes = testQuota
 	_, addr := startPlain(t, config)
 	o := Options{Endpoints: []string{addr}}
-	return dial(t, o), func() {
+	return dialLone(t, o), func() {
 		background(t, func(ctx context.Context) {
 			if err := RunPlanner(ctx, o, &placement.Spec{Nodes: 3, Shards: 1}, quiet); err != nil {
 				t.Error(err)

@@ -108,7 +108,7 @@ func TestANodeOfACopyCondemnsNoStore(t *testing.T) {
 	cluster, elsewhere := *c.cluster.Load(), testNode(0)
 	elsewhere.Addr = "elsewhere"
 	vet := func(node placement.Node, floor shard.Epoch, swaps int64) error {
-		other := dial(t, Options{Endpoints: []string{m.Listen}})
+		other := dialLone(t, Options{Endpoints: []string{m.Listen}})
 		other.Bind(cluster, floor)
 		other.Remember(floor, swaps)
 		var verdict error
@@ -159,7 +159,7 @@ func TestARebuildLeavesTheShapeToThePlanner(t *testing.T) {
 	_, err := c.guarded(t.Context(), clientv3.OpDelete(specKey))
 	must(t, err)
 	rebuild(t, c)
-	p := &planner{client: dial(t, Options{Endpoints: []string{m.Listen}})}
+	p := &planner{client: dialLone(t, Options{Endpoints: []string{m.Listen}})}
 	eventually(t, func() error { return p.settle(t.Context(), m.Spec) })
 	if err := p.settle(t.Context(), &placement.Spec{Nodes: 4, Shards: 1}); !errors.Is(err, ErrSpec) {
 		t.Errorf("other flags than the first got %v", err)

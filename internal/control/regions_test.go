@@ -13,7 +13,7 @@ func TestOnlyRegionsOfTheTableArePlacedAndItCanGrow(t *testing.T) {
 	table := placement.Distances{Regions: []shard.Region{"r1", "r2", "r3"}, RTT: [][]float64{{0, 1, 1}, {1, 0, 1}, {1, 1, 0}}}
 	m := newMember(t, placement.Spec{Nodes: 3, Shards: 1, Distances: table})
 	stop := serve(t, m)
-	c := dial(t, Options{Endpoints: []string{m.Listen}})
+	c := dialLone(t, Options{Endpoints: []string{m.Listen}})
 	join(t, c, 0, 4)
 	await := watch(t, c)
 	if _, placed := await(3).Node("n0"); placed {

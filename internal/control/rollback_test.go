@@ -76,7 +76,7 @@ func TestAForgottenLayoutIsNoticed(t *testing.T) {
 		*placement.Layout
 		want error
 	}{{stored, nil}, {&encodedOtherwise, nil}, {&newer, ErrLost}, {&rival, ErrLost}} {
-		node := dial(t, Options{Endpoints: []string{m.Listen}, Cluster: stored.Cluster})
+		node := dialLone(t, Options{Endpoints: []string{m.Listen}, Cluster: stored.Cluster})
 		if have.want != nil {
 			background(t, func(ctx context.Context) { node.WatchLayout(ctx, have.Layout, func(*placement.Layout) {}) })
 		} else {

@@ -22,7 +22,7 @@ func TestANodeLeavesAMemberWhoseAuthorityWasRetired(t *testing.T) {
 	serve(t, m)
 	given := authtest.Load(t, master.Server(auth.Node))
 	background(t, func(ctx context.Context) { given.Watch(ctx, quiet) })
-	c := dial(t, Options{Endpoints: []string{m.Listen}, Credentials: given})
+	c := dialLone(t, Options{Endpoints: []string{m.Listen}, Credentials: given})
 	join(t, c, 0, 1)
 	must(t, errors.Join(master.AddAuthority(), master.Renew(), master.RetireAuthority()))
 	eventually(t, func() error {
@@ -47,7 +47,7 @@ func TestAMemberKeepsItsLastGoodCredentials(t *testing.T) {
 	}
 	connect := func() {
 		t.Helper()
-		register(t, dial(t, Options{Endpoints: []string{m.Listen}, Credentials: authtest.Load(t, master.Server(auth.Node))}), 0, 1)
+		register(t, dialLone(t, Options{Endpoints: []string{m.Listen}, Credentials: authtest.Load(t, master.Server(auth.Node))}), 0, 1)
 	}
 	copyTrust()
 	serve(t, m)
@@ -88,7 +88,7 @@ func TestAMemberSurvivesARenewalWhileItStarts(t *testing.T) {
 	background(t, func(ctx context.Context) { ended <- Serve(ctx, m) })
 	connect := func() {
 		t.Helper()
-		register(t, dial(t, Options{Endpoints: []string{m.Listen}, Credentials: authtest.Load(t, master.Server(auth.Node))}), 0, 1)
+		register(t, dialLone(t, Options{Endpoints: []string{m.Listen}, Credentials: authtest.Load(t, master.Server(auth.Node))}), 0, 1)
 	}
 	connect()
 	must(t, master.Renew())
@@ -112,5 +112,5 @@ func TestAMemberStartsAfterAKillLeftEtcdsProbe(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(m.Dir, ".touch"), nil, 0o600))
 	must(t, m.checkDir())
 	serve(t, m)
-	register(t, dial(t, Options{Endpoints: []string{m.Listen}}), 0, 1)
+	register(t, dialLone(t, Options{Endpoints: []string{m.Listen}}), 0, 1)
 }

@@ -60,7 +60,9 @@ type Member struct {
 	strangers chan struct{} // A member of another store has called.
 	diverged  bool          // Its history was dropped, so its next start counts as a restart of the store (S10).
 
-	started func(*embed.Etcd) // Only tests set it.
+	// Only tests set these.
+	adjust  func(*embed.Config)
+	started func(*embed.Etcd)
 }
 
 // Serve runs a member until ctx ends. The member that etcd elects as its leader

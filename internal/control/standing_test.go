@@ -24,7 +24,7 @@ func TestOneWitnessStopsEverySwapUntilARebuild(t *testing.T) {
 		return got
 	}
 
-	witness := dial(t, Options{Endpoints: []string{m.Listen}, Cluster: layout.Cluster})
+	witness := dialLone(t, Options{Endpoints: []string{m.Listen}, Cluster: layout.Cluster})
 	floor, swaps := unaware.Swaps()
 	witness.Remember(floor, swaps+1)
 	swapGives(witness, first, ErrLost)

@@ -44,7 +44,7 @@ func TestALoneMemberThatIsKilledAtItsFoundingStartsAgain(t *testing.T) {
 	m := planTrio(t).members[0]
 	killAtBlank(t, m)
 	serve(t, m)
-	register(t, dial(t, Options{Endpoints: []string{m.Listen}}), 0, 1)
+	register(t, dialLone(t, Options{Endpoints: []string{m.Listen}}), 0, 1)
 }
 
 func TestMembersThatAreKilledAtTheirFoundingStartAgain(t *testing.T) {
