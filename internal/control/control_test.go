@@ -16,9 +16,12 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 
+	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/auth/authtest"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -55,8 +58,15 @@ func eventually(t testing.TB, try func() error) {
 // skipFsync keeps other programs' use of the disk out of a test. None here loses power, and hangDisk stands for a slow disk.
 func skipFsync(config *embed.Config) { config.UnsafeNoFsync = true }
 
+// newMember has a peer certificate that nobody checks. etcd would make one with a P-521 key,
+// whose handshakes take most of a test's time under the race detector.
 func newMember(t testing.TB, spec placement.Spec) Member {
-	return Member{Dir: t.TempDir(), Listen: devclustertest.FreeAddr(t), PeerListen: devclustertest.FreeAddr(t), Spec: &spec, Logger: quiet, adjust: skipFsync}
+	identity := filepath.Join(authtest.Init(t).Server(auth.Control), auth.IdentityFile)
+	adjust := func(config *embed.Config) {
+		skipFsync(config)
+		config.PeerTLSInfo = transport.TLSInfo{CertFile: identity, KeyFile: identity, InsecureSkipVerify: true}
+	}
+	return Member{Dir: t.TempDir(), Listen: devclustertest.FreeAddr(t), PeerListen: devclustertest.FreeAddr(t), Spec: &spec, Logger: quiet, adjust: adjust}
 }
 
 // background runs work until stop is called or the test ends.

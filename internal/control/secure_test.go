@@ -69,7 +69,11 @@ func TestAMemberKeepsItsLastGoodCredentials(t *testing.T) {
 
 func TestAnOpenMemberStartsAfterAPowerLossEmptiedItsCertificate(t *testing.T) {
 	t.Parallel()
-	m, c, stop := placed(t, 1)
+	m := newMember(t, placement.Spec{Nodes: 3, Shards: 1})
+	m.adjust = skipFsync
+	stop, c := serve(t, m), dialLone(t, Options{Endpoints: []string{m.Listen}})
+	join(t, c, 0, 3)
+	watch(t, c)(3)
 	stop()
 	for _, name := range []string{"cert.pem", "key.pem"} {
 		must(t, os.Truncate(filepath.Join(m.Dir, selfSignedDir, "peer", name), 0))
