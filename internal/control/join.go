@@ -21,6 +21,8 @@ import (
 const (
 	lobbyPoll    = 100 * time.Millisecond
 	explainEvery = 5 * time.Second
+	// learnerPatience is how long a learner may be silent before it gives up its place. etcd has only one.
+	learnerPatience = 10 * time.Second
 )
 
 var errNotInvited = errors.New("the control store has no member at this address")
@@ -37,6 +39,9 @@ type joiner struct {
 	others  []string // Those of the others in Members.
 	quorum  bool     // The last try found one.
 	outcast bool     // Its store removed it, and so runs on.
+
+	silentLearner uint64 // Zero if the last try found none.
+	silentSince   time.Time
 }
 
 // enter completes the config of a member whose folder is empty or not trusted.
@@ -150,6 +155,9 @@ func (j *joiner) join(ctx context.Context, endpoints []string) error {
 			return err
 		}
 	}
+	if err := j.makeRoom(ctx, store, members); err != nil {
+		return err
+	}
 	call, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
 	added, err := store.raft().MemberAdd(call, &etcdserverpb.MemberAddRequest{PeerURLs: []string{j.config.AdvertisePeerUrls[0].String()}, IsLearner: true})
@@ -166,6 +174,24 @@ func (j *joiner) join(ctx context.Context, endpoints []string) error {
 	j.config.InitialCluster, j.config.ClusterState = strings.Join(cluster, ","), embed.ClusterStateFlagExisting
 	j.Logger.Info("joined the control store, without a vote until it has caught up")
 	return j.forgetRemoval()
+}
+
+// makeRoom expels another learner that stays silent. That has no vote, and keeps its invitation, so it joins afresh if it returns.
+func (j *joiner) makeRoom(ctx context.Context, store *Client, members []MemberInfo) error {
+	i := slices.IndexFunc(members, func(m MemberInfo) bool { return m.State == Learning && m.Peer != j.self })
+	if i < 0 {
+		return nil
+	}
+	switch learner := members[i]; {
+	case store.answers(ctx, learner):
+		j.silentLearner = 0
+	case learner.id != j.silentLearner:
+		j.silentLearner, j.silentSince = learner.id, time.Now()
+	case time.Since(j.silentSince) > learnerPatience:
+		j.Logger.Warn("taking the turn of a member that fell silent while it caught up; that one joins afresh when it returns", "member", learner.Name)
+		return store.expel(ctx, learner.id)
+	}
+	return fmt.Errorf("%s is catching up, and only one member can at a time", members[i].Name)
 }
 
 // earnVote has a learner promoted. The leader refuses until it has caught up.

@@ -13,7 +13,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/cascade-kv/cascade/internal/clock"
 )
 
 // invitePrefix holds the peer address of each member that may add itself, by name.
@@ -158,13 +162,22 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 	if err := c.write(ctx, clientv3.OpDelete(invitePrefix+name)); err != nil || members[i].id == 0 {
 		return err
 	}
-	if members[i].State == Voting {
-		// This follows the write, since a hung disk shows only once it has something to save.
-		if err := c.checkQuorumWithout(ctx, name); err != nil {
+	for began := time.Now(); ; {
+		if members[i].State == Voting {
+			// This follows the write, since a hung disk shows only once it has something to save.
+			if err := c.checkQuorumWithout(ctx, name); err != nil {
+				return err
+			}
+		}
+		// etcd counts a member as running only once it has been connected for five seconds.
+		err := c.expel(ctx, members[i].id)
+		if !errors.Is(rpctypes.Error(err), rpctypes.ErrUnhealthy) {
 			return err
 		}
+		if time.Since(began) > 2*etcdserver.HealthInterval || clock.Sleep(ctx, maxRetry) != nil {
+			return fmt.Errorf("%w without %s, since the connections between the others keep breaking; check their logs and their network", errNoQuorumLeft, name)
+		}
 	}
-	return c.expel(ctx, members[i].id)
 }
 
 // checkQuorumWithout asks the members themselves. etcd counts one that has gone silent as running for five seconds.

@@ -3,10 +3,14 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 )
@@ -84,8 +88,57 @@ func TestMembersUseNoProxy(t *testing.T) {
 		peers = append(peers, name+"="+strings.Replace(members[name].PeerListen, "127.0.0.1", "0.0.0.0", 1))
 	}
 	for name, m := range members {
-		m.Name, m.Members = name, peers
+		m.Name, m.Members, m.adjust = name, peers, skipFsync // They make their own certificates.
 		serve(t, m)
 	}
 	register(t, dial(t, Options{Endpoints: []string{members["a"].Listen}}), 0, 1)
+}
+
+// etcd refuses until the member that would stay has been connected for five seconds.
+func TestAMemberIsRemovedJustAfterAnotherHasRestarted(t *testing.T) {
+	t.Parallel()
+	s := newTrio(t)
+	s.awaitWhole()
+	s.stop(1)
+	s.start(1)
+	s.awaitWhole()
+	c := s.dial(0)
+	eventually(t, func() error {
+		err := c.Remove(t.Context(), "c2")
+		if errors.Is(rpctypes.Error(err), rpctypes.ErrUnhealthy) {
+			t.Fatalf("the operator is told only: %v", err)
+		}
+		if err != nil && strings.Contains(err.Error(), "there is no member") {
+			return nil // An earlier try has landed.
+		}
+		return err
+	})
+}
+
+func TestALearnerThatDiesKeepsNoOtherMemberOut(t *testing.T) {
+	t.Parallel()
+	s := newTrio(t)
+	s.awaitWhole()
+	c, dead := s.dial(0), newMember(t, placement.Spec{Nodes: 3, Shards: 1})
+	eventually(t, func() error { return c.Invite(t.Context(), "c3", dead.PeerListen) })
+	stateOfDead := func(want MemberState) error {
+		listed, err := c.Members(t.Context())
+		if err == nil && listed[len(listed)-1].State != want {
+			err = fmt.Errorf("the members are %+v", listed)
+		}
+		return err
+	}
+	eventually(t, func() error {
+		_, _ = c.raft().MemberAdd(t.Context(), &etcdserverpb.MemberAddRequest{PeerURLs: []string{"https://" + dead.PeerListen}, IsLearner: true})
+		return stateOfDead(Learning)
+	})
+	s.stop(2)
+	s.members[2].Dir = t.TempDir()
+	s.start(2)
+	s.awaitLog(2, "only one member can at a time")
+	eventually(t, func() error { return stateOfDead(Invited) })
+	s.awaitLog(2, "now votes")
+	dead.Name, dead.Members = "c3", append(s.peers(), "c3="+dead.PeerListen)
+	serve(t, dead)
+	eventually(t, func() error { return stateOfDead(Voting) })
 }
