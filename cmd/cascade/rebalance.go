@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,7 +58,7 @@ command changes its policy, and waits until nothing is left to move.` + interrup
 				policy.ReplaceAfter = given.ReplaceAfter
 			}
 			return l.SetPolicy(policy)
-		}, untilRest())
+		}, planner.untilRest(cmd))
 	}
 	cmd.AddCommand(
 		pauseCommand("pause", "Let the moves under way end, and start no new copy", true),
@@ -69,7 +71,7 @@ func pauseCommand(name, short string, paused bool) *cobra.Command {
 	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs}
 	planner := newPlannerFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return planner.order(cmd, func(l *placement.Layout) error { l.Policy.Paused = paused; return nil }, untilRest())
+		return planner.order(cmd, func(l *placement.Layout) error { l.Policy.Paused = paused; return nil }, planner.untilRest(cmd))
 	}
 	return cmd
 }
@@ -78,18 +80,25 @@ func pauseCommand(name, short string, paused bool) *cobra.Command {
 // says that it never will be.
 type verdict func(*placement.Layout, survey.Progress) (string, error)
 
-func untilRest() verdict {
+func (p *plannerFlags) untilRest(cmd *cobra.Command) verdict {
 	var version shard.LayoutVersion
 	var since time.Time
-	return func(l *placement.Layout, p survey.Progress) (string, error) {
-		if l.Version != version || len(p.Moves) > 0 || p.Busy() && !l.Policy.Paused {
+	var warn sync.Once
+	return func(l *placement.Layout, progress survey.Progress) (string, error) {
+		if l.Version != version || len(progress.Moves) > 0 || progress.Busy() && !l.Policy.Paused {
 			version, since = l.Version, time.Now()
 		}
 		if time.Since(since) < restFor {
 			return "", nil
 		}
+		if accepted, err := p.client.PlannerAccepts(cmd.Context(), version); !accepted {
+			if errors.Is(err, control.ErrNoPlanner) && cmd.Context().Err() == nil {
+				warn.Do(func() { fmt.Fprintf(cmd.OutOrStdout(), "Waiting, since %v.\n", err) })
+			}
+			return "", nil
+		}
 		return fmt.Sprintf("At rest: %s\nPolicy: --followers %d --moves %d --rate %dMiB --replace-after %v",
-			p.Shares(), l.Policy.Followers, l.Policy.Moves, l.Policy.Pace()>>20, l.Policy.ReplaceAfter), nil
+			progress.Shares(), l.Policy.Followers, l.Policy.Moves, l.Policy.Pace()>>20, l.Policy.ReplaceAfter), nil
 	}
 }
 
@@ -98,6 +107,7 @@ type plannerFlags struct {
 	store       control.Options
 	credentials string
 	detach      bool
+	client      *control.Client // While an order is watched.
 }
 
 func newPlannerFlags(cmd *cobra.Command) *plannerFlags {
@@ -118,6 +128,7 @@ func (p *plannerFlags) order(cmd *cobra.Command, change func(*placement.Layout) 
 		return err
 	}
 	defer store.Close()
+	p.client = store
 	out := cmd.OutOrStdout()
 	layout, err := store.Order(cmd.Context(), change)
 	if err != nil {

@@ -1,23 +1,28 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"io"
+	"log/slog"
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 
+	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/knownbug"
 )
 
-// A plain etcd takes over the member's folder, so the store runs and no planner does.
+// A plain etcd takes over the member's folder, so the store runs whether or not a planner does.
 func TestNewNodesWithoutAPlannerAreNoRest(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "at-rest-without-a-planner")
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Spares: 3, Shards: 2})
 	member := cluster.Controls[0]
 	member.Terminate()
@@ -30,16 +35,54 @@ func TestNewNodesWithoutAPlannerAreNoRest(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer etcd.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	plan := func() (stop func()) {
+		ctx, cancel := context.WithCancel(ctx)
+		ended := make(chan error)
+		go func() {
+			ended <- control.RunPlanner(ctx, control.Options{Endpoints: cluster.ControlAddrs}, nil, slog.New(slog.DiscardHandler))
+		}()
+		return func() {
+			cancel()
+			if err := <-ended; err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	stop := plan()
+	for {
+		if marks, err := etcd.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte("/cascade/v1/planner/answer")}); err == nil && marks.Count > 0 {
+			break
+		}
+		if clock.Sleep(ctx, 10*time.Millisecond) != nil {
+			t.Fatal("the planner never started")
+		}
+	}
+	stop()
 	if err := cluster.Grow(); err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 10*restFor)
-	defer cancel()
-	var out strings.Builder
+
+	output, out := io.Pipe()
 	root := newRootCommand()
 	root.SetArgs([]string{"rebalance", "--control", cluster.ControlAddrs[0]})
-	root.SetOut(&out)
-	if err := root.ExecuteContext(ctx); err == nil {
-		bug.Errorf("three new nodes are unused, and rebalance said:\n%s", &out)
+	root.SetOut(out)
+	go func() { _ = out.CloseWithError(root.ExecuteContext(ctx)) }()
+	lines := bufio.NewScanner(output)
+	next := func(want string) {
+		t.Helper()
+		for lines.Scan() {
+			if strings.Contains(lines.Text(), want) {
+				return
+			} else if strings.Contains(lines.Text(), "At rest") {
+				break
+			}
+		}
+		t.Fatalf("got %q and %v, want %q", lines.Text(), lines.Err(), want)
 	}
+	next("no planner answers")
+	defer plan()()
+	next("At rest: 2 groups")
+	_, _ = io.Copy(io.Discard, output)
 }

@@ -37,6 +37,7 @@ type planner struct {
 	cluster shard.ClusterID
 	spec    placement.Spec
 	stuck   string // The last reason logged for having no plan.
+	outside bool   // Someone else runs its etcd.
 
 	credentials *auth.Credentials
 	scout       *survey.Scout // It outlasts a failed call, and so do the silences that it has timed.
@@ -59,7 +60,10 @@ func RunPlanner(ctx context.Context, store Options, spec *placement.Spec, log *s
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go keeper.keepWithinQuota(ctx, log) // The planner cannot start in a store that is full.
-	return runPlanner(ctx, store, spec, log, (*planner).run)
+	return runPlanner(ctx, store, spec, log, func(p *planner, ctx context.Context) {
+		p.outside = true
+		p.run(ctx)
+	})
 }
 
 func runPlanner(ctx context.Context, store Options, spec *placement.Spec, log *slog.Logger, run func(*planner, context.Context)) error {

@@ -43,8 +43,16 @@ func (p *planner) tend(ctx context.Context, layout *placement.Layout, known map[
 	s := &steward{planner: p, layout: layout, scout: p.scout}
 	ordered := make(chan *placement.Layout, 1)
 	go p.client.WatchLayout(ctx, layout, func(l *placement.Layout) { keepLatest(ordered, l) })
+	calls, err := p.attend(ctx)
+	if err != nil {
+		return err
+	}
 	for nodes := nodesOf(known); ; {
-		if err := s.round(ctx, nodes); err != nil {
+		before := s.layout.Version
+		if err = s.round(ctx, nodes); err == nil && s.layout.Version == before {
+			err = calls.answer(ctx, before)
+		}
+		if err != nil {
 			return err
 		}
 		if clock.Sleep(ctx, roundEvery) != nil {

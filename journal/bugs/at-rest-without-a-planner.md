@@ -1,13 +1,16 @@
-# `rebalance` says "At rest" while no planner runs
+# `rebalance` said "At rest" while no planner ran
 
-Status: open.
+Status: fixed.
 
 **Found by** the tester of the control members and the limits.
 
-**How it shows.** With an etcd of your own and the planner's process down, new nodes stay unused. `rebalance` exits with 0, and `status` says Healthy.
+**How it showed.** With an etcd of your own and the planner's process down, new nodes stayed unused, and `rebalance` exited with 0.
 
-**Cause.** The command takes 3 s of an unchanged layout for the planner's last word, and nothing in the store shows that a planner has seen an order or a node.
+**Cause.** The command took 3 s of an unchanged layout for the planner's last word, and nothing in the store showed that a planner had seen it.
 
-**What is left.** The planner should record what it has considered, and the command should wait for that.
+**Fix.** The command then calls the planner through the store, and the planner answers with the version of the layout that it has left unchanged. Until it does, the command waits and says why.
+An embedded store always has a planner, so only that of an outside etcd answers. It says so at its start, and a command calls no planner of an earlier release. `status` still does not look for the planner.
 
-**Test.** `TestNewNodesWithoutAPlannerAreNoRest` is expected to fail.
+**Cost.** With an outside etcd, a watch, and two writes and about half a second for each `rebalance`.
+
+**Test.** `TestNewNodesWithoutAPlannerAreNoRest`.
