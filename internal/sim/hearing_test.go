@@ -196,11 +196,11 @@ func TestATakeoverThatWaitsForItsWitnessesEndsWithItsCause(t *testing.T) {
 	tell(t, `
 		cluster nodes=3
 		load 10ms
-		drop b,c b,c Testimony
+		drop b,c b,c Deposition
 		cut a b,c
 		advance 900ms
 		heal a b,c
-		drop a b,c Testimony
+		drop a b,c Deposition
 		advance 150ms
 		mend
 		during 3s took-over=none

@@ -277,7 +277,7 @@ func TestS10APassingSuspicionLeavesNoIntent(t *testing.T) {
 				cluster nodes=6
 				store down
 				mute a b,c
-				drop b,c a Canvass
+				drop b,c a Canvass Claim
 				pause a
 				advance 1200ms
 				mend

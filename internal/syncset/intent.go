@@ -24,6 +24,10 @@ type declaration struct {
 	doubted shard.Epoch   // That one, if the store has restarted since.
 	heardAt shard.Instant // Of restart.
 	restart shard.Restart
+
+	revised   shard.Instant // Names the latest claim.
+	withdrawn bool
+	told      []shard.NodeID // Those that were sent a claim on this epoch.
 }
 
 // witnessQuorum returns how many of a config's witnesses do as well as most of its members.
@@ -33,9 +37,14 @@ func witnessQuorum(witnesses []shard.NodeID) int { return max(shard.MinSet, len(
 func (s *Set) intend(joiners ...shard.NodeID) {
 	d := &s.declaration
 	intent := shard.Intent{Epoch: s.copy.Config().Epoch, Nodes: append(joiners, s.host.Self.Node)}
-	if !d.intent.Covers(intent) {
-		d.intent, d.since, d.askedAt = d.intent.With(intent), s.host.Now, 0
-		s.saveIntent(d.intent)
+	switch {
+	case d.intent.Epoch != intent.Epoch:
+		d.told = nil
+		fallthrough
+	case d.withdrawn:
+		s.revise(intent, false)
+	case !d.intent.Covers(intent):
+		s.revise(d.intent.With(intent), false)
 	}
 	if s.witnessed() {
 		return
@@ -56,11 +65,7 @@ func (s *Set) intend(joiners ...shard.NodeID) {
 	if d.askedAt, d.wide = s.host.Now, wide; wide {
 		asked = s.informants()
 	}
-	for _, node := range asked {
-		if !s.witnesses(node) {
-			s.canvass(node, d.intent)
-		}
-	}
+	s.press(asked)
 }
 
 // anticipate finds the witnesses for a swap while the node still waits for other things.
@@ -71,7 +76,7 @@ func (s *Set) anticipate() {
 	s.rememberEpoch()
 	s.askForWitnesses()
 	var joiners []shard.NodeID
-	if s.primary != nil {
+	if s.primary != nil && s.primary.acknowledging() < shard.FullSet { // Otherwise no write waits for the swap.
 		for _, o := range s.primary.others {
 			if o.standing != listed {
 				joiners = append(joiners, o.Node)
@@ -79,20 +84,12 @@ func (s *Set) anticipate() {
 		}
 	}
 	expected := joiners != nil || (s.suspicion.since != 0 || s.scouting != nil) && !s.suspicion.excused || s.proposing()
-	if expected && !s.outdated() {
+	switch {
+	case s.outdated():
+	case expected:
 		s.intend(joiners...)
-	} else {
-		s.reportIntent()
-	}
-}
-
-// reportIntent makes sure that the primary has an intent which this node has given up, since
-// the primary is the one to end it.
-func (s *Set) reportIntent() {
-	d, config := &s.declaration, s.copy.Config()
-	if d.intent.Epoch == config.Epoch && !s.witnesses(config.Primary().Node) && s.host.Now.Sub(d.askedAt) >= resendEvery {
-		d.askedAt = s.host.Now
-		s.canvass(config.Primary().Node, d.intent)
+	default:
+		s.giveUp()
 	}
 }
 
@@ -110,7 +107,8 @@ func (s *Set) proposing() bool {
 }
 
 func (s *Set) witnesses(node shard.NodeID) bool {
-	return s.testimony(node).Intent.Covers(s.declaration.intent)
+	t := s.testimony(node)
+	return t.Revised == s.declaration.revised && t.Intent.Covers(s.declaration.intent)
 }
 
 func (s *Set) witnessed() bool {
@@ -177,9 +175,10 @@ func (s *Set) Vouched(vouchers []shard.NodeID) bool {
 	intact := func(node shard.NodeID) bool { return answered(node) && s.testimony(node).Intact }
 	intent, everyone := shard.Intent{Epoch: config.Epoch}, true
 	for _, node := range s.informants() {
-		intent = intent.With(s.testimony(node).Intent)
+		named := inForce(s.testimony(node))
+		intent = intent.With(named)
 		everyone = everyone && (answered(node) || !slices.Contains(list, node) && !slices.Contains(members, node))
-		if !vouched(node) || !intact(node) {
+		if !vouched(node) || !intact(node) || len(named.Nodes) > 0 {
 			s.canvass(node, shard.Intent{Epoch: config.Epoch})
 		}
 	}

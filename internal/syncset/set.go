@@ -186,8 +186,12 @@ func (s *Set) Handle(from *peer.Peer, m wire.Message) bool {
 		s.onReport(from, m)
 	case *wire.Canvass:
 		s.onCanvass(from, m)
+	case *wire.Claim:
+		s.onClaim(from, m)
 	case *wire.Testimony:
 		s.onTestimony(from, m)
+	case *wire.Deposition:
+		s.onDeposition(from, m)
 	default:
 		return false
 	}

@@ -15,7 +15,8 @@ type testimonies struct {
 	found   shard.Point  // Where the log ended when the copy was opened.
 	saved   shard.Epoch  // Of the one on the disk.
 	waiting []asker      // For the disk.
-	heard   map[shard.NodeID]wire.Testimony
+	heard   map[shard.NodeID]wire.Deposition
+	claims  claims
 
 	intentAt shard.Instant  // When the intent last grew.
 	kept     shard.Position // It is committed, and the disk holds it.
@@ -39,6 +40,7 @@ type asker struct {
 func (s *Set) loadIntent() {
 	s.testimonies.intent = s.host.Witness.Intent(s.copy.ID)
 	s.testimonies.saved, s.testimonies.found = s.testimonies.intent.Epoch, s.copy.Last()
+	s.testimonies.claims.fixed = s.testimonies.intent
 	s.copy.See(s.testimonies.saved)
 }
 
@@ -102,13 +104,20 @@ func (s *Set) testify(to asker) bool {
 		return false
 	}
 	if answer.Asker, answer.Sent = to.boot, to.Sent; answer.Intent.Epoch < to.Intent.Epoch {
-		answer.Intent = shard.Intent{}
+		answer.Intent, answer.Withdrawn = shard.Intent{}, nil
 	}
+	claims := &s.testimonies.claims
+	if to.peer.Version() == wire.V2 {
+		claims.fixed = claims.fixed.With(answer.Intent)
+		to.peer.Send(wire.Control, s.copy.ID, &answer.Testimony)
+		return true
+	}
+	answer.Revised = claims.latest[shard.Member{Node: to.peer.ID, Boot: to.boot}].Revised
 	to.peer.Send(wire.Control, s.copy.ID, &answer)
 	return true
 }
 
-func (s *Set) ownTestimony() wire.Testimony {
+func (s *Set) ownTestimony() wire.Deposition {
 	own := wire.Testimony{
 		Sent: s.host.Now, Intent: s.host.Witness.Intent(s.copy.ID), Highest: s.copy.Highest(),
 		Committed: min(s.testimonies.kept, s.copy.Committed().Position), Intact: s.host.Witness.Intact(),
@@ -116,7 +125,7 @@ func (s *Set) ownTestimony() wire.Testimony {
 	if d := &s.declaration; d.sent != 0 && d.sent == s.copy.Config().Epoch {
 		own.Swapping, own.Restart = true, d.restart
 	}
-	return own
+	return wire.Deposition{Testimony: own, Revised: s.declaration.revised, Withdrawn: s.testimonies.claims.withdrawn(own.Intent)}
 }
 
 // IntentSaved follows Witness.SaveIntent.
@@ -128,20 +137,29 @@ func (s *Set) IntentSaved() {
 	s.swapIfWitnessed()
 }
 
+// onTestimony hears a release that holds every intent to its epoch's end, and so needs no claim.
 func (s *Set) onTestimony(from *peer.Peer, m *wire.Testimony) {
+	said := wire.Deposition{Testimony: *m}
+	if m.Intent.Covers(s.declaration.intent) {
+		said.Revised = s.declaration.revised
+	}
+	s.onDeposition(from, &said)
+}
+
+func (s *Set) onDeposition(from *peer.Peer, m *wire.Deposition) {
 	t := &s.testimonies
 	if m.Asker != s.host.Self.Boot {
 		return
 	}
 	if t.heard == nil {
-		t.heard = make(map[shard.NodeID]wire.Testimony)
+		t.heard = make(map[shard.NodeID]wire.Deposition)
 	}
 	// The answer to a canvass that waited for the disk comes after those to later ones.
 	latest, old := *m, t.heard[from.ID]
 	if old.Sent > m.Sent {
 		latest = old
 	}
-	latest.Intent = old.Intent.With(m.Intent)
+	latest.Intent, latest.Revised = old.Intent.With(m.Intent), max(old.Revised, m.Revised)
 	t.heard[from.ID] = latest
 	s.copy.See(m.Highest)
 	s.swapIfWitnessed()
@@ -149,12 +167,13 @@ func (s *Set) onTestimony(from *peer.Peer, m *wire.Testimony) {
 
 // testimony returns what a node last said, or zeros. A release that keeps no intents
 // agrees to everything while it runs, so that it can be upgraded.
-func (s *Set) testimony(node shard.NodeID) wire.Testimony {
+func (s *Set) testimony(node shard.NodeID) wire.Deposition {
 	if node == s.host.Self.Node {
 		return s.ownTestimony()
 	}
 	if p := s.host.Peers.Get(node); p.Version() == wire.V1 && p.HeardAt != 0 && s.host.Now.Sub(p.HeardAt) < reportLife {
-		return wire.Testimony{Sent: p.HeardAt, Intent: s.declaration.intent, Intact: true}
+		d := &s.declaration
+		return wire.Deposition{Testimony: wire.Testimony{Sent: p.HeardAt, Intent: d.intent, Intact: true}, Revised: d.revised}
 	}
 	return s.testimonies.heard[node]
 }

@@ -27,6 +27,7 @@ var constructors = []func() slab{
 	blank[Busy],
 	// Version 3:
 	blank[Yield], blank[Padding],
+	blank[Claim], blank[Deposition],
 }
 
 const (

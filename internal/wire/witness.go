@@ -37,14 +37,44 @@ func (m *Testimony) walk(c *codec) {
 	text(c, &m.Restart)
 }
 
+// Claim takes the place of a Canvass that names nodes in version 3. It lets the proposer take its intent back.
+type Claim struct {
+	Canvass
+	Revised   shard.Instant // It rises whenever the intent or Withdrawn changes.
+	Withdrawn bool          // No swap was sent, and none will be until a later claim has its witnesses.
+}
+
+func (m *Claim) walk(c *codec) {
+	m.Canvass.walk(c)
+	number(c, &m.Revised)
+	c.flag(&m.Withdrawn)
+}
+
+// Deposition takes the place of Testimony in version 3.
+type Deposition struct {
+	Testimony
+	Revised   shard.Instant  // Of the asker's latest Claim that has arrived.
+	Withdrawn []shard.NodeID // Those of the intent that only withdrawn claims name.
+}
+
+func (m *Deposition) walk(c *codec) {
+	m.Testimony.walk(c)
+	number(c, &m.Revised)
+	c.intentNodes(&m.Withdrawn)
+}
+
 func (c *codec) intent(v *shard.Intent) {
 	number(c, &v.Epoch)
 	number(c, &v.Lacked)
+	c.intentNodes(&v.Nodes)
+}
+
+func (c *codec) intentNodes(v *[]shard.NodeID) {
 	if c.decoding {
-		v.Nodes = nil // Intents are kept, so their memory is never reused.
+		*v = nil // Intents are kept, so their memory is never reused.
 	}
-	list(c, &v.Nodes, shard.MaxIntentNodes)
-	for i := range v.Nodes {
-		text(c, &v.Nodes[i])
+	list(c, v, shard.MaxIntentNodes)
+	for i := range *v {
+		text(c, &(*v)[i])
 	}
 }

@@ -5,7 +5,8 @@ Status: open.
 The journal of witnesses named it. A node saves an intent and dies, and the store restarts before any other swap. The shard then waits for that node, although intact members run.
 `status` says so, and `cascade recover --members-stopped --accept-loss` lets the member take over. If the store did not go back, that loses nothing.
 
-The node may have won a swap that the store forgot, and only it would know. [An intent that was given up now ends](stale-intent.md), so this takes a change that was under way in the last 10 s.
+The node may have won a swap that the store forgot, and only it would know. [An intent that led to no swap is withdrawn](given-up-intent-holds-failover.md), so this takes a change that was still under way.
+It can also follow within [10 s](stale-intent.md) of a swap that the store never got, or of a withdrawal whose witnesses then restart.
 
 Ignoring one silent node is not enough, though every config has a second member. The silent one may only be cut off, and can bring that member into its forgotten epoch later.
 A fix needs four parts, and none was built:
@@ -17,7 +18,5 @@ A fix needs four parts, and none was built:
 
 `TestP5OutlastsAProposerThatDiesBeforeItsSwap` shows it.
 
-The random mixture of faults can meet it too. In one run of seed 2, a cut between the primary and a secondary healed after the secondary had been evicted from three of eight shards. Two control members
-were then killed, the primary a second later, and the members started again. The other five shards waited until it returned, and every check of safety held. That it had left intents for those five is inferred from the logs,
-and the newer rules of witnesses could have given the same message. Whether it is more frequent than at 7647529 is not known.
+The random mixture of faults can still meet it, if it kills the control members just as a primary begins a swap, and then that primary.
 `TestFaults` reports such a run as this bug, if a node logged the wait during that fault, and every check holds outside it. The other scenarios stay strict.

@@ -1,0 +1,94 @@
+package sim
+
+import "testing"
+
+// The primary invites a joiner during each of these faults, and proposes none.
+func TestS10AChangeThatWasGivenUpHoldsNoTakeover(t *testing.T) {
+	for name, fault := range map[string]string{
+		"a short cut":    "cut a c\nadvance 1s\nmend",
+		"a short pause":  "pause c\nadvance 1s\nresume c",
+		"a slow member":  "fsync c 300ms\nadvance 4s",
+		"a lone outcast": "isolate c\nadvance 1s\nmend",
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=6
+				load 20ms
+				advance 2s
+				store down
+				advance 2s
+				`+fault+`
+				advance 1s
+				kill a
+				advance 1s
+				restart-store
+				store up
+				within 3s primary!=a writable=yes
+			`)
+		})
+	}
+}
+
+func TestS10ASuspicionThatHasPassedHoldsNoEviction(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		store down
+		advance 2s
+		mute a c
+		advance 1s
+		mend
+		advance 1s
+		kill c
+		restart-store
+		store up
+		within 3s epoch=2 writable=yes
+	`)
+}
+
+// The simulator fails each of these if b and c give epoch 2 out again.
+func TestS10AnIntentThatLedToASwapIsNotWithdrawn(t *testing.T) {
+	for name, before := range map[string]string{
+		"the first":                    "",
+		"after one that was withdrawn": "cut-store a\nadvance 2s\ncut a c\nadvance 1s\nmend\nadvance 2s",
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=6
+				`+before+`
+				expect epoch=1
+				cut-store b c
+				drop a,f1,f2,f3 b Announce Append Feed Offer
+				cut c a,b,f1,f2,f3
+				within 3s epoch=2
+				advance 50ms
+				isolate a,f1,f2,f3
+				restart-store 1
+				mend-store b c
+				heal b c
+				advance 8s
+				expect epoch=2 primary=a
+			`)
+		})
+	}
+}
+
+// The primary is back before b learns that it has won, so b gives its takeover up.
+func TestS10ASwapOfUnknownOutcomeIsNotWithdrawn(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		advance 2s
+		store loses-replies
+		cut-store a c f1 f2 f3
+		mute a b,c
+		within 3s epoch=2 primary=b
+		heal a b,c
+		advance 1s
+		cut b a,c,f1,f2,f3
+		store up
+		within 3s b.config=current
+		cut-store b
+		restart-store 1
+		mend-store a c f1 f2 f3
+		during 8s epoch=2 primary=b
+	`)
+}
