@@ -59,9 +59,9 @@ type Client struct {
 	*Session
 	router  *route.Router
 	birth   route.Birth
+	start   *route.Session // Positions from after the birth, for tokens.
 	shards  int
 	timeout time.Duration
-	doubts  doubts
 }
 
 // Dial connects to a cluster through any node's address, or through the first
@@ -77,7 +77,7 @@ func Dial(ctx context.Context, addr string, opts Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{router: router, birth: birth, shards: router.Layout().Shards(), timeout: opts.Timeout}
-	c.Session = c.NewSession()
+	c.Session, c.start = c.NewSession(), c.NewSession().seen
 	return c, nil
 }
 

@@ -3,7 +3,9 @@ package cascade_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +13,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/knownbug"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 func testNoOptionCancelsAnother(t *testing.T, c *cascade.Client) {
@@ -57,16 +59,35 @@ func testExpirySurvivesBeingWrittenBack(t *testing.T, c *cascade.Client) {
 	}
 }
 
-// A new client reads nothing from before its start. Whoever takes over its token should not either.
+// A new client reads nothing from before its start, and neither does whoever takes over its token.
 func testANewClientsTokenCoversItsStart(t *testing.T, cluster *devcluster.Cluster) {
-	bug := knownbug.Open(t, "go-token-omits-start")
-	before := connect(t, cluster.Addr())
-	must(before.Put(t.Context(), "start", nil))
-	restarted := connect(t, cluster.Addr())
-	heir := before.NewSession()
-	check(heir.Resume(restarted.Token("start")))
-	if heir.Token("start") == before.NewSession().Token("start") {
-		bug.Error("the token binds its bearer to nothing")
+	ctx, before, id := t.Context(), connect(t, cluster.Addr()), cascade.RequestID("start")
+	first := must(before.Put(ctx, "{start}", nil, id))
+	last := must(before.Put(ctx, "{start}", nil))
+	for name, export := range map[string]func(*cascade.Client) string{
+		"of a key":      func(c *cascade.Client) string { return c.Token("{start}") },
+		"of all shards": func(c *cascade.Client) string { return c.Token() },
+		"after a repeat": func(c *cascade.Client) string {
+			must(c.Put(ctx, "{start}", nil, id))
+			return c.Token("{start}")
+		},
+		"after an old event": func(c *cascade.Client) string {
+			for _, err := range c.Watch(ctx, cascade.Feed{Tag: "start", After: first.Position - 1}) {
+				check(err)
+				break
+			}
+			return c.Token("{start}")
+		},
+		"of a closed client": func(c *cascade.Client) string {
+			c.Close()
+			return c.Token("{start}")
+		},
+	} {
+		began, heir := time.Now(), before.NewSession()
+		check(heir.Resume(export(connect(t, cluster.Addr()))))
+		if got := heir.Position(last.Shard); got < last.Position && time.Since(began) < shard.MaxAge {
+			t.Errorf("the token %s lets its bearer read position %d, from before %d", name, got, last.Position)
+		}
 	}
 }
 
@@ -102,7 +123,6 @@ func testRepeatStaysUnknown(t *testing.T, cluster *devcluster.Cluster) {
 
 // A write is repeated by another client, whose token may not write.
 func TestARefusedTokenDoesNotSpeakForAnotherClientsWrite(t *testing.T) {
-	bug := knownbug.Open(t, "refused-token-says-never-written")
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Secure: true})
 	dial := func(access auth.Access) *cascade.Client {
 		c := must(cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{Credentials: cluster.Master.Client(access.String())}))
@@ -112,7 +132,9 @@ func TestARefusedTokenDoesNotSpeakForAnotherClientsWrite(t *testing.T) {
 	first, second := dial(auth.ReadWrite), dial(auth.ReadOnly)
 	pay := cascade.IncrementOp("balance", 100, cascade.RequestID("payment"))
 	must(first.Batch(t.Context(), pay))
-	if _, err := second.Batch(t.Context(), pay); err != nil && !errors.Is(err, cascade.ErrUnknown) {
-		bug.Errorf("the repeat of a committed write got %v", err)
+	_, err := second.Batch(t.Context(), pay)
+	if wantError(t, err, cascade.ErrUnknown); errors.Is(err, cascade.ErrNoPerm) || !strings.Contains(fmt.Sprint(err), "NOPERM") {
+		t.Errorf("the repeat of a committed write got %v", err)
 	}
+	wantError(t, failure(second.Put(t.Context(), "balance", nil)), cascade.ErrNoPerm)
 }

@@ -1,6 +1,10 @@
 package cascade
 
-import "github.com/cascade-kv/cascade/internal/route"
+import (
+	"sync/atomic"
+
+	"github.com/cascade-kv/cascade/internal/route"
+)
 
 // Session remembers the highest position that it has read or written in each
 // shard, so its reads never go backwards and always show its own writes. It is
@@ -8,6 +12,9 @@ import "github.com/cascade-kv/cascade/internal/route"
 type Session struct {
 	client *Client
 	seen   *route.Session
+	// looksBack says that seen may have a position from before the client's start: that
+	// of a feed's event, or the first outcome of a repeated write.
+	looksBack atomic.Bool
 }
 
 // NewSession returns an empty session that shares the client's connections.
@@ -17,12 +24,16 @@ func (c *Client) NewSession() *Session {
 
 // Token exports the session as a short URL-safe string, for Resume in any
 // client of the same cluster. Given keys, it covers only their shards.
+//
+// In a client's first five seconds, Token may wait for a read of the shards that
+// the session has not used, and at most until those seconds are over. Name the
+// keys to keep that short.
 func (s *Session) Token(keys ...string) string {
 	shards := make([]ShardID, len(keys))
 	for i, key := range keys {
 		shards[i] = s.client.ShardOf(key)
 	}
-	return s.seen.Token(shards...)
+	return s.coveringStart(shards).Token(shards...)
 }
 
 // Resume merges a token into the session. One that is malformed, altered or

@@ -95,6 +95,7 @@ func (s *Session) follow(ctx context.Context, feed Feed, opts []ReadOption, yiel
 		for _, entry := range result.Response.Entries {
 			event := Event{Shard: req.Shard, Position: entry.Position, Changes: changesOf(entry, req.Tag)}
 			if plan.Session != nil {
+				s.looksBack.Store(true)
 				plan.Session.Observe(event.Shard, event.Position) // A read prompted by an event must show it.
 			}
 			if len(event.Changes) > 0 && !yield(event, nil) {

@@ -62,7 +62,7 @@ func (s *Session) Batch(ctx context.Context, ops ...Op) (Written, error) {
 	plan.Session = s.seen
 	result := s.client.router.Do(ctx, &w.req, plan)
 	if w.req.Write.Repeat {
-		s.client.doubts.widen(result.Err)
+		widen(result.Err)
 	}
 	return writtenOf(&result)
 }
@@ -84,7 +84,7 @@ func (s *Session) BatchAsync(done func(Written, error), ops ...Op) {
 	defer w.recycle()
 	var to route.Receiver = writtenFunc(done)
 	if w.req.Write.Repeat {
-		to = namedFunc{&s.client.doubts, done}
+		to = namedFunc(done)
 	}
 	s.client.router.Submit(&w.req, route.Plan{Timeout: s.client.timeout, Session: s.seen}, to)
 }
@@ -128,6 +128,9 @@ func (s *Session) newWriter(ops []Op) (*writer, error) {
 	}
 	// The caller may have sent this id before, so that attempt may be on its way.
 	write.ID, write.Repeat = id.value, id.given
+	if id.given {
+		s.looksBack.Store(true)
+	}
 	w.req = wire.Request{Verb: wire.Change, Shard: write.Ops[0].Shard(s.client.shards), Write: write}
 	return w, nil
 }

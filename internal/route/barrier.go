@@ -43,8 +43,8 @@ func (s *Session) CapNow(maxAge time.Duration) time.Duration {
 	return s.Cap(maxAge, clock.Now())
 }
 
-// behindBarrier reports that a barrier still binds reads, so that positions cannot stand for the session.
-func (s *Session) behindBarrier() bool { return s.CapNow(shard.MaxAge) < shard.MaxAge }
+// BehindBarrier reports that a barrier still binds reads, so that positions cannot stand for the session.
+func (s *Session) BehindBarrier() bool { return s.CapNow(shard.MaxAge) < shard.MaxAge }
 
 func (s *Session) raiseBarrier(at shard.Instant) {
 	for old := s.barrier.Load(); old < int64(at) && !s.barrier.CompareAndSwap(old, int64(at)); {

@@ -35,12 +35,13 @@ func NewSession(cluster shard.ClusterID, shards int) *Session {
 // After returns the least position that the session's next read may reflect.
 func (s *Session) After(id shard.ID) shard.Position {
 	if claimed := s.claimed.Load(); claimed != nil {
-		return max(s.observed(id), claimed.observed(id))
+		return max(s.Observed(id), claimed.Observed(id))
 	}
-	return s.observed(id)
+	return s.Observed(id)
 }
 
-func (s *Session) observed(id shard.ID) shard.Position {
+// Observed is After without the positions that only a token has named.
+func (s *Session) Observed(id shard.ID) shard.Position {
 	if int(id) >= s.shards {
 		return 0
 	}
@@ -62,7 +63,7 @@ func (s *Session) warm(id shard.ID) {
 
 // Observe records a position. Call it before the answer reaches its caller.
 func (s *Session) Observe(id shard.ID, position shard.Position) {
-	if position <= s.observed(id) || int(id) >= s.shards {
+	if position <= s.Observed(id) || int(id) >= s.shards {
 		return
 	}
 	slot := &s.pages[id/pageShards]
@@ -98,7 +99,7 @@ func (s *Session) claim(token *Session) {
 // whatever true position it stood for or had replaced.
 func (s *Session) Disown(id shard.ID, position shard.Position) {
 	claimed := s.claimed.Load()
-	if claimed == nil || position <= s.observed(id) || claimed.observed(id) != position {
+	if claimed == nil || position <= s.Observed(id) || claimed.Observed(id) != position {
 		return
 	}
 	s.raiseBarrier(clock.Now())
@@ -119,6 +120,11 @@ const driftShare = 500
 // Cap lowers a read's greatest age to b's own. The node counts back from the
 // read's arrival, which is later than now, so delay only makes the cap stricter.
 func (b Birth) Cap(maxAge time.Duration) time.Duration { return capAge(maxAge, time.Since(b.at)) }
+
+// Left returns for how much longer Cap lowers the default age.
+func (b Birth) Left() time.Duration {
+	return max(0, shard.MaxAge+shard.MaxAge/(driftShare-1)-time.Since(b.at))
+}
 
 func capAge(maxAge, age time.Duration) time.Duration {
 	if maxAge > shard.MaxAge {

@@ -34,7 +34,7 @@ var tokenEncoding = base64.RawURLEncoding.Strict()
 
 // Token exports the session's positions for these shards, or for all if none is named.
 func (s *Session) Token(only ...shard.ID) string {
-	if s.behindBarrier() {
+	if s.BehindBarrier() {
 		return s.BarrierToken()
 	}
 	raw := s.tokenHead(tokenVersion)

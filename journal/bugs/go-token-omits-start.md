@@ -1,19 +1,20 @@
-# A new Go client's token does not cover the client's start
+# A new Go client's token did not cover the client's start
 
-Status: open.
+Status: fixed.
 
 This was found by reading, after the same flaw was shown on Redis connections. A new client caps each read's age at its own, so a restarted program sees nothing older than
-it saw before. A token that it exports in its first 5 s lists only the shards that it has touched since. Another client that resumes the token can read
+it saw before. A token that it exported in its first 5 s listed only the shards that it had touched since. Another client that resumed the token could read
 any other shard from before the restart, by up to 5 s.
 
-Three fixes were worked through, and none was built.
+`Token` now learns a position from after the start for each shard that lacks one. A feed's event and the outcome of a repeated write may be older than the start, so they do not count.
+If over 128 shards lack one, or a read fails, it waits until the client is 5 s old. From then on no read anywhere can be older than the start.
 
 | Option | Why not |
 |---|---|
-| Learn the positions first, as `CS.TOKEN` does | `Token` has no context and no error, and may be called from callbacks that must not block. |
 | Export the token that stands for everything committed so far | A session that resumes such a token exports one again. In a cookie it would go round for ever, and make all of that user's reads wait for the primary after any restart. |
 | Put the time of the start in the token | Released clients and nodes refuse a new format, and they run beside new ones exactly when those have just started. |
 
-Until then, read the keys before exporting a token for them, or keep the token from before the restart.
+The cost is that `Token` can block in a client's first 5 s, also in a callback. Without keys, in a cluster of over 128 shards, it waits for the rest of them. In a smaller cluster
+such a token lists every shard.
 
-`TestCluster/ANewClientsTokenCoversItsStart` shows it, and is expected to fail.
+`TestCluster/ANewClientsTokenCoversItsStart` shows it.

@@ -1,0 +1,67 @@
+package cascade
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A new client reads nothing from before its start (R3), and neither may the bearer of its
+// token. Once the client is as old as a read may be, every read anywhere keeps that rule.
+// Until then a token needs a position from after the start for each of its shards.
+
+// maxStartShards have positions that always fit a cookie.
+const maxStartShards = 128
+
+// coveringStart returns positions that stand for the session and for its client's start, in
+// these shards or in all. It learns those that it lacks, or else waits until none is needed.
+func (s *Session) coveringStart(only []ShardID) *route.Session {
+	c := s.client
+	if c.birth.Left() == 0 || s.seen.BehindBarrier() {
+		return s.seen
+	}
+	lacking := slices.Compact(slices.Sorted(slices.Values(only)))
+	for id := ShardID(0); len(only) == 0 && int(id) < c.shards; id++ {
+		lacking = append(lacking, id)
+	}
+	lacking = slices.DeleteFunc(lacking, func(id ShardID) bool { return s.seen.Observed(id) != 0 && !s.looksBack.Load() })
+	if len(lacking) > maxStartShards || !c.learnStart(lacking) {
+		time.Sleep(c.birth.Left())
+		return s.seen
+	}
+	covering := c.NewSession().seen
+	covering.Merge(s.seen)
+	for _, id := range lacking {
+		covering.Observe(id, c.start.After(id))
+	}
+	return covering
+}
+
+// learnStart reads those of the shards that c.start lacks, and reports that it has them all.
+func (c *Client) learnStart(shards []ShardID) bool {
+	left := c.birth.Left()
+	if left == 0 {
+		return false
+	}
+	shards = slices.DeleteFunc(slices.Clone(shards), func(id ShardID) bool { return c.start.After(id) != 0 })
+	answered := make(chan bool, len(shards))
+	for _, id := range shards {
+		req := wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{shard.KeyIn(id, c.shards)}, MaxAge: c.birth.Cap(shard.MaxAge)}
+		c.router.Submit(&req, route.Plan{Timeout: left, Session: c.start}, route.ReceiverFunc(func(r *route.Result) { answered <- r.Err == nil }))
+	}
+	over := time.After(left) // The caller may be a callback, which holds up the answers.
+	for range shards {
+		select {
+		case ok := <-answered:
+			if !ok {
+				return false
+			}
+		case <-over:
+			return false
+		}
+	}
+	return true
+}
