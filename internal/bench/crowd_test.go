@@ -15,14 +15,14 @@ import (
 )
 
 func crowdLoad(w Workload) Options {
-	opts := smallLoad(w)
+	opts := lightLoad(w)
 	opts.Clients = 10
 	return opts
 }
 
 func TestTheCrowdMakesAllWritesAndAFifthOfTheReads(t *testing.T) {
 	f, opts := &fakeCluster{far: true}, crowdLoad(Plain)
-	opts.Duration = time.Second
+	opts.Duration = 2 * time.Second
 	r := mustRun(t, f.start(t, 4), opts)
 	if !r.Passed {
 		t.Fatalf("problems %q", r.Problems)
@@ -54,7 +54,7 @@ func TestTheCrowdMakesAllWritesAndAFifthOfTheReads(t *testing.T) {
 
 func TestWrongAnswersToTheCrowdFailTheRun(t *testing.T) {
 	opts := crowdLoad(Murmur)
-	opts.ReadRate, opts.Scratch = 0, true
+	opts.WriteRate, opts.ReadRate, opts.Scratch = 1000, 0, true
 	if r := mustRun(t, (&fakeCluster{lie: onWrite(shard.OpIncrement, again)}).start(t, 2), opts); r.Passed || r.Wrong.Count == 0 {
 		t.Fatalf("passed %v with %d wrong answers", r.Passed, r.Wrong.Count)
 	}
@@ -81,10 +81,10 @@ func TestTimelineWithAReconnectionABurstAndPings(t *testing.T) {
 		t.Fatal(err)
 	}
 	go Echo(t.Context(), echo) //nolint:errcheck // Without it, no ping is counted.
-	const step = 500 * time.Millisecond
+	const step = time.Second
 	f, opts := new(fakeCluster), crowdLoad(Murmur)
 	opts.Duration, opts.Warmup, opts.ReconnectAt, opts.Ping = 4*step, step, step, []string{echo.LocalAddr().String()}
-	opts.WriteRate, opts.Burst = 300, Burst{WriteRate: 1200, At: 2 * step, For: step}
+	opts.WriteRate, opts.ReadRate, opts.Burst = 150, 100, Burst{WriteRate: 600, At: 2 * step, For: step}
 	m, err := RunTimeline(t.Context(), f.start(t, 4), opts, step)
 	if err != nil {
 		t.Fatal(err)

@@ -18,8 +18,8 @@ func TestABurstThroughRESPPassesTheSameChecks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	opts.Credentials, opts.Duration, opts.WriteRate, opts.ReadRate = credentials, 1500*time.Millisecond, 50, 50
-	opts.Burst = Burst{WriteRate: 400, ReadRate: 2000, At: 500 * time.Millisecond, For: time.Second, RESP: true}
+	opts.Credentials, opts.Duration, opts.WriteRate, opts.ReadRate = credentials, 4*time.Second, 15, 15
+	opts.Burst = Burst{WriteRate: 135, ReadRate: 670, At: time.Second, For: 3 * time.Second, RESP: true}
 	m, err := RunTimeline(t.Context(), c.Addr(), opts, opts.Burst.At)
 	if err != nil {
 		t.Fatal(err)

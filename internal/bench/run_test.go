@@ -19,6 +19,14 @@ func smallLoad(w Workload) Options {
 	return Options{Workload: w, Seed: 1, Duration: 400 * time.Millisecond, Keys: 20, ValueBytes: 50, WriteRate: 1000, ReadRate: 3000}
 }
 
+// lightLoad is for runs that must pass. A client sheds what its own machine is too slow for, and
+// smallLoad takes most of a processor under the race detector.
+func lightLoad(w Workload) Options {
+	opts := smallLoad(w)
+	opts.WriteRate, opts.ReadRate = 200, 300
+	return opts
+}
+
 func mustRun(t *testing.T, addr string, opts Options) *Report {
 	t.Helper()
 	r, err := Run(t.Context(), addr, opts)
@@ -32,7 +40,7 @@ func TestHonestClusterPassesAlsoWithOldData(t *testing.T) {
 	for _, w := range []Workload{Plain, Murmur} {
 		t.Run(string(w), func(t *testing.T) {
 			addr := new(fakeCluster).start(t, 4)
-			open, closed := smallLoad(w), smallLoad(w)
+			open, closed := lightLoad(w), lightLoad(w)
 			closed.WriteRate, closed.ReadRate, closed.Writers, closed.Readers = 0, 0, 4, 4
 			for _, opts := range []Options{open, open, closed} {
 				r := mustRun(t, addr, opts)
@@ -141,7 +149,7 @@ func TestPlantedWrongAnswersFailTheRun(t *testing.T) {
 
 func TestSlowFollowersMissTheLimitButPass(t *testing.T) {
 	const delay = 60 * time.Millisecond
-	opts := smallLoad(Plain)
+	opts := lightLoad(Plain)
 	opts.ReadRate = 0
 	r := mustRun(t, (&fakeCluster{delay: delay}).start(t, 2), opts)
 	if !r.Passed || r.Held || r.Lag.Excess.P50 < MillisOf(delay/2) {
@@ -164,7 +172,7 @@ func TestRefusalsCountAsLate(t *testing.T) {
 }
 
 func TestNewcomersDoNotCountAsLagging(t *testing.T) {
-	if r := mustRun(t, (&fakeCluster{joining: "n04"}).start(t, 2), smallLoad(Plain)); !r.Passed || r.Lag.Late != 0 {
+	if r := mustRun(t, (&fakeCluster{joining: "n04"}).start(t, 2), lightLoad(Plain)); !r.Passed || r.Lag.Late != 0 {
 		t.Fatalf("passed %v, late share %v", r.Passed, r.Lag.Late)
 	}
 }

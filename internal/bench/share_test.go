@@ -65,11 +65,14 @@ func TestPartsCoverEveryNodeOnceAndKnowOnlyTheirGroups(t *testing.T) {
 	}
 }
 
+const stageLength = 800 * time.Millisecond
+
 // runParts runs a generator in each of the fake cluster's two regions, and returns their files.
 func runParts(t *testing.T, f *fakeCluster) []string {
 	t.Helper()
 	f.far = true
-	addr, start, opts := f.start(t, 4), time.Now().Add(2*time.Second), smallLoad(Murmur)
+	addr, start, opts := f.start(t, 4), time.Now().Add(2*time.Second), lightLoad(Murmur)
+	opts.Duration = stageLength
 	var paths []string
 	var running sync.WaitGroup
 	for _, region := range []shard.Region{"here", "there"} {
@@ -100,7 +103,7 @@ func mustMerge(t *testing.T, paths []string, s Selection) *Merged {
 }
 
 func TestMergeAddsUpTheParts(t *testing.T) {
-	paths, last := runParts(t, new(fakeCluster)), Selection{From: 1600 * time.Millisecond}
+	paths, last := runParts(t, new(fakeCluster)), Selection{From: 4 * stageLength}
 	both, near, far := mustMerge(t, paths, last), mustMerge(t, paths[:1], last), mustMerge(t, paths[1:], last)
 	all, a, b := both.Stages[0], near.Stages[0], far.Stages[0]
 	if !both.Passed || len(both.Stages) != 1 || len(both.Timeline) != 2 {
