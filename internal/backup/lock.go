@@ -24,6 +24,7 @@ type lock struct {
 	version shard.Position // Zero if there is no lock.
 	readAt  shard.Position
 	seen    shard.Generation // The shard's, when the run last looked.
+	counted bool             // The run means to skip rows that an earlier one stored.
 }
 
 // lockValue is what a lock's row holds.
@@ -38,6 +39,9 @@ func (l *lock) check() shard.Op { return shard.Unchanged(l.key, l.version, l.rea
 
 // intact reports that the shard has every row that was counted as stored. An accepted loss would have changed its generation.
 func (l *lock) intact() bool { return l.seen == l.Generation }
+
+// lostBelow reports an accepted loss that the shard's renewal would hide.
+func (l *lock) lostBelow() bool { return l.seen != 0 && l.seen < l.Generation }
 
 // opened reports, of a restore that has begun, that the shard has lost its lock: at the end, or in an accepted loss. It may be in use
 // and so gets no more rows, which could undo a delete. Either came with a generation. Without one, an earlier release has not locked it yet.

@@ -117,6 +117,34 @@ func TestARestoreThatHasBegunHoldsEveryShard(t *testing.T) {
 	}
 }
 
+func TestStatusNamesTheShardsThatARestoreHolds(t *testing.T) {
+	e := newEmptied(t)
+	await := func(locked int) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(retryPause) {
+			var named []shard.ID
+			problems := survey.All(t.Context(), e.router).Problems()
+			for _, p := range problems {
+				if strings.Contains(p.Advice, "--resume") {
+					named = p.Shards
+				}
+			}
+			if len(named) == locked {
+				return
+			}
+			if time.Now().After(deadline) {
+				t.Fatalf("%d shards are locked, and the problems are %+v", locked, problems)
+			}
+		}
+	}
+	killed := begun(t, e.Cluster, e.dir)
+	await(e.shards)
+	must(t, e.renewAll(t.Context(), killed.locks))
+	await(e.shards)
+	e.resume(t)
+	await(0)
+}
+
 func TestARunThatWasOverruledChangesNothing(t *testing.T) {
 	t.Parallel()
 	for name, stall := range map[string]func(*testing.T, *emptied) (wake func() error){
@@ -265,12 +293,37 @@ func TestARenewalDoesNotHideThatRowsWereLost(t *testing.T) {
 	e.resume(t)
 }
 
+// As above, but the loss comes after the resumed run has taken its locks.
+func TestALossJustBeforeARenewalIsNoticed(t *testing.T) {
+	e := newEmptied(t)
+	r, err := e.newRestore(t.Context(), e.dir)
+	must(t, err)
+	between := shard.Generation(0).AfterRenewal()
+	r.manifest.Shards[0].Position = between.Origin()
+	must(t, r.begin(t.Context(), false))
+	r.through = r.rows
+	must(t, r.mark(t.Context(), r.through))
+	lost := *r.locks[0]
+	lost.Generation = between
+	must(t, e.renewAll(t.Context(), []*lock{&lost, nil, nil}))
+	_, err = r.finish(t.Context())
+	wantError(t, err, "with a loss")
+	e.resume(t)
+}
+
 func TestAShardThatHasLostItsLockIsNotRenewed(t *testing.T) {
 	e := newEmptied(t)
 	r := begun(t, e.Cluster, e.dir)
 	lost := r.locks[(int(r.head.shard)+1)%e.shards]
 	must(t, e.write(t.Context(), lost.check(), shard.Op{Kind: shard.OpDelete, Key: lost.key}))
 	wantError(t, e.renewAll(t.Context(), r.locks), "with a loss")
+
+	// The run may have read the lock just before the loss. No write commits until a renewal has ended.
+	primary := survey.Shard(t.Context(), e.router, lost.shard).Config(lost.shard).Primary().Node
+	if late := e.router.Do(t.Context(), &wire.Request{Verb: wire.Renew, Shard: lost.shard, Generation: lost.Generation}, route.Plan{Node: primary}); late.Err != nil {
+		t.Fatal(late.Err)
+	}
+	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: e.key(lost.shard)}))
 	if at, err := e.committed(t.Context(), lost.shard); err != nil || at.Generation().Renewed() {
 		t.Errorf("the shard passes for a finished one, at %v: %v", at, err)
 	}

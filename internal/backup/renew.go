@@ -63,7 +63,7 @@ func (c *Cluster) renew(ctx context.Context, l *lock) (done bool, err error) {
 	if l.seen = at.Generation(); l.seen >= l.Generation {
 		return true, nil
 	}
-	if !rows[0].Exists() { // Renewed without its lock, it would pass for a shard that has all its rows.
+	if !rows[0].Exists() || l.counted && l.lostBelow() { // Once renewed, it would pass for a shard that has all its rows.
 		return true, lostDuringRestore(l.shard)
 	}
 	primary := survey.Shard(ctx, c.router, l.shard).Config(l.shard).Primary().Node

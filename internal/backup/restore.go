@@ -212,10 +212,15 @@ func (r *restore) anyRenewed(ctx context.Context) (bool, error) {
 // finish stores the rows that are missing, and opens the shards.
 func (r *restore) finish(ctx context.Context) (Loaded, error) {
 	// A renewal would hide a loss that came before it, so the count goes back first.
-	if r.through > 0 && slices.ContainsFunc(r.locks, func(l *lock) bool { return l != nil && l.seen != 0 && l.seen < l.Generation }) {
+	if r.through > 0 && slices.ContainsFunc(r.locks, func(l *lock) bool { return l != nil && l.lostBelow() }) {
 		r.through = 0
 		if err := r.mark(ctx, 0); err != nil {
 			return Loaded{}, err
+		}
+	}
+	for _, l := range r.locks {
+		if l != nil {
+			l.counted = r.through > 0
 		}
 	}
 	var through atomic.Int64

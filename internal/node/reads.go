@@ -49,8 +49,9 @@ type gate struct {
 	applied atomic.Uint64
 	proven  atomic.Int64 // With anchor, the newest proof's freshness.Date.
 	anchor  atomic.Int64
-	wanted  atomic.Int64  // When a read last asked for an early proof.
-	openIn  atomic.Uint64 // The last shard.Generation in which no restore was found to hold the shard.
+	wanted  atomic.Int64           // When a read last asked for an early proof.
+	openIn  atomic.Uint64          // The last shard.Generation in which no restore was found to hold the shard.
+	lockKey atomic.Pointer[[]byte] // Its shard.RestoreLock, which takes a search.
 
 	mu      sync.Mutex
 	changed chan struct{} // Nil unless somebody waits.

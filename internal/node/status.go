@@ -32,7 +32,7 @@ func (n *node) describe(req *wire.Request, awaitTurn func()) *wire.Response {
 	case wire.Time:
 		out.Clock, out.Wall = clock.Now(), n.toldTime()
 	case wire.Renew:
-		n.engine.step(func(c *core.Core) { c.Renew(req.Shard, req.Generation) })
+		err = n.renew(req.Shard, req.Generation)
 	case wire.Describe:
 		out.Document, err = n.encodeLayout()
 	case wire.Revise:
@@ -74,6 +74,7 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 		status.Store.Boots = n.folder.Boots()
 	}
 	n.misfits.explain(status.Copies)
+	n.reads.explainLocks(status.Copies)
 	status.Expiring, status.Layout = n.credentials.Expiring(), n.layoutVersion()
 	status.Counts.Reads, status.Counts.RefusedReads = n.reads.served.Load(), n.reads.refused.Load()
 	status.Counts.TreeBytes += n.snapshotBytes.Load()

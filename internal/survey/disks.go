@@ -24,5 +24,5 @@ func (s *Survey) refusing(id shard.ID) string {
 	return ""
 }
 
-// TakesWrites reports that a shard is writable, and that no disk makes it turn writes away.
+// TakesWrites reports that a shard is writable, and that no disk or restore makes it turn writes away.
 func (s *Survey) TakesWrites(id shard.ID) bool { return s.Writable(id) && s.refusing(id) == "" }

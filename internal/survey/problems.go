@@ -8,6 +8,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Severity orders problems, worst first.
@@ -159,6 +160,8 @@ func (s *Survey) examineSyncSet(f *findings, id shard.ID, spread bool) {
 	case !s.Writable(id):
 		f.add(finding{Outage, ShardsUnwritable, "no writes are taken", "A failover takes seconds. If this lasts, start the members and the control store; " +
 			`if no member's disk is left, see "cascade recover --help".`}, config.Primary().Node, id)
+	case s.refusing(id) == wire.Restoring:
+		f.add(finding{Outage, ShardsUnwritable, wire.Restoring, `Wait for "cascade restore". If it was interrupted, run it again with --resume.`}, "", id)
 	case s.refusing(id) != "":
 		f.add(finding{Outage, ShardsUnwritable, s.refusing(id), "Reads go on, and writes resume by themselves once that disk is put right."}, "", id)
 	}

@@ -99,6 +99,9 @@ type CopyStatus struct {
 	Trail     Trail          `json:"trail,omitzero"`     // Only for Examine.
 }
 
+// Restoring is the Refusing of a shard that a restore has locked.
+const Restoring = "a restore has not finished, so reads and writes are refused"
+
 // Past is what a copy knows of the configs that a lost control store held.
 type Past struct {
 	Seats  shard.Seats  `json:"seats"`

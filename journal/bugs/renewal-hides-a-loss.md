@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** A shard without its lock is not renewed, and the run ends with an error. If a shard is in a generation below its lock's although rows have been counted, the count goes back to zero before the renewal.
 
-**Cost.** None, but for the rows that are stored again. A reading of the code shows two windows that are left: a loss between the last read of a lock and its renewal, and a loss into a lower generation between a resumed run's taking of its locks and their renewal. Neither has been reproduced.
+A loss could also come between those looks and the renewal. So a primary ignores a renewal of a shard that has no lock, and a run that counts on stored rows ends with an error if its last look finds a lower generation.
 
-**Test.** `TestAShardThatHasLostItsLockIsNotRenewed` and `TestARenewalDoesNotHideThatRowsWereLost`.
+**Cost.** None, but for the rows that are stored again.
+
+**Test.** `TestAShardThatHasLostItsLockIsNotRenewed`, `TestARenewalDoesNotHideThatRowsWereLost` and `TestALossJustBeforeARenewalIsNoticed`.
