@@ -70,7 +70,7 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 		status.Counts.Writes = n.reads.meter.Writes()
 		inStep(status.Copies)
 	})
-	if status.Rebuilding() {
+	if status.Rebuilding() || status.Boot != 0 && n.layout.Load().Basis != 0 {
 		status.Store.Boots = n.folder.Boots()
 	}
 	n.misfits.explain(status.Copies)

@@ -38,7 +38,18 @@ func (e evidence) wasLastListed(node shard.NodeID) bool {
 	return slices.ContainsFunc(e.past, func(s shard.Seat) bool { return s.Node == node && s.Epoch == last })
 }
 
-// lastSeated returns that config's members, and whoever an intent names for a later one (S10).
+// freed reports, of a node without a copy, that it gave the shard up by rule S11. It has the folder
+// from which it held its last remembered seat, and a log shows that a later config followed.
+func (e evidence) freed(node shard.NodeID) bool {
+	last, status := e.lastEpoch(), e.Status[node]
+	return status != nil && status.Store.Intact && status.Store.Floor == e.floor &&
+		slices.ContainsFunc(e.copies, func(c Copy) bool { return c.Last.Epoch > last }) &&
+		slices.ContainsFunc(e.past, func(s shard.Seat) bool {
+			return s.Node == node && s.Epoch == last && slices.Contains(status.Store.Boots, s.Boot)
+		})
+}
+
+// lastSeated returns the last remembered config's members, and whoever an intent names for a later one (S10).
 func (e evidence) lastSeated() (nodes []shard.NodeID) {
 	last := e.lastEpoch()
 	for _, s := range e.past {

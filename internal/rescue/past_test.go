@@ -151,16 +151,41 @@ func TestCopiesOfAnEarlierReleaseMayHaveBeenRefilled(t *testing.T) {
 
 // The shard moved from x and y under an earlier release, which saved no seats. Only d remembers a config.
 func TestMembersThatFreedAShardAreNotBlind(t *testing.T) {
-	bug := knownbug.Open(t, "freed-members-count-as-silent")
-	s := newScene()
-	s.restart(at(9, 5), "a", "b", "c", "e")
-	s.restart(at(2, 1), "d")
-	s["d"].Copies[0].Past = &wire.Past{Seats: shard.Seats{Proven: 1}.With(shard.Config{Epoch: 1, Members: running("x", "y")})}
-	for _, freed := range []shard.NodeID{"x", "y"} {
-		s[freed] = &wire.NodeStatus{Node: freed, Store: s["a"].Store}
+	for name, c := range map[string]struct {
+		change func(scene, *wire.StoreStatus)
+		want   error
+	}{
+		"they have their folders":           {func(scene, *wire.StoreStatus) {}, nil},
+		"they have new ones":                {func(_ scene, s *wire.StoreStatus) { s.Boots = []shard.BootID{8} }, errMayLose},
+		"they have yet to offer a layout":   {func(_ scene, s *wire.StoreStatus) { s.Floor = 0 }, errMayLose},
+		"nothing shows that they were left": {func(s scene, _ *wire.StoreStatus) { s.restart(at(2, 1), "a", "b", "c", "e") }, errMayLose},
+	} {
+		s := newScene()
+		s.restart(at(9, 5), "a", "b", "c", "e")
+		s.restart(at(2, 1), "d")
+		s["d"].Copies[0].Past = &wire.Past{Seats: shard.Seats{Proven: 1}.With(shard.Config{Epoch: 1, Members: running("x", "y")})}
+		store := wire.StoreStatus{Floor: testFloor, Intact: true, Boots: []shard.BootID{7, 8}}
+		c.change(s, &store)
+		for _, freed := range []shard.NodeID{"x", "y"} {
+			s[freed] = &wire.NodeStatus{Node: freed, Store: store}
+		}
+		if _, err := s.evidence().derive(true); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
 	}
-	if _, err := s.evidence().derive(true); err != nil {
-		bug.Error(err)
+}
+
+// e was about to join a, and both have lost their disks. The planner has since added e as a new node.
+func TestAFormerJoinerIsNoNewcomer(t *testing.T) {
+	for joiner, want := range map[shard.NodeID]error{"d": nil, "e": errMayLose} {
+		s := afterRestart("a", "b", "c", "d", "e")
+		s["a"].Store.Intact, s["e"].Copies[0].Last = false, shard.Point{}
+		s.past("b").Intent = shard.Intent{Epoch: 5, Nodes: []shard.NodeID{"a", joiner}}
+		e := s.evidence()
+		e.Layout.Newcomers = map[shard.NodeID]bool{"e": true}
+		if _, err := e.derive(true); !errors.Is(err, want) {
+			t.Errorf("the intent names %s: got %v, want %v", joiner, err, want)
+		}
 	}
 }
 

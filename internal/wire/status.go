@@ -52,7 +52,7 @@ type StoreStatus struct {
 	Whole bool `json:"whole,omitempty"`
 	// Rebuilding stands in for the copies that a pulse leaves out. See NodeStatus.Rebuilding.
 	Rebuilding bool `json:"rebuilding,omitempty"`
-	// Boots are the runs whose writes its folder holds. They are given only while some copy has a Past.
+	// Boots are the runs whose writes its folder holds. They are given only while a rebuild is unfinished.
 	Boots []shard.BootID `json:"boots,omitempty"`
 	// Conflicts counts the logs that it has kept of copies which another history replaced.
 	Conflicts int `json:"conflicts,omitempty"`

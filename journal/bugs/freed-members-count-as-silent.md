@@ -1,13 +1,15 @@
-# After an upgrade, `recover` can ask for `--accept-loss` although every node has its disk
+# After an upgrade, `recover` asked for `--accept-loss` although every node had its disk
 
-Status: open.
+Status: fixed.
 
 **Found by** the second tester of the erasing fixes.
 
-**How it shows.** Shards had moved between nodes of 7647529 while an upgraded follower was down. The store was then lost, and every node returned. `recover` said that a write could be on the first members alone, which had freed those shards properly.
+**How it showed.** Shards had moved between nodes of 7647529 while an upgraded follower was down. The store was then lost, and every node returned. `recover` said that a write could be on the first members alone, which had freed those shards properly.
 
-**Cause.** The earlier release saved no seats, so the follower's old config passes for the last. A member of that config which answers without a copy counts as silent, since it may have lost its disk.
+**Cause.** The earlier release saved no seats, so the follower's old config passed for the last. A member of that config which answered without a copy counted as silent, since it might have lost its disk.
 
-**What is left.** Logs that show a later epoch could outrank the remembered config, but they do not say who its members were, so that needs an argument first.
+**Fix.** Such a member does not count if its folder has the run that the config listed, and a log shows a later epoch. It can then only have freed its copy. Heeding the logs alone would have excused an emptied member too.
 
-**Test.** `TestMembersThatFreedAShardAreNotBlind` is expected to fail.
+**Cost.** A node gives its runs throughout a rebuild. An earlier release gives none, so those members must be upgraded first.
+
+**Test.** `TestMembersThatFreedAShardAreNotBlind`.
