@@ -80,6 +80,11 @@ func (c *crew) spares(n Node) bool {
 	return len(c.hosts) > shard.FullSet || !c.cramped() && c.hosts[n.Host] > 1
 }
 
+// canRepay reports that the crew has more nodes than another in some region, and can give one without leaving it.
+func (c *crew) canRepay(other *crew) bool {
+	return slices.ContainsFunc(c.nodes, func(n Node) bool { return c.regions[n.Region] > max(1, other.regions[n.Region]) })
+}
+
 // spansBy reports that the crew would be within one region without n, and is not with it.
 func (c *crew) spansBy(n Node) bool { return c.regions[n.Region] == 1 && len(c.regions) <= 2 }
 

@@ -25,7 +25,7 @@ const (
 )
 
 // advanceMoves takes each moving shard to its next stage, once it is ready for that. A move whose
-// target closes or stops is called off, whether or not the shard takes writes.
+// target closes, stops or would take its second region is called off, whether or not the shard takes writes.
 func (l *Layout) advanceMoves(facts Facts) {
 	groups := l.plannedSets()
 	c, known := l.chooser(groups), map[GroupID]fitness{}
@@ -39,9 +39,10 @@ func (l *Layout) advanceMoves(facts Facts) {
 		id, other := shard.ID(i), home.Move.Other
 		switch home.Move.Stage {
 		case Copying:
-			if members := facts.Members(id); fit(other) < lasting && len(members) > 0 && l.atHome(id, members) {
+			narrows := l.spread(home.Group) && !l.spread(other)
+			if members := facts.Members(id); (narrows || fit(other) < lasting) && len(members) > 0 && l.atHome(id, members) {
 				l.Homes[id].Move = Move{}
-			} else if fit(other) == lasting || fit(other) > fit(home.Group) {
+			} else if !narrows && (fit(other) == lasting || fit(other) > fit(home.Group)) {
 				if caughtUp(facts, l.staying(other), id) || fit(home.Group) == unable && l.waitsForItsPlan(id) {
 					l.settleIn(facts, id, other, groups, c)
 				}
@@ -84,6 +85,23 @@ type burden struct {
 	shards   int
 	moves    int
 	movables []shard.ID
+	spread   bool // The group's shards commit only in two regions.
+}
+
+// takers returns the targets that may get a group's shards. Only an operator takes a shard's second region.
+func (b *burden) takers(targets []*burden) []*burden {
+	return slices.DeleteFunc(slices.Clone(targets), func(to *burden) bool { return b.spread && !to.spread })
+}
+
+// meanWeight is that of some groups, with one more that may be among them.
+func meanWeight(groups []*burden, also *burden) float64 {
+	sum, count := also.weight, 1.0
+	for _, b := range groups {
+		if b != also {
+			sum, count = sum+b.weight, count+1
+		}
+	}
+	return sum / count
 }
 
 func lighter(a, b *burden) int { return cmp.Compare(a.weight, b.weight) }
@@ -103,7 +121,6 @@ func (l *Layout) startMoves(facts Facts) {
 	targets := slices.DeleteFunc(slices.Clone(all), func(b *burden) bool {
 		return l.Groups[b.home.Group].Closing || l.expects(b.home.Group) || !l.running(facts, b.home.Group)
 	})
-	confined := slices.DeleteFunc(slices.Clone(targets), func(b *burden) bool { return len(l.crewOf(b.home.Group, facts.Answered).regions) > 1 })
 	full := func(b *burden) bool { return b.moves >= l.Policy.Moves }
 	room := &space{Layout: l, facts: facts}
 	room.relieve(all, targets, weights)
@@ -116,16 +133,15 @@ func (l *Layout) startMoves(facts Facts) {
 			return cmp.Or(First(l.Groups[b.home.Group].Closing, l.Groups[a.home.Group].Closing), lighter(a, b))
 		})
 		closing := l.Groups[from.home.Group].Closing
-		bar, takers := mean, targets
-		if closing && l.spread(from.home.Group) && len(confined) > 0 { // Only an operator takes a shard's second region.
-			takers = slices.DeleteFunc(slices.Clone(targets), func(b *burden) bool { return slices.Contains(confined, b) })
-		}
+		bar, takers := mean, from.takers(targets)
 		if len(takers) == 0 {
 			sources = slices.DeleteFunc(sources, func(b *burden) bool { return b == from })
 			continue
 		}
 		if closing && (len(l.Full) > 0 || len(takers) < len(targets)) {
 			bar = math.Inf(1) // The groups that can take shards take more than their share.
+		} else if len(takers) < len(targets) {
+			bar = max(mean, meanWeight(takers, from))
 		}
 		to := slices.MinFunc(takers, lighter)
 		i := from.choose(to, weights, bar, closing)
@@ -180,7 +196,7 @@ func (l *Layout) HoldsMoves(silent func(shard.NodeID) bool) bool {
 func (l *Layout) burdens(weights []float64) (all []*burden, mean float64) {
 	open := 0
 	for i, g := range l.EachGroup {
-		if all = append(all, &burden{home: Home{Group: i}}); !g.Closing {
+		if all = append(all, &burden{home: Home{Group: i}, spread: l.spread(i)}); !g.Closing {
 			open++
 		}
 	}

@@ -15,7 +15,7 @@ func (s *space) relieve(groups, targets []*burden, weights []float64) {
 			continue
 		}
 		slices.SortStableFunc(targets, lighter)
-		if i, to := s.findRoom(from, targets); to != nil {
+		if i, to := s.findRoom(from, from.takers(targets)); to != nil {
 			s.startMove(from, to, i, weights)
 		}
 	}

@@ -90,7 +90,9 @@ func (l *Layout) regroup(facts Facts) {
 			return
 		}
 	}
-	r.fill()
+	if r.fill(); r.supply() {
+		return
+	}
 	if !slices.ContainsFunc(r.open(), func(t *team) bool { return !t.lame() }) {
 		r.merge()
 		return
@@ -172,12 +174,13 @@ func (l *Layout) form(facts Facts, extra int) bool {
 }
 
 // confined counts the open teams that are within one region, in a cluster that needs two (S12).
+// One that has lost its second region is lame instead, and no excuse for another.
 func (r *roster) confined() (count int) {
 	if r.LocalSync || sameRegion(r.inService()) {
 		return 0
 	}
 	for _, t := range r.open() {
-		if sameRegion(t.nodes) {
+		if sameRegion(t.nodes) && !t.spread {
 			count++
 		}
 	}
@@ -291,14 +294,15 @@ func (r *roster) transferTo(to *team, open []*team, room *space) bool {
 }
 
 // mayTransfer holds if a transfer is worth the copies that it throws away. A new group takes its
-// share of every region. Any other takes only a spare node, or one of a region that it needs.
+// share of every region, but no node that it could repay only with the same. Any other takes only a spare node, or one of a region that it needs.
 // Absent nodes do not make a node spare.
 func (r *roster) mayTransfer(n Node, from, to *team) bool {
 	ahead, aheadThere := len(from.nodes)-len(to.nodes), from.regions[n.Region]-to.regions[n.Region]
 	spare := len(from.live.nodes) > r.Policy.groupSize()
 	worthwhile := spare && r.short(to) && (to.craves(n) || !to.lame())
 	if to.empty {
-		worthwhile = (aheadThere > 1 || ahead > 1 && aheadThere > 0 || to.craves(n) && ahead > 0) && (spare || len(from.live.nodes) == len(from.nodes))
+		trades := aheadThere > 1 && to.canRepay(&from.crew)
+		worthwhile = (trades || ahead > 1 && aheadThere > 0 || to.craves(n) && ahead > 0) && (spare || len(from.live.nodes) == len(from.nodes))
 	} else if from.empty {
 		worthwhile = worthwhile && ahead > 1
 	}

@@ -1,0 +1,102 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+func hostsIn(region shard.Region, names ...string) (nodes []Node) {
+	for _, name := range names {
+		nodes = append(nodes, nodeIn(region, name))
+	}
+	return nodes
+}
+
+// keepSecondRegions comes to rest, and requires that no shard which needs two regions stops needing them.
+func (m *model) keepSecondRegions() {
+	for range 200 {
+		before := m.layout
+		changed := m.round()
+		for id := range shard.ID(before.Shards()) {
+			if before.NeedsTwoRegions(id) && !m.layout.NeedsTwoRegions(id) {
+				m.t.Fatalf("one region will do for shard %d in %+v", id, m.layout)
+			}
+		}
+		if !changed {
+			return
+		}
+	}
+	m.t.Fatalf("the layout never rests: %+v", m.layout)
+}
+
+// mixed returns a cluster that began in one region, and the only group that has a far node.
+func mixed(t *testing.T, groups int) (*model, GroupID) {
+	m := newModel(t, Spec{Shards: 6}, hostsIn("r0", []string{"a", "b", "c", "d", "e", "f"}[:shard.FullSet*(groups-1)]...))
+	m.admit(append(hostsIn("r0", "g", "h"), nodeIn("r1", "x"))...)
+	m.settle()
+	l, far := m.layout, m.layout.GroupOf("x")
+	if len(l.Groups) != groups || !l.spread(far) || len(l.shardsIn(far)) == 0 {
+		t.Fatalf("the set-up gives %+v", l)
+	}
+	return m, far
+}
+
+func TestADeadFarNodeIsNoExcuseForAGroupWithinOneRegion(t *testing.T) {
+	m := newModel(t, Spec{Shards: 4}, append(hostsIn("r0", "a", "b", "c"), nodeIn("r1", "x")))
+	m.dead["x"] = true
+	m.rest()
+	m.admit(append(hostsIn("r0", "d", "e", "f"), nodeIn("r1", "y"))...)
+	if m.keepSecondRegions(); len(newRoster(m.layout, m).open()) > 1 {
+		t.Errorf("the groups are %+v", m.layout.Groups)
+	}
+}
+
+func TestNoShardIsMovedOutOfItsSecondRegion(t *testing.T) {
+	for name, pressure := range map[string]func(m *model){
+		"for balance": func(m *model) {
+			for _, id := range m.layout.shardsIn(1) {
+				m.weights[id] = 10
+			}
+		},
+		"for room": func(m *model) { m.size, m.disks = 1<<30, map[shard.NodeID]int64{"x": 3 << 30} },
+		"by a move that is under way": func(m *model) {
+			_ = m.edit(func(l *Layout) error { l.Homes[l.shardsIn(1)[0]].Move = Move{Stage: Copying}; return nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, _ := mixed(t, 2)
+			pressure(m)
+			m.keepSecondRegions()
+			m.requireWrites()
+		})
+	}
+}
+
+func TestTheOnlyGroupInTwoRegionsGetsTheNodesThatItLacks(t *testing.T) {
+	for _, groups := range []int{2, 3} {
+		for _, dies := range []bool{false, true} {
+			t.Run(fmt.Sprint(groups, " groups, dies ", dies), func(t *testing.T) {
+				m, far := mixed(t, groups)
+				nodes := m.layout.staying(far)
+				victim := nodes[slices.IndexFunc(nodes, func(n Node) bool { return n.Region == "r0" })]
+				m.dead[victim.ID] = dies
+				m.retire(Removing, victim)
+				m.keepSecondRegions()
+				if m.requireWrites(); m.layout.States[victim.ID] != Removed {
+					t.Errorf("%s is not removed: %+v", victim.ID, m.layout)
+				}
+			})
+		}
+	}
+}
+
+func TestGrowthFromOneRegionToThreeComesToRest(t *testing.T) {
+	m := newModel(t, Spec{Shards: 4, Followers: 1}, hostsIn("r0", "a", "b", "c", "d", "e"))
+	m.admit(nodeIn("r0", "f"), nodeIn("r1", "x"), nodeIn("r2", "y"))
+	if m.settle(); !slices.Equal(m.shares(), []int{2, 2}) {
+		t.Errorf("the groups have %v shards", m.shares())
+	}
+}
