@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"net"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/devcluster"
@@ -54,11 +55,23 @@ func (n *nemesis) killAll() {
 	defer n.begin("kill every process")()
 	defer n.unclaim("nothing runs")()
 	processes := n.cluster.Processes()
-	killTogether(processes...)
 	defer n.recorder.Mark(history.Dark, n.recorder.Now(), "")
+	killTogether(processes...)
 	n.hold(0, time.Second)
 	n.Shuffle(len(processes), func(i, j int) { processes[i], processes[j] = processes[j], processes[i] })
 	n.restart(processes...)
+	for _, node := range n.others() {
+		n.expect("a restarted node opens its Redis port", n.within(failoverLimit, func() error { return n.knock(node.RESP) }))
+	}
+}
+
+// knock reports whether anything listens at an address.
+func (n *nemesis) knock(addr string) error {
+	conn, err := new(net.Dialer).DialContext(n.ctx, "tcp", addr)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
 }
 
 // someControls draws this many control members.

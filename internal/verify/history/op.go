@@ -210,7 +210,7 @@ const (
 	Sweep      EventKind = "sweep"       // The final sweep ran to its end.
 	Fault      EventKind = "fault"       // From a fault's start to its repair.
 	Unclaimed  EventKind = "unclaimed"   // The write gap is not promised during this time.
-	Dark       EventKind = "dark"        // Every process was down, or not yet started again.
+	Dark       EventKind = "dark"        // Every process was killed, and some node did not listen yet.
 	OldRelease EventKind = "old-release" // Nodes of an earlier release ran, which show a key until its delete is logged.
 	Assertion  EventKind = "assertion"   // A scenario's own check.
 )
