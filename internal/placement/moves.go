@@ -121,6 +121,8 @@ func (l *Layout) startMoves(facts Facts) {
 	targets := slices.DeleteFunc(slices.Clone(all), func(b *burden) bool {
 		return l.Groups[b.home.Group].Closing || l.expects(b.home.Group) || !l.running(facts, b.home.Group)
 	})
+	// A group that stays open for its repair takes none of its share.
+	repairing := slices.ContainsFunc(all, func(b *burden) bool { return !l.Groups[b.home.Group].Closing && l.stopped(facts, b.home.Group) })
 	full := func(b *burden) bool { return b.moves >= l.Policy.Moves }
 	room := &space{Layout: l, facts: facts}
 	room.relieve(all, targets, weights)
@@ -138,7 +140,7 @@ func (l *Layout) startMoves(facts Facts) {
 			sources = slices.DeleteFunc(sources, func(b *burden) bool { return b == from })
 			continue
 		}
-		if closing && (len(l.Full) > 0 || len(takers) < len(targets)) {
+		if closing && (len(l.Full) > 0 || repairing || len(takers) < len(targets)) {
 			bar = math.Inf(1) // The groups that can take shards take more than their share.
 		} else if len(takers) < len(targets) {
 			bar = max(mean, meanWeight(takers, from))
