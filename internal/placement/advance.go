@@ -116,6 +116,9 @@ func (l *Layout) dispensable(facts Facts, group GroupID, ids []shard.ID, node sh
 	if transferred && l.Policy.Paused || l.States[node] == Dead && (len(staying) < l.Policy.groupSize() || l.lastAfar(node, staying)) {
 		return false
 	}
+	if len(ids) > 0 && len(staying) > 0 && l.spread(group) && l.lastAfar(node, staying) {
+		return false
+	}
 	return !slices.ContainsFunc(ids, func(id shard.ID) bool {
 		members := facts.SyncSet(id)
 		return len(members) < shard.FullSet || slices.Contains(members, node) || slices.Contains(l.Homes[id].Members, node) ||

@@ -100,3 +100,19 @@ func TestGrowthFromOneRegionToThreeComesToRest(t *testing.T) {
 		t.Errorf("the groups have %v shards", m.shares())
 	}
 }
+
+func TestAFarNodeThatIsDrainedDuringAMoveWaitsForItsSuccessor(t *testing.T) {
+	for rounds := range 8 {
+		m := newModel(t, Spec{Shards: 4, Followers: 1}, append(hostsIn("r0", "a", "b", "c"), nodeIn("r1", "x")))
+		m.admit(hostsIn("r0", "d", "e")...)
+		m.settle()
+		m.admit(append(hostsIn("r2", "y", "z"), nodeIn("r0", "f"))...)
+		for range rounds {
+			m.round()
+		}
+		if m.edit(func(l *Layout) error { return l.Retire(Drained, "y") }) == nil {
+			m.keepSecondRegions()
+			m.requireWrites()
+		}
+	}
+}
