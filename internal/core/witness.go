@@ -9,6 +9,22 @@ func (c *Core) IntentSaved(id shard.ID) {
 	}
 }
 
+// Stops returns what to record for the next start, if the core is given no more input (S9).
+// An earlier run's record stays while its shard is held, since the config may still list that run.
+func (c *Core) Stops() shard.Stops {
+	stops := make(shard.Stops)
+	for _, u := range c.units {
+		stop, member := u.set.Stop()
+		if !member {
+			stop = c.host.Witness.LastStop(u.copy.ID)
+		}
+		if stop.Boot != 0 {
+			stops[u.copy.ID] = stop
+		}
+	}
+	return stops
+}
+
 // WatermarkIs takes the control store's answer to Witness.Watermark.
 func (c *Core) WatermarkIs(id shard.ID, p shard.Point) {
 	if u := c.unit(id); u != nil {

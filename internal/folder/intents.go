@@ -31,10 +31,4 @@ func (f *Folder) LoadIntents() (intents Intents, lost bool, err error) {
 }
 
 // SaveIntents replaces the intents durably.
-func (f *Folder) SaveIntents(intents Intents) error {
-	text, err := json.Marshal(intents)
-	if err != nil {
-		return err
-	}
-	return f.save(intentsName, text, new([]byte))
-}
+func (f *Folder) SaveIntents(intents Intents) error { return saveJSON(f, intentsName, intents) }

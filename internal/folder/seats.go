@@ -1,10 +1,6 @@
 package folder
 
-import (
-	"encoding/json"
-
-	"github.com/cascade-kv/cascade/internal/shard"
-)
+import "github.com/cascade-kv/cascade/internal/shard"
 
 const (
 	seatsName     = "seats"
@@ -15,22 +11,10 @@ const (
 type Seats map[shard.ID]shard.Seats
 
 // LoadSeats returns what was last saved, or nothing if that is missing or damaged.
-func (f *Folder) LoadSeats() (seats Seats, err error) {
-	text, err := f.readOptional(seatsName, maxSeatsBytes)
-	if err != nil || json.Unmarshal(text, &seats) != nil {
-		return nil, f.explain(err)
-	}
-	return seats, nil
-}
+func (f *Folder) LoadSeats() (Seats, error) { return loadOptional[Seats](f, seatsName, maxSeatsBytes) }
 
 // SaveSeats replaces the seats durably.
-func (f *Folder) SaveSeats(seats Seats) error {
-	text, err := json.Marshal(seats)
-	if err != nil {
-		return err
-	}
-	return f.save(seatsName, text, new([]byte))
-}
+func (f *Folder) SaveSeats(seats Seats) error { return saveJSON(f, seatsName, seats) }
 
 // Boots returns every boot that is Verified.
 func (f *Folder) Boots() (boots []shard.BootID) {

@@ -48,7 +48,7 @@ func (f *Folder) SaveStanding(s Standing) error {
 // Disown empties the folder and frees it from its cluster. The caller must know
 // that the cluster never placed a shard. The log and the state must be closed.
 func (f *Folder) Disown() error {
-	for _, name := range append([]string{bootsName, oldBootsName, linkName, logName, stateName, standingName, seatsName}, labelNames[:]...) {
+	for _, name := range append([]string{bootsName, oldBootsName, linkName, logName, stateName, standingName, seatsName, stopsName}, labelNames[:]...) {
 		if err := f.fs.RemoveAll(f.path(name)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return f.explain(err)
 		}

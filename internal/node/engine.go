@@ -43,11 +43,14 @@ func (e *engine) start(fail func(error), c *core.Core) {
 	e.takeMarks()
 }
 
-func (e *engine) stop() {
+// stop ends all steps, and returns the core, or nil if it had stopped already.
+func (e *engine) stop() *core.Core {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	last := e.core
 	e.core = nil
 	e.timer.Stop()
+	return last
 }
 
 // step gives the core some input. It reports false if the node is not running.

@@ -160,6 +160,7 @@ func (n *node) run(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		n.drain()
+		n.stopInOrder()
 		return nil
 	case err := <-n.failed:
 		if n.engine.stop(); errors.Is(err, control.ErrNameTaken) || errors.Is(err, control.ErrSecondCluster) {

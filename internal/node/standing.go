@@ -38,6 +38,7 @@ var errDisowned = errors.New("this node joined an emptied control store, which h
 type standing struct {
 	self    placement.Node
 	intents folder.Intents // As found at the start.
+	stops   shard.Stops    // Likewise.
 
 	lastRunChecked atomic.Bool
 
@@ -66,6 +67,9 @@ func (n *node) loadStanding(self placement.Node) error {
 	}
 	n.seats.changed = make(chan struct{}, 1)
 	if n.seats.found, err = n.folder.LoadSeats(); err != nil {
+		return err
+	}
+	if n.standing.stops, err = n.folder.LoadStops(); err != nil {
 		return err
 	}
 	n.standing.mu.Lock()

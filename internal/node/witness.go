@@ -76,6 +76,8 @@ func (w *witness) SaveIntent(id shard.ID, intent shard.Intent) { w.intents.put(i
 
 func (w *witness) Intact() bool { return w.node.reliable() }
 
+func (w *witness) LastStop(id shard.ID) shard.Stop { return w.node.standing.stops[id] }
+
 func (w *witness) Watermark(id shard.ID, committed shard.Point) {
 	w.watermarks.put(id, control.Watermark{Shard: id, Point: committed})
 }
@@ -110,6 +112,19 @@ func (w *witness) save(batch map[shard.ID]shard.Intent) {
 			c.IntentSaved(id)
 		}
 	})
+}
+
+// stopInOrder ends the protocol, and then records that this run acknowledges nothing more (S9).
+func (n *node) stopInOrder() {
+	c := n.engine.stop()
+	if c == nil {
+		return
+	}
+	if stops := c.Stops(); len(stops) > 0 {
+		if err := n.folder.SaveStops(stops); err != nil {
+			n.Logger.Warn("cannot record the stop, so the next start will need a second member to recover a shard", "error", err)
+		}
+	}
 }
 
 // raise drops what fails, since the core asks again.

@@ -11,6 +11,8 @@ type Witness interface {
 	SaveIntent(id shard.ID, intent shard.Intent)
 	// Intact reports that the disk has lost nothing since it last caught up.
 	Intact() bool
+	// LastStop returns the last run that ended in order as a member of the shard, or zeros.
+	LastStop(id shard.ID) shard.Stop
 	// Watermark raises the shard's watermark in the control store to a committed point,
 	// unless it is there already (S13). What the store then holds may come back.
 	Watermark(id shard.ID, committed shard.Point)

@@ -111,6 +111,26 @@ func TestAnOperatorPromotesAMemberThatHasTooFewWitnesses(t *testing.T) {
 	l.writesGoOn()
 }
 
+func TestALoneMemberThatWasStoppedInOrderNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	l := load(t, devclustertest.Start(t, devcluster.Options{Nodes: 5, Shards: shards, SyncSets: 1}))
+	l.healthy()
+	members := shard.Nodes(l.survey().Config(0).Members)
+	last := l.Node(members[0])
+	for _, c := range l.Controls {
+		c.Pause() // So that the sync sets stay as they are.
+	}
+	for _, id := range members[1:] {
+		l.Node(id).Kill()
+	}
+	last.Terminate()
+	for _, c := range l.Controls {
+		c.Resume()
+	}
+	must(t, last.Restart())
+	l.writesGoOn()
+}
+
 func TestRecoverLetsALoneRestartedMemberGoOn(t *testing.T) {
 	t.Parallel()
 	l := load(t, devclustertest.Start(t, devcluster.Options{Nodes: 5, Shards: shards, SyncSets: 1}))

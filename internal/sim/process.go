@@ -124,6 +124,7 @@ func (p *process) endStep() {
 	if p.leaveBy != 0 && (!p.core.Needed() || c.now > p.leaveBy) {
 		p.node.disk.syncTo(p.node.disk.end())
 		p.node.disk.flushState()
+		p.node.disk.stops = p.core.Stops()
 		p.node.kill()
 		return
 	}

@@ -30,7 +30,7 @@ func RollingBack(seed Seed, trace io.Writer) (Summary, error) {
 	c.logf("shape: %+v", s)
 	r, l := c.newRebuilder(), c.newLoad(50*time.Millisecond, 10)
 	c.advance(2*time.Second + c.upTo(time.Second))
-	pick(c.rng, c.rollMembersBack, c.rollStoreBack)(c.store.config(c.shardOf(c.nodes[0])))
+	pick(c.rng, c.rollMembersBack, c.rollStoreBack, c.rollAroundStops)(c.store.config(c.shardOf(c.nodes[0])))
 	c.advance(temptFor)
 	l.stopped = true
 	return r.finish(seed, s, 1, func() {})
@@ -89,6 +89,41 @@ func (c *cluster) rollMembersBack(config shard.Config) {
 		n.rollBack(false)
 		n.start()
 	}
+}
+
+// rollAroundStops stops the members in order a few times, and saves one's disk at any moment. That one
+// then comes back alone. It has no witnesses, so only the record of its stop says whether it may go on.
+func (c *cluster) rollAroundStops(config shard.Config) {
+	members := c.shuffledMembers(config)
+	old := members[0]
+	old.backUp()
+	steps := []func(){
+		func() { c.split(members) },
+		func() { c.advance(c.upTo(2 * time.Second)) },
+		func() {
+			for _, n := range members {
+				pick(c.rng, n.leave, n.leave, n.kill)()
+			}
+			c.advance(leaveWait + time.Second)
+		},
+	}
+	for round := range 1 + c.rng.IntN(3) {
+		if round > 0 {
+			c.network.healAll()
+			for _, n := range members {
+				n.start()
+			}
+			c.advance(c.upTo(2 * time.Second))
+		}
+		for _, step := range steps {
+			if step(); c.chance(0.3) {
+				old.backUp()
+			}
+		}
+	}
+	c.network.healAll()
+	old.rollBack(false)
+	old.start()
 }
 
 // rollStoreBack lets one side of a partition change the sync sets, and then shows the

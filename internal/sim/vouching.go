@@ -37,6 +37,7 @@ type standing struct {
 	caughtUp shard.BootID
 	seats    map[shard.ID]shard.Seats
 	intents  map[shard.ID]shard.Intent
+	stops    shard.Stops
 }
 
 // held returns the config that the store answers with.

@@ -33,6 +33,9 @@ func (p *process) SaveIntent(id shard.ID, intent shard.Intent) {
 // Intact implements replica.Witness.
 func (p *process) Intact() bool { return p.node.disk.Verified(p.node.disk.caughtUp) }
 
+// LastStop implements replica.Witness.
+func (p *process) LastStop(id shard.ID) shard.Stop { return p.node.disk.stops[id] }
+
 // Watermark implements replica.Witness.
 func (p *process) Watermark(id shard.ID, committed shard.Point) {
 	c, s, n := p.cluster, &p.cluster.store, p.node

@@ -231,19 +231,21 @@ func (s *Set) obstacle() string {
 		}
 	}
 	_, listKnown := s.witnessList()
+	complete := s.stoppedInOrder()
+	corroborated := complete || len(verified) >= shard.MinSet
 	switch {
-	case higher != "" && (!s.recovery.turnOver || len(verified) < shard.MinSet): // Only two disks show that the rest of that log is unconfirmed.
+	case higher != "" && (!s.recovery.turnOver || !corroborated): // One disk does not show that the rest of that log is unconfirmed.
 		return fmt.Sprintf("%s has a higher log, and must take over", higher)
 	case len(verified) == 0 || !c.MayLead():
 		return "no member that answers has an intact disk; bring one back, or accept a loss with `cascade recover`"
-	case (silentMembers > 0 || waited < recoveryGrace) && !s.crossChecked(verified) && !s.nothingCommitted():
+	case (silentMembers > 0 || waited < recoveryGrace) && !complete && !s.crossChecked(verified) && !s.nothingCommitted():
 		return "it restarted, and too few intact copies answer to show that it holds every committed write"
 	case s.recovery.watermark == nil || !listKnown:
 		return "it restarted, and waits for the control store"
 	case !c.Contains(*s.recovery.watermark):
 		return fmt.Sprintf("its disk has gone back: it lacks committed position %d; start the other members, "+
 			"or accept a loss with `cascade recover`", s.recovery.watermark.Position)
-	case silentMembers > 0 && len(verified) < shard.MinSet && !s.recovery.trusted && !s.nothingCommitted():
+	case silentMembers > 0 && !corroborated && !s.recovery.trusted && !s.nothingCommitted():
 		return Alone // The witnesses hear of a commit only after the client.
 	case silentMembers > 0 && waited < recoveryGrace:
 		return "it restarted, and waits for the other members"
