@@ -56,11 +56,7 @@ func newBundle(s *session) *bundle {
 	b.wanted = make(chan struct{})
 	b.want = sync.OnceFunc(func() { close(b.wanted) })
 	b.ctx, b.end = context.WithCancel(context.Background())
-	b.in.init(b.ctx, func(pieces [][]byte) {
-		for _, piece := range pieces {
-			_, _ = b.arrived.Write(piece) // It fails only once the bundle has ended.
-		}
-	})
+	b.in.init(b.ctx, b.handOver)
 	for _, c := range s.conns {
 		b.in.join(bundleSession, c)
 	}
@@ -70,6 +66,19 @@ func newBundle(s *session) *bundle {
 		s.close()
 	})
 	return b
+}
+
+// handOver joins small pieces, so that a reader that has fallen behind gets many at once.
+// A write fails only once the bundle has ended.
+func (b *bundle) handOver(pieces [][]byte) {
+	joined := borrow()
+	defer release(joined)
+	for i, piece := range pieces {
+		if joined = append(joined, piece...); i+1 == len(pieces) || len(joined)+len(pieces[i+1]) > chunkBytes {
+			_, _ = b.arrived.Write(joined)
+			joined = joined[:0]
+		}
+	}
 }
 
 // bundleSession is a bundle's only one.

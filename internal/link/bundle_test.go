@@ -145,3 +145,16 @@ func TestADenseStreamOutlastsAStalledConnection(t *testing.T) {
 		expectEchoes(t, c, slices.Repeat([]int{100}, 4*bundleShape.size()+1)...)
 	}
 }
+
+func TestABundleHandsOverItsSmallPiecesTogether(t *testing.T) {
+	b := new(bundle)
+	b.Conn, b.arrived = net.Pipe()
+	defer b.Conn.Close()
+	const size = chunkBytes / 100
+	go b.handOver(slices.Repeat([][]byte{make([]byte, size)}, 101))
+	for _, want := range []int{100 * size, size} {
+		if got, err := b.Conn.Read(make([]byte, 2*chunkBytes)); got != want {
+			t.Fatalf("read %d bytes, want %d: %v", got, want, err)
+		}
+	}
+}

@@ -84,8 +84,8 @@ func (c *Conn) Version() wire.Version { return c.welcome.Version }
 // RemoteAddr returns the address of the other end.
 func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
-// ReadFrame waits for the next frame, which is valid until the next call. After
-// an error the caller must Close.
+// ReadFrame waits for the next frame, which is valid until a call that finds none
+// Buffered. After an error the caller must Close.
 func (c *Conn) ReadFrame() ([]byte, error) {
 	for {
 		size := c.nextSize()

@@ -49,6 +49,7 @@ type client struct {
 	fruitless int       // Requests since the last flush that achieved nothing, less those that did.
 
 	parking parking
+	leads   chan bool // Ends a wait in the writeLine.
 
 	mu      sync.Mutex
 	answers []byte // To writes, from whichever step settles them.
@@ -64,7 +65,7 @@ func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hell
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, turn: n.clients.Turn()}
-	c.feeds = make(chan struct{}, maxClientFeeds)
+	c.feeds, c.leads = make(chan struct{}, maxClientFeeds), make(chan bool, 1)
 	n.engine.step(func(*core.Core) {}) // Waits for the node's first step.
 	for {
 		frame, err := conn.ReadFrame()
@@ -150,12 +151,12 @@ func (c *client) flush() error {
 // one are still served.
 func (c *client) serveFrame(frame []byte) error {
 	defer c.turn.End()
-	if len(frame) > admit.SmallBytes { // It may have to wait for a turn.
-		if err := c.leaveDesk(); err != nil {
-			return err
-		}
-	}
 	for len(frame) > 0 {
+		if len(frame) > admit.SmallBytes && !c.turn.Held() { // It may have to wait for a turn.
+			if err := c.leaveDesk(); err != nil {
+				return err
+			}
+		}
 		if c.turn.Begin(len(frame)); c.conn.Evicted() {
 			return io.EOF // Nothing counts the frame any more.
 		}
@@ -171,7 +172,8 @@ func (c *client) serveFrame(frame []byte) error {
 }
 
 // decode fills the batch with good requests, refuses the bad ones, and returns the
-// rest of the frame.
+// rest of the frame. Writes are joined by the next frame, if that is at hand. A step
+// costs the same wait however many it takes, so one for each frame could never catch up.
 func (c *client) decode(frame []byte) (rest []byte, err error) {
 	for taken, items := 0, 0; len(frame) > 0 && taken < maxBatch && items < maxBatch; taken++ {
 		batch := slices.Grow(c.batch, 1)[:len(c.batch)+1] // Reuses the slices of an earlier request.
@@ -194,6 +196,11 @@ func (c *client) decode(frame []byte) (rest []byte, err error) {
 			items += len(req.Keys)
 			for _, key := range req.Keys {
 				c.keys = append(c.keys, shard.Key{Shard: req.Shard, Key: key})
+			}
+		}
+		if len(frame) == 0 && req.Verb == wire.Change && req.Forward == 0 && c.conn.Buffered() {
+			if frame, err = c.conn.ReadFrame(); err != nil {
+				return nil, err
 			}
 		}
 	}

@@ -32,6 +32,7 @@ type engine struct {
 	mark      atomic.Uint64 // The log's last report, until a step takes it.
 
 	timerFrom   atomic.Int64 // From when a step may do what the timer is set for.
+	resumedAt   atomic.Int64 // Of the last step that came longPause late.
 	parkedBytes atomic.Int64 // Of the writes that wait for their rows.
 }
 
@@ -86,6 +87,7 @@ func (e *engine) run(input func(*core.Core)) bool {
 		return false
 	}
 	now := clock.Now()
+	e.noteResuming(now)
 	e.core.Begin(now, e.time.own())
 	input(e.core)
 	if mark := e.mark.Swap(0); mark != 0 {

@@ -109,6 +109,7 @@ type node struct {
 	engine    engine
 	reads     reads
 	clients   *admit.Line
+	writeLine writeLine
 	events    events
 	trails    meter.Trails
 	mesh      *link.Mesh

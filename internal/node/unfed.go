@@ -19,11 +19,37 @@ const (
 	recoverFor = 30 * time.Second
 	// A copy whose proof is older than laggingProof shows that the protocol is short of time.
 	laggingProof = time.Second
+	// A node whose step is longPause late was stopped or swamped. For resumeFor, its peers come first.
+	// The clients that dialled it meanwhile have mostly found other ways, and then hang up.
+	longPause = time.Second
+	resumeFor = 2 * time.Second
 )
 
-// recovering reports that the node has started lately, and most of its copies lack a recent proof.
+// overdue reports that the timer should have run a step long ago.
+func (e *engine) overdue(now shard.Instant) bool {
+	due := shard.Instant(e.timerFrom.Load())
+	return due != 0 && now.Sub(due) > longPause
+}
+
+// noteResuming begins a step.
+func (e *engine) noteResuming(now shard.Instant) {
+	if e.overdue(now) {
+		e.resumedAt.Store(int64(now))
+	}
+}
+
+// resuming reports that a long pause has just ended.
+func (e *engine) resuming(now shard.Instant) bool {
+	resumedAt := shard.Instant(e.resumedAt.Load())
+	return e.overdue(now) || resumedAt != 0 && now.Sub(resumedAt) < resumeFor
+}
+
+// recovering reports that the node is resuming, or has started lately and most of its copies lack a recent proof.
 func (n *node) recovering() bool {
 	now, layout := clock.Now(), n.layout.Load()
+	if n.engine.resuming(now) {
+		return true
+	}
 	if now.Sub(n.servingSince) > recoverFor || layout.Newcomers[n.ID] {
 		return false
 	}

@@ -71,7 +71,7 @@ func (c *client) submit(arrival shard.Instant) {
 		}
 	}
 	if len(c.writes) > 0 {
-		c.node.engine.step(func(core *core.Core) { c.write(core, c.writes) })
+		c.node.writeLine.pass(c)
 		for i := range c.writes {
 			c.writes[i].hold.Release()
 		}
