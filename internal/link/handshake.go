@@ -152,6 +152,8 @@ func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
 	}
 	if d.hello.Kind == KindPeer {
 		tuneLane(tcp)
+	} else if d.hello.Forwarder {
+		tuneForwarder(tcp)
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()

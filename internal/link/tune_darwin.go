@@ -10,6 +10,8 @@ import (
 
 func tuneLane(net.Conn) {}
 
+func tuneForwarder(net.Conn) {}
+
 func delayAcks(uintptr) {}
 
 func tuneLongLink(net.Conn) {}

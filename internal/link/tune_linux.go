@@ -11,6 +11,8 @@ const (
 	// unackedTimeout ends a lane's connection before TCP's retransmissions have
 	// backed off to over a second apart, so a healed link is found by a new dial.
 	unackedTimeout = 2 * time.Second
+	// forwarderUnackedTimeout is longer, since a forwarder's link holds writes whose fate it would lose.
+	forwarderUnackedTimeout = 4 * time.Second
 	// unsentBytes keeps a slow peer's backlog where the protocol can see it,
 	// rather than in megabytes of kernel buffer.
 	unsentBytes = 256 << 10
@@ -23,6 +25,13 @@ func tuneLane(nc net.Conn) {
 	setOptions(nc, func(fd int) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unackedTimeout.Milliseconds()))
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+	})
+}
+
+// tuneForwarder tells a broken network from a primary that is stopped or busy, whose machine still acknowledges.
+func tuneForwarder(nc net.Conn) {
+	setOptions(nc, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(forwarderUnackedTimeout.Milliseconds()))
 	})
 }
 

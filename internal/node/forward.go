@@ -64,7 +64,7 @@ func (n *node) notHeld(id shard.ID) wire.Refusal {
 // reach answers wire.Reach.
 func (n *node) reach(id shard.ID, out *wire.Response) {
 	if n.reads.gates[id].held.Load() {
-		out.Outlook, out.Config = n.forwarder.open().Outlook(id)
+		out.Outlook, out.Via, out.Config = n.forwarder.open().Outlook(id)
 	} else {
 		out.Refusal = n.notHeld(id)
 	}
@@ -76,7 +76,7 @@ func (c *client) forward(req *wire.Request) {
 		c.out = (&wire.Response{Call: call, Verb: wire.Change, Refusal: c.node.notHeld(req.Shard)}).Append(c.out)
 		return
 	}
-	f.open().Forward(req, route.ReceiverFunc(func(result *route.Result) {
+	f.open().Forward(req, c.conn.Version(), route.ReceiverFunc(func(result *route.Result) {
 		response := result.Reply(call)
 		if result.Err != nil {
 			response.Config = c.node.config(result.Shard)

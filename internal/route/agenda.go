@@ -67,6 +67,8 @@ func (r *Router) tick() {
 		switch c := r.agenda.calls[0]; {
 		case now >= c.deadline:
 			r.abandon(c, context.DeadlineExceeded)
+		case c.verb == wire.Change && r.opts.Forwarder:
+			r.forwardDue(c, now)
 		case c.verb == wire.Change:
 			r.writeDue(c, now)
 		default:

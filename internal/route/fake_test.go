@@ -210,7 +210,7 @@ func (f *fakeCluster) serve(n *fakeNode, conn *link.Conn, bundled bool) {
 func (n *fakeNode) forward(conn *link.Conn, req *wire.Request) {
 	n.forwarded.Add(1)
 	call := req.Call
-	n.forwarder.Forward(req, ReceiverFunc(func(result *Result) {
+	n.forwarder.Forward(req, conn.Version(), ReceiverFunc(func(result *Result) {
 		response := result.Reply(call)
 		_ = conn.Send(response.Append(nil))
 	}))
@@ -245,7 +245,7 @@ func (f *fakeCluster) answer(n *fakeNode, req *wire.Request, response *wire.Resp
 			response.Refusal = *wire.Refuse(wire.Unavailable, "not the primary")
 		}
 	case wire.Reach:
-		response.Outlook, _ = n.forwarder.Outlook(req.Shard)
+		response.Outlook, response.Via, _ = n.forwarder.Outlook(req.Shard)
 	case wire.Time:
 		response.Clock, response.Wall = clock.Now(), f.timeOn(n)
 	case wire.Describe:

@@ -105,9 +105,14 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 		c.gate.outage = outage{}
 		p.served(c, now)
 	}
+	if c.verb == wire.Change {
+		if now.Sub(max(c.began, p.deliveredAt)) >= forwardFor {
+			p.resumedAt = now
+		}
+		p.deliveredAt, c.setBack = now, c.setBack || c.began < p.resumedAt
+	}
 	if n := p.conn; r.opts.Forwarder && c.verb == wire.Change {
 		const weight = 64
-		p.deliveredAt = now
 		n.excess += (min(now.Sub(c.began)-r.trip(c, p), troubledAfter) - n.excess) / weight
 	}
 	if c.gate != nil && !c.unsure && !c.setBack { // A call that waited out a failover met no queue.
@@ -142,7 +147,7 @@ func (r *Router) abandon(c *call, cause error) {
 	} else if len(c.attempts) > 0 {
 		failure.Node = c.attempts[len(c.attempts)-1].peer.ID
 	}
-	if p := r.primary(c.shard); r.opts.Forwarder && p != nil && r.now().Sub(p.deliveredAt) < troubledAfter {
+	if p := r.primary(c.shard); r.opts.Forwarder && r.now() >= c.deadline && p != nil && r.now().Sub(p.deliveredAt) < troubledAfter {
 		failure.Wait = keptQueue
 	}
 	failure.Cause = cause

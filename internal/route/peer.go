@@ -50,7 +50,8 @@ type peer struct {
 	owesSince    shard.Instant // The first write sent to it since it last delivered one, or zero.
 	refusesSince shard.Instant // The first read that it found stale since it last served one, or zero.
 	triedAt      shard.Instant // When an attempt was last queued for it.
-	deliveredAt  shard.Instant // When it last confirmed a forwarder's write.
+	deliveredAt  shard.Instant // When it last confirmed a write.
+	resumedAt    shard.Instant // When it last did so after a stall.
 	slowUntil    shard.Instant // The end of the wait that it last asked for, as a forwarder.
 }
 
@@ -259,7 +260,7 @@ func (r *Router) watch(p *peer, n *connection) {
 	if n.watching = p.conn == n && n.greeted && n.owedFrom != 0; !n.watching {
 		return
 	}
-	if left := maxSilence - now.Sub(max(n.owedFrom, n.flowedAt())); left > 0 {
+	if left := r.silenceLimit() - now.Sub(max(n.owedFrom, n.flowedAt())); left > 0 {
 		n.watchdog.Reset(left)
 	} else {
 		r.drop(p, errSilent, now)

@@ -13,19 +13,12 @@ import (
 // This file is the forwarder's side of finding the way.
 
 const (
-	// forwardFor is how long a forwarder tries before it hands a write back.
-	forwardFor = 3 * time.Second
 	// inquiryFor outlasts the time for which a node holds a read that it cannot serve.
 	inquiryFor = 1200 * time.Millisecond
-	// outsiders is how many other followers an inquiry asks, when the members do not answer.
-	outsiders = 2
+	// When the members do not answer, an inquiry asks a follower in each other region, within these bounds.
+	leastOutsiders = 2
+	mostOutsiders  = 8
 )
-
-// Forward passes on a write that a client marked so. Only a router with
-// Options.Forwarder takes one.
-func (r *Router) Forward(req *wire.Request, to Receiver) {
-	r.Submit(req, Plan{Timeout: forwardFor}, to)
-}
 
 // openMembers keeps a forwarder connected to the secondaries too, so that a takeover
 // waits for no handshake.
@@ -48,38 +41,44 @@ func rosterOf(config shard.Config) roster {
 	return roster(fmt.Sprint(nodes))
 }
 
+// verdict is what a forwarder tells its clients.
+type verdict struct {
+	outlook wire.Outlook
+	via     shard.NodeID
+}
+
 // inquiry finds out, once for all of a forwarder's clients, whether the fault is its own.
 type inquiry struct {
-	outlook wire.Outlook // The last inquiry's, until this one ends.
+	verdict // The last inquiry's, until this one ends.
 	began   shard.Instant
 	open    int // Questions.
 	heard   []*peer
-	fresh   bool    // Some copy has proved that the primary leads.
+	fresh   []*peer // The copies that have proved that the primary leads.
 	called  []*peer // The followers that were asked.
 }
 
 // Outlook answers a wire.Reach from what the forwarder knows, and starts an inquiry if one is due.
-func (r *Router) Outlook(id shard.ID) (wire.Outlook, shard.Config) {
+func (r *Router) Outlook(id shard.ID) (_ wire.Outlook, via shard.NodeID, _ shard.Config) {
 	r.mu.Lock()
 	defer r.unlock()
 	now, config := r.now(), r.syncSets[id]
 	if now.Sub(r.gates[id].deliveredAt) < slowWrite {
-		return wire.Reached, config
+		return wire.Reached, "", config
 	}
 	q := r.inquiries[rosterOf(config)]
 	if q == nil {
-		q = r.inquire(id, wire.Stalled, now)
+		q = r.inquire(id, verdict{outlook: wire.Stalled}, now)
 	} else if q.open == 0 && now.Sub(q.began) >= answerWithin {
-		q = r.inquire(id, q.outlook, now)
+		q = r.inquire(id, q.verdict, now)
 	}
 	if p := r.primary(id); p != nil && now.Sub(p.deliveredAt) < troubledAfter {
-		return wire.Reached, config
+		return wire.Reached, "", config
 	}
-	return q.outlook, config
+	return q.outlook, q.via, config
 }
 
-func (r *Router) inquire(id shard.ID, meanwhile wire.Outlook, now shard.Instant) *inquiry {
-	q, name, members, primary := &inquiry{outlook: meanwhile, began: now, open: 1}, rosterOf(r.syncSets[id]), r.members(id), r.primary(id)
+func (r *Router) inquire(id shard.ID, meanwhile verdict, now shard.Instant) *inquiry {
+	q, name, members, primary := &inquiry{verdict: meanwhile, began: now, open: 1}, rosterOf(r.syncSets[id]), r.members(id), r.primary(id)
 	r.inquiries[name] = q
 	answered := func() {
 		if q.open--; q.open > 0 {
@@ -90,8 +89,12 @@ func (r *Router) inquire(id shard.ID, meanwhile wire.Outlook, now shard.Instant)
 				q.heard = append(q.heard, p)
 			}
 		}
-		if q.outlook = q.conclude(members, primary, r.opts.Region); q.outlook == wire.CutOff && r.crowded(r.now()) {
+		q.verdict = verdict{outlook: q.conclude(members, primary, r.opts.Region)}
+		if q.outlook == wire.CutOff && r.crowded(r.now()) {
 			q.outlook = wire.Stalled
+		}
+		if better := r.fitToForward(q.fresh); q.outlook == wire.CutOff && len(better) > 0 {
+			q.via = slices.MinFunc(better, byDistance).ID
 		}
 		for _, p := range q.called {
 			r.hangUp(p)
@@ -148,7 +151,9 @@ func (r *Router) consult(q *inquiry, id shard.ID, p *peer, now shard.Instant, an
 	})
 	read := &wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{shard.KeyIn(id, len(r.gates))}}
 	r.askWithin(read, p, within, now, func(result *Result) {
-		q.fresh = q.fresh || result.Err == nil
+		if result.Err == nil {
+			q.fresh = append(q.fresh, p)
+		}
 		answered()
 	})
 }
@@ -169,14 +174,20 @@ func (r *Router) outsiders(id shard.ID, now shard.Instant) (chosen []*peer) {
 	if len(others) == 0 {
 		others = slices.DeleteFunc(r.fitToForward(f.near), func(p *peer) bool { return p.ID == r.opts.Self })
 	}
-	for len(chosen) < outsiders && len(others) > 0 {
-		first := others[rand.N(len(others))]
-		if i := slices.IndexFunc(others, func(p *peer) bool { return !p.failed(now) }); i >= 0 && len(chosen) == 0 {
-			first = others[i]
+	for _, p := range others {
+		if !p.failed(now) && !inRegionOf(chosen, p) && len(chosen) < mostOutsiders-1 {
+			chosen = append(chosen, p)
 		}
-		chosen, others = append(chosen, first), slices.DeleteFunc(others, func(p *peer) bool { return p == first })
 	}
-	return chosen
+	// One more is drawn, so that in time every follower is asked.
+	others = slices.DeleteFunc(others, func(p *peer) bool { return slices.Contains(chosen, p) })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return append(chosen, others[:min(len(others), max(1, leastOutsiders-len(chosen)))]...)
+}
+
+// inRegionOf reports that one of the peers is in p's region.
+func inRegionOf(peers []*peer, p *peer) bool {
+	return slices.ContainsFunc(peers, func(q *peer) bool { return q.Region == p.Region })
 }
 
 // heardOutside reports an answer from another region, other than the primary's own.
@@ -187,8 +198,8 @@ func (q *inquiry) heardOutside(home shard.Region, primary *peer) bool {
 func (q *inquiry) conclude(members []*peer, primary *peer, home shard.Region) wire.Outlook {
 	heard := func(p *peer) bool { return slices.Contains(q.heard, p) }
 	switch {
-	case q.fresh && !heard(primary):
-	case q.fresh:
+	case q.fresh != nil && !heard(primary):
+	case q.fresh != nil:
 		return wire.Stalled
 	case !slices.ContainsFunc(members, func(p *peer) bool { return !heard(p) }):
 		return wire.Reached

@@ -51,6 +51,7 @@ type group struct {
 	reader     *peer
 	nextReview shard.Instant
 	spurned    []*peer // Those that failed a review in this round.
+	tour       tour
 }
 
 func (r *Router) groupOf(id shard.ID) *group { return r.groups[r.Layout().Homes[id].Group] }
@@ -235,6 +236,7 @@ func (r *Router) endPass(c *call, now shard.Instant) {
 		r.fail(c, c.last)
 		return
 	}
+	r.visitNext(c, now)
 	if c.newPass(); c.waiting() > 0 {
 		r.pause(c, firstReadPause, now)
 	} else {

@@ -58,6 +58,28 @@ func TestReadsLeaveABadFollower(t *testing.T) {
 	}
 }
 
+// wantOnlyFarFollowersServe makes one read while the near followers refuse. If the far ones are slow to
+// connect, it rightly goes on to the members, who might then answer first. So the order of asking is judged.
+func (f *fakeCluster) wantOnlyFarFollowersServe(t *testing.T, r *Router) {
+	t.Helper()
+	for _, n := range f.nodes[:3] {
+		n.behave(silent)
+		defer n.heal()
+	}
+	if node := must(t, r, get("k")); node < "n6" {
+		t.Fatalf("%s answered, want a far follower", node)
+	}
+	r.mu.Lock()
+	defer r.unlock()
+	for _, member := range r.members(0) {
+		for _, far := range r.forwardersOf(0).far {
+			if member.triedAt != 0 && (far.triedAt == 0 || member.triedAt < far.triedAt.Add(hedgeDelay)) {
+				t.Fatalf("%s was asked before %s had had its time", member.ID, far.ID)
+			}
+		}
+	}
+}
+
 func TestReadsGoFarThenToMembersAndComeBack(t *testing.T) {
 	t.Parallel()
 	f := newFakeCluster(t)
@@ -65,9 +87,7 @@ func TestReadsGoFarThenToMembersAndComeBack(t *testing.T) {
 	for _, n := range f.nodes[3:6] {
 		n.behave(refusing(wire.Stale))
 	}
-	if node := must(t, r, get("k")); node < "n6" {
-		t.Fatalf("%s answered, want a far follower", node)
-	}
+	f.wantOnlyFarFollowersServe(t, r)
 	f.nodes[6].kill()
 	f.nodes[7].behave(silent)
 	if node := must(t, r, get("k")); node > "n2" {

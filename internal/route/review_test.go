@@ -14,9 +14,7 @@ func TestReviewsReachAHealthyFollowerBehindStaleOnes(t *testing.T) {
 	for _, n := range f.nodes[3:6] {
 		n.behave(refusing(wire.Stale))
 	}
-	if node := must(t, r, get("k")); node < "n6" {
-		t.Fatalf("%s answered, want a far follower", node)
-	}
+	f.wantOnlyFarFollowersServe(t, r)
 	f.nodes[4].heal()
 	eventually(t, "reads are near again", func() bool {
 		time.Sleep(shunFor + reviewEvery/5) // No failure is still shunned at the next review.

@@ -51,7 +51,7 @@ type search struct {
 	ended  bool
 
 	// What is known of the way.
-	outlook  wire.Outlook
+	verdict
 	unfit    bool          // It has said that it cannot take the writes.
 	askedAt  shard.Instant // Of the open question, or zero.
 	passedAt shard.Instant // When the last question to be answered was asked. All that went before it has arrived.
@@ -191,7 +191,7 @@ func (r *Router) questionWay(s *search, id shard.ID, now shard.Instant) {
 		}
 		s.askedAt, s.nextAsk = now, now.Add(r.answerTime(p, now)-p.distance*3/2)
 		r.askWithin(question, p, MaxWriteTimeout, now, func(result *Result) {
-			s.askedAt, s.outlook = 0, wire.NoOutlook
+			s.askedAt, s.verdict = 0, verdict{}
 			if result.Err == nil {
 				s.passedAt = now
 			}
@@ -199,7 +199,7 @@ func (r *Router) questionWay(s *search, id shard.ID, now shard.Instant) {
 				r.crowd.busy(r.now())
 			}
 			if result.Err == nil && question.Verb == wire.Reach {
-				s.outlook, s.unfit = result.Response.Outlook, false
+				s.verdict, s.unfit = verdict{result.Response.Outlook, result.Response.Via}, false
 			}
 		})
 	}
@@ -222,7 +222,7 @@ func (r *Router) tryOthers(s *search, id shard.ID, stalled bool, now shard.Insta
 	if s.way == s.primary && s.tried == nil { // Members that have named a new primary before can do so at once.
 		s.tried = slices.DeleteFunc(r.members(id), func(p *peer) bool { return p == s.way || p.conn == nil })
 	}
-	if now >= s.nextTurn {
+	if p := r.peers[s.via]; now >= s.nextTurn || p != nil && !slices.Contains(s.tried, p) && s.turn < maxTried {
 		r.takeTurn(s, id, stalled, now)
 	}
 	for _, p := range s.tried {
@@ -273,9 +273,10 @@ func (r *Router) takeTurn(s *search, id shard.ID, stalled bool, now shard.Instan
 	}
 }
 
-// otherWays returns one way of each kind, since those of a kind tend to fail together: a near
-// follower, one in another region, one of the group that the shard is leaving or joining, the
-// members, and later any other holder. In a stall, the forwarder has answered for the followers.
+// otherWays returns one way of each kind, since those of a kind tend to fail together: the one that
+// the forwarder has named, a near follower, one in another region, one of the group that the shard is
+// leaving or joining, the members, and later any other holder, from a new region if there is one.
+// In a stall, the forwarder has answered for the followers.
 func (r *Router) otherWays(s *search, id shard.ID, stalled bool) (ways []*peer) {
 	draw := func(kind []*peer) {
 		kind = slices.DeleteFunc(kind, func(p *peer) bool { return p == s.way || slices.Contains(ways, p) })
@@ -293,6 +294,9 @@ func (r *Router) otherWays(s *search, id shard.ID, stalled bool) (ways []*peer) 
 		}
 		draw(kind)
 	}
+	if p := r.peers[s.via]; p != nil {
+		draw([]*peer{p})
+	}
 	if f := r.forwardersOf(id); !stalled {
 		drawOnce(r.fitToForward(f.near))
 		drawOnce(r.fitToForward(f.far))
@@ -304,6 +308,9 @@ func (r *Router) otherWays(s *search, id shard.ID, stalled bool) (ways []*peer) 
 	if s.turn >= len(ways) && s.turn%2 == 0 {
 		rest := r.peersOf(r.Layout().Keepers(id))
 		rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+		if abroad := slices.DeleteFunc(slices.Clone(rest), func(p *peer) bool { return inRegionOf(s.tried, p) }); len(abroad) > 0 {
+			rest = abroad
+		}
 		draw(rest)
 	}
 	return ways

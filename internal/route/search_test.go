@@ -262,3 +262,33 @@ func TestARefusalOfTheNewPrimarySendsNobodyBackToAForwarderThatIsCutOff(t *testi
 		t.Errorf("the client went over to %s, which has delivered nothing", now.ID)
 	}
 }
+
+// The client's region and the next are cut from the members' region. Only the farthest reaches both.
+func TestAWriteGoesThroughAThirdRegion(t *testing.T) {
+	t.Parallel()
+	const detour = 9
+	f := newFakeClusterOf(t, detour+1)
+	spread := *f.layout.Load()
+	spread.Version++
+	spread.Nodes = slices.Clone(spread.Nodes)
+	spread.Distances = placement.Distances{
+		Regions: []shard.Region{"members", "near", "next", "farthest"},
+		RTT:     [][]float64{{0, 3, 3, 3}, {3, 0, 1, 5}, {3, 1, 0, 5}, {3, 5, 5, 0}},
+	}
+	for i := range spread.Nodes {
+		spread.Nodes[i].Region = spread.Distances.Regions[i/3]
+	}
+	f.nodes[detour].forwarder.SetLayout(&spread)
+	cut := spread
+	cut.Nodes = slices.Clone(spread.Nodes)
+	for i := range shard.FullSet {
+		cut.Nodes[i].Addr = f.void
+	}
+	for _, n := range f.nodes[shard.FullSet:detour] {
+		n.forwarder.SetLayout(&cut)
+		n.staleReads.Store(true)
+	}
+	r := New(&cut, Options{Region: "near"})
+	t.Cleanup(r.Close)
+	wantEveryShardWritten(t, r, time.Second)
+}

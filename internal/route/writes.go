@@ -38,7 +38,7 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 	c.sentAt, p.owesSince = now, cmp.Or(p.owesSince, now)
 	r.send(c, p, now, r.opts.Forwarder && !c.urgent)
 	if r.opts.Forwarder {
-		r.schedule(c, c.deadline, now) // Its tree tells it of a new primary.
+		r.schedule(c, max(c.began.Add(forwardFor), now.Add(slowWrite)), now)
 	} else {
 		r.schedule(c, now.Add(slowWrite+r.trip(c, p)), now)
 	}

@@ -4,7 +4,6 @@ package strain
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -16,8 +15,6 @@ import (
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/bench"
 	"github.com/cascade-kv/cascade/internal/devcluster"
-	"github.com/cascade-kv/cascade/internal/knownbug"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const (
@@ -29,7 +26,7 @@ const (
 
 func TestFloodThroughTheGoClient(t *testing.T) {
 	r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
-	load, crowd := r.startLoad(), r.newCrowd(knownbug.Open(t, "flood-ends-in-unknown"))
+	load, crowd := r.startLoad(), r.newCrowd()
 	for _, writeShare := range []float64{1, 0, 0.1} {
 		memory := r.watchMemory(r.Nodes...)
 		peak := crowd.run(writeShare, *floodFor/4, (*caller).closedLoop)
@@ -45,10 +42,6 @@ func TestFloodThroughTheGoClient(t *testing.T) {
 		offered := float64(flood.answered.Load()+flood.shed.Load()) / floodFor.Seconds()
 		t.Logf("%.0f%% writes: peak %.0f/s; offered %.0f/s: %v, drained in %v; at most %d MB; normal after %v; others' lag %v",
 			100*writeShare, rate/overloadBy, offered, flood, (flood.taken - *floodFor).Round(poll), most/megabyte, recovery.Round(poll), during.Lag.Excess)
-		if unknown := during.Failures[wire.Unknown.String()]; unknown > 0 {
-			crowd.unknown.Errorf("%d writes of the other clients ended UNKNOWN", unknown)
-			during.Writes.Failed -= unknown
-		}
 		if wantOnlyShedding(t, during); flood.answered.Load() == 0 || most > floodMemory*5/4 {
 			t.Error("want progress, in bounded memory")
 		}
@@ -61,13 +54,12 @@ func TestFloodThroughTheGoClient(t *testing.T) {
 // than a cluster holds.
 type crowd struct {
 	t        *testing.T
-	unknown  testing.TB // Is told of writes that end without an outcome.
 	sessions []*cascade.Session
 	keys     []string
 }
 
-func (r *rig) newCrowd(unknown testing.TB) *crowd {
-	c := &crowd{t: r.t, unknown: unknown}
+func (r *rig) newCrowd() *crowd {
+	c := &crowd{t: r.t}
 	for range floodClients {
 		client, err := cascade.Dial(r.t.Context(), r.Addr(), cascade.Options{})
 		r.must(err)
@@ -93,9 +85,6 @@ func (c *crowd) run(writeShare float64, d time.Duration, drive func(*caller, con
 			own.open.Wait()
 			counts.answered.Add(own.answered.Load())
 			counts.shed.Add(own.shed.Load())
-			if err := own.unsettled.Load(); err != nil {
-				c.unknown.Errorf("a write failed with %v", *err)
-			}
 			if err := own.failure.Load(); err != nil {
 				c.t.Errorf("a request failed with %v", *err)
 			}
@@ -115,7 +104,6 @@ type caller struct {
 	value      []byte
 	open       sync.WaitGroup
 	failure    atomic.Pointer[error]
-	unsettled  atomic.Pointer[error]
 }
 
 func (c *caller) send(then func()) {
@@ -125,9 +113,6 @@ func (c *caller) send(then func()) {
 			c.answered.Add(1)
 		case isOverloaded(err):
 			c.shed.Add(1)
-		case errors.Is(err, cascade.ErrUnknown):
-			unsettled := fmt.Errorf("%w", err)
-			c.unsettled.Store(&unsettled)
 		default:
 			failure := fmt.Errorf("%w", err)
 			c.failure.Store(&failure)

@@ -50,6 +50,7 @@ type Response struct {
 	Clock    shard.Instant
 	Wall     shard.WallTime
 	Outlook  Outlook
+	Via      shard.NodeID // Comes with CutOff: a follower that has just heard from the primary, or empty.
 	// Uncommitted comes with Behind. The copy has proved that the position had not
 	// committed when the read arrived, so no other copy need be asked.
 	Uncommitted bool
@@ -151,6 +152,7 @@ func (r *Response) walk(c *codec) {
 		number(c, &r.Clock)
 	case Reach:
 		number(c, &r.Outlook)
+		text(c, &r.Via)
 		c.config(&r.Config)
 	case Locate:
 		c.config(&r.Config)

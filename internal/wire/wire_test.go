@@ -119,7 +119,7 @@ func everyResponse() []Response {
 	responses := []Response{
 		{Verb: Get, Rows: keyless}, {Verb: Scan, Rows: all.Rows}, {Verb: Change, Outcome: all.Outcome, Parts: all.Parts},
 		{Verb: Follow, Entries: all.Entries}, {Verb: Locate, Config: all.Config}, {Verb: Describe, Document: all.Document},
-		{Verb: Change, Refusal: *Refuse(Unavailable, "not here"), Config: all.Config}, {Verb: Reach, Outlook: all.Outlook, Config: all.Config},
+		{Verb: Change, Refusal: *Refuse(Unavailable, "not here"), Config: all.Config}, {Verb: Reach, Outlook: all.Outlook, Via: all.Via, Config: all.Config},
 	}
 	for i := range responses {
 		responses[i].Call, responses[i].Position = all.Call, all.Position

@@ -1,0 +1,49 @@
+package route
+
+import (
+	"context"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A forwarder hands a write back only if it cannot place it with the primary. One that is on an open
+// link stays there, however slow the primary is, since a repeat could only join the same queue again.
+
+const (
+	// forwardFor is how long a forwarder tries to place a write.
+	forwardFor = 3 * time.Second
+	// maxForwardSilence replaces maxSilence on a forwarder's links, which the kernel ends if the
+	// network is at fault. Members that were only stopped then find their writes, and no handshakes.
+	maxForwardSilence = 12 * time.Second
+)
+
+// Forward passes on a write that a client of this version marked so. Only a router with
+// Options.Forwarder takes one.
+func (r *Router) Forward(req *wire.Request, client wire.Version, to Receiver) {
+	plan := Plan{Timeout: MaxWriteTimeout}
+	if client < wire.V3 { // It cannot ask how the forwarder fares, and leaves one that is silent.
+		plan.Timeout = forwardFor
+	}
+	r.Submit(req, plan, to)
+}
+
+// forwardDue handles a forwarder's write that has rested, or is forwardFor old.
+func (r *Router) forwardDue(c *call, now shard.Instant) {
+	switch {
+	case c.waiting() > 0 && c.attempts[0].peer.conn.greeted:
+		r.schedule(c, c.deadline, now) // Its tree tells it of a new primary.
+	case now.Sub(c.began) >= forwardFor:
+		r.abandon(c, context.DeadlineExceeded)
+	default:
+		r.writeDue(c, now)
+	}
+}
+
+func (r *Router) silenceLimit() time.Duration {
+	if r.opts.Forwarder {
+		return maxForwardSilence
+	}
+	return maxSilence
+}

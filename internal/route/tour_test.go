@@ -1,0 +1,29 @@
+package route
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+func TestReadsFindTheFreshFollowerBehindFourStaleOnes(t *testing.T) {
+	for _, timeout := range []time.Duration{timeouts[0], DefaultTimeout} {
+		t.Run(timeout.String(), func(t *testing.T) {
+			t.Parallel()
+			f := newFakeClusterOf(t, smallGroup+1)
+			r := f.dial(t, Options{})
+			r.mu.Lock()
+			far := slices.DeleteFunc(slices.Clone(r.groups[0].order), func(p *peer) bool { return p.distance == 0 })
+			r.unlock()
+			fresh := far[maxRegionTries].ID
+			for _, n := range f.nodes {
+				if n.id != fresh {
+					n.behave(refusing(wire.Stale))
+				}
+			}
+			eventually(t, "a read is served", func() bool { return r.Do(t.Context(), get("k"), Plan{Timeout: timeout}).Err == nil })
+		})
+	}
+}
