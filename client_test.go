@@ -206,16 +206,24 @@ func testBadInput(t *testing.T, c *cascade.Client) {
 func testAsync(t *testing.T, c *cascade.Client) {
 	const keys = 500
 	done := make(chan error, keys)
-	for i := range keys {
-		key := fmt.Sprint("async", i)
+	var putAndGet func(key string, tries int)
+	putAndGet = func(key string, tries int) {
 		c.PutAsync(key, []byte(key), func(_ cascade.Written, putErr error) {
 			c.GetAsync(key, func(item cascade.Item, err error) {
+				// A busy machine answers so slowly that part of such a burst is rightly shed.
+				if err = errors.Join(putErr, err); errors.Is(err, cascade.ErrOverloaded) && tries > 1 {
+					time.AfterFunc(time.Second, func() { putAndGet(key, tries-1) })
+					return
+				}
 				if string(item.Value) != key {
-					err = errors.Join(putErr, err, fmt.Errorf("%s has %q", key, item.Value))
+					err = errors.Join(err, fmt.Errorf("%s has %q", key, item.Value))
 				}
 				done <- err
 			})
 		})
+	}
+	for i := range keys {
+		putAndGet(fmt.Sprint("async", i), 10)
 	}
 	for range keys {
 		if err := <-done; err != nil {

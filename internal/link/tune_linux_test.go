@@ -1,8 +1,10 @@
 package link
 
 import (
+	"errors"
 	"io"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -59,9 +61,13 @@ func TestRenewalRestartsBBROnlyWithNothingWaiting(t *testing.T) {
 		t.Error("a connection with nothing waiting was not restarted")
 	}
 	full := usedBBR(t)
-	_ = full.SetWriteDeadline(time.Now().Add(200 * time.Millisecond))
-	if _, err := full.Write(make([]byte, 64<<20)); err == nil {
-		t.Fatal("the socket never filled")
+	// On a busy machine, a deadline may pass before the write has begun.
+	for unsent, bytes := 0, make([]byte, 64<<20); unsent < chunkBytes; {
+		_ = full.SetWriteDeadline(time.Now().Add(200 * time.Millisecond))
+		if _, err := full.Write(bytes); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal("the socket never filled:", err)
+		}
+		setOptions(full, func(fd int) { unsent, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQNSD) })
 	}
 	if renewed(t, full) {
 		t.Error("a connection with a backlog was restarted")
