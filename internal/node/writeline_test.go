@@ -27,7 +27,7 @@ func TestFramesOfWritesThatAreAtHandShareABatch(t *testing.T) {
 	for range maxBatch + 1 {
 		frames = append(append(frames, 0, 0, 0, byte(len(request))), request...)
 	}
-	go far.Write(frames)
+	go func() { _, _ = far.Write(frames) }()
 	frame, err := c.conn.ReadFrame()
 	if err == nil {
 		frame, err = c.decode(frame)
