@@ -1,11 +1,9 @@
 package control
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/knownbug"
 )
 
 func TestMembersThatAllMoveFindEachOther(t *testing.T) {
@@ -32,19 +30,20 @@ func TestMembersThatAllMoveFindEachOther(t *testing.T) {
 
 func TestAMemberThatStaysLearnsWhereMostHaveMoved(t *testing.T) {
 	t.Parallel()
-	bug, s := knownbug.Open(t, "most-members-move"), newTrio(t)
+	s := newTrio(t)
 	s.awaitWhole()
 	s.stop(0, 1, 2)
 	for i := range 2 {
 		s.members[i].Listen, s.members[i].PeerListen = devclustertest.FreeAddr(t), devclustertest.FreeAddr(t)
 	}
-	s.start(0, 1, 2)
-	register(t, s.dial(0), 20, 21)
-	for _, known := range s.servers[2].Load().Cluster().Members() {
-		if listed := known.Name + "=" + hostOf(known.PeerURLs); !slices.Contains(s.peers(), listed) {
-			bug.Errorf("c2 still has %s", listed)
-		}
-	}
+	s.start(0, 1)
+	serve(t, s.members[2]) // With the old list.
+	s.awaitLog(2, "a control member has moved")
+	s.awaitWhole()
+	s.stop(1)
+	s.members[1].Dir = t.TempDir()
+	s.start(1)
+	s.awaitWhole()
 }
 
 func TestAMemberThatMovesAloneSaysWhatToDo(t *testing.T) {

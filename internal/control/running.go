@@ -49,6 +49,7 @@ func (r *running) run(ctx context.Context, etcd *embed.Etcd, given *auth.Credent
 	if len(r.Members) > 1 {
 		chore(func() { padLog(ctx, server) })
 		tasks.Go(func() error { return r.explainStalls(ctx, server) })
+		tasks.Go(func() error { return r.roll.awaitMoves(ctx, server) })
 		if r.neverLed {
 			tasks.Go(func() error { return awaitFounders(ctx, server, &config) })
 		}

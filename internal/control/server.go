@@ -59,6 +59,7 @@ type Member struct {
 	removed   *atomic.Bool  // etcd has said that the folder's member is no longer one.
 	strangers chan struct{} // A member of another store has called.
 	diverged  bool          // Its history was dropped, so its next start counts as a restart of the store (S10).
+	heard     movedError    // Why it stopped last, if that was a move.
 
 	// Only tests set these.
 	adjust  func(*embed.Config)
@@ -92,7 +93,10 @@ func Serve(ctx context.Context, m Member) error {
 		if removed {
 			err = fmt.Errorf("%w: %w", errRemoved, err)
 		}
+		m.heard = nil
 		switch {
+		case errors.As(err, &m.heard) && !removed:
+			m.Logger.Info("restarting the control store, to reach other members at their new addresses")
 		case errors.Is(err, errTrustChanged) && !removed:
 			m.Logger.Info("restarting the control store, to trust other authorities")
 		case errors.Is(err, errEtcdFailed) && !removed && edition != given.Changed():

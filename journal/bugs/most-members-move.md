@@ -1,13 +1,16 @@
-# After most control members move, one that stayed keeps their old addresses
+# After most control members moved, one that stayed kept their old addresses
 
-Status: open.
+Status: fixed.
 
 **Found by** the tester of the control members and the limits.
 
-**How it shows.** The store works. But `cascade control members` can print the old list, and a member that moved and later loses its disk cannot join again.
+**How it showed.** The store worked. But `cascade control members` could print the old list, and a member that moved and later lost its disk could not join again.
 
-**Cause.** Only a member that has itself moved writes the new addresses into its folder, and nothing goes through Raft. One that stayed cannot tell a move from a `--members` that is out of date.
+**Cause.** Only a member that had itself moved wrote the new addresses into its folder. One that stayed cannot tell a move from a `--members` that is out of date.
 
-**What is left.** Once they have a quorum, the members that moved should tell the others. Until then, move all of them.
+**Fix.** Each member asks the others for their lists every five seconds. If most members agree on another address for a third, it writes that into its folder and restarts its etcd.
+A change through Raft was not used: etcd replays it at each start, so it would undo the next move.
 
-**Test.** `TestAMemberThatStaysLearnsWhereMostHaveMoved` is expected to fail.
+**Cost.** Those calls, and one more restart of the member that stayed.
+
+**Test.** `TestAMemberThatStaysLearnsWhereMostHaveMoved`.
