@@ -28,6 +28,7 @@ func TestS2ACommitPositionCountsOnlyAsFarAsTheLogsMatch(t *testing.T) {
 		within 2s primary=b writable=yes
 		drop * a Feed
 		kill c f1 f2
+		advance 6s # The wait for a third disk.
 		heal a b
 		drop b a Feed
 		within 3s a.member=yes

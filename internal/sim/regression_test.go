@@ -80,6 +80,7 @@ func TestTwoMembersThatCannotHearEachOtherDoNotDuel(t *testing.T) {
 	tell(t, `
 		cluster
 		kill c f1 f2
+		advance 6s # The wait for a third disk.
 		within 1s members=a,b
 		cut a b
 		during 5s epoch<8

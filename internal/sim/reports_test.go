@@ -98,6 +98,7 @@ func TestACommitNoticeDoesNotApplyToADeadBranch(t *testing.T) {
 		put j=live               => confirmed
 		drop * a Feed
 		kill c f1 f2
+		advance 6s # The wait for a third disk.
 		heal a b                                 # b can only go on by recruiting a, whose tail is as long as its own
 		within 3s a.member=yes
 		get a k 0s               => absent
@@ -125,6 +126,7 @@ func TestALateSwapDoesNotAdmitANodeThatCameBackEmpty(t *testing.T) {
 		cluster nodes=4
 		put k=v                  => confirmed
 		kill f1 c
+		advance 6s # The wait for a third disk.
 		within 1s members=a,b
 		store parks
 		start f1

@@ -222,17 +222,33 @@ func TestP5HoldsWhenOnlyEmptyNodesAreLeft(t *testing.T) {
 	`, `within 7s writable=yes`)
 }
 
-func TestS12ALossOfTwoHostsForUnderTenSecondsCostsNoDisk(t *testing.T) {
-	for name, fault := range map[string]string{
-		"silent for 8 s":  "pause c,f1,f2,f3 \n advance 7s",
-		"stopped for 2 s": "kill c,f1,f2,f3 \n advance 1s",
-	} {
-		t.Run(name, func(t *testing.T) {
-			tellOfBug(t, "k10-two-disks", "cluster nodes=6 \n"+fault, `
-				put k=v               => !confirmed
-				advance 1s
-				answer k=v            => !confirmed
-			`)
-		})
+func TestS12ARestartOfTwoHostsCostsNoDisk(t *testing.T) {
+	for _, stop := range []string{"kill", "leave"} {
+		for _, member := range []string{"a", "c"} {
+			t.Run(stop+" "+member, func(t *testing.T) {
+				tell(t, `
+					cluster nodes=6
+					`+stop+` f1,f2,f3,`+member+`
+					advance 3500ms
+					put k=v               => !confirmed
+					during 1s writable=no b.serving=yes
+					answer k=v            => !confirmed
+					start f1
+					within 1s size=3 writable=yes
+				`)
+			})
+		}
 	}
+}
+
+func TestS12ALossOfTwoHostsForUnderTenSecondsCostsNoDisk(t *testing.T) {
+	tellOfBug(t, "k10-two-disks", `
+		cluster nodes=6
+		pause c,f1,f2,f3
+		advance 7s
+	`, `
+		put k=v               => !confirmed
+		advance 1s
+		answer k=v            => !confirmed
+	`)
 }

@@ -117,6 +117,7 @@ func TestARecruitIndexesRequestIDsInManyStepsAndMissesNone(t *testing.T) {
 		within 1s members=a,b,f2
 		incr last                => confirmed 1
 		kill a b                 # before its index is complete
+		start c                  # for a third disk
 		within 1s primary!=a writable=yes
 		retry first              => confirmed 1
 		retry last               => confirmed 1

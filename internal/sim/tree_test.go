@@ -202,6 +202,7 @@ func TestF1ARoundNeedsAProposedJoiner(t *testing.T) {
 	tell(t, `
 		cluster nodes=4
 		kill f1 c
+		advance 6s # The wait for a third disk.
 		within 1s members=a,b
 		store parks
 		start f1

@@ -9,8 +9,8 @@ import (
 )
 
 // concession is how far a shard has given up its third disk (S12). With three hosts, one
-// death leaves no choice. With more, two have failed at once. A node that refuses connections
-// does not run, but silence is often brief. For that the shard waits as long as its promises allow.
+// death leaves no choice. With more, two have failed at once. Silence is often brief, and so
+// is a restart. For those the shard waits as long as its promises allow.
 type concession uint8
 
 const (
@@ -26,9 +26,8 @@ const (
 func (s *Set) concede(absent []shard.NodeID, since shard.Instant) concession {
 	layout := s.host.Layout
 	absent = slices.DeleteFunc(absent, func(node shard.NodeID) bool { return layout.States[node] == placement.Dead })
-	mayRun := func(node shard.NodeID) bool { return !s.host.Peers.Get(node).Down() }
 	switch waited := s.host.Now.Sub(since); {
-	case waited >= thirdDiskWait || layout.Hosts(absent) < 2 || !slices.ContainsFunc(absent, mayRun):
+	case waited >= thirdDiskWait || layout.Hosts(absent) < 2:
 		return forWrites
 	case waited >= thirdDiskWait/2:
 		return forReads

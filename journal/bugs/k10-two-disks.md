@@ -6,13 +6,15 @@ The tester of admitted limits put a secondary and all followers out of reach for
 
 A search for a recruit failed after 300 ms without an answer, and two members then committed at once, although P5 allows 10 s.
 
-If the absent nodes are on two hosts or more, and one of them is only silent, writes now wait until 6 s after the last progress with three members. A successor counts from the same moment.
+If the absent nodes are on two hosts or more, writes now wait until 6 s after the last progress with three members. A successor counts from the same moment.
 After 3 s the two members already end rounds, so that no follower runs out of proof. For that a new primary commits the entries that it inherited, which the old one had written too.
 
-Such a double fault now stops writes for 6 s, where it took one. Nodes that refuse connections are not waited for, since they do not run.
+Such a double fault now stops writes for 6 s, where it took one. Nodes that refuse connections were at first not waited for, so a restart of two hosts still cost the disk.
+They are now, since a machine that refuses is up, and its node is likely to be back soon. A member that is stopped while it has no replacement therefore takes its whole 2 s to leave.
 
 A fault of over 10 s must end with two disks. P5 promises writes within that time to any two nodes with a copy, and those cannot tell silent nodes from destroyed ones.
-That does not force two cases which are left: a silence of 6 to 10 s, and nodes that are stopped for a moment, as in a restart, and so refuse connections.
+The wait must also end early enough for what follows it: a swap, which may first need an election in the control store, a commit, and the client's next attempt.
+None of those has a bound, so any wait leaves some faults of under 10 s that cost the disk. A longer one trades them for failovers that miss their 10 s. What is left is a fault of 6 to 10 s.
 
-`TestS12AShortLossOfTwoHostsCostsNoDisk` shows it, with `TestS12ReadsGoOnWhileWritesWaitForAThirdDisk`.
-`TestS12ALossOfTwoHostsForUnderTenSecondsCostsNoDisk` shows the two cases, and is expected to fail.
+`TestS12AShortLossOfTwoHostsCostsNoDisk` shows it, with `TestS12ARestartOfTwoHostsCostsNoDisk` and `TestS12ReadsGoOnWhileWritesWaitForAThirdDisk`.
+`TestS12ALossOfTwoHostsForUnderTenSecondsCostsNoDisk` shows what is left, and is expected to fail.
