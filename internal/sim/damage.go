@@ -28,6 +28,12 @@ func (n *node) rollBack(noticed bool) {
 	}
 }
 
+// rewind stands for a machine that is resumed from a snapshot of its memory. The run of the last backup goes on, with that disk.
+func (n *node) rewind() {
+	n.rollBack(false)
+	n.run(n.disk.boots[len(n.disk.boots)-1])
+}
+
 // truncate loses any number of entries from the end of each log.
 func (n *node) truncate() {
 	n.cutPower(false)

@@ -43,9 +43,13 @@ func (n *node) start() {
 	if n.process != nil {
 		return
 	}
-	c := n.cluster
 	n.disk.failing = false
 	boot, _ := n.disk.NewBoot()
+	n.run(boot)
+}
+
+func (n *node) run(boot shard.BootID) {
+	c := n.cluster
 	c.logf("%s starts as boot %d", n.ID, boot)
 	p := &process{node: n, cluster: c, clock: c.newClock()}
 	p.published, p.fences = make([]published, len(c.truths)), make([]fence, len(c.truths))

@@ -320,6 +320,29 @@ func TestS9APrimaryThatIsShownACommitWhichItLacksResigns(t *testing.T) {
 	`)
 }
 
+// The follower that has the write cannot be recruited, so only its testimony can show what c lacks.
+func TestS13AResumedMemberBelievesAWitnessThatIsAhead(t *testing.T) {
+	tell(t, `
+		cluster nodes=7
+		cut f3,f4 a,b,c,f1,f2
+		backup c
+		put k=v                  => confirmed
+		put k=w                  => confirmed
+		advance 2s
+		kill a b
+		heal c f3,f4
+		drop c f1,f2 Append
+		drop f1,f2 c Feed        # It would follow them until it has read its config.
+		rewind c
+		during 8s writable=no
+		expect c.problem~back
+		heal a,b f3,f4
+		start a b
+		within 8s writable=yes
+		get primary k 0s         => w
+	`)
+}
+
 // A start checks only part of the state, so a member may find damage at any step of its recovery, and empty itself.
 func TestS9AMemberThatFindsDamageAfterItsTakeoverLosesNothing(t *testing.T) {
 	for _, after := range []string{"0s", "1ms", "2ms", "4ms", "8ms", "20ms", "100ms", "1s"} {

@@ -23,6 +23,7 @@ var nodeCommands = map[string]func(*node){
 	"backup":            (*node).backUp,
 	"rollback":          func(n *node) { n.rollBack(true) },
 	"rollback-silently": func(n *node) { n.rollBack(false) },
+	"rewind":            (*node).rewind,
 	"lose-boots":        func(n *node) { n.disk.boots = nil },
 	"truncate":          (*node).truncate,
 	"garble-last":       func(n *node) { n.garble(0, 0) },

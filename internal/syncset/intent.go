@@ -118,7 +118,7 @@ func (s *Set) witnessed() bool {
 }
 
 func (s *Set) swapIfWitnessed() {
-	if d, config := &s.declaration, s.copy.Config(); s.proposing() && !s.outdated() && s.witnessed() {
+	if d, config := &s.declaration, s.copy.Config(); s.proposing() && !s.outdated() && s.witnessed() && !s.rewound() {
 		d.pending, d.sent = false, config.Epoch
 		s.host.Control.Swap(s.proposedConfig())
 	}

@@ -262,7 +262,9 @@ func (s *Set) Describe(status *wire.CopyStatus) {
 		status.Problem = s.recovery.obstacle
 	}
 	if !status.Writable && s.unwitnessed() {
-		status.Problem = Unwitnessed
+		if status.Problem = Unwitnessed; s.rewound() {
+			status.Problem = Rewound
+		}
 	}
 }
 

@@ -96,6 +96,30 @@ func (p *primary) pollFollowers(due shard.Position) bool {
 	return false
 }
 
+// Rewound is the problem of a member that has lost both others, and lacks what a witness has.
+const Rewound = "its machine has gone back to a snapshot, and it lacks writes that a follower has; " +
+	"start the other members, or if they are gone for good, give `cascade recover` --members-stopped --accept-loss"
+
+// rewound reports that a witness has synced a commit which this member lacks. It has not restarted, so its memory went back with its disk.
+// Beside a second running member, it is the witness that is of another history.
+func (s *Set) rewound() bool {
+	c := s.copy
+	beside := func(m shard.Member) bool { return m != s.host.Self && s.hears(m) }
+	if !c.IsMember() || !c.InGeneration() || slices.ContainsFunc(c.Config().Members, beside) {
+		return false
+	}
+	known := c.Last().Position
+	if p := s.primary; p != nil {
+		known = max(c.Committed().Position, p.start.Position-1) // It wrote the rest itself.
+	}
+	for _, t := range s.testimonies.heard {
+		if t.Committed > known && t.Committed.Generation() == known.Generation() {
+			return true
+		}
+	}
+	return false
+}
+
 // WatermarkIs takes the control store's answer to Witness.Watermark.
 func (s *Set) WatermarkIs(p shard.Point) {
 	if s.primary != nil && !s.primary.resignsOver(p) {

@@ -9,5 +9,9 @@ A follower counts in a recovery (S9) only once its folder has recorded that it h
 taken over. The simulator shows the same wait with followers that were emptied, and have every write again. The rule came with [the fix for empty witnesses](blind-witnesses.md).
 
 The wait needs a third member that is down or cannot act, and ends when that one is back. A node that has never run before [now counts from the start](new-nodes-count-as-lost-disks.md). An emptied one does not.
+Nor does a member that [stopped in order](shutdown-leaves-a-lone-member.md) need the followers.
+
+Counting an emptied follower that has no proof would trade this wait for a loss. In one run two members are intact, and the followers have been refilled to the end of their logs.
+In another those two were restored to an older point, and the followers, which had witnessed later commits, were emptied and refilled just that far. Both look the same, and only a proof says that a refill has reached the end.
 
 `TestP5HoldsWhenMembersRestartBesideNewFollowers` shows it, and is expected to fail.

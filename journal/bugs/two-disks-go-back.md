@@ -6,8 +6,16 @@ This is what is left of [a wider loss](k1-disk-rollback.md). Two members' volume
 know of no later commit, they take over. Those lack the shard's last second, and any time in which the primary reached neither half of the followers nor the store.
 
 A secondary that is resumed from a snapshot of its memory, while both other members are down, is in the same place, since it has not restarted. It resigns if the store or a recruit
-shows it a commit that it lacks, but it does not poll the followers. That case is from reading the code.
+shows it a commit that it lacks. The simulator showed that it still lost older writes if its recruits lagged, although other followers had them. It now also heeds the witnesses of its swap,
+which `TestS13AResumedMemberBelievesAWitnessThatIsAhead` checks. It does not wait for silent ones, since it cannot know that it was resumed, and P5 lets a running member go on with half of them.
 
-Two disks that agree are taken for the truth. Asking for all three would make every power cut that loses one machine wait for an operator.
+No rule closes the rest and keeps the other promises. Compare two runs:
+
+1. The members lose power at some moment, and the third never returns. P5 says that the other two must go on.
+2. At that moment the members are cut from everyone else, confirm a write, and stop. Two are restored to that moment, and the third is slow to start.
+
+The two disks, the followers and the store are the same in both, so the two go on in the second, and lose the write. The write must be confirmed, since healthy members need neither followers nor the store.
+So the choice is between this loss, a wait for an operator after every power cut that costs one member, and [a fourth node's fsync before every commit](../witnesses.md#one-disk-is-not-enough).
+Counters in the hardware would tell the runs apart, but a restored volume has none. Where the members stopped in order, [their record of that](shutdown-leaves-a-lone-member.md) could tell too, but its absence is just what a power cut leaves.
 
 `TestS13TheLastSecondHasWitnessesToo` shows it.
