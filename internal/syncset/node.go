@@ -32,7 +32,9 @@ type Node struct {
 	slowBar      time.Duration // How long a member that has never kept up must be slow.
 	storeAskedAt shard.Instant
 	roundAt      shard.Instant
+	roundEvery   time.Duration
 	roundDue     bool
+	led          int  // The shards whose primaries have ticked since the node did.
 	backlogged   bool // The state was, at the last tick.
 	throttle     throttle
 	load         load
@@ -62,7 +64,8 @@ func NewNode(host *replica.Host, gather time.Duration, receiptBytes int) *Node {
 // Tick comes before the Tick of every Set.
 func (n *Node) Tick() {
 	now := n.host.Now
-	if n.roundDue = now.Sub(n.roundAt) >= RoundEvery-Tick/2; n.roundDue {
+	n.roundEvery, n.led = RoundEvery*time.Duration(max(n.led, roundShards))/roundShards, 0
+	if n.roundDue = now.Sub(n.roundAt) >= n.roundEvery-Tick/2; n.roundDue {
 		n.roundAt = now
 	}
 	for _, d := range n.delays {
@@ -119,6 +122,7 @@ type delay struct {
 	leeway      time.Duration // Half of the round trip that its distance explains.
 	starved     bool          // It and this node are both short of processor time, which explains much of it.
 	shared      bool          // They are about equally short of it.
+	diskAlone   bool          // Neither a link nor a processor explains it, since rounds are answered promptly.
 	soundAt     shard.Instant // Since when it has kept up, or zero.
 	behindSince shard.Instant // Since when its state has been far behind its log, or zero.
 	behindAt    shard.Instant // When it last was.

@@ -9,6 +9,8 @@ const (
 	// RoundEvery is the time between a primary's regular rounds (F1).
 	RoundEvery = 100 * time.Millisecond
 	pingEvery  = 100 * time.Millisecond
+	// A node that leads more than roundShards spreads that time, or its answers would pile up unread.
+	roundShards = 4096
 
 	// The primary gives up first, so that a bad link costs a secondary and not a takeover.
 	primaryPatience   = 500 * time.Millisecond
@@ -50,6 +52,8 @@ const (
 	slowFloor  = 20 * time.Millisecond
 	slowFactor = 4
 	slowAfter  = 1200 * time.Millisecond
+	// slowPairFloor takes slowFloor's place when only one other member is quick.
+	slowPairFloor = 100 * time.Millisecond
 	// starvedFactor stretches that on busy machines, where a recruit would be no better.
 	starvedFactor = 8
 	// So is one whose state has been far behind for behindAfter, if no other member's has within behindMemory.

@@ -1,0 +1,29 @@
+package sim
+
+import "testing"
+
+func TestTwoSlowDisksDoNotExcuseEachOther(t *testing.T) {
+	for name, story := range map[string]string{
+		"both secondaries": "cluster nodes=6 \n load 20ms \n fsync b,c 200ms \n within 6s b,c.member=no size=3",
+		"with the primary": "cluster nodes=6 \n load 20ms \n fsync a,b 200ms \n within 8s a,b.member=no size=3",
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, story+`
+				advance 500ms
+				mark
+				advance 2s
+				expect gap<50ms
+			`)
+		})
+	}
+}
+
+func TestSecondariesAreNotSlowForThePrimarysOwnLink(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		load 20ms
+		advance 1s
+		delay a * 250ms
+		during 10s b,c.member=yes
+	`)
+}
