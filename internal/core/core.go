@@ -55,14 +55,16 @@ type Core struct {
 	answered func()             // May be nil.
 	adopted  func(shard.Config) // May be nil.
 
-	boot     shard.BootID // That the units were last configured for.
-	tickAt   shard.Instant
-	reread   reread
-	scratch  scratch
-	feeder   feeder
-	lookouts lookouts
-	floor    shard.Epoch // See Seal.
-	seats    map[shard.ID]shard.Seats
+	boot         shard.BootID // That the units were last configured for.
+	tickAt       shard.Instant
+	respiteUntil shard.Instant // No tick begins before it.
+	ticked       bool
+	reread       reread
+	scratch      scratch
+	feeder       feeder
+	lookouts     lookouts
+	floor        shard.Epoch // See Seal.
+	seats        map[shard.ID]shard.Seats
 
 	bootedAt   shard.Instant
 	synced     replica.Mark

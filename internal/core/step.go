@@ -15,6 +15,9 @@ const (
 	pausedAfter = 150 * time.Millisecond
 )
 
+// maxRespite keeps a pause in the middle of a tick from putting the next one off.
+const maxRespite = 4 * syncset.Tick
+
 // Begin starts a step. Time never goes back from one step to the next.
 func (c *Core) Begin(now shard.Instant, wall shard.WallTime) {
 	late := now.Sub(max(c.tickAt, c.host.Now))
@@ -34,7 +37,7 @@ func (c *Core) Begin(now shard.Instant, wall shard.WallTime) {
 // used again, and the writes that wait in it are never answered.
 func (c *Core) End() (shard.Instant, error) {
 	host := c.host
-	if host.Now >= c.tickAt.Add(-EarlyTick) && host.Err == nil {
+	if c.ticked = host.Now >= max(c.tickAt.Add(-EarlyTick), c.respiteUntil) && host.Err == nil; c.ticked {
 		c.tick()
 	}
 	c.noticeNewBoot()
@@ -69,7 +72,17 @@ func (c *Core) End() (shard.Instant, error) {
 		c.syncIfSealed(u)
 	}
 	host.Changed = host.Changed[:0]
-	return min(c.tickAt, cmp.Or(releaseAt, c.tickAt), cmp.Or(batchAt, c.tickAt), cmp.Or(indexAt, c.tickAt)), nil
+	tickAt := max(c.tickAt, c.respiteUntil)
+	return min(tickAt, cmp.Or(releaseAt, tickAt), cmp.Or(batchAt, tickAt), cmp.Or(indexAt, tickAt)), nil
+}
+
+// Ticked reports that the last step ran the timers of every shard.
+func (c *Core) Ticked() bool { return c.ticked }
+
+// Respite takes the time at which such a step ended, and leaves as long again to other steps.
+// Otherwise ticks that take their whole period would let one message in each.
+func (c *Core) Respite(end shard.Instant) {
+	c.respiteUntil = end.Add(min(end.Sub(c.host.Now), maxRespite))
 }
 
 // noticeStop withdraws every proof from readers if this step has shown that the node's

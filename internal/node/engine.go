@@ -122,6 +122,9 @@ func (e *engine) rest(until, now shard.Instant) {
 // finish ends a step, and unlocks the engine.
 func (e *engine) finish(now shard.Instant) {
 	next, err := e.core.End()
+	if e.core.Ticked() {
+		e.core.Respite(clock.Now())
+	}
 	e.time.publish(e.core.TimeOfDay(), now)
 	e.sightings.publish(e.core.Sighting())
 	if err != nil {

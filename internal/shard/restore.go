@@ -2,7 +2,9 @@ package shard
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
+	"sync"
 )
 
 // RestorePrefix starts the keys that a restore keeps in the cluster until it ends.
@@ -13,13 +15,22 @@ func Reserved(key []byte) bool { return bytes.HasPrefix(key, []byte(RestorePrefi
 
 // RestoreLock returns the key that reserves a shard for a restore's writes.
 func RestoreLock(id ID, shards int) []byte {
-	var tag []byte
-	for n := int64(0); ; n++ {
-		if tag = strconv.AppendInt(tag[:0], n, 10); OfTag(tag, shards) == id {
-			return []byte(RestorePrefix + "{" + string(tag) + "}")
+	firstSlot := func(id ID) int { return (int(id)*MaxShards + shards - 1) / shards }
+	least := slices.Min(leastTags()[firstSlot(id):firstSlot(id+1)])
+	return []byte(RestorePrefix + "{" + strconv.Itoa(least) + "}")
+}
+
+// leastTags has, for each slot, the least number that is a tag of it. A search for each shard would take seconds in all.
+var leastTags = sync.OnceValue(func() []int {
+	tags := slices.Repeat([]int{-1}, MaxShards)
+	for n, missing := 0, MaxShards; missing > 0; n++ {
+		if slot := OfTag([]byte(strconv.Itoa(n)), MaxShards); tags[slot] < 0 {
+			tags[slot] = n
+			missing--
 		}
 	}
-}
+	return tags
+})
 
 // Locks reports whether the row of a RestoreLock closes a shard that is in generation g.
 // An empty one is of an earlier release, in which a lock counted from the next renewal.

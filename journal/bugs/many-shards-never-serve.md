@@ -1,13 +1,13 @@
-# An idle cluster with the most shards that the flags allow serves nothing
+# A cluster with the most shards that the flags allow takes long to serve
 
 Status: open.
 
 **Found by** the tester of sync sets.
 
-**How it shows.** With about 12,000 shards or more on one primary, every write ends as `UNKNOWN` and every read as `STALE`.
+**How it shows.** With 16,384 shards on one primary, three nodes of a busy machine took 17 s to become ready, and in two other tries over 30 s. At first they never served at all.
 
-**Cause.** Each shard starts a round ten times a second, whether or not the answers to the last have been read. Once a round costs more than its period, they only pile up.
+**Cause.** There were three causes, and they are fixed. Rounds came ten times a second however many shards a node led; now their period grows above 4,096 shards. A tick that took its whole period was due again in the very next step, so one message got in for each tick; now a tick leaves as long again to other steps. And finding a shard's restore lock took a search, which made the first status take seconds.
 
-**What is left.** Rounds should wait for their answers, without slowing those of a far secondary or the repair of a stalled one. That has not been tried.
+**What is left.** Every shard still reads its config, recovers and stores its watermark by itself, which keeps a start or a failover of so many over 10 s.
 
-**Test.** `TestTheMostShardsThatTheFlagsAllowAreServed`.
+**Test.** `TestTheMostShardsThatTheFlagsAllowAreServed` is expected to fail. `TestALongTickLeavesAsLongToOtherSteps` covers the ticks.
