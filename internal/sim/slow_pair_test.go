@@ -6,6 +6,7 @@ func TestTwoSlowDisksDoNotExcuseEachOther(t *testing.T) {
 	for name, story := range map[string]string{
 		"both secondaries": "cluster nodes=6 \n load 20ms \n fsync b,c 200ms \n within 6s b,c.member=no size=3",
 		"with the primary": "cluster nodes=6 \n load 20ms \n fsync a,b 200ms \n within 8s a,b.member=no size=3",
+		"a whole region":   "cluster nodes=9 regions=3 \n load 20ms \n fsync a,b 800ms \n within 10s a,b.member=no size=3 \n advance 2s",
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, story+`
