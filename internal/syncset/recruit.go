@@ -76,7 +76,32 @@ func (p *primary) recruit(members []shard.Member, catchingUp int) {
 		p.course.joining = placement.Step{}
 		p.address(best.Member(), invited)
 	}
+	p.hedge()
 	p.reviewSearch()
+}
+
+// hedge invites one more joiner from another region, if writes wait for nodes that answer pings and
+// acknowledge nothing. Their neighbours may share that fault, and trying each would outlast the primary's turn.
+func (p *primary) hedge() {
+	layout := p.host.Layout
+	var suspect []shard.Region
+	for _, o := range p.others {
+		lameMember := o.standing == listed && (o.fault == hung || o.fault == silent && o.peer.Answers(answerLife))
+		if lameMember || o.standing == invited && o.heardAt == 0 && p.late(o) {
+			suspect = append(suspect, layout.RegionOf(o.Node))
+		}
+	}
+	elsewhere := func(node shard.NodeID) bool { return !slices.Contains(suspect, layout.RegionOf(node)) }
+	if suspect == nil || slices.ContainsFunc(p.others, func(o *other) bool { return o.standing != listed && !p.ready(o) && elsewhere(o.Node) }) {
+		return
+	}
+	fit := func(option *peer.Peer) bool {
+		return elsewhere(option.ID) && !p.dismissed(option) && !p.node.benched(option.Member())
+	}
+	if best, _ := p.first(p.search.inReach(p.host.Now), fit); best != nil {
+		p.course.joining = placement.Step{}
+		p.address(best.Member(), invited)
+	}
 }
 
 // Awaits reports that an answer from a node may end a search, so that the sets should be

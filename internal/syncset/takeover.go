@@ -147,7 +147,10 @@ func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool
 	case reason == primarySluggish:
 		return agreed && witness.Prompt() // Otherwise its own links may be no better.
 	}
-	return agreed || waited >= overruleAfter
+	// A change of primary does not start that wait again, or two that cannot reach this node could take turns for good.
+	proven := s.copy.Proven()
+	unfed := reason == shardSilent && proven != 0 && proven < s.term.since && now.Sub(proven) >= shardPatience+overruleAfter
+	return agreed || waited >= overruleAfter || unfed
 }
 
 // mistrustsItself reports that a secondary with nobody to ask should wait, because

@@ -14,6 +14,9 @@ import (
 // still be unable to reach the control store, a recruit or its own disk. So nobody asks why
 // a shard stands still. Once the turn is over, a member that could commit takes the shard.
 
+// noProgress is the cause of a takeover by this rule.
+const noProgress = "the primary made no progress"
+
 // turn is what a member has seen of its shard's progress.
 type turn struct {
 	committed  shard.Position // At the last tick.
@@ -103,7 +106,7 @@ func (p *primary) considerYield() {
 // onYield takes the shard if the primary's entries and rounds arrive here, and it could do better.
 func (s *Set) onYield(from *peer.Peer, m *wire.Yield) {
 	if s.maySucceed(from, m.Epoch) && s.host.Now.Sub(s.leader.heardAt) < secondaryPatience+from.Slack() && s.couldDoBetter() {
-		s.succeed("the primary made no progress", true)
+		s.succeed(noProgress, true)
 	}
 }
 
