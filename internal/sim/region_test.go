@@ -25,3 +25,17 @@ func TestS16ARegionThatCannotWorkLosesTheShard(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowRegionLosesTheFarSeat(t *testing.T) {
+	tell(t, `
+		cluster nodes=15 regions=3 shards=4
+		load 20ms
+		advance 2s
+		fsync us-west 300ms
+		within 12s us-west.member=no size=3 sets=1
+		advance 1s
+		mark
+		during 10s us-west.member=no sets=1
+		expect gap<300ms
+	`)
+}

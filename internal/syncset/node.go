@@ -26,6 +26,7 @@ type Node struct {
 	cooldowns    map[shard.NodeID]cooldown
 	bestTrips    map[shard.Region]time.Duration // In this tick, once somebody has asked.
 	records      map[shard.NodeID]*record
+	lastSlow     map[shard.Region]eviction
 	choice       choice
 	reserves     reserves
 	recruiting   bool          // Since the last tick, a primary has found nobody to invite.
@@ -56,7 +57,7 @@ type Node struct {
 func NewNode(host *replica.Host, gather time.Duration, receiptBytes int) *Node {
 	n := &Node{host: host, delays: make(map[shard.NodeID]*delay), cooldowns: make(map[shard.NodeID]cooldown)}
 	n.records, n.load.busyAt = make(map[shard.NodeID]*record), make(map[shard.NodeID]shard.Instant)
-	n.bestTrips = make(map[shard.Region]time.Duration)
+	n.bestTrips, n.lastSlow = make(map[shard.Region]time.Duration), make(map[shard.Region]eviction)
 	n.gathering.pacer.Gap, n.receipts.bytes = gather, receiptBytes
 	return n
 }

@@ -118,8 +118,12 @@ func (p *primary) choose() *peer.Peer {
 	} else if chosen != nil && p.acknowledging() == shard.FullSet {
 		return nil
 	}
-	best, undecided := p.first(options, func(option *peer.Peer) bool { return fit(option) && !p.node.slowLink(option) })
+	quick := func(option *peer.Peer) bool { return fit(option) && !p.node.slowLink(option) }
+	best, undecided := p.first(options, func(option *peer.Peer) bool { return quick(option) && !p.inSlowRegion(option.ID) })
 	all := len(options) == len(p.search.options)
+	if best == nil && all {
+		best, _ = p.first(options, quick)
+	}
 	if best == nil && all {
 		best, _ = p.first(options, func(option *peer.Peer) bool { return fit(option) && p.gainsBy(option) })
 	}
@@ -130,6 +134,22 @@ func (p *primary) choose() *peer.Peer {
 		return nil
 	}
 	return best
+}
+
+// inSlowRegion reports that a member in a node's region is slow, as was another that has just been evicted from there.
+// They may share their storage.
+func (p *primary) inSlowRegion(node shard.NodeID) bool {
+	layout := p.host.Layout
+	last := p.node.lastSlow[layout.RegionOf(node)]
+	return last.at != 0 && p.host.Now.Sub(last.at) < maxCooldown && slices.ContainsFunc(p.others, func(o *other) bool {
+		return o.fault == slow && o.Node != last.node && layout.RegionOf(o.Node) == layout.RegionOf(node)
+	})
+}
+
+// eviction is a node that was last dropped for being slow.
+type eviction struct {
+	node shard.NodeID
+	at   shard.Instant
 }
 
 // gainsBy reports that a node's link would hold commits up far less than any slow member does.
