@@ -8,7 +8,10 @@ The journal of witnesses named it. A node saves an intent and dies, and the stor
 The node may have won a swap that the store forgot, and only it would know. [An intent that led to no swap is withdrawn](given-up-intent-holds-failover.md), so this takes a change that was still under way.
 It can also follow within [10 s](stale-intent.md) of a swap that the store never got, or of a withdrawal whose witnesses then restart.
 
-Ignoring one silent node is not enough, though every config has a second member. The silent one may only be cut off, and can bring that member into its forgotten epoch later.
+Some of the wait is forced. If the proposer and a joiner that it named are both silent, they may be confirming writes behind a cut, in a config that the store forgot.
+The others see just what they would if those two had died before the swap, so going on would give two primaries.
+
+Where the proposer alone is silent, it is not forced. But ignoring that node is not enough, though every config has a second member. The silent one may only be cut off, and can bring that member into its forgotten epoch later.
 A fix needs four parts, and none was built:
 
 - The other members and joiners durably promise to acknowledge nothing in that epoch.
@@ -16,7 +19,10 @@ A fix needs four parts, and none was built:
 - If the silent node is the primary, it can have committed old entries in the new epoch without a word to anyone. The proposer's log must then contain the logs of all who promised.
 - The forgotten config may name other witnesses, with which the silent node could have gone on alone.
 
+Letting the others store the silent node's proposal for it, as Paxos would, gives no epoch out twice. But the intent would have to hold the exact config, which adds a round trip and an fsync to
+every recruitment, and it fails once that node has proposed two. It was not built either.
+
 `TestP5OutlastsAProposerThatDiesBeforeItsSwap` shows it.
 
-The random mixture of faults can still meet it, if it kills the control members just as a primary begins a swap, and then that primary.
+The random mixture of faults can still meet it, if it kills the control members in the moment between a primary's last answer from the store and its swap, and then kills that primary. The swap that clears a withdrawn intent is such a one.
 `TestFaults` reports such a run as this bug, if a node logged the wait during that fault, and every check holds outside it. The other scenarios stay strict.
