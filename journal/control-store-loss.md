@@ -102,5 +102,5 @@ acknowledged write was missing in any.
 
 ## Not covered
 
-- [A holder that no answering node has heard of](bugs/k6-unseen-holder.md) is not counted as blind.
+- [A holder that no answering node has heard of](bugs/k6-unseen-holder.md) is counted only if some node of this release has witnessed its arrival.
 - After a restart of every member, [two dead followers](bugs/k29-dead-followers.md) are enough to need `--accept-loss`.

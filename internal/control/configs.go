@@ -56,7 +56,7 @@ func (c *Client) ReadConfigs(ctx context.Context, ids []shard.ID) ([]shard.Confi
 // Swap replaces a config with the next one (S1).
 type Swap struct {
 	From, Next shard.Config
-	Layout     *placement.Layout // The shard's holders in it become the witnesses of Next.
+	Witnesses  []shard.NodeID // Of Next.
 }
 
 // SwapConfigs makes each swap whose shard still has the config that it is from, unless
@@ -75,7 +75,7 @@ func (c *Client) SwapConfigs(ctx context.Context, last Restart, swaps []Swap) ([
 	for i, swap := range swaps {
 		// The epoch alone would not do: a store that went back may have given it out again.
 		same := clientv3.Compare(clientv3.Value(configKey(swap.Next.Shard)), "=", encodeConfig(swap.From))
-		puts[i] = configPut{swap.Next, swap.Layout, []clientv3.Cmp{same, last.latest()}}
+		puts[i] = configPut{swap.Next, swap.Witnesses, []clientv3.Cmp{same, last.latest()}}
 	}
 	stored, err := c.putConfigs(ctx, puts)
 	for i, config := range stored {
@@ -103,23 +103,23 @@ func (c *Client) OverrideConfigs(ctx context.Context, overrides []Override) ([]s
 		if o.Next.Epoch <= o.Stored {
 			return nil, fmt.Errorf("shard %d: epoch %d does not follow %d", o.Next.Shard, o.Next.Epoch, o.Stored)
 		}
-		puts[i] = configPut{o.Next, layout, stampIs(configKey(o.Next.Shard), o.Stored)}
+		puts[i] = configPut{o.Next, holdersIn(layout, o.Next.Shard), stampIs(configKey(o.Next.Shard), o.Stored)}
 	}
 	return c.putConfigs(ctx, puts)
 }
 
-// configPut is a config to store, with the layout that gives it its witnesses.
+// configPut is a config to store, with its witnesses.
 type configPut struct {
-	config shard.Config
-	layout *placement.Layout
-	when   []clientv3.Cmp
+	config    shard.Config
+	witnesses []shard.NodeID
+	when      []clientv3.Cmp
 }
 
 // firstPuts returns puts that take effect only for shards without a config, and under these conditions.
 func firstPuts(configs []shard.Config, layout *placement.Layout, when ...clientv3.Cmp) []configPut {
 	puts := make([]configPut, len(configs))
 	for i, config := range configs {
-		puts[i] = configPut{config, layout, append([]clientv3.Cmp{missing(configKey(config.Shard))}, when...)}
+		puts[i] = configPut{config, holdersIn(layout, config.Shard), append([]clientv3.Cmp{missing(configKey(config.Shard))}, when...)}
 	}
 	return puts
 }
@@ -135,7 +135,7 @@ func (c *Client) putConfigs(ctx context.Context, puts []configPut) ([]shard.Conf
 		key := configKey(config.Shard)
 		get := clientv3.OpGet(key)
 		ids[i] = config.Shard
-		ops[i] = clientv3.OpTxn(put.when, []clientv3.Op{clientv3.OpPut(key, encodeConfig(config)), putWitnesses(config, put.layout), get}, []clientv3.Op{get})
+		ops[i] = clientv3.OpTxn(put.when, []clientv3.Op{clientv3.OpPut(key, encodeConfig(config)), putWitnesses(config, put.witnesses), get}, []clientv3.Op{get})
 	}
 	return c.eachShard(ctx, c.pool.await, ids, ops, clientv3.OpPut(swapsKey, ""))
 }

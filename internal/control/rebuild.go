@@ -79,7 +79,7 @@ func (c *Client) OfferLayout(ctx context.Context, s Standing, own *placement.Lay
 	next.Basis, next.Version = own.Recency(), max(stored.Version+1, own.Version+layoutGap)
 	next.Groups = slices.Concat(own.Groups, make([]placement.Group, max(0, len(stored.Groups)-len(own.Groups)))) // No change drops a group.
 	when := append(stampIs(layoutKey, stored.Version), clientv3.Compare(clientv3.Value(basisKey), "=", basis))
-	return store.swap(ctx, when, append(putLayout(nil, &next), clientv3.OpPut(basisKey, offered))...)
+	return store.swap(ctx, when, append(putLayout(nil, &next), clientv3.OpPut(basisKey, offered), clientv3.OpPut(originLayoutKey, encodeLayout(&next)))...)
 }
 
 // Strays returns the nodes that wait for the store to be rebuilt.
@@ -116,7 +116,8 @@ func (c *Client) Reset(ctx context.Context, found Standing, layout placement.Lay
 		clientv3.OpPut(clusterKey, string(layout.Cluster)), clientv3.OpPut(floorKey, stamp(floor)), clientv3.OpPut(basisKey, rank),
 		clientv3.OpTxn([]clientv3.Cmp{missing(specKey)}, []clientv3.Op{clientv3.OpPut(specKey, marshal(spec.WithDefaults())), clientv3.OpPut(guessedKey, "")}, nil),
 		clientv3.OpDelete(configPrefix, clientv3.WithPrefix()), clientv3.OpDelete(strayPrefix, clientv3.WithPrefix()),
-		clientv3.OpDelete(watermarkPrefix, clientv3.WithPrefix()), clientv3.OpPut(originalsKey, pack(floor, originals)),
+		clientv3.OpDelete(watermarkPrefix, clientv3.WithPrefix()),
+		clientv3.OpPut(originalsKey, pack(floor, originals)), clientv3.OpPut(originLayoutKey, encodeLayout(&layout)),
 		clientv3.OpDelete(doubtKey), clientv3.OpDelete(draftKey), clientv3.OpPut(restartKey, string(waived)),
 		clientv3.OpPut(abandonedKey, ""), // The operator has chosen this cluster over any other.
 	}

@@ -37,6 +37,9 @@ func TestALateNodeBringsItsLayoutToAnUnfinishedRebuild(t *testing.T) {
 		if must(t, err); stored.Version < layoutGap {
 			t.Fatalf("the layout went back to %d", stored.Version)
 		}
+		if origin, err := c.Origin(t.Context()); err != nil || origin.Layout.Fanout != stored.Fanout {
+			t.Errorf("the origin is not that of the stored layout: %+v, %v", origin.Layout, err)
+		}
 		return stored.Fanout == own.Fanout
 	}
 	elsewhere := testNode(0)
@@ -96,7 +99,7 @@ func TestARebuildKeepsItsOriginals(t *testing.T) {
 		_, err := c.pool.commit(t.Context(), txn{then: []clientv3.Op{clientv3.OpPut(floorKey, stamp(step.floor))}})
 		must(t, err)
 		c.Bind(s.Cluster, step.floor)
-		if got, err := c.Originals(t.Context()); err != nil || !reflect.DeepEqual(got, step.want) {
+		if got, err := c.Origin(t.Context()); err != nil || !reflect.DeepEqual(got.Originals, step.want) || (got.Layout == nil) != (step.want == nil) {
 			t.Errorf("at the floor %d: got %v, %v", step.floor, got, err)
 		}
 	}

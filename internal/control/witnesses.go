@@ -18,12 +18,19 @@ const witnessPrefix = keyPrefix + "witnesses/"
 
 func witnessKey(id shard.ID) string { return fmt.Sprintf("%s%05d", witnessPrefix, id) }
 
-// putWitnesses goes with the put of a config, and names the shard's holders in a layout.
-func putWitnesses(config shard.Config, layout *placement.Layout) clientv3.Op {
-	if layout == nil || int(config.Shard) >= layout.Shards() {
+func holdersIn(layout *placement.Layout, id shard.ID) []shard.NodeID {
+	if layout == nil || int(id) >= layout.Shards() {
+		return nil
+	}
+	return layout.Holders(id)
+}
+
+// putWitnesses goes with the put of a config.
+func putWitnesses(config shard.Config, witnesses []shard.NodeID) clientv3.Op {
+	if len(witnesses) == 0 {
 		return clientv3.OpDelete(witnessKey(config.Shard))
 	}
-	nodes := slices.Sorted(slices.Values(layout.Holders(config.Shard)))
+	nodes := slices.Sorted(slices.Values(witnesses))
 	value, _ := json.Marshal(shard.Witnesses{Epoch: config.Epoch, Nodes: nodes}) // It holds only numbers and strings.
 	return clientv3.OpPut(witnessKey(config.Shard), string(value))
 }

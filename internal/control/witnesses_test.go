@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -25,9 +24,7 @@ func TestAConfigIsStoredWithItsWitnesses(t *testing.T) {
 	must(t, err)
 	swaps := successors(readAll(t, c, 1), pair...)
 	for _, newcomer := range []shard.NodeID{"winner", "loser"} {
-		grown := *layout
-		grown.Groups = []placement.Group{{Nodes: append(slices.Clone(layout.Holders(0)), newcomer)}}
-		swaps[0].Layout = &grown
+		swaps[0].Witnesses = append(slices.Clone(layout.Holders(0)), newcomer)
 		_, err = c.SwapConfigs(t.Context(), NoRestart, swaps)
 		must(t, err)
 		expect(2, "n0", "n1", "n2", "winner")

@@ -39,6 +39,14 @@ func (c *Core) WitnessesAre(id shard.ID, asked shard.Epoch, stored shard.Witness
 	}
 }
 
+// NextWitnesses returns the nodes to store with a shard's last Control.Swap.
+func (c *Core) NextWitnesses(id shard.ID) []shard.NodeID {
+	if u := c.unit(id); u != nil {
+		return u.set.NextWitnesses()
+	}
+	return nil
+}
+
 // StoreRestarted reports that the control store may have gone back. It comes before the
 // node vouches for it. The answers to earlier calls must then go to Adopt, as hearsay.
 func (c *Core) StoreRestarted(restart shard.Restart) {

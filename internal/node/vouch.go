@@ -155,7 +155,7 @@ func (n *node) sift(batch []shard.Config) (restart control.Restart, allowed []co
 			switch from := c.Config(next.Shard); {
 			case from.Epoch+1 != next.Epoch: // It has been overtaken.
 			case !restart.InQuestion() || slices.Contains(v.waived, next.Shard) || c.Vouched(next.Shard, v.vouchers):
-				allowed = append(allowed, control.Swap{From: from, Next: next, Layout: n.layout.Load()})
+				allowed = append(allowed, control.Swap{From: from, Next: next, Witnesses: c.NextWitnesses(next.Shard)})
 			default:
 				unvouched = append(unvouched, from)
 			}

@@ -74,7 +74,7 @@ func (r *rescuer) audit(ctx context.Context) {
 		counts, waiting = map[string]int{}, false
 		for _, config := range r.rebuilt {
 			reason := ""
-			if err := doubt(r.before[config.Shard], collect(answers, config.Shard, r.store.Floor()), age); err != nil {
+			if err := doubt(r.before[config.Shard], collect(answers, config.Shard, r.store.Floor(), r.origin), age); err != nil {
 				reason, waiting = err.Error(), waiting || errors.Is(err, errUncompared)
 			}
 			counts[reason]++

@@ -49,8 +49,9 @@ func (s scene) restart(last shard.Point, nodes ...shard.NodeID) {
 
 func (s scene) evidence() evidence {
 	answers := survey.New(&placement.Layout{
-		Groups: []placement.Group{{Nodes: []shard.NodeID{"d", "e", "a", "b", "c"}}},
-		Homes:  []placement.Home{{Members: []shard.NodeID{"a", "b", "c"}}},
+		Version: 3,
+		Groups:  []placement.Group{{Nodes: []shard.NodeID{"d", "e", "a", "b", "c"}}},
+		Homes:   []placement.Home{{Members: []shard.NodeID{"a", "b", "c"}}},
 	})
 	originals := control.Originals{} // Nodes of an earlier release were there when the rebuild began.
 	for node, status := range s {
@@ -58,9 +59,7 @@ func (s scene) evidence() evidence {
 			originals[node] = []shard.ID{0}
 		}
 	}
-	e := collect(answers, 0, testFloor)
-	e.originals = originals
-	return e
+	return collect(answers, 0, testFloor, control.Origin{Originals: originals})
 }
 
 func TestDerivedConfigsHoldEveryCommit(t *testing.T) {

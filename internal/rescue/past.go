@@ -66,6 +66,21 @@ func (e evidence) lastSeated() (nodes []shard.NodeID) {
 	return slices.Compact(nodes)
 }
 
+// strangers returns the holders that an intent has from a later layout than the rebuild's, which lacks them.
+// Two of those may have witnessed a swap that no other node heard of.
+func (e evidence) strangers() []shard.NodeID {
+	var all shard.Intent
+	for _, c := range e.copies {
+		if c.Past != nil {
+			all = all.With(shard.Intent{Roster: c.Past.Intent.Roster})
+		}
+	}
+	if all.Roster.Layout <= e.Layout.Recency() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(all.Roster.Nodes), e.planned)
+}
+
 // settled reports that every node which may have been a member since the last remembered config
 // answers with an intact disk, so the blind ones do not matter. Those are too few to have witnessed
 // a swap alone (S10), and the others show no intent for a later epoch. An operator can name any two
@@ -79,6 +94,6 @@ func (e evidence) settled(blind []shard.NodeID) bool {
 		running = running || slices.Contains(e.past, shard.Seat{Member: c.Member, Epoch: last})
 	}
 	shown := func(node shard.NodeID) bool { return e.Copy(node, e.id) != nil && !slices.Contains(blind, node) }
-	return running && !syncset.CouldWitness(blind, e.Layout.Holders(e.id)) &&
+	return running && !syncset.CouldWitness(blind, e.basis().Holders(e.id)) &&
 		!slices.ContainsFunc(e.lastSeated(), func(node shard.NodeID) bool { return !shown(node) })
 }

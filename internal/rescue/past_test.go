@@ -110,14 +110,43 @@ func TestDeadFollowersDoNotMatterAfterEveryMemberRestarts(t *testing.T) {
 	}
 }
 
-// While the others were down, a went on with a new node, and has since lost its disk.
-func TestAMemberThatNobodyHasHeardOfIsWaitedFor(t *testing.T) {
-	bug := knownbug.Open(t, "k6-unseen-holder")
-	s := afterRestart("a", "b", "c", "d", "e")
-	s.restart(shard.Point{}, "a")
-	s["a"].Store.Intact = false
-	if config, err := s.evidence().derive(false); err == nil {
-		bug.Errorf("the shard goes on as %+v", config)
+// While the others were down, a went on with a new node, and has since lost its disk. b had witnessed
+// the swap that made it a witness, and nobody else has its layout.
+func TestAHolderThatOnlyAnIntentNamesIsWaitedFor(t *testing.T) {
+	for layout, want := range map[shard.LayoutVersion]error{4: errMayLose, 2: nil} { // It has left since the second.
+		s := afterRestart("a", "b", "c", "d", "e")
+		s.restart(shard.Point{}, "a")
+		s["a"].Store.Intact = false
+		s.past("b").Intent = shard.Intent{Epoch: 4, Roster: shard.Roster{Layout: layout, Nodes: []shard.NodeID{"x", "a", "b", "c"}}}
+		if _, err := s.evidence().derive(false); !errors.Is(err, want) {
+			t.Errorf("named in layout %d: got %v, want %v", layout, err, want)
+		}
+	}
+}
+
+// d and e have joined during the rebuild, with empty folders, and a has lost its disk.
+func TestALatecomerCountsOnlyIfItMayHaveBeenAMember(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*wire.Past)
+		want   error
+	}{
+		"nobody has heard of them": {func(*wire.Past) {}, nil},
+		"one had a seat":           {func(p *wire.Past) { p.Seats = shard.Seats{}.With(shard.Config{Epoch: 2, Members: running("a", "d")}) }, errMayLose},
+		"one was proposed":         {func(p *wire.Past) { p.Intent = shard.Intent{Epoch: 5, Nodes: []shard.NodeID{"a", "d"}} }, errMayLose},
+		"one was a witness":        {func(p *wire.Past) { p.Intent.Roster = shard.Roster{Layout: 4, Nodes: []shard.NodeID{"d"}} }, errMayLose},
+	} {
+		s := newScene()
+		s.restart(at(9, 5), "b", "c")
+		s.restart(shard.Point{}, "a", "d", "e")
+		s.remember()
+		s["a"].Store.Intact, s["d"].Store.Intact, s["e"].Store.Intact = false, false, false
+		c.change(s.past("b"))
+		answers := s.evidence().Survey
+		began := *answers.Layout
+		began.Groups = []placement.Group{{Nodes: []shard.NodeID{"a", "b", "c"}}}
+		if _, err := collect(answers, 0, testFloor, control.Origin{Layout: &began}).derive(false); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
 	}
 }
 
@@ -141,7 +170,7 @@ func TestCopiesOfAnEarlierReleaseMayHaveBeenRefilled(t *testing.T) {
 				c.before(before[old])
 			}
 			e := now.evidence()
-			e.originals = originalsOf(before.evidence().Survey)
+			e.origin.Originals = originalsOf(before.evidence().Survey)
 			if _, err := e.derive(false); !errors.Is(err, c.want) {
 				t.Errorf("%s, upgraded since %t: got %v, want %v", name, upgraded != nil, err, c.want)
 			}

@@ -238,7 +238,7 @@ func (r *rescuer) judge(ctx context.Context) (verdicts, error) {
 	if err != nil {
 		return v, err
 	}
-	originals, err := insist(ctx, r.store.Originals)
+	r.origin, err = insist(ctx, r.store.Origin)
 	if err != nil {
 		return v, err
 	}
@@ -250,8 +250,7 @@ func (r *rescuer) judge(ctx context.Context) (verdicts, error) {
 		if stored.Epoch != 0 {
 			continue
 		}
-		e := collect(answers, stored.Shard, r.store.Floor())
-		e.originals = originals
+		e := collect(answers, stored.Shard, r.store.Floor(), r.origin)
 		if slices.ContainsFunc(e.copies, func(c Copy) bool { return max(c.Config.Epoch, c.Last.Epoch) >= e.floor }) {
 			// An earlier rebuild that none of the first nodes knew of has used this floor.
 			r.store.Accuse(e.floor, fmt.Sprintf("shard %d is past its floor", stored.Shard))

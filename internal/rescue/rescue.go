@@ -48,6 +48,7 @@ type rescuer struct {
 	router *route.Router
 
 	restart control.Restart // As it was found.
+	origin  control.Origin
 	waived  bool
 	lone    []shard.ID // Those that go on from one restarted member, or would.
 	rebuilt []shard.Config

@@ -13,18 +13,31 @@ type Intent struct {
 	// Lacked is the last epoch whose config listed the node although its disk lacked a
 	// committed entry (S9). It concerns only the node that saved it.
 	Lacked Epoch `json:"lacked,omitempty"`
+	// Roster has the witnesses of the proposed config, if some may be new. It outlasts the epoch, so
+	// that a node which misses that layout can still tell a rebuild of the control store who they are.
+	Roster Roster `json:"roster,omitzero"`
+}
+
+// Roster is a shard's holders in one layout.
+type Roster struct {
+	Layout LayoutVersion `json:"layout"`
+	Nodes  []NodeID      `json:"nodes"`
 }
 
 // Covers reports that i says all that other does.
 func (i Intent) Covers(other Intent) bool {
 	missing := func(node NodeID) bool { return !slices.Contains(i.Nodes, node) }
-	return i.Lacked >= other.Lacked && (i.Epoch > other.Epoch || i.Epoch == other.Epoch && !slices.ContainsFunc(other.Nodes, missing))
+	return i.Lacked >= other.Lacked && i.Roster.Layout >= other.Roster.Layout &&
+		(i.Epoch > other.Epoch || i.Epoch == other.Epoch && !slices.ContainsFunc(other.Nodes, missing))
 }
 
 // With returns an Intent that covers both.
 func (i Intent) With(other Intent) Intent {
 	both := Intent{Epoch: max(i.Epoch, other.Epoch), Lacked: max(i.Lacked, other.Lacked)}
 	for _, one := range []Intent{i, other} {
+		if one.Roster.Layout > both.Roster.Layout {
+			both.Roster = one.Roster
+		}
 		if one.Epoch == both.Epoch {
 			both.Nodes = append(both.Nodes, one.Nodes...)
 		}

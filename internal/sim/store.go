@@ -44,7 +44,7 @@ func (s *store) bootstrap() {
 		}
 		s.history = append(s.history, []shard.Config{config})
 		s.witnesses = append(s.witnesses, map[shard.Epoch][]shard.NodeID{})
-		s.nameWitnesses(config, s.cluster.layout)
+		s.nameWitnesses(config, s.cluster.layout.Holders(config.Shard))
 	}
 }
 
@@ -63,7 +63,7 @@ func (s *store) put(next shard.Config) {
 	c, old := s.cluster, s.config(next.Shard)
 	c.logf("store shard %d: epoch %d is %v, generation %d", next.Shard, next.Epoch, next.Members, next.Generation)
 	s.history[next.Shard] = append(s.history[next.Shard], next)
-	s.nameWitnesses(next, c.layout)
+	s.nameWitnesses(next, c.layout.Holders(next.Shard))
 	c.truths[next.Shard].checkMembers()
 	c.truths[next.Shard].checkChurn()
 	if s.watched {
@@ -129,7 +129,7 @@ func (p *process) Swap(next shard.Config) {
 	if !s.void(from) {
 		c.truths[next.Shard].checkProposal(p, next)
 	}
-	floor, heard, layout := p.node.disk.floor, p.heard, p.node.layout
+	floor, heard, witnesses := p.node.disk.floor, p.heard, p.core.NextWitnesses(next.Shard)
 	land := func() {
 		wins := s.serves(floor) && heard == s.inQuestion && reflect.DeepEqual(s.held(next.Shard), from)
 		if _, forgot := s.forgotten[next.Shard]; wins && forgot {
@@ -137,7 +137,7 @@ func (p *process) Swap(next shard.Config) {
 		}
 		if wins {
 			s.put(next)
-			s.nameWitnesses(next, layout)
+			s.nameWitnesses(next, witnesses)
 			if c.chance(s.lastWords) {
 				s.sabotage()
 				c.after(c.upTo(4*time.Second), func() { p.takeAnswer(heard, next) })

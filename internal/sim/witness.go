@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/syncset"
 )
@@ -56,10 +55,10 @@ func (p *process) Watermark(id shard.ID, committed shard.Point) {
 	})
 }
 
-// nameWitnesses stores a shard's holders in a layout with its config.
-func (s *store) nameWitnesses(config shard.Config, layout *placement.Layout) {
+// nameWitnesses stores them with a config.
+func (s *store) nameWitnesses(config shard.Config, nodes []shard.NodeID) {
 	delete(s.trusted, config.Shard)
-	s.witnesses[config.Shard][config.Epoch] = slices.Sorted(slices.Values(layout.Holders(config.Shard)))
+	s.witnesses[config.Shard][config.Epoch] = slices.Sorted(slices.Values(nodes))
 }
 
 // ReadWitnesses implements replica.Witness.

@@ -28,6 +28,9 @@ type declaration struct {
 	revised   shard.Instant // Names the latest claim.
 	withdrawn bool
 	told      []shard.NodeID // Those that were sent a claim on this epoch.
+
+	holders []shard.NodeID // When the intent was last reviewed.
+	next    []shard.NodeID // Those of the last swap that it sent.
 }
 
 // witnessQuorum returns how many of a config's witnesses do as well as most of its members.
@@ -36,7 +39,8 @@ func witnessQuorum(witnesses []shard.NodeID) int { return max(shard.MinSet, len(
 // intend asks for an intent to be saved that names this node and some joiners.
 func (s *Set) intend(joiners ...shard.NodeID) {
 	d := &s.declaration
-	intent := shard.Intent{Epoch: s.copy.Config().Epoch, Nodes: append(joiners, s.host.Self.Node)}
+	intent := shard.Intent{Epoch: s.copy.Config().Epoch, Nodes: append(joiners, s.host.Self.Node), Roster: s.roster()}
+	d.holders = s.host.Layout.Holders(s.copy.ID)
 	switch {
 	case d.intent.Epoch != intent.Epoch:
 		d.told = nil
@@ -119,7 +123,7 @@ func (s *Set) witnessed() bool {
 
 func (s *Set) swapIfWitnessed() {
 	if d, config := &s.declaration, s.copy.Config(); s.proposing() && !s.outdated() && s.witnessed() && !s.rewound() {
-		d.pending, d.sent = false, config.Epoch
+		d.pending, d.sent, d.next = false, config.Epoch, d.holders
 		s.host.Control.Swap(s.proposedConfig())
 	}
 }

@@ -140,7 +140,7 @@ func (s *Set) IntentSaved() {
 // onTestimony hears a release that holds every intent to its epoch's end, and so needs no claim.
 func (s *Set) onTestimony(from *peer.Peer, m *wire.Testimony) {
 	said := wire.Deposition{Testimony: *m}
-	if m.Intent.Covers(s.declaration.intent) {
+	if said.Intent.Roster = s.declaration.intent.Roster; said.Intent.Covers(s.declaration.intent) { // It can save none.
 		said.Revised = s.declaration.revised
 	}
 	s.onDeposition(from, &said)

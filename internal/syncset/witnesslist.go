@@ -30,6 +30,22 @@ func (s *Set) witnessList() (nodes []shard.NodeID, known bool) {
 	return s.host.Layout.Holders(s.copy.ID), known
 }
 
+// roster returns what an intent must say of the shard's holders. That is nothing if they are all witnesses already.
+func (s *Set) roster() shard.Roster {
+	epoch, holders := s.copy.Config().Epoch, s.host.Layout.Holders(s.copy.ID)
+	isNew := func(node shard.NodeID) bool { _, found := slices.BinarySearch(s.list.nodes, node); return !found }
+	switch declared := s.declaration.intent; {
+	case declared.Epoch == epoch && slices.Equal(declared.Roster.Nodes, holders):
+		return declared.Roster
+	case s.list.epoch == epoch && !slices.ContainsFunc(holders, isNew):
+		return shard.Roster{}
+	}
+	return shard.Roster{Layout: s.host.Layout.Version, Nodes: holders}
+}
+
+// NextWitnesses returns the nodes to store with the last swap. A later layout may have some that its intent did not name.
+func (s *Set) NextWitnesses() []shard.NodeID { return s.declaration.next }
+
 // askForWitnesses comes ahead of any need, so that no failover waits for the answer.
 func (s *Set) askForWitnesses() {
 	if epoch := s.copy.Config().Epoch; s.list.epoch != epoch && s.host.Now.Sub(s.list.askedAt) >= resendEvery {

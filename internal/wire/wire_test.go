@@ -49,6 +49,12 @@ func everyMessage() (messages []Message) {
 	for _, construct := range constructors {
 		m := construct().next()
 		fill(reflect.ValueOf(m).Elem(), new(uint64))
+		switch m := m.(type) { // Only their successors carry a roster.
+		case *Canvass:
+			m.Intent.Roster = shard.Roster{}
+		case *Testimony:
+			m.Intent.Roster = shard.Roster{}
+		}
 		messages = append(messages, m)
 	}
 	return messages

@@ -48,6 +48,7 @@ func (m *Claim) walk(c *codec) {
 	m.Canvass.walk(c)
 	number(c, &m.Revised)
 	c.flag(&m.Withdrawn)
+	c.roster(&m.Intent.Roster)
 }
 
 // Deposition takes the place of Testimony in version 3.
@@ -61,6 +62,13 @@ func (m *Deposition) walk(c *codec) {
 	m.Testimony.walk(c)
 	number(c, &m.Revised)
 	c.intentNodes(&m.Withdrawn)
+	c.roster(&m.Intent.Roster)
+}
+
+// roster is not a part of intent, since version 2 has none.
+func (c *codec) roster(v *shard.Roster) {
+	number(c, &v.Layout)
+	c.intentNodes(&v.Nodes)
 }
 
 func (c *codec) intent(v *shard.Intent) {

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a tester of the erasing fixes.
+**Found by** the testers of the erasing fixes and of the operator's tools.
 
 **How it showed.** After an interrupted restore, every read and write was refused, and `cascade status` reported no problem.
 

@@ -1,19 +1,17 @@
-# A rebuild cannot count a holder that no answering node has heard of
+# A rebuild did not count a holder that no answering node had heard of
 
-Status: open.
+Status: fixed.
 
-The journal admitted it. `cascade recover` needs no `--accept-loss` if at most one of a shard's nodes is silent or has lost its disk. It counted only the nodes in its layout, so a
-primary and a node that had just joined could hold writes alone.
+**Found by** the journal, which admitted it, and the design review, which showed that its proof of impossibility did not hold.
 
-Most of that is fixed. The rebuild takes the newest layout of the store and of every node, even a late one. It also counts each node that a saved config or intent names.
-`TestWhatACopyCannotShowDoesNotCount` shows that.
+**How it showed.** A primary went on with a new node while all the others were down. The store and the primary's disk were then lost, and the new node was down. `cascade recover` counted one lost disk, dropped their writes, and could say "without loss".
 
-One case is left. The primary goes on with a new node while all the others are down. Then the store is lost, the primary loses its disk, and the new node is down.
-The others return, and hold just what they would if the new node had never come. In that run the manual promises a rebuild with no flag, so the rebuild cannot serve both.
+**Cause.** It counted only the nodes in a layout, a saved config or an intent. By S10 a new node takes part only after a swap has named it as a witness, and an old node must save that swap's intent. But the intent did not say who the new witnesses were, so an old node that missed the layout knew nothing of them.
 
-That is no proof that it cannot be fixed, since the run could be prevented. By S10 a primary no longer goes on with a new node until a swap has named it as a witness, and an old node
-must save that swap's intent. The intent does not name the new witnesses, so an old node that also misses the layout knows nothing of them. Naming them there should close it. This is from reading, and was not tried.
+**Fix.** Such an intent carries a roster of the holders and their layout's version, and the swap stores just those. A node keeps its newest roster across epochs. If that is from a later layout than the rebuild's, the nodes in it count too.
 
-If the new node is up, nothing is lost. If it returns later, it saves its writes in `overwritten`.
+Adding them to the intent's own nodes was simpler. But the next epoch replaces those, and a swap after a restart of the store would have waited for every new witness.
 
-`TestAMemberThatNobodyHasHeardOfIsWaitedFor` is expected to fail.
+**Cost.** A list of names in version 3's claims and depositions, and in the `intents` file. A node of an earlier release saves no roster, so the fix holds once a shard's nodes are upgraded. An accepted loss needs no witnesses, so nodes that were down throughout know nothing of the new nodes that it promoted.
+
+**Test.** `TestAMemberThatNoLayoutHasIsWaitedFor`, on real processes, and `TestAHolderThatOnlyAnIntentNamesIsWaitedFor`.

@@ -9,7 +9,7 @@ An empty copy may be one that was freed or lost, so it counted only while the la
 A new folder was also not intact until each of its copies had had a proof.
 
 A node now asks the store, before it first registers, whether its name has ever run. If not, its folder is intact at once, and its empty copies count until a layout takes a shard from it.
-The store says so only if it cannot have gone back: no member has restarted since the founding or the last rebuild, and that rebuild is finished. [The other cases are open](new-nodes-in-a-rebuild.md).
+The store says so only if it cannot have gone back: no member has restarted since the founding or the last rebuild, and that rebuild is finished. [Nodes that join during a rebuild](new-nodes-in-a-rebuild.md) have a rule of their own.
 
 It costs a new node one more read of the store and one more write of its folder, and one write when it first gives a shard away.
 

@@ -1,12 +1,15 @@
-# Nodes that join during a rebuild count as lost disks
+# Nodes that joined during a rebuild counted as lost disks
 
-Status: open.
+Status: fixed.
 
-The tester of the erasing fixes added three nodes while a rebuild of the control store waited for others. When those returned, `cascade recover` asked for `--accept-loss`,
-although every node ran with its own disk. With that flag it promotes the complete log, and nothing is lost.
+**Found by** the tester of the erasing fixes.
 
-An unfinished rebuild does not know every name that has run. So a new node looks just like a member that no layout names and that has lost its disk, and two of those could
-have held a write alone. Counting them as intact would let the rebuild drop that write unasked, so it waits. The same holds for nodes that join a stopped shard after a control member has restarted,
-if the store is then lost. [The other case is fixed](new-nodes-count-as-lost-disks.md).
+**How it showed.** Three nodes were added while a rebuild of the control store waited for others. When those returned, `cascade recover` asked for `--accept-loss`, although every node ran with its own disk.
 
-`TestNodesThatJoinDuringARebuildHaveLostNoDisk` shows it, and is expected to fail.
+**Cause.** A new node looked just like a member that no layout names and that has lost its disk. But `recover` would have gone on if that node had never been started, so waiting for it proved nothing.
+
+**Fix.** The store keeps the layout that the rebuild goes on from. A node that has been given the shard since, and has no copy of its own, counts only if a config, an intent or a [roster](k6-unseen-holder.md) names it.
+
+**Cost.** One more layout in the store. Nodes that join a stopped shard after a control member has restarted, and before the store is lost, still count: they are in the layout, and nothing shows that they [never ran](new-nodes-count-as-lost-disks.md).
+
+**Test.** `TestNodesThatJoinDuringARebuildHaveLostNoDisk` and `TestALatecomerCountsOnlyIfItMayHaveBeenAMember`.

@@ -1,0 +1,50 @@
+package rescue
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/control"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/survey"
+)
+
+// originalsOf is for a survey from before a rebuild begins. It leaves out the copies that have
+// waited for an earlier one, whose layout may have made them start again.
+func originalsOf(s *survey.Survey) control.Originals {
+	originals := control.Originals{}
+	for node, status := range s.Status {
+		if status.Layout != 0 { // This release keeps its own record.
+			continue
+		}
+		for _, c := range status.Copies {
+			if c.Last.Position != 0 && max(c.Config.Epoch, c.Last.Epoch) >= status.Store.Floor {
+				originals[node] = append(originals[node], c.Config.Shard)
+			}
+		}
+	}
+	return originals
+}
+
+// original reports that a copy is not empty, and is known not to have been refilled under a rebuild's layout.
+func (e evidence) original(c Copy) bool {
+	return c.Last.Position != 0 && (c.Past != nil && !c.Past.Seats.Refilled || slices.Contains(e.origin.Originals[c.Member.Node], e.id))
+}
+
+// basis returns the layout that the rebuild goes on from, without the planner's steps since.
+func (e evidence) basis() *placement.Layout { return cmp.Or(e.origin.Layout, e.Layout) }
+
+func (e evidence) planned(node shard.NodeID) bool {
+	return slices.Contains(e.basis().Keepers(e.id), node)
+}
+
+// latecomer reports a node that was given the shard during the rebuild, and that nothing shows to have had it before.
+func (e evidence) latecomer(node shard.NodeID) bool {
+	if c := e.Copy(node, e.id); c != nil && (e.original(Copy{shard.Member{Node: node}, *c}) || c.Past == nil) {
+		return false
+	}
+	remembered := slices.ContainsFunc(e.past, func(s shard.Seat) bool { return s.Node == node })
+	_, listed := e.Config(e.id).Listed(node)
+	return e.origin.Layout != nil && !e.planned(node) && !remembered && !listed && !slices.Contains(e.named, node)
+}
