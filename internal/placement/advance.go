@@ -109,7 +109,7 @@ func (l *Layout) releaseNodes(facts Facts) {
 // dispensable reports that a group's shards have full sync sets without a node, and
 // that any node which came in its place has caught up. A dead node that has no
 // replacement stays, since it may come back with its copies. Only a node in a second
-// region replaces the last one there (S12).
+// region replaces the last one there (S12), also while one region is allowed, since that may end.
 func (l *Layout) dispensable(facts Facts, group GroupID, ids []shard.ID, node shard.NodeID) bool {
 	staying := l.staying(group)
 	_, transferred := l.Transfers[node]
@@ -129,7 +129,7 @@ func (l *Layout) dispensable(facts Facts, group GroupID, ids []shard.ID, node sh
 // lastAfar reports that a node is all that gives the copies on these others a second region.
 func (l *Layout) lastAfar(node shard.NodeID, others []Node) bool {
 	home := others[0].Region
-	return !l.LocalSync && !l.Policy.OneRegion && l.RegionOf(node) != home &&
+	return !l.LocalSync && l.RegionOf(node) != home &&
 		!slices.ContainsFunc(others, func(n Node) bool { return n.Region != home && !l.Newcomers[n.ID] })
 }
 

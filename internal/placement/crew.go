@@ -32,12 +32,15 @@ func (l *Layout) crewOf(group GroupID, counts func(shard.NodeID) bool) *crew {
 	return &c
 }
 
-// spread reports that a group has copies in two regions, and that no operator has given one up.
-func (l *Layout) spread(group GroupID) bool {
+// spread reports that a group's shards commit only in two regions.
+func (l *Layout) spread(group GroupID) bool { return !l.Policy.OneRegion && l.reachesAfar(group) }
+
+// reachesAfar reports that a group has copies in two regions, and that no operator has given one up.
+func (l *Layout) reachesAfar(group GroupID) bool {
 	kept := slices.DeleteFunc(slices.Clone(l.Groups[group].Nodes), func(n shard.NodeID) bool {
 		return l.Newcomers[n] || l.outgoing(n) && l.States[n] != Dead && !l.hasSecondRegion()
 	})
-	return !l.LocalSync && !l.Policy.OneRegion && !l.InOneRegion(kept)
+	return !l.LocalSync && !l.InOneRegion(kept)
 }
 
 func (c *crew) add(n Node) {

@@ -35,7 +35,7 @@ func (l *Layout) reviewNewcomers(facts Facts) {
 		}
 		for _, node := range newcomers {
 			lacks := func(id shard.ID) bool { return l.Homes[id].Group == i && !facts.Serves(node, id) }
-			if l.needs(node, others, absent) || !slices.ContainsFunc(l.shardsIn(i), lacks) {
+			if facts.Answered(node) && l.needs(node, others, absent) || !slices.ContainsFunc(l.shardsIn(i), lacks) {
 				delete(l.Newcomers, node)
 			}
 		}
@@ -44,9 +44,11 @@ func (l *Layout) reviewNewcomers(facts Facts) {
 
 // needs reports that without a newcomer, the nodes that answer cannot fill a sync set,
 // or only within one region where they used to have two.
+// A group's first far node is not hurried while two members can commit, since they would then have to wait for it.
 func (l *Layout) needs(newcomer shard.NodeID, others, absent []Node) bool {
-	if countHosts(others) < shard.FullSet {
-		return true
+	if hosts := countHosts(others); hosts < shard.FullSet {
+		old := slices.Concat(others, absent)
+		return hosts < shard.MinSet || l.LocalSync || !sameRegion(old) || l.RegionOf(newcomer) == old[0].Region
 	}
 	elsewhere := func(n Node) bool { return n.Region != others[0].Region }
 	return !l.LocalSync && l.RegionOf(newcomer) != others[0].Region && !slices.ContainsFunc(others, elsewhere) && slices.ContainsFunc(absent, elsewhere)

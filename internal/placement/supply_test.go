@@ -116,3 +116,43 @@ func TestAFarNodeThatIsDrainedDuringAMoveWaitsForItsSuccessor(t *testing.T) {
 		}
 	}
 }
+
+func TestAllowingOneRegionForAnOutageEndsWithForbid(t *testing.T) {
+	for name, added := range map[string][]Node{"as it was": nil, "grown meanwhile": hostsIn("r0", "d", "e", "f")} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(t, Spec{Shards: 4}, append(hostsIn("r0", "a", "b", "c"), nodeIn("r1", "x")))
+			allow := func(allowed bool) { _ = m.edit(func(l *Layout) error { l.Policy.OneRegion = allowed; return nil }) }
+			m.dead["x"] = true
+			allow(true)
+			m.admit(added...)
+			m.rest()
+			allow(false)
+			m.restAndRequire(true)
+			delete(m.dead, "x")
+			if m.requireWrites(); m.layout.Newcomers["x"] {
+				t.Error("the far node has lost its copies")
+			}
+		})
+	}
+}
+
+func TestAFarNodeWithoutCopiesStopsNoWrite(t *testing.T) {
+	for _, dead := range []bool{true, false} {
+		m := newModel(t, Spec{Shards: 2}, hostsIn("r0", "a", "b", "c"))
+		m.laggard, m.silence = "x", absentAfter
+		m.admit(nodeIn("r1", "x"))
+		m.round()
+		m.dead["x"], m.dead["c"] = dead, true
+		m.restAndRequire(false)
+	}
+}
+
+func TestASilentNewcomerStaysOne(t *testing.T) {
+	m := newModel(t, Spec{Shards: 2}, hostsIn("r0", "a", "b", "c"))
+	m.admit(nodeIn("r0", "d"))
+	m.round()
+	m.dead["c"], m.dead["d"], m.silence = true, true, absentAfter
+	if m.rest(); !m.layout.Newcomers["d"] {
+		t.Error("clients would read from a node that has no copy")
+	}
+}
