@@ -153,10 +153,11 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	if r.neverLed = !r.hadData || m.progress() < elected; r.hadData {
 		m.followMove(config)
 	}
+	closing := new(closingTime)
 	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions,
-		grpc.ChainUnaryInterceptor(r.door.intercept, r.resumed.intercept, r.roll.intercept, r.reads.intercept, r.open.intercept), grpc.ChainStreamInterceptor(r.lag.intercept))
-	rpc := make(chan *grpc.Server, 1)
-	config.ServiceRegister = func(s *grpc.Server) { rpc <- s }
+		grpc.ChainUnaryInterceptor(closing.intercept, r.door.intercept, r.resumed.intercept, r.roll.intercept, r.reads.intercept, r.open.intercept),
+		grpc.ChainStreamInterceptor(closing.interceptStream, r.lag.intercept))
+	config.ServiceRegister = closing.server.Store
 	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.
 	if err != nil {
 		return fmt.Errorf("%w to start in %s: %w", errEtcdFailed, m.Dir, err)
@@ -166,11 +167,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 		// A leader hands over first, but its successor may be stopping too.
 		defer time.AfterFunc(handoverTimeout, etcd.Server.HardStop).Stop()
 		etcd.Server.Stop()
-		select {
-		case s := <-rpc:
-			s.Stop() // Close would wait several seconds for the nodes' watches to end.
-		default:
-		}
+		closing.endCalls()
 		etcd.Close()
 	}()
 
