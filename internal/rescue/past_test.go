@@ -178,6 +178,17 @@ func TestCopiesOfAnEarlierReleaseMayHaveBeenRefilled(t *testing.T) {
 	}
 }
 
+func TestLateNodesOfAnEarlierReleaseNeedNoFlag(t *testing.T) {
+	bug := knownbug.Open(t, "late-old-nodes-need-the-flag")
+	s := newScene()
+	s.restart(at(9, 5), "a", "b", "c", "d", "e")
+	e := s.evidence()
+	e.origin.Originals = nil
+	if _, err := e.derive(false); err != nil {
+		bug.Error(err)
+	}
+}
+
 // The shard moved from x and y under an earlier release, which saved no seats. Only d remembers a config.
 func TestMembersThatFreedAShardAreNotBlind(t *testing.T) {
 	for name, c := range map[string]struct {

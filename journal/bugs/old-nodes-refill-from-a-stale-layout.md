@@ -8,10 +8,10 @@ Status: fixed.
 
 **Cause.** The guards of [the fix](stale-layout-refills-freed-copies.md) all live in the node. An earlier release neither offers its newer layout nor marks a copy as refilled, and the absence of a mark counted as evidence.
 
-**Fix.** A rebuild begins by storing which copies such nodes hold, and only those count as their own. It leaves out a copy that has waited for an earlier rebuild, so emptying the store again hides nothing. A node that is upgraded meanwhile marks each copy that has no record and is below its floor.
+**Fix.** A rebuild begins by storing which copies such nodes hold, and only those count as their own. It leaves out a copy that has waited for an earlier rebuild, so emptying the store again hides nothing, although such a node drops the layout's basis and the stale layout then wins. A node that is upgraded meanwhile marks each copy that has no record and is below its floor.
 
 Keeping the layout from old nodes would have cost less, but the store cannot treat one client differently, and they need it for the shards that have been rebuilt.
 
-**Cost.** If two of a shard's nodes run an earlier release and start only after the rebuild began, `recover` asks for `--accept-loss`, although it then loses nothing if every node runs. The same holds for a rebuild that an earlier release's command began.
+**Cost.** If two of a shard's nodes run an earlier release and start only after the rebuild began, `recover` [asks for `--accept-loss`](late-old-nodes-need-the-flag.md), although it then loses nothing if every node runs. The same holds for a rebuild that an earlier release's command began.
 
 **Test.** `TestCopiesOfAnEarlierReleaseMayHaveBeenRefilled`, `TestCopiesWithNoRecordOfAnUnfinishedRebuildAreNotIntact` and `TestARebuildKeepsItsOriginals`.
