@@ -45,6 +45,12 @@ func (s slots) tryTake() bool {
 func (s slots) give() { <-s }
 
 func (m *Mesh) acceptAll() {
+	if after := m.options.AcceptAfter; after != nil {
+		select {
+		case <-after:
+		case <-m.ctx.Done():
+		}
+	}
 	for {
 		tcp, err := m.options.Listener.Accept()
 		if err == nil {

@@ -43,7 +43,7 @@ func secureDialled(tcp net.Conn, kind Kind, credentials *auth.Credentials) (net.
 	if credentials == nil {
 		return tcp, nil
 	}
-	config := credentials.DialTLS(auth.Node)
+	changed, config := credentials.Changed(), credentials.DialTLS(auth.Node)
 	if len(config.Certificates) > 0 {
 		config.NextProtos = []string{serverProtocol}
 	}
@@ -61,7 +61,7 @@ func secureDialled(tcp net.Conn, kind Kind, credentials *auth.Credentials) (net.
 		return nil, err
 	}
 	chain := c.session.ConnectionState().PeerCertificates
-	go c.keepWhile(credentials, kind, func() bool { return credentials.VerifyServer(chain) == nil })
+	go c.keepWhile(credentials, changed, kind, func() bool { return credentials.VerifyServer(chain) == nil })
 	return c, nil
 }
 
@@ -94,9 +94,8 @@ func (m *Mesh) identify(nc net.Conn, h *Hello) error {
 	if secured.Version < tls.VersionTLS13 {
 		return denial("only Redis clients may use a version of TLS below 1.3")
 	}
-	chain := secured.PeerCertificates
-	judge := func() (auth.Access, error) {
-		distrust := credentials.VerifyServer(chain)
+	chain, changed := secured.PeerCertificates, credentials.Changed()
+	judge := func(distrust error) (auth.Access, error) {
 		switch access := credentials.Check(token); {
 		case distrust == nil:
 			return auth.Admin, nil
@@ -108,23 +107,26 @@ func (m *Mesh) identify(nc net.Conn, h *Hello) error {
 			return access, nil
 		}
 	}
-	if credentials.VerifyServer(chain) != nil {
+	distrust := credentials.VerifyServer(chain)
+	if distrust != nil {
 		h.Forwarder, h.Router = false, false
 	}
-	granted, err := judge()
+	granted, err := judge(distrust)
 	if h.Access = granted; err == nil {
-		go c.keepWhile(credentials, h.Kind, func() bool { now, _ := judge(); return now == granted })
+		go c.keepWhile(credentials, changed, h.Kind, func() bool { now, _ := judge(credentials.VerifyServer(chain)); return now == granted })
 	}
 	return err
 }
 
 // keepWhile closes c when a change of the credentials withdraws what it was opened
 // with. It gives no reason: requests in flight may have run, and a new dial is told.
-func (c *secureConn) keepWhile(credentials *auth.Credentials, kind Kind, valid func() bool) {
+// changed is from before c was first judged.
+func (c *secureConn) keepWhile(credentials *auth.Credentials, changed <-chan struct{}, kind Kind, valid func() bool) {
 	defer c.Close()
-	for changed := credentials.Changed(); valid(); changed = credentials.Changed() {
+	for good := true; good; good = valid() {
 		select {
 		case <-changed:
+			changed = credentials.Changed()
 		case <-c.open.Done():
 			return
 		}

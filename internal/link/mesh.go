@@ -61,6 +61,7 @@ type Options struct {
 	TimeOfDay   func() shard.WallTime // What clients are told.
 	MaxClients  int
 	Handshakes  *admit.Handshakes // Paces the TLS handshakes of all but the cluster's servers.
+	AcceptAfter <-chan struct{}   // Connections wait in the kernel until it is closed.
 	Logger      *slog.Logger
 }
 

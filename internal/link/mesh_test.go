@@ -252,3 +252,17 @@ func TestAFarLiveLaneWidensOnlyWhenBusyAndLosesNothing(t *testing.T) {
 	a.Redial("b")
 	expectNone(t, b.downs)
 }
+
+func TestAMeshShakesNoHandsBeforeItsNodeIsReady(t *testing.T) {
+	ready := make(chan struct{})
+	node := newTestNet(t).start("a", "east", func(o *Options) { o.AcceptAfter = ready })
+	early, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if _, _, err := DialClient(early, node.addr, ClientOptions{}); err == nil {
+		t.Fatal("a client was greeted")
+	}
+	close(ready)
+	c, _, err := DialClient(t.Context(), node.addr, ClientOptions{})
+	must(t, err)
+	c.Close()
+}

@@ -209,7 +209,9 @@ func (n *node) serve(boot shard.BootID) {
 	handshakes, guests := admit.NewHandshakes(n.recovering), link.NewGuests(n.listeners.peer.Addr())
 	configs, snapshots, witness := newConfigs(n), newSnapshots(ctx, n), newWitness(n)
 
-	// The mesh calls into the engine at once, so the engine stays locked until it exists.
+	// Nobody can be served before the log is replayed, and their handshakes would only slow that.
+	replayed := make(chan struct{})
+	defer close(replayed)
 	n.engine.mu.Lock()
 	n.engine.time.faults = n.faults
 	n.mesh = link.NewMesh(link.Options{
@@ -219,6 +221,7 @@ func (n *node) serve(boot shard.BootID) {
 		Client: n.clientServer(ctx),
 		WAN:    n.wan, Faults: networkFaults(n.faults), Logger: n.Logger,
 		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes, Redis: guests, TimeOfDay: n.toldTime,
+		AcceptAfter: replayed,
 	})
 	n.reads.hush.mesh, n.engine.hush = n.mesh, &n.reads.hush
 	n.engine.start(n.fail, core.New(core.Options{

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const (
@@ -75,11 +76,14 @@ func (r *Router) mayDial(p *peer, now shard.Instant) bool {
 	return next <= now
 }
 
-// backOff handles a refusal for overload.
+// backOff handles a refusal for overload. A write that may have committed cannot be shed any more,
+// and its caller could only repeat it. So it goes on, at a slow pace.
 func (r *Router) backOff(c *call, now shard.Instant) {
-	c.overloads++
+	c.overloads = min(c.overloads+1, maxOverloads)
 	wait := max(c.last.Wait, overloadPause<<c.overloads)
-	if c.overloads >= maxOverloads || !r.budget.spend(0, now) {
+	if c.verb == wire.Change && c.unsure && !r.opts.Forwarder {
+		wait, c.setBack = max(wait, troubledAfter), true
+	} else if c.overloads >= maxOverloads || !r.budget.spend(0, now) {
 		c.last.Wait = wait
 		r.fail(c, c.last)
 		return

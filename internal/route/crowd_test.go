@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -56,5 +57,45 @@ func TestARouterThatHearsNoNodeDialsSeldom(t *testing.T) {
 	}
 	if r.crowd.heard(); r.crowded(began.Add(time.Minute)) {
 		t.Error("it is still patient after an answer")
+	}
+}
+
+// A thin client has at most one read waiting on each of its many shards.
+func TestRetriesDoNotGrowWithTheShardsThatWait(t *testing.T) {
+	t.Parallel()
+	const shards, outage = 500, 5 * time.Second
+	f := newFakeCluster(t)
+	wide := *f.layout.Load()
+	wide.Homes = slices.Repeat(wide.Homes[:1], shards)
+	r := New(&wide, Options{})
+	t.Cleanup(r.Close)
+	for _, n := range f.nodes {
+		n.behave(refusing(wire.Stale))
+	}
+	var waiting []waiter
+	for id := range shard.ID(shards) {
+		req := get(string(shard.KeyIn(id, shards)))
+		req.Shard = id
+		_, done := begin(r, req, Plan{Timeout: time.Minute})
+		waiting = append(waiting, done)
+	}
+	asked := func() (sum int64) {
+		for _, n := range f.nodes {
+			sum += n.reads.Load()
+		}
+		return sum
+	}
+	eventually(t, "every read has been refused", func() bool { return asked() >= shards })
+	time.Sleep(2 * troubledAfter)
+	before := asked()
+	time.Sleep(outage)
+	if more := asked() - before; more > 2*shards {
+		t.Errorf("%d reads were retried %d times in %v", shards, more, outage)
+	}
+	for _, n := range f.nodes {
+		n.heal()
+	}
+	if slices.ContainsFunc(waiting, func(done waiter) bool { return (<-done).Err != nil }) {
+		t.Error("a read failed after the outage")
 	}
 }

@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,5 +79,48 @@ func TestAForwarderHandsBackAWriteThatItCannotPlace(t *testing.T) {
 		wantCode(t, result, wire.Unavailable)
 	case <-time.After(patient):
 		t.Fatal("the forwarder kept the write")
+	}
+}
+
+func TestAWriteThatMayHaveCommittedOutlastsOverload(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.dialDirect(t, Options{})
+	var attempts atomic.Int32
+	f.nodes[0].behave(func(req *wire.Request, response *wire.Response) bool {
+		if req.Verb != wire.Change || isProbe(req) {
+			return true
+		}
+		if n := attempts.Add(1); n == 1 {
+			return refusing(wire.Unknown)(req, response)
+		} else if n <= 1+maxOverloads {
+			return refusing(wire.Overloaded)(req, response)
+		}
+		return true
+	})
+	must(t, r, put("k"))
+}
+
+// The client changes its way for no fault, since it hears that its forwarder has become a member.
+func TestAWriteLeavesAFormerWayThatHoldsIt(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{})
+	first := f.node(through(t, r))
+	first.behave(func(req *wire.Request, _ *wire.Response) bool { return req.Verb != wire.Change })
+	_, done := begin(r, put("k"), Plan{Timeout: patient})
+	r.Learn(shard.Config{Shard: put("k").Shard, Epoch: 2, Members: []shard.Member{{Node: "n0"}, {Node: first.id}}})
+	for {
+		select {
+		case result := <-done:
+			if result.Err != nil {
+				t.Fatal(result.Err)
+			}
+			return
+		case <-time.After(slowWrite):
+			// The old way is not silent, and the new one delivers.
+			r.Do(t.Context(), get("k"), Plan{Node: first.id})
+			must(t, r, put("k"))
+		}
 	}
 }

@@ -91,6 +91,9 @@ func (r *Router) count(c *call, change int32) {
 	if r.open.Add(change); c.gate != nil {
 		c.gate.open.Add(change)
 	}
+	if c.gate != nil && c.verb != wire.Change {
+		r.openReads += int(change)
+	}
 }
 
 // shed returns why a new call must be refused, or nil. It takes no lock, so callers

@@ -67,9 +67,9 @@ func (r *Router) Outlook(id shard.ID) (_ wire.Outlook, via shard.NodeID, _ shard
 	}
 	q := r.inquiries[rosterOf(config)]
 	if q == nil {
-		q = r.inquire(id, verdict{outlook: wire.Stalled}, now)
+		q = r.inquire(id, &inquiry{verdict: verdict{outlook: wire.Stalled}}, now)
 	} else if q.open == 0 && now.Sub(q.began) >= answerWithin {
-		q = r.inquire(id, q.verdict, now)
+		q = r.inquire(id, q, now)
 	}
 	if p := r.primary(id); p != nil && now.Sub(p.deliveredAt) < troubledAfter {
 		return wire.Reached, "", config
@@ -77,8 +77,8 @@ func (r *Router) Outlook(id shard.ID) (_ wire.Outlook, via shard.NodeID, _ shard
 	return q.outlook, q.via, config
 }
 
-func (r *Router) inquire(id shard.ID, meanwhile verdict, now shard.Instant) *inquiry {
-	q, name, members, primary := &inquiry{verdict: meanwhile, began: now, open: 1}, rosterOf(r.syncSets[id]), r.members(id), r.primary(id)
+func (r *Router) inquire(id shard.ID, last *inquiry, now shard.Instant) *inquiry {
+	q, name, members, primary := &inquiry{verdict: last.verdict, began: now, open: 1}, rosterOf(r.syncSets[id]), r.members(id), r.primary(id)
 	r.inquiries[name] = q
 	answered := func() {
 		if q.open--; q.open > 0 {
@@ -96,14 +96,19 @@ func (r *Router) inquire(id shard.ID, meanwhile verdict, now shard.Instant) *inq
 		if better := r.fitToForward(q.fresh); q.outlook == wire.CutOff && len(better) > 0 {
 			q.via = slices.MinFunc(better, byDistance).ID
 		}
-		for _, p := range q.called {
-			r.hangUp(p)
+		for _, p := range last.called {
+			if !slices.Contains(q.called, p) {
+				r.hangUp(p)
+			}
 		}
 		time.AfterFunc(inquiryFor, func() {
 			r.mu.Lock()
 			defer r.unlock()
 			if r.inquiries[name] == q {
 				delete(r.inquiries, name)
+				for _, p := range q.called { // Until now, the next inquiry could have used them.
+					r.hangUp(p)
+				}
 			}
 		})
 	}

@@ -186,7 +186,7 @@ func (r *Router) hedge(c *call, now shard.Instant) {
 		r.searchLogs(c, now)
 		return
 	} else if !c.tried(p) {
-		if !r.mayRetry(c, now) {
+		if r.sitsOut(c, p, now) || !r.mayRetry(c, now) {
 			return
 		}
 	} else if p = r.nextInPass(c, now); p == nil || !r.payForHedge(c, p, now) {

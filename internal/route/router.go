@@ -80,6 +80,7 @@ type Router struct {
 	inquiries   map[roster]*inquiry
 	calls       calls
 	callBytes   int
+	openReads   int // Those that have a gate.
 	agenda      agenda
 	budget      budget
 	crowd       crowd

@@ -68,7 +68,7 @@ func (r *Router) writeDue(c *call, now shard.Instant) {
 			r.sendWrite(c, now)
 		}
 		return
-	case c.open(r.wayOf(c.shard)) == nil && c.attempts[0].peer.failed(now):
+	case c.open(r.wayOf(c.shard)) == nil && (c.attempts[0].peer.failed(now) || now.Sub(c.sentAt) >= forwardFor):
 		r.sendWrite(c, now)
 		return
 	default:

@@ -6,8 +6,13 @@ Status: open.
 
 **How it shows.** With 24 nodes on two processors, almost no write of 300 clients was answered within a second in the 4 s before the primary was stopped. Five seconds after that stop, no write and no read was. That was so in five runs of five, and in three of three at 7647529. The runs overlapped on separate processors of one machine. No answer was wrong, and every write was read back once the load had ended. On four processors, three runs of three passed.
 
-**Cause.** It is not established. The crowd connects while it already sends its full load, so it is probably [the members' overload](k37-overloaded-members.md).
+**Cause.** Three quarters of the time goes to the followers, mostly for waking and for system calls, and the primary gets no larger share than one of them. It took one step for each frame of each connection,
+and a starved primary made only 5 to 30 such steps a second. So its queue grew however cheap the writes were. Writes that had queued for 3 s were then handed back and repeated.
 
-**What is left.** No fix has been tried. The client work that a node takes on needs a bound. The test was an ordinary one, and has been demoted with its load and limits unchanged. The test on four processors that must pass is an easier one, and does not replace it.
+**What was tried.** A step now takes all the frames at hand from all connections, and a queued write is [not repeated](flood-ends-in-unknown.md). That was not enough: with the rest of the machine
+at a load of about 200, two processors still answered almost no write in time. Three did.
+
+**What is left.** The load must cost less. A new client opens four connections where two would do, since its first read is hedged while it still shakes hands. Each client with a slow write asks its forwarder twice a second, which adds an eighth to the requests.
+The test was an ordinary one, and has been demoted with its load and limits unchanged. The test on four processors that must pass is an easier one, and does not replace it.
 
 **Test.** `TestCrowdIsServedOnScantProcessorsAfterThePrimaryStops` is expected to fail, and shows it in some runs. So does the calm time of `TestCrowdIsServedAfterAllMembersStop`.

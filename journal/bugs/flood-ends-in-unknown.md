@@ -10,6 +10,7 @@ Status: fixed.
 Once the flood had ended, that was two a second, so the rest ran out of time. 7647529 has the same rule, so the new search is not to blame.
 
 **Fix.** A write that is on an open link to the primary stays there until it is answered, or until its caller's deadline. Only one that the forwarder cannot place goes back, and it needs no budget.
+A write that may have committed also outlasts `OVERLOADED`, which used to end it as `UNKNOWN` at once.
 
 **Cost.** A forwarder can hold a write for the caller's whole timeout, within the same bound on memory. Clients of earlier releases, and clients of an earlier release's forwarder, keep the old rule.
 

@@ -18,4 +18,10 @@ These are single runs on a busy machine:
 With 60 clients the same two cores take 9 to 10 s, so they leave no room for a crowd's handshakes. The control store gets one share in 27 of them. There is no run on separate machines since.
 Resuming TLS sessions was not tried, because a session would outlive its certificate.
 
-`TestCrowdIsServedAfterAPowerLoss` shows it, and is expected to fail. `TestARouterThatHearsNoNodeDialsSeldom` and `TestARecoveringNodeLetsFewClientsIn` cover what was done.
+A profile then showed three more causes, which are fixed. Nodes refused 15,000 reads a second for 2,000 offered, since a thin client retried one for each of its shards. It now retries about three at a time,
+which leaves 4,500. A node shook hands while it replayed its log, which took up to 8 s, and now takes under 3. And each server's certificate was verified three times.
+With 300 clients on three processors, the first takeover came about 9 s after the restart, against 16 s. That is still not enough, since the backlog then takes over 10 s more. What is left of the time goes to
+handshakes between the nodes, to the members' checks in each tick of a recovery, and to forwarders that ask their clients to send each write again once a link is new.
+
+`TestCrowdIsServedAfterAPowerLoss` shows it, and is expected to fail. `TestARouterThatHearsNoNodeDialsSeldom`, `TestARecoveringNodeLetsFewClientsIn`,
+`TestRetriesDoNotGrowWithTheShardsThatWait` and `TestAMeshShakesNoHandsBeforeItsNodeIsReady` cover what was done.

@@ -8,6 +8,6 @@ with 86 shards and a timeout of 1 s.
 The second case is fixed. Clients learned the new primary one shard at a time, and the [search](../finding-the-way.md) now moves all shards at once, in 4 to 5 s.
 
 The first remains where processor time is short. A whole region's clients must shake hands with nodes elsewhere, while a new sync set is recruited and a backlog drains. With 24 nodes on two
-cores and 300 clients, only 10% of writes were answered within a second 10 s after the cut. On twelve cores all were. There is no run on separate machines since.
+cores and 300 clients, only 10% of writes were answered within a second 10 s after the cut. On twelve cores all were, and since the primary [shares its steps](crowd-on-scant-processors.md), three were enough in one run. There is no run on separate machines since.
 
 `TestCrowdIsServedWhileThePrimariesRegionIsDeaf` shows it, and is expected to fail.

@@ -4,10 +4,12 @@ Status: open.
 
 The project's crowd test found it. All three members stop for 7 s, and 5 s after they resume, fewer than 99% of writes are answered within a second.
 
-Clients used to try a second forwarder and then the primary, since nothing told a stalled shard from a stalled forwarder. The forwarder now [tells them](../finding-the-way.md), and each client
-leaves at most one handshake waiting on the members. In two pairs of runs, that raised the share from 95.5 and 97.1% to 99.9 and 99.8%. When the machine was busier, it was 54 and 80%.
+Four causes are fixed. Clients searched during the stall, so the forwarder now [tells them to stay](../finding-the-way.md). Forwarders dropped their links after 4 s, and handed every write back
+after 3 s, so the members woke to handshakes and repeats. They now keep both. The primary took one frame in each step, and [could not catch up](crowd-on-scant-processors.md).
+And a member that wakes now lets few clients in for 2 s.
 
-What remains is the backlog. The writes of 7 s go ahead of the new ones, on cores that the usual load nearly fills, and the forwarders must first replace the links that they dropped after
-4 s of silence. The next things to try are keeping those links, and letting new writes overtake the backlog.
+With the servers on three processors of a busy machine, writes were in time again 2 s after the members resumed, and none failed. Before the last three fixes it took 5 s, and about 3,800 failed. Each is one run.
+
+What remains is that on two processors of a busy machine, the usual load alone is too much. The test then fails before the stop too. Keeping the links and writes without sharing steps did not help there.
 
 `TestCrowdIsServedAfterAllMembersStop` shows it in some runs, and is expected to fail.

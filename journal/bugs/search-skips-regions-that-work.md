@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A forwarder that hears no member asks a follower in each other region, and names the nearest one that has just heard from the primary. Its clients try that one first. Their later draws prefer a region that they have not tried.
 
-**Cost.** While the members are silent, each forwarder opens a connection to every other region about every 2 s, and at most eight.
+**Cost.** While the members are silent, each forwarder keeps a connection to every other region, and at most eight. It opens one of them anew about every 2 s.
 
 **Test.** `TestAWriteGoesThroughAThirdRegion`.
