@@ -68,7 +68,7 @@ func TestABundlesEarlyPiecesAreCounted(t *testing.T) {
 			b.mu.Lock()
 			b.out.sequence++ // The first piece never comes.
 			b.mu.Unlock()
-			must(t, c.Send(make([]byte, 2*limit)))
+			_ = c.Send(make([]byte, 2*limit)) // The node may hang up before it has all.
 			next(t, ended)
 		})
 	}
