@@ -22,7 +22,7 @@ import (
 const (
 	// reliefTimeout allows for rewriting a file of several GiB.
 	reliefTimeout = 2 * time.Minute
-	// reliefEvery spaces out the tries that fail, since each stops the members in turn.
+	// reliefEvery is what the pause after a failed try grows to, since each stops the members in turn.
 	reliefEvery = 30 * time.Second
 )
 
@@ -32,7 +32,7 @@ var errStillFull = errors.New("its current values fill it; delete other programs
 func (c *Client) keepWithinQuota(ctx context.Context, log *slog.Logger) {
 	// Watchers get one interval to take a revision before it goes.
 	var seen, trimmed int64
-	for clock.Sleep(ctx, historyEvery) == nil {
+	for pause := historyEvery; clock.Sleep(ctx, historyEvery) == nil; {
 		status, err := c.pool.current().status(ctx)
 		if err != nil {
 			_, _ = c.pool.commit(ctx, currentRead) // It finds a member that answers.
@@ -42,8 +42,10 @@ func (c *Client) keepWithinQuota(ctx context.Context, log *slog.Logger) {
 		case len(status.Errors) > 0 && len(c.spaceAlarms(ctx)) > 0:
 			if err := c.relieve(ctx, status.Header.Revision); err != nil && ctx.Err() == nil {
 				log.Error("etcd is out of space, so no sync set can change", "reason", err)
-				_ = clock.Sleep(ctx, reliefEvery)
+				_ = clock.Sleep(ctx, pause)
+				pause = min(2*pause, reliefEvery)
 			} else if err == nil {
+				pause = historyEvery
 				log.Warn("etcd was out of space; its history has been dropped, and its alarm cleared")
 			}
 		case seen > trimmed && status.DbSizeInUse >= quotaOf(status)/2:

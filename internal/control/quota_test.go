@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 )
@@ -17,9 +20,9 @@ const testQuota = 16 << 20
 
 var largePut = clientv3.OpPut("other", strings.Repeat("x", testQuota/32))
 
-func smallOutside(t *testing.T) (c *Client, plan func()) {
+func smallOutside(t *testing.T, options ...grpc.ServerOption) (c *Client, plan func()) {
 	config := plainConfig(t)
-	config.QuotaBackendBytes = testQuota
+	config.QuotaBackendBytes, config.GRPCAdditionalServerOptions = testQuota, options
 	_, addr := startPlain(t, config)
 	o := Options{Endpoints: []string{addr}}
 	return dialLone(t, o), func() {
@@ -50,7 +53,14 @@ func TestThePlannerDropsAnOutsideEtcdsHistoryAtHalfItsQuota(t *testing.T) {
 
 func TestThePlannerRelievesAnOutsideEtcdThatIsFull(t *testing.T) {
 	t.Parallel()
-	c, plan := smallOutside(t)
+	var failed atomic.Bool
+	failOnce := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
+		if info.FullMethod == etcdserverpb.KV_Compact_FullMethodName && !failed.Swap(true) {
+			return nil, rpctypes.ErrGRPCTimeout
+		}
+		return serve(ctx, request)
+	}
+	c, plan := smallOutside(t, grpc.ChainUnaryInterceptor(failOnce))
 	eventually(t, func() error {
 		if err := c.write(t.Context(), largePut); !errors.Is(err, rpctypes.ErrNoSpace) {
 			return fmt.Errorf("a write gave %w", err)
