@@ -75,7 +75,7 @@ type Host struct {
 }
 
 // TimeOfDay returns the time by which keys expire (W3).
-func (h *Host) TimeOfDay() walltime.Span { return h.Clocks.At(h.Now, h.Wall) }
+func (h *Host) TimeOfDay() walltime.Span { return h.Clocks.Bounds(h.Now, h.Wall) }
 
 // SureOfTime reports that the time of day is agreed, and that neither of this node's
 // clocks has been found to jump or stand still since.

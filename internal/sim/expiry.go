@@ -6,7 +6,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/walltime"
 )
 
 // roundingSlack covers clocks that count whole milliseconds.
@@ -33,8 +32,6 @@ func (t *truth) checkLifetimes(im *image, w *write) {
 	wrong, slack := c.wrongClocks(), roundingSlack+time.Duration(c.now)/freshness.DriftDivisor
 	if len(wrong) > 1 {
 		return
-	} else if len(wrong) == 1 {
-		slack += walltime.Tolerance // Clocks that close count as agreeing.
 	}
 	latest := wallAt(c.now.add(slack))
 	if w == nil {

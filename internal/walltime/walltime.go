@@ -55,8 +55,7 @@ func (s sample) vote(own offset) offset {
 	return s.least + (s.most-s.least)/2
 }
 
-// Span is a time that is known to lie between two bounds. They are equal, unless only
-// two clocks are known and have never agreed, or the node may just have been paused. A
+// Span is a time that is known to lie between two bounds. A
 // deadline is set from Latest and has passed by Earliest, so doubt never shortens a life.
 type Span struct{ Earliest, Latest shard.WallTime }
 
@@ -87,6 +86,7 @@ type Clock struct {
 	samples map[string]sample // By host. This node's own is not among them.
 	votes   []offset
 	survey  survey
+	bounds  bounds
 	agreed  offset // The last time that was.
 	gain    sample // The last answer that showed a small gain on this node's monotonic clock.
 
@@ -152,7 +152,7 @@ func (c *Clock) doubt(at shard.Instant) {
 }
 
 // Observe takes what another host's wall clock read between sent and now. It reports
-// that the clock is a little ahead of the last Reading, which calls for a Vote.
+// that the clock is ahead of the last Reading or Bounds, which calls for a Vote.
 func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instant) (ahead bool) {
 	old, known := c.samples[host]
 	if sent < old.at || sent > now {
@@ -171,7 +171,7 @@ func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instan
 		c.samples = make(map[string]sample)
 	}
 	c.samples[host] = s
-	return s.least > c.latest && s.least.agrees(c.agreed)
+	return s.least > c.latest && s.least.agrees(c.agreed) || c.moves(s)
 }
 
 // Hears reports whether a host has a vote.
@@ -225,6 +225,7 @@ func (c *Clock) Vote(now shard.Instant, wall shard.WallTime) {
 		c.Reading = Reading{earliest: low, latest: high}
 	}
 	c.allowForPause(own, now)
+	c.widen(own, now, n > 1 && !tied)
 }
 
 // voteOf returns a host's vote. If a quick answer disagrees with this node's clock, a slow one

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/knownbug"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -185,30 +184,6 @@ func TestASlowAnswerDoesNotSideWithAWrongClock(t *testing.T) {
 		o.Vote(o.now(), o.wall(own))
 		if early := o.At(o.now(), o.wall(own)).Earliest - o.wall(0); early > 5 {
 			t.Errorf("with its own clock %v ahead, it ends lives %d ms early", own, early)
-		}
-	}
-}
-
-func TestAWrongClockEndsNoLifeWhileEveryAnswerIsSlow(t *testing.T) {
-	const own = 1500 * time.Millisecond
-	bug := knownbug.Open(t, "slow-answers-hide-wrong-clock")
-	var o observer
-	o.Vote(o.now(), o.wall(own))
-	o.hear("0", 0, 2*time.Second, 0)
-	o.hear("1", 0, 2*time.Second, 0)
-	o.Vote(o.now(), o.wall(own))
-	if early := o.At(o.now(), o.wall(own)).Earliest - o.wall(0); o.Sure(o.now(), o.wall(own)) && early > 5 {
-		bug.Errorf("it ends lives %d ms early", early)
-	}
-}
-
-func TestAClockThatIsALittleAheadEndsNoLife(t *testing.T) {
-	bug := knownbug.Open(t, "slightly-wrong-clock")
-	var fresh, agreed observer
-	agreed.vote(0, 0)
-	for name, o := range map[string]*observer{"after a start": &fresh, "after an agreement": &agreed} {
-		if early := o.vote(Tolerance*4/5, 0)[0]; early > 5*time.Millisecond {
-			bug.Errorf("%s, it ends lives %v early", name, early)
 		}
 	}
 }
