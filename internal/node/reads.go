@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,9 +52,7 @@ type gate struct {
 	openIn  atomic.Uint64          // The last shard.Generation in which no restore was found to hold the shard.
 	lockKey atomic.Pointer[[]byte] // Its shard.RestoreLock, which takes a search.
 
-	mu      sync.Mutex
-	changed chan struct{} // Nil unless somebody waits.
-
+	changed bell
 	watches watches
 	errands errands
 }
@@ -70,25 +67,12 @@ func (r *reads) init(n *node, shards int) {
 func (r *reads) Readable(id shard.ID, applied shard.Position, proven freshness.Date) {
 	g := &r.gates[id]
 	g.watches.published(applied, proven.At)
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	g.held.Store(true)
 	same := g.applied.Swap(uint64(applied)) == uint64(applied)
 	same = g.proven.Swap(int64(proven.At)) == int64(proven.At) && same
-	if same = g.anchor.Swap(int64(proven.Anchor)) == int64(proven.Anchor) && same; !same && g.changed != nil {
-		close(g.changed)
-		g.changed = nil
+	if same = g.anchor.Swap(int64(proven.Anchor)) == int64(proven.Anchor) && same; !same {
+		g.changed.ring()
 	}
-}
-
-// next returns a channel that is closed at the gate's next change.
-func (g *gate) next() <-chan struct{} {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.changed == nil {
-		g.changed = make(chan struct{})
-	}
-	return g.changed
 }
 
 // date loads the anchor first. An older anchor with a newer time is still true.
@@ -308,7 +292,7 @@ func (r *reads) await(ctx context.Context, id shard.ID, bound freshness.Bound, d
 		return r.explain(id, bound, bound.Judge(0, g.date(), now), now)
 	}
 	for {
-		changed, now := g.next(), clock.Now()
+		changed, now := g.changed.next(), clock.Now()
 		verdict := g.judge(bound, now)
 		switch {
 		case verdict == freshness.Fresh:

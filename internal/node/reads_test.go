@@ -30,10 +30,10 @@ func TestAReadFarAheadKeepsItsAgeWhenASnapshotLands(t *testing.T) {
 	n.reads.Readable(0, 1, provenAt(clock.Now().Add(-time.Second)))
 	g := &n.reads.gates[0]
 	// The read stops at the lock after its first look at the gate.
-	g.mu.Lock()
+	g.changed.mu.Lock()
 	time.AfterFunc(50*time.Millisecond, func() {
 		g.applied.Store(2 * maxWaitGap)
-		g.mu.Unlock()
+		g.changed.mu.Unlock()
 	})
 	if out := n.reads.wait(t.Context(), &wire.Request{Verb: wire.Get, After: 2 * maxWaitGap}, clock.Now(), nil); out.Code == wire.OK {
 		t.Fatal("a read at age 0 passed on a proof that is a second old")

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,11 +18,9 @@ const sightingWait = 25 * time.Millisecond
 
 // sightings is what the protocol has published of other hosts' answers (R6).
 type sightings struct {
-	last   atomic.Pointer[freshness.Sighting] // Nil before the first step.
-	wanted atomic.Int64                       // When a read last asked for one.
-
-	mu      sync.Mutex
-	changed chan struct{} // Nil unless somebody waits.
+	last    atomic.Pointer[freshness.Sighting] // Nil before the first step.
+	wanted  atomic.Int64                       // When a read last asked for one.
+	changed bell
 }
 
 // publish runs after each step.
@@ -32,22 +29,7 @@ func (s *sightings) publish(sighting freshness.Sighting) {
 		return
 	}
 	s.last.Store(new(sighting))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.changed != nil {
-		close(s.changed)
-		s.changed = nil
-	}
-}
-
-// next returns a channel that is closed at the next sighting.
-func (s *sightings) next() <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.changed == nil {
-		s.changed = make(chan struct{})
-	}
-	return s.changed
+	s.changed.ring()
 }
 
 func (s *sightings) asked() shard.Instant {
@@ -62,7 +44,7 @@ func (s *sightings) asked() shard.Instant {
 func (r *reads) AwaitSighting(ctx context.Context, arrival shard.Instant) bool {
 	s := &r.node.engine.sightings
 	for began := shard.Instant(0); s.asked() < arrival; {
-		changed, now := s.next(), clock.Now()
+		changed, now := s.changed.next(), clock.Now()
 		if began == 0 {
 			began = now
 		}
