@@ -69,10 +69,11 @@ func (r *Router) gateOf(req *wire.Request, plan Plan) *gate {
 }
 
 // trip returns how long p takes to answer c when nothing queues. A write goes on to
-// the primary, and from there to the farthest secondary and back.
+// the primary, and from there to the farthest secondary and back. A read at a small age
+// waits for a round, which goes the same way, and perhaps first for the end of an open one.
 func (r *Router) trip(c *call, p *peer) time.Duration {
 	primary := r.primary(c.shard)
-	if c.verb != wire.Change || primary == nil {
+	if primary == nil {
 		return p.distance
 	}
 	var farthest time.Duration
@@ -82,7 +83,13 @@ func (r *Router) trip(c *call, p *peer) time.Duration {
 			farthest = max(farthest, distances.Between(primary.Region, member.Region))
 		}
 	}
-	return p.distance + distances.Between(p.Region, primary.Region) + farthest
+	switch round := distances.Between(p.Region, primary.Region) + farthest; {
+	case c.verb == wire.Change:
+		return p.distance + round
+	case c.maxAge < max(smallAge, round):
+		return p.distance + 2*round
+	}
+	return p.distance
 }
 
 // count notes that a call has started, or with -1 that it has ended.

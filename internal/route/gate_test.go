@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -87,9 +88,12 @@ func TestAFarSecondaryIsNoQueue(t *testing.T) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	primary := r.peers["n1"]
-	write, read := r.trip(&call{verb: wire.Change, shard: req.Shard}, primary), r.trip(&call{verb: wire.Get}, primary)
+	write, read := r.trip(&call{verb: wire.Change, shard: req.Shard}, primary), r.trip(&call{verb: wire.Get, maxAge: shard.MaxAge}, primary)
 	if want := r.Layout().Distances.Between("near", "far"); write-read != want {
 		t.Fatalf("a write is allowed %v more than a read, want %v", write-read, want)
+	}
+	if fresh := r.trip(&call{verb: wire.Get, shard: req.Shard}, primary); fresh-read != 2*(write-read) {
+		t.Fatalf("a linearizable read is allowed %v more than a quick one, want two rounds of %v", fresh-read, write-read)
 	}
 }
 
