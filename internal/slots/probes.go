@@ -105,10 +105,11 @@ func (m *Map) reachesAny(ctx context.Context, nodes []shard.NodeID) bool {
 }
 
 // contacts returns the nodes by which one tells whether it is cut off. Each node has others.
+// Those of its own machine would be cut off with it, so they count only if no other exists.
 func contacts(layout *placement.Layout, self placement.Node) (chosen []shard.NodeID) {
 	var near, far []shard.NodeID
 	next := slices.IndexFunc(layout.Nodes, func(n placement.Node) bool { return n.ID == self.ID }) + 1
-	for _, n := range slices.Concat(layout.Nodes[next:], layout.Nodes[:max(next-1, 0)]) {
+	for _, n := range apart(layout, self.ID, slices.Concat(layout.Nodes[next:], layout.Nodes[:max(next-1, 0)])) {
 		if n.Region == self.Region {
 			near = append(near, n.ID)
 		} else {
@@ -122,6 +123,15 @@ func contacts(layout *placement.Layout, self placement.Node) (chosen []shard.Nod
 		}
 	}
 	return chosen
+}
+
+// apart returns those of the nodes that are on other machines than self, or failing that all but self.
+func apart(layout *placement.Layout, self shard.NodeID, nodes []placement.Node) []placement.Node {
+	others := slices.DeleteFunc(slices.Clone(nodes), func(n placement.Node) bool { return layout.SameHost(n.ID, self) })
+	if len(others) == 0 {
+		return slices.DeleteFunc(slices.Clone(nodes), func(n placement.Node) bool { return n.ID == self })
+	}
+	return others
 }
 
 func (n *neighbour) verdict(now shard.Instant) (up bool, age time.Duration) {

@@ -48,7 +48,7 @@ type table struct {
 	layout *placement.Layout
 	self   *neighbour     // It is up unless it is cut off.
 	ranks  [][]*neighbour // By shard. Each ends with this node, at the latest.
-	// heirs has, by shard, the best candidate but this node, or nil.
+	// heirs has, by shard, the best candidate but this node, on another machine if there is one, or nil.
 	heirs    []*neighbour
 	contacts []shard.NodeID
 	wards    []*neighbour // The owners that this node could stand in for.
@@ -89,8 +89,8 @@ func (m *Map) build(layout *placement.Layout) *table {
 		if rank := t.ranks[id]; 1 < len(rank) && len(rank) <= len(nodes) && !slices.Contains(t.wards, rank[0]) {
 			t.wards = append(t.wards, rank[0])
 		}
-		if i := slices.IndexFunc(nodes, func(node placement.Node) bool { return node.ID != self.ID }); i >= 0 {
-			t.heirs[id] = m.neighbour(nodes[i])
+		if others := apart(layout, self.ID, nodes); len(others) > 0 {
+			t.heirs[id] = m.neighbour(others[0])
 		}
 	}
 	return t

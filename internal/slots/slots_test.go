@@ -45,7 +45,7 @@ func newWorld(t *testing.T) *world {
 	for _, n := range w.layout.Load().Nodes {
 		w.maps[n.ID] = New(t.Context(), Options{Self: n.ID, Layout: w.layout.Load, Now: now, Fed: func() bool { return false }, Probe: func(ctx context.Context, to shard.NodeID) error {
 			_, deaf := w.cutOff.Load(to)
-			if _, mute := w.cutOff.Load(n.ID); deaf || mute {
+			if _, mute := w.cutOff.Load(n.ID); (deaf || mute) && !w.layout.Load().SameHost(n.ID, to) {
 				<-ctx.Done()
 			}
 			return ctx.Err()
@@ -94,6 +94,23 @@ func TestANodeThatIsCutOffNamesTheOwnersThatTheOthersDo(t *testing.T) {
 		if cut.CutOff() {
 			t.Error("a node that gets proofs is cut off")
 		}
+	})
+}
+
+func TestAMachineThatIsCutOffSendsItsClientsToAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, layout, machine := newWorld(t), newLayout(), []shard.NodeID{"n00", "n01", "n02"}
+		for i, id := range machine {
+			layout.Nodes[i].Host = "big"
+			w.cutOff.Store(id, true)
+		}
+		w.layout.Store(layout)
+		for _, r := range w.maps["n00"].Ranges() {
+			if slices.Contains(machine, r.Owner.ID) {
+				t.Fatalf("it names %s", r.Owner.ID)
+			}
+		}
+		time.Sleep(verdictLife + probeTimeout)
 	})
 }
 
