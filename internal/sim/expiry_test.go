@@ -225,6 +225,23 @@ func TestW3AHostThatWasPausedTooBreaksNoTie(t *testing.T) {
 	`)
 }
 
+// Both of the other machine's clocks stand still for just as long as the primary's monotonic one.
+func TestW3TwoHostsThatArePausedTogetherShortenNoLife(t *testing.T) {
+	tellOfBug(t, "two-machines-paused-together", `
+		cluster nodes=3
+		kill c
+		advance 7s
+		store down
+		freeze a,b
+		advance 3s
+		wall b -3s
+		resume a,b
+		advance 500ms
+	`, `
+		lease k=v                => confirmed
+	`)
+}
+
 func TestW3AHeldWriteHoldsUpOnlyItsOwnKeyAndKeepsItsDeadline(t *testing.T) {
 	tell(t, `
 		cluster

@@ -150,6 +150,8 @@ func TestP4HoldsWhenTwoMachinesArePausedTogether(t *testing.T) {
 		advance 2s
 		put k=new                => confirmed
 		advance 8s
+		wall f1 -10s
+		wall f2 -10s
 		resume f1,f2
 		get f1 k 0s redis        => STALE
 	`, `

@@ -4,8 +4,13 @@ Status: open.
 
 The manual admits both. What a node can know is now covered: a cluster client's reads are linearizable, a token covers its connection's promise, and nothing starts for a connection that is known to be gone.
 
-The rest cannot be known. A node that gets a `READONLY` read sees the same whether or not the client has just read something newer elsewhere. To be safe in both cases it must ask the primary,
-which is what a plain read does and what `READONLY` declines. So that half has a fix, at the price of every quick Redis read. Likewise a resent `INCR` is the same bytes on a new connection as a second `INCR`, which must count.
+The rest cannot be known. Let a pool have connections to A and B, both over 5 s old, and let B have been cut off from the members and A for a second, with its neighbour. In one run the pool writes through A
+and then reads on B. In the other, nobody writes. B gets the same bytes at the same times in both. In the second it is promised to answer without waiting for the primary, so it gives the old value in the
+first as well. No rule for nodes keeps both promises. Dropping the second would make `READONLY` a plain read, which the user already gets by leaving it out.
+
+Nor can nodes tell a pool by its address. Unrelated programs share one behind a proxy, and one program may have several.
+
+Likewise, a resent `INCR` is the same bytes on a new connection as a second `INCR` from a client that had got the first reply, and that one must count.
 
 Plain reads, `AFTER` or a token avoid the first, and `CS.INCRBY` with an `ID` the second.
 

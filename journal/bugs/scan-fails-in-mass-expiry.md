@@ -8,6 +8,6 @@ Status: open.
 
 **Cause.** No read shows a key after its deadline, and none hides one whose delete is not logged. A scan therefore waits for the deletes of all the due keys before its first live one. The fault came with that rule, and the wrong answer before it was worse.
 
-**What is left.** A scan asks only for the deletes of its own page. Asking for a thousand at a time would shorten the wait, but not to one commit.
+**What is left.** A scan asks only for the deletes of its own page. Asking for a thousand at a time would shorten the wait, but not to one commit. One commit needs an entry that deletes all that is due by a time, which released nodes cannot apply. Leaving the due rows out of a page would let a copy with a slower clock show them again.
 
 **Test.** `TestAScanIsAnsweredDuringAMassExpiry`.

@@ -10,4 +10,5 @@ The living holders now watch the owners, and answer one lone read on each connec
 `TestClusterClientsLeaveASilentOwner` shows it. It costs a probe a second for each owner, while a node gets such reads.
 
 A client that sends no lone read still waits. The same answer to a write would let later writes pass it, which is [how writes were lost](cluster-pipeline-reordered-by-moved.md).
+Closing a living node's connection under a write has the client send it again too. Holding later writes until the first returns needs a time limit, since it may return on another connection, and a slow client would pass any limit.
 `TestAClusterClientThatOnlyWritesLeavesASilentOwner` is expected to fail.

@@ -1,4 +1,4 @@
-# Two machines that are paused together give old reads
+# Two machines that are paused together give old reads and short lives
 
 Status: open.
 
@@ -8,6 +8,14 @@ and wake cut off from the members. One asks the other for the time, and then giv
 A read above age 0 rests on one other machine's clock, and that has stood still too. The same holds for a Go client that is paused with its node, to which the manual used to promise every age.
 Such a client does not even have the node ask, unless its host name is the node's `--host`. Virtual machines on one physical host can be paused like this.
 
-No fix was tried. Asking more hosts only takes a larger pause. A round to the primary for each read would close it, and that is what age 0 does.
+No fix exists that lets a follower answer by itself. Take the machines that hear of a read before it is answered. If they leave out any member, then all of them can be paused with
+every clock, while that member takes over and confirms a write. Once they wake, they have the same state, clocks and messages as in a run with no pause, so they give the same answer. To be safe, every read
+must therefore hear from the whole sync set. That is the round of age 0, and it stops in a failover, when followers are promised to go on.
 
-`TestP4HoldsWhenTwoMachinesArePausedTogether` shows it, and is expected to fail.
+Asking more hosts only takes a larger pause. Distrusting proofs after a jump of the wall clock helps only where that clock has run on, and the story stops it too.
+
+Lives can be short as well. Say that a shard has only two hosts, that both are paused for 3 s, and that only the primary's wall clock is put right. The primary sees just what it would if its own clock had been
+set 3 s ahead. It goes by the other, and a key that is then set ends 3 s early once that one is put right too. Going by its own would let one clock that is a year ahead add a year to lives, which is promised not to
+happen. A third host breaks the tie. If the wall clocks of most hosts stay behind, the vote is behind with them.
+
+`TestP4HoldsWhenTwoMachinesArePausedTogether` and `TestW3TwoHostsThatArePausedTogetherShortenNoLife` show it, and are expected to fail.
