@@ -30,7 +30,7 @@ const (
 	DefaultTimeout = 15 * time.Second
 	// MaxWriteTimeout ends a write's retries well within a shard's memory of
 	// request ids (W2).
-	MaxWriteTimeout = time.Duration(shard.RequestMemory) * time.Millisecond / 2
+	MaxWriteTimeout = shard.MaxWriteTime
 
 	// Past either bound on calls in flight, Submit sheds with Overloaded.
 	maxCalls     = 1 << 16

@@ -101,8 +101,14 @@ func NameRequest(name []byte) RequestID {
 	return RequestID(sum[:16])
 }
 
-// RequestMemory is how long a shard remembers a RequestID.
-const RequestMemory = LogTime(2 * time.Minute / time.Millisecond)
+const (
+	// RepeatWindow is how long after a write its caller may begin a repeat (W2).
+	RepeatWindow = 2 * time.Minute
+	// MaxWriteTime is the longest that one call tries to write.
+	MaxWriteTime = time.Minute
+	// RequestMemory is how long a shard remembers a RequestID. It outlasts the last repeat.
+	RequestMemory = LogTime((RepeatWindow + MaxWriteTime) / time.Millisecond)
+)
 
 // MaxAge is the greatest age that any read may have (P4).
 const MaxAge = 5 * time.Second

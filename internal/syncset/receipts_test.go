@@ -60,6 +60,20 @@ func TestReceiptsAreSmallAndAgeOnAnIdleShard(t *testing.T) {
 	}
 }
 
+// The repeat begins just within two minutes, and waits out a fault for as long as a call may.
+func TestAReceiptOutlastsTheLastRepeat(t *testing.T) {
+	const first, landing = 29_999, 29_999 + 120_000 + 60_000
+	r := new(receipts)
+	for at := shard.LogTime(0); at <= landing; at++ {
+		if at == first || at%1000 == 0 {
+			r.add(shard.Receipt{Request: idOf(7, uint64(at)), Position: shard.Position(at + 1), Time: at}, 1)
+		}
+	}
+	if r.age(1); r.find(idOf(7, first)).Position == 0 {
+		t.Error("the write would apply again")
+	}
+}
+
 func TestReceiptBudgetSlowsWritesAndNeverStopsThem(t *testing.T) {
 	const each, offered = 64, 10_000
 	b, held := receiptBudget{bytes: 16 << 20}, 0
