@@ -27,8 +27,8 @@ func (r *reads) dueKeys(req *wire.Request, out *wire.Response, arrival shard.Ins
 			continue
 		}
 		if then == 0 {
-			then = r.node.engine.time.span().Earliest
-			then -= shard.WallTime(clock.Now().Sub(arrival).Milliseconds())
+			now := clock.Now() // Read once, or a wait for the processor in between would date the read too early.
+			then = r.node.engine.time.spanAt(now).Earliest - shard.WallTime(now.Sub(arrival).Milliseconds())
 		}
 		switch {
 		case !row.Due(then) || len(due) == shard.MaxBatchKeys:

@@ -40,12 +40,14 @@ func (t *timeOfDay) publish(r walltime.Reading, now shard.Instant) {
 }
 
 // span returns the time by which keys expire. Before the first vote that is this machine's own.
-func (t *timeOfDay) span() walltime.Span {
+func (t *timeOfDay) span() walltime.Span { return t.spanAt(clock.Now()) }
+
+func (t *timeOfDay) spanAt(now shard.Instant) walltime.Span {
 	reading := t.reading.Load()
 	if reading == nil {
 		return walltime.Exactly(t.own())
 	}
-	return reading.At(clock.Now(), t.own())
+	return reading.At(now, t.own())
 }
 
 // agreed is span, after a short wait for other hosts' clocks if the node has just started.
