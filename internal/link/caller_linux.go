@@ -1,0 +1,20 @@
+package link
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func askKernel(fd int) Caller {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // It only saves time.
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return Caller{}
+	}
+	return Caller{
+		Gone:   info.State != unix.BPF_TCP_ESTABLISHED,
+		Silent: time.Duration(info.Last_data_recv) * time.Millisecond,
+		Trip:   time.Duration(info.Rtt) * time.Microsecond,
+	}
+}

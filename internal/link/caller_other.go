@@ -1,0 +1,6 @@
+//go:build !linux
+
+package link
+
+// askKernel needs Linux's TCP_INFO.
+func askKernel(int) Caller { return Caller{} }

@@ -1,0 +1,69 @@
+package resp
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/link"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/slots"
+)
+
+// A node is paused with a write in its socket, and then goes on.
+func TestAWriteThatItsClientGaveUpDoesNotRun(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		cluster, hangsUp bool
+		pause            time.Duration
+		want             string
+	}{
+		"a cluster client has hung up":      {cluster: true, hangsUp: true, want: "-UNAVAILABLE ..."},
+		"a standalone client has timed out": {hangsUp: true, pause: 3 * time.Second, want: "-UNAVAILABLE ..."},
+		"a client is about to":              {pause: 4500 * time.Millisecond, want: "-UNAVAILABLE ..."},
+		"a client still waits":              {pause: longGap, want: "+OK"},
+		"a script has sent all that it has": {hangsUp: true, want: "+OK"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer listener.Close()
+			c := dial(t, listener.Addr().String())
+			socket, err := listener.Accept()
+			if err != nil {
+				t.Fatal(err)
+			}
+			f := newFake()
+			node := newConn(NewServer(Options{Shards: testShards, Local: f, Router: f, Memory: 128 << 20}), socket, 1)
+			if test.cluster {
+				node.view.owners = loneOwner(t)
+			}
+			c.send("GET b\r\nSET a old\r\n")
+			if test.hangsUp {
+				_ = c.Conn.(*net.TCPConn).CloseWrite()
+				eventually(t, "the hang-up has come", func() bool { return link.CallerOf(socket).Gone })
+			}
+			// The gap is set, and only the age that the kernel counts is waited for.
+			if test.pause > maxUnread {
+				time.Sleep(test.pause)
+			}
+			node.gaps.movedAt = clock.Now().Add(-test.pause)
+			go node.serve()
+			c.receive()
+			c.expect("the write", c.receive(), test.want)
+			if stored := f.connect(t).do("GET a") == "'old'"; stored != (test.want == "+OK") {
+				t.Errorf("stored: %v", stored)
+			}
+		})
+	}
+}
+
+func loneOwner(t *testing.T) *slots.Map {
+	layout := &placement.Layout{Nodes: []placement.Node{{ID: "n0"}}, Groups: []placement.Group{{Nodes: []shard.NodeID{"n0"}}}, Homes: make([]placement.Home, testShards)}
+	return slots.New(t.Context(), slots.Options{Self: "n0", Now: clock.Now, Layout: func() *placement.Layout { return layout }, Fed: func() bool { return true }})
+}
