@@ -63,6 +63,17 @@ func TestAResentIncrementCountsOnce(t *testing.T) {
 	}
 }
 
+// ioredis renews its map between WATCH and MULTI, and sends the transaction to the new owner.
+func TestAWatchGuardsATransactionThatGoesToAnotherOwner(t *testing.T) {
+	bug := knownbug.Open(t, "ioredis-watch-follows-owner")
+	r := newRegion(t, Options{})
+	dial(t, r.addr).play("WATCH k => +OK")
+	dial(t, r.addr).play("SET k theirs => +OK")
+	if got := dial(t, r.neighbour).pipeline("MULTI", "SET k mine", "EXEC"); got[2] == "[+OK]" {
+		bug.Error("the transaction overwrote a change to its watched key")
+	}
+}
+
 // A connection keeps up with a stream of writes only if their commits overlap.
 func TestUnrelatedWritesOfOneConnectionShareTheirWait(t *testing.T) {
 	bug := knownbug.Open(t, "k47-shared-connection-falls-behind")

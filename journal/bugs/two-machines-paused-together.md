@@ -2,7 +2,7 @@
 
 Status: open.
 
-The review of changed promises found it in the manual, as what is left of [a wider bug](k13-stopped-clock-reads.md), and the simulator showed it. Two followers are paused with their clocks for 10 s,
+The review of changed promises found it in the manual, as what is left of [a wider bug](k13-stopped-clock-reads.md), and the simulator and the tester of the core showed it. Two followers are paused with their clocks for 10 s,
 and wake cut off from the members. One asks the other for the time, and then gives a Redis client a value that was overwritten 8 s before. P4 allows 5 s.
 
 A read above age 0 rests on one other machine's clock, and that has stood still too. The same holds for a Go client that is paused with its node, to which the manual used to promise every age.
