@@ -41,22 +41,25 @@ func (g *gaps) look() {
 
 func (g *gaps) excuse() { g.movedAt = clock.Now() }
 
-// fenceAbandoned comes before writes start. A standalone client may hang up right after
-// its commands and still mean them, as nc does, so it is doubted only after a long gap.
+// fenceAbandoned comes before writes start. A client may close its sending half right after its
+// commands and still mean them, as nc and ioredis do, so it is doubted only after a long gap.
 func (c *conn) fenceAbandoned() {
-	afterGap := c.gaps.long
-	if c.gaps.long = false; !afterGap && c.view.owners == nil {
+	if !c.gaps.long {
 		return
 	}
+	c.gaps.long = false
 	caller := link.CallerOf(c.stream.socket)
-	if afterGap && !caller.Gone && caller.Trip > 0 {
+	if !caller.Gone && caller.Trip > 0 {
 		c.pause()
 		time.Sleep(min(max(2*caller.Trip, minHangUpWait), maxHangUpWait))
 		caller.Gone = link.CallerOf(c.stream.socket).Gone
 	}
-	if caller.Gone {
+	switch {
+	case caller.Gone && c.view.owners != nil:
+		c.done = true // If it still listens, it sends again what gets no reply, and its caller sees no error.
+	case caller.Gone:
 		c.fenceAll(fence{refusal: errHungUp, end: endless})
-	} else if afterGap && caller.Silent > maxUnread {
+	case caller.Silent > maxUnread:
 		c.fenceAll(fence{refusal: errUnread, end: endless})
 	}
 }

@@ -1,7 +1,9 @@
 package resp
 
 import (
+	"io"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,9 +20,10 @@ func TestAWriteThatItsClientGaveUpDoesNotRun(t *testing.T) {
 	for name, test := range map[string]struct {
 		cluster, hangsUp bool
 		pause            time.Duration
-		want             string
+		want             string // Empty if the node closes with no reply.
 	}{
-		"a cluster client has hung up":      {cluster: true, hangsUp: true, want: "-UNAVAILABLE ..."},
+		"a cluster client has timed out":    {cluster: true, hangsUp: true, pause: 3 * time.Second},
+		"ioredis leaves a healthy node":     {cluster: true, hangsUp: true, want: "+OK"},
 		"a standalone client has timed out": {hangsUp: true, pause: 3 * time.Second, want: "-UNAVAILABLE ..."},
 		"a client is about to":              {pause: 4500 * time.Millisecond, want: "-UNAVAILABLE ..."},
 		"a client still waits":              {pause: longGap, want: "+OK"},
@@ -54,8 +57,11 @@ func TestAWriteThatItsClientGaveUpDoesNotRun(t *testing.T) {
 			}
 			node.gaps.movedAt = clock.Now().Add(-test.pause)
 			go node.serve()
-			c.receive()
-			c.expect("the write", c.receive(), test.want)
+			if test.want != "" {
+				c.expect("the write", c.receiveMany(2)[1], test.want)
+			} else if replies, err := io.ReadAll(c); err != nil || strings.Contains(string(replies), "OK") {
+				t.Errorf("got %q, %v", replies, err)
+			}
 			if stored := f.connect(t).do("GET a") == "'old'"; stored != (test.want == "+OK") {
 				t.Errorf("stored: %v", stored)
 			}

@@ -11,7 +11,8 @@ first as well. No rule for nodes keeps both promises. Dropping the second would 
 Nor can nodes tell a pool by its address. Unrelated programs share one behind a proxy, and one program may have several.
 
 Likewise, a resent `INCR` is the same bytes on a new connection as a second `INCR` from a client that had got the first reply, and that one must count. So is a write that the network held
-until its client had given up, if the hang-up behind it is lost too. It then lands over later ones.
+until its client had given up, if the hang-up behind it is lost too. It then lands over later ones. A pause that stops the node's clock hides such a write
+as well. The node learns of that pause from its peers, so this case may have a fix, which was not tried.
 
 Plain reads, `AFTER` or a token avoid the first, and `CS.INCRBY` with an `ID` the second.
 
