@@ -2,6 +2,8 @@ package resp
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,6 +62,20 @@ func TestAResentIncrementCountsOnce(t *testing.T) {
 	_ = lost.Close()
 	if got := f.connect(t).do("INCR n"); got != ":1" {
 		bug.Errorf("the resent increment got %s", got)
+	}
+}
+
+// The node's clock shows no gap, as after a pause that stopped it, and the client has long moved on.
+func TestAWriteThatWasGivenUpInAHiddenPauseDoesNotRun(t *testing.T) {
+	bug := knownbug.Open(t, "k19-pools-and-resends")
+	f := newFake()
+	woken, other := f.connect(t), f.connect(t)
+	other.play("SET k 1 => +OK\nSET k 2 => +OK")
+	woken.send("SET k 1\r\n")
+	_ = woken.Conn.(*net.TCPConn).CloseWrite()
+	_, _ = io.ReadAll(woken)
+	if got := other.do("GET k"); got != "'2'" {
+		bug.Errorf("the key went back to %s", got)
 	}
 }
 

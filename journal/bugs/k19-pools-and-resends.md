@@ -16,4 +16,4 @@ as well. The node learns of that pause from its peers, so this case may have a f
 
 Plain reads, `AFTER` or a token avoid the first, and `CS.INCRBY` with an `ID` the second.
 
-`TestAReadOnlyPoolOverTwoNodesDoesNotGoBackwards` and `TestAResentIncrementCountsOnce` are expected to fail.
+`TestAReadOnlyPoolOverTwoNodesDoesNotGoBackwards`, `TestAResentIncrementCountsOnce` and `TestAWriteThatWasGivenUpInAHiddenPauseDoesNotRun` are expected to fail.
