@@ -8,9 +8,8 @@ import (
 
 // Caller is what the kernel knows of the other end of a connection, whatever is still unread.
 type Caller struct {
-	Gone   bool          // It has closed or reset the connection.
-	Silent time.Duration // Since its last data came.
-	Trip   time.Duration
+	Gone bool // It has closed or reset the connection.
+	Trip time.Duration
 }
 
 // CallerOf returns the zero Caller where the kernel does not tell. It has what has come

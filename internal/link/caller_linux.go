@@ -13,8 +13,7 @@ func askKernel(fd int) Caller {
 		return Caller{}
 	}
 	return Caller{
-		Gone:   info.State != unix.BPF_TCP_ESTABLISHED,
-		Silent: time.Duration(info.Last_data_recv) * time.Millisecond,
-		Trip:   time.Duration(info.Rtt) * time.Microsecond,
+		Gone: info.State != unix.BPF_TCP_ESTABLISHED,
+		Trip: time.Duration(info.Rtt) * time.Microsecond,
 	}
 }

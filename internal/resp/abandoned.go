@@ -17,16 +17,11 @@ const (
 	// longGap is less than any stock client's timeout. So the connection has stood still for that
 	// long before any write that was given up, whether the node or the network was the cause.
 	longGap = 2500 * time.Millisecond
-	// maxUnread leaves a write a second to commit before the timeout that clients are told to have.
-	maxUnread = 4 * time.Second
 	// A hang-up that the network held comes a trip behind the command.
 	minHangUpWait, maxHangUpWait = 2 * time.Millisecond, 500 * time.Millisecond
 )
 
-var (
-	errHungUp = wire.Refuse(wire.Unavailable, "not attempted, because the client has closed its connection, and may have sent this write elsewhere")
-	errUnread = wire.Refuse(wire.Unavailable, "not attempted, because this node was held up for so long that the client may have sent this write elsewhere")
-)
+var errHungUp = wire.Refuse(wire.Unavailable, "not attempted, because the client has closed its connection, and may have sent this write elsewhere")
 
 // gaps notices when a connection has stood still, other than in its own commands and replies.
 type gaps struct {
@@ -59,7 +54,5 @@ func (c *conn) fenceAbandoned() {
 		c.done = true // If it still listens, it sends again what gets no reply, and its caller sees no error.
 	case caller.Gone:
 		c.fenceAll(fence{refusal: errHungUp, end: endless})
-	case caller.Silent > maxUnread:
-		c.fenceAll(fence{refusal: errUnread, end: endless})
 	}
 }

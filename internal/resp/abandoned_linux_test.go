@@ -25,8 +25,7 @@ func TestAWriteThatItsClientGaveUpDoesNotRun(t *testing.T) {
 		"a cluster client has timed out":    {cluster: true, hangsUp: true, pause: 3 * time.Second},
 		"ioredis leaves a healthy node":     {cluster: true, hangsUp: true, want: "+OK"},
 		"a standalone client has timed out": {hangsUp: true, pause: 3 * time.Second, want: "-UNAVAILABLE ..."},
-		"a client is about to":              {pause: 4500 * time.Millisecond, want: "-UNAVAILABLE ..."},
-		"a client still waits":              {pause: longGap, want: "+OK"},
+		"a client still waits":              {pause: time.Minute, want: "+OK"},
 		"a script has sent all that it has": {hangsUp: true, want: "+OK"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -50,10 +49,6 @@ func TestAWriteThatItsClientGaveUpDoesNotRun(t *testing.T) {
 			if test.hangsUp {
 				_ = c.Conn.(*net.TCPConn).CloseWrite()
 				eventually(t, "the hang-up has come", func() bool { return link.CallerOf(socket).Gone })
-			}
-			// The gap is set, and only the age that the kernel counts is waited for.
-			if test.pause > maxUnread {
-				time.Sleep(test.pause)
 			}
 			node.gaps.movedAt = clock.Now().Add(-test.pause)
 			go node.serve()

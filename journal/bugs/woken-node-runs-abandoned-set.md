@@ -6,12 +6,14 @@ The tester of clients paused a follower for 14 s, or cut its clients from it. re
 was back it ran the first copy, and the key went from 101 back to 22.
 
 A Redis command has no deadline, and the node did not look for the hang-up that lay right behind it. It now asks its kernel before a write starts, if the connection has stood still for 2.5 s.
-After a cut the hang-up comes a trip behind the command, so that write waits for it. One that has lain unread for 4 s is refused too, since its client may give up while it commits.
+After a cut the hang-up comes a trip behind the command, so that write waits for it.
 
 The first version asked before every write of a cluster client. But ioredis closes its sending half when it leaves a healthy node, and goes on reading, so its callers got errors.
+It also refused a write that had lain unread for 4 s. That failed patient clients of a node that was only busy.
 
-A write after a gap waits at least 2 ms. One that met a pause of over 4 s gets an error where it got a late `OK`. A client that closes without reading its reply can lose that unconfirmed write.
+A write after a gap waits at least 2 ms. A client that closes without reading its reply can lose that unconfirmed write.
 
 The node can go only by what it sees. If the hang-up is lost, or the pause stopped the node's clock, the old command looks new, as [any resent one](k19-pools-and-resends.md) does.
+Nor is a write stopped whose client gives up just after it has started.
 
 `TestAWriteThatItsClientGaveUpDoesNotRun` shows it.
