@@ -241,6 +241,22 @@ func TestS12ARestartOfTwoHostsCostsNoDisk(t *testing.T) {
 	}
 }
 
+func TestS12AStallOfTheFollowersDisksCostsNoDisk(t *testing.T) {
+	tell(t, `
+		cluster
+		load 50ms
+		fsync f1,f2 2500ms
+		advance 500ms
+		kill c
+		advance 100ms
+		put k=v                   => pending
+		during 2800ms b.serving=yes
+		answer k=v                => !confirmed
+		fsync f1,f2 1ms          # One that has begun still takes its time.
+		within 4s c.member=no size=3 writable=yes
+	`)
+}
+
 func TestS12ALossOfTwoHostsForUnderTenSecondsCostsNoDisk(t *testing.T) {
 	tellOfBug(t, "k10-two-disks", `
 		cluster nodes=6

@@ -7,6 +7,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/peer"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // reviewJoiners finds what the sound members lack, and returns the joiners to propose.
@@ -245,6 +246,9 @@ func (p *primary) reviewJoiner(o *other) bool {
 	case o.standing == proposed:
 		return o.fault == sound
 	case o.fault != sound || p.late(o) && (o.standing == counted && p.ownDisk.synced >= p.start.Position || p.canCommit()) && !p.ready(o):
+		if o.lag == current && o.space == wire.Ample && !slices.Contains(p.search.tardy, o.peer) {
+			p.search.tardy = append(p.search.tardy, o.peer)
+		}
 		p.ruleOut(o)
 		p.dismiss(o)
 		return false

@@ -13,6 +13,7 @@ type search struct {
 	options  []*peer.Peer   // Best first.
 	since    shard.Instant
 	ruledOut []*peer.Peer // They answer, but have no copy or did not sync in time.
+	tardy    []*peer.Peer // Those of them that have a copy and room, and so may yet do.
 	// failed says that no other host with a copy could be reached, so two members may soon
 	// commit (S12). The search goes on, and commits wait for a joiner once it has caught up.
 	failed   bool
@@ -51,7 +52,8 @@ func (p *primary) renewSearch() {
 	}
 	p.search = p.newSearch(old.members)
 	if !slices.ContainsFunc(p.search.options, func(option *peer.Peer) bool { return !slices.Contains(old.options, option) }) {
-		p.search.since, p.search.ruledOut, p.search.failed, p.search.conceded = old.since, old.ruledOut, old.failed, old.conceded
+		old.options = p.search.options
+		p.search = old
 	}
 }
 

@@ -43,7 +43,7 @@ func (p *primary) reviewConcession() {
 	s := &p.search
 	var absent []shard.NodeID
 	for _, option := range s.options {
-		if !slices.Contains(s.ruledOut, option) {
+		if !slices.Contains(s.ruledOut, option) || slices.Contains(s.tardy, option) {
 			absent = append(absent, option.ID)
 		}
 	}
