@@ -120,7 +120,9 @@ func (p *primary) choose() *peer.Peer {
 		return nil
 	}
 	quick := func(option *peer.Peer) bool { return fit(option) && !p.node.slowLink(option) }
-	best, undecided := p.first(options, func(option *peer.Peer) bool { return quick(option) && !p.inSlowRegion(option.ID) })
+	apart := func(option *peer.Peer) bool { return !p.inSlowRegion(option.ID) }
+	noneApart := !slices.ContainsFunc(p.search.options, apart)
+	best, undecided := p.first(options, func(option *peer.Peer) bool { return quick(option) && (noneApart || apart(option)) })
 	all := len(options) == len(p.search.options)
 	if best == nil && all {
 		best, _ = p.first(options, quick)
