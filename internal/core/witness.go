@@ -50,6 +50,7 @@ func (c *Core) NextWitnesses(id shard.ID) []shard.NodeID {
 // StoreRestarted reports that the control store may have gone back. It comes before the
 // node vouches for it. The answers to earlier calls must then go to Adopt, as hearsay.
 func (c *Core) StoreRestarted(restart shard.Restart) {
+	c.host.StoreRestart = restart
 	for _, u := range c.units {
 		u.set.StoreRestarted(restart)
 	}

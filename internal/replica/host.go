@@ -68,6 +68,7 @@ type Host struct {
 	Counts wire.Counts
 	// StoreHeardAt is when the control store last answered a read or a swap.
 	StoreHeardAt shard.Instant
+	StoreRestart shard.Restart // Its last that the node has heard of (S10).
 	// Changed lists the copies that have something to send, apply or publish.
 	Changed []*Copy
 	// Err is the first failure of the disk. The node says nothing more after it.

@@ -241,6 +241,21 @@ func TestS12ARestartOfTwoHostsCostsNoDisk(t *testing.T) {
 	}
 }
 
+func TestS12AJoinerThatIsStoppedCostsNoDisk(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		fsync f1 200ms
+		put j=v               => confirmed
+		drop a f1 Append
+		kill c
+		advance 50ms
+		kill f1
+		put k=v               => pending
+		advance 2s
+		answer k=v            => !confirmed
+	`)
+}
+
 func TestS12AStallOfTheFollowersDisksCostsNoDisk(t *testing.T) {
 	tell(t, `
 		cluster

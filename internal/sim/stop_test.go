@@ -53,3 +53,23 @@ func TestS9ADiskFromBeforeAStopIsNotTrusted(t *testing.T) {
 		})
 	}
 }
+
+func TestS9AStopIsNoProofOnceTheStoreHasRestarted(t *testing.T) {
+	tell(t, `
+		cluster nodes=3
+		kill c
+		within 1s members=a,b epoch=2
+		leave a b
+		advance 3s
+		backup a
+		start a b
+		within 5s writable=yes
+		put k=v                  => confirmed
+		crash a b
+		rollback-silently a
+		restart-store 2
+		start a c
+		during 8s a.role=follower
+		expect a.problem~second
+	`)
+}

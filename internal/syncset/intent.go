@@ -168,6 +168,9 @@ func (s *Set) Doubts(config shard.Config) bool {
 // store restarted. The vouchers have found nothing missing from it since. If it reports
 // false, it has asked the other nodes.
 func (s *Set) Vouched(vouchers []shard.NodeID) bool {
+	if s.recovery != nil && s.obstacle() != "" {
+		return false // It may have proposed on the record of its stop, before it heard of the restart.
+	}
 	config := s.copy.Config()
 	list, known := s.witnessList()
 	members := shard.Nodes(config.Members)

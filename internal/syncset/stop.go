@@ -4,12 +4,14 @@ import "github.com/cascade-kv/cascade/internal/shard"
 
 // Stop returns what a member records once its run has ended in order, and false for any other copy.
 func (s *Set) Stop() (shard.Stop, bool) {
-	return shard.Stop{Boot: s.host.Self.Boot, Last: s.copy.Last()}, s.copy.IsMember() && !s.copy.Frozen() && s.host.Err == nil
+	stop := shard.Stop{Boot: s.host.Self.Boot, Last: s.copy.Last(), Epoch: s.copy.Config().Epoch, Restart: s.host.StoreRestart}
+	return stop, s.copy.IsMember() && !s.copy.Frozen() && s.host.Err == nil
 }
 
-// stoppedInOrder reports that this disk is from after the end of the run that the config lists. Every commit
+// stoppedInOrder reports that this disk is from after the end of the run that the latest config lists. Every commit
 // needed that run, so no second disk or witness could show one that is missing here (S9).
 func (s *Set) stoppedInOrder() bool {
 	config, stop := s.copy.Config(), s.host.Witness.LastStop(s.copy.ID)
-	return config.Has(shard.Member{Node: s.host.Self.Node, Boot: stop.Boot}) && s.verifiedIn(config) && s.copy.Contains(stop.Last)
+	latest := stop.Epoch == config.Epoch && stop.Restart == s.host.StoreRestart
+	return latest && config.Has(shard.Member{Node: s.host.Self.Node, Boot: stop.Boot}) && s.verifiedIn(config) && s.copy.Contains(stop.Last)
 }

@@ -12,7 +12,8 @@ After 3 s the two members already end rounds, so that no follower runs out of pr
 Such a double fault now stops writes for 6 s, where it took one. Nodes that refuse connections were at first not waited for, so a restart of two hosts still cost the disk.
 They are now, since a machine that refuses is up, and its node is likely to be back soon. A member that is stopped while it has no replacement therefore takes its whole 2 s to leave.
 
-Followers whose fsyncs took over a second were also ruled out at once, which the tester of the core showed. They now get the same 6 s, as `TestS12AStallOfTheFollowersDisksCostsNoDisk` checks.
+Followers whose fsyncs took over a second were also ruled out at once, which the tester of the core showed. So was a joiner that was stopped while it joined.
+Both now get the same 6 s, as `TestS12AStallOfTheFollowersDisksCostsNoDisk` and `TestS12AJoinerThatIsStoppedCostsNoDisk` check.
 
 A fault of over 10 s must end with two disks. P5 promises writes within that time to any two nodes with a copy, and those cannot tell silent nodes from destroyed ones.
 The wait must also end early enough for what follows it: a swap, which may first need an election in the control store, a commit, and the client's next attempt.

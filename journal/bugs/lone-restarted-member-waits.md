@@ -8,6 +8,7 @@ This is the price of [closing a loss](k1-disk-rollback.md). If two members are d
 An intact disk and a restored one cannot be told apart there, unless every write first waits for a node outside the sync set.
 
 A member that [stopped in order](shutdown-leaves-a-lone-member.md) can prove that its disk is whole, and waits for nobody. One that was killed or lost power cannot.
+Nor can one whose control store has restarted since, as after a shutdown of everything, because the store and that disk may have gone back together.
 
 The scenario `lone-survivor` shows it, and so does every story that is told by `tellOfLoneMember`. Each of those stories must pass with an operator. `lone-recover` and
 `TestRecoverLetsALoneRestartedMemberGoOn` check the operator's way on real processes.
