@@ -99,7 +99,9 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		if size > lengthBytes {
 			c.arrivingAt.Store(int64(clock.Now()))
 		}
-		c.makeRoom(int(size))
+		if !c.makeRoom(int(size)) {
+			return nil, io.EOF
+		}
 		var err error
 		if c.in, err = c.socket.readMore(c.in); err != nil {
 			return nil, c.explain(err)
@@ -121,21 +123,27 @@ func (c *Conn) nextSize() int64 {
 }
 
 // makeRoom drops the frames already returned. The buffer grows only when it is
-// full, so it follows the bytes received and not the size declared.
-func (c *Conn) makeRoom(size int) {
+// full, so it follows the bytes received and not the size declared. It reports
+// false if Holdings has hung up instead.
+func (c *Conn) makeRoom(size int) bool {
 	old, rest := c.in, c.in[c.taken:]
 	switch {
 	case len(rest) == 0:
 		c.in = nil
 		release(old)
 	case len(rest) == cap(old):
-		c.in = append(make([]byte, 0, min(size, 4*len(rest))), rest...)
+		grown := min(size, 4*len(rest))
+		if !c.heldIn.grow(grown) {
+			return false
+		}
+		c.in = append(make([]byte, 0, grown), rest...)
 		release(old)
 	case c.taken > 0:
 		c.in = old[:copy(old, rest)]
 	}
 	c.heldIn.note(cap(c.in), c.taken)
 	c.taken = 0
+	return true
 }
 
 // explain finds the cause of a failed read. The kernel reports a timeout once, to

@@ -10,25 +10,33 @@ import (
 // progressBytes is how much a connection must move to count as no slower than a new one.
 const progressBytes = 1 << 20
 
+// lingerShare is the part of the limit that evicted frames may take on top of it.
+const lingerShare = 4
+
 // Holdings bounds the memory that a node keeps for clients that send or read slowly.
 // Past the limit, it hangs up on whichever has gone longest without progress. A Go
 // client then asks another node, or repeats its write under the same id.
+//
+// A reader that it has hung up on may still wait in line with its frame. While too many
+// such bytes linger, no other frame may grow.
 type Holdings struct {
 	limit int
+	roomy chan struct{} // Wakes one reader that waits to grow its frame. That one wakes the next.
 
-	mu    sync.Mutex
-	total int
-	line  list.List // Of *holding, slowest first.
+	mu        sync.Mutex
+	total     int
+	lingering int
+	line      list.List // Of *holding, slowest first.
 }
 
 // NewHoldings returns Holdings of at most limit bytes.
-func NewHoldings(limit int) *Holdings { return &Holdings{limit: limit} }
+func NewHoldings(limit int) *Holdings { return &Holdings{limit: limit, roomy: make(chan struct{}, 1)} }
 
 // Serve counts a connection's bytes while serve runs, and until its backlog is gone. Only
 // serve may read from it.
 func (all *Holdings) Serve(c *Conn, serve func()) {
 	c.mu.Lock()
-	c.heldIn, c.heldOut = holding{all: all, socket: c.socket}, holding{all: all, socket: c.socket}
+	c.heldIn, c.heldOut = holding{all: all, socket: c.socket, ousted: make(chan struct{})}, holding{all: all, socket: c.socket}
 	c.mu.Unlock()
 	nc := c.socket.Conn
 	if c.socket.gate != nil {
@@ -39,7 +47,10 @@ func (all *Holdings) Serve(c *Conn, serve func()) {
 		b.in.held = holding{all: all, socket: b}
 		b.in.mu.Unlock()
 	}
-	defer c.heldIn.note(0, 0)
+	defer func() {
+		c.in, c.taken = nil, 0 // A write that is under way keeps c alive.
+		c.heldIn.note(0, 0)
+	}()
 	serve()
 }
 
@@ -52,10 +63,12 @@ type holding struct {
 	socket  io.Closer
 	counted bool
 	evicted atomic.Bool
+	ousted  chan struct{} // Closed at the eviction. Only a reader's holding has one, and only its bytes linger.
 
 	// Under all.mu.
 	place        *list.Element
 	bytes, moved int
+	lingering    int
 }
 
 // note says how many bytes wait, and how many have moved on since the last call.
@@ -63,13 +76,50 @@ type holding struct {
 func (h *holding) note(bytes, moved int) {
 	if h.counted || bytes > chunkBytes && h.all != nil {
 		h.counted = bytes > chunkBytes
+		h.all.mu.Lock()
+		defer h.all.mu.Unlock()
 		h.all.update(h, bytes, moved)
 	}
 }
 
-func (all *Holdings) update(h *holding, bytes, moved int) {
+// grow waits until a reader may have a buffer of this size, and reports false if it is evicted instead.
+func (h *holding) grow(bytes int) bool {
+	all := h.all
+	if all == nil || bytes <= chunkBytes {
+		return true
+	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	for all.crowded() && !h.evicted.Load() {
+		all.mu.Unlock()
+		select {
+		case <-all.roomy:
+		case <-h.ousted:
+		}
+		all.mu.Lock()
+	}
+	h.counted = true
+	all.update(h, bytes, 0)
+	return !h.evicted.Load()
+}
+
+func (all *Holdings) crowded() bool { return all.lingering > all.limit/lingerShare }
+
+func (all *Holdings) wakeIfRoomy() {
+	if !all.crowded() {
+		select {
+		case all.roomy <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// update needs all.mu.
+func (all *Holdings) update(h *holding, bytes, moved int) {
+	defer all.wakeIfRoomy()
+	if !h.counted {
+		all.lingering, h.lingering = all.lingering-h.lingering, 0
+	}
 	if h.moved += moved; !h.counted || h.moved >= progressBytes {
 		all.remove(h)
 	}
@@ -82,6 +132,10 @@ func (all *Holdings) update(h *holding, bytes, moved int) {
 	all.total, h.bytes = all.total+bytes-h.bytes, bytes
 	for all.total > all.limit {
 		slowest := all.line.Front().Value.(*holding)
+		if slowest.ousted != nil {
+			all.lingering, slowest.lingering = all.lingering+slowest.bytes, slowest.bytes
+			close(slowest.ousted)
+		}
 		all.remove(slowest)
 		slowest.evicted.Store(true)
 		go slowest.socket.Close()

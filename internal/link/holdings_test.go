@@ -3,7 +3,9 @@ package link
 import (
 	"encoding/binary"
 	"net"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/auth/authtest"
@@ -35,6 +37,41 @@ func TestTheSlowestClientGivesWayToAPromptOne(t *testing.T) {
 	_, err := slowClient.Write([]byte{0})
 	must(t, err)
 	must(t, next(t, slow))
+}
+
+func TestNoFrameGrowsWhileEvictedOnesLinger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frameBytes, clients = 1 << 20, 20
+		held := NewHoldings(4 * frameBytes)
+		frame := append(binary.BigEndian.AppendUint32(nil, frameBytes), make([]byte, frameBytes)...)
+		var arrived atomic.Int32
+		turn := make(chan struct{})
+		send := func() {
+			client, server := net.Pipe()
+			t.Cleanup(func() { client.Close() })
+			c := NewConn(server)
+			go held.Serve(c, func() {
+				if _, err := c.ReadFrame(); err == nil {
+					arrived.Add(1)
+					<-turn
+				}
+			})
+			go func() { _, _ = client.Write(frame) }()
+			synctest.Wait()
+		}
+		for range clients {
+			send()
+		}
+		if kept := arrived.Load(); kept > 5 {
+			t.Errorf("%d frames are kept, with room for four and a quarter of that", kept)
+		}
+		close(turn)
+		synctest.Wait()
+		before := arrived.Load()
+		if send(); arrived.Load() != before+1 || held.total != 0 || held.lingering != 0 {
+			t.Errorf("afterwards %d frames arrived, %d bytes are held, and %d linger", arrived.Load()-before, held.total, held.lingering)
+		}
+	})
 }
 
 func TestOnlyAServerIsBelievedToBeAForwarder(t *testing.T) {

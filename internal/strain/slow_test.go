@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,17 +58,17 @@ func (r *rig) wantServed(n *devcluster.Node, serve func() error) {
 	}
 	slices.Sort(took)
 	r.t.Logf("another client's median was %v, and its worst %v", took[len(took)/2], took[len(took)-1])
-	r.wantWithinMemory(r.t, n)
+	r.wantWithinMemory(r.t, n, 0)
 }
 
-// wantWithinMemory checks the most memory that a node has had.
-func (r *rig) wantWithinMemory(verdict testing.TB, n *devcluster.Node) {
+// wantWithinMemory checks the most memory that a node has had, less an allowance.
+func (r *rig) wantWithinMemory(verdict testing.TB, n *devcluster.Node, allowed uint64) {
 	process, err := procfs.NewProc(n.PID())
 	r.must(err)
 	status, err := process.NewStatus()
 	r.must(err)
 	r.t.Logf("%s had at most %d MiB resident, %.2f times --memory", n.Name, status.VmHWM>>20, float64(status.VmHWM)/slowMemory)
-	if status.VmHWM > slowMemory*5/4 {
+	if status.VmHWM > slowMemory*5/4+allowed {
 		verdict.Errorf("%s had %d MiB resident", n.Name, status.VmHWM>>20)
 	}
 }
@@ -136,7 +137,8 @@ func TestSlowGoClientsWithLargeValues(t *testing.T) {
 }
 
 func TestABurstOfLargePutsStaysWithinMemory(t *testing.T) {
-	bug := knownbug.Open(t, "burst-of-large-puts")
+	const connectionBytes = 70 << 10 // What the manual says to allow for one in the middle of a frame.
+	overhead := knownbug.Open(t, "k23-overhead-of-crowds")
 	value := make([]byte, shard.MaxValueBytes)
 	_, _ = rand.Read(value)
 	r := start(t, devcluster.Options{Nodes: 4, Shards: 4, Memory: slowMemory})
@@ -149,11 +151,18 @@ func TestABurstOfLargePutsStaysWithinMemory(t *testing.T) {
 		clients = append(clients, c)
 	}
 	var puts sync.WaitGroup
+	var taken atomic.Int32
 	for i, c := range clients {
-		puts.Go(func() { _, _ = c.Put(t.Context(), fmt.Sprint("k", i%50), value) }) // A refusal is a fair answer.
+		puts.Go(func() {
+			if _, err := c.Put(t.Context(), fmt.Sprint("k", i%50), value); err == nil { // A refusal is a fair answer.
+				taken.Add(1)
+			}
+		})
 	}
 	puts.Wait()
+	t.Logf("%d puts were confirmed", taken.Load())
 	for _, n := range r.Nodes {
-		r.wantWithinMemory(bug, n)
+		r.wantWithinMemory(t, n, burstClients*connectionBytes)
+		r.wantWithinMemory(overhead, n, 0)
 	}
 }

@@ -10,4 +10,4 @@ Each waiting request has a goroutine, and each connection its buffers. Their num
 Scaling those limits would refuse watches and connections that the manual promises on any node. Charging a connection's first 64 KiB to `link.Holdings` would hang up on
 healthy clients of a busy node, and would miss the buffers of TLS. A fix needs requests that wait without a goroutine, which was not built. The manual gives the sizes to allow for.
 
-Test: `TestAllTheWatchesThatANodeTakesFitInItsMemory` in `internal/node`, which is expected to fail.
+Test: `TestAllTheWatchesThatANodeTakesFitInItsMemory` in `internal/node`, which is expected to fail. `TestABurstOfLargePutsStaysWithinMemory` also reports this bug if a node needs the allowance for its connections.
