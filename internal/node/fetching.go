@@ -58,6 +58,8 @@ type misfit struct {
 	free int64 // On the disk, when the fetch began.
 	at   shard.Instant
 	rest time.Duration
+	// patchNext alternates, since a patch is the larger of the two once most keys are deleted.
+	patchNext bool
 }
 
 // note records how a fetch has ended that began with so much free.
@@ -67,10 +69,18 @@ func (m *misfits) note(id shard.ID, free int64, fitted bool, now shard.Instant) 
 	if m.byShard == nil {
 		m.byShard = map[shard.ID]misfit{}
 	}
-	rest := min(max(restGrowth*m.byShard[id].rest, firstNoRoomRest), maxNoRoomRest)
+	last := m.byShard[id]
+	rest := min(max(restGrowth*last.rest, firstNoRoomRest), maxNoRoomRest)
 	if delete(m.byShard, id); !fitted {
-		m.byShard[id] = misfit{free, now, rest}
+		m.byShard[id] = misfit{free, now, rest, !last.patchNext}
 	}
+}
+
+// patchNext reports that the next try should stage only what differs from the old copy.
+func (m *misfits) patchNext(id shard.ID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.byShard[id].patchNext
 }
 
 // hopeless reports that a fetch would only fill the disk again.

@@ -123,7 +123,7 @@ func TestASnapshotThatDoesNotFitWaitsForRoom(t *testing.T) {
 	node := s.lastFollower()
 	s.store(data)
 	node.Terminate()
-	s.store(data / 2)
+	s.store(data)
 	noError(t, errors.Join(node.SetFaults(fault.Rules{DiskBytes: fault.UsedBytes(node.Dir) + data<<20/2}), node.Restart()))
 	status, problem := s.await(node, "did not fit")
 	awaitDisk(t, "it stops fetching", func() bool {
@@ -137,4 +137,36 @@ func TestASnapshotThatDoesNotFitWaitsForRoom(t *testing.T) {
 	}
 	noError(t, node.SetFaults(fault.Rules{}))
 	devclustertest.WaitReady(t, s.Cluster)
+}
+
+func TestAFollowerNeedsRoomOnlyForWhatHasChanged(t *testing.T) {
+	const data, changed = 112, 14
+	s := startSmallDisks(t, 4, 1)
+	node := s.lastFollower()
+	s.store(data)
+	awaitDisk(t, "the follower has the data", func() bool {
+		item, err := s.client.Get(t.Context(), fmt.Sprint(4*data-1), cascade.Local(node.ID))
+		return err == nil && item.Exists()
+	})
+	node.Terminate()
+	for range 4 { // More than the logs keep.
+		s.store(changed)
+	}
+	noError(t, errors.Join(node.SetFaults(fault.Rules{DiskBytes: fault.UsedBytes(node.Dir) + data<<20/2}), node.Restart()))
+	awaitDisk(t, "the follower is taking a snapshot", func() bool {
+		status, _ := s.await(node, "")
+		return status.Counts.TreeBytes > data<<20/4
+	})
+	awaitDisk(t, "the follower serves", func() bool {
+		status, _ := s.await(node, "")
+		return status.Copies[0].Serving
+	})
+	other := s.Nodes[(slices.Index(s.Nodes, node)+1)%len(s.Nodes)]
+	for _, key := range []string{"0", fmt.Sprint(4*data - 1)} { // One has changed, and one has not.
+		awaitDisk(t, "the follower has the others' value of "+key, func() bool {
+			want, err := s.client.Get(t.Context(), key, cascade.Local(other.ID))
+			got, localErr := s.client.Get(t.Context(), key, cascade.Local(node.ID))
+			return err == nil && localErr == nil && got.Exists() && slices.Equal(got.Value, want.Value)
+		})
+	}
 }

@@ -117,8 +117,12 @@ func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeI
 		s.node.snapshotBytes.Add(uint64(bytes))
 		_ = s.moves.Wait(ctx, id, bytes) // The context also ends the transfer.
 	}
+	fetch := transfer.Fetch
+	if s.node.misfits.patchNext(id) {
+		fetch = transfer.Patch
+	}
 	for retries := 0; ; retries++ {
-		at, err := transfer.Fetch(ctx, dial, s.node.state, id, atLeast, received, allow)
+		at, err := fetch(ctx, dial, s.node.state, id, atLeast, received, allow)
 		if err == nil && s.node.layout.Load().Arriving(id, s.node.ID) && s.node.urgency(id, s.node.ID) != core.Urgent {
 			// The nodes that have the log may be about to go, and change feeds still read it.
 			if err := transfer.FetchPast(ctx, dial, s.node.log, id, at, received); err != nil && ctx.Err() == nil {

@@ -70,7 +70,11 @@ func write(t reporter, s *Store, id shard.ID, effects ...shard.Effect) {
 // stageSnapshot adds all of a snapshot to a new install.
 func stageSnapshot(t reporter, snap *Snapshot, to *Store, id shard.ID) *Install {
 	t.Helper()
-	in := to.BeginInstall(id, snap.Point, snap.Time)
+	return addSnapshot(t, snap, to.BeginInstall(id, snap.Point, snap.Time))
+}
+
+func addSnapshot(t reporter, snap *Snapshot, in *Install) *Install {
+	t.Helper()
 	for {
 		chunk, _, err := snap.Read(nil, in.Cursor(), 100)
 		check(t, err)

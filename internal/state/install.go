@@ -22,6 +22,7 @@ type Install struct {
 	records
 	progress
 	files []*staging
+	patch *patch // Nil if the whole snapshot is staged.
 	err   error
 }
 
@@ -42,13 +43,19 @@ func (s *Store) Erase(id shard.ID) error {
 // Add stages the next chunk from Snapshot.Read. After an error, the install can
 // only be closed.
 func (in *Install) Add(chunk []byte) error {
-	if in.err == nil {
+	switch {
+	case in.err != nil:
+	case in.patch != nil:
+		in.err = in.compare(func() error { return in.each(chunk, in.stageIfNew) })
+	default:
 		in.err = in.each(chunk, in.write)
 	}
 	return in.err
 }
 
-func (in *Install) write(key, value []byte) error {
+func (in *Install) write(key, value []byte) error { return in.stage(change{key: key, value: value}) }
+
+func (in *Install) stage(c change) error {
 	disk := in.store.disk
 	if err := disk.err(); err != nil {
 		return err
@@ -57,7 +64,7 @@ func (in *Install) write(key, value []byte) error {
 		in.files = append(in.files, &staging{disk: disk, kind: volume.Snapshot})
 	}
 	file := in.files[len(in.files)-1]
-	if file.write(change{key: key, value: value}); file.bytes >= installFileBytes {
+	if file.write(c); file.bytes >= installFileBytes {
 		_ = file.finish()
 	}
 	return in.check(file.err)
@@ -75,6 +82,9 @@ func (in *Install) check(err error) error {
 // see the old state or the new, and never wait. Nothing may be applied to the
 // shard meanwhile.
 func (in *Install) Commit() error {
+	if in.err == nil && in.patch != nil {
+		in.err = in.deleteRest()
+	}
 	if in.err != nil {
 		return in.err
 	}
@@ -90,11 +100,18 @@ func (in *Install) Commit() error {
 	if err := s.disk.err(); err != nil {
 		return err
 	}
+	whole := pebble.KeyRange{Start: appendSection(nil, in.id, 0), End: appendSection(nil, in.id, endSection)}
+	excise := &whole
+	if in.patch != nil {
+		if err := in.checkBase(); err != nil {
+			return err
+		}
+		excise = nil
+	}
 	last := s.disk.stage()
 	in.files = append(in.files, last)
 	last.writeProgress(in.id, in.progress)
 
-	whole := pebble.KeyRange{Start: appendSection(nil, in.id, 0), End: appendSection(nil, in.id, endSection)}
 	var old *pebble.EventuallyFileOnlySnapshot
 	err := s.disk.guard(func() error {
 		old = s.disk.db.NewEventuallyFileOnlySnapshot([]pebble.KeyRange{whole})
@@ -108,7 +125,7 @@ func (in *Install) Commit() error {
 	sh.mu.Unlock()
 	// The new point may be the lower one, and a crash may leave either.
 	sh.durable.Store(min(sh.durable.Load(), uint64(in.point.Position)))
-	if err := s.disk.ingest(&whole, in.files...); err != nil {
+	if err := s.disk.ingest(excise, in.files...); err != nil {
 		return err // The disk may hold either state, so readers stay on the old one.
 	}
 	s.replace(sh, in.progress)

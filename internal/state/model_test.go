@@ -277,7 +277,13 @@ func (m *machine) install(t *rapid.T) {
 	}
 	m.finishFlush()
 	old := m.taken[rapid.IntRange(0, len(m.taken)-1).Draw(t, "which")]
-	install(t, old.snap, m.store, old.id)
+	begin := m.store.BeginInstall
+	if rapid.Bool().Draw(t, "patch") {
+		begin = m.store.BeginPatch
+	}
+	in := addSnapshot(t, old.snap, begin(old.id, old.snap.Point, old.snap.Time))
+	defer in.Close()
+	check(t, in.Commit())
 	m.history[old.id] = []version{old.was}
 }
 

@@ -67,6 +67,15 @@ func Fetch(ctx context.Context, dial func(context.Context) (net.Conn, error), st
 	return f.run(ctx)
 }
 
+// Patch is Fetch for a disk that has room only for what differs from the old copy.
+func Patch(ctx context.Context, dial func(context.Context) (net.Conn, error), store *state.Store,
+	id shard.ID, after shard.Position, received func(bytes int), allow func(shard.Point) error,
+) (shard.Point, error) {
+	begin := func(o offer) sink { return store.BeginPatch(id, o.Point, o.Time) }
+	f := fetcher{dial: dial, begin: begin, maxOffers: maxOffers, id: id, after: after, received: received, allow: allow, silence: maxSilence}
+	return f.run(ctx)
+}
+
 // Read visits every row of a donor's copy of a shard at one point, which is at or
 // above after, and returns that point. It resumes as Fetch does, but never starts
 // anew. A row lasts until visit returns. After an error, the rows are not a whole shard.

@@ -8,6 +8,13 @@ Status: open.
 
 **Cause.** A follower takes entries only in order.
 
-**What is left.** It could drop its copy and take a snapshot once the shard has shrunk enough to fit. That needs the shard's size in an offer, and has not been tried.
+**What is left.** It would have to skip the puts by way of a snapshot. Two ways were examined, and neither was built.
+
+- It could drop its copy first. That is [not safe for a witness](follower-needs-room-twice.md).
+- It could take a patch, which keeps the copy and needs room only for what differs. But a patch starts with a flush, and a follower takes entries far into the reserve that its flush needs.
+  In the test a flush had to wait for room, and the feed stopped with 3 MiB free against a reserve of 47. The follower also cannot tell that keys were deleted, so every full follower would download
+  its shards again and again to find out. A donor's size on disk is no sign of it, since that shrinks only at a compaction.
+
+A fix needs a feed that pauses while a flush still fits, and an offer that says how much has been deleted.
 
 **Test.** `TestAFullFollowerGetsTheDeletesThatWouldFreeIt`.

@@ -1,0 +1,64 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+func wholeSnapshot(t *testing.T, s *Store) []byte {
+	snap, err := s.Snapshot(0)
+	check(t, err)
+	chunk, _, err := snap.Read(nil, nil, 1<<30)
+	check(t, errors.Join(err, snap.Close()))
+	return chunk
+}
+
+func TestAPatchStagesOnlyWhatDiffers(t *testing.T) {
+	t.Parallel()
+	const rows, valueBytes = 100, 10 << 10
+	from, to := openSound(t, vfs.NewMem()), openSound(t, vfs.NewMem())
+	defer from.Close()
+	defer to.Close()
+	for i := range rows {
+		for _, s := range []*Store{from, to} {
+			write(t, s, 0, put(fmt.Sprint(i), string(make([]byte, valueBytes))))
+		}
+	}
+	write(t, from, 0, put("5", "the donor's"), shard.Effect{Kind: shard.Delete, Key: []byte("0")})
+	write(t, to, 0, put("5", "another one"), put("zz", "only here")) // At the same position.
+	snap, err := from.Snapshot(0)
+	check(t, err)
+	defer snap.Close()
+	in := addSnapshot(t, snap, to.BeginPatch(0, snap.Point, snap.Time))
+	defer in.Close()
+	check(t, in.Commit())
+	if staged := in.files[0].bytes; staged > valueBytes {
+		t.Errorf("%d bytes were staged", staged)
+	}
+	if !bytes.Equal(wholeSnapshot(t, from), wholeSnapshot(t, to)) {
+		t.Error("the copies differ")
+	}
+}
+
+func TestAPatchOfACopyThatHasChangedIsRefused(t *testing.T) {
+	t.Parallel()
+	s := openSound(t, vfs.NewMem())
+	defer s.Close()
+	write(t, s, 0, put("k", "old"))
+	snap, err := s.Snapshot(0)
+	check(t, err)
+	defer snap.Close()
+	in := addSnapshot(t, snap, s.BeginPatch(0, snap.Point, snap.Time))
+	defer in.Close()
+	write(t, s, 0, put("k", "new"))
+	before := wholeSnapshot(t, s)
+	if err := in.Commit(); !errors.Is(err, errBaseChanged) || !bytes.Equal(before, wholeSnapshot(t, s)) {
+		t.Errorf("the patch gave %v, or changed the copy", err)
+	}
+}
