@@ -13,6 +13,6 @@ The forwarder's copies were within their own budget.
 **Fix.** An evicted frame counts until its reader lets go. While such frames take over a quarter of the budget, no other frame grows past 64 KiB. A connection drops its buffer when its reader ends.
 In four runs the fullest node then had 263 to 290 MiB, against 441 before. Frames were 41 MiB of the heap, and [the connections' first 64 KiB](k23-overhead-of-crowds.md) were 70.
 
-**Cost.** In such a burst, other clients' frames of over 64 KiB wait too. Most of the burst's writes still fail, as before.
+**Cost.** In such a burst, other clients' frames of over 64 KiB wait too. With 1,000 clients on a busy machine, most of the writes still fail, as before.
 
 **Tests.** `TestNoFrameGrowsWhileEvictedOnesLinger` and `TestABurstOfLargePutsStaysWithinMemory`.
