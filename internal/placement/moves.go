@@ -39,7 +39,7 @@ func (l *Layout) advanceMoves(facts Facts) {
 		id, other := shard.ID(i), home.Move.Other
 		switch home.Move.Stage {
 		case Copying:
-			narrows := l.spread(home.Group) && !l.spread(other)
+			narrows := l.reachesAfar(home.Group) && !l.reachesAfar(other)
 			if members := facts.Members(id); (narrows || fit(other) < lasting) && len(members) > 0 && l.atHome(id, members) {
 				l.Homes[id].Move = Move{}
 			} else if !narrows && (fit(other) == lasting || fit(other) > fit(home.Group)) {
@@ -80,18 +80,17 @@ func (l *Layout) waitsForItsPlan(id shard.ID) bool {
 
 // burden is what a group, or one of its sync sets, will hold when the moves under way have ended.
 type burden struct {
-	home      Home // The group, and for a sync set its members too.
-	weight    float64
-	shards    int
-	moves     int
-	movables  []shard.ID
-	afar      bool // The group has two regions.
-	mayNarrow bool // It is closing while one region is allowed, so its shards may go to any group.
+	home     Home // The group, and for a sync set its members too.
+	weight   float64
+	shards   int
+	moves    int
+	movables []shard.ID
+	afar     bool // The group has two regions.
 }
 
 // takers returns the targets that may get a group's shards. Only an operator takes a shard's second region.
 func (b *burden) takers(targets []*burden) []*burden {
-	return slices.DeleteFunc(slices.Clone(targets), func(to *burden) bool { return b.afar && !to.afar && !b.mayNarrow })
+	return slices.DeleteFunc(slices.Clone(targets), func(to *burden) bool { return b.afar && !to.afar })
 }
 
 // meanWeight is that of some groups, with one more that may be among them.
@@ -199,7 +198,7 @@ func (l *Layout) HoldsMoves(silent func(shard.NodeID) bool) bool {
 func (l *Layout) burdens(weights []float64) (all []*burden, mean float64) {
 	open := 0
 	for i, g := range l.EachGroup {
-		if all = append(all, &burden{home: Home{Group: i}, afar: l.reachesAfar(i), mayNarrow: g.Closing && l.Policy.OneRegion}); !g.Closing {
+		if all = append(all, &burden{home: Home{Group: i}, afar: l.reachesAfar(i)}); !g.Closing {
 			open++
 		}
 	}

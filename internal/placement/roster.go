@@ -22,6 +22,7 @@ type team struct {
 	crew
 	live  crew // Without the absent.
 	group GroupID
+	afar  bool // Its copies are in two regions, even if one would do for now.
 	empty bool // It holds no shard, so a change of its nodes costs nothing.
 }
 
@@ -38,7 +39,7 @@ func newRoster(l *Layout, facts Facts) *roster {
 	r, placed := &roster{Layout: l, facts: facts}, make(map[shard.NodeID]bool, len(l.Nodes))
 	for i := range l.EachGroup {
 		spread := l.spread(i)
-		r.teams = append(r.teams, &team{crew: newCrew(spread), live: newCrew(spread), group: i, empty: true})
+		r.teams = append(r.teams, &team{crew: newCrew(spread), live: newCrew(spread), group: i, afar: l.reachesAfar(i), empty: true})
 	}
 	for _, home := range l.Homes {
 		if r.teams[home.Group].empty = false; home.Move.Stage != "" {
@@ -180,7 +181,7 @@ func (r *roster) confined() (count int) {
 		return 0
 	}
 	for _, t := range r.open() {
-		if sameRegion(t.nodes) && !t.spread {
+		if sameRegion(t.nodes) && !t.afar {
 			count++
 		}
 	}
@@ -204,7 +205,7 @@ func (r *roster) slighted() (count int) {
 func (r *roster) closeDownTo(groups int) {
 	open := r.open()
 	slices.SortStableFunc(open, func(a, b *team) int {
-		return cmp.Or(First(b.lame(), a.lame()), First(a.spread, b.spread), cmp.Compare(len(b.nodes), len(a.nodes)))
+		return cmp.Or(First(b.lame(), a.lame()), First(a.afar, b.afar), cmp.Compare(len(b.nodes), len(a.nodes)))
 	})
 	for _, t := range open[min(len(open), max(groups, 1)):] {
 		r.close(t)

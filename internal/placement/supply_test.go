@@ -121,12 +121,11 @@ func TestAllowingOneRegionForAnOutageEndsWithForbid(t *testing.T) {
 	for name, added := range map[string][]Node{"as it was": nil, "grown meanwhile": hostsIn("r0", "d", "e", "f")} {
 		t.Run(name, func(t *testing.T) {
 			m := newModel(t, Spec{Shards: 4}, append(hostsIn("r0", "a", "b", "c"), nodeIn("r1", "x")))
-			allow := func(allowed bool) { _ = m.edit(func(l *Layout) error { l.Policy.OneRegion = allowed; return nil }) }
 			m.dead["x"] = true
-			allow(true)
+			m.allowOneRegion(true)
 			m.admit(added...)
 			m.rest()
-			allow(false)
+			m.allowOneRegion(false)
 			m.restAndRequire(true)
 			delete(m.dead, "x")
 			if m.requireWrites(); m.layout.Newcomers["x"] {
@@ -155,4 +154,58 @@ func TestASilentNewcomerStaysOne(t *testing.T) {
 	if m.rest(); !m.layout.Newcomers["d"] {
 		t.Error("clients would read from a node that has no copy")
 	}
+}
+
+func (m *model) allowOneRegion(allowed bool) {
+	_ = m.edit(func(l *Layout) error { l.Policy.OneRegion = allowed; return nil })
+}
+
+func TestAGroupThatLosesANearNodeWhileOneRegionIsAllowedKeepsItsFarOne(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		m := newModel(t, Spec{Shards: 4}, append(hostsIn("r0", "a", "b", "c"), nodeIn("r1", "x")))
+		m.dead["x"] = true
+		m.allowOneRegion(true)
+		m.admit(hostsIn("r0", "d", "e", "f")...)
+		if m.rest(); dies {
+			m.dead["a"] = true
+		} else {
+			m.retire(Drained, nodeIn("r0", "a"))
+		}
+		m.rest()
+		m.allowOneRegion(false)
+		m.restAndRequire(true)
+		delete(m.dead, "x")
+		m.requireWrites()
+	}
+}
+
+func TestTheOnlyGroupInTwoRegionsIsNotTheOneThatCloses(t *testing.T) {
+	for name, closes := range map[string]func(l *Layout, far GroupID) error{
+		"for more followers": func(l *Layout, _ GroupID) error { p := l.Policy; p.Followers = 3; return l.SetPolicy(p) },
+		"by an older planner": func(l *Layout, far GroupID) error {
+			l.Policy.Followers, l.Groups[far].Closing = 3, true
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, far := mixed(t, 2)
+			m.allowOneRegion(true)
+			if err := m.edit(func(l *Layout) error { return closes(l, far) }); err != nil {
+				t.Fatal(err)
+			}
+			m.round()
+			m.allowOneRegion(false)
+			m.keepSecondRegions()
+			m.settle()
+		})
+	}
+}
+
+func TestANewGroupThatLosesANodeStopsNoWrite(t *testing.T) {
+	m := newModel(t, Spec{Shards: 4}, hostsIn("r0", "a", "b", "c"))
+	m.laggard = "x"
+	m.admit(append(hostsIn("r0", "d", "e"), nodeIn("r1", "x"))...)
+	m.rest()
+	m.retire(Drained, nodeIn("r0", "d"))
+	m.restAndRequire(false)
 }
