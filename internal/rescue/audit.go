@@ -40,14 +40,21 @@ func doubt(before, now evidence, age time.Duration) error {
 	if before.forked() != nil {
 		return errors.New("their copies held different histories")
 	}
-	if len(now.silent) > 0 {
-		return fmt.Errorf("%s did not answer", names(now.silent))
+	// A node that is leaving frees its copy once the shard works again. It reports a conflict all the same (S15).
+	freed := slices.DeleteFunc(slices.Clone(before.copies), func(c Copy) bool {
+		node := c.Member.Node
+		return !slices.Contains(now.silent, node) || now.Status[node] == nil || !now.Layout.Unwanted(c.Config.Shard, node)
+	})
+	if silent := slices.DeleteFunc(slices.Clone(now.silent), func(n shard.NodeID) bool {
+		return slices.ContainsFunc(freed, func(c Copy) bool { return c.Member.Node == n })
+	}); len(silent) > 0 {
+		return fmt.Errorf("%s did not answer", names(silent))
 	}
 	if slices.ContainsFunc(before.silent, func(n shard.NodeID) bool { return now.Status[n] == nil }) {
 		return fmt.Errorf("%s did not answer", names(before.silent))
 	}
 	primary := now.primary()
-	for _, c := range now.copies {
+	for _, c := range slices.Concat(now.copies, freed) {
 		if node := c.Member.Node; now.Status[node].Store.Conflicts > 0 || now.Status[node].Counts.Alarms > 0 {
 			return fmt.Errorf("%s has found a conflicting or damaged copy; see its log", node)
 		}

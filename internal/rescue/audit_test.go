@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -23,6 +25,23 @@ func TestTwoHistoriesAreNotRebuiltUnasked(t *testing.T) {
 		c.change(&s["d"].Copies[0])
 		if err := s.evidence().forked(); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+func TestADrainedNodeThatHasFreedItsCopyIsNotSilent(t *testing.T) {
+	for _, conflicts := range []bool{false, true} {
+		before, now := newScene(), newScene()
+		for _, status := range now {
+			status.Copies[0].Config.Epoch = testFloor
+		}
+		if now["d"].Copies = nil; conflicts {
+			now["d"].Store.Conflicts = 1
+		}
+		after := now.evidence()
+		after.Layout.States = map[shard.NodeID]placement.State{"d": placement.Drained}
+		if err := doubt(before.evidence(), after, time.Second); (err != nil) != conflicts {
+			t.Errorf("with conflicts %t: got %v", conflicts, err)
 		}
 	}
 }
