@@ -6,7 +6,7 @@ func TestTwoSlowDisksDoNotExcuseEachOther(t *testing.T) {
 	for name, story := range map[string]string{
 		"both secondaries": "cluster nodes=6 \n load 20ms \n fsync b,c 200ms \n within 6s b,c.member=no size=3",
 		"with the primary": "cluster nodes=6 \n load 20ms \n fsync a,b 200ms \n within 8s a,b.member=no size=3",
-		"a whole region":   "cluster nodes=9 regions=3 \n load 20ms \n fsync a,b 800ms \n within 10s a,b.member=no size=3 \n advance 2s",
+		"a whole region":   "cluster nodes=9 regions=3 \n load 20ms \n fsync a,b 400ms \n within 10s a,b.member=no size=3 \n advance 2s",
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, story+`
@@ -26,5 +26,28 @@ func TestSecondariesAreNotSlowForThePrimarysOwnLink(t *testing.T) {
 		advance 1s
 		delay a * 250ms
 		during 10s b,c.member=yes
+	`)
+}
+
+func TestOneQuickDiskAmongSlowOnesChangesNothing(t *testing.T) {
+	for _, slow := range []string{"a,b", "b,c"} {
+		t.Run(slow, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=6
+				load 100ms
+				fsync `+slow+`,f1,f2,f3 1100ms
+				during 30s members=a,b,c
+			`)
+		})
+	}
+}
+
+func TestTwoVerySlowDisksAreReplacedToo(t *testing.T) {
+	tellOfBug(t, "two-very-slow-disks", `
+		cluster nodes=6
+		load 100ms
+		fsync b,c 900ms
+	`, `
+		within 15s b,c.member=no size=3
 	`)
 }

@@ -44,7 +44,7 @@ func (p *primary) ownDiskHangs() bool {
 	return since != 0 && p.host.Now.Sub(max(since, p.host.AwokeAt)) > blockedAfter+p.host.Peers.Slack()
 }
 
-// replacesHungFirst reports that a primary with a bad disk has a member whose disk may hang.
+// replacesHungFirst reports that a primary whose disk hangs has a member whose disk may hang too.
 // A successor would take as long again to find that out, and would make no proof meanwhile.
 func (p *primary) replacesHungFirst() bool {
 	return !p.search.failed && slices.ContainsFunc(p.others, func(o *other) bool {

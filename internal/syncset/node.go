@@ -123,7 +123,6 @@ type delay struct {
 	leeway      time.Duration // Half of the round trip that its distance explains.
 	starved     bool          // It and this node are both short of processor time, which explains much of it.
 	shared      bool          // They are about equally short of it.
-	diskAlone   bool          // Neither a link nor a processor explains it, since rounds are answered promptly.
 	soundAt     shard.Instant // Since when it has kept up, or zero.
 	behindSince shard.Instant // Since when its state has been far behind its log, or zero.
 	behindAt    shard.Instant // When it last was.

@@ -4,12 +4,12 @@ Status: fixed.
 
 **Found by** the tester of the core.
 
-**How it showed.** With 200 ms added to both secondaries' fsyncs, the median write went from 10 to 354 ms and stayed there. When the storage of the primary's region slowed down, it went from 142 to 1,556 ms. `status` said "Healthy".
+**How it showed.** With 200 ms added to both secondaries' fsyncs, the median write went from 10 to 354 ms and stayed there. `status` said "Healthy".
 
 **Cause.** A member was compared with the slower of the other two, so two slow ones excused each other.
 
-**Fix.** A member is also compared with the quicker one, if only its disk can explain its delay. That holds for a secondary that answers rounds promptly, and for a primary that has processor time to spare. The floor for this is 100 ms, so that a busy moment evicts nobody.
+**Fix.** One secondary is also compared with the quickest member, if it answers rounds promptly, so that only its disk can explain its delay. Once it is replaced, the old rule finds the other. A first form judged the primary too, and any delay. The tester of the fixes to sync sets showed that it swapped members without end if the followers were as slow, and each swap stopped writes for 6 to 12 s. So [delays of over a second](two-very-slow-disks.md) are left alone.
 
-**Cost.** None.
+**Cost.** If the followers are as slow, a member is replaced in vain, at last every 20 s.
 
-**Test.** `TestTwoSlowDisksDoNotExcuseEachOther` in `internal/sim`, and `TestSecondariesAreNotSlowForThePrimarysOwnLink` for the other side.
+**Test.** `TestTwoSlowDisksDoNotExcuseEachOther` in `internal/sim`. `TestSecondariesAreNotSlowForThePrimarysOwnLink` and `TestOneQuickDiskAmongSlowOnesChangesNothing` cover the other side.
