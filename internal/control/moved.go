@@ -68,38 +68,53 @@ type movedError map[types.ID]string
 
 func (movedError) Error() string { return "other control members have moved" }
 
-// awaitMoves returns a movedError once most members agree on an address that this one does not have, or nil when ctx ends.
+// awaitMoves returns a movedError once another member says that it has moved, or nil when ctx ends.
 func (r *rollCall) awaitMoves(ctx context.Context, server *etcdserver.EtcdServer) error {
 	for clock.Sleep(ctx, explainEvery) == nil {
-		// While they have this member elsewhere, it is the one that has moved, and they are yet to follow.
-		if moved := r.disputed(ctx, server); len(moved) > 0 && moved[server.MemberID()] == "" {
+		own := addressBook{}
+		for _, member := range server.Cluster().Members() {
+			own[member.ID] = member.PeerURLs[0]
+		}
+		if moved := own.moves(server.MemberID(), r.addressBooks(ctx, server)); len(moved) > 0 {
 			return moved
 		}
 	}
 	return nil
 }
 
-func (r *rollCall) disputed(ctx context.Context, server *etcdserver.EtcdServer) movedError {
-	type address struct {
-		id   types.ID
-		peer string
-	}
-	votes, moved := map[address]int{}, movedError{}
-	others, needed := r.connect(server)
+// addressBook has the peer address of each member.
+type addressBook map[types.ID]string
+
+// addressBooks returns those of the other voters that answer.
+func (r *rollCall) addressBooks(ctx context.Context, server *etcdserver.EtcdServer) map[types.ID]addressBook {
+	books := map[types.ID]addressBook{}
+	others, _ := r.connect(server)
 	for _, other := range others {
 		call, cancel := context.WithTimeout(ctx, callTimeout)
 		list, err := other.raft().MemberList(call, &etcdserverpb.MemberListRequest{})
 		if cancel(); err != nil || types.ID(list.Header.ClusterId) != server.Cluster().ID() {
 			continue
 		}
-		for _, theirs := range list.Members {
-			own := server.Cluster().Member(types.ID(theirs.ID))
-			if own == nil || len(theirs.PeerURLs) == 0 || slices.Equal(own.PeerURLs, theirs.PeerURLs) {
-				continue
-			}
-			at := address{own.ID, theirs.PeerURLs[0]}
-			if votes[at]++; votes[at] > needed {
-				moved[at.id] = at.peer
+		book := addressBook{}
+		for _, member := range list.Members {
+			book[types.ID(member.ID)] = member.PeerURLs[0]
+		}
+		books[types.ID(list.Header.MemberId)] = book
+	}
+	return books
+}
+
+// moves takes each member's word on its own address, and that of one which has moved on the silent ones.
+// A book that has this member elsewhere is from the other side of this member's own move, and is not heeded.
+func (own addressBook) moves(self types.ID, books map[types.ID]addressBook) movedError {
+	moved := movedError{}
+	for speaker, book := range books {
+		if own[speaker] == "" || book[speaker] == own[speaker] || book[self] != own[self] {
+			continue
+		}
+		for id, peer := range book {
+			if (id == speaker || books[id] == nil) && own[id] != "" && own[id] != peer {
+				moved[id] = peer
 			}
 		}
 	}
