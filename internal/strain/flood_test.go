@@ -58,15 +58,21 @@ func (r *rig) burst(o bench.Options) *bench.BurstReport {
 	return b
 }
 
-// The followers' disks are far too slow for the hot shard. The primary must slow
-// that shard, and its neighbours must stay readable on the followers.
-func TestHotShardWithSlowFollowers(t *testing.T) {
-	r, o := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory}), steady
+// heatShard slows the followers' disks, and returns a load with one hot shard.
+func (r *rig) heatShard() bench.Options {
+	o := steady
 	o.ValueBytes, o.WriteRate, o.Burst = 4000, 50, bench.Burst{WriteRate: 20_000, HotShard: true, For: 8 * time.Second}
 	for _, n := range r.Nodes[3:] {
 		r.inject(n, fault.Rules{DiskDelay: 300 * time.Millisecond})
 	}
-	b := r.burst(o)
+	return o
+}
+
+// The followers' disks are far too slow for the hot shard. The primary must slow
+// that shard, and its neighbours must stay readable on the followers.
+func TestHotShardWithSlowFollowers(t *testing.T) {
+	r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
+	b := r.burst(r.heatShard())
 	if installed := b.Servers.Counts.Snapshots; installed > 0 {
 		t.Errorf("the followers fell off the log, and installed %d snapshots", installed)
 	}
