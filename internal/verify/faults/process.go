@@ -53,13 +53,14 @@ func (n *nemesis) pause() {
 
 func (n *nemesis) killAll() {
 	defer n.begin("kill every process")()
-	defer n.unclaim("nothing runs")()
+	claim := n.unclaim("nothing runs")
 	processes := n.cluster.Processes()
 	defer n.recorder.Mark(history.Dark, n.recorder.Now(), "")
 	killTogether(processes...)
 	n.hold(0, time.Second)
 	n.Shuffle(len(processes), func(i, j int) { processes[i], processes[j] = processes[j], processes[i] })
 	n.restart(processes...)
+	claim() // The time that a node takes to start counts toward the write gap.
 	for _, node := range n.others() {
 		n.expect("a restarted node opens its Redis port", n.within(failoverLimit, func() error { return n.knock(node.RESP) }))
 	}
