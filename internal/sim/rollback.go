@@ -22,6 +22,15 @@ const (
 // RollingBack takes disks of members, or the control store, back in place. Those that have
 // seen past that moment then stay away, and those that have not are tempted to go on.
 func RollingBack(seed Seed, trace io.Writer) (Summary, error) {
+	return rollingBack(seed, trace, (*cluster).rollMembersBack, (*cluster).rollStoreBack)
+}
+
+// RollingAroundStops is RollingBack for a disk that was saved around orderly stops.
+func RollingAroundStops(seed Seed, trace io.Writer) (Summary, error) {
+	return rollingBack(seed, trace, (*cluster).rollAroundStops)
+}
+
+func rollingBack(seed Seed, trace io.Writer, faults ...func(*cluster, shard.Config)) (Summary, error) {
 	s := randomShape(rand.New(rand.NewPCG(uint64(seed), 4)))
 	c, err := newCluster(seed, s, trace)
 	if err != nil {
@@ -30,7 +39,7 @@ func RollingBack(seed Seed, trace io.Writer) (Summary, error) {
 	c.logf("shape: %+v", s)
 	r, l := c.newRebuilder(), c.newLoad(50*time.Millisecond, 10)
 	c.advance(2*time.Second + c.upTo(time.Second))
-	pick(c.rng, c.rollMembersBack, c.rollStoreBack, c.rollAroundStops)(c.store.config(c.shardOf(c.nodes[0])))
+	pick(c.rng, faults...)(c, c.store.config(c.shardOf(c.nodes[0])))
 	c.advance(temptFor)
 	l.stopped = true
 	return r.finish(seed, s, 1, func() {})

@@ -12,6 +12,8 @@ import (
 
 func TestRollingBack(t *testing.T) { runRandom(t, RollingBack) }
 
+func TestRollingAroundStops(t *testing.T) { runRandom(t, RollingAroundStops) }
+
 func TestS9AnOldDiskThatHasCaughtUpIsStillOld(t *testing.T) {
 	tellOfLoneMember(t, `
 		cluster

@@ -51,3 +51,13 @@ func TestTwoVerySlowDisksAreReplacedToo(t *testing.T) {
 		within 15s b,c.member=no size=3
 	`)
 }
+
+func TestAVerySlowRegionIsLeftToo(t *testing.T) {
+	tellOfBug(t, "two-very-slow-disks", `
+		cluster nodes=9 regions=3
+		load 20ms
+		fsync a,b 800ms
+	`, `
+		within 10s a,b.member=no size=3
+	`)
+}

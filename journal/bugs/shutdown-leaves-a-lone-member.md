@@ -16,4 +16,4 @@ So the record also names the store's last restart, and counts only while there h
 
 It costs one file in the folder, and one write at each stop. Earlier releases ignore the file. A run that was itself [resumed from a snapshot of its memory](two-disks-go-back.md) is still believed.
 
-`TestS9AMemberThatStoppedInOrderGoesOnAlone` and `TestALoneMemberThatWasStoppedInOrderNeedsNoOperator` show it. `TestS9ADiskFromBeforeAStopIsNotTrusted` and `TestRollingBack` restore disks around such stops.
+`TestS9AMemberThatStoppedInOrderGoesOnAlone` and `TestALoneMemberThatWasStoppedInOrderNeedsNoOperator` show it. `TestS9ADiskFromBeforeAStopIsNotTrusted` and `TestRollingAroundStops` restore disks around such stops.

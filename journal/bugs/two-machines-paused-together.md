@@ -8,11 +8,11 @@ and wake cut off from the members. One asks the other for the time, and then giv
 A read above age 0 rests on one other machine's clock, and that has stood still too. The same holds for a Go client that is paused with its node, to which the manual used to promise every age.
 Such a client does not even have the node ask, unless its host name is the node's `--host`. Virtual machines on one physical host can be paused like this.
 
-No fix exists that lets a follower answer by itself. Take the machines that hear of a read before it is answered. If they leave out any member, then all of them can be paused with
-every clock, while that member takes over and confirms a write. Once they wake, they have the same state, clocks and messages as in a run with no pause, so they give the same answer. To be safe, every read
-must therefore hear from the whole sync set. That is the round of age 0, and it stops in a failover, when followers are promised to go on.
+No fix exists that lets a follower answer by itself. Take the machines that hear of a read before it is answered. If the rest of the cluster can commit without them, then all of them can be paused with
+every clock, while the rest takes over and confirms a write. Once they wake, they have the same state, clocks and messages as in a run with no pause, so they give the same answer. To be safe, every read
+must therefore hear from machines without which nothing commits, such as the whole sync set, or one member and most of the control store. That is a round as for age 0, and it stops when a follower is cut from them, where it is promised to go on for 5 s.
 
-Asking more hosts only takes a larger pause. Distrusting proofs after a jump of the wall clock helps only where that clock has run on, and the story stops it too.
+Asking more hosts only takes a larger pause. Distrusting proofs after a jump of the wall clock would help where that clock has run on, or is put right before the node wakes. That was not built, and the story has both cases.
 
 Lives can be short as well. Say that a shard has only two hosts, that both are paused for 3 s, and that only the primary's wall clock is put right. The primary sees just what it would if its own clock had been
 set 3 s ahead. It goes by the other, and a key that is then set ends 3 s early once that one is put right too. Going by its own would let one clock that is a year ahead add a year to lives, which is promised not to

@@ -10,4 +10,4 @@ Status: open.
 
 **What is left.** Without that bound, the search for a recruit had already given up the third disk when a slow member was taken for hung, and the member was dropped with no replacement. Keeping such a member did not help either. A recruit would have to show that it is quicker before the search counts.
 
-**Test.** `TestTwoVerySlowDisksAreReplacedToo` is expected to fail.
+**Test.** `TestTwoVerySlowDisksAreReplacedToo` and `TestAVerySlowRegionIsLeftToo` are expected to fail.
