@@ -124,6 +124,17 @@ func TestAHolderThatOnlyAnIntentNamesIsWaitedFor(t *testing.T) {
 	}
 }
 
+// As above, but no roster names the new node: b and c ran an earlier release, or an accepted loss promoted it.
+func TestAMemberThatNobodyHasHeardOfIsWaitedFor(t *testing.T) {
+	bug := knownbug.Open(t, "holder-that-no-roster-names")
+	s := afterRestart("a", "b", "c", "d", "e")
+	s.restart(shard.Point{}, "a")
+	s["a"].Store.Intact = false
+	if config, err := s.evidence().derive(false); err == nil {
+		bug.Errorf("the shard goes on as %+v", config)
+	}
+}
+
 // d and e have joined during the rebuild, with empty folders, and a has lost its disk.
 func TestALatecomerCountsOnlyIfItMayHaveBeenAMember(t *testing.T) {
 	for name, c := range map[string]struct {
