@@ -6,7 +6,8 @@ The manual admits both. What a node can know is now covered: a cluster client's 
 
 The rest cannot be known. Let a pool have connections to A and B, both over 5 s old, and let B have been cut off from the members and A for a second, with its neighbour. In one run the pool writes through A
 and then reads on B. In the other, nobody writes. B gets the same bytes at the same times in both. In the second it is promised to answer without waiting for the primary, so it gives the old value in the
-first as well. No rule for nodes keeps both promises. Dropping the second would make `READONLY` a plain read, which the user already gets by leaving it out.
+first as well. A could hold its reply until B has the write or its proof has run out, but then any follower that is cut off would stop writes for 5 s. And two reads could still cross, since A and B cannot start to show a write at one instant
+unless one of them waits. So no rule for nodes keeps both promises. Dropping the second would make `READONLY` a plain read, which the user already gets by leaving it out.
 
 Nor can nodes tell a pool by its address. Unrelated programs share one behind a proxy, and one program may have several.
 
