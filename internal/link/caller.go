@@ -8,13 +8,27 @@ import (
 
 // Caller is what the kernel knows of the other end of a connection, whatever is still unread.
 type Caller struct {
-	Gone bool // It has closed or reset the connection.
-	Trip time.Duration
+	Gone bool          // It has closed or reset the connection.
+	Trip time.Duration // The quickest so far. An average would count delayed acknowledgements.
+	// Unanswered is the time since it was last sent anything, or else since it connected.
+	Unanswered time.Duration
 }
 
-// CallerOf returns the zero Caller where the kernel does not tell. It has what has come
-// acknowledged at once, so that whatever the other end holds back for that follows within a trip.
+// CallerOf returns the zero Caller where the kernel does not tell.
 func CallerOf(nc net.Conn) (caller Caller) {
+	withSocket(nc, func(fd int) { caller = askKernel(fd) })
+	return caller
+}
+
+// Prompt has what has come acknowledged at once, so that whatever the other end holds back
+// for that follows within a trip. It returns how many bytes wait in the kernel.
+func Prompt(nc net.Conn) (unread int) {
+	withSocket(nc, func(fd int) { unread = promptKernel(fd) })
+	return unread
+}
+
+// withSocket does nothing unless there is an open socket under nc.
+func withSocket(nc net.Conn, use func(fd int)) {
 	for {
 		switch c := nc.(type) {
 		case guest:
@@ -27,11 +41,11 @@ func CallerOf(nc net.Conn) (caller Caller) {
 			nc = c.Conn
 		case syscall.Conn:
 			if raw, err := c.SyscallConn(); err == nil {
-				_ = raw.Control(func(fd uintptr) { caller = askKernel(int(fd)) }) // If it is closed here, nobody asks.
+				_ = raw.Control(func(fd uintptr) { use(int(fd)) })
 			}
-			return caller
+			return
 		default:
-			return Caller{}
+			return
 		}
 	}
 }

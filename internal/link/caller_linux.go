@@ -7,13 +7,19 @@ import (
 )
 
 func askKernel(fd int) Caller {
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // It only saves time.
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return Caller{}
 	}
 	return Caller{
-		Gone: info.State != unix.BPF_TCP_ESTABLISHED,
-		Trip: time.Duration(info.Rtt) * time.Microsecond,
+		Gone:       info.State != unix.BPF_TCP_ESTABLISHED,
+		Trip:       time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, // Min_rtt is all ones before any sample.
+		Unanswered: time.Duration(info.Last_data_sent) * time.Millisecond,
 	}
+}
+
+func promptKernel(fd int) int {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // It only saves time.
+	unread, _ := unix.IoctlGetUint32(fd, unix.SIOCINQ)                 // Zero if it fails.
+	return int(unread)
 }

@@ -4,3 +4,5 @@ package link
 
 // askKernel needs Linux's TCP_INFO.
 func askKernel(int) Caller { return Caller{} }
+
+func promptKernel(int) int { return 0 }

@@ -126,7 +126,7 @@ func (e *engine) finish(now shard.Instant) {
 		e.core.Respite(clock.Now())
 	}
 	e.time.publish(e.core.TimeOfDay(), now)
-	e.sightings.publish(e.core.Sighting())
+	e.sightings.publish(e.core.Sighting(), e.core.StoppedAt())
 	if err != nil {
 		e.core = nil
 		e.fail(err)

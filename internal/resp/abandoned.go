@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"net"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/clock"
@@ -12,6 +13,8 @@ import (
 // A client that gets no answer hangs up, sends its write elsewhere and goes on. The first copy
 // may still be in this node's socket, or in the network, and must not run over the later ones.
 // A Redis command has no deadline, so the node goes by what its kernel knows of the client.
+// But a client may also close its sending half right after its commands and still mean them, as
+// nc and ioredis do. So a hang-up counts only if the node or the connection has stood still.
 
 const (
 	// longGap is less than any stock client's timeout. So the connection has stood still for that
@@ -19,40 +22,131 @@ const (
 	longGap = 2500 * time.Millisecond
 	// A hang-up that the network held comes a trip behind the command.
 	minHangUpWait, maxHangUpWait = 2 * time.Millisecond, 500 * time.Millisecond
+	// A kernel that holds input back sends at least this much of it in a trip.
+	segmentBytes = 512
 )
 
-var errHungUp = wire.Refuse(wire.Unavailable, "not attempted, because the client has closed its connection, and may have sent this write elsewhere")
-
-// gaps notices when a connection has stood still, other than in its own commands and replies.
-type gaps struct {
-	movedAt shard.Instant
-	long    bool // There has been one since the last write.
+// reach is how far a connection reads ahead, for a hang-up that lies behind more input.
+type reach struct {
+	bytes int
+	time  time.Duration
+	quiet time.Duration // The least wait for more. The rest of a node's machine may be waking too.
 }
 
-func (g *gaps) look() {
+var (
+	afterPause = reach{bytes: maxBacklogBytes, time: longGap, quiet: 20 * time.Millisecond}
+	// Healthy connections have gaps too, so this covers only what a client's kernel holds.
+	afterGap = reach{bytes: 8 << 20, time: maxDrainWait}
+)
+
+var (
+	errHungUp = wire.Refuse(wire.Unavailable, "not attempted, because the client has closed its connection, and may have sent this write elsewhere")
+	errPaused = wire.Refuse(wire.Unavailable, "not attempted, because this node was paused, and the client may have sent this write elsewhere")
+)
+
+// presence is what a connection knows of whether its client still waits.
+type presence struct {
+	socket net.Conn
+	pauses *pauses
+
+	movedAt  shard.Instant // When it last took input, started commands or sent replies.
+	gap      bool          // It has stood still since the last write.
+	answered bool          // It has had a reply.
+
+	checkedTo shard.Instant // Every pause up to this has been allowed for.
+	late      bool          // It waited for longGap to be accepted, which counts as a pause.
+	held      offset        // The commands before this may have lain through a pause.
+	sighted   bool          // Another host has answered since it hung up.
+	bursting  bool          // Its last writes came in a full buffer.
+	left      bool          // It has given up, so no more writes run.
+}
+
+func newPresence(socket net.Conn, p *pauses) presence {
+	now, queued := clock.Now(), link.CallerOf(socket).Unanswered
+	return presence{socket: socket, pauses: p, movedAt: now, checkedTo: now.Add(-queued), late: queued > longGap}
+}
+
+func (p *presence) look() {
 	now := clock.Now()
-	g.movedAt, g.long = now, g.long || now.Sub(g.movedAt) > longGap
+	p.movedAt, p.gap = now, p.gap || now.Sub(p.movedAt) > longGap
 }
 
-func (g *gaps) excuse() { g.movedAt = clock.Now() }
+// excuse follows a wait for the client to take its replies.
+func (p *presence) excuse() { p.movedAt = clock.Now() }
 
-// fenceAbandoned comes before writes start. A client may close its sending half right after its
-// commands and still mean them, as nc and ioredis do, so it is doubted only after a long gap.
-func (c *conn) fenceAbandoned() {
-	if !c.gaps.long {
-		return
-	}
-	c.gaps.long = false
-	caller := link.CallerOf(c.stream.socket)
-	if !caller.Gone && caller.Trip > 0 {
-		c.pause()
-		time.Sleep(min(max(2*caller.Trip, minHangUpWait), maxHangUpWait))
-		caller.Gone = link.CallerOf(c.stream.socket).Gone
-	}
-	switch {
-	case caller.Gone && c.view.owners != nil:
+// interrupted reports that the node was paused after fenceAbandoned, and that the client has
+// hung up, or may have behind unread input. Lanes may ask side by side.
+func (p *presence) interrupted() bool {
+	return p.pauses.latest() > p.checkedTo && (link.Prompt(p.socket) > 0 || link.CallerOf(p.socket).Gone)
+}
+
+// fenceAbandoned comes before a window's writes start. It takes the offset of its first command.
+func (c *conn) fenceAbandoned(first offset) {
+	p := &c.presence
+	switch p.left = p.left || c.gaveUp(first); {
+	case p.left && c.view.owners != nil:
 		c.done = true // If it still listens, it sends again what gets no reply, and its caller sees no error.
-	case caller.Gone:
+	case p.left:
 		c.fenceAll(fence{refusal: errHungUp, end: endless})
 	}
+}
+
+func (c *conn) gaveUp(first offset) bool {
+	p := &c.presence
+	gone := link.CallerOf(p.socket).Gone
+	switch {
+	case gone && first < p.held:
+		return true
+	case gone && !p.sighted:
+		if p.sighted = c.learnOfHiddenPause(c.server.opts.Timeout); !p.sighted {
+			return true
+		}
+	case c.stream.filled && !p.bursting: // The hang-up may lie behind the rest.
+		c.learnOfHiddenPause(maxHangUpWait)
+	}
+	p.bursting = c.stream.filled
+	wokeAt := p.pauses.latest()
+	paused, gap := p.late || wokeAt > p.checkedTo, p.gap
+	p.late, p.gap, p.checkedTo = false, false, max(p.checkedTo, wokeAt)
+	switch {
+	case paused:
+		gone, p.held = c.awaitHangUp(afterPause), c.stream.received
+		return gone
+	case gap && p.answered:
+		return c.awaitHangUp(afterGap)
+	case gap: // Stock clients begin with a handshake, so this is a script that was slow to start.
+		return c.awaitHangUp(reach{})
+	}
+	return false
+}
+
+// learnOfHiddenPause waits for another host's answer, and reports whether one came.
+// Nothing else shows a pause that stopped the node's clock (F5).
+func (c *conn) learnOfHiddenPause(patience time.Duration) bool {
+	await := c.server.opts.AwaitSighting
+	if await == nil {
+		return true
+	}
+	c.pause()
+	for began := clock.Now(); clock.Now().Sub(began) < patience && c.server.ctx.Err() == nil; {
+		if await(c.server.ctx, began) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitHangUp reports whether a hang-up has come, or follows the input that was held up.
+func (c *conn) awaitHangUp(r reach) bool {
+	s, began := &c.stream, clock.Now()
+	caller := link.CallerOf(s.socket)
+	wait := min(max(2*caller.Trip, minHangUpWait, r.quiet), maxHangUpWait)
+	for more := caller.Trip > 0; more && !caller.Gone; caller = link.CallerOf(s.socket) {
+		c.pause()
+		link.Prompt(s.socket)
+		before := s.received
+		roomy := s.gather(wait, r.bytes)
+		more = roomy && int(s.received-before)+link.Prompt(s.socket) >= segmentBytes && clock.Now().Sub(began) < r.time
+	}
+	return caller.Gone
 }

@@ -37,7 +37,7 @@ type conn struct {
 	spare, ownBuf []byte
 
 	birth      route.Birth
-	gaps       gaps
+	presence   presence
 	view       view // Of the present batch.
 	window     window
 	unanswered int // Jobs of the window that is running.
@@ -74,7 +74,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		held:       holdings{input: stake{of: &s.leases}, answers: stake{of: &s.leases}, loan: stake{of: &s.loans}, queued: stake{of: &s.transactions}},
 		out:        output{protocol: resp2, now: s.timeIn},
 		birth:      route.NewBirth(),
-		gaps:       gaps{movedAt: clock.Now()},
+		presence:   newPresence(socket, &s.pauses),
 		referredAt: clock.Now(),
 		view:       view{readOnly: s.opts.ReadOnly},
 		login:      login{authorize: s.opts.Authorize},
@@ -119,7 +119,7 @@ func (c *conn) awaitBatch() error {
 // runBatch starts every whole command that has arrived.
 func (c *conn) runBatch() {
 	c.cutOff = c.view.owners != nil && c.view.owners.CutOff()
-	c.gaps.look()
+	c.presence.look()
 	c.stamp()
 	c.repliedAt, c.held.free, c.batchCommands = c.view.arrival, c.server.readLimit(), 0
 	defer c.turn.End()
@@ -169,10 +169,11 @@ func (c *conn) flushIfFull() {
 }
 
 func (c *conn) flush() {
-	c.gaps.look()
-	defer c.gaps.excuse()
+	c.presence.look()
+	defer c.presence.excuse()
 	c.turn.End()
 	c.sealFences()
+	c.presence.answered = c.presence.answered || len(c.out.buf) > 0
 	switch {
 	case len(c.out.buf) == 0:
 	case c.held.loan.bytes == 0:

@@ -2,8 +2,6 @@ package resp
 
 import (
 	"fmt"
-	"io"
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,15 +63,13 @@ func TestAResentIncrementCountsOnce(t *testing.T) {
 	}
 }
 
-// The node's clock shows no gap, as after a pause that stopped it, and the client has long moved on.
-func TestAWriteThatWasGivenUpInAHiddenPauseDoesNotRun(t *testing.T) {
+// The network delivers a write after its client has moved on, and loses the hang-up behind it.
+func TestAWriteWhoseHangUpWasLostDoesNotRun(t *testing.T) {
 	bug := knownbug.Open(t, "k19-pools-and-resends")
 	f := newFake()
-	woken, other := f.connect(t), f.connect(t)
+	late, other := f.connect(t), f.connect(t)
 	other.play("SET k 1 => +OK\nSET k 2 => +OK")
-	woken.send("SET k 1\r\n")
-	_ = woken.Conn.(*net.TCPConn).CloseWrite()
-	_, _ = io.ReadAll(woken)
+	late.do("SET k 1")
 	if got := other.do("GET k"); got != "'2'" {
 		bug.Errorf("the key went back to %s", got)
 	}

@@ -18,12 +18,13 @@ const maxMergedBytes = 256 << 10
 // retries cannot reorder them. Its speed comes from merging neighbours.
 type lane struct {
 	*backend
-	ctx   context.Context
-	view  *view
-	held  *holdings
-	login *login
-	shard shard.ID
-	jobs  []*job
+	ctx    context.Context
+	view   *view
+	held   *holdings
+	login  *login
+	client *presence
+	shard  shard.ID
+	jobs   []*job
 	// urgent says that more of the pipeline waits for these jobs.
 	urgent  bool
 	beside  bool  // Other lanes run at the same time, and are answered with it.
@@ -254,6 +255,9 @@ var errStopping = wire.Refuse(wire.Unavailable, "not attempted, because this nod
 func (l *lane) obstacle(ctx context.Context) *wire.Refusal {
 	if l.stopping.Load() {
 		return errStopping
+	}
+	if l.client.interrupted() {
+		return errPaused
 	}
 	for _, earlier := range []*lane{l.blocker, l} {
 		if earlier == nil {

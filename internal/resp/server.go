@@ -69,6 +69,9 @@ type Options struct {
 	// AwaitSighting waits briefly until Local can judge a quick read that arrived then (R6). It may be nil.
 	AwaitSighting func(ctx context.Context, arrival shard.Instant) bool
 
+	// ClockStoppedAt returns when the node last learned that its clock had stood still (F5). It may be nil.
+	ClockStoppedAt func() shard.Instant
+
 	// Authorize says what a token allows. Nil lets everyone do everything. A busy
 	// connection asks again and again, so that a withdrawn token stops in mid-pipeline.
 	Authorize func(token string) auth.Access
@@ -102,6 +105,7 @@ type Server struct {
 	backlogBytes atomic.Int64 // Over all connections.
 	open         atomic.Int32
 	spares       spares
+	pauses       pauses
 	spools       spoolFolder
 	line         *admit.Line
 	room         *semaphore.Weighted // For jobs in windows.
@@ -130,6 +134,9 @@ func NewServer(opts Options) *Server {
 	s.leases, s.loans = newBudget(memory/leaseShare), newBudget(memory/loanShare)
 	s.transactions, s.spools.dir = newBudget(max(memory/transactionShare, 2*maxCommandBytes)), opts.SpoolDir
 	s.ctx, s.abort = context.WithCancel(context.Background())
+	s.pauses.hidden = opts.ClockStoppedAt
+	s.pauses.beat()
+	go s.pauses.watch(s.ctx)
 	return s
 }
 

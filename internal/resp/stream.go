@@ -193,6 +193,21 @@ func (s *stream) drain() bool {
 	return true
 }
 
+// gather moves input to the backlog for a time, unless the input ends first. It reports
+// whether the backlog stayed below limit, and has room.
+func (s *stream) gather(span time.Duration, limit int) bool {
+	end := time.Now().Add(span)
+	_ = s.socket.SetReadDeadline(end)
+	defer func() { _ = s.socket.SetReadDeadline(time.Time{}) }()
+	for chunk := make([]byte, spoolChunkBytes); s.backlog.size() < limit && s.hasBacklogRoom(); {
+		if s.readAhead(chunk) != nil {
+			return true
+		}
+	}
+	time.Sleep(time.Until(end))
+	return false
+}
+
 // silent reports that nothing is in hand, and that nothing comes for quietTime.
 func (s *stream) silent() bool { return len(s.unread()) == 0 && !s.arrives(quietTime) }
 

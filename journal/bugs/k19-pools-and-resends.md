@@ -12,9 +12,9 @@ unless one of them waits. So no rule for nodes keeps both promises. Dropping the
 Nor can nodes tell a pool by its address. Unrelated programs share one behind a proxy, and one program may have several.
 
 Likewise, a resent `INCR` is the same bytes on a new connection as a second `INCR` from a client that had got the first reply, and that one must count. So is a write that the network held
-until its client had given up, if the hang-up behind it is lost too. It then lands over later ones. A pause that stops the node's clock hides such a write
-as well. The node learns of that pause from its peers, so this case may have a fix, which was not tried. A client that gives up while its write commits can also overtake it.
+until its client had given up, if the hang-up behind it is lost too. It then lands over later ones. The same goes for a hang-up that comes
+[later than the node looks for it](abandoned-writes-still-run.md). A client that gives up while its write commits can also overtake it.
 
 Plain reads, `AFTER` or a token avoid the first, and `CS.INCRBY` with an `ID` the second.
 
-`TestAReadOnlyPoolOverTwoNodesDoesNotGoBackwards`, `TestAResentIncrementCountsOnce` and `TestAWriteThatWasGivenUpInAHiddenPauseDoesNotRun` are expected to fail.
+`TestAReadOnlyPoolOverTwoNodesDoesNotGoBackwards`, `TestAResentIncrementCountsOnce` and `TestAWriteWhoseHangUpWasLostDoesNotRun` are expected to fail.

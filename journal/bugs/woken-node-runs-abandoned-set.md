@@ -13,7 +13,7 @@ It also refused a write that had lain unread for 4 s. That failed patient client
 
 A write after a gap waits at least 2 ms. A client that closes without reading its reply can lose that unconfirmed write.
 
-The node can go only by what it sees. If the hang-up is lost, or the pause stopped the node's clock, the old command looks new, as [any resent one](k19-pools-and-resends.md) does.
+The node can go only by what it sees. This rule [had holes](abandoned-writes-still-run.md). If the hang-up is lost, the old command looks new, as [any resent one](k19-pools-and-resends.md) does.
 Nor is a write stopped whose client gives up just after it has started.
 
 `TestAWriteThatItsClientGaveUpDoesNotRun` shows it.

@@ -1,0 +1,54 @@
+package resp
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+const pulsePeriod = longGap / 5
+
+// pauses notices when the whole node has stood still. A connection cannot, since it may
+// rightly be waiting for a slow client at the time.
+type pauses struct {
+	hidden func() shard.Instant // Options.ClockStoppedAt.
+
+	mu             sync.Mutex // For changes.
+	beatAt, wokeAt atomic.Int64
+}
+
+func (p *pauses) watch(ctx context.Context) {
+	for clock.Sleep(ctx, pulsePeriod) == nil {
+		p.beat()
+	}
+}
+
+func (p *pauses) beat() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := clock.Now()
+	if p.overdue(now) {
+		p.wokeAt.Store(int64(now))
+	}
+	p.beatAt.Store(int64(now))
+}
+
+func (p *pauses) overdue(now shard.Instant) bool {
+	last := shard.Instant(p.beatAt.Load())
+	return last != 0 && now.Sub(last) > longGap
+}
+
+// latest returns when the last pause ended or came to light, or zero.
+func (p *pauses) latest() shard.Instant {
+	if p.overdue(clock.Now()) { // The caller woke before watch did.
+		p.beat()
+	}
+	wokeAt := shard.Instant(p.wokeAt.Load())
+	if p.hidden == nil {
+		return wokeAt
+	}
+	return max(wokeAt, p.hidden())
+}
