@@ -1,0 +1,13 @@
+# A new program's token of all shards takes up to 5 s
+
+Status: open.
+
+The tester of [the new tokens](go-token-omits-start.md) started the inbox example on 256 shards, and its first request took 4.5 s. The example asks for a token without keys,
+and on over 128 shards that waits until the client is 5 s old. In a callback, the same call holds up the client's other answers for as long.
+
+Naming the user's key in the example made the request take 27 ms, and was undone. A caller who then wrote to another user's inbox would get a token that no longer
+covers its own, and could miss its earlier writes. A token that says "since my start" needs a new format, which released clients and nodes refuse.
+
+Name the keys where one token need not cover others, or call `Token` once before serving.
+
+`TestANewInstanceAnswersAtOnce` is expected to fail.
