@@ -161,6 +161,20 @@ func TestALatecomerCountsOnlyIfItMayHaveBeenAMember(t *testing.T) {
 	}
 }
 
+// d and e joined the stopped shard before the store was lost, so the layout has them. a has lost its disk.
+func TestNodesThatJoinedAStoppedShardHaveLostNoDisk(t *testing.T) {
+	bug := knownbug.Open(t, "joiners-of-a-stopped-shard")
+	s := newScene()
+	s.restart(at(9, 5), "b", "c")
+	s.restart(shard.Point{}, "a", "d", "e")
+	s.remember()
+	s["a"].Store.Intact, s["d"].Store.Intact, s["e"].Store.Intact = false, false, false
+	answers := s.evidence().Survey
+	if _, err := collect(answers, 0, testFloor, control.Origin{Layout: answers.Layout}).derive(false); err != nil {
+		bug.Error(err)
+	}
+}
+
 // An earlier release does not say that it has refilled a freed copy, here from d, which missed a move.
 func TestCopiesOfAnEarlierReleaseMayHaveBeenRefilled(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -12,6 +12,7 @@ Status: open.
 It passes the same gate (S15), the copy is never empty, and neither the formats nor the messages change. It costs a second download, and a read of the old copy.
 
 **What is left.** The rows that were written while the follower was away must still fit beside the old copy. Any way that keeps one whole copy at every moment needs that much.
+The tester of this fix found that a patch also stages a record for each deleted row. So a follower that missed the deletion of a tag with 360,000 long keys did not fit it into 190 MiB.
 Dropping the copy first was not built, for these reasons:
 
 - The follower is a witness (S13). An empty copy does not count, but one that is refilled from a lagging donor would, with less than it has testified to. It would need a saved floor, which the released versions would ignore.
