@@ -151,6 +151,7 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 		c.onTime(from, m)
 	case *wire.Pong:
 		awaited := c.sets.Awaits(from)
+		c.compareClocks(from, m)
 		if from.OnPong(m); awaited {
 			c.review()
 		}

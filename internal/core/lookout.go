@@ -32,6 +32,7 @@ type lookouts struct {
 	sighting freshness.Sighting
 	wanted   shard.Instant // The newest arrival that waits or has waited.
 	since    shard.Instant // When the sighting last fell behind that.
+	compared shard.Instant // See ClockCheck.
 
 	layout     *placement.Layout // For which the next two were found.
 	alone      bool              // No other host exists, so a pause stops the primary too.
@@ -108,13 +109,7 @@ func (c *Core) tickLookouts() {
 func (c *Core) chooseLookout() {
 	l := &c.lookouts
 	c.findNeighbours()
-	trip := func(p *peer.Peer) time.Duration { return p.RoundTrip() + p.Queueing() }
-	var quickest *peer.Peer
-	for _, p := range c.host.Peers.All() {
-		if c.mayLookOut(p) && (quickest == nil || trip(p) < trip(quickest)) {
-			quickest = p
-		}
-	}
+	quickest := c.quickestLookout()
 	l.best = quickest
 	for _, id := range slices.Backward(l.neighbours) {
 		p := c.host.Peers.Get(id)
@@ -122,6 +117,18 @@ func (c *Core) chooseLookout() {
 			l.best = p
 		}
 	}
+}
+
+func trip(p *peer.Peer) time.Duration { return p.RoundTrip() + p.Queueing() }
+
+// quickestLookout returns nil if no other host answers.
+func (c *Core) quickestLookout() (quickest *peer.Peer) {
+	for _, p := range c.host.Peers.All() {
+		if c.mayLookOut(p) && (quickest == nil || trip(p) < trip(quickest)) {
+			quickest = p
+		}
+	}
+	return quickest
 }
 
 func (c *Core) findNeighbours() {

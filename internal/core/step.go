@@ -85,9 +85,6 @@ func (c *Core) Respite(end shard.Instant) {
 	c.respiteUntil = end.Add(min(end.Sub(c.host.Now), maxRespite))
 }
 
-// StoppedAt returns when a peer's clock last showed that the node's had stood still (F5).
-func (c *Core) StoppedAt() shard.Instant { return c.host.StoppedAt }
-
 // noticeStop withdraws every proof from readers if this step has shown that the node's
 // clock stood still (F5).
 func (c *Core) noticeStop() {

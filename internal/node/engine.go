@@ -32,6 +32,7 @@ type engine struct {
 	mark      atomic.Uint64 // The log's last report, until a step takes it.
 
 	timerFrom   atomic.Int64 // From when a step may do what the timer is set for.
+	clockChecks clockChecks
 	resumedAt   atomic.Int64 // Of the last step that came longPause late.
 	parkedBytes atomic.Int64 // Of the writes that wait for their rows.
 }
@@ -126,7 +127,8 @@ func (e *engine) finish(now shard.Instant) {
 		e.core.Respite(clock.Now())
 	}
 	e.time.publish(e.core.TimeOfDay(), now)
-	e.sightings.publish(e.core.Sighting(), e.core.StoppedAt())
+	e.sightings.publish(e.core.Sighting())
+	e.clockChecks.publish(e.core.ClockCheck())
 	if err != nil {
 		e.core = nil
 		e.fail(err)

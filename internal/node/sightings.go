@@ -20,21 +20,17 @@ const sightingWait = 25 * time.Millisecond
 type sightings struct {
 	last    atomic.Pointer[freshness.Sighting] // Nil before the first step.
 	wanted  atomic.Int64                       // When a read last asked for one.
-	stopped atomic.Int64                       // When an answer last showed that the clock had stood still (F5).
 	changed bell
 }
 
 // publish runs after each step.
-func (s *sightings) publish(sighting freshness.Sighting, stoppedAt shard.Instant) {
-	s.stopped.Store(int64(stoppedAt)) // First, for those who wake at the sighting.
+func (s *sightings) publish(sighting freshness.Sighting) {
 	if last := s.last.Load(); last != nil && *last == sighting {
 		return
 	}
 	s.last.Store(new(sighting))
 	s.changed.ring()
 }
-
-func (s *sightings) clockStoppedAt() shard.Instant { return shard.Instant(s.stopped.Load()) }
 
 func (s *sightings) asked() shard.Instant {
 	if last := s.last.Load(); last != nil {

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"context"
 	"net"
 	"time"
 
@@ -123,17 +124,14 @@ func (c *conn) gaveUp(first offset) bool {
 // learnOfHiddenPause waits for another host's answer, and reports whether one came.
 // Nothing else shows a pause that stopped the node's clock (F5).
 func (c *conn) learnOfHiddenPause(patience time.Duration) bool {
-	await := c.server.opts.AwaitSighting
-	if await == nil {
+	check := c.server.opts.CheckClock
+	if check == nil {
 		return true
 	}
 	c.pause()
-	for began := clock.Now(); clock.Now().Sub(began) < patience && c.server.ctx.Err() == nil; {
-		if await(c.server.ctx, began) {
-			return true
-		}
-	}
-	return false
+	ctx, cancel := context.WithTimeout(c.server.ctx, patience)
+	defer cancel()
+	return check(ctx)
 }
 
 // awaitHangUp reports whether a hang-up has come, or follows the input that was held up.

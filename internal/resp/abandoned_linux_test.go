@@ -174,7 +174,7 @@ func TestAWriteThatWasGivenUpInAHiddenPauseDoesNotRun(t *testing.T) {
 		var stoppedAt atomic.Int64
 		u := newUnserved(t, Options{
 			ClockStoppedAt: func() shard.Instant { return shard.Instant(stoppedAt.Load()) },
-			AwaitSighting: func(context.Context, shard.Instant) bool {
+			CheckClock: func(context.Context) bool {
 				if test.stopped {
 					stoppedAt.CompareAndSwap(0, int64(clock.Now()))
 				}

@@ -71,6 +71,8 @@ type Options struct {
 
 	// ClockStoppedAt returns when the node last learned that its clock had stood still (F5). It may be nil.
 	ClockStoppedAt func() shard.Instant
+	// CheckClock waits until ClockStoppedAt shows every stop so far, and reports whether it does. It may be nil.
+	CheckClock func(context.Context) bool
 
 	// Authorize says what a token allows. Nil lets everyone do everything. A busy
 	// connection asks again and again, so that a withdrawn token stops in mid-pipeline.

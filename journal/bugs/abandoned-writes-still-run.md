@@ -20,6 +20,7 @@ Then the connection reads ahead for as long as each wait brings more input: up t
 The costs are a system call for each window of writes, and a ping to a near host at the start of a large pipeline. The first write after a pause waits 20 ms. A client that closes its sending half
 after a gap or a command of 2.5 s has its remaining writes refused, now also if they are many. A gap before a connection's first reply causes no reading ahead, so `slow-program | nc` works as before.
 
+A sighting (R6) served for that answer at first, and let a write through in 3 runs of 20. It can come from a host that was never asked before, whose clock then shows nothing.
 The engine's own notice of a late step was not used, since an engine that is only swamped would then refuse writes.
 
 A hang-up beyond that reach still counts as [lost](k19-pools-and-resends.md). So does one that is still on its way when a write starts, if the node has yet to learn that its clock stopped.
