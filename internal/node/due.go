@@ -28,7 +28,7 @@ func (r *reads) dueKeys(req *wire.Request, out *wire.Response, arrival shard.Ins
 		}
 		if then == 0 {
 			now := clock.Now() // Read once, or a wait for the processor in between would date the read too early.
-			then = r.node.engine.time.spanAt(now).Earliest - shard.WallTime(now.Sub(arrival).Milliseconds())
+			then = r.node.engine.dueBy(now) - shard.WallTime(now.Sub(arrival).Milliseconds())
 		}
 		switch {
 		case !row.Due(then) || len(due) == shard.MaxBatchKeys:
@@ -39,6 +39,17 @@ func (r *reads) dueKeys(req *wire.Request, out *wire.Response, arrival shard.Ins
 		}
 	}
 	return due
+}
+
+// dueBy returns the time by which reads wait for deletes. The vote is behind after a stop of the
+// monotonic clock (F5), so this machine's wall clock counts too until the others have answered
+// again. If it is wrong it only makes a read wait, since the primary decides.
+func (e *engine) dueBy(now shard.Instant) shard.WallTime {
+	voted := e.time.spanAt(now).Earliest
+	if stoppedAt := e.clockChecks.stoppedAt(); stoppedAt != 0 && now.Sub(stoppedAt) < firstVoteWait {
+		return max(voted, e.time.own())
+	}
+	return voted
 }
 
 // outlive waits a while for the deletes of keys that are due, and returns what to finish next:

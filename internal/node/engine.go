@@ -122,13 +122,13 @@ func (e *engine) rest(until, now shard.Instant) {
 
 // finish ends a step, and unlocks the engine.
 func (e *engine) finish(now shard.Instant) {
+	e.clockChecks.publish(e.core.ClockCheck()) // Before this step's proofs let reads go.
 	next, err := e.core.End()
 	if e.core.Ticked() {
 		e.core.Respite(clock.Now())
 	}
 	e.time.publish(e.core.TimeOfDay(), now)
 	e.sightings.publish(e.core.Sighting())
-	e.clockChecks.publish(e.core.ClockCheck())
 	if err != nil {
 		e.core = nil
 		e.fail(err)
