@@ -16,4 +16,4 @@ A write after a gap waits at least 2 ms. A client that closes without reading it
 The node can go only by what it sees. This rule [had holes](abandoned-writes-still-run.md). If the hang-up is lost, the old command looks new, as [any resent one](k19-pools-and-resends.md) does.
 Nor is a write stopped whose client gives up just after it has started.
 
-`TestAWriteThatItsClientGaveUpDoesNotRun` shows it.
+`TestAWriteThatItsClientGaveUpDoesNotRun` shows it. `TestF5AClockCheckPassesNoStopThatItHasNotFound` covers the check of a clock that stopped.
