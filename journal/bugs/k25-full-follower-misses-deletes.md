@@ -18,3 +18,5 @@ Status: open.
 A fix needs a feed that pauses while a flush still fits, and an offer that says how much has been deleted.
 
 **Test.** `TestAFullFollowerGetsTheDeletesThatWouldFreeIt`.
+
+The scenario `all-disks-full` has met it once, when the node that it restarts with no room ran out altogether. Such a run counts as this bug if that node is fed no more, and every other check holds.
