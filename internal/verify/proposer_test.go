@@ -49,11 +49,17 @@ func loggedBetween(dir, words string, from, to time.Time) bool {
 	for _, path := range logs {
 		text, _ := os.ReadFile(path)
 		for line := range strings.Lines(string(text)) {
-			stamp, _, _ := strings.Cut(strings.TrimPrefix(line, "time="), " ")
-			if at, err := time.Parse(time.RFC3339, stamp); err == nil && at.After(from) && at.Before(to) && strings.Contains(line, words) {
+			if at := loggedAt(line); at.After(from) && at.Before(to) && strings.Contains(line, words) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// loggedAt returns the time of a line in a node's log, or zero.
+func loggedAt(line string) time.Time {
+	stamp, _, _ := strings.Cut(strings.TrimPrefix(line, "time="), " ")
+	at, _ := time.Parse(time.RFC3339, stamp)
+	return at
 }

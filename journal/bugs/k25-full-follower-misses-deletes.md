@@ -19,4 +19,4 @@ A fix needs a feed that pauses while a flush still fits, and an offer that says 
 
 **Test.** `TestAFullFollowerGetsTheDeletesThatWouldFreeIt`.
 
-The scenario `all-disks-full` has met it once, when the node that it restarts with no room ran out altogether. Such a run counts as this bug if that node is fed no more, and every other check holds.
+The scenario `all-disks-full` has met it once, when the node that it restarts with no room ran out altogether. Such a run counts as this bug if that node alone is full and unfed, and every other check holds. The logs do not show at which entry it stopped. [An earlier fix](follower-spends-last-room.md) had the same symptom, and may only have made it rarer.
