@@ -109,7 +109,7 @@ func (c *Core) tickLookouts() {
 func (c *Core) chooseLookout() {
 	l := &c.lookouts
 	c.findNeighbours()
-	quickest := c.quickestLookout()
+	quickest := c.quickest(c.mayLookOut)
 	l.best = quickest
 	for _, id := range slices.Backward(l.neighbours) {
 		p := c.host.Peers.Get(id)
@@ -121,10 +121,10 @@ func (c *Core) chooseLookout() {
 
 func trip(p *peer.Peer) time.Duration { return p.RoundTrip() + p.Queueing() }
 
-// quickestLookout returns nil if no other host answers.
-func (c *Core) quickestLookout() (quickest *peer.Peer) {
+// quickest returns nil if no peer is fit.
+func (c *Core) quickest(fit func(*peer.Peer) bool) (quickest *peer.Peer) {
 	for _, p := range c.host.Peers.All() {
-		if c.mayLookOut(p) && (quickest == nil || trip(p) < trip(quickest)) {
+		if fit(p) && (quickest == nil || trip(p) < trip(quickest)) {
 			quickest = p
 		}
 	}

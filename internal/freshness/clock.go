@@ -23,6 +23,7 @@ const (
 type Clock struct {
 	// Invariant: the peer's clock read theirs no earlier than ours read ours.
 	ours, theirs shard.Instant
+	lead         time.Duration // What Outran has reported of this sample.
 }
 
 // Observe takes a ping that we sent at sent, that the peer answered at read on
@@ -30,7 +31,7 @@ type Clock struct {
 func (c *Clock) Observe(sent, read, now shard.Instant) {
 	old := c.bound(read)
 	if c.ours == 0 || sent >= old || old > now || now.Sub(c.ours) > sampleLife {
-		c.ours, c.theirs = sent, read
+		*c = Clock{ours: sent, theirs: read}
 	}
 }
 
@@ -43,9 +44,23 @@ func (c *Clock) Translate(t, now shard.Instant) shard.Instant {
 	return max(0, min(c.bound(t), now))
 }
 
-// Outran reports that the peer's clock, which read t by now, has counted time that ours has not.
-func (c *Clock) Outran(t, now shard.Instant) bool {
-	return c.ours != 0 && c.bound(t).Sub(now) > outrunBy
+// Outran returns how much time the peer's clock, which read t by now, has counted that ours
+// has not. It returns zero unless that is news, since a sample may stay for a long time.
+func (c *Clock) Outran(t, now shard.Instant) time.Duration {
+	lead := c.bound(t).Sub(now)
+	if c.ours == 0 || lead <= c.lead+outrunBy {
+		return 0
+	}
+	c.lead = lead
+	return lead
+}
+
+// SampledAt returns the time from which Outran counts, or zero.
+func (c *Clock) SampledAt() shard.Instant { return c.ours }
+
+// Keen reports that there is a sample, and that the allowance for drift since then hides no stop.
+func (c *Clock) Keen(now shard.Instant) bool {
+	return c.ours != 0 && Drift(now.Sub(c.ours)) <= outrunBy
 }
 
 func (c *Clock) bound(t shard.Instant) shard.Instant {

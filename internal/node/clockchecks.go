@@ -12,18 +12,25 @@ import (
 // clockChecks is what the protocol has published of stops of the node's clock (F5).
 type clockChecks struct {
 	through, stopped atomic.Int64
+	paused, suspect  atomic.Int64
 	changed          bell
 }
 
 // publish runs after each step.
 func (c *clockChecks) publish(check core.ClockCheck) {
-	c.stopped.Store(int64(check.StoppedAt)) // First, for those who wait for the other.
-	if c.through.Swap(int64(check.Through)) != int64(check.Through) {
+	c.stopped.Store(int64(check.StoppedAt))
+	c.paused.Store(int64(check.Pauses.FoundAt))
+	c.suspect.Store(int64(check.Pauses.SuspectAt))
+	if c.through.Swap(int64(check.Through)) != int64(check.Through) { // Last, since its readers go on to the others.
 		c.changed.ring()
 	}
 }
 
 func (c *clockChecks) stoppedAt() shard.Instant { return shard.Instant(c.stopped.Load()) }
+
+func (c *clockChecks) pauses() (foundAt, suspectAt shard.Instant) {
+	return shard.Instant(c.paused.Load()), shard.Instant(c.suspect.Load())
+}
 
 // checkClock waits until every stop of the clock so far has been found, and reports whether it has.
 func (e *engine) checkClock(ctx context.Context) bool {

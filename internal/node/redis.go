@@ -21,7 +21,7 @@ func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *
 		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
 		Authorize: n.respAccess(), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
 		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir, AwaitSighting: n.reads.AwaitSighting,
-		ClockStoppedAt: n.engine.clockChecks.stoppedAt, CheckClock: n.engine.checkClock,
+		HiddenPauses: n.engine.clockChecks.pauses, CheckClock: n.engine.checkClock,
 		Owners: slots.New(ctx, slots.Options{Self: n.ID, Layout: n.layout.Load, Now: clock.Now, Probe: n.probeOwner, Fed: n.reads.anyFed}),
 	})
 	listener := n.listeners.resp

@@ -1,10 +1,21 @@
 package peer
 
 import (
+	"time"
+
 	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
+
+// longStop is well under any client's timeout, since a peer's clock may show only a part of a stop.
+const longStop = time.Second
+
+// Pauses is what a node knows of stops of its clock in which a client may have given up a write.
+type Pauses struct {
+	FoundAt   shard.Instant // When the last one came to light.
+	SuspectAt shard.Instant // Another may lie just before this.
+}
 
 // Date turns a date in the frame being handled into ours (F4). It is zero unless that
 // boot had answered a ping by then.
@@ -15,9 +26,24 @@ func (p *Peer) Date(theirs freshness.Date) freshness.Date {
 // noticeStop takes a reading of the peer's clock. If that has run far ahead, ours has
 // stood still, and every proof from before now may be older than it looks (F5).
 func (p *Peer) noticeStop(read shard.Instant) {
-	if local := p.table.local; p.clock.Outran(read, local.Now) {
-		local.StoppedAt = local.Now
+	local := p.table.local
+	lead := p.clock.Outran(read, local.Now)
+	if lead == 0 {
+		return
 	}
+	switch local.StoppedAt = local.Now; {
+	case lead < longStop:
+	case p.clock.SampledAt() > local.Pauses.FoundAt:
+		local.Pauses.FoundAt = local.Now
+	default: // It is most likely the same pause, which each peer shows in its own time.
+		local.Pauses.SuspectAt = local.Now
+	}
+}
+
+// TimedSince returns the time from which the peer's next answer shows any stop of this node's
+// clock. It reports false if there is nothing to compare that answer with.
+func (p *Peer) TimedSince() (shard.Instant, bool) {
+	return p.timedSince, p.clock.Keen(p.table.local.Now)
 }
 
 // SendProof queues a proof in the form that the peer understands. A child's has its

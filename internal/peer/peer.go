@@ -31,6 +31,9 @@ type Peer struct {
 	unsent  [wire.Lanes]backlog
 	clock   freshness.Clock
 	history freshness.History
+
+	timedSince shard.Instant // See TimedSince.
+
 	health
 	fellow
 	padding
@@ -153,7 +156,9 @@ func (p *Peer) OnPong(m *wire.Pong) {
 	}
 	p.leaving, p.busy = p.leaving || m.Leaving, false
 	p.Read = m.Read
-	p.noticeStop(m.Read)
+	if p.noticeStop(m.Read); !p.clock.Keen(local.Now) {
+		p.timedSince = local.Now
+	}
 	p.history.Add(freshness.Exchange{Sent: m.Sent, Read: m.Read})
 	p.clock.Observe(m.Sent, m.Read, local.Now)
 	p.answered(m.Sent)

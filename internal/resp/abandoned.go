@@ -25,6 +25,9 @@ const (
 	minHangUpWait, maxHangUpWait = 2 * time.Millisecond, 500 * time.Millisecond
 	// A kernel that holds input back sends at least this much of it in a trip.
 	segmentBytes = 512
+	// It also speeds up with each trip, while a client that is still writing keeps its own pace.
+	// So reading ahead goes on only while what it has brought doubles this often, or with each wait.
+	doublingTime = 40 * time.Millisecond
 )
 
 // reach is how far a connection reads ahead, for a hang-up that lies behind more input.
@@ -76,9 +79,11 @@ func (p *presence) look() {
 func (p *presence) excuse() { p.movedAt = clock.Now() }
 
 // interrupted reports that the node was paused after fenceAbandoned, and that the client has
-// hung up, or may have behind unread input. Lanes may ask side by side.
+// hung up, or may have behind unread input. A mere suspicion refuses no client that is still there.
+// Lanes may ask side by side.
 func (p *presence) interrupted() bool {
-	return p.pauses.latest() > p.checkedTo && (link.Prompt(p.socket) > 0 || link.CallerOf(p.socket).Gone)
+	certain, possible := p.pauses.latest()
+	return certain > p.checkedTo && link.Prompt(p.socket) > 0 || possible > p.checkedTo && link.CallerOf(p.socket).Gone
 }
 
 // fenceAbandoned comes before a window's writes start. It takes the offset of its first command.
@@ -106,7 +111,7 @@ func (c *conn) gaveUp(first offset) bool {
 		c.learnOfHiddenPause(maxHangUpWait)
 	}
 	p.bursting = c.stream.filled
-	wokeAt := p.pauses.latest()
+	_, wokeAt := p.pauses.latest()
 	paused, gap := p.late || wokeAt > p.checkedTo, p.gap
 	p.late, p.gap, p.checkedTo = false, false, max(p.checkedTo, wokeAt)
 	switch {
@@ -139,12 +144,16 @@ func (c *conn) awaitHangUp(r reach) bool {
 	s, began := &c.stream, clock.Now()
 	caller := link.CallerOf(s.socket)
 	wait := min(max(2*caller.Trip, minHangUpWait, r.quiet), maxHangUpWait)
+	start, waited := s.cursor(), time.Duration(0)
 	for more := caller.Trip > 0; more && !caller.Gone; caller = link.CallerOf(s.socket) {
 		c.pause()
 		link.Prompt(s.socket)
 		before := s.received
 		roomy := s.gather(wait, r.bytes)
-		more = roomy && int(s.received-before)+link.Prompt(s.socket) >= segmentBytes && clock.Now().Sub(began) < r.time
+		waited += wait
+		come := s.received + offset(link.Prompt(s.socket))
+		held := come-before >= segmentBytes && (come-start)>>(waited/max(wait, doublingTime)) >= segmentBytes/2
+		more = roomy && held && clock.Now().Sub(began) < r.time
 	}
 	return caller.Gone
 }

@@ -168,12 +168,17 @@ func TestAPauseStopsTheWritesThatHaveNotLeft(t *testing.T) {
 func TestAWriteThatWasGivenUpInAHiddenPauseDoesNotRun(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
-		stopped bool
-		writes  int
-	}{{true, 1}, {true, largePipeline}, {false, 1}, {false, largePipeline}} {
+		stopped, suspected bool
+		writes             int
+	}{{true, false, 1}, {true, false, largePipeline}, {true, true, 1}, {true, true, largePipeline}, {false, false, 1}, {false, false, largePipeline}} {
 		var stoppedAt atomic.Int64
 		u := newUnserved(t, Options{
-			ClockStoppedAt: func() shard.Instant { return shard.Instant(stoppedAt.Load()) },
+			HiddenPauses: func() (foundAt, suspectAt shard.Instant) {
+				if test.suspected {
+					return 0, shard.Instant(stoppedAt.Load())
+				}
+				return shard.Instant(stoppedAt.Load()), 0
+			},
 			CheckClock: func(context.Context) bool {
 				if test.stopped {
 					stoppedAt.CompareAndSwap(0, int64(clock.Now()))
@@ -188,6 +193,25 @@ func TestAWriteThatWasGivenUpInAHiddenPauseDoesNotRun(t *testing.T) {
 		u.receiveMany(test.writes)
 		u.expectStored(t, "a", !test.stopped)
 	}
+}
+
+func TestASuspectedPauseRefusesNoClientThatIsStillThere(t *testing.T) {
+	t.Parallel()
+	var suspectAt atomic.Int64
+	u := newUnserved(t, Options{HiddenPauses: func() (_, _ shard.Instant) { return 0, shard.Instant(suspectAt.Load()) }})
+	var once sync.Once
+	u.fake.intercept = func(*wire.Request) *wire.Refusal {
+		once.Do(func() {
+			suspectAt.Store(int64(clock.Now()))
+			u.send("SET {a}3 new\r\n")
+		})
+		return nil
+	}
+	u.send("SET {a}1 new\r\nCS.SET {a}2 new\r\n")
+	go u.accept().serve()
+	u.receiveMany(3)
+	u.expectStored(t, "{a}2", true)
+	u.expectStored(t, "{a}3", true)
 }
 
 func loneOwner(t *testing.T) *slots.Map {

@@ -14,7 +14,7 @@ const pulsePeriod = longGap / 5
 // pauses notices when the whole node has stood still. A connection cannot, since it may
 // rightly be waiting for a slow client at the time.
 type pauses struct {
-	hidden func() shard.Instant // Options.ClockStoppedAt.
+	hidden func() (foundAt, suspectAt shard.Instant) // Options.HiddenPauses.
 
 	mu             sync.Mutex // For changes.
 	beatAt, wokeAt atomic.Int64
@@ -41,14 +41,16 @@ func (p *pauses) overdue(now shard.Instant) bool {
 	return last != 0 && now.Sub(last) > longGap
 }
 
-// latest returns when the last pause ended or came to light, or zero.
-func (p *pauses) latest() shard.Instant {
+// latest returns when the last pause ended or came to light, or zero. The second result also
+// counts those that are only suspected.
+func (p *pauses) latest() (certain, possible shard.Instant) {
 	if p.overdue(clock.Now()) { // The caller woke before watch did.
 		p.beat()
 	}
 	wokeAt := shard.Instant(p.wokeAt.Load())
 	if p.hidden == nil {
-		return wokeAt
+		return wokeAt, wokeAt
 	}
-	return max(wokeAt, p.hidden())
+	foundAt, suspectAt := p.hidden()
+	return max(wokeAt, foundAt), max(wokeAt, foundAt, suspectAt)
 }

@@ -69,9 +69,10 @@ type Options struct {
 	// AwaitSighting waits briefly until Local can judge a quick read that arrived then (R6). It may be nil.
 	AwaitSighting func(ctx context.Context, arrival shard.Instant) bool
 
-	// ClockStoppedAt returns when the node last learned that its clock had stood still (F5). It may be nil.
-	ClockStoppedAt func() shard.Instant
-	// CheckClock waits until ClockStoppedAt shows every stop so far, and reports whether it does. It may be nil.
+	// HiddenPauses returns when the node last learned that its clock had stood still for long (F5),
+	// and the last time before which it cannot rule that out. It may be nil.
+	HiddenPauses func() (foundAt, suspectAt shard.Instant)
+	// CheckClock waits until HiddenPauses shows every stop so far, and reports whether it does. It may be nil.
 	CheckClock func(context.Context) bool
 
 	// Authorize says what a token allows. Nil lets everyone do everything. A busy
@@ -136,7 +137,7 @@ func NewServer(opts Options) *Server {
 	s.leases, s.loans = newBudget(memory/leaseShare), newBudget(memory/loanShare)
 	s.transactions, s.spools.dir = newBudget(max(memory/transactionShare, 2*maxCommandBytes)), opts.SpoolDir
 	s.ctx, s.abort = context.WithCancel(context.Background())
-	s.pauses.hidden = opts.ClockStoppedAt
+	s.pauses.hidden = opts.HiddenPauses
 	s.pauses.beat()
 	go s.pauses.watch(s.ctx)
 	return s

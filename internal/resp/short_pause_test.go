@@ -8,14 +8,13 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/clock"
-	"github.com/cascade-kv/cascade/internal/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 func TestAShortPauseDoesNotHoldUpASteadyWriter(t *testing.T) {
-	bug := knownbug.Open(t, "short-pause-stalls-writes")
+	t.Parallel()
 	var stoppedAt atomic.Int64
-	r := newRegion(t, Options{ClockStoppedAt: func() shard.Instant { return shard.Instant(stoppedAt.Load()) }})
+	r := newRegion(t, Options{HiddenPauses: func() (_, _ shard.Instant) { return shard.Instant(stoppedAt.Load()), 0 }})
 	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", r.addr)
 	if err != nil {
 		t.Fatal(err)
@@ -27,9 +26,10 @@ func TestAShortPauseDoesNotHoldUpASteadyWriter(t *testing.T) {
 		answered.Store(n > 0)
 	}()
 	stoppedAt.Store(int64(clock.Now().Add(time.Second)))
-	for began := time.Now(); !answered.Load(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(began) > longGap/2 {
-			bug.Fatal("a client that goes on writing has had no reply")
+	const pace = 5 * time.Millisecond
+	for waited := time.Duration(0); !answered.Load(); waited += pace {
+		if time.Sleep(pace); waited > longGap/2 {
+			t.Fatal("a client that goes on writing has had no reply")
 		}
 		if _, err := socket.Write([]byte("SET k " + strings.Repeat("v", 2*segmentBytes) + "\r\n")); err != nil {
 			t.Fatal(err)

@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/cascade-kv/cascade/internal/knownbug"
 )
 
 func TestF5AClockCheckPassesNoStopThatItHasNotFound(t *testing.T) {
@@ -21,14 +19,13 @@ func TestF5AClockCheckPassesNoStopThatItHasNotFound(t *testing.T) {
 		if !c.await(time.Second, watchStep/10, func() bool { return core.ClockCheck().Through > woke }) {
 			t.Fatalf("%s has no new check: %v", n.ID, c.err)
 		}
-		if check := core.ClockCheck(); check.StoppedAt < woke {
+		if check := core.ClockCheck(); min(check.StoppedAt, check.Pauses.FoundAt) < woke {
 			t.Errorf("%s woke at %v, and has %+v", n.ID, woke, check)
 		}
 	}
 }
 
-func TestF5AStopIsFoundAlthoughEveryPeerHasRestarted(t *testing.T) {
-	bug := knownbug.Open(t, "restarted-peers-hide-the-pause")
+func TestF5AStopIsSuspectedIfEveryPeerHasRestarted(t *testing.T) {
 	c := calmCluster(t, shape{nodes: 5})
 	n := c.nodes[4]
 	n.freeze()
@@ -39,8 +36,24 @@ func TestF5AStopIsFoundAlthoughEveryPeerHasRestarted(t *testing.T) {
 	c.advance(6 * time.Second)
 	n.resume()
 	core, woke := n.process.core, n.process.now()
-	c.await(5*time.Second, watchStep, func() bool { return core.ClockCheck().Through > woke })
-	if check := core.ClockCheck(); check.Through > woke && check.StoppedAt < woke {
-		bug.Errorf("%s woke at %v, and has %+v", n.ID, woke, check)
+	if !c.await(5*time.Second, watchStep, func() bool { return core.ClockCheck().Through > woke }) {
+		t.Fatalf("%s has no new check: %v", n.ID, c.err)
+	}
+	if check := core.ClockCheck(); max(check.Pauses.FoundAt, check.Pauses.SuspectAt) < woke {
+		t.Errorf("%s woke at %v, and has %+v", n.ID, woke, check)
+	}
+}
+
+func TestF5ARollingRestartRaisesNoSuspicion(t *testing.T) {
+	c := calmCluster(t, shape{nodes: 5})
+	n := c.nodes[4]
+	core, began := n.process.core, n.process.now()
+	for _, other := range c.nodes[:4] {
+		other.kill()
+		other.start()
+		c.advance(3 * time.Second)
+	}
+	if check := core.ClockCheck(); check.Through < n.process.now().Add(-2*time.Second) || max(check.Pauses.FoundAt, check.Pauses.SuspectAt) > began {
+		t.Errorf("%s has %+v since %v", n.ID, check, began)
 	}
 }

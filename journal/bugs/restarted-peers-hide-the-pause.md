@@ -1,6 +1,6 @@
 # A woken node runs an abandoned write if its peers restarted in its pause
 
-Status: open.
+Status: fixed.
 
 **Found by** the tester of the fix for abandoned writes.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** A peer's new run has no reading from before the pause. Its second answer passes the check of the clock all the same, so the hang-up is taken for a healthy half-close.
 
-**What is left.** The check should count only readings from before the command came, or heed a jump of the wall clock. Neither has been tried.
+**Fix.** The check now covers time without a gap. A peer counts only from its first answer, so the node prefers one that has timed it since the last check. If none is left, it suspects a pause in between, and connections look for a hang-up as after a real one. Wall clocks play no part, since they may have stopped too.
 
-**Test.** `TestF5AStopIsFoundAlthoughEveryPeerHasRestarted` is expected to fail.
+**Cost.** After such a gap a connection's next write waits 20 ms, and is refused if the client has closed its sending half. A client that is still there is never refused on a suspicion.
+
+**Test.** `TestF5AStopIsSuspectedIfEveryPeerHasRestarted`, `TestF5ARollingRestartRaisesNoSuspicion` and `TestAWriteThatWasGivenUpInAHiddenPauseDoesNotRun`.

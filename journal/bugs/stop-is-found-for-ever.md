@@ -1,6 +1,6 @@
 # One stop of a node's clock is found again for minutes
 
-Status: open.
+Status: fixed.
 
 **Found by** the tester of the fix for abandoned writes.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** Every ping from a peer is compared with the last reading of its clock, which only an answer to this node's own ping renews. Each comparison counts as a new stop, and [holds up Redis writes](short-pause-stalls-writes.md).
 
-**What is left.** The node could ping that peer, or drop the reading. Neither has been tried.
+**Fix.** A reading remembers the lead that it has shown, and only a greater one is a new stop. Dropping the reading would have hidden a second stop.
 
-**Test.** `TestOneStopOfTheClockIsFoundOnce` is expected to fail.
+**Cost.** Each peer still shows a stop once. Only the first counts as a certain pause, so the others refuse no pipeline.
+
+**Test.** `TestOneStopOfTheClockIsFoundOnce`.
