@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -171,12 +172,22 @@ func (w diskWatch) Check(e zapcore.Entry, checked *zapcore.CheckedEntry) *zapcor
 }
 
 // OnWrite takes the place of etcd's panics. They come on goroutines of its own, which cannot go on.
-func (w diskWatch) OnWrite(e *zapcore.CheckedEntry, _ []zapcore.Field) {
-	advice := "the control store cannot go on with this member's folder; start it again with an empty one, and it will catch up from the others"
-	if strings.Contains(e.Message, "Was the raft log corrupted, truncated, or lost?") && w.member.distrust() == nil {
-		advice = "this member's folder has gone back in time; start it again, and it will catch up from the others"
-	}
-	w.member.Logger.Error(advice+"; if most members were rolled back, "+rebuildAdvice, "etcd", e.Message)
+func (w diskWatch) OnWrite(e *zapcore.CheckedEntry, fields []zapcore.Field) {
+	w.member.Logger.Error(w.advise(e.Message, fields), "etcd", e.Message)
 	_ = w.member.etcdLog().Sync()
 	os.Exit(1)
+}
+
+// advise says what to do about one of etcd's panics. It gives up the folder only if that is at fault.
+func (w diskWatch) advise(message string, fields []zapcore.Field) string {
+	for _, field := range fields {
+		if err, ok := field.Interface.(error); ok && !folder.IsDamage(err) {
+			return fmt.Sprintf("the system has failed this member (%v); put that right, and start it again with the same folder", err)
+		}
+	}
+	advice := "the control store cannot go on with this member's folder; start it again with an empty one"
+	if strings.Contains(message, "Was the raft log corrupted, truncated, or lost?") && w.member.distrust() == nil {
+		advice = "this member's folder has gone back in time; start it again"
+	}
+	return advice + ", and it will catch up from the others; if most members were rolled back, " + rebuildAdvice
 }

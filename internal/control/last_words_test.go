@@ -1,13 +1,17 @@
 package control
 
 import (
+	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
 	"github.com/cascade-kv/cascade/internal/logqueue"
@@ -31,5 +35,19 @@ func TestAMemberThatCannotGoOnSaysSoBeforeItExits(t *testing.T) {
 	cmd.Env = append(os.Environ(), child+"=1")
 	if out, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(out), "start it again") {
 		t.Errorf("it ended with %v, and said %q", err, out)
+	}
+}
+
+func TestOnlyADamagedFolderIsGivenUp(t *testing.T) {
+	t.Parallel()
+	for cause, want := range map[error]string{
+		&fs.PathError{Op: "write", Err: syscall.ENOSPC}: "the same folder",
+		&fs.PathError{Op: "open", Err: syscall.EMFILE}:  "the same folder",
+		&fs.PathError{Op: "open", Err: syscall.ENOENT}:  "an empty one",
+		errors.New("crc mismatch"):                      "an empty one",
+	} {
+		if advice := (diskWatch{}).advise("failed to save snapshot", []zapcore.Field{zap.Error(cause)}); !strings.Contains(advice, want) {
+			t.Errorf("after %q the advice is %q, which lacks %q", cause, advice, want)
+		}
 	}
 }

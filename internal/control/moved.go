@@ -26,7 +26,7 @@ import (
 // A list that is merely out of date never does that, since it has this member where it was.
 // A member that stayed writes the addresses that it has heard from the others.
 func (m Member) followMove(config *embed.Config) {
-	db := m.data("snap", "db")
+	db := m.database()
 	if _, err := os.Stat(db); err != nil {
 		return // etcd makes a new one, or says what is wrong.
 	}

@@ -46,6 +46,7 @@ func (r *running) run(ctx context.Context, etcd *embed.Etcd, given *auth.Credent
 	chore(func() { r.timeOutStreams(ctx, server) })
 	chore(func() { r.checkLag(ctx, r.lag, server, r.roll) })
 	chore(func() { trimHistory(ctx, server) })
+	chore(func() { r.keepRoom(ctx) })
 	if len(r.Members) > 1 {
 		chore(func() { padLog(ctx, server) })
 		tasks.Go(func() error { return r.explainStalls(ctx, server) })

@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -206,7 +205,7 @@ func (m Member) checkDir() error {
 	if m.Spec == nil && len(m.Members) <= 1 && hasData && !trusted {
 		return fmt.Errorf("%s was copied or restored, so its data cannot be used; start with the shape flags, then run `cascade recover`: %w", m.Dir, errNoSpec)
 	}
-	if db, err := os.Open(filepath.Join(m.Dir, "member", "snap", "db")); err == nil {
+	if db, err := os.Open(m.database()); err == nil {
 		defer db.Close()
 		// A running member holds this lock, and etcd would wait for it without a word.
 		if syscall.Flock(int(db.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) != nil {
