@@ -31,8 +31,12 @@ func MaxAge(age time.Duration) ReadOption { return ReadOption{maxAge: given(age)
 // copy or refuses. Nothing is retried.
 func Local(node NodeID) ReadOption { return ReadOption{node: setting[NodeID]{node, node != ""}} }
 
-// NoSession makes a read neither use nor advance the session, and lifts a new
-// client's cap on age. Such a read may go backwards.
+// NoSession makes a read neither use nor advance the session, so it may go
+// backwards. It still needs a proof from after the client connected to the node.
+//
+// The read then never waits for a copy to catch up with the session, a gain that
+// was not measured. It is off because it gives up the order of reads. Use it for
+// reads that are compared with nothing else. See journal/client.md.
 func NoSession() ReadOption { return ReadOption{noSession: true} }
 
 // prepare applies the read rule and the options to req and plan.

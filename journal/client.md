@@ -85,3 +85,7 @@ a frame's calls are fetched together. In alternating runs of `cascade bench --sl
 
 Not built: sending from the caller's goroutine when a frame is due. It would save a wake-up for each frame, but a caller would pay
 20 µs now and then, and the frame would wait for the next read as well as for its gap.
+
+## Reads outside the session
+
+`NoSession` is off by default, because the order of reads is a promise. It spares a read the wait for a copy that is behind the session. That gain was not measured.

@@ -33,6 +33,11 @@ func credentialsFlag(cmd *cobra.Command, dir *string) {
 	cmd.Flags().StringVar(dir, "credentials", os.Getenv("CASCADE_CREDENTIALS"), "`folder` with this client's credentials, or set $CASCADE_CREDENTIALS")
 }
 
+// needsNodesCredentials corrects the help of a command that calls the control store, which takes no token.
+func needsNodesCredentials(cmd *cobra.Command) {
+	cmd.Flags().Lookup("credentials").Usage = "`folder` with the nodes' credentials, or set $CASCADE_CREDENTIALS"
+}
+
 func (f *clusterFlag) seeds() string {
 	return cmp.Or(f.addr, os.Getenv("CASCADE_ADDR"), defaultSeeds)
 }

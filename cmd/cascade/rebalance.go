@@ -115,6 +115,7 @@ func newPlannerFlags(cmd *cobra.Command) *plannerFlags {
 	cmd.Flags().StringSliceVar(&p.store.Endpoints, "control", []string{control.DefaultListen}, controlHelp)
 	cmd.Flags().BoolVar(&p.detach, "detach", false, "store the order, and do not wait")
 	credentialsFlag(cmd, &p.credentials)
+	needsNodesCredentials(cmd)
 	return p
 }
 

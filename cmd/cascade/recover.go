@@ -37,6 +37,7 @@ that node's cluster.`,
 	}
 	var o rescue.Options
 	cluster, f := newClusterFlag(cmd), cmd.Flags()
+	needsNodesCredentials(cmd)
 	f.StringSliceVar(&o.Control, "control", []string{control.DefaultListen}, controlHelp)
 	f.DurationVar(&o.Wait, "wait", time.Minute, "how long to wait for the shards to take writes")
 	shards := f.UintSlice("shard", nil, "only these `shards`, instead of all that wait")

@@ -13,6 +13,7 @@ func withStore(cmd *cobra.Command, run func(cmd *cobra.Command, store *control.C
 	var credentials string
 	cmd.Flags().StringSliceVar(&o.Endpoints, "control", []string{control.DefaultListen}, controlHelp)
 	credentialsFlag(cmd, &credentials)
+	needsNodesCredentials(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if o.Credentials, err = auth.Load(credentials); err != nil {
 			return err
