@@ -30,6 +30,9 @@ func Now() shard.Instant { return system.now() }
 // Wall returns the time of day. It may jump either way.
 func Wall() shard.WallTime { return shard.WallTime(time.Now().UnixMilli()) }
 
+// WallLead returns about how far the wall clock was ahead of Now at its last call. It reads no clock.
+func WallLead() time.Duration { return system.wallLead() }
+
 // StopInPauses makes Now leave out the time for which the process is frozen, as a paused
 // virtual machine's clock does. It is a fault for tests, and relies on Now being called often.
 func StopInPauses(on bool) { system.stopsInPauses.Store(on) }
@@ -76,6 +79,11 @@ func (c *clock) now() shard.Instant {
 		cal = c.calibrate()
 	}
 	return shard.Instant(origin + max(awake, cal.at) + cal.offset - cal.lost)
+}
+
+func (c *clock) wallLead() time.Duration {
+	cal := c.last.Load()
+	return cal.skew - cal.offset + cal.lost
 }
 
 func (c *clock) calibrate() *calibration {

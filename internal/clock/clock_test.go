@@ -21,10 +21,13 @@ func TestCountsSuspendsAndIgnoresTheWallClock(t *testing.T) {
 		{"wall clock set forward", 0, time.Minute, 0, 1},
 		{"suspend hidden from the wall clock", 2 * recheckAfter, 2 * recheckAfter, time.Hour, 1},
 	} {
-		before := c.now()
+		before, lead := c.now(), c.wallLead()
 		awake, wall, boot, calls = awake+step.awake, wall+step.wall, boot+step.boot, 0
 		if got := c.now().Sub(before); got != step.boot || calls != step.calls {
 			t.Errorf("%s: advanced %v with %d system calls, want %v with %d", step.name, got, calls, step.boot, step.calls)
+		}
+		if got := c.wallLead() - lead; got != step.wall-step.boot {
+			t.Errorf("%s: the wall clock gained %v", step.name, got)
 		}
 	}
 }

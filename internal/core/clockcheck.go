@@ -19,11 +19,23 @@ type ClockCheck struct {
 	Through   shard.Instant // Every stop before this has been found or is suspected.
 	StoppedAt shard.Instant // When the last one was found.
 	Pauses    peer.Pauses
+	Told      ToldTime // By the answer to the newest ping that has one.
+}
+
+// ToldTime is a reading of another host's wall clock, which was taken between two of this node's.
+type ToldTime struct {
+	Wall         shard.WallTime
+	Asked, Heard shard.Instant
+}
+
+// At returns the least that that clock reads at a later time.
+func (t ToldTime) At(now shard.Instant) shard.WallTime {
+	return t.Wall + shard.WallTime(now.Sub(t.Heard).Milliseconds())
 }
 
 // ClockCheck returns the newest.
 func (c *Core) ClockCheck() ClockCheck {
-	check := ClockCheck{Through: c.lookouts.compared, StoppedAt: c.host.StoppedAt, Pauses: c.host.Pauses}
+	check := ClockCheck{Through: c.lookouts.compared, StoppedAt: c.host.StoppedAt, Pauses: c.host.Pauses, Told: c.lookouts.told}
 	if c.findNeighbours(); c.lookouts.alone {
 		check.Through = math.MaxInt64
 	}

@@ -33,6 +33,7 @@ type lookouts struct {
 	wanted   shard.Instant // The newest arrival that waits or has waited.
 	since    shard.Instant // When the sighting last fell behind that.
 	compared shard.Instant // See ClockCheck.
+	told     ToldTime      // Likewise.
 
 	layout     *placement.Layout // For which the next two were found.
 	alone      bool              // No other host exists, so a pause stops the primary too.

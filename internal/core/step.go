@@ -28,7 +28,9 @@ func (c *Core) Begin(now shard.Instant, wall shard.WallTime) {
 	if late > pausedAfter+c.host.Peers.UsualLateness() {
 		c.host.AwokeAt = now
 	}
+	gain := int64(wall-c.host.Wall) - now.Sub(c.host.Now).Milliseconds()
 	c.host.Now, c.host.Wall = now, wall
+	c.host.NoticeLeap(gain)
 	c.host.Peers.Late(late)
 }
 
@@ -86,9 +88,9 @@ func (c *Core) Respite(end shard.Instant) {
 }
 
 // noticeStop withdraws every proof from readers if this step has shown that the node's
-// clock stood still (F5).
+// clock may have stood still (F5).
 func (c *Core) noticeStop() {
-	if c.host.StoppedAt == c.host.Now {
+	if c.host.SteadySince() == c.host.Now {
 		for _, u := range c.units {
 			u.copy.Touch()
 		}

@@ -19,6 +19,9 @@ func (c *Core) onTime(from *peer.Peer, m *wire.TimeOfDay) {
 	if m.Asker != host.Self.Boot || host.Layout.SameHost(from.ID, host.Self.Node) {
 		return
 	}
+	if m.Sent >= c.lookouts.told.Asked && m.Sent <= host.Now {
+		c.lookouts.told = ToldTime{Wall: m.Wall, Asked: m.Sent, Heard: host.Now}
+	}
 	node, _ := host.Layout.Node(from.ID)
 	sure := host.SureOfTime() // First, so that an answer from before a pause narrows no later one.
 	if !from.Step.Kept(m.Wall, from.Read) {

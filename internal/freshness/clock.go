@@ -14,8 +14,8 @@ const (
 	DriftDivisor = 1000
 	// sampleLife is how long a good sample may keep newer ones out.
 	sampleLife = 10 * time.Second
-	// outrunBy is the lead that shows a stopped clock. It is ten times the most drift in a sampleLife.
-	outrunBy = 10 * sampleLife / DriftDivisor
+	// OutrunBy is the lead that shows a stopped clock. It is ten times the most drift in a sampleLife.
+	OutrunBy = 10 * sampleLife / DriftDivisor
 )
 
 // Clock turns one boot of a peer's time into ours, rounding toward older (F2).
@@ -48,7 +48,7 @@ func (c *Clock) Translate(t, now shard.Instant) shard.Instant {
 // has not. It returns zero unless that is news, since a sample may stay for a long time.
 func (c *Clock) Outran(t, now shard.Instant) time.Duration {
 	lead := c.bound(t).Sub(now)
-	if c.ours == 0 || lead <= c.lead+outrunBy {
+	if c.ours == 0 || lead <= c.lead+OutrunBy {
 		return 0
 	}
 	c.lead = lead
@@ -60,7 +60,7 @@ func (c *Clock) SampledAt() shard.Instant { return c.ours }
 
 // Keen reports that there is a sample, and that the allowance for drift since then hides no stop.
 func (c *Clock) Keen(now shard.Instant) bool {
-	return c.ours != 0 && Drift(now.Sub(c.ours)) <= outrunBy
+	return c.ours != 0 && Drift(now.Sub(c.ours)) <= OutrunBy
 }
 
 func (c *Clock) bound(t shard.Instant) shard.Instant {

@@ -7,10 +7,12 @@ import (
 	"sync"
 
 	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/syncset"
+	"github.com/cascade-kv/cascade/internal/walltime"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -18,62 +20,102 @@ import (
 // since its answer is the state at a position, and a slower clock could show the key again.
 // So it waits until the primary has logged the delete, and asks the primary to do that now.
 
-// dueKeys returns the keys of an answer that were due at its read's arrival, up to a batch.
-func (r *reads) dueKeys(req *wire.Request, out *wire.Response, arrival shard.Instant) (due [][]byte) {
-	var then shard.WallTime
+// expiring is what keeps an answer from being sent.
+type expiring struct {
+	keys [][]byte // Those that were due at the read's arrival, up to a batch.
+	// unchecked is that arrival, if some key was due by then should the node's clock have stopped.
+	unchecked shard.Instant
+}
+
+func (e expiring) holdsUp() bool { return e.keys != nil || e.unchecked != 0 }
+
+func (r *reads) expiring(req *wire.Request, out *wire.Response, arrival shard.Instant) (due expiring) {
+	var then walltime.Span
 	for i := range out.Rows {
 		row := &out.Rows[i]
 		if row.ExpiresAt == 0 {
 			continue
 		}
-		if then == 0 {
-			now := clock.Now() // Read once, or a wait for the processor in between would date the read too early.
-			then = r.node.engine.dueBy(now) - shard.WallTime(now.Sub(arrival).Milliseconds())
+		if then.Earliest == 0 {
+			then = r.node.engine.timeOfRead(req.Sent, arrival)
 		}
 		switch {
-		case !row.Due(then) || len(due) == shard.MaxBatchKeys:
+		case !row.Due(then.Latest) || len(due.keys) == shard.MaxBatchKeys:
+		case !row.Due(then.Earliest):
+			due.unchecked = arrival
 		case req.Verb == wire.Get:
-			due = append(due, req.Keys[i])
+			due.keys = append(due.keys, req.Keys[i])
 		default:
-			due = append(due, bytes.Clone(row.Key)) // So that the page is not kept while the read waits.
+			due.keys = append(due.keys, bytes.Clone(row.Key)) // So that the page is not kept while the read waits.
 		}
 	}
 	return due
 }
 
+// timeOfRead returns the time of day at a read's arrival. A stop of the clock that has yet to be
+// found would make it later. Only the client's count bounds that, from its reading on (R4).
+func (e *engine) timeOfRead(sent wire.Sent, arrival shard.Instant) walltime.Span {
+	check := e.clockChecks.load()
+	now := clock.Now() // Read once, or a wait for the processor in between would date the read too early.
+	then := walltime.Exactly(e.dueBy(check, now) - shard.WallTime(now.Sub(arrival).Milliseconds()))
+	switch {
+	case check.Through >= arrival:
+	case check.Through < sent.Reading:
+		then.Latest = math.MaxInt64
+	case sent.Latest > arrival:
+		then.Latest += shard.WallTime(sent.Latest.Sub(arrival).Milliseconds())
+	}
+	return then
+}
+
 // dueBy returns the time by which reads wait for deletes. The vote is behind after a stop of the
-// monotonic clock (F5), so this machine's wall clock counts too until the others have answered
-// again. If it is wrong it only makes a read wait, since the primary decides.
-func (e *engine) dueBy(now shard.Instant) shard.WallTime {
+// monotonic clock (F5), and this machine's wall clock may be too. So the last one that another host
+// told counts until the vote is renewed. If it is wrong it only makes a read wait, since the primary decides.
+func (e *engine) dueBy(check core.ClockCheck, now shard.Instant) shard.WallTime {
 	voted := e.time.spanAt(now).Earliest
-	if stoppedAt := e.clockChecks.stoppedAt(); stoppedAt != 0 && now.Sub(stoppedAt) < firstVoteWait {
-		return max(voted, e.time.own())
+	if doubtedAt := max(check.StoppedAt, check.Pauses.SuspectAt); doubtedAt != 0 && now.Sub(doubtedAt) < firstVoteWait {
+		return max(voted, check.Told.At(now))
 	}
 	return voted
 }
 
-// outlive waits a while for the deletes of keys that are due, and returns what to finish next:
-// a response to fill again, or a refusal.
-func (r *reads) outlive(ctx context.Context, req *wire.Request, due [][]byte, deadline shard.Instant) *wire.Response {
+// outlive waits a while for the deletes of keys that are due, or to learn whether any are.
+// It returns what to finish next: a response to fill again, or a refusal.
+func (r *reads) outlive(ctx context.Context, req *wire.Request, due expiring, deadline shard.Instant) *wire.Response {
 	now := clock.Now()
-	if now >= deadline || ctx.Err() != nil {
-		return r.refuseDue(req)
-	}
-	// If the primary does not answer, its sweep may still get there.
-	until, errand := min(deadline, now.Add(syncset.Tick)), r.gates[req.Shard].errands.join(r.node, req.Shard, due)
-	waitFor(ctx, errand.done, until)
 	bound := freshness.Bound{MaxAge: shard.MaxAge, Arrival: now} // The read's own was met before.
-	select {
-	case <-errand.done:
-		if bound.After = errand.position; bound.After == 0 {
-			waitFor(ctx, nil, until)
+	switch {
+	case due.keys == nil:
+		if !r.node.engine.awaitClockCheck(ctx, due.unchecked, deadline) {
+			return r.refuse(req, wire.Refuse(wire.Stale, "%s hears from no other host, so it cannot tell whether a key of shard %d has expired", r.node.ID, req.Shard))
 		}
+	case now >= deadline || ctx.Err() != nil:
+		return r.refuseDue(req)
 	default:
+		bound.After = r.askForDeletes(ctx, req.Shard, due.keys, min(deadline, now.Add(syncset.Tick)))
 	}
-	if r.await(ctx, req.Shard, bound, deadline) != nil {
+	if refusal := r.await(ctx, req.Shard, bound, deadline); refusal != nil && due.keys == nil {
+		return r.refuse(req, refusal)
+	} else if refusal != nil {
 		return r.refuseDue(req)
 	}
 	return &wire.Response{Call: req.Call, Verb: req.Verb}
+}
+
+// askForDeletes returns a position past them. It returns zero only once the time is up, since the
+// sweep of a primary that does not answer may still get there.
+func (r *reads) askForDeletes(ctx context.Context, id shard.ID, keys [][]byte, until shard.Instant) shard.Position {
+	errand := r.gates[id].errands.join(r.node, id, keys)
+	waitFor(ctx, errand.done, until)
+	select {
+	case <-errand.done:
+		if errand.position == 0 {
+			waitFor(ctx, nil, until)
+		}
+		return errand.position
+	default:
+		return 0
+	}
 }
 
 func (r *reads) refuseDue(req *wire.Request) *wire.Response {

@@ -6,41 +6,79 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/core"
-	"github.com/cascade-kv/cascade/internal/knownbug"
+	"github.com/cascade-kv/cascade/internal/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/walltime"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// wokenEngine has just found that its monotonic clock stood still. Its last vote was on a time of day.
-func wokenEngine(now shard.Instant, voted shard.WallTime) *engine {
+// votedNode's last vote was on a time of day.
+func votedNode(now shard.Instant, voted shard.WallTime) *node {
 	var clocks walltime.Clock
 	clocks.Observe("a", voted, now, now)
 	clocks.Observe("b", voted, now, now)
 	clocks.Vote(now, voted)
-	e := &engine{}
-	e.time.publish(clocks.Reading, now)
-	e.clockChecks.publish(core.ClockCheck{StoppedAt: now})
-	return e
+	n := &node{}
+	n.reads.node = n
+	n.engine.time.publish(clocks.Reading, now)
+	return n
 }
 
 func TestAWokenNodeWaitsForKeysThatCameDueInItsPause(t *testing.T) {
-	now, deadline := clock.Now(), clock.Wall()-3000
-	e := wokenEngine(now, deadline-1000)
-	if by := e.dueBy(now); by < deadline {
-		t.Errorf("a read would show the key for another %d ms", deadline-by)
-	}
-	// A wall clock that is only wrong must not hold reads up for good.
-	if by := e.dueBy(now.Add(firstVoteWait)); by >= clock.Wall() {
-		t.Error("the node still goes by its own wall clock")
+	const pause = 4000
+	now, own := clock.Now(), clock.Wall()
+	for name, voted := range map[string]shard.WallTime{"its wall clock ran on": own - pause, "it stopped too": own} {
+		e, told := &votedNode(now, voted).engine, core.ToldTime{Wall: voted + pause, Asked: now, Heard: now}
+		for _, check := range []core.ClockCheck{{StoppedAt: now, Told: told}, {Pauses: peer.Pauses{SuspectAt: now}, Told: told}} {
+			if by := e.dueBy(check, now); by < told.Wall {
+				t.Errorf("%s: a read would show a key for another %d ms", name, told.Wall-by)
+			}
+			// A wall clock that is only wrong must not hold reads up for good.
+			if later := now.Add(firstVoteWait); e.dueBy(check, later) >= told.At(later) {
+				t.Errorf("%s: the node still goes by one host's wall clock", name)
+			}
+		}
 	}
 }
 
-func TestAWokenNodeWhoseWallClockStoppedTooWaitsForDueKeys(t *testing.T) {
-	bug := knownbug.Open(t, "woken-primary-shows-expired-key")
-	// The pause is in neither of this machine's clocks, so the true time is ahead of both.
-	const pause = 4 * time.Second
-	now, own := clock.Now(), clock.Wall()
-	if deadline := own + shard.WallTime(pause.Milliseconds()) - 500; wokenEngine(now, own).dueBy(now) < deadline {
-		bug.Error("a read would show a key that came due in the pause")
+// The read has its proof, but the node may have been paused since another host last answered.
+func TestAKeyWithADeadlineIsShownOnlyIfNoUnfoundStopCouldHaveEndedIt(t *testing.T) {
+	arrival, own := clock.Now(), clock.Wall()
+	before := arrival.Add(-time.Second)
+	for name, test := range map[string]struct {
+		checked shard.Instant
+		sent    wire.Sent
+		waits   bool
+	}{
+		"nobody has counted the time":         {before, wire.Untold, true},
+		"another host has answered since":     {arrival, wire.Untold, false},
+		"the client has counted no more":      {before, wire.Sent{Reading: before, Latest: arrival}, false},
+		"it has counted less than is left":    {before, wire.Sent{Reading: before, Latest: arrival.Add(time.Minute)}, false},
+		"it has counted past the deadline":    {before, wire.Sent{Reading: before, Latest: arrival.Add(2 * time.Hour)}, true},
+		"it began to count after that answer": {before, wire.Sent{Reading: before + 1, Latest: arrival}, true},
+	} {
+		n := votedNode(arrival, own)
+		n.engine.clockChecks.publish(core.ClockCheck{Through: test.checked})
+		req := wire.Request{Verb: wire.Get, Keys: [][]byte{[]byte("k")}, Sent: test.sent}
+		out := wire.Response{Rows: []shard.Row{{Version: 1}}}
+		if due := n.reads.expiring(&req, &out, arrival); due.holdsUp() {
+			t.Errorf("%s: a key without a deadline waits", name)
+		}
+		out.Rows[0].ExpiresAt = own + shard.WallTime(time.Hour.Milliseconds())
+		if due := n.reads.expiring(&req, &out, arrival); due.holdsUp() != test.waits || due.keys != nil {
+			t.Errorf("%s: got %+v", name, due)
+		}
+	}
+}
+
+// A Go client that was paused with the node has counted nothing, and its read takes no step.
+func TestAReadAfterALeapOfTheWallClockTrustsNoCount(t *testing.T) {
+	now := clock.Now()
+	n, req := votedNode(now, clock.Wall()), wire.Request{Sent: wire.Sent{Reading: now, Latest: now}}
+	for gain, want := range map[time.Duration]wire.Sent{-time.Minute: req.Sent, time.Minute: wire.Untold} {
+		n.engine.clockChecks.wallLead.Store(int64(clock.WallLead() - gain))
+		if got := n.reads.boundOf(&req, now).Sent; got != want {
+			t.Errorf("after a gain of %v, the read goes by %+v", gain, got)
+		}
 	}
 }

@@ -41,7 +41,7 @@ type engine struct {
 func (e *engine) start(fail func(error), c *core.Core) {
 	e.core, e.fail = c, fail
 	e.timer = time.AfterFunc(time.Hour, func() { e.step(func(*core.Core) { e.wakeAt = 0 }) })
-	e.finish(clock.Now())
+	e.finish(clock.Now(), 0)
 	e.takeMarks()
 }
 
@@ -88,13 +88,14 @@ func (e *engine) run(input func(*core.Core)) bool {
 		return false
 	}
 	now := clock.Now()
+	wallLead := clock.WallLead()
 	e.noteResuming(now)
 	e.core.Begin(now, e.time.own())
 	input(e.core)
 	if mark := e.mark.Swap(0); mark != 0 {
 		e.core.Synced(replica.Mark(mark))
 	}
-	e.finish(now)
+	e.finish(now, wallLead)
 	return true
 }
 
@@ -120,8 +121,8 @@ func (e *engine) rest(until, now shard.Instant) {
 	}
 }
 
-// finish ends a step, and unlocks the engine.
-func (e *engine) finish(now shard.Instant) {
+// finish ends a step that began with these readings, and unlocks the engine.
+func (e *engine) finish(now shard.Instant, wallLead time.Duration) {
 	e.clockChecks.publish(e.core.ClockCheck()) // Before this step's proofs let reads go.
 	next, err := e.core.End()
 	if e.core.Ticked() {
@@ -129,6 +130,7 @@ func (e *engine) finish(now shard.Instant) {
 	}
 	e.time.publish(e.core.TimeOfDay(), now)
 	e.sightings.publish(e.core.Sighting())
+	e.clockChecks.wallLead.Store(int64(wallLead))
 	if err != nil {
 		e.core = nil
 		e.fail(err)

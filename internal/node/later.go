@@ -83,18 +83,18 @@ func (c *client) readLater(inFrame *wire.Request, arrival shard.Instant) {
 			return
 		}
 		reads.fetch(req, out)
-		for due := c.sendLater(req, out, arrival); due != nil; {
+		for due := c.sendLater(req, out, arrival); due.holdsUp(); {
 			due = c.sendLater(req, reads.outlive(c.ctx, req, due, deadline), arrival)
 		}
 	}()
 }
 
 // sendLater finishes a read and sends its answer, unless that would show the keys that it returns.
-func (c *client) sendLater(req *wire.Request, out *wire.Response, arrival shard.Instant) (due [][]byte) {
+func (c *client) sendLater(req *wire.Request, out *wire.Response, arrival shard.Instant) (due expiring) {
 	c.later.Lock()
 	defer c.later.Unlock()
 	if c.awaitRoom() != nil || c.ctx.Err() != nil {
-		return nil
+		return due
 	}
 	_, due = c.node.reads.finish(req, out, arrival, func(out *wire.Response) { _ = c.send(out) })
 	return due

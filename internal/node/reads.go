@@ -94,6 +94,9 @@ func (g *gate) disproves(position shard.Position, at shard.Instant) bool {
 
 func (r *reads) boundOf(req *wire.Request, arrival shard.Instant) freshness.Bound {
 	sent := r.node.engine.sightings.last.Load().Apply(req.Sent, arrival)
+	if r.node.engine.clockChecks.leapUnseen() {
+		sent = wire.Untold // Whoever counted the time may have been paused too.
+	}
 	return freshness.Bound{After: req.After, MaxAge: req.MaxAge, Arrival: arrival, Sent: sent}
 }
 
@@ -121,7 +124,7 @@ func (r *reads) trySparing(req *wire.Request, arrival shard.Instant, out *wire.R
 func (r *reads) tryInto(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
 	r.hush.pull(arrival)
 	arena.Brief = true
-	if r.gates[req.Shard].judge(r.boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) || r.dueKeys(req, out, arrival) != nil {
+	if r.gates[req.Shard].judge(r.boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) || r.expiring(req, out, arrival).holdsUp() {
 		return false
 	}
 	r.meter.Read(req, arrival)
@@ -161,7 +164,7 @@ func (r *reads) Read(ctx context.Context, req *wire.Request, arrival shard.Insta
 	defer r.leave(req.Verb)
 	deadline := clock.Now().Add(maxReadWait)
 	out, due := r.finish(req, r.wait(ctx, req, arrival, nil), arrival, nil)
-	for due != nil {
+	for due.holdsUp() {
 		out, due = r.finish(req, r.outlive(ctx, req, due, deadline), arrival, nil)
 	}
 	return out
@@ -251,8 +254,8 @@ func (r *reads) wait(ctx context.Context, req *wire.Request, arrival shard.Insta
 }
 
 // finish is the part of Read that takes memory. In place of an answer that would show keys
-// which are due, it returns those, for outlive. Any other goes to send too, if there is one.
-func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (_ *wire.Response, due [][]byte) {
+// which may be due, it returns those, for outlive. Any other goes to send too, if there is one.
+func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (_ *wire.Response, due expiring) {
 	if out.Code == wire.OK && req.Verb != wire.Follow {
 		arena := &state.Arena{Sparing: true}
 		filled := r.fill(req, out, arena)
@@ -263,18 +266,18 @@ func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Inst
 			filled = r.fill(req, out, arena)
 		}
 		if filled {
-			due = r.dueKeys(req, out, arrival)
+			due = r.expiring(req, out, arrival)
 		} else if out.Code == wire.OK {
 			out = r.refuse(req, wire.Refuse(wire.Stale, "%s cannot read its copy of shard %d", r.node.ID, req.Shard))
 		}
 	}
-	if due != nil {
+	if due.holdsUp() {
 		return nil, due
 	}
 	if send != nil {
 		send(out)
 	}
-	return out, nil
+	return out, due
 }
 
 // await waits until a copy meets a bound, and otherwise says how it falls short.

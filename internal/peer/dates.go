@@ -40,6 +40,20 @@ func (p *Peer) noticeStop(read shard.Instant) {
 	}
 }
 
+// NoticeLeap takes what this machine's wall clock has gained on its monotonic one since the last
+// step. It may only have been set. But if the peers were paused too, nothing else shows the stop.
+func (l *Local) NoticeLeap(gainMillis int64) {
+	if gainMillis > freshness.OutrunBy.Milliseconds() {
+		l.LeaptAt = l.Now
+	}
+	if gainMillis >= longStop.Milliseconds() {
+		l.Pauses.SuspectAt = l.Now
+	}
+}
+
+// SteadySince returns the time before which no proof may be anchored that serves a read (F5).
+func (l *Local) SteadySince() shard.Instant { return max(l.StoppedAt, l.LeaptAt) }
+
 // TimedSince returns the time from which the peer's next answer shows any stop of this node's
 // clock. It reports false if there is nothing to compare that answer with.
 func (p *Peer) TimedSince() (shard.Instant, bool) {

@@ -33,7 +33,9 @@ type Local struct {
 	Paused  time.Duration // In all, since the start.
 	// StoppedAt is when a peer's clock last showed that this node's had stood still (F5).
 	StoppedAt shard.Instant
-	Pauses    Pauses
+	// LeaptAt is when its own wall clock last gained on it, which may mean the same.
+	LeaptAt shard.Instant
+	Pauses  Pauses
 	// Disk is as of its last change of Space or Stalled.
 	Disk wire.DiskStatus
 }

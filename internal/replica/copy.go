@@ -116,9 +116,9 @@ func (c *Copy) countProofs() {
 func (c *Copy) Proven() shard.Instant { return c.Proofs.Newest().At }
 
 // Date returns what is certain about that time (F4). It has no anchor if nothing is, or if
-// the node's own clock is known to have stopped since (F5).
+// the node's own clock seems to have stopped since (F5).
 func (c *Copy) Date() freshness.Date {
-	if date := c.Proofs.Newest().Date; date.Anchor != 0 && date.Anchor >= c.host.StoppedAt {
+	if date := c.Proofs.Newest().Date; date.Anchor != 0 && date.Anchor >= c.host.SteadySince() {
 		return date
 	}
 	return freshness.Date{At: c.Proven()}

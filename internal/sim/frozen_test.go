@@ -139,26 +139,28 @@ func TestR6QuickReadsNeedAnyOtherHostAndNoPrimary(t *testing.T) {
 
 // The follower asks its neighbour for the time, and that one's clock has stood still for as long.
 func TestP4HoldsWhenTwoMachinesArePausedTogether(t *testing.T) {
-	for name, walls := range map[string]string{"the wall clocks run on": "", "they stop too": "wall f1 -10s \n wall f2 -10s"} {
-		t.Run(name, func(t *testing.T) {
-			tellOfBug(t, "two-machines-paused-together", `
-				cluster
-				put k=old                => confirmed
-				advance 1s
-				get f1 k redis           => old
-				get f2 k redis           => old
-				freeze f1,f2
-				cut f1,f2 a,b,c
-				advance 2s
-				put k=new                => confirmed
-				advance 8s
-				`+walls+`
-				resume f1,f2
-				get f1 k 0s redis        => STALE
-			`, `
-				get f1 k redis           => !old
-				get f2 k redis           => !old
-			`)
-		})
-	}
+	const pause = `
+		cluster
+		put k=old                => confirmed
+		advance 1s
+		get f1 k redis           => old
+		get f2 k redis           => old
+		freeze f1,f2
+		cut f1,f2 a,b,c
+		advance 2s
+		put k=new                => confirmed
+		advance 8s
+	`
+	const wake = `
+		resume f1,f2
+		get f1 k 0s redis        => STALE
+	`
+	const reads = `
+		get f1 k redis           => !old
+		get f2 k redis           => !old
+	`
+	t.Run("the wall clocks run on", func(t *testing.T) { tell(t, pause+wake+reads) })
+	t.Run("they stop too", func(t *testing.T) {
+		tellOfBug(t, "two-machines-paused-together", pause+"wall f1 -10s \n wall f2 -10s"+wake, reads)
+	})
 }

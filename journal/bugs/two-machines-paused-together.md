@@ -12,10 +12,12 @@ No fix exists that lets a follower answer by itself. Take the machines that hear
 every clock, while the rest takes over and confirms a write. Once they wake, they have the same state, clocks and messages as in a run with no pause, so they give the same answer. To be safe, every read
 must therefore hear from machines without which nothing commits, such as the whole sync set, or one member and most of the control store. That is a round as for age 0, and it stops when a follower is cut from them, where it is promised to go on for 5 s.
 
-Asking more hosts only takes a larger pause. Distrusting proofs after a jump of the wall clock would help where that clock has run on, or is put right before the node wakes. That was not built, and the story has both cases.
+Asking more hosts only takes a larger pause. So the bug is closed only where some clock has run on. A node whose own wall clock gains over 0.1 s on its monotonic one now drops its proofs, as if a peer had shown a stop.
+A Go client's read notices that gain before the next step does. The tester's case then gave no old value in 6 runs, where it had in 4. The cost is a round after each such step of a wall clock, and a follower
+that is cut off just then refuses reads at once. What is left is a pause after which both clocks of both machines are still behind. The story has both cases.
 
 Lives can be short as well. Say that a shard has only two hosts, that both are paused for 3 s, and that only the primary's wall clock is put right. The primary sees just what it would if its own clock had been
 set 3 s ahead. It goes by the other, and a key that is then set ends 3 s early once that one is put right too. Going by its own would let one clock that is a year ahead add a year to lives, which is promised not to
 happen. A third host breaks the tie. If the wall clocks of most hosts stay behind, the vote is behind with them.
 
-`TestP4HoldsWhenTwoMachinesArePausedTogether` and `TestW3TwoHostsThatArePausedTogetherShortenNoLife` show it, and are expected to fail.
+`TestP4HoldsWhenTwoMachinesArePausedTogether` and `TestW3TwoHostsThatArePausedTogetherShortenNoLife` show what is left, and are expected to fail. `TestAReadAfterALeapOfTheWallClockTrustsNoCount` covers the Go client's read.

@@ -1,15 +1,15 @@
 # A node that woke from a pause of its clock showed keys after their deadline
 
-Status: open.
+Status: fixed.
 
-The tester of clocks paused a primary with its monotonic clock. Plain reads that were sent after a key's deadline then showed the key, in about half of the rounds, and late by up to the pause.
+**Found by** the tester of clocks.
 
-A read judges deadlines by the last vote on the time, which the monotonic clock carries on. It waited for a new proof, but that can come before a new vote.
+**How it showed.** A primary was paused with its monotonic clock. Plain reads that were sent after a key's deadline then showed the key, in about half of the rounds, and late by up to the pause.
 
-For 2 s after it finds such a stop (F5), a node now also waits for the delete of any key that its own wall clock calls due. The primary still decides, so a wrong wall clock costs only that wait.
-The tester's script then showed nothing in 24 rounds, and `TestAWokenNodeWaitsForKeysThatCameDueInItsPause` covers the rule.
+**Cause.** A read judges deadlines by the last vote on the time, which the monotonic clock carries on. It waited for a new proof, but that can come before a new vote. A first fix went by the node's own wall clock once the stop was found. That missed a wall clock which had stopped too, and a proof that came before the stop was found.
 
-By reading, the race remains if the pause stopped the wall clock too, or if a proof comes before anything has shown the stop. Every read of a key with a deadline would have to wait for a vote from after
-its arrival, as a held write does. That was not tried.
+**Fix.** A read shows a key with a deadline only if no unfound stop could have ended it. A Go client's count of time shows that for most keys. Any other read waits until another host has answered a ping sent after it came. For 2 s after a stop, reads also go by the wall clock in the last such answer. The primary still decides, so a wrong one costs only a wait. The tester's three cases then showed nothing in 24 rounds.
 
-`TestAWokenNodeWhoseWallClockStoppedTooWaitsForDueKeys` is expected to fail.
+**Cost.** A plain Redis read of a key with a deadline waits for a ping to the nearest host after its proof, which reads in hand share. A stop under 0.1 s is not found, so if the wall clock stops too, a key can show that much too long until two hosts have answered.
+
+**Test.** `TestAKeyWithADeadlineIsShownOnlyIfNoUnfoundStopCouldHaveEndedIt` and `TestAWokenNodeWaitsForKeysThatCameDueInItsPause`.
