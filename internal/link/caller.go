@@ -8,10 +8,13 @@ import (
 
 // Caller is what the kernel knows of the other end of a connection, whatever is still unread.
 type Caller struct {
-	Gone bool          // It has closed or reset the connection.
-	Trip time.Duration // The quickest so far. An average would count delayed acknowledgements.
+	Gone  bool          // It has closed or reset the connection.
+	Reset bool          // It can no longer read either.
+	Trip  time.Duration // The quickest so far. An average would count delayed acknowledgements.
 	// Unanswered is the time since it was last sent anything, or else since it connected.
 	Unanswered time.Duration
+	Silent     time.Duration // Since its last bytes came.
+	Full       bool          // It has yet to make room for what it was sent.
 }
 
 // CallerOf returns the zero Caller where the kernel does not tell.

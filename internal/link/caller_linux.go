@@ -13,6 +13,9 @@ func askKernel(fd int) Caller {
 	}
 	return Caller{
 		Gone:       info.State != unix.BPF_TCP_ESTABLISHED,
+		Reset:      info.State == unix.BPF_TCP_CLOSE,
+		Silent:     time.Duration(info.Last_data_recv) * time.Millisecond,
+		Full:       info.Notsent_bytes > 0,
 		Trip:       time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, // Min_rtt is all ones before any sample.
 		Unanswered: time.Duration(info.Last_data_sent) * time.Millisecond,
 	}

@@ -15,7 +15,8 @@ import (
 // may still be in this node's socket, or in the network, and must not run over the later ones.
 // A Redis command has no deadline, so the node goes by what its kernel knows of the client.
 // But a client may also close its sending half right after its commands and still mean them, as
-// nc and ioredis do. So a hang-up counts only if the node or the connection has stood still.
+// nc and ioredis do. So a hang-up counts only if the node or the connection has stood still,
+// or if the client has timed out, for which see timeouts.go.
 
 const (
 	// longGap is less than any stock client's timeout. So the connection has stood still for that
@@ -52,6 +53,7 @@ var (
 type presence struct {
 	socket net.Conn
 	pauses *pauses
+	patience
 
 	movedAt  shard.Instant // When it last took input, started commands or sent replies.
 	gap      bool          // It has stood still since the last write.
@@ -67,7 +69,7 @@ type presence struct {
 
 func newPresence(socket net.Conn, p *pauses) presence {
 	now, queued := clock.Now(), link.CallerOf(socket).Unanswered
-	return presence{socket: socket, pauses: p, movedAt: now, checkedTo: now.Add(-queued), late: queued > longGap}
+	return presence{socket: socket, pauses: p, patience: patience{batchAt: now}, movedAt: now, checkedTo: now.Add(-queued), late: queued > longGap}
 }
 
 func (p *presence) look() {
@@ -99,9 +101,10 @@ func (c *conn) fenceAbandoned(first offset) {
 
 func (c *conn) gaveUp(first offset) bool {
 	p := &c.presence
-	gone := link.CallerOf(p.socket).Gone
+	caller, quit := p.ask()
+	gone := caller.Gone
 	switch {
-	case gone && first < p.held:
+	case quit || gone && first < p.held:
 		return true
 	case gone && !p.sighted:
 		if p.sighted = c.learnOfHiddenPause(c.server.opts.Timeout); !p.sighted {
@@ -139,11 +142,15 @@ func (c *conn) learnOfHiddenPause(patience time.Duration) bool {
 	return check(ctx)
 }
 
+func hangUpWait(caller link.Caller, least time.Duration) time.Duration {
+	return min(max(2*caller.Trip, minHangUpWait, least), maxHangUpWait)
+}
+
 // awaitHangUp reports whether a hang-up has come, or follows the input that was held up.
 func (c *conn) awaitHangUp(r reach) bool {
 	s, began := &c.stream, clock.Now()
 	caller := link.CallerOf(s.socket)
-	wait := min(max(2*caller.Trip, minHangUpWait, r.quiet), maxHangUpWait)
+	wait := hangUpWait(caller, r.quiet)
 	start, waited := s.cursor(), time.Duration(0)
 	for more := caller.Trip > 0; more && !caller.Gone; caller = link.CallerOf(s.socket) {
 		c.pause()

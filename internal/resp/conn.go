@@ -119,7 +119,7 @@ func (c *conn) awaitBatch() error {
 // runBatch starts every whole command that has arrived.
 func (c *conn) runBatch() {
 	c.cutOff = c.view.owners != nil && c.view.owners.CutOff()
-	c.presence.look()
+	c.presence.beginBatch(c.stream.filled || c.stream.backlog.size() > 0)
 	c.stamp()
 	c.repliedAt, c.held.free, c.batchCommands = c.view.arrival, c.server.readLimit(), 0
 	defer c.turn.End()

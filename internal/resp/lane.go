@@ -39,9 +39,9 @@ type lane struct {
 	readOutage *wire.Refusal
 }
 
-func (l *lane) run() { l.runJobs(l.jobs) }
+func (l *lane) run() { l.runJobs(l.jobs, slices.ContainsFunc(l.jobs, (*job).writes)) }
 
-func (l *lane) runJobs(jobs []*job) {
+func (l *lane) runJobs(jobs []*job, mayYield bool) {
 	together := l.blocker == nil && l.readOutage == nil // Until it has failed once.
 	for len(jobs) > 0 {
 		if l.held.lacksRoom() {
@@ -63,7 +63,10 @@ func (l *lane) runJobs(jobs []*job) {
 			continue
 		}
 		l.fenceFailed(jobs[:n])
-		jobs = jobs[n:]
+		if jobs = jobs[n:]; mayYield && len(jobs) > 0 && !l.fence.covers(jobs[0].at) && l.client.yield() {
+			(&result{refusal: errNoRoom}).deal(jobs)
+			return
+		}
 	}
 }
 
@@ -116,10 +119,10 @@ func (l *lane) fenceFailed(jobs []*job) {
 	failure := jobs[first].result.refusal
 	if failure.Code != wire.Unknown {
 		if adder := slices.IndexFunc(jobs, (*job).adds); adder > first && failure.TakesDeletes() {
-			l.runJobs(jobs[:adder])
+			l.runJobs(jobs[:adder], false)
 			jobs = jobs[adder:]
 		}
-		l.runJobs(slices.DeleteFunc(slices.Clone(jobs), (*job).writes))
+		l.runJobs(slices.DeleteFunc(slices.Clone(jobs), (*job).writes), false)
 	}
 	l.fence = fenceBehind(failure)
 }
@@ -258,6 +261,9 @@ func (l *lane) obstacle(ctx context.Context) *wire.Refusal {
 	}
 	if l.client.interrupted() {
 		return errPaused
+	}
+	if l.client.quitMeanwhile() {
+		return errHungUp
 	}
 	for _, earlier := range []*lane{l.blocker, l} {
 		if earlier == nil {

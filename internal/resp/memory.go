@@ -219,9 +219,10 @@ func (c *conn) forgetAnswers() {
 func (c *conn) forgetCommand() { c.parser.args, c.request = nil, wire.Request{} }
 
 // runWindow runs jobs and writes their replies. If it lacks room for all the answers, it
-// goes on in passes of as many jobs as last fitted.
+// goes on in passes of as many jobs as last fitted. A slow pipeline goes in passes too: see yield.
 func (c *conn) runWindow(w *window) {
 	c.unanswered = len(w.jobs)
+	defer func() { c.release(w.reserved) }()
 	for jobs, stride := w.jobs, len(w.jobs); ; {
 		pass := jobs[:min(stride, len(jobs))]
 		if w.mixed {
@@ -229,15 +230,18 @@ func (c *conn) runWindow(w *window) {
 		} else {
 			c.readInOrder(pass)
 		}
-		c.release(w.reserved)
-		w.reserved = 0
+		yielded := c.presence.yielded
+		if c.presence.yielded = false; !yielded || c.held.lacking || c.held.read > crowdedReadBytes { // It may wait for its client.
+			c.release(w.reserved)
+			w.reserved = 0
+		}
 		answered := c.answer(jobs)
 		lacking := c.held.lacking
 		if jobs, c.held.lacking = jobs[answered:], false; len(jobs) == 0 || c.done {
 			c.unload()
 			return
 		}
-		if stride *= 2; lacking {
+		if stride = min(2*stride, len(jobs)); lacking {
 			stride = max(answered, 1)
 			c.shared.end()
 		}
@@ -245,6 +249,10 @@ func (c *conn) runWindow(w *window) {
 			c.sendLarge()
 		} else {
 			c.unload()
+		}
+		if yielded {
+			c.probe()
+			c.fenceAbandoned(jobs[0].at)
 		}
 		if answered == 0 {
 			c.borrow(min(c.held.usual*jobs[0].rows(), shard.MaxBatchBytes))
