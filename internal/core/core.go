@@ -63,7 +63,6 @@ type Core struct {
 	scratch      scratch
 	feeder       feeder
 	lookouts     lookouts
-	floor        shard.Epoch // See Seal.
 	seats        map[shard.ID]shard.Seats
 
 	bootedAt   shard.Instant
@@ -91,12 +90,12 @@ type unit struct {
 
 // New replays the log, and returns a Core in its first step. Call End next.
 func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
-	host := &replica.Host{World: o.World, Local: peer.Local{Self: o.Self, Now: now, AwokeAt: now}, Wall: wall}
+	host := &replica.Host{World: o.World, Local: peer.Local{Self: o.Self, Now: now, AwokeAt: now}, Wall: wall, Floor: o.Floor}
 	host.Layout, host.Peers = o.Layout, peer.NewTable(&host.Local, o.World.Network)
 	c := &Core{
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.Gather, syncset.DefaultGather), cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
 		trees: tree.NewNode(host, o.Release),
-		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, floor: o.Floor, disposal: o.Disposal,
+		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, disposal: o.Disposal,
 		answered: o.Answered, adopted: o.Adopted, bootedAt: now, seats: map[shard.ID]shard.Seats{},
 	}
 	maps.Copy(c.seats, o.Seats)
@@ -224,7 +223,7 @@ func (c *Core) Adopt(config shard.Config) {
 }
 
 func (c *Core) adopt(config shard.Config) {
-	if u := c.unit(config.Shard); u != nil && config.Epoch >= c.floor && u.copy.Adopt(config) {
+	if u := c.unit(config.Shard); u != nil && config.Epoch >= c.host.Floor && u.copy.Adopt(config) {
 		c.seats[config.Shard] = c.seats[config.Shard].With(config)
 		if u.reconfigure(); c.adopted != nil {
 			c.adopted(config)

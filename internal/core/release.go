@@ -126,7 +126,7 @@ func (c *Core) considerRelease(u *unit, from *peer.Peer, m wire.Message) {
 // FateOf is replica.Copy.Fate. Nothing of a copy may be destroyed before it is asked (S15).
 func (c *Core) FateOf(id shard.ID, next shard.Point) replica.Fate {
 	if u := c.unit(id); u != nil {
-		return u.copy.Fate(next, c.floor)
+		return u.copy.Fate(next, c.host.Floor)
 	}
 	return replica.Continued
 }

@@ -34,7 +34,7 @@ func (c *Core) rereadConfigs() {
 	for _, u := range c.units {
 		id := u.copy.ID
 		stale := due && host.Now.Sub(max(u.copy.Proven(), host.AwokeAt)) > unprovenAfter
-		stale = stale || due && u.copy.Config().Epoch < c.floor
+		stale = stale || due && u.copy.Config().Epoch < c.host.Floor
 		first := firstDue && u.copy.Config().Epoch == 0 && slices.Contains(host.Layout.Homes[id].Members, host.Self.Node)
 		if stale || first {
 			host.Control.Read(id)

@@ -18,8 +18,8 @@ type logEnd struct {
 // never take effect through it, so a rebuild can rely on what it reports. Its
 // shards carry on under the configs that they have.
 func (c *Core) Seal(floor shard.Epoch) {
-	if floor > c.floor {
-		c.floor, c.reread = floor, reread{}
+	if floor > c.host.Floor {
+		c.host.Floor, c.reread = floor, reread{}
 		for _, u := range c.units {
 			c.syncIfSealed(u)
 		}
@@ -29,7 +29,7 @@ func (c *Core) Seal(floor shard.Epoch) {
 // syncIfSealed keeps a copy's log durable until the rebuild has given it a config,
 // since that may name a follower as a member.
 func (c *Core) syncIfSealed(u *unit) {
-	if u.copy.Config().Epoch < c.floor && u.copy.Last() != u.sealedEnd.point {
+	if u.copy.Config().Epoch < c.host.Floor && u.copy.Last() != u.sealedEnd.point {
 		u.sealedEnd = logEnd{u.copy.Last(), c.host.Log.End()}
 		c.host.Log.Sync()
 	}
@@ -37,11 +37,11 @@ func (c *Core) syncIfSealed(u *unit) {
 
 // unsynced reports that a copy waits for a rebuild, and that a power loss could shorten its log.
 func (c *Core) unsynced(u *unit) bool {
-	return u.copy.Config().Epoch < c.floor && (u.copy.Last() != u.sealedEnd.point || c.synced < u.sealedEnd.mark)
+	return u.copy.Config().Epoch < c.host.Floor && (u.copy.Last() != u.sealedEnd.point || c.synced < u.sealedEnd.mark)
 }
 
 // Floor returns the highest floor given to Seal.
-func (c *Core) Floor() shard.Epoch { return c.floor }
+func (c *Core) Floor() shard.Epoch { return c.host.Floor }
 
 // Highest returns the highest epoch that the node has seen for a shard (S3).
 func (c *Core) Highest(id shard.ID) shard.Epoch {

@@ -34,7 +34,7 @@ func (c *Core) seatsOf(u *unit) shard.Seats {
 // from before the node freed it. An earlier release may have filled it since, and left no record.
 func (c *Core) noteIfRefilled(held *replica.Copy) {
 	seats, recorded := c.seats[held.ID]
-	if last := held.Last(); last.Epoch < c.floor && (last.Position == 0 || !recorded) {
+	if last := held.Last(); last.Epoch < c.host.Floor && (last.Position == 0 || !recorded) {
 		seats.Refilled = true
 		c.seats[held.ID] = seats
 	}
@@ -42,7 +42,7 @@ func (c *Core) noteIfRefilled(held *replica.Copy) {
 
 // past is a sealed copy's part in a rebuild of the control store. It is nil once that has given it a config.
 func (c *Core) past(u *unit) *wire.Past {
-	if u.copy.Config().Epoch >= c.floor {
+	if u.copy.Config().Epoch >= c.host.Floor {
 		return nil
 	}
 	return &wire.Past{Seats: c.seatsOf(u), Intent: c.host.Witness.Intent(u.copy.ID)}

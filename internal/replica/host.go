@@ -69,6 +69,7 @@ type Host struct {
 	// StoreHeardAt is when the control store last answered a read or a swap.
 	StoreHeardAt shard.Instant
 	StoreRestart shard.Restart // Its last that the node has heard of (S10).
+	Floor        shard.Epoch   // Of its last rebuild that the node has heard of.
 	// Changed lists the copies that have something to send, apply or publish.
 	Changed []*Copy
 	// Err is the first failure of the disk. The node says nothing more after it.

@@ -98,12 +98,7 @@ func (r *rebuilder) look() {
 		return
 	}
 	if s.lost {
-		s.lost, s.floor, s.inQuestion = false, s.floor+epochGap, 0
-		clear(s.watermarks)
-		r.logf("the store gets the floor %d", s.floor)
-		for _, t := range r.truths {
-			s.forgotten[t.id] = shard.Config{Shard: t.id}
-		}
+		s.reset()
 	}
 	answers, floor, stopped := survey.New(r.layout), s.floor, true
 	for _, n := range r.nodes {
@@ -119,6 +114,16 @@ func (r *rebuilder) look() {
 		})
 	}
 	r.after(surveyTime+time.Millisecond, func() { r.judge(answers, floor, stopped) })
+}
+
+// reset begins a rebuild.
+func (s *store) reset() {
+	s.lost, s.floor, s.inQuestion = false, s.floor+epochGap, 0
+	clear(s.watermarks)
+	s.cluster.logf("the store gets the floor %d", s.floor)
+	for _, t := range s.cluster.truths {
+		s.forgotten[t.id] = shard.Config{Shard: t.id}
+	}
 }
 
 // judge stores each config that two looks in a row agree on.

@@ -121,6 +121,7 @@ var commands = map[string]func(s *story, args []string){
 	"rehost":             func(s *story, args []string) { s.rehost(s.named(args[0])[0], s.named(args[1])[0]) },
 	"holders":            (*story).setHolders,
 	"restart-store":      (*story).restartStore,
+	"reset-store":        (*story).resetStore,
 	"recover":            func(s *story, _ []string) { s.trustLoneMember(0) },
 	"trust-lone-members": func(s *story, _ []string) { s.store.trustsAll = true },
 	"count-probes":       func(s *story, _ []string) { s.network.counting = true },

@@ -168,6 +168,8 @@ func (s *story) nodeFact(n *node, name string) string {
 		return n.status(0).Problem
 	case "caught-up": // A rebuild of the store may trust its disk.
 		return yesNo(n.process.core.Proven(), "yes", "no")
+	case "roster": // As its disk has it.
+		return nameList(n.disk.intents[0].Roster.Nodes)
 	case "serving":
 		return yesNo(n.status(0).Serving, "yes", "no")
 	case "installs": // Since its start.

@@ -34,3 +34,9 @@ func (s *story) restartStore(args []string) {
 		return len(history) - s.number(args[0])
 	})
 }
+
+// resetStore is the command `reset-store`. A rebuild begins: the store gets a floor, and holds no config.
+func (s *story) resetStore([]string) {
+	s.restartStore(nil)
+	s.store.reset()
+}

@@ -31,13 +31,15 @@ func (s *Set) witnessList() (nodes []shard.NodeID, known bool) {
 }
 
 // roster returns what an intent must say of the shard's holders. That is nothing if they are all witnesses already.
+// Nor does a config that waits for a rebuild name any. It takes no swap, and the rebuild's layout may lack holders
+// that the saved roster has, although its version is higher.
 func (s *Set) roster() shard.Roster {
 	epoch, holders := s.copy.Config().Epoch, s.host.Layout.Holders(s.copy.ID)
 	isNew := func(node shard.NodeID) bool { _, found := slices.BinarySearch(s.list.nodes, node); return !found }
 	switch declared := s.declaration.intent; {
 	case declared.Epoch == epoch && slices.Equal(declared.Roster.Nodes, holders):
 		return declared.Roster
-	case s.list.epoch == epoch && !slices.ContainsFunc(holders, isNew):
+	case epoch < s.host.Floor, s.list.epoch == epoch && !slices.ContainsFunc(holders, isNew):
 		return shard.Roster{}
 	}
 	return shard.Roster{Layout: s.host.Layout.Version, Nodes: holders}
