@@ -13,6 +13,7 @@ import (
 var (
 	errOverruled   = errors.New("another run has taken this restore over, so this one changes nothing more")
 	errOtherBackup = errors.New("the cluster holds an unfinished restore of another backup; finish that with --resume, or restore into a new cluster")
+	errNeverLocked = errors.New("an earlier release began this restore and locked nothing, so going on could bring deleted keys back; restore into a new cluster")
 )
 
 // lock is a shard's shard.RestoreLock as one run last saw or wrote it. Every write of the run checks that
@@ -44,7 +45,7 @@ func (l *lock) intact() bool { return l.seen == l.Generation }
 func (l *lock) lostBelow() bool { return l.seen != 0 && l.seen < l.Generation }
 
 // opened reports, of a restore that has begun, that the shard has lost its lock: at the end, or in an accepted loss. It may be in use
-// and so gets no more rows, which could undo a delete. Either came with a generation. Without one, an earlier release has not locked it yet.
+// and so gets no more rows, which could undo a delete. Either came with a generation. Without one, an earlier release never locked it.
 func (l *lock) opened() bool { return l.Bare || l.version == 0 && l.seen != 0 }
 
 func conflicts(err error) bool {

@@ -260,12 +260,33 @@ func TestARestoreRefusesNodesOfAnEarlierRelease(t *testing.T) {
 	wantError(t, checkReleases(answers), "old runs an earlier release")
 }
 
-func TestARestoreWithoutLocksGoesOnFromItsMarker(t *testing.T) {
+// Release 99a3844 locked nothing, and stored rows ahead of its count.
+func TestARestoreWithoutLocksUndoesNoDelete(t *testing.T) {
 	e := newEmptied(t)
 	r, err := e.newRestore(t.Context(), e.dir)
 	must(t, err)
-	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: []byte("1")}))
-	delete(e.rows, string(e.key(0))) // It was stored, and has been deleted since.
+	count := func(rows string) {
+		must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: []byte(rows)}))
+	}
+	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: e.key(0), Value: []byte("old")}))
+	for _, c := range []struct{ rows, want string }{{"1", "locked nothing"}, {"0", "already has data"}} {
+		count(c.rows) // The other rows were stored too, and have been deleted since.
+		_, err = e.Restore(t.Context(), e.dir, true)
+		wantError(t, err, c.want)
+	}
+	exported(t, e.Cluster).mustEqual(t, table{string(e.key(0)): {value: "old"}})
+
+	e.deleteAll(t)
+	count("0") // An empty cluster is restored as any other.
+	e.resume(t)
+}
+
+func TestARestoreWithoutLocksThatHasEveryRowEnds(t *testing.T) {
+	e := newEmptied(t)
+	r, err := e.newRestore(t.Context(), e.dir)
+	must(t, err)
+	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: []byte("3")}))
+	clear(e.rows) // They have been deleted since.
 	e.resume(t)
 }
 

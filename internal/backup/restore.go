@@ -156,13 +156,13 @@ func (r *restore) claim(ctx context.Context, resume bool) (begun bool, occupied,
 	if begun = marker.Version != 0; !resume && (begun || head.version != 0) {
 		return false, nil, unfinished(errors.New("the cluster holds a part of this backup"))
 	}
-	if !begun && resume {
-		if begun, err = r.anyRenewed(ctx); err != nil {
+	if resume {
+		if begun, err = r.hasBegun(ctx, begun); err != nil {
 			return false, nil, err
 		}
 	}
 	if !begun {
-		if occupied, err = r.findRow(ctx); err != nil || occupied != nil && head.version == 0 {
+		if occupied, err = r.findRow(ctx); err != nil || occupied != nil && head.version == 0 && marker.Version == 0 {
 			return false, nil, cmp.Or(err, occupied)
 		}
 	}
@@ -194,19 +194,32 @@ func (r *restore) readMarker(ctx context.Context, id shard.ID) (shard.Op, error)
 	return shard.Unchanged(r.marker, rows[0].Version, at), nil
 }
 
-// anyRenewed shows that the restore has begun, even if an accepted loss has taken its marker.
-func (r *restore) anyRenewed(ctx context.Context) (bool, error) {
-	var renewed atomic.Bool
+// hasBegun reports that every shard has been locked. A renewal shows that, even if an accepted loss has taken the marker.
+// An earlier release wrote the marker first. If it has counted rows in open shards, more rows could undo a delete.
+func (r *restore) hasBegun(ctx context.Context, marked bool) (bool, error) {
+	var renewed, open atomic.Bool
 	err := eachShardBy(ctx, r.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
 		l, err := r.readLock(ctx, id)
-		if err == nil && l.version != 0 && l.seen >= l.Generation {
-			renewed.Store(true)
-		} else if errors.Is(err, errOtherBackup) {
+		switch {
+		case errors.Is(err, errOtherBackup):
 			return nil
+		case err != nil:
+		case l.version == 0 && !l.opened():
+			open.Store(true)
+		case l.version != 0 && l.seen >= l.Generation:
+			renewed.Store(true)
 		}
 		return err
 	})
-	return renewed.Load(), err
+	switch {
+	case err != nil:
+		return false, err
+	case !open.Load():
+		return marked || renewed.Load(), nil
+	case r.through > 0 && r.through < r.rows:
+		return false, errNeverLocked
+	}
+	return r.through > 0, nil
 }
 
 // finish stores the rows that are missing, and opens the shards.

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** Those nodes ignore a lock that is written in the current generation, and nothing checked their release. A missing lock was also taken for a loss.
 
-**Fix.** `restore` refuses a cluster in which a node of an earlier release answers. A restore without locks goes on from its marker. Keys beyond it still come back if they were deleted meanwhile, since `99a3844` locked nothing and a delete leaves no trace.
+**Fix.** `restore` refuses a cluster in which a node of an earlier release answers. A restore without locks [is refused](unlocked-restore-revives-keys.md), unless it has every row.
 
 **Cost.** An unfinished restore must be finished before the upgrade, or after all of it.
 
-**Test.** `TestARestoreRefusesNodesOfAnEarlierRelease` and `TestARestoreWithoutLocksGoesOnFromItsMarker`.
+**Test.** `TestARestoreRefusesNodesOfAnEarlierRelease` and `TestARestoreWithoutLocksThatHasEveryRowEnds`.
