@@ -50,7 +50,10 @@ func doubt(before, now evidence, age time.Duration) error {
 	}); len(silent) > 0 {
 		return fmt.Errorf("%s did not answer", names(silent))
 	}
-	if slices.ContainsFunc(before.silent, func(n shard.NodeID) bool { return now.Status[n] == nil }) {
+	// A member that has come back since has cut its tail, and could not know whether that was confirmed.
+	if slices.ContainsFunc(before.silent, func(n shard.NodeID) bool {
+		return now.Status[n] == nil || before.Status[n] == nil && before.wasLastListed(n)
+	}) {
 		return fmt.Errorf("%s did not answer", names(before.silent))
 	}
 	primary := now.primary()

@@ -50,6 +50,7 @@ func TestNoLossIsReportedOnlyOnceEveryCopyAgrees(t *testing.T) {
 	for want, change := range map[string]func(before, now scene){
 		"":                    func(_, _ scene) {},
 		"d did not answer":    func(_, now scene) { now.silence("d") },
+		"b did not answer":    func(before, _ scene) { before.remember(); before.silence("b") },
 		"d has found":         func(_, now scene) { now["d"].Store.Conflicts = 1 },
 		"e has found":         func(_, now scene) { now["e"].Counts.Alarms = 1 },
 		"d has yet to":        func(_, now scene) { now["d"].Copies[0].Age = time.Minute },

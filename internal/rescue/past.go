@@ -38,6 +38,29 @@ func (e evidence) wasLastListed(node shard.NodeID) bool {
 	return slices.ContainsFunc(e.past, func(s shard.Seat) bool { return s.Node == node && s.Epoch == last })
 }
 
+// lone returns a restarted member of the last remembered config whose only fellows are silent, or "".
+// Only those could show that its disk has gone back (S9).
+func (e evidence) lone() shard.NodeID {
+	members := e.lastMembers()
+	answering := slices.DeleteFunc(slices.Clone(members), func(m shard.Member) bool { return e.Status[m.Node] == nil })
+	outdated := slices.ContainsFunc(e.copies, func(c Copy) bool { return c.Last.Epoch > e.lastEpoch() })
+	if outdated || len(answering) != 1 || len(members) == 1 || e.Status[answering[0].Node].Boot == answering[0].Boot {
+		return ""
+	}
+	return answering[0].Node
+}
+
+// lastMembers returns the runs that the last remembered config listed.
+func (e evidence) lastMembers() (members []shard.Member) {
+	last := e.lastEpoch()
+	for _, s := range e.past {
+		if s.Epoch == last && s.Boot != shard.NoBoot && !slices.Contains(members, s.Member) {
+			members = append(members, s.Member)
+		}
+	}
+	return members
+}
+
 // freed reports, of a node without a copy, that it gave the shard up by rule S11. It has the folder
 // from which it held its last remembered seat, and a log shows that a later config followed.
 func (e evidence) freed(node shard.NodeID) bool {

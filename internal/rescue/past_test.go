@@ -73,6 +73,32 @@ func TestWhatACopyCannotShowDoesNotCount(t *testing.T) {
 	}
 }
 
+// The sync set was a and b, and b is silent. Nothing else shows whether a's disk has gone back.
+func TestALoneRestartedMemberNeedsAnAcceptedLoss(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(scene)
+		want   error
+	}{
+		"it has restarted":        {func(s scene) { s.silence("b") }, errMayLose},
+		"it has run on":           {func(s scene) { s.silence("b"); s["a"].Boot = 7 }, nil},
+		"b has been emptied":      {func(s scene) { s["b"].Store.Intact = false }, nil},
+		"a later config followed": {func(s scene) { s.silence("b"); s["d"].Copies[0].Last = at(12, 7) }, nil},
+		"c is silent":             {func(s scene) { s.silence("c") }, nil},
+	} {
+		s := afterRestart("a", "b", "c", "d", "e")
+		s.past("a").Seats = s.past("a").Seats.With(shard.Config{Epoch: 6, Members: running("a", "b")})
+		c.change(s)
+		if _, err := s.evidence().derive(true); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+	s := afterRestart("a", "b", "c", "d", "e")
+	s.silence("b")
+	if _, err := s.evidence().derive(true); err != nil {
+		t.Errorf("two restarted members of three: %v", err)
+	}
+}
+
 func TestDeadFollowersDoNotMatterWhileAMemberHasRun(t *testing.T) {
 	for name, c := range map[string]struct {
 		change func(scene)
