@@ -97,7 +97,8 @@ func (n *node) loadStanding(self placement.Node) error {
 }
 
 // chooseCluster decides whose the node is. An emptied store has drawn a new id,
-// but has placed nothing, and a node that has been placed knows better.
+// but has placed nothing, and a node that has been placed knows better. One that has only
+// taken its cluster's id waits until the store has placed shards.
 func (n *node) chooseCluster(ctx context.Context) (shard.ClusterID, error) {
 	own := n.folder.Cluster()
 	store, err := n.store.Standing(ctx)
@@ -106,6 +107,8 @@ func (n *node) chooseCluster(ctx context.Context) (shard.ClusterID, error) {
 		return own, nil
 	case err == nil && store.Cluster == "":
 		return "", control.ErrNoCluster
+	case own != "" && own != store.Cluster && !store.Placed:
+		return "", fmt.Errorf("%w, or this folder belongs to another cluster, %s; check --control, then run `cascade recover`", control.ErrLost, own)
 	}
 	return store.Cluster, err
 }
