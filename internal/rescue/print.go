@@ -3,9 +3,12 @@ package rescue
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/survey"
 )
 
 // Print shows every copy's position, the copy that would be promoted, and what
@@ -36,6 +39,21 @@ func (p *Proposal) Print(w io.Writer) {
 	fmt.Fprintf(w, "  lost for good: any confirmed write after position %d\n", best.Last.Position)
 	if unsure := best.Last.Position - min(best.Last.Position, p.Committed().Position); unsure > 0 {
 		fmt.Fprintf(w, "  kept, though perhaps never confirmed: the last %d entries\n", unsure)
+	}
+}
+
+// printRecovered counts the shards that can commit again. A restore or a full disk may still turn their writes away.
+func printRecovered(w io.Writer, answers *survey.Survey, configs []shard.Config) {
+	counts := map[string]int{}
+	for _, c := range configs {
+		counts[answers.Refusing(c.Shard)]++
+	}
+	for _, reason := range slices.Sorted(maps.Keys(counts)) {
+		if reason == "" {
+			fmt.Fprintf(w, "Shards recovered and taking writes: %d. Their other copies catch up by themselves.\n", counts[reason])
+		} else {
+			fmt.Fprintf(w, "Shards recovered, but refusing writes: %d, since %s.\n", counts[reason], reason)
+		}
 	}
 }
 

@@ -282,7 +282,7 @@ func (r *rescuer) awaitWritable(ctx context.Context, promoted []shard.Config) er
 			return answers.Writable(c.Shard) && answers.Config(c.Shard).Epoch >= c.Epoch
 		})
 		if len(waiting) == 0 {
-			fmt.Fprintf(r.Out, "Shards recovered and taking writes: %d. Their other copies catch up by themselves.\n", len(promoted))
+			printRecovered(r.Out, answers, promoted)
 			return nil
 		}
 		if clock.Sleep(ctx, writablePoll) != nil {

@@ -14,7 +14,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/rescue"
+	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const (
@@ -108,6 +110,25 @@ func TestAFollowerReplacesWipedMembers(t *testing.T) {
 		must(t, errors.Join(os.RemoveAll(n.Dir), n.Restart()))
 	}
 	recoverAll(t, c)
+}
+
+func TestALockedShardIsNotSaidToTakeWrites(t *testing.T) {
+	t.Parallel()
+	c := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: shards})
+	l := &lab{Cluster: c, t: t}
+	router, err := route.Dial(t.Context(), c.Addrs(), route.Options{})
+	must(t, err)
+	defer router.Close()
+	lock := shard.Write{Ops: []shard.Op{{Kind: shard.OpPut, Key: shard.RestoreLock(0, shards), Value: []byte("{}")}}}
+	if got := router.Do(t.Context(), &wire.Request{Verb: wire.Change, Write: lock, Restoring: true}, route.Plan{Timeout: patience}); got.Err != nil {
+		t.Fatal(got.Err)
+	}
+	l.wipe(c.Controls[0])
+	l.advised()
+	out, err := l.cascade("recover")
+	if err != nil || !strings.Contains(out, "taking writes: 3.") || !strings.Contains(out, "refusing writes: 1, since "+wire.Restoring) {
+		t.Errorf("got %v, and:\n%s", err, out)
+	}
 }
 
 func TestOneShardGoesOnFromALoneMember(t *testing.T) {

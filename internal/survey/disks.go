@@ -16,8 +16,8 @@ func (s *Survey) examineDisk(f *findings, node shard.NodeID) {
 	}
 }
 
-// refusing says why a shard's primary turns writes away, or returns "".
-func (s *Survey) refusing(id shard.ID) string {
+// Refusing says why a shard's primary turns writes away, or returns "".
+func (s *Survey) Refusing(id shard.ID) string {
 	if c := s.Copy(s.Config(id).Primary().Node, id); c != nil {
 		return c.Refusing
 	}
@@ -25,4 +25,4 @@ func (s *Survey) refusing(id shard.ID) string {
 }
 
 // TakesWrites reports that a shard is writable, and that no disk or restore makes it turn writes away.
-func (s *Survey) TakesWrites(id shard.ID) bool { return s.Writable(id) && s.refusing(id) == "" }
+func (s *Survey) TakesWrites(id shard.ID) bool { return s.Writable(id) && s.Refusing(id) == "" }

@@ -160,10 +160,10 @@ func (s *Survey) examineSyncSet(f *findings, id shard.ID, spread bool) {
 	case !s.Writable(id):
 		f.add(finding{Outage, ShardsUnwritable, "no writes are taken", "A failover takes seconds. If this lasts, start the members and the control store; " +
 			`if no member's disk is left, see "cascade recover --help".`}, config.Primary().Node, id)
-	case s.refusing(id) == wire.Restoring:
+	case s.Refusing(id) == wire.Restoring:
 		f.add(finding{Outage, ShardsUnwritable, wire.Restoring, `Wait for "cascade restore". If it was interrupted, run it again with --resume.`}, "", id)
-	case s.refusing(id) != "":
-		f.add(finding{Outage, ShardsUnwritable, s.refusing(id), "Reads go on, and writes resume by themselves once that disk is put right."}, "", id)
+	case s.Refusing(id) != "":
+		f.add(finding{Outage, ShardsUnwritable, s.Refusing(id), "Reads go on, and writes resume by themselves once that disk is put right."}, "", id)
 	}
 	if s.Copy(config.Primary().Node, id) != nil && len(config.Members) < min(shard.FullSet, len(s.Layout.Holders(id))) {
 		f.add(finding{Warning, SyncSetShort, fmt.Sprintf("the sync set has %d of %d members", len(config.Members), shard.FullSet),
