@@ -13,11 +13,16 @@ import (
 // blockBytes is the unit of a file's allocated size.
 const blockBytes = 512
 
-// UsedBytes returns the disk space that the files under dir take.
+// UsedBytes returns the disk space that the files under dir take. A file with two names takes it once.
 func UsedBytes(dir string) (total int64) {
+	counted := map[uint64]bool{}
 	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil { // A file may be removed meanwhile.
-			total += info.Sys().(*syscall.Stat_t).Blocks * blockBytes
+		if err != nil { // A file may be removed meanwhile.
+			return nil
+		}
+		if file := info.Sys().(*syscall.Stat_t); !counted[file.Ino] {
+			counted[file.Ino] = true
+			total += file.Blocks * blockBytes
 		}
 		return nil
 	})
