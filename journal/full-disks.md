@@ -50,7 +50,7 @@ writes more than one. A cut is an excise of a key that is too long to exist, whi
 
 The third version reserved 76 MiB, because a store's first files are whole flushes. It is now held to an eighth of the data.
 
-## Left as it is
+## A follower that has paused
 
 A follower whose own disk is too small pauses its feed, and so misses later deletes. It could drop its copies and fetch them again, but it
-would do so for ever while the data does not fit, and it would give up a copy that a recovery might want.
+would do so for ever while the data does not fit, and it would give up a copy that a recovery might want. It [takes a patch](bugs/k25-full-follower-misses-deletes.md) instead.

@@ -6,7 +6,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +22,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/volume"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -98,23 +101,54 @@ func TestTheFetchesFromASilentDonorEndTogether(t *testing.T) {
 
 func TestAFullFollowerGetsTheDeletesThatWouldFreeIt(t *testing.T) {
 	const data = 64
-	bug, s := knownbug.Open(t, "k25-full-follower-misses-deletes"), startSmallDisks(t, 4, 1)
+	s := startSmallDisks(t, 4, 1)
 	node := s.lastFollower()
 	noError(t, node.SetFaults(fault.Rules{DiskBytes: data << 20 * 3 / 4}))
 	s.store(data)
-	var last cascade.Written
+	awaitDisk(t, "the follower is full and stale", func() bool {
+		status, _ := s.await(node, "")
+		return status.Disk.Space != wire.Ample && !status.Copies[0].Serving
+	})
 	for i := range 4 * data {
-		var err error
-		last, err = s.client.Delete(t.Context(), fmt.Sprint(i))
+		_, err := s.client.Delete(t.Context(), fmt.Sprint(i))
 		noError(t, err)
 	}
-	for deadline := time.Now().Add(15 * time.Second); ; time.Sleep(time.Second) {
-		if status, problem := s.await(node, ""); status.Copies[0].Committed.Position >= last.Position {
+	_, err := s.client.Put(t.Context(), "after", nil)
+	noError(t, err)
+	for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(100 * time.Millisecond) { // Tries that came before the deletes lengthen its rest.
+		status, problem := s.await(node, "")
+		if item, err := s.client.Get(t.Context(), "after", cascade.Local(node.ID)); err == nil && item.Exists() && status.Disk.Space == wire.Ample {
 			return
 		} else if time.Now().After(deadline) {
-			bug.Fatal("no key is left, but", problem)
+			t.Fatalf("no key is left, but its disk is %+v, and %s", status.Disk, problem)
 		}
 	}
+}
+
+// Another program takes the last byte, and then gives back so little that the disk is still exhausted.
+func TestAFollowerFeedsAgainOnALittleRoom(t *testing.T) {
+	s := startSmallDisks(t, 4, 1)
+	node := s.lastFollower()
+	other, err := os.Create(filepath.Join(node.Dir, "other"))
+	noError(t, err)
+	_, err = io.CopyN(other, rand.Reader, 64<<20)
+	noError(t, errors.Join(err, other.Close(), node.SetFaults(fault.Rules{DiskBytes: 32 << 20})))
+	awaitDisk(t, "the follower has no room", func() bool {
+		status, _ := s.await(node, "")
+		return status.Disk.Space == wire.Exhausted
+	})
+	_, err = s.client.Put(t.Context(), "small", nil)
+	noError(t, err)
+	awaitDisk(t, "the follower is stale", func() bool {
+		_, err := s.client.Get(t.Context(), "small", cascade.Local(node.ID))
+		return err != nil
+	})
+	_ = os.Remove(filepath.Join(node.Dir, volume.ReserveName)) // The node would gain room by that.
+	noError(t, node.SetFaults(fault.Rules{DiskBytes: fault.UsedBytes(node.Dir) + 3<<20}))
+	awaitDisk(t, "the follower has the put", func() bool {
+		item, err := s.client.Get(t.Context(), "small", cascade.Local(node.ID))
+		return err == nil && item.Exists()
+	})
 }
 
 func TestASnapshotThatDoesNotFitWaitsForRoom(t *testing.T) {

@@ -98,6 +98,7 @@ type node struct {
 	layout    atomic.Pointer[placement.Layout]
 	layouts   layouts
 	misfits   misfits
+	shrinks   shrinks
 	observers observers
 	standing  standing
 	vouching  vouching

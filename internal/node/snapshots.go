@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -85,6 +84,9 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 		_ = clock.Sleep(s.ctx, keepRetry)
 		return err
 	}
+	if s.node.disk().Space == wire.Exhausted && s.node.shrinks.resting(id, clock.Now()) {
+		return errStillNoRoom
+	}
 	var received atomic.Int64
 	ctx, stop := s.whileDonorAnswers(id, &received)
 	defer stop()
@@ -94,20 +96,24 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 	}
 	defer free()
 	disk := s.node.disk()
+	if disk.Space == wire.Exhausted {
+		return s.shrink(ctx, id, donor, atLeast, &received)
+	}
 	if s.node.misfits.hopeless(id, disk.Free, clock.Now()) {
 		return errStillNoRoom
 	}
-	if disk.Space == wire.Exhausted {
-		return syscall.ENOSPC
+	begin := s.node.state.BeginInstall
+	if s.node.misfits.patchNext(id) {
+		begin = s.node.state.BeginPatch
 	}
-	if err = s.download(ctx, id, donor, atLeast, &received); err != nil && ctx.Err() != nil {
+	if err = s.download(ctx, id, donor, atLeast, begin, &received); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	s.node.misfits.note(id, disk.Free, !volume.NoRoom(err), clock.Now())
 	return err
 }
 
-func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeID, atLeast shard.Position, count *atomic.Int64) error {
+func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeID, atLeast shard.Position, begin transfer.Begin, count *atomic.Int64) error {
 	allow := func(next shard.Point) error { return s.node.giveWay(id, next) }
 	s.node.Threads.Busy(true)
 	defer s.node.Threads.Busy(false)
@@ -117,12 +123,8 @@ func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeI
 		s.node.snapshotBytes.Add(uint64(bytes))
 		_ = s.moves.Wait(ctx, id, bytes) // The context also ends the transfer.
 	}
-	fetch := transfer.Fetch
-	if s.node.misfits.patchNext(id) {
-		fetch = transfer.Patch
-	}
 	for retries := 0; ; retries++ {
-		at, err := fetch(ctx, dial, s.node.state, id, atLeast, received, allow)
+		at, err := transfer.Fetch(ctx, dial, begin, id, atLeast, received, allow)
 		if err == nil && s.node.layout.Load().Arriving(id, s.node.ID) && s.node.urgency(id, s.node.ID) != core.Urgent {
 			// The nodes that have the log may be about to go, and change feeds still read it.
 			if err := transfer.FetchPast(ctx, dial, s.node.log, id, at, received); err != nil && ctx.Err() == nil {

@@ -27,10 +27,17 @@ func (n *node) disk() wire.DiskStatus {
 	return wire.DiskStatus{}
 }
 
+func (n *node) diskNeeds() volume.Needs {
+	logged, unsynced := n.log.End(), n.log.Unsynced()
+	needs := n.state.Needs()
+	needs.Logged, needs.Unwritten = uint64(logged), needs.Unwritten+unsynced
+	return needs
+}
+
 // watchDisk keeps the log, the protocol and the operator informed of the disk.
 func (n *node) watchDisk(ctx context.Context) {
 	var keptUpAt shard.Instant
-	n.volume.Watch(ctx, n.state.Needs, func(disk wire.DiskStatus) {
+	n.volume.Watch(ctx, n.diskNeeds, func(disk wire.DiskStatus) {
 		now, was := clock.Now(), n.disk()
 		if keptUpAt == 0 || !(loggedState{n.state, n.log}).Backlogged() {
 			keptUpAt = now
@@ -41,9 +48,12 @@ func (n *node) watchDisk(ctx context.Context) {
 			n.log.Fit(disk.Free)
 		}
 		n.diskStatus.Store(&disk)
+		n.engine.step(func(c *core.Core) { c.SetDisk(disk) })
 		if disk.Space != was.Space || (disk.Stalled > 0) != (was.Stalled > 0) {
-			n.engine.step(func(c *core.Core) { c.SetDisk(disk) })
 			n.logDisk(disk)
+		}
+		if disk.Space == wire.Ample {
+			n.shrinks.forget()
 		}
 	})
 }

@@ -117,3 +117,26 @@ func TestAFollowerSpendsLittleOfItsLastRoomOnPuts(t *testing.T) {
 		get f2 k 0s => new
 	`)
 }
+
+func TestAFullFollowerSkipsToTheDeletesThatFreeIt(t *testing.T) {
+	tell(t, `
+		cluster
+		put old=v => confirmed
+		put k=v => confirmed
+		squeeze-disk f2
+		bulk one => confirmed
+		bulk two => confirmed
+		advance 10s
+		log f2 => !two
+		get f2 k 0s => STALE
+		delete one => confirmed
+		delete two => confirmed
+		delete old => confirmed
+		advance 10s
+		expect installed=f2
+		free-disk f2
+		advance 1s
+		get f2 old 0s => absent
+		get f2 k 0s => v
+	`)
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // diskState implements replica.State. Only a flush, an install or a rebase makes
@@ -105,6 +106,9 @@ func (p *process) Fetch(id shard.ID, from shard.NodeID, atLeast shard.Position) 
 		source.holds = append(source.holds, logHold{id, im.point.Position, c.now.add(takes + holdTime)})
 		c.after(takes, func() {
 			installed := p.alive() && reachable() && !c.chance(c.snapshotFailures) && p.core.FateOf(id, im.point) != replica.Ahead
+			if p.space == wire.Exhausted && len(im.rows) >= len(p.node.disk.states[id].rows) {
+				installed = false // Such a disk takes only a snapshot that frees space.
+			}
 			if installed {
 				p.node.disk.install(id, im)
 				p.fetched += im.bytes

@@ -32,15 +32,17 @@ var nodeCommands = map[string]func(*node){
 	"fail-disk":         func(n *node) { n.disk.failing = true },
 	"fill-disk":         func(n *node) { n.setSpace(wire.Full) },
 	"exhaust-disk":      func(n *node) { n.setSpace(wire.Exhausted) },
-	"squeeze-disk":      func(n *node) { n.setDisk(wire.DiskStatus{Space: wire.Exhausted, Bytes: 128 << 20, Free: 4 << 20}) },
-	"backlog":           func(n *node) { n.disk.backlogged = true },
-	"free-disk":         func(n *node) { n.setSpace(wire.Ample) },
-	"flush":             func(n *node) { n.disk.flushState() },
-	"never-flush":       func(n *node) { n.disk.flushes = 0 },
-	"keep-log":          func(n *node) { n.disk.keep = keepAll },
-	"cut-store":         func(n *node) { n.storeCut = true },
-	"mute-store":        func(n *node) { n.storeDeaf = true },
-	"mend-store":        func(n *node) { n.storeCut, n.storeDeaf = false, false },
+	"squeeze-disk": func(n *node) {
+		n.setDisk(wire.DiskStatus{Space: wire.Exhausted, Bytes: 128 << 20, Free: 4 << 20, Spare: 1 << 20})
+	},
+	"backlog":     func(n *node) { n.disk.backlogged = true },
+	"free-disk":   func(n *node) { n.setSpace(wire.Ample) },
+	"flush":       func(n *node) { n.disk.flushState() },
+	"never-flush": func(n *node) { n.disk.flushes = 0 },
+	"keep-log":    func(n *node) { n.disk.keep = keepAll },
+	"cut-store":   func(n *node) { n.storeCut = true },
+	"mute-store":  func(n *node) { n.storeDeaf = true },
+	"mend-store":  func(n *node) { n.storeCut, n.storeDeaf = false, false },
 }
 
 var storeStates = map[string]storeFaults{

@@ -53,9 +53,11 @@ func (in *Install) Add(chunk []byte) error {
 	return in.err
 }
 
-func (in *Install) write(key, value []byte) error { return in.stage(change{key: key, value: value}) }
+func (in *Install) write(key, value []byte) error {
+	return in.stage(func(f *staging) { f.write(change{key: key, value: value}) })
+}
 
-func (in *Install) stage(c change) error {
+func (in *Install) stage(add func(*staging)) error {
 	disk := in.store.disk
 	if err := disk.err(); err != nil {
 		return err
@@ -64,7 +66,7 @@ func (in *Install) stage(c change) error {
 		in.files = append(in.files, &staging{disk: disk, kind: volume.Snapshot})
 	}
 	file := in.files[len(in.files)-1]
-	if file.write(c); file.bytes >= installFileBytes {
+	if add(file); file.bytes >= installFileBytes {
 		_ = file.finish()
 	}
 	return in.check(file.err)
@@ -83,7 +85,7 @@ func (in *Install) check(err error) error {
 // shard meanwhile.
 func (in *Install) Commit() error {
 	if in.err == nil && in.patch != nil {
-		in.err = in.deleteRest()
+		in.err = in.finishPatch()
 	}
 	if in.err != nil {
 		return in.err

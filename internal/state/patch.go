@@ -3,17 +3,26 @@ package state
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"syscall"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-var errBaseChanged = errors.New("the copy changed while a snapshot was compared with it")
+var (
+	errBaseChanged = errors.New("the copy changed while a snapshot was compared with it")
+	errPastRoom    = fmt.Errorf("more has been written since than the disk can take: %w", syscall.ENOSPC)
+	errNoGain      = fmt.Errorf("too little has been deleted since to free any space: %w", syscall.ENOSPC)
+)
 
 // patch is how far an install has compared its snapshot with the shard on disk.
 type patch struct {
 	// base is the disk's record of the shard at the start. Every change of the shard rewrites it.
 	base []byte
 	old  iterator // At the first record not yet compared. It is open for one chunk, so that it keeps no files.
+
+	room    int64 // For what is staged. If it is not zero, the patch must also delete more than that.
+	deleted int64 // Bytes of old records.
 }
 
 // BeginPatch is BeginInstall for a disk that lacks room for the shard twice. It reads the old copy, and
@@ -25,6 +34,21 @@ func (s *Store) BeginPatch(id shard.ID, point shard.Point, time shard.LogTime) *
 		in.patch.base, in.err = in.storedProgress()
 	}
 	return in
+}
+
+// BeginShrink is BeginPatch for a disk that has run out. It stages at most room bytes, and fails
+// for lack of space unless it deletes more than it stages.
+func (s *Store) BeginShrink(id shard.ID, point shard.Point, time shard.LogTime, room int64) *Install {
+	in := s.BeginPatch(id, point, time)
+	in.patch.room = max(room, 1)
+	return in
+}
+
+func (in *Install) stagedBytes() (total int64) {
+	for _, f := range in.files {
+		total += int64(f.bytes)
+	}
+	return total
 }
 
 // storedProgress returns nil for a shard that has never been written.
@@ -49,7 +73,10 @@ func (in *Install) compare(step func() error) (err error) {
 		return err
 	}
 	p.old.First()
-	return p.old.finish(step())
+	if err = p.old.finish(step()); err == nil && p.room != 0 && in.stagedBytes() > p.room {
+		return errPastRoom
+	}
+	return err
 }
 
 // stageIfNew takes the snapshot's next record.
@@ -66,19 +93,32 @@ func (in *Install) stageIfNew(key, value []byte) error {
 	return in.write(key, value)
 }
 
-// deleteBelow deletes the old records that the snapshot has passed over.
+// deleteBelow deletes the old records that the snapshot has passed over. A long run of them takes one range.
 func (in *Install) deleteBelow(key []byte) error {
+	var first [][]byte
 	for old := in.patch.old; old.Valid() && bytes.Compare(old.Key(), key) < 0; old.Next() {
-		if err := in.stage(change{key: old.Key(), delete: true}); err != nil {
+		if in.patch.deleted += int64(len(old.Key()) + len(old.Value())); len(first) <= fewRows {
+			first = append(first, bytes.Clone(old.Key()))
+		}
+	}
+	if len(first) > fewRows {
+		return in.stage(func(f *staging) { f.deleteRange(first[0], key) })
+	}
+	for _, gone := range first {
+		if err := in.stage(func(f *staging) { f.write(change{key: gone, delete: true}) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// deleteRest deletes the old records after the snapshot's last.
-func (in *Install) deleteRest() error {
-	return in.compare(func() error { return in.deleteBelow(appendSection(nil, in.id, progressSection)) })
+// finishPatch deletes the old records after the snapshot's last.
+func (in *Install) finishPatch() error {
+	err := in.compare(func() error { return in.deleteBelow(appendSection(nil, in.id, progressSection)) })
+	if err == nil && in.patch.room != 0 && in.patch.deleted <= in.stagedBytes() {
+		return errNoGain
+	}
+	return err
 }
 
 // checkBase makes sure that the disk holds what was compared. The caller holds flusher.mu.

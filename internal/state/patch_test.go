@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -60,5 +61,50 @@ func TestAPatchOfACopyThatHasChangedIsRefused(t *testing.T) {
 	before := wholeSnapshot(t, s)
 	if err := in.Commit(); !errors.Is(err, errBaseChanged) || !bytes.Equal(before, wholeSnapshot(t, s)) {
 		t.Errorf("the patch gave %v, or changed the copy", err)
+	}
+}
+
+func TestAShrinkMustFitAndFreeSpace(t *testing.T) {
+	t.Parallel()
+	const rows, room = 1000, 80 << 10
+	key := func(i int) string { return fmt.Sprintf("{t}%0500d", i) }
+	for name, c := range map[string]struct {
+		deleted, added int
+		want           error
+	}{
+		"many long keys are deleted": {rows - 1, 1, nil},
+		"a few keys are deleted":     {fewRows, 0, nil},
+		"nothing is deleted":         {0, 1, errNoGain},
+		"too much is added":          {rows - 1, 200, errPastRoom},
+	} {
+		t.Run(name, func(t *testing.T) {
+			from, to := openSound(t, vfs.NewMem()), openSound(t, vfs.NewMem())
+			defer from.Close()
+			defer to.Close()
+			for i := range rows {
+				write(t, from, 0, put(key(i), key(i)))
+			}
+			old, err := from.Snapshot(0)
+			check(t, err)
+			check(t, errors.Join(addSnapshot(t, old, to.BeginInstall(0, old.Point, old.Time)).Commit(), old.Close()))
+			for i := range c.deleted {
+				write(t, from, 0, shard.Effect{Kind: shard.Delete, Key: []byte(key(i))})
+			}
+			for i := range c.added {
+				write(t, from, 0, put(key(rows+i), "new"))
+			}
+			snap, err := from.Snapshot(0)
+			check(t, err)
+			defer snap.Close()
+			want, in := wholeSnapshot(t, from), to.BeginShrink(0, snap.Point, snap.Time, room)
+			defer in.Close()
+			chunk := want
+			if c.want != nil {
+				want = wholeSnapshot(t, to)
+			}
+			if err := cmp.Or(in.Add(chunk), in.Commit()); !errors.Is(err, c.want) || !bytes.Equal(want, wholeSnapshot(t, to)) {
+				t.Errorf("got %v, want %v, or the copy is wrong", err, c.want)
+			}
+		})
 	}
 }

@@ -28,7 +28,8 @@ const (
 
 // Needs estimates how much of the disk must stay free.
 func (s *Store) Needs() volume.Needs {
-	return volume.Needs{Workspace: s.flusher.unflushed.Load() + s.disk.compactionBytes.Load(), Reclaim: s.disk.reclaimBytes.Load()}
+	unflushed := s.flusher.unflushed.Load()
+	return volume.Needs{Workspace: unflushed + s.disk.compactionBytes.Load(), Unwritten: unflushed, Reclaim: s.disk.reclaimBytes.Load()}
 }
 
 // measure notes the depth of level 0, and the room that compactions need.

@@ -78,7 +78,7 @@ func (f *staging) deleteRange(start, end []byte) {
 		_ = f.finish()
 	}
 	if f.ready() {
-		f.ranges++
+		f.ranges, f.bytes = f.ranges+1, f.bytes+len(start)+len(end)
 		f.err = f.writer.DeleteRange(start, end)
 	}
 }

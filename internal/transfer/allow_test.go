@@ -10,7 +10,7 @@ import (
 func TestASnapshotThatIsNotAllowedChangesNothing(t *testing.T) {
 	from, to := storeWith(t, testRows), storeWith(t, 3)
 	before, refusal := contents(t, to), errors.New("not this one")
-	_, err := Fetch(t.Context(), serve(t, NewDonor(Options{Store: from})), to, testShard, 0, nil, func(at shard.Point) error {
+	_, err := Fetch(t.Context(), serve(t, NewDonor(Options{Store: from})), to.BeginInstall, testShard, 0, nil, func(at shard.Point) error {
 		if want, _ := from.Applied(testShard); at != want {
 			t.Errorf("it asked about %+v, and the donor is at %+v", at, want)
 		}

@@ -51,7 +51,10 @@ type permanent struct{ error }
 
 func (p permanent) Unwrap() error { return p.error }
 
-// Fetch replaces the store's copy of a shard with a donor's, and returns the new
+// Begin starts the install of a snapshot that a donor has offered, as state.Store.BeginInstall does.
+type Begin func(shard.ID, shard.Point, shard.LogTime) *state.Install
+
+// Fetch replaces a store's copy of a shard with a donor's, and returns the new
 // applied point, which is at or above after. Each call of dial must reach the
 // same donor's Serve. It is called again to resume after a broken connection.
 // received, which may be nil, is told of each chunk's bytes. allow, which may be
@@ -59,19 +62,10 @@ func (p permanent) Unwrap() error { return p.error }
 //
 // Nothing may be applied to the shard meanwhile. On an error the old copy is
 // whole. A busy donor gives ErrBusy at once: try another, or wait with jitter.
-func Fetch(ctx context.Context, dial func(context.Context) (net.Conn, error), store *state.Store,
+func Fetch(ctx context.Context, dial func(context.Context) (net.Conn, error), install Begin,
 	id shard.ID, after shard.Position, received func(bytes int), allow func(shard.Point) error,
 ) (shard.Point, error) {
-	begin := func(o offer) sink { return store.BeginInstall(id, o.Point, o.Time) }
-	f := fetcher{dial: dial, begin: begin, maxOffers: maxOffers, id: id, after: after, received: received, allow: allow, silence: maxSilence}
-	return f.run(ctx)
-}
-
-// Patch is Fetch for a disk that has room only for what differs from the old copy.
-func Patch(ctx context.Context, dial func(context.Context) (net.Conn, error), store *state.Store,
-	id shard.ID, after shard.Position, received func(bytes int), allow func(shard.Point) error,
-) (shard.Point, error) {
-	begin := func(o offer) sink { return store.BeginPatch(id, o.Point, o.Time) }
+	begin := func(o offer) sink { return install(id, o.Point, o.Time) }
 	f := fetcher{dial: dial, begin: begin, maxOffers: maxOffers, id: id, after: after, received: received, allow: allow, silence: maxSilence}
 	return f.run(ctx)
 }

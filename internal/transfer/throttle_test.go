@@ -40,7 +40,7 @@ func TestEitherEndKeepsThePaceAndBothAreNoSlower(t *testing.T) {
 						t.Fatalf("%d bytes came in %v", total, time.Since(began))
 					}
 				}
-				at, err := Fetch(t.Context(), dial, storeWith(t, 0), testShard, 0, received, nil)
+				at, err := Fetch(t.Context(), dial, storeWith(t, 0).BeginInstall, testShard, 0, received, nil)
 				check(t, err)
 				check(t, FetchPast(t.Context(), dial, logWith(t, shard.Point{}, nil), testShard, at, received))
 				if taken := time.Since(began); total < 20_000_000 || taken.Seconds() > 1.01*float64(total)/bytesPerSecond {

@@ -138,7 +138,7 @@ func TestFetchCopiesOnePointWhileWritesGoOn(t *testing.T) {
 	want := contents(t, from)
 	var held atomic.Uint64
 	dial := serve(t, NewDonor(Options{Store: from, Hold: func(_ shard.ID, p shard.Position, _ time.Duration) { held.Store(uint64(p)) }}))
-	point, err := Fetch(t.Context(), dial, to, testShard, testRows, func(int) {
+	point, err := Fetch(t.Context(), dial, to.BeginInstall, testShard, testRows, func(int) {
 		fill(t, from, 100, 3)
 		check(t, from.Flush())
 	}, nil)
@@ -151,7 +151,7 @@ func TestFetchCopiesOnePointWhileWritesGoOn(t *testing.T) {
 func TestFetchEmptyAndLargeValues(t *testing.T) {
 	for _, rows := range []int{0, 3} {
 		from, to := fill(t, storeWith(t, 0), rows, shard.MaxValueBytes), storeWith(t, 5)
-		_, err := Fetch(t.Context(), serve(t, NewDonor(Options{Store: from})), to, testShard, 0, nil, nil)
+		_, err := Fetch(t.Context(), serve(t, NewDonor(Options{Store: from})), to.BeginInstall, testShard, 0, nil, nil)
 		if err != nil || contents(t, to) != contents(t, from) {
 			t.Fatalf("the copy of %d rows differs: %v", rows, err)
 		}
@@ -163,9 +163,9 @@ func TestFetchResumesWithoutRepeats(t *testing.T) {
 		from, to := storeWith(t, testRows), storeWith(t, 5)
 		want, dial := contents(t, from), serve(t, NewDonor(Options{Store: from, MaxConcurrent: 1}))
 		whole, received := 0, 0
-		_, err := Fetch(t.Context(), dial, storeWith(t, 0), testShard, 0, func(n int) { whole += n }, nil)
+		_, err := Fetch(t.Context(), dial, storeWith(t, 0).BeginInstall, testShard, 0, func(n int) { whole += n }, nil)
 		check(t, err)
-		_, err = Fetch(t.Context(), faulty(dial, chunkBytes*3/2, fault), to, testShard, 0, func(n int) {
+		_, err = Fetch(t.Context(), faulty(dial, chunkBytes*3/2, fault), to.BeginInstall, testShard, 0, func(n int) {
 			received += n
 			fill(t, from, 1, 3)
 		}, nil)
@@ -178,7 +178,7 @@ func TestFetchResumesWithoutRepeats(t *testing.T) {
 func TestFetchStartsAnewIfTheDonorRestarted(t *testing.T) {
 	before, after, to := storeWith(t, testRows), storeWith(t, testRows/2), storeWith(t, 5)
 	dial := firstThen(faulty(serve(t, NewDonor(Options{Store: before})), 3*chunkBytes, cut), serve(t, NewDonor(Options{Store: after})))
-	if _, err := Fetch(t.Context(), dial, to, testShard, 0, nil, nil); err != nil || contents(t, to) != contents(t, after) {
+	if _, err := Fetch(t.Context(), dial, to.BeginInstall, testShard, 0, nil, nil); err != nil || contents(t, to) != contents(t, after) {
 		t.Fatalf("the copy differs: %v", err)
 	}
 }
@@ -203,7 +203,7 @@ func TestFailedFetchLeavesTheOldCopy(t *testing.T) {
 			fs := vfs.NewMem()
 			to := fill(t, open(t, fs, "state"), 5, 10)
 			want := contents(t, to)
-			if _, err := Fetch(t.Context(), c.dial, to, testShard, c.after, nil, nil); !errors.Is(err, c.want) {
+			if _, err := Fetch(t.Context(), c.dial, to.BeginInstall, testShard, c.after, nil, nil); !errors.Is(err, c.want) {
 				t.Fatalf("got %v, want %v", err, c.want)
 			}
 			if contents(t, to) != want || strings.Contains(fs.String(), "staging") {
@@ -257,13 +257,13 @@ func TestSilenceTimesOutAtBothEnds(t *testing.T) {
 
 func TestDonorCapsSnapshots(t *testing.T) {
 	dial, to := serve(t, NewDonor(Options{Store: storeWith(t, 5), MaxConcurrent: 1})), storeWith(t, 0)
-	_, err := Fetch(t.Context(), dial, storeWith(t, 0), testShard, 0, func(int) {
-		if _, err := Fetch(t.Context(), dial, to, testShard, 0, nil, nil); !errors.Is(err, ErrBusy) {
+	_, err := Fetch(t.Context(), dial, storeWith(t, 0).BeginInstall, testShard, 0, func(int) {
+		if _, err := Fetch(t.Context(), dial, to.BeginInstall, testShard, 0, nil, nil); !errors.Is(err, ErrBusy) {
 			t.Errorf("during another: %v", err)
 		}
 	}, nil)
 	check(t, err)
-	_, err = Fetch(t.Context(), dial, to, testShard, 0, nil, nil)
+	_, err = Fetch(t.Context(), dial, to.BeginInstall, testShard, 0, nil, nil)
 	check(t, err)
 }
 
@@ -271,7 +271,7 @@ func TestBudgetLimitsBytes(t *testing.T) {
 	const bytesPerSecond, burst = 2 << 20, 4 << 10
 	dial := serve(t, NewDonor(Options{Store: storeWith(t, testRows/4), Budget: rate.NewLimiter(bytesPerSecond, burst)}))
 	to, received, start := storeWith(t, 0), 0, time.Now()
-	_, err := Fetch(t.Context(), dial, to, testShard, 0, func(n int) { received += n }, nil)
+	_, err := Fetch(t.Context(), dial, to.BeginInstall, testShard, 0, func(n int) { received += n }, nil)
 	if allowed := burst + time.Since(start).Seconds()*bytesPerSecond; err != nil || float64(received) > allowed {
 		t.Fatalf("received %d bytes, allowed %.0f: %v", received, allowed, err)
 	}
@@ -281,7 +281,7 @@ func TestCancelStopsFetch(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	to := storeWith(t, 0)
-	_, err := Fetch(ctx, serve(t, NewDonor(Options{Store: storeWith(t, testRows)})), to, testShard, 0, func(int) { cancel() }, nil)
+	_, err := Fetch(ctx, serve(t, NewDonor(Options{Store: storeWith(t, testRows)})), to.BeginInstall, testShard, 0, func(int) { cancel() }, nil)
 	if !errors.Is(err, context.Canceled) || to.Position(testShard) != 0 {
 		t.Fatalf("at %d: %v", to.Position(testShard), err)
 	}
@@ -319,7 +319,7 @@ func BenchmarkFetch(b *testing.B) {
 	dial := serve(b, NewDonor(Options{Store: from}))
 	b.SetBytes(int64(rows * (len(key(0)) + valueBytes)))
 	for b.Loop() {
-		_, err := Fetch(b.Context(), dial, to, testShard, 0, nil, nil)
+		_, err := Fetch(b.Context(), dial, to.BeginInstall, testShard, 0, nil, nil)
 		check(b, err)
 	}
 }

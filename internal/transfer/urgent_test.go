@@ -24,7 +24,7 @@ func TestAnUrgentSnapshotNeedsNoPlaceAndNoBudget(t *testing.T) {
 		go func() { served <- donor.Serve(ctx, far, func(shard.ID) int64 { return Urgent }) }()
 		return near, nil
 	}
-	_, err = Fetch(ctx, dial, target, testShard, 0, nil, nil)
+	_, err = Fetch(ctx, dial, target.BeginInstall, testShard, 0, nil, nil)
 	check(t, err)
 	check(t, <-served)
 	if contents(t, target) != contents(t, source) {

@@ -27,6 +27,7 @@ type upstream struct {
 	delivered  reach         // By the parent, whether or not it was the first.
 	pace       wire.Pace
 	overdrawn  int // Bytes offered since the disk fell behind.
+	standstill standstill
 	// usual is how old the parent's proofs are when they arrive, at best.
 	usual    time.Duration
 	loggedAt shard.LogTime // Of the last entry, when the route last measured its gain,
@@ -108,7 +109,8 @@ func (b *Branch) onFeed(from *peer.Peer, m *wire.Feed) {
 	if c.IsMember() || c.Frozen() {
 		return
 	}
-	if (current || pulled) && !b.makesRoom(m.Entries) && !b.hasRoom(size(m.Entries)) {
+	// Feeds that were on their way at the pause would take what a spent disk needs for its flush.
+	if (current || pulled || b.spent()) && !b.makesRoom(m.Entries) && !b.hasRoom(size(m.Entries)) {
 		b.withdraw() // The parent's log holds the rest until this disk has room.
 		return
 	}
@@ -128,42 +130,6 @@ func (b *Branch) onFeed(from *peer.Peer, m *wire.Feed) {
 			b.standbyReached(reach{position: m.Entries[len(m.Entries)-1].Position})
 		}
 	}
-}
-
-// hasRoom reports that the copy may take this many more bytes. While the disk is behind or
-// out of room, each copy has a small grace, so a hot shard stops and its neighbours do not.
-func (b *Branch) hasRoom(bytes int) bool {
-	if !b.host.State.Backlogged() && b.host.Disk.Space != wire.Exhausted {
-		b.overdrawn = 0
-		return true
-	}
-	b.overdrawn += bytes
-	return !b.pastGrace()
-}
-
-// makesRoom reports that the disk lacks only space, and that these entries only delete.
-func (b *Branch) makesRoom(entries []shard.Entry) bool {
-	if b.host.Disk.Space != wire.Exhausted || b.host.State.Backlogged() {
-		return false
-	}
-	for _, e := range entries {
-		for effect := range e.Effects() {
-			if effect.Kind == shard.Put {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// pastGrace leaves most of an exhausted disk's last room for giving back the space of deleted rows.
-func (b *Branch) pastGrace() bool {
-	const roomShare = 4
-	grace := int64(backlogGrace)
-	if disk := b.host.Disk; disk.Space == wire.Exhausted && disk.Bytes != 0 {
-		grace = min(grace, disk.Free/roomShare)
-	}
-	return b.overdrawn > int(grace)/len(b.node.branches)
 }
 
 func (b *Branch) count(from *peer.Peer, entries []shard.Entry) {

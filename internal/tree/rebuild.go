@@ -42,6 +42,8 @@ func (b *Branch) reviewRebuild() bool {
 	case c.Tainted():
 		r.atLeast = 0
 		b.fetch(b.anyDonor())
+	case b.outOfRoom():
+		b.skipAhead()
 	case r.since == 0:
 	case c.Committed().Position >= r.atLeast || c.IsMember() || b.parentBoot != 0 && b.attachedAt >= r.since:
 		*r = rebuild{unfed: r.unfed}

@@ -61,9 +61,6 @@ func TestFaults(t *testing.T) {
 			if scenario == faults.Random && waitedForAProposer(err) {
 				judge = knownbug.Open(t, "k22-proposer-dies-before-its-swap")
 			}
-			if scenario == "all-disks-full" && aFullFollowerMissedTheDeletes(err) {
-				judge = knownbug.Open(t, "k25-full-follower-misses-deletes")
-			}
 			if err != nil {
 				judge.Fatal(err)
 			}

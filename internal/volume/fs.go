@@ -35,7 +35,7 @@ type patientFS struct {
 
 func (fs patientFS) open(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
 	f := &file{volume: fs.volume, patient: category != Compaction && category != Snapshot}
-	f.yields = !f.patient || category == Flush
+	f.category = category
 	err := fs.volume.persist(f.patient, func() (err error) {
 		f.File, err = open()
 		return err
@@ -70,10 +70,10 @@ func (fs patientFS) Unwrap() vfs.FS { return fs.FS }
 
 type file struct {
 	vfs.File
-	volume  *Volume
-	patient bool
-	yields  bool // It leaves the last of the space to the log.
-	allowed int  // Bytes that such a file may write before it looks again.
+	volume   *Volume
+	patient  bool
+	category vfs.DiskWriteCategory
+	allowed  int // Bytes that it may write before it looks at the free space again.
 }
 
 func (f *file) Write(p []byte) (written int, err error) {
@@ -98,11 +98,21 @@ func (f *file) WriteAt(p []byte, offset int64) (written int, err error) {
 	return written, err
 }
 
+// leaveRoom refuses a write that would take what another needs more. A compaction that succeeds may keep
+// its room, since the files that it has read in part stay. So it must leave some for flushes and patches.
 func (f *file) leaveRoom(bytes int) error {
-	if f.allowed -= bytes; !f.yields || f.allowed >= 0 {
+	if f.allowed -= bytes; f.patient && f.category != Flush || f.allowed >= 0 {
 		return nil
 	}
-	if u := f.volume.usage(); u.bytes != 0 && u.free-int64(bytes) < u.reserveFile()/logShare {
+	u := f.volume.usage()
+	kept := u.reserveFile() / logShare
+	if f.category == Compaction {
+		kept = 2*kept + stride
+	}
+	if !f.patient {
+		kept += f.volume.unwritten.Load()
+	}
+	if u.bytes != 0 && u.free-int64(bytes) < kept {
 		return errKeptForLog
 	}
 	f.allowed = stride

@@ -31,6 +31,10 @@ const (
 	fullUnits        = 4 // For the writes that are under way when the disk is found full.
 	exhaustedUnits   = 2
 	reserveFileBytes = 16 << 20 // Before what the data adds, and at most a unit.
+	// An entry goes to the log, and then to the state.
+	timesWritten = 2
+	// New rows get a share of the last room. The rest is for giving back the space of deleted ones.
+	spareShare = 4
 	// stride is how many bytes are written between two looks at a disk that is nearly full.
 	stride = 256 << 10
 )
@@ -45,9 +49,10 @@ type Volume struct {
 	done   <-chan struct{}
 	logger *slog.Logger
 
-	waiting atomic.Int32  // Writes that have found no room.
-	credit  atomic.Int64  // Bytes that may be written before Watch must look again.
-	changed chan struct{} // Wakes Watch.
+	waiting   atomic.Int32  // Writes that have found no room.
+	credit    atomic.Int64  // Bytes that may be written before Watch must look again.
+	unwritten atomic.Int64  // At the last look.
+	changed   chan struct{} // Wakes Watch.
 
 	mu       sync.Mutex // Held while the reserve file changes.
 	reserved int64      // Its size, as far as this run has made sure of it.
@@ -76,6 +81,9 @@ func (v *Volume) usage() usage {
 type Needs struct {
 	Workspace int64 // To write out what it has, and for its next compaction.
 	Reclaim   int64 // To give back the space of deleted rows. The reserve file has this much more.
+	// Unwritten is what the node holds only in memory, and Logged is where its log ended before that was measured.
+	Unwritten int64
+	Logged    uint64
 }
 
 // Watch reports the disk's status now and then, and soon after it may have changed,
@@ -116,6 +124,11 @@ func (v *Volume) look(needs Needs, was wire.Space) wire.DiskStatus {
 		status.Space = wire.Exhausted
 	case !roomy:
 		status.Space = wire.Full
+	}
+	if v.unwritten.Store(needs.Unwritten); u.bytes != 0 {
+		left := max(status.Free-needs.Unwritten, 0)
+		status.LogLimit = uint64(max(int64(needs.Logged)+(left-least)/timesWritten, 1))
+		status.Spare = min(left, exhaustedUnits*u.unit()) / spareShare
 	}
 	// Other nodes may be writing the same entries to the same disk.
 	v.credit.Store(max(stride, (status.Free-status.Reserve)/unitShare))

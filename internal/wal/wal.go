@@ -229,10 +229,13 @@ func (l *Log) Sync() {
 }
 
 // Backlogged reports that the disk is so far behind that writes should be shed.
-func (l *Log) Backlogged() bool {
+func (l *Log) Backlogged() bool { return l.Unsynced() > maxBacklog }
+
+// Unsynced returns the bytes of the records that are not yet durable.
+func (l *Log) Unsynced() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.pending.end()-l.synced > maxBacklog
+	return int64(l.pending.end() - l.synced)
 }
 
 // Close syncs what is left and closes the files. It waits for callbacks in

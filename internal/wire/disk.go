@@ -22,6 +22,11 @@ type DiskStatus struct {
 	Space   Space `json:"space,omitempty"`
 	// Stalled is how long the disk has been too far behind to take more, once that has lasted.
 	Stalled time.Duration `json:"stalled_ns,omitempty"`
+
+	// The rest is for the node's own use. Once its log passes LogLimit, unless that is zero, writing
+	// out what it has taken would exhaust the disk. Spare is what it may still spend on new rows then.
+	LogLimit uint64 `json:"-"`
+	Spare    int64  `json:"-"`
 }
 
 // pressure walks a secondary's word on its disk, in one number. An end that knows only

@@ -1,22 +1,25 @@
-# A follower with a full disk never gets the deletes that would free it
+# A follower with a full disk never got the deletes that would free it
 
-Status: open.
+Status: fixed.
 
-**Found by** the review of the journal, which admitted it.
+**Found by** the review of the journal, which admitted it. The scenario `all-disks-full` met it once.
 
-**How it shows.** Its feed pauses at a put that it has no room for. The keys are deleted later, but it stays stale until it is given room.
+**How it showed.** Its feed paused at a put that it had no room for. The keys were deleted later, but it stayed stale until it was given room.
 
-**Cause.** A follower takes entries only in order.
+**Causes.**
 
-**What is left.** It would have to skip the puts by way of a snapshot. Two ways were examined, and neither was built.
+- A follower takes entries only in order.
+- Its allowance for puts was a quarter of what was free when the disk became exhausted, and was never measured again. After a moment without any room it was zero, so the smallest put ended the feed.
+- It took entries until its flush no longer fitted. It counted neither what it held in memory nor the feeds that were still on their way when it paused, and compactions could take the flush's room.
 
-- It could drop its copy first. That is [not safe for a witness](follower-needs-room-twice.md).
-- It could take a patch, which keeps the copy and needs room only for what differs. But a patch starts with a flush, and a follower takes entries far into the reserve that its flush needs.
-  In the test a flush had to wait for room, and the feed stopped with 3 MiB free against a reserve of 47. The follower also cannot tell that keys were deleted, so every full follower would download
-  its shards again and again to find out. A donor's size on disk is no sign of it, since that shrinks only at a compaction.
+The emulated disk of the fault tests had a fault of its own. It counted a linked file twice, and Pebble takes in each flush by linking it. So a flush that had fitted could leave no room for the manifest,
+which then waited for good. That stalled one run in ten of this bug's test. The scenario's failure fits both this and the allowance, and its logs are gone. Sixteen more runs did not repeat it.
 
-A fix needs a feed that pauses while a flush still fits, and an offer that says how much has been deleted.
+**Fix.** The allowance follows every measurement, the feed pauses while the flush still fits, and compactions leave room for that. A copy that has stood still for 3 s then asks a fresh source for a snapshot, and stages only the difference.
+It takes that only if it deletes more than it stages. The old copy stays whole, the patch passes rule S15, and no format or message changes.
 
-**Test.** `TestAFullFollowerGetsTheDeletesThatWouldFreeIt`.
+Dropping the copy first is [not safe for a witness](follower-needs-room-twice.md), and that bug remains for a follower that lacks room for the new rows.
 
-The scenario `all-disks-full` has met it once, when the node that it restarts with no room ran out altogether. Such a run counts as this bug if that node alone is full and unfed, and every other check holds. The logs do not show at which entry it stopped. [An earlier fix](follower-spends-last-room.md) had the same symptom, and may only have made it rarer.
+**Cost.** Only a download shows whether keys were deleted. An exhausted follower therefore downloads its paused shards again and again, at up to 8 MiB/s on average. A try ends as soon as the new rows do not fit.
+
+**Tests.** `TestAFullFollowerGetsTheDeletesThatWouldFreeIt`, `TestAFollowerFeedsAgainOnALittleRoom`, `TestAFullFollowerSkipsToTheDeletesThatFreeIt`, `TestALinkTakesNoRoom` and `TestAShrinkMustFitAndFreeSpace`. `all-disks-full` no longer excuses it.
