@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** They are in the layout, and have no copy. Nothing shows that they [never ran](new-nodes-count-as-lost-disks.md) as members.
 
-**What is left.** No fix has been tried.
+**No safe rule closes it.** The nodes could record that the store did not know their names. But a store that has restarted may have gone back, and the shard's nodes cannot vouch for it while they are stopped.
+Compare a second run. The two nodes join the stopped shard, an accepted loss promotes them, and they confirm writes. Both lose their disks, the store is restored to before they came, and they join again.
+Every folder is then as in the first run, so going on unasked would drop those writes in silence. The flag is the operator's word that this may be so.
 
 **Test.** `TestNodesThatJoinedAStoppedShardHaveLostNoDisk` is expected to fail.

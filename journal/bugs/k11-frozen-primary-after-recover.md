@@ -9,6 +9,9 @@ No fix exists. Whatever a primary checks, there is a last check before it sends 
 machine stops, or the network holds the answer, for as long as the recovery takes. The recovery cannot wait for this primary, since its purpose is to go on without it. So the answer
 arrives after the write has been given up. A lease or a further round only moves the last check. A client could ask again, and the answer to that can be held in the same way.
 
+A second reading found one way round, for some clients. If `recover` waited out the longest call, 60 s, before it promoted a copy, every Go client whose own clock runs would have given up by then.
+That would add a minute to each such outage and save no write, since it only turns this answer into a timeout. A Redis client has no deadline, and one on the frozen machine has no clock, so the bug would stay.
+
 The write had committed before the recovery, so it is among those that `recover` shows as lost. A write that starts later cannot be confirmed like this, since it needs new acknowledgements from members that are gone.
 
 `TestAFrozenPrimaryConfirmsNothingAfterItsLossIsAccepted` is expected to fail.

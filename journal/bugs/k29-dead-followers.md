@@ -12,4 +12,6 @@ I first meant that rule for a restart of the whole group as well. But while all 
 confirm writes alone. If they and the store are lost, the returning members hold just what they would after a plain restart. So one member must have run throughout.
 Otherwise the rebuild still asks for the flag, although it then loses nothing if no such promotion took place.
 
+No record can close this. The members are down throughout such a promotion, so it can leave nothing on their disks, and it cannot wait for them. A record of an orderly stop is the same in both runs too.
+
 `TestDeadFollowersDoNotMatterAfterEveryMemberRestarts` is expected to fail.

@@ -9,6 +9,8 @@ In the second, a write is confirmed, the power fails, and every disk that had to
 on the same bytes and get the same messages, at the same time of day if the first outage is as long. So they do the same. P5 has them go on in the first run, and they then
 lack the write in the second. Adding witnesses only adds to the disks that must be restored. To refuse both runs is to need an operator after every power cut.
 
+A second reader checked this argument, and found no gap.
+
 Only something that did not go back can tell. A session that has seen a later position is refused until the shard reaches it (only once, if a token brought it), and the first node that returns with more stops the store or raises a conflict.
 
 `TestP1OutlastsARollbackOfEveryDisk` shows it in the simulator, and `TestLossBeyondTheFaultModelIsCaught` on real processes.

@@ -8,6 +8,10 @@ Status: open.
 
 **Cause.** Such a node replaces its layout with the rebuild's before anyone can ask for it. Its copy then looks the same whether it had kept it, or had freed it and filled it again from a stale node.
 
-**What is left.** The store could stay marked as lost for such nodes until `recover` has asked each for its layout. They could then not use the shards that are already rebuilt. That was not tried.
+**No safe rule closes it.** In one run the late nodes have kept their copies. In another the shard had moved on, and they have filled empty copies from a node that missed the move.
+Such a node reports no more than its log's end, which can be the same in both, and it has already overwritten the layout that would tell. Going on in the first run loses writes in the second.
+
+Only keeping the rebuild's layout from those nodes would help. They read the same keys as all others, so the store would have to stay marked as lost until the last had been asked.
+No shard could change its sync set meanwhile, and a node that never returns would hold them all.
 
 **Test.** `TestLateNodesOfAnEarlierReleaseNeedNoFlag` is expected to fail.

@@ -18,4 +18,11 @@ The two disks, the followers and the store are the same in both, so the two go o
 So the choice is between this loss, a wait for an operator after every power cut that costs one member, and [a fourth node's fsync before every commit](../witnesses.md#one-disk-is-not-enough).
 Counters in the hardware would tell the runs apart, but a restored volume has none. Where the members stopped in order, [their record of that](shutdown-leaves-a-lone-member.md) could tell too, but its absence is just what a power cut leaves.
 
+A second reader checked this argument. It holds, with three remarks:
+
+- It covers members that reach nobody else, and every group of three, which must confirm writes without the store. While followers do answer, the loss of the last second is a choice.
+  A commit could wait for half of them to sync, at the price of a further round trip and fsync, often across regions.
+- The two runs are the same only while the third member is silent. Waiting longer for it, within P5's 10 s, would narrow the loss and close nothing. The test's third member is only 5 s late, so passing it is no proof of a fix.
+- After a loss of the control store, one restored volume is enough if it goes back to before another member was dropped. That member's disk is then the second old one.
+
 `TestS13TheLastSecondHasWitnessesToo` shows it.
