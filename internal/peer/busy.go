@@ -120,7 +120,7 @@ func (p *Peer) Missed(owed shard.Instant, patience time.Duration, since shard.In
 		first = min(first, max(p.unanswered[0], local.AwokeAt))
 	}
 	return p.overdue(owed, patience) &&
-		(local.Now.Sub(first) > MaxWait || local.Now.Sub(owed) > patience+p.Allowance()+p.Grace(since, owed))
+		(local.Now.Sub(first) > MaxWait || local.Now.Sub(owed) > patience+p.allowanceWith(p.Grace(since, owed)))
 }
 
 // Failed is Lost for such a peer.

@@ -136,7 +136,13 @@ func (p *Peer) Behind(patience time.Duration) bool {
 // overdue reports that the peer has owed something for longer than patience, the link's allowance and the slack.
 func (p *Peer) overdue(owed shard.Instant, patience time.Duration) bool {
 	local := p.table.local
-	return local.Now.Sub(max(owed, local.AwokeAt)) > patience+p.Allowance()+p.Slack()
+	return local.Now.Sub(max(owed, local.AwokeAt)) > patience+p.allowanceWith(p.Slack())
+}
+
+// allowanceWith adds the time that load has earned to the link's allowance. The delays that earn it
+// show as jitter too, so that counts only until the two reach maxSlack.
+func (p *Peer) allowanceWith(earned time.Duration) time.Duration {
+	return min(p.Allowance()+earned, p.RoundTrip()+max(earned, maxSlack))
 }
 
 // Healing reports that pings have just come back after an outage. The other lanes are

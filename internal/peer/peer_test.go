@@ -194,3 +194,18 @@ func TestAPeerIsNotLeavingOnOldEvidence(t *testing.T) {
 	p.pass(10 * time.Second)
 	expect(t, !p.a.other.Leaving(), "it may have restarted since")
 }
+
+func TestJitterAndSlackTogetherKeepToTheBoundOfSlack(t *testing.T) {
+	p := newPair()
+	b := p.a.other
+	p.ping(time.Millisecond)
+	for range 10 {
+		p.ping(200 * time.Millisecond)
+	}
+	b.Ping()
+	p.pass(patience + b.RoundTrip() + maxSlack)
+	b.Ping()
+	expect(t, !b.Lost(patience), "b gets all of the slack")
+	p.pass(time.Millisecond)
+	expect(t, b.Lost(patience) && b.Failed(patience, p.a.AwokeAt), "b gets no more")
+}
