@@ -31,33 +31,47 @@ func TestSecondariesAreNotSlowForThePrimarysOwnLink(t *testing.T) {
 
 func TestOneQuickDiskAmongSlowOnesChangesNothing(t *testing.T) {
 	for _, slow := range []string{"a,b", "b,c"} {
-		t.Run(slow, func(t *testing.T) {
-			tell(t, `
-				cluster nodes=6
-				load 100ms
-				fsync `+slow+`,f1,f2,f3 1100ms
-				during 30s members=a,b,c
-			`)
-		})
+		for _, fsync := range []string{"300ms", "1100ms"} {
+			t.Run(slow+" "+fsync, func(t *testing.T) {
+				tell(t, `
+					cluster nodes=6
+					load 100ms
+					fsync `+slow+`,f1,f2,f3 `+fsync+`
+					during 30s members=a,b,c
+				`)
+			})
+		}
 	}
 }
 
+func TestTrialsFindTheQuickFollowers(t *testing.T) {
+	tell(t, `
+		cluster nodes=7 shards=3
+		load 20ms
+		advance 1s
+		fsync b,c,f1,f2 800ms
+		within 20s f3,f4.member=yes size=3
+		advance 2s
+		mark
+		advance 2s
+		expect gap<50ms
+	`)
+}
+
 func TestTwoVerySlowDisksAreReplacedToo(t *testing.T) {
-	tellOfBug(t, "two-very-slow-disks", `
+	tell(t, `
 		cluster nodes=6
 		load 100ms
 		fsync b,c 900ms
-	`, `
 		within 15s b,c.member=no size=3
 	`)
 }
 
 func TestAVerySlowRegionIsLeftToo(t *testing.T) {
-	tellOfBug(t, "two-very-slow-disks", `
+	tell(t, `
 		cluster nodes=9 regions=3
 		load 20ms
 		fsync a,b 800ms
-	`, `
 		within 10s a,b.member=no size=3
 	`)
 }

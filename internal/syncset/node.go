@@ -126,6 +126,7 @@ type delay struct {
 	soundAt     shard.Instant // Since when it has kept up, or zero.
 	behindSince shard.Instant // Since when its state has been far behind its log, or zero.
 	behindAt    shard.Instant // When it last was.
+	passedAt    shard.Instant // When it last passed a trial.
 	proven      bool          // It has, for provenAfter.
 	member      bool          // Some shard has had it as a member since the last tick.
 	evicted     bool          // Some shard has evicted it. It starts afresh once none has it, and no sooner.

@@ -144,7 +144,7 @@ func (p *primary) choose() *peer.Peer {
 func (p *primary) inSlowRegion(node shard.NodeID) bool {
 	layout := p.host.Layout
 	last := p.node.lastSlow[layout.RegionOf(node)]
-	return last.at != 0 && p.host.Now.Sub(last.at) < maxCooldown && slices.ContainsFunc(p.others, func(o *other) bool {
+	return last.recent(p.host.Now) && slices.ContainsFunc(p.others, func(o *other) bool {
 		return o.fault == slow && o.Node != last.node && layout.RegionOf(o.Node) == layout.RegionOf(node)
 	})
 }
@@ -154,6 +154,8 @@ type eviction struct {
 	node shard.NodeID
 	at   shard.Instant
 }
+
+func (e eviction) recent(now shard.Instant) bool { return e.at != 0 && now.Sub(e.at) < maxCooldown }
 
 // gainsBy reports that a node's link would hold commits up far less than any slow member does.
 func (p *primary) gainsBy(option *peer.Peer) bool {
@@ -247,6 +249,9 @@ func (p *primary) reviewJoiner(o *other) bool {
 	switch {
 	case o.standing == proposed:
 		return o.fault == sound
+	case !p.reviewTrial(o):
+		p.dismiss(o)
+		return false
 	case o.fault != sound || p.late(o) && (o.standing == counted && p.ownDisk.synced >= p.start.Position || p.canCommit()) && !p.ready(o):
 		if o.lag == current && o.space == wire.Ample && !slices.Contains(p.search.tardy, o.peer) {
 			p.search.tardy = append(p.search.tardy, o.peer)

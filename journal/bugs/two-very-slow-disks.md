@@ -1,13 +1,17 @@
-# Two members whose disks delay writes by over a second both stay
+# Two members whose disks delayed writes by over a second both stayed
 
-Status: open.
+Status: fixed.
 
 **Found by** the tester of the core.
 
-**How it shows.** When each fsync in the primary's region took 800 ms more, the median write went from 142 to 1,556 ms and stayed there.
+**How it showed.** When each fsync in the primary's region took 800 ms more, the median write went from 142 to 1,556 ms and stayed there.
 
-**Cause.** Two slow disks excuse each other, and [the rule against that](two-slow-members-stay.md) stops at a second.
+**Cause.** Two slow disks excuse each other, and [the rule against that](two-slow-members-stay.md) stopped at a second. It counted the member as faulty.
+Beyond that bound, the search for a recruit gave up the third disk, or took a follower that was just as slow, and writes stopped for seconds.
 
-**What is left.** Without that bound, the search for a recruit had already given up the third disk when a slow member was taken for hung, and the member was dropped with no replacement. Keeping such a member did not help either. A recruit would have to show that it is quicker before the search counts.
+**Fix.** Such a member is no longer at fault, however slow it is. A follower is invited on trial, and takes the seat only if its first fsync takes under a quarter of the member's delay.
+No commit waits for the trial. One that fails sits out a cooldown, and the next comes from another region if there is one. The same fault now ends with a median write of 194 ms, from another region.
 
-**Test.** `TestTwoVerySlowDisksAreReplacedToo` and `TestAVerySlowRegionIsLeftToo` are expected to fail.
+**Cost.** Each follower that fails delays the replacement by over a second. While no follower is quicker, each is tried again, at last once a minute.
+
+**Test.** `TestTwoVerySlowDisksAreReplacedToo`, `TestAVerySlowRegionIsLeftToo` and `TestTrialsFindTheQuickFollowers` in `internal/sim`. `TestOneQuickDiskAmongSlowOnesChangesNothing` covers the other side.
