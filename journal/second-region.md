@@ -10,7 +10,7 @@ so every step of the planner that changes a shard's group, or a group's last far
 - The only group in two regions never closes. If it lacks hosts, a group in one region gives up its nodes.
 - A far node counts once it has its copies. Until then it makes no shard wait.
 
-A shard that began in one region, and whose move to two has not ended, may still turn back.
+A shard that began in one region has two from the moment that it [switches](bugs/switch-turns-back-to-one-region.md) to such a group.
 
 ## What failed
 

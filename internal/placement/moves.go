@@ -50,11 +50,17 @@ func (l *Layout) advanceMoves(facts Facts) {
 		case Switching:
 			if members := facts.SyncSet(id); len(members) == shard.FullSet && l.atHome(id, members) {
 				l.Homes[id].Move = Move{}
-			} else if fit(other) > fit(home.Group) {
+			} else if l.mayTurnBack(home) && fit(other) > fit(home.Group) {
 				l.settleIn(facts, id, other, groups, c)
 			}
 		}
 	}
+}
+
+// mayTurnBack reports that a shard which is switching could return to its old group. One that has
+// begun to commit in two regions goes on doing so, unless an operator allows one.
+func (l *Layout) mayTurnBack(home Home) bool {
+	return home.Move.Stage == Switching && (!l.spread(home.Group) || l.reachesAfar(home.Move.Other))
 }
 
 func (l *Layout) fitness(facts Facts, group GroupID) fitness {

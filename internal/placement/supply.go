@@ -40,5 +40,5 @@ func (r *roster) supply() bool {
 
 // isHome reports that a group has a shard which cannot turn back to another.
 func (l *Layout) isHome(group GroupID) bool {
-	return slices.ContainsFunc(l.Homes, func(h Home) bool { return h.Group == group && h.Move.Stage != Switching })
+	return slices.ContainsFunc(l.Homes, func(h Home) bool { return h.Group == group && !l.mayTurnBack(h) })
 }

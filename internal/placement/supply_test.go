@@ -209,3 +209,54 @@ func TestANewGroupThatLosesANodeStopsNoWrite(t *testing.T) {
 	m.retire(Drained, nodeIn("r0", "d"))
 	m.restAndRequire(false)
 }
+
+// switchingAfar returns a cluster in one region whose first shards are switching to a group with a far node.
+func switchingAfar(t *testing.T) *model {
+	m := newModel(t, Spec{Shards: 4}, hostsIn("r0", "a", "b", "c"))
+	m.admit(append(hostsIn("r0", "d", "e"), nodeIn("r1", "x"))...)
+	for !slices.ContainsFunc(m.layout.Homes, func(h Home) bool { return h.Move.Stage == Switching }) {
+		if !m.round() {
+			t.Fatalf("no shard switches in %+v", m.layout)
+		}
+	}
+	return m
+}
+
+func TestAShardThatHasGainedASecondRegionDoesNotTurnBack(t *testing.T) {
+	for _, victims := range [][]shard.NodeID{{"x"}, {"d"}, {"d", "e", "x"}} {
+		t.Run(fmt.Sprint(victims), func(t *testing.T) {
+			m := switchingAfar(t)
+			for _, victim := range victims {
+				m.dead[victim], m.silence = true, absentAfter
+			}
+			m.keepSecondRegions()
+			clear(m.dead)
+			m.keepSecondRegions()
+			m.requireWrites()
+		})
+	}
+}
+
+func TestAnOperatorCanTurnAShardBackToOneRegion(t *testing.T) {
+	for name, order := range map[string]func(*Layout) error{
+		"allow":  func(l *Layout) error { l.Policy.OneRegion = true; return nil },
+		"remove": func(l *Layout) error { return l.RemoveRegions("x") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := switchingAfar(t)
+			m.dead, m.silence = map[shard.NodeID]bool{"d": true, "e": true, "x": true}, absentAfter
+			m.rest()
+			if err := m.edit(order); err != nil {
+				t.Fatal(err)
+			}
+			m.requireWrites()
+		})
+	}
+}
+
+func TestAShardThatSwitchesAfarOutlastsANearNodeOfItsNewGroup(t *testing.T) {
+	m := switchingAfar(t)
+	m.dead["d"] = true
+	m.keepSecondRegions()
+	m.requireWrites()
+}
