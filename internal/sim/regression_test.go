@@ -232,3 +232,21 @@ func TestAFollowerShortOfProofPassesOverAFarParent(t *testing.T) {
 		during 15s b.serving=yes
 	`)
 }
+
+// The acknowledgement is late, so c has synced an entry whose commit it never hears of, and which a then trims.
+func TestAMemberThatMissesAFrameNeedsNoSnapshotOfWhatItHasSynced(t *testing.T) {
+	tell(t, `
+		cluster keep=0
+		delay c a 200ms
+		put k=1 => pending
+		drop a c Append Proof
+		advance 300ms
+		flush a
+		advance 1500ms
+		put k=2 => pending
+		mend
+		advance 1s
+		put k=3 => confirmed
+		expect members=a,b,c c.installs=0
+	`)
+}
