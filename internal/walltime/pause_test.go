@@ -44,3 +44,16 @@ func TestAPauseShowsAlthoughTheHostsEarlierAnswersWereSlow(t *testing.T) {
 		t.Errorf("the time is %v, want %v", o.At(o.now(), o.wall(pause)), o.wall(pause))
 	}
 }
+
+func TestAWrongClockShowsAShortPauseToo(t *testing.T) {
+	const pause, behind = 90 * time.Millisecond, -time.Hour
+	var o observer
+	o.vote(0, 0, behind)
+	now, wall := o.now(), o.wall(pause)
+	if c := &o.Clock; c.Observe("1", o.wall(behind+pause), now, now) {
+		c.Vote(now, wall)
+	}
+	if got := o.Bounds(now, wall).Latest; got < wall-5 {
+		t.Errorf("a life counts from %v, want %v", got, wall)
+	}
+}

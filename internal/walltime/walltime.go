@@ -159,9 +159,7 @@ func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instan
 		return false
 	}
 	s := sample{offsetOf(wall, now) - rounding, offsetOf(wall, sent) + rounding, sent}
-	if gained := known && s.least > old.aged(now).most && s.least.agrees(c.agreed); gained && (s.least > c.gain.aged(now).least || now.Sub(c.gain.at) > AskEvery) {
-		c.gain = s // A slower answer that shows less of the same pause must not replace it.
-	}
+	ahead = known && c.noteGain(old.aged(now), s, now)
 	// A slow answer says little. An earlier one narrows it, unless either host's clock has jumped since.
 	known = known && old.at >= c.jumpedAt
 	if old = old.aged(now); known && s.most-s.least > old.most-old.least && old.least <= s.most && s.least <= old.most {
@@ -171,7 +169,24 @@ func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instan
 		c.samples = make(map[string]sample)
 	}
 	c.samples[host] = s
-	return s.least > c.latest && s.least.agrees(c.agreed) || c.moves(s)
+	return ahead || s.least > c.latest && s.least.agrees(c.agreed) || c.moves(s)
+}
+
+// noteGain keeps an answer that shows a short pause, and reports that it is ahead of the last Reading.
+// A wrong clock gains as much in a pause as a right one.
+func (c *Clock) noteGain(old, s sample, now shard.Instant) bool {
+	if s.least <= old.most {
+		return false
+	}
+	if !s.least.agrees(c.agreed) {
+		s.least += c.agreed - old.least
+	}
+	// A slower answer that shows less of the same pause must not replace it.
+	if !s.least.agrees(c.agreed) || s.least <= c.gain.aged(now).least && now.Sub(c.gain.at) <= AskEvery {
+		return false
+	}
+	c.gain = s
+	return s.least > c.latest
 }
 
 // Hears reports whether a host has a vote.
