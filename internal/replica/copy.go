@@ -44,7 +44,10 @@ func (c *Copy) Adopt(config shard.Config) bool {
 	own, _ := config.Listed(c.host.Self.Node)
 	c.config, c.listed = config, own.Boot
 	c.See(config.Epoch)
-	if config.Epoch > c.committed.Epoch && config.Generation < c.committed.Position.Generation() {
+	// A renewal's start keeps the epoch of the entry before it, which may be older than the last config.
+	g := c.committed.Position.Generation()
+	atStart := g.Renewed() && c.committed == g.RenewedAt(c.committed)
+	if config.Epoch > c.committed.Epoch && config.Generation < g && !atStart {
 		c.Taint("", "its shard has gone on in an earlier generation")
 	}
 	return true

@@ -41,6 +41,16 @@ func TestACopyFindsThatItsShardWentOnBelowIt(t *testing.T) {
 	}
 }
 
+func TestARenewalsStartIsNotJudgedByAnOldConfig(t *testing.T) {
+	held := copyAt(shard.Generation(16).RenewedAt(point(8, 100, 4)))
+	if held.Adopt(configOf(5, 8)); held.Tainted() {
+		t.Error("the config that the renewal replaced has tainted the copy")
+	}
+	if held.Prove(freshness.Proof{At: 1, Point: point(8, 101, 6)}); !held.Tainted() {
+		t.Error("a later entry of the old generation has not tainted the copy")
+	}
+}
+
 func TestOnlyItsOwnHistoryReplacesACopyUnsaved(t *testing.T) {
 	const floor = 900
 	for name, c := range map[string]struct {
