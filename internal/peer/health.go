@@ -44,7 +44,8 @@ type health struct {
 	jitter       time.Duration
 	lastTrip     time.Duration
 	late         lateness
-	overdueSince shard.Instant // Every answer from then on was sluggishBy late.
+	stalledAt    [habit]shard.Instant // The last delays that were the link's alone, oldest first.
+	overdueSince shard.Instant        // Every answer from then on was sluggishBy late.
 }
 
 func (p *Peer) answered(sent shard.Instant) {
@@ -56,6 +57,7 @@ func (p *Peer) answered(sent shard.Instant) {
 		late := now.Sub(p.waitingSince) - p.RoundTrip()
 		p.late.observe(now, late)
 		p.table.stall.delayed(now, late)
+		p.noteStall(p.waitingSince, late)
 	}
 	if now.Sub(sent)-p.RoundTrip() < sluggishBy {
 		p.overdueSince = 0

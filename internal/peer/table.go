@@ -50,16 +50,17 @@ const startGrace = 2 * time.Second
 
 // Table holds a node's peers.
 type Table struct {
-	local     *Local
-	network   Network
-	startedAt shard.Instant
-	byID      map[shard.NodeID]*Peer
-	all       []*Peer // In order of first use, so that runs repeat exactly.
-	unsent    []*Peer
-	late      lateness // This node's own.
-	stall     stall
-	load      time.Duration   // See JudgeLoad.
-	proof     wire.DatedProof // Built here, since one on the stack would escape to the heap.
+	local      *Local
+	network    Network
+	startedAt  shard.Instant
+	byID       map[shard.NodeID]*Peer
+	all        []*Peer // In order of first use, so that runs repeat exactly.
+	unsent     []*Peer
+	late       lateness // This node's own.
+	stall      stall
+	promptPing shard.Instant   // When the newest ping was sent that any peer answered on time.
+	load       time.Duration   // See JudgeLoad.
+	proof      wire.DatedProof // Built here, since one on the stack would escape to the heap.
 }
 
 // NewTable returns an empty table.

@@ -18,6 +18,8 @@ const (
 	socketBytes = 512 << 10
 	// byteTime gives every lane 100 MB/s.
 	byteTime = 10 * time.Nanosecond
+	// resendAfter is when TCP first sends a lost packet again.
+	resendAfter = 200 * time.Millisecond
 	// redialEvery is the least time between two refused connections on a link.
 	redialEvery = 50 * time.Millisecond
 )
@@ -60,6 +62,7 @@ type obstruction struct {
 	held    [wire.Lanes]bool // Frames wait, as TCP makes them, until the link heals.
 	narrow  bool             // A frame that needs a full-sized packet waits, with all behind it.
 	extra   time.Duration
+	loses   float64  // The share of packets that TCP must send again.
 	dropped []string // The kinds of message that are lost. Feed@2 means only those of shard 2.
 }
 
@@ -190,6 +193,9 @@ func (w *network) carry(l *link, lane *lane, frame []byte) {
 		lane.freeAt = max(lane.freeAt, up.freeAt)
 	}
 	at := lane.freeAt.add(l.delay + l.extra + c.upTo(l.delay/50+w.weather.jitter))
+	for wait := resendAfter; l.loses > 0 && at > lane.arrivesAt && c.chance(l.loses); wait *= 2 {
+		at = at.add(wait)
+	}
 	if c.chance(w.weather.strays) {
 		at = at.add(c.upTo(w.weather.strayFor))
 	} else {

@@ -12,6 +12,9 @@ import (
 // requests looks the same, and would follow the shards, so this outlasts one.
 const overloadAfter = 40 * time.Second
 
+// lossyAfter gives the secondaries time to find that they share a primary's loss of packets.
+const lossyAfter = 2 * time.Second
+
 // load is how busy a node has been. It is judged once for all shards, so they move together.
 type load struct {
 	fellows   time.Duration // The least Habit of the other members, so far in this tick.
@@ -72,5 +75,30 @@ func (p *primary) shedLoad() bool {
 		return false
 	}
 	nearest.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch})
+	return true
+}
+
+// noteLoss finds out whether the links to both secondaries keep stalling, while this node's steps are on time.
+// Secondaries that had trouble with each other too would say that they are busy. If a new primary fares
+// no better than the last, the loss is everywhere, and the shard stays.
+func (p *primary) noteLoss() {
+	onlyHere := func(o *other) bool {
+		return o.standing == listed && o.peer.Stalls() && o.peer.Version() >= wire.V2 && !o.peer.Busy()
+	}
+	p.inheritedLoss = p.inheritedLoss && (!p.lasted(p.term.since) || p.host.Peers.Load() > 0)
+	if p.inheritedLoss || p.host.Peers.Slack() > 0 || count(p.others, onlyHere) < shard.FullSet-1 {
+		p.lossySince = 0
+	} else if p.lossySince == 0 {
+		p.lossySince = p.host.Now
+	}
+}
+
+// shedLoss hands a sound sync set over if this node loses packets. It would otherwise replace
+// one healthy member after another, while writes crawl.
+func (p *primary) shedLoss() bool {
+	if p.lossySince == 0 || p.host.Now.Sub(p.lossySince) < lossyAfter {
+		return false
+	}
+	p.find(p.successors()[0]).peer.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch, Slow: true})
 	return true
 }

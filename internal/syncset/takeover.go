@@ -230,6 +230,9 @@ func (s *Set) onOpinion(from *peer.Peer, epoch shard.Epoch, lost bool) {
 	}
 }
 
+// primarySlow is the cause of a takeover that such a primary asks for.
+const primarySlow = "the primary's disk or network is slow"
+
 // onHandover takes over on the primary's request. The primary goes on until it
 // is fenced, so a handover that fails costs nothing.
 func (s *Set) onHandover(from *peer.Peer, m *wire.Handover) {
@@ -237,7 +240,7 @@ func (s *Set) onHandover(from *peer.Peer, m *wire.Handover) {
 	case !s.maySucceed(from, m.Epoch):
 	case m.Slow:
 		s.node.bench(from.Member(), slowCooldown)
-		s.succeed("the primary's disk is slow", false)
+		s.succeed(primarySlow, false)
 	default:
 		s.succeed("the primary asked for it", true)
 	}

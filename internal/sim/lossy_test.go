@@ -1,0 +1,46 @@
+package sim
+
+import "testing"
+
+func init() {
+	commands["lose"] = oneWay(func(s *story, l *link, rest []string) { l.loses = float64(s.number(rest[0])) / 100 })
+}
+
+func TestAPrimaryThatLosesPacketsHandsOver(t *testing.T) {
+	for _, shape := range []string{"nodes=6", "nodes=9 regions=3", "nodes=3"} {
+		t.Run(shape, func(t *testing.T) {
+			tell(t, `
+				cluster `+shape+`
+				load 20ms
+				advance 1s
+				lose a * 10
+				lose * a 10
+				within 20s primary!=a
+				during 10s primary!=a
+			`)
+		})
+	}
+}
+
+func TestASecondaryThatLosesPacketsCostsThePrimaryNothing(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		load 20ms
+		advance 1s
+		lose c * 5
+		lose * c 5
+		during 15s primary=a
+	`)
+}
+
+func TestASuccessorThatLosesPacketsTooKeepsTheShard(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		load 20ms
+		fsync a 200ms
+		within 3s primary=b
+		lose b * 5
+		lose * b 5
+		during 20s primary=b
+	`)
+}
