@@ -69,7 +69,7 @@ func (p *primary) rivalOf(member *other) *peer.Peer {
 			apart = append(apart, option)
 		}
 	}
-	options := append(apart, suspect...)
+	options := slices.Concat(apart, suspect)
 	options = options[:min(len(options), firstOptions)]
 	for _, option := range options {
 		option.Watch(pingEvery)
