@@ -15,9 +15,13 @@ They are now, since a machine that refuses is up, and its node is likely to be b
 Followers whose fsyncs took over a second were also ruled out at once, which the tester of the core showed. So was a joiner that was stopped while it joined.
 Both now get the same 6 s, as `TestS12AStallOfTheFollowersDisksCostsNoDisk` and `TestS12AJoinerThatIsStoppedCostsNoDisk` check.
 
-A fault of over 10 s must end with two disks. P5 promises writes within that time to any two nodes with a copy, and those cannot tell silent nodes from destroyed ones.
-The wait must also end early enough for what follows it: a swap, which may first need an election in the control store, a commit, and the client's next attempt.
+A fault of over 10 s must end with two disks. In one run the other nodes are destroyed, and P5 promises the two that are left a write within 10 s. In another they are only cut off, for a little longer.
+The two see the same in both, so they confirm that write in the second too. P1 still holds, since both are then the whole sync set. `status` says that the shard waits for a third host, and then that it has two members.
+
+The wait must also end early enough for what follows it. A silent member is dropped at 3 s, so that is a commit and the client's next attempt. For a member that still answers, it is first a swap, which may need an election in the control store.
 None of those has a bound, so any wait leaves some faults of under 10 s that cost the disk. A longer one trades them for failovers that miss their 10 s. What is left is a fault of 6 to 10 s.
+
+The control store could be the third disk meanwhile, since P5 needs it anyway. That would put every write of such a shard into etcd, whose quota and speed all failovers depend on. It was not built.
 
 `TestS12AShortLossOfTwoHostsCostsNoDisk` shows it, with `TestS12ARestartOfTwoHostsCostsNoDisk` and `TestS12ReadsGoOnWhileWritesWaitForAThirdDisk`.
 `TestS12ALossOfTwoHostsForUnderTenSecondsCostsNoDisk` shows what is left, and is expected to fail.

@@ -22,6 +22,9 @@ A fix needs four parts, and none was built:
 Letting the others store the silent node's proposal for it, as Paxos would, gives no epoch out twice. But the intent would have to hold the exact config, which adds a round trip and an fsync to
 every recruitment, and it fails once that node has proposed two. It was not built either.
 
+The others could make their promise by drawing new boots, since a forgotten config lists their old ones. That needs no new message, but leaves the other three parts, and turns the takeover into a recovery for all of their shards.
+Nor can the swap that only clears an intent go without one. It keeps the members, but its epoch would be given out twice, and a member follows any primary of the highest epoch. Both ideas failed on paper.
+
 `TestP5OutlastsAProposerThatDiesBeforeItsSwap` shows it.
 
 The random mixture of faults can still meet it, if it kills the control members in the moment between a primary's last answer from the store and its swap, and then kills that primary. The swap that clears a withdrawn intent is such a one.

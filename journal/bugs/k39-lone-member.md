@@ -12,5 +12,6 @@ any restart of the store all nodes but one would have to answer. Half, rounded d
 
 One thing is left to try. A member that restarts while the others keep their quorum without it cannot have made the store forget, so it need record no restart.
 That would confine the second wait to restarts of a majority. It needs the member to ask the others before it starts Raft, and to cast no vote until it has caught up.
+Or, with Raft as it is, all members could show that they are still in the term of its last entry, which covers only a member that did not lead. Either would spare only two members that die before they have vouched, so neither was built.
 
-`TestP5NeedsOnlyOneMemberAndTwoFollowers` and `TestP5OutlastsTwoMembersThatDieAsTheStoreRestarts` show it.
+`TestP5NeedsOnlyOneMemberAndTwoFollowers` and `TestP5OutlastsTwoMembersThatDieAsTheStoreRestarts` show it. `TestS10ALoneMemberWaitsForHalfOfTheNodes` and `TestAnOperatorVouchesForNodesThatAreGone` check what `status` says.

@@ -5,7 +5,9 @@ Status: open.
 This is the price of [closing a loss](k1-disk-rollback.md). If two members are destroyed and the third restarts, writes no longer resume within 10 s. `status` says why, and
 `cascade recover` goes on with nothing lost. It needs both of its flags, since it cannot tell a restored disk either. So does starting the other two with empty folders. A survivor that did not restart waits for nobody.
 
-An intact disk and a restored one cannot be told apart there, unless every write first waits for a node outside the sync set.
+An intact disk and a restored one cannot be told apart there. In one run the members lose power at some moment, and two are destroyed. In another they are cut from everyone at that moment, confirm a write and stop,
+and one is restored to that moment while the intact two are slow to start. That member, the followers and the store are the same in both. So if it goes on in the first, it breaks P1 in the second.
+Only a write that first [waits for a node outside the sync set](../witnesses.md#one-disk-is-not-enough) would make them differ, and healthy members would then stop without their followers.
 
 A member that [stopped in order](shutdown-leaves-a-lone-member.md) can prove that its disk is whole, and waits for nobody. One that was killed or lost power cannot.
 Nor can one whose control store has restarted since, as after a shutdown of everything, because the store and that disk may have gone back together.
