@@ -11,6 +11,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/freshness"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/state"
 	"github.com/cascade-kv/cascade/internal/syncset"
 	"github.com/cascade-kv/cascade/internal/walltime"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -92,7 +93,7 @@ func (r *reads) outlive(ctx context.Context, req *wire.Request, due expiring, de
 	case now >= deadline || ctx.Err() != nil:
 		return r.refuseDue(req)
 	default:
-		bound.After = r.askForDeletes(ctx, req.Shard, due.keys, min(deadline, now.Add(syncset.Tick)))
+		bound.After = r.askForDeletes(ctx, req.Shard, r.lookAhead(req, due.keys), min(deadline, now.Add(syncset.Tick)))
 	}
 	if refusal := r.await(ctx, req.Shard, bound, deadline); refusal != nil && due.keys == nil {
 		return r.refuse(req, refusal)
@@ -100,6 +101,38 @@ func (r *reads) outlive(ctx context.Context, req *wire.Request, due expiring, de
 		return r.refuseDue(req)
 	}
 	return &wire.Response{Call: req.Call, Verb: req.Verb}
+}
+
+// lookAhead adds the due keys that a scan would meet next. Its page shows only as many as its
+// limit, and each such page would cost a commit. One of a shard's scans looks at a time.
+func (r *reads) lookAhead(req *wire.Request, due [][]byte) [][]byte {
+	looking := &r.gates[req.Shard].errands.looking
+	if req.Verb != wire.Scan || req.Range.Limit >= shard.MaxBatchKeys || !looking.TryLock() {
+		return due
+	}
+	defer looking.Unlock()
+	r.bulk.enter()
+	defer r.bulk.leave()
+	e := &r.node.engine
+	if more := dueInTheWay(r.node.state, req.Shard, req.Range, e.dueBy(e.clockChecks.load(), clock.Now())); len(more) > len(due) {
+		return more
+	}
+	return due
+}
+
+// dueInTheWay returns up to a batch of the due keys that a scan must pass to fill its page.
+func dueInTheWay(store *state.Store, id shard.ID, scan shard.Range, now shard.WallTime) (due [][]byte) {
+	wanted := scan.Limit
+	scan.Limit = shard.MaxBatchKeys
+	rows, _, _ := store.Scan(id, scan, nil, new(state.Arena)) // The scan itself reports an error.
+	for i := 0; i < len(rows) && wanted > 0; i++ {
+		if rows[i].Due(now) {
+			due = append(due, bytes.Clone(rows[i].Key))
+		} else {
+			wanted--
+		}
+	}
+	return due
 }
 
 // askForDeletes returns a position past them. It returns zero only once the time is up, since the
@@ -131,6 +164,8 @@ type errand struct {
 
 // errands keeps one errand in flight for a shard, however many reads wait.
 type errands struct {
+	looking sync.Mutex // Held by lookAhead.
+
 	mu      sync.Mutex
 	next    *errand
 	running bool

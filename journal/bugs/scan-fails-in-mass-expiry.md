@@ -8,6 +8,16 @@ Status: open.
 
 **Cause.** No read shows a key after its deadline, and none hides one whose delete is not logged. A scan therefore waits for the deletes of all the due keys before its first live one. The fault came with that rule, and the wrong answer before it was worse.
 
-**What is left.** A scan asks only for the deletes of its own page. Asking for a thousand at a time would shorten the wait, but not to one commit. One commit needs an entry that deletes all that is due by a time, which released nodes cannot apply. Leaving the due rows out of a page would let a copy with a slower clock show them again.
+**What is fixed.** A scan asked only for the deletes of its own page, so with `LIMIT 1` it removed one key in each commit. It now asks for up to a thousand of those in its way.
+With 900,000 keys on four cores it was answered after 12.2 s, against 14.7 s before, in one run each. The deletes themselves took most of that time. It costs one more read of up to a thousand rows for each such commit.
 
-**Test.** `TestAScanIsAnsweredDuringAMassExpiry`.
+**What is left.** The wait still grows with the number of due keys, and with today's entries it must. An answer is the state at a position, and may show no due key, so each of them has to be deleted at that position.
+
+| Option | Verdict |
+|---|---|
+| An entry that deletes all that is due by a time | It would take one commit. Released nodes can neither apply it nor open a log that holds it. |
+| Delete the whole tag | That works only if no key of it lives on, and a change feed would show another kind of change. |
+| Leave the due rows out of the page | The answer would not be the state at its position, and a copy with a slower clock could show them again. |
+| Answer with an empty page and a cursor | Clients take an empty page for the end. |
+
+**Tests.** `TestAScanAsksForABatchOfTheDeletesInItsWay` shows the first part. `TestAScanIsAnsweredDuringAMassExpiry` is expected to fail.
