@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -16,13 +18,13 @@ import (
 	"github.com/cascade-kv/cascade/internal/wal"
 )
 
-// The logs are trimmed first, so the new nodes start from snapshots.
+// The logs are trimmed first, so the new nodes start from snapshots. The one follower, which is their donor, has lost its log.
 func TestWatchResumesFromBeforeAMove(t *testing.T) {
 	t.Parallel()
 	const shards, watched = 8, 20
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Spares: 3, Shards: shards})
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Spares: 4, Shards: shards})
 	client, err := cascade.Dial(ctx, cluster.Addr(), cascade.Options{})
 	noError(t, err)
 	defer client.Close()
@@ -43,6 +45,12 @@ func TestWatchResumesFromBeforeAMove(t *testing.T) {
 			put(tag, fmt.Append(nil, i))
 		}
 	}
+	at, err := client.Locate(ctx, 0)
+	noError(t, err)
+	follower := cluster.Node(at.Followers[0])
+	follower.Kill()
+	noError(t, errors.Join(os.RemoveAll(follower.Dir), follower.Restart()))
+	devclustertest.WaitReady(t, cluster)
 
 	store, err := control.Dial(control.Options{Endpoints: cluster.ControlAddrs})
 	noError(t, err)
@@ -54,7 +62,7 @@ func TestWatchResumesFromBeforeAMove(t *testing.T) {
 		noError(t, err)
 		moved = slices.IndexFunc(l.Homes, func(h placement.Home) bool { return h.Group == 1 && h.Move.Stage == "" })
 	}
-	client, err = cascade.Dial(ctx, cluster.Nodes[3].Addr, cascade.Options{}) // It knows only the new nodes for that shard.
+	client, err = cascade.Dial(ctx, cluster.Nodes[4].Addr, cascade.Options{}) // It knows only the new nodes for that shard.
 	noError(t, err)
 	defer client.Close()
 	seen := 0

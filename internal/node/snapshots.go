@@ -117,23 +117,39 @@ func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeI
 	allow := func(next shard.Point) error { return s.node.giveWay(id, next) }
 	s.node.Threads.Busy(true)
 	defer s.node.Threads.Busy(false)
-	dial := func(ctx context.Context) (net.Conn, error) { return s.node.mesh.DialStream(ctx, donor) }
 	received := func(bytes int) {
 		count.Add(int64(bytes))
 		s.node.snapshotBytes.Add(uint64(bytes))
 		_ = s.moves.Wait(ctx, id, bytes) // The context also ends the transfer.
 	}
 	for retries := 0; ; retries++ {
-		at, err := transfer.Fetch(ctx, dial, begin, id, atLeast, received, allow)
+		at, err := transfer.Fetch(ctx, s.dialer(donor), begin, id, atLeast, received, allow)
 		if err == nil && s.node.layout.Load().Arriving(id, s.node.ID) && s.node.urgency(id, s.node.ID) != core.Urgent {
-			// The nodes that have the log may be about to go, and change feeds still read it.
-			if err := transfer.FetchPast(ctx, dial, s.node.log, id, at, received); err != nil && ctx.Err() == nil {
-				s.node.Logger.Info("a new copy's log starts at its snapshot", "shard", id, "donor", donor, "reason", err)
-			}
+			s.fetchPast(ctx, id, donor, at, received)
 		}
 		if !errors.Is(err, transfer.ErrBusy) || retries == busyRetries {
 			return err
 		}
 		time.Sleep(rand.N(busyWait))
+	}
+}
+
+func (s *snapshots) dialer(donor shard.NodeID) transfer.Dial {
+	return func(ctx context.Context) (net.Conn, error) { return s.node.mesh.DialStream(ctx, donor) }
+}
+
+// fetchPast gives a new copy the log before its snapshot. The nodes that have it may be about to go, and change feeds still read it.
+func (s *snapshots) fetchPast(ctx context.Context, id shard.ID, donor shard.NodeID, snapshot shard.Point, received func(int)) {
+	n := s.node
+	var config shard.Config
+	n.engine.step(func(c *core.Core) { config = c.Config(id) })
+	sources := n.layout.Load().PastSources(id, shard.Nodes(config.Members), donor, n.ID)
+	var dials []transfer.Dial
+	for _, source := range sources {
+		dials = append(dials, s.dialer(source))
+	}
+	best := transfer.LongestPast(ctx, dials, n.log, id, snapshot)
+	if err := transfer.FetchPast(ctx, dials[best], n.log, id, snapshot, received); err != nil && ctx.Err() == nil {
+		n.Logger.Info("a new copy's log starts at its snapshot", "shard", id, "donor", sources[best], "reason", err)
 	}
 }

@@ -25,12 +25,28 @@ func (l *Layout) Donor(id shard.ID, members []shard.NodeID, node shard.NodeID) s
 	if len(donors) == 0 {
 		donors = slices.DeleteFunc(slices.Clone(members[1:]), unfit)
 	}
-	takers := slices.DeleteFunc(l.Neighbours(id, node), func(n shard.NodeID) bool { return !l.Arriving(id, n) })
-	turn := slices.Index(takers, node)
+	turn := l.turnToTake(id, node)
 	if turn < 0 || turn >= takersPerDonor*len(donors) {
 		return ""
 	}
 	return donors[len(donors)-1-turn%len(donors)] // The lowest followers feed the fewest.
+}
+
+// PastSources returns the nodes from which an arriving copy may take the log before its snapshot. The donor's may
+// be short, so the region's first few takers also try the secondaries there. A change feed finds any copy that has it.
+func (l *Layout) PastSources(id shard.ID, members []shard.NodeID, donor, node shard.NodeID) []shard.NodeID {
+	sources := []shard.NodeID{donor}
+	for i, member := range members {
+		if i > 0 && member != donor && member != node && l.RegionOf(member) == l.RegionOf(node) && l.turnToTake(id, node) < takersPerDonor {
+			sources = append(sources, member)
+		}
+	}
+	return sources
+}
+
+// turnToTake returns a node's place among its neighbours whose copies are arriving, or -1.
+func (l *Layout) turnToTake(id shard.ID, node shard.NodeID) int {
+	return slices.Index(slices.DeleteFunc(l.Neighbours(id, node), func(n shard.NodeID) bool { return !l.Arriving(id, n) }), node)
 }
 
 // PaceOf returns the bytes a second at which a node takes a snapshot of a shard. It is

@@ -21,6 +21,9 @@ const (
 	maxGoodbyeWait = time.Second
 )
 
+// Dial opens a connection to one donor's Serve.
+type Dial func(context.Context) (net.Conn, error)
+
 // sink takes the chunks of one offer.
 type sink interface {
 	Add(chunk []byte) error
@@ -31,7 +34,7 @@ type sink interface {
 
 // fetcher is one Fetch or Read.
 type fetcher struct {
-	dial      func(context.Context) (net.Conn, error)
+	dial      Dial
 	begin     func(offer) sink
 	maxOffers int
 	id        shard.ID
@@ -62,7 +65,7 @@ type Begin func(shard.ID, shard.Point, shard.LogTime) *state.Install
 //
 // Nothing may be applied to the shard meanwhile. On an error the old copy is
 // whole. A busy donor gives ErrBusy at once: try another, or wait with jitter.
-func Fetch(ctx context.Context, dial func(context.Context) (net.Conn, error), install Begin,
+func Fetch(ctx context.Context, dial Dial, install Begin,
 	id shard.ID, after shard.Position, received func(bytes int), allow func(shard.Point) error,
 ) (shard.Point, error) {
 	begin := func(o offer) sink { return install(id, o.Point, o.Time) }
@@ -73,7 +76,7 @@ func Fetch(ctx context.Context, dial func(context.Context) (net.Conn, error), in
 // Read visits every row of a donor's copy of a shard at one point, which is at or
 // above after, and returns that point. It resumes as Fetch does, but never starts
 // anew. A row lasts until visit returns. After an error, the rows are not a whole shard.
-func Read(ctx context.Context, dial func(context.Context) (net.Conn, error),
+func Read(ctx context.Context, dial Dial,
 	id shard.ID, after shard.Position, visit func(shard.Row) error,
 ) (shard.Point, error) {
 	begin := func(o offer) sink { return rowSink{state.NewRowReader(id, o.Point.Position, visit)} }

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -41,26 +41,18 @@ type Log interface {
 //
 // The log never starts below its present end, so nothing that the frozen copy reads
 // changes. After an error it does not reach the snapshot, and so restarts there (T7).
-func FetchPast(ctx context.Context, dial func(context.Context) (net.Conn, error), log Log,
+func FetchPast(ctx context.Context, dial Dial, log Log,
 	id shard.ID, snapshot shard.Point, received func(bytes int),
 ) error {
 	want := span{protocolVersion, id, log.Extent(id).Last.Position, snapshot.Position}
 	if want.After >= want.Through {
 		return nil
 	}
-	dialing, cancel := context.WithTimeout(ctx, maxSilence)
-	defer cancel()
-	conn, err := dial(dialing)
-	if err != nil {
-		return explain(err)
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	s := &stream{conn: conn, silence: maxSilence}
-	last, err := askForPast(s, want)
+	s, last, hangUp, err := openPast(ctx, dial, want)
 	if err != nil {
 		return err
 	}
+	defer hangUp()
 	for log.Reset(id, last); last.Position < snapshot.Position; {
 		payload, err := expect(s, chunkFrame, maxPastFrameBytes)
 		if err != nil {
@@ -76,6 +68,39 @@ func FetchPast(ctx context.Context, dial func(context.Context) (net.Conn, error)
 		received(len(payload))
 	}
 	return nil
+}
+
+// openPast returns a stream of a donor's entries, and the point that they follow.
+func openPast(ctx context.Context, dial Dial, want span) (s *stream, base shard.Point, hangUp func(), err error) {
+	dialing, cancel := context.WithTimeout(ctx, maxSilence)
+	defer cancel()
+	conn, err := dial(dialing)
+	if err != nil {
+		return nil, base, nil, explain(err)
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	s, hangUp = &stream{conn: conn, silence: maxSilence}, func() { stop(); _ = conn.Close() }
+	if base, err = askForPast(s, want); err != nil {
+		hangUp()
+	}
+	return s, base, hangUp, err
+}
+
+// LongestPast returns the index of the source whose log reaches furthest back from a snapshot. It
+// prefers the earlier ones, and passes over those that do not answer within a moment.
+func LongestPast(ctx context.Context, sources []Dial, log Log, id shard.ID, snapshot shard.Point) (best int) {
+	const patience = 2 * time.Second
+	want := span{protocolVersion, id, log.Extent(id).Last.Position, snapshot.Position}
+	for i, reach := 0, want.Through; len(sources) > 1 && i < len(sources) && reach > want.After; i++ {
+		asking, cancel := context.WithTimeout(ctx, patience)
+		if _, base, hangUp, err := openPast(asking, sources[i], want); err == nil {
+			if hangUp(); base.Position < reach {
+				best, reach = i, base.Position
+			}
+		}
+		cancel()
+	}
+	return best
 }
 
 // askForPast returns the point that the donor's entries follow.

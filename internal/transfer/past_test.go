@@ -1,7 +1,9 @@
 package transfer
 
 import (
+	"context"
 	"errors"
+	"net"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,5 +45,23 @@ func TestFetchPast(t *testing.T) {
 	}
 	if err := FetchPast(t.Context(), serve(t, NewDonor(Options{Store: store})), log, testShard, snapshot, func(int) {}); !errors.Is(err, ErrRefused) {
 		t.Errorf("a donor without a log gave %v", err)
+	}
+}
+
+func TestTheLongestPastIsChosen(t *testing.T) {
+	var entries []shard.Entry
+	for last := (shard.Point{}); len(entries) < 100; last = entries[len(entries)-1].Point {
+		entries = append(entries, shard.Draft{Epoch: 1}.After(last))
+	}
+	store := open(t, vfs.NewMem(), "state")
+	check(t, store.Apply(testShard, entries))
+	from := func(base int) Dial {
+		return serve(t, NewDonor(Options{Store: store, Log: logWith(t, entries[base-1].Point, entries[base:])}))
+	}
+	gone := func(context.Context) (net.Conn, error) { return nil, net.ErrClosed }
+	for want, sources := range [][]Dial{{from(20), from(20), gone}, {from(80), from(20), from(30)}, {gone, from(95), from(80)}} {
+		if got := LongestPast(t.Context(), sources, logWith(t, shard.Point{}, nil), testShard, entries[89].Point); got != want {
+			t.Errorf("source %d was chosen, want %d", got, want)
+		}
 	}
 }

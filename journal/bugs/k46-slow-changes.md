@@ -6,6 +6,6 @@ Long runs of `faulty-move` showed it. At the default rate a minute copies 480 Mi
 
 Uniting the groups at once would copy each shard only to the nodes that lack it. It is [used for repairs](../repairs.md), but it has no pace and clients would read from empty copies, so it does not suit a planned change. A higher `--rate` helps where there are spare processors.
 
-Two more limits were reported with it, and stand. A doubling refused writes as overloaded while other programs saturated the disk. A change feed that is further behind than the donor's log gets `TRIMMED` after a [move](../moving-shards.md).
+One more limit was reported with it, and stands. A doubling refused writes as overloaded while other programs saturated the disk. The `TRIMMED` after a move [is fixed](move-takes-short-log.md).
 
 `TestAMergeOfWhatAMinuteCopiesEndsInAMinute` shows the first, and is expected to fail.
