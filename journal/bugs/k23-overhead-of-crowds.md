@@ -10,4 +10,6 @@ Each waiting request has a goroutine, and each connection its buffers. Their num
 Scaling those limits would refuse watches and connections that the manual promises on any node. Charging a connection's first 64 KiB to `link.Holdings` would hang up on
 healthy clients of a busy node, and would miss the buffers of TLS. A fix needs requests that wait without a goroutine, which was not built. The manual gives the sizes to allow for.
 
+Parking only idle watches was examined too. A watch that first needs a proof, as a connection's first ones do, would still take a goroutine, and so would each one that a write wakes. So the worst case would stay as it is.
+
 Test: `TestAllTheWatchesThatANodeTakesFitInItsMemory` in `internal/node`, which is expected to fail. `TestABurstOfLargePutsStaysWithinMemory` also reports this bug if a node needs the allowance for its connections.
