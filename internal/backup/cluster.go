@@ -13,8 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -32,7 +30,7 @@ type Cluster struct {
 	progress io.Writer
 	shards   int
 	dial     func(context.Context, shard.NodeID) (net.Conn, error)
-	late     *semaphore.Weighted // Of lateBatches.
+	window   *window
 
 	mu     sync.Mutex
 	failed map[shard.NodeID]bool // Donors to ask last.
@@ -41,7 +39,7 @@ type Cluster struct {
 // New returns the router's cluster. Each long job writes a line a second to progress.
 func New(router *route.Router, progress io.Writer) *Cluster {
 	c := &Cluster{router: router, shards: router.Layout().Shards(), progress: &lockedWriter{w: progress}, failed: map[shard.NodeID]bool{}}
-	c.dial, c.late = c.dialDonor, semaphore.NewWeighted(lateBatches)
+	c.dial, c.window = c.dialDonor, newWindow()
 	return c
 }
 

@@ -20,15 +20,13 @@ const (
 	// One round is being written while the next fills.
 	maxRoundRows  = 32 << 10
 	maxRoundBytes = 8 << 20
-	// A batch ends after the row that passes batchBytes, or at shard.MaxBatchKeys.
+	// A batch has at most batchBytes or one row, and at most shard.MaxBatchKeys.
 	batchBytes      = 256 << 10
 	batchesInFlight = 1024
 	retryPause      = 50 * time.Millisecond
 	// attemptLife is the deadline of one attempt at a batch. Every import waits that long
 	// before it writes, in case one was killed just before.
 	attemptLife = 3 * time.Second
-	// Batches that missed it go again so many at a time, or a slow link would make each one late.
-	lateBatches = 4
 	// stopGrace lets an interrupted load finish its round, so that it leaves no
 	// write on its way that could land after a later one.
 	stopGrace = 5 * time.Second
@@ -181,14 +179,18 @@ func (c *Cluster) writeRound(ctx context.Context, r round, g guards) (int64, err
 			op.Expiry, op.Number = shard.ExpiryAt, int64(row.ExpiresAt)
 		}
 		id := op.Shard(c.shards)
-		b := filling[id]
+		b, size := filling[id], len(row.Key)+len(row.Value)
+		if b.ops != nil && b.bytes+size > batchBytes {
+			send(b)
+			b = batch{}
+		}
 		if g.locks != nil && b.ops == nil {
 			if g.locks[id] == nil {
 				continue
 			}
 			b.ops = append(b.ops, g.locks[id].check())
 		}
-		b.ops, b.bytes = append(b.ops, op), b.bytes+len(row.Key)+len(row.Value)
+		b.ops, b.bytes = append(b.ops, op), b.bytes+size
 		if filling[id] = b; len(b.ops) == shard.MaxBatchKeys || b.bytes >= batchBytes {
 			delete(filling, id)
 			send(b)
@@ -209,12 +211,21 @@ func (c *Cluster) write(ctx context.Context, ops ...shard.Op) error {
 // commit writes ops, which share a shard, and returns their outcome and position. It waits out a failover or an overload.
 // Every attempt has one id, and ends while the shard still remembers that (W2).
 func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Outcome, shard.Position, error) {
+	bytes := 0
+	for _, op := range ops {
+		bytes += len(op.Key) + len(op.Value)
+	}
+	if err := c.window.enter(ctx, bytes, false); err != nil {
+		return shard.Outcome{}, 0, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
 	defer cancel()
 	req := wire.Request{Verb: wire.Change, Shard: ops[0].Shard(c.shards), Write: shard.Write{Ops: ops}, Restoring: true}
 	rand.Read(req.Write.ID[:])
-	for late := false; ; req.Write.Repeat = true {
+	for ; ; req.Write.Repeat = true {
+		began := clock.Now()
 		result := c.router.Do(ctx, &req, route.Plan{Timeout: attemptLife})
+		c.window.leave(bytes, clock.Now().Sub(began), result.Err == nil)
 		if result.Err == nil {
 			outcome := result.Response.Outcome.Unpack()
 			if refusal := wire.Explain(outcome); refusal != nil {
@@ -223,15 +234,9 @@ func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Outcome, sh
 			return outcome, result.Response.Position, nil
 		}
 		expired, code := errors.Is(result.Err.Cause, context.DeadlineExceeded), result.Err.Code
-		if !expired && code != wire.Overloaded && code != wire.Unknown || clock.Sleep(ctx, retryPause) != nil {
+		again := expired || code == wire.Overloaded || code == wire.Unknown
+		if !again || clock.Sleep(ctx, retryPause) != nil || c.window.enter(ctx, bytes, true) != nil {
 			return shard.Outcome{}, 0, result.Err
-		}
-		if expired && !late {
-			if c.late.Acquire(ctx, 1) != nil {
-				return shard.Outcome{}, 0, result.Err
-			}
-			late = true
-			defer c.late.Release(1)
 		}
 	}
 }

@@ -6,17 +6,24 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 )
+
+// copyBytes is the most that io.Copy writes at once.
+const copyBytes = 32 << 10
 
 // Relay stands for a network that can keep what clients send, and deliver it long after.
 type Relay struct {
 	// Layout is the cluster's, with the relay's addresses in place of the nodes'.
 	Layout *placement.Layout
 
-	held sync.RWMutex
-	open sync.WaitGroup
+	held   sync.RWMutex
+	open   sync.WaitGroup
+	uplink *rate.Limiter
 }
 
 // NewRelay listens on loopback for each node, until the test ends.
@@ -24,7 +31,7 @@ func NewRelay(t testing.TB, layout *placement.Layout) *Relay {
 	t.Helper()
 	own := *layout
 	own.Nodes = slices.Clone(layout.Nodes)
-	r := &Relay{Layout: &own}
+	r := &Relay{Layout: &own, uplink: rate.NewLimiter(rate.Inf, copyBytes)}
 	for i, node := range layout.Nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -51,6 +58,9 @@ func (r *Relay) Hold() (deliver func()) {
 	}
 }
 
+// Narrow makes all that clients send share a link of this speed.
+func (r *Relay) Narrow(bytesPerSecond rate.Limit) { r.uplink.SetLimit(bytesPerSecond) }
+
 func (r *Relay) carry(client net.Conn, addr string) {
 	defer client.Close()
 	node, err := net.Dial("tcp", addr)
@@ -59,7 +69,7 @@ func (r *Relay) carry(client net.Conn, addr string) {
 	}
 	defer node.Close()
 	go func() {
-		_, _ = io.Copy(heldWriter{node, &r.held}, client)
+		_, _ = io.Copy(heldWriter{node, r}, client)
 		_ = node.(*net.TCPConn).CloseWrite()
 	}()
 	_, _ = io.Copy(client, node)
@@ -67,11 +77,12 @@ func (r *Relay) carry(client net.Conn, addr string) {
 }
 
 type heldWriter struct {
-	to   io.Writer
-	held *sync.RWMutex
+	to io.Writer
+	*Relay
 }
 
 func (w heldWriter) Write(p []byte) (int, error) {
+	time.Sleep(w.uplink.ReserveN(time.Now(), len(p)).Delay())
 	w.held.RLock()
 	defer w.held.RUnlock()
 	return w.to.Write(p)
