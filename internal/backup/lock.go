@@ -33,6 +33,8 @@ type lockValue struct {
 	Backup     string           `json:"backup"`         // The manifest's checksum.
 	Generation shard.Generation `json:"generation"`     // The one that the rows go into.
 	Bare       bool             `json:"bare,omitempty"` // It is only a run's claim, in a head that had been opened.
+	// Empty, in the head, says that the cluster had no key once it was locked. So all its rows are the restore's own.
+	Empty bool `json:"empty,omitempty"`
 }
 
 // check starts a write under the lock.

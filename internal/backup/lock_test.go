@@ -290,6 +290,21 @@ func TestARestoreWithoutLocksThatHasEveryRowEnds(t *testing.T) {
 	e.resume(t)
 }
 
+func TestAResumedRestoreDoesNotCountItsOwnRowsAsKept(t *testing.T) {
+	e := newEmptied(t)
+	killed := begun(t, e.Cluster, e.dir)
+	whole := killed.manifest.Shards
+	killed.manifest.Shards = []*Part{whole[0], {Shard: shard.ID(e.shards), Rows: 1}} // It stops at a missing file.
+	if _, err := killed.finish(t.Context()); !errors.Is(err, os.ErrNotExist) {
+		t.Fatal(err)
+	}
+	must(t, killed.mark(t.Context(), 0)) // As if it had been killed before it counted its row.
+	if done, err := e.Restore(t.Context(), e.dir, true); err != nil || done.Kept != 0 {
+		t.Errorf("got %+v, %v", done, err)
+	}
+	exported(t, e.Cluster).mustEqual(t, e.rows)
+}
+
 func TestRowsThatALossMayHaveTakenAreStoredAgain(t *testing.T) {
 	e := newEmptied(t)
 	killed := begun(t, e.Cluster, e.dir)

@@ -247,6 +247,10 @@ func (r *restore) finish(ctx context.Context) (Loaded, error) {
 		before = 0
 	}
 	occupied, err := r.findRow(ctx)
+	if err == nil && occupied == nil && !r.head.Empty {
+		r.head.Empty = true
+		err = r.take(ctx, r.head)
+	}
 	if err != nil {
 		return Loaded{}, err
 	}
@@ -255,6 +259,9 @@ func (r *restore) finish(ctx context.Context) (Loaded, error) {
 		through.Store(int64(done.Through))
 		return r.mark(ctx, done.Through)
 	})
+	if r.head.Empty {
+		done.Kept = 0
+	}
 	if err == nil {
 		err = r.end(context.WithoutCancel(ctx))
 	}
