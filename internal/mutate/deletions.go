@@ -13,42 +13,43 @@ const deletionsKept = 1 << 15
 // key has no version, so only this shows that an absent key has existed meanwhile.
 type Deletions struct {
 	newer, older generation
-	terms        uint64
+}
+
+// deleted is a key or a tag in one term. Seeds would not do to keep terms apart: under
+// small ones, xxh3 gives many short names the same hash.
+type deleted struct {
+	term *Term
+	kind shard.EffectKind
+	hash uint64
 }
 
 // generation is the deletions of a stretch of time. It is forgotten whole.
 type generation struct {
-	at   map[uint64]shard.Position // By the hash of a key or tag, with its term's seed.
+	at   map[deleted]shard.Position
 	last map[*Term]shard.Position
 }
 
 // Term is one primary's part of a node's Deletions.
 type Term struct {
 	all     *Deletions
-	seed    uint64         // For keys. The next number is for tags.
 	unknown shard.Position // Anything may have been deleted up to here.
 }
 
 // Begin starts the term of a primary that has inherited the log up to last.
 func (d *Deletions) Begin(last shard.Position) *Term {
-	d.terms++
-	return &Term{all: d, seed: 2 * d.terms, unknown: last}
+	return &Term{all: d, unknown: last}
 }
 
 // Note takes the effects of the term's next entry.
 func (t *Term) Note(effects []shard.Effect, position shard.Position) {
 	for i := range effects {
-		switch effect := &effects[i]; effect.Kind {
-		case shard.Delete:
-			t.remember(xxh3.HashSeed(effect.Key, t.seed), position)
-		case shard.DeleteTag:
-			t.remember(xxh3.HashSeed(effect.Key, t.seed+1), position)
-		case shard.Put:
+		if effect := &effects[i]; effect.Kind != shard.Put {
+			t.remember(deleted{t, effect.Kind, xxh3.Hash(effect.Key)}, position)
 		}
 	}
 }
 
-func (t *Term) remember(hash uint64, position shard.Position) {
+func (t *Term) remember(what deleted, position shard.Position) {
 	d := t.all
 	if len(d.newer.at) == deletionsKept {
 		for term, last := range d.older.last {
@@ -59,17 +60,17 @@ func (t *Term) remember(hash uint64, position shard.Position) {
 		d.newer, d.older = d.older, d.newer
 	}
 	if d.newer.at == nil {
-		d.newer = generation{make(map[uint64]shard.Position), make(map[*Term]shard.Position)}
+		d.newer = generation{make(map[deleted]shard.Position), make(map[*Term]shard.Position)}
 	}
-	d.newer.at[hash], d.newer.last[t] = position, position
+	d.newer.at[what], d.newer.last[t] = position, position
 }
 
 // DeletedFrom reports whether a key or its tag was deleted at a position or later.
 // Where that is no longer known, it reports true.
 func (t *Term) DeletedFrom(key []byte, from shard.Position) bool {
 	last := t.unknown
-	for _, hash := range [...]uint64{xxh3.HashSeed(key, t.seed), xxh3.HashSeed(shard.Tag(key), t.seed+1)} {
-		last = max(last, t.all.newer.at[hash], t.all.older.at[hash])
+	for _, what := range [...]deleted{{t, shard.Delete, xxh3.Hash(key)}, {t, shard.DeleteTag, xxh3.Hash(shard.Tag(key))}} {
+		last = max(last, t.all.newer.at[what], t.all.older.at[what])
 	}
 	return last >= from
 }

@@ -39,3 +39,27 @@ func TestDeletionsAreExactUntilTheyAreForgotten(t *testing.T) {
 		t.Errorf("%d deletions are held", held)
 	}
 }
+
+// With small seeds, xxh3 gives names of 3, 7 or 8 bytes the same hash as others under another seed.
+func TestATermSeesOnlyItsOwnDeletions(t *testing.T) {
+	const terms, names = 16, 100
+	for kind, keyOf := range map[shard.EffectKind]string{shard.Delete: "%s", shard.DeleteTag: "{%s}k"} {
+		for _, form := range []string{"u%02d", "%07d", "%08d"} {
+			var all Deletions
+			var begun []*Term
+			for i := range terms {
+				begun = append(begun, all.Begin(0))
+				for name := range names {
+					begun[i].Note([]shard.Effect{{Kind: kind, Key: fmt.Appendf(nil, form, name)}}, shard.Position(i+1))
+				}
+			}
+			for i, term := range begun {
+				for name := range names {
+					if key := fmt.Appendf(nil, keyOf, fmt.Sprintf(form, name)); !term.DeletedFrom(key, shard.Position(i+1)) || term.DeletedFrom(key, shard.Position(i+2)) {
+						t.Fatalf("term %d has another's deletion of %s", i, key)
+					}
+				}
+			}
+		}
+	}
+}
