@@ -59,6 +59,7 @@ type Client struct {
 	witness       witness
 	missedRestart chan struct{} // Gets a value when a swap shows one that WatchRestarts has not.
 	hearing       hearing
+	refusal       atomic.Pointer[string]
 }
 
 // Dial returns at once, and connects in the background.

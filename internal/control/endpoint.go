@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
+	"github.com/cascade-kv/cascade/internal/auth"
 	"github.com/cascade-kv/cascade/internal/resolve"
 )
 
@@ -40,20 +41,22 @@ const (
 
 // endpoint is a connection to one etcd member.
 type endpoint struct {
-	addr     string
-	conn     *grpc.ClientConn
-	open     func(ctx context.Context, addr string) (net.Conn, error)
-	strain   atomic.Int32 // Greetings that have timed out since one did not.
-	examiner *examiner    // Nil unless Options.Examines.
+	addr        string
+	conn        *grpc.ClientConn
+	open        func(ctx context.Context, addr string) (net.Conn, error)
+	credentials *auth.Credentials
+	strain      atomic.Int32 // Greetings that have timed out since one did not.
+	examiner    *examiner    // Nil unless Options.Examines.
 
 	checkedAt atomic.Pointer[time.Time] // When a watch last found the member current.
+	toldQuota atomic.Pointer[gauge]
 }
 
 func newEndpoint(addr string, o Options) (_ *endpoint, err error) {
 	if _, _, err := net.SplitHostPort(addr); err != nil {
 		return nil, err
 	}
-	e := &endpoint{addr: addr, open: o.Dialer}
+	e := &endpoint{addr: addr, open: o.Dialer, credentials: o.Credentials}
 	if e.open == nil {
 		e.open = func(ctx context.Context, addr string) (net.Conn, error) {
 			return resolve.System.Dial(ctx, &net.Dialer{KeepAlive: -1}, addr)
@@ -61,7 +64,7 @@ func newEndpoint(addr string, o Options) (_ *endpoint, err error) {
 	}
 	examining := grpc.DialOption(grpc.EmptyDialOption{})
 	if o.Examines {
-		e.examiner = &examiner{clock: steadyClock{time.Now(), o.clockAhead}, credentials: o.Credentials, connected: make(chan struct{}, 1)}
+		e.examiner = &examiner{clock: steadyClock{time.Now(), o.clockAhead}, connected: make(chan struct{}, 1)}
 		examining = grpc.WithPerRPCCredentials(e.examiner)
 	}
 	e.conn, err = grpc.NewClient("passthrough:///"+addr,

@@ -6,25 +6,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net"
-	"net/http"
 	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-
-	"github.com/cascade-kv/cascade/internal/auth"
 )
 
 // An etcd that is not embedded records no restarts (S10), so the nodes do that for it. They
@@ -41,8 +34,7 @@ const (
 	// examinedFor is how long one examination serves the swaps that follow it.
 	examinedFor = 2 * time.Second
 	// dateGrain is how far behind an HTTP date may be.
-	dateGrain       = time.Second
-	maxMetricsBytes = 16 << 20
+	dateGrain = time.Second
 )
 
 var errUnexamined = errors.New("too few members of the control store have been checked for a restart")
@@ -63,12 +55,11 @@ func (r run) continues(earlier run) bool {
 // recorded. It is the endpoint's credentials.PerRPCCredentials, since gRPC calls those once
 // it has chosen the connection.
 type examiner struct {
-	clock       steadyClock
-	credentials *auth.Credentials
-	dials       atomic.Int64
-	connected   chan struct{} // Gets a value for each new connection.
-	turn        sync.Mutex    // Held during an examination.
-	last        atomic.Pointer[examination]
+	clock     steadyClock
+	dials     atomic.Int64
+	connected chan struct{} // Gets a value for each new connection.
+	turn      sync.Mutex    // Held during an examination.
+	last      atomic.Pointer[examination]
 }
 
 // examination is one that has passed.
@@ -208,35 +199,9 @@ func (e *endpoint) recordRun(ctx context.Context, sameConnection bool) error {
 // readRun asks for the member's metrics, which is the only place where etcd tells of its start.
 // It returns the zero run if the address takes a connection and serves none.
 func (e *endpoint) readRun(ctx context.Context) (run, error) {
-	socket, err := e.open(ctx, e.addr)
-	if err != nil {
+	start, err := e.readGauge(ctx, "process_start_time_seconds")
+	if err != nil || start == (gauge{}) {
 		return run{}, err
 	}
-	defer socket.Close()
-	transport, scheme := &http.Transport{
-		DialContext:     func(context.Context, string, string) (net.Conn, error) { return socket, nil },
-		TLSClientConfig: e.examiner.credentials.DialTLS(auth.Control), DisableKeepAlives: true,
-	}, "https"
-	if transport.TLSClientConfig == nil {
-		scheme = "http"
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+"://"+e.addr+"/metrics", nil)
-	if err != nil {
-		return run{}, err
-	}
-	asked := e.examiner.clock.now()
-	response, err := transport.RoundTrip(request)
-	if err != nil {
-		return run{}, ctx.Err()
-	}
-	defer response.Body.Close()
-	answered := e.examiner.clock.now()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	metrics, _ := parser.TextToMetricFamilies(io.LimitReader(response.Body, maxMetricsBytes)) // What it could read will do.
-	start := metrics["process_start_time_seconds"].GetMetric()
-	date, err := http.ParseTime(response.Header.Get("Date"))
-	if err != nil || len(start) == 0 {
-		return run{}, ctx.Err()
-	}
-	return run{Start: start[0].GetGauge().GetValue(), Behind: answered.Sub(date), waited: answered.Sub(asked)}, nil
+	return run{Start: start.value, Behind: e.examiner.clock.at(start.answered).Sub(start.date), waited: start.answered.Sub(start.asked)}, nil
 }

@@ -33,7 +33,8 @@ func (c *Client) keepWithinQuota(ctx context.Context, log *slog.Logger) {
 	// Watchers get one interval to take a revision before it goes.
 	var seen, trimmed int64
 	for pause := historyEvery; clock.Sleep(ctx, historyEvery) == nil; {
-		status, err := c.pool.current().status(ctx)
+		member := c.pool.current()
+		status, err := member.status(ctx)
 		if err != nil {
 			_, _ = c.pool.commit(ctx, currentRead) // It finds a member that answers.
 			continue
@@ -48,7 +49,7 @@ func (c *Client) keepWithinQuota(ctx context.Context, log *slog.Logger) {
 				pause = historyEvery
 				log.Warn("etcd was out of space; its history has been dropped, and its alarm cleared")
 			}
-		case seen > trimmed && status.DbSizeInUse >= quotaOf(status)/2:
+		case seen > trimmed && status.DbSizeInUse >= member.quota(ctx, status)/2:
 			if c.compact(ctx, seen) == nil {
 				trimmed = seen
 			}
@@ -63,9 +64,20 @@ func (e *endpoint) status(ctx context.Context) (*etcdserverpb.StatusResponse, er
 	return etcdserverpb.NewMaintenanceClient(e.conn).Status(ctx, &etcdserverpb.StatusRequest{})
 }
 
-// quotaOf assumes the default for an etcd before 3.6, which tells none.
-func quotaOf(status *etcdserverpb.StatusResponse) int64 {
-	return cmp.Or(max(status.DbSizeQuota, 0), storage.DefaultQuotaBytes)
+// quota takes a member's status. An etcd before 3.6 tells its quota only among its metrics.
+func (e *endpoint) quota(ctx context.Context, status *etcdserverpb.StatusResponse) int64 {
+	if status.DbSizeQuota > 0 {
+		return status.DbSizeQuota
+	}
+	told := e.toldQuota.Load()
+	if told == nil || time.Since(told.asked) > reliefEvery {
+		ctx, cancel := context.WithTimeout(ctx, examineTimeout)
+		defer cancel()
+		read, _ := e.readGauge(ctx, "etcd_server_quota_backend_bytes") // Without it, the default is the best guess.
+		told, read.asked = &read, time.Now()
+		e.toldQuota.Store(told)
+	}
+	return cmp.Or(max(int64(told.value), 0), storage.DefaultQuotaBytes)
 }
 
 func (c *Client) compact(ctx context.Context, revision int64) error {
@@ -119,7 +131,7 @@ func (e *endpoint) shrink(ctx context.Context) error {
 		return err
 	}
 	status, err := e.status(ctx)
-	if err == nil && status.DbSize >= quotaOf(status) {
+	if err == nil && status.DbSize >= e.quota(ctx, status) {
 		return errStillFull
 	}
 	return err

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -34,6 +36,28 @@ func smallOutside(t *testing.T, options ...grpc.ServerOption) (c *Client, plan f
 	}
 }
 
+// fill fills the store with history.
+func fill(t *testing.T, c *Client) {
+	eventually(t, func() error {
+		if err := c.write(t.Context(), largePut); !errors.Is(err, rpctypes.ErrNoSpace) {
+			return fmt.Errorf("a write gave %w", err)
+		}
+		return nil
+	})
+}
+
+func TestAnEtcdThatTellsNoQuotaIsAskedForItsMetrics(t *testing.T) {
+	t.Parallel()
+	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, "# TYPE etcd_server_quota_backend_bytes gauge\netcd_server_quota_backend_bytes %g\n", float64(testQuota))
+	}))
+	defer old.Close()
+	member := dial(t, Options{Endpoints: []string{old.Listener.Addr().String()}}).pool.current()
+	if quota := member.quota(t.Context(), new(etcdserverpb.StatusResponse)); quota != testQuota {
+		t.Errorf("the quota is taken for %d", quota)
+	}
+}
+
 func TestThePlannerDropsAnOutsideEtcdsHistoryAtHalfItsQuota(t *testing.T) {
 	t.Parallel()
 	c, plan := smallOutside(t)
@@ -61,12 +85,7 @@ func TestThePlannerRelievesAnOutsideEtcdThatIsFull(t *testing.T) {
 		return serve(ctx, request)
 	}
 	c, plan := smallOutside(t, grpc.ChainUnaryInterceptor(failOnce))
-	eventually(t, func() error {
-		if err := c.write(t.Context(), largePut); !errors.Is(err, rpctypes.ErrNoSpace) {
-			return fmt.Errorf("a write gave %w", err)
-		}
-		return nil
-	})
+	fill(t, c)
 	plan()
 	register(t, c, 0, 0)
 	join(t, c, 0, 3)

@@ -31,7 +31,9 @@ type steadyClock struct {
 	ahead time.Duration
 }
 
-func (c steadyClock) now() time.Time { return c.began.Round(0).Add(time.Since(c.began) + c.ahead) }
+func (c steadyClock) now() time.Time { return c.at(time.Now()) }
+
+func (c steadyClock) at(t time.Time) time.Time { return c.began.Round(0).Add(t.Sub(c.began) + c.ahead) }
 
 // resumption finds that a member was resumed from a snapshot of its memory. It has then gone
 // back without a start, and only its clock shows it: that has lost the time since the snapshot.

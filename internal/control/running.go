@@ -26,6 +26,7 @@ type running struct {
 	lag     *lagGuard
 	reads   *readQueue
 	open    openGuard
+	calling rollWatch
 }
 
 // run returns why the member must stop. Some of its tasks read etcd's files, so all end first.
@@ -45,6 +46,7 @@ func (r *running) run(ctx context.Context, etcd *embed.Etcd, given *auth.Credent
 	chore(func() { r.earnVote(ctx, server, config.Name) })
 	chore(func() { r.timeOutStreams(ctx, server) })
 	chore(func() { r.checkLag(ctx, r.lag, server, r.roll) })
+	chore(func() { r.checkRoll(ctx, &r.calling, server, r.roll) })
 	chore(func() { trimHistory(ctx, server) })
 	chore(func() { r.keepRoom(ctx) })
 	if len(r.Members) > 1 {

@@ -154,7 +154,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	}
 	closing := new(closingTime)
 	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions,
-		grpc.ChainUnaryInterceptor(closing.intercept, r.door.intercept, r.resumed.intercept, r.roll.intercept, r.reads.intercept, r.open.intercept),
+		grpc.ChainUnaryInterceptor(closing.intercept, r.door.intercept, r.resumed.intercept, r.roll.intercept, r.reads.intercept, r.open.intercept, r.calling.intercept),
 		grpc.ChainStreamInterceptor(closing.interceptStream, r.lag.intercept))
 	config.ServiceRegister = closing.server.Store
 	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.

@@ -75,7 +75,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("disk_stalled_seconds", "How long the disk has been too far behind to take more, or 0.", status.Disk.Stalled.Seconds())
 
 	usable := 1.0
-	if status.Boot == 0 || status.Store.Cut || status.Store.Trouble != "" || status.Rebuilding() {
+	if status.Boot == 0 || status.Store.Cut || status.Store.Trouble != "" || status.Store.Refusal != "" || status.Rebuilding() {
 		usable = 0
 	}
 	gauge("control_store_usable", "0 while the node starts, cannot reach a majority of the control store, or waits for its rebuild.", usable)

@@ -11,6 +11,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/core"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/threads"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -67,6 +68,7 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 		status.Boot, status.Leaving, status.Counts, status.Copies = c.Self().Boot, c.Leaving(), c.Counts(), c.Copies()
 		status.Store.Floor, status.ClockSkew = c.Floor(), c.ClockSkew()
 		status.Store.Unreached, status.Store.Cut = n.store.Unreached()
+		status.Store.Refusal = n.store.Refusal()
 		status.Counts.Writes = n.reads.meter.Writes()
 		inStep(status.Copies)
 	})
@@ -90,12 +92,16 @@ func (n *node) unready() string {
 	if status.Leaving || status.Boot == 0 {
 		return "it is shutting down"
 	}
-	if layout := n.layout.Load(); layout.States[n.ID] != "" && layout.States[n.ID] != placement.Dead {
+	layout := n.layout.Load()
+	if layout.States[n.ID] != "" && layout.States[n.ID] != placement.Dead {
 		return placement.OutOfService + string(layout.States[n.ID])
 	} else if layout.GroupOf(n.ID) == placement.NoGroup {
 		return "it waits for the planner to give it a group"
 	} else if other := n.namesake(layout); other != "" {
 		return "the cluster looks for a node of this --id at " + other
+	}
+	if id, lacks := lacksCopy(layout, n.ID, status.Copies); lacks {
+		return fmt.Sprintf("shard %d has not been copied yet", id)
 	}
 	for _, c := range n.homely(slices.Clone(status.Copies)) {
 		switch {
@@ -107,6 +113,21 @@ func (n *node) unready() string {
 		}
 	}
 	return ""
+}
+
+// lacksCopy finds a shard whose clients a layout sends to a node, and which is not among its copies.
+// The node has a new layout a little before it starts those.
+func lacksCopy(layout *placement.Layout, node shard.NodeID, copies []wire.CopyStatus) (shard.ID, bool) {
+	held, group := make(map[shard.ID]bool, len(copies)), layout.GroupOf(node)
+	for i := range copies {
+		held[copies[i].Config.Shard] = true
+	}
+	for id, home := range layout.Homes {
+		if home.Group == group && !held[shard.ID(id)] {
+			return shard.ID(id), true
+		}
+	}
+	return 0, false
 }
 
 // processMemory returns the resident size, or without /proc what Go has mapped.

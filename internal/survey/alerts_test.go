@@ -23,6 +23,7 @@ func TestAStatusAPulseAndTheNodeItselfShowTheSameProblem(t *testing.T) {
 		fault func(*wire.NodeStatus)
 		want  Alert
 	}{
+		"refused":     {func(s *wire.NodeStatus) { s.Store.Refusal = "it is out of space" }, ControlStoreUnusable},
 		"cut":         {func(s *wire.NodeStatus) { s.Store.Cut = true }, ControlStoreUnusable},
 		"rebuilding":  {func(s *wire.NodeStatus) { s.Store.Floor = 2 }, ControlStoreUnusable},
 		"conflict":    {func(s *wire.NodeStatus) { s.Store.Conflicts = 1 }, NeedsAttention},

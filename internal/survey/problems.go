@@ -143,6 +143,8 @@ func (s *Survey) examineControl(f *findings, node shard.NodeID) {
 		f.add(finding{Warning, ControlStoreUnusable, "some sync sets cannot change: the rebuild of the control store is not finished", rebuildAdvice}, node)
 	case status.Store.Cut:
 		f.add(finding{Warning, ControlStoreUnusable, "cannot reach a majority of the control store", "Start its members, or check --control and the links between them. No failover can happen without it."}, node)
+	case status.Store.Refusal != "":
+		f.add(finding{Warning, ControlStoreUnusable, "the control store refuses to change sync sets: " + status.Store.Refusal, "Read its members' and its planner's logs. No failover can happen until this is put right."}, node)
 	}
 	for _, addr := range status.Store.Unreached {
 		f.add(finding{Warning, ControlMemberDown, "cannot reach the control member at " + addr,

@@ -45,6 +45,7 @@ func (s *NodeStatus) Rebuilding() bool {
 // StoreStatus is what a node sees of the control store, and contributes to rebuilding it.
 type StoreStatus struct {
 	Trouble string      `json:"trouble,omitempty"` // Why it refuses a store that answers.
+	Refusal string      `json:"refusal,omitempty"` // Why a store that answers would refuse its swaps.
 	Cut     bool        `json:"cut,omitempty"`     // It cannot connect to a majority of the members.
 	Floor   shard.Epoch `json:"floor,omitempty"`   // It adopts no config below this epoch.
 	Intact  bool        `json:"intact,omitempty"`  // Its folder has lost nothing since it last caught up.
