@@ -97,9 +97,19 @@ func (p *plannerFlags) untilRest(cmd *cobra.Command) verdict {
 			}
 			return "", nil
 		}
-		return fmt.Sprintf("At rest: %s\nPolicy: --followers %d --moves %d --rate %dMiB --replace-after %v",
-			progress.Shares(), l.Policy.Followers, l.Policy.Moves, l.Policy.Pace()>>20, l.Policy.ReplaceAfter), nil
+		return describeRest(progress)
 	}
+}
+
+// describeRest is the verdict on a planner that has no next step. One that lacks space may be holding some back.
+func describeRest(progress survey.Progress) (string, error) {
+	policy := progress.Policy
+	if len(progress.Full) > 0 && !policy.Paused {
+		return "", fmt.Errorf("the order stands, and the planner goes on once there is disk space on %s; until then there are %s",
+			survey.Named("node", progress.Full), strings.TrimSuffix(progress.Shares(), "."))
+	}
+	return fmt.Sprintf("At rest: %s\nPolicy: --followers %d --moves %d --rate %dMiB --replace-after %v",
+		progress.Shares(), policy.Followers, policy.Moves, policy.Pace()>>20, policy.ReplaceAfter), nil
 }
 
 // plannerFlags are those of a command that gives the planner an order.

@@ -18,6 +18,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/survey"
 )
 
 // A plain etcd takes over the member's folder, so the store runs whether or not a planner does.
@@ -85,4 +87,15 @@ func TestNewNodesWithoutAPlannerAreNoRest(t *testing.T) {
 	defer plan()()
 	next("At rest: 2 groups")
 	_, _ = io.Copy(io.Discard, output)
+}
+
+func TestAPlannerThatLacksDiskSpaceIsNotAtRest(t *testing.T) {
+	progress := survey.Progress{Groups: []survey.GroupProgress{{Shards: 8}, {}}, Full: []shard.NodeID{"n3"}}
+	if words, err := describeRest(progress); err == nil || !strings.Contains(err.Error(), "disk space on node n3") {
+		t.Errorf("it says %q, with the error %v", words, err)
+	}
+	progress.Policy.Paused = true
+	if words, err := describeRest(progress); err != nil || !strings.HasPrefix(words, "At rest") {
+		t.Errorf("paused, it says %q, with the error %v", words, err)
+	}
 }
