@@ -2,10 +2,6 @@ package sim
 
 import "testing"
 
-func init() {
-	commands["lose"] = oneWay(func(s *story, l *link, rest []string) { l.loses = float64(s.number(rest[0])) / 100 })
-}
-
 func TestAPrimaryThatLosesPacketsHandsOver(t *testing.T) {
 	for _, shape := range []string{"nodes=6", "nodes=9 regions=3", "nodes=3"} {
 		t.Run(shape, func(t *testing.T) {

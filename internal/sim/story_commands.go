@@ -59,6 +59,7 @@ var commands = map[string]func(s *story, args []string){
 	"narrow":    oneWay(func(_ *story, l *link, _ []string) { l.narrow = true }),
 	"hold-live": oneWay(func(_ *story, l *link, _ []string) { l.held[wire.Live] = true }),
 	"delay":     oneWay(func(s *story, l *link, rest []string) { l.extra = s.duration(rest[0]) }),
+	"lose":      oneWay(func(s *story, l *link, rest []string) { l.loses = float64(s.number(rest[0])) / 100 }),
 	"reset":     oneWay(func(s *story, l *link, _ []string) { s.network.close(l) }),
 	"isolate": func(s *story, args []string) {
 		inside := s.named(args[0])
