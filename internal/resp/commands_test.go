@@ -88,6 +88,10 @@ var scripts = map[string]string{
 		DEL {m}n          => +QUEUED
 		EXEC              => -EXECABORT ...
 		GET {m}n          => '10'
+		MULTI             => +OK
+		DEL {m}n          => +QUEUED
+		EXEC now          => -EXECABORT ...
+		GET {m}n          => '10'
 		EXEC              => -ERR EXEC without MULTI`,
 	"positions": `
 		CS.GET {p}1                             => [$-1 # # :0]

@@ -222,6 +222,9 @@ func (c *conn) dispatch(a args) {
 	switch c.reviewLogin(); {
 	case cmd == nil:
 		c.reject("", invalid("unknown command '%.*s'; COMMAND LIST shows what Cascade has", maxQuotedBytes, a[0]))
+	case !cmd.takes(len(a)) && c.queuing && cmd.name == "exec": // As in Redis, it still ends the transaction.
+		c.doom(cmd.name, errArity(cmd.name))
+		c.exec(nil)
 	case !cmd.takes(len(a)):
 		c.reject(cmd.name, errArity(cmd.name))
 	case c.login.access < cmd.needs:

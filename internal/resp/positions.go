@@ -39,11 +39,13 @@ func (c *conn) parseReadOptions(words args, page *shard.Range) (o readOptions, b
 			o.local = true
 		case is(word, "after") && hasValue:
 			i++
-			o.after, bad = parsePosition("AFTER", words[i])
+			var after shard.Position
+			after, bad = parsePosition("AFTER", words[i])
+			o.after = max(o.after, after)
 		case is(word, "maxage") && hasValue:
 			i++
 			ms, ok := parseInt(words[i])
-			if o.maxAge = min(time.Duration(ms)*time.Millisecond, c.view.maxAge); !ok || ms < 0 || ms > shard.MaxAge.Milliseconds() {
+			if o.maxAge = min(time.Duration(ms)*time.Millisecond, o.maxAge); !ok || ms < 0 || ms > shard.MaxAge.Milliseconds() {
 				bad = invalid("MAXAGE must be from 0 to %d ms", shard.MaxAge.Milliseconds())
 			}
 		case page != nil && is(word, "rev"):

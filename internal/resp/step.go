@@ -16,6 +16,8 @@ type step struct {
 	// guard, if set, sees the row of keys[0], and says whether the ops happen.
 	guard func(*rehearsal, *rehearsedRow) bool
 	reply func(*output, *result)
+	// suspect says that its increment may be what failed a transaction, so its key is read too.
+	suspect bool
 }
 
 // result is what came of a step or a request.

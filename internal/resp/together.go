@@ -59,7 +59,7 @@ func (l *lane) runTogether(jobs []*job) bool {
 	for i, j := range jobs {
 		t.steps[i] = j.step
 	}
-	keys := t.keys(false)
+	keys := t.keys()
 	before := l.get(ctx, keys)
 	if before.refusal != nil {
 		return false

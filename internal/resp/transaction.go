@@ -1,11 +1,13 @@
 package resp
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/mutate"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/walltime"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -31,9 +33,8 @@ type transaction struct {
 
 var errContended = wire.Refuse(wire.Overloaded, "too many writers compete for the key, and nothing was written")
 
-// keys returns, once each, the keys that the steps read, and if wary also those
-// of the steps that can fail.
-func (t *transaction) keys(wary bool) [][]byte {
+// keys returns, once each, the keys that the steps read, and those of the steps that are suspected of failing.
+func (t *transaction) keys() [][]byte {
 	var keys [][]byte
 	seen := map[string]bool{}
 	add := func(key []byte) {
@@ -45,7 +46,7 @@ func (t *transaction) keys(wary bool) [][]byte {
 		for _, key := range s.keys {
 			add(key)
 		}
-		if wary && s.mayFail() {
+		if s.suspect {
 			add(s.ops[0].Key)
 		}
 	}
@@ -62,7 +63,7 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 	if !t.changes() {
 		return t.runReads(ctx, l)
 	}
-	keys := t.keys(false)
+	keys := t.keys()
 	if len(keys) > 0 {
 		endTurn, ok := l.turns.take(ctx, string(keys[0]))
 		if !ok {
@@ -98,7 +99,11 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 		case missed:
 			h.guess = primaryTime
 		case r.failure == shard.NotAnInteger || r.failure == shard.IntegerOverflow:
-			keys = t.keys(true) // Redis fails only that command, so it must be found and left out.
+			// Redis fails only that command, so it must be found and left out.
+			if bad := t.findFailures(ctx, l, h.guess, ops[r.failedOp()].Key); bad != nil {
+				return bad
+			}
+			keys = t.keys()
 		case r.failure != shard.ConditionFailed:
 			return r.refusal
 		}
@@ -106,8 +111,29 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 	return errContended
 }
 
+// findFailures follows a write that failed at an increment of a key. It suspects that key's increments, and any
+// others that fail in a rehearsal. The rest need no check of their keys, for which the write may have no room.
+func (t *transaction) findFailures(ctx context.Context, l *lane, guess walltime.Span, culprit []byte) *wire.Refusal {
+	trial := transaction{shard: t.shard, steps: slices.Clone(t.steps), results: make([]result, len(t.steps))}
+	for i := range trial.steps {
+		trial.steps[i].suspect = trial.steps[i].mayFail()
+	}
+	keys := trial.keys()
+	read := l.get(ctx, keys)
+	if read.refusal != nil {
+		return read.refusal
+	}
+	(&rehearsal{keys: keys, rows: read.rows, guess: guess}).play(&trial)
+	for i := range t.steps {
+		if s := &t.steps[i]; s.mayFail() {
+			s.suspect = s.suspect || trial.results[i].refusal != nil || bytes.Equal(s.ops[0].Key, culprit)
+		}
+	}
+	return nil
+}
+
 func (t *transaction) runReads(ctx context.Context, l *lane) *wire.Refusal {
-	keys := t.keys(false)
+	keys := t.keys()
 	req := wire.Request{Verb: wire.Get, Shard: t.shard, Keys: slices.Clone(keys), MaxAge: l.view.plainAge()}
 	for _, watch := range t.watches {
 		req.Keys, req.MaxAge = append(req.Keys, watch.Key), 0
@@ -117,11 +143,21 @@ func (t *transaction) runReads(ctx context.Context, l *lane) *wire.Refusal {
 		if bad := req.Check(l.shards); bad != nil {
 			return bad
 		}
-		if r = l.read(ctx, &req, l.view, false); r.refusal != nil {
-			return r.refusal
+		r = l.read(ctx, &req, l.view, false)
+	}
+	unread := tooLarge(r.refusal) && len(t.watches) > 0 // The watched values need not come with it.
+	if unread {
+		if r, req.Keys = (result{}), slices.Clone(keys); len(keys) > 0 {
+			r = l.read(ctx, &req, l.view, false)
 		}
 	}
+	if r.refusal != nil {
+		return r.refusal
+	}
 	(&rehearsal{keys: keys, rows: r.rows}).play(t) // Without ops, nothing needs the time before the replies.
+	if unread {
+		return t.testWatches(ctx, l)
+	}
 	return t.judgeWatches(ctx, l, r.rows[len(keys):])
 }
 

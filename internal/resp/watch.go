@@ -35,7 +35,10 @@ func (c *conn) watch(a args) {
 // readUnexpired reads keys at age 0, after the deletes of those that are due. Such a
 // key is gone already, so its delete must not count as a change.
 func (c *conn) readUnexpired(id shard.ID, keys [][]byte) ([]result, *wire.Refusal) {
-	found, bad := c.readSpread(keys, readOptions{})
+	found, bad := c.readVersions(keys)
+	if bad != nil {
+		return nil, bad
+	}
 	var due []shard.Op
 	for i := range found {
 		if row := found[i].rows[0]; row.ExpiresAt != 0 && row.Due(c.server.backend.now().Latest) {
@@ -43,7 +46,7 @@ func (c *conn) readUnexpired(id shard.ID, keys [][]byte) ([]result, *wire.Refusa
 		}
 	}
 	if len(due) == 0 {
-		return found, bad
+		return found, nil
 	}
 	c.runLanes([]*job{{kind: ownRequest, shard: id}}, func(l *lane) {
 		ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
@@ -53,8 +56,26 @@ func (c *conn) readUnexpired(id shard.ID, keys [][]byte) ([]result, *wire.Refusa
 	if bad != nil {
 		return nil, bad
 	}
-	return c.readSpread(keys, readOptions{})
+	return c.readVersions(keys)
 }
+
+// readVersions reads keys at age 0, and keeps no values. Where those are too large for one read, it takes several.
+func (c *conn) readVersions(keys [][]byte) ([]result, *wire.Refusal) {
+	found, bad := c.readSpread(keys, readOptions{})
+	if half := len(keys) / 2; tooLarge(bad) && half > 0 {
+		if found, bad = c.readVersions(keys[:half]); bad != nil {
+			return nil, bad
+		}
+		rest, bad := c.readVersions(keys[half:])
+		return append(found, rest...), bad
+	}
+	for i := range found {
+		found[i].rows[0].Value = nil
+	}
+	return found, bad
+}
+
+func tooLarge(r *wire.Refusal) bool { return r != nil && r.Code == wire.TooLarge }
 
 // judgeWatches decides whether a transaction that only reads is broken, given the
 // rows of its watched keys. Only the primary knows whether an absent key has existed
@@ -66,6 +87,11 @@ func (t *transaction) judgeWatches(ctx context.Context, l *lane, rows []shard.Ro
 	if t.broken || !slices.ContainsFunc(rows, func(row shard.Row) bool { return !row.Exists() || row.ExpiresAt != 0 }) {
 		return nil
 	}
+	return t.testWatches(ctx, l)
+}
+
+// testWatches has the primary decide whether the transaction is broken.
+func (t *transaction) testWatches(ctx context.Context, l *lane) *wire.Refusal {
 	for !t.broken {
 		failed, bad := l.test(ctx, t.watches)
 		if failed == nil {
