@@ -1,11 +1,19 @@
 package main
 
 import (
+	"fmt"
+	"slices"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
 )
+
+// hearWithin is how long a node that answers may take to get an order.
+const hearWithin = 10 * time.Second
 
 func newOneRegionCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -20,19 +28,48 @@ again as soon as one answers. The order stands until "forbid".`,
 		Args: cobra.NoArgs,
 	}
 	cmd.AddCommand(
-		oneRegionCommand("allow", "Let a shard that reaches no other region carry on", true,
-			`Shards that reach no other region now carry on in one. Run "cascade one-region forbid" when the others are back.`),
-		oneRegionCommand("forbid", "Require two regions again", false, "Writes need two regions again."),
+		oneRegionCommand("allow", "Let a shard that reaches no other region carry on", true, allowedAtOnce),
+		oneRegionCommand("forbid", "Require two regions again", false, untilForbidden(hearWithin)),
 	)
 	return cmd
 }
 
-func oneRegionCommand(name, short string, allowed bool, outcome string) *cobra.Command {
+func oneRegionCommand(name, short string, allowed bool, judge verdict) *cobra.Command {
 	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs}
 	planner := newPlannerFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		change := func(l *placement.Layout) error { l.Policy.OneRegion = allowed; return nil }
-		return planner.order(cmd, change, func(*placement.Layout, survey.Progress) (string, error) { return outcome, nil })
+		return planner.order(cmd, change, judge)
 	}
 	return cmd
+}
+
+func allowedAtOnce(*placement.Layout, survey.Progress) (string, error) {
+	return `Shards that reach no other region now carry on in one. Run "cascade one-region forbid" when the others are back.`, nil
+}
+
+// untilForbidden waits for the nodes, since a primary without the order goes on in one region.
+func untilForbidden(patience time.Duration) verdict {
+	var ordered shard.LayoutVersion
+	var began time.Time
+	return func(l *placement.Layout, progress survey.Progress) (string, error) {
+		if began.IsZero() {
+			ordered, began = l.Version, time.Now()
+		}
+		var behind []shard.NodeID
+		for node, version := range progress.Layouts {
+			if version < ordered && l.GroupOf(node) != placement.NoGroup {
+				behind = append(behind, node)
+			}
+		}
+		switch slices.Sort(behind); {
+		case len(behind) == 0 && len(progress.Silent) == 0:
+			return "Writes need two regions again.", nil
+		case len(behind) == 0:
+			return fmt.Sprintf("Writes need two regions again on every node that answers. There is no answer from %s.", survey.Named("node", progress.Silent)), nil
+		case time.Since(began) < patience:
+			return "", nil
+		}
+		return "", fmt.Errorf("the order stands, but has not reached %s, where writes may still be confirmed in one region; check the links to the control store", survey.Named("node", behind))
+	}
 }

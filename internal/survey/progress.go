@@ -23,6 +23,8 @@ type Progress struct {
 	Astray  []shard.ID                       `json:"off_plan"` // Their members are not the planned ones.
 	Full    []shard.NodeID                   `json:"full"`     // Their disks hold a step back.
 	Silent  []shard.NodeID                   `json:"silent"`   // They do not answer, and no operator has retired them.
+	// Layouts has the version that each node has told. An earlier release tells none.
+	Layouts map[shard.NodeID]shard.LayoutVersion `json:"-"`
 	// Held says that moves are due, and that the silent nodes keep them from starting.
 	Held bool `json:"moves_held"`
 	// Unserved counts the copies that those in Filling have yet to serve.
@@ -82,11 +84,14 @@ func (s *Survey) Progress() Progress {
 			groupOf[node] = i
 		}
 	}
+	p.Layouts = map[shard.NodeID]shard.LayoutVersion{}
 	for _, n := range l.Nodes {
 		group, placed := groupOf[n.ID]
 		d := Departure{Node: n.ID, Why: departureOf(l, n.ID), Seats: seats[n.ID]}
 		if status := s.Status[n.ID]; status != nil {
-			d.Copies = len(status.Copies)
+			if d.Copies = len(status.Copies); status.Layout != 0 {
+				p.Layouts[n.ID] = status.Layout
+			}
 		} else if placed {
 			d.Copies = shards[group]
 		}

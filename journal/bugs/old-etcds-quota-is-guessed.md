@@ -4,7 +4,7 @@ Status: fixed.
 
 **Found by** the tester of the operator's tools.
 
-**How it showed.** With a smaller quota, the planner let the etcd fill. If live keys filled it, the planner defragmented every member each second, and logged that all was well again.
+**How it showed.** With a larger quota, it dropped other programs' history at 1 GiB. With a smaller one, the planner let the etcd fill. If live keys filled it, the planner defragmented every member each second, and logged that all was well again.
 
 **Cause.** Only etcd 3.6 and later tell their quota in their status, and the planner assumed the default.
 

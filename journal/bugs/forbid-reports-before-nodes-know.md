@@ -1,0 +1,15 @@
+# `one-region forbid` reported success while writes were still confirmed in one region
+
+Status: fixed.
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** A primary that was cut from the control store confirmed 800 writes in one region in the 20 s after the command had ended.
+
+**Cause.** The command spoke as soon as the order was stored.
+
+**Fix.** It waits until every node that answers has the order, and names those that do not answer. After 10 s it ends with an error that names the nodes without it.
+
+**Cost.** None.
+
+**Test.** `TestForbidWaitsForTheNodesToHearIt`.
