@@ -40,7 +40,10 @@ func newFake() *fakeCluster {
 
 // serve starts a server on f, and returns it with its address.
 func (f *fakeCluster) serve(t testing.TB, opts Options) (*Server, string) {
-	opts.Node, opts.Cluster, opts.Shards, opts.Router = "n0", "test", testShards, f
+	opts.Node, opts.Cluster, opts.Shards = "n0", "test", testShards
+	if opts.Router == nil {
+		opts.Router = f
+	}
 	if opts.Local == nil {
 		opts.Local = f
 	}

@@ -141,7 +141,7 @@ func TestAFullDiskTakesWhatWasMergedWithAPut(t *testing.T) {
 
 	s, addr := f.serve(t, Options{})
 	s.backend.writers.Add(poolAbove)
-	others := s.backend.pools[shardOfA].join([]*job{{step: step{ops: put([]byte("a"), nil)}}}, false)
+	others := s.backend.pools[shardOfA].join(&lane{}, []*job{{step: step{ops: put([]byte("a"), nil)}}})
 	defer s.backend.sendPooled(t.Context(), shardOfA, others.pooledWrite)
 	c = dial(t, addr)
 	_ = c.SetDeadline(time.Now().Add(20 * time.Second))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -53,13 +54,16 @@ func (l *lane) runJobs(jobs []*job, mayYield bool) {
 			jobs[0].result, jobs = result{refusal: refusal}, jobs[1:]
 			continue
 		}
-		n := 0
+		n, began := 0, clock.Now()
 		if together && !fenced && access >= auth.ReadWrite {
 			n = l.interleaved(jobs)
 		}
 		if n == 0 {
 			n = l.runFirst(jobs)
 		} else if together = l.runTogether(jobs[:n]); !together {
+			n = 0
+		}
+		if l.noteEnd(began); n == 0 {
 			continue
 		}
 		l.fenceFailed(jobs[:n])
@@ -88,7 +92,7 @@ func (l *lane) bar(j *job, access auth.Access) *wire.Refusal {
 // runFirst runs the first jobs that can share a request, and returns their number.
 func (l *lane) runFirst(jobs []*job) int {
 	n := mergeable(jobs)
-	ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
+	ctx, cancel := context.WithTimeout(l.ctx, l.timeFor(jobs[0], jobs[0].changes()))
 	defer cancel()
 	switch j := jobs[0]; j.kind {
 	case plainRead:
@@ -236,7 +240,7 @@ func (l *lane) write(ctx context.Context, writes ...shard.Write) []result {
 			unnamed = append(unnamed, *id)
 		}
 	}
-	results := l.change(ctx, l.shard, writes, l.urgent)
+	results := l.change(ctx, l.shard, writes, l.urgent, l.waits)
 	l.note(&results[0], unnamed)
 	return results
 }
@@ -289,7 +293,7 @@ func (l *lane) removeDoubts(ctx context.Context) *wire.Refusal {
 	for i, id := range l.doubts {
 		repeats[i] = shard.Write{ID: id, Repeat: true, Ops: never}
 	}
-	if r := l.change(ctx, l.shard, repeats, true)[0]; r.position == 0 && r.refusal != nil {
+	if r := l.change(ctx, l.shard, repeats, true, nil)[0]; r.position == 0 && r.refusal != nil {
 		return r.refusal
 	}
 	l.doubts = nil

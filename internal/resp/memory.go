@@ -230,6 +230,7 @@ func (c *conn) runWindow(w *window) {
 		} else {
 			c.readInOrder(pass)
 		}
+		c.endLateness()
 		yielded := c.presence.yielded
 		if c.presence.yielded = false; !yielded || c.held.lacking || c.held.read > crowdedReadBytes { // It may wait for its client.
 			c.release(w.reserved)
@@ -267,6 +268,10 @@ func (c *conn) runWindow(w *window) {
 func (c *conn) answer(jobs []*job) int {
 	for i, j := range jobs {
 		if j.result.refusal == errNoRoom {
+			return i
+		}
+		if j.result.unsettled() && c.resends() {
+			c.done = true // So that its caller sees no error.
 			return i
 		}
 		j.step.answer(&c.out, &j.result)

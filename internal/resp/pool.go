@@ -34,9 +34,15 @@ type pool struct {
 
 type pooledWrite struct {
 	write  shard.Write
+	lanes  []*lane
 	bytes  int
 	done   chan struct{}
 	result result
+}
+
+// wanted is false once any of its clients has left. The others then get an error a little early.
+func (w *pooledWrite) wanted() bool {
+	return !slices.ContainsFunc(w.lanes, func(l *lane) bool { return !l.waits() })
 }
 
 // share is the part that a lane's jobs have in a pooled write. If it starts at the
@@ -46,7 +52,7 @@ type share struct {
 	first, ops int
 }
 
-func (p *pool) join(jobs []*job, urgent bool) share {
+func (p *pool) join(l *lane, jobs []*job) share {
 	ops, bytes, open := 0, 0, &p.openDeletes
 	for _, j := range jobs {
 		if j.adds() {
@@ -62,7 +68,8 @@ func (p *pool) join(jobs []*job, urgent bool) share {
 		*open = w
 	}
 	first := len(w.write.Ops)
-	w.write.Ops, w.write.Urgent, w.bytes = appendOps(w.write.Ops, jobs), w.write.Urgent || urgent, w.bytes+bytes
+	w.write.Ops, w.write.Urgent, w.bytes = appendOps(w.write.Ops, jobs), w.write.Urgent || l.urgent, w.bytes+bytes
+	w.lanes = append(w.lanes, l)
 	return share{w, first, ops}
 }
 
@@ -93,7 +100,7 @@ func (b *backend) sendPooled(ctx context.Context, id shard.ID, w *pooledWrite) {
 	}
 	p.mu.Unlock()
 	w.write.ID = b.newID(id)
-	w.result = b.change(ctx, id, []shard.Write{w.write}, w.write.Urgent)[0]
+	w.result = b.change(ctx, id, []shard.Write{w.write}, w.write.Urgent, w.wanted)[0]
 	close(w.done)
 }
 
@@ -112,11 +119,11 @@ func (l *lane) await(s share) result {
 // writePooled is write for plain commands, which show no position.
 func (l *lane) writePooled(ctx context.Context, jobs []*job) result {
 	defer l.writers.Add(-1)
-	if l.writers.Add(1) > poolAbove {
+	if l.writers.Add(1) > poolAbove && !l.late(jobs[0]) {
 		if refusal := l.obstacle(ctx); refusal != nil {
 			return result{refusal: refusal}
 		}
-		s := l.pools[l.shard].join(jobs, l.urgent)
+		s := l.pools[l.shard].join(l, jobs)
 		if s.first == 0 {
 			l.sendPooled(ctx, l.shard, s.pooledWrite)
 		}
@@ -131,12 +138,12 @@ func (l *lane) writePooled(ctx context.Context, jobs []*job) result {
 // reports whether it did. It does not wait, so a window over many shards needs a goroutine
 // for each entry, and not for each lane. In a crowd those cost more than their few writes.
 func (l *lane) startPooled() bool {
-	troubled := l.blocker != nil || len(l.doubts) > 0 || l.stopping.Load() || l.client.interrupted()
+	troubled := l.blocker != nil || len(l.doubts) > 0 || l.stopping.Load() || l.client.interrupted() || l.late(l.jobs[0])
 	if troubled || l.jobs[0].kind != plainWrite || mergeable(l.jobs) < len(l.jobs) || l.bar(l.jobs[0], l.login.present()) != nil {
 		return false
 	}
 	l.writers.Add(1)
-	if l.started = l.pools[l.shard].join(l.jobs, l.urgent); l.started.first == 0 {
+	if l.started = l.pools[l.shard].join(l, l.jobs); l.started.first == 0 {
 		go func(w *pooledWrite) {
 			ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
 			defer cancel()
@@ -149,6 +156,7 @@ func (l *lane) startPooled() bool {
 // finishPooled answers the jobs of startPooled. It reports false if they have yet to be run.
 func (l *lane) finishPooled() bool {
 	r := l.await(l.started)
+	l.noteEnd(l.client.movedAt)
 	l.started = share{}
 	if l.writers.Add(-1); r.failure != shard.NoFailure {
 		return false

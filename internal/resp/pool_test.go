@@ -15,7 +15,7 @@ func playPooled(t *testing.T, f *fakeCluster, script string) (clients []*client)
 	s, addr := f.serve(t, Options{})
 	s.backend.writers.Add(poolAbove)
 	p := &s.backend.pools[shardOfA]
-	w := p.join([]*job{{step: step{ops: put([]byte("{a}:first"), nil)}}}, false).pooledWrite
+	w := p.join(&lane{}, []*job{{step: step{ops: put([]byte("{a}:first"), nil)}}}).pooledWrite
 	commands, patterns := splitScript(script)
 	for i, command := range commands {
 		clients = append(clients, dial(t, addr))
@@ -74,13 +74,13 @@ func TestCrowdsEntryWaitsForAPlaceButNotForLong(t *testing.T) {
 		p.places <- struct{}{} // Entries that never end.
 	}
 	set := []*job{{step: step{ops: put([]byte("a"), nil)}}}
-	w, began := p.join(set, false).pooledWrite, time.Now()
+	w, began := p.join(&lane{}, set).pooledWrite, time.Now()
 	b.sendPooled(t.Context(), shardOfA, w)
 	if waited := time.Since(began); waited < maxPlaceWait || w.result.refusal != nil || len(p.places) != poolPlaces {
 		t.Errorf("it waited %v, got %v, and left %d places taken", waited, w.result.refusal, len(p.places))
 	}
 	<-p.places
-	if b.sendPooled(t.Context(), shardOfA, p.join(set, false).pooledWrite); len(p.places) != poolPlaces-1 {
+	if b.sendPooled(t.Context(), shardOfA, p.join(&lane{}, set).pooledWrite); len(p.places) != poolPlaces-1 {
 		t.Error("an entry kept its place")
 	}
 }

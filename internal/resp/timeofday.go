@@ -36,7 +36,7 @@ func (s *Server) timeIn(id shard.ID) shard.WallTime {
 		defer cancel()
 		ask := shard.Op{Kind: shard.OpCheck, Key: shard.KeyIn(id, b.shards)}
 		mutate.Never().Bind(&ask)
-		theirs, told := mutate.Missed(b.change(ctx, id, []shard.Write{{Ops: []shard.Op{ask}}}, true)[0].numbers)
+		theirs, told := mutate.Missed(b.change(ctx, id, []shard.Write{{Ops: []shard.Op{ask}}}, true, nil)[0].numbers)
 		if t.wall, t.at = theirs.Latest, clock.Now(); !told {
 			t.wall = b.now().Earliest // Keys live by the longer count.
 		}

@@ -30,8 +30,9 @@ type patience struct {
 
 	mu       sync.Mutex // For lanes.
 	hungUp   bool
-	timedOut bool // That was long after its last bytes.
-	yielded  bool // Some lane has left jobs for another pass.
+	timedOut bool   // That was long after its last bytes, or while a request stood still.
+	yielded  bool   // Some lane has left jobs for another pass.
+	lateEnd  offset // The commands before this have waited while a request took nearly all its time.
 }
 
 // beginBatch takes whether more input waits behind the batch.
@@ -92,8 +93,9 @@ func (c *conn) probe() {
 		return
 	}
 	c.flush()
-	if p := &c.presence; p.hungUp && !p.probed {
+	p := &c.presence
+	if caller, _ := p.ask(); caller.Gone && !p.probed {
 		p.probed = true
-		time.Sleep(hangUpWait(link.CallerOf(p.socket), 0))
+		time.Sleep(hangUpWait(caller, 0))
 	}
 }

@@ -53,7 +53,7 @@ func (l *lane) interleaved(jobs []*job) (n int) {
 
 // runTogether reports whether it has answered the jobs. If not, it has written nothing.
 func (l *lane) runTogether(jobs []*job) bool {
-	ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
+	ctx, cancel := context.WithTimeout(l.ctx, l.timeFor(jobs[0], true))
 	defer cancel()
 	t := transaction{shard: l.shard, steps: make([]step, len(jobs)), results: make([]result, len(jobs))}
 	for i, j := range jobs {

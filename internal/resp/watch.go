@@ -156,7 +156,7 @@ func (l *lane) impossible() shard.Op {
 // it adds one that fails, so that the primary logs nothing but the keys that are due.
 func (l *lane) test(ctx context.Context, checks []shard.Op) (failed *result, _ *wire.Refusal) {
 	ops := append(slices.Clip(checks), l.impossible())
-	r := l.change(ctx, l.shard, []shard.Write{{Ops: ops[:min(len(ops), shard.MaxBatchKeys)]}}, true)[0]
+	r := l.change(ctx, l.shard, []shard.Write{{Ops: ops[:min(len(ops), shard.MaxBatchKeys)]}}, true, nil)[0]
 	switch {
 	case r.refusal == nil || r.failure == shard.ConditionFailed && r.failedOp() == len(checks):
 		return nil, nil

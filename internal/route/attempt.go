@@ -35,6 +35,7 @@ type call struct {
 	setBack   bool          // It has waited for something other than a queue.
 	urgent    bool          // A write that waits for no company.
 	sentAt    shard.Instant // Of the write's last attempt.
+	startBy   shard.Instant // The deadline that that attempt carries.
 	firstLead lead          // Under which the first attempt that may have committed was sent.
 	own       bool          // The router asks for itself.
 	// overtaken still owes an answer to an attempt that has since been repeated. A

@@ -19,6 +19,9 @@ type Plan struct {
 	// Session, if set, raises a Get's or Scan's least position, and observes
 	// the position of the answer to a Get, Scan or Change.
 	Session *Session
+	// Wanted, if set, is for a write whose caller may leave before the timeout. It is asked under
+	// the router's lock before each late repeat, and the attempts are brief. See brief.go.
+	Wanted func() bool
 }
 
 // Result is how a call ended.

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"os"
 
 	"github.com/cascade-kv/cascade/internal/freshness"
@@ -43,8 +44,9 @@ type nodeClock struct {
 	steadySince shard.Instant
 	askAt       shard.Instant
 	asking      bool
-	shared      bool // The node is on our machine, so its clock stops whenever ours does.
-	lead        lead // From the last sample.
+	shared      bool          // The node is on our machine, so its clock stops whenever ours does.
+	lead        lead          // From the last sample.
+	slowAt      shard.Instant // When the node last took so long over a write that brief attempts could fail.
 }
 
 func newNodeClock(s sample) nodeClock {
@@ -78,13 +80,13 @@ type stamper struct {
 	stamped bool // The frame has its wire.Sent.
 }
 
-// append adds an attempt to the frame. A write's deadline is its call's, so no attempt
+// append adds an attempt to the frame. A write's deadline is its call's at most, so no attempt
 // starts once its caller has given up, or its shard has forgotten its id (W3).
 func (s *stamper) append(frame []byte, c *call) []byte {
 	switch k := s.clock; {
 	case !k.known():
 	case c.verb == wire.Change:
-		frame = wire.AppendDeadline(frame, k.best.earliest(c.deadline))
+		frame = wire.AppendDeadline(frame, k.best.earliest(cmp.Or(c.startBy, c.deadline)))
 		if c.forwarded {
 			frame = wire.AppendForward(frame, k.lastRead)
 		}

@@ -21,6 +21,11 @@ func (r *Router) primary(id shard.ID) *peer { return r.peers[r.syncSets[id].Prim
 
 // sendWrite sends c to a forwarder or to the primary, in place of any open attempt.
 func (r *Router) sendWrite(c *call, now shard.Instant) {
+	if c.unwanted(now) {
+		c.deadline = now
+		r.schedule(c, now, now)
+		return
+	}
 	if !c.repeat && len(c.attempts) > 0 && c.attempts[0].stage == sent {
 		c.overtaken = c.attempts[0].peer.conn
 	}
@@ -35,7 +40,7 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 	if c.unsure && !c.repeat {
 		c.markRepeat()
 	}
-	c.sentAt, p.owesSince = now, cmp.Or(p.owesSince, now)
+	c.sentAt, c.startBy, p.owesSince = now, r.attemptDeadline(c, p, now), cmp.Or(p.owesSince, now)
 	r.send(c, p, now, r.opts.Forwarder && !c.urgent)
 	if r.opts.Forwarder {
 		r.schedule(c, max(c.began.Add(forwardFor), now.Add(slowWrite)), now)

@@ -9,5 +9,6 @@ No attempt starts after its call has ended, so a write with an `ID` passes a lat
 
 One case is left: a write to another shard that arrives after the error, from a client that was silent for 100 ms and has not read the error. The node sees the same bytes at the same times
 as from a client that has read it and moved on, whose write the manual promises to take. Refusing both would let one dead shard stop all writes of every pooled connection that had touched it.
+Holding the second write until the first is settled does the same. Holding the error back breaks the limit of 4.5 s. Nor can the first write be withdrawn: it may be in the log of a member that cannot be reached, and that member may later commit it.
 
 `TestAWriteThatArrivesAfterTheErrorLeftDoesNotPassAnUnknownOne` is expected to fail.

@@ -1,0 +1,77 @@
+package resp
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/link"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// A write that starts at once ends before its client's timeout. One that has waited behind other
+// commands may not, and must not be tried for seconds after its client has moved on.
+
+// lateWriteTime is all that a write gets once another request has used up its client's patience.
+const lateWriteTime = time.Second
+
+// late reports that a job has waited while another request took nearly all its time.
+func (l *lane) late(j *job) bool {
+	l.client.mu.Lock()
+	defer l.client.mu.Unlock()
+	return j.at < l.client.lateEnd
+}
+
+// timeFor returns how long the request may take that begins with a job.
+func (l *lane) timeFor(first *job, writes bool) time.Duration {
+	if writes && l.late(first) {
+		return min(l.timeout, lateWriteTime)
+	}
+	return l.timeout
+}
+
+// noteEnd follows a request that began at some time. After a long one the connection has stood
+// still, so any hang-up counts, as it does between windows.
+func (l *lane) noteEnd(began shard.Instant) {
+	p, took := l.client, clock.Now().Sub(began)
+	ranOut := took > l.timeout-l.timeout/8
+	if !ranOut && took <= longGap {
+		return
+	}
+	gone := took > longGap && link.CallerOf(p.socket).Gone
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if gone {
+		p.hungUp, p.timedOut = true, true
+	}
+	if ranOut {
+		p.lateEnd = endless
+	}
+}
+
+// endLateness follows a pass. Commands that come from now on have not waited for it.
+func (c *conn) endLateness() {
+	if p := &c.presence; p.lateEnd == endless {
+		p.lateEnd = c.stream.received + offset(link.Prompt(p.socket))
+	}
+}
+
+// waits is asked before a write is repeated that has had no answer for a while. A cluster client
+// may have found another node by then, so its hang-up needs no further sign.
+func (l *lane) waits() bool {
+	p := l.client
+	caller, quit := p.ask()
+	if caller.Gone && l.view.owners != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.timedOut = true
+		return false
+	}
+	return !quit
+}
+
+// resends reports that a cluster client has left, and sends again whatever gets no reply.
+func (c *conn) resends() bool {
+	c.presence.mu.Lock()
+	defer c.presence.mu.Unlock()
+	return c.view.owners != nil && c.presence.timedOut
+}

@@ -1,0 +1,126 @@
+package resp
+
+import (
+	"context"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// cutOff answers nothing for the shard of a, and tells of each write before it has it.
+type cutOff struct {
+	*fakeCluster
+	onWrite func(context.Context, *wire.Request)
+}
+
+func (c cutOff) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
+	if !req.IsRead() {
+		c.onWrite(ctx, req)
+	}
+	if req.Shard == shardOfA {
+		<-ctx.Done()
+	}
+	if ctx.Err() != nil {
+		return route.Result{Err: &route.Error{Refusal: *wire.Refuse(wire.Unavailable, "no answer")}}
+	}
+	return c.fakeCluster.Do(ctx, req, plan)
+}
+
+func TestAWriteBehindARequestThatRanOutOfTimeGetsLittleMore(t *testing.T) {
+	t.Parallel()
+	for name, pipeline := range map[string]string{
+		"a read of its shard":   "GET a => -UNAVAILABLE ...\nSET a old => -UNAVAILABLE ...",
+		"a read of another":     "GET a => -UNAVAILABLE ...\nSET b old => +OK",
+		"a write, side by side": "CS.ORDER SHARD => +OK\nSET a 1 => -UNAVAILABLE ...\nGET c => $-1\nPING => +PONG\nSET b old => +OK",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, given := newFake(), make(chan time.Duration, 8)
+			f.ownCopy = wire.Stale
+			_, addr := f.serve(t, Options{Timeout: 3 * lateWriteTime, Router: cutOff{f, func(ctx context.Context, req *wire.Request) {
+				if deadline, _ := ctx.Deadline(); string(req.Write.Ops[0].Value) != "1" {
+					given <- time.Until(deadline)
+				}
+			}}})
+			c := dial(t, addr)
+			if c.playAtOnce(pipeline); <-given > lateWriteTime {
+				t.Error("the write may be tried until long after its client's timeout")
+			}
+			if c.play("SET b new => +OK"); <-given <= lateWriteTime {
+				t.Error("a write that has not waited got little time too")
+			}
+		})
+	}
+}
+
+// ioredis leaves a node that is cut off by closing its sending half, and sends its commands to another.
+func TestAWriteBehindALongReadDoesNotRunOnceItsClientHasLeft(t *testing.T) {
+	t.Parallel()
+	u := newUnserved(t, Options{Timeout: longGap + lateWriteTime/4})
+	u.fake.ownCopy = wire.Stale
+	u.server.backend.router = cutOff{u.fake, func(context.Context, *wire.Request) { t.Error("the write was tried") }}
+	u.send("GET a\r\nSET a old\r\n")
+	u.hangUp(t)
+	go u.accept().serve()
+	u.expect("the write", u.receiveMany(2)[1], "-UNAVAILABLE not attempted...")
+}
+
+// secondTry refuses a write's first attempt late, and repeats it if it is wanted then.
+type secondTry struct {
+	*fakeCluster
+	meanwhile func()
+}
+
+func (s secondTry) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
+	if s.meanwhile(); plan.Wanted != nil && !plan.Wanted() {
+		return route.Result{Err: &route.Error{Refusal: *wire.Refuse(wire.Unavailable, "no answer")}}
+	}
+	return s.fakeCluster.Do(ctx, req, plan)
+}
+
+func TestAWriteIsNotRepeatedOnceItsClientHasLeft(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		cluster, pooled, resets bool
+		replies                 string
+	}{
+		"a cluster client changes nodes":    {cluster: true},
+		"its write shares an entry":         {cluster: true, pooled: true},
+		"a standalone client has closed":    {resets: true},
+		"a script has sent all that it has": {replies: "+OK\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnserved(t, Options{})
+			u.server.backend.router = secondTry{u.fake, func() {
+				if test.resets {
+					_ = u.Conn.(*net.TCPConn).SetLinger(0)
+					_ = u.Close()
+				}
+				u.hangUp(t)
+			}}
+			node := u.accept()
+			if test.cluster {
+				node.view.owners = loneOwner(t)
+			}
+			if test.pooled {
+				u.server.backend.writers.Store(poolAbove)
+			}
+			u.send("SET a old\r\n")
+			served := make(chan struct{})
+			go func() {
+				defer close(served)
+				node.serve()
+			}()
+			if replies, _ := io.ReadAll(u); string(replies) != test.replies {
+				t.Errorf("got %q", replies)
+			}
+			<-served
+			u.expectStored(t, "a", test.replies != "")
+		})
+	}
+}
