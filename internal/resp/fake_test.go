@@ -107,7 +107,9 @@ func (f *fakeCluster) Do(_ context.Context, req *wire.Request, _ route.Plan) (r 
 	f.locked(func() {
 		if intercept = f.intercept; req.IsRead() {
 			f.forwarded++
-			f.read(req, &r.Response)
+			if f.read(req, &r.Response); r.Response.Code == wire.TooLarge {
+				r.Err = &route.Error{Refusal: r.Response.Refusal}
+			}
 		}
 	})
 	if !req.IsRead() {
@@ -172,8 +174,12 @@ func (f *fakeCluster) read(req *wire.Request, out *wire.Response) {
 	case req.Verb == wire.Scan:
 		out.Rows = f.scan(req.Range)
 	default:
+		size := 0
 		for _, key := range req.Keys {
-			out.Rows = append(out.Rows, f.rows[string(key)])
+			out.Rows, size = append(out.Rows, f.rows[string(key)]), size+len(f.rows[string(key)].Value)
+		}
+		if size > shard.MaxBatchBytes {
+			out.Refusal = *wire.Refuse(wire.TooLarge, "too many bytes")
 		}
 	}
 }
