@@ -106,6 +106,24 @@ func TestHalfCopiedFilesChangeNothing(t *testing.T) {
 	}
 }
 
+func TestAKilledStepLeavesNoOldAuthorityInForce(t *testing.T) {
+	m := newMaster(t)
+	old, err := m.newest()
+	must(t, err)
+	previous, trust := m.path(authorityDir, previousFile), filepath.Join(m.Server(Node), TrustFile)
+	must(t, writeSecret(previous, encodeCertificate(old))) // AddAuthority got only this far.
+	must(t, m.AddAuthority())
+	must(t, m.Renew())
+	must(t, os.Remove(previous)) // So did RetireAuthority.
+	if m.RetireAuthority() == nil {
+		t.Error("a second authority was retired")
+	}
+	trusted, err := os.ReadFile(trust)
+	if must(t, err); strings.Contains(string(trusted), string(encodeCertificate(old))) {
+		t.Error("the old authority is still trusted")
+	}
+}
+
 func TestAuthorityStepsKeepTheirOrder(t *testing.T) {
 	m := newMaster(t)
 	for i, step := range []struct {

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -101,8 +102,23 @@ func (m Master) edit(change func(newest tls.Certificate) error) error {
 	if err != nil {
 		return err
 	}
+	if err := m.repair(newest); err != nil {
+		return err
+	}
 	if err := change(newest); err != nil {
 		return err
+	}
+	return m.spreadTrust()
+}
+
+// repair follows an edit that may have been killed. It undoes a replacement that made no new
+// authority, and finishes one that did not reach the trust files.
+func (m Master) repair(newest tls.Certificate) error {
+	path := m.path(authorityDir, previousFile)
+	if previous, _ := os.ReadFile(path); bytes.Equal(previous, encodeCertificate(newest)) {
+		if err := os.Remove(path); err != nil {
+			return err
+		}
 	}
 	return m.spreadTrust()
 }

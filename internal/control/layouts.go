@@ -29,7 +29,7 @@ var (
 	// errOvertaken makes a writer start again from what the store holds.
 	errOvertaken = errors.New("someone else changed the layout")
 	errMissed    = errors.New("a change of the layout was missed")
-	errUnplaced  = errors.New("the cluster still waits for its first nodes")
+	errUnplaced  = errors.New("the cluster still waits for its first nodes; if it had some, its store was emptied, so run `cascade recover`")
 )
 
 // putLayout returns the operations that store a layout. old may be nil.
