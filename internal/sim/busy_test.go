@@ -202,3 +202,29 @@ func TestP5HoldsAmongMembersWhoseStepsTakeSeconds(t *testing.T) {
 		mute b,c a
 	`, `within 10s primary!=a writable=yes`)
 }
+
+// Replacing a member makes a primary busy. A deaf member still sends frames, as a busy one would.
+func TestAPrimaryThatBecomesBusyDoesNotWaitAgainForASilentMember(t *testing.T) {
+	t.Run("its predecessor", func(t *testing.T) {
+		tell(t, `
+			cluster nodes=18 regions=6
+			load 20ms
+			mute us-west,eu-west,eu-central,ap-southeast,ap-northeast us-east
+			mute-store us-east
+			within 5s primary=c
+			starve c 800ms
+			within 5s writable=yes a.member=no
+		`)
+	})
+	t.Run("a secondary", func(t *testing.T) {
+		tell(t, `
+			cluster nodes=18 regions=6
+			load 20ms
+			mute us-east,eu-west,eu-central,ap-southeast,ap-northeast us-west
+			mute-store us-west
+			advance 900ms
+			starve a 400ms
+			within 4s writable=yes c.member=no
+		`)
+	})
+}
