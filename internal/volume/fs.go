@@ -19,8 +19,9 @@ const (
 	Snapshot   vfs.DiskWriteCategory = "snapshot"
 )
 
-// logShare is the part of the reserve file's size that those leave free.
-const logShare = 4
+// keptEighths is how much of the reserve file's size each of those leaves free. A snapshot ends with a
+// flush, and a compaction that succeeds may keep its room, since the files that it has read in part stay.
+var keptEighths = map[vfs.DiskWriteCategory]int64{Flush: 2, Snapshot: 3, Compaction: 4}
 
 var errKeptForLog = fmt.Errorf("the last of the disk is kept for the log: %w", syscall.ENOSPC)
 
@@ -35,7 +36,7 @@ type patientFS struct {
 
 func (fs patientFS) open(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
 	f := &file{volume: fs.volume, patient: category != Compaction && category != Snapshot}
-	f.category = category
+	f.kept = keptEighths[category]
 	err := fs.volume.persist(f.patient, func() (err error) {
 		f.File, err = open()
 		return err
@@ -70,10 +71,10 @@ func (fs patientFS) Unwrap() vfs.FS { return fs.FS }
 
 type file struct {
 	vfs.File
-	volume   *Volume
-	patient  bool
-	category vfs.DiskWriteCategory
-	allowed  int // Bytes that it may write before it looks at the free space again.
+	volume  *Volume
+	patient bool
+	kept    int64 // From keptEighths.
+	allowed int   // Bytes that it may write before it looks at the free space again.
 }
 
 func (f *file) Write(p []byte) (written int, err error) {
@@ -98,23 +99,24 @@ func (f *file) WriteAt(p []byte, offset int64) (written int, err error) {
 	return written, err
 }
 
-// leaveRoom refuses a write that would take what another needs more. A compaction that succeeds may keep
-// its room, since the files that it has read in part stay. So it must leave some for flushes and patches.
+// leaveRoom refuses a write that would take what another needs more.
 func (f *file) leaveRoom(bytes int) error {
-	if f.allowed -= bytes; f.patient && f.category != Flush || f.allowed >= 0 {
+	const writers = 8 // That may be taking the same room.
+	if f.allowed -= bytes; f.kept == 0 || f.allowed >= 0 {
 		return nil
 	}
 	u := f.volume.usage()
-	kept := u.reserveFile() / logShare
-	if f.category == Compaction {
-		kept = 2*kept + stride
-	}
+	left := u.free - int64(bytes) - u.reserveFile()*f.kept/8
 	if !f.patient {
-		kept += f.volume.unwritten.Load()
+		left -= f.volume.unwritten.Load()
 	}
-	if u.bytes != 0 && u.free-int64(bytes) < kept {
+	switch {
+	case u.bytes == 0:
+		f.allowed = stride
+	case left < 0:
 		return errKeptForLog
+	default:
+		f.allowed = int(min(stride, left/writers))
 	}
-	f.allowed = stride
 	return nil
 }

@@ -127,3 +127,18 @@ func TestTheLogGetsTheLastOfTheSpace(t *testing.T) {
 		}
 	})
 }
+
+// A snapshot ends with a flush, which would otherwise wait for the room that the snapshot holds.
+func TestAFlushFitsWhereASnapshotOrACompactionStops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, d := newVolume(t.Context())
+		for _, category := range []vfs.DiskWriteCategory{Compaction, Snapshot} {
+			for d.free.Store(testUnit); <-write(v, category) == nil; {
+				d.free.Add(-stride)
+			}
+			if flushed := write(v, Flush); len(flushed) == 0 {
+				t.Fatalf("a flush waits where a %s has stopped", category)
+			}
+		}
+	})
+}
