@@ -127,7 +127,7 @@ func TestAFullFollowerSkipsToTheDeletesThatFreeIt(t *testing.T) {
 		bulk one => confirmed
 		bulk two => confirmed
 		advance 10s
-		log f2 => !two
+		expect installed=none
 		get f2 k 0s => STALE
 		delete one => confirmed
 		delete two => confirmed
@@ -138,5 +138,19 @@ func TestAFullFollowerSkipsToTheDeletesThatFreeIt(t *testing.T) {
 		advance 1s
 		get f2 old 0s => absent
 		get f2 k 0s => v
+	`)
+}
+
+func TestAFollowerWithoutRoomIsNotFedAsAJoinerInVain(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		put k=v => confirmed
+		squeeze-disk f1
+		bulk one => confirmed
+		bulk two => confirmed
+		put late=v => confirmed
+		fill-disk b
+		during 5s size=3
+		log f1 => k=v !late=v
 	`)
 }

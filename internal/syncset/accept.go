@@ -50,6 +50,9 @@ func (s *Set) onAppend(from *peer.Peer, m *wire.Append) {
 		c.Taint(from.ID, "the primary has committed a different entry")
 	}
 	if fit != replica.Matches {
+		if !c.IsMember() && s.host.Disk.Space == wire.Exhausted {
+			s.acknowledge() // Only that tells of its disk. A primary that can do without it then sends no backlog.
+		}
 		s.reject(from, m)
 		return
 	}
