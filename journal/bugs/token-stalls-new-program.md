@@ -8,6 +8,9 @@ and on over 128 shards that waits until the client is 5 s old. In a callback, th
 Naming the user's key in the example made the request take 27 ms, and was undone. A caller who then wrote to another user's inbox would get a token that no longer
 covers its own, and could miss its earlier writes. A token that says "since my start" needs a new format, which released clients and nodes refuse.
 
+The token that stands for everything committed so far needs no wait. But the first release refuses it, and a cookie would carry it for ever. A name inside it would end that, since a process that first saw the name
+5 s ago may drop it. That has not been built.
+
 Name the keys where one token need not cover others, or call `Token` once before serving.
 
 `TestANewInstanceAnswersAtOnce` is expected to fail.
