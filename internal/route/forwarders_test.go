@@ -219,3 +219,13 @@ func TestEveryShardLeavesForwardersThatAreCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARegionsUsualForwarderOpensBundles(t *testing.T) {
+	f := newFakeClusterOf(t, 10)
+	for _, n := range f.nodes[6:] {
+		must(t, n.forwarder, put("k"))
+	}
+	if all, bundles := f.nodes[0].clients.Load(), f.nodes[0].bundles.Load(); all != 4 || bundles != 1 {
+		t.Errorf("four far followers opened %d links to the primary, %d of them bundles; want one each, and one bundle", all, bundles)
+	}
+}

@@ -141,7 +141,7 @@ func (r *Router) connect(p *peer, now shard.Instant) {
 	r.crowd.dialled(now)
 	n := &connection{wake: make(chan struct{}, 1), release: time.NewTimer(wait), cancel: cancel}
 	n.pacer.Gap, n.owedFrom = n.trip.FrameGap(), max(now, p.nextDial)
-	n.bundled = r.opts.Forwarder && r.opts.Region != p.Region && p.memberships > 0
+	n.bundled = r.opts.Forwarder && r.opts.Region != p.Region && p.memberships > 0 && r.forwardsAsUsual()
 	if n.dialFor = dialTimeout; r.crowded(now) {
 		n.dialFor = crowdedDialTimeout
 	}
@@ -158,7 +158,7 @@ func (r *Router) connect(p *peer, now shard.Instant) {
 	}()
 }
 
-// dial connects to p. A forwarder's link to a member in another region is a bundle, which hides lost packets.
+// dial connects to p. A usual forwarder's link to a member in another region is a bundle, which hides lost packets.
 func (r *Router) dial(ctx context.Context, p *peer, n *connection) (*link.Conn, link.Welcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.dialFor)
 	defer cancel()

@@ -30,6 +30,19 @@ func (r *Router) openMembers(id shard.ID, now shard.Instant) {
 	}
 }
 
+// forwardsAsUsual reports that clients choose this node while all is well. A crowd that searches
+// tries every follower, and a bundle from each would bury the members while they recover.
+func (r *Router) forwardsAsUsual() bool {
+	layout := r.Layout()
+	group := layout.GroupOf(r.opts.Self)
+	if group < 0 {
+		return false
+	}
+	order, active := layout.Forwarders(group, r.opts.Region)
+	place := slices.Index(order, r.opts.Self)
+	return place >= 0 && (place < active || !slices.ContainsFunc(r.peersOf(order[:place]), r.mayForward))
+}
+
 // roster names a sync set's nodes. The shards that share one share their inquiries.
 type roster string
 

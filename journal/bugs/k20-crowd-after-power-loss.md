@@ -23,5 +23,12 @@ which leaves 4,500. A node shook hands while it replayed its log, which took up 
 With 300 clients on three processors, the first takeover came about 9 s after the restart, against 16 s. That is still not enough, since the backlog then takes over 10 s more. What is left of the time goes to
 handshakes between the nodes, to the members' checks in each tick of a recovery, and to forwarders that ask their clients to send each write again once a link is new.
 
+A count of the nodes' own dials showed one more cause, which is fixed. The searching crowd tries every follower, and each then opened a bundle of eight connections to every far member. Those are not paced, and came while the
+members recovered. Only a region's usual forwarders now open bundles, which cut 870 to 930 such handshakes to 160, in three and four runs. The price is that a lost packet delays a stand-in's writes by a round trip, until its link is next dialled,
+even if it has become the usual forwarder since. The first takeover came 7 to 16 s after the restart before, and 7 to 11 s after. The machine's speed varied too much to say more.
+
+Those four runs also kept a busy node's Live lanes narrow, which saved about 190 handshakes more. That showed no gain in the deaf region's test, and was left out.
+On two processors, starting 25 processes and replaying their logs takes over 3 s, and the nodes' 600 Control connections remain.
+
 `TestCrowdIsServedAfterAPowerLoss` shows it, and is expected to fail. `TestARouterThatHearsNoNodeDialsSeldom`, `TestARecoveringNodeLetsFewClientsIn`,
-`TestRetriesDoNotGrowWithTheShardsThatWait` and `TestAMeshShakesNoHandsBeforeItsNodeIsReady` cover what was done.
+`TestOnlyARegionsUsualForwarderOpensBundles`, `TestRetriesDoNotGrowWithTheShardsThatWait` and `TestAMeshShakesNoHandsBeforeItsNodeIsReady` cover what was done.

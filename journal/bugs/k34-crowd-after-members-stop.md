@@ -12,4 +12,31 @@ With the servers on three processors of a busy machine, writes were in time agai
 
 What remains is that on two processors of a busy machine, the usual load alone is too much. The test then fails before the stop too. Keeping the links and writes without sharing steps did not help there.
 
+## Where the time goes
+
+This is one profile of the test, sampled 500 times a second. The crowd took 1.0 to 1.3 processors, but others than the servers' two.
+
+| The 25 servers | With no load | Before the stop | In the 6 s after it |
+|---|---|---|---|
+| Processors in use, of 2 | 0.71 | 1.85 | 1.96 |
+| Frames from other nodes, with their steps | 20% | 31% | 30% |
+| Clients' requests and their answers | 5% | 18% | 17% |
+| Go's scheduler and monitor | 44% | 20% | 15% |
+| The test's emulated links and polling for faults | 10% or more | 9% or more | 10% |
+| Accepting TLS handshakes | | | 2.5% |
+| Reads that wait for a proof | | | 3% |
+
+So the recovery is ordinary work, and handshakes and waiting reads are a twentieth of it. The stop leaves 14,000 writes. To be in time 5 s later, the cluster must do over twice its usual rate, on processors that the usual
+rate fills to 92%. Only larger batches make that possible at all. This is no proof of a floor for every design, but what would help is cheaper ordinary work on every node, and no rule of the recovery.
+
+Larger batches were tried. Late writes wait an eighth of their delay between batches, up to 24 ms. These are the shares of writes in time, in runs on a shared machine:
+
+| The wait | Runs |
+|---|---|
+| As it is | 64%, 77%, 10%, 98%, 49% |
+| Up to 100 ms | 99.7%, 53%, 100%, 0%, 99.9%, 0% |
+| A quarter, up to 250 ms | 0%, 11%, 0% |
+
+Neither passes every time, so the wait is unchanged.
+
 `TestCrowdIsServedAfterAllMembersStop` shows it in some runs, and is expected to fail.

@@ -8,6 +8,9 @@ Healthy members were now and then evicted or deposed.
 A client must open a connection to another region before it can read there, and its budget allows few. Under a crowd those handshakes are slow too. Readers now leave a region whose nodes are
 silent, but nodes that answer `STALE` are still left by one read's retries. With 24 nodes on two cores and 300 clients, 1,935 reads failed in the 10 s after a region went deaf. On twelve cores none did.
 
-The causes of the shed writes and the evictions are not established, and nothing was tried for them.
+On two processors most of those reads are not beside a fresh node. Every copy's proof runs out when the [failover takes over 5 s](k33-gaps-under-a-crowd.md), and all regions then refuse alike.
+
+The writes that were shed with no fault in that test were those of its busiest shards, once they had queued for about half a second. One healthy secondary was evicted as silent 2.3 s after a cold start, when the grace of 2 s had ended and
+both processors were full. Whether those are also the causes on separate machines is not established.
 
 `TestCrowdIsServedWhileThePrimariesRegionIsDeaf` shows the failed reads, and is expected to fail.
