@@ -109,3 +109,14 @@ only `derive_test.go` covers. The missing seal showed only once the store was ma
 more is there to correct a stale node, so none tested that a node distrusts its own folder. A build in which every disk counts as
 verified (S9) passed `lone-survivor`. `stale-members` cuts the followers off before it copies the folders, and keeps the intact member
 away. The same build failed it within 4 s, with a lost write, and then positions that were given out twice.
+
+## Gaps of one client
+
+A shard confirms writes as long as any client gets through, so its gaps hid the clients that never found the new primary. The sessions of the mixed load cannot show those, since they move between
+Go clients, and their reads help to find the way. So four more clients only write, each with one timeout.
+
+At first a fault ended as soon as one write had succeeded. A repair could then rescue a lost client within the 10 s, and one client's gaps from two faults joined into 7.6 s. Faults, and the rests
+between them, now wait for these clients.
+
+The client that waits 200 ms sees no answer where a healthy write takes longer, as between far regions. Its writes therefore count once a read has shown them.
+These clients do not cover reads or Redis connections.

@@ -114,8 +114,9 @@ func (c *Checker) Add(h *history.History) error {
 	})
 	for _, shard := range h.Covered() {
 		r.checkPositions(shard, shards[shard])
-		r.checkGaps(shard, shards[shard])
+		r.checkShardGaps(shard, shards[shard])
 	}
+	r.checkClientGaps()
 	r.checkPipelines()
 	r.checkRun()
 	c.verdict.Ops += len(h.Ops)

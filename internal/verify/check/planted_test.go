@@ -118,6 +118,25 @@ func (s *story) transact(n, saw, sum h.Value) *h.Op {
 	return plain(s.add(h.Batch, 0, h.Item{Action: h.Expected, Value: saw}, stored(h.Slot(n), n), h.Item{Action: h.Added, Value: sum}), 0)
 }
 
+// writeBeside has a shard confirm writes for 12 s, while those of one client all end alike. Any that may have committed has.
+func (s *story) writeBeside(result h.Result, wait time.Duration) {
+	var versions []h.Position
+	for n := range 6 {
+		slot, at := h.Slot(2*n+1), h.Position(2*n+1)
+		s.add(h.Put, at, stored(slot, h.Value(slot)))
+		op := s.add(h.Put, 0, stored(slot+1, h.Value(slot+1)))
+		op.Session, op.Flags, op.Result, op.End = 1, h.Solo, result, op.Start+wait
+		if versions = append(versions, at, at+1); result == h.OK {
+			op.Position = at + 1
+		} else if result == h.Refused {
+			versions[2*n+1] = 0
+		}
+		s.now += 2 * time.Second
+	}
+	s.event(h.Load, 0, s.now)
+	s.sweep(12, versions...)
+}
+
 var planted = []struct {
 	name string
 	want Rule
@@ -291,6 +310,8 @@ var planted = []struct {
 		s.now += 11 * time.Second
 		s.event(h.Load, 0, s.put(2, 2).End+1)
 	}},
+	{"one client that cannot write", WriteGaps, func(s *story) { s.writeBeside(h.Refused, 200*time.Millisecond) }},
+	{"a client whose writes commit and get no answer", WriteGaps, func(s *story) { s.writeBeside(h.Unknown, time.Second) }},
 	{"writes that never resume", WriteGaps, func(s *story) {
 		s.event(h.Unclaimed, time.Second, 20*time.Second)
 		s.event(h.Load, 0, 31*time.Second)
@@ -344,6 +365,8 @@ func TestLawfulOdditiesPass(t *testing.T) {
 			s.now += h.BriefLife
 			s.get(h.Absent, 0, 2).MaxAge = 0
 		},
+		"a client that waits for less than a write takes": func(s *story) { s.writeBeside(h.Unknown, 200*time.Millisecond) },
+		"a client that gets its answers":                  func(s *story) { s.writeBeside(h.OK, time.Second) },
 		"a gap where none is promised": func(s *story) {
 			s.event(h.Unclaimed, time.Second, 20*time.Second)
 			s.event(h.Load, 0, 29*time.Second)

@@ -1,10 +1,7 @@
 package check
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/verify/history"
 )
@@ -17,47 +14,6 @@ func (r *run) events(kind history.EventKind) []history.Event {
 		}
 	}
 	return events
-}
-
-// checkGaps measures the times in which a shard acknowledged nothing. Where the
-// promise is not claimed, the clock starts again once it is.
-func (r *run) checkGaps(shard int, facts []*fact) {
-	type pause struct {
-		start, end history.Time
-		op         *history.Op
-	}
-	for _, load := range r.events(history.Load) {
-		pauses := []pause{{start: load.End, end: load.End}}
-		for _, f := range facts {
-			if f.Kind.Writes() && f.Result == history.OK && f.End < load.End {
-				pauses = append(pauses, pause{f.End, f.End, f.Op})
-			}
-		}
-		for _, e := range r.events(history.Unclaimed) {
-			pauses = append(pauses, pause{start: min(e.Start, load.End), end: e.End})
-		}
-		slices.SortFunc(pauses, func(a, b pause) int { return cmp.Compare(a.start, b.start) })
-		last := pause{end: load.Start}
-		for _, next := range pauses {
-			gap := next.start - last.end
-			if gap > r.longestGap {
-				r.longestGap = gap
-				r.update(WriteGaps, func(f *Finding) {
-					f.Note = fmt.Sprintf("longest %v, in shard %d from %.1fs", gap.Round(time.Millisecond), shard, last.end.Seconds())
-				})
-			}
-			if r.limits.MaxGap > 0 && gap > r.limits.MaxGap {
-				r.fail(WriteGaps, proof{last.op, next.op}, "shard %d acknowledged nothing for %v, from %.3fs",
-					shard, gap, last.end.Seconds())
-			}
-			if next.end > last.end {
-				last = next
-			}
-		}
-		if r.limits.MaxGap > 0 {
-			r.count(WriteGaps, len(pauses))
-		}
-	}
 }
 
 // checkRun applies the rules about the run as a whole.

@@ -50,6 +50,7 @@ func (n *nemesis) cutFromPrimary(node *devcluster.Node) {
 	defer n.impose(node, fault.Rules{MuteTo: primary, DeafTo: primary})()
 	n.sleep(ruleDelay)
 	n.write("writes go round a forwarder that cannot reach their primary")
+	n.awaitWriters()
 	n.hold(0, 2*time.Second)
 }
 
@@ -59,6 +60,7 @@ func (n *nemesis) hideFailover(node *devcluster.Node) {
 	n.sleep(ruleDelay)
 	n.primary().Kill()
 	n.write("writes go round a forwarder that has missed a failover")
+	n.awaitWriters()
 	n.restart(n.primary().Process)
 }
 
@@ -70,5 +72,6 @@ func (n *nemesis) killForwarder(node *devcluster.Node) {
 	node.Kill()
 	lift()
 	n.write("writes go round a dead forwarder")
+	n.awaitWriters()
 	n.restart(node.Process)
 }

@@ -169,6 +169,7 @@ func (n *nemesis) rest() bool {
 		return false
 	}
 	n.hold(300*time.Millisecond, time.Second)
+	n.awaitWriters()
 	return n.awaitHealth()
 }
 
@@ -325,6 +326,10 @@ func (n *nemesis) write(claim string) *history.Op {
 	}
 	return op
 }
+
+// awaitWriters lets each client that only writes get through, or else fall into a gap that the checker
+// will report. So a repair rescues none of them, and the gaps of two faults do not join.
+func (n *nemesis) awaitWriters() { n.recorder.AwaitWriters(n.ctx, failoverLimit+time.Second) }
 
 // connect opens a line to a node that is meant to be up. If that fails, the line
 // tries again with each call.

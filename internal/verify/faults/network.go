@@ -45,4 +45,5 @@ func (n *nemesis) mutedPrimary() {
 	defer n.impose(node, fault.Rules{MuteTo: ids(n.others(node))})()
 	n.sleep(ruleDelay)
 	n.write("writes resume while the fault lasts,")
+	n.awaitWriters()
 }

@@ -18,6 +18,7 @@ func (n *nemesis) outage() {
 	}
 	// Otherwise a stall that only the repair ends would pass as a short gap.
 	n.write("writes resume while the fault lasts,")
+	n.awaitWriters()
 }
 
 func (n *nemesis) kill() {

@@ -122,6 +122,7 @@ const (
 	Repeated                     // Sent again, with the same request id, after an unknown outcome.
 	Piped                        // One of a RESP pipeline, which has a Session to itself.
 	Unanswered                   // Its pipeline's connection ended before the reply.
+	Solo                         // A write of a Go client that has only this Session, and never reads.
 )
 
 // Action is what an Item says about its key.

@@ -46,6 +46,7 @@ type Recorder struct {
 	nodes    []cascade.Node
 	clients  []*cascade.Client // Spread over regions and followers.
 	crowd    []*cascade.Client
+	writers  []*writer
 	ledgers  []*ledger // By shard. Nil outside a sample.
 	values   atomic.Uint64
 	requests atomic.Uint64
@@ -98,6 +99,9 @@ func Open(ctx context.Context, options Options) (*Recorder, error) {
 	if err := r.dialCrowd(ctx); err != nil {
 		return nil, errors.Join(err, r.hangUp())
 	}
+	if err := r.dialWriters(ctx); err != nil {
+		return nil, errors.Join(err, r.hangUp())
+	}
 	if r.Writer, err = history.Create(options.Path, header); err != nil {
 		return nil, errors.Join(err, r.hangUp())
 	}
@@ -136,6 +140,9 @@ func (r *Recorder) Close() error { return errors.Join(r.hangUp(), r.Writer.Close
 
 func (r *Recorder) hangUp() error {
 	var err error
+	for _, w := range r.writers {
+		err = errors.Join(err, w.client.Close())
+	}
 	for _, client := range slices.Concat(r.clients, r.crowd) {
 		if client != nil { // Its dial failed.
 			err = errors.Join(err, client.Close())
@@ -183,6 +190,9 @@ func (r *Recorder) Load(ctx context.Context, stop <-chan struct{}) {
 	near := r.spread()
 	for i := range clusterClients {
 		launch(func(a actor) { a.runClusterClient(ctx, near[i%len(near)].Region) })
+	}
+	for _, w := range r.writers {
+		launch(func(a actor) { a.keepWriting(ctx, w) })
 	}
 	select {
 	case <-stop:
