@@ -4,8 +4,11 @@ package node_test
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/devcluster"
@@ -30,12 +33,25 @@ func TestTheMostShardsThatTheFlagsAllowAreServed(t *testing.T) {
 		bug.Fatal(err)
 	}
 	time.Sleep(2 * shard.MaxAge) // The unread answers take a while to pile up.
-	client, err := cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{Timeout: shard.MaxAge})
-	if err == nil {
-		defer client.Close()
-		_, err = client.Put(t.Context(), "k", nil)
-	}
+	client, err := cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{})
 	if err != nil {
 		bug.Fatal(err)
+	}
+	defer client.Close()
+	writeWithin := func(limit time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		var writes errgroup.Group
+		for key := range 50 {
+			writes.Go(func() error { _, err := client.Put(ctx, strconv.Itoa(key), nil); return err })
+		}
+		return writes.Wait()
+	}
+	if err := writeWithin(shard.MaxAge); err != nil {
+		bug.Fatal(err)
+	}
+	cluster.Nodes[0].Kill()
+	if err := writeWithin(10 * time.Second); err != nil {
+		bug.Fatalf("after the primary died: %v", err)
 	}
 }

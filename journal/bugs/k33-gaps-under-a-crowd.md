@@ -11,7 +11,7 @@ The first remains where processor time is short. A whole region's clients must s
 cores and 300 clients, only 10% of writes were answered within a second 10 s after the cut. On twelve cores all were, and since the primary [shares its steps](crowd-on-scant-processors.md), three were enough in one run. There is no run on separate machines since.
 
 Two more causes are fixed: the new primary [waited again for its deaf predecessor](silent-member-excused-again.md), and every follower that the crowd tried [opened bundles](k20-crowd-after-power-loss.md).
-On two processors, the new sync set was whole only 14 to 20 s after the cut in three traced runs of six before the first fix. With both it took 6.5 to 8.3 s, in four runs of four.
-The backlog then took until 13 to 18 s after the cut in three of those, and longer in the fourth, since the usual load [nearly fills those processors](k34-crowd-after-members-stop.md).
+On two processors, the new sync set was whole only 14 to 20 s after the cut in three traced runs of six before the first fix. With both it took 6.5 to 8.3 s, in four runs of four, which also had the narrow lanes that were left out.
+The backlog then took until 14 to 18 s after the cut in three of those, and longer in the fourth, since the usual load [nearly fills those processors](k34-crowd-after-members-stop.md).
 
 `TestCrowdIsServedWhileThePrimariesRegionIsDeaf` shows it, and is expected to fail.

@@ -33,7 +33,7 @@ Larger batches were tried. Late writes wait an eighth of their delay between bat
 
 | The wait | Runs |
 |---|---|
-| As it is | 64%, 77%, 10%, 98%, 49% |
+| As it is | 64%, 77%, 10%, 98%, 49%, 62% |
 | Up to 100 ms | 99.7%, 53%, 100%, 0%, 99.9%, 0% |
 | A quarter, up to 250 ms | 0%, 11%, 0% |
 

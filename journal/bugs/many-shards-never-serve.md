@@ -10,4 +10,4 @@ Status: open.
 
 **What is left.** Every shard still reads its config, recovers and stores its watermark by itself, which keeps a start or a failover of so many over 10 s.
 
-**Test.** `TestTheMostShardsThatTheFlagsAllowAreServed` is expected to fail. `TestALongTickLeavesAsLongToOtherSteps` covers the ticks.
+**Test.** `TestTheMostShardsThatTheFlagsAllowAreServed` is expected to fail. On four processors of their own, three nodes start within its 30 s, so it also kills the primary. Writes then did not resume within 10 s, in two runs of two. `TestALongTickLeavesAsLongToOtherSteps` covers the ticks.
