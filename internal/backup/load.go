@@ -211,17 +211,14 @@ func (c *Cluster) write(ctx context.Context, ops ...shard.Op) error {
 // commit writes ops, which share a shard, and returns their outcome and position. It waits out a failover or an overload.
 // Every attempt has one id, and ends while the shard still remembers that (W2).
 func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Outcome, shard.Position, error) {
-	bytes := 0
-	for _, op := range ops {
-		bytes += len(op.Key) + len(op.Value)
-	}
+	req := wire.Request{Verb: wire.Change, Shard: ops[0].Shard(c.shards), Write: shard.Write{Ops: ops}, Restoring: true}
+	rand.Read(req.Write.ID[:])
+	bytes := len(req.Append(nil))
 	if err := c.window.enter(ctx, bytes, false); err != nil {
 		return shard.Outcome{}, 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
 	defer cancel()
-	req := wire.Request{Verb: wire.Change, Shard: ops[0].Shard(c.shards), Write: shard.Write{Ops: ops}, Restoring: true}
-	rand.Read(req.Write.ID[:])
 	for ; ; req.Write.Repeat = true {
 		began := clock.Now()
 		result := c.router.Do(ctx, &req, route.Plan{Timeout: attemptLife})

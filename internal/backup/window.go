@@ -6,18 +6,25 @@ import (
 	"time"
 )
 
+const (
+	// minWindow takes a tenth of an attempt's life at half a megabit a second.
+	minWindow = 16 << 10
+	// maxWindow can be sent twice within a batch's minute, if the link falls to 1.5 Mbit/s.
+	maxWindow = 2 << 20
+)
+
 // window bounds the bytes of the attempts that are on their way. An attempt that waits in a slow link
 // misses its deadline, and still takes its time there, so sending more would only make every one late.
 type window struct {
 	mu      sync.Mutex
 	changed sync.Cond
-	extra   int // Beyond one batch.
+	size    int
 	used    int
 	repeats int // Those that wait. They go first, since their time is running.
 }
 
 func newWindow() *window {
-	w := new(window)
+	w := &window{size: batchBytes}
 	w.changed.L = &w.mu
 	return w
 }
@@ -36,7 +43,7 @@ func (w *window) enter(ctx context.Context, bytes int, repeat bool) error {
 		defer func() { w.repeats--; w.changed.Broadcast() }()
 	}
 	for ctx.Err() == nil {
-		if fits := w.used == 0 || w.used+bytes <= batchBytes+w.extra; fits && (repeat || w.repeats == 0) {
+		if fits := w.used == 0 || w.used+bytes <= w.size; fits && (repeat || w.repeats == 0) {
 			w.used += bytes
 			return nil
 		}
@@ -51,12 +58,12 @@ func (w *window) leave(bytes int, took time.Duration, confirmed bool) {
 	defer w.mu.Unlock()
 	switch w.used -= bytes; {
 	case took >= attemptLife:
-		w.extra = 0
+		w.size = max(minWindow, min(w.size, w.used)/2)
 	case !confirmed:
 	case took < attemptLife/3:
-		w.extra += bytes
+		w.size = min(maxWindow, w.size+bytes)
 	case took < attemptLife*2/3:
-		w.extra += bytes / 8
+		w.size = min(maxWindow, w.size+bytes/8)
 	}
 	w.changed.Broadcast()
 }
