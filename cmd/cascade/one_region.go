@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -57,16 +58,21 @@ func untilForbidden(patience time.Duration) verdict {
 			ordered, began = l.Version, time.Now()
 		}
 		var behind []shard.NodeID
-		for node, version := range progress.Layouts {
-			if version < ordered && l.GroupOf(node) != placement.NoGroup {
+		unknown := slices.Clone(progress.Silent)
+		for _, node := range slices.Sorted(maps.Keys(progress.Layouts)) {
+			switch version := progress.Layouts[node]; {
+			case l.GroupOf(node) == placement.NoGroup:
+			case version == 0:
+				unknown = append(unknown, node)
+			case version < ordered:
 				behind = append(behind, node)
 			}
 		}
-		switch slices.Sort(behind); {
-		case len(behind) == 0 && len(progress.Silent) == 0:
+		switch {
+		case len(behind)+len(unknown) == 0:
 			return "Writes need two regions again.", nil
 		case len(behind) == 0:
-			return fmt.Sprintf("Writes need two regions again on every node that answers. There is no answer from %s.", survey.Named("node", progress.Silent)), nil
+			return fmt.Sprintf("The order is stored, and writes need two regions wherever it has arrived. That is unknown for %s: silent, or of an earlier release.", survey.Named("node", unknown)), nil
 		case time.Since(began) < patience:
 			return "", nil
 		}

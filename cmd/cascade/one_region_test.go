@@ -27,8 +27,10 @@ func TestForbidWaitsForTheNodesToHearIt(t *testing.T) {
 	if _, err := untilForbidden(0)(layout, told(5, 4)); err == nil || !strings.Contains(err.Error(), "node b") {
 		t.Errorf("if b never hears, it ends with %v", err)
 	}
-	if words, _ := judge(layout, told(5)); !strings.Contains(words, "no answer from node b") {
-		t.Errorf("if b is silent, it says %q", words)
+	for _, progress := range []survey.Progress{told(5), told(5, 0)} {
+		if words, _ := judge(layout, progress); !strings.Contains(words, "unknown for node b") {
+			t.Errorf("if b tells nothing, it says %q", words)
+		}
 	}
 	layout.Version++
 	if words, _ := judge(layout, told(5, 5)); words != "Writes need two regions again." {

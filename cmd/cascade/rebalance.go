@@ -85,7 +85,7 @@ func (p *plannerFlags) untilRest(cmd *cobra.Command) verdict {
 	var since time.Time
 	var warn sync.Once
 	return func(l *placement.Layout, progress survey.Progress) (string, error) {
-		if l.Version != version || len(progress.Moves) > 0 || progress.Busy() && !l.Policy.Paused {
+		if l.Version != version || goesOn(progress) {
 			version, since = l.Version, time.Now()
 		}
 		if time.Since(since) < restFor {
@@ -99,6 +99,17 @@ func (p *plannerFlags) untilRest(cmd *cobra.Command) verdict {
 		}
 		return describeRest(progress)
 	}
+}
+
+// goesOn reports that there is something to wait for. What a pause or a lack of space holds back does not count.
+func goesOn(progress survey.Progress) bool {
+	switch {
+	case progress.Policy.Paused:
+		return len(progress.Moves) > 0
+	case len(progress.Full) > 0:
+		return len(progress.Moves)+len(progress.Filling) > 0
+	}
+	return progress.Busy()
 }
 
 // describeRest is the verdict on a planner that has no next step. One that lacks space may be holding some back.

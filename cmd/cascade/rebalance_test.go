@@ -90,7 +90,10 @@ func TestNewNodesWithoutAPlannerAreNoRest(t *testing.T) {
 }
 
 func TestAPlannerThatLacksDiskSpaceIsNotAtRest(t *testing.T) {
-	progress := survey.Progress{Groups: []survey.GroupProgress{{Shards: 8}, {}}, Full: []shard.NodeID{"n3"}}
+	progress := survey.Progress{Groups: []survey.GroupProgress{{Shards: 8}, {}}, Full: []shard.NodeID{"n3"}, Idle: []shard.NodeID{"n3"}}
+	if goesOn(progress) {
+		t.Error("it waits for a node that has no room")
+	}
 	if words, err := describeRest(progress); err == nil || !strings.Contains(err.Error(), "disk space on node n3") {
 		t.Errorf("it says %q, with the error %v", words, err)
 	}

@@ -23,7 +23,7 @@ type Progress struct {
 	Astray  []shard.ID                       `json:"off_plan"` // Their members are not the planned ones.
 	Full    []shard.NodeID                   `json:"full"`     // Their disks hold a step back.
 	Silent  []shard.NodeID                   `json:"silent"`   // They do not answer, and no operator has retired them.
-	// Layouts has the version that each node has told. An earlier release tells none.
+	// Layouts has the version of each node that answers. It is zero for an earlier release, which tells none.
 	Layouts map[shard.NodeID]shard.LayoutVersion `json:"-"`
 	// Held says that moves are due, and that the silent nodes keep them from starting.
 	Held bool `json:"moves_held"`
@@ -89,9 +89,7 @@ func (s *Survey) Progress() Progress {
 		group, placed := groupOf[n.ID]
 		d := Departure{Node: n.ID, Why: departureOf(l, n.ID), Seats: seats[n.ID]}
 		if status := s.Status[n.ID]; status != nil {
-			if d.Copies = len(status.Copies); status.Layout != 0 {
-				p.Layouts[n.ID] = status.Layout
-			}
+			d.Copies, p.Layouts[n.ID] = len(status.Copies), status.Layout
 		} else if placed {
 			d.Copies = shards[group]
 		}

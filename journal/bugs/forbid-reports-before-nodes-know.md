@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The command spoke as soon as the order was stored.
 
-**Fix.** It waits until every node that answers has the order, and names those that do not answer. After 10 s it ends with an error that names the nodes without it. A primary that is cut off cannot know of the order, so it still goes on until it hears.
+**Fix.** It waits until every node that answers has the order, and names those that do not answer. It also names those of an earlier release, which tell no version, as the tester of the fix pointed out. After 10 s it ends with an error that names the nodes without it. A primary that is cut off cannot know of the order, so it still goes on until it hears.
 
 **Cost.** None.
 
