@@ -116,7 +116,7 @@ func goesOn(progress survey.Progress) bool {
 func describeRest(progress survey.Progress) (string, error) {
 	policy := progress.Policy
 	if len(progress.Full) > 0 && !policy.Paused {
-		return "", fmt.Errorf("the order stands, and the planner goes on once there is disk space on %s; until then there are %s",
+		return "", fmt.Errorf("the order stands, and the planner goes on once there is disk space on %s; the cluster has %s",
 			survey.Named("node", progress.Full), strings.TrimSuffix(progress.Shares(), "."))
 	}
 	return fmt.Sprintf("At rest: %s\nPolicy: --followers %d --moves %d --rate %dMiB --replace-after %v",
