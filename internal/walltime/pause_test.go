@@ -57,3 +57,12 @@ func TestAWrongClockShowsAShortPauseToo(t *testing.T) {
 		t.Errorf("a life counts from %v, want %v", got, wall)
 	}
 }
+
+func TestAWrongClockThatGainsLengthensNoLife(t *testing.T) {
+	var o observer
+	o.vote(0, 0, -time.Hour)
+	o.hear("1", 300*time.Millisecond-time.Hour, 0, 0)
+	if o.Vote(o.now(), o.wall(0)); o.Bounds(o.now(), o.wall(0)).Latest > o.wall(0)+5 {
+		t.Errorf("the time is %v, want %v", o.Bounds(o.now(), o.wall(0)), o.wall(0))
+	}
+}

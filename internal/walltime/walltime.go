@@ -87,8 +87,9 @@ type Clock struct {
 	votes   []offset
 	survey  survey
 	bounds  bounds
-	agreed  offset // The last time that was.
-	gain    sample // The last answer that showed a small gain on this node's monotonic clock.
+	agreed  offset        // The last time that was.
+	gain    sample        // The last answer that showed a small gain on this node's monotonic clock.
+	hintAt  shard.Instant // When a wrong clock last gained on it.
 
 	own       offset        // At the first vote or the last jump, so that small jumps add up.
 	jumpedAt  shard.Instant // When its own clock last jumped. Earlier answers do not vote.
@@ -172,21 +173,17 @@ func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instan
 	return ahead || s.least > c.latest && s.least.agrees(c.agreed) || c.moves(s)
 }
 
-// noteGain keeps an answer that shows a short pause, and reports that it is ahead of the last Reading.
-// A wrong clock gains as much in a pause as a right one.
+// noteGain keeps an answer that may show a short pause, and reports that only a Vote can tell how long that was.
 func (c *Clock) noteGain(old, s sample, now shard.Instant) bool {
-	if s.least <= old.most {
-		return false
+	switch {
+	case s.least <= old.most:
+	case !s.least.agrees(c.agreed):
+		c.hintAt = now
+		return true
+	case s.least > c.gain.aged(now).least || now.Sub(c.gain.at) > AskEvery:
+		c.gain = s // A slower answer that shows less of the same pause must not replace it.
 	}
-	if !s.least.agrees(c.agreed) {
-		s.least += c.agreed - old.least
-	}
-	// A slower answer that shows less of the same pause must not replace it.
-	if !s.least.agrees(c.agreed) || s.least <= c.gain.aged(now).least && now.Sub(c.gain.at) <= AskEvery {
-		return false
-	}
-	c.gain = s
-	return s.least > c.latest
+	return false
 }
 
 // Hears reports whether a host has a vote.
@@ -275,6 +272,10 @@ func (c *Clock) allowForPause(own offset, now shard.Instant) {
 	}
 	if g := c.gain.aged(now); now.Sub(c.gain.at) <= sampleLife && g.least > c.latest && g.least.agrees(c.agreed) {
 		c.latest = g.least
+	}
+	// A wrong clock gains in a pause too. It is no measure of it, but this node's wall clock is then right.
+	if c.hintAt != 0 && now.Sub(c.hintAt) <= sampleLife && own > c.latest && own.agrees(c.agreed) {
+		c.latest = own
 	}
 }
 

@@ -8,8 +8,9 @@ Status: fixed.
 
 **Cause.** Such a write is held until a member answers. The wrong one answered first, and only a clock that agreed with the vote could show a pause. It and the other's old answer then outvoted the primary's own wall clock.
 
-**Fix.** A wrong clock gains in a pause like any other, so its gain is added to the agreed time.
+**Fix.** A wrong clock gains in a pause like any other, and lives then count from the primary's own wall clock, if that is a little ahead of the vote.
+A first form added the wrong clock's gain to the agreed time. The sweep showed that this lengthened lives when that clock was put right, or its answers came unevenly.
 
-**Cost.** A wrong clock that is put forward in small steps can lengthen lives by up to half a second, as a right one could.
+**Cost.** While two clocks are wrong, a life can be half a second longer.
 
-**Test.** `TestAWrongClockShowsAShortPauseToo` in `internal/walltime`.
+**Test.** `TestAWrongClockShowsAShortPauseToo` in `internal/walltime`, and `TestAWrongClockThatGainsLengthensNoLife` for the other side.
