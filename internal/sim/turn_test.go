@@ -176,3 +176,17 @@ func TestP5HoldsWhenMembersRestartBesideNewFollowers(t *testing.T) {
 		})
 	}
 }
+
+func TestP5OutlastsTwoHungDisksOfFourOnSlowedLinks(t *testing.T) {
+	tellOfBug(t, "hung-disks-outlast-the-turns", `
+		cluster nodes=4 regions=6
+		load 50ms
+		delay * * 40ms
+		advance 2s
+		mark
+		fsync b,c 1h
+	`, `
+		advance 11s
+		expect gap<10s
+	`)
+}

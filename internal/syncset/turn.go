@@ -52,6 +52,7 @@ func (t *turn) begin(committed shard.Position) {
 // overtime returns by how much this primary has outstayed its turn. It has made no progress
 // since the turn began, or has waited that long for a swap that it needs.
 func (p *primary) overtime() time.Duration {
+	p.noteProgress() // A commit since the last tick counts.
 	since := p.progressAt()
 	if !p.needsSwap() {
 		p.settledAt = p.host.Now
