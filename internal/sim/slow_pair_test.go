@@ -75,3 +75,14 @@ func TestAVerySlowRegionIsLeftToo(t *testing.T) {
 		within 10s a,b.member=no size=3
 	`)
 }
+
+func TestAFollowerThatFailedATrialStillTakesASeatThatIsGivenUp(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		load 50ms
+		fsync b,c,f1,f2,f3 150ms
+		advance 21s
+		leave b
+		within 1800ms b.member=no size=3
+	`)
+}

@@ -283,3 +283,18 @@ func TestS12ALossOfTwoHostsForUnderTenSecondsCostsNoDisk(t *testing.T) {
 		answer k=v            => !confirmed
 	`)
 }
+
+func TestS12FollowersThatAreCatchingUpCostNoDisk(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		load 20ms
+		drop * f1,f2,f3 Feed Proof Progress Offer
+		advance 3s
+		kill c
+		advance 4500ms
+		put k=v               => !confirmed
+		advance 500ms
+		answer k=v            => !confirmed
+		within 3s writable=yes
+	`)
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/mutate"
+	"github.com/cascade-kv/cascade/internal/peer"
 	"github.com/cascade-kv/cascade/internal/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -23,7 +24,8 @@ type Node struct {
 	heldBytes    int           // Of those that are held.
 	holding      []*primary    // Those that hold writes.
 	delays       map[shard.NodeID]*delay
-	cooldowns    map[shard.NodeID]cooldown
+	cooldowns    cooldowns
+	failedTrials cooldowns                      // These may still take a seat that somebody has to.
 	bestTrips    map[shard.Region]time.Duration // In this tick, once somebody has asked.
 	records      map[shard.NodeID]*record
 	lastSlow     map[shard.Region]eviction
@@ -55,7 +57,7 @@ type Node struct {
 
 // NewNode returns the shared state for a host's sync sets.
 func NewNode(host *replica.Host, gather time.Duration, receiptBytes int) *Node {
-	n := &Node{host: host, delays: make(map[shard.NodeID]*delay), cooldowns: make(map[shard.NodeID]cooldown)}
+	n := &Node{host: host, delays: make(map[shard.NodeID]*delay), cooldowns: cooldowns{}, failedTrials: cooldowns{}}
 	n.records, n.load.busyAt = make(map[shard.NodeID]*record), make(map[shard.NodeID]shard.Instant)
 	n.bestTrips, n.lastSlow = make(map[shard.Region]time.Duration), make(map[shard.Region]eviction)
 	n.gathering.pacer.Gap, n.receipts.bytes = gather, receiptBytes
@@ -158,19 +160,28 @@ type cooldown struct {
 	until  shard.Instant
 }
 
-// bench starts a cooldown, twice as long as the member's last if that was recent.
-func (n *Node) bench(m shard.Member, least time.Duration) {
-	now, last := n.host.Now, n.cooldowns[m.Node]
-	if n.benched(m) {
+type cooldowns map[shard.NodeID]cooldown
+
+// start begins a cooldown, twice as long as the member's last if that was recent.
+func (all cooldowns) start(m shard.Member, least time.Duration, now shard.Instant) {
+	if all.holds(m, now) {
 		return // Another shard has just done so.
 	}
-	if last.boot == m.Boot && now.Sub(last.until) < max(last.length, slowCooldown) {
+	if last := all[m.Node]; last.boot == m.Boot && now.Sub(last.until) < max(last.length, slowCooldown) {
 		least = min(max(least, 2*last.length), maxCooldown)
 	}
-	n.cooldowns[m.Node] = cooldown{boot: m.Boot, length: least, until: now.Add(least)}
+	all[m.Node] = cooldown{boot: m.Boot, length: least, until: now.Add(least)}
 }
 
-func (n *Node) benched(m shard.Member) bool {
-	c := n.cooldowns[m.Node]
-	return c.boot == m.Boot && n.host.Now < c.until
+func (all cooldowns) holds(m shard.Member, now shard.Instant) bool {
+	c := all[m.Node]
+	return c.boot == m.Boot && now < c.until
+}
+
+func (n *Node) bench(m shard.Member, least time.Duration) { n.cooldowns.start(m, least, n.host.Now) }
+
+func (n *Node) benched(m shard.Member) bool { return n.cooldowns.holds(m, n.host.Now) }
+
+func (n *Node) failedTrial(option *peer.Peer) bool {
+	return n.failedTrials.holds(option.Member(), n.host.Now)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/peer"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // reviewJoiners finds what the sound members lack, and returns the joiners to propose.
@@ -119,7 +118,9 @@ func (p *primary) choose() *peer.Peer {
 	} else if chosen != nil && p.acknowledging() == shard.FullSet {
 		return nil
 	}
-	quick := func(option *peer.Peer) bool { return fit(option) && !p.node.slowLink(option) }
+	quick := func(option *peer.Peer) bool {
+		return fit(option) && !p.node.slowLink(option) && !p.node.failedTrial(option)
+	}
 	apart := func(option *peer.Peer) bool { return !p.inSlowRegion(option.ID) }
 	noneApart := !slices.ContainsFunc(p.search.options, apart)
 	best, undecided := p.first(options, func(option *peer.Peer) bool { return quick(option) && (noneApart || apart(option)) })
@@ -210,6 +211,9 @@ func (p *primary) tooFarBehind(o *other, position shard.Position) bool {
 		o.lag = current
 		return false
 	case p.canCommit():
+		if !trimmed && position != 0 {
+			p.search.noteTardy(o)
+		}
 		if position == 0 || p.search.overdue(p.host.Now) {
 			p.ruleOut(o)
 		}
@@ -253,8 +257,8 @@ func (p *primary) reviewJoiner(o *other) bool {
 		p.dismiss(o)
 		return false
 	case o.fault != sound || p.late(o) && (o.standing == counted && p.ownDisk.synced >= p.start.Position || p.canCommit()) && !p.ready(o):
-		if o.lag == current && o.space == wire.Ample && !slices.Contains(p.search.tardy, o.peer) {
-			p.search.tardy = append(p.search.tardy, o.peer)
+		if o.lag == current {
+			p.search.noteTardy(o)
 		}
 		p.ruleOut(o)
 		p.dismiss(o)

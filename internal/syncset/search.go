@@ -5,6 +5,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // search is a primary's hunt for a joiner.
@@ -80,6 +81,13 @@ func (p *primary) ruleOut(o *other) {
 		p.search.ruledOut = append(p.search.ruledOut, o.peer)
 	}
 	p.reviewSearch()
+}
+
+// noteTardy keeps the wait for a third disk open for a joiner that has a copy, and only needs time.
+func (s *search) noteTardy(o *other) {
+	if o.space == wire.Ample && !slices.Contains(s.tardy, o.peer) {
+		s.tardy = append(s.tardy, o.peer)
+	}
 }
 
 // overdue reports that a follower which still lags has had as long as a silent member gets.

@@ -62,7 +62,8 @@ func (p *primary) rivalOf(member *other) *peer.Peer {
 	for _, option := range p.newSearch(staying).options {
 		narrow := layout.Confined(p.copy.ID, append(shard.Nodes(staying), option.ID))
 		switch {
-		case option == member.peer || narrow || unreachable(option) || p.dismissed(option) || p.node.benched(option.Member()) || p.node.slowLink(option):
+		case option == member.peer || narrow || unreachable(option) || p.dismissed(option) || p.node.benched(option.Member()):
+		case p.node.slowLink(option) || p.node.failedTrial(option):
 		case p.node.lastSlow[layout.RegionOf(option.ID)].recent(p.host.Now):
 			suspect = append(suspect, option)
 		default:
@@ -95,7 +96,7 @@ func (p *primary) reviewTrial(o *other) bool {
 		}
 		return true
 	}
-	p.node.bench(o.Member, slowCooldown)
+	p.node.failedTrials.start(o.Member, slowCooldown, now)
 	p.node.lastSlow[p.host.Layout.RegionOf(o.Node)] = eviction{o.Node, now}
 	for _, member := range p.others {
 		member.outpacedFor = 0

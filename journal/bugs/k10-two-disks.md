@@ -15,6 +15,8 @@ They are now, since a machine that refuses is up, and its node is likely to be b
 Followers whose fsyncs took over a second were also ruled out at once, which the tester of the core showed. So was a joiner that was stopped while it joined.
 Both now get the same 6 s, as `TestS12AStallOfTheFollowersDisksCostsNoDisk` and `TestS12AJoinerThatIsStoppedCostsNoDisk` check.
 
+Followers that were still catching up from the tree were given up after 2.5 s, which the tester of the core saw in the code. They get the 6 s too (`TestS12FollowersThatAreCatchingUpCostNoDisk`).
+
 A fault of over 10 s must end with two disks. In one run the other nodes are destroyed, and P5 promises the two that are left a write within 10 s. In another they are only cut off, for a little longer.
 The two see the same in both, so they confirm that write in the second too. P1 still holds, since both are then the whole sync set. `status` says that the shard waits for a third host, and then that it has two members.
 
