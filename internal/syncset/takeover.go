@@ -125,7 +125,9 @@ func (s *Set) reviewPrimary() {
 		return
 	} else if others := s.successors(); len(others) > 1 && s.host.Peers.Get(config.Primary().Node).Down() {
 		// A config lists two members. Of two lost ones, a silent one may come back as it was.
-		members[1] = others[slices.IndexFunc(others, func(m shard.Member) bool { return m != s.host.Self })]
+		if i := slices.IndexFunc(others, func(m shard.Member) bool { return m != s.host.Self }); i >= 0 {
+			members[1] = others[i]
+		}
 	}
 	if !deaf && !doubt.excused {
 		s.propose(members)
