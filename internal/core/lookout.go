@@ -18,10 +18,11 @@ import (
 const (
 	// A node asks its neighbour: the next one of its region that is on another host and answers.
 	// So each is asked by about one. A host can speak only for proofs from after its first answer,
-	// so the node keeps in touch with a few for keepNeighbours after such a read.
-	maxNeighbours  = 3
-	neighbourEvery = time.Second
-	keepNeighbours = time.Minute
+	// so the node keeps in touch with a few, and closely for keepNeighbours after such a read.
+	maxNeighbours      = 4 // So that one is no member.
+	idleNeighbourEvery = shard.MaxAge * 4 / 5
+	neighbourEvery     = time.Second
+	keepNeighbours     = time.Minute
 	// After lookoutPatience more than the usual trip, it also asks some of the other hosts that it knows.
 	lookoutPatience = 5 * time.Millisecond
 	maxLookouts     = 8
@@ -103,6 +104,11 @@ func (c *Core) tickLookouts() {
 	if l := &c.lookouts; l.wanted != 0 && c.host.Now.Sub(l.wanted) <= keepNeighbours {
 		c.chooseLookout()
 		c.askLookouts()
+		return
+	}
+	c.findNeighbours()
+	for _, id := range c.lookouts.neighbours {
+		c.host.Peers.Get(id).Watch(idleNeighbourEvery)
 	}
 }
 
