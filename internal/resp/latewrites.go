@@ -56,17 +56,27 @@ func (c *conn) endLateness() {
 }
 
 // waits is asked before a write is repeated that has had no answer for a while. A cluster client
-// may have found another node by then, so its hang-up needs no further sign.
+// may have found another node by then, so its hang-up needs no further sign. Nor does one that came
+// after a long wait, since no reply is at hand to draw a reset.
 func (l *lane) waits() bool {
 	p := l.client
 	caller, quit := p.ask()
-	if caller.Gone && l.view.owners != nil {
-		p.mu.Lock()
-		defer p.mu.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if caller.Gone && (l.view.owners != nil || p.overdue) {
 		p.timedOut = true
 		return false
 	}
 	return !quit
+}
+
+// uncoverHangUp reads ahead once a pass of writes has been held up, until stop is called.
+// Otherwise waits would miss a hang-up that lies behind the rest of a large pipeline.
+func (c *conn) uncoverHangUp(w *window) (stop func()) {
+	if !w.writes || !c.presence.backlogged {
+		return func() {}
+	}
+	return c.stream.gatherAfter(lateWriteTime, afterGap.bytes)
 }
 
 // resends reports that a cluster client has left, and sends again whatever gets no reply.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"net"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -121,6 +123,32 @@ func TestAWriteIsNotRepeatedOnceItsClientHasLeft(t *testing.T) {
 			}
 			<-served
 			u.expectStored(t, "a", test.replies != "")
+		})
+	}
+}
+
+// The client has waited for long, and its hang-up comes right behind its last bytes.
+func TestAHeldWriteIsNotRepeatedAfterATimeoutThatLeftNoSilence(t *testing.T) {
+	t.Parallel()
+	for name, writes := range map[string]int{"as over TLS": 1, "behind a large pipeline": 2 * largePipeline} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnserved(t, Options{Timeout: time.Minute})
+			var once sync.Once
+			u.server.backend.router = secondTry{u.fake, func() {
+				once.Do(func() {
+					time.Sleep(longGap + lateWriteTime/4)
+					u.send("\r\n")
+					u.hangUp(t)
+				})
+			}}
+			_ = u.Conn.(*net.TCPConn).SetWriteBuffer(1 << 20)
+			go func() {
+				_, _ = io.WriteString(u.Conn, strings.Repeat("SET a "+strings.Repeat("v", 1000)+"\r\n", writes))
+				_, _ = io.Copy(io.Discard, u.Conn)
+			}()
+			u.accept().serve()
+			u.expectStored(t, "a", false)
 		})
 	}
 }

@@ -226,7 +226,9 @@ func (c *conn) runWindow(w *window) {
 	for jobs, stride := w.jobs, len(w.jobs); ; {
 		pass := jobs[:min(stride, len(jobs))]
 		if w.mixed {
+			stop := c.uncoverHangUp(w)
 			c.runMixed(w, pass)
+			stop()
 		} else {
 			c.readInOrder(pass)
 		}

@@ -208,6 +208,27 @@ func (s *stream) gather(span time.Duration, limit int) bool {
 	return false
 }
 
+// gatherAfter starts to move input to the backlog after a delay, up to limit. Until stop
+// has returned, the caller may use nothing of the stream but what is unread.
+func (s *stream) gatherAfter(delay time.Duration, limit int) (stop func()) {
+	stopped := make(chan struct{})
+	timer := time.AfterFunc(delay, func() {
+		defer close(stopped)
+		for chunk := make([]byte, spoolChunkBytes); s.backlog.size() < limit && s.hasBacklogRoom(); {
+			if s.readAhead(chunk) != nil {
+				return
+			}
+		}
+	})
+	return func() {
+		if !timer.Stop() {
+			interruptRead(s.socket)
+			<-stopped
+			_ = s.socket.SetReadDeadline(time.Time{})
+		}
+	}
+}
+
 // silent reports that nothing is in hand, and that nothing comes for quietTime.
 func (s *stream) silent() bool { return len(s.unread()) == 0 && !s.arrives(quietTime) }
 

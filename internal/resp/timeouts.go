@@ -31,6 +31,7 @@ type patience struct {
 	mu       sync.Mutex // For lanes.
 	hungUp   bool
 	timedOut bool   // That was long after its last bytes, or while a request stood still.
+	overdue  bool   // It had waited for longGap by then. Over TLS its last bytes come with the hang-up.
 	yielded  bool   // Some lane has left jobs for another pass.
 	lateEnd  offset // The commands before this have waited while a request took nearly all its time.
 }
@@ -52,7 +53,7 @@ func (p *presence) ask() (caller link.Caller, quit bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if caller.Gone && !p.hungUp {
-		p.hungUp, p.timedOut = true, caller.Silent > longGap
+		p.hungUp, p.timedOut, p.overdue = true, caller.Silent > longGap, clock.Now().Sub(p.owedSince) > longGap
 	}
 	return caller, caller.Reset || p.timedOut
 }

@@ -36,6 +36,7 @@ type call struct {
 	urgent    bool          // A write that waits for no company.
 	sentAt    shard.Instant // Of the write's last attempt.
 	startBy   shard.Instant // The deadline that that attempt carries.
+	briefOn   *briefs       // Counts that attempt while it is open, or is nil.
 	firstLead lead          // Under which the first attempt that may have committed was sent.
 	own       bool          // The router asks for itself.
 	// overtaken still owes an answer to an attempt that has since been repeated. A
@@ -108,6 +109,7 @@ func (c *call) settle(p *peer) bool {
 	if a != nil {
 		a.stage = settled
 		p.inFlight--
+		c.endBriefAttempt()
 	}
 	return a != nil
 }

@@ -12,23 +12,50 @@ import (
 
 const (
 	briefAttempt = time.Second
-	// byteTime adds what a request takes on a link of a megabit a second.
+	// byteTime adds what a request, and the unanswered ones before it, take on a link of a megabit a second.
 	byteTime = 8 * time.Microsecond
 	// slowFor is how long a slow answer speaks for its node.
 	slowFor = 2 * briefAttempt
 )
 
-// attemptDeadline returns the time by which an attempt that is sent to p now must start.
-func (r *Router) attemptDeadline(c *call, p *peer, now shard.Instant) shard.Instant {
-	if c.plan.Wanted == nil || p.conn != nil && now.Sub(p.conn.clock.slowAt) < slowFor {
-		return c.deadline
-	}
-	return min(c.deadline, now.Add(briefAttempt+r.trip(c, p)+time.Duration(len(c.body))*byteTime))
+// briefs is what a router knows of its brief attempts on one node.
+type briefs struct {
+	openBytes int
+	slowAt    shard.Instant // When the node last took so long over one that others could fail.
 }
 
-func (c *call) noteSlowAnswer(p *peer, now shard.Instant) {
-	if c.plan.Wanted != nil && c.sentAt != 0 && p.conn != nil && now.Sub(c.sentAt) > briefAttempt/2 {
-		p.conn.clock.slowAt = now
+func (r *Router) briefsOn(p *peer) *briefs {
+	if r.briefs[p.ID] == nil {
+		if r.briefs == nil {
+			r.briefs = map[shard.NodeID]*briefs{}
+		}
+		r.briefs[p.ID] = new(briefs)
+	}
+	return r.briefs[p.ID]
+}
+
+// limitAttempt sets the time by which the attempt must start that has just been queued for p.
+func (r *Router) limitAttempt(c *call, p *peer, now shard.Instant) {
+	if c.startBy = c.deadline; c.plan.Wanted == nil || c.open(p) == nil {
+		return
+	}
+	b := r.briefsOn(p)
+	b.openBytes, c.briefOn = b.openBytes+len(c.body), b
+	if now.Sub(b.slowAt) >= slowFor {
+		c.startBy = min(c.deadline, now.Add(briefAttempt+r.trip(c, p)+time.Duration(b.openBytes)*byteTime))
+	}
+}
+
+func (c *call) endBriefAttempt() {
+	if c.briefOn != nil {
+		c.briefOn.openBytes -= len(c.body)
+		c.briefOn = nil
+	}
+}
+
+func (c *call) noteSlowAnswer(now shard.Instant) {
+	if c.briefOn != nil && now.Sub(c.sentAt) > briefAttempt/2 {
+		c.briefOn.slowAt = now
 	}
 }
 

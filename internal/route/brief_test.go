@@ -1,6 +1,7 @@
 package route
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -30,5 +31,30 @@ func TestAHeldAttemptIsRefusedAndRepeatedOnlyIfItIsStillWanted(t *testing.T) {
 				t.Errorf("got %v", result.Err)
 			}
 		})
+	}
+}
+
+func TestAnAttemptHasTimeForThoseThatAreAheadOfIt(t *testing.T) {
+	f := newFakeCluster(t)
+	r := f.dialDirect(t, Options{})
+	must(t, r, put("k"))
+	f.nodes[0].behave(silent)
+	large := put("k")
+	large.Write.Ops[0].Value = make([]byte, 4*briefAttempt/byteTime)
+	plan := Plan{Timeout: patient, Wanted: func() bool { return true }}
+	timeGiven := func() time.Duration {
+		id, _ := begin(r, put("k"), plan)
+		defer r.Cancel(id, context.Canceled)
+		r.mu.Lock()
+		defer r.unlock()
+		c := r.calls.get(id)
+		return c.startBy.Sub(c.sentAt)
+	}
+	ahead, _ := begin(r, large, plan)
+	if got := timeGiven(); got < 4*briefAttempt {
+		t.Errorf("behind a large write, an attempt has %v", got)
+	}
+	if r.Cancel(ahead, context.Canceled); timeGiven() > 2*briefAttempt {
+		t.Error("a write that has ended still counts")
 	}
 }

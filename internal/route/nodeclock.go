@@ -44,9 +44,8 @@ type nodeClock struct {
 	steadySince shard.Instant
 	askAt       shard.Instant
 	asking      bool
-	shared      bool          // The node is on our machine, so its clock stops whenever ours does.
-	lead        lead          // From the last sample.
-	slowAt      shard.Instant // When the node last took so long over a write that brief attempts could fail.
+	shared      bool // The node is on our machine, so its clock stops whenever ours does.
+	lead        lead // From the last sample.
 }
 
 func newNodeClock(s sample) nodeClock {

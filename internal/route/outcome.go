@@ -21,7 +21,7 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 		}
 		return // It ended first.
 	}
-	c.noteSlowAnswer(p, now)
+	c.noteSlowAnswer(now)
 	if c.overtaken == p.conn && response.Code == wire.OK && response.Outcome.Unpack().Failure != shard.NoFailure {
 		// If the repeat went to the same node, this may be its answer, so it is asked again.
 		if c.overtaken = nil; c.open(p) != nil {

@@ -74,6 +74,7 @@ type Router struct {
 
 	mu          sync.Mutex
 	peers       map[shard.NodeID]*peer
+	briefs      map[shard.NodeID]*briefs
 	groups      []*group
 	syncSets    []shard.Config // By shard: the newest known, or at epoch zero the layout's guess.
 	searches    map[leg]*search

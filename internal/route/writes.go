@@ -40,8 +40,9 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 	if c.unsure && !c.repeat {
 		c.markRepeat()
 	}
-	c.sentAt, c.startBy, p.owesSince = now, r.attemptDeadline(c, p, now), cmp.Or(p.owesSince, now)
+	c.sentAt, p.owesSince = now, cmp.Or(p.owesSince, now)
 	r.send(c, p, now, r.opts.Forwarder && !c.urgent)
+	r.limitAttempt(c, p, now)
 	if r.opts.Forwarder {
 		r.schedule(c, max(c.began.Add(forwardFor), now.Add(slowWrite)), now)
 	} else {
