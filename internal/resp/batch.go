@@ -140,17 +140,6 @@ func (c *conn) csBatch(a args) {
 	c.startWrite(&p, replyNumbers)
 }
 
-// batchKey returns the key or tag of a batch's first operation. The others are of its shard.
-func batchKey(a args) []byte {
-	if is(a[1], "id") {
-		a = a[2:]
-	}
-	if len(a) < 3 {
-		return nil
-	}
-	return a[2]
-}
-
 func replyPlace(o *output, r *result) {
 	o.array(2)
 	o.place(r.shard, r.position)

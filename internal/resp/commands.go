@@ -32,7 +32,6 @@ type command struct {
 	arity   int // Words, the name included. Negative means "at least".
 	needs   auth.Access
 	keys    keySpan
-	findKey func(args) []byte // For a first key that has no fixed place. It returns nil if there is none.
 	inMulti multiRule
 
 	// The first of these that is set runs the command. MULTI uses plan or run.
@@ -115,7 +114,7 @@ func positionCommands() []command {
 		{name: "cs.incrby", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpIncrement, replyNumber)},
 		{name: "cs.expire", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpExpire, replyNumber)},
 		{name: "cs.deltag", arity: -2, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpDeleteTag, replyPlace)},
-		{name: "cs.batch", arity: -3, needs: auth.ReadWrite, findKey: batchKey, start: (*conn).csBatch},
+		{name: "cs.batch", arity: -3, needs: auth.ReadWrite, keys: keySpan{2, 2, 1}, start: (*conn).csBatch}, // A leading ID passes for the key.
 	}
 	for i := range table {
 		table[i].inMulti = forbidden
@@ -162,8 +161,6 @@ func (c *conn) command(a args) {
 		for _, name := range a[2:] {
 			lookUp(name).describe(o)
 		}
-	case is(a[1], "getkeys") && len(a) > 2:
-		lookUp(a[2]).listKeys(o, a[2:])
 	case is(a[1], "count") && len(a) == 2:
 		o.integer(int64(len(names)))
 	case is(a[1], "list") && len(a) == 2:
@@ -184,48 +181,12 @@ func (c *command) describe(o *output) {
 	o.array(10)
 	o.text(c.name)
 	o.integer(int64(c.arity))
-	flags := []string{[...]string{auth.None: "no_auth", auth.ReadOnly: "readonly", auth.ReadWrite: "write"}[c.needs]}
-	if c.findKey != nil {
-		flags = append(flags, "movablekeys")
-	}
-	o.array(len(flags))
-	for _, flag := range flags {
-		o.status(flag)
-	}
+	o.array(1)
+	o.status([...]string{auth.None: "no_auth", auth.ReadOnly: "readonly", auth.ReadWrite: "write"}[c.needs])
 	o.integer(c.keys.first)
 	o.integer(c.keys.last)
 	o.integer(c.keys.stride)
 	for range 4 { // No categories, tips, key specifications or subcommands.
 		o.array(0)
-	}
-}
-
-// listKeys gives the keys by which a cluster client picks a command's node. Clients know the errors by their text.
-func (c *command) listKeys(o *output, a args) {
-	var keys [][]byte
-	switch {
-	case c == nil || !c.takes(len(a)):
-		o.refusal(invalid("Invalid arguments specified for command"))
-		return
-	case c.findKey != nil:
-		if key := c.findKey(a); key != nil {
-			keys = append(keys, key)
-		}
-	case c.keys.first > 0:
-		last := c.keys.last
-		if last < 0 {
-			last += int64(len(a))
-		}
-		for i := c.keys.first; i <= last; i += c.keys.stride {
-			keys = append(keys, a[i])
-		}
-	}
-	if len(keys) == 0 {
-		o.refusal(invalid("The command has no key arguments"))
-		return
-	}
-	o.array(len(keys))
-	for _, key := range keys {
-		o.text(string(key))
 	}
 }
