@@ -8,6 +8,7 @@ handshakes, and answered each other up to 28 s late. No wait that fits in P5's 1
 A failover also needs about ten steps in a row, so it takes longer than 10 s once the survivors' own steps take seconds. With steps of up to 3.5 s, one seed of 30 had a write gap of 11.8 s. With steps of up to 1.5 s, the longest was 7.9 s.
 
 The cure is to bound the client work that a member takes on, and not to wait longer. Part of that is done: all clients' writes share one place in the line for the protocol's steps, and a node whose step
-was a second late lets few clients in. The burst has not been run again. The late failover is untouched, since the simulator has no clients' work to bound.
+was a second late lets few clients in. With 10,000 writes a second offered for 30 s on two processors, two later runs confirmed about 2,900 and 1,800 a second, and nearly all of the rest were shed or timed out.
+The first still replaced a healthy primary once. The late failover is untouched, since the simulator has no clients' work to bound, and [keeping a member silent](silent-member-excused-again.md) did not cure it.
 
 `TestP5HoldsAmongMembersWhoseStepsTakeSeconds` shows the late failover, and is expected to fail.
