@@ -30,7 +30,7 @@ func (c *Core) Changes(id shard.ID, after shard.Position, maxBytes int) ([]shard
 // CanDonate reports that the node may hand out a snapshot of a shard.
 func (c *Core) CanDonate(id shard.ID) bool {
 	u := c.unit(id)
-	return u != nil && !u.copy.Frozen()
+	return u != nil && !u.copy.Frozen() && !u.branch.OutOfRoom()
 }
 
 // Needed reports that a node which is leaving still has a role that another,

@@ -33,13 +33,17 @@ func (s *snapshots) shrink(ctx context.Context, id shard.ID, donor shard.NodeID,
 	}
 	if err == nil || volume.NoRoom(err) {
 		copies := len(n.layout.Load().ShardsOf(n.ID))
-		n.shrinks.note(id, time.Duration(received.Load()*int64(copies)/placement.DefaultRate)*time.Second, clock.Now())
+		n.shrinks.note(id, time.Duration(int64(copies)*(received.Load()+tryBytes)/placement.DefaultRate)*time.Second, clock.Now())
 	}
 	return err
 }
 
-// maxShrinkRest bounds how long a small copy takes to learn of deletes.
-const maxShrinkRest = 30 * time.Second
+const (
+	// maxShrinkRest bounds how long a small copy takes to learn of deletes.
+	maxShrinkRest = 30 * time.Second
+	// tryBytes is what a try counts beside its download, since the donor flushes for it.
+	tryBytes = 8 << 20
+)
 
 // shrinks spaces out those fetches. Only a download shows whether keys have been deleted, so they
 // repeat for as long as the disk is exhausted.

@@ -35,6 +35,7 @@ type snapshots struct {
 	node               *node
 	donor              *transfer.Donor
 	slots, urgentSlots chan struct{}
+	shrinkSlot         chan struct{}
 	moves              *transfer.Throttle // For the copies that arrive here.
 	// backups has its own places, so that a client never keeps a node from
 	// rebuilding, and it holds no log, since a client asks for no entries.
@@ -49,9 +50,10 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 	budget := rate.NewLimiter(donorRate, donorBurst)
 	return &snapshots{
 		ctx: ctx, node: n, slots: make(chan struct{}, maxFetches), urgentSlots: make(chan struct{}, maxUrgentFetches),
-		moves:   transfer.NewThrottle(n.paceOf(n.ID)),
-		donor:   transfer.NewDonor(transfer.Options{Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow}),
-		backups: transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow}),
+		shrinkSlot: make(chan struct{}, 1),
+		moves:      transfer.NewThrottle(n.paceOf(n.ID)),
+		donor:      transfer.NewDonor(transfer.Options{Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow}),
+		backups:    transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow}),
 	}
 }
 

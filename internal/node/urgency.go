@@ -9,6 +9,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/syncset"
 	"github.com/cascade-kv/cascade/internal/transfer"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // maxUrgentFetches is beside maxFetches. Each keeps a processor busy at either end.
@@ -41,6 +42,8 @@ func (s *snapshots) takeSlot(ctx context.Context, id shard.ID) (free func(), err
 		slots := s.slots
 		if s.node.urgency(id, s.node.ID) == core.Urgent {
 			slots = s.urgentSlots
+		} else if s.node.disk().Space == wire.Exhausted {
+			slots = s.shrinkSlot // Most of these come to nothing, and must leave the donors' places to others.
 		}
 		select {
 		case slots <- struct{}{}:

@@ -154,3 +154,19 @@ func TestAFollowerWithoutRoomIsNotFedAsAJoinerInVain(t *testing.T) {
 		log f1 => k=v !late=v
 	`)
 }
+
+func TestFollowersWithoutRoomHoldNoSoundOneBack(t *testing.T) {
+	tell(t, `
+		cluster nodes=6 keep=5
+		put k=v => confirmed
+		squeeze-disk f1,f2
+		load 50ms
+		advance 2s
+		bulk one => confirmed
+		bulk two => confirmed
+		advance 10s
+		wipe f3
+		start f3
+		within 4s f3.serving=yes
+	`)
+}

@@ -10,6 +10,9 @@ import (
 // Cursor is a place in a snapshot: the last stored key read. Nil is the start.
 type Cursor []byte
 
+// EndCursor is past all of a shard's snapshot.
+func EndCursor(id shard.ID) Cursor { return appendSection(nil, id, progressSection) }
+
 // Snapshot is one shard's rows and receipts at one point. It costs no memory,
 // but until it is closed it keeps the files of that moment on disk.
 type Snapshot struct {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/state"
+	"github.com/cascade-kv/cascade/internal/volume"
 )
 
 const (
@@ -95,6 +96,8 @@ func (f *fetcher) run(ctx context.Context) (shard.Point, error) {
 	err := f.download(ctx)
 	if ctx.Err() != nil {
 		err = ctx.Err()
+	} else if volume.NoRoom(err) {
+		f.release(ctx)
 	}
 	if err == nil && f.allow != nil {
 		err = f.allow(f.offer.Point)
@@ -106,6 +109,27 @@ func (f *fetcher) run(ctx context.Context) (shard.Point, error) {
 		return shard.Point{}, fmt.Errorf("fetch a snapshot of shard %d: %w", f.id, err)
 	}
 	return f.offer.Point, nil
+}
+
+// release frees the donor's place, which would otherwise wait for this receiver to come back. It resumes past the last key.
+func (f *fetcher) release(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxGoodbyeWait)
+	defer cancel()
+	conn, err := f.dial(ctx)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	s := &stream{conn: conn, silence: maxGoodbyeWait}
+	if s.send(encode(requestFrame, request{protocolVersion, state.Format, f.id, f.after, f.offer.Session}, state.EndCursor(f.id))) != nil {
+		return
+	}
+	if _, err := expect(s, offerFrame, maxControlFrameBytes); err != nil {
+		return
+	}
+	if kind, _, err := s.receive(0); err == nil && kind == endFrame {
+		sayGoodbye(s)
+	}
 }
 
 func (f *fetcher) discard() {

@@ -58,7 +58,7 @@ func (b *Branch) mayFeed(p *peer.Peer) bool {
 // leaves room for a failed neighbour's children.
 func (b *Branch) willing(p *peer.Peer) bool {
 	room := len(b.children) < 2*b.host.Layout.Fanout+8 && !b.host.Leaving
-	return (room || b.childAt(p) != nil) && b.mayFeed(p)
+	return (room || b.childAt(p) != nil) && b.mayFeed(p) && !b.OutOfRoom()
 }
 
 func (b *Branch) onProbe(from *peer.Peer, m *wire.Probe) {

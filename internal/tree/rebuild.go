@@ -42,7 +42,7 @@ func (b *Branch) reviewRebuild() bool {
 	case c.Tainted():
 		r.atLeast = 0
 		b.fetch(b.anyDonor())
-	case b.outOfRoom():
+	case b.OutOfRoom():
 		b.skipAhead()
 	case r.since == 0:
 	case c.Committed().Position >= r.atLeast || c.IsMember() || b.parentBoot != 0 && b.attachedAt >= r.since:

@@ -60,9 +60,10 @@ func (b *Branch) pastGrace() bool {
 	return b.overdrawn > int(grace)/len(b.node.branches)
 }
 
-// outOfRoom reports that the copy has paused its feed for lack of space.
-func (b *Branch) outOfRoom() bool {
-	return b.parent == nil && b.host.Disk.Space == wire.Exhausted && b.pastGrace()
+// OutOfRoom reports that the copy has paused its feed for lack of space. That may last, so it
+// takes no children and gives no snapshot: whoever built on it would be left behind with it.
+func (b *Branch) OutOfRoom() bool {
+	return b.host.Disk.Space == wire.Exhausted && b.parent == nil && !b.copy.IsMember() && b.pastGrace()
 }
 
 // skipAhead asks for a snapshot once the copy has stood still for a while. The deletes that would

@@ -183,7 +183,7 @@ func (b *Branch) Describe(status *wire.CopyStatus) {
 		status.Problem = `it is new, and waits for "cascade rebalance resume"`
 	case b.ticket == 0 && b.host.Layout.Arriving(b.copy.ID, b.host.Self.Node):
 		status.Problem = "it is new, and waits for its turn, or for its parent to have the shard"
-	case b.outOfRoom():
+	case b.OutOfRoom():
 		status.Problem = "its disk has no room for more; add space or delete keys"
 	case b.parent == nil:
 		status.Problem = "no parent will feed it"

@@ -21,7 +21,7 @@ It takes that only if it deletes more than it stages. The old copy stays whole, 
 
 Dropping the copy first is [not safe for a witness](follower-needs-room-twice.md), and that bug remains for a follower that lacks room for the new rows.
 
-**Cost.** Only a download shows whether keys were deleted. An exhausted follower therefore downloads its paused shards again and again, at up to 8 MiB/s on average. A try ends as soon as the new rows do not fit.
+**Cost.** Only a download shows whether keys were deleted. An exhausted follower therefore downloads its paused shards again and again, at up to 8 MiB and one try a second on average. A try ends as soon as the new rows do not fit.
 
 **Tests.** `TestAFullFollowerGetsTheDeletesThatWouldFreeIt`, `TestAFollowerFeedsAgainOnALittleRoom`, `TestAFullFollowerSkipsToTheDeletesThatFreeIt`, `TestAFollowerWithoutRoomIsNotFedAsAJoinerInVain`,
 `TestAFlushFitsWhereASnapshotOrACompactionStops`, `TestALinkTakesNoRoom` and `TestAShrinkMustFitAndFreeSpace`. `all-disks-full` no longer excuses it.
