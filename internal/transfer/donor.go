@@ -152,7 +152,7 @@ func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.
 	if err := s.send(encode(offerFrame, offer{ses.id, snap.Point, snap.Time}, nil)); err != nil {
 		return err
 	}
-	send := d.sender(s, ses.shard, snap.Point.Position, throttle)
+	send := d.sender(s, ses.shard, snap.Point.Position, holdTime, throttle)
 	var frame []byte
 	for {
 		var err error
@@ -182,7 +182,7 @@ func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.
 
 // sender returns a function that writes a frame as fast as the budget and the throttle
 // allow. For as long as it writes, it keeps the shard's log after a position.
-func (d *Donor) sender(s *stream, id shard.ID, after shard.Position, throttle *Throttle) func(context.Context, []byte) error {
+func (d *Donor) sender(s *stream, id shard.ID, after shard.Position, ttl time.Duration, throttle *Throttle) func(context.Context, []byte) error {
 	var held time.Time
 	return func(ctx context.Context, b []byte) error {
 		budget := d.opts.Budget
@@ -197,9 +197,9 @@ func (d *Donor) sender(s *stream, id shard.ID, after shard.Position, throttle *T
 			if err := errors.Join(throttle.Wait(ctx, id, n), budget.WaitN(ctx, n)); err != nil {
 				return err
 			}
-			if time.Since(held) > holdTime/4 {
+			if time.Since(held) > ttl/4 {
 				held = time.Now()
-				d.opts.Hold(id, after, holdTime)
+				d.opts.Hold(id, after, ttl)
 			}
 			if err := s.write(b[:n]); err != nil {
 				return err

@@ -20,6 +20,9 @@ import (
 // maxPastFrameBytes allows for a chunk that ends with the largest entry.
 const maxPastFrameBytes = chunkBytes + 4*shard.MaxBatchBytes
 
+// pastHoldTime outlasts any one write. Nobody needs the log once its past is sent, and many only ask where it starts.
+const pastHoldTime = maxSilence * 3 / 2
+
 // span asks for the entries after one position, through another.
 type span struct {
 	Version        uint8
@@ -161,7 +164,7 @@ func (d *Donor) givePast(ctx context.Context, s *stream, payload []byte, throttl
 	if err := s.send(encode(offerFrame, offer{Point: last}, nil)); err != nil {
 		return err
 	}
-	send := d.sender(s, want.Shard, last.Position, throttle)
+	send := d.sender(s, want.Shard, last.Position, pastHoldTime, throttle)
 	for frame := []byte(nil); last.Position < want.Through; {
 		entries, err := d.opts.Log.Read(want.Shard, last.Position+1, want.Through, throttle.chunkBytes(want.Shard))
 		if len(entries) == 0 {
@@ -184,7 +187,7 @@ func (d *Donor) startOfPast(want span) (shard.Point, error) {
 	if d.opts.Log == nil || want.Version != protocolVersion || want.Shard >= shard.MaxShards || !d.opts.Allow(want.Shard) {
 		return shard.Point{}, ErrRefused
 	}
-	d.opts.Hold(want.Shard, want.After, holdTime)
+	d.opts.Hold(want.Shard, want.After, pastHoldTime)
 	base := d.opts.Log.Extent(want.Shard).Base
 	switch {
 	case base.Position > want.Through || d.opts.Store.Position(want.Shard) < want.Through:

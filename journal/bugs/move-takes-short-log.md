@@ -11,6 +11,6 @@ Status: fixed.
 **Fix.** A region's first three new copies also ask its secondaries where their logs start, and take the longest. One is enough, since a feed asks every copy. The messages are the existing ones.
 A position that only a primary or another region still holds is not carried over. Logs of equal budget differ little there.
 
-**Cost.** Those copies make up to three more short connections for each shard, and wait up to 2 s for each that is silent. The secondaries keep that shard's log for a minute.
+**Cost.** Those copies make up to three more short connections for each shard, and wait up to 2 s for each that is silent. The secondaries keep that shard's log for 15 s, so their disks take that much more of its writes.
 
 **Tests.** `TestWatchResumesFromBeforeAMove` now empties the donor first, and `TestTheLongestPastIsChosen`.
