@@ -108,7 +108,8 @@ func (n *node) chooseCluster(ctx context.Context) (shard.ClusterID, error) {
 	case err == nil && store.Cluster == "":
 		return "", control.ErrNoCluster
 	case own != "" && own != store.Cluster && !store.Placed:
-		return "", fmt.Errorf("%w, or this folder belongs to another cluster, %s; check --control, then run `cascade recover`", control.ErrLost, own)
+		return "", fmt.Errorf("%w, or this folder belongs to another cluster, %s; check --control, then run `cascade recover`, "+
+			"or empty the folder if that cluster never placed its shards", control.ErrLost, own)
 	}
 	return store.Cluster, err
 }

@@ -11,5 +11,6 @@ Status: fixed.
 **Fix.** A node with another id and no layout leaves its folder alone, and waits until the store has placed shards. It then joins, or refuses the folder as before.
 
 **Cost.** A folder without a layout that really is another cluster's gets a warning every 5 s, and its node exits only once the new cluster has placed its shards.
+If the store was lost before any shard was placed, there is nothing to recover, and the warning says to empty the folder.
 
 **Test.** `TestANodeThatWasJustAddedWaitsForTheRebuild`.
