@@ -40,3 +40,14 @@ func TestASuccessorThatLosesPacketsTooKeepsTheShard(t *testing.T) {
 		during 20s primary=b
 	`)
 }
+
+func TestASuccessorThatLosesPacketsHoldsUpNoDrain(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		load 20ms
+		lose a f1 30
+		advance 10s
+		drain c f1
+		within 5s c.member=no size=3
+	`)
+}

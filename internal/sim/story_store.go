@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -39,4 +40,14 @@ func (s *story) restartStore(args []string) {
 func (s *story) resetStore([]string) {
 	s.restartStore(nil)
 	s.store.reset()
+}
+
+// drain is the command `drain NODE SUCCESSOR`. It does the planner's part too.
+func (s *story) drain(args []string) {
+	old, next := s.named(args[0])[0].ID, s.named(args[1])[0].ID
+	s.relayout(func(l *placement.Layout) {
+		members := slices.Clone(l.Homes[0].Members)
+		members[slices.Index(members, old)] = next
+		l.Homes[0].Members, l.States[old] = members, placement.Drained
+	})
 }

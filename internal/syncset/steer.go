@@ -97,7 +97,7 @@ func (n *Node) observe(to *peer.Peer) *record {
 		n.records[to.ID] = r
 	}
 	to.Watch(candidatePingEvery)
-	if r.boot != to.Boot || now.Sub(r.seenAt) > candidateSilence || !to.Answers(candidateSilence) || to.Stalls() || n.benched(to.Member()) {
+	if r.boot != to.Boot || now.Sub(r.seenAt) > candidateSilence || !to.Answers(candidateSilence) || n.benched(to.Member()) {
 		r.boot, r.wellSince = to.Boot, now
 	}
 	r.seenAt = now

@@ -12,7 +12,7 @@ It counted as busy, but each new member restarted the 40 s after which a busy pr
 
 **Fix.** A late answer is the link's fault if a later ping to another node was answered on time meanwhile, which a node that is short of processor time would not see.
 A primary hands over once both secondaries' links have had three such stalls in 10 s, and neither has said that it is busy for 2 s.
-Its successor does so only after 40 s, once it has been calm, so loss that is everywhere moves a shard once. A node whose link stalls gets no planned seat back.
+Its successor does so only after 40 s, once it has been calm, so loss that is everywhere moves a shard once.
 
 In five runs in one region, with 10 or 20% lost, the handover came after 7 to 12 s, and writes were then back at their rate. In one run across three regions it took 21 s.
 
