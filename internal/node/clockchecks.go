@@ -17,6 +17,7 @@ type clockChecks struct {
 	last     atomic.Pointer[core.ClockCheck] // Nil before the first step.
 	wallLead atomic.Int64                    // clock.WallLead, as the last step has allowed for it.
 	wanted   atomic.Int64                    // When somebody asked for a newer check, or zero.
+	missedAt atomic.Int64                    // When a read last had to wait for one after its proof.
 	changed  bell
 }
 

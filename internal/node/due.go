@@ -87,6 +87,7 @@ func (r *reads) outlive(ctx context.Context, req *wire.Request, due expiring, de
 	bound := freshness.Bound{MaxAge: shard.MaxAge, Arrival: now} // The read's own was met before.
 	switch {
 	case due.keys == nil:
+		r.node.engine.clockChecks.missedAt.Store(int64(now))
 		if !r.node.engine.awaitClockCheck(ctx, due.unchecked, deadline) {
 			return r.refuse(req, wire.Refuse(wire.Stale, "%s hears from no other host, so it cannot tell whether a key of shard %d has expired", r.node.ID, req.Shard))
 		}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/freshness"
@@ -27,6 +28,10 @@ func (r *reads) AwaitProofs(ctx context.Context, ids []shard.ID, arrival shard.I
 		return
 	}
 	defer r.leave(wire.Get)
+	// Keys with deadlines have just been read, and such reads need this too. It goes beside the round.
+	if e := &r.node.engine; len(ids) > 0 && now.Sub(shard.Instant(e.clockChecks.missedAt.Load())) < time.Second {
+		e.awaitClockCheck(ctx, arrival, now.Add(sightingWait))
+	}
 	for _, id := range ids {
 		if r.await(ctx, id, bound, now.Add(unfedReadWait)) != nil {
 			return

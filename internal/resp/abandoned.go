@@ -78,7 +78,13 @@ func (p *presence) look() {
 }
 
 // excuse follows a wait for the client to take its replies.
-func (p *presence) excuse() { p.movedAt = clock.Now() }
+func (p *presence) excuse() {
+	now := clock.Now()
+	if waited := now.Sub(p.movedAt); waited > recentLook {
+		p.excused, p.excusedInBatch = p.excused+waited, p.excusedInBatch+waited
+	}
+	p.movedAt = now
+}
 
 // interrupted reports that the node was paused after fenceAbandoned, and that the client has
 // hung up, or may have behind unread input. A mere suspicion refuses no client that is still there.

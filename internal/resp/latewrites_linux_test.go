@@ -152,3 +152,44 @@ func TestAHeldWriteIsNotRepeatedAfterATimeoutThatLeftNoSilence(t *testing.T) {
 		})
 	}
 }
+
+// lostAnswer gives up on the first write that is not wanted, which the primary may have logged.
+type lostAnswer struct {
+	*fakeCluster
+	logged bool
+}
+
+func (l lostAnswer) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
+	if plan.Wanted == nil || plan.Wanted() {
+		return l.fakeCluster.Do(ctx, req, plan)
+	}
+	if l.logged {
+		l.fakeCluster.Do(ctx, req, plan)
+	}
+	return route.Result{Err: &route.Error{Refusal: *wire.Refuse(wire.Unknown, "no answer")}}
+}
+
+func TestAClientThatLeavesFailsNoOtherWriteOfItsEntry(t *testing.T) {
+	t.Parallel()
+	for _, logged := range []bool{false, true} {
+		u := newUnserved(t, Options{})
+		b, leaver := u.server.backend, u.accept()
+		b.router, leaver.view.owners = lostAnswer{u.fake, logged}, loneOwner(t)
+		b.writers.Store(poolAbove)
+		u.hangUp(t)
+		w := b.pools[shardOfA].join(leaver.lane(shardOfA), []*job{{step: step{ops: put([]byte("{a}old"), nil)}}}).pooledWrite
+		patient := newUnserved(t, Options{})
+		patient.server = u.server
+		patient.send("INCR a\r\n")
+		go patient.accept().serve()
+		eventually(t, "the increment has joined", func() bool {
+			b.pools[shardOfA].mu.Lock()
+			defer b.pools[shardOfA].mu.Unlock()
+			return len(w.lanes) == 2
+		})
+		b.sendPooled(t.Context(), shardOfA, w)
+		patient.expect("the increment", patient.receive(), ":1")
+		u.fake.connect(t).play("GET a => '1'")
+		u.expectStored(t, "{a}old", logged)
+	}
+}

@@ -33,16 +33,37 @@ type pool struct {
 }
 
 type pooledWrite struct {
-	write  shard.Write
-	lanes  []*lane
-	bytes  int
-	done   chan struct{}
-	result result
+	write    shard.Write
+	lanes    []*lane
+	bytes    int
+	deserted bool // One of its clients has left before it had an answer.
+	done     chan struct{}
+	result   result
 }
 
-// wanted is false once any of its clients has left. The others then get an error a little early.
+// wanted is false once any of its clients has left.
 func (w *pooledWrite) wanted() bool {
-	return !slices.ContainsFunc(w.lanes, func(l *lane) bool { return !l.waits() })
+	w.deserted = w.deserted || slices.ContainsFunc(w.lanes, func(l *lane) bool { return !l.waits() })
+	return !w.deserted
+}
+
+// settleDeserted finds out what became of an entry that is not to be repeated, for the clients that
+// still wait. If it was not logged, a failure takes its id, and their lanes then write by themselves.
+func (b *backend) settleDeserted(ctx context.Context, id shard.ID, w *pooledWrite) {
+	if len(slices.DeleteFunc(slices.Clone(w.lanes), (*lane).waits)) == len(w.lanes) { // It asks every one.
+		return
+	}
+	repeat := func(ops []shard.Op) result {
+		return b.change(ctx, id, []shard.Write{{ID: w.write.ID, Repeat: true, Ops: ops}}, true, nil)[0]
+	}
+	switch r := repeat([]shard.Op{w.lanes[0].impossible()}); {
+	case r.failure == shard.ConditionFailed:
+		w.result = r
+	case r.failure == shard.RequestReused || r.position != 0: // It was logged, so this only fetches its outcome.
+		if r = repeat(w.write.Ops); r.position != 0 {
+			w.result = r
+		}
+	}
 }
 
 // share is the part that a lane's jobs have in a pooled write. If it starts at the
@@ -101,6 +122,9 @@ func (b *backend) sendPooled(ctx context.Context, id shard.ID, w *pooledWrite) {
 	p.mu.Unlock()
 	w.write.ID = b.newID(id)
 	w.result = b.change(ctx, id, []shard.Write{w.write}, w.write.Urgent, w.wanted)[0]
+	if w.deserted && w.result.unsettled() {
+		b.settleDeserted(ctx, id, w)
+	}
 	close(w.done)
 }
 

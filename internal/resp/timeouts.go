@@ -23,10 +23,12 @@ const (
 
 // patience follows how long a client has waited, and whether it has stopped.
 type patience struct {
-	batchAt    shard.Instant
-	owedSince  shard.Instant // No command in hand came before.
-	backlogged bool          // The present batch left input unread.
-	probed     bool          // A reset has been waited for since it hung up.
+	batchAt   shard.Instant
+	owedSince shard.Instant // No command in hand came before.
+	// These count the waits for the client to take its replies, in which a hang-up goes unseen.
+	excused, excusedInBatch time.Duration
+	backlogged              bool // The present batch left input unread.
+	probed                  bool // A reset has been waited for since it hung up.
 
 	mu       sync.Mutex // For lanes.
 	hungUp   bool
@@ -40,9 +42,9 @@ type patience struct {
 func (p *presence) beginBatch(backlogged bool) {
 	lastTook := p.movedAt.Sub(p.batchAt)
 	if p.look(); !p.backlogged {
-		p.owedSince = p.movedAt.Add(-lastTook)
+		p.owedSince, p.excused = p.movedAt.Add(-lastTook), p.excusedInBatch
 	}
-	p.batchAt, p.backlogged = p.movedAt, backlogged
+	p.batchAt, p.backlogged, p.excusedInBatch = p.movedAt, backlogged, 0
 }
 
 func (p *presence) slow() bool { return clock.Now().Sub(p.owedSince) > slowPipeline }
@@ -53,7 +55,7 @@ func (p *presence) ask() (caller link.Caller, quit bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if caller.Gone && !p.hungUp {
-		p.hungUp, p.timedOut, p.overdue = true, caller.Silent > longGap, clock.Now().Sub(p.owedSince) > longGap
+		p.hungUp, p.timedOut, p.overdue = true, caller.Silent-p.excused > longGap, clock.Now().Sub(p.owedSince)-p.excused > longGap
 	}
 	return caller, caller.Reset || p.timedOut
 }

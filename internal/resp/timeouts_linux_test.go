@@ -101,3 +101,17 @@ func TestASlowPipelineOfAClientThatStillReadsRunsOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestAScriptThatIsSlowToReadHasNotTimedOut(t *testing.T) {
+	t.Parallel()
+	const reads = 40
+	u := newUnserved(t, Options{})
+	writer := u.fake.connect(t)
+	writer.send(encode("SET", "large", strings.Repeat("v", 500_000)))
+	writer.expect("the large value", writer.receive(), "+OK")
+	u.send("READONLY\r\n" + strings.Repeat("GET large\r\n", reads) + "SET a 1\r\n")
+	u.hangUp(t)
+	go u.accept().serve()
+	time.Sleep(longGap + slowPipeline/2)
+	u.expect("the write", u.receiveMany(reads + 2)[reads+1], "+OK")
+}

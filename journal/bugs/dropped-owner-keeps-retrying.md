@@ -12,7 +12,7 @@ Status: fixed.
 
 Cancelling the call at the hang-up was tried first. It cannot call back an attempt that lies in the network, and it would fail writes that are only slow to commit.
 
-**Cost.** A write that is held up for over a second is sent twice. A node that answers slowly gets attempts with the full time for the next 2 s. Writes that share an entry with that of a client who has left get their error early.
+**Cost.** A write that is held up for over a second is sent twice. A node that answers slowly gets attempts with the full time for the next 2 s.
 
 An attempt [can still land](k19-pools-and-resends.md) if the client leaves within its time and the network delivers it just after that.
 
