@@ -50,7 +50,8 @@ type link struct {
 	used      bool // Since either end last stopped.
 	refusedAt moment
 	closedAt  moment
-	bytes     int // Sent since a story's mark.
+	lateUntil moment // When the last frame that a fault has delayed arrives. That can outlast the fault.
+	bytes     int    // Sent since a story's mark.
 	obstruction
 }
 
@@ -193,6 +194,9 @@ func (w *network) carry(l *link, lane *lane, frame []byte) {
 		lane.freeAt = max(lane.freeAt, up.freeAt)
 	}
 	at := lane.freeAt.add(l.delay + l.extra + c.upTo(l.delay/50+w.weather.jitter))
+	if l.extra > 0 {
+		l.lateUntil = max(l.lateUntil, at)
+	}
 	for wait := resendAfter; l.loses > 0 && at > lane.arrivesAt && c.chance(l.loses); wait *= 2 {
 		at = at.add(wait)
 	}
