@@ -70,12 +70,12 @@ func (e *engine) timeOfRead(sent wire.Sent, arrival shard.Instant) walltime.Span
 }
 
 // dueBy returns the time by which reads wait for deletes. The vote is behind after a stop of the
-// monotonic clock (F5), and this machine's wall clock may be too. So the last one that another host
-// told counts until the vote is renewed. If it is wrong it only makes a read wait, since the primary decides.
+// monotonic clock (F5), and any one wall clock may be too. So this machine's, and the last that another
+// host told, both count until the vote is renewed. One that is ahead only makes a read wait, since the primary decides.
 func (e *engine) dueBy(check core.ClockCheck, now shard.Instant) shard.WallTime {
 	voted := e.time.spanAt(now).Earliest
 	if doubtedAt := max(check.StoppedAt, check.Pauses.SuspectAt); doubtedAt != 0 && now.Sub(doubtedAt) < firstVoteWait {
-		return max(voted, check.Told.At(now))
+		return max(voted, e.time.own(), check.Told.At(now))
 	}
 	return voted
 }

@@ -41,6 +41,14 @@ func TestAWokenNodeWaitsForKeysThatCameDueInItsPause(t *testing.T) {
 	}
 }
 
+func TestOneSlowClockShowsAWokenNodeNoExpiredKey(t *testing.T) {
+	now, own := clock.Now(), clock.Wall()
+	slow := core.ToldTime{Wall: own - 5000, Asked: now, Heard: now}
+	if by := votedNode(now, own-450).engine.dueBy(core.ClockCheck{StoppedAt: now, Told: slow}, now); by < own {
+		t.Errorf("a read would show a key for another %d ms", own-by)
+	}
+}
+
 // The read has its proof, but the node may have been paused since another host last answered.
 func TestAKeyWithADeadlineIsShownOnlyIfNoUnfoundStopCouldHaveEndedIt(t *testing.T) {
 	arrival, own := clock.Now(), clock.Wall()
