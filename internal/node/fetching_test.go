@@ -115,7 +115,7 @@ func TestAFullFollowerGetsTheDeletesThatWouldFreeIt(t *testing.T) {
 	}
 	_, err := s.client.Put(t.Context(), "after", nil)
 	noError(t, err)
-	for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(100 * time.Millisecond) { // Tries that came before the deletes lengthen its rest.
+	for deadline := time.Now().Add(15 * time.Second); ; time.Sleep(100 * time.Millisecond) {
 		status, problem := s.await(node, "")
 		if item, err := s.client.Get(t.Context(), "after", cascade.Local(node.ID)); err == nil && item.Exists() && status.Disk.Space == wire.Ample {
 			return

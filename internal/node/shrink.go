@@ -40,7 +40,7 @@ func (s *snapshots) shrink(ctx context.Context, id shard.ID, donor shard.NodeID,
 
 const (
 	// maxShrinkRest bounds how long a small copy takes to learn of deletes.
-	maxShrinkRest = 30 * time.Second
+	maxShrinkRest = 4 * time.Second
 	// tryBytes is what a try counts beside its download, since the donor flushes for it.
 	tryBytes = 8 << 20
 )

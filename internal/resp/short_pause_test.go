@@ -27,8 +27,8 @@ func TestAShortPauseDoesNotHoldUpASteadyWriter(t *testing.T) {
 	}()
 	stoppedAt.Store(int64(clock.Now().Add(time.Second)))
 	const pace = 5 * time.Millisecond
-	for waited := time.Duration(0); !answered.Load(); waited += pace {
-		if time.Sleep(pace); waited > longGap/2 {
+	for began := time.Now(); !answered.Load(); {
+		if time.Sleep(pace); time.Since(began) > longGap/2 {
 			t.Fatal("a client that goes on writing has had no reply")
 		}
 		if _, err := socket.Write([]byte("SET k " + strings.Repeat("v", 2*segmentBytes) + "\r\n")); err != nil {

@@ -34,6 +34,7 @@ func TestF5AStopIsSuspectedIfEveryPeerHasRestarted(t *testing.T) {
 		other.start()
 	}
 	c.advance(6 * time.Second)
+	n.wallSkew = -6 * time.Second // So its wall clock shows nothing either.
 	n.resume()
 	core, woke := n.process.core, n.process.now()
 	if !c.await(5*time.Second, watchStep, func() bool { return core.ClockCheck().Through > woke }) {

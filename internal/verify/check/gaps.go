@@ -16,7 +16,7 @@ const slowWrite = time.Second
 func (r *run) checkShardGaps(shard int, facts []*fact) {
 	var confirmed []*history.Op
 	for _, f := range facts {
-		if f.Kind.Writes() && f.Result == history.OK {
+		if f.Kind.Writes() && f.Result == history.OK && !f.Is(history.Solo) { // Those must not hide a stall of all the others.
 			confirmed = append(confirmed, f.Op)
 		}
 	}
