@@ -13,6 +13,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/knownbug"
 	"github.com/cascade-kv/cascade/internal/route"
 )
 
@@ -41,6 +42,34 @@ func TestAnImportKeepsToASlowLink(t *testing.T) {
 			must(t, err)
 			exported(t, near).mustEqual(t, rows)
 		})
+	}
+}
+
+// onRead is a reader with no bytes, which tells that it was reached.
+type onRead func()
+
+func (reached onRead) Read([]byte) (int, error) {
+	reached()
+	return 0, io.EOF
+}
+
+func TestAnImportOutlastsAFallOfItsLink(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "import-gives-up-when-its-link-falls")
+	near := connect(t, devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 8}), "")
+	relay := devclustertest.NewRelay(t, near.router.Layout())
+	relay.Narrow(100 << 20)
+	far := New(route.New(relay.Layout, route.Options{}), io.Discard)
+	defer far.router.Close()
+	rows := table{}
+	for i := range 120 {
+		rows[fmt.Sprint(i)] = cell{value: strings.Repeat("v", 100_000)}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	defer cancel()
+	fall := onRead(func() { relay.Narrow(125_000) })
+	if _, err := far.Import(ctx, io.MultiReader(rows.lines(), fall), 1); err != nil {
+		bug.Error(err)
 	}
 }
 

@@ -13,18 +13,31 @@ import (
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/knownbug"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wal"
 )
 
-// The logs are trimmed first, so the new nodes start from snapshots. The one follower, which is their donor, has lost its log.
+// The logs are trimmed first, so the new nodes start from snapshots.
 func TestWatchResumesFromBeforeAMove(t *testing.T) {
 	t.Parallel()
+	followers := func(at cascade.Location) []shard.NodeID { return at.Followers }
+	t.Run("from a member", func(t *testing.T) { watchAcrossAMove(t, t, shard.FullSet, followers) })
+	t.Run("from a follower that has lost its log", func(t *testing.T) { watchAcrossAMove(t, t, shard.FullSet+1, followers) })
+}
+
+func TestWatchResumesAfterAMoveIfOnlyThePrimaryHadTheLog(t *testing.T) {
+	t.Parallel()
+	watchAcrossAMove(t, knownbug.Open(t, "move-leaves-the-primarys-log"), shard.FullSet, func(at cascade.Location) []shard.NodeID { return at.Secondaries })
+}
+
+// watchAcrossAMove first empties some nodes, one by one. A watch that fails is reported on verdict.
+func watchAcrossAMove(t *testing.T, verdict testing.TB, nodes int, emptied func(cascade.Location) []shard.NodeID) {
 	const shards, watched = 8, 20
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Spares: 4, Shards: shards})
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: nodes, Spares: nodes, Shards: shards})
 	client, err := cascade.Dial(ctx, cluster.Addr(), cascade.Options{})
 	noError(t, err)
 	defer client.Close()
@@ -47,10 +60,12 @@ func TestWatchResumesFromBeforeAMove(t *testing.T) {
 	}
 	at, err := client.Locate(ctx, 0)
 	noError(t, err)
-	follower := cluster.Node(at.Followers[0])
-	follower.Kill()
-	noError(t, errors.Join(os.RemoveAll(follower.Dir), follower.Restart()))
-	devclustertest.WaitReady(t, cluster)
+	for _, id := range emptied(at) {
+		n := cluster.Node(id)
+		n.Kill()
+		noError(t, errors.Join(os.RemoveAll(n.Dir), n.Restart()))
+		devclustertest.WaitReady(t, cluster)
+	}
 
 	store, err := control.Dial(control.Options{Endpoints: cluster.ControlAddrs})
 	noError(t, err)
@@ -62,12 +77,15 @@ func TestWatchResumesFromBeforeAMove(t *testing.T) {
 		noError(t, err)
 		moved = slices.IndexFunc(l.Homes, func(h placement.Home) bool { return h.Group == 1 && h.Move.Stage == "" })
 	}
-	client, err = cascade.Dial(ctx, cluster.Nodes[4].Addr, cascade.Options{}) // It knows only the new nodes for that shard.
+	client, err = cascade.Dial(ctx, cluster.Nodes[nodes].Addr, cascade.Options{}) // It knows only the new nodes for that shard.
 	noError(t, err)
 	defer client.Close()
 	seen := 0
 	for event, err := range client.Watch(ctx, feeds[moved]) {
-		if noError(t, err); string(event.Changes[0].Value) != fmt.Sprint(seen) {
+		if err != nil {
+			verdict.Fatal(err)
+		}
+		if string(event.Changes[0].Value) != fmt.Sprint(seen) {
 			t.Fatalf("event %d is %+v", seen, event)
 		}
 		if seen++; seen == watched {
