@@ -139,17 +139,25 @@ func (c *Core) quickest(fit func(*peer.Peer) bool) (quickest *peer.Peer) {
 }
 
 func (c *Core) findNeighbours() {
-	l, layout, self := &c.lookouts, c.host.Layout, c.host.Self.Node
-	if l.layout == layout {
-		return
+	if l := &c.lookouts; l.layout != c.host.Layout {
+		l.layout = c.host.Layout
+		l.neighbours, l.alone = neighboursOf(l.layout, c.host.Self.Node)
 	}
-	l.layout, l.alone, l.neighbours = layout, true, nil
+}
+
+// neighboursOf returns a node of each of the next hosts in a node's region, and whether the cluster has no other host at all.
+func neighboursOf(layout *placement.Layout, self shard.NodeID) (neighbours []shard.NodeID, alone bool) {
+	alone = true
 	own := slices.IndexFunc(layout.Nodes, func(n placement.Node) bool { return n.ID == self })
-	for i := 1; i <= len(layout.Nodes) && len(l.neighbours) < maxNeighbours; i++ {
-		if node := layout.Nodes[(own+i)%len(layout.Nodes)]; !layout.SameHost(node.ID, self) {
-			if l.alone = false; node.Region == layout.RegionOf(self) {
-				l.neighbours = append(l.neighbours, node.ID)
-			}
+	for i := 1; i <= len(layout.Nodes) && len(neighbours) < maxNeighbours; i++ {
+		node := layout.Nodes[(own+i)%len(layout.Nodes)]
+		beside := func(other shard.NodeID) bool { return layout.SameHost(node.ID, other) }
+		if beside(self) {
+			continue
+		}
+		if alone = false; node.Region == layout.RegionOf(self) && !slices.ContainsFunc(neighbours, beside) {
+			neighbours = append(neighbours, node.ID)
 		}
 	}
+	return neighbours, alone
 }
