@@ -29,10 +29,14 @@ type term struct {
 
 // yields reports that this node has just been deposed by a primary that it cannot
 // hear. Taking over at once would start a duel, in which neither has time to
-// recruit a member that it can reach.
-func (s *Set) yields() bool {
+// recruit a member that it can reach. Its entries may arrive while its pongs still do not.
+func (s *Set) yields(reason loss) bool {
 	t := &s.term
-	return t.deposedUs && s.leader.heardAt < t.since && s.host.Now.Sub(t.since) < yieldFor
+	waited := s.host.Now.Sub(t.since)
+	if !t.deposedUs || waited >= yieldFor {
+		return false
+	}
+	return s.leader.heardAt < t.since || reason == primarySilent && !s.host.Peers.Get(t.primary.Node).Answers(waited)
 }
 
 // loss is why a secondary has lost its primary.
@@ -96,7 +100,7 @@ func (s *Set) reviewPrimary() {
 	now, config, doubt := s.host.Now, s.copy.Config(), &s.suspicion
 	other, witness := s.witness()
 	reason := s.lostPrimary()
-	if reason == notLost || !s.copy.MayLead() || s.yields() {
+	if reason == notLost || !s.copy.MayLead() || s.yields(reason) {
 		// A takeover that it no longer wants may have landed all the same.
 		if waited := now.Sub(s.proposedAt); s.proposal != nil && waited > resendEvery && waited < swapLife {
 			s.readConfig()
