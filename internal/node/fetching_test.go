@@ -35,8 +35,12 @@ type smallDisks struct {
 }
 
 func startSmallDisks(t *testing.T, nodes, shards int) *smallDisks {
+	return startWithSmallDisks(t, devcluster.Options{Nodes: nodes, Shards: shards, Memory: 64 << 20, Faults: true})
+}
+
+func startWithSmallDisks(t *testing.T, o devcluster.Options) *smallDisks {
 	t.Parallel()
-	s := &smallDisks{t: t, Cluster: devclustertest.Start(t, devcluster.Options{Nodes: nodes, Shards: shards, Memory: 64 << 20, Faults: true})}
+	s := &smallDisks{t: t, Cluster: devclustertest.Start(t, o)}
 	var err error
 	s.client, err = cascade.Dial(t.Context(), s.Addr(), cascade.Options{})
 	noError(t, err)
@@ -121,6 +125,31 @@ func TestAFullFollowerGetsTheDeletesThatWouldFreeIt(t *testing.T) {
 			return
 		} else if time.Now().After(deadline) {
 			t.Fatalf("no key is left, but its disk is %+v, and %s", status.Disk, problem)
+		}
+	}
+}
+
+func TestAFullFollowerOfManyShardsGivesItsSpaceBack(t *testing.T) {
+	const data, kept = 90, 5
+	bug := knownbug.Open(t, "full-follower-keeps-deleted-space")
+	s := startWithSmallDisks(t, devcluster.Options{Nodes: 4, Shards: 16, Faults: true}) // With more memory, level 0 grows larger.
+	node := s.lastFollower()
+	noError(t, node.SetFaults(fault.Rules{DiskBytes: 64 << 20}))
+	s.store(data)
+	stale := func(c wire.CopyStatus) bool { return !c.Serving }
+	awaitDisk(t, "the follower is full and stale", func() bool {
+		status, _ := s.await(node, "")
+		return status.Disk.Space != wire.Ample && slices.ContainsFunc(status.Copies, stale)
+	})
+	for i := 4 * kept; i < 4*data; i++ {
+		_, err := s.client.Delete(t.Context(), fmt.Sprint(i))
+		noError(t, err)
+	}
+	for deadline := time.Now().Add(40 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+		if status, problem := s.await(node, ""); !slices.ContainsFunc(status.Copies, stale) {
+			return
+		} else if time.Now().After(deadline) {
+			bug.Fatalf("few keys are left, but its disk is %+v, and %s", status.Disk, problem)
 		}
 	}
 }
