@@ -38,6 +38,7 @@ func TestNoMemberIsRemovedIfTheRestWouldHaveNoQuorum(t *testing.T) {
 		}
 		return err
 	})
+	s.removed[silent].Store(true)
 	eventually(t, func() error { return c.Remove(t.Context(), s.members[silent].Name) })
 }
 
@@ -103,6 +104,7 @@ func TestAMemberIsRemovedJustAfterAnotherHasRestarted(t *testing.T) {
 	s.start(1)
 	s.awaitWhole()
 	c := s.dial(0)
+	s.removed[2].Store(true)
 	eventually(t, func() error {
 		err := c.Remove(t.Context(), "c2")
 		if errors.Is(rpctypes.Error(err), rpctypes.ErrUnhealthy) {

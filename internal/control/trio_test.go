@@ -1,6 +1,8 @@
 package control
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -23,6 +25,7 @@ type trio struct {
 	given   *auth.Credentials // For its clients.
 	logs    string
 	stops   [3]func()
+	removed [3]atomic.Bool // Such a member rightly exits once it learns of that.
 	servers [3]atomic.Pointer[etcdserver.EtcdServer]
 }
 
@@ -74,7 +77,12 @@ func (s *trio) peers() (peers []string) {
 func (s *trio) start(which ...int) {
 	for _, i := range which {
 		s.members[i].Members = s.peers()
-		s.stops[i] = serve(s.t, s.members[i])
+		m := s.members[i]
+		s.stops[i] = background(s.t, func(ctx context.Context) {
+			if err := Serve(ctx, m); err != nil && (!s.removed[i].Load() || !errors.Is(err, errNotInvited)) {
+				s.t.Error(err)
+			}
+		})
 	}
 }
 
