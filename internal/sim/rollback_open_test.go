@@ -34,6 +34,25 @@ func TestP1OutlastsARollbackOfEveryDisk(t *testing.T) {
 	`)
 }
 
+// The store is resumed from its memory too soon for a clock to show it. A recorded restart must do no harm.
+func TestP5HoldsWhenTheStoreGoesBackUnnoticed(t *testing.T) {
+	const (
+		setUp = `
+			cluster nodes=7
+			cut-store a f1 f2 f3 f4
+			cut b,c a,f1,f2,f3,f4
+			within 3s epoch=2
+			cut-store b c
+		`
+		rest = `
+			mend-store a f1 f2 f3 f4
+			advance 10s
+		`
+	)
+	playSeeds(t, setUp+"restart-store 1"+rest)
+	tellOfBug(t, "store-goes-back-unnoticed", setUp, "rewind-store 1"+rest)
+}
+
 func TestP5OutlastsAProposerThatDiesBeforeItsSwap(t *testing.T) {
 	tellOfBug(t, "k22-proposer-dies-before-its-swap", `
 		cluster nodes=6

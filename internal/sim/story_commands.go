@@ -125,6 +125,7 @@ var commands = map[string]func(s *story, args []string){
 	"drain":              (*story).drain,
 	"holders":            (*story).setHolders,
 	"restart-store":      (*story).restartStore,
+	"rewind-store":       (*story).rewindStore,
 	"reset-store":        (*story).resetStore,
 	"recover":            func(s *story, _ []string) { s.trustLoneMember(0) },
 	"trust-lone-members": func(s *story, _ []string) { s.store.trustsAll = true },

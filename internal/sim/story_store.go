@@ -36,6 +36,13 @@ func (s *story) restartStore(args []string) {
 	})
 }
 
+// rewindStore is the command `rewind-store`. The store goes back to an epoch, and nobody records a restart.
+func (s *story) rewindStore(args []string) {
+	inQuestion, vouchers := s.store.inQuestion, s.store.vouchers
+	s.restartStore(args)
+	s.store.inQuestion, s.store.vouchers = inQuestion, vouchers
+}
+
 // resetStore is the command `reset-store`. A rebuild begins: the store gets a floor, and holds no config.
 func (s *story) resetStore([]string) {
 	s.restartStore(nil)

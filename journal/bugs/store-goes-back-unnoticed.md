@@ -1,0 +1,13 @@
+# A control store that goes back unnoticed can give a shard two primaries
+
+Status: open.
+
+**Found by** the review of the manual, which admitted it as what is left of [a wider loss](k2-own-etcd-rollback.md). It has been shown only in the simulator.
+
+**How it shows.** Two secondaries take over while they are cut from the other nodes. The control store is then resumed from a snapshot of its memory from just before their swap, and only the other nodes reach it. The old primary wins the same epoch again, and both sides confirm writes.
+
+**Cause.** Nodes check the store only after a recorded restart. A store that is resumed counts as restarted once its clock shows that it has lost time. That misses a loss of under 3 s, and one that a node's clock hides by having been as far ahead.
+
+**What is left.** The other nodes see just what they would if the two secondaries had died. Only a swap that waits for most of the shard's nodes would close it, and then two members could not go on alone, which P5 promises. [The journal of witnesses](../witnesses.md#a-store-that-does-not-say-that-it-went-back) has the options.
+
+**Test.** `TestP5HoldsWhenTheStoreGoesBackUnnoticed` is expected to fail. It also requires that the same story does no harm when the restart is recorded.
