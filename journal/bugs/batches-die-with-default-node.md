@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A batch that begins with its `ID` is not ordered with the rest of a cluster pipeline, as before.
 
-**Test.** The line `COMMAND INFO cs.batch` in the command tests of `internal/resp`.
+**Test.** The line `COMMAND INFO cs.batch` in `TestScripts` of `internal/resp`.

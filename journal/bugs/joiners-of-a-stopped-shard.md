@@ -12,4 +12,6 @@ Status: open.
 Compare a second run. The two nodes join the stopped shard, an accepted loss promotes them, and they confirm writes. Both lose their disks, the store is restored to before they came, and they join again.
 Every folder is then as in the first run, so going on unasked would drop those writes in silence. The flag is the operator's word that this may be so.
 
+A second reader checked this argument, and found no gap. In the second run the writes are gone with or without the flag. It keeps `recover` from calling that no loss, and makes it skip the generations that those nodes may have used.
+
 **Test.** `TestNodesThatJoinedAStoppedShardHaveLostNoDisk` is expected to fail.

@@ -25,5 +25,7 @@ None of those has a bound, so any wait leaves some faults of under 10 s that cos
 
 The control store could be the third disk meanwhile, since P5 needs it anyway. That would put every write of such a shard into etcd, whose quota and speed all failovers depend on. It was not built.
 
+A second reader checked this argument. It holds for nodes that are out of reach for over 10 s, as long as only nodes store writes. It does not cover a third node that answers but takes one to two seconds to sync: keeping it would slow writes and refuse none, so dropping it is a choice. Nor is the 6 s forced, and on three hosts there is no wait at all, even for a restart of a second.
+
 `TestS12AShortLossOfTwoHostsCostsNoDisk` shows it, with `TestS12ARestartOfTwoHostsCostsNoDisk` and `TestS12ReadsGoOnWhileWritesWaitForAThirdDisk`.
 `TestS12ALossOfTwoHostsForUnderTenSecondsCostsNoDisk` shows what is left, and is expected to fail.

@@ -16,6 +16,8 @@ until its client had given up, if the hang-up behind it is lost too. It then lan
 [later than the node looks for it](abandoned-writes-still-run.md). A client that gives up while its write commits, or [while an attempt is under way](dropped-owner-keeps-retrying.md), can also overtake it.
 No deadline closes that, since the client may leave at any moment after the attempt has left, and tells its next node nothing of it.
 
+A second reader checked these arguments, and found no gap for the pool, the resent `INCR` or a lost hang-up. For a hang-up that has arrived behind much input, the limit is how far the node reads ahead, which is a choice.
+
 Plain reads, `AFTER` or a token avoid the first, and `CS.INCRBY` with an `ID` the second.
 
 `TestAReadOnlyPoolOverTwoNodesDoesNotGoBackwards`, `TestAResentIncrementCountsOnce` and `TestAWriteWhoseHangUpWasLostDoesNotRun` are expected to fail.

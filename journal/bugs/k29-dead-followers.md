@@ -14,4 +14,6 @@ Otherwise the rebuild still asks for the flag, although it then loses nothing if
 
 No record can close this. The members are down throughout such a promotion, so it can leave nothing on their disks, and it cannot wait for them. A record of an orderly stop is the same in both runs too.
 
+A second reader checked this argument against the code. It holds as long as an accepted loss may promote any two nodes. There is one gap: two followers on one host cannot have been promoted together (S12), but the rebuild counts nodes and not hosts, so it asks for the flag then too. Counting hosts would have to trust that neither has had another `--host` since the last layout that is known.
+
 `TestDeadFollowersDoNotMatterAfterEveryMemberRestarts` is expected to fail.

@@ -10,3 +10,11 @@ The [search](../finding-the-way.md) now goes from a stalled forwarder straight t
 failover, since clients keep away for 4.5 s from members that may only have stopped.
 
 `TestEveryCallerWritesAgainWithinTenSeconds` shows it, with every follower cut off.
+
+Before the fix, at `0417255` and without TLS, these were the longest gaps of four shards:
+
+| Round trips between regions | Go, 15 s timeout | Go, 1 s timeout | Redis, 20 s timeout | Redis, 1 s timeout |
+|---|---|---|---|---|
+| One region | 6.6 s | 6.4 s | 6.2 s | 6.2 s |
+| 70 to 140 ms | 7.1 s | 7.6 s | 7.5 s | 6.3 s |
+| 140 to 220 ms | 8.0 s | 8.8 to 10.4 s, over ten clients | 8.0 s | 6.5 s |

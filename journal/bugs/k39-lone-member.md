@@ -14,4 +14,6 @@ One thing is left to try. A member that restarts while the others keep their quo
 That would confine the second wait to restarts of a majority. It needs the member to ask the others before it starts Raft, and to cast no vote until it has caught up.
 Or, with Raft as it is, all members could show that they are still in the term of its last entry, which covers only a member that did not lead. Either would spare only two members that die before they have vouched, so neither was built.
 
+A second reader checked this argument. It proves that some wait is forced while a store may go back, but not these two. The first comes even if the store has never restarted, and is the price of a shorter wait after a restart. The second is forced only where most control members may have gone back, so the idea above remains untried.
+
 `TestP5NeedsOnlyOneMemberAndTwoFollowers` and `TestP5OutlastsTwoMembersThatDieAsTheStoreRestarts` show it. `TestS10ALoneMemberWaitsForHalfOfTheNodes` and `TestAnOperatorVouchesForNodesThatAreGone` check what `status` says.

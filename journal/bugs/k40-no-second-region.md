@@ -9,4 +9,6 @@ since the far member would have left the sync set. Likewise, two members without
 
 So the shard waits, and `status` says for what. `cascade one-region allow` ends the first wait at that risk, and a third region avoids it. Starting a majority of the store ends the second.
 
+A second reader checked this argument, and found no gap in the first wait. The second is forced only while the store alone decides swaps. A lone member needs half of the witnesses (S10), so two members could fence it without the store, by a promise from enough witnesses to meet any such half. That would be a second protocol of agreement beside the store, and was not built.
+
 `TestP5HoldsWhenOneOfTwoRegionsIsLost` and `TestP5HoldsWhenAMemberIsLostWithoutTheStore` check those messages, and are expected to fail on the 10 s.

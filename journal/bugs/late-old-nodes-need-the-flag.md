@@ -14,4 +14,6 @@ Such a node reports no more than its log's end, which can be the same in both, a
 Only keeping the rebuild's layout from those nodes would help. They read the same keys as all others, so the store would have to stay marked as lost until the last had been asked.
 No shard could change its sync set meanwhile, and a node that never returns would hold them all.
 
+A second reader checked this argument against the code, and found no gap for nodes that start on the earlier release. The evidence is destroyed by that release's code, which no fix here can change.
+
 **Test.** `TestLateNodesOfAnEarlierReleaseNeedNoFlag` is expected to fail.

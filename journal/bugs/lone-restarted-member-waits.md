@@ -12,5 +12,7 @@ Only a write that first [waits for a node outside the sync set](../witnesses.md#
 A member that [stopped in order](shutdown-leaves-a-lone-member.md) can prove that its disk is whole, and waits for nobody. One that was killed or lost power cannot.
 Nor can one whose control store has restarted since, as after a shutdown of everything, because the store and that disk may have gone back together.
 
+A second reader checked this argument. It holds after a loss of power. It does not cover a member that was killed on a machine that kept running, which is the case in `lone-survivor`. A note of its last acknowledgement in the kernel's shared memory would outlive the process and not go back with the volume, and so tell the runs apart. That was not built. Release `7647529` went on in this case, so the wait gives up a promise that was kept.
+
 The scenario `lone-survivor` shows it, and so does every story that is told by `tellOfLoneMember`. Each of those stories must pass with an operator. `lone-recover` and
 `TestRecoverLetsALoneRestartedMemberGoOn` check the operator's way on real processes.

@@ -12,4 +12,4 @@ Recruits with slow links come last, and none replaces a slow member unless it wo
 
 Each member pings one more follower every ten seconds, to have something to compare with. Where one region's name covers distant machines, the farther ones may never get their planned seats.
 
-The stories in `sim/links_test.go` show it.
+`TestANodeWithASlowLinkGetsItsSeatBackOnlyOnceItIsQuick`, `TestARecruitWithASlowLinkComesLast` and `TestASlowLinkIsNotExchangedForAnother` show it.
