@@ -36,7 +36,7 @@ A node refers a slot at most once a second. So two nodes that disagree cannot se
 
 A change of owner is the danger. A stand-in reads linearizably, so it is behind nobody. The first in line reads behind the primary only while it hears from the
 second, and has for 3 s. That is a lease, and the only one in Cascade: with no position from the client, time is all that is left. Real clients mostly reconnect
-when they change nodes, which is safe by R3, so a build without the lease also passed `verify`. `TestNobodyReadsBehindAStandIn` holds the rule itself.
+when they change nodes, which is safe by R3, so a build without the lease also passed `verify`. A test of the rule itself was removed with the lease.
 
 The first version redirected as soon as its layout changed. Nodes adopt a layout up to 200 ms apart, so the old and the new owner sent clients to and fro: go-redis
 had 19 and 57 failures in one move. The old owner now keeps the shard for a second, and there are none.
