@@ -25,4 +25,4 @@ Such a write, and those behind it, wait one round trip to the nearest other memb
 
 `TestW3APrimaryThatWakesShortensNoLife`, `TestW3AClockThatIsBehindByThePauseDoesNotHideIt`, `TestW3AHostThatWasPausedTooBreaksNoTie` and
 `TestASlowAnswerTakesNothingFromAPauseThatAQuickOneShowed` show it. The simulator's check of lifetimes no longer
-allows anything for a pause, and allows a wrong clock the stated 0.5 s in place of 2.5 s.
+allows anything for a pause, and lets no wrong clock shorten a life, where it allowed 2.5 s.
