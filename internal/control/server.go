@@ -150,6 +150,9 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 		return err
 	}
 	if r.neverLed = !r.hadData || m.progress() < elected; r.hadData {
+		if err := m.checkDatabase(); err != nil {
+			return err
+		}
 		m.followMove(config)
 	}
 	closing := new(closingTime)
