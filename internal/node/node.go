@@ -119,7 +119,8 @@ type node struct {
 	backoff   *admit.Backoff
 	serving   atomic.Bool
 
-	servingSince shard.Instant
+	servingSince  shard.Instant
+	drainingSince time.Time // Zero unless it was asked to stop.
 
 	snapshotBytes atomic.Uint64 // Received.
 
@@ -289,7 +290,8 @@ func (n *node) deliver(from shard.NodeID, frames [][]byte) {
 // drain gives the node's roles to others, so that a planned stop fails no request.
 func (n *node) drain() {
 	n.engine.step((*core.Core).Leave)
-	for deadline := time.Now().Add(drainLimit); time.Now().Before(deadline); time.Sleep(drainPoll) {
+	n.drainingSince = time.Now()
+	for deadline := n.drainingSince.Add(drainLimit); time.Now().Before(deadline); time.Sleep(drainPoll) {
 		needed := false
 		if n.engine.step(func(c *core.Core) { needed = c.Needed() }); !needed {
 			break

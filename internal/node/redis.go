@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"net"
+	"sync"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/admit"
 	"github.com/cascade-kv/cascade/internal/clock"
@@ -30,8 +32,29 @@ func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *
 	}
 	n.tasks.Go(func() { _ = redis.Serve(listener) })
 	n.tasks.Go(func() { _ = redis.ServeCluster(guests) })
-	n.onClose(redis.Close)
+	n.onClose(func() { n.closeRedis(redis) })
 }
+
+// closeRedis lets the last commands finish. On a node that is cut off they would only use up their
+// time, so it gives them up once the stop has taken drainLimit.
+func (n *node) closeRedis(redis *resp.Server) {
+	closing, closed := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for clock.Sleep(closing, drainPoll) == nil {
+			if !n.drainingSince.IsZero() && time.Since(n.drainingSince) > drainLimit && n.cutOff() {
+				redis.GiveUp()
+				return
+			}
+		}
+	})
+	redis.Close()
+	closed()
+	watching.Wait()
+}
+
+// cutOff reports that the node should have copies, and none has a recent proof.
+func (n *node) cutOff() bool { return !n.reads.anyFed() && len(n.layout.Load().ShardsOf(n.ID)) > 0 }
 
 func (n *node) probeOwner(ctx context.Context, id shard.NodeID) error {
 	router := n.router.open()

@@ -252,6 +252,12 @@ func (s *Server) Close() {
 	s.abort()
 }
 
+// GiveUp ends the commands that Close waits for, as if their time were up. They are still answered.
+func (s *Server) GiveUp() {
+	s.backend.stopping.Store(true)
+	s.abort()
+}
+
 func (s *Server) eachSocket(do func(net.Conn)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
