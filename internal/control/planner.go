@@ -267,7 +267,7 @@ func (p *planner) draft(ctx context.Context, known map[shard.NodeID]registration
 		p.report(err)
 		return nil, nil
 	}
-	draft.Cluster = p.cluster
+	draft.Cluster, draft.Upgraded = p.cluster, upgraded(&draft, known)
 	if err := p.client.swap(ctx, []clientv3.Cmp{missing(draftKey), missing(layoutKey)}, clientv3.OpPut(draftKey, encodeLayout(&draft))); err != nil {
 		return nil, err
 	}

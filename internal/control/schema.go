@@ -39,6 +39,12 @@ func configKey(id shard.ID) string { return fmt.Sprintf("%s%05d", configPrefix, 
 type registration struct {
 	placement.Node
 	Boot shard.BootID `json:"boot,string"`
+	// Upgraded is the node's part in the layout's field of that name. No earlier release sets it.
+	Upgraded bool `json:"upgraded,omitempty"`
+}
+
+func newRegistration(node placement.Node, boot shard.BootID) registration {
+	return registration{Node: node, Boot: boot, Upgraded: true}
 }
 
 // Configs and layouts start with a stamp: their epoch or version, in a fixed

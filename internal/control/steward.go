@@ -49,7 +49,7 @@ func (p *planner) tend(ctx context.Context, layout *placement.Layout, known map[
 	}
 	for nodes := nodesOf(known); ; {
 		before := s.layout.Version
-		if err = s.round(ctx, nodes); err == nil && s.layout.Version == before {
+		if err = s.round(ctx, nodes, known); err == nil && s.layout.Version == before {
 			err = calls.answer(ctx, before)
 		}
 		if err != nil {
@@ -93,7 +93,7 @@ func keepLatest[T any](latest chan T, value T) {
 	latest <- value
 }
 
-func (s *steward) round(ctx context.Context, nodes []placement.Node) error {
+func (s *steward) round(ctx context.Context, nodes []placement.Node, known map[shard.NodeID]registration) error {
 	old := s.layout
 	admitted, _ := placement.Admit(*old, nodes...)
 	arriving := s.arriving(len(admitted.Nodes) > len(old.Nodes))
@@ -109,6 +109,7 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node) error {
 	}
 	next, _ := admitted.Edit(func(l *placement.Layout) error {
 		l.SetLater(later)
+		l.Upgraded = upgraded(l, known)
 		if l.Policy == (placement.Policy{}) { // An earlier release made the layout.
 			l.Policy = s.spec.Policy()
 		}

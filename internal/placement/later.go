@@ -7,10 +7,15 @@ import "github.com/cascade-kv/cascade/internal/shard"
 type Later struct {
 	OneRegion bool                `json:"one_region,omitempty"`
 	Basis     shard.LayoutVersion `json:"basis,omitempty"`
+	Upgraded  bool                `json:"upgraded,omitempty"`
 }
 
 // Later returns those fields.
-func (l *Layout) Later() Later { return Later{OneRegion: l.Policy.OneRegion, Basis: l.Basis} }
+func (l *Layout) Later() Later {
+	return Later{OneRegion: l.Policy.OneRegion, Basis: l.Basis, Upgraded: l.Upgraded}
+}
 
 // SetLater is for an Edit.
-func (l *Layout) SetLater(later Later) { l.Policy.OneRegion, l.Basis = later.OneRegion, later.Basis }
+func (l *Layout) SetLater(later Later) {
+	l.Policy.OneRegion, l.Basis, l.Upgraded = later.OneRegion, later.Basis, later.Upgraded
+}

@@ -17,7 +17,8 @@ import (
 var (
 	errForked = errors.New("one must be given up, and its copies then keep their logs in `overwritten`; " +
 		"add --members-stopped --accept-loss")
-	errUncompared = errors.New("has yet to compare its copy with the primary's")
+	errUncompared  = errors.New("has yet to compare its copy with the primary's")
+	errInterrupted = errors.New("all their members had stopped")
 )
 
 // forked reports two copies that cannot be of one history, as far as their ends show.
@@ -72,7 +73,16 @@ func doubt(before, now evidence, age time.Duration) error {
 			return fmt.Errorf("%s had committed more than the primary holds", c.Member.Node)
 		}
 	}
+	if !before.memberRanOn() {
+		return errInterrupted
+	}
 	return nil
+}
+
+// memberRanOn reports that some member has not restarted. Otherwise an accepted loss may have promoted
+// new nodes while all of these were stopped, which leaves no trace on their disks.
+func (e evidence) memberRanOn() bool {
+	return slices.ContainsFunc(e.copies, func(c Copy) bool { return c.Config.Has(c.Member) })
 }
 
 // audit says of the rebuilt shards whether they are known to have lost nothing.
@@ -91,10 +101,18 @@ func (r *rescuer) audit(ctx context.Context) {
 		}
 	}
 	for _, reason := range slices.Sorted(maps.Keys(counts)) {
-		if reason == "" {
-			fmt.Fprintf(r.Out, "Sync sets rebuilt without loss: %d.\n", counts[reason])
-		} else {
-			fmt.Fprintf(r.Out, "Sync sets that may have lost writes: %d, since %s.\n", counts[reason], reason)
-		}
+		fmt.Fprintln(r.Out, verdict(reason, counts[reason]))
 	}
+}
+
+// verdict words what doubt has said of some shards.
+func verdict(reason string, shards int) string {
+	switch reason {
+	case "":
+		return fmt.Sprintf("Sync sets rebuilt without loss: %d.", shards)
+	case errInterrupted.Error():
+		return fmt.Sprintf("Sync sets rebuilt with every write that their nodes hold: %d. Since %s, "+
+			"they cannot show whether an earlier --accept-loss let new nodes go on meanwhile. If it did, the writes of that time are missing.", shards, reason)
+	}
+	return fmt.Sprintf("Sync sets that may have lost writes: %d, since %s.", shards, reason)
 }

@@ -56,6 +56,7 @@ func TestNoLossIsReportedOnlyOnceEveryCopyAgrees(t *testing.T) {
 		"d has yet to":        func(_, now scene) { now["d"].Copies[0].Age = time.Minute },
 		"e has yet to":        func(_, now scene) { now["e"].Copies[0].Config.Epoch = 5 },
 		"d had committed":     func(before, _ scene) { before["d"].Copies[0].Committed = at(12, 5) },
+		"members had stopped": func(before, _ scene) { before.restart(at(9, 5), "a", "b", "c") },
 		"different histories": func(before, _ scene) { before["d"].Copies[0].Committed.Hash++ },
 	} {
 		before, now := newScene(), newScene()
@@ -66,6 +67,14 @@ func TestNoLossIsReportedOnlyOnceEveryCopyAgrees(t *testing.T) {
 		err := doubt(before.evidence(), now.evidence(), time.Second)
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestOnlyAShardWithNoDoubtIsSaidToBeWithoutLoss(t *testing.T) {
+	for _, reason := range []string{"", errInterrupted.Error(), errUncompared.Error()} {
+		if said := verdict(reason, 1); strings.Contains(said, "without loss") != (reason == "") || !strings.Contains(said, reason) {
+			t.Errorf("of %q it says %q", reason, said)
 		}
 	}
 }

@@ -50,6 +50,7 @@ func (s scene) restart(last shard.Point, nodes ...shard.NodeID) {
 func (s scene) evidence() evidence {
 	answers := survey.New(&placement.Layout{
 		Version: 3,
+		Orders:  placement.Orders{Upgraded: true},
 		Groups:  []placement.Group{{Nodes: []shard.NodeID{"d", "e", "a", "b", "c"}}},
 		Homes:   []placement.Home{{Members: []shard.NodeID{"a", "b", "c"}}},
 	})

@@ -150,7 +150,36 @@ func TestAHolderThatOnlyAnIntentNamesIsWaitedFor(t *testing.T) {
 	}
 }
 
-// As above, but no roster names the new node: b and c ran an earlier release, or an accepted loss promoted it.
+// As above, but no roster names the new node, since one of a, b and c ran an earlier release.
+func TestALostDiskAmongNodesOfAnEarlierReleaseNeedsAnAcceptedLoss(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(scene)
+		want   error
+	}{
+		"a has lost its disk": {func(s scene) { s.restart(shard.Point{}, "a"); s["a"].Store.Intact = false }, errMayLose},
+		"a is silent":         {func(s scene) { s.silence("a") }, errMayLose},
+		"a shows what it did": {func(scene) {}, nil},
+		"a primary commits without e": {func(s scene) {
+			s["a"], s["b"], s["c"] = newScene()["a"], newScene()["b"], newScene()["c"]
+			s["a"].Copies[0].Writable, s["a"].Copies[0].Proposed = true, running("e")
+			s.silence("e")
+		}, nil},
+	} {
+		for _, upgraded := range []bool{false, true} {
+			s := afterRestart("a", "b", "c", "d", "e")
+			c.change(s)
+			e := s.evidence()
+			if e.Layout.Upgraded = upgraded; upgraded {
+				c.want = nil
+			}
+			if _, err := e.derive(true); !errors.Is(err, c.want) {
+				t.Errorf("%s, upgraded %t: got %v, want %v", name, upgraded, err, c.want)
+			}
+		}
+	}
+}
+
+// No roster names the new node either if an accepted loss promoted it.
 func TestAMemberThatNobodyHasHeardOfIsWaitedFor(t *testing.T) {
 	bug := knownbug.Open(t, "holder-that-no-roster-names")
 	s := afterRestart("a", "b", "c", "d", "e")

@@ -47,6 +47,7 @@ func (s shape) plan() (*placement.Layout, error) {
 	if err != nil {
 		return nil, err
 	}
+	layout.Upgraded = true
 	rename(&layout)
 	return &layout, nil
 }
