@@ -124,6 +124,22 @@ func TestAKilledStepLeavesNoOldAuthorityInForce(t *testing.T) {
 	}
 }
 
+func TestAClientsFolderThatCannotBeWrittenHoldsUpNoRevocation(t *testing.T) {
+	m := newMaster(t)
+	must(t, m.AddToken("app", ReadWrite))
+	trust := filepath.Join(m.Client("app"), TrustFile)
+	must(t, os.Remove(trust))
+	must(t, os.MkdirAll(filepath.Join(trust, "in-the-way"), 0o700))
+	if m.RevokeToken("read-only") == nil {
+		t.Error("the folder was not reported")
+	}
+	must(t, m.RevokeToken("app"))
+	grants, err := m.Tokens()
+	if must(t, err); len(grants) != 2 {
+		t.Errorf("these are left: %v", grants)
+	}
+}
+
 func TestAuthorityStepsKeepTheirOrder(t *testing.T) {
 	m := newMaster(t)
 	for i, step := range []struct {

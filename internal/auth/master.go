@@ -102,13 +102,20 @@ func (m Master) edit(change func(newest tls.Certificate) error) error {
 	if err != nil {
 		return err
 	}
-	if err := m.repair(newest); err != nil {
-		return err
-	}
 	if err := change(newest); err != nil {
 		return err
 	}
 	return m.spreadTrust()
+}
+
+// editCertificates is edit for a step that builds on the last. A token's edit does not, and no client's folder may hold up a revocation.
+func (m Master) editCertificates(change func(newest tls.Certificate) error) error {
+	return m.edit(func(newest tls.Certificate) error {
+		if err := m.repair(newest); err != nil {
+			return err
+		}
+		return change(newest)
+	})
 }
 
 // repair follows an edit that may have been killed. It undoes a replacement that made no new
@@ -216,7 +223,7 @@ func (m Master) RevokeToken(name string) error {
 
 // Renew gives the servers new keys, signed by the newest authority.
 func (m Master) Renew() error {
-	return m.edit(func(newest tls.Certificate) error {
+	return m.editCertificates(func(newest tls.Certificate) error {
 		return errors.Join(
 			issueTo(m.path(string(Node), IdentityFile), identityTemplate(Node), &newest),
 			issueTo(m.path(string(Control), IdentityFile), identityTemplate(Control), &newest))
@@ -225,7 +232,7 @@ func (m Master) Renew() error {
 
 // AddAuthority makes a new authority, which everyone trusts beside the old one.
 func (m Master) AddAuthority() error {
-	return m.edit(func(newest tls.Certificate) error {
+	return m.editCertificates(func(newest tls.Certificate) error {
 		previous := m.path(authorityDir, previousFile)
 		if _, err := os.Stat(previous); err == nil {
 			return errors.New("an authority is being replaced already; finish with \"cascade cert renew\" and \"cascade cert retire\"")
@@ -239,7 +246,7 @@ func (m Master) AddAuthority() error {
 
 // RetireAuthority ends the trust in the old authority and all that it signed.
 func (m Master) RetireAuthority() error {
-	return m.edit(func(newest tls.Certificate) error {
+	return m.editCertificates(func(newest tls.Certificate) error {
 		for _, role := range []Role{Node, Control} {
 			identity, err := loadPair(m.path(string(role), IdentityFile))
 			if err != nil {

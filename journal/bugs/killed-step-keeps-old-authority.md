@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Each step writes several files, and the next took the first of them for the whole.
 
-**Fix.** Every edit of the folder first drops a note that names the newest authority, and rewrites the trust files.
+**Fix.** Every `cert` step first drops a note that names the newest authority, and rewrites the trust files.
 
 **Cost.** None.
 
