@@ -40,7 +40,7 @@ func oneRegionCommand(name, short string, allowed bool, judge verdict) *cobra.Co
 	planner := newPlannerFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		change := func(l *placement.Layout) error { l.Policy.OneRegion = allowed; return nil }
-		return planner.order(cmd, change, judge)
+		return planner.orderPolicy(cmd, change, judge)
 	}
 	return cmd
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -43,7 +44,7 @@ command changes its policy, and waits until nothing is left to move.` + interrup
 	f.Var((*byteSize)(&given.Rate), "rate", fmt.Sprintf("bytes a second at which a node builds new copies (at first %dMiB)", placement.DefaultRate>>20))
 	f.DurationVar(&given.ReplaceAfter, "replace-after", 0, fmt.Sprintf("how long a node may be silent before it is replaced (at first %v)", placement.DefaultReplaceAfter))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return planner.order(cmd, func(l *placement.Layout) error {
+		return planner.orderPolicy(cmd, func(l *placement.Layout) error {
 			policy := l.Policy
 			if f.Changed("followers") {
 				policy.Followers = given.Followers
@@ -71,7 +72,7 @@ func pauseCommand(name, short string, paused bool) *cobra.Command {
 	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs}
 	planner := newPlannerFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return planner.order(cmd, func(l *placement.Layout) error { l.Policy.Paused = paused; return nil }, planner.untilRest(cmd))
+		return planner.orderPolicy(cmd, func(l *placement.Layout) error { l.Policy.Paused = paused; return nil }, planner.untilRest(cmd))
 	}
 	return cmd
 }
@@ -107,7 +108,8 @@ func goesOn(progress survey.Progress) bool {
 	case progress.Policy.Paused:
 		return len(progress.Moves) > 0
 	case len(progress.Full) > 0:
-		return len(progress.Moves)+len(progress.Filling) > 0
+		hasRoom := func(node shard.NodeID) bool { return !slices.Contains(progress.Full, node) }
+		return len(progress.Moves) > 0 || slices.ContainsFunc(progress.Filling, hasRoom)
 	}
 	return progress.Busy()
 }
@@ -138,6 +140,21 @@ func newPlannerFlags(cmd *cobra.Command) *plannerFlags {
 	credentialsFlag(cmd, &p.credentials)
 	needsNodesCredentials(cmd)
 	return p
+}
+
+// orderPolicy is order for a change of the policy.
+func (p *plannerFlags) orderPolicy(cmd *cobra.Command, change func(*placement.Layout) error, judge verdict) error {
+	return p.order(cmd, change, unlessReplaced(change, judge))
+}
+
+// unlessReplaced fails once making the change again would alter the policy.
+func unlessReplaced(change func(*placement.Layout) error, judge verdict) verdict {
+	return func(l *placement.Layout, progress survey.Progress) (string, error) {
+		if again, _ := l.Edit(change); again.Policy != l.Policy {
+			return "", errors.New(`the order no longer stands, since another has replaced it; see "cascade status"`)
+		}
+		return judge(l, progress)
+	}
 }
 
 // order stores a change, and shows the cluster's progress until there is a verdict.

@@ -18,6 +18,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/control"
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/survey"
 )
@@ -100,5 +101,28 @@ func TestAPlannerThatLacksDiskSpaceIsNotAtRest(t *testing.T) {
 	progress.Policy.Paused = true
 	if words, err := describeRest(progress); err != nil || !strings.HasPrefix(words, "At rest") {
 		t.Errorf("paused, it says %q, with the error %v", words, err)
+	}
+}
+
+func TestRebalanceDoesNotWaitForAFullNodeToCatchUp(t *testing.T) {
+	progress := survey.Progress{Full: []shard.NodeID{"n3"}, Filling: []shard.NodeID{"n3"}}
+	if goesOn(progress) {
+		t.Error("it waits for the node that has no room")
+	}
+	if progress.Filling = append(progress.Filling, "n4"); !goesOn(progress) {
+		t.Error("it does not wait for a node that has room")
+	}
+}
+
+func TestAWaitingCommandFailsOnceItsPolicyIsReplaced(t *testing.T) {
+	judge := unlessReplaced(func(l *placement.Layout) error { l.Policy.OneRegion = false; return nil }, untilForbidden(0))
+	layout := &placement.Layout{Version: 1}
+	layout.Policy.Moves++ // Another order, which leaves this one standing.
+	if words, err := judge(layout, survey.Progress{}); words == "" || err != nil {
+		t.Errorf("while the order stands, it says %q and %v", words, err)
+	}
+	layout.Policy.OneRegion = true
+	if words, err := judge(layout, survey.Progress{}); words != "" || err == nil {
+		t.Errorf("once one region is allowed, it says %q and %v", words, err)
 	}
 }
