@@ -47,9 +47,15 @@ func TestServersOutliveTheReaderOfTheirLog(t *testing.T) {
 				}
 				servers = append(servers, cmd)
 			}
-			// The shard has three members again only if both servers work.
-			for exec.CommandContext(ctx, cluster.Nodes[0].Argv[0], "status", "--addr", cluster.Addr()).Run() != nil && ctx.Err() == nil {
-				time.Sleep(100 * time.Millisecond)
+			// Only a process that has begun to serve handles SIGTERM, and status can succeed before that.
+			for _, args := range [][]string{
+				{"control", "members", "--control", cluster.ControlAddrs[0]},
+				{"put", "k", "v", "--addr", cluster.Nodes[2].Addr},
+				{"status", "--addr", cluster.Addr()},
+			} {
+				for exec.CommandContext(ctx, cluster.Nodes[0].Argv[0], args...).Run() != nil && ctx.Err() == nil {
+					time.Sleep(100 * time.Millisecond)
+				}
 			}
 			for _, cmd := range servers {
 				if err := errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait()); err != nil {
