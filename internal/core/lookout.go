@@ -77,6 +77,14 @@ func (c *Core) sight(from *peer.Peer, m *wire.Pong) {
 	}
 }
 
+// resight takes the wall clock that follows an answer, which may show that its host was paused too.
+func (c *Core) resight(from *peer.Peer, wall shard.WallTime) {
+	sighting := &c.lookouts.sighting
+	if sent, leapt := from.Lookout.NoticeLeap(wall, from.Read, c.host.Now); leapt && sighting.By == from.ID {
+		sighting.Sent = sent
+	}
+}
+
 func (c *Core) askLookouts() {
 	l, now := &c.lookouts, c.host.Now
 	if l.sighting.Asked >= l.wanted || now.Sub(l.wanted) > shard.MaxAge {

@@ -22,6 +22,7 @@ func (c *Core) onTime(from *peer.Peer, m *wire.TimeOfDay) {
 	if m.Sent >= c.lookouts.told.Asked && m.Sent <= host.Now {
 		c.lookouts.told = ToldTime{Wall: m.Wall, Asked: m.Sent, Heard: host.Now}
 	}
+	c.resight(from, m.Wall)
 	node, _ := host.Layout.Node(from.ID)
 	sure := host.SureOfTime() // First, so that an answer from before a pause narrows no later one.
 	if !from.Step.Kept(m.Wall, from.Read) {

@@ -33,6 +33,9 @@ const maxOvershoot = time.Second
 type Lookout struct {
 	// It counts from older, which is kept old enough to come before any proof that serves.
 	older, newer answer
+	// lead is how far the peer's wall clock was ahead of its other one when it last told both, in milliseconds.
+	lead int64
+	told bool
 }
 
 // answer is a reading of the peer's clock, and one of ours from after it.
@@ -54,5 +57,20 @@ func (l *Lookout) Observe(e Exchange, now shard.Instant) wire.Sent {
 	if latest := l.older.latest(e.Read); l.older.heard == 0 || latest < e.Sent || latest.Sub(now) > maxOvershoot {
 		l.older, l.newer = present, present
 	}
-	return wire.Sent{Reading: l.older.heard, Latest: l.older.latest(e.Read)}
+	return l.count(e.Read)
+}
+
+// NoticeLeap takes both of the peer's clocks, as of its last answer. If the wall clock has gained, the other may
+// have stood still for as long as ours. The count then starts again, and NoticeLeap returns what that answer still shows.
+func (l *Lookout) NoticeLeap(wall shard.WallTime, read, now shard.Instant) (sent wire.Sent, leapt bool) {
+	lead := int64(wall) - time.Duration(read).Milliseconds()
+	if leapt = l.told && lead-l.lead > OutrunBy.Milliseconds(); leapt {
+		l.older, l.newer = answer{read, now}, answer{read, now}
+	}
+	l.lead, l.told = lead, true
+	return l.count(read), leapt
+}
+
+func (l *Lookout) count(read shard.Instant) wire.Sent {
+	return wire.Sent{Reading: l.older.heard, Latest: l.older.latest(read)}
 }

@@ -160,7 +160,34 @@ func TestP4HoldsWhenTwoMachinesArePausedTogether(t *testing.T) {
 		get f2 k redis           => !old
 	`
 	t.Run("the wall clocks run on", func(t *testing.T) { tell(t, pause+wake+reads) })
+	t.Run("only the neighbour's does", func(t *testing.T) { tell(t, pause+"wall f1 -10s"+wake+reads) })
 	t.Run("they stop too", func(t *testing.T) {
 		tellOfBug(t, "two-machines-paused-together", pause+"wall f1 -10s \n wall f2 -10s"+wake, reads)
 	})
+}
+
+// No ping passes between the two pauses, which are equally long.
+func TestP4HoldsWhenANodeIsPausedJustAfterItsNeighbour(t *testing.T) {
+	const pauses = `
+		cluster nodes=5
+		put k=old                => confirmed
+		advance 6s
+		cut f1 f2
+		freeze f2
+		advance 1s
+		resume f2
+		advance 100ms
+		freeze f1
+		cut f1 a,b,c
+		put k=new                => confirmed
+		advance 1s
+		wall f1 -1s
+		heal f1 f2
+	`
+	const read = `
+		resume f1
+		get f1 k 600ms redis     => !old
+	`
+	t.Run("the neighbour's wall clock runs on", func(t *testing.T) { tell(t, pauses+read) })
+	t.Run("it stops too", func(t *testing.T) { tellOfBug(t, "two-machines-paused-together", pauses+"wall f2 -1s", read) })
 }

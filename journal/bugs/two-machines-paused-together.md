@@ -16,10 +16,13 @@ Asking more hosts only takes a larger pause. So the bug is closed only where som
 A Go client's read notices that gain before the next step does. The tester's case then gave no old value in 6 runs, where it had in 4. The cost is a round after each such step of a wall clock, and a follower
 that is cut off just then refuses reads at once. What is left is a pause after which both clocks of both machines are still behind. The story has both cases.
 
+The two pauses need not overlap. The simulator shows the same if the neighbour is paused first, no ping passes in between, and the two are equally long to within about 0.1 s. An idle node pings its neighbours every 3 s.
+That neighbour may have found its own stop, but no message of the wire protocol can say so. A [leap of its wall clock](neighbours-wall-clock-ignored.md) does.
+
 By reading, a key that expired in such a pause can be shown too. So it can, for that long, after [one machine's pause](woken-primary-shows-expired-key.md) of under 0.1 s, which no ping tells from a delay.
 
 Lives can be short as well. Say that a shard has only two hosts, that both are paused for 3 s, and that only the primary's wall clock is put right. The primary sees just what it would if its own clock had been
 set 3 s ahead. It goes by the other, and a key that is then set ends 3 s early once that one is put right too. Going by its own would let one clock that is a year ahead add a year to lives, which is promised not to
 happen. A third host breaks the tie. If the wall clocks of most hosts stay behind, the vote is behind with them.
 
-`TestP4HoldsWhenTwoMachinesArePausedTogether` and `TestW3TwoHostsThatArePausedTogetherShortenNoLife` show what is left, and are expected to fail. `TestAReadAfterALeapOfTheWallClockTrustsNoCount` covers the Go client's read.
+`TestP4HoldsWhenTwoMachinesArePausedTogether`, `TestP4HoldsWhenANodeIsPausedJustAfterItsNeighbour` and `TestW3TwoHostsThatArePausedTogetherShortenNoLife` show what is left, and are expected to fail. `TestAReadAfterALeapOfTheWallClockTrustsNoCount` covers the Go client's read.
