@@ -56,7 +56,7 @@ func (p *Peer) answered(sent shard.Instant) {
 		}
 		late := now.Sub(p.waitingSince) - p.RoundTrip()
 		p.late.observe(now, late)
-		p.table.stall.delayed(now, late)
+		p.table.stall.delayed(now, min(late, now.Sub(sent)-p.RoundTrip())) // A ping that was lost shows no backlog.
 		p.noteStall(p.waitingSince, late)
 	}
 	if now.Sub(sent)-p.RoundTrip() < sluggishBy {

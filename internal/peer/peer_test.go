@@ -209,3 +209,21 @@ func TestJitterAndSlackTogetherKeepToTheBoundOfSlack(t *testing.T) {
 	p.pass(time.Millisecond)
 	expect(t, b.Lost(patience) && b.Failed(patience, p.a.AwokeAt), "b gets no more")
 }
+
+func TestALostPingDoesNotProlongTheSpellAfterAStop(t *testing.T) {
+	for name, lost := range map[string]bool{"lost": true, "late": false} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair()
+			b, since := p.a.other, p.a.Now
+			p.ping(time.Millisecond)
+			p.a.table.Late(time.Second)
+			b.Ping()
+			if p.a.table.Flush(); lost {
+				p.a.frames = nil
+			}
+			p.pass(10 * time.Second)
+			p.ping(time.Millisecond)
+			expect(t, b.SharesLoad(since) != lost, "only a late answer shows that the backlog lasts")
+		})
+	}
+}

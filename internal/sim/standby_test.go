@@ -102,3 +102,20 @@ func TestFollowersProbeLittleWhileEverySourceIsStale(t *testing.T) {
 		expect probes<2000
 	`)
 }
+
+// The failover alone takes over half of a proof's life.
+func TestT8AStandbyFeedsAtOnceAfterASlowFailover(t *testing.T) {
+	for _, shape := range []string{"nodes=9", "nodes=12 regions=2", "nodes=12 regions=2 shards=4"} {
+		t.Run(shape, func(t *testing.T) {
+			tell(t, `
+				cluster `+shape+`
+				load 20ms
+				advance 2s
+				hold-live a,f1 *
+				hold-live * a,f1
+				during 8s f2,f3,f4,f5,f6.serving=yes
+				settle
+			`)
+		})
+	}
+}

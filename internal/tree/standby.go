@@ -147,7 +147,14 @@ func (b *Branch) standbyReached(r reach) {
 // outOfReach reports that the copy lacks more than the last moments of the standby's log. A
 // backlog comes from the parent alone, or it would cross a long link twice.
 func (b *Branch) outOfReach() bool {
-	return b.standby.proven == 0 || b.standby.proven.Sub(b.copy.Proven()) > laggingAfter
+	return b.standby.proven == 0 || b.standby.proven.Sub(b.copy.Proven()) > laggingAfter && !b.onlyMissedAChange()
+}
+
+// onlyMissedAChange reports that the copy lacks few entries, and has none of the current epoch.
+// A slow change of the sync set leaves a gap between two proofs, and no backlog.
+func (b *Branch) onlyMissedAChange() bool {
+	own := b.copy.Committed()
+	return own.Epoch < b.copy.Config().Epoch && b.standby.told.position <= own.Position+liveGap
 }
 
 // reviewOwed pulls from the standby of each parent that is late. It returns when it must next

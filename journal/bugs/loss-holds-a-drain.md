@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** That clause is gone. It also kept planned members out for good under a little loss everywhere.
 
-**Cost.** A node that still loses packets may get its seat back after a minute, and is then replaced again. That wait doubles each time.
+**Cost.** A node that still loses packets may get its seat back after a minute, and is then replaced again. That wait doubles each time that the same primary gives the seat back, so with two successors it can take twice as many returns to grow.
 
 **Test.** `TestASuccessorThatLosesPacketsHoldsUpNoDrain` in `internal/sim`.

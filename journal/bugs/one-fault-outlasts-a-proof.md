@@ -1,13 +1,20 @@
-# Healthy followers can run out of proof during a slow failover
+# Healthy followers ran out of proof during a slow failover
 
-Status: open.
+Status: fixed.
 
 **Found by** a sweep of `TestRandom`, in 2 of 5,746 new seeds.
 
-**How it shows.** One lasting fault leaves followers that it does not touch without a proof for over 5 s, so they refuse reads. No answer is wrong.
+**How it showed.** One lasting fault left followers that it did not touch without a proof for over 5 s, so they refused reads. No answer was wrong.
 
-**Cause.** In one seed, the region of two members goes deaf in a group of four. The third member is still asking the other secondary after 4 s, probably since earlier cuts had given that link slack. In the other, the primary can only ping, and is replaced after 2.7 s. The followers of its region then stay with it for over 2 s more, although another region has offered to feed them.
+**Cause.** There were two.
 
-**What is left.** No fix was tried. Nineteen stories with a deaf region and earlier cuts did not show the first case.
+- The region of two members went deaf, and the third gave them the 5 s that busy members get. It had been stopped long before, and late answers prolong the spell that follows a stop.
+  A ping to a follower had been lost in a cut. The next was sent 8 s later and answered at once, and that counted as an answer that was 10 s late.
+- A primary that could only ping was replaced after 2.7 s. It was also its region's head. Its children's standbys then had proofs that were 2.7 s newer than their own, which counted as a backlog, and
+  a backlog comes from the parent alone. They lacked seven entries. So each rank waited over a second to leave its parent, one after the other.
 
-**Test.** `TestOneFaultLeavesNoOtherCopyWithoutAProof` replays both seeds, and is expected to fail.
+**Fix.** Only the answered ping's own delay prolongs the spell. A copy that has no entry of the current epoch, and lacks at most 256, takes them from its standby however old its proof is.
+
+**Cost.** If a sync set changes while a follower is cut off for 1 to 5 s, up to 256 entries of that shard can reach it twice. Members that really are busy, or were just stopped, still wait up to 5 s for each other.
+
+**Tests.** `TestALostPingDoesNotProlongTheSpellAfterAStop` in `internal/peer`, and `TestT8AStandbyFeedsAtOnceAfterASlowFailover` in `internal/sim`. They replace a replay of the two seeds, which both pass.
