@@ -178,15 +178,20 @@ func TestP5HoldsWhenMembersRestartBesideNewFollowers(t *testing.T) {
 }
 
 func TestP5OutlastsTwoHungDisksOfFourOnSlowedLinks(t *testing.T) {
-	tellOfBug(t, "hung-disks-outlast-the-turns", `
-		cluster nodes=4 regions=6
-		load 50ms
-		delay * * 40ms
-		advance 2s
-		mark
-		fsync b,c 1h
-	`, `
-		advance 11s
-		expect gap<10s
-	`)
+	for _, delay := range []string{"40ms", "80ms"} {
+		for _, disks := range []string{"b,c", "c,f1"} {
+			t.Run(delay+" "+disks, func(t *testing.T) {
+				tell(t, `
+					cluster nodes=4 regions=6
+					load 50ms
+					delay * * `+delay+`
+					advance 2s
+					mark
+					fsync `+disks+` 1h
+					advance 11s
+					expect gap<10s
+				`)
+			})
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -50,4 +51,15 @@ func (p *primary) replacesHungFirst() bool {
 	return !p.search.failed && slices.ContainsFunc(p.others, func(o *other) bool {
 		return o.standing == listed && o.owesFor(choiceWait)
 	})
+}
+
+// waitsOutHungDisks reports that two members will commit once the wait for a third disk is over (S12),
+// and that every other holder takes entries and does not sync them.
+func (p *primary) waitsOutHungDisks() bool {
+	s := &p.search
+	mayHelp := func(option *peer.Peer) bool {
+		o := p.find(option.Member())
+		return !slices.Contains(s.unsynced, option) && (o == nil || !o.owesFor(choiceWait))
+	}
+	return len(s.options) > 0 && s.conceded < forWrites && p.canCommit() && !slices.ContainsFunc(s.options, mayHelp) && p.hearsStore()
 }

@@ -15,6 +15,7 @@ type search struct {
 	since    shard.Instant
 	ruledOut []*peer.Peer // They answer, but have no copy or did not sync in time.
 	tardy    []*peer.Peer // Those of them that have a copy and room, and so may yet do.
+	unsynced []*peer.Peer // Those of them that answered rounds, so that their disks are the cause.
 	// failed says that no other host with a copy could be reached, so two members may soon
 	// commit (S12). The search goes on, and commits wait for a joiner once it has caught up.
 	failed   bool
@@ -77,10 +78,17 @@ func unreachable(option *peer.Peer) bool { return option.Lost(choiceWait) || opt
 
 // ruleOut notes that a joiner cannot be the third disk now.
 func (p *primary) ruleOut(o *other) {
-	if !slices.Contains(p.search.ruledOut, o.peer) {
-		p.search.ruledOut = append(p.search.ruledOut, o.peer)
-	}
+	p.search.ruleOut(o)
 	p.reviewSearch()
+}
+
+func (s *search) ruleOut(o *other) {
+	if !slices.Contains(s.ruledOut, o.peer) {
+		s.ruledOut = append(s.ruledOut, o.peer)
+	}
+	if o.owesFor(choiceWait) && !slices.Contains(s.unsynced, o.peer) {
+		s.unsynced = append(s.unsynced, o.peer)
+	}
 }
 
 // noteTardy keeps the wait for a third disk open for a joiner that has a copy, and only needs time.

@@ -66,6 +66,9 @@ func (p *primary) overtime() time.Duration {
 		return 0
 	}
 	var excuse time.Duration
+	if p.waitsOutHungDisks() {
+		excuse = thirdDiskWait - turnLength // A successor would have to find them all again.
+	}
 	for _, o := range p.others {
 		if o.lag != current {
 			excuse = copyPatience // A successor would have to wait for the same copy.

@@ -1,17 +1,21 @@
-# Two healthy members take turns while two disks hang
+# Two healthy members took turns while two disks hung
 
-Status: open.
+Status: fixed.
 
 **Found by** a sweep of `TestRenewing` on new seeds.
 
-**How it shows.** In a simulated group of four, each in a region of its own, two disks hang. Writes usually resume after 6 to 8 s. If all links have just become 40 ms slower each way, it takes 10 to 14 s.
+**How it showed.** In a simulated group of four, two disks hung. Writes usually resumed after 5 to 8 s. If all links had just become 40 or 80 ms slower each way, it took 10 to 15 s.
 
-**Cause.** On such links, ruling out a recruit takes longer than the primary's turn (S16). Nodes with hung disks answer pings, so the other member thinks that it could do better.
-It takes over, and has to find both hung disks anew.
+**Cause.** The wait for a third disk (S12) is longer than the primary's turn (S16). Nodes with hung disks answer pings, so the other member thought that it could do better.
+It took over, and had to find both hung disks anew. A member that was dropped for a hung disk also counted as an untried recruit, which opened a failed search again.
 
-**What was fixed.** A commit renewed a turn only at the next tick, so a primary could offer the shard just after one. It counts at once now. That mended the seed that was found, and no story shows it by itself.
+**Fix.** A turn lasts as long as that wait, if two members could commit, the control store answers, and every other holder answers rounds without syncing. Such a disk would hang for any primary.
+A member that a failed search drops as hung stays ruled out in it, and is still invited. Earlier, a commit was made to renew a turn at once, and not at the next tick.
 
-**What was tried.** A primary kept its turn for 7 s while a member's disk hung and its recruits did not sync. The gap was then still 10 to 11 s, and some other gaps grew from 8 to 9 s, so that was taken out.
-The wait for a recruit would have to be shorter as well, or a successor would have to be told what its predecessor has found.
+With three seeds for each pair of disks, in one, three and four regions and with 0, 40 and 80 ms added, the longest gap is 9.0 s wherever the healthy pair may commit. Nearly all are 6.8 s or less.
 
-**Test.** `TestP5OutlastsTwoHungDisksOfFourOnSlowedLinks` is expected to fail.
+**Cost.** On quick links, a pair that went on after 5 s now waits the whole 6 s.
+
+**What failed.** A longer turn by itself left gaps of 10 to 11 s.
+
+**Test.** `TestP5OutlastsTwoHungDisksOfFourOnSlowedLinks` in `internal/sim`.
