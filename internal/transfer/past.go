@@ -20,7 +20,7 @@ import (
 // maxPastFrameBytes allows for a chunk that ends with the largest entry.
 const maxPastFrameBytes = chunkBytes + 4*shard.MaxBatchBytes
 
-// pastHoldTime outlasts any one write. Nobody needs the log once its past is sent, and many only ask where it starts.
+// pastHoldTime outlasts any one write. Nobody needs the past once it is sent, and many only ask where it starts.
 const pastHoldTime = maxSilence * 3 / 2
 
 // span asks for the entries after one position, through another.
@@ -174,7 +174,9 @@ func (d *Donor) givePast(ctx context.Context, s *stream, payload []byte, throttl
 		for _, e := range entries {
 			frame = append(binary.AppendUvarint(frame, uint64(len(e.Bytes()))), e.Bytes()...)
 		}
-		last = entries[len(entries)-1].Point
+		if last = entries[len(entries)-1].Point; last.Position == want.Through {
+			d.opts.Hold(want.Shard, want.Through, holdTime) // The receiver asks for those entries next, and the snapshot's hold may have run out.
+		}
 		if err := send(ctx, s.seal(frame)); err != nil {
 			return err
 		}

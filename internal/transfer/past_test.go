@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,6 +47,24 @@ func TestFetchPast(t *testing.T) {
 	}
 	if err := FetchPast(t.Context(), serve(t, NewDonor(Options{Store: store})), log, testShard, snapshot, func(int) {}); !errors.Is(err, ErrRefused) {
 		t.Errorf("a donor without a log gave %v", err)
+	}
+}
+
+// Sending the past can outlast the snapshot's own hold.
+func TestTheLogAfterASnapshotIsHeldAgainOnceItsPastIsSent(t *testing.T) {
+	first := shard.Draft{Epoch: 1}.After(shard.Point{})
+	entries := []shard.Entry{first, shard.Draft{Epoch: 1}.After(first.Point)}
+	store, snapshot := open(t, vfs.NewMem(), "state"), entries[1].Point
+	check(t, store.Apply(testShard, entries))
+	var held atomic.Uint64
+	dial := serve(t, NewDonor(Options{Store: store, Log: logWith(t, shard.Point{}, entries), Hold: func(_ shard.ID, after shard.Position, ttl time.Duration) {
+		if ttl >= holdTime {
+			held.Store(uint64(after))
+		}
+	}}))
+	check(t, FetchPast(t.Context(), dial, logWith(t, shard.Point{}, nil), testShard, snapshot, func(int) {}))
+	if held.Load() != uint64(snapshot.Position) {
+		t.Errorf("the log is held after %d, and the snapshot is at %d", held.Load(), snapshot.Position)
 	}
 }
 
