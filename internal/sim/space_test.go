@@ -170,3 +170,15 @@ func TestFollowersWithoutRoomHoldNoSoundOneBack(t *testing.T) {
 		within 4s f3.serving=yes
 	`)
 }
+
+func TestAFollowerThatPausesForRoomSendsItsChildrenAway(t *testing.T) {
+	tell(t, `
+		cluster nodes=12 regions=2 fanout=2
+		load 50ms
+		squeeze-disk f5,f6,f7
+		advance 2s
+		bulk one => confirmed
+		bulk two => confirmed
+		during 10s f8,f9.serving=yes
+	`)
+}

@@ -211,8 +211,13 @@ func (b *Branch) onWantProof(from *peer.Peer) {
 }
 
 // reviewChildren forgets the children that have gone quiet, and retries those
-// whose links were full.
+// whose links were full. A copy that has paused for room sends them all away.
 func (b *Branch) reviewChildren() {
+	if b.OutOfRoom() {
+		for _, ch := range b.children {
+			ch.gone = ch.gone || b.decline(ch.peer, ch.ticket, wire.Unwilling)
+		}
+	}
 	b.dropChildren(func(ch *child) bool {
 		return ch.boot != ch.peer.Boot || b.host.Now.Sub(ch.peer.HeardAt) > childLife
 	})
