@@ -65,6 +65,7 @@ type presence struct {
 	sighted   bool          // Another host has answered since it hung up.
 	bursting  bool          // Its last writes came in a full buffer.
 	left      bool          // It has given up, so no more writes run.
+	refused   bool          // It has had an error since, so no later command is left for it to resend.
 }
 
 func newPresence(socket net.Conn, p *pauses) presence {
@@ -94,11 +95,12 @@ func (p *presence) interrupted() bool {
 	return certain > p.checkedTo && link.Prompt(p.socket) > 0 || possible > p.checkedTo && link.CallerOf(p.socket).Gone
 }
 
-// fenceAbandoned comes before a window's writes start. It takes the offset of its first command.
-func (c *conn) fenceAbandoned(first offset) {
+// fenceAbandoned comes before a window's writes start. It takes the offset of its first command,
+// and whether the window holds a reply that the client must get.
+func (c *conn) fenceAbandoned(first offset, owes bool) {
 	p := &c.presence
 	switch p.left = p.left || c.gaveUp(first); {
-	case p.left && c.view.owners != nil:
+	case p.left && c.resends() && !owes:
 		c.done = true // If it still listens, it sends again what gets no reply, and its caller sees no error.
 	case p.left:
 		c.fenceAll(fence{refusal: errHungUp, end: endless})

@@ -214,7 +214,12 @@ func TestASuspectedPauseRefusesNoClientThatIsStillThere(t *testing.T) {
 	u.expectStored(t, "{a}3", true)
 }
 
-func loneOwner(t *testing.T) *slots.Map {
-	layout := &placement.Layout{Nodes: []placement.Node{{ID: "n0"}}, Groups: []placement.Group{{Nodes: []shard.NodeID{"n0"}}}, Homes: make([]placement.Home, testShards)}
+func loneOwner(t *testing.T) *slots.Map { return ownersAmong(t, "n0") }
+
+func ownersAmong(t *testing.T, ids ...shard.NodeID) *slots.Map {
+	layout := &placement.Layout{Groups: []placement.Group{{Nodes: ids}}, Homes: make([]placement.Home, testShards)}
+	for _, id := range ids {
+		layout.Nodes = append(layout.Nodes, placement.Node{ID: id})
+	}
 	return slots.New(t.Context(), slots.Options{Self: "n0", Now: clock.Now, Layout: func() *placement.Layout { return layout }, Fed: func() bool { return true }})
 }

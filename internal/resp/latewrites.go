@@ -78,10 +78,3 @@ func (c *conn) uncoverHangUp(w *window) (stop func()) {
 	}
 	return c.stream.gatherAfter(lateWriteTime, afterGap.bytes)
 }
-
-// resends reports that a cluster client has left, and sends again whatever gets no reply.
-func (c *conn) resends() bool {
-	c.presence.mu.Lock()
-	defer c.presence.mu.Unlock()
-	return c.view.owners != nil && c.presence.timedOut
-}

@@ -255,7 +255,7 @@ func (c *conn) runWindow(w *window) {
 		}
 		if yielded {
 			c.probe()
-			c.fenceAbandoned(jobs[0].at)
+			c.fenceAbandoned(jobs[0].at, owed(jobs) > 0)
 		}
 		if answered == 0 {
 			c.borrow(min(c.held.usual*jobs[0].rows(), shard.MaxBatchBytes))
@@ -268,15 +268,22 @@ func (c *conn) runWindow(w *window) {
 
 // answer writes the replies of the first jobs that have run, and returns their number.
 func (c *conn) answer(jobs []*job) int {
+	due := len(jobs)
+	if c.resends() {
+		due = owed(jobs)
+	}
 	for i, j := range jobs {
-		if j.result.refusal == errNoRoom {
+		switch {
+		case j.result.refusal == errNoRoom:
 			return i
-		}
-		if j.result.unsettled() && c.resends() {
+		case !j.result.unsettled() || !c.resends():
+			j.step.answer(&c.out, &j.result)
+		case i < due:
+			c.handBack(j)
+		default:
 			c.done = true // So that its caller sees no error.
 			return i
 		}
-		j.step.answer(&c.out, &j.result)
 		jobs[i], c.unanswered = nil, c.unanswered-1
 		c.flushIfFull()
 	}
@@ -289,6 +296,7 @@ func (c *conn) answer(jobs []*job) int {
 func (c *conn) postpone(jobs []*job, unordered bool) (answersKept bool) {
 	for _, j := range jobs {
 		if unordered && j.result.refusal != errNoRoom {
+			j.spent = j.unrepeatable()
 			j.kind, answersKept = onlyReply, true
 		} else if !isOnlyReply(j) {
 			j.result = result{refusal: errNoRoom}

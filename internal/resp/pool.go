@@ -49,20 +49,11 @@ func (w *pooledWrite) wanted() bool {
 
 // settleDeserted finds out what became of an entry that is not to be repeated, for the clients that
 // still wait. If it was not logged, a failure takes its id, and their lanes then write by themselves.
-func (b *backend) settleDeserted(ctx context.Context, id shard.ID, w *pooledWrite) {
-	if len(slices.DeleteFunc(slices.Clone(w.lanes), (*lane).waits)) == len(w.lanes) { // It asks every one.
-		return
-	}
-	repeat := func(ops []shard.Op) result {
-		return b.change(ctx, id, []shard.Write{{ID: w.write.ID, Repeat: true, Ops: ops}}, true, nil)[0]
-	}
-	switch r := repeat([]shard.Op{w.lanes[0].impossible()}); {
-	case r.failure == shard.ConditionFailed:
-		w.result = r
-	case r.failure == shard.RequestReused || r.position != 0: // It was logged, so this only fetches its outcome.
-		if r = repeat(w.write.Ops); r.position != 0 {
-			w.result = r
-		}
+func (w *pooledWrite) settleDeserted(ctx context.Context) {
+	if len(slices.DeleteFunc(slices.Clone(w.lanes), (*lane).waits)) < len(w.lanes) { // It asks every one.
+		w.result, _ = w.lanes[0].settleWrite(ctx, w.write, w.result)
+	} else if i := slices.IndexFunc(w.lanes, (*lane).mayListen); i >= 0 {
+		w.result = w.lanes[i].settleForLeaver(ctx, w.write, w.result)
 	}
 }
 
@@ -123,7 +114,7 @@ func (b *backend) sendPooled(ctx context.Context, id shard.ID, w *pooledWrite) {
 	w.write.ID = b.newID(id)
 	w.result = b.change(ctx, id, []shard.Write{w.write}, w.write.Urgent, w.wanted)[0]
 	if w.deserted && w.result.unsettled() {
-		b.settleDeserted(ctx, id, w)
+		w.settleDeserted(ctx)
 	}
 	close(w.done)
 }
