@@ -13,6 +13,12 @@ import (
 	"github.com/cascade-kv/cascade/internal/knownbug"
 )
 
+func TestABatchKeepsItsPlaceInARedisPyClusterPipeline(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: testShards})
+	runTool(t, "", *python, "batches.py", portOf(cluster.Nodes[0].RESP))
+}
+
 func TestABatchKeepsItsPlaceInAGoRedisClusterPipeline(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Open(t, "cluster-batch-leaves-its-pipeline")

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -33,6 +34,8 @@ type command struct {
 	needs   auth.Access
 	keys    keySpan
 	inMulti multiRule
+	// forms refines keys by the second word. COMMAND shows these as subcommands, to a client that reads them.
+	forms map[string]keySpan
 
 	// The first of these that is set runs the command. MULTI uses plan or run.
 	start func(*conn, args) // Answers in its turn by itself, perhaps through the window.
@@ -41,6 +44,20 @@ type command struct {
 }
 
 func (c *command) takes(words int) bool { return words == c.arity || c.arity < 0 && words >= -c.arity }
+
+// readsForms reports that a library which gives this name looks for a key in a command's subcommands. Others,
+// such as the asyncio client of redis-py 4, which gives none, would take that command for one without a key.
+func readsForms(library []byte) bool {
+	return bytes.HasPrefix(library, []byte("redis-py")) || bytes.HasPrefix(library, []byte("go-redis"))
+}
+
+// firstKey returns where COMMAND tells this client that a command's first key is, or zero.
+func (c *conn) firstKey(cmd *command, a args) int {
+	if cmd.forms != nil && c.readsForms {
+		return int(cmd.forms[keyword(a[1])].first)
+	}
+	return int(cmd.keys.first)
+}
 
 // commands is filled by init, because COMMAND refers back to it.
 var commands = map[string]*command{}
@@ -114,7 +131,7 @@ func positionCommands() []command {
 		{name: "cs.incrby", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpIncrement, replyNumber)},
 		{name: "cs.expire", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpExpire, replyNumber)},
 		{name: "cs.deltag", arity: -2, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpDeleteTag, replyPlace)},
-		{name: "cs.batch", arity: -3, needs: auth.ReadWrite, keys: keySpan{2, 2, 1}, start: (*conn).csBatch}, // A leading ID passes for the key.
+		{name: "cs.batch", arity: -3, needs: auth.ReadWrite, keys: keySpan{2, 2, 1}, forms: batchForms(), start: (*conn).csBatch},
 	}
 	for i := range table {
 		table[i].inMulti = forbidden
@@ -154,12 +171,12 @@ func (c *conn) command(a args) {
 	case len(a) == 1 || len(a) == 2 && is(a[1], "info"):
 		o.array(len(names))
 		for _, name := range names {
-			commands[name].describe(o)
+			commands[name].describe(o, c.readsForms)
 		}
 	case is(a[1], "info"):
 		o.array(len(a) - 2)
 		for _, name := range a[2:] {
-			lookUp(name).describe(o)
+			lookUp(name).describe(o, c.readsForms)
 		}
 	case is(a[1], "count") && len(a) == 2:
 		o.integer(int64(len(names)))
@@ -173,20 +190,30 @@ func (c *conn) command(a args) {
 	}
 }
 
-func (c *command) describe(o *output) {
+func (c *command) describe(o *output, withForms bool) {
 	if c == nil {
 		o.null('$')
 		return
+	}
+	keys, forms := c.keys, []string(nil)
+	if withForms && c.forms != nil {
+		keys, forms = keySpan{}, slices.Sorted(maps.Keys(c.forms))
 	}
 	o.array(10)
 	o.text(c.name)
 	o.integer(int64(c.arity))
 	o.array(1)
 	o.status([...]string{auth.None: "no_auth", auth.ReadOnly: "readonly", auth.ReadWrite: "write"}[c.needs])
-	o.integer(c.keys.first)
-	o.integer(c.keys.last)
-	o.integer(c.keys.stride)
-	for range 4 { // No categories, tips, key specifications or subcommands.
+	o.integer(keys.first)
+	o.integer(keys.last)
+	o.integer(keys.stride)
+	for range 3 { // No categories, tips or key specifications.
 		o.array(0)
+	}
+	o.array(2 * len(forms))
+	for _, word := range forms {
+		for _, spelling := range []string{word, "b'" + word + "'"} { // redis-py looks up a word of bytes as Python prints it.
+			(&command{name: c.name + "|" + spelling, arity: c.arity, needs: c.needs, keys: c.forms[word]}).describe(o, false)
+		}
 	}
 }

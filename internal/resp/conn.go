@@ -23,6 +23,8 @@ type conn struct {
 	name   string
 	login  login
 	done   bool // No further command runs, not even one in the window.
+	// readsForms follows from the name that the client's library has given.
+	readsForms bool
 	// cutOff says that the node was so when a cluster client's batch began, and dismissed
 	// that the client has ever been sent away for that.
 	cutOff, dismissed bool

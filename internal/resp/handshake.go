@@ -127,8 +127,11 @@ func (c *conn) client(a args) {
 		c.out.text(c.name)
 	case sub == "setname" && len(a) == 3:
 		(&step{reply: replyOK}).answer(&c.out, &result{refusal: c.setName(a[2])})
+	case sub == "setinfo" && len(a) == 4 && is(a[2], "lib-name"):
+		c.readsForms = readsForms(a[3])
+		c.out.ok()
 	case sub == "setinfo" && len(a) == 4, (sub == "no-evict" || sub == "no-touch") && len(a) == 3:
-		c.out.ok() // Nothing is ever evicted, and nothing shows a library's name.
+		c.out.ok() // Nothing is ever evicted, and nothing shows a library's version.
 	case sub == "info" && len(a) == 2:
 		socket := c.stream.socket
 		c.out.text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 resp=%d\n",

@@ -29,7 +29,7 @@ var (
 
 // redirect answers a command that belongs elsewhere, and reports whether it did.
 func (c *conn) redirect(cmd *command, a args) bool {
-	owners, first := c.view.owners, int(cmd.keys.first)
+	owners, first := c.view.owners, c.firstKey(cmd, a)
 	if owners == nil || first == 0 || first >= len(a) {
 		return false
 	}
