@@ -1,9 +1,11 @@
 package route
 
 import (
+	"strings"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // A Redis client may leave at any time, send its write elsewhere, and go on. An attempt that the network
@@ -17,6 +19,10 @@ const (
 	// slowFor is how long a slow answer speaks for its node.
 	slowFor = 2 * briefAttempt
 )
+
+// primaryUnheard ends the reason of a forwarder that gives an attempt up in silence. The network may be holding
+// that attempt, so the refusal is no slow answer. Every version of the wire protocol can carry it.
+const primaryUnheard = "; the forwarder does not hear the primary"
 
 // briefs is what a router knows of its brief attempts on one node.
 type briefs struct {
@@ -53,10 +59,16 @@ func (c *call) endBriefAttempt() {
 	}
 }
 
-func (c *call) noteSlowAnswer(now shard.Instant) {
-	if c.briefOn != nil && now.Sub(c.sentAt) > briefAttempt/2 {
+func (c *call) noteSlowAnswer(response *wire.Response, now shard.Instant) {
+	if c.briefOn != nil && now.Sub(c.sentAt) > briefAttempt/2 && (response.Code == wire.OK || !strings.HasSuffix(response.Reason, primaryUnheard)) {
 		c.briefOn.slowAt = now
 	}
+}
+
+// hearsPrimary reports that a shard's primary has given a sign of life in most of a brief attempt's time.
+func (r *Router) hearsPrimary(id shard.ID) bool {
+	p := r.primary(id)
+	return p != nil && p.conn != nil && r.now().Sub(p.conn.lastSign()) < briefAttempt*7/8
 }
 
 // unwanted spares a quick repeat the question, since its caller may only be changing nodes.

@@ -58,3 +58,35 @@ func TestAnAttemptHasTimeForThoseThatAreAheadOfIt(t *testing.T) {
 		t.Error("a write that has ended still counts")
 	}
 }
+
+func TestAForwarderEarnsAttemptsMoreTimeOnlyIfItHearsThePrimary(t *testing.T) {
+	for hears, name := range map[bool]string{true: "the primary is slow", false: "the forwarder is cut off"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeCluster(t)
+			r := f.dial(t, Options{})
+			way := f.node(through(t, r))
+			f.nodes[0].behave(silent)
+			if hears {
+				way.forwarder.mu.Lock()
+				way.forwarder.peers["n0"].conn.upload.movedAt = clock.Now().Add(time.Hour)
+				way.forwarder.unlock()
+			}
+			req, handedBack := put("k"), make(waiter, 1)
+			req.Deadline = clock.Now().Add(briefAttempt)
+			way.forwarder.Forward(req, wire.V3, handedBack)
+			result := <-handedBack
+
+			way.behave(silent)
+			id, _ := begin(r, put("k"), Plan{Timeout: MaxWriteTimeout, Wanted: func() bool { return true }})
+			r.mu.Lock()
+			defer r.unlock()
+			c, response := r.calls.get(id), result.Reply(id)
+			now := c.startBy
+			r.answered(c.attempts[0].peer, &response, now)
+			if r.sendWrite(c, now); (c.startBy == c.deadline) != hears {
+				t.Errorf("after %q, the repeat has %v", response.Reason, c.startBy.Sub(now))
+			}
+		})
+	}
+}

@@ -21,7 +21,7 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 		}
 		return // It ended first.
 	}
-	c.noteSlowAnswer(now)
+	c.noteSlowAnswer(response, now)
 	if c.overtaken == p.conn && response.Code == wire.OK && response.Outcome.Unpack().Failure != shard.NoFailure {
 		// If the repeat went to the same node, this may be its answer, so it is asked again.
 		if c.overtaken = nil; c.open(p) != nil {
@@ -150,6 +150,9 @@ func (r *Router) abandon(c *call, cause error) {
 	}
 	if p := r.primary(c.shard); r.opts.Forwarder && r.now() >= c.deadline && p != nil && r.now().Sub(p.deliveredAt) < troubledAfter {
 		failure.Wait = keptQueue
+	}
+	if r.opts.Forwarder && !r.hearsPrimary(c.shard) {
+		failure.Reason += primaryUnheard
 	}
 	failure.Cause = cause
 	r.owe(c, false, r.now())
