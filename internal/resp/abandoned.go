@@ -78,10 +78,15 @@ func (p *presence) look() {
 	p.movedAt, p.gap = now, p.gap || now.Sub(p.movedAt) > longGap
 }
 
-// excuse follows a wait for the client to take its replies.
+// excuse follows a wait for the client to take its replies. If no hang-up has come or can be
+// hidden behind input, then a later one is no older than it looks.
 func (p *presence) excuse() {
 	now := clock.Now()
-	if waited := now.Sub(p.movedAt); waited > recentLook {
+	switch waited := now.Sub(p.movedAt); {
+	case waited <= recentLook && p.excused == 0:
+	case link.Prompt(p.socket) == 0 && !link.CallerOf(p.socket).Gone:
+		p.excused, p.excusedInBatch = 0, 0
+	case waited > recentLook:
 		p.excused, p.excusedInBatch = p.excused+waited, p.excusedInBatch+waited
 	}
 	p.movedAt = now

@@ -115,3 +115,25 @@ func TestAScriptThatIsSlowToReadHasNotTimedOut(t *testing.T) {
 	time.Sleep(longGap + slowPipeline/2)
 	u.expect("the write", u.receiveMany(reads + 2)[reads+1], "+OK")
 }
+
+// The client takes its replies slowly, and then times out on the write behind them.
+func TestAWriteIsNotRepeatedForASlowReaderThatHasTimedOut(t *testing.T) {
+	t.Parallel()
+	const reads = 40
+	u := newUnserved(t, Options{Timeout: time.Minute})
+	writer := u.fake.connect(t)
+	writer.send(encode("SET", "large", strings.Repeat("v", 500_000)))
+	writer.expect("the large value", writer.receive(), "+OK")
+	started := make(chan struct{})
+	u.server.backend.router = secondTry{u.fake, func() {
+		close(started)
+		eventually(t, "the hang-up has come", func() bool { return link.CallerOf(u.socket).Gone })
+	}}
+	u.send("READONLY\r\n" + strings.Repeat("GET large\r\n", reads) + "SET a 1\r\n")
+	go u.accept().serve()
+	time.Sleep(longGap + slowPipeline/2)
+	u.receiveMany(reads + 1)
+	<-started
+	u.closeWrite()
+	u.expect("the write", u.receive(), "-UNAVAILABLE ...")
+}
