@@ -51,6 +51,8 @@ type conn struct {
 	troubles  troubles
 	repliedAt shard.Instant // No reply is older.
 
+	lastCall lastCall
+
 	turn          admit.Turn
 	commandAt     offset // Of the present command.
 	commandBytes  int
@@ -93,7 +95,7 @@ func (c *conn) serve() {
 	defer c.server.open.Add(-1)
 	c.logOut()
 	defer c.stopWaiting()
-	for !c.done && !c.server.closing.Load() && c.awaitBatch() == nil {
+	for !c.done && c.nextBatch() {
 		c.shedding = false
 		c.runBatch()
 		c.limitStranger()
