@@ -30,6 +30,8 @@ type lane struct {
 	urgent  bool
 	beside  bool  // Other lanes run at the same time, and are answered with it.
 	started share // See startPooled.
+	// exhausted says that one of these jobs has failed after all its time. See lastChance.
+	exhausted bool
 
 	blocker *lane             // See troubles.
 	doubts  []shard.RequestID // Writes that ended UNKNOWN and may still commit.
@@ -63,9 +65,11 @@ func (l *lane) runJobs(jobs []*job, mayYield bool) {
 		} else if together = l.runTogether(jobs[:n]); !together {
 			n = 0
 		}
-		if l.noteEnd(began); n == 0 {
+		ranOut := l.noteEnd(began)
+		if n == 0 {
 			continue
 		}
+		l.exhausted = l.exhausted || ranOut && jobs[0].result.unsettled()
 		l.fenceFailed(jobs[:n])
 		if jobs = jobs[n:]; mayYield && len(jobs) > 0 && !l.fence.covers(jobs[0].at) && l.client.yield() {
 			(&result{refusal: errNoRoom}).deal(jobs)

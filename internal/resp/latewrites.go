@@ -14,6 +14,10 @@ import (
 // lateWriteTime is all that a write gets once another request has used up its client's patience.
 const lateWriteTime = time.Second
 
+// lastChance is all that a command gets which has waited out such a request beside it, for the same
+// shard. Their replies leave together, and a client that gets none in 5 s sends its writes again.
+const lastChance = 100 * time.Millisecond
+
 // late reports that a job has waited while another request took nearly all its time.
 func (l *lane) late(j *job) bool {
 	l.client.mu.Lock()
@@ -23,19 +27,22 @@ func (l *lane) late(j *job) bool {
 
 // timeFor returns how long the request may take that begins with a job.
 func (l *lane) timeFor(first *job, writes bool) time.Duration {
-	if writes && l.late(first) {
+	switch {
+	case l.exhausted:
+		return min(l.timeout, lastChance)
+	case writes && l.late(first):
 		return min(l.timeout, lateWriteTime)
 	}
 	return l.timeout
 }
 
 // noteEnd follows a request that began at some time. After a long one the connection has stood
-// still, so any hang-up counts, as it does between windows.
-func (l *lane) noteEnd(began shard.Instant) {
+// still, so any hang-up counts, as it does between windows. It reports whether the request took nearly all its time.
+func (l *lane) noteEnd(began shard.Instant) (ranOut bool) {
 	p, took := l.client, clock.Now().Sub(began)
-	ranOut := took > l.timeout-l.timeout/8
+	ranOut = took > l.timeout-l.timeout/8
 	if !ranOut && took <= longGap {
-		return
+		return false
 	}
 	gone := took > longGap && link.CallerOf(p.socket).Gone
 	p.mu.Lock()
@@ -46,6 +53,7 @@ func (l *lane) noteEnd(began shard.Instant) {
 	if ranOut {
 		p.lateEnd = endless
 	}
+	return ranOut
 }
 
 // endLateness follows a pass. Commands that come from now on have not waited for it.

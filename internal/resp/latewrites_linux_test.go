@@ -59,6 +59,45 @@ func TestAWriteBehindARequestThatRanOutOfTimeGetsLittleMore(t *testing.T) {
 	}
 }
 
+// timedReads is cutOff, and tells of each read before it has it.
+type timedReads struct {
+	cutOff
+	onRead func(context.Context)
+}
+
+func (r timedReads) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
+	if req.IsRead() {
+		r.onRead(ctx)
+	}
+	return r.cutOff.Do(ctx, req, plan)
+}
+
+// A client that hears nothing for much longer than one command's time sends its write again.
+func TestAReadDoesNotHoldBackTheErrorOfAWriteThatRanOutOfTime(t *testing.T) {
+	t.Parallel()
+	for _, read := range []string{"GET a", "MGET a b"} {
+		t.Run(read, func(t *testing.T) {
+			t.Parallel()
+			f, heard := newFake(), make(chan struct{})
+			f.ownCopy = wire.Stale
+			_, addr := f.serve(t, Options{Timeout: 2 * time.Second, Router: timedReads{cutOff{f, func(context.Context, *wire.Request) {}}, func(ctx context.Context) {
+				if deadline, _ := ctx.Deadline(); time.Until(deadline) > lastChance {
+					select {
+					case <-heard:
+					case <-time.After(10 * time.Second):
+						t.Error("the write's error waits for a read that has seconds")
+					}
+				}
+			}}})
+			c := dial(t, addr)
+			c.send("INCR a\r\n" + read + "\r\n")
+			c.expect("the write", c.receive(), "-UNAVAILABLE ...")
+			close(heard)
+			c.expect("the read", c.receive(), "-UNAVAILABLE ...")
+		})
+	}
+}
+
 // ioredis leaves a node that is cut off by closing its sending half, and sends its commands to another.
 func TestAWriteBehindALongReadDoesNotRunOnceItsClientHasLeft(t *testing.T) {
 	t.Parallel()

@@ -27,6 +27,7 @@ func (c *conn) startSpread(s step) {
 // side by side.
 func (c *conn) readSpread(keys [][]byte, options readOptions) ([]result, *wire.Refusal) {
 	c.settle()
+	c.flushIfOld()
 	found, bad := c.readParts(keys, options)
 	if c.held.lacking {
 		c.shared.end()
