@@ -86,6 +86,31 @@ func TestAWatchGuardsATransactionThatGoesToAnotherOwner(t *testing.T) {
 	}
 }
 
+// The client has renewed its map between two writes, and has not waited for the first.
+func TestAWriteToANewOwnerDoesNotPassOneThatWaitsAtTheOld(t *testing.T) {
+	bug := knownbug.Open(t, "owner-change-reorders-writes")
+	r, arrived, passed := newRegion(t, Options{}), make(chan struct{}), make(chan struct{})
+	r.locked(func() {
+		r.intercept = func(req *wire.Request) *wire.Refusal {
+			if string(req.Write.Ops[0].Value) == "earlier" {
+				close(arrived)
+				<-passed
+			}
+			return nil
+		}
+	})
+	old := dial(t, r.addr)
+	old.send("SET {k}other earlier\r\n")
+	<-arrived
+	old.send("SET k first\r\n")
+	dial(t, r.neighbour).play("SET k second => +OK")
+	close(passed)
+	old.receiveMany(2)
+	if got := r.connect(t).do("GET k"); got != "'second'" {
+		bug.Errorf("the key ends at %s", got)
+	}
+}
+
 // A connection keeps up with a stream of writes only if their commits overlap.
 func TestUnrelatedWritesOfOneConnectionShareTheirWait(t *testing.T) {
 	bug := knownbug.Open(t, "k47-shared-connection-falls-behind")

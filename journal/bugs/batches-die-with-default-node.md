@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** `COMMAND` gives the key a fixed place, and the question is gone.
 
-**Cost.** A batch that begins with its `ID` is not ordered with the rest of a cluster pipeline, as before.
+**Cost.** A batch that begins with its `ID` is ordered with the rest of a cluster pipeline [only for some libraries](cluster-batch-leaves-its-pipeline.md).
 
 **Test.** The line `COMMAND INFO cs.batch` in `TestScripts` of `internal/resp`.

@@ -12,4 +12,6 @@ Status: fixed.
 
 **Cost.** Behind about 450 KB of them an attempt has its call's full time again, and can land that late if the network holds it.
 
+Go clients' writes are not counted, since only the forwarder sees them. Behind 4 MB of those on such a link, no Redis write got `UNKNOWN`. Up to a third were shed with `OVERLOADED`, against 4 of 60 before attempts were brief.
+
 **Test.** `TestAnAttemptHasTimeForThoseThatAreAheadOfIt`.

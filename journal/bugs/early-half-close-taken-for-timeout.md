@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** The node dated the hang-up by its first look, which came only after it had waited for the client.
 
-**Fix.** Time spent waiting for a client to take its replies does not count. That costs nothing, since a client that closes with replies unread resets the connection.
+**Fix.** Time spent waiting for a client to take its replies does not count, [if the hang-up can have come in it](slow-reader-write-lands-late.md). A client that closes with replies unread resets the connection.
 
 **Test.** `TestAScriptThatIsSlowToReadHasNotTimedOut`.

@@ -1,0 +1,19 @@
+# A cluster client's later write can pass an earlier one when the owner changes
+
+Status: open.
+
+**Found by** the tester of clients.
+
+**How it shows.** In three regions, ioredis sent `SET k first`, and 20 ms later `SET k second`, without waiting for the reply. While a follower was drained and undrained, 24 to 31 of about 25,000 keys ended at `first`, with no error.
+
+**Cause.** The client renewed its map between the two. The first write waited at the old owner behind a commit, and the second started at once on the new one. Order is kept only within a connection.
+
+**Tried.** A build held a connection's first write to each shard for 400 ms. No key of 28,000 then ended at `first`. It was not kept. A node cannot tell when a client will take a new map, so every
+connection pays for each shard, and so do the commands behind that write. And no length is enough, since the old owner may be paused, or have seconds of that client's commands in hand.
+
+**Why no node can order them.** The new owner gets the same bytes as from a client that has nothing under way elsewhere, and must serve that one although the old owner is silent.
+The old owner, when it gets to its write, cannot tell it from another client's, which was sent later and must run. Nothing names a client on both connections.
+
+Wait for a write's reply before the next write to its key, or send both in one pipeline or transaction.
+
+**Test.** `TestAWriteToANewOwnerDoesNotPassOneThatWaitsAtTheOld` is expected to fail.
