@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The primary gave its role up only after a wait for each cause of failure in turn.
 
-**Fix.** Rule S16, by which a primary without progress offers its shard whatever the cause, ends that in time. The check no longer excuses this fault, and held on 3,306 new seeds.
+**Fix.** Rule S16, by which a primary without progress offers its shard whatever the cause, ends that in time. The check no longer excuses this fault, and held on 3,306 new seeds. Between far regions [it can still be too late](stuck-lane-outlasts-a-proof.md).
 
 **Cost.** None beyond that of S16.
 

@@ -1,0 +1,13 @@
+# Far followers can run out of proof when a primary hears only pings
+
+Status: open.
+
+**Found by** the review of the tests, which played every story under more seeds. The story of [the stuck live lane](k43-stuck-live-lane.md) failed on 1 seed of 100.
+
+**How it shows.** The primary answers pings and hears no acknowledgements, and each node is in a region of its own. Healthy followers then refuse reads for a moment, just as the failover ends. No answer is wrong, and writes resume in about 5 s.
+
+**Cause.** The waits add up to nearly the 5 s that a proof lasts. The primary's turn takes 2.5 s, and its successor takes 1 s to accept, 0.5 s to give the old primary up and the rest to recruit. A recruit that is a little further away makes it too late.
+
+**What is left.** Only shorter waits would help, and those would depose more healthy primaries. That was not tried.
+
+**Test.** `TestAStuckLiveLaneLeavesNoFarFollowerWithoutAProof` is expected to fail.
