@@ -42,9 +42,10 @@ func doubt(before, now evidence, age time.Duration) error {
 		return errors.New("their copies held different histories")
 	}
 	// A node that is leaving frees its copy once the shard works again. It reports a conflict all the same (S15).
+	// The layout may not show yet that it is leaving, but a run gives up a copy in no other way.
 	freed := slices.DeleteFunc(slices.Clone(before.copies), func(c Copy) bool {
-		node := c.Member.Node
-		return !slices.Contains(now.silent, node) || now.Status[node] == nil || !now.Layout.Unwanted(c.Config.Shard, node)
+		node, status := c.Member.Node, now.Status[c.Member.Node]
+		return !slices.Contains(now.silent, node) || status == nil || status.Boot != c.Member.Boot && !now.Layout.Unwanted(c.Config.Shard, node)
 	})
 	if silent := slices.DeleteFunc(slices.Clone(now.silent), func(n shard.NodeID) bool {
 		return slices.ContainsFunc(freed, func(c Copy) bool { return c.Member.Node == n })

@@ -46,6 +46,22 @@ func TestADrainedNodeThatHasFreedItsCopyIsNotSilent(t *testing.T) {
 	}
 }
 
+// The move ended after the rebuild read its layout.
+func TestANodeThatAShardHasLeftIsNotSilent(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		before, now := newScene(), newScene()
+		for _, status := range now {
+			status.Copies[0].Config.Epoch = testFloor
+		}
+		if now["d"].Copies = nil; restarted {
+			now["d"].Boot++
+		}
+		if err := doubt(before.evidence(), now.evidence(), time.Second); (err != nil) != restarted {
+			t.Errorf("restarted %t: got %v", restarted, err)
+		}
+	}
+}
+
 func TestNoLossIsReportedOnlyOnceEveryCopyAgrees(t *testing.T) {
 	for want, change := range map[string]func(before, now scene){
 		"":                    func(_, _ scene) {},

@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** A leaving node that showed its copy before, and now answers without one, is not silent. Its reports of conflicts still count.
 
+The tester of the operator's tools later showed it for the old group of a shard whose move ended during the audit. The rebuild's layout did not have those nodes as leaving, so any node that has not restarted now counts too.
+
 **Cost.** None.
 
-**Test.** `TestADrainedNodeThatHasFreedItsCopyIsNotSilent` in `internal/rescue`.
+**Test.** `TestADrainedNodeThatHasFreedItsCopyIsNotSilent` and `TestANodeThatAShardHasLeftIsNotSilent` in `internal/rescue`.
