@@ -17,6 +17,7 @@ func TestAHeldAttemptIsRefusedAndRepeatedOnlyIfItIsStillWanted(t *testing.T) {
 			f := newFakeCluster(t)
 			r := f.dialDirect(t, Options{})
 			must(t, r, put("k"))
+			overdue := make(chan bool, 1)
 			f.nodes[0].behave(func(req *wire.Request, response *wire.Response) bool {
 				if req.Verb != wire.Change || isProbe(req) {
 					return true
@@ -24,11 +25,18 @@ func TestAHeldAttemptIsRefusedAndRepeatedOnlyIfItIsStillWanted(t *testing.T) {
 				if time.Sleep(briefAttempt * 3 / 2); req.Deadline < clock.Now() {
 					response.Refusal = *wire.Refuse(wire.Unavailable, "overdue")
 				}
+				select {
+				case overdue <- response.Code != wire.OK:
+				default:
+				}
 				return true
 			})
 			result := r.Do(t.Context(), put("k"), Plan{Timeout: 2 * patient, Wanted: func() bool { return wanted }})
 			if (result.Err == nil) != wanted {
 				t.Errorf("got %v", result.Err)
+			}
+			if !<-overdue {
+				t.Error("the held attempt could still start")
 			}
 		})
 	}
