@@ -110,6 +110,28 @@ func TestAWriteBehindALongReadDoesNotRunOnceItsClientHasLeft(t *testing.T) {
 	u.expect("the write", u.receiveMany(2)[1], "-UNAVAILABLE not attempted...")
 }
 
+// The lane cannot leave its write for a later pass, as when its client has replies unread. The hang-up
+// comes right behind the last bytes, so only the read's length shows that the client has given up.
+func TestALaneThatGoesOnAfterALongReadRunsNoWriteOfAClientThatHasLeft(t *testing.T) {
+	t.Parallel()
+	u := newUnserved(t, Options{Timeout: longGap + lateWriteTime/4})
+	u.fake.ownCopy = wire.Stale
+	onWrite := func(context.Context, *wire.Request) { t.Error("the write was tried") }
+	u.server.backend.router = timedReads{cutOff{u.fake, onWrite}, func(context.Context) {
+		time.Sleep(longGap / 2)
+		u.send("\r\n")
+		u.hangUp(t)
+	}}
+	node, key := u.accept(), []byte("a")
+	node.logOut()
+	node.held.free = node.server.readLimit()
+	write := &job{kind: plainWrite, step: step{ops: put(key, nil)}}
+	node.lane(shardOfA).runJobs([]*job{{kind: plainRead, step: step{keys: [][]byte{key}}}, write}, false)
+	if write.result.refusal != errHungUp {
+		t.Errorf("the write got %v", write.result.refusal)
+	}
+}
+
 // secondTry refuses a write's first attempt late, and repeats it if it is wanted then.
 type secondTry struct {
 	*fakeCluster

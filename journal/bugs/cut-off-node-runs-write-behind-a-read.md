@@ -14,4 +14,4 @@ Status: fixed.
 
 A write that has started when its client leaves is [another bug](dropped-owner-keeps-retrying.md).
 
-**Test.** `TestAWriteBehindARequestThatRanOutOfTimeGetsLittleMore` and `TestAWriteBehindALongReadDoesNotRunOnceItsClientHasLeft`.
+**Test.** `TestAWriteBehindARequestThatRanOutOfTimeGetsLittleMore` and `TestALaneThatGoesOnAfterALongReadRunsNoWriteOfAClientThatHasLeft`.
