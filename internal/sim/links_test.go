@@ -54,3 +54,25 @@ func TestAPrimaryThatLargePacketsDoNotReachIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// Each new connection carries a round, which follows entries that never arrive.
+func TestAPrimaryWhoseLargePacketsAreLostIsReplaced(t *testing.T) {
+	for _, c := range []struct{ size, path, gap string }{
+		{"nodes=3", "a *", "5s"},
+		{"nodes=6", "a *", "5s"},
+		{"nodes=9 regions=3", "a *", "5s"},
+		{"nodes=9 regions=3", "us-east us-west,eu-west", "10s"},
+	} {
+		t.Run(c.size+" "+c.path, func(t *testing.T) {
+			tell(t, `
+				cluster `+c.size+`
+				load 50ms 3000
+				advance 1s
+				narrow `+c.path+` redials
+				within 6s primary!=a
+				advance 12s
+				expect gap<`+c.gap+`
+			`)
+		})
+	}
+}

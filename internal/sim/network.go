@@ -57,11 +57,15 @@ type link struct {
 
 const packetBytes = 1400
 
+// unackedTimeout is when a real lane gives up a connection that acknowledges nothing.
+const unackedTimeout = 2 * time.Second
+
 // obstruction is what a fault does to a link.
 type obstruction struct {
 	cut     bool             // Frames are lost.
 	held    [wire.Lanes]bool // Frames wait, as TCP makes them, until the link heals.
 	narrow  bool             // A frame that needs a full-sized packet waits, with all behind it.
+	redials bool             // After unackedTimeout they are lost instead, and the lane starts again.
 	extra   time.Duration
 	loses   float64  // The share of packets that TCP must send again.
 	dropped []string // The kinds of message that are lost. Feed@2 means only those of shard 2.
@@ -76,6 +80,7 @@ type uplink struct {
 
 type lane struct {
 	freeAt, arrivesAt moment
+	redialAt          moment
 	unread            int // Bytes sent, and neither lost nor read.
 	inInbox           int // The part of those that has reached the receiver.
 	waiting           [][]byte
@@ -178,8 +183,15 @@ func kindOf(m wire.Message) string {
 
 func (w *network) post(l *link, which wire.Lane, frame []byte) {
 	lane := &l.lanes[which]
+	now, tooLarge := w.cluster.now, l.narrow && len(frame) > packetBytes
+	if l.redials && (tooLarge || now < lane.redialAt) {
+		if now >= lane.redialAt {
+			lane.redialAt = now.add(unackedTimeout)
+		}
+		return
+	}
 	lane.unread += len(frame)
-	if l.held[which] = l.held[which] || l.narrow && len(frame) > packetBytes; l.held[which] {
+	if l.held[which] = l.held[which] || tooLarge; l.held[which] {
 		lane.waiting = append(lane.waiting, frame)
 		return
 	}

@@ -92,7 +92,7 @@ func (t *truth) fitNow(n *node) bool {
 
 // clear reports that a link has no fault, and has not just been reset.
 func (l *link) clear() bool {
-	return !l.cut && l.extra == 0 && l.loses == 0 && l.dropped == nil && !slices.Contains(l.held[:], true) && l.from.uplink.byteTime == 0 &&
+	return !l.cut && !l.redials && l.extra == 0 && l.loses == 0 && l.dropped == nil && !slices.Contains(l.held[:], true) && l.from.uplink.byteTime == 0 &&
 		l.lateUntil <= l.from.cluster.now && (l.closedAt == 0 || l.from.cluster.now.sub(l.closedAt) > lookEvery)
 }
 

@@ -56,7 +56,7 @@ var commands = map[string]func(s *story, args []string){
 	"hold": oneWay(func(_ *story, l *link, _ []string) { l.hold() }),
 	"drop": oneWay(func(_ *story, l *link, kinds []string) { l.dropped = kinds }),
 
-	"narrow":    oneWay(func(_ *story, l *link, _ []string) { l.narrow = true }),
+	"narrow":    oneWay(func(_ *story, l *link, rest []string) { l.narrow, l.redials = true, slices.Contains(rest, "redials") }),
 	"hold-live": oneWay(func(_ *story, l *link, _ []string) { l.held[wire.Live] = true }),
 	"delay":     oneWay(func(s *story, l *link, rest []string) { l.extra = s.duration(rest[0]) }),
 	"lose":      oneWay(func(s *story, l *link, rest []string) { l.loses = float64(s.number(rest[0])) / 100 }),

@@ -42,6 +42,7 @@ func (s *Set) onAppend(from *peer.Peer, m *wire.Append) {
 	}
 	s.leader.heardAt = s.host.Now
 	if c.Frozen() {
+		s.fedAt = s.host.Now
 		s.reject(from, m)
 		return
 	}
@@ -56,6 +57,7 @@ func (s *Set) onAppend(from *peer.Peer, m *wire.Append) {
 		s.reject(from, m)
 		return
 	}
+	s.fedAt = s.host.Now
 	c.Commit(min(m.Commit, matched.Position))
 	if matched.Position > s.leader.matched.Position {
 		s.leader.matched = matched

@@ -21,8 +21,9 @@ type Set struct {
 	host *replica.Host
 	copy *replica.Copy
 
-	primary   *primary // Set while this node leads.
-	leader    leader   // The primary whose entries it accepts otherwise.
+	primary   *primary      // Set while this node leads.
+	leader    leader        // The primary whose entries it accepts otherwise.
+	fedAt     shard.Instant // When an append last fitted its log, or found the copy frozen.
 	term      term
 	turn      turn
 	suspicion suspicion // As a secondary (S7).

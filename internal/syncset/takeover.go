@@ -62,7 +62,7 @@ func (s *Set) lostPrimary() loss {
 		return primaryClosed
 	case p.Lost(secondaryPatience):
 		return primarySilent
-	case s.quietOnShard(p, s.leader.heardAt, s.term.since, shardPatience):
+	case s.quietOnShard(p, s.fedAt, s.term.since, shardPatience): // Rounds may pass where entries do not.
 		return shardSilent
 	case p.Sluggish(s.term.since) && !s.onlyBusy(p):
 		return primarySluggish
