@@ -49,8 +49,14 @@ func isBlank(b byte) bool { return strings.IndexByte(blanks, b) >= 0 }
 
 func isHTTP(line []byte) bool {
 	method, rest, _ := bytes.Cut(bytes.Trim(line, blanks), []byte{' '})
-	_, version, _ := bytes.Cut(rest, []byte{' '})
-	return is(method, "post") || is(method[:min(len(method), len("host:"))], "host:") || bytes.HasPrefix(version, []byte("HTTP/"))
+	target, version, _ := bytes.Cut(rest, []byte{' '})
+	return is(method, "post") || is(method[:min(len(method), len("host:"))], "host:") ||
+		bytes.HasPrefix(version, []byte("HTTP/")) && isRequestTarget(method, target)
+}
+
+// isRequestTarget tells what HTTP asks for from a key. A browser's always starts with a slash, unless it speaks to a proxy.
+func isRequestTarget(method, word []byte) bool {
+	return bytes.HasPrefix(word, []byte("/")) || is(word, "*") || bytes.Contains(word, []byte("://")) || is(method, "connect")
 }
 
 // cutWord takes the first word from line, and undoes its quoting in place.

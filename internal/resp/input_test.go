@@ -49,6 +49,7 @@ func TestMalformedInputGetsAnErrorAndRunsNothingMore(t *testing.T) {
 		"*99999999999999999999\r\n", "*1\r\n$99999999999\r\n", "*" + strings.Repeat("0", 100),
 		"SET k \"open\r\n", strings.Repeat("a", maxInlineBytes+1),
 		"POST / HTTP/1.1\r\n", "GET /k HTTP/1.1\r\n", "OPTIONS * HTTP/1.0\r\n", "host:localhost\r\n", "\x16\x03\x01\n",
+		"SET /k HTTP/1.1\r\n", "GET http://localhost/ HTTP/1.1\r\n", "CONNECT localhost:80 HTTP/1.1\r\n",
 	} {
 		c := dial(t, addr)
 		c.send("PING\r\n" + input + "\r\nSET k v\r\n")
@@ -56,6 +57,15 @@ func TestMalformedInputGetsAnErrorAndRunsNothingMore(t *testing.T) {
 		c.expectClosed()
 	}
 	dial(t, addr).play(`GET k => $-1`)
+}
+
+func TestInlineValueMayNameAnHTTPVersion(t *testing.T) {
+	newFake().connect(t).play(`
+		SET k HTTP/1.1 => +OK
+		GETSET k HTTP/2 => 'HTTP/1.1'
+		SET {u42}:protocol HTTP/1.0 EX 100 => +OK
+		MGET k {u42}:protocol => ['HTTP/2' 'HTTP/1.0']
+		SET /k "HTTP/1.1" => +OK`)
 }
 
 func TestConnectionsAreCapped(t *testing.T) {
