@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +17,7 @@ import (
 func newDataCommands() []*cobra.Command {
 	commands := []*cobra.Command{newGetCommand(), newPutCommand(), newDelCommand(), newScanCommand(), newWatchCommand()}
 	for _, cmd := range commands {
-		for _, name := range []string{"if-version", "id", "ttl", "after", "max-age", "local"} {
+		for _, name := range []string{"if-version", "id", "ttl", "after", "max-age", "local", "from", "limit", "shard"} {
 			if flag := cmd.Flags().Lookup(name); flag != nil {
 				flag.Value, flag.DefValue = &soleValue{Value: flag.Value}, "" // Each default is zero, which the help leaves out.
 			}
@@ -131,7 +132,7 @@ func newPutCommand() *cobra.Command {
 			}
 			opts = append(opts, cascade.TTL(*ttl))
 		}
-		value, err := valueOf(args[1], cmd.InOrStdin())
+		value, err := valueOf(cmd.Context(), args[1], cmd.InOrStdin())
 		if err != nil {
 			return err
 		}
@@ -145,10 +146,26 @@ func newPutCommand() *cobra.Command {
 	return cmd
 }
 
-func valueOf(arg string, stdin io.Reader) ([]byte, error) {
+func valueOf(ctx context.Context, arg string, stdin io.Reader) ([]byte, error) {
 	if arg != "-" {
 		return []byte(arg), nil
 	}
+	var value []byte
+	read := make(chan error, 1)
+	go func() { // Nothing can interrupt the read, so after a signal it ends with the process.
+		var err error
+		value, err = readValue(stdin)
+		read <- err
+	}()
+	select {
+	case err := <-read:
+		return value, err
+	case <-ctx.Done():
+		return nil, errors.New("stopped while reading standard input, and nothing was written")
+	}
+}
+
+func readValue(stdin io.Reader) ([]byte, error) {
 	value, err := io.ReadAll(io.LimitReader(stdin, shard.MaxValueBytes+1))
 	if len(value) > shard.MaxValueBytes {
 		return nil, fmt.Errorf("%w standard input has more than the %d bytes that a value may have", cascade.ErrTooLarge, shard.MaxValueBytes)

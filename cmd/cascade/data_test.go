@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
+	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/devcluster"
 	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
@@ -18,6 +21,30 @@ func TestListingsEscapeWhatIsNotPlainText(t *testing.T) {
 		if got := printable(raw); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
+	}
+}
+
+func TestPutStopsWhileItWaitsForInput(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	stdin, typed := io.Pipe()
+	defer typed.Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	go func() {
+		_, _ = io.WriteString(typed, "half a val") // Returns once put has read it.
+		interrupt()
+	}()
+	root, ended := newRootCommand(), make(chan error, 1)
+	root.SetArgs([]string{"put", "k", "-", "--addr", cluster.Addr()})
+	root.SetIn(stdin)
+	go func() { ended <- root.ExecuteContext(ctx) }()
+	select {
+	case err := <-ended:
+		if err == nil || !strings.Contains(err.Error(), "nothing was written") {
+			t.Errorf("got %v", err)
+		}
+	case <-time.After(30 * time.Second):
+		t.Error("put still waits for its input")
 	}
 }
 
@@ -48,6 +75,8 @@ func TestDataCommands(t *testing.T) {
 	run("put {u}b other --ttl 1h --ttl 1ms", 1)
 	run("del {u}b --id a --id b", 1)
 	run("get {u}b --max-age 0 --max-age 5s", 1)
+	run("scan {u} --limit 1 --limit 2", 1)
+	run("scan {u} --from {u}a --from {u}b", 1)
 	for line, want := range map[string]string{
 		"get {u}a":                 binary,
 		"scan {u}":                 "{u}a\t\"\\x00\\x1b\\xff\\n\"\n{u}b\ttext\n",
