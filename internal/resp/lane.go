@@ -105,10 +105,12 @@ func (l *lane) runFirst(jobs []*job) int {
 		}
 		l.readMerged(ctx, jobs[:n])
 	case plainWrite:
+		l.claims.giveWay(ctx, jobs[:n])
 		n = l.writeMerged(ctx, jobs[:n])
 	case atomicSteps:
 		j.result.refusal = j.transaction.run(ctx, l)
 	case ownEntry:
+		l.claims.giveWay(ctx, jobs[:n])
 		l.writeEach(ctx, jobs[:n])
 	default:
 		j.result = l.read(ctx, j.request, l.view, j.onlyLocal)

@@ -157,6 +157,9 @@ func (l *lane) startPooled() bool {
 	if troubled || l.jobs[0].kind != plainWrite || mergeable(l.jobs) < len(l.jobs) || l.bar(l.jobs[0], l.login.present()) != nil {
 		return false
 	}
+	if l.claims.against(l.jobs) != nil {
+		return false
+	}
 	l.writers.Add(1)
 	if l.started = l.pools[l.shard].join(l, l.jobs); l.started.first == 0 {
 		go func(w *pooledWrite) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/mutate"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -32,6 +33,16 @@ type transaction struct {
 }
 
 var errContended = wire.Refuse(wire.Overloaded, "too many writers compete for the key, and nothing was written")
+
+// lastAttemptTime is enough for a commit between far regions.
+const lastAttemptTime = time.Second
+
+// timeToCompete returns the part of a request's time in which it may wait for its turn, or start over.
+// The rest is for the last attempt, since a write that the deadline cuts short ends UNKNOWN.
+func timeToCompete(ctx context.Context) (context.Context, context.CancelFunc) {
+	deadline, _ := ctx.Deadline() // Every request has one.
+	return context.WithDeadline(ctx, deadline.Add(-min(lastAttemptTime, time.Until(deadline)/2)))
+}
 
 // keys returns, once each, the keys that the steps read, and those of the steps that are suspected of failing.
 func (t *transaction) keys() [][]byte {
@@ -63,16 +74,20 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 	if !t.changes() {
 		return t.runReads(ctx, l)
 	}
+	competing, cancel := timeToCompete(ctx)
+	defer cancel()
 	keys := t.keys()
 	if len(keys) > 0 {
-		endTurn, ok := l.turns.take(ctx, string(keys[0]))
+		endTurn, ok := l.turns.take(competing, string(keys[0]))
 		if !ok {
 			return errContended
 		}
 		defer endTurn()
 	}
-	h := rehearsal{guess: l.now()}
-	for ctx.Err() == nil {
+	h, tries := rehearsal{guess: l.now()}, contest{precedence: &l.claims}
+	defer tries.end()
+	for first := true; first || competing.Err() == nil; first = false {
+		tries.begin(ctx, keys)
 		// The read may be old, since the write checks it. After a conflict the
 		// session holds the position that was missed.
 		var before result
@@ -80,6 +95,9 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 			if before = l.get(ctx, keys); before.refusal != nil {
 				return before.refusal
 			}
+		}
+		if !first && competing.Err() != nil {
+			break
 		}
 		h.keys, h.rows = keys, before.rows
 		ops, writers := h.play(t)
