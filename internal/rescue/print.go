@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/survey"
 )
 
 // Print shows every copy's position, the copy that would be promoted, and what
@@ -43,10 +42,10 @@ func (p *Proposal) Print(w io.Writer) {
 }
 
 // printRecovered counts the shards that can commit again. A restore or a full disk may still turn their writes away.
-func printRecovered(w io.Writer, answers *survey.Survey, configs []shard.Config) {
+func printRecovered(w io.Writer, refusals []string) {
 	counts := map[string]int{}
-	for _, c := range configs {
-		counts[answers.Refusing(c.Shard)]++
+	for _, reason := range refusals {
+		counts[reason]++
 	}
 	for _, reason := range slices.Sorted(maps.Keys(counts)) {
 		if reason == "" {

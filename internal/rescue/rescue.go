@@ -282,7 +282,7 @@ func (r *rescuer) awaitWritable(ctx context.Context, promoted []shard.Config) er
 			return answers.Writable(c.Shard) && answers.Config(c.Shard).Epoch >= c.Epoch
 		})
 		if len(waiting) == 0 {
-			printRecovered(r.Out, answers, promoted)
+			printRecovered(r.Out, r.refusals(ctx, answers, promoted))
 			return nil
 		}
 		if clock.Sleep(ctx, writablePoll) != nil {

@@ -114,6 +114,12 @@ func TestAFollowerReplacesWipedMembers(t *testing.T) {
 
 func TestALockedShardIsNotSaidToTakeWrites(t *testing.T) {
 	t.Parallel()
+	t.Run("its nodes run on", func(t *testing.T) { recoverALockedShard(t, false) })
+	t.Run("they restart, and have the lock only on their disks", func(t *testing.T) { recoverALockedShard(t, true) })
+}
+
+func recoverALockedShard(t *testing.T, restart bool) {
+	t.Parallel()
 	c := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: shards})
 	l := &lab{Cluster: c, t: t}
 	router, err := route.Dial(t.Context(), c.Addrs(), route.Options{})
@@ -122,6 +128,19 @@ func TestALockedShardIsNotSaidToTakeWrites(t *testing.T) {
 	lock := shard.Write{Ops: []shard.Op{{Kind: shard.OpPut, Key: shard.RestoreLock(0, shards), Value: []byte("{}")}}}
 	if got := router.Do(t.Context(), &wire.Request{Verb: wire.Change, Write: lock, Restoring: true}, route.Plan{Timeout: patience}); got.Err != nil {
 		t.Fatal(got.Err)
+	}
+	if restart {
+		c.Controls[0].Kill()
+		for _, n := range c.Nodes {
+			n.Terminate()
+		}
+		for _, n := range c.Nodes {
+			must(t, n.Restart())
+		}
+		l.await("every copy", func() bool {
+			answers := l.survey()
+			return !slices.ContainsFunc(c.Nodes, func(n *devcluster.Node) bool { return answers.Copy(n.ID, 0) == nil })
+		})
 	}
 	l.wipe(c.Controls[0])
 	l.advised()

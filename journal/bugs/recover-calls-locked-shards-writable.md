@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** It counts the shards whose primaries refuse writes apart, and gives their reason. That covers full disks too.
 
-**Cost.** None.
+At first it took that from the nodes' status, which misses a lock from before the renewal that is only on the disk. After a restart, 112 of 128 locked shards still passed for writable. It now reads each lock.
+
+**Cost.** One read for each recovered shard.
 
 **Test.** `TestALockedShardIsNotSaidToTakeWrites`.
