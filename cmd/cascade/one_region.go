@@ -59,6 +59,11 @@ func untilForbidden(patience time.Duration) verdict {
 		}
 		var behind []shard.NodeID
 		unknown := slices.Clone(progress.Silent)
+		for _, d := range progress.Leaving { // A silent one may still be a primary.
+			if _, answers := progress.Layouts[d.Node]; !answers && !slices.Contains(unknown, d.Node) {
+				unknown = append(unknown, d.Node)
+			}
+		}
 		for _, node := range slices.Sorted(maps.Keys(progress.Layouts)) {
 			switch version := progress.Layouts[node]; {
 			case l.GroupOf(node) == placement.NoGroup:

@@ -37,3 +37,10 @@ func TestForbidWaitsForTheNodesToHearIt(t *testing.T) {
 		t.Errorf("once both have heard, it says %q", words)
 	}
 }
+
+func TestForbidNamesASilentNodeThatIsBeingDrained(t *testing.T) {
+	progress := survey.Progress{Leaving: []survey.Departure{{Node: "b", Seats: 1}}}
+	if words, _ := untilForbidden(0)(&placement.Layout{Version: 1}, progress); !strings.Contains(words, "unknown for node b") {
+		t.Errorf("it says %q", words)
+	}
+}

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** None.
 
 **Test.** `TestForbidWaitsForTheNodesToHearIt`.
+
+A silent node that was being drained was at first left out of those that it names, although it may still be a primary. `TestForbidNamesASilentNodeThatIsBeingDrained` shows that.
