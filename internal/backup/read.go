@@ -57,8 +57,9 @@ func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (ori
 		return origin{}, err
 	}
 	var last error
-	for pass := range maxPasses {
-		if err := clock.Sleep(ctx, time.Duration(pass)*passPause); err != nil {
+	// Nodes that are busy or behind get as long as a write waits out an overload.
+	for pass, began, hopeful := 0, time.Now(), false; pass < maxPasses || hopeful && time.Since(began) < route.MaxWriteTimeout; pass++ {
+		if err := clock.Sleep(ctx, time.Duration(min(pass, maxPasses))*passPause); err != nil {
 			return origin{}, err
 		}
 		// This also brings the layout up to date, if the shard has moved.
@@ -68,6 +69,7 @@ func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (ori
 		}
 		config := located.Response.Config
 		spare := false
+		hopeful = false
 		for _, node := range c.donors(id, config) {
 			if _, member := config.Listed(node); spare && (member || c.hasFailed(node)) {
 				break
@@ -77,7 +79,7 @@ func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (ori
 			case err == nil || ctx.Err() != nil || isFinal(err):
 				return origin{node, at}, err
 			case errors.Is(err, transfer.ErrBusy) || errors.Is(err, transfer.ErrBehind):
-				spare = pass < sparingPasses
+				spare, hopeful = pass < sparingPasses, true
 			case errors.Is(err, transfer.ErrRefused): // The shard may have moved. The node still serves others.
 			default:
 				c.noteFailure(node, err)
