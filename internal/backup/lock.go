@@ -25,6 +25,7 @@ type lock struct {
 	version shard.Position // Zero if there is no lock.
 	readAt  shard.Position
 	seen    shard.Generation // The shard's, when the run last looked.
+	valued  bool             // This release wrote it. An earlier one's is empty.
 	counted bool             // The run means to skip rows that an earlier one stored.
 }
 
@@ -35,6 +36,8 @@ type lockValue struct {
 	Bare       bool             `json:"bare,omitempty"` // It is only a run's claim, in a head that had been opened.
 	// Empty, in the head, says that the cluster had no key once it was locked. So all its rows are the restore's own.
 	Empty bool `json:"empty,omitempty"`
+	// Early, in the head, says that an earlier release wrote the marker, and may not have locked every shard.
+	Early bool `json:"early,omitempty"`
 }
 
 // check starts a write under the lock.
@@ -64,7 +67,7 @@ func (r *restore) readLock(ctx context.Context, id shard.ID) (*lock, error) {
 	}
 	row := rows[0]
 	l.version, l.readAt, l.seen = row.Version, at, at.Generation()
-	if len(row.Value) > 0 {
+	if l.valued = len(row.Value) > 0; l.valued {
 		if json.Unmarshal(row.Value, &l.lockValue) != nil || l.Backup != r.manifest.Checksum {
 			return nil, errOtherBackup
 		}

@@ -391,6 +391,25 @@ func TestARestoreThatAnEarlierReleaseLeftIsResumed(t *testing.T) {
 	e.resume(t)
 }
 
+// Release 7647529 wrote the marker, and then locked and renewed a few shards at a time.
+func TestAShardThatAnEarlierReleaseHadYetToLockGetsItsRows(t *testing.T) {
+	e := newEmptied(t)
+	_, err := e.Restore(t.Context(), e.dir, false) // Its renewals must not pass for those of the next.
+	must(t, err)
+	e.deleteAll(t)
+	r, err := e.newRestore(t.Context(), e.dir)
+	must(t, err)
+	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: []byte("0")}))
+	first := (shard.Of(r.marker, e.shards) + 1) % shard.ID(e.shards)
+	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: shard.RestoreLock(first, e.shards)}))
+	r.locks[first], err = r.readLock(t.Context(), first)
+	must(t, err)
+	must(t, e.renewAll(t.Context(), r.locks))
+	_, _, err = r.claim(t.Context(), true) // This run is killed, so the next finds its claim.
+	must(t, err)
+	e.resume(t)
+}
+
 func TestARestoresKeysInOldFilesAreNotStored(t *testing.T) {
 	e := newEmptied(t)
 	rows := maps.Clone(e.rows)

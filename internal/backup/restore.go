@@ -127,7 +127,7 @@ func (r *restore) begin(ctx context.Context, resume bool) error {
 	}
 	if occupied == nil {
 		if err = r.takeRest(ctx, func(l *lock) bool { return begun && l != nil && r.leaves(l) }); err == nil {
-			return r.mark(ctx, r.through)
+			return r.noteBeginning(ctx)
 		}
 		if begun || !errors.Is(err, errOtherBackup) {
 			return err
@@ -142,6 +142,17 @@ func (r *restore) begin(ctx context.Context, resume bool) error {
 	}
 	r.head = nil
 	return cmp.Or(occupied, errOtherBackup)
+}
+
+// noteBeginning records that every shard has been locked.
+func (r *restore) noteBeginning(ctx context.Context) error {
+	if r.head.Early {
+		r.head.Early = false
+		if err := r.take(ctx, r.head); err != nil {
+			return err
+		}
+	}
+	return r.mark(ctx, r.through)
 }
 
 // leaves reports that a shard has been opened, and notes that.
@@ -165,8 +176,9 @@ func (r *restore) claim(ctx context.Context, resume bool) (begun bool, occupied,
 	if begun = marker.Version != 0; !resume && (begun || head.version != 0) {
 		return false, nil, unfinished(errors.New("the cluster holds a part of this backup"))
 	}
+	early := begun && r.through == 0 && (head.Early || !head.valued)
 	if resume {
-		if begun, err = r.hasBegun(ctx, begun); err != nil {
+		if begun, err = r.hasBegun(ctx, begun, early); err != nil {
 			return false, nil, err
 		}
 	}
@@ -175,7 +187,7 @@ func (r *restore) claim(ctx context.Context, resume bool) (begun bool, occupied,
 			return false, nil, cmp.Or(err, occupied)
 		}
 	}
-	head.Bare = begun && head.opened()
+	head.Bare, head.Early = begun && head.opened(), early && !begun
 	if err := r.take(ctx, head, marker); err != nil {
 		return false, nil, err
 	}
@@ -205,7 +217,8 @@ func (r *restore) readMarker(ctx context.Context, id shard.ID) (shard.Op, error)
 
 // hasBegun reports that every shard has been locked. A renewal shows that, even if an accepted loss has taken the marker.
 // An earlier release wrote the marker first. If it has counted rows in open shards, more rows could undo a delete.
-func (r *restore) hasBegun(ctx context.Context, marked bool) (bool, error) {
+// If it has counted none, which early says, it has finished no shard, so a renewal without a lock is from another restore.
+func (r *restore) hasBegun(ctx context.Context, marked, early bool) (bool, error) {
 	var renewed, open atomic.Bool
 	err := eachShardBy(ctx, r.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
 		l, err := r.readLock(ctx, id)
@@ -213,7 +226,7 @@ func (r *restore) hasBegun(ctx context.Context, marked bool) (bool, error) {
 		case errors.Is(err, errOtherBackup):
 			return nil
 		case err != nil:
-		case l.version == 0 && !l.opened():
+		case l.version == 0 && (!l.opened() || early && l.seen.Renewed()):
 			open.Store(true)
 		case l.version != 0 && l.seen >= l.Generation:
 			renewed.Store(true)
