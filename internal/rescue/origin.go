@@ -39,6 +39,17 @@ func (e evidence) planned(node shard.NodeID) bool {
 	return slices.Contains(e.basis().Keepers(e.id), node)
 }
 
+// arriving reports that a node is only building its copy. The planner ends that when the group needs the node,
+// which says nothing of its past, so the basis counts too. A node that had freed the copy since would have
+// replaced the basis before it was sealed, unless it ran an earlier release.
+func (e evidence) arriving(c Copy) bool {
+	node, basis := c.Member.Node, e.basis()
+	if slices.Contains(e.named, node) { // A layout that is older than its seat takes a former member for a new node.
+		return false
+	}
+	return e.Layout.Arriving(e.id, node) || basis.Arriving(e.id, node) && basis.Upgraded && c.Past != nil
+}
+
 // latecomer reports a node that was given the shard during the rebuild, and that nothing shows to have had it before.
 func (e evidence) latecomer(node shard.NodeID) bool {
 	if c := e.Copy(node, e.id); c != nil && (e.original(Copy{shard.Member{Node: node}, *c}) || c.Past == nil) {

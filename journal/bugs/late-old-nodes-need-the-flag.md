@@ -5,7 +5,6 @@ Status: open.
 **Found by** trying [the fix of a loss](old-nodes-refill-from-a-stale-layout.md), whose cost it is.
 
 **How it shows.** A first `recover` runs while one group, of an earlier release, is down. The group then starts with all its disks, and the second run still asks for the flag. With it, nothing is lost.
-The tester of the operator's tools showed the same in a second rebuild, for a shard with no write since the first whose nodes had all restarted. An earlier release then shows just what it would if the first had never finished.
 
 **Cause.** Such a node replaces its layout with the rebuild's before anyone can ask for it. Its copy then looks the same whether it had kept it, or had freed it and filled it again from a stale node.
 

@@ -1,0 +1,26 @@
+# A node that has just been given a shard can count as a lost disk
+
+Status: open.
+
+**Found by** the tester of the operator's tools, in random runs that wiped a node when the power and the control store were lost.
+
+**How it shows.** `cascade recover` asks for `--accept-loss`, and names a node that has its own disk, often with a full copy. It takes two such nodes, or one beside a disk that is really lost.
+The flag then promotes the longest log, so it loses nothing if every node runs and at most one has lost its disk.
+
+**Cause.** A node that has ever freed a copy or had another folder must show that a new copy is complete. It can do so only once the copy has had a proof and that is saved. Until then there are four gaps.
+
+| The node | What blames it | Shown |
+|---|---|---|
+| It has seen an earlier rebuild. | Each copy that it opens empty is marked as refilled, also long after that rebuild. The mark's end is saved up to 2 s after the proof. | A follower was drained and brought back. It was blamed in 8 of 10 stops within 1 s of its first read. |
+| It was emptied. | Its folder is recorded as caught up about 0.1 s after the last proof. | It was blamed in 4 of 4 stops at its first read, and in none of 6 from 0.2 s on. |
+| It was once the shard's member from another folder. | Its new copy has no proof from after that seat, so the folder looks like one that it had left. This holds while it is still arriving, too. | In two random runs. |
+| Its copy is still empty. | The rebuild's layout no longer shows it [arriving](merged-nodes-count-as-lost-disks.md), because the group needed it before the store was lost. In a cluster that is not wholly upgraded, the planner can also end that during the rebuild. | By reading. |
+
+**Options.** Neither was built, since each weakens a guard against [a real loss](stale-layout-refills-freed-copies.md), and the bug itself loses nothing.
+
+- Saving the seats sooner only shortens the first gap. It would also put the record on the disk before a follower's log more often, and after a power loss a copy would then claim a proof that it no longer holds.
+- Marking a copy only while a rebuild is unfinished would close the first gap. But a node that slept through a rebuild from a stale layout would then refill its freed copy unmarked, and an earlier release drops the layout's sign that a rebuild is unfinished.
+
+A full fix needs a durable record of which shards each folder has freed, and under which layout.
+
+**Test.** `TestNodesWithNewCopiesHaveLostNoDisk` is expected to fail.
