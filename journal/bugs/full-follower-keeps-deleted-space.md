@@ -8,6 +8,19 @@ Status: open.
 
 **Cause.** The disk filled before Pebble had compacted its level 0, which then held nearly all the data in files that span every shard. Any compaction takes all of those at once, so it must write all 5 MB of live rows, and 1 MB was free. The reserve allows only for a file or two of the lowest level.
 
-**What is left.** No fix was built. The cuts that let one file be rewritten at a time would have to work within level 0, where a file is freed only once all of its parts are. Or a follower would have to pause while the compaction of its level 0 still fits.
+**What was tried.** Cuts cannot help within level 0, since Pebble frees a file only once all of its parts are rewritten. So the follower was made to pause while the rewrite of its level 0 still fits,
+and to go on after it. Each run is the test's case, with 40 s to become fresh and have room again.
+
+| Version | Still stuck |
+|---|---|
+| Unchanged | 3 runs of 3 |
+| The log's limit leaves room for level 0 and what is unflushed, and counts each new byte three times | 0 of 6 |
+| The same, but only on a full disk, and not after a rewrite has failed | 1 of 12 |
+| As the last, with each new byte counted twice, as it is today | 3 of 12 |
+
+None was kept. The first would pause a follower for good if another program took the room for the rewrite. Its disk would be full but not exhausted, so it would ask for no patch and keep its children.
+The others avoid that, and leave the bug. None counts a flush that Pebble takes in below level 0, which it does once the store has a second level. With the first, no follower whose data fitted went stale, in five runs.
+
+**What is left.** That pause needs the tree to treat it as it does an exhausted disk. A member stops its writes while the rewrite still fits, and was seen stuck only [when another program took the room](reserve-spent-before-deletes.md).
 
 **Test.** `TestAFullFollowerOfManyShardsGivesItsSpaceBack` is expected to fail.

@@ -1,0 +1,21 @@
+# A node can spend its reserve before the deletes come
+
+Status: open.
+
+**Found by** the attempt to fix [a full follower](full-follower-keeps-deleted-space.md), which asked whether a member can be stuck too.
+
+**How it shows.** Three nodes held 180 MiB in 16 shards, and their emulated disks were then cut to what they used, as if another program had taken the rest. Three keys in four were deleted 14 s later.
+In three runs of six, writes came back only after 35 to 42 s. In five of the six, one node had given back nothing 5 s after that. No run passed the promised minute, but a store by itself,
+with the room of its reserve file, gave back nothing in 65 s in three runs of three. It took under a second if the deletes came at once. Nothing is lost or wrong. In two runs where the members filled their own disks, writes came back at once.
+
+**Cause.** A full node rewrites its level 0 even if nothing is deleted, and first cuts it into parts. With so many files there, Pebble compacts the parts by itself, ahead of the node's own requests, and only into the next level.
+Each such step fits, takes some of the reserve, and frees nothing, since a file stays until its last part is rewritten. When the deletes come, there is no room to rewrite one file of the lowest level.
+
+| Option | Verdict |
+|---|---|
+| Make no cuts until a file has deletes | Built, and not kept. The reserve was whole when the deletes came, but one run of six still took 47 s. Any delete lifts the rule, and so would the removal of an old receipt. It would also keep a full disk from giving back overwritten rows one file at a time. |
+| Keep part of the reserve for compactions into the lowest level | The deletes must pass through the level above, and would be refused with the rest. Not built. |
+| Stop Pebble's own compactions while the parts exist | Its option for that is fixed when it opens, and its scheduler cannot choose the node's compaction over its own. Not built. |
+| Let the reserve file cover all the newer files | Every disk would give up hundreds of MiB. Not built. |
+
+**Test.** `TestTheLastRoomIsKeptForDeletes` is expected to fail.
