@@ -10,4 +10,7 @@ Status: open.
 
 **What is left.** Only shorter waits would help, and those would depose more healthy primaries. That was not tried.
 
+A sweep of `TestRenewing` showed a like case in one of about 2,200 seeds (4043007077). A secondary's live lane stuck while it and the primary both counted as busy, 9 s after the other faults had ended.
+The primary had not dropped it when the proofs ran out, which fits the 5 s that busy members give each other. Why they were still busy was not traced, and no fix was tried.
+
 **Test.** `TestAStuckLiveLaneLeavesNoFarFollowerWithoutAProof` is expected to fail.
