@@ -15,8 +15,7 @@ The secondary counted that round as a sign of life, so the primary was never sil
 With the tester's script, writes stopped for 3.2 s if only the primary's packets were lost, and for 7.0 s if its region's were, in two runs each.
 The same tester limited a region's outgoing links to 60 kB/s beside writes of 60 kB, and its two members took turns for 23 to 45 s. With this fix that took 6.9 to 7.1 s in three runs.
 
-**What is left.** With half of a region's outgoing packets lost, and the control store's leader inside it, one run of eight had a gap of 22 s. The nodes logged that no control member answered in time, and no sync set can change then.
-The others had 3 to 8 s. Nothing makes a control leader with such links give way.
+**What is left.** Random loss of half of a region's outgoing packets can [still stop writes](lossy-region-stops-writes.md) for over 10 s.
 
 **Cost.** None in a healthy cluster. A secondary that gets only appends which do not fit for 2.5 s now suspects its primary.
 
