@@ -49,6 +49,9 @@ func startPlainTrio(t *testing.T, configs []*embed.Config) (servers []*etcdserve
 		server, addr := startPlain(t, config)
 		servers, addrs = append(servers, server), append(addrs, addr)
 	}
+	for _, server := range servers { // Closing a member waits until it is ready, which a test's fault could prevent for good.
+		<-server.ReadyNotify()
+	}
 	return servers, addrs
 }
 
