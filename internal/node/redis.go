@@ -19,12 +19,12 @@ import (
 // serveRedis takes standalone Redis clients on their own port, and cluster clients from the mesh's.
 func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *admit.Handshakes) {
 	layout := n.layout.Load()
+	owners := slots.New(ctx, slots.Options{Self: n.ID, Layout: n.layout.Load, Now: clock.Now, Probe: n.probeOwner, Fed: n.reads.anyFed})
 	redis := resp.NewServer(resp.Options{
 		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
 		Authorize: n.respAccess(), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
 		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir, AwaitSighting: n.reads.AwaitSighting,
-		HiddenPauses: n.engine.clockChecks.pauses, CheckClock: n.engine.checkClock,
-		Owners: slots.New(ctx, slots.Options{Self: n.ID, Layout: n.layout.Load, Now: clock.Now, Probe: n.probeOwner, Fed: n.reads.anyFed}),
+		HiddenPauses: n.engine.clockChecks.pauses, CheckClock: n.engine.checkClock, Owners: owners,
 	})
 	listener := n.listeners.resp
 	if n.credentials != nil {
@@ -32,17 +32,18 @@ func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *
 	}
 	n.tasks.Go(func() { _ = redis.Serve(listener) })
 	n.tasks.Go(func() { _ = redis.ServeCluster(guests) })
-	n.onClose(func() { n.closeRedis(redis) })
+	n.onClose(func() { n.closeRedis(redis, owners) })
 }
 
 // closeRedis lets the last commands finish. On a node that is cut off they would only use up their
-// time, so it gives them up once the stop has taken drainLimit.
-func (n *node) closeRedis(redis *resp.Server) {
+// time, so it gives them up once the stop has taken drainLimit. A lack of proofs does not show that,
+// since a node that is leaving gets none.
+func (n *node) closeRedis(redis *resp.Server, owners *slots.Map) {
 	closing, closed := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		for clock.Sleep(closing, drainPoll) == nil {
-			if !n.drainingSince.IsZero() && time.Since(n.drainingSince) > drainLimit && n.cutOff() {
+			if !n.drainingSince.IsZero() && owners.CutOff() && time.Since(n.drainingSince) > drainLimit {
 				redis.GiveUp()
 				return
 			}
@@ -52,9 +53,6 @@ func (n *node) closeRedis(redis *resp.Server) {
 	closed()
 	watching.Wait()
 }
-
-// cutOff reports that the node should have copies, and none has a recent proof.
-func (n *node) cutOff() bool { return !n.reads.anyFed() && len(n.layout.Load().ShardsOf(n.ID)) > 0 }
 
 func (n *node) probeOwner(ctx context.Context, id shard.NodeID) error {
 	router := n.router.open()

@@ -8,10 +8,11 @@ Status: fixed.
 
 **Cause.** A stopping node lets those commands finish. Cut off from the others, each only used up its time.
 
-**Fix.** Once the stop has taken 2 s, a node with no recent proof for any copy gives them up. A write that was sent gets `UNKNOWN`, as it would have later. Both stops now take 2.5 s.
+**Fix.** Once the stop has taken 2 s, a node that has no recent proof and reaches no other node gives them up. A write that was sent gets `UNKNOWN`, as it would have later. Both stops now take 2.5 s.
 
-A shorter limit for every stop was simpler, but would fail slow commands that a healthy node can still finish.
+A shorter limit for every stop was simpler, but would fail slow commands that a healthy node can still finish. So did going by proofs alone, since a node that is leaving gets none:
+the tester of this fix saw thousands of reads fail in planned stops.
 
 **Cost.** A command fails that might have finished if the cut had healed in those seconds.
 
-**Test.** `TestAStoppingNodeThatIsCutOffGivesUpItsRedisCommands`.
+**Test.** `TestAStoppingNodeGivesUpItsRedisCommandsOnlyIfItReachesNoOther`.
