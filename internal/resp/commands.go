@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -45,15 +44,9 @@ type command struct {
 
 func (c *command) takes(words int) bool { return words == c.arity || c.arity < 0 && words >= -c.arity }
 
-// readsForms reports that a library which gives this name looks for a key in a command's subcommands. Others,
-// such as the asyncio client of redis-py 4, which gives none, would take that command for one without a key.
-func readsForms(library []byte) bool {
-	return bytes.HasPrefix(library, []byte("redis-py")) || bytes.HasPrefix(library, []byte("go-redis"))
-}
-
 // firstKey returns where COMMAND tells this client that a command's first key is, or zero.
 func (c *conn) firstKey(cmd *command, a args) int {
-	if cmd.forms != nil && c.readsForms {
+	if cmd.forms != nil && c.library.readsForms() {
 		return int(cmd.forms[keyword(a[1])].first)
 	}
 	return int(cmd.keys.first)
@@ -171,12 +164,12 @@ func (c *conn) command(a args) {
 	case len(a) == 1 || len(a) == 2 && is(a[1], "info"):
 		o.array(len(names))
 		for _, name := range names {
-			commands[name].describe(o, c.readsForms)
+			commands[name].describe(o, c.library.readsForms())
 		}
 	case is(a[1], "info"):
 		o.array(len(a) - 2)
 		for _, name := range a[2:] {
-			lookUp(name).describe(o, c.readsForms)
+			lookUp(name).describe(o, c.library.readsForms())
 		}
 	case is(a[1], "count") && len(a) == 2:
 		o.integer(int64(len(names)))

@@ -18,13 +18,12 @@ const flushBytes = 64 << 10
 // conn is one client. One goroutine reads a batch of commands, runs them, and
 // writes all their replies at once.
 type conn struct {
-	server *Server
-	id     int64
-	name   string
-	login  login
-	done   bool // No further command runs, not even one in the window.
-	// readsForms follows from the name that the client's library has given.
-	readsForms bool
+	server  *Server
+	id      int64
+	name    string
+	library library
+	login   login
+	done    bool // No further command runs, not even one in the window.
 	// cutOff says that the node was so when a cluster client's batch began, and dismissed
 	// that the client has ever been sent away for that.
 	cutOff, dismissed bool
@@ -244,6 +243,7 @@ func (c *conn) dispatch(a args) {
 		c.startStep(cmd.plan, a)
 	default:
 		c.settle()
+		c.flushIfOld()
 		c.shared.end() // It is a barrier, or may change how later reads are made.
 		cmd.run(c, a)
 	}

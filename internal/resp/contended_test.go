@@ -79,6 +79,8 @@ func TestWriterOnTheSameNodeGivesWayToOneThatKeepsLosing(t *testing.T) {
 	t.Parallel()
 	for name, rival := range map[string][]string{
 		"plain":        {"INCR a"},
+		"transaction":  {"MULTI", "INCR a", "EXEC"},
+		"among reads":  {"INCR a", "GET {a}b", "SET {a}c 1"},
 		"own entry":    {"CS.INCRBY a 1"},
 		"side by side": {"CS.ORDER SHARD", "INCR a", "INCR b"},
 	} {
@@ -90,7 +92,7 @@ func TestWriterOnTheSameNodeGivesWayToOneThatKeepsLosing(t *testing.T) {
 			attempt, proceed := make(chan struct{}), make(chan struct{})
 			f.locked(func() {
 				f.intercept = func(req *wire.Request) *wire.Refusal {
-					if ops := req.Write.Ops; len(ops) > 0 && ops[0].Kind == shard.OpCheck {
+					if ops := req.Write.Ops; len(ops) > 0 && ops[0].Kind == shard.OpCheck && string(ops[0].Key) == "a" {
 						attempt <- struct{}{}
 						<-proceed
 					}

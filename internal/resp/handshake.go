@@ -128,7 +128,7 @@ func (c *conn) client(a args) {
 	case sub == "setname" && len(a) == 3:
 		(&step{reply: replyOK}).answer(&c.out, &result{refusal: c.setName(a[2])})
 	case sub == "setinfo" && len(a) == 4 && is(a[2], "lib-name"):
-		c.readsForms = readsForms(a[3])
+		c.library = libraryNamed(a[3])
 		c.out.ok()
 	case sub == "setinfo" && len(a) == 4, (sub == "no-evict" || sub == "no-touch") && len(a) == 3:
 		c.out.ok() // Nothing is ever evicted, and nothing shows a library's version.

@@ -30,8 +30,8 @@ type lane struct {
 	urgent  bool
 	beside  bool  // Other lanes run at the same time, and are answered with it.
 	started share // See startPooled.
-	// exhausted says that one of these jobs has failed after all its time. See lastChance.
-	exhausted bool
+	// exhaustedAt is when a request for these jobs failed after all its time, or zero. See lastChance.
+	exhaustedAt shard.Instant
 
 	blocker *lane             // See troubles.
 	doubts  []shard.RequestID // Writes that ended UNKNOWN and may still commit.
@@ -65,11 +65,12 @@ func (l *lane) runJobs(jobs []*job, mayYield bool) {
 		} else if together = l.runTogether(jobs[:n]); !together {
 			n = 0
 		}
-		ranOut := l.noteEnd(began)
+		if l.noteEnd(began) && (n == 0 || jobs[0].result.unsettled()) {
+			l.exhaustedAt = clock.Now()
+		}
 		if n == 0 {
 			continue
 		}
-		l.exhausted = l.exhausted || ranOut && jobs[0].result.unsettled()
 		l.fenceFailed(jobs[:n])
 		if jobs = jobs[n:]; mayYield && len(jobs) > 0 && !l.fence.covers(jobs[0].at) && l.client.yield() {
 			(&result{refusal: errNoRoom}).deal(jobs)
@@ -108,6 +109,7 @@ func (l *lane) runFirst(jobs []*job) int {
 		l.claims.giveWay(ctx, jobs[:n])
 		n = l.writeMerged(ctx, jobs[:n])
 	case atomicSteps:
+		l.claims.giveWay(ctx, jobs[:n])
 		j.result.refusal = j.transaction.run(ctx, l)
 	case ownEntry:
 		l.claims.giveWay(ctx, jobs[:n])
@@ -271,6 +273,9 @@ var errStopping = wire.Refuse(wire.Unavailable, "not attempted, because this nod
 func (l *lane) obstacle(ctx context.Context) *wire.Refusal {
 	if l.stopping.Load() {
 		return errStopping
+	}
+	if l.exhaustedAt != 0 && ctx.Err() != nil {
+		return errNoTimeLeft
 	}
 	if l.client.interrupted() {
 		return errPaused

@@ -1,10 +1,6 @@
 package resp
 
-import (
-	"time"
-
-	"github.com/cascade-kv/cascade/internal/link"
-)
+import "github.com/cascade-kv/cascade/internal/clock"
 
 // A client such as redis-py sends its whole pipeline again if the connection closes before the last
 // reply. So a server that is closing still answers the rest of a pipeline that has begun to write.
@@ -34,17 +30,18 @@ func (c *conn) nextBatch() bool {
 	return c.awaitBatch() == nil
 }
 
-// pipelineEnd takes in the rest of a pipeline that has written, and returns its end, or zero.
-// A client that never pauses has no such end, and sends again only what gets no reply.
+// pipelineEnd takes in the rest of such a pipeline, and returns its end, or zero.
 func (c *conn) pipelineEnd() offset {
-	s := &c.stream
-	if !c.login.writing || len(s.unread()) == 0 && link.Prompt(s.socket) == 0 && !s.arrives(time.Millisecond) {
+	if !c.login.writing || !c.library.resendsPipelines() {
 		return 0
 	}
-	s.drain()
-	end := s.received
-	if s.gather(quietTime, maxBacklogBytes); s.received > end {
-		return 0
+	const quietLooks = 3 // Close may cut one short.
+	s, began := &c.stream, clock.Now()
+	for quiet := 0; quiet < quietLooks && clock.Now().Sub(began) < closingWriteTime; quiet++ {
+		before := s.received
+		if s.gather(quietTime/(quietLooks-1), maxBacklogBytes); s.received > before {
+			quiet = -1
+		}
 	}
-	return end
+	return s.received
 }

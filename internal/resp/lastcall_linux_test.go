@@ -2,26 +2,44 @@ package resp
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// redis-py would send all of the pipeline again if its end got no reply.
-func TestAClosingServerAnswersTheRestOfAPipelineThatHasWritten(t *testing.T) {
+// redis-py sends all of a pipeline again if its end gets no reply, and ioredis only that end.
+func TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain(t *testing.T) {
 	t.Parallel()
-	u := newUnserved(t, Options{})
-	u.fake.intercept = func(*wire.Request) *wire.Refusal {
-		if !u.server.closing.Swap(true) {
-			u.send("INCR a\r\n")
-			eventually(t, "the rest has come", func() bool { return link.Prompt(u.socket) > 0 })
-			interruptRead(u.socket)
-		}
-		return nil
+	for name, answered := range map[string]bool{"redis-py": true, "ioredis": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnserved(t, Options{})
+			u.fake.intercept = func(*wire.Request) *wire.Refusal {
+				if !u.server.closing.Swap(true) {
+					u.send("INCR a\r\n")
+					eventually(t, "the rest has come", func() bool { return link.Prompt(u.socket) > 0 })
+					interruptRead(u.socket)
+				}
+				return nil
+			}
+			u.send("CLIENT SETINFO LIB-NAME " + name + "\r\nINCR a\r\n")
+			go u.accept().serve()
+			if u.expect("its beginning", u.receiveMany(2)[1], ":1"); answered {
+				u.expect("its end", u.receive(), ":2")
+			}
+			u.expectClosed()
+		})
 	}
-	u.send("INCR a\r\n")
-	go u.accept().serve()
-	u.expect("its beginning", u.receive(), ":1")
-	u.expect("its end", u.receive(), ":2")
-	u.expectClosed()
+}
+
+// A program with several threads pauses between the pieces of a pipeline.
+func TestAClosingServerWaitsForThePipelinesNextPiece(t *testing.T) {
+	t.Parallel()
+	node := newUnserved(t, Options{}).accept()
+	node.library, node.login.writing = redisPy, true
+	began := time.Now()
+	if node.pipelineEnd(); time.Since(began) < quietTime {
+		t.Errorf("it waited only %v", time.Since(began))
+	}
 }

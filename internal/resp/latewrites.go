@@ -6,6 +6,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/clock"
 	"github.com/cascade-kv/cascade/internal/link"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // A write that starts at once ends before its client's timeout. One that has waited behind other
@@ -14,9 +15,11 @@ import (
 // lateWriteTime is all that a write gets once another request has used up its client's patience.
 const lateWriteTime = time.Second
 
-// lastChance is all that a command gets which has waited out such a request beside it, for the same
+// lastChance is shared by the commands that have waited out such a request beside it, for the same
 // shard. Their replies leave together, and a client that gets none in 5 s sends its writes again.
 const lastChance = 100 * time.Millisecond
+
+var errNoTimeLeft = wire.Refuse(wire.Unavailable, "not attempted, because its shard has not answered the commands before it")
 
 // late reports that a job has waited while another request took nearly all its time.
 func (l *lane) late(j *job) bool {
@@ -28,8 +31,8 @@ func (l *lane) late(j *job) bool {
 // timeFor returns how long the request may take that begins with a job.
 func (l *lane) timeFor(first *job, writes bool) time.Duration {
 	switch {
-	case l.exhausted:
-		return min(l.timeout, lastChance)
+	case l.exhaustedAt != 0:
+		return min(l.timeout, lastChance-clock.Now().Sub(l.exhaustedAt))
 	case writes && l.late(first):
 		return min(l.timeout, lateWriteTime)
 	}

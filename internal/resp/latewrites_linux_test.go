@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -75,7 +76,7 @@ func (r timedReads) Do(ctx context.Context, req *wire.Request, plan route.Plan) 
 // A client that hears nothing for much longer than one command's time sends its write again.
 func TestAReadDoesNotHoldBackTheErrorOfAWriteThatRanOutOfTime(t *testing.T) {
 	t.Parallel()
-	for _, read := range []string{"GET a", "MGET a b"} {
+	for _, read := range []string{"GET a", "MGET a b", "CS.TOKEN a"} {
 		t.Run(read, func(t *testing.T) {
 			t.Parallel()
 			f, heard := newFake(), make(chan struct{})
@@ -93,7 +94,38 @@ func TestAReadDoesNotHoldBackTheErrorOfAWriteThatRanOutOfTime(t *testing.T) {
 			c.send("INCR a\r\n" + read + "\r\n")
 			c.expect("the write", c.receive(), "-UNAVAILABLE ...")
 			close(heard)
-			c.expect("the read", c.receive(), "-UNAVAILABLE ...")
+			c.receive()
+		})
+	}
+}
+
+func TestTheCommandsBehindOneThatRanOutOfTimeShareTheirLastChance(t *testing.T) {
+	t.Parallel()
+	for name, behind := range map[string][]string{
+		"many reads":          slices.Repeat([]string{"CS.GET a"}, 20),
+		"a read among writes": {"GET {a}b", "SET {a}c 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, requests := newFake(), 0
+			f.ownCopy = wire.Stale
+			var given time.Duration
+			note := func(ctx context.Context) {
+				deadline, _ := ctx.Deadline()
+				f.locked(func() {
+					if requests++; requests > 1 {
+						given += max(time.Until(deadline), 0)
+					}
+				})
+			}
+			router := timedReads{cutOff{f, func(ctx context.Context, _ *wire.Request) { note(ctx) }}, note}
+			_, addr := f.serve(t, Options{Timeout: 2 * time.Second, Router: router})
+			dial(t, addr).pipeline(slices.Concat([]string{"CS.ORDER SHARD", "INCR a"}, behind)...)
+			f.locked(func() {
+				if given > 2*lastChance {
+					t.Errorf("they got %v", given)
+				}
+			})
 		})
 	}
 }

@@ -57,9 +57,15 @@ func (p *precedence) against(jobs []*job) <-chan struct{} {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, j := range jobs {
-		for i := range j.step.ops {
-			if end := p.ends[string(j.step.ops[i].Key)]; end != nil {
-				return end
+		steps := []step{j.step}
+		if j.kind == atomicSteps {
+			steps = j.transaction.steps
+		}
+		for _, s := range steps {
+			for i := range s.ops {
+				if end := p.ends[string(s.ops[i].Key)]; end != nil {
+					return end
+				}
 			}
 		}
 	}

@@ -55,6 +55,7 @@ func (l *lane) interleaved(jobs []*job) (n int) {
 func (l *lane) runTogether(jobs []*job) bool {
 	ctx, cancel := context.WithTimeout(l.ctx, l.timeFor(jobs[0], true))
 	defer cancel()
+	l.claims.giveWay(ctx, jobs)
 	t := transaction{shard: l.shard, steps: make([]step, len(jobs)), results: make([]result, len(jobs))}
 	for i, j := range jobs {
 		t.steps[i] = j.step

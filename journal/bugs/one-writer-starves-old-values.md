@@ -12,7 +12,7 @@ which therefore fell within one. A turn that came at the last moment did the sam
 A pipeline's reads among writes are rehearsed only once, and the checks of `WATCH` write nothing, so neither had the fault.
 
 **Fix.** A transaction takes no turn and starts no further attempt in its last second, or in the second half of a shorter time.
-After two failed attempts it also claims its keys, and the node's other writes to them wait. In the tester's script all 1,580 `GETSET`s then succeeded.
+After two failed attempts it also claims its keys, and the node's other writes to them wait, also those in a `MULTI` or among a pipeline's reads. In the tester's script all 1,580 `GETSET`s then succeeded.
 
 **Cost.** A contended command gives up after 3.5 s, where it had 4.5 s. So does one whose first attempt took that long and has to be repeated. A write to a claimed key waits for up to four attempts,
 and a second at most. With nine counting and six resetting clients on one key through three nodes, `INCR`s fell by 24% in one region and 15% across three. A writer on another node can still win every time, and the command then gets `OVERLOADED`. A last attempt whose commit takes over a second can still end in `UNKNOWN`.

@@ -8,9 +8,11 @@ Status: fixed.
 
 **Cause.** The node answered the commands of one read, and closed with the rest of the pipeline in its socket. redis-py then sent all of it again.
 
-**Fix.** If a connection has just written and more input waits, a closing node takes that in until the client pauses, and answers it. All eight counters were then exact.
+**Fix.** If a connection of redis-py or go-redis has just written, a closing node takes in its input until it pauses for 0.1 s, and answers that. All eight counters were then exact.
 
-**Cost.** Such a connection closes up to 0.5 s later. Writes that cannot start within a second of the signal get `UNAVAILABLE`, where the client used to send them again.
-A client that never pauses is closed as before, and so is one whose next piece is still on its way.
+The first version did this for every client, and gave ioredis's callers errors for commands that it would have sent again exactly once. It also waited only 1 ms for the next piece, which was too short for a Python program with threads.
 
-**Test.** `TestAClosingServerAnswersTheRestOfAPipelineThatHasWritten`.
+**Cost.** Such a connection closes 0.15 s later or more. Writes that cannot start within a second of the signal get `UNAVAILABLE`, where the client used to send them again.
+A library that gives no name, such as redis-py 4, is closed as before.
+
+**Tests.** `TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain` and `TestAClosingServerWaitsForThePipelinesNextPiece`.
