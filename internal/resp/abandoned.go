@@ -66,6 +66,8 @@ type presence struct {
 	bursting  bool          // Its last writes came in a full buffer.
 	left      bool          // It has given up, so no more writes run.
 	refused   bool          // It has had an error since, so no later command is left for it to resend.
+
+	handedBack map[shard.ID]bool // The shards for which it has got MOVED since.
 }
 
 func newPresence(socket net.Conn, p *pauses) presence {
@@ -106,7 +108,7 @@ func (c *conn) fenceAbandoned(first offset, owes bool) {
 	p := &c.presence
 	switch p.left = p.left || c.gaveUp(first); {
 	case p.left && c.resends() && !owes:
-		c.done = true // If it still listens, it sends again what gets no reply, and its caller sees no error.
+		c.fallSilent() // If it still listens, it sends again what gets no reply, and its caller sees no error.
 	case p.left:
 		c.fenceAll(fence{refusal: errHungUp, end: endless})
 	}

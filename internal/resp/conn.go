@@ -24,6 +24,7 @@ type conn struct {
 	library library
 	login   login
 	done    bool // No further command runs, not even one in the window.
+	silent  bool // No further reply is sent.
 	// cutOff says that the node was so when a cluster client's batch began, and dismissed
 	// that the client has ever been sent away for that.
 	cutOff, dismissed bool
@@ -178,7 +179,7 @@ func (c *conn) flush() {
 	c.sealFences()
 	c.presence.answered = c.presence.answered || len(c.out.buf) > 0
 	switch {
-	case len(c.out.buf) == 0:
+	case len(c.out.buf) == 0 || c.silent:
 	case c.held.loan.bytes == 0:
 		if c.stream.write(c.out.buf) != nil {
 			c.drop()

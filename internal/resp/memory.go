@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -268,24 +269,29 @@ func (c *conn) runWindow(w *window) {
 
 // answer writes the replies of the first jobs that have run, and returns their number.
 func (c *conn) answer(jobs []*job) int {
-	due := len(jobs)
+	p, due := &c.presence, len(jobs)
 	if c.resends() {
-		due = owed(jobs)
+		due, p.refused = owed(jobs), slices.ContainsFunc(jobs, (*job).failedForGood)
 	}
 	for i, j := range jobs {
-		switch {
+		switch answering := i < due || p.handedBack != nil; {
 		case j.result.refusal == errNoRoom:
 			return i
-		case !j.result.unsettled() || !c.resends():
+		case !isOnlyReply(j) && p.handedBack[j.shard]: // It must not pass the one that is sent again.
+			c.handBack(j)
+		case !j.result.unsettled() || !c.resends() || answering && !j.changes(): // A read must not be sent again behind a later write.
 			j.step.answer(&c.out, &j.result)
-		case i < due:
+		case answering:
 			c.handBack(j)
 		default:
-			c.done = true // So that its caller sees no error.
+			c.fallSilent() // So that its caller sees no error.
 			return i
 		}
 		jobs[i], c.unanswered = nil, c.unanswered-1
 		c.flushIfFull()
+	}
+	if p.handedBack != nil {
+		c.fallSilent()
 	}
 	return len(jobs)
 }

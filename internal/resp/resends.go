@@ -43,15 +43,31 @@ func owed(jobs []*job) int {
 	return 0
 }
 
-// handBack answers a job that has failed, and cannot be left unanswered.
+// failedForGood reports that the caller must be given a job's error.
+func (j *job) failedForGood() bool { return j.result.unsettled() && j.unrepeatable() }
+
+// handBack sends a job's command elsewhere, or else refuses it.
 func (c *conn) handBack(j *job) {
-	slot := slots.SlotOf(shard.KeyIn(j.shard, c.server.opts.Shards))
+	p, slot := &c.presence, slots.SlotOf(shard.KeyIn(j.shard, c.server.opts.Shards))
 	if heir, exists := c.view.owners.Heir(slot); exists && !j.unrepeatable() {
+		if p.handedBack == nil {
+			p.handedBack = map[shard.ID]bool{}
+		}
+		p.handedBack[j.shard] = true
 		c.moved(slot, heir)
 		return
 	}
-	c.presence.refused = true // Elsewhere, later writes would pass this one.
+	if p.refused = true; !j.changes() {
+		j.result.refusal = errHungUp
+	}
 	j.step.answer(&c.out, &j.result)
+}
+
+// fallSilent ends the connection, and leaves its remaining commands for the client to send again. The
+// present one may still write a reply, which the client would take for that of an earlier command.
+func (c *conn) fallSilent() {
+	c.flush()
+	c.done, c.silent = true, true
 }
 
 // settleForLeaver takes what came of a write with one of the node's ids. If that is unknown and a cluster

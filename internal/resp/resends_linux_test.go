@@ -68,8 +68,11 @@ func TestAClusterClientThatLeavesHearsOfEveryWriteThatMayHaveRun(t *testing.T) {
 		"not logged with others": {fate: lostUnheard, pooled: true, sent: "INCR a"},
 		"not to be settled":      {fate: cutOffForGood, sent: "INCR a\nCS.INCRBY a 1", replies: "-UNKNOWN -UNAVAILABLE"},
 		"named by its caller":    {fate: loggedUnheard, sent: "CS.INCRBY a 1 ID once"},
-		"behind a refused one":   {fate: neverSent, sent: "INCR b\nINCR a\nINCR b\nINCR a", replies: ":1 -MOVED :2"},
+		"behind a refused one":   {fate: neverSent, sent: "INCR b\nINCR a\nINCR b\nINCR a", replies: ":1 -MOVED :2 -MOVED"},
 		"behind a postponed one": {fate: answeredLate, sent: "INCR b\nINCR a\nCS.INCRBY a 1\nINCR b", replies: ":1 :1 -MOVED :2"},
+		"a read behind that one": {fate: neverSent, sent: "INCR b\nINCR a\nCS.GET a\nINCR b\nGET a\nMGET a b", replies: ":1 -MOVED -MOVED :2 -MOVED"},
+		"a watch behind it":      {fate: cutOffForGood, sent: "INCR b\nCS.INCRBY a 1 ID once\nWATCH b\nPING", replies: ":1"},
+		"a ping behind it":       {fate: neverSent, sent: "INCR a\nPING"},
 		"watched":                {fate: neverSent, sent: "WATCH a\nMULTI\nINCR a\nEXEC", replies: "+OK +OK +QUEUED -UNAVAILABLE"},
 	} {
 		t.Run(name, func(t *testing.T) {
