@@ -76,7 +76,7 @@ func (r timedReads) Do(ctx context.Context, req *wire.Request, plan route.Plan) 
 // A client that hears nothing for much longer than one command's time sends its write again.
 func TestAReadDoesNotHoldBackTheErrorOfAWriteThatRanOutOfTime(t *testing.T) {
 	t.Parallel()
-	for _, read := range []string{"GET a", "MGET a b", "CS.TOKEN a"} {
+	for read, want := range map[string]string{"GET a": "-UNAVAILABLE ...", "MGET a b": "-UNAVAILABLE ...", "CS.TOKEN a": "'...'"} {
 		t.Run(read, func(t *testing.T) {
 			t.Parallel()
 			f, heard := newFake(), make(chan struct{})
@@ -94,7 +94,7 @@ func TestAReadDoesNotHoldBackTheErrorOfAWriteThatRanOutOfTime(t *testing.T) {
 			c.send("INCR a\r\n" + read + "\r\n")
 			c.expect("the write", c.receive(), "-UNAVAILABLE ...")
 			close(heard)
-			c.receive()
+			c.expect("the read", c.receive(), want)
 		})
 	}
 }
