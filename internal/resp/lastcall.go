@@ -45,3 +45,9 @@ func (c *conn) pipelineEnd() offset {
 	}
 	return s.received
 }
+
+// windingUp reports that a write of such a pipeline has been refused, and the server takes no more. Its
+// reads are then refused too, since they could use up the time in which the client must be answered.
+func (c *conn) windingUp() bool {
+	return c.library.resendsPipelines() && c.server.backend.stopping.Load() && c.troubles.fenced(c.commandAt)
+}

@@ -43,3 +43,15 @@ func TestAClosingServerWaitsForThePipelinesNextPiece(t *testing.T) {
 		t.Errorf("it waited only %v", time.Since(began))
 	}
 }
+
+func TestAStoppingServerSpendsNoTimeOnTheReadsBehindARefusedWrite(t *testing.T) {
+	t.Parallel()
+	u := newUnserved(t, Options{})
+	u.server.backend.stopping.Store(true)
+	u.send("CLIENT SETINFO LIB-NAME redis-py\r\nGET b\r\nINCR a\r\nGET b\r\nMGET a b\r\n")
+	go u.accept().serve()
+	u.expect("the read in front", u.receiveMany(2)[1], "$-1")
+	for _, reply := range u.receiveMany(3) {
+		u.expect("the rest", reply, "-UNAVAILABLE ... stopping")
+	}
+}

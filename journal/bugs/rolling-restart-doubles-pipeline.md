@@ -10,9 +10,11 @@ Status: fixed.
 
 **Fix.** If a connection of redis-py or go-redis has just written, a closing node takes in its input until it pauses for 0.1 s, and answers that. All eight counters were then exact.
 
+Once one of its writes is refused, so are the reads behind it. Across regions those used to take until the node closed the socket, with the same result.
+
 The first version did this for every client, and gave ioredis's callers errors for commands that it would have sent again exactly once. It also waited only 1 ms for the next piece, which was too short for a Python program with threads.
 
 **Cost.** Such a connection closes 0.15 s later or more. Writes that cannot start within a second of the signal get `UNAVAILABLE`, where the client used to send them again.
 A library that gives no name, such as redis-py 4, is closed as before.
 
-**Tests.** `TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain` and `TestAClosingServerWaitsForThePipelinesNextPiece`.
+**Tests.** `TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain`, `TestAClosingServerWaitsForThePipelinesNextPiece` and `TestAStoppingServerSpendsNoTimeOnTheReadsBehindARefusedWrite`.
