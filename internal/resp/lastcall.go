@@ -1,6 +1,9 @@
 package resp
 
-import "github.com/cascade-kv/cascade/internal/clock"
+import (
+	"github.com/cascade-kv/cascade/internal/clock"
+	"github.com/cascade-kv/cascade/internal/link"
+)
 
 // A client such as redis-py sends its whole pipeline again if the connection closes before the last
 // reply. So a server that is closing still answers the rest of a pipeline that has begun to write.
@@ -32,7 +35,9 @@ func (c *conn) nextBatch() bool {
 
 // pipelineEnd takes in the rest of such a pipeline, and returns its end, or zero.
 func (c *conn) pipelineEnd() offset {
-	if !c.login.writing || !c.library.resendsPipelines() {
+	// If all input is answered, what comes next may be another pipeline, which must not be cut half-way.
+	unanswered := c.stream.cursor() < c.stream.received || link.Prompt(c.stream.socket) > 0
+	if !c.login.writing || !c.library.resendsPipelines() || !unanswered {
 		return 0
 	}
 	const quietLooks = 3 // Close may cut one short.

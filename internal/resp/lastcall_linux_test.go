@@ -34,10 +34,16 @@ func TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain(t *testing.
 }
 
 // A program with several threads pauses between the pieces of a pipeline.
-func TestAClosingServerWaitsForThePipelinesNextPiece(t *testing.T) {
+func TestAClosingServerWaitsOnlyForAPipelineThatIsUnanswered(t *testing.T) {
 	t.Parallel()
-	node := newUnserved(t, Options{}).accept()
-	node.library, node.login.writing = redisPy, true
+	u := newUnserved(t, Options{})
+	node := u.accept()
+	node.library, node.login.writing, node.stream.received = redisPy, true, 1
+	if node.pipelineEnd() != 0 {
+		t.Error("it takes the next pipeline")
+	}
+	u.send("INCR a\r\n")
+	eventually(t, "a piece has come", func() bool { return link.Prompt(u.socket) > 0 })
 	began := time.Now()
 	if node.pipelineEnd(); time.Since(began) < quietTime {
 		t.Errorf("it waited only %v", time.Since(began))

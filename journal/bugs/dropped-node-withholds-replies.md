@@ -14,6 +14,6 @@ either finds it or bars it. A command that wrote nothing, in front of one that d
 
 **Cost.** Settling takes a log entry and up to a second. If it fails, as on a node that is cut off, the caller now gets `UNKNOWN`, and the writes behind it get `UNAVAILABLE`. So do several `CS.` writes that were sent together without an `ID`.
 
-By default ioredis listens for 2 s. A node that is itself paused for longer cannot answer in time, which is [a resend after a lost connection](k19-pools-and-resends.md). About 20 of the 27,000 still counted twice that way.
+By default ioredis listens for 2 s. A node that is paused or cut off for longer does not answer in time, which is [a resend after a lost connection](k19-pools-and-resends.md). About 20 of the 27,000 still counted twice that way.
 
 **Test.** `TestAClusterClientThatLeavesHearsOfEveryWriteThatMayHaveRun`.

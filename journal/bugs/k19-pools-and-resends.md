@@ -18,6 +18,8 @@ No deadline closes that, since the client may leave at any moment after the atte
 
 A second reader checked these arguments, and found no gap for the pool, the resent `INCR` or a lost hang-up. For a hang-up that has arrived behind much input, the limit is how far the node reads ahead, which is a choice.
 
+A connection is also lost when its node stops between two pieces of a pipeline, and when ioredis leaves a node that is cut off or paused, and gets no reply within its 2 s.
+
 Plain reads, `AFTER` or a token avoid the first, and `CS.INCRBY` with an `ID` the second.
 
 `TestAReadOnlyPoolOverTwoNodesDoesNotGoBackwards`, `TestAResentIncrementCountsOnce` and `TestAWriteWhoseHangUpWasLostDoesNotRun` are expected to fail.

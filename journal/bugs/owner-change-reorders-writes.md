@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** The client renewed its map between the two. The first write waited at the old owner behind a commit, and the second started at once on the new one. Order is kept only within a connection.
 
+The same happens when ioredis sends commands again. A lone read that gets `MOVED` can be passed by a later write, and after a closed connection one key's commands go to different nodes.
+
 **Tried.** A build held a connection's first write to each shard for 400 ms. No key of 28,000 then ended at `first`. It was not kept. A node cannot tell when a client will take a new map, so every
 connection pays for each shard, and so do the commands behind that write. And no length is enough, since the old owner may be paused, or have seconds of that client's commands in hand.
 

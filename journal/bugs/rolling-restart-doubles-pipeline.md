@@ -8,13 +8,13 @@ Status: fixed.
 
 **Cause.** The node answered the commands of one read, and closed with the rest of the pipeline in its socket. redis-py then sent all of it again.
 
-**Fix.** If a connection of redis-py or go-redis has just written, a closing node takes in its input until it pauses for 0.1 s, and answers that. All eight counters were then exact.
+**Fix.** If a connection of redis-py or go-redis has just written and has input unanswered, a closing node takes in its input until it pauses for 0.1 s, and answers that. All eight counters were then exact.
 
 Once one of its writes is refused, so are the reads behind it. Across regions those used to take until the node closed the socket, with the same result.
 
-The first version did this for every client, and gave ioredis's callers errors for commands that it would have sent again exactly once. It also waited only 1 ms for the next piece, which was too short for a Python program with threads.
+The first version did this for every client, and gave ioredis's callers errors for commands that it would have sent again exactly once. The second also waited when all input was answered. It then took the client's next pipeline, and refused that half-way.
 
 **Cost.** Such a connection closes 0.15 s later or more. Writes that cannot start within a second of the signal get `UNAVAILABLE`, where the client used to send them again.
-A library that gives no name, such as redis-py 4, is closed as before.
+A library that gives no name, such as redis-py 4, is closed as before. So is a pipeline whose pieces so far are all answered, as can happen with Python's threads. Those are [still sent again](k19-pools-and-resends.md).
 
-**Tests.** `TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain`, `TestAClosingServerWaitsForThePipelinesNextPiece` and `TestAStoppingServerSpendsNoTimeOnTheReadsBehindARefusedWrite`.
+**Tests.** `TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain`, `TestAClosingServerWaitsOnlyForAPipelineThatIsUnanswered` and `TestAStoppingServerSpendsNoTimeOnTheReadsBehindARefusedWrite`.
