@@ -103,6 +103,7 @@ func (c *conn) serve() {
 		c.shared.end()
 		c.endBatch()
 		c.endDismissal()
+		c.makeLastCall()
 		c.unload()
 		c.flush()
 		c.shrink()

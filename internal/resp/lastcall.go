@@ -14,17 +14,18 @@ type lastCall struct {
 	end  offset
 }
 
+// makeLastCall comes before a batch's last replies leave, so no input is yet in answer to them.
+func (c *conn) makeLastCall() {
+	if !c.done && !c.lastCall.made && c.server.closing.Load() {
+		c.lastCall = lastCall{made: true, end: c.pipelineEnd()}
+	}
+}
+
 // nextBatch waits for commands, and reports whether there are any to run.
 func (c *conn) nextBatch() bool {
-	s, closing := &c.stream, &c.server.closing
-	if !closing.Load() {
-		err := c.awaitBatch()
-		if lostInput := s.buf == nil; err == nil || lostInput || !closing.Load() {
-			return err == nil
-		}
-	}
-	if !c.lastCall.made {
-		c.lastCall = lastCall{made: true, end: c.pipelineEnd()}
+	s := &c.stream
+	if !c.server.closing.Load() {
+		return c.awaitBatch() == nil
 	}
 	if s.cursor()+offset(len(s.unread())) >= c.lastCall.end {
 		return false
