@@ -110,7 +110,13 @@ func (c *Cluster) get(ctx context.Context, id shard.ID, keys ...[]byte) ([]shard
 func (c *Cluster) ask(ctx context.Context, req *wire.Request) route.Result {
 	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
 	defer cancel()
-	return c.router.Do(ctx, req, route.Plan{})
+	for {
+		result := c.router.Do(ctx, req, route.Plan{})
+		// The router itself sheds reads that queue for one shard.
+		if result.Err == nil || result.Err.Code != wire.Overloaded || clock.Sleep(ctx, retryPause) != nil {
+			return result
+		}
+	}
 }
 
 func (c *Cluster) readFrom(ctx context.Context, node shard.NodeID, id shard.ID, floor shard.Position, sink rowSink) (shard.Point, error) {
