@@ -124,15 +124,20 @@ func TestAKilledStepLeavesNoOldAuthorityInForce(t *testing.T) {
 	}
 }
 
-func TestAClientsFolderThatCannotBeWrittenHoldsUpNoRevocation(t *testing.T) {
+func TestAClientsFolderThatCannotBeWrittenHoldsUpNoOtherToken(t *testing.T) {
 	m := newMaster(t)
 	must(t, m.AddToken("app", ReadWrite))
 	trust := filepath.Join(m.Client("app"), TrustFile)
 	must(t, os.Remove(trust))
 	must(t, os.MkdirAll(filepath.Join(trust, "in-the-way"), 0o700))
-	if m.RevokeToken("read-only") == nil {
-		t.Error("the folder was not reported")
+	must(t, m.RevokeToken("read-only"))
+	must(t, m.AddToken("web", ReadWrite))
+	_, err := os.Stat(filepath.Join(m.Client("web"), TrustFile))
+	must(t, err)
+	if m.Renew() == nil {
+		t.Error("a renewal did not report the folder")
 	}
+	must(t, m.RevokeToken("web"))
 	must(t, m.RevokeToken("app"))
 	grants, err := m.Tokens()
 	if must(t, err); len(grants) != 2 {

@@ -87,8 +87,7 @@ func (m Master) fill() error {
 	return errors.Join(m.Renew(), syncDir(m.path(clientsDir)), syncDir(string(m)))
 }
 
-// edit runs change with the newest authority, while no other edit runs. Then it
-// brings every folder's TrustFile up to date.
+// edit runs change with the newest authority, while no other edit runs.
 func (m Master) edit(change func(newest tls.Certificate) error) error {
 	lock, err := os.Open(m.path(authorityDir))
 	if err != nil {
@@ -102,19 +101,20 @@ func (m Master) edit(change func(newest tls.Certificate) error) error {
 	if err != nil {
 		return err
 	}
-	if err := change(newest); err != nil {
-		return err
-	}
-	return m.spreadTrust()
+	return change(newest)
 }
 
-// editCertificates is edit for a step that builds on the last. A token's edit does not, and no client's folder may hold up a revocation.
+// editCertificates is edit for a step that builds on the last, and brings every folder's TrustFile up to date.
+// A token's edit touches no other client's folder, so none can hold it up.
 func (m Master) editCertificates(change func(newest tls.Certificate) error) error {
 	return m.edit(func(newest tls.Certificate) error {
 		if err := m.repair(newest); err != nil {
 			return err
 		}
-		return change(newest)
+		if err := change(newest); err != nil {
+			return err
+		}
+		return m.spreadTrust()
 	})
 }
 
@@ -143,14 +143,6 @@ func loadPair(path string) (tls.Certificate, error) {
 }
 
 func (m Master) spreadTrust() error {
-	newest, err := m.newest()
-	if err != nil {
-		return err
-	}
-	previous, err := os.ReadFile(m.path(authorityDir, previousFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
 	grants, err := m.Tokens()
 	if err != nil {
 		return err
@@ -161,6 +153,18 @@ func (m Master) spreadTrust() error {
 		if _, err := os.Stat(m.Client(g.Name)); err == nil && namePattern.MatchString(g.Name) {
 			dirs = append(dirs, m.Client(g.Name))
 		}
+	}
+	return m.writeTrust(dirs...)
+}
+
+func (m Master) writeTrust(dirs ...string) error {
+	newest, err := m.newest()
+	if err != nil {
+		return err
+	}
+	previous, err := os.ReadFile(m.path(authorityDir, previousFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	for _, dir := range dirs {
 		if err := writeSecret(filepath.Join(dir, TrustFile), append(encodeCertificate(newest), previous...)); err != nil {
@@ -201,6 +205,9 @@ func (m Master) AddToken(name string, access Access) error {
 	return m.editTokens(name, func(grants []Grant, at int) ([]Grant, error) {
 		if at >= 0 {
 			return nil, fmt.Errorf("there is a token named %s already", name)
+		}
+		if err := m.writeTrust(m.Client(name)); err != nil {
+			return nil, err
 		}
 		token := newToken()
 		return append(grants, Grant{name, access, hashOf(token)}), writeSecret(filepath.Join(m.Client(name), TokenFile), []byte(token+"\n"))

@@ -8,8 +8,9 @@ Status: fixed.
 
 **Cause.** Every edit first rewrote the trust files in all clients' folders.
 
-**Fix.** Only the `cert` steps do that first, since only they build on the step before. A revocation changes the list, and then reports a folder that it cannot write.
+**Fix.** Only the `cert` steps do that, since only they change what is trusted. A token's edit writes its own folder and the list.
+At first it still rewrote the others afterwards, and so [failed half-way](token-edit-fails-half-done.md).
 
 **Cost.** None.
 
-**Test.** `TestAClientsFolderThatCannotBeWrittenHoldsUpNoRevocation`.
+**Test.** `TestAClientsFolderThatCannotBeWrittenHoldsUpNoOtherToken`.
