@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A copy that no parent has fed since its last snapshot takes the next from a possible parent.
 
-**Cost.** Such a head takes two snapshots, and the second crosses regions.
+**Cost.** Such a head takes two snapshots, and the second crosses regions. In one run of the tester's script on a busy machine it took three, two of them from its neighbour, and served after 9 s. That was not traced.
 
 **Test.** `TestT5AHeadWhoseSnapshotLeadsNowhereTakesTheNextFromItsSource`.
