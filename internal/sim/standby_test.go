@@ -119,3 +119,18 @@ func TestT8AStandbyFeedsAtOnceAfterASlowFailover(t *testing.T) {
 		})
 	}
 }
+
+// Each shard lacks few entries, but their sum is a backlog.
+func TestT8ShardsShareWhatAFarStandbySendsAfterAFailover(t *testing.T) {
+	tell(t, `
+		cluster nodes=12 regions=4 shards=16
+		uplink a,b,c 1
+		load 100ms 1200
+		isolate eu-central
+		kill a
+		advance 3s
+		mend
+		advance 10s
+		expect eu-central.imported<2
+	`)
+}

@@ -154,7 +154,7 @@ func (b *Branch) outOfReach() bool {
 // A slow change of the sync set leaves a gap between two proofs, and no backlog.
 func (b *Branch) onlyMissedAChange() bool {
 	own := b.copy.Committed()
-	return own.Epoch < b.copy.Config().Epoch && b.standby.told.position <= own.Position+liveGap
+	return own.Epoch < b.copy.Config().Epoch && b.standby.told.position <= own.Position+b.liveGapFor(b.standby.source.peer)
 }
 
 // reviewOwed pulls from the standby of each parent that is late. It returns when it must next

@@ -13,7 +13,7 @@ Status: fixed.
 - A primary that could only ping was replaced after 2.7 s. It was also its region's head. Its children's standbys then had proofs that were 2.7 s newer than their own, which counted as a backlog, and
   a backlog comes from the parent alone. They lacked seven entries. So each rank waited over a second to leave its parent, one after the other.
 
-**Fix.** Only the answered ping's own delay prolongs the spell. A copy that has no entry of the current epoch, and lacks at most 256, takes them from its standby however old its proof is.
+**Fix.** Only the answered ping's own delay prolongs the spell. A copy that has no entry of the current epoch, and lacks at most 256, takes them from its standby however old its proof is. Across regions a node's shards [share those 256](far-standby-repeats-every-shard.md), so with many shards a region that has lost its head's feed still waits for its ranks.
 
 **Cost.** If a sync set changes while a follower is cut off for 1 to 5 s, up to 256 entries of that shard can reach it twice. Members that really are busy, or were just stopped, still wait up to 5 s for each other.
 
