@@ -71,11 +71,22 @@ type obstruction struct {
 	dropped []string // The kinds of message that are lost. Feed@2 means only those of shard 2.
 }
 
-// uplink is one queue that all of a node's frames to other regions share.
-type uplink struct {
-	nearToo  bool          // So do those within its region.
+// bottleneck is a queue that the frames of several links share.
+type bottleneck struct {
 	byteTime time.Duration // Zero for no such queue.
 	freeAt   moment
+}
+
+// pass returns when a frame that comes now has left the queue.
+func (b *bottleneck) pass(now moment, frame []byte) moment {
+	b.freeAt = max(b.freeAt, now).add(time.Duration(len(frame)) * b.byteTime)
+	return b.freeAt
+}
+
+// uplink is one queue that all of a node's frames to other regions share.
+type uplink struct {
+	bottleneck
+	nearToo bool // So do those within its region.
 }
 
 type lane struct {
@@ -202,8 +213,10 @@ func (w *network) carry(l *link, lane *lane, frame []byte) {
 	c := w.cluster
 	lane.freeAt = max(lane.freeAt, c.now).add(time.Duration(len(frame)) * byteTime)
 	if up := &l.from.uplink; up.byteTime > 0 && (up.nearToo || l.from.Region != l.to.Region) {
-		up.freeAt = max(up.freeAt, c.now).add(time.Duration(len(frame)) * up.byteTime)
-		lane.freeAt = max(lane.freeAt, up.freeAt)
+		lane.freeAt = max(lane.freeAt, up.pass(c.now, frame))
+	}
+	if in := l.to.inlet; in != nil && l.from.Region != l.to.Region {
+		lane.freeAt = max(lane.freeAt, in.pass(c.now, frame))
 	}
 	at := lane.freeAt.add(l.delay + l.extra + c.upTo(l.delay/50+w.weather.jitter))
 	if l.extra > 0 {

@@ -26,6 +26,7 @@ type node struct {
 
 	starvedFor time.Duration // The longest that it waits for a processor after a step.
 	uplink     uplink
+	inlet      *bottleneck // For frames from other regions. Several nodes may share it.
 }
 
 func newNode(c *cluster, place placement.Node) *node {

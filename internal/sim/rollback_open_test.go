@@ -77,6 +77,17 @@ func TestP5NeedsOnlyOneMemberAndTwoFollowers(t *testing.T) {
 	`)
 }
 
+func TestP5OutlastsFourHungDisksOfSix(t *testing.T) {
+	tellOfBug(t, "k39-lone-member", `
+		cluster nodes=6
+		load 50ms
+		fsync a,b,f1,f2 1h
+		advance 11s
+	`, `
+		expect gap<10s
+	`)
+}
+
 func TestP5OutlastsTwoMembersThatDieAsTheStoreRestarts(t *testing.T) {
 	tellOfBug(t, "k39-lone-member", `
 		cluster

@@ -92,6 +92,12 @@ var commands = map[string]func(s *story, args []string){
 			n.uplink.byteTime, n.uplink.nearToo = time.Microsecond/time.Duration(s.number(args[1])), slices.Contains(args, "all")
 		}
 	},
+	"inlet": func(s *story, args []string) {
+		shared := &bottleneck{byteTime: time.Microsecond / time.Duration(s.number(args[1]))}
+		for _, n := range s.named(args[0]) {
+			n.inlet = shared
+		}
+	},
 	"stormy": func(s *story, _ []string) {
 		s.network.weather = weather{loss: 0.05, duplicates: 0.2, strays: 0.2, strayFor: 100 * time.Millisecond}
 	},

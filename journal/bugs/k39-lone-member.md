@@ -16,4 +16,6 @@ Or, with Raft as it is, all members could show that they are still in the term o
 
 A second reader checked this argument. It proves that some wait is forced while a store may go back, but not these two. The first comes even if the store has never restarted, and is the price of a shorter wait after a restart. The second is forced only where most control members may have gone back, so the idea above remains untried.
 
+A witness must save the intent, so one whose disk hangs counts as down. The tester of the protocol's fixes showed that with four hung disks of six. In the simulator `status` gives the same reason, and `TestP5OutlastsFourHungDisksOfSix` shows the wait.
+
 `TestP5NeedsOnlyOneMemberAndTwoFollowers` and `TestP5OutlastsTwoMembersThatDieAsTheStoreRestarts` show it. `TestS10ALoneMemberWaitsForHalfOfTheNodes` and `TestAnOperatorVouchesForNodesThatAreGone` check what `status` says.
