@@ -23,9 +23,15 @@ func (c *conn) makeLastCall() {
 
 // nextBatch waits for commands, and reports whether there are any to run.
 func (c *conn) nextBatch() bool {
-	s := &c.stream
-	if !c.server.closing.Load() {
-		return c.awaitBatch() == nil
+	s, closing := &c.stream, &c.server.closing
+	if !closing.Load() {
+		err := c.awaitBatch()
+		if lostInput := s.buf == nil; err == nil || lostInput || !closing.Load() {
+			return err == nil
+		}
+	}
+	if len(s.unread()) > 0 { // Part of a command is unanswered input too.
+		c.makeLastCall()
 	}
 	if s.cursor()+offset(len(s.unread())) >= c.lastCall.end {
 		return false

@@ -33,6 +33,28 @@ func TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain(t *testing.
 	}
 }
 
+func TestAClosingServerTakesTheRestOfACommandOnlyIfItHasBegun(t *testing.T) {
+	t.Parallel()
+	const command = "INCR a\r\n"
+	for _, begun := range []string{"INC", ""} {
+		u := newUnserved(t, Options{})
+		node := u.accept()
+		node.library = redisPy
+		u.send(command + begun)
+		eventually(t, "the beginning has come", func() bool { return link.Prompt(u.socket) == len(command+begun) })
+		if !node.nextBatch() {
+			t.Fatal("the beginning was not read")
+		}
+		node.stream.start, node.login.writing = len(command), true
+		u.send(command[len(begun):])
+		eventually(t, "the rest has come", func() bool { return link.Prompt(u.socket) > 0 })
+		u.server.closing.Store(true)
+		if taken := node.nextBatch(); taken != (begun != "") {
+			t.Errorf("with %q in hand, the rest was taken: %v", begun, taken)
+		}
+	}
+}
+
 // A program with several threads pauses between the pieces of a pipeline.
 func TestAClosingServerWaitsOnlyForAPipelineThatIsUnanswered(t *testing.T) {
 	t.Parallel()

@@ -13,8 +13,9 @@ Status: fixed.
 Once one of its writes is refused, so are the reads behind it. Across regions those used to take until the node closed the socket, with the same result.
 
 The first version did this for every client, and gave ioredis's callers errors for commands that it would have sent again exactly once. The second also waited when all input was answered. It then took the client's next pipeline, and refused that half-way.
+The third did not wait if the signal came in the middle of a command, as the tester of that version showed with large values on a slow link.
 
 **Cost.** Such a connection closes 0.15 s later or more. Writes that cannot start within a second of the signal get `UNAVAILABLE`, where the client used to send them again.
 A library that gives no name, such as redis-py 4, is closed as before. So is a pipeline whose pieces so far are all answered, as can happen with Python's threads. Those are [still sent again](k19-pools-and-resends.md).
 
-**Tests.** `TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain`, `TestAClosingServerWaitsOnlyForAPipelineThatIsUnanswered` and `TestAStoppingServerSpendsNoTimeOnTheReadsBehindARefusedWrite`.
+**Tests.** `TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain`, `TestAClosingServerTakesTheRestOfACommandOnlyIfItHasBegun`, `TestAClosingServerWaitsOnlyForAPipelineThatIsUnanswered` and `TestAStoppingServerSpendsNoTimeOnTheReadsBehindARefusedWrite`.
