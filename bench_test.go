@@ -11,8 +11,8 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/cascade-kv/cascade"
-	"github.com/cascade-kv/cascade/internal/devcluster"
-	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade"
-	"github.com/cascade-kv/cascade/internal/devcluster"
-	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 )
 
 func connect(t *testing.T, addr string) *cascade.Client {

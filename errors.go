@@ -1,7 +1,7 @@
 package cascade
 
 import (
-	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 

@@ -8,7 +8,7 @@ import (
 
 func TestClientImportsNeitherEtcdNorPebble(t *testing.T) {
 	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".").CombinedOutput()
-	if err != nil || !strings.Contains(string(out), "internal/route") {
+	if err != nil || !strings.Contains(string(out), "internal/net/route") {
 		t.Fatalf("go list: %v\n%s", err, out)
 	}
 	for dependency := range strings.FieldsSeq(string(out)) {

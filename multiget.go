@@ -6,7 +6,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade"
-	"github.com/cascade-kv/cascade/internal/auth"
-	"github.com/cascade-kv/cascade/internal/devcluster"
-	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 

@@ -3,7 +3,7 @@ package cascade
 import (
 	"sync/atomic"
 
-	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/net/route"
 )
 
 // Session remembers the highest position that it has read or written in each

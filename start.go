@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/clock"
-	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 

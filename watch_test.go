@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/route"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 

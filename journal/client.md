@@ -1,6 +1,6 @@
 # Coalescing and hedging in the client
 
-All figures come from the benchmarks in `internal/route`, against fake nodes that answer at once over
+All figures come from the benchmarks in `internal/net/route`, against fake nodes that answer at once over
 loopback, on a shared 32-vCPU AMD EPYC VM. They show the client's part only.
 
 ## When should a read wait for company?

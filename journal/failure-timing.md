@@ -40,7 +40,7 @@ and often never caught up. These runs, at `2a4eb67` with a million keys, were pi
 Unpinned, the generator fell behind by up to 126 s. That delay is part of every write gap and latency below, but not of lag,
 bytes or the time to repair a sync set.
 
-At commit `a89c151`: `cascade bench --slice --keys 100000 --fault NAME --faults N`, with `--wan internal/wan/regions.json` for six
+At commit `a89c151`: `cascade bench --slice --keys 100000 --fault NAME --faults N`, with `--wan deploy/regions.json` for six
 regions, `--fanout 3` for one, and `--fault-hold 1s` for the first three rows.
 
 | Fault | Regions | N | Worst send delay | Write gap, median and worst | Other figures, at worst |

@@ -17,7 +17,7 @@ measured only with emulated loss. A second feed would cost about the same bytes,
 
 Each design had a cluster of its own: 19 nodes and 86 shards on six VMs of 2 to 4 cores, one a region, with TLS.
 The primary and one secondary were in us-east, and the other in us-west. The network dropped and delayed real
-packets, with an MTU of 1,500 and the round trips of `internal/wan/regions.json`. The kernel (Linux 7.3) has BBR,
+packets, with an MTU of 1,500 and the round trips of `deploy/regions.json`. The kernel (Linux 7.3) has BBR,
 and it is the default there. The load came from a seventh VM, at us-east's distances but with no loss, so that the
 lag probes lost nothing themselves.
 

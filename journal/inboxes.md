@@ -37,7 +37,7 @@ So what remains of lag p99 is time spent waiting for a core, and not inside a no
 ## A scan read a block from every level
 
 Pebble's Bloom filters serve whole keys. One on a prefix would need a new comparer, which old files do not have, and it would not serve a backward scan.
-A block property needs neither. `go test ./internal/state -run - -bench UncachedScan -cpu 2 -benchtime 100000x`, in two sets of three:
+A block property needs neither. `go test ./internal/storage/state -run - -bench UncachedScan -cpu 2 -benchtime 100000x`, in two sets of three:
 
 | Filter of tags | µs for a page from the files | Scans' share of a node, one profile |
 |---|---|---|

@@ -6,7 +6,7 @@ A node runs its protocol in steps under one lock, and a step looked rows up wher
 device, one delete of 1,000 rows kept a primary silent for seconds, and it was deposed. Its successor got the repeat, and went the same way.
 
 To reproduce that without 86 GB, the fault file got a rule that delays each random read of the state's files. The benchmarks are in
-`internal/node/large_test.go`. The machine had 32 vCPUs and a load of 25 to 70, and each figure is one run. Trust the counts more than the times.
+`internal/server/node/large_test.go`. The machine had 32 vCPUs and a load of 25 to 70, and each figure is one run. Trust the counts more than the times.
 "Other" is the longest put and get of another client, and "epochs" counts changes of a sync set in 4 shards.
 
 | Job, with 1 ms a read | Before | After |

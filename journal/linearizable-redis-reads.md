@@ -22,7 +22,7 @@ the pipeline `GET pointer`, `GET value` must not show the new pointer with the o
 An absent row has no version. Treating it as changed whenever its shard has moved would make a cache's misses cost a round each, so the
 node looks in the end of the log for a deletion.
 
-Milliseconds for one pipeline on a follower of five nodes with 16 shards, from `go test -run - -bench PipelinedReads ./internal/resp`
+Milliseconds for one pipeline on a follower of five nodes with 16 shards, from `go test -run - -bench PipelinedReads ./internal/server/resp`
 at `ce22177`. It is one run, on a 32-vCPU AMD EPYC VM with a load average near 50. In brackets, another connection writes the same keys.
 
 | Reads in the pipeline | 1 | 32 | 256 |

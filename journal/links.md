@@ -10,7 +10,7 @@ rate a process sleeps between frames, so the cost is in waking threads and not i
 CPU for one 5 KB frame at 250 a second, between two processes on loopback of a shared 32-vCPU VM. Three
 runs of 2,000 frames, with other load on the machine. The sender's figure leaves out its pacing timer.
 
-    go test ./internal/link -run '^$' -bench FrameCost -benchtime 2000x
+    go test ./internal/net/link -run '^$' -bench FrameCost -benchtime 2000x
 
 | Option | Sender, µs | Receiver, µs |
 |---|---|---|

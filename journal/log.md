@@ -24,7 +24,7 @@ segment. `docs/storage.md` says what that leaves undetected.
 
 ## The kind of file
 
-`go test ./internal/wal -bench FileLayouts -benchtime 3000x -count 3`: a 4 KiB write and its
+`go test ./internal/storage/wal -bench FileLayouts -benchtime 3000x -count 3`: a 4 KiB write and its
 fdatasync. A 32-core EPYC VM, ext4 on a virtual disk, shared with other work. Range of three runs.
 
 | File | p50, µs | p99, µs |

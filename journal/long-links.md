@@ -12,11 +12,11 @@ A lane is `stripes x copies` connections. Frames take turns among the stripes an
 connection of their stripe. The receiver keeps the first copy and restores the order.
 
 Each cell is p50 / p99 / p99.9 in ms beyond the one-way delay. Delay and loss are **emulated** by
-`internal/wan`, with 2 ms of jitter. One run a cell, on a shared 32-vCPU VM: 10 s without loss, 90 s at
+`internal/net/wan`, with 2 ms of jitter. One run a cell, on a shared 32-vCPU VM: 10 s without loss, 90 s at
 0.1%, 30 s at 1%. A 90 s run holds only a handful of double losses, so its p99.9 is rough. The last column
 ran later on a quieter machine, which is worth up to 5 ms in the tails (compare the 0% rows).
 
-    go test ./internal/link -run '^$' -bench 'LongLink/5000B/250Hz/215ms/0.1pct' -benchtime 90x
+    go test ./internal/net/link -run '^$' -bench 'LongLink/5000B/250Hz/215ms/0.1pct' -benchtime 90x
 
 | Frames | RTT ms | Loss | 1x1 | 8x1 | 4x2 | 8x2 | 4x3 | 6x3, large frames twice |
 |---|---|---|---|---|---|---|---|---|

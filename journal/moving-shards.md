@@ -42,7 +42,7 @@ that size, which it makes once a second at rest.
 
 ## What doubling costs
 
-`BenchmarkDoubling` in `internal/bench/drill`, from 21 nodes to 42 on 18 cores, with other work on the machine and its
+`BenchmarkDoubling` in `internal/lab/bench/drill`, from 21 nodes to 42 on 18 cores, with other work on the machine and its
 disk. One run each. Figures are p99 in ms, before and during the moves.
 
 | Build | Disk | Reads | Writes | Failed |

@@ -29,7 +29,7 @@ region, no two on one host, and no host has more than three seats and heads toge
 ## Grouped or scattered
 
 Commit 213d002 gives every shard 63 nodes of its own, drawn at random with the same number in each region. The first rows come from
-the simulator, which runs the production protocol: `go test ./internal/sim -run - -bench 'Fleet|Scattered|Balance' -benchtime 1x`, one
+the simulator, which runs the production protocol: `go test ./internal/lab/sim -run - -bench 'Fleet|Scattered|Balance' -benchtime 1x`, one
 seed, six regions, 49 writes/s a shard. The scattered fleet of 3,000 was not simulated, since 630 nodes took five minutes.
 
 | 630 nodes, 860 shards | Grouped | Scattered |

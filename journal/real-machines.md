@@ -20,7 +20,7 @@ So the missing fsync showed as an outage with a clear reason, and not as a wrong
 
 Commit c518e3f, with TLS: 63 nodes and 86 shards on 18 VMs of 3 cores, three a region, and five control members on VMs of
 their own. There were three sync sets, so that a fault at random would often hit a member. The MTU was 1,500, the round trips
-were those of `internal/wan/regions.json`, and every machine lost 0.1% of what it sent. The links of us-east and us-west lost
+were those of `deploy/regions.json`, and every machine lost 0.1% of what it sent. The links of us-east and us-west lost
 another 0.1% for 12 minutes and another 1% for 10, because [the comparison of feeds](feeds.md) shared the network. Traffic
 went through tunnels that use the VMs' own cores, so no figure here is a measure of speed.
 
@@ -153,7 +153,7 @@ The rest of each gap lay before the processes were started, and in the clients. 
 
 Loopback hides all of this, so two scratch builds put the store in ap-southeast and added a second to the opening of the state. Each ran once, at the same time as the other:
 
-    cascade verify --scenario NAME --wan internal/wan/regions.json --secure --nodes 12 --regions 6 --clients 4 --duration 60s --seed 1
+    cascade verify --scenario NAME --wan deploy/regions.json --secure --nodes 12 --regions 6 --clients 4 --duration 60s --seed 1
 
 | Scenario | Longest gap at 3676680 | With these changes |
 |---|---|---|

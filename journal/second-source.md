@@ -23,7 +23,7 @@ The limits were half more bytes between regions, and a tenth more follower CPU.
 **None of these figures is from separate machines**, since none could be had. Lag and traffic come from the simulator, which has no
 packet loss here, no handshakes, no copies on long links and no shortage of CPU.
 
-    go test ./internal/sim -run '^$' -bench OneMachinesFault -benchtime 1x
+    go test ./internal/lab/sim -run '^$' -bench OneMachinesFault -benchtime 1x
 
 It runs 63 nodes on 24 machines in six regions, with two shards and 625 KB/s of writes, and one seed. The fault hits a whole machine.
 Cells give the p99 and the worst excess lag in ms, over the fault's first 8 s, for one region's followers on the other machines.

@@ -8,12 +8,12 @@ a new goroutine and ordinary system calls, and was read one record at a time.
 
 Now `tls.Conn` only seals and opens records in memory, and the plain socket moves them. If the socket
 takes part of a sealed chunk, the ciphertext is kept and the write reports nothing taken; the goroutine
-that drains the backlog finishes it. The stock version is `internal/link/secure.go` in 93e35de.
+that drains the backlog finishes it. The stock version is `internal/net/link/secure.go` in 93e35de.
 
 Measured on a shared 32-vCPU VM whose load average was 20 to 50, three runs each, taking turns.
 
     cascade bench [--secure] --nodes 15 --shards 86 --writes 4200 --reads 75000 --keys 50000 --duration 10s
-    go test ./internal/link -run '^$' -bench FrameCost -benchtime 1500x
+    go test ./internal/net/link -run '^$' -bench FrameCost -benchtime 1500x
 
 | | Cores, all 15 nodes | Receiver, µs a 5 KB frame | Sender, µs |
 |---|---|---|---|

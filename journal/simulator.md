@@ -1,7 +1,7 @@
 # The simulator, and whether its tests have teeth
 
 The protocol's dangerous moments are a few milliseconds wide: a swap in flight, an fsync that ends after a fence.
-Real processes meet them rarely and cannot repeat them, so `internal/sim` runs the production state machines under
+Real processes meet them rarely and cannot repeat them, so `internal/lab/sim` runs the production state machines under
 one seed. `docs/testing.md` says how to use it.
 
 ## Choices
@@ -18,7 +18,7 @@ configs and 3,805 operator recoveries, in 240 s on 12 cores of an AMD EPYC.
 
 ## Bugs found in the protocol's code
 
-Each has a story in `internal/sim/regression_test.go`.
+Each has a story in `internal/lab/sim/regression_test.go`.
 
 | Commit | Bug | Found by |
 |---|---|---|

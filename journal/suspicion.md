@@ -2,7 +2,7 @@
 
 Fixed timeouts of a few hundred milliseconds repair a fault quickly. They also blamed healthy nodes in several ways, and
 each repair is work for a cluster that may be short of processor time already. Every case below has a story in
-`internal/sim/suspicion_test.go`, `hearing_test.go` or `together_test.go` that fails without its change.
+`internal/lab/sim/suspicion_test.go`, `hearing_test.go` or `together_test.go` that fails without its change.
 
 ## Starved machines
 

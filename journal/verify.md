@@ -8,7 +8,7 @@ may lawfully be stale, so linearizability alone says little about them. Some wri
 ## Options
 
 Measured on a shared 32-vCPU AMD EPYC machine, one run each, on histories of a correct model store
-(`lawful` in `internal/verify/check/model_test.go`). Spread is how far a call reaches to either side of the
+(`lawful` in `internal/lab/verify/check/model_test.go`). Spread is how far a call reaches to either side of the
 moment at which it takes effect.
 
 **Porcupine on each whole key, from values and times alone.** The hottest key of a 100,000-operation history

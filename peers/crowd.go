@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/cascade-kv/cascade"
-	"github.com/cascade-kv/cascade/internal/bench"
+	"github.com/cascade-kv/cascade/internal/lab/bench"
 )
 
 const (

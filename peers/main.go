@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/bench"
+	"github.com/cascade-kv/cascade/internal/lab/bench"
 )
 
 // The cases.

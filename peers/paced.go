@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/pace"
+	"github.com/cascade-kv/cascade/internal/protocol/pace"
 )
 
 const maxPacedBytes = 64 << 20

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/bench"
-	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/bench"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 )
 
 // fakeCluster is one map, whose writes become readable after a delay.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cascade-kv/cascade/internal/bench"
+	"github.com/cascade-kv/cascade/internal/lab/bench"
 )
 
 // figure names a number that a run yields.

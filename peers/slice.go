@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/bench"
+	"github.com/cascade-kv/cascade/internal/lab/bench"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/bench"
-	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/bench"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 )
 
 // The systems.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/bench"
+	"github.com/cascade-kv/cascade/internal/lab/bench"
 )
 
 const (

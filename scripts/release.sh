@@ -16,7 +16,7 @@ name=cascade-$version-$(go env GOOS)-$(go env GOARCH)
 
 mkdir "$stage/$name"
 mv "$stage/cascade" "$stage/$name"
-cp -R docs deploy internal/wan/regions.json "$stage/$name"
+cp -R docs deploy deploy/regions.json "$stage/$name"
 find . -maxdepth 1 \( -name 'README*' -o -name 'LICENSE*' \) -exec cp {} "$stage/$name" \;
 tar -C "$stage" -czf "$out/$name.tar.gz" "$name"
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/backup"
+	"github.com/cascade-kv/cascade/internal/admin/backup"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/auth"
-	"github.com/cascade-kv/cascade/internal/bench"
-	"github.com/cascade-kv/cascade/internal/bench/drill"
-	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/bench"
+	"github.com/cascade-kv/cascade/internal/lab/bench/drill"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/net/auth"
 )
 
 // maxDrawnSeed keeps a seed exact in any program that reads the JSON.
@@ -54,7 +54,7 @@ than overwrite one that another program wrote.
 It exits with 0 if every answer was right and nearly every request succeeded.
 Whether the load was also held, within the limits on speed, is in the report.`,
 		Example: `  cascade bench
-  cascade bench --slice --duration 60s --wan internal/wan/regions.json
+  cascade bench --slice --duration 60s --wan deploy/regions.json
   cascade bench --slice --workload murmur --clients 2000 --warmup 10s
   cascade bench --followers 0 --writers 256
   cascade bench --fault kill-primary --faults 30`,

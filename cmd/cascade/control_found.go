@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/control"
+	"github.com/cascade-kv/cascade/internal/cluster/control"
 )
 
 func newFoundCommand() *cobra.Command {

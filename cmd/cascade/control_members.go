@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/control"
+	"github.com/cascade-kv/cascade/internal/cluster/control"
 )
 
 // memberChange changes the members, given a command's arguments.

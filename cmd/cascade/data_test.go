@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/devcluster"
-	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 )
 
 func TestListingsEscapeWhatIsNotPlainText(t *testing.T) {

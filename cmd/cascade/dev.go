@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/bench"
-	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/bench"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 )
 
 // explainEvery is how long dev waits for readiness before it says why.
@@ -32,7 +32,7 @@ DIR/cluster.json lists each process's pid, addresses and command line. A process
 that dies is not restarted, so that you can try failures. Run again on the same
 folder, dev brings the same cluster back.`,
 		Example: `  cascade dev --demo
-  cascade dev --nodes 63 --shards 86 --wan internal/wan/regions.json`,
+  cascade dev --nodes 63 --shards 86 --wan deploy/regions.json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := settleShape(cmd, &o); err != nil {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade"
-	"github.com/cascade-kv/cascade/internal/devcluster"
-	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 )
 
 // operator runs commands on a secure cluster, with the nodes' credentials.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/devcluster"
-	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 )
 
 func TestServersOutliveTheReaderOfTheirLog(t *testing.T) {

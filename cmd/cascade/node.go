@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/auth"
-	"github.com/cascade-kv/cascade/internal/control"
-	"github.com/cascade-kv/cascade/internal/node"
-	"github.com/cascade-kv/cascade/internal/threads"
+	"github.com/cascade-kv/cascade/internal/cluster/control"
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/server/node"
+	"github.com/cascade-kv/cascade/internal/sys/threads"
 )
 
 const respReadOnlyHelp = "start Redis connections as if they had sent READONLY: quicker reads, safe for a pool aimed at one node; writes still work"

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/survey"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 

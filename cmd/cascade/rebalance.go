@@ -11,12 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/auth"
-	"github.com/cascade-kv/cascade/internal/control"
+	"github.com/cascade-kv/cascade/internal/cluster/control"
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
-	"github.com/cascade-kv/cascade/internal/route"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/survey"
 )
 
 const interruptHelp = `

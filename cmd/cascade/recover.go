@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/auth"
-	"github.com/cascade-kv/cascade/internal/control"
-	"github.com/cascade-kv/cascade/internal/rescue"
+	"github.com/cascade-kv/cascade/internal/admin/rescue"
+	"github.com/cascade-kv/cascade/internal/cluster/control"
+	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 

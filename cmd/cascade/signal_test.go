@@ -4,8 +4,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cascade-kv/cascade/internal/devcluster"
-	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 )
 
 func TestADismissalIsNoSecondSignal(t *testing.T) {

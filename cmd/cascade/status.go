@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
 )
 
 func newStatusCommand() *cobra.Command {

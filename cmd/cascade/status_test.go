@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/devcluster"
-	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/route"
-	"github.com/cascade-kv/cascade/internal/survey"
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/net/route"
 )
 
 func TestASurveyGoesByTheNewestLayout(t *testing.T) {

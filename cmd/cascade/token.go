@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/auth"
+	"github.com/cascade-kv/cascade/internal/net/auth"
 )
 
 // newGroupCommand returns a command that only holds others, and refuses an unknown one.

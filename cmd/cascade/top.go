@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/clock"
-	"github.com/cascade-kv/cascade/internal/dashboard"
+	"github.com/cascade-kv/cascade/internal/server/dashboard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // A node's window lasts at least a second, and it forgets a viewer after thirty.

@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/auth"
-	"github.com/cascade-kv/cascade/internal/control"
-	"github.com/cascade-kv/cascade/internal/devcluster"
+	"github.com/cascade-kv/cascade/internal/cluster/control"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/net/auth"
 )
 
 func newUpCommand() *cobra.Command {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/verify"
-	"github.com/cascade-kv/cascade/internal/verify/check"
-	"github.com/cascade-kv/cascade/internal/verify/faults"
+	"github.com/cascade-kv/cascade/internal/lab/verify"
+	"github.com/cascade-kv/cascade/internal/lab/verify/check"
+	"github.com/cascade-kv/cascade/internal/lab/verify/faults"
 )
 
 func newVerifyCommand() *cobra.Command {

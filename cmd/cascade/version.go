@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cascade-kv/cascade/internal/version"
+	"github.com/cascade-kv/cascade/internal/sys/version"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/cascade-kv/cascade"
-	"github.com/cascade-kv/cascade/internal/devcluster"
-	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/fault"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
 // caller is one of Ada's devices. It keeps its session token.

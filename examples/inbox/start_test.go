@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade"
-	"github.com/cascade-kv/cascade/internal/devcluster"
-	"github.com/cascade-kv/cascade/internal/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/knownbug"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
 func TestANewInstanceAnswersAtOnce(t *testing.T) {

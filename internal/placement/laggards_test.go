@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/knownbug"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
 func TestANodeThatNeverCatchesUpIsDrained(t *testing.T) {

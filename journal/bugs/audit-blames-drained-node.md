@@ -14,4 +14,4 @@ The tester of the operator's tools later showed it for the old group of a shard 
 
 **Cost.** None.
 
-**Test.** `TestADrainedNodeThatHasFreedItsCopyIsNotSilent` and `TestANodeThatAShardHasLeftIsNotSilent` in `internal/rescue`.
+**Test.** `TestADrainedNodeThatHasFreedItsCopyIsNotSilent` and `TestANodeThatAShardHasLeftIsNotSilent` in `internal/admin/rescue`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A batch that begins with its `ID` is ordered with the rest of a cluster pipeline [only for some libraries](cluster-batch-leaves-its-pipeline.md).
 
-**Test.** The line `COMMAND INFO cs.batch` in `TestScripts` of `internal/resp`.
+**Test.** The line `COMMAND INFO cs.batch` in `TestScripts` of `internal/server/resp`.

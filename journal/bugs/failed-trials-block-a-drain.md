@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAFollowerThatFailedATrialStillTakesASeatThatIsGivenUp` in `internal/sim`.
+**Test.** `TestAFollowerThatFailedATrialStillTakesASeatThatIsGivenUp` in `internal/lab/sim`.

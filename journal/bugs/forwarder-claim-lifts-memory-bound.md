@@ -12,4 +12,4 @@ The same crowd takes the node to 140 MiB.
 
 An open cluster has no certificates, so there a forwarder that is the slowest of the node's clients can be hung up on. It repeats its writes under their ids.
 
-Tests: `TestOnlyAServerIsBelievedToBeAForwarder` and `TestABundlesEarlyPiecesAreCounted`, in `internal/link`.
+Tests: `TestOnlyAServerIsBelievedToBeAForwarder` and `TestABundlesEarlyPiecesAreCounted`, in `internal/net/link`.

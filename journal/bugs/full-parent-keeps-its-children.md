@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Children move even if the pause is brief, and return once the parent has been sound for 5 s.
 
-**Test.** `TestAFollowerThatPausesForRoomSendsItsChildrenAway` in `internal/sim`.
+**Test.** `TestAFollowerThatPausesForRoomSendsItsChildrenAway` in `internal/lab/sim`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The store gets one small call from each node every 2 s, and at most 100 a second from a large fleet. With 3,000 nodes, one node can take 45 s to see a change. Each member calls the roll once a second.
 
-**Test.** `TestNodesLearnThatTheStoreIsFull`, `TestNodesLearnThatMembersCannotCallTheRoll`, and the case "refused" in the tests of the alerts in `internal/survey`.
+**Test.** `TestNodesLearnThatTheStoreIsFull`, `TestNodesLearnThatMembersCannotCallTheRoll`, and the case "refused" in the tests of the alerts in `internal/cluster/survey`.

@@ -14,4 +14,4 @@ Saving the intent during that longer wait was tried first. It only moved the fai
 
 **Cost.** Nodes whose answers are often over 0.3 s late get up to 0.4 s less.
 
-**Test.** `TestJitterAndSlackTogetherKeepToTheBoundOfSlack` in `internal/peer`. The story's longest gap in 500 seeds is now 3.85 s, and its median fell from 3.4 to 3.1 s.
+**Test.** `TestJitterAndSlackTogetherKeepToTheBoundOfSlack` in `internal/protocol/peer`. The story's longest gap in 500 seeds is now 3.85 s, and its median fell from 3.4 to 3.1 s.

@@ -15,4 +15,4 @@ their buffers. A connection now sends what it has before it waits, and the node 
 
 A large read does its first 64 KiB twice, and with the default only six run at once, even while they wait for the device.
 
-Tests: `TestNoCrowdOfConnectionsTakesMemoryUncounted` and `TestASmallFrameGathersLittleBeforeItsTurn` in `internal/node`, and `TestASparingArenaRefusesALargeAnswerWithoutCopyingIt`.
+Tests: `TestNoCrowdOfConnectionsTakesMemoryUncounted` and `TestASmallFrameGathersLittleBeforeItsTurn` in `internal/server/node`, and `TestASparingArenaRefusesALargeAnswerWithoutCopyingIt`.

@@ -12,4 +12,4 @@ healthy clients of a busy node, and would miss the buffers of TLS. A fix needs r
 
 Parking only idle watches was examined too. A watch that first needs a proof, as a connection's first ones do, would still take a goroutine, and so would each one that a write wakes. So the worst case would stay as it is.
 
-Test: `TestAllTheWatchesThatANodeTakesFitInItsMemory` in `internal/node`, which is expected to fail. `TestABurstOfLargePutsStaysWithinMemory` also reports this bug if a node needs the allowance for its connections.
+Test: `TestAllTheWatchesThatANodeTakesFitInItsMemory` in `internal/server/node`, which is expected to fail. `TestABurstOfLargePutsStaysWithinMemory` also reports this bug if a node needs the allowance for its connections.

@@ -15,4 +15,4 @@ page cache before the step would only make the wait rarer. Neither was built.
 A narrower form was examined, in which only feeding and attaching may get "not yet". The log then needs a cache of its own with reading ahead, since the kernel's test for cached pages is missing on some file systems.
 Every repair of a tree would pass through that cache, and thousands of shards could evict each other's entries before they were used. Acknowledgements and takeovers would still wait. It was not built either.
 
-Test: `TestAChildThatCatchesUpFromASlowDeviceDelaysNoStep` in `internal/node`, which is expected to fail.
+Test: `TestAChildThatCatchesUpFromASlowDeviceDelaysNoStep` in `internal/server/node`, which is expected to fail.

@@ -15,4 +15,4 @@ It follows from [needing no list of hosts](../security.md#no-list-of-hosts): a n
 Replacing the authority does withdraw a leaked key, under load. The one name that a node must not sign for is the control store's, and
 `TestNoSpellingLetsANodeSignForTheControlStore` shows that wildcards and capitals do not get around that.
 
-Test: `TestANodesKeyIsGoodOnlyForItsHostAndUntilItIsRenewed` in `internal/auth`, which is expected to fail.
+Test: `TestANodesKeyIsGoodOnlyForItsHostAndUntilItIsRenewed` in `internal/net/auth`, which is expected to fail.

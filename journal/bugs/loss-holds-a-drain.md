@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A node that still loses packets may get its seat back after a minute, and is then replaced again. That wait doubles each time that the same primary gives the seat back, so with two successors it can take twice as many returns to grow.
 
-**Test.** `TestASuccessorThatLosesPacketsHoldsUpNoDrain` in `internal/sim`.
+**Test.** `TestASuccessorThatLosesPacketsHoldsUpNoDrain` in `internal/lab/sim`.

@@ -18,4 +18,4 @@ In five runs in one region, with 10 or 20% lost, the handover came after 7 to 12
 
 **Cost.** Healthy members can still be replaced in those seconds. A primary whose own steps are late as well waits its 40 s.
 
-**Test.** `TestAPrimaryThatLosesPacketsHandsOver` in `internal/sim`, with two more in its file for the other side.
+**Test.** `TestAPrimaryThatLosesPacketsHandsOver` in `internal/lab/sim`, with two more in its file for the other side.

@@ -17,4 +17,4 @@ Status: open.
 **What is left.** No fix was tried. A primary could hand over once a second far member has failed it, and a control leader once its commits are slow. Both rules would also depose healthy ones that are only busy, and need long tests under load.
 Cutting the region off altogether costs 1.6 s.
 
-**Tests.** `TestP5HoldsWhenARegionLosesHalfOfItsPackets` in `internal/sim` shows the first effect, and `TestALeaderWhoseEntriesStallGivesWay` in `internal/control` the second. Both are expected to fail.
+**Tests.** `TestP5HoldsWhenARegionLosesHalfOfItsPackets` in `internal/lab/sim` shows the first effect, and `TestALeaderWhoseEntriesStallGivesWay` in `internal/cluster/control` the second. Both are expected to fail.

@@ -13,4 +13,4 @@ It was then evicted as slow, and a group of three committed on two disks.
 
 **Cost.** A member that does need a snapshot hears so one round trip later.
 
-**Test.** `TestAMemberThatMissesAFrameNeedsNoSnapshotOfWhatItHasSynced` in `internal/sim`.
+**Test.** `TestAMemberThatMissesAFrameNeedsNoSnapshotOfWhatItHasSynced` in `internal/lab/sim`.

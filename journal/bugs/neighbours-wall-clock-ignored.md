@@ -15,4 +15,4 @@ It gave a Redis client a value that was older than asked, by the length of the p
 
 **What is left.** If [all four clocks stay behind](two-machines-paused-together.md), nothing shows the pause.
 
-**Tests.** `TestP4HoldsWhenTwoMachinesArePausedTogether` and `TestP4HoldsWhenANodeIsPausedJustAfterItsNeighbour` in `internal/sim`. It was not tried on real processes.
+**Tests.** `TestP4HoldsWhenTwoMachinesArePausedTogether` and `TestP4HoldsWhenANodeIsPausedJustAfterItsNeighbour` in `internal/lab/sim`. It was not tried on real processes.

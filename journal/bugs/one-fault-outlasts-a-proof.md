@@ -17,4 +17,4 @@ Status: fixed.
 
 **Cost.** If a sync set changes while a follower is cut off for 1 to 5 s, up to 256 entries of that shard can reach it twice. Members that really are busy, or were just stopped, still wait up to 5 s for each other.
 
-**Tests.** `TestALostPingDoesNotProlongTheSpellAfterAStop` in `internal/peer`, and `TestT8AStandbyFeedsAtOnceAfterASlowFailover` in `internal/sim`. They replace a replay of the two seeds, which both pass.
+**Tests.** `TestALostPingDoesNotProlongTheSpellAfterAStop` in `internal/protocol/peer`, and `TestT8AStandbyFeedsAtOnceAfterASlowFailover` in `internal/lab/sim`. They replace a replay of the two seeds, which both pass.

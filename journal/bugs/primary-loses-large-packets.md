@@ -21,4 +21,4 @@ The same tester limited a region's outgoing links to 60 kB/s beside writes of 60
 
 With only three hosts the faulty node is invited again and again as the third disk. In the simulator it now and then takes the shard back, and loses it 3 s later.
 
-**Test.** `TestAPrimaryWhoseLargePacketsAreLostIsReplaced` in `internal/sim`.
+**Test.** `TestAPrimaryWhoseLargePacketsAreLostIsReplaced` in `internal/lab/sim`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestARefusalOfTheNewPrimarySendsNobodyBackToAForwarderThatIsCutOff` in `internal/route`.
+**Test.** `TestARefusalOfTheNewPrimarySendsNobodyBackToAForwarderThatIsCutOff` in `internal/net/route`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestARenewalsStartIsNotJudgedByAnOldConfig` in `internal/replica`.
+**Test.** `TestARenewalsStartIsNotJudgedByAnOldConfig` in `internal/protocol/replica`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAMemberThatOneShardHasEvictedIsStillSlowForTheOthers` in `internal/sim`.
+**Test.** `TestAMemberThatOneShardHasEvictedIsStillSlowForTheOthers` in `internal/lab/sim`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A transaction with a bad increment reads its keys once more.
 
-**Test.** `TestNoOptionOfAReadCancelsAnother`, `TestWatchedKeysMayHoldMoreThanOneRead`, `TestAFullTransactionFailsOnlyItsBadIncrements`, and the script "multi" in `internal/resp`.
+**Test.** `TestNoOptionOfAReadCancelsAnother`, `TestWatchedKeysMayHoldMoreThanOneRead`, `TestAFullTransactionFailsOnlyItsBadIncrements`, and the script "multi" in `internal/server/resp`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If the followers are as slow, they are tried in vain.
 
-**Test.** `TestTwoSlowDisksDoNotExcuseEachOther` in `internal/sim`. `TestSecondariesAreNotSlowForThePrimarysOwnLink` and `TestOneQuickDiskAmongSlowOnesChangesNothing` cover the other side.
+**Test.** `TestTwoSlowDisksDoNotExcuseEachOther` in `internal/lab/sim`. `TestSecondariesAreNotSlowForThePrimarysOwnLink` and `TestOneQuickDiskAmongSlowOnesChangesNothing` cover the other side.

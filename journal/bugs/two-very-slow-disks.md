@@ -14,4 +14,4 @@ No commit waits for the trial. One that fails sits out a cooldown, and the next 
 
 **Cost.** Each follower that fails delays the replacement by over a second. While no follower is quicker, each is tried again, at last once a minute.
 
-**Test.** `TestTwoVerySlowDisksAreReplacedToo`, `TestAVerySlowRegionIsLeftToo` and `TestTrialsFindTheQuickFollowers` in `internal/sim`. `TestOneQuickDiskAmongSlowOnesChangesNothing` covers the other side.
+**Test.** `TestTwoVerySlowDisksAreReplacedToo`, `TestAVerySlowRegionIsLeftToo` and `TestTrialsFindTheQuickFollowers` in `internal/lab/sim`. `TestOneQuickDiskAmongSlowOnesChangesNothing` covers the other side.

@@ -13,4 +13,4 @@ The tester of the dashboard found seven, in a browser.
 | A key beside another key's shard | A failed look-up was forgotten | It is repeated, and the page says so |
 | A past burst shown as the present | The window covered the time with no viewer | The first answer measures anew, which takes a second |
 
-The histogram of read latency now counts keys, as that of writes does. The tests are in `internal/meter/meter_test.go` and `internal/dashboard/figures_test.go`, and `TestBrowserLooksAKeyUpOnceItsNodeIsBack`.
+The histogram of read latency now counts keys, as that of writes does. The tests are in `internal/cluster/meter/meter_test.go` and `internal/server/dashboard/figures_test.go`, and `TestBrowserLooksAKeyUpOnceItsNodeIsBack`.

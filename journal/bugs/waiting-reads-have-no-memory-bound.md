@@ -18,4 +18,4 @@ did the same more slowly. The limits counted requests, and not what each keeps a
 Large waiting reads are shed sooner, and a request with over 16 keys allocates its lists anew.
 
 Tests: `TestWaitingReadsAreChargedForTheirKeys`, `TestNoCrowdOfConnectionsTakesMemoryUncounted`, `TestDocumentsAreSentOneByOne` and `TestBadInputIsExplained`
-in `internal/node`, and `TestARouterKeepsNoMoreBytesInFlightThanItIsGiven`.
+in `internal/server/node`, and `TestARouterKeepsNoMoreBytesInFlightThanItIsGiven`.

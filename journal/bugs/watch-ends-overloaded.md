@@ -12,4 +12,4 @@ changes at its old position. `Watch` also repeats a shed request, with growing p
 
 A connection's watches that catch up from the device read two at a time, and not eight.
 
-Tests: `TestChangesWaitForTheirClientInsteadOfBeingShed` and `TestLargeValuesEndNoWatch` in `internal/node`, and `TestAWatchOutlastsOverloadUntilItsTimeout`.
+Tests: `TestChangesWaitForTheirClientInsteadOfBeingShed` and `TestLargeValuesEndNoWatch` in `internal/server/node`, and `TestAWatchOutlastsOverloadUntilItsTimeout`.

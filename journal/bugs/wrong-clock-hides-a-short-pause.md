@@ -13,4 +13,4 @@ A first form added the wrong clock's gain to the agreed time. The sweep showed t
 
 **Cost.** While two clocks are wrong, a life can be half a second longer.
 
-**Test.** `TestAWrongClockShowsAShortPauseToo` in `internal/walltime`, and `TestAWrongClockThatGainsLengthensNoLife` for the other side.
+**Test.** `TestAWrongClockShowsAShortPauseToo` in `internal/protocol/walltime`, and `TestAWrongClockThatGainsLengthensNoLife` for the other side.

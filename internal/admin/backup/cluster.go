@@ -1,0 +1,81 @@
+// Package backup moves whole data sets out of and into a running cluster.
+//
+// Rows leave through readShard, which takes one shard at one position, and enter
+// through load. Both sides speak JSON Lines: a backup is an export of each shard,
+// compressed, with a manifest, and a restore is an import of those files.
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+const (
+	reportEvery = time.Second
+	// checkpointEvery spaces the records from which a command resumes.
+	checkpointEvery = time.Second
+)
+
+// Cluster is the cluster that rows leave or enter.
+type Cluster struct {
+	router   *route.Router
+	progress io.Writer
+	shards   int
+	dial     func(context.Context, shard.NodeID) (net.Conn, error)
+	window   *window
+
+	mu     sync.Mutex
+	failed map[shard.NodeID]bool // Donors to ask last.
+}
+
+// New returns the router's cluster. Each long job writes a line a second to progress.
+func New(router *route.Router, progress io.Writer) *Cluster {
+	c := &Cluster{router: router, shards: router.Layout().Shards(), progress: &lockedWriter{w: progress}, failed: map[shard.NodeID]bool{}}
+	c.dial, c.window = c.dialDonor, newWindow()
+	return c
+}
+
+func (c *Cluster) dialDonor(ctx context.Context, id shard.NodeID) (net.Conn, error) {
+	layout := c.router.Layout()
+	node, _ := layout.Node(id)
+	return link.DialBackup(ctx, node.Addr, link.ClientOptions{
+		Cluster: layout.Cluster, Node: id, Region: c.router.Region(), Credentials: c.router.Credentials(),
+	})
+}
+
+// lockedWriter lets several goroutines print lines.
+type lockedWriter struct {
+	mu sync.Mutex
+	w  io.Writer
+}
+
+func (l *lockedWriter) Write(b []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.w.Write(b)
+}
+
+// report prints a line at each reportEvery, until stop is called.
+func report(w io.Writer, line func() string) (stop func()) {
+	quit, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		for {
+			select {
+			case <-time.After(reportEvery):
+				fmt.Fprintln(w, line())
+			case <-quit:
+				return
+			}
+		}
+	}()
+	return func() { close(quit); <-done }
+}

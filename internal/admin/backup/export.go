@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/durable"
+)
+
+// An export to a file goes by other names until it is whole.
+const (
+	partialSuffix  = ".partial"
+	progressSuffix = ".progress"
+)
+
+// Export writes every row to w as JSON Lines. Each shard passes through a temporary
+// file, since w cannot take back the rows of a donor that fails, and since a slow w
+// must not keep a donor waiting.
+func (c *Cluster) Export(ctx context.Context, w io.Writer) (*Manifest, error) {
+	spool, err := os.CreateTemp("", "cascade-export-")
+	if err != nil {
+		return nil, err
+	}
+	defer spool.Close()
+	if err := os.Remove(spool.Name()); err != nil {
+		return nil, err
+	}
+	var t tally
+	defer c.reportReading(&t)()
+	m, out := c.newManifest(), newPlain()
+	for id := range shard.ID(len(m.Shards)) {
+		if m.Shards[id], err = c.dumpShard(ctx, id, &dump{file: spool, out: out, tally: &t}); err != nil {
+			return nil, err
+		}
+		if _, err := io.Copy(w, io.NewSectionReader(spool, 0, m.Shards[id].Bytes)); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}
+
+// ExportFile is Export to a new file, which appears only when it is whole. With
+// resume, it keeps the shards that an earlier run wrote.
+func (c *Cluster) ExportFile(ctx context.Context, path string, resume bool) (*Manifest, error) {
+	if _, err := os.Lstat(path); err == nil {
+		return nil, fmt.Errorf("%s exists already; name a new file", path)
+	}
+	file, err := openLocked(path+partialSuffix, os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	m, progress := c.newManifest(), path+progressSuffix
+	if _, err := os.Lstat(progress); err == nil {
+		if !resume {
+			return nil, fmt.Errorf("an export to %s is unfinished; go on with --resume, or delete %s", path, progress)
+		}
+		if m, err = c.resumeManifest(progress); err != nil {
+			return nil, err
+		}
+	}
+	if err := errors.Join(c.exportShards(ctx, file, m, progress), file.Sync(), m.write(progress)); err != nil {
+		return nil, unfinished(err)
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return nil, err
+	}
+	return m, errors.Join(os.Remove(progress), durable.SyncDir(vfs.Default, filepath.Dir(path)))
+}
+
+// exportShards completes file. A checkpoint needs no sync of it, because the run
+// that resumes checks what it keeps.
+func (c *Cluster) exportShards(ctx context.Context, file *os.File, m *Manifest, progress string) (err error) {
+	var t tally
+	defer c.reportReading(&t)()
+	out, end, checkpoint := newPlain(), int64(0), rate.Sometimes{Interval: checkpointEvery}
+	for id := range shard.ID(len(m.Shards)) {
+		if p := m.Shards[id]; p != nil && p.check(io.NewSectionReader(file, end, p.Bytes)) == nil {
+			t.count(p)
+		} else {
+			clear(m.Shards[id:])
+			if m.Shards[id], err = c.dumpShard(ctx, id, &dump{file: file, start: end, out: out, tally: &t}); err == nil {
+				checkpoint.Do(func() { err = m.write(progress) })
+			}
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		end += m.Shards[id].Bytes
+	}
+	return file.Truncate(end)
+}

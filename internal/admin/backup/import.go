@@ -1,0 +1,55 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/textfile"
+)
+
+// drainTime is when the last attempt that a load has sent is past its deadline (W3).
+const drainTime = attemptLife + attemptLife/freshness.DriftDivisor
+
+// AwaitStrays waits until no write that a killed import left on its way can land, and
+// overwrite the lines that follow it. It first hears from every primary, since the clock
+// of one that is paused may stand still.
+func (c *Cluster) AwaitStrays(ctx context.Context) error {
+	err := eachShardBy(ctx, c.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
+		_, err := c.committed(ctx, id)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return clock.Sleep(ctx, drainTime)
+}
+
+// Import stores the rows in r's JSON Lines, from line first on. It stops at a bad
+// line, with every line before it stored and none after it. Even with an error, the
+// result says where to go on from.
+func (c *Cluster) Import(ctx context.Context, r io.Reader, first Line) (Loaded, error) {
+	var through atomic.Int64
+	through.Store(int64(first - 1))
+	defer report(c.progress, func() string { return fmt.Sprintf("stored through line %d", through.Load()) })()
+	source := func(emit emitter) error {
+		last, err := readLines(textfile.NewReader(r), 0, first, func(row shard.Row, line Line) error {
+			if shard.Reserved(row.Key) {
+				return fmt.Errorf("line %d: the key %.100q belongs to a restore, which had not finished when this was exported", line, row.Key)
+			}
+			return emit(row, line)
+		})
+		if err == nil && last < first-1 {
+			return fmt.Errorf("the input ends at line %d, before line %d", last, first)
+		}
+		return err
+	}
+	return c.load(ctx, first-1, source, func(_ context.Context, done Loaded) error {
+		through.Store(int64(done.Through))
+		return nil
+	})
+}

@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"golang.org/x/text/encoding/unicode"
+	"pgregory.net/rapid"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/textfile"
+)
+
+// rewrite reads JSON Lines as an import does, and writes them as an export does.
+func rewrite(r io.Reader) (string, error) {
+	var out []byte
+	_, err := readLines(textfile.NewReader(r), 0, 1, func(row shard.Row, _ Line) error {
+		out = appendLine(out, row)
+		return nil
+	})
+	return string(out), err
+}
+
+func TestAnyRowSurvivesItsLine(t *testing.T) {
+	text := rapid.Map(rapid.String(), func(s string) []byte { return []byte(s) })
+	field := rapid.OneOf(rapid.SliceOfN(rapid.Byte(), 0, 64), text.Filter(func(b []byte) bool { return len(b) <= shard.MaxKeyBytes }))
+	rapid.Check(t, func(t *rapid.T) {
+		want := shard.Row{Key: field.Draw(t, "key"), Value: field.Draw(t, "value"), ExpiresAt: shard.WallTime(rapid.OneOf(rapid.Int64Range(0, minSeconds-1), rapid.Int64Min(maxSeconds+1)).Draw(t, "expiry"))}
+		line := appendLine(nil, want)
+		got, err := parseLine(line)
+		if err != nil || !bytes.Equal(got.Key, want.Key) || !bytes.Equal(got.Value, want.Value) || got.ExpiresAt != want.ExpiresAt {
+			t.Fatalf("%s gave %v, %v", line, got, err)
+		}
+	})
+	largest := string(appendLine(nil, shard.Row{Key: make([]byte, shard.MaxKeyBytes), Value: make([]byte, shard.MaxValueBytes)}))
+	if got, err := rewrite(strings.NewReader(largest)); got != largest {
+		t.Fatalf("the longest line: %v", err)
+	}
+}
+
+func TestFilesReadAlikeHoweverTheyWereSaved(t *testing.T) {
+	const clean = `{"key":"é","value":"a\r\n"}` + "\n" + `{"key_base64":"/w==","value":"","expires_at_ms":7}` + "\n"
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	must(t, err)
+	for name, text := range map[string]string{
+		"clean": clean, "BOM": "\ufeff" + clean, "UTF-16": utf16, "no last newline": strings.TrimSpace(clean),
+		"CRLF":        strings.ReplaceAll(clean, "\n", "\r\n"),
+		"blank lines": "\n" + strings.ReplaceAll(clean, "\n", " \n\t\r\n\n"),
+		"float":       strings.Replace(clean, ":7}", ":7.0}", 1), "exponent": strings.Replace(clean, ":7}", ":0.7e+1}", 1),
+		"joined": strings.Replace(clean, "\n", "\n\ufeff", 1),
+	} {
+		if got, err := rewrite(strings.NewReader(text)); got != clean || err != nil {
+			t.Errorf("%s: got %q, %v", name, got, err)
+		}
+	}
+}
+
+func TestABadLineIsNamedAndEndsTheInput(t *testing.T) {
+	const good = `{"key":"k","value":"v"}` + "\n"
+	tooLarge := `{"key":"k","value":"` + strings.Repeat("x", shard.MaxValueBytes+1) + `"}`
+	for _, c := range [][2]string{
+		{`{"key":"k","value":"v"`, "not valid JSON"},
+		{`{"key":"k","value":"v"}{"key":"j","value":"v"}`, "not valid JSON at byte 24"},
+		{"{\"key\":\"k\",\"value\":\"\xe9\"}", "invalid UTF-8"},
+		{`{"key":"k","value":"\ud800"}`, "surrogate"},
+		{`{"key":"k","value":"v","key":"j"}`, "duplicate"},
+		{`["k","v"]`, "one JSON object"},
+		{`{"key":"k","value":1}`, `"value" must be a string`},
+		{`{"key":"k","value":null}`, `exactly one of "value"`},
+		{`{"key":"k","key_base64":"aw==","value":""}`, `exactly one of "key"`},
+		{`{"key":"k","value_base64":"!"}`, "illegal base64"},
+		{`{"key":"k","value":"v","ttl":5}`, `unknown field "ttl"`},
+		{`{"key":"k","value":"v","expires_at_ms":"soon"}`, "whole number"},
+		{`{"key":"k","value":"v","expires_at_ms":0}`, "above zero"},
+		{`{"key":"k","value":"v","expires_at_ms":1893456000}`, "in seconds"},
+		{tooLarge, "the limit is 1048576"},
+		{strings.Repeat("x", maxLineBytes), "longer than"},
+	} {
+		got, err := rewrite(strings.NewReader(good + "\n" + c[0] + "\n" + good))
+		if got != good || err == nil || !strings.HasPrefix(err.Error(), "line 3: ") || !strings.Contains(err.Error(), c[1]) {
+			t.Errorf("%.50s: got %q, %v", c[0], got, err)
+		}
+	}
+	broken := errors.New("the disk broke")
+	if got, err := rewrite(io.MultiReader(strings.NewReader(good+`{"ke`), iotest.ErrReader(broken))); got != good || !errors.Is(err, broken) {
+		t.Errorf("a failed read: got %q, %v", got, err)
+	}
+}
+
+func TestBrokenUTF16EndsTheInputAtItsLine(t *testing.T) {
+	good := `{"key":"` + "\ufffd" + `","value":"` + strings.Repeat("😀x", 5000) + `"}` + "\n"
+	for order, half := range map[unicode.Endianness]string{unicode.LittleEndian: "\x3d\xd8", unicode.BigEndian: "\xdc\x00"} {
+		encode := func(mark unicode.BOMPolicy, text string) string {
+			encoded, err := unicode.UTF16(order, mark).NewEncoder().String(text)
+			must(t, err)
+			return encoded
+		}
+		start := encode(unicode.UseBOM, good+`{"key":"k`)
+		for _, text := range []string{start + half + encode(unicode.IgnoreBOM, `","value":""}`+"\n"+good), start + half, start + "x"} {
+			for _, r := range []io.Reader{strings.NewReader(text), iotest.OneByteReader(strings.NewReader(text))} {
+				if got, err := rewrite(r); got != good || err == nil || !strings.HasPrefix(err.Error(), "line 2: the UTF-16") {
+					t.Errorf("got %d of %d bytes, and %v", len(got), len(good), err)
+				}
+			}
+		}
+	}
+}

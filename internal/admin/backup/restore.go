@@ -1,0 +1,391 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// restore is one run of Restore.
+type restore struct {
+	*Cluster
+	dir      string
+	manifest *Manifest
+	rows     Line
+	// marker is the key that counts the stored rows, from when every shard is locked until the end. It ends in
+	// the manifest's checksum, so a run can resume only into a cluster that this backup was being restored to.
+	marker  []byte
+	through Line    // The marker's count when the run began.
+	head    *lock   // Of the marker's shard. It is taken first and released last.
+	locks   []*lock // By shard, those under which the run stores rows.
+	opened  []*lock // By shard, those that it leaves alone.
+}
+
+// Restore checks the backup in dir, and stores its rows. The cluster must be empty,
+// or with resume hold an unfinished restore of the same backup. Before the first row,
+// every shard stops serving others, and gets new positions. A key that an application
+// has written by then is newer than the backup, and is kept.
+func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded, error) {
+	r, err := c.newRestore(ctx, dir)
+	if err != nil {
+		return Loaded{}, err
+	}
+	if err := checkReleases(survey.All(ctx, c.router)); err != nil {
+		return Loaded{}, err
+	}
+	if err := r.begin(ctx, resume); err != nil {
+		return Loaded{}, r.explain(err)
+	}
+	done, err := r.finish(ctx)
+	if err != nil {
+		return done, r.explain(err)
+	}
+	return done, r.reportOpened()
+}
+
+// checkReleases refuses a cluster with a node that would not heed a lock. Such a node names no layout.
+// One that is down may come back at any time, so the layout must vouch for it.
+func checkReleases(answers *survey.Survey) error {
+	var unknown []shard.NodeID
+	for _, node := range answers.Layout.Nodes {
+		switch status := answers.Status[node.ID]; {
+		case status == nil || status.Boot == 0:
+			unknown = append(unknown, node.ID)
+		case status.Layout == 0:
+			return fmt.Errorf("%s runs an earlier release, which cannot keep other writes out of this restore; upgrade every node first", node.ID)
+		}
+	}
+	if len(unknown) > 0 && !answers.Layout.Upgraded {
+		return fmt.Errorf("no answer from %s, which may run an earlier release that cannot keep other writes out of this restore; "+
+			"start every node with this release, or `cascade remove` those that are gone", survey.Named("node", unknown))
+	}
+	return nil
+}
+
+// reportOpened names the shards that got no rows. One that is still in the generation of a renewal was opened with all of them.
+func (r *restore) reportOpened() error {
+	var whole, doubtful []shard.ID
+	for _, l := range r.opened {
+		if l != nil && l.seen.Renewed() {
+			whole = append(whole, l.shard)
+		} else if l != nil {
+			doubtful = append(doubtful, l.shard)
+		}
+	}
+	if len(whole) > 0 {
+		fmt.Fprintf(r.progress, "left alone, as an earlier run had finished there: %s\n", survey.Named("shard", whole))
+	}
+	if len(doubtful) > 0 {
+		return fmt.Errorf("the restore has ended, but rows may be missing from %s, which an accepted loss had opened to other writes; "+
+			"to be sure of every row, restore into a new cluster", survey.Named("shard", doubtful))
+	}
+	return nil
+}
+
+func (c *Cluster) newRestore(ctx context.Context, dir string) (*restore, error) {
+	m, err := Check(ctx, dir, c.progress)
+	if err != nil {
+		return nil, err
+	}
+	_, rows, _ := m.Total()
+	return &restore{
+		Cluster: c, dir: dir, manifest: m, rows: Line(rows), marker: []byte(shard.RestorePrefix + m.Checksum),
+		locks: make([]*lock, c.shards), opened: make([]*lock, c.shards),
+	}, nil
+}
+
+// explain says whether a run that failed should be resumed.
+func (r *restore) explain(err error) error {
+	switch {
+	case conflicts(err) || errors.Is(err, errOverruled):
+		return errOverruled
+	case err != nil && r.head != nil:
+		return unfinished(err)
+	}
+	return err
+}
+
+// begin returns once the run holds every lock that the restore has not released for good.
+func (r *restore) begin(ctx context.Context, resume bool) error {
+	begun, occupied, err := r.claim(ctx, resume)
+	for conflicts(err) { // Another run, or a failover, came between the look and the claim.
+		begun, occupied, err = r.claim(ctx, resume)
+	}
+	if err != nil {
+		return err
+	}
+	if occupied == nil {
+		if err = r.takeRest(ctx, func(l *lock) bool { return begun && l != nil && r.leaves(l) }); err == nil {
+			return r.noteBeginning(ctx)
+		}
+		if begun || !errors.Is(err, errOtherBackup) {
+			return err
+		}
+	}
+	// The restore never began, and now cannot.
+	if err := r.takeRest(ctx, func(l *lock) bool { return l == nil || l.version == 0 }); err != nil {
+		return err
+	}
+	if err := r.release(ctx); err != nil {
+		return err
+	}
+	r.head = nil
+	return cmp.Or(occupied, errOtherBackup)
+}
+
+// noteBeginning records that every shard has been locked.
+func (r *restore) noteBeginning(ctx context.Context) error {
+	if r.head.Early {
+		r.head.Early = false
+		if err := r.take(ctx, r.head); err != nil {
+			return err
+		}
+	}
+	return r.mark(ctx, r.through)
+}
+
+// leaves reports that a shard has been opened, and notes that.
+func (r *restore) leaves(l *lock) bool {
+	if l.opened() {
+		r.opened[l.shard] = l
+	}
+	return l.opened()
+}
+
+// claim takes the head's lock. If an earlier run left locks without having begun, and the cluster has been used since, occupied says so.
+func (r *restore) claim(ctx context.Context, resume bool) (begun bool, occupied, err error) {
+	head, err := r.readLock(ctx, shard.Of(r.marker, r.shards))
+	if err != nil {
+		return false, nil, err
+	}
+	marker, err := r.readMarker(ctx, head.shard)
+	if err != nil {
+		return false, nil, err
+	}
+	if begun = marker.Version != 0; !resume && (begun || head.version != 0) {
+		return false, nil, unfinished(errors.New("the cluster holds a part of this backup"))
+	}
+	early := begun && r.through == 0 && (head.Early || !head.valued)
+	if resume {
+		if begun, err = r.hasBegun(ctx, begun, early); err != nil {
+			return false, nil, err
+		}
+	}
+	if !begun {
+		if occupied, err = r.findRow(ctx); err != nil || occupied != nil && head.version == 0 && marker.Version == 0 {
+			return false, nil, cmp.Or(err, occupied)
+		}
+	}
+	head.Bare, head.Early = begun && head.opened(), early && !begun
+	if err := r.take(ctx, head, marker); err != nil {
+		return false, nil, err
+	}
+	if r.head = head; head.Bare {
+		r.opened[head.shard] = head
+	} else {
+		r.locks[head.shard] = head
+	}
+	return begun, occupied, nil
+}
+
+// readMarker sets through, and returns a check that the marker is still as it was.
+func (r *restore) readMarker(ctx context.Context, id shard.ID) (shard.Op, error) {
+	rows, at, err := r.get(ctx, id, r.marker)
+	if err != nil {
+		return shard.Op{}, err
+	}
+	var through uint64
+	if rows[0].Exists() {
+		if through, err = strconv.ParseUint(string(rows[0].Value), 10, 63); err != nil {
+			return shard.Op{}, fmt.Errorf("the key %s has been changed: %w", r.marker, err)
+		}
+	}
+	r.through = Line(through)
+	return shard.Unchanged(r.marker, rows[0].Version, at), nil
+}
+
+// hasBegun reports that every shard has been locked. A renewal shows that, even if an accepted loss has taken the marker.
+// An earlier release wrote the marker first. If it has counted rows in open shards, more rows could undo a delete.
+// If it has counted none, which early says, it has finished no shard, so a renewal without a lock is from another restore.
+func (r *restore) hasBegun(ctx context.Context, marked, early bool) (bool, error) {
+	var renewed, open atomic.Bool
+	err := eachShardBy(ctx, r.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
+		l, err := r.readLock(ctx, id)
+		switch {
+		case errors.Is(err, errOtherBackup):
+			return nil
+		case err != nil:
+		case l.version == 0 && (!l.opened() || early && l.seen.Renewed()):
+			open.Store(true)
+		case l.version != 0 && l.seen >= l.Generation:
+			renewed.Store(true)
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return false, err
+	case !open.Load():
+		return marked || renewed.Load(), nil
+	case r.through > 0 && r.through < r.rows:
+		return false, errNeverLocked
+	}
+	return r.through > 0, nil
+}
+
+// finish stores the rows that are missing, and opens the shards.
+func (r *restore) finish(ctx context.Context) (Loaded, error) {
+	// A renewal would hide a loss that came before it, so the count goes back first.
+	if r.through > 0 && slices.ContainsFunc(r.locks, func(l *lock) bool { return l != nil && l.lostBelow() }) {
+		r.through = 0
+		if err := r.mark(ctx, 0); err != nil {
+			return Loaded{}, err
+		}
+	}
+	for _, l := range r.locks {
+		if l != nil {
+			l.counted = r.through > 0
+		}
+	}
+	var through atomic.Int64
+	through.Store(int64(r.through))
+	defer report(r.progress, func() string { return fmt.Sprintf("stored %d of %d rows", through.Load(), r.rows) })()
+	if err := r.renewAll(ctx, r.locks); err != nil {
+		return Loaded{}, err
+	}
+	before := r.through
+	if slices.ContainsFunc(r.locks, func(l *lock) bool { return l != nil && !l.intact() }) {
+		before = 0
+	}
+	occupied, err := r.findRow(ctx)
+	if err == nil && occupied == nil && !r.head.Empty {
+		r.head.Empty = true
+		err = r.take(ctx, r.head)
+	}
+	if err != nil {
+		return Loaded{}, err
+	}
+	g := guards{locks: r.locks, keepExisting: occupied != nil}
+	done, err := r.loadWith(ctx, g, before, r.source(before), func(ctx context.Context, done Loaded) error {
+		through.Store(int64(done.Through))
+		return r.mark(ctx, done.Through)
+	})
+	if r.head.Empty {
+		done.Kept = 0
+	}
+	if err == nil {
+		err = r.end(context.WithoutCancel(ctx))
+	}
+	return done, err
+}
+
+// source emits the rows after before. A backup that an earlier release took during a restore has that one's keys too.
+func (r *restore) source(before Line) func(emitter) error {
+	warn := sync.OnceFunc(func() {
+		fmt.Fprintln(r.progress, "this backup was taken during a restore, so it may lack rows of the backup that was being restored")
+	})
+	return func(emit emitter) error {
+		return readParts(r.dir, r.manifest, before+1, func(row shard.Row, line Line) error {
+			if shard.Reserved(row.Key) {
+				warn()
+				return nil
+			}
+			return emit(row, line)
+		})
+	}
+}
+
+// end opens the shards, unless one has lost rows while they were being stored.
+func (r *restore) end(ctx context.Context) error {
+	err := eachShardBy(ctx, r.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
+		if r.locks[id] == nil {
+			return nil
+		}
+		at, err := r.committed(ctx, id)
+		if err == nil && at.Generation() != r.locks[id].seen {
+			return cmp.Or(r.stillLeads(ctx), lostDuringRestore(id))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.release(ctx)
+}
+
+func lostDuringRestore(id shard.ID) error {
+	return fmt.Errorf("shard %d was recovered with a loss during the restore", id)
+}
+
+// mark counts rows as stored.
+func (r *restore) mark(ctx context.Context, through Line) error {
+	return r.write(ctx, r.head.check(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: strconv.AppendInt(nil, int64(through), 10)})
+}
+
+// findRow says in occupied that the cluster has a key other than locks and this backup's marker.
+func (r *restore) findRow(ctx context.Context) (occupied, err error) {
+	err = eachShard(ctx, r.shards, func(ctx context.Context, id shard.ID) error {
+		_, err := r.readShard(ctx, id, noRows{own: []string{string(r.marker), string(shard.RestoreLock(id, r.shards))}})
+		return err
+	})
+	if found, ok := errors.AsType[sinkError](err); ok {
+		return found, nil
+	}
+	return nil, err
+}
+
+// noRows is a rowSink that fails at the first row that is not its own.
+type noRows struct{ own []string }
+
+func (noRows) begin() error { return nil }
+
+func (n noRows) add(row shard.Row) error {
+	if slices.Contains(n.own, string(row.Key)) {
+		return nil
+	}
+	return fmt.Errorf("the cluster already has data, such as the key %.100q, and no unfinished restore of this backup; restore into a new cluster", row.Key)
+}
+
+// readParts emits a backup's rows from line first on, as if its files were one.
+func readParts(dir string, m *Manifest, first Line, emit emitter) error {
+	var before Line
+	for _, p := range m.Shards {
+		end := before + Line(p.Rows)
+		if path := partPath(dir, p.Shard); end >= first {
+			last, err := readPart(path, before, first, emit)
+			if err == nil && last != end {
+				err = fmt.Errorf("it has %d rows, not %d", last-before, p.Rows)
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+		}
+		before = end
+	}
+	return nil
+}
+
+func readPart(path string, before, first Line, emit emitter) (Line, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	text, err := zstd.NewReader(file)
+	if err != nil {
+		return 0, err
+	}
+	defer text.Close()
+	return readLines(text, before, first, emit)
+}

@@ -1,0 +1,122 @@
+package rescue
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// seats returns every seat that the shard's copies remember.
+func (e evidence) seats() (all []shard.Seat) {
+	for _, c := range e.copies {
+		if c.Past != nil {
+			all = append(all, c.Past.Seats.Last...)
+		}
+	}
+	return all
+}
+
+// left reports a folder that its node has left: a config has listed a run from another
+// folder since this copy was last complete.
+func (e evidence) left(c Copy) bool {
+	return c.Past != nil && slices.ContainsFunc(e.past, func(s shard.Seat) bool {
+		return s.Node == c.Member.Node && s.Epoch > c.Past.Seats.Proven && s.Boot != shard.NoBoot && !slices.Contains(e.Status[s.Node].Store.Boots, s.Boot)
+	})
+}
+
+// lastEpoch returns that of the last config that any copy remembers.
+func (e evidence) lastEpoch() (last shard.Epoch) {
+	for _, s := range e.past {
+		last = max(last, s.Epoch)
+	}
+	return last
+}
+
+func (e evidence) wasLastListed(node shard.NodeID) bool {
+	last := e.lastEpoch()
+	return slices.ContainsFunc(e.past, func(s shard.Seat) bool { return s.Node == node && s.Epoch == last })
+}
+
+// lone returns a restarted member of the last remembered config whose only fellows are silent, or "".
+// Only those could show that its disk has gone back (S9).
+func (e evidence) lone() shard.NodeID {
+	members := e.lastMembers()
+	answering := slices.DeleteFunc(slices.Clone(members), func(m shard.Member) bool { return e.Status[m.Node] == nil })
+	outdated := slices.ContainsFunc(e.copies, func(c Copy) bool { return c.Last.Epoch > e.lastEpoch() })
+	if outdated || len(answering) != 1 || len(members) == 1 || e.Status[answering[0].Node].Boot == answering[0].Boot {
+		return ""
+	}
+	return answering[0].Node
+}
+
+// lastMembers returns the runs that the last remembered config listed.
+func (e evidence) lastMembers() (members []shard.Member) {
+	last := e.lastEpoch()
+	for _, s := range e.past {
+		if s.Epoch == last && s.Boot != shard.NoBoot && !slices.Contains(members, s.Member) {
+			members = append(members, s.Member)
+		}
+	}
+	return members
+}
+
+// freed reports, of a node without a copy, that it gave the shard up by rule S11. It has the folder
+// from which it held its last remembered seat, and a log shows that a later config followed.
+func (e evidence) freed(node shard.NodeID) bool {
+	last, status := e.lastEpoch(), e.Status[node]
+	return status != nil && status.Store.Intact && status.Store.Floor == e.floor &&
+		slices.ContainsFunc(e.copies, func(c Copy) bool { return c.Last.Epoch > last }) &&
+		slices.ContainsFunc(e.past, func(s shard.Seat) bool {
+			return s.Node == node && s.Epoch == last && slices.Contains(status.Store.Boots, s.Boot)
+		})
+}
+
+// lastSeated returns the last remembered config's members, and whoever an intent names for a later one (S10).
+func (e evidence) lastSeated() (nodes []shard.NodeID) {
+	last := e.lastEpoch()
+	for _, s := range e.past {
+		if s.Epoch == last {
+			nodes = append(nodes, s.Node)
+		}
+	}
+	for _, c := range e.copies {
+		if c.Past != nil && last != 0 && c.Past.Intent.Epoch >= last {
+			nodes = append(nodes, c.Past.Intent.Nodes...)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// strangers returns the holders that an intent has from a later layout than the rebuild's, which lacks them.
+// Two of those may have witnessed a swap that no other node heard of.
+func (e evidence) strangers() []shard.NodeID {
+	var all shard.Intent
+	for _, c := range e.copies {
+		if c.Past != nil {
+			all = all.With(shard.Intent{Roster: c.Past.Intent.Roster})
+		}
+	}
+	if all.Roster.Layout <= e.Layout.Recency() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(all.Roster.Nodes), e.planned)
+}
+
+// settled reports that every node which may have been a member since the last remembered config
+// answers with an intact disk, so the blind ones do not matter. Those are too few to have witnessed
+// a swap alone (S10), and the others show no intent for a later epoch. An operator can name any two
+// nodes, but only once the members have stopped, and one of them has not.
+func (e evidence) settled(blind []shard.NodeID) bool {
+	last, running := e.lastEpoch(), false
+	for _, c := range e.copies {
+		if c.Past == nil || max(c.Past.Intent.Epoch, c.Last.Epoch) > last {
+			return false
+		}
+		running = running || slices.Contains(e.past, shard.Seat{Member: c.Member, Epoch: last})
+	}
+	shown := func(node shard.NodeID) bool { return e.Copy(node, e.id) != nil && !slices.Contains(blind, node) }
+	return running && !syncset.CouldWitness(blind, e.basis().Holders(e.id)) &&
+		!slices.ContainsFunc(e.lastSeated(), func(node shard.NodeID) bool { return !shown(node) })
+}

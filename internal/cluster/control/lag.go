@@ -1,0 +1,136 @@
+package control
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// A watch lasts only while its member can serve a linearizable read. etcd ends watches when it
+// loses its leader, but it notices that on the goroutine that waits for its disk. An embedded
+// member checks this itself, which costs the nodes nothing. Any other is checked by its watchers.
+
+const (
+	// lagEvery and callTimeout together leave a node time to defend its name within claimWait.
+	lagEvery = 250 * time.Millisecond
+	// A watcher checks its member this often, and gives it this long, since a whole fleet may move if it fails.
+	watchCheckEvery   = 2 * time.Second
+	watchCheckTimeout = 3 * time.Second
+	// noQuorumEvery spaces out the warnings of a member that has no quorum.
+	noQuorumEvery = 30 * time.Second
+)
+
+var errLagging = status.Error(codes.Unavailable, "this control member has fallen behind the others")
+
+// currentRead is answered only by a voter that has applied every commit.
+var currentRead = txn{then: []clientv3.Op{clientv3.OpGet(restartKey, clientv3.WithCountOnly())}}
+
+// lagGuard ends a member's watches while others serve reads and it cannot.
+type lagGuard struct {
+	lagging atomic.Pointer[chan struct{}] // Closed for as long as it lags.
+}
+
+func newLagGuard() *lagGuard {
+	g := new(lagGuard)
+	g.lagging.Store(new(make(chan struct{})))
+	return g
+}
+
+func (g *lagGuard) intercept(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, serve grpc.StreamHandler) error {
+	if info.FullMethod != etcdserverpb.Watch_Watch_FullMethodName {
+		return serve(service, stream)
+	}
+	_ = stream.SetHeader(metadata.Pairs(embeddedKey, "yes")) // Without it, the caller does the checking.
+	ended := make(chan error, 1)
+	go func() { ended <- serve(service, stream) }() // To end, it needs locks that a hung disk may hold.
+	select {
+	case err := <-ended:
+		return err
+	case <-*g.lagging.Load():
+		return errLagging
+	}
+}
+
+// checkLag runs the guard until ctx ends. If no member serves reads, the watchers have nowhere better to go.
+func (m Member) checkLag(ctx context.Context, g *lagGuard, server *etcdserver.EtcdServer, roll *rollCall) {
+	var lagging, served bool
+	for warnAt := time.Now().Add(explainEvery); clock.Sleep(ctx, lagEvery) == nil; {
+		switch {
+		case isCurrent(ctx, server):
+			if lagging {
+				g.lagging.Store(new(make(chan struct{})))
+			}
+			lagging, served, warnAt = false, true, time.Now().Add(explainEvery)
+		case roll.anyCurrent(ctx, server):
+			if !lagging {
+				close(*g.lagging.Load())
+			}
+			if !lagging && served {
+				m.Logger.Warn("this member has fallen behind the others, so the nodes leave it; check its disk and its network")
+			}
+			lagging = true
+		case time.Now().After(warnAt) && ctx.Err() == nil:
+			warnAt = time.Now().Add(noQuorumEvery)
+			m.Logger.Warn("this member has no quorum, or the store is too slow; check that the others run at these addresses", "members", peerList(server))
+		}
+	}
+}
+
+func isCurrent(ctx context.Context, server *etcdserver.EtcdServer) bool {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return whileOpen(ctx, server, func() bool {
+		_, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(restartKey), CountOnly: true})
+		return err == nil
+	})
+}
+
+// anyCurrent reports that another member serves reads.
+func (r *rollCall) anyCurrent(ctx context.Context, server *etcdserver.EtcdServer) bool {
+	others, _ := r.connect(server)
+	return answered(ctx, others, currentRead, 1)
+}
+
+func peerList(server *etcdserver.EtcdServer) string {
+	var list []string
+	for _, member := range server.Cluster().Members() {
+		list = append(list, member.Name+"="+hostOf(member.PeerURLs))
+	}
+	return strings.Join(list, ",")
+}
+
+// awaitLag returns once the member of a watch fails a check, or ctx ends.
+func (e *endpoint) awaitLag(ctx context.Context, watch grpc.ClientStream) {
+	var embedded atomic.Bool
+	go func() {
+		header, _ := watch.Header() // A member that hangs may send none.
+		embedded.Store(len(header.Get(embeddedKey)) > 0)
+	}()
+	for clock.Sleep(ctx, watchCheckEvery) == nil {
+		if embedded.Load() {
+			<-ctx.Done()
+			return
+		}
+		// One read serves all of a client's watches.
+		if last := e.checkedAt.Load(); last != nil && time.Since(*last) < watchCheckEvery {
+			continue
+		}
+		call, cancel := context.WithTimeout(ctx, watchCheckTimeout)
+		_, err := e.commit(call, currentRead)
+		if cancel(); err != nil {
+			return
+		}
+		e.checkedAt.Store(new(time.Now()))
+	}
+}

@@ -1,0 +1,81 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
+
+// entryStream is in the request for the stream on which a member sends its log. Its heartbeats take another.
+const entryStream = "/raft/stream/msgapp/"
+
+// entryRelay passes connections on to a peer port. While stalled is set, that member's streams of entries carry nothing.
+func entryRelay(t *testing.T, to string, stalled *atomic.Bool) (addr string) {
+	l := listen(t)
+	pass := func(front net.Conn) {
+		defer front.Close()
+		context.AfterFunc(t.Context(), func() { _ = front.Close() })
+		request := make([]byte, 4096)
+		n, _ := front.Read(request) // The copy below meets any error again.
+		back, err := net.Dial("tcp", to)
+		if err != nil {
+			return
+		}
+		go func() { _, _ = io.Copy(back, io.MultiReader(bytes.NewReader(request[:n]), front)); _ = back.Close() }()
+		var out io.Writer = front
+		if bytes.Contains(request[:n], []byte(entryStream)) {
+			out = mutedConn{front, stalled}
+		}
+		_, _ = io.Copy(out, back)
+	}
+	go func() {
+		for front, err := l.Accept(); err == nil; front, err = l.Accept() {
+			go pass(front)
+		}
+	}()
+	return l.Addr().String()
+}
+
+// Lost packets stall each connection by itself, so heartbeats can pass while entries wait.
+func TestALeaderWhoseEntriesStallGivesWay(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "lossy-region-stops-writes")
+	configs := plainTrio(t)
+	stalled := make([]atomic.Bool, len(configs))
+	for i, config := range configs {
+		config.AdvertisePeerUrls = []url.URL{{Scheme: "http", Host: entryRelay(t, config.ListenPeerUrls[0].Host, &stalled[i])}}
+	}
+	servers, _ := startPlainTrio(t, configs)
+	write := func(member int) error {
+		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+		defer cancel()
+		_, err := servers[member].Put(ctx, &etcdserverpb.PutRequest{Key: []byte("k")})
+		return err
+	}
+	var follower int
+	eventually(t, func() error {
+		for i, server := range servers {
+			if server.Leader() == server.MemberID() && write(i) == nil {
+				stalled[i].Store(true)
+				follower = (i + 1) % len(servers)
+				return nil
+			}
+		}
+		return errors.New("no leader takes a write")
+	})
+	for deadline := time.Now().Add(10 * time.Second); write(follower) != nil; time.Sleep(minRetry) {
+		if time.Now().After(deadline) {
+			bug.Fatal("the store takes no write, although two of its members reach each other")
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// rollEvery is how often a member looks for new members to connect to.
+const rollEvery = time.Second
+
+var errNoRoll = status.Error(codes.Unavailable, "most control members do not answer this one on their --listen addresses")
+
+// rollCall keeps a member from taking a swap until most members are past their thresholds.
+// A member that ran on, but had fallen behind, can form a quorum with others that have gone
+// back. Any majority includes one of those, and it has then recorded its restart (S10).
+type rollCall struct {
+	credentials *auth.Credentials
+	server      atomic.Pointer[etcdserver.EtcdServer]
+
+	mu     sync.Mutex
+	others map[string]*Client // By address.
+}
+
+func (r *rollCall) intercept(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
+	countsSwap := func(op *etcdserverpb.RequestOp) bool { return string(op.GetRequestPut().GetKey()) == swapsKey }
+	t, isTxn := request.(*etcdserverpb.TxnRequest)
+	if isTxn && len(t.Compare)+len(t.Success)+len(t.Failure) == 0 {
+		// Another member's roll call, which only has to get this far. etcd would make it wait for the disk.
+		return &etcdserverpb.TxnResponse{Header: &etcdserverpb.ResponseHeader{}, Succeeded: true}, nil
+	}
+	if isTxn && slices.ContainsFunc(t.Success, countsSwap) {
+		if err := r.call(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return serve(ctx, request)
+}
+
+func (r *rollCall) call(ctx context.Context) error {
+	server := r.server.Load()
+	if server == nil {
+		return errNoRoll
+	}
+	others, needed := r.connect(server)
+	if needed == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	present := make(chan bool, 1)
+	go func() { present <- answered(ctx, others, txn{}, needed) }()
+	// A leader that has lost its quorum would log the swap, and commit it ahead of those restarts.
+	if err := server.LinearizableReadNotify(ctx); err != nil {
+		return errors.Join(errNoRoll, err)
+	}
+	if !<-present {
+		return errNoRoll
+	}
+	return nil
+}
+
+// answered sends t to each of the members, and reports whether enough of them served it.
+func answered(ctx context.Context, members []*Client, t txn, enough int) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan error, len(members))
+	for _, member := range members {
+		go func() {
+			_, err := member.pool.commit(ctx, t)
+			answers <- err
+		}()
+	}
+	for range members {
+		if <-answers != nil {
+			continue
+		}
+		if enough--; enough == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// connect returns a client of each other voter, and how many of them make a majority with this member.
+func (r *rollCall) connect(server *etcdserver.EtcdServer) (others []*Client, needed int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	voters, stale := server.Cluster().Members(), r.others
+	r.others = map[string]*Client{}
+	count := 0
+	for _, m := range voters {
+		if m.IsLearner {
+			continue
+		}
+		addr := reachable(hostOf(m.ClientURLs), hostOf(m.PeerURLs))
+		if count++; m.ID == server.MemberID() || r.others[addr] != nil {
+			continue
+		}
+		if other := stale[addr]; other != nil {
+			r.others[addr] = other
+			delete(stale, addr)
+		} else if other, err := Dial(Options{Endpoints: []string{addr}, Credentials: r.credentials, Examines: true}); err == nil {
+			r.others[addr] = other // One that has never started has no address.
+		}
+	}
+	for _, other := range stale {
+		other.Close()
+	}
+	return slices.Collect(maps.Values(r.others)), count / 2
+}
+
+// run keeps the connections ready for a failover, until ctx ends or compareWithLeader fails.
+func (r *rollCall) run(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
+	r.server.Store(server)
+	for err == nil && clock.Sleep(ctx, rollEvery) == nil {
+		err = compareWithLeader(ctx, server, r)
+	}
+	return err
+}
+
+// leader returns a client of the leader, or nil if that is unknown or this member.
+func (r *rollCall) leader(server *etcdserver.EtcdServer) *Client {
+	r.connect(server)
+	leader := server.Cluster().Member(server.Leader())
+	if leader == nil || leader.ID == server.MemberID() {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.others[reachable(hostOf(leader.ClientURLs), hostOf(leader.PeerURLs))]
+}
+
+func (r *rollCall) close() {
+	r.server.Store(nil)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, other := range r.others {
+		other.Close()
+	}
+	clear(r.others)
+}

@@ -1,0 +1,97 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+)
+
+// running is what a member does beside etcd, for one start of that.
+type running struct {
+	Member
+	hadData  bool
+	neverLed bool // As far as its folder tells, its store has never held an election.
+
+	door    threshold
+	resumed *resumption
+	roll    *rollCall
+	lag     *lagGuard
+	reads   *readQueue
+	open    openGuard
+	calling rollWatch
+}
+
+// run returns why the member must stop. Some of its tasks read etcd's files, so all end first.
+func (r *running) run(ctx context.Context, etcd *embed.Etcd, given *auth.Credentials) error {
+	defer r.roll.close()
+	server, config := etcd.Server, etcd.Config()
+	r.resumed.server.Store(server)
+	r.reads.server.Store(server)
+	r.open.server.Store(server)
+	tasks, ctx := errgroup.WithContext(ctx)
+	chore := func(do func()) { tasks.Go(func() error { do(); return nil }) }
+	tasks.Go(func() error { return awaitFailure(ctx, etcd) })
+	tasks.Go(func() error {
+		return r.door.cross(ctx, server, r.hadData || r.diverged, func(ctx context.Context) error { return compareWithLeader(ctx, server, r.roll) })
+	})
+	tasks.Go(func() error { return r.roll.run(ctx, server) })
+	chore(func() { r.earnVote(ctx, server, config.Name) })
+	chore(func() { r.timeOutStreams(ctx, server) })
+	chore(func() { r.checkLag(ctx, r.lag, server, r.roll) })
+	chore(func() { r.checkRoll(ctx, &r.calling, server, r.roll) })
+	chore(func() { trimHistory(ctx, server) })
+	chore(func() { r.keepRoom(ctx) })
+	if len(r.Members) > 1 {
+		chore(func() { padLog(ctx, server) })
+		tasks.Go(func() error { return r.explainStalls(ctx, server) })
+		tasks.Go(func() error { return r.roll.awaitMoves(ctx, server) })
+		if r.neverLed {
+			tasks.Go(func() error { return awaitFounders(ctx, server, &config) })
+		}
+	} else if !r.hadData {
+		tasks.Go(func() error { return r.refuseSecondStore(ctx, server) })
+	}
+	self := Options{Endpoints: []string{etcd.Clients[0].Addr().String()}, Credentials: given}
+	lead := func(p *planner, ctx context.Context) { whileLeader(ctx, server, p.run) }
+	tasks.Go(func() error { return runPlanner(ctx, self, r.Spec, r.Logger, lead) })
+	return cmp.Or(tasks.Wait(), context.Cause(ctx))
+}
+
+// awaitFailure returns why etcd stopped, or nil once ctx ends.
+func awaitFailure(ctx context.Context, etcd *embed.Etcd) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-etcd.Err():
+		return fmt.Errorf("%w: %w", errEtcdFailed, err)
+	case <-etcd.Server.StopNotify():
+		return errors.New("the control store stopped by itself")
+	}
+}
+
+// whileLeader runs work whenever this member is etcd's leader, until ctx ends.
+// That needs no lease, so a new planner never waits for an old one's to run out.
+func whileLeader(ctx context.Context, server *etcdserver.EtcdServer, work func(context.Context)) {
+	for ctx.Err() == nil {
+		changed := server.LeaderChangedNotify()
+		term, endTerm := context.WithCancel(ctx)
+		var wg sync.WaitGroup
+		if server.Leader() == server.MemberID() {
+			wg.Go(func() { work(term) })
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+		endTerm()
+		wg.Wait()
+	}
+}

@@ -1,0 +1,167 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+const (
+	// roundEvery spaces out new layouts, since every node hears of each one.
+	roundEvery   = 250 * time.Millisecond
+	restingRound = time.Second
+	// New nodes stay idle until none has come for arrivalGap, or for maxArrival at
+	// most. Those that come together then form a group, and copy only its shards.
+	arrivalGap = 2 * time.Second
+	maxArrival = 30 * time.Second
+)
+
+// steward looks after a cluster whose shards are placed. It only times its steps
+// by what it remembers, so the next planner carries on from the layout alone.
+type steward struct {
+	*planner
+	layout *placement.Layout
+	scout  *survey.Scout
+
+	firstArrival, lastArrival time.Time
+	restingAt                 shard.LayoutVersion // The last version that left nothing to do.
+	restingSince              time.Time
+	wholeAt                   shard.LayoutVersion // The last version that is known to have all its fields.
+}
+
+// tend keeps the layout in step with the registrations, the operator's orders and
+// the nodes' progress, until a call fails.
+func (p *planner) tend(ctx context.Context, layout *placement.Layout, known map[shard.NodeID]registration, latest <-chan map[shard.NodeID]registration) error {
+	if p.scout == nil || p.scouted != layout.Cluster {
+		p.dismissScout()
+		p.scout, p.scouted = survey.NewScout(layout, p.credentials), layout.Cluster
+	}
+	s := &steward{planner: p, layout: layout, scout: p.scout}
+	ordered := make(chan *placement.Layout, 1)
+	go p.client.WatchLayout(ctx, layout, func(l *placement.Layout) { keepLatest(ordered, l) })
+	calls, err := p.attend(ctx)
+	if err != nil {
+		return err
+	}
+	for nodes := nodesOf(known); ; {
+		before := s.layout.Version
+		if err = s.round(ctx, nodes, known); err == nil && s.layout.Version == before {
+			err = calls.answer(ctx, before)
+		}
+		if err != nil {
+			return err
+		}
+		if clock.Sleep(ctx, roundEvery) != nil {
+			return context.Cause(ctx)
+		}
+		select {
+		case known = <-latest:
+			nodes = nodesOf(known)
+		default:
+		}
+		select {
+		case l := <-ordered:
+			if l.Version > s.layout.Version {
+				s.layout = l
+			}
+		case <-p.client.Alerts(): // After a rebuild the watch hears nothing, and an idle round makes no call.
+			if _, err := p.client.guarded(ctx); err != nil {
+				return err
+			}
+		default:
+		}
+	}
+}
+
+func (p *planner) dismissScout() {
+	if p.scout != nil {
+		p.scout.Close()
+		p.scout = nil
+	}
+}
+
+// keepLatest replaces what a channel of one place holds. It needs a single sender.
+func keepLatest[T any](latest chan T, value T) {
+	select {
+	case <-latest:
+	default:
+	}
+	latest <- value
+}
+
+func (s *steward) round(ctx context.Context, nodes []placement.Node, known map[shard.NodeID]registration) error {
+	old := s.layout
+	admitted, _ := placement.Admit(*old, nodes...)
+	arriving := s.arriving(len(admitted.Nodes) > len(old.Nodes))
+	if s.scout.Look(old); admitted.Version == s.restingAt && time.Since(s.restingSince) < restingRound {
+		return nil
+	}
+	later := old.Later()
+	if old.Version != s.wholeAt {
+		var err error
+		if later, err = s.client.laterOf(ctx, old); err != nil {
+			return err
+		}
+	}
+	next, _ := admitted.Edit(func(l *placement.Layout) error {
+		l.SetLater(later)
+		l.Upgraded = upgraded(l, known)
+		if l.Policy == (placement.Policy{}) { // An earlier release made the layout.
+			l.Policy = s.spec.Policy()
+		}
+		l.Advance(s.scout, arriving)
+		return nil
+	})
+	if next.Version == old.Version {
+		s.wholeAt = old.Version
+		if len(old.Unsettled()) == 0 && !arriving {
+			s.restingAt, s.restingSince = old.Version, time.Now()
+		}
+		return nil
+	}
+	next.Version = old.Version + 1
+	if err := s.client.replaceLayout(ctx, old, next); err != nil {
+		return err
+	}
+	s.layout, s.wholeAt = next, next.Version
+	s.describe(old, placement.Diff(old, next))
+	return nil
+}
+
+// arriving reports that more new nodes may be about to come.
+func (s *steward) arriving(someCame bool) bool {
+	now := time.Now()
+	if someCame {
+		if now.Sub(s.lastArrival) >= arrivalGap {
+			s.firstArrival = now
+		}
+		s.lastArrival = now
+	}
+	return now.Sub(s.lastArrival) < arrivalGap && now.Sub(s.firstArrival) < maxArrival
+}
+
+// describe logs a change. Moves are many, so `cascade status` follows those.
+func (s *steward) describe(old *placement.Layout, change placement.Change) {
+	log := s.log.With("layout", change.Version)
+	if len(change.Nodes) > 0 {
+		log.Info("nodes joined or moved", "nodes", len(s.layout.Nodes))
+	}
+	if len(change.Groups) > 0 {
+		log.Info("the nodes of some groups changed", "groups", len(change.Groups))
+	}
+	for node, state := range s.layout.States {
+		if state == placement.Dead && old.States[node] != state {
+			log.Warn("a node has been silent for too long, and is being replaced", "node", node)
+		}
+		if state == placement.Drained && old.States[node] != state {
+			log.Warn("a node does not catch up, and is drained so that a move can end; mend it, and run `cascade undrain`", "node", node)
+		}
+	}
+	for _, node := range change.Gone {
+		log.Info("a node was removed", "node", node)
+	}
+}

@@ -1,0 +1,297 @@
+package survey
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// A scout asks every node once in a sweep, which takes minSweep or longer. It
+	// asks those that the planner waits for every closeLook, or less often if
+	// they are many.
+	minSweep  = 3 * time.Second
+	sweepPace = 10 * time.Millisecond // For each node.
+	closeLook = 200 * time.Millisecond
+	closePace = time.Millisecond
+	// maxSweepAsks spreads a sweep over several looks.
+	maxSweepAsks = 100
+
+	// loadMemory is the time over which a shard's load is averaged.
+	loadMemory = 10 * time.Minute
+	// maxSurge caps one sample, so that a shard must stay hot for minutes to gain weight.
+	maxSurge = 3
+	// Differences in size or load far below these count for little.
+	notableBytes = 64 << 20
+	notableReads = 5000 // A second.
+)
+
+// Scout keeps the planner's placement.Facts up to date. Its methods are for one
+// goroutine, and never wait for a node.
+type Scout struct {
+	router *route.Router
+	ctx    context.Context
+	stop   context.CancelFunc
+	layout *placement.Layout
+	nodes  map[shard.NodeID]*sighting
+
+	sizes, loads   []float64 // By shard. loads is nil until every node has been asked.
+	meanLoad       float64
+	weights        []float64
+	firstWeighedAt time.Time
+	weighedAt      time.Time
+
+	mu      sync.Mutex
+	answers map[shard.NodeID]*wire.Pulse // Since the last look. Nil for no answer.
+}
+
+// sighting is what a node last said.
+type sighting struct {
+	askedAt     time.Time
+	asking      bool
+	silentSince time.Time
+	answered    bool
+	gainedAt    time.Time // When a copy last began to serve, or the node to answer.
+	copies      map[shard.ID]*wire.AlikeCopies
+	disk        placement.Disk
+	traffic     wire.Traffic
+	rates       map[shard.ID]float64 // In reads a second.
+}
+
+// NewScout returns a scout that has heard nothing yet.
+func NewScout(layout *placement.Layout, credentials *auth.Credentials) *Scout {
+	s := &Scout{
+		router: route.New(layout, route.Options{Credentials: credentials}), layout: layout,
+		nodes: map[shard.NodeID]*sighting{}, sizes: make([]float64, layout.Shards()),
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// Close drops the connections.
+func (s *Scout) Close() {
+	s.stop()
+	s.router.Close()
+}
+
+// Look takes in the answers that have come, and asks the nodes that are due.
+func (s *Scout) Look(layout *placement.Layout) {
+	now := time.Now()
+	s.router.SetLayout(layout)
+	s.layout = layout
+	s.mu.Lock()
+	answers := s.answers
+	s.answers = map[shard.NodeID]*wire.Pulse{}
+	s.mu.Unlock()
+	for node, pulse := range answers {
+		if seen := s.nodes[node]; seen != nil {
+			s.take(seen, pulse)
+		}
+	}
+	// What a removed node said is no word on one that comes back under its name.
+	maps.DeleteFunc(s.nodes, func(node shard.NodeID, _ *sighting) bool { return layout.States[node] == placement.Removed })
+	unsettled := layout.Unsettled()
+	for _, node := range unsettled {
+		s.askIfDue(node, now, max(closeLook, time.Duration(len(unsettled))*closePace))
+	}
+	sweep := max(minSweep, time.Duration(len(layout.Nodes))*sweepPace)
+	budget, complete := maxSweepAsks, true
+	for _, n := range layout.Nodes {
+		if budget > 0 && s.askIfDue(n.ID, now, sweep) && s.Silence(n.ID) == 0 {
+			budget--
+		}
+		complete = complete && (s.Answered(n.ID) || s.Silence(n.ID) > 0)
+	}
+	if (complete || s.loads != nil) && now.Sub(s.weighedAt) >= minSweep {
+		s.weigh(now)
+	}
+}
+
+func (s *Scout) askIfDue(node shard.NodeID, now time.Time, every time.Duration) bool {
+	seen := s.nodes[node]
+	if seen == nil {
+		seen = new(sighting)
+		s.nodes[node] = seen
+	}
+	if !seen.answered {
+		every = min(every, minSweep) // So that its silence is known to be unbroken.
+	}
+	if seen.asking || now.Sub(seen.askedAt) < every {
+		return false
+	}
+	seen.askedAt, seen.asking = now, true
+	go func() {
+		pulse, _ := question[wire.Pulse]{
+			request: func(shard.NodeID) wire.Request { return wire.Request{Verb: wire.Weigh} },
+			author:  func(p *wire.Pulse) shard.NodeID { return p.Node },
+		}.ask(s.ctx, s.router, node)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.answers[node] = pulse
+	}()
+	return true
+}
+
+func (s *Scout) take(seen *sighting, pulse *wire.Pulse) {
+	before := seen.copies
+	seen.asking, seen.answered, seen.copies = false, pulse != nil, nil
+	if pulse == nil {
+		if seen.rates = nil; seen.silentSince.IsZero() {
+			seen.silentSince = seen.askedAt
+		}
+		return
+	}
+	seen.silentSince, seen.copies = time.Time{}, map[shard.ID]*wire.AlikeCopies{}
+	seen.disk = placement.Disk{Bytes: pulse.DiskBytes, Free: pulse.FreeBytes}
+	if before == nil {
+		seen.gainedAt = seen.askedAt
+	}
+	for i, alike := range pulse.Copies {
+		for _, id := range alike.Shards {
+			if alike.Serving && (before[id] == nil || !before[id].Serving) {
+				seen.gainedAt = seen.askedAt
+			}
+			seen.copies[id] = &pulse.Copies[i]
+		}
+	}
+	for id, bytes := range pulse.Sizes {
+		if int(id) < len(s.sizes) {
+			s.sizes[id] = float64(bytes)
+		}
+	}
+	s.takeTraffic(seen, pulse.Traffic)
+}
+
+// takeTraffic turns a node's totals into rates. A write costs every copy about
+// as much as a read costs one.
+func (s *Scout) takeTraffic(seen *sighting, totals wire.Traffic) {
+	if totals.Window < seen.traffic.Window {
+		seen.traffic = wire.Traffic{} // It restarted.
+	}
+	window := totals.Window - seen.traffic.Window
+	if window < time.Second {
+		return
+	}
+	seen.rates = map[shard.ID]float64{}
+	add := func(t *wire.Traffic, sign float64) {
+		for id, load := range t.Loads() {
+			if int(id) < len(s.sizes) {
+				seen.rates[id] += sign * float64(load.Reads+load.Writes*uint64(len(s.layout.Holders(id)))) / window.Seconds()
+			}
+		}
+	}
+	add(&totals, +1)
+	add(&seen.traffic, -1)
+	seen.traffic = totals
+}
+
+// weigh gives a shard's size and its load half of its weight each.
+func (s *Scout) weigh(now time.Time) {
+	rates, shards := make([]float64, len(s.sizes)), float64(len(s.sizes))
+	for _, n := range s.layout.Nodes {
+		if seen := s.nodes[n.ID]; seen != nil {
+			for id, rate := range seen.rates {
+				rates[id] += max(rate, 0)
+			}
+		}
+	}
+	if s.loads == nil {
+		s.loads, s.firstWeighedAt = rates, now
+	}
+	share := min(1, now.Sub(s.weighedAt).Seconds()/loadMemory.Seconds())
+	// The first sample may have caught a burst, so a young scout forgets load faster.
+	fading := min(1, max(share, 2*now.Sub(s.weighedAt).Seconds()/max(1, now.Sub(s.firstWeighedAt).Seconds())-share))
+	var meanSize, meanLoad float64
+	for id, rate := range rates {
+		change := min(rate, maxSurge*(s.loads[id]+s.meanLoad+notableReads)) - s.loads[id]
+		s.loads[id] += share*max(change, 0) + fading*min(change, 0)
+		meanSize, meanLoad = meanSize+s.sizes[id]/shards, meanLoad+s.loads[id]/shards
+	}
+	s.weights, s.weighedAt, s.meanLoad = make([]float64, len(rates)), now, meanLoad
+	for id := range s.weights {
+		s.weights[id] = ((s.sizes[id]+notableBytes)/(meanSize+notableBytes) + (s.loads[id]+notableReads)/(meanLoad+notableReads)) / 2
+	}
+}
+
+// Weights implements placement.Facts, as do the methods below.
+func (s *Scout) Weights() (weights []float64, seasoned bool) {
+	return s.weights, s.weighedAt.Sub(s.firstWeighedAt) >= loadMemory
+}
+
+// Size takes the word of the last primary that was asked.
+func (s *Scout) Size(id shard.ID) int64 { return int64(s.sizes[id]) }
+
+// Disk outlasts a silence.
+func (s *Scout) Disk(node shard.NodeID) placement.Disk {
+	if seen := s.nodes[node]; seen != nil {
+		return seen.disk
+	}
+	return placement.Disk{}
+}
+
+// Silence runs to the last question that went unanswered.
+func (s *Scout) Silence(node shard.NodeID) time.Duration {
+	if seen := s.nodes[node]; seen != nil && !seen.silentSince.IsZero() {
+		return max(seen.askedAt.Sub(seen.silentSince), 1)
+	}
+	return 0
+}
+
+// Answered is false for a node that has not been asked.
+func (s *Scout) Answered(node shard.NodeID) bool {
+	return s.nodes[node] != nil && s.nodes[node].answered
+}
+
+// SinceGain runs to the last question.
+func (s *Scout) SinceGain(node shard.NodeID) time.Duration {
+	if !s.Answered(node) {
+		return 0
+	}
+	return s.nodes[node].askedAt.Sub(s.nodes[node].gainedAt)
+}
+
+// Empty is false for a silent node.
+func (s *Scout) Empty(node shard.NodeID) bool {
+	return s.Answered(node) && len(s.nodes[node].copies) == 0
+}
+
+func (s *Scout) copyOn(node shard.NodeID, id shard.ID) *wire.AlikeCopies {
+	if seen := s.nodes[node]; seen != nil {
+		return seen.copies[id]
+	}
+	return nil
+}
+
+// Serves is false for a silent node.
+func (s *Scout) Serves(node shard.NodeID, id shard.ID) bool {
+	c := s.copyOn(node, id)
+	return c != nil && c.Serving
+}
+
+// SyncSet takes the word of the newest primary.
+func (s *Scout) SyncSet(id shard.ID) []shard.NodeID {
+	if newest := s.newest(id); newest.Writable {
+		return shard.Nodes(newest.Members)
+	}
+	return nil
+}
+
+// Members takes the word of the newest member.
+func (s *Scout) Members(id shard.ID) []shard.NodeID { return shard.Nodes(s.newest(id).Members) }
+
+func (s *Scout) newest(id shard.ID) *wire.AlikeCopies {
+	newest := new(wire.AlikeCopies)
+	for _, node := range s.layout.Keepers(id) {
+		if c := s.copyOn(node, id); c != nil && (c.Epoch > newest.Epoch || c.Epoch == newest.Epoch && c.Writable) {
+			newest = c
+		}
+	}
+	return newest
+}

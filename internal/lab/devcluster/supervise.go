@@ -1,0 +1,129 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+const (
+	minRestartDelay = 100 * time.Millisecond
+	maxRestartDelay = 10 * time.Second
+	// steadyRun is how long a node must live for its next restart to be quick.
+	steadyRun = 30 * time.Second
+)
+
+// Machine describes the nodes that one machine adds to a cluster.
+type Machine struct {
+	Binary string // Default: this executable.
+	Dir    string
+	Nodes  int
+	Host   string // Node i is named Host-i.
+	// SeparateHosts counts each node as a host, so that a sync set may lie
+	// wholly on this machine. That lets a cluster start on fewer than three machines, and gains no speed.
+	// It is off because one machine's loss could then lose confirmed writes. Turn it on only for trials.
+	// See journal/enough-disks.md.
+	SeparateHosts bool
+	Region        shard.Region
+	Bind          string // The address to listen on.
+	Advertise     string // The address that others use. Default: Bind.
+	BasePort      int    // Ports are laid out as in a Cluster.
+	Control       []string
+	Memory        int64
+	WAN           string
+	RESPReadOnly  bool
+	Credentials   string // The nodes' folder. Empty is allowed only on loopback.
+}
+
+// Supervise runs the machine's nodes until ctx ends, and restarts any that dies.
+func Supervise(ctx context.Context, m Machine, log *slog.Logger) (err error) {
+	if m.Binary, m.Dir, err = absolute(m.Binary, m.Dir); err != nil {
+		return err
+	}
+	ports := portRange{m.BasePort, m.Nodes}
+	c := &Cluster{}
+	defer c.Dismiss()
+	if err := m.check(ports); err != nil {
+		return err
+	}
+	given, err := auth.LoadServer(m.Credentials, auth.Node, m.Advertise, hostPort(m.Bind, m.BasePort))
+	if err != nil {
+		return err
+	}
+	m.Credentials = given.Dir()
+	if err := patiently(ctx, func() error { return c.lockDir(m.Dir) }); err != nil {
+		return err
+	}
+	if err := patiently(ctx, func() error { return ports.probe(m.Bind, 0) }); err != nil {
+		return err
+	}
+	if err := errors.Join(os.MkdirAll(m.Dir, 0o750), c.lockDir(m.Dir)); err != nil {
+		return err
+	}
+	for i := range m.Nodes {
+		id, place := fmt.Sprintf("%s-%d", m.Host, i), m
+		if m.SeparateHosts {
+			place.Host = id
+		}
+		n := place.node(id, ports, i)
+		if err := n.Restart(); err != nil {
+			return err
+		}
+		c.Nodes = append(c.Nodes, n)
+	}
+	log.Info("nodes started", "count", m.Nodes, "first", c.Addr(), "dir", m.Dir)
+	var wg sync.WaitGroup
+	for _, n := range c.Nodes {
+		wg.Go(func() { n.keepRunning(ctx, log) })
+	}
+	wg.Wait()
+	return nil
+}
+
+func (m Machine) check(ports portRange) error {
+	if m.Nodes < 1 || m.BasePort < 1 {
+		return errors.New("--nodes and --base-port must be at least 1")
+	}
+	if m.WAN != "" {
+		if _, err := ReadDistances(m.WAN); err != nil {
+			return err
+		}
+	}
+	if dev, _ := readSettings(m.Dir); dev != nil {
+		return fmt.Errorf("%s belongs to a cluster of \"cascade dev\"; choose another folder", m.Dir)
+	}
+	first := placement.Node{ID: shard.NodeID(m.Host + "-0"), Region: m.Region, Host: m.Host, Addr: m.Bind}
+	return errors.Join(first.Check(), ports.check())
+}
+
+func (p *Process) keepRunning(ctx context.Context, log *slog.Logger) {
+	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
+		began := time.Now()
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.Exited():
+		}
+		if time.Since(began) > steadyRun {
+			delay = minRestartDelay
+		}
+		tail := p.LogTail()
+		log.Warn("node ended", "node", p.Name, "outcome", p.Outcome(), "last_line", tail[strings.LastIndexByte(tail, '\n')+1:], "restart_in", delay, "log", p.Log)
+		if clock.Sleep(ctx, delay) != nil {
+			return
+		}
+		if err := p.Restart(); err != nil {
+			log.Error("node did not start", "node", p.Name, "error", err)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+// Package sim runs the production protocol of many nodes under one seeded event
+// loop, with a simulated network, disks, clocks, control store and clients. It
+// checks every promise after every step. One seed always gives the same run.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Seed decides everything that is left to chance in a run.
+type Seed uint64
+
+// cluster is one simulated world.
+type cluster struct {
+	agenda
+	rng    *rand.Rand
+	trace  io.Writer // Nil for none.
+	err    error     // The first broken promise.
+	layout *placement.Layout
+	nodes  []*node
+	byID   map[shard.NodeID]*node
+
+	network network
+	store   store
+	truths  []*truth // Indexed by shard.
+	writes  map[shard.RequestID]*write
+
+	careless         bool          // The operator says that a frozen primary has stopped.
+	noDonors         bool          // Every snapshot is refused.
+	snapshotTime     time.Duration // The longest that a transfer takes.
+	snapshotFailures float64
+
+	committedBytes int
+	changesFed     int
+	events         []event
+	onEvent        func(*node) // Called when a node sends a swap or reports an event.
+}
+
+// event is something that a node reported.
+type event struct {
+	replica.Event
+	node *node
+	at   moment
+}
+
+// newCluster starts every node, and stores the first configs.
+func newCluster(seed Seed, s shape, trace io.Writer) (*cluster, error) {
+	layout, err := s.plan()
+	if err != nil {
+		return nil, err
+	}
+	c := &cluster{
+		rng: rand.New(rand.NewPCG(uint64(seed), 0)), trace: trace, layout: layout,
+		byID: make(map[shard.NodeID]*node), writes: make(map[shard.RequestID]*write),
+		snapshotTime: 100 * time.Millisecond,
+	}
+	c.network.cluster, c.store.cluster = c, c
+	for id := range layout.Shards() {
+		c.truths = append(c.truths, newTruth(c, shard.ID(id)))
+	}
+	for _, place := range layout.Nodes {
+		n := newNode(c, place)
+		c.nodes, c.byID[place.ID] = append(c.nodes, n), n
+	}
+	c.network.connect()
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.store.bootstrap()
+	return c, nil
+}
+
+// failf records a broken promise. The run ends after the current event.
+func (c *cluster) failf(format string, args ...any) {
+	if c.err == nil {
+		c.err = fmt.Errorf("at %v: %w", c.now, fmt.Errorf(format, args...))
+		c.logf("FAILED: %v", c.err)
+	}
+}
+
+func (c *cluster) logf(format string, args ...any) {
+	if c.trace != nil {
+		fmt.Fprintf(c.trace, "%11.6f %s\n", time.Duration(c.now).Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// advance runs the world for a while, or until a promise is broken.
+func (c *cluster) advance(d time.Duration) {
+	defer c.catch()
+	end := c.now.add(d)
+	for more := true; more && c.err == nil; {
+		more = c.runNext(end)
+	}
+}
+
+// catch turns a panic into a failure, so that it is reported with its seed.
+func (c *cluster) catch() {
+	if cause := recover(); cause != nil {
+		c.failf("panic: %v\n%s", cause, debug.Stack())
+	}
+}
+
+// await runs the world until done reports true, and reports whether it did in time.
+func (c *cluster) await(limit, every time.Duration, done func() bool) bool {
+	for end := c.now.add(limit); c.err == nil; c.advance(every) {
+		if done() {
+			return true
+		}
+		if c.now >= end {
+			break
+		}
+	}
+	return false
+}
+
+func (c *cluster) chance(p float64) bool { return p > 0 && c.rng.Float64() < p }
+
+// upTo returns a time from zero to d, all equally likely.
+func (c *cluster) upTo(d time.Duration) time.Duration {
+	return time.Duration(c.rng.Int64N(int64(d) + 1))
+}
+
+func pick[T any](rng *rand.Rand, options ...T) T { return options[rng.IntN(len(options))] }

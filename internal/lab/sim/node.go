@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/protocol/tree"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// node is a machine. It outlasts the processes that run on it.
+type node struct {
+	placement.Node
+	cluster   *cluster
+	index     int
+	disk      *disk
+	layout    *placement.Layout // The newest that it has heard of.
+	process   *process          // Nil while none runs.
+	dark      bool              // It has no power, so nothing refuses a connection.
+	stopped   []*clock          // Those of its runs that were ever frozen.
+	wallSkew  time.Duration
+	storeCut  bool // It cannot reach the control store.
+	storeDeaf bool // The store hears it, and it gets no answer.
+
+	starvedFor time.Duration // The longest that it waits for a processor after a step.
+	uplink     uplink
+	inlet      *bottleneck // For frames from other regions. Several nodes may share it.
+}
+
+func newNode(c *cluster, place placement.Node) *node {
+	n := &node{Node: place, cluster: c, index: len(c.nodes), layout: c.layout}
+	n.disk = newDisk(n)
+	return n
+}
+
+func (n *node) wall() shard.WallTime {
+	return firstWall + shard.WallTime((time.Duration(n.cluster.now) + n.wallSkew).Milliseconds())
+}
+
+// start runs a new process, unless one is running.
+func (n *node) start() {
+	if n.process != nil {
+		return
+	}
+	n.disk.failing = false
+	boot, _ := n.disk.NewBoot()
+	n.run(boot)
+}
+
+func (n *node) run(boot shard.BootID) {
+	c := n.cluster
+	c.logf("%s starts as boot %d", n.ID, boot)
+	p := &process{node: n, cluster: c, clock: c.newClock()}
+	p.published, p.fences = make([]published, len(c.truths)), make([]fence, len(c.truths))
+	n.process, n.dark = p, false
+	p.core = core.New(core.Options{
+		World: replica.World{
+			Log: diskLog{n.disk}, State: diskState{n.disk}, Boots: n.disk,
+			Network: p, Control: p, Witness: p, Snapshots: p, Observer: p,
+		},
+		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.disk.floor, Layout: n.layout, Release: tree.DefaultRelease,
+		Seats: n.disk.seats, Disposal: p, Stored: n.disk.stored(),
+	}, p.now(), n.wall())
+	p.endStep()
+	p.tendDisk()
+	p.keepStanding()
+}
+
+// kill ends the process. Its connections close, and what it wrote but did not
+// sync may still be lost to a later power cut.
+func (n *node) kill() {
+	if n.process != nil {
+		n.cluster.logf("%s is killed", n.ID)
+		n.end()
+		n.cluster.network.closeAll(n)
+	}
+}
+
+// cutPower ends the process without a word to anyone, and loses unsynced records.
+// With torn, any number of the first of them survive.
+func (n *node) cutPower(torn bool) {
+	n.cluster.logf("%s loses power", n.ID)
+	if n.process != nil {
+		n.end()
+	}
+	n.dark = true
+	kept := 0
+	if torn {
+		kept = n.cluster.rng.IntN(len(n.disk.unsynced) + 1)
+	}
+	n.disk.keepUnsynced(kept)
+	n.disk.syncTo(n.disk.end())
+}
+
+func (n *node) end() {
+	n.process, n.disk.syncing, n.disk.syncAgain = nil, false, false
+	n.disk.forgetState()
+	n.cluster.network.discardUnread(n)
+}
+
+// leave stops the process as SIGTERM does.
+func (n *node) leave() {
+	if p := n.process; p != nil && !p.leaving {
+		p.leaving = true
+		n.cluster.logf("%s is asked to leave", n.ID)
+		p.input(func() {
+			p.leaveBy = n.cluster.now.add(leaveWait)
+			p.core.Leave()
+		})
+	}
+}
+
+func (n *node) pause() {
+	if n.process != nil {
+		n.cluster.logf("%s is paused", n.ID)
+		n.process.paused = true
+	}
+}
+
+func (n *node) resume() {
+	if p := n.process; p != nil && p.paused {
+		n.cluster.logf("%s resumes", n.ID)
+		p.paused = false
+		p.clock.restart(n.cluster)
+		// Timers may fire before the sockets are read.
+		if n.cluster.chance(0.5) {
+			p.core.Begin(p.now(), n.wall())
+			p.endStep()
+		}
+		p.wakeAt(n.cluster.now)
+	}
+}
+
+// runs reports that this run of the node is the one that is running.
+func (n *node) runs(m shard.Member) bool { return n.process != nil && n.process.core.Self() == m }

@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"math"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// wakeTime is the longest that a process takes to notice an input. Inputs that
+	// arrive meanwhile share its step.
+	wakeTime = 100 * time.Microsecond
+	// leaveWait is how long a leaving process waits for others to take its roles.
+	leaveWait = 3 * time.Second
+)
+
+// process is one run of the production core, and the World around it.
+type process struct {
+	lent    [][]byte // The frames of this step.
+	node    *node
+	cluster *cluster
+	core    *core.Core
+	clock   clock
+
+	inbox   []func()
+	stepAt  moment // Of the step that is scheduled, or zero.
+	runsAt  moment // No step comes before it.
+	paused  bool
+	space   wire.Space
+	leaving bool
+	heard   restart // The store's last that it knows of.
+	leaveBy moment  // Set once the core knows that it is leaving.
+
+	published []published // Indexed by shard, like fences.
+	fences    []fence
+	waiting   []*read
+
+	holds   []logHold
+	fetched int64 // Bytes of snapshots.
+
+	indexed, mostIndexed int // Receipts read in this step, and in any.
+	lookedUp             int // Bytes of values, since the start.
+}
+
+// published is what a copy last told its readers.
+type published struct {
+	applied shard.Position
+	proven  freshness.Date
+	held    bool
+}
+
+func (p *process) now() shard.Instant { return p.clock.read(p.cluster.now) }
+
+func (p *process) alive() bool { return p.node.process == p }
+
+// input queues a call on the core for the next step.
+func (p *process) input(call func()) {
+	if p.alive() {
+		p.inbox = append(p.inbox, call)
+		p.wakeAt(p.cluster.now.add(p.cluster.upTo(wakeTime)))
+	}
+}
+
+func (p *process) wakeAt(at moment) {
+	if at = max(at, p.runsAt); p.stepAt != 0 && p.stepAt <= at {
+		return
+	}
+	p.stepAt = at
+	p.cluster.at(at, func() {
+		if p.stepAt != at {
+			return
+		}
+		if p.stepAt = 0; p.alive() && !p.paused {
+			p.step()
+		}
+	})
+}
+
+func (p *process) step() {
+	p.core.Begin(p.now(), p.node.wall())
+	inbox := p.inbox
+	p.inbox = nil
+	p.loseProcessor()
+	for _, call := range inbox {
+		call()
+	}
+	p.endStep()
+}
+
+// loseProcessor makes the next step of a starved node wait. Most waits are short.
+func (p *process) loseProcessor() {
+	if longest := p.node.starvedFor; longest > 0 {
+		p.runsAt = p.cluster.now.add(time.Duration(math.Pow(p.cluster.rng.Float64(), 3) * float64(longest)))
+	}
+}
+
+func (p *process) endStep() {
+	c := p.cluster
+	next, err := p.core.End()
+	if err != nil {
+		if !p.node.disk.failing {
+			c.failf("%s stopped although its disk works: %w", p.node.ID, err)
+		}
+		p.node.disk.keepUnsynced(0)
+		p.node.kill()
+		return
+	}
+	for _, frame := range p.lent {
+		clear(frame) // A real link uses its buffer again.
+	}
+	p.lent = nil
+	p.indexed, p.mostIndexed = 0, max(p.mostIndexed, p.indexed)
+	p.raiseFences()
+	p.serveReads()
+	for _, t := range c.truths {
+		t.checkHolder(p.node)
+		t.noteFitness(p.node)
+	}
+	if p.leaveBy != 0 && (!p.core.Needed() || c.now > p.leaveBy) {
+		p.node.disk.syncTo(p.node.disk.end())
+		p.node.disk.flushState()
+		p.node.disk.stops = p.core.Stops()
+		p.node.kill()
+		return
+	}
+	p.wakeAt(max(c.now, p.clock.when(next)).add(clockGrain))
+}
+
+// Readable implements replica.Observer.
+func (p *process) Readable(id shard.ID, applied shard.Position, proven freshness.Date) {
+	now := published{applied, proven, true}
+	if now != p.published[id] && proven.Anchor != 0 {
+		p.cluster.truths[id].checkPublished(p, now)
+	}
+	p.published[id] = now
+}
+
+// Happened implements replica.Observer.
+func (p *process) Happened(e replica.Event) {
+	c := p.cluster
+	c.logf("%s shard %d: %s %s %s", p.node.ID, e.Shard, e.Kind, e.Peer, e.Reason)
+	c.events = append(c.events, event{Event: e, node: p.node, at: c.now})
+	if e.Kind == replica.Alarm && !p.node.disk.corrupted {
+		c.failf("%s raised an alarm on shard %d although nothing corrupted it: %s", p.node.ID, e.Shard, e.Reason)
+	}
+	if c.onEvent != nil {
+		c.onEvent(p.node)
+	}
+}
+
+// status describes the node's copy of a shard. It is empty if none runs.
+func (n *node) status(id shard.ID) wire.CopyStatus {
+	if n.process != nil {
+		for _, status := range n.process.core.Copies() {
+			if status.Config.Shard == id {
+				return status
+			}
+		}
+	}
+	return wire.CopyStatus{}
+}

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// diskState implements replica.State. Only a flush, an install or a rebase makes
+// any of it durable.
+type diskState struct{ *disk }
+
+func (s diskState) Applied(id shard.ID) (shard.Point, shard.LogTime) {
+	return s.states[id].point, s.states[id].receipt.Time
+}
+
+func (s diskState) Apply(id shard.ID, entries []shard.Entry) error {
+	c := s.node.cluster
+	entries = slices.Clone(entries)
+	shard.Detach(entries)
+	for _, e := range entries {
+		if at := s.states[id].point; !e.Follows(at) {
+			c.failf("P2: %s applied %s to shard %d at %s", s.node.ID, describePoint(e.Point), id, describePoint(at))
+		}
+		s.states[id] = s.states[id].apply(e)
+	}
+	c.truths[id].applied(s.node)
+	return nil
+}
+
+func (s diskState) Lookup(id shard.ID, key []byte) (shard.Row, error) {
+	if s.failing {
+		return shard.Row{}, errDisk
+	}
+	row := s.states[id].rows[string(key)]
+	if p := s.node.process; p != nil {
+		p.lookedUp += len(row.Value)
+	}
+	return row, nil
+}
+
+// receiptPage is small, so that an index often takes several steps.
+const receiptPage = 32
+
+func (s diskState) ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.Receipt)) (bool, error) {
+	rest := slices.DeleteFunc(s.states[id].receipts(), func(r shard.Receipt) bool { return r.Position <= last.Position })
+	for _, receipt := range rest[:min(len(rest), receiptPage)] {
+		visit(receipt)
+		s.node.process.indexed++
+	}
+	return len(rest) > receiptPage, nil
+}
+
+func (s diskState) Expired(id shard.ID, now shard.WallTime, limit int) ([][]byte, error) {
+	var keys [][]byte
+	for key, row := range s.states[id].rows {
+		if row.ExpiresAt != 0 && row.ExpiresAt <= now {
+			keys = append(keys, []byte(key))
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return keys[:min(len(keys), limit)], nil
+}
+
+func (s diskState) Rebase(id shard.ID, origin shard.Point) error {
+	if origin == s.states[id].point {
+		s.install(id, s.states[id])
+		return nil
+	}
+	renamed, last := *s.states[id], s.states[id].point
+	renamed.point, renamed.next = origin, nil
+	s.install(id, &renamed)
+	s.node.cluster.truths[id].rebased(s.node, last, &renamed)
+	return nil
+}
+
+func (diskState) WarmWrites([]shard.Key) {}
+
+func (s diskState) Backlogged() bool { return s.backlogged }
+
+func (d *disk) install(id shard.ID, im *image) { d.states[id], d.durableStates[id] = im, im }
+
+// Fetch implements replica.Snapshots. The transfer fails if the donor stops or is
+// cut off on the way. It keeps to the layout's pace, and the donor keeps the log after
+// it. The new state is durable before the core hears of it.
+func (p *process) Fetch(id shard.ID, from shard.NodeID, atLeast shard.Position) {
+	c, donor := p.cluster, p.cluster.byID[from]
+	c.logf("%s shard %d: asks %s for a snapshot from %d on", p.node.ID, id, from, atLeast)
+	there, back := c.network.link(p.node, donor), c.network.link(donor, p.node)
+	report := func(installed bool) { p.input(func() { p.core.Fetched(id, installed) }) }
+	c.after(3*there.delay, func() {
+		source, im := donor.process, donor.disk.states[id]
+		reachable := func() bool { return source != nil && source.alive() && !source.paused && there.open() && back.open() }
+		if c.noDonors || !reachable() || !source.core.CanDonate(id) || im.point.Position < atLeast {
+			c.after(back.delay, func() { report(false) })
+			return
+		}
+		takes := back.delay + c.upTo(c.snapshotTime)
+		if pace := p.node.layout.PaceOf(id, p.node.ID); pace != 0 {
+			takes += time.Duration(im.bytes) * time.Second / time.Duration(pace)
+		}
+		source.holds = append(source.holds, logHold{id, im.point.Position, c.now.add(takes + holdTime)})
+		c.after(takes, func() {
+			installed := p.alive() && reachable() && !c.chance(c.snapshotFailures) && p.core.FateOf(id, im.point) != replica.Ahead
+			if p.space == wire.Exhausted && len(im.rows) >= len(p.node.disk.states[id].rows) {
+				installed = false // Such a disk takes only a snapshot that frees space.
+			}
+			if installed {
+				p.node.disk.install(id, im)
+				p.fetched += im.bytes
+			}
+			report(installed)
+		})
+	})
+}

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"flag"
+	"strings"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+)
+
+var storySeeds = flag.Int("sim.seeds", 3, "how many ways the chances of a story are drawn")
+
+// tell plays a script under each of a few seeds, or under -sim.seed.
+func tell(t *testing.T, script string) {
+	t.Helper()
+	t.Parallel()
+	playSeeds(t, script)
+}
+
+// tellOfBug is tell for a bug that is still open. The script must pass as far as setUp, and is expected to fail in the rest.
+func tellOfBug(t *testing.T, name, setUp, rest string) {
+	t.Helper()
+	bug := knownbug.Open(t, name)
+	tell(t, setUp)
+	playSeeds(bug, setUp+"\n"+rest)
+}
+
+// tellOfLoneMember is tell for a story in which one restarted member recovers a shard. As it stands, it
+// is expected to fail, and only by that member's wait. It must pass if an operator lets the member go on.
+func tellOfLoneMember(t *testing.T, script string) {
+	t.Helper()
+	bug := knownbug.Open(t, "lone-restarted-member-waits")
+	first, rest, _ := strings.Cut(strings.TrimSpace(script), "\n")
+	tell(t, first+"\ntrust-lone-members\n"+rest)
+	for seed := range seeds {
+		if err := Play(script, seed, traceOutput(t)); err != nil && strings.Contains(err.Error(), syncset.Alone) {
+			bug.Error(err)
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func seeds(yield func(Seed) bool) {
+	first, last := Seed(1), Seed(*storySeeds)
+	if *seedFlag != 0 {
+		first, last = Seed(*seedFlag), Seed(*seedFlag)
+	}
+	for seed := first; seed <= last && yield(seed); {
+		seed++
+	}
+}
+
+func playSeeds(t testing.TB, script string) {
+	t.Helper()
+	for seed := range seeds {
+		if err := Play(script, seed, traceOutput(t)); err != nil {
+			t.Fatalf("%v\nreplay: go test ./internal/lab/sim -run '^%s$' -sim.seed %d -sim.trace", err, t.Name(), seed)
+		}
+	}
+}
+
+func TestAFalseStoryFails(t *testing.T) {
+	for script, want := range map[string]string{
+		"put k=v":                              "begins with",
+		"cluster size=3":                       "no setting",
+		"cluster\ndance":                       "no command",
+		"cluster\nkill z":                      "no node",
+		"cluster\nexpect mood=good":            "no fact",
+		"cluster\nexpect primary=b":            "primary is a",
+		"cluster\nwithin 1s epoch=2":           "epoch is 1",
+		"cluster\nkill a\nduring 1s primary=a": "primary is b",
+		"cluster\nput k=v => pending":          "confirmed",
+		"cluster\nput k=v => !confirmed":       "confirmed",
+	} {
+		if err := Play(script, 1, nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want an error with %q", script, err, want)
+		}
+	}
+}

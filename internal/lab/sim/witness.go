@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Intent implements replica.Witness.
+func (p *process) Intent(id shard.ID) shard.Intent { return p.node.disk.intents[id] }
+
+// SaveIntent implements replica.Witness.
+func (p *process) SaveIntent(id shard.ID, intent shard.Intent) {
+	c, d := p.cluster, p.node.disk
+	c.after(d.syncTime/2+c.upTo(d.syncTime), func() {
+		switch {
+		case !p.alive():
+		case d.failing:
+			p.input(func() { p.core.Fail(errDisk) })
+		default:
+			saved := map[shard.ID]shard.Intent{} // A backup shares the old one.
+			maps.Copy(saved, d.intents)
+			saved[id] = saved[id].With(intent)
+			d.intents = saved
+			p.input(func() { p.core.IntentSaved(id) })
+		}
+	})
+}
+
+// Intact implements replica.Witness.
+func (p *process) Intact() bool { return p.node.disk.Verified(p.node.disk.caughtUp) }
+
+// LastStop implements replica.Witness.
+func (p *process) LastStop(id shard.ID) shard.Stop { return p.node.disk.stops[id] }
+
+// Watermark implements replica.Witness.
+func (p *process) Watermark(id shard.ID, committed shard.Point) {
+	c, s, n := p.cluster, &p.cluster.store, p.node
+	if s.down || n.storeCut {
+		return
+	}
+	floor := n.disk.floor
+	c.after(s.trip(n), func() {
+		if !s.serves(floor) {
+			return
+		}
+		if committed.Position > s.watermarks[id].Position {
+			s.watermarks[id] = committed
+		}
+		if held := s.watermarks[id]; !n.storeDeaf && !c.chance(s.lostReplies) {
+			c.after(s.trip(n), func() { p.input(func() { p.core.WatermarkIs(id, held) }) })
+		}
+	})
+}
+
+// nameWitnesses stores them with a config.
+func (s *store) nameWitnesses(config shard.Config, nodes []shard.NodeID) {
+	delete(s.trusted, config.Shard)
+	s.witnesses[config.Shard][config.Epoch] = slices.Sorted(slices.Values(nodes))
+}
+
+// ReadWitnesses implements replica.Witness.
+func (p *process) ReadWitnesses(id shard.ID, epoch shard.Epoch) {
+	c, s, n := p.cluster, &p.cluster.store, p.node
+	if s.down || n.storeCut {
+		return
+	}
+	floor := n.disk.floor
+	c.after(s.trip(n), func() {
+		if !s.serves(floor) || n.storeDeaf || c.chance(s.lostReplies) {
+			return
+		}
+		held := s.held(id).Epoch
+		stored := shard.Witnesses{Epoch: held, Nodes: s.witnesses[id][held], Trusted: s.trusted[id]}
+		if s.trustsAll {
+			stored.Trusted = p.core.Self()
+		}
+		c.after(s.trip(n), func() { p.input(func() { p.core.WitnessesAre(id, epoch, stored) }) })
+	})
+}
+
+// trustLoneMember does what `cascade recover` does for a member that waits only for a second one,
+// and reports whether it changed anything.
+func (c *cluster) trustLoneMember(id shard.ID) bool {
+	i := slices.IndexFunc(c.nodes, func(n *node) bool { return n.status(id).Problem == syncset.Alone })
+	if i < 0 || c.store.trusted[id] == c.nodes[i].process.core.Self() {
+		return false
+	}
+	c.logf("the operator lets %s go on alone in shard %d", c.nodes[i].ID, id)
+	c.store.trusted[id] = c.nodes[i].process.core.Self()
+	return true
+}

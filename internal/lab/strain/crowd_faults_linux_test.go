@@ -1,0 +1,63 @@
+//go:build faults
+
+package strain
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/lab/bench"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
+)
+
+// writesWithin is the bound of P5.
+const writesWithin = 10 * time.Second
+
+func TestCrowdIsServedAfterAPowerLoss(t *testing.T) {
+	bug := knownbug.Open(t, "k20-crowd-after-power-loss")
+	r, load, _ := startCrowd(t, scant, 0)
+	for _, p := range r.Processes() {
+		p.Kill()
+	}
+	for _, p := range r.Processes() {
+		r.must(p.Restart())
+	}
+	load.measure(writesWithin)
+	after := load.measure(servedFor)
+	load.Open(load.focus)
+	r.wantShare(bug, "10s after the restart", after, leastServed)
+	load.wantNothingWrong()
+}
+
+func TestCrowdIsServedWhileThePrimariesRegionIsDeaf(t *testing.T) {
+	writes, reads := knownbug.Open(t, "k33-gaps-under-a-crowd"), knownbug.Open(t, "k44-failures-beside-healthy-nodes")
+	r, load, _ := startCrowd(t, scant, 0)
+	var others []shard.NodeID
+	for _, n := range r.Nodes {
+		if n.Region != r.Nodes[0].Region {
+			others = append(others, n.ID)
+		}
+	}
+	for _, n := range r.Nodes {
+		if n.Region == r.Nodes[0].Region {
+			r.inject(n, fault.Rules{DeafTo: others, NoControl: true})
+		}
+	}
+	during, after := load.measure(writesWithin), load.measure(servedFor)
+	load.Open(load.focus)
+	r.wantShare(writes, "10s after the region went deaf", after, leastServed)
+	f, err := during.Figures(t.Context())
+	if r.must(err); f.Reads.Failed > 0 {
+		reads.Errorf("%d reads failed while five regions were well: %v", f.Reads.Failed, f.Failures)
+	}
+	load.wantNothingWrong()
+}
+
+// wantNothingWrong reads nothing back, since the cluster may still be down.
+func (b *background) wantNothingWrong() {
+	for _, problem := range bench.Problems(b.Wrong(), 0, nil) {
+		b.rig.t.Error(problem)
+	}
+}

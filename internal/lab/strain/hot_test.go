@@ -1,0 +1,36 @@
+//go:build faults
+
+package strain
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/lab/bench"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
+
+// One follower gets a tenth of the time, so it falls behind on every shard alike.
+func TestHotShardWithAStarvedFollower(t *testing.T) {
+	bug := knownbug.Open(t, "hot-shard-with-starved-followers")
+	r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
+	ctx, stop := context.WithCancel(t.Context())
+	var starving sync.WaitGroup
+	defer starving.Wait()
+	defer stop()
+	starving.Go(func() {
+		for follower := r.Nodes[4]; bench.Sleep(ctx, 5*time.Millisecond) == nil; follower.Resume() {
+			follower.Pause()
+			time.Sleep(45 * time.Millisecond)
+		}
+	})
+	report, err := bench.Run(t.Context(), r.Addr(), r.heatShard())
+	if err != nil {
+		bug.Errorf("the load did not end: %v", err)
+	} else if refused := report.Burst.Lag.Refused; refused > 0 {
+		bug.Errorf("%d reads of the neighbours were refused", refused)
+	}
+}

@@ -1,0 +1,164 @@
+//go:build faults
+
+package faults
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/verify/history"
+	"github.com/cascade-kv/cascade/internal/lab/verify/workload"
+	"github.com/cascade-kv/cascade/internal/placement"
+)
+
+// releases are the commits that every later one must be able to replace, process by process.
+var releases = []string{"99a384406d2297704ef4134bd152e848db2c9c79", "76475298dd11db0cdaadbe56f05c1201177a9304"}
+
+// buildRelease returns a folder with a release's cascade, and an application that uses its client.
+func buildRelease(t *testing.T, commit string) string {
+	dir := t.TempDir()
+	run := func(in string, args ...string) {
+		t.Helper()
+		cmd := exec.Command(args[0], args[1:]...)
+		cmd.Dir = in
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%s", cmd, err, out)
+		}
+	}
+	run("../../../..", "git", "archive", "-o", filepath.Join(dir, "source.tar"), commit)
+	run(dir, "tar", "-xf", "source.tar")
+	run(".", "cp", "-R", "testdata/application", filepath.Join(dir, "cmd"))
+	run(dir, "go", "build", "-o", "bin/", "./cmd/cascade", "./cmd/application")
+	return filepath.Join(dir, "bin")
+}
+
+// startApplication returns once it is at work. stop returns its first failure.
+func startApplication(t *testing.T, program string, c *devcluster.Cluster) (stop func() error) {
+	cmd := exec.CommandContext(t.Context(), program, strings.Join(c.Addrs(), ","), c.ClientCredentials())
+	var complaints strings.Builder
+	cmd.Stderr = &complaints
+	in, inErr := cmd.StdinPipe()
+	out, outErr := cmd.StdoutPipe()
+	if err := errors.Join(inErr, outErr, cmd.Start()); err != nil {
+		t.Fatal(err)
+	}
+	bufio.NewScanner(out).Scan()
+	return func() error {
+		if err := errors.Join(in.Close(), cmd.Wait()); err != nil {
+			return fmt.Errorf("%w: %s", err, &complaints)
+		}
+		return nil
+	}
+}
+
+// importRows stores binary values, some of which expire, and returns an export of the cluster.
+func importRows(t *testing.T, c *devcluster.Cluster) dump {
+	var lines []byte
+	for i := range 20_000 {
+		lines = fmt.Appendf(lines, `{"key":"{stored-%d}%d","value_base64":"/9j/%08d","expires_at_ms":%s}`+"\n", i%100, i, i, [...]string{"null", "4102444800000"}[i%2])
+	}
+	file := filepath.Join(c.Dir, "rows")
+	err := errors.Join(os.WriteFile(file, lines, 0o600), cascade(t.Context(), c, "import", file, addrFlag(c)))
+	rows, exportErr := export(t.Context(), c, "before")
+	if err = errors.Join(err, exportErr); err != nil || len(rows.rows) != 20_000 {
+		t.Fatalf("the release stored %d rows: %v", len(rows.rows), err)
+	}
+	return rows
+}
+
+func (n *nemesis) restartControls() {
+	for _, p := range n.cluster.Controls {
+		end := n.planned(n.cluster.Nodes[0], "restart %s in its turn", p.Name)
+		p.Terminate()
+		n.restart(p)
+		n.awaitVotes()
+		end()
+	}
+}
+
+// changeHalfway gives orders with both releases' commands, and adds a node. Release 99a3844 does not know the first order.
+func (n *nemesis) changeHalfway(release string, order bool) {
+	defer n.planned(n.cluster.Nodes[0], "give orders and add a node")()
+	n.setPolicy(func(p *placement.Policy) { p.OneRegion = order })
+	for _, verb := range []string{"pause", "resume"} {
+		cmd := command(n.ctx, n.cluster, "rebalance", verb, "--control", strings.Join(n.cluster.ControlAddrs, ","))
+		cmd.Path = filepath.Join(release, "cascade")
+		if out, err := cmd.CombinedOutput(); err != nil {
+			n.must(fmt.Errorf("%s: %w: %s", cmd, err, out))
+		}
+	}
+	n.addSpares()
+	n.awaitLayout("the node is added, and the order stands", func(l *placement.Layout, _ survey.Progress) bool {
+		return len(l.Nodes) == len(n.cluster.Nodes) && l.Policy.OneRegion == order && !l.Policy.Paused
+	})
+}
+
+func TestUpgradeFromEachReleaseFailsNoRequest(t *testing.T) {
+	for _, commit := range releases {
+		release := buildRelease(t, commit)
+		t.Run(commit[:7], func(t *testing.T) {
+			t.Parallel()
+			t.Run("control members first", func(t *testing.T) {
+				testUpgrade(t, release, devcluster.Options{Nodes: 6, Spares: 1, Regions: 3, Secure: true}, func(n *nemesis) {
+					old := n.others()
+					n.restartControls()
+					n.changeHalfway(release, true)
+					n.restartInTurn(old)
+				})
+			})
+			t.Run("nodes first", func(t *testing.T) {
+				testUpgrade(t, release, devcluster.Options{Nodes: 5, Spares: 1}, func(n *nemesis) {
+					n.rollingRestart()
+					n.changeHalfway(release, false)
+					n.restartControls()
+				})
+			})
+		})
+	}
+}
+
+func testUpgrade(t *testing.T, release string, shape devcluster.Options, upgrade func(*nemesis)) {
+	shape.Binary, shape.Shards, shape.Controls, shape.Fanout = filepath.Join(release, "cascade"), 4, 3, 2
+	cluster := devclustertest.Start(t, shape)
+	rows := importRows(t, cluster)
+	for _, p := range append(cluster.Processes(), cluster.Spares[0].Process) {
+		p.Argv[0] = devclustertest.Binary(t) // From its next start on.
+	}
+	stopApplication := startApplication(t, filepath.Join(release, "application"), cluster)
+	options := workload.Options{
+		Addr: strings.Join(cluster.Addrs(), ","), Credentials: cluster.ClientCredentials(),
+		Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8, OldNodes: true,
+	}
+	scenario := Scenario{play: func(n *nemesis) {
+		defer n.recorder.Mark(history.OldRelease, n.recorder.Now(), "")
+		upgrade(n)
+	}}
+	err := workload.Record(t.Context(), options, healLimit, func(r *workload.Recorder) error {
+		return Run(t.Context(), cluster, r, scenario, 0, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	})
+	if err := stopApplication(); err != nil {
+		t.Errorf("the release's client: %v", err)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := judge(options.Path); err != nil {
+		t.Error(err)
+	}
+	got, err := export(t.Context(), cluster, "after")
+	maps.DeleteFunc(got.rows, func(key string, _ []byte) bool { return !strings.HasPrefix(key, "{stored-") })
+	if err := errors.Join(err, got.equals(rows)); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,77 @@
+//go:build faults
+
+package verify_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/lab/verify"
+	"github.com/cascade-kv/cascade/internal/lab/verify/check"
+	"github.com/cascade-kv/cascade/internal/lab/verify/faults"
+)
+
+// coresPerRun keeps clusters from starving each other, which would be a fault
+// that no scenario asked for.
+const coresPerRun = 5
+
+// buildEtcd puts a stock etcd first on PATH.
+func buildEtcd(t *testing.T) {
+	dir := t.TempDir()
+	if out, err := exec.Command("go", "build", "-o", filepath.Join(dir, "etcd"), "go.etcd.io/etcd/server/v3").CombinedOutput(); err != nil {
+		t.Fatalf("build etcd: %v\n%s", err, out)
+	}
+	//nolint:usetesting // Tests that run in parallel cannot use t.Setenv.
+	if err := os.Setenv("PATH", dir+string(os.PathListSeparator)+os.Getenv("PATH")); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// onlyWaited reports that a run broke no rule but those which a stop of writes breaks.
+func onlyWaited(err error) bool {
+	var violated verify.ViolatedError
+	return errors.As(err, &violated) && !slices.ContainsFunc(violated, func(rule check.Rule) bool {
+		return rule != check.WriteGaps && rule != check.Assertions && rule != check.Enough
+	})
+}
+
+// TestFaults plays every scenario by itself, and several mixtures.
+func TestFaults(t *testing.T) {
+	buildEtcd(t)
+	slots := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerRun))
+	play := func(scenario string, seed uint64, duration time.Duration) {
+		t.Run(fmt.Sprintf("%s/seed=%d", scenario, seed), func(t *testing.T) {
+			t.Parallel()
+			slots <- struct{}{}
+			defer func() { <-slots }()
+			judge := testing.TB(t)
+			err := attempt(t, scenario, recording(seed, verify.DefaultClients, duration), devcluster.Options{})
+			if scenario == "lone-survivor" && (err == nil || onlyWaited(err)) {
+				judge = knownbug.Open(t, "lone-restarted-member-waits")
+			}
+			if scenario == faults.Random && waitedForAProposer(err) {
+				judge = knownbug.Open(t, "k22-proposer-dies-before-its-swap")
+			}
+			if err != nil {
+				judge.Fatal(err)
+			}
+		})
+	}
+	for seed := range uint64(4) {
+		play(faults.Random, seed+1, time.Minute)
+	}
+	for i, scenario := range faults.Scenarios() {
+		if scenario.Name != faults.Random {
+			play(scenario.Name, uint64(100+i), 10*time.Second)
+		}
+	}
+}

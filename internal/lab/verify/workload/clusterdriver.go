@@ -1,0 +1,191 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/lab/verify/history"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+const (
+	clusterClients = 3
+	// keptUnnamed is how long a connection outlasts its node's shards. Stock clients hang up
+	// sooner or later, and one that is kept lacks the protection of a new one (R3).
+	keptUnnamed = 4 * time.Second
+)
+
+var errMoved = fmt.Errorf("%w: MOVED", cascade.ErrUnavailable)
+
+// clusterDriver is a Redis Cluster client with replica reads. It sends READONLY, carries no
+// position, and goes wherever the last node that it asked has said.
+type clusterDriver struct {
+	actor
+	seeds  []string               // The standalone ports of its region.
+	owners []string               // By shard. Nil after trouble.
+	nodes  map[string]*respDriver // By address.
+	named  map[string]time.Time   // When each was last an owner.
+}
+
+// runClusterClient is a session whose reads must never go backwards, whichever nodes give them.
+func (a actor) runClusterClient(ctx context.Context, region cascade.Region) {
+	d := &clusterDriver{actor: a, nodes: map[string]*respDriver{}, named: map[string]time.Time{}}
+	defer func() { d.hangUp(time.Now()) }()
+	for _, n := range a.nodes {
+		if n.Region == region {
+			d.seeds = append(d.seeds, n.RESP)
+		}
+	}
+	c := a.newClient()
+	c.driver = d
+	routed := func(act func(context.Context)) func(context.Context) {
+		return func(ctx context.Context) {
+			if d.owners != nil || d.discover(ctx) {
+				act(ctx)
+			}
+		}
+	}
+	read := func(via history.Via) func(context.Context) {
+		return routed(func(ctx context.Context) {
+			c.via = via
+			c.read(ctx, c.newOp(history.Get, c.sharedTag(), history.Item{Slot: c.valueSlot()}))
+		})
+	}
+	write := routed(func(ctx context.Context) {
+		c.via = history.Extended
+		op := c.newOp(history.Put, c.sharedTag(), c.stored(history.Slot(1+c.IntN(briefSlot-1))))
+		c.write(ctx, d, op, manner{firstTimeout: attemptTimeout})
+		c.read(ctx, c.newOp(history.Get, op.Tag, history.Item{Slot: op.Items[0].Slot}))
+	})
+	mix := []choice{{5, func(context.Context) { d.owners = nil }}, {9, write}, {43, read(history.Plain)}, {43, read(history.Extended)}}
+	if !a.options.OldNodes {
+		elsewhere := &respDriver{Recorder: a.Recorder, pick: a.anyNode, readOnly: true}
+		defer elsewhere.disconnect()
+		mix = append([]choice{
+			{10, routed(func(ctx context.Context) { c.readAcrossOwners(ctx, d) })},
+			{4, routed(func(ctx context.Context) { c.carryToken(ctx, d, elsewhere) })},
+		}, mix...) // In place of some of the last.
+	}
+	c.keepActing(ctx, mix, 1)
+}
+
+// readAcrossOwners sends an MGET of two tags to the owner of the first, and then asks the
+// second's own.
+func (c *client) readAcrossOwners(ctx context.Context, d *clusterDriver) {
+	c.via = history.Plain
+	first := c.newOp(history.Get, c.sharedTag(), history.Item{Slot: c.valueSlot()})
+	second := c.newOp(history.Get, c.sharedTag(), history.Item{Slot: c.valueSlot()})
+	c.attempt(ctx, second, attemptTimeout, func(ctx context.Context) error {
+		return d.at(ctx, first, func(node *respDriver) error {
+			r, err := node.call(ctx, second, "$$", "MGET", d.keys(first)[0], d.keys(second)[0])
+			if second.MaxAge = node.plainAge; err == nil {
+				node.fill(second, 0, r.list[1], 0)
+			}
+			return err
+		})
+	})
+	c.read(ctx, c.newOp(history.Get, second.Tag, history.Item{Slot: second.Items[0].Slot}))
+}
+
+// carryToken writes, takes a token from another shard's owner, and reads on with it through a standalone connection.
+func (c *client) carryToken(ctx context.Context, d *clusterDriver, elsewhere *respDriver) {
+	c.via = history.Extended
+	put := c.newOp(history.Put, c.sharedTag(), c.stored(history.Slot(1+c.IntN(briefSlot-1))))
+	c.write(ctx, d, put, manner{firstTimeout: attemptTimeout})
+	read := c.newOp(history.Get, put.Tag, history.Item{Slot: put.Items[0].Slot})
+	answered := c.attempt(ctx, read, attemptTimeout, func(ctx context.Context) error {
+		err := d.at(ctx, &history.Op{Tag: c.sharedTag()}, func(node *respDriver) error {
+			token, err := node.do(ctx, "CS.TOKEN", d.keys(read)[0])
+			if err == nil {
+				_, err = elsewhere.do(ctx, "CS.RESUME", string(token.text))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return elsewhere.get(ctx, read)
+	})
+	if !answered || c.percent(5) {
+		elsewhere.disconnect()
+	}
+}
+
+// discover asks any node of the region for the owners. One of the first release knows none.
+func (d *clusterDriver) discover(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	conn, err := dialRESP(ctx, d.seeds[d.IntN(len(d.seeds))], d.options.Credentials)
+	if err != nil {
+		return false
+	}
+	defer conn.close()
+	var ranges []reply
+	if conn.pipeline(ctx, [][]string{{"CLUSTER", "SLOTS"}}, func(r reply) { ranges = r.list }) != nil {
+		return false
+	}
+	owners := make([]string, d.Shards)
+	for _, r := range ranges {
+		if !r.is("::*") || !r.list[2].is("$:$*") || r.list[0].number < 0 || r.list[1].number >= shard.MaxShards {
+			return false
+		}
+		node := r.list[2].list
+		for id := int(r.list[0].number) * d.Shards / shard.MaxShards; id <= int(r.list[1].number)*d.Shards/shard.MaxShards; id++ {
+			owners[id] = net.JoinHostPort(string(node[0].text), fmt.Sprint(node[1].number))
+		}
+	}
+	if slices.Contains(owners, "") {
+		return false
+	}
+	d.owners = owners
+	d.hangUp(time.Now().Add(-keptUnnamed))
+	for _, addr := range owners {
+		d.named[addr] = time.Now()
+	}
+	return true
+}
+
+// hangUp closes the connections to nodes that were last named before a time.
+func (d *clusterDriver) hangUp(before time.Time) {
+	for addr, node := range d.nodes {
+		if d.named[addr].Before(before) {
+			node.disconnect()
+		}
+	}
+}
+
+// at makes one attempt on the owner of an op's shard.
+func (d *clusterDriver) at(ctx context.Context, op *history.Op, attempt func(*respDriver) error) error {
+	if d.owners == nil && !d.discover(ctx) {
+		return fmt.Errorf("%w: nothing was sent, since no node named the owners", cascade.ErrUnavailable)
+	}
+	addr := d.owners[d.ShardOf[op.Tag]]
+	if d.nodes[addr] == nil {
+		known := history.Node(slices.IndexFunc(d.Recorder.nodes, func(n cascade.Node) bool { return n.Addr == addr }) + 1)
+		d.nodes[addr] = &respDriver{Recorder: d.Recorder, pick: func() history.Node { return known }, clusterAddr: addr, readOnly: true}
+	}
+	err := attempt(d.nodes[addr])
+	if err != nil {
+		d.owners = nil
+	}
+	return err
+}
+
+func (d *clusterDriver) get(ctx context.Context, op *history.Op) error {
+	return d.at(ctx, op, func(node *respDriver) error { return node.get(ctx, op) })
+}
+
+func (d *clusterDriver) scan(ctx context.Context, op *history.Op, p page) error {
+	return d.at(ctx, op, func(node *respDriver) error { return node.scan(ctx, op, p) })
+}
+
+func (d *clusterDriver) write(ctx context.Context, op *history.Op, requestID string) error {
+	return d.at(ctx, op, func(node *respDriver) error { return node.write(ctx, op, requestID) })
+}
+
+func (r reply) moved() bool { return r.kind == '-' && strings.HasPrefix(string(r.text), "MOVED ") }

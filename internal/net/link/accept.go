@@ -1,0 +1,206 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// Each kind has its own cap, so that clients cannot crowd out peers.
+	minHandshakes = 64
+	maxHandshakes = 1024
+	maxPeerConns  = 4096
+	maxRouters    = 4096
+	maxStreams    = 256
+	maxBackups    = 32
+
+	acceptRetry = 50 * time.Millisecond
+	// A refused connection is read a little further: closing on unread bytes
+	// sends a reset, which may overtake the reason.
+	refusalLinger      = 250 * time.Millisecond
+	refusalLingerBytes = 64 << 10
+
+	reasonFull = "too many connections"
+)
+
+// slots is a counting semaphore.
+type slots chan struct{}
+
+func (s slots) tryTake() bool {
+	select {
+	case s <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s slots) give() { <-s }
+
+func (m *Mesh) acceptAll() {
+	if after := m.options.AcceptAfter; after != nil {
+		select {
+		case <-after:
+		case <-m.ctx.Done():
+		}
+	}
+	for {
+		tcp, err := m.options.Listener.Accept()
+		if err == nil {
+			m.lobby.Enter(m.ctx, tcp)
+			m.running.Go(func() { m.serve(tcp) })
+			continue
+		}
+		if m.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+			return
+		}
+		m.warn("cannot accept connections", "error", err)
+		time.Sleep(acceptRetry)
+	}
+}
+
+func (m *Mesh) serve(tcp net.Conn) {
+	defer context.AfterFunc(m.ctx, func() { tcp.Close() })()
+	nc, hello, err := m.receiveHello(tcp)
+	if err != nil {
+		m.turnAway(nc, err)
+		m.lobby.Leave(tcp, false)
+		return
+	}
+	m.lobby.Leave(tcp, true)
+	defer m.placesFor(hello).give()
+
+	o := &m.options
+	if m.isFar(hello.Region) {
+		tuneLongLink(tcp)
+	}
+	nc = o.WAN.Wrap(nc, o.Region, hello.Region)
+	welcome := Welcome{Cluster: o.Cluster, Node: o.Self, Region: o.Region, Version: hello.Version}
+	if (hello.Kind == KindClient || hello.Kind == KindBundle) && hello.Version >= wire.V2 {
+		if welcome.Clock = clock.Now(); hello.Version >= wire.V3 && o.TimeOfDay != nil {
+			welcome.Wall = o.TimeOfDay()
+		}
+	}
+	if err := writeGreeting(nc, welcome); err != nil {
+		nc.Close()
+		return
+	}
+	switch hello.Kind {
+	case KindPeer:
+		m.peer(hello.Node).version.Store(uint32(hello.Version))
+		m.servePeer(newLaneConn(nc), hello)
+	case KindClient:
+		m.serveClient(m.gated(nc, hello.Node), hello)
+	case KindBundle:
+		m.serveBundled(newLaneConn(m.gated(nc, hello.Node)), hello)
+	case KindStream, KindBackup:
+		stream := m.gated(nc, hello.Node)
+		defer stream.Close()
+		defer context.AfterFunc(m.ctx, func() { stream.Close() })()
+		o.Stream(stream, hello.Node)
+	}
+}
+
+func (m *Mesh) serveClient(nc net.Conn, h Hello) {
+	c := NewConn(nc)
+	c.welcome.Version = h.Version
+	defer c.Close()
+	defer context.AfterFunc(m.ctx, func() { c.Close() })()
+	m.options.Client(c, h)
+}
+
+// receiveHello returns the connection to answer on, even with an error. On
+// success it has taken a slot for the hello's kind.
+func (m *Mesh) receiveHello(nc net.Conn) (net.Conn, Hello, error) {
+	ctx, cancel := context.WithTimeout(m.ctx, m.tuning.helloTimeout)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	_ = nc.SetDeadline(deadline) // If it is closed, the read says so.
+	nc, err := m.secureAccepted(nc)
+	if err != nil {
+		return nc, Hello{}, err
+	}
+	greeting, err := m.options.Redis.divert(ctx, nc)
+	if err != nil {
+		return nc, Hello{}, err
+	}
+	hello, err := readGreeting[Hello](greeting)
+	if err == nil {
+		err = m.identify(nc, &hello) // First, since other refusals name the cluster.
+	}
+	if err == nil {
+		err = m.negotiate(&hello)
+	}
+	if err != nil {
+		return nc, hello, err
+	}
+	if hello.Kind.fromClient() && (!hello.Forwarder || hello.Kind == KindBackup) {
+		hello.Node = Clients
+	}
+	if m.partitioned(hello.Node) {
+		// The dialler gives up first, so it never sees this end close.
+		healing, cancel := context.WithTimeout(m.ctx, 2*handshakeTimeout)
+		defer cancel()
+		if err := m.awaitHealed(healing, hello.Node); err != nil {
+			return nc, hello, err
+		}
+	}
+	_ = nc.SetDeadline(time.Time{})
+	return nc, hello, m.admit(hello)
+}
+
+func (m *Mesh) admit(h Hello) error {
+	o, client, stream := &m.options, h.Kind.fromClient(), h.Kind == KindStream || h.Kind == KindBackup
+	switch {
+	case m.accepted[h.Kind] == nil, client && !stream && o.Client == nil, stream && o.Stream == nil:
+		return refusal("node %s takes no connections of kind %q", o.Self, h.Kind)
+	case h.Cluster != o.Cluster && (!client || h.Cluster != ""):
+		return refusal("node %s belongs to cluster %q, not %q", o.Self, o.Cluster, h.Cluster)
+	case h.To != o.Self && (!client || h.To != ""):
+		return refusal("this address is node %q, not %q", o.Self, h.To)
+	case !client && h.Node == "":
+		return refusal("a node must give its name")
+	case h.Kind == KindBackup && h.Access < auth.Admin:
+		return refusal("%v reading a whole shard takes the admin token, and this one is %s", wire.NoPerm, h.Access)
+	case h.Lane >= wire.Lanes:
+		return refusal("there is no lane %d", h.Lane)
+	}
+	if !m.placesFor(h).tryTake() {
+		return refusal(reasonFull)
+	}
+	return nil
+}
+
+// placesFor keeps other nodes' routers apart from clients. A forwarder before wire version 3
+// does not say that it is a router.
+func (m *Mesh) placesFor(h Hello) slots {
+	if (h.Router || h.Forwarder) && h.Access == auth.Admin && (h.Kind == KindClient || h.Kind == KindBundle) {
+		return m.routers
+	}
+	return m.accepted[h.Kind]
+}
+
+func (m *Mesh) turnAway(nc net.Conn, err error) {
+	if errors.Is(err, errHandedOver) {
+		return
+	}
+	defer nc.Close()
+	refused, ok := asRefusal(err)
+	if !ok {
+		return
+	}
+	m.warn("refused a connection", "from", nc.RemoteAddr(), "reason", refused.Reason)
+	_ = nc.SetDeadline(time.Now().Add(refusalLinger))
+	if writeRefusal(nc, refused.Reason) != nil {
+		return
+	}
+	_ = closeWrite(nc)
+	_, _ = io.CopyN(io.Discard, nc, refusalLingerBytes)
+}

@@ -1,0 +1,112 @@
+package link
+
+import (
+	"encoding/binary"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/auth/authtest"
+)
+
+func TestTheSlowestClientGivesWayToAPromptOne(t *testing.T) {
+	const frameBytes = 1 << 20
+	held := NewHoldings(frameBytes * 5 / 2)
+	frame := append(binary.BigEndian.AppendUint32(nil, frameBytes), make([]byte, frameBytes)...)
+	send := func(bytes int) (client net.Conn, outcome chan error) {
+		client, server := net.Pipe()
+		t.Cleanup(func() { client.Close() })
+		c, outcome := NewConn(server), make(chan error, 1)
+		go held.Serve(c, func() {
+			_, err := c.ReadFrame()
+			outcome <- err
+		})
+		_, err := client.Write(frame[:bytes])
+		must(t, err)
+		return client, outcome
+	}
+	_, slowest := send(len(frame) - 1)
+	slowClient, slow := send(len(frame) - 1)
+	_, prompt := send(len(frame))
+	must(t, next(t, prompt))
+	if next(t, slowest) == nil {
+		t.Error("the slowest client's frame arrived")
+	}
+	_, err := slowClient.Write([]byte{0})
+	must(t, err)
+	must(t, next(t, slow))
+}
+
+func TestNoFrameGrowsWhileEvictedOnesLinger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frameBytes, clients = 1 << 20, 20
+		held := NewHoldings(4 * frameBytes)
+		frame := append(binary.BigEndian.AppendUint32(nil, frameBytes), make([]byte, frameBytes)...)
+		var arrived atomic.Int32
+		turn := make(chan struct{})
+		send := func() {
+			client, server := net.Pipe()
+			t.Cleanup(func() { client.Close() })
+			c := NewConn(server)
+			go held.Serve(c, func() {
+				if _, err := c.ReadFrame(); err == nil {
+					arrived.Add(1)
+					<-turn
+				}
+			})
+			go func() { _, _ = client.Write(frame) }()
+			synctest.Wait()
+		}
+		for range clients {
+			send()
+		}
+		if kept := arrived.Load(); kept > 5 {
+			t.Errorf("%d frames are kept, with room for four and a quarter of that", kept)
+		}
+		close(turn)
+		synctest.Wait()
+		before := arrived.Load()
+		if send(); arrived.Load() != before+1 || held.total != 0 || held.lingering != 0 {
+			t.Errorf("afterwards %d frames arrived, %d bytes are held, and %d linger", arrived.Load()-before, held.total, held.lingering)
+		}
+	})
+}
+
+func TestOnlyAServerIsBelievedToBeAForwarder(t *testing.T) {
+	master, believed := authtest.Init(t), make(chan bool, 1)
+	node := newTestNet(t).start("a", "", with(t, master.Server(auth.Node)), func(o *Options) {
+		o.Client = func(_ *Conn, h Hello) { believed <- h.Forwarder || h.Router }
+	})
+	for dir, want := range map[string]bool{master.Client("read-only"): false, master.Client("admin"): false, master.Server(auth.Node): true} {
+		c, _, err := DialClient(t.Context(), node.addr, ClientOptions{Forwarder: true, Router: true, Credentials: authtest.Load(t, dir)})
+		must(t, err)
+		if got := next(t, believed); got != want {
+			t.Errorf("with %s, the claim was believed: %v", dir, got)
+		}
+		c.Close()
+	}
+}
+
+func TestABundlesEarlyPiecesAreCounted(t *testing.T) {
+	const limit = maxEarlyBytes / 8
+	for name, faults := range map[string]func(*Options){"plain": func(*Options) {}, "behind a gate": new(testFaults).install} {
+		t.Run(name, func(t *testing.T) {
+			held, ended := NewHoldings(limit), make(chan struct{})
+			node := newTestNet(t).start("a", "east", faults, func(o *Options) {
+				o.Client = func(c *Conn, h Hello) {
+					held.Serve(c, func() { echoFrames(c, h) })
+					close(ended)
+				}
+			})
+			c := dialBundle(t, node.addr)
+			b := c.socket.Conn.(*bundle)
+			b.mu.Lock()
+			b.out.sequence++ // The first piece never comes.
+			b.mu.Unlock()
+			_ = c.Send(make([]byte, 2*limit)) // The node may hang up before it has all.
+			next(t, ended)
+		})
+	}
+}

@@ -1,0 +1,142 @@
+package link
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/admit"
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// denial is a refusal that clients report as NOAUTH.
+func denial(reason string) error { return refusal("%v %s", wire.NoAuth, reason) }
+
+// serverProtocol is what a server offers in the first message of a TLS handshake, long
+// before its certificate is seen. It earns only a place ahead of the clients.
+const serverProtocol = "cascade-server"
+
+// paceHandshake makes a client wait its turn, without a slot that a peer may need. It
+// ends a handshake whose dialler has given up, as all that queued during a pause have.
+func (m *Mesh) paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	socket := hello.Conn.(*records).socket
+	if m.options.Handshakes != nil && !slices.Contains(hello.SupportedProtos, serverProtocol) && !socket.ended() {
+		m.lobby.Leave(socket.Conn, false)
+		defer m.lobby.Enter(m.ctx, socket.Conn)
+		if err := m.options.Handshakes.Wait(m.ctx); err != nil {
+			return nil, err
+		}
+	}
+	if socket.ended() {
+		return nil, io.EOF
+	}
+	return nil, nil
+}
+
+// secureDialled puts TLS on a connection to a node, if there are credentials.
+func secureDialled(tcp net.Conn, kind Kind, credentials *auth.Credentials) (net.Conn, error) {
+	if credentials == nil {
+		return tcp, nil
+	}
+	changed, config := credentials.Changed(), credentials.DialTLS(auth.Node)
+	if len(config.Certificates) > 0 {
+		config.NextProtos = []string{serverProtocol}
+	}
+	c, err := handshake(tcp, tls.Client, config)
+	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+		return nil, fmt.Errorf("%w (%w)", admit.ErrTooManyHandshakes, err)
+	}
+	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
+		return nil, refusal("credentials were given, but no node that uses them listens there")
+	}
+	if foreign, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return nil, denial("these credentials do not trust the node, which may belong to another cluster: " + foreign.Err.Error())
+	}
+	if err != nil {
+		return nil, err
+	}
+	chain := c.session.ConnectionState().PeerCertificates
+	go c.keepWhile(credentials, changed, kind, func() bool { return credentials.VerifyServer(chain) == nil })
+	return c, nil
+}
+
+// secureAccepted returns the connection to answer on, even with an error.
+func (m *Mesh) secureAccepted(tcp net.Conn) (net.Conn, error) {
+	if m.tls == nil {
+		return tcp, nil
+	}
+	c, err := handshake(tcp, tls.Server, m.tls)
+	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
+		err = denial("this node requires TLS and credentials; name their folder with --credentials or CASCADE_CREDENTIALS")
+	}
+	if err != nil {
+		return tcp, err
+	}
+	return c, nil
+}
+
+// identify sets h.Access, or refuses. A server's certificate allows everything,
+// and a token only what a client does, whatever its hello claims.
+func (m *Mesh) identify(nc net.Conn, h *Hello) error {
+	token, client, credentials := h.Token, h.Kind.fromClient(), m.options.Credentials
+	h.Token = ""
+	if credentials == nil {
+		h.Access = auth.Admin
+		return nil
+	}
+	c := nc.(*secureConn)
+	secured := c.session.ConnectionState()
+	if secured.Version < tls.VersionTLS13 {
+		return denial("only Redis clients may use a version of TLS below 1.3")
+	}
+	chain, changed := secured.PeerCertificates, credentials.Changed()
+	judge := func(distrust error) (auth.Access, error) {
+		switch access := credentials.Check(token); {
+		case distrust == nil:
+			return auth.Admin, nil
+		case !client || token == "":
+			return auth.None, denial("this takes a certificate of the cluster's servers: " + distrust.Error())
+		case access == auth.None:
+			return auth.None, denial("the token is not valid")
+		default:
+			return access, nil
+		}
+	}
+	distrust := credentials.VerifyServer(chain)
+	if distrust != nil {
+		h.Forwarder, h.Router = false, false
+	}
+	granted, err := judge(distrust)
+	if h.Access = granted; err == nil {
+		go c.keepWhile(credentials, changed, h.Kind, func() bool { now, _ := judge(credentials.VerifyServer(chain)); return now == granted })
+	}
+	return err
+}
+
+// keepWhile closes c when a change of the credentials withdraws what it was opened
+// with. It gives no reason: requests in flight may have run, and a new dial is told.
+// changed is from before c was first judged.
+func (c *secureConn) keepWhile(credentials *auth.Credentials, changed <-chan struct{}, kind Kind, valid func() bool) {
+	defer c.Close()
+	for good := true; good; good = valid() {
+		select {
+		case <-changed:
+			changed = credentials.Changed()
+		case <-c.open.Done():
+			return
+		}
+	}
+	// A lane whose read fails says goodbye. A bare close would look like a death,
+	// although the peer may well have a new certificate by now.
+	if kind == KindPeer && c.SetReadDeadline(time.Now()) == nil {
+		select {
+		case <-time.After(closeLinger):
+		case <-c.open.Done():
+		}
+	}
+}

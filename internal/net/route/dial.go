@@ -1,0 +1,147 @@
+package route
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/admit"
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// seedDelay is short, since a caller waits for its first layout.
+const seedDelay = 100 * time.Millisecond
+
+// Seeds splits a list of addresses at commas and spaces.
+func Seeds(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
+
+// Dial learns the layout from the first seed that answers, and keeps it up to date.
+func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
+	if len(seeds) == 0 {
+		return nil, refuse(wire.Invalid, "no address to dial; give any node's, as HOST:PORT")
+	}
+	for _, seed := range seeds {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return nil, refuse(wire.Invalid, "the address %q is not HOST:PORT", seed)
+		}
+	}
+	found := describeAny(ctx, seeds, seedDelay, opts, nil)
+	for began := time.Now(); errors.Is(found.err, admit.ErrTooManyHandshakes) && time.Since(began) < DefaultTimeout; {
+		if clock.Sleep(ctx, jitter(refreshGap)) != nil {
+			break
+		}
+		found = describeAny(ctx, seeds, seedDelay, opts, nil)
+	}
+	if found.err != nil {
+		return nil, found.err
+	}
+	if _, known := found.layout.Node(opts.Prefer); opts.Prefer != "" && !known {
+		return nil, refuse(wire.Invalid, "the cluster has no node %q to prefer", opts.Prefer)
+	}
+	opts.Region = cmp.Or(opts.Region, found.region)
+	r := New(found.layout, opts)
+	r.seeds, r.reach, r.nextRefresh = slices.Clone(seeds), found.took, r.now()
+	return r, nil
+}
+
+type description struct {
+	layout *placement.Layout
+	region shard.Region // Of the node that gave it.
+	took   time.Duration
+	err    error
+}
+
+// describeAny asks each address in turn, and gives a silent one the question to itself for delay.
+func describeAny(ctx context.Context, addrs []string, delay time.Duration, opts Options, have *placement.Layout) description {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan description, len(addrs))
+	var failures []error
+	for asked := 0; len(failures) < len(addrs); {
+		var next <-chan time.Time
+		if asked < len(addrs) {
+			go func(addr string) { answers <- describe(ctx, addr, opts, have) }(addrs[asked])
+			asked, next = asked+1, time.After(delay)
+		}
+		select {
+		case <-next:
+		case d := <-answers:
+			if d.err == nil {
+				return d
+			}
+			failures = append(failures, d.err)
+		}
+	}
+	return description{err: errors.Join(failures...)}
+}
+
+// describe fetches only the changes to a layout that the caller has, if it can.
+func describe(ctx context.Context, addr string, opts Options, have *placement.Layout) description {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	began := time.Now()
+	failed := func(err error) description {
+		return description{err: connectionError(addr, cmp.Or(ctx.Err(), err))}
+	}
+	conn, welcome, err := link.DialClient(ctx, addr, link.ClientOptions{Region: opts.Region, Credentials: opts.Credentials})
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		// A node's other ports, and the control store's, are silent too.
+		return description{err: connectionError(addr, fmt.Errorf("no greeting came; check that this is a running node's --listen port: %w", ctx.Err()))}
+	}
+	if err != nil {
+		return failed(err)
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if have != nil && welcome.Cluster == have.Cluster {
+		if document, err := fetchDocument(conn, wire.Request{Call: 1, Verb: wire.Revise, Version: have.Version}); err == nil {
+			if layout, err := revised(have, document); err == nil {
+				return description{layout: layout, region: welcome.Region}
+			}
+		}
+	}
+	document, err := fetchDocument(conn, wire.Request{Call: 2, Verb: wire.Describe})
+	if err != nil {
+		return failed(err)
+	}
+	layout, err := parseLayout(document)
+	if err != nil {
+		return failed(fmt.Errorf("its layout is unusable: %w", err))
+	}
+	return description{layout: layout, region: welcome.Region, took: time.Since(began)}
+}
+
+func fetchDocument(conn *link.Conn, req wire.Request) ([]byte, error) {
+	if err := conn.Send(req.Append(nil)); err != nil {
+		return nil, err
+	}
+	frame, err := conn.ReadFrame()
+	if err != nil {
+		return nil, err
+	}
+	var response wire.Response
+	if _, err := response.Decode(frame); err != nil {
+		return nil, err
+	}
+	if response.Code != wire.OK {
+		return nil, &response.Refusal
+	}
+	return response.Document, nil
+}
+
+func parseLayout(document []byte) (*placement.Layout, error) {
+	l := new(placement.Layout)
+	if err := json.Unmarshal(document, l); err != nil {
+		return nil, err
+	}
+	return l, checkLayout(l)
+}

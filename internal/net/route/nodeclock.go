@@ -1,0 +1,150 @@
+package route
+
+import (
+	"cmp"
+	"os"
+
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// sampleEvery is how often a connection in use reads its node's clock. It is well
+	// above shard.MaxAge, so that the older of two samples holds up no read.
+	sampleEvery = 2 * shard.MaxAge
+	// sampleSlack is how much stricter than the newest an old sample may make a read.
+	sampleSlack = shard.MaxAge / 50
+)
+
+// sample is one reading of a node's clock, taken between two of ours.
+type sample struct{ asked, read, answered shard.Instant }
+
+// earliest returns the least that the node's clock reads when ours reads t, if neither stops.
+func (s sample) earliest(t shard.Instant) shard.Instant {
+	elapsed := t.Sub(s.answered)
+	return s.read.Add(elapsed - freshness.Drift(elapsed))
+}
+
+// latest returns the most that the node's clock reads when ours reads t.
+func (s sample) latest(t shard.Instant) shard.Instant {
+	elapsed := t.Sub(s.asked)
+	return s.read.Add(elapsed + freshness.Drift(elapsed))
+}
+
+// nodeClock relates the clock of one connection's node to ours. A node of wire
+// version 1 gives no reading, and gets no times.
+type nodeClock struct {
+	best         sample // For deadlines: it puts the node's clock furthest on.
+	older, newer sample // For reads, whose proofs must be from after the sample in use.
+	lastRead     shard.Instant
+	// steadySince is the first sample's time, or that of the last to show that our own
+	// clock had stopped. A deadline from before it cannot be translated (W3).
+	steadySince shard.Instant
+	askAt       shard.Instant
+	asking      bool
+	shared      bool // The node is on our machine, so its clock stops whenever ours does.
+	lead        lead // From the last sample.
+}
+
+func newNodeClock(s sample) nodeClock {
+	return nodeClock{best: s, older: s, newer: s, lastRead: s.read, steadySince: s.answered, askAt: s.answered.Add(sampleEvery)}
+}
+
+func (k *nodeClock) known() bool { return k.best.read != 0 }
+
+// observe takes a sample. It starts afresh if a clock has stopped, or drifted for long.
+func (k *nodeClock) observe(s sample) {
+	now := s.answered
+	if k.lastRead = s.read; k.older.latest(now) < s.earliest(now) {
+		k.steadySince = now
+	}
+	if s.asked.Sub(k.newer.asked) >= sampleEvery {
+		k.older, k.newer = k.newer, s
+	}
+	if old := k.older.latest(now); old > s.latest(now).Add(sampleSlack) || old < s.earliest(now) {
+		k.older, k.newer = s, s
+	}
+	if old := k.best.earliest(now); old < s.earliest(now) || old > s.latest(now) {
+		k.best = s
+	}
+	k.askAt = now.Add(sampleEvery)
+}
+
+// stamper adds the times to the requests of one frame.
+type stamper struct {
+	clock   *nodeClock
+	now     shard.Instant
+	stamped bool // The frame has its wire.Sent.
+}
+
+// append adds an attempt to the frame. A write's deadline is its call's at most, so no attempt
+// starts once its caller has given up, or its shard has forgotten its id (W3).
+func (s *stamper) append(frame []byte, c *call) []byte {
+	switch k := s.clock; {
+	case !k.known():
+	case c.verb == wire.Change:
+		frame = wire.AppendDeadline(frame, k.best.earliest(cmp.Or(c.startBy, c.deadline)))
+		if c.forwarded {
+			frame = wire.AppendForward(frame, k.lastRead)
+		}
+	case !s.stamped && k.shared:
+		s.stamped, frame = true, wire.Untold.Append(frame)
+	case !s.stamped:
+		s.stamped, frame = true, wire.Sent{Reading: k.older.read, Latest: k.older.latest(s.now)}.Append(frame)
+	}
+	return append(frame, c.body...)
+}
+
+// greeted takes what a node's greeting says, before anything is sent.
+func (r *Router) greeted(p *peer, n *connection, conn *link.Conn, dialled shard.Instant, welcome link.Welcome) {
+	r.mu.Lock()
+	defer r.unlock()
+	n.clock = newNodeClock(sample{dialled, welcome.Clock, r.now()})
+	n.clock.lead, n.clock.shared = lead{welcome.Wall, n.clock.steadySince}, r.sharesMachine(p)
+	n.greeted, n.link, n.version, n.owedFrom = true, conn, welcome.Version, 0
+	if r.crowd.heard(); r.now().Sub(dialled) > 2*answerWithin+dialTrips*p.distance {
+		r.crowd.busy(r.now())
+	}
+	p.old, p.redial, p.down = welcome.Version < wire.V2, 0, false
+}
+
+// sampleClock asks for another reading, if one is due.
+func (r *Router) sampleClock(p *peer, now shard.Instant) {
+	k := &p.conn.clock
+	if !k.known() || now < k.askAt || k.asking || r.peers[p.ID] != p {
+		return
+	}
+	k.asking = true
+	r.start(r.newCall(&wire.Request{Verb: wire.Time}, Plan{Node: p.ID, Timeout: maxSilence}, ReceiverFunc(func(result *Result) {
+		r.mu.Lock()
+		defer r.unlock()
+		k.asking, k.askAt = false, now.Add(sampleEvery)
+		if result.Err == nil && result.Response.Clock != 0 {
+			k.observe(sample{now, result.Response.Clock, r.now()})
+			k.lead = lead{result.Response.Wall, r.now()}
+		}
+	}), now), now)
+}
+
+// doubtClock asks for another sample, after a refusal that a poor one may have caused.
+func (r *Router) doubtClock(p *peer, now shard.Instant) {
+	if p.conn != nil {
+		p.conn.clock.askAt = 0
+		r.sampleClock(p, now)
+	}
+}
+
+// thisMachine is the host that a node on this machine has by default.
+var thisMachine, _ = os.Hostname()
+
+func (r *Router) sharesMachine(p *peer) bool {
+	if r.opts.Self != "" {
+		return r.Layout().SameHost(r.opts.Self, p.ID)
+	}
+	return p.Host != "" && p.Host == thisMachine
+}
+
+// readsClock reports that a sample is on its way from p.
+func (p *peer) readsClock() bool { return p != nil && p.conn != nil && p.conn.clock.asking }

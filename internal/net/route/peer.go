@@ -1,0 +1,383 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/admit"
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/pace"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	redialGap   = 20 * time.Millisecond // Between two dials of one node. It doubles while they fail.
+	dialTrips   = 3                     // TCP, TLS and the greeting.
+	// failedAfter is longer than a node holds any read, or makes a handshake wait its turn.
+	failedAfter = 2 * time.Second
+	// maxSilence ends a connection that owes answers. After a partition, a new
+	// connection works long before TCP retransmits on the old one.
+	maxSilence = 4 * time.Second
+	// responseBatch is how many responses are handled under the lock at once.
+	responseBatch = 64
+)
+
+var errSilent = errors.New("the node has stopped answering")
+
+// peer is the router's view of one node. Its Node never changes.
+type peer struct {
+	placement.Node
+	distance    time.Duration // The usual round trip.
+	lot         uint64        // Orders nodes that are equally near. It lasts, so a new layout moves few readers.
+	memberships int           // The sync sets that it is known to be in.
+
+	conn         *connection // Nil until needed, and after a failure.
+	inFlight     int         // Open attempts.
+	nextDial     shard.Instant
+	down         bool // Its last connection or dial failed. Only its greeting ends that.
+	shunnedUntil shard.Instant
+	redial       time.Duration // The gap after the last dial, or zero if that succeeded.
+
+	old          bool          // It spoke wire version 1, and so forwards nothing.
+	owesSince    shard.Instant // The first write sent to it since it last delivered one, or zero.
+	refusesSince shard.Instant // The first read that it found stale since it last served one, or zero.
+	triedAt      shard.Instant // When an attempt was last queued for it.
+	deliveredAt  shard.Instant // When it last confirmed a write.
+	resumedAt    shard.Instant // When it last did so after a stall.
+	slowUntil    shard.Instant // The end of the wait that it last asked for, as a forwarder.
+}
+
+// connection is one link.Conn's life, from before the dial.
+type connection struct {
+	queue    []wire.CallID // May name calls that have since ended.
+	due      shard.Instant // When the queue should leave, or zero if it is empty.
+	pacer    pace.Pacer
+	trip     pace.Trip
+	clock    nodeClock
+	greeted  bool
+	owedFrom shard.Instant // The dial, or the first send since the node was last heard, or zero.
+	sentAt   shard.Instant
+	excess   time.Duration // What a forwarder's recent writes took beyond their trips.
+	heardAt  shard.Instant
+	version  wire.Version
+	link     *link.Conn // Nil until it is greeted.
+	upload   upload
+	dialFor  time.Duration
+	bundled  bool
+	wake     chan struct{}
+	release  *time.Timer // Wakes the writer at due.
+	watchdog *time.Timer
+	watching bool
+	// While answers are delivered, the requests that they prompt wait for each other.
+	delivering bool
+	cancel     context.CancelFunc
+}
+
+func (n *connection) signal() {
+	select {
+	case n.wake <- struct{}{}:
+	default:
+	}
+}
+
+// failed reports that p is down, or has owed an answer for too long. Only an answer ends that.
+func (p *peer) failed(now shard.Instant) bool {
+	n := p.conn
+	return p.down || n != nil && n.owedFrom != 0 && now.Sub(max(n.owedFrom, n.lastSign())) > failedAfter+dialTrips*p.distance
+}
+
+// heard notes that the node has answered.
+func (n *connection) heard(now shard.Instant) {
+	if n.heardAt, n.upload.excused = now, 0; n.owedFrom != 0 {
+		n.trip.Observe(now.Sub(n.owedFrom))
+		n.pacer.Gap, n.owedFrom = n.trip.FrameGap(), 0
+	}
+}
+
+// send opens an attempt on p. Only a paced one may wait for company. It returns when the
+// attempt will leave.
+func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Instant {
+	if p.conn == nil {
+		r.connect(p, now)
+	}
+	n, due := p.conn, r.leavesAt(c, p, now)
+	if p.triedAt = now; paced && due == now {
+		due = n.pacer.Arrive(now, p.inFlight > 0)
+		if p.inFlight > 0 {
+			due = max(due, n.sentAt.Add(pace.Stretch(n.excess)))
+		}
+	}
+	c.attempts = append(c.attempts, attempt{peer: p})
+	p.inFlight++
+	if len(n.queue) >= 2*maxCalls { // The writer is stuck, and these are mostly dead.
+		n.queue = slices.DeleteFunc(n.queue, func(id wire.CallID) bool { return r.calls.get(id) == nil })
+		slices.Sort(n.queue)
+		n.queue = slices.Compact(n.queue)
+	}
+	n.queue = append(n.queue, c.id)
+	switch {
+	case due <= now:
+		if n.due = now; !n.delivering {
+			n.signal()
+		}
+	case n.due == 0 || due < n.due:
+		n.due = due
+		n.release.Reset(due.Sub(now))
+	}
+	return due
+}
+
+func (r *Router) connect(p *peer, now shard.Instant) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	wait := p.nextDial.Sub(now)
+	r.crowd.dialled(now)
+	n := &connection{wake: make(chan struct{}, 1), release: time.NewTimer(wait), cancel: cancel}
+	n.pacer.Gap, n.owedFrom = n.trip.FrameGap(), max(now, p.nextDial)
+	n.bundled = r.opts.Forwarder && r.opts.Region != p.Region && p.memberships > 0 && r.forwardsAsUsual()
+	if n.dialFor = dialTimeout; r.crowded(now) {
+		n.dialFor = crowdedDialTimeout
+	}
+	n.watchdog = time.AfterFunc(maxSilence, func() { r.watch(p, n) })
+	n.watching = true
+	p.redial = min(max(2*p.redial, redialGap), maxPause)
+	p.conn, p.nextDial = n, max(now, p.nextDial).Add(jitter(p.redial))
+	go func() {
+		defer n.watchdog.Stop()
+		if wait > 0 {
+			time.Sleep(wait)
+		}
+		r.disconnect(p, n, r.serve(ctx, p, n))
+	}()
+}
+
+// dial connects to p. A usual forwarder's link to a member in another region is a bundle, which hides lost packets.
+func (r *Router) dial(ctx context.Context, p *peer, n *connection) (*link.Conn, link.Welcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, n.dialFor)
+	defer cancel()
+	o := link.ClientOptions{
+		Cluster: r.Layout().Cluster, Node: p.ID, Region: r.opts.Region, Credentials: r.opts.Credentials, Forwarder: r.opts.Forwarder,
+		From: r.opts.Mesh, Router: r.opts.Self != "",
+	}
+	if n.bundled {
+		return link.DialBundle(ctx, p.Addr, o)
+	}
+	return link.DialClient(ctx, p.Addr, o)
+}
+
+// serve dials p and writes to it until the connection ends.
+func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
+	dialled := r.now()
+	conn, welcome, err := r.dial(ctx, p, n)
+	if err != nil {
+		return err
+	}
+	r.greeted(p, n, conn, dialled, welcome)
+	context.AfterFunc(ctx, func() { conn.Close() })
+	go func() { r.disconnect(p, n, r.read(p, n, conn)) }()
+	var frame []byte
+	for {
+		select {
+		case <-n.wake:
+		case <-n.release.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if frame = r.pack(p, n, frame[:0]); len(frame) == 0 {
+			continue
+		}
+		if err := conn.Send(frame); err != nil {
+			return err
+		}
+		if len(frame) >= largeFrame {
+			r.sentLarge(ctx, n)
+		}
+		// What stays queued here can still be sent elsewhere, or fail for certain.
+		if err := conn.WaitBacklog(ctx, wire.FullFrameBytes); err != nil {
+			return err
+		}
+		if cap(frame) > wire.FullFrameBytes {
+			frame = nil
+		}
+	}
+}
+
+// pack moves queued attempts into a frame. From here on the node may see them.
+func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
+	r.mu.Lock()
+	defer r.unlock()
+	if p.conn != n || len(n.queue) == 0 {
+		return frame
+	}
+	r.calls.warmQueued(n.queue)
+	now, taken := r.now(), 0
+	r.sampleClock(p, now)
+	times := stamper{clock: &n.clock, now: now}
+	for ; taken < len(n.queue) && len(frame) < wire.FullFrameBytes; taken++ {
+		// After a pause this may run before the timer, and a late repeat may apply twice (W2).
+		if c := r.calls.get(n.queue[taken]); c != nil && now < c.deadline {
+			switch a := c.open(p); {
+			case a == nil || a.stage != queued:
+			case c.reading != 0 && c.reading < n.clock.steadySince:
+				r.fail(c, refuse(wire.Unavailable, "%s must hear from the client again before it forwards to %s", r.opts.Self, p.ID))
+			case c.verb == wire.Change && c.outlived(n.clock.lead):
+				r.fail(c, refuse(wire.Unknown, "the write may or may not have committed: its sender was paused for too long to repeat it"))
+			default:
+				a.stage, frame = sent, times.append(frame, c)
+			}
+		}
+	}
+	if n.queue = slices.Delete(n.queue, 0, taken); len(n.queue) > 0 {
+		n.signal()
+	} else {
+		n.due = 0
+		n.release.Stop()
+	}
+	n.pacer.Sent(now)
+	n.sentAt = now
+	if n.owedFrom == 0 && len(frame) > 0 {
+		n.owedFrom = now
+	}
+	if !n.watching {
+		n.watching = true
+		n.watchdog.Reset(maxSilence)
+	}
+	return frame
+}
+
+// watch ends a connection that has been silent for too long.
+func (r *Router) watch(p *peer, n *connection) {
+	r.mu.Lock()
+	defer r.unlock()
+	now := r.now()
+	if n.watching = p.conn == n && n.greeted && n.owedFrom != 0; !n.watching {
+		return
+	}
+	if left := r.silenceLimit() - now.Sub(max(n.owedFrom, n.flowedAt())); left > 0 {
+		n.watchdog.Reset(left)
+	} else {
+		r.drop(p, errSilent, now)
+	}
+}
+
+// deliver unlocks the router, which ends the calls that were just answered. Callers
+// that ask again at once then share a frame.
+func (r *Router) deliver(n *connection, answers int) {
+	n.delivering = answers > 1
+	if r.unlock(); answers <= 1 {
+		return
+	}
+	r.mu.Lock()
+	defer r.unlock()
+	if n.delivering = false; n.due != 0 && n.due <= r.now() {
+		n.signal()
+	}
+}
+
+// read handles responses until the connection ends.
+func (r *Router) read(p *peer, n *connection, conn *link.Conn) error {
+	var batch []wire.Response
+	for {
+		frame, err := conn.ReadFrame()
+		for err == nil && len(frame) > 0 {
+			batch, frame, err = decode(batch[:0], frame)
+			r.mu.Lock()
+			now := r.now()
+			n.heard(now)
+			r.crowd.heard()
+			r.calls.warmAnswered(batch)
+			// After a drop, a refusal could be mistaken for that of a later attempt.
+			for i := 0; i < len(batch) && p.conn == n; i++ {
+				r.answered(p, &batch[i], now)
+			}
+			r.deliver(n, len(batch))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// decode takes a batch of responses from frame, reusing the memory of the last.
+func decode(batch []wire.Response, frame []byte) (_ []wire.Response, rest []byte, err error) {
+	for len(frame) > 0 && len(batch) < responseBatch {
+		batch = slices.Grow(batch, 1)
+		next := &batch[:len(batch)+1][len(batch)]
+		*next = wire.Response{Rows: next.Rows[:0]}
+		if frame, err = next.Decode(frame); err != nil {
+			return batch, nil, err
+		}
+		if next.Call == 0 {
+			return batch, nil, &wire.Refusal{Code: next.Code, Reason: next.Reason}
+		}
+		batch = batch[:len(batch)+1]
+	}
+	return batch, frame, nil
+}
+
+func (r *Router) disconnect(p *peer, n *connection, err error) {
+	r.mu.Lock()
+	defer r.unlock()
+	if p.conn == n {
+		r.drop(p, err, r.now())
+	}
+}
+
+// drop ends p's connection, and moves on the calls that waited for it.
+func (r *Router) drop(p *peer, err error, now shard.Instant) {
+	p.conn.cancel()
+	p.conn, p.down = nil, !errors.Is(err, admit.ErrTooManyHandshakes)
+	why := connectionError(p.Addr, err)
+	if !p.down { // It runs, and its neighbours are probably as busy.
+		p.nextDial = now.Add(jitter(refreshGap))
+		r.crowd.busy(now)
+	}
+	for _, c := range r.calls.all() {
+		if c.giveUp(p) {
+			r.lost(c, p, *why, now)
+		}
+	}
+	if p.down {
+		r.reviseOrRefresh(now)
+	}
+}
+
+// costNothing reports a dial that the node's machine refused, so that there was no handshake.
+func costNothing(e *Error) bool { return errors.Is(e.Cause, syscall.ECONNREFUSED) }
+
+// hangUp ends p's connection, unless a caller needs it.
+func (r *Router) hangUp(p *peer) {
+	waiting := slices.DeleteFunc(r.calls.all(), func(c *call) bool { return c.open(p) == nil })
+	if p.conn == nil || slices.ContainsFunc(waiting, func(c *call) bool { return !c.own }) ||
+		slices.ContainsFunc(r.groups, func(g *group) bool { return g.reader == p }) {
+		return
+	}
+	p.conn.cancel()
+	p.conn = nil
+	for _, c := range waiting {
+		r.abandon(c, context.Canceled)
+	}
+}
+
+// connectionError keeps the code of a node that turned the client itself away.
+func connectionError(addr string, err error) *Error {
+	failure := &Error{Refusal: wire.Refusal{Code: wire.Unavailable, Reason: fmt.Sprintf("cannot reach %s: %v", addr, err)}, Cause: err}
+	if refusal, ok := errors.AsType[*wire.Refusal](err); ok && refusal.Code != wire.OK {
+		failure.Refusal = *refusal
+	}
+	if refused, ok := errors.AsType[*link.RefusedError](err); ok {
+		for _, code := range []wire.Code{wire.NoAuth, wire.NoPerm} {
+			if reason, ok := strings.CutPrefix(refused.Reason, code.String()+" "); ok {
+				failure.Refusal = wire.Refusal{Code: code, Reason: reason}
+			}
+		}
+	}
+	return failure
+}

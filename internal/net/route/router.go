@@ -1,0 +1,266 @@
+// Package route is the one engine that gets a request to the right node: for the
+// Go client, and for a node that forwards. It chooses followers and primaries,
+// packs requests into frames, hedges, retries and sheds.
+//
+// A call costs no goroutine, timer or channel. One mutex guards all state, and
+// is never held across I/O or a Receiver. Each connection has a writer and a
+// reader goroutine, and one timer serves every deadline.
+package route
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/prefetch"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// DefaultTimeout outlasts a failover (P5).
+	DefaultTimeout = 15 * time.Second
+	// MaxWriteTimeout ends a write's retries well within a shard's memory of
+	// request ids (W2).
+	MaxWriteTimeout = shard.MaxWriteTime
+
+	// Past either bound on calls in flight, Submit sheds with Overloaded.
+	maxCalls     = 1 << 16
+	maxCallBytes = 256 << 20
+)
+
+// Options configure a Router.
+type Options struct {
+	Region shard.Region // Where the caller is. Dial's default is the region of the node that answered.
+	Prefer shard.NodeID // The follower to read from, in its group, whenever it is healthy.
+	Self   shard.NodeID // A node that forwards: reads go back to it only as a last resort.
+	// Forwarder makes the router a node's own, which takes other clients' writes to the
+	// primaries. The node tells it of each config, by Learn.
+	Forwarder bool
+	Mesh      *link.Mesh // A forwarder's node's, for the faults of a test.
+	// Delivered, if set, is called after each batch of Receivers.
+	Delivered func()
+	// CallBytes bounds the requests in flight. The default is 256 MiB.
+	CallBytes int
+
+	Credentials *auth.Credentials // Nil for an open cluster.
+}
+
+// Router routes, coalesces and retries requests. It is safe for concurrent use.
+//
+// Calls in flight together may take effect in any order, since one may be
+// retried while another is not. To order two writes, submit the second when
+// the first has ended.
+type Router struct {
+	opts   Options
+	seeds  []string // Empty if layouts come only from SetLayout.
+	reach  time.Duration
+	nonce  shard.RequestID
+	phase  shard.Instant   // See mayRetry.
+	ctx    context.Context // Ends at Close.
+	stop   context.CancelFunc
+	layout atomic.Pointer[placement.Layout]
+	lastID atomic.Uint64
+	open   atomic.Int32 // The length of calls.
+	gates  []gates      // By shard.
+
+	mu          sync.Mutex
+	peers       map[shard.NodeID]*peer
+	briefs      map[shard.NodeID]*briefs
+	groups      []*group
+	syncSets    []shard.Config // By shard: the newest known, or at epoch zero the layout's guess.
+	searches    map[leg]*search
+	inquiries   map[roster]*inquiry
+	calls       calls
+	callBytes   int
+	openReads   int // Those that have a gate.
+	agenda      agenda
+	budget      budget
+	crowd       crowd
+	nextRefresh shard.Instant // Before this, no layout is fetched.
+	refreshes   int           // Fetches since the last that succeeded.
+	nextRevise  shard.Instant // Nor are changes to it.
+	nextPoll    shard.Instant // When it next asks for changes without a reason.
+	restoring   bool          // It has sent a write of a restore, and so may test a shard's lock.
+	moving      bool          // Some shard in the layout is.
+	ended, tail *call         // To deliver when mu is released.
+}
+
+// New returns a router that is given its layouts by SetLayout.
+func New(layout *placement.Layout, opts Options) *Router {
+	r := &Router{
+		opts:      opts,
+		peers:     map[shard.NodeID]*peer{},
+		searches:  map[leg]*search{},
+		inquiries: map[roster]*inquiry{},
+		calls:     newCalls(),
+		gates:     make([]gates, layout.Shards()),
+		syncSets:  make([]shard.Config, layout.Shards()),
+	}
+	for i := range r.gates {
+		if opts.Forwarder {
+			r.gates[i].writes.least = leastForwarded
+		}
+	}
+	rand.Read(r.nonce[:])
+	r.phase = shard.Instant(binary.LittleEndian.Uint32(r.nonce[:]))
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.budget = newBudget(r.now())
+	r.agenda.timer = time.AfterFunc(time.Hour, r.tick)
+	r.agenda.timer.Stop()
+	r.adopt(layout)
+	return r
+}
+
+// Region returns the caller's region.
+func (r *Router) Region() shard.Region { return r.opts.Region }
+
+// Reach returns how long Dial's seed took to connect and answer. It is all that shows
+// the distance of a caller outside the cluster's regions.
+func (r *Router) Reach() time.Duration { return r.reach }
+
+// now counts through suspend, as a shard's memory of request ids does (W2).
+func (r *Router) now() shard.Instant { return clock.Now() }
+
+// Credentials returns the caller's credentials, or nil in an open cluster.
+func (r *Router) Credentials() *auth.Credentials { return r.opts.Credentials }
+
+// Submit checks and starts a request, and never blocks. It does not change req,
+// and the caller may reuse req and its bytes at once.
+//
+// A write without an id gets one. Set Write.Repeat if the id is an end user's
+// own, because that user may have sent it before. A Deadline in req is on this
+// machine's clock, and ends the call if the plan has not by then.
+func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
+	prefetch.Object(r)
+	bad := req.Check(len(r.syncSets))
+	if bad == nil {
+		bad = r.shed(r.gateOf(req, plan))
+	}
+	if bad != nil {
+		to.Receive(&Result{Shard: req.Shard, Err: &Error{Refusal: *bad, Shard: req.Shard}})
+		return 0
+	}
+	now := r.now()
+	c := r.newCall(req, plan, to, now)
+	id := c.id
+	r.mu.Lock()
+	defer r.unlock()
+	if r.calls.count >= maxCalls || r.callBytes+len(c.body) > cmp.Or(r.opts.CallBytes, maxCallBytes) {
+		r.fail(c, refuse(wire.Overloaded, "this client already has %d requests of %d bytes in flight", r.calls.count, r.callBytes))
+		return id
+	}
+	if req.Restoring && req.Verb == wire.Change && shard.Reserved(req.Write.Ops[0].Key) {
+		r.restoring = true
+	}
+	r.budget.earn(now)
+	r.start(c, now)
+	if plan.Node == "" && (req.Verb == wire.Get || req.Verb == wire.Scan) {
+		r.review(req, now)
+	}
+	if now > r.nextPoll && plan.Node == "" {
+		r.keepUp(req, now)
+	}
+	return id
+}
+
+func (r *Router) newCall(req *wire.Request, plan Plan, to Receiver, now shard.Instant) *call {
+	own := *req
+	own.Call = wire.CallID(r.lastID.Add(1))
+	timeout := cmp.Or(max(plan.Timeout, 0), DefaultTimeout)
+	switch req.Verb {
+	case wire.Change:
+		timeout = min(timeout, MaxWriteTimeout)
+		if own.Write.ID == (shard.RequestID{}) {
+			own.Write.ID = r.nonce
+			binary.LittleEndian.PutUint64(own.Write.ID[:], binary.LittleEndian.Uint64(r.nonce[:])+uint64(own.Call))
+		}
+	case wire.Get, wire.Scan:
+		if plan.Session != nil {
+			// The barrier comes second, since it replaces a position. See Session.Disown.
+			own.After = max(own.After, plan.Session.After(req.Shard))
+			own.MaxAge = plan.Session.CapNow(own.MaxAge)
+		}
+	default:
+		plan.Session = nil
+	}
+	c := freeCalls.Get().(*call)
+	c.id, c.verb, c.shard, c.plan, c.to = own.Call, own.Verb, own.Shard, plan, to
+	c.after, c.maxAge, c.keys, c.repeat = own.After, own.MaxAge, len(own.Keys), own.Write.Repeat
+	c.urgent, c.reading = own.Write.Urgent, req.Forward
+	c.began, c.deadline, c.slot = now, now.Add(min(timeout, maxTimeout)), noSlot
+	if req.Deadline != 0 {
+		c.deadline = min(c.deadline, req.Deadline)
+	}
+	own.Deadline, own.Sent, own.Forward = 0, wire.Sent{}, 0 // Each attempt gets its own.
+	c.body, c.gate = own.Append(c.body), r.gateOf(req, plan)
+	return c
+}
+
+// maxTimeout keeps a deadline from overflowing.
+const maxTimeout = 365 * 24 * time.Hour
+
+// start makes a call's first attempt.
+func (r *Router) start(c *call, now shard.Instant) {
+	if r.ctx.Err() != nil {
+		r.abandon(c, ErrClosed)
+		return
+	}
+	r.calls.add(c)
+	r.count(c, +1)
+	switch {
+	case c.plan.Node != "":
+		r.startLocal(c, now)
+	case c.verb == wire.Change:
+		r.sendWrite(c, now)
+	default:
+		r.startRead(c, now)
+	}
+}
+
+func (r *Router) startLocal(c *call, now shard.Instant) {
+	p := r.peers[c.plan.Node]
+	if p == nil && r.Layout().States[c.plan.Node] == placement.Removed {
+		r.fail(c, refuse(wire.NoCopy, "%s has been removed from the cluster", c.plan.Node))
+		return
+	}
+	if p == nil {
+		r.refresh(now)
+		r.fail(c, refuse(wire.Invalid, "the cluster has no node %q", c.plan.Node))
+		return
+	}
+	if p.old && c.verb == wire.Renew {
+		r.fail(c, refuse(wire.Invalid, "%s runs an older release; upgrade it first", c.plan.Node))
+		return
+	}
+	r.send(c, p, now, false)
+	r.schedule(c, c.deadline, now)
+}
+
+// Cancel ends a call now, if it has not ended. A write that was sent ends as Unknown.
+func (r *Router) Cancel(id wire.CallID, cause error) {
+	r.mu.Lock()
+	defer r.unlock()
+	if c := r.calls.get(id); c != nil {
+		r.abandon(c, cause)
+	}
+}
+
+// Close ends every call and connection.
+func (r *Router) Close() {
+	r.mu.Lock()
+	defer r.unlock()
+	r.stop()
+	r.agenda.timer.Stop()
+	for _, c := range r.calls.all() {
+		r.abandon(c, ErrClosed)
+	}
+}

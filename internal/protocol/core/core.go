@@ -1,0 +1,294 @@
+// Package core is a whole node's protocol as one pure state machine: frames,
+// ticks and results go in, and calls on a replica.World come out. The server and
+// the simulator both drive it.
+//
+// The owner works in steps, one at a time: Begin, any number of inputs, then End.
+// Nothing leaves the node before End.
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/protocol/tree"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// Options are a Core's settings.
+type Options struct {
+	World   replica.World
+	Self    shard.Member // The boot must already be recorded in World.Boots.
+	Layout  *placement.Layout
+	Floor   shard.Epoch   // See Core.Seal.
+	Gather  time.Duration // See syncset.DefaultGather.
+	Release time.Duration // See tree.DefaultRelease.
+
+	Seats map[shard.ID]shard.Seats // As Core.Seats last gave them.
+
+	Disposal Disposal
+	Stored   []shard.ID // The shards that the disk holds, whatever the layout says.
+
+	ReceiptBytes int // See syncset.DefaultReceiptBytes.
+
+	// Answered, if set, is called when a step has replied to the writes that it settles,
+	// and before the longer work of applying them.
+	Answered func()
+	// Adopted, if set, is told each config that a copy takes. It must not call back.
+	Adopted func(shard.Config)
+}
+
+// Core is one run of one node.
+type Core struct {
+	host  *replica.Host
+	sets  *syncset.Node
+	trees *tree.Node
+	byID  []*unit // Nil where the node has no copy.
+	units []*unit
+
+	answered func()             // May be nil.
+	adopted  func(shard.Config) // May be nil.
+
+	boot         shard.BootID // That the units were last configured for.
+	tickAt       shard.Instant
+	respiteUntil shard.Instant // No tick begins before it.
+	ticked       bool
+	reread       reread
+	scratch      scratch
+	feeder       feeder
+	lookouts     lookouts
+	seats        map[shard.ID]shard.Seats
+
+	bootedAt   shard.Instant
+	synced     replica.Mark
+	proven     bool         // Every copy has had a proof from after bootedAt.
+	provenMark replica.Mark // Where the log ended then.
+
+	kept     []shard.ID // By the layout, in order.
+	disposal Disposal
+	erasures []erasure
+	askedAt  shard.Instant // When surplus copies last asked for their release.
+	asks     uint64
+}
+
+// unit is everything that the node does for one shard.
+type unit struct {
+	copy    *replica.Copy
+	set     *syncset.Set
+	branch  *tree.Branch
+	surplus bool // The layout no longer has it here.
+
+	openedAt  shard.Instant
+	sealedEnd logEnd // See syncIfSealed.
+}
+
+// New replays the log, and returns a Core in its first step. Call End next.
+func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
+	host := &replica.Host{World: o.World, Local: peer.Local{Self: o.Self, Now: now, AwokeAt: now}, Wall: wall, Floor: o.Floor}
+	host.Layout, host.Peers = o.Layout, peer.NewTable(&host.Local, o.World.Network)
+	c := &Core{
+		host: host, sets: syncset.NewNode(host, cmp.Or(o.Gather, syncset.DefaultGather), cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
+		trees: tree.NewNode(host, o.Release),
+		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, disposal: o.Disposal,
+		answered: o.Answered, adopted: o.Adopted, bootedAt: now, seats: map[shard.ID]shard.Seats{},
+	}
+	maps.Copy(c.seats, o.Seats)
+	c.fitLayout()
+	for _, id := range o.Stored {
+		c.open(id)
+	}
+	return c
+}
+
+// Self returns the node's name and boot. The boot changes if damage is found.
+func (c *Core) Self() shard.Member { return c.host.Self }
+
+// Deliver takes a frame from another node. Its bytes must not change until the step ends.
+func (c *Core) Deliver(from shard.NodeID, frame []byte) error {
+	if _, known := c.host.Layout.Node(from); !known || from == c.host.Self.Node {
+		return nil // Its layout is newer. It tries again.
+	}
+	p, s := c.host.Peers.Get(from), &c.scratch
+	d := &s.decoder
+	if d.Reset(frame); d.Err() == nil {
+		p.Heard(d.From)
+	}
+	if p == c.feeder.parent {
+		c.feeder.frames++
+	}
+	leaving := p.Leaving()
+	for s.messages = d.Batch(s.messages, maxWarmMessages); len(s.messages) > 0; s.messages = d.Batch(s.messages, maxWarmMessages) {
+		c.warmUnits(s.messages)
+		for i := 0; i < len(s.messages) && c.host.Err == nil; i++ {
+			c.handle(p, s.messages[i])
+		}
+	}
+	if p.Leaving() != leaving {
+		c.review()
+	}
+	if err := d.Err(); err != nil {
+		return fmt.Errorf("frame from %s: %w", from, err)
+	}
+	return nil
+}
+
+func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
+	c.feeder.note(a.Message)
+	switch m := a.Message.(type) {
+	case *wire.Ping:
+		from.OnPing(m)
+		c.tellTime(from, m)
+	case *wire.Padding:
+		from.OnPadding(m)
+	case *wire.TimeOfDay:
+		c.onTime(from, m)
+	case *wire.Pong:
+		awaited := c.sets.Awaits(from)
+		c.compareClocks(from, m)
+		if from.OnPong(m); awaited {
+			c.review()
+		}
+		c.sight(from, m)
+	case *wire.Announce:
+		if u := c.unit(m.Config.Shard); u != nil && !u.set.Premature(from, m.Config) {
+			c.Adopt(m.Config)
+		}
+	default:
+		c.dispatch(from, a.Shard, m)
+	}
+}
+
+func (c *Core) dispatch(from *peer.Peer, id shard.ID, m wire.Message) {
+	if inquiry, ok := m.(*wire.Inquiry); ok {
+		c.openIfMember(inquiry.Config)
+		c.Adopt(inquiry.Config)
+	}
+	u := c.unit(id)
+	if u == nil {
+		return
+	}
+	if !u.set.Handle(from, m) {
+		u.branch.Handle(from, m)
+	}
+	if u.surplus && !u.copy.Fetching() {
+		c.considerRelease(u, from, m)
+	}
+	c.noticeNewBoot()
+}
+
+// unit looks up a shard that another node named. It returns nil if there is no copy here.
+func (c *Core) unit(id shard.ID) *unit {
+	if int(id) >= len(c.byID) {
+		return nil
+	}
+	return c.byID[id]
+}
+
+// noticeNewBoot ends every role once damage has made the node draw a new boot.
+func (c *Core) noticeNewBoot() {
+	if c.boot == c.host.Self.Boot {
+		return
+	}
+	c.boot, c.bootedAt, c.proven = c.host.Self.Boot, c.host.Now, false
+	for _, u := range c.units {
+		u.reconfigure()
+	}
+}
+
+func (u *unit) reconfigure() {
+	u.set.Reconfigure()
+	u.branch.Reconfigure()
+	u.branch.Review()
+}
+
+// StoreAnswered takes the control store's answer to a read or a swap.
+func (c *Core) StoreAnswered(config shard.Config) {
+	c.host.StoreHeardAt = c.host.Now
+	c.adopt(config)
+}
+
+// Adopt takes a config that the control store held at some time.
+func (c *Core) Adopt(config shard.Config) {
+	if u := c.unit(config.Shard); u != nil && u.set.Doubts(config) {
+		u.copy.See(config.Epoch) // So it asks the store.
+		return
+	}
+	c.adopt(config)
+}
+
+func (c *Core) adopt(config shard.Config) {
+	if u := c.unit(config.Shard); u != nil && config.Epoch >= c.host.Floor && u.copy.Adopt(config) {
+		c.seats[config.Shard] = c.seats[config.Shard].With(config)
+		if u.reconfigure(); c.adopted != nil {
+			c.adopted(config)
+		}
+	}
+}
+
+// Closed reports that a connection to a node was closed or refused.
+func (c *Core) Closed(node shard.NodeID) {
+	p := c.host.Peers.Get(node)
+	news := !p.Down()
+	if p.Closed(); news {
+		c.review()
+	}
+}
+
+func (c *Core) review() {
+	for _, u := range c.units {
+		u.set.Review()
+		u.branch.Review()
+	}
+}
+
+// Synced reports that the log is durable up to mark.
+func (c *Core) Synced(mark replica.Mark) {
+	c.synced = mark
+	c.sets.Synced(mark)
+	c.eraseStates(mark)
+}
+
+// Fetched reports the end of a Snapshots.Fetch.
+func (c *Core) Fetched(id shard.ID, installed bool) {
+	u := c.byID[id]
+	u.branch.Fetched(installed)
+	u.set.Reinstalled()
+	c.noticeNewBoot()
+}
+
+// Write takes one attempt at a write that has passed wire.Request.Check. The
+// reply comes in this step or a later one.
+func (c *Core) Write(id shard.ID, w *shard.Write, reply syncset.Reply) {
+	if u := c.byID[id]; u != nil {
+		u.set.Write(w, reply)
+		return
+	}
+	reply(syncset.Result{Refusal: wire.Refuse(wire.Unavailable, "%s does not hold shard %d", c.host.Self.Node, id)})
+}
+
+// Want reports that a read waits for a proof from at or later.
+func (c *Core) Want(id shard.ID, at shard.Instant) {
+	if u := c.byID[id]; u != nil {
+		u.copy.Want(at)
+	}
+}
+
+// Leave starts to give up every role, before a planned stop.
+func (c *Core) Leave() {
+	c.host.Leaving = true
+	for _, p := range c.host.Peers.All() {
+		if c.host.Now.Sub(p.HeardAt) < shard.MaxAge {
+			p.Ping()
+		}
+	}
+	c.review()
+}
+
+// Fail reports a failure of the disk. The node says nothing more.
+func (c *Core) Fail(err error) { c.host.Fail(err) }

@@ -1,0 +1,49 @@
+package core
+
+import (
+	"maps"
+
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// Seats returns what the node should save for Options.Seats. Ask after each new config or layout,
+// and until Proven is true.
+func (c *Core) Seats() map[shard.ID]shard.Seats {
+	for _, u := range c.units {
+		config := u.copy.Config()
+		own, listed := config.Listed(c.host.Self.Node)
+		fresh := c.host.Now.Sub(u.copy.Proven()) <= shard.MaxAge && u.copy.Date().Anchor > c.bootedAt
+		seats := c.seatsOf(u)
+		if fresh && (!listed || own == c.host.Self) && c.Proven() {
+			seats.Proven = max(seats.Proven, config.Epoch)
+		}
+		c.seats[u.copy.ID] = seats
+	}
+	return maps.Clone(c.seats)
+}
+
+func (c *Core) seatsOf(u *unit) shard.Seats {
+	seats := c.seats[u.copy.ID]
+	seats.Refilled = seats.Refilled && u.copy.Date().Anchor <= u.openedAt
+	return seats
+}
+
+// noteIfRefilled is for a copy that has just been opened. Only a rebuild can bring back a layout
+// from before the node freed it. An earlier release may have filled it since, and left no record.
+func (c *Core) noteIfRefilled(held *replica.Copy) {
+	seats, recorded := c.seats[held.ID]
+	if last := held.Last(); last.Epoch < c.host.Floor && (last.Position == 0 || !recorded) {
+		seats.Refilled = true
+		c.seats[held.ID] = seats
+	}
+}
+
+// past is a sealed copy's part in a rebuild of the control store. It is nil once that has given it a config.
+func (c *Core) past(u *unit) *wire.Past {
+	if u.copy.Config().Epoch >= c.host.Floor {
+		return nil
+	}
+	return &wire.Past{Seats: c.seatsOf(u), Intent: c.host.Witness.Intent(u.copy.ID)}
+}

@@ -1,0 +1,127 @@
+package core
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+const (
+	// EarlyTick lets a step that happens anyway run the timers, and save a wake-up.
+	EarlyTick = syncset.Tick / 5
+	// pausedAfter is the lateness of a tick that shows that the node itself was away.
+	pausedAfter = 150 * time.Millisecond
+)
+
+// maxRespite keeps a pause in the middle of a tick from putting the next one off.
+const maxRespite = 4 * syncset.Tick
+
+// Begin starts a step. Time never goes back from one step to the next.
+func (c *Core) Begin(now shard.Instant, wall shard.WallTime) {
+	late := now.Sub(max(c.tickAt, c.host.Now))
+	if late > pausedAfter {
+		c.host.Paused += late
+	}
+	// A starved node is always just back, and would never accuse anyone.
+	if late > pausedAfter+c.host.Peers.UsualLateness() {
+		c.host.AwokeAt = now
+	}
+	gain := int64(wall-c.host.Wall) - now.Sub(c.host.Now).Milliseconds()
+	c.host.Now, c.host.Wall = now, wall
+	c.host.NoticeLeap(gain)
+	c.host.Peers.Late(late)
+}
+
+// End finishes a step: it answers, then sends, then applies (T1). It returns the
+// time by which the next step must begin. After an error the Core must not be
+// used again, and the writes that wait in it are never answered.
+func (c *Core) End() (shard.Instant, error) {
+	host := c.host
+	if c.ticked = host.Now >= max(c.tickAt.Add(-EarlyTick), c.respiteUntil) && host.Err == nil; c.ticked {
+		c.tick()
+	}
+	c.noticeNewBoot()
+	c.noticeStop()
+	for _, changed := range host.Changed {
+		c.byID[changed.ID].set.Answer()
+	}
+	if c.answered != nil {
+		c.answered()
+	}
+	indexAt := c.sets.Index()
+	c.sets.Gather()
+	for i := 0; i < len(host.Changed) && host.Err == nil; i++ {
+		c.byID[host.Changed[i].ID].send(host.Now)
+	}
+	releaseAt := c.trees.Flush()
+	if host.Err != nil {
+		return 0, host.Err
+	}
+	batchAt := c.sets.Flush()
+	host.Peers.Flush()
+	c.warmState()
+	for _, changed := range host.Changed {
+		u := c.byID[changed.ID]
+		if u.set.Applied(changed.Apply()); host.Err != nil {
+			return 0, host.Err
+		}
+		if changed.Publish(); !u.branch.Holding() {
+			changed.Forget()
+		}
+		changed.Keep()
+		c.syncIfSealed(u)
+	}
+	host.Changed = host.Changed[:0]
+	tickAt := max(c.tickAt, c.respiteUntil)
+	return min(tickAt, cmp.Or(releaseAt, tickAt), cmp.Or(batchAt, tickAt), cmp.Or(indexAt, tickAt)), nil
+}
+
+// Ticked reports that the last step ran the timers of every shard.
+func (c *Core) Ticked() bool { return c.ticked }
+
+// Respite takes the time at which such a step ended, and leaves as long again to other steps.
+// Otherwise ticks that take their whole period would let one message in each.
+func (c *Core) Respite(end shard.Instant) {
+	c.respiteUntil = end.Add(min(end.Sub(c.host.Now), maxRespite))
+}
+
+// noticeStop withdraws every proof from readers if this step has shown that the node's
+// clock may have stood still (F5).
+func (c *Core) noticeStop() {
+	if c.host.SteadySince() == c.host.Now {
+		for _, u := range c.units {
+			u.copy.Touch()
+		}
+	}
+}
+
+func (u *unit) send(now shard.Instant) {
+	if u.copy.Proofs.Ask(now) {
+		if u.set.Leads() {
+			u.set.Round()
+		} else {
+			u.branch.AskForProof()
+		}
+	}
+	u.set.Flush()
+	u.branch.Flush()
+}
+
+func (c *Core) tick() {
+	c.tickAt = c.host.Now.Add(syncset.Tick)
+	warmObjects(c.units)
+	warmParts(c.units)
+	c.voteOnTime()
+	c.tickLookouts()
+	c.sets.Tick()
+	for _, u := range c.units {
+		u.set.Tick()
+		u.branch.Tick()
+	}
+	c.trees.Tick()
+	c.feeder.tick(c.units)
+	c.rereadConfigs()
+	c.askForRelease()
+}

@@ -1,0 +1,73 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// longStop is well under any client's timeout, since a peer's clock may show only a part of a stop.
+const longStop = time.Second
+
+// Pauses is what a node knows of stops of its clock in which a client may have given up a write.
+type Pauses struct {
+	FoundAt   shard.Instant // When the last one came to light.
+	SuspectAt shard.Instant // Another may lie just before this.
+}
+
+// Date turns a date in the frame being handled into ours (F4). It is zero unless that
+// boot had answered a ping by then.
+func (p *Peer) Date(theirs freshness.Date) freshness.Date {
+	return p.history.Date(theirs, p.table.local.Now)
+}
+
+// noticeStop takes a reading of the peer's clock. If that has run far ahead, ours has
+// stood still, and every proof from before now may be older than it looks (F5).
+func (p *Peer) noticeStop(read shard.Instant) {
+	local := p.table.local
+	lead := p.clock.Outran(read, local.Now)
+	if lead == 0 {
+		return
+	}
+	switch local.StoppedAt = local.Now; {
+	case lead < longStop:
+	case p.clock.SampledAt() > local.Pauses.FoundAt:
+		local.Pauses.FoundAt = local.Now
+	default: // It is most likely the same pause, which each peer shows in its own time.
+		local.Pauses.SuspectAt = local.Now
+	}
+}
+
+// NoticeLeap takes what this machine's wall clock has gained on its monotonic one since the last
+// step. It may only have been set. But if the peers were paused too, nothing else shows the stop.
+func (l *Local) NoticeLeap(gainMillis int64) {
+	if gainMillis > freshness.OutrunBy.Milliseconds() {
+		l.LeaptAt = l.Now
+	}
+	if gainMillis >= longStop.Milliseconds() {
+		l.Pauses.SuspectAt = l.Now
+	}
+}
+
+// SteadySince returns the time before which no proof may be anchored that serves a read (F5).
+func (l *Local) SteadySince() shard.Instant { return max(l.StoppedAt, l.LeaptAt) }
+
+// TimedSince returns the time from which the peer's next answer shows any stop of this node's
+// clock. It reports false if there is nothing to compare that answer with.
+func (p *Peer) TimedSince() (shard.Instant, bool) {
+	return p.timedSince, p.clock.Keen(p.table.local.Now)
+}
+
+// SendProof queues a proof in the form that the peer understands. A child's has its
+// ticket, and the last position that it was sent.
+func (p *Peer) SendProof(lane wire.Lane, id shard.ID, proof freshness.Proof, ticket wire.Ticket, sent shard.Position) {
+	m := &p.table.proof
+	m.Proof = wire.Proof{At: proof.At, Point: proof.Point, Ticket: ticket, Sent: sent}
+	if m.Anchor, m.Certain = proof.Date.Anchor, proof.Date.At; p.Version() >= wire.V2 {
+		p.Send(lane, id, m)
+	} else {
+		p.Send(lane, id, &m.Proof)
+	}
+}

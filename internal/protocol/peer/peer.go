@@ -1,0 +1,165 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// Census counts followers that still advance, and those of them that lag.
+type Census struct{ Followers, Lagging uint32 }
+
+// Peer is another node.
+type Peer struct {
+	ID      shard.NodeID
+	Boot    shard.BootID  // Of the last frame heard.
+	HeardAt shard.Instant // When that was.
+	Below   Census        // What its last ping said of its subtree.
+	Report  Census        // What our pings say of ours.
+	Lookout freshness.Lookout
+	Read    shard.Instant // Its clock, in its last answer to a ping.
+	Step    walltime.Step
+
+	table   *Table
+	version wire.Version // Zero if the network must be asked again.
+	frames  [wire.Lanes]wire.Encoder
+	queued  bool
+	leaving bool // The boot that was last heard has said that it is shutting down.
+	unsent  [wire.Lanes]backlog
+	clock   freshness.Clock
+	history freshness.History
+
+	timedSince shard.Instant // See TimedSince.
+
+	health
+	fellow
+	padding
+}
+
+// backlog is what the network last said of a lane. An empty lane stays empty until
+// the next frame, so the shards of one step need not all ask.
+type backlog struct {
+	bytes int
+	at    shard.Instant
+}
+
+// Member returns the run of the peer that was last heard.
+func (p *Peer) Member() shard.Member { return shard.Member{Node: p.ID, Boot: p.Boot} }
+
+// Version returns the wire version in use with the peer, or zero before any connection.
+func (p *Peer) Version() wire.Version {
+	if p.version == 0 {
+		p.version = p.table.network.Version(p.ID)
+	}
+	return p.version
+}
+
+// Send queues a message until the table's Flush. It keeps no reference to m. A message
+// that the peer is not known to understand is lost.
+func (p *Peer) Send(lane wire.Lane, id shard.ID, m wire.Message) {
+	if v := p.Version(); v < wire.Spoken().Newest && wire.Since(m) > max(v, wire.V1) {
+		if v == 0 {
+			p.Ping() // Makes the connection that will tell.
+		}
+		return
+	}
+	p.frames[lane].Add(p.table.local.Self.Boot, id, m)
+	if p.frames[lane].Len() >= wire.FullFrameBytes {
+		p.flush(lane)
+	}
+	if !p.queued {
+		p.queued = true
+		p.table.unsent = append(p.table.unsent, p)
+	}
+}
+
+func (p *Peer) flush(lane wire.Lane) {
+	if p.frames[lane].Len() > 0 {
+		p.table.network.Send(p.ID, lane, p.frames[lane].Take())
+		p.unsent[lane] = backlog{}
+	}
+}
+
+// Backlog returns the bytes on a lane that have not left this node.
+func (p *Peer) Backlog(lane wire.Lane) int {
+	b := &p.unsent[lane]
+	if now := p.table.local.Now; b.at != now || b.bytes > 0 {
+		*b = backlog{p.table.network.Backlog(p.ID, lane), now}
+	}
+	return p.frames[lane].Len() + b.bytes
+}
+
+// Heard notes a frame from a boot of the peer, before its messages are handled.
+func (p *Peer) Heard(boot shard.BootID) {
+	p.HeardAt = p.table.local.Now
+	if boot != p.Boot {
+		p.Boot, p.clock, p.leaving, p.downAt = boot, freshness.Clock{}, false, 0
+		p.Lookout = freshness.Lookout{}
+		p.version, p.history, p.busy = 0, freshness.History{}, false
+	}
+}
+
+// Translate turns a time in the frame being handled into ours (F2). It returns
+// zero until that boot has answered a ping.
+func (p *Peer) Translate(t shard.Instant) shard.Instant {
+	p.noticeStop(t)
+	return p.clock.Translate(t, p.table.local.Now)
+}
+
+// Ping sends a ping, unless one already went out in this step.
+func (p *Peer) Ping() {
+	local := p.table.local
+	if p.pingedAt == local.Now {
+		return
+	}
+	p.pingedAt, p.watchedAt = local.Now, local.Awake()
+	if len(p.unanswered) < maxUnanswered {
+		p.unanswered = append(p.unanswered, local.Now)
+	}
+	if p.waitingSince == 0 {
+		p.waitingSince = local.Now
+	}
+	p.Send(wire.Control, 0, &wire.Ping{
+		Sent: local.Now, Leaving: local.Leaving, Followers: p.Report.Followers, Lagging: p.Report.Lagging,
+	})
+	p.tellLoad()
+}
+
+// Watch keeps pings going at this interval, for as long as it is called.
+func (p *Peer) Watch(every time.Duration) {
+	if !p.watched() {
+		p.waitingSince, p.downAt, p.unanswered = 0, 0, nil
+	}
+	if p.table.local.Now.Sub(p.pingedAt) >= every-every/4 { // Callers come on ticks, which are not exact.
+		p.Ping()
+	}
+}
+
+// OnPing answers a ping.
+func (p *Peer) OnPing(m *wire.Ping) {
+	local := p.table.local
+	p.noticeStop(m.Sent)
+	p.leaving = p.leaving || m.Leaving
+	p.Below, p.busy = Census{Followers: m.Followers, Lagging: m.Lagging}, false
+	p.Send(wire.Control, 0, &wire.Pong{Asker: p.Boot, Sent: m.Sent, Read: local.Now, Leaving: local.Leaving})
+	p.tellLoad()
+}
+
+// OnPong takes the answer to a ping.
+func (p *Peer) OnPong(m *wire.Pong) {
+	local := p.table.local
+	if m.Asker != local.Self.Boot || m.Sent > local.Now {
+		return
+	}
+	p.leaving, p.busy = p.leaving || m.Leaving, false
+	p.Read = m.Read
+	if p.noticeStop(m.Read); !p.clock.Keen(local.Now) {
+		p.timedSince = local.Now
+	}
+	p.history.Add(freshness.Exchange{Sent: m.Sent, Read: m.Read})
+	p.clock.Observe(m.Sent, m.Read, local.Now)
+	p.answered(m.Sent)
+}

@@ -1,0 +1,110 @@
+// Package replica keeps one node's copy of a shard: its log, its commit position,
+// its config and its proofs. The sync set and the tree both act on a Copy. It is
+// pure: disk, network and control store are behind interfaces.
+package replica
+
+import (
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// Boots is the durable record of the boots that wrote this disk (S9).
+type Boots interface {
+	// Verified reports that the disk holds all that this boot made durable.
+	Verified(boot shard.BootID) bool
+	// EraseBoots durably forgets every boot.
+	EraseBoots() error
+	// NewBoot draws a boot and durably records it.
+	NewBoot() (shard.BootID, error)
+}
+
+// Control reaches the control store. Neither method blocks. Either may be lost
+// or take effect late. What the store holds afterwards comes back as a config.
+type Control interface {
+	Read(id shard.ID)
+	// Swap stores next if the stored epoch is the one before it (S1).
+	Swap(next shard.Config)
+}
+
+// Snapshots replaces a shard's state with a donor's (T5).
+type Snapshots interface {
+	// Fetch starts to install a snapshot at or above a position, and does not
+	// block. Exactly one report of success or failure follows.
+	Fetch(id shard.ID, donor shard.NodeID, atLeast shard.Position)
+}
+
+// Observer is told what the protocol did. It must not call back.
+type Observer interface {
+	// Readable publishes a copy's applied position and the date of its newest proof,
+	// which is zero if the copy must not be read.
+	Readable(id shard.ID, applied shard.Position, proven freshness.Date)
+	Happened(e Event)
+}
+
+// World is everything outside the protocol.
+type World struct {
+	Log       Log
+	State     State
+	Boots     Boots
+	Network   peer.Network
+	Control   Control
+	Witness   Witness
+	Snapshots Snapshots
+	Observer  Observer
+}
+
+// Host is what a node's copies share.
+type Host struct {
+	World
+	peer.Local
+	Wall   shard.WallTime // This machine's own. Expiry goes by TimeOfDay.
+	Clocks walltime.Clock
+	Layout *placement.Layout
+	Peers  *peer.Table
+	Counts wire.Counts
+	// StoreHeardAt is when the control store last answered a read or a swap.
+	StoreHeardAt shard.Instant
+	StoreRestart shard.Restart // Its last that the node has heard of (S10).
+	Floor        shard.Epoch   // Of its last rebuild that the node has heard of.
+	// Changed lists the copies that have something to send, apply or publish.
+	Changed []*Copy
+	// Err is the first failure of the disk. The node says nothing more after it.
+	Err error
+}
+
+// TimeOfDay returns the time by which keys expire (W3).
+func (h *Host) TimeOfDay() walltime.Span { return h.Clocks.Bounds(h.Now, h.Wall) }
+
+// SureOfTime reports that the time of day is agreed, and that neither of this node's
+// clocks has been found to jump or stand still since.
+func (h *Host) SureOfTime() bool {
+	h.Clocks.Stopped(h.StoppedAt)
+	return h.Clocks.Sure(h.Now, h.Wall)
+}
+
+// Fail records a failure of the disk, and reports whether err is one.
+func (h *Host) Fail(err error) bool {
+	if h.Err == nil {
+		h.Err = err
+	}
+	return err != nil
+}
+
+// Distrust makes the node a stranger to every sync set (S8, S9). It comes before
+// anything is discarded that the node may have acknowledged.
+func (h *Host) Distrust() {
+	if !h.Fail(h.Boots.EraseBoots()) {
+		h.Reboot()
+	}
+}
+
+// Reboot ends the node's roles in every sync set, as a restart does (S8).
+func (h *Host) Reboot() {
+	if boot, err := h.Boots.NewBoot(); !h.Fail(err) {
+		h.Self.Boot = boot
+	}
+}

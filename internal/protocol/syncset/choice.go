@@ -1,0 +1,38 @@
+package syncset
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// choiceLife is how long a primary's other shards wait for the recruit that one has got.
+const choiceLife = 3 * time.Second
+
+// choice is the last joiner that caught up with one of a node's shards. Shards with
+// the same members hold out for it, so that they go on sharing frames and fsyncs.
+type choice struct {
+	members []shard.Member // The sound ones that it joined.
+	joiner  shard.Member
+	at      shard.Instant
+}
+
+func (p *primary) noteChoice(o *other) {
+	p.node.choice = choice{members: p.search.members, joiner: o.Member, at: p.host.Now}
+}
+
+// chosen returns the option that other shards have just taken, if it is still well.
+// A shard that cannot commit waits for nobody.
+func (p *primary) chosen() *peer.Peer {
+	c := &p.node.choice
+	if p.host.Now.Sub(c.at) > choiceLife || !slices.Equal(c.members, p.search.members) || !p.canCommit() {
+		return nil
+	}
+	option := p.host.Peers.Get(c.joiner.Node)
+	if option.Member() != c.joiner || !option.Answers(answerLife+option.Slack()) || p.find(c.joiner) != nil || !slices.Contains(p.search.options, option) {
+		return nil
+	}
+	return option
+}

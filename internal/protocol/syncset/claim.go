@@ -1,0 +1,104 @@
+package syncset
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A proposer that has sent no swap may withdraw its intent (S10). Its witnesses then tell those who
+// ask that nobody need wait for it. They keep that in memory only, so one that restarts errs toward waiting.
+
+// claims says on whose behalf a witness holds its intent.
+type claims struct {
+	latest map[shard.Member]wire.Claim
+	// fixed cannot be withdrawn. It is from an earlier run, or a release without claims may rely on it.
+	fixed shard.Intent
+}
+
+func (c *claims) note(by shard.Member, claim wire.Claim) {
+	if c.latest == nil {
+		c.latest = make(map[shard.Member]wire.Claim)
+	}
+	maps.DeleteFunc(c.latest, func(_ shard.Member, old wire.Claim) bool { return old.Intent.Epoch < claim.Intent.Epoch })
+	if claim.Revised > c.latest[by].Revised {
+		c.latest[by] = claim
+	}
+}
+
+// withdrawn returns the nodes of a saved intent that no standing claim names.
+func (c *claims) withdrawn(saved shard.Intent) []shard.NodeID {
+	standing := c.fixed
+	for _, claim := range c.latest {
+		if !claim.Withdrawn {
+			standing = standing.With(claim.Intent)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(saved.Nodes), func(node shard.NodeID) bool {
+		return standing.Covers(shard.Intent{Epoch: saved.Epoch, Nodes: []shard.NodeID{node}})
+	})
+}
+
+func (s *Set) onClaim(from *peer.Peer, m *wire.Claim) {
+	s.testimonies.claims.note(from.Member(), *m)
+	s.onCanvass(from, &m.Canvass)
+}
+
+// revise changes this node's claim. What its witnesses said of the last one no longer counts.
+func (s *Set) revise(intent shard.Intent, withdrawn bool) {
+	d := &s.declaration
+	d.intent, d.withdrawn, d.revised = intent, withdrawn, max(d.revised+1, s.host.Now)
+	d.since, d.askedAt = s.host.Now, 0
+	s.testimonies.claims.note(s.host.Self, s.claim())
+	s.saveIntent(intent)
+}
+
+func (s *Set) claim() wire.Claim {
+	d := &s.declaration
+	return wire.Claim{Canvass: wire.Canvass{Sent: s.host.Now, Intent: d.intent}, Revised: d.revised, Withdrawn: d.withdrawn}
+}
+
+// press sends the claim to those of these nodes that have not witnessed it.
+func (s *Set) press(nodes []shard.NodeID) {
+	d, claim := &s.declaration, s.claim()
+	for _, node := range nodes {
+		if node == s.host.Self.Node || s.witnesses(node) {
+			continue
+		}
+		if !slices.Contains(d.told, node) {
+			d.told = append(d.told, node)
+		}
+		if p := s.host.Peers.Get(node); p.Version() >= wire.V3 {
+			p.Send(wire.Control, s.copy.ID, &claim)
+		} else {
+			s.canvass(node, d.intent)
+		}
+	}
+}
+
+// giveUp ends a change that is no longer wanted. A swap that was sent may still land, and only a
+// later config settles it. Either way the primary must learn of the intent, to take it off the disks.
+func (s *Set) giveUp() {
+	d, config := &s.declaration, s.copy.Config()
+	if d.intent.Epoch != config.Epoch {
+		return
+	}
+	if !d.withdrawn && d.sent != config.Epoch {
+		s.revise(d.intent, true)
+	}
+	if s.host.Now.Sub(d.askedAt) >= resendEvery {
+		d.askedAt = s.host.Now
+		if s.press([]shard.NodeID{config.Primary().Node}); d.withdrawn {
+			s.press(d.told)
+		}
+	}
+}
+
+// inForce returns the part of a witness's intent that may have led to a swap.
+func inForce(t wire.Deposition) shard.Intent {
+	t.Intent.Nodes = slices.DeleteFunc(slices.Clone(t.Intent.Nodes), func(node shard.NodeID) bool { return slices.Contains(t.Withdrawn, node) })
+	return t.Intent
+}

@@ -1,0 +1,41 @@
+package syncset
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/pace"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+func TestUrgentWriteEndsTheGathering(t *testing.T) {
+	g, now := gathering{pacer: pace.Pacer{Gap: DefaultGather}}, shard.Instant(time.Hour)
+	for arrivals := 0; g.dueAt <= now; arrivals++ {
+		if arrivals == 10_000 {
+			t.Fatal("steady writes were never held")
+		}
+		g.sent = true
+		g.finish(now)
+		now = now.Add(250 * time.Microsecond)
+		g.arrive(now, 100, true, false)
+	}
+	g.arrive(now, 100, true, true)
+	if g.arrive(now, 100, true, false); !g.due(now) {
+		t.Errorf("a batch with an urgent write waits %v", g.dueAt.Sub(now))
+	}
+}
+
+func TestBatchWaitsForTheLastOnesSync(t *testing.T) {
+	g, now := gathering{pacer: pace.Pacer{Gap: DefaultGather}}, shard.Instant(time.Hour)
+	g.syncing(now, 10)
+	g.arrive(now, 100, true, false)
+	if g.synced(9); g.due(now) {
+		t.Error("a batch left while the last was being synced")
+	}
+	if !g.due(now.Add(DefaultGather)) {
+		t.Error("a stalled disk holds a batch back for good")
+	}
+	if g.synced(10); !g.due(now) {
+		t.Error("a batch waits for an idle disk")
+	}
+}

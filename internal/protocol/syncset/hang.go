@@ -1,0 +1,65 @@
+package syncset
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// A slow disk is found by comparing it with the others. A hung one is found by the clock
+// alone, since the others may be hung too, or lost, or new to this term.
+
+// noteDebts starts the clock of each disk that lacks something that was sent to it.
+// Any progress stops it.
+func (p *primary) noteDebts() {
+	p.ownDisk.owe(p.flushed, p.host.Now)
+	for _, o := range p.others {
+		if o.round == 0 || o.fault == silent || o.fault == closed {
+			o.owedSince = 0 // The entries may not have arrived.
+		} else {
+			o.owe(o.sent.Position, p.host.Now)
+		}
+	}
+}
+
+func (d *progress) owe(sent shard.Position, now shard.Instant) {
+	if d.synced >= sent {
+		d.owedSince = 0
+	} else if d.owedSince == 0 {
+		d.owedSince = now
+	}
+}
+
+// owesFor reports that a node has answered a round from this long after entries that it has
+// still not synced. Rounds travel behind entries, so a slow link does not look like that.
+func (o *other) owesFor(d time.Duration) bool {
+	return o.owedSince != 0 && o.round.Sub(o.owedSince) > d+o.peer.Slack()
+}
+
+func (o *other) diskHangs() bool { return o.owesFor(blockedAfter) }
+
+func (p *primary) ownDiskHangs() bool {
+	since := p.ownDisk.owedSince
+	return since != 0 && p.host.Now.Sub(max(since, p.host.AwokeAt)) > blockedAfter+p.host.Peers.Slack()
+}
+
+// replacesHungFirst reports that a primary whose disk hangs has a member whose disk may hang too.
+// A successor would take as long again to find that out, and would make no proof meanwhile.
+func (p *primary) replacesHungFirst() bool {
+	return !p.search.failed && slices.ContainsFunc(p.others, func(o *other) bool {
+		return o.standing == listed && o.owesFor(choiceWait)
+	})
+}
+
+// waitsOutHungDisks reports that two members will commit once the wait for a third disk is over (S12),
+// and that every other holder takes entries and does not sync them.
+func (p *primary) waitsOutHungDisks() bool {
+	s := &p.search
+	mayHelp := func(option *peer.Peer) bool {
+		o := p.find(option.Member())
+		return !slices.Contains(s.unsynced, option) && (o == nil || !o.owesFor(choiceWait))
+	}
+	return len(s.options) > 0 && s.conceded < forWrites && p.canCommit() && !slices.ContainsFunc(s.options, mayHelp) && p.hearsStore()
+}

@@ -1,0 +1,165 @@
+package syncset
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A machine that has been paused cannot tell so from its own clocks. So a write whose
+// effects depend on the time of day is held until a member on another host has answered
+// a ping that was sent after the write came (W3). A pause before that ping shows in the
+// answer. One after it does no harm, since the time is then still past the write's arrival.
+
+// maxPeekedBytes of values are looked up to learn whether a write depends on the time.
+const maxPeekedBytes = shard.MaxValueBytes
+
+// heldWrite is a write that was admitted, and waits to be evaluated. Later writes to its
+// keys wait behind it, so that it cannot overwrite one that its caller sent after giving up.
+type heldWrite struct {
+	encoded []byte // As a wire.Request.
+	reply   Reply
+	since   shard.Instant
+	startBy shard.Instant
+}
+
+// hold takes a write that must wait, and reports whether it must.
+func (p *primary) hold(w *shard.Write, reply Reply) bool {
+	behind := len(p.held) > 0 && slices.ContainsFunc(w.Ops, p.followsHeld)
+	if !behind && (!slices.ContainsFunc(p.others, p.tellsTime) || !p.dependsOnTime(w)) {
+		return false
+	}
+	p.countScopes(w, +1)
+	encoded := (&wire.Request{Verb: wire.Change, Write: *w}).Append(nil)
+	p.held = append(p.held, heldWrite{encoded: encoded, reply: reply, since: p.host.Now, startBy: w.StartBy})
+	p.node.heldBytes += len(encoded)
+	if !slices.Contains(p.node.holding, p) {
+		p.node.holding = append(p.node.holding, p)
+	}
+	p.askTime()
+	return true
+}
+
+// scope is something that a held write touches. Two whose hashes collide only wait for each other.
+type scope struct {
+	kind scopeKind
+	hash uint64
+}
+
+type scopeKind uint8
+
+const (
+	oneKey   scopeKind = iota
+	someKey            // Of a tag.
+	everyKey           // Of a tag.
+)
+
+// scopesOf returns what an op touches, and what it must not overtake.
+func scopesOf(op *shard.Op) (touches, follows [2]scope) {
+	name := xxh3.Hash(op.Key)
+	if op.Kind == shard.OpDeleteTag {
+		touches = [2]scope{{everyKey, name}, {someKey, name}}
+		return touches, touches
+	}
+	tag := xxh3.Hash(shard.Tag(op.Key))
+	return [2]scope{{oneKey, name}, {someKey, tag}}, [2]scope{{oneKey, name}, {everyKey, tag}}
+}
+
+func (p *primary) followsHeld(op shard.Op) bool {
+	_, follows := scopesOf(&op)
+	return p.heldScopes[follows[0]] > 0 || p.heldScopes[follows[1]] > 0
+}
+
+func (p *primary) countScopes(w *shard.Write, change int) {
+	if p.heldScopes == nil {
+		p.heldScopes = make(map[scope]int)
+	}
+	for i := range w.Ops {
+		touches, _ := scopesOf(&w.Ops[i])
+		for _, s := range touches {
+			if p.heldScopes[s] += change; p.heldScopes[s] == 0 {
+				delete(p.heldScopes, s)
+			}
+		}
+	}
+}
+
+func (p *primary) dependsOnTime(w *shard.Write) bool {
+	before := p.node.lookedUp
+	defer func() { p.node.lookedUp = before }() // The evaluation counts them.
+	for i := range w.Ops {
+		op := &w.Ops[i]
+		if mutate.NamesTime(op) || mutate.LooksUp(op) && (p.Row(op.Key).ExpiresAt != 0 || p.node.lookedUp-before > maxPeekedBytes) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *primary) askTime() {
+	for _, o := range p.others {
+		if p.tellsTime(o) {
+			o.peer.Hurry()
+		}
+	}
+}
+
+// timeChecked reports that the time of day rests on an answer to a ping from since or later.
+func (p *primary) timeChecked(since shard.Instant) bool {
+	answered := func(o *other) bool {
+		node, _ := p.host.Layout.Node(o.Node)
+		return p.tellsTime(o) && p.host.Clocks.AnsweredSince(node.Host, since)
+	}
+	return !p.awaitsClocks() && slices.ContainsFunc(p.others, answered) || !slices.ContainsFunc(p.others, p.tellsTime)
+}
+
+// ReviewHeld goes on with the held writes, after an answer with the time of day or a tick.
+func (n *Node) ReviewHeld() {
+	n.holding = slices.DeleteFunc(n.holding, func(p *primary) bool {
+		p.reviewHeld()
+		return len(p.held) == 0
+	})
+}
+
+func (p *primary) reviewHeld() {
+	var req wire.Request
+	done := 0
+	for ; done < len(p.held); done++ {
+		h := &p.held[done]
+		ready := p.timeChecked(h.since)
+		if !ready && p.host.Now.Sub(h.since) <= answerWithin {
+			p.askTime()
+			break
+		}
+		p.node.heldBytes -= len(h.encoded)
+		_, _ = req.Decode(h.encoded) // It is this file's own encoding.
+		p.countScopes(&req.Write, -1)
+		refusal := p.admit(&req.Write)
+		if late := h.startBy != 0 && p.host.Now > h.startBy; refusal == nil && (!ready || late) {
+			refusal = p.errNoTime()
+		}
+		if refusal != nil {
+			h.reply(Result{Refusal: refusal, Config: p.copy.Config()})
+		} else {
+			p.begin(&req.Write, h.reply)
+		}
+	}
+	p.held = slices.Delete(p.held, 0, done)
+}
+
+// dropHeld refuses the held writes of a primary that is replaced.
+func (p *primary) dropHeld() {
+	for _, h := range p.held {
+		p.node.heldBytes -= len(h.encoded)
+		h.reply(Result{Refusal: p.errNoTime(), Config: p.copy.Config()})
+	}
+	p.held, p.heldScopes = nil, nil
+}
+
+func (p *primary) errNoTime() *wire.Refusal {
+	return wire.Refuse(wire.Unavailable, "the primary of shard %d has yet to hear the time from its members", p.copy.ID)
+}

@@ -1,0 +1,104 @@
+package syncset
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// overloadAfter is how long a primary must be busy alone before it hands over. A burst of
+// requests looks the same, and would follow the shards, so this outlasts one.
+const overloadAfter = 40 * time.Second
+
+// lossyAfter gives the secondaries time to find that they share a primary's loss of packets.
+const lossyAfter = 2 * time.Second
+
+// load is how busy a node has been. It is judged once for all shards, so they move together.
+type load struct {
+	fellows   time.Duration // The least Habit of the other members, so far in this tick.
+	compared  bool
+	busySince shard.Instant // Zero while it is calm.
+	calmSince shard.Instant // Zero while it is busy.
+	busyAt    map[shard.NodeID]shard.Instant
+}
+
+// compare notes how late the other members of a full sync set answer. If all do, the cause is here.
+func (s *Set) compare() {
+	members, l := s.copy.Config().Members, &s.node.load
+	for _, m := range members {
+		if m == s.host.Self {
+			continue
+		}
+		p := s.host.Peers.Get(m.Node)
+		if p.Join(s.copy.ID); p.Busy() {
+			l.busyAt[m.Node] = s.host.Now
+		}
+		if len(members) == shard.FullSet && (!l.compared || p.Habit() < l.fellows) {
+			l.fellows, l.compared = p.Habit(), true
+		}
+	}
+}
+
+func (l *load) tick(peers *peer.Table, now shard.Instant) {
+	peers.JudgeLoad(l.fellows)
+	l.fellows, l.compared = 0, false
+	switch busy := peers.Busy(); {
+	case busy && l.busySince == 0:
+		l.busySince, l.calmSince = now, 0
+	case !busy && l.calmSince == 0:
+		l.busySince, l.calmSince = 0, now
+	}
+}
+
+// lasted reports that a state which began at a time, if at all, has held for overloadAfter of this term.
+func (p *primary) lasted(since shard.Instant) bool {
+	return since != 0 && p.host.Now.Sub(max(since, p.term.since)) >= overloadAfter
+}
+
+// calm reports that a node would have said so if it had lately been busy, and has not.
+func (p *primary) calm(node *peer.Peer) bool {
+	busyAt, was := p.node.load.busyAt[node.ID]
+	return node.Version() >= wire.V2 && !node.Busy() && (!was || p.host.Now.Sub(busyAt) >= overloadAfter/2)
+}
+
+// shedLoad hands a sound sync set to the nearest secondary, if that is calm and this node cannot keep up (S7).
+// One that followed a busy primary must have kept up first. Otherwise the load is the cause, and the shard stays.
+func (p *primary) shedLoad() bool {
+	l := &p.node.load
+	if p.inheritedLoad = p.inheritedLoad && !p.lasted(l.calmSince); p.inheritedLoad || !p.lasted(l.busySince) {
+		return false
+	}
+	nearest := p.find(p.successors()[0]).peer
+	if !p.calm(nearest) {
+		return false
+	}
+	nearest.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch})
+	return true
+}
+
+// noteLoss finds out whether the links to both secondaries keep stalling, while this node's steps are on time.
+// Secondaries that had trouble with each other too would say that they are busy. If a new primary fares
+// no better than the last, the loss is everywhere, and the shard stays.
+func (p *primary) noteLoss() {
+	onlyHere := func(o *other) bool {
+		return o.standing == listed && o.peer.Stalls() && o.peer.Version() >= wire.V2 && !o.peer.Busy()
+	}
+	p.inheritedLoss = p.inheritedLoss && (!p.lasted(p.term.since) || p.host.Peers.Load() > 0)
+	if p.inheritedLoss || p.host.Peers.Slack() > 0 || count(p.others, onlyHere) < shard.FullSet-1 {
+		p.lossySince = 0
+	} else if p.lossySince == 0 {
+		p.lossySince = p.host.Now
+	}
+}
+
+// shedLoss hands a sound sync set over if this node loses packets. It would otherwise replace
+// one healthy member after another, while writes crawl.
+func (p *primary) shedLoss() bool {
+	if p.lossySince == 0 || p.host.Now.Sub(p.lossySince) < lossyAfter {
+		return false
+	}
+	p.find(p.successors()[0]).peer.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch, Slow: true})
+	return true
+}

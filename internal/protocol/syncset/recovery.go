@@ -1,0 +1,280 @@
+package syncset
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// Alone is the problem of a restarted member that has found nothing wrong with its disk, and no second one to compare it with.
+const Alone = "it restarted, and waits for a second member, since only that can show that its disk was not restored from a snapshot; " +
+	"start one, or if the others are gone for good, run `cascade recover`"
+
+// recovery is a restarted member's inquiry into one config (S9).
+type recovery struct {
+	askedAt   shard.Instant
+	asks      int
+	turnOver  bool // The members that go first answer, and have done nothing (S16).
+	reports   map[shard.NodeID]report
+	trusted   bool         // An operator has let this run go on alone.
+	watermark *shard.Point // The control store's, once it has answered (S13).
+	obstacle  string       // Why it may not take over, for an operator.
+}
+
+type report struct {
+	wire.Report
+	from shard.Member
+	at   shard.Instant
+}
+
+// reportLife is how long a member that has stopped answering still counts as
+// able to take over itself.
+const reportLife = 4 * resendEvery
+
+func (s *Set) onInquiry(from *peer.Peer, m *wire.Inquiry) {
+	c := s.copy
+	c.Inform(from, wire.Control, m.Config.Epoch)
+	answer := wire.Report{Epoch: m.Config.Epoch}
+	if !c.Tainted() {
+		_, member := m.Config.Listed(s.host.Self.Node)
+		answer.Verified = s.verifiedIn(m.Config) || !member && s.host.Witness.Intact()
+		answer.Last, answer.Committed = s.lastIn(m.Config), c.Committed()
+	}
+	from.Send(wire.Control, c.ID, &answer)
+}
+
+// verifiedIn reports that this disk holds all that config's member on this node
+// acknowledged.
+func (s *Set) verifiedIn(config shard.Config) bool {
+	listed, ok := config.Listed(s.host.Self.Node)
+	return ok && s.host.Boots.Verified(listed.Boot) && config.Generation.Continues(s.copy.Last()) && !s.lacked(config)
+}
+
+// lacked reports that a restarted member has been fed a committed entry that its disk did
+// not hold. So either the config is outdated or the disk went back, and may still lack the
+// commits that no follower got. Catching up removes the evidence, so that is saved.
+func (s *Set) lacked(config shard.Config) bool {
+	if s.recovery != nil && config.Epoch == s.copy.Config().Epoch && s.beyond(s.copy.Committed(), s.testimonies.found) {
+		s.saveIntent(shard.Intent{Lacked: config.Epoch})
+	}
+	return s.testimonies.intent.Lacked >= config.Epoch
+}
+
+// lastIn returns how far the log counts in a recovery. A disk that has gone back may have
+// been written past the commits that it lacks.
+func (s *Set) lastIn(config shard.Config) shard.Point {
+	if s.lacked(config) {
+		return s.copy.Committed()
+	}
+	return s.copy.Last()
+}
+
+// resignsOver reports that a new primary has been shown an earlier commit which it lacks, so its
+// disk or its memory has gone back. It then goes on as if it had restarted, and is not verified.
+func (p *primary) resignsOver(committed shard.Point) bool {
+	c := p.copy
+	// An entry from before the epoch of its own last commit is of a history that was given up long ago.
+	between := committed.Position > c.Committed().Position && committed.Epoch >= c.Committed().Epoch && committed.Epoch < p.start.Epoch
+	if !p.Leads() || p.started() || !between || c.Contains(committed) {
+		return false
+	}
+	c.Note(replica.Resigned, "", fmt.Sprintf("it lacks committed position %d", committed.Position))
+	p.saveIntent(shard.Intent{Lacked: c.Config().Epoch})
+	p.host.Reboot()
+	return true
+}
+
+func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
+	if s.recovery != nil && m.Epoch == s.copy.Config().Epoch {
+		// An earlier release says nothing of a follower's disk.
+		_, member := s.copy.Config().Listed(from.ID)
+		m.Verified = m.Verified || !member && from.Version() < wire.V3
+		s.recovery.reports[from.ID] = report{Report: *m, from: from.Member(), at: s.host.Now}
+	}
+}
+
+// reviewRecovery asks what the others hold, and proposes this node once S9 allows.
+func (s *Set) reviewRecovery() {
+	r, config := s.recovery, s.copy.Config()
+	r.turnOver = s.othersHadTheirTurn()
+	survivor := s.survivor()
+	waits := survivor != "" && !r.turnOver
+	s.lacked(config)
+	if s.host.Now.Sub(r.askedAt) >= resendEvery {
+		// While a survivor may answer, the followers need not be troubled.
+		asked := shard.Nodes(config.Members)
+		if r.asks > 0 && !waits {
+			asked = s.informants()
+		}
+		if r.askedAt, r.asks = s.host.Now, r.asks+1; r.watermark == nil && !waits {
+			s.host.Witness.Watermark(s.copy.ID, shard.Point{})
+		}
+		if !waits {
+			s.host.Witness.ReadWitnesses(s.copy.ID, config.Epoch) // They bring an operator's word.
+		}
+		for _, node := range asked {
+			if _, member := config.Listed(node); node != s.host.Self.Node && (member || !s.remembers(node)) {
+				s.host.Peers.Get(node).Send(wire.Control, s.copy.ID, &wire.Inquiry{Config: config})
+			}
+		}
+	}
+	if survivor != "" && (waits || s.obstacle() != "") {
+		r.obstacle = fmt.Sprintf("it restarted, and waits for %s to replace it", survivor)
+		return
+	}
+	if r.asks > 1 {
+		s.scout()
+	}
+	if r.obstacle = s.obstacle(); r.obstacle != "" {
+		return
+	}
+	if last := s.copy.Last(); s.leader.peer != nil || s.disk.synced != last {
+		if s.leader.peer != nil || len(s.disk.waiting) == 0 {
+			s.follow(leader{})
+			s.sync(last)
+		}
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(config.Members), func(m shard.Member) bool { return m.Node == s.host.Self.Node })
+	s.cause = "no member survived, and this one restarted with the highest log"
+	s.propose(append([]shard.Member{s.host.Self}, others...))
+}
+
+// informants returns the shard's keepers, and any member or witness that is not among them.
+func (s *Set) informants() []shard.NodeID {
+	nodes := s.host.Layout.Keepers(s.copy.ID)
+	witnesses, _ := s.witnessList()
+	for _, node := range slices.Concat(shard.Nodes(s.copy.Config().Members), witnesses) {
+		if !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// remembers reports that a follower has answered, and still holds all that it has testified to (S13).
+func (s *Set) remembers(node shard.NodeID) bool {
+	r := s.recovery.reports[node]
+	return r.Verified && (r.Committed.Position != 0 || s.copy.Committed().Position == 0)
+}
+
+// crossChecked reports that the answers would show if the disks of all these members had gone back.
+// The followers must include one of any half that may have witnessed a commit. Where they are
+// too few for that, two disks check each other.
+func (s *Set) crossChecked(disks []shard.NodeID) bool {
+	c, checkable := s.checkers(), false
+	for _, node := range disks {
+		if host := s.host.Layout.HostOf(node); slices.Contains(c.hosts, host) {
+			if checkable = true; !c.halfApartFrom(host, func(f shard.NodeID) bool { return !s.remembers(f) }) {
+				return true
+			}
+		}
+	}
+	return !checkable && len(disks) >= shard.MinSet
+}
+
+// nothingCommitted reports that a member which has run all along lacks the config's generation.
+// Then no write has been confirmed since an operator accepted a loss, and no disk can lack one.
+func (s *Set) nothingCommitted() bool {
+	config := s.copy.Config()
+	return slices.ContainsFunc(config.Members, func(m shard.Member) bool {
+		r := s.recovery.reports[m.Node]
+		return r.from == m && s.answers(r) && !config.Generation.Continues(r.Last)
+	})
+}
+
+// survivor returns a member that has not restarted and still answers, or "".
+func (s *Set) survivor() shard.NodeID {
+	config := s.copy.Config()
+	for _, m := range config.Members {
+		r := s.recovery.reports[m.Node]
+		if r.from == m && s.answers(r) && config.Generation.Continues(r.Last) {
+			return m.Node
+		}
+	}
+	return ""
+}
+
+// answers reports that a member's report is recent. Nobody waits for one that has
+// stopped answering to take over.
+func (s *Set) answers(r report) bool { return r.at != 0 && s.host.Now.Sub(r.at) < reportLife }
+
+// obstacle returns the condition of S9 that does not hold, or "".
+func (s *Set) obstacle() string {
+	c, config := s.copy, s.copy.Config()
+	waited := s.host.Now.Sub(max(s.adoptedAt, s.host.AwokeAt))
+	var verified []shard.NodeID
+	if s.verifiedIn(config) {
+		verified = append(verified, s.host.Self.Node)
+	}
+	silentMembers, higher := 0, shard.NodeID("")
+	for _, node := range s.informants() {
+		r := s.recovery.reports[node]
+		listed, isMember := config.Listed(node)
+		switch {
+		case node == s.host.Self.Node:
+		case r.at != 0 && !c.Contains(r.Committed):
+			return fmt.Sprintf("%s holds committed position %d, which this restarted member lacks", node, r.Committed.Position)
+		case !isMember:
+		case s.answers(r) && r.Last.Outranks(s.lastIn(config)) && (r.from != listed || config.Generation.Continues(r.Last)):
+			silentMembers, higher = silentMembers+1, node
+		case r.from == listed || !s.answers(r): // An unrestarted member's answer never counts.
+			silentMembers++
+		case r.Last == c.Last() && s.listedBefore(listed) && waited < recoveryGrace:
+			return fmt.Sprintf("%s restarted with the same log, and goes first", node)
+		case r.Verified && !s.fallsShort(r.Last):
+			verified = append(verified, node)
+		}
+	}
+	_, listKnown := s.witnessList()
+	complete := s.stoppedInOrder()
+	corroborated := complete || len(verified) >= shard.MinSet
+	switch {
+	case higher != "" && (!s.recovery.turnOver || !corroborated): // One disk does not show that the rest of that log is unconfirmed.
+		return fmt.Sprintf("%s has a higher log, and must take over", higher)
+	case len(verified) == 0 || !c.MayLead():
+		return "no member that answers has an intact disk; bring one back, or accept a loss with `cascade recover`"
+	case (silentMembers > 0 || waited < recoveryGrace) && !complete && !s.crossChecked(verified) && !s.nothingCommitted():
+		return "it restarted, and too few intact copies answer to show that it holds every committed write"
+	case s.recovery.watermark == nil || !listKnown:
+		return "it restarted, and waits for the control store"
+	case !c.Contains(*s.recovery.watermark):
+		return fmt.Sprintf("its disk has gone back: it lacks committed position %d; start the other members, "+
+			"or accept a loss with `cascade recover`", s.recovery.watermark.Position)
+	case silentMembers > 0 && !corroborated && !s.recovery.trusted && !s.nothingCommitted():
+		return Alone // The witnesses hear of a commit only after the client.
+	case silentMembers > 0 && waited < recoveryGrace:
+		return "it restarted, and waits for the other members"
+	}
+	return ""
+}
+
+// fallsShort reports that a log which ends here lacks an entry that is known to be committed.
+// Its disk has then gone back, and says nothing of how far the commits went.
+func (s *Set) fallsShort(last shard.Point) bool {
+	lacks := func(committed shard.Point) bool { return s.beyond(committed, last) }
+	for _, r := range s.recovery.reports {
+		if lacks(r.Committed) {
+			return true
+		}
+	}
+	return lacks(s.copy.Committed()) || s.recovery.watermark != nil && lacks(*s.recovery.watermark)
+}
+
+// beyond reports that a log which ends at last cannot hold a committed entry. The origin
+// of a generation is none.
+func (s *Set) beyond(committed, last shard.Point) bool {
+	generation := s.copy.Config().Generation
+	renamed := generation.Renewed() && committed == generation.RenewedAt(last) // That log's own end (S14).
+	return committed.Position > generation.Origin() && !renamed && (committed.Position > last.Position || committed.Epoch > last.Epoch)
+}
+
+// listedBefore reports that the config lists m before this node.
+func (s *Set) listedBefore(m shard.Member) bool {
+	nodes := shard.Nodes(s.copy.Config().Members)
+	return slices.Index(nodes, m.Node) < slices.Index(nodes, s.host.Self.Node)
+}

@@ -1,0 +1,118 @@
+package syncset
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// search is a primary's hunt for a joiner.
+type search struct {
+	members  []shard.Member // The sound members that it is for.
+	options  []*peer.Peer   // Best first.
+	since    shard.Instant
+	ruledOut []*peer.Peer // They answer, but have no copy or did not sync in time.
+	tardy    []*peer.Peer // Those of them that have a copy and room, and so may yet do.
+	unsynced []*peer.Peer // Those of them that answered rounds, so that their disks are the cause.
+	// failed says that no other host with a copy could be reached, so two members may soon
+	// commit (S12). The search goes on, and commits wait for a joiner once it has caught up.
+	failed   bool
+	conceded concession
+}
+
+const (
+	// firstOptions is how many nodes a search pings at first. If none of them will
+	// do within choiceWait, it pings all.
+	firstOptions = 3
+	// maxInvited bounds how many nodes are invited at once.
+	maxInvited = 32
+	// answerLife is how long a recruit's last answer to a ping counts.
+	answerLife = 3 * pingEvery
+)
+
+// newSearch lists the nodes that could join these members. The last place is for a second region.
+func (s *Set) newSearch(members []shard.Member) search {
+	id, layout, nodes := s.copy.ID, s.host.Layout, shard.Nodes(members)
+	found := search{members: slices.Clone(members), since: s.host.Now}
+	farOnly := len(members) >= shard.FullSet || len(members) >= shard.MinSet && s.lacksRegion(nodes)
+	for _, node := range layout.Recruits(id, nodes) {
+		if !farOnly || !layout.InOneRegion(append(nodes, node)) {
+			found.options = append(found.options, s.host.Peers.Get(node))
+		}
+	}
+	return found
+}
+
+// renewSearch follows a change of the layout. Unless that brings a new option, the
+// search keeps what it has found.
+func (p *primary) renewSearch() {
+	old := p.search
+	if old.members == nil {
+		return
+	}
+	p.search = p.newSearch(old.members)
+	if !slices.ContainsFunc(p.search.options, func(option *peer.Peer) bool { return !slices.Contains(old.options, option) }) {
+		old.options = p.search.options
+		p.search = old
+	}
+}
+
+// inReach returns the options that the search has got to.
+func (s *search) inReach(now shard.Instant) []*peer.Peer {
+	if now.Sub(s.since) < choiceWait {
+		return s.options[:min(len(s.options), firstOptions)]
+	}
+	return s.options
+}
+
+// putLast lets every other option have a turn before this one has another.
+func (s *search) putLast(option *peer.Peer) {
+	if i := slices.Index(s.options, option); i >= 0 {
+		s.options = append(slices.Delete(s.options, i, i+1), option)
+	}
+}
+
+func unreachable(option *peer.Peer) bool { return option.Lost(choiceWait) || option.Leaving() }
+
+// ruleOut notes that a joiner cannot be the third disk now.
+func (p *primary) ruleOut(o *other) {
+	p.search.ruleOut(o)
+	p.reviewSearch()
+}
+
+func (s *search) ruleOut(o *other) {
+	if !slices.Contains(s.ruledOut, o.peer) {
+		s.ruledOut = append(s.ruledOut, o.peer)
+	}
+	if o.owesFor(choiceWait) && !slices.Contains(s.unsynced, o.peer) {
+		s.unsynced = append(s.unsynced, o.peer)
+	}
+}
+
+// noteTardy keeps the wait for a third disk open for a joiner that has a copy, and only needs time.
+func (s *search) noteTardy(o *other) {
+	if o.space == wire.Ample && !slices.Contains(s.tardy, o.peer) {
+		s.tardy = append(s.tardy, o.peer)
+	}
+}
+
+// overdue reports that a follower which still lags has had as long as a silent member gets.
+func (s *search) overdue(now shard.Instant) bool { return now.Sub(s.since) > shardPatience }
+
+// reviewSearch lets the search fail once no option is left.
+func (p *primary) reviewSearch() {
+	s := &p.search
+	if s.conceded == forWrites || s.members == nil {
+		return
+	}
+	hopeful := slices.ContainsFunc(s.options, func(option *peer.Peer) bool {
+		o := p.find(option.Member())
+		return !unreachable(option) && !slices.Contains(s.ruledOut, option) && (o == nil || o.fault == sound)
+	})
+	// An option that answers again during the wait has its chance.
+	if s.failed = !hopeful; s.failed {
+		p.reviewConcession()
+	}
+}

@@ -1,0 +1,116 @@
+package syncset
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// Steps toward the plan are never needed for progress, so they wait for calm.
+const (
+	// ReturnAfter is how long a set and a node must both have been well before the
+	// node gets its planned place back. It doubles with each return within
+	// returnMemory of the last.
+	ReturnAfter  = time.Minute
+	maxReturn    = 32 * time.Minute
+	returnMemory = time.Hour
+	// urgentAfter takes its place while a member has to go.
+	urgentAfter = 500 * time.Millisecond
+	// stepGap lets a new secondary load its receipts, and clients hear of a new primary.
+	stepGap = 250 * time.Millisecond
+
+	candidatePingEvery = 250 * time.Millisecond
+	candidateSilence   = time.Second
+)
+
+// course is a primary's way to the planned sync set.
+type course struct {
+	troubledAt shard.Instant // When a member was last missing or at fault.
+	steps      []placement.Step
+	urgent     bool
+	charted    bool           // The steps are for this config and layout.
+	joining    placement.Step // The last that invited a node.
+}
+
+// record is how one node has behaved, as all of a node's shards see it.
+type record struct {
+	boot       shard.BootID
+	wellSince  shard.Instant
+	seenAt     shard.Instant
+	returnedAt shard.Instant
+	patience   time.Duration // Before its last return.
+}
+
+// Relayout follows a change of the layout.
+func (s *Set) Relayout() {
+	s.scouting = nil
+	if p := s.primary; p != nil {
+		p.noteSpread()
+		p.renewSearch()
+		if p.course.charted = false; s.Leads() {
+			p.commit() // An operator may have allowed one region.
+		}
+	}
+}
+
+// steer takes a sound, full sync set one step toward its plan, by S5 or S7.
+func (p *primary) steer() {
+	now, way := p.host.Now, &p.course
+	if !way.charted {
+		way.steps, way.urgent = p.host.Layout.Steps(p.copy.ID, shard.Nodes(p.copy.Config().Members))
+		way.charted = true
+	}
+	for _, step := range way.steps {
+		to := p.host.Peers.Get(step.Node)
+		r := p.node.observe(to)
+		wait := r.wait(now)
+		if way.urgent {
+			wait = urgentAfter
+		} else if to.Busy() || !p.node.asQuick(to, step.Replaces) {
+			continue
+		}
+		calm := now.Sub(max(r.wellSince, way.troubledAt)) >= wait && now.Sub(p.adoptedAt) >= stepGap
+		if !calm || !p.started() || p.host.Leaving || p.dismissed(to) || !p.hearsStore() {
+			continue
+		}
+		if !way.urgent && now.Sub(r.returnedAt) > ReturnAfter/2 {
+			r.returnedAt, r.patience = now, wait
+		}
+		if step.Replaces == "" {
+			to.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch})
+		} else {
+			way.joining = step
+			p.address(to.Member(), invited)
+		}
+		return
+	}
+}
+
+// observe keeps a node's record, for as long as it is called.
+func (n *Node) observe(to *peer.Peer) *record {
+	now, r := n.host.Now, n.records[to.ID]
+	if r == nil {
+		r = new(record)
+		n.records[to.ID] = r
+	}
+	to.Watch(candidatePingEvery)
+	if r.boot != to.Boot || now.Sub(r.seenAt) > candidateSilence || !to.Answers(candidateSilence) || n.benched(to.Member()) {
+		r.boot, r.wellSince = to.Boot, now
+	}
+	r.seenAt = now
+	return r
+}
+
+// wait returns how long the calm must last. The steps of one return share a wait.
+func (r *record) wait(now shard.Instant) time.Duration {
+	switch {
+	case r.returnedAt == 0 || now.Sub(r.returnedAt) > returnMemory:
+		return ReturnAfter
+	case now.Sub(r.returnedAt) <= ReturnAfter/2:
+		return r.patience
+	}
+	return min(2*r.patience, maxReturn)
+}

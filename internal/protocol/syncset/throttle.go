@@ -1,0 +1,128 @@
+package syncset
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+const (
+	throttleWindow = 250 * time.Millisecond
+	// minQuota is what a throttled shard may still write in a window.
+	minQuota = 16 << 10
+	// entryBytes is about what an entry costs a follower beyond its keys and values.
+	entryBytes = 48
+	// censusLife is how long a secondary's count of its subtree is believed.
+	censusLife = time.Second
+	// excusedFor lets a first proof go down the tree, and a new count come back up.
+	excusedFor = 2 * time.Second
+	// stalledAfter is the age of the primary's own proof that explains most of a follower's second.
+	stalledAfter = 700 * time.Millisecond
+)
+
+// throttle slows a primary's heaviest shards while most of the followers that
+// still advance are a second behind. One quota holds for every shard, and comes
+// down from above. So it meets a hot shard alone, and an even load everywhere.
+type throttle struct {
+	windowEndsAt shard.Instant
+	excusedUntil shard.Instant
+	pinchedUntil shard.Instant
+	written      map[shard.ID]int // Bytes in this window.
+	// owed is what each shard has written while pinched, less minQuota for each window
+	// since. Without it, large writes would pass one a window, whatever their size.
+	owed  map[shard.ID]int
+	quota int // Bytes a window for each shard, or zero for no limit.
+}
+
+// excuse notes that a sync set has been unable to prove anything. That makes every
+// follower look late, just when the writes that waited come back.
+func (t *throttle) excuse(now shard.Instant) { t.excusedUntil = now.Add(excusedFor) }
+
+// excuseStall does so while the primary's newest proof is itself late, whatever the cause.
+func (p *primary) excuseStall() {
+	if p.host.Now.Sub(p.roundEnd) > stalledAfter {
+		p.node.throttle.excuse(p.host.Now)
+	}
+}
+
+// pinch holds every shard to minQuota, because a secondary's disk is behind. A quota
+// that fell by steps would let it fill several times its share of memory first.
+func (t *throttle) pinch(now shard.Instant) { t.pinchedUntil = now.Add(RoundEvery + Tick) }
+
+// admit reports whether a shard may write this many more bytes, and counts them.
+func (t *throttle) admit(id shard.ID, bytes int, now shard.Instant) bool {
+	pinched := now < t.pinchedUntil
+	if t.quota > 0 && t.written[id] >= t.quota || pinched && max(t.written[id], t.owed[id]) >= minQuota {
+		return false
+	}
+	if t.written == nil {
+		t.written, t.owed = make(map[shard.ID]int), make(map[shard.ID]int)
+	}
+	if t.written[id] += bytes + entryBytes; pinched {
+		t.owed[id] += bytes + entryBytes
+	}
+	return true
+}
+
+// repay ends a window.
+func (t *throttle) repay(now shard.Instant) {
+	for id := range t.owed {
+		if t.owed[id] -= minQuota; t.owed[id] <= 0 || now >= t.pinchedUntil {
+			delete(t.owed, id)
+		}
+	}
+	clear(t.written)
+}
+
+func (t *throttle) tick(host *replica.Host) {
+	if host.Now < t.windowEndsAt || len(t.written)+len(t.owed) == 0 && t.quota == 0 {
+		return
+	}
+	t.windowEndsAt = host.Now.Add(throttleWindow)
+	var all peer.Census
+	for _, p := range host.Peers.All() {
+		if host.Now.Sub(p.HeardAt) < censusLife {
+			all.Followers += p.Below.Followers
+			all.Lagging += p.Below.Lagging
+		}
+	}
+	most := 0
+	for _, bytes := range t.written {
+		most = max(most, bytes)
+	}
+	switch {
+	case 2*all.Lagging > all.Followers && host.Now >= t.excusedUntil:
+		t.quota = max(minQuota, most*3/4)
+	case most < t.quota/2:
+		t.quota = 0
+	default:
+		t.quota += t.quota / 4
+	}
+	t.repay(host.Now)
+}
+
+// DefaultReceiptBytes is the default bound on a node's memory of request ids.
+const DefaultReceiptBytes = 192 << 20
+
+// receiptBudget bounds the memory of request ids, which may not be forgotten early
+// (W2). Half of it is free. Past that, writes come no faster than would fill the
+// other half in a receipt's life, so they slow down and never stop.
+type receiptBudget struct {
+	bytes    int
+	counting int // The sets' sizes so far in this tick.
+	tight    bool
+	debt     int
+}
+
+func (b *receiptBudget) allowance() int { return b.bytes / 2 / int(receiptLife/Tick) }
+
+func (b *receiptBudget) tick() {
+	if b.debt = max(0, b.debt-b.allowance()); !b.tight {
+		b.debt = 0
+	}
+	b.tight, b.counting = b.counting > b.bytes/2, 0
+}
+
+func (b *receiptBudget) spent() bool { return b.tight && b.debt > b.allowance() }

@@ -1,0 +1,188 @@
+package syncset
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// testimonies is what a copy says as a witness, and what it has heard from others.
+type testimonies struct {
+	intent  shard.Intent // Saved, or on its way to the disk.
+	found   shard.Point  // Where the log ended when the copy was opened.
+	saved   shard.Epoch  // Of the one on the disk.
+	waiting []asker      // For the disk.
+	heard   map[shard.NodeID]wire.Deposition
+	claims  claims
+
+	intentAt shard.Instant  // When the intent last grew.
+	kept     shard.Position // It is committed, and the disk holds it.
+	keeping  keeping
+}
+
+// keeping is an fsync that a copy has asked for, to testify to its latest commits (S13).
+type keeping struct {
+	mark      replica.Mark
+	committed shard.Position
+	asker     asker // Its peer is nil if there is no such fsync.
+}
+
+type asker struct {
+	peer *peer.Peer
+	boot shard.BootID
+	wire.Canvass
+}
+
+// loadIntent takes up what an earlier run saved.
+func (s *Set) loadIntent() {
+	s.testimonies.intent = s.host.Witness.Intent(s.copy.ID)
+	s.testimonies.saved, s.testimonies.found = s.testimonies.intent.Epoch, s.copy.Last()
+	s.testimonies.claims.fixed = s.testimonies.intent
+	s.copy.See(s.testimonies.saved)
+}
+
+func (s *Set) saveIntent(intent shard.Intent) {
+	if t := &s.testimonies; !t.intent.Covers(intent) {
+		t.intent, t.intentAt = t.intent.With(intent), s.host.Now
+		s.copy.See(intent.Epoch)
+		s.host.Witness.SaveIntent(s.copy.ID, t.intent)
+	}
+}
+
+func (s *Set) canvass(node shard.NodeID, intent shard.Intent) {
+	if node == s.host.Self.Node {
+		return
+	}
+	p := s.host.Peers.Get(node)
+	if p.Version() == wire.V1 {
+		p.Watch(pingEvery)
+	}
+	p.Send(wire.Control, s.copy.ID, &wire.Canvass{Sent: s.host.Now, Intent: intent})
+}
+
+func (s *Set) onCanvass(from *peer.Peer, m *wire.Canvass) {
+	t, a := &s.testimonies, asker{from, from.Boot, *m}
+	if len(m.Intent.Nodes) > 0 {
+		s.saveIntent(m.Intent)
+	} else if committed := s.copy.Committed().Position; committed > t.kept && t.keeping.asker.peer == nil {
+		t.keeping = keeping{s.host.Log.End(), committed, a}
+		s.node.awaitSync(s)
+		return
+	}
+	if !s.testify(a) {
+		t.waiting = append(slices.DeleteFunc(t.waiting, func(b asker) bool { return b.peer == from }), a)
+	}
+}
+
+// awaitSync gets a copy the fsync that it needs to testify. On a node that syncs as a member, it
+// waits for the next of those, since one more would delay that node's acknowledgements.
+func (n *Node) awaitSync(s *Set) {
+	n.keeping = append(n.keeping, s)
+	n.wantSync = n.wantSync || n.host.Now.Sub(n.memberSyncAt) > RoundEvery
+}
+
+// keep answers the canvass that waited for the log, and reports false if it must wait on.
+func (s *Set) keep(synced replica.Mark) bool {
+	t := &s.testimonies
+	if t.keeping.mark > synced {
+		return false
+	}
+	if t.kept = t.keeping.committed; t.keeping.asker.peer != nil {
+		s.testify(t.keeping.asker)
+	}
+	t.keeping = keeping{}
+	return true
+}
+
+// testify answers a canvass, and reports false if it must wait for the disk.
+func (s *Set) testify(to asker) bool {
+	answer := s.ownTestimony()
+	if len(to.Intent.Nodes) > 0 && !answer.Intent.Covers(to.Intent) {
+		return false
+	}
+	if answer.Asker, answer.Sent = to.boot, to.Sent; answer.Intent.Epoch < to.Intent.Epoch {
+		answer.Intent, answer.Withdrawn = shard.Intent{}, nil
+	}
+	claims := &s.testimonies.claims
+	if to.peer.Version() == wire.V2 {
+		claims.fixed = claims.fixed.With(answer.Intent)
+		to.peer.Send(wire.Control, s.copy.ID, &answer.Testimony)
+		return true
+	}
+	answer.Revised = claims.latest[shard.Member{Node: to.peer.ID, Boot: to.boot}].Revised
+	to.peer.Send(wire.Control, s.copy.ID, &answer)
+	return true
+}
+
+func (s *Set) ownTestimony() wire.Deposition {
+	own := wire.Testimony{
+		Sent: s.host.Now, Intent: s.host.Witness.Intent(s.copy.ID), Highest: s.copy.Highest(),
+		Committed: min(s.testimonies.kept, s.copy.Committed().Position), Intact: s.host.Witness.Intact(),
+	}
+	if d := &s.declaration; d.sent != 0 && d.sent == s.copy.Config().Epoch {
+		own.Swapping, own.Restart = true, d.restart
+	}
+	return wire.Deposition{Testimony: own, Revised: s.declaration.revised, Withdrawn: s.testimonies.claims.withdrawn(own.Intent)}
+}
+
+// IntentSaved follows Witness.SaveIntent.
+func (s *Set) IntentSaved() {
+	s.testimonies.waiting = slices.DeleteFunc(s.testimonies.waiting, s.testify)
+	if s.testimonies.saved = s.host.Witness.Intent(s.copy.ID).Epoch; s.Leads() {
+		s.primary.commit()
+	}
+	s.swapIfWitnessed()
+}
+
+// onTestimony hears a release that holds every intent to its epoch's end, and so needs no claim.
+func (s *Set) onTestimony(from *peer.Peer, m *wire.Testimony) {
+	said := wire.Deposition{Testimony: *m}
+	if said.Intent.Roster = s.declaration.intent.Roster; said.Intent.Covers(s.declaration.intent) { // It can save none.
+		said.Revised = s.declaration.revised
+	}
+	s.onDeposition(from, &said)
+}
+
+func (s *Set) onDeposition(from *peer.Peer, m *wire.Deposition) {
+	t := &s.testimonies
+	if m.Asker != s.host.Self.Boot {
+		return
+	}
+	if t.heard == nil {
+		t.heard = make(map[shard.NodeID]wire.Deposition)
+	}
+	// The answer to a canvass that waited for the disk comes after those to later ones.
+	latest, old := *m, t.heard[from.ID]
+	if old.Sent > m.Sent {
+		latest = old
+	}
+	latest.Intent, latest.Revised = old.Intent.With(m.Intent), max(old.Revised, m.Revised)
+	t.heard[from.ID] = latest
+	s.copy.See(m.Highest)
+	s.swapIfWitnessed()
+}
+
+// testimony returns what a node last said, or zeros. A release that keeps no intents
+// agrees to everything while it runs, so that it can be upgraded.
+func (s *Set) testimony(node shard.NodeID) wire.Deposition {
+	if node == s.host.Self.Node {
+		return s.ownTestimony()
+	}
+	if p := s.host.Peers.Get(node); p.Version() == wire.V1 && p.HeardAt != 0 && s.host.Now.Sub(p.HeardAt) < reportLife {
+		d := &s.declaration
+		return wire.Deposition{Testimony: wire.Testimony{Sent: p.HeardAt, Intent: d.intent, Intact: true}, Revised: d.revised}
+	}
+	return s.testimonies.heard[node]
+}
+
+func count[T any](all []T, meets func(T) bool) (n int) {
+	for _, one := range all {
+		if meets(one) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,151 @@
+package tree
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// candidate is what one copy knows of a possible parent.
+type candidate struct {
+	peer      *peer.Peer
+	outside   bool       // A member, and neither a shortcut nor above this follower in its region.
+	offer     wire.Offer // Its Proven is on our clock.
+	offeredAt shard.Instant
+	probedAt  shard.Instant
+	refused   bool // It has declined this copy, and made no good offer since.
+}
+
+// listCandidates orders the possible parents: those above this follower in its
+// region, then the sync set (T3), and for a new copy its donor.
+func (b *Branch) listCandidates() {
+	c, layout, self := b.copy, b.host.Layout, b.host.Self.Node
+	old := b.candidates
+	b.candidates = nil
+	b.rank = slices.Index(layout.Neighbours(c.ID, self), self)
+	if !c.IsMember() && b.rank >= 0 {
+		members := shard.Nodes(c.Config().Members)
+		if len(members) == 0 {
+			members = layout.Homes[c.ID].Members
+		}
+		inside := append(layout.Shortcuts(c.ID, members, self), layout.Parents(c.ID, self)...)
+		sources := layout.Sources(members, self)
+		for i, node := range slices.Concat(inside, sources, b.listDonor(members)) {
+			if findCandidate(b.candidates, node) != nil {
+				continue
+			}
+			cand := findCandidate(old, node)
+			if cand == nil {
+				cand = &candidate{peer: b.host.Peers.Get(node)}
+			}
+			cand.outside = i >= len(inside) && i < len(inside)+len(sources)
+			b.candidates = append(b.candidates, cand)
+		}
+	}
+	if s := b.standby.source; s != nil && !slices.Contains(b.candidates, s) {
+		b.dropStandby()
+	}
+	if b.parent != nil && !slices.Contains(b.candidates, b.parent) {
+		b.why = "its parent left the sync set"
+		b.detach()
+	}
+	if len(b.candidates) == 0 {
+		b.withdraw()
+	} else if b.route != nil {
+		b.reroute()
+	}
+}
+
+func findCandidate(candidates []*candidate, node shard.NodeID) *candidate {
+	for _, cand := range candidates {
+		if cand.peer.ID == node {
+			return cand
+		}
+	}
+	return nil
+}
+
+// probe asks a candidate for an offer, at most once in the interval.
+func (b *Branch) probe(cand *candidate, every time.Duration) {
+	if b.host.Now.Sub(cand.probedAt) >= every {
+		cand.probedAt = b.host.Now
+		cand.peer.Watch(max(every, quietEvery))
+		cand.peer.Send(wire.Control, b.copy.ID, &wire.Probe{Known: b.copy.Config().Epoch})
+	}
+}
+
+// onOffer tells the route what it shows of a source.
+func (b *Branch) onOffer(from *peer.Peer, m *wire.Offer) {
+	cand, now := findCandidate(b.candidates, from.ID), b.host.Now
+	if cand == nil {
+		return
+	}
+	cand.offer, cand.offeredAt = *m, now
+	cand.offer.Proven = from.Translate(m.Proven)
+	able, behind := m.Willing && b.hasLog(cand), b.aheadOf(cand, cand.offer.Proven)
+	ahead := cand.offer.Proven.Sub(min(b.delivered.proven, b.copy.Proven())) > 2*staleAfter
+	switch {
+	case b.route == nil:
+	case (ahead || b.parent == nil) && m.Willing && !able && cand != b.parent:
+		b.passedBy(cand)
+	case cand.refused:
+		if able && (!behind || b.parent == nil) {
+			cand.refused = false
+			b.reroute()
+		}
+	case cand == b.parent && m.Feeding != b.ticket && b.attachIsOld():
+		b.route.reattach()
+	case !able || behind:
+		b.fault(cand)
+	case ahead:
+		b.route.sourceAt(from).aheadAt = now
+	}
+	b.Review()
+}
+
+// aheadOf reports that the copy has a much newer proof than one that a candidate has just named.
+func (b *Branch) aheadOf(cand *candidate, proven shard.Instant) bool {
+	return b.copy.Proven().Sub(proven) > staleAfter+cand.peer.Allowance()+cand.peer.Slack()
+}
+
+// fault holds something against a source, for all of the route's copies.
+func (b *Branch) fault(cand *candidate) {
+	if b.route == nil {
+		return
+	}
+	if s := b.route.sourceAt(cand.peer); s != nil {
+		s.faultAt, b.node.reviewDue = b.host.Now, true
+	}
+}
+
+// askRefusers finds out when a candidate that has refused the copy would take it again.
+func (b *Branch) askRefusers() {
+	if len(b.route.sources) == len(b.candidates) {
+		return
+	}
+	every := checkEvery
+	if b.parent == nil {
+		every = b.node.probeInterval()
+	}
+	for _, cand := range b.candidates {
+		if cand.refused {
+			b.probe(cand, every)
+		}
+	}
+}
+
+// offered reports that a candidate's offer is recent.
+func (b *Branch) offered(cand *candidate) bool {
+	return b.host.Now.Sub(cand.offeredAt) <= offerLife+cand.peer.Allowance()+cand.peer.Slack()
+}
+
+// viable reports that nothing is known against a candidate.
+func (b *Branch) viable(cand *candidate) bool {
+	return !gone(cand.peer) && (!b.offered(cand) || cand.offer.Willing)
+}
+
+// hasLog reports that a candidate's log reaches back to this copy.
+func (b *Branch) hasLog(cand *candidate) bool { return cand.offer.Base <= b.copy.Committed().Position }

@@ -1,0 +1,72 @@
+package tree
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+)
+
+// census adds up how many followers lag, on the way up the tree, so that a primary
+// can slow down for them. It counts nodes, not shards, and rides on pings.
+type census struct {
+	advancing, lagging bool
+	below, above       []*peer.Peer
+}
+
+func (s *census) add(b *Branch) {
+	if !b.copy.IsMember() && b.host.Layout.Arriving(b.copy.ID, b.host.Self.Node) {
+		return // It lags on purpose, and nobody reads it.
+	}
+	now := b.host.Now
+	for _, ch := range b.children {
+		if !slices.Contains(s.below, ch.peer) {
+			s.below = append(s.below, ch.peer)
+		}
+	}
+	var up *peer.Peer
+	if primary := b.copy.Config().Primary(); b.copy.IsMember() && primary != b.host.Self {
+		up = b.host.Peers.Get(primary.Node)
+	} else if b.parent != nil {
+		up = b.parent.peer
+		if now.Sub(b.fedAt) < laggingAfter {
+			s.advancing = true
+			s.lagging = s.lagging || b.copy.Proven() != 0 && now.Sub(b.copy.Proven()) > b.usual+laggingAfter
+		}
+	} else if b.pastGrace() && b.last != "" {
+		// It has stopped its feed for its disk's sake, and its last parent must hear so.
+		up, s.advancing, s.lagging = b.host.Peers.Get(b.last), true, true
+		up.Watch(pingEvery)
+	}
+	if up != nil && !slices.Contains(s.above, up) {
+		s.above = append(s.above, up)
+	}
+}
+
+// Tick comes after the Tick of every Branch.
+func (n *Node) Tick() {
+	s := &n.census
+	var sum peer.Census
+	if s.advancing {
+		if sum.Followers = 1; s.lagging {
+			sum.Lagging = 1
+		}
+	}
+	for _, p := range s.below {
+		// Shards may have different trees, so a node can be both above and below.
+		if !slices.Contains(s.above, p) {
+			sum.Followers += p.Below.Followers
+			sum.Lagging += p.Below.Lagging
+		}
+	}
+	if s.lagging {
+		sum.Lagging = sum.Followers // Those below may get too little to notice, but are no fresher.
+	}
+	most := uint32(len(n.host.Layout.Nodes))
+	sum = peer.Census{Followers: min(sum.Followers, most), Lagging: min(sum.Lagging, most)}
+	for _, p := range n.host.Peers.All() {
+		if p.Report = (peer.Census{}); slices.Contains(s.above, p) {
+			p.Report = sum
+		}
+	}
+	*s = census{below: s.below[:0], above: s.above[:0]}
+}

@@ -1,0 +1,98 @@
+package tree
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// maxAskers bounds the requests that wait on a copy. Each node has about one in flight.
+const maxAskers = 256
+
+// rounds carries requests for early rounds up the tree, and their answers down. However
+// many reads wait below a link, it has one request in flight for a shard (F1).
+type rounds struct {
+	askers []asker // In order of arrival.
+	// echo is the last request that was answered. It dates that node's proofs until a ping does better.
+	echo     freshness.Exchange
+	echoFrom shard.Member
+}
+
+// asker is a node that waits for a proof from after its request.
+type asker struct {
+	peer *peer.Peer
+	echo wire.Echo
+}
+
+// AskForProof sends a reader's demand for an early round toward the primary.
+func (b *Branch) AskForProof() {
+	var up *peer.Peer
+	switch {
+	case b.copy.IsMember():
+		up = b.host.Peers.Get(b.copy.Config().Primary().Node)
+	case b.parent != nil:
+		up = b.parent.peer
+	}
+	if up != nil && up.ID != b.host.Self.Node {
+		b.AskOf(up)
+	}
+	if b.standby.pulled {
+		b.AskOf(b.standby.source.peer)
+	}
+}
+
+// AskOf asks a node for a proof from after now. One of version 1 sends no echo, so a
+// ping stands in for that.
+func (b *Branch) AskOf(p *peer.Peer) {
+	if p.Version() >= wire.V2 {
+		p.Send(wire.Control, b.copy.ID, &wire.WantRound{Sent: b.host.Now})
+		return
+	}
+	p.Ping()
+	p.Send(wire.Control, b.copy.ID, &wire.WantProof{})
+}
+
+func (b *Branch) onWantRound(from *peer.Peer, m *wire.WantRound) {
+	b.copy.Want(b.host.Now)
+	if len(b.askers) == maxAskers {
+		b.askers = slices.Delete(b.askers, 0, 1)
+	}
+	b.askers = append(b.askers, asker{from, wire.Echo{Asker: from.Boot, Sent: m.Sent, Read: b.host.Now}})
+}
+
+// answerAskers does not wait for a release. A child gets the entries that its proof needs first.
+func (b *Branch) answerAskers() {
+	proof, answered := b.copy.Proofs.Newest(), 0
+	for ; answered < len(b.askers) && b.askers[answered].echo.Read <= proof.Date.Anchor; answered++ {
+		a := &b.askers[answered]
+		a.peer.Send(wire.Live, b.copy.ID, &a.echo)
+		ch := b.childAt(a.peer)
+		if ch != nil {
+			ch.wants = a.echo.Read
+			b.feed(ch)
+		}
+		if ch == nil || ch.wants != 0 {
+			a.peer.SendProof(wire.Live, b.copy.ID, proof, 0, 0)
+		}
+	}
+	b.askers = slices.Delete(b.askers, 0, answered)
+}
+
+func (b *Branch) onEcho(from *peer.Peer, m *wire.Echo) {
+	if m.Asker == b.host.Self.Boot && m.Sent <= b.host.Now && m.Sent > b.echo.Sent {
+		b.echo, b.echoFrom = freshness.Exchange{Sent: m.Sent, Read: m.Read}, from.Member()
+	}
+}
+
+// Date turns the date of a peer's proof into ours (F4).
+func (b *Branch) Date(from *peer.Peer, m *wire.DatedProof) freshness.Date {
+	theirs := freshness.Date{Anchor: m.Anchor, At: m.Certain}
+	date := from.Date(theirs)
+	if b.echo.Sent > date.Anchor && b.echoFrom == from.Member() && b.echo.Read <= theirs.Anchor {
+		return b.echo.Date(theirs, b.host.Now)
+	}
+	return date
+}

@@ -1,0 +1,16 @@
+package tree
+
+import "github.com/cascade-kv/cascade/internal/sys/prefetch"
+
+// Warm is a hint that the branch is about to be used.
+func (b *Branch) Warm() {
+	prefetch.Object(b.parent)
+	prefetch.Slice(b.children)
+}
+
+// WarmChildren is the hint that comes after Warm.
+func (b *Branch) WarmChildren() {
+	for _, ch := range b.children {
+		prefetch.Object(ch)
+	}
+}

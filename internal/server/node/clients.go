@@ -1,0 +1,338 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/admit"
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// clientBacklog is how much may wait for a client before the node stops
+	// reading its requests.
+	clientBacklog = 1 << 20
+	// clientStall is how long a client may leave more than that unread.
+	clientStall = 10 * time.Second
+	// maxBatch bounds the requests and keys that are handled together, and so how
+	// long a step takes.
+	maxBatch = 256
+	// keptAnswerBytes is the largest buffer for answers to writes that a connection keeps.
+	keptAnswerBytes = 8 << 10
+)
+
+// client is one connection that speaks the Go client's protocol.
+type client struct {
+	ctx    context.Context
+	node   *node
+	conn   *link.Conn
+	access auth.Access // The mesh closes conn if this changes.
+	shared bool        // It is a forwarder's, and carries many clients' writes.
+
+	// The reading goroutine's own.
+	*desk     // Nil between frames, unless answers are gathering.
+	turn      admit.Turn
+	sent      wire.Sent // The last that the client gave.
+	fruitless int       // Requests since the last flush that achieved nothing, less those that did.
+
+	parking parking
+	leads   chan bool // Ends a wait in the writeLine.
+
+	mu      sync.Mutex
+	answers []byte // To writes, from whichever step settles them.
+
+	later   sync.Mutex // Reads that had to wait answer one at a time.
+	waiting places
+	feeds   chan struct{} // An element for each watch that is reading changes.
+}
+
+// serveClient answers each frame of requests with one frame, except for what has
+// to wait.
+func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hello) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, turn: n.clients.Turn()}
+	c.feeds, c.leads = make(chan struct{}, maxClientFeeds), make(chan bool, 1)
+	n.engine.step(func(*core.Core) {}) // Waits for the node's first step.
+	for {
+		frame, err := conn.ReadFrame()
+		if err == nil {
+			err = c.serveFrame(frame)
+		}
+		if err != nil {
+			c.hangUp(err)
+			return
+		}
+		if !conn.Buffered() && (c.leaveDesk() != nil || c.backOff() != nil) {
+			return
+		}
+	}
+}
+
+// backOff rests a connection whose last requests were mostly in vain. Programs of wire
+// version 1 retry and search without bound, and would keep a troubled node from recovering.
+func (c *client) backOff() error {
+	vain := c.fruitless > 0 && !c.shared
+	if c.fruitless = 0; vain {
+		if rest := c.node.backoff.Fruitless(time.Now()); rest > 0 {
+			return clock.Sleep(c.ctx, rest)
+		}
+	}
+	return nil
+}
+
+// count notes whether a request stands a chance here.
+func (c *client) count(req *wire.Request, now shard.Instant) {
+	switch {
+	case req.Verb == wire.Locate && c.conn.Version() < wire.V2, req.IsRead() && c.node.reads.gates[req.Shard].unfed(now):
+		c.fruitless++
+	default:
+		c.fruitless--
+	}
+}
+
+// hangUp says why the connection ends, in case the client is still there.
+func (c *client) hangUp(err error) {
+	if errors.Is(err, io.EOF) {
+		return
+	}
+	last := wire.Response{Refusal: *wire.Refuse(wire.Invalid, "%v", err)}
+	if errors.Is(err, link.ErrFrameTooLarge) || errors.Is(err, wire.ErrLongList) {
+		last.Code = wire.TooLarge
+	}
+	_ = c.leaveDesk() // Then the last frame fails too.
+	c.conn.SendLast(last.Append(nil))
+}
+
+// awaitRoom waits until the client has taken most of its answers, and drops one
+// that does not.
+func (c *client) awaitRoom() error {
+	if c.conn.Backlog() <= clientBacklog {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, clientStall)
+	defer cancel()
+	err := c.conn.WaitBacklog(ctx, clientBacklog)
+	if err != nil {
+		c.conn.Close()
+	}
+	return err
+}
+
+func (c *client) flush() error {
+	if len(c.out) == 0 {
+		return nil
+	}
+	err := c.conn.Send(c.out)
+	if c.out = c.out[:0]; cap(c.out) > wire.FullFrameBytes || c.conn.Backlog() > clientBacklog {
+		c.dropBuffers()
+	}
+	if err != nil {
+		return err
+	}
+	c.turn.End()
+	return c.awaitRoom()
+}
+
+// serveFrame takes a frame's requests a batch at a time. Those before a malformed
+// one are still served.
+func (c *client) serveFrame(frame []byte) error {
+	defer c.turn.End()
+	for len(frame) > 0 {
+		if len(frame) > admit.SmallBytes && !c.turn.Held() { // It may have to wait for a turn.
+			if err := c.leaveDesk(); err != nil {
+				return err
+			}
+		}
+		if c.turn.Begin(len(frame)); c.conn.Evicted() {
+			return io.EOF // Nothing counts the frame any more.
+		}
+		var malformed error
+		c.takeDesk()
+		frame, malformed = c.decode(frame)
+		err := cmp.Or(c.serveBatch(), malformed)
+		if c.forgetBatch(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decode fills the batch with good requests, refuses the bad ones, and returns the
+// rest of the frame. Writes are joined by the next frame, if that is at hand. A step
+// costs the same wait however many it takes, so one for each frame could never catch up.
+func (c *client) decode(frame []byte) (rest []byte, err error) {
+	for taken, items := 0, 0; len(frame) > 0 && taken < maxBatch && items < maxBatch; taken++ {
+		batch := slices.Grow(c.batch, 1)[:len(c.batch)+1] // Reuses the slices of an earlier request.
+		req := &batch[len(c.batch)]
+		if frame, err = req.Decode(frame); err != nil {
+			return nil, err
+		}
+		c.sent = cmp.Or(req.Sent, c.sent)
+		req.Sent = c.sent
+		if bad := c.check(req, len(c.node.reads.gates)); bad != nil {
+			c.out = (&wire.Response{Call: req.Call, Verb: req.Verb, Refusal: *bad}).Append(c.out)
+			break
+		}
+		if req.Verb != wire.Change || c.node.config(req.Shard).Primary().Node == c.node.ID {
+			req.Forward = 0 // A primary takes its own writes.
+		}
+		if c.batch = batch; req.Verb == wire.Change {
+			items += len(req.Write.Ops)
+		} else if req.Verb == wire.Get {
+			items += len(req.Keys)
+			for _, key := range req.Keys {
+				c.keys = append(c.keys, shard.Key{Shard: req.Shard, Key: key})
+			}
+		}
+		if len(frame) == 0 && req.Verb == wire.Change && req.Forward == 0 && c.conn.Buffered() {
+			if frame, err = c.conn.ReadFrame(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return frame, nil
+}
+
+func (c *client) serveBatch() error {
+	arrival := clock.Now()
+	c.submit(arrival)
+	c.node.state.WarmReads(c.keys)
+	c.arena.MemoryOnly = c.node.reads.fetchesAside(arrival)
+	for i := range c.batch {
+		req := &c.batch[i]
+		switch c.count(req, arrival); {
+		case req.Forward != 0:
+			c.forward(req)
+		case req.Verb == wire.Change:
+		case !req.IsRead():
+			if err := c.describe(req); err != nil {
+				return err
+			}
+			arrival = clock.Now()
+		default:
+			if err := c.read(req, arrival); err != nil {
+				return err
+			}
+		}
+		if len(c.out) >= wire.FullFrameBytes {
+			if err := c.flush(); err != nil {
+				return err
+			}
+			arrival = clock.Now()
+		} else if gathered := len(c.out); gathered > state.SparingBytes/2 && !c.turn.Held() && i+1 < len(c.batch) {
+			// A small frame may ask for much.
+			if err := c.standAside(); err != nil {
+				return err
+			}
+			c.turn.Begin(gathered)
+		}
+	}
+	if len(c.out) >= wire.FullFrameBytes {
+		return c.flush()
+	}
+	return nil
+}
+
+// read answers a read now if it can, and otherwise refuses it or lets it wait.
+func (c *client) read(req *wire.Request, arrival shard.Instant) error {
+	reads := &c.node.reads
+	if req.Verb != wire.Follow {
+		switch answered, large := reads.trySparing(req, arrival, &c.response, &c.arena); {
+		case answered:
+			c.out = c.response.Append(c.out)
+			return nil
+		case large:
+			if sent, err := c.readLarge(req, arrival); sent || err != nil {
+				return err
+			}
+		}
+	}
+	if reads.gates[req.Shard].unfed(arrival) {
+		c.out = reads.refuse(req, reads.explain(req.Shard, reads.boundOf(req, arrival), freshness.Stale, arrival)).Append(c.out)
+	} else {
+		c.readLater(req, arrival)
+	}
+	return nil
+}
+
+// describe answers a request about the cluster. A document is far larger than the request for
+// it, and may wait for a look at the node. So the connection waits with no buffer and no turn,
+// encodes in a turn, and sends at once, from when the bytes are counted.
+func (c *client) describe(req *wire.Request) error {
+	if !wantsDocument(req.Verb) {
+		c.out = c.node.describe(req, nil).Append(c.out)
+		return nil
+	}
+	if err := c.standAside(); err != nil {
+		return err
+	}
+	out := c.node.describe(req, func() { c.turn.Begin(admit.SmallBytes + 1) })
+	c.turn.Begin(len(out.Document))
+	c.out = out.Append(c.out)
+	return c.flush()
+}
+
+func (c *client) check(req *wire.Request, shards int) *wire.Refusal {
+	if req.Verb == wire.Change && c.access < auth.ReadWrite || req.Verb == wire.Renew && c.access < auth.Admin {
+		return wire.Refuse(wire.NoPerm, "this token is %s", c.access)
+	}
+	if req.Verb == wire.Follow && len(req.Tag) == 0 && c.access < auth.Admin {
+		return wire.ErrWholeShard
+	}
+	req.Restoring = c.access >= auth.Admin
+	return req.Check(shards)
+}
+
+// answer runs inside a step.
+func (c *client) answer(call wire.CallID, r syncset.Result) {
+	response := wire.Response{Call: call, Verb: wire.Change, Position: r.Position, Outcome: r.Outcome, Parts: r.Parts, Config: r.Config}
+	if r.Refusal != nil {
+		response.Refusal = *r.Refusal
+	}
+	if c.queueAnswer(&response) {
+		c.node.engine.answered = append(c.node.engine.answered, c)
+	}
+}
+
+// queueAnswer reports that the caller must see to flushAnswers.
+func (c *client) queueAnswer(response *wire.Response) (first bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.answers) >= wire.FullFrameBytes {
+		c.sendAnswers()
+	}
+	first = len(c.answers) == 0
+	c.answers = response.Append(c.answers)
+	return first
+}
+
+func (c *client) flushAnswers(leastBytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.answers) >= leastBytes {
+		c.sendAnswers()
+	}
+}
+
+func (c *client) sendAnswers() {
+	if len(c.answers) > 0 {
+		_ = c.conn.Send(c.answers)
+		if c.answers = c.answers[:0]; cap(c.answers) > keptAnswerBytes {
+			c.answers = nil
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"sync"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// keptItems is the longest list of one request whose room a desk keeps.
+const keptItems = 16
+
+// desk is the memory in which a connection's requests are decoded and answered. No budget
+// counts it, so a connection has one only while it works.
+type desk struct {
+	batch    []wire.Request
+	keys     []shard.Key // Of the batch's gets.
+	writes   []write     // Those of the batch that need not wait.
+	response wire.Response
+	arena    state.Arena
+	out      []byte
+}
+
+var desks = sync.Pool{New: func() any { return new(desk) }}
+
+func (c *client) takeDesk() {
+	if c.desk == nil {
+		c.desk = desks.Get().(*desk)
+	}
+}
+
+// leaveDesk sends the answers that have gathered, and gives the desk back.
+func (c *client) leaveDesk() error {
+	if c.desk == nil {
+		return nil
+	}
+	err := c.flush()
+	desks.Put(c.desk)
+	c.desk = nil
+	return err
+}
+
+// standAside prepares for a wait in the middle of a batch, with no turn and no buffers.
+func (c *client) standAside() error {
+	err := c.flush()
+	c.turn.End()
+	c.dropBuffers()
+	return err
+}
+
+// dropBuffers frees what answers have taken. They must have been sent.
+func (d *desk) dropBuffers() {
+	d.out, d.arena, d.response = nil, state.Arena{MemoryOnly: d.arena.MemoryOnly}, wire.Response{}
+}
+
+// forgetBatch lets go of the batch's frame, which its requests point into.
+func (d *desk) forgetBatch() {
+	used := d.batch[:min(len(d.batch)+1, cap(d.batch))] // A bad request lies just past the good ones.
+	for i := range used {
+		req := &used[i]
+		*req = wire.Request{Keys: emptied(req.Keys), Write: shard.Write{Ops: emptied(req.Write.Ops), Parts: emptied(req.Write.Parts)}}
+	}
+	clear(d.keys)
+	d.batch, d.keys = d.batch[:0], d.keys[:0]
+}
+
+func emptied[S ~[]E, E any](list S) S {
+	if cap(list) > keptItems {
+		return nil
+	}
+	clear(list)
+	return list[:0]
+}

@@ -1,0 +1,211 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"sync"
+
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A read never shows a key whose time had come when it arrived (R5). Nor may it hide one,
+// since its answer is the state at a position, and a slower clock could show the key again.
+// So it waits until the primary has logged the delete, and asks the primary to do that now.
+
+// expiring is what keeps an answer from being sent.
+type expiring struct {
+	keys [][]byte // Those that were due at the read's arrival, up to a batch.
+	// unchecked is that arrival, if some key was due by then should the node's clock have stopped.
+	unchecked shard.Instant
+}
+
+func (e expiring) holdsUp() bool { return e.keys != nil || e.unchecked != 0 }
+
+func (r *reads) expiring(req *wire.Request, out *wire.Response, arrival shard.Instant) (due expiring) {
+	var then walltime.Span
+	for i := range out.Rows {
+		row := &out.Rows[i]
+		if row.ExpiresAt == 0 {
+			continue
+		}
+		if then.Earliest == 0 {
+			then = r.node.engine.timeOfRead(req.Sent, arrival)
+		}
+		switch {
+		case !row.Due(then.Latest) || len(due.keys) == shard.MaxBatchKeys:
+		case !row.Due(then.Earliest):
+			due.unchecked = arrival
+		case req.Verb == wire.Get:
+			due.keys = append(due.keys, req.Keys[i])
+		default:
+			due.keys = append(due.keys, bytes.Clone(row.Key)) // So that the page is not kept while the read waits.
+		}
+	}
+	return due
+}
+
+// timeOfRead returns the time of day at a read's arrival. A stop of the clock that has yet to be
+// found would make it later. Only the client's count bounds that, from its reading on (R4).
+func (e *engine) timeOfRead(sent wire.Sent, arrival shard.Instant) walltime.Span {
+	check := e.clockChecks.load()
+	now := clock.Now() // Read once, or a wait for the processor in between would date the read too early.
+	then := walltime.Exactly(e.dueBy(check, now) - shard.WallTime(now.Sub(arrival).Milliseconds()))
+	switch {
+	case check.Through >= arrival:
+	case check.Through < sent.Reading:
+		then.Latest = math.MaxInt64
+	case sent.Latest > arrival:
+		then.Latest += shard.WallTime(sent.Latest.Sub(arrival).Milliseconds())
+	}
+	return then
+}
+
+// dueBy returns the time by which reads wait for deletes. The vote is behind after a stop of the
+// monotonic clock (F5), and any one wall clock may be too. So this machine's, and the last that another
+// host told, both count until the vote is renewed. One that is ahead only makes a read wait, since the primary decides.
+func (e *engine) dueBy(check core.ClockCheck, now shard.Instant) shard.WallTime {
+	voted := e.time.spanAt(now).Earliest
+	if doubtedAt := max(check.StoppedAt, check.Pauses.SuspectAt); doubtedAt != 0 && now.Sub(doubtedAt) < firstVoteWait {
+		return max(voted, e.time.own(), check.Told.At(now))
+	}
+	return voted
+}
+
+// outlive waits a while for the deletes of keys that are due, or to learn whether any are.
+// It returns what to finish next: a response to fill again, or a refusal.
+func (r *reads) outlive(ctx context.Context, req *wire.Request, due expiring, deadline shard.Instant) *wire.Response {
+	now := clock.Now()
+	bound := freshness.Bound{MaxAge: shard.MaxAge, Arrival: now} // The read's own was met before.
+	switch {
+	case due.keys == nil:
+		r.node.engine.clockChecks.missedAt.Store(int64(now))
+		if !r.node.engine.awaitClockCheck(ctx, due.unchecked, deadline) {
+			return r.refuse(req, wire.Refuse(wire.Stale, "%s hears from no other host, so it cannot tell whether a key of shard %d has expired", r.node.ID, req.Shard))
+		}
+	case now >= deadline || ctx.Err() != nil:
+		return r.refuseDue(req)
+	default:
+		bound.After = r.askForDeletes(ctx, req.Shard, r.lookAhead(req, due.keys), min(deadline, now.Add(syncset.Tick)))
+	}
+	if refusal := r.await(ctx, req.Shard, bound, deadline); refusal != nil && due.keys == nil {
+		return r.refuse(req, refusal)
+	} else if refusal != nil {
+		return r.refuseDue(req)
+	}
+	return &wire.Response{Call: req.Call, Verb: req.Verb}
+}
+
+// lookAhead adds the due keys that a scan would meet next. Its page shows only as many as its
+// limit, and each such page would cost a commit. One of a shard's scans looks at a time.
+func (r *reads) lookAhead(req *wire.Request, due [][]byte) [][]byte {
+	looking := &r.gates[req.Shard].errands.looking
+	if req.Verb != wire.Scan || req.Range.Limit >= shard.MaxBatchKeys || !looking.TryLock() {
+		return due
+	}
+	defer looking.Unlock()
+	r.bulk.enter()
+	defer r.bulk.leave()
+	e := &r.node.engine
+	if more := dueInTheWay(r.node.state, req.Shard, req.Range, e.dueBy(e.clockChecks.load(), clock.Now())); len(more) > len(due) {
+		return more
+	}
+	return due
+}
+
+// dueInTheWay returns up to a batch of the due keys that a scan must pass to fill its page.
+func dueInTheWay(store *state.Store, id shard.ID, scan shard.Range, now shard.WallTime) (due [][]byte) {
+	wanted := scan.Limit
+	scan.Limit = shard.MaxBatchKeys
+	rows, _, _ := store.Scan(id, scan, nil, new(state.Arena)) // The scan itself reports an error.
+	for i := 0; i < len(rows) && wanted > 0; i++ {
+		if rows[i].Due(now) {
+			due = append(due, bytes.Clone(rows[i].Key))
+		} else {
+			wanted--
+		}
+	}
+	return due
+}
+
+// askForDeletes returns a position past them. It returns zero only once the time is up, since the
+// sweep of a primary that does not answer may still get there.
+func (r *reads) askForDeletes(ctx context.Context, id shard.ID, keys [][]byte, until shard.Instant) shard.Position {
+	errand := r.gates[id].errands.join(r.node, id, keys)
+	waitFor(ctx, errand.done, until)
+	select {
+	case <-errand.done:
+		if errand.position == 0 {
+			waitFor(ctx, nil, until)
+		}
+		return errand.position
+	default:
+		return 0
+	}
+}
+
+func (r *reads) refuseDue(req *wire.Request) *wire.Response {
+	return r.refuse(req, wire.Refuse(wire.Stale, "shard %d on %s has a key whose time has come, and not yet its delete", req.Shard, r.node.ID))
+}
+
+// errand asks a primary to look at some keys, which makes it log the deletes of those that are due (W1).
+type errand struct {
+	keys     map[string]bool
+	done     chan struct{}
+	position shard.Position // Once done: past those deletes, or zero if the primary did not answer.
+}
+
+// errands keeps one errand in flight for a shard, however many reads wait.
+type errands struct {
+	looking sync.Mutex // Held by lookAhead.
+
+	mu      sync.Mutex
+	next    *errand
+	running bool
+}
+
+// join adds keys to the next errand, as far as it has room.
+func (e *errands) join(n *node, id shard.ID, keys [][]byte) *errand {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.next == nil {
+		e.next = &errand{keys: map[string]bool{}, done: make(chan struct{})}
+	}
+	for _, key := range keys[:min(len(keys), shard.MaxBatchKeys-len(e.next.keys))] {
+		e.next.keys[string(key)] = true
+	}
+	if !e.running {
+		e.running = true
+		go e.run(n, id)
+	}
+	return e.next
+}
+
+func (e *errands) take() (next *errand) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	next, e.next, e.running = e.next, nil, e.next != nil
+	return next
+}
+
+func (e *errands) run(n *node, id shard.ID) {
+	for next := e.take(); next != nil; next = e.take() {
+		checks := make([]shard.Op, 0, len(next.keys))
+		for key := range next.keys {
+			// No key has this version. The last check fails the write, so that it logs nothing of its own.
+			checks = append(checks, shard.Op{Kind: shard.OpCheck, Key: []byte(key), If: shard.IfVersion, Version: math.MaxInt64, Optional: true})
+		}
+		checks[len(checks)-1].Optional = false
+		req := wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: checks, Urgent: true}}
+		next.position = n.router.Do(context.Background(), &req, route.Plan{Timeout: maxReadWait}).Response.Position
+		close(next.done)
+	}
+}

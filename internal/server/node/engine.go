@@ -1,0 +1,146 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// crowdBytes is about the size of 16 answers.
+const crowdBytes = 192
+
+// engine runs the protocol's steps, one at a time. A step runs on the goroutine
+// that brought its input, from the socket that it read to the sockets that it
+// writes, because handing work to another goroutine costs more than the work.
+type engine struct {
+	mu       sync.Mutex
+	core     *core.Core // Nil before the start and after the stop.
+	fail     func(error)
+	hush     *hush
+	feeder   shard.NodeID // As last told to hush.
+	timer    *time.Timer
+	wakeAt   shard.Instant
+	answered []*client // Those that got answers to writes in this step.
+
+	time      timeOfDay
+	sightings sightings
+	mark      atomic.Uint64 // The log's last report, until a step takes it.
+
+	timerFrom   atomic.Int64 // From when a step may do what the timer is set for.
+	clockChecks clockChecks
+	resumedAt   atomic.Int64 // Of the last step that came longPause late.
+	parkedBytes atomic.Int64 // Of the writes that wait for their rows.
+}
+
+// start ends a new core's first step. The caller has locked the engine.
+func (e *engine) start(fail func(error), c *core.Core) {
+	e.core, e.fail = c, fail
+	e.timer = time.AfterFunc(time.Hour, func() { e.step(func(*core.Core) { e.wakeAt = 0 }) })
+	e.finish(clock.Now(), 0)
+	e.takeMarks()
+}
+
+// stop ends all steps, and returns the core, or nil if it had stopped already.
+func (e *engine) stop() *core.Core {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	last := e.core
+	e.core = nil
+	e.timer.Stop()
+	return last
+}
+
+// step gives the core some input. It reports false if the node is not running.
+func (e *engine) step(input func(*core.Core)) bool {
+	// A step may do the timer's work in its place, and must not find a parent late whose feed is only hushed.
+	if from := shard.Instant(e.timerFrom.Load()); from != 0 && e.hush.mesh.Hushed() && clock.Now() >= from {
+		e.hush.mesh.Pull()
+	}
+	e.mu.Lock()
+	defer e.takeMarks()
+	return e.run(input)
+}
+
+// synced takes the log's report. It leaves it to a step in progress, if there is one,
+// so that the next sync need not wait.
+func (e *engine) synced(mark replica.Mark) {
+	e.mark.Store(uint64(mark))
+	e.takeMarks()
+}
+
+// takeMarks follows every unlock, so no report is left waiting.
+func (e *engine) takeMarks() {
+	for e.mark.Load() != 0 && e.mu.TryLock() {
+		e.run(func(*core.Core) {})
+	}
+}
+
+// run makes one step, and unlocks the engine.
+func (e *engine) run(input func(*core.Core)) bool {
+	if e.core == nil {
+		e.mark.Store(0)
+		e.mu.Unlock()
+		return false
+	}
+	now := clock.Now()
+	wallLead := clock.WallLead()
+	e.noteResuming(now)
+	e.core.Begin(now, e.time.own())
+	input(e.core)
+	if mark := e.mark.Swap(0); mark != 0 {
+		e.core.Synced(replica.Mark(mark))
+	}
+	e.finish(now, wallLead)
+	return true
+}
+
+// answerCrowds sends large sets of answers at once, so that their callers go on while
+// the writes are applied. The others are not worth a system call under the lock.
+func (e *engine) answerCrowds() {
+	for _, c := range e.answered {
+		c.flushAnswers(crowdBytes)
+	}
+}
+
+// rest arranges the node's sleep until its next step.
+func (e *engine) rest(until, now shard.Instant) {
+	// The feeder is told again with each tick, since its connection may be a new one.
+	if feeder := e.core.Feeder(); feeder != e.feeder || feeder != "" && until != e.wakeAt {
+		e.feeder = feeder
+		e.hush.follow(feeder)
+	}
+	if until != e.wakeAt {
+		e.wakeAt = until
+		e.timerFrom.Store(int64(until.Add(-core.EarlyTick)))
+		e.timer.Reset(until.Sub(now))
+	}
+}
+
+// finish ends a step that began with these readings, and unlocks the engine.
+func (e *engine) finish(now shard.Instant, wallLead time.Duration) {
+	e.clockChecks.publish(e.core.ClockCheck()) // Before this step's proofs let reads go.
+	next, err := e.core.End()
+	if e.core.Ticked() {
+		e.core.Respite(clock.Now())
+	}
+	e.time.publish(e.core.TimeOfDay(), now)
+	e.sightings.publish(e.core.Sighting())
+	e.clockChecks.wallLead.Store(int64(wallLead))
+	if err != nil {
+		e.core = nil
+		e.fail(err)
+	} else {
+		e.rest(next, now)
+	}
+	answered := e.answered
+	e.answered = nil
+	e.mu.Unlock()
+	for _, c := range answered {
+		c.flushAnswers(0)
+	}
+}

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"context"
+
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// followBytes is how much log is read at a time for the change feed.
+	followBytes = 128 << 10
+	// maxWatchers is how many requests may wait for changes. They always wait, so they
+	// have places of their own, and take none from reads.
+	maxWatchers = 48 << 10
+)
+
+// follow fills out with the next changes. If there are none by the deadline, it
+// still says how far it looked.
+func (r *reads) follow(ctx context.Context, req *wire.Request, out *wire.Response, deadline shard.Instant, pace *feedPace) *wire.Refusal {
+	watches := &r.gates[req.Shard].watches
+	out.Position = req.After
+	for len(out.Entries) == 0 && clock.Now() < deadline && ctx.Err() == nil {
+		pace.leave()
+		lull, last := watches.next(req.Tag, out.Position)
+		if lull != nil {
+			waitFor(ctx, lull.ended, deadline)
+			out.Position = max(out.Position, watches.reach(lull))
+			continue
+		}
+		if r.await(ctx, req.Shard, freshness.Bound{After: last, MaxAge: shard.MaxAge, Arrival: clock.Now()}, deadline) != nil || !pace.enter(deadline) {
+			break
+		}
+		entries, refusal := r.changes(req.Shard, out.Position, last)
+		if refusal != nil {
+			return refusal
+		}
+		out.Position += shard.Position(len(entries))
+		out.Entries = underTag(entries, req.Tag)
+	}
+	return nil
+}
+
+// changes returns entries directly after a position. They are applied at least up to last.
+// It takes a step only if the log is trimmed or damaged, or the copy is being replaced.
+func (r *reads) changes(id shard.ID, after, last shard.Position) ([]shard.Entry, *wire.Refusal) {
+	turn := <-r.fetchers
+	defer func() { r.fetchers <- turn }()
+	entries, held := readChain(r.node.log, id, after, last)
+	if g := &r.gates[id]; held && g.anchor.Load() != 0 && r.Applied(id) >= last {
+		return entries, nil
+	}
+	if !r.node.engine.step(func(c *core.Core) { entries, held = c.Changes(id, after, followBytes) }) {
+		return nil, wire.Refuse(wire.Stale, "%s is stopping", r.node.ID)
+	}
+	if !held {
+		return nil, wire.Refuse(wire.Trimmed, "the log of shard %d on %s no longer holds position %d", id, r.node.ID, after+1)
+	}
+	return entries, nil
+}
+
+// readChain reads some of the entries after a position, and reports whether each follows the one before.
+func readChain(log replica.Log, id shard.ID, after, last shard.Position) ([]shard.Entry, bool) {
+	prev := log.Extent(id).Base
+	if prev.Position != after {
+		before, err := log.Read(id, after, after, 1)
+		if err != nil || len(before) == 0 {
+			return nil, false
+		}
+		prev = before[0].Point
+	}
+	entries, err := log.Read(id, after+1, min(last, after+wire.MaxEntries), followBytes)
+	for _, e := range entries {
+		if !e.Follows(prev) {
+			return nil, false
+		}
+		prev = e.Point
+	}
+	return entries, err == nil && len(entries) > 0
+}
+
+// underTag keeps only the changes of keys with this tag, or all for the empty tag. One
+// entry may hold the writes of unrelated clients, whose keys a tag's reader must not learn.
+// So the entries that it makes keep their positions, and not their hashes.
+func underTag(entries []shard.Entry, tag []byte) []shard.Entry {
+	if len(tag) == 0 {
+		return entries
+	}
+	kept := entries[:0]
+	var effects []shard.Effect
+	for _, e := range entries {
+		effects = effects[:0]
+		for effect := range e.Effects() {
+			if effect.Under(tag) {
+				effects = append(effects, effect)
+			}
+		}
+		if len(effects) > 0 {
+			kept = append(kept, shard.Draft{Epoch: e.Epoch, Effects: effects}.After(shard.Point{Position: e.Position - 1}))
+		}
+	}
+	return kept
+}

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/cluster/control"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/folder"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+const (
+	minRetry = 25 * time.Millisecond
+	maxRetry = time.Second
+	// promptStore is how long a folder stays untouched, in case the control store is not its own.
+	promptStore = 100 * time.Millisecond
+	// complainEvery is how often a node that waits for the control store says so.
+	complainEvery = 5 * time.Second
+)
+
+// join opens the folder for the right cluster, and finds the node's place in it.
+// A node that has run before does not need the control store for that.
+func (n *node) join(ctx context.Context) (shard.BootID, error) {
+	self, err := n.listeners.describe(n.Options)
+	if err != nil {
+		return 0, err
+	}
+	if err := n.openFolder(); err != nil {
+		return 0, err
+	}
+	n.store, err = control.Dial(control.Options{
+		Endpoints: n.Control, Dialer: n.controlDialer(), Credentials: n.credentials, Cluster: n.folder.Cluster(), Examines: true,
+	})
+	if err != nil {
+		return 0, err
+	}
+	n.onClose(n.store.Close)
+	if err := errors.Join(n.loadStanding(self), n.disown(ctx)); err != nil {
+		return 0, err
+	}
+	if err := n.checkRegion(ctx, self); err != nil {
+		return 0, err
+	}
+	boot, err := n.openForCluster(ctx)
+	if errors.Is(err, folder.ErrOtherCluster) {
+		n.reportRefusal(ctx)
+	}
+	if err != nil {
+		return 0, err
+	}
+
+	kept := n.folder.Standing()
+	n.store.Bind(n.folder.Cluster(), kept.Floor)
+	n.store.Remember(kept.Floor, kept.Swaps)
+	n.defendName(boot)
+	if saved := n.savedLayout(); saved != nil {
+		n.layout.Store(saved)
+		return boot, nil
+	}
+	return boot, n.enrol(ctx, boot)
+}
+
+// openForCluster opens the storage, unless the control store is another cluster's. After a power
+// loss the store is starting too, so a node that has been placed opens it while it waits for the answer.
+func (n *node) openForCluster(ctx context.Context) (shard.BootID, error) {
+	var cluster shard.ClusterID
+	var findErr error
+	own, placed, found := n.folder.Cluster(), n.savedLayout() != nil, make(chan struct{})
+	go func() {
+		defer close(found)
+		cluster, findErr = n.findCluster(ctx)
+	}()
+	var impatient <-chan time.Time
+	if placed {
+		impatient = time.After(promptStore)
+	}
+	select {
+	case <-found:
+		if findErr != nil {
+			return 0, findErr
+		}
+		return n.openStorage(cluster)
+	case <-impatient:
+	}
+	boot, err := n.openStorage(own)
+	<-found
+	if err = cmp.Or(err, findErr); err != nil {
+		return 0, err
+	}
+	return boot, n.folder.Bind(cluster)
+}
+
+// findCluster asks the control store whose it is, so that Bind can refuse a folder
+// of another cluster. If the store is down, the folder's own word has to do.
+func (n *node) findCluster(ctx context.Context) (cluster shard.ClusterID, err error) {
+	err = n.persist(ctx, func(ctx context.Context) (err error) {
+		cluster, err = n.chooseCluster(ctx)
+		return err
+	})
+	return cluster, err
+}
+
+// persist repeats a call to the control store until it succeeds or ctx ends.
+func (n *node) persist(ctx context.Context, call func(context.Context) error) error {
+	complainAt := time.Now().Add(complainEvery)
+	for wait := minRetry; ; wait = min(wait+wait/2, maxRetry) {
+		err := call(ctx)
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(complainAt) {
+			complainAt = time.Now().Add(complainEvery)
+			n.Logger.Warn("waiting for the control store", "endpoints", n.Control, "error", err)
+		}
+		if err := clock.Sleep(ctx, wait); err != nil {
+			return err
+		}
+	}
+}
+
+// awaitLayout waits until the planner has admitted this node, at its present address.
+func (n *node) awaitLayout(ctx context.Context) error {
+	watch, stop := context.WithCancel(ctx)
+	defer stop()
+	var failure error
+	n.store.WatchLayout(watch, nil, func(layout *placement.Layout) {
+		n.checkName(layout)
+		if failure = control.Halted(layout); failure != nil {
+			stop()
+		} else if _, placed := layout.Node(n.ID); placed && n.namesake(layout) == "" {
+			n.layout.Store(layout)
+			failure = n.saveLayout()
+			stop()
+		} else if failure = layout.CheckRegion(n.standing.self); failure != nil {
+			stop()
+		} else if layout.States[n.ID] == placement.Removed {
+			n.Logger.Error("a node of this name was removed; use another --id, or let it back in with `cascade undrain`")
+		}
+	})
+	return errors.Join(ctx.Err(), failure)
+}

@@ -1,0 +1,187 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+	"weak"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// keptChanges is how many changes a client may miss and still not need a whole layout.
+const keptChanges = 512
+
+// Every node of two groups takes each step of a move: it saves the layout, gives or
+// installs a snapshot, or frees a copy. Each first waits a random time up to these, so
+// that nodes which share a disk or processors do not stall them together.
+const (
+	stepSpread  = 200 * time.Millisecond
+	eraseSpread = 500 * time.Millisecond
+)
+
+// layouts is what a node keeps so that a new layout costs it and its clients little.
+type layouts struct {
+	mu      sync.Mutex
+	changes []placement.Change             // The latest, in order.
+	encoded weak.Pointer[[]byte]           // It is as large as the layout, and seldom asked for.
+	of      weak.Pointer[placement.Layout] // Which one is encoded.
+}
+
+func (n *node) encodeLayout() ([]byte, error) {
+	l := &n.layouts
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	layout := n.layout.Load()
+	if kept := l.encoded.Value(); kept != nil && l.of.Value() == layout {
+		return *kept, nil
+	}
+	encoded, err := json.Marshal(layout)
+	if err == nil {
+		l.encoded, l.of = weak.Make(&encoded), weak.Make(layout)
+	}
+	return encoded, err
+}
+
+func (n *node) saveLayout() error {
+	encoded, err := n.encodeLayout()
+	if err != nil {
+		return err
+	}
+	return n.folder.SaveLayout(encoded)
+}
+
+// adoptLayout takes a newer layout while the node runs. The saved one serves only a
+// restart without the control store, so other groups' moves are not worth a write.
+func (n *node) adoptLayout(layout *placement.Layout) {
+	old, l := n.layout.Load(), &n.layouts
+	change := placement.Diff(old, layout)
+	if !change.Regroups() && change.Orders == nil && change.Concerns(old, n.ID) {
+		time.Sleep(rand.N(stepSpread))
+	}
+	l.mu.Lock()
+	l.changes = append(l.changes[max(0, len(l.changes)+1-keptChanges):], change)
+	n.layout.Store(layout)
+	l.mu.Unlock()
+	if change.Regroups() || change.Concerns(old, n.ID) {
+		n.prepareNames(layout)
+	}
+	n.router.SetLayout(layout)
+	n.forwarder.SetLayout(layout)
+	for _, now := range change.Nodes {
+		if was, _ := old.Node(now.ID); was.Addr != now.Addr {
+			n.mesh.Redial(now.ID)
+		}
+	}
+	if change.Concerns(old, n.ID) || layout.Version/keptChanges != old.Version/keptChanges {
+		err := n.noteSurplus(old, layout)
+		if err == nil {
+			err = n.saveLayout()
+		}
+		if err != nil {
+			n.fail(err)
+			return
+		}
+	}
+	n.engine.step(func(c *core.Core) { c.SetLayout(layout) })
+	n.seats.touch()
+	n.checkName(layout)
+	if state := layout.States[n.ID]; state != old.States[n.ID] {
+		n.Logger.Info("the node's state changed", "from", describeState(old.States[n.ID]), "to", describeState(state))
+	}
+}
+
+func describeState(state placement.State) string {
+	if state == "" {
+		return "in service"
+	}
+	return string(state)
+}
+
+// revise answers wire.Revise.
+func (n *node) revise(have shard.LayoutVersion, out *wire.Response) (err error) {
+	l := &n.layouts
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch i := slices.IndexFunc(l.changes, func(c placement.Change) bool { return c.From == have }); {
+	case i >= 0:
+		out.Document, err = json.Marshal(l.changes[i:])
+	case have >= n.layout.Load().Version:
+		out.Document = []byte("[]")
+	default:
+		out.Refusal = *wire.Refuse(wire.Trimmed, "%s does not have the changes since layout %d", n.ID, have)
+	}
+	return err
+}
+
+// weigh answers wire.Weigh.
+func (n *node) weigh() wire.Pulse {
+	p := wire.Pulse{Node: n.ID, Traffic: n.reads.meter.Lifetime(clock.Now().Sub(n.servingSince)), Sizes: map[shard.ID]uint64{}}
+	if disk, err := n.volume.FS().GetDiskUsage(n.Dir); err == nil {
+		p.DiskBytes, p.FreeBytes = int64(disk.TotalBytes), int64(disk.AvailBytes)
+	}
+	var copies []wire.CopyStatus
+	n.engine.step(func(c *core.Core) {
+		copies, p.Leaving = c.Copies(), c.Leaving()
+		for _, id := range c.Erasing() {
+			copies = append(copies, wire.CopyStatus{Config: shard.Config{Shard: id}})
+		}
+	})
+	for _, held := range copies {
+		if p.AddCopy(held); held.Role == wire.Primary {
+			p.Sizes[held.Config.Shard], _ = n.state.DiskBytes(held.Config.Shard) // A failure stops the node.
+		}
+	}
+	return p
+}
+
+// homely drops the copies that the node holds only as a guest, or not for long.
+// Clients read elsewhere, so nothing is wrong if those do not serve.
+func (n *node) homely(copies []wire.CopyStatus) []wire.CopyStatus {
+	layout := n.layout.Load()
+	return slices.DeleteFunc(copies, func(c wire.CopyStatus) bool {
+		return c.Role == wire.Follower && !slices.Contains(layout.Holders(c.Config.Shard), n.ID)
+	})
+}
+
+// disposal implements core.Disposal.
+type disposal struct {
+	*node
+	ctx context.Context
+}
+
+func (d disposal) Withdraw(id shard.ID) {
+	d.reads.Readable(id, 0, freshness.Date{})
+	d.reads.gates[id].held.Store(false)
+}
+
+func (d disposal) Preserve(id shard.ID, fate replica.Fate) {
+	d.tasks.Go(func() {
+		for d.keep(id, fate) != nil {
+			if clock.Sleep(d.ctx, keepRetry) != nil {
+				return
+			}
+		}
+		d.engine.step(func(c *core.Core) { c.Preserved(id) })
+	})
+}
+
+func (d disposal) Erase(id shard.ID) {
+	d.tasks.Go(func() {
+		time.Sleep(rand.N(eraseSpread))
+		if err := d.state.Erase(id); err != nil {
+			d.fail(err)
+			return
+		}
+		d.engine.step(func(c *core.Core) { c.Erased(id) })
+	})
+}

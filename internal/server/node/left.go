@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/folder"
+)
+
+// checkFirstRun makes the folder of a node that is new to its cluster intact at once, since it can
+// have lost nothing. The call comes before the node registers, after which it looks like an emptied one.
+func (n *node) checkFirstRun(ctx context.Context, boot shard.BootID) error {
+	if first, err := n.store.NeverRan(ctx, n.ID); err != nil || !first {
+		return err
+	}
+	return n.changeStanding(func(s *folder.Standing) { s.CaughtUp, s.First = boot, boot })
+}
+
+// noteSurplus comes before the node can free a copy under a new layout.
+func (n *node) noteSurplus(old, next *placement.Layout) error {
+	kept := next.ShardsOf(n.ID)
+	if !slices.ContainsFunc(old.ShardsOf(n.ID), func(id shard.ID) bool { _, found := slices.BinarySearch(kept, id); return !found }) {
+		return nil
+	}
+	return n.changeStanding(func(s *folder.Standing) { s.First = 0 })
+}
+
+// checkLastRun finds out whether the node has run from another folder since it last ran from this
+// one. The folder then lacks what that run knew, and is no witness until it has caught up again.
+// The call comes before the node registers, which removes the evidence, and before it vouches.
+func (n *node) checkLastRun(ctx context.Context) error {
+	if n.standing.lastRunChecked.Load() || n.folder.Standing().CaughtUp == 0 {
+		return nil
+	}
+	last, err := n.store.LastBoot(ctx, n.ID)
+	if err == nil && last != 0 && !n.folder.Verified(last) {
+		n.Logger.Warn("this node last ran from another folder, so this one is no witness until it has caught up")
+		err = n.changeStanding(func(s *folder.Standing) { s.Left = true })
+	}
+	if err == nil {
+		n.standing.lastRunChecked.Store(true)
+	}
+	return err
+}
+
+// reliable reports that the folder holds all that the node has witnessed. A rebuild asks only
+// for intact, since the seats show whether the other folder's run was ever a member.
+func (n *node) reliable() bool {
+	n.standing.mu.Lock()
+	left := n.standing.saved.Left
+	n.standing.mu.Unlock()
+	return !left && n.intact()
+}

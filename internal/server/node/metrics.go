@@ -1,0 +1,116 @@
+package node
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/cascade-kv/cascade/internal/cluster/meter"
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/version"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// collector turns a node's status into metrics. None has a label for a shard or
+// a peer, so their number does not grow with the cluster.
+type collector struct{ node *node }
+
+func (c collector) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, out) }
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	status := c.node.status()
+	c.describeNode(out)
+	counter := func(name, help string, value uint64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("cascade_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
+	}
+	gauge := func(name, help string, value float64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("cascade_"+name, help, nil, nil), prometheus.GaugeValue, value)
+	}
+	counts := status.Counts
+	counter("reads_total", "Keys and pages read from this node's copies.", counts.Reads)
+	counter("reads_refused_total", "Reads that this node's copies refused.", counts.RefusedReads)
+	counter("writes_total", "Keys written as a primary.", counts.Writes)
+	counter("tree_received_bytes_total", "Bytes of entries and snapshots from parents and donors, duplicates too.", counts.TreeBytes)
+	counter("snapshots_installed_total", "Shards replaced by a snapshot.", counts.Snapshots)
+	counter("reattach_total", "Changes of parent, for each shard.", counts.Reattaches)
+	counter("takeovers_total", "Shards that this node took over.", counts.Takeovers)
+	counter("evictions_total", "Members that this node removed as a primary, for each shard.", counts.Evictions)
+	counter("alarms_total", "Copies found to be damaged.", counts.Alarms)
+
+	var primaries, unwritable, short, stale float64
+	var oldest time.Duration
+	for _, c := range c.node.homely(slices.Clone(status.Copies)) {
+		if oldest = max(oldest, c.Age); !c.Serving {
+			stale++
+		}
+		if c.Role != wire.Primary {
+			continue
+		}
+		if primaries++; !c.Writable || c.Refusing != "" {
+			unwritable++
+		}
+		if len(c.Config.Members) < shard.FullSet {
+			short++
+		}
+	}
+	gauge("copies", "Shards held.", float64(len(status.Copies)))
+	gauge("copies_stale", "Copies that refuse reads.", stale)
+	gauge("proof_age_max_seconds", "The greatest age of any copy's newest proof.", oldest.Seconds())
+	gauge("clock_skew_seconds", "How far the wall clock is ahead of the other hosts', or below zero behind.", status.ClockSkew.Seconds())
+	gauge("primaries", "Shards that this node leads.", primaries)
+	gauge("primaries_unwritable", "Shards that this node leads, and that take no writes or only deletes.", unwritable)
+	gauge("sync_sets_short", "Shards that this node leads with fewer than three members.", short)
+
+	full := 0.0
+	if status.Disk.Space != wire.Ample {
+		full = 1
+	}
+	gauge("disk_bytes", "The size of the file system under the node's folder.", float64(status.Disk.Bytes))
+	gauge("disk_free_bytes", "What is free of it.", float64(status.Disk.Free))
+	gauge("disk_reserve_bytes", "With less than this free, the disk is full.", float64(status.Disk.Reserve))
+	gauge("disk_full", "1 while the disk is full. The node's sync sets replace it, or else take only deletes.", full)
+	gauge("disk_stalled_seconds", "How long the disk has been too far behind to take more, or 0.", status.Disk.Stalled.Seconds())
+
+	usable := 1.0
+	if status.Boot == 0 || status.Store.Cut || status.Store.Trouble != "" || status.Store.Refusal != "" || status.Rebuilding() {
+		usable = 0
+	}
+	gauge("control_store_usable", "0 while the node starts, cannot reach a majority of the control store, or waits for its rebuild.", usable)
+	gauge("control_members_unreached", "Addresses in --control that the node cannot connect to.", float64(len(status.Store.Unreached)))
+
+	var alerts map[survey.Alert]int
+	if layout := c.node.servedLayout(); layout != nil {
+		alerts = survey.OwnAlerts(layout, &status)
+	}
+	gauge("certificate_expiring", "1 while the node's certificate has less than 30 days left.", float64(alerts[survey.CertificateExpiring]))
+	gauge("other_problems", "Problems of this node that cascade status lists, and that have no alert of their own.", float64(alerts[survey.NeedsAttention]))
+}
+
+// describeNode gives the metrics that do not come from the protocol.
+func (c collector) describeNode(out chan<- prometheus.Metric) {
+	n, traffic, shards := c.node, new(meter.Meter), 0
+	if n.serving.Load() {
+		traffic, shards = n.reads.meter, n.layout.Load().Shards()
+	}
+	labels := prometheus.Labels{"node": strings.ToValidUTF8(string(n.ID), "?"), "region": strings.ToValidUTF8(string(n.Region), "?"), "version": version.Number()}
+	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("cascade_node_info", "Names the node. Always 1.", nil, labels), prometheus.GaugeValue, 1)
+	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("cascade_cluster_shards", "Shards in the cluster, or 0 until the node is placed.", nil, nil),
+		prometheus.GaugeValue, float64(shards))
+	out <- histogram("read_duration_seconds", "From a read's arrival until its answer is ready, estimated from a sample.", &traffic.ReadLatency)
+	out <- histogram("write_duration_seconds", "From a write's arrival at its primary until it has committed.", &traffic.WriteLatency)
+}
+
+// histogram exports one bucket for each doubling.
+func histogram(name, help string, latencies *meter.Latencies) prometheus.Metric {
+	var count uint64
+	buckets := map[float64]uint64{}
+	for i, n := range latencies.Histogram() {
+		if count += n; i%2 == 0 {
+			buckets[meter.Bound(i).Seconds()] = count
+		}
+	}
+	return prometheus.MustNewConstHistogram(prometheus.NewDesc("cascade_"+name, help, nil, nil), count, latencies.Seconds(), buckets)
+}

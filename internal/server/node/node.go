@@ -1,0 +1,301 @@
+// Package node runs one server. It joins the pure protocol in package core to a
+// disk, a network and a clock, and serves clients.
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/cluster/control"
+	"github.com/cascade-kv/cascade/internal/cluster/meter"
+	"github.com/cascade-kv/cascade/internal/net/admit"
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/net/wan"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/protocol/tree"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
+	"github.com/cascade-kv/cascade/internal/sys/threads"
+)
+
+// Options configure a node.
+type Options struct {
+	ID     shard.NodeID
+	Region shard.Region
+	Host   string // Members of a sync set are on different hosts.
+	Dir    string
+
+	Listen, RESPListen, HTTPListen string
+	Advertise                      string // The host name that others use. Empty means the listen host.
+	Control                        []string
+
+	Credentials  string // The nodes' folder. Empty is allowed only on loopback.
+	MaxClients   int    // On each client port. Zero means the default.
+	RESPReadOnly bool   // See resp.Options.ReadOnly.
+
+	Memory int64  // For the whole process, in bytes. Zero means DefaultMemory.
+	WAN    string // A file of emulated delays between regions, or empty.
+	Faults string // A file of fault rules, or empty.
+	Logger *slog.Logger
+	// Threads is told of long jobs. It may be nil.
+	Threads *threads.Governor
+}
+
+const (
+	// maxRepairs bounds how often a node starts over because its folder is damaged.
+	maxRepairs = 3
+	// drainLimit is how long a stopping node waits for others to take its roles.
+	drainLimit = 2 * time.Second
+	// drainLinger gives the last answers time to leave, and children time to move.
+	drainLinger = 100 * time.Millisecond
+	drainPoll   = 10 * time.Millisecond
+)
+
+// Run serves until ctx ends, and then hands its roles over. It returns an error
+// if the node cannot start, if its id is in use, or if its disk stops taking writes.
+// Damage that is found while running makes it start over, which repairs the folder.
+func Run(ctx context.Context, o Options) error {
+	if o.Logger == nil {
+		o.Logger = slog.Default()
+	}
+	for repairs := 0; ; repairs++ {
+		n := &node{Options: o, repairing: repairs > 0, failed: make(chan error, 1), displaced: make(chan struct{}, 1)}
+		err := n.run(ctx)
+		n.close()
+		if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+			return nil
+		}
+		if errors.Is(err, errDisowned) && repairs < maxRepairs {
+			continue
+		}
+		if !isDamage(err) || repairs == maxRepairs {
+			return err
+		}
+		o.Logger.Error("the data folder is damaged; starting over to repair it", "error", err)
+	}
+}
+
+// node is one boot of a server.
+type node struct {
+	Options
+	repairing   bool // An earlier boot of this process found damage.
+	credentials *auth.Credentials
+	listeners   listeners
+	wan         *wan.Profile
+	faults      *fault.Injector
+	storage
+	store     *control.Client
+	layout    atomic.Pointer[placement.Layout]
+	layouts   layouts
+	misfits   misfits
+	shrinks   shrinks
+	observers observers
+	standing  standing
+	vouching  vouching
+	seats     seats
+	unkept    unkept
+
+	displaced chan struct{} // A layout has another address for this node's id.
+
+	engine    engine
+	reads     reads
+	clients   *admit.Line
+	writeLine writeLine
+	events    events
+	trails    meter.Trails
+	mesh      *link.Mesh
+	router    lazyRouter // For Redis clients.
+	forwarder forwarder
+	backoff   *admit.Backoff
+	serving   atomic.Bool
+
+	servingSince  shard.Instant
+	drainingSince time.Time // Zero unless it was asked to stop.
+
+	snapshotBytes atomic.Uint64 // Received.
+
+	tasks   sync.WaitGroup
+	closers []func() // Run in reverse.
+	failed  chan error
+}
+
+func (n *node) onClose(f func()) { n.closers = append(n.closers, f) }
+
+func (n *node) close() {
+	for i := len(n.closers) - 1; i >= 0; i-- {
+		n.closers[i]()
+	}
+}
+
+// fail ends the node's run. It may be called from any goroutine, at any time.
+func (n *node) fail(err error) {
+	select {
+	case n.failed <- err:
+	default:
+	}
+}
+
+func (n *node) run(ctx context.Context) error {
+	began := time.Now()
+	if err := n.prepare(); err != nil {
+		return err
+	}
+	n.openVolume(ctx)
+	defer n.stopWaiting()
+	boot, err := n.join(ctx)
+	if err != nil {
+		return err
+	}
+	joined := time.Now()
+	n.serve(boot)
+	n.Logger.Info("started", "took", time.Since(began).Round(time.Millisecond), "opening_state", n.stateTook.Round(time.Millisecond),
+		"opening_log", n.logTook.Round(time.Millisecond), "replay", time.Since(joined).Round(time.Millisecond))
+	select {
+	case <-ctx.Done():
+		n.drain()
+		n.stopInOrder()
+		return nil
+	case err := <-n.failed:
+		if n.engine.stop(); errors.Is(err, control.ErrNameTaken) || errors.Is(err, control.ErrSecondCluster) {
+			return err
+		}
+		return n.giveUp(err)
+	}
+}
+
+// prepare does what needs neither the disk nor the cluster, so that bad flags
+// and busy ports are reported before anything is touched.
+func (n *node) prepare() (err error) {
+	if err := n.loadCredentials(); err != nil {
+		return err
+	}
+	if n.WAN != "" {
+		if n.wan, err = wan.Load(n.WAN); err != nil {
+			return err
+		}
+	}
+	if n.Faults != "" {
+		if n.faults, err = fault.Watch(n.Faults); err != nil {
+			return err
+		}
+		n.onClose(func() { _ = n.faults.Close() })
+	}
+	n.onClose(n.listeners.close)
+	if err := n.listeners.open(n.Options); err != nil {
+		return err
+	}
+	n.serveHTTP()
+	return nil
+}
+
+// serve starts the protocol, and opens the node to peers and clients.
+func (n *node) serve(boot shard.BootID) {
+	ctx, cancel := context.WithCancel(context.Background())
+	layout := n.layout.Load()
+	n.reads.init(n, layout.Shards())
+	n.servingSince = clock.Now()
+	n.events.logger, n.clients = n.Logger, admit.NewLine()
+	n.forwarder.init(n, layout.Shards())
+	n.prepareNames(layout)
+	n.backoff = admit.NewBackoff()
+	handshakes, guests := admit.NewHandshakes(n.recovering), link.NewGuests(n.listeners.peer.Addr())
+	configs, snapshots, witness := newConfigs(n), newSnapshots(ctx, n), newWitness(n)
+
+	// Nobody can be served before the log is replayed, and their handshakes would only slow that.
+	replayed := make(chan struct{})
+	defer close(replayed)
+	n.engine.mu.Lock()
+	n.engine.time.faults = n.faults
+	n.mesh = link.NewMesh(link.Options{
+		Cluster: layout.Cluster, Self: n.ID, Region: n.Region, Listener: n.listeners.peer,
+		Resolve: n.resolve, Deliver: n.deliver, Stream: snapshots.donate,
+		Down:   n.peerClosed,
+		Client: n.clientServer(ctx),
+		WAN:    n.wan, Faults: networkFaults(n.faults), Logger: n.Logger,
+		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes, Redis: guests, TimeOfDay: n.toldTime,
+		AcceptAfter: replayed,
+	})
+	n.reads.hush.mesh, n.engine.hush = n.mesh, &n.reads.hush
+	n.engine.start(n.fail, core.New(core.Options{
+		World: replica.World{
+			Log: n.log, State: markedState{loggedState{n.state, n.log}, &n.trails, n.reads.gates}, Boots: n.folder, Network: n.mesh,
+			Control: configs, Snapshots: snapshots, Witness: witness, Observer: observer{&n.reads, &n.events},
+		},
+		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.store.Floor(), Layout: layout, Release: tree.DefaultRelease,
+		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds, Adopted: n.adopted,
+		Seats: n.seats.found, Disposal: disposal{n, ctx}, Stored: slices.Concat(n.state.Shards(), n.log.Shards()),
+	}, clock.Now(), n.engine.time.own()))
+	n.router.connect = func() *route.Router { return n.informedRouter(route.Options{}) }
+	n.onClose(func() {
+		n.serving.Store(false)
+		n.engine.stop()
+		cancel()
+		n.router.Close()
+		n.forwarder.Close()
+		_ = n.mesh.Close()
+		n.tasks.Wait()
+	})
+
+	n.tasks.Go(func() { n.watchDisk(ctx) })
+	n.tasks.Go(func() { n.reclaimSpace(ctx) })
+	witness.start(ctx)
+	n.tasks.Go(func() { n.vetStore(ctx, boot) })
+	n.tasks.Go(func() { n.vouchForStore(ctx) })
+	n.tasks.Go(func() { n.keepStanding(ctx) })
+	n.tasks.Go(func() { n.keepSeats(ctx) })
+	n.tasks.Go(func() { configs.swaps.run(ctx) })
+	n.tasks.Go(func() { configs.reads.run(ctx) })
+	n.tasks.Go(func() { n.store.WatchLayout(ctx, layout, n.adoptUnlessHalted) })
+	n.tasks.Go(func() { n.store.WatchRefusal(ctx, func() int { return len(n.layout.Load().Nodes) }) })
+	n.tasks.Go(func() { n.opposeSecondCluster(ctx) })
+	n.serveRedis(ctx, guests, handshakes)
+	n.serving.Store(true)
+}
+
+func (n *node) newRouter(layout *placement.Layout) *route.Router {
+	return route.New(layout, route.Options{Region: n.Region, Self: n.ID, Credentials: n.credentials})
+}
+
+// resolve finds nobody while the cluster looks for this node elsewhere. Its frames
+// would be taken for those of the node that is there.
+func (n *node) resolve(id shard.NodeID) (string, shard.Region, bool) {
+	layout := n.layout.Load()
+	peer, ok := layout.Node(id)
+	return peer.Addr, peer.Region, ok && peer.Addr != "" && n.namesake(layout) == ""
+}
+
+// peerClosed hears that a peer has closed or refused a connection.
+func (n *node) peerClosed(peer shard.NodeID) { n.engine.step(func(c *core.Core) { c.Closed(peer) }) }
+
+func (n *node) deliver(from shard.NodeID, frames [][]byte) {
+	n.engine.step(func(c *core.Core) {
+		for _, frame := range frames {
+			if err := c.Deliver(from, frame); err != nil {
+				n.Logger.Warn("dropped the rest of a frame", "error", err)
+			}
+		}
+	})
+}
+
+// drain gives the node's roles to others, so that a planned stop fails no request.
+func (n *node) drain() {
+	n.engine.step((*core.Core).Leave)
+	n.drainingSince = time.Now()
+	for deadline := n.drainingSince.Add(drainLimit); time.Now().Before(deadline); time.Sleep(drainPoll) {
+		needed := false
+		if n.engine.step(func(c *core.Core) { needed = c.Needed() }); !needed {
+			break
+		}
+	}
+	time.Sleep(drainLinger)
+}

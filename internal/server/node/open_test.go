@@ -1,0 +1,61 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+func TestAllTheWatchesThatANodeTakesFitInItsMemory(t *testing.T) {
+	const memory, watches = 128 << 20, 24_000
+	bug := knownbug.Open(t, "k23-overhead-of-crowds")
+	t.Parallel()
+	c := startLarge(t, 1, memory)
+	stillWorks(t, c.Client)
+	conn := dialRaw(t, c.Addr())
+	follows := frameOf(watches, wire.Request{Verb: wire.Follow, Tag: []byte("quiet"), MaxAge: shard.MaxAge})
+	conn.codes(follows, watches)
+	if got := conn.memory(); got > memory {
+		bug.Errorf("a node of %d MiB takes %d", memory>>20, got>>20)
+	}
+}
+
+func TestAChildThatCatchesUpFromASlowDeviceDelaysNoStep(t *testing.T) {
+	const delay = 3 * time.Second
+	bug := knownbug.Open(t, "k28-step-waits-for-device")
+	t.Parallel()
+	c := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true})
+	client, err := cascade.Dial(t.Context(), c.Addr(), cascade.Options{})
+	noError(t, err)
+	defer client.Close()
+	members, child := c.Nodes[:3], c.Nodes[3]
+	child.Terminate()
+	for range 20 {
+		stillWorks(t, client)
+	}
+	var observers []rawClient
+	for _, n := range members {
+		observers = append(observers, dialRaw(t, n.Addr))
+		noError(t, n.SetFaults(fault.Rules{LogReadDelay: delay}))
+	}
+	noError(t, child.Restart())
+	for began := time.Now(); time.Since(began) < 2*delay; time.Sleep(20 * time.Millisecond) {
+		for i, conn := range observers {
+			noError(t, conn.SetDeadline(time.Now().Add(delay/2)))
+			_, err := conn.Write(encoded(wire.Request{Verb: wire.Examine})) // It takes a step, and reads nothing.
+			if err == nil {
+				_, err = conn.frames.ReadFrame()
+			}
+			if err != nil {
+				bug.Fatalf("%s took no step: %v", members[i].Name, err)
+			}
+		}
+	}
+}

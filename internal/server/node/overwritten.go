@@ -1,0 +1,205 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+	"unicode/utf8"
+
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	keepBatchBytes = 1 << 20
+	// keepRetry is the pause after a copy could not be saved.
+	keepRetry = 5 * time.Second
+	// keepHold stops the trimming of a log that is being saved. The copy's end lifts it sooner.
+	keepHold = 10 * time.Minute
+)
+
+var (
+	errGarbled = errors.New("the log is damaged, and is no other history")
+	errAhead   = errors.New("the snapshot is of an earlier history than this copy")
+)
+
+// unkept has the shards whose copies stay as they are, because they could not be saved.
+type unkept struct {
+	mu     sync.Mutex
+	shards map[shard.ID]bool
+}
+
+// set reports whether that is news.
+func (u *unkept) set(id shard.ID, stays bool) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	was := u.shards[id]
+	if delete(u.shards, id); stays {
+		if u.shards == nil {
+			u.shards = map[shard.ID]bool{}
+		}
+		u.shards[id] = true
+	}
+	return was != stays
+}
+
+func (u *unkept) list() []shard.ID {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.Sorted(maps.Keys(u.shards))
+}
+
+// giveWay returns nil once a snapshot at next may replace a frozen copy (S15).
+func (n *node) giveWay(id shard.ID, next shard.Point) error {
+	fate := replica.Ahead // A node that has stopped judges nothing.
+	n.engine.step(func(c *core.Core) { fate = c.FateOf(id, next) })
+	switch fate {
+	case replica.Continued:
+		return nil
+	case replica.Ahead:
+		return errAhead
+	default:
+		return n.keep(id, fate)
+	}
+}
+
+// keep saves a copy for the operator. It returns nil if the copy may then be destroyed.
+func (n *node) keep(id shard.ID, fate replica.Fate) error {
+	extent, whole := n.log.Extent(id), fate == replica.Conflicting
+	if extent.Last.Position == 0 || extent.Last == extent.Base && !whole {
+		return nil
+	}
+	n.Threads.Busy(true)
+	defer n.Threads.Busy(false)
+	n.log.Hold(id, extent.Base.Position, keepHold)
+	name := fmt.Sprintf("%s-shard%d-%d-%x.jsonl", fate, id, extent.Last.Position, extent.Last.Hash)
+	path, err := n.folder.KeepOverwritten(name, func(w io.Writer) error {
+		// Damage must repair itself even on a full disk, so it is looked for first.
+		if err := writeLog(io.Discard, n.log, id); err != nil {
+			return err
+		}
+		if whole {
+			if err := n.writeRows(w, id, n.log.Extent(id).Base.Position); err != nil {
+				return err
+			}
+		}
+		if err := writeLog(w, n.log, id); err != nil {
+			return err
+		}
+		n.Logger.Warn("another history takes the place of this copy; its writes are kept in the folder `overwritten`", "shard", id, "file", name)
+		return nil
+	})
+	if errors.Is(err, errGarbled) {
+		err = nil
+	}
+	if n.unkept.set(id, err != nil) && err != nil {
+		n.Logger.Error("a copy of another history cannot be saved, so it stays as it is", "shard", id, "file", path, "error", err)
+	}
+	return err
+}
+
+// writeRows writes the rows that were last written at or before a position. It stops
+// short of the room that the node's other shards need.
+func (n *node) writeRows(w io.Writer, id shard.ID, upTo shard.Position) error {
+	snapshot, err := n.state.Snapshot(id)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	out := newKeptEncoder(w)
+	rows := state.NewRowReader(id, snapshot.Point.Position, func(row shard.Row) error {
+		if row.Version > upTo {
+			return nil
+		}
+		if n.disk().Space != wire.Ample {
+			return syscall.ENOSPC
+		}
+		return out.Encode(lineOf(shard.Point{Position: row.Version}, shard.Effect{Kind: shard.Put, Key: row.Key, Value: row.Value, ExpiresAt: row.ExpiresAt}))
+	})
+	var chunk []byte
+	for cursor := state.Cursor(nil); ; {
+		if chunk, cursor, err = snapshot.Read(chunk[:0], cursor, keepBatchBytes); err != nil || len(chunk) == 0 {
+			return err
+		}
+		if err := rows.Add(chunk); err != nil {
+			return err
+		}
+	}
+}
+
+func newKeptEncoder(w io.Writer) *json.Encoder {
+	out := json.NewEncoder(w)
+	out.SetEscapeHTML(false)
+	return out
+}
+
+// keptLine is one effect. Bytes that are not UTF-8 go in base64, as in an export.
+type keptLine struct {
+	Position    shard.Position `json:"position"`
+	Epoch       shard.Epoch    `json:"epoch,omitempty"`
+	Op          string         `json:"op"`
+	Key         *string        `json:"key,omitempty"`
+	KeyBase64   []byte         `json:"key_base64,omitempty"`
+	Value       *string        `json:"value,omitempty"`
+	ValueBase64 []byte         `json:"value_base64,omitempty"`
+	ExpiresAt   shard.WallTime `json:"expires_at_ms,omitempty"`
+}
+
+var keptOps = map[shard.EffectKind]string{shard.Put: "put", shard.Delete: "delete", shard.DeleteTag: "delete-tag"}
+
+// writeLog writes every effect that the log holds of a shard, oldest first.
+func writeLog(w io.Writer, log replica.Log, id shard.ID) error {
+	out, extent := newKeptEncoder(w), log.Extent(id)
+	for prev := extent.Base; prev.Position < extent.Last.Position; {
+		entries, err := log.Read(id, prev.Position+1, extent.Last.Position, keepBatchBytes)
+		if errors.Is(err, replica.ErrTrimmed) {
+			prev = log.Extent(id).Base
+			continue
+		} else if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if !e.Follows(prev) {
+				return errGarbled
+			}
+			if err := writeEntry(out, e); err != nil {
+				return err
+			}
+			prev = e.Point
+		}
+	}
+	return nil
+}
+
+func writeEntry(out *json.Encoder, e shard.Entry) error {
+	for effect := range e.Effects() {
+		if err := out.Encode(lineOf(e.Point, effect)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func lineOf(at shard.Point, effect shard.Effect) keptLine {
+	line := keptLine{Position: at.Position, Epoch: at.Epoch, Op: keptOps[effect.Kind], ExpiresAt: effect.ExpiresAt}
+	if line.Key, line.KeyBase64 = textOrBytes(effect.Key); effect.Kind == shard.Put {
+		line.Value, line.ValueBase64 = textOrBytes(effect.Value)
+	}
+	return line
+}
+
+func textOrBytes(b []byte) (*string, []byte) {
+	if utf8.Valid(b) {
+		return new(string(b)), nil
+	}
+	return nil, b
+}

@@ -1,0 +1,349 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/cluster/meter"
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// A read waits up to maxReadWait on a copy that is being fed. One that has had
+	// no proof for unfedAfter will hardly recover in time, so it refuses sooner.
+	maxReadWait   = 800 * time.Millisecond
+	unfedReadWait = 50 * time.Millisecond
+	unfedAfter    = 1500 * time.Millisecond
+	// maxWaitGap is how many entries ahead a read's position may be to be worth a wait.
+	maxWaitGap      = 1 << 24
+	maxWaitingReads = 16384
+)
+
+// reads is the one read path (R1, R2). It takes no part in the protocol's steps
+// unless a read has to wait, or finds frames on a hushed lane.
+type reads struct {
+	node    *node
+	gates   []gate       // By shard.
+	waiting atomic.Int32 // Of both kinds.
+	places  places
+	served  atomic.Uint64
+	refused atomic.Uint64
+	meter   *meter.Meter
+	hush    hush
+
+	fetchers chan *fetcher // Those that are free.
+	bulk     bulk
+}
+
+// gate is what the protocol has published of one copy.
+type gate struct {
+	held    atomic.Bool
+	applied atomic.Uint64
+	proven  atomic.Int64 // With anchor, the newest proof's freshness.Date.
+	anchor  atomic.Int64
+	wanted  atomic.Int64           // When a read last asked for an early proof.
+	openIn  atomic.Uint64          // The last shard.Generation in which no restore was found to hold the shard.
+	lockKey atomic.Pointer[[]byte] // Its shard.RestoreLock, which takes a search.
+
+	changed bell
+	watches watches
+	errands errands
+}
+
+func (r *reads) init(n *node, shards int) {
+	r.node, r.gates, r.meter = n, make([]gate, shards), meter.New(shards)
+	r.fetchers, r.hush.waiting = newFetchers(), &r.waiting
+	r.bulk = make(bulk, memoryOf(n.Options).largeAnswers())
+}
+
+// Readable implements replica.Observer.
+func (r *reads) Readable(id shard.ID, applied shard.Position, proven freshness.Date) {
+	g := &r.gates[id]
+	g.watches.published(applied, proven.At)
+	g.held.Store(true)
+	same := g.applied.Swap(uint64(applied)) == uint64(applied)
+	same = g.proven.Swap(int64(proven.At)) == int64(proven.At) && same
+	if same = g.anchor.Swap(int64(proven.Anchor)) == int64(proven.Anchor) && same; !same {
+		g.changed.ring()
+	}
+}
+
+// date loads the anchor first. An older anchor with a newer time is still true.
+func (g *gate) date() freshness.Date {
+	anchor := shard.Instant(g.anchor.Load())
+	return freshness.Date{Anchor: anchor, At: shard.Instant(g.proven.Load())}
+}
+
+func (g *gate) judge(bound freshness.Bound, now shard.Instant) freshness.Verdict {
+	proven := g.date()
+	return bound.Judge(shard.Position(g.applied.Load()), proven, now)
+}
+
+// disproves reports whether a position had certainly not committed by a moment (F1).
+// The proof is loaded first, since it speaks only of what was applied before it.
+func (g *gate) disproves(position shard.Position, at shard.Instant) bool {
+	return shard.Instant(g.anchor.Load()) >= at && shard.Position(g.applied.Load()) < position
+}
+
+func (r *reads) boundOf(req *wire.Request, arrival shard.Instant) freshness.Bound {
+	sent := r.node.engine.sightings.last.Load().Apply(req.Sent, arrival)
+	if r.node.engine.clockChecks.leapUnseen() {
+		sent = wire.Untold // Whoever counted the time may have been paused too.
+	}
+	return freshness.Bound{After: req.After, MaxAge: req.MaxAge, Arrival: arrival, Sent: sent}
+}
+
+// TryRead answers a Get or Scan if the read rule allows it now. The answer's
+// bytes are in arena, which it resets.
+func (r *reads) TryRead(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
+	answered, large := r.trySparing(req, arrival, out, arena)
+	if !large {
+		return answered
+	}
+	r.bulk.enter()
+	defer r.bulk.leave()
+	return r.tryInto(req, arrival, out, arena)
+}
+
+// trySparing is TryRead for an answer that needs no place in bulk, or else says that it is large.
+func (r *reads) trySparing(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) (answered, large bool) {
+	arena.Reset()
+	arena.Sparing = true
+	answered = r.tryInto(req, arrival, out, arena)
+	arena.Sparing = false
+	return answered, arena.Outgrown()
+}
+
+func (r *reads) tryInto(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
+	r.hush.pull(arrival)
+	arena.Brief = true
+	if r.gates[req.Shard].judge(r.boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) || r.expiring(req, out, arrival).holdsUp() {
+		return false
+	}
+	r.meter.Read(req, arrival)
+	return true
+}
+
+// fill reads the state. The state only moves forward, so it is at least as far as
+// the gate said. The exception is a damaged copy, which loses its proof first.
+func (r *reads) fill(req *wire.Request, out *wire.Response, arena *state.Arena) bool {
+	var err error
+	arena.Reset()
+	out.Call, out.Verb, out.Refusal = req.Call, req.Verb, wire.Refusal{}
+	if req.Verb == wire.Get {
+		out.Rows, out.Position, err = r.node.state.Get(req.Shard, req.Keys, out.Rows[:0], arena)
+	} else {
+		out.Rows, out.Position, err = r.node.state.Scan(req.Shard, req.Range, out.Rows[:0], arena)
+	}
+	if errors.Is(err, state.ErrTooLarge) {
+		out.Refusal = *wire.Refuse(wire.TooLarge, "the values pass %d bytes; ask for fewer keys", shard.MaxBatchBytes)
+	}
+	if err != nil || out.Position < req.After || r.gates[req.Shard].anchor.Load() == 0 {
+		return false
+	}
+	if r.mayBeRestoring(req, out.Position) {
+		return r.findOpen(req.Shard, out, arena) && r.fill(req, out, arena)
+	}
+	r.served.Add(uint64(max(1, len(req.Keys))))
+	return true
+}
+
+// Read answers a Get, Scan or Follow from this node's copy, after waiting briefly
+// if the read rule needs it, or refuses.
+func (r *reads) Read(ctx context.Context, req *wire.Request, arrival shard.Instant) *wire.Response {
+	if !r.enter(req.Verb) {
+		return r.refuse(req, r.overloaded())
+	}
+	defer r.leave(req.Verb)
+	deadline := clock.Now().Add(maxReadWait)
+	out, due := r.finish(req, r.wait(ctx, req, arrival, nil), arrival, nil)
+	for due.holdsUp() {
+		out, due = r.finish(req, r.outlive(ctx, req, due, deadline), arrival, nil)
+	}
+	return out
+}
+
+// places counts the requests that wait.
+type places struct {
+	reads, watchers atomic.Int32
+	bytes           atomic.Int64 // Of the large reads that came on the wire port.
+}
+
+func (p *places) of(verb wire.Verb) (taken *atomic.Int32, most int32) {
+	if verb == wire.Follow {
+		return &p.watchers, maxWatchers
+	}
+	return &p.reads, maxWaitingReads
+}
+
+// take takes a place if there is one, where p has one of some equal shares of the node's.
+func (p *places) take(verb wire.Verb, shares int32) bool {
+	taken, most := p.of(verb)
+	if taken.Add(1) > most/shares {
+		taken.Add(-1)
+		return false
+	}
+	return true
+}
+
+func (p *places) free(verb wire.Verb) {
+	taken, _ := p.of(verb)
+	taken.Add(-1)
+}
+
+// enter takes a place among the waiting requests, if there is one.
+func (r *reads) enter(verb wire.Verb) bool {
+	if !r.places.take(verb, 1) {
+		return false
+	}
+	if r.waiting.Add(1) == 1 {
+		r.hush.review()
+	}
+	return true
+}
+
+func (r *reads) leave(verb wire.Verb) {
+	r.places.free(verb)
+	if r.waiting.Add(-1) == 0 {
+		r.hush.review()
+	}
+}
+
+func (r *reads) overloaded() *wire.Refusal {
+	return wire.Refuse(wire.Overloaded, "too many reads wait on %s", r.node.ID)
+}
+
+func (r *reads) refuse(req *wire.Request, why *wire.Refusal) *wire.Response {
+	if why.Code != wire.NoCopy { // That read is only passed on to a node that holds the shard.
+		r.refused.Add(1)
+	}
+	applied := shard.Position(r.gates[req.Shard].applied.Load())
+	return &wire.Response{Call: req.Call, Verb: req.Verb, Refusal: *why, Position: applied}
+}
+
+// wait is the part of Read that takes time. It returns a refusal, or a response
+// for finish to complete. A Follow reads changes only while it has the pace, if there is one.
+func (r *reads) wait(ctx context.Context, req *wire.Request, arrival shard.Instant, pace *feedPace) *wire.Response {
+	out := &wire.Response{Call: req.Call, Verb: req.Verb}
+	// A Redis command may have queued since it arrived, and taken a later position from its session.
+	began := clock.Now()
+	deadline := began.Add(maxReadWait)
+	r.awaitTime(ctx, req, arrival, deadline)
+	refusal := r.await(ctx, req.Shard, r.boundOf(req, arrival), deadline)
+	if refusal == nil && req.Verb == wire.Follow {
+		refusal = r.follow(ctx, req, out, deadline, pace)
+	}
+	if refusal != nil {
+		out = r.refuse(req, refusal)
+		if out.Uncommitted = out.Code == wire.Behind && r.gates[req.Shard].disproves(req.After, began); out.Uncommitted {
+			out.Reason += ", which had not committed when the read arrived"
+		}
+		return out
+	}
+	if req.Verb != wire.Follow {
+		r.meter.Read(req, arrival)
+	}
+	return out
+}
+
+// finish is the part of Read that takes memory. In place of an answer that would show keys
+// which may be due, it returns those, for outlive. Any other goes to send too, if there is one.
+func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (_ *wire.Response, due expiring) {
+	if out.Code == wire.OK && req.Verb != wire.Follow {
+		arena := &state.Arena{Sparing: true}
+		filled := r.fill(req, out, arena)
+		if arena.Outgrown() {
+			r.bulk.enter()
+			defer r.bulk.leave()
+			arena.Sparing = false
+			filled = r.fill(req, out, arena)
+		}
+		if filled {
+			due = r.expiring(req, out, arrival)
+		} else if out.Code == wire.OK {
+			out = r.refuse(req, wire.Refuse(wire.Stale, "%s cannot read its copy of shard %d", r.node.ID, req.Shard))
+		}
+	}
+	if due.holdsUp() {
+		return nil, due
+	}
+	if send != nil {
+		send(out)
+	}
+	return out, due
+}
+
+// await waits until a copy meets a bound, and otherwise says how it falls short.
+func (r *reads) await(ctx context.Context, id shard.ID, bound freshness.Bound, deadline shard.Instant) *wire.Refusal {
+	g := &r.gates[id]
+	if !g.held.Load() {
+		return wire.Refuse(wire.NoCopy, "%s does not hold shard %d", r.node.ID, id)
+	}
+	if now := clock.Now(); now.Sub(shard.Instant(g.proven.Load())) > unfedAfter {
+		deadline = min(deadline, now.Add(unfedReadWait))
+	}
+	if bound.After > shard.Position(g.applied.Load())+maxWaitGap {
+		bound.MaxAge, bound.Sent = shard.MaxAge, wire.Sent{} // So that a copy which is being fed says Behind, not Stale.
+		now := clock.Now()
+		return r.explain(id, bound, bound.Judge(0, g.date(), now), now)
+	}
+	for {
+		changed, now := g.changed.next(), clock.Now()
+		verdict := g.judge(bound, now)
+		switch {
+		case verdict == freshness.Fresh:
+			return nil
+		case now >= deadline || ctx.Err() != nil:
+			return r.explain(id, bound, verdict, now)
+		case verdict == freshness.Stale:
+			r.want(id, now)
+		}
+		waitFor(ctx, changed, deadline)
+	}
+}
+
+// waitFor returns when a channel is closed, at the deadline, or when ctx ends.
+func waitFor(ctx context.Context, closed <-chan struct{}, deadline shard.Instant) {
+	timer := time.NewTimer(deadline.Sub(clock.Now()))
+	defer timer.Stop()
+	select {
+	case <-closed:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+}
+
+// want asks for a proof from now on, unless a request is open. The reads that its proof
+// leaves waiting then share the next. So the engine takes one step for a round, however
+// many reads there are, and they do not queue for it ahead of the pings.
+func (r *reads) want(id shard.ID, now shard.Instant) {
+	g := &r.gates[id]
+	if open := g.wanted.Load(); open <= g.anchor.Load() && g.wanted.CompareAndSwap(open, int64(now)) {
+		r.node.engine.step(func(c *core.Core) { c.Want(id, now) })
+	}
+}
+
+func (r *reads) explain(id shard.ID, bound freshness.Bound, verdict freshness.Verdict, now shard.Instant) *wire.Refusal {
+	g, self := &r.gates[id], r.node.ID
+	proven := shard.Instant(g.proven.Load())
+	switch {
+	case verdict == freshness.Behind:
+		return wire.Refuse(wire.Behind, "shard %d on %s is at position %d, not yet %d", id, self, g.applied.Load(), bound.After)
+	case g.date().Anchor == 0:
+		return wire.Refuse(wire.Stale, "shard %d on %s has no proof of freshness yet", id, self)
+	case bound.Sent == wire.Untold && bound.MaxAge > 0:
+		return wire.Refuse(wire.Stale, "%s hears from no other host, so it cannot tell how old its copy of shard %d is", self, id)
+	case bound.Sent != wire.Untold && g.date().Anchor < bound.Sent.Reading:
+		return wire.Refuse(wire.Stale, "shard %d on %s has had no proof of freshness since this client read the node's clock", id, self)
+	default:
+		return wire.Refuse(wire.Stale, "shard %d on %s may be %v behind, and the read allows %v",
+			id, self, max(now, bound.Sent.Latest).Sub(proven).Round(time.Millisecond), bound.MaxAge.Round(time.Millisecond))
+	}
+}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/admit"
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/server/resp"
+	"github.com/cascade-kv/cascade/internal/server/slots"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// serveRedis takes standalone Redis clients on their own port, and cluster clients from the mesh's.
+func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *admit.Handshakes) {
+	layout := n.layout.Load()
+	owners := slots.New(ctx, slots.Options{Self: n.ID, Layout: n.layout.Load, Now: clock.Now, Probe: n.probeOwner, Fed: n.reads.anyFed})
+	redis := resp.NewServer(resp.Options{
+		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
+		Authorize: n.respAccess(), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
+		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir, AwaitSighting: n.reads.AwaitSighting,
+		HiddenPauses: n.engine.clockChecks.pauses, CheckClock: n.engine.checkClock, Owners: owners,
+	})
+	listener := n.listeners.resp
+	if n.credentials != nil {
+		listener = link.BatchRecords(listener, func(l net.Listener) net.Listener { return n.credentials.Listener(l, respNeedsTLS, handshakes.Wait) })
+	}
+	n.tasks.Go(func() { _ = redis.Serve(listener) })
+	n.tasks.Go(func() { _ = redis.ServeCluster(guests) })
+	n.onClose(func() { n.closeRedis(redis, owners) })
+}
+
+// closeRedis lets the last commands finish. On a node that is cut off they would only use up their
+// time, so it gives them up once the stop has taken drainLimit. A lack of proofs does not show that,
+// since a node that is leaving gets none.
+func (n *node) closeRedis(redis *resp.Server, owners *slots.Map) {
+	closing, closed := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for clock.Sleep(closing, drainPoll) == nil {
+			if !n.drainingSince.IsZero() && owners.CutOff() && time.Since(n.drainingSince) > drainLimit {
+				redis.GiveUp()
+				return
+			}
+		}
+	})
+	redis.Close()
+	closed()
+	watching.Wait()
+}
+
+func (n *node) probeOwner(ctx context.Context, id shard.NodeID) error {
+	router := n.router.open()
+	if err := router.Do(ctx, &wire.Request{Verb: wire.Locate}, route.Plan{Node: id}).Err; err != nil {
+		return err
+	}
+	if router.IsOld(id) {
+		return slots.ErrTooOld
+	}
+	return nil
+}
+
+// anyFed reports whether any copy has a recent proof.
+func (r *reads) anyFed() bool {
+	now := clock.Now()
+	for id := range r.gates {
+		if proven := r.gates[id].date().At; proven != 0 && now.Sub(proven) <= unfedAfter {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/folder"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// seatsDelay lets one write take all the configs of a failover, and keeps it out of their way.
+const seatsDelay = 50 * time.Millisecond
+
+// seats is a node's record of who has been in its shards' sync sets. It shows `cascade recover`
+// the folders that their nodes have left, and the members that no layout names.
+type seats struct {
+	found   folder.Seats // At the start.
+	changed chan struct{}
+}
+
+func (s *seats) touch() {
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}
+
+// keepSeats saves the record after each change, until ctx ends.
+func (n *node) keepSeats(ctx context.Context) {
+	for saved := n.seats.found; clock.Sleep(ctx, seatsDelay) == nil; {
+		now, wait := saved, savePoll
+		n.engine.step(func(c *core.Core) {
+			if now = c.Seats(); !c.Proven() {
+				wait = catchUpPoll
+			}
+		})
+		if !maps.EqualFunc(now, saved, shard.Seats.Equal) {
+			if err := n.folder.SaveSeats(now); err != nil {
+				n.Logger.Warn("cannot save what a rebuild of the control store would need", "error", err)
+				wait = savePoll
+			} else {
+				saved = now
+			}
+		}
+		select {
+		case <-n.seats.changed:
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// sightingWait is how long a read waits for a sighting before it also asks for a new proof,
+// which needs none.
+const sightingWait = 25 * time.Millisecond
+
+// sightings is what the protocol has published of other hosts' answers (R6).
+type sightings struct {
+	last    atomic.Pointer[freshness.Sighting] // Nil before the first step.
+	wanted  atomic.Int64                       // When a read last asked for one.
+	changed bell
+}
+
+// publish runs after each step.
+func (s *sightings) publish(sighting freshness.Sighting) {
+	if last := s.last.Load(); last != nil && *last == sighting {
+		return
+	}
+	s.last.Store(new(sighting))
+	s.changed.ring()
+}
+
+func (s *sightings) asked() shard.Instant {
+	if last := s.last.Load(); last != nil {
+		return last.Asked
+	}
+	return 0
+}
+
+// AwaitSighting waits briefly until another host has answered a ping sent after an arrival,
+// and reports whether one has. The reads that one answer leaves waiting share the next ping.
+func (r *reads) AwaitSighting(ctx context.Context, arrival shard.Instant) bool {
+	s := &r.node.engine.sightings
+	for began := shard.Instant(0); s.asked() < arrival; {
+		changed, now := s.changed.next(), clock.Now()
+		if began == 0 {
+			began = now
+		}
+		asked, open := s.asked(), shard.Instant(s.wanted.Load())
+		switch {
+		case asked >= arrival:
+			return true
+		case now.Sub(began) >= sightingWait || ctx.Err() != nil:
+			return false
+		case (open <= asked || now.Sub(open) > sightingWait/4) && s.wanted.CompareAndSwap(int64(open), int64(now)):
+			r.node.engine.step(func(c *core.Core) { c.WantSighting(now) })
+		}
+		waitFor(ctx, changed, began.Add(sightingWait))
+	}
+	return true
+}
+
+// awaitTime waits until a read that brought no time can be judged: by a sighting, or by
+// a proof from after its arrival.
+func (r *reads) awaitTime(ctx context.Context, req *wire.Request, arrival, deadline shard.Instant) {
+	g := &r.gates[req.Shard]
+	if req.Sent != wire.Untold || req.MaxAge == 0 || !g.held.Load() || g.unfed(arrival) {
+		return
+	}
+	for g.date().Anchor < arrival && clock.Now().Add(sightingWait) < deadline && ctx.Err() == nil && !r.AwaitSighting(ctx, arrival) {
+		r.want(req.Shard, clock.Now())
+	}
+}

@@ -1,0 +1,157 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/transfer"
+	"github.com/cascade-kv/cascade/internal/storage/volume"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// donorRate is the bytes a second that a node gives to snapshots (T5).
+	donorRate  = 200 << 20
+	donorBurst = 4 << 20
+	maxFetches = 4
+	// A busy donor is asked again this often, after a random wait up to busyWait.
+	busyRetries = 20
+	busyWait    = 200 * time.Millisecond
+)
+
+// snapshots gives and takes whole shards, beside the protocol's steps.
+type snapshots struct {
+	ctx                context.Context
+	node               *node
+	donor              *transfer.Donor
+	slots, urgentSlots chan struct{}
+	shrinkSlot         chan struct{}
+	moves              *transfer.Throttle // For the copies that arrive here.
+	// backups has its own places, so that a client never keeps a node from
+	// rebuilding, and it holds no log, since a client asks for no entries.
+	backups *transfer.Donor
+}
+
+func newSnapshots(ctx context.Context, n *node) *snapshots {
+	allow := func(id shard.ID) (ok bool) {
+		n.engine.step(func(c *core.Core) { ok = c.CanDonate(id) })
+		return ok
+	}
+	budget := rate.NewLimiter(donorRate, donorBurst)
+	return &snapshots{
+		ctx: ctx, node: n, slots: make(chan struct{}, maxFetches), urgentSlots: make(chan struct{}, maxUrgentFetches),
+		shrinkSlot: make(chan struct{}, 1),
+		moves:      transfer.NewThrottle(n.paceOf(n.ID)),
+		donor:      transfer.NewDonor(transfer.Options{Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow}),
+		backups:    transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow}),
+	}
+}
+
+func (s *snapshots) donate(conn net.Conn, to shard.NodeID) {
+	donor := s.donor
+	if to == link.Clients {
+		donor = s.backups
+	}
+	// A quiet node has one processor, and commits and reads would wait for each chunk.
+	s.node.Threads.Busy(true)
+	defer s.node.Threads.Busy(false)
+	if err := donor.Serve(s.ctx, conn, s.node.paceOf(to)); err != nil {
+		s.node.Logger.Debug("a snapshot was not delivered", "to", to, "error", err)
+	}
+}
+
+// Fetch implements replica.Snapshots.
+func (s *snapshots) Fetch(id shard.ID, donor shard.NodeID, atLeast shard.Position) {
+	s.node.tasks.Go(func() {
+		err := s.fetch(id, donor, atLeast)
+		if err != nil && s.ctx.Err() == nil && !errors.Is(err, errStillNoRoom) {
+			s.node.events.add(failedFetch(id, donor, err))
+		}
+		s.node.engine.step(func(c *core.Core) { c.Fetched(id, err == nil) })
+	})
+}
+
+func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Position) error {
+	if err := s.node.giveWay(id, shard.Point{}); err != nil { // It would be downloaded in vain.
+		_ = clock.Sleep(s.ctx, keepRetry)
+		return err
+	}
+	if s.node.disk().Space == wire.Exhausted && s.node.shrinks.resting(id, clock.Now()) {
+		return errStillNoRoom
+	}
+	var received atomic.Int64
+	ctx, stop := s.whileDonorAnswers(id, &received)
+	defer stop()
+	free, err := s.takeSlot(ctx, id)
+	if err != nil {
+		return context.Cause(ctx)
+	}
+	defer free()
+	disk := s.node.disk()
+	if disk.Space == wire.Exhausted {
+		return s.shrink(ctx, id, donor, atLeast, &received)
+	}
+	if s.node.misfits.hopeless(id, disk.Free, clock.Now()) {
+		return errStillNoRoom
+	}
+	begin := s.node.state.BeginInstall
+	if s.node.misfits.patchNext(id) {
+		begin = s.node.state.BeginPatch
+	}
+	if err = s.download(ctx, id, donor, atLeast, begin, &received); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	s.node.misfits.note(id, disk.Free, !volume.NoRoom(err), clock.Now())
+	return err
+}
+
+func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeID, atLeast shard.Position, begin transfer.Begin, count *atomic.Int64) error {
+	allow := func(next shard.Point) error { return s.node.giveWay(id, next) }
+	s.node.Threads.Busy(true)
+	defer s.node.Threads.Busy(false)
+	received := func(bytes int) {
+		count.Add(int64(bytes))
+		s.node.snapshotBytes.Add(uint64(bytes))
+		_ = s.moves.Wait(ctx, id, bytes) // The context also ends the transfer.
+	}
+	for retries := 0; ; retries++ {
+		at, err := transfer.Fetch(ctx, s.dialer(donor), begin, id, atLeast, received, allow)
+		if err == nil && s.node.layout.Load().Arriving(id, s.node.ID) && s.node.urgency(id, s.node.ID) != core.Urgent {
+			s.fetchPast(ctx, id, donor, at, received)
+		}
+		if !errors.Is(err, transfer.ErrBusy) || retries == busyRetries {
+			return err
+		}
+		time.Sleep(rand.N(busyWait))
+	}
+}
+
+func (s *snapshots) dialer(donor shard.NodeID) transfer.Dial {
+	return func(ctx context.Context) (net.Conn, error) { return s.node.mesh.DialStream(ctx, donor) }
+}
+
+// fetchPast gives a new copy the log before its snapshot. The nodes that have it may be about to go, and change feeds still read it.
+func (s *snapshots) fetchPast(ctx context.Context, id shard.ID, donor shard.NodeID, snapshot shard.Point, received func(int)) {
+	n := s.node
+	var config shard.Config
+	n.engine.step(func(c *core.Core) { config = c.Config(id) })
+	sources := n.layout.Load().PastSources(id, shard.Nodes(config.Members), donor, n.ID)
+	var dials []transfer.Dial
+	for _, source := range sources {
+		dials = append(dials, s.dialer(source))
+	}
+	best := transfer.LongestPast(ctx, dials, n.log, id, snapshot)
+	if err := transfer.FetchPast(ctx, dials[best], n.log, id, snapshot, received); err != nil && ctx.Err() == nil {
+		n.Logger.Info("a new copy's log starts at its snapshot", "shard", id, "donor", sources[best], "reason", err)
+	}
+}

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/volume"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// stalledAfter is how long a disk may be backlogged before that is reported. A burst
+	// of writes does it for a moment.
+	stalledAfter = 3 * time.Second
+	// reclaimEvery is how often a full disk gets back the space of what was deleted.
+	reclaimEvery = time.Second
+)
+
+// disk returns the newest measurement of the node's disk.
+func (n *node) disk() wire.DiskStatus {
+	if status := n.diskStatus.Load(); status != nil {
+		return *status
+	}
+	return wire.DiskStatus{}
+}
+
+func (n *node) diskNeeds() volume.Needs {
+	logged, unsynced := n.log.End(), n.log.Unsynced()
+	needs := n.state.Needs()
+	needs.Logged, needs.Unwritten = uint64(logged), needs.Unwritten+unsynced
+	return needs
+}
+
+// watchDisk keeps the log, the protocol and the operator informed of the disk.
+func (n *node) watchDisk(ctx context.Context) {
+	var keptUpAt shard.Instant
+	n.volume.Watch(ctx, n.diskNeeds, func(disk wire.DiskStatus) {
+		now, was := clock.Now(), n.disk()
+		if keptUpAt == 0 || !(loggedState{n.state, n.log}).Backlogged() {
+			keptUpAt = now
+		} else if behind := now.Sub(keptUpAt); behind >= stalledAfter {
+			disk.Stalled = behind
+		}
+		if disk.Bytes != 0 {
+			n.log.Fit(disk.Free)
+		}
+		n.diskStatus.Store(&disk)
+		n.engine.step(func(c *core.Core) { c.SetDisk(disk) })
+		if disk.Space != was.Space || (disk.Stalled > 0) != (was.Stalled > 0) {
+			n.logDisk(disk)
+		}
+		if disk.Space == wire.Ample {
+			n.shrinks.forget()
+		}
+	})
+}
+
+func (n *node) logDisk(disk wire.DiskStatus) {
+	logger := n.Logger.With("free_bytes", disk.Free, "reserve_bytes", disk.Reserve)
+	switch {
+	case disk.Space == wire.Exhausted:
+		logger.Error("the disk has run out of room; add space or delete keys")
+	case disk.Space == wire.Full:
+		logger.Warn("the disk is full; add space or delete keys")
+	case disk.Stalled > 0:
+		logger.Warn("the disk is far behind, and takes no more for now")
+	default:
+		logger.Info("the disk takes writes again")
+	}
+}
+
+// reclaimSpace makes deletes count while the disk is full.
+func (n *node) reclaimSpace(ctx context.Context) {
+	for clock.Sleep(ctx, reclaimEvery) == nil {
+		if n.disk().Space == wire.Ample {
+			continue
+		}
+		if err := n.state.Reclaim(ctx); err != nil && ctx.Err() == nil && !volume.NoRoom(err) {
+			n.Logger.Warn("cannot give back the space of deleted keys", "error", err)
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
+)
+
+// awaitDisk polls until a node's disk has had the effect that a test wants.
+func awaitDisk(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func TestStatusTellsOfADiskThatHasStalled(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Memory: 32 << 20, Faults: true})
+	client, err := cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{})
+	noError(t, err)
+	defer client.Close()
+	router, err := route.Dial(t.Context(), cluster.Addrs(), route.Options{})
+	noError(t, err)
+	defer router.Close()
+	nodes := router.Layout().Holders(0)
+	config := survey.Ask(t.Context(), router, nodes).Config(0)
+	follower := cluster.Node(nodes[slices.IndexFunc(nodes, func(id shard.NodeID) bool { _, member := config.Listed(id); return !member })])
+	stalled := func() bool {
+		return slices.ContainsFunc(survey.Ask(t.Context(), router, nodes).Problems(), func(p survey.Problem) bool {
+			return strings.Contains(p.What, "far behind") && slices.Contains(p.Nodes, follower.ID)
+		})
+	}
+
+	noError(t, follower.SetFaults(fault.Rules{DiskDelay: time.Hour}))
+	for i := 0; i < 32; {
+		if _, err := client.Put(t.Context(), fmt.Sprint(i), make([]byte, 256<<10)); err == nil {
+			i++
+		} else if !errors.Is(err, cascade.ErrOverloaded) {
+			t.Fatal(err)
+		}
+	}
+	awaitDisk(t, "status names the stall", stalled)
+	noError(t, follower.SetFaults(fault.Rules{}))
+	awaitDisk(t, "status drops it", func() bool { return !stalled() })
+}
+
+func TestANodeThatStartsWithoutRoomWaitsForSome(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Faults: true})
+	node := cluster.Nodes[0]
+	node.Kill()
+	noError(t, node.SetFaults(fault.Rules{DiskFull: true}))
+	noError(t, node.Restart())
+	awaitDisk(t, "the node says that it waits", func() bool { return strings.Contains(node.LogTail(), "waits for room") })
+	noError(t, node.SetFaults(fault.Rules{}))
+	devclustertest.WaitReady(t, cluster)
+	noError(t, cluster.Crashes())
+}

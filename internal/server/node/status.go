@@ -1,0 +1,143 @@
+package node
+
+import (
+	"encoding/json"
+	"fmt"
+	"runtime/metrics"
+	"slices"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/threads"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+func wantsDocument(verb wire.Verb) bool {
+	return slices.Contains([]wire.Verb{wire.Describe, wire.Revise, wire.Inspect, wire.Examine, wire.Measure, wire.Weigh}, verb)
+}
+
+// describe answers the requests that are about the cluster, not its data. It calls awaitTurn
+// before it encodes a large document for this caller alone.
+func (n *node) describe(req *wire.Request, awaitTurn func()) *wire.Response {
+	out := &wire.Response{Call: req.Call, Verb: req.Verb}
+	var err error
+	switch req.Verb {
+	case wire.Locate:
+		out.Config = n.config(req.Shard)
+	case wire.Reach:
+		n.reach(req.Shard, out)
+	case wire.Time:
+		out.Clock, out.Wall = clock.Now(), n.toldTime()
+	case wire.Renew:
+		err = n.renew(req.Shard, req.Generation)
+	case wire.Describe:
+		out.Document, err = n.encodeLayout()
+	case wire.Revise:
+		awaitTurn()
+		err = n.revise(req.Version, out)
+	case wire.Weigh:
+		out.Document, err = n.observers.weight.get(func() ([]byte, error) { return json.Marshal(n.weigh()) })
+	case wire.Examine:
+		out.Document, err = json.Marshal(n.examine(req.Shard))
+	case wire.Measure:
+		pulse := n.pulse(req.Since)
+		awaitTurn()
+		out.Document, err = json.Marshal(pulse)
+	default:
+		out.Document, err = n.observers.inspection.get(func() ([]byte, error) { return json.Marshal(n.status()) })
+	}
+	if err != nil {
+		out.Refusal = *wire.Refuse(wire.Unavailable, "%v", err)
+	}
+	return out
+}
+
+// status describes the node. It has no copies until the node serves.
+func (n *node) status() wire.NodeStatus {
+	return n.observers.status.get(func() wire.NodeStatus { return n.statusAnd(func([]wire.CopyStatus) {}) })
+}
+
+// statusAnd also calls inStep, inside the step that describes the copies.
+func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
+	status := wire.NodeStatus{Node: n.ID, CPU: threads.CPU(), Memory: processMemory(), Store: n.storeStatus(), Disk: n.disk()}
+	n.engine.step(func(c *core.Core) {
+		status.Boot, status.Leaving, status.Counts, status.Copies = c.Self().Boot, c.Leaving(), c.Counts(), c.Copies()
+		status.Store.Floor, status.ClockSkew = c.Floor(), c.ClockSkew()
+		status.Store.Unreached, status.Store.Cut = n.store.Unreached()
+		status.Store.Refusal = n.store.Refusal()
+		status.Counts.Writes = n.reads.meter.Writes()
+		inStep(status.Copies)
+	})
+	if status.Rebuilding() || status.Boot != 0 && n.layout.Load().Basis != 0 {
+		status.Store.Boots = n.folder.Boots()
+	}
+	n.misfits.explain(status.Copies)
+	n.reads.explainLocks(status.Copies)
+	status.Expiring, status.Layout = n.credentials.Expiring(), n.layoutVersion()
+	status.Counts.Reads, status.Counts.RefusedReads = n.reads.served.Load(), n.reads.refused.Load()
+	status.Counts.TreeBytes += n.snapshotBytes.Load()
+	return status
+}
+
+// unready says why the node should get no traffic yet, or returns "".
+func (n *node) unready() string {
+	if !n.serving.Load() {
+		return "it is opening its folder, or waiting for the control store to place it; a new cluster needs `cascade control found`"
+	}
+	status := n.status()
+	if status.Leaving || status.Boot == 0 {
+		return "it is shutting down"
+	}
+	layout := n.layout.Load()
+	if layout.States[n.ID] != "" && layout.States[n.ID] != placement.Dead {
+		return placement.OutOfService + string(layout.States[n.ID])
+	} else if layout.GroupOf(n.ID) == placement.NoGroup {
+		return "it waits for the planner to give it a group"
+	} else if other := n.namesake(layout); other != "" {
+		return "the cluster looks for a node of this --id at " + other
+	}
+	if id, lacks := lacksCopy(layout, n.ID, status.Copies); lacks {
+		return fmt.Sprintf("shard %d has not been copied yet", id)
+	}
+	for _, c := range n.homely(slices.Clone(status.Copies)) {
+		switch {
+		case c.Serving && (c.Role != wire.Primary || c.Writable):
+		case c.Problem != "":
+			return fmt.Sprintf("shard %d: %s", c.Config.Shard, c.Problem)
+		default:
+			return fmt.Sprintf("shard %d has no recent proof of freshness", c.Config.Shard)
+		}
+	}
+	return ""
+}
+
+// lacksCopy finds a shard whose clients a layout sends to a node, and which is not among its copies.
+// The node has a new layout a little before it starts those.
+func lacksCopy(layout *placement.Layout, node shard.NodeID, copies []wire.CopyStatus) (shard.ID, bool) {
+	held, group := make(map[shard.ID]bool, len(copies)), layout.GroupOf(node)
+	for i := range copies {
+		held[copies[i].Config.Shard] = true
+	}
+	for id, home := range layout.Homes {
+		if home.Group == group && !held[shard.ID(id)] {
+			return shard.ID(id), true
+		}
+	}
+	return 0, false
+}
+
+// processMemory returns the resident size, or without /proc what Go has mapped.
+func processMemory() uint64 {
+	if self, err := procfs.Self(); err == nil {
+		if stat, err := self.Stat(); err == nil {
+			return uint64(stat.ResidentMemory())
+		}
+	}
+	sample := []metrics.Sample{{Name: "/memory/classes/total:bytes"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
+}

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
+)
+
+// firstVoteWait is how long after its start a node waits for other hosts' clocks.
+const firstVoteWait = 2 * walltime.AskEvery
+
+// timeOfDay is this machine's wall clock, and what the protocol has published of the vote on it (W3).
+type timeOfDay struct {
+	faults  *fault.Injector
+	reading atomic.Pointer[walltime.Reading]
+	waitEnd shard.Instant // Set before the first reading.
+}
+
+func (t *timeOfDay) own() shard.WallTime {
+	if t.faults == nil {
+		return clock.Wall()
+	}
+	return clock.Wall() + shard.WallTime(t.faults.Rules().WallOffset.Milliseconds())
+}
+
+// publish runs after each step.
+func (t *timeOfDay) publish(r walltime.Reading, now shard.Instant) {
+	last := t.reading.Load()
+	if last == nil {
+		t.waitEnd = now.Add(firstVoteWait)
+	}
+	if last == nil || *last != r {
+		t.reading.Store(new(r))
+	}
+}
+
+// span returns the time by which keys expire. Before the first vote that is this machine's own.
+func (t *timeOfDay) span() walltime.Span { return t.spanAt(clock.Now()) }
+
+func (t *timeOfDay) spanAt(now shard.Instant) walltime.Span {
+	reading := t.reading.Load()
+	if reading == nil {
+		return walltime.Exactly(t.own())
+	}
+	return reading.At(now, t.own())
+}
+
+// agreed is span, after a short wait for other hosts' clocks if the node has just started.
+func (t *timeOfDay) agreed() walltime.Span {
+	for !t.reading.Load().Agreed && clock.Now() < t.waitEnd {
+		time.Sleep(syncset.Tick)
+	}
+	return t.span()
+}
+
+// toldTime is the time of day that clients get with each reading of the node's clock (W2).
+func (n *node) toldTime() shard.WallTime {
+	now := n.engine.time.span().Latest
+	if router := n.forwarder.router.Load(); router != nil {
+		return router.TimeOfDay(now)
+	}
+	return now
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// unfed reports that the copy has served, and has now had no proof for too long to serve
+// any read. Waiting would hardly help, and costs more than a read does.
+func (g *gate) unfed(now shard.Instant) bool {
+	proven := shard.Instant(g.proven.Load())
+	return proven != 0 && now.Sub(proven) > shard.MaxAge
+}
+
+const (
+	// recoverFor bounds how long a node that has started puts its peers before its clients.
+	recoverFor = 30 * time.Second
+	// A copy whose proof is older than laggingProof shows that the protocol is short of time.
+	laggingProof = time.Second
+	// A node whose step is longPause late was stopped or swamped. For resumeFor, its peers come first.
+	// The clients that dialled it meanwhile have mostly found other ways, and then hang up.
+	longPause = time.Second
+	resumeFor = 2 * time.Second
+)
+
+// overdue reports that the timer should have run a step long ago.
+func (e *engine) overdue(now shard.Instant) bool {
+	due := shard.Instant(e.timerFrom.Load())
+	return due != 0 && now.Sub(due) > longPause
+}
+
+// noteResuming begins a step.
+func (e *engine) noteResuming(now shard.Instant) {
+	if e.overdue(now) {
+		e.resumedAt.Store(int64(now))
+	}
+}
+
+// resuming reports that a long pause has just ended.
+func (e *engine) resuming(now shard.Instant) bool {
+	resumedAt := shard.Instant(e.resumedAt.Load())
+	return e.overdue(now) || resumedAt != 0 && now.Sub(resumedAt) < resumeFor
+}
+
+// recovering reports that the node is resuming, or has started lately and most of its copies lack a recent proof.
+func (n *node) recovering() bool {
+	now, layout := clock.Now(), n.layout.Load()
+	if n.engine.resuming(now) {
+		return true
+	}
+	if now.Sub(n.servingSince) > recoverFor || layout.Newcomers[n.ID] {
+		return false
+	}
+	own, copies, lagging := layout.GroupOf(n.ID), 0, 0
+	for id, home := range layout.Homes {
+		if home.Group != own {
+			continue
+		}
+		if copies++; now.Sub(n.reads.gates[id].date().At) > laggingProof {
+			lagging++
+		}
+	}
+	return 2*lagging > copies
+}

@@ -1,0 +1,165 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/cluster/control"
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// heldLife is how long a node reports a swap that it held back. The core repeats it sooner.
+const heldLife = 2 * time.Second
+
+var errNotIntact = errors.New("the folder may have lost what this node would vouch for")
+
+// vouching is a node's part in rule S10: a store that has restarted may have gone
+// back, and takes a shard's swap only once enough of its nodes have found that it did not.
+type vouching struct {
+	mu       sync.Mutex
+	restart  control.Restart // It changes only within a step.
+	heardAt  time.Time
+	vouchers []shard.NodeID // For that restart, as last read.
+	waived   []shard.ID     // By an operator, likewise.
+	heldAt   time.Time      // When a swap was last held back after the grace.
+}
+
+func (v *vouching) last() control.Restart {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.restart
+}
+
+// holding reports that a swap waits for nodes that may not come.
+func (v *vouching) holding() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return time.Since(v.heldAt) < heldLife
+}
+
+func (v *vouching) hear(c *core.Core, restart control.Restart) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if restart != v.restart {
+		v.restart, v.heardAt, v.vouchers, v.waived = restart, time.Now(), nil, nil
+		c.StoreRestarted(shard.Restart(restart))
+	}
+}
+
+// vouchForStore compares the store with what the node has seen, after each restart.
+func (n *node) vouchForStore(ctx context.Context) {
+	vouched := control.NoRestart
+	n.store.WatchRestarts(ctx, func(restart control.Restart) error {
+		n.engine.step(func(c *core.Core) { n.vouching.hear(c, restart) })
+		if !restart.InQuestion() || restart == vouched {
+			return nil
+		}
+		var held []shard.Config
+		for _, id := range n.layout.Load().ShardsOf(n.ID) {
+			held = append(held, shard.Config{Shard: id})
+		}
+		intact := n.reliable()
+		stored, err := n.checked(n.readConfigs)(ctx, held)
+		if err != nil {
+			return err
+		}
+		if err := n.checkLastRun(ctx); err != nil {
+			return err
+		}
+		if !intact || !n.reliable() {
+			return errNotIntact
+		}
+		if err := n.store.Vouch(ctx, restart, n.ID); err != nil {
+			return err
+		}
+		vouched = restart
+		// This spares the next failover a trip to the store.
+		n.tasks.Go(func() { _ = clock.Sleep(ctx, control.VouchGrace) == nil && n.readVouchers(ctx, restart, stored) == nil })
+		return nil
+	})
+}
+
+// readVouchers finds out which members of these configs have vouched.
+func (n *node) readVouchers(ctx context.Context, restart control.Restart, configs []shard.Config) error {
+	var nodes []shard.NodeID
+	for _, config := range configs {
+		nodes = append(nodes, shard.Nodes(config.Members)...)
+	}
+	slices.Sort(nodes)
+	found, err := n.store.Vouchers(ctx, restart, slices.Compact(nodes))
+	v := &n.vouching
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if restart == v.restart {
+		v.vouchers = slices.Compact(slices.Sorted(slices.Values(append(found, v.vouchers...))))
+	}
+	return err
+}
+
+// readWaivers finds out for which shards an operator has accepted a loss. It spares an ordinary failover the call.
+func (n *node) readWaivers(ctx context.Context, restart control.Restart) error {
+	v := &n.vouching
+	if !v.holding() {
+		return nil
+	}
+	waived, err := n.store.Waived(ctx, restart)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if restart == v.restart && err == nil {
+		v.waived = waived
+	}
+	return err
+}
+
+// swapConfigs sends the swaps that S10 allows. The core repeats the others.
+func (n *node) swapConfigs(ctx context.Context, batch []shard.Config) ([]shard.Config, error) {
+	restart, allowed, unvouched := n.sift(batch)
+	if len(unvouched) > 0 {
+		if err := errors.Join(n.readVouchers(ctx, restart, unvouched), n.readWaivers(ctx, restart)); err != nil {
+			return nil, err
+		}
+		restart, allowed, unvouched = n.sift(batch)
+	}
+	var held error
+	if v := &n.vouching; len(unvouched) > 0 {
+		v.mu.Lock()
+		if time.Since(v.heardAt) > control.VouchGrace {
+			v.heldAt, held = time.Now(), control.ErrUnvouched
+		}
+		v.mu.Unlock()
+	}
+	from := make([]shard.Config, len(allowed))
+	for i, swap := range allowed {
+		from[i] = swap.From
+	}
+	stored, err := n.checked(func(ctx context.Context, _ []shard.Config) ([]shard.Config, error) {
+		return n.store.SwapConfigs(ctx, restart, allowed)
+	})(ctx, from)
+	return stored, errors.Join(err, held)
+}
+
+// sift returns the swaps that may go ahead for as long as restart is the last, and the
+// configs that the others are from.
+func (n *node) sift(batch []shard.Config) (restart control.Restart, allowed []control.Swap, unvouched []shard.Config) {
+	n.engine.step(func(c *core.Core) {
+		v := &n.vouching
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		restart = v.restart
+		for _, next := range batch {
+			switch from := c.Config(next.Shard); {
+			case from.Epoch+1 != next.Epoch: // It has been overtaken.
+			case !restart.InQuestion() || slices.Contains(v.waived, next.Shard) || c.Vouched(next.Shard, v.vouchers):
+				allowed = append(allowed, control.Swap{From: from, Next: next, Witnesses: c.NextWitnesses(next.Shard)})
+			default:
+				unvouched = append(unvouched, from)
+			}
+		}
+	})
+	return restart, allowed, unvouched
+}

@@ -1,0 +1,149 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cascade-kv/cascade/internal/cluster/control"
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/folder"
+)
+
+// latest holds the last value of each shard until a worker takes them all.
+type latest[V any] struct {
+	wake    chan struct{}
+	mu      sync.Mutex
+	pending map[shard.ID]V
+}
+
+func newLatest[V any]() *latest[V] {
+	return &latest[V]{wake: make(chan struct{}, 1), pending: make(map[shard.ID]V)}
+}
+
+func (l *latest[V]) put(id shard.ID, value V) {
+	l.mu.Lock()
+	l.pending[id] = value
+	l.mu.Unlock()
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// serve passes on batches until ctx ends. It waits for the step in progress, so that all
+// of that step's values go together.
+func (l *latest[V]) serve(ctx context.Context, e *engine, handle func(map[shard.ID]V)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.wake:
+		}
+		var batch map[shard.ID]V
+		e.step(func(*core.Core) {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			batch, l.pending = l.pending, make(map[shard.ID]V)
+		})
+		if len(batch) > 0 {
+			handle(batch)
+		}
+	}
+}
+
+// witness implements replica.Witness.
+type witness struct {
+	node       *node
+	saved      folder.Intents // Replaced only within a step.
+	intents    *latest[shard.Intent]
+	watermarks *latest[control.Watermark]
+	lists      *latest[shard.Epoch]
+}
+
+func newWitness(n *node) *witness {
+	return &witness{
+		node: n, saved: n.standing.intents,
+		intents: newLatest[shard.Intent](), watermarks: newLatest[control.Watermark](), lists: newLatest[shard.Epoch](),
+	}
+}
+
+func (w *witness) Intent(id shard.ID) shard.Intent { return w.saved[id] }
+
+func (w *witness) SaveIntent(id shard.ID, intent shard.Intent) { w.intents.put(id, intent) }
+
+func (w *witness) Intact() bool { return w.node.reliable() }
+
+func (w *witness) LastStop(id shard.ID) shard.Stop { return w.node.standing.stops[id] }
+
+func (w *witness) Watermark(id shard.ID, committed shard.Point) {
+	w.watermarks.put(id, control.Watermark{Shard: id, Point: committed})
+}
+
+func (w *witness) ReadWitnesses(id shard.ID, epoch shard.Epoch) { w.lists.put(id, epoch) }
+
+func (w *witness) start(ctx context.Context) {
+	n := w.node
+	n.tasks.Go(func() { w.intents.serve(ctx, &n.engine, w.save) })
+	n.tasks.Go(func() {
+		w.watermarks.serve(ctx, &n.engine, func(batch map[shard.ID]control.Watermark) { w.raise(ctx, batch) })
+	})
+	n.tasks.Go(func() {
+		w.lists.serve(ctx, &n.engine, func(batch map[shard.ID]shard.Epoch) { w.readLists(ctx, batch) })
+	})
+}
+
+func (w *witness) save(batch map[shard.ID]shard.Intent) {
+	n, all := w.node, maps.Clone(w.saved)
+	for id, intent := range batch {
+		all[id] = all[id].With(intent)
+	}
+	n.Threads.Waiting(true)
+	err := n.folder.SaveIntents(all)
+	if n.Threads.Waiting(false); err != nil {
+		n.fail(err)
+		return
+	}
+	n.engine.step(func(c *core.Core) {
+		w.saved = all
+		for id := range batch {
+			c.IntentSaved(id)
+		}
+	})
+}
+
+// stopInOrder ends the protocol, and then records that this run acknowledges nothing more (S9).
+func (n *node) stopInOrder() {
+	c := n.engine.stop()
+	if c == nil {
+		return
+	}
+	if stops := c.Stops(); len(stops) > 0 {
+		if err := n.folder.SaveStops(stops); err != nil {
+			n.Logger.Warn("cannot record the stop, so the next start will need a second member to recover a shard", "error", err)
+		}
+	}
+}
+
+// raise drops what fails, since the core asks again.
+func (w *witness) raise(ctx context.Context, batch map[shard.ID]control.Watermark) {
+	held, _ := w.node.store.RaiseWatermarks(ctx, slices.Collect(maps.Values(batch)))
+	w.node.engine.step(func(c *core.Core) {
+		for _, mark := range held {
+			c.WatermarkIs(mark.Shard, mark.Point)
+		}
+	})
+}
+
+// readLists drops what fails, too.
+func (w *witness) readLists(ctx context.Context, asked map[shard.ID]shard.Epoch) {
+	ids := slices.Collect(maps.Keys(asked))
+	lists, _ := w.node.store.ReadWitnesses(ctx, ids)
+	w.node.engine.step(func(c *core.Core) {
+		for i, list := range lists {
+			c.WitnessesAre(ids[i], asked[ids[i]], list)
+		}
+	})
+}

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+func onePut() *wire.Request {
+	return &wire.Request{Call: 1, Verb: wire.Change, Write: shard.Write{Ops: []shard.Op{{Kind: shard.OpPut, Key: []byte("k")}}}}
+}
+
+func TestFramesOfWritesThatAreAtHandShareABatch(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	n := new(node)
+	n.reads.gates, n.forwarder.configs = make([]gate, 1), make([]atomic.Pointer[shard.Config], 1)
+	c := &client{node: n, conn: link.NewConn(near), access: auth.ReadWrite, desk: new(desk)}
+	request := onePut().Append(nil)
+	var frames []byte
+	for range maxBatch + 1 {
+		frames = append(append(frames, 0, 0, 0, byte(len(request))), request...)
+	}
+	go func() { _, _ = far.Write(frames) }()
+	frame, err := c.conn.ReadFrame()
+	if err == nil {
+		frame, err = c.decode(frame)
+	}
+	if err != nil || len(c.batch) != maxBatch || len(frame) != len(request) {
+		t.Fatalf("took %d writes and left %d bytes: %v", len(c.batch), len(frame), err)
+	}
+}
+
+func TestACrowdsWritesTakeFewSteps(t *testing.T) {
+	const crowd = 3 * maxSharedStep
+	var line writeLine
+	var clients []*client
+	for i := range crowd {
+		c := &client{desk: &desk{writes: []write{{req: onePut()}}}, leads: make(chan bool, 1)}
+		if clients = append(clients, c); line.join(c) != (i == 0) {
+			t.Fatalf("client %d is wrong about being first", i)
+		}
+	}
+	for range crowd / maxSharedStep {
+		line.leave(len(line.front()))
+	}
+	for i := 1; i < crowd; i++ {
+		if len(clients[i].leads) == 0 || <-clients[i].leads != (i%maxSharedStep == 0) {
+			t.Fatalf("client %d was left waiting, or is wrong about leading", i)
+		}
+	}
+}
+
+func TestANodeThatWasStoppedPutsItsPeersFirstForAMoment(t *testing.T) {
+	var e engine
+	due := shard.Instant(time.Hour)
+	e.timerFrom.Store(int64(due))
+	resumed := due.Add(2 * longPause)
+	if e.resuming(due.Add(longPause/2)) || !e.resuming(resumed) {
+		t.Fatal("before its first step, a node must know a long pause from a short one")
+	}
+	e.noteResuming(resumed)
+	e.timerFrom.Store(int64(resumed.Add(resumeFor)))
+	if !e.resuming(resumed.Add(resumeFor/2)) || e.resuming(resumed.Add(resumeFor)) {
+		t.Fatalf("it must hold its clients back for %v, and no longer", resumeFor)
+	}
+}

@@ -1,0 +1,193 @@
+package node
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/cascade-kv/cascade/internal/cluster/meter"
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A step must not wait for the device, so the rows that a write will look up are fetched
+// before it. A write whose rows are cold is parked meanwhile, with all of its connection's
+// later writes to that shard behind it.
+
+const (
+	// While the node's parked writes take more than maxParkedBytes, a connection that has some is not read.
+	maxParkedBytes = 16 << 20
+	// A parked write takes about opBytes for each op and once more, beside its encoding.
+	opBytes = 512
+)
+
+// write is a request on its way to a step.
+type write struct {
+	req     *wire.Request
+	arrival shard.Instant
+	hold    *state.Hold // Nil if its rows were in memory.
+
+	// Of a parked write.
+	fetched bool
+	bytes   int64
+}
+
+// parking is one connection's parked writes. They leave it inside the step that takes
+// them, so a later write cannot overtake them.
+type parking struct {
+	open sync.WaitGroup // One for each.
+
+	mu       sync.Mutex
+	lines    map[shard.ID][]*write
+	moved    []shard.ID // Lines whose first write may be fetched.
+	stepping bool       // A goroutine sees to those.
+}
+
+func (p *parking) has(id shard.ID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.lines[id]) > 0
+}
+
+// submit hands the batch's writes to the protocol in one step, so that they share frames and
+// an fsync.
+func (c *client) submit(arrival shard.Instant) {
+	var late []write
+	for i := range c.batch {
+		req := &c.batch[i]
+		if req.Verb != wire.Change || req.Forward != 0 {
+			continue
+		}
+		w := write{req: req, arrival: arrival, hold: c.holdRows(req)}
+		w.fetched = w.hold == nil || w.hold.FetchCached()
+		if !w.fetched || c.parking.has(req.Shard) || slices.ContainsFunc(late, func(l write) bool { return l.req.Shard == req.Shard }) {
+			late = append(late, w)
+		} else {
+			c.writes = append(c.writes, w)
+		}
+	}
+	if len(c.writes) > 0 {
+		c.node.writeLine.pass(c)
+		for i := range c.writes {
+			c.writes[i].hold.Release()
+		}
+		c.writes = slices.Delete(c.writes, 0, len(c.writes))
+	}
+	for _, w := range late {
+		c.park(w)
+	}
+	if late != nil && c.node.engine.parkedBytes.Load() > maxParkedBytes {
+		c.turn.End()
+		c.parking.open.Wait()
+	}
+}
+
+// holdRows returns a hold on the rows that a write needs and memory lacks, or nil if there are none.
+func (c *client) holdRows(req *wire.Request) *state.Hold {
+	var missing [][]byte
+	for i := range req.Write.Ops {
+		if op := &req.Write.Ops[i]; mutate.LooksUp(op) && !c.node.state.InMemory(req.Shard, op.Key, &c.arena) {
+			missing = append(missing, op.Key)
+		}
+	}
+	if missing == nil || c.node.config(req.Shard).Primary().Node != c.node.ID {
+		return nil
+	}
+	return c.node.state.Hold(req.Shard, missing)
+}
+
+// park copies a write out of its frame, and puts it at the end of its shard's line.
+func (c *client) park(w write) {
+	p, encoded := &c.parking, w.req.Append(nil)
+	w.req = new(wire.Request)
+	_, _ = w.req.Decode(encoded)
+	w.bytes = int64(len(encoded) + opBytes*(len(w.req.Write.Ops)+1))
+	c.node.engine.parkedBytes.Add(w.bytes)
+	p.open.Add(1)
+	p.mu.Lock()
+	if p.lines == nil {
+		p.lines = make(map[shard.ID][]*write)
+	}
+	p.lines[w.req.Shard] = append(p.lines[w.req.Shard], &w)
+	p.mu.Unlock()
+	if w.fetched {
+		c.unpark(&w) // The line may have emptied meanwhile.
+	} else {
+		w.hold.FetchRest(func() { c.unpark(&w) })
+	}
+}
+
+// unpark notes that a parked write's rows are in memory, and sees that it gets its step.
+func (c *client) unpark(w *write) {
+	p, id := &c.parking, w.req.Shard
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if w.fetched = true; len(p.lines[id]) == 0 || p.lines[id][0] != w {
+		return
+	}
+	if p.moved = append(p.moved, id); !p.stepping {
+		p.stepping = true
+		go c.startParked()
+	}
+}
+
+// startParked takes steps until no line's first write is fetched.
+func (c *client) startParked() {
+	var ready []write
+	for more := true; more; ready = ready[:0] {
+		running := c.node.engine.step(func(core *core.Core) {
+			ready, more = c.parking.take(ready)
+			c.write(core, ready)
+		})
+		if !running {
+			ready, more = c.parking.take(ready)
+		}
+		for i := range ready {
+			ready[i].hold.Release()
+			c.node.engine.parkedBytes.Add(-ready[i].bytes)
+			c.parking.open.Done()
+		}
+	}
+}
+
+// take removes a batch of the writes that wait for nothing. If it reports more, it must be called again.
+func (p *parking) take(ready []write) (_ []write, more bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for ops := 0; len(p.moved) > 0 && ops < maxBatch; {
+		id := p.moved[0]
+		if line := p.lines[id]; len(line) > 0 && line[0].fetched {
+			ready, ops = append(ready, *line[0]), ops+len(line[0].req.Write.Ops)
+			line[0], p.lines[id] = nil, line[1:]
+		} else {
+			p.moved = p.moved[1:]
+		}
+	}
+	p.stepping = len(p.moved) > 0
+	return ready, p.stepping
+}
+
+// write runs inside a step.
+func (c *client) write(core *core.Core, writes []write) {
+	traffic := c.node.reads.meter
+	now := clock.Now() // The node may have been paused since the arrival.
+	for i := range writes {
+		req, arrival := writes[i].req, writes[i].arrival
+		call, id, keys := req.Call, req.Shard, meter.KeysOf(&req.Write)
+		if late := overdue(req, now); late != nil {
+			c.answer(call, syncset.Result{Refusal: late, Config: core.Config(id)})
+			continue
+		}
+		req.Write.StartBy = req.Deadline
+		traffic.Writing(req, arrival)
+		core.Write(id, &req.Write, func(r syncset.Result) {
+			if c.answer(call, r); r.Refusal == nil {
+				traffic.Wrote(id, keys, arrival)
+			}
+		})
+	}
+}

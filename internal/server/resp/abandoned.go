@@ -1,0 +1,181 @@
+package resp
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A client that gets no answer hangs up, sends its write elsewhere and goes on. The first copy
+// may still be in this node's socket, or in the network, and must not run over the later ones.
+// A Redis command has no deadline, so the node goes by what its kernel knows of the client.
+// But a client may also close its sending half right after its commands and still mean them, as
+// nc and ioredis do. So a hang-up counts only if the node or the connection has stood still,
+// or if the client has timed out, for which see timeouts.go.
+
+const (
+	// longGap is less than any stock client's timeout. So the connection has stood still for that
+	// long before any write that was given up, whether the node or the network was the cause.
+	longGap = 2500 * time.Millisecond
+	// A hang-up that the network held comes a trip behind the command.
+	minHangUpWait, maxHangUpWait = 2 * time.Millisecond, 500 * time.Millisecond
+	// A kernel that holds input back sends at least this much of it in a trip.
+	segmentBytes = 512
+	// It also speeds up with each trip, while a client that is still writing keeps its own pace.
+	// So reading ahead goes on only while what it has brought doubles this often, or with each wait.
+	doublingTime = 40 * time.Millisecond
+)
+
+// reach is how far a connection reads ahead, for a hang-up that lies behind more input.
+type reach struct {
+	bytes int
+	time  time.Duration
+	quiet time.Duration // The least wait for more. The rest of a node's machine may be waking too.
+}
+
+var (
+	afterPause = reach{bytes: maxBacklogBytes, time: longGap, quiet: 20 * time.Millisecond}
+	// Healthy connections have gaps too, so this covers only what a client's kernel holds.
+	afterGap = reach{bytes: 8 << 20, time: maxDrainWait}
+)
+
+var (
+	errHungUp = wire.Refuse(wire.Unavailable, "not attempted, because the client has closed its connection, and may have sent this write elsewhere")
+	errPaused = wire.Refuse(wire.Unavailable, "not attempted, because this node was paused, and the client may have sent this write elsewhere")
+)
+
+// presence is what a connection knows of whether its client still waits.
+type presence struct {
+	socket net.Conn
+	pauses *pauses
+	patience
+
+	movedAt  shard.Instant // When it last took input, started commands or sent replies.
+	gap      bool          // It has stood still since the last write.
+	answered bool          // It has had a reply.
+
+	checkedTo shard.Instant // Every pause up to this has been allowed for.
+	late      bool          // It waited for longGap to be accepted, which counts as a pause.
+	held      offset        // The commands before this may have lain through a pause.
+	sighted   bool          // Another host has answered since it hung up.
+	bursting  bool          // Its last writes came in a full buffer.
+	left      bool          // It has given up, so no more writes run.
+	refused   bool          // It has had an error since, so no later command is left for it to resend.
+
+	handedBack map[shard.ID]bool // The shards for which it has got MOVED since.
+}
+
+func newPresence(socket net.Conn, p *pauses) presence {
+	now, queued := clock.Now(), link.CallerOf(socket).Unanswered
+	return presence{socket: socket, pauses: p, patience: patience{batchAt: now}, movedAt: now, checkedTo: now.Add(-queued), late: queued > longGap}
+}
+
+func (p *presence) look() {
+	now := clock.Now()
+	p.movedAt, p.gap = now, p.gap || now.Sub(p.movedAt) > longGap
+}
+
+// excuse follows a wait for the client to take its replies. If no hang-up has come or can be
+// hidden behind input, then a later one is no older than it looks.
+func (p *presence) excuse() {
+	now := clock.Now()
+	switch waited := now.Sub(p.movedAt); {
+	case waited <= recentLook && p.excused == 0:
+	case link.Prompt(p.socket) == 0 && !link.CallerOf(p.socket).Gone:
+		p.excused, p.excusedInBatch = 0, 0
+	case waited > recentLook:
+		p.excused, p.excusedInBatch = p.excused+waited, p.excusedInBatch+waited
+	}
+	p.movedAt = now
+}
+
+// interrupted reports that the node was paused after fenceAbandoned, and that the client has
+// hung up, or may have behind unread input. A mere suspicion refuses no client that is still there.
+// Lanes may ask side by side.
+func (p *presence) interrupted() bool {
+	certain, possible := p.pauses.latest()
+	return certain > p.checkedTo && link.Prompt(p.socket) > 0 || possible > p.checkedTo && link.CallerOf(p.socket).Gone
+}
+
+// fenceAbandoned comes before a window's writes start. It takes the offset of its first command,
+// and whether the window holds a reply that the client must get.
+func (c *conn) fenceAbandoned(first offset, owes bool) {
+	p := &c.presence
+	switch p.left = p.left || c.gaveUp(first); {
+	case p.left && c.resends() && !owes:
+		c.fallSilent() // If it still listens, it sends again what gets no reply, and its caller sees no error.
+	case p.left:
+		c.fenceAll(fence{refusal: errHungUp, end: endless})
+	}
+}
+
+func (c *conn) gaveUp(first offset) bool {
+	p := &c.presence
+	caller, quit := p.ask()
+	gone := caller.Gone
+	switch {
+	case quit || gone && first < p.held:
+		return true
+	case gone && !p.sighted:
+		if p.sighted = c.learnOfHiddenPause(c.server.opts.Timeout); !p.sighted {
+			return true
+		}
+	case c.stream.filled && !p.bursting: // The hang-up may lie behind the rest.
+		c.learnOfHiddenPause(maxHangUpWait)
+	}
+	p.bursting = c.stream.filled
+	_, wokeAt := p.pauses.latest()
+	paused, gap := p.late || wokeAt > p.checkedTo, p.gap
+	p.late, p.gap, p.checkedTo = false, false, max(p.checkedTo, wokeAt)
+	switch {
+	case paused:
+		gone, p.held = c.awaitHangUp(afterPause), c.stream.received
+		return gone
+	case gap && p.answered:
+		return c.awaitHangUp(afterGap)
+	case gap: // Stock clients begin with a handshake, so this is a script that was slow to start.
+		return c.awaitHangUp(reach{})
+	}
+	return false
+}
+
+// learnOfHiddenPause waits for another host's answer, and reports whether one came.
+// Nothing else shows a pause that stopped the node's clock (F5).
+func (c *conn) learnOfHiddenPause(patience time.Duration) bool {
+	check := c.server.opts.CheckClock
+	if check == nil {
+		return true
+	}
+	c.pause()
+	ctx, cancel := context.WithTimeout(c.server.ctx, patience)
+	defer cancel()
+	return check(ctx)
+}
+
+func hangUpWait(caller link.Caller, least time.Duration) time.Duration {
+	return min(max(2*caller.Trip, minHangUpWait, least), maxHangUpWait)
+}
+
+// awaitHangUp reports whether a hang-up has come, or follows the input that was held up.
+func (c *conn) awaitHangUp(r reach) bool {
+	s, began := &c.stream, clock.Now()
+	caller := link.CallerOf(s.socket)
+	wait := hangUpWait(caller, r.quiet)
+	start, waited := s.cursor(), time.Duration(0)
+	for more := caller.Trip > 0; more && !caller.Gone; caller = link.CallerOf(s.socket) {
+		c.pause()
+		link.Prompt(s.socket)
+		before := s.received
+		roomy := s.gather(wait, r.bytes)
+		waited += wait
+		come := s.received + offset(link.Prompt(s.socket))
+		held := come-before >= segmentBytes && (come-start)>>(waited/max(wait, doublingTime)) >= segmentBytes/2
+		more = roomy && held && clock.Now().Sub(began) < r.time
+	}
+	return caller.Gone
+}

@@ -1,0 +1,137 @@
+package resp
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	loginTime      = 30 * time.Second // So that strangers cannot hold every connection.
+	reviewInterval = 100 * time.Millisecond
+	// graceTime is how long a pipeline with writes may go on after its token was last found
+	// good. With the second in which a node rereads its tokens, it stays below two.
+	graceTime = 750 * time.Millisecond
+	// maxStrangerBytes of an unfinished command are kept for a client without a token.
+	// With whole commands, strangers could fill the node's memory.
+	maxStrangerBytes = 16 << 10
+)
+
+// login is what a connection may do.
+type login struct {
+	authorize func(token string) auth.Access // See Options.
+	access    auth.Access
+	token     string
+	reviewed  shard.Instant
+	patience  *time.Timer // Closes the connection, while it has no good token.
+
+	// A stock client takes NOAUTH for a broken connection, and sends its whole pipeline again. So if
+	// a token is withdrawn while writing is set, the commands that lapse covers may end within
+	// graceTime, and otherwise get NOPERM.
+	writing bool // It has sent a write since it was last silent.
+	lapse   fence
+}
+
+var (
+	errBadToken = wire.Refuse(wire.NoAuth, "the token is not valid")
+	errLapsed   = wire.Refuse(wire.NoPerm, "the token was withdrawn before this command's turn")
+)
+
+// denial returns why the present command is not allowed.
+func (c *conn) denial(command string) *wire.Refusal {
+	if c.login.access == auth.None && c.login.lapse.covers(c.commandAt) {
+		return errLapsed
+	}
+	return errAccess(c.login.access, command)
+}
+
+func errAccess(access auth.Access, command string) *wire.Refusal {
+	if access == auth.None {
+		return wire.Refuse(wire.NoAuth, "Authentication required.")
+	}
+	return wire.Refuse(wire.NoPerm, "this token is read-only, and cannot run '%s'", command)
+}
+
+// present returns what the token allows at this moment. Lanes may call it together.
+func (l *login) present() auth.Access {
+	if l.token == "" {
+		return l.access
+	}
+	if access := l.authorize(l.token); access != auth.None || !l.inGrace() {
+		return access
+	}
+	return l.access
+}
+
+func (l *login) inGrace() bool { return l.writing && clock.Now().Sub(l.reviewed) < graceTime }
+
+// stopWaiting follows a good token, or the end of the connection.
+func (c *conn) stopWaiting() {
+	if l := &c.login; l.patience != nil {
+		l.patience.Stop()
+		l.patience = nil
+		c.server.strangers.Leave(c.stream.socket, l.access != auth.None)
+	}
+}
+
+func (c *conn) logOut() {
+	l := &c.login
+	if l.access, l.token = auth.None, ""; l.authorize == nil {
+		l.access = auth.Admin
+	} else if l.patience == nil {
+		l.patience = time.AfterFunc(loginTime, func() { _ = c.stream.socket.Close() })
+		c.server.strangers.Enter(c.server.ctx, c.stream.socket)
+	}
+}
+
+// logIn reports whether the token is good. An open server takes any, so that a
+// program runs unchanged against a development cluster.
+func (c *conn) logIn(token string) bool {
+	l := &c.login
+	if l.authorize == nil {
+		return true
+	}
+	access := l.authorize(token)
+	if access != auth.None {
+		l.access, l.token, l.reviewed, l.lapse = access, token, clock.Now(), fence{}
+		c.stopWaiting()
+	}
+	return access != auth.None
+}
+
+// reviewLogin comes before each command, since those before it may have taken any time.
+func (c *conn) reviewLogin() {
+	l := &c.login
+	if l.token == "" || clock.Now().Sub(l.reviewed) < reviewInterval || c.logIn(l.token) {
+		return
+	}
+	if l.writing && l.lapse.end == 0 {
+		l.lapse, c.troubles.unsealed = fence{end: endless}, true
+	}
+	if !l.inGrace() || !l.lapse.covers(c.commandAt) {
+		c.logOut()
+	}
+}
+
+// limitStranger ends a connection that has no token and is within a long command.
+func (c *conn) limitStranger() {
+	if c.login.access == auth.None && len(c.stream.unread()) >= maxStrangerBytes && !c.done && !c.login.lapse.covers(c.commandAt) {
+		c.fail(errAccess(auth.None, ""))
+		c.done = true
+	}
+}
+
+// auth is AUTH [user] token. The user's name means nothing.
+func (c *conn) auth(a args) {
+	switch {
+	case len(a) > 3:
+		c.out.refusal(errSyntax)
+	case c.logIn(string(a[len(a)-1])):
+		c.out.ok()
+	default:
+		c.out.refusal(errBadToken)
+	}
+}

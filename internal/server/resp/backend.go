@@ -1,0 +1,189 @@
+package resp
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
+	"github.com/cascade-kv/cascade/internal/server/slots"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// shunTime is how long reads do not wait for a copy that was found stale.
+const shunTime = time.Second
+
+// shunning has the Instants until which a copy is not waited for. One that gets no new
+// proof at once may still be young enough for the quick reads.
+type shunning struct{ quick, linearizable atomic.Int64 }
+
+// backend is the read path and the write path, as all connections share them.
+type backend struct {
+	shards    int
+	timeout   time.Duration
+	local     Local
+	router    Router
+	now       func() walltime.Span
+	borrowed  borrowedTime
+	session   *route.Session // Holds only positions that a node has answered with.
+	shunned   []shunning     // By shard.
+	deletions []deletions    // By shard.
+	turns     turns
+	claims    precedence
+	nonce     shard.RequestID
+	lastIDs   []atomic.Uint64 // By shard.
+	pools     []pool          // By shard.
+	writers   atomic.Int32    // Lanes with plain writes under way.
+	crowded   atomic.Int32    // Connections that wait for room.
+	// stopping says that a write which began now could not be answered before the node stops.
+	stopping atomic.Bool
+}
+
+func newBackend(opts Options) *backend {
+	b := &backend{
+		lastIDs:   make([]atomic.Uint64, opts.Shards),
+		shards:    opts.Shards,
+		timeout:   opts.Timeout,
+		local:     opts.Local,
+		router:    opts.Router,
+		now:       opts.TimeOfDay,
+		session:   route.NewSession(opts.Cluster, opts.Shards),
+		shunned:   make([]shunning, opts.Shards),
+		deletions: make([]deletions, opts.Shards),
+		pools:     make([]pool, opts.Shards),
+		turns:     turns{lines: map[string]*line{}},
+		claims:    precedence{ends: map[string]<-chan struct{}{}},
+	}
+	if b.now == nil {
+		b.now = func() walltime.Span { return walltime.Exactly(clock.Wall()) }
+	}
+	for i := range b.pools {
+		b.pools[i].places = make(chan struct{}, poolPlaces)
+	}
+	_, _ = rand.Read(b.nonce[:]) // Never fails.
+	return b
+}
+
+// newID returns a request id for a shard. The ids count upward, since a primary
+// remembers those in a tenth of the memory that random ones take.
+func (b *backend) newID(home shard.ID) shard.RequestID {
+	const serialBits = 48
+	id, serial := b.nonce, uint64(home)<<serialBits+b.lastIDs[home].Add(1)
+	binary.LittleEndian.PutUint64(id[:], binary.LittleEndian.Uint64(id[:])+serial)
+	return id
+}
+
+// view is what a connection adds to the read rule.
+type view struct {
+	arrival  shard.Instant
+	maxAge   time.Duration // The most that any read may have.
+	readOnly bool          // Plain reads may be that old too.
+	// resumed holds the connection's CS.RESUME tokens, or is nil. A token is only
+	// a client's word, so it never reaches the shared session.
+	resumed *route.Session
+	// owners is nil unless it is a cluster client's. Such a client also reads from nodes
+	// whose positions this one cannot know. So its reads have age 0, or name a position.
+	owners *slots.Map
+}
+
+// setReadOnly chooses how plain reads are made.
+func (v *view) setReadOnly(readOnly bool) { v.readOnly = readOnly && v.owners == nil }
+
+func (b *backend) raise(req *wire.Request, v *view) {
+	if req.After = max(req.After, b.session.After(req.Shard)); v.resumed != nil {
+		req.After = max(req.After, v.resumed.After(req.Shard))
+		req.MaxAge = v.resumed.Cap(req.MaxAge, v.arrival)
+	}
+}
+
+func (b *backend) tryRead(req *wire.Request, v *view, out *wire.Response, scratch *state.Arena) bool {
+	b.raise(req, v)
+	if req.Sent = wire.Untold; !b.local.TryRead(req, v.arrival, out, scratch) || out.Code != wire.OK {
+		return false
+	}
+	b.session.Observe(req.Shard, out.Position)
+	return true
+}
+
+// read answers from the node's own copy if it can, and otherwise, unless
+// onlyLocal is set, from another.
+func (b *backend) read(ctx context.Context, req *wire.Request, v *view, onlyLocal bool) result {
+	r := b.readCopies(ctx, req, v, onlyLocal)
+	if v.resumed != nil && !onlyLocal && r.refusal != nil && r.refusal.Code == wire.Behind {
+		v.resumed.Disown(req.Shard, req.After) // A pool gives the connection to other users.
+	}
+	return r
+}
+
+func (b *backend) readCopies(ctx context.Context, req *wire.Request, v *view, onlyLocal bool) result {
+	if req.Sent = wire.Untold; req.Verb != wire.Follow {
+		b.raise(req, v)
+	}
+	shunned := &b.shunned[req.Shard].quick
+	if req.MaxAge == 0 {
+		shunned = &b.shunned[req.Shard].linearizable
+	}
+	if onlyLocal || clock.Now() >= shard.Instant(shunned.Load()) {
+		own := b.local.Read(ctx, req, v.arrival)
+		if onlyLocal || own.Code == wire.OK || own.Code == wire.TooLarge || own.Uncommitted {
+			return b.accept(req, own)
+		}
+		if own.Code == wire.Stale && (req.MaxAge == v.maxAge || req.MaxAge == 0) { // A caller's own strict age says little about the copy.
+			shunned.Store(int64(clock.Now().Add(shunTime)))
+		}
+	}
+	end := b.router.Do(ctx, req, route.Plan{})
+	if end.Err != nil {
+		return result{refusal: &end.Err.Refusal}
+	}
+	return b.accept(req, &end.Response)
+}
+
+// accept puts an answer's position in the session, before any client sees it.
+func (b *backend) accept(req *wire.Request, answer *wire.Response) result {
+	if answer.Code != wire.OK {
+		return result{refusal: &answer.Refusal}
+	}
+	r := result{shard: req.Shard, position: answer.Position, rows: answer.Rows, entries: answer.Entries}
+	if req.Verb != wire.Follow {
+		b.session.Observe(r.shard, r.position)
+	} else if n := len(r.entries); n > 0 { // An empty page may only echo the client's position.
+		b.session.Observe(r.shard, r.entries[n-1].Position)
+	}
+	return r
+}
+
+// change sends writes as one request, and returns a result for each.
+func (b *backend) change(ctx context.Context, id shard.ID, writes []shard.Write, urgent bool, wanted func() bool) []result {
+	req := wire.Request{Verb: wire.Change, Shard: id, Write: shard.Series(writes)}
+	req.Write.Urgent = urgent
+	end := b.router.Do(ctx, &req, route.Plan{Wanted: wanted})
+	answers := end.Response.Parts
+	if len(writes) == 1 {
+		answers = []wire.Answer{{Position: end.Response.Position, Outcome: end.Response.Outcome}}
+	}
+	if end.Err == nil && len(answers) != len(writes) {
+		end.Err = &route.Error{Refusal: *wire.Refuse(wire.Unknown, "the primary's answer does not fit the request")}
+	}
+	if end.Err != nil {
+		return slices.Repeat([]result{{refusal: &end.Err.Refusal}}, len(writes))
+	}
+	b.session.Observe(id, end.Response.Position)
+	results := make([]result, len(writes))
+	for i, answer := range answers {
+		outcome := answer.Outcome.Unpack()
+		r := result{shard: id, position: answer.Position, refusal: wire.Explain(outcome), failure: outcome.Failure, numbers: outcome.Results}
+		if r.refusal == nil && len(r.numbers) != len(writes[i].Ops) {
+			r.refusal = invalid("this ID was used for a different write, at position %d", r.position)
+		}
+		results[i] = r
+	}
+	return results
+}

@@ -1,0 +1,82 @@
+package resp
+
+import (
+	"bytes"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// csChanges is CS.CHANGES (SHARD n | TAG tag) AFTER position [MAXAGE ms] [LOCAL].
+func (c *conn) csChanges(a args) {
+	shards := c.server.opts.Shards
+	req := wire.Request{Verb: wire.Follow}
+	options, bad := c.parseReadOptions(a[3:], nil)
+	switch n, isNumber := parseInt(a[2]); {
+	case bad != nil:
+	case !is(a[3], "after"):
+		bad = invalid("syntax error: AFTER must follow the shard or tag")
+	case is(a[1], "shard") && c.login.access < auth.Admin:
+		bad = wire.ErrWholeShard
+	case is(a[1], "shard") && isNumber && n >= 0 && n < int64(shards):
+		req.Shard = shard.ID(n)
+	case is(a[1], "tag"):
+		req.Tag, bad = parseTag(a[2])
+		req.Shard = shard.OfTag(req.Tag, shards)
+	default:
+		bad = invalid("name a TAG, or a SHARD from 0 to %d", shards-1)
+	}
+	if bad != nil {
+		c.fail(bad)
+		return
+	}
+	tag := bytes.Clone(req.Tag)
+	c.request = req
+	c.startRead(options, func(o *output, r *result) { replyChanges(o, r, tag) })
+	c.settle() // It may wait a second, so several must not add up before any is answered.
+	c.flush()
+}
+
+// parseTag takes a tag with or without its braces.
+func parseTag(word []byte) ([]byte, *wire.Refusal) {
+	tag := word
+	if inner := shard.Tag(word); inner != nil && len(inner)+2 == len(word) {
+		tag = inner
+	}
+	switch {
+	case len(tag) > shard.MaxKeyBytes:
+		return nil, wire.Refuse(wire.TooLarge, "a tag has %d bytes; the limit is %d", len(tag), shard.MaxKeyBytes)
+	case len(tag) == 0 || bytes.IndexByte(tag, '}') >= 0:
+		return nil, invalid("a tag is what stands between a key's braces, and is not empty")
+	}
+	return tag, nil
+}
+
+var effectWords = [...]string{shard.Put: "set", shard.Delete: "del", shard.DeleteTag: "deltag"}
+
+func replyChanges(o *output, r *result, tag []byte) {
+	changes, count := output{protocol: o.protocol}, 0
+	for _, entry := range r.entries {
+		for effect := range entry.Effects() {
+			if !effect.Under(tag) {
+				continue
+			}
+			count++
+			changes.array(5)
+			changes.integer(int64(entry.Position))
+			changes.text(effectWords[effect.Kind])
+			changes.bulk(effect.Key)
+			if effect.Kind == shard.Put {
+				changes.bulk(effect.Value)
+			} else {
+				changes.null('$')
+			}
+			changes.integer(int64(effect.ExpiresAt))
+		}
+	}
+	o.array(3)
+	o.array(count)
+	o.buf = append(o.buf, changes.buf...)
+	o.place(r.shard, r.position)
+}

@@ -1,0 +1,212 @@
+package resp
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// multiRule says what becomes of a command between MULTI and EXEC.
+type multiRule uint8
+
+const (
+	queued multiRule = iota
+	runsAtOnce
+	forbidden
+)
+
+// keySpan says which words are keys, as COMMAND reports it. Negative counts from the end.
+type keySpan struct{ first, last, stride int64 }
+
+var (
+	oneKey   = keySpan{1, 1, 1}
+	allKeys  = keySpan{1, -1, 1}
+	keyPairs = keySpan{1, -1, 2}
+)
+
+// command is one row of the command table.
+type command struct {
+	name    string
+	arity   int // Words, the name included. Negative means "at least".
+	needs   auth.Access
+	keys    keySpan
+	inMulti multiRule
+	// forms refines keys by the second word. COMMAND shows these as subcommands, to a client that reads them.
+	forms map[string]keySpan
+
+	// The first of these that is set runs the command. MULTI uses plan or run.
+	start func(*conn, args) // Answers in its turn by itself, perhaps through the window.
+	plan  planner
+	run   func(*conn, args) // Runs once all earlier commands are answered.
+}
+
+func (c *command) takes(words int) bool { return words == c.arity || c.arity < 0 && words >= -c.arity }
+
+// firstKey returns where COMMAND tells this client that a command's first key is, or zero.
+func (c *conn) firstKey(cmd *command, a args) int {
+	if cmd.forms != nil && c.library.readsForms() {
+		return int(cmd.forms[keyword(a[1])].first)
+	}
+	return int(cmd.keys.first)
+}
+
+// commands is filled by init, because COMMAND refers back to it.
+var commands = map[string]*command{}
+
+const maxCommandName = 16
+
+func lookUp(name []byte) *command {
+	var store [maxCommandName]byte
+	if len(name) > len(store) {
+		return nil
+	}
+	return commands[string(appendLower(store[:0], name))]
+}
+
+func init() {
+	for _, cmd := range slices.Concat(plainCommands(), positionCommands(), connectionCommands()) {
+		commands[cmd.name] = &cmd
+	}
+}
+
+func plainCommands() []command {
+	read := func(name string, arity int, keys keySpan, reply func(*output, *result)) command {
+		return command{name: name, arity: arity, needs: auth.ReadOnly, keys: keys, plan: reading(reply)}
+	}
+	write := func(name string, arity int, keys keySpan, plan planner) command {
+		return command{name: name, arity: arity, needs: auth.ReadWrite, keys: keys, plan: plan}
+	}
+	return []command{
+		read("get", 2, oneKey, replyValue), // After READONLY, see holdGet.
+		read("mget", -2, allKeys, replyValues),
+		read("exists", -2, allKeys, replyCount),
+		read("strlen", 2, oneKey, replyLength),
+		read("type", 2, oneKey, replyType),
+		read("ttl", 2, oneKey, replyExpiry(inSeconds)),
+		read("pttl", 2, oneKey, replyExpiry(inMilliseconds)),
+		read("expiretime", 2, oneKey, replyExpiry(atSeconds)),
+		read("pexpiretime", 2, oneKey, replyExpiry(atMilliseconds)),
+		write("set", -3, oneKey, planSet),
+		write("setnx", 3, oneKey, planSetNX),
+		write("setex", 4, oneKey, planSetEX(inSeconds)),
+		write("psetex", 4, oneKey, planSetEX(inMilliseconds)),
+		write("getset", 3, oneKey, planGetSet),
+		write("getdel", 2, oneKey, planGetDel),
+		write("getex", -2, oneKey, planGetEX),
+		write("mset", -3, keyPairs, planMSet),
+		write("del", -2, allKeys, planDel),
+		write("unlink", -2, allKeys, planDel),
+		write("incr", 2, oneKey, planIncrement(1)),
+		write("incrby", 3, oneKey, planIncrement(1)),
+		write("decr", 2, oneKey, planIncrement(-1)),
+		write("decrby", 3, oneKey, planIncrement(-1)),
+		write("expire", -3, oneKey, planExpire(inSeconds)),
+		write("pexpire", -3, oneKey, planExpire(inMilliseconds)),
+		write("expireat", -3, oneKey, planExpire(atSeconds)),
+		write("pexpireat", -3, oneKey, planExpire(atMilliseconds)),
+		write("persist", 2, oneKey, planPersist),
+	}
+}
+
+func positionCommands() []command {
+	table := []command{
+		{name: "cs.get", arity: -2, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csGet},
+		{name: "cs.mget", arity: -3, needs: auth.ReadOnly, keys: keySpan{2, 2, 1}, start: (*conn).csMGet},
+		{name: "cs.scan", arity: -2, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csScan},
+		{name: "cs.changes", arity: -5, needs: auth.ReadOnly, start: (*conn).csChanges},
+		{name: "cs.token", arity: -1, needs: auth.ReadOnly, keys: allKeys, run: (*conn).csToken},
+		{name: "cs.resume", arity: 2, needs: auth.ReadOnly, run: (*conn).csResume},
+		{name: "cs.order", arity: 2, needs: auth.ReadOnly, run: (*conn).csOrder},
+		{name: "cs.set", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpPut, replyPlace)},
+		{name: "cs.del", arity: -2, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpDelete, replyPlace)},
+		{name: "cs.incrby", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpIncrement, replyNumber)},
+		{name: "cs.expire", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpExpire, replyNumber)},
+		{name: "cs.deltag", arity: -2, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpDeleteTag, replyPlace)},
+		{name: "cs.batch", arity: -3, needs: auth.ReadWrite, keys: keySpan{2, 2, 1}, forms: batchForms(), start: (*conn).csBatch},
+	}
+	for i := range table {
+		table[i].inMulti = forbidden
+	}
+	return table
+}
+
+func connectionCommands() []command {
+	return []command{
+		{name: "hello", arity: -1, inMulti: forbidden, run: (*conn).hello},
+		{name: "auth", arity: -2, inMulti: forbidden, run: (*conn).auth},
+		{name: "quit", arity: -1, inMulti: runsAtOnce, run: (*conn).quit},
+		{name: "reset", arity: 1, inMulti: runsAtOnce, run: (*conn).reset},
+		{name: "ping", arity: -1, needs: auth.ReadOnly, run: (*conn).ping},
+		{name: "echo", arity: 2, needs: auth.ReadOnly, run: (*conn).echo},
+		{name: "select", arity: 2, needs: auth.ReadOnly, run: (*conn).selectDB},
+		{name: "readonly", arity: 1, needs: auth.ReadOnly, inMulti: forbidden, run: setReadOnly(true)},
+		{name: "readwrite", arity: 1, needs: auth.ReadOnly, inMulti: forbidden, run: setReadOnly(false)},
+		{name: "client", arity: -2, needs: auth.ReadOnly, run: (*conn).client},
+		{name: "config", arity: -2, needs: auth.ReadOnly, run: (*conn).config},
+		{name: "info", arity: -1, needs: auth.ReadOnly, run: (*conn).info},
+		{name: "command", arity: -1, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).command},
+		{name: "cluster", arity: -2, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).cluster},
+		{name: "asking", arity: 1, needs: auth.ReadOnly, run: func(c *conn, _ args) { c.out.ok() }},
+		{name: "multi", arity: 1, needs: auth.ReadOnly, inMulti: runsAtOnce, start: (*conn).beginMulti},
+		{name: "exec", arity: 1, needs: auth.ReadOnly, inMulti: runsAtOnce, start: (*conn).exec},
+		{name: "discard", arity: 1, needs: auth.ReadOnly, inMulti: runsAtOnce, run: (*conn).discard},
+		{name: "watch", arity: -2, needs: auth.ReadOnly, keys: allKeys, inMulti: runsAtOnce, run: (*conn).watch},
+		{name: "unwatch", arity: 1, needs: auth.ReadOnly, start: (*conn).unwatch, plan: planNothing},
+	}
+}
+
+// command describes the table.
+func (c *conn) command(a args) {
+	o, names := &c.out, slices.Sorted(maps.Keys(commands))
+	switch {
+	case len(a) == 1 || len(a) == 2 && is(a[1], "info"):
+		o.array(len(names))
+		for _, name := range names {
+			commands[name].describe(o, c.library.readsForms())
+		}
+	case is(a[1], "info"):
+		o.array(len(a) - 2)
+		for _, name := range a[2:] {
+			lookUp(name).describe(o, c.library.readsForms())
+		}
+	case is(a[1], "count") && len(a) == 2:
+		o.integer(int64(len(names)))
+	case is(a[1], "list") && len(a) == 2:
+		o.array(len(names))
+		for _, name := range names {
+			o.text(name)
+		}
+	default: // Also DOCS, whose refusal makes redis-cli use its built-in help.
+		o.refusal(errSubcommand(a))
+	}
+}
+
+func (c *command) describe(o *output, withForms bool) {
+	if c == nil {
+		o.null('$')
+		return
+	}
+	keys, forms := c.keys, []string(nil)
+	if withForms && c.forms != nil {
+		keys, forms = keySpan{}, slices.Sorted(maps.Keys(c.forms))
+	}
+	o.array(10)
+	o.text(c.name)
+	o.integer(int64(c.arity))
+	o.array(1)
+	o.status([...]string{auth.None: "no_auth", auth.ReadOnly: "readonly", auth.ReadWrite: "write"}[c.needs])
+	o.integer(keys.first)
+	o.integer(keys.last)
+	o.integer(keys.stride)
+	for range 3 { // No categories, tips or key specifications.
+		o.array(0)
+	}
+	o.array(2 * len(forms))
+	for _, word := range forms {
+		for _, spelling := range []string{word, "b'" + word + "'"} { // redis-py looks up a word of bytes as Python prints it.
+			(&command{name: c.name + "|" + spelling, arity: c.arity, needs: c.needs, keys: c.forms[word]}).describe(o, false)
+		}
+	}
+}

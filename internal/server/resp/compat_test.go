@@ -1,0 +1,112 @@
+//go:build compat
+
+package resp
+
+import (
+	"flag"
+	"fmt"
+	"net"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+)
+
+// These tests need redis-cli, redis-benchmark, valkey-server, Debian's
+// python3-redis, and Node with `npm ci` run in testdata and in examples/node.
+// A missing tool fails them.
+
+var python = flag.String("python", "/usr/bin/python3", "a Python that has redis-py")
+
+func runTool(t *testing.T, input string, argv ...string) string {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
+	cmd.Dir, cmd.Stdin = "testdata", strings.NewReader(input)
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %v\n%s", argv, err, out)
+	}
+	return string(out)
+}
+
+func portOf(addr string) string {
+	_, port, _ := net.SplitHostPort(addr)
+	return port
+}
+
+func TestStockClients(t *testing.T) {
+	t.Parallel()
+	addrs := startCluster(t)
+	port, other := portOf(addrs[0]), portOf(addrs[len(addrs)-1])
+	t.Run("redis-cli", func(t *testing.T) {
+		for _, version := range []string{"-2", "-3"} {
+			got := runTool(t, "SET cli 1\nINCR cli\nGET cli\nDEL cli\n", "redis-cli", version, "-p", port)
+			if got != "OK\n2\n2\n1\n" {
+				t.Errorf("redis-cli %s printed %q", version, got)
+			}
+		}
+	})
+	t.Run("redis-cli --pipe", func(t *testing.T) {
+		for key, first := range map[string]string{"piped": "PING", "sharded": "CS.ORDER SHARD"} {
+			var input strings.Builder
+			input.WriteString(first + "\r\n")
+			for i := range 25000 {
+				input.WriteString(encode("SET", fmt.Sprint(key, ":", i), "v") + encode("INCR", key))
+			}
+			if got := runTool(t, input.String(), "redis-cli", "-p", port, "--pipe"); !strings.Contains(got, "errors: 0, replies: 50001") {
+				t.Errorf("after %s, redis-cli printed %q", first, got)
+			}
+			dial(t, addrs[1]).play(fmt.Sprintf(`MGET %s %[1]s:24999 => ['25000' 'v']`, key))
+		}
+	})
+	t.Run("redis-benchmark", func(t *testing.T) {
+		got := runTool(t, "", "redis-benchmark", "-p", port, "-t", "ping,set,get,incr,mset", "-n", "4000", "-P", "16", "-c", "10", "--csv")
+		if strings.Count(got, "\n") != 7 || strings.Contains(got, "WARN") {
+			t.Errorf("redis-benchmark printed %s", got)
+		}
+	})
+	t.Run("python3-redis", func(t *testing.T) { runTool(t, "", *python, "clients.py", port, other) })
+	t.Run("ioredis and node-redis", func(t *testing.T) { runTool(t, "", "node", "clients.js", port, other) })
+	t.Run("the examples", func(t *testing.T) {
+		for program, example := range map[string]string{*python: "python/rename.py", "node": "node/rename.js"} {
+			if got := runTool(t, "", program, "../../../../examples/"+example, addrs[0], addrs[len(addrs)-1]); got != "Ada\nGrace\n" {
+				t.Errorf("%s printed %q", example, got)
+			}
+		}
+	})
+}
+
+func startValkey(t *testing.T) string {
+	addr := devclustertest.FreeAddr(t)
+	cmd := exec.CommandContext(t.Context(), "valkey-server", "--bind", "127.0.0.1", "--port", portOf(addr), "--save", "", "--dir", t.TempDir())
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = cmd.Wait() }) // The test's context has killed it.
+	eventually(t, "Valkey listens", func() bool {
+		socket, err := net.Dial("tcp", addr)
+		return err == nil && socket.Close() == nil
+	})
+	return addr
+}
+
+func TestSameRepliesAsValkey(t *testing.T) {
+	t.Parallel()
+	addrs, valkeyAddr := startCluster(t), startValkey(t)
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			cascade, valkey := dial(t, addrs[int(seed)%len(addrs)]), dial(t, valkeyAddr)
+			cascade.do("HELLO %d", 2+seed%2)
+			valkey.do("HELLO %d", 2+seed%2)
+			commands := randomCommands(seed, 2000)
+			want := valkey.pipeline(commands...)
+			for i, got := range cascade.pipeline(commands...) {
+				if got != want[i] {
+					t.Fatalf("after %q\n got %s\nwant %s", commands[max(0, i-10):i+1], got, want[i])
+				}
+			}
+		})
+	}
+}

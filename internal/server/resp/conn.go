@@ -1,0 +1,312 @@
+package resp
+
+import (
+	"net"
+
+	"github.com/cascade-kv/cascade/internal/net/admit"
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// flushBytes of replies are sent without waiting for the batch to end.
+const flushBytes = 64 << 10
+
+// conn is one client. One goroutine reads a batch of commands, runs them, and
+// writes all their replies at once.
+type conn struct {
+	server  *Server
+	id      int64
+	name    string
+	library library
+	login   login
+	done    bool // No further command runs, not even one in the window.
+	silent  bool // No further reply is sent.
+	// cutOff says that the node was so when a cluster client's batch began, and dismissed
+	// that the client has ever been sent away for that.
+	cutOff, dismissed bool
+	backAt            shard.Instant // Since when the node could serve a dismissed connection again.
+	referredAt        shard.Instant // When it began, or a read last got MOVED.
+
+	stream stream
+	parser parser
+	out    output
+	held   holdings
+	// While a spare is borrowed, it is out's buffer, and ownBuf is the usual one.
+	spare, ownBuf []byte
+
+	birth      route.Birth
+	presence   presence
+	view       view // Of the present batch.
+	window     window
+	unanswered int // Jobs of the window that is running.
+	shared     sharedRead
+	multi      transaction
+	queuing    bool // Between MULTI and EXEC.
+
+	order     order
+	troubles  troubles
+	repliedAt shard.Instant // No reply is older.
+
+	lastCall lastCall
+
+	turn          admit.Turn
+	commandAt     offset // Of the present command.
+	commandBytes  int
+	batchCommands int  // So far, the present one included.
+	workedBytes   int  // Of the commands since the connection last waited for another node.
+	shedding      bool // The commands in hand found no room.
+
+	// Reused by reads that the node's own copy answers at once.
+	sighted  shard.Instant // The last arrival that awaitSighting waited for.
+	gets     []shard.Key
+	oneKey   [1][]byte
+	request  wire.Request
+	response wire.Response
+	scratch  state.Arena
+	result   result
+}
+
+func newConn(s *Server, socket net.Conn, id int64) *conn {
+	c := &conn{
+		server:     s,
+		id:         id,
+		stream:     stream{socket: socket, serverBacklog: &s.backlogBytes, backlog: spool{folder: &s.spools}, replies: spool{folder: &s.spools}},
+		held:       holdings{input: stake{of: &s.leases}, answers: stake{of: &s.leases}, loan: stake{of: &s.loans}, queued: stake{of: &s.transactions}},
+		out:        output{protocol: resp2, now: s.timeIn},
+		birth:      route.NewBirth(),
+		presence:   newPresence(socket, &s.pauses),
+		referredAt: clock.Now(),
+		view:       view{readOnly: s.opts.ReadOnly},
+		login:      login{authorize: s.opts.Authorize},
+		turn:       s.line.Turn(),
+	}
+	c.out.spill = c.flush
+	return c
+}
+
+func (c *conn) serve() {
+	defer c.stream.close()
+	defer c.held.releaseAll()
+	c.server.open.Add(1)
+	defer c.server.open.Add(-1)
+	c.logOut()
+	defer c.stopWaiting()
+	for !c.done && c.nextBatch() {
+		c.shedding = false
+		c.runBatch()
+		c.limitStranger()
+		c.settle()
+		c.shared.end()
+		c.endBatch()
+		c.endDismissal()
+		c.makeLastCall()
+		c.unload()
+		c.flush()
+		c.shrink()
+	}
+}
+
+// awaitBatch is receive, and notes a silence that ends a pipeline with writes.
+func (c *conn) awaitBatch() error {
+	if !c.login.writing {
+		return c.receive()
+	}
+	began, between := clock.Now(), len(c.stream.unread()) == 0
+	err := c.receive()
+	c.login.writing = !between || clock.Now().Sub(began) < quietTime
+	return err
+}
+
+// runBatch starts every whole command that has arrived.
+func (c *conn) runBatch() {
+	c.cutOff = c.view.owners != nil && c.view.owners.CutOff()
+	c.presence.beginBatch(c.stream.filled || c.stream.backlog.size() > 0)
+	c.stamp()
+	c.repliedAt, c.held.free, c.batchCommands = c.view.arrival, c.server.readLimit(), 0
+	defer c.turn.End()
+	for !c.done {
+		if c.workedBytes > admit.SmallBytes {
+			c.turn.Begin(len(c.stream.unread()))
+		}
+		c.commandAt = c.stream.cursor()
+		c.batchCommands++
+		used, status := c.parser.next(c.stream.unread())
+		c.stream.start, c.commandBytes, c.workedBytes = c.stream.start+used, used, c.workedBytes+used
+		if status == parsed && c.holdGet(c.parser.args) {
+			continue
+		}
+		if c.answerGets(); c.done {
+			return
+		}
+		switch status {
+		case needMore:
+			return
+		case parsed:
+			if len(c.parser.args) > 0 {
+				c.dispatch(c.parser.args)
+			}
+			c.endCommand()
+		case oversized, malformed:
+			c.reject(c.parser.name, c.parser.problem)
+			c.done = c.done || status == malformed
+			c.flushIfFull()
+		}
+	}
+}
+
+// stamp notes the arrival of the commands in hand. Any later moment will do, and
+// only makes their reads stricter. The age is taken first, so that it cannot
+// reach back past the connection's birth (R3).
+func (c *conn) stamp() {
+	c.view.maxAge = c.birth.Cap(shard.MaxAge)
+	c.view.arrival = clock.Now()
+}
+
+func (c *conn) flushIfFull() {
+	if n := len(c.out.buf); n >= flushBytes || c.spare == nil && n >= crowdedReadBytes && n >= c.server.readLimit() {
+		c.flush()
+		c.stamp()
+	}
+}
+
+func (c *conn) flush() {
+	c.presence.look()
+	defer c.presence.excuse()
+	c.turn.End()
+	c.sealFences()
+	c.presence.answered = c.presence.answered || len(c.out.buf) > 0
+	switch {
+	case len(c.out.buf) == 0 || c.silent:
+	case c.held.loan.bytes == 0:
+		if c.stream.write(c.out.buf) != nil {
+			c.drop()
+		}
+	case c.stream.replies.add(c.out.buf) != nil:
+		c.stream.replies.discard()
+		c.drop()
+	}
+	c.returnSpare()
+	c.out.buf = c.out.buf[:0]
+}
+
+// drop ends a connection whose replies cannot be delivered.
+func (c *conn) drop() {
+	c.done = true
+	_ = c.stream.socket.Close() // So that no later write waits again.
+}
+
+// shrink gives up the room that a large answer needed.
+func (c *conn) shrink() {
+	if cap(c.out.buf) > 8*min(flushBytes, c.server.readLimit()/2) {
+		c.out.buf = nil
+		c.forgetAnswers()
+	}
+}
+
+// reject answers a command that will not run.
+func (c *conn) reject(name string, problem *wire.Refusal) {
+	c.doom(name, problem)
+	c.fail(problem)
+}
+
+// fail answers the present command with an error, in its turn.
+func (c *conn) fail(problem *wire.Refusal) {
+	c.settle()
+	c.out.refusal(problem)
+}
+
+func (c *conn) dispatch(a args) {
+	cmd := lookUp(a[0])
+	if cmd != nil && cmd.needs != auth.ReadWrite && (cmd.plan == nil || c.view.readOnly) { // Otherwise see runTogether.
+		c.finishWrites()
+	}
+	switch c.reviewLogin(); {
+	case cmd == nil:
+		c.reject("", invalid("unknown command '%.*s'; COMMAND LIST shows what Cascade has", maxQuotedBytes, a[0]))
+	case !cmd.takes(len(a)) && c.queuing && cmd.name == "exec": // As in Redis, it still ends the transaction.
+		c.doom(cmd.name, errArity(cmd.name))
+		c.exec(nil)
+	case !cmd.takes(len(a)):
+		c.reject(cmd.name, errArity(cmd.name))
+	case c.login.access < cmd.needs:
+		c.reject(cmd.name, c.denial(cmd.name))
+	case c.redirect(cmd, a):
+	case c.queuing && cmd.inMulti != runsAtOnce:
+		c.queue(cmd, a.clone())
+	case c.shedding && cmd.needs == auth.ReadWrite:
+		c.shed(true)
+	case cmd.start != nil:
+		cmd.start(c, a)
+	case cmd.plan != nil:
+		c.startStep(cmd.plan, a)
+	default:
+		c.settle()
+		c.flushIfOld()
+		c.shared.end() // It is a barrier, or may change how later reads are made.
+		cmd.run(c, a)
+	}
+}
+
+// pause comes before a wait for another node. An ordered pipeline waits after every
+// few commands, and then is as light as a client that sends no more than those.
+func (c *conn) pause() {
+	c.turn.End()
+	c.workedBytes = 0
+}
+
+// finishWrites lets a read that follows them be answered at once.
+func (c *conn) finishWrites() {
+	if c.window.writes && c.order == acrossShards {
+		c.settle()
+	}
+}
+
+// tryRead answers c.request, which must be valid, into c.response, if no earlier
+// command is unfinished and the node's own copy need not wait.
+func (c *conn) tryRead() bool {
+	return len(c.window.jobs) == 0 && c.readOwn()
+}
+
+// answerNow is tryRead, and then the reply.
+func (c *conn) answerNow(reply func(*output, *result)) bool {
+	if !c.tryRead() {
+		return false
+	}
+	c.shared.end()
+	c.result = result{shard: c.request.Shard, position: c.response.Position, rows: c.response.Rows}
+	reply(&c.out, &c.result)
+	return true
+}
+
+func (c *conn) startStep(plan planner, a args) {
+	s, bad := plan(a.clone())
+	if bad != nil {
+		c.fail(bad)
+		return
+	}
+	shards := c.server.opts.Shards
+	id, _ := s.home(shards)
+	bad = s.check(id, shards)
+	switch {
+	case bad == errCrossShard && len(s.ops) == 0:
+		c.startSpread(s)
+	case bad != nil:
+		c.fail(bad)
+	case len(s.ops) == 0 && !c.view.readOnly:
+		c.enqueue(&job{kind: plainRead, shard: id, step: s, linearizable: true})
+	case len(s.ops) == 0:
+		c.request = wire.Request{Verb: wire.Get, Shard: id, Keys: s.keys, MaxAge: c.view.maxAge}
+		if !c.answerNow(s.reply) {
+			c.enqueue(&job{kind: plainRead, shard: id, step: s})
+		}
+	case len(s.keys) == 0:
+		c.enqueue(&job{kind: plainWrite, shard: id, step: s})
+	default:
+		t := &transaction{shard: id, steps: []step{s}, results: make([]result, 1)}
+		c.enqueue(&job{kind: atomicSteps, shard: id, transaction: t, step: step{reply: t.replyAlone}})
+	}
+}

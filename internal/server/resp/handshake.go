@@ -1,0 +1,189 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// This file has the commands with which clients set up and probe a connection.
+
+// redisVersion is the version whose commands are followed. Clients choose
+// features by it.
+const redisVersion = "7.2.0"
+
+const maxNameBytes = 256
+
+func (c *conn) ping(a args) {
+	switch len(a) {
+	case 1:
+		c.out.status("PONG")
+	case 2:
+		c.out.bulk(a[1])
+	default:
+		c.out.refusal(errArity("ping"))
+	}
+}
+
+func (c *conn) echo(a args) { c.out.bulk(a[1]) }
+
+func (c *conn) quit(args) {
+	c.out.ok()
+	c.done = true
+}
+
+func (c *conn) reset(args) {
+	c.endMulti()
+	c.logOut()
+	c.name, c.out.protocol, c.view.resumed, c.order = "", resp2, nil, c.defaultOrder()
+	c.view.setReadOnly(c.server.opts.ReadOnly)
+	c.out.status("RESET")
+}
+
+func (c *conn) selectDB(a args) {
+	switch n, ok := parseInt(a[1]); {
+	case !ok:
+		c.out.refusal(errNotInteger)
+	case n != 0:
+		c.out.refusal(invalid("DB index is out of range"))
+	default:
+		c.out.ok()
+	}
+}
+
+func (c *conn) hello(a args) {
+	wanted := c.out.protocol
+	if len(a) > 1 {
+		n, _ := parseInt(a[1])
+		if wanted = protocol(n); wanted != resp2 && wanted != resp3 {
+			c.out.failure("NOPROTO unsupported protocol version")
+			return
+		}
+	}
+	if bad := c.helloOptions(a[min(2, len(a)):]); bad != nil {
+		c.out.refusal(bad)
+		return
+	}
+	o := &c.out
+	o.protocol = wanted
+	o.pairs(7)
+	for _, word := range []string{"server", "cascade", "version", redisVersion, "proto"} {
+		o.text(word)
+	}
+	o.integer(int64(wanted))
+	o.text("id")
+	o.integer(c.id)
+	for _, word := range []string{"mode", c.mode(), "role", "master", "modules"} {
+		o.text(word)
+	}
+	o.array(0)
+}
+
+func (c *conn) helloOptions(words args) *wire.Refusal {
+	name := []byte(c.name)
+	for len(words) > 0 {
+		switch {
+		case is(words[0], "auth") && len(words) >= 3:
+			if !c.logIn(string(words[2])) {
+				return errBadToken
+			}
+			words = words[3:]
+		case is(words[0], "setname") && len(words) >= 2:
+			name, words = words[1], words[2:]
+		default:
+			return errSyntax // Not quoted, since it may be a misplaced token.
+		}
+	}
+	if c.login.access == auth.None {
+		return errAccess(auth.None, "hello")
+	}
+	return c.setName(name)
+}
+
+func (c *conn) setName(name []byte) *wire.Refusal {
+	if len(name) > maxNameBytes || bytes.ContainsFunc(name, func(r rune) bool { return r < '!' || r > '~' }) {
+		return invalid("Client names cannot contain spaces, newlines or special characters, or pass %d bytes.", maxNameBytes)
+	}
+	c.name = string(name)
+	return nil
+}
+
+func errSubcommand(a args) *wire.Refusal {
+	return invalid("unknown subcommand '%.*s' of '%s', or wrong number of arguments", maxQuotedBytes, a[1], keyword(a[0]))
+}
+
+func (c *conn) client(a args) {
+	switch sub := keyword(a[1]); {
+	case sub == "id" && len(a) == 2:
+		c.out.integer(c.id)
+	case sub == "getname" && len(a) == 2 && c.name == "":
+		c.out.null('$')
+	case sub == "getname" && len(a) == 2:
+		c.out.text(c.name)
+	case sub == "setname" && len(a) == 3:
+		(&step{reply: replyOK}).answer(&c.out, &result{refusal: c.setName(a[2])})
+	case sub == "setinfo" && len(a) == 4 && is(a[2], "lib-name"):
+		c.library = libraryNamed(a[3])
+		c.out.ok()
+	case sub == "setinfo" && len(a) == 4, (sub == "no-evict" || sub == "no-touch") && len(a) == 3:
+		c.out.ok() // Nothing is ever evicted, and nothing shows a library's version.
+	case sub == "info" && len(a) == 2:
+		socket := c.stream.socket
+		c.out.text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 resp=%d\n",
+			c.id, socket.RemoteAddr(), socket.LocalAddr(), c.name, c.out.protocol))
+	default:
+		c.out.refusal(errSubcommand(a))
+	}
+}
+
+// settings are what tools ask CONFIG GET for, in Redis's terms.
+var settings = [][2]string{{"save", ""}, {"appendonly", "yes"}, {"databases", "1"}, {"maxmemory-policy", "noeviction"}}
+
+func (c *conn) config(a args) {
+	if !is(a[1], "get") || len(a) < 3 {
+		c.out.refusal(errSubcommand(a))
+		return
+	}
+	found := slices.DeleteFunc(slices.Clone(settings), func(setting [2]string) bool { return !a[2:].name(setting[0], "*") })
+	c.out.pairs(len(found))
+	for _, setting := range found {
+		c.out.text(setting[0])
+		c.out.text(setting[1])
+	}
+}
+
+// name reports whether any of the words is one of the keywords.
+func (a args) name(keywords ...string) bool {
+	return slices.ContainsFunc(a, func(word []byte) bool { return slices.Contains(keywords, keyword(word)) })
+}
+
+func (c *conn) info(a args) {
+	s := c.server
+	s.mu.Lock()
+	connected, accepted, rejected := len(s.conns), s.accepted, s.rejected
+	s.mu.Unlock()
+	var text []byte
+	section := func(title, format string, values ...any) {
+		if len(a) == 1 || a[1:].name(keyword([]byte(title)), "all", "default", "everything") {
+			text = fmt.Appendf(text, "# "+title+"\n"+format+"\n\n", values...)
+		}
+	}
+	section("Server", "redis_version:%s\nserver_name:cascade\nredis_mode:%s\nprocess_id:%d\nuptime_in_seconds:%d",
+		redisVersion, c.mode(), os.Getpid(), time.Since(s.started)/time.Second)
+	section("Clients", "connected_clients:%d\nmaxclients:%d", connected, s.opts.MaxConnections)
+	section("Persistence", "loading:0")
+	section("Stats", "total_connections_received:%d\nrejected_connections:%d", accepted, rejected)
+	section("Replication", "role:master") // Every node takes writes.
+	if s.opts.Owners != nil {             // Older cluster clients ask this of the node that they start from.
+		section("Cluster", "cluster_enabled:1")
+	} else {
+		section("Cluster", "cluster_enabled:0")
+	}
+	section("Cascade", "cascade_node:%s\ncascade_cluster:%s\ncascade_shards:%d", s.opts.Node, s.opts.Cluster, s.opts.Shards)
+	c.out.bulk(bytes.ReplaceAll(bytes.TrimSuffix(text, []byte("\n")), []byte("\n"), []byte("\r\n")))
+}

@@ -1,0 +1,337 @@
+package resp
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// maxMergedBytes of keys and values go in one entry. Past that, merging saves
+// nothing and holds up the shard's other writers.
+const maxMergedBytes = 256 << 10
+
+// lane runs one connection's jobs on one shard. It has one request in flight, so
+// retries cannot reorder them. Its speed comes from merging neighbours.
+type lane struct {
+	*backend
+	ctx    context.Context
+	view   *view
+	held   *holdings
+	login  *login
+	client *presence
+	shard  shard.ID
+	jobs   []*job
+	// urgent says that more of the pipeline waits for these jobs.
+	urgent  bool
+	beside  bool  // Other lanes run at the same time, and are answered with it.
+	started share // See startPooled.
+	// exhaustedAt is when a request for these jobs failed after all its time, or zero. See lastChance.
+	exhaustedAt shard.Instant
+
+	blocker *lane             // See troubles.
+	doubts  []shard.RequestID // Writes that ended UNKNOWN and may still commit.
+	doubted bool              // That happened to these jobs.
+	fence   fence
+	// readOutage is why a read got no answer. Those behind it are refused at once, and
+	// do not each wait out the timeout.
+	readOutage *wire.Refusal
+}
+
+func (l *lane) run() { l.runJobs(l.jobs, slices.ContainsFunc(l.jobs, (*job).writes)) }
+
+func (l *lane) runJobs(jobs []*job, mayYield bool) {
+	together := l.blocker == nil && l.readOutage == nil // Until it has failed once.
+	for len(jobs) > 0 {
+		if l.held.lacksRoom() {
+			(&result{refusal: errNoRoom}).deal(jobs)
+			return
+		}
+		access, fenced := l.login.present(), l.fence.covers(jobs[0].at)
+		if refusal := l.bar(jobs[0], access); refusal != nil {
+			jobs[0].result, jobs = result{refusal: refusal}, jobs[1:]
+			continue
+		}
+		n, began := 0, clock.Now()
+		if together && !fenced && access >= auth.ReadWrite {
+			n = l.interleaved(jobs)
+		}
+		if n == 0 {
+			n = l.runFirst(jobs)
+		} else if together = l.runTogether(jobs[:n]); !together {
+			n = 0
+		}
+		if l.noteEnd(began) && (n == 0 || jobs[0].result.unsettled()) {
+			l.exhaustedAt = clock.Now()
+		}
+		if n == 0 {
+			continue
+		}
+		l.fenceFailed(jobs[:n])
+		if jobs = jobs[n:]; mayYield && len(jobs) > 0 && !l.fence.covers(jobs[0].at) && l.client.yield() {
+			(&result{refusal: errNoRoom}).deal(jobs)
+			return
+		}
+	}
+}
+
+// bar returns why a job may not start, or nil.
+func (l *lane) bar(j *job, access auth.Access) *wire.Refusal {
+	switch {
+	case access == auth.None && l.login.writing:
+		return errLapsed
+	case access == auth.None:
+		return errAccess(access, "")
+	case j.changes() && access < auth.ReadWrite:
+		return wire.Refuse(wire.NoPerm, "this token has become read-only")
+	case j.changes() && l.fence.covers(j.at):
+		return l.fence.refusal
+	}
+	return nil
+}
+
+// runFirst runs the first jobs that can share a request, and returns their number.
+func (l *lane) runFirst(jobs []*job) int {
+	n := mergeable(jobs)
+	ctx, cancel := context.WithTimeout(l.ctx, l.timeFor(jobs[0], jobs[0].changes()))
+	defer cancel()
+	switch j := jobs[0]; j.kind {
+	case plainRead:
+		if !l.held.sampled() {
+			n = 1
+		}
+		l.readMerged(ctx, jobs[:n])
+	case plainWrite:
+		l.claims.giveWay(ctx, jobs[:n])
+		n = l.writeMerged(ctx, jobs[:n])
+	case atomicSteps:
+		l.claims.giveWay(ctx, jobs[:n])
+		j.result.refusal = j.transaction.run(ctx, l)
+	case ownEntry:
+		l.claims.giveWay(ctx, jobs[:n])
+		l.writeEach(ctx, jobs[:n])
+	default:
+		j.result = l.read(ctx, j.request, l.view, j.onlyLocal)
+	}
+	return n
+}
+
+// fenceFailed follows each request, and raises the fence if its writes have failed. What
+// failed only for being merged with those then runs again: the deletes at the start, if a
+// full disk was the cause, and the reads.
+func (l *lane) fenceFailed(jobs []*job) {
+	first := slices.IndexFunc(jobs, func(j *job) bool { return j.changes() && j.result.unsettled() })
+	if first < 0 {
+		return
+	}
+	failure := jobs[first].result.refusal
+	if failure.Code != wire.Unknown {
+		if adder := slices.IndexFunc(jobs, (*job).adds); adder > first && failure.TakesDeletes() {
+			l.runJobs(jobs[:adder], false)
+			jobs = jobs[adder:]
+		}
+		l.runJobs(slices.DeleteFunc(slices.Clone(jobs), (*job).writes), false)
+	}
+	l.fence = fenceBehind(failure)
+}
+
+// mergeable returns how many of the first jobs can share one request.
+func mergeable(jobs []*job) int {
+	kind, keys, size := jobs[0].kind, 0, 0
+	if kind != plainRead && kind != plainWrite && kind != ownEntry {
+		return 1
+	}
+	for i, j := range jobs {
+		keys, size = keys+len(j.step.keys)+len(j.step.ops), size+j.step.writeBytes()
+		if j.kind != kind || keys > shard.MaxBatchKeys || size > maxMergedBytes {
+			return max(i, 1)
+		}
+	}
+	return len(jobs)
+}
+
+// read is the backend's, within the connection's memory.
+func (l *lane) read(ctx context.Context, req *wire.Request, v *view, onlyLocal bool) result {
+	return l.held.within(req, func() result { return l.backend.read(ctx, req, v, onlyLocal) })
+}
+
+// get reads at the age of a CS. read, whatever the connection's mode.
+func (l *lane) get(ctx context.Context, keys [][]byte) result {
+	return l.getWithin(ctx, keys, l.view.maxAge)
+}
+
+func (l *lane) getWithin(ctx context.Context, keys [][]byte, maxAge time.Duration) result {
+	return l.read(ctx, &wire.Request{Verb: wire.Get, Shard: l.shard, Keys: keys, MaxAge: maxAge}, l.view, false)
+}
+
+func (l *lane) readMerged(ctx context.Context, jobs []*job) {
+	var keys [][]byte
+	for _, j := range jobs {
+		keys = append(keys, j.step.keys...)
+	}
+	r := result{refusal: l.readOutage}
+	if r.refusal == nil {
+		if r = l.getWithin(ctx, keys, l.view.plainAge()); ctx.Err() != nil && r.refusal != errNoRoom {
+			l.readOutage = r.refusal
+		}
+	}
+	if r.refusal != nil && r.refusal.Code == wire.TooLarge && len(jobs) > 1 {
+		l.readMerged(ctx, jobs[:len(jobs)/2])
+		l.readMerged(ctx, jobs[len(jobs)/2:])
+		return
+	}
+	for _, j := range jobs {
+		if j.result = r; r.refusal == nil {
+			n := len(j.step.keys)
+			j.result.rows, r.rows = r.rows[:n], r.rows[n:]
+		}
+	}
+}
+
+// writeMerged writes the first jobs as one entry, and returns how many it has
+// answered. Ops apply in order and each has its own result, so every command
+// gets the reply that it would have had alone. A failed entry wrote nothing, and
+// is tried again without the job that failed and those behind it.
+func (l *lane) writeMerged(ctx context.Context, jobs []*job) int {
+	r := l.writePooled(ctx, jobs)
+	if r.failure != shard.NoFailure && len(jobs) > 1 {
+		culprit := 0
+		for seen := len(jobs[0].step.ops); seen <= r.failedOp() && culprit < len(jobs)-1; seen += len(jobs[culprit].step.ops) {
+			culprit++
+		}
+		if culprit > 0 {
+			return l.writeMerged(ctx, jobs[:culprit])
+		}
+		jobs = jobs[:1]
+	}
+	r.deal(jobs)
+	return len(jobs)
+}
+
+// deal gives each job its part of what came of their merged write.
+func (r *result) deal(jobs []*job) {
+	numbers := r.numbers
+	for _, j := range jobs {
+		if j.result = *r; r.refusal == nil {
+			n := len(j.step.ops)
+			j.result.numbers, numbers = numbers[:n], numbers[n:]
+		}
+	}
+}
+
+// writeEach sends the jobs together, and gives each an entry of its own.
+func (l *lane) writeEach(ctx context.Context, jobs []*job) {
+	writes := make([]shard.Write, len(jobs))
+	for i, j := range jobs {
+		writes[i] = shard.Write{ID: j.id, Repeat: j.id != shard.RequestID{}, Ops: j.step.ops}
+	}
+	for i, r := range l.write(ctx, writes...) {
+		jobs[i].result = r
+	}
+}
+
+// write gives each write an entry. They take effect in order, and are settled
+// together or not at all.
+func (l *lane) write(ctx context.Context, writes ...shard.Write) []result {
+	if refusal := l.obstacle(ctx); refusal != nil {
+		return slices.Repeat([]result{{refusal: refusal}}, len(writes))
+	}
+	// A write with the caller's own ID is the caller's to repeat, and must stay able to succeed.
+	var unnamed []shard.RequestID
+	for i := range writes {
+		if id := &writes[i].ID; *id == (shard.RequestID{}) {
+			*id = l.newID(l.shard)
+			unnamed = append(unnamed, *id)
+		}
+	}
+	results := l.change(ctx, l.shard, writes, l.urgent, l.waits)
+	if len(writes) == 1 && len(unnamed) == 1 {
+		results[0] = l.settleForLeaver(ctx, writes[0], results[0])
+	}
+	l.note(&results[0], unnamed)
+	return results
+}
+
+// note remembers a request that may yet commit, by the ids that the node gave its writes.
+func (l *lane) note(r *result, ids []shard.RequestID) {
+	if r.refusal == nil || r.refusal.Code != wire.Unknown {
+		return
+	}
+	l.doubts, l.doubted = ids, true
+	if len(ids) == 0 { // Any entry that commits decides those logged before it.
+		l.doubts = []shard.RequestID{l.newID(l.shard)}
+	}
+}
+
+var errStopping = wire.Refuse(wire.Unavailable, "not attempted, because this node is stopping")
+
+// obstacle returns why the lane may not write now, or nil.
+func (l *lane) obstacle(ctx context.Context) *wire.Refusal {
+	if l.stopping.Load() {
+		return errStopping
+	}
+	if l.exhaustedAt != 0 && ctx.Err() != nil {
+		return errNoTimeLeft
+	}
+	if l.client.interrupted() {
+		return errPaused
+	}
+	if l.client.quitMeanwhile() {
+		return errHungUp
+	}
+	for _, earlier := range []*lane{l.blocker, l} {
+		if earlier == nil {
+			continue
+		}
+		if bad := earlier.removeDoubts(ctx); bad != nil {
+			return wire.Refuse(wire.Unavailable, "not attempted, because this connection's earlier write to shard %d could not be settled: %s",
+				earlier.shard, bad.Reason)
+		}
+	}
+	return nil
+}
+
+// removeDoubts makes sure that an UNKNOWN write cannot land behind later ones. It
+// repeats the write's id with a condition that cannot hold. Either the original
+// has been logged, or this failure is, and takes the id (W2).
+func (l *lane) removeDoubts(ctx context.Context) *wire.Refusal {
+	if len(l.doubts) == 0 {
+		return nil
+	}
+	never := []shard.Op{l.impossible()}
+	repeats := make([]shard.Write, len(l.doubts))
+	for i, id := range l.doubts {
+		repeats[i] = shard.Write{ID: id, Repeat: true, Ops: never}
+	}
+	if r := l.change(ctx, l.shard, repeats, true, nil)[0]; r.position == 0 && r.refusal != nil {
+		return r.refusal
+	}
+	l.doubts = nil
+	return nil
+}
+
+// unsettled reports whether a write ran out of attempts.
+func (r *result) unsettled() bool {
+	return r.refusal != nil && r.refusal != errNoRoom && passing(r.refusal)
+}
+
+// passing reports that a refusal comes from the state of the cluster, and not from the command.
+func passing(r *wire.Refusal) bool {
+	switch r.Code {
+	case wire.Unknown, wire.Unavailable, wire.Overloaded, wire.Stale, wire.Behind, wire.NoCopy:
+		return true
+	}
+	return false
+}
+
+// failedOp returns the index of the op that made a write fail.
+func (r *result) failedOp() int {
+	if len(r.numbers) == 0 {
+		return 0
+	}
+	return int(r.numbers[0])
+}

@@ -1,0 +1,91 @@
+package resp
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A write that starts at once ends before its client's timeout. One that has waited behind other
+// commands may not, and must not be tried for seconds after its client has moved on.
+
+// lateWriteTime is all that a write gets once another request has used up its client's patience.
+const lateWriteTime = time.Second
+
+// lastChance is shared by the commands that have waited out such a request beside it, for the same
+// shard. Their replies leave together, and a client that gets none in 5 s sends its writes again.
+const lastChance = 100 * time.Millisecond
+
+var errNoTimeLeft = wire.Refuse(wire.Unavailable, "not attempted, because its shard has not answered the commands before it")
+
+// late reports that a job has waited while another request took nearly all its time.
+func (l *lane) late(j *job) bool {
+	l.client.mu.Lock()
+	defer l.client.mu.Unlock()
+	return j.at < l.client.lateEnd
+}
+
+// timeFor returns how long the request may take that begins with a job.
+func (l *lane) timeFor(first *job, writes bool) time.Duration {
+	switch {
+	case l.exhaustedAt != 0:
+		return min(l.timeout, lastChance-clock.Now().Sub(l.exhaustedAt))
+	case writes && l.late(first):
+		return min(l.timeout, lateWriteTime)
+	}
+	return l.timeout
+}
+
+// noteEnd follows a request that began at some time. After a long one the connection has stood
+// still, so any hang-up counts, as it does between windows. It reports whether the request took nearly all its time.
+func (l *lane) noteEnd(began shard.Instant) (ranOut bool) {
+	p, took := l.client, clock.Now().Sub(began)
+	ranOut = took > l.timeout-l.timeout/8
+	if !ranOut && took <= longGap {
+		return false
+	}
+	gone := took > longGap && link.CallerOf(p.socket).Gone
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if gone {
+		p.hungUp, p.timedOut = true, true
+	}
+	if ranOut {
+		p.lateEnd = endless
+	}
+	return ranOut
+}
+
+// endLateness follows a pass. Commands that come from now on have not waited for it.
+func (c *conn) endLateness() {
+	if p := &c.presence; p.lateEnd == endless {
+		p.lateEnd = c.stream.received + offset(link.Prompt(p.socket))
+	}
+}
+
+// waits is asked before a write is repeated that has had no answer for a while. A cluster client
+// may have found another node by then, so its hang-up needs no further sign. Nor does one that came
+// after a long wait, since no reply is at hand to draw a reset.
+func (l *lane) waits() bool {
+	p := l.client
+	caller, quit := p.ask()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if caller.Gone && (l.view.owners != nil || p.overdue) {
+		p.timedOut = true
+		return false
+	}
+	return !quit
+}
+
+// uncoverHangUp reads ahead once a pass of writes has been held up, until stop is called.
+// Otherwise waits would miss a hang-up that lies behind the rest of a large pipeline.
+func (c *conn) uncoverHangUp(w *window) (stop func()) {
+	if !w.writes || !c.presence.backlogged {
+		return func() {}
+	}
+	return c.stream.gatherAfter(lateWriteTime, afterGap.bytes)
+}

@@ -1,0 +1,166 @@
+package resp
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// This file lets the plain reads of a pipeline share one round of proofs, and still take
+// effect in order. They all count their age of 0 from one instant. A row that was last
+// written before then is what its key held at that instant, so its read takes effect there.
+// A row that may be newer puts its read later, and the reads of other shards behind it
+// need a new instant.
+
+// sharedRead is the instant at which a run of linearizable reads takes effect. It ends with
+// the batch, or at any other command that touches data. The zero value has ended.
+type sharedRead struct {
+	at shard.Instant
+	// committed has a position for each shard that had committed by then. It is nil if
+	// no read was left that could use it.
+	committed *[]shard.Position
+	// pinned says that a read of pinnedTo may have taken effect later, so that only
+	// reads of that shard may follow.
+	pinned   bool
+	pinnedTo shard.ID
+}
+
+var positionLists = sync.Pool{New: func() any { return new([]shard.Position) }}
+
+func (s *sharedRead) end() {
+	if s.committed != nil {
+		positionLists.Put(s.committed)
+	}
+	*s = sharedRead{}
+}
+
+// admits reports whether a read can be the next to use the instant.
+func (s *sharedRead) admits(j *job) bool {
+	return isOnlyReply(j) || s.at != 0 && (!s.pinned || j.shard == s.pinnedTo)
+}
+
+// note takes a read that has been answered.
+func (s *sharedRead) note(j *job) {
+	if j.recent {
+		s.pinned, s.pinnedTo = true, j.shard
+	}
+}
+
+// beginSharedRead takes the positions first, so that none is later than the instant.
+func (c *conn) beginSharedRead(othersFollow bool) {
+	s, b := &c.shared, c.server.backend
+	if s.end(); othersFollow && c.order == acrossShards {
+		s.committed = positionLists.Get().(*[]shard.Position)
+		*s.committed = (*s.committed)[:0]
+		for id := range shard.ID(b.shards) {
+			*s.committed = append(*s.committed, max(b.session.After(id), b.local.Applied(id)))
+		}
+	}
+	s.at = clock.Now()
+}
+
+// readInOrder runs a window of linearizable reads. Each pass answers at least its first.
+func (c *conn) readInOrder(jobs []*job) {
+	for len(jobs) > 0 {
+		if !c.shared.admits(jobs[0]) {
+			spread := slices.ContainsFunc(jobs, func(j *job) bool { return j.shard != jobs[0].shard })
+			c.beginSharedRead(spread || len(c.stream.unread()) > 0)
+		}
+		if jobs = c.readOwnCopy(jobs); len(jobs) == 0 || !c.shared.admits(jobs[0]) {
+			continue
+		}
+		c.readShared(jobs, (*lane).run)
+		// A refusal shows nothing, so it needs no place in the order.
+		for len(jobs) > 0 && (c.shared.admits(jobs[0]) || jobs[0].result.refusal != nil) {
+			c.shared.note(jobs[0])
+			jobs = jobs[1:]
+		}
+	}
+}
+
+// readOwnCopy answers the first jobs from the node's own copy for as long as it can, and
+// returns the rest. It needs no goroutine for each shard, and works in the connection's
+// turn, so that a crowd of such reads does not hold up the node's writes.
+func (c *conn) readOwnCopy(jobs []*job) []*job {
+	b, now := c.server.backend, clock.Now()
+	c.view.arrival = c.shared.at
+	var ids []shard.ID
+	for _, j := range jobs {
+		if !isOnlyReply(j) && now >= shard.Instant(b.shunned[j.shard].linearizable.Load()) && !slices.Contains(ids, j.shard) {
+			ids = append(ids, j.shard)
+		}
+	}
+	c.pause()
+	b.local.AwaitProofs(c.server.ctx, ids, c.shared.at)
+	c.turn.Begin(len(jobs) * c.commandBytes)
+	defer c.turn.End()
+	for ; len(jobs) > 0 && c.shared.admits(jobs[0]); jobs = jobs[1:] {
+		j := jobs[0]
+		if isOnlyReply(j) {
+			continue
+		}
+		c.request = wire.Request{Verb: wire.Get, Shard: j.shard, Keys: j.step.keys}
+		if !c.readOwn() {
+			break
+		}
+		j.keep(nil, &result{shard: j.shard, position: c.response.Position, rows: c.response.Rows})
+		c.markRecent(j)
+		c.shared.note(j)
+	}
+	return jobs
+}
+
+// readTogether runs the parts of one linearizable read, which have no order among themselves.
+func (c *conn) readTogether(parts []*job, run func(*lane)) {
+	if c.shared.at == 0 || c.shared.pinned {
+		c.beginSharedRead(len(c.stream.unread()) > 0)
+	}
+	if c.readShared(parts, run); slices.ContainsFunc(parts, func(j *job) bool { return j.recent }) {
+		c.shared.end()
+	}
+	c.stamp()
+}
+
+// readShared runs reads side by side, and marks those that may be newer than the instant.
+func (c *conn) readShared(jobs []*job, run func(*lane)) {
+	c.view.arrival = c.shared.at
+	c.runLanes(jobs, func(l *lane) {
+		run(l)
+		for _, j := range l.jobs {
+			c.markRecent(j)
+		}
+	})
+}
+
+// markRecent says whether a read's rows may have changed after the instant.
+func (c *conn) markRecent(j *job) {
+	if j.recent = c.order == acrossShards && c.shared.committed == nil; c.shared.committed == nil {
+		return
+	}
+	since := (*c.shared.committed)[j.shard]
+	for i, row := range j.result.rows {
+		j.recent = j.recent || row.Version > since ||
+			!row.Exists() && c.server.backend.mayHaveDeleted(c.server.ctx, &c.view, j.keys()[i], since, &j.result)
+	}
+}
+
+// plainAge returns the greatest age of a read that is a Redis command.
+func (v *view) plainAge() time.Duration {
+	if v.readOnly {
+		return v.maxAge
+	}
+	return 0
+}
+
+// setReadOnly makes READONLY or READWRITE. As on a Redis Cluster replica, they choose how
+// the connection reads, and not whether it may write.
+func setReadOnly(readOnly bool) func(*conn, args) {
+	return func(c *conn, _ args) {
+		c.view.setReadOnly(readOnly)
+		c.out.ok()
+	}
+}

@@ -1,0 +1,216 @@
+package resp
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+func (f *fakeCluster) lastAge() (age time.Duration) {
+	f.locked(func() { age = f.lastRead.MaxAge })
+	return age
+}
+
+func TestPlainReadsHaveAgeZeroUntilReadOnly(t *testing.T) {
+	reads := [][]string{{"GET a"}, {"MGET a b"}, {"EXISTS a"}, {"TTL a"}, {"GETEX a"}, {"MULTI", "GET a", "EXEC"}, {"SET a 1", "GET a"}}
+	for _, byDefault := range []bool{false, true} {
+		f := newFake()
+		_, addr := f.serve(t, Options{ReadOnly: byDefault})
+		c := dial(t, addr)
+		for _, mode := range []struct {
+			command string
+			quick   bool
+		}{{"PING", byDefault}, {"READONLY", true}, {"RESET", byDefault}, {"READWRITE", false}, {"RESET", byDefault}} {
+			c.expect(mode.command, c.do("%s", mode.command), "+...")
+			for _, read := range reads {
+				if c.pipeline(read...); (f.lastAge() > 0) != mode.quick {
+					t.Errorf("default %v, after %s: %q had age %v", byDefault, mode.command, read, f.lastAge())
+				}
+			}
+			if c.do("CS.GET a"); f.lastAge() == 0 {
+				t.Errorf("after %s, CS.GET had age 0", mode.command)
+			}
+		}
+	}
+}
+
+func TestMaxAgeDoesNotReachBackPastTheConnection(t *testing.T) {
+	f, began := newFake(), time.Now()
+	c := f.connect(t)
+	for _, read := range []string{"CS.GET a", "CS.MGET 2 a b", "CS.SCAN {a}", "CS.CHANGES TAG a AFTER 0"} {
+		if c.do("%s MAXAGE 5000", read); f.lastAge() > time.Since(began) {
+			t.Errorf("%s had age %v, on a connection younger than %v", read, f.lastAge(), time.Since(began))
+		}
+	}
+}
+
+// roundCounter is a copy that counts the instants for which it needs a round. It lets a
+// test write once the first round has ended.
+type roundCounter struct {
+	*fakeCluster
+	waits  bool
+	mu     sync.Mutex
+	rounds map[shard.Instant]bool
+	// during, if set, makes each read of the first round, by calling read.
+	during func(req *wire.Request, read func())
+}
+
+// TryRead answers, unless the test wants the reads to wait side by side.
+func (r *roundCounter) TryRead(req *wire.Request, arrival shard.Instant, out *wire.Response, _ *state.Arena) bool {
+	if r.waits {
+		return false
+	}
+	*out = *r.Read(context.Background(), req, arrival)
+	return true
+}
+
+func (r *roundCounter) Read(ctx context.Context, req *wire.Request, arrival shard.Instant) (out *wire.Response) {
+	read := func() { out = r.fakeCluster.Read(ctx, req, arrival) }
+	r.mu.Lock()
+	if req.MaxAge == 0 {
+		r.rounds[arrival] = true
+	}
+	during := r.during
+	if req.MaxAge != 0 || len(r.rounds) > 1 || during == nil {
+		during = func(*wire.Request, func()) { read() }
+	}
+	r.mu.Unlock()
+	during(req, read)
+	return out
+}
+
+// countRounds runs commands as one batch, however a socket would have split them.
+func countRounds(t *testing.T, f *fakeCluster, waits bool, during func(*wire.Request, func()), commands ...string) (replies string, rounds int) {
+	counter := &roundCounter{fakeCluster: f, waits: waits, rounds: map[shard.Instant]bool{}, during: during}
+	s, _ := f.serve(t, Options{Local: counter})
+	c := newConn(s, nil, 1)
+	c.logOut()
+	c.stream.buf = []byte(strings.Join(commands, "\r\n") + "\r\n")
+	c.runBatch()
+	c.settle()
+	return strings.Join(strings.Fields(string(c.out.buf)), " "), len(counter.rounds)
+}
+
+func (f *fakeCluster) apply(op shard.Op) {
+	id := op.Shard(testShards)
+	name := fmt.Sprint(id, op, f.Applied(id))
+	f.commit(&wire.Request{Shard: id, Write: shard.Write{ID: shard.NameRequest([]byte(name)), Ops: []shard.Op{op}}})
+}
+
+func TestAPipelineOfReadsWaitsForOneRound(t *testing.T) {
+	f := newFake()
+	var commands []string
+	for i := range 200 {
+		f.apply(put(fmt.Appendf(nil, "k%d", i), []byte("v"))[0])
+		commands = append(commands, fmt.Sprintf("GET k%d", i), fmt.Sprintf("EXISTS absent%d", i), fmt.Sprintf("MGET k%d absent%d", i, i))
+	}
+	commands = append(commands, slices.Repeat([]string{"GET k1", "GET k2", "GET absent"}, maxWindowRows)...)
+	var writes *sync.Map
+	otherWrites := func(req *wire.Request, read func()) {
+		if _, done := writes.LoadOrStore(req.Shard, true); !done {
+			f.apply(put(shard.KeyIn(req.Shard, testShards), nil)[0])
+			f.apply(shard.Op{Kind: shard.OpDelete, Key: shard.KeyIn(req.Shard, testShards)})
+		}
+		read()
+	}
+	for _, waits := range []bool{false, true} {
+		writes = new(sync.Map)
+		if replies, rounds := countRounds(t, f, waits, otherWrites, commands...); rounds != 1 || strings.Count(replies, "v") != 400+2*maxWindowRows {
+			t.Errorf("%d rounds gave %.200s", rounds, replies)
+		}
+	}
+}
+
+// The value is read first in time, and then it and the pointer are written, in that order.
+func TestAReadThatWasOvertakenIsRepeated(t *testing.T) {
+	pointer, value := []byte("{a}pointer"), []byte("{b}value")
+	for name, c := range map[string]struct {
+		change      shard.Op
+		read, reply string
+	}{
+		"put":        {put(pointer, []byte("new"))[0], "GET {a}pointer", "$3 new"},
+		"delete":     {shard.Op{Kind: shard.OpDelete, Key: pointer}, "GET {a}pointer", "$-1"},
+		"delete tag": {shard.Op{Kind: shard.OpDeleteTag, Key: []byte("a")}, "EXISTS {a}pointer", ":0"},
+	} {
+		f := newFake()
+		f.apply(put(pointer, []byte("old"))[0])
+		f.apply(put(value, []byte("old"))[0])
+		written := make(chan struct{})
+		overtake := func(req *wire.Request, read func()) {
+			if req.Shard == shard.Of(pointer, testShards) {
+				<-written
+				read()
+				return
+			}
+			read()
+			f.apply(put(value, []byte("new"))[0])
+			f.apply(c.change)
+			close(written)
+		}
+		if got, rounds := countRounds(t, f, true, overtake, c.read, "GET {b}value"); got != c.reply+" $3 new" || rounds != 2 {
+			t.Errorf("%s: %d rounds gave %s", name, rounds, got)
+		}
+
+		// The node's own copy reads in turn, but its proof for the value's shard is still too old.
+		f.apply(put(pointer, []byte("old"))[0])
+		change := func(_ *wire.Request, read func()) { f.apply(c.change); read() }
+		if got, rounds := countRounds(t, f, false, change, c.read, "GET {b}value"); got != c.reply+" $3 new" || rounds != 2 {
+			t.Errorf("%s, on the own copy: %d rounds gave %s", name, rounds, got)
+		}
+	}
+}
+
+func TestAReadSharesNoRoundAcrossAnotherCommand(t *testing.T) {
+	for _, between := range []string{"SET c 1", "CS.GET c", "CS.MGET 2 c d", "PING", "READONLY\r\nGET c\r\nREADWRITE"} {
+		if _, rounds := countRounds(t, newFake(), false, nil, "MGET a b", between, "MGET a b"); rounds != 2 {
+			t.Errorf("the reads around %s had %d rounds", between, rounds)
+		}
+	}
+}
+
+func TestAPoolOverSeveralNodes(t *testing.T) {
+	var pool []*client
+	for _, addr := range startCluster(t) {
+		pool = append(pool, dial(t, addr))
+	}
+	t.Run("reads its own writes", func(t *testing.T) {
+		missed := 0
+		for i := range 500 {
+			pool[i%len(pool)].do("SET k%d %d", i%7, i)
+			if pool[(i+1+i/5%4)%len(pool)].do("GET k%d", i%7) != fmt.Sprintf("'%d'", i) {
+				missed++
+			}
+		}
+		if missed > 0 {
+			t.Errorf("%d of 500 reads missed the write before them", missed)
+		}
+	})
+	t.Run("reads a pipeline in order", func(t *testing.T) {
+		const rounds = 150
+		var writes strings.Builder
+		for range rounds {
+			writes.WriteString("INCR {a}\r\nINCR {b}\r\nINCR {c}\r\n")
+		}
+		pool[0].send(writes.String())
+		for i, last := 0, 0; last < rounds && !t.Failed(); i++ {
+			replies := pool[1+i%4].pipeline("GET {c}", "GET {b}", "GET {a}")
+			counts := make([]int, len(replies))
+			for i, reply := range replies {
+				counts[i], _ = strconv.Atoi(strings.Trim(reply, "'"))
+			}
+			if !slices.IsSorted(counts) || counts[0] < last {
+				t.Errorf("after %d, the counters that are raised last to first read %v", last, replies)
+			}
+			last = counts[0]
+		}
+	})
+}

@@ -1,0 +1,312 @@
+package resp
+
+import (
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// This file bounds the memory of large commands and replies, however slow their clients are.
+//
+// A connection that needs more than its own small buffers first tries for a lease, which
+// it may keep while it waits for its client. If slow clients have all of those, it waits
+// in line for a loan, which is for one command. A borrower never waits for its client: the
+// command has come by way of a spool, and the reply leaves by one. So the line always moves.
+
+// DefaultMemory is the default of Options.Memory.
+const DefaultMemory = 768 << 20
+
+// Each budget is a part of the node's memory. They count a value once, and a node has
+// several copies of one that is on its way.
+const (
+	leaseShare       = 64
+	loanShare        = 64
+	transactionShare = 16
+)
+
+// budget is bytes that all connections share.
+type budget struct {
+	*semaphore.Weighted
+	size int
+}
+
+func newBudget(size int64) budget { return budget{semaphore.NewWeighted(size), int(size)} }
+
+// stake is the part of a budget that one connection has.
+type stake struct {
+	of    *budget
+	bytes int
+}
+
+// raiseTo reports whether the stake is now at least this large. It never waits.
+func (s *stake) raiseTo(bytes int) bool {
+	if bytes > s.bytes && !s.of.TryAcquire(int64(bytes-s.bytes)) {
+		return false
+	}
+	s.bytes = max(s.bytes, bytes)
+	return true
+}
+
+func (s *stake) release() {
+	if s.bytes > 0 {
+		s.of.Release(int64(s.bytes))
+		s.bytes = 0
+	}
+}
+
+// holdings is the memory that a connection has beyond its own buffers.
+type holdings struct {
+	input, answers stake // Leases.
+	loan           stake
+	queued         stake // For watched keys, and the commands after MULTI.
+
+	mu    sync.Mutex // For lanes. The connection's goroutine needs it only while they run.
+	free  int        // Answers of this size need no lease.
+	read  int        // The size of the answers in hand.
+	usual int        // The last answer's size for each key.
+	known bool       // There has been an answer.
+	// lacking says that an answer had no room. Nothing more runs until those before it have been sent.
+	lacking bool
+}
+
+// errNoRoom marks a job that has had no effect, and must be run again. No client sees it.
+var errNoRoom = wire.Refuse(wire.Overloaded, "the node has no room for the answer")
+
+// fits reports whether there is room for an answer of this size.
+func (h *holdings) fits(size int) bool {
+	total := h.read + size
+	h.lacking = h.lacking || total > h.free && h.loan.bytes == 0 && !h.answers.raiseTo(total)
+	return !h.lacking
+}
+
+// expect reports whether a read is worth making. Only the answer tells its size, and a
+// crowd whose answers are dropped would still make garbage faster than it is collected.
+func (h *holdings) expect(req *wire.Request) bool {
+	return h.fits(min(h.usual*max(1, len(req.Keys)), shard.MaxBatchBytes))
+}
+
+// admit reports whether the connection may keep an answer.
+func (h *holdings) admit(req *wire.Request, rows []shard.Row, entries []shard.Entry) bool {
+	size := 0
+	for i := range rows {
+		size += len(rows[i].Key) + len(rows[i].Value)
+	}
+	for i := range entries {
+		size += len(entries[i].Bytes())
+	}
+	if h.usual, h.known = size, true; len(req.Keys) > 1 {
+		h.usual /= len(req.Keys)
+	}
+	if h.fits(size) {
+		h.read += size
+	}
+	return !h.lacking
+}
+
+func (h *holdings) lacksRoom() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.lacking
+}
+
+// sampled reports whether the connection has had an answer, to judge the next ones by.
+func (h *holdings) sampled() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.known
+}
+
+// within makes a lane's read, if there is room for the answer.
+func (h *holdings) within(req *wire.Request, read func() result) result {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.expect(req) {
+		return result{refusal: errNoRoom}
+	}
+	h.mu.Unlock()
+	r := read()
+	h.mu.Lock()
+	if r.refusal != nil && r.refusal.Code == wire.TooLarge {
+		h.usual = shard.MaxValueBytes
+	} else if !h.admit(req, r.rows, r.entries) {
+		return result{refusal: errNoRoom}
+	}
+	return r
+}
+
+func (h *holdings) releaseAll() {
+	for _, s := range [...]*stake{&h.input, &h.answers, &h.loan, &h.queued} {
+		s.release()
+	}
+}
+
+// borrow waits for a loan, unless the connection has one.
+func (c *conn) borrow(bytes int) {
+	loan := &c.held.loan
+	if c.held.lacking = false; loan.bytes > 0 {
+		return
+	}
+	c.flush()
+	c.pause()
+	bytes = min(max(bytes, crowdedReadBytes), loan.of.size)
+	if loan.of.Acquire(c.server.ctx, int64(bytes)) == nil { // Otherwise the server is gone, and so are the answers.
+		loan.bytes = bytes
+	} else {
+		c.done = true
+	}
+}
+
+// readOwn answers c.request into c.response, if that needs no wait and there is room.
+func (c *conn) readOwn() bool {
+	c.awaitSighting()
+	return c.held.expect(&c.request) && c.server.backend.tryRead(&c.request, &c.view, &c.response, &c.scratch) && c.keepResponse()
+}
+
+// keepResponse drops c.response unless there is room for it.
+func (c *conn) keepResponse() bool {
+	if !c.held.admit(&c.request, c.response.Rows, nil) {
+		c.forgetAnswers()
+		return false
+	}
+	return true
+}
+
+// endCommand follows each command, and frees its memory unless it is still in the window.
+func (c *conn) endCommand() {
+	if c.flushIfFull(); len(c.window.jobs) == 0 {
+		c.unload()
+	}
+}
+
+// unload gives back the memory of answers that have all become replies.
+func (c *conn) unload() {
+	h := &c.held
+	if h.read = 0; h.answers.bytes > 0 || h.loan.bytes > 0 {
+		c.sendLarge()
+		h.answers.release()
+	}
+	if h.queued.bytes > 0 && c.multi.retained == 0 {
+		h.queued.release()
+	}
+}
+
+// sendLarge sends the replies so far, and ends a loan before it waits for the client.
+func (c *conn) sendLarge() {
+	c.forgetAnswers()
+	c.flush()
+	c.out.buf = nil
+	if c.held.loan.bytes == 0 {
+		return
+	}
+	if c.stream.dropLoaded() {
+		c.forgetCommand()
+	}
+	c.held.loan.release()
+	if c.stream.sendSpooled() != nil {
+		c.drop()
+	}
+}
+
+func (c *conn) forgetAnswers() {
+	c.scratch, c.response, c.result = state.Arena{}, wire.Response{}, result{}
+}
+
+// forgetCommand lets go of a read buffer that has been replaced.
+func (c *conn) forgetCommand() { c.parser.args, c.request = nil, wire.Request{} }
+
+// runWindow runs jobs and writes their replies. If it lacks room for all the answers, it
+// goes on in passes of as many jobs as last fitted. A slow pipeline goes in passes too: see yield.
+func (c *conn) runWindow(w *window) {
+	c.unanswered = len(w.jobs)
+	defer func() { c.release(w.reserved) }()
+	for jobs, stride := w.jobs, len(w.jobs); ; {
+		pass := jobs[:min(stride, len(jobs))]
+		if w.mixed {
+			stop := c.uncoverHangUp(w)
+			c.runMixed(w, pass)
+			stop()
+		} else {
+			c.readInOrder(pass)
+		}
+		c.endLateness()
+		yielded := c.presence.yielded
+		if c.presence.yielded = false; !yielded || c.held.lacking || c.held.read > crowdedReadBytes { // It may wait for its client.
+			c.release(w.reserved)
+			w.reserved = 0
+		}
+		answered := c.answer(jobs)
+		lacking := c.held.lacking
+		if jobs, c.held.lacking = jobs[answered:], false; len(jobs) == 0 || c.done {
+			c.unload()
+			return
+		}
+		if stride = min(2*stride, len(jobs)); lacking {
+			stride = max(answered, 1)
+			c.shared.end()
+		}
+		if c.postpone(jobs, w.mixed && c.order == withinShards) {
+			c.sendLarge()
+		} else {
+			c.unload()
+		}
+		if yielded {
+			c.probe()
+			c.fenceAbandoned(jobs[0].at, owed(jobs) > 0)
+		}
+		if answered == 0 {
+			c.borrow(min(c.held.usual*jobs[0].rows(), shard.MaxBatchBytes))
+		}
+		if c.done {
+			return
+		}
+	}
+}
+
+// answer writes the replies of the first jobs that have run, and returns their number.
+func (c *conn) answer(jobs []*job) int {
+	p, due := &c.presence, len(jobs)
+	if c.resends() {
+		due, p.refused = owed(jobs), slices.ContainsFunc(jobs, (*job).failedForGood)
+	}
+	for i, j := range jobs {
+		switch answering := i < due || p.handedBack != nil; {
+		case j.result.refusal == errNoRoom:
+			return i
+		case !isOnlyReply(j) && p.handedBack[j.shard]: // It must not pass the one that is sent again.
+			c.handBack(j)
+		case !j.result.unsettled() || !c.resends() || answering && !j.changes(): // A read must not be sent again behind a later write.
+			j.step.answer(&c.out, &j.result)
+		case answering:
+			c.handBack(j)
+		default:
+			c.fallSilent() // So that its caller sees no error.
+			return i
+		}
+		jobs[i], c.unanswered = nil, c.unanswered-1
+		c.flushIfFull()
+	}
+	if p.handedBack != nil {
+		c.fallSilent()
+	}
+	return len(jobs)
+}
+
+// postpone readies jobs for another pass. Some may have run, beside the first. Where
+// shards have no order among themselves those stand, since they may be writes, and it
+// reports whether there are any. Otherwise they are reads, and are repeated in their turn.
+func (c *conn) postpone(jobs []*job, unordered bool) (answersKept bool) {
+	for _, j := range jobs {
+		if unordered && j.result.refusal != errNoRoom {
+			j.spent = j.unrepeatable()
+			j.kind, answersKept = onlyReply, true
+		} else if !isOnlyReply(j) {
+			j.result = result{refusal: errNoRoom}
+		}
+	}
+	return answersKept
+}

@@ -1,0 +1,95 @@
+package resp
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/server/slots"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// This file decides when a cluster client gets MOVED. The client sends such a command again
+// later, so whatever ran behind it would have passed it. A node that can serve therefore
+// redirects only a read that comes alone, which is enough to refresh the client's map. A node
+// that is cut off redirects everything, and never again writes for that connection.
+
+// aloneTime is how long nothing must follow a read, for it to count as alone.
+const aloneTime = 5 * time.Millisecond
+
+const dismissalGrace = time.Second
+
+var (
+	errMoved  = wire.Refuse(wire.Unavailable, "a key's slot has moved to another node")
+	errCutOff = wire.Refuse(wire.Unavailable, "not attempted, because this node has lost touch with the others and sent this connection away")
+)
+
+// redirect answers a command that belongs elsewhere, and reports whether it did.
+func (c *conn) redirect(cmd *command, a args) bool {
+	owners, first := c.view.owners, c.firstKey(cmd, a)
+	if owners == nil || first == 0 || first >= len(a) {
+		return false
+	}
+	slot := slots.SlotOf(a[first])
+	if c.leaving() {
+		sent := c.dismiss(slot, cmd.needs == auth.ReadWrite)
+		if sent {
+			c.doom(cmd.name, errMoved)
+		}
+		return sent
+	}
+	if cmd.needs != auth.ReadOnly || cmd.run != nil || !c.alone() {
+		return false
+	}
+	c.turn.End()
+	owner, referred := owners.Refer(slot, c.referredAt)
+	if !referred || c.stream.arrives(aloneTime) {
+		return false
+	}
+	c.referredAt = clock.Now()
+	c.moved(slot, owner)
+	return true
+}
+
+// alone reports that the present command is the only one in hand, and part of no transaction.
+func (c *conn) alone() bool {
+	return c.batchCommands == 1 && len(c.stream.unread()) == 0 && !c.queuing && !c.multi.placed
+}
+
+// leaving reports that the client should use another node.
+func (c *conn) leaving() bool { return c.cutOff || c.dismissed }
+
+// dismiss sends a command to the node that has taken this one's place, and reports whether
+// it has answered. Without such a node, a command may as well be tried here.
+func (c *conn) dismiss(slot slots.Slot, write bool) bool {
+	heir, exists := c.view.owners.Heir(slot)
+	if !exists && (!write || !c.dismissed) {
+		return false
+	}
+	c.dismissed = true
+	if c.settle(); !exists || write && c.troubles.fenced(c.commandAt) {
+		c.out.refusal(errCutOff) // Elsewhere it would pass the write that failed here.
+	} else {
+		c.moved(slot, heir)
+	}
+	return true
+}
+
+// endDismissal closes a connection that was sent away, once the node can serve again and
+// no pipeline is under way. A client that never pauses gets dismissalGrace to finish one.
+func (c *conn) endDismissal() {
+	if !c.dismissed || c.cutOff {
+		c.backAt = 0
+		return
+	}
+	c.backAt = cmp.Or(c.backAt, clock.Now())
+	c.done = c.done || clock.Now().Sub(c.backAt) > dismissalGrace || c.stream.silent()
+}
+
+func (c *conn) moved(slot slots.Slot, to placement.Node) {
+	host, port := endpoint(to)
+	c.out.failure(fmt.Sprintf("MOVED %d %s:%d", slot, host, port))
+}

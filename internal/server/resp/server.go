@@ -1,0 +1,267 @@
+// Package resp serves a node's keys over the Redis protocol. It is a thin layer:
+// reads go to the node's own copy, and everything else goes to a router.
+package resp
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cascade-kv/cascade/internal/net/admit"
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
+	"github.com/cascade-kv/cascade/internal/server/slots"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// Local is the node's own copy of its shards.
+type Local interface {
+	// Warm prepares for reads of these keys, which need not be held here.
+	Warm(keys []shard.Key)
+	// Applied returns a committed position of a shard, or 0 if it is not held here.
+	Applied(id shard.ID) shard.Position
+	// AwaitProofs prepares for reads of these shards at age 0. It may give up at any time.
+	AwaitProofs(ctx context.Context, ids []shard.ID, arrival shard.Instant)
+	// TryRead answers a Get or Scan if the read rule allows it right now, without
+	// waiting or allocating unless the answer is large. The response's slices are reused
+	// by the next call with the same scratch.
+	TryRead(req *wire.Request, arrival shard.Instant, out *wire.Response, scratch *state.Arena) bool
+	// Read answers a Get, Scan or Follow, after waiting up to a second if needed,
+	// or refuses. The response is the caller's to keep.
+	Read(ctx context.Context, req *wire.Request, arrival shard.Instant) *wire.Response
+}
+
+// Router reaches the rest of the cluster. A *route.Router is one.
+type Router interface {
+	Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result
+}
+
+// Defaults for Options.
+const (
+	DefaultMaxConnections = 10000
+	DefaultTimeout        = 4500 * time.Millisecond
+)
+
+// Options configure a Server.
+type Options struct {
+	Node    shard.NodeID
+	Cluster shard.ClusterID
+	Shards  int
+	Local   Local
+	Router  Router
+	Owners  *slots.Map   // For Redis Cluster clients. Nil means that there are none.
+	Logger  *slog.Logger // Nil means slog.Default().
+
+	// TimeOfDay gives the time by which keys expire. Nil means this machine's wall clock.
+	TimeOfDay func() walltime.Span
+
+	// AwaitSighting waits briefly until Local can judge a quick read that arrived then (R6). It may be nil.
+	AwaitSighting func(ctx context.Context, arrival shard.Instant) bool
+
+	// HiddenPauses returns when the node last learned that its clock had stood still for long (F5),
+	// and the last time before which it cannot rule that out. It may be nil.
+	HiddenPauses func() (foundAt, suspectAt shard.Instant)
+	// CheckClock waits until HiddenPauses shows every stop so far, and reports whether it does. It may be nil.
+	CheckClock func(context.Context) bool
+
+	// Authorize says what a token allows. Nil lets everyone do everything. A busy
+	// connection asks again and again, so that a withdrawn token stops in mid-pipeline.
+	Authorize func(token string) auth.Access
+
+	// ReadOnly starts every standalone connection as if it had sent READONLY. That spares a
+	// read the round to the primary: 0.06 ms against 0.81 on one machine, and a round trip to its region on
+	// many. It is off because a pool over several nodes then misses its own writes. Turn it on where every
+	// pool is aimed at one node, and its client cannot send READONLY. See journal/linearizable-redis-reads.md.
+	ReadOnly bool
+
+	// Memory is the whole node's. Large commands and replies get a part of it, and
+	// beyond that wait for their clients in files. Zero means DefaultMemory.
+	Memory   int64
+	SpoolDir string // For those files. Empty means the system's temporary folder.
+
+	MaxConnections int           // Zero means DefaultMaxConnections.
+	Timeout        time.Duration // For all attempts at one command. Zero means DefaultTimeout.
+}
+
+// Server serves the Redis protocol on any number of listeners.
+type Server struct {
+	opts    Options
+	backend *backend
+	started time.Time
+
+	ctx     context.Context // Ends when Close has lost patience.
+	abort   context.CancelFunc
+	closing atomic.Bool
+	serving sync.WaitGroup
+
+	backlogBytes atomic.Int64 // Over all connections.
+	open         atomic.Int32
+	spares       spares
+	pauses       pauses
+	spools       spoolFolder
+	line         *admit.Line
+	room         *semaphore.Weighted // For jobs in windows.
+	undecided    *semaphore.Weighted // For connections that are being accepted or turned away.
+	strangers    *admit.Lobby        // Connections without a token. One gives way when all are taken.
+
+	leases, loans, transactions budget
+
+	mu        sync.Mutex
+	listeners []net.Listener
+	conns     map[*conn]struct{}
+	accepted  int64
+	rejected  int64
+}
+
+// NewServer returns a server with an empty session.
+func NewServer(opts Options) *Server {
+	opts.Logger = cmp.Or(opts.Logger, slog.Default())
+	opts.MaxConnections = cmp.Or(opts.MaxConnections, DefaultMaxConnections)
+	opts.Timeout = cmp.Or(opts.Timeout, DefaultTimeout)
+	s := &Server{opts: opts, backend: newBackend(opts), started: time.Now(), conns: map[*conn]struct{}{}}
+	s.line, s.room = admit.NewLine(), semaphore.NewWeighted(maxServerJobs)
+	s.undecided = semaphore.NewWeighted(int64(min(max(opts.MaxConnections, minUndecided), maxUndecided)))
+	s.strangers = admit.NewLobby(opts.MaxConnections)
+	memory := cmp.Or(opts.Memory, DefaultMemory)
+	s.leases, s.loans = newBudget(memory/leaseShare), newBudget(memory/loanShare)
+	s.transactions, s.spools.dir = newBudget(max(memory/transactionShare, 2*maxCommandBytes)), opts.SpoolDir
+	s.ctx, s.abort = context.WithCancel(context.Background())
+	s.pauses.hidden = opts.HiddenPauses
+	s.pauses.beat()
+	go s.pauses.watch(s.ctx)
+	return s
+}
+
+const (
+	// acceptPause is the wait after a failed accept, which mostly means that the
+	// process is out of file descriptors.
+	acceptPause = 100 * time.Millisecond
+	// A client that is being turned away holds a file descriptor too, and a node that
+	// has none left cannot write its log. So further clients wait in the kernel's queue.
+	minUndecided, maxUndecided = 8, 1024
+)
+
+// Serve accepts connections until Close, which closes the listener, and then
+// returns nil.
+func (s *Server) Serve(listener net.Listener) error { return s.serve(listener, nil) }
+
+// ServeCluster is Serve for the address that Redis Cluster clients are sent to.
+func (s *Server) ServeCluster(listener net.Listener) error { return s.serve(listener, s.opts.Owners) }
+
+func (s *Server) serve(listener net.Listener, owners *slots.Map) error {
+	s.mu.Lock()
+	s.listeners = append(s.listeners, listener)
+	s.mu.Unlock()
+	if s.closing.Load() {
+		_ = listener.Close() // Close may have closed it too.
+		return nil
+	}
+	for failing := false; ; {
+		if s.undecided.Acquire(s.ctx, 1) != nil {
+			return nil
+		}
+		socket, err := listener.Accept()
+		if err != nil || !s.admit(socket, owners) {
+			s.undecided.Release(1)
+		}
+		switch {
+		case err == nil:
+		case s.closing.Load():
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept Redis clients: %w", err)
+		default:
+			if !failing {
+				s.opts.Logger.Warn("cannot accept Redis clients", "error", err)
+			}
+			time.Sleep(acceptPause)
+		}
+		failing = err != nil
+	}
+}
+
+// admit serves a connection, or reports that it is being turned away.
+func (s *Server) admit(socket net.Conn, owners *slots.Map) (rejecting bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.closing.Load():
+		_ = socket.Close()
+	case len(s.conns) >= s.opts.MaxConnections && !s.strangers.Dismiss():
+		s.rejected++
+		s.serving.Go(func() { s.reject(socket) })
+		return true
+	default:
+		s.accepted++
+		c := newConn(s, socket, s.accepted)
+		c.view.owners = owners
+		c.view.setReadOnly(s.opts.ReadOnly)
+		c.order = c.defaultOrder()
+		s.conns[c] = struct{}{}
+		s.serving.Go(func() {
+			c.serve()
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			delete(s.conns, c)
+		})
+	}
+	return false
+}
+
+func (s *Server) reject(socket net.Conn) {
+	defer s.undecided.Release(1)
+	var o output
+	o.refusal(wire.Refuse(wire.Overloaded, "max number of clients reached: %d", s.opts.MaxConnections))
+	_ = socket.SetDeadline(time.Now().Add(lingerTime))
+	_, _ = socket.Write(o.buf) // The client is turned away whether it hears why or not.
+	hangUp(socket)
+}
+
+// closingWriteTime is how long a server that is closing still starts writes.
+const closingWriteTime = time.Second
+
+// Close stops accepting, lets each connection finish and answer the commands
+// that it has received, and closes it. Close the Router only afterwards.
+func (s *Server) Close() {
+	s.mu.Lock()
+	s.closing.Store(true)
+	for _, listener := range s.listeners {
+		_ = listener.Close()
+	}
+	s.mu.Unlock()
+	s.eachSocket(interruptRead)
+	lastCall := time.AfterFunc(closingWriteTime, func() { s.backend.stopping.Store(true) })
+	defer lastCall.Stop()
+	impatience := time.AfterFunc(closingWriteTime+s.opts.Timeout+lingerTime, func() {
+		s.abort()
+		s.eachSocket(func(socket net.Conn) { _ = socket.Close() })
+	})
+	s.serving.Wait()
+	impatience.Stop()
+	s.abort()
+}
+
+// GiveUp ends the commands that Close waits for, as if their time were up. They are still answered.
+func (s *Server) GiveUp() {
+	s.backend.stopping.Store(true)
+	s.abort()
+}
+
+func (s *Server) eachSocket(do func(net.Conn)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c := range s.conns {
+		do(c.stream.socket)
+	}
+}

@@ -1,0 +1,104 @@
+package resp
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// A pipeline can outlast its client's timeout with nothing standing still. Two signs tell such
+// a client from one that has only closed its sending half. Its hang-up comes long after its last
+// command, and its kernel answers any reply with a reset. The second also shows a hang-up that
+// lies behind unread input, so a slow pipeline sends its replies before each further write.
+
+const (
+	// slowPipeline is how long a client has waited, before its pipeline pays for that.
+	slowPipeline = time.Second
+	// recentLook is for how long lanes rely on the look that their window has taken.
+	recentLook = time.Millisecond
+)
+
+// patience follows how long a client has waited, and whether it has stopped.
+type patience struct {
+	batchAt   shard.Instant
+	owedSince shard.Instant // No command in hand came before.
+	// These count the waits for the client to take its replies, in which a hang-up goes unseen.
+	excused, excusedInBatch time.Duration
+	backlogged              bool // The present batch left input unread.
+	probed                  bool // A reset has been waited for since it hung up.
+
+	mu       sync.Mutex // For lanes.
+	hungUp   bool
+	timedOut bool   // That was long after its last bytes, or while a request stood still.
+	overdue  bool   // It had waited for longGap by then. Over TLS its last bytes come with the hang-up.
+	yielded  bool   // Some lane has left jobs for another pass.
+	lateEnd  offset // The commands before this have waited while a request took nearly all its time.
+}
+
+// beginBatch takes whether more input waits behind the batch.
+func (p *presence) beginBatch(backlogged bool) {
+	lastTook := p.movedAt.Sub(p.batchAt)
+	if p.look(); !p.backlogged {
+		p.owedSince, p.excused = p.movedAt.Add(-lastTook), p.excusedInBatch
+	}
+	p.batchAt, p.backlogged, p.excusedInBatch = p.movedAt, backlogged, 0
+}
+
+func (p *presence) slow() bool { return clock.Now().Sub(p.owedSince) > slowPipeline }
+
+// ask returns what the kernel knows, and whether that shows that the client waits no more.
+func (p *presence) ask() (caller link.Caller, quit bool) {
+	caller = link.CallerOf(p.socket)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if caller.Gone && !p.hungUp {
+		p.hungUp, p.timedOut, p.overdue = true, caller.Silent-p.excused > longGap, clock.Now().Sub(p.owedSince)-p.excused > longGap
+	}
+	return caller, caller.Reset || p.timedOut
+}
+
+// quitMeanwhile is a lane's question before each write.
+func (p *presence) quitMeanwhile() bool {
+	if clock.Now().Sub(p.movedAt) < recentLook {
+		return false
+	}
+	_, quit := p.ask()
+	return quit
+}
+
+// needsProbe reports that only a reply can show whether the client still waits. One that
+// leaves replies unread needs none, since its kernel resets the connection when it closes.
+func (p *presence) needsProbe() bool {
+	if !p.slow() {
+		return false
+	}
+	caller, quit := p.ask()
+	return !quit && !caller.Full && (caller.Gone || link.Prompt(p.socket) > 0)
+}
+
+// yield reports that a lane should leave its other jobs until the replies so far have been sent.
+func (p *presence) yield() bool {
+	if !p.needsProbe() {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.yielded = true
+	return true
+}
+
+// probe sends the finished replies, and after a hang-up waits once for the reset that they may draw.
+func (c *conn) probe() {
+	if c.troubles.unsealed { // A fence chooses when its error leaves.
+		return
+	}
+	c.flush()
+	p := &c.presence
+	if caller, _ := p.ask(); caller.Gone && !p.probed {
+		p.probed = true
+		time.Sleep(hangUpWait(caller, 0))
+	}
+}

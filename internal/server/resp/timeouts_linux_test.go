@@ -1,0 +1,139 @@
+package resp
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// commitTime makes a pipeline of some hundred transactions outlast a timeout.
+const commitTime = 20 * time.Millisecond
+
+// transactions are each a request of their own, and those of a tag share a window.
+func transactions(n, valueBytes int, tags ...string) string {
+	var all strings.Builder
+	for i := range n {
+		fmt.Fprintf(&all, "MULTI\r\nSET {%s}k %s\r\nINCR {%[1]s}n\r\nEXEC\r\n", tags[i%len(tags)], strings.Repeat("v", valueBytes))
+	}
+	return all.String()
+}
+
+func TestAPipelineStopsWhenItsClientTimesOut(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		valueBytes int
+		timeout    time.Duration
+		halfCloses bool  // As a proxy does for a client that has closed.
+		mayStart   int32 // Before a reply has drawn the reset.
+	}{
+		"its hang-up comes":                {valueBytes: 1, timeout: longGap + 200*time.Millisecond, halfCloses: true},
+		"it has a short timeout":           {valueBytes: 1, timeout: slowPipeline + 200*time.Millisecond, mayStart: 1},
+		"its hang-up is behind more input": {valueBytes: 1000, timeout: slowPipeline + 200*time.Millisecond, mayStart: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnserved(t, Options{})
+			var late atomic.Int32
+			closed, began := false, sync.OnceValue(time.Now)
+			u.fake.intercept = func(*wire.Request) *wire.Refusal {
+				time.Sleep(commitTime)
+				switch caller := link.CallerOf(u.socket); {
+				case closed:
+					late.Add(1)
+				case test.halfCloses && caller.Silent > test.timeout:
+					u.hangUp(t)
+					closed = true
+				case !test.halfCloses && time.Since(began()) > test.timeout:
+					closed = u.Close() == nil
+					time.Sleep(commitTime)
+				}
+				return nil
+			}
+			_ = u.Conn.(*net.TCPConn).SetWriteBuffer(1 << 20)
+			go func() {
+				_, _ = io.WriteString(u.Conn, transactions(400, test.valueBytes, "a"))
+				_, _ = io.Copy(io.Discard, u.Conn)
+			}()
+			if u.accept().serve(); !closed || late.Load() > test.mayStart {
+				t.Errorf("%d writes started after the hang-up (%v)", late.Load(), closed)
+			}
+		})
+	}
+}
+
+// A script has closed its sending half behind its last command, and reads on.
+func TestASlowPipelineOfAClientThatStillReadsRunsOnce(t *testing.T) {
+	t.Parallel()
+	const each = int(longGap/commitTime) + 25
+	for name, test := range map[string]struct {
+		order string
+		tags  []string
+		bytes int
+	}{
+		"a small one":         {"ALL", []string{"a"}, 1},
+		"a large one":         {"ALL", []string{"a"}, 2000},
+		"shards side by side": {"SHARD", []string{"a", "b"}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u, n := newUnserved(t, Options{}), each*len(test.tags)
+			u.fake.intercept = func(*wire.Request) *wire.Refusal {
+				time.Sleep(commitTime)
+				return nil
+			}
+			go func() {
+				_, _ = io.WriteString(u.Conn, "CS.ORDER "+test.order+"\r\n"+transactions(n, test.bytes, test.tags...))
+				u.closeWrite()
+			}()
+			go u.accept().serve()
+			u.receive()
+			for i := range n {
+				u.expect("a transaction", u.receiveMany(4)[3], fmt.Sprintf("[+OK :%d]", i/len(test.tags)+1))
+			}
+		})
+	}
+}
+
+func TestAScriptThatIsSlowToReadHasNotTimedOut(t *testing.T) {
+	t.Parallel()
+	const reads = 40
+	u := newUnserved(t, Options{})
+	writer := u.fake.connect(t)
+	writer.send(encode("SET", "large", strings.Repeat("v", 500_000)))
+	writer.expect("the large value", writer.receive(), "+OK")
+	u.send("READONLY\r\n" + strings.Repeat("GET large\r\n", reads) + "SET a 1\r\n")
+	u.hangUp(t)
+	go u.accept().serve()
+	time.Sleep(longGap + slowPipeline/2)
+	u.expect("the write", u.receiveMany(reads + 2)[reads+1], "+OK")
+}
+
+// The client takes its replies slowly, and then times out on the write behind them.
+func TestAWriteIsNotRepeatedForASlowReaderThatHasTimedOut(t *testing.T) {
+	t.Parallel()
+	const reads = 40
+	u := newUnserved(t, Options{Timeout: time.Minute})
+	writer := u.fake.connect(t)
+	writer.send(encode("SET", "large", strings.Repeat("v", 500_000)))
+	writer.expect("the large value", writer.receive(), "+OK")
+	started := make(chan struct{})
+	u.server.backend.router = secondTry{u.fake, func() {
+		close(started)
+		eventually(t, "the hang-up has come", func() bool { return link.CallerOf(u.socket).Gone })
+	}}
+	u.send("READONLY\r\n" + strings.Repeat("GET large\r\n", reads) + "SET a 1\r\n")
+	go u.accept().serve()
+	time.Sleep(longGap + slowPipeline/2)
+	u.receiveMany(reads + 1)
+	<-started
+	u.closeWrite()
+	u.expect("the write", u.receive(), "-UNAVAILABLE ...")
+}

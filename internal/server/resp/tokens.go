@@ -1,0 +1,76 @@
+package resp
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A token is made from positions only if so many shards can be read in so much time.
+const (
+	maxTokenShards = 256
+	maxTokenWait   = time.Second
+)
+
+func (c *conn) newSession() *route.Session {
+	return route.NewSession(c.server.opts.Cluster, c.server.opts.Shards)
+}
+
+func (c *conn) csToken(a args) {
+	var only []shard.ID
+	for _, key := range a[1:] {
+		only = append(only, shard.Of(key, c.server.opts.Shards))
+	}
+	session := c.server.backend.session
+	if !c.catchUp(only) {
+		c.out.text(session.BarrierToken())
+		return
+	}
+	if c.view.resumed != nil {
+		session = c.newSession()
+		session.Merge(c.server.backend.session)
+		session.Merge(c.view.resumed)
+	}
+	c.out.text(session.ShortToken(only...))
+}
+
+// catchUp raises the node's session to all that a plain read on this connection would have to
+// show of these shards, or of all if none is named. It reports false if it could not.
+func (c *conn) catchUp(only []shard.ID) bool {
+	c.stamp()
+	b, bare := c.server.backend, view{arrival: c.view.arrival, maxAge: c.view.plainAge()}
+	if bare.maxAge == shard.MaxAge { // Every read anywhere is that young.
+		return true
+	}
+	var jobs []*job
+	for id := range shard.ID(b.shards) {
+		if len(only) == 0 || slices.Contains(only, id) {
+			jobs = append(jobs, &job{kind: ownRequest, shard: id})
+		}
+		if len(jobs) > maxTokenShards {
+			return false
+		}
+	}
+	ctx, cancel := context.WithTimeout(c.server.ctx, maxTokenWait)
+	defer cancel()
+	c.runLanes(jobs, func(l *lane) {
+		req := wire.Request{Verb: wire.Get, Shard: l.shard, Keys: [][]byte{shard.KeyIn(l.shard, b.shards)}, MaxAge: bare.maxAge}
+		l.jobs[0].result.refusal = b.read(ctx, &req, &bare, false).refusal
+	})
+	return !slices.ContainsFunc(jobs, func(j *job) bool { return j.result.refusal != nil })
+}
+
+func (c *conn) csResume(a args) {
+	if c.view.resumed == nil {
+		c.view.resumed = c.newSession()
+	}
+	if err := c.view.resumed.Resume(string(a[1])); err != nil {
+		c.out.failure(err.Error())
+		return
+	}
+	c.out.ok()
+}

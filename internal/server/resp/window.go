@@ -1,0 +1,182 @@
+package resp
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/server/slots"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	maxWindowJobs = 8192
+	// maxWindowRows bounds memory, since each row read may be a whole megabyte
+	// that waits for its turn to be sent.
+	maxWindowRows = 64
+	// maxReplyDelay is how long finished replies wait for the rest of a slow pipeline.
+	maxReplyDelay = 500 * time.Millisecond
+)
+
+// jobKind says how a lane runs a job.
+type jobKind uint8
+
+const (
+	plainRead   jobKind = iota // Reads step.keys, perhaps in one request with its neighbours.
+	plainWrite                 // Writes step.ops, perhaps in one entry with its neighbours.
+	ownEntry                   // Writes step.ops in an entry of their own, since the reply shows its position.
+	ownRequest                 // Sends request, a read, by itself.
+	atomicSteps                // Runs transaction.
+	onlyReply                  // Belongs to no lane, and waits only for its turn to answer.
+)
+
+// job is a command that has to wait for something. It touches one shard.
+type job struct {
+	kind        jobKind
+	shard       shard.ID
+	at          offset // Of its command.
+	step        step
+	id          shard.RequestID // The caller's own, or zero.
+	request     *wire.Request
+	onlyLocal   bool
+	transaction *transaction
+	result      result
+
+	linearizable bool // It is a plainRead at age 0.
+	recent       bool // See markRecent.
+	spent        bool // It was unrepeatable when it became an onlyReply.
+}
+
+// keys returns the keys of a read.
+func (j *job) keys() [][]byte {
+	if j.kind == ownRequest {
+		return j.request.Keys
+	}
+	return j.step.keys
+}
+
+// rows returns how many values, at most a megabyte each, the job may come to hold.
+func (j *job) rows() int {
+	switch j.kind {
+	case atomicSteps:
+		return len(j.transaction.keys())
+	case ownRequest:
+		return max(len(j.request.Keys), 2) // A page ends soon after its first megabyte.
+	}
+	return len(j.step.keys)
+}
+
+func (j *job) writes() bool {
+	return j.kind == plainWrite || j.kind == atomicSteps || j.kind == ownEntry
+}
+
+// changes reports whether the job may change data, as a transaction of reads does not.
+func (j *job) changes() bool {
+	if j.kind == atomicSteps {
+		return j.transaction.changes()
+	}
+	return j.writes()
+}
+
+// adds reports whether a full disk might refuse the job.
+func (j *job) adds() bool {
+	return j.kind == atomicSteps || slices.ContainsFunc(j.step.ops, shard.Op.Adds)
+}
+
+// strict reports that the job may not start before those of other shards have ended.
+// Any other can be run early, and again if that turns out to matter.
+func (j *job) strict() bool {
+	return j.writes() || j.linearizable || j.kind == ownRequest && (j.request.MaxAge == 0 || j.request.Verb == wire.Follow)
+}
+
+// window holds the pipelined commands that have started and are not yet answered.
+// Those of one shard form a lane and run in order. Lanes run side by side, so a
+// strict job shares a window only with jobs of its own shard. The exception is a
+// window of nothing but linearizable reads: see readInOrder.
+type window struct {
+	jobs     []*job // The first is never an onlyReply.
+	rows     int
+	reserved int // Of the server's room.
+
+	writes, strict bool // Some job does, or is.
+	mixed          bool // Some job is not a linearizable read.
+	spread         bool // The jobs are of several shards.
+}
+
+func (w *window) spreadBy(j *job) bool {
+	return w.spread || len(w.jobs) > 0 && j.kind != onlyReply && j.shard != w.jobs[0].shard
+}
+
+func (w *window) mixedBy(j *job) bool { return w.mixed || !j.linearizable && !isOnlyReply(j) }
+
+func (c *conn) enqueue(j *job) {
+	w := &c.window
+	if j.at = c.commandAt; c.leaving() && !isOnlyReply(j) && c.dismiss(slots.SlotOf(shard.KeyIn(j.shard, c.server.opts.Shards)), j.changes()) {
+		return // Its command has no first key.
+	}
+	if c.order == acrossShards && w.spreadBy(j) && w.mixedBy(j) && (w.strict || j.strict()) {
+		c.settle()
+	}
+	if !isOnlyReply(j) && c.windingUp() {
+		c.fail(errStopping)
+		return
+	}
+	if len(w.jobs) == freeJobs && !c.reserve() || c.shedding {
+		if !isOnlyReply(j) {
+			c.shed(j.changes())
+			return
+		}
+		c.settle() // Its command has taken effect, so it must not be refused.
+		j.step.reply(&c.out, &j.result)
+		return
+	}
+	c.login.writing = c.login.writing || j.changes()
+	w.mixed = w.mixedBy(j)
+	w.spread, w.writes, w.strict = w.spreadBy(j), w.writes || j.writes(), w.strict || j.strict()
+	w.jobs, w.rows = append(w.jobs, j), w.rows+j.rows()
+	if len(w.jobs) == w.reserved || w.rows >= maxWindowRows {
+		c.settle()
+	}
+}
+
+// settle finishes the window's commands and writes their replies in order.
+func (c *conn) settle() {
+	w := c.window
+	if len(w.jobs) == 0 {
+		return
+	}
+	c.window = window{}
+	c.flushIfOld()
+	if c.presence.needsProbe() && w.writes { // Reads ask too, so that a hang-up is dated when it comes.
+		c.probe()
+	}
+	if c.presence.look(); w.writes {
+		c.fenceAbandoned(w.jobs[0].at, false)
+	}
+	if c.done { // Nobody would hear of these, and an earlier window may have been cut short.
+		c.release(w.reserved)
+		return
+	}
+	c.runWindow(&w)
+	c.stamp()
+}
+
+// flushIfOld comes before a wait, for which finished replies must not be kept.
+func (c *conn) flushIfOld() {
+	if now := clock.Now(); now.Sub(c.repliedAt) > maxReplyDelay {
+		c.repliedAt = now
+		c.flush()
+	}
+}
+
+func (c *conn) runMixed(w *window, jobs []*job) {
+	if c.shared.end(); w.strict {
+		c.stamp()
+	}
+	if !w.spread {
+		c.runLane(jobs, c.order == acrossShards && len(c.stream.unread()) > 0)
+	} else if c.runLanes(jobs, (*lane).run); c.order == acrossShards {
+		c.rereadOvertaken(jobs)
+	}
+}

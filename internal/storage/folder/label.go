@@ -1,0 +1,115 @@
+package folder
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/durable"
+)
+
+// Format numbers the folder's own files. The log and the state have their own numbers.
+const Format = 1
+
+const maxLabelBytes = 64 << 10
+
+// labelNames are two copies, so that a folder that loses one still knows its
+// cluster.
+var labelNames = [...]string{"cascade-node", "cascade-node.copy"}
+
+var errChecksum = errors.New("its checksum does not match")
+
+// IsDamage tells a file that is missing or wrong from one that the system could not
+// read. The second may pass, so nothing is forgotten or replaced because of it.
+func IsDamage(err error) bool {
+	var errno syscall.Errno
+	return err != nil && (!errors.As(err, &errno) || errors.Is(err, os.ErrNotExist) || errno == syscall.ENOTDIR)
+}
+
+// label says whose folder this is. Every later format must keep the seal and
+// the format field, so that this version can refuse it.
+type label struct {
+	Format  int             `json:"format"`
+	Node    shard.NodeID    `json:"node"`
+	Cluster shard.ClusterID `json:"cluster"`
+}
+
+// seal puts a line with a checksum before contents.
+func seal(contents []byte) []byte {
+	return fmt.Appendf(nil, "%016x\n%s", xxh3.Hash(contents), contents)
+}
+
+func (f *Folder) readSealed(name string, limit int64) ([]byte, error) {
+	sealed, err := durable.ReadFile(f.fs, f.path(name), limit)
+	if err != nil {
+		return nil, err
+	}
+	_, contents, _ := bytes.Cut(sealed, []byte{'\n'})
+	if !bytes.Equal(seal(contents), sealed) {
+		return nil, errChecksum
+	}
+	return contents, nil
+}
+
+// readOptional returns nil for a sealed file that is missing or damaged.
+func (f *Folder) readOptional(name string, limit int64) ([]byte, error) {
+	contents, err := f.readSealed(name, limit)
+	if IsDamage(err) {
+		return nil, nil
+	}
+	return contents, err
+}
+
+// readLabel takes the cluster from any intact copy. It returns the damage that
+// it found apart from a reason to refuse the folder.
+func (f *Folder) readLabel() (damage, refusal error) {
+	var clusters [len(labelNames)]shard.ClusterID
+	for i, name := range labelNames {
+		text, err := f.readSealed(name, maxLabelBytes)
+		if IsDamage(err) {
+			damage = fmt.Errorf("the file %s is unusable: %w", name, err)
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		var found label
+		switch err := json.Unmarshal(text, &found); {
+		case found.Format > Format:
+			return nil, fmt.Errorf("%w: its format is %d, and this version reads %d", ErrNewerFormat, found.Format, Format)
+		case err != nil:
+			return nil, fmt.Errorf("%w: %s: %w", ErrNotCascade, name, err)
+		case found.Node != f.label.Node:
+			return nil, fmt.Errorf("%w, %s, and this node is %s", ErrOtherNode, found.Node, f.label.Node)
+		}
+		// An older program must not open the folder once this one has written to it.
+		clusters[i], f.relabel = found.Cluster, f.relabel || found.Format < Format
+	}
+	f.label.Cluster = cmp.Or(clusters[:]...)
+	f.relabel = f.relabel || damage != nil || clusters[0] != clusters[1]
+	return damage, nil
+}
+
+func (f *Folder) writeLabel() error {
+	if !f.relabel {
+		return nil
+	}
+	text, err := json.Marshal(f.label)
+	if err != nil {
+		return err
+	}
+	sealed := seal(append(text, '\n'))
+	for _, name := range labelNames {
+		if err := durable.WriteFile(f.fs, f.path(name), sealed); err != nil {
+			return err
+		}
+	}
+	f.relabel = false
+	return nil
+}

@@ -1,0 +1,155 @@
+package state
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/volume"
+)
+
+// installFileBytes ends a staged file. It bounds the index that the file's
+// writer keeps in memory, and the size of later compactions.
+const installFileBytes = 32 << 20
+
+var errInstallOver = errors.New("the install is over")
+
+// Install is a snapshot being received. Until Commit it changes nothing that a
+// reader or a restart can see. It is for one goroutine.
+type Install struct {
+	store *Store
+	records
+	progress
+	files []*staging
+	patch *patch // Nil if the whole snapshot is staged.
+	err   error
+}
+
+// BeginInstall starts to replace a shard with a snapshot taken at point and
+// time. The caller must call Close.
+func (s *Store) BeginInstall(id shard.ID, point shard.Point, time shard.LogTime) *Install {
+	return &Install{store: s, records: records{id: id, at: point.Position}, progress: progress{point, time}}
+}
+
+// Erase durably empties a shard, as if it had never been written. Nothing may be
+// applied to the shard meanwhile.
+func (s *Store) Erase(id shard.ID) error {
+	nothing := s.BeginInstall(id, shard.Point{}, 0)
+	defer nothing.Close()
+	return nothing.Commit()
+}
+
+// Add stages the next chunk from Snapshot.Read. After an error, the install can
+// only be closed.
+func (in *Install) Add(chunk []byte) error {
+	switch {
+	case in.err != nil:
+	case in.patch != nil:
+		in.err = in.compare(func() error { return in.each(chunk, in.stageIfNew) })
+	default:
+		in.err = in.each(chunk, in.write)
+	}
+	return in.err
+}
+
+func (in *Install) write(key, value []byte) error {
+	return in.stage(func(f *staging) { f.write(change{key: key, value: value}) })
+}
+
+func (in *Install) stage(add func(*staging)) error {
+	disk := in.store.disk
+	if err := disk.err(); err != nil {
+		return err
+	}
+	if n := len(in.files); n == 0 || in.files[n-1].bytes >= installFileBytes {
+		in.files = append(in.files, &staging{disk: disk, kind: volume.Snapshot})
+	}
+	file := in.files[len(in.files)-1]
+	if add(file); file.bytes >= installFileBytes {
+		_ = file.finish()
+	}
+	return in.check(file.err)
+}
+
+// check takes the error of a staged file. A lack of room ends only the install.
+func (in *Install) check(err error) error {
+	if err == nil || volume.NoRoom(err) {
+		return err
+	}
+	return in.store.disk.fail(err)
+}
+
+// Commit atomically and durably replaces the shard with what was added. Readers
+// see the old state or the new, and never wait. Nothing may be applied to the
+// shard meanwhile.
+func (in *Install) Commit() error {
+	if in.err == nil && in.patch != nil {
+		in.err = in.finishPatch()
+	}
+	if in.err != nil {
+		return in.err
+	}
+	in.err = errInstallOver
+	s, sh := in.store, in.store.shard(in.id)
+	for _, f := range in.files {
+		if err := in.check(f.finish()); err != nil { // Outside the lock.
+			return err
+		}
+	}
+	s.flusher.mu.Lock()
+	defer s.flusher.mu.Unlock()
+	if err := s.disk.err(); err != nil {
+		return err
+	}
+	whole := pebble.KeyRange{Start: appendSection(nil, in.id, 0), End: appendSection(nil, in.id, endSection)}
+	excise := &whole
+	if in.patch != nil {
+		if err := in.checkBase(); err != nil {
+			return err
+		}
+		excise = nil
+	}
+	last := s.disk.stage()
+	in.files = append(in.files, last)
+	last.writeProgress(in.id, in.progress)
+
+	var old *pebble.EventuallyFileOnlySnapshot
+	err := s.disk.guard(func() error {
+		old = s.disk.db.NewEventuallyFileOnlySnapshot([]pebble.KeyRange{whole})
+		return s.disk.hold(old)
+	})
+	if err != nil {
+		return err
+	}
+	sh.mu.Lock()
+	sh.pinned = old
+	sh.mu.Unlock()
+	// The new point may be the lower one, and a crash may leave either.
+	sh.durable.Store(min(sh.durable.Load(), uint64(in.point.Position)))
+	if err := s.disk.ingest(excise, in.files...); err != nil {
+		return err // The disk may hold either state, so readers stay on the old one.
+	}
+	s.replace(sh, in.progress)
+	s.disk.release(old)
+	return s.disk.guard(old.Close)
+}
+
+// replace forgets all that memory holds of a shard that the disk now has anew.
+func (s *Store) replace(sh *shardState, p progress) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	s.flusher.unflushed.Add(-sh.active.size())
+	sh.active, sh.pinned, sh.held, sh.scouted, sh.expiryFloor = nil, nil, nil, nil, expiryKey{}
+	sh.rows, sh.pages, sh.erasing, sh.view = s.newSpace(), s.newSpace(), false, sh.view+1
+	sh.advance(p)
+	sh.durable.Store(uint64(p.point.Position))
+}
+
+// Close removes what was staged and not committed.
+func (in *Install) Close() {
+	for _, f := range in.files {
+		f.discard()
+	}
+	in.files, in.err = nil, errInstallOver
+}

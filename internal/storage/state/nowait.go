@@ -1,0 +1,62 @@
+package state
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// maxQuickBytes bounds a read during which the goroutine cannot be preempted.
+const maxQuickBytes = 64 << 10
+
+const (
+	// A block that takes deviceRead to read was not in the page cache.
+	deviceRead = 40 * time.Microsecond
+	// coldFor is how long after that more such reads are expected.
+	coldFor = 20 * time.Millisecond
+)
+
+// Cold reports that reads of the disk have lately had to wait for the device.
+func (s *Store) Cold(now shard.Instant) bool { return int64(now) < s.disk.coldUntil.Load() }
+
+// quickFS reads from the page cache where it can. An ordinary read wakes the
+// runtime's monitor thread in a mostly idle process, at several times its own cost.
+type quickFS struct {
+	vfs.FS
+	coldUntil *atomic.Int64
+}
+
+func (fs quickFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return quickFile{file, fs.coldUntil}, nil
+}
+
+func (fs quickFS) Unwrap() vfs.FS { return fs.FS }
+
+// quickFile relies on Pebble, which never closes a file that is being read.
+type quickFile struct {
+	vfs.File
+	coldUntil *atomic.Int64
+}
+
+func (f quickFile) ReadAt(p []byte, offset int64) (int, error) {
+	if len(p) > maxQuickBytes {
+		return f.File.ReadAt(p, offset)
+	}
+	if fd := f.Fd(); fd != vfs.InvalidFd && readCached(fd, p, offset) == len(p) {
+		return len(p), nil
+	}
+	began := clock.Now()
+	n, err := f.File.ReadAt(p, offset)
+	if now := clock.Now(); now.Sub(began) >= deviceRead {
+		f.coldUntil.Store(int64(now.Add(coldFor)))
+	}
+	return n, err
+}

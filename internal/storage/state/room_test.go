@@ -1,0 +1,97 @@
+package state
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/volume"
+)
+
+// boundedFS lets no compaction write while the files take more than limit, unless that is zero.
+type boundedFS struct {
+	vfs.FS
+	limit atomic.Int64
+}
+
+func (fs *boundedFS) used() (total int64) {
+	names, _ := fs.List(testDir)
+	for _, name := range names {
+		if info, err := fs.Stat(fs.PathJoin(testDir, name)); err == nil { // A file may be removed meanwhile.
+			total += info.Size()
+		}
+	}
+	return total
+}
+
+func (fs *boundedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category != volume.Compaction {
+		return fs.FS.Create(name, category)
+	}
+	return errorfs.Wrap(fs.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if limit := fs.limit.Load(); op.Kind == errorfs.OpFileWrite && limit != 0 && fs.used() > limit {
+			return syscall.ENOSPC
+		}
+		return nil
+	})).Create(name, category)
+}
+
+// reclaimUntil reclaims as a full node does, until done or for a few seconds.
+func reclaimUntil(t *testing.T, s *Store, done func() bool) {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	for ; ctx.Err() == nil && !done(); time.Sleep(compactionPoll) {
+		if err := s.Reclaim(ctx); ctx.Err() == nil && !volume.NoRoom(err) {
+			check(t, err)
+		}
+	}
+}
+
+// Another program leaves only what the reserve file held, and the deletes come a while later.
+func TestTheLastRoomIsKeptForDeletes(t *testing.T) {
+	const shards, rows, settled, lastFlush, reserveFile = 16, 44, 32, 3, 16 << 20
+	bug := knownbug.Open(t, "reserve-spent-before-deletes")
+	fs := &boundedFS{FS: vfs.NewMem()}
+	s, err := Open(Options{FS: fs, Dir: testDir})
+	check(t, err)
+	defer s.Close()
+	value := make([]byte, 256<<10)
+	key := func(i int) string { return fmt.Sprint(i * 7 % rows) }
+	for i := range rows {
+		switch i {
+		case settled:
+			check(t, s.Reclaim(t.Context()))
+		case rows - lastFlush:
+			check(t, s.Flush())
+		}
+		for id := range shard.ID(shards) {
+			rand.Read(value)
+			write(t, s, id, put(key(i), string(value)))
+		}
+	}
+	check(t, s.Flush())
+	s.disk.measure()
+	before := fs.used()
+	fs.limit.Store(before + reserveFile + s.Needs().Reclaim)
+	reclaimUntil(t, s, func() bool { return false })
+	for i := range rows {
+		for id := range shard.ID(shards) {
+			if i%4 != 0 {
+				write(t, s, id, shard.Effect{Kind: shard.Delete, Key: []byte(key(i))})
+			}
+		}
+	}
+	freed := func() bool { return fs.used() < before/2 }
+	if reclaimUntil(t, s, freed); !freed() {
+		bug.Errorf("three keys in four are deleted, and the files went from %d to %d bytes", before, fs.used())
+	}
+}

@@ -1,0 +1,116 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cascade-kv/cascade/internal/storage/volume"
+)
+
+const (
+	stagingPrefix = "staging-"
+	sortedSuffix  = ".sst"
+	// bytesPerSync spreads a file's write-back out, so that the log's fsyncs do
+	// not queue behind one large burst.
+	bytesPerSync = 512 << 10
+	// trickleBytes does so for a snapshot, which all of a group's nodes finish together.
+	trickleBytes = 128 << 10
+)
+
+// change is one stored key to set or delete.
+type change struct {
+	key, value []byte
+	delete     bool
+}
+
+// staging is a sorted file on its way into Pebble, in parts if it has many range tombstones.
+// It is created by the first write, and after an error it writes nothing more.
+type staging struct {
+	disk   *disk
+	paths  []string
+	ranges int             // The tombstones of the last part.
+	writer *sstable.Writer // Nil before the first write and after finish.
+	kind   vfs.DiskWriteCategory
+	bytes  int
+	err    error
+}
+
+func (d *disk) stage() *staging { return &staging{disk: d, kind: volume.Flush} }
+
+func (f *staging) ready() bool {
+	if f.writer == nil && f.err == nil {
+		d := f.disk
+		path := d.fs.PathJoin(d.dir, fmt.Sprint(stagingPrefix, d.staged.Add(1)))
+		f.paths, f.ranges = append(f.paths, path), 0
+		var file vfs.File
+		if file, f.err = d.fs.Create(path, f.kind); f.err == nil {
+			if f.kind == volume.Snapshot {
+				file = &tricklingFile{File: file}
+			} else {
+				file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+			}
+			options := d.opts.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
+			f.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+		}
+	}
+	return f.err == nil
+}
+
+// write adds a change. Keys must rise.
+func (f *staging) write(c change) {
+	switch {
+	case !f.ready():
+	case c.delete:
+		f.err = f.writer.Delete(c.key)
+	default:
+		f.err = f.writer.Set(c.key, c.value)
+	}
+	f.bytes += len(c.key) + len(c.value)
+}
+
+// deleteRange adds a range that lies above every key so far.
+func (f *staging) deleteRange(start, end []byte) {
+	if f.ranges == maxRangesPerFile {
+		_ = f.finish()
+	}
+	if f.ready() {
+		f.ranges, f.bytes = f.ranges+1, f.bytes+len(start)+len(end)
+		f.err = f.writer.DeleteRange(start, end)
+	}
+}
+
+// finish completes the file and syncs it.
+func (f *staging) finish() error {
+	if f.writer != nil {
+		f.err = errors.Join(f.err, f.writer.Close())
+		f.writer = nil
+	}
+	return f.err
+}
+
+// discard removes the file, unless Pebble took it. Open removes any that is left.
+func (f *staging) discard() {
+	_ = f.finish()
+	for _, path := range f.paths {
+		_ = f.disk.fs.Remove(path)
+	}
+}
+
+// tricklingFile leaves its last sync little to write. Pebble's own keeps over a megabyte back.
+type tricklingFile struct {
+	vfs.File
+	written, started int64
+}
+
+func (f *tricklingFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	if f.written += int64(n); err == nil && f.written-f.started >= trickleBytes {
+		f.started = f.written - f.written%trickleBytes
+		_, err = f.SyncTo(f.started)
+	}
+	return n, err
+}

@@ -1,0 +1,95 @@
+package state
+
+import (
+	"bytes"
+
+	"github.com/cascade-kv/cascade/internal/sys/prefetch"
+)
+
+// The rows of one tag in a table form a treap: a search tree by key that is a
+// heap by hash. The hash is seeded at random, so no order of keys unbalances it.
+
+func (t *table) root(tag ref) ref { return t.nodes[tag].children[0] }
+
+// insert adds the row r, whose key is given, and returns the tree's new root.
+func (t *table) insert(root, r ref, key []byte) ref {
+	if root == 0 {
+		return r
+	}
+	top, side := &t.nodes[root], 0
+	if t.warmChildren(top); bytes.Compare(key, t.at(top.key)) > 0 {
+		side = 1
+	}
+	child := t.insert(top.children[side], r, key)
+	if t.nodes[child].hash <= top.hash {
+		top.children[side], top.live = child, top.live || t.nodes[child].live
+		return root
+	}
+	top.children[side] = t.nodes[child].children[1-side]
+	t.nodes[child].children[1-side] = root
+	t.label(top)
+	t.label(&t.nodes[child])
+	return child
+}
+
+func (t *table) label(n *node) {
+	n.live = n.version != 0 || t.nodes[n.children[0]].live || t.nodes[n.children[1]].live
+}
+
+// relabel follows the deletion of one of a tree's rows, or its return.
+func (t *table) relabel(root ref, key []byte) {
+	n := &t.nodes[root]
+	t.warmChildren(n)
+	if order := bytes.Compare(key, t.at(n.key)); order != 0 {
+		t.relabel(n.children[max(order, 0)], key)
+	}
+	t.label(n)
+}
+
+// erase deletes a tree's rows.
+func (t *table) erase(root ref) {
+	for n := &t.nodes[root]; n.live; n = &t.nodes[n.children[1]] {
+		n.version, n.expires, n.live = 0, 0, false
+		t.erase(n.children[0])
+	}
+}
+
+// warmChildren lets the misses of n's children overlap the miss of its key.
+func (t *table) warmChildren(n *node) {
+	prefetch.Object(&t.nodes[n.children[0]])
+	prefetch.Object(&t.nodes[n.children[1]])
+}
+
+// walk visits a tree's rows in key order.
+func (t *table) walk(root ref, visit func(ref)) {
+	for ; root != 0; root = t.nodes[root].children[1] {
+		t.walk(t.nodes[root].children[0], visit)
+		visit(root)
+	}
+}
+
+// scan visits, in w's direction, the rows of a tree that lie in w. It stops,
+// and returns false, when visit does.
+func (t *table) scan(root ref, w *window, visit func(ref) bool) bool {
+	first := 0
+	if w.reverse {
+		first = 1
+	}
+	for root != 0 && (t.nodes[root].live || !w.liveOnly) {
+		n := &t.nodes[root]
+		t.warmChildren(n)
+		warmFrom(t.chunks[n.key.chunk], int(n.key.start)) // The value usually follows its key.
+		switch key := t.at(n.key); {
+		case bytes.Compare(key, w.low) < 0:
+			root = n.children[1]
+		case bytes.Compare(key, w.high) >= 0:
+			root = n.children[0]
+		default:
+			if !t.scan(n.children[first], w, visit) || !visit(root) {
+				return false
+			}
+			root = n.children[1-first]
+		}
+	}
+	return true
+}

@@ -1,0 +1,163 @@
+package state
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/prefetch"
+)
+
+// A lookup is a chain of dependent loads, and on a node that mostly sleeps nearly
+// every one misses the processor's caches. Warming walks the chains of many keys
+// side by side, one link at a time, so that their misses overlap. It changes
+// nothing and returns nothing: the lookups that follow just find it near.
+
+const (
+	warmBatch = 32
+	// warmBytes is how much of a row is fetched. The processor goes on by itself.
+	warmBytes = 320
+	// warmAheadBytes of entries may be more than one call of WarmWrites can keep near.
+	warmAheadBytes = 8 << 10
+)
+
+// chain is one key's lookup in progress.
+type chain struct {
+	hash  uint64
+	sh    *shardState
+	table *table
+	node  *node
+}
+
+// WarmReads prepares for reads of these keys.
+func (s *Store) WarmReads(keys []shard.Key) {
+	var batch [warmBatch]chain
+	for some := range slices.Chunk(keys, warmBatch) {
+		s.warmCache(some, batch[:len(some)])
+	}
+}
+
+// WarmWrites prepares for entries that change these keys. It must not run at the
+// same time as Apply.
+func (s *Store) WarmWrites(keys []shard.Key) {
+	var batch [warmBatch]chain
+	for some := range slices.Chunk(keys, warmBatch) {
+		s.warmCache(some, batch[:len(some)])
+		for i := range some {
+			c := &batch[i]
+			c.sh.mu.RLock()
+			c.table = c.sh.active
+			c.sh.mu.RUnlock()
+		}
+		s.warmTables(some, batch[:len(some)])
+	}
+}
+
+// applyWarming applies the effects of entries a batch at a time, and warms each batch first.
+func (s *Store) applyWarming(sh *shardState, entries []shard.Entry) {
+	var (
+		effects   [warmBatch]shard.Effect
+		positions [warmBatch]shard.Position
+		keys      [warmBatch]shard.Key
+		chains    [warmBatch]chain
+		n         int
+	)
+	apply := func() {
+		s.warmCache(keys[:n], chains[:n])
+		for i := range n {
+			chains[i].table = sh.active
+		}
+		s.warmTables(keys[:n], chains[:n])
+		for i, e := range effects[:n] {
+			s.applyEffect(sh, e, cacheKey{sh.rows, e.Key, chains[i].hash}, positions[i])
+		}
+		n = 0
+	}
+	for _, e := range entries {
+		for effect := range e.Effects() {
+			effects[n], positions[n], keys[n] = effect, e.Position, shard.Key{Shard: sh.id, Key: effect.Key}
+			if n++; n == warmBatch {
+				apply()
+			}
+		}
+	}
+	apply()
+}
+
+// warmCache fills in a chain for each key, as far as its shard.
+func (s *Store) warmCache(keys []shard.Key, chains []chain) {
+	prefetch.Object(s.cache)
+	for i, key := range keys {
+		prefetch.Object(&s.shards[key.Shard])
+		chains[i] = chain{hash: maphash.Bytes(s.seed, key.Key)}
+	}
+	s.cache.mapped.RLock()
+	defer s.cache.mapped.RUnlock()
+	mapped := s.cache.mapping != nil
+	for i, key := range keys {
+		c := &chains[i]
+		c.sh = s.shard(key.Shard)
+		if prefetch.Object(c.sh); mapped {
+			stripe, hash := s.cache.stripe(c.hash)
+			prefetch.Object(stripe.bucket(hash))
+		}
+	}
+	for i := 0; mapped && i < len(chains); i++ {
+		stripe, hash := s.cache.stripe(chains[i].hash)
+		stripe.warm(hash)
+	}
+}
+
+// warm takes no lock, so the slot that it loads may be changing. That is harmless:
+// any offset is within the ring, and nothing loaded is used for an answer.
+func (s *stripe) warm(hash uint64) {
+	for _, slot := range s.bucket(hash) {
+		if slot>>slotOffsetBits == hash>>slotOffsetBits {
+			warmFrom(s.ring, int(slot&slotOffsetMask%uint64(len(s.ring))))
+		}
+	}
+}
+
+func warmFrom(b []byte, start int) { prefetch.Slice(b[start:min(start+warmBytes, len(b))]) }
+
+// warmTables follows each key's chain into its table, and that of its tag. It takes
+// no lock, since only Apply changes these parts.
+func (s *Store) warmTables(keys []shard.Key, rows []chain) {
+	chains := make([]chain, 0, 2*warmBatch)
+	for i, c := range rows {
+		if c.table != nil {
+			prefetch.Object(c.table)
+			chains = append(chains, c)
+			if tag := shard.Tag(keys[i].Key); tag != nil {
+				chains = append(chains, chain{hash: maphash.Bytes(s.seed, tag), table: c.table})
+			}
+		}
+	}
+	for _, c := range chains {
+		t := c.table
+		prefetch.Object(t.home(c.hash))
+		prefetch.Room(t.nodes, 1)
+		prefetch.Slice(t.chunks[max(0, len(t.chunks)-1):])
+		prefetch.Slice(t.receipts[max(0, len(t.receipts)-1):])
+	}
+	for i := range chains {
+		c, t := &chains[i], chains[i].table
+		if slot := *t.home(c.hash); slot != 0 && uint32(slot>>32) == uint32(c.hash) {
+			c.node = &t.nodes[ref(slot)]
+			prefetch.Object(c.node)
+		} else if n := len(t.chunks); n > 0 {
+			prefetch.Room(t.chunks[n-1], warmBytes)
+		}
+		if n := len(t.receipts); n > 0 {
+			prefetch.Room(t.receipts[n-1].packed, 2*len(shard.RequestID{}))
+		}
+	}
+	for _, c := range chains {
+		if c.node != nil {
+			warmFrom(c.table.chunks[c.node.key.chunk], int(c.node.key.start))
+		}
+	}
+}
+
+// home returns the slot where the search for a hash starts.
+func (t *table) home(hash uint64) *uint64 { return &t.slots[uint32(hash)&uint32(len(t.slots)-1)] }

@@ -1,0 +1,211 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+)
+
+// DefaultMaxConcurrent is the default of Options.MaxConcurrent.
+const DefaultMaxConcurrent = 4
+
+const (
+	// holdTime is how long the log after a snapshot is kept once bytes stop
+	// moving. In that time the receiver installs it and asks for the entries.
+	holdTime = time.Minute
+	// minWritesPerSecond keeps a donor with a small budget from seeming silent.
+	minWritesPerSecond = 10
+	chunksPerWrite     = 2
+)
+
+// Options configures a Donor. Only Store is required. The functions are called
+// from Serve's goroutine, with no lock held.
+type Options struct {
+	Store *state.Store
+	// Log is for FetchPast, which is refused without one.
+	Log Log
+	// Hold keeps the shard's log after position for ttl from now. It is called
+	// before a snapshot is taken, and again while it is sent.
+	Hold func(id shard.ID, position shard.Position, ttl time.Duration)
+	// Budget limits the bytes a second that all snapshots send together.
+	Budget *rate.Limiter
+	// MaxConcurrent caps the snapshots that are open. Others get ErrBusy.
+	MaxConcurrent int
+	// Allow reports whether this node has a copy of the shard that is fit to give.
+	// It is asked again before the end of a snapshot is sent.
+	Allow func(shard.ID) bool
+}
+
+// Donor sends snapshots. It is safe from any goroutine. It needs no closing:
+// the store closes the snapshots that wait for a receiver to come back.
+type Donor struct {
+	opts    Options
+	silence time.Duration
+
+	mu       sync.Mutex
+	sessions map[sessionID]*session
+}
+
+// NewDonor returns a donor of opts.Store's shards.
+func NewDonor(opts Options) *Donor {
+	opts.MaxConcurrent = cmp.Or(opts.MaxConcurrent, DefaultMaxConcurrent)
+	if opts.Hold == nil {
+		opts.Hold = func(shard.ID, shard.Position, time.Duration) {}
+	}
+	if opts.Allow == nil {
+		opts.Allow = func(shard.ID) bool { return true }
+	}
+	if opts.Budget == nil {
+		opts.Budget = unlimited()
+	}
+	return &Donor{opts: opts, silence: maxSilence, sessions: map[sessionID]*session{}}
+}
+
+func unlimited() *rate.Limiter { return rate.NewLimiter(rate.Inf, 0) }
+
+// Serve answers one receiver at its pace, which may be nil, and closes conn. Its error
+// is only for the log.
+func (d *Donor) Serve(ctx context.Context, conn net.Conn, pace Pace) error {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	s := &stream{conn: conn, silence: d.silence}
+	kind, payload, err := s.receive(maxControlFrameBytes)
+	if err != nil {
+		return err
+	}
+	if kind == pastFrame {
+		return d.givePast(ctx, s, payload, NewThrottle(pace))
+	}
+	if kind != requestFrame {
+		return unexpected(kind)
+	}
+	req, cursor, err := decode[request](payload)
+	if err != nil {
+		return err
+	}
+	throttle := NewThrottle(pace)
+	ses, err := d.admit(req, throttle)
+	if err != nil {
+		return errors.Join(err, refuse(s, err))
+	}
+	if ses.id != req.Session {
+		cursor = nil
+	}
+	err = d.give(ctx, s, ses, cursor, throttle)
+	d.leave(ses, err == nil || errors.Is(err, ErrRefused))
+	return err
+}
+
+func refuse(s *stream, reason error) error {
+	code := refusedShard
+	for _, known := range [...]refusal{refusedBusy, refusedBehind} {
+		if errors.Is(reason, known.err()) {
+			code = known
+		}
+	}
+	text := []byte(reason.Error())
+	return s.send(encode(refusalFrame, code, text[:min(len(text), maxControlFrameBytes/2)]))
+}
+
+// admit returns the session that a request resumes, or else a new one.
+func (d *Donor) admit(req request, throttle *Throttle) (*session, error) {
+	if req.Version != protocolVersion || req.Format != state.Format {
+		return nil, fmt.Errorf("%w: it has protocol %d and format %d, not %d and %d",
+			ErrRefused, protocolVersion, state.Format, req.Version, req.Format)
+	}
+	if req.Shard >= shard.MaxShards || !d.opts.Allow(req.Shard) {
+		return nil, ErrRefused
+	}
+	if ses := d.resume(req); ses != nil {
+		return ses, nil
+	}
+	applied := d.opts.Store.Position(req.Shard)
+	if applied < req.After {
+		return nil, fmt.Errorf("%w: it is at %d", ErrBehind, applied)
+	}
+	ses, err := d.reserve(req.Shard, throttle.urgent(req.Shard))
+	if err != nil {
+		return nil, err
+	}
+	// Taking the snapshot flushes the shard, which would let its log be trimmed.
+	d.opts.Hold(req.Shard, applied, holdTime)
+	if ses.snapshot, err = d.opts.Store.Snapshot(req.Shard); err != nil {
+		d.leave(ses, true)
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	d.publish(ses)
+	return ses, nil
+}
+
+// give sends a session's snapshot from cursor on, and waits to hear that it came.
+func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.Cursor, throttle *Throttle) error {
+	snap := ses.snapshot
+	if err := s.send(encode(offerFrame, offer{ses.id, snap.Point, snap.Time}, nil)); err != nil {
+		return err
+	}
+	send := d.sender(s, ses.shard, snap.Point.Position, holdTime, throttle)
+	var frame []byte
+	for {
+		var err error
+		frame, cursor, err = snap.Read(beginFrame(frame, chunkFrame), cursor, throttle.chunkBytes(ses.shard))
+		if err == nil && len(frame) == headerBytes {
+			if d.opts.Allow(ses.shard) {
+				break
+			}
+			err = errors.New("its copy is no longer fit to give")
+		}
+		if err != nil {
+			err = fmt.Errorf("%w: %w", ErrRefused, err)
+			return errors.Join(err, refuse(s, err))
+		}
+		frame = s.seal(frame)
+		if err := send(ctx, frame); err != nil {
+			return err
+		}
+	}
+	d.opts.Hold(ses.shard, snap.Point.Position, holdTime)
+	if err := s.send(beginFrame(frame, endFrame)); err != nil {
+		return err
+	}
+	_, _, err := s.receive(0)
+	return err
+}
+
+// sender returns a function that writes a frame as fast as the budget and the throttle
+// allow. For as long as it writes, it keeps the shard's log after a position.
+func (d *Donor) sender(s *stream, id shard.ID, after shard.Position, ttl time.Duration, throttle *Throttle) func(context.Context, []byte) error {
+	var held time.Time
+	return func(ctx context.Context, b []byte) error {
+		budget := d.opts.Budget
+		if throttle.urgent(id) {
+			budget = unlimited()
+		}
+		for len(b) > 0 {
+			n := min(len(b), chunksPerWrite*throttle.chunkBytes(id))
+			if limit := budget.Limit(); limit != rate.Inf {
+				n = max(1, min(budget.Burst(), int(min(limit/minWritesPerSecond, rate.Limit(n)))))
+			}
+			if err := errors.Join(throttle.Wait(ctx, id, n), budget.WaitN(ctx, n)); err != nil {
+				return err
+			}
+			if time.Since(held) > ttl/4 {
+				held = time.Now()
+				d.opts.Hold(id, after, ttl)
+			}
+			if err := s.write(b[:n]); err != nil {
+				return err
+			}
+			b = b[n:]
+		}
+		return nil
+	}
+}

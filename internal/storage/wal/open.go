@@ -1,0 +1,243 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/durable"
+)
+
+// Open opens or creates a log. All that it then holds is durable. A damaged log
+// is repaired, after Options.BeforeRepair. One that cannot be read is left as it is.
+// A folder without any of the log's files counts as new; package folder notices one
+// that was emptied.
+func Open(opts Options) (*Log, error) {
+	opts.setDefaults()
+	l := &Log{
+		opts:  opts,
+		store: &store{fs: opts.FS, dir: opts.Dir, cluster: opts.Cluster},
+		wake:  make(signal, 1), chores: make(signal, 1), flushed: make(signal, 1),
+		lazy: time.NewTimer(lazyDelay),
+		stop: make(chan struct{}),
+	}
+	l.lazy.Stop()
+	l.store.budget.Store(opts.Budget)
+	if err := l.recover(); err != nil {
+		l.lazy.Stop()
+		return nil, errors.Join(l.explain(err), l.store.close())
+	}
+	l.chores.send()
+	l.goroutines.Go(l.write)
+	l.goroutines.Go(l.keep)
+	return l, nil
+}
+
+// recovery is what Open learns by reading. Nothing on disk changes meanwhile.
+type recovery struct {
+	store     *store
+	head      header
+	headless  bool
+	leftovers []string // Files that a crash kept from being finished or removed.
+	damage    error    // The first sign that synced records may be lost.
+
+	tail      sectorNumber // The first blank sector, or the end of the last segment.
+	written   sectorNumber // The end of the last sector that is not blank.
+	gaps      []address    // Where stretches of the stream are missing, in order.
+	histories map[shard.ID]*history
+}
+
+func (r *recovery) damaged(format string, args ...any) {
+	if r.damage == nil {
+		r.damage = fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+	}
+}
+
+func (l *Log) recover() error {
+	if len(l.opts.Cluster) > maxClusterBytes {
+		return fmt.Errorf("the cluster id is longer than %d bytes", maxClusterBytes)
+	}
+	if err := durable.MakeDir(l.opts.FS, l.opts.Dir); err != nil {
+		return err
+	}
+	r := &recovery{store: l.store, histories: map[shard.ID]*history{}}
+	if err := r.openFiles(); err != nil {
+		return err
+	}
+	if err := r.scan(); err != nil {
+		return err
+	}
+	for id, h := range r.histories {
+		if r.damage != nil {
+			break
+		}
+		x, err := r.conclude(id, h)
+		if err != nil {
+			return err
+		}
+		*l.index(id) = *x
+	}
+	if r.damage != nil {
+		if err := l.opts.BeforeRepair(l.explain(r.damage)); err != nil {
+			return fmt.Errorf("%w, and was left as it is: %w", r.damage, err)
+		}
+	}
+	if err := r.tidy(); err != nil {
+		return err
+	}
+	if r.damage != nil {
+		return l.repair(r)
+	}
+	l.synced, l.pending.start = r.tail.address(), r.tail.address()
+	if err := r.settleTail(); err != nil {
+		return err
+	}
+	return l.store.reach(r.tail, true)
+}
+
+// openFiles opens the head and the segments, and checks them against each other.
+func (r *recovery) openFiles() error {
+	s := r.store
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	if err := r.readHead(); err != nil {
+		return err
+	}
+	for _, name := range names {
+		first, isSegment := parseSegmentName(name)
+		if isSegment && first >= r.head.first {
+			if err := r.openSegment(first); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+		} else if isSegment || strings.HasSuffix(name, durable.DraftSuffix) {
+			r.leftovers = append(r.leftovers, name)
+		}
+	}
+	end := r.head.end
+	if count := len(s.segments); count > 0 {
+		end = max(end, s.segments[count-1].end)
+		if r.headless {
+			r.damaged("the head file is missing")
+			r.head.first = s.segments[0].first
+		}
+	}
+	s.salt = r.head.salt
+	s.end.Store(uint64(end))
+	return nil
+}
+
+func (r *recovery) readHead() error {
+	s := r.store
+	r.head, r.headless = header{cluster: s.cluster, salt: salt(rand.Uint32())}, true
+	f, err := s.fs.Open(s.path(HeadName))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	switch h, err := readHeader(f, s.cluster); {
+	case errors.Is(err, errBadHeader):
+		r.damaged("the head file is unreadable")
+	case err != nil:
+		return err
+	default:
+		r.head, r.headless = h, false
+	}
+	return nil
+}
+
+func (r *recovery) openSegment(first sectorNumber) error {
+	s, name := r.store, segmentName(first)
+	f, err := s.fs.OpenReadWrite(s.path(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if count := len(s.segments); count > 0 && s.segments[count-1].end > first {
+		r.damaged("%s overlaps the segment before it", name)
+		s.segments[count-1].end = first
+	}
+	s.segments = append(s.segments, segment{first: first, file: f})
+	g := &s.segments[len(s.segments)-1]
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	// At least one sector, so that a repair never reuses the file's name.
+	g.end = first + sectorNumber(max(info.Size()/sectorBytes-1, 1))
+	switch h, err := readHeader(f, s.cluster); {
+	case errors.Is(err, errBadHeader):
+		r.damaged("%s: %v", name, err)
+	case err != nil:
+		return err
+	case r.headless:
+		r.head.salt = h.salt
+	case h.salt != r.head.salt || h.first != first:
+		r.damaged("%s was replaced by another file", name)
+	case info.Size() != g.offset(h.end):
+		r.damaged("%s has %d bytes, and should have %d", name, info.Size(), g.offset(h.end))
+	}
+	return nil
+}
+
+// tidy removes leftovers, and makes the head and every file's name durable.
+func (r *recovery) tidy() error {
+	s := r.store
+	for _, name := range r.leftovers {
+		if err := s.fs.Remove(s.path(name)); err != nil {
+			return err
+		}
+	}
+	err := durable.SyncDir(s.fs, s.dir)
+	if err == nil && r.headless {
+		err = durable.WriteFile(s.fs, s.path(HeadName), r.head.encode(nil))
+	}
+	if err != nil {
+		return err
+	}
+	f, err := s.fs.OpenReadWrite(s.path(HeadName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	s.head.file, s.head.header = f, r.head
+	return s.head.updateDurably(func(h *header) { h.end = s.limit() })
+}
+
+// settleTail blanks what a torn write left after the tail, and makes all before
+// it durable. What the head does not vouch for is written again, not merely
+// synced: after a failed sync the cache holds pages that it takes to be clean.
+func (r *recovery) settleTail() error {
+	s := r.store
+	chunk := borrowChunk()
+	defer chunk.giveBack()
+	for _, g := range s.list() {
+		from, to := max(r.head.synced, g.first), min(r.written, g.end)
+		if from >= to {
+			continue
+		}
+		tail := min(max(r.tail, from), to)
+		for n := from; n < tail; n += chunkSectors {
+			part := chunk[:min(tail-n, chunkSectors)*sectorBytes]
+			if err := s.read(part, n); err != nil {
+				return err
+			}
+			if _, err := g.file.WriteAt(part, g.offset(n)); err != nil {
+				return err
+			}
+		}
+		if err := errors.Join(g.erase(tail, to), g.file.SyncData()); err != nil {
+			return err
+		}
+	}
+	return s.head.update(func(h *header) { h.synced = r.tail })
+}
