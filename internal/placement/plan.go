@@ -57,7 +57,7 @@ func Plan(spec Spec, nodes []Node) (Layout, error) {
 // deal hands the nodes out like cards, sorted by region and host, so that the
 // groups' shares of any region or host differ by one at most. It makes fewer
 // groups than asked if one would have too few hosts for a sync set, or would lack
-// the second region that its shards need (S12).
+// the second region that its shards need (S12), or would be frail without need.
 func deal(nodes []Node, count int, localSync bool) ([][]Node, error) {
 	nodes = slices.SortedFunc(slices.Values(nodes), byPlace)
 	cramped := func(group []Node) bool { return countHosts(group) < shard.FullSet }
@@ -69,7 +69,8 @@ func deal(nodes []Node, count int, localSync bool) ([][]Node, error) {
 		for i, n := range nodes {
 			groups[i%count] = append(groups[i%count], n)
 		}
-		if !slices.ContainsFunc(groups, cramped) && (localSync || count == 1 || sameRegion(nodes) || !slices.ContainsFunc(groups, sameRegion)) {
+		narrow := slices.ContainsFunc(groups, sameRegion) && !sameRegion(nodes) || slices.ContainsFunc(groups, frail) && sturdy(nodes)
+		if !slices.ContainsFunc(groups, cramped) && (localSync || !narrow) {
 			return groups, nil
 		}
 	}

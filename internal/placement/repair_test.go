@@ -89,24 +89,25 @@ func nodeIn(region shard.Region, name string) Node {
 	return Node{ID: shard.NodeID(name), Region: region, Host: name, Addr: "addr"}
 }
 
-// farNodeOf returns a group's node in the region that lopsided sets apart.
-func (m *model) farNodeOf(group GroupID) Node {
-	nodes := m.layout.staying(group)
-	return nodes[slices.IndexFunc(nodes, func(n Node) bool { return n.Region == "far" })]
+// farNodesOf returns a group's nodes in the region that lopsided sets apart.
+func (m *model) farNodesOf(group GroupID) []Node {
+	return slices.DeleteFunc(m.layout.staying(group), func(n Node) bool { return n.Region != "far" })
 }
 
 func TestANewNodeJoinsTheGroupThatNeedsIt(t *testing.T) {
-	for name, spec := range map[string]Spec{"groups of three": {Nodes: 6}, "extra followers": {Nodes: 10, Followers: 1}} {
+	for name, spec := range map[string]Spec{"full groups": {Nodes: 8, Followers: 1}, "extra followers": {Nodes: 10, Followers: 1}} {
 		for _, silence := range []time.Duration{time.Minute, time.Hour} {
 			t.Run(fmt.Sprint(name, " ", silence), func(t *testing.T) {
 				spec.Shards = 40
-				m := newModel(t, spec, lopsided(spec.Nodes, 2))
-				m.dead[m.farNodeOf(1).ID], m.silence = true, silence
-				m.round()
-				m.admit(nodeIn("far", "new"))
-				if m.requireWrites(); m.layout.GroupOf("new") != 1 {
-					t.Errorf("the new node is not in the group that lost its far node: %+v", m.layout)
+				m := newModel(t, spec, lopsided(spec.Nodes, 4))
+				for _, n := range m.farNodesOf(1) {
+					m.dead[n.ID], m.silence = true, silence
 				}
+				m.admit(nodeIn("far", "new"))
+				if m.round(); m.layout.GroupOf("new") != 1 {
+					t.Errorf("the new node is not in the group that lost its far nodes: %+v", m.layout)
+				}
+				m.requireWrites()
 			})
 		}
 	}
@@ -114,13 +115,13 @@ func TestANewNodeJoinsTheGroupThatNeedsIt(t *testing.T) {
 
 func TestAGroupPassesOnAFarNodeThatItCanSpare(t *testing.T) {
 	for _, dies := range []bool{true, false} {
-		m := newModel(t, Spec{Shards: 2, Followers: 1}, lopsided(10, 2))
-		m.admit(nodeIn("far", "new"))
-		m.settle()
-		if old := m.farNodeOf(1); dies {
-			m.dead[old.ID] = true
-		} else {
-			m.retire(Removing, old)
+		m := newModel(t, Spec{Shards: 2, Followers: 1}, lopsided(18, 8))
+		for _, old := range m.farNodesOf(1) {
+			if dies {
+				m.dead[old.ID] = true
+			} else {
+				m.retire(Removing, old)
+			}
 		}
 		for _, paused := range []bool{true, false} {
 			_ = m.edit(func(l *Layout) error { l.Policy.Paused = paused; return nil })

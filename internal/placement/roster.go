@@ -106,6 +106,7 @@ func (l *Layout) regroup(facts Facts) {
 	// Drained and dead nodes may come back, so they keep a group open.
 	present := len(slices.DeleteFunc(slices.Clone(l.Nodes), func(n Node) bool { return l.States[n.ID] == Removing }))
 	r.closeDownTo((present + size - 1) / size)
+	r.closeFrail()
 }
 
 // reviewTransfers calls off those of absent nodes, and of nodes that their groups have come to need.
@@ -127,7 +128,7 @@ func (l *Layout) reviewTransfers(facts Facts) {
 func (r *roster) reopenUpTo(groups int) {
 	open := len(r.open())
 	for _, t := range r.teams {
-		if open < groups && r.Groups[t.group].Closing && !t.empty && !t.lame() {
+		if open < groups && r.Groups[t.group].Closing && !t.empty && !t.lame() && !r.needlesslyFrail(t) {
 			r.Groups[t.group].Closing = false
 			open++
 		}
@@ -171,7 +172,7 @@ func (l *Layout) form(facts Facts, extra int) bool {
 	r := newRoster(l, facts)
 	r.fill()
 	return !slices.ContainsFunc(r.open(), func(t *team) bool { return t.lame() || t.empty && t.live.lame() }) &&
-		r.confined() <= confined && r.slighted() <= slighted
+		r.confined() <= confined && r.slighted() <= slighted && len(r.frailTeams()) == 0
 }
 
 // confined counts the open teams that are within one region, in a cluster that needs two (S12).
@@ -235,6 +236,7 @@ func (r *roster) fill() {
 		t := slices.MinFunc(roomy, func(a, b *team) int {
 			return cmp.Or(
 				First(a.wants(n) && len(a.live.nodes) > 0, b.wants(n) && len(b.live.nodes) > 0), First(a.wants(n), b.wants(n)),
+				First(!r.LocalSync && a.steadiedBy(n), !r.LocalSync && b.steadiedBy(n)),
 				cmp.Compare(a.regions[n.Region], b.regions[n.Region]),
 				cmp.Compare(len(a.nodes), len(b.nodes)), cmp.Compare(a.hosts[n.Host], b.hosts[n.Host]),
 			)
@@ -261,7 +263,7 @@ func (r *roster) short(t *team) bool {
 // needy reports that a team may have use for another's node.
 func (r *roster) needy(t *team) bool {
 	return r.short(t) || !r.LocalSync && len(t.regions) < enoughRegions &&
-		slices.ContainsFunc(r.Nodes, t.widenedBy)
+		(frail(t.nodes) || slices.ContainsFunc(r.Nodes, t.widenedBy))
 }
 
 // transferTo finds one more node for a team, and reports whether it did. Of equals
@@ -307,9 +309,14 @@ func (r *roster) mayTransfer(n Node, from, to *team) bool {
 	} else if from.empty {
 		worthwhile = worthwhile && ahead > 1
 	}
-	if !r.LocalSync && !to.empty && !to.cramped() && to.widenedBy(n) && (from.live.regions[n.Region] > 1 || to.stranded()) {
+	switch {
+	case r.LocalSync:
+	case !to.empty && !to.lame() && !sameRegion(to.nodes) && sturdy(from.nodes) && !from.live.sturdyWithout(n):
+		return false
+	case !to.empty && to.steadiedBy(n) && frail(r.withResting(to)) && from.live.sturdyWithout(n),
+		!to.empty && !to.cramped() && to.widenedBy(n) && (from.live.regions[n.Region] > 1 || to.stranded()):
 		worthwhile = true
-	} else if !r.LocalSync && from.regions[n.Region] == 1 && len(from.regions) <= enoughRegions {
+	case from.regions[n.Region] == 1 && len(from.regions) <= enoughRegions:
 		return false
 	}
 	return worthwhile && from.live.spares(n) && !from.live.lame() && !r.outgoing(n.ID) && (r.LocalSync || !from.live.spansBy(n))
