@@ -2,8 +2,8 @@ package wire
 
 import "github.com/cascade-kv/cascade/internal/shard"
 
-// DatedProof takes the place of Proof in version 2. It adds what is certain about the
-// proof's moment if clocks stop (F4). Both times are on the sender's clock.
+// DatedProof is a Proof with what is certain about its
+// moment if clocks stop (F4). Both times are on the sender's clock.
 type DatedProof struct {
 	Proof
 	Anchor  shard.Instant // Read before that moment, or zero.
@@ -21,8 +21,8 @@ func (m *DatedProof) walk(c *codec) {
 	}
 }
 
-// WantRound takes the place of WantProof in version 2. It asks for a proof from a round
-// that began after its arrival. An Echo comes just before that proof.
+// WantRound asks for a proof from a round that began after its arrival.
+// An Echo comes just before that proof.
 type WantRound struct{ Sent shard.Instant }
 
 func (m *WantRound) walk(c *codec) { number(c, &m.Sent) }

@@ -29,8 +29,7 @@ type DiskStatus struct {
 	Spare    int64  `json:"-"`
 }
 
-// pressure walks a secondary's word on its disk, in one number. An end that knows only
-// Backlogged takes a full disk for that, and so slows its writes.
+// pressure walks a secondary's word on its disk, in one number.
 func (c *codec) pressure(backlogged *bool, space *Space) {
 	packed := uint16(*space) << 1
 	if *backlogged {

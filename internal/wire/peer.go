@@ -11,7 +11,8 @@ import (
 // messages are lost, repeated, delayed or reordered.
 type Message interface{ walk(c *codec) }
 
-// kind is a message's first byte: its index in this list. Add only at the end.
+// kind is a message's first byte: its index in this list. Add only at the end. Proof, WantProof
+// and Testimony are ignored on their own. Version 3 may send them to a node that it has yet to meet.
 type kind uint8
 
 var constructors = []func() slab{
@@ -19,31 +20,24 @@ var constructors = []func() slab{
 	blank[Append], blank[Ack], blank[Reject], blank[Reinstall], blank[Suspect], blank[Opinion],
 	blank[Handover], blank[Inquiry], blank[Report],
 	blank[Attach], blank[Detach], blank[Decline], blank[Feed], blank[Probe], blank[Offer],
-	// Version 2:
 	blank[DatedProof], blank[WantRound], blank[Echo],
 	blank[TimeOfDay],
 	blank[Canvass], blank[Testimony],
 	blank[Standby], blank[Progress],
 	blank[Busy],
-	// Version 3:
 	blank[Yield], blank[Padding],
 	blank[Claim], blank[Deposition],
+	// Version 4:
 }
 
-const (
-	kindsOfV1 = 20 // Up to Offer.
-	kindsOfV2 = 29 // Up to Busy.
-)
+const kindsOfV3 = 33 // Up to Deposition.
 
-// Since returns the first version that has m's kind.
+// Since returns the oldest spoken version that has m's kind.
 func Since(m Message) Version {
-	switch k := kinds[reflect.TypeOf(m)]; {
-	case k < kindsOfV1:
-		return V1
-	case k < kindsOfV2:
-		return V2
+	if kinds[reflect.TypeOf(m)] < kindsOfV3 {
+		return V3
 	}
-	return V3
+	return V4
 }
 
 var kinds = func() map[reflect.Type]kind {
@@ -141,7 +135,7 @@ func (m *Proof) walk(c *codec) {
 	number(c, &m.Sent)
 }
 
-// WantProof asks for a proof that is no older than this message's arrival.
+// WantProof only keeps its number. See WantRound.
 type WantProof struct{}
 
 func (*WantProof) walk(*codec) {}

@@ -27,7 +27,7 @@ type Pulse struct {
 	Alarms  uint64       `json:"alarms,omitempty"`
 	Memory  uint64       `json:"memory_bytes"`
 	// Status is the answer to Inspect without its copies and most counts, so that both show the
-	// same problems. A node of wire version 1 gives only Leaving and Alarms.
+	// same problems.
 	Status *NodeStatus `json:"status,omitempty"`
 	// OldestProof is among the copies that serve.
 	OldestProof time.Duration `json:"oldest_proof_ns"`

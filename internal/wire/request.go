@@ -51,14 +51,13 @@ const (
 	// Weigh returns the node's Pulse as JSON in Document, with only its Copies, its
 	// Sizes, and each shard's Traffic since it started.
 	Weigh
-	// Time returns a reading of the node's Clock. It is of version 2. From version 3 on, the
-	// answer also has the cluster's time of day in Wall.
+	// Time returns a reading of the node's Clock, and the cluster's time of day in Wall.
 	Time
 	// Renew asks a primary to go on in Generation (S14), and answers at once. Any other node
-	// ignores it. It needs the admin token, and is of version 2.
+	// ignores it. It needs the admin token.
 	Renew
 	// Reach asks a node how the writes that it forwards to Shard fare. It answers at once, with
-	// its Outlook and the newest Config that it knows. It is of version 3.
+	// its Outlook and the newest Config that it knows.
 	Reach
 )
 

@@ -79,7 +79,7 @@ func (r *Response) Decode(frame []byte) ([]byte, error) {
 	return c.buf, c.err()
 }
 
-// In version 2, these stand on the wire for a code and the field that comes with it.
+// These stand on the wire for a code and the field that comes with it.
 const (
 	forwardedOK Code = 0x7e // Config.
 	refusedFor  Code = 0x7f // The true code, and Wait.
@@ -114,7 +114,7 @@ func (r *Response) walk(c *codec) {
 	number(c, &r.Verb)
 	c.code(r)
 	if r.Verb == Time {
-		number(c, &r.Wall) // In version 2, a position that is zero and that nobody reads.
+		number(c, &r.Wall)
 	} else {
 		number(c, &r.Position)
 	}

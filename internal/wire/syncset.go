@@ -103,7 +103,7 @@ func (m *Inquiry) walk(c *codec) { c.config(&m.Config) }
 // Report answers an Inquiry about the config of Epoch.
 type Report struct {
 	Epoch shard.Epoch
-	// Verified says that the sender's disk is the one that its listed boot wrote. From V3 on, one
+	// Verified says that the sender's disk is the one that its listed boot wrote. One
 	// that is not listed sets it if its folder has lost nothing since it last caught up.
 	Verified  bool
 	Last      shard.Point

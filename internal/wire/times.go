@@ -8,8 +8,8 @@ import (
 
 // A request's times belong to one attempt and to the clock of one node. So they travel
 // as prefixes, which a client puts before a request that it has encoded only once. A
-// prefix is a zero, a tag that is no verb, and its fields. They are of version 2, as is
-// the one that asks a node to forward this attempt.
+// prefix is a zero, a tag that is no verb, and its fields. Another prefix
+// asks a node to forward this attempt.
 const (
 	forwardTag  = 0x7d
 	deadlineTag = 0x7e
@@ -26,8 +26,7 @@ type Sent struct {
 }
 
 // Untold is the Sent of a read whose sender has no clock that runs while the node is paused.
-// The node then asks another host (R6). No proof is from after its Reading, so a node of
-// version 2 waits for a new one.
+// The node then asks another host (R6). No proof is from after its Reading.
 var Untold = Sent{Reading: math.MaxInt64}
 
 // AppendDeadline gives the next request in a frame its Deadline.

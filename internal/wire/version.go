@@ -8,9 +8,8 @@ type Version uint16
 // The versions. Each only adds to the one before: an older verb or kind of message
 // keeps its encoding, and a newer one is sent only to an end that speaks it.
 const (
-	V1 Version = iota + 1
-	V2
-	V3
+	V3 Version = iota + 3
+	V4
 )
 
 // Versions is every Version from Oldest to Newest.
@@ -21,7 +20,7 @@ type Versions struct {
 
 // Spoken returns the versions that this program speaks. A release keeps the newest
 // version of the release before it, so that nodes can be upgraded one at a time.
-func Spoken() Versions { return Versions{Oldest: V1, Newest: V3} }
+func Spoken() Versions { return Versions{Oldest: V3, Newest: V4} }
 
 // Has reports whether v is one of the versions.
 func (r Versions) Has(v Version) bool { return r.Oldest <= v && v <= r.Newest }

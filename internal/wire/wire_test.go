@@ -248,10 +248,7 @@ func FuzzResponse(f *testing.F) {
 }
 
 func TestReleasedKindsKeepTheirNumbers(t *testing.T) {
-	if got := kinds[reflect.TypeOf(&Offer{})]; got != kindsOfV1-1 {
-		t.Errorf("Offer is kind %d", got)
-	}
-	if got := kinds[reflect.TypeOf(&Busy{})]; got != kindsOfV2-1 {
-		t.Errorf("Busy is kind %d", got)
+	if got := kinds[reflect.TypeOf(&Deposition{})]; got != kindsOfV3-1 {
+		t.Errorf("Deposition is kind %d", got)
 	}
 }

@@ -2,7 +2,7 @@ package wire
 
 import "github.com/cascade-kv/cascade/internal/shard"
 
-// Canvass asks a copy for its Testimony about the config of Intent.Epoch. If the intent
+// Canvass asks a copy for its Deposition about the config of Intent.Epoch. If the intent
 // names any node, the copy saves it before it answers (S10).
 type Canvass struct {
 	Sent   shard.Instant
@@ -14,13 +14,13 @@ func (m *Canvass) walk(c *codec) {
 	c.intent(&m.Intent)
 }
 
-// Testimony answers a Canvass.
+// Testimony is what a copy says as a witness. It travels in a Deposition.
 type Testimony struct {
 	Asker     shard.BootID
 	Sent      shard.Instant // The Canvass's, on the asker's clock.
 	Intent    shard.Intent  // As saved. It is left out if it is older than the one asked about.
 	Highest   shard.Epoch
-	Committed shard.Position // From V3 on, only as far as it is synced.
+	Committed shard.Position // Only as far as it is synced.
 	Intact    bool           // The sender's folder has lost nothing since it last caught up.
 	Swapping  bool           // It has proposed a swap, and has not learned the outcome.
 	Restart   shard.Restart  // If so, the control store's last that it has heard of.
@@ -37,7 +37,7 @@ func (m *Testimony) walk(c *codec) {
 	text(c, &m.Restart)
 }
 
-// Claim takes the place of a Canvass that names nodes in version 3. It lets the proposer take its intent back.
+// Claim is a Canvass that names nodes. It lets the proposer take its intent back.
 type Claim struct {
 	Canvass
 	Revised   shard.Instant // It rises whenever the intent or Withdrawn changes.
@@ -51,7 +51,7 @@ func (m *Claim) walk(c *codec) {
 	c.roster(&m.Intent.Roster)
 }
 
-// Deposition takes the place of Testimony in version 3.
+// Deposition answers a Canvass or a Claim.
 type Deposition struct {
 	Testimony
 	Revised   shard.Instant  // Of the asker's latest Claim that has arrived.
@@ -65,7 +65,7 @@ func (m *Deposition) walk(c *codec) {
 	c.roster(&m.Intent.Roster)
 }
 
-// roster is not a part of intent, since version 2 has none.
+// roster is not a part of intent, since a Canvass has none.
 func (c *codec) roster(v *shard.Roster) {
 	number(c, &v.Layout)
 	c.intentNodes(&v.Nodes)

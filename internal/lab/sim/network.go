@@ -38,8 +38,6 @@ type network struct {
 	frames   int // Sent so far.
 	probes   int // Sent since a story began counting.
 	counting bool
-	// firstVersion has the nodes that speak only version 1 of the wire protocol.
-	firstVersion map[shard.NodeID]bool
 }
 
 // link is one direction between two nodes.
@@ -99,7 +97,6 @@ type lane struct {
 
 func (w *network) connect() {
 	c := w.cluster
-	w.firstVersion = map[shard.NodeID]bool{}
 	for _, from := range c.nodes {
 		row := make([]*link, len(c.nodes))
 		for i, to := range c.nodes {
@@ -116,12 +113,7 @@ func (c *cluster) delay(from, to shard.Region) time.Duration {
 func (w *network) link(from, to *node) *link { return w.links[from.index][to.index] }
 
 // Version implements peer.Network.
-func (p *process) Version(with shard.NodeID) wire.Version {
-	if old := p.cluster.network.firstVersion; old[with] || old[p.node.ID] {
-		return wire.V1
-	}
-	return wire.Spoken().Newest
-}
+func (*process) Version(shard.NodeID) wire.Version { return wire.Spoken().Newest }
 
 // Backlog implements peer.Network.
 func (p *process) Backlog(to shard.NodeID, lane wire.Lane) int {

@@ -79,19 +79,6 @@ func TestT8LosingTheStandbyChangesOnlyTheStandby(t *testing.T) {
 	`)
 }
 
-func TestT8NodesOfTheFirstVersionAreParentsAndChildrenButNoStandbys(t *testing.T) {
-	tell(t, `
-		cluster nodes=9
-		load 10ms
-		downgrade f2 f5
-		advance 3s
-		within 10s f2,f3,f4,f5.parent=f1 f2,f3,f4,f5.standby=none f1.standby=c *.lag<10ms
-		hold-live f1 *
-		during 5s *.serving=yes
-		expect f2.parent=b f3,f4,f5.parent=f2 f4.standby!=f2 installed=none
-	`)
-}
-
 func TestFollowersProbeLittleWhileEverySourceIsStale(t *testing.T) {
 	tell(t, `
 		cluster nodes=24 regions=2 shards=16

@@ -18,7 +18,6 @@ var nodeCommands = map[string]func(*node){
 	"freeze":            (*node).freeze,
 	"resume":            (*node).resume,
 	"leave":             (*node).leave,
-	"downgrade":         func(n *node) { n.cluster.network.firstVersion[n.ID] = true; n.kill(); n.start() },
 	"wipe":              (*node).wipe,
 	"backup":            (*node).backUp,
 	"rollback":          func(n *node) { n.rollBack(true) },

@@ -83,8 +83,8 @@ func (m *Mesh) serve(tcp net.Conn) {
 	}
 	nc = o.WAN.Wrap(nc, o.Region, hello.Region)
 	welcome := Welcome{Cluster: o.Cluster, Node: o.Self, Region: o.Region, Version: hello.Version}
-	if (hello.Kind == KindClient || hello.Kind == KindBundle) && hello.Version >= wire.V2 {
-		if welcome.Clock = clock.Now(); hello.Version >= wire.V3 && o.TimeOfDay != nil {
+	if hello.Kind == KindClient || hello.Kind == KindBundle {
+		if welcome.Clock = clock.Now(); o.TimeOfDay != nil {
 			welcome.Wall = o.TimeOfDay()
 		}
 	}
@@ -178,8 +178,7 @@ func (m *Mesh) admit(h Hello) error {
 	return nil
 }
 
-// placesFor keeps other nodes' routers apart from clients. A forwarder before wire version 3
-// does not say that it is a router.
+// placesFor keeps other nodes' routers apart from clients.
 func (m *Mesh) placesFor(h Hello) slots {
 	if (h.Router || h.Forwarder) && h.Access == auth.Admin && (h.Kind == KindClient || h.Kind == KindBundle) {
 		return m.routers

@@ -79,8 +79,8 @@ type Welcome struct {
 	Node    shard.NodeID    `json:"node"`
 	Region  shard.Region    `json:"region"`
 	Version wire.Version    `json:"version"`         // Of all frames on this connection.
-	Clock   shard.Instant   `json:"clock,omitempty"` // The node's, for a client of version 2.
-	Wall    shard.WallTime  `json:"wall,omitempty"`  // The cluster's time of day, for a client of version 3.
+	Clock   shard.Instant   `json:"clock,omitempty"` // The node's, for a client.
+	Wall    shard.WallTime  `json:"wall,omitempty"`  // The cluster's time of day, for a client.
 }
 
 // RefusedError reports a handshake that one end turned down.

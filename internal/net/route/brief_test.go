@@ -82,7 +82,7 @@ func TestAForwarderEarnsAttemptsMoreTimeOnlyIfItHearsThePrimary(t *testing.T) {
 			}
 			req, handedBack := put("k"), make(waiter, 1)
 			req.Deadline = clock.Now().Add(briefAttempt)
-			way.forwarder.Forward(req, wire.V3, handedBack)
+			way.forwarder.Forward(req, handedBack)
 			result := <-handedBack
 
 			way.behave(silent)

@@ -210,7 +210,7 @@ func (f *fakeCluster) serve(n *fakeNode, conn *link.Conn, bundled bool) {
 func (n *fakeNode) forward(conn *link.Conn, req *wire.Request) {
 	n.forwarded.Add(1)
 	call := req.Call
-	n.forwarder.Forward(req, conn.Version(), ReceiverFunc(func(result *Result) {
+	n.forwarder.Forward(req, ReceiverFunc(func(result *Result) {
 		response := result.Reply(call)
 		_ = conn.Send(response.Append(nil))
 	}))

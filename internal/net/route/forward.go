@@ -19,14 +19,9 @@ const (
 	maxForwardSilence = 12 * time.Second
 )
 
-// Forward passes on a write that a client of this version marked so. Only a router with
-// Options.Forwarder takes one.
-func (r *Router) Forward(req *wire.Request, client wire.Version, to Receiver) {
-	plan := Plan{Timeout: MaxWriteTimeout}
-	if client < wire.V3 { // It cannot ask how the forwarder fares, and leaves one that is silent.
-		plan.Timeout = forwardFor
-	}
-	r.Submit(req, plan, to)
+// Forward passes on a write that a client marked so. Only a router with Options.Forwarder takes one.
+func (r *Router) Forward(req *wire.Request, to Receiver) {
+	r.Submit(req, Plan{Timeout: MaxWriteTimeout}, to)
 }
 
 // forwardDue handles a forwarder's write that has rested, or is forwardFor old.

@@ -55,10 +55,8 @@ func TestAForwarderKeepsItsLinkAndWritesWhileThePrimaryIsStopped(t *testing.T) {
 	must(t, forwarder, put("k"))
 	links, resume := primary.clients.Load(), time.Now().Add(maxSilence+time.Second)
 	primary.behave(func(*wire.Request, *wire.Response) bool { return clock.Sleep(t.Context(), time.Until(resume)) == nil })
-	current, old := make(waiter, 1), make(waiter, 1)
-	forwarder.Forward(put("k"), wire.V3, current)
-	forwarder.Forward(put("k"), wire.V2, old)
-	wantCode(t, <-old, wire.Unknown)
+	current := make(waiter, 1)
+	forwarder.Forward(put("k"), current)
 	if err := (<-current).Err; err != nil {
 		t.Fatal(err)
 	}
@@ -73,7 +71,7 @@ func TestAForwarderHandsBackAWriteThatItCannotPlace(t *testing.T) {
 	f := newFakeCluster(t)
 	f.nodes[0].freeze()
 	done := make(waiter, 1)
-	f.nodes[3].forwarder.Forward(put("k"), wire.V3, done)
+	f.nodes[3].forwarder.Forward(put("k"), done)
 	select {
 	case result := <-done:
 		wantCode(t, result, wire.Unavailable)

@@ -66,7 +66,7 @@ func (r *Router) peersOf(nodes []shard.NodeID) (peers []*peer) {
 
 // mayForward reports that p is fit to be the way of a crowd.
 func (r *Router) mayForward(p *peer) bool {
-	return p.memberships == 0 && !p.old && !r.Layout().Newcomers[p.ID]
+	return p.memberships == 0 && !r.Layout().Newcomers[p.ID]
 }
 
 func (r *Router) fitToForward(peers []*peer) []*peer {
@@ -107,8 +107,6 @@ func (r *Router) wayOf(id shard.ID) *peer {
 		return primary
 	case d == nil:
 		return r.usualWay(id)
-	case d.via.old && primary != nil && !primary.down:
-		return primary // A node of wire version 1 only names the primary.
 	}
 	return d.via
 }

@@ -144,7 +144,7 @@ func TestAForwarderWhoseClockStoppedSendsNoOlderWrite(t *testing.T) {
 	k.observe(sample{now, k.lastRead.Add(3 * time.Minute), now + 1})
 	forwarder.mu.Unlock()
 	done := make(waiter, 1)
-	forwarder.Forward(held, wire.V3, done)
+	forwarder.Forward(held, done)
 	if wantCode(t, <-done, wire.Unavailable); len(f.nodes[0].seen()) != 1 {
 		t.Fatal("the primary got the write")
 	}

@@ -33,8 +33,7 @@ func (s sample) latest(t shard.Instant) shard.Instant {
 	return s.read.Add(elapsed + freshness.Drift(elapsed))
 }
 
-// nodeClock relates the clock of one connection's node to ours. A node of wire
-// version 1 gives no reading, and gets no times.
+// nodeClock relates the clock of one connection's node to ours.
 type nodeClock struct {
 	best         sample // For deadlines: it puts the node's clock furthest on.
 	older, newer sample // For reads, whose proofs must be from after the sample in use.
@@ -103,11 +102,11 @@ func (r *Router) greeted(p *peer, n *connection, conn *link.Conn, dialled shard.
 	defer r.unlock()
 	n.clock = newNodeClock(sample{dialled, welcome.Clock, r.now()})
 	n.clock.lead, n.clock.shared = lead{welcome.Wall, n.clock.steadySince}, r.sharesMachine(p)
-	n.greeted, n.link, n.version, n.owedFrom = true, conn, welcome.Version, 0
+	n.greeted, n.link, n.owedFrom = true, conn, 0
 	if r.crowd.heard(); r.now().Sub(dialled) > 2*answerWithin+dialTrips*p.distance {
 		r.crowd.busy(r.now())
 	}
-	p.old, p.redial, p.down = welcome.Version < wire.V2, 0, false
+	p.redial, p.down = 0, false
 }
 
 // sampleClock asks for another reading, if one is due.

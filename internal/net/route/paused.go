@@ -10,8 +10,7 @@ import "github.com/cascade-kv/cascade/internal/shard"
 // maxUnseenPause may pass between a write's attempts without the router's clock counting it.
 const maxUnseenPause = MaxWriteTimeout / 2
 
-// lead relates the cluster's time of day to the router's clock. It is zero for a node of
-// wire version 1 or 2, which does not tell the time.
+// lead relates the cluster's time of day to the router's clock.
 type lead struct {
 	wall shard.WallTime
 	when shard.Instant

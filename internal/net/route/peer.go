@@ -46,7 +46,6 @@ type peer struct {
 	shunnedUntil shard.Instant
 	redial       time.Duration // The gap after the last dial, or zero if that succeeded.
 
-	old          bool          // It spoke wire version 1, and so forwards nothing.
 	owesSince    shard.Instant // The first write sent to it since it last delivered one, or zero.
 	refusesSince shard.Instant // The first read that it found stale since it last served one, or zero.
 	triedAt      shard.Instant // When an attempt was last queued for it.
@@ -67,7 +66,6 @@ type connection struct {
 	sentAt   shard.Instant
 	excess   time.Duration // What a forwarder's recent writes took beyond their trips.
 	heardAt  shard.Instant
-	version  wire.Version
 	link     *link.Conn // Nil until it is greeted.
 	upload   upload
 	dialFor  time.Duration

@@ -237,10 +237,6 @@ func (r *Router) startLocal(c *call, now shard.Instant) {
 		r.fail(c, refuse(wire.Invalid, "the cluster has no node %q", c.plan.Node))
 		return
 	}
-	if p.old && c.verb == wire.Renew {
-		r.fail(c, refuse(wire.Invalid, "%s runs an older release; upgrade it first", c.plan.Node))
-		return
-	}
 	r.send(c, p, now, false)
 	r.schedule(c, c.deadline, now)
 }

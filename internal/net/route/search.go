@@ -20,9 +20,8 @@ import (
 const (
 	// answerWithin is how long a way may leave a question unanswered, beyond the trip.
 	answerWithin = 500 * time.Millisecond
-	// A way that cannot say how it fares is trusted for this long.
+	// A primary cannot say how it fares, and is trusted for this long.
 	trustPrimaryFor = time.Second
-	trustOldFor     = 2500 * time.Millisecond
 	// stallFor is how long a client keeps away from members that no follower hears. It may
 	// be the only one that reaches them, and must then be writing again within ten seconds (P5).
 	stallFor = 4500 * time.Millisecond
@@ -175,8 +174,6 @@ func (r *Router) doubts(s *search, id shard.ID, age time.Duration, now shard.Ins
 		return false
 	case s.way == r.primary(id):
 		return age > trustPrimaryFor
-	case n.version < wire.V3:
-		return age > trustOldFor
 	}
 	return s.outlook == wire.CutOff || s.outlook != wire.Reached && age > stallFor
 }
@@ -186,7 +183,7 @@ func (r *Router) questionWay(s *search, id shard.ID, now shard.Instant) {
 	p := s.way
 	if p.conn != nil && p.conn.greeted && s.askedAt == 0 && now >= s.nextAsk {
 		question := &wire.Request{Verb: wire.Locate, Shard: id}
-		if p.conn.version >= wire.V3 && p != r.primary(id) {
+		if p != r.primary(id) {
 			question.Verb = wire.Reach
 		}
 		s.askedAt, s.nextAsk = now, now.Add(r.answerTime(p, now)-p.distance*3/2)

@@ -89,13 +89,10 @@ func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
 		r.doubtClock(p, now)
 	}
 	if c.forwarded && c.last.Wait > 0 && p.conn != nil {
-		if p.conn.version < wire.V3 { // It has no other means to say that it reaches the primary.
-			r.paid(c.shard, now)
-		}
 		r.schedule(c, nextBeat(2*c.last.Wait, now, r.phase), now)
 		return
 	}
-	r.owe(c, p == r.wayOf(c.shard) && p.conn != nil && (c.last.Code == wire.NoCopy || !c.forwarded || p.old), now)
+	r.owe(c, p == r.wayOf(c.shard) && p.conn != nil && (c.last.Code == wire.NoCopy || !c.forwarded), now)
 	r.rest(c, firstWritePause, now)
 }
 

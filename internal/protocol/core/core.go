@@ -176,8 +176,8 @@ func (c *Core) dispatch(from *peer.Peer, id shard.ID, m wire.Message) {
 	if !u.set.Handle(from, m) {
 		u.branch.Handle(from, m)
 	}
-	if u.surplus && !u.copy.Fetching() {
-		c.considerRelease(u, from, m)
+	if proof, ok := m.(*wire.DatedProof); ok && u.surplus && !u.copy.Fetching() {
+		c.considerRelease(u, from, proof)
 	}
 	c.noticeNewBoot()
 }

@@ -82,7 +82,7 @@ func (c *Core) askForRelease() {
 	c.asks++
 	for _, u := range c.units {
 		if holders := c.host.Layout.Holders(u.copy.ID); u.surplus {
-			// The probe brings the config. An offer may come before the two clocks are related (F2).
+			// The probe brings the config.
 			p := c.host.Peers.Get(holders[(uint64(c.boot)+c.asks/2)%uint64(len(holders))])
 			u.branch.AskOf(p)
 			p.Send(wire.Control, u.copy.ID, &wire.Probe{Known: u.copy.Config().Epoch})
@@ -90,21 +90,13 @@ func (c *Core) askForRelease() {
 	}
 }
 
-// considerRelease frees a surplus copy if a proof allows it. An offer's time rests on
-// clocks, so it counts only from a node that has no dated proof to give.
-func (c *Core) considerRelease(u *unit, from *peer.Peer, m wire.Message) {
-	var proven shard.Instant
-	var point shard.Point
-	if proof, ok := m.(*wire.DatedProof); ok {
-		proven, point = u.branch.Date(from, proof).Anchor, proof.Point
-	} else if offer, ok := m.(*wire.Offer); ok && from.Version() < wire.V2 {
-		proven = from.Translate(offer.Proven)
-	}
-	if !u.set.Released(proven) {
+// considerRelease frees a surplus copy if a proof allows it.
+func (c *Core) considerRelease(u *unit, from *peer.Peer, proof *wire.DatedProof) {
+	if !u.set.Released(u.branch.Date(from, proof).Anchor) {
 		return
 	}
 	host, id := c.host, u.copy.ID
-	fate := c.FateOf(id, point)
+	fate := c.FateOf(id, proof.Point)
 	if fate == replica.Ahead {
 		return
 	}

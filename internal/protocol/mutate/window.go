@@ -12,7 +12,7 @@ import (
 // write will do cannot know that time. So it guesses, and lets the write happen only at the
 // times which give the same result.
 //
-// A window travels in the Value of an OpCheck, which a primary of wire version 1 or 2 ignores.
+// A window travels in the Value of an OpCheck.
 type Window struct {
 	// From and To bound each end of the primary's time, and are included.
 	From, To walltime.Span

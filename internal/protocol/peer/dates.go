@@ -60,14 +60,10 @@ func (p *Peer) TimedSince() (shard.Instant, bool) {
 	return p.timedSince, p.clock.Keen(p.table.local.Now)
 }
 
-// SendProof queues a proof in the form that the peer understands. A child's has its
-// ticket, and the last position that it was sent.
+// SendProof queues a proof. A child's has its ticket, and the last position that it was sent.
 func (p *Peer) SendProof(lane wire.Lane, id shard.ID, proof freshness.Proof, ticket wire.Ticket, sent shard.Position) {
 	m := &p.table.proof
 	m.Proof = wire.Proof{At: proof.At, Point: proof.Point, Ticket: ticket, Sent: sent}
-	if m.Anchor, m.Certain = proof.Date.Anchor, proof.Date.At; p.Version() >= wire.V2 {
-		p.Send(lane, id, m)
-	} else {
-		p.Send(lane, id, &m.Proof)
-	}
+	m.Anchor, m.Certain = proof.Date.Anchor, proof.Date.At
+	p.Send(lane, id, m)
 }

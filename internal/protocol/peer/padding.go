@@ -24,7 +24,7 @@ type padding struct {
 func (p *Peer) WatchFullSize() {
 	now, period := p.table.local.Now, shard.Instant(padEvery)
 	lost := p.paddedAt < p.padAskedAt && p.answeredPing > p.padAskedAt // A later ping has overtaken it.
-	if (lost || now/period != p.padAskedAt/period) && p.Version() >= wire.V3 {
+	if lost || now/period != p.padAskedAt/period {
 		p.padAskedAt = now
 		p.Send(wire.Control, 0, &wire.Padding{})
 	}
@@ -39,7 +39,7 @@ func (p *Peer) OnPadding(m *wire.Padding) {
 	}
 }
 
-// CarriesFullSize reports that a full-sized packet has lately come from the peer, or that it is too old to send one.
+// CarriesFullSize reports that a full-sized packet has lately come from the peer.
 func (p *Peer) CarriesFullSize() bool {
-	return p.Version() < wire.V3 || p.paddedAt != 0 && p.table.local.Now.Sub(p.paddedAt) < 2*padEvery
+	return p.paddedAt != 0 && p.table.local.Now.Sub(p.paddedAt) < 2*padEvery
 }

@@ -60,7 +60,7 @@ func (p *Peer) Version() wire.Version {
 // Send queues a message until the table's Flush. It keeps no reference to m. A message
 // that the peer is not known to understand is lost.
 func (p *Peer) Send(lane wire.Lane, id shard.ID, m wire.Message) {
-	if v := p.Version(); v < wire.Spoken().Newest && wire.Since(m) > max(v, wire.V1) {
+	if v := p.Version(); v < wire.Spoken().Newest && wire.Since(m) > max(v, wire.Spoken().Oldest) {
 		if v == 0 {
 			p.Ping() // Makes the connection that will tell.
 		}

@@ -149,7 +149,7 @@ func TestAStepSendsOneFrameForEachLane(t *testing.T) {
 	a := newPair().a
 	for id := range shard.ID(100) {
 		a.other.Ping()
-		a.other.Send(wire.Live, id, &wire.WantProof{})
+		a.other.Send(wire.Live, id, &wire.WantRound{})
 	}
 	expect(t, len(a.frames) == 0 && a.other.Backlog(wire.Live) > 0, "messages wait for the flush")
 	a.table.Flush()

@@ -15,7 +15,7 @@ import (
 // claims says on whose behalf a witness holds its intent.
 type claims struct {
 	latest map[shard.Member]wire.Claim
-	// fixed cannot be withdrawn. It is from an earlier run, or a release without claims may rely on it.
+	// fixed cannot be withdrawn. It is from an earlier run.
 	fixed shard.Intent
 }
 
@@ -71,11 +71,7 @@ func (s *Set) press(nodes []shard.NodeID) {
 		if !slices.Contains(d.told, node) {
 			d.told = append(d.told, node)
 		}
-		if p := s.host.Peers.Get(node); p.Version() >= wire.V3 {
-			p.Send(wire.Control, s.copy.ID, &claim)
-		} else {
-			s.canvass(node, d.intent)
-		}
+		s.host.Peers.Get(node).Send(wire.Control, s.copy.ID, &claim)
 	}
 }
 

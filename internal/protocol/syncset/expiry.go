@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // awaitsClocks reports that the time of day is in doubt, and that a member has yet
@@ -19,7 +18,7 @@ func (p *primary) awaitsClocks() bool {
 
 // tellsTime reports that a node is a member whose clock has a vote here.
 func (p *primary) tellsTime(o *other) bool {
-	return o.standing == listed && o.peer.Version() != wire.V1 && !p.host.Layout.SameHost(o.Node, p.host.Self.Node)
+	return o.standing == listed && !p.host.Layout.SameHost(o.Node, p.host.Self.Node)
 }
 
 // expireKeys logs a delete for the keys whose time has come.

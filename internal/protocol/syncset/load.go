@@ -60,7 +60,7 @@ func (p *primary) lasted(since shard.Instant) bool {
 // calm reports that a node would have said so if it had lately been busy, and has not.
 func (p *primary) calm(node *peer.Peer) bool {
 	busyAt, was := p.node.load.busyAt[node.ID]
-	return node.Version() >= wire.V2 && !node.Busy() && (!was || p.host.Now.Sub(busyAt) >= overloadAfter/2)
+	return !node.Busy() && (!was || p.host.Now.Sub(busyAt) >= overloadAfter/2)
 }
 
 // shedLoad hands a sound sync set to the nearest secondary, if that is calm and this node cannot keep up (S7).
@@ -83,7 +83,7 @@ func (p *primary) shedLoad() bool {
 // no better than the last, the loss is everywhere, and the shard stays.
 func (p *primary) noteLoss() {
 	onlyHere := func(o *other) bool {
-		return o.standing == listed && o.peer.Stalls() && o.peer.Version() >= wire.V2 && !o.peer.Busy()
+		return o.standing == listed && o.peer.Stalls() && !o.peer.Busy()
 	}
 	p.inheritedLoss = p.inheritedLoss && (!p.lasted(p.term.since) || p.host.Peers.Load() > 0)
 	if p.inheritedLoss || p.host.Peers.Slack() > 0 || count(p.others, onlyHere) < shard.FullSet-1 {

@@ -90,9 +90,6 @@ func (p *primary) resignsOver(committed shard.Point) bool {
 
 func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
 	if s.recovery != nil && m.Epoch == s.copy.Config().Epoch {
-		// An earlier release says nothing of a follower's disk.
-		_, member := s.copy.Config().Listed(from.ID)
-		m.Verified = m.Verified || !member && from.Version() < wire.V3
 		s.recovery.reports[from.ID] = report{Report: *m, from: from.Member(), at: s.host.Now}
 	}
 }

@@ -189,8 +189,6 @@ func (s *Set) Handle(from *peer.Peer, m wire.Message) bool {
 		s.onCanvass(from, m)
 	case *wire.Claim:
 		s.onClaim(from, m)
-	case *wire.Testimony:
-		s.onTestimony(from, m)
 	case *wire.Deposition:
 		s.onDeposition(from, m)
 	default:

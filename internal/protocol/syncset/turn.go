@@ -96,12 +96,8 @@ func (p *primary) considerYield() {
 	heirs := slices.DeleteFunc(p.successors(), func(m shard.Member) bool { return p.find(m).fault > silent })
 	slices.SortStableFunc(heirs, func(a, b shard.Member) int { return cmp.Compare(p.find(a).fault, p.find(b).fault) })
 	for _, m := range heirs {
-		switch to, epoch := p.find(m).peer, p.copy.Config().Epoch; {
-		case over <= 0:
-		case to.Version() >= wire.V3:
-			to.Send(wire.Control, p.copy.ID, &wire.Yield{Epoch: epoch})
-		case over > peer.HealWait && to.Answers(answerLife) && !to.Healing():
-			to.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: epoch})
+		if over > 0 {
+			p.find(m).peer.Send(wire.Control, p.copy.ID, &wire.Yield{Epoch: p.copy.Config().Epoch})
 		}
 		over -= handoverWait
 	}

@@ -53,14 +53,9 @@ func (s *Set) saveIntent(intent shard.Intent) {
 }
 
 func (s *Set) canvass(node shard.NodeID, intent shard.Intent) {
-	if node == s.host.Self.Node {
-		return
+	if node != s.host.Self.Node {
+		s.host.Peers.Get(node).Send(wire.Control, s.copy.ID, &wire.Canvass{Sent: s.host.Now, Intent: intent})
 	}
-	p := s.host.Peers.Get(node)
-	if p.Version() == wire.V1 {
-		p.Watch(pingEvery)
-	}
-	p.Send(wire.Control, s.copy.ID, &wire.Canvass{Sent: s.host.Now, Intent: intent})
 }
 
 func (s *Set) onCanvass(from *peer.Peer, m *wire.Canvass) {
@@ -106,13 +101,7 @@ func (s *Set) testify(to asker) bool {
 	if answer.Asker, answer.Sent = to.boot, to.Sent; answer.Intent.Epoch < to.Intent.Epoch {
 		answer.Intent, answer.Withdrawn = shard.Intent{}, nil
 	}
-	claims := &s.testimonies.claims
-	if to.peer.Version() == wire.V2 {
-		claims.fixed = claims.fixed.With(answer.Intent)
-		to.peer.Send(wire.Control, s.copy.ID, &answer.Testimony)
-		return true
-	}
-	answer.Revised = claims.latest[shard.Member{Node: to.peer.ID, Boot: to.boot}].Revised
+	answer.Revised = s.testimonies.claims.latest[shard.Member{Node: to.peer.ID, Boot: to.boot}].Revised
 	to.peer.Send(wire.Control, s.copy.ID, &answer)
 	return true
 }
@@ -137,15 +126,6 @@ func (s *Set) IntentSaved() {
 	s.swapIfWitnessed()
 }
 
-// onTestimony hears a release that holds every intent to its epoch's end, and so needs no claim.
-func (s *Set) onTestimony(from *peer.Peer, m *wire.Testimony) {
-	said := wire.Deposition{Testimony: *m}
-	if said.Intent.Roster = s.declaration.intent.Roster; said.Intent.Covers(s.declaration.intent) { // It can save none.
-		said.Revised = s.declaration.revised
-	}
-	s.onDeposition(from, &said)
-}
-
 func (s *Set) onDeposition(from *peer.Peer, m *wire.Deposition) {
 	t := &s.testimonies
 	if m.Asker != s.host.Self.Boot {
@@ -165,15 +145,10 @@ func (s *Set) onDeposition(from *peer.Peer, m *wire.Deposition) {
 	s.swapIfWitnessed()
 }
 
-// testimony returns what a node last said, or zeros. A release that keeps no intents
-// agrees to everything while it runs, so that it can be upgraded.
+// testimony returns what a node last said, or zeros.
 func (s *Set) testimony(node shard.NodeID) wire.Deposition {
 	if node == s.host.Self.Node {
 		return s.ownTestimony()
-	}
-	if p := s.host.Peers.Get(node); p.Version() == wire.V1 && p.HeardAt != 0 && s.host.Now.Sub(p.HeardAt) < reportLife {
-		d := &s.declaration
-		return wire.Deposition{Testimony: wire.Testimony{Sent: p.HeardAt, Intent: d.intent, Intact: true}, Revised: d.revised}
 	}
 	return s.testimonies.heard[node]
 }

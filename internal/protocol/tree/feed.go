@@ -203,13 +203,6 @@ func (b *Branch) sendProof(ch *child, lane wire.Lane) {
 	ch.peer.SendProof(lane, b.copy.ID, proof, ch.ticket, ch.sent)
 }
 
-func (b *Branch) onWantProof(from *peer.Peer) {
-	b.copy.Want(b.host.Now)
-	if ch := b.childAt(from); ch != nil {
-		ch.wants = b.host.Now
-	}
-}
-
 // reviewChildren forgets the children that have gone quiet, and retries those
 // whose links were full. A copy that has paused for room sends them all away.
 func (b *Branch) reviewChildren() {

@@ -44,15 +44,9 @@ func (b *Branch) AskForProof() {
 	}
 }
 
-// AskOf asks a node for a proof from after now. One of version 1 sends no echo, so a
-// ping stands in for that.
+// AskOf asks a node for a proof from after now.
 func (b *Branch) AskOf(p *peer.Peer) {
-	if p.Version() >= wire.V2 {
-		p.Send(wire.Control, b.copy.ID, &wire.WantRound{Sent: b.host.Now})
-		return
-	}
-	p.Ping()
-	p.Send(wire.Control, b.copy.ID, &wire.WantProof{})
+	p.Send(wire.Control, b.copy.ID, &wire.WantRound{Sent: b.host.Now})
 }
 
 func (b *Branch) onWantRound(from *peer.Peer, m *wire.WantRound) {

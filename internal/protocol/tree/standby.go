@@ -89,7 +89,7 @@ func (b *Branch) followStandby() {
 	if forgotten {
 		s.proven = 0
 	}
-	if pulled := (r.pulling() || r.silent(r.parent)) && !b.outOfReach(); p.Version() >= wire.V2 && (pulled != s.pulled || forgotten) {
+	if pulled := (r.pulling() || r.silent(r.parent)) && !b.outOfReach(); pulled != s.pulled || forgotten {
 		b.askStandby(pulled)
 	}
 }

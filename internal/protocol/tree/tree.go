@@ -90,14 +90,10 @@ func (b *Branch) Handle(from *peer.Peer, m wire.Message) {
 		b.onFeed(from, m)
 	case *wire.DatedProof:
 		b.onProof(from, m)
-	case *wire.Proof: // A node of version 1 has only its clock's word to give.
-		b.onProof(from, &wire.DatedProof{Proof: *m, Anchor: m.At, Certain: m.At})
 	case *wire.WantRound:
 		b.onWantRound(from, m)
 	case *wire.Echo:
 		b.onEcho(from, m)
-	case *wire.WantProof:
-		b.onWantProof(from)
 	case *wire.Attach:
 		b.onAttach(from, m)
 	case *wire.Standby:

@@ -82,8 +82,8 @@ func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hell
 	}
 }
 
-// backOff rests a connection whose last requests were mostly in vain. Programs of wire
-// version 1 retry and search without bound, and would keep a troubled node from recovering.
+// backOff rests a connection whose last requests were mostly in vain. A program that
+// retries without bound would keep a troubled node from recovering.
 func (c *client) backOff() error {
 	vain := c.fruitless > 0 && !c.shared
 	if c.fruitless = 0; vain {
@@ -96,10 +96,9 @@ func (c *client) backOff() error {
 
 // count notes whether a request stands a chance here.
 func (c *client) count(req *wire.Request, now shard.Instant) {
-	switch {
-	case req.Verb == wire.Locate && c.conn.Version() < wire.V2, req.IsRead() && c.node.reads.gates[req.Shard].unfed(now):
+	if req.IsRead() && c.node.reads.gates[req.Shard].unfed(now) {
 		c.fruitless++
-	default:
+	} else {
 		c.fruitless--
 	}
 }

@@ -76,7 +76,7 @@ func (c *client) forward(req *wire.Request) {
 		c.out = (&wire.Response{Call: call, Verb: wire.Change, Refusal: c.node.notHeld(req.Shard)}).Append(c.out)
 		return
 	}
-	f.open().Forward(req, c.conn.Version(), route.ReceiverFunc(func(result *route.Result) {
+	f.open().Forward(req, route.ReceiverFunc(func(result *route.Result) {
 		response := result.Reply(call)
 		if result.Err != nil {
 			response.Config = c.node.config(result.Shard)

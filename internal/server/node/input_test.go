@@ -41,7 +41,7 @@ func noError(t *testing.T, err error) {
 
 func dialRaw(t *testing.T, addr string) rawClient {
 	t.Helper()
-	hello := fmt.Sprintf(`{"kind":"client","versions":{"oldest":1,"newest":%d}}`, wire.Spoken().Newest)
+	hello := fmt.Sprintf(`{"kind":"client","versions":{"oldest":3,"newest":%d}}`, wire.Spoken().Newest)
 	conn, err := net.Dial("tcp", addr)
 	noError(t, err)
 	t.Cleanup(func() { conn.Close() })

@@ -55,14 +55,7 @@ func (n *node) closeRedis(redis *resp.Server, owners *slots.Map) {
 }
 
 func (n *node) probeOwner(ctx context.Context, id shard.NodeID) error {
-	router := n.router.open()
-	if err := router.Do(ctx, &wire.Request{Verb: wire.Locate}, route.Plan{Node: id}).Err; err != nil {
-		return err
-	}
-	if router.IsOld(id) {
-		return slots.ErrTooOld
-	}
-	return nil
+	return n.router.open().Do(ctx, &wire.Request{Verb: wire.Locate}, route.Plan{Node: id}).Err
 }
 
 // anyFed reports whether any copy has a recent proof.

@@ -2,7 +2,6 @@ package slots
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -20,9 +19,6 @@ const (
 	// A node that gets no proofs tries so many nodes of its region, and as many others.
 	maxContacts = 4
 )
-
-// ErrTooOld is a probe's result for a node that answers, and takes no cluster clients.
-var ErrTooOld = errors.New("the node takes no cluster clients")
 
 // neighbour is what the probes have shown of a node.
 type neighbour struct {
@@ -97,7 +93,7 @@ func (m *Map) reachesAny(ctx context.Context, nodes []shard.NodeID) bool {
 		go func() { outcomes <- m.opts.Probe(ctx, id) }()
 	}
 	for range nodes {
-		if err := <-outcomes; err == nil || errors.Is(err, ErrTooOld) {
+		if <-outcomes == nil {
 			return true
 		}
 	}

@@ -23,7 +23,7 @@ import (
 )
 
 // releases are the commits that every later one must be able to replace, process by process.
-var releases = []string{"99a384406d2297704ef4134bd152e848db2c9c79", "76475298dd11db0cdaadbe56f05c1201177a9304"}
+var releases = []string{"3b923998b1f89c905954ae17d84cc3bfcfb95459"}
 
 // buildRelease returns a folder with a release's cascade, and an application that uses its client.
 func buildRelease(t *testing.T, commit string) string {
