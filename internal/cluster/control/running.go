@@ -27,6 +27,7 @@ type running struct {
 	reads   *readQueue
 	open    openGuard
 	calling rollWatch
+	bid     *candidacy
 }
 
 // run returns why the member must stop. Some of its tasks read etcd's files, so all end first.
@@ -51,6 +52,7 @@ func (r *running) run(ctx context.Context, etcd *embed.Etcd, given *auth.Credent
 	chore(func() { r.keepRoom(ctx) })
 	if len(r.Members) > 1 {
 		chore(func() { padLog(ctx, server) })
+		chore(func() { r.bid.run(ctx, server, r.roll, r.Logger) })
 		tasks.Go(func() error { return r.explainStalls(ctx, server) })
 		tasks.Go(func() error { return r.roll.awaitMoves(ctx, server) })
 		if r.neverLed {

@@ -61,8 +61,10 @@ type Member struct {
 	heard     movedError    // Why it stopped last, if that was a move.
 
 	// Only tests set these.
-	adjust  func(*embed.Config)
-	started func(*embed.Etcd)
+	adjust        func(*embed.Config)
+	started       func(*embed.Etcd)
+	trip          roundTripper
+	estimateEvery time.Duration
 }
 
 // Serve runs a member until ctx ends. The member that etcd elects as its leader
@@ -145,7 +147,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	if err := m.mark(trusting); err != nil {
 		return err
 	}
-	r := &running{Member: m, door: make(threshold), resumed: newResumption(), roll: &rollCall{credentials: given}, lag: newLagGuard(), reads: newReadQueue()}
+	r := &running{Member: m, door: make(threshold), resumed: newResumption(), roll: &rollCall{credentials: given}, lag: newLagGuard(), reads: newReadQueue(), bid: newCandidacy(m)}
 	if r.hadData, err = m.hasData(); err != nil {
 		return err
 	}
@@ -157,7 +159,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	}
 	closing := new(closingTime)
 	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions,
-		grpc.ChainUnaryInterceptor(closing.intercept, r.door.intercept, r.resumed.intercept, r.roll.intercept, r.reads.intercept, r.open.intercept, r.calling.intercept),
+		grpc.ChainUnaryInterceptor(closing.intercept, r.door.intercept, r.resumed.intercept, r.bid.intercept, r.roll.intercept, r.reads.intercept, r.open.intercept, r.calling.intercept),
 		grpc.ChainStreamInterceptor(closing.interceptStream, r.lag.intercept))
 	config.ServiceRegister = closing.server.Store
 	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.

@@ -1,0 +1,82 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// alongALine times the way from a place to the addresses at other places. A place is milliseconds from one end.
+func alongALine(from time.Duration, place func(addr string) time.Duration) roundTripper {
+	return func(_ context.Context, addr string) (time.Duration, error) {
+		return (place(addr)-from).Abs()*time.Millisecond + time.Millisecond, nil
+	}
+}
+
+func TestTheBestLeaderIsNearThePrimariesButNotLostWithThem(t *testing.T) {
+	places := map[string]time.Duration{"a": 0, "b": 25, "c": 70, "d": 150, "e": 280}
+	for name, test := range map[string]struct {
+		primaries []string
+		want      string
+	}{"one group": {[]string{"a"}, "b"}, "a group in each region": {[]string{"a", "b", "c", "d", "e"}, "b"}, "a far group": {[]string{"e"}, "d"}} {
+		layout := &placement.Layout{}
+		for _, region := range test.primaries {
+			layout.Nodes = append(layout.Nodes, placement.Node{ID: shard.NodeID(region), Region: shard.Region(region), Addr: region})
+			layout.Homes = append(layout.Homes, placement.Home{Members: []shard.NodeID{shard.NodeID(region)}})
+		}
+		best, least := "", time.Hour
+		for member, place := range places {
+			others := slices.DeleteFunc([]string{"a", "b", "c", "d", "e"}, func(other string) bool { return other == member })
+			delay, err := alongALine(place, func(addr string) time.Duration { return places[addr] }).failoverDelay(t.Context(), layout, others)
+			if must(t, err); delay < least {
+				best, least = member, delay
+			}
+		}
+		if best != test.want {
+			t.Errorf("%s: %s would lead, want %s", name, best, test.want)
+		}
+	}
+}
+
+func TestOneSlowTimingMakesNoAddressSeemFar(t *testing.T) {
+	taken := time.Millisecond
+	trip := roundTripper(func(context.Context, string) (time.Duration, error) { return taken, nil }).steadied()
+	_, _ = trip(t.Context(), "a")
+	taken = time.Second
+	if got, _ := trip(t.Context(), "a"); got >= sameRegionTrip {
+		t.Errorf("the round trip counts as %v", got)
+	}
+}
+
+func TestTheLeadGoesToTheMemberThatFailoversWaitLeastFor(t *testing.T) {
+	t.Parallel()
+	const best = 1
+	s, places := planTrio(t), []time.Duration{0, 25, 280}
+	place := func(addr string) time.Duration { // Every node is where the first member is.
+		return places[max(0, slices.IndexFunc(s.members, func(m Member) bool { return m.Listen == addr }))]
+	}
+	for i := range s.members {
+		s.members[i].trip, s.members[i].estimateEvery = alongALine(places[i], place), 50*time.Millisecond
+	}
+	s.start(0, 1, 2)
+	join(t, s.dial(0), 0, shard.FullSet)
+	for _, worse := range []int{0, 2} {
+		eventually(t, func() error {
+			server := s.servers[worse].Load()
+			ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+			defer cancel()
+			return server.MoveLeader(ctx, server.Lead(), uint64(server.MemberID()))
+		})
+		eventually(t, func() error {
+			if server := s.servers[best].Load(); s.servers[worse].Load().Leader() != server.MemberID() {
+				return fmt.Errorf("c%d has not taken the lead from c%d", best, worse)
+			}
+			return nil
+		})
+	}
+}
