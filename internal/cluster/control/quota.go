@@ -16,8 +16,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// An etcd keeps every old value unless it is told otherwise, and past its quota it refuses every swap. The
-// history of an outside one may be another program's too, so the planner leaves it until half the quota is used.
+// An etcd keeps every old value unless it is told otherwise, and past its quota it refuses every swap. So
+// the planner compacts an outside one once half the quota is used, unless another program has a part in its history.
 
 const (
 	// reliefTimeout allows for rewriting a file of several GiB.
@@ -26,12 +26,13 @@ const (
 	reliefEvery = 30 * time.Second
 )
 
-var errStillFull = errors.New("its current values fill it; delete other programs' keys, or raise --quota-backend-bytes")
+var errStillFull = errors.New("its current values fill it; raise --quota-backend-bytes")
 
 // keepWithinQuota looks after an outside etcd until ctx ends.
 func (c *Client) keepWithinQuota(ctx context.Context, log *slog.Logger) {
 	// Watchers get one interval to take a revision before it goes.
 	var seen, trimmed int64
+	history := ownHistory{client: c, log: log}
 	for pause := historyEvery; clock.Sleep(ctx, historyEvery) == nil; {
 		member := c.pool.current()
 		status, err := member.status(ctx)
@@ -41,7 +42,7 @@ func (c *Client) keepWithinQuota(ctx context.Context, log *slog.Logger) {
 		}
 		switch {
 		case len(status.Errors) > 0 && len(c.spaceAlarms(ctx)) > 0:
-			if err := c.relieve(ctx, status.Header.Revision); err != nil && ctx.Err() == nil {
+			if err := c.relieve(ctx, &history, status.Header.Revision); err != nil && ctx.Err() == nil {
 				log.Error("etcd is out of space, so no sync set can change", "reason", err)
 				_ = clock.Sleep(ctx, pause)
 				pause = min(2*pause, reliefEvery)
@@ -50,7 +51,7 @@ func (c *Client) keepWithinQuota(ctx context.Context, log *slog.Logger) {
 				log.Warn("etcd was out of space; its history has been dropped, and its alarm cleared")
 			}
 		case seen > trimmed && status.DbSizeInUse >= member.quota(ctx, status)/2:
-			if c.compact(ctx, seen) == nil {
+			if history.drop(ctx, seen) == nil {
 				trimmed = seen
 			}
 		}
@@ -103,8 +104,8 @@ func (c *Client) spaceAlarms(ctx context.Context) []*etcdserverpb.AlarmMember {
 }
 
 // relieve takes etcd's own steps for a full store. The quota counts a file's size, which only a defragmentation lowers.
-func (c *Client) relieve(ctx context.Context, revision int64) error {
-	if err := c.compact(ctx, revision); err != nil {
+func (c *Client) relieve(ctx context.Context, history *ownHistory, revision int64) error {
+	if err := history.drop(ctx, revision); err != nil {
 		return err
 	}
 	for _, e := range c.pool.endpoints {
