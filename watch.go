@@ -62,6 +62,9 @@ const minFeedTimeout = 5 * time.Second
 // failovers and changes of follower. It ends with an error: the context's,
 // ErrTrimmed if no log still holds the next position, or that of a read if no
 // copy serves for Options.Timeout. Of the options, Local and MaxAge apply.
+//
+// A tag's feed leaves out the changes that a later deletion of the tag has
+// erased, and goes on with that deletion.
 func (s *Session) Watch(ctx context.Context, feed Feed, opts ...ReadOption) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		if err := s.follow(ctx, feed, opts, yield); err != nil {

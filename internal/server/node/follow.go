@@ -32,17 +32,42 @@ func (r *reads) follow(ctx context.Context, req *wire.Request, out *wire.Respons
 			out.Position = max(out.Position, watches.reach(lull))
 			continue
 		}
-		if r.await(ctx, req.Shard, freshness.Bound{After: last, MaxAge: shard.MaxAge, Arrival: clock.Now()}, deadline) != nil || !pace.enter(deadline) {
+		// The watches hear of an entry just after a read can show it, and before it is published.
+		shown, _ := r.node.state.Applied(req.Shard)
+		bound := freshness.Bound{After: max(last, shown.Position), MaxAge: shard.MaxAge, Arrival: clock.Now()}
+		if r.await(ctx, req.Shard, bound, deadline) != nil || !pace.enter(deadline) {
 			break
 		}
-		entries, refusal := r.changes(req.Shard, out.Position, last)
-		if refusal != nil {
+		if refusal := r.turnPage(req, out, last, deadline); refusal != nil {
 			return refusal
 		}
-		out.Position += shard.Position(len(entries))
-		out.Entries = underTag(entries, req.Tag)
 	}
 	return nil
+}
+
+// turnPage moves out over some of the entries up to last. A tag's feed passes over all that a
+// deletion of the tag has erased, and only together with that deletion.
+func (r *reads) turnPage(req *wire.Request, out *wire.Response, last shard.Position, deadline shard.Instant) *wire.Refusal {
+	after := out.Position
+	for {
+		entries, refusal := r.changes(req.Shard, after, last)
+		if refusal != nil || len(entries) == 0 {
+			return refusal
+		}
+		end, changes := after+shard.Position(len(entries)), underTag(entries, req.Tag)
+		if len(req.Tag) > 0 && len(changes) > 0 {
+			erased, known, refusal := r.lastErasure(req.Shard, req.Tag, after, deadline)
+			if !known {
+				return refusal
+			}
+			if erased > changes[0].Position {
+				after, last = erased-1, max(last, erased)
+				continue
+			}
+		}
+		out.Position, out.Entries = end, changes
+		return nil
+	}
 }
 
 // changes returns entries directly after a position. They are applied at least up to last.
@@ -85,7 +110,8 @@ func readChain(log replica.Log, id shard.ID, after, last shard.Position) ([]shar
 
 // underTag keeps only the changes of keys with this tag, or all for the empty tag. One
 // entry may hold the writes of unrelated clients, whose keys a tag's reader must not learn.
-// So the entries that it makes keep their positions, and not their hashes.
+// So the entries that it makes keep their positions, and not their hashes. Nor do they keep
+// what comes before a deletion of the tag in the same entry.
 func underTag(entries []shard.Entry, tag []byte) []shard.Entry {
 	if len(tag) == 0 {
 		return entries
@@ -96,6 +122,9 @@ func underTag(entries []shard.Entry, tag []byte) []shard.Entry {
 		effects = effects[:0]
 		for effect := range e.Effects() {
 			if effect.Under(tag) {
+				if effect.Kind == shard.DeleteTag {
+					effects = effects[:0]
+				}
 				effects = append(effects, effect)
 			}
 		}

@@ -17,17 +17,20 @@ type watches struct {
 }
 
 // tagHash stands for a tag, whose record outlives the requests that are charged for its bytes.
-// Tags with one hash only wake each other's watchers.
-type tagHash uint64
+// It is so long that no two tags share one, since a feed skips by its tag's record.
+type tagHash [2]uint64
 
-var tagSeed = maphash.MakeSeed()
+var tagSeeds = [...]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
-func hashTag(tag []byte) tagHash { return tagHash(maphash.Bytes(tagSeed, tag)) }
+func hashTag(tag []byte) tagHash {
+	return tagHash{maphash.Bytes(tagSeeds[0], tag), maphash.Bytes(tagSeeds[1], tag)}
+}
 
 type watchedTag struct {
 	last shard.Position // The tag has not changed after this.
 	lull *lull          // Nil unless somebody has waited since.
-	used bool           // Since the last sweep.
+	keep int            // How many more sweeps it outlasts.
+	erasures
 }
 
 // lull is a stretch of the log that leaves a tag alone.
@@ -51,6 +54,13 @@ func (t *watchedTag) change(at shard.Position) {
 	}
 }
 
+func (t *watchedTag) erase(at shard.Position) {
+	if t != nil {
+		t.change(at)
+		t.erased = at
+	}
+}
+
 // applied takes entries that the state now reflects.
 func (w *watches) applied(entries []shard.Entry) {
 	w.mu.Lock()
@@ -65,7 +75,7 @@ func (w *watches) applied(entries []shard.Entry) {
 		whole.change(e.Position)
 		for effect := range e.Effects() {
 			if effect.Kind == shard.DeleteTag {
-				w.tags[hashTag(effect.Key)].change(e.Position)
+				w.tags[hashTag(effect.Key)].erase(e.Position)
 			} else {
 				w.tags[hashTag(shard.Tag(effect.Key))].change(e.Position)
 			}
@@ -78,28 +88,49 @@ func (w *watches) applied(entries []shard.Entry) {
 func (w *watches) published(applied shard.Position, proven shard.Instant) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if proven == 0 { // The copy may be replaced by another history, at the same position.
+		w.forget()
+	}
 	if w.skipTo(applied); proven.Sub(w.sweptAt) < 2*maxReadWait {
 		return
 	}
 	w.sweptAt = proven
 	for tag, t := range w.tags {
-		if !t.used {
+		if t.keep--; t.keep < 0 {
 			t.endLull(w.seen)
 			delete(w.tags, tag)
 		}
-		t.used = false
 	}
 }
 
 // skipTo forgets every tag, unless position is the one last seen.
 func (w *watches) skipTo(position shard.Position) {
-	if position == w.seen {
-		return
+	if position != w.seen {
+		w.forget()
+		w.seen = position
 	}
+}
+
+func (w *watches) forget() {
 	for _, t := range w.tags {
 		t.endLull(w.seen)
 	}
-	w.seen, w.tags = position, nil
+	w.tags = nil
+}
+
+// use returns a tag's record, which may be new.
+func (w *watches) use(tag []byte) *watchedTag {
+	hash := hashTag(tag)
+	t := w.tags[hash]
+	if t == nil {
+		if w.tags == nil {
+			w.tags = make(map[tagHash]*watchedTag)
+		}
+		t = &watchedTag{last: w.seen, erasures: erasures{knownAfter: w.seen}}
+		w.tags[hash] = t
+	}
+	t.keep = max(t.keep, 1)
+	return t
 }
 
 // next returns the lull that a tag is in, if it has not changed after a position.
@@ -107,15 +138,8 @@ func (w *watches) skipTo(position shard.Position) {
 func (w *watches) next(tag []byte, after shard.Position) (*lull, shard.Position) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	t := w.tags[hashTag(tag)]
-	if t == nil {
-		if w.tags == nil {
-			w.tags = make(map[tagHash]*watchedTag)
-		}
-		t = &watchedTag{last: w.seen}
-		w.tags[hashTag(tag)] = t
-	}
-	if t.used = true; after < t.last {
+	t := w.use(tag)
+	if after < t.last {
 		return nil, t.last
 	}
 	if t.lull == nil {

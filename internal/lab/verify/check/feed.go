@@ -11,10 +11,14 @@ import (
 // checkFeed requires that each stretch of a tag's change feed is in order, stays
 // within its range, and has every put, increment and erasure known to lie there.
 // Deletes are not required, since deleting an absent key changes nothing. That each
-// change is true is for replay.
+// change is true is for replay. The tag's own feed may skip what comes before an erasure
+// that the same stretch delivers.
 func (r *run) checkFeed(t *tag) {
-	var writes, stretches []*fact
+	var writes, erasures, stretches []*fact
 	for _, f := range t.facts {
+		if f.Kind == history.DeleteTag && f.mayApply() {
+			erasures = append(erasures, f)
+		}
 		switch {
 		case f.mayApply() && f.placed():
 			writes = append(writes, f)
@@ -25,7 +29,11 @@ func (r *run) checkFeed(t *tag) {
 	slices.SortFunc(writes, func(a, b *fact) int { return cmp.Compare(a.least, b.least) })
 	for _, feed := range stretches {
 		delivered := r.deliveries(feed)
-		first := sort.Search(len(writes), func(i int) bool { return writes[i].least > feed.After })
+		from := feed.After + 1
+		if feed.Is(history.OwnFeed) {
+			from = max(from, lastErasure(feed, delivered, erasures))
+		}
+		first := sort.Search(len(writes), func(i int) bool { return writes[i].least >= from })
 		for _, w := range writes[first:] {
 			if w.least > feed.Position {
 				break
@@ -38,6 +46,20 @@ func (r *run) checkFeed(t *tag) {
 		}
 		r.count(FeedComplete, len(feed.Items))
 	}
+}
+
+// lastErasure returns the last position at which a stretch delivered the whole of an erasure, or zero.
+func lastErasure(feed *fact, delivered map[delivery]bool, erasures []*fact) history.Position {
+	for _, seen := range slices.Backward(feed.Items) {
+		missing := func(item history.Item) bool { return !delivered[delivery{seen.Version, item.Slot}] }
+		fits := func(e *fact) bool {
+			return (!e.placed() || e.least == seen.Version) && !slices.ContainsFunc(e.Items, missing)
+		}
+		if seen.Value == history.Absent && slices.ContainsFunc(erasures, fits) {
+			return seen.Version
+		}
+	}
+	return 0
 }
 
 type delivery struct {

@@ -54,6 +54,23 @@ func (s *story) feed(after, to h.Position, changes ...h.Position) {
 	}
 }
 
+// feedPastErasure adds a put, its tag's erasure, and a feed that has only the latter.
+func (s *story) feedPastErasure(flags h.Flags) *h.Op {
+	s.put(1, 1)
+	s.add(h.DeleteTag, 2, h.Item{Slot: 1, Action: h.Deleted})
+	feed := s.add(h.Feed, 2, h.Item{Slot: 1, Value: h.Absent, Version: 2})
+	feed.Flags = flags
+	return feed
+}
+
+func TestATagsFeedMaySkipWhatItsErasureRemoves(t *testing.T) {
+	s := new(story)
+	s.feedPastErasure(h.OwnFeed)
+	if failed := broken(judge(t, DefaultLimits(), s)); len(failed) > 0 {
+		t.Errorf("%v failed", failed)
+	}
+}
+
 func (s *story) event(kind h.EventKind, start, end h.Time) {
 	s.Events = append(s.Events, h.Event{Kind: kind, Start: start, End: end})
 }
@@ -304,6 +321,15 @@ var planted = []struct {
 	{"two swaps from one version", Linearizable, func(s *story) { s.put(1, 1); s.swap(1, 1, 2, 2); s.swap(1, 1, 3, 3) }},
 	{"a false conflict", Linearizable, func(s *story) { s.put(1, 1); s.swap(1, 1, 2, 0).Result = h.Conflict }},
 	{"a gap in the feed", FeedComplete, func(s *story) { s.put(1, 1); s.put(2, 2); s.feed(0, 2, 2) }},
+	{"a gap in a shard's feed before an erasure", FeedComplete, func(s *story) { s.feedPastErasure(0) }},
+	{"a gap in a tag's feed after an erasure", FeedComplete, func(s *story) {
+		feed := s.feedPastErasure(h.OwnFeed)
+		feed.Position = s.put(3, 3).Position
+	}},
+	{"a gap in a tag's feed that ends before the erasure", FeedComplete, func(s *story) {
+		feed := s.feedPastErasure(h.OwnFeed)
+		feed.Position, feed.Items = 1, nil
+	}},
 	{"a repeat in the feed", FeedComplete, func(s *story) { s.put(1, 1); s.put(2, 2); s.feed(1, 2, 1, 2) }},
 	{"a long write gap", WriteGaps, func(s *story) {
 		s.put(1, 1)

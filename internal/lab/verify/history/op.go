@@ -111,7 +111,7 @@ func (r Result) String() string {
 }
 
 // Flags qualify an operation.
-type Flags uint8
+type Flags uint16
 
 // The flags.
 const (
@@ -123,6 +123,7 @@ const (
 	Piped                        // One of a RESP pipeline, which has a Session to itself.
 	Unanswered                   // Its pipeline's connection ended before the reply.
 	Solo                         // A write of a Go client that has only this Session, and never reads.
+	OwnFeed                      // The feed of a tag, and not that of its whole shard.
 )
 
 // Action is what an Item says about its key.

@@ -129,7 +129,7 @@ func (h *History) addOp(body []byte) error {
 	op.Tag = Tag(below(uint64(len(h.ShardOf))))
 	op.Session, op.Node = Session(below(math.MaxUint32)), Node(below(uint64(len(h.Nodes)+1)))
 	op.Kind, op.Via = Kind(below(uint64(Kinds))), Via(below(uint64(Vias)))
-	op.Result, op.Flags = Result(below(uint64(Results))), Flags(below(math.MaxUint8))
+	op.Result, op.Flags = Result(below(uint64(Results))), Flags(below(math.MaxUint16))
 	op.Items = make([]Item, below(uint64(len(body))))
 	for i := range op.Items {
 		op.Items[i] = Item{

@@ -53,6 +53,9 @@ func (a actor) watch(tag history.Tag) {
 func (r *Recorder) follow(ctx context.Context, via history.Via, tag history.Tag, feed cascade.Feed, all events) history.Position {
 	after := history.Position(feed.After)
 	op := history.Op{Kind: history.Feed, Via: via, Tag: tag, After: after, Position: after, Start: r.Now(), MaxAge: history.DefaultAge}
+	if feed.Tag != "" {
+		op.Flags = history.OwnFeed
+	}
 	flush := func(err error) {
 		if len(op.Items) > 0 || err != nil {
 			r.finish(&op, err)
