@@ -64,7 +64,7 @@ func (s *story) feedPastErasure(flags h.Flags) *h.Op {
 }
 
 func TestATagsFeedMaySkipWhatItsErasureRemoves(t *testing.T) {
-	s := new(story)
+	s := newStory("a")
 	s.feedPastErasure(h.OwnFeed)
 	if failed := broken(judge(t, DefaultLimits(), s)); len(failed) > 0 {
 		t.Errorf("%v failed", failed)
