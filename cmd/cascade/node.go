@@ -8,6 +8,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/server/node"
+	"github.com/cascade-kv/cascade/internal/sys/machine"
 	"github.com/cascade-kv/cascade/internal/sys/threads"
 )
 
@@ -29,6 +30,9 @@ SIGINT or SIGTERM makes it hand over its roles and stop, within about two second
 			if o.MaxClients < 0 {
 				return fmt.Errorf("--max-clients must be at least 1, not %d", o.MaxClients)
 			}
+			if !cmd.Flags().Changed("host") {
+				o.Machine = machine.ID()
+			}
 			o.Logger, o.Threads = newLogger(cmd), threads.Govern(cmd.Context())
 			node.LimitMemory(o)
 			return node.Run(cmd.Context(), o)
@@ -37,7 +41,7 @@ SIGINT or SIGTERM makes it hand over its roles and stop, within about two second
 	f := cmd.Flags()
 	f.StringVar((*string)(&o.ID), "id", hostName(), "this node's name; it must be unique, and stay the same")
 	f.StringVar((*string)(&o.Region), "region", defaultRegion, "this node's region")
-	f.StringVar(&o.Host, "host", hostName(), "the machine's name; members of a sync set never share one")
+	f.StringVar(&o.Host, "host", hostName(), "the machine's name; members of a sync set never share one. Without it, containers on one machine are one host")
 	f.StringVar(&o.Dir, "dir", "cascade-node", "`folder` for this node's data")
 	f.StringVar(&o.Listen, "listen", "127.0.0.1:7016", "`address` for other nodes and Go clients")
 	f.StringVar(&o.RESPListen, "resp", "127.0.0.1:7017", "`address` for Redis clients")

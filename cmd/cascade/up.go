@@ -21,6 +21,7 @@ on base-port + 16 + 4i, and on the next two ports for RESP and HTTP.`,
       --control 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			m.DefaultHost = !cmd.Flags().Changed("host")
 			return devcluster.Supervise(cmd.Context(), m, newLogger(cmd))
 		},
 	}

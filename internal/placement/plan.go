@@ -62,7 +62,7 @@ func deal(nodes []Node, count int, localSync bool) ([][]Node, error) {
 	nodes = slices.SortedFunc(slices.Values(nodes), byPlace)
 	cramped := func(group []Node) bool { return countHosts(group) < shard.FullSet }
 	if cramped(nodes) {
-		return nil, fmt.Errorf("a sync set needs %d different hosts, and the nodes are on %d", shard.FullSet, countHosts(nodes))
+		return nil, fmt.Errorf("a sync set needs %d different hosts, and the nodes are on %d; containers on one machine are one host, unless each is given its own --host", shard.FullSet, countHosts(nodes))
 	}
 	for ; ; count-- {
 		groups := make([][]Node, count)

@@ -41,6 +41,8 @@ type Pulse struct {
 	// DiskBytes and FreeBytes describe the file system under the node's folder.
 	DiskBytes int64 `json:"disk_bytes,omitempty"`
 	FreeBytes int64 `json:"free_bytes,omitempty"`
+	// Machine is given to the planner.
+	Machine shard.MachineID `json:"machine,omitempty"`
 }
 
 // AlikeCopies are copies in the same state. Shards change together, so a node

@@ -33,6 +33,8 @@ type NodeStatus struct {
 	Layout shard.LayoutVersion `json:"layout,omitempty"`
 	// ClockSkew is how far its wall clock is ahead of the other hosts', or below zero behind.
 	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
+	// Machine is empty for a node that was given --host.
+	Machine shard.MachineID `json:"machine,omitempty"`
 	// Expiring is when its certificate expires, once that is near.
 	Expiring time.Time `json:"certificate_expiring,omitzero"`
 }

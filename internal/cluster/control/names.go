@@ -44,7 +44,7 @@ func (c *Client) Register(ctx context.Context, cluster shard.ClusterID, node pla
 	if err := node.Check(); err != nil {
 		return err
 	}
-	self, key := newRegistration(node, boot), nodePrefix+string(node.ID)
+	self, key := c.registration(node, boot), nodePrefix+string(node.ID)
 	last, err := c.holderOf(ctx, node.ID)
 	if err != nil || last.registration == self {
 		return err
@@ -125,7 +125,7 @@ func (c *Client) claim(ctx context.Context, node placement.Node, last holder) er
 // if that is still the name's. It tells refused where the claim came from, and
 // returns only when ctx ends.
 func (c *Client) DefendName(ctx context.Context, node placement.Node, boot shard.BootID, refused func(addr string)) {
-	key, claimKey, self := nodePrefix+string(node.ID), claimPrefix+string(node.ID), marshal(newRegistration(node, boot))
+	key, claimKey, self := nodePrefix+string(node.ID), claimPrefix+string(node.ID), marshal(c.registration(node, boot))
 	retry(ctx, func() {
 		// A failure shows in the caller's other calls, so it is only retried here.
 		_ = c.follow(ctx, c.small, clientv3.OpGet(claimKey), &etcdserverpb.WatchCreateRequest{Key: []byte(claimKey)}, func(claims []*mvccpb.KeyValue) error {

@@ -262,7 +262,7 @@ func (p *planner) draft(ctx context.Context, known map[shard.NodeID]registration
 	if draft, err := p.client.readLayout(ctx, draftKey); draft != nil || err != nil {
 		return draft, err
 	}
-	draft, err := p.firstPlan(nodesOf(known))
+	draft, err := p.firstPlan(new(placement.Layout).SettleHosts(nodesOf(known), placement.Machines{Of: machinesOf(known)}))
 	if err != nil {
 		p.report(err)
 		return nil, nil

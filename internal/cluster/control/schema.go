@@ -39,6 +39,8 @@ func configKey(id shard.ID) string { return fmt.Sprintf("%s%05d", configPrefix, 
 type registration struct {
 	placement.Node
 	Boot shard.BootID `json:"boot,string"`
+	// Machine lets the planner find the nodes that share a host under different names.
+	Machine shard.MachineID `json:"machine,omitempty"`
 	// Upgraded is the node's part in the layout's field of that name. No earlier release sets it.
 	Upgraded bool `json:"upgraded,omitempty"`
 }

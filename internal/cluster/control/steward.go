@@ -31,6 +31,9 @@ type steward struct {
 	restingAt                 shard.LayoutVersion // The last version that left nothing to do.
 	restingSince              time.Time
 	wholeAt                   shard.LayoutVersion // The last version that is known to have all its fields.
+
+	machines      map[shard.NodeID]shard.MachineID // As the nodes have registered them.
+	machinesSince time.Time
 }
 
 // tend keeps the layout in step with the registrations, the operator's orders and
@@ -95,7 +98,7 @@ func keepLatest[T any](latest chan T, value T) {
 
 func (s *steward) round(ctx context.Context, nodes []placement.Node, known map[shard.NodeID]registration) error {
 	old := s.layout
-	admitted, _ := placement.Admit(*old, nodes...)
+	admitted, _ := placement.Admit(*old, s.settleHosts(nodes, known)...)
 	arriving := s.arriving(len(admitted.Nodes) > len(old.Nodes))
 	if s.scout.Look(old); admitted.Version == s.restingAt && time.Since(s.restingSince) < restingRound {
 		return nil

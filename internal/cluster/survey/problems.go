@@ -69,6 +69,7 @@ func (s *Survey) Problems() []Problem {
 	for _, node := range s.Layout.Nodes {
 		s.examineNode(f, node)
 	}
+	s.examineMachines(f)
 	spread := s.spansRegions()
 	for id := range shard.ID(s.Layout.Shards()) {
 		s.examineSyncSet(f, id, spread)

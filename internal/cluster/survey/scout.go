@@ -63,6 +63,9 @@ type sighting struct {
 	disk        placement.Disk
 	traffic     wire.Traffic
 	rates       map[shard.ID]float64 // In reads a second.
+
+	machine   shard.MachineID // By its last answer.
+	machineAt time.Time       // When that was asked for.
 }
 
 // NewScout returns a scout that has heard nothing yet.
@@ -149,6 +152,7 @@ func (s *Scout) take(seen *sighting, pulse *wire.Pulse) {
 		return
 	}
 	seen.silentSince, seen.copies = time.Time{}, map[shard.ID]*wire.AlikeCopies{}
+	seen.machine, seen.machineAt = pulse.Machine, seen.askedAt
 	seen.disk = placement.Disk{Bytes: pulse.DiskBytes, Free: pulse.FreeBytes}
 	if before == nil {
 		seen.gainedAt = seen.askedAt

@@ -29,6 +29,8 @@ type Machine struct {
 	Dir    string
 	Nodes  int
 	Host   string // Node i is named Host-i.
+	// DefaultHost says that Host is only the host name. The nodes then find their machine themselves.
+	DefaultHost bool
 	// SeparateHosts counts each node as a host, so that a sync set may lie
 	// wholly on this machine. That lets a cluster start on fewer than three machines, and gains no speed.
 	// It is off because one machine's loss could then lose confirmed writes. Turn it on only for trials.
@@ -74,6 +76,8 @@ func Supervise(ctx context.Context, m Machine, log *slog.Logger) (err error) {
 		id, place := fmt.Sprintf("%s-%d", m.Host, i), m
 		if m.SeparateHosts {
 			place.Host = id
+		} else if m.DefaultHost {
+			place.Host = ""
 		}
 		n := place.node(id, ports, i)
 		if err := n.Restart(); err != nil {

@@ -82,7 +82,7 @@ func (m *Mesh) serve(tcp net.Conn) {
 		tuneLongLink(tcp)
 	}
 	nc = o.WAN.Wrap(nc, o.Region, hello.Region)
-	welcome := Welcome{Cluster: o.Cluster, Node: o.Self, Region: o.Region, Version: hello.Version}
+	welcome := Welcome{Cluster: o.Cluster, Node: o.Self, Region: o.Region, Machine: o.Machine, Version: hello.Version}
 	if hello.Kind == KindClient || hello.Kind == KindBundle {
 		if welcome.Clock = clock.Now(); o.TimeOfDay != nil {
 			welcome.Wall = o.TimeOfDay()

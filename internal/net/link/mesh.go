@@ -54,6 +54,7 @@ type Options struct {
 	Stream func(conn net.Conn, from shard.NodeID)
 
 	// The rest is optional.
+	Machine     shard.MachineID       // Goes with each Welcome.
 	WAN         *wan.Profile          // Delays the connections that this node accepts.
 	Faults      Faults                // Nil in production.
 	Credentials *auth.Credentials     // A node's. Nil means plain TCP, open to all.

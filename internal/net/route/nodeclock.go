@@ -7,6 +7,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/machine"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -101,7 +102,7 @@ func (r *Router) greeted(p *peer, n *connection, conn *link.Conn, dialled shard.
 	r.mu.Lock()
 	defer r.unlock()
 	n.clock = newNodeClock(sample{dialled, welcome.Clock, r.now()})
-	n.clock.lead, n.clock.shared = lead{welcome.Wall, n.clock.steadySince}, r.sharesMachine(p)
+	n.clock.lead, n.clock.shared = lead{welcome.Wall, n.clock.steadySince}, r.sharesMachine(p, welcome)
 	n.greeted, n.link, n.owedFrom = true, conn, 0
 	if r.crowd.heard(); r.now().Sub(dialled) > 2*answerWithin+dialTrips*p.distance {
 		r.crowd.busy(r.now())
@@ -138,11 +139,12 @@ func (r *Router) doubtClock(p *peer, now shard.Instant) {
 // thisMachine is the host that a node on this machine has by default.
 var thisMachine, _ = os.Hostname()
 
-func (r *Router) sharesMachine(p *peer) bool {
+// sharesMachine also knows a node in another container, unless that was given --host.
+func (r *Router) sharesMachine(p *peer, welcome link.Welcome) bool {
 	if r.opts.Self != "" {
 		return r.Layout().SameHost(r.opts.Self, p.ID)
 	}
-	return p.Host != "" && p.Host == thisMachine
+	return p.Host != "" && p.Host == thisMachine || welcome.Machine != "" && welcome.Machine == machine.ID()
 }
 
 // readsClock reports that a sample is on its way from p.

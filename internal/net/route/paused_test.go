@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/machine"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -93,5 +95,15 @@ func TestAReaderOnItsNodesMachineTellsNoTime(t *testing.T) {
 				t.Errorf("a read from %q on %s was untold: %v, %v", self, node, untold, result.Err)
 			}
 		}
+	}
+}
+
+func TestAReaderKnowsANodeInAnotherContainerOfItsMachine(t *testing.T) {
+	r, other := new(Router), new(peer)
+	if other.Host = "container"; r.sharesMachine(other, link.Welcome{}) || r.sharesMachine(other, link.Welcome{Machine: "another"}) {
+		t.Error("a node elsewhere is taken to be on this machine")
+	}
+	if here := machine.ID(); here != "" && !r.sharesMachine(other, link.Welcome{Machine: here}) {
+		t.Error("a node on this machine is taken to be elsewhere")
 	}
 }

@@ -125,7 +125,7 @@ func (n *node) revise(have shard.LayoutVersion, out *wire.Response) (err error) 
 
 // weigh answers wire.Weigh.
 func (n *node) weigh() wire.Pulse {
-	p := wire.Pulse{Node: n.ID, Traffic: n.reads.meter.Lifetime(clock.Now().Sub(n.servingSince)), Sizes: map[shard.ID]uint64{}}
+	p := wire.Pulse{Node: n.ID, Machine: n.Machine, Traffic: n.reads.meter.Lifetime(clock.Now().Sub(n.servingSince)), Sizes: map[shard.ID]uint64{}}
 	if disk, err := n.volume.FS().GetDiskUsage(n.Dir); err == nil {
 		p.DiskBytes, p.FreeBytes = int64(disk.TotalBytes), int64(disk.AvailBytes)
 	}

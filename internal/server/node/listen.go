@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 
@@ -44,4 +45,13 @@ func (l *listeners) describe(o Options) (placement.Node, error) {
 		*addr = net.JoinHostPort(host, port)
 	}
 	return node, node.Check()
+}
+
+// settledSelf has the host that the planner gave the node's machine, which a rebuild of the control store must keep.
+func (n *node) settledSelf() placement.Node {
+	self := n.standing.self
+	if layout := n.layout.Load(); layout != nil && n.Machine != "" {
+		self.Host = cmp.Or(layout.HostOf(n.ID), self.Host)
+	}
+	return self
 }

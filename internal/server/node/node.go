@@ -33,7 +33,9 @@ type Options struct {
 	ID     shard.NodeID
 	Region shard.Region
 	Host   string // Members of a sync set are on different hosts.
-	Dir    string
+	// Machine makes the node share its host with all that have the same, whatever their Host.
+	Machine shard.MachineID
+	Dir     string
 
 	Listen, RESPListen, HTTPListen string
 	Advertise                      string // The host name that others use. Empty means the listen host.
@@ -217,7 +219,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.engine.mu.Lock()
 	n.engine.time.faults = n.faults
 	n.mesh = link.NewMesh(link.Options{
-		Cluster: layout.Cluster, Self: n.ID, Region: n.Region, Listener: n.listeners.peer,
+		Cluster: layout.Cluster, Self: n.ID, Region: n.Region, Machine: n.Machine, Listener: n.listeners.peer,
 		Resolve: n.resolve, Deliver: n.deliver, Stream: snapshots.donate,
 		Down:   n.peerClosed,
 		Client: n.clientServer(ctx),

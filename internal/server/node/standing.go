@@ -215,7 +215,7 @@ func (n *node) followRebuild(ctx context.Context, store control.Standing) error 
 // is well it sleeps: every other call to the store checks the same conditions.
 func (n *node) vetStore(ctx context.Context, boot shard.BootID) {
 	for registered := false; ; {
-		store, err := n.store.Vet(ctx, n.standing.self)
+		store, err := n.store.Vet(ctx, n.settledSelf())
 		if errors.Is(err, control.ErrRebuilt) {
 			if registered, err = false, n.followRebuild(ctx, store); err == nil {
 				n.Logger.Info("the control store was rebuilt", "floor", store.Floor)
