@@ -4,7 +4,7 @@ Status: fixed.
 
 A review of the store's limits found that nothing compacted an etcd of the operator's own. At its quota it refuses every swap, until someone defragments it and clears its alarm.
 
-The planner now compacts it once half of the quota is in use, and takes those steps itself if the alarm is raised all the same. It waits that long because other programs may share the etcd, and they lose their old revisions too.
+The planner now compacts it once half of the quota is in use, and takes those steps itself if the alarm is raised all the same. It does so only if [no other program has a part in the history](planner-compacts-others-history.md).
 It costs one call a second.
 
 `TestThePlannerDropsAnOutsideEtcdsHistoryAtHalfItsQuota` and `TestThePlannerRelievesAnOutsideEtcdThatIsFull` show it.
