@@ -78,10 +78,10 @@ type Welcome struct {
 	Cluster shard.ClusterID `json:"cluster"`
 	Node    shard.NodeID    `json:"node"`
 	Region  shard.Region    `json:"region"`
-	Machine shard.MachineID `json:"machine,omitempty"`
-	Version wire.Version    `json:"version"`         // Of all frames on this connection.
-	Clock   shard.Instant   `json:"clock,omitempty"` // The node's, for a client.
-	Wall    shard.WallTime  `json:"wall,omitempty"`  // The cluster's time of day, for a client.
+	Version wire.Version    `json:"version"`           // Of all frames on this connection.
+	Clock   shard.Instant   `json:"clock,omitempty"`   // The node's, for a client.
+	Wall    shard.WallTime  `json:"wall,omitempty"`    // The cluster's time of day, for a client.
+	Machine shard.MachineID `json:"machine,omitempty"` // So that a client can tell whether it shares the node's clocks.
 }
 
 // RefusedError reports a handshake that one end turned down.

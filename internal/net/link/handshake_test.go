@@ -35,7 +35,7 @@ func TestClientIsWelcomedOrToldWhyNot(t *testing.T) {
 	c, welcome, err := DialClient(t.Context(), node.addr, ClientOptions{Region: "west"})
 	must(t, err)
 	defer c.Close()
-	if want := (Welcome{"c1", "a", "east", wire.Spoken().Newest, welcome.Clock, 0}); welcome != want || welcome.Clock == 0 {
+	if want := (Welcome{Cluster: "c1", Node: "a", Region: "east", Version: wire.Spoken().Newest, Clock: welcome.Clock}); welcome != want || welcome.Clock == 0 {
 		t.Fatalf("got %v, want %v", welcome, want)
 	}
 	start := time.Now()
