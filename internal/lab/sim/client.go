@@ -20,6 +20,7 @@ const (
 
 // client is a session that finds primaries by itself, and retries with one id.
 type client struct {
+	stream
 	cluster *cluster
 	region  shard.Region
 	configs []shard.Config // The newest heard of. Indexed by shard, like the next two.
@@ -33,7 +34,8 @@ type client struct {
 }
 
 func (c *cluster) newClient(region shard.Region) *client {
-	k := &client{cluster: c, region: region, session: make([]shard.Position, len(c.truths))}
+	c.clients++
+	k := &client{stream: c.seed.stream("client", c.clients), cluster: c, region: region, session: make([]shard.Position, len(c.truths))}
 	for id, t := range c.truths {
 		k.configs, k.seen = append(k.configs, c.store.config(shard.ID(id))), append(k.seen, t.head)
 	}
@@ -42,7 +44,7 @@ func (c *cluster) newClient(region shard.Region) *client {
 
 // every calls do at random times, this far apart on average, until the client stops.
 func (k *client) every(gap time.Duration, do func()) {
-	k.cluster.after(k.cluster.upTo(2*gap), func() {
+	k.cluster.after(k.upTo(2*gap), func() {
 		if !k.stopped {
 			do()
 			k.every(gap, do)
@@ -63,7 +65,7 @@ func (k *client) try(w *write, tries int, deadline moment) {
 	config := k.configs[w.shard]
 	to := c.byID[config.Primary().Node]
 	if holders := c.layout.Holders(w.shard); tries%2 == 1 && tries%8 == 7 {
-		to = c.byID[pick(c.rng, holders...)]
+		to = c.byID[pick(k.rng, holders...)]
 	} else if tries%2 == 1 {
 		to = c.byID[config.Members[1+tries/2%len(config.Secondaries())].Node]
 	}
@@ -76,8 +78,8 @@ func (k *client) try(w *write, tries int, deadline moment) {
 	}
 	delay := c.delay(k.region, to.Region)
 	c.after(attemptWait+4*delay, retry)
-	if c.chance(k.stragglers) {
-		delay += c.upTo(3 * time.Second)
+	if k.chance(k.stragglers) {
+		delay += k.upTo(3 * time.Second)
 	}
 	c.attempt(w, to, delay, func(r syncset.Result) {
 		switch {
@@ -98,18 +100,18 @@ func (k *client) try(w *write, tries int, deadline moment) {
 
 // writeAnything submits a batch of random ops on a few keys, so that they collide.
 func (k *client) writeAnything() {
-	k.submit(k.randomWrite(shard.ID(k.cluster.rng.IntN(len(k.cluster.truths)))))
+	k.submit(k.randomWrite(shard.ID(k.rng.IntN(len(k.cluster.truths)))))
 }
 
 func (k *client) randomWrite(id shard.ID) *write {
 	c := k.cluster
-	ops := make([]shard.Op, pick(c.rng, 1, 1, 1, 2, 3))
+	ops := make([]shard.Op, pick(k.rng, 1, 1, 1, 2, 3))
 	for i := range ops {
-		key := fmt.Sprintf("{%s}%d", pick(c.rng, "x", "x", "y"), c.rng.IntN(2))
-		op := shard.Op{Kind: shard.OpPut, Key: []byte(key), Value: strconv.AppendInt(nil, c.rng.Int64N(1000), 10)}
-		switch c.rng.IntN(14) {
+		key := fmt.Sprintf("{%s}%d", pick(k.rng, "x", "x", "y"), k.rng.IntN(2))
+		op := shard.Op{Kind: shard.OpPut, Key: []byte(key), Value: strconv.AppendInt(nil, k.rng.Int64N(1000), 10)}
+		switch k.rng.IntN(14) {
 		case 0, 1, 2:
-			op.Kind, op.Number = shard.OpIncrement, 1+c.rng.Int64N(9)
+			op.Kind, op.Number = shard.OpIncrement, 1+k.rng.Int64N(9)
 		case 3, 4:
 			op.If, op.Version = shard.IfVersion, k.seen[id].rows[key].Version
 		case 5:
@@ -119,11 +121,11 @@ func (k *client) randomWrite(id shard.ID) *write {
 		case 7:
 			op.Kind, op.Key = shard.OpDeleteTag, shard.Tag(op.Key)
 		case 8:
-			op.Expiry, op.Number = shard.ExpiryAfter, 1+c.rng.Int64N(300)
+			op.Expiry, op.Number = shard.ExpiryAfter, 1+k.rng.Int64N(300)
 		case 9:
 			op.Value = bytes.Repeat([]byte("v"), 1+k.padding)
 		case 10:
-			op.Kind, op.Expiry, op.Number = shard.OpExpire, pick(c.rng, shard.ExpiryAfter, shard.ExpiryNever), 1+c.rng.Int64N(300)
+			op.Kind, op.Expiry, op.Number = shard.OpExpire, pick(k.rng, shard.ExpiryAfter, shard.ExpiryNever), 1+k.rng.Int64N(300)
 		case 11:
 			op.Expiry = shard.ExpiryKeep
 		case 12:
@@ -137,17 +139,17 @@ func (k *client) randomWrite(id shard.ID) *write {
 // writeBurst submits writes closely enough for a primary to gather them into batches.
 func (k *client) writeBurst() {
 	for range 30 {
-		k.cluster.after(k.cluster.upTo(10*time.Millisecond), k.writeAnything)
+		k.cluster.after(k.upTo(10*time.Millisecond), k.writeAnything)
 	}
 }
 
 // readAnything reads any shard from any of its copies, at any age.
 func (k *client) readAnything() {
 	c := k.cluster
-	id := shard.ID(c.rng.IntN(len(c.truths)))
-	age := pick(c.rng, 0, 0, c.upTo(200*time.Millisecond), c.upTo(shard.MaxAge), shard.MaxAge)
-	c.byID[pick(c.rng, c.layout.Holders(id)...)].read(&read{
-		shard: id, Bound: freshness.Bound{After: k.session[id], MaxAge: age}, timeless: c.chance(0.5),
+	id := shard.ID(k.rng.IntN(len(c.truths)))
+	age := pick(k.rng, 0, 0, k.upTo(200*time.Millisecond), k.upTo(shard.MaxAge), shard.MaxAge)
+	c.byID[pick(k.rng, c.layout.Holders(id)...)].read(&read{
+		shard: id, Bound: freshness.Bound{After: k.session[id], MaxAge: age}, timeless: k.chance(0.5),
 		answer: func(im *image, _ freshness.Verdict) {
 			if im != nil {
 				k.seen[id], k.session[id] = im, max(k.session[id], im.point.Position)

@@ -6,7 +6,6 @@ package sim
 import (
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"runtime/debug"
 	"time"
 
@@ -15,13 +14,11 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// Seed decides everything that is left to chance in a run.
-type Seed uint64
-
 // cluster is one simulated world.
 type cluster struct {
 	agenda
-	rng    *rand.Rand
+	stream
+	seed   Seed
 	trace  io.Writer // Nil for none.
 	err    error     // The first broken promise.
 	layout *placement.Layout
@@ -38,6 +35,7 @@ type cluster struct {
 	snapshotTime     time.Duration // The longest that a transfer takes.
 	snapshotFailures float64
 
+	clients        int
 	committedBytes int
 	changesFed     int
 	events         []event
@@ -58,11 +56,11 @@ func newCluster(seed Seed, s shape, trace io.Writer) (*cluster, error) {
 		return nil, err
 	}
 	c := &cluster{
-		rng: rand.New(rand.NewPCG(uint64(seed), 0)), trace: trace, layout: layout,
+		stream: seed.stream("faults"), seed: seed, trace: trace, layout: layout,
 		byID: make(map[shard.NodeID]*node), writes: make(map[shard.RequestID]*write),
 		snapshotTime: 100 * time.Millisecond,
 	}
-	c.network.cluster, c.store.cluster = c, c
+	c.network.cluster, c.store.cluster, c.store.stream = c, c, seed.stream("store")
 	for id := range layout.Shards() {
 		c.truths = append(c.truths, newTruth(c, shard.ID(id)))
 	}
@@ -120,12 +118,3 @@ func (c *cluster) await(limit, every time.Duration, done func() bool) bool {
 	}
 	return false
 }
-
-func (c *cluster) chance(p float64) bool { return p > 0 && c.rng.Float64() < p }
-
-// upTo returns a time from zero to d, all equally likely.
-func (c *cluster) upTo(d time.Duration) time.Duration {
-	return time.Duration(c.rng.Int64N(int64(d) + 1))
-}
-
-func pick[T any](rng *rand.Rand, options ...T) T { return options[rng.IntN(len(options))] }

@@ -20,6 +20,7 @@ const (
 
 // disk is a node's data folder, and what its process has written but not synced.
 type disk struct {
+	stream
 	node *node
 	contents
 	logs   []segment // As the process sees them. Indexed by shard.
@@ -57,7 +58,7 @@ func (c contents) clone() contents {
 }
 
 func newDisk(n *node) *disk {
-	d := &disk{node: n, syncTime: usualSyncTime, flushes: 0.3, keep: keepAll}
+	d := &disk{stream: n.cluster.seed.stream(n.ID, "disk"), node: n, syncTime: usualSyncTime, flushes: 0.3, keep: keepAll}
 	d.restore(d.blank())
 	d.backup = d.blank()
 	return d
@@ -110,7 +111,7 @@ func (d *disk) sync() {
 	}
 	c, p, mark := d.node.cluster, d.node.process, d.end()
 	d.syncing, d.syncAgain = true, false
-	c.after(d.syncTime/2+c.upTo(d.syncTime), func() {
+	c.after(d.syncTime/2+d.upTo(d.syncTime), func() {
 		switch {
 		case !p.alive():
 		case d.failing:
@@ -128,12 +129,12 @@ func (d *disk) sync() {
 // tendDisk does a process's background work on its disk, for as long as it lives.
 func (p *process) tendDisk() {
 	c, d := p.cluster, p.node.disk
-	c.after(tendEvery/2+c.upTo(tendEvery), func() {
+	c.after(tendEvery/2+d.upTo(tendEvery), func() {
 		if !p.alive() {
 			return
 		}
 		if !p.paused {
-			if c.chance(d.flushes) {
+			if d.chance(d.flushes) {
 				d.flushState()
 			}
 			d.trim()

@@ -88,6 +88,7 @@ type uplink struct {
 }
 
 type lane struct {
+	stream
 	freeAt, arrivesAt moment
 	redialAt          moment
 	unread            int // Bytes sent, and neither lost nor read.
@@ -101,6 +102,9 @@ func (w *network) connect() {
 		row := make([]*link, len(c.nodes))
 		for i, to := range c.nodes {
 			row[i] = &link{from: from, to: to, delay: c.delay(from.Region, to.Region)}
+			for lane := range wire.Lanes {
+				row[i].lanes[lane].stream = c.seed.stream(from.ID, to.ID, lane)
+			}
 		}
 		w.links = append(w.links, row)
 	}
@@ -139,7 +143,7 @@ func (p *process) Send(to shard.NodeID, lane wire.Lane, frame []byte) {
 		w.countProbes(frame)
 	}
 	frame = l.filter(frame)
-	lost := l.cut || len(frame) == 0 || c.chance(w.weather.loss)
+	lost := l.cut || len(frame) == 0 || l.lanes[lane].chance(w.weather.loss)
 	if c.trace != nil {
 		c.traceFrame(l, frame, lost)
 	}
@@ -147,7 +151,7 @@ func (p *process) Send(to shard.NodeID, lane wire.Lane, frame []byte) {
 		return
 	}
 	w.post(l, lane, frame)
-	if c.chance(w.weather.duplicates) {
+	if l.lanes[lane].chance(w.weather.duplicates) {
 		w.post(l, lane, frame)
 	}
 }
@@ -210,15 +214,15 @@ func (w *network) carry(l *link, lane *lane, frame []byte) {
 	if in := l.to.inlet; in != nil && l.from.Region != l.to.Region {
 		lane.freeAt = max(lane.freeAt, in.pass(c.now, frame))
 	}
-	at := lane.freeAt.add(l.delay + l.extra + c.upTo(l.delay/50+w.weather.jitter))
+	at := lane.freeAt.add(l.delay + l.extra + lane.upTo(l.delay/50+w.weather.jitter))
 	if l.extra > 0 {
 		l.lateUntil = max(l.lateUntil, at)
 	}
-	for wait := resendAfter; l.loses > 0 && at > lane.arrivesAt && c.chance(l.loses); wait *= 2 {
+	for wait := resendAfter; l.loses > 0 && at > lane.arrivesAt && lane.chance(l.loses); wait *= 2 {
 		at = at.add(wait)
 	}
-	if c.chance(w.weather.strays) {
-		at = at.add(c.upTo(w.weather.strayFor))
+	if lane.chance(w.weather.strays) {
+		at = at.add(lane.upTo(w.weather.strayFor))
 	} else {
 		at = max(at, lane.arrivesAt)
 		lane.arrivesAt = at

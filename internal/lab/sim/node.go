@@ -13,6 +13,7 @@ import (
 // node is a machine. It outlasts the processes that run on it.
 type node struct {
 	placement.Node
+	stream
 	cluster   *cluster
 	index     int
 	disk      *disk
@@ -30,7 +31,7 @@ type node struct {
 }
 
 func newNode(c *cluster, place placement.Node) *node {
-	n := &node{Node: place, cluster: c, index: len(c.nodes), layout: c.layout}
+	n := &node{Node: place, stream: c.seed.stream(place.ID), cluster: c, index: len(c.nodes), layout: c.layout}
 	n.disk = newDisk(n)
 	return n
 }

@@ -62,7 +62,7 @@ func (p *process) alive() bool { return p.node.process == p }
 func (p *process) input(call func()) {
 	if p.alive() {
 		p.inbox = append(p.inbox, call)
-		p.wakeAt(p.cluster.now.add(p.cluster.upTo(wakeTime)))
+		p.wakeAt(p.cluster.now.add(p.node.upTo(wakeTime)))
 	}
 }
 
@@ -95,7 +95,7 @@ func (p *process) step() {
 // loseProcessor makes the next step of a starved node wait. Most waits are short.
 func (p *process) loseProcessor() {
 	if longest := p.node.starvedFor; longest > 0 {
-		p.runsAt = p.cluster.now.add(time.Duration(math.Pow(p.cluster.rng.Float64(), 3) * float64(longest)))
+		p.runsAt = p.cluster.now.add(time.Duration(math.Pow(p.node.rng.Float64(), 3) * float64(longest)))
 	}
 }
 

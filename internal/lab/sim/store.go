@@ -14,6 +14,7 @@ const storeTime = 2 * time.Millisecond
 
 // store is the control store. It lives in the first region.
 type store struct {
+	stream
 	cluster    *cluster
 	history    [][]shard.Config // Every config of each shard, in the order stored.
 	watermarks map[shard.ID]shard.Point
@@ -84,15 +85,15 @@ func (s *store) heal() {
 // trip returns the time that one message takes between a node and the store.
 func (s *store) trip(n *node) time.Duration {
 	c := s.cluster
-	trip := c.delay(n.Region, world.Regions[0]) + c.upTo(storeTime)
-	if c.chance(s.late) {
-		trip += c.upTo(s.lateBy)
+	trip := c.delay(n.Region, world.Regions[0]) + s.upTo(storeTime)
+	if s.chance(s.late) {
+		trip += s.upTo(s.lateBy)
 	}
 	return trip
 }
 
 func (s *store) tell(p *process, config shard.Config) {
-	if p != nil && !p.node.storeCut && !p.node.storeDeaf && !s.cluster.chance(s.lostReplies) {
+	if p != nil && !p.node.storeCut && !p.node.storeDeaf && !s.chance(s.lostReplies) {
 		heard := p.heard
 		s.cluster.after(s.trip(p.node), func() { p.takeAnswer(heard, config) })
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"strings"
 	"testing"
@@ -54,10 +55,15 @@ func seeds(yield func(Seed) bool) {
 
 func playSeeds(t testing.TB, script string) {
 	t.Helper()
+	var first error
+	var missed []Seed
 	for seed := range seeds {
 		if err := Play(script, seed, traceOutput(t)); err != nil {
-			t.Fatalf("%v\nreplay: go test ./internal/lab/sim -run '^%s$' -sim.seed %d -sim.trace", err, t.Name(), seed)
+			first, missed = cmp.Or(first, err), append(missed, seed)
 		}
+	}
+	if first != nil {
+		t.Fatalf("%v\nit fails under the seeds %v\nreplay: go test ./internal/lab/sim -run '^%s$' -sim.seed %d -sim.trace", first, missed, t.Name(), missed[0])
 	}
 }
 

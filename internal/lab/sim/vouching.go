@@ -86,7 +86,7 @@ func (p *process) vet(id shard.ID) {
 // keepVisiting lets every node that can reach the store follow its restarts and rebuilds.
 func (s *store) keepVisiting() {
 	c := s.cluster
-	c.after(c.upTo(2*visitEvery), s.keepVisiting)
+	c.after(s.upTo(2*visitEvery), s.keepVisiting)
 	for _, n := range c.nodes {
 		p := n.process
 		if p == nil || p.paused {

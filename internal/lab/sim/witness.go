@@ -14,7 +14,7 @@ func (p *process) Intent(id shard.ID) shard.Intent { return p.node.disk.intents[
 // SaveIntent implements replica.Witness.
 func (p *process) SaveIntent(id shard.ID, intent shard.Intent) {
 	c, d := p.cluster, p.node.disk
-	c.after(d.syncTime/2+c.upTo(d.syncTime), func() {
+	c.after(d.syncTime/2+d.upTo(d.syncTime), func() {
 		switch {
 		case !p.alive():
 		case d.failing:
@@ -49,7 +49,7 @@ func (p *process) Watermark(id shard.ID, committed shard.Point) {
 		if committed.Position > s.watermarks[id].Position {
 			s.watermarks[id] = committed
 		}
-		if held := s.watermarks[id]; !n.storeDeaf && !c.chance(s.lostReplies) {
+		if held := s.watermarks[id]; !n.storeDeaf && !s.chance(s.lostReplies) {
 			c.after(s.trip(n), func() { p.input(func() { p.core.WatermarkIs(id, held) }) })
 		}
 	})
@@ -69,7 +69,7 @@ func (p *process) ReadWitnesses(id shard.ID, epoch shard.Epoch) {
 	}
 	floor := n.disk.floor
 	c.after(s.trip(n), func() {
-		if !s.serves(floor) || n.storeDeaf || c.chance(s.lostReplies) {
+		if !s.serves(floor) || n.storeDeaf || s.chance(s.lostReplies) {
 			return
 		}
 		held := s.held(id).Epoch
