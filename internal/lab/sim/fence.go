@@ -15,7 +15,7 @@ type fence struct {
 
 // hear notes the epochs in a frame from the live lane, which carries the sync set's.
 func (p *process) hear(frame []byte) {
-	d := wire.NewDecoder(frame)
+	d := p.cluster.network.tap(frame)
 	for id, m := d.Next(); m != nil; id, m = d.Next() {
 		if !p.published[id].held {
 			continue
@@ -48,7 +48,7 @@ func (p *process) raiseFences() {
 
 // checkFences checks a frame that the process sends on the live lane.
 func (p *process) checkFences(frame []byte) {
-	d := wire.NewDecoder(frame)
+	d := p.cluster.network.tap(frame)
 	for id, m := d.Next(); m != nil; id, m = d.Next() {
 		switch m := m.(type) {
 		case *wire.Append:

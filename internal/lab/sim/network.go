@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"reflect"
 	"slices"
@@ -38,6 +37,7 @@ type network struct {
 	frames   int // Sent so far.
 	probes   int // Sent since a story began counting.
 	counting bool
+	decoder  wire.Decoder // For tap.
 }
 
 // link is one direction between two nodes.
@@ -152,8 +152,14 @@ func (p *process) Send(to shard.NodeID, lane wire.Lane, frame []byte) {
 	}
 	w.post(l, lane, frame)
 	if l.lanes[lane].chance(w.weather.duplicates) {
-		w.post(l, lane, frame)
+		w.post(l, lane, slices.Clone(frame))
 	}
+}
+
+// tap starts to read a frame for a check. The next tap ends that.
+func (w *network) tap(frame []byte) *wire.Decoder {
+	w.decoder.Reset(frame)
+	return &w.decoder
 }
 
 func (w *network) countProbes(frame []byte) {
@@ -247,8 +253,8 @@ func (w *network) arrive(l *link, lane *lane, frame []byte) {
 		if lane == &l.lanes[wire.Live] {
 			p.hear(frame)
 		}
-		p.lent = append(p.lent, bytes.Clone(frame))
-		if err := p.core.Deliver(l.from.ID, p.lent[len(p.lent)-1]); err != nil {
+		p.lent = append(p.lent, frame)
+		if err := p.core.Deliver(l.from.ID, frame); err != nil {
 			c.failf("%s: %w", l.to.ID, err)
 		}
 	})

@@ -154,13 +154,9 @@ func (p *process) Happened(e replica.Event) {
 }
 
 // status describes the node's copy of a shard. It is empty if none runs.
-func (n *node) status(id shard.ID) wire.CopyStatus {
+func (n *node) status(id shard.ID) (status wire.CopyStatus) {
 	if n.process != nil {
-		for _, status := range n.process.core.Copies() {
-			if status.Config.Shard == id {
-				return status
-			}
-		}
+		status, _ = n.process.core.Copy(id)
 	}
-	return wire.CopyStatus{}
+	return status
 }
