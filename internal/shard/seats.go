@@ -23,8 +23,8 @@ type Seats struct {
 	// Proven is an epoch in which the copy was complete. So it holds all that its node
 	// acknowledged until then, from whichever folder.
 	Proven Epoch `json:"proven"`
-	// Refilled says that the copy may have begun empty after a rebuild of the control store, and has had
-	// no proof since. Its node may have freed more than other copies have given back.
+	// Refilled says that the copy may have begun empty after a rebuild of the control store, or half erased,
+	// and has had no proof since. Its node may have freed more than other copies have given back.
 	Refilled bool `json:"refilled,omitempty"`
 }
 

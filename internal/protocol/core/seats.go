@@ -32,9 +32,12 @@ func (c *Core) seatsOf(u *unit) shard.Seats {
 
 // noteIfRefilled is for a copy that has just been opened. Only a rebuild can bring back a layout
 // from before the node freed it. An earlier release may have filled it since, and left no record.
+// A surplus copy with no log may be the state that an interrupted erasure left, which lacks the last entries.
 func (c *Core) noteIfRefilled(held *replica.Copy) {
 	seats, recorded := c.seats[held.ID]
-	if last := held.Last(); last.Epoch < c.host.Floor && (last.Position == 0 || !recorded) {
+	last := held.Last()
+	halfErased := !c.keeps(held.ID) && held.Base() == last.Position
+	if halfErased || last.Epoch < c.host.Floor && (last.Position == 0 || !recorded) {
 		seats.Refilled = true
 		c.seats[held.ID] = seats
 	}
