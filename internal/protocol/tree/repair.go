@@ -47,6 +47,8 @@ func (r *route) review() {
 		r.replace("its parent's connection closed")
 	case troubled && r.silent(r.parent) && (r.standby == nil || r.pulling() || r.parent.peer.Lost(leaveAfter)):
 		r.replace("its parent is silent") // While the standby has nothing newer, a short silence is only a reason to pull.
+	case r.standbyIsBetter():
+		r.move(r.standby, MovedBack)
 	case troubled:
 		if rival := r.rival(); rival != nil {
 			r.leave(rival, "another node stayed ahead of its parent")
@@ -107,7 +109,7 @@ func (r *route) tooSlow(s *source) bool { return !s.peer.Prompt() && !r.expired(
 // rival returns the source that has stayed ahead of the parent for long enough, or nil.
 func (r *route) rival() *source {
 	now, d, slack := r.host.Now, &r.doubt, r.parent.peer.Slack()
-	if r.pulling() && r.lateAt.Sub(r.lateSince) > leaveAfter+slack && r.node.catchUpIdle() && !slices.ContainsFunc(r.branches, (*Branch).outOfReach) {
+	if r.pulling() && r.lateAt.Sub(r.lateSince) > leaveAfter+slack && r.level() {
 		return r.standby
 	}
 	if d.since == 0 {
@@ -132,6 +134,19 @@ func (r *route) rival() *source {
 		return nil
 	}
 	return s
+}
+
+// standbyIsBetter reports that the standby ranks above the parent, and has had to make up for it for a while.
+// That shows more than probes do. And a parent that keeps lapsing would never leave the calm that goBack needs,
+// so everything would come twice for good.
+func (r *route) standbyIsBetter() bool {
+	return r.pulling() && slices.Index(r.sources, r.standby) < slices.Index(r.sources, r.parent) &&
+		r.lateAt.Sub(r.pulledSince) > leaveAfter*(r.patience/minPatience) && r.level()
+}
+
+// level reports that no copy is taking a backlog, or lacks one.
+func (r *route) level() bool {
+	return r.node.catchUpIdle() && !slices.ContainsFunc(r.branches, (*Branch).outOfReach)
 }
 
 func (r *route) ahead(s *source) bool {

@@ -23,6 +23,7 @@ type route struct {
 	patience        time.Duration // For which a better source must be sound, before the copies go back.
 
 	lateSince, lateAt shard.Instant // The last unbroken time for which the parent was behind the standby.
+	pulledSince       shard.Instant // Since when it has been late again and again, with or without a break.
 	doubt             doubt
 	recovering        bool // No copy served, and not all have been fresh since.
 }

@@ -57,7 +57,7 @@ func (r *route) chooseStandby() {
 		}
 	}
 	if choice != r.standby {
-		r.standby, r.lateSince = choice, 0
+		r.standby, r.lateSince, r.pulledSince = choice, 0, 0
 	}
 	if choice != nil {
 		choice.peer.Watch(2 * pingEvery)
@@ -199,6 +199,9 @@ func (b *Branch) parentLate() {
 		return
 	}
 	b.node.reviewDue = b.node.reviewDue || !r.pulling()
+	if r.pulledSince == 0 || b.host.Now.Sub(r.lateAt) > minPatience {
+		r.pulledSince = b.host.Now
+	}
 	if r.lateSince == 0 || !slices.ContainsFunc(r.branches, (*Branch).parentBehind) {
 		r.lateSince = b.host.Now
 	}
