@@ -110,8 +110,9 @@ func (n *Node) keepsUp(d *delay) {
 
 // slow reports that a disk has held commits up for too long. If replacing the last
 // such member did not help, the cause is likely one that they share, such as a link.
+// The member that other shards have just evicted is not its own replacement.
 func (n *Node) slow(d *progress) bool {
-	return d.slowFor >= slowAfter && (d.delay.proven || d.slowFor >= n.slowBar)
+	return d.slowFor >= slowAfter && (d.delay.proven || d.delay.evicted || d.slowFor >= n.slowBar)
 }
 
 // benchSlow follows the eviction of a slow member.
