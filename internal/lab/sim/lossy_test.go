@@ -51,3 +51,16 @@ func TestASuccessorThatLosesPacketsHoldsUpNoDrain(t *testing.T) {
 		within 5s c.member=no size=3
 	`)
 }
+
+func TestASuccessorThatThePrimaryCannotReachHoldsUpNoDrain(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		load 20ms
+		cut a f1
+		drain c f1
+		within 5s c.member=no size=3
+		expect gap<100ms
+		mend
+		within 70s members=a,b,f1
+	`)
+}

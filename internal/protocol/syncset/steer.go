@@ -1,6 +1,7 @@
 package syncset
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -19,6 +20,8 @@ const (
 	returnMemory = time.Hour
 	// urgentAfter takes its place while a member has to go.
 	urgentAfter = 500 * time.Millisecond
+	// standInAfter is how long such a member waits for a successor that does not answer.
+	standInAfter = 2 * time.Second
 	// stepGap lets a new secondary load its receipts, and clients hear of a new primary.
 	stepGap = 250 * time.Millisecond
 
@@ -31,6 +34,7 @@ type course struct {
 	troubledAt shard.Instant // When a member was last missing or at fault.
 	steps      []placement.Step
 	urgent     bool
+	chartedAt  shard.Instant
 	charted    bool           // The steps are for this config and layout.
 	joining    placement.Step // The last that invited a node.
 }
@@ -61,7 +65,7 @@ func (p *primary) steer() {
 	now, way := p.host.Now, &p.course
 	if !way.charted {
 		way.steps, way.urgent = p.host.Layout.Steps(p.copy.ID, shard.Nodes(p.copy.Config().Members))
-		way.charted = true
+		way.charted, way.chartedAt = true, now
 	}
 	for _, step := range way.steps {
 		to := p.host.Peers.Get(step.Node)
@@ -87,6 +91,31 @@ func (p *primary) steer() {
 		}
 		return
 	}
+	if way.urgent && now.Sub(max(way.chartedAt, way.troubledAt)) >= standInAfter {
+		p.inviteStandIn()
+	}
+}
+
+// inviteStandIn gives another follower the seat of a member that has to go, if its successor cannot be reached
+// from here. The planner may hear that node well, and would then never name another.
+func (p *primary) inviteStandIn() {
+	for _, step := range p.course.steps {
+		to := p.host.Peers.Get(step.Node)
+		i := slices.IndexFunc(p.others, func(o *other) bool { return o.Node == step.Replaces })
+		if i < 0 || !p.host.Layout.Unwanted(p.copy.ID, step.Replaces) || !p.outOfTouch(to) {
+			continue
+		}
+		if option := p.rivalOf(p.others[i]); option != nil && !p.host.Layout.Unwanted(p.copy.ID, option.ID) && !p.host.Leaving && p.hearsStore() {
+			p.course.joining = placement.Step{Node: option.ID, Replaces: step.Replaces}
+			p.address(option.Member(), invited)
+			return
+		}
+	}
+}
+
+// outOfTouch reports that a node answers no pings, or has just failed to join.
+func (p *primary) outOfTouch(to *peer.Peer) bool {
+	return to.Lost(choiceWait) || p.dismissed(to)
 }
 
 // observe keeps a node's record, for as long as it is called.
