@@ -21,7 +21,8 @@ const (
 // disk is a node's data folder, and what its process has written but not synced.
 type disk struct {
 	stream
-	node *node
+	syncsEvenly bool
+	node        *node
 	contents
 	logs   []segment // As the process sees them. Indexed by shard.
 	states []*image
@@ -103,6 +104,14 @@ func (d *disk) syncTo(mark replica.Mark) {
 	}
 }
 
+// nextSyncTime draws how long an fsync takes: from half of syncTime to one and a half.
+func (d *disk) nextSyncTime() time.Duration {
+	if d.syncsEvenly {
+		return d.syncTime
+	}
+	return d.syncTime/2 + d.upTo(d.syncTime)
+}
+
 // sync starts an fsync. One runs at a time, and covers what was written before it began.
 func (d *disk) sync() {
 	if d.syncing {
@@ -111,7 +120,7 @@ func (d *disk) sync() {
 	}
 	c, p, mark := d.node.cluster, d.node.process, d.end()
 	d.syncing, d.syncAgain = true, false
-	c.after(d.syncTime/2+d.upTo(d.syncTime), func() {
+	c.after(d.nextSyncTime(), func() {
 		switch {
 		case !p.alive():
 		case d.failing:

@@ -113,7 +113,7 @@ var commands = map[string]func(s *story, args []string){
 	},
 	"fsync": func(s *story, args []string) {
 		for _, n := range s.named(args[0]) {
-			n.disk.syncTime = s.duration(args[1])
+			n.disk.syncTime, n.disk.syncsEvenly = s.duration(args[1]), slices.Contains(args, "exactly")
 		}
 	},
 	"tell": func(s *story, args []string) {

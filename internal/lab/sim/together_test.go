@@ -22,7 +22,7 @@ func TestShardsHoldOutForTheSameRecruit(t *testing.T) {
 		cluster nodes=8 shards=4
 		load 20ms
 		drop a f5 Append@2
-		fsync c 40ms              # while it still acknowledges, no write waits for a recruit
+		fsync c 28ms exactly      # while it still acknowledges, no write waits for a recruit
 		advance 2700ms
 		heal a f5
 		advance 3s
@@ -35,7 +35,7 @@ func TestAShardTakesAnotherRecruitOnlyOnceTheChoiceIsOld(t *testing.T) {
 		cluster nodes=8 shards=4
 		load 20ms
 		drop a f5 Append@0
-		fsync c 40ms
+		fsync c 28ms exactly      # two of these and a pause in the load are just within the gap
 		during 4s members=a,b,c   # its own invitation of f5 ran out before this
 		expect sets=2
 		within 1s members=a,b,f4

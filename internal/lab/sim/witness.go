@@ -14,7 +14,7 @@ func (p *process) Intent(id shard.ID) shard.Intent { return p.node.disk.intents[
 // SaveIntent implements replica.Witness.
 func (p *process) SaveIntent(id shard.ID, intent shard.Intent) {
 	c, d := p.cluster, p.node.disk
-	c.after(d.syncTime/2+d.upTo(d.syncTime), func() {
+	c.after(d.nextSyncTime(), func() {
 		switch {
 		case !p.alive():
 		case d.failing:
