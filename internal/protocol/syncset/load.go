@@ -93,7 +93,7 @@ func (p *primary) noteLoss() {
 	}
 }
 
-// shedLoss hands a sound sync set over if this node loses packets. It would otherwise replace
+// shedLoss hands a sync set over if this node loses packets. It would otherwise replace
 // one healthy member after another, while writes crawl.
 func (p *primary) shedLoss() bool {
 	if p.lossySince == 0 || p.host.Now.Sub(p.lossySince) < lossyAfter {

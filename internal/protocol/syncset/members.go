@@ -117,6 +117,9 @@ func (p *primary) reviewMembers() {
 		}
 		return
 	}
+	if p.proposal == nil && p.acknowledging() == shard.FullSet {
+		p.shedLoss() // The loss may be why a member seems slow.
+	}
 	if len(members) < shard.FullSet {
 		p.course.troubledAt = p.host.Now
 	}
