@@ -129,6 +129,7 @@ type delay struct {
 	behindSince shard.Instant // Since when its state has been far behind its log, or zero.
 	behindAt    shard.Instant // When it last was.
 	passedAt    shard.Instant // When it last passed a trial.
+	droppedAt   shard.Instant // When it was last dropped as a joiner.
 	proven      bool          // It has, for provenAfter.
 	member      bool          // Some shard has had it as a member since the last tick.
 	evicted     bool          // Some shard has evicted it. It starts afresh once none has it, and no sooner.

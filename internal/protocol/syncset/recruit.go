@@ -291,6 +291,7 @@ func (p *primary) dismiss(o *other) {
 
 // drop stops waiting for a joiner that no swap has named.
 func (p *primary) drop(o *other) {
+	o.delay.droppedAt = p.host.Now
 	p.others = slices.DeleteFunc(p.others, func(x *other) bool { return x == o })
 	p.commit()
 	p.prove()

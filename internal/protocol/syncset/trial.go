@@ -45,6 +45,10 @@ func (p *primary) tryQuicker() bool {
 	if option == nil {
 		return false
 	}
+	// An fsync that an earlier invitation began could end at any moment, and pass for a quick one.
+	if p.host.Now.Sub(p.node.delayOf(option.ID).droppedAt) < member.delay.smooth {
+		return false
+	}
 	// Without new entries it would have nothing to sync, so an idle shard goes by another's trial.
 	if passed := p.node.delayOf(option.ID).passedAt; len(p.batches) == 0 && (passed == 0 || p.host.Now.Sub(passed) > choiceLife) {
 		return false
