@@ -4,6 +4,7 @@ package verify_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -23,6 +24,8 @@ import (
 // coresPerRun keeps clusters from starving each other, which would be a fault
 // that no scenario asked for.
 const coresPerRun = 5
+
+var share = flag.String("verify.share", "1/1", "play only this share of TestFaults, such as 2/4 for the second quarter")
 
 // buildEtcd puts a stock etcd first on PATH.
 func buildEtcd(t *testing.T) {
@@ -48,7 +51,14 @@ func onlyWaited(err error) bool {
 func TestFaults(t *testing.T) {
 	buildEtcd(t)
 	slots := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerRun))
+	var own, shares, runs int
+	if _, err := fmt.Sscanf(*share, "%d/%d", &own, &shares); err != nil || own < 1 || own > shares {
+		t.Fatalf("-verify.share is %q, and must be like 2/4", *share)
+	}
 	play := func(scenario string, seed uint64, duration time.Duration) {
+		if runs++; runs%shares != own%shares {
+			return
+		}
 		t.Run(fmt.Sprintf("%s/seed=%d", scenario, seed), func(t *testing.T) {
 			t.Parallel()
 			slots <- struct{}{}
@@ -69,9 +79,9 @@ func TestFaults(t *testing.T) {
 	for seed := range uint64(4) {
 		play(faults.Random, seed+1, time.Minute)
 	}
-	for i, scenario := range faults.Scenarios() {
+	for _, scenario := range faults.Scenarios() {
 		if scenario.Name != faults.Random {
-			play(scenario.Name, uint64(100+i), 10*time.Second)
+			play(scenario.Name, seedOf(scenario.Name), 10*time.Second)
 		}
 	}
 }

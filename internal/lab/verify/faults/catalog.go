@@ -97,8 +97,7 @@ var disasters = []Scenario{
 	{"stopped-clock", "nodes freeze with their clocks, as paused virtual machines do", oneRegion, (*nemesis).stoppedClock},
 }
 
-// Scenarios lists everything that Find knows. A new one goes last, since the tests take
-// each seed from its place.
+// Scenarios lists everything that Find knows.
 func Scenarios() []Scenario {
 	general := []Scenario{
 		{Random, "the single faults, from kill to kill-all, in an order drawn from the seed", threeRegions, nil},
