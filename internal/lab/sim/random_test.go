@@ -16,9 +16,10 @@ import (
 )
 
 var (
-	seedFlag  = flag.Uint64("sim.seed", 0, "run only this seed, or with -sim.for start at it")
-	forFlag   = flag.Duration("sim.for", 0, "run new seeds on all cores for this long")
-	traceFlag = flag.Bool("sim.trace", false, "print everything that happens in a story or under -sim.seed")
+	seedFlag   = flag.Uint64("sim.seed", 0, "run only this seed, or with -sim.for start at it")
+	forFlag    = flag.Duration("sim.for", 0, "run new seeds on all cores for this long")
+	randomFlag = flag.Bool("sim.random", true, "run the random tests too, and not only the stories")
+	traceFlag  = flag.Bool("sim.trace", false, "print everything that happens in a story or under -sim.seed")
 )
 
 const (
@@ -41,6 +42,9 @@ func TestRandom(t *testing.T) { runRandom(t, Random) }
 type play func(Seed, io.Writer) (Summary, error)
 
 func runRandom(t *testing.T, run play) {
+	if !*randomFlag {
+		t.Skip("only the stories are wanted")
+	}
 	first, deadline := Seed(*seedFlag), time.Now().Add(*forFlag)
 	more := func(seed Seed) bool { return seed <= fixedSeeds }
 	switch {
