@@ -1,9 +1,7 @@
 package main
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"io"
 	"iter"
 	"slices"
@@ -168,21 +166,6 @@ func TestSearchEndsJustBelowTheLimit(t *testing.T) {
 	}
 	if got, _ := highestHeld(1, func(float64) (bool, error) { return false, nil }); got != 0 {
 		t.Errorf("nothing held: got %v", got)
-	}
-}
-
-func TestReplies(t *testing.T) {
-	r := bufio.NewReaderSize(strings.NewReader("+OK\r\n$4\r\na\r\nb\r\n$-1\r\n-ERR no\r\n$999999\r\nx"), respBufferBytes)
-	for _, want := range []string{"OK", "a\r\nb", ""} {
-		if got, err := readReply(r); string(got) != want || err != nil {
-			t.Errorf("got %q, %v; want %q", got, err, want)
-		}
-	}
-	if _, err := readReply(r); !errors.Is(err, refusal("ERR no")) {
-		t.Errorf("an error reply gave %v", err)
-	}
-	if _, err := readReply(r); err == nil {
-		t.Error("a reply that was cut short gave no error")
 	}
 }
 

@@ -1,28 +1,14 @@
 package main
 
 import (
-	"bufio"
-	"bytes"
-	"fmt"
 	"net"
-	"strconv"
 	"sync"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/lab/respclient"
 )
 
-const (
-	respBufferBytes = 64 << 10 // Also the largest reply.
-	maxPipelined    = 1 << 16
-)
-
-func appendCommand(b []byte, words ...string) []byte {
-	b = append(strconv.AppendInt(append(b, '*'), int64(len(words)), 10), "\r\n"...)
-	for _, word := range words {
-		b = append(strconv.AppendInt(append(b, '$'), int64(len(word)), 10), "\r\n"...)
-		b = append(append(b, word...), "\r\n"...)
-	}
-	return b
-}
+const maxPipelined = 1 << 16
 
 // refusal is an error reply. The connection is still good after it.
 type refusal string
@@ -30,37 +16,19 @@ type refusal string
 func (r refusal) Error() string { return string(r) }
 
 // readReply returns a string or the digits of an integer, valid until the next
-// read. For an array it returns the count, and the elements follow as replies.
-func readReply(r *bufio.Reader) ([]byte, error) {
-	line, err := r.ReadSlice('\n')
-	if err != nil {
-		return nil, err
+// read. The elements of an array follow as replies.
+func readReply(r *respclient.Reader) ([]byte, error) {
+	reply, err := r.Next()
+	if reply.Kind == respclient.Error {
+		return nil, refusal(reply.Text)
 	}
-	text := bytes.TrimSuffix(line[1:], []byte("\r\n"))
-	switch line[0] {
-	case '+', ':', '*':
-		return text, nil
-	case '-':
-		return nil, refusal(text)
-	case '$':
-		size, err := strconv.Atoi(string(text))
-		if err != nil || size < 0 {
-			return nil, err
-		}
-		bulk, err := r.Peek(min(size, respBufferBytes) + 2)
-		if err != nil {
-			return nil, err
-		}
-		_, err = r.Discard(len(bulk))
-		return bulk[:size], err
-	}
-	return nil, fmt.Errorf("malformed reply %q", line)
+	return reply.Text, err
 }
 
 // respConn is a connection whose user writes and reads in turn.
 type respConn struct {
 	net.Conn
-	replies *bufio.Reader
+	replies *respclient.Reader
 	out     []byte
 }
 
@@ -69,10 +37,10 @@ func dialRESP(addr string) (*respConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &respConn{Conn: conn, replies: bufio.NewReaderSize(conn, respBufferBytes)}, nil
+	return &respConn{Conn: conn, replies: respclient.NewReader(conn)}, nil
 }
 
-func (c *respConn) queue(words ...string) { c.out = appendCommand(c.out, words...) }
+func (c *respConn) queue(words ...string) { c.out = respclient.AppendCommand(c.out, words...) }
 
 func (c *respConn) flush() error {
 	_, err := c.Write(c.out)
@@ -111,7 +79,7 @@ func (p *respPipeline) get(key string, done func([]byte, error)) {
 	err := errBacklog
 	p.mu.Lock()
 	if len(p.waiting) < maxPipelined {
-		p.command = appendCommand(p.command[:0], "GET", key)
+		p.command = respclient.AppendCommand(p.command[:0], "GET", key)
 		if _, err = p.conn.Write(p.command); err == nil {
 			p.waiting = append(p.waiting, done)
 		}
@@ -124,7 +92,7 @@ func (p *respPipeline) get(key string, done func([]byte, error)) {
 
 func (p *respPipeline) receive() {
 	defer p.conn.Close()
-	replies := bufio.NewReaderSize(p.conn, respBufferBytes)
+	replies := respclient.NewReader(p.conn)
 	var taken, spare []func([]byte, error)
 	for {
 		value, err := readReply(replies)

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cascade-kv/cascade/internal/lab/respclient"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -81,13 +81,13 @@ func (r *redisConn) dial(ctx context.Context) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	greetings := [][]byte{appendWords(nil, "CS.ORDER", "SHARD")}
+	greetings := [][]byte{respclient.AppendCommand(nil, "CS.ORDER", "SHARD")}
 	if r.credentials != nil {
 		conn = tls.Client(conn, r.credentials.DialTLS(auth.Node))
-		greetings = slices.Insert(greetings, 0, appendWords(nil, "AUTH", r.credentials.Token()))
+		greetings = slices.Insert(greetings, 0, respclient.AppendCommand(nil, "AUTH", r.credentials.Token()))
 	}
 	err = conn.SetDeadline(time.Now().Add(readTimeout))
-	for in := bufio.NewReader(conn); err == nil && len(greetings) > 0; greetings = greetings[1:] {
+	for in := respclient.NewReader(conn); err == nil && len(greetings) > 0; greetings = greetings[1:] {
 		if _, err = conn.Write(greetings[0]); err == nil {
 			_, err = readReply(in, nil)
 		}
@@ -169,7 +169,7 @@ func (r *redisConn) awaitOldest(conn net.Conn) {
 
 func (r *redisConn) receive(conn net.Conn) error {
 	var fields [][]byte
-	for in := bufio.NewReader(conn); ; {
+	for in := respclient.NewReader(conn); ; {
 		var err error
 		fields, err = readReply(in, fields[:0])
 		refusal, refused := err.(*wire.Refusal) //nolint:errorlint // Never wrapped.

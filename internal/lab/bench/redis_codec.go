@@ -1,15 +1,13 @@
 package bench
 
 import (
-	"bufio"
 	"bytes"
-	"fmt"
-	"io"
 	"math"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/respclient"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -22,19 +20,10 @@ type command struct {
 	to       route.Receiver
 }
 
-func appendWords(b []byte, words ...string) []byte {
-	b = append(strconv.AppendInt(append(b, '*'), int64(len(words)), 10), "\r\n"...)
-	for _, word := range words {
-		b = append(strconv.AppendInt(append(b, '$'), int64(len(word)), 10), "\r\n"...)
-		b = append(append(b, word...), "\r\n"...)
-	}
-	return b
-}
-
 // appendCommand translates any request that a workload makes.
 func appendCommand(b []byte, req *wire.Request) []byte {
 	if req.Verb == wire.Scan {
-		return appendWords(b, "CS.SCAN", string(req.Range.Prefix), "LIMIT", strconv.Itoa(req.Range.Limit), "REV")
+		return respclient.AppendCommand(b, "CS.SCAN", string(req.Range.Prefix), "LIMIT", strconv.Itoa(req.Range.Limit), "REV")
 	}
 	if req.Verb == wire.Get {
 		words := []string{"CS.MGET", strconv.Itoa(len(req.Keys))}
@@ -44,47 +33,33 @@ func appendCommand(b []byte, req *wire.Request) []byte {
 		if len(req.Keys) == 1 {
 			words = []string{"CS.GET", words[2]}
 		}
-		return appendWords(b, words...)
+		return respclient.AppendCommand(b, words...)
 	}
 	switch op := req.Write.Ops[0]; {
 	case op.Kind == shard.OpDelete:
-		return appendWords(b, "CS.DEL", string(op.Key))
+		return respclient.AppendCommand(b, "CS.DEL", string(op.Key))
 	case op.Kind == shard.OpIncrement:
-		return appendWords(b, "CS.INCRBY", string(op.Key), strconv.FormatInt(op.Number, 10))
+		return respclient.AppendCommand(b, "CS.INCRBY", string(op.Key), strconv.FormatInt(op.Number, 10))
 	case op.If == shard.IfVersion:
-		return appendWords(b, "CS.SET", string(op.Key), string(op.Value), "IFVERSION", strconv.FormatUint(uint64(op.Version), 10))
+		return respclient.AppendCommand(b, "CS.SET", string(op.Key), string(op.Value), "IFVERSION", strconv.FormatUint(uint64(op.Version), 10))
 	default:
-		return appendWords(b, "CS.SET", string(op.Key), string(op.Value))
+		return respclient.AppendCommand(b, "CS.SET", string(op.Key), string(op.Value))
 	}
 }
 
 // readReply appends a reply's strings and integers to fields, whatever arrays they lie
 // in. An error reply is a *wire.Refusal, after which the connection is still good.
-func readReply(in *bufio.Reader, fields [][]byte) ([][]byte, error) {
-	for left := 1; left > 0; left-- {
-		line, err := in.ReadBytes('\n')
-		if err != nil {
+func readReply(in *respclient.Reader, fields [][]byte) ([][]byte, error) {
+	for left := int64(1); left > 0; left-- {
+		switch reply, err := in.Next(); {
+		case err != nil:
 			return fields, err
-		}
-		text := bytes.TrimSpace(line[1:])
-		size, err := strconv.Atoi(string(text))
-		switch kind := line[0]; {
-		case kind == '-':
-			return fields, parseRefusal(string(text))
-		case kind == '+' || kind == ':':
-			fields = append(fields, text)
-		case err != nil || size > shard.MaxValueBytes || kind != '*' && kind != '$':
-			return fields, fmt.Errorf("the reply %q is not RESP", line)
-		case size < 0:
-			fields = append(fields, nil)
-		case kind == '*':
-			left += size
+		case reply.Kind == respclient.Error:
+			return fields, parseRefusal(string(reply.Text))
+		case reply.Kind == respclient.Array:
+			left += reply.Number
 		default:
-			bulk := make([]byte, size+len("\r\n"))
-			if _, err := io.ReadFull(in, bulk); err != nil {
-				return fields, err
-			}
-			fields = append(fields, bulk[:size])
+			fields = append(fields, bytes.Clone(reply.Text))
 		}
 	}
 	return fields, nil

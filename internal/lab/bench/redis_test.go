@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bufio"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/respclient"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 )
 
@@ -34,11 +34,11 @@ func TestRepliesAreFlattened(t *testing.T) {
 		"*2\r\n*2\r\n$1\r\na\r\n$-1\r\n:7\r\n": `["a" "" "7"] <nil>`,
 		"-OVERLOADED wait\r\n":                 "[] OVERLOADED wait",
 		"-NEW word\r\n":                        "[] UNKNOWN NEW word",
-		"$9999999999\r\n":                      `[] the reply "$9999999999\r\n" is not RESP`,
-		"\n":                                   `[] the reply "\n" is not RESP`,
+		"$9999999999\r\n":                      `[] not RESP2: "$9999999999\r\n"`,
+		"\n":                                   `[] not RESP2: "\n"`,
 		"*2\r\n:1\r\n":                         `["1"] EOF`,
 	} {
-		fields, err := readReply(bufio.NewReader(strings.NewReader(reply)), nil)
+		fields, err := readReply(respclient.NewReader(strings.NewReader(reply)), nil)
 		if got := fmt.Sprintf("%q %v", fields, err); got != want {
 			t.Errorf("%q: got %s, want %s", reply, got, want)
 		}

@@ -1,32 +1,27 @@
 package workload
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/lab/respclient"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 )
 
-// Bounds on a reply, well above anything that the workload asks for.
-const (
-	maxReplyLength = 1 << 20
-	maxReplyDepth  = 4
-)
+// maxReplyDepth is well above that of anything that the workload asks for.
+const maxReplyDepth = 4
 
-// respConn is a bare RESP2 connection. A Redis library would reconnect and
-// resend by itself, and the history must know every attempt.
+// respConn is a bare RESP2 connection. The history knows each attempt that it makes.
 type respConn struct {
 	conn net.Conn
-	in   *bufio.Reader
+	in   *respclient.Reader
 }
 
 // reply is a RESP value. The zero value is nil.
@@ -88,10 +83,10 @@ func dialRESP(ctx context.Context, addr, credentialsDir string) (*respConn, erro
 		return nil, err
 	}
 	if credentials == nil {
-		return &respConn{conn: conn, in: bufio.NewReader(conn)}, nil
+		return &respConn{conn: conn, in: respclient.NewReader(conn)}, nil
 	}
 	conn = tls.Client(conn, credentials.DialTLS(auth.Node))
-	c := &respConn{conn: conn, in: bufio.NewReader(conn)}
+	c := &respConn{conn: conn, in: respclient.NewReader(conn)}
 	var answer reply
 	err = c.pipeline(ctx, [][]string{{"AUTH", credentials.Token()}}, func(r reply) { answer = r })
 	if err = errors.Join(err, answer.err()); err != nil {
@@ -113,10 +108,7 @@ func (c *respConn) pipeline(ctx context.Context, commands [][]string, take func(
 	stop := context.AfterFunc(ctx, func() { _ = c.conn.SetDeadline(time.Unix(1, 0)) })
 	var text []byte
 	for _, args := range commands {
-		text = fmt.Appendf(text, "*%d\r\n", len(args))
-		for _, arg := range args {
-			text = fmt.Appendf(text, "$%d\r\n%s\r\n", len(arg), arg)
-		}
+		text = respclient.AppendCommand(text, args...)
 	}
 	_, err := c.conn.Write(text)
 	for i := 0; i < len(commands) && err == nil; i++ {
@@ -132,33 +124,22 @@ func (c *respConn) pipeline(ctx context.Context, commands [][]string, take func(
 }
 
 func (c *respConn) read(depth int) (reply, error) {
-	line, err := c.in.ReadSlice('\n')
-	if err != nil {
-		return reply{}, err
+	next, err := c.in.Next()
+	if errors.Is(err, respclient.ErrMalformed) {
+		return reply{}, malformed("%v", err)
 	}
-	r, rest := reply{kind: line[0]}, strings.TrimSuffix(string(line[1:]), "\r\n")
-	if r.kind == '+' || r.kind == '-' {
-		r.text = []byte(rest)
-		return r, nil
-	}
-	r.number, err = strconv.ParseInt(rest, 10, 64)
+	r := reply{kind: byte(next.Kind), number: next.Number, text: bytes.Clone(next.Text)}
 	switch {
-	case err == nil && r.kind == ':':
-		return r, nil
-	case err != nil || r.number < -1 || r.number > maxReplyLength || depth > maxReplyDepth:
-	case r.number == -1:
-		return reply{}, nil
-	case r.kind == '$':
-		r.text = make([]byte, r.number+2)
-		_, err = io.ReadFull(c.in, r.text)
-		r.text = r.text[:r.number]
-		return r, err
-	case r.kind == '*':
+	case next.Kind == respclient.Integer:
+		r.text = nil
+	case next.Kind != respclient.Array:
+	case depth > maxReplyDepth:
+		return reply{}, malformed("arrays are nested more than %d deep", maxReplyDepth)
+	default:
 		r.list = make([]reply, r.number)
 		for i := 0; i < len(r.list) && err == nil; i++ {
 			r.list[i], err = c.read(depth + 1)
 		}
-		return r, err
 	}
-	return reply{}, malformed("not RESP2: %q", line)
+	return r, err
 }
