@@ -82,7 +82,7 @@ func (d *drill) round(ctx context.Context, number int) (*Round, error) {
 	}
 	began := wire.MicrosOf(time.Now())
 	before := &scene{Survey: healthy, shard: shard.ID(d.rng.IntN(healthy.Layout.Shards())), rng: d.rng}
-	in := &incident{cluster: d.cluster, round: number, victims: d.fault.choose(before)}
+	in := &incident{Fault: d.fault, cluster: d.cluster, round: number, victims: d.fault.choose(before)}
 	if len(in.victims) == 0 {
 		return nil, fmt.Errorf("this cluster has no node for %s; give more --nodes, a smaller --fanout or more --regions", d.fault.Name)
 	}
@@ -141,7 +141,7 @@ func (d *drill) strike(ctx context.Context, in *incident, r *Round, hit []shard.
 	}
 	struck := time.Now()
 	done := make(chan error, 1)
-	go func() { done <- d.fault.strike(in) }() // Terminating waits for the process.
+	go func() { done <- in.strike() }() // Terminating waits for the process.
 	least := time.Duration(0)
 	if len(hit) > 0 {
 		repair := d.watchRepair(ctx, hit, in.victims, struck)

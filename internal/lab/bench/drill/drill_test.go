@@ -8,6 +8,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/bench"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/harm"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/protocol/tree"
@@ -94,10 +95,10 @@ func TestHealthNeedsCurrentMembersAndFreshCopies(t *testing.T) {
 	restarted, stale := twoRegions(), twoRegions()
 	restarted.Status["b"].Boot++
 	stale.Copy("g", 0).Age = 2 * freshAge
-	if why := amiss(twoRegions().Survey); why != "" {
+	if why := harm.Healed(twoRegions().Survey, freshAge); why != nil {
 		t.Errorf("a healthy cluster: %s", why)
 	}
-	if amiss(restarted.Survey) == "" || amiss(stale.Survey) == "" {
+	if harm.Healed(restarted.Survey, freshAge) == nil || harm.Healed(stale.Survey, freshAge) == nil {
 		t.Error("a restarted member or a stale copy passed for healthy")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/harm"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
@@ -34,27 +35,27 @@ type Fault struct {
 	Hold time.Duration
 
 	choose   func(*scene) []shard.NodeID
-	strike   func(*incident) error
+	harm     func(*incident) harm.Harm
 	regional bool          // The victims' clients go with them.
-	controls int           // The fewest members that the control store needs.
+	controls int           // The fewest members that the control store needs. If any, one vanishes with the victims.
 	calm     time.Duration // Measured before each fault, to compare with.
 }
 
 var faults = []Fault{
-	{Name: "kill-primary", Hold: memberHold, choose: (*scene).primary, strike: each((*devcluster.Process).Kill)},
-	{Name: "pause-primary", Hold: memberHold, choose: (*scene).primary, strike: each((*devcluster.Process).Pause)},
-	{Name: "cut-primary", Hold: memberHold, choose: (*scene).primary, strike: isolate},
-	{Name: "terminate-primary", Hold: memberHold, choose: (*scene).primary, strike: each((*devcluster.Process).Terminate)},
-	{Name: "slow-secondary", Hold: memberHold, choose: (*scene).secondary, strike: slowDisk},
-	{Name: "slow-primary-disk", Hold: memberHold, choose: (*scene).primary, strike: slowDisk},
-	{Name: "lose-region", Hold: treeHold, choose: (*scene).primaryRegion, strike: destroy, regional: true, controls: regionControls},
-	{Name: "stall-interior", Hold: treeHold, choose: (*scene).interior, strike: each((*devcluster.Process).Pause)},
-	{Name: "stall-head", Hold: treeHold, choose: (*scene).head, strike: each((*devcluster.Process).Pause)},
-	{Name: "slow-parent", Hold: treeHold, choose: (*scene).interior, strike: slowForwarding},
-	{Name: "kill-follower", Hold: time.Second, choose: (*scene).follower, strike: each((*devcluster.Process).Kill)},
-	{Name: "pause-follower", Hold: staleHold, choose: (*scene).follower, strike: each((*devcluster.Process).Pause)},
-	{Name: "cut-follower", Hold: staleHold, choose: (*scene).follower, strike: cut},
-	{Name: "cut-region", Hold: regionHold, choose: (*scene).outlyingRegion, strike: cut, regional: true, calm: regionCalm},
+	{Name: "kill-primary", Hold: memberHold, choose: (*scene).primary, harm: always(harm.Kill)},
+	{Name: "pause-primary", Hold: memberHold, choose: (*scene).primary, harm: always(harm.Pause)},
+	{Name: "cut-primary", Hold: memberHold, choose: (*scene).primary, harm: isolate},
+	{Name: "terminate-primary", Hold: memberHold, choose: (*scene).primary, harm: always(harm.Terminate)},
+	{Name: "slow-secondary", Hold: memberHold, choose: (*scene).secondary, harm: always(harm.SlowDisk(slowSync))},
+	{Name: "slow-primary-disk", Hold: memberHold, choose: (*scene).primary, harm: always(harm.SlowDisk(slowSync))},
+	{Name: "lose-region", Hold: treeHold, choose: (*scene).primaryRegion, harm: always(harm.Vanish), regional: true, controls: regionControls},
+	{Name: "stall-interior", Hold: treeHold, choose: (*scene).interior, harm: always(harm.Pause)},
+	{Name: "stall-head", Hold: treeHold, choose: (*scene).head, harm: always(harm.Pause)},
+	{Name: "slow-parent", Hold: treeHold, choose: (*scene).interior, harm: slowForwarding},
+	{Name: "kill-follower", Hold: time.Second, choose: (*scene).follower, harm: always(harm.Kill)},
+	{Name: "pause-follower", Hold: staleHold, choose: (*scene).follower, harm: always(harm.Pause)},
+	{Name: "cut-follower", Hold: staleHold, choose: (*scene).follower, harm: cut},
+	{Name: "cut-region", Hold: regionHold, choose: (*scene).outlyingRegion, harm: cut, regional: true, calm: regionCalm},
 }
 
 // Names lists the faults.
@@ -93,26 +94,38 @@ func (f Fault) Fit(shape devcluster.Options) (devcluster.Options, error) {
 
 // incident is one fault on real processes.
 type incident struct {
+	Fault
 	cluster *devcluster.Cluster
 	round   int
 	victims []shard.NodeID
-	control *devcluster.Process // Killed with them, or nil.
 }
 
-func each(signal func(*devcluster.Process)) func(*incident) error {
-	return func(in *incident) error {
-		for _, id := range in.victims {
-			signal(in.cluster.Node(id).Process)
-		}
+func (in *incident) strike() error {
+	if control := in.lostControl(); control != nil {
+		control.Pause()
+	}
+	return in.harm(in).Do(in.victimNodes()...)
+}
+
+func (in *incident) heal() (err error) {
+	if control := in.lostControl(); control != nil {
+		err = control.Restart()
+	}
+	return errors.Join(err, in.harm(in).Undo(in.victimNodes()...))
+}
+
+func (in *incident) lostControl() *devcluster.Process {
+	if in.controls == 0 {
 		return nil
 	}
+	return in.cluster.Controls[in.round%len(in.cluster.Controls)]
 }
 
-func (in *incident) impose(rules fault.Rules) (err error) {
+func (in *incident) victimNodes() (nodes []*devcluster.Node) {
 	for _, id := range in.victims {
-		err = errors.Join(err, in.cluster.Node(id).SetFaults(rules))
+		nodes = append(nodes, in.cluster.Node(id))
 	}
-	return err
+	return nodes
 }
 
 func (in *incident) others() (nodes []shard.NodeID) {
@@ -124,45 +137,21 @@ func (in *incident) others() (nodes []shard.NodeID) {
 	return nodes
 }
 
+func always(h harm.Harm) func(*incident) harm.Harm { return func(*incident) harm.Harm { return h } }
+
 // cut leaves the victims in touch with each other and with clients.
-func cut(in *incident) error {
-	return in.impose(fault.Rules{MuteTo: in.others(), DeafTo: in.others(), NoControl: true})
-}
+func cut(in *incident) harm.Harm { return harm.Impose(harm.Apart(in.others())) }
 
-func isolate(in *incident) error {
-	return in.impose(fault.Rules{MuteTo: in.others(), DeafTo: in.others(), NoControl: true, MuteClients: true, DeafClients: true})
+func isolate(in *incident) harm.Harm {
+	rules := harm.Apart(in.others())
+	rules.MuteClients, rules.DeafClients = true, true
+	return harm.Impose(rules)
 }
-
-func slowDisk(in *incident) error { return in.impose(fault.Rules{DiskDelay: slowSync}) }
 
 // slowForwarding takes turns between forwarding nothing and forwarding late.
-func slowForwarding(in *incident) error {
+func slowForwarding(in *incident) harm.Harm {
 	if in.round%2 == 0 {
-		return in.impose(fault.Rules{StallLive: true})
+		return harm.Impose(fault.Rules{StallLive: true})
 	}
-	return in.impose(fault.Rules{SendDelay: slowForward})
-}
-
-// destroy freezes the victims and one control member. A lost region closes no
-// connection, so it must be noticed by its silence. Healing restarts them all.
-func destroy(in *incident) error {
-	in.control = in.cluster.Controls[in.round%len(in.cluster.Controls)]
-	in.control.Pause()
-	return each((*devcluster.Process).Pause)(in)
-}
-
-// heal undoes any fault.
-func (in *incident) heal() error {
-	err := in.impose(fault.Rules{})
-	if in.control != nil {
-		err = errors.Join(err, in.control.Restart())
-	}
-	for _, id := range in.victims {
-		if p := in.cluster.Node(id); p.Alive() && in.control == nil {
-			p.Resume()
-		} else {
-			err = errors.Join(err, p.Restart())
-		}
-	}
-	return err
+	return harm.Impose(fault.Rules{SendDelay: slowForward})
 }

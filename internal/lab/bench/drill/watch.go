@@ -8,6 +8,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/bench"
+	"github.com/cascade-kv/cascade/internal/lab/harm"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -71,41 +72,21 @@ func outOfRole(old, now shard.Config, victims []shard.NodeID) bool {
 func (d *drill) awaitHealth(ctx context.Context) (*survey.Survey, string, error) {
 	for deadline, last := time.Now().Add(healthLimit), ""; ; {
 		s := d.load.Survey(ctx)
-		why := amiss(s)
-		if why == "" {
+		why := harm.Healed(s, freshAge)
+		if why == nil {
 			return s, last, nil
 		}
-		last = why
+		last = why.Error()
 		if err := d.cluster.Crashes(); err != nil {
 			return nil, last, err
 		}
 		if time.Now().After(deadline) {
-			return nil, last, fmt.Errorf("the cluster is not healthy after %v: %s", healthLimit, why)
+			return nil, last, fmt.Errorf("the cluster is not healthy after %v: %w", healthLimit, why)
 		}
 		if err := clock.Sleep(ctx, healthPoll); err != nil {
 			return nil, last, err
 		}
 	}
-}
-
-// amiss names one thing that is short of full health, or returns "".
-func amiss(s *survey.Survey) string {
-	for node, why := range s.Silent {
-		return fmt.Sprintf("node %s does not answer: %s", node, why)
-	}
-	for id := range shard.ID(s.Layout.Shards()) {
-		config := s.Config(id)
-		restarted := func(m shard.Member) bool { return s.Status[m.Node] == nil || s.Status[m.Node].Boot != m.Boot }
-		if !s.Writable(id) || len(config.Members) != shard.FullSet || slices.ContainsFunc(config.Members, restarted) {
-			return fmt.Sprintf("shard %d lacks three members that take writes; it lists %v", id, shard.Nodes(config.Members))
-		}
-		for _, node := range s.Layout.Holders(id) {
-			if c := s.Copy(node, id); c == nil || !c.Serving || c.Age > freshAge {
-				return fmt.Sprintf("shard %d is not fresh on %s", id, node)
-			}
-		}
-	}
-	return ""
 }
 
 // awaitTree gives children time to move back, so that the next fault meets the

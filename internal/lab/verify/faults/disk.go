@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/harm"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
@@ -161,6 +162,6 @@ func (n *nemesis) failedSync() {
 func (n *nemesis) slowDisk() {
 	node, delay := n.victim(), time.Duration(20+n.IntN(800))*time.Millisecond
 	defer n.begin("delay each fsync of %s by %v", n.name(node), delay)()
-	defer n.impose(node, fault.Rules{DiskDelay: delay})()
+	defer n.inflict(harm.SlowDisk(delay), node)()
 	n.hold(time.Second, 4*time.Second)
 }

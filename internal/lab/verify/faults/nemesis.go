@@ -18,6 +18,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/harm"
 	"github.com/cascade-kv/cascade/internal/lab/verify/history"
 	"github.com/cascade-kv/cascade/internal/lab/verify/workload"
 	"github.com/cascade-kv/cascade/internal/net/route"
@@ -181,7 +182,7 @@ func (n *nemesis) awaitHealth() bool {
 			return nil
 		}
 		s = n.ask()
-		err := whole(s)
+		err := harm.Healed(s, shard.MaxAge)
 		if err != nil {
 			_, _ = n.layout() // A shard may have moved. A store that is down says nothing of the nodes.
 		}
@@ -201,31 +202,6 @@ func (n *nemesis) aim(config shard.Config) {
 	for _, member := range config.Members {
 		n.members = append(n.members, n.cluster.Node(member.Node))
 	}
-}
-
-// whole requires three unrestarted members in every shard, and every copy serving.
-func whole(s *survey.Survey) error {
-	for node, why := range s.Silent {
-		return fmt.Errorf("%s does not answer: %s", node, why)
-	}
-	for id := range shard.ID(s.Layout.Shards()) {
-		config := s.Config(id)
-		for _, node := range s.Layout.Holders(id) {
-			if c := s.Copy(node, id); c == nil || !c.Serving {
-				return fmt.Errorf("%s does not serve shard %d: %+v", node, id, c)
-			}
-		}
-		for _, member := range config.Members {
-			if status := s.Status[member.Node]; status == nil || status.Boot != member.Boot {
-				return fmt.Errorf("shard %d still lists an earlier run of %s", id, member.Node)
-			}
-		}
-		if len(config.Members) < shard.FullSet || !s.Writable(id) {
-			return fmt.Errorf("shard %d has the members %v, and its primary says %+v",
-				id, shard.Nodes(config.Members), s.Copy(config.Primary().Node, id))
-		}
-	}
-	return nil
 }
 
 func (n *nemesis) primary() *devcluster.Node   { return n.members[0] }
@@ -271,21 +247,23 @@ func processes(nodes []*devcluster.Node) (all []*devcluster.Process) {
 }
 
 func (n *nemesis) imposeAll(nodes []*devcluster.Node, rules fault.Rules) {
-	for _, node := range nodes {
-		n.impose(node, rules)
-	}
+	n.must(harm.Impose(rules).Do(nodes...))
 }
 
 // impose sets a node's fault rules, and returns the function that lifts them.
 func (n *nemesis) impose(node *devcluster.Node, rules fault.Rules) (lift func()) {
-	n.must(node.SetFaults(rules))
-	return func() { n.must(node.SetFaults(fault.Rules{})) }
+	return n.inflict(harm.Impose(rules), node)
+}
+
+// inflict harms a node, and returns the function that undoes that.
+func (n *nemesis) inflict(h harm.Harm, node *devcluster.Node) (undo func()) {
+	n.must(h.Do(node))
+	return func() { n.must(h.Undo(node)) }
 }
 
 // isolation cuts a node off from everything but clients.
 func (n *nemesis) isolation(node *devcluster.Node) fault.Rules {
-	peers := ids(n.others(node))
-	return fault.Rules{MuteTo: peers, DeafTo: peers, NoControl: true}
+	return harm.Apart(ids(n.others(node)))
 }
 
 // killTogether freezes all the processes first, so that none reacts to another's death.

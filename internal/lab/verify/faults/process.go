@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/harm"
 	"github.com/cascade-kv/cascade/internal/lab/verify/history"
 )
 
@@ -24,18 +25,16 @@ func (n *nemesis) outage() {
 func (n *nemesis) kill() {
 	node := n.victim()
 	defer n.begin("kill %s", n.name(node))()
-	node.Kill()
+	defer n.inflict(harm.Kill, node)()
 	n.outage()
-	n.restart(node.Process)
 }
 
 func (n *nemesis) terminate() {
 	node := n.victim()
 	defer n.begin("terminate %s", n.name(node))()
-	node.Terminate()
+	defer n.inflict(harm.Terminate, node)()
 	n.hold(0, 1500*time.Millisecond)
 	n.write("writes resume without the stopped node")
-	n.restart(node.Process)
 }
 
 func (n *nemesis) bounce() {
@@ -47,8 +46,7 @@ func (n *nemesis) bounce() {
 func (n *nemesis) pause() {
 	node := n.victim()
 	defer n.begin("pause %s", n.name(node))()
-	node.Pause()
-	defer node.Resume()
+	defer n.inflict(harm.Pause, node)()
 	n.outage()
 }
 
