@@ -16,7 +16,6 @@ func TestStraysAreAwaitedForAsLongAsAPrimaryStalls(t *testing.T) {
 		node.Pause()
 	}
 	done := make(chan error, 1)
-	time.Sleep(drainTime / 10) // SIGSTOP takes a moment to reach every thread.
 	go func() { done <- c.AwaitStrays(t.Context()) }()
 	time.Sleep(drainTime + time.Second)
 	resumed := time.Now()

@@ -443,6 +443,5 @@ func TestARestoreWaitsOutAnOutageWhileItReads(t *testing.T) {
 		node.Pause()
 		defer time.AfterFunc(route.DefaultTimeout+2*time.Second, node.Resume).Stop()
 	}
-	time.Sleep(drainTime / 10) // SIGSTOP takes a moment to reach every thread.
 	e.resume(t)
 }

@@ -189,18 +189,9 @@ func absolute(binary, dir string) (absBinary, absDir string, err error) {
 	return absBinary, absDir, err
 }
 
-// SetFaults replaces the faults in force on the node. They outlast its restarts,
-// but not the cluster's. The cluster must have been started with Options.Faults.
-func (n *Node) SetFaults(rules fault.Rules) error {
-	if n.faults == "" {
-		return errors.New("the cluster was started without faults")
-	}
-	return fault.Write(n.faults, rules)
-}
-
 func (n *Node) start() error {
 	if n.faults != "" {
-		if err := errors.Join(os.MkdirAll(filepath.Dir(n.faults), 0o750), n.SetFaults(fault.Rules{})); err != nil {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(n.faults), 0o750), n.OrderFaults(fault.Rules{})); err != nil {
 			return err
 		}
 	}

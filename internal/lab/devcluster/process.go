@@ -153,8 +153,8 @@ func (p *Process) stop(sig syscall.Signal) {
 	}
 }
 
-// Pause freezes the process with SIGSTOP.
-func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
+// Pause freezes the process with SIGSTOP, and returns once it runs no more.
+func (p *Process) Pause() { PauseTogether(p) }
 
 // Resume ends a pause.
 func (p *Process) Resume() { p.signal(syscall.SIGCONT) }

@@ -43,11 +43,11 @@ func signal(send func(*devcluster.Process)) func(*devcluster.Node) error {
 	}
 }
 
-// Impose is any fault that a node's own rules can cause.
+// Impose is any fault that a node's own rules can cause. Node.AwaitFaults tells when it has begun.
 func Impose(rules fault.Rules) Harm {
 	return Harm{
-		do:   func(node *devcluster.Node) error { return node.SetFaults(rules) },
-		undo: func(node *devcluster.Node) error { return node.SetFaults(fault.Rules{}) },
+		do:   func(node *devcluster.Node) error { return node.OrderFaults(rules) },
+		undo: func(node *devcluster.Node) error { return node.OrderFaults(fault.Rules{}) },
 	}
 }
 

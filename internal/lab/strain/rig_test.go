@@ -79,7 +79,7 @@ func (r *rig) must(err error) {
 	}
 }
 
-func (r *rig) inject(n *devcluster.Node, rules fault.Rules) { r.must(n.SetFaults(rules)) }
+func (r *rig) inject(n *devcluster.Node, rules fault.Rules) { r.must(n.OrderFaults(rules)) }
 
 func (r *rig) await(what string, done func() bool) time.Duration {
 	r.t.Helper()

@@ -87,7 +87,6 @@ func (c *largeCluster) chill(delay time.Duration) {
 	for _, n := range c.Cluster.Nodes {
 		c.check(n.SetFaults(fault.Rules{ReadDelay: delay}))
 	}
-	time.Sleep(100 * time.Millisecond) // The nodes poll their rules.
 }
 
 // cpu returns the processor time of all the nodes. It is zero without /proc.

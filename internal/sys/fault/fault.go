@@ -131,6 +131,7 @@ func (in *Injector) load() error {
 	}
 	in.text = text
 	in.publish(rules)
+	in.acknowledge()
 	return nil
 }
 

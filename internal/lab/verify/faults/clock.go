@@ -28,7 +28,7 @@ func (n *nemesis) freeze(node *devcluster.Node) {
 	rules := n.isolation(node)
 	rules.ClockStops = true
 	defer n.impose(node, rules)()
-	n.sleep(ruleDelay)
+	n.awaitRules()
 	node.Pause()
 	put := n.write("writes go on without the frozen node")
 	n.sleep(history.DefaultAge + 200*time.Millisecond)

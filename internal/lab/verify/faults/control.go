@@ -115,7 +115,7 @@ func (n *nemesis) controlRollback() {
 	}))
 	n.write("writes resume while the fault lasts,")
 	n.imposeAll(ahead, fault.Rules{NoControl: true})
-	n.sleep(ruleDelay)
+	n.awaitRules()
 	rollBack(true)
 	n.restart(n.cluster.Controls...)
 	apart.NoControl = false

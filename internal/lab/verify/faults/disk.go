@@ -48,11 +48,11 @@ func (n *nemesis) oldFolder() {
 // disk's snapshot would. The second keeps file identity, so only others can tell.
 func (n *nemesis) saveFolders(processes ...*devcluster.Process) (rollBack func(inPlace bool)) {
 	const old = ".old"
+	devcluster.PauseTogether(processes...)
 	for _, p := range processes {
-		p.Pause()
 		defer p.Resume()
 	}
-	n.sleep(ruleDelay) // SIGSTOP takes a moment to reach every thread.
+	n.sleep(ruleDelay) // For writes that have begun.
 	for _, p := range processes {
 		n.must(os.CopyFS(p.Dir+old, os.DirFS(p.Dir)))
 	}

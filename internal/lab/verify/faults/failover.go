@@ -63,7 +63,7 @@ func (n *nemesis) strand(holders int) (*history.Op, error) {
 	defer line.Close()
 	defer n.begin("strand a write on %s and %v, then kill the primary", n.name(primary), ids(secondaries[:holders]))()
 	defer n.impose(primary, fault.Rules{DeafTo: ids(secondaries), MuteTo: ids(secondaries[holders:]), NoControl: true})()
-	n.sleep(ruleDelay)
+	n.awaitRules()
 	before := n.ask().Copy(primary.ID, n.shard)
 	put := line.Put(n.ctx, int(n.shard), strandFor)
 	if put.Result != history.Unknown {
@@ -168,7 +168,7 @@ func (n *nemesis) cutOffPrimary() {
 	defer r.close()
 	defer n.begin("isolate %s until it is replaced", n.name(n.primary()))()
 	defer n.impose(n.primary(), n.isolation(n.primary()))()
-	n.sleep(ruleDelay)
+	n.awaitRules()
 	// The node forwards a write as a client would, and the cut spares clients. One
 	// that it committed by itself could not be on the other side of the cut.
 	if put := r.question(func() {}); put != nil && put.Result == history.OK {

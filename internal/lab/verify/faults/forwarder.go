@@ -48,7 +48,7 @@ func (n *nemesis) cutFromPrimary(node *devcluster.Node) {
 	primary := []shard.NodeID{n.primary().ID}
 	defer n.begin("cut the forwarder %s from %s", node.ID, n.name(n.primary()))()
 	defer n.impose(node, fault.Rules{MuteTo: primary, DeafTo: primary})()
-	n.sleep(ruleDelay)
+	n.awaitRules()
 	n.write("writes go round a forwarder that cannot reach their primary")
 	n.awaitWriters()
 	n.hold(0, 2*time.Second)
@@ -57,7 +57,7 @@ func (n *nemesis) cutFromPrimary(node *devcluster.Node) {
 func (n *nemesis) hideFailover(node *devcluster.Node) {
 	defer n.begin("isolate the forwarder %s, and kill %s", node.ID, n.name(n.primary()))()
 	defer n.impose(node, n.isolation(node))()
-	n.sleep(ruleDelay)
+	n.awaitRules()
 	n.primary().Kill()
 	n.write("writes go round a forwarder that has missed a failover")
 	n.awaitWriters()

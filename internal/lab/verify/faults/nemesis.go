@@ -33,7 +33,7 @@ const (
 	// healLimit is how long a repaired cluster may take to be whole again.
 	healLimit = time.Minute
 	pollPause = 50 * time.Millisecond
-	// ruleDelay is how long a node may take to notice new fault rules.
+	// ruleDelay is how long a node needs to notice new fault rules, and what was on its way to arrive.
 	ruleDelay = 50 * time.Millisecond
 )
 
@@ -255,6 +255,14 @@ func (n *nemesis) impose(node *devcluster.Node, rules fault.Rules) (lift func())
 	return n.inflict(harm.Impose(rules), node)
 }
 
+// awaitRules waits until every node's rules are in force, and for at least ruleDelay.
+func (n *nemesis) awaitRules() {
+	n.sleep(ruleDelay)
+	for _, node := range n.cluster.Nodes {
+		n.must(node.AwaitFaults())
+	}
+}
+
 // inflict harms a node, and returns the function that undoes that.
 func (n *nemesis) inflict(h harm.Harm, node *devcluster.Node) (undo func()) {
 	n.must(h.Do(node))
@@ -268,9 +276,7 @@ func (n *nemesis) isolation(node *devcluster.Node) fault.Rules {
 
 // killTogether freezes all the processes first, so that none reacts to another's death.
 func killTogether(processes ...*devcluster.Process) {
-	for _, p := range processes {
-		p.Pause()
-	}
+	devcluster.PauseTogether(processes...)
 	for _, p := range processes {
 		p.Kill()
 	}

@@ -43,7 +43,7 @@ func (n *nemesis) mutedPrimary() {
 	node := n.primary()
 	defer n.begin("lose all that %s sends to other nodes", n.name(node))()
 	defer n.impose(node, fault.Rules{MuteTo: ids(n.others(node))})()
-	n.sleep(ruleDelay)
+	n.awaitRules()
 	n.write("writes resume while the fault lasts,")
 	n.awaitWriters()
 }

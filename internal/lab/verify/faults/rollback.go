@@ -35,7 +35,7 @@ func (n *nemesis) diskRollback() {
 	old, members, followers := n.secondary(), n.members, n.others(n.members...)
 	defer n.begin("cut the followers off, roll %s back in place, and start the other members late", n.name(old))()
 	n.imposeAll(followers, fault.Rules{MuteTo: ids(members), DeafTo: ids(members)})
-	n.sleep(ruleDelay)
+	n.awaitRules()
 	rollBack := n.saveFolders(old.Process)
 	last := n.write("a shard takes a write without its followers")
 	n.sleep(aloneFor)
@@ -71,10 +71,10 @@ func failoverRollback(lagging int) func(*nemesis) {
 		rollBack := n.saveFolders(controls[lagging:]...)
 		apart := fault.Rules{MuteTo: ids(ahead), DeafTo: ids(ahead), NoControl: true}
 		n.imposeAll(behind, apart)
-		n.sleep(ruleDelay)
+		n.awaitRules()
 		last := n.write("two members go on by themselves")
 		n.imposeAll(ahead, fault.Rules{NoControl: true})
-		if n.sleep(ruleDelay); stopped {
+		if n.awaitRules(); stopped {
 			killTogether(processes(ahead)...)
 		}
 		rollBack(true)

@@ -79,7 +79,7 @@ func (n *nemesis) leaveRoom(bytes int64) {
 	for _, node := range n.cluster.Nodes {
 		n.impose(node, fault.Rules{DiskBytes: fault.UsedBytes(node.Dir) + bytes})
 	}
-	n.sleep(ruleDelay)
+	n.awaitRules()
 }
 
 // fillDisks writes values that do not compress until they are refused, and returns their keys.

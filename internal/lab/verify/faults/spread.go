@@ -32,7 +32,7 @@ func (n *nemesis) silenceFarRegions() (home []*devcluster.Node, resume func()) {
 	for _, node := range far {
 		node.Pause()
 	}
-	n.sleep(ruleDelay)
+	n.awaitRules()
 	var err error
 	for end := time.Now().Add(silenceFor); err == nil && time.Now().Before(end) && n.ctx.Err() == nil; n.sleep(pollPause) {
 		if put := n.recorder.Put(n.ctx, int(n.shard), time.Second); put.Result == history.OK {
@@ -78,7 +78,7 @@ func (n *nemesis) thirdDisk() {
 	victim, followers := n.members[n.IntN(len(n.members))], n.others(n.members...)
 	defer n.begin("delay each fsync of the followers by %v, and kill %s", slowSync, n.name(victim))()
 	n.imposeAll(followers, fault.Rules{DiskDelay: slowSync})
-	n.sleep(ruleDelay)
+	n.awaitRules()
 	victim.Kill()
 	if n.write("writes resume") != nil {
 		config := n.ask(victim).Config(n.shard)
@@ -98,7 +98,7 @@ func (n *nemesis) hungDisks() {
 	defer n.begin("hang the disks of %s and %s", n.name(hung[0]), n.name(hung[1]))()
 	defer n.imposeAll(hung, fault.Rules{})
 	n.imposeAll(hung, fault.Rules{DiskDelay: hangFor})
-	n.sleep(ruleDelay)
+	n.awaitRules()
 	n.write("writes resume while two disks hang,")
 }
 
@@ -106,7 +106,7 @@ func (n *nemesis) hungFailover() {
 	hung, primary := n.secondary(), n.primary()
 	defer n.begin("hang the disk of %s, and kill %s", n.name(hung), n.name(primary))()
 	defer n.impose(hung, fault.Rules{DiskDelay: hangFor})()
-	n.sleep(ruleDelay)
+	n.awaitRules()
 	primary.Kill()
 	n.write("writes resume while the disk hangs,")
 	n.restart(primary.Process)

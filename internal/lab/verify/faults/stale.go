@@ -22,7 +22,7 @@ func (n *nemesis) staleMembers() {
 	claim := n.unclaim("the store is out of reach, and then the only intact member is down")
 	n.imposeAll(n.members, fault.Rules{NoControl: true}) // So every shard keeps three members.
 	n.imposeAll(n.others(n.members...), fault.Rules{MuteTo: ids(n.members), DeafTo: ids(n.members), NoControl: true})
-	n.sleep(ruleDelay)
+	n.awaitRules()
 	rollBack := n.saveFolders(processes(stale)...)
 	last := n.write("a healthy shard takes a write without the control store")
 	killTogether(processes(n.members)...)
