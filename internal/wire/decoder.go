@@ -25,6 +25,7 @@ func (a Addressed) CarriesEntries() bool {
 // bytes, and to memory that the Decoder uses again after Batch or Reset.
 type Decoder struct {
 	From    shard.BootID
+	Tally   Tally
 	c       codec
 	slabs   []slab // By kind.
 	used    []kind
@@ -76,6 +77,7 @@ func (d *Decoder) Reset(frame []byte) {
 	}
 	d.c = codec{buf: frame, decoding: true, spare: &d.entries}
 	number(&d.c, &d.From)
+	d.Tally.Frames++
 }
 
 // maxKeptEntries stops one large frame from holding memory for good.
@@ -114,6 +116,8 @@ func (d *Decoder) Next() (shard.ID, Message) {
 	if m.walk(&d.c); d.c.failed {
 		return 0, nil
 	}
+	d.Tally.Messages++
+	d.Tally.byKind[k]++
 	return id, m
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/cluster/meter"
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/version"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -23,6 +24,7 @@ func (c collector) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeBy
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	status := c.node.status()
 	c.describeNode(out)
+	c.countMessages(out)
 	counter := func(name, help string, value uint64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("cascade_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
 	}
@@ -101,6 +103,18 @@ func (c collector) describeNode(out chan<- prometheus.Metric) {
 		prometheus.GaugeValue, float64(shards))
 	out <- histogram("read_duration_seconds", "From a read's arrival until its answer is ready, estimated from a sample.", &traffic.ReadLatency)
 	out <- histogram("write_duration_seconds", "From a write's arrival at its primary until it has committed.", &traffic.WriteLatency)
+}
+
+// countMessages shows what the other nodes make this one work on.
+func (c collector) countMessages(out chan<- prometheus.Metric) {
+	var heard wire.Tally
+	c.node.engine.step(func(c *core.Core) { heard = c.Heard() })
+	frames := prometheus.NewDesc("cascade_peer_frames_received_total", "Frames from other nodes.", nil, nil)
+	out <- prometheus.MustNewConstMetric(frames, prometheus.CounterValue, float64(heard.Frames))
+	messages := prometheus.NewDesc("cascade_peer_messages_received_total", "Messages in those frames.", []string{"kind"}, nil)
+	for kind, count := range heard.Kinds() {
+		out <- prometheus.MustNewConstMetric(messages, prometheus.CounterValue, float64(count), kind)
+	}
 }
 
 // histogram exports one bucket for each doubling.
