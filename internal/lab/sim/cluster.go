@@ -30,6 +30,9 @@ type cluster struct {
 	truths  []*truth // Indexed by shard.
 	writes  map[shard.RequestID]*write
 
+	machines    []*machine // None if work takes no time.
+	oldReceipts int        // Each shard has so many from before the run.
+
 	careless         bool          // The operator says that a frozen primary has stopped.
 	noDonors         bool          // Every snapshot is refused.
 	snapshotTime     time.Duration // The longest that a transfer takes.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -52,6 +53,7 @@ type contents struct {
 
 func (c contents) clone() contents {
 	c = contents{slices.Clone(c.boots), slices.Clone(c.durableLogs), slices.Clone(c.durableStates), c.standing}
+	c.intents = maps.Clone(c.intents)
 	for i := range c.durableLogs {
 		c.durableLogs[i].entries = slices.Clone(c.durableLogs[i].entries)
 	}
@@ -120,6 +122,7 @@ func (d *disk) sync() {
 	}
 	c, p, mark := d.node.cluster, d.node.process, d.end()
 	d.syncing, d.syncAgain = true, false
+	d.node.charge(fsyncPrice, 1)
 	c.after(d.nextSyncTime(), func() {
 		switch {
 		case !p.alive():

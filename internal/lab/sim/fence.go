@@ -33,13 +33,9 @@ func (p *process) hear(frame []byte) {
 
 func (f *fence) see(epoch shard.Epoch) { f.seen = max(f.seen, epoch) }
 
-// raiseFences ends a step.
-func (p *process) raiseFences() {
-	for i := range p.fences {
-		f, id := &p.fences[i], shard.ID(i)
-		if !p.published[id].held {
-			continue
-		}
+// raiseFence ends a step.
+func (p *process) raiseFence(id shard.ID) {
+	if f := &p.fences[id]; p.published[id].held {
 		f.see(p.core.Config(id).Epoch)
 		f.see(diskLog{p.node.disk}.Extent(id).Last.Epoch)
 		f.raised = f.seen

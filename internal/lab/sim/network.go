@@ -136,6 +136,7 @@ func (p *process) Send(to shard.NodeID, lane wire.Lane, frame []byte) {
 	if len(frame) > wire.MaxFrameBytes {
 		c.failf("%s sent a frame of %d bytes", p.node.ID, len(frame))
 	}
+	p.paySending(&l.lanes[lane], frame)
 	if lane == wire.Live {
 		p.checkFences(frame)
 	}
@@ -248,7 +249,7 @@ func (w *network) arrive(l *link, lane *lane, frame []byte) {
 		return
 	}
 	lane.inInbox += len(frame)
-	p.input(func() {
+	p.inputFrom(lane, func() {
 		lane.unread, lane.inInbox = lane.unread-len(frame), lane.inInbox-len(frame)
 		if lane == &l.lanes[wire.Live] {
 			p.hear(frame)

@@ -26,6 +26,7 @@ type node struct {
 	storeDeaf bool // The store hears it, and it gets no answer.
 
 	starvedFor time.Duration // The longest that it waits for a processor after a step.
+	machine    *machine      // Nil if work takes no time.
 	uplink     uplink
 	inlet      *bottleneck // For frames from other regions. Several nodes may share it.
 }
@@ -53,7 +54,7 @@ func (n *node) start() {
 func (n *node) run(boot shard.BootID) {
 	c := n.cluster
 	c.logf("%s starts as boot %d", n.ID, boot)
-	p := &process{node: n, cluster: c, clock: c.newClock()}
+	p := &process{node: n, cluster: c, oldIndexed: map[shard.ID]int{}, clock: c.newClock()}
 	p.published, p.fences = make([]published, len(c.truths)), make([]fence, len(c.truths))
 	n.process, n.dark = p, false
 	p.core = core.New(core.Options{

@@ -27,7 +27,7 @@ type process struct {
 	core    *core.Core
 	clock   clock
 
-	inbox   []func()
+	inbox   inbox
 	stepAt  moment // Of the step that is scheduled, or zero.
 	runsAt  moment // No step comes before it.
 	paused  bool
@@ -39,6 +39,11 @@ type process struct {
 	published []published // Indexed by shard, like fences.
 	fences    []fence
 	waiting   []*read
+
+	workers
+	paidFor    wire.Tally
+	touched    []shard.ID       // In this step.
+	oldIndexed map[shard.ID]int // Of the cluster's oldReceipts.
 
 	holds   []logHold
 	fetched int64 // Bytes of snapshots.
@@ -59,9 +64,14 @@ func (p *process) now() shard.Instant { return p.clock.read(p.cluster.now) }
 func (p *process) alive() bool { return p.node.process == p }
 
 // input queues a call on the core for the next step.
-func (p *process) input(call func()) {
+func (p *process) input(call func()) { p.inputFrom(nil, call) }
+
+func (p *process) inputFrom(connection *lane, call func()) {
+	if p.node.machine == nil {
+		connection = nil
+	}
 	if p.alive() {
-		p.inbox = append(p.inbox, call)
+		p.inbox.add(connection, call)
 		p.wakeAt(p.cluster.now.add(p.node.upTo(wakeTime)))
 	}
 }
@@ -75,7 +85,11 @@ func (p *process) wakeAt(at moment) {
 		if p.stepAt != at {
 			return
 		}
-		if p.stepAt = 0; p.alive() && !p.paused {
+		switch p.stepAt = 0; {
+		case !p.alive() || p.paused:
+		case p.node.machine != nil:
+			p.node.machine.admit(p)
+		default:
 			p.step()
 		}
 	})
@@ -83,8 +97,7 @@ func (p *process) wakeAt(at moment) {
 
 func (p *process) step() {
 	p.core.Begin(p.now(), p.node.wall())
-	inbox := p.inbox
-	p.inbox = nil
+	inbox := p.inbox.take()
 	p.loseProcessor()
 	for _, call := range inbox {
 		call()
@@ -115,12 +128,11 @@ func (p *process) endStep() {
 	}
 	p.lent = nil
 	p.indexed, p.mostIndexed = 0, max(p.mostIndexed, p.indexed)
-	p.raiseFences()
-	p.serveReads()
-	for _, t := range c.truths {
-		t.checkHolder(p.node)
-		t.noteFitness(p.node)
+	if p.node.machine != nil {
+		p.chargeStep()
 	}
+	p.serveReads()
+	p.checkStep()
 	if p.leaveBy != 0 && (!p.core.Needed() || c.now > p.leaveBy) {
 		p.node.disk.syncTo(p.node.disk.end())
 		p.node.disk.flushState()
@@ -131,13 +143,33 @@ func (p *process) endStep() {
 	p.wakeAt(max(c.now, p.clock.when(next)).add(clockGrain))
 }
 
+// checkStep checks every shard. Finite processors are for runs with thousands of them, so
+// there a step that ran no timers checks only the copies that it changed.
+func (p *process) checkStep() {
+	check := func(t *truth) {
+		p.raiseFence(t.id)
+		t.checkHolder(p.node)
+		t.noteFitness(p.node)
+	}
+	if p.node.machine == nil || p.core.Ticked() {
+		for _, t := range p.cluster.truths {
+			check(t)
+		}
+	} else {
+		for _, id := range p.touched {
+			check(p.cluster.truths[id])
+		}
+	}
+	p.touched = p.touched[:0]
+}
+
 // Readable implements replica.Observer.
 func (p *process) Readable(id shard.ID, applied shard.Position, proven freshness.Date) {
 	now := published{applied, proven, true}
 	if now != p.published[id] && proven.Anchor != 0 {
 		p.cluster.truths[id].checkPublished(p, now)
 	}
-	p.published[id] = now
+	p.published[id], p.touched = now, append(p.touched, id)
 }
 
 // Happened implements replica.Observer.

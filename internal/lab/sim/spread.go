@@ -78,7 +78,7 @@ func (t *truth) noteFitness(n *node) {
 // fitNow reports that a node is well, has a recent proof of this generation, and has sound links to the primary.
 func (t *truth) fitNow(n *node) bool {
 	c, p := t.cluster, n.process
-	if p == nil || p.paused || p.leaving || n.starvedFor > 0 || n.disk.syncTime != usualSyncTime || n.disk.failing || p.space == wire.Exhausted ||
+	if p == nil || p.paused || p.leaving || n.starvedFor > 0 || n.machine.crowded() || n.disk.syncTime != usualSyncTime || n.disk.failing || p.space == wire.Exhausted ||
 		c.network.weather != (weather{}) || len(c.store.history) == 0 || p.now().Sub(p.published[t.id].proven.At) > shard.MaxAge/2 {
 		return false
 	}

@@ -20,6 +20,7 @@ func (s diskState) Applied(id shard.ID) (shard.Point, shard.LogTime) {
 
 func (s diskState) Apply(id shard.ID, entries []shard.Entry) error {
 	c := s.node.cluster
+	s.node.charge(entryPrice, len(entries))
 	entries = slices.Clone(entries)
 	shard.Detach(entries)
 	for _, e := range entries {
@@ -44,15 +45,39 @@ func (s diskState) Lookup(id shard.ID, key []byte) (shard.Row, error) {
 }
 
 // receiptPage is small, so that an index often takes several steps.
-const receiptPage = 32
+const (
+	receiptPage     = 32
+	realReceiptPage = 4096
+)
 
 func (s diskState) ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.Receipt)) (bool, error) {
+	if p := s.node.process; last.Position == 0 && p.visitOldReceipts(id, visit) {
+		return true, nil
+	}
 	rest := slices.DeleteFunc(s.states[id].receipts(), func(r shard.Receipt) bool { return r.Position <= last.Position })
-	for _, receipt := range rest[:min(len(rest), receiptPage)] {
+	page := receiptPage
+	if s.node.machine != nil {
+		page = realReceiptPage
+	}
+	s.node.charge(receiptPrice, min(len(rest), page))
+	for _, receipt := range rest[:min(len(rest), page)] {
 		visit(receipt)
 		s.node.process.indexed++
 	}
-	return len(rest) > receiptPage, nil
+	return len(rest) > page, nil
+}
+
+// visitOldReceipts makes an index as dear as after minutes of load. It reports whether that has filled a page.
+func (p *process) visitOldReceipts(id shard.ID, visit func(shard.Receipt)) bool {
+	count := min(p.cluster.oldReceipts-p.oldIndexed[id], realReceiptPage)
+	p.node.charge(receiptPrice, count)
+	for range count {
+		visit(shard.Receipt{})
+	}
+	if p.oldIndexed[id] += count; count < realReceiptPage {
+		delete(p.oldIndexed, id)
+	}
+	return count == realReceiptPage
 }
 
 func (s diskState) Expired(id shard.ID, now shard.WallTime, limit int) ([][]byte, error) {

@@ -24,7 +24,9 @@ type store struct {
 	watched    bool // The nodes that a change concerns are told of it.
 	storeFaults
 	memory
-	parked []func() // Swaps that wait to land.
+	parked   []func()      // Swaps that wait to land.
+	swapTime time.Duration // What it takes over one.
+	oneTrip  time.Duration // Set while the answers to one call are sent.
 }
 
 // storeFaults is what is wrong with the store.
@@ -85,6 +87,9 @@ func (s *store) heal() {
 // trip returns the time that one message takes between a node and the store.
 func (s *store) trip(n *node) time.Duration {
 	c := s.cluster
+	if s.oneTrip != 0 {
+		return s.oneTrip
+	}
 	trip := c.delay(n.Region, world.Regions[0]) + s.upTo(storeTime)
 	if s.chance(s.late) {
 		trip += s.upTo(s.lateBy)
@@ -114,7 +119,7 @@ func (p *process) takeAnswer(heard restart, config shard.Config) {
 func (p *process) Read(id shard.ID) {
 	if s := &p.cluster.store; !s.down && !p.node.storeCut {
 		floor := p.node.disk.floor
-		p.cluster.after(s.trip(p.node), func() {
+		p.request(&p.reads, id, s.trip(p.node), func() {
 			if s.serves(floor) {
 				s.tell(p, s.held(id))
 			}
@@ -155,7 +160,7 @@ func (p *process) Swap(next shard.Config) {
 	case s.parking:
 		s.parked = append(s.parked, land)
 	default:
-		c.after(s.trip(p.node), land)
+		p.request(&p.swaps, next.Shard, s.trip(p.node)+s.swapTime, land)
 	}
 	if c.onEvent != nil {
 		c.onEvent(p.node)

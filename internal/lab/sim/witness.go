@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
@@ -13,17 +12,17 @@ func (p *process) Intent(id shard.ID) shard.Intent { return p.node.disk.intents[
 
 // SaveIntent implements replica.Witness.
 func (p *process) SaveIntent(id shard.ID, intent shard.Intent) {
-	c, d := p.cluster, p.node.disk
-	c.after(d.nextSyncTime(), func() {
+	d := p.node.disk
+	p.request(&p.intents, id, d.nextSyncTime(), func() {
 		switch {
 		case !p.alive():
 		case d.failing:
 			p.input(func() { p.core.Fail(errDisk) })
 		default:
-			saved := map[shard.ID]shard.Intent{} // A backup shares the old one.
-			maps.Copy(saved, d.intents)
-			saved[id] = saved[id].With(intent)
-			d.intents = saved
+			if d.intents == nil {
+				d.intents = map[shard.ID]shard.Intent{}
+			}
+			d.intents[id] = d.intents[id].With(intent)
 			p.input(func() { p.core.IntentSaved(id) })
 		}
 	})
@@ -42,7 +41,7 @@ func (p *process) Watermark(id shard.ID, committed shard.Point) {
 		return
 	}
 	floor := n.disk.floor
-	c.after(s.trip(n), func() {
+	p.request(&p.watermarks, id, s.trip(n), func() {
 		if !s.serves(floor) {
 			return
 		}
@@ -68,7 +67,7 @@ func (p *process) ReadWitnesses(id shard.ID, epoch shard.Epoch) {
 		return
 	}
 	floor := n.disk.floor
-	c.after(s.trip(n), func() {
+	p.request(&p.lists, id, s.trip(n), func() {
 		if !s.serves(floor) || n.storeDeaf || s.chance(s.lostReplies) {
 			return
 		}
