@@ -1,0 +1,44 @@
+# Tests that fail only for a reason
+
+**The problem.** Tests that failed now and then had twice kept finished work out of main. Discarding one to six random numbers at the simulator's start, which changes no behaviour,
+failed its suite six times in six. One story failed on 21 of 60 other seeds. So almost any change to the protocol's traffic failed by chance, and real faults hid behind "it is only that story".
+
+## The simulator
+
+| Option | Verdict |
+|---|---|
+| Loosen the limits, or pick seeds that pass | It hides what the stories are for. Of the ten stories that missed, all but two showed a fault of the product. |
+| A random stream for each lane, node, disk and client | Chosen. A seed's faults and writes no longer depend on how many messages were sent, so a run can be compared before and after a change. It makes no story pass: 38 seeds of 100 still failed the worst one. |
+| Play every story under 100 seeds in CI, and fix each miss | Chosen. A story that misses once in 30 passes three seeds nine times in ten, and then fails somebody else's change. |
+
+The first run under 100 seeds found these.
+
+| Story | Seeds | Cause |
+|---|---|---|
+| `TestT8ShardsShareWhatAFarStandbySendsAfterAFailover` | 38 | [A better source stayed the standby](bugs/better-standby-feeds-for-good.md) |
+| `TestAMemberThatOneShardHasEvictedIsStillSlowForTheOthers` | 8 | [An eviction raised the bar for the same member](bugs/slow-member-raises-its-own-bar.md) |
+| `TestASuccessorThatLosesPacketsHoldsUpNoDrain` | 3 | [A drain waited for one link](bugs/drain-waits-for-one-link.md) |
+| `TestAShardTakesAnotherRecruitOnlyOnceTheChoiceIsOld`, `TestShardsHoldOutForTheSameRecruit` | 3 | The stories were wrong. They allow a gap of 100 ms, and two fsyncs of their slow disk could take 120 ms. The disk now takes exactly 28 ms, and the limit stands. |
+| `TestAPrimaryThatLosesPacketsHandsOver` | 1 | [The primary blamed a member](bugs/lossy-primary-blames-a-member.md) |
+| `TestOneQuickDiskAmongSlowOnesChangesNothing` | 1 | [A trial counted an earlier fsync](bugs/slow-follower-passes-its-trial.md) |
+
+The new streams also redrew the random tests, and one of those found [a loss of data](bugs/half-erased-copy-counts-as-whole.md).
+
+To afford the seeds, a story had to get cheaper. Describing every copy to find one, a new decoder for each check of a frame and the collector took half of the time: four stories went from 22 to 11 s of processor time.
+`GOGC=800` under a limit of 4 GB was a mistake. The largest stories keep a gigabyte each, so on 32 processors the collector ran without a break. A ballast of 256 MB helps the small ones, and costs the large ones nothing.
+
+**The price.** A miss that is rarer than one in 100 can still appear with any change. It then comes with its seed, and repeats exactly.
+
+## Real processes
+
+A scenario's seed was its place in a list. Taking it from a hash of the name alone would have redrawn the faults of every scenario, some of which are known to have found bugs. So those keep their seeds in a table, and only new ones use the hash.
+
+The tests had 134 sleeps. Nearly all are the pause of a loop that polls a condition, or let a time pass that the test is about. Two kinds guessed: at when SIGSTOP had reached every thread, and at when a node had read its fault rules.
+Many other tests did not wait for either. `Pause` now looks at the threads, and a node leaves a copy of the rules that it has put in force.
+
+## The tools
+
+`bench`, `verify` and `peers` each had an encoder and a parser of RESP. They now share `lab/respclient`, which reads one value at a time without allocating. Each still gives a reply its own shape, since one needs a tree and two need speed.
+
+The drills and the scenarios now take from `lab/harm` how a fault is inflicted and undone, and when a cluster has healed. Their lists stay apart: a drill must strike the same role in the same way each time, and a scenario draws its victim and makes assertions.
+One list would have had to carry both, and was not built.
