@@ -21,11 +21,23 @@ const (
 	Put EffectKind = iota + 1
 	Delete
 	DeleteTag // Key is the tag.
+	putHead   // How an entry holds a Put of a collection.
+
+	// The Key of these is an ElementKey. Their entry also puts or deletes the collection's head.
+	PutElement
+	DeleteElement
+	// ClearElements has no name in its key. It precedes the first elements of a collection that
+	// becomes large, since those of an earlier one may be left.
+	ClearElements
 )
+
+// OfElements reports that an effect of this kind changes elements, and not a key's row.
+func (k EffectKind) OfElements() bool { return k >= PutElement }
 
 // Effect is one change to the state. Applying it never needs a read (W1).
 type Effect struct {
 	Kind      EffectKind
+	Type      Type // Of a Put.
 	Key       []byte
 	Value     []byte
 	ExpiresAt WallTime
@@ -37,6 +49,9 @@ func (e Effect) Under(tag []byte) bool {
 	if e.Kind == DeleteTag {
 		return len(tag) == 0 || bytes.Equal(e.Key, tag)
 	}
+	if e.Kind.OfElements() {
+		e.Key = ElementKey(e.Key).Owner()
+	}
 	return len(tag) == 0 || bytes.Equal(Tag(e.Key), tag)
 }
 
@@ -44,7 +59,7 @@ func (e Effect) Under(tag []byte) bool {
 // forwarded as the bytes that its primary wrote:
 //
 //	hash:8 position epoch time request:bytes outcome:bytes effect...
-//	effect = kind key:bytes [value:bytes expiresAt]
+//	effect = kind key:bytes [value:bytes [expiresAt [type]]]
 //
 // The hash is little-endian, other numbers are varints, and bytes follow their
 // length. The hash is the XXH3 of all that follows it, seeded with the previous
@@ -113,14 +128,28 @@ func (d Draft) After(prev Point) Entry {
 	}
 	raw = appendBytes(appendBytes(raw, request), d.Outcome)
 	for _, e := range d.Effects {
-		raw = appendBytes(append(raw, byte(e.Kind)), e.Key)
-		if e.Kind == Put {
-			raw = binary.AppendUvarint(appendBytes(raw, e.Value), uint64(e.ExpiresAt))
-		}
+		raw = appendEffect(raw, e)
 	}
 	hash := chain(prev.Hash, raw)
 	binary.LittleEndian.PutUint64(raw, uint64(hash))
 	return Entry{Point: Point{Position: prev.Position + 1, Epoch: d.Epoch, Hash: hash}, raw: raw}
+}
+
+func appendEffect(raw []byte, e Effect) []byte {
+	if e.Kind == Put && e.Type != TypeString {
+		e.Kind = putHead
+	}
+	raw = appendBytes(append(raw, byte(e.Kind)), e.Key)
+	switch e.Kind {
+	case Put:
+		return binary.AppendUvarint(appendBytes(raw, e.Value), uint64(e.ExpiresAt))
+	case putHead:
+		return binary.AppendUvarint(binary.AppendUvarint(appendBytes(raw, e.Value), uint64(e.ExpiresAt)), uint64(e.Type))
+	case PutElement:
+		return appendBytes(raw, e.Value)
+	default:
+		return raw
+	}
 }
 
 func chain(prev Hash, raw []byte) Hash { return Hash(xxh3.HashSeed(raw[hashBytes:], uint64(prev))) }
@@ -242,6 +271,18 @@ func (r *reader) effect() Effect {
 	case Put:
 		e.Value, e.ExpiresAt = r.bytes(), WallTime(r.number())
 	case Delete, DeleteTag:
+	case putHead:
+		e.Kind, e.Value, e.ExpiresAt, e.Type = Put, r.bytes(), WallTime(r.number()), Type(r.number())
+		if !e.Type.IsCollection() {
+			r.fail()
+		}
+	case PutElement, DeleteElement, ClearElements:
+		if e.Kind == PutElement {
+			e.Value = r.bytes()
+		}
+		if key := ElementKey(e.Key); !key.Valid() || e.Kind == ClearElements && len(key.Name()) > 0 {
+			r.fail()
+		}
 	default:
 		r.fail()
 	}

@@ -120,6 +120,7 @@ type Row struct {
 	Value     []byte
 	Version   Position
 	ExpiresAt WallTime // Zero means never.
+	Type      Type
 }
 
 // Exists reports whether the key is present.

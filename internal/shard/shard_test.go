@@ -66,9 +66,18 @@ func TestConfigTellsBootsApart(t *testing.T) {
 
 var anyEffect = rapid.Custom(func(t *rapid.T) Effect {
 	someBytes := rapid.SliceOfN(rapid.Byte(), 1, 300)
-	e := Effect{Kind: rapid.SampledFrom([]EffectKind{Put, Delete, DeleteTag}).Draw(t, "kind"), Key: someBytes.Draw(t, "key")}
-	if e.Kind == Put {
+	e := Effect{Kind: rapid.SampledFrom([]EffectKind{Put, Delete, DeleteTag, PutElement, DeleteElement, ClearElements}).Draw(t, "kind"), Key: someBytes.Draw(t, "key")}
+	switch e.Kind {
+	case Put:
 		e.Value, e.ExpiresAt = someBytes.Draw(t, "value"), WallTime(rapid.Int64().Draw(t, "expiry"))
+		e.Type = rapid.SampledFrom([]Type{TypeString, TypeHash, TypeSortedSet | Large}).Draw(t, "type")
+	case PutElement:
+		e.Value = someBytes.Draw(t, "value")
+		fallthrough
+	case DeleteElement:
+		e.Key = AppendElementKey(nil, e.Key, someBytes.Draw(t, "name"))
+	case ClearElements:
+		e.Key = AppendElementKey(nil, e.Key, nil)
 	}
 	return e
 })
@@ -109,7 +118,10 @@ func TestAnEntryRoundTripsAndItsHashCoversEverything(t *testing.T) {
 func FuzzParseEntry(f *testing.F) {
 	raw := Draft{
 		Epoch: 2, Request: RequestID{1}, Outcome: Outcome{Results: []int64{-1}}.Pack(),
-		Effects: []Effect{{Kind: Put, Key: []byte("k"), Value: []byte("v")}, {Kind: DeleteTag, Key: []byte("t")}},
+		Effects: []Effect{
+			{Kind: Put, Key: []byte("k"), Value: []byte("v")}, {Kind: DeleteTag, Key: []byte("t")},
+			{Kind: Put, Type: TypeSet | Large, Key: []byte("s")}, {Kind: PutElement, Key: AppendElementKey(nil, []byte("s"), []byte("m"))},
+		},
 	}.After(Point{}).Bytes()
 	for i := range len(raw) + 1 {
 		f.Add(raw[:i])
@@ -121,7 +133,7 @@ func FuzzParseEntry(f *testing.F) {
 		}
 		e.Receipt().Outcome.Unpack()
 		for effect := range e.Effects() {
-			if effect.Kind < Put || effect.Kind > DeleteTag || len(effect.Key)+len(effect.Value) > len(raw) {
+			if effect.Kind < Put || effect.Kind > ClearElements || !effect.Under(nil) || len(effect.Key)+len(effect.Value) > len(raw) {
 				t.Fatalf("a parsed entry has the effect %+v", effect)
 			}
 		}

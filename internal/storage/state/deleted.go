@@ -36,8 +36,8 @@ func (h *hider) inFrozen(key []byte) bool {
 // that exist, and it asks the tables about each older row instead.
 func (s *Store) scanPastDeletes(sh *shardState, sc *scanner) (shard.Position, error) {
 	sh.mu.RLock()
-	position := sh.point.Position
-	h := hider{sh: sh, active: sh.active, frozen: sh.frozen}
+	position := s.beginScan(sh, sc)
+	h := hider{sh: sh, active: sh.active.of(sc.section), frozen: sh.frozen.of(sc.section)}
 	if h.active != nil {
 		h.nodes = ref(len(h.active.nodes))
 	}
@@ -87,7 +87,7 @@ func (sc *scanner) gatherLive(t *table, h *hider) (erased bool) {
 
 func (sc *scanner) offerUnhidden(it iterator, h *hider) error {
 	for ok := it.start(sc.reverse); ok && !sc.full; ok = it.step(sc.reverse) {
-		key := it.Key()[tagKeyBytes(sc.tag):]
+		key := it.Key()[sc.skip:]
 		// An overlay row that hides this one may fill the page.
 		for len(sc.overlay) > 0 && !sc.full && sc.compare(sc.overlay[0].Key, key) <= 0 {
 			sc.takeOverlay()

@@ -15,10 +15,11 @@ const rowsPerSlice = 256
 // frozenShard is one shard's part of a flush.
 type frozenShard struct {
 	progress
-	sh          *shardState
-	table       *table
-	rows, pages cacheSpace
-	earliest    uint64 // The least expiryRank among the table's rows.
+	sh       *shardState
+	table    *table
+	rows     cacheSpace
+	pages    pageSpaces
+	earliest uint64 // The least expiryRank among the table's rows.
 }
 
 // flush writes the shards' tables to a file, and adds that to Pebble in one
@@ -97,6 +98,9 @@ func (s *Store) writeShard(file *staging, purge *purger, f *frozenShard) error {
 	if err != nil {
 		return err
 	}
+	if err := s.writeElements(file, purge, f); err != nil {
+		return err
+	}
 	changes := slices.Concat(expiries, receipts)
 	slices.SortFunc(changes, func(a, b change) int { return bytes.Compare(a.key, b.key) })
 	for _, c := range changes {
@@ -109,36 +113,41 @@ func (s *Store) writeShard(file *staging, purge *purger, f *frozenShard) error {
 	return file.err
 }
 
-// writeRows writes the table's rows in order, and brings the cache up to date
-// where Apply could not: its pages, and the rows of erased tags.
-func (s *Store) writeRows(file *staging, purge *purger, f *frozenShard) error {
-	t, count := f.table, 0
+// rowWriter returns a function that writes a row of t. It must get them in order.
+func (s *Store) rowWriter(file *staging, purge *purger, f *frozenShard, t *table) func(ref) {
 	var c change
-	var arena Arena
-	write := func(r ref) {
+	count := 0
+	return func(r ref) {
 		row := t.row(r)
-		c = change{appendRowKey(c.key[:0], f.sh.id, row.Key), appendRow(c.value[:0], row), !row.Exists()}
+		c = change{t.section.appendKey(c.key[:0], f.sh.id, row.Key), appendRow(c.value[:0], row), !row.Exists()}
 		purge.deleteBelow(c.key)
 		file.write(c)
-		if c.delete && t.erasures > 0 {
+		if c.delete && t.erasures > 0 && t.section == rowSection {
 			s.cache.remove(s.cacheKey(f.rows, row.Key))
 		}
 		if count++; count%rowsPerSlice == 0 {
 			runtime.Gosched()
 		}
 	}
+}
+
+// writeRows writes the table's rows in order, and brings the cache up to date
+// where Apply could not: its pages, and the rows of erased tags.
+func (s *Store) writeRows(file *staging, purge *purger, f *frozenShard) error {
+	t, write := f.table, s.rowWriter(file, purge, f, f.table)
+	var arena Arena
 	for _, n := range t.sorted(plainRow, bytes.Compare) {
 		write(n.ref)
 	}
 	for _, tag := range t.sorted(tagNode, compareTags) {
 		if t.nodes[tag.ref].erased {
-			if err := purge.begin(f.rows, appendTagKey(nil, f.sh.id, tag.key)); err != nil {
+			if err := purge.begin(f.rows, appendTagKey(nil, f.sh.id, rowSection, tag.key)); err != nil {
 				return err
 			}
 		}
 		t.walk(t.root(tag.ref), write)
 		purge.end()
-		if err := s.refreshPages(f, tag.key, &arena); err != nil {
+		if err := s.refreshPages(f, t, tag.key, &arena); err != nil {
 			return err
 		}
 	}

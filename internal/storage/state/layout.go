@@ -15,11 +15,13 @@ import (
 type section byte
 
 const (
+	// tagLength:2 tag elementKey, holding what a row does. The tag is that of the collection's key.
+	elementSection section = iota
 	// expiresAt:8 key, with no value.
-	expirySection section = iota + 1
+	expirySection
 	// lastTime:8 lastPosition:8, holding a chunk of receipts.
 	receiptSection
-	// tagLength:2 tag key, holding version:varint expiresAt:varint value.
+	// tagLength:2 tag key, holding [0 type:varint] version:varint expiresAt:varint value. A string has no type.
 	rowSection
 	// Nothing more, holding a storedProgress.
 	progressSection
@@ -33,27 +35,61 @@ func appendSection(dst []byte, id shard.ID, s section) []byte {
 }
 
 // appendTagKey appends what the stored keys of all of a tag's rows start with.
-func appendTagKey(dst []byte, id shard.ID, tag []byte) []byte {
-	dst = binary.BigEndian.AppendUint16(appendSection(dst, id, rowSection), uint16(len(tag)))
+func appendTagKey(dst []byte, id shard.ID, s section, tag []byte) []byte {
+	dst = binary.BigEndian.AppendUint16(appendSection(dst, id, s), uint16(len(tag)))
 	return append(dst, tag...)
 }
 
 func tagKeyBytes(tag []byte) int { return sectionKeyBytes + 2 + len(tag) }
 
-// storedTag returns the tag of a row's stored key, and nothing for any other key.
-func storedTag(key []byte) []byte {
-	start := tagKeyBytes(nil)
-	if len(key) < start || section(key[sectionKeyBytes-1]) != rowSection {
-		return nil
+// tagOf returns the tag under which a section stores a row.
+func (s section) tagOf(key []byte) []byte {
+	if s == elementSection {
+		key = shard.ElementKey(key).Owner()
 	}
-	return key[start:min(len(key), start+int(binary.BigEndian.Uint16(key[sectionKeyBytes:])))]
+	return shard.Tag(key)
+}
+
+// runOf names the rows that a scan can reach together with this one: its tag, or its collection.
+func (s section) runOf(key []byte) []byte {
+	if s == elementSection {
+		return shard.ElementKey(key).Prefix()
+	}
+	return shard.Tag(key)
+}
+
+// appendKey appends the stored key of a row or an element.
+func (s section) appendKey(dst []byte, id shard.ID, key []byte) []byte {
+	return append(appendTagKey(dst, id, s, s.tagOf(key)), key...)
+}
+
+// splitStoredKey takes apart the stored key of a row or an element, and returns nothing for any other.
+func splitStoredKey(stored []byte) (s section, tag, key []byte, ok bool) {
+	start := tagKeyBytes(nil)
+	if len(stored) < start {
+		return 0, nil, nil, false
+	}
+	s, end := section(stored[sectionKeyBytes-1]), start+int(binary.BigEndian.Uint16(stored[sectionKeyBytes:]))
+	if end > len(stored) || s != rowSection && (s != elementSection || !shard.ElementKey(stored[end:]).Valid()) {
+		return 0, nil, nil, false
+	}
+	return s, stored[start:end], stored[end:], true
+}
+
+// storedRun is runOf for a stored key, and returns nothing for one of another section.
+func storedRun(stored []byte) []byte {
+	s, tag, key, ok := splitStoredKey(stored)
+	if ok && s == elementSection {
+		return s.runOf(key)
+	}
+	return tag
 }
 
 // compareTags orders tags as their stored keys are ordered.
 func compareTags(a, b []byte) int { return cmp.Or(cmp.Compare(len(a), len(b)), bytes.Compare(a, b)) }
 
 func appendRowKey(dst []byte, id shard.ID, key []byte) []byte {
-	return append(appendTagKey(dst, id, shard.Tag(key)), key...)
+	return rowSection.appendKey(dst, id, key)
 }
 
 // prefixEnd returns the least key above all that start with a stored prefix.
@@ -73,6 +109,9 @@ func appendRow(dst []byte, row shard.Row) []byte {
 
 // appendRowHead appends what precedes a stored row's value.
 func appendRowHead(dst []byte, row shard.Row) []byte {
+	if row.Type != shard.TypeString {
+		dst = binary.AppendUvarint(append(dst, 0), uint64(row.Type))
+	}
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(row.Version)), uint64(row.ExpiresAt))
 }
 
@@ -87,6 +126,10 @@ func parseRow(key, stored []byte) (shard.Row, error) {
 func fillRow(row *shard.Row, stored []byte) error {
 	r := reader{rest: stored}
 	row.Version, row.ExpiresAt = shard.Position(r.number()), shard.WallTime(r.number())
+	if row.Type = shard.TypeString; row.Version == 0 && row.ExpiresAt != 0 {
+		row.Type = shard.Type(row.ExpiresAt)
+		row.Version, row.ExpiresAt = shard.Position(r.number()), shard.WallTime(r.number())
+	}
 	if row.Value = nil; row.Version != 0 {
 		row.Value = r.rest
 	}

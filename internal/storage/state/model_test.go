@@ -21,22 +21,26 @@ type version struct {
 	progress
 	rows     map[string]shard.Row
 	receipts []shard.Receipt
+	elements map[string]shard.Row // By shard.ElementKey. None outlasts its large collection.
 }
 
 func (v version) after(e shard.Entry) version {
 	rows := map[string]shard.Row{}
 	maps.Copy(rows, v.rows)
+	elements := map[string]shard.Row{}
+	maps.Copy(elements, v.elements)
 	for effect := range e.Effects() {
 		switch effect.Kind {
 		case shard.Put:
-			rows[string(effect.Key)] = shard.Row{Key: effect.Key, Value: effect.Value, Version: e.Position, ExpiresAt: effect.ExpiresAt}
+			rows[string(effect.Key)] = shard.Row{Key: effect.Key, Value: effect.Value, Version: e.Position, ExpiresAt: effect.ExpiresAt, Type: effect.Type}
 		case shard.Delete:
 			delete(rows, string(effect.Key))
 		case shard.DeleteTag:
 			maps.DeleteFunc(rows, func(key string, _ shard.Row) bool { return bytes.Equal(shard.Tag([]byte(key)), effect.Key) })
 		}
+		applyToModelElements(elements, rows, effect, e.Position)
 	}
-	return version{progress{e.Point, e.Receipt().Time}, rows, append(slices.Clip(v.receipts), e.Receipt())}
+	return version{progress{e.Point, e.Receipt().Time}, rows, append(slices.Clip(v.receipts), e.Receipt()), elements}
 }
 
 func (v version) scan(r shard.Range) []shard.Row {
@@ -118,7 +122,7 @@ func (m *machine) apply(t *rapid.T) {
 }
 
 func sameRows(a, b shard.Row) bool {
-	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && a.Version == b.Version && a.ExpiresAt == b.ExpiresAt
+	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && a.Version == b.Version && a.ExpiresAt == b.ExpiresAt && a.Type == b.Type
 }
 
 func (m *machine) checkScan(t *rapid.T, id shard.ID, r shard.Range) {
@@ -127,7 +131,7 @@ func (m *machine) checkScan(t *rapid.T, id shard.ID, r shard.Range) {
 	if want := m.now(id).scan(r); position != m.now(id).point.Position || !slices.EqualFunc(got, want, sameRows) {
 		t.Fatalf("scan %+v at %d:\n got %.600s\nwant %.600s", r, position, describe(got...), describe(want...))
 	}
-	if sc := newScanner(id, r, nil, &Arena{}); bytes.Compare(sc.low, sc.high) < 0 {
+	if sc := newScanner(id, rowSection, r, nil, &Arena{}); bytes.Compare(sc.low, sc.high) < 0 {
 		_, err := m.store.scanPastDeletes(m.store.shard(id), &sc)
 		check(t, err)
 		if sc.finish(); !slices.EqualFunc(sc.rows, got, sameRows) {
@@ -177,6 +181,10 @@ func (m *machine) checkAll(t *rapid.T) {
 		for _, prefix := range modelPrefixes {
 			m.checkScan(t, id, shard.Range{Prefix: []byte(prefix), Limit: 3})
 			m.checkScan(t, id, shard.Range{Prefix: []byte(prefix), Limit: 2, Reverse: true})
+		}
+		for _, key := range modelCollections {
+			m.checkElements(t, id, key, shard.Range{Limit: 3})
+			m.checkElements(t, id, key, shard.Range{Prefix: []byte("s"), Limit: 2, Reverse: true})
 		}
 		got, err := m.store.Receipts(id)
 		check(t, err)
@@ -316,6 +324,7 @@ func TestMatchesModel(t *testing.T) {
 			"": m.checkAll, "apply": m.apply, "apply2": m.apply, "apply3": m.apply, "scan": m.scan, "expired": m.expired,
 			"flush": m.flush, "begin flush": m.startFlush, "crash": m.crash, "reopen": m.reopen,
 			"snapshot": m.snapshot, "install": m.install, "rebase": m.rebase,
+			"collect": m.collect, "collect2": m.collect, "collect3": m.collect, "elements": m.elements,
 		})
 	})
 }

@@ -21,6 +21,18 @@ const (
 	placeSpread = 0x9e3779b97f4a7c15
 )
 
+// pageSpaces names a shard's cached pages.
+type pageSpaces struct{ rows, elements cacheSpace }
+
+func (s *Store) newPageSpaces() pageSpaces { return pageSpaces{s.newSpace(), s.newSpace()} }
+
+func (p pageSpaces) of(s section) cacheSpace {
+	if s == elementSection {
+		return p.elements
+	}
+	return p.rows
+}
+
 // page is the first rows that the disk has of a prefix, in one direction.
 type page struct {
 	prefix  []byte
@@ -100,7 +112,7 @@ func (s *Store) findPage(tag cacheKey, sc *scanner) (p page, k cacheKey, found b
 func (sc *scanner) readPage(it iterator, length int) (page, bool) {
 	p := page{prefix: sc.low, reverse: sc.reverse, length: length, pairs: sc.arena.scratch[:0]}
 	for ok := it.start(sc.reverse); ok; ok = p.rows < length && it.step(sc.reverse) {
-		if !p.add(it.Key()[tagKeyBytes(sc.tag):], it.Value()) {
+		if !p.add(it.Key()[sc.skip:], it.Value()) {
 			return page{}, false
 		}
 	}
@@ -121,8 +133,8 @@ func (sc *scanner) offerPage(p *page) error {
 
 // refreshPages makes a tag's cached pages show what the flush of f leaves on disk.
 // Readers cannot tell: they lay the frozen table over the page, before and after.
-func (s *Store) refreshPages(f *frozenShard, tag []byte, arena *Arena) error {
-	first := s.cacheKey(f.pages, tag)
+func (s *Store) refreshPages(f *frozenShard, t *table, tag []byte, arena *Arena) error {
+	first := s.cacheKey(f.pages.of(t.section), tag)
 	for place := range pagePlace(pagesPerTag) {
 		arena.Reset()
 		k := first.at(place)
@@ -130,8 +142,8 @@ func (s *Store) refreshPages(f *frozenShard, tag []byte, arena *Arena) error {
 		if !ok {
 			continue
 		}
-		sc := newScanner(f.sh.id, shard.Range{Prefix: old.prefix, Reverse: old.reverse, Limit: old.length}, arena.rows[:0], arena)
-		if erased := sc.gather(f.table, nil); erased {
+		sc := newScanner(f.sh.id, t.section, shard.Range{Prefix: old.prefix, Reverse: old.reverse, Limit: old.length}, arena.rows[:0], arena)
+		if erased := sc.gather(t, nil); erased {
 			old.pairs, old.whole = nil, true
 		} else if len(sc.overlay) == 0 {
 			continue

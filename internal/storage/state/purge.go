@@ -17,6 +17,9 @@ const (
 	crowdedRanges = 4 * maxRangesPerFile
 )
 
+// noSpace is that of rows which are never cached one by one.
+const noSpace cacheSpace = 0
+
 // purger deletes the disk's rows of erased tags, in one pass for a whole flush. The tags come in order.
 type purger struct {
 	store *Store
@@ -39,8 +42,10 @@ func (p *purger) begin(space cacheSpace, tagKey []byte) (err error) {
 		p.valid = p.it.SeekGE(tagKey)
 	}
 	rows := 0
-	for ; p.within(tagKey); p.valid = p.it.Next() {
-		p.store.cache.remove(p.store.cacheKey(space, p.it.Key()[len(tagKey):]))
+	for ; p.within(tagKey) && (space != noSpace || rows <= fewRows); p.valid = p.it.Next() {
+		if space != noSpace {
+			p.store.cache.remove(p.store.cacheKey(space, p.it.Key()[len(tagKey):]))
+		}
 		rows++
 	}
 	if err := p.it.Error(); err != nil {

@@ -72,7 +72,7 @@ func TestAFileOfRangeTombstonesIsCompactedAtStart(t *testing.T) {
 	file := s.disk.stage()
 	file.ready()
 	for tag := range 2 * crowdedRanges {
-		start := appendTagKey(nil, 1, []byte(purgedTag(tag)))
+		start := appendTagKey(nil, 1, rowSection, []byte(purgedTag(tag)))
 		check(t, file.writer.DeleteRange(start, prefixEnd(start)))
 	}
 	file.writeProgress(1, s.shard(1).progress)

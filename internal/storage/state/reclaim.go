@@ -22,8 +22,8 @@ const (
 	// Reclaim rewrites one, but they differ in size. It gets at most a share of the data.
 	filesPerReclaim = 2
 	reclaimShare    = 8
-	// longerThanAnyKey allows for a stored key's tag and prefix.
-	longerThanAnyKey = 3 * shard.MaxKeyBytes
+	// longerThanAnyKey allows for a stored key's tag, its prefix and an element's name.
+	longerThanAnyKey = 4 * shard.MaxKeyBytes
 )
 
 // Needs estimates how much of the disk must stay free.

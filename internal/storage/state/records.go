@@ -47,19 +47,18 @@ func (rs *records) wellFormed(key, value []byte) bool {
 	case receiptSection:
 		_, err := unpackReceipts(nil, value, 0)
 		return err == nil
-	case rowSection:
+	case rowSection, elementSection:
 		row, ok := rowOf(key, value)
-		return ok && row.Exists() && row.Version <= rs.at
+		return ok && row.Exists() && row.Version <= rs.at && (row.Type == shard.TypeString || row.Type.IsCollection())
 	}
 	return false
 }
 
-// rowOf parses a record of the row section.
-func rowOf(key, value []byte) (row shard.Row, ok bool) {
-	r := reader{rest: key[sectionKeyBytes+2:]}
-	tag := r.take(uint64(key[sectionKeyBytes])<<8 | uint64(key[sectionKeyBytes+1]))
-	row, err := parseRow(r.rest, value)
-	return row, err == nil && !r.failed && bytes.Equal(tag, shard.Tag(row.Key))
+// rowOf parses the record of a row or an element.
+func rowOf(stored, value []byte) (shard.Row, bool) {
+	s, tag, key, ok := splitStoredKey(stored)
+	row, err := parseRow(key, value)
+	return row, ok && err == nil && bytes.Equal(tag, s.tagOf(key))
 }
 
 // RowReader picks the rows out of a snapshot, for a receiver that has no Store.

@@ -18,7 +18,7 @@ type window struct {
 }
 
 func newWindow(r shard.Range) window {
-	// The prefix holds a '}', so it has an end.
+	// The prefix holds a '}' or a key's length, so it has an end.
 	w := window{low: r.Prefix, high: prefixEnd(r.Prefix), reverse: r.Reverse}
 	switch {
 	case len(r.From) == 0:
@@ -53,9 +53,12 @@ func (b *pageBudget) spend(row shard.Row) bool {
 // scanner reads one page.
 type scanner struct {
 	window
-	id    shard.ID
-	tag   []byte
-	arena *Arena
+	id      shard.ID
+	section section
+	tag     []byte     // Or a collection's prefix; see section.runOf.
+	skip    int        // The bytes of a stored key before the row's own.
+	head    *shard.Row // Of the collection, if the rows are elements. See beginScan.
+	arena   *Arena
 	// overlay is the tables' rows that may reach the page, in order, deletes too.
 	overlay []shard.Row
 	rows    []shard.Row
@@ -66,10 +69,10 @@ type scanner struct {
 	effort       *effort // Nil until it reads a file.
 }
 
-func newScanner(id shard.ID, r shard.Range, rows []shard.Row, arena *Arena) scanner {
+func newScanner(id shard.ID, s section, r shard.Range, rows []shard.Row, arena *Arena) scanner {
 	return scanner{
-		window: newWindow(r), id: id, tag: shard.Tag(r.Prefix), arena: arena, rows: rows,
-		room: pageBudget{r.Limit, shard.MaxPageBytes}, spareDeletes: math.MaxInt,
+		window: newWindow(r), id: id, section: s, tag: s.runOf(r.Prefix), skip: tagKeyBytes(s.tagOf(r.Prefix)),
+		arena: arena, rows: rows, room: pageBudget{r.Limit, shard.MaxPageBytes}, spareDeletes: math.MaxInt,
 	}
 }
 
@@ -84,12 +87,18 @@ func (s *Store) Scan(id shard.ID, r shard.Range, rows []shard.Row, arena *Arena)
 	if r.Limit < 1 || r.Limit > shard.MaxPageRows {
 		return rows, 0, fmt.Errorf("a scan's limit must be from 1 to %d", shard.MaxPageRows)
 	}
-	sc := newScanner(id, r, rows, arena)
-	position, err := s.scan(s.shard(id), r, &sc)
+	sc := newScanner(id, rowSection, r, rows, arena)
+	return s.scanPage(r, &sc)
+}
+
+// scanPage runs a new scanner to its end.
+func (s *Store) scanPage(r shard.Range, sc *scanner) ([]shard.Row, shard.Position, error) {
+	rows := sc.rows
+	position, err := s.scan(s.shard(sc.id), r, sc)
 	if err = cmp.Or(sc.effort.end(), err); err != nil {
 		return rows, 0, err
 	}
-	if arena.Outgrown() {
+	if sc.arena.Outgrown() {
 		return rows, 0, ErrOutgrown
 	}
 	sc.finish()
@@ -99,9 +108,9 @@ func (s *Store) Scan(id shard.ID, r shard.Range, rows []shard.Row, arena *Arena)
 // scan gathers sc's overlay, and offers it the disk's rows.
 func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position, error) {
 	sh.mu.RLock()
-	position := sh.point.Position
+	position := s.beginScan(sh, sc)
 	sc.spareDeletes = maxGatheredDeletes
-	done := bytes.Compare(sc.low, sc.high) >= 0 || sc.gather(sh.active, sh.frozen)
+	done := bytes.Compare(sc.low, sc.high) >= 0 || sc.gather(sh.active.of(sc.section), sh.frozen.of(sc.section))
 	if sc.spareDeletes < 0 {
 		sh.mu.RUnlock()
 		return s.scanPastDeletes(sh, sc)
@@ -114,13 +123,13 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 	cacheable := len(r.From) == 0 && needed <= maxCachedPageRows
 	var key cacheKey
 	if cacheable {
-		cached, at, found := s.findPage(s.cacheKey(sh.pages, sc.tag), sc)
+		cached, at, found := s.findPage(s.cacheKey(sh.pages.of(sc.section), sc.tag), sc)
 		if found && (cached.whole || cached.rows >= needed) {
 			sh.mu.RUnlock()
 			return position, sc.offerPage(&cached)
 		}
 		// The flush may have refreshed the tag's pages already, and not yet the disk.
-		flushing, _ := sh.frozen.findTag(sc.tag)
+		flushing, _ := sh.frozen.of(sc.section).findTag(sc.tag)
 		key, cacheable = at, flushing == 0
 	}
 	if sc.arena.MemoryOnly {
@@ -146,13 +155,18 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 		}
 	}
 	for ok := it.start(sc.reverse); ok && !sc.full && err == nil; ok = it.step(sc.reverse) {
-		err = sc.offerCopy(it.Key()[tagKeyBytes(sc.tag):], it.Value())
+		err = sc.offerCopy(it.Key()[sc.skip:], it.Value())
 	}
 	return position, it.finish(err)
 }
 
+// storedKey returns where an end of the window lies on disk. Such a key may itself have another tag.
 func (sc *scanner) storedKey(key []byte) []byte {
-	return append(appendTagKey(make([]byte, 0, tagKeyBytes(sc.tag)+len(key)), sc.id, sc.tag), key...)
+	tag := sc.tag
+	if sc.section == elementSection {
+		tag = elementSection.tagOf(tag)
+	}
+	return append(appendTagKey(make([]byte, 0, sc.skip+len(key)), sc.id, sc.section, tag), key...)
 }
 
 // gather fills the overlay from the tables, until it holds a page of its own.

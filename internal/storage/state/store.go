@@ -121,7 +121,7 @@ type shardState struct {
 	// tag that a table has erased. Then erasing is set, and the tables come first.
 	rows    cacheSpace
 	erasing bool
-	pages   cacheSpace // Names its cached pages.
+	pages   pageSpaces
 	// view changes before and after the disk does. It tells a reader whether what
 	// it read from disk may still be cached.
 	view diskView
@@ -195,7 +195,7 @@ func (s *Store) shard(id shard.ID) *shardState {
 	if sh := s.shards[id].Load(); sh != nil {
 		return sh
 	}
-	s.shards[id].CompareAndSwap(nil, &shardState{id: id, rows: s.newSpace(), pages: s.newSpace()})
+	s.shards[id].CompareAndSwap(nil, &shardState{id: id, rows: s.newSpace(), pages: s.newPageSpaces()})
 	return s.shards[id].Load()
 }
 
@@ -278,10 +278,14 @@ const spareRowBytes = 2
 // which finds its row there need not look at the tables. The new rows of a list are
 // left out: scans do not use them, and they would push out the rows that are in use.
 func (s *Store) applyEffect(sh *shardState, e shard.Effect, k cacheKey, position shard.Position) {
+	if e.Kind.OfElements() {
+		sh.active.applyToElements(e, position)
+		return
+	}
 	switch listed := sh.active.apply(e, k.hash, position); {
 	case e.Kind == shard.Put && (!listed || s.cache.mayHave(k)):
-		var head [2 * binary.MaxVarintLen64]byte
-		s.cache.put(k, appendRowHead(head[:0], shard.Row{Version: position, ExpiresAt: e.ExpiresAt}), e.Value, spareRowBytes)
+		var head [3 * binary.MaxVarintLen64]byte
+		s.cache.put(k, appendRowHead(head[:0], shard.Row{Version: position, ExpiresAt: e.ExpiresAt, Type: e.Type}), e.Value, spareRowBytes)
 	case e.Kind == shard.Delete:
 		s.cache.remove(k)
 	case e.Kind == shard.DeleteTag:
@@ -291,7 +295,7 @@ func (s *Store) applyEffect(sh *shardState, e shard.Effect, k cacheKey, position
 
 func (s *Store) writable(sh *shardState) *table {
 	if sh.active == nil {
-		sh.active = newTable(s.seed)
+		sh.active = newTable(s.seed, rowSection)
 	}
 	return sh.active
 }

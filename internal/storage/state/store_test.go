@@ -201,7 +201,7 @@ func TestBadCallsAreRefused(t *testing.T) {
 	for name, chunk := range map[string][]byte{
 		"cut short":        {9, 1},
 		"another shard":    appendPair(nil, appendRowKey(nil, 1, []byte("k")), row),
-		"wrong tag":        appendPair(nil, append(appendTagKey(nil, 0, []byte("a")), "{b}"...), row),
+		"wrong tag":        appendPair(nil, append(appendTagKey(nil, 0, rowSection, []byte("a")), "{b}"...), row),
 		"future row":       appendPair(nil, appendRowKey(nil, 0, []byte("k")), appendRow(nil, shard.Row{Version: 2})),
 		"an applied point": appendPair(nil, appendSection(nil, 0, progressSection), storedProgress{}.encode()),
 		"out of order":     appendPair(appendPair(nil, appendRowKey(nil, 0, []byte("b")), row), appendRowKey(nil, 0, []byte("a")), row),

@@ -98,7 +98,7 @@ func (s *Store) staleAmong(f *frozenShard, part []indexRow) (deletes []change, e
 	}
 	for i := 0; i < len(part) && err == nil; i++ {
 		rowKey := part[i].rowKey
-		key := rowKey[tagKeyBytes(storedTag(rowKey)):]
+		_, _, key, _ := splitStoredKey(rowKey)
 		row, decided := f.table.lookup(key, maphash.Bytes(s.seed, key))
 		if !decided {
 			var stored []byte

@@ -37,6 +37,7 @@ type node struct {
 	// children order the rows of one tag. A tag's first child is the root.
 	children [2]ref
 	kind     nodeKind
+	holds    shard.Type
 	erased   bool   // Of a tag: its rows in older layers are gone.
 	live     bool   // Of a tag's row: it exists, or one below it in the treap does.
 	rows     uint32 // Of a tag: how many this table has.
@@ -56,6 +57,8 @@ const (
 // order. A nil table is empty.
 type table struct {
 	seed     maphash.Seed
+	section  section  // Of its rows.
+	elements *table   // Nil until a large collection changes.
 	slots    []uint64 // hash<<32 | ref, probed linearly and at most half full.
 	nodes    []node
 	chunks   [][]byte
@@ -66,8 +69,8 @@ type table struct {
 	expiries expiryHeap // Not read by a flush, so Expired may reorder it even when frozen.
 }
 
-func newTable(seed maphash.Seed) *table {
-	return &table{seed: seed, slots: make([]uint64, firstSlots), nodes: make([]node, 1), bytes: emptyTableBytes}
+func newTable(seed maphash.Seed, s section) *table {
+	return &table{seed: seed, section: s, slots: make([]uint64, firstSlots), nodes: make([]node, 1), bytes: emptyTableBytes}
 }
 
 // size estimates the memory that t holds. It never falls.
@@ -75,7 +78,7 @@ func (t *table) size() int64 {
 	if t == nil {
 		return 0
 	}
-	return t.bytes
+	return t.bytes + t.elements.size()
 }
 
 func (t *table) at(s span) []byte { return t.chunks[s.chunk][s.start : s.start+s.length] }
@@ -87,7 +90,7 @@ func (t *table) row(r ref) shard.Row {
 	n := &t.nodes[r]
 	row := shard.Row{Key: t.at(n.key), Version: n.version, ExpiresAt: n.expires}
 	if row.Exists() {
-		row.Value = t.at(n.value)
+		row.Value, row.Type = t.at(n.value), n.holds
 	}
 	return row
 }
@@ -145,7 +148,7 @@ func (t *table) lookup(key []byte, hash uint64) (shard.Row, bool) {
 	if t.erasures == 0 {
 		return shard.Row{}, false
 	}
-	_, erased := t.findTag(shard.Tag(key))
+	_, erased := t.findTag(t.section.runOf(key))
 	return shard.Row{}, erased
 }
 
@@ -198,11 +201,11 @@ func (t *table) setRow(key []byte, hash uint32, version shard.Position) (r ref, 
 		n := &t.nodes[r]
 		existed := n.version != 0
 		if n.version = version; n.kind == taggedRow && existed != (version != 0) {
-			t.relabel(t.root(t.ensureTag(shard.Tag(key))), key)
+			t.relabel(t.root(t.ensureTag(t.section.runOf(key))), key)
 		}
 		return r, false
 	}
-	tag := shard.Tag(key)
+	tag := t.section.runOf(key)
 	if tag == nil {
 		r = t.add(key, hash, plainRow)
 		t.nodes[r].version = version
@@ -251,5 +254,5 @@ func (t *table) put(r ref, e shard.Effect) {
 		t.expiries.add(expiring{e.ExpiresAt, r})
 		t.bytes += int64(unsafe.Sizeof(expiring{}))
 	}
-	n.expires = e.ExpiresAt
+	n.expires, n.holds = e.ExpiresAt, e.Type
 }

@@ -59,7 +59,7 @@ func newTagCollector() pebble.BlockPropertyCollector { return new(tagCollector) 
 func (*tagCollector) Name() string { return tagFilterName }
 
 func (c *tagCollector) AddPointKey(key sstable.InternalKey, _ []byte) error {
-	if tag := storedTag(key.UserKey); len(tag) > 0 && !bytes.Equal(tag, c.last) {
+	if tag := storedRun(key.UserKey); len(tag) > 0 && !bytes.Equal(tag, c.last) {
 		c.last, c.tags = append(c.last[:0], tag...), append(c.tags, hashTag(tag))
 	}
 	return nil

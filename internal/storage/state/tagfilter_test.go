@@ -29,7 +29,7 @@ func TestAScanSkipsTheFilesWithoutItsTag(t *testing.T) {
 			if filter {
 				filters = append(filters, hashTag(tag))
 			}
-			start := appendTagKey(nil, 0, tag)
+			start := appendTagKey(nil, 0, rowSection, tag)
 			it, err := s.disk.iterate(nil, start, prefixEnd(start), filters...)
 			if check(t, err); !it.Last() {
 				t.Fatalf("the row of %s is missing", tag)

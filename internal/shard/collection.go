@@ -1,0 +1,62 @@
+package shard
+
+import "encoding/binary"
+
+// Type says what a key holds. The row of a collection is its head, which every change of the
+// collection rewrites. So the head alone has its version and its expiry.
+type Type uint8
+
+// The types. A small collection lies whole in its head's value.
+const (
+	TypeString Type = iota
+	TypeHash
+	TypeSet
+	TypeSortedSet
+
+	// Large is added to the type of a collection whose elements are rows of their own.
+	Large Type = 1 << 7
+)
+
+// IsLarge reports that the key has elements beside its head. Any other key's are left over, and never read.
+func (t Type) IsLarge() bool { return t&Large != 0 }
+
+// IsCollection reports that t is a type that this release knows, other than TypeString.
+func (t Type) IsCollection() bool { return t&^Large != TypeString && t&^Large <= TypeSortedSet }
+
+// MaxElementNameBytes leaves a member as long as a key, behind a sorted set's mark and score.
+const MaxElementNameBytes = MaxKeyBytes + 1 + 8
+
+const ownerLengthBytes = 2
+
+// ElementKey is where an element of a large collection lies:
+//
+//	length:2 key name
+//
+// The elements of one collection sort together, by name. They are kept apart from the rows of keys.
+type ElementKey []byte
+
+// AppendElementKey appends the ElementKey of a name in the collection with this key.
+func AppendElementKey(dst, key, name []byte) ElementKey {
+	return append(append(binary.BigEndian.AppendUint16(dst, uint16(len(key))), key...), name...)
+}
+
+// Valid reports whether e is well formed. The other methods require that.
+func (e ElementKey) Valid() bool {
+	if len(e) < ownerLengthBytes {
+		return false
+	}
+	owner := int(binary.BigEndian.Uint16(e))
+	name := len(e) - ownerLengthBytes - owner
+	return owner <= MaxKeyBytes && name >= 0 && name <= MaxElementNameBytes
+}
+
+// Prefix returns what all of the collection's element keys start with.
+func (e ElementKey) Prefix() ElementKey {
+	return e[:ownerLengthBytes+int(binary.BigEndian.Uint16(e))]
+}
+
+// Owner returns the collection's key.
+func (e ElementKey) Owner() []byte { return e.Prefix()[ownerLengthBytes:] }
+
+// Name returns the element's name within its collection.
+func (e ElementKey) Name() []byte { return e[len(e.Prefix()):] }

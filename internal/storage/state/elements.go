@@ -1,0 +1,148 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"hash/maphash"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// The elements of large collections are rows in a section of their own, and in a table within each
+// table. There a collection is what a tag is among keys: the rows that are ordered, scanned and erased together.
+
+// Elements returns the row of a key and, if that is the head of a large collection, appends one page of
+// its elements to rows. Both reflect the position returned (R2). The range is one of names, whose prefix
+// may be empty, and each row's key is a name. The page ends as that of Scan does.
+func (s *Store) Elements(id shard.ID, key []byte, r shard.Range, rows []shard.Row, arena *Arena) (shard.Row, []shard.Row, shard.Position, error) {
+	if r.Limit < 1 || r.Limit > shard.MaxPageRows {
+		return shard.Row{}, rows, 0, fmt.Errorf("a page's limit must be from 1 to %d", shard.MaxPageRows)
+	}
+	var one [1]shard.Row
+	var page []shard.Row
+	var scannedAt shard.Position
+	for {
+		heads, position, err := s.Get(id, [][]byte{key}, one[:0], arena)
+		switch {
+		case err != nil:
+			return shard.Row{}, rows, 0, err
+		case !heads[0].Type.IsLarge():
+			return heads[0], rows, position, nil
+		case heads[0].Version <= scannedAt && position.Generation() == scannedAt.Generation():
+			// The collection has not changed since its page was read.
+			return heads[0], page, position, nil
+		}
+		r := elementsIn(key, r)
+		sc := newScanner(id, elementSection, r, rows, arena)
+		sc.head = &shard.Row{Key: key}
+		if page, scannedAt, err = s.scanPage(r, &sc); err != nil {
+			return shard.Row{}, rows, 0, err
+		}
+		for i := len(rows); i < len(page); i++ {
+			page[i].Key = shard.ElementKey(page[i].Key).Name()
+		}
+		if sc.head.Type.IsLarge() {
+			return *sc.head, page, scannedAt, nil
+		}
+	}
+}
+
+// elementsIn turns a range of a collection's names into one of element keys.
+func elementsIn(key []byte, names shard.Range) shard.Range {
+	if names.Prefix = shard.AppendElementKey(nil, key, names.Prefix); len(names.From) > 0 {
+		names.From = shard.AppendElementKey(nil, key, names.From)
+	}
+	return names
+}
+
+// beginScan returns the position that a scan will reflect. It notes the head at that position too if
+// memory has it, which it has for any collection that keeps changing. The caller holds sh.mu.
+func (s *Store) beginScan(sh *shardState, sc *scanner) shard.Position {
+	if sc.head != nil {
+		*sc.head = shard.Row{Key: sc.head.Key}
+		s.fromMemory(sh, sc.head, sc.arena)
+	}
+	return sh.point.Position
+}
+
+// of returns the part of t that holds a section's rows. Either may be nil.
+func (t *table) of(s section) *table {
+	if t == nil || s == rowSection {
+		return t
+	}
+	return t.elements
+}
+
+// applyToElements takes an effect whose key is a shard.ElementKey.
+func (t *table) applyToElements(e shard.Effect, position shard.Position) {
+	if t.elements == nil {
+		t.elements = newTable(t.seed, elementSection)
+	}
+	switch e.Kind {
+	case shard.PutElement:
+		e.Kind = shard.Put
+	case shard.DeleteElement:
+		e.Kind = shard.Delete
+	default:
+		e.Kind = shard.DeleteTag
+	}
+	t.elements.apply(e, maphash.Bytes(t.seed, e.Key), position)
+}
+
+// elementRange is a stretch of the element section that a flush changes.
+type elementRange struct {
+	stored     []byte // What its stored keys start with.
+	collection ref    // In the table of elements, or zero for all collections of an erased tag.
+}
+
+// elementRanges returns what a flush changes, in order. An erased tag comes before its collections.
+func (f *frozenShard) elementRanges() (ranges []elementRange) {
+	if f.table.erasures > 0 {
+		for _, tag := range f.table.sorted(tagNode, compareTags) {
+			if f.table.nodes[tag.ref].erased {
+				ranges = append(ranges, elementRange{stored: appendTagKey(nil, f.sh.id, elementSection, tag.key)})
+			}
+		}
+	}
+	if f.table.elements != nil {
+		for _, c := range f.table.elements.sorted(tagNode, bytes.Compare) {
+			ranges = append(ranges, elementRange{elementSection.appendKey(nil, f.sh.id, c.key), c.ref})
+		}
+	}
+	slices.SortFunc(ranges, func(a, b elementRange) int { return bytes.Compare(a.stored, b.stored) })
+	return ranges
+}
+
+// writeElements is writeRows for elements. It drops those of erased tags, and those whose head is gone.
+func (s *Store) writeElements(file *staging, purge *purger, f *frozenShard) error {
+	t, arena := f.table.elements, new(Arena)
+	write := s.rowWriter(file, purge, f, t)
+	var purged []byte
+	for _, r := range f.elementRanges() {
+		kept := r.collection != 0 && !f.lostItsHead(t.key(r.collection))
+		if purged == nil || !bytes.HasPrefix(r.stored, purged) {
+			purge.end()
+			if purged = nil; !kept || t.nodes[r.collection].erased {
+				purged = r.stored
+				if err := purge.begin(noSpace, purged); err != nil {
+					return err
+				}
+			}
+		}
+		if kept {
+			t.walk(t.root(r.collection), write)
+			if err := s.refreshPages(f, t, t.key(r.collection), arena); err != nil {
+				return err
+			}
+		}
+	}
+	purge.end()
+	return nil
+}
+
+// lostItsHead reports that the frozen table leaves no large collection where these elements were.
+func (f *frozenShard) lostItsHead(elements shard.ElementKey) bool {
+	head, decided := f.table.decides(string(elements.Owner()))
+	return decided && !head.Type.IsLarge()
+}

@@ -1,0 +1,57 @@
+# The format of hashes, sets and sorted sets
+
+Status: entries and the state can hold collections. No command writes one yet, and none may until a feature level says so.
+
+**Problem.** Profiles, settings and inboxes are hashes and trimmed sorted sets in Redis, and Cascade has only strings. Backups, feeds and the read path of the state
+all depend on how a collection is logged and stored, so that is settled first.
+
+## Decision
+
+A collection has a **head**, which is an ordinary row under its key, with a type. Every change rewrites the head, so expiry, `TYPE`, `WATCH`, versions and rule R5 need nothing else.
+
+- A **small** collection lies whole in the head's value. It is read from the row cache like a string, and each change logs all of it.
+- A **large** one keeps a count there, and each **element** is a row in section 0 of the state, ordered by tag, key and name. A change logs the head and the elements that changed.
+
+| Effect | Kind | Holds |
+|---|---|---|
+| A head | 4 | key, value, expiry, type. In Go it is a `Put` with a `Type`. |
+| `PutElement` | 5 | the key's length, key and name; value |
+| `DeleteElement` | 6 | the same, with no value |
+| `ClearElements` | 7 | the key's length and key |
+
+A stored head starts with a zero and its type. No released row starts with a zero, since that is its version, so nothing is migrated.
+
+Two rules make the elements safe without any read in `Apply` (W1). A read uses elements only under a head that is large, at the same position. A collection that becomes large
+first logs `ClearElements`. So `DEL`, expiry, a blind `SET` and `DELTAG` each stay constant work for their caller, and what they leave behind can never be read.
+
+A flush frees the elements of a cleared collection, of an erased tag, and of one that changed and then lost its head. It uses the tags' purge, which writes one range for over 16 rows.
+In a table, a collection is what a tag is, so elements get the same treap, cached first pages and block filters, from the same code.
+
+## Options
+
+`BenchmarkCollection` reads up to 20 elements from flushed, cached rows. These are two runs on one core of a very busy machine.
+
+| Collection | µs a read |
+|---|---|
+| 10 fields in the head | 0.25, 0.27 |
+| 10 elements | 2.4, 1.9 |
+| The newest 20 of 100 | 4.0, 3.2 |
+| The newest 20 of a million | 3.2, 3.8 |
+
+| Option | Why not |
+|---|---|
+| Elements for every collection | A profile costs eight times as much to read from the cache, and two blocks in place of one from the device. |
+| One value for every collection | Each message would send a whole inbox down the tree, and 1 MiB would be the limit. |
+| A counted B-tree of ordinary rows | It gives ranks in logarithmic time, and needs no ordered overlay. But each change logs a path of nodes of a kilobyte or so, and a feed would show pages in place of members. It was not built. |
+| Elements under a reserved tag | It needs no new effect. But users' keys are any bytes, so released data could collide. |
+| An incarnation in each element's key | It needs the op's index beside the position, since one entry can delete and remake a key, and a restore must make new ones. `ClearElements` needs neither, since effects apply in order. |
+
+The price of flat elements is that a rank costs a walk from the nearer end.
+
+## Left to build
+
+- **The encodings within a head and a name.** The plan is a count, followed in a small collection by its names and values. A sorted set has `m` + member holding the score, and `s` + 8 ordered bytes + member. About 1 KiB looks like the place to become large, and should be measured.
+- **Evaluation** in `mutate`, with an ordered overlay and a fetch of elements before the step. `RowAfter` must carry the type. `FingerprintOf` must keep its hashes. A score fits an outcome and a popped member does not, so pops stay optimistic.
+- **A sweep.** A blind `SET` over a large collection that has not changed since the last flush leaves its elements on disk, until the key is large again or its tag is deleted. Heads and elements are in nearly the same order, so one pass over both can find them.
+- **Everything that reads effects or snapshots:** feeds, which must leave the new kinds out for older clients, `RowReader`, backups, the saved copies of S15, and the simulator's model.
+- **Single elements** are read as a page of one, and have no place in the row cache.
