@@ -55,7 +55,10 @@ func (n *node) closeRedis(redis *resp.Server, owners *slots.Map) {
 }
 
 func (n *node) probeOwner(ctx context.Context, id shard.NodeID) error {
-	return n.router.open().Do(ctx, &wire.Request{Verb: wire.Locate}, route.Plan{Node: id}).Err
+	if err := n.router.open().Do(ctx, &wire.Request{Verb: wire.Locate}, route.Plan{Node: id}).Err; err != nil {
+		return err
+	}
+	return nil // A nil *route.Error would be an error.
 }
 
 // anyFed reports whether any copy has a recent proof.
