@@ -146,7 +146,7 @@ func (c *conn) gaveUp(first offset) bool {
 
 // learnOfHiddenPause waits for another host's answer, and reports whether one came.
 // Nothing else shows a pause that stopped the node's clock (F5).
-func (c *conn) learnOfHiddenPause(patience time.Duration) bool {
+func (c *conn) learnOfHiddenPause(patience time.Duration) (answered bool) {
 	check := c.server.opts.CheckClock
 	if check == nil {
 		return true
@@ -154,7 +154,8 @@ func (c *conn) learnOfHiddenPause(patience time.Duration) bool {
 	c.pause()
 	ctx, cancel := context.WithTimeout(c.server.ctx, patience)
 	defer cancel()
-	return check(ctx)
+	c.await(func() { answered = check(ctx) })
+	return answered
 }
 
 func hangUpWait(caller link.Caller, least time.Duration) time.Duration {

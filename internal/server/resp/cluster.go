@@ -56,7 +56,9 @@ func (c *conn) cluster(a args) {
 		c.out.refusal(invalid("This instance has cluster support disabled"))
 	case describe != nil && len(a) == 2:
 		c.pause()
-		describe(s.opts.Owners.Ranges())
+		var ranges []slots.Range
+		c.await(func() { ranges = s.opts.Owners.Ranges() })
+		describe(ranges)
 	case sub == "myid" && len(a) == 2:
 		c.out.text(s.redisID(s.opts.Node))
 	case sub == "keyslot" && len(a) == 3:

@@ -47,10 +47,9 @@ type conn struct {
 	multi      transaction
 	queuing    bool // Between MULTI and EXEC.
 
-	order     order
-	troubles  troubles
-	repliedAt shard.Instant // No reply is older.
-
+	order    order
+	troubles troubles
+	courier  courier
 	lastCall lastCall
 
 	turn          admit.Turn
@@ -93,6 +92,7 @@ func (c *conn) serve() {
 	defer c.held.releaseAll()
 	c.server.open.Add(1)
 	defer c.server.open.Add(-1)
+	c.courier.employed = true
 	c.logOut()
 	defer c.stopWaiting()
 	for !c.done && c.nextBatch() {
@@ -126,7 +126,7 @@ func (c *conn) runBatch() {
 	c.cutOff = c.view.owners != nil && c.view.owners.CutOff()
 	c.presence.beginBatch(c.stream.filled || c.stream.backlog.size() > 0)
 	c.stamp()
-	c.repliedAt, c.held.free, c.batchCommands = c.view.arrival, c.server.readLimit(), 0
+	c.held.free, c.batchCommands = c.server.readLimit(), 0
 	defer c.turn.End()
 	for !c.done {
 		if c.workedBytes > admit.SmallBytes {
@@ -245,7 +245,6 @@ func (c *conn) dispatch(a args) {
 		c.startStep(cmd.plan, a)
 	default:
 		c.settle()
-		c.flushIfOld()
 		c.shared.end() // It is a barrier, or may change how later reads are made.
 		cmd.run(c, a)
 	}

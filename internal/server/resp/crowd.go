@@ -53,7 +53,7 @@ func (c *conn) reserve() bool {
 		defer c.server.backend.crowded.Add(-1)
 		ctx, cancel := context.WithTimeout(c.server.ctx, maxRoomWait)
 		defer cancel()
-		if c.shedding = c.server.room.Acquire(ctx, int64(want)) != nil; c.shedding {
+		if c.await(func() { c.shedding = c.server.room.Acquire(ctx, int64(want)) != nil }); c.shedding {
 			return false
 		}
 	}

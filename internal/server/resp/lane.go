@@ -32,6 +32,9 @@ type lane struct {
 	started share // See startPooled.
 	// exhaustedAt is when a request for these jobs failed after all its time, or zero. See lastChance.
 	exhaustedAt shard.Instant
+	// ended hears of each job whose result the lane will change no more.
+	ended func(*job)
+	until shard.Instant // If it is set, the jobs that have not started by then are left for another pass.
 
 	blocker *lane             // See troubles.
 	doubts  []shard.RequestID // Writes that ended UNKNOWN and may still commit.
@@ -53,7 +56,9 @@ func (l *lane) runJobs(jobs []*job, mayYield bool) {
 		}
 		access, fenced := l.login.present(), l.fence.covers(jobs[0].at)
 		if refusal := l.bar(jobs[0], access); refusal != nil {
-			jobs[0].result, jobs = result{refusal: refusal}, jobs[1:]
+			jobs[0].result = result{refusal: refusal}
+			l.ended(jobs[0])
+			jobs = jobs[1:]
 			continue
 		}
 		n, began := 0, clock.Now()
@@ -71,11 +76,22 @@ func (l *lane) runJobs(jobs []*job, mayYield bool) {
 		if n == 0 {
 			continue
 		}
-		l.fenceFailed(jobs[:n])
-		if jobs = jobs[n:]; mayYield && len(jobs) > 0 && !l.fence.covers(jobs[0].at) && l.client.yield() {
+		l.finish(jobs[:n])
+		if jobs = jobs[n:]; len(jobs) > 0 && (l.overtime() || mayYield && !l.fence.covers(jobs[0].at) && l.client.yield()) {
 			(&result{refusal: errNoRoom}).deal(jobs)
 			return
 		}
+	}
+}
+
+// overtime is false after a request that ran out, since the jobs behind that take no time.
+func (l *lane) overtime() bool { return l.until != 0 && l.exhaustedAt == 0 && clock.Now() > l.until }
+
+// finish follows the request that some jobs shared.
+func (l *lane) finish(jobs []*job) {
+	l.fenceFailed(jobs)
+	for _, j := range jobs {
+		l.ended(j)
 	}
 }
 

@@ -81,11 +81,10 @@ func (l *lane) waits() bool {
 	return !quit
 }
 
-// uncoverHangUp reads ahead once a pass of writes has been held up, until stop is called.
+// uncoverHangUp reads ahead once a pass of writes has been held up, until stopGathering.
 // Otherwise waits would miss a hang-up that lies behind the rest of a large pipeline.
-func (c *conn) uncoverHangUp(w *window) (stop func()) {
-	if !w.writes || !c.presence.backlogged {
-		return func() {}
+func (c *conn) uncoverHangUp(w *window) {
+	if w.writes && c.presence.backlogged {
+		c.stream.gatherFrom(time.Now().Add(lateWriteTime), afterGap.bytes)
 	}
-	return c.stream.gatherAfter(lateWriteTime, afterGap.bytes)
 }

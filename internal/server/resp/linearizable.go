@@ -43,11 +43,16 @@ func (s *sharedRead) admits(j *job) bool {
 	return isOnlyReply(j) || s.at != 0 && (!s.pinned || j.shard == s.pinnedTo)
 }
 
-// note takes a read that has been answered.
-func (s *sharedRead) note(j *job) {
+// take reports whether a read that has been answered can be the next, and if so makes it that.
+// A refusal shows nothing, so it needs no place in the order.
+func (s *sharedRead) take(j *job) bool {
+	if !s.admits(j) {
+		return j.result.refusal != nil
+	}
 	if j.recent {
 		s.pinned, s.pinnedTo = true, j.shard
 	}
+	return true
 }
 
 // beginSharedRead takes the positions first, so that none is later than the instant.
@@ -73,10 +78,11 @@ func (c *conn) readInOrder(jobs []*job) {
 		if jobs = c.readOwnCopy(jobs); len(jobs) == 0 || !c.shared.admits(jobs[0]) {
 			continue
 		}
+		take := c.shared.take
+		c.courier.stands = take
 		c.readShared(jobs, (*lane).run)
-		// A refusal shows nothing, so it needs no place in the order.
-		for len(jobs) > 0 && (c.shared.admits(jobs[0]) || jobs[0].result.refusal != nil) {
-			c.shared.note(jobs[0])
+		c.courier.stands = nil
+		for len(jobs) > 0 && (jobs[0].settled(take) || jobs[0].result.refusal == errNoRoom) {
 			jobs = jobs[1:]
 		}
 	}
@@ -95,7 +101,7 @@ func (c *conn) readOwnCopy(jobs []*job) []*job {
 		}
 	}
 	c.pause()
-	b.local.AwaitProofs(c.server.ctx, ids, c.shared.at)
+	c.await(func() { b.local.AwaitProofs(c.server.ctx, ids, c.shared.at) })
 	c.turn.Begin(len(jobs) * c.commandBytes)
 	defer c.turn.End()
 	for ; len(jobs) > 0 && c.shared.admits(jobs[0]); jobs = jobs[1:] {
@@ -109,7 +115,8 @@ func (c *conn) readOwnCopy(jobs []*job) []*job {
 		}
 		j.keep(nil, &result{shard: j.shard, position: c.response.Position, rows: c.response.Rows})
 		c.markRecent(j)
-		c.shared.note(j)
+		c.shared.take(j)
+		j.conclude()
 	}
 	return jobs
 }
@@ -129,10 +136,11 @@ func (c *conn) readTogether(parts []*job, run func(*lane)) {
 func (c *conn) readShared(jobs []*job, run func(*lane)) {
 	c.view.arrival = c.shared.at
 	c.runLanes(jobs, func(l *lane) {
-		run(l)
-		for _, j := range l.jobs {
+		l.ended = func(j *job) {
 			c.markRecent(j)
+			j.propose()
 		}
+		run(l)
 	})
 }
 

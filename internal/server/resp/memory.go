@@ -225,21 +225,13 @@ func (c *conn) runWindow(w *window) {
 	c.unanswered = len(w.jobs)
 	defer func() { c.release(w.reserved) }()
 	for jobs, stride := w.jobs, len(w.jobs); ; {
-		pass := jobs[:min(stride, len(jobs))]
-		if w.mixed {
-			stop := c.uncoverHangUp(w)
-			c.runMixed(w, pass)
-			stop()
-		} else {
-			c.readInOrder(pass)
-		}
-		c.endLateness()
+		answered := c.runPass(w, jobs, stride)
 		yielded := c.presence.yielded
 		if c.presence.yielded = false; !yielded || c.held.lacking || c.held.read > crowdedReadBytes { // It may wait for its client.
 			c.release(w.reserved)
 			w.reserved = 0
 		}
-		answered := c.answer(jobs)
+		answered += c.answer(jobs[answered:])
 		lacking := c.held.lacking
 		if jobs, c.held.lacking = jobs[answered:], false; len(jobs) == 0 || c.done {
 			c.unload()
@@ -265,6 +257,24 @@ func (c *conn) runWindow(w *window) {
 			return
 		}
 	}
+}
+
+// runPass runs as many of the jobs as stride says, and returns how many the courier has answered.
+func (c *conn) runPass(w *window, jobs []*job, stride int) (answered int) {
+	k, pass := &c.courier, jobs[:min(stride, len(jobs))]
+	k.window, k.jobs = w, jobs
+	if w.mixed {
+		c.uncoverHangUp(w)
+		c.runMixed(w, pass)
+		c.stream.stopGathering()
+	} else {
+		c.readInOrder(pass)
+	}
+	c.endLateness()
+	answered, k.window, k.jobs = len(jobs)-len(k.jobs), nil, nil
+	c.unanswered -= answered
+	clear(jobs[:answered])
+	return answered
 }
 
 // answer writes the replies of the first jobs that have run, and returns their number.
@@ -306,6 +316,7 @@ func (c *conn) postpone(jobs []*job, unordered bool) (answersKept bool) {
 			j.kind, answersKept = onlyReply, true
 		} else if !isOnlyReply(j) {
 			j.result = result{refusal: errNoRoom}
+			j.progress.Store(pending)
 		}
 	}
 	return answersKept

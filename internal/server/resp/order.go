@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // This file keeps a connection's commands in order from one lane and one window to the next.
@@ -51,6 +52,7 @@ func (c *conn) lane(id shard.ID) *lane {
 		l = &lane{backend: c.server.backend, ctx: c.server.ctx, view: &c.view, held: &c.held, login: &c.login, client: &c.presence, shard: id}
 	}
 	l.jobs, l.urgent, l.beside, l.exhaustedAt, l.blocker = nil, false, false, 0, c.troubles.blocker
+	l.ended, l.until = (*job).conclude, 0
 	if c.troubles.fence.end > l.fence.end {
 		l.fence = c.troubles.fence
 	}
@@ -106,7 +108,7 @@ func (c *conn) runLane(jobs []*job, urgent bool) {
 	if l.jobs = jobs; slices.ContainsFunc(jobs, isOnlyReply) {
 		l.jobs = slices.DeleteFunc(slices.Clone(jobs), isOnlyReply)
 	}
-	l.run()
+	c.await(l.run)
 	c.remember(l)
 }
 
@@ -115,50 +117,59 @@ func isOnlyReply(j *job) bool { return j.kind == onlyReply }
 // runLanes runs the jobs of each shard in order, and the shards side by side.
 func (c *conn) runLanes(jobs []*job, run func(*lane)) {
 	c.pause()
-	lanes := map[shard.ID]*lane{}
+	var lanes []*lane // In the order of their first replies.
+	byShard := map[shard.ID]*lane{}
 	for _, j := range jobs {
 		if isOnlyReply(j) {
 			continue
 		}
-		l := lanes[j.shard]
+		l := byShard[j.shard]
 		if l == nil {
 			l = c.lane(j.shard)
-			lanes[j.shard], l.beside = l, true
+			byShard[j.shard], lanes, l.beside = l, append(lanes, l), true
 		}
+		j.progress.Store(pending)
 		l.jobs = append(l.jobs, j)
 	}
-	var others sync.WaitGroup
-	var own *lane
-	for _, l := range lanes {
-		switch {
-		case l.startPooled():
-		case own == nil:
-			own = l
-		default:
-			others.Go(func() { run(l) })
-		}
-	}
-	if own != nil {
-		run(own)
-	}
-	for _, l := range lanes {
-		if l.started.pooledWrite != nil && !l.finishPooled() {
-			others.Go(func() { run(l) })
-		}
-	}
-	others.Wait()
+	c.await(func() { runSideBySide(lanes, run) })
 	for _, l := range lanes {
 		c.remember(l)
 	}
 }
 
-// rereadOvertaken puts reads in order that ran side by side. An answer stands if the
-// session, after all earlier answers, asks for no later position: a read that started
-// only then could have got it too.
-func (c *conn) rereadOvertaken(jobs []*job) {
-	for len(jobs) > 0 {
+func runSideBySide(lanes []*lane, run func(*lane)) {
+	var others sync.WaitGroup
+	var pooled []*lane
+	for i, l := range lanes {
+		switch {
+		case l.startPooled():
+			pooled = append(pooled, l)
+		case i == len(lanes)-1 && len(pooled) == 0: // This goroutine has no other lane to finish.
+			run(l)
+		default:
+			others.Go(func() { run(l) })
+		}
+	}
+	for _, l := range pooled {
+		if !l.finishPooled() {
+			others.Go(func() { run(l) })
+		}
+	}
+	others.Wait()
+}
+
+// readSideBySide runs the quick reads of several shards, and then repeats those that are out of order.
+func (c *conn) readSideBySide(jobs []*job) {
+	until, inOrder := clock.Now().Add(maxProvisionalTime), c.inOrder
+	c.courier.stands = inOrder
+	c.runLanes(jobs, func(l *lane) {
+		l.ended, l.until = (*job).propose, until
+		l.run()
+	})
+	c.courier.stands = nil
+	for len(jobs) > 0 && jobs[0].result.refusal != errNoRoom {
 		j, n := jobs[0], 1
-		if !isOnlyReply(j) && j.result.refusal == nil && j.result.position < c.server.backend.session.After(j.shard) {
+		if !j.settled(inOrder) {
 			for n < len(jobs) && jobs[n].shard == j.shard {
 				n++
 			}
@@ -166,4 +177,10 @@ func (c *conn) rereadOvertaken(jobs []*job) {
 		}
 		jobs = jobs[n:]
 	}
+}
+
+// inOrder reports that the session, after all earlier answers, asks for no later position
+// than a read has: one that started only then could have got the same answer.
+func (c *conn) inOrder(j *job) bool {
+	return j.result.refusal != nil || j.result.position >= c.server.backend.session.After(j.shard)
 }

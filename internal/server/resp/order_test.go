@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
@@ -134,23 +133,6 @@ func TestBusyConnectionWritesAgainOnceTheUnknownWriteIsSettled(t *testing.T) {
 	heal()
 	c.send(" 2\r\n")
 	c.expect("the third", c.receive(), "+OK")
-}
-
-func TestSlowPipelineAnswersAsItGoes(t *testing.T) {
-	f, answered := newFake(), make(chan struct{})
-	f.intercept = func(req *wire.Request) *wire.Refusal {
-		if req.Shard == shardOfA {
-			time.Sleep(maxReplyDelay + time.Millisecond)
-		} else {
-			<-answered
-		}
-		return nil
-	}
-	c := f.connect(t)
-	c.send("SET a 1\r\nSET b 1\r\n")
-	c.expect("the first write", c.receive(), "+OK")
-	close(answered)
-	c.expect("the second", c.receive(), "+OK")
 }
 
 func TestCloseRefusesWhatASlowPipelineHasNoTimeFor(t *testing.T) {

@@ -180,6 +180,6 @@ func (l *lane) finishPooled() bool {
 		return false
 	}
 	r.deal(l.jobs)
-	l.fenceFailed(l.jobs)
+	l.finish(l.jobs)
 	return true
 }

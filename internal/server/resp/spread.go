@@ -30,7 +30,6 @@ func (c *conn) readSpread(keys [][]byte, options readOptions) ([]result, *wire.R
 	if c.windingUp() {
 		return nil, errStopping
 	}
-	c.flushIfOld()
 	found, bad := c.readParts(keys, options)
 	if c.held.lacking {
 		c.shared.end()

@@ -48,6 +48,7 @@ type stream struct {
 	replies       spool         // Written during a loan.
 	backlog       spool         // The rescuer's, while there is one.
 	serverBacklog *atomic.Int64 // Bytes in all backlogs.
+	gathering     *gathering    // Or nil.
 
 	mu       sync.Mutex
 	writing  bool
@@ -126,6 +127,10 @@ func (s *stream) sendSpooled() error {
 }
 
 func (s *stream) write(replies []byte) error {
+	if g := s.gathering; g != nil { // The rescuer takes its place.
+		s.stopGathering()
+		defer s.gatherFrom(g.from, g.limit)
+	}
 	s.mu.Lock()
 	s.writing = true
 	if !s.watching { // The timer is left to run out, which costs less than one for each write.
@@ -208,25 +213,35 @@ func (s *stream) gather(span time.Duration, limit int) bool {
 	return false
 }
 
-// gatherAfter starts to move input to the backlog after a delay, up to limit. Until stop
-// has returned, the caller may use nothing of the stream but what is unread.
-func (s *stream) gatherAfter(delay time.Duration, limit int) (stop func()) {
+// gathering is a goroutine that moves input to the backlog from some time on.
+type gathering struct {
+	from    time.Time
+	limit   int
+	timer   *time.Timer
+	stopped chan struct{}
+}
+
+// gatherFrom starts to move input to the backlog at a time, up to limit. Until stopGathering
+// has returned, the caller may only write, and use what is unread.
+func (s *stream) gatherFrom(from time.Time, limit int) {
 	stopped := make(chan struct{})
-	timer := time.AfterFunc(delay, func() {
+	s.gathering = &gathering{from: from, limit: limit, stopped: stopped, timer: time.AfterFunc(time.Until(from), func() {
 		defer close(stopped)
 		for chunk := make([]byte, spoolChunkBytes); s.backlog.size() < limit && s.hasBacklogRoom(); {
 			if s.readAhead(chunk) != nil {
 				return
 			}
 		}
-	})
-	return func() {
-		if !timer.Stop() {
-			interruptRead(s.socket)
-			<-stopped
-			_ = s.socket.SetReadDeadline(time.Time{})
-		}
+	})}
+}
+
+func (s *stream) stopGathering() {
+	if g := s.gathering; g != nil && !g.timer.Stop() {
+		interruptRead(s.socket)
+		<-g.stopped
+		_ = s.socket.SetReadDeadline(time.Time{})
 	}
+	s.gathering = nil
 }
 
 // silent reports that nothing is in hand, and that nothing comes for quietTime.

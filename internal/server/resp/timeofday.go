@@ -53,6 +53,6 @@ func (c *conn) awaitSighting() {
 		return
 	}
 	c.turn.End()
-	await(c.server.ctx, c.view.arrival)
+	c.await(func() { await(c.server.ctx, c.view.arrival) })
 	c.sighted = c.view.arrival
 }

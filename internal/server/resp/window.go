@@ -2,11 +2,10 @@ package resp
 
 import (
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"github.com/cascade-kv/cascade/internal/server/slots"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -15,8 +14,6 @@ const (
 	// maxWindowRows bounds memory, since each row read may be a whole megabyte
 	// that waits for its turn to be sent.
 	maxWindowRows = 64
-	// maxReplyDelay is how long finished replies wait for the rest of a slow pipeline.
-	maxReplyDelay = 500 * time.Millisecond
 )
 
 // jobKind says how a lane runs a job.
@@ -42,6 +39,7 @@ type job struct {
 	onlyLocal   bool
 	transaction *transaction
 	result      result
+	progress    atomic.Uint32 // See courier.
 
 	linearizable bool // It is a plainRead at age 0.
 	recent       bool // See markRecent.
@@ -147,7 +145,6 @@ func (c *conn) settle() {
 		return
 	}
 	c.window = window{}
-	c.flushIfOld()
 	if c.presence.needsProbe() && w.writes { // Reads ask too, so that a hang-up is dated when it comes.
 		c.probe()
 	}
@@ -162,21 +159,16 @@ func (c *conn) settle() {
 	c.stamp()
 }
 
-// flushIfOld comes before a wait, for which finished replies must not be kept.
-func (c *conn) flushIfOld() {
-	if now := clock.Now(); now.Sub(c.repliedAt) > maxReplyDelay {
-		c.repliedAt = now
-		c.flush()
-	}
-}
-
 func (c *conn) runMixed(w *window, jobs []*job) {
 	if c.shared.end(); w.strict {
 		c.stamp()
 	}
-	if !w.spread {
+	switch {
+	case !w.spread:
 		c.runLane(jobs, c.order == acrossShards && len(c.stream.unread()) > 0)
-	} else if c.runLanes(jobs, (*lane).run); c.order == acrossShards {
-		c.rereadOvertaken(jobs)
+	case c.order == withinShards:
+		c.runLanes(jobs, (*lane).run)
+	default:
+		c.readSideBySide(jobs)
 	}
 }
