@@ -123,6 +123,7 @@ type node struct {
 
 	servingSince  shard.Instant
 	drainingSince time.Time // Zero unless it was asked to stop.
+	stopRedis     func()
 
 	snapshotBytes atomic.Uint64 // Received.
 
@@ -165,6 +166,7 @@ func (n *node) run(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		n.drain()
+		n.stopRedis() // Its last commands need the node's copies, which stop with the protocol.
 		n.stopInOrder()
 		return nil
 	case err := <-n.failed:

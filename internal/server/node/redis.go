@@ -32,12 +32,12 @@ func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *
 	}
 	n.tasks.Go(func() { _ = redis.Serve(listener) })
 	n.tasks.Go(func() { _ = redis.ServeCluster(guests) })
-	n.onClose(func() { n.closeRedis(redis, owners) })
+	n.stopRedis = sync.OnceFunc(func() { n.closeRedis(redis, owners) })
+	n.onClose(n.stopRedis)
 }
 
 // closeRedis lets the last commands finish. On a node that is cut off they would only use up their
-// time, so it gives them up once the stop has taken drainLimit. A lack of proofs does not show that,
-// since a node that is leaving gets none.
+// time, so it gives them up once the stop has taken drainLimit.
 func (n *node) closeRedis(redis *resp.Server, owners *slots.Map) {
 	closing, closed := context.WithCancel(context.Background())
 	var watching sync.WaitGroup

@@ -33,7 +33,7 @@ func (s slowRouter) Do(ctx context.Context, _ *wire.Request, _ route.Plan) route
 	return route.Result{Err: &route.Error{Refusal: *wire.Refuse(wire.NoPerm, "the primary has answered")}}
 }
 
-// No node that is leaving gets proofs.
+// The node gets no proofs in either case.
 func TestAStoppingNodeGivesUpItsRedisCommandsOnlyIfItReachesNoOther(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {

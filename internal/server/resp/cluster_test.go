@@ -100,3 +100,16 @@ func TestAWatchOnAnAbsentKeyOutlivesItsPrimary(t *testing.T) {
 	watchers["read"].play("GET read => +QUEUED\nEXEC => [$-1]")
 	watchers["fleeting"].play("SET fleeting 2 => +QUEUED\nEXEC => *-1")
 }
+
+// The feed's waits hold the pipeline open, and only a copy that still gets proofs can answer the reads behind them.
+func TestAStoppingNodeKeepsItsCopiesUntilItsLastReply(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1})
+	follower := cluster.Nodes[3]
+	c := dial(t, follower.RESP)
+	last := strings.Trim(strings.Fields(c.do("CS.SET k v"))[1], ":]")
+	c.send("PING\r\n" + strings.Repeat("CS.CHANGES TAG quiet AFTER "+last+"\r\n", 3) + strings.Repeat("CS.GET k MAXAGE 0 LOCAL\r\nPING\r\n", 3))
+	c.receive()
+	follower.Terminate()
+	c.expect("the reads", strings.Join(c.receiveMany(9)[3:], " "), "...['v' ...")
+	c.expectClosed()
+}

@@ -45,8 +45,7 @@ func (b *backend) mayHaveDeleted(ctx context.Context, v *view, key []byte, since
 	if d.through+maxSearchedEntries < read.position && read.position <= since+maxSearchedEntries {
 		d.from, d.through, d.found = since, since, nil
 	}
-	// A node that is leaving may wait long for its own copy, so another round costs less there too.
-	if d.from <= since && d.through < read.position && read.position <= d.through+maxSearchedEntries && !b.stopping.Load() {
+	if d.from <= since && d.through < read.position && read.position <= d.through+maxSearchedEntries {
 		ctx, cancel := context.WithTimeout(ctx, b.timeout)
 		defer cancel()
 		page := b.read(ctx, &wire.Request{Verb: wire.Follow, Shard: read.shard, After: d.through, MaxAge: shard.MaxAge}, v, false)

@@ -32,17 +32,3 @@ func TestNoDeletionIsMissed(t *testing.T) {
 		t.Errorf("only %d reads were spared another round", cleared)
 	}
 }
-
-func TestAStoppingServerDoesNotWaitForItsLogToDateAnAbsentKey(t *testing.T) {
-	for _, stopping := range []bool{false, true} {
-		f := newFake()
-		b, id := newBackend(Options{Shards: testShards, Local: f, Router: f}), shard.Of([]byte("{t}"), testShards)
-		since := f.Applied(id)
-		f.apply(put([]byte("{t}other"), nil)[0])
-		b.stopping.Store(stopping)
-		// Only the log can clear the key.
-		if doubted := b.mayHaveDeleted(t.Context(), new(view), []byte("{t}absent"), since, &result{shard: id, position: f.Applied(id)}); doubted != stopping {
-			t.Errorf("stopping: %v, and the key needs another round: %v", stopping, doubted)
-		}
-	}
-}

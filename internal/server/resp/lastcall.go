@@ -1,9 +1,6 @@
 package resp
 
-import (
-	"github.com/cascade-kv/cascade/internal/net/link"
-	"github.com/cascade-kv/cascade/internal/sys/clock"
-)
+import "github.com/cascade-kv/cascade/internal/sys/clock"
 
 // A client such as redis-py sends its whole pipeline again if the connection closes before the last
 // reply. So a server that is closing still answers the rest of a pipeline that has begun to write.
@@ -30,9 +27,7 @@ func (c *conn) nextBatch() bool {
 			return err == nil
 		}
 	}
-	if len(s.unread()) > 0 { // Part of a command is unanswered input too.
-		c.makeLastCall()
-	}
+	c.makeLastCall()
 	if s.cursor()+offset(len(s.unread())) >= c.lastCall.end {
 		return false
 	}
@@ -40,11 +35,10 @@ func (c *conn) nextBatch() bool {
 	return c.awaitBatch() == nil
 }
 
-// pipelineEnd takes in the rest of such a pipeline, and returns its end, or zero.
+// pipelineEnd takes in the rest of such a pipeline, and returns its end, or zero. Only silence
+// shows that end: a client may have had replies to all that has come, and still be sending.
 func (c *conn) pipelineEnd() offset {
-	// If all input is answered, what comes next may be another pipeline, which must not be cut half-way.
-	unanswered := c.stream.cursor() < c.stream.received || link.Prompt(c.stream.socket) > 0
-	if !c.login.writing || !c.library.resendsPipelines() || !unanswered {
+	if !c.login.writing || !c.library.resendsPipelines() {
 		return 0
 	}
 	const quietLooks = 3 // Close may cut one short.
@@ -56,10 +50,4 @@ func (c *conn) pipelineEnd() offset {
 		}
 	}
 	return s.received
-}
-
-// windingUp reports that a write of such a pipeline has been refused, and the server takes no more. Its
-// reads are then refused too, since they could use up the time in which the client must be answered.
-func (c *conn) windingUp() bool {
-	return c.library.resendsPipelines() && c.server.backend.stopping.Load() && c.troubles.fenced(c.commandAt)
 }

@@ -1,17 +1,21 @@
 package resp
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // redis-py sends all of a pipeline again if its end gets no reply, and ioredis only that end.
 func TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain(t *testing.T) {
 	t.Parallel()
-	for name, answered := range map[string]bool{"redis-py": true, "ioredis": false} {
+	for name, answered := range map[string]bool{"redis-py": true, "unheard-of": true, "ioredis": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := newUnserved(t, Options{})
@@ -33,13 +37,13 @@ func TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain(t *testing.
 	}
 }
 
-func TestAClosingServerTakesTheRestOfACommandOnlyIfItHasBegun(t *testing.T) {
+// A program with several threads pauses between the pieces of a pipeline, also where a command ends.
+func TestAClosingServerTakesTheRestOfAPipelineWhereverItWasCut(t *testing.T) {
 	t.Parallel()
 	const command = "INCR a\r\n"
 	for _, begun := range []string{"INC", ""} {
 		u := newUnserved(t, Options{})
 		node := u.accept()
-		node.library = redisPy
 		u.send(command + begun)
 		eventually(t, "the beginning has come", func() bool { return link.Prompt(u.socket) == len(command+begun) })
 		if !node.nextBatch() {
@@ -48,38 +52,51 @@ func TestAClosingServerTakesTheRestOfACommandOnlyIfItHasBegun(t *testing.T) {
 		node.stream.start, node.login.writing = len(command), true
 		u.send(command[len(begun):])
 		eventually(t, "the rest has come", func() bool { return link.Prompt(u.socket) > 0 })
-		u.server.closing.Store(true)
-		if taken := node.nextBatch(); taken != (begun != "") {
-			t.Errorf("with %q in hand, the rest was taken: %v", begun, taken)
+		if u.server.closing.Store(true); !node.nextBatch() {
+			t.Errorf("with %q in hand, the rest was not taken", begun)
 		}
 	}
 }
 
-// A program with several threads pauses between the pieces of a pipeline.
-func TestAClosingServerWaitsOnlyForAPipelineThatIsUnanswered(t *testing.T) {
+func TestAClosingServerWaitsForSilenceOnlyBehindAWrite(t *testing.T) {
 	t.Parallel()
-	u := newUnserved(t, Options{})
-	node := u.accept()
-	node.library, node.login.writing, node.stream.received = redisPy, true, 1
-	if node.pipelineEnd() != 0 {
-		t.Error("it takes the next pipeline")
+	node := newUnserved(t, Options{}).accept()
+	if node.stream.received = 1; node.pipelineEnd() != 0 {
+		t.Error("it takes more of a connection that has only read")
 	}
-	u.send("INCR a\r\n")
-	eventually(t, "a piece has come", func() bool { return link.Prompt(u.socket) > 0 })
+	node.login.writing = true
 	began := time.Now()
 	if node.pipelineEnd(); time.Since(began) < quietTime {
 		t.Errorf("it waited only %v", time.Since(began))
 	}
 }
 
-func TestAStoppingServerSpendsNoTimeOnTheReadsBehindARefusedWrite(t *testing.T) {
+// slowReads is a Router whose reads each take a while.
+type slowReads struct{ Router }
+
+func (r slowReads) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
+	if req.IsRead() && clock.Sleep(ctx, 100*time.Millisecond) != nil {
+		return route.Result{Err: &route.Error{Refusal: *wire.Refuse(wire.Unavailable, "no answer")}}
+	}
+	return r.Router.Do(ctx, req, plan)
+}
+
+func TestAClosingServerAnswersAPipelineThatOutlastsIt(t *testing.T) {
 	t.Parallel()
-	u := newUnserved(t, Options{})
-	u.server.backend.stopping.Store(true)
-	u.send("CLIENT SETINFO LIB-NAME redis-py\r\nGET b\r\nINCR a\r\nGET b\r\nMGET a b\r\n")
-	go u.accept().serve()
-	u.expect("the read in front", u.receiveMany(2)[1], "$-1")
-	for _, reply := range u.receiveMany(3) {
-		u.expect("the rest", reply, "-UNAVAILABLE ... stopping")
+	const reads = 300
+	for _, read := range []string{"CS.SCAN {b}", "GET b\r\nPING", "MGET a b"} {
+		t.Run(read, func(t *testing.T) {
+			t.Parallel()
+			f := newFake()
+			f.ownCopy = wire.NoCopy
+			s, addr := f.serve(t, Options{Router: slowReads{f}, Timeout: time.Second})
+			c, pipeline := dial(t, addr), "INCR a\r\n"+strings.Repeat(read+"\r\nPING\r\n", reads/2)
+			c.send("CLIENT SETINFO LIB-NAME redis-py\r\n" + pipeline)
+			eventually(t, "the write has committed", func() bool { return f.Applied(shardOfA) > 0 })
+			go s.Close()
+			replies := c.receiveMany(1 + strings.Count(pipeline, "\n"))
+			c.expect("the pipeline", strings.Join(replies, " "), "+OK :1 ... -UNAVAILABLE ... +PONG")
+			c.expectClosed()
+		})
 	}
 }

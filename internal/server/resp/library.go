@@ -6,17 +6,21 @@ import "bytes"
 type library uint8
 
 const (
-	otherLibrary library = iota // Or one that gives no name, such as redis-py 4.
+	unnamed library = iota // Such as redis-py 4 and phpredis.
 	redisPy
 	goRedis
+	ioredis
+	nodeRedis
+	otherLibrary
 )
 
+var libraries = map[string]library{"redis-py": redisPy, "go-redis": goRedis, "ioredis": ioredis, "iovalkey": ioredis, "node-redis": nodeRedis}
+
 func libraryNamed(name []byte) library {
-	switch {
-	case bytes.HasPrefix(name, []byte("redis-py")):
-		return redisPy
-	case bytes.HasPrefix(name, []byte("go-redis")):
-		return goRedis
+	for prefix, l := range libraries {
+		if bytes.HasPrefix(name, []byte(prefix)) {
+			return l
+		}
 	}
 	return otherLibrary
 }
@@ -25,6 +29,6 @@ func libraryNamed(name []byte) library {
 // asyncio client of redis-py 4, would take that command for one without a key.
 func (l library) readsForms() bool { return l == redisPy || l == goRedis }
 
-// resendsPipelines reports that it sends a whole pipeline again if the last replies are missing.
-// Others, such as ioredis, send only what got no reply, so silence serves them better than an error.
-func (l library) resendsPipelines() bool { return l == redisPy || l == goRedis }
+// resendsPipelines reports that it may send a whole pipeline again if the last replies are missing.
+// The others are known to send only what got no reply, so silence serves them better than an error.
+func (l library) resendsPipelines() bool { return l != ioredis && l != nodeRedis }

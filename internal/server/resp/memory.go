@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -154,11 +155,8 @@ func (c *conn) borrow(bytes int) {
 	c.flush()
 	c.pause()
 	bytes = min(max(bytes, crowdedReadBytes), loan.of.size)
-	if loan.of.Acquire(c.server.ctx, int64(bytes)) == nil { // Otherwise the server is gone, and so are the answers.
-		loan.bytes = bytes
-	} else {
-		c.done = true
-	}
+	_ = loan.of.Acquire(context.Background(), int64(bytes)) // The line moves in a closing server too, which still answers.
+	loan.bytes = bytes
 }
 
 // readOwn answers c.request into c.response, if that needs no wait and there is room.

@@ -228,11 +228,16 @@ func (s *Server) reject(socket net.Conn) {
 	hangUp(socket)
 }
 
-// closingWriteTime is how long a server that is closing still starts writes.
-const closingWriteTime = time.Second
+const (
+	// closingWriteTime is how long a server that is closing still starts writes.
+	closingWriteTime = time.Second
+	// lastReplyTime is how long clients have to take their replies, once all commands have been given up.
+	lastReplyTime = 2 * time.Second
+)
 
-// Close stops accepting, lets each connection finish and answer the commands
-// that it has received, and closes it. Close the Router only afterwards.
+// Close stops accepting, and closes each connection once it has answered every command that it
+// has taken: a client would send an unanswered one again, and the writes before it too. Commands
+// that run out of time get errors. Keep Local and Router working until it has returned.
 func (s *Server) Close() {
 	s.mu.Lock()
 	s.closing.Store(true)
@@ -243,12 +248,13 @@ func (s *Server) Close() {
 	s.eachSocket(interruptRead)
 	lastCall := time.AfterFunc(closingWriteTime, func() { s.backend.stopping.Store(true) })
 	defer lastCall.Stop()
-	impatience := time.AfterFunc(closingWriteTime+s.opts.Timeout+lingerTime, func() {
-		s.abort()
+	timeUp := time.AfterFunc(closingWriteTime+s.opts.Timeout, s.GiveUp)
+	defer timeUp.Stop()
+	impatience := time.AfterFunc(closingWriteTime+s.opts.Timeout+lastReplyTime, func() {
 		s.eachSocket(func(socket net.Conn) { _ = socket.Close() })
 	})
+	defer impatience.Stop()
 	s.serving.Wait()
-	impatience.Stop()
 	s.abort()
 }
 

@@ -27,9 +27,6 @@ func (c *conn) startSpread(s step) {
 // side by side.
 func (c *conn) readSpread(keys [][]byte, options readOptions) ([]result, *wire.Refusal) {
 	c.settle()
-	if c.windingUp() {
-		return nil, errStopping
-	}
 	found, bad := c.readParts(keys, options)
 	if c.held.lacking {
 		c.shared.end()

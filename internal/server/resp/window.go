@@ -116,10 +116,6 @@ func (c *conn) enqueue(j *job) {
 	if c.order == acrossShards && w.spreadBy(j) && w.mixedBy(j) && (w.strict || j.strict()) {
 		c.settle()
 	}
-	if !isOnlyReply(j) && c.windingUp() {
-		c.fail(errStopping)
-		return
-	}
 	if len(w.jobs) == freeJobs && !c.reserve() || c.shedding {
 		if !isOnlyReply(j) {
 			c.shed(j.changes())
