@@ -1,16 +1,23 @@
-# An `UNKNOWN` write can land after a write that arrives later than its error
+# An `UNKNOWN` write could land after a write that arrived later than its error
 
-Status: open.
+Status: fixed.
 
-The journal admitted that an `UNKNOWN` write could land after later ones, if it had an `ID` or the client paused.
+**How it showed.** A write got `UNKNOWN`, the client paused for 100 ms, and its next write, to another shard, was stored. The first could still land after it.
 
-Now [one fence](../pipeline-order.md#one-fence) refuses every write that arrived before the error left, with or without an `ID`, and however the client paused before that. `TestNoWritePassesOneThatFailed` shows it.
-No attempt starts after its call has ended, so a write with an `ID` passes a later one in its shard only if the client repeats it.
+**Cause.** [One fence](../pipeline-order.md#one-fence) refuses every write that arrived before the error left. Behind the fence, the node held writes to other shards only until the client had been silent for 100 ms.
+It sees the same bytes at the same times from a client that has read the error and moved on, and from one that has not. So the order of a connection and the freedom of other shards conflict, and the second had been chosen.
 
-One case is left: a write to another shard that arrives after the error, from a client that was silent for 100 ms and has not read the error. The node sees the same bytes at the same times
-as from a client that has read it and moved on, whose write the manual promises to take. Refusing both would let one dead shard stop all writes of every pooled connection that had touched it.
-Holding the second write until the first is settled does the same. Holding the error back breaks the limit of 4.5 s. Nor can the first write be withdrawn: it may be in the log of a member that cannot be reached, and that member may later commit it.
+**Options.**
 
-A second reader checked this argument. It shows that the order of a pipeline and the freedom of other shards conflict, and that the second was chosen. It leaves out two ways to keep the order at that price. Holding the next write for one more try at settling the first would confine the bug to outages of over about 9 s. Closing the connection after the error would end it for that connection, but ioredis would then send the second write again on a new one.
+| Rule | Outcome |
+|---|---|
+| Withdraw the first write | Impossible. It may be in the log of a member that cannot be reached, and that member may later commit it. |
+| Hold the error back | It breaks the limit of 4.5 s. |
+| Close the connection after the error | ioredis would send the second write again on a new one. |
+| Try once more to settle the first write, and then go on | It only confines the bug to outages of over about 9 s. |
+| **Refuse the connection's writes until the first is settled** | Chosen. It deletes the escape, and a clear refusal is better than a silent change of order. |
 
-`TestAWriteThatArrivesAfterTheErrorLeftDoesNotPassAnUnknownOne` is expected to fail.
+**Cost.** While a shard is down, each connection that has an `UNKNOWN` write there writes nowhere. Its writes wait up to 4.5 s for that shard, and get `UNAVAILABLE`. In a long outage that can reach all of a pool's connections.
+Reads go on. `CS.ORDER SHARD` or a new connection lifts the hold, and a cluster client never has it.
+
+**Tests.** `TestAWriteThatArrivesAfterTheErrorLeftDoesNotPassAnUnknownOne` and `TestNoWriteOfAPipelinePassesAnUnknownOne`.

@@ -12,22 +12,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// The client has not read the error when it sends its second write.
-func TestAWriteThatArrivesAfterTheErrorLeftDoesNotPassAnUnknownOne(t *testing.T) {
-	bug := knownbug.Open(t, "k15-unknown-lands-later")
-	f := newFake()
-	failShardOfA(f, wire.Unknown)
-	c := f.connect(t)
-	c.send("SET a 1\r\n")
-	if _, err := c.replies.Peek(1); err != nil {
-		t.Fatal(err)
-	}
-	c.send("SET b 1\r\n")
-	if c.expect("the first write", c.receive(), "-UNKNOWN ..."); c.receive() == "+OK" {
-		bug.Error("the second write is stored, and the first may still land")
-	}
-}
-
 // laggingCopy answers the reads that allow any age from an earlier state.
 type laggingCopy struct {
 	*fakeCluster

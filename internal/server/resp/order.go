@@ -23,8 +23,8 @@ type troubles struct {
 	lanes    map[shard.ID]*lane // Those with a doubt, a fence or an outage.
 	fence    fence              // For all shards.
 	unsealed bool               // Some fence is endless.
-	// blocker is the lane whose write ended UNKNOWN. Until that is settled or the client has
-	// been silent, no write to another shard may pass it, even from beyond the fence.
+	// blocker is the lane whose write ended UNKNOWN. Until that is settled,
+	// no write to another shard may pass it, even from beyond the fence.
 	blocker *lane
 }
 
@@ -86,9 +86,6 @@ func (c *conn) remember(l *lane) {
 // replies are sent, so whatever has arrived by then did not wait for them.
 func (c *conn) endBatch() {
 	t := &c.troubles
-	if t.blocker != nil && c.stream.silent() {
-		t.blocker = nil
-	}
 	if !t.fence.covers(c.commandAt) {
 		t.fence = fence{}
 	}

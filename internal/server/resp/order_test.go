@@ -114,12 +114,28 @@ func failShardOfA(f *fakeCluster, code wire.Code) (heal func()) {
 func TestNoWriteOfAPipelinePassesAnUnknownOne(t *testing.T) {
 	for _, first := range []string{"SET a 1", "CS.SET a 1 ID mine"} {
 		f := newFake()
-		failShardOfA(f, wire.Unknown)
+		heal := failShardOfA(f, wire.Unknown)
 		c := f.connect(t)
 		// They fill the read buffer several times.
 		c.playAtOnce(first + " => -UNKNOWN ...\n" + strings.Repeat("SET b 1 => -UNAVAILABLE not attempted...\nGET b => $-1\n", 1000))
-		c.play("SET b 2 => +OK") // This one was sent after the error was seen.
+		c.play("SET b 2 => -UNAVAILABLE ... could not be settled...") // The error has been seen, and the write may still land.
+		heal()
+		c.play("SET b 2 => +OK")
 	}
+}
+
+// The client has not read the error when it sends its second write.
+func TestAWriteThatArrivesAfterTheErrorLeftDoesNotPassAnUnknownOne(t *testing.T) {
+	f := newFake()
+	failShardOfA(f, wire.Unknown)
+	c := f.connect(t)
+	c.send("SET a 1\r\n")
+	if _, err := c.replies.Peek(1); err != nil {
+		t.Fatal(err)
+	}
+	c.send("SET b 1\r\n")
+	c.expect("both writes", strings.Join(c.receiveMany(2), " "), "-UNKNOWN ... -UNAVAILABLE not attempted...")
+	c.play("GET b => $-1\nCS.ORDER SHARD => +OK\nSET b 2 => +OK")
 }
 
 func TestBusyConnectionWritesAgainOnceTheUnknownWriteIsSettled(t *testing.T) {
