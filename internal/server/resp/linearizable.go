@@ -55,10 +55,11 @@ func (s *sharedRead) take(j *job) bool {
 	return true
 }
 
-// beginSharedRead takes the positions first, so that none is later than the instant.
-func (c *conn) beginSharedRead(othersFollow bool) {
+// beginSharedRead takes the positions first, so that none is later than the instant. They
+// are needed only if reads of other shards must be put in order.
+func (c *conn) beginSharedRead(withPositions bool) {
 	s, b := &c.shared, c.server.backend
-	if s.end(); othersFollow && c.order == acrossShards {
+	if s.end(); withPositions {
 		s.committed = positionLists.Get().(*[]shard.Position)
 		*s.committed = (*s.committed)[:0]
 		for id := range shard.ID(b.shards) {
@@ -73,7 +74,7 @@ func (c *conn) readInOrder(jobs []*job) {
 	for len(jobs) > 0 {
 		if !c.shared.admits(jobs[0]) {
 			spread := slices.ContainsFunc(jobs, func(j *job) bool { return j.shard != jobs[0].shard })
-			c.beginSharedRead(spread || len(c.stream.unread()) > 0)
+			c.beginSharedRead(c.order == acrossShards && (spread || len(c.stream.unread()) > 0))
 		}
 		if jobs = c.readOwnCopy(jobs); len(jobs) == 0 || !c.shared.admits(jobs[0]) {
 			continue
@@ -119,17 +120,6 @@ func (c *conn) readOwnCopy(jobs []*job) []*job {
 		j.conclude()
 	}
 	return jobs
-}
-
-// readTogether runs the parts of one linearizable read, which have no order among themselves.
-func (c *conn) readTogether(parts []*job, run func(*lane)) {
-	if c.shared.at == 0 || c.shared.pinned {
-		c.beginSharedRead(len(c.stream.unread()) > 0)
-	}
-	if c.readShared(parts, run); slices.ContainsFunc(parts, func(j *job) bool { return j.recent }) {
-		c.shared.end()
-	}
-	c.stamp()
 }
 
 // readShared runs reads side by side, and marks those that may be newer than the instant.

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -48,44 +49,59 @@ func (c *conn) readParts(keys [][]byte, options readOptions) ([]result, *wire.Re
 	if len(jobs) > 1 && options.after != 0 {
 		return nil, invalid("AFTER is a position in one shard, and the keys are in several; use CS.RESUME")
 	}
-	var size atomic.Int64
-	weigh := func(r *result) {
-		for _, row := range r.rows {
-			if size.Add(int64(len(row.Value))) > maxSpreadBytes {
-				*r = result{refusal: errSpreadTooLarge}
-			}
-		}
-	}
-	var waiting []*job
 	for _, j := range jobs {
 		if bad := j.request.Check(c.server.opts.Shards); bad != nil {
 			return nil, bad
 		}
-		if c.request = *j.request; options.shared || !c.answerNow(j.keep) {
-			waiting = append(waiting, j)
-		}
-		if weigh(&j.result); j.result.refusal != nil {
-			return nil, j.result.refusal
-		}
 	}
-	run := func(l *lane) {
-		l.run()
-		weigh(&l.jobs[0].result)
+	if !options.shared {
+		c.readEach(jobs)
+	} else if bad := c.readMoment(keys, jobs); bad != nil {
+		return nil, bad
 	}
-	if options.shared {
-		c.readTogether(waiting, run)
-	} else if len(waiting) > 0 {
-		c.runLanes(waiting, run)
+	if i := slices.IndexFunc(jobs, isRefused); i >= 0 {
+		return nil, jobs[i].result.refusal
 	}
 	found := make([]result, len(keys))
 	for i, j := range owners {
-		if j.result.refusal != nil {
-			return nil, j.result.refusal
-		}
 		found[i] = j.result
 		found[i].rows, j.result.rows = j.result.rows[:1], j.result.rows[1:]
 	}
 	return found, nil
+}
+
+// readEach runs the parts of a read, each at a position of its own.
+func (c *conn) readEach(parts []*job) {
+	var total scale
+	var waiting []*job
+	for _, j := range parts {
+		if c.request = *j.request; !c.answerNow(j.keep) {
+			waiting = append(waiting, j)
+		}
+		if total.weigh(&j.result); isRefused(j) {
+			return
+		}
+	}
+	if len(waiting) > 0 {
+		c.runLanes(waiting, total.run)
+	}
+}
+
+// scale adds up the values of a read's parts, and refuses those past maxSpreadBytes.
+type scale struct{ bytes atomic.Int64 }
+
+func (s *scale) weigh(r *result) {
+	for _, row := range r.rows {
+		if s.bytes.Add(int64(len(row.Value))) > maxSpreadBytes {
+			*r = result{refusal: errSpreadTooLarge}
+		}
+	}
+}
+
+// run runs a lane that has one part.
+func (s *scale) run(l *lane) {
+	l.run()
+	s.weigh(&l.jobs[0].result)
 }
 
 // splitByShard returns a read for each shard, and the read that owns each key.
