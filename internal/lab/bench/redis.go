@@ -75,13 +75,13 @@ func (l *Load) followerAmong(nodes []placement.Node) placement.Node {
 	return nodes[max(0, slices.IndexFunc(nodes, func(n placement.Node) bool { return l.followsSince[n.ID] != 0 }))]
 }
 
-// dial logs in, and lets commands for different shards run side by side.
+// dial logs in, lets commands for different shards run side by side, and gives reads the age that the Go client's have.
 func (r *redisConn) dial(ctx context.Context) (net.Conn, error) {
 	conn, err := (&net.Dialer{Timeout: readTimeout}).DialContext(ctx, "tcp", r.addr)
 	if err != nil {
 		return nil, err
 	}
-	greetings := [][]byte{respclient.AppendCommand(nil, "CS.ORDER", "SHARD")}
+	greetings := [][]byte{respclient.AppendCommand(nil, "CS.ORDER", "SHARD"), respclient.AppendCommand(nil, "READONLY")}
 	if r.credentials != nil {
 		conn = tls.Client(conn, r.credentials.DialTLS(auth.Node))
 		greetings = slices.Insert(greetings, 0, respclient.AppendCommand(nil, "AUTH", r.credentials.Token()))

@@ -21,7 +21,8 @@ func (f *fakeCluster) lastAge() (age time.Duration) {
 }
 
 func TestPlainReadsHaveAgeZeroUntilReadOnly(t *testing.T) {
-	reads := [][]string{{"GET a"}, {"MGET a b"}, {"EXISTS a"}, {"TTL a"}, {"GETEX a"}, {"MULTI", "GET a", "EXEC"}, {"SET a 1", "GET a"}}
+	reads := [][]string{{"GET a"}, {"MGET a b"}, {"EXISTS a"}, {"TTL a"}, {"GETEX a"}, {"MULTI", "GET a", "EXEC"}, {"SET a 1", "GET a"},
+		{"CS.GET a"}, {"CS.MGET 2 a b"}, {"CS.SCAN {a}"}}
 	for _, byDefault := range []bool{false, true} {
 		f := newFake()
 		_, addr := f.serve(t, Options{ReadOnly: byDefault})
@@ -36,11 +37,38 @@ func TestPlainReadsHaveAgeZeroUntilReadOnly(t *testing.T) {
 					t.Errorf("default %v, after %s: %q had age %v", byDefault, mode.command, read, f.lastAge())
 				}
 			}
-			if c.do("CS.GET a"); f.lastAge() == 0 {
-				t.Errorf("after %s, CS.GET had age 0", mode.command)
+		}
+	}
+}
+
+func TestAReadWithPositionsIsQuickOnlyOnRequest(t *testing.T) {
+	f := newFake()
+	c := f.connect(t)
+	expectAges := func(options string, quick bool) {
+		t.Helper()
+		for _, read := range []string{"CS.GET a", "CS.MGET 2 a b", "CS.SCAN {a} LIMIT 1"} {
+			if got := c.do("%s %s", read, options); got[0] != '[' || (f.lastAge() > 0) != quick {
+				t.Errorf("%s %s had age %v, and got %s", read, options, f.lastAge(), got)
 			}
 		}
 	}
+	for options, quick := range map[string]bool{"": false, "AFTER 0": true, "MAXAGE 5000": true, "LOCAL": true, "AFTER 0 MAXAGE 0": false} {
+		expectAges(options, quick)
+	}
+	c.play("CS.RESUME nonsense => -ERR ...")
+	expectAges("", false)
+	c.play("CS.RESUME " + c.do("CS.TOKEN a") + " => +OK")
+	expectAges("", true)
+	c.play("RESET => +RESET")
+	expectAges("", false)
+}
+
+func TestAReadAmongWritesShowsItsOwnPosition(t *testing.T) {
+	newFake().connect(t).playAtOnce(`CS.ORDER SHARD => +OK
+		SET {a}1 x => +OK
+		CS.GET {a}1 => ['x' # :1 :1]
+		SET {a}2 y => +OK
+		CS.GET {a}1 => ['x' # :2 :1]`)
 }
 
 func TestMaxAgeDoesNotReachBackPastTheConnection(t *testing.T) {
@@ -111,7 +139,8 @@ func TestAPipelineOfReadsWaitsForOneRound(t *testing.T) {
 	var commands []string
 	for i := range 200 {
 		f.apply(put(fmt.Appendf(nil, "k%d", i), []byte("v"))[0])
-		commands = append(commands, fmt.Sprintf("GET k%d", i), fmt.Sprintf("EXISTS absent%d", i), fmt.Sprintf("MGET k%d absent%d", i, i))
+		commands = append(commands, fmt.Sprintf("GET k%d", i), fmt.Sprintf("EXISTS absent%d", i), fmt.Sprintf("MGET k%d absent%d", i, i),
+			fmt.Sprintf("CS.GET absent%d", i), fmt.Sprintf("CS.MGET 2 absent%d gone%[1]d", i))
 	}
 	commands = append(commands, slices.Repeat([]string{"GET k1", "GET k2", "GET absent"}, maxWindowRows)...)
 	var writes *sync.Map
@@ -170,7 +199,7 @@ func TestAReadThatWasOvertakenIsRepeated(t *testing.T) {
 }
 
 func TestAReadSharesNoRoundAcrossAnotherCommand(t *testing.T) {
-	for _, between := range []string{"SET c 1", "CS.GET c", "CS.MGET 2 c d", "PING", "READONLY\r\nGET c\r\nREADWRITE"} {
+	for _, between := range []string{"SET c 1", "CS.GET c AFTER 0", "CS.MGET 2 c d AFTER 0", "PING", "READONLY\r\nGET c\r\nREADWRITE"} {
 		if _, rounds := countRounds(t, newFake(), false, nil, "MGET a b", between, "MGET a b"); rounds != 2 {
 			t.Errorf("the reads around %s had %d rounds", between, rounds)
 		}
@@ -192,6 +221,12 @@ func TestAPoolOverSeveralNodes(t *testing.T) {
 		}
 		if missed > 0 {
 			t.Errorf("%d of 500 reads missed the write before them", missed)
+		}
+	})
+	t.Run("sees no position go backwards", func(t *testing.T) {
+		for i := range 500 {
+			written := strings.Trim(strings.Fields(pool[0].do("CS.SET pooled %d", i))[1], "]")
+			pool[1+i%4].play(fmt.Sprintf("CS.GET pooled => ['%d' # # %s]", i, written))
 		}
 	})
 	t.Run("reads a pipeline in order", func(t *testing.T) {

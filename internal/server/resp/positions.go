@@ -18,7 +18,7 @@ type readOptions struct {
 	after  shard.Position
 	maxAge time.Duration
 	local  bool
-	shared bool // It is a plain read at age 0: see sharedRead.
+	shared bool // It is linearizable as a plain read is: see sharedRead.
 }
 
 func parsePosition(name string, word []byte) (shard.Position, *wire.Refusal) {
@@ -32,18 +32,19 @@ func parsePosition(name string, word []byte) (shard.Position, *wire.Refusal) {
 // parseReadOptions also takes a scan's options if page is not nil.
 func (c *conn) parseReadOptions(words args, page *shard.Range) (o readOptions, bad *wire.Refusal) {
 	o.maxAge = c.view.maxAge
+	var placed, aged bool
 	for i := 0; i < len(words) && bad == nil; i++ {
 		word, hasValue := words[i], i+1 < len(words)
 		switch {
 		case is(word, "local"):
 			o.local = true
 		case is(word, "after") && hasValue:
-			i++
+			i, placed = i+1, true
 			var after shard.Position
 			after, bad = parsePosition("AFTER", words[i])
 			o.after = max(o.after, after)
 		case is(word, "maxage") && hasValue:
-			i++
+			i, aged = i+1, true
 			ms, ok := parseInt(words[i])
 			if o.maxAge = min(time.Duration(ms)*time.Millisecond, o.maxAge); !ok || ms < 0 || ms > shard.MaxAge.Milliseconds() {
 				bad = invalid("MAXAGE must be from 0 to %d ms", shard.MaxAge.Milliseconds())
@@ -64,7 +65,11 @@ func (c *conn) parseReadOptions(words args, page *shard.Range) (o readOptions, b
 			bad = errOption(word)
 		}
 	}
-	if c.view.owners != nil && o.after == 0 {
+	// A read may follow one on another node, so it is quick only on request.
+	// A cluster client makes that request only with a position: see view.owners.
+	cluster := c.view.owners != nil
+	quickMode := c.view.readOnly || c.view.resumed != nil && !cluster
+	if o.shared = !placed && !aged && !o.local && !quickMode; o.shared || cluster && !placed {
 		o.maxAge = 0
 	}
 	return o, bad
@@ -106,7 +111,14 @@ func (c *conn) csGet(a args) {
 		return
 	}
 	c.request = wire.Request{Verb: wire.Get, Shard: shard.Of(a[1], c.server.opts.Shards), Keys: a[1:2]}
-	c.startRead(options, replyVersioned)
+	if !options.shared {
+		c.startRead(options, replyVersioned)
+	} else if bad := c.request.Check(c.server.opts.Shards); bad != nil {
+		c.fail(bad)
+	} else {
+		s := step{keys: a[1:2].clone(), reply: replyVersioned}
+		c.enqueue(&job{kind: plainRead, shard: c.request.Shard, step: s, linearizable: true, showsPosition: true})
+	}
 }
 
 func replyVersioned(o *output, r *result) {

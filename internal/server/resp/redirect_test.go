@@ -153,7 +153,7 @@ func TestAClusterClientsReadsAreLinearizableUnlessTheyNameAPosition(t *testing.T
 	c.play("SET {" + r.own + "} 1 => +OK")
 	for _, mode := range []string{"PING", "READONLY", "RESET"} {
 		c.do("%s", mode)
-		for _, read := range []string{"GET key", "MGET key b", "EXISTS key", "CS.GET key", "CS.GET key MAXAGE 5000", "CS.MGET 2 key b", "CS.SCAN {key}", "CS.GET key AFTER 1"} {
+		for _, read := range []string{"GET key", "MGET key b", "EXISTS key", "CS.GET key", "CS.GET key MAXAGE 5000", "CS.MGET 2 key b", "CS.SCAN {key}", "CS.GET key AFTER 1", "CS.GET key AFTER 0"} {
 			got := c.do("%s", strings.ReplaceAll(read, "key", r.own))
 			r.locked(func() {
 				if age := r.lastRead.MaxAge; got[0] == '-' || (age > 0) != strings.Contains(read, "AFTER") {

@@ -65,12 +65,14 @@ func (c *conn) catchUp(only []shard.ID) bool {
 }
 
 func (c *conn) csResume(a args) {
-	if c.view.resumed == nil {
-		c.view.resumed = c.newSession()
+	resumed := c.view.resumed
+	if resumed == nil {
+		resumed = c.newSession()
 	}
-	if err := c.view.resumed.Resume(string(a[1])); err != nil {
+	if err := resumed.Resume(string(a[1])); err != nil {
 		c.out.failure(err.Error())
 		return
 	}
+	c.view.resumed = resumed
 	c.out.ok()
 }

@@ -41,9 +41,10 @@ type job struct {
 	result      result
 	progress    atomic.Uint32 // See courier.
 
-	linearizable bool // It is a plainRead at age 0.
-	recent       bool // See markRecent.
-	spent        bool // It was unrepeatable when it became an onlyReply.
+	linearizable  bool // It is a plainRead at age 0.
+	showsPosition bool // Its reply does, so it cannot be read within an entry: see runTogether.
+	recent        bool // See markRecent.
+	spent         bool // It was unrepeatable when it became an onlyReply.
 }
 
 // keys returns the keys of a read.

@@ -123,11 +123,15 @@ func (d *respDriver) placeAt(op *history.Op, shardAndPosition []reply) error {
 	return d.place(op, int(shardAndPosition[0].number), history.Position(shardAndPosition[1].number))
 }
 
-func withReadOptions(op *history.Op, args ...string) []string {
+// withReadOptions asks for an op's age. A read with no option has age 0, unless the connection is READONLY.
+func (d *respDriver) withReadOptions(op *history.Op, args ...string) []string {
+	if op.MaxAge == 0 && !op.Is(history.Local) && !d.readOnly && !d.options.OldNodes {
+		return args
+	}
 	if op.After != 0 {
 		args = append(args, "AFTER", fmt.Sprint(op.After))
 	}
-	if op.MaxAge != history.DefaultAge {
+	if op.MaxAge != history.DefaultAge || op.After == 0 && !d.readOnly {
 		args = append(args, "MAXAGE", fmt.Sprint(op.MaxAge.Milliseconds()))
 	}
 	if op.Is(history.Local) {
@@ -150,7 +154,7 @@ func (d *respDriver) get(ctx context.Context, op *history.Op) error {
 		}
 		return err
 	}
-	r, err := d.call(ctx, op, "$:::", withReadOptions(op, "CS.GET", key)...)
+	r, err := d.call(ctx, op, "$:::", d.withReadOptions(op, "CS.GET", key)...)
 	if err != nil {
 		return err
 	}
@@ -186,7 +190,7 @@ func (d *respDriver) scan(ctx context.Context, op *history.Op, p page) error {
 	if p.reverse {
 		args = append(args, "REV")
 	}
-	r, err := d.call(ctx, op, "*::", withReadOptions(op, args...)...)
+	r, err := d.call(ctx, op, "*::", d.withReadOptions(op, args...)...)
 	if err != nil {
 		return err
 	}
@@ -206,7 +210,7 @@ func (d *respDriver) scan(ctx context.Context, op *history.Op, p page) error {
 // multiGetAt reads an op's items with CS.MGET.
 func (d *respDriver) multiGetAt(ctx context.Context, op *history.Op) error {
 	args := append([]string{"CS.MGET", fmt.Sprint(len(op.Items))}, d.keys(op)...)
-	r, err := d.call(ctx, op, strings.Repeat("*", len(op.Items)), withReadOptions(op, args...)...)
+	r, err := d.call(ctx, op, strings.Repeat("*", len(op.Items)), d.withReadOptions(op, args...)...)
 	for i := 0; i < len(op.Items) && err == nil; i++ {
 		if err = d.fillAt(op, i, r.list[i]); err == nil && op.Position != history.Position(r.list[0].list[2].number) {
 			err = malformed("keys of one shard were read at different positions")
