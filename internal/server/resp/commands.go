@@ -44,14 +44,6 @@ type command struct {
 
 func (c *command) takes(words int) bool { return words == c.arity || c.arity < 0 && words >= -c.arity }
 
-// firstKey returns where COMMAND tells this client that a command's first key is, or zero.
-func (c *conn) firstKey(cmd *command, a args) int {
-	if cmd.forms != nil && c.library.readsForms() {
-		return int(cmd.forms[keyword(a[1])].first)
-	}
-	return int(cmd.keys.first)
-}
-
 // commands is filled by init, because COMMAND refers back to it.
 var commands = map[string]*command{}
 
@@ -116,6 +108,7 @@ func positionCommands() []command {
 		{name: "cs.mget", arity: -3, needs: auth.ReadOnly, keys: keySpan{2, 2, 1}, start: (*conn).csMGet},
 		{name: "cs.scan", arity: -2, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csScan},
 		{name: "cs.changes", arity: -5, needs: auth.ReadOnly, start: (*conn).csChanges},
+		{name: "fcall", arity: -4, needs: auth.ReadWrite, keys: keySpan{3, 3, 1}}, // It only stands for another: see resolve.
 		{name: "cs.token", arity: -1, needs: auth.ReadOnly, keys: allKeys, run: (*conn).csToken},
 		{name: "cs.resume", arity: 2, needs: auth.ReadOnly, run: (*conn).csResume},
 		{name: "cs.order", arity: 2, needs: auth.ReadOnly, run: (*conn).csOrder},

@@ -220,7 +220,7 @@ func (c *conn) fail(problem *wire.Refusal) {
 }
 
 func (c *conn) dispatch(a args) {
-	cmd := lookUp(a[0])
+	cmd, a, unfit := c.resolve(a)
 	if cmd != nil && cmd.needs != auth.ReadWrite && (cmd.plan == nil || c.view.readOnly) { // Otherwise see runTogether.
 		c.finishWrites()
 	}
@@ -232,6 +232,8 @@ func (c *conn) dispatch(a args) {
 		c.exec(nil)
 	case !cmd.takes(len(a)):
 		c.reject(cmd.name, errArity(cmd.name))
+	case unfit != nil && c.login.access != auth.None:
+		c.reject(cmd.name, unfit)
 	case c.login.access < cmd.needs:
 		c.reject(cmd.name, c.denial(cmd.name))
 	case c.redirect(cmd, a):

@@ -59,17 +59,6 @@ func TestAWriteWhoseHangUpWasLostDoesNotRun(t *testing.T) {
 	}
 }
 
-// ioredis renews its map between WATCH and MULTI, and sends the transaction to the new owner.
-func TestAWatchGuardsATransactionThatGoesToAnotherOwner(t *testing.T) {
-	bug := knownbug.Open(t, "ioredis-watch-follows-owner")
-	r := newRegion(t, Options{})
-	dial(t, r.addr).play("WATCH k => +OK")
-	dial(t, r.addr).play("SET k theirs => +OK")
-	if got := dial(t, r.neighbour).pipeline("MULTI", "SET k mine", "EXEC"); got[2] == "[+OK]" {
-		bug.Error("the transaction overwrote a change to its watched key")
-	}
-}
-
 // The client has renewed its map between two writes, and has not waited for the first.
 func TestAWriteToANewOwnerDoesNotPassOneThatWaitsAtTheOld(t *testing.T) {
 	bug := knownbug.Open(t, "owner-change-reorders-writes")

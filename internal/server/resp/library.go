@@ -32,3 +32,17 @@ func (l library) readsForms() bool { return l == redisPy || l == goRedis }
 // resendsPipelines reports that it may send a whole pipeline again if the last replies are missing.
 // The others are known to send only what got no reply, so silence serves them better than an error.
 func (l library) resendsPipelines() bool { return l != ioredis && l != nodeRedis }
+
+// findsKeyAt reports that its cluster client routes a command of Cascade's own by the key at a place. Zero is no key.
+func (l library) findsKeyAt(place int) bool {
+	switch l {
+	case redisPy, nodeRedis: // The first asks COMMAND, and the second asks its caller.
+		return true
+	case ioredis: // It picks any node.
+		return place == 0
+	case unnamed: // redis-py 4 asks COMMAND, and is shown no forms.
+		return place <= 2
+	default: // The usual guess is the second word.
+		return place <= 1
+	}
+}

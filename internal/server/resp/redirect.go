@@ -29,8 +29,8 @@ var (
 
 // redirect answers a command that belongs elsewhere, and reports whether it did.
 func (c *conn) redirect(cmd *command, a args) bool {
-	owners, first := c.view.owners, c.firstKey(cmd, a)
-	if owners == nil || first == 0 || first >= len(a) {
+	owners, first := c.view.owners, cmd.firstKey(a)
+	if owners == nil || first == 0 {
 		return false
 	}
 	slot := slots.SlotOf(a[first])

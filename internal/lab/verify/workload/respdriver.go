@@ -234,7 +234,7 @@ func (d *respDriver) write(ctx context.Context, op *history.Op, requestID string
 	case op.Kind == history.Increment:
 		shape = ":::"
 	case batch:
-		args, shape = append([]string{"CS.BATCH", "ID", requestID}, slices.Concat(steps...)...), "*::"
+		args, shape = slices.Concat([]string{"CS.BATCH"}, slices.Concat(steps...), []string{"ID", requestID}), "*::"
 	}
 	r, err := d.call(ctx, op, shape, args...)
 	if err != nil {

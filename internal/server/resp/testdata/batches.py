@@ -25,3 +25,13 @@ for i in (uuid.uuid4().hex for _ in range(20)):
         got = pipe.execute()[-1]
         assert got == b"second", f"{key} is {got} after {batch}"
         cluster.execute_command(*batch)
+
+# This one gives no name before version 5.
+cluster = RedisCluster(host="127.0.0.1", port=int(sys.argv[1]))
+for key in (uuid.uuid4().hex for _ in range(20)):
+    pipe = cluster.pipeline()
+    pipe.set(key, "first")
+    pipe.execute_command("FCALL", "CS.BATCH", 1, key, "ID", f"for {key}", "SET", key, "second")
+    pipe.execute_command("FCALL", "CS.MGET", 1, key, 1, key)
+    got = pipe.execute()[-1][0][0]
+    assert got == b"second", f"{key} is {got} after FCALL"

@@ -11,7 +11,7 @@ const io = name.startsWith("ioredis");
 const cluster = io
   ? new Cluster([{ host: "127.0.0.1", port }]).on("error", () => {})
   : await createCluster({ rootNodes: [{ url: `redis://127.0.0.1:${port}` }] }).on("error", () => {}).connect();
-const call = (key, ...words) => (io ? cluster.call(...words) : cluster.sendCommand(key, false, words));
+const call = (key, name, ...args) => (io ? cluster.fcall(name, 1, key, ...args) : cluster.sendCommand(key, false, [name, ...args]));
 
 async function request(key) {
   await cluster.multi().set(key, "new").expire(key, 600).exec();
