@@ -1,6 +1,6 @@
-# ioredis loses watched updates when an owner changes
+# ioredis lost watched updates when an owner changes
 
-Status: open.
+Status: fixed.
 
 **Found by** the tester of clients.
 
@@ -23,6 +23,9 @@ a new connection, so nothing ties a connection to a client. The transaction must
 Showing a client its old map does not help, since A may be dead. What remains is to log every `WATCH` at the primary, and to fail the transaction in both runs.
 That needs a new kind of entry, and lets one idle watcher fail other clients' transactions.
 
-`CS.SET` and `CS.BATCH` with `IFVERSION` carry their condition with them, and are safe.
+**Fix.** The cluster port refuses `WATCH` from a connection that calls itself ioredis or iovalkey, and the error names `IFVERSION`, which carries its condition with it.
+The next `EXEC` on that connection fails, so a pipelined transaction does not run unguarded. The cluster client of node-redis has no `WATCH`: its callers take one node's connection.
 
-**Test.** `TestAWatchGuardsATransactionThatGoesToAnotherOwner` is expected to fail.
+**Cost.** The safe uses fail too, such as a program that holds one node's connection. A version of ioredis that gives no name is not recognised, and loses updates as it does with Redis.
+
+**Tests.** `TestAWatchThatMightGuardNothingIsRefused`, and with the real client `TestTheClusterClientsOfNodeKeepAKeysCommandsInOrder`.
