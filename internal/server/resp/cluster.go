@@ -122,19 +122,27 @@ func (c *conn) clusterShards(ranges []slots.Range) {
 	}
 }
 
+// clusterNodes always lists this node, as Redis does. Lettuce needs that line.
 func (c *conn) clusterNodes(ranges []slots.Range) {
 	var text []byte
-	for _, own := range byOwner(ranges) {
-		owner, flags := own[0].Owner, "master"
-		if owner.ID == c.server.opts.Node {
-			flags = "myself,master"
+	self, listed := c.server.opts.Owners.Self(), false
+	list := func(node placement.Node, own []slots.Range) {
+		flags := "master"
+		if node.ID == self.ID {
+			flags, listed = "myself,master", true
 		}
-		host, port := endpoint(owner)
-		text = fmt.Appendf(text, "%s %s:%d@%d %s - 0 0 0 connected", c.server.redisID(owner.ID), host, port, port, flags)
+		host, port := endpoint(node)
+		text = fmt.Appendf(text, "%s %s:%d@%d %s - 0 0 0 connected", c.server.redisID(node.ID), host, port, port, flags)
 		for _, r := range own {
 			text = fmt.Appendf(text, " %d-%d", r.First, r.Last)
 		}
 		text = append(text, '\n')
+	}
+	for _, own := range byOwner(ranges) {
+		list(own[0].Owner, own)
+	}
+	if !listed {
+		list(self, nil)
 	}
 	c.out.bulk(text)
 }

@@ -164,7 +164,7 @@ func TestClusterClientsOutliveAMoveAndADeath(t *testing.T) {
 	awaitMoves(t, cluster)
 	wantWorking("after a move", 0)
 	victim := slices.IndexFunc(cluster.Nodes, func(n *devcluster.Node) bool {
-		return strings.Contains(dial(t, seed.RESP).do("CLUSTER NODES"), n.Addr+"@")
+		return ownsSlots(dial(t, seed.RESP).do("CLUSTER NODES"), n.Addr)
 	})
 	cluster.Nodes[victim].Kill()
 	wantWorking("after a death", 3) // node-redis fails the command in flight, and two that wait for its new map.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -82,7 +81,7 @@ func wantOutliving(t *testing.T, seed string, strike func()) {
 // power, which sends no answer and no reset.
 func silenceOwner(t *testing.T, cluster *devcluster.Cluster) {
 	owners, followers := dial(t, cluster.Nodes[0].RESP).do("CLUSTER NODES"), cluster.Nodes[3:]
-	victim := followers[slices.IndexFunc(followers, func(n *devcluster.Node) bool { return strings.Contains(owners, n.Addr+"@") })]
+	victim := followers[slices.IndexFunc(followers, func(n *devcluster.Node) bool { return ownsSlots(owners, n.Addr) })]
 	victim.Pause()
 	t.Cleanup(victim.Kill)
 }

@@ -11,10 +11,11 @@ import (
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // These tests need redis-cli, redis-benchmark, valkey-server, Debian's
-// python3-redis, and Node with `npm ci` run in testdata and in examples/node.
+// python3-redis, php-cli and php-redis, and Node with `npm ci` run in testdata and in examples/node.
 // A missing tool fails them.
 
 var python = flag.String("python", "/usr/bin/python3", "a Python that has redis-py")
@@ -75,6 +76,14 @@ func TestStockClients(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTheClusterClientOfPHPThrowsWhileAShardIsDown(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, Options{})
+	r.locked(func() { r.ownCopy = wire.Stale })
+	r.alone.Store(true) // It still answers its neighbour, and so keeps its clients.
+	runTool(t, "", "php", "outage.php", r.addr, r.own)
 }
 
 func startValkey(t *testing.T) string {

@@ -221,6 +221,7 @@ func (c *conn) fail(problem *wire.Refusal) {
 
 func (c *conn) dispatch(a args) {
 	cmd, a, unfit := c.resolve(a)
+	c.out.marksOutages = c.view.owners != nil && c.library == unnamed && c.onlyInHand()
 	if cmd != nil && cmd.needs != auth.ReadWrite && (cmd.plan == nil || c.view.readOnly) { // Otherwise see runTogether.
 		c.finishWrites()
 	}

@@ -24,6 +24,8 @@ type output struct {
 	// spill, if set, sends and empties buf. A short command can ask for one large
 	// value many times, so even a single reply is not collected whole.
 	spill func()
+	// marksOutages says that the batch is one command of a cluster client that may be phpredis.
+	marksOutages bool
 }
 
 func (o *output) header(kind byte, n int64) {
@@ -75,7 +77,18 @@ func (o *output) place(id shard.ID, position shard.Position) {
 	o.integer(int64(position))
 }
 
-func (o *output) refusal(r *wire.Refusal) { o.failure(r.Error()) }
+// outagePrefix makes the cluster client of phpredis throw, where it would return false as for an absent key.
+// The bare word would make redis-py, go-redis and ioredis send commands again, which they do not for this longer one.
+// Some other client may, so UNKNOWN never has it. See journal/bugs/phpredis-takes-errors-for-absent-keys.md.
+const outagePrefix = "CLUSTERDOWN-"
+
+func (o *output) refusal(r *wire.Refusal) {
+	if o.marksOutages && passing(r) && r.Code != wire.Unknown {
+		o.failure(outagePrefix + r.Error())
+	} else {
+		o.failure(r.Error())
+	}
+}
 
 // failure writes an error. The text may quote a user's bytes, so it is kept to
 // one line of valid UTF-8.

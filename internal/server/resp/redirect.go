@@ -55,9 +55,9 @@ func (c *conn) redirect(cmd *command, a args) bool {
 }
 
 // alone reports that the present command is the only one in hand, and part of no transaction.
-func (c *conn) alone() bool {
-	return c.batchCommands == 1 && len(c.stream.unread()) == 0 && !c.queuing && !c.multi.placed
-}
+func (c *conn) alone() bool { return c.onlyInHand() && !c.queuing && !c.multi.placed }
+
+func (c *conn) onlyInHand() bool { return c.batchCommands == 1 && len(c.stream.unread()) == 0 }
 
 // leaving reports that the client should use another node.
 func (c *conn) leaving() bool { return c.cutOff || c.dismissed }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -164,6 +165,32 @@ func TestAClusterClientsReadsAreLinearizableUnlessTheyNameAPosition(t *testing.T
 	}
 }
 
+// ownsSlots reports whether a reply to CLUSTER NODES gives slots to the node at an address.
+func ownsSlots(nodes, addr string) bool {
+	return regexp.MustCompile(regexp.QuoteMeta(addr) + `@.* connected \d`).MatchString(nodes)
+}
+
+// The cluster client of phpredis gives no name, sends no pipelines, and throws only if an error starts with CLUSTERDOWN.
+func TestALoneCommandOfANamelessClusterClientShowsAnOutage(t *testing.T) {
+	r := newRegion(t, Options{})
+	keyed := strings.NewReplacer("key", r.own).Replace
+	refuse := func(code wire.Code) {
+		r.locked(func() {
+			r.ownCopy, r.intercept = wire.Stale, func(*wire.Request) *wire.Refusal { return wire.Refuse(code, "no answer") }
+		})
+	}
+	refuse(wire.Unavailable)
+	dial(t, r.addr).play(keyed(`CS.GET key LOCAL => -CLUSTERDOWN-STALE here
+		SET key 1 NX => -CLUSTERDOWN-UNAVAILABLE no answer
+		SET key => -ERR ...
+		CLIENT SETINFO LIB-NAME go-redis => +OK
+		CS.GET key LOCAL => -STALE here`))
+	dial(t, r.addr).playAtOnce(keyed("CS.GET key LOCAL => -STALE here\nSET key 1 => -UNAVAILABLE no answer"))
+	r.connect(t).play(keyed("CS.GET key LOCAL => -STALE here"))
+	refuse(wire.Unknown)
+	dial(t, r.addr).play(keyed("INCR key => -UNKNOWN no answer"))
+}
+
 func TestANodeThatIsCutOffLetsItsClientsGo(t *testing.T) {
 	r := newRegion(t, Options{})
 	c, keyed := dial(t, r.addr), strings.NewReplacer("key", r.own, "neighbour", r.neighbour).Replace
@@ -175,8 +202,8 @@ func TestANodeThatIsCutOffLetsItsClientsGo(t *testing.T) {
 		INCR key => -MOVED ... neighbour
 		EXEC => -EXECABORT Transaction discarded because of previous errors.
 		SET key 3 => -MOVED ... neighbour`))
-	if named := c.do("CLUSTER NODES"); strings.Contains(named, "myself") {
-		t.Errorf("the node still names itself: %s", named)
+	if named := c.do("CLUSTER NODES"); ownsSlots(named, r.addr) || strings.Count(named, " myself,master ") != 1 {
+		t.Errorf("the node must list itself once, and with no slot: %s", named)
 	}
 	r.cutOff(t, false)
 	c.play(keyed("SET key 4 => -MOVED ...")) // It may be the rest of a pipeline.

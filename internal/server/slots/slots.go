@@ -180,6 +180,9 @@ func (m *Map) firstUp(ctx context.Context, rank []*neighbour, since shard.Instan
 	return rank[0]
 }
 
+// Self returns this node. It has no address if it has been removed.
+func (m *Map) Self() placement.Node { return m.current().self.Node }
+
 // CutOff reports that this node gets no proofs and reaches no other. It may wait for probes.
 func (m *Map) CutOff() bool { return !m.answers(m.ctx, m.current().self, verdictLife) }
 
