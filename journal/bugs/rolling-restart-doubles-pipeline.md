@@ -18,4 +18,4 @@ The third did not wait if the signal came in the middle of a command, as the tes
 **Cost.** Such a connection closes 0.15 s later or more. Writes that cannot start within a second of the signal get `UNAVAILABLE`, where the client used to send them again.
 A library that gives no name, such as redis-py 4, is closed as before. So is a pipeline whose pieces so far are all answered, as can happen with Python's threads. Those are [still sent again](k19-pools-and-resends.md).
 
-**Tests.** `TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain`, `TestAClosingServerTakesTheRestOfACommandOnlyIfItHasBegun`, `TestAClosingServerWaitsOnlyForAPipelineThatIsUnanswered` and `TestAStoppingServerSpendsNoTimeOnTheReadsBehindARefusedWrite`.
+[A later fix](stop-cuts-pipelines.md) covers those two cases, no longer refuses the reads behind a refused write, and lists the tests.

@@ -13,4 +13,4 @@ With the tester's script, six stops of six then took at most 2.2 s, and the coun
 
 **Cost.** None while a node runs. The first second can still be spent waiting.
 
-**Test.** `TestAStoppingServerDoesNotWaitForItsLogToDateAnAbsentKey`.
+That was not enough, and [a later fix](stop-cuts-pipelines.md) found the cause and replaced this one and its test.

@@ -1,0 +1,15 @@
+# `CS.` reads over two nodes went backwards with no `READONLY`
+
+Status: fixed.
+
+**How it showed.** With no fault, a pool's `CS.GET`s over two nodes went backwards in 8 of 500 tries on one machine, and in half of all reads in six regions.
+
+**Cause.** Every `CS.` read on the standalone port was a quick one, whether or not it brought a position. On the cluster port, `AFTER 0` was taken for no position.
+
+**Fix.** A `CS.` read is linearizable unless it has `AFTER`, `MAXAGE` or `LOCAL`, or its connection is `READONLY` or has taken a token. It then went backwards in 0 of 500.
+Such a `CS.GET` or `CS.MGET` [shares its round](../linearizable-redis-reads.md) as a plain read does. Only setting its age to 0 would have cost a pipeline a round for each change of shard, which is 10 to 90 times slower.
+
+**Cost.** A round to the primary, which raised the median from 0.6 to 0.9 ms on one machine, and is a trip to the primary's region on many. These reads also wait out a failover.
+A token binds its connection, so a pool that lends that connection out gives other callers quick reads too.
+
+**Tests.** `TestAReadWithPositionsIsQuickOnlyOnRequest`, `TestAPoolOverSeveralNodes` and `TestAClusterClientsReadsAreLinearizableUnlessTheyNameAPosition`.

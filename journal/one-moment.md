@@ -1,0 +1,33 @@
+# Reading several shards at one moment
+
+## The problem
+
+A plain `MGET` read each shard at age 0, side by side. Each value was linearizable, and the set was not. While one client raised `a` and then `b`, 26 of 21,448 reads showed `b` above `a`.
+
+## Options
+
+| Design | Outcome |
+|---|---|
+| Read in the order of the keys, as a pipeline of `GET`s does | It is never refused, but `a` from one round with `b` from a later one is still a state that never existed. Not built. |
+| Read until two rounds give the same versions | None wrong in 5,365. It always takes two rounds, refuses a read with one busy key, and misses a key that was created and deleted in between. |
+| Cut all logs at one time of day | The primaries' clocks differ by more than a commit takes. Not built. |
+| Have the primaries hold the keys' writes for a round | It would never refuse. It needs a new request, a lease that survives a failover, and lets any reader stall any writer. Not built. |
+| **Date the rows against an instant, and let one shard move** | Chosen. |
+
+The first round is the one that [a pipeline's reads share](linearizable-redis-reads.md). If no row is newer than the positions noted before its instant, all held at that instant. That is the usual case, and costs nothing more.
+
+Otherwise the node reads again, from a new instant. It is done if no row is newer than that one. It is also done if all shards but one are unchanged since the instant before: the moment is then
+the earlier round's read of that one shard, which lies between the two instants. So any rate of writes in one shard costs one more round. An absent row is dated by the log, which these rounds read as far as they must.
+
+## What cannot be had
+
+Let two shards' keys both be written within every round. Their logs give the order within each shard, and nothing gives the order between them more closely than a round trip.
+So no reader can name a state that existed without stopping the writers. After two lost rounds the read takes the claim that a losing transaction takes, which makes its own node's writes to those keys wait.
+That does nothing against other nodes' writes. After 3.5 s it is refused.
+
+## The price
+
+MEASURED
+
+A node that does not hold a shard knows only its session's position, so there a read often takes two rounds, and a trip for the log if a key is absent.
+`CS.MGET` with `MAXAGE 0` keeps the old behaviour, for programs that need each key to be current and no more.
