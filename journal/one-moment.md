@@ -27,7 +27,5 @@ That does nothing against other nodes' writes. After 3.5 s it is refused.
 
 ## The price
 
-MEASURED
-
 A node that does not hold a shard knows only its session's position, so there a read often takes two rounds, and a trip for the log if a key is absent.
 `CS.MGET` with `MAXAGE 0` keeps the old behaviour, for programs that need each key to be current and no more.

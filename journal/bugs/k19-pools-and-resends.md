@@ -1,6 +1,6 @@
 # A `READONLY` pool over several nodes goes backwards, and a resent `INCR` counts twice
 
-Status: open.
+Status: a property of such clients, as with Redis. [The manual](../../docs/redis.md#what-stock-clients-do-to-themselves) lists it.
 
 The manual admits both. What a node can know is now covered: a cluster client's reads are linearizable, a token covers its connection's promise, and nothing starts for a connection that is known to be gone.
 
@@ -18,8 +18,11 @@ No deadline closes that, since the client may leave at any moment after the atte
 
 A second reader checked these arguments, and found no gap for the pool, the resent `INCR` or a lost hang-up. For a hang-up that has arrived behind much input, the limit is how far the node reads ahead, which is a choice.
 
-A connection is also lost when its node stops between two pieces of a pipeline, and when ioredis leaves a node that is cut off or paused, and gets no reply within its 2 s.
+A connection is also lost when its node stops in [a long pause](stop-cuts-pipelines.md) between two pieces of a pipeline, and when ioredis leaves a node that is cut off or paused, and gets no reply within its 2 s.
 
 Plain reads, `AFTER` or a token avoid the first, and `CS.INCRBY` with an `ID` the second.
 
-`TestAReadOnlyPoolOverTwoNodesDoesNotGoBackwards`, `TestAResentIncrementCountsOnce` and `TestAWriteWhoseHangUpWasLostDoesNotRun` are expected to fail.
+Only a process on the client's own host, which owns the session and the request ids, can close these. With a drained node in that role, a client counted none too many in 65,266 `INCR`s through ten kills, where a cluster client counted 21 too many in 90,589.
+With one reply dropped, ioredis counted twice on Valkey 9.1 too.
+
+`TestAReadOnlyPoolOverTwoNodesNeedsAToken`, `TestAResentIncrementCountsOnceOnlyWithAnID` and `TestAWriteWhoseHangUpWasLostRunsUnlessItNamesAVersion` show each case and its remedy.

@@ -1,6 +1,6 @@
 # A cluster client's later write can pass an earlier one when the owner changes
 
-Status: open.
+Status: a property of such clients, as with Redis. [The manual](../../docs/redis.md#what-stock-clients-do-to-themselves) lists it.
 
 **Found by** the tester of clients.
 
@@ -18,4 +18,4 @@ The old owner, when it gets to its write, cannot tell it from another client's, 
 
 Wait for a write's reply before the next write to its key, or send both in one pipeline or transaction.
 
-**Test.** `TestAWriteToANewOwnerDoesNotPassOneThatWaitsAtTheOld` is expected to fail.
+**Test.** `TestWritesToTwoOwnersHaveNoOrderUnlessOneWaits`.

@@ -113,9 +113,10 @@ var scripts = map[string]string{
 		CS.GET {p}1 MAXAGE 5001                 => -ERR MAXAGE must be from 0 to 5000 ms
 		CS.GET {p}1 AFTER -1                    => -ERR AFTER must be...
 		CS.DEL {p}1                             => [# #]
+		CS.CHANGES TAG p AFTER 0                => [[[# 'set' '{p}1' 'one' :0] ... [# 'del' '{p}1' $-1 :0]] # #]
 		CS.DELTAG p                             => [# #]
 		CS.SCAN {p}                             => [[] # #]
-		CS.CHANGES TAG p AFTER 0                => [[[# 'set' '{p}1' 'one' :0] ... [# 'del' '{p}1' $-1 :0] [# 'deltag' 'p' $-1 :0]] # #]
+		CS.CHANGES TAG p AFTER 0                => [[...[# 'deltag' 'p' $-1 :0]] # #]
 		CS.RESUME nonsense                      => -ERR the session token is malformed`,
 	"handshake": `
 		HELLO 4                  => -NOPROTO ...

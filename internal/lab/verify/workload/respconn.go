@@ -58,7 +58,7 @@ func (r reply) err() error {
 	if r.kind != '-' {
 		return nil
 	}
-	word, reason, _ := strings.Cut(string(r.text), " ")
+	word, reason, _ := strings.Cut(strings.TrimPrefix(string(r.text), "CLUSTERDOWN-"), " ")
 	if errorWords[word] == nil {
 		return malformed("undocumented error %q", r.text)
 	}

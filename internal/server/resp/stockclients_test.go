@@ -1,0 +1,74 @@
+package resp
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// These tests show what a stock client does to itself, as it would with Redis, and that the manual's remedy holds.
+
+// laggingCopy answers the reads that allow any age from an earlier state.
+type laggingCopy struct {
+	*fakeCluster
+	earlier *fakeCluster
+}
+
+func (l laggingCopy) TryRead(req *wire.Request, at shard.Instant, out *wire.Response, scratch *state.Arena) bool {
+	return req.MaxAge > 0 && l.earlier.TryRead(req, at, out, scratch)
+}
+
+func TestAReadOnlyPoolOverTwoNodesNeedsAToken(t *testing.T) {
+	f := newFake()
+	_, addr := f.serve(t, Options{Local: laggingCopy{f, newFake()}})
+	first, second := f.connect(t), dial(t, addr)
+	first.play("READONLY => +OK\nSET k new => +OK\nGET k => 'new'")
+	second.play("READONLY => +OK\nGET k => $-1")
+	second.play("CS.RESUME " + first.do("CS.TOKEN k") + " => +OK\nGET k => 'new'")
+}
+
+func TestAResentIncrementCountsOnceOnlyWithAnID(t *testing.T) {
+	for command, again := range map[string]string{"INCR a": ":2", "CS.INCRBY a 1 ID visit": "[:1 # #]"} {
+		f := newFake()
+		lost := f.connect(t)
+		lost.send(command + "\r\n")
+		eventually(t, "the increment committed", func() bool { return f.Applied(shardOfA) > 0 })
+		_ = lost.Close()
+		f.connect(t).play(command + " => " + again)
+	}
+}
+
+// The network delivers a write after its client has moved on, and loses the hang-up behind it.
+func TestAWriteWhoseHangUpWasLostRunsUnlessItNamesAVersion(t *testing.T) {
+	f := newFake()
+	late, other := f.connect(t), f.connect(t)
+	other.play("CS.SET k 1 IFVERSION 0 => [# #]\nSET k 2 => +OK")
+	late.play("CS.SET k 1 IFVERSION 0 => -CONFLICT ...\nGET k => '2'\nSET k 1 => +OK\nGET k => '1'")
+}
+
+// The client has renewed its map between two writes, and has not waited for the first.
+func TestWritesToTwoOwnersHaveNoOrderUnlessOneWaits(t *testing.T) {
+	r, arrived, passed := newRegion(t, Options{}), make(chan struct{}), make(chan struct{})
+	r.locked(func() {
+		r.intercept = func(req *wire.Request) *wire.Refusal {
+			if string(req.Write.Ops[0].Value) == "earlier" {
+				close(arrived)
+				<-passed
+			}
+			return nil
+		}
+	})
+	old, next, reader := dial(t, r.addr), dial(t, r.neighbour), r.connect(t)
+	old.send("SET {k}other earlier\r\n")
+	<-arrived
+	old.send("SET k first\r\n")
+	next.play("SET k second => +OK")
+	close(passed)
+	old.expect("the old owner", strings.Join(old.receiveMany(2), " "), "+OK +OK")
+	reader.play("GET k => 'first'")
+	next.play("SET k third => +OK")
+	reader.play("GET k => 'third'")
+}
