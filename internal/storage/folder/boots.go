@@ -179,6 +179,9 @@ func (f *Folder) NewBoot() (shard.BootID, error) {
 		record.Number = f.boots[len(f.boots)-1].Number + 1
 	}
 	boots := append(slices.Clone(f.boots[max(0, len(f.boots)+1-maxBoots):]), record)
+	if err := f.noteBoot(record.Boot); err != nil {
+		return 0, f.explain(err)
+	}
 	if err := f.overwriteBoots(boots); err != nil {
 		return 0, f.explain(fmt.Errorf("record a boot: %w", err))
 	}

@@ -2,7 +2,7 @@
 // which of the node's earlier boots it can still vouch for (S9).
 //
 // A node starts in this order: Open, Bind, open the state and the log (which
-// may call EraseBoots), NewBoot.
+// may call EraseBoots), OpenNote, NewBoot.
 package folder
 
 import (
@@ -53,6 +53,8 @@ type Folder struct {
 	mustErase bool // The boots file is missing, or holds boots that must not be believed.
 
 	savingLayout sync.Mutex
+
+	note note // Its lock is taken after writing, and before mu.
 
 	mu       sync.Mutex
 	label    label
@@ -172,7 +174,7 @@ func (f *Folder) mend() error {
 	return errors.Join(durable.MakeDir(f.fs, f.LogDir()), durable.MakeDir(f.fs, f.StateDir()))
 }
 
-// Distrusted says why Open believed none of the folder's boots, or returns nil.
+// Distrusted says why Open or OpenNote believed none of the folder's boots, or returns nil.
 func (f *Folder) Distrusted() error { return f.explain(f.distrust) }
 
 // LogDir returns the folder of the log.
@@ -214,7 +216,7 @@ func (f *Folder) Close() error {
 	if f.lock == nil {
 		return os.ErrClosed
 	}
-	err := f.lock.Close()
+	err := errors.Join(f.note.close(), f.lock.Close())
 	f.lock = nil
 	return err
 }

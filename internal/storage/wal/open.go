@@ -34,6 +34,7 @@ func Open(opts Options) (*Log, error) {
 		l.lazy.Stop()
 		return nil, errors.Join(l.explain(err), l.store.close())
 	}
+	l.found = l.End()
 	l.chores.send()
 	l.goroutines.Go(l.write)
 	l.goroutines.Go(l.keep)

@@ -97,6 +97,7 @@ func (o *Options) setDefaults() {
 type Log struct {
 	opts  Options
 	store *store
+	found replica.Mark // Where it ended when it was opened.
 
 	wake       signal // To the writer: flush now.
 	chores     signal // To the keeper: segments may need adding or removing.
@@ -221,6 +222,9 @@ func (l *Log) End() replica.Mark {
 	defer l.mu.Unlock()
 	return replica.Mark(l.pending.end())
 }
+
+// Found returns where the log ended when it was opened. Trimming may have added records since.
+func (l *Log) Found() replica.Mark { return l.found }
 
 // Sync asks for a sync up to End, now. Options.Synced reports it.
 func (l *Log) Sync() {

@@ -1,0 +1,136 @@
+package folder
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// ErrWentBack reports a folder whose log lacks what this machine remembers to have synced there.
+var ErrWentBack = errors.New("its log ends before the point that an earlier run had synced, so it was restored from a snapshot")
+
+// note is a file in the kernel's memory that says how far a folder's log has been synced. It outlives a
+// killed process, does not go back with a restored volume, and ends with the power. So where
+// there is one, it tells a whole disk from a restored one (S9).
+type note struct {
+	mu   sync.Mutex
+	file *os.File // Nil if the folder has no note.
+	noteHead
+}
+
+// noteHead is the start of a note. The folder's path follows it.
+type noteHead struct {
+	Synced replica.Mark // Raised before anything below it is acknowledged.
+	// Every run of the folder from First to Last has kept this note. Last is noted before the folder
+	// records it, so the folder's boots may end with Previous.
+	First, Previous, Last shard.BootID
+	Folder                identity
+	Self                  identity // A copy of a note may be out of date, and has another.
+}
+
+// OpenNote compares a log that has just been opened, and ended at a mark, with the folder's note.
+// The call comes before NewBoot. If the folder has gone back, its boots are erased, and Distrusted says so.
+// Where no note can be kept, missing says why. That is safe, since Whole then vouches for nothing.
+func (f *Folder) OpenNote(end replica.Mark) (missing, err error) {
+	file, head, missing := f.claimNote()
+	if missing != nil {
+		return missing, nil
+	}
+	if f.Verified(head.First) && end < head.Synced {
+		f.distrust = ErrWentBack
+		if err := f.EraseBoots(); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	// A run that kept no note, as on another machine, may have written an old log past the noted mark.
+	if last := f.lastBoot(); last != head.Last && last != head.Previous || !f.Verified(head.First) {
+		head.First = 0
+	}
+	head.Synced = end
+	f.note.mu.Lock()
+	defer f.note.mu.Unlock()
+	f.note.file, f.note.noteHead = file, head
+	return nil, f.note.save()
+}
+
+func (f *Folder) lastBoot() shard.BootID {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.boots) == 0 {
+		return 0
+	}
+	return f.boots[len(f.boots)-1].Boot
+}
+
+// noteBoot comes before the folder records a boot.
+func (f *Folder) noteBoot(boot shard.BootID) error {
+	n := &f.note
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.file == nil {
+		return nil
+	}
+	if !f.Verified(n.First) {
+		n.First = boot
+	}
+	n.Previous, n.Last = f.lastBoot(), boot
+	return n.save()
+}
+
+// NoteSynced records that the log is durable up to a mark. Nothing below that may be acknowledged before it has succeeded.
+func (f *Folder) NoteSynced(mark replica.Mark) error {
+	n := &f.note
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.file == nil || mark <= n.Synced {
+		return nil
+	}
+	n.Synced = mark
+	return n.save()
+}
+
+// Whole reports that the machine has run on since a boot, and that the log has all that was synced from then on.
+func (f *Folder) Whole(boot shard.BootID) bool {
+	f.note.mu.Lock()
+	first := f.note.First
+	f.note.mu.Unlock()
+	if !f.Verified(first) {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	index := func(id shard.BootID) int {
+		return slices.IndexFunc(f.boots, func(b bootRecord) bool { return b.Boot == id })
+	}
+	return index(boot) >= max(index(first), 0) // The ring may have dropped the first.
+}
+
+// save is one write within one page, so a kill cannot tear it.
+func (n *note) save() error {
+	var head [noteHeadBytes]byte
+	for i, field := range [...]uint64{uint64(n.Synced), uint64(n.First), uint64(n.Previous), uint64(n.Last), uint64(n.Folder), uint64(n.Self)} {
+		binary.LittleEndian.PutUint64(head[8*i:], field)
+	}
+	if _, err := n.file.WriteAt(head[:], 0); err != nil {
+		return fmt.Errorf("note how far the log is synced: %w", err)
+	}
+	return nil
+}
+
+const noteHeadBytes = 48
+
+// close leaves the note for the next run.
+func (n *note) close() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.file == nil {
+		return nil
+	}
+	return n.file.Close()
+}

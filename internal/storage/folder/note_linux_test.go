@@ -1,0 +1,168 @@
+package folder
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// ownNotePlace gives a test a place in memory for itself, and returns a data folder.
+func ownNotePlace(t testing.TB) string {
+	place, err := os.MkdirTemp("/dev/shm", "cascade-test") //nolint:usetesting // It must be in memory.
+	if err != nil || checkInMemory(place) != nil {
+		t.Skip("this machine has no shared memory")
+	}
+	t.Cleanup(func() { os.RemoveAll(place) })
+	t.Setenv("RUNTIME_DIRECTORY", place)
+	return filepath.Join(t.TempDir(), "node")
+}
+
+// startNoted does what a starting node does, whose log ends at a mark.
+func startNoted(t *testing.T, dir string, end replica.Mark) (*Folder, shard.BootID) {
+	t.Helper()
+	f := open(t, dir, vfs.Default)
+	must(t, f.Bind("c1"))
+	must(t, errors.Join(f.OpenNote(end)))
+	return f, boot(t, f)
+}
+
+// runUntil is a run that syncs its log from one mark to another, and is killed.
+func runUntil(t *testing.T, dir string, from, to replica.Mark) shard.BootID {
+	t.Helper()
+	f, id := startNoted(t, dir, from)
+	must(t, errors.Join(f.NoteSynced(to), f.Close()))
+	return id
+}
+
+func notes(t *testing.T) []string {
+	paths, err := filepath.Glob(filepath.Join(notePlace(), "*"))
+	must(t, err)
+	return paths
+}
+
+func TestANoteVouchesForEveryRunThatKeptIt(t *testing.T) {
+	dir := ownNotePlace(t)
+	first := runUntil(t, dir, 0, 100)
+	for range 100 { // A loop of failed starts.
+		runUntil(t, dir, 100, 100)
+	}
+	must(t, os.Rename(dir, dir+"2"))
+	f, now := startNoted(t, dir+"2", 150)
+	if !f.Whole(first) || !f.Whole(now) || f.Whole(0) || f.Whole(first+1) {
+		t.Errorf("whole: first %t, now %t", f.Whole(first), f.Whole(now))
+	}
+}
+
+func TestANoteExposesALogThatWentBack(t *testing.T) {
+	dir := ownNotePlace(t)
+	first := runUntil(t, dir, 0, 100)
+	f, second := startNoted(t, dir, 99)
+	if f.Whole(first) || f.Verified(first) || !errors.Is(f.Distrusted(), ErrWentBack) {
+		t.Errorf("whole: %t, verified: %t, distrusted: %v", f.Whole(first), f.Verified(first), f.Distrusted())
+	}
+	must(t, f.Close())
+	if f, _ = startNoted(t, dir, 99); f.Whole(first) || !f.Whole(second) {
+		t.Errorf("a start later, whole: first %t, second %t", f.Whole(first), f.Whole(second))
+	}
+}
+
+func TestANoteProvesNothingAcrossAGap(t *testing.T) {
+	for name, gap := range map[string]func(t *testing.T, dir string){
+		"a loss of power": func(t *testing.T, dir string) { must(t, ForgetNote(dir)) },
+		"a run on another machine, or of an earlier release": func(t *testing.T, dir string) {
+			f := open(t, dir, vfs.Default)
+			boot(t, f)
+			must(t, f.Close())
+		},
+		"a copy of the note": func(t *testing.T, _ string) {
+			path := notes(t)[0]
+			text, err := os.ReadFile(path)
+			must(t, errors.Join(err, os.WriteFile(path+".copy", text, 0o600), os.Rename(path+".copy", path)))
+		},
+		"a note that is cut short": func(t *testing.T, _ string) { must(t, os.Truncate(notes(t)[0], noteHeadBytes/2)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := ownNotePlace(t)
+			first := runUntil(t, dir, 0, 100)
+			gap(t, dir)
+			second := runUntil(t, dir, 200, 300)
+			if f, _ := startNoted(t, dir, 300); f.Whole(first) || !f.Verified(first) || !f.Whole(second) {
+				t.Errorf("first: whole %t, verified %t; second: whole %t", f.Whole(first), f.Verified(first), f.Whole(second))
+			}
+		})
+	}
+}
+
+func TestErasedBootsAreNotWhole(t *testing.T) {
+	dir := ownNotePlace(t)
+	f, first := startNoted(t, dir, 0)
+	must(t, f.EraseBoots())
+	second := boot(t, f)
+	must(t, f.Close())
+	if f, _ = startNoted(t, dir, 0); f.Whole(first) || !f.Whole(second) {
+		t.Errorf("whole: first %t, second %t", f.Whole(first), f.Whole(second))
+	}
+}
+
+func TestAnUnsafePlaceGetsNoNote(t *testing.T) {
+	for name, spoil := range map[string]func(t *testing.T){
+		"missing":     func(t *testing.T) { t.Setenv("RUNTIME_DIRECTORY", filepath.Join(t.TempDir(), "none")) },
+		"not a tmpfs": func(t *testing.T) { t.Setenv("RUNTIME_DIRECTORY", "/proc") },
+		"open to all": func(t *testing.T) { must(t, errors.Join(os.Mkdir(notePlace(), 0o700), os.Chmod(notePlace(), 0o777))) },
+		"a link":      func(t *testing.T) { must(t, os.Symlink(t.TempDir(), notePlace())) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := open(t, ownNotePlace(t), vfs.Default)
+			spoil(t)
+			missing, err := f.OpenNote(0)
+			must(t, errors.Join(err, f.NoteSynced(1)))
+			if id := boot(t, f); missing == nil || f.Whole(id) || len(notes(t)) > 0 {
+				t.Errorf("missing: %v, whole: %t, notes: %v", missing, f.Whole(id), notes(t))
+			}
+		})
+	}
+}
+
+func TestNotesArePrivateAndEndWithTheirFolders(t *testing.T) {
+	dir := ownNotePlace(t)
+	stopped := runUntil(t, dir+"-stopped", 0, 100)
+	runUntil(t, dir+"-removed", 0, 100)
+	startNoted(t, dir+"-running", 0)
+	must(t, errors.Join(os.RemoveAll(dir+"-removed"), os.Rename(dir+"-running", dir+"-moved")))
+
+	f := open(t, dir, vfs.Default)
+	must(t, errors.Join(f.Bind("another cluster"), errors.Join(f.OpenNote(500)), f.Disown(), f.Close()))
+	runUntil(t, dir, 0, 100)
+	if len(notes(t)) != 3 {
+		t.Errorf("want the notes of a stopped, a running and a new node, got %v", notes(t))
+	}
+	for _, path := range append(notes(t), notePlace()) {
+		if info, err := os.Stat(path); err != nil || info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s: %v, %v", path, info, err)
+		}
+	}
+	if f, _ := startNoted(t, dir+"-stopped", 100); !f.Whole(stopped) {
+		t.Error("a stopped node has lost its note")
+	}
+}
+
+func BenchmarkNoteSynced(b *testing.B) {
+	f, err := Open(ownNotePlace(b), vfs.Default, "n1")
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer f.Close()
+	err = errors.Join(f.OpenNote(0))
+	for mark := replica.Mark(1); b.Loop() && err == nil; mark++ {
+		err = f.NoteSynced(mark)
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+}
