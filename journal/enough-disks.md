@@ -24,6 +24,8 @@ removes it, and stays in its group. The planner also formed groups within one re
 
 ## The third disk
 
+On four hosts or more, [a later rule](never-two-disks.md) has replaced the concession below.
+
 A faulty member stays until a joiner takes its place, so a repair takes one swap and not two. Two members commit only once every
 other holder is ruled out: it answers no ping, has no copy, did not sync within a second, or still lags after 2.5 s.
 

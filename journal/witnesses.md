@@ -96,6 +96,8 @@ With 18 nodes in six regions, three losses of a region stopped writes for 1.7, 1
 
 ## One disk is not enough
 
+Nor are two, so [a later rule](whole-disks.md) has replaced this one.
+
 Two promises cannot both hold without a loss. One is that a shard with healthy members goes on with neither its followers nor the store. The other is that a lone restarted member
 recovers by itself. In one run the members lose power at some moment, and two are destroyed. In another they are cut from everyone at that moment, confirm a write, and stop; one is then
 restored to that moment. The followers, the store and that member's disk are the same in both runs. It must go on in the first, and so it loses the write in the second.

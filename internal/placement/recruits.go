@@ -39,6 +39,22 @@ func (l *Layout) Hosts(nodes []shard.NodeID) (count int) {
 	return count
 }
 
+// NeedsThreeDisks reports that a shard has copies on four hosts or more, so that it confirms no write on two disks (S12).
+// A dead node counts until an operator removes it. A copy that is still being built does not count yet.
+func (l *Layout) NeedsThreeDisks(id shard.ID) bool {
+	apart := make([]shard.NodeID, 0, shard.FullSet)
+	for _, node := range l.Keepers(id) {
+		if l.States[node] == Removing || l.Arriving(id, node) || slices.ContainsFunc(apart, func(n shard.NodeID) bool { return l.SameHost(n, node) }) {
+			continue
+		}
+		if len(apart) == shard.FullSet {
+			return true
+		}
+		apart = append(apart, node)
+	}
+	return false
+}
+
 // spansRegions reports that a shard should survive the loss of a region. Only an operator ends that.
 // A node still counts after the planner has given it up for dead, and while it waits for a successor.
 func (l *Layout) spansRegions(id shard.ID) bool {

@@ -51,8 +51,6 @@ func (i Intent) With(other Intent) Intent {
 type Witnesses struct {
 	Epoch Epoch    `json:"epoch"`
 	Nodes []NodeID `json:"nodes"` // Sorted.
-	// Trusted is a restarted member that an operator lets recover from that config with no second disk (S9).
-	Trusted Member `json:"trusted,omitzero"`
 }
 
 // Restart names one start of a control member from its old folder (S10).

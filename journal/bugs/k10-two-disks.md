@@ -1,6 +1,8 @@
 # A short silence gave up the third disk
 
-Status: open.
+Status: fixed.
+
+A shard with four hosts or more now [never confirms on two disks](../never-two-disks.md). The rest of this page is the argument for the wait of 6 s that came first. It took the 10 s of a failover as fixed.
 
 The tester of admitted limits put a secondary and all followers out of reach for two seconds, and then destroyed the other two members. The writes of those seconds had been confirmed on two disks, and were lost.
 
@@ -28,4 +30,4 @@ The control store could be the third disk meanwhile, since P5 needs it anyway. T
 A second reader checked this argument. It holds for nodes that are out of reach for over 10 s, as long as only nodes store writes. It does not cover a third node that answers but takes one to two seconds to sync: keeping it would slow writes and refuse none, so dropping it is a choice. Nor is the 6 s forced, and on three hosts there is no wait at all, even for a restart of a second.
 
 `TestS12AShortLossOfTwoHostsCostsNoDisk` shows it, with `TestS12ARestartOfTwoHostsCostsNoDisk` and `TestS12ReadsGoOnWhileWritesWaitForAThirdDisk`.
-`TestS12ALossOfTwoHostsForUnderTenSecondsCostsNoDisk` shows what is left, and is expected to fail.
+`TestS12ALossOfTwoHostsForUnderTenSecondsCostsNoDisk` and `TestS12ARepeatIsNotConfirmedOnTwoDisks` check the final rule.

@@ -1,6 +1,6 @@
 # A frozen primary confirms a write whose loss has been accepted
 
-Status: open.
+Status: [beyond the fault model](../../docs/guarantees.md#what-goes-undetected).
 
 The journal admitted it, and the tester of admitted faults showed it. A primary freezes, clocks and all, with a write on three disks and both acknowledgements on their way. The secondaries are destroyed.
 An operator wrongly gives `--members-stopped`, and promotes a follower. The primary wakes, and tells its client that the write is saved.
@@ -14,4 +14,4 @@ That would add a minute to each such outage and save no write, since it only tur
 
 The write had committed before the recovery, so it is among those that `recover` shows as lost. A write that starts later cannot be confirmed like this, since it needs new acknowledgements from members that are gone.
 
-`TestAFrozenPrimaryConfirmsNothingAfterItsLossIsAccepted` is expected to fail.
+`TestAFrozenPrimaryConfirmsAWriteWhoseLossWasAccepted` shows it.

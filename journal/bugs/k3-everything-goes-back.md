@@ -1,6 +1,6 @@
 # Nothing notices when the store and every witness go back together
 
-Status: open.
+Status: [beyond the fault model](../../docs/guarantees.md#what-goes-undetected).
 
 The manual admits it. Snapshots of a whole cluster are restored in place, and the cluster goes on without the writes that came after them.
 
@@ -11,6 +11,6 @@ lack the write in the second. Adding witnesses only adds to the disks that must 
 
 A second reader checked this argument, and found no gap.
 
-Only something that did not go back can tell. A session that has seen a later position is refused until the shard reaches it (only once, if a token brought it), and the first node that returns with more stops the store or raises a conflict.
+Only something that did not go back can tell. A machine that kept running has its [note](../whole-disks.md). A session that has seen a later position is refused until the shard reaches it (only once, if a token brought it), and the first node that returns with more stops the store or raises a conflict.
 
-`TestP1OutlastsARollbackOfEveryDisk` shows it in the simulator, and `TestLossBeyondTheFaultModelIsCaught` on real processes.
+`TestARollbackOfEveryDiskLosesTheLaterWrites` shows it in the simulator, and `TestLossBeyondTheFaultModelIsCaught` on real processes.

@@ -1,6 +1,8 @@
 # Restarted members wait for good beside new followers
 
-Status: open.
+Status: fixed.
+
+A killed member now [proves that its disk is whole](../whole-disks.md), and needs no follower. After a loss of power the shard [waits for every member](lone-restarted-member-waits.md), whatever its followers hold.
 
 A check of failovers on real processes found it. It killed all three members in a cluster's first second, and kept the one with the highest log from the control store. In 5 runs of 10, writes never
 resumed, although two members had their disks and every follower answered. `status` said that too few intact copies answer. With 3 s of warm-up, one run passed.
@@ -20,4 +22,4 @@ A second reader checked that argument. It holds if the third member is silent, a
 - **The primary has spoken to the emptied follower.** Its commit position at that time is at least all that the follower had ever witnessed. The follower could report that position, and count at once, before its refill has ended.
   A member would have to hold it. The wait would then need a stop within a round of the follower's start.
 
-`TestP5HoldsWhenMembersRestartBesideNewFollowers` shows it, and is expected to fail.
+`TestP5HoldsWhenMembersRestartBesideNewFollowers` checks it.

@@ -1,6 +1,6 @@
 # A control store that goes back unnoticed can give a shard two primaries
 
-Status: open.
+Status: [beyond the fault model](../../docs/guarantees.md#what-goes-undetected).
 
 **Found by** the review of the manual, which admitted it as what is left of [a wider loss](k2-own-etcd-rollback.md). It has been shown only in the simulator.
 
@@ -10,4 +10,4 @@ Status: open.
 
 **What is left.** The other nodes see just what they would if the two secondaries had died. Only a swap that waits for most of the shard's nodes would close it, and then two members could not go on alone, which P5 promises. [The journal of witnesses](../witnesses.md#a-store-that-does-not-say-that-it-went-back) has the options.
 
-**Test.** `TestP5HoldsWhenTheStoreGoesBackUnnoticed` is expected to fail. It also requires that the same story does no harm when the restart is recorded.
+**Test.** `TestAStoreThatGoesBackUnnoticedGivesAnEpochOutTwice` shows it. It also requires that the same story does no harm when the restart is recorded.

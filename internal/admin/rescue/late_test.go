@@ -144,7 +144,7 @@ func TestFoldersThatTheirNodesHaveLeftCountForNothing(t *testing.T) {
 }
 
 func TestALossIsAcceptedOnlyForTheNamedShard(t *testing.T) {
-	l := newLab(t, devcluster.Options{})
+	l := newLab(t, devcluster.Options{Nodes: 5})
 	l.healthy()
 	gone, _ := l.halves()
 	l.Controls[0].Kill()
@@ -185,6 +185,7 @@ func TestAMemberThatIsFreedAfterALossSavesItsWrites(t *testing.T) {
 		n.Kill()
 	}
 	must(t, errors.Join(l.Controls[0].Restart(), followers[0].Restart(), followers[1].Restart()))
+	l.wipe(members[2].Process) // It is the third disk.
 	l.await("the followers", func() bool { return l.statusOf(followers[0]) != nil && l.statusOf(followers[1]) != nil })
 	l.succeed("recover", "--members-stopped", "--accept-loss")
 	if config := l.survey().Config(0); config.Epoch < 1000 {

@@ -1,6 +1,7 @@
 package rescue_test
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -62,10 +63,10 @@ func TestNodesThatJoinDuringARebuildHaveLostNoDisk(t *testing.T) {
 	l.healthy()
 }
 
-// The primary and a new node confirm writes alone. The other members have witnessed that node's arrival, and missed its layout.
+// The primary and two new nodes confirm writes alone. The other members have witnessed their arrival, and missed their layout.
 func TestAMemberThatNoLayoutHasIsWaitedFor(t *testing.T) {
 	t.Parallel()
-	l := load(t, devclustertest.Start(t, devcluster.Options{Nodes: 3, Spares: 1, Shards: 1, Faults: true}))
+	l := load(t, devclustertest.Start(t, devcluster.Options{Nodes: 3, Spares: 2, Shards: 1, Faults: true}))
 	l.healthy()
 	primary := l.primary()
 	others := slices.DeleteFunc(slices.Clone(l.Nodes[:3]), func(n *devcluster.Node) bool { return n == primary })
@@ -74,13 +75,13 @@ func TestAMemberThatNoLayoutHasIsWaitedFor(t *testing.T) {
 		l.await("the cut", func() bool { status := l.statusOf(n); return status != nil && status.Store.Cut })
 	}
 	must(t, l.Grow())
-	joiner := l.Nodes[3]
+	joiners := l.Nodes[3:]
 	store, err := control.Dial(control.Options{Endpoints: l.ControlAddrs, Cluster: l.survey().Layout.Cluster})
 	must(t, err)
 	defer store.Close()
-	l.await("the new witness", func() bool {
+	l.await("the new witnesses", func() bool {
 		lists, err := store.ReadWitnesses(t.Context(), []shard.ID{0})
-		return err == nil && slices.Contains(lists[0].Nodes, joiner.ID)
+		return err == nil && len(lists[0].Nodes) == len(l.Nodes)
 	})
 	l.writesGoOn()
 	for _, n := range others {
@@ -95,9 +96,9 @@ func TestAMemberThatNoLayoutHasIsWaitedFor(t *testing.T) {
 	must(t, os.RemoveAll(primary.Dir))
 
 	l.start(others...)
-	l.refuse(string(joiner.ID)+" alone", "recover", "--members-stopped")
+	l.refuse(fmt.Sprint(joiners[0].ID, " ", joiners[1].ID, " alone"), "recover", "--members-stopped")
 	must(t, primary.Restart())
-	l.start(joiner)
+	l.start(joiners...)
 	l.succeed("recover", "--members-stopped")
 	l.healthy()
 }

@@ -50,7 +50,6 @@ type rescuer struct {
 	restart control.Restart // As it was found.
 	origin  control.Origin
 	waived  bool
-	lone    []shard.ID // Those that go on from one restarted member, or would.
 	rebuilt []shard.Config
 	before  map[shard.ID]evidence // What each was rebuilt from.
 	lossy   []shard.Config        // What a rebuild stores once a loss is accepted.
@@ -60,7 +59,6 @@ type rescuer struct {
 type Outcome struct {
 	Rebuilt  int  // Their configs were restored to a lost control store.
 	Proposed int  // They have no member that is known to be intact.
-	Trusted  int  // They go on from one restarted member.
 	Waived   bool // Sync sets may change without the nodes that have not vouched for the store.
 }
 
@@ -85,11 +83,6 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 	if err != nil {
 		return outcome, errors.Join(err, unsafe)
 	}
-	trusted, alone, err := r.trustLoneMembers(ctx)
-	if outcome.Trusted = len(trusted); err != nil {
-		return outcome, errors.Join(err, unsafe)
-	}
-	slow := len(trusted) > 0 && !r.soonWritable(ctx, trusted)
 	var unvouched error
 	if waiting := r.unvouched(ctx); waiting && o.Confirmed {
 		if err := r.waiveVouching(ctx); err != nil {
@@ -106,10 +99,8 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 	for _, p := range proposals {
 		p.Print(o.Out)
 	}
-	if outcome.Proposed = alone + len(proposals); o.Confirmed && len(proposals) > 0 {
+	if outcome.Proposed = len(proposals); o.Confirmed && len(proposals) > 0 {
 		err = r.promote(ctx, proposals)
-	} else if slow && len(proposals) == 0 && unvouched == nil {
-		err = r.awaitWritable(ctx, trusted)
 	}
 	return outcome, errors.Join(err, unsafe, hopeless, unvouched)
 }
@@ -224,8 +215,7 @@ func (r *rescuer) assess(ctx context.Context) (proposals []Proposal, hopeless, e
 	}
 	answers := survey.All(ctx, r.router)
 	for _, stored := range configs {
-		lone := slices.Contains(r.lone, stored.Shard)
-		if lone && !r.Confirmed || slices.ContainsFunc(r.rebuilt, func(c shard.Config) bool { return c.Shard == stored.Shard }) {
+		if slices.ContainsFunc(r.rebuilt, func(c shard.Config) bool { return c.Shard == stored.Shard }) {
 			continue
 		}
 		if stored.Epoch == 0 { // rebuildConfigs has said why. Show what a loss would mean.
@@ -243,7 +233,7 @@ func (r *rescuer) assess(ctx context.Context) (proposals []Proposal, hopeless, e
 			proposals = append(proposals, p)
 		case !errors.Is(err, ErrNotWaiting):
 			hopeless = errors.Join(hopeless, err)
-		case len(r.Shards) > 0 && !r.waived && !lone:
+		case len(r.Shards) > 0 && !r.waived:
 			return nil, nil, err
 		}
 	}

@@ -150,7 +150,7 @@ func recoverALockedShard(t *testing.T, restart bool) {
 	}
 }
 
-func TestOneShardGoesOnFromALoneMember(t *testing.T) {
+func TestOneShardGoesOnWithoutAMemberAfterALossOfPower(t *testing.T) {
 	t.Parallel()
 	c := filled(t)
 	checkEverywhere(t, c)
@@ -160,27 +160,27 @@ func TestOneShardGoesOnFromALoneMember(t *testing.T) {
 		n.Pause()
 	}
 	for _, n := range c.Nodes {
-		n.Kill()
+		must(t, n.CutPower())
 	}
 	for _, n := range c.Nodes {
-		if !slices.Contains(at.Secondaries, n.ID) {
+		if n.ID != at.Secondaries[1] {
 			must(t, n.Restart())
 		}
 	}
 	options := rescue.Options{Control: c.ControlAddrs, Shards: []shard.ID{0}, Wait: patience}
 	var shown strings.Builder
-	for deadline := time.Now().Add(patience); !strings.Contains(shown.String(), "would go on alone"); {
+	for deadline := time.Now().Add(patience); !strings.Contains(shown.String(), "promote "+string(at.Primary)); {
 		shown.Reset()
 		options.Out = &shown
 		if _, err := rescue.Run(t.Context(), options); time.Now().After(deadline) {
 			t.Fatalf("got %q, %v", &shown, err)
 		}
 	}
-	if strings.Contains(shown.String(), "promote ") {
+	if strings.Count(shown.String(), "promote ") != 1 {
 		t.Errorf("two ways were shown for one shard:\n%s", &shown)
 	}
 	options.Confirmed = true
-	if outcome, err := rescue.Run(t.Context(), options); err != nil || outcome.Trusted != 1 {
+	if outcome, err := rescue.Run(t.Context(), options); err != nil || outcome.Proposed != 1 {
 		t.Errorf("got %+v, %v", outcome, err)
 	}
 }

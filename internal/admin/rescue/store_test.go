@@ -1,6 +1,7 @@
 package rescue_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,7 @@ type lab struct {
 
 func newLab(t *testing.T, o devcluster.Options) *lab {
 	t.Parallel()
-	o.Nodes, o.Shards = 4, shards
+	o.Nodes, o.Shards = cmp.Or(o.Nodes, 4), shards
 	return load(t, devclustertest.Start(t, o))
 }
 

@@ -57,20 +57,3 @@ func (c *Client) ReadWitnesses(ctx context.Context, ids []shard.ID) (all []shard
 	}
 	return all, nil
 }
-
-// TrustAlone lets one run of a restarted member recover from a config with no second disk (S9).
-// It reports false if the store no longer holds that config. The next swap ends the trust.
-func (c *Client) TrustAlone(ctx context.Context, config shard.Config, run shard.Member) (bool, error) {
-	stored, err := c.ReadWitnesses(ctx, []shard.ID{config.Shard})
-	if err != nil {
-		return false, err
-	}
-	next := shard.Witnesses{Epoch: config.Epoch, Trusted: run}
-	if stored[0].Epoch == config.Epoch {
-		next.Nodes = stored[0].Nodes
-	}
-	value, _ := json.Marshal(next) // It holds only numbers and strings.
-	put := clientv3.OpPut(witnessKey(config.Shard), string(value))
-	reply, err := c.guarded(ctx, clientv3.OpTxn(stampIs(configKey(config.Shard), config.Epoch), []clientv3.Op{put}, nil))
-	return err == nil && reply.Responses[0].GetResponseTxn().GetSucceeded(), err
-}

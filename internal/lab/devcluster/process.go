@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/storage/folder"
 )
 
 const (
@@ -129,6 +131,13 @@ func (p *Process) Kill() {
 	if r := p.signal(syscall.SIGKILL); r != nil {
 		<-r.exited
 	}
+}
+
+// CutPower is Kill, after which the machine has also forgotten the note of a node's folder.
+// The kernel keeps what the process had written and not synced.
+func (p *Process) CutPower() error {
+	p.Kill()
+	return folder.ForgetNote(p.Dir)
 }
 
 // Terminate sends SIGTERM, and waits until the process is gone. It kills one

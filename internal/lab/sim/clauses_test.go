@@ -241,7 +241,7 @@ func TestS9AReportAboutAnEarlierConfigVouchesForNobody(t *testing.T) {
 }
 
 func TestS8ADamagedNodeGoesOnUnderANewRecordedBoot(t *testing.T) {
-	tellOfLoneMember(t, `
+	tell(t, `
 		cluster
 		never-flush c
 		put k=v                  => confirmed

@@ -33,6 +33,7 @@ type cluster struct {
 	machines    []*machine // None if work takes no time.
 	oldReceipts int        // Each shard has so many from before the run.
 
+	keepsNotes       bool          // Every loss of power counts as a kill, as far as the notes of S9 go.
 	careless         bool          // The operator says that a frozen primary has stopped.
 	noDonors         bool          // Every snapshot is refused.
 	snapshotTime     time.Duration // The longest that a transfer takes.

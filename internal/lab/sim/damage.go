@@ -15,7 +15,9 @@ func (n *node) wipe() {
 	n.disk.restore(n.disk.blank())
 }
 
-func (n *node) backUp() { n.disk.backup = n.disk.clone() }
+func (n *node) backUp() {
+	n.disk.backup, n.disk.notedAtBackup = n.disk.clone(), slices.Clone(n.disk.noted)
+}
 
 // rollBack restores the last backup, as a copy that is noticed or in place.
 func (n *node) rollBack(noticed bool) {
@@ -28,9 +30,10 @@ func (n *node) rollBack(noticed bool) {
 	}
 }
 
-// rewind stands for a machine that is resumed from a snapshot of its memory. The run of the last backup goes on, with that disk.
+// rewind stands for a machine that is resumed from a snapshot of its memory. The run of the last backup goes on, with that disk and that note.
 func (n *node) rewind() {
 	n.rollBack(false)
+	n.disk.noted = slices.Clone(n.disk.notedAtBackup)
 	n.run(n.disk.boots[len(n.disk.boots)-1])
 }
 

@@ -41,6 +41,10 @@ type disk struct {
 	corrupted  bool // A fault forged or garbled an entry here, so an alarm is in order.
 	garbled    bool // A garbled entry waits to be found.
 	backup     contents
+
+	// noted holds the runs that the note in the machine's memory vouches for (S9). A loss of power empties it,
+	// and every kind of damage begins with one.
+	noted, notedAtBackup []shard.BootID
 }
 
 // contents is what survives a power cut.
@@ -78,7 +82,7 @@ func (d *disk) blank() contents {
 
 // restore replaces everything on the disk. No process may be running.
 func (d *disk) restore(with contents) {
-	d.contents, d.garbled = with.clone(), false
+	d.contents, d.garbled, d.noted = with.clone(), false, nil
 	d.keepUnsynced(0)
 	d.forgetState()
 }
@@ -183,6 +187,6 @@ func (d *disk) NewBoot() (shard.BootID, error) {
 		return 0, errDisk
 	}
 	boot := shard.BootID(1 + d.node.cluster.rng.Uint32())
-	d.boots = append(d.boots, boot)
+	d.boots, d.noted = append(d.boots, boot), append(d.noted, boot)
 	return boot, nil
 }

@@ -16,7 +16,7 @@ func TestW3OneWrongClockNeitherEndsNorStretchesALife(t *testing.T) {
 			"primary":            "wall a %s",
 			"secondary":          "wall b %s",
 			"successor":          "wall b %s\nkill a\nwithin 2s primary=b writable=yes",
-			"one of two members": "kill c,f1,f2\nadvance 7s\nwall a %s",
+			"one of two members": "kill c,f1,f2\nremove f1,f2\nadvance 7s\nwall a %s",
 			"from its start":     "wall a %s\nrestart *\nwithin 5s writable=yes",
 		} {
 			t.Run(name+skew, func(t *testing.T) {

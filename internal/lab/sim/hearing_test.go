@@ -106,7 +106,9 @@ func TestTwoSecondariesInADeafRegionDeposeNobody(t *testing.T) {
 		during 3s primary=c
 		mend-store c
 		within 2s members=c,f1
-		within 3100ms writable=yes   # two silent hosts are waited for (S12)
+		within 3100ms c.serving=yes f1.serving=yes c.problem~third
+		remove a
+		within 100ms writable=yes
 	`)
 }
 

@@ -76,6 +76,7 @@ func TestS12MembersWithRoomRecruitNoFullFollower(t *testing.T) {
 				load 20ms
 				fill-disk f1
 				kill `+victim+`
+				remove `+victim+`     # so that two disks are enough
 				during 10s f1.member=no
 				expect gap<1s
 				free-disk f1
@@ -91,7 +92,9 @@ func TestS12ALoneMemberTakesAFullFollowerAsItsLastResort(t *testing.T) {
 		put k=v                   => confirmed
 		fill-disk f1
 		kill b c
-		within 9s members=a,f1 writable=yes
+		within 9s members=a,f1
+		remove c
+		within 100ms writable=yes
 		delete k                  => confirmed
 	`)
 }

@@ -87,7 +87,9 @@ func (n *node) cutPower(torn bool) {
 	if n.process != nil {
 		n.end()
 	}
-	n.dark = true
+	if n.dark = true; !n.cluster.keepsNotes {
+		n.disk.noted = nil
+	}
 	kept := 0
 	if torn {
 		kept = n.cluster.rng.IntN(len(n.disk.unsynced) + 1)

@@ -24,7 +24,9 @@ var lastingFaults = []fault{
 func (c *cluster) hangDisks(n *node) func() {
 	other := c.victim()
 	lost := func(x *node) bool { return x == n || x == other }
-	short := func(t *truth) bool { return len(slices.DeleteFunc(c.holders(t.id), lost)) < shard.MinSet }
+	short := func(t *truth) bool {
+		return len(slices.DeleteFunc(c.holders(t.id), lost)) < shard.MinSet || c.lacksThirdHost(t.id, lost)
+	}
 	if n.disk.syncTime = time.Hour; !slices.ContainsFunc(c.truths, short) && !c.leavesOneRegion(lost) {
 		other.disk.syncTime = time.Hour
 	}
@@ -38,7 +40,7 @@ func (c *cluster) deafenRegion(n *node) func() {
 	within := func(other *node) bool { return other.Region == n.Region }
 	for _, t := range c.truths {
 		memberOutside := slices.ContainsFunc(c.store.config(t.id).Members, func(m shard.Member) bool { return !within(c.byID[m.Node]) })
-		if !memberOutside || len(slices.DeleteFunc(c.holders(t.id), within)) < shard.MinSet {
+		if !memberOutside || len(slices.DeleteFunc(c.holders(t.id), within)) < shard.MinSet || c.lacksThirdHost(t.id, within) {
 			return nil
 		}
 	}

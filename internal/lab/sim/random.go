@@ -190,31 +190,8 @@ func (c *cluster) endFaults(spareOne bool) {
 // generation has a commit, its second member can neither take over nor be counted.
 func (c *cluster) dependsOn(n *node) bool {
 	return c.leavesOneRegion(func(other *node) bool { return other == n }) || slices.ContainsFunc(c.truths, func(t *truth) bool {
-		return slices.Equal(c.survivors(t.id), []*node{n}) || t.awaitsPromotedCommit() || t.onlyCheck(n)
+		return slices.Equal(c.survivors(t.id), []*node{n}) || t.awaitsPromotedCommit()
 	})
-}
-
-// onlyCheck reports that n is a member, and that nobody else could show whether the disks of the
-// others have gone back: those have restarted, and too many followers have lost their data.
-func (t *truth) onlyCheck(n *node) bool {
-	c, config := t.cluster, t.cluster.store.config(t.id)
-	_, member := config.Listed(n.ID)
-	followers, blind := 0, 0
-	for _, id := range c.store.witnesses[t.id][config.Epoch] {
-		other := c.byID[id]
-		if m, listed := config.Listed(id); listed && other.runs(m) {
-			return false
-		} else if listed {
-			continue
-		}
-		if followers++; !other.disk.Verified(other.disk.caughtUp) || other.disk.logs[t.id].committed == 0 {
-			blind++
-		}
-	}
-	if followers == 0 {
-		return member && len(slices.DeleteFunc(c.survivors(t.id), func(other *node) bool { return other == n })) < shard.MinSet
-	}
-	return member && 2*blind >= followers
 }
 
 func (c *cluster) summary(faults int) Summary {

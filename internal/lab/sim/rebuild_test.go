@@ -28,26 +28,3 @@ func TestAnOldProofDoesNotMakeAnEmptiedDiskWhole(t *testing.T) {
 func TestRemaking(t *testing.T) { runRandom(t, Remaking) }
 
 func TestRemakingFromAStaleLayout(t *testing.T) { runRandom(t, RemakingFromAStaleLayout) }
-
-func TestAFrozenPrimaryConfirmsNothingAfterItsLossIsAccepted(t *testing.T) {
-	tellOfBug(t, "k11-frozen-primary-after-recover", `
-		cluster
-		put k=old                => confirmed
-		advance 300ms
-		hold b,c a
-		put k=new                => pending
-		freeze a
-		heal a b,c
-		advance 10ms
-		wipe b c
-		start b c
-		advance 3s
-		rescue careless          => promoted
-		advance 3s
-		get b k 0s               => old
-	`, `
-		resume a
-		advance 4s
-		answer                   => UNKNOWN
-	`)
-}

@@ -33,6 +33,7 @@ func TestRecoveryForgetsAHigherLogThatHasGoneAway(t *testing.T) {
 		cluster
 		cut a b,c
 		put k=v               => pending
+		keep-notes
 		crash a b c
 		mend
 		cut-store a
@@ -80,7 +81,8 @@ func TestTwoMembersThatCannotHearEachOtherDoNotDuel(t *testing.T) {
 	tell(t, `
 		cluster
 		kill c f1 f2
-		advance 6s # The wait for a third disk.
+		remove c,f2              # so that two disks are enough
+		advance 6s
 		within 1s members=a,b
 		cut a b
 		during 5s epoch<8

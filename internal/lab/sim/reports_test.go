@@ -6,7 +6,7 @@ import "testing"
 
 // Kafka, KIP-101.
 func TestARestartedSecondaryKeepsAWriteThatItNeverHeardCommitted(t *testing.T) {
-	tellOfLoneMember(t, `
+	tell(t, `
 		cluster
 		hold c a
 		put k=v                  => pending

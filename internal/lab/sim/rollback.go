@@ -68,9 +68,8 @@ func (c *cluster) rollMembersBack(config shard.Config) {
 	members := c.shuffledMembers(config)
 	old := members[:1+c.rng.IntN(len(members)-1)]
 	c.split(append(members, pick(c.rng, c.nodes...)))
-	// One old disk is caught with no witness at all.
-	unwitnessed := len(old) == 1 && c.chance(0.5)
-	c.store.trustsAll = !unwitnessed // Otherwise the witnesses must catch it, whatever an operator says.
+	// Old disks are caught with no witness at all. Otherwise the witnesses must catch them, even if their notes have gone back too.
+	unwitnessed := c.chance(0.5)
 	for _, n := range members {
 		n.storeCut = unwitnessed
 	}
@@ -95,7 +94,9 @@ func (c *cluster) rollMembersBack(config shard.Config) {
 	}
 	c.network.healAll()
 	for _, n := range old {
-		n.rollBack(false)
+		if n.rollBack(false); !unwitnessed {
+			n.disk.noted = slices.Clone(n.disk.notedAtBackup)
+		}
 		n.start()
 	}
 }

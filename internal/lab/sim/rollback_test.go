@@ -38,7 +38,6 @@ func TestS9AnOldDiskThatHasCaughtUpIsStillOld(t *testing.T) {
 func TestS9AnOldDiskDoesNotSpeakForAnotherThatCaughtUp(t *testing.T) {
 	tell(t, `
 		cluster
-		trust-lone-members
 		backup b c
 		put k=seen               => confirmed
 		advance 100ms
@@ -59,7 +58,6 @@ func TestS9AnOldDiskDoesNotSpeakForAnotherThatCaughtUp(t *testing.T) {
 func TestS13AnOldDiskFallsShortOfTheWatermark(t *testing.T) {
 	tell(t, `
 		cluster
-		trust-lone-members
 		advance 1500ms
 		cut f1,f2 a,b,c
 		backup c
@@ -102,7 +100,6 @@ func TestS13FollowersThatKeepUpSpareTheStore(t *testing.T) {
 func TestS9EmptyFollowersAreNoWitnesses(t *testing.T) {
 	tell(t, `
 		cluster nodes=6
-		trust-lone-members
 		backup c
 		put k=v                  => confirmed
 		advance 3s
@@ -111,7 +108,7 @@ func TestS9EmptyFollowersAreNoWitnesses(t *testing.T) {
 		wipe f1 f2
 		start c f1 f2
 		during 6s epoch=1
-		expect c.problem~few
+		expect c.problem~every
 		start a
 		start b
 		within 5s writable=yes
@@ -122,7 +119,6 @@ func TestS9EmptyFollowersAreNoWitnesses(t *testing.T) {
 func TestS13AFollowerTestifiesOnlyToWhatItHasSynced(t *testing.T) {
 	tell(t, `
 		cluster nodes=6
-		trust-lone-members
 		fsync f1,f2,f3 1h
 		never-flush f1 f2 f3
 		advance 2s
@@ -146,7 +142,6 @@ func TestS9AFollowerIsNoWitnessForItsOwnMachine(t *testing.T) {
 		t.Run(member, func(t *testing.T) {
 			tell(t, strings.ReplaceAll(`
 				cluster nodes=4 hosts=3
-				trust-lone-members
 				backup @M
 				put k=v                  => confirmed
 				advance 3s
@@ -165,7 +160,6 @@ func TestS9AFollowerIsNoWitnessForItsOwnMachine(t *testing.T) {
 func TestS9WithoutFollowersAnEmptyMemberIsNoWitness(t *testing.T) {
 	tell(t, `
 		cluster nodes=3
-		trust-lone-members
 		store down
 		backup c
 		put k=v                  => confirmed
@@ -183,7 +177,7 @@ func TestS9WithoutFollowersAnEmptyMemberIsNoWitness(t *testing.T) {
 	`)
 }
 
-func TestS9ALoneRestartedMemberWaitsForASecondDisk(t *testing.T) {
+func TestS9ALoneRestartedMemberWaitsForTheOthers(t *testing.T) {
 	for name, witnesses := range map[string]string{"in the last second": "", "with no witness": "isolate a,b,c"} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, `
@@ -196,8 +190,10 @@ func TestS9ALoneRestartedMemberWaitsForASecondDisk(t *testing.T) {
 				rollback-silently c
 				start c f1 f2
 				during 15s epoch=1
-				expect c.problem~second c.problem~recover
+				expect c.problem~recover
 				start a
+				during 6s epoch=1
+				start b
 				within 3s writable=yes
 				get primary k 0s         => v
 			`)
@@ -205,18 +201,16 @@ func TestS9ALoneRestartedMemberWaitsForASecondDisk(t *testing.T) {
 	}
 }
 
-func TestS9AnOperatorLetsOneRunOfALoneMemberGoOn(t *testing.T) {
+func TestS9AnOperatorLetsALoneMemberGoOnAtNewPositions(t *testing.T) {
 	tell(t, `
 		cluster
 		put k=v                  => confirmed
 		wipe a b
-		restart c
+		crash c
+		start c
 		during 5s epoch=1
-		recover
-		restart c                # It may have been restored since.
-		during 5s epoch=1
-		recover
-		within 1s primary=c writable=yes generation=0
+		promote
+		within 3s writable=yes generation=1
 		get f1 k 0s              => v
 	`)
 }
@@ -246,6 +240,7 @@ func TestS10NewNodesDoNotWitnessTheirOwnArrival(t *testing.T) {
 		holders a,b,c *
 		within 1s epoch=2
 		advance 2s
+		keep-notes
 		crash b c
 		holders f1,f2,a,b,c a,f1,f2
 		advance 5s
@@ -290,7 +285,7 @@ func TestS10APassingSuspicionLeavesNoIntent(t *testing.T) {
 				during 3s epoch=1
 				advance 10s
 				expect members=a,b,c primary=a
-				crash *
+				kill *
 				restart-store
 				start a f1 f2 f3 `+map[string]string{"b": "c", "c": "b"}[lost]+`
 				within 10s writable=yes
@@ -303,17 +298,16 @@ func TestS10APassingSuspicionLeavesNoIntent(t *testing.T) {
 func TestS9APrimaryThatIsShownACommitWhichItLacksResigns(t *testing.T) {
 	tell(t, `
 		cluster
-		trust-lone-members
 		cut f1,f2 a,b,c
 		backup c
 		put k=v                  => confirmed
 		put k=w                  => confirmed
 		advance 50ms
 		kill a b
-		rollback-silently c
 		mend
 		drop c f1,f2 Append
-		start c
+		rewind c
+		restart c                # Its note has gone back with it.
 		within 5s primary=c
 		advance 1s
 		start a b
@@ -351,10 +345,9 @@ func TestS9AMemberThatFindsDamageAfterItsTakeoverLosesNothing(t *testing.T) {
 		t.Run(after, func(t *testing.T) {
 			tell(t, `
 				cluster
-				trust-lone-members
 				cut f1,f2 a,b,c
 				put k=v                  => confirmed
-				crash a b c
+				kill a b c
 				mend
 				start c
 				within 5s primary=c

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -70,7 +71,7 @@ func (c *cluster) awaitWrites(k *client) {
 }
 
 // attend does an operator's part, and reports whether there was one. It starts a
-// node that holds a shard's only intact disk, and rescues a shard that has none.
+// node that holds a shard's only intact disk or that it waits for, and rescues a shard that has none.
 func (c *cluster) attend() bool {
 	acted := false
 	for _, t := range c.truths {
@@ -78,11 +79,37 @@ func (c *cluster) attend() bool {
 			only[0].start()
 			acted = true
 		}
-		// Only a member that stays down calls for that. Otherwise the shard must go on by itself.
-		gone := slices.ContainsFunc(c.store.config(t.id).Members, func(m shard.Member) bool { return c.byID[m.Node].process == nil })
-		acted = c.rescue(t.id) || gone && c.trustLoneMember(t.id) || acted
+		acted = c.rescue(t.id) || c.startAwaited(t.id) || acted
 	}
 	return acted
+}
+
+// startAwaited starts a node that is down, if a shard's status asks for it by right: a member that a recovery
+// must hear (S9), or a third host (S12). Otherwise the shard must go on by itself.
+func (c *cluster) startAwaited(id shard.ID) bool {
+	says := func(problem string) bool {
+		return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.status(id).Problem == problem })
+	}
+	var awaited []*node
+	switch {
+	case says(syncset.Unheard) && !c.provesWhole(id):
+		awaited = c.shuffledMembers(c.store.config(id))
+	case says(syncset.NoThirdDisk) && c.lacksThirdHost(id, func(n *node) bool { return n.process == nil }):
+		awaited = c.holders(id)
+	}
+	i := slices.IndexFunc(awaited, func(n *node) bool { return n.process == nil })
+	if i >= 0 {
+		awaited[i].start()
+	}
+	return i >= 0
+}
+
+// provesWhole reports that a running member's note vouches for its disk.
+func (c *cluster) provesWhole(id shard.ID) bool {
+	return slices.ContainsFunc(c.store.config(id).Members, func(m shard.Member) bool {
+		n := c.byID[m.Node]
+		return n.process != nil && n.process.Whole(m.Boot) && slices.Contains(c.survivors(id), n)
+	})
 }
 
 // flaw says what is not yet as it should be in a healthy cluster, or returns "".

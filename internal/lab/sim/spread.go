@@ -49,6 +49,14 @@ func (t *truth) checkSpread(primary *node) {
 	}
 }
 
+// checkThirdDisk checks rule S12 when a primary has answered a write. Each member holds all that has committed.
+func (t *truth) checkThirdDisk(primary *node) {
+	members := shard.Nodes(primary.process.core.Config(t.id).Members)
+	if primary.layout.Hosts(members) < shard.FullSet && hasFourHosts(primary.layout, t.id) {
+		t.cluster.failf("S12: %s confirmed a write to shard %d on two disks%s", primary.ID, t.id, t.cluster.describe(t.id))
+	}
+}
+
 // spansRegions reports that a shard has copies in two regions, and that no operator has given one up.
 func spansRegions(l *placement.Layout, id shard.ID) bool {
 	regions := make(map[shard.Region]bool)
@@ -102,6 +110,15 @@ func (c *cluster) allowOneRegion() {
 	c.relayout(func(l *placement.Layout) { l.Policy.OneRegion = true })
 }
 
+// remove gives the order of `cascade remove`.
+func (c *cluster) remove(nodes []*node) {
+	c.relayout(func(l *placement.Layout) {
+		for _, n := range nodes {
+			l.States[n.ID] = placement.Removing
+		}
+	})
+}
+
 // rehost changes the layout as a node does that is started with another's --host.
 func (c *cluster) rehost(n, beside *node) {
 	c.relayout(func(l *placement.Layout) {
@@ -125,4 +142,24 @@ func (c *cluster) leavesOneRegion(lost func(*node) bool) bool {
 		left := slices.DeleteFunc(c.holders(t.id), lost)
 		return spansRegions(c.layout, t.id) && !slices.ContainsFunc(left, func(n *node) bool { return n.Region != left[0].Region })
 	})
+}
+
+// lacksThirdHost reports that a shard has four hosts or more, and would have under three without these nodes.
+func (c *cluster) lacksThirdHost(id shard.ID, lost func(*node) bool) bool {
+	var left []shard.NodeID
+	for _, n := range slices.DeleteFunc(c.holders(id), lost) {
+		left = append(left, n.ID)
+	}
+	return hasFourHosts(c.layout, id) && c.layout.Hosts(left) < shard.FullSet
+}
+
+// hasFourHosts leaves out the nodes whose copies are being built, and those that an operator has given up.
+func hasFourHosts(l *placement.Layout, id shard.ID) bool {
+	hosts := make(map[string]bool)
+	for _, n := range l.Keepers(id) {
+		if !l.Arriving(id, n) && l.States[n] != placement.Removing {
+			hosts[l.HostOf(n)] = true
+		}
+	}
+	return len(hosts) > shard.FullSet
 }

@@ -2,7 +2,7 @@ package sim
 
 import "testing"
 
-// Rule S12: a commit needs two regions, and three disks while a third can be reached.
+// Rule S12: a commit needs two regions, and three disks unless the shard has only three hosts.
 
 func TestS12NothingIsConfirmedWithinOneRegion(t *testing.T) {
 	tell(t, `
@@ -119,18 +119,17 @@ func TestS12AKilledPrimaryIsReplacedWithThreeMembers(t *testing.T) {
 	`)
 }
 
-func TestS12TwoDisksDoWhileNoThirdAnswers(t *testing.T) {
+func TestS12TwoDisksDoOnThreeHosts(t *testing.T) {
 	tell(t, `
-		cluster nodes=9
+		cluster nodes=9 hosts=3
 		load 20ms
-		pause f1,f2,f3,f4,f5,f6
-		kill c
-		within 6500ms members=a,b writable=yes
+		pause @c
+		within 3s size=2 writable=yes
 		advance 500ms
 		mark
 		advance 3s
-		resume f1
-		within 2s members=a,b,f1
+		resume @c
+		within 2s size=3
 		expect gap<1s
 	`)
 }
@@ -183,12 +182,22 @@ func TestS12ReadsGoOnWhileWritesWaitForAThirdDisk(t *testing.T) {
 				load 20ms
 				pause `+member+`,f1,f2,f3
 				advance 1s
-				during 4700ms writable=no b.serving=yes
-				within 1s size=2 writable=yes
-				expect gap<7s
+				during 12s writable=no b.serving=yes
+				expect primary.problem~third primary.problem~remove
+				resume f1
+				within 3s size=3 writable=yes
 			`)
 		})
 	}
+}
+
+func TestP5HoldsWhenOnlyTwoOfFiveHostsAreLeft(t *testing.T) {
+	tellOfBug(t, "two-hosts-take-no-writes", `
+		cluster
+		load 50ms
+		crash c f1 f2
+		within 4s a.problem~third
+	`, `within 6s writable=yes`)
 }
 
 func TestP5HoldsWhenOneOfTwoRegionsIsLost(t *testing.T) {
@@ -273,14 +282,93 @@ func TestS12AStallOfTheFollowersDisksCostsNoDisk(t *testing.T) {
 }
 
 func TestS12ALossOfTwoHostsForUnderTenSecondsCostsNoDisk(t *testing.T) {
-	tellOfBug(t, "k10-two-disks", `
+	tell(t, `
 		cluster nodes=6
 		pause c,f1,f2,f3
 		advance 7s
-	`, `
 		put k=v               => !confirmed
 		advance 1s
 		answer k=v            => !confirmed
+	`)
+}
+
+// A successor commits its inherited log on two disks, so that reads go on. That confirms nothing.
+func TestS12ARepeatIsNotConfirmedOnTwoDisks(t *testing.T) {
+	tell(t, `
+		cluster
+		kill f1 f2
+		mute b,c a
+		put k=v               => pending
+		wipe a
+		within 5s primary=b b.serving=yes size=2
+		advance 4s
+		retry k=v             => !confirmed
+		advance 1s
+		answer k=v            => !confirmed
+		start f1
+		within 3s size=3 writable=yes
+		retry k=v             => confirmed
+	`)
+}
+
+func TestS12RemovingDeadHostsEndsTheWait(t *testing.T) {
+	tell(t, `
+		cluster
+		crash c f1 f2
+		advance 4s
+		remove f1
+		during 10s writable=no
+		remove f2
+		within 100ms writable=yes
+		put k=v               => confirmed
+	`)
+}
+
+func TestS12AnEmptyFollowerIsWaitedForAsTheThirdDisk(t *testing.T) {
+	for longest, outcome := range map[string]string{
+		"1h":  "advance 4s \n during 5s writable=no b.serving=yes primary=a a.problem~whole",
+		"20s": "within 25s members=a,b,f1 writable=yes",
+	} {
+		t.Run(longest, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=4 keep=5
+				load 50ms
+				advance 2s
+				snapshots `+longest+`
+				keep-log a b          # A real log outlasts a snapshot.
+				wipe c f1
+				start f1
+				`+outcome)
+		})
+	}
+}
+
+func TestS12ReadsGoOnBesideAThirdHostThatIsOfNoUse(t *testing.T) {
+	for _, fault := range []string{"exhaust-disk f1", "fsync f1 1h"} {
+		t.Run(fault, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=4
+				load 200ms
+				`+fault+`
+				kill c
+				advance 1s
+				during 15s a.serving=yes b.serving=yes
+				put k=v               => !confirmed
+			`)
+		})
+	}
+}
+
+func TestS12AFullFollowerAsTheThirdDiskLetsDeletesGoOn(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		put k=v               => confirmed
+		fill-disk f1
+		kill c
+		within 3s members=a,b,f1
+		during 10s members=a,b,f1
+		put k=w               => OVERLOADED
+		delete k              => confirmed
 	`)
 }
 
@@ -291,10 +379,8 @@ func TestS12FollowersThatAreCatchingUpCostNoDisk(t *testing.T) {
 		drop * f1,f2,f3 Feed Proof Progress Offer
 		advance 3s
 		kill c
-		advance 4500ms
-		put k=v               => !confirmed
-		advance 500ms
-		answer k=v            => !confirmed
-		within 3s writable=yes
+		advance 100ms
+		within 7s size=3 writable=yes c.member=no  # The primary feeds one of them.
+		put k=v               => confirmed
 	`)
 }

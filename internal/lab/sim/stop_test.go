@@ -70,6 +70,6 @@ func TestS9AStopIsNoProofOnceTheStoreHasRestarted(t *testing.T) {
 		restart-store 2
 		start a c
 		during 8s a.role=follower
-		expect a.problem~second
+		expect a.problem~every
 	`)
 }

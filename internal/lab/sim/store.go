@@ -19,9 +19,7 @@ type store struct {
 	history    [][]shard.Config // Every config of each shard, in the order stored.
 	watermarks map[shard.ID]shard.Point
 	witnesses  []map[shard.Epoch][]shard.NodeID // By shard.
-	trusted    map[shard.ID]shard.Member
-	trustsAll  bool // An operator lets every lone member go on, as soon as it asks.
-	watched    bool // The nodes that a change concerns are told of it.
+	watched    bool                             // The nodes that a change concerns are told of it.
 	storeFaults
 	memory
 	parked   []func()      // Swaps that wait to land.
@@ -39,7 +37,7 @@ type storeFaults struct {
 }
 
 func (s *store) bootstrap() {
-	s.watermarks, s.trusted = map[shard.ID]shard.Point{}, map[shard.ID]shard.Member{}
+	s.watermarks = map[shard.ID]shard.Point{}
 	for id, home := range s.cluster.layout.Homes {
 		config := shard.Config{Shard: shard.ID(id), Epoch: 1}
 		for _, member := range home.Members {

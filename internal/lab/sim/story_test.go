@@ -27,15 +27,15 @@ func tellOfBug(t *testing.T, name, setUp, rest string) {
 	playSeeds(bug, setUp+"\n"+rest)
 }
 
-// tellOfLoneMember is tell for a story in which one restarted member recovers a shard. As it stands, it
-// is expected to fail, and only by that member's wait. It must pass if an operator lets the member go on.
+// tellOfLoneMember is tell for a story in which members lose power, and recover a shard while another is away. As it stands, it
+// is expected to fail, and only by the wait for that one. It must pass if their notes outlast the crash.
 func tellOfLoneMember(t *testing.T, script string) {
 	t.Helper()
 	bug := knownbug.Open(t, "lone-restarted-member-waits")
 	first, rest, _ := strings.Cut(strings.TrimSpace(script), "\n")
-	tell(t, first+"\ntrust-lone-members\n"+rest)
+	tell(t, first+"\nkeep-notes\n"+rest)
 	for seed := range seeds {
-		if err := Play(script, seed, traceOutput(t)); err != nil && strings.Contains(err.Error(), syncset.Alone) {
+		if err := Play(script, seed, traceOutput(t)); err != nil && strings.Contains(err.Error(), syncset.Unheard) {
 			bug.Error(err)
 		} else if err != nil {
 			t.Fatal(err)

@@ -187,6 +187,7 @@ func TestADeposedPrimaryThatHearsOnlyItsRegionReturnsInTime(t *testing.T) {
 		within 3s primary=c
 		kill f1
 		mend-store a,b
+		remove f1                # so that two disks are enough
 		within 4s primary=a writable=yes
 	`)
 }

@@ -157,7 +157,7 @@ func TestS6AProposedJoinerIsAwaitedWhileItsSwapIsInDoubt(t *testing.T) {
 	tell(t, `
 		cluster nodes=4
 		kill f1 c
-		advance 6s # The wait for a third disk.
+		remove c                                 # on three hosts, only S6 holds the write back
 		within 1s members=a,b
 		store parks
 		start f1
@@ -313,7 +313,7 @@ func TestS9AShardRecoversWhenEveryMemberRestarts(t *testing.T) {
 }
 
 func TestS9OneRestartedSurvivorIsEnough(t *testing.T) {
-	tellOfLoneMember(t, `
+	tell(t, `
 		cluster
 		put k=v                  => confirmed
 		wipe a b
@@ -377,7 +377,9 @@ func TestS9AnUnrestartedMemberGoesFirst(t *testing.T) {
 		cluster nodes=3
 		cut-store a
 		kill c
-		restart b
+		kill b
+		crash b                  # With its note, it would have a turn after a.
+		start b
 		during 5s epoch=1
 		mend
 		within 1s primary=a writable=yes
@@ -396,14 +398,15 @@ func TestS9AnUnrestartedMembersAnswerNeverCounts(t *testing.T) {
 	`)
 }
 
-func TestS9WaitsForAMajorityOfTheFollowers(t *testing.T) {
-	tellOfLoneMember(t, `
+func TestS10AKilledMemberWaitsForHalfOfTheNodes(t *testing.T) {
+	tell(t, `
 		cluster nodes=6
 		put k=v                  => confirmed
-		crash a b c f1 f2
+		crash a b f1 f2
+		kill c
 		start c
 		during 5s epoch=1
-		expect c.problem~few
+		expect c.problem~half
 		start f1
 		within 3s primary=c writable=yes
 	`)

@@ -123,7 +123,7 @@ func TestS16OneDiskDoesNotOverruleAHigherLogThatAnswers(t *testing.T) {
 		cluster nodes=6
 		mute a b,c
 		put k=v                   => pending
-		kill a b c
+		crash a b c
 		mend
 		cut-store a
 		start a b
@@ -156,7 +156,7 @@ func TestP5HoldsWhenMembersRestartBesideNewFollowers(t *testing.T) {
 		"the highest log cannot act": "cut-store a \n start a b c",
 	} {
 		t.Run(name, func(t *testing.T) {
-			tellOfBug(t, "new-followers-hold-recovery", `
+			tell(t, `
 				cluster nodes=6
 				put k=v                   => confirmed
 				wipe f1 f2 f3
@@ -170,14 +170,14 @@ func TestP5HoldsWhenMembersRestartBesideNewFollowers(t *testing.T) {
 				put k=unconfirmed         => pending
 				kill a b c
 				mend
-				`+restart, `
+				`+restart+`
 				within 10s writable=yes
 			`)
 		})
 	}
 }
 
-func TestP5OutlastsTwoHungDisksOfFourOnSlowedLinks(t *testing.T) {
+func TestS12TwoHungDisksOfFourStopWritesUntilOneWorks(t *testing.T) {
 	for _, delay := range []string{"40ms", "80ms"} {
 		for _, disks := range []string{"b,c", "c,f1"} {
 			t.Run(delay+" "+disks, func(t *testing.T) {
@@ -189,7 +189,12 @@ func TestP5OutlastsTwoHungDisksOfFourOnSlowedLinks(t *testing.T) {
 					mark
 					fsync `+disks+` 1h
 					advance 11s
-					expect gap<10s
+					put k=v               => !confirmed
+					during 5s writable=no
+					answer k=v            => !confirmed
+					fsync c 1ms
+					restart c
+					within 10s size=3 writable=yes
 				`)
 			})
 		}

@@ -3,7 +3,6 @@ package sim
 import (
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -34,6 +33,9 @@ func (p *process) Intact() bool { return p.node.disk.Verified(p.node.disk.caught
 // LastStop implements replica.Witness.
 func (p *process) LastStop(id shard.ID) shard.Stop { return p.node.disk.stops[id] }
 
+// Whole implements replica.Witness.
+func (p *process) Whole(boot shard.BootID) bool { return slices.Contains(p.node.disk.noted, boot) }
+
 // Watermark implements replica.Witness.
 func (p *process) Watermark(id shard.ID, committed shard.Point) {
 	c, s, n := p.cluster, &p.cluster.store, p.node
@@ -56,7 +58,6 @@ func (p *process) Watermark(id shard.ID, committed shard.Point) {
 
 // nameWitnesses stores them with a config.
 func (s *store) nameWitnesses(config shard.Config, nodes []shard.NodeID) {
-	delete(s.trusted, config.Shard)
 	s.witnesses[config.Shard][config.Epoch] = slices.Sorted(slices.Values(nodes))
 }
 
@@ -72,22 +73,7 @@ func (p *process) ReadWitnesses(id shard.ID, epoch shard.Epoch) {
 			return
 		}
 		held := s.held(id).Epoch
-		stored := shard.Witnesses{Epoch: held, Nodes: s.witnesses[id][held], Trusted: s.trusted[id]}
-		if s.trustsAll {
-			stored.Trusted = p.core.Self()
-		}
+		stored := shard.Witnesses{Epoch: held, Nodes: s.witnesses[id][held]}
 		c.after(s.trip(n), func() { p.input(func() { p.core.WitnessesAre(id, epoch, stored) }) })
 	})
-}
-
-// trustLoneMember does what `cascade recover` does for a member that waits only for a second one,
-// and reports whether it changed anything.
-func (c *cluster) trustLoneMember(id shard.ID) bool {
-	i := slices.IndexFunc(c.nodes, func(n *node) bool { return n.status(id).Problem == syncset.Alone })
-	if i < 0 || c.store.trusted[id] == c.nodes[i].process.core.Self() {
-		return false
-	}
-	c.logf("the operator lets %s go on alone in shard %d", c.nodes[i].ID, id)
-	c.store.trusted[id] = c.nodes[i].process.core.Self()
-	return true
 }

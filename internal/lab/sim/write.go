@@ -87,6 +87,7 @@ func (c *cluster) answered(w *write, by *node, r syncset.Result, since moment) {
 		return
 	}
 	c.logf("%s answers %v at %d: %v", by.ID, w, r.Position, r.Outcome.Unpack())
+	c.truths[w.shard].checkThirdDisk(by)
 	if c.writes[w.ID] != w {
 		return // It reuses an id, and its sender judges the answer.
 	}

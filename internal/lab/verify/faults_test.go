@@ -65,9 +65,6 @@ func TestFaults(t *testing.T) {
 			defer func() { <-slots }()
 			judge := testing.TB(t)
 			err := attempt(t, scenario, recording(seed, verify.DefaultClients, duration), devcluster.Options{})
-			if scenario == "lone-survivor" && (err == nil || onlyWaited(err)) {
-				judge = knownbug.Open(t, "lone-restarted-member-waits")
-			}
 			if scenario == faults.Random && waitedForAProposer(err) {
 				judge = knownbug.Open(t, "k22-proposer-dies-before-its-swap")
 			}

@@ -13,6 +13,8 @@ type Witness interface {
 	Intact() bool
 	// LastStop returns the last run that ended in order as a member of the shard, or zeros.
 	LastStop(id shard.ID) shard.Stop
+	// Whole reports that the machine has run on since a boot, and remembers that the disk has lost nothing of it.
+	Whole(boot shard.BootID) bool
 	// Watermark raises the shard's watermark in the control store to a committed point,
 	// unless it is there already (S13). What the store then holds may come back.
 	Watermark(id shard.ID, committed shard.Point)

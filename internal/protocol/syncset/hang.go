@@ -53,7 +53,7 @@ func (p *primary) replacesHungFirst() bool {
 	})
 }
 
-// waitsOutHungDisks reports that two members will commit once the wait for a third disk is over (S12),
+// waitsOutHungDisks reports that two sound members wait for a third disk (S12),
 // and that every other holder takes entries and does not sync them.
 func (p *primary) waitsOutHungDisks() bool {
 	s := &p.search

@@ -35,6 +35,7 @@ type roster struct {
 	hosts          int         // How many the members are on.
 	confined       bool        // The members are all in one region, and should not be.
 	needsFar       bool        // It commits nothing while they are (S12).
+	needsThird     bool        // It confirms nothing on two disks (S12).
 	inheritedLoad  bool        // Its predecessor was busy, and it has yet to show that it can keep up.
 	inheritedStall bool        // Its predecessor made no progress, and offered it the shard.
 	inheritedLoss  bool        // Its predecessor was slow, and it has yet to show that its own links are sound.
@@ -219,7 +220,6 @@ func (p *primary) evicted(o *other) {
 		o.charge = slow
 	}
 	if o.fault == hung && p.search.failed { // It has had its chance in this search.
-		p.search.noteTardy(o)
 		p.search.ruleOut(o)
 	}
 	reason := "it " + o.charge.String()

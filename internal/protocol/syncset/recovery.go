@@ -10,9 +10,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// Alone is the problem of a restarted member that has found nothing wrong with its disk, and no second one to compare it with.
-const Alone = "it restarted, and waits for a second member, since only that can show that its disk was not restored from a snapshot; " +
-	"start one, or if the others are gone for good, run `cascade recover`"
+// Unheard is the problem of a restarted member that has found nothing wrong with its disk, but has no proof
+// that it is whole, while another member is silent.
+const Unheard = "it restarted, and waits for every other member, since only they can show that its disk was not restored from a snapshot; " +
+	"start them, or if one is gone for good, run `cascade recover`"
 
 // recovery is a restarted member's inquiry into one config (S9).
 type recovery struct {
@@ -20,7 +21,6 @@ type recovery struct {
 	asks      int
 	turnOver  bool // The members that go first answer, and have done nothing (S16).
 	reports   map[shard.NodeID]report
-	trusted   bool         // An operator has let this run go on alone.
 	watermark *shard.Point // The control store's, once it has answered (S13).
 	obstacle  string       // Why it may not take over, for an operator.
 }
@@ -111,7 +111,7 @@ func (s *Set) reviewRecovery() {
 			s.host.Witness.Watermark(s.copy.ID, shard.Point{})
 		}
 		if !waits {
-			s.host.Witness.ReadWitnesses(s.copy.ID, config.Epoch) // They bring an operator's word.
+			s.host.Witness.ReadWitnesses(s.copy.ID, config.Epoch) // The answer shows if an operator has stored a later config.
 		}
 		for _, node := range asked {
 			if _, member := config.Listed(node); node != s.host.Self.Node && (member || !s.remembers(node)) {
@@ -228,22 +228,21 @@ func (s *Set) obstacle() string {
 		}
 	}
 	_, listKnown := s.witnessList()
-	complete := s.stoppedInOrder()
-	corroborated := complete || len(verified) >= shard.MinSet
+	whole := s.provesWhole() // Any number of disks may have gone back together, so two show no more than one.
 	switch {
-	case higher != "" && (!s.recovery.turnOver || !corroborated): // One disk does not show that the rest of that log is unconfirmed.
+	case higher != "" && (!s.recovery.turnOver || !whole): // Only a whole disk shows that the rest of that log is unconfirmed.
 		return fmt.Sprintf("%s has a higher log, and must take over", higher)
 	case len(verified) == 0 || !c.MayLead():
 		return "no member that answers has an intact disk; bring one back, or accept a loss with `cascade recover`"
-	case (silentMembers > 0 || waited < recoveryGrace) && !complete && !s.crossChecked(verified) && !s.nothingCommitted():
+	case waited < recoveryGrace && !whole && !s.crossChecked(verified) && !s.nothingCommitted():
 		return "it restarted, and too few intact copies answer to show that it holds every committed write"
 	case s.recovery.watermark == nil || !listKnown:
 		return "it restarted, and waits for the control store"
 	case !c.Contains(*s.recovery.watermark):
 		return fmt.Sprintf("its disk has gone back: it lacks committed position %d; start the other members, "+
 			"or accept a loss with `cascade recover`", s.recovery.watermark.Position)
-	case silentMembers > 0 && !corroborated && !s.recovery.trusted && !s.nothingCommitted():
-		return Alone // The witnesses hear of a commit only after the client.
+	case silentMembers > 0 && !whole && !s.nothingCommitted():
+		return Unheard // The witnesses hear of a commit only after the client.
 	case silentMembers > 0 && waited < recoveryGrace:
 		return "it restarted, and waits for the other members"
 	}

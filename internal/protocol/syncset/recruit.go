@@ -210,11 +210,8 @@ func (p *primary) tooFarBehind(o *other, position shard.Position) bool {
 	case !trimmed && !p.copy.IsBacklog(position, joinGap):
 		o.lag = current
 		return false
-	case p.canCommit():
-		if !trimmed && position != 0 {
-			p.search.noteTardy(o)
-		}
-		if position == 0 || p.search.overdue(p.host.Now) {
+	case p.canSpareLaggards():
+		if position == 0 || p.overdue() {
 			p.ruleOut(o)
 		}
 		return true
@@ -225,6 +222,21 @@ func (p *primary) tooFarBehind(o *other, position shard.Position) bool {
 		return !p.feed(o, needsCopy)
 	}
 	return !p.feed(o, needsBacklog)
+}
+
+// canSpareLaggards reports that the members could commit without any joiner that has to be fed first.
+// Where writes need a third disk, that ends once no better one has been found.
+func (p *primary) canSpareLaggards() bool {
+	lastResort := p.needsThird && p.search.failed && p.acknowledging() < shard.FullSet
+	return p.canCommit() && !lastResort
+}
+
+// canDoWithout reports that a joiner which is late need not be given more time.
+func (p *primary) canDoWithout(o *other) bool {
+	if o.lag == current {
+		return p.canCommit()
+	}
+	return p.canSpareLaggards()
 }
 
 // feed reports that a joiner which lags may be fed. It would share the link with those that are
@@ -256,10 +268,7 @@ func (p *primary) reviewJoiner(o *other) bool {
 	case !p.reviewTrial(o):
 		p.dismiss(o)
 		return false
-	case o.fault != sound || p.late(o) && (o.standing == counted && p.ownDisk.synced >= p.start.Position || p.canCommit()) && !p.ready(o):
-		if o.lag == current {
-			p.search.noteTardy(o)
-		}
+	case o.fault != sound || p.late(o) && (o.standing == counted && p.ownDisk.synced >= p.start.Position || p.canDoWithout(o)) && !p.ready(o):
 		p.ruleOut(o)
 		p.dismiss(o)
 		return false

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // search is a primary's hunt for a joiner.
@@ -14,10 +13,10 @@ type search struct {
 	options  []*peer.Peer   // Best first.
 	since    shard.Instant
 	ruledOut []*peer.Peer // They answer, but have no copy or did not sync in time.
-	tardy    []*peer.Peer // Those of them that have a copy and room, and so may yet do.
 	unsynced []*peer.Peer // Those of them that answered rounds, so that their disks are the cause.
 	// failed says that no other host with a copy could be reached, so two members may soon
-	// commit (S12). The search goes on, and commits wait for a joiner once it has caught up.
+	// end rounds, or on three hosts commit (S12). The search goes on, and
+	// commits wait for a joiner once it has caught up.
 	failed   bool
 	conceded concession
 }
@@ -91,15 +90,15 @@ func (s *search) ruleOut(o *other) {
 	}
 }
 
-// noteTardy keeps the wait for a third disk open for a joiner that has a copy, and only needs time.
-func (s *search) noteTardy(o *other) {
-	if o.space == wire.Ample && !slices.Contains(s.tardy, o.peer) {
-		s.tardy = append(s.tardy, o.peer)
+// overdue reports that a follower which still lags has had as long as a silent member gets. Where writes
+// wait for it, a successor counts from the same moment, since its own turn would end as soon.
+func (p *primary) overdue() bool {
+	since := p.search.since
+	if p.needsThird && p.hosts < shard.FullSet {
+		since = min(since, p.turn.wholeAt)
 	}
+	return p.host.Now.Sub(since) > shardPatience
 }
-
-// overdue reports that a follower which still lags has had as long as a silent member gets.
-func (s *search) overdue(now shard.Instant) bool { return now.Sub(s.since) > shardPatience }
 
 // reviewSearch lets the search fail once no option is left.
 func (p *primary) reviewSearch() {

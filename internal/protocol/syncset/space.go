@@ -116,7 +116,9 @@ func (p *primary) tooFull(o *other, members []shard.Member) bool {
 			return false
 		}
 		p.ruleOut(o)
-		return !p.search.failed || len(members) >= shard.MinSet && !p.lacksRegion(shard.Nodes(members))
+		needed := len(members) < shard.MinSet || p.lacksRegion(shard.Nodes(members))
+		third := p.needsThird && len(members) < shard.FullSet && o.space == wire.Full // With it, deletes go on.
+		return !p.search.failed || !needed && !third
 	}
 	if p.course.urgent && p.relief.joiner != o.Node {
 		return false

@@ -9,7 +9,7 @@ import (
 )
 
 // Rule S12 says which configs may commit: those with members in two regions, and on
-// three hosts unless no third can be had. It is the only rule that counts disks.
+// three hosts unless the shard has only three. It is the only rule that counts disks.
 
 // commitLimit returns how far the config's members are enough for a commit.
 func (p *primary) commitLimit() shard.Position {
@@ -27,6 +27,9 @@ func (p *primary) commitLimit() shard.Position {
 func (p *primary) noteSpread() {
 	layout, id, members := p.host.Layout, p.copy.ID, shard.Nodes(p.copy.Config().Members)
 	p.hosts, p.confined, p.needsFar = layout.Hosts(members), layout.Confined(id, members), layout.NeedsTwoRegions(id)
+	if p.needsThird = layout.NeedsThreeDisks(id); p.needsThird {
+		p.search.conceded = min(p.search.conceded, forReads) // The shard may have gained a fourth host.
+	}
 }
 
 // lacksRegion reports that these members could commit nothing, since they are all in one region.
@@ -126,14 +129,14 @@ func (s *Set) regionProblem(lack string) string {
 func (p *primary) shortfall() string {
 	empty := slices.IndexFunc(p.others, func(o *other) bool { return o.lag == needsCopy })
 	switch {
-	case empty >= 0 && !p.canCommit():
+	case empty >= 0 && !p.canSpareLaggards():
 		return fmt.Sprintf("it waits for %s to copy the whole shard; starting a node that still has its copy would end the wait", p.others[empty].Node)
 	case p.ownDiskHangs():
 		return "its disk hangs, and no secondary has taken over yet"
 	case p.needsFar && !p.canCommit():
 		return p.regionProblem("it has no working member")
 	case p.search.failed && p.search.conceded < forWrites && p.acknowledging() == shard.MinSet:
-		return "no third host answers, and it waits a few seconds for one before it confirms writes on two disks"
+		return NoThirdDisk
 	case p.commitLimit() <= p.start.Position:
 		return "its members are on too few hosts, and it is recruiting another before it commits"
 	}

@@ -1,54 +1,53 @@
 package syncset
 
 import (
-	"slices"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // concession is how far a shard has given up its third disk (S12). With three hosts, one
-// death leaves no choice. With more, two have failed at once. Silence is often brief, and so
-// is a restart. For those the shard waits as long as its promises allow.
+// death leaves no choice. With more, writes wait for a third disk however long that takes.
 type concession uint8
 
 const (
 	nothing concession = iota
 	// forReads lets two members end rounds, before the followers run out of proof. For that,
-	// a new primary commits the log that it inherited.
+	// a new primary commits the log that it inherited, but confirms none of it.
 	forReads
 	forWrites
 )
 
-// concede returns what to give up, if only these nodes might yet be the third disk, and
-// three members last worked at a time.
-func (s *Set) concede(absent []shard.NodeID, since shard.Instant) concession {
-	layout := s.host.Layout
-	absent = slices.DeleteFunc(absent, func(node shard.NodeID) bool { return layout.States[node] == placement.Dead })
-	switch waited := s.host.Now.Sub(since); {
-	case waited >= thirdDiskWait || layout.Hosts(absent) < 2:
+const (
+	// readsWaitForThird is how long a shard does without rounds before two members end them.
+	readsWaitForThird = 3 * time.Second
+	// searchPatience is the length of a turn whose successor would find no third disk either (S16).
+	searchPatience = 2 * readsWaitForThird
+)
+
+// NoThirdDisk is the problem of a primary that has two sound members, on a shard with four hosts or more.
+const NoThirdDisk = "a write needs three disks, and no third host answers with a current copy, room and a working disk; " +
+	"start or repair one of its nodes, or `cascade remove` those that are gone for good"
+
+// concede returns what to give up if no third disk can be had, and three members last worked at a time.
+func (s *Set) concede(since shard.Instant) concession {
+	switch {
+	case !s.host.Layout.NeedsThreeDisks(s.copy.ID):
 		return forWrites
-	case waited >= thirdDiskWait/2:
+	case s.host.Now.Sub(since) >= readsWaitForThird:
 		return forReads
 	}
 	return nothing
 }
 
-// thirdDiskWait leaves the rest of P5's 10 s for a takeover and for the client.
-const thirdDiskWait = 6 * time.Second
-
 // reviewConcession follows a failed search.
 func (p *primary) reviewConcession() {
 	s := &p.search
-	var absent []shard.NodeID
-	for _, option := range s.options {
-		if !slices.Contains(s.ruledOut, option) || slices.Contains(s.tardy, option) {
-			absent = append(absent, option.ID)
-		}
-	}
-	if c := p.concede(absent, min(p.turn.wholeAt, s.since)); c > s.conceded {
+	if c := p.concede(min(p.turn.wholeAt, s.since)); c > s.conceded {
 		s.conceded = c
 		p.commit()
 	}
 }
+
+// mayConfirm reports that what has committed is on enough disks for a writer to be told so.
+func (p *primary) mayConfirm() bool { return p.hosts == shard.FullSet || !p.needsThird }

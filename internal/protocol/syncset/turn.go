@@ -67,7 +67,7 @@ func (p *primary) overtime() time.Duration {
 	}
 	var excuse time.Duration
 	if p.waitsOutHungDisks() {
-		excuse = thirdDiskWait - turnLength // A successor would have to find them all again.
+		excuse = searchPatience - turnLength // A successor would have to find them all again.
 	}
 	for _, o := range p.others {
 		if o.lag != current {
@@ -130,10 +130,9 @@ func (s *Set) couldDoBetter() bool {
 	return now.Sub(t.readySince) >= peer.HealWait
 }
 
-// reachesEnough reports that the nodes which answer this one could commit with it (S12).
+// reachesEnough reports that the nodes which answer this one could make progress with it (S12).
 func (s *Set) reachesEnough() bool {
 	layout, reached := s.host.Layout, []shard.NodeID{s.host.Self.Node}
-	var absent []shard.NodeID
 	enough := func(hosts int) bool { return layout.Hosts(reached) >= hosts && !s.lacksRegion(reached) }
 	for _, node := range s.informants() {
 		if node == s.host.Self.Node {
@@ -141,13 +140,13 @@ func (s *Set) reachesEnough() bool {
 		}
 		p := s.host.Peers.Get(node)
 		if p.Watch(pingEvery); !p.Answers(answerLife + p.Allowance() + p.Slack()) {
-			absent = append(absent, node)
 			continue
 		}
 		if reached = append(reached, node); enough(shard.FullSet) {
 			return true
 		}
 	}
-	absent = slices.DeleteFunc(absent, func(node shard.NodeID) bool { return layout.Hosts(append(reached, node)) == layout.Hosts(reached) })
-	return enough(shard.MinSet) && s.concede(absent, s.turn.wholeAt) == forWrites
+	// Where writes need a third disk, two hosts can still end rounds.
+	lacksRounds := s.host.Now.Sub(s.copy.Proven()) >= searchPatience
+	return enough(shard.MinSet) && (lacksRounds || !layout.NeedsThreeDisks(s.copy.ID))
 }

@@ -58,9 +58,6 @@ func (s *Set) askForWitnesses() {
 
 // WitnessesAre takes the control store's answer to Witness.ReadWitnesses for an epoch.
 func (s *Set) WitnessesAre(asked shard.Epoch, stored shard.Witnesses) {
-	if r := s.recovery; r != nil && stored.Epoch == s.copy.Config().Epoch && stored.Trusted == s.host.Self {
-		r.trusted = true
-	}
 	switch {
 	case asked != s.copy.Config().Epoch:
 		s.list.askedAt = 0

@@ -244,7 +244,7 @@ func (p *primary) Row(key []byte) shard.Row {
 
 // answer replies to the writes whose answers have become true.
 func (p *primary) answer() {
-	if !p.started() || p.host.Err != nil {
+	if !p.started() || !p.mayConfirm() || p.host.Err != nil {
 		return
 	}
 	position, proven := p.copy.Committed().Position, p.copy.Date().Anchor

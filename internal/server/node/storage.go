@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/folder"
 	"github.com/cascade-kv/cascade/internal/storage/state"
@@ -65,9 +66,6 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 	if err := n.folder.Bind(cluster); err != nil {
 		return 0, err
 	}
-	if why := n.folder.Distrusted(); why != nil {
-		n.Logger.Warn("the folder is not the one that this node last wrote, so it counts for no sync set", "reason", why)
-	}
 	beforeRepair := func(reason error) error {
 		n.Logger.Error("repairing damage; what is missing will come from other nodes", "reason", reason)
 		return n.folder.EraseBoots()
@@ -90,14 +88,33 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 	n.log, err = wal.Open(wal.Options{
 		FS: fs, Dir: n.folder.LogDir(), Cluster: cluster, Durable: n.state.Durable, Pressure: n.state.FlushSoon,
 		BeforeRepair: beforeRepair, Failed: n.fail,
-		Synced: n.engine.synced, Waiting: n.Threads.Waiting,
+		Synced: n.synced, Waiting: n.Threads.Waiting,
 	})
 	if err != nil {
 		return 0, err
 	}
 	n.onClose(func() { _ = n.log.Close() })
 	n.logTook = time.Since(began) - n.stateTook
+	missing, err := n.folder.OpenNote(n.log.Found())
+	if err != nil {
+		return 0, err
+	}
+	if missing != nil {
+		n.Logger.Warn("cannot keep a note in shared memory, so after a kill this node recovers a shard only with every other member", "reason", missing)
+	}
+	if why := n.folder.Distrusted(); why != nil {
+		n.Logger.Warn("the folder is not the one that this node last wrote, so it counts for no sync set", "reason", why)
+	}
 	return n.folder.NewBoot()
+}
+
+// synced notes a sync of the log before the core hears of it, and so before any acknowledgement (S9).
+func (n *node) synced(mark replica.Mark) {
+	if err := n.folder.NoteSynced(mark); err != nil {
+		n.fail(err)
+		return
+	}
+	n.engine.synced(mark)
 }
 
 func isDamage(err error) bool {

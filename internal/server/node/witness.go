@@ -78,6 +78,8 @@ func (w *witness) Intact() bool { return w.node.reliable() }
 
 func (w *witness) LastStop(id shard.ID) shard.Stop { return w.node.standing.stops[id] }
 
+func (w *witness) Whole(boot shard.BootID) bool { return w.node.folder.Whole(boot) }
+
 func (w *witness) Watermark(id shard.ID, committed shard.Point) {
 	w.watermarks.put(id, control.Watermark{Shard: id, Point: committed})
 }
@@ -122,7 +124,7 @@ func (n *node) stopInOrder() {
 	}
 	if stops := c.Stops(); len(stops) > 0 {
 		if err := n.folder.SaveStops(stops); err != nil {
-			n.Logger.Warn("cannot record the stop, so the next start will need a second member to recover a shard", "error", err)
+			n.Logger.Warn("cannot record the stop, so after a reboot this node recovers a shard only with every other member", "error", err)
 		}
 	}
 }

@@ -103,8 +103,9 @@ func Scenarios() []Scenario {
 		{Random, "the single faults, from kill to kill-all, in an order drawn from the seed", threeRegions, nil},
 		{"none", "no fault", threeRegions, func(*nemesis) {}},
 	}
-	attended := Scenario{"lone-recover", "as lone-survivor, and an operator runs recover", oneRegion, (*nemesis).loneRecover}
-	return slices.Concat(general, single, named, operations, disasters, rollbacks, writeRules, forwarding, []Scenario{attended})
+	attended := Scenario{"lone-recover", "as lone-survivor after a loss of power, and an operator runs recover", oneRegion, (*nemesis).loneRecover}
+	twoOld := Scenario{"two-disk-rollback", "two members' disks go back in place, past writes that nobody else has heard of", oneSyncSet(1), (*nemesis).twoDiskRollback}
+	return slices.Concat(general, single, named, operations, disasters, rollbacks, writeRules, forwarding, []Scenario{attended, twoOld})
 }
 
 // Find looks a scenario up by name.

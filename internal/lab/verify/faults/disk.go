@@ -43,7 +43,7 @@ func (n *nemesis) oldFolder() {
 	}
 }
 
-// saveFolders copies the processes' folders as of one moment. The result kills them, and
+// saveFolders copies the processes' folders as of one moment. The result cuts their power, and
 // either swaps each folder for its copy, or writes the copy over the same files, as a
 // disk's snapshot would. The second keeps file identity, so only others can tell.
 func (n *nemesis) saveFolders(processes ...*devcluster.Process) (rollBack func(inPlace bool)) {
@@ -59,7 +59,7 @@ func (n *nemesis) saveFolders(processes ...*devcluster.Process) (rollBack func(i
 	return func(inPlace bool) {
 		killTogether(processes...)
 		for _, p := range processes {
-			if inPlace {
+			if n.must(p.CutPower()); inPlace {
 				n.must(errors.Join(overwrite(p.Dir, p.Dir+old), os.RemoveAll(p.Dir+old)))
 			} else {
 				n.must(errors.Join(os.RemoveAll(p.Dir), os.Rename(p.Dir+old, p.Dir)))

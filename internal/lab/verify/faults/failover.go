@@ -184,18 +184,22 @@ func (n *nemesis) expectEverywhere(claim string, put *history.Op, nodes []*devcl
 	n.expect(claim, err)
 }
 
-// loneSurvivor leaves one restarted member. The destroyed nodes stay down until
-// writes have resumed.
-func (n *nemesis) loneSurvivor() { n.leaveOneMember(func(*devcluster.Node) {}) }
+// loneSurvivor leaves one killed member, whose note proves that its disk is whole (S9).
+// The destroyed nodes stay down until writes have resumed.
+func (n *nemesis) loneSurvivor() {
+	n.leaveOneMember(func(survivor *devcluster.Node) { n.restart(survivor.Process) })
+}
 
-// loneRecover is loneSurvivor with the operator that the member asks for (S9).
+// loneRecover is loneSurvivor after a loss of power, with the operator that the member then asks for.
 func (n *nemesis) loneRecover() {
 	n.leaveOneMember(func(survivor *devcluster.Node) {
 		defer n.unclaim("the only member has restarted, and waits for an operator")()
+		n.must(survivor.CutPower())
+		n.restart(survivor.Process)
 		n.expect("a lone restarted member says what it waits for", n.within(failoverLimit, func() error {
 			s := n.ask()
 			for id := range shard.ID(s.Layout.Shards()) {
-				if c := s.Copy(survivor.ID, id); !s.Writable(id) && (c == nil || c.Problem != syncset.Alone) {
+				if c := s.Copy(survivor.ID, id); !s.Writable(id) && (c == nil || c.Problem != syncset.Unheard) {
 					return fmt.Errorf("shard %d is %+v", id, c)
 				}
 			}
@@ -205,7 +209,7 @@ func (n *nemesis) loneRecover() {
 	})
 }
 
-func (n *nemesis) leaveOneMember(attend func(survivor *devcluster.Node)) {
+func (n *nemesis) leaveOneMember(bringBack func(survivor *devcluster.Node)) {
 	order := n.Perm(len(n.members))
 	survivor, a, b := n.members[order[0]], n.members[order[1]], n.members[order[2]]
 	last := n.write("a healthy shard takes a write")
@@ -215,8 +219,7 @@ func (n *nemesis) leaveOneMember(attend func(survivor *devcluster.Node)) {
 	defer n.begin("destroy %s and %s, and restart %s", a.ID, b.ID, n.name(survivor))()
 	killTogether(survivor.Process, a.Process, b.Process)
 	n.empty(a.Process, b.Process)
-	n.restart(survivor.Process)
-	attend(survivor)
+	bringBack(survivor)
 	if n.write("writes resume from one restarted member") != nil {
 		n.expectEverywhere("the last write before the loss is on every copy", last, n.others(a, b))
 	}

@@ -20,7 +20,7 @@ const aloneFor = 2 * time.Second
 
 var rollbacks = []Scenario{
 	{"disk-rollback", "a member's disk goes back in place, and it starts before the intact ones", oneSyncSet(1), (*nemesis).diskRollback},
-	{"failover-rollback", "the control store goes back past a failover, and the two nodes that saw it stay away", oneSyncSet(3), failoverRollback(0)},
+	{"failover-rollback", "the control store goes back past a failover, and the three nodes that saw it stay away", oneSyncSet(3), failoverRollback(0)},
 	{"lagging-rollback", "the same, with two control members that go back beside one that lagged", oneSyncSet(3), failoverRollback(1)},
 	{"layout-rollback", "the control store goes back past changes of the layout alone", oneSyncSet(3), (*nemesis).layoutRollback},
 }
@@ -53,11 +53,11 @@ func (n *nemesis) diskRollback() {
 	}
 }
 
-// failoverRollback lets the two secondaries go on by themselves, and then shows the store
+// failoverRollback lets the two secondaries go on with one follower, and then shows the store
 // as it was to all the other nodes. So many control members only lag, and never restart.
 func failoverRollback(lagging int) func(*nemesis) {
 	return func(n *nemesis) {
-		ahead, stopped := n.members[1:], n.IntN(2) == 0
+		ahead, stopped := slices.Concat(n.members[1:], n.others(n.members...)[:1]), n.IntN(2) == 0
 		behind, controls := n.others(ahead...), n.someControls(len(n.cluster.Controls))
 		defer n.begin("roll the control store back past a failover to %v (which then stop: %t)", ids(ahead), stopped)()
 		claim := n.unclaim("the store has gone back, and the nodes that know it are away")
@@ -72,7 +72,7 @@ func failoverRollback(lagging int) func(*nemesis) {
 		apart := fault.Rules{MuteTo: ids(ahead), DeafTo: ids(ahead), NoControl: true}
 		n.imposeAll(behind, apart)
 		n.awaitRules()
-		last := n.write("two members go on by themselves")
+		last := n.write("two members go on with one follower")
 		n.imposeAll(ahead, fault.Rules{NoControl: true})
 		if n.awaitRules(); stopped {
 			killTogether(processes(ahead)...)

@@ -35,7 +35,7 @@ func TestLossBeyondTheFaultModelIsCaught(t *testing.T) {
 		recorder.Load(t.Context(), stop)
 		killTogether(cluster.Processes()...)
 		for _, p := range cluster.Processes() {
-			must(errors.Join(whileDown(p.Dir, filepath.Join(dir, p.Name)), p.Restart()))
+			must(errors.Join(p.CutPower(), whileDown(p.Dir, filepath.Join(dir, p.Name)), p.Restart()))
 		}
 		devclustertest.WaitReady(t, cluster)
 	}

@@ -12,12 +12,21 @@ import (
 // outvoteFor is longer than a restarted member waits for a silent one, and then takes to recruit.
 const outvoteFor = 4 * time.Second
 
-// staleMembers brings two members back with old or empty folders, while only the third has
-// the last confirmed write. No follower has seen past their folders, so nobody can correct them.
-func (n *nemesis) staleMembers() {
+// staleMembers brings two members back with old copies of their folders, or with empty ones.
+func (n *nemesis) staleMembers() { n.outvoteIntactMember(false) }
+
+// twoDiskRollback brings them back with folders that show no sign of it, so each might vouch for the other (S9).
+func (n *nemesis) twoDiskRollback() { n.outvoteIntactMember(true) }
+
+// outvoteIntactMember starts two members with old folders, while only the third has the
+// last confirmed write. No follower has seen past their folders, so nobody can correct them.
+func (n *nemesis) outvoteIntactMember(inPlace bool) {
 	order := n.Perm(len(n.members))
 	intact, stale := n.members[order[0]], []*devcluster.Node{n.members[order[1]], n.members[order[2]]}
-	emptied := stale[:n.IntN(len(stale)+1)]
+	var emptied []*devcluster.Node
+	if !inPlace {
+		emptied = stale[:n.IntN(len(stale)+1)]
+	}
 	defer n.begin("give %v old folders, empty %v, and keep %s away", ids(stale), ids(emptied), n.name(intact))()
 	claim := n.unclaim("the store is out of reach, and then the only intact member is down")
 	n.imposeAll(n.members, fault.Rules{NoControl: true}) // So every shard keeps three members.
@@ -26,7 +35,7 @@ func (n *nemesis) staleMembers() {
 	rollBack := n.saveFolders(processes(stale)...)
 	last := n.write("a healthy shard takes a write without the control store")
 	killTogether(processes(n.members)...)
-	rollBack(false)
+	rollBack(inPlace)
 	n.empty(processes(emptied)...)
 	n.imposeAll(n.others(), fault.Rules{})
 	if n.restart(processes(stale)...); last != nil {

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+// These stories show the losses that lie beyond the fault model in docs/guarantees.md.
+
+// tellOfLoss requires a story to pass as far as setUp, and then to fail with a symptom. If it
+// no longer does, the fault model can be widened.
+func tellOfLoss(t *testing.T, symptom, setUp, rest string) {
+	t.Helper()
+	tell(t, setUp)
+	for seed := range seeds {
+		if err := Play(setUp+"\n"+rest, seed, traceOutput(t)); err == nil || !strings.Contains(err.Error(), symptom) {
+			t.Errorf("got %v, want a failure with %q", err, symptom)
+		}
+	}
+}
+
+// The note goes back with the rest of the machine's memory, and no clock need show that.
+func TestAMemberThatIsResumedFromMemoryLosesUnwitnessedWrites(t *testing.T) {
+	tellOfLoss(t, "lacks the committed", `
+		cluster
+		cut f1,f2 a,b,c
+		backup c
+		put k=v                  => confirmed
+		crash a b
+		mend
+	`, `
+		rewind c
+		advance 5s
+		start a b
+		within 5s writable=yes
+		get primary k 0s         => v
+	`)
+}
+
+func TestARollbackOfEveryDiskLosesTheLaterWrites(t *testing.T) {
+	tellOfLoss(t, "does not follow the committed", `
+		cluster
+		backup *
+		put k=v                  => confirmed
+		advance 3s
+		crash *
+		rollback-silently *
+		restart-store 1
+	`, `
+		start *
+		advance 5s
+		get a k 0s               => !absent
+	`)
+}
+
+// The store is resumed from its memory too soon for a clock to show it. A recorded restart must do no harm.
+func TestAStoreThatGoesBackUnnoticedGivesAnEpochOutTwice(t *testing.T) {
+	const (
+		setUp = `
+			cluster nodes=7
+			cut-store a f1 f2 f3 f4
+			cut b,c a,f1,f2,f3,f4
+			within 3s epoch=2
+			cut-store b c
+		`
+		rest = `
+			mend-store a f1 f2 f3 f4
+			advance 10s
+		`
+	)
+	playSeeds(t, setUp+"restart-store 1"+rest)
+	tellOfLoss(t, "won epoch 2 of shard 0 again", setUp, "rewind-store 1"+rest)
+}
+
+func TestAFrozenPrimaryConfirmsAWriteWhoseLossWasAccepted(t *testing.T) {
+	tellOfLoss(t, "does not follow the committed", `
+		cluster
+		put k=old                => confirmed
+		advance 300ms
+		hold b,c a
+		put k=new                => pending
+		freeze a
+		heal a b,c
+		advance 10ms
+		wipe b c
+		start b c
+		advance 3s
+		rescue careless          => promoted
+		advance 3s
+		get b k 0s               => old
+	`, `
+		resume a
+		advance 4s
+		answer                   => UNKNOWN
+	`)
+}
