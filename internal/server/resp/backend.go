@@ -37,6 +37,7 @@ type backend struct {
 	deletions []deletions    // By shard.
 	turns     turns
 	claims    precedence
+	orphans   orphans
 	nonce     shard.RequestID
 	lastIDs   []atomic.Uint64 // By shard.
 	pools     []pool          // By shard.
@@ -58,6 +59,7 @@ func newBackend(opts Options) *backend {
 		shunned:   make([]shunning, opts.Shards),
 		deletions: make([]deletions, opts.Shards),
 		pools:     make([]pool, opts.Shards),
+		orphans:   orphans{settled: map[shard.ID]chan struct{}{}},
 		turns:     turns{lines: map[string]*line{}},
 		claims:    precedence{ends: map[string]<-chan struct{}{}},
 	}

@@ -38,9 +38,9 @@ func (c *conn) mode() string {
 }
 
 // defaultOrder is by shard for a cluster client. It spreads a pipeline over the nodes as
-// it likes, so no program can rely on more.
+// it likes, so no program can rely on more. A gateway promises the same.
 func (c *conn) defaultOrder() order {
-	if c.view.owners != nil {
+	if c.view.owners != nil || c.server.opts.Gateway {
 		return withinShards
 	}
 	return acrossShards

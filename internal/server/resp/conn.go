@@ -42,7 +42,8 @@ type conn struct {
 	presence   presence
 	view       view // Of the present batch.
 	window     window
-	unanswered int // Jobs of the window that is running.
+	flow       *flow // Nil on a node.
+	unanswered int   // Jobs of the window that is running, or a flow's writes that have raised a fence.
 	shared     sharedRead
 	multi      transaction
 	queuing    bool // Between MULTI and EXEC.
@@ -82,6 +83,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		view:       view{readOnly: s.opts.ReadOnly},
 		login:      login{authorize: s.opts.Authorize},
 		turn:       s.line.Turn(),
+		flow:       newFlow(s),
 	}
 	c.out.spill = c.flush
 	return c
@@ -99,6 +101,7 @@ func (c *conn) serve() {
 		c.shedding = false
 		c.runBatch()
 		c.limitStranger()
+		c.keepFlowing()
 		c.settle()
 		c.shared.end()
 		c.endBatch()
@@ -162,7 +165,7 @@ func (c *conn) runBatch() {
 // only makes their reads stricter. The age is taken first, so that it cannot
 // reach back past the connection's birth (R3).
 func (c *conn) stamp() {
-	c.view.maxAge = c.birth.Cap(shard.MaxAge)
+	c.view.maxAge = c.birth.Cap(c.server.opts.MaxAge)
 	c.view.arrival = clock.Now()
 }
 
@@ -246,6 +249,7 @@ func (c *conn) dispatch(a args) {
 		cmd.start(c, a)
 	case cmd.plan != nil:
 		c.startStep(cmd.plan, a)
+	case c.runInFlow(cmd, a):
 	default:
 		c.settle()
 		c.shared.end() // It is a barrier, or may change how later reads are made.
@@ -296,6 +300,8 @@ func (c *conn) startStep(plan planner, a args) {
 	switch {
 	case bad == errCrossShard && len(s.ops) == 0:
 		c.startSpread(s)
+	case bad == errCrossShard && c.flow != nil && s.onlyDeletes():
+		c.startSpreadDelete(s.ops)
 	case bad != nil:
 		c.fail(bad)
 	case len(s.ops) == 0 && !c.view.readOnly:

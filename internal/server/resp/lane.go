@@ -293,6 +293,9 @@ func (l *lane) obstacle(ctx context.Context) *wire.Refusal {
 	if l.exhaustedAt != 0 && ctx.Err() != nil {
 		return errNoTimeLeft
 	}
+	if !l.outlastOrphans(ctx) {
+		return errOrphanUnsettled
+	}
 	if l.client.interrupted() {
 		return errPaused
 	}

@@ -10,7 +10,7 @@ import (
 
 // acknowledge answers with a status, in its turn, without waiting for the window.
 func (c *conn) acknowledge(status string) {
-	if len(c.window.jobs) == 0 {
+	if len(c.window.jobs) == 0 && !c.flow.busy() {
 		c.out.status(status)
 		return
 	}

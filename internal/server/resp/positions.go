@@ -134,19 +134,17 @@ func (c *conn) csMGet(a args) {
 		c.fail(invalid("the first argument must be the number of keys that follow"))
 		return
 	}
-	var found []result
 	options, bad := c.parseReadOptions(a[2+n:], nil)
-	if bad == nil {
-		found, bad = c.readSpread(a[2:2+n].clone(), options)
-	}
 	if bad != nil {
 		c.fail(bad)
 		return
 	}
-	c.out.array(len(found))
-	for i := range found {
-		replyVersioned(&c.out, &found[i])
-	}
+	c.answerSpread(a[2:2+n].clone(), options, func(o *output, found []result) {
+		o.array(len(found))
+		for i := range found {
+			replyVersioned(o, &found[i])
+		}
+	})
 }
 
 func (c *conn) csScan(a args) {

@@ -63,6 +63,11 @@ type Options struct {
 	Owners  *slots.Map   // For Redis Cluster clients. Nil means that there are none.
 	Logger  *slog.Logger // Nil means slog.Default().
 
+	// Gateway makes it a gateway's server, which has no Local. Its connections begin with quick reads,
+	// keep their order within each shard, and start each command as it comes: see flow.go.
+	Gateway bool
+	MaxAge  time.Duration // The most that any of a gateway's reads may have. Zero makes all linearizable.
+
 	// TimeOfDay gives the time by which keys expire. Nil means this machine's wall clock.
 	TimeOfDay func() walltime.Span
 
@@ -107,6 +112,8 @@ type Server struct {
 
 	backlogBytes atomic.Int64 // Over all connections.
 	open         atomic.Int32
+	deepFlows    atomic.Int32 // Those with more than freeJobs commands.
+	commitTime   atomic.Int64 // The usual time of a flow's write.
 	spares       spares
 	pauses       pauses
 	spools       spoolFolder
@@ -129,6 +136,7 @@ func NewServer(opts Options) *Server {
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
 	opts.MaxConnections = cmp.Or(opts.MaxConnections, DefaultMaxConnections)
 	opts.Timeout = cmp.Or(opts.Timeout, DefaultTimeout)
+	opts.settleKind()
 	s := &Server{opts: opts, backend: newBackend(opts), started: time.Now(), conns: map[*conn]struct{}{}}
 	s.line, s.room = admit.NewLine(), semaphore.NewWeighted(maxServerJobs)
 	s.undecided = semaphore.NewWeighted(int64(min(max(opts.MaxConnections, minUndecided), maxUndecided)))

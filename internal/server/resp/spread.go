@@ -15,12 +15,25 @@ var errSpreadTooLarge = wire.Refuse(wire.TooLarge, "the values have more than %d
 
 // startSpread answers a plain read whose keys lie in several shards.
 func (c *conn) startSpread(s step) {
-	found, bad := c.readSpread(s.keys, readOptions{maxAge: c.view.plainAge(), shared: !c.view.readOnly})
-	all := result{refusal: bad, rows: make([]shard.Row, len(found))}
-	for i := range found {
-		all.rows[i] = found[i].rows[0]
+	c.answerSpread(s.keys, readOptions{maxAge: c.view.plainAge(), shared: !c.view.readOnly}, func(o *output, found []result) {
+		all := result{rows: make([]shard.Row, len(found))}
+		for i := range found {
+			all.rows[i] = found[i].rows[0]
+		}
+		s.reply(o, &all)
+	})
+}
+
+// answerSpread answers a read of keys in any shards. reply gets a result with one row for each key.
+func (c *conn) answerSpread(keys [][]byte, options readOptions, reply func(*output, []result)) {
+	if c.spreadInFlow(keys, options, reply) {
+		return
 	}
-	s.answer(&c.out, &all)
+	if found, bad := c.readSpread(keys, options); bad != nil {
+		c.fail(bad)
+	} else {
+		reply(&c.out, found)
+	}
 }
 
 // readSpread settles the window, reads each shard's keys at one position, and
@@ -42,27 +55,44 @@ func (c *conn) readParts(keys [][]byte, options readOptions) ([]result, *wire.Re
 		c.shared.end()
 		c.stampFor(options)
 	}
-	if len(keys) > shard.MaxBatchKeys {
-		return nil, wire.Refuse(wire.TooLarge, "a batch has %d keys; the limit is %d", len(keys), shard.MaxBatchKeys)
-	}
-	jobs, owners := c.splitByShard(keys, options)
-	if len(jobs) > 1 && options.after != 0 {
-		return nil, invalid("AFTER is a position in one shard, and the keys are in several; use CS.RESUME")
-	}
-	for _, j := range jobs {
-		if bad := j.request.Check(c.server.opts.Shards); bad != nil {
-			return nil, bad
-		}
+	jobs, owners, bad := c.planSpread(keys, options)
+	if bad != nil {
+		return nil, bad
 	}
 	if !options.shared {
 		c.readEach(jobs)
 	} else if bad := c.readMoment(keys, jobs); bad != nil {
 		return nil, bad
 	}
+	return dealRows(jobs, owners)
+}
+
+func errManyKeys(keys int) *wire.Refusal {
+	return wire.Refuse(wire.TooLarge, "a batch has %d keys; the limit is %d", keys, shard.MaxBatchKeys)
+}
+
+// planSpread is splitByShard, or returns why the read is bad.
+func (c *conn) planSpread(keys [][]byte, options readOptions) (jobs, owners []*job, _ *wire.Refusal) {
+	if len(keys) > shard.MaxBatchKeys {
+		return nil, nil, errManyKeys(len(keys))
+	}
+	if jobs, owners = c.splitByShard(keys, options); len(jobs) > 1 && options.after != 0 {
+		return nil, nil, invalid("AFTER is a position in one shard, and the keys are in several; use CS.RESUME")
+	}
+	for _, j := range jobs {
+		if bad := j.request.Check(c.server.opts.Shards); bad != nil {
+			return nil, nil, bad
+		}
+	}
+	return jobs, owners, nil
+}
+
+// dealRows takes what planSpread returned, once the reads have run, and gives each key its row.
+func dealRows(jobs, owners []*job) ([]result, *wire.Refusal) {
 	if i := slices.IndexFunc(jobs, isRefused); i >= 0 {
 		return nil, jobs[i].result.refusal
 	}
-	found := make([]result, len(keys))
+	found := make([]result, len(owners))
 	for i, j := range owners {
 		found[i] = j.result
 		found[i].rows, j.result.rows = j.result.rows[:1], j.result.rows[1:]

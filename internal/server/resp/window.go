@@ -110,6 +110,9 @@ func (w *window) spreadBy(j *job) bool {
 func (w *window) mixedBy(j *job) bool { return w.mixed || !j.linearizable && !isOnlyReply(j) }
 
 func (c *conn) enqueue(j *job) {
+	if c.joinFlow(j) {
+		return
+	}
 	w := &c.window
 	if j.at = c.commandAt; c.leaving() && !isOnlyReply(j) && c.dismiss(slots.SlotOf(shard.KeyIn(j.shard, c.server.opts.Shards)), j.changes()) {
 		return // Its command has no first key.
@@ -137,6 +140,7 @@ func (c *conn) enqueue(j *job) {
 
 // settle finishes the window's commands and writes their replies in order.
 func (c *conn) settle() {
+	c.drainFlow()
 	w := c.window
 	if len(w.jobs) == 0 {
 		return

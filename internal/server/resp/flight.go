@@ -1,0 +1,161 @@
+package resp
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// flight is one request's worth of a track's jobs. It runs beside its connection,
+// so it has its own copy of all that a lane refers to.
+type flight struct {
+	lane   lane
+	view   view
+	login  login
+	held   holdings
+	client presence
+
+	track  *track
+	tasks  []task
+	rows   int
+	writes bool
+	began  shard.Instant
+	fence  fence         // The lane's, when it began.
+	ended  chan struct{} // Nil unless it writes.
+}
+
+// setback is what a request that took nearly all its time leaves to the commands that have waited for it.
+type setback struct {
+	end         offset // It concerns the commands before this.
+	exhaustedAt shard.Instant
+	readOutage  *wire.Refusal
+}
+
+// newFlight takes as many of a track's first jobs as can share a request, up to most.
+func (c *conn) newFlight(t *track, most int) *flight {
+	f := c.flow
+	c.stamp()
+	p := &flight{lane: *c.lane(t.shard), view: c.view, login: c.login, track: t, began: c.view.arrival}
+	l, late := &p.lane, t.waiting[0].at < t.setback.end
+	for i, next := range t.waiting[:min(most, len(t.waiting), shard.MaxBatchKeys)] {
+		if i > 0 && (next.kind != l.jobs[0].kind || p.rows >= maxWindowRows || late && next.at >= t.setback.end) {
+			break
+		}
+		l.jobs, p.rows = append(l.jobs, next.job), p.rows+next.rows()
+	}
+	for _, j := range l.jobs[mergeable(l.jobs):] {
+		l.jobs, p.rows = l.jobs[:len(l.jobs)-1], p.rows-j.rows()
+	}
+	p.tasks, t.waiting = slices.Clone(t.waiting[:len(l.jobs)]), t.waiting[len(l.jobs):]
+	t.flight, t.lacking, f.flights, f.rows = p, false, f.flights+1, f.rows+p.rows
+
+	p.held.answers.of, p.held.usual, p.held.known = &c.server.leases, f.usual, f.known
+	p.held.free = max(0, c.held.free-f.answerBytes) / (len(f.tracks) + 1)
+	p.client.copyOf(&c.presence)
+	l.view, l.held, l.login, l.client, l.readOutage, p.fence = &p.view, &p.held, &p.login, &p.client, nil, l.fence
+	if late {
+		l.exhaustedAt, l.readOutage, p.client.lateEnd = t.setback.exhaustedAt, t.setback.readOutage, t.setback.end
+	}
+	if p.writes = l.jobs[0].writes(); p.writes {
+		p.ended, l.urgent = make(chan struct{}), c.order == acrossShards && len(c.stream.unread()) > 0
+	}
+	return p
+}
+
+// copyOf takes what a lane asks of a connection's presence.
+func (p *presence) copyOf(c *presence) {
+	p.socket, p.pauses, p.movedAt, p.checkedTo = c.socket, c.pauses, c.movedAt, c.checkedTo
+	p.owedSince, p.excused = c.owedSince, c.excused
+	p.hungUp, p.timedOut, p.overdue = c.hungUp, c.timedOut, c.overdue
+}
+
+func (p *flight) run() {
+	if p.lane.runJobs(p.lane.jobs, false); p.writes {
+		close(p.ended)
+	}
+}
+
+// fly runs on a goroutine of its own, and tells the connection when it has ended.
+func (c *conn) fly(p *flight) {
+	p.run()
+	f := c.flow
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.finished = append(f.finished, p); f.listening {
+		f.listening = false
+		interruptRead(p.client.socket)
+	}
+	select {
+	case f.news <- struct{}{}:
+	default:
+	}
+}
+
+// finish takes in a flight that has ended.
+func (c *conn) finish(p *flight) {
+	f, t := c.flow, p.track
+	t.flight, f.flights, f.rows = nil, f.flights-1, f.rows-p.rows
+	ran := p.tasks
+	if i := slices.IndexFunc(ran, func(t task) bool { return t.result.refusal == errNoRoom }); i >= 0 {
+		ran, t.waiting, t.lacking = ran[:i], slices.Concat(ran[i:], t.waiting), true
+	}
+	for _, task := range ran {
+		task.of.take(task.job)
+	}
+	if held := p.lane.held; held.known {
+		f.usual, f.known = held.usual, true
+	}
+	switch {
+	case len(ran) == 0:
+		p.held.answers.release()
+	case p.held.answers.bytes > 0:
+		ran[len(ran)-1].of.leased += p.held.answers.bytes
+	default:
+		ran[len(ran)-1].of.unleased += p.held.read
+		f.answerBytes += p.held.read
+	}
+	c.keepTroubles(p, ran)
+	switch {
+	case len(t.waiting) == 0:
+		delete(f.tracks, t.shard)
+	case !t.lacking:
+		f.ready = append(f.ready, t)
+	}
+}
+
+// take notes that one of the command's jobs has run.
+func (p *ticket) take(j *job) {
+	p.open--
+	for i := range j.result.rows {
+		p.valueBytes += len(j.result.rows[i].Value)
+	}
+	if len(p.jobs) > 1 && p.valueBytes > maxSpreadBytes {
+		j.result = result{refusal: errSpreadTooLarge}
+	}
+}
+
+// keepTroubles passes on what a flight's lane has learnt, to the shard's next lane.
+func (c *conn) keepTroubles(p *flight, ran []task) {
+	own := &p.lane
+	if p.client.lateEnd == endless || own.readOutage != nil && len(ran) > 0 && ran[0].at >= p.track.setback.end {
+		p.track.setback = setback{c.stream.received, own.exhaustedAt, own.readOutage}
+	}
+	if !p.writes {
+		return
+	}
+	if p.client.timedOut && !c.presence.left {
+		c.server.adopt(p)
+		c.giveUp()
+	}
+	next := c.lane(own.shard)
+	if next.doubts, next.doubted = own.doubts, own.doubted; own.fence != p.fence && len(ran) > 0 {
+		next.fence = own.fence
+		ran[len(ran)-1].of.fences++
+		c.unanswered++ // The fence stays open until that reply leaves.
+	} else if len(ran) > 0 && ran[0].result.refusal == nil {
+		c.server.noteCommit(clock.Now().Sub(p.began))
+	}
+	c.remember(next)
+}
