@@ -57,10 +57,15 @@ func (m memory) goRuntime() int64 { return int64(m) - state.Unmanaged(m.state())
 // LimitMemory makes the collector keep the whole process within o.Memory, unless
 // GOMEMLIMIT says otherwise. If what is in use does not fit, the limit gives way:
 // collecting without pause would turn a shortage of memory into an outage.
-func LimitMemory(o Options) {
+func LimitMemory(o Options) { limitRuntime(memoryOf(o).goRuntime()) }
+
+// LimitMemoryWithoutState is LimitMemory for a process that holds no shards. Zero bytes means DefaultMemory.
+func LimitMemoryWithoutState(bytes int64) { limitRuntime(cmp.Or(bytes, DefaultMemory) - programBytes) }
+
+func limitRuntime(bytes int64) {
 	time.AfterFunc(startedAfter, unmapProgram)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		limitUntilNextCollection(collection{limit: memoryOf(o).goRuntime(), at: time.Now()})
+		limitUntilNextCollection(collection{limit: bytes, at: time.Now()})
 	}
 }
 

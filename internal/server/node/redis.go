@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"net"
 	"sync"
 	"time"
 
@@ -22,14 +21,11 @@ func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *
 	owners := slots.New(ctx, slots.Options{Self: n.ID, Layout: n.layout.Load, Now: clock.Now, Probe: n.probeOwner, Fed: n.reads.anyFed})
 	redis := resp.NewServer(resp.Options{
 		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
-		Authorize: n.respAccess(), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
+		Authorize: resp.Authorizer(n.credentials), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
 		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir, AwaitSighting: n.reads.AwaitSighting,
 		HiddenPauses: n.engine.clockChecks.pauses, CheckClock: n.engine.checkClock, Owners: owners,
 	})
-	listener := n.listeners.resp
-	if n.credentials != nil {
-		listener = link.BatchRecords(listener, func(l net.Listener) net.Listener { return n.credentials.Listener(l, respNeedsTLS, handshakes.Wait) })
-	}
+	listener := resp.Secure(n.listeners.resp, n.credentials, handshakes)
 	n.tasks.Go(func() { _ = redis.Serve(listener) })
 	n.tasks.Go(func() { _ = redis.ServeCluster(guests) })
 	n.stopRedis = sync.OnceFunc(func() { n.closeRedis(redis, owners) })

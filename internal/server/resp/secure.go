@@ -1,0 +1,28 @@
+package resp
+
+import (
+	"net"
+
+	"github.com/cascade-kv/cascade/internal/net/admit"
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
+)
+
+const needsTLS = "-NOAUTH this node requires TLS and a token\r\n"
+
+// Secure puts TLS on a listener for Serve, unless there are no credentials.
+func Secure(listener net.Listener, credentials *auth.Credentials, handshakes *admit.Handshakes) net.Listener {
+	if credentials == nil {
+		return listener
+	}
+	return link.BatchRecords(listener, func(l net.Listener) net.Listener { return credentials.Listener(l, needsTLS, handshakes.Wait) })
+}
+
+// Authorizer returns the Options.Authorize of a server with these credentials. It is the only check of a
+// Redis client's rights, since what is forwarded for it goes out under the server's own certificate.
+func Authorizer(credentials *auth.Credentials) func(token string) auth.Access {
+	if credentials == nil {
+		return nil
+	}
+	return credentials.Check
+}
