@@ -39,7 +39,7 @@ func run() int {
 }
 
 // servers are the commands that must outlive the reader of their log.
-var servers = []string{"cascade node", "cascade control", "cascade up"}
+var servers = []string{"cascade node", "cascade control", "cascade up", "cascade gateway"}
 
 // queueLog sees to it that logging neither holds up nor ends the process.
 func queueLog(root *cobra.Command) *logqueue.Queue {
@@ -68,7 +68,7 @@ Run "cascade dev" to start a cluster on this machine.`,
 	root.AddCommand(newDrainCommands()...)
 	root.AddCommand(
 		newStatusCommand(), newLocateCommand(), newTopCommand(), newVersionCommand(),
-		newDevCommand(), newControlCommand(), newNodeCommand(), newUpCommand(),
+		newDevCommand(), newControlCommand(), newNodeCommand(), newUpCommand(), newGatewayCommand(),
 		newInitCommand(), newTokenCommand(), newCertCommand(), newRecoverCommand(), newRebalanceCommand(), newOneRegionCommand(), newRegionsCommand(),
 		newBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand(),
 		newBenchCommand(), newVerifyCommand(),

@@ -1,0 +1,20 @@
+package gateway
+
+import "time"
+
+const (
+	// minTimeout leaves room for a commit between far regions.
+	minTimeout = time.Second
+
+	// A gateway that waits for its cluster dials this often at first, and less often up to maxRedial.
+	firstRedial, maxRedial = 50 * time.Millisecond, 2 * time.Second
+
+	// readClockEvery bounds how long a pause that stopped the gateway's clocks goes unnoticed.
+	readClockEvery = 500 * time.Millisecond
+	// clockTimeout leaves time to ask a second node.
+	clockTimeout = time.Second
+	// longPause is the least gain of the cluster's time that counts as a pause, as on a node (F5).
+	longPause = time.Second
+	// unreadyAfter outlasts a change of the node that is asked.
+	unreadyAfter = 3 * time.Second
+)

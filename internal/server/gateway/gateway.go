@@ -1,0 +1,172 @@
+// Package gateway serves Redis clients as one standalone server, with the Go client's router and
+// session behind it. It keeps no data: the nodes answer every read, and remember every request id.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/admit"
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/server/resp"
+	"github.com/cascade-kv/cascade/internal/server/web"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
+)
+
+// Options configure a gateway.
+type Options struct {
+	Seeds  []string     // Any nodes' addresses.
+	Region shard.Region // Empty means that of the first seed.
+
+	Listen     string
+	HTTPListen string // Empty means no HTTP port.
+	// Credentials is a client's folder, whose token is lent to every caller and so needs loopback, or the
+	// nodes' folder, with which callers need TLS and their own tokens. It is empty for an open cluster.
+	Credentials string
+	Advertise   string // A further name for its certificate.
+
+	MaxAge     time.Duration // The most that any read may have. Zero makes all linearizable.
+	Timeout    time.Duration // For all attempts at one command. Zero means resp.DefaultTimeout.
+	MaxClients int           // Zero means the default.
+	Memory     int64         // For the whole process, in bytes. Zero means resp.DefaultMemory.
+	Faults     string        // A file of fault rules, or empty.
+
+	Logger *slog.Logger      // Nil means slog.Default().
+	Ready  func(Description) // If set, it is called once the gateway serves.
+}
+
+// Description says where a gateway serves.
+type Description struct {
+	Addr, HTTP string
+	Region     shard.Region
+}
+
+// callShare is the part of the memory that requests to the nodes may take, as on a node.
+const callShare = 8
+
+type gateway struct {
+	Options
+	access  access
+	metrics *metrics
+	clock   atomic.Pointer[clusterClock] // Nil until it serves.
+	stopped <-chan struct{}
+}
+
+// Run serves until ctx ends, and then answers the commands that it has taken. It waits
+// for a cluster that cannot be reached, and returns an error if it could never serve.
+func Run(ctx context.Context, o Options) (err error) {
+	if err := o.check(); err != nil {
+		return err
+	}
+	o.Logger, o.MaxClients, o.Memory = cmp.Or(o.Logger, slog.Default()), link.ClientLimit(o.MaxClients), cmp.Or(o.Memory, resp.DefaultMemory)
+	g := &gateway{Options: o, metrics: newMetrics(), stopped: ctx.Done()}
+	if g.access, err = loadAccess(o); err != nil {
+		return err
+	}
+	faults, err := g.watchFaults()
+	if err != nil {
+		return err
+	}
+	defer faults()
+	listener, err := net.Listen("tcp", o.Listen)
+	if err != nil {
+		return fmt.Errorf("cannot listen for Redis clients: %w", err)
+	}
+	defer listener.Close()
+	where := Description{Addr: listener.Addr().String()}
+	if o.HTTPListen != "" {
+		status, err := net.Listen("tcp", o.HTTPListen)
+		if err != nil {
+			return fmt.Errorf("cannot listen for HTTP: %w", err)
+		}
+		defer web.Serve(status, web.NewMux(g.unready, g.metrics), g.access.callers, o.MaxClients)()
+		where.HTTP = status.Addr().String()
+	}
+	// What the last commands need outlives ctx.
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	go g.access.own.Watch(running, o.Logger)
+	router, clock, err := g.connect(ctx)
+	if router == nil {
+		return err
+	}
+	defer router.Close()
+	go clock.follow(running)
+	where.Region = router.Region()
+	return g.serve(ctx, listener, router, clock, where)
+}
+
+func (o *Options) check() error {
+	switch {
+	case o.MaxAge < 0 || o.MaxAge > shard.MaxAge:
+		return fmt.Errorf("--max-age must be from 0 to %v, not %v", shard.MaxAge, o.MaxAge)
+	case o.Timeout != 0 && (o.Timeout < minTimeout || o.Timeout > route.MaxWriteTimeout):
+		return fmt.Errorf("--timeout must be from %v to %v, not %v", minTimeout, route.MaxWriteTimeout, o.Timeout)
+	case o.MaxClients < 0:
+		return fmt.Errorf("--max-clients must be at least 1, not %d", o.MaxClients)
+	case strings.HasPrefix(o.Listen, "unix:") || strings.Contains(o.Listen, "/"):
+		return errors.New("--listen takes HOST:PORT. A Unix socket would not show whether a client has given up a write")
+	}
+	return nil
+}
+
+func (g *gateway) watchFaults() (stop func(), _ error) {
+	if g.Faults == "" {
+		return func() {}, nil
+	}
+	faults, err := fault.Watch(g.Faults)
+	return func() { _ = faults.Close() }, err
+}
+
+func (g *gateway) serve(ctx context.Context, listener net.Listener, router *route.Router, clock *clusterClock, where Description) error {
+	layout := router.Layout()
+	redis := resp.NewServer(resp.Options{
+		Gateway: true, MaxAge: g.MaxAge, Timeout: g.Timeout, Node: "gateway", Cluster: layout.Cluster, Shards: layout.Shards(),
+		Router: countedRouter{router, g.metrics}, Authorize: resp.Authorizer(g.access.callers),
+		TimeOfDay: clock.timeOfDay, HiddenPauses: clock.pauses, CheckClock: clock.check,
+		MaxConnections: g.MaxClients, Memory: g.Memory, Logger: g.Logger,
+	})
+	defer redis.Close()
+	failed := make(chan error, 1)
+	go func() {
+		failed <- redis.Serve(resp.Secure(listener, g.access.callers, admit.NewHandshakes(func() bool { return false })))
+	}()
+	g.metrics.describe(where.Region, redis, g.access.own)
+	g.clock.Store(clock)
+	if g.Ready != nil {
+		g.Ready(where)
+	}
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// unready does not ask whether the shards are healthy. Every gateway would give the same answer, and a
+// load balancer would then take the healthy shards away too.
+func (g *gateway) unready() string {
+	select {
+	case <-g.stopped:
+		return "the gateway is stopping"
+	default:
+	}
+	clock := g.clock.Load()
+	if clock == nil {
+		return "the gateway has not reached the cluster yet"
+	}
+	if silence := clock.silence(); silence > unreadyAfter {
+		return fmt.Sprintf("no node has answered for %v", silence.Round(time.Second))
+	}
+	return ""
+}

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/cascade-kv/cascade/internal/cluster/meter"
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/server/resp"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/version"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// metrics have names of their own, so that a sum over the nodes counts no request twice.
+type metrics struct {
+	*prometheus.Registry
+	factory promauto.Factory
+
+	reads, writes       prometheus.Counter
+	readTime, writeTime prometheus.Histogram
+	failures            *prometheus.CounterVec
+}
+
+func newMetrics() *metrics {
+	registry := prometheus.NewRegistry()
+	f := promauto.With(prometheus.WrapRegistererWithPrefix("cascade_gateway_", registry))
+	histogram := func(name, help string) prometheus.Histogram {
+		const first, doublings = 32 * time.Microsecond, 20
+		return f.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(first.Seconds(), 2, doublings)})
+	}
+	m := &metrics{
+		Registry: registry, factory: f,
+		reads:     f.NewCounter(prometheus.CounterOpts{Name: "reads_total", Help: "Keys and pages read from the nodes."}),
+		writes:    f.NewCounter(prometheus.CounterOpts{Name: "writes_total", Help: "Keys in the writes that primaries have answered."}),
+		readTime:  histogram("read_duration_seconds", "From a read's first attempt until a node has served it."),
+		writeTime: histogram("write_duration_seconds", "From a write's first attempt until it has committed."),
+		failures:  f.NewCounterVec(prometheus.CounterOpts{Name: "failures_total", Help: "Requests to the nodes that failed for good, by the error's first word."}, []string{"word"}),
+	}
+	for _, code := range []wire.Code{wire.Stale, wire.Behind, wire.Unavailable, wire.Overloaded, wire.Unknown} {
+		m.failures.WithLabelValues(code.String()) // So that a rate sees the first.
+	}
+	return m
+}
+
+// describe adds the metrics of a gateway that serves.
+func (m *metrics) describe(region shard.Region, redis *resp.Server, credentials *auth.Credentials) {
+	f, labels := m.factory, prometheus.Labels{"region": strings.ToValidUTF8(string(region), "?"), "version": version.Number()}
+	f.NewGauge(prometheus.GaugeOpts{Name: "info", Help: "Names the gateway's region and version. Always 1.", ConstLabels: labels}).Set(1)
+	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "clients", Help: "Open connections of Redis clients."}, func() float64 { return float64(redis.Clients().Open) })
+	f.NewCounterFunc(prometheus.CounterOpts{Name: "clients_accepted_total", Help: "Connections taken."}, func() float64 { return float64(redis.Clients().Accepted) })
+	f.NewCounterFunc(prometheus.CounterOpts{Name: "clients_rejected_total", Help: "Connections turned away at --max-clients."}, func() float64 { return float64(redis.Clients().Rejected) })
+	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "certificate_expiring", Help: "1 while the gateway's certificate has less than 30 days left."}, func() float64 {
+		if credentials.Expiring().IsZero() {
+			return 0
+		}
+		return 1
+	})
+}
+
+// countedRouter counts what a router does for Redis clients.
+type countedRouter struct {
+	router  *route.Router
+	metrics *metrics
+}
+
+func (r countedRouter) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
+	m, began := r.metrics, time.Now()
+	result := r.router.Do(ctx, req, plan)
+	switch {
+	case result.Err != nil:
+		m.failures.WithLabelValues(result.Err.Code.String()).Inc()
+	case req.Verb == wire.Change:
+		m.writes.Add(float64(meter.KeysOf(&req.Write)))
+		m.writeTime.Observe(time.Since(began).Seconds())
+	case req.Verb != wire.Follow:
+		m.reads.Add(float64(max(1, len(req.Keys))))
+		m.readTime.Observe(time.Since(began).Seconds())
+	}
+	return result
+}
