@@ -20,13 +20,14 @@ import (
 const explainEvery = 10 * time.Second
 
 func newDevCommand() *cobra.Command {
-	o := devcluster.Options{DefaultPort: defaultBasePort}
+	o := devcluster.Options{DefaultPort: defaultBasePort, GatewaysPerRegion: 1}
 	var demo bool
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a whole cluster on this machine",
-		Long: `Run a cluster on loopback, one process for each node, until Ctrl-C. A line that
-starts with "ready" appears once every shard takes writes and every follower serves.
+		Long: `Run a cluster on loopback, one process for each node and a gateway in each region,
+until Ctrl-C. A line that starts with "ready" appears once every shard takes writes and
+every follower serves.
 
 DIR/cluster.json lists each process's pid, addresses and command line. A process
 that dies is not restarted, so that you can try failures. Run again on the same
@@ -67,7 +68,8 @@ func runDev(ctx context.Context, o devcluster.Options, demo bool, out, errOut io
 		return err
 	}
 	first := c.Nodes[0]
-	fmt.Fprintf(out, "ready in %.1f s: addr %s, RESP %s, dashboard %s\n", time.Since(began).Seconds(), first.Addr, first.RESP, first.URL)
+	fmt.Fprintf(out, "ready in %.1f s: addr %s, gateway %s, RESP %s, dashboard %s\n",
+		time.Since(began).Seconds(), first.Addr, c.Gateways[0].RESP, first.RESP, first.URL)
 
 	var wg sync.WaitGroup
 	for _, p := range c.Processes() {

@@ -14,7 +14,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
 // maxStarting bounds the processes that are being started at one time.
@@ -27,6 +26,7 @@ type Cluster struct {
 	Nodes    []*Node // n0, n1 and so on.
 	Spares   []*Node // Not yet started.
 	Controls []*Process
+	Gateways []*Gateway // g0, g1 and so on, in the regions of n0, n1 and so on.
 	// ControlAddrs are the control members' client addresses.
 	ControlAddrs []string
 	// WAN is the path of the cluster's own copy of the profile, or empty.
@@ -52,8 +52,6 @@ type Node struct {
 	RESP   string
 	HTTP   string
 	URL    string // HTTP with its scheme.
-
-	faults string // The path of its rules, or empty.
 }
 
 // Start starts the cluster in o.Dir, making it first if need be. It returns once
@@ -84,6 +82,9 @@ func (c *Cluster) start(ctx context.Context, o Options) (err error) {
 	}
 	for _, n := range c.Nodes {
 		group.Go(n.start)
+	}
+	for _, g := range c.Gateways {
+		group.Go(g.start)
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -129,11 +130,14 @@ func (c *Cluster) Node(id shard.NodeID) *Node {
 	return nil
 }
 
-// Processes returns the control members and then the nodes.
+// Processes returns the control members, the nodes and the gateways, in that order.
 func (c *Cluster) Processes() []*Process {
 	all := append([]*Process(nil), c.Controls...)
 	for _, n := range c.Nodes {
 		all = append(all, n.Process)
+	}
+	for _, g := range c.Gateways {
+		all = append(all, g.Process)
 	}
 	return all
 }
@@ -147,16 +151,17 @@ func (c *Cluster) Crashes() error {
 	return errors.Join(errs...)
 }
 
-// Stop terminates the nodes, which may need the control store while they drain,
-// and then the control members. It leaves Dir in place, and may be called again.
+// Stop terminates the gateways, the nodes and then the control members, since each may need
+// the next while it drains. It leaves Dir in place, and may be called again.
 func (c *Cluster) Stop() { c.stop(syscall.SIGTERM) }
 
 // Dismiss is Stop for a supervisor that has itself been told to stop.
 func (c *Cluster) Dismiss() { c.stop(Dismissal) }
 
 func (c *Cluster) stop(sig syscall.Signal) {
-	all := c.Processes()
-	stopAll(all[len(c.Controls):], sig)
+	all := c.Processes()[len(c.Controls):]
+	stopAll(all[len(c.Nodes):], sig)
+	stopAll(all[:len(c.Nodes)], sig)
 	stopAll(c.Controls, sig)
 	c.ports.release()
 	if c.lock != nil {
@@ -187,13 +192,4 @@ func absolute(binary, dir string) (absBinary, absDir string, err error) {
 	}
 	absDir, err = filepath.Abs(dir)
 	return absBinary, absDir, err
-}
-
-func (n *Node) start() error {
-	if n.faults != "" {
-		if err := errors.Join(os.MkdirAll(filepath.Dir(n.faults), 0o750), n.OrderFaults(fault.Rules{})); err != nil {
-			return err
-		}
-	}
-	return n.Restart()
 }

@@ -37,6 +37,9 @@ func TestMain(m *testing.M) {
 // standIn fails if its folder is a file, and otherwise answers /readyz.
 func standIn() error {
 	flag := func(name string) string { return os.Args[slices.Index(os.Args, name)+1] }
+	if os.Args[1] == "gateway" {
+		return http.ListenAndServe(flag("--http"), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	}
 	if err := os.MkdirAll(flag("--dir"), 0o750); err != nil {
 		return err
 	}
@@ -89,6 +92,23 @@ func TestDefaults(t *testing.T) {
 	}
 }
 
+func TestGatewaysTakeOnlySparePortsOfTheRange(t *testing.T) {
+	for _, shape := range []struct{ nodes, controls, gateways, ports int }{{6, 1, 1, 2}, {3, MaxControls, 3, 4}, {63, 5, 6, 12}, {40, 1, 40, 51}} {
+		r := portRange{7000, shape.nodes}
+		ports := r.gatewayPorts(shape.controls, shape.gateways)
+		if len(slices.Compact(slices.Sorted(slices.Values(ports)))) != shape.ports {
+			t.Errorf("%+v: got the ports %v", shape, ports)
+		}
+		for _, port := range ports {
+			offset := port - r.base
+			ofNode := offset >= controlPorts && offset%portsPerNode < portsPerNode-1
+			if offset < 2*shape.controls || port > r.last() || ofNode || offset%blockPorts == claimOffset {
+				t.Errorf("%+v: port %d is not free", shape, port)
+			}
+		}
+	}
+}
+
 func TestSameFolderBringsTheSameClusterBack(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "new")
@@ -104,10 +124,14 @@ func TestSameFolderBringsTheSameClusterBack(t *testing.T) {
 		for i := range m.Nodes {
 			m.Nodes[i].PID = 0
 		}
+		for i := range m.Gateways {
+			m.Gateways[i].PID = 0
+		}
 		return m
 	}
-	first := manifest(Options{Dir: dir, Nodes: 4, Regions: 2, Shards: 3, WAN: profile(t), Memory: 1 << 28})
-	if again := manifest(Options{Dir: dir}); !reflect.DeepEqual(first, again) || first.Nodes[3].Region != "us-west" {
+	first := manifest(Options{Dir: dir, Nodes: 4, Regions: 2, Shards: 3, WAN: profile(t), Memory: 1 << 28, GatewaysPerRegion: 1})
+	again := manifest(Options{Dir: dir, GatewaysPerRegion: 1})
+	if !reflect.DeepEqual(first, again) || first.Nodes[3].Region != "us-west" || first.Gateways[1].Region != "us-west" {
 		t.Errorf("first %+v\nagain %+v", first, again)
 	}
 	copied := t.TempDir()
@@ -193,7 +217,7 @@ func TestSuperviseRestartsANode(t *testing.T) {
 	defer cancel()
 	done := make(chan error)
 	go func() { done <- Supervise(ctx, m, slog.New(slog.DiscardHandler)) }()
-	ready := func() bool { ok, _ := n.ready(t.Context(), http.DefaultClient, ""); return ok }
+	ready := func() bool { ok, _ := (server{url: n.URL}).ready(t.Context(), http.DefaultClient, ""); return ok }
 	await := func(reached func() bool) {
 		for !reached() {
 			_ = clock.Sleep(ctx, readyPoll)

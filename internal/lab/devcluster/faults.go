@@ -3,6 +3,8 @@ package devcluster
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -12,26 +14,42 @@ import (
 // faultPatience is how long a process may take to notice a fault, on however busy a machine.
 const faultPatience = 20 * time.Second
 
-// SetFaults replaces the node's fault rules, and returns once they are in force.
-func (n *Node) SetFaults(rules fault.Rules) error {
-	if err := n.OrderFaults(rules); err != nil {
+// takeFaults gives the process a file of rules in a cluster's folder.
+func (p *Process) takeFaults(root string) {
+	p.faults = filepath.Join(root, "faults", p.Name+".json")
+	p.flags("faults", p.faults)
+}
+
+// start starts the process with no faults in force.
+func (p *Process) start() error {
+	if p.faults != "" {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(p.faults), 0o750), p.OrderFaults(fault.Rules{})); err != nil {
+			return err
+		}
+	}
+	return p.Restart()
+}
+
+// SetFaults replaces a node's or a gateway's fault rules, and returns once they are in force.
+func (p *Process) SetFaults(rules fault.Rules) error {
+	if err := p.OrderFaults(rules); err != nil {
 		return err
 	}
-	return n.AwaitFaults()
+	return p.AwaitFaults()
 }
 
 // OrderFaults is SetFaults without the wait, so that several nodes can get their rules at the same moment.
-func (n *Node) OrderFaults(rules fault.Rules) error {
-	if n.faults == "" {
+func (p *Process) OrderFaults(rules fault.Rules) error {
+	if p.faults == "" {
 		return errors.New("the cluster was started without faults")
 	}
-	return fault.Write(n.faults, rules)
+	return fault.Write(p.faults, rules)
 }
 
-// AwaitFaults waits until the node's rules are in force. It does not wait for a node that is paused or gone.
-func (n *Node) AwaitFaults() error {
-	if !soon(func() bool { return !n.running() || fault.InForce(n.faults) }) {
-		return fmt.Errorf("%s has not taken its fault rules after %v", n.ID, faultPatience)
+// AwaitFaults waits until the rules are in force. It does not wait for a process that is paused or gone.
+func (p *Process) AwaitFaults() error {
+	if !soon(func() bool { return !p.running() || fault.InForce(p.faults) }) {
+		return fmt.Errorf("%s has not taken its fault rules after %v", p.Name, faultPatience)
 	}
 	return nil
 }

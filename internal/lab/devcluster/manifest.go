@@ -13,8 +13,9 @@ import (
 
 // Manifest is the content of cluster.json, from which scripts drive a cluster.
 type Manifest struct {
-	Control []ProcessInfo `json:"control"`
-	Nodes   []NodeInfo    `json:"nodes"`
+	Control  []ProcessInfo `json:"control"`
+	Nodes    []NodeInfo    `json:"nodes"`
+	Gateways []GatewayInfo `json:"gateways,omitempty"`
 	// Credentials is the read-write client's folder, if the cluster is secure.
 	Credentials string `json:"credentials,omitempty"`
 }
@@ -48,6 +49,9 @@ func (c *Cluster) Manifest() Manifest {
 	}
 	for _, n := range c.Nodes {
 		m.Nodes = append(m.Nodes, NodeInfo{ID: n.ID, Region: n.Region, ProcessInfo: info(n.Process, n.Addr), RESP: n.RESP, HTTP: n.HTTP})
+	}
+	for _, g := range c.Gateways {
+		m.Gateways = append(m.Gateways, GatewayInfo{ID: g.Name, Region: g.Region, PID: g.PID(), Argv: g.Argv, Log: g.Log, RESP: g.RESP, HTTP: g.HTTP})
 	}
 	return m
 }
@@ -83,12 +87,12 @@ func (c *Cluster) describe(o Options, s settings) {
 		machine.Host, machine.Region = id, s.region(i)
 		n := machine.node(id, ports, i)
 		if o.Faults {
-			n.faults = filepath.Join(c.Dir, "faults", id+".json")
-			n.flags("faults", n.faults)
+			n.takeFaults(c.Dir)
 		}
 		c.Nodes = append(c.Nodes, n)
 	}
 	c.Nodes, c.Spares = c.Nodes[:s.Spec.Nodes:s.Spec.Nodes], c.Nodes[s.Spec.Nodes:]
+	c.describeGateways(o, s)
 }
 
 // node describes the machine's node with this index.
@@ -98,9 +102,7 @@ func (m Machine) node(id string, ports portRange, index int) *Node {
 		Process: newProcess(m.Binary, "node", m.Dir, "nodes", id), ID: shard.NodeID(id), Region: m.Region,
 		Addr: hostPort(m.Bind, wire), RESP: hostPort(m.Bind, resp), HTTP: hostPort(m.Bind, http),
 	}
-	if n.URL = "http://" + n.HTTP; m.Credentials != "" {
-		n.URL = "https://" + n.HTTP
-	}
+	n.URL = urlOf(n.HTTP, m.Credentials)
 	n.flags("id", id, "region", string(m.Region), "host", m.Host, "listen", n.Addr, "resp", n.RESP, "http", n.HTTP,
 		"advertise", m.Advertise, "control", strings.Join(m.Control, ","), "wan", m.WAN, "credentials", m.Credentials)
 	if m.RESPReadOnly {
@@ -110,6 +112,13 @@ func (m Machine) node(id string, ports portRange, index int) *Node {
 		n.flags("memory", strconv.FormatInt(m.Memory, 10))
 	}
 	return n
+}
+
+func urlOf(addr, credentials string) string {
+	if credentials != "" {
+		return "https://" + addr
+	}
+	return "http://" + addr
 }
 
 // newProcess puts the log outside the data folder, so that it outlasts a wipe.

@@ -46,6 +46,8 @@ type Options struct {
 	DefaultPort int
 	Memory      int64 // Bytes for each node. Zero is the node's own default.
 	Spares      int   // Further nodes, which only Cluster.Grow starts. The folder does not remember them.
+	// GatewaysPerRegion is one for "cascade dev". Most tests need none. The folder does not remember it.
+	GatewaysPerRegion int
 	// Faults gives each node a rules file, for Node.SetFaults. It gains only the means to break a node, so it
 	// is off outside tests. Its cost was not measured. See journal/verify.md.
 	Faults bool

@@ -13,7 +13,7 @@ const loopback = "127.0.0.1"
 
 const (
 	controlPorts = 16 // Two for each member, before the nodes' ports.
-	portsPerNode = 4  // The wire protocol, RESP, HTTP and a spare.
+	portsPerNode = 4  // The wire protocol, RESP, HTTP and one that a gateway may take.
 )
 
 // Free ranges are sought below the ports that systems hand to outgoing
@@ -64,6 +64,10 @@ func (r portRange) probe(host string, controls int) error {
 		wire, resp, http := r.node(i)
 		ports = append(ports, wire, resp, http)
 	}
+	return probePorts(host, ports)
+}
+
+func probePorts(host string, ports []int) error {
 	for _, port := range ports {
 		l, err := net.Listen("tcp", hostPort(host, port))
 		if err != nil {

@@ -43,6 +43,10 @@ func (c *Cluster) prepare(ctx context.Context, o Options) (s settings, err error
 	if err := c.takePorts(ctx, o, &s); err != nil {
 		return s, err
 	}
+	spare := portRange{s.BasePort, s.Spec.Nodes}.gatewayPorts(s.Controls, o.gateways(s))
+	if err := patiently(ctx, func() error { return probePorts(loopback, spare) }); err != nil {
+		return s, err
+	}
 
 	if err := errors.Join(os.MkdirAll(o.Dir, 0o750), c.lockDir(o.Dir)); err != nil {
 		return s, err

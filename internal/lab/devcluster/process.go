@@ -33,6 +33,8 @@ type Process struct {
 	Log  string   // The file that gets its output.
 	Argv []string // Runs it again, from any folder.
 
+	faults string // The path of its rules, or empty.
+
 	mu  sync.Mutex
 	run *run
 }
