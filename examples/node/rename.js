@@ -1,13 +1,13 @@
 // A user renames herself on one app server, and her next request reaches another.
 //
-// Each server has its own Cascade node, and reads that node's copy without waiting. The
+// Each server has its own Cascade gateway, which reads from a follower in its region. The
 // token in her cookie keeps the second server from showing her old name.
 //
-//     npm ci && node rename.js 127.0.0.1:7017 127.0.0.1:7021
+//     cascade dev --regions 2
+//     npm ci && node rename.js 127.0.0.1:7019 127.0.0.1:7023
 import Redis from "ioredis";
 
-// readOnly sends READONLY on every connect. The connection may still write.
-const connect = (address) => new Redis(`redis://${address}`, { readOnly: true });
+const connect = (address) => new Redis(`redis://${address}`);
 
 // Returns the token for the user's cookie.
 async function rename(cascade, user, name) {

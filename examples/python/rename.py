@@ -1,9 +1,10 @@
 """A user renames herself on one app server, and her next request reaches another.
 
-Each server has its own Cascade node, and reads that node's copy without waiting. The
+Each server has its own Cascade gateway, which reads from a follower in its region. The
 token in her cookie keeps the second server from showing her old name.
 
-    python3 rename.py 127.0.0.1:7017 127.0.0.1:7021
+    cascade dev --regions 2
+    python3 rename.py 127.0.0.1:7019 127.0.0.1:7023
 """
 import sys
 
@@ -23,13 +24,11 @@ def rename(cascade, user, name):
 
 
 def show(cascade, user, token):
-    # READONLY and the token bind one connection of the pool, so they share the read's pipeline.
+    # The token binds one connection of the pool, so it shares the read's pipeline.
     pipe = cascade.pipeline(transaction=False)
-    pipe.execute_command("READONLY")
     pipe.execute_command("CS.RESUME", token)
     pipe.get(f"{{{user}}}:name")
-    pipe.execute_command("READWRITE")
-    return pipe.execute()[2]
+    return pipe.execute()[1]
 
 
 if __name__ == "__main__":

@@ -38,7 +38,11 @@ func portOf(addr string) string {
 
 func TestStockClients(t *testing.T) {
 	t.Parallel()
-	addrs := startCluster(t)
+	driveStockClients(t, startCluster(t))
+}
+
+// driveStockClients takes the addresses of at least two nodes or gateways.
+func driveStockClients(t *testing.T, addrs []string) {
 	port, other := portOf(addrs[0]), portOf(addrs[len(addrs)-1])
 	t.Run("redis-cli", func(t *testing.T) {
 		for _, version := range []string{"-2", "-3"} {

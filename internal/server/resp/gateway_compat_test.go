@@ -1,0 +1,116 @@
+//go:build compat
+
+package resp
+
+import (
+	"bufio"
+	"fmt"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+)
+
+func TestStockClientsThroughGateways(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 6, Regions: 2, Shards: testShards, GatewaysPerRegion: 1})
+	near, far := cluster.Gateways[0].RESP, cluster.Gateways[1].RESP
+	driveStockClients(t, []string{near, far})
+	t.Run("go-redis", func(t *testing.T) { exerciseGoRedis(t, far) })
+	t.Run("the same replies as a node", func(t *testing.T) {
+		commands := randomCommands(1, 1000)
+		want := newFake().connect(t).pipeline(commands...)
+		for i, got := range dial(t, far).pipeline(commands...) {
+			if got != want[i] {
+				t.Fatalf("after %q\n got %s\nwant %s", commands[max(0, i-10):i+1], got, want[i])
+			}
+		}
+	})
+}
+
+// count runs a program that prints a line for each round, and returns their number so far.
+func count(t *testing.T, argv ...string) (rounds *atomic.Int64, stop func()) {
+	cmd, problems := exec.CommandContext(t.Context(), argv[0], argv[1:]...), new(strings.Builder)
+	cmd.Dir, cmd.Stderr, rounds = "testdata", problems, new(atomic.Int64)
+	input, _ := cmd.StdinPipe() // These fail only if they are set twice.
+	output, _ := cmd.StdoutPipe()
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	var running sync.WaitGroup
+	running.Go(func() {
+		for lines := bufio.NewScanner(output); lines.Scan(); {
+			rounds.Add(1)
+		}
+		if err := cmd.Wait(); err != nil {
+			t.Errorf("%v: %v\n%s", argv, err, problems)
+		}
+	})
+	return rounds, func() {
+		_ = input.Close()
+		running.Wait()
+	}
+}
+
+func countWithGoRedis(t *testing.T, addr string) (rounds *atomic.Int64, stop func()) {
+	client, ctx := redis.NewClient(&redis.Options{Addr: addr}), t.Context()
+	var done atomic.Bool
+	var running sync.WaitGroup
+	rounds = new(atomic.Int64)
+	running.Go(func() {
+		defer client.Close()
+		for ; !done.Load(); rounds.Add(1) {
+			key, want := fmt.Sprint("go-", rounds.Load()%testShards), rounds.Load()/testShards+1
+			sum, err := client.Incr(ctx, key).Result()
+			if seen := client.Get(ctx, key).Val(); sum != want || seen != fmt.Sprint(want) {
+				t.Errorf("go-redis counted %d, %v, and read %q; want %d", sum, err, seen, want)
+				return
+			}
+		}
+	})
+	return rounds, func() {
+		done.Store(true)
+		running.Wait()
+	}
+}
+
+// Each node is killed in turn: whichever the gateway reads from or writes through, and the primary.
+func TestStockClientsNoticeNoNodesDeath(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 5, Shards: testShards, GatewaysPerRegion: 1})
+	addr := cluster.Gateways[0].RESP
+	var counters []*atomic.Int64
+	var stops []func()
+	keep := func(rounds *atomic.Int64, stop func()) {
+		counters, stops = append(counters, rounds), append(stops, stop)
+	}
+	defer func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}()
+	keep(count(t, *python, "counting.py", portOf(addr)))
+	keep(count(t, "node", "counting.js", portOf(addr)))
+	keep(countWithGoRedis(t, addr))
+	awaitRounds := func() {
+		for _, rounds := range counters {
+			before := rounds.Load()
+			eventually(t, "every client counted on", func() bool { return rounds.Load() > before+testShards || t.Failed() })
+		}
+	}
+	for _, n := range cluster.Nodes {
+		awaitRounds()
+		n.Kill()
+		awaitRounds()
+		if err := n.Restart(); err != nil {
+			t.Fatal(err)
+		}
+		devclustertest.WaitReady(t, cluster)
+	}
+}
