@@ -70,7 +70,7 @@ Run "cascade dev" to start a cluster on this machine.`,
 		newStatusCommand(), newLocateCommand(), newTopCommand(), newVersionCommand(),
 		newDevCommand(), newControlCommand(), newNodeCommand(), newUpCommand(), newGatewayCommand(),
 		newInitCommand(), newTokenCommand(), newCertCommand(), newRecoverCommand(), newRebalanceCommand(), newOneRegionCommand(), newRegionsCommand(),
-		newBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand(),
+		newLevelCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand(),
 		newBenchCommand(), newVerifyCommand(),
 	)
 	explainArguments(root)

@@ -24,7 +24,9 @@ Without --json, exits with 5 if some shard refuses writes or reads.`,
 			return err
 		}
 		defer router.Close()
-		summary := survey.UnderNewest(cmd.Context(), router, survey.All).Summarise()
+		answers := survey.UnderNewest(cmd.Context(), router, survey.All)
+		answers.AskHoldouts(cmd.Context(), router)
+		summary := answers.Summarise()
 		if *asJSON {
 			return printDocument(cmd.OutOrStdout(), summary)
 		}

@@ -34,14 +34,13 @@ type Orders struct {
 	Full map[shard.NodeID]bool `json:"full,omitempty"`
 	// Basis is the version that an unfinished rebuild of the control store began from. See Layout.Recency.
 	Basis shard.LayoutVersion `json:"basis,omitempty"`
-	// Upgraded says that every node last started with a release that heeds a restore's locks and
-	// saves rosters (S10). Nothing else shows that of a node which is silent or has lost its disk.
-	Upgraded bool `json:"upgraded,omitempty"`
+	// Levels are zero at level 1. A new field of a Layout must stay zero until its level, since older programs drop it.
+	shard.Levels
 }
 
 func (o Orders) equal(other Orders) bool {
 	return o.Policy == other.Policy && maps.Equal(o.States, other.States) && maps.Equal(o.Transfers, other.Transfers) &&
-		maps.Equal(o.Newcomers, other.Newcomers) && maps.Equal(o.Full, other.Full) && o.Basis == other.Basis && o.Upgraded == other.Upgraded
+		maps.Equal(o.Newcomers, other.Newcomers) && maps.Equal(o.Full, other.Full) && o.Basis == other.Basis && o.Levels == other.Levels
 }
 
 // Policy is what an operator may change while the cluster runs.

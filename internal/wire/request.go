@@ -59,6 +59,8 @@ const (
 	// Reach asks a node how the writes that it forwards to Shard fare. It answers at once, with
 	// its Outlook and the newest Config that it knows.
 	Reach
+	// Holdouts returns what keeps the feature level from rising, as a JSON list of Holdout in Document. It is of version 4.
+	Holdouts
 )
 
 // Request is one call from a client.
@@ -133,7 +135,7 @@ func (r *Request) walk(c *codec) {
 		number(c, &r.Version)
 	case Renew:
 		number(c, &r.Generation)
-	case Locate, Describe, Inspect, Examine, Weigh, Time, Reach:
+	case Locate, Describe, Inspect, Examine, Weigh, Time, Reach, Holdouts:
 	default:
 		c.fail()
 	}

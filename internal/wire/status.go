@@ -29,8 +29,11 @@ type NodeStatus struct {
 	Disk    DiskStatus    `json:"disk,omitzero"`
 	Store   StoreStatus   `json:"store,omitzero"`
 	At      Micros        `json:"at,omitempty"` // Only for Examine.
-	// Layout is the version that the node has. An earlier release gives none.
+	// Layout is the version that the node has.
 	Layout shard.LayoutVersion `json:"layout,omitempty"`
+	// Levels are those that its folder has seen, and Supports is its program's newest. Release 3b92399 gives neither.
+	shard.Levels
+	Supports shard.Level `json:"supports_level,omitempty"`
 	// ClockSkew is how far its wall clock is ahead of the other hosts', or below zero behind.
 	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
 	// Machine is empty for a node that was given --host.

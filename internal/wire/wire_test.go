@@ -107,7 +107,7 @@ func everyRequest() []Request {
 		{Verb: Scan, After: all.After, MaxAge: all.MaxAge, Range: all.Range},
 		{Verb: Follow, After: all.After, MaxAge: all.MaxAge, Tag: all.Tag},
 		{Verb: Change, Write: all.Write}, {Verb: Measure, Since: all.Since},
-		{Verb: Revise, Version: all.Version}, {Verb: Weigh}, {Verb: Locate}, {Verb: Describe}, {Verb: Inspect}, {Verb: Examine},
+		{Verb: Revise, Version: all.Version}, {Verb: Weigh}, {Verb: Holdouts}, {Verb: Locate}, {Verb: Describe}, {Verb: Inspect}, {Verb: Examine},
 		{Verb: Renew, Generation: all.Generation}, {Verb: Reach},
 	}
 	for i := range requests {

@@ -1,6 +1,6 @@
 # Old nodes that come late to a rebuild make it ask for `--accept-loss`
 
-Status: open.
+Status: ended. Nodes of 99a3844 and 7647529 can no longer run in a cluster, and later ones keep their own record.
 
 **Found by** trying [the fix of a loss](old-nodes-refill-from-a-stale-layout.md), whose cost it is.
 
@@ -15,5 +15,3 @@ Only keeping the rebuild's layout from those nodes would help. They read the sam
 No shard could change its sync set meanwhile, and a node that never returns would hold them all.
 
 A second reader checked this argument against the code, and found no gap for nodes that start on the earlier release. The evidence is destroyed by that release's code, which no fix here can change.
-
-**Test.** `TestLateNodesOfAnEarlierReleaseNeedNoFlag` is expected to fail.

@@ -1,6 +1,6 @@
 # A second rebuild counts old nodes as lost disks in idle shards
 
-Status: open.
+Status: ended. Nodes of 99a3844 and 7647529 can no longer run in a cluster, and later ones keep their own record.
 
 **Found by** the tester of the operator's tools.
 
@@ -17,5 +17,3 @@ So the copy looks like one that is still waiting for the first rebuild. An upgra
 and an earlier release drops the layout's sign that a rebuild is unfinished. Counting such copies brings back [a loss](old-nodes-refill-from-a-stale-layout.md).
 
 The first rebuild could leave evidence, by making each old primary take over afresh. That would interrupt healthy shards, which now take writes throughout, and would not help after a rebuild that is already past. It was not built.
-
-**Test.** `TestIdleShardsOfAnEarlierReleaseNeedNoFlagInASecondRebuild` is expected to fail.

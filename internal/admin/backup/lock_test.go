@@ -16,7 +16,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/route"
-	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -250,25 +249,6 @@ func TestShardsThatALossHasOpenedAreReported(t *testing.T) {
 		t.Error("a shard that a loss has opened would get rows")
 	}
 	wantError(t, r.reportOpened(), "missing from shard 0,")
-}
-
-func TestARestoreRefusesNodesOfAnEarlierRelease(t *testing.T) {
-	answers := survey.New(&placement.Layout{Nodes: []placement.Node{{ID: "new"}, {ID: "old"}}})
-	answers.Status["new"] = &wire.NodeStatus{Boot: 1, Layout: 1}
-	answers.Status["old"] = answers.Status["new"]
-	must(t, checkReleases(answers))
-	answers.Status["old"] = &wire.NodeStatus{Boot: 1}
-	wantError(t, checkReleases(answers), "old runs an earlier release")
-}
-
-// It could come back in the middle, and confirm a delete that a later row undoes.
-func TestARestoreRefusesASilentNodeThatMayRunAnEarlierRelease(t *testing.T) {
-	answers := survey.New(&placement.Layout{Nodes: []placement.Node{{ID: "down"}, {ID: "new"}, {ID: "starting"}}})
-	answers.Status["new"] = &wire.NodeStatus{Boot: 1, Layout: 1}
-	answers.Status["starting"] = &wire.NodeStatus{}
-	wantError(t, checkReleases(answers), "no answer from nodes down, starting")
-	answers.Layout.Upgraded = true
-	must(t, checkReleases(answers))
 }
 
 // Release 99a3844 locked nothing, and stored rows ahead of its count.

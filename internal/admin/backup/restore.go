@@ -41,9 +41,6 @@ func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded,
 	if err != nil {
 		return Loaded{}, err
 	}
-	if err := checkReleases(survey.All(ctx, c.router)); err != nil {
-		return Loaded{}, err
-	}
 	if err := r.begin(ctx, resume); err != nil {
 		return Loaded{}, r.explain(err)
 	}
@@ -52,25 +49,6 @@ func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded,
 		return done, r.explain(err)
 	}
 	return done, r.reportOpened()
-}
-
-// checkReleases refuses a cluster with a node that would not heed a lock. Such a node names no layout.
-// One that is down may come back at any time, so the layout must vouch for it.
-func checkReleases(answers *survey.Survey) error {
-	var unknown []shard.NodeID
-	for _, node := range answers.Layout.Nodes {
-		switch status := answers.Status[node.ID]; {
-		case status == nil || status.Boot == 0:
-			unknown = append(unknown, node.ID)
-		case status.Layout == 0:
-			return fmt.Errorf("%s runs an earlier release, which cannot keep other writes out of this restore; upgrade every node first", node.ID)
-		}
-	}
-	if len(unknown) > 0 && !answers.Layout.Upgraded {
-		return fmt.Errorf("no answer from %s, which may run an earlier release that cannot keep other writes out of this restore; "+
-			"start every node with this release, or `cascade remove` those that are gone", survey.Named("node", unknown))
-	}
-	return nil
 }
 
 // reportOpened names the shards that got no rows. One that is still in the generation of a renewal was opened with all of them.

@@ -85,11 +85,6 @@ func (e evidence) derive(stopped bool) (shard.Config, error) {
 	if len(blind) >= shard.MinSet && !settled {
 		return shard.Config{}, fmt.Errorf("a write could be on %s alone, which %s; %w", names(blind), e.whyBlind(), errMayLose)
 	}
-	// The blind one may have gone on with a new node. Only a roster would show that, or a primary that still commits.
-	if len(blind) > 0 && !settled && !e.basis().Upgraded && !e.Writable(e.id) {
-		return shard.Config{}, fmt.Errorf("%s is silent or has lost its own disk, and may have confirmed writes with a new node "+
-			"that an earlier release kept no record of; %w", blind[0], errMayLose)
-	}
 	if lone := e.lone(); lone != "" {
 		return shard.Config{}, fmt.Errorf("%s has restarted, and no other member answers to show that its disk was not restored from a snapshot; %w", lone, errMayLose)
 	}

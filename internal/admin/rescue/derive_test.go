@@ -50,17 +50,16 @@ func (s scene) restart(last shard.Point, nodes ...shard.NodeID) {
 func (s scene) evidence() evidence {
 	answers := survey.New(&placement.Layout{
 		Version: 3,
-		Orders:  placement.Orders{Upgraded: true},
 		Groups:  []placement.Group{{Nodes: []shard.NodeID{"d", "e", "a", "b", "c"}}},
 		Homes:   []placement.Home{{Members: []shard.NodeID{"a", "b", "c"}}},
 	})
-	originals := control.Originals{} // Nodes of an earlier release were there when the rebuild began.
-	for node, status := range s {
-		if answers.Add(status); len(status.Copies) > 0 && status.Copies[0].Past == nil {
-			originals[node] = []shard.ID{0}
+	for _, status := range s {
+		if len(status.Copies) > 0 && status.Copies[0].Past == nil {
+			status.Copies[0].Past = new(wire.Past)
 		}
+		answers.Add(status)
 	}
-	return collect(answers, 0, testFloor, control.Origin{Originals: originals})
+	return collect(answers, 0, testFloor, control.Origin{})
 }
 
 func TestDerivedConfigsHoldEveryCommit(t *testing.T) {

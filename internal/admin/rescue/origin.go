@@ -4,32 +4,13 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/cluster/control"
-	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// originalsOf is for a survey from before a rebuild begins. It leaves out the copies that have
-// waited for an earlier one, whose layout may have made them start again.
-func originalsOf(s *survey.Survey) control.Originals {
-	originals := control.Originals{}
-	for node, status := range s.Status {
-		if status.Layout != 0 { // This release keeps its own record.
-			continue
-		}
-		for _, c := range status.Copies {
-			if c.Last.Position != 0 && max(c.Config.Epoch, c.Last.Epoch) >= status.Store.Floor {
-				originals[node] = append(originals[node], c.Config.Shard)
-			}
-		}
-	}
-	return originals
-}
-
 // original reports that a copy is not empty, and is known not to have been refilled under a rebuild's layout.
 func (e evidence) original(c Copy) bool {
-	return c.Last.Position != 0 && (c.Past != nil && !c.Past.Seats.Refilled || slices.Contains(e.origin.Originals[c.Member.Node], e.id))
+	return c.Last.Position != 0 && c.Past != nil && !c.Past.Seats.Refilled
 }
 
 // basis returns the layout that the rebuild goes on from, without the planner's steps since.
@@ -41,13 +22,13 @@ func (e evidence) planned(node shard.NodeID) bool {
 
 // arriving reports that a node is only building its copy. The planner ends that when the group needs the node,
 // which says nothing of its past, so the basis counts too. A node that had freed the copy since would have
-// replaced the basis before it was sealed, unless it ran an earlier release.
+// replaced the basis before it was sealed.
 func (e evidence) arriving(c Copy) bool {
 	node, basis := c.Member.Node, e.basis()
 	if slices.Contains(e.named, node) { // A layout that is older than its seat takes a former member for a new node.
 		return false
 	}
-	return e.Layout.Arriving(e.id, node) || basis.Arriving(e.id, node) && basis.Upgraded && c.Past != nil
+	return e.Layout.Arriving(e.id, node) || basis.Arriving(e.id, node) && c.Past != nil
 }
 
 // latecomer reports a node that was given the shard during the rebuild, and that nothing shows to have had it before.

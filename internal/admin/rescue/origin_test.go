@@ -31,8 +31,6 @@ func TestNodesThatWereArrivingWhenARebuildBeganHaveLostNoDisk(t *testing.T) {
 			s.past("d").Seats.Proven, s.past("e").Seats.Proven = 0, 0
 			s.past("b").Seats = shard.Seats{Proven: 5}.With(shard.Config{Epoch: 2, Members: []shard.Member{{Node: "d", Boot: 99}, {Node: "e", Boot: 99}}})
 		}, errMayLose},
-		"they may have run an earlier release": {func(_ scene, basis *placement.Layout) { basis.Upgraded = false }, errMayLose},
-		"they run one now":                     {func(s scene, _ *placement.Layout) { s["d"].Copies[0].Past, s["e"].Copies[0].Past = nil, nil }, errMayLose},
 	} {
 		s := afterRestart("a", "b", "c", "d", "e")
 		s["d"].Copies[0].Last, s["e"].Copies[0].Last = shard.Point{}, shard.Point{}
@@ -61,21 +59,5 @@ func TestNodesWithNewCopiesHaveLostNoDisk(t *testing.T) {
 		if _, err := s.evidence().derive(false); err != nil {
 			bug.Errorf("%s: %v", name, err)
 		}
-	}
-}
-
-// The nodes run an earlier release, and all answer from the start. The last rebuild finished, and no write followed it.
-func TestIdleShardsOfAnEarlierReleaseNeedNoFlagInASecondRebuild(t *testing.T) {
-	bug := knownbug.Open(t, "second-rebuild-of-old-nodes")
-	before, now := newScene(), newScene()
-	before.restart(at(9, 5), "a", "b", "c", "d", "e")
-	now.restart(at(9, 5), "a", "b", "c", "d", "e")
-	for _, status := range before {
-		status.Store.Floor = epochGap
-	}
-	e := now.evidence()
-	e.origin.Originals = originalsOf(before.evidence().Survey)
-	if _, err := e.derive(false); err != nil {
-		bug.Error(err)
 	}
 }

@@ -150,35 +150,6 @@ func TestAHolderThatOnlyAnIntentNamesIsWaitedFor(t *testing.T) {
 	}
 }
 
-// As above, but no roster names the new node, since one of a, b and c ran an earlier release.
-func TestALostDiskAmongNodesOfAnEarlierReleaseNeedsAnAcceptedLoss(t *testing.T) {
-	for name, c := range map[string]struct {
-		change func(scene)
-		want   error
-	}{
-		"a has lost its disk": {func(s scene) { s.restart(shard.Point{}, "a"); s["a"].Store.Intact = false }, errMayLose},
-		"a is silent":         {func(s scene) { s.silence("a") }, errMayLose},
-		"a shows what it did": {func(scene) {}, nil},
-		"a primary commits without e": {func(s scene) {
-			s["a"], s["b"], s["c"] = newScene()["a"], newScene()["b"], newScene()["c"]
-			s["a"].Copies[0].Writable, s["a"].Copies[0].Proposed = true, running("e")
-			s.silence("e")
-		}, nil},
-	} {
-		for _, upgraded := range []bool{false, true} {
-			s := afterRestart("a", "b", "c", "d", "e")
-			c.change(s)
-			e := s.evidence()
-			if e.Layout.Upgraded = upgraded; upgraded {
-				c.want = nil
-			}
-			if _, err := e.derive(true); !errors.Is(err, c.want) {
-				t.Errorf("%s, upgraded %t: got %v, want %v", name, upgraded, err, c.want)
-			}
-		}
-	}
-}
-
 // No roster names the new node either if an accepted loss promoted it.
 func TestAMemberThatNobodyHasHeardOfIsWaitedFor(t *testing.T) {
 	bug := knownbug.Open(t, "holder-that-no-roster-names")
@@ -226,45 +197,6 @@ func TestNodesThatJoinedAStoppedShardHaveLostNoDisk(t *testing.T) {
 	s["a"].Store.Intact, s["d"].Store.Intact, s["e"].Store.Intact = false, false, false
 	answers := s.evidence().Survey
 	if _, err := collect(answers, 0, testFloor, control.Origin{Layout: answers.Layout}).derive(false); err != nil {
-		bug.Error(err)
-	}
-}
-
-// An earlier release does not say that it has refilled a freed copy, here from d, which missed a move.
-func TestCopiesOfAnEarlierReleaseMayHaveBeenRefilled(t *testing.T) {
-	for name, c := range map[string]struct {
-		before func(*wire.NodeStatus) // What a and b showed when the rebuild began.
-		want   error
-	}{
-		"they had their copies":               {func(*wire.NodeStatus) {}, nil},
-		"they came later":                     {func(s *wire.NodeStatus) { s.Copies = nil }, errMayLose},
-		"they had only another shard":         {func(s *wire.NodeStatus) { s.Copies[0].Config.Shard = 1 }, errMayLose},
-		"their copies were empty":             {func(s *wire.NodeStatus) { s.Copies[0].Last = shard.Point{} }, errMayLose},
-		"they had followed a rebuild":         {func(s *wire.NodeStatus) { s.Store.Floor = 6 }, errMayLose},
-		"that one had given them a new epoch": {func(s *wire.NodeStatus) { s.Store.Floor = 5 }, nil},
-	} {
-		for _, upgraded := range []*wire.Past{nil, {Seats: shard.Seats{Refilled: true}}} {
-			before, now := afterRestart("a", "b"), afterRestart("a", "b", "c", "d", "e")
-			for _, old := range []shard.NodeID{"a", "b"} {
-				before[old].Store.Floor, now[old].Copies[0].Past = 0, upgraded
-				c.before(before[old])
-			}
-			e := now.evidence()
-			e.origin.Originals = originalsOf(before.evidence().Survey)
-			if _, err := e.derive(false); !errors.Is(err, c.want) {
-				t.Errorf("%s, upgraded since %t: got %v, want %v", name, upgraded != nil, err, c.want)
-			}
-		}
-	}
-}
-
-func TestLateNodesOfAnEarlierReleaseNeedNoFlag(t *testing.T) {
-	bug := knownbug.Open(t, "late-old-nodes-need-the-flag")
-	s := newScene()
-	s.restart(at(9, 5), "a", "b", "c", "d", "e")
-	e := s.evidence()
-	e.origin.Originals = nil
-	if _, err := e.derive(false); err != nil {
 		bug.Error(err)
 	}
 }

@@ -83,9 +83,12 @@ func (r *rescuer) resetStore(ctx context.Context) error {
 	}
 	everyone, _ := placement.Admit(layout, nodes...)
 	answers := r.survey(ctx, &everyone)
+	for _, status := range answers.Status {
+		layout.Levels = layout.Max(status.Levels)
+	}
 	highest := max(found.Floor, highestEpoch(answers))
 	floor := (highest/epochGap + floorStep) * epochGap
-	if err := r.store.Reset(ctx, found, layout, newest, floor, originalsOf(answers)); err != nil {
+	if err := r.store.Reset(ctx, found, layout, newest, floor); err != nil {
 		return fmt.Errorf("rebuild the control store: %w; run this again", err)
 	}
 	fmt.Fprintf(r.Out, "Rebuilding the control store of cluster %s from its nodes. Epochs go on from %d.\n", layout.Cluster, floor)
@@ -149,6 +152,9 @@ func chooseLayout(stored *placement.Layout, strays []control.Stray, held []*plac
 		return placement.Layout{}, 0, errors.New("no node gave its layout; check that they run, and that this machine reaches them")
 	}
 	layout, _ := placement.Admit(*chosen, nodes...)
+	if stored != nil {
+		layout.Levels = layout.Max(stored.Levels)
+	}
 	layout.Version = chosen.Version // New addresses do not make it outrank a late node's.
 	return layout, newest, nil
 }

@@ -62,6 +62,7 @@ type Client struct {
 	missedRestart chan struct{} // Gets a value when a swap shows one that WatchRestarts has not.
 	hearing       hearing
 	refusal       atomic.Pointer[string]
+	levels        atomic.Pointer[shard.Levels]
 }
 
 // Dial returns at once, and connects in the background.
@@ -75,6 +76,7 @@ func Dial(o Options) (*Client, error) {
 	}
 	c := &Client{options: o, pool: p, witness: witness{alerts: make(chan struct{}, 1)}, missedRestart: make(chan struct{}, 1)}
 	c.cluster.Store(&o.Cluster)
+	c.NoteLevels(shard.Levels{})
 	return c, nil
 }
 

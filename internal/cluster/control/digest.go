@@ -19,38 +19,32 @@ func digestOf(l *placement.Layout) string {
 }
 
 // checkLayout accuses a store that has forgotten a layout which it gave out: it holds an
-// older one, or another under the same version. It returns have, or the stored
-// layout if an earlier release has saved have without some of its fields.
-func (c *Client) checkLayout(ctx context.Context, have *placement.Layout) (*placement.Layout, error) {
+// older one, or another under the same version.
+func (c *Client) checkLayout(ctx context.Context, have *placement.Layout) error {
 	if have.Version == 0 || have.Cluster != *c.cluster.Load() {
-		return have, nil
+		return nil
 	}
 	floor := c.Floor()
 	asNew := clientv3.OpTxn([]clientv3.Cmp{stampAtLeast(layoutKey, have.Version)}, []clientv3.Op{clientv3.OpGet(digestKey)}, nil)
 	_, reply, err := c.small(ctx, asNew)
 	if err != nil {
-		return have, err
+		return err
 	}
 	if found := reply.Responses[0]; found.GetResponseTxn().GetSucceeded() {
 		digest := string(valueOf(lastOf(found)))
 		if !strings.HasPrefix(digest, stamp(have.Version)) || digest == digestOf(have) {
-			return have, nil
+			return nil
 		}
 		// Another release may have encoded the same layout differently.
 		stored, err := c.Layout(ctx)
 		if err != nil || stored.Version != have.Version {
-			return have, err
+			return err
 		}
-		whole := *have
-		whole.SetLater(stored.Later())
-		if change := placement.Diff(&whole, stored); !change.Regroups() && len(change.Homes) == 0 && change.Orders == nil {
-			if have.Later() != stored.Later() {
-				return stored, nil
-			}
-			return have, nil
+		if change := placement.Diff(have, stored); !change.Regroups() && len(change.Homes) == 0 && change.Orders == nil {
+			return nil
 		}
 	}
 	reason := fmt.Sprintf("it has forgotten layout %d", have.Version)
 	c.Accuse(floor, reason)
-	return have, fmt.Errorf("%w: %s", ErrLost, reason)
+	return fmt.Errorf("%w: %s", ErrLost, reason)
 }

@@ -28,7 +28,7 @@ const (
 	// the link. rsync replaces only what has changed, so the pulse changes while the member runs.
 	linkFile  = "identity.link"
 	pulseFile = "pulse"
-	marksFile = "identity.marks" // Their identities. An earlier release has none.
+	marksFile = "identity.marks" // Their identities. An earlier release's folder has none. See marksName.
 )
 
 const pulseEvery = 250 * time.Millisecond
@@ -76,9 +76,9 @@ func (m Member) mark(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err = os.Stat(m.data(marksFile)); errors.Is(err, fs.ErrNotExist) {
+	if _, err = os.Stat(m.data(m.marksName())); errors.Is(err, fs.ErrNotExist) {
 		if err = errors.Join(pulse.Sync(), m.marks()[0].Link(vfs.Default, identityFile)); err == nil {
-			err = m.record(marksFile, m.marks())
+			err = m.record(m.marksName(), m.marks())
 		}
 	}
 	if err != nil {
@@ -101,7 +101,7 @@ func (m Member) mark(ctx context.Context) error {
 func (m Member) trusted() (bool, error) {
 	same, err := m.unchanged(identityFile, m.folders())
 	if same {
-		if same, err = m.unchanged(marksFile, m.marks()); errors.Is(err, fs.ErrNotExist) {
+		if same, err = m.unchanged(m.marksName(), m.marks()); errors.Is(err, fs.ErrNotExist) {
 			same = true
 		}
 	}

@@ -69,6 +69,7 @@ func newEndpoint(addr string, o Options) (_ *endpoint, err error) {
 	}
 	e.conn, err = grpc.NewClient("passthrough:///"+addr,
 		examining,
+		grpc.WithUserAgent(userAgent),
 		grpc.WithContextDialer(e.dial),
 		grpc.WithTransportCredentials(transportFor(o.Credentials)),
 		grpc.WithIdleTimeout(0),

@@ -63,7 +63,7 @@ func (m Member) etcdConfig(level zap.AtomicLevel) (*embed.Config, error) {
 	// etcd would write out each slow request for a warning that nobody sees, just when it has no time to spare.
 	c.WarningApplyDuration, c.WarningUnaryRequestDuration = time.Hour, time.Hour
 	c.GRPCKeepAliveInterval = serverKeepalive
-	// Nodes of earlier releases ping on connections that have no stream.
+	// A node may ping before its stream is open.
 	c.GRPCAdditionalServerOptions = []grpc.ServerOption{
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveEvery / 2, PermitWithoutStream: true}),
 	}

@@ -74,7 +74,7 @@ func (m Member) enter(ctx context.Context, config *embed.Config, given *auth.Cre
 	}
 	for explainAt := time.Now().Add(explainEvery); ; {
 		err := j.try(ctx)
-		if err == nil || errors.Is(err, errNotInvited) || errors.Is(err, ErrSpec) {
+		if err == nil || errors.Is(err, errNotInvited) || errors.Is(err, ErrSpec) || errors.Is(err, ErrTooOld) {
 			return err
 		}
 		if time.Now().After(explainAt) {
@@ -138,6 +138,9 @@ func (j *joiner) join(ctx context.Context, endpoints []string) error {
 		return err
 	}
 	defer store.Close()
+	if _, err := store.Standing(ctx); err != nil {
+		return err
+	}
 	members, err := store.Members(ctx)
 	if err != nil {
 		return err

@@ -35,12 +35,16 @@ var (
 // putLayout returns the operations that store a layout. old may be nil.
 func putLayout(old, next *placement.Layout) []clientv3.Op {
 	change := ""
-	if old != nil && old.Distances.Equal(next.Distances) { // An earlier release finds the table only in a whole layout.
+	if old != nil && old.Needs == next.Needs { // A program that is left behind must not follow by changes.
 		if change = marshal(placement.Diff(old, next)); len(change) > maxChangeBytes {
 			change = ""
 		}
 	}
-	return []clientv3.Op{clientv3.OpPut(layoutKey, encodeLayout(next)), clientv3.OpPut(changeKey, change), clientv3.OpPut(digestKey, digestOf(next)), putLater(next)}
+	ops := []clientv3.Op{clientv3.OpPut(layoutKey, encodeLayout(next)), clientv3.OpPut(changeKey, change), clientv3.OpPut(digestKey, digestOf(next))}
+	if next.Needs != 0 {
+		ops = append(ops, clientv3.OpPut(needsKey, fmt.Sprint(next.Needs)))
+	}
+	return ops
 }
 
 // swap runs ops if the condition holds.
@@ -67,10 +71,13 @@ func (c *Client) Order(ctx context.Context, change func(*placement.Layout) error
 	electing, answered := context.WithTimeout(ctx, orderPatience)
 	defer answered()
 	retry(electing, func() {
-		if s, err = c.Standing(ctx); err == nil {
+		if s, err = c.Standing(ctx); err == nil || errors.Is(err, ErrTooOld) {
 			answered()
 		}
 	})
+	if errors.Is(err, ErrTooOld) {
+		return nil, err
+	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, fmt.Errorf("%w; check --control", err)
 	}
@@ -90,14 +97,7 @@ func (c *Client) tryOrder(ctx context.Context, change func(*placement.Layout) er
 	if err != nil {
 		return nil, err
 	}
-	later, err := c.laterOf(ctx, old)
-	if err != nil {
-		return nil, err
-	}
-	next, err := old.Edit(func(l *placement.Layout) error {
-		l.SetLater(later)
-		return change(l)
-	})
+	next, err := old.Edit(change)
 	if err == nil {
 		err = c.replaceLayout(ctx, old, next)
 	}
@@ -117,8 +117,7 @@ func (c *Client) Latest(ctx context.Context) (*placement.Layout, error) {
 }
 
 // WatchLayout calls changed with each layout after the one that the caller has, in
-// rising order, though it may skip some. If an earlier release saved have, the
-// first may be the same version with all its fields. have may be nil. It outlasts outages and
+// rising order, though it may skip some. have may be nil. It outlasts outages and
 // compaction, and returns only when ctx ends.
 func (c *Client) WatchLayout(ctx context.Context, have *placement.Layout, changed func(*placement.Layout)) {
 	if have == nil {
@@ -127,13 +126,8 @@ func (c *Client) WatchLayout(ctx context.Context, have *placement.Layout, change
 	retry(ctx, func() {
 		defer c.hearing.lose()
 		c.pool.awaitAny(ctx)
-		whole, err := c.checkLayout(ctx, have)
-		if err != nil {
+		if c.checkLayout(ctx, have) != nil {
 			return
-		}
-		if whole != have {
-			have = whole
-			changed(whole)
 		}
 		// The comparison spares a reconnecting node a layout that it has.
 		read := clientv3.OpTxn([]clientv3.Cmp{stampAtLeast(layoutKey, have.Version+1)}, []clientv3.Op{clientv3.OpGet(layoutKey)}, nil)

@@ -28,7 +28,5 @@ func (s *steward) settleHosts(nodes []placement.Node, known map[shard.NodeID]reg
 }
 
 func (c *Client) registration(node placement.Node, boot shard.BootID) registration {
-	r := newRegistration(node, boot)
-	r.Machine = c.options.Machine
-	return r
+	return registration{Node: node, Boot: boot, Machine: c.options.Machine, Supports: shard.NewestLevel, Levels: *c.levels.Load()}
 }

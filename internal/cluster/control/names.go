@@ -125,7 +125,7 @@ func (c *Client) claim(ctx context.Context, node placement.Node, last holder) er
 // if that is still the name's. It tells refused where the claim came from, and
 // returns only when ctx ends.
 func (c *Client) DefendName(ctx context.Context, node placement.Node, boot shard.BootID, refused func(addr string)) {
-	key, claimKey, self := nodePrefix+string(node.ID), claimPrefix+string(node.ID), marshal(c.registration(node, boot))
+	key, claimKey := nodePrefix+string(node.ID), claimPrefix+string(node.ID)
 	retry(ctx, func() {
 		// A failure shows in the caller's other calls, so it is only retried here.
 		_ = c.follow(ctx, c.small, clientv3.OpGet(claimKey), &etcdserverpb.WatchCreateRequest{Key: []byte(claimKey)}, func(claims []*mvccpb.KeyValue) error {
@@ -133,9 +133,13 @@ func (c *Client) DefendName(ctx context.Context, node placement.Node, boot shard
 			if claimant == node.Addr {
 				return nil
 			}
+			last, err := c.holderOf(ctx, node.ID)
+			if err != nil || last.Node != node || last.Boot != boot {
+				return err
+			}
 			reply, err := c.guarded(ctx, clientv3.OpTxn(
-				[]clientv3.Cmp{clientv3.Compare(clientv3.Value(key), "=", self)},
-				[]clientv3.Op{clientv3.OpPut(key, self), clientv3.OpDelete(claimKey)}, nil))
+				[]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", last.revision)},
+				[]clientv3.Op{clientv3.OpPut(key, marshal(last.registration)), clientv3.OpDelete(claimKey)}, nil))
 			if err == nil && reply.Responses[0].GetResponseTxn().GetSucceeded() {
 				refused(claimant)
 			}

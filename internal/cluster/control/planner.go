@@ -76,7 +76,7 @@ func runPlanner(ctx context.Context, store Options, spec *placement.Spec, log *s
 	founding, founded := context.WithCancel(ctx)
 	defer founded()
 	retry(founding, func() {
-		if err = p.settle(ctx, spec); err == nil || errors.Is(err, ErrSpec) {
+		if err = p.settle(ctx, spec); err == nil || errors.Is(err, ErrSpec) || errors.Is(err, ErrTooOld) {
 			founded()
 		}
 	})
@@ -93,7 +93,7 @@ func runPlanner(ctx context.Context, store Options, spec *placement.Spec, log *s
 // settle draws the cluster's id and stores its spec, unless that has been done,
 // and binds the client to the result.
 func (p *planner) settle(ctx context.Context, want *placement.Spec) error {
-	read := []clientv3.Op{clientv3.OpGet(clusterKey), clientv3.OpGet(specKey), clientv3.OpGet(guessedKey)}
+	read := []clientv3.Op{clientv3.OpGet(clusterKey), clientv3.OpGet(specKey), clientv3.OpGet(guessedKey), clientv3.OpGet(needsKey)}
 	t := txn{when: []clientv3.Cmp{missing(clusterKey)}, then: read, otherwise: read}
 	if want != nil {
 		id := strings.ToLower(rand.Text()[:clusterIDLetters])
@@ -107,6 +107,9 @@ func (p *planner) settle(ctx context.Context, want *placement.Spec) error {
 	cluster := shard.ClusterID(valueOf(values[0]))
 	if cluster == "" {
 		return errNoSpec
+	}
+	if err := checkNeeds(needsOf(valueOf(values[3]))); err != nil {
+		return err
 	}
 	if err := json.Unmarshal(valueOf(values[1]), &p.spec); err != nil {
 		return fmt.Errorf("%w: %w", ErrSpec, errBadValue)
@@ -154,7 +157,7 @@ func (p *planner) run(ctx context.Context) {
 	retry(ctx, func() {
 		err := p.followNodes(ctx)
 		if errors.Is(err, errBadValue) || errors.Is(err, ErrNoCluster) || errors.Is(err, ErrLost) || errors.Is(err, ErrSecondCluster) ||
-			errors.Is(err, ErrUnfounded) || pastLimit(err) {
+			errors.Is(err, ErrUnfounded) || errors.Is(err, ErrTooOld) || pastLimit(err) {
 			p.report(err)
 		}
 	})
@@ -203,16 +206,23 @@ func (p *planner) watchNodes(ctx context.Context, latest chan map[shard.NodeID]r
 	known := map[shard.NodeID]registration{}
 	watch := &etcdserverpb.WatchCreateRequest{Key: []byte(nodePrefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(nodePrefix))}
 	return p.client.follow(ctx, p.client.bulk, clientv3.OpGet(nodePrefix, clientv3.WithPrefix()), watch, func(kvs []*mvccpb.KeyValue) error {
-		for _, kv := range kvs {
-			var r registration
-			if json.Unmarshal(kv.Value, &r) != nil || r.Check() != nil {
-				return fmt.Errorf("%s: %w", kv.Key, errBadValue)
-			}
-			known[r.ID] = r
+		if err := addRegistrations(known, kvs); err != nil {
+			return err
 		}
 		keepLatest(latest, maps.Clone(known))
 		return nil
 	})
+}
+
+func addRegistrations(known map[shard.NodeID]registration, kvs []*mvccpb.KeyValue) error {
+	for _, kv := range kvs {
+		var r registration
+		if json.Unmarshal(kv.Value, &r) != nil || r.Check() != nil {
+			return fmt.Errorf("%s: %w", kv.Key, errBadValue)
+		}
+		known[r.ID] = r
+	}
+	return nil
 }
 
 func nodesOf(known map[shard.NodeID]registration) []placement.Node {
@@ -267,7 +277,10 @@ func (p *planner) draft(ctx context.Context, known map[shard.NodeID]registration
 		p.report(err)
 		return nil, nil
 	}
-	draft.Cluster, draft.Upgraded = p.cluster, upgraded(&draft, known)
+	draft.Cluster = p.cluster
+	if draft.Levels, err = p.firstLevels(ctx, &draft, known); err != nil {
+		return nil, err
+	}
 	if err := p.client.swap(ctx, []clientv3.Cmp{missing(draftKey), missing(layoutKey)}, clientv3.OpPut(draftKey, encodeLayout(&draft))); err != nil {
 		return nil, err
 	}

@@ -77,6 +77,7 @@ func (c *Client) OfferLayout(ctx context.Context, s Standing, own *placement.Lay
 	}
 	next, _ := placement.Admit(*own, stored.Nodes...)
 	next.Basis, next.Version = own.Recency(), max(stored.Version+1, own.Version+layoutGap)
+	next.Levels = own.Max(stored.Levels)
 	next.Groups = slices.Concat(own.Groups, make([]placement.Group, max(0, len(stored.Groups)-len(own.Groups)))) // No change drops a group.
 	when := append(stampIs(layoutKey, stored.Version), clientv3.Compare(clientv3.Value(basisKey), "=", basis))
 	return store.swap(ctx, when, append(putLayout(nil, &next), clientv3.OpPut(basisKey, offered), clientv3.OpPut(originLayoutKey, encodeLayout(&next)))...)
@@ -102,9 +103,10 @@ func (c *Client) Strays(ctx context.Context) ([]Stray, error) {
 // new floor, and forgets every config. A swap never creates a config, so each
 // shard then stays as it is until CreateConfigs gives it one. newest is the highest
 // version of any layout that was found, which need not be the one that was chosen.
-func (c *Client) Reset(ctx context.Context, found Standing, layout placement.Layout, newest shard.LayoutVersion, floor shard.Epoch, originals Originals) error {
+func (c *Client) Reset(ctx context.Context, found Standing, layout placement.Layout, newest shard.LayoutVersion, floor shard.Epoch) error {
 	rank := rankOf(floor, &layout)
 	layout.Basis, layout.Version = layout.Recency(), max(layout.Version, newest)+layoutGap
+	layout.Needs = max(layout.Needs, found.Needs)
 	if found.Placed && found.Cluster != layout.Cluster {
 		return fmt.Errorf("%w: it holds %s, not %s", ErrWrongCluster, found.Cluster, layout.Cluster)
 	}
@@ -117,7 +119,7 @@ func (c *Client) Reset(ctx context.Context, found Standing, layout placement.Lay
 		clientv3.OpTxn([]clientv3.Cmp{missing(specKey)}, []clientv3.Op{clientv3.OpPut(specKey, marshal(spec.WithDefaults())), clientv3.OpPut(guessedKey, "")}, nil),
 		clientv3.OpDelete(configPrefix, clientv3.WithPrefix()), clientv3.OpDelete(strayPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(watermarkPrefix, clientv3.WithPrefix()),
-		clientv3.OpPut(originalsKey, pack(floor, originals)), clientv3.OpPut(originLayoutKey, encodeLayout(&layout)),
+		clientv3.OpPut(originFloorKey, stamp(floor)), clientv3.OpPut(originLayoutKey, encodeLayout(&layout)),
 		clientv3.OpDelete(doubtKey), clientv3.OpDelete(draftKey), clientv3.OpPut(restartKey, string(waived)),
 		clientv3.OpPut(abandonedKey, ""), // The operator has chosen this cluster over any other.
 	}

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -19,7 +18,7 @@ func rebuild(t *testing.T, c *Client) (*placement.Layout, Standing) {
 	must(t, err)
 	found, err := c.Standing(t.Context())
 	must(t, err)
-	must(t, c.Reset(t.Context(), found, *layout, 0, found.Floor+100, nil))
+	must(t, c.Reset(t.Context(), found, *layout, 0, found.Floor+100))
 	found, err = c.Standing(t.Context())
 	must(t, err)
 	return layout, found
@@ -86,21 +85,17 @@ func TestALateNodeAtANewAddressBringsItsLayout(t *testing.T) {
 	}
 }
 
-func TestARebuildKeepsItsOriginals(t *testing.T) {
+func TestARebuildKeepsItsOrigin(t *testing.T) {
 	t.Parallel()
 	_, c, _ := placed(t, 1)
 	layout, s := rebuild(t, c)
-	seen := Originals{"n1": {0}}
-	must(t, c.Reset(t.Context(), s, *layout, 0, 200, seen))
-	for _, step := range []struct {
-		floor shard.Epoch
-		want  Originals
-	}{{200, seen}, {300, nil}} { // An earlier release sets the second floor, and leaves the list.
-		_, err := c.pool.commit(t.Context(), txn{then: []clientv3.Op{clientv3.OpPut(floorKey, stamp(step.floor))}})
+	must(t, c.Reset(t.Context(), s, *layout, 0, 200))
+	for _, floor := range []shard.Epoch{200, 300} { // An earlier release has set the second, and left the origin.
+		_, err := c.pool.commit(t.Context(), txn{then: []clientv3.Op{clientv3.OpPut(floorKey, stamp(floor))}})
 		must(t, err)
-		c.Bind(s.Cluster, step.floor)
-		if got, err := c.Origin(t.Context()); err != nil || !reflect.DeepEqual(got.Originals, step.want) || (got.Layout == nil) != (step.want == nil) {
-			t.Errorf("at the floor %d: got %v, %v", step.floor, got, err)
+		c.Bind(s.Cluster, floor)
+		if got, err := c.Origin(t.Context()); err != nil || (got.Layout != nil) != (floor == 200) {
+			t.Errorf("at the floor %d: got %v, %v", floor, got, err)
 		}
 	}
 }

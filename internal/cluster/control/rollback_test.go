@@ -80,7 +80,7 @@ func TestAForgottenLayoutIsNoticed(t *testing.T) {
 		if have.want != nil {
 			background(t, func(ctx context.Context) { node.WatchLayout(ctx, have.Layout, func(*placement.Layout) {}) })
 		} else {
-			_, err := node.checkLayout(t.Context(), have.Layout)
+			err := node.checkLayout(t.Context(), have.Layout)
 			must(t, err)
 		}
 		eventually(t, func() error {

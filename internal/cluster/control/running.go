@@ -28,6 +28,7 @@ type running struct {
 	open    openGuard
 	calling rollWatch
 	bid     *candidacy
+	level   levelGuard
 }
 
 // run returns why the member must stop. Some of its tasks read etcd's files, so all end first.
@@ -44,6 +45,7 @@ func (r *running) run(ctx context.Context, etcd *embed.Etcd, given *auth.Credent
 		return r.door.cross(ctx, server, r.hadData || r.diverged, func(ctx context.Context) error { return compareWithLeader(ctx, server, r.roll) })
 	})
 	tasks.Go(func() error { return r.roll.run(ctx, server) })
+	tasks.Go(func() error { return r.followNeeds(ctx, &r.level, server) })
 	chore(func() { r.earnVote(ctx, server, config.Name) })
 	chore(func() { r.timeOutStreams(ctx, server) })
 	chore(func() { r.checkLag(ctx, r.lag, server, r.roll) })

@@ -41,12 +41,9 @@ type registration struct {
 	Boot shard.BootID `json:"boot,string"`
 	// Machine lets the planner find the nodes that share a host under different names.
 	Machine shard.MachineID `json:"machine,omitempty"`
-	// Upgraded is the node's part in the layout's field of that name. No earlier release sets it.
-	Upgraded bool `json:"upgraded,omitempty"`
-}
-
-func newRegistration(node placement.Node, boot shard.BootID) registration {
-	return registration{Node: node, Boot: boot, Upgraded: true}
+	// Supports is its program's newest level, and Levels are its folder's. Release 3b92399 gives neither.
+	Supports shard.Level `json:"supports_level,omitempty"`
+	shard.Levels
 }
 
 // Configs and layouts start with a stamp: their epoch or version, in a fixed
@@ -68,7 +65,7 @@ func stampIs[N ~uint64](key string, n N) []clientv3.Cmp {
 func missing(key string) clientv3.Cmp { return clientv3.Compare(clientv3.CreateRevision(key), "=", 0) }
 
 // marshal encodes a type that JSON can always represent.
-func marshal[T shard.Config | registration | placement.Spec | *placement.Layout | placement.Change | placement.Later | Originals](v T) string {
+func marshal[T shard.Config | registration | placement.Spec | *placement.Layout | placement.Change](v T) string {
 	data, err := json.Marshal(v)
 	if err != nil {
 		panic(err)
@@ -86,32 +83,34 @@ func decodeConfig(id shard.ID, value []byte) (shard.Config, error) {
 	return c, nil
 }
 
-// pack compresses a large value, behind its stamp.
-func pack[N ~uint64, T *placement.Layout | Originals](n N, v T) string {
-	out := bytes.NewBufferString(stamp(n))
+// levelFence begins a stored layout that needs a level. Release 3b92399 would drop what it does not know,
+// and store the rest. It takes this field for a flag, and so cannot read the layout at all.
+const levelFence = `{"upgraded":"to a higher feature level",`
+
+// encodeLayout compresses a layout, behind its stamp.
+func encodeLayout(l *placement.Layout) string {
+	text, out := marshal(l), bytes.NewBufferString(stamp(l.Version))
+	if l.Needs > shard.Level1 {
+		text = levelFence + text[len("{"):]
+	}
 	w := gzip.NewWriter(out)
-	_, _ = io.WriteString(w, marshal(v)) // Writing to memory cannot fail.
+	_, _ = io.WriteString(w, text) // Writing to memory cannot fail.
 	_ = w.Close()
 	return out.String()
 }
 
-func unpack[T placement.Layout | Originals](value []byte, v *T) error {
-	r, err := gzip.NewReader(bytes.NewReader(value[min(stampBytes, len(value)):]))
-	if err == nil {
-		err = json.NewDecoder(io.LimitReader(r, maxLayoutBytes)).Decode(v)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", errBadValue, err)
-	}
-	return nil
-}
-
-func encodeLayout(l *placement.Layout) string { return pack(l.Version, l) }
-
+// decodeLayout refuses a layout that needs a newer program, which may have fields that this one would drop.
 func decodeLayout(value []byte) (*placement.Layout, error) {
 	var l placement.Layout
-	if err := unpack(value, &l); err != nil {
-		return nil, fmt.Errorf("layout: %w", err)
+	r, err := gzip.NewReader(bytes.NewReader(value[min(stampBytes, len(value)):]))
+	if err == nil {
+		err = json.NewDecoder(io.LimitReader(r, maxLayoutBytes)).Decode(&l)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("layout: %w: %w", errBadValue, err)
+	}
+	if err := checkNeeds(l.Needs); err != nil {
+		return nil, err
 	}
 	return &l, nil
 }

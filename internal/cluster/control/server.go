@@ -157,9 +157,13 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 		}
 		m.followMove(config)
 	}
+	if err := r.level.load(m); err != nil {
+		return err
+	}
 	closing := new(closingTime)
 	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions,
-		grpc.ChainUnaryInterceptor(closing.intercept, r.door.intercept, r.resumed.intercept, r.bid.intercept, r.roll.intercept, r.reads.intercept, r.open.intercept, r.calling.intercept),
+		grpc.ChainUnaryInterceptor(closing.intercept, r.level.intercept, r.door.intercept, r.resumed.intercept, r.bid.intercept,
+			r.roll.intercept, r.reads.intercept, r.open.intercept, r.calling.intercept),
 		grpc.ChainStreamInterceptor(closing.interceptStream, r.lag.intercept))
 	config.ServiceRegister = closing.server.Store
 	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.
@@ -204,7 +208,8 @@ func (m Member) checkDir() error {
 	}
 	hasData, dataErr := m.hasData()
 	trusted, trustErr := m.trusted()
-	if err := cmp.Or(dataErr, trustErr); err != nil {
+	needs, needsErr := m.savedNeeds()
+	if err := cmp.Or(checkNeeds(needs), dataErr, trustErr, needsErr); err != nil {
 		return err
 	}
 	if m.Spec == nil && len(m.Members) <= 1 && hasData && !trusted {

@@ -42,6 +42,7 @@ type Standing struct {
 	Placed     bool   // It holds a layout.
 	Doubt      string // Set by the first node that caught it going back.
 	Superseded shard.ClusterID
+	Needs      shard.Level // See shard.Levels.
 
 	swaps   int64
 	founded int64 // The revision that wrote the cluster id, which each rebuild does.
@@ -135,7 +136,7 @@ func (c *Client) Accuse(floor shard.Epoch, reason string) {
 func standingOps() []clientv3.Op {
 	return []clientv3.Op{
 		clientv3.OpGet(clusterKey), clientv3.OpGet(floorKey), clientv3.OpGet(layoutKey, clientv3.WithKeysOnly()),
-		clientv3.OpGet(doubtKey), clientv3.OpGet(supersededKey), clientv3.OpGet(swapsKey),
+		clientv3.OpGet(doubtKey), clientv3.OpGet(supersededKey), clientv3.OpGet(swapsKey), clientv3.OpGet(needsKey),
 	}
 }
 
@@ -152,17 +153,19 @@ func standingOf(found []*etcdserverpb.ResponseOp) Standing {
 	return Standing{
 		Cluster: shard.ClusterID(valueOf(found[0])), founded: entryOf(found[0]).GetModRevision(),
 		Floor: shard.Epoch(floor), Placed: entryOf(found[2]) != nil, Doubt: string(valueOf(found[3])),
-		Superseded: shard.ClusterID(valueOf(found[4])), swaps: entryOf(found[5]).GetVersion(),
+		Superseded: shard.ClusterID(valueOf(found[4])), swaps: entryOf(found[5]).GetVersion(), Needs: needsOf(valueOf(found[6])),
 	}
 }
 
-// Standing reads the store's standing. The client need not be bound.
+// Standing reads the store's standing. The client need not be bound. If this program
+// must not use the store, the error is ErrTooOld.
 func (c *Client) Standing(ctx context.Context) (Standing, error) {
 	reply, err := c.pool.queue(ctx, txn{then: standingOps()})
 	if err != nil {
 		return Standing{}, err
 	}
-	return standingOf(reply.Responses), nil
+	s := standingOf(reply.Responses)
+	return s, checkNeeds(s.Needs)
 }
 
 // unchanged holds until the store is founded or rebuilt after s was read.
@@ -182,6 +185,8 @@ func (c *Client) judge(seen memory, s Standing) error {
 		return ErrNoCluster
 	case s.Cluster != cluster:
 		return fmt.Errorf("%w: it holds %s, not %s", ErrWrongCluster, s.Cluster, cluster)
+	case s.Needs > shard.NewestLevel:
+		return checkNeeds(s.Needs)
 	case s.Floor > seen.floor:
 		return ErrRebuilt
 	case s.Floor < seen.floor:

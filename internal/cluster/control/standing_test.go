@@ -38,8 +38,8 @@ func TestOneWitnessStopsEverySwapUntilARebuild(t *testing.T) {
 
 	found, err := witness.Standing(t.Context())
 	must(t, err)
-	must(t, witness.Reset(t.Context(), found, *layout, 0, 100, nil))
-	if err := witness.Reset(t.Context(), found, *layout, 0, 50, nil); err == nil {
+	must(t, witness.Reset(t.Context(), found, *layout, 0, 100))
+	if err := witness.Reset(t.Context(), found, *layout, 0, 50); err == nil {
 		t.Error("a second rebuild went ahead on old evidence")
 	}
 	swapGives(unaware, first, ErrRebuilt)

@@ -30,7 +30,7 @@ type steward struct {
 	firstArrival, lastArrival time.Time
 	restingAt                 shard.LayoutVersion // The last version that left nothing to do.
 	restingSince              time.Time
-	wholeAt                   shard.LayoutVersion // The last version that is known to have all its fields.
+	levelTriedAt              time.Time
 
 	machines      map[shard.NodeID]shard.MachineID // As the nodes have registered them.
 	machinesSince time.Time
@@ -50,9 +50,12 @@ func (p *planner) tend(ctx context.Context, layout *placement.Layout, known map[
 	if err != nil {
 		return err
 	}
-	for nodes := nodesOf(known); ; {
+	for nodes := supported(known, s.layout); ; {
 		before := s.layout.Version
-		if err = s.round(ctx, nodes, known); err == nil && s.layout.Version == before {
+		if err = s.round(ctx, nodes, known); err == nil {
+			err = s.raiseLevel(ctx, known)
+		}
+		if err == nil && s.layout.Version == before {
 			err = calls.answer(ctx, before)
 		}
 		if err != nil {
@@ -63,7 +66,7 @@ func (p *planner) tend(ctx context.Context, layout *placement.Layout, known map[
 		}
 		select {
 		case known = <-latest:
-			nodes = nodesOf(known)
+			nodes = supported(known, s.layout)
 		default:
 		}
 		select {
@@ -103,16 +106,7 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node, known map[s
 	if s.scout.Look(old); admitted.Version == s.restingAt && time.Since(s.restingSince) < restingRound {
 		return nil
 	}
-	later := old.Later()
-	if old.Version != s.wholeAt {
-		var err error
-		if later, err = s.client.laterOf(ctx, old); err != nil {
-			return err
-		}
-	}
 	next, _ := admitted.Edit(func(l *placement.Layout) error {
-		l.SetLater(later)
-		l.Upgraded = upgraded(l, known)
 		if l.Policy == (placement.Policy{}) { // An earlier release made the layout.
 			l.Policy = s.spec.Policy()
 		}
@@ -120,7 +114,6 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node, known map[s
 		return nil
 	})
 	if next.Version == old.Version {
-		s.wholeAt = old.Version
 		if len(old.Unsettled()) == 0 && !arriving {
 			s.restingAt, s.restingSince = old.Version, time.Now()
 		}
@@ -130,7 +123,7 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node, known map[s
 	if err := s.client.replaceLayout(ctx, old, next); err != nil {
 		return err
 	}
-	s.layout, s.wholeAt = next, next.Version
+	s.layout = next
 	s.describe(old, placement.Diff(old, next))
 	return nil
 }

@@ -18,7 +18,7 @@ func TestAnIdlePlannerFollowsTheStoreThroughARebuild(t *testing.T) {
 	must(t, err)
 	found, err := c.Standing(t.Context())
 	must(t, err)
-	must(t, c.Reset(t.Context(), found, *rebuilt, 0, 100, nil))
+	must(t, c.Reset(t.Context(), found, *rebuilt, 0, 100))
 	c.Bind(layout.Cluster, 100)
 	eventually(t, func() error {
 		now, err := c.Layout(t.Context())

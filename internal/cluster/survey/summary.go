@@ -19,6 +19,7 @@ type Summary struct {
 	Healthy  bool            `json:"healthy"`
 	Problems []Problem       `json:"problems"`
 	Progress Progress        `json:"placement"`
+	Level    FeatureLevel    `json:"feature_level"`
 	Total    Tally           `json:"total"`
 	Regions  []Tally         `json:"regions"`
 	Nodes    []NodeSummary   `json:"nodes"`
@@ -60,7 +61,7 @@ type ShardSummary struct {
 
 // Summarise condenses a survey of all nodes.
 func (s *Survey) Summarise() Summary {
-	sum := Summary{Cluster: s.Layout.Cluster, Problems: s.Problems(), Progress: s.Progress()}
+	sum := Summary{Cluster: s.Layout.Cluster, Problems: s.Problems(), Progress: s.Progress(), Level: s.FeatureLevel()}
 	sum.Healthy = len(sum.Problems) == 0
 	for _, node := range s.Layout.Nodes {
 		i := slices.IndexFunc(sum.Regions, func(t Tally) bool { return t.Region == node.Region })
@@ -138,7 +139,8 @@ func (sum Summary) Print(w io.Writer) {
 			writable++
 		}
 	}
-	fmt.Fprintf(w, "\nCluster %s: %d of %d nodes up, %d of %d shards writable\n\n", sum.Cluster, sum.Total.Up, sum.Total.Nodes, writable, len(sum.Shards))
+	fmt.Fprintf(w, "\nCluster %s: %d of %d nodes up, %d of %d shards writable\n%v\n\n",
+		sum.Cluster, sum.Total.Up, sum.Total.Nodes, writable, len(sum.Shards), sum.Level)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "REGION\tNODES UP\tPRIMARIES\tCOPIES SERVING\tOLDEST PROOF\tMEMORY")
 	for _, t := range sum.Regions {

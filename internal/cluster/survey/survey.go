@@ -47,7 +47,8 @@ type Survey struct {
 	Status map[shard.NodeID]*wire.NodeStatus // The nodes that answered.
 	Silent map[shard.NodeID]string           // The others that were asked, and why.
 
-	copies map[shard.ID]map[shard.NodeID]*wire.CopyStatus
+	copies   map[shard.ID]map[shard.NodeID]*wire.CopyStatus
+	holdouts FeatureLevel // See AskHoldouts.
 }
 
 // All asks every node.

@@ -25,6 +25,8 @@ type node struct {
 	storeCut  bool // It cannot reach the control store.
 	storeDeaf bool // The store hears it, and it gets no answer.
 
+	learnedLevel shard.Level // See node.level.
+
 	starvedFor time.Duration // The longest that it waits for a processor after a step.
 	machine    *machine      // Nil if work takes no time.
 	uplink     uplink
@@ -62,7 +64,7 @@ func (n *node) run(boot shard.BootID) {
 			Log: diskLog{n.disk}, State: diskState{n.disk}, Boots: n.disk,
 			Network: p, Control: p, Witness: p, Snapshots: p, Observer: p,
 		},
-		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.disk.floor, Layout: n.layout, Release: tree.DefaultRelease,
+		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.disk.floor, Layout: n.layout, Level: n.level(), Release: tree.DefaultRelease,
 		Seats: n.disk.seats, Disposal: p, Stored: n.disk.stored(),
 	}, p.now(), n.wall())
 	p.endStep()

@@ -45,12 +45,14 @@ func Random(seed Seed, trace io.Writer) (Summary, error) { return random(seed, t
 
 func random(seed Seed, trace io.Writer, moreClients ...func(*cluster) *client) (Summary, error) {
 	s := randomShape(rand.New(rand.NewPCG(uint64(seed), 1)))
+	s.level = firstLevel(seed)
 	c, err := newCluster(seed, s, trace)
 	if err != nil {
 		return Summary{}, fmt.Errorf("seed %d: %w", seed, err)
 	}
 	c.logf("shape: %+v", s)
 	c.vary()
+	c.raiseLevelWithin(faultTime)
 	clients := c.randomClients()
 	for _, start := range moreClients {
 		clients = append(clients, start(c))

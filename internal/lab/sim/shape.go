@@ -13,6 +13,7 @@ import (
 type shape struct {
 	nodes, regions, shards, groups, fanout, syncSets int
 	hosts                                            int // In each region. Zero gives each node its own.
+	level                                            int // The feature level at the start. Zero means the newest.
 	localSync                                        bool
 }
 
@@ -47,7 +48,8 @@ func (s shape) plan() (*placement.Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	layout.Upgraded = true
+	level := cmp.Or(shard.Level(s.level), shard.NewestLevel)
+	layout.Levels = shard.Levels{Level: level, Needs: level}
 	rename(&layout)
 	return &layout, nil
 }

@@ -18,6 +18,7 @@ var nodeCommands = map[string]func(*node){
 	"freeze":            (*node).freeze,
 	"resume":            (*node).resume,
 	"leave":             (*node).leave,
+	"raise-level":       (*node).learnLevel,
 	"wipe":              (*node).wipe,
 	"backup":            (*node).backUp,
 	"rollback":          func(n *node) { n.rollBack(true) },

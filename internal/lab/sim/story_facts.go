@@ -172,6 +172,8 @@ func (s *story) nodeFact(n *node, name string) string {
 		return nameList(n.disk.intents[0].Roster.Nodes)
 	case "serving":
 		return yesNo(n.status(0).Serving, "yes", "no")
+	case "level":
+		return fmt.Sprint(n.process.core.Level())
 	case "installs": // Since its start.
 		return fmt.Sprint(n.process.core.Counts().Snapshots)
 	case "indexed": // The most receipts that it has read in one step.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -82,7 +83,7 @@ func (m *Mesh) serve(tcp net.Conn) {
 		tuneLongLink(tcp)
 	}
 	nc = o.WAN.Wrap(nc, o.Region, hello.Region)
-	welcome := Welcome{Cluster: o.Cluster, Node: o.Self, Region: o.Region, Machine: o.Machine, Version: hello.Version}
+	welcome := Welcome{Cluster: o.Cluster, Node: o.Self, Region: o.Region, Machine: o.Machine, Version: hello.Version, Level: shard.NewestLevel}
 	if hello.Kind == KindClient || hello.Kind == KindBundle {
 		if welcome.Clock = clock.Now(); o.TimeOfDay != nil {
 			welcome.Wall = o.TimeOfDay()
@@ -171,6 +172,9 @@ func (m *Mesh) admit(h Hello) error {
 		return refusal("%v reading a whole shard takes the admin token, and this one is %s", wire.NoPerm, h.Access)
 	case h.Lane >= wire.Lanes:
 		return refusal("there is no lane %d", h.Lane)
+	}
+	if err := m.checkLevel(h.Node, h.Level); err != nil && !client {
+		return err
 	}
 	if !m.placesFor(h).tryTake() {
 		return refusal(reasonFull)

@@ -56,6 +56,7 @@ type Hello struct {
 	Node    shard.NodeID    `json:"node,omitempty"`    // The dialling node.
 	To      shard.NodeID    `json:"to,omitempty"`      // The intended node. A client may leave it empty.
 	Region  shard.Region    `json:"region,omitempty"`
+	Level   shard.Level     `json:"level,omitempty"` // The newest that the dialler supports.
 	Token   string          `json:"token,omitempty"`
 	Access  auth.Access     `json:"-"` // What the node grants. It takes the place of Token.
 
@@ -82,6 +83,7 @@ type Welcome struct {
 	Clock   shard.Instant   `json:"clock,omitempty"`   // The node's, for a client.
 	Wall    shard.WallTime  `json:"wall,omitempty"`    // The cluster's time of day, for a client.
 	Machine shard.MachineID `json:"machine,omitempty"` // So that a client can tell whether it shares the node's clocks.
+	Level   shard.Level     `json:"level,omitempty"`   // The newest that the node supports.
 }
 
 // RefusedError reports a handshake that one end turned down.
@@ -139,6 +141,7 @@ type dialer struct {
 	connectTimeout time.Duration
 	far            bool
 	gatedBy        *Mesh // May be nil.
+	peerOf         *Mesh // Nil for a client.
 }
 
 func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
@@ -182,13 +185,16 @@ func (d dialer) greet(tcp net.Conn) (net.Conn, Welcome, error) {
 	if err != nil {
 		return tcp, Welcome{}, err
 	}
-	d.hello.Token = d.credentials.Token()
+	d.hello.Token, d.hello.Level = d.credentials.Token(), shard.NewestLevel
 	if err := writeGreeting(nc, d.hello); err != nil {
 		return nc, Welcome{}, err
 	}
 	welcome, err := readWelcome(nc)
 	if err == nil && !d.hello.Speaks.Has(welcome.Version) {
 		err = refusal("the node chose wire version %d, and this program speaks %v", welcome.Version, d.hello.Speaks)
+	}
+	if err == nil && d.peerOf != nil {
+		err = d.peerOf.checkLevel(welcome.Node, welcome.Level)
 	}
 	return nc, welcome, err
 }

@@ -60,6 +60,7 @@ type Options struct {
 	Credentials *auth.Credentials     // A node's. Nil means plain TCP, open to all.
 	Redis       *Guests               // Takes the connections that speak the Redis protocol.
 	TimeOfDay   func() shard.WallTime // What clients are told.
+	Needs       func() shard.Level    // The feature level that other nodes must support.
 	MaxClients  int
 	Handshakes  *admit.Handshakes // Paces the TLS handshakes of all but the cluster's servers.
 	AcceptAfter <-chan struct{}   // Connections wait in the kernel until it is closed.
@@ -215,7 +216,7 @@ func (m *Mesh) dialerFor(to shard.NodeID, kind Kind) (dialer, error) {
 		return dialer{}, fmt.Errorf("no address is known for node %s", to)
 	}
 	hello := Hello{Kind: kind, Speaks: m.tuning.speaks, Cluster: o.Cluster, Node: o.Self, To: to, Region: o.Region}
-	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: connectTimeout, far: m.isFar(region)}, nil
+	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: connectTimeout, far: m.isFar(region), peerOf: m}, nil
 }
 
 func (m *Mesh) isFar(r shard.Region) bool { return isFar(m.options.Region, r) }

@@ -26,6 +26,7 @@ type Options struct {
 	World   replica.World
 	Self    shard.Member // The boot must already be recorded in World.Boots.
 	Layout  *placement.Layout
+	Level   shard.Level   // See Core.RaiseLevel.
 	Floor   shard.Epoch   // See Core.Seal.
 	Gather  time.Duration // See syncset.DefaultGather.
 	Release time.Duration // See tree.DefaultRelease.
@@ -90,7 +91,7 @@ type unit struct {
 
 // New replays the log, and returns a Core in its first step. Call End next.
 func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
-	host := &replica.Host{World: o.World, Local: peer.Local{Self: o.Self, Now: now, AwokeAt: now}, Wall: wall, Floor: o.Floor}
+	host := &replica.Host{World: o.World, Local: peer.Local{Self: o.Self, Now: now, AwokeAt: now}, Wall: wall, Floor: o.Floor, Level: o.Level.Number()}
 	host.Layout, host.Peers = o.Layout, peer.NewTable(&host.Local, o.World.Network)
 	c := &Core{
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.Gather, syncset.DefaultGather), cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
@@ -108,6 +109,12 @@ func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 
 // Self returns the node's name and boot. The boot changes if damage is found.
 func (c *Core) Self() shard.Member { return c.host.Self }
+
+// Level returns the cluster's feature level, as far as the node knows.
+func (c *Core) Level() shard.Level { return c.host.Level }
+
+// RaiseLevel takes a feature level that the node's folder has saved.
+func (c *Core) RaiseLevel(level shard.Level) { c.host.Level = max(c.host.Level, level) }
 
 // Deliver takes a frame from another node. Its bytes must not change until the step ends.
 func (c *Core) Deliver(from shard.NodeID, frame []byte) error {

@@ -39,6 +39,9 @@ type Overview struct {
 	HotShards []HotShard `json:"hot_shards"`
 	HotKeys   []HotKey   `json:"hot_keys"`
 	Events    []Event    `json:"events"` // Newest first.
+	// Level is the feature level, and LevelHeldBy says what keeps it from rising.
+	Level       shard.Level `json:"feature_level"`
+	LevelHeldBy []string    `json:"level_held_by,omitempty"`
 
 	window time.Duration // The longest that a rate is averaged over.
 }
@@ -73,6 +76,9 @@ func (w *Watcher) Look(ctx context.Context, router *route.Router) *Overview {
 	}
 	w.used = router
 	o := &Overview{Cluster: s.Layout.Cluster, At: wire.MicrosOf(time.Now())}
+	s.AskHoldouts(ctx, router)
+	level := s.FeatureLevel()
+	o.Level, o.LevelHeldBy = level.Level, level.Reasons()
 	measured := 0
 	for _, p := range pulses {
 		if p.Traffic.Window > 0 {

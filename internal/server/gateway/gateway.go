@@ -134,6 +134,7 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener, router *rout
 		Router: countedRouter{router, g.metrics}, Authorize: resp.Authorizer(g.access.callers),
 		TimeOfDay: clock.timeOfDay, HiddenPauses: clock.pauses, CheckClock: clock.check,
 		MaxConnections: g.MaxClients, Memory: g.Memory, Logger: g.Logger,
+		Level: func() shard.Level { return router.Layout().Level.Number() },
 	})
 	defer redis.Close()
 	failed := make(chan error, 1)

@@ -23,7 +23,11 @@ func (n *node) opposeSecondCluster(ctx context.Context) {
 
 // adoptUnlessHalted never saves a halted layout, so that the node can start once the halt is lifted.
 func (n *node) adoptUnlessHalted(layout *placement.Layout) {
-	if err := control.Halted(layout); err != nil {
+	err := control.Halted(layout)
+	if err == nil {
+		err = n.saveLevels(layout)
+	}
+	if err != nil {
 		n.fail(err)
 		return
 	}

@@ -57,10 +57,11 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 	kept := n.folder.Standing()
 	n.store.Bind(n.folder.Cluster(), kept.Floor)
 	n.store.Remember(kept.Floor, kept.Swaps)
+	n.store.NoteLevels(n.folder.Levels())
 	n.defendName(boot)
 	if saved := n.savedLayout(); saved != nil {
 		n.layout.Store(saved)
-		return boot, nil
+		return boot, n.saveLevels(saved)
 	}
 	return boot, n.enrol(ctx, boot)
 }
@@ -105,13 +106,13 @@ func (n *node) findCluster(ctx context.Context) (cluster shard.ClusterID, err er
 	return cluster, err
 }
 
-// persist repeats a call to the control store until it succeeds or ctx ends.
+// persist repeats a call to the control store until it succeeds, ctx ends, or this program proves too old.
 func (n *node) persist(ctx context.Context, call func(context.Context) error) error {
 	complainAt := time.Now().Add(complainEvery)
 	for wait := minRetry; ; wait = min(wait+wait/2, maxRetry) {
 		err := call(ctx)
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, control.ErrTooOld) {
+			return err
 		}
 		if time.Now().After(complainAt) {
 			complainAt = time.Now().Add(complainEvery)
@@ -134,7 +135,9 @@ func (n *node) awaitLayout(ctx context.Context) error {
 			stop()
 		} else if _, placed := layout.Node(n.ID); placed && n.namesake(layout) == "" {
 			n.layout.Store(layout)
-			failure = n.saveLayout()
+			if failure = n.saveLevels(layout); failure == nil {
+				failure = n.saveLayout()
+			}
 			stop()
 		} else if failure = layout.CheckRegion(n.standing.self); failure != nil {
 			stop()

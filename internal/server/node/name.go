@@ -50,9 +50,13 @@ func (n *node) namesake(layout *placement.Layout) string {
 // checkName has the node register again if a layout looks for it elsewhere.
 func (n *node) checkName(layout *placement.Layout) {
 	if n.namesake(layout) != "" {
-		select {
-		case n.displaced <- struct{}{}:
-		default:
-		}
+		n.registerAgain()
+	}
+}
+
+func (n *node) registerAgain() {
+	select {
+	case n.displaced <- struct{}{}:
+	default:
 	}
 }

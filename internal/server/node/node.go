@@ -107,7 +107,7 @@ type node struct {
 	seats     seats
 	unkept    unkept
 
-	displaced chan struct{} // A layout has another address for this node's id.
+	displaced chan struct{} // The node must register again.
 
 	engine    engine
 	reads     reads
@@ -170,7 +170,7 @@ func (n *node) run(ctx context.Context) error {
 		n.stopInOrder()
 		return nil
 	case err := <-n.failed:
-		if n.engine.stop(); errors.Is(err, control.ErrNameTaken) || errors.Is(err, control.ErrSecondCluster) {
+		if n.engine.stop(); errors.Is(err, control.ErrNameTaken) || errors.Is(err, control.ErrSecondCluster) || errors.Is(err, control.ErrTooOld) {
 			return err
 		}
 		return n.giveUp(err)
@@ -227,7 +227,7 @@ func (n *node) serve(boot shard.BootID) {
 		Client: n.clientServer(ctx),
 		WAN:    n.wan, Faults: networkFaults(n.faults), Logger: n.Logger,
 		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes, Redis: guests, TimeOfDay: n.toldTime,
-		AcceptAfter: replayed,
+		AcceptAfter: replayed, Needs: n.neededLevel,
 	})
 	n.reads.hush.mesh, n.engine.hush = n.mesh, &n.reads.hush
 	n.engine.start(n.fail, core.New(core.Options{
@@ -235,7 +235,7 @@ func (n *node) serve(boot shard.BootID) {
 			Log: n.log, State: markedState{loggedState{n.state, n.log}, &n.trails, n.reads.gates}, Boots: n.folder, Network: n.mesh,
 			Control: configs, Snapshots: snapshots, Witness: witness, Observer: observer{&n.reads, &n.events},
 		},
-		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.store.Floor(), Layout: layout, Release: tree.DefaultRelease,
+		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.store.Floor(), Layout: layout, Level: n.level(), Release: tree.DefaultRelease,
 		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds, Adopted: n.adopted,
 		Seats: n.seats.found, Disposal: disposal{n, ctx}, Stored: slices.Concat(n.state.Shards(), n.log.Shards()),
 	}, clock.Now(), n.engine.time.own()))

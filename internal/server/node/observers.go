@@ -22,6 +22,7 @@ type observers struct {
 	status             shared[wire.NodeStatus]
 	pulse              shared[wire.Pulse]
 	weight, inspection sharedDocument
+	holdouts           sharedDocument // It takes no lock, but calls the control store.
 }
 
 // shared is a look that is taken once for all who wait for it.

@@ -135,7 +135,7 @@ func (n *node) enrol(ctx context.Context, boot shard.BootID) error {
 				err = n.register(ctx, boot)
 				registered = err == nil
 			}
-			if errors.Is(err, control.ErrNameTaken) {
+			if errors.Is(err, control.ErrNameTaken) || errors.Is(err, control.ErrTooOld) {
 				stop(err)
 			}
 			if n.report(err); registered && err == nil {
@@ -151,7 +151,7 @@ func (n *node) enrol(ctx context.Context, boot shard.BootID) error {
 		}
 	})
 	err := n.awaitLayout(ctx)
-	if cause := context.Cause(ctx); errors.Is(cause, errDisowned) || errors.Is(cause, control.ErrNameTaken) {
+	if cause := context.Cause(ctx); errors.Is(cause, errDisowned) || errors.Is(cause, control.ErrNameTaken) || errors.Is(cause, control.ErrTooOld) {
 		err = cause
 	}
 	stop(nil)
@@ -222,7 +222,7 @@ func (n *node) vetStore(ctx context.Context, boot shard.BootID) {
 				continue
 			}
 		}
-		if errors.Is(err, control.ErrNameTaken) {
+		if errors.Is(err, control.ErrNameTaken) || errors.Is(err, control.ErrTooOld) {
 			n.fail(err)
 		}
 		if err == nil && !registered {

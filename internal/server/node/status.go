@@ -17,7 +17,7 @@ import (
 )
 
 func wantsDocument(verb wire.Verb) bool {
-	return slices.Contains([]wire.Verb{wire.Describe, wire.Revise, wire.Inspect, wire.Examine, wire.Measure, wire.Weigh}, verb)
+	return slices.Contains([]wire.Verb{wire.Describe, wire.Revise, wire.Inspect, wire.Examine, wire.Measure, wire.Weigh, wire.Holdouts}, verb)
 }
 
 // describe answers the requests that are about the cluster, not its data. It calls awaitTurn
@@ -41,6 +41,8 @@ func (n *node) describe(req *wire.Request, awaitTurn func()) *wire.Response {
 		err = n.revise(req.Version, out)
 	case wire.Weigh:
 		out.Document, err = n.observers.weight.get(func() ([]byte, error) { return json.Marshal(n.weigh()) })
+	case wire.Holdouts:
+		out.Document, err = n.observers.holdouts.get(n.holdouts)
 	case wire.Examine:
 		out.Document, err = json.Marshal(n.examine(req.Shard))
 	case wire.Measure:
@@ -69,6 +71,7 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 		status.Store.Floor, status.ClockSkew = c.Floor(), c.ClockSkew()
 		status.Store.Unreached, status.Store.Cut = n.store.Unreached()
 		status.Store.Refusal = n.store.Refusal()
+		status.Levels, status.Supports = n.folder.Levels(), shard.NewestLevel
 		status.Counts.Writes = n.reads.meter.Writes()
 		inStep(status.Copies)
 	})

@@ -184,6 +184,6 @@ func (c *conn) info(a args) {
 	} else {
 		section("Cluster", "cluster_enabled:0")
 	}
-	section("Cascade", "cascade_node:%s\ncascade_cluster:%s\ncascade_shards:%d", s.opts.Node, s.opts.Cluster, s.opts.Shards)
+	section("Cascade", "cascade_node:%s\ncascade_cluster:%s\ncascade_shards:%d\ncascade_feature_level:%d", s.opts.Node, s.opts.Cluster, s.opts.Shards, s.level())
 	c.out.bulk(bytes.ReplaceAll(bytes.TrimSuffix(text, []byte("\n")), []byte("\n"), []byte("\r\n")))
 }

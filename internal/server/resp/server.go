@@ -68,6 +68,9 @@ type Options struct {
 	Gateway bool
 	MaxAge  time.Duration // The most that any of a gateway's reads may have. Zero makes all linearizable.
 
+	// Level gives the cluster's feature level. Nil means level 1.
+	Level func() shard.Level
+
 	// TimeOfDay gives the time by which keys expire. Nil means this machine's wall clock.
 	TimeOfDay func() walltime.Span
 

@@ -117,13 +117,13 @@ func TestRefusalsTouchNothing(t *testing.T) {
 func TestAnOlderLabelIsReplacedBeforeUse(t *testing.T) {
 	dir, first := used(t)
 	for _, name := range labelNames {
-		must(t, os.WriteFile(filepath.Join(dir, name), seal(fmt.Appendf(nil, `{"format":%d,"node":"n1","cluster":"c1"}`, Format-1)), 0o600))
+		must(t, os.WriteFile(filepath.Join(dir, name), seal(fmt.Appendf(nil, `{"format":%d,"node":"n1","cluster":"c1"}`, 0)), 0o600))
 	}
 	f := open(t, dir, vfs.Default)
 	boot(t, f)
 	for _, name := range labelNames {
 		text, err := f.readSealed(name, maxLabelBytes)
-		if must(t, err); !strings.Contains(string(text), fmt.Sprintf(`"format":%d,`, Format)) || !f.Verified(first) {
+		if must(t, err); !strings.Contains(string(text), `"format":1,`) || !f.Verified(first) {
 			t.Errorf("%s holds %s, and the old boot's being verified is %v", name, text, f.Verified(first))
 		}
 	}

@@ -16,7 +16,8 @@ import (
 )
 
 // Format numbers the folder's own files. The log and the state have their own numbers.
-const Format = 1
+// Format 2 differs from 1 only in that its label has feature levels.
+const Format = 2
 
 const maxLabelBytes = 64 << 10
 
@@ -39,6 +40,7 @@ type label struct {
 	Format  int             `json:"format"`
 	Node    shard.NodeID    `json:"node"`
 	Cluster shard.ClusterID `json:"cluster"`
+	shard.Levels
 }
 
 // seal puts a line with a checksum before contents.
@@ -70,7 +72,7 @@ func (f *Folder) readOptional(name string, limit int64) ([]byte, error) {
 // readLabel takes the cluster from any intact copy. It returns the damage that
 // it found apart from a reason to refuse the folder.
 func (f *Folder) readLabel() (damage, refusal error) {
-	var clusters [len(labelNames)]shard.ClusterID
+	var copies [len(labelNames)]label
 	for i, name := range labelNames {
 		text, err := f.readSealed(name, maxLabelBytes)
 		if IsDamage(err) {
@@ -83,16 +85,18 @@ func (f *Folder) readLabel() (damage, refusal error) {
 		switch err := json.Unmarshal(text, &found); {
 		case found.Format > Format:
 			return nil, fmt.Errorf("%w: its format is %d, and this version reads %d", ErrNewerFormat, found.Format, Format)
+		case found.Needs > shard.NewestLevel:
+			return nil, fmt.Errorf("%w: it needs feature level %d, and this version supports %d", ErrNewerFormat, found.Needs, shard.NewestLevel)
 		case err != nil:
 			return nil, fmt.Errorf("%w: %s: %w", ErrNotCascade, name, err)
 		case found.Node != f.label.Node:
 			return nil, fmt.Errorf("%w, %s, and this node is %s", ErrOtherNode, found.Node, f.label.Node)
 		}
-		// An older program must not open the folder once this one has written to it.
-		clusters[i], f.relabel = found.Cluster, f.relabel || found.Format < Format
+		copies[i] = found
 	}
-	f.label.Cluster = cmp.Or(clusters[:]...)
-	f.relabel = f.relabel || damage != nil || clusters[0] != clusters[1]
+	f.label.Cluster, f.label.Levels = cmp.Or(copies[0].Cluster, copies[1].Cluster), copies[0].Max(copies[1].Levels)
+	// An older program must not open the folder once this one has written to it.
+	f.relabel = damage != nil || copies[0] != copies[1] || copies[0].Format < formatFor(f.label.Levels)
 	return damage, nil
 }
 
@@ -100,7 +104,14 @@ func (f *Folder) writeLabel() error {
 	if !f.relabel {
 		return nil
 	}
-	text, err := json.Marshal(f.label)
+	err := f.saveLabel(f.label)
+	f.relabel = err != nil
+	return err
+}
+
+func (f *Folder) saveLabel(l label) error {
+	l.Format = formatFor(l.Levels)
+	text, err := json.Marshal(l)
 	if err != nil {
 		return err
 	}
@@ -110,6 +121,5 @@ func (f *Folder) writeLabel() error {
 			return err
 		}
 	}
-	f.relabel = false
 	return nil
 }

@@ -12,7 +12,6 @@ func (r *run) checkExpiry(k *key) {
 	if !slices.ContainsFunc(k.writes, func(w touch) bool { return w.item.Action == history.StoredBrief }) {
 		return
 	}
-	old := r.events(history.OldRelease)
 	var put touch
 	judged := 0
 	for _, t := range k.placed {
@@ -25,9 +24,6 @@ func (r *run) checkExpiry(k *key) {
 		judged++
 		earliest := put.Start + history.BriefLife - r.limits.ClockSkew
 		latest := put.End + history.BriefLife + r.limits.ClockSkew
-		if slices.ContainsFunc(old, func(e history.Event) bool { return t.Start <= e.End }) {
-			latest += r.limits.MaxGap + t.MaxAge
-		}
 		switch {
 		case t.item.Value == history.Absent && t.End < earliest && !k.mayBeRemovedBy(t):
 			r.fail(Expiry, proof{put.Op, t.Op}, "key #%d was gone %v into a life of %v", k.slot, t.End-put.Start, history.BriefLife)

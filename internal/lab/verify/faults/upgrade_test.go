@@ -11,19 +11,22 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/verify/history"
 	"github.com/cascade-kv/cascade/internal/lab/verify/workload"
 	"github.com/cascade-kv/cascade/internal/placement"
 )
 
-// releases are the commits that every later one must be able to replace, process by process.
-var releases = []string{"3b923998b1f89c905954ae17d84cc3bfcfb95459"}
+// lastRelease is the commit that this one must be able to replace, process by process.
+const lastRelease = "3b923998b1f89c905954ae17d84cc3bfcfb95459"
+
+// earlierReleases cannot run beside this one, which must still open all that they stored.
+var earlierReleases = []string{"99a384406d2297704ef4134bd152e848db2c9c79", "76475298dd11db0cdaadbe56f05c1201177a9304"}
 
 // buildRelease returns a folder with a release's cascade, and an application that uses its client.
 func buildRelease(t *testing.T, commit string) string {
@@ -77,8 +80,8 @@ func importRows(t *testing.T, c *devcluster.Cluster) dump {
 	return rows
 }
 
-func (n *nemesis) restartControls() {
-	for _, p := range n.cluster.Controls {
+func (n *nemesis) restartControls(members ...*devcluster.Process) {
+	for _, p := range members {
 		end := n.planned(n.cluster.Nodes[0], "restart %s in its turn", p.Name)
 		p.Terminate()
 		n.restart(p)
@@ -87,7 +90,36 @@ func (n *nemesis) restartControls() {
 	}
 }
 
-// changeHalfway gives orders with both releases' commands, and adds a node. Release 99a3844 does not know the first order.
+// awaitStatus waits under steady load until "cascade status" prints this text.
+func (n *nemesis) awaitStatus(want string) {
+	defer n.planned(n.cluster.Nodes[0], "wait for the status %q", want)()
+	n.expect("status shows the feature level", n.within(healLimit, func() error {
+		out, err := exec.CommandContext(n.ctx, n.binary(), "status", addrFlag(n.cluster), "--credentials="+n.cluster.AdminCredentials()).CombinedOutput()
+		if err == nil && !strings.Contains(string(out), want) {
+			err = fmt.Errorf("it lacks %q:\n%s", want, out)
+		}
+		return err
+	}))
+}
+
+// binary returns this commit's program.
+func (n *nemesis) binary() string { return n.cluster.Nodes[0].Argv[0] }
+
+// goBackAndForth returns two nodes and a control member to the release, and upgrades them again.
+func (n *nemesis) goBackAndForth(release string) {
+	nodes, member := slices.Clone(n.cluster.Nodes[1:3]), n.cluster.Controls[1]
+	for _, binary := range []string{filepath.Join(release, "cascade"), n.binary()} {
+		nodes[0].Argv[0], nodes[1].Argv[0], member.Argv[0] = binary, binary, binary
+		n.restartInTurn(nodes)
+		n.restartControls(member)
+		if binary != n.binary() {
+			n.awaitStatus("nodes n1, n2: last started with an older release")
+			n.awaitStatus("control member c1: last started with an older release")
+		}
+	}
+}
+
+// changeHalfway gives orders with both releases' commands, and adds a node.
 func (n *nemesis) changeHalfway(release string, order bool) {
 	defer n.planned(n.cluster.Nodes[0], "give orders and add a node")()
 	n.setPolicy(func(p *placement.Policy) { p.OneRegion = order })
@@ -104,45 +136,49 @@ func (n *nemesis) changeHalfway(release string, order bool) {
 	})
 }
 
-func TestUpgradeFromEachReleaseFailsNoRequest(t *testing.T) {
-	for _, commit := range releases {
-		release := buildRelease(t, commit)
-		t.Run(commit[:7], func(t *testing.T) {
-			t.Parallel()
-			t.Run("control members first", func(t *testing.T) {
-				testUpgrade(t, release, devcluster.Options{Nodes: 6, Spares: 1, Regions: 3, Secure: true}, func(n *nemesis) {
-					old := n.others()
-					n.restartControls()
-					n.changeHalfway(release, true)
-					n.restartInTurn(old)
-				})
-			})
-			t.Run("nodes first", func(t *testing.T) {
-				testUpgrade(t, release, devcluster.Options{Nodes: 5, Spares: 1}, func(n *nemesis) {
-					n.rollingRestart()
-					n.changeHalfway(release, false)
-					n.restartControls()
-				})
-			})
+func TestUpgradeFromTheLastReleaseFailsNoRequest(t *testing.T) {
+	release := buildRelease(t, lastRelease)
+	t.Run("control members first", func(t *testing.T) {
+		t.Parallel()
+		testUpgrade(t, release, devcluster.Options{Nodes: 6, Spares: 1, Regions: 3, Secure: true}, func(n *nemesis) {
+			old := n.others()
+			n.restartControls(n.cluster.Controls...)
+			n.changeHalfway(release, true)
+			n.awaitStatus("Feature level 1, held back from 2:\n  nodes n0, n1, n2, n3, n4, n5: last started with an older release")
+			n.restartInTurn(old)
 		})
-	}
+	})
+	t.Run("nodes first", func(t *testing.T) {
+		t.Parallel()
+		testUpgrade(t, release, devcluster.Options{Nodes: 5, Spares: 1}, func(n *nemesis) {
+			n.rollingRestart()
+			n.changeHalfway(release, false)
+			n.awaitStatus("Feature level 1, held back from 2:\n  control members c0, c1, c2: last started with an older release")
+			n.operate("level", "hold")
+			n.restartControls(n.cluster.Controls...)
+			n.goBackAndForth(release)
+			n.awaitStatus("Feature level 1, held back from 2:\n  an operator holds it")
+			n.operate("level", "release")
+		})
+	})
 }
 
 func testUpgrade(t *testing.T, release string, shape devcluster.Options, upgrade func(*nemesis)) {
 	shape.Binary, shape.Shards, shape.Controls, shape.Fanout = filepath.Join(release, "cascade"), 4, 3, 2
 	cluster := devclustertest.Start(t, shape)
 	rows := importRows(t, cluster)
+	copyFolder(t, cluster.Nodes[2], staleFolder(cluster))
 	for _, p := range append(cluster.Processes(), cluster.Spares[0].Process) {
 		p.Argv[0] = devclustertest.Binary(t) // From its next start on.
 	}
 	stopApplication := startApplication(t, filepath.Join(release, "application"), cluster)
 	options := workload.Options{
 		Addr: strings.Join(cluster.Addrs(), ","), Credentials: cluster.ClientCredentials(),
-		Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8, OldNodes: true,
+		Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8,
 	}
 	scenario := Scenario{play: func(n *nemesis) {
-		defer n.recorder.Mark(history.OldRelease, n.recorder.Now(), "")
 		upgrade(n)
+		n.awaitStatus("Feature level 2\n")
 	}}
 	err := workload.Record(t.Context(), options, healLimit, func(r *workload.Recorder) error {
 		return Run(t.Context(), cluster, r, scenario, 0, slog.New(slog.NewTextHandler(t.Output(), nil)))
@@ -156,9 +192,43 @@ func testUpgrade(t *testing.T, release string, shape devcluster.Options, upgrade
 	if _, err := judge(options.Path); err != nil {
 		t.Error(err)
 	}
+	wantRefused(t, filepath.Join(release, "cascade"), cluster)
 	got, err := export(t.Context(), cluster, "after")
 	maps.DeleteFunc(got.rows, func(key string, _ []byte) bool { return !strings.HasPrefix(key, "{stored-") })
 	if err := errors.Join(err, got.equals(rows)); err != nil {
 		t.Error(err)
+	}
+}
+
+// The fixtures are copies, whose control folders are set aside. Here every folder is opened where it was written.
+func TestAStoppedClusterOfAnEarlierReleaseStartsWhole(t *testing.T) {
+	for _, commit := range earlierReleases {
+		t.Run(commit[:7], func(t *testing.T) {
+			t.Parallel()
+			release := buildRelease(t, commit)
+			c := devclustertest.Start(t, devcluster.Options{Binary: filepath.Join(release, "cascade"), Nodes: 4, Shards: 4, Controls: 3})
+			rows := importRows(t, c)
+			for _, p := range c.Processes() {
+				p.Kill()
+			}
+			for _, p := range c.Processes() {
+				p.Argv[0] = devclustertest.Binary(t)
+				if err := p.Restart(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			devclustertest.WaitReady(t, c)
+			got, err := export(t.Context(), c, "after")
+			if err := errors.Join(err, got.equals(rows)); err != nil {
+				t.Error(err)
+			}
+			for _, node := range c.Nodes {
+				awaitLog(t, node.Process, `msg="the cluster's feature level"`)
+			}
+			client := exec.CommandContext(t.Context(), filepath.Join(release, "cascade"), "get", "key", addrFlag(c))
+			if out, err := client.CombinedOutput(); err == nil || !strings.Contains(string(out), "upgrade the caller") {
+				t.Errorf("the release's client ended with %v: %s", err, out)
+			}
+		})
 	}
 }

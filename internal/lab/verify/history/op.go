@@ -208,13 +208,12 @@ type EventKind string
 
 // The kinds of event.
 const (
-	Load       EventKind = "load"        // The workload ran. Write gaps are measured within it.
-	Sweep      EventKind = "sweep"       // The final sweep ran to its end.
-	Fault      EventKind = "fault"       // From a fault's start to its repair.
-	Unclaimed  EventKind = "unclaimed"   // The write gap is not promised during this time.
-	Dark       EventKind = "dark"        // Every process was killed, and some node did not listen yet.
-	OldRelease EventKind = "old-release" // Nodes of an earlier release ran, which show a key until its delete is logged.
-	Assertion  EventKind = "assertion"   // A scenario's own check.
+	Load      EventKind = "load"      // The workload ran. Write gaps are measured within it.
+	Sweep     EventKind = "sweep"     // The final sweep ran to its end.
+	Fault     EventKind = "fault"     // From a fault's start to its repair.
+	Unclaimed EventKind = "unclaimed" // The write gap is not promised during this time.
+	Dark      EventKind = "dark"      // Every process was killed, and some node did not listen yet.
+	Assertion EventKind = "assertion" // A scenario's own check.
 )
 
 // Event is something that happened around the operations.

@@ -62,14 +62,12 @@ func (a actor) runClusterClient(ctx context.Context, region cascade.Region) {
 		c.write(ctx, d, op, manner{firstTimeout: attemptTimeout})
 		c.read(ctx, c.newOp(history.Get, op.Tag, history.Item{Slot: op.Items[0].Slot}))
 	})
-	mix := []choice{{5, func(context.Context) { d.owners = nil }}, {9, write}, {43, read(history.Plain)}, {43, read(history.Extended)}}
-	if !a.options.OldNodes {
-		elsewhere := &respDriver{Recorder: a.Recorder, pick: a.anyNode, readOnly: true}
-		defer elsewhere.disconnect()
-		mix = append([]choice{
-			{10, routed(func(ctx context.Context) { c.readAcrossOwners(ctx, d) })},
-			{4, routed(func(ctx context.Context) { c.carryToken(ctx, d, elsewhere) })},
-		}, mix...) // In place of some of the last.
+	elsewhere := &respDriver{Recorder: a.Recorder, pick: a.anyNode, readOnly: true}
+	defer elsewhere.disconnect()
+	mix := []choice{
+		{10, routed(func(ctx context.Context) { c.readAcrossOwners(ctx, d) })},
+		{4, routed(func(ctx context.Context) { c.carryToken(ctx, d, elsewhere) })},
+		{5, func(context.Context) { d.owners = nil }}, {9, write}, {43, read(history.Plain)}, {29, read(history.Extended)},
 	}
 	c.keepActing(ctx, mix, 1)
 }
@@ -116,7 +114,7 @@ func (c *client) carryToken(ctx context.Context, d *clusterDriver, elsewhere *re
 	}
 }
 
-// discover asks any node of the region for the owners. One of the first release knows none.
+// discover asks any node of the region for the owners.
 func (d *clusterDriver) discover(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()

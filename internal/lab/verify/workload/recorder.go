@@ -29,9 +29,6 @@ type Options struct {
 	Crowd   int      // How many more run slowly, each on a Go client of its own.
 	Sample  int      // If not zero, all keys lie in so many shards, and only their holders are asked.
 	Gone    []string // Nodes that the sweep need not hear from.
-	// OldNodes says that some nodes run an earlier release. Their Redis clients are spared
-	// the requests that it is known to get wrong.
-	OldNodes bool
 
 	Credentials string // A client's folder, or empty for an open cluster.
 }

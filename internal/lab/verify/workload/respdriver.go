@@ -46,8 +46,7 @@ func (d *respDriver) connect(ctx context.Context) error {
 	return nil
 }
 
-// chooseReads names the mode, since a node may have either as its default. A node of the
-// first release knows neither command, and reads as after READONLY.
+// chooseReads names the mode, since a node may have either as its default.
 func (d *respDriver) chooseReads(ctx context.Context, conn *respConn) error {
 	command := "READWRITE"
 	if d.plainAge = history.DefaultAge; d.readOnly {
@@ -61,11 +60,11 @@ func (d *respDriver) chooseReads(ctx context.Context, conn *respConn) error {
 }
 
 // linearizable reports that every read without a position has age 0, as on the cluster port.
-func (d *respDriver) linearizable() bool { return d.clusterAddr != "" && !d.options.OldNodes }
+func (d *respDriver) linearizable() bool { return d.clusterAddr != "" }
 
 // maybeClustered makes the next connection a cluster client's, now and then, to any node.
 func (a actor) maybeClustered(d *respDriver) *respDriver {
-	if d.pick, d.clusterAddr = a.anyNode, ""; !a.options.OldNodes && a.percent(30) {
+	if d.pick, d.clusterAddr = a.anyNode, ""; a.percent(30) {
 		node := a.anyNode()
 		d.pick, d.clusterAddr = func() history.Node { return node }, a.nodes[node-1].Addr
 	}

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,12 +43,7 @@ func (d *respDriver) transact(ctx context.Context, op *history.Op, watch bool) e
 		item.Action = history.Expected
 		op.Items = slices.Insert(op.Items, 0, item)
 	}
-	var watchedAbsentOn cascade.NodeID
 	if watch {
-		var primary cascade.NodeID
-		if d.options.OldNodes {
-			primary = d.primaryOf(ctx, counter)
-		}
 		replies, err := d.all(ctx, []string{"WATCH", counter}, body[0])
 		if errors.Is(err, errMalformed) {
 			return err
@@ -57,9 +51,7 @@ func (d *respDriver) transact(ctx context.Context, op *history.Op, watch bool) e
 		if err != nil {
 			return fmt.Errorf("%w: no write was sent: %s", cascade.ErrUnavailable, err.Error())
 		}
-		if expect(replies[1]); replies[1].kind == 0 {
-			watchedAbsentOn = primary
-		}
+		expect(replies[1])
 		body, shape = body[1:], shape[1:]
 	}
 	replies, err := d.all(ctx, slices.Concat([][]string{{"MULTI"}}, body, [][]string{{"EXEC"}})...)
@@ -68,10 +60,6 @@ func (d *respDriver) transact(ctx context.Context, op *history.Op, watch bool) e
 	}
 	switch exec := replies[len(replies)-1]; {
 	case exec.kind == 0:
-		// An old node does not read the log to learn that the key has not come and gone.
-		if watchedAbsentOn != "" && cmp.Or(d.primaryOf(ctx, counter), watchedAbsentOn) != watchedAbsentOn {
-			return fmt.Errorf("%w: the primary changed while an absent key was watched", cascade.ErrUnavailable)
-		}
 		return cascade.ErrConflict
 	case !exec.is(shape):
 		return malformed("EXEC did not get a reply shaped %q", shape)
@@ -81,12 +69,6 @@ func (d *respDriver) transact(ctx context.Context, op *history.Op, watch bool) e
 		}
 		return nil
 	}
-}
-
-// primaryOf returns the primary of a key's shard, or "" if no node says.
-func (r *Recorder) primaryOf(ctx context.Context, key string) cascade.NodeID {
-	at, _ := r.Client().Locate(ctx, r.Client().ShardOf(key))
-	return at.Primary
 }
 
 // all sends the commands at once, and fails if any of them does.

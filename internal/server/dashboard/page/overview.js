@@ -39,10 +39,11 @@ function drawHealth(o) {
   setHealth(worst, { good: 'Healthy', warning: 'Degraded', outage: 'Outage' }[worst]);
   showText('#summary',
     `${whole(o.total.up)} of ${whole(o.total.nodes)} nodes up · ${whole(o.writable)} of ${whole(o.heat.length)} shards take writes`);
-  show(find('#updated'), [new Text(`cluster ${o.cluster} · `), new Text(timeOfDay(o.at))]);
+  show(find('#updated'), [new Text(`cluster ${o.cluster} · feature level ${o.feature_level} · `), new Text(timeOfDay(o.at))]);
   const rows = o.problems.map((p) =>
     problem(p.severity, `${p.where}:`, [p.what, ' ', p.shard == null ? '' : shardLink(p.shard, 'Show tree')], p.advice));
   if (o.more_problems) rows.push(html('div', { class: 'dim' }, `And ${o.more_problems} more; "cascade status --json" lists all.`));
+  for (const reason of o.level_held_by ?? []) rows.push(html('div', { class: 'dim' }, `The feature level is held back: ${reason}`));
   show(find('#problems'), rows);
 }
 

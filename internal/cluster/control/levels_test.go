@@ -1,0 +1,196 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+var newestLevels = shard.Levels{Level: shard.NewestLevel, Needs: shard.NewestLevel}
+
+func registerAs(t *testing.T, c *Client, i int, supports shard.Level, saved shard.Levels) {
+	r := registration{Node: testNode(i), Boot: shard.BootID(i + 1), Supports: supports, Levels: saved}
+	must(t, c.write(t.Context(), clientv3.OpPut(nodePrefix+string(r.ID), marshal(r))))
+}
+
+// foundWithAnOldNode returns a cluster of three nodes, of which n0 runs release 3b92399.
+func foundWithAnOldNode(t *testing.T) (Member, *Client) {
+	m := newMember(t, placement.Spec{Nodes: 3, Shards: 1})
+	serve(t, m)
+	c := dialLone(t, Options{Endpoints: []string{m.Listen}})
+	clusterOf(t, c)
+	registerAs(t, c, 0, 0, shard.Levels{})
+	_, err := c.Found(t.Context())
+	must(t, err)
+	register(t, c, 1, 3)
+	return m, c
+}
+
+// awaitLevels waits until the store has these levels, for these reasons.
+func awaitLevels(t *testing.T, c *Client, want shard.Levels, why ...wire.Holdout) {
+	t.Helper()
+	eventually(t, func() error {
+		l, err := c.Layout(t.Context())
+		if err != nil || l == nil {
+			return fmt.Errorf("no layout: %w", err)
+		}
+		got, err := c.Holdouts(t.Context(), l)
+		if err == nil && (l.Levels != want || !reflect.DeepEqual(got, why)) {
+			return fmt.Errorf("got %+v for %+v, want %+v for %+v", l.Levels, got, want, why)
+		}
+		return err
+	})
+}
+
+func TestANewClusterStartsAtTheNewestLevel(t *testing.T) {
+	t.Parallel()
+	_, c, _ := placed(t, 3)
+	if first := watch(t, c)(3); first.Version != 1 || first.Levels != newestLevels {
+		t.Errorf("layout %d has %+v", first.Version, first.Levels)
+	}
+}
+
+func TestTheLevelIsUsedOnlyOnceEveryFolderRefusesAnOlderProgram(t *testing.T) {
+	t.Parallel()
+	m, c := foundWithAnOldNode(t)
+	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+
+	registerAs(t, c, 0, shard.NewestLevel, shard.Levels{})
+	rising := shard.Levels{Needs: shard.NewestLevel}
+	registerAs(t, c, 1, shard.NewestLevel, shard.Levels{})
+	unsaved := func(node shard.NodeID) wire.Holdout { return wire.Holdout{Node: node, Why: wire.Unsaved} }
+	awaitLevels(t, c, rising, unsaved("n0"), unsaved("n1"), unsaved("n2"))
+
+	registerAs(t, c, 0, 0, shard.Levels{}) // It went back at the last moment.
+	registerAs(t, c, 1, shard.NewestLevel, rising)
+	registerAs(t, c, 2, shard.NewestLevel, rising)
+	awaitLevels(t, c, rising, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+
+	registerAs(t, c, 0, shard.NewestLevel, rising)
+	awaitLevels(t, c, newestLevels)
+	if needs, err := m.savedNeeds(); err != nil || needs != shard.NewestLevel {
+		t.Errorf("the member's folder needs level %d: %v", needs, err)
+	}
+	if trusted, err := m.trusted(); !trusted {
+		t.Errorf("the member no longer trusts its folder: %v", err)
+	}
+}
+
+func TestAHeldLevelRisesOnlyOnceReleased(t *testing.T) {
+	t.Parallel()
+	_, c := foundWithAnOldNode(t)
+	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+	if at, err := c.HoldLevel(t.Context(), true); err != nil || at != shard.Level1 {
+		t.Fatalf("held at %d: %v", at, err)
+	}
+	registerAs(t, c, 0, shard.NewestLevel, shard.Levels{})
+	l, err := c.Layout(t.Context())
+	must(t, err)
+	known := map[shard.NodeID]registration{"n0": {Supports: shard.NewestLevel}, "n1": {Supports: shard.NewestLevel}, "n2": {Supports: shard.NewestLevel}}
+	if next, _, err := (&planner{client: c}).allowedLevels(t.Context(), l, known); err != nil || next != (shard.Levels{}) {
+		t.Errorf("a planner would go on to %+v: %v", next, err)
+	}
+	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Why: wire.HeldByOrder})
+	_, err = c.HoldLevel(t.Context(), false)
+	must(t, err)
+	eventually(t, func() error {
+		if l, err = c.Layout(t.Context()); err == nil && l.Needs != shard.NewestLevel {
+			return errors.New("the level has not risen")
+		}
+		return err
+	})
+}
+
+// The rebuild knew only an old layout, and the node that has seen the level comes late. The others stay away.
+func TestALevelThatARebuildMissedComesBack(t *testing.T) {
+	t.Parallel()
+	_, c := foundWithAnOldNode(t)
+	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+	rebuild(t, c)
+	registerAs(t, c, 1, shard.NewestLevel, newestLevels)
+	eventually(t, func() error {
+		l, err := c.Layout(t.Context())
+		if err == nil && l.Levels != newestLevels {
+			return fmt.Errorf("the layout has %+v", l.Levels)
+		}
+		return err
+	})
+}
+
+func TestANodeThatTheClusterHasLeftBehindIsNotAdmitted(t *testing.T) {
+	t.Parallel()
+	_, c, _ := placed(t, 1)
+	registerAs(t, c, 3, 0, shard.Levels{})
+	register(t, c, 4, 5)
+	if _, admitted := watch(t, c)(4).Node("n3"); admitted {
+		t.Error("the old node was admitted")
+	}
+}
+
+func TestAMemberTurnsAwayAProgramThatKnowsNoLevels(t *testing.T) {
+	t.Parallel()
+	m, c := foundWithAnOldNode(t)
+	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+	conn, err := grpc.NewClient(m.Listen, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	defer conn.Close()
+	call := func() error {
+		_, err := etcdserverpb.NewKVClient(conn).Txn(t.Context(), &etcdserverpb.TxnRequest{})
+		return err
+	}
+	eventually(t, call)
+	registerAs(t, c, 0, shard.NewestLevel, shard.Levels{})
+	eventually(t, func() error {
+		if err := call(); err == nil || !strings.Contains(err.Error(), "too old for the cluster, which needs feature level") {
+			return fmt.Errorf("got %w", err)
+		}
+		return nil
+	})
+}
+
+func TestThisProgramStaysOutOfAClusterAtALaterLevel(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, placement.Spec{Nodes: 3, Shards: 1})
+	ended := make(chan error, 1)
+	go func() { ended <- Serve(t.Context(), m) }()
+	c := dialLone(t, Options{Endpoints: []string{m.Listen}})
+	clusterOf(t, c)
+	_ = c.write(t.Context(), clientv3.OpPut(needsKey, fmt.Sprint(shard.NewestLevel+1))) // The member may stop before it answers.
+	if err := <-ended; !errors.Is(err, ErrTooOld) {
+		t.Errorf("the member ended with %v", err)
+	}
+	must(t, m.saveNeeds(shard.NewestLevel+1))
+	if err := m.checkDir(); !errors.Is(err, ErrTooOld) {
+		t.Errorf("its folder gave %v", err)
+	}
+	later := &placement.Layout{Orders: placement.Orders{Levels: shard.Levels{Needs: shard.NewestLevel + 1}}}
+	if _, err := decodeLayout([]byte(encodeLayout(later))); !errors.Is(err, ErrTooOld) {
+		t.Errorf("a later layout gave %v", err)
+	}
+}
+
+func TestALayoutAtLevel1HasNoFieldThatTheLastReleaseWouldDrop(t *testing.T) {
+	known := strings.Fields("cluster version fanout local_sync distances nodes groups homes displaced policy states transfers newcomers full basis")
+	l, err := placement.Plan(placement.Spec{Nodes: 3, Shards: 1}, []placement.Node{testNode(0), testNode(1), testNode(2)})
+	must(t, err)
+	var fields map[string]json.RawMessage
+	must(t, json.Unmarshal([]byte(marshal(&l)), &fields))
+	for _, name := range known {
+		delete(fields, name)
+	}
+	if len(fields) > 0 {
+		t.Errorf("it would drop %s", fields)
+	}
+}

@@ -1,0 +1,107 @@
+package survey
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// holdoutsTime is how much longer a node may take to say what holds the level back, since it asks the control store.
+const holdoutsTime = 3 * time.Second
+
+// FeatureLevel is a cluster's level, and what keeps it from the newest that any node supports.
+type FeatureLevel struct {
+	Level    shard.Level    `json:"level"`
+	Needs    shard.Level    `json:"needs"` // A program that supports less is refused.
+	Newest   shard.Level    `json:"newest"`
+	Holdouts []wire.Holdout `json:"holdouts,omitempty"`
+	Unknown  string         `json:"unknown,omitempty"` // Why the holdouts could not be found.
+}
+
+// FeatureLevel returns the highest levels that any node knows, and what AskHoldouts has found.
+func (s *Survey) FeatureLevel() FeatureLevel {
+	levels, f := s.Layout.Levels, s.holdouts
+	for _, status := range s.Status {
+		levels, f.Newest = levels.Max(status.Levels), max(f.Newest, status.Supports)
+	}
+	f.Level, f.Needs = levels.Level.Number(), levels.Needs.Number()
+	f.Newest = max(f.Newest, f.Needs)
+	return f
+}
+
+// AskHoldouts asks one of the newest nodes what holds the level back, if anything does.
+func (s *Survey) AskHoldouts(ctx context.Context, router *route.Router) {
+	f := s.FeatureLevel()
+	if f.Level == f.Newest {
+		return
+	}
+	s.holdouts.Unknown = "no node of the newest release reaches the control store"
+	for _, node := range s.Layout.Nodes {
+		if status := s.Status[node.ID]; status != nil && status.Supports == f.Newest && !status.Store.Cut {
+			plan := route.Plan{Node: node.ID, Timeout: holdoutsTime + timeoutFor(s.Layout, router.Reach(), node.ID)}
+			if result := router.Do(ctx, &wire.Request{Verb: wire.Holdouts}, plan); result.Err != nil {
+				s.holdouts.Unknown = result.Err.Reason
+			} else if json.Unmarshal(result.Response.Document, &s.holdouts.Holdouts) == nil {
+				s.holdouts.Unknown = ""
+			}
+			return
+		}
+	}
+}
+
+// hindrances are in the order in which they are shown.
+var hindrances = []struct {
+	why  wire.Hindrance
+	text string
+}{
+	{wire.HeldByOrder, `an operator holds it; run "cascade level release" once you will not go back`},
+	{wire.HeldByRebuild, `a rebuild of the control store is unfinished; run "cascade recover"`},
+	{wire.OlderRelease, "last started with an older release; upgrade or remove"},
+	{wire.Unheard, "not heard from; start or remove"},
+	{wire.Unsaved, "yet to save the level; start or remove if down"},
+	{wire.HeldByPlanner, `the planner has not raised it; upgrade and start "cascade control --etcd"`},
+}
+
+// Reasons says what holds the level back, with a line for each kind of reason.
+func (f FeatureLevel) Reasons() (lines []string) {
+	if f.Unknown != "" {
+		return []string{"unknown: " + f.Unknown}
+	}
+	for _, h := range hindrances {
+		var nodes, members []shard.NodeID
+		for _, one := range f.Holdouts {
+			switch {
+			case one.Why != h.why:
+			case one.Node != "":
+				nodes = append(nodes, one.Node)
+			case one.Member != "":
+				members = append(members, shard.NodeID(one.Member))
+			default:
+				lines = append(lines, h.text)
+			}
+		}
+		for _, who := range []string{Named("node", nodes), Named("control member", members)} {
+			if who != "" {
+				lines = append(lines, who+": "+h.text)
+			}
+		}
+	}
+	return lines
+}
+
+func (f FeatureLevel) String() string {
+	reasons := f.Reasons()
+	switch {
+	case f.Level == f.Newest:
+		return fmt.Sprintf("Feature level %d", f.Level)
+	case len(reasons) == 0:
+		return fmt.Sprintf("Feature level %d, about to rise to %d", f.Level, f.Newest)
+	}
+	return fmt.Sprintf("Feature level %d, held back from %d:\n  %s", f.Level, f.Newest, strings.Join(reasons, "\n  "))
+}

@@ -1,0 +1,30 @@
+package shard
+
+// Level is a cluster's feature level. What an older release would misread waits for a level
+// that excludes it: a kind of message, entry or token, a stored field, a rule of the protocol.
+type Level uint16
+
+// The levels. A release that adds any such thing adds one level.
+const (
+	Level1 Level = iota + 1 // Release 3b92399. It knows no levels, so it is stored and sent as zero.
+	Level2
+
+	// NewestLevel is the highest that this program supports.
+	NewestLevel Level = iota
+)
+
+// Levels is how far a cluster has come, as far as someone knows. Neither number ever falls.
+type Levels struct {
+	// Level is the one in use. It rises once every node and control member has saved it as Needs.
+	Level Level `json:"level,omitempty"`
+	// Needs is what a program must support to take part. It rises once all of them do.
+	Needs Level `json:"needs_level,omitempty"`
+}
+
+// Max returns the higher of each number.
+func (l Levels) Max(other Levels) Levels {
+	return Levels{Level: max(l.Level, other.Level), Needs: max(l.Needs, other.Needs)}
+}
+
+// Number returns the level as people see it.
+func (l Level) Number() Level { return max(l, Level1) }
