@@ -77,7 +77,7 @@ func untilForbidden(patience time.Duration) verdict {
 		case len(behind)+len(unknown) == 0:
 			return "Writes need two regions again.", nil
 		case len(behind) == 0:
-			return fmt.Sprintf("The order is stored, and writes need two regions wherever it has arrived. That is unknown for %s: silent, or of an earlier release.", survey.Named("node", unknown)), nil
+			return fmt.Sprintf("The order is stored, and writes need two regions wherever it has arrived. That is unknown for %s, for lack of an answer.", survey.Named("node", unknown)), nil
 		case time.Since(began) < patience:
 			return "", nil
 		}

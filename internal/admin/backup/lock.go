@@ -11,9 +11,9 @@ import (
 )
 
 var (
-	errOverruled   = errors.New("another run has taken this restore over, so this one changes nothing more")
-	errOtherBackup = errors.New("the cluster holds an unfinished restore of another backup; finish that with --resume, or restore into a new cluster")
-	errNeverLocked = errors.New("an earlier release began this restore and locked nothing, so going on could bring deleted keys back; restore into a new cluster")
+	errOverruled    = errors.New("another run has taken this restore over, so this one changes nothing more")
+	errOtherBackup  = errors.New("the cluster holds an unfinished restore of another backup; finish that with --resume, or restore into a new cluster")
+	errEarlyRelease = errors.New("a release before 3b92399 began this restore; finish it with the `cascade` of 3b92399, or restore into a new cluster")
 )
 
 // lock is a shard's shard.RestoreLock as one run last saw or wrote it. Every write of the run checks that
@@ -25,7 +25,7 @@ type lock struct {
 	version shard.Position // Zero if there is no lock.
 	readAt  shard.Position
 	seen    shard.Generation // The shard's, when the run last looked.
-	valued  bool             // This release wrote it. An earlier one's is empty.
+	valued  bool             // That of a release before 3b92399 is empty.
 	counted bool             // The run means to skip rows that an earlier one stored.
 }
 
@@ -36,7 +36,7 @@ type lockValue struct {
 	Bare       bool             `json:"bare,omitempty"` // It is only a run's claim, in a head that had been opened.
 	// Empty, in the head, says that the cluster had no key once it was locked. So all its rows are the restore's own.
 	Empty bool `json:"empty,omitempty"`
-	// Early, in the head, says that an earlier release wrote the marker, and may not have locked every shard.
+	// Early, in the head, is how 3b92399 marked an earlier release's restore.
 	Early bool `json:"early,omitempty"`
 }
 
@@ -50,7 +50,7 @@ func (l *lock) intact() bool { return l.seen == l.Generation }
 func (l *lock) lostBelow() bool { return l.seen != 0 && l.seen < l.Generation }
 
 // opened reports, of a restore that has begun, that the shard has lost its lock: at the end, or in an accepted loss. It may be in use
-// and so gets no more rows, which could undo a delete. Either came with a generation. Without one, an earlier release never locked it.
+// and so gets no more rows, which could undo a delete. Either came with a generation.
 func (l *lock) opened() bool { return l.Bare || l.version == 0 && l.seen != 0 }
 
 func conflicts(err error) bool {

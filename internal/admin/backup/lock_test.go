@@ -251,34 +251,19 @@ func TestShardsThatALossHasOpenedAreReported(t *testing.T) {
 	wantError(t, r.reportOpened(), "missing from shard 0,")
 }
 
-// Release 99a3844 locked nothing, and stored rows ahead of its count.
-func TestARestoreWithoutLocksUndoesNoDelete(t *testing.T) {
+// Release 99a3844 locked nothing, and 7647529 left its locks empty.
+func TestARestoreThatAnEarlierReleaseBeganIsRefused(t *testing.T) {
 	e := newEmptied(t)
 	r, err := e.newRestore(t.Context(), e.dir)
 	must(t, err)
-	count := func(rows string) {
-		must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: []byte(rows)}))
-	}
-	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: e.key(0), Value: []byte("old")}))
-	for _, c := range []struct{ rows, want string }{{"1", "locked nothing"}, {"0", "already has data"}} {
-		count(c.rows) // The other rows were stored too, and have been deleted since.
+	for _, left := range []shard.Op{
+		{Kind: shard.OpPut, Key: r.marker, Value: []byte("1")},
+		{Kind: shard.OpPut, Key: shard.RestoreLock(shard.Of(r.marker, e.shards), e.shards)},
+	} {
+		must(t, e.write(t.Context(), left))
 		_, err = e.Restore(t.Context(), e.dir, true)
-		wantError(t, err, c.want)
+		wantError(t, err, "a release before 3b92399 began this restore")
 	}
-	exported(t, e.Cluster).mustEqual(t, table{string(e.key(0)): {value: "old"}})
-
-	e.deleteAll(t)
-	count("0") // An empty cluster is restored as any other.
-	e.resume(t)
-}
-
-func TestARestoreWithoutLocksThatHasEveryRowEnds(t *testing.T) {
-	e := newEmptied(t)
-	r, err := e.newRestore(t.Context(), e.dir)
-	must(t, err)
-	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: []byte("3")}))
-	clear(e.rows) // They have been deleted since.
-	e.resume(t)
 }
 
 func TestAResumedRestoreDoesNotCountItsOwnRowsAsKept(t *testing.T) {
@@ -354,40 +339,6 @@ func TestAShardThatHasLostItsLockIsNotRenewed(t *testing.T) {
 	if at, err := e.committed(t.Context(), lost.shard); err != nil || at.Generation().Renewed() {
 		t.Errorf("the shard passes for a finished one, at %v: %v", at, err)
 	}
-}
-
-func TestARestoreThatAnEarlierReleaseLeftIsResumed(t *testing.T) {
-	e := newEmptied(t)
-	r, err := e.newRestore(t.Context(), e.dir)
-	must(t, err)
-	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: []byte("0")}))
-	for id := range shard.ID(e.shards) {
-		must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: shard.RestoreLock(id, e.shards)}))
-		r.locks[id], err = r.readLock(t.Context(), id)
-		must(t, err)
-	}
-	must(t, e.renewAll(t.Context(), r.locks))
-	e.wantLocked(t, wire.Request{Verb: wire.Change, Write: shard.Write{Ops: []shard.Op{{Kind: shard.OpDelete, Key: e.key(0)}}}})
-	e.resume(t)
-}
-
-// Release 7647529 wrote the marker, and then locked and renewed a few shards at a time.
-func TestAShardThatAnEarlierReleaseHadYetToLockGetsItsRows(t *testing.T) {
-	e := newEmptied(t)
-	_, err := e.Restore(t.Context(), e.dir, false) // Its renewals must not pass for those of the next.
-	must(t, err)
-	e.deleteAll(t)
-	r, err := e.newRestore(t.Context(), e.dir)
-	must(t, err)
-	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: []byte("0")}))
-	first := (shard.Of(r.marker, e.shards) + 1) % shard.ID(e.shards)
-	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: shard.RestoreLock(first, e.shards)}))
-	r.locks[first], err = r.readLock(t.Context(), first)
-	must(t, err)
-	must(t, e.renewAll(t.Context(), r.locks))
-	_, _, err = r.claim(t.Context(), true) // This run is killed, so the next finds its claim.
-	must(t, err)
-	e.resume(t)
 }
 
 func TestARestoresKeysInOldFilesAreNotStored(t *testing.T) {

@@ -105,7 +105,7 @@ func (r *restore) begin(ctx context.Context, resume bool) error {
 	}
 	if occupied == nil {
 		if err = r.takeRest(ctx, func(l *lock) bool { return begun && l != nil && r.leaves(l) }); err == nil {
-			return r.noteBeginning(ctx)
+			return r.mark(ctx, r.through) // Every shard has been locked.
 		}
 		if begun || !errors.Is(err, errOtherBackup) {
 			return err
@@ -120,17 +120,6 @@ func (r *restore) begin(ctx context.Context, resume bool) error {
 	}
 	r.head = nil
 	return cmp.Or(occupied, errOtherBackup)
-}
-
-// noteBeginning records that every shard has been locked.
-func (r *restore) noteBeginning(ctx context.Context) error {
-	if r.head.Early {
-		r.head.Early = false
-		if err := r.take(ctx, r.head); err != nil {
-			return err
-		}
-	}
-	return r.mark(ctx, r.through)
 }
 
 // leaves reports that a shard has been opened, and notes that.
@@ -154,9 +143,11 @@ func (r *restore) claim(ctx context.Context, resume bool) (begun bool, occupied,
 	if begun = marker.Version != 0; !resume && (begun || head.version != 0) {
 		return false, nil, unfinished(errors.New("the cluster holds a part of this backup"))
 	}
-	early := begun && r.through == 0 && (head.Early || !head.valued)
+	if begun && (head.Early || !head.valued) { // It may have left shards open, in which more rows could undo a delete.
+		return false, nil, errEarlyRelease
+	}
 	if resume {
-		if begun, err = r.hasBegun(ctx, begun, early); err != nil {
+		if begun, err = r.hasBegun(ctx, begun); err != nil {
 			return false, nil, err
 		}
 	}
@@ -165,7 +156,7 @@ func (r *restore) claim(ctx context.Context, resume bool) (begun bool, occupied,
 			return false, nil, cmp.Or(err, occupied)
 		}
 	}
-	head.Bare, head.Early = begun && head.opened(), early && !begun
+	head.Bare = begun && head.opened()
 	if err := r.take(ctx, head, marker); err != nil {
 		return false, nil, err
 	}
@@ -194,9 +185,7 @@ func (r *restore) readMarker(ctx context.Context, id shard.ID) (shard.Op, error)
 }
 
 // hasBegun reports that every shard has been locked. A renewal shows that, even if an accepted loss has taken the marker.
-// An earlier release wrote the marker first. If it has counted rows in open shards, more rows could undo a delete.
-// If it has counted none, which early says, it has finished no shard, so a renewal without a lock is from another restore.
-func (r *restore) hasBegun(ctx context.Context, marked, early bool) (bool, error) {
+func (r *restore) hasBegun(ctx context.Context, marked bool) (bool, error) {
 	var renewed, open atomic.Bool
 	err := eachShardBy(ctx, r.shards, batchesInFlight, func(ctx context.Context, id shard.ID) error {
 		l, err := r.readLock(ctx, id)
@@ -204,22 +193,17 @@ func (r *restore) hasBegun(ctx context.Context, marked, early bool) (bool, error
 		case errors.Is(err, errOtherBackup):
 			return nil
 		case err != nil:
-		case l.version == 0 && (!l.opened() || early && l.seen.Renewed()):
+		case l.version == 0 && !l.opened():
 			open.Store(true)
 		case l.version != 0 && l.seen >= l.Generation:
 			renewed.Store(true)
 		}
 		return err
 	})
-	switch {
-	case err != nil:
-		return false, err
-	case !open.Load():
-		return marked || renewed.Load(), nil
-	case r.through > 0 && r.through < r.rows:
-		return false, errNeverLocked
+	if open.Load() {
+		return r.through > 0, err
 	}
-	return r.through > 0, nil
+	return marked || renewed.Load(), err
 }
 
 // finish stores the rows that are missing, and opens the shards.

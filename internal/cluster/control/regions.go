@@ -37,7 +37,7 @@ func (c *Client) Geography(ctx context.Context) (*placement.Layout, error) {
 }
 
 // founders leaves out the nodes whose regions the table lacks. They refuse to start,
-// unless they are of an earlier release.
+// but an earlier release may have left their registrations.
 func (p *planner) founders(known map[shard.NodeID]registration) map[shard.NodeID]registration {
 	known = maps.Clone(known)
 	maps.DeleteFunc(known, func(_ shard.NodeID, r registration) bool { return p.spec.Distances.Unlisted(r.Region) })

@@ -23,7 +23,7 @@ type Progress struct {
 	Astray  []shard.ID                       `json:"off_plan"` // Their members are not the planned ones.
 	Full    []shard.NodeID                   `json:"full"`     // Their disks hold a step back.
 	Silent  []shard.NodeID                   `json:"silent"`   // They do not answer, and no operator has retired them.
-	// Layouts has the version of each node that answers. It is zero for an earlier release, which tells none.
+	// Layouts has the version of each node that answers. It is zero for one that is starting.
 	Layouts map[shard.NodeID]shard.LayoutVersion `json:"-"`
 	// Held says that moves are due, and that the silent nodes keep them from starting.
 	Held bool `json:"moves_held"`
