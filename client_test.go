@@ -15,6 +15,7 @@ import (
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 func connect(t *testing.T, addr string) *cascade.Client {
@@ -43,6 +44,9 @@ func TestCluster(t *testing.T) {
 	client := connect(t, cluster.Addr())
 	t.Setenv("CASCADE_ADDR", cluster.Addr())
 	t.Run("Examples", testExamples)
+	if level := must(client.Level(t.Context())); level != shard.NewestLevel {
+		t.Errorf("a new cluster is at level %d", level)
+	}
 	for name, test := range map[string]func(*testing.T, *cascade.Client){
 		"Values": testValues, "Conditions": testConditions, "RequestID": testRequestID, "Expiry": testExpiry,
 		"MultiGet": testMultiGet, "Scan": testScan, "ReadRule": testReadRule, "BadInput": testBadInput, "Async": testAsync,

@@ -32,7 +32,7 @@ Nothing can be added to 3b92399, so each refusal had to be made of something tha
 | A node's folder | Format 2 of the label, written only at the rise | Format 2 from the first start, which would close the way back |
 | The embedded store | A member refuses transactions whose user agent is not this release's. The old program prints our words. | The `doubt` key also carries our words, and works in any etcd. But the old program then advises `cascade recover`, and its `recover` would rebuild the store. |
 | Any etcd | The stored layout gives `upgraded` as a string, so the old program cannot decode it, and so cannot store one. The change key is left empty at the rise, or an old planner would follow by changes. | Putting dropped fields back, as before. Nodes see the layout without them first. |
-| A member's folder | `identity.marks` becomes a directory, which the old member cannot read. It exits before it touches anything, but says only "is a directory". | It treats any file that it can read and finds wrong as a copy, and sets the data aside. A spec that it cannot decode stops it only after it has joined Raft and recorded a restart. |
+| A member's folder | `identity.marks` becomes a link to a directory, which the old member cannot read. It exits before it touches anything, but says only "is a directory". | It treats any file that it can read and finds wrong as a copy, and sets the data aside. A spec that it cannot decode stops it only after it has joined Raft and recorded a restart. |
 | An old copy of a node's folder | Greetings carry the level, and nodes refuse a peer below it. | |
 
 Because of these, a layout at level 1 has no new field, and one at level 2 is out of the old release's reach. The second key could go.

@@ -22,7 +22,7 @@ func newScene() scene {
 	for node, role := range map[shard.NodeID]wire.Role{"a": wire.Primary, "b": wire.Secondary, "c": wire.Secondary, "d": wire.Follower, "e": wire.Follower} {
 		s[node] = &wire.NodeStatus{
 			Node: node, Boot: 7, Store: wire.StoreStatus{Floor: testFloor, Intact: true},
-			Copies: []wire.CopyStatus{{Config: shard.Config{Epoch: 5, Members: running("a", "b", "c")}, Role: role, Committed: at(9, 5), Last: at(9, 5)}},
+			Copies: []wire.CopyStatus{{Config: shard.Config{Epoch: 5, Members: running("a", "b", "c")}, Role: role, Committed: at(9, 5), Last: at(9, 5), Past: new(wire.Past)}},
 		}
 	}
 	return s
@@ -43,7 +43,7 @@ func (s scene) silence(nodes ...shard.NodeID) {
 
 func (s scene) restart(last shard.Point, nodes ...shard.NodeID) {
 	for _, node := range nodes {
-		s[node].Boot, s[node].Copies[0] = 8, wire.CopyStatus{Role: wire.Follower, Last: last}
+		s[node].Boot, s[node].Copies[0] = 8, wire.CopyStatus{Role: wire.Follower, Last: last, Past: new(wire.Past)}
 	}
 }
 
@@ -54,9 +54,6 @@ func (s scene) evidence() evidence {
 		Homes:   []placement.Home{{Members: []shard.NodeID{"a", "b", "c"}}},
 	})
 	for _, status := range s {
-		if len(status.Copies) > 0 && status.Copies[0].Past == nil {
-			status.Copies[0].Past = new(wire.Past)
-		}
 		answers.Add(status)
 	}
 	return collect(answers, 0, testFloor, control.Origin{})

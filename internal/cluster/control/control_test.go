@@ -283,7 +283,7 @@ func TestPlannerResumesItsDraft(t *testing.T) {
 	want[0] = swapped[0]
 	// This is what a crash among the configs leaves, with a node that came
 	// meanwhile and that a new plan would make the primary.
-	early := registration{Node: placement.Node{ID: "a", Region: "r0", Host: "a", Addr: "no-port"}, Boot: 9}
+	early := registration{Node: placement.Node{ID: "a", Region: "r0", Host: "a", Addr: "no-port"}, Boot: 9, Supports: shard.NewestLevel}
 	_, err = c.guarded(t.Context(), clientv3.OpDelete(layoutKey), clientv3.OpPut(draftKey, encodeLayout(first)),
 		clientv3.OpDelete(configKey(3)), clientv3.OpPut(nodePrefix+"a", marshal(early)))
 	must(t, err)

@@ -58,6 +58,7 @@ func TestAMemberNoticesABackupThatIsRestoredOverItsFolder(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m, c, stop := placed(t, 1)
+			eventually(t, func() error { _, err := os.Stat(m.data(needsFile)); return err }) // The folder changes no more after that.
 			stop()
 			backup := filepath.Join(t.TempDir(), "backup")
 			must(t, exec.Command("cp", "-a", m.Dir, backup).Run())

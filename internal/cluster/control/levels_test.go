@@ -118,7 +118,8 @@ func TestALevelThatARebuildMissedComesBack(t *testing.T) {
 	t.Parallel()
 	_, c := foundWithAnOldNode(t)
 	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
-	rebuild(t, c)
+	_, rebuilt := rebuild(t, c)
+	c.Bind(rebuilt.Cluster, rebuilt.Floor)
 	registerAs(t, c, 1, shard.NewestLevel, newestLevels)
 	eventually(t, func() error {
 		l, err := c.Layout(t.Context())

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 	"strconv"
@@ -41,10 +40,11 @@ const (
 // In dataDir.
 const (
 	needsFile = "needs-level" // What a program must support to run on the folder.
-	// Release 3b92399 looks for no such file, and stops untouched only at one that it cannot read. So a
-	// folder takes the place of marksFile, and holds that under this name, beside a note for the operator.
-	movedMarksFile = marksFile + "/marks"
-	noteFile       = marksFile + "/README"
+	// Release 3b92399 looks for no such file, and stops untouched only at one that it cannot read. So marksFile
+	// becomes a link to this folder, which holds the marks and a note for the operator.
+	fenceDir       = "needs-a-newer-release"
+	movedMarksFile = fenceDir + "/marks"
+	noteFile       = fenceDir + "/README"
 	note           = "The cluster is at feature level 2 or higher, so release 3b92399 must not run this control member. Start it with a newer release.\n"
 )
 
@@ -70,20 +70,26 @@ func (m Member) marksName() string {
 	return marksFile
 }
 
-// saveNeeds makes older programs refuse the folder. After a crash in between, it has no marks, and gets new ones.
+// saveNeeds makes older programs refuse the folder.
 func (m Member) saveNeeds(needs shard.Level) error {
 	if m.marksName() == marksFile {
-		if err := os.Remove(m.data(marksFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if err := durable.MakeDir(vfs.Default, m.data(marksFile)); err != nil {
-			return err
-		}
-		if err := errors.Join(m.record(movedMarksFile, m.marks()), durable.WriteFile(vfs.Default, m.data(noteFile), []byte(note))); err != nil {
+		if err := m.fence(); err != nil {
 			return err
 		}
 	}
 	return durable.WriteFile(vfs.Default, m.data(needsFile), fmt.Appendln(nil, needs))
+}
+
+func (m Member) fence() error {
+	draft := m.data(marksFile + durable.DraftSuffix)
+	if err := errors.Join(os.RemoveAll(draft), durable.MakeDir(vfs.Default, m.data(fenceDir))); err != nil {
+		return err
+	}
+	err := errors.Join(m.record(movedMarksFile, m.marks()), durable.WriteFile(vfs.Default, m.data(noteFile), []byte(note)), os.Symlink(fenceDir, draft))
+	if err != nil {
+		return err
+	}
+	return os.Rename(draft, m.data(marksFile))
 }
 
 // levelGuard tells others a member's levels, and turns away the calls of release 3b92399 once the cluster has left that behind.

@@ -134,7 +134,8 @@ func forgetMachine(t *testing.T, dir string) {
 	}
 	links, err := filepath.Glob(filepath.Join(dir, "nodes", "*", "boots.link")) // An archive holds none, and a copy needs none.
 	must(t, err)
-	for _, link := range append(links, filepath.Join(dir, "control/c0/member/identity.link")) {
+	member := filepath.Join(dir, "control/c0/member")
+	for _, link := range append(links, filepath.Join(member, "identity.link"), filepath.Join(member, "identity.marks")) {
 		must(t, os.RemoveAll(link))
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/lab/verify/workload"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // lastRelease is the commit that this one must be able to replace, process by process.
@@ -177,8 +178,20 @@ func testUpgrade(t *testing.T, release string, shape devcluster.Options, upgrade
 		Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8,
 	}
 	scenario := Scenario{play: func(n *nemesis) {
+		client := n.recorder.Client()
+		wantLevel := func(want shard.Level) {
+			n.expect("a Go client sees the feature level", n.within(healLimit, func() error {
+				got, err := client.Level(n.ctx)
+				if err == nil && got != want {
+					err = fmt.Errorf("it sees level %d, not %d", got, want)
+				}
+				return err
+			}))
+		}
+		wantLevel(shard.Level1)
 		upgrade(n)
 		n.awaitStatus("Feature level 2\n")
+		wantLevel(shard.Level2)
 	}}
 	err := workload.Record(t.Context(), options, healLimit, func(r *workload.Recorder) error {
 		return Run(t.Context(), cluster, r, scenario, 0, slog.New(slog.NewTextHandler(t.Output(), nil)))
