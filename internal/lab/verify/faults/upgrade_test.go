@@ -175,7 +175,7 @@ func testUpgrade(t *testing.T, release string, shape devcluster.Options, upgrade
 	stopApplication := startApplication(t, filepath.Join(release, "application"), cluster)
 	options := workload.Options{
 		Addr: strings.Join(cluster.Addrs(), ","), Credentials: cluster.ClientCredentials(),
-		Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8,
+		Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8, OldNodes: true,
 	}
 	scenario := Scenario{play: func(n *nemesis) {
 		client := n.recorder.Client()

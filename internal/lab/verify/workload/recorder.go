@@ -29,6 +29,9 @@ type Options struct {
 	Crowd   int      // How many more run slowly, each on a Go client of its own.
 	Sample  int      // If not zero, all keys lie in so many shards, and only their holders are asked.
 	Gone    []string // Nodes that the sweep need not hear from.
+	// OldNodes says that some nodes run release 3b92399. Their Redis clients are spared
+	// the requests that it is known to get wrong.
+	OldNodes bool
 
 	Credentials string // A client's folder, or empty for an open cluster.
 }
