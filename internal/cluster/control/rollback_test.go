@@ -41,7 +41,7 @@ func TestAMemberThatRanOnTakesNoSwapAheadOfTheOthersRestarts(t *testing.T) {
 	serve(t, members[1])
 	serve(t, members[2])
 	var last Restart
-	eventually(t, func() error {
+	readLast := func() error {
 		reply, err := c.guarded(t.Context(), clientv3.OpGet(restartKey))
 		if err != nil {
 			return err
@@ -50,11 +50,16 @@ func TestAMemberThatRanOnTakesNoSwapAheadOfTheOthersRestarts(t *testing.T) {
 			return errors.New("a restart is not recorded")
 		}
 		return nil
-	})
+	}
+	eventually(t, readLast)
 	if now := readAll(t, c, 1)[0]; now.Epoch != 1 {
 		t.Fatalf("%+v was stored by a swap that knew of no restart", now)
 	}
 	eventually(t, func() error {
+		// A member that is starved of processor time records that as one more restart.
+		if err := readLast(); err != nil {
+			return err
+		}
 		got, err := c.SwapConfigs(t.Context(), last, successors(first, pair...))
 		if err == nil && got[0].Epoch != 2 {
 			err = fmt.Errorf("a swap that knows of the restart left %+v", got)
