@@ -20,7 +20,7 @@ Two of three members are rolled back in place, and the third is not. I expected 
 - If the third has the higher term, it leads, and the pair adds its entries to theirs. Two members then listed a node that the leader lacked, at the same revision.
 
 So each follower compares its record of restarts with its leader's, before it serves and once a second, and joins afresh if they differ. Comparing only the last
-restart missed the third outcome in three runs of eight, since a later restart reached both histories at one revision. It now compares eight.
+restart missed the third outcome in three runs of eight, since a later restart reached both histories at one revision. Eight were [too few as well](bugs/control-histories-differ-behind-eight-restarts.md), and it now compares up to 120.
 A hash of all keys would be exact, but reads the whole store. If the followers that leave are the majority, the store stops, and they say how to rebuild it.
 
 Repeating the test showed a fourth outcome, in about one run of fifteen: the third member leads, commits nothing, and so never answers a comparison. A member that has

@@ -22,8 +22,9 @@ import (
 
 var errForgotten = errors.New("this member's history differs from the others', so some members have gone back in time")
 
-// restartsCompared reaches back past one restart of each member of a large store.
-const restartsCompared = 8
+// restartsCompared is about as many as etcd reads in one transaction. A follower may copy many restarts
+// from its leader at once, and the one that tells their histories apart lies before all of those.
+const restartsCompared = 120
 
 const rebuildAdvice = "stop every member, empty every folder, start them with the shape flags, and run `cascade recover`"
 

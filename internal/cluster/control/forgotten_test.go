@@ -1,11 +1,13 @@
 package control
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -98,4 +100,37 @@ func TestMembersThatGoBackBesideACurrentOneAgreeAgainOrSayWhatToDo(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestHistoriesAreToldApartBehindManyCommonRestarts(t *testing.T) {
+	t.Parallel()
+	const common = 40
+	s := newTrio(t)
+	s.awaitWhole()
+	c, server := s.dial(0), s.servers[0].Load()
+	record := func(restart string) {
+		eventually(t, func() error {
+			_, err := c.pool.commit(t.Context(), txn{then: []clientv3.Op{clientv3.OpPut(restartKey, restart)}})
+			return err
+		})
+	}
+	record("apart")
+	for i := range common {
+		record(fmt.Sprint(i))
+	}
+	history := lastRestarts(t.Context(), server)
+	if c.contradicts(t.Context(), server.Cluster().ID(), history) {
+		t.Fatal("a member's history contradicts itself")
+	}
+	apart := slices.IndexFunc(history, func(past pastRestart) bool { return past.restart == "apart" })
+	if apart < 0 {
+		t.Fatalf("the %d restarts that are compared do not reach back past %d", len(history), common)
+	}
+	history[apart].restart = "another"
+	eventually(t, func() error {
+		if !c.contradicts(t.Context(), server.Cluster().ID(), history) {
+			return errors.New("the difference is not found")
+		}
+		return nil
+	})
 }
