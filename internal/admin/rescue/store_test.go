@@ -215,7 +215,8 @@ func (l *lab) backUp(p *devcluster.Process) func(inPlace bool) {
 			return
 		}
 		must(l.t, fs.WalkDir(saved, ".", func(name string, d fs.DirEntry, err error) error {
-			if err != nil || d.IsDir() || strings.HasSuffix(name, ".tmp") {
+			now, _ := os.Stat(filepath.Join(p.Dir, name)) // The feature level turns one file into a link to a folder.
+			if err != nil || !d.Type().IsRegular() || now != nil && now.IsDir() || strings.HasSuffix(name, ".tmp") {
 				return err
 			}
 			data, err := fs.ReadFile(saved, name)

@@ -86,6 +86,9 @@ func overwrite(dir, old string) error {
 	for _, name := range before {
 		data, readErr := os.ReadFile(filepath.Join(old, name))
 		path := filepath.Join(dir, name)
+		if now, _ := os.Stat(path); now != nil && now.IsDir() {
+			continue // The feature level has turned this file into a link to a folder.
+		}
 		err = errors.Join(err, readErr, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600))
 	}
 	return err
