@@ -68,7 +68,7 @@ func start(t *testing.T, o Options) Description {
 }
 
 // connect returns a client that never sends a command again.
-func connect(t *testing.T, o redis.Options) *redis.Client {
+func connect(t testing.TB, o redis.Options) *redis.Client {
 	o.MaxRetries, o.ReadTimeout = -1, time.Minute
 	client := redis.NewClient(&o)
 	t.Cleanup(func() { _ = client.Close() })
