@@ -173,11 +173,15 @@ func recordWithFaults(ctx context.Context, o Options, scenario faults.Scenario, 
 	if shape.Spares = usual.Spares; usual.Spares == usual.Nodes { // It doubles the cluster, whatever its size.
 		shape.Spares = cmp.Or(shape.Nodes, usual.Spares)
 	}
+	shape.GatewaysPerRegion = max(shape.GatewaysPerRegion, usual.GatewaysPerRegion)
 	cluster, err := devcluster.Start(ctx, shape)
 	if err != nil {
 		return err
 	}
 	defer cluster.Stop()
+	if o.Gateways, err = faults.Gateways(cluster); err != nil {
+		return err
+	}
 	readyCtx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	if err := cluster.WaitReady(readyCtx); err != nil {

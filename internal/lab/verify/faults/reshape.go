@@ -176,6 +176,10 @@ func (n *nemesis) drain() {
 		nodes = ids(slices.DeleteFunc(n.others(), func(other *devcluster.Node) bool { return other.Region != victim.Region }))
 	}
 	defer n.planned(victim, "drain and undrain %v, for %s", nodes, n.name(victim))()
+	n.drainAndRestore(nodes...)
+}
+
+func (n *nemesis) drainAndRestore(nodes ...shard.NodeID) {
 	inGroups := func(want bool) func(*placement.Layout, survey.Progress) bool {
 		return func(l *placement.Layout, _ survey.Progress) bool {
 			return !slices.ContainsFunc(nodes, func(node shard.NodeID) bool { return (l.GroupOf(node) != placement.NoGroup) != want })

@@ -117,7 +117,7 @@ func (c *client) newRead(kind history.Kind, tag history.Tag, items ...history.It
 	if c.highest != nil {
 		op.After = c.highest[c.ShardOf[tag]]
 	}
-	if c.via == history.Extended && c.percent(30) || c.percent(2) {
+	if !c.throughGateways && (c.via == history.Extended && c.percent(30) || c.percent(2)) {
 		op.Flags, op.Node = history.Local, c.anyNode()
 	}
 	return op

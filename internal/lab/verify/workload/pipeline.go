@@ -20,7 +20,7 @@ const (
 // an observer tries to catch a later put ahead of an earlier one. Another connection to
 // the same node then reads the last put, as one of a pool would.
 func (a actor) keepPiping(ctx context.Context) {
-	d := &respDriver{Recorder: a.Recorder, pick: a.anyNode}
+	d := &respDriver{Recorder: a.Recorder, pick: a.anyServer}
 	neighbour := &respDriver{Recorder: a.Recorder, readOnly: true}
 	defer d.disconnect()
 	defer neighbour.disconnect()

@@ -45,8 +45,9 @@ func (c *client) plainMix(d, spare *respDriver, own history.Tag) []choice {
 // that fails, the session goes on over a new connection.
 //
 // Without READONLY it needs no token. The two connections are then a pool over several nodes.
+// Nor does a pool that is aimed at one gateway.
 func hop(ctx context.Context, d, spare *respDriver) {
-	if !spare.readOnly && (spare.conn == nil || spare.plainAge == 0) {
+	if d.pooled || !spare.readOnly && (spare.conn == nil || spare.plainAge == 0) {
 		*d, *spare = *spare, *d
 		return
 	}

@@ -29,6 +29,8 @@ type Options struct {
 	Crowd   int      // How many more run slowly, each on a Go client of its own.
 	Sample  int      // If not zero, all keys lie in so many shards, and only their holders are asked.
 	Gone    []string // Nodes that the sweep need not hear from.
+	// Gateways get Redis clients of their own, beside those of the nodes.
+	Gateways []Gateway
 	// OldNodes says that some nodes run release 3b92399. Their Redis clients are spared
 	// the requests that it is known to get wrong.
 	OldNodes bool
@@ -88,6 +90,9 @@ func Open(ctx context.Context, options Options) (*Recorder, error) {
 	}
 	for _, node := range r.nodes {
 		header.Nodes = append(header.Nodes, string(node.ID))
+	}
+	for _, g := range options.Gateways {
+		header.Nodes = append(header.Nodes, g.Name)
 	}
 	for _, node := range r.spread() {
 		client, err := cascade.Dial(ctx, options.Addr, cascade.Options{Region: node.Region, Prefer: node.ID, Credentials: options.Credentials})
@@ -194,6 +199,7 @@ func (r *Recorder) Load(ctx context.Context, stop <-chan struct{}) {
 	for _, w := range r.writers {
 		launch(func(a actor) { a.keepWriting(ctx, w) })
 	}
+	r.launchThroughGateways(ctx, launch)
 	select {
 	case <-stop:
 	case <-ctx.Done():
@@ -221,6 +227,8 @@ type actor struct {
 	*Recorder
 	*mathrand.Rand
 	running context.Context // Ends with the load.
+
+	throughGateways bool // Its Redis connections go to them.
 }
 
 func (a actor) percent(p int) bool         { return a.IntN(100) < p }

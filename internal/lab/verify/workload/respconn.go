@@ -6,7 +6,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"os"
 	"strings"
 	"time"
 
@@ -121,6 +123,25 @@ func (c *respConn) pipeline(ctx context.Context, commands [][]string, take func(
 		return ctx.Err()
 	}
 	return err
+}
+
+// sendAndLeave sends a command, and closes the sending half.
+func (c *respConn) sendAndLeave(command []string) error {
+	_, err := c.conn.Write(respclient.AppendCommand(nil, command...))
+	socket := c.conn
+	if secure, ok := socket.(*tls.Conn); ok {
+		socket = secure.NetConn()
+	}
+	return errors.Join(err, socket.(*net.TCPConn).CloseWrite())
+}
+
+// awaitEnd discards replies until the server has closed the connection.
+func (c *respConn) awaitEnd(limit time.Duration) error {
+	_ = c.conn.SetDeadline(time.Now().Add(limit))
+	if _, err := io.Copy(io.Discard, c.conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
+	}
+	return nil
 }
 
 func (c *respConn) read(depth int) (reply, error) {

@@ -22,6 +22,7 @@ type respDriver struct {
 	clusterAddr string
 
 	readOnly bool          // Its connections send READONLY.
+	pooled   bool          // It shares a session with every other connection to its gateway.
 	plainAge time.Duration // What the present connection promises of plain reads.
 }
 
@@ -30,12 +31,14 @@ func (d *respDriver) connect(ctx context.Context) error {
 		return nil
 	}
 	d.node = d.pick()
-	addr := d.clusterAddr
-	if addr == "" {
+	addr, gateway := d.clusterAddr, d.gatewayAt(d.node)
+	if gateway != nil {
+		addr, d.readOnly, d.plainAge = gateway.Addr, true, gateway.MaxAge // It begins so, and is sent no setting.
+	} else if addr == "" {
 		addr = d.nodes[d.node-1].RESP
 	}
 	conn, err := dialRESP(ctx, addr, d.options.Credentials)
-	if err == nil {
+	if err == nil && gateway == nil {
 		err = d.chooseReads(ctx, conn)
 	}
 	if err != nil {
@@ -64,7 +67,7 @@ func (d *respDriver) linearizable() bool { return d.clusterAddr != "" }
 
 // maybeClustered makes the next connection a cluster client's, now and then, to any node.
 func (a actor) maybeClustered(d *respDriver) *respDriver {
-	if d.pick, d.clusterAddr = a.anyNode, ""; a.percent(30) {
+	if d.pick, d.clusterAddr = a.anyServer, ""; !a.throughGateways && a.percent(30) {
 		node := a.anyNode()
 		d.pick, d.clusterAddr = func() history.Node { return node }, a.nodes[node-1].Addr
 	}
@@ -156,6 +159,9 @@ func (d *respDriver) get(ctx context.Context, op *history.Op) error {
 	r, err := d.call(ctx, op, "$:::", d.withReadOptions(op, "CS.GET", key)...)
 	if err != nil {
 		return err
+	}
+	if g := d.gatewayAt(d.node); g != nil {
+		op.MaxAge = min(op.MaxAge, g.MaxAge)
 	}
 	if d.linearizable() && op.After == 0 {
 		op.MaxAge = 0

@@ -20,7 +20,7 @@ const (
 // transactors. EXEC names no position, so each also writes a new key, whose version
 // tells the sweep whether and where the transaction took effect.
 func (a actor) keepTransacting(ctx context.Context) {
-	d := &respDriver{Recorder: a.Recorder, pick: a.anyNode}
+	d := &respDriver{Recorder: a.Recorder, pick: a.anyServer}
 	defer d.disconnect()
 	shards := a.Covered()
 	for Sleep(a.running, time.Duration(a.ExpFloat64()*float64(transactionPause))) {
