@@ -56,6 +56,7 @@ type edition struct {
 	roots    *x509.CertPool
 	identity []tls.Certificate // One, or none for a client.
 	tokens   map[tokenHash]Access
+	verified *verified // Replaced with the roots and the identity.
 
 	replaced context.Context // Ends when there is a newer edition.
 	replace  context.CancelFunc
@@ -157,7 +158,7 @@ func (c *Credentials) adopt(e *edition, found files) error {
 func (c *Credentials) adoptKeys(e *edition, trust, identity, token string) error {
 	next := *e
 	next.trust, next.files.identity, next.token = trust, identity, token
-	next.roots, next.identity = x509.NewCertPool(), nil
+	next.roots, next.identity, next.verified = x509.NewCertPool(), nil, new(verified)
 	switch {
 	case e.roots != nil && next.files == e.files:
 		return nil

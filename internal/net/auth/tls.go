@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 )
 
 // Role is a kind of server, and the name of its folder.
@@ -39,7 +40,7 @@ func (e *edition) parseIdentity(role Role, hosts []string) error {
 		}
 	}
 	e.identity = []tls.Certificate{identity}
-	if err := e.verify(chain); err != nil {
+	if err := e.verify(chain, time.Now()); err != nil {
 		return fmt.Errorf("%s does not vouch for it: %w", TrustFile, err)
 	}
 	if role != "" && identity.Leaf.VerifyHostname(role.ServerName()) != nil {
@@ -48,22 +49,13 @@ func (e *edition) parseIdentity(role Role, hosts []string) error {
 	return nil
 }
 
-func (e *edition) verify(chain []*x509.Certificate) error {
-	o := x509.VerifyOptions{Roots: e.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	for _, issuer := range chain[1:] {
-		o.Intermediates.AddCert(issuer)
-	}
-	_, err := chain[0].Verify(o)
-	return err
-}
-
 // VerifyServer returns nil if chain, whose key the other end of a TLS connection
 // has proved to hold, belongs to one of the cluster's servers.
 func (c *Credentials) VerifyServer(chain []*x509.Certificate) error {
 	if len(chain) == 0 {
 		return errors.New("no certificate was shown")
 	}
-	if err := c.current.Load().verify(chain); err != nil {
+	if err := c.current.Load().verify(chain, time.Now()); err != nil {
 		return err
 	}
 	if chain[0].VerifyHostname(Control.ServerName()) == nil {
@@ -90,7 +82,10 @@ func (c *Credentials) DialTLS(to Role) *tls.Config {
 		return nil
 	}
 	_ = c.reload() // The last good content stays in force.
-	e := c.current.Load()
+	return c.current.Load().dialTLS(to)
+}
+
+func (e *edition) dialTLS(to Role) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, ServerName: to.ServerName(), RootCAs: e.roots, Certificates: e.identity,
 		DynamicRecordSizingDisabled: true,
@@ -103,7 +98,7 @@ func (c *Credentials) AcceptTLS(askCertificate bool) *tls.Config {
 	config := &tls.Config{
 		MinVersion:     tls.VersionTLS12, // For older Redis clients.
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.current.Load().identity[0], nil },
-		// A resumed session would outlive the certificate that began it.
+
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}
 	if askCertificate {
