@@ -32,10 +32,18 @@ func (c *client) readLarge(req *wire.Request, arrival shard.Instant) (sent bool,
 
 // send gives an answer a frame of its own.
 func (c *client) send(out *wire.Response) error {
+	return c.conn.Send(out.Append(make([]byte, 0, answerBytes(out))))
+}
+
+// answerBytes is about the size of a read's answer.
+func answerBytes(out *wire.Response) int {
 	const fieldBytes = 32
 	size := fieldBytes
 	for i := range out.Rows {
 		size += len(out.Rows[i].Key) + len(out.Rows[i].Value) + fieldBytes
 	}
-	return c.conn.Send(out.Append(make([]byte, 0, size)))
+	for _, e := range out.Entries {
+		size += len(e.Bytes()) + fieldBytes
+	}
+	return size
 }

@@ -43,7 +43,8 @@ type client struct {
 	shared bool        // It is a forwarder's, and carries many clients' writes.
 
 	// The reading goroutine's own.
-	*desk     // Nil between frames, unless answers are gathering.
+	*desk                // Nil between frames, unless answers are gathering.
+	entering  []*sleeper // The batch's reads that must wait.
 	turn      admit.Turn
 	sent      wire.Sent // The last that the client gave.
 	fruitless int       // Requests since the last flush that achieved nothing, less those that did.
@@ -56,7 +57,8 @@ type client struct {
 
 	later   sync.Mutex // Reads that had to wait answer one at a time.
 	waiting places
-	feeds   chan struct{} // An element for each watch that is reading changes.
+	// Watches read the log, and must not hold up reads.
+	readRoom, watchRoom waitRoom
 }
 
 // serveClient answers each frame of requests with one frame, except for what has
@@ -65,7 +67,7 @@ func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hell
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, turn: n.clients.Turn()}
-	c.feeds, c.leads = make(chan struct{}, maxClientFeeds), make(chan bool, 1)
+	c.readRoom.client, c.watchRoom.client, c.leads = c, c, make(chan bool, 1)
 	n.engine.step(func(*core.Core) {}) // Waits for the node's first step.
 	for {
 		frame, err := conn.ReadFrame()
@@ -132,6 +134,7 @@ func (c *client) awaitRoom() error {
 }
 
 func (c *client) flush() error {
+	c.startWaits()
 	if len(c.out) == 0 {
 		return nil
 	}
@@ -207,6 +210,7 @@ func (c *client) decode(frame []byte) (rest []byte, err error) {
 }
 
 func (c *client) serveBatch() error {
+	defer c.startWaits()
 	arrival := clock.Now()
 	c.submit(arrival)
 	c.node.state.WarmReads(c.keys)
@@ -274,6 +278,10 @@ func (c *client) read(req *wire.Request, arrival shard.Instant) error {
 func (c *client) describe(req *wire.Request) error {
 	if !wantsDocument(req.Verb) {
 		c.out = c.node.describe(req, nil).Append(c.out)
+		return nil
+	}
+	if req.Verb == wire.Revise && req.Version == c.node.layout.Load().Version { // No news needs no packet of its own.
+		c.out = (&wire.Response{Call: req.Call, Verb: req.Verb, Document: []byte("[]")}).Append(c.out)
 		return nil
 	}
 	if err := c.standAside(); err != nil {

@@ -68,6 +68,6 @@ func (e *engine) awaitClockCheck(ctx context.Context, through, deadline shard.In
 		case now.Sub(shard.Instant(open)) > sightingWait/4 && checks.wanted.CompareAndSwap(open, int64(now)):
 			e.step((*core.Core).WantClockCheck)
 		}
-		waitFor(ctx, changed, min(deadline, now.Add(sightingWait)))
+		waitFor(ctx, changed.fired, min(deadline, now.Add(sightingWait)))
 	}
 }

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"context"
-
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
@@ -19,54 +17,54 @@ const (
 	maxWatchers = 48 << 10
 )
 
-// follow fills out with the next changes. If there are none by the deadline, it
+// follow returns the next changes, or what to wait for. If there are none by the deadline, w
 // still says how far it looked.
-func (r *reads) follow(ctx context.Context, req *wire.Request, out *wire.Response, deadline shard.Instant, pace *feedPace) *wire.Refusal {
-	watches := &r.gates[req.Shard].watches
-	out.Position = req.After
-	for len(out.Entries) == 0 && clock.Now() < deadline && ctx.Err() == nil {
-		pace.leave()
-		lull, last := watches.next(req.Tag, out.Position)
-		if lull != nil {
-			waitFor(ctx, lull.ended, deadline)
-			out.Position = max(out.Position, watches.reach(lull))
-			continue
+func (r *reads) follow(w *wait, hasRoom func(deadline shard.Instant) bool) (_ []shard.Entry, _ *wire.Refusal, until *signal) {
+	id, tag := w.req.Shard, w.req.Tag
+	watches := &r.gates[id].watches
+	if w.lull != nil {
+		w.looked, w.lull = max(w.looked, watches.reach(w.lull)), nil
+	}
+	for now := clock.Now(); now < w.deadline; now = clock.Now() {
+		var last shard.Position
+		if w.lull, last = watches.next(tag, w.looked); w.lull != nil {
+			return nil, nil, w.lull.ended
 		}
 		// The watches hear of an entry just after a read can show it, and before it is published.
-		shown, _ := r.node.state.Applied(req.Shard)
-		bound := freshness.Bound{After: max(last, shown.Position), MaxAge: shard.MaxAge, Arrival: clock.Now()}
-		if r.await(ctx, req.Shard, bound, deadline) != nil || !pace.enter(deadline) {
-			break
+		shown, _ := r.node.state.Applied(id)
+		refusal, until := r.meets(id, freshness.Bound{After: max(last, shown.Position), MaxAge: shard.MaxAge, Arrival: now}, &w.deadline)
+		if refusal != nil || until != nil || hasRoom != nil && !hasRoom(w.deadline) {
+			return nil, nil, until
 		}
-		if refusal := r.turnPage(req, out, last, deadline); refusal != nil {
-			return refusal
+		if entries, refusal := r.turnPage(w, last); len(entries) > 0 || refusal != nil {
+			return entries, refusal, nil
 		}
 	}
-	return nil
+	return nil, nil, nil
 }
 
-// turnPage moves out over some of the entries up to last. A tag's feed passes over all that a
+// turnPage moves w over some of the entries up to last, and returns their changes. A tag's feed passes over all that a
 // deletion of the tag has erased, and only together with that deletion.
-func (r *reads) turnPage(req *wire.Request, out *wire.Response, last shard.Position, deadline shard.Instant) *wire.Refusal {
-	after := out.Position
+func (r *reads) turnPage(w *wait, last shard.Position) ([]shard.Entry, *wire.Refusal) {
+	req, after := w.req, w.looked
 	for {
 		entries, refusal := r.changes(req.Shard, after, last)
 		if refusal != nil || len(entries) == 0 {
-			return refusal
+			return nil, refusal
 		}
 		end, changes := after+shard.Position(len(entries)), underTag(entries, req.Tag)
 		if len(req.Tag) > 0 && len(changes) > 0 {
-			erased, known, refusal := r.lastErasure(req.Shard, req.Tag, after, deadline)
+			erased, known, refusal := r.lastErasure(req.Shard, req.Tag, after, w.deadline)
 			if !known {
-				return refusal
+				return nil, refusal
 			}
 			if erased > changes[0].Position {
 				after, last = erased-1, max(last, erased)
 				continue
 			}
 		}
-		out.Position, out.Entries = end, changes
-		return nil
+		w.looked = end
+		return changes, nil
 	}
 }
 

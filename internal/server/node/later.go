@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"runtime"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -21,8 +22,6 @@ const (
 	placeBytes = shard.MaxKeyBytes + keyBytes
 	// keyBytes is the size of a slice.
 	keyBytes = 24
-	// maxClientFeeds is how many of a connection's watches read changes at once.
-	maxClientFeeds = 2
 )
 
 // chargeFor returns the bytes that a waiting read keeps alive beyond those of its place.
@@ -59,13 +58,8 @@ func (c *client) refund(bytes int64) {
 	c.node.reads.places.bytes.Add(-bytes)
 }
 
-// readLater answers a read on its own goroutine, since it may wait.
+// readLater answers a read from a waitRoom.
 func (c *client) readLater(inFrame *wire.Request, arrival shard.Instant) {
-	// Earlier requests get to their wait first. Otherwise one frame would put thousands of
-	// goroutines ahead of the protocol's.
-	if inFrame.Verb == wire.Follow {
-		runtime.Gosched()
-	}
 	reads, bytes := &c.node.reads, chargeFor(inFrame)
 	if !c.enter(inFrame.Verb, bytes) {
 		c.out = reads.refuse(inFrame, reads.overloaded()).Append(c.out)
@@ -73,61 +67,117 @@ func (c *client) readLater(inFrame *wire.Request, arrival shard.Instant) {
 	}
 	req := new(wire.Request)
 	_, _ = req.Decode(inFrame.Append(make([]byte, 0, bytes)))
-	go func() {
-		defer c.leave(req.Verb, bytes)
-		deadline, pace := clock.Now().Add(maxReadWait), feedPace{client: c}
-		out := reads.wait(c.ctx, req, arrival, &pace)
-		if pace.held { // The client had room for these changes.
-			_ = c.send(out)
-			pace.leave()
-			return
+	z := &sleeper{wait: newWait(req, arrival), room: &c.readRoom, bytes: bytes}
+	if req.Verb == wire.Follow {
+		z.room = &c.watchRoom
+	}
+	c.entering = append(c.entering, z)
+}
+
+// startWaits ends a batch. Its waits begin together, so that one goroutine sees to all of them.
+func (c *client) startWaits() {
+	reads, entering := &c.node.reads, c.entering
+	if c.entering = nil; len(entering) == 0 {
+		return
+	}
+	start := func(z *sleeper) {
+		z.bound = reads.boundOf(z.req, z.arrival)
+		z.room.put(z, nil)
+	}
+	untimed := slices.DeleteFunc(entering, func(z *sleeper) bool {
+		timed := !reads.gates[z.req.Shard].needsTime(z.req, z.arrival)
+		if timed {
+			start(z)
 		}
-		reads.fetch(req, out)
-		for due := c.sendLater(req, out, arrival); due.holdsUp(); {
-			due = c.sendLater(req, reads.outlive(c.ctx, req, due, deadline), arrival)
+		return timed
+	})
+	if len(untimed) == 0 {
+		return
+	}
+	go func() {
+		sighted := reads.AwaitSighting(c.ctx, untimed[len(untimed)-1].arrival) // One serves them all.
+		for _, z := range untimed {
+			if sighted {
+				start(z)
+				continue
+			}
+			go func() {
+				reads.awaitTime(c.ctx, z.req, z.arrival, z.deadline)
+				start(z)
+			}()
 		}
 	}()
 }
 
-// sendLater finishes a read and sends its answer, unless that would show the keys that it returns.
-func (c *client) sendLater(req *wire.Request, out *wire.Response, arrival shard.Instant) (due expiring) {
+// attend takes woken requests as far as they can go, and answers those that need wait no more.
+func (c *client) attend(woken []*sleeper) {
+	defer c.flushAnswers(0)
+	reads := &c.node.reads
+	for i, z := range woken {
+		if woken[i] = nil; i%maxBatch == maxBatch-1 {
+			runtime.Gosched()
+		}
+		if c.ctx.Err() != nil {
+			c.leave(z.req.Verb, z.bytes)
+			continue
+		}
+		switch out, until := reads.advance(&z.wait, c.hasRoom); {
+		case until != nil:
+			z.room.put(z, until)
+		case len(out.Entries) > 0: // The client had room for these changes.
+			c.answerLater(out)
+			c.leave(z.req.Verb, z.bytes)
+		case out.Code == wire.OK && z.req.Verb != wire.Follow && reads.fetchesAside(clock.Now()):
+			go c.conclude(z, out, expiring{})
+		default:
+			if due := c.sendLater(z, out); due.holdsUp() {
+				go c.conclude(z, nil, due)
+			} else {
+				c.leave(z.req.Verb, z.bytes)
+			}
+		}
+	}
+}
+
+// conclude is for a read that waits for the device, or else for the deletes of keys that are due.
+func (c *client) conclude(z *sleeper, out *wire.Response, due expiring) {
+	defer c.leave(z.req.Verb, z.bytes)
+	defer c.flushAnswers(0)
+	reads := &c.node.reads
+	if out != nil {
+		reads.fetch(z.req, out)
+		due = c.sendLater(z, out)
+	}
+	for due.holdsUp() {
+		due = c.sendLater(z, reads.outlive(c.ctx, z.req, due, z.deadline))
+	}
+}
+
+// sendLater finishes a read and queues its answer, unless that would show the keys that it returns.
+func (c *client) sendLater(z *sleeper, out *wire.Response) (due expiring) {
 	c.later.Lock()
 	defer c.later.Unlock()
 	if c.awaitRoom() != nil || c.ctx.Err() != nil {
 		return due
 	}
-	_, due = c.node.reads.finish(req, out, arrival, func(out *wire.Response) { _ = c.send(out) })
+	_, due = c.node.reads.finish(z.req, out, z.arrival, c.answerLater)
 	return due
 }
 
-// feedPace makes one watch read changes no faster than its client takes them. One write may
-// wake thousands of a connection's watches, and they wait in line with no changes in hand.
-// A nil feedPace never waits.
-type feedPace struct {
-	client *client
-	held   bool
+// answerLater lets small answers share a frame. Nothing counts them until they are sent.
+func (c *client) answerLater(out *wire.Response) {
+	if answerBytes(out) > keptAnswerBytes/2 {
+		_ = c.send(out)
+		return
+	}
+	c.queueAnswer(out)
+	c.flushAnswers(keptAnswerBytes / 2)
 }
 
-// enter waits until the watch may read, and reports false if that is not before the deadline.
-func (p *feedPace) enter(deadline shard.Instant) bool {
-	if p == nil {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(p.client.ctx, deadline.Sub(clock.Now()))
+// hasRoom makes watches read changes no faster than their client takes them. One write may wake thousands
+// of a connection's watches, and they wait with no changes in hand. It reports false at the deadline.
+func (c *client) hasRoom(deadline shard.Instant) bool {
+	ctx, cancel := context.WithTimeout(c.ctx, deadline.Sub(clock.Now()))
 	defer cancel()
-	select {
-	case p.client.feeds <- struct{}{}:
-		if p.held = true; p.client.conn.WaitBacklog(ctx, clientBacklog) != nil {
-			p.leave()
-		}
-	case <-ctx.Done():
-	}
-	return p.held
-}
-
-func (p *feedPace) leave() {
-	if p != nil && p.held {
-		<-p.client.feeds
-		p.held = false
-	}
+	return c.conn.WaitBacklog(ctx, clientBacklog) == nil
 }

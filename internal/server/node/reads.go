@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/cluster/meter"
-	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
@@ -53,6 +52,7 @@ type gate struct {
 	lockKey atomic.Pointer[[]byte] // Its shard.RestoreLock, which takes a search.
 
 	changed bell
+	proved  bell // Rings only for a new proof, so that writes do not wake the reads that wait for one.
 	watches watches
 	errands errands
 }
@@ -68,9 +68,12 @@ func (r *reads) Readable(id shard.ID, applied shard.Position, proven freshness.D
 	g := &r.gates[id]
 	g.watches.published(applied, proven.At)
 	g.held.Store(true)
-	same := g.applied.Swap(uint64(applied)) == uint64(applied)
-	same = g.proven.Swap(int64(proven.At)) == int64(proven.At) && same
-	if same = g.anchor.Swap(int64(proven.Anchor)) == int64(proven.Anchor) && same; !same {
+	moved := g.applied.Swap(uint64(applied)) != uint64(applied)
+	proved := g.proven.Swap(int64(proven.At)) != int64(proven.At)
+	if proved = g.anchor.Swap(int64(proven.Anchor)) != int64(proven.Anchor) || proved; proved {
+		g.proved.ring()
+	}
+	if moved || proved {
 		g.changed.ring()
 	}
 }
@@ -163,7 +166,7 @@ func (r *reads) Read(ctx context.Context, req *wire.Request, arrival shard.Insta
 	}
 	defer r.leave(req.Verb)
 	deadline := clock.Now().Add(maxReadWait)
-	out, due := r.finish(req, r.wait(ctx, req, arrival, nil), arrival, nil)
+	out, due := r.finish(req, r.wait(ctx, req, arrival), arrival, nil)
 	for due.holdsUp() {
 		out, due = r.finish(req, r.outlive(ctx, req, due, deadline), arrival, nil)
 	}
@@ -228,31 +231,6 @@ func (r *reads) refuse(req *wire.Request, why *wire.Refusal) *wire.Response {
 	return &wire.Response{Call: req.Call, Verb: req.Verb, Refusal: *why, Position: applied}
 }
 
-// wait is the part of Read that takes time. It returns a refusal, or a response
-// for finish to complete. A Follow reads changes only while it has the pace, if there is one.
-func (r *reads) wait(ctx context.Context, req *wire.Request, arrival shard.Instant, pace *feedPace) *wire.Response {
-	out := &wire.Response{Call: req.Call, Verb: req.Verb}
-	// A Redis command may have queued since it arrived, and taken a later position from its session.
-	began := clock.Now()
-	deadline := began.Add(maxReadWait)
-	r.awaitTime(ctx, req, arrival, deadline)
-	refusal := r.await(ctx, req.Shard, r.boundOf(req, arrival), deadline)
-	if refusal == nil && req.Verb == wire.Follow {
-		refusal = r.follow(ctx, req, out, deadline, pace)
-	}
-	if refusal != nil {
-		out = r.refuse(req, refusal)
-		if out.Uncommitted = out.Code == wire.Behind && r.gates[req.Shard].disproves(req.After, began); out.Uncommitted {
-			out.Reason += ", which had not committed when the read arrived"
-		}
-		return out
-	}
-	if req.Verb != wire.Follow {
-		r.meter.Read(req, arrival)
-	}
-	return out
-}
-
 // finish is the part of Read that takes memory. In place of an answer that would show keys
 // which may be due, it returns those, for outlive. Any other goes to send too, if there is one.
 func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (_ *wire.Response, due expiring) {
@@ -278,56 +256,6 @@ func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Inst
 		send(out)
 	}
 	return out, due
-}
-
-// await waits until a copy meets a bound, and otherwise says how it falls short.
-func (r *reads) await(ctx context.Context, id shard.ID, bound freshness.Bound, deadline shard.Instant) *wire.Refusal {
-	g := &r.gates[id]
-	if !g.held.Load() {
-		return wire.Refuse(wire.NoCopy, "%s does not hold shard %d", r.node.ID, id)
-	}
-	if now := clock.Now(); now.Sub(shard.Instant(g.proven.Load())) > unfedAfter {
-		deadline = min(deadline, now.Add(unfedReadWait))
-	}
-	if bound.After > shard.Position(g.applied.Load())+maxWaitGap {
-		bound.MaxAge, bound.Sent = shard.MaxAge, wire.Sent{} // So that a copy which is being fed says Behind, not Stale.
-		now := clock.Now()
-		return r.explain(id, bound, bound.Judge(0, g.date(), now), now)
-	}
-	for {
-		changed, now := g.changed.next(), clock.Now()
-		verdict := g.judge(bound, now)
-		switch {
-		case verdict == freshness.Fresh:
-			return nil
-		case now >= deadline || ctx.Err() != nil:
-			return r.explain(id, bound, verdict, now)
-		case verdict == freshness.Stale:
-			r.want(id, now)
-		}
-		waitFor(ctx, changed, deadline)
-	}
-}
-
-// waitFor returns when a channel is closed, at the deadline, or when ctx ends.
-func waitFor(ctx context.Context, closed <-chan struct{}, deadline shard.Instant) {
-	timer := time.NewTimer(deadline.Sub(clock.Now()))
-	defer timer.Stop()
-	select {
-	case <-closed:
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-}
-
-// want asks for a proof from now on, unless a request is open. The reads that its proof
-// leaves waiting then share the next. So the engine takes one step for a round, however
-// many reads there are, and they do not queue for it ahead of the pings.
-func (r *reads) want(id shard.ID, now shard.Instant) {
-	g := &r.gates[id]
-	if open := g.wanted.Load(); open <= g.anchor.Load() && g.wanted.CompareAndSwap(open, int64(now)) {
-		r.node.engine.step(func(c *core.Core) { c.Want(id, now) })
-	}
 }
 
 func (r *reads) explain(id shard.ID, bound freshness.Bound, verdict freshness.Verdict, now shard.Instant) *wire.Refusal {

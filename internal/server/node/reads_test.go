@@ -18,7 +18,7 @@ func TestAQueuedReadDoesNotCallACommittedPositionUncommitted(t *testing.T) {
 	// The read arrived, then came a proof at 41, and then its session saw 42 elsewhere.
 	arrival := clock.Now().Add(-time.Second)
 	n.reads.Readable(0, 41, provenAt(arrival.Add(time.Millisecond)))
-	out := n.reads.wait(t.Context(), &wire.Request{Verb: wire.Get, After: 42, MaxAge: shard.MaxAge}, arrival, nil)
+	out := n.reads.wait(t.Context(), &wire.Request{Verb: wire.Get, After: 42, MaxAge: shard.MaxAge}, arrival)
 	if out.Code != wire.Behind || out.Uncommitted {
 		t.Fatalf("got %v, which must leave other copies to be asked", &out.Refusal)
 	}
@@ -35,7 +35,7 @@ func TestAReadFarAheadKeepsItsAgeWhenASnapshotLands(t *testing.T) {
 		g.applied.Store(2 * maxWaitGap)
 		g.changed.mu.Unlock()
 	})
-	if out := n.reads.wait(t.Context(), &wire.Request{Verb: wire.Get, After: 2 * maxWaitGap}, clock.Now(), nil); out.Code == wire.OK {
+	if out := n.reads.wait(t.Context(), &wire.Request{Verb: wire.Get, After: 2 * maxWaitGap}, clock.Now()); out.Code == wire.OK {
 		t.Fatal("a read at age 0 passed on a proof that is a second old")
 	}
 }

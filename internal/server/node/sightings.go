@@ -57,16 +57,20 @@ func (r *reads) AwaitSighting(ctx context.Context, arrival shard.Instant) bool {
 		case (open <= asked || now.Sub(open) > sightingWait/4) && s.wanted.CompareAndSwap(int64(open), int64(now)):
 			r.node.engine.step(func(c *core.Core) { c.WantSighting(now) })
 		}
-		waitFor(ctx, changed, began.Add(sightingWait))
+		waitFor(ctx, changed.fired, began.Add(sightingWait))
 	}
 	return true
+}
+
+func (g *gate) needsTime(req *wire.Request, arrival shard.Instant) bool {
+	return req.Sent == wire.Untold && req.MaxAge != 0 && g.held.Load() && !g.unfed(arrival)
 }
 
 // awaitTime waits until a read that brought no time can be judged: by a sighting, or by
 // a proof from after its arrival.
 func (r *reads) awaitTime(ctx context.Context, req *wire.Request, arrival, deadline shard.Instant) {
 	g := &r.gates[req.Shard]
-	if req.Sent != wire.Untold || req.MaxAge == 0 || !g.held.Load() || g.unfed(arrival) {
+	if !g.needsTime(req, arrival) {
 		return
 	}
 	for g.date().Anchor < arrival && clock.Now().Add(sightingWait) < deadline && ctx.Err() == nil && !r.AwaitSighting(ctx, arrival) {

@@ -14,11 +14,14 @@ func (g *gate) unfed(now shard.Instant) bool {
 	return proven != 0 && now.Sub(proven) > shard.MaxAge
 }
 
+// starved reports that the copy will hardly get a proof while a read waits. It may have had none yet.
+func (g *gate) starved(now shard.Instant) bool {
+	return now.Sub(shard.Instant(g.proven.Load())) > unfedAfter
+}
+
 const (
 	// recoverFor bounds how long a node that has started puts its peers before its clients.
 	recoverFor = 30 * time.Second
-	// A copy whose proof is older than laggingProof shows that the protocol is short of time.
-	laggingProof = time.Second
 	// A node whose step is longPause late was stopped or swamped. For resumeFor, its peers come first.
 	// The clients that dialled it meanwhile have mostly found other ways, and then hang up.
 	longPause = time.Second
@@ -44,7 +47,8 @@ func (e *engine) resuming(now shard.Instant) bool {
 	return e.overdue(now) || resumedAt != 0 && now.Sub(resumedAt) < resumeFor
 }
 
-// recovering reports that the node is resuming, or has started lately and most of its copies lack a recent proof.
+// recovering reports that the node is resuming, or has started lately and most of its copies serve no read.
+// A stricter test would shut the clients out again whenever their own backlog delayed the tree.
 func (n *node) recovering() bool {
 	now, layout := clock.Now(), n.layout.Load()
 	if n.engine.resuming(now) {
@@ -58,7 +62,7 @@ func (n *node) recovering() bool {
 		if home.Group != own {
 			continue
 		}
-		if copies++; now.Sub(n.reads.gates[id].date().At) > laggingProof {
+		if copies++; now.Sub(n.reads.gates[id].date().At) > shard.MaxAge {
 			lagging++
 		}
 	}

@@ -35,14 +35,14 @@ type watchedTag struct {
 
 // lull is a stretch of the log that leaves a tag alone.
 type lull struct {
-	ended chan struct{}
-	end   shard.Position // Its last position. It is zero until ended is closed.
+	ended *signal
+	end   shard.Position // Its last position. It is zero until ended has fired.
 }
 
 func (t *watchedTag) endLull(end shard.Position) {
 	if t.lull != nil {
 		t.lull.end = end
-		close(t.lull.ended)
+		t.lull.ended.fire()
 		t.lull = nil
 	}
 }
@@ -143,7 +143,7 @@ func (w *watches) next(tag []byte, after shard.Position) (*lull, shard.Position)
 		return nil, t.last
 	}
 	if t.lull == nil {
-		t.lull = &lull{ended: make(chan struct{})}
+		t.lull = &lull{ended: newSignal()}
 	}
 	return t.lull, 0
 }
@@ -152,10 +152,8 @@ func (w *watches) next(tag []byte, after shard.Position) (*lull, shard.Position)
 func (w *watches) reach(l *lull) shard.Position {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	select {
-	case <-l.ended:
+	if l.ended.hasFired() {
 		return l.end
-	default:
-		return w.seen
 	}
+	return w.seen
 }

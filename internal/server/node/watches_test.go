@@ -23,10 +23,14 @@ func TestAWatcherPassesOtherTagsWithoutReadingThem(t *testing.T) {
 	for range 100 {
 		applyTo(w, shard.Put, "{other}k")
 	}
-	var out wire.Response
-	refusal := n.reads.follow(t.Context(), &wire.Request{Verb: wire.Follow, Tag: []byte("mine")}, &out, clock.Now().Add(100*time.Millisecond), nil)
-	if refusal != nil || out.Position != 100 {
-		t.Fatalf("got to %d, and %v", out.Position, refusal)
+	watcher := newWait(&wire.Request{Verb: wire.Follow, Tag: []byte("mine")}, clock.Now())
+	watcher.deadline = clock.Now().Add(time.Hour)
+	if _, refusal, until := n.reads.follow(&watcher, nil); until == nil {
+		t.Fatalf("it did not wait, and got %v", refusal)
+	}
+	watcher.deadline = 0
+	if _, refusal, _ := n.reads.follow(&watcher, nil); refusal != nil || watcher.looked != 100 {
+		t.Fatalf("got to %d, and %v", watcher.looked, refusal)
 	}
 }
 

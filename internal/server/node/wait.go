@@ -1,0 +1,137 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// wait is how far a read has come with the part that takes time. It holds all that a goroutine's stack would.
+type wait struct {
+	req *wire.Request
+	// A Redis command may have queued between its arrival and the wait, and taken a later position from its session.
+	arrival, began, deadline shard.Instant
+
+	bound  freshness.Bound
+	met    bool // The copy has met the bound.
+	lull   *lull
+	looked shard.Position // How far a Follow has seen no change.
+}
+
+func newWait(req *wire.Request, arrival shard.Instant) wait {
+	now := clock.Now()
+	return wait{req: req, arrival: arrival, began: now, deadline: now.Add(maxReadWait), looked: req.After}
+}
+
+// wait is the part of Read that takes time. It returns a refusal, or a response for finish to complete.
+func (r *reads) wait(ctx context.Context, req *wire.Request, arrival shard.Instant) *wire.Response {
+	w := newWait(req, arrival)
+	r.awaitTime(ctx, req, arrival, w.deadline)
+	w.bound = r.boundOf(req, arrival)
+	for {
+		out, until := r.advance(&w, nil)
+		if until == nil {
+			return out
+		}
+		if waitFor(ctx, until.fired, w.deadline); ctx.Err() != nil {
+			w.deadline = 0
+		}
+	}
+}
+
+// advance returns what wait does, or else a signal. It must then be called again once that has fired, or
+// at w's deadline. A Follow reads changes only once hasRoom, if there is one, has returned true.
+func (r *reads) advance(w *wait, hasRoom func(deadline shard.Instant) bool) (_ *wire.Response, until *signal) {
+	req := w.req
+	var refusal *wire.Refusal
+	var entries []shard.Entry
+	if !w.met {
+		refusal, until = r.meets(req.Shard, w.bound, &w.deadline)
+		if w.met = refusal == nil && until == nil; w.met {
+			w.deadline = w.began.Add(maxReadWait)
+		}
+	}
+	if w.met && req.Verb == wire.Follow {
+		entries, refusal, until = r.follow(w, hasRoom)
+	}
+	switch {
+	case until != nil:
+		return nil, until
+	case refusal != nil:
+		out := r.refuse(req, refusal)
+		if out.Uncommitted = out.Code == wire.Behind && r.gates[req.Shard].disproves(req.After, w.began); out.Uncommitted {
+			out.Reason += ", which had not committed when the read arrived"
+		}
+		return out, nil
+	case req.Verb == wire.Follow:
+		return &wire.Response{Call: req.Call, Verb: req.Verb, Position: w.looked, Entries: entries}, nil
+	}
+	r.meter.Read(req, w.arrival)
+	return &wire.Response{Call: req.Call, Verb: req.Verb}, nil
+}
+
+// await waits until a copy meets a bound, and otherwise says how it falls short.
+func (r *reads) await(ctx context.Context, id shard.ID, bound freshness.Bound, deadline shard.Instant) *wire.Refusal {
+	for {
+		refusal, until := r.meets(id, bound, &deadline)
+		if until == nil {
+			return refusal
+		}
+		if waitFor(ctx, until.fired, deadline); ctx.Err() != nil {
+			deadline = 0
+		}
+	}
+}
+
+// meets returns nothing if a copy meets a bound. Otherwise it says what to wait for, or from the
+// deadline on, how the copy falls short. It brings the deadline forward if the copy is not being fed.
+func (r *reads) meets(id shard.ID, bound freshness.Bound, deadline *shard.Instant) (_ *wire.Refusal, until *signal) {
+	g, now := &r.gates[id], clock.Now()
+	if !g.held.Load() {
+		return wire.Refuse(wire.NoCopy, "%s does not hold shard %d", r.node.ID, id), nil
+	}
+	if g.starved(now) {
+		*deadline = min(*deadline, now.Add(unfedReadWait))
+	}
+	if bound.After > shard.Position(g.applied.Load())+maxWaitGap {
+		bound.MaxAge, bound.Sent = shard.MaxAge, wire.Sent{} // So that a copy which is being fed says Behind, not Stale.
+		return r.explain(id, bound, bound.Judge(0, g.date(), now), now), nil
+	}
+	changed, proved := g.changed.next(), g.proved.next()
+	switch verdict := g.judge(bound, now); {
+	case verdict == freshness.Fresh:
+		return nil, nil
+	case now >= *deadline:
+		return r.explain(id, bound, verdict, now), nil
+	case verdict == freshness.Stale:
+		r.want(id, now)
+		return nil, proved
+	}
+	return nil, changed
+}
+
+// waitFor returns when a channel is closed, at the deadline, or when ctx ends.
+func waitFor(ctx context.Context, closed <-chan struct{}, deadline shard.Instant) {
+	timer := time.NewTimer(deadline.Sub(clock.Now()))
+	defer timer.Stop()
+	select {
+	case <-closed:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+}
+
+// want asks for a proof from now on, unless a request is open. The reads that its proof
+// leaves waiting then share the next. So the engine takes one step for a round, however
+// many reads there are, and they do not queue for it ahead of the pings.
+func (r *reads) want(id shard.ID, now shard.Instant) {
+	g := &r.gates[id]
+	if open := g.wanted.Load(); open <= g.anchor.Load() && g.wanted.CompareAndSwap(open, int64(now)) {
+		r.node.engine.step(func(c *core.Core) { c.Want(id, now) })
+	}
+}
