@@ -30,5 +30,5 @@ even if it has become the usual forwarder since. The first takeover came 7 to 16
 Those four runs also kept a busy node's Live lanes narrow, which saved about 190 handshakes more. That showed no gain in the deaf region's test, and was left out.
 On two processors, starting 25 processes and replaying their logs takes over 3 s, and the nodes' 600 Control connections remain.
 
-`TestCrowdIsServedAfterAPowerLoss` shows it, and is expected to fail. `TestARouterThatHearsNoNodeDialsSeldom`, `TestARecoveringNodeLetsFewClientsIn`,
+`TestCrowdIsServedAfterAPowerLoss` shows it, and is expected to fail. `TestACrowdKeepsItsPlacesWhileEveryNodeRecovers`, `TestARecoveringNodeLetsFewClientsIn`,
 `TestOnlyARegionsUsualForwarderOpensBundles`, `TestRetriesDoNotGrowWithTheShardsThatWait` and `TestAMeshShakesNoHandsBeforeItsNodeIsReady` cover what was done.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,6 +14,8 @@ const (
 	handshakeGap = 4 * time.Millisecond
 	// recoveringGap lets an operator in, and leaves the processor to the node's peers.
 	recoveringGap = 250 * time.Millisecond
+	// settleFor is about how long the lines of a cluster that has recovered take to pass.
+	settleFor = 5 * time.Second
 	// longestHandshakeWait is under a client's three seconds for a dial, so the node does
 	// no work for one that has given up.
 	longestHandshakeWait = 2 * time.Second
@@ -21,34 +24,66 @@ const (
 // ErrTooManyHandshakes reports a handshake that waited too long for its turn.
 var ErrTooManyHandshakes = errors.New("too many clients are connecting at once")
 
-// Handshakes paces the TLS handshakes of a node's clients, on all of its ports.
+// Handshakes paces the handshakes of a node's clients, on all of its ports.
 //
 // Each takes a place, which a timer frees. Timers run late on a machine that is short
 // of processor time, so such a machine lets fewer clients in.
 type Handshakes struct {
-	places     chan struct{}
-	recovering func() bool
+	places       chan struct{}
+	untold       chan struct{} // Held by the first of those in Wait.
+	recovering   func() bool
+	recoveringAt atomic.Pointer[time.Time] // When that was last seen to hold.
 }
 
 // NewHandshakes returns a Handshakes with a place for each processor. Far fewer clients get
 // in while recovering reports true, since the node could not serve them yet.
 func NewHandshakes(recovering func() bool) *Handshakes {
-	return &Handshakes{make(chan struct{}, runtime.NumCPU()), recovering}
+	h := &Handshakes{places: make(chan struct{}, runtime.NumCPU()), untold: make(chan struct{}, 1), recovering: recovering}
+	h.recoveringAt.Store(new(time.Now()))
+	return h
 }
 
-// Wait returns when a handshake may do its costly part.
+// Recovering reports that hardly any client gets in.
+func (h *Handshakes) Recovering() bool {
+	recovering := h.recovering()
+	if recovering {
+		h.recoveringAt.Store(new(time.Now()))
+	}
+	return recovering
+}
+
+// Unsettled reports that the node is recovering, or was within settleFor.
+func (h *Handshakes) Unsettled() bool {
+	return h.Recovering() || time.Since(*h.recoveringAt.Load()) < settleFor
+}
+
+// Wait returns when a handshake may do its costly part. It is for clients that cannot be told to wait.
+// However many they are, they leave every other turn to a caller of Take.
 func (h *Handshakes) Wait(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, longestHandshakeWait)
 	defer cancel()
 	select {
+	case h.untold <- struct{}{}:
+		defer func() { <-h.untold }()
+		if h.Take(ctx) {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return ErrTooManyHandshakes
+}
+
+// Take waits for a turn, and reports false if ctx ends first.
+func (h *Handshakes) Take(ctx context.Context) bool {
+	select {
 	case h.places <- struct{}{}:
 		gap := handshakeGap
-		if h.recovering() {
+		if h.Recovering() {
 			gap = recoveringGap
 		}
 		time.AfterFunc(gap, func() { <-h.places })
-		return nil
+		return true
 	case <-ctx.Done():
-		return ErrTooManyHandshakes
+		return false
 	}
 }

@@ -45,37 +45,26 @@ func (s slots) tryTake() bool {
 
 func (s slots) give() { <-s }
 
-func (m *Mesh) acceptAll() {
+func (m *Mesh) openDoor() {
 	if after := m.options.AcceptAfter; after != nil {
 		select {
 		case <-after:
 		case <-m.ctx.Done():
-		}
-	}
-	for {
-		tcp, err := m.options.Listener.Accept()
-		if err == nil {
-			m.lobby.Enter(m.ctx, tcp)
-			m.running.Go(func() { m.serve(tcp) })
-			continue
-		}
-		if m.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
 			return
 		}
-		m.warn("cannot accept connections", "error", err)
-		time.Sleep(acceptRetry)
 	}
+	m.door.open(m.serve, m.options.Handshakes)
 }
 
-func (m *Mesh) serve(tcp net.Conn) {
+func (m *Mesh) serve(tcp net.Conn, hadTurn bool) {
 	defer context.AfterFunc(m.ctx, func() { tcp.Close() })()
-	nc, hello, err := m.receiveHello(tcp)
+	nc, hello, err := m.receiveHello(tcp, hadTurn)
 	if err != nil {
 		m.turnAway(nc, err)
-		m.lobby.Leave(tcp, false)
+		m.door.lobby.Leave(tcp, false)
 		return
 	}
-	m.lobby.Leave(tcp, true)
+	m.door.lobby.Leave(tcp, true)
 	defer m.placesFor(hello).give()
 
 	o := &m.options
@@ -119,12 +108,12 @@ func (m *Mesh) serveClient(nc net.Conn, h Hello) {
 
 // receiveHello returns the connection to answer on, even with an error. On
 // success it has taken a slot for the hello's kind.
-func (m *Mesh) receiveHello(nc net.Conn) (net.Conn, Hello, error) {
+func (m *Mesh) receiveHello(nc net.Conn, hadTurn bool) (net.Conn, Hello, error) {
 	ctx, cancel := context.WithTimeout(m.ctx, m.tuning.helloTimeout)
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	_ = nc.SetDeadline(deadline) // If it is closed, the read says so.
-	nc, err := m.secureAccepted(nc)
+	nc, err := m.secureAccepted(nc, hadTurn)
 	if err != nil {
 		return nc, Hello{}, err
 	}

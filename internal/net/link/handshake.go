@@ -2,6 +2,7 @@ package link
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -15,6 +16,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/resolve"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -50,6 +52,8 @@ func (k Kind) fromClient() bool { return k == KindClient || k == KindBackup || k
 // Hello opens every connection.
 type Hello struct {
 	Kind    Kind            `json:"kind"`
+	Patient bool            `json:"patient,omitempty"` // It understands a Notice. This must stay near the front.
+	Spare   bool            `json:"spare,omitempty"`   // See ClientOptions. So must this.
 	Speaks  wire.Versions   `json:"versions"`
 	Version wire.Version    `json:"-"`                 // What the node chose from those.
 	Cluster shard.ClusterID `json:"cluster,omitempty"` // A client may leave it empty.
@@ -84,6 +88,9 @@ type Welcome struct {
 	Wall    shard.WallTime  `json:"wall,omitempty"`    // The cluster's time of day, for a client.
 	Machine shard.MachineID `json:"machine,omitempty"` // So that a client can tell whether it shares the node's clocks.
 	Level   shard.Level     `json:"level,omitempty"`   // The newest that the node supports.
+
+	// Asked is on the dialler's clock, from just before its Hello left. The node read Clock after that.
+	Asked shard.Instant `json:"-"`
 }
 
 // RefusedError reports a handshake that one end turned down.
@@ -107,6 +114,13 @@ type ClientOptions struct {
 	Router      bool  // See Hello.Router.
 	From        *Mesh // A forwarder's own, if it has one. Faults between the two nodes then apply.
 	Credentials *auth.Credentials
+
+	// InLine, if set, lets the client wait in the node's line, and gets each notice. It may end the dial's context.
+	InLine func(Notice)
+	// Spare goes with InLine, and says that the client has a place in another node's line.
+	Spare bool
+	// Silence ends a dial that has had no greeting or notice in this time. The default is 5 s from connecting.
+	Silence time.Duration
 }
 
 // DialClient connects to a node as a client. ctx bounds only the dial.
@@ -127,11 +141,11 @@ func DialBackup(ctx context.Context, addr string, o ClientOptions) (net.Conn, er
 }
 
 func (o ClientOptions) dialer(addr string, kind Kind) dialer {
-	hello := Hello{Kind: kind, Speaks: wire.Spoken(), Cluster: o.Cluster, To: o.Node, Region: o.Region, Forwarder: o.Forwarder, Router: o.Router}
+	hello := Hello{Kind: kind, Speaks: wire.Spoken(), Cluster: o.Cluster, To: o.Node, Region: o.Region, Forwarder: o.Forwarder, Router: o.Router, Spare: o.Spare}
 	if o.From != nil {
 		hello.Node = o.From.options.Self
 	}
-	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: handshakeTimeout, gatedBy: o.From}
+	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: handshakeTimeout, gatedBy: o.From, inLine: o.InLine, silence: o.Silence}
 }
 
 type dialer struct {
@@ -140,31 +154,49 @@ type dialer struct {
 	credentials    *auth.Credentials
 	connectTimeout time.Duration
 	far            bool
-	gatedBy        *Mesh // May be nil.
-	peerOf         *Mesh // Nil for a client.
+	gatedBy        *Mesh         // May be nil.
+	peerOf         *Mesh         // Nil for a client.
+	inLine         func(Notice)  // May be nil.
+	silence        time.Duration // See ClientOptions.
 }
 
 func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(longestLine, func() { cancel(context.DeadlineExceeded) })
+	defer silence.Stop()
+	if d.silence != 0 {
+		silence.Reset(d.silence)
+	}
+	if told, began := d.inLine, time.Now(); told != nil {
+		d.inLine = func(notice Notice) {
+			if time.Since(began) < longestLine {
+				silence.Reset(noticeLasts)
+			}
+			told(notice)
+		}
+	}
 	if d.gatedBy != nil {
 		if err := d.gatedBy.awaitHealed(ctx, d.hello.To); err != nil {
-			return nil, Welcome{}, fmt.Errorf("connect to %s: %w", d.addr, err)
+			return nil, Welcome{}, fmt.Errorf("connect to %s: %w", d.addr, context.Cause(ctx))
 		}
 	}
 	tcp, err := resolve.System.Dial(ctx, &net.Dialer{Timeout: d.connectTimeout}, d.addr)
 	if err != nil {
-		return nil, Welcome{}, err
+		return nil, Welcome{}, cmp.Or(context.Cause(ctx), err)
+	}
+	if d.silence == 0 {
+		silence.Reset(handshakeTimeout)
 	}
 	if d.hello.Kind == KindPeer {
 		tuneLane(tcp)
 	} else if d.hello.Forwarder {
 		tuneForwarder(tcp)
 	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
 	stop := context.AfterFunc(ctx, func() { tcp.Close() })
 	nc, welcome, err := d.greet(tcp)
 	if !stop() {
-		err = ctx.Err()
+		err = context.Cause(ctx)
 	}
 	if err != nil {
 		nc.Close()
@@ -181,15 +213,25 @@ func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
 
 // greet returns the connection to close, even with an error.
 func (d dialer) greet(tcp net.Conn) (net.Conn, Welcome, error) {
-	nc, err := secureDialled(tcp, d.hello.Kind, d.credentials)
+	nc, err := secureDialled(tcp, d.hello, d.credentials, d.inLine)
 	if err != nil {
 		return tcp, Welcome{}, err
 	}
 	d.hello.Token, d.hello.Level = d.credentials.Token(), shard.NewestLevel
-	if err := writeGreeting(nc, d.hello); err != nil {
+	d.hello.Patient = d.inLine != nil && d.credentials == nil
+	asked, askedAgain := clock.Now(), false
+	if err = writeGreeting(nc, d.hello); err == nil && d.hello.Patient {
+		askedAgain, err = awaitTurn(tcp, d.inLine)
+	}
+	if askedAgain {
+		asked = clock.Now()
+		err = writeGreeting(nc, d.hello)
+	}
+	if err != nil {
 		return nc, Welcome{}, err
 	}
 	welcome, err := readWelcome(nc)
+	welcome.Asked = asked
 	if err == nil && !d.hello.Speaks.Has(welcome.Version) {
 		err = refusal("the node chose wire version %d, and this program speaks %v", welcome.Version, d.hello.Speaks)
 	}

@@ -36,7 +36,7 @@ func TestClientIsWelcomedOrToldWhyNot(t *testing.T) {
 	c, welcome, err := DialClient(t.Context(), node.addr, ClientOptions{Region: "west"})
 	must(t, err)
 	defer c.Close()
-	if want := (Welcome{Cluster: "c1", Node: "a", Region: "east", Version: wire.Spoken().Newest, Clock: welcome.Clock, Level: shard.NewestLevel}); welcome != want || welcome.Clock == 0 {
+	if want := (Welcome{Cluster: "c1", Node: "a", Region: "east", Version: wire.Spoken().Newest, Clock: welcome.Clock, Level: shard.NewestLevel, Asked: welcome.Asked}); welcome != want || welcome.Clock == 0 {
 		t.Fatalf("got %v, want %v", welcome, want)
 	}
 	start := time.Now()

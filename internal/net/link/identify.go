@@ -21,13 +21,13 @@ func denial(reason string) error { return refusal("%v %s", wire.NoAuth, reason) 
 // before its certificate is seen. It earns only a place ahead of the clients.
 const serverProtocol = "cascade-server"
 
-// paceHandshake makes a client wait its turn, without a slot that a peer may need. It
-// ends a handshake whose dialler has given up, as all that queued during a pause have.
+// paceHandshake makes a client that was not in the line wait its turn, without a slot that a peer
+// may need. It ends a handshake whose dialler has given up, as all that queued during a pause have.
 func (m *Mesh) paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	socket := hello.Conn.(*records).socket
-	if m.options.Handshakes != nil && !slices.Contains(hello.SupportedProtos, serverProtocol) && !socket.ended() {
-		m.lobby.Leave(socket.Conn, false)
-		defer m.lobby.Enter(m.ctx, socket.Conn)
+	socket, hadTurn := hello.Conn.(*records).socket, hello.Conn.(*records).hadTurn
+	if m.options.Handshakes != nil && !hadTurn && !slices.Contains(hello.SupportedProtos, serverProtocol) && !socket.ended() {
+		m.door.lobby.Leave(socket.Conn, false)
+		defer m.door.lobby.Enter(m.ctx, socket.Conn)
 		if err := m.options.Handshakes.Wait(m.ctx); err != nil {
 			return nil, err
 		}
@@ -39,15 +39,22 @@ func (m *Mesh) paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 }
 
 // secureDialled puts TLS on a connection to a node, if there are credentials.
-func secureDialled(tcp net.Conn, kind Kind, credentials *auth.Credentials) (net.Conn, error) {
+func secureDialled(tcp net.Conn, h Hello, credentials *auth.Credentials, inLine func(Notice)) (net.Conn, error) {
 	if credentials == nil {
 		return tcp, nil
 	}
-	changed, config := credentials.Changed(), credentials.DialTLS(auth.Node)
-	if len(config.Certificates) > 0 {
+	changed, config := credentials.Changed(), credentials.ResumingDialTLS()
+	switch {
+	case len(config.Certificates) > 0:
 		config.NextProtos = []string{serverProtocol}
+	case inLine != nil && h.Spare:
+		config.NextProtos = []string{patientProtocol, spareProtocol}
+	case inLine != nil:
+		config.NextProtos = []string{patientProtocol}
 	}
-	c, err := handshake(tcp, tls.Client, config)
+	c := newSecureConn(tcp, tls.Client, config)
+	c.records.inLine = inLine
+	err := c.handshake()
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
 		return nil, fmt.Errorf("%w (%w)", admit.ErrTooManyHandshakes, err)
 	}
@@ -61,16 +68,18 @@ func secureDialled(tcp net.Conn, kind Kind, credentials *auth.Credentials) (net.
 		return nil, err
 	}
 	chain := c.session.ConnectionState().PeerCertificates
-	go c.keepWhile(credentials, changed, kind, func() bool { return credentials.VerifyServer(chain) == nil })
+	go c.keepWhile(credentials, changed, h.Kind, func() bool { return credentials.VerifyServer(chain) == nil })
 	return c, nil
 }
 
 // secureAccepted returns the connection to answer on, even with an error.
-func (m *Mesh) secureAccepted(tcp net.Conn) (net.Conn, error) {
+func (m *Mesh) secureAccepted(tcp net.Conn, hadTurn bool) (net.Conn, error) {
 	if m.tls == nil {
 		return tcp, nil
 	}
-	c, err := handshake(tcp, tls.Server, m.tls)
+	c := newSecureConn(tcp, tls.Server, m.tls)
+	c.records.hadTurn = hadTurn
+	err := c.handshake()
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 		err = denial("this node requires TLS and credentials; name their folder with --credentials or CASCADE_CREDENTIALS")
 	}

@@ -62,8 +62,9 @@ type Options struct {
 	TimeOfDay   func() shard.WallTime // What clients are told.
 	Needs       func() shard.Level    // The feature level that other nodes must support.
 	MaxClients  int
-	Handshakes  *admit.Handshakes // Paces the TLS handshakes of all but the cluster's servers.
-	AcceptAfter <-chan struct{}   // Connections wait in the kernel until it is closed.
+	Door        *Door             // Takes the place of Listener, if the port was open before there could be a Mesh.
+	Handshakes  *admit.Handshakes // Paces the line, and other clients' TLS handshakes.
+	AcceptAfter <-chan struct{}   // Connections wait at the door until it is closed.
 	Logger      *slog.Logger
 }
 
@@ -79,7 +80,7 @@ type Mesh struct {
 	running sync.WaitGroup
 	warning rate.Sometimes
 
-	lobby    *admit.Lobby // Connections in their handshake.
+	door     *Door
 	accepted map[Kind]slots
 	routers  slots
 
@@ -109,7 +110,7 @@ func newMesh(o Options, t tuning) *Mesh {
 		options: o, faults: o.Faults, id: rand.Uint64(), tuning: t,
 		warning: rate.Sometimes{Interval: warnEvery},
 		peers:   map[shard.NodeID]*peer{},
-		lobby:   admit.NewLobby(min(max(o.MaxClients, minHandshakes), maxHandshakes)),
+		door:    o.Door,
 		routers: make(slots, max(o.MaxClients, maxRouters)),
 		accepted: map[Kind]slots{
 			KindClient: make(slots, o.MaxClients),
@@ -123,11 +124,14 @@ func newMesh(o Options, t tuning) *Mesh {
 		m.faults = noFaults{}
 	}
 	if o.Credentials != nil {
-		m.tls = o.Credentials.AcceptTLS(true)
+		m.tls = o.Credentials.ResumingAcceptTLS()
 		m.tls.GetConfigForClient = m.paceHandshake
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.running.Go(m.acceptAll)
+	if m.door == nil {
+		m.door = newDoor(o.Listener, o.MaxClients, o.Logger, t)
+	}
+	m.running.Go(m.openDoor)
 	return m
 }
 
@@ -174,7 +178,7 @@ func (m *Mesh) DialStream(ctx context.Context, to shard.NodeID) (net.Conn, error
 // for the callbacks to return. Do not hold a lock that they take.
 func (m *Mesh) Close() error {
 	m.cancel()
-	err := m.options.Listener.Close()
+	err := m.door.Close()
 	m.mu.RLock()
 	for _, p := range m.peers {
 		for lane := range p.out {
@@ -183,6 +187,7 @@ func (m *Mesh) Close() error {
 	}
 	m.mu.RUnlock()
 	m.running.Wait()
+	m.door.running.Wait()
 	if errors.Is(err, net.ErrClosed) {
 		return nil
 	}

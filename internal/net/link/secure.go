@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -33,14 +34,22 @@ type secureConn struct {
 	unsentPlain int
 }
 
-// handshake takes tls.Client or tls.Server as side.
-func handshake(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*secureConn, error) {
-	c := &secureConn{Conn: tcp, records: records{socket: newSocket(tcp), direct: true}}
+// newSecureConn takes tls.Client or tls.Server as side.
+func newSecureConn(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *secureConn {
+	c := &secureConn{Conn: tcp, records: records{socket: newSocket(tcp)}}
 	c.session = side(&c.records, config)
 	c.open, c.end = context.WithCancel(context.Background())
+	return c
+}
+
+// handshake leaves the last records of TLS 1.3 to share a packet with the greeting.
+func (c *secureConn) handshake() error {
+	c.records.handshaking = true
 	err := c.session.Handshake()
-	c.records.direct = false
-	return c, err
+	if c.records.handshaking = false; err != nil || c.session.ConnectionState().Version < tls.VersionTLS13 {
+		return cmp.Or(err, c.records.sendSealed())
+	}
+	return nil
 }
 
 func (c *secureConn) Close() error {
@@ -115,7 +124,11 @@ var sealBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // records is the connection that tls.Conn sees.
 type records struct {
 	*socket
-	direct bool // Writes go straight to the socket, as in a handshake.
+	direct      bool // Writes go straight to the socket.
+	handshaking bool // A read first sends what has been written.
+
+	hadTurn bool         // The node's end has come through the line.
+	inLine  func(Notice) // The client's end may get notices before the first record.
 
 	in         []byte // A borrowed chunk, of which in[taken:] is not yet opened.
 	taken      int
@@ -126,6 +139,17 @@ type records struct {
 }
 
 func (r *records) Read(p []byte) (n int, err error) {
+	if r.handshaking && r.in == nil {
+		if err := r.sendSealed(); err != nil {
+			return 0, err
+		}
+	}
+	if told := r.inLine; told != nil {
+		r.inLine = nil
+		if _, err := awaitTurn(r.Conn, told); err != nil {
+			return 0, err
+		}
+	}
 	if r.in == nil && r.atHandOnly {
 		return 0, errNothingYet
 	}
@@ -163,6 +187,15 @@ func (r *records) takeSealed() *bytes.Buffer {
 	sealed := r.sealed
 	r.sealed = nil
 	return sealed
+}
+
+func (r *records) sendSealed() error {
+	sealed := r.takeSealed()
+	if sealed == nil {
+		return nil
+	}
+	_, err := sealed.WriteTo(r.socket)
+	return err
 }
 
 func closeWrite(nc net.Conn) error {

@@ -20,6 +20,7 @@ const (
 	// Extra attempts may open extraDials connections at once, and one in each extraDialGap.
 	extraDials   = 2
 	extraDialGap = 1500 * time.Millisecond
+	calmDialGap  = 4 * extraDialGap // For a search or a tour that has tried the likely nodes.
 
 	maxOverloads  = 3 // Refusals for overload that end a call.
 	overloadPause = 20 * time.Millisecond

@@ -1,51 +1,65 @@
 package route
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// A handshake costs a node as much as a hundred reads. If slow nodes made their clients dial,
-// a crowd would keep them slow for good. So a router that seems to be in a crowd is patient.
+// A handshake costs a node as much as a hundred reads. If busy nodes made their clients dial, a crowd would
+// keep them busy for good. So a router keeps its places in the lines of its readers and ways, and makes
+// few other dials. It never stops making them, since anybody can send a notice.
 
 const (
-	// It seems so for crowdedFor after a node has shown that it runs and is short of time.
-	crowdedFor = 4 * time.Second
-	// It also does once no node at all has answered for aloneAfter, in which a search tries
-	// every kind of way. That is how a cluster looks that starts under a crowd.
-	aloneAfter = 6500 * time.Millisecond
-
-	// All its dials but those of its reader and its way are then this far apart.
-	crowdedDialGap = 4 * extraDialGap
-	// A handshake that is given up has only added to the load.
-	crowdedDialTimeout = 5 * time.Second
+	// A router is in a crowd for crowdedFor after a node has shown that it runs and is short of time.
+	crowdedFor = link.NoticeEvery + time.Second
+	// Its spare dials are then this far apart.
+	crowdedDialGap = 2 * extraDialGap
 )
 
 // crowd is what a router has seen of the load on the nodes.
 type crowd struct {
-	until    shard.Instant
-	soughtAt shard.Instant // The last dial of a search in a crowd.
-	// The first and the last of the dials since any node was heard, or zero.
-	firstUnheard, lastUnheard shard.Instant
+	until shard.Instant
+	home  bool // It has come home since any node last greeted it.
 }
 
-// busy notes a late answer to a question that takes no work, or a refused handshake.
+// busy notes a late answer to a question that takes no work, or a line.
 func (c *crowd) busy(now shard.Instant) { c.until = now.Add(crowdedFor) }
 
-func (c *crowd) heard() { c.firstUnheard = 0 }
+func (r *Router) crowded(now shard.Instant) bool { return now < r.crowd.until }
 
-// dialled forgets the unanswered dials of a client that has been idle since.
-func (c *crowd) dialled(now shard.Instant) {
-	if c.firstUnheard == 0 || now.Sub(c.lastUnheard) > DefaultTimeout {
-		c.firstUnheard = now
-	}
-	c.lastUnheard = now
+func (p *peer) inLine() bool { return p.conn != nil && p.conn.noticedAt != 0 && !p.conn.greeted }
+
+func (r *Router) inLine() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(r.peers)), (*peer).inLine)
 }
 
-func (r *Router) crowded(now shard.Instant) bool {
-	c := &r.crowd
-	return now < c.until || r.opts.Self == "" && c.firstUnheard != 0 && c.lastUnheard.Sub(c.firstUnheard) > aloneAfter
+// noticed takes a node's word that a dial waits in its line.
+func (r *Router) noticed(p *peer, n *connection, notice link.Notice) {
+	r.mu.Lock()
+	defer r.unlock()
+	now := r.now()
+	if p.conn == n && p.down && !r.crowd.home && r.answering(now) == nil {
+		r.comeHome(now) // Which may end this very dial.
+	}
+	if p.conn != n {
+		return
+	}
+	needed, second := r.needs(p), n.noticedAt == 0 && r.inLine()
+	n.noticedAt, n.owedFrom, p.down = now, 0, false
+	if !needed || second || notice == link.Moving || r.crowded(now) { // One node that starts is no sign of a crowd.
+		r.crowd.busy(now)
+	}
+	if second {
+		r.budget.dialled = max(r.budget.dialled, now)
+	}
+	if !needed && notice == link.Closed {
+		r.drop(p, errClosed, now)
+	}
 }
 
 // answerTime returns how long p may leave a question unanswered.
@@ -56,18 +70,28 @@ func (r *Router) answerTime(p *peer, now shard.Instant) time.Duration {
 	return answerWithin + p.distance*3/2
 }
 
-// maySeek reports that a search may dial. Reads cannot use up its turns, but it uses theirs,
-// since they need not look for a live node as well.
-func (r *Router) maySeek(now shard.Instant) bool {
-	crowded := r.crowded(now)
-	if crowded && now.Sub(r.crowd.soughtAt) < crowdedDialGap/time.Duration(len(r.groups)) {
-		return false
+// needs reports that p is a reader or a way, or that a caller has named it.
+func (r *Router) needs(p *peer) bool {
+	return slices.ContainsFunc(r.groups, func(g *group) bool { return g.reader == p }) ||
+		slices.ContainsFunc(slices.Collect(maps.Keys(r.searches)), func(at leg) bool { return at.way == p }) ||
+		slices.ContainsFunc(r.calls.all(), func(c *call) bool {
+			return !c.own && (c.verb == wire.Change || c.plan.Node != "") && c.open(p) != nil
+		})
+}
+
+// comeHome follows the first sign of life after an outage of every node. Who has failed until then is
+// old news, and would scatter a crowd over far regions and the members.
+func (r *Router) comeHome(now shard.Instant) {
+	r.crowd.home = true
+	for _, p := range r.peers {
+		p.down, p.shunnedUntil = false, 0
 	}
-	if crowded {
-		r.crowd.soughtAt = now
+	for _, g := range r.groups {
+		if g.reader != nil {
+			g.reader = r.choose(g, nil, now)
+		}
 	}
-	if crowded || r.answering(now) == nil {
-		r.budget.dialled = max(r.budget.dialled, now)
+	for _, s := range r.searches {
+		r.endSearch(s)
 	}
-	return true
 }

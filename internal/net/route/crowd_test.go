@@ -40,26 +40,6 @@ func TestAClientDoesNotKeepDiallingNodesThatAreOnlySlow(t *testing.T) {
 	}
 }
 
-func TestARouterThatHearsNoNodeDialsSeldom(t *testing.T) {
-	r := New(newFakeCluster(t).layout.Load(), Options{})
-	defer r.Close()
-	dials, began := 0, r.now()
-	for now := began; now.Sub(began) < time.Minute; now = now.Add(extraDialGap) {
-		if r.crowd.dialled(now); r.maySeek(now) {
-			dials++
-		}
-		if r.mayDial(r.peers["n3"], now) {
-			dials++
-		}
-	}
-	if most := int(aloneAfter/extraDialGap+time.Minute/crowdedDialGap) + 1; dials > most {
-		t.Errorf("it made %d extra dials in a minute, want at most %d", dials, most)
-	}
-	if r.crowd.heard(); r.crowded(began.Add(time.Minute)) {
-		t.Error("it is still patient after an answer")
-	}
-}
-
 // A thin client has at most one read waiting on each of its many shards.
 func TestRetriesDoNotGrowWithTheShardsThatWait(t *testing.T) {
 	t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/admit"
@@ -35,11 +36,10 @@ func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
 			return nil, refuse(wire.Invalid, "the address %q is not HOST:PORT", seed)
 		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, max(DefaultTimeout, time.Duration(len(seeds))*seedDelay+dialTimeout))
+	defer cancel()
 	found := describeAny(ctx, seeds, seedDelay, opts, nil)
-	for began := time.Now(); errors.Is(found.err, admit.ErrTooManyHandshakes) && time.Since(began) < DefaultTimeout; {
-		if clock.Sleep(ctx, jitter(refreshGap)) != nil {
-			break
-		}
+	for errors.Is(found.err, admit.ErrTooManyHandshakes) && clock.Sleep(ctx, jitter(refreshGap)) == nil {
 		found = describeAny(ctx, seeds, seedDelay, opts, nil)
 	}
 	if found.err != nil {
@@ -68,13 +68,21 @@ func describeAny(ctx context.Context, addrs []string, delay time.Duration, opts 
 	answers := make(chan description, len(addrs))
 	var failures []error
 	for asked := 0; len(failures) < len(addrs); {
-		var next <-chan time.Time
+		next := time.NewTimer(delay)
 		if asked < len(addrs) {
-			go func(addr string) { answers <- describe(ctx, addr, opts, have) }(addrs[asked])
-			asked, next = asked+1, time.After(delay)
+			wait := sync.OnceFunc(func() { next.Reset(extraDialGap) })
+			inLine := func(notice link.Notice) {
+				if have != nil {
+					cancel() // The router's own connections will bring any change.
+				} else if notice == link.Moving {
+					wait()
+				}
+			}
+			go func(addr string) { answers <- describe(ctx, addr, opts, have, inLine) }(addrs[asked])
+			asked++
 		}
 		select {
-		case <-next:
+		case <-next.C:
 		case d := <-answers:
 			if d.err == nil {
 				return d
@@ -86,21 +94,25 @@ func describeAny(ctx context.Context, addrs []string, delay time.Duration, opts 
 }
 
 // describe fetches only the changes to a layout that the caller has, if it can.
-func describe(ctx context.Context, addr string, opts Options, have *placement.Layout) description {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	began := time.Now()
+func describe(ctx context.Context, addr string, opts Options, have *placement.Layout, inLine func(link.Notice)) description {
+	began, told := time.Now(), false
 	failed := func(err error) description {
 		return description{err: connectionError(addr, cmp.Or(ctx.Err(), err))}
 	}
-	conn, welcome, err := link.DialClient(ctx, addr, link.ClientOptions{Region: opts.Region, Credentials: opts.Credentials})
-	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		// A node's other ports, and the control store's, are silent too.
-		return description{err: connectionError(addr, fmt.Errorf("no greeting came; check that this is a running node's --listen port: %w", ctx.Err()))}
-	}
-	if err != nil {
+	conn, welcome, err := link.DialClient(ctx, addr, link.ClientOptions{
+		Region: opts.Region, Credentials: opts.Credentials, Silence: dialTimeout,
+		InLine: func(notice link.Notice) { began, told = time.Now(), true; inLine(notice) },
+	})
+	switch late := errors.Is(err, context.DeadlineExceeded); {
+	case late && told:
+		return description{err: connectionError(addr, fmt.Errorf("%w: %w", errClosed, err))}
+	case late: // A node's other ports, and the control store's, are silent too.
+		return description{err: connectionError(addr, fmt.Errorf("no greeting came; check that this is a running node's --listen port: %w", context.DeadlineExceeded))}
+	case err != nil:
 		return failed(err)
 	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	if have != nil && welcome.Cluster == have.Cluster {
 		if document, err := fetchDocument(conn, wire.Request{Call: 1, Verb: wire.Revise, Version: have.Version}); err == nil {

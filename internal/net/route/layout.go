@@ -54,7 +54,7 @@ func checkLayout(l *placement.Layout) error {
 
 // refresh fetches the layout in the background, since it may be outdated.
 func (r *Router) refresh(now shard.Instant) {
-	if len(r.seeds) == 0 || now < r.nextRefresh || now < r.crowd.until && r.answering(now) == nil || r.ctx.Err() != nil {
+	if len(r.seeds) == 0 || now < r.nextRefresh || r.crowded(now) && r.answering(now) == nil || r.ctx.Err() != nil {
 		return
 	}
 	r.refreshes = min(r.refreshes+1, maxRefreshDoublings)

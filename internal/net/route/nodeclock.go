@@ -98,13 +98,14 @@ func (s *stamper) append(frame []byte, c *call) []byte {
 }
 
 // greeted takes what a node's greeting says, before anything is sent.
-func (r *Router) greeted(p *peer, n *connection, conn *link.Conn, dialled shard.Instant, welcome link.Welcome) {
+func (r *Router) greeted(p *peer, n *connection, conn *link.Conn, welcome link.Welcome) {
 	r.mu.Lock()
 	defer r.unlock()
-	n.clock = newNodeClock(sample{dialled, welcome.Clock, r.now()})
+	n.clock = newNodeClock(sample{welcome.Asked, welcome.Clock, r.now()})
 	n.clock.lead, n.clock.shared = lead{welcome.Wall, n.clock.steadySince}, r.sharesMachine(p, welcome)
 	n.greeted, n.link, n.owedFrom = true, conn, 0
-	if r.crowd.heard(); r.now().Sub(dialled) > 2*answerWithin+dialTrips*p.distance {
+	if r.crowd.home = false; n.noticedAt != 0 && r.crowded(r.now()) {
+		n.noticedAt = r.now()
 		r.crowd.busy(r.now())
 	}
 	p.redial, p.down = 0, false

@@ -30,7 +30,10 @@ const (
 	responseBatch = 64
 )
 
-var errSilent = errors.New("the node has stopped answering")
+var (
+	errSilent = errors.New("the node has stopped answering")
+	errClosed = errors.New("the node is starting or recovering, and asks clients to wait")
+)
 
 // peer is the router's view of one node. Its Node never changes.
 type peer struct {
@@ -42,7 +45,7 @@ type peer struct {
 	conn         *connection // Nil until needed, and after a failure.
 	inFlight     int         // Open attempts.
 	nextDial     shard.Instant
-	down         bool // Its last connection or dial failed. Only its greeting ends that.
+	down         bool // Its last connection or dial failed. Only its greeting or a notice ends that.
 	shunnedUntil shard.Instant
 	redial       time.Duration // The gap after the last dial, or zero if that succeeded.
 
@@ -56,24 +59,24 @@ type peer struct {
 
 // connection is one link.Conn's life, from before the dial.
 type connection struct {
-	queue    []wire.CallID // May name calls that have since ended.
-	due      shard.Instant // When the queue should leave, or zero if it is empty.
-	pacer    pace.Pacer
-	trip     pace.Trip
-	clock    nodeClock
-	greeted  bool
-	owedFrom shard.Instant // The dial, or the first send since the node was last heard, or zero.
-	sentAt   shard.Instant
-	excess   time.Duration // What a forwarder's recent writes took beyond their trips.
-	heardAt  shard.Instant
-	link     *link.Conn // Nil until it is greeted.
-	upload   upload
-	dialFor  time.Duration
-	bundled  bool
-	wake     chan struct{}
-	release  *time.Timer // Wakes the writer at due.
-	watchdog *time.Timer
-	watching bool
+	queue     []wire.CallID // May name calls that have since ended.
+	due       shard.Instant // When the queue should leave, or zero if it is empty.
+	pacer     pace.Pacer
+	trip      pace.Trip
+	clock     nodeClock
+	noticedAt shard.Instant // When the dial was last known to be in the node's line, or zero.
+	greeted   bool
+	owedFrom  shard.Instant // The dial, or the first send since the node was last heard, or zero.
+	sentAt    shard.Instant
+	excess    time.Duration // What a forwarder's recent writes took beyond their trips.
+	heardAt   shard.Instant
+	link      *link.Conn // Nil until it is greeted.
+	upload    upload
+	bundled   bool
+	wake      chan struct{}
+	release   *time.Timer // Wakes the writer at due.
+	watchdog  *time.Timer
+	watching  bool
 	// While answers are delivered, the requests that they prompt wait for each other.
 	delivering bool
 	cancel     context.CancelFunc
@@ -136,13 +139,9 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Ins
 func (r *Router) connect(p *peer, now shard.Instant) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	wait := p.nextDial.Sub(now)
-	r.crowd.dialled(now)
 	n := &connection{wake: make(chan struct{}, 1), release: time.NewTimer(wait), cancel: cancel}
 	n.pacer.Gap, n.owedFrom = n.trip.FrameGap(), max(now, p.nextDial)
 	n.bundled = r.opts.Forwarder && r.opts.Region != p.Region && p.memberships > 0 && r.forwardsAsUsual()
-	if n.dialFor = dialTimeout; r.crowded(now) {
-		n.dialFor = crowdedDialTimeout
-	}
 	n.watchdog = time.AfterFunc(maxSilence, func() { r.watch(p, n) })
 	n.watching = true
 	p.redial = min(max(2*p.redial, redialGap), maxPause)
@@ -158,11 +157,14 @@ func (r *Router) connect(p *peer, now shard.Instant) {
 
 // dial connects to p. A usual forwarder's link to a member in another region is a bundle, which hides lost packets.
 func (r *Router) dial(ctx context.Context, p *peer, n *connection) (*link.Conn, link.Welcome, error) {
-	ctx, cancel := context.WithTimeout(ctx, n.dialFor)
-	defer cancel()
 	o := link.ClientOptions{
 		Cluster: r.Layout().Cluster, Node: p.ID, Region: r.opts.Region, Credentials: r.opts.Credentials, Forwarder: r.opts.Forwarder,
-		From: r.opts.Mesh, Router: r.opts.Self != "",
+		From: r.opts.Mesh, Router: r.opts.Self != "", Silence: dialTimeout,
+	}
+	if r.opts.Self == "" {
+		r.mu.Lock()
+		o.InLine, o.Spare = func(notice link.Notice) { r.noticed(p, n, notice) }, r.inLine() && !r.needs(p)
+		r.unlock()
 	}
 	if n.bundled {
 		return link.DialBundle(ctx, p.Addr, o)
@@ -172,12 +174,11 @@ func (r *Router) dial(ctx context.Context, p *peer, n *connection) (*link.Conn, 
 
 // serve dials p and writes to it until the connection ends.
 func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
-	dialled := r.now()
 	conn, welcome, err := r.dial(ctx, p, n)
 	if err != nil {
 		return err
 	}
-	r.greeted(p, n, conn, dialled, welcome)
+	r.greeted(p, n, conn, welcome)
 	context.AfterFunc(ctx, func() { conn.Close() })
 	go func() { r.disconnect(p, n, r.read(p, n, conn)) }()
 	var frame []byte
@@ -289,7 +290,6 @@ func (r *Router) read(p *peer, n *connection, conn *link.Conn) error {
 			r.mu.Lock()
 			now := r.now()
 			n.heard(now)
-			r.crowd.heard()
 			r.calls.warmAnswered(batch)
 			// After a drop, a refusal could be mistaken for that of a later attempt.
 			for i := 0; i < len(batch) && p.conn == n; i++ {
@@ -333,7 +333,7 @@ func (r *Router) drop(p *peer, err error, now shard.Instant) {
 	p.conn.cancel()
 	p.conn, p.down = nil, !errors.Is(err, admit.ErrTooManyHandshakes)
 	why := connectionError(p.Addr, err)
-	if !p.down { // It runs, and its neighbours are probably as busy.
+	if !p.down { // Its line is full, and its neighbours are probably as busy.
 		p.nextDial = now.Add(jitter(refreshGap))
 		r.crowd.busy(now)
 	}
@@ -342,7 +342,7 @@ func (r *Router) drop(p *peer, err error, now shard.Instant) {
 			r.lost(c, p, *why, now)
 		}
 	}
-	if p.down {
+	if p.down && !errors.Is(err, errClosed) {
 		r.reviseOrRefresh(now)
 	}
 }

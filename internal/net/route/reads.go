@@ -130,7 +130,7 @@ func (r *Router) reader(g *group, now shard.Instant) *peer {
 // reader is on another host, and then in another region.
 func failedNeighbours(g *group, now shard.Instant) (failed []attempt) {
 	for _, p := range g.order {
-		if p.Region == g.reader.Region && p.failed(now) {
+		if p.Region == g.reader.Region && (p.failed(now) || p != g.reader && p.inLine()) {
 			failed = append(failed, attempt{peer: p})
 		}
 	}
@@ -198,6 +198,9 @@ func (r *Router) hedge(c *call, now shard.Instant) {
 }
 
 func (r *Router) payForHedge(c *call, p *peer, now shard.Instant) bool {
+	if reader := r.groupOf(c.shard).reader; p.conn == nil && r.crowded(now) && c.open(reader) != nil && !reader.failed(now) && !reader.inLine() {
+		return false // In a crowd, every node is slow.
+	}
 	// A pass that has begun goes first, or a small budget would never reach another region.
 	reserve := 0
 	if len(c.attempts) == 1 && c.waiting() == 0 {
@@ -218,7 +221,11 @@ func (r *Router) nextInPass(c *call, now shard.Instant) *peer {
 		return nil
 	}
 	// Members carry the writes, so the followers' overload must not spill onto them.
-	p := r.choose(g, c.attempts, now)
+	tried := c.attempts
+	if g.reader.inLine() { // Its neighbours may all have started with it, and be cut off.
+		tried = append(failedNeighbours(g, now), tried...)
+	}
+	p := r.choose(g, tried, now)
 	if p != nil && p.memberships > 0 && (c.overloads > 0 || c.gate != nil && c.gate.limited(now) && c.waiting() > 0) {
 		return nil
 	}
@@ -292,16 +299,13 @@ func (r *Router) review(req *wire.Request, now shard.Instant) {
 	if best == nil || (g.reader.failed(now) || r.crowded(now)) && !r.mayReadFrom(g, best, now) {
 		return
 	}
-	judge := ReceiverFunc(func(result *Result) {
-		r.mu.Lock()
-		defer r.unlock()
+	r.askWithin(req, best, patience(best, req.Verb, req.MaxAge), now, func(result *Result) {
 		if result.Err == nil {
 			g.reader = best
 		} else {
 			best.shunnedUntil, g.spurned = r.now().Add(shunFor), append(g.spurned, best)
 		}
 	})
-	r.start(r.newCall(req, Plan{Node: best.ID, Timeout: patience(best, req.Verb, req.MaxAge)}, judge, now), now)
 }
 
 // challenger returns the best node that beats the reader, or nil. Each gets one turn

@@ -51,17 +51,18 @@ type search struct {
 
 	// What is known of the way.
 	verdict
-	unfit    bool          // It has said that it cannot take the writes.
-	askedAt  shard.Instant // Of the open question, or zero.
-	passedAt shard.Instant // When the last question to be answered was asked. All that went before it has arrived.
-	nextAsk  shard.Instant
-	probing  map[*peer]bool
-	tried    []*peer // The other ways, oldest first.
-	dialled  []*peer // Those of them whose connections are the search's own.
-	turn     int
-	nextTurn shard.Instant
-	found    *peer // Another way that has worked.
-	foundAt  shard.Instant
+	unfit     bool          // It has said that it cannot take the writes.
+	askedAt   shard.Instant // Of the open question, or zero.
+	passedAt  shard.Instant // When the last question to be answered was asked. All that went before it has arrived.
+	nextAsk   shard.Instant
+	probing   map[*peer]bool
+	tried     []*peer // The other ways, oldest first.
+	dialled   []*peer // Those of them whose connections are the search's own.
+	dialledAt shard.Instant
+	turn      int
+	nextTurn  shard.Instant
+	found     *peer // Another way that has worked.
+	foundAt   shard.Instant
 }
 
 // owe notes that a write has not got through. If unfit, its way has said that it cannot take it.
@@ -139,6 +140,10 @@ func (r *Router) pursue(s *search, now shard.Instant) {
 	if age < slowWrite && !gone {
 		return
 	}
+	if p := r.groupOf(id).reader; s.way.inLine() && p != nil && p.conn != nil && p.conn.greeted && r.mayForward(p) {
+		r.take(s, id, p, now) // That takes no dial, and spreads a forwarder's line over its region.
+		return
+	}
 	r.questionWay(s, id, now)
 	stalled := !gone && s.outlook == wire.Stalled
 	switch {
@@ -170,6 +175,8 @@ func (r *Router) doubts(s *search, id shard.ID, age time.Duration, now shard.Ins
 		return true
 	case n == nil || !n.greeted: // A dial has its own limit, and another would cost another handshake.
 		return age > stallFor
+	case n.noticedAt != 0 && now.Sub(n.noticedAt) < failedAfter && s.outlook != wire.CutOff: // It has had the writes only since its line.
+		return false
 	case n.flowing(now) && s.passedAt <= now.Add(-age): // The oldest write may not have arrived yet.
 		return false
 	case s.way == r.primary(id):
@@ -236,14 +243,14 @@ func (r *Router) takeTurn(s *search, id shard.ID, stalled bool, now shard.Instan
 	}
 	// The one that has waited longest goes next, so all come round again.
 	p := slices.MinFunc(ways, func(a, b *peer) int { return slices.Index(s.tried, a) - slices.Index(s.tried, b) })
-	if p.conn == nil && !r.maySeek(now) {
+	if p.conn == nil && r.crowded(now) && now.Sub(s.dialledAt) < crowdedDialGap {
 		return
 	}
 	if s.turn++; s.turn > maxTried {
 		r.reviseOrRefresh(now)
 	}
 	if s.nextTurn = now.Add(extraDialGap); s.turn >= maxTried && r.answering(now) != nil {
-		s.nextTurn = now.Add(crowdedDialGap) // A node that answers will tell of any change.
+		s.nextTurn = now.Add(calmDialGap) // A node that answers will tell of any change.
 	}
 	s.tried = append(slices.DeleteFunc(s.tried, func(q *peer) bool { return q == p }), p)
 	if len(s.tried) > maxTried {
@@ -255,8 +262,8 @@ func (r *Router) takeTurn(s *search, id shard.ID, stalled bool, now shard.Instan
 			r.release(s, q) // Stopped members then find one handshake for each client, and no more.
 		}
 	}
-	if p.conn == nil && !slices.Contains(s.dialled, p) {
-		s.dialled = append(s.dialled, p)
+	if p.conn == nil {
+		s.dialled, s.dialledAt = append(slices.DeleteFunc(s.dialled, func(q *peer) bool { return q == p }), p), now
 	}
 	r.tryWay(s, id, p, now)
 	if r.wayIsGone(s, now) && r.mayForward(p) {
@@ -295,7 +302,9 @@ func (r *Router) otherWays(s *search, id shard.ID, stalled bool) (ways []*peer) 
 		draw([]*peer{p})
 	}
 	if f := r.forwardersOf(id); !stalled {
-		drawOnce(r.fitToForward(f.near))
+		if far := r.fitToForward(f.far); !s.way.inLine() || len(far) == 0 { // Its neighbours may have started with it.
+			drawOnce(r.fitToForward(f.near))
+		}
 		drawOnce(r.fitToForward(f.far))
 		drawOnce(r.peersOf(r.Layout().Guests(id)))
 	}

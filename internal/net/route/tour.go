@@ -14,7 +14,7 @@ import (
 const (
 	// tourAfter outlasts most failovers, in which every copy refuses alike.
 	tourAfter = 2 * time.Second
-	// Visits are this share of the outage's length apart, from extraDialGap to crowdedDialGap.
+	// Visits are this share of the outage's length apart, from extraDialGap to calmDialGap.
 	tourShare = 8
 )
 
@@ -32,7 +32,7 @@ func (r *Router) visitNext(c *call, now shard.Instant) {
 	}
 	t, lasted := &g.tour, now.Sub(since)
 	if len(g.order) <= smallGroup || c.last == nil || c.last.Code != wire.Stale && c.last.Code != wire.NoCopy ||
-		lasted < tourAfter || now.Sub(t.lastAt) < min(max(lasted/tourShare, extraDialGap), crowdedDialGap) {
+		lasted < tourAfter || now.Sub(t.lastAt) < min(max(lasted/tourShare, extraDialGap), calmDialGap) {
 		return
 	}
 	if now.Sub(t.lastAt) > DefaultTimeout {

@@ -93,6 +93,7 @@ type node struct {
 	repairing   bool // An earlier boot of this process found damage.
 	credentials *auth.Credentials
 	listeners   listeners
+	door        *link.Door
 	wan         *wan.Profile
 	faults      *fault.Injector
 	storage
@@ -198,6 +199,8 @@ func (n *node) prepare() (err error) {
 	if err := n.listeners.open(n.Options); err != nil {
 		return err
 	}
+	n.door = link.NewDoor(n.listeners.peer, n.maxClients(), n.Logger)
+	n.onClose(func() { _ = n.door.Close() })
 	n.serveHTTP()
 	return nil
 }
@@ -221,7 +224,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.engine.mu.Lock()
 	n.engine.time.faults = n.faults
 	n.mesh = link.NewMesh(link.Options{
-		Cluster: layout.Cluster, Self: n.ID, Region: n.Region, Machine: n.Machine, Listener: n.listeners.peer,
+		Cluster: layout.Cluster, Self: n.ID, Region: n.Region, Machine: n.Machine, Door: n.door,
 		Resolve: n.resolve, Deliver: n.deliver, Stream: snapshots.donate,
 		Down:   n.peerClosed,
 		Client: n.clientServer(ctx),
