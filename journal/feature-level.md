@@ -37,10 +37,13 @@ Nothing can be added to 3b92399, so each refusal had to be made of something tha
 
 Because of these, a layout at level 1 has no new field, and one at level 2 is out of the old release's reach. The second key could go.
 
+The first fence of a member's folder was a plain directory. A restore of an earlier backup over the folder then failed at that name, and making it took two steps. A link is renamed into place, and rsync replaces it.
+
 ## Never falling
 
 A rebuild may begin from a layout older than the rise. It takes the highest level of any node that answers. A node keeps its level in its label and not in its layout, and
 gives it in each registration, so the planner also restores a level that only a late node knew, or that an old `recover` dropped in an emptied store.
+That was tried with a stock etcd: the old `recover` reset the store, the planner put level 2 back, the old command stopped at the layout, and the new one finished without loss.
 
 ## What stayed
 
