@@ -37,8 +37,11 @@ func (s *Set) onAppend(from *peer.Peer, m *wire.Append) {
 	if s.primary != nil {
 		s.stepDown(from.ID)
 	}
-	if s.leader.peer != from || s.leader.boot != from.Boot || s.leader.epoch != m.Epoch {
-		s.follow(leader{peer: from, boot: from.Boot, epoch: m.Epoch})
+	switch next := (leader{peer: from, boot: from.Boot, epoch: m.Epoch}); {
+	case s.leader.peer != from || s.leader.boot != from.Boot || m.Epoch > s.leader.epoch+1:
+		s.follow(next)
+	case m.Epoch != s.leader.epoch:
+		s.leader = next // Nobody else has led in between, so nothing is cut, and the fsyncs under way still count.
 	}
 	s.leader.heardAt = s.host.Now
 	if c.Frozen() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // choiceLife is how long a primary's other shards wait for the recruit that one has got.
@@ -19,7 +20,11 @@ type choice struct {
 	at      shard.Instant
 }
 
+// noteChoice follows a joiner's catching up. One with a full disk is likely to be sent away, so nobody holds out for it.
 func (p *primary) noteChoice(o *other) {
+	if o.space != wire.Ample {
+		return
+	}
 	p.node.choice = choice{members: p.search.members, joiner: o.Member, at: p.host.Now}
 }
 
