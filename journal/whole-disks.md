@@ -35,6 +35,9 @@ A first patch mapped a page, and listed the last 64 boots in it. I changed these
 `cascade recover` used to let a lone member go on in its old generation. If that disk had gone back, new writes took the positions of lost ones, so an old `IFVERSION` or feed position could match another write.
 That path and its record in the store are deleted, and `recover` always starts a generation. A renewal (S14) would spare the snapshots, but it tells every follower that nothing was lost, which nobody knows here.
 
+A rebuild of the control store had the same hole: it went on from two restarted members with `--members-stopped` alone. It now needs the third, or an accepted loss. It does not use the notes.
+After a restart of the store, a silent node may hold a generation that the store has forgotten, so `recover` then skips 16 of them, as it already skipped epochs.
+
 ## Price
 
 - After all members have lost power, a shard waits for every one of them. One machine that does not come back now needs an operator, where two members went on by themselves.

@@ -23,10 +23,12 @@ that have no intact member, or adopt a cluster whose folders were copied.
 
 Start the control store and every node that you can, then run recover. It rebuilds
 the store at once, as far as that provably loses nothing. For any shard that is
-left it shows the copy that would go on, and what may be lost. A restarted member
-that waits only for a second one loses nothing, unless its disk was restored from
-a snapshot. These shards go on only if you give both
---members-stopped and --accept-loss.
+left it shows the copy that would go on, and what may be lost. These shards go on
+only if you give both --members-stopped and --accept-loss, and then at new positions.
+
+If all of a shard's members had stopped, they cannot know whether an earlier
+--accept-loss let other nodes go on. A rebuild then lists the nodes that it knows,
+and needs --no-other-nodes.
 
 An old member that still runs, out of reach, could confirm writes that are then
 lost. Make sure that none does. With --addr, the control store must belong to
@@ -42,6 +44,7 @@ that node's cluster.`,
 	f.DurationVar(&o.Wait, "wait", time.Minute, "how long to wait for the shards to take writes")
 	shards := f.UintSlice("shard", nil, "only these `shards`, instead of all that wait")
 	stopped := f.Bool("members-stopped", false, "confirm that every node that does not answer is stopped")
+	f.BoolVar(&o.NoOtherNodes, "no-other-nodes", false, "confirm that the shards have had no nodes but those that recover lists")
 	accepted := f.Bool("accept-loss", false, "accept the loss of writes that the promoted copy lacks")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if o.Credentials, err = auth.Load(cluster.credentials); err != nil {

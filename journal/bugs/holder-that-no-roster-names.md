@@ -1,6 +1,6 @@
 # A rebuild does not wait for a new member that no roster names
 
-Status: open.
+Status: fixed.
 
 **Found by** reading the fix of [a wider loss](k6-unseen-holder.md), of which it is what is left. Its case among nodes of an earlier release [is fixed](holder-that-old-nodes-forget.md).
 
@@ -12,9 +12,11 @@ Status: open.
 In a second run the others are down from the same moment. A new node `x` joins, an accepted loss promotes `a` with it, and they confirm writes. Then the store and the disk of `a` are lost, and `x` is down.
 The nodes that answer have not run since before `x` existed, so their disks are the same in both runs. A promotion cannot wait for them, since its purpose is to go on without them.
 
-Waiting in both runs would make every rebuild after a power cut need `--accept-loss`, even with all disks whole, since two new nodes can be promoted as well. The flag would then tell the operator nothing.
-So `recover` goes on, but does not say "without loss" unless a member has run throughout. It names the earlier `--accept-loss` that it cannot rule out, which the operator knows of.
+**Fix.** The nodes cannot tell, but the operator can. Unless a member has run throughout, `recover` lists the nodes that it knows, and refuses until it is given `--no-other-nodes`. A false statement is beyond the fault model.
+I first let `--accept-loss` imply the statement. But an operator who knows of a lost node needs just that flag, and the shard must then skip the generations which that node may have used. So the two are separate.
+
+**Cost.** A rebuild after a loss of power takes one more flag. With `--accept-loss` alone, every such shard starts a new generation, and its copies are installed afresh.
 
 When `x` returns, its copy is of another history, so its writes are [saved first](../../docs/storage.md#overwritten-writes).
 
-**Test.** `TestAMemberThatNobodyHasHeardOfIsWaitedFor` is expected to fail. Its scene is the first run too.
+**Test.** `TestAMemberThatNobodyHasHeardOfIsAskedAbout`, and `TestTheStoreIsRebuiltAfterEveryNodeRestarts` on real processes.

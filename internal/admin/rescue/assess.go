@@ -111,10 +111,14 @@ func (p *Proposal) choose(s *survey.Survey) error {
 }
 
 // outrunSilent is for a store that may have gone back. The silent nodes may then hold later epochs and
-// generations than it knows. Their copies give way only to a higher epoch.
+// generations than it knows. Their copies give way only to a higher epoch, and their positions must not be used again.
 func (p *Proposal) outrunSilent() {
-	if len(p.Silent) > 0 {
-		p.Next.Epoch += epochGap
+	if len(p.Silent) == 0 {
+		return
+	}
+	p.Next.Epoch += epochGap
+	if left := shard.MaxGeneration - p.Next.Generation; left > generationGap {
+		p.Next.Generation = (p.Next.Generation + min(generationGap, left/2)).AfterLoss()
 	}
 }
 

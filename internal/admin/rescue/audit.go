@@ -112,8 +112,7 @@ func verdict(reason string, shards int) string {
 	case "":
 		return fmt.Sprintf("Sync sets rebuilt without loss: %d.", shards)
 	case errInterrupted.Error():
-		return fmt.Sprintf("Sync sets rebuilt with every write that their nodes hold: %d. Since %s, "+
-			"they cannot show whether an earlier --accept-loss let new nodes go on meanwhile. If it did, the writes of that time are missing.", shards, reason)
+		return fmt.Sprintf("Sync sets rebuilt with every write that their nodes hold: %d. Since %s, this rests on --no-other-nodes.", shards, reason)
 	}
 	return fmt.Sprintf("Sync sets that may have lost writes: %d, since %s.", shards, reason)
 }

@@ -38,6 +38,8 @@ type evidence struct {
 	past   []shard.Seat   // All that the copies remember.
 	named  []shard.NodeID // Those that may have been members, whatever the layout says.
 	origin control.Origin
+
+	allKnown bool // The operator says that the shard has had no other nodes.
 }
 
 func collect(s *survey.Survey, id shard.ID, floor shard.Epoch, origin control.Origin) evidence {
@@ -85,8 +87,8 @@ func (e evidence) derive(stopped bool) (shard.Config, error) {
 	if len(blind) >= shard.MinSet && !settled {
 		return shard.Config{}, fmt.Errorf("a write could be on %s alone, which %s; %w", names(blind), e.whyBlind(), errMayLose)
 	}
-	if lone := e.lone(); lone != "" {
-		return shard.Config{}, fmt.Errorf("%s has restarted, and no other member answers to show that its disk was not restored from a snapshot; %w", lone, errMayLose)
+	if unheard := e.unheard(); len(unheard) > 0 {
+		return shard.Config{}, fmt.Errorf("its other members have restarted, and only %s could show that their disks were not restored from snapshots; %w", names(unheard), errMayLose)
 	}
 	if len(e.silent) > 0 && !stopped && !settled {
 		return shard.Config{}, fmt.Errorf("no answer from %s; %w", names(e.silent), errUnconfirmed)
@@ -171,8 +173,8 @@ func (e evidence) absentees(but shard.NodeID) (members []shard.Member) {
 }
 
 // abandon returns a config with no intact member, which only a loss can follow (S9). If two holders show
-// no copy of their own, they may have begun generations unseen, so it skips some. A restore renews all shards
-// together, so it counts from the highest generation that any shard shows.
+// no copy of their own, or there may have been others, they may have begun generations unseen, so it skips some.
+// A restore renews all shards together, so it counts from the highest generation that any shard shows.
 func (e evidence) abandon(highest shard.Generation) shard.Config {
 	config, unseen := e.config(e.absentees("")...), len(e.silent)
 	for _, c := range e.copies {
@@ -180,7 +182,7 @@ func (e evidence) abandon(highest shard.Generation) shard.Config {
 			unseen++
 		}
 	}
-	if left := shard.Epoch(shard.MaxGeneration - highest); unseen >= shard.MinSet && left > generationGap {
+	if left := shard.Epoch(shard.MaxGeneration - highest); (unseen >= shard.MinSet || e.unlisted() != nil) && left > generationGap {
 		rebuilds := e.floor / (floorStep * epochGap)
 		config.Generation = (highest + shard.Generation(min(rebuilds*generationGap, left/2))).AfterLoss()
 	}

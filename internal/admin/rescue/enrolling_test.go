@@ -24,6 +24,6 @@ func TestANodeThatWasJustAddedWaitsForTheRebuild(t *testing.T) {
 	if !added.Alive() {
 		t.Fatalf("it has exited:\n%s", added.LogTail())
 	}
-	l.succeed("recover", "--members-stopped")
+	l.succeed("recover", "--members-stopped", "--no-other-nodes")
 	l.healthy()
 }

@@ -88,7 +88,7 @@ func TestShardsThatMovedWaitForTheirNodes(t *testing.T) {
 			l.start(first...)
 			l.refuse("not rebuilt: 2", "recover")
 			l.start(l.Nodes[4:]...)
-			l.succeed("recover")
+			l.succeed("recover", "--no-other-nodes")
 			l.healthy()
 			l.await("the layout to count in full", func() bool { return l.survey().Layout.Basis == 0 })
 		})
@@ -139,7 +139,7 @@ func TestFoldersThatTheirNodesHaveLeftCountForNothing(t *testing.T) {
 	swap()
 	l.refuse("not rebuilt: 4", "recover")
 	swap()
-	l.succeed("recover")
+	l.succeed("recover", "--no-other-nodes")
 	l.healthy()
 }
 
@@ -188,8 +188,8 @@ func TestAMemberThatIsFreedAfterALossSavesItsWrites(t *testing.T) {
 	l.wipe(members[2].Process) // It is the third disk.
 	l.await("the followers", func() bool { return l.statusOf(followers[0]) != nil && l.statusOf(followers[1]) != nil })
 	l.succeed("recover", "--members-stopped", "--accept-loss")
-	if config := l.survey().Config(0); config.Epoch < 1000 {
-		t.Errorf("the store has restarted, so a silent node may have a later epoch than %+v", config)
+	if config := l.survey().Config(0); config.Epoch < 1000 || config.Generation == 1 {
+		t.Errorf("the store has restarted, so a silent node may have a later epoch or generation than %+v", config)
 	}
 	must(t, l.Grow())
 	l.await("the new nodes", func() bool { return len(l.survey().Layout.Nodes) == len(l.Nodes) })

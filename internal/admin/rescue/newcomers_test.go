@@ -47,7 +47,7 @@ func TestNodesThatJoinStoppedShardsHaveLostNoDisk(t *testing.T) {
 	})
 	l.cutPower()
 	l.start(l.Nodes...)
-	l.succeed("recover")
+	l.succeed("recover", "--no-other-nodes")
 	l.healthy()
 }
 
@@ -59,7 +59,7 @@ func TestNodesThatJoinDuringARebuildHaveLostNoDisk(t *testing.T) {
 	l.refuse("not rebuilt: 4", "recover")
 	l.admitSpares()
 	l.start(l.Nodes[1:3]...)
-	l.succeed("recover")
+	l.succeed("recover", "--no-other-nodes")
 	l.healthy()
 }
 
@@ -99,6 +99,6 @@ func TestAMemberThatNoLayoutHasIsWaitedFor(t *testing.T) {
 	l.refuse(fmt.Sprint(joiners[0].ID, " ", joiners[1].ID, " alone"), "recover", "--members-stopped")
 	must(t, primary.Restart())
 	l.start(joiners...)
-	l.succeed("recover", "--members-stopped")
+	l.succeed("recover", "--members-stopped", "--no-other-nodes")
 	l.healthy()
 }

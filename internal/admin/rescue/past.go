@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
@@ -38,16 +39,33 @@ func (e evidence) wasLastListed(node shard.NodeID) bool {
 	return slices.ContainsFunc(e.past, func(s shard.Seat) bool { return s.Node == node && s.Epoch == last })
 }
 
-// lone returns a restarted member of the last remembered config whose only fellows are silent, or "".
-// Only those could show that its disk has gone back (S9).
-func (e evidence) lone() shard.NodeID {
+// unheard returns the silent nodes that may be members, if every member that answers has restarted.
+// Only those could show that the others' disks have gone back (S9).
+func (e evidence) unheard() []shard.NodeID {
 	members := e.lastMembers()
-	answering := slices.DeleteFunc(slices.Clone(members), func(m shard.Member) bool { return e.Status[m.Node] == nil })
-	outdated := slices.ContainsFunc(e.copies, func(c Copy) bool { return c.Last.Epoch > e.lastEpoch() })
-	if outdated || len(answering) != 1 || len(members) == 1 || e.Status[answering[0].Node].Boot == answering[0].Boot {
-		return ""
+	ranOn := func(m shard.Member) bool { return e.Status[m.Node] != nil && e.Status[m.Node].Boot == m.Boot }
+	if e.memberRanOn() || slices.ContainsFunc(members, ranOn) {
+		return nil
 	}
-	return answering[0].Node
+	candidates := shard.Nodes(members)
+	if slices.ContainsFunc(e.copies, func(c Copy) bool { return c.Last.Epoch > e.lastEpoch() }) {
+		candidates = slices.Clone(e.silent) // Nobody remembers the members of the last config.
+	}
+	return slices.DeleteFunc(candidates, func(node shard.NodeID) bool { return e.Status[node] != nil })
+}
+
+// unlisted returns the question for an operator, if the shard may have had nodes that none of these knows.
+func (e evidence) unlisted() error {
+	if e.allKnown || e.memberRanOn() {
+		return nil
+	}
+	known := slices.Clone(e.silent)
+	for _, c := range e.copies {
+		known = append(known, c.Member.Node)
+	}
+	slices.Sort(known)
+	return fmt.Errorf("all its members had stopped, so they cannot show whether an earlier --accept-loss let other nodes go on. "+
+		"If it has had no nodes but %s, add --no-other-nodes. Otherwise %w", names(known), errMayLose)
 }
 
 // lastMembers returns the runs that the last remembered config listed.

@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/cluster/control"
@@ -61,7 +62,7 @@ func TestWhatACopyCannotShowDoesNotCount(t *testing.T) {
 			s["x"] = &wire.NodeStatus{Node: "x", Store: s["d"].Store}
 		}, errMayLose},
 		"a joiner of long ago": {func(s scene) {
-			s.silence("a")
+			s["a"].Store.Intact = false
 			s.past("d").Intent = shard.Intent{Epoch: 3, Nodes: []shard.NodeID{"a", "x"}}
 		}, nil},
 	} {
@@ -82,7 +83,7 @@ func TestALoneRestartedMemberNeedsAnAcceptedLoss(t *testing.T) {
 		"it has restarted":        {func(s scene) { s.silence("b") }, errMayLose},
 		"it has run on":           {func(s scene) { s.silence("b"); s["a"].Boot = 7 }, nil},
 		"b has been emptied":      {func(s scene) { s["b"].Store.Intact = false }, nil},
-		"a later config followed": {func(s scene) { s.silence("b"); s["d"].Copies[0].Last = at(12, 7) }, nil},
+		"a later config followed": {func(s scene) { s.silence("b"); s["d"].Copies[0].Last = at(12, 7) }, errMayLose}, // It may have listed b too.
 		"c is silent":             {func(s scene) { s.silence("c") }, nil},
 	} {
 		s := afterRestart("a", "b", "c", "d", "e")
@@ -91,11 +92,6 @@ func TestALoneRestartedMemberNeedsAnAcceptedLoss(t *testing.T) {
 		if _, err := s.evidence().derive(true); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
-	}
-	s := afterRestart("a", "b", "c", "d", "e")
-	s.silence("b")
-	if _, err := s.evidence().derive(true); err != nil {
-		t.Errorf("two restarted members of three: %v", err)
 	}
 }
 
@@ -151,13 +147,30 @@ func TestAHolderThatOnlyAnIntentNamesIsWaitedFor(t *testing.T) {
 }
 
 // No roster names the new node either if an accepted loss promoted it.
-func TestAMemberThatNobodyHasHeardOfIsWaitedFor(t *testing.T) {
-	bug := knownbug.Open(t, "holder-that-no-roster-names")
+func TestAMemberThatNobodyHasHeardOfIsAskedAbout(t *testing.T) {
 	s := afterRestart("a", "b", "c", "d", "e")
 	s.restart(shard.Point{}, "a")
 	s["a"].Store.Intact = false
-	if config, err := s.evidence().derive(false); err == nil {
-		bug.Errorf("the shard goes on as %+v", config)
+	e := s.evidence()
+	if err := e.unlisted(); !errors.Is(err, errMayLose) || !strings.Contains(err.Error(), "but a b c d e, add --no-other-nodes") {
+		t.Errorf("got %v", err)
+	}
+	if config := e.abandon(0); config.Generation == 0 {
+		t.Errorf("that node may have used the generation after %+v", config)
+	}
+	e.allKnown = true
+	if err := errors.Join(e.unlisted(), afterRestart("a", "b", "d", "e").evidence().unlisted()); err != nil {
+		t.Errorf("with the operator's word, or a member that ran on: %v", err)
+	}
+}
+
+func TestTwoRestartedMembersDoNotVouchForEachOther(t *testing.T) {
+	for silent, want := range map[shard.NodeID]error{"a": errMayLose, "e": nil} {
+		s := afterRestart("a", "b", "c", "d", "e")
+		s.silence(silent)
+		if _, err := s.evidence().derive(true); !errors.Is(err, want) {
+			t.Errorf("without %s: got %v, want %v", silent, err, want)
+		}
 	}
 }
 

@@ -263,11 +263,17 @@ func (r *rescuer) judge(ctx context.Context) (verdicts, error) {
 			_, verdict := r.store.Vet(ctx, layout.Nodes[0])
 			return v, fmt.Errorf("%w; run this again", verdict)
 		}
+		e.allKnown = r.NoOtherNodes
 		config, refusal := e.derive(r.Stopped || r.Confirmed)
 		if r.before[e.id] = e; !r.Confirmed {
 			refusal = cmp.Or(e.forked(), refusal)
 		}
-		if refusal == nil {
+		question := e.unlisted()
+		if refusal == nil && question != nil && !r.Confirmed {
+			v.refused[stored.Shard] = question // A loss is not proposed, since the answer may avoid it.
+			continue
+		}
+		if refusal = cmp.Or(refusal, question); refusal == nil {
 			v.safe[stored.Shard] = config
 			continue
 		}

@@ -33,7 +33,9 @@ type Options struct {
 	Shards  []shard.ID      // Empty means every shard that waits.
 	// Stopped says that every node that does not answer is stopped.
 	Stopped bool
-	// Confirmed says so too, and that a loss is accepted. Without it, Run changes
+	// NoOtherNodes says that no shard has had a node that its remaining ones have not heard of.
+	NoOtherNodes bool
+	// Confirmed implies Stopped, and says that a loss is accepted. Without it, Run changes
 	// only what loses nothing.
 	Confirmed bool
 	Wait      time.Duration // For the shards to take writes afterwards.

@@ -144,7 +144,7 @@ func recoverALockedShard(t *testing.T, restart bool) {
 	}
 	l.wipe(c.Controls[0])
 	l.advised()
-	out, err := l.cascade("recover")
+	out, err := l.cascade("recover", "--no-other-nodes")
 	if err != nil || !strings.Contains(out, "taking writes: 3.") || !strings.Contains(out, "refusing writes: 1, since "+wire.Restoring) {
 		t.Errorf("got %v, and:\n%s", err, out)
 	}

@@ -286,7 +286,9 @@ func TestTheStoreIsRebuiltAfterEveryNodeRestarts(t *testing.T) {
 	l.advised()
 	l.refuse("--accept-loss", "recover", "--members-stopped")
 	must(t, l.Nodes[1].Restart())
-	l.rebuild()
+	l.await("every node", func() bool { return l.statusOf(l.Nodes[1]) != nil })
+	l.refuse("no nodes but n0 n1 n2 n3, add --no-other-nodes", "recover", "--members-stopped")
+	l.rebuild("--no-other-nodes")
 	l.failOver()
 }
 

@@ -174,7 +174,7 @@ func (n *nemesis) rebuildStore(flags ...string) {
 		}
 		return errors.New("none does")
 	}))
-	n.operate(append([]string{"recover"}, flags...)...)
+	n.operate(append([]string{"recover", "--no-other-nodes"}, flags...)...)
 	n.expect("the rebuilt store answers", n.within(failoverLimit, func() error {
 		standing, err := n.store.Standing(n.ctx)
 		n.store.Bind(standing.Cluster, standing.Floor)
