@@ -46,6 +46,8 @@ In a table, a collection is what a tag is, so elements get the same treap, cache
 | Elements under a reserved tag | It needs no new effect. But users' keys are any bytes, so released data could collide. |
 | An incarnation in each element's key | It needs the op's index beside the position, since one entry can delete and remake a key, and a restore must make new ones. `ClearElements` needs neither, since effects apply in order. |
 
+Strings pay for one more field in a row. On a quiet machine, `BenchmarkGet` took 340, 381 and 387 ns before, and 414, 353 and 493 ns after; the last run had to wait for its processors. That shows no difference beyond the noise, and does not rule out a small one.
+
 The price of flat elements is that a rank costs a walk from the nearer end.
 
 ## Left to build
@@ -54,4 +56,5 @@ The price of flat elements is that a rank costs a walk from the nearer end.
 - **Evaluation** in `mutate`, with an ordered overlay and a fetch of elements before the step. `RowAfter` must carry the type. `FingerprintOf` must keep its hashes. A score fits an outcome and a popped member does not, so pops stay optimistic.
 - **A sweep.** A blind `SET` over a large collection that has not changed since the last flush leaves its elements on disk, until the key is large again or its tag is deleted. Heads and elements are in nearly the same order, so one pass over both can find them.
 - **Everything that reads effects or snapshots:** feeds, which must leave the new kinds out for older clients, `RowReader`, backups, the saved copies of S15, and the simulator's model.
+- **The wire,** whose rows carry no type yet.
 - **Single elements** are read as a page of one, and have no place in the row cache.

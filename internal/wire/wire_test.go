@@ -23,6 +23,7 @@ func fill(v reflect.Value, count *uint64) {
 	case v.Type() == reflect.TypeFor[shard.Entry]():
 		draft := shard.Draft{Epoch: 1, Effects: []shard.Effect{{Kind: shard.Delete, Key: []byte("k")}}}
 		v.Set(reflect.ValueOf(draft.After(shard.Point{Position: shard.Position(*count)})))
+	case v.Type() == reflect.TypeFor[shard.Type](): // No verb returns a collection.
 	case v.CanUint():
 		v.SetUint(*count | 1<<(v.Type().Bits()-1))
 	case v.CanInt():
