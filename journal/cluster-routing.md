@@ -24,3 +24,5 @@ A library is known by the name that it gives with `CLIENT SETINFO`. The owner re
 
 Programs on ioredis must respell every keyed `CS.` command, and those on go-redis three of them, even if they called `SetFirstKeyPos` or always waited for the reply.
 A library with an unknown name is taken to route by the second word. One with no name is taken for redis-py 4, so a version of ioredis that gives none is not protected.
+
+The refusals wait for feature level 2. Older nodes do not know `FCALL`, so otherwise no spelling would work throughout a rolling upgrade.

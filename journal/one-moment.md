@@ -27,5 +27,18 @@ That does nothing against other nodes' writes. After 3.5 s it is refused.
 
 ## The price
 
+One client sent `MGET a b` to a follower of six nodes, while others raised the keys without a pause. These are medians in milliseconds, from one run each on four busy cores.
+The three regions are 70 to 200 ms apart, and the reader is in the far one. No answer was wrong.
+
+| Writers | One machine, before | One machine | Three regions |
+|---|---|---|---|
+| None | 0.64 | 0.59 | 224 |
+| One, of one key | 1.3 | 2.0 | 449 |
+| One, of both keys in turn, on the primary's node | 1.3 | 1.8 | All 3 reads refused |
+| Eight, of both keys, on the primary's node | 1.5 | 1.3 | All 3 reads refused |
+| Eight, of both keys, on the reader's node | 1.6 | 1.2 | 229, and 957 at most |
+
+Nothing was refused on one machine. From a far region, keys of two shards that are each written more often than once a round trip cannot be read together.
+
 A node that does not hold a shard knows only its session's position, so there a read often takes two rounds, and a trip for the log if a key is absent.
 `CS.MGET` with `MAXAGE 0` keeps the old behaviour, for programs that need each key to be current and no more.

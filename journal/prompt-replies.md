@@ -26,6 +26,14 @@ The courier leaves a window's last reply. A fence is sealed, and a closing serve
 ## The price
 
 A wait that has replies in hand takes a lock twice, and sets a timer at most ten times a second. A slow pipeline makes up to ten more writes a second.
+That did not show in `redis-benchmark` with eight connections to a follower of four nodes, on four busy cores. The builds ran in turn, and differ in other fixes too.
+
+| Thousand a second | Before | After |
+|---|---|---|
+| `SET`, pipelines of 16 | 2.0, 2.2, 2.5 | 2.5, 2.0, 2.5 |
+| `GET`, pipelines of 32 | 80, 82, 72 | 82, 76, 79 |
+| `CS.GET MAXAGE 5000`, pipelines of 32 | 218, 203, 212 | 212, 233, 212 |
+
 A fence's error can now leave before the fence is sealed, so a write that answers it may be refused once more.
 
 A client that gives one deadline to a whole pipeline, as go-redis does, gains nothing. Nor does a reply that waits for memory.

@@ -19,6 +19,8 @@ The two earlier fixes had each made one kind of read cheaper during a stop: [tho
 - When time runs out, the remaining commands get errors, and clients have 2 s more to take their replies.
 - A connection that has just written is closed only after a silence, unless its library is known to resend nothing but unanswered commands.
 
+In one run of each form, the stop then took 0.8 and 1.0 s, and all counters were exact.
+
 **Cost.** The orderly stop is recorded only when the last Redis command has ended, which can take 5.5 s, or 7.5 s with a client that does not read.
 A connection that has just written closes 0.15 s later, and may have one more pipeline taken. One that never pauses, from a library other than ioredis and node-redis, gets `UNAVAILABLE` for its last second of writes, where it used to be cut off.
 A pipeline that is still arriving a second after the ports close, or that pauses for over 0.1 s, is still cut.

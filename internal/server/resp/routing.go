@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/cascade-kv/cascade/internal/server/slots"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -26,7 +27,7 @@ func (c *conn) resolve(a args) (*command, args, *wire.Refusal) {
 		return cmd, a, nil
 	case cmd.name == "fcall":
 		return unwrap(cmd, a)
-	case c.view.owners != nil:
+	case c.view.owners != nil && c.server.level() >= shard.Level2: // Until then some node may not know FCALL.
 		return cmd, a, c.library.misroutes(cmd, a)
 	default:
 		return cmd, a, nil

@@ -5,7 +5,10 @@ import (
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
+
+var upgraded = Options{Level: func() shard.Level { return shard.Level2 }}
 
 func TestFcallStandsForACommandOfCascadesOwn(t *testing.T) {
 	newFake().connect(t).playAtOnce(`FCALL CS.SET 1 {a}1 {a}1 x => [# :1]
@@ -37,7 +40,7 @@ func TestFcallNeedsTheAccessOfItsCommand(t *testing.T) {
 }
 
 func TestTheClusterPortRefusesWhatALibraryWouldMisroute(t *testing.T) {
-	r := newRegion(t, Options{})
+	r := newRegion(t, upgraded)
 	// Each has its key one place further on, as far as any library is concerned.
 	byPlace := [][]string{
 		{"CS.ORDER SHARD"},
@@ -68,9 +71,14 @@ func TestTheClusterPortRefusesWhatALibraryWouldMisroute(t *testing.T) {
 	}
 }
 
+func TestBothSpellingsWorkUntilTheUpgradeHasEnded(t *testing.T) {
+	r := newRegion(t, Options{Level: func() shard.Level { return shard.Level1 }})
+	dial(t, r.addr).playAtOnce("CLIENT SETINFO LIB-NAME ioredis => +OK\nCS.SET k 1 => [# #]\nFCALL CS.SET 1 k k 2 => [# #]")
+}
+
 // ioredis may renew its map between WATCH and MULTI, and send the transaction to the new owner.
 func TestAWatchThatMightGuardNothingIsRefused(t *testing.T) {
-	r := newRegion(t, Options{})
+	r := newRegion(t, upgraded)
 	dial(t, r.addr).playAtOnce(`CLIENT SETINFO LIB-NAME ioredis => +OK
 		WATCH k => -ERR the cluster client of ioredis...IFVERSION
 		MULTI => +OK
