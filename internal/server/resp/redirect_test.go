@@ -110,7 +110,7 @@ func newRegion(t *testing.T, opts Options) *region {
 			Self: id, Now: clock.Now, Layout: func() *placement.Layout { return layout }, Probe: probe, Fed: func() bool { return !cut.Load() },
 		})
 		s := NewServer(opts)
-		go func() { _ = s.ServeCluster(listener) }()
+		defer func() { go func() { _ = s.ServeCluster(listener) }() }() // Once the layout is whole.
 		t.Cleanup(s.Close)
 	}
 	r.addr, r.neighbour = layout.Nodes[0].Addr, layout.Nodes[1].Addr
