@@ -39,3 +39,15 @@ func (m *Echo) walk(c *codec) {
 	number(c, &m.Sent)
 	number(c, &m.Read)
 }
+
+// DatedPong takes the place of Pong once the answerer has found that its clock stood still (F5).
+// The two are one message, so that no reading of that clock arrives without the warning.
+type DatedPong struct {
+	Pong
+	StoppedAt shard.Instant // When it last found that, on its own clock.
+}
+
+func (m *DatedPong) walk(c *codec) {
+	m.Pong.walk(c)
+	number(c, &m.StoppedAt)
+}

@@ -28,6 +28,7 @@ var constructors = []func() slab{
 	blank[Yield], blank[Padding],
 	blank[Claim], blank[Deposition],
 	// Version 4:
+	blank[DatedPong],
 }
 
 const kindsOfV3 = 33 // Up to Deposition.

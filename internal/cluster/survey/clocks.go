@@ -9,7 +9,8 @@ import (
 )
 
 // ClockAdvice comes with a wall clock that is wrong.
-const ClockAdvice = "Check the time service on that machine. Keys expire by the median of several hosts' clocks, so one wrong clock is outvoted, and two may not be."
+const ClockAdvice = "Check the time service on that machine. Keys expire by the median of several hosts' clocks, so one wrong clock is outvoted, and two may not be. " +
+	"A primary that hears only one other host, and disagrees with it, refuses writes that set a lifetime."
 
 func (s *Survey) examineClock(f *findings, node shard.NodeID) {
 	status := s.Status[node]

@@ -13,11 +13,10 @@ import (
 func TestW3OneWrongClockNeitherEndsNorStretchesALife(t *testing.T) {
 	for _, skew := range []string{"8760h", "-8760h"} {
 		for name, fault := range map[string]string{
-			"primary":            "wall a %s",
-			"secondary":          "wall b %s",
-			"successor":          "wall b %s\nkill a\nwithin 2s primary=b writable=yes",
-			"one of two members": "kill c,f1,f2\nremove f1,f2\nadvance 7s\nwall a %s",
-			"from its start":     "wall a %s\nrestart *\nwithin 5s writable=yes",
+			"primary":        "wall a %s",
+			"secondary":      "wall b %s",
+			"successor":      "wall b %s\nkill a\nwithin 2s primary=b writable=yes",
+			"from its start": "wall a %s\nrestart *\nwithin 5s writable=yes",
 		} {
 			t.Run(name+skew, func(t *testing.T) {
 				tell(t, fmt.Sprintf(`
@@ -35,6 +34,54 @@ func TestW3OneWrongClockNeitherEndsNorStretchesALife(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Keys that have a lifetime still end on time, and other writes go on.
+func TestW3TwoClocksThatDisagreeStartNoLife(t *testing.T) {
+	for _, fault := range []string{"a 8760h", "a -8760h", "b 8760h", "b -8760h"} {
+		t.Run(fault, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=3
+				lease long=v             => confirmed
+				kill c
+				advance 7s
+				lend k=v                 => confirmed
+				wall `+fault+`
+				advance 200ms
+				lend late=v              => OVERLOADED
+				put plain=v              => confirmed
+				advance 600ms
+				get b k 0s               => v
+				advance 400ms
+				get b k 0s               => absent
+				get b long 0s            => v
+				start c
+				advance 3s
+				lend late=v              => confirmed
+				advance 800ms
+				get b late 0s            => v
+				advance 400ms
+				get b late 0s            => absent
+			`)
+		})
+	}
+}
+
+// The pause stops both of the primary's clocks, and is too short to be found. The first member to answer shows it.
+func TestW1AKeyThatCameDueInAShortPauseIsAbsent(t *testing.T) {
+	tell(t, `
+		cluster
+		lend n=7                 => confirmed
+		delay c a 20ms
+		advance 940ms
+		freeze a
+		advance 90ms
+		wall a -90ms
+		resume a
+		incr n                   => pending
+		advance 100ms
+		get b n 0s               => 1
+	`)
 }
 
 func TestW1ToAWriteADueKeyIsAbsent(t *testing.T) {
@@ -179,9 +226,17 @@ func TestW3AClockThatIsBehindByThePauseDoesNotHideIt(t *testing.T) {
 		advance 3s
 		resume a
 		advance 500ms
-		lease k=v                => confirmed
-	`)
+	`+refusedUntilPutRight)
 }
+
+// refusedUntilPutRight ends a story in which b's wall clock is behind, and no third host is heard.
+const refusedUntilPutRight = `
+	lease k=v                => OVERLOADED
+	put other=v              => confirmed
+	wall b 0s
+	advance 500ms
+	lease k=v                => confirmed
+`
 
 // Each key is named so often that it alone passes the bound.
 func TestW1DueKeysCountTowardTheBoundOnLookups(t *testing.T) {
@@ -221,13 +276,12 @@ func TestW3AHostThatWasPausedTooBreaksNoTie(t *testing.T) {
 		wall b -3s
 		resume a,b
 		advance 500ms
-		lease k=v                => confirmed
-	`)
+	`+refusedUntilPutRight)
 }
 
 // Both of the other machine's clocks stand still for just as long as the primary's monotonic one.
 func TestW3TwoHostsThatArePausedTogetherShortenNoLife(t *testing.T) {
-	tellOfBug(t, "two-machines-paused-together", `
+	tell(t, `
 		cluster nodes=3
 		kill c
 		advance 7s
@@ -237,9 +291,7 @@ func TestW3TwoHostsThatArePausedTogetherShortenNoLife(t *testing.T) {
 		wall b -3s
 		resume a,b
 		advance 500ms
-	`, `
-		lease k=v                => confirmed
-	`)
+	`+refusedUntilPutRight)
 }
 
 func TestW3AHeldWriteHoldsUpOnlyItsOwnKeyAndKeepsItsDeadline(t *testing.T) {

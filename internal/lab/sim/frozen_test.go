@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
 
 // In these stories a node is frozen with its clock, so it wakes with proofs that look new.
 
@@ -161,9 +165,42 @@ func TestP4HoldsWhenTwoMachinesArePausedTogether(t *testing.T) {
 	`
 	t.Run("the wall clocks run on", func(t *testing.T) { tell(t, pause+wake+reads) })
 	t.Run("only the neighbour's does", func(t *testing.T) { tell(t, pause+"wall f1 -10s"+wake+reads) })
-	t.Run("they stop too", func(t *testing.T) {
-		tellOfBug(t, "two-machines-paused-together", pause+"wall f1 -10s \n wall f2 -10s"+wake, reads)
+	t.Run("if they stop too, only age 0 is safe", func(t *testing.T) {
+		tellOfLimit(t, pause+"wall f1 -10s \n wall f2 -10s"+wake, reads, "old")
 	})
+}
+
+// tellOfLimit shows a case that the fault model leaves out. The set-up must pass, and the rest must fail
+// by the given result. So the manual cannot go on naming a limit that is gone.
+func tellOfLimit(t *testing.T, setUp, rest, result string) {
+	t.Helper()
+	tell(t, setUp)
+	for seed := range seeds {
+		if err := Play(setUp+"\n"+rest, seed, traceOutput(t)); err != nil && strings.Contains(err.Error(), fmt.Sprintf("the result is %q", result)) {
+			return
+		}
+	}
+	t.Errorf("no seed gave %q", result)
+}
+
+// Most of the wall clocks are then behind, and so is the vote.
+func TestW3NeedsMostWallClocksToBeRight(t *testing.T) {
+	tellOfLimit(t, `
+		cluster nodes=3
+		store down
+		freeze a,b
+		advance 3s
+		wall a -3s
+		wall b -3s
+		resume a,b
+		advance 500ms
+		lend k=v                 => confirmed
+	`, `
+		wall a 0s
+		wall b 0s
+		advance 500ms
+		get b k 0s               => v
+	`, "absent")
 }
 
 // No ping passes between the two pauses, which are equally long.
@@ -189,5 +226,5 @@ func TestP4HoldsWhenANodeIsPausedJustAfterItsNeighbour(t *testing.T) {
 		get f1 k 600ms redis     => !old
 	`
 	t.Run("the neighbour's wall clock runs on", func(t *testing.T) { tell(t, pauses+read) })
-	t.Run("it stops too", func(t *testing.T) { tellOfBug(t, "two-machines-paused-together", pauses+"wall f2 -1s", read) })
+	t.Run("it stops too", func(t *testing.T) { tell(t, pauses+"wall f2 -1s"+read) })
 }

@@ -33,6 +33,12 @@ func (t ToldTime) At(now shard.Instant) shard.WallTime {
 	return t.Wall + shard.WallTime(now.Sub(t.Heard).Milliseconds())
 }
 
+// Latest returns the most that that clock read at a time of this node's, unless the node's
+// clock has stood still between the question and a later such time.
+func (t ToldTime) Latest(at shard.Instant) shard.WallTime {
+	return t.Wall + shard.WallTime(at.Sub(t.Asked).Milliseconds())
+}
+
 // ClockCheck returns the newest.
 func (c *Core) ClockCheck() ClockCheck {
 	check := ClockCheck{Through: c.lookouts.compared, StoppedAt: c.host.StoppedAt, Pauses: c.host.Pauses, Told: c.lookouts.told}

@@ -156,12 +156,10 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 	case *wire.TimeOfDay:
 		c.onTime(from, m)
 	case *wire.Pong:
-		awaited := c.sets.Awaits(from)
-		c.compareClocks(from, m)
-		if from.OnPong(m); awaited {
-			c.review()
-		}
-		c.sight(from, m)
+		c.onPong(from, m)
+	case *wire.DatedPong:
+		from.Stopped(m.StoppedAt)
+		c.onPong(from, &m.Pong)
 	case *wire.Announce:
 		if u := c.unit(m.Config.Shard); u != nil && !u.set.Premature(from, m.Config) {
 			c.Adopt(m.Config)
@@ -169,6 +167,15 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 	default:
 		c.dispatch(from, a.Shard, m)
 	}
+}
+
+func (c *Core) onPong(from *peer.Peer, m *wire.Pong) {
+	awaited := c.sets.Awaits(from)
+	c.compareClocks(from, m)
+	if from.OnPong(m); awaited {
+		c.review()
+	}
+	c.sight(from, m)
 }
 
 func (c *Core) dispatch(from *peer.Peer, id shard.ID, m wire.Message) {

@@ -40,6 +40,24 @@ func (p *Peer) noticeStop(read shard.Instant) {
 	}
 }
 
+// sendPong also tells of the last stop that this node has found.
+func (p *Peer) sendPong(m wire.Pong) {
+	if stoppedAt := p.table.local.StoppedAt; stoppedAt != 0 && p.Version() >= wire.V4 {
+		p.Send(wire.Control, 0, &wire.DatedPong{Pong: m, StoppedAt: stoppedAt})
+	} else {
+		p.Send(wire.Control, 0, new(m))
+	}
+}
+
+// Stopped takes the time at which the peer last found a stop of its clock, before the answer that
+// tells it. A stop of ours that was as long would not show against that clock. So the peer counts time
+// afresh, as if it had restarted (R6). That is no stop of ours, or one pause would spread to every node.
+func (p *Peer) Stopped(at shard.Instant) {
+	if at > p.stoppedAt {
+		p.stoppedAt, p.timedSince, p.Lookout = at, p.table.local.Now, freshness.Lookout{}
+	}
+}
+
 // NoticeLeap takes what this machine's wall clock has gained on its monotonic one since the last
 // step. It may only have been set. But if the peers were paused too, nothing else shows the stop.
 func (l *Local) NoticeLeap(gainMillis int64) {

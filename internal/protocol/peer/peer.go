@@ -33,6 +33,7 @@ type Peer struct {
 	history freshness.History
 
 	timedSince shard.Instant // See TimedSince.
+	stoppedAt  shard.Instant // When it last found a stop, on its own clock.
 
 	health
 	fellow
@@ -97,7 +98,7 @@ func (p *Peer) Heard(boot shard.BootID) {
 	p.HeardAt = p.table.local.Now
 	if boot != p.Boot {
 		p.Boot, p.clock, p.leaving, p.downAt = boot, freshness.Clock{}, false, 0
-		p.Lookout = freshness.Lookout{}
+		p.Lookout, p.stoppedAt = freshness.Lookout{}, 0
 		p.version, p.history, p.busy = 0, freshness.History{}, false
 	}
 }
@@ -144,7 +145,7 @@ func (p *Peer) OnPing(m *wire.Ping) {
 	p.noticeStop(m.Sent)
 	p.leaving = p.leaving || m.Leaving
 	p.Below, p.busy = Census{Followers: m.Followers, Lagging: m.Lagging}, false
-	p.Send(wire.Control, 0, &wire.Pong{Asker: p.Boot, Sent: m.Sent, Read: local.Now, Leaving: local.Leaving})
+	p.sendPong(wire.Pong{Asker: p.Boot, Sent: m.Sent, Read: local.Now, Leaving: local.Leaving})
 	p.tellLoad()
 }
 

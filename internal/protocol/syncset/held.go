@@ -18,6 +18,9 @@ import (
 // maxPeekedBytes of values are looked up to learn whether a write depends on the time.
 const maxPeekedBytes = shard.MaxValueBytes
 
+// usualDoubt is the milliseconds by which rounding alone sets a primary's bounds on the time apart.
+const usualDoubt = 2
+
 // heldWrite is a write that was admitted, and waits to be evaluated. Later writes to its
 // keys wait behind it, so that it cannot overwrite one that its caller sent after giving up.
 type heldWrite struct {
@@ -108,13 +111,40 @@ func (p *primary) askTime() {
 	}
 }
 
-// timeChecked reports that the time of day rests on an answer to a ping from since or later.
-func (p *primary) timeChecked(since shard.Instant) bool {
-	answered := func(o *other) bool {
-		node, _ := p.host.Layout.Node(o.Node)
-		return p.tellsTime(o) && p.host.Clocks.AnsweredSince(node.Host, since)
+// timeChecked reports that the time of day rests on an answer to a ping from after a write came.
+func (p *primary) timeChecked(h *heldWrite) bool {
+	answered, silent := 0, 0
+	for _, o := range p.others {
+		if !p.tellsTime(o) {
+			continue
+		}
+		if p.host.Clocks.AnsweredSince(p.host.Layout.HostOf(o.Node), h.since) {
+			answered++
+		} else {
+			silent++
+		}
 	}
-	return !p.awaitsClocks() && slices.ContainsFunc(p.others, answered) || !slices.ContainsFunc(p.others, p.tellsTime)
+	return answered+silent == 0 || !p.awaitsClocks() && answered > 0 && (silent == 0 || !p.meetsDoubtfulKey(h))
+}
+
+// meetsDoubtfulKey reports that a write looks at a key whose deadline only one clock has shown. After
+// a short pause that clock is the right one, and the other member's answer then confirms it.
+func (p *primary) meetsDoubtfulKey(h *heldWrite) bool {
+	now := p.host.TimeOfDay()
+	if now.Latest-now.Earliest <= usualDoubt {
+		return false
+	}
+	before := p.node.lookedUp
+	defer func() { p.node.lookedUp = before }()
+	var req wire.Request
+	_, _ = req.Decode(h.encoded) // It is this file's own encoding.
+	return slices.ContainsFunc(req.Write.Ops, func(op shard.Op) bool {
+		if !mutate.LooksUp(&op) {
+			return false
+		}
+		row := p.Row(op.Key)
+		return row.Due(now.Latest) && !row.Due(now.Earliest) || p.node.lookedUp-before > maxPeekedBytes
+	})
 }
 
 // ReviewHeld goes on with the held writes, after an answer with the time of day or a tick.
@@ -130,7 +160,7 @@ func (p *primary) reviewHeld() {
 	done := 0
 	for ; done < len(p.held); done++ {
 		h := &p.held[done]
-		ready := p.timeChecked(h.since)
+		ready := p.timeChecked(h)
 		if !ready && p.host.Now.Sub(h.since) <= answerWithin {
 			p.askTime()
 			break

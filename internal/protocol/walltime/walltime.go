@@ -96,7 +96,12 @@ type Clock struct {
 	stoppedAt shard.Instant
 	jumped    bool // No other host has voted since, or only one that disagrees.
 	stopped   bool // That jump may have been a stop of the monotonic clock.
+	tied      bool // The last vote had two clocks, which disagreed.
 }
+
+// Tied reports that only two clocks are heard, and that they disagree. The last agreed time may favour
+// one, but after a pause of both machines that is the one which stayed behind.
+func (c *Clock) Tied() bool { return c.tied }
 
 // Sure reports that a time has been agreed, and that nothing has put it in doubt since.
 func (c *Clock) Sure(now shard.Instant, wall shard.WallTime) bool {
@@ -170,7 +175,7 @@ func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instan
 		c.samples = make(map[string]sample)
 	}
 	c.samples[host] = s
-	return ahead || s.least > c.latest && s.least.agrees(c.agreed) || c.moves(s)
+	return ahead || s.least > c.earliest && s.least.agrees(c.agreed) || c.moves(s)
 }
 
 // noteGain keeps an answer that may show a short pause, and reports that only a Vote can tell how long that was.
@@ -221,6 +226,7 @@ func (c *Clock) Vote(now shard.Instant, wall shard.WallTime) {
 	n := len(c.votes)
 	low, high := c.votes[(n-1)/2], c.votes[n/2]
 	tied := n == 2 && !low.agrees(high)
+	c.tied = tied
 	if c.jumped && tied && (c.stopped || !confirmed) {
 		c.Agreed = false // A pause may have left the last agreed time behind.
 	}
@@ -260,7 +266,7 @@ func (c *Clock) voteOf(s sample, own offset, now shard.Instant) (vote offset, ca
 
 // allowForPause covers a pause that is too short to void the votes, which are then behind by
 // its length. A host whose clock has gained may lengthen a life. To end one, it takes a host
-// and this node's own wall clock, both ahead of the vote.
+// and this node's own wall clock, both ahead of the vote, or after such a gain any two hosts.
 func (c *Clock) allowForPause(own offset, now shard.Instant) {
 	if !c.Agreed {
 		return
@@ -272,11 +278,23 @@ func (c *Clock) allowForPause(own offset, now shard.Instant) {
 	}
 	if g := c.gain.aged(now); now.Sub(c.gain.at) <= sampleLife && g.least > c.latest && g.least.agrees(c.agreed) {
 		c.latest = g.least
+		c.earliest = min(c.shownByTwo(now), c.latest)
 	}
 	// A wrong clock gains in a pause too. It is no measure of it, but this node's wall clock is then right.
 	if c.hintAt != 0 && now.Sub(c.hintAt) <= sampleLife && own > c.latest && own.agrees(c.agreed) {
 		c.latest = own
 	}
+}
+
+// shownByTwo returns the furthest time, from the vote to a little past it, that two other hosts have shown.
+func (c *Clock) shownByTwo(now shard.Instant) offset {
+	first, second := c.earliest, c.earliest
+	for host, s := range c.samples {
+		if least := s.aged(now).least; least.agrees(c.agreed) && c.Hears(host, now) {
+			first, second = max(first, least), max(second, min(first, least))
+		}
+	}
+	return second
 }
 
 func (c *Clock) agree(low, high, near offset) {

@@ -58,7 +58,15 @@ func (r *reads) expiring(req *wire.Request, out *wire.Response, arrival shard.In
 func (e *engine) timeOfRead(sent wire.Sent, arrival shard.Instant) walltime.Span {
 	check := e.clockChecks.load()
 	now := clock.Now() // Read once, or a wait for the processor in between would date the read too early.
-	then := walltime.Exactly(e.dueBy(check, now) - shard.WallTime(now.Sub(arrival).Milliseconds()))
+	dueBy := e.dueBy(check, now)
+	then := walltime.Exactly(dueBy - shard.WallTime(now.Sub(arrival).Milliseconds()))
+	// A short stop is never found, and leaves the vote behind until two hosts have answered. One
+	// answer shows it, so a clock that is only a little ahead counts too.
+	if told := check.Told; told.At(now)-dueBy <= shard.WallTime(walltime.Tolerance.Milliseconds()) {
+		if then.Latest = max(then.Latest, told.Latest(arrival)); check.Through >= arrival {
+			then.Earliest = then.Latest
+		}
+	}
 	switch {
 	case check.Through >= arrival:
 	case check.Through < sent.Reading:

@@ -90,3 +90,27 @@ func TestAReadAfterALeapOfTheWallClockTrustsNoCount(t *testing.T) {
 		}
 	}
 }
+
+// The pause stopped both of the node's clocks, and was too short to be found.
+func TestAShortPauseShowsNoExpiredKey(t *testing.T) {
+	const pause, year = 80, shard.WallTime(365 * 24 * time.Hour / time.Millisecond)
+	for name, test := range map[string]struct {
+		ahead   shard.WallTime // The other host's clock.
+		askedIn time.Duration  // After the read's arrival.
+		waits   bool
+	}{
+		"a host has answered since the read came": {pause, 0, true},
+		"it answered just before the read":        {pause, -time.Millisecond, true},
+		"there was no pause":                      {0, 0, false},
+		"its clock is simply wrong":               {year, 0, false},
+	} {
+		arrival, then := clock.Now(), clock.Wall()
+		asked, n := arrival.Add(test.askedIn), votedNode(arrival, then)
+		n.engine.clockChecks.publish(core.ClockCheck{Through: asked, Told: core.ToldTime{Wall: then + test.ahead, Asked: asked, Heard: asked}})
+		req := wire.Request{Verb: wire.Get, Keys: [][]byte{[]byte("k")}, Sent: wire.Sent{Reading: asked, Latest: arrival}}
+		out := wire.Response{Rows: []shard.Row{{Version: 1, ExpiresAt: then + pause - 10}}}
+		if due := n.reads.expiring(&req, &out, arrival); due.holdsUp() != test.waits {
+			t.Errorf("%s: got %+v", name, due)
+		}
+	}
+}

@@ -28,14 +28,18 @@ var system = newClock(runtimeClocks(time.Now()), sinceBoot)
 func Now() shard.Instant { return system.now() }
 
 // Wall returns the time of day. It may jump either way.
-func Wall() shard.WallTime { return shard.WallTime(time.Now().UnixMilli()) }
+func Wall() shard.WallTime { return shard.WallTime(time.Now().Add(-system.wallLoss()).UnixMilli()) }
 
 // WallLead returns about how far the wall clock was ahead of Now at its last call. It reads no clock.
 func WallLead() time.Duration { return system.wallLead() }
 
 // StopInPauses makes Now leave out the time for which the process is frozen, as a paused
 // virtual machine's clock does. It is a fault for tests, and relies on Now being called often.
-func StopInPauses(on bool) { system.stopsInPauses.Store(on) }
+// With wallToo, Wall leaves out the same time.
+func StopInPauses(on, wallToo bool) {
+	system.stopsInPauses.Store(on)
+	system.wallStops.Store(wallToo)
+}
 
 func runtimeClocks(start time.Time) func() (awake, wall time.Duration) {
 	return func() (awake, wall time.Duration) {
@@ -52,7 +56,7 @@ type clock struct {
 	cheap func() (awake, wall time.Duration)
 	boot  func() time.Duration
 
-	stopsInPauses atomic.Bool
+	stopsInPauses, wallStops atomic.Bool
 
 	mu   sync.Mutex // Serializes calibrate.
 	last atomic.Pointer[calibration]
@@ -83,7 +87,19 @@ func (c *clock) now() shard.Instant {
 
 func (c *clock) wallLead() time.Duration {
 	cal := c.last.Load()
+	if c.wallStops.Load() {
+		return cal.skew - cal.offset
+	}
 	return cal.skew - cal.offset + cal.lost
+}
+
+// wallLoss returns how much time the wall clock is to leave out.
+func (c *clock) wallLoss() time.Duration {
+	if !c.wallStops.Load() {
+		return 0
+	}
+	c.now() // It notices a pause that has just ended.
+	return c.last.Load().lost
 }
 
 func (c *clock) calibrate() *calibration {

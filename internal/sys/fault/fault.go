@@ -42,6 +42,7 @@ type Rules struct {
 	UnreadLive   bool           `json:"unreadLive,omitempty"`   // Live and bulk frames are not read; pings are.
 	WallOffset   time.Duration  `json:"wallOffset,omitempty"`   // Added to the wall clock.
 	ClockStops   bool           `json:"clockStops,omitempty"`   // The monotonic clock leaves out a time in which the process is frozen.
+	WallStops    bool           `json:"wallStops,omitempty"`    // With ClockStops, the wall clock leaves it out too.
 }
 
 // Write replaces the rules in the file at path. A reader sees the old rules or
@@ -136,7 +137,7 @@ func (in *Injector) load() error {
 }
 
 func (in *Injector) publish(rules Rules) {
-	clock.StopInPauses(rules.ClockStops)
+	clock.StopInPauses(rules.ClockStops, rules.WallStops)
 	close(in.current.Swap(&edition{rules: rules, replaced: make(chan struct{})}).replaced)
 }
 
