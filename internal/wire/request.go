@@ -79,7 +79,7 @@ type Request struct {
 	// Generation is one that a renewal may start.
 	Generation shard.Generation
 	// Deadline, if not zero, is the last moment at which a write may start, on the clock
-	// of the node that gets it (W3). A node that passes the request to a Router keeps it.
+	// of the node that gets it (W4). A node that passes the request to a Router keeps it.
 	Deadline shard.Instant
 	// Sent comes with a frame's first read, and holds for the reads that follow.
 	Sent Sent

@@ -1,6 +1,6 @@
 # Two machines that are paused together give old reads and short lives
 
-Status: open.
+Status: outside the [fault model](../../docs/guarantees.md#two-machines-whose-clocks-stop-together).
 
 The review of changed promises found it in the manual, as what is left of [a wider bug](k13-stopped-clock-reads.md), and the simulator and the tester of the core showed it. Two followers are paused with their clocks for 10 s,
 and wake cut off from the members. One asks the other for the time, and then gives a Redis client a value that was overwritten 8 s before. P4 allows 5 s.
@@ -16,13 +16,13 @@ Asking more hosts only takes a larger pause. So the bug is closed only where som
 A Go client's read notices that gain before the next step does. The tester's case then gave no old value in 6 runs, where it had in 4. The cost is a round after each such step of a wall clock, and a follower
 that is cut off just then refuses reads at once. What is left is a pause after which both clocks of both machines are still behind. The story has both cases.
 
-The two pauses need not overlap. The simulator shows the same if the neighbour is paused first, no ping passes in between, and the two are equally long to within about 0.1 s. An idle node pings its neighbours every 3 s.
-That neighbour may have found its own stop, but no message of the wire protocol can say so. A [leap of its wall clock](neighbours-wall-clock-ignored.md) does.
+The two pauses need not overlap, if they are equally long to within about 0.1 s and no ping passes in between. That is [closed](pauses-in-turn.md) once the neighbour has found its own stop, which takes one ping to a third host, or if its
+[wall clock leaps](neighbours-wall-clock-ignored.md). It is not closed for a Go client that was paused first, since that reads its node's clock only every 10 s.
 
-By reading, a key that expired in such a pause can be shown too. So it can, for that long, after [one machine's pause](woken-primary-shows-expired-key.md) of under 0.1 s, which no ping tells from a delay.
+By reading, a key that expired in such a pause can be shown too. [One machine's pause](short-pause-shows-expired-key.md) no longer does that.
 
-Lives can be short as well. Say that a shard has only two hosts, that both are paused for 3 s, and that only the primary's wall clock is put right. The primary sees just what it would if its own clock had been
-set 3 s ahead. It goes by the other, and a key that is then set ends 3 s early once that one is put right too. Going by its own would let one clock that is a year ahead add a year to lives, which is promised not to
-happen. A third host breaks the tie. If the wall clocks of most hosts stay behind, the vote is behind with them.
+Lives can be short as well, if the wall clocks of most hosts stay behind, since the vote is behind with them. [A tie](tied-clocks-shorten-lives.md) no longer shortens one.
 
-`TestP4HoldsWhenTwoMachinesArePausedTogether`, `TestP4HoldsWhenANodeIsPausedJustAfterItsNeighbour` and `TestW3TwoHostsThatArePausedTogetherShortenNoLife` show what is left, and are expected to fail. `TestAReadAfterALeapOfTheWallClockTrustsNoCount` covers the Go client's read.
+A clock of the hypervisor's, such as `ptp_kvm`, would close the rest where there is one. It was not tried.
+
+`TestP4HoldsWhenTwoMachinesArePausedTogether` and `TestW3NeedsMostWallClocksToBeRight` show what is left, and fail if it ever stops showing. `TestAReadAfterALeapOfTheWallClockTrustsNoCount` covers the Go client's read.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A read shows a key with a deadline only if no unfound stop could have ended it. A Go client's count of time shows that for most keys. Any other read waits until another host has answered a ping sent after it came. For 2 s after a stop, reads also go by the later of the node's own wall clock and the one in the last such answer. The primary still decides, so one that is ahead costs only a wait. The tester's three cases then showed nothing in 24 rounds.
 
-**Cost.** A plain Redis read of a key with a deadline waits for a ping to the nearest host, which reads in hand share. While such reads keep coming, the ping goes beside the round for their proof. A stop under 0.1 s is not found, so if the wall clock stops too, a key can show that much too long until two hosts have answered.
+**Cost.** A plain Redis read of a key with a deadline waits for a ping to the nearest host, which reads in hand share. While such reads keep coming, the ping goes beside the round for their proof. A stop under 0.1 s is not found, and needed [a fix of its own](short-pause-shows-expired-key.md).
 
 **Test.** `TestAKeyWithADeadlineIsShownOnlyIfNoUnfoundStopCouldHaveEndedIt` and `TestAWokenNodeWaitsForKeysThatCameDueInItsPause`.

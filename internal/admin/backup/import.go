@@ -12,7 +12,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/textfile"
 )
 
-// drainTime is when the last attempt that a load has sent is past its deadline (W3).
+// drainTime is when the last attempt that a load has sent is past its deadline (W4).
 const drainTime = attemptLife + attemptLife/freshness.DriftDivisor
 
 // AwaitStrays waits until no write that a killed import left on its way can land, and

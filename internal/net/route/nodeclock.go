@@ -40,7 +40,7 @@ type nodeClock struct {
 	older, newer sample // For reads, whose proofs must be from after the sample in use.
 	lastRead     shard.Instant
 	// steadySince is the first sample's time, or that of the last to show that our own
-	// clock had stopped. A deadline from before it cannot be translated (W3).
+	// clock had stopped. A deadline from before it cannot be translated (W4).
 	steadySince shard.Instant
 	askAt       shard.Instant
 	asking      bool
@@ -80,7 +80,7 @@ type stamper struct {
 }
 
 // append adds an attempt to the frame. A write's deadline is its call's at most, so no attempt
-// starts once its caller has given up, or its shard has forgotten its id (W3).
+// starts once its caller has given up, or its shard has forgotten its id (W4).
 func (s *stamper) append(frame []byte, c *call) []byte {
 	switch k := s.clock; {
 	case !k.known():

@@ -5,7 +5,7 @@ import "github.com/cascade-kv/cascade/internal/shard"
 // A shard remembers a request id for at least twice MaxWriteTimeout, which the router counts on its
 // own clock. That stops while its machine is paused. The cluster's time of day does not,
 // and can be compared from one node to another, so each reading of a node's clock comes
-// with it. A pause after the last reading is the business of the attempt's deadline (W3).
+// with it. A pause after the last reading is the business of the attempt's deadline (W4).
 
 // maxUnseenPause may pass between a write's attempts without the router's clock counting it.
 const maxUnseenPause = MaxWriteTimeout / 2

@@ -7,7 +7,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// overdue is rule W3. It refuses a write that comes after its deadline, when its caller
+// overdue is rule W4. It refuses a write that comes after its deadline, when its caller
 // has given up and may have written again, and its shard may have forgotten its id.
 func overdue(req *wire.Request, now shard.Instant) *wire.Refusal {
 	if req.Deadline == 0 || now <= req.Deadline {
