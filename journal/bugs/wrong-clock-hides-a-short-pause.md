@@ -11,6 +11,8 @@ Status: fixed.
 **Fix.** A wrong clock gains in a pause like any other, and lives then count from the primary's own wall clock, if that is a little ahead of the vote.
 A first form added the wrong clock's gain to the agreed time. The sweep showed that this lengthened lives when that clock was put right, or its answers came unevenly.
 
+A later sweep, of 1,925 seeds, showed the same with a clock that was only 0.53 s behind. After its gain it agreed with the vote, so it was taken for the measure of the pause. Any clock's gain now counts.
+
 **Cost.** While two clocks are wrong, a life can be half a second longer.
 
-**Test.** `TestAWrongClockShowsAShortPauseToo` in `internal/protocol/walltime`, and `TestAWrongClockThatGainsLengthensNoLife` for the other side.
+**Test.** `TestAWrongClockShowsAShortPauseToo` in `internal/protocol/walltime`, and `TestAWrongClockThatGainsLengthensNoLife` for the other side. `TestW3AClockThatIsSlightlyBehindHidesNoShortPause` covers the later case.

@@ -316,3 +316,21 @@ func TestW3AHeldWriteHoldsUpOnlyItsOwnKeyAndKeepsItsDeadline(t *testing.T) {
 		t.Errorf("a write that was held past its deadline got %s", got)
 	}
 }
+
+// The wrong clock answers first. It is near enough to the vote to pass for right, and shows less than the whole pause.
+func TestW3AClockThatIsSlightlyBehindHidesNoShortPause(t *testing.T) {
+	for _, behind := range []string{"40ms", "300ms", "530ms"} {
+		t.Run(behind, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=3
+				wall b -`+behind+`
+				delay c a 5ms
+				advance 2s
+				freeze a
+				advance 70ms
+				resume a
+				lease k=v                => confirmed
+			`)
+		})
+	}
+}

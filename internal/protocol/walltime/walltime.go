@@ -89,7 +89,7 @@ type Clock struct {
 	bounds  bounds
 	agreed  offset        // The last time that was.
 	gain    sample        // The last answer that showed a small gain on this node's monotonic clock.
-	hintAt  shard.Instant // When a wrong clock last gained on it.
+	hintAt  shard.Instant // When any clock last gained on it.
 
 	own       offset        // At the first vote or the last jump, so that small jumps add up.
 	jumpedAt  shard.Instant // When its own clock last jumped. Earlier answers do not vote.
@@ -180,15 +180,14 @@ func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instan
 
 // noteGain keeps an answer that may show a short pause, and reports that only a Vote can tell how long that was.
 func (c *Clock) noteGain(old, s sample, now shard.Instant) bool {
-	switch {
-	case s.least <= old.most:
-	case !s.least.agrees(c.agreed):
-		c.hintAt = now
-		return true
-	case s.least > c.gain.aged(now).least || now.Sub(c.gain.at) > AskEvery:
-		c.gain = s // A slower answer that shows less of the same pause must not replace it.
+	if s.least <= old.most {
+		return false
 	}
-	return false
+	// A slower answer that shows less of the same pause must not replace an earlier one.
+	if c.hintAt = now; s.least.agrees(c.agreed) && (s.least > c.gain.aged(now).least || now.Sub(c.gain.at) > AskEvery) {
+		c.gain = s
+	}
+	return true
 }
 
 // Hears reports whether a host has a vote.
@@ -280,7 +279,7 @@ func (c *Clock) allowForPause(own offset, now shard.Instant) {
 		c.latest = g.least
 		c.earliest = min(c.shownByTwo(now), c.latest)
 	}
-	// A wrong clock gains in a pause too. It is no measure of it, but this node's wall clock is then right.
+	// The clock that gained may be wrong, if only a little. It is then no measure of the pause, but this node's wall clock is right.
 	if c.hintAt != 0 && now.Sub(c.hintAt) <= sampleLife && own > c.latest && own.agrees(c.agreed) {
 		c.latest = own
 	}
