@@ -64,7 +64,7 @@ type orphans struct {
 	settled map[shard.ID]chan struct{}
 }
 
-// adopt settles a flight that is under way. If that fails, its attempts have passed their deadline (W3).
+// adopt settles a flight that is under way. If that fails, its attempts have passed their deadline (W4).
 func (s *Server) adopt(p *flight) {
 	b, id, settled := s.backend, p.track.shard, make(chan struct{})
 	o := &b.orphans
