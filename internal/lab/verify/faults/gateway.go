@@ -150,10 +150,11 @@ func (n *nemesis) freezeGateway(withClock bool) func(*devcluster.Gateway, worklo
 	return func(g *devcluster.Gateway, seen workload.Gateway) {
 		defer n.begin("freeze %s (with its clock: %t)", g.Name, withClock)()
 		n.must(g.SetFaults(fault.Rules{ClockStops: withClock}))
-		n.expect("a write that was given up at a frozen gateway never lands", n.recorder.GiveUp(n.ctx, seen, int(n.shard), g.Pause, func() {
+		freeze := func() { // The write comes last, as to a paused machine, so that no kernel can tell its age.
+			g.Pause()
 			n.hold(givenUpAfter, history.DefaultAge+time.Second)
-			g.Resume()
-		}))
+		}
+		n.expect("a write that was given up at a frozen gateway never lands", n.recorder.GiveUp(n.ctx, seen, int(n.shard), freeze, g.Resume))
 		n.must(g.SetFaults(fault.Rules{}))
 	}
 }
