@@ -19,10 +19,10 @@ const (
 	maxFlowBytes    = 2 << 20
 
 	// A shard's writes that miss a request wait for its commit. So where that takes long, or more input is
-	// at hand, writes start once the client has been quiet for gatherQuiet, or after a tenth of a commit.
-	gatherQuiet = time.Millisecond
-	gatherShare = 10
-	slowCommit  = 20 * gatherQuiet
+	// at hand, writes start once the client has been quiet for a fiftieth of a commit, or after a tenth of one.
+	quietShare, gatherShare = 50, 10
+	leastQuiet, mostQuiet   = time.Millisecond, 5 * time.Millisecond
+	slowCommit              = 20 * leastQuiet
 )
 
 // flow holds a connection's commands that have started and are not yet answered.
@@ -303,7 +303,8 @@ func (c *conn) gatherUntil(write *ticket, now shard.Instant) shard.Instant {
 	if !c.presence.backlogged && commit < slowCommit {
 		return 0
 	}
-	return min(now.Add(gatherQuiet-c.flow.quiet), write.arrival.Add(max(commit/gatherShare, 2*gatherQuiet)))
+	quiet := min(max(commit/quietShare, leastQuiet), mostQuiet)
+	return min(now.Add(quiet-c.flow.quiet), write.arrival.Add(max(commit/gatherShare, 2*leastQuiet)))
 }
 
 // lendToFirst runs what is left of the first command, if only a lack of room holds it up, and reports whether it did.
