@@ -168,7 +168,11 @@ func (c *conn) runFlowUntil(enough func() bool) {
 
 // keepFlowing follows a batch, and runs further batches until the flow is empty or it can take no more input.
 func (c *conn) keepFlowing() {
-	for f := c.flow; f.busy() && c.held.loan.bytes == 0; {
+	f := c.flow
+	if !f.busy() {
+		return
+	}
+	for f.quiet = 0; f.busy() && c.held.loan.bytes == 0; {
 		startAt := c.advance(true)
 		if !f.busy() {
 			return

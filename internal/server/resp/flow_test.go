@@ -210,8 +210,14 @@ func TestAWriteThatWasGivenUpLandsBeforeLaterOnesOrNever(t *testing.T) {
 
 func TestAClientThatClosesItsSendingHalfAtOnceIsServed(t *testing.T) {
 	f := newFake()
-	f.intercept = func(*wire.Request) *wire.Refusal { time.Sleep(quietTime / 4); return nil }
+	f.intercept = func(req *wire.Request) *wire.Refusal {
+		if time.Sleep(quietTime / 4); req.Shard != shardOfA {
+			time.Sleep(2 * quietTime)
+		}
+		return nil
+	}
 	c := f.connectGateway(t)
+	c.play("SET b 1 => +OK") // Its silence while it waited for this says nothing of the next commands.
 	c.send(strings.Repeat("INCR a\r\nGET a\r\n", 8))
 	_ = c.Conn.(*net.TCPConn).CloseWrite()
 	c.expect("the last reply", c.receiveMany(16)[15], "'8'")
