@@ -122,6 +122,9 @@ func (s *Set) witnessed() bool {
 }
 
 func (s *Set) swapIfWitnessed() {
+	if s.proposing() && s.suspicion.since != 0 && s.lostPrimary() == notLost {
+		return // The primary has answered since the last tick, and the next one gives the takeover up.
+	}
 	if d, config := &s.declaration, s.copy.Config(); s.proposing() && !s.outdated() && s.witnessed() && !s.rewound() {
 		d.pending, d.sent, d.next = false, config.Epoch, d.holders
 		s.host.Control.Swap(s.proposedConfig())
