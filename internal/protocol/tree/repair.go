@@ -241,11 +241,22 @@ func (r *route) goBack() {
 		if r.check(s); s.peer.Queueing() > parentPatience/2+r.host.Peers.Slack() {
 			s.faultAt = now
 		}
-		if now.Sub(max(s.faultAt, s.unsureAt)) >= r.patience {
+		if now.Sub(max(s.faultAt, s.unsureAt)) >= r.patienceWith(s) {
 			r.move(s, MovedBack)
 			return
 		}
 	}
+}
+
+// patienceWith returns how long a better source must have been sound. While the stream enters the region
+// both for a new member and for this node, it crosses a long link twice. So one with no fault since needs only one check.
+func (r *route) patienceWith(s *source) time.Duration {
+	layout, self := r.host.Layout, r.host.Self.Node
+	isNew := s.faultAt < s.listedAt.Add(checkEvery) // It refuses until it has heard of its seat.
+	if own := layout.RegionOf(self); isNew && layout.RegionOf(s.peer.ID) == own && layout.RegionOf(r.parent.peer.ID) != own {
+		return checkEvery
+	}
+	return r.patience
 }
 
 // check has every copy probe a source that is not in use, once in each checkEvery. An offer that is

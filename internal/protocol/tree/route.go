@@ -40,6 +40,7 @@ type source struct {
 	peer      *peer.Peer
 	machine   string
 	outside   bool
+	listedAt  shard.Instant // When it became a source.
 	faultAt   shard.Instant // When it was last gone, unable, or behind this node.
 	checkedAt shard.Instant // When every copy last probed it.
 	unsureAt  shard.Instant // When it last left a copy without a recent offer.
@@ -74,9 +75,9 @@ func (b *Branch) newRoute(at place, able []*candidate) *route {
 	}
 	r.movedAt, r.patience = old.movedAt, old.patience
 	for _, cand := range able {
-		s := &source{peer: cand.peer, outside: cand.outside, machine: b.host.Layout.HostOf(cand.peer.ID)}
+		s := &source{peer: cand.peer, outside: cand.outside, listedAt: b.host.Now, machine: b.host.Layout.HostOf(cand.peer.ID)}
 		if known := old.sourceAt(cand.peer); known != nil {
-			s.faultAt, s.checkedAt, s.unsureAt = known.faultAt, known.checkedAt, known.unsureAt
+			s.listedAt, s.faultAt, s.checkedAt, s.unsureAt = known.listedAt, known.faultAt, known.checkedAt, known.unsureAt
 		}
 		if r.sources = append(r.sources, s); cand == b.parent || b.ticket == 0 && r.parent == nil {
 			r.parent = s
