@@ -313,7 +313,8 @@ func readWelcome(r io.Reader) (Welcome, error) {
 		return readGreeting[Welcome](r)
 	}
 	line, _ := bufio.NewReader(io.LimitReader(r, maxRefusalBytes)).ReadString('\n') // Part of a reason will do.
-	return Welcome{}, &RefusedError{Reason: printable(strings.TrimPrefix(line, refusalPrefix))}
+	// A Redis port, as a gateway's is, may also refuse with another word.
+	return Welcome{}, &RefusedError{Reason: printable(strings.TrimPrefix(line[1:], refusalPrefix[1:]))}
 }
 
 func writeRefusal(w io.Writer, reason string) error {

@@ -110,12 +110,8 @@ func (c *client) hangUp(err error) {
 	if errors.Is(err, io.EOF) {
 		return
 	}
-	last := wire.Response{Refusal: *wire.Refuse(wire.Invalid, "%v", err)}
-	if errors.Is(err, link.ErrFrameTooLarge) || errors.Is(err, wire.ErrLongList) {
-		last.Code = wire.TooLarge
-	}
 	_ = c.leaveDesk() // Then the last frame fails too.
-	c.conn.SendLast(last.Append(nil))
+	c.conn.SendLast(link.Farewell(err))
 }
 
 // awaitRoom waits until the client has taken most of its answers, and drops one
@@ -294,11 +290,8 @@ func (c *client) describe(req *wire.Request) error {
 }
 
 func (c *client) check(req *wire.Request, shards int) *wire.Refusal {
-	if req.Verb == wire.Change && c.access < auth.ReadWrite || req.Verb == wire.Renew && c.access < auth.Admin {
-		return wire.Refuse(wire.NoPerm, "this token is %s", c.access)
-	}
-	if req.Verb == wire.Follow && len(req.Tag) == 0 && c.access < auth.Admin {
-		return wire.ErrWholeShard
+	if denial := c.access.Denial(req); denial != nil {
+		return denial
 	}
 	req.Restoring = c.access >= auth.Admin
 	return req.Check(shards)

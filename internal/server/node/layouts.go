@@ -2,13 +2,11 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
-	"weak"
 
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
@@ -18,9 +16,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// keptChanges is how many changes a client may miss and still not need a whole layout.
-const keptChanges = 512
-
 // Every node of two groups takes each step of a move: it saves the layout, gives or
 // installs a snapshot, or frees a copy. Each first waits a random time up to these, so
 // that nodes which share a disk or processors do not stall them together.
@@ -29,28 +24,7 @@ const (
 	eraseSpread = 500 * time.Millisecond
 )
 
-// layouts is what a node keeps so that a new layout costs it and its clients little.
-type layouts struct {
-	mu      sync.Mutex
-	changes []placement.Change             // The latest, in order.
-	encoded weak.Pointer[[]byte]           // It is as large as the layout, and seldom asked for.
-	of      weak.Pointer[placement.Layout] // Which one is encoded.
-}
-
-func (n *node) encodeLayout() ([]byte, error) {
-	l := &n.layouts
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	layout := n.layout.Load()
-	if kept := l.encoded.Value(); kept != nil && l.of.Value() == layout {
-		return *kept, nil
-	}
-	encoded, err := json.Marshal(layout)
-	if err == nil {
-		l.encoded, l.of = weak.Make(&encoded), weak.Make(layout)
-	}
-	return encoded, err
-}
+func (n *node) encodeLayout() ([]byte, error) { return n.layouts.Encode(n.layout.Load()) }
 
 func (n *node) saveLayout() error {
 	encoded, err := n.encodeLayout()
@@ -63,15 +37,13 @@ func (n *node) saveLayout() error {
 // adoptLayout takes a newer layout while the node runs. The saved one serves only a
 // restart without the control store, so other groups' moves are not worth a write.
 func (n *node) adoptLayout(layout *placement.Layout) {
-	old, l := n.layout.Load(), &n.layouts
+	old := n.layout.Load()
 	change := placement.Diff(old, layout)
 	if !change.Regroups() && change.Orders == nil && change.Concerns(old, n.ID) {
 		time.Sleep(rand.N(stepSpread))
 	}
-	l.mu.Lock()
-	l.changes = append(l.changes[max(0, len(l.changes)+1-keptChanges):], change)
+	n.layouts.Note(change)
 	n.layout.Store(layout)
-	l.mu.Unlock()
 	if change.Regroups() || change.Concerns(old, n.ID) {
 		n.prepareNames(layout)
 	}
@@ -82,7 +54,7 @@ func (n *node) adoptLayout(layout *placement.Layout) {
 			n.mesh.Redial(now.ID)
 		}
 	}
-	if change.Concerns(old, n.ID) || layout.Version/keptChanges != old.Version/keptChanges {
+	if change.Concerns(old, n.ID) || layout.Version/route.KeptChanges != old.Version/route.KeptChanges {
 		err := n.noteSurplus(old, layout)
 		if err == nil {
 			err = n.saveLayout()
@@ -105,22 +77,6 @@ func describeState(state placement.State) string {
 		return "in service"
 	}
 	return string(state)
-}
-
-// revise answers wire.Revise.
-func (n *node) revise(have shard.LayoutVersion, out *wire.Response) (err error) {
-	l := &n.layouts
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch i := slices.IndexFunc(l.changes, func(c placement.Change) bool { return c.From == have }); {
-	case i >= 0:
-		out.Document, err = json.Marshal(l.changes[i:])
-	case have >= n.layout.Load().Version:
-		out.Document = []byte("[]")
-	default:
-		out.Refusal = *wire.Refuse(wire.Trimmed, "%s does not have the changes since layout %d", n.ID, have)
-	}
-	return err
 }
 
 // weigh answers wire.Weigh.

@@ -99,7 +99,7 @@ type node struct {
 	storage
 	store     *control.Client
 	layout    atomic.Pointer[placement.Layout]
-	layouts   layouts
+	layouts   route.Layouts
 	misfits   misfits
 	shrinks   shrinks
 	observers observers

@@ -38,7 +38,7 @@ func (n *node) describe(req *wire.Request, awaitTurn func()) *wire.Response {
 		out.Document, err = n.encodeLayout()
 	case wire.Revise:
 		awaitTurn()
-		err = n.revise(req.Version, out)
+		err = n.layouts.Revise(req.Version, n.layout.Load().Version, out)
 	case wire.Weigh:
 		out.Document, err = n.observers.weight.get(func() ([]byte, error) { return json.Marshal(n.weigh()) })
 	case wire.Holdouts:

@@ -1,0 +1,92 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A gateway has no Mesh. Its Go clients come to its Redis port, which takes them through TLS and
+// counts them as it does any other client, and hands them over at their first byte.
+
+// FromGateway reports that a gateway sent the greeting. Only a node has a name.
+func (w Welcome) FromGateway() bool { return w.Node == "" }
+
+// StartsGreeting reports that a connection's first bytes are a Go client's.
+func StartsGreeting(first []byte) bool { return len(first) > 0 && first[0] == magic[0] }
+
+// Gateway is what a gateway tells its Go clients, and asks of them.
+type Gateway struct {
+	Cluster   shard.ClusterID
+	Region    shard.Region
+	Machine   shard.MachineID
+	TimeOfDay func() shard.WallTime
+	Callers   *auth.Credentials // Checks their tokens. Nil lets everyone do everything.
+}
+
+// Serve greets a client that has sent its first bytes, and calls serve unless it is refused. The
+// connection closes when serve returns, or when the client's token is withdrawn.
+func (g Gateway) Serve(nc net.Conn, first []byte, serve func(*Conn, Hello)) {
+	_ = nc.SetDeadline(time.Now().Add(handshakeTimeout)) // If it is closed, the read says so.
+	hello, err := readGreeting[Hello](io.MultiReader(bytes.NewReader(first), nc))
+	if err == nil {
+		err = g.admit(&hello)
+	}
+	if err == nil {
+		err = writeGreeting(nc, Welcome{
+			Cluster: g.Cluster, Region: g.Region, Machine: g.Machine, Version: hello.Version, Level: shard.NewestLevel,
+			Clock: clock.Now(), Wall: g.TimeOfDay(),
+		})
+	} else if refused, ok := asRefusal(err); ok {
+		_ = writeRefusal(nc, refused.Reason) // The client is turned away whether it hears why or not.
+	}
+	if err != nil {
+		return
+	}
+	_ = nc.SetDeadline(time.Time{})
+	c, token := NewConn(nc), hello.Token
+	c.welcome.Version, hello.Token = hello.Version, ""
+	defer c.Close()
+	if g.Callers != nil {
+		open, closed := context.WithCancel(context.Background())
+		defer closed()
+		go func() {
+			g.Callers.While(open, func() bool { return g.Callers.Check(token) == hello.Access })
+			c.Close()
+		}()
+	}
+	serve(c, hello)
+}
+
+func (g Gateway) admit(h *Hello) error {
+	var common bool
+	h.Access = g.Callers.Check(h.Token)
+	switch h.Version, common = wire.Spoken().Agree(h.Speaks); {
+	case h.Access == auth.None: // First, since other refusals name the cluster.
+		return denial("a gateway takes only a valid token")
+	case !common:
+		return refusal("no wire version in common: the gateway speaks %v, and the caller %v", wire.Spoken(), h.Speaks)
+	case h.Kind != KindClient || h.To != "":
+		return refusal("this address is a gateway, not a node")
+	case h.Cluster != "" && h.Cluster != g.Cluster:
+		return refusal("this gateway belongs to cluster %q, not %q", g.Cluster, h.Cluster)
+	}
+	return nil
+}
+
+// Farewell returns the last frame for a client whose input could not be read.
+func Farewell(err error) []byte {
+	last := wire.Response{Refusal: *wire.Refuse(wire.Invalid, "%v", err)}
+	if errors.Is(err, ErrFrameTooLarge) || errors.Is(err, wire.ErrLongList) {
+		last.Code = wire.TooLarge
+	}
+	return last.Append(nil)
+}
