@@ -65,7 +65,8 @@ type Client struct {
 }
 
 // Dial connects to a cluster through any node's address, or through the first
-// to answer of several that are separated by commas.
+// to answer of several that are separated by commas. Given gateways' addresses
+// in place of nodes', it sends its requests through one, and moves on when that fails.
 func Dial(ctx context.Context, addr string, opts Options) (*Client, error) {
 	birth := route.NewBirth()
 	credentials, err := auth.Load(opts.Credentials)

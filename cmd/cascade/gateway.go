@@ -22,7 +22,7 @@ func newGatewayCommand() *cobra.Command {
 		Long: `Serve Redis clients as one standalone server that keeps no data. Reads come from a
 follower in the gateway's region, never go backwards, and show the gateway's writes.
 Writes apply once, whichever node fails. A line that starts with "ready" appears once
-it serves.
+it serves. Go clients may dial the same address.
 
 With a client's --credentials, it lends that token to every caller, and listens only on
 loopback. With the nodes' folder, callers need TLS and their own tokens.
@@ -44,7 +44,7 @@ SIGINT or SIGTERM makes it answer the commands that it has taken, and stop.`,
 	}
 	f := cmd.Flags()
 	f.Lookup("credentials").Usage = "`folder` with a client's credentials, to lend on loopback, or with the nodes'; or set $CASCADE_CREDENTIALS"
-	f.StringVar(&o.Listen, "listen", "127.0.0.1:6379", "`address` for Redis clients")
+	f.StringVar(&o.Listen, "listen", "127.0.0.1:6379", "`address` for Redis and Go clients")
 	f.StringVar(&o.HTTPListen, "http", "", "`address` for health checks and metrics (default: none)")
 	f.StringVar((*string)(&o.Region), "region", "", "the region to read from (default: that of the first --addr)")
 	f.DurationVar(&o.MaxAge, "max-age", shard.MaxAge, "the greatest age of any read; 0 makes all reads linearizable")

@@ -49,7 +49,7 @@ Scenarios:
 	flags.IntVar(&o.Cluster.Shards, "shards", 0, "shards (default: what suits the scenario)")
 	flags.IntVar(&o.Cluster.Regions, "regions", 0, "regions (default: what suits the scenario)")
 	flags.IntVar(&o.Cluster.Fanout, "fanout", 0, "children of a follower (default 2)")
-	flags.IntVar(&o.Cluster.GatewaysPerRegion, "gateways", 0, "gateways in each region, with Redis clients of their own (default: what suits the scenario)")
+	flags.IntVar(&o.Cluster.GatewaysPerRegion, "gateways", 0, "gateways in each region, with clients of their own (default: what suits the scenario)")
 	flags.StringVar(&o.Cluster.WAN, "wan", "", "a file of delays between regions")
 	flags.IntVar(&o.Cluster.BasePort, "base-port", 0, "the first port to use (default: a free range)")
 	flags.Var((*byteSize)(&o.Cluster.Memory), "memory", memoryHelp)

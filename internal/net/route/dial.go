@@ -26,7 +26,8 @@ const seedDelay = 100 * time.Millisecond
 // Seeds splits a list of addresses at commas and spaces.
 func Seeds(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
 
-// Dial learns the layout from the first seed that answers, and keeps it up to date.
+// Dial learns the layout from the first seed that answers, and keeps it up to date. If
+// that seed is a gateway, all must be, and the router's requests go through them.
 func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
 	if len(seeds) == 0 {
 		return nil, refuse(wire.Invalid, "no address to dial; give any node's, as HOST:PORT")
@@ -51,14 +52,18 @@ func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
 	opts.Region = cmp.Or(opts.Region, found.region)
 	r := New(found.layout, opts)
 	r.seeds, r.reach, r.nextRefresh = slices.Clone(seeds), found.took, r.now()
+	if found.gateway {
+		r.useGateways(seeds)
+	}
 	return r, nil
 }
 
 type description struct {
-	layout *placement.Layout
-	region shard.Region // Of the node that gave it.
-	took   time.Duration
-	err    error
+	layout  *placement.Layout
+	region  shard.Region // Of the node that gave it.
+	took    time.Duration
+	gateway bool // That gave it.
+	err     error
 }
 
 // describeAny asks each address in turn, and gives a silent one the question to itself for delay.
@@ -129,7 +134,7 @@ func describe(ctx context.Context, addr string, opts Options, have *placement.La
 	if err != nil {
 		return failed(fmt.Errorf("its layout is unusable: %w", err))
 	}
-	return description{layout: layout, region: welcome.Region, took: time.Since(began)}
+	return description{layout: layout, region: welcome.Region, took: time.Since(began), gateway: welcome.FromGateway()}
 }
 
 func fetchDocument(conn *link.Conn, req wire.Request) ([]byte, error) {

@@ -103,6 +103,8 @@ func (r *Router) usualWay(id shard.ID) *peer {
 func (r *Router) wayOf(id shard.ID) *peer {
 	primary, d := r.primary(id), r.gates[id].detour
 	switch {
+	case r.gateways != nil:
+		return r.reader(&r.gateways.group, r.now())
 	case r.opts.Forwarder || primary != nil && primary.ID == r.opts.Self:
 		return primary
 	case d == nil:

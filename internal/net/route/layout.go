@@ -59,8 +59,10 @@ func (r *Router) refresh(now shard.Instant) {
 	}
 	r.refreshes = min(r.refreshes+1, maxRefreshDoublings)
 	r.nextRefresh = now.Add(jitter(refreshGap << r.refreshes))
-	nodes := r.Layout().Nodes
-	addrs := append([]string{nodes[rand.N(len(nodes))].Addr, nodes[rand.N(len(nodes))].Addr}, r.seeds...)
+	addrs := slices.Clone(r.seeds)
+	if nodes := r.Layout().Nodes; r.gateways == nil {
+		addrs = slices.Insert(addrs, 0, nodes[rand.N(len(nodes))].Addr, nodes[rand.N(len(nodes))].Addr)
+	}
 	// If no node answers, a whole crowd may be asking. So each time, one silent address is enough.
 	delay, limit := seedDelay, DefaultTimeout
 	if r.answering(now) == nil {
@@ -108,8 +110,9 @@ func (r *Router) keepUp(req *wire.Request, now shard.Instant) {
 	if first || used == nil || used.conn == nil {
 		return
 	}
-	// The config shows a reader that has become a member.
-	r.ask(&wire.Request{Verb: wire.Locate, Shard: req.Shard}, used, now, func(*Result) {})
+	if !used.gateway { // The config shows a reader that has become a member.
+		r.ask(&wire.Request{Verb: wire.Locate, Shard: req.Shard}, used, now, func(*Result) {})
+	}
 	r.reviewDetour(req.Shard, now)
 	if r.opts.Self == "" { // A node has the control store.
 		r.revise(used, now)
@@ -227,6 +230,7 @@ func (r *Router) regroup(layout *placement.Layout) {
 			r.groups[i].reader = oldGroups[i].reader
 		}
 	}
+	r.putGatewaysFirst()
 	r.endLostDetours()
 	for id, p := range oldPeers {
 		if r.peers[id] != p && p.conn != nil {

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,7 @@ type peer struct {
 	placement.Node
 	distance    time.Duration // The usual round trip.
 	lot         uint64        // Orders nodes that are equally near. It lasts, so a new layout moves few readers.
+	gateway     bool          // It is no node: see gateways.go.
 	memberships int           // The sync sets that it is known to be in.
 
 	conn         *connection // Nil until needed, and after a failure.
@@ -158,7 +160,7 @@ func (r *Router) connect(p *peer, now shard.Instant) {
 // dial connects to p. A usual forwarder's link to a member in another region is a bundle, which hides lost packets.
 func (r *Router) dial(ctx context.Context, p *peer, n *connection) (*link.Conn, link.Welcome, error) {
 	o := link.ClientOptions{
-		Cluster: r.Layout().Cluster, Node: p.ID, Region: r.opts.Region, Credentials: r.opts.Credentials, Forwarder: r.opts.Forwarder,
+		Cluster: r.Layout().Cluster, Node: p.name(), Region: r.opts.Region, Credentials: r.opts.Credentials, Forwarder: r.opts.Forwarder,
 		From: r.opts.Mesh, Router: r.opts.Self != "", Silence: dialTimeout,
 	}
 	if r.opts.Self == "" {
@@ -176,6 +178,10 @@ func (r *Router) dial(ctx context.Context, p *peer, n *connection) (*link.Conn, 
 func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 	conn, welcome, err := r.dial(ctx, p, n)
 	if err != nil {
+		return err
+	}
+	if err := p.checkKind(welcome); err != nil {
+		conn.Close()
 		return err
 	}
 	r.greeted(p, n, conn, welcome)
@@ -225,7 +231,7 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 			switch a := c.open(p); {
 			case a == nil || a.stage != queued:
 			case c.reading != 0 && c.reading < n.clock.steadySince:
-				r.fail(c, refuse(wire.Unavailable, "%s must hear from the client again before it forwards to %s", r.opts.Self, p.ID))
+				r.fail(c, refuse(wire.Unavailable, "%s must hear from the client again before it forwards to %s", cmp.Or(r.opts.Self, "the gateway"), p.ID))
 			case c.verb == wire.Change && c.outlived(n.clock.lead):
 				r.fail(c, refuse(wire.Unknown, "the write may or may not have committed: its sender was paused for too long to repeat it"))
 			default:

@@ -181,6 +181,9 @@ func (r *Router) startRead(c *call, now shard.Instant) {
 // hedge adds an attempt to a read that is slow, refused or rested. Only the group's
 // reader may be asked without a charge to the budget.
 func (r *Router) hedge(c *call, now shard.Instant) {
+	if r.gateways != nil && now.Sub(c.began) > slowWrite {
+		r.questionGateway(now)
+	}
 	p := r.reader(r.readersOf(c.shard, now), now)
 	if c.search != nil && c.search.nextPass != 0 {
 		r.searchLogs(c, now)
@@ -252,6 +255,10 @@ func (r *Router) endPass(c *call, now shard.Instant) {
 }
 
 func (r *Router) readRefused(c *call, p *peer, response *wire.Response, now shard.Instant) {
+	if p.gateway {
+		r.gatewayRefused(c, response, now)
+		return
+	}
 	c.noteLacking(p)
 	if response.Code == wire.Stale && c.maxAge == shard.MaxAge {
 		p.refusesSince = cmp.Or(p.refusesSince, now)

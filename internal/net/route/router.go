@@ -76,6 +76,7 @@ type Router struct {
 	peers       map[shard.NodeID]*peer
 	briefs      map[shard.NodeID]*briefs
 	groups      []*group
+	gateways    *gateways      // Nil unless the seeds are.
 	syncSets    []shard.Config // By shard: the newest known, or at epoch zero the layout's guess.
 	searches    map[leg]*search
 	inquiries   map[roster]*inquiry

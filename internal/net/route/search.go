@@ -70,6 +70,10 @@ func (r *Router) owe(c *call, unfit bool, now shard.Instant) {
 	if r.opts.Forwarder || c.verb != wire.Change || c.gate == nil || r.ctx.Err() != nil {
 		return
 	}
+	if r.gateways != nil {
+		r.questionGateway(now)
+		return
+	}
 	g, at := &r.gates[c.shard], leg{r.wayOf(c.shard), r.primary(c.shard)}
 	if at.way == nil {
 		return

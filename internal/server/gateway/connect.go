@@ -39,7 +39,7 @@ func (g *gateway) connect(ctx context.Context) (*route.Router, *clusterClock, er
 
 // dial returns a router of the gateway's region. That is the first seed's, even if another has answered.
 func (g *gateway) dial(ctx context.Context) (*route.Router, error) {
-	options := route.Options{Region: g.Region, Credentials: g.access.own, CallBytes: max(int(g.Memory/callShare), 2*wire.MaxFrameBytes)}
+	options := route.Options{Region: g.Region, Credentials: g.access.own, CallBytes: g.inTransit(), Delivered: g.answers.flush}
 	router, err := route.Dial(ctx, g.Seeds, options)
 	if err != nil {
 		return nil, err

@@ -1,13 +1,22 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
 
 const (
 	// minTimeout leaves room for a commit between far regions.
 	minTimeout = time.Second
 
 	// A gateway that waits for its cluster dials this often at first, and less often up to maxRedial.
-	firstRedial, maxRedial = 50 * time.Millisecond, 2 * time.Second
+	firstRedial, maxRedial = 50 * time.Millisecond, time.Second
+
+	// readTimeout is for a Go client's read, which tells no deadline. It lets a router conclude that no copy has a position.
+	readTimeout = shard.MaxAge + time.Second
+	// clientStall is how long a Go client may leave more than clientBacklog unread.
+	clientStall = 10 * time.Second
 
 	// readClockEvery bounds how long a pause that stopped the gateway's clocks goes unnoticed.
 	readClockEvery = 500 * time.Millisecond

@@ -1,5 +1,5 @@
 // Package gateway serves Redis clients as one standalone server, with the Go client's router and
-// session behind it. It keeps no data: the nodes answer every read, and remember every request id.
+// session behind it, and passes on Go clients' requests. It keeps no data: the nodes answer every read, and remember every request id.
 package gateway
 
 import (
@@ -20,6 +20,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/server/web"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Options configure a gateway.
@@ -50,13 +51,11 @@ type Description struct {
 	Region     shard.Region
 }
 
-// callShare is the part of the memory that requests to the nodes may take, as on a node.
-const callShare = 8
-
 type gateway struct {
 	Options
 	access  access
 	metrics *metrics
+	answers answers
 	clock   atomic.Pointer[clusterClock] // Nil until it serves.
 	stopped <-chan struct{}
 }
@@ -119,6 +118,18 @@ func (o *Options) check() error {
 	return nil
 }
 
+// inTransit is the memory for requests to the nodes, and also for what waits for slow Go clients, as on a node.
+func (o *Options) inTransit() int { return max(int(o.Memory/8), 2*wire.MaxFrameBytes) }
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
 func (g *gateway) watchFaults() (stop func(), _ error) {
 	if g.Faults == "" {
 		return func() {}, nil
@@ -133,6 +144,7 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener, router *rout
 		Gateway: true, MaxAge: g.MaxAge, Timeout: g.Timeout, Node: "gateway", Cluster: layout.Cluster, Shards: layout.Shards(),
 		Router: countedRouter{router, g.metrics}, Authorize: resp.Authorizer(g.access.callers),
 		TimeOfDay: clock.timeOfDay, HiddenPauses: clock.pauses, CheckClock: clock.check,
+		GoClient:       g.newGoClients(router, clock).serve,
 		MaxConnections: g.MaxClients, Memory: g.Memory, Logger: g.Logger,
 		Level: func() shard.Level { return router.Layout().Level.Number() },
 	})
@@ -157,10 +169,8 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener, router *rout
 // unready does not ask whether the shards are healthy. Every gateway would give the same answer, and a
 // load balancer would then take the healthy shards away too.
 func (g *gateway) unready() string {
-	select {
-	case <-g.stopped:
+	if isClosed(g.stopped) {
 		return "the gateway is stopping"
-	default:
 	}
 	clock := g.clock.Load()
 	if clock == nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/server/resp"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/version"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -52,7 +53,7 @@ func newMetrics() *metrics {
 func (m *metrics) describe(region shard.Region, redis *resp.Server, credentials *auth.Credentials) {
 	f, labels := m.factory, prometheus.Labels{"region": strings.ToValidUTF8(string(region), "?"), "version": version.Number()}
 	f.NewGauge(prometheus.GaugeOpts{Name: "info", Help: "Names the gateway's region and version. Always 1.", ConstLabels: labels}).Set(1)
-	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "clients", Help: "Open connections of Redis clients."}, func() float64 { return float64(redis.Clients().Open) })
+	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "clients", Help: "Open connections of Redis and Go clients."}, func() float64 { return float64(redis.Clients().Open) })
 	f.NewCounterFunc(prometheus.CounterOpts{Name: "clients_accepted_total", Help: "Connections taken."}, func() float64 { return float64(redis.Clients().Accepted) })
 	f.NewCounterFunc(prometheus.CounterOpts{Name: "clients_rejected_total", Help: "Connections turned away at --max-clients."}, func() float64 { return float64(redis.Clients().Rejected) })
 	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "certificate_expiring", Help: "1 while the gateway's certificate has less than 30 days left."}, func() float64 {
@@ -70,17 +71,33 @@ type countedRouter struct {
 }
 
 func (r countedRouter) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
-	m, began := r.metrics, time.Now()
+	began := clock.Now()
 	result := r.router.Do(ctx, req, plan)
-	switch {
-	case result.Err != nil:
-		m.failures.WithLabelValues(result.Err.Code.String()).Inc()
-	case req.Verb == wire.Change:
-		m.writes.Add(float64(meter.KeysOf(&req.Write)))
-		m.writeTime.Observe(time.Since(began).Seconds())
-	case req.Verb != wire.Follow:
-		m.reads.Add(float64(max(1, len(req.Keys))))
-		m.readTime.Observe(time.Since(began).Seconds())
-	}
+	r.metrics.count(req.Verb, keysOf(req), began, result.Err)
 	return result
+}
+
+// keysOf returns how many reads or writes a request counts as.
+func keysOf(req *wire.Request) int {
+	switch req.Verb {
+	case wire.Change:
+		return int(meter.KeysOf(&req.Write))
+	case wire.Get:
+		return len(req.Keys)
+	}
+	return 1
+}
+
+// count notes a request to the nodes that has just ended.
+func (m *metrics) count(verb wire.Verb, keys int, began shard.Instant, failure *route.Error) {
+	switch took := clock.Now().Sub(began).Seconds(); {
+	case failure != nil:
+		m.failures.WithLabelValues(failure.Code.String()).Inc()
+	case verb == wire.Change:
+		m.writes.Add(float64(keys))
+		m.writeTime.Observe(took)
+	case verb == wire.Get || verb == wire.Scan:
+		m.reads.Add(float64(keys))
+		m.readTime.Observe(took)
+	}
 }

@@ -97,7 +97,7 @@ func (c *conn) serve() {
 	c.courier.employed = true
 	c.logOut()
 	defer c.stopWaiting()
-	for !c.done && c.nextBatch() {
+	for !c.done && c.nextBatch() && !c.handOver() {
 		c.shedding = false
 		c.runBatch()
 		c.limitStranger()

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -47,6 +49,19 @@ func (s *Server) Clients() Clients {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return Clients{Open: len(s.conns), Accepted: s.accepted, Rejected: s.rejected}
+}
+
+// handOver lets Options.GoClient serve the connection, if it is such a client's, and reports whether it was.
+func (c *conn) handOver() bool {
+	serve := c.server.opts.GoClient
+	if serve == nil || c.stream.cursor() > 0 || !link.StartsGreeting(c.stream.unread()) {
+		return false
+	}
+	serve(c.stream.socket, c.stream.unread(), func() {
+		c.login.access = auth.ReadOnly // So that its address counts as known. It runs no command.
+		c.stopWaiting()
+	})
+	return true
 }
 
 // noteCommit follows how long a write usually takes. A lost update does no harm.

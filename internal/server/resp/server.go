@@ -71,6 +71,10 @@ type Options struct {
 	// Level gives the cluster's feature level. Nil means level 1.
 	Level func() shard.Level
 
+	// GoClient, if set, serves a connection whose first bytes are a Go client's. It calls admitted once
+	// that has shown a token. Its reads are interrupted when the server closes.
+	GoClient func(socket net.Conn, first []byte, admitted func())
+
 	// TimeOfDay gives the time by which keys expire. Nil means this machine's wall clock.
 	TimeOfDay func() walltime.Span
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,7 +39,31 @@ func (a actor) anyServer() history.Node {
 	return a.anyNode()
 }
 
-// launchThroughGateways gives the gateways as many Redis clients of each kind as the nodes have, and some pools.
+// dialGateways opens Go clients that know only the gateways: one for each of those, and some that only write.
+func (r *Recorder) dialGateways(ctx context.Context) error {
+	var addrs []string
+	for _, g := range r.options.Gateways {
+		addrs = append(addrs, g.Addr)
+	}
+	dial := func() (*cascade.Client, error) {
+		return cascade.Dial(ctx, strings.Join(addrs, ","), cascade.Options{Credentials: r.options.Credentials})
+	}
+	for i := range addrs {
+		shared, err := dial()
+		if err != nil {
+			return err
+		}
+		r.behindGateways = append(r.behindGateways, shared)
+		own, err := dial()
+		if err != nil {
+			return err
+		}
+		r.writers = append(r.writers, &writer{client: own, timeout: writerTimeouts[(1+i)%len(writerTimeouts)]})
+	}
+	return nil
+}
+
+// launchThroughGateways gives the gateways clients of every kind that the nodes have, and some pools.
 func (r *Recorder) launchThroughGateways(ctx context.Context, launch func(func(actor))) {
 	if len(r.options.Gateways) == 0 {
 		return
@@ -50,7 +75,9 @@ func (r *Recorder) launchThroughGateways(ctx context.Context, launch func(func(a
 		})
 	}
 	for number := range r.options.Clients {
-		if number%4 != 2 { // That one's private tag is in use.
+		if number%4 == 2 { // That one's private tag is in use, and a Go client needs none.
+			through(func(a actor) { a.runClient(ctx, 0) })
+		} else {
 			through(func(a actor) { a.runGatewayClient(ctx, number) })
 		}
 	}

@@ -29,7 +29,7 @@ type Options struct {
 	Crowd   int      // How many more run slowly, each on a Go client of its own.
 	Sample  int      // If not zero, all keys lie in so many shards, and only their holders are asked.
 	Gone    []string // Nodes that the sweep need not hear from.
-	// Gateways get Redis clients of their own, beside those of the nodes.
+	// Gateways get clients of their own, beside those of the nodes.
 	Gateways []Gateway
 	// OldNodes says that some nodes run release 3b92399. Their Redis clients are spared
 	// the requests that it is known to get wrong.
@@ -44,15 +44,17 @@ const maxGoClients = 12
 // Recorder is one machine's clients, with keys that no other recorder has.
 type Recorder struct {
 	*history.Writer
-	options  Options
-	nodes    []cascade.Node
-	clients  []*cascade.Client // Spread over regions and followers.
-	crowd    []*cascade.Client
-	writers  []*writer
-	ledgers  []*ledger // By shard. Nil outside a sample.
-	values   atomic.Uint64
-	requests atomic.Uint64
-	sessions atomic.Uint32
+	options Options
+	nodes   []cascade.Node
+	clients []*cascade.Client // Spread over regions and followers.
+	crowd   []*cascade.Client
+	// behindGateways have dialled those.
+	behindGateways []*cascade.Client
+	writers        []*writer
+	ledgers        []*ledger // By shard. Nil outside a sample.
+	values         atomic.Uint64
+	requests       atomic.Uint64
+	sessions       atomic.Uint32
 }
 
 // Record keeps the load going for as long as during runs. It then sweeps, and waits
@@ -107,6 +109,9 @@ func Open(ctx context.Context, options Options) (*Recorder, error) {
 	if err := r.dialWriters(ctx); err != nil {
 		return nil, errors.Join(err, r.hangUp())
 	}
+	if err := r.dialGateways(ctx); err != nil {
+		return nil, errors.Join(err, r.hangUp())
+	}
 	if r.Writer, err = history.Create(options.Path, header); err != nil {
 		return nil, errors.Join(err, r.hangUp())
 	}
@@ -148,7 +153,7 @@ func (r *Recorder) hangUp() error {
 	for _, w := range r.writers {
 		err = errors.Join(err, w.client.Close())
 	}
-	for _, client := range slices.Concat(r.clients, r.crowd) {
+	for _, client := range slices.Concat(r.clients, r.crowd, r.behindGateways) {
 		if client != nil { // Its dial failed.
 			err = errors.Join(err, client.Close())
 		}
@@ -228,12 +233,18 @@ type actor struct {
 	*mathrand.Rand
 	running context.Context // Ends with the load.
 
-	throughGateways bool // Its Redis connections go to them.
+	throughGateways bool // Its connections go to them.
 }
 
-func (a actor) percent(p int) bool         { return a.IntN(100) < p }
-func (a actor) anyNode() history.Node      { return history.Node(a.IntN(len(a.nodes)) + 1) }
-func (a actor) anyClient() *cascade.Client { return a.clients[a.IntN(len(a.clients))] }
+func (a actor) percent(p int) bool    { return a.IntN(100) < p }
+func (a actor) anyNode() history.Node { return history.Node(a.IntN(len(a.nodes)) + 1) }
+
+func (a actor) anyClient() *cascade.Client {
+	if a.throughGateways {
+		return a.behindGateways[a.IntN(len(a.behindGateways))]
+	}
+	return a.clients[a.IntN(len(a.clients))]
+}
 
 // anyAge favours the two ends, which are the promises.
 func (a actor) anyAge() time.Duration {

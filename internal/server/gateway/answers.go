@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"sync"
+
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// keptAnswerBytes is the largest buffer that an outbox keeps.
+const keptAnswerBytes = 8 << 10
+
+// answers gives each Go client one frame for a frame of a node's answers.
+type answers struct {
+	mu     sync.Mutex
+	filled []*outbox
+}
+
+// outbox is one client's next frame.
+type outbox struct {
+	conn  *link.Conn
+	mu    sync.Mutex
+	frame []byte
+}
+
+// add never blocks. A flush must follow.
+func (a *answers) add(o *outbox, response *wire.Response) {
+	o.mu.Lock()
+	first := len(o.frame) == 0
+	if o.frame = response.Append(o.frame); len(o.frame) >= wire.FullFrameBytes {
+		o.send()
+	}
+	o.mu.Unlock()
+	if first {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.filled = append(a.filled, o)
+	}
+}
+
+func (a *answers) flush() {
+	a.mu.Lock()
+	filled := a.filled
+	a.filled = nil
+	a.mu.Unlock()
+	for _, o := range filled {
+		o.mu.Lock()
+		o.send()
+		o.mu.Unlock()
+	}
+}
+
+func (o *outbox) send() {
+	if len(o.frame) > 0 && o.conn.Send(o.frame) != nil {
+		o.conn.Close() // The client would wait for answers that are lost.
+	}
+	if o.frame = o.frame[:0]; cap(o.frame) > keptAnswerBytes {
+		o.frame = nil
+	}
+}

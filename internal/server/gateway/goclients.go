@@ -1,0 +1,222 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/machine"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A Go client keeps its own sessions, request ids and deadlines. So the gateway holds nothing of it but
+// the requests in flight, and a client loses nothing by repeating them at another. Many clients' requests
+// share the gateway's frames to the nodes.
+
+const (
+	maxClientCalls = 8192
+	// clientBacklog is how much may wait for a client before the gateway stops reading its requests.
+	clientBacklog = 1 << 20
+)
+
+var (
+	errManyCalls = wire.Refuse(wire.Overloaded, "too many of this client's requests wait on the gateway")
+	errNotANode  = wire.Refuse(wire.Invalid, "a gateway does not take this request; send it to a node")
+)
+
+// goClients serves the Go client's protocol.
+type goClients struct {
+	door    link.Gateway
+	router  *route.Router
+	cluster *clusterClock
+	metrics *metrics
+	answers *answers
+	held    *link.Holdings
+	stopped <-chan struct{}
+
+	layouts  route.Layouts
+	noting   sync.Mutex
+	lastSeen *placement.Layout // The newest that a client has been told of.
+}
+
+func (g *gateway) newGoClients(router *route.Router, cluster *clusterClock) *goClients {
+	layout := router.Layout()
+	return &goClients{
+		router: router, cluster: cluster, metrics: g.metrics, answers: &g.answers, held: link.NewHoldings(g.inTransit()), stopped: g.stopped, lastSeen: layout,
+		door: link.Gateway{
+			Cluster: layout.Cluster, Region: router.Region(), Machine: machine.ID(), Callers: g.access.callers,
+			TimeOfDay: func() shard.WallTime { return router.TimeOfDay(cluster.timeOfDay().Latest) },
+		},
+	}
+}
+
+// serve is resp.Options.GoClient. When the gateway stops it just hangs up, and the client goes on at another.
+func (s *goClients) serve(socket net.Conn, first []byte, admitted func()) {
+	s.door.Serve(socket, first, func(conn *link.Conn, hello link.Hello) {
+		admitted()
+		c := &goClient{goClients: s, conn: conn, access: hello.Access}
+		s.held.Serve(conn, c.serve)
+	})
+}
+
+// goClient is one connection.
+type goClient struct {
+	*goClients
+	conn   *link.Conn
+	access auth.Access
+	sent   wire.Sent // The last that the client gave.
+	open   atomic.Int32
+	outbox outbox
+}
+
+func (c *goClient) serve() {
+	var req wire.Request
+	for c.outbox.conn = c.conn; !isClosed(c.stopped); {
+		frame, err := c.conn.ReadFrame()
+		for arrival := clock.Now(); err == nil && len(frame) > 0 && !c.conn.Evicted(); {
+			if frame, err = req.Decode(frame); err == nil {
+				c.take(&req, arrival)
+				err = c.awaitRoom()
+			}
+		}
+		if c.answers.flush(); err != nil {
+			c.hangUp(err)
+			return
+		}
+	}
+}
+
+func (c *goClient) awaitRoom() error {
+	if c.conn.Backlog() <= clientBacklog {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), clientStall)
+	defer cancel()
+	return c.conn.WaitBacklog(ctx, clientBacklog)
+}
+
+// hangUp tells a client of its bad input. After any other end it must repeat its requests elsewhere, and so is told nothing.
+func (c *goClient) hangUp(err error) {
+	_, broken := errors.AsType[net.Error](err)
+	if !broken && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		c.conn.SendLast(link.Farewell(err))
+	}
+}
+
+// take answers a request, or passes it on.
+func (c *goClient) take(req *wire.Request, arrival shard.Instant) {
+	if req.Sent != (wire.Sent{}) {
+		c.sent = req.Sent
+	}
+	out := wire.Response{Call: req.Call, Verb: req.Verb}
+	bad := c.access.Denial(req)
+	if bad == nil {
+		bad = req.Check(c.router.Layout().Shards())
+	}
+	switch {
+	case bad != nil:
+		out.Refusal = *bad
+	case !req.IsRead() && req.Verb != wire.Change && req.Verb != wire.Locate:
+		c.describe(req, &out)
+	case c.open.Load() >= maxClientCalls:
+		out.Refusal = *errManyCalls
+	default:
+		c.pass(req, arrival)
+		return
+	}
+	c.answers.add(&c.outbox, &out)
+}
+
+// pass sends a request on. A write keeps its id, and its deadline is on the gateway's clock (W3).
+func (c *goClient) pass(req *wire.Request, arrival shard.Instant) {
+	plan := route.Plan{Timeout: readTimeout}
+	switch req.Verb {
+	case wire.Change:
+		plan.Timeout = route.MaxWriteTimeout
+	case wire.Follow:
+		plan.Timeout = route.DefaultTimeout
+	}
+	if req.IsRead() {
+		req.MaxAge = ageLeft(req.MaxAge, c.sent, arrival)
+	}
+	c.open.Add(1)
+	c.router.Submit(req, plan, &passed{c, req.Call, req.Verb, keysOf(req), arrival})
+}
+
+// ageLeft lowers a read's age so that the node's answer also meets the client's own count (R4), although
+// the node hears only the gateway's. That matters if both have been paused. The node counts back from a later
+// arrival, which only makes it stricter. A client that tells no time is on this machine, and the gateway's count is as good.
+func ageLeft(maxAge time.Duration, sent wire.Sent, arrival shard.Instant) time.Duration {
+	if sent == wire.Untold || sent == (wire.Sent{}) {
+		return maxAge
+	}
+	lost, sinceReading := max(sent.Latest, arrival).Sub(arrival), arrival.Sub(sent.Reading)
+	return max(0, min(maxAge-max(lost, 0), sinceReading-freshness.Drift(sinceReading)))
+}
+
+// passed is a request that is on its way to a node.
+type passed struct {
+	client  *goClient
+	call    wire.CallID
+	verb    wire.Verb
+	keys    int
+	arrival shard.Instant
+}
+
+func (p *passed) Receive(r *route.Result) {
+	c, out := p.client, r.Response
+	c.open.Add(-1)
+	c.metrics.count(p.verb, p.keys, p.arrival, r.Err)
+	switch {
+	case r.Err != nil:
+		out = wire.Response{Refusal: r.Err.Refusal, Uncommitted: r.Err.Code == wire.Behind && r.Err.Cause == nil}
+	case p.verb != wire.Locate: // This tells the client who answered, and nothing that it could mistake for a config.
+		out.Forwarded, out.Config = true, shard.Config{Members: []shard.Member{{Node: r.Node}}}
+	}
+	out.Call, out.Verb = p.call, p.verb
+	c.answers.add(&c.outbox, &out)
+}
+
+// describe answers what needs no node.
+func (s *goClients) describe(req *wire.Request, out *wire.Response) {
+	var err error
+	switch req.Verb {
+	case wire.Time:
+		out.Clock, out.Wall = clock.Now(), s.door.TimeOfDay()
+	case wire.Reach:
+		if out.Outlook = wire.Reached; s.cluster.silence() > unreadyAfter {
+			out.Outlook = wire.CutOff
+		}
+	case wire.Describe:
+		out.Document, err = s.layouts.Encode(s.layout())
+	case wire.Revise:
+		err = s.layouts.Revise(req.Version, s.layout().Version, out)
+	default:
+		out.Refusal = *errNotANode
+	}
+	if err != nil {
+		out.Refusal = *wire.Refuse(wire.Unavailable, "%v", err)
+	}
+}
+
+// layout returns the router's, once the change to it has been noted.
+func (s *goClients) layout() *placement.Layout {
+	s.noting.Lock()
+	defer s.noting.Unlock()
+	if newest := s.router.Layout(); newest != s.lastSeen {
+		s.layouts.Note(placement.Diff(s.lastSeen, newest))
+		s.lastSeen = newest
+	}
+	return s.lastSeen
+}
