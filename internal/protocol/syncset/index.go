@@ -1,6 +1,7 @@
 package syncset
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -8,12 +9,21 @@ import (
 
 const (
 	// loadsPerStep is about how many receipts a node indexes in one step, during which
-	// it acknowledges nothing and answers no ping. A page of them counts as pageLoads.
-	loadsPerStep = 16 << 10
-	pageLoads    = 4 << 10
-	// urgentGap is the time between steps while a takeover waits for its index.
-	urgentGap = 200 * time.Microsecond
+	// it acknowledges nothing and answers no ping. That is one page.
+	loadsPerStep = 4 << 10
+	// indexGap is the least time between two such steps.
+	indexGap = 200 * time.Microsecond
+	// slowIndexStep is one that shows a machine with little time to spare.
+	slowIndexStep = 20 * time.Millisecond
 )
+
+// indexer reads the receipts of a node's shards, one shard after another. It rests between its
+// steps, the longer the longer the last one took, so a slow machine keeps time for its other work.
+type indexer struct {
+	waiting  []*Set
+	workedAt shard.Instant // Zero once the next step has shown how long that took.
+	restsTo  shard.Instant
+}
 
 // loading is a new member's index of receipts while it is being read from the state (W2).
 // It also gets what is applied meanwhile from there.
@@ -22,65 +32,70 @@ type loading struct {
 	last shard.Receipt // The newest that it has.
 }
 
-// indexed reads on as far as the step allows, and reports whether the index is complete.
-func (s *Set) indexed() bool {
-	for s.receipts == nil && s.node.spareLoads > 0 {
-		s.loadPage()
+// wantIndex puts a member that lacks its index in line for one.
+func (s *Set) wantIndex() {
+	if s.lacksIndex() && !s.indexing {
+		s.indexing = true
+		s.node.indexer.waiting = append(s.node.indexer.waiting, s)
 	}
-	return s.receipts != nil
 }
 
-// loadReceipts indexes all that the state remembers, at once.
-func (s *Set) loadReceipts() {
-	for s.forgetReceipts(); s.receipts == nil; {
-		s.loadPage()
-	}
-}
+func (s *Set) lacksIndex() bool { return s.receipts == nil && s.copy.IsMember() && !s.copy.Frozen() }
+
+// writesAwaitIndex reports that nothing else keeps the shard from taking writes.
+func (s *Set) writesAwaitIndex() bool { return s.primary != nil && s.primary.started() }
 
 func (s *Set) forgetReceipts() { s.receipts, s.loading = nil, nil }
 
-func (s *Set) loadPage() {
+// loadPage returns how much of a step's work that was.
+func (s *Set) loadPage() (loads int) {
 	if s.loading == nil {
 		s.loading = new(loading)
 	}
-	l, count := s.loading, 0
+	l := s.loading
 	more, err := s.host.State.ReceiptsAfter(s.copy.ID, l.last, func(r shard.Receipt) {
 		l.add(r, s.host.Awake())
 		l.last.Position, l.last.Time = r.Position, r.Time
-		count++
+		loads++
 	})
-	if s.host.Fail(err) || !more {
-		s.receipts, s.loading = &l.receipts, nil
-		s.node.spareLoads -= count
-		return
+	if !s.host.Fail(err) && more {
+		return loadsPerStep
 	}
-	s.node.spareLoads -= pageLoads
+	s.receipts, s.loading = &l.receipts, nil
+	return loads
 }
 
-// readyToLead reports that a takeover has the index that it needs. If not, the
-// node goes on with it in every step.
-func (s *Set) readyToLead() bool {
-	if !s.copy.InGeneration() || s.indexed() {
-		return true
-	}
-	if !s.urgent {
-		s.urgent = true
-		s.node.urgent = append(s.node.urgent, s)
-	}
-	return false
-}
-
-// Index goes on with the takeovers that wait for their index. It comes before the
-// Flush of any Set, and returns when it must next be called, or zero.
+// Index goes on with the indexes that members lack. It returns when it must next be called, or zero.
 func (n *Node) Index() shard.Instant {
-	if len(n.urgent) == 0 {
+	x, now := &n.indexer, n.host.Now
+	if len(x.waiting) == 0 {
+		x.workedAt = 0
 		return 0
 	}
-	waiting := n.urgent
-	n.urgent, n.spareLoads = nil, loadsPerStep
-	for _, s := range waiting {
-		s.urgent = false
-		s.Review()
+	if x.workedAt != 0 && now > x.workedAt {
+		x.restsTo, x.workedAt = now.Add(x.restAfter(min(now.Sub(x.workedAt), Tick))), 0
 	}
-	return n.host.Now.Add(urgentGap)
+	if now < x.restsTo {
+		return x.restsTo
+	}
+	for loads := 0; loads < loadsPerStep && len(x.waiting) > 0; {
+		i := max(0, slices.IndexFunc(x.waiting, (*Set).writesAwaitIndex))
+		if s := x.waiting[i]; s.lacksIndex() {
+			loads += s.loadPage()
+		} else {
+			s.indexing, x.waiting[i] = false, x.waiting[0]
+			x.waiting = x.waiting[1:]
+		}
+	}
+	x.workedAt = now
+	return now.Add(indexGap)
+}
+
+// restAfter gives the index a quarter of the node's time, or half and more while writes wait for it.
+// Without any rest, each connection that is read would cost a page, and the node would seem silent.
+func (x *indexer) restAfter(took time.Duration) time.Duration {
+	if slices.ContainsFunc(x.waiting, (*Set).writesAwaitIndex) {
+		return took * min(took, slowIndexStep) / slowIndexStep
+	}
+	return 3 * took
 }

@@ -17,7 +17,7 @@ type Node struct {
 	host         *replica.Host
 	syncing      []*Set // Those that wait for an fsync.
 	keeping      []*Set // Those that wait for one to testify.
-	urgent       []*Set // Those that wait for their index, to take over.
+	indexer      indexer
 	wantSync     bool
 	memberSyncAt shard.Instant // When a member or a joiner last asked for an fsync.
 	pendingBytes int           // Of the writes that wait for their commit.
@@ -51,8 +51,8 @@ type Node struct {
 	append  wire.Append
 	ack     wire.Ack
 
-	spareExpiries, spareLoads int // Left in this tick.
-	lookedUp                  int // Bytes of values read in this tick. A long step would look like a death.
+	spareExpiries int // Left in this tick.
+	lookedUp      int // Bytes of values read in this tick. A long step would look like a death.
 }
 
 // NewNode returns the shared state for a host's sync sets.
@@ -74,7 +74,7 @@ func (n *Node) Tick() {
 	for _, d := range n.delays {
 		d.tick()
 	}
-	n.spareExpiries, n.spareLoads, n.lookedUp = maxSpareExpiries, loadsPerStep, 0
+	n.spareExpiries, n.lookedUp = maxSpareExpiries, 0
 	n.recruiting = false
 	n.wantSync = n.wantSync || len(n.keeping) > 0 && now.Sub(n.memberSyncAt) > RoundEvery
 	clear(n.bestTrips)

@@ -89,12 +89,10 @@ func (s *Set) takeOver() {
 	c := s.copy
 	if !c.InGeneration() {
 		c.Rebase()
-		s.receipts = nil // The promoted tail's requests count too (W2).
-		s.scouting = nil // The operator may have named other members.
+		s.forgetReceipts() // The promoted tail's requests count too (W2).
+		s.scouting = nil   // The operator may have named other members.
 	}
-	if s.receipts == nil {
-		s.loadReceipts()
-	}
+	s.wantIndex()
 	if s.host.Err != nil {
 		return
 	}
@@ -344,6 +342,9 @@ func (p *primary) problem() string {
 	}
 	if !p.started() || p.blocked() {
 		return "it waits for its members to acknowledge"
+	}
+	if p.receipts == nil {
+		return "it is reading the ids of its recent writes"
 	}
 	return ""
 }

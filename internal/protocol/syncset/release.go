@@ -23,6 +23,7 @@ func (s *Set) Released(proven shard.Instant) bool {
 func (s *Set) Close() {
 	s.follow(leader{})
 	s.testimonies.keeping = keeping{}
+	s.node.indexer.waiting = slices.DeleteFunc(s.node.indexer.waiting, func(other *Set) bool { return other == s })
 	g := &s.node.gathering
 	g.sets = slices.DeleteFunc(g.sets, func(other *Set) bool { return other == s })
 	s.node.notices.sets = slices.DeleteFunc(s.node.notices.sets, func(other *Set) bool { return other == s })

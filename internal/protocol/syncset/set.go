@@ -33,9 +33,9 @@ type Set struct {
 	disk      disk
 	gathered  bool      // Its node lists it as waiting for the next batch.
 	unnoticed bool      // And as waiting to tell of a commit.
-	receipts  *receipts // Set while it leads, and from soon after it becomes a secondary (W2).
+	receipts  *receipts // Set from soon after it becomes a member (W2).
 	loading   *loading  // Set until then.
-	urgent    bool      // Its node lists it as waiting to take over.
+	indexing  bool      // Its node lists it as waiting for that.
 
 	testimonies testimonies // S10 and S13.
 	declaration declaration
@@ -74,10 +74,7 @@ func (s *Set) Reconfigure() {
 	if s.primary != nil && (config.Primary() != s.host.Self || !s.copy.InGeneration() || slices.ContainsFunc(config.Secondaries(), stranger)) {
 		s.stepDown(config.Primary().Node)
 	}
-	switch _, listed := config.Listed(s.host.Self.Node); {
-	case s.primary != nil && s.receipts == nil:
-		s.loadReceipts()
-	case !s.copy.IsMember():
+	if _, listed := config.Listed(s.host.Self.Node); !s.copy.IsMember() {
 		if s.forgetReceipts(); listed {
 			s.recovery = &recovery{reports: make(map[shard.NodeID]report)}
 		}
@@ -86,13 +83,14 @@ func (s *Set) Reconfigure() {
 		s.primary.watermark = watermark{} // Other followers may have to show its commits now.
 		s.primary.reconfigure()
 	}
+	s.wantIndex()
 	s.Review()
 }
 
 // Tick runs the timers.
 func (s *Set) Tick() {
 	if s.copy.IsMember() && !s.copy.Frozen() {
-		s.indexed()
+		s.wantIndex()
 		s.noteProgress()
 		s.compare()
 		s.keepReserves()
@@ -130,7 +128,7 @@ func (s *Set) Review() {
 		s.primary.reviewMembers()
 		s.primary.reviewRenewal()
 		s.primary.reviewWitnesses()
-	case !s.copy.Frozen() && s.readyToLead():
+	case !s.copy.Frozen():
 		s.takeOver()
 	}
 	s.anticipate()
