@@ -18,6 +18,8 @@ const (
 	maxJitter = 100 * time.Millisecond
 	// outageAfter is the wait for an answer, beyond the usual, that shows that the link was out.
 	outageAfter = 500 * time.Millisecond
+	// AnswerLife is how long an answer to a ping counts between healthy nodes.
+	AnswerLife = 300 * time.Millisecond
 	// HealWait is the longest that one connection may take to follow another back after a cut.
 	HealWait = time.Second
 	// A link is sluggish once every answer has been sluggishBy late for sluggishAfter.
@@ -38,6 +40,7 @@ type health struct {
 	resumedAt    shard.Instant // When an answer last ended an outage.
 	answeredPing shard.Instant // When the newest answered ping was sent.
 	answeredBoot shard.BootID
+	repeatedAt   shard.Instant // When questions were last asked again.
 
 	shortest     [2]time.Duration // In this window and the one before.
 	windowEndsAt shard.Instant
@@ -163,6 +166,9 @@ func (p *Peer) Answers(within time.Duration) bool {
 	return p.answeredAt != 0 && p.table.local.Now.Sub(p.answeredAt) <= within &&
 		p.answeredBoot == p.Boot && p.downAt == 0 && !p.leaving
 }
+
+// Lively reports that the peer answers the pings of one who watches it closely, as soon as the load on both allows.
+func (p *Peer) Lively() bool { return p.Answers(AnswerLife + p.Slack()) }
 
 // Replaced reports that boot, which existed by since, has ended: another one
 // answered a ping sent after that.

@@ -36,7 +36,7 @@ func (p *primary) chosen() *peer.Peer {
 		return nil
 	}
 	option := p.host.Peers.Get(c.joiner.Node)
-	if option.Member() != c.joiner || !option.Answers(answerLife+option.Slack()) || p.find(c.joiner) != nil || !slices.Contains(p.search.options, option) {
+	if option.Member() != c.joiner || !option.Lively() || p.find(c.joiner) != nil || !slices.Contains(p.search.options, option) {
 		return nil
 	}
 	return option

@@ -51,7 +51,7 @@ func (s *Set) onClaim(from *peer.Peer, m *wire.Claim) {
 func (s *Set) revise(intent shard.Intent, withdrawn bool) {
 	d := &s.declaration
 	d.intent, d.withdrawn, d.revised = intent, withdrawn, max(d.revised+1, s.host.Now)
-	d.since, d.askedAt = s.host.Now, 0
+	d.since, d.claiming = s.host.Now, question{}
 	s.testimonies.claims.note(s.host.Self, s.claim())
 	s.saveIntent(intent)
 }
@@ -64,15 +64,12 @@ func (s *Set) claim() wire.Claim {
 // press sends the claim to those of these nodes that have not witnessed it.
 func (s *Set) press(nodes []shard.NodeID) {
 	d, claim := &s.declaration, s.claim()
-	for _, node := range nodes {
-		if node == s.host.Self.Node || s.witnesses(node) {
-			continue
-		}
-		if !slices.Contains(d.told, node) {
+	s.ask(&d.claiming, nodes, func(node shard.NodeID) bool {
+		if !slices.Contains(d.told, node) && !s.witnesses(node) {
 			d.told = append(d.told, node)
 		}
-		s.host.Peers.Get(node).Send(wire.Control, s.copy.ID, &claim)
-	}
+		return !s.witnesses(node)
+	}, &claim)
 }
 
 // giveUp ends a change that is no longer wanted. A swap that was sent may still land, and only a
@@ -85,11 +82,12 @@ func (s *Set) giveUp() {
 	if !d.withdrawn && d.sent != config.Epoch {
 		s.revise(d.intent, true)
 	}
-	if s.host.Now.Sub(d.askedAt) >= resendEvery {
-		d.askedAt = s.host.Now
-		if s.press([]shard.NodeID{config.Primary().Node}); d.withdrawn {
-			s.press(d.told)
+	if d.claiming.due(s) {
+		asked := []shard.NodeID{config.Primary().Node}
+		if d.withdrawn {
+			asked = append(asked, d.told...)
 		}
+		s.press(asked)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Unwitnessed is the problem of a copy whose swap cannot find its witnesses.
@@ -15,15 +16,19 @@ const Unwitnessed = "its sync set cannot change until most of the members or hal
 // or with half of the config's witnesses. Whoever swaps after a restart of the store then
 // hears from a quorum that meets both.
 type declaration struct {
-	intent  shard.Intent  // It covers every proposal on this epoch.
-	since   shard.Instant // When it first asked for that one to be saved.
-	askedAt shard.Instant
-	wide    bool          // It then asked the followers too.
-	pending bool          // The last proposal has yet to be sent.
-	sent    shard.Epoch   // Of the last config that it sent a swap for.
-	doubted shard.Epoch   // That one, if the store has restarted since.
-	heardAt shard.Instant // Of restart.
-	restart shard.Restart
+	intent     shard.Intent  // It covers every proposal on this epoch.
+	since      shard.Instant // When it first asked for that one to be saved.
+	claiming   question
+	wide       bool          // It then asked the followers too.
+	pending    bool          // The last proposal has yet to be sent.
+	sent       shard.Epoch   // Of the last config that it sent a swap for.
+	doubted    shard.Epoch   // That one, if the store has restarted since.
+	heardAt    shard.Instant // Of restart.
+	restart    shard.Restart
+	canvassing question // For the nodes that may know of a swap from before that.
+	canvassed  shard.Epoch
+	unvouched  []shard.NodeID // Those that Vouched last wanted to hear from,
+	vouchingAt shard.Instant  // and when.
 
 	revised   shard.Instant // Names the latest claim.
 	withdrawn bool
@@ -57,16 +62,18 @@ func (s *Set) intend(joiners ...shard.NodeID) {
 	asked, running, patience := shard.Nodes(s.copy.Config().Members), 1, Tick
 	for _, node := range asked {
 		if p := s.host.Peers.Get(node); node != s.host.Self.Node && !p.Lost(witnessPatience) {
-			running, patience = running+1, max(patience, Tick+p.Allowance())
+			if running, patience = running+1, max(patience, Tick+p.Allowance()); p.Lively() {
+				patience = max(patience, Tick+p.Allowance()+p.Slack())
+			}
 		}
 	}
 	witnesses, _ := s.witnessList()
 	small := witnessQuorum(witnesses) == shard.MinSet
 	wide := small || running < shard.MinSet || s.host.Now.Sub(d.since) >= patience
-	if wide == d.wide && s.host.Now.Sub(d.askedAt) < resendEvery {
+	if wide == d.wide && !d.claiming.due(s) {
 		return
 	}
-	if d.askedAt, d.wide = s.host.Now, wide; wide {
+	if d.wide = wide; wide {
 		asked = s.informants()
 	}
 	s.press(asked)
@@ -79,6 +86,9 @@ func (s *Set) anticipate() {
 	}
 	s.rememberEpoch()
 	s.askForWitnesses()
+	if s.onBeat() {
+		s.canvass()
+	}
 	var joiners []shard.NodeID
 	if s.primary != nil && s.primary.acknowledging() < shard.FullSet { // Otherwise no write waits for the swap.
 		for _, o := range s.primary.others {
@@ -157,7 +167,7 @@ func (p *primary) remembersEpoch() bool {
 // StoreRestarted notes that the control store may have forgotten this node's last swap.
 func (s *Set) StoreRestarted(restart shard.Restart) {
 	d := &s.declaration
-	d.doubted, d.restart, d.heardAt = d.sent, restart, s.host.Now
+	d.doubted, d.restart, d.heardAt, d.canvassing = d.sent, restart, s.host.Now, question{}
 }
 
 // Doubts reports that only the store itself can say that this node leads in a config.
@@ -184,14 +194,17 @@ func (s *Set) Vouched(vouchers []shard.NodeID) bool {
 	answered := func(node shard.NodeID) bool { return s.testimony(node).Sent > s.declaration.heardAt }
 	intact := func(node shard.NodeID) bool { return answered(node) && s.testimony(node).Intact }
 	intent, everyone := shard.Intent{Epoch: config.Epoch}, true
+	var unvouched []shard.NodeID
 	for _, node := range s.informants() {
 		named := inForce(s.testimony(node))
 		intent = intent.With(named)
 		everyone = everyone && (answered(node) || !slices.Contains(list, node) && !slices.Contains(members, node))
 		if !vouched(node) || !intact(node) || len(named.Nodes) > 0 {
-			s.canvass(node, shard.Intent{Epoch: config.Epoch})
+			unvouched = append(unvouched, node)
 		}
 	}
+	s.declaration.unvouched, s.declaration.vouchingAt = unvouched, s.host.Now
+	s.canvass()
 	// What a lost disk knew is gone. If every node answers, there is nobody left to wait for.
 	knowsOfNone := func(node shard.NodeID) bool {
 		// One that has not heard of the restart would still believe a late answer to its swap.
@@ -200,4 +213,16 @@ func (s *Set) Vouched(vouchers []shard.NodeID) bool {
 	}
 	quorum := everyone || 2*count(members, intact) >= len(members) && len(list)-count(list, intact) < witnessQuorum(list)
 	return known && quorum && !s.outdated() && count(intent.Nodes, knowsOfNone) == len(intent.Nodes)
+}
+
+// canvass asks the nodes that a swap has lately waited for.
+func (s *Set) canvass() {
+	d, epoch := &s.declaration, s.copy.Config().Epoch
+	if d.unvouched == nil || s.host.Now.Sub(d.vouchingAt) > reportLife {
+		return
+	}
+	if d.canvassed != epoch {
+		d.canvassed, d.canvassing = epoch, question{}
+	}
+	s.ask(&d.canvassing, d.unvouched, func(shard.NodeID) bool { return true }, &wire.Canvass{Sent: s.host.Now, Intent: shard.Intent{Epoch: epoch}})
 }

@@ -41,7 +41,7 @@ func (n *Node) detour(to *peer.Peer) time.Duration {
 }
 
 // slowLink reports that a peer answers, and far later than its distance explains.
-func (n *Node) slowLink(to *peer.Peer) bool { return to.Answers(answerLife) && !n.asQuick(to, "") }
+func (n *Node) slowLink(to *peer.Peer) bool { return to.Lively() && !n.asQuick(to, "") }
 
 // asQuick reports that a node's link is about as good as that of the member whose seat it would take.
 // With no member named, that is the primary.

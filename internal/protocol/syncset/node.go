@@ -17,6 +17,7 @@ type Node struct {
 	host         *replica.Host
 	syncing      []*Set // Those that wait for an fsync.
 	keeping      []*Set // Those that wait for one to testify.
+	beat         beat
 	indexer      indexer
 	wantSync     bool
 	memberSyncAt shard.Instant // When a member or a joiner last asked for an fsync.
@@ -71,6 +72,7 @@ func (n *Node) Tick() {
 	if n.roundDue = now.Sub(n.roundAt) >= n.roundEvery-Tick/2; n.roundDue {
 		n.roundAt = now
 	}
+	n.beat.tick(now)
 	for _, d := range n.delays {
 		d.tick()
 	}

@@ -17,7 +17,7 @@ const Unheard = "it restarted, and waits for every other member, since only they
 
 // recovery is a restarted member's inquiry into one config (S9).
 type recovery struct {
-	askedAt   shard.Instant
+	inquiry   question
 	asks      int
 	turnOver  bool // The members that go first answer, and have done nothing (S16).
 	reports   map[shard.NodeID]report
@@ -101,23 +101,22 @@ func (s *Set) reviewRecovery() {
 	survivor := s.survivor()
 	waits := survivor != "" && !r.turnOver
 	s.lacked(config)
-	if s.host.Now.Sub(r.askedAt) >= resendEvery {
+	if r.inquiry.due(s) {
 		// While a survivor may answer, the followers need not be troubled.
 		asked := shard.Nodes(config.Members)
 		if r.asks > 0 && !waits {
 			asked = s.informants()
 		}
-		if r.askedAt, r.asks = s.host.Now, r.asks+1; r.watermark == nil && !waits {
+		if r.asks++; r.watermark == nil && !waits {
 			s.host.Witness.Watermark(s.copy.ID, shard.Point{})
 		}
 		if !waits {
 			s.host.Witness.ReadWitnesses(s.copy.ID, config.Epoch) // The answer shows if an operator has stored a later config.
 		}
-		for _, node := range asked {
-			if _, member := config.Listed(node); node != s.host.Self.Node && (member || !s.remembers(node)) {
-				s.host.Peers.Get(node).Send(wire.Control, s.copy.ID, &wire.Inquiry{Config: config})
-			}
-		}
+		s.ask(&r.inquiry, asked, func(node shard.NodeID) bool {
+			_, member := config.Listed(node)
+			return member || !s.remembers(node)
+		}, &wire.Inquiry{Config: config})
 	}
 	if survivor != "" && (waits || s.obstacle() != "") {
 		r.obstacle = fmt.Sprintf("it restarted, and waits for %s to replace it", survivor)
@@ -198,7 +197,9 @@ func (s *Set) survivor() shard.NodeID {
 
 // answers reports that a member's report is recent. Nobody waits for one that has
 // stopped answering to take over.
-func (s *Set) answers(r report) bool { return r.at != 0 && s.host.Now.Sub(r.at) < reportLife }
+func (s *Set) answers(r report) bool {
+	return r.at != 0 && s.host.Now.Sub(r.at) < reportLife+2*s.host.Peers.Get(r.from.Node).Slack()
+}
 
 // obstacle returns the condition of S9 that does not hold, or "".
 func (s *Set) obstacle() string {

@@ -56,12 +56,13 @@ func (p *primary) recruit(members []shard.Member, catchingUp int) {
 			p.openLanes(option)
 		}
 	}
-	for _, option := range p.search.inReach(p.host.Now) {
+	p.search.watch(p.host.Now, func(option *peer.Peer) bool {
 		if p.mayMissPackets() {
 			option.WatchFullSize()
 		}
-		option.Watch(pingEvery)
-	}
+		return !p.search.desperate && !unreachable(option) && !slices.Contains(p.search.ruledOut, option)
+	})
+	p.search.desperate = false
 	wanted := 1
 	if !p.search.failed && p.acknowledging() < shard.FullSet {
 		failures := len(p.search.ruledOut)
@@ -70,7 +71,7 @@ func (p *primary) recruit(members []shard.Member, catchingUp int) {
 	for ; catchingUp < wanted; catchingUp++ {
 		best := p.choose()
 		if best == nil {
-			p.node.recruiting = true
+			p.node.recruiting, p.search.desperate = true, true
 			break
 		}
 		p.course.joining = placement.Step{}
@@ -86,7 +87,7 @@ func (p *primary) hedge() {
 	layout := p.host.Layout
 	var suspect []shard.Region
 	for _, o := range p.others {
-		lameMember := o.standing == listed && (o.fault == hung || o.fault == silent && o.peer.Answers(answerLife))
+		lameMember := o.standing == listed && (o.fault == hung || o.fault == silent && o.peer.Lively())
 		if lameMember || o.standing == invited && o.heardAt == 0 && p.late(o) {
 			suspect = append(suspect, layout.RegionOf(o.Node))
 		}
@@ -101,12 +102,14 @@ func (p *primary) hedge() {
 	if best, _ := p.first(p.search.inReach(p.host.Now), fit); best != nil {
 		p.course.joining = placement.Step{}
 		p.address(best.Member(), invited)
+	} else {
+		p.search.desperate = true
 	}
 }
 
 // Awaits reports that an answer from a node may end a search, so that the sets should be
 // reviewed when it comes, and not at the next tick.
-func (n *Node) Awaits(from *peer.Peer) bool { return n.recruiting && !from.Answers(answerLife) }
+func (n *Node) Awaits(from *peer.Peer) bool { return n.recruiting && !from.Lively() }
 
 // choose returns the node to invite, or nil. One with a slow link comes after the others,
 // and one that sits out a cooldown is still better than two disks.
@@ -168,7 +171,7 @@ func (p *primary) first(options []*peer.Peer, fit func(*peer.Peer) bool) (best *
 	for _, option := range options {
 		switch {
 		case p.find(option.Member()) != nil || !fit(option):
-		case option.Answers(answerLife) && (!p.mayMissPackets() || option.CarriesFullSize()):
+		case option.Lively() && (!p.mayMissPackets() || option.CarriesFullSize()):
 			return option, undecided
 		case !unreachable(option):
 			undecided = true

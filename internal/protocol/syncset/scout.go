@@ -29,11 +29,12 @@ func (s *Set) scoutFor(members []shard.Member) {
 		}
 	}
 	var best *peer.Peer
-	for _, option := range s.scouting.search.inReach(s.host.Now) {
-		if option.Watch(pingEvery); best == nil && option.Answers(answerLife) {
+	s.scouting.search.watch(s.host.Now, func(option *peer.Peer) bool {
+		if best == nil && option.Lively() {
 			best = option
 		}
-	}
+		return !unreachable(option)
+	})
 	if best != nil && best != s.scouting.warmed {
 		s.scouting.warmed = best
 		s.openLanes(best)

@@ -17,8 +17,9 @@ type search struct {
 	// failed says that no other host with a copy could be reached, so two members may soon
 	// end rounds, or on three hosts commit (S12). The search goes on, and
 	// commits wait for a joiner once it has caught up.
-	failed   bool
-	conceded concession
+	failed    bool
+	conceded  concession
+	desperate bool // It last wanted a joiner that none of the answering options would do for.
 }
 
 const (
@@ -28,7 +29,7 @@ const (
 	// maxInvited bounds how many nodes are invited at once.
 	maxInvited = 32
 	// answerLife is how long a recruit's last answer to a ping counts.
-	answerLife = 3 * pingEvery
+	answerLife = peer.AnswerLife
 )
 
 // newSearch lists the nodes that could join these members. The last place is for a second region.
@@ -64,6 +65,19 @@ func (s *search) inReach(now shard.Instant) []*peer.Peer {
 		return s.options[:min(len(s.options), firstOptions)]
 	}
 	return s.options
+}
+
+// watch keeps pinging the options in reach, best first, until a few will do. Pinging
+// all the others as well would cost a large group's primary more than its writes do.
+func (s *search) watch(now shard.Instant, willDo func(*peer.Peer) bool) {
+	found := 0
+	for _, option := range s.inReach(now) {
+		if option.Watch(pingEvery); willDo(option) {
+			if found++; found == firstOptions {
+				return
+			}
+		}
+	}
 }
 
 // putLast lets every other option have a turn before this one has another.

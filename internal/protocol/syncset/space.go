@@ -94,7 +94,7 @@ func (p *primary) inviteInPlaceOf(full *other) bool {
 			continue
 		}
 		option := p.host.Peers.Get(node)
-		if option.Watch(pingEvery); option.Answers(answerLife) && !p.dismissed(option) && !p.node.benched(option.Member()) {
+		if option.Watch(pingEvery); option.Lively() && !p.dismissed(option) && !p.node.benched(option.Member()) {
 			p.relief.joiner, p.course.joining = node, placement.Step{Node: node, Replaces: full.Node}
 			p.address(option.Member(), invited)
 			return true

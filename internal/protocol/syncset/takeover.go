@@ -197,7 +197,7 @@ func (s *Set) reachesRecruit() bool {
 	return slices.ContainsFunc(recruits, func(node shard.NodeID) bool {
 		p := s.host.Peers.Get(node)
 		p.Watch(pingEvery)
-		return p.Answers(answerLife) && (p.Prompt() || !sluggish)
+		return p.Lively() && (p.Prompt() || !sluggish)
 	})
 }
 

@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // watermark is a primary's side of rule S13. A member's disk that has gone back looks
 // intact, and a recovery (S9) can tell only from most of the followers or from the control
 // store. So whatever half of the followers do not show in time goes to the store.
 type watermark struct {
-	period    shard.Instant // Of the last poll. All of a node's shards share their frames.
 	witnessed shard.Position
 	due, next shard.Position // Committed two polls ago, and one.
 	checkers  checkers
@@ -59,12 +59,11 @@ func (c *checkers) halfApartFrom(host string, meets func(shard.NodeID) bool) boo
 }
 
 func (p *primary) tickWatermark() {
-	w, now := &p.watermark, p.host.Now
-	period, committed := now/shard.Instant(resendEvery), p.copy.Committed()
-	if period == w.period || committed.Position <= w.witnessed {
+	w, committed := &p.watermark, p.copy.Committed()
+	if !p.onBeat() || committed.Position <= w.witnessed {
 		return
 	}
-	if w.period = period; w.layout != p.host.Layout.Version {
+	if w.layout != p.host.Layout.Version {
 		w.checkers, w.layout = p.checkers(), p.host.Layout.Version
 	}
 	due := w.due
@@ -81,9 +80,10 @@ func (p *primary) tickWatermark() {
 // enough of them had reached a position when they last answered.
 func (p *primary) pollFollowers(due shard.Position) bool {
 	c := &p.watermark.checkers
+	poll := wire.Canvass{Sent: p.host.Now, Intent: shard.Intent{Epoch: p.copy.Config().Epoch}}
 	lacking := slices.Repeat([]int{c.half}, len(c.hosts))
 	for _, f := range c.followers {
-		p.canvass(f.node, shard.Intent{Epoch: p.copy.Config().Epoch})
+		p.host.Peers.Get(f.node).AskAgain(p.copy.ID, &poll, 0, resendEvery)
 		for i, host := range c.hosts {
 			if f.host != host && p.testimonies.heard[f.node].Committed >= due {
 				lacking[i]--

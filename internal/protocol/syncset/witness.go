@@ -52,12 +52,6 @@ func (s *Set) saveIntent(intent shard.Intent) {
 	}
 }
 
-func (s *Set) canvass(node shard.NodeID, intent shard.Intent) {
-	if node != s.host.Self.Node {
-		s.host.Peers.Get(node).Send(wire.Control, s.copy.ID, &wire.Canvass{Sent: s.host.Now, Intent: intent})
-	}
-}
-
 func (s *Set) onCanvass(from *peer.Peer, m *wire.Canvass) {
 	t, a := &s.testimonies, asker{from, from.Boot, *m}
 	if len(m.Intent.Nodes) > 0 {
