@@ -32,6 +32,7 @@ type codec struct {
 	decoding bool
 	failed   bool
 	passed   int            // The limit of a list that was too long, if any.
+	items    int            // The shards that its messages have listed.
 	spare    *[]shard.Entry // If not nil, decoded entries are appended here.
 }
 

@@ -116,7 +116,7 @@ func (d *Decoder) Next() (shard.ID, Message) {
 	if m.walk(&d.c); d.c.failed {
 		return 0, nil
 	}
-	d.Tally.Messages++
+	d.Tally.Messages, d.Tally.Items, d.c.items = d.Tally.Messages+1, d.Tally.Items+uint64(d.c.items), 0
 	d.Tally.byKind[k]++
 	return id, m
 }

@@ -29,6 +29,7 @@ var constructors = []func() slab{
 	blank[Claim], blank[Deposition],
 	// Version 4:
 	blank[DatedPong],
+	blank[Poll], blank[Polled],
 }
 
 const kindsOfV3 = 33 // Up to Deposition.

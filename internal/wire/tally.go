@@ -8,6 +8,7 @@ import (
 // Tally counts the frames and the messages that a Decoder has read.
 type Tally struct {
 	Frames, Messages uint64
+	Items            uint64 // The shards that messages for many have listed.
 	byKind           [maxKinds]uint64
 }
 

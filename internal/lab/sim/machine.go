@@ -10,6 +10,7 @@ import (
 const (
 	framePrice     = 45 * time.Microsecond // To send one, and again to read it. Most of it is the kernel's.
 	readPrice      = time.Microsecond      // To decode and handle a message.
+	itemPrice      = 300 * time.Nanosecond // For each shard that a message lists.
 	sendPrice      = 10 * time.Nanosecond  // For each byte of a frame.
 	entryPrice     = 6 * time.Microsecond  // To log and apply one.
 	writePrice     = 15 * time.Microsecond // To take one attempt, and answer it.
@@ -73,6 +74,7 @@ func (p *process) chargeStep() {
 	n, heard := p.node, p.core.Heard()
 	n.charge(framePrice, int(heard.Frames-p.paidFor.Frames))
 	n.charge(readPrice, int(heard.Messages-p.paidFor.Messages))
+	n.charge(itemPrice, int(heard.Items-p.paidFor.Items))
 	if p.paidFor = heard; !p.core.Ticked() {
 		return
 	}

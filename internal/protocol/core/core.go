@@ -160,6 +160,10 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 	case *wire.DatedPong:
 		from.Stopped(m.StoppedAt)
 		c.onPong(from, &m.Pong)
+	case *wire.Poll:
+		c.sets.OnPoll(from, m, c.setOf)
+	case *wire.Polled:
+		c.sets.OnPolled(from, m)
 	case *wire.Announce:
 		if u := c.unit(m.Config.Shard); u != nil && !u.set.Premature(from, m.Config) {
 			c.Adopt(m.Config)
@@ -202,6 +206,13 @@ func (c *Core) unit(id shard.ID) *unit {
 		return nil
 	}
 	return c.byID[id]
+}
+
+func (c *Core) setOf(id shard.ID) *syncset.Set {
+	if u := c.unit(id); u != nil {
+		return u.set
+	}
+	return nil
 }
 
 // noticeNewBoot ends every role once damage has made the node draw a new boot.

@@ -120,6 +120,7 @@ func (c *Core) tick() {
 		u.set.Tick()
 		u.branch.Tick()
 	}
+	c.sets.Poll()
 	c.trees.Tick()
 	c.feeder.tick(c.units)
 	c.rereadConfigs()

@@ -113,7 +113,7 @@ func (p *primary) reviewMembers() {
 	p.considerYield()
 	if settled {
 		p.search = search{}
-		if !p.relieve() && !p.shedLoss() && !p.shedLoad() && !p.tryQuicker() {
+		if !p.relieve() && !p.shedLoss() && !p.shedLoad() && !p.tryQuicker() && !p.rejoin() {
 			p.steer()
 		}
 		return

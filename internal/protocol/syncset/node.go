@@ -31,7 +31,10 @@ type Node struct {
 	records      map[shard.NodeID]*record
 	lastSlow     map[shard.Region]eviction
 	choice       choice
-	reserves     reserves
+	cohorts      []*cohort
+	panels       []*panel
+	lastPanel    wire.Panel
+	openPolls    []*openPoll
 	recruiting   bool          // Since the last tick, a primary has found nobody to invite.
 	slowBar      time.Duration // How long a member that has never kept up must be slow.
 	storeAskedAt shard.Instant
@@ -78,12 +81,11 @@ func (n *Node) Tick() {
 	}
 	n.spareExpiries, n.lookedUp = maxSpareExpiries, 0
 	n.recruiting = false
-	n.wantSync = n.wantSync || len(n.keeping) > 0 && now.Sub(n.memberSyncAt) > RoundEvery
+	n.wantSync = n.wantSync || len(n.keeping)+len(n.openPolls) > 0 && now.Sub(n.memberSyncAt) > RoundEvery
 	clear(n.bestTrips)
 	n.backlogged = n.host.State.Backlogged()
 	n.delayOf(n.host.Self.Node).noteBacklog(n.backlogged, now)
 	n.load.tick(n.host.Peers, now)
-	n.reserves.tick(now)
 	n.throttle.tick(n.host)
 	n.receipts.tick()
 	n.notices.tick()
@@ -110,6 +112,7 @@ func (n *Node) Flush() shard.Instant {
 // Synced reports that the log is durable up to mark.
 func (n *Node) Synced(mark replica.Mark) {
 	n.gathering.synced(mark)
+	n.answerPolls(mark)
 	n.keeping = slices.DeleteFunc(n.keeping, func(s *Set) bool { return s.keep(mark) })
 	n.syncing = slices.DeleteFunc(n.syncing, func(s *Set) bool {
 		s.onSynced(mark)

@@ -3,6 +3,7 @@ package syncset
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
@@ -90,6 +91,9 @@ func (p *primary) resignsOver(committed shard.Point) bool {
 
 func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
 	if s.recovery != nil && m.Epoch == s.copy.Config().Epoch {
+		if _, member := s.copy.Config().Listed(from.ID); member && s.recovery.reports[from.ID].at == 0 {
+			s.cohort.lead[from.ID] += compareLogs(m.Last, s.copy.Last())
+		}
 		s.recovery.reports[from.ID] = report{Report: *m, from: from.Member(), at: s.host.Now}
 	}
 }
@@ -222,7 +226,7 @@ func (s *Set) obstacle() string {
 			silentMembers, higher = silentMembers+1, node
 		case r.from == listed || !s.answers(r): // An unrestarted member's answer never counts.
 			silentMembers++
-		case r.Last == c.Last() && s.listedBefore(listed) && waited < recoveryGrace:
+		case r.Last == c.Last() && s.goesFirst(listed, waited):
 			return fmt.Sprintf("%s restarted with the same log, and goes first", node)
 		case r.Verified && !s.fallsShort(r.Last):
 			verified = append(verified, node)
@@ -268,6 +272,25 @@ func (s *Set) beyond(committed, last shard.Point) bool {
 	generation := s.copy.Config().Generation
 	renamed := generation.Renewed() && committed == generation.RenewedAt(last) // That log's own end (S14).
 	return committed.Position > generation.Origin() && !renamed && (committed.Position > last.Position || committed.Epoch > last.Epoch)
+}
+
+func compareLogs(a, b shard.Point) int {
+	switch {
+	case a.Outranks(b):
+		return 1
+	case b.Outranks(a):
+		return -1
+	}
+	return 0
+}
+
+// goesFirst reports that a shard is left to a member with the same log. The one that has to
+// take more of the cohort's other shards takes this one too, and otherwise the one listed first.
+func (s *Set) goesFirst(m shard.Member, waited time.Duration) bool {
+	if lead := s.cohort.lead[m.Node]; lead != 0 {
+		return lead > 0 && !s.recovery.turnOver
+	}
+	return s.listedBefore(m) && waited < recoveryGrace+s.host.Peers.Get(m.Node).Slack()
 }
 
 // listedBefore reports that the config lists m before this node.

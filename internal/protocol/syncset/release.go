@@ -22,7 +22,8 @@ func (s *Set) Released(proven shard.Instant) bool {
 // Close ends the copy's part in the sync set. It sends nothing more.
 func (s *Set) Close() {
 	s.follow(leader{})
-	s.testimonies.keeping = keeping{}
+	s.testimonies.keeping, s.closed = keeping{}, true
+	s.leaveCohort()
 	s.node.indexer.waiting = slices.DeleteFunc(s.node.indexer.waiting, func(other *Set) bool { return other == s })
 	g := &s.node.gathering
 	g.sets = slices.DeleteFunc(g.sets, func(other *Set) bool { return other == s })

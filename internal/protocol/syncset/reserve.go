@@ -1,7 +1,6 @@
 package syncset
 
 import (
-	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -10,26 +9,15 @@ import (
 // reserveEvery is how often the connections that a repair would need are used. A lane closes after 45 s unused.
 const reserveEvery = 10 * time.Second
 
-// reserves keeps a member's long connections open to those that it would need if it lost
+// keepReserves keeps a member's long connections open to those that it would need if it lost
 // the others, or either of them. A dial takes three round trips each way, and writes would wait for it.
 // Their round trips also show what to expect of a member in the same region.
-type reserves struct {
-	at   shard.Instant
-	done [][]shard.Member // The sync sets that have had their turn then. Their shards share their recruits.
-}
-
-func (r *reserves) tick(now shard.Instant) {
-	if now.Sub(r.at) >= reserveEvery {
-		r.at, r.done = now, nil
-	}
-}
-
 func (s *Set) keepReserves() {
-	r, members := &s.node.reserves, s.copy.Config().Members
-	if slices.ContainsFunc(r.done, func(done []shard.Member) bool { return slices.Equal(done, members) }) {
+	if at := s.cohort.reservedAt; at != 0 && s.host.Now.Sub(at) < reserveEvery {
 		return
 	}
-	r.done = append(r.done, members)
+	s.cohort.reservedAt = s.host.Now
+	members := s.copy.Config().Members
 	self := s.host.Self
 	for _, m := range members {
 		if m == self {

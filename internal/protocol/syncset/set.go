@@ -21,6 +21,10 @@ type Set struct {
 	host *replica.Host
 	copy *replica.Copy
 
+	cohort *cohort
+	moves  moves
+	closed bool
+
 	primary   *primary      // Set while this node leads.
 	leader    leader        // The primary whose entries it accepts otherwise.
 	fedAt     shard.Instant // When an append last fitted its log, or found the copy frozen.
@@ -53,6 +57,7 @@ type Set struct {
 func (n *Node) New(c *replica.Copy) *Set {
 	s := &Set{node: n, host: n.host, copy: c, vouchedAt: n.host.Now, turn: turn{wholeAt: n.host.Now}}
 	s.loadIntent()
+	s.joinCohort()
 	return s
 }
 
@@ -60,6 +65,7 @@ func (n *Node) New(c *replica.Copy) *Set {
 func (s *Set) Reconfigure() {
 	config := s.copy.Config()
 	s.adoptedAt, s.proposal = s.host.Now, nil
+	s.joinCohort()
 	if s.suspicion, s.recovery = (suspicion{}), nil; config.Primary() != s.host.Self {
 		s.scouting = nil
 	}
@@ -89,6 +95,7 @@ func (s *Set) Reconfigure() {
 
 // Tick runs the timers.
 func (s *Set) Tick() {
+	s.cohort.provenAt = max(s.cohort.provenAt, s.copy.Proven())
 	if s.copy.IsMember() && !s.copy.Frozen() {
 		s.wantIndex()
 		s.noteProgress()

@@ -51,6 +51,7 @@ type record struct {
 // Relayout follows a change of the layout.
 func (s *Set) Relayout() {
 	s.scouting = nil
+	s.joinCohort()
 	if p := s.primary; p != nil {
 		p.noteSpread()
 		p.renewSearch()
@@ -63,10 +64,7 @@ func (s *Set) Relayout() {
 // steer takes a sound, full sync set one step toward its plan, by S5 or S7.
 func (p *primary) steer() {
 	now, way := p.host.Now, &p.course
-	if !way.charted {
-		way.steps, way.urgent = p.host.Layout.Steps(p.copy.ID, shard.Nodes(p.copy.Config().Members))
-		way.charted, way.chartedAt = true, now
-	}
+	p.chart()
 	for _, step := range way.steps {
 		to := p.host.Peers.Get(step.Node)
 		r := p.node.observe(to)
@@ -83,17 +81,29 @@ func (p *primary) steer() {
 		if !way.urgent && now.Sub(r.returnedAt) > ReturnAfter/2 {
 			r.returnedAt, r.patience = now, wait
 		}
-		if step.Replaces == "" {
-			to.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch})
-		} else {
-			way.joining = step
-			p.address(to.Member(), invited)
-		}
+		p.takeStep(step)
 		return
 	}
 	if way.urgent && now.Sub(max(way.chartedAt, way.troubledAt)) >= standInAfter {
 		p.inviteStandIn()
 	}
+}
+
+func (p *primary) chart() {
+	if way := &p.course; !way.charted {
+		way.steps, way.urgent = p.host.Layout.Steps(p.copy.ID, shard.Nodes(p.copy.Config().Members))
+		way.charted, way.chartedAt = true, p.host.Now
+	}
+}
+
+func (p *primary) takeStep(step placement.Step) {
+	to := p.host.Peers.Get(step.Node)
+	if step.Replaces == "" {
+		to.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch})
+		return
+	}
+	p.course.joining = step
+	p.address(to.Member(), invited)
 }
 
 // inviteStandIn gives another follower the seat of a member that has to go, if its successor cannot be reached

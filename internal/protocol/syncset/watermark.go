@@ -14,9 +14,11 @@ import (
 // store. So whatever half of the followers do not show in time goes to the store.
 type watermark struct {
 	witnessed shard.Position
-	due, next shard.Position // Committed two polls ago, and one.
-	checkers  checkers
-	layout    shard.LayoutVersion // Of the checkers. It is zero if they must be listed again.
+	panel     *panel // Nil if it must be found again.
+	// due was committed two beats ago. Every poll of the panel has named it, or a later commit, since namedAt.
+	due     shard.Position
+	namedAt shard.Instant
+	next    shard.Position // Committed one beat ago.
 }
 
 // checkers are the followers by which a member's disk is checked. Half of them must have
@@ -58,42 +60,33 @@ func (c *checkers) halfApartFrom(host string, meets func(shard.NodeID) bool) boo
 	return count(c.followers, func(f follower) bool { return f.host != host && meets(f.node) }) >= c.half
 }
 
+// tickWatermark judges the last poll, and puts the shard into the next.
 func (p *primary) tickWatermark() {
-	w, committed := &p.watermark, p.copy.Committed()
-	if !p.onBeat() || committed.Position <= w.witnessed {
+	if !p.onBeat() {
 		return
 	}
-	if w.layout != p.host.Layout.Version {
-		w.checkers, w.layout = p.checkers(), p.host.Layout.Version
+	w, committed := &p.watermark, p.copy.Committed()
+	if w.panel == nil || w.panel.layout != p.host.Layout.Version {
+		w.panel, w.namedAt = p.panelOf(), p.host.Now
 	}
-	due := w.due
-	w.due, w.next = w.next, committed.Position
+	x := w.panel
+	x.usedAt = p.host.Now
 	switch {
-	case len(w.checkers.hosts) > 0 && p.pollFollowers(due):
-		w.witnessed = max(w.witnessed, due)
-	case len(w.checkers.hosts) == 0 || due > w.witnessed:
+	case committed.Position <= w.witnessed:
+		return
+	case len(x.hosts) == 0:
+		p.host.Witness.Watermark(p.copy.ID, committed)
+		return
+	case w.due <= w.witnessed:
+	case x.witnessed(p, w.due, w.namedAt):
+		w.witnessed = w.due
+	default:
 		p.host.Witness.Watermark(p.copy.ID, committed)
 	}
-}
-
-// pollFollowers asks the nearest followers how far they have synced, and reports whether
-// enough of them had reached a position when they last answered.
-func (p *primary) pollFollowers(due shard.Position) bool {
-	c := &p.watermark.checkers
-	poll := wire.Canvass{Sent: p.host.Now, Intent: shard.Intent{Epoch: p.copy.Config().Epoch}}
-	lacking := slices.Repeat([]int{c.half}, len(c.hosts))
-	for _, f := range c.followers {
-		p.host.Peers.Get(f.node).AskAgain(p.copy.ID, &poll, 0, resendEvery)
-		for i, host := range c.hosts {
-			if f.host != host && p.testimonies.heard[f.node].Committed >= due {
-				lacking[i]--
-			}
-		}
-		if slices.Max(lacking) <= 0 {
-			return true
-		}
+	w.due, w.namedAt, w.next = w.next, p.host.Now, committed.Position
+	if w.due > w.witnessed {
+		x.commits = append(x.commits, wire.PolledCommit{Shard: p.copy.ID, Due: w.due, Epoch: p.copy.Config().Epoch, Last: p.copy.Last().Position})
 	}
-	return false
 }
 
 // Rewound is the problem of a member that has lost both others, and lacks what a witness has.

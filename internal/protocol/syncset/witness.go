@@ -58,7 +58,8 @@ func (s *Set) onCanvass(from *peer.Peer, m *wire.Canvass) {
 		s.saveIntent(m.Intent)
 	} else if committed := s.copy.Committed().Position; committed > t.kept && t.keeping.asker.peer == nil {
 		t.keeping = keeping{s.host.Log.End(), committed, a}
-		s.node.awaitSync(s)
+		s.node.keeping = append(s.node.keeping, s)
+		s.node.syncSoon()
 		return
 	}
 	if !s.testify(a) {
@@ -66,10 +67,9 @@ func (s *Set) onCanvass(from *peer.Peer, m *wire.Canvass) {
 	}
 }
 
-// awaitSync gets a copy the fsync that it needs to testify. On a node that syncs as a member, it
+// syncSoon gets copies the fsync that they need to testify. On a node that syncs as a member, it
 // waits for the next of those, since one more would delay that node's acknowledgements.
-func (n *Node) awaitSync(s *Set) {
-	n.keeping = append(n.keeping, s)
+func (n *Node) syncSoon() {
 	n.wantSync = n.wantSync || n.host.Now.Sub(n.memberSyncAt) > RoundEvery
 }
 
@@ -100,10 +100,15 @@ func (s *Set) testify(to asker) bool {
 	return true
 }
 
+// keptCommit returns the last commit that the disk is known to hold.
+func (s *Set) keptCommit() shard.Position {
+	return min(s.testimonies.kept, s.copy.Committed().Position)
+}
+
 func (s *Set) ownTestimony() wire.Deposition {
 	own := wire.Testimony{
 		Sent: s.host.Now, Intent: s.host.Witness.Intent(s.copy.ID), Highest: s.copy.Highest(),
-		Committed: min(s.testimonies.kept, s.copy.Committed().Position), Intact: s.host.Witness.Intact(),
+		Committed: s.keptCommit(), Intact: s.host.Witness.Intact(),
 	}
 	if d := &s.declaration; d.sent != 0 && d.sent == s.copy.Config().Epoch {
 		own.Swapping, own.Restart = true, d.restart

@@ -70,7 +70,7 @@ func (s *Set) WitnessesAre(asked shard.Epoch, stored shard.Witnesses) {
 			s.list.nodes = stored.Nodes
 		}
 		if s.primary != nil {
-			s.primary.watermark.layout = 0
+			s.primary.watermark.panel = nil
 		}
 		s.swapIfWitnessed()
 		s.Review()
