@@ -184,7 +184,8 @@ func (r *route) gains(passed time.Duration) bool {
 }
 
 // look lets one stale copy ask the sources what they have. When a shard has no primary, every
-// follower is stale at once, so only the deputies are quick to ask outside their region.
+// follower is stale at once, so only the deputies are quick to ask outside their region, or ask often.
+// The whole group's probes would keep a member that is late from catching up.
 func (r *route) look() {
 	now, d := r.host.Now, &r.doubt
 	if now.Sub(d.askedAt) < r.node.probeInterval() {
@@ -196,11 +197,14 @@ func (r *route) look() {
 	}
 	d.askedAt = now
 	for _, s := range r.sources {
-		delay := leaveAfter / 2
+		delay, every := leaveAfter/2, s.peer.Slack()/2
 		if s.outside && r.place.rank >= placement.Deputies {
-			delay = r.wait(s)
+			if delay = r.wait(s); !r.ahead(s) {
+				every += delay
+			}
 		}
-		if s == r.parent || now.Sub(d.since) > delay {
+		if (s == r.parent || now.Sub(d.since) > delay) && now.Sub(s.askedAt) >= every {
+			s.askedAt = now
 			d.asker.probe(d.asker.candidateAt(s), 0)
 		}
 	}
