@@ -12,6 +12,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // configs carries the core's reads and swaps to the control store. They have
@@ -20,7 +21,7 @@ type configs struct{ reads, swaps *configQueue }
 
 func newConfigs(n *node) configs {
 	reads := &polling{read: n.checked(n.readConfigs), canWait: n.onlyFollows}
-	return configs{reads: newConfigQueue(n, reads.call, 0), swaps: newConfigQueue(n, n.swapConfigs, control.SwapRepeat)}
+	return configs{reads: newConfigQueue(n, reads.call), swaps: newConfigQueue(n, n.swapConfigs)}
 }
 
 func (n *node) readConfigs(ctx context.Context, batch []shard.Config) ([]shard.Config, error) {
@@ -41,34 +42,62 @@ type configCall func(context.Context, []shard.Config) ([]shard.Config, error)
 // What fails is dropped, since the core asks again.
 type configQueue struct {
 	*latest[shard.Config]
-	node *node
-	call configCall
-	// overlap is how long a call keeps the next one waiting. Zero means until it ends.
-	overlap time.Duration
+	node    *node
+	call    configCall
 	failing atomic.Bool
 }
 
-func newConfigQueue(n *node, call configCall, overlap time.Duration) *configQueue {
-	return &configQueue{latest: newLatest[shard.Config](), node: n, call: call, overlap: overlap}
+func newConfigQueue(n *node, call configCall) *configQueue {
+	return &configQueue{latest: newLatest[shard.Config](), node: n, call: call}
 }
 
 func (q *configQueue) add(config shard.Config) { q.put(config.Shard, config) }
 
-func (q *configQueue) run(ctx context.Context) {
-	var open sync.WaitGroup
-	defer open.Wait()
+// runInTurn has one call open at a time.
+func (q *configQueue) runInTurn(ctx context.Context) {
+	q.serve(ctx, &q.node.engine, func(batch map[shard.ID]shard.Config) { q.send(ctx, batch) })
+}
+
+// callGap is the least time between two calls that overlap.
+const callGap = 20 * time.Millisecond
+
+// runOverlapping lets shards that are ready a moment after others wait for callGap, and not for the store's answer.
+func (q *configQueue) runOverlapping(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	open := openSwaps{}
 	q.serve(ctx, &q.node.engine, func(batch map[shard.ID]shard.Config) {
-		ended := make(chan struct{})
-		open.Go(func() { q.send(ctx, batch); close(ended) })
-		var due <-chan time.Time
-		if q.overlap > 0 {
-			due = time.After(q.overlap)
-		}
-		select {
-		case <-ended:
-		case <-due:
+		if call := open.admit(batch, clock.Now()); len(batch) > 0 {
+			calls.Go(func() { q.send(ctx, batch); call.ended.Store(true) })
+			_ = clock.Sleep(ctx, callGap)
 		}
 	})
+}
+
+// openSwaps holds the last swap that was sent for each shard.
+type openSwaps map[shard.ID]openSwap
+
+type openSwap struct {
+	epoch shard.Epoch
+	*swapCall
+}
+
+type swapCall struct {
+	began shard.Instant
+	ended atomic.Bool
+}
+
+// admit takes out of a batch the swaps that would only compete with a recent call. The core repeats them.
+func (o openSwaps) admit(batch map[shard.ID]shard.Config, now shard.Instant) *swapCall {
+	call := &swapCall{began: now}
+	for id, next := range batch {
+		if last, sent := o[id]; sent && last.epoch == next.Epoch && !last.ended.Load() && now.Sub(last.began) < control.SwapRepeat {
+			delete(batch, id)
+		} else {
+			o[id] = openSwap{next.Epoch, call}
+		}
+	}
+	return call
 }
 
 func (q *configQueue) send(ctx context.Context, batch map[shard.ID]shard.Config) {
