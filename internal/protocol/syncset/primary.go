@@ -80,6 +80,7 @@ type other struct {
 	charge   fault // Its last fault, kept while a swap that may drop it is on its way.
 
 	outpacedFor time.Duration // By the quickest member.
+	leastDelay  time.Duration // Meanwhile. Its worst moments would let a joiner pass that is just as slow.
 	trial       trial
 }
 

@@ -27,6 +27,9 @@ func (p *primary) measurePair(members []*progress) {
 	for _, o := range p.others {
 		prompt := p.host.Now.Sub(o.round) < p.node.roundEvery+Tick+o.fairTrip
 		if o.standing == listed && prompt && o.delay.smooth > slowPairFloor+o.delay.leeway+slowFactor*quickest.delay.smooth {
+			if o.outpacedFor == 0 || o.delay.smooth < o.leastDelay {
+				o.leastDelay = o.delay.smooth
+			}
 			o.outpacedFor += o.delay.blame()
 		} else {
 			o.outpacedFor = 0
@@ -54,7 +57,7 @@ func (p *primary) tryQuicker() bool {
 		return false
 	}
 	p.course.joining = placement.Step{Node: option.ID, Replaces: member.Node}
-	p.address(option.Member(), invited).trial.within = member.delay.smooth / slowFactor
+	p.address(option.Member(), invited).trial.within = member.leastDelay / slowFactor
 	return true
 }
 
