@@ -117,7 +117,12 @@ func (c *cluster) delay(from, to shard.Region) time.Duration {
 func (w *network) link(from, to *node) *link { return w.links[from.index][to.index] }
 
 // Version implements peer.Network.
-func (*process) Version(shard.NodeID) wire.Version { return wire.Spoken().Newest }
+func (p *process) Version(with shard.NodeID) wire.Version {
+	if other := p.cluster.byID[with]; p.node.oldWire || other != nil && other.oldWire {
+		return wire.Spoken().Oldest
+	}
+	return wire.Spoken().Newest
+}
 
 // Backlog implements peer.Network.
 func (p *process) Backlog(to shard.NodeID, lane wire.Lane) int {

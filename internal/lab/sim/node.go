@@ -23,6 +23,7 @@ type node struct {
 	stopped   []*clock          // Those of its runs that were ever frozen.
 	wallSkew  time.Duration
 	storeCut  bool // It cannot reach the control store.
+	oldWire   bool // It speaks only the oldest version.
 	storeDeaf bool // The store hears it, and it gets no answer.
 
 	learnedLevel shard.Level // See node.level.

@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"maps"
+	"testing"
+	"time"
+)
+
+// Shard 0 cannot have the recruit that the others take, until its link has healed.
+func TestS17ASplinterRejoinsByItself(t *testing.T) {
+	tell(t, `
+		cluster nodes=8 shards=4
+		load 20ms
+		drop a f5 Append@0
+		kill c
+		within 5s members=a,b,f4 sets=2
+		heal a f5
+		within 7s sets=1 members=a,b,f5
+		during 10s sets=1
+	`)
+}
+
+func TestS17ASplinterWithAnotherPrimaryRejoinsToo(t *testing.T) {
+	tell(t, `
+		cluster nodes=8 shards=4
+		load 20ms
+		kill c
+		within 2s members=a,b,f5 sets=1
+		drop a b,f5 Append@0
+		drop a f1,f2,f3,f4 Append@0
+		within 10s primary!=a
+		mend
+		within 15s sets=1 primary=a
+	`)
+}
+
+func TestS17ASplinterThatCannotRejoinKeepsWorking(t *testing.T) {
+	tell(t, `
+		cluster nodes=8 shards=4
+		load 20ms
+		drop a f5 Append@0
+		kill c
+		within 5s members=a,b,f4 sets=2
+		advance 1s
+		mark
+		during 30s members=a,b,f4
+		expect gap<100ms
+	`)
+}
+
+// Only b has the last write of shard 0. The other shards' logs are all the same.
+func TestS9OneMemberRecoversAWholeCohort(t *testing.T) {
+	tell(t, `
+		cluster nodes=8 shards=6
+		put k=old                => confirmed
+		advance 1s
+		fsync a,c 10s
+		put k=new                => pending
+		crash *
+		fsync a,c 500us
+		start *
+		within 5s primary=b writable=yes
+		within 300ms sets=1
+	`)
+}
+
+func heardBy(nodes []*node, kind string) (count uint64) {
+	for _, n := range nodes {
+		if n.process != nil {
+			tally := n.process.core.Heard()
+			count += maps.Collect(tally.Kinds())[kind]
+		}
+	}
+	return count
+}
+
+func TestS13OnePollServesAllShards(t *testing.T) {
+	t.Parallel()
+	c := calmCluster(t, shape{nodes: 12, shards: 32})
+	c.newLoad(20*time.Millisecond, 10)
+	c.advance(time.Second)
+	stored, before := maps.Clone(c.store.watermarks), heardBy(c.nodes, "Polled")+heardBy(c.nodes, "Deposition")
+	c.advance(2 * time.Second)
+	answers := heardBy(c.nodes, "Polled") + heardBy(c.nodes, "Deposition") - before
+	if c.err != nil || answers == 0 || answers > 9*9 || !maps.Equal(stored, c.store.watermarks) {
+		t.Errorf("nine followers gave %d answers in 2 s, and the store has %v: %v", answers, c.store.watermarks, c.err)
+	}
+}
+
+func TestS13ACommitThatFollowersLackGoesToTheStore(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds {
+		c, err := newCluster(seed, shape{nodes: 8, shards: 2, mixedWire: seed%2 == 0}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.newLoad(20*time.Millisecond, 10)
+		c.advance(2 * warmUp)
+		for _, l := range c.network.between(c.nodes, c.nodes) {
+			l.dropped = []string{"Feed@1"}
+		}
+		c.advance(100 * time.Millisecond)
+		lacked := c.truths[1].head.point.Position
+		if c.advance(time.Second); c.err != nil || c.store.watermarks[1].Position < lacked {
+			t.Errorf("seed %d: the store has %v, and the followers lack %d of shard 1: %v", seed, c.store.watermarks, lacked, c.err)
+		}
+	}
+}
+
+// The restarted member's inquiries are read, and the answers wait on their way back.
+func TestAQuestionWhoseAnswerIsLateIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	c := calmCluster(t, shape{nodes: 8, shards: 4})
+	asker := c.byID["a"]
+	for _, m := range c.store.config(0).Members {
+		c.byID[m.Node].cutPower(false)
+	}
+	for _, l := range c.network.between(c.nodes, []*node{asker}) {
+		l.hold()
+	}
+	asker.start()
+	c.advance(5 * time.Second)
+	if asked := heardBy(c.nodes, "Inquiry"); c.err != nil || asked != 5*4 {
+		t.Errorf("five followers got %d inquiries about four shards: %v", asked, c.err)
+	}
+}
+
+func TestEightySixShardsOnSlowMachinesRecoverAsOne(t *testing.T) {
+	t.Parallel()
+	s := newSlice(t, Seed(max(*seedFlag, 1)), shape{nodes: 30, shards: 86, hosts: 2})
+	s.inject("blackout", 0.2)
+	s.advance(7 * time.Second)
+	if !s.await(8*time.Second, 100*time.Millisecond, func() bool { return s.serving() >= 99 && s.sets() == 1 }) {
+		t.Fatalf("%d%% of the copies serve, in %d sync sets: %v", s.serving(), s.sets(), s.err)
+	}
+}
