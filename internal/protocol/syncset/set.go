@@ -1,4 +1,4 @@
-// Package syncset is the protocol of a shard's sync set: rules S1 to S16, W1, W2
+// Package syncset is the protocol of a shard's sync set: rules S1 to S18, W1, W2
 // and F1 of docs/architecture.md. It is pure: no I/O, clock or goroutine.
 //
 // Invariant: every member of the current config whose disk is intact holds every
