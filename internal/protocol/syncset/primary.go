@@ -139,6 +139,7 @@ func (p *primary) address(m shard.Member, standing standing) *other {
 	}
 	o.near = p.host.Layout.RegionOf(m.Node) == p.host.Layout.RegionOf(p.host.Self.Node)
 	o.fairTrip = p.node.fairTrip(o.peer)
+	o.peer.Join(p.copy.ID)
 	p.others = append(p.others, o)
 	p.copy.Inform(o.peer, wire.Live, 0)
 	p.roundDue = true

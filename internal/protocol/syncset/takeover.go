@@ -125,7 +125,7 @@ func (s *Set) reviewPrimary() {
 		if s.scoutFor(members); !s.backedBy(other, witness, reason) {
 			return
 		}
-	} else if s.scout(); s.mistrustsItself(reason) || s.term.deposedUs && !s.reachesRecruit() {
+	} else if s.scout(); s.mistrustsItself(reason) || reason == primarySilent && s.newToBusyPrimary() || s.term.deposedUs && !s.reachesRecruit() {
 		return
 	} else if others := s.successors(); len(others) > 1 && s.host.Peers.Get(config.Primary().Node).Down() {
 		// A config lists two members. Of two lost ones, a silent one may come back as it was.
@@ -179,6 +179,13 @@ func (s *Set) mistrustsItself(reason loss) bool {
 		return aside && (waited < deafWait || !s.reachesRecruit())
 	}
 	return false
+}
+
+// newToBusyPrimary reports that the primary has said that it is short of processor time, and that this member
+// has not seen enough of its delays to allow for them. With nobody to ask, it gives it the longest wait.
+func (s *Set) newToBusyPrimary() bool {
+	p := s.host.Peers.Get(s.copy.Config().Primary().Node)
+	return s.host.Now.Sub(s.adoptedAt) < peer.MaxWait && p.Busy() && p.Answers(peer.MaxWait)
 }
 
 // reachesRecruit reports that some other holder answers, in another region if it needs one. A member
