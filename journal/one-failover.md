@@ -18,3 +18,56 @@ Eight real nodes ran on four vCPUs of a busy EPYC machine, for 5 s at each load.
 The idle rows give about 1 µs for a message and for a follower's tick, 2 µs for a secondary's tick and 4 µs for a primary's. The leaf's loaded rows agree with
 45 µs a frame and 6 µs an entry. What is left of a secondary's gives 300 to 500 µs for an fsync with its step. The prices of a write, a receipt and a record in the control store are estimates.
 `internal/lab/sim/machine.go` charges these. It prices a kind of work, so it cannot see that one call of the protocol takes longer than another.
+
+## The loop, on real nodes
+
+63 nodes on four vCPUs, in six emulated regions, at 1,000 writes/s, were all killed and started again. One run each, on a busy machine.
+
+| Build | Shards | All serve and take writes after | Primaries | Claims, inquiries, canvasses and their answers |
+|---|---|---|---|---|
+| Before | 1 | 3.6 to 6.5 s | 1 | Too few to show |
+| Before | 86 | 8.7 to 12.3 s | 2 | 257,000 of about 340,000 messages in the worst 3.4 s |
+| After | 86 | 3.5 to 6.4 s | 1 | 65,000 of about 300,000 in the worst 2.9 s |
+
+So the questions were most of a recovery's messages, as the simulator had suggested. These nodes had enough time to get out of it, so the run does not show the loop sustaining itself.
+
+## What the simulator showed
+
+Every machine loses power, is back after 4 to 6.5 s, and then has about 0.15 cores for its two or three nodes. That is too little for the load, so about 40% of writes are confirmed even at rest, with one shard too.
+
+I had expected the cost of messages for each shard to be the limit. But a frame costs 45 messages, and one shard saturated its members too. There were four loops.
+
+- **Questions were repeated by the clock.** A late member read the answers late, asked again, and got later still.
+- **A search pinged all 60 followers** ten times a second, and a poll asked all of them once the nearest were late.
+- **Every stale follower probed every member** five times a second, which was 250 frames a second each way on each member.
+- **The index of request ids** ran in every step of a takeover, and a node makes a step for each connection. So the new primary seemed silent, and lost its shards in pieces.
+
+The table gives the seconds from the power loss until 99% of copies serve for good, under seeds 1 to 4. A dash means never. Each row includes those above it.
+
+| Step | 1 shard | 86 shards | Sync sets of the 86 at the end |
+|---|---|---|---|
+| Before | 26, 18, 16, 21 | –, –, –, – | 4, 12, 7, 9 |
+| Take over before the index is read | 11, 9.7, 8.8, 9.1 | Not run | |
+| Repeat a question only once it has been read; ping only enough recruits | 10, 9.6, 8.9, 9.1 | 25, –, 9.2, 12 | 2, 3, 1, 2 |
+| One poll; one member recovers a cohort; splinters rejoin | 10, 10, 8.9, 8.8 | 10, 11, 9.1, 9.6 | 1, 1, 1, 1 |
+| Only a region's first ranks probe often | 10, 9.9, 8.9, 8.8 | 12, 11, 9.1, 9.6 | 1, 1, 1, 1 |
+
+The last step gains nothing in this measure, since the group now serves before the probes pile up. It stays because it bounds what a stale group sends to a member.
+
+**What failed.** The first index rested only once the node counted as busy. A node that never rests is never late by its own clock, so it did not rest, and was deposed in 2 of 4 seeds.
+It now rests by what its last step took, and no primary was deposed in 9 runs. Allowing for a member's lateness before a claim goes to the followers also waited for a deaf member, so that now needs recent answers.
+
+## The decision
+
+**Shared coordination is enough for 86 shards, and one log for each sync set is not needed for them.** Reads return about as soon as with one shard, in one sync set.
+
+It is not enough for 4,096 shards on one sync set, but one log is not the next step there either. The limit is no longer the failover: such a primary needs half a core while idle, for ticks, rounds and proofs.
+No change to failovers fits that into 0.15 cores. The next step is shards that rest, as below. One log would give the same, and would also change the log's format, sessions and moves.
+
+## Open questions
+
+- **Shards that rest.** A round and a proof should name a cohort and list only the shards that have moved, as a poll does. A quiet copy would then take its date from its route, and get no tick. The hard parts are that readers must find that shared date without a lock, and that a lost frame must not let it vouch for a copy that has missed an entry. So the list needs a sequence number for each link.
+- **One claim and one inquiry.** These now share frames and are asked once, but each shard still has its own message, intent and record in the control store. That is 1 to 5 µs a shard and node. It matters only above a thousand shards.
+- **The index.** After a power loss on 0.15 cores, one shard takes writes after 19 s. Of 86, the first do after 10 s and the last after 31 s, because the first ones' writes compete with the others' index. Saving the index, or reading it while the recovery waits, would shorten both.
+- **Taking over and recruiting in one swap.** A secondary would have to stop acknowledging, send the joiner its log, and only then swap. That is safe, since its log has every commit. But it could not acknowledge again until the swap is settled, so a false suspicion would stop writes. It saves one swap, less a trip to the joiner. It was not built.
+- **A parent that is as slow as the others** is still judged by the old rule. With one sync set, a copy changed its parent 0.1 to 0.4 times in a recovery, so nothing more was tried.
