@@ -22,8 +22,7 @@ type flight struct {
 	rows   int
 	writes bool
 	began  shard.Instant
-	fence  fence         // The lane's, when it began.
-	ended  chan struct{} // Nil unless it writes.
+	fence  fence // The lane's, when it began.
 }
 
 // setback is what a request that took nearly all its time leaves to the commands that have waited for it.
@@ -59,7 +58,7 @@ func (c *conn) newFlight(t *track, most int) *flight {
 		l.exhaustedAt, l.readOutage, p.client.lateEnd = t.setback.exhaustedAt, t.setback.readOutage, t.setback.end
 	}
 	if p.writes = l.jobs[0].writes(); p.writes {
-		p.ended, l.urgent = make(chan struct{}), c.order == acrossShards && len(c.stream.unread()) > 0
+		l.track, l.urgent = t, c.order == acrossShards && len(c.stream.unread()) > 0
 	}
 	return p
 }
@@ -71,11 +70,7 @@ func (p *presence) copyOf(c *presence) {
 	p.hungUp, p.timedOut, p.overdue = c.hungUp, c.timedOut, c.overdue
 }
 
-func (p *flight) run() {
-	if p.lane.runJobs(p.lane.jobs, false); p.writes {
-		close(p.ended)
-	}
-}
+func (p *flight) run() { p.lane.runJobs(p.lane.jobs, false) }
 
 // fly runs on a goroutine of its own, and tells the connection when it has ended.
 func (c *conn) fly(p *flight) {
@@ -96,6 +91,9 @@ func (c *conn) fly(p *flight) {
 // finish takes in a flight that has ended.
 func (c *conn) finish(p *flight) {
 	f, t := c.flow, p.track
+	if p.client.timedOut {
+		c.giveUp()
+	}
 	t.flight, f.flights, f.rows = nil, f.flights-1, f.rows-p.rows
 	ran := p.tasks
 	if i := slices.IndexFunc(ran, func(t task) bool { return t.result.refusal == errNoRoom }); i >= 0 {
@@ -116,7 +114,9 @@ func (c *conn) finish(p *flight) {
 		ran[len(ran)-1].of.unleased += p.held.read
 		f.answerBytes += p.held.read
 	}
-	c.keepTroubles(p, ran)
+	if c.keepTroubles(p, ran); len(t.waiting) == 0 || t.waiting[0].at >= t.orphans.end {
+		c.server.releaseOrphans(t, p.lane.doubts)
+	}
 	switch {
 	case len(t.waiting) == 0:
 		delete(f.tracks, t.shard)
@@ -144,10 +144,6 @@ func (c *conn) keepTroubles(p *flight, ran []task) {
 	}
 	if !p.writes {
 		return
-	}
-	if p.client.timedOut && !c.presence.left {
-		c.server.adopt(p)
-		c.giveUp()
 	}
 	next := c.lane(own.shard)
 	if next.doubts, next.doubted = own.doubts, own.doubted; own.fence != p.fence && len(ran) > 0 {

@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"errors"
+	"os"
 	"sync"
 	"time"
 
@@ -39,7 +41,8 @@ type flow struct {
 	usual         int   // See holdings.
 	known         bool
 
-	quiet time.Duration // For how long it has listened since the last input.
+	quiet    time.Duration // For how long it has listened since the last input.
+	farewell farewell
 
 	mu        sync.Mutex
 	finished  []*flight
@@ -75,6 +78,7 @@ type track struct {
 	flight  *flight
 	lacking bool // Its first job must wait until it is next to be answered, and then have a loan.
 	setback setback
+	orphans orphanage
 }
 
 func newFlow(s *Server) *flow {
@@ -113,6 +117,9 @@ func (c *conn) joinFlow(j *job) bool {
 // push adds the present command to the flow, and returns once there is room for another.
 func (c *conn) push(p *ticket) {
 	f := c.flow
+	if !f.busy() {
+		f.quiet = 0
+	}
 	p.open, p.arrival, p.commandBytes = len(p.jobs), c.view.arrival, c.commandBytes
 	for _, j := range p.jobs {
 		t := f.tracks[j.shard]
@@ -155,24 +162,28 @@ func (c *conn) drainFlow() {
 	}
 }
 
-// runFlowUntil takes no input, and returns once the flow is empty or enough is true.
+// runFlowUntil starts no further command, and returns once the flow is empty or enough is true.
+// Meanwhile it reads ahead, for a hang-up.
 func (c *conn) runFlowUntil(enough func() bool) {
-	for f := c.flow; ; <-f.news {
+	f, s, more := c.flow, &c.stream, true
+	chunk := sync.OnceValue(func() []byte { return make([]byte, spoolChunkBytes) })
+	for {
 		if c.advance(false); !f.busy() || enough() {
 			return
 		}
 		c.pause()
 		c.sendReplies()
+		if more && !c.done && !f.farewell.seen && s.backlog.size() < afterGap.bytes && s.hasBacklogRoom() {
+			_, more = c.listen(0, func() error { return s.readAhead(chunk()) })
+		} else {
+			<-f.news
+		}
 	}
 }
 
 // keepFlowing follows a batch, and runs further batches until the flow is empty or it can take no more input.
 func (c *conn) keepFlowing() {
-	f := c.flow
-	if !f.busy() {
-		return
-	}
-	for f.quiet = 0; f.busy() && c.held.loan.bytes == 0; {
+	for f := c.flow; f.busy() && c.held.loan.bytes == 0; {
 		startAt := c.advance(true)
 		if !f.busy() {
 			return
@@ -180,7 +191,7 @@ func (c *conn) keepFlowing() {
 		if c.sendReplies(); c.done || !c.inputFits() {
 			return
 		}
-		switch arrived, more := c.listen(startAt); {
+		switch arrived, more := c.listen(startAt, c.receive); {
 		case arrived:
 			c.runBatch()
 			c.limitStranger()
@@ -237,7 +248,7 @@ func (c *conn) answerFlow() {
 		} else {
 			p.jobs[0].step.answer(&c.out, &p.jobs[0].result)
 		}
-		c.unanswered -= p.fences
+		c.unanswered, f.farewell.replied = c.unanswered-p.fences, f.farewell.seen
 		if c.flushIfFull(); p.leased > 0 || p.borrowed {
 			c.unload()
 		}
@@ -268,6 +279,9 @@ func (c *conn) dropFlow() {
 	}
 	for f.busy() {
 		c.pop()
+	}
+	for id, t := range f.tracks {
+		c.server.releaseOrphans(t, c.lane(id).doubts)
 	}
 	clear(f.tracks)
 	f.ready = nil
@@ -345,9 +359,9 @@ func (c *conn) lendToFirst() bool {
 	return true
 }
 
-// listen waits for input, for the end of a flight, or until a time that is not zero. It reports
+// listen waits in receive for input, for the end of a flight, or until a time that is not zero. It reports
 // whether input has arrived, and whether more may.
-func (c *conn) listen(until shard.Instant) (arrived, more bool) {
+func (c *conn) listen(until shard.Instant, receive func() error) (arrived, more bool) {
 	f, socket, began := c.flow, c.stream.socket, clock.Now()
 	if until != 0 {
 		_ = socket.SetReadDeadline(time.Now().Add(until.Sub(began)))
@@ -360,13 +374,13 @@ func (c *conn) listen(until shard.Instant) (arrived, more bool) {
 		return false, true
 	}
 	c.pause()
-	err := c.receive()
+	err := receive()
 	f.setListening(false)
 	if f.quiet += clock.Now().Sub(began); err == nil {
 		f.quiet = 0
 		return true, true
 	}
-	if interrupted(err) {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return false, true
 	}
 	c.judgeHangUp(err)

@@ -208,6 +208,53 @@ func TestAWriteThatWasGivenUpLandsBeforeLaterOnesOrNever(t *testing.T) {
 	}
 }
 
+// Such a client cannot be told from one that has closed only its sending half, until it has been sent a reply.
+func TestWritesThatWereGivenUpAtOnceLandBeforeLaterOnesOrNever(t *testing.T) {
+	for _, behind := range []string{"", "GET a\r\nSET a old\r\n", "PING\r\nSET b old\r\n"} {
+		f := newFake()
+		held := holdWrites(t, f)
+		s, addr := f.serveGateway(t, Options{})
+		leaver := dial(t, addr)
+		leaver.send("SET a held\r\n" + behind)
+		<-held.arrived
+		_ = leaver.Close()
+		eventually(t, "the hang-up was seen", func() bool { return s.backend.orphans.count.Load() > 0 })
+
+		c := dial(t, addr)
+		c.send("SET a later\r\nSET b later\r\n")
+		eventually(t, "another shard went on", func() bool { return f.valueOf("b") == "later" })
+		held.release <- nil
+		c.expect("the later writes", strings.Join(c.receiveMany(2), " "), "+OK +OK")
+		eventually(t, "the first connection ended", func() bool { return s.Clients().Open == 1 })
+		c.play("MGET a b => ['later' 'later']")
+	}
+}
+
+func TestAClientThatStillListensHoldsNoOtherWriteBack(t *testing.T) {
+	f := newFake()
+	held := holdWrites(t, f)
+	s, addr := f.serveGateway(t, Options{})
+	var script *client
+	eventually(t, "a script was taken for one", func() bool { // On a busy machine, its hang-up may seem to come late.
+		script = dial(t, addr)
+		script.send("SET a held\r\nCS.SET a held\r\n")
+		_ = script.Conn.(*net.TCPConn).CloseWrite()
+		<-held.arrived
+		eventually(t, "the hang-up was seen", func() bool { return s.backend.orphans.count.Load() > 0 })
+		held.release <- nil
+		script.receive()
+		select {
+		case <-held.arrived:
+			return true
+		case <-time.After(time.Second):
+			return false
+		}
+	})
+	dial(t, addr).play("SET {a}other 1 => +OK")
+	held.release <- nil
+	script.expect("its last write", script.receive(), "[# #]")
+}
+
 func TestAClientThatClosesItsSendingHalfAtOnceIsServed(t *testing.T) {
 	f := newFake()
 	f.intercept = func(req *wire.Request) *wire.Refusal {

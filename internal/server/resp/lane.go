@@ -36,6 +36,7 @@ type lane struct {
 	ended func(*job)
 	until shard.Instant // If it is set, the jobs that have not started by then are left for another pass.
 
+	track   *track            // Nil outside a flow.
 	blocker *lane             // See troubles.
 	doubts  []shard.RequestID // Writes that ended UNKNOWN and may still commit.
 	doubted bool              // That happened to these jobs.

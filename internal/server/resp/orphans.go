@@ -4,28 +4,42 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// A flow listens while its writes are under way, so it sees a hang-up when it comes. The writes that
-// have not started then never do. Those in flight are orphans, which cannot be called back. So the
-// server's later writes to their shards wait until they have committed or been barred.
+// A flow listens whenever it waits, so it sees a hang-up when it comes. If its client has given up, the
+// writes that have not started never do. But one in flight cannot be called back, and a client that gave up
+// quickly looks like one that has only closed its sending half, until a reply draws a reset. So after any
+// hang-up the flow's writes are orphans: the server's later writes to their shards wait until they have
+// committed or been barred, or until the client has shown that it still listens.
 
 var errOrphanUnsettled = wire.Refuse(wire.Unavailable, "not attempted, because a write to this shard that its client has given up could not be settled")
 
-func interrupted(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
+// farewell is what a flow knows of the end of its input.
+type farewell struct {
+	seen    bool
+	replied bool // It has written a reply since.
+	listens bool // That drew no reset.
+}
 
 // judgeHangUp follows the end of a flow's input. A client that closes only its sending half, and
 // still means its commands, does so right after them.
 func (c *conn) judgeHangUp(err error) {
-	if f := c.flow; !errors.Is(err, io.EOF) || f.quiet > quietTime || clock.Now().Sub(f.queue[0].arrival) > slowPipeline {
+	switch f := c.flow; {
+	case !errors.Is(err, io.EOF):
 		c.giveUp()
+	case f.farewell.seen:
+	case f.quiet > quietTime || clock.Now().Sub(f.queue[0].arrival) > slowPipeline:
+		c.giveUp()
+	default:
+		c.orphanWrites()
 	}
 }
 
@@ -34,9 +48,34 @@ func (c *conn) checkPresence() {
 	if c.presence.needsProbe() {
 		c.probe()
 	}
-	if c.presence.look(); c.done || c.presence.left || c.gaveUp(c.flow.queue[0].jobs[0].at) {
+	if c.presence.look(); c.done || c.presence.left || c.gaveUp(c.flow.queue[0].jobs[0].at) || c.presence.hungUp && c.closedWholly() {
 		c.giveUp()
 	}
+}
+
+// closedWholly follows a hang-up, and reports that the client is known to read no more either.
+func (c *conn) closedWholly() bool {
+	f, p := c.flow, &c.presence
+	caller, _ := p.ask()
+	switch end := &f.farewell; {
+	case end.listens:
+	case end.replied || len(c.out.buf) > 0:
+		c.flush()
+		time.Sleep(hangUpWait(caller, 0))
+		if _, quit := p.ask(); quit {
+			return true
+		}
+		end.seen, end.listens = true, true
+		for _, t := range f.tracks {
+			c.server.releaseOrphans(t, nil)
+		}
+	case end.seen:
+	case p.answered && caller.Silent > quietTime && caller.Unanswered >= caller.Silent:
+		return true // The gateway has been too slow to see when it came. A script would have had no reply before.
+	default:
+		c.orphanWrites()
+	}
+	return false
 }
 
 // giveUp stops the writes of a flow whose client waits no more.
@@ -46,12 +85,12 @@ func (c *conn) giveUp() {
 		return
 	}
 	c.presence.left = true
+	c.orphanWrites()
 	for _, t := range c.flow.tracks {
-		if p := t.flight; p != nil && p.writes {
+		if p := t.flight; p != nil {
 			p.client.mu.Lock()
 			p.client.hungUp, p.client.timedOut = true, true
 			p.client.mu.Unlock()
-			c.server.adopt(p)
 		}
 	}
 }
@@ -64,34 +103,56 @@ type orphans struct {
 	settled map[shard.ID]chan struct{}
 }
 
-// adopt settles a flight that is under way. If that fails, its attempts have passed their deadline (W4).
-func (s *Server) adopt(p *flight) {
-	b, id, settled := s.backend, p.track.shard, make(chan struct{})
+// orphanage is a track's place among its shard's orphans. It changes under their lock.
+type orphanage struct {
+	earlier, settled chan struct{} // The second is nil if the track has no orphans.
+	end              offset        // They are the commands before this.
+}
+
+// orphanWrites makes orphans of the writes that a flow has yet to finish.
+func (c *conn) orphanWrites() {
+	o := &c.server.backend.orphans
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	c.flow.farewell.seen = true
+	for id, t := range c.flow.tracks {
+		writes := t.flight != nil && t.flight.writes || slices.ContainsFunc(t.waiting, task.writes)
+		if writes && t.orphans.settled == nil {
+			t.orphans = orphanage{earlier: o.settled[id], settled: make(chan struct{}), end: c.stream.cursor()}
+			o.settled[id] = t.orphans.settled
+			o.count.Add(1)
+		}
+	}
+}
+
+// releaseOrphans lets later writes go on, once those of a track's orphans are barred that may yet
+// commit. If that fails, their attempts have passed their deadline (W3).
+func (s *Server) releaseOrphans(t *track, doubts []shard.RequestID) {
+	b, own := s.backend, t.orphans
+	if own.settled == nil {
+		return
+	}
 	o := &b.orphans
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	earlier := o.settled[id]
-	o.settled[id] = settled
-	o.count.Add(1)
+	t.orphans = orphanage{}
 	go func() {
-		<-p.ended
 		ctx, cancel := context.WithTimeout(s.ctx, b.timeout)
 		defer cancel()
-		_ = (&lane{backend: b, shard: id, doubts: p.lane.doubts}).removeDoubts(ctx)
-		if earlier != nil {
-			<-earlier
+		_ = (&lane{backend: b, shard: t.shard, doubts: doubts}).removeDoubts(ctx)
+		if own.earlier != nil {
+			<-own.earlier
 		}
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		if o.count.Add(-1); o.settled[id] == settled {
-			delete(o.settled, id)
+		if o.count.Add(-1); o.settled[t.shard] == own.settled {
+			delete(o.settled, t.shard)
 		}
-		close(settled)
+		close(own.settled)
 	}()
 }
 
-// outlastOrphans comes before a write, and reports whether the shard's orphans are settled. A lane
-// whose client has left may be one of them, and writes nothing anyway.
+// outlastOrphans comes before a write, and reports whether the orphans ahead of it in its shard are settled.
 func (l *lane) outlastOrphans(ctx context.Context) bool {
 	o := &l.orphans
 	if o.count.Load() == 0 {
@@ -99,12 +160,12 @@ func (l *lane) outlastOrphans(ctx context.Context) bool {
 	}
 	o.mu.Lock()
 	settled := o.settled[l.shard]
+	if l.track != nil && l.track.orphans.settled != nil {
+		settled = l.track.orphans.earlier
+	}
 	o.mu.Unlock()
 	if settled == nil {
 		return true
-	}
-	if !l.waits() {
-		return false
 	}
 	select {
 	case <-settled:
