@@ -72,6 +72,6 @@ func (f *clusterFlag) router(ctx context.Context) (*route.Router, error) {
 	if err != nil {
 		return nil, err
 	}
-	router, err := route.Dial(ctx, route.Seeds(f.seeds()), route.Options{Credentials: credentials})
+	router, err := route.Dial(ctx, route.Seeds(f.seeds()), route.Options{Credentials: credentials, Operator: true})
 	return router, f.explain(err)
 }

@@ -177,7 +177,7 @@ func (p *plannerFlags) order(cmd *cobra.Command, change func(*placement.Layout) 
 		fmt.Fprintln(out, `The order is stored. "cascade status" shows its progress.`)
 		return nil
 	}
-	router := route.New(layout, route.Options{Credentials: p.store.Credentials})
+	router := route.New(layout, route.Options{Credentials: p.store.Credentials, Operator: true})
 	defer router.Close()
 	shown := ""
 	var failure error

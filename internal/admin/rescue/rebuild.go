@@ -104,7 +104,7 @@ func (r *rescuer) layoutsOf(ctx context.Context, strays []control.Stray) []*plac
 	asking.SetLimit(maxAsking)
 	for i, stray := range strays {
 		asking.Go(func() error {
-			router, err := route.Dial(ctx, []string{stray.Addr}, route.Options{Credentials: r.Credentials})
+			router, err := route.Dial(ctx, []string{stray.Addr}, route.Options{Credentials: r.Credentials, Operator: true})
 			if err != nil {
 				return err
 			}
@@ -160,7 +160,7 @@ func chooseLayout(stored *placement.Layout, strays []control.Stray, held []*plac
 }
 
 func (r *rescuer) survey(ctx context.Context, layout *placement.Layout) *survey.Survey {
-	router := route.New(layout, route.Options{Credentials: r.Credentials})
+	router := route.New(layout, route.Options{Credentials: r.Credentials, Operator: true})
 	defer router.Close()
 	return survey.All(ctx, router)
 }

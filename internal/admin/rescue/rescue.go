@@ -162,7 +162,7 @@ func (r *rescuer) connect(ctx context.Context) (err error) {
 			return fmt.Errorf("there is no shard %d; the cluster has %d", id, layout.Shards())
 		}
 	}
-	r.router = route.New(layout, route.Options{Credentials: r.Credentials})
+	r.router = route.New(layout, route.Options{Credentials: r.Credentials, Operator: true})
 	return nil
 }
 

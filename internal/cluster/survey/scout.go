@@ -71,7 +71,7 @@ type sighting struct {
 // NewScout returns a scout that has heard nothing yet.
 func NewScout(layout *placement.Layout, credentials *auth.Credentials) *Scout {
 	s := &Scout{
-		router: route.New(layout, route.Options{Credentials: credentials}), layout: layout,
+		router: route.New(layout, route.Options{Credentials: credentials, Operator: true}), layout: layout,
 		nodes: map[shard.NodeID]*sighting{}, sizes: make([]float64, layout.Shards()),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())

@@ -104,10 +104,11 @@ func describe(ctx context.Context, addr string, opts Options, have *placement.La
 	failed := func(err error) description {
 		return description{err: connectionError(addr, cmp.Or(ctx.Err(), err))}
 	}
-	conn, welcome, err := link.DialClient(ctx, addr, link.ClientOptions{
-		Region: opts.Region, Credentials: opts.Credentials, Silence: dialTimeout,
-		InLine: func(notice link.Notice) { began, told = time.Now(), true; inLine(notice) },
-	})
+	o := link.ClientOptions{Region: opts.Region, Credentials: opts.Credentials, Silence: dialTimeout}
+	if !opts.Operator {
+		o.InLine = func(notice link.Notice) { began, told = time.Now(), true; inLine(notice) }
+	}
+	conn, welcome, err := link.DialClient(ctx, addr, o)
 	switch late := errors.Is(err, context.DeadlineExceeded); {
 	case late && told:
 		return description{err: connectionError(addr, fmt.Errorf("%w: %w", errClosed, err))}

@@ -163,7 +163,7 @@ func (r *Router) dial(ctx context.Context, p *peer, n *connection) (*link.Conn, 
 		Cluster: r.Layout().Cluster, Node: p.name(), Region: r.opts.Region, Credentials: r.opts.Credentials, Forwarder: r.opts.Forwarder,
 		From: r.opts.Mesh, Router: r.opts.Self != "", Silence: dialTimeout,
 	}
-	if r.opts.Self == "" {
+	if r.opts.Self == "" && !r.opts.Operator {
 		r.mu.Lock()
 		o.InLine, o.Spare = func(notice link.Notice) { r.noticed(p, n, notice) }, r.inLine() && !r.needs(p)
 		r.unlock()

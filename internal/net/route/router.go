@@ -50,6 +50,9 @@ type Options struct {
 	Delivered func()
 	// CallBytes bounds the requests in flight. The default is 256 MiB.
 	CallBytes int
+	// Operator makes the router go past the nodes' lines. It is for the few that inspect or repair a
+	// cluster, which would take a node that makes them wait for one that is down.
+	Operator bool
 
 	Credentials *auth.Credentials // Nil for an open cluster.
 }
