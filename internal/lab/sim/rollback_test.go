@@ -157,6 +157,27 @@ func TestS9AFollowerIsNoWitnessForItsOwnMachine(t *testing.T) {
 	}
 }
 
+// Only f1 gets the write, and its disk goes back with a's.
+func TestS13AFollowerOnAMembersMachineSparesNoWatermark(t *testing.T) {
+	tell(t, `
+		cluster nodes=5 hosts=3
+		advance 1500ms
+		cut f2 a,b,c,f1
+		backup @a
+		put k=v                  => confirmed
+		advance 1s
+		crash *
+		mend
+		rollback-silently @a
+		start @a f2
+		during 6s epoch=1
+		expect a.problem~back
+		start *
+		within 5s writable=yes
+		get f2 k 0s              => v
+	`)
+}
+
 func TestS9WithoutFollowersAnEmptyMemberIsNoWitness(t *testing.T) {
 	tell(t, `
 		cluster nodes=3
