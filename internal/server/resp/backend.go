@@ -90,6 +90,9 @@ type view struct {
 	// resumed holds the connection's CS.RESUME tokens, or is nil. A token is only
 	// a client's word, so it never reaches the shared session.
 	resumed *route.Session
+	// tokenEnd is where the command behind the last CS.RESUME begins. Only that one brings the
+	// token, since any later one may be another caller's in a pool.
+	tokenEnd offset
 	// owners is nil unless it is a cluster client's. Such a client also reads from nodes
 	// whose positions this one cannot know. So its reads have age 0, or name a position.
 	owners *slots.Map

@@ -57,10 +57,26 @@ func TestAReadWithPositionsIsQuickOnlyOnRequest(t *testing.T) {
 	}
 	c.play("CS.RESUME nonsense => -ERR ...")
 	expectAges("", false)
-	c.play("CS.RESUME " + c.do("CS.TOKEN a") + " => +OK")
-	expectAges("", true)
-	c.play("RESET => +RESET")
-	expectAges("", false)
+	resume := "CS.RESUME " + c.do("CS.TOKEN a") + " => +OK\n"
+	for _, read := range []string{"CS.GET a", "CS.MGET 2 a b", "CS.SCAN {a} LIMIT 1"} {
+		for _, play := range []func(string){c.play, c.playAtOnce} {
+			if play(resume + read + " => [...]"); f.lastAge() == 0 {
+				t.Errorf("%s had age 0, although it brought a token", read)
+			}
+		}
+	}
+}
+
+// A pool lends the connection to a caller who has asked for no quick read, and so may one that a whole program shares.
+func TestATokenMakesNoOtherCallersReadQuick(t *testing.T) {
+	f := newFake()
+	_, addr := f.serve(t, Options{Local: laggingCopy{f, newFake()}})
+	first, second := f.connect(t), dial(t, addr)
+	theirs := "CS.RESUME " + first.do("CS.TOKEN b") + " => +OK\nCS.GET b => [$-1 # # :0]\n"
+	first.play("SET a new => +OK\nCS.GET a => ['new' # # #]")
+	second.playAtOnce(theirs + "CS.GET a => ['new' # # #]")
+	first.play("SET a newer => +OK")
+	second.play("CS.GET a => ['newer' # # #]")
 }
 
 func TestAReadAmongWritesShowsItsOwnPosition(t *testing.T) {

@@ -73,6 +73,6 @@ func (c *conn) csResume(a args) {
 		c.out.failure(err.Error())
 		return
 	}
-	c.view.resumed = resumed
+	c.view.resumed, c.view.tokenEnd = resumed, c.stream.cursor()
 	c.out.ok()
 }
