@@ -2,6 +2,8 @@ package resp
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -84,7 +86,7 @@ func (r slowReads) Do(ctx context.Context, req *wire.Request, plan route.Plan) r
 func TestAClosingServerAnswersAPipelineThatOutlastsIt(t *testing.T) {
 	t.Parallel()
 	const reads = 300
-	for _, read := range []string{"CS.SCAN {b}", "GET b\r\nPING", "MGET a b"} {
+	for _, read := range []string{"CS.SCAN {b}", "GET b\r\nPING", "MGET a b", "GET b\r\nINCR a"} {
 		t.Run(read, func(t *testing.T) {
 			t.Parallel()
 			f := newFake()
@@ -96,6 +98,9 @@ func TestAClosingServerAnswersAPipelineThatOutlastsIt(t *testing.T) {
 			go s.Close()
 			replies := c.receiveMany(1 + strings.Count(pipeline, "\n"))
 			c.expect("the pipeline", strings.Join(replies, " "), "+OK :1 ... -UNAVAILABLE ... +PONG")
+			counted := slices.DeleteFunc(replies, func(reply string) bool { return reply[0] != ':' })
+			f.locked(func() { f.ownCopy = wire.OK })
+			f.connect(t).play(fmt.Sprintf("GET a => '%d'", len(counted)))
 			c.expectClosed()
 		})
 	}
