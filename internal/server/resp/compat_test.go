@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -88,6 +89,19 @@ func TestTheClusterClientOfPHPThrowsWhileAShardIsDown(t *testing.T) {
 	r.locked(func() { r.ownCopy = wire.Stale })
 	r.alone.Store(true) // It still answers its neighbour, and so keeps its clients.
 	runTool(t, "", "php", "outage.php", r.addr, r.own)
+}
+
+func TestPHPThrowsForAWriteThatMayHaveCommitted(t *testing.T) {
+	t.Parallel()
+	bug, r := knownbug.Open(t, "phpredis-takes-unknown-for-failure"), newRegion(t, Options{})
+	r.locked(func() {
+		r.intercept = func(*wire.Request) *wire.Refusal { return wire.Refuse(wire.Unknown, "no answer") }
+	})
+	const script = `$cluster = new RedisCluster(null, [$argv[1]], 20, 20);
+		try { echo json_encode($cluster->setnx($argv[2], "v")); } catch (RedisClusterException) { echo "threw"; }`
+	if got := runTool(t, "", "php", "-r", script, r.addr, r.own); got != "threw" {
+		bug.Errorf("setnx gave %s", got)
+	}
 }
 
 func startValkey(t *testing.T) string {

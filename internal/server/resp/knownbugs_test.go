@@ -32,3 +32,13 @@ func TestUnrelatedWritesOfOneConnectionShareTheirWait(t *testing.T) {
 		bug.Error("each write waited for the commit of the one before")
 	}
 }
+
+// Both keys are written in every round, as they are when a round takes longer than a commit.
+func TestAReadOfKeysThatOtherNodesKeepWritingIsAnswered(t *testing.T) {
+	bug := knownbug.Open(t, "far-mget-of-busy-keys")
+	f := newFake()
+	c, _ := interleave(t, f, Options{Timeout: 200 * time.Millisecond}, func(round int) { f.run(fmt.Sprintf("a=%d b=%[1]d", round)) })
+	if got := c.do("MGET a b"); got[0] == '-' {
+		bug.Errorf("MGET gave %s", got)
+	}
+}
