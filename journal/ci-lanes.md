@@ -13,4 +13,4 @@
 The stories under 100 seeds are about an hour of processor time. Processors of their own would add two minutes to the run, although most reserved ones
 only wait for timers. So they run in the kernel's idle class, on all processors but those of `strain`, and give way at once to anything that wakes.
 
-The script prints each part's wall time and processor time, so that the shares can be corrected. The parts still share one disk.
+The gain in time is not measured yet: the scheduler was tried with stand-ins for the parts. The script prints each part's wall time and processor time, so that the shares can be corrected. The parts still share one disk.

@@ -7,7 +7,7 @@ failed its suite six times in six. One story failed on 21 of 60 other seeds. So 
 
 | Option | Verdict |
 |---|---|
-| Loosen the limits, or pick seeds that pass | It hides what the stories are for. Of the ten stories that missed, all but two showed a fault of the product. |
+| Loosen the limits, or pick seeds that pass | It hides what the stories are for. Of the eleven stories that missed, eight showed a fault of the product. |
 | A random stream for each lane, node, disk and client | Chosen. A seed's faults and writes no longer depend on how many messages were sent, so a run can be compared before and after a change. It makes no story pass: 38 seeds of 100 still failed the worst one. |
 | Play every story under 100 seeds in CI, and fix each miss | Chosen. A story that misses once in 30 passes three seeds nine times in ten, and then fails somebody else's change. |
 
@@ -19,6 +19,9 @@ The first run under 100 seeds found these.
 | `TestAMemberThatOneShardHasEvictedIsStillSlowForTheOthers` | 8 | [An eviction raised the bar for the same member](bugs/slow-member-raises-its-own-bar.md) |
 | `TestASuccessorThatLosesPacketsHoldsUpNoDrain` | 3 | [A drain waited for one link](bugs/drain-waits-for-one-link.md) |
 | `TestAShardTakesAnotherRecruitOnlyOnceTheChoiceIsOld`, `TestShardsHoldOutForTheSameRecruit` | 3 | The stories were wrong. They allow a gap of 100 ms, and two fsyncs of their slow disk could take 120 ms. The disk now takes exactly 28 ms, and the limit stands. |
+| `TestS12WritesWaitForAThirdDisk` | 2 | [A swap wasted an fsync](bugs/swap-wastes-an-fsync.md) |
+| `TestS9ALoneRestartedMemberWaitsForASecondDisk` | 2 | It gave another reason for its wait. The rule for recoveries was rewritten meanwhile, and the cause was not traced. |
+| `TestASecondaryThatWasCutOffLeavesAStuckPrimarysShardToTheOther` | 1 | [A takeover outlived its reason](bugs/takeover-of-a-primary-that-has-answered.md) |
 | `TestAPrimaryThatLosesPacketsHandsOver` | 1 | [The primary blamed a member](bugs/lossy-primary-blames-a-member.md) |
 | `TestOneQuickDiskAmongSlowOnesChangesNothing` | 1 | [A trial counted an earlier fsync](bugs/slow-follower-passes-its-trial.md) |
 
@@ -35,6 +38,11 @@ A scenario's seed was its place in a list. Taking it from a hash of the name alo
 
 The tests had 134 sleeps. Nearly all are the pause of a loop that polls a condition, or let a time pass that the test is about. Two kinds guessed: at when SIGSTOP had reached every thread, and at when a node had read its fault rules.
 Many other tests did not wait for either. `Pause` now looks at the threads, and a node leaves a copy of the rules that it has put in force.
+
+The tests without a tag ran six times on four processors of a machine whose load was three to eight times its size, two of those times with the race detector. Apart from three faults of fresh changes, the tests of the control store failed four times, all under the race detector.
+One had found [a fault](bugs/control-histories-differ-behind-eight-restarts.md). One swapped with a restart that it had read once, although a starved member records more, and now reads it again.
+Two ran out of their 30 s of patience: `TestMembersThatAreKilledAtTheirFoundingStartAgain`, which then passed 40 times without the detector, and `TestMembersThatGoBackBesideACurrentOneAgreeAgainOrSayWhatToDo`.
+Starvation is the likely cause, and was not proved.
 
 ## The tools
 
