@@ -25,19 +25,23 @@ func (l *Layout) SettleHosts(registered []Node, machines Machines) []Node {
 	}
 	names := l.joinHosts(registered, machines)
 	chosen := l.chooseNames(registered, names)
-	tallies := l.tallyHosts()
-	settled := slices.Clone(registered)
+	settled, givers := slices.Clone(registered), map[string]int{}
 	for i, n := range registered {
-		host := chosen[names.first(n.Host)]
-		if was, _ := l.Node(n.ID); tallies[n.ID] != nil && host != was.Host {
-			// A group that has worked on too few machines goes on as it is, and status says so.
-			if tally := tallies[n.ID]; host != n.Host && tally.wouldLack(was.Host, host) {
-				host = was.Host
-			} else {
-				tally.move(was.Host, host)
-			}
+		settled[i].Host = chosen[names.first(n.Host)]
+		givers[n.Host]++
+	}
+	// A group that has worked on too few machines goes on as it is, and status says so.
+	next, tallies := l.tallyHosts(settled), l.tallyHosts(nil)
+	for i, n := range registered {
+		was, host, tally := l.HostOf(n.ID), settled[i].Host, tallies[n.ID]
+		if tally == nil || len(next[n.ID]) >= shard.FullSet || host == was {
+			continue
 		}
-		settled[i].Host = host
+		if named := machines.Of[n.ID] == "" || givers[n.Host] > 1; named && host == n.Host || !tally.wouldLack(was, host) {
+			tally.move(was, host)
+		} else {
+			settled[i].Host = was
+		}
 	}
 	return settled
 }
@@ -45,42 +49,64 @@ func (l *Layout) SettleHosts(registered []Node, machines Machines) []Node {
 // joinHosts finds the host names that stand for one machine.
 //
 // After a reboot, the nodes that are back tell a new machine, and the rest have still told the old one.
-// A node that has moved away looks the same. So nodes keep their common host until both machines answer.
+// A node that has moved away looks the same, unless it has joined another host's nodes.
+// So nodes keep their common host until both machines answer.
 func (l *Layout) joinHosts(registered []Node, machines Machines) synonyms {
 	names := synonyms{}
-	firstOn := map[shard.MachineID]Node{}
-	mates := map[string][]Node{} // By their host in the layout.
-	for _, n := range registered {
-		machine := machines.Of[n.ID]
-		if machine == "" {
-			continue
+	mates := map[string][]kernel{} // By their host in the layout.
+	kernels := l.kernels(registered, machines.Of)
+	for _, k := range kernels {
+		for _, name := range k.names {
+			names.join(k.names[0], name)
 		}
-		if first, known := firstOn[machine]; known {
-			names.join(first.Host, n.Host)
-		} else {
-			firstOn[machine] = n
-		}
-		if was, listed := l.Node(n.ID); listed {
-			mates[was.Host] = append(mates[was.Host], n)
+		if len(k.hosts) == 1 {
+			mates[k.hosts[0]] = append(mates[k.hosts[0]], k)
 		}
 	}
-	// A silent machine follows only one other, so that it joins no two which run.
-	following := map[shard.MachineID]bool{}
-	for _, n := range registered {
-		machine := machines.Of[n.ID]
-		if machine == "" || machines.Running[machine] || following[machine] {
+	for _, k := range kernels {
+		if machines.Running[k.id] || len(k.hosts) != 1 {
 			continue
 		}
-		for _, mate := range mates[l.HostOf(n.ID)] {
-			if other := machines.Of[mate.ID]; other != machine {
-				names.join(n.Host, mate.Host)
-				if following[machine] = machines.Running[other]; following[machine] {
-					break
-				}
+		for _, mate := range mates[k.hosts[0]] {
+			// A silent machine follows only one that runs, so that it joins no two of those.
+			if names.join(k.names[0], mate.names[0]); machines.Running[mate.id] {
+				break
 			}
 		}
 	}
 	return names
+}
+
+// kernel is the nodes that have told one machine.
+type kernel struct {
+	id    shard.MachineID
+	names []string // That they give their host.
+	hosts []string // That the layout has for them, each once.
+}
+
+// kernels also makes a silent one of each node that has yet to register with a rebuilt control store.
+func (l *Layout) kernels(registered []Node, of map[shard.NodeID]shard.MachineID) (kernels []kernel) {
+	index, heard := map[shard.MachineID]int{}, map[shard.NodeID]bool{}
+	for _, n := range registered {
+		machine := of[n.ID]
+		if heard[n.ID] = true; machine == "" {
+			continue
+		}
+		if _, known := index[machine]; !known {
+			index[machine], kernels = len(kernels), append(kernels, kernel{id: machine})
+		}
+		k := &kernels[index[machine]]
+		k.names = append(k.names, n.Host)
+		if was, listed := l.Node(n.ID); listed && !slices.Contains(k.hosts, was.Host) {
+			k.hosts = append(k.hosts, was.Host)
+		}
+	}
+	for _, n := range l.Nodes {
+		if !heard[n.ID] {
+			kernels = append(kernels, kernel{names: []string{n.Host}, hosts: []string{n.Host}})
+		}
+	}
+	return kernels
 }
 
 // chooseNames picks one of each machine's names, and keeps to the layout's where it can.
@@ -119,13 +145,17 @@ func (s synonyms) join(a, b string) {
 // hostTally counts a group's nodes on each host.
 type hostTally map[string]int
 
-// tallyHosts returns the tally of each node's group.
-func (l *Layout) tallyHosts() map[shard.NodeID]hostTally {
+// tallyHosts returns the tally of each node's group, as it would be with some nodes changed.
+func (l *Layout) tallyHosts(changed []Node) map[shard.NodeID]hostTally {
+	hosts := make(map[shard.NodeID]string, len(l.Nodes))
+	for _, n := range slices.Concat(l.Nodes, changed) {
+		hosts[n.ID] = n.Host
+	}
 	tallies := make(map[shard.NodeID]hostTally, len(l.Nodes))
 	for _, g := range l.Groups {
 		tally := hostTally{}
 		for _, id := range g.Nodes {
-			tally[l.HostOf(id)]++
+			tally[hosts[id]]++
 			tallies[id] = tally
 		}
 	}

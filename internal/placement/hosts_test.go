@@ -2,13 +2,16 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// Each letter is a node's: its host in the layout, the name that it gives, and its machine or "-".
+// Each letter is a node's: its host in the layout, the name that it gives or "." if it is not registered, and its machine or "-".
 func TestNodesOfOneMachineGetOneHost(t *testing.T) {
 	for name, c := range map[string]struct{ listed, given, machines, running, want string }{
 		"a new cluster":                   {"", "abcde", "XXYYZ", "", "aacce"},
@@ -26,12 +29,20 @@ func TestNodesOfOneMachineGetOneHost(t *testing.T) {
 		"the first has moved away":        {"aaade", "abcde", "WXXYZ", "WXYZ", "abbde"},
 		"two have left a dead machine":    {"aaade", "abcde", "XVWYZ", "VWYZ", "aacde"},
 		"an operator names one elsewhere": {"aaade", "abcde", "X-XYZ", "", "abade"},
+		"one has moved to another's":      {"aaccef", "abcdef", "XYYYZW", "", "acccef"},
+		"and its old machine is dead":     {"aacce", "abcde", "XYYYZ", "YZ", "accce"},
+		"a move leaves too few machines":  {"bac", "abc", "XXY", "XY", "bac"},
+		"one name on one machine":         {"abc", "bbc", "XXY", "XY", "bbc"},
+		"a rebuild has yet to hear one":   {"aacd", ".bcd", "-XYZ", "XYZ", "acd"},
 	} {
 		layout, machines := Layout{Groups: make([]Group, 1)}, Machines{map[shard.NodeID]shard.MachineID{}, map[shard.MachineID]bool{}}
 		var registered []Node
 		for i, host := range strings.Split(c.given, "") {
 			id := shard.NodeID(fmt.Sprint("n", i))
-			if registered = append(registered, Node{ID: id, Host: host}); c.machines[i] != '-' {
+			if host != "." {
+				registered = append(registered, Node{ID: id, Host: host})
+			}
+			if c.machines[i] != '-' {
 				machines.Of[id] = shard.MachineID(c.machines[i])
 			}
 			if i < len(c.listed) {
@@ -50,4 +61,72 @@ func TestNodesOfOneMachineGetOneHost(t *testing.T) {
 			t.Errorf("%s: the hosts are %s, want %s", name, got, c.want)
 		}
 	}
+}
+
+// yard is some containers, the machines that they run on, and the hosts that a planner has given them.
+type yard struct {
+	t          *rapid.T
+	layout     Layout
+	registered []Node
+	machines   map[shard.NodeID]shard.MachineID
+}
+
+// settle takes the planner's rounds until nothing changes. It has heard from no machine in the first.
+func (y *yard) settle(dead shard.MachineID) {
+	running := map[shard.MachineID]bool{}
+	for round := 0; ; round++ {
+		next, changed := Admit(y.layout, y.layout.SettleHosts(y.registered, Machines{y.machines, running})...)
+		y.layout = next
+		if slices.ContainsFunc(next.Groups, func(g Group) bool { return next.Hosts(g.Nodes) < shard.FullSet }) {
+			y.t.Fatalf("one of %v has too few hosts: %v on %v", next.Groups, next.Nodes, y.machines)
+		}
+		if round > 0 && !changed {
+			return
+		} else if round > 10 {
+			y.t.Fatalf("the hosts never rest: %v", next.Nodes)
+		}
+		for _, machine := range y.machines {
+			running[machine] = machine != dead
+		}
+	}
+}
+
+// requireTrueHosts allows anything in a group with too few machines.
+func (y *yard) requireTrueHosts(group []shard.NodeID) {
+	hosts, split := map[shard.MachineID]string{}, false
+	for _, id := range group {
+		machine := y.machines[id]
+		split = split || hosts[machine] != "" && hosts[machine] != y.layout.HostOf(id)
+		hosts[machine] = y.layout.HostOf(id)
+	}
+	if len(hosts) >= shard.FullSet && (split || y.layout.Hosts(group) != len(hosts)) {
+		y.t.Fatalf("the hosts of %v are not their machines: %v on %v", group, y.layout.Nodes, y.machines)
+	}
+}
+
+func TestMovesOfContainersKeepEachMachineOneHostAndEachGroupOnThree(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		count := rapid.IntRange(shard.FullSet, 9).Draw(t, "containers")
+		y := yard{t: t, machines: map[shard.NodeID]shard.MachineID{}}
+		y.layout.Groups = make([]Group, rapid.IntRange(1, count/shard.FullSet).Draw(t, "groups"))
+		for i := range count {
+			n := Node{ID: shard.NodeID(fmt.Sprint("n", i)), Host: fmt.Sprint("h", i)}
+			group := &y.layout.Groups[i%len(y.layout.Groups)]
+			y.registered, group.Nodes = append(y.registered, n), append(group.Nodes, n.ID)
+		}
+		y.layout.Nodes = slices.Clone(y.registered)
+		machine := rapid.SampledFrom([]shard.MachineID{"V", "W", "X", "Y", "Z"})
+		for _, n := range slices.Concat(y.registered, rapid.SliceOfN(rapid.SampledFrom(y.registered), 0, 6).Draw(t, "moves")) {
+			y.machines[n.ID] = machine.Draw(t, "machine")
+			y.settle(machine.Draw(t, "dead"))
+		}
+		y.settle("")
+		for _, g := range y.layout.Groups {
+			y.requireTrueHosts(g.Nodes)
+		}
+		rested := y.layout.Version
+		if y.settle(""); y.layout.Version != rested {
+			t.Fatalf("a new planner changed the hosts: %v on %v", y.layout.Nodes, y.machines)
+		}
+	})
 }
