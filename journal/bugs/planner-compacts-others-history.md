@@ -12,9 +12,9 @@ Status: fixed.
 | Watch all keys from the first revision | etcd would load and send every stored layout, which is up to 1 GiB. |
 | Count the other keys at each revision that would go | Chosen. etcd answers a count from its index. |
 
-**Fix.** Before it compacts, the planner counts the keys outside `/cascade/v1/` at each revision that is left, 32 revisions to a call. If it finds one, it leaves the etcd alone, also when that is full, and logs what the operator must do.
+**Fix.** Before it compacts, the planner counts the keys outside `/cascade/v1/` at each revision that is left, 32 revisions at a time. If it finds one, it leaves the etcd alone, also when that is full, and logs what the operator must do.
 It then asks only about that revision, until somebody else has compacted it away.
 
-**Cost.** A shared etcd needs its own `--auto-compaction-retention`, or it fills and failovers stop. In one that is not shared, a compaction starts later, by one call for every 32 revisions.
+**Cost.** A shared etcd needs its own `--auto-compaction-retention`, or it fills and failovers stop. In one that is not shared, a compaction starts later, by one round of calls for every 32 revisions.
 
 **Test.** `TestThePlannerLeavesOtherProgramsTheirHistory` and `TestThePlannerCompactsAgainOnceTheOthersHistoryIsGone`. The two older tests filled the store through a foreign key, and now use one of Cascade's.

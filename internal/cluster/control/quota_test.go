@@ -96,6 +96,25 @@ func TestThePlannerRelievesAnOutsideEtcdThatIsFull(t *testing.T) {
 	watch(t, c)(3)
 }
 
+// Before 3.6, an etcd that is full refuses even the transactions that only read.
+func TestThePlannerRelievesAnOldEtcdThatTakesNoTransaction(t *testing.T) {
+	t.Parallel()
+	var full atomic.Bool
+	old := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
+		if info.FullMethod == etcdserverpb.Maintenance_Defragment_FullMethodName {
+			full.Store(false)
+		} else if info.FullMethod == etcdserverpb.KV_Txn_FullMethodName && full.Load() {
+			return nil, rpctypes.ErrGRPCNoSpace
+		}
+		return serve(ctx, request)
+	}
+	c, plan := smallOutside(t, grpc.ChainUnaryInterceptor(old))
+	fill(t, c)
+	full.Store(true)
+	plan()
+	eventually(t, func() error { return c.write(t.Context(), largePut) })
+}
+
 // Each write is a revision, and they are more than one look takes in.
 func TestThePlannerLeavesOtherProgramsTheirHistory(t *testing.T) {
 	t.Parallel()

@@ -1,11 +1,15 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"sync"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -13,7 +17,7 @@ import (
 // A compaction drops the old revisions of every key. A key that was deleted long ago still has a history
 // which its program may read or watch, so it is not enough that no other program has a key now.
 
-// revisionsAtOnce keeps a transaction within etcd's default limit of 128 operations.
+// revisionsAtOnce is how many are looked at side by side.
 const revisionsAtOnce = 32
 
 var errShared = errors.New("other programs have keys in its history, so the planner leaves that alone; " +
@@ -65,21 +69,32 @@ func (h *ownHistory) check(ctx context.Context, revision int64) error {
 func compacted(err error) bool { return errors.Is(err, rpctypes.ErrCompacted) }
 
 // look returns errShared if a key outside Cascade's prefix exists at one of the revisions up to last.
+// It sends no transaction, since an etcd before 3.6 refuses every one once it is full.
 func (h *ownHistory) look(ctx context.Context, last, count int64) error {
-	var reads []clientv3.Op
+	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
+	defer cancel()
+	member, found := h.client.pool.current(), make([]error, count)
+	var looking sync.WaitGroup
 	for back := range count {
-		at, counted := clientv3.WithRev(last-back), clientv3.WithCountOnly()
-		reads = append(reads,
-			clientv3.OpGet("\x00", clientv3.WithRange(keyPrefix), at, counted),
-			clientv3.OpGet(clientv3.GetPrefixRangeEnd(keyPrefix), clientv3.WithFromKey(), at, counted))
+		looking.Go(func() { found[back] = member.lookForOthers(ctx, last-back) })
 	}
-	reply, err := h.client.pool.commit(ctx, txn{then: reads})
-	if err != nil {
-		return fmt.Errorf("look for other programs' keys: %w", err)
+	looking.Wait()
+	if back := slices.Index(found, errShared); back >= 0 {
+		h.sharedAt = last - int64(back)
+		return errShared
 	}
-	for i, read := range reply.Responses {
-		if read.GetResponseRange().GetCount() > 0 {
-			h.sharedAt = last - int64(i/2)
+	return cmp.Or(found...)
+}
+
+func (e *endpoint) lookForOthers(ctx context.Context, revision int64) error {
+	const unbounded = "\x00"
+	for _, keys := range [][2]string{{unbounded, keyPrefix}, {clientv3.GetPrefixRangeEnd(keyPrefix), unbounded}} {
+		reply, err := etcdserverpb.NewKVClient(e.conn).Range(ctx,
+			&etcdserverpb.RangeRequest{Key: []byte(keys[0]), RangeEnd: []byte(keys[1]), Revision: revision, CountOnly: true})
+		if err != nil {
+			return fmt.Errorf("look for other programs' keys at %s: %w", e.addr, rpctypes.Error(err))
+		}
+		if reply.Count > 0 {
 			return errShared
 		}
 	}
