@@ -113,6 +113,27 @@ func TestANewNodeJoinsTheGroupThatNeedsIt(t *testing.T) {
 	}
 }
 
+// The other group has no node to spare, so this one begins to close before the new nodes come.
+func TestAClosingGroupGetsTheNewNodesThatItNeedsAndOpensAgain(t *testing.T) {
+	m := newModel(t, Spec{Shards: 40, Followers: 1}, lopsided(8, 4))
+	for _, n := range m.farNodesOf(1) {
+		m.dead[n.ID] = true
+	}
+	if m.round(); !m.layout.Groups[1].Closing {
+		t.Fatalf("the groups are %+v", m.layout.Groups)
+	}
+	m.admit(nodeIn("far", "new"))
+	if m.round(); m.layout.GroupOf("new") != 1 {
+		t.Errorf("the new node is not in the group that lost its far nodes: %+v", m.layout.Groups)
+	}
+	m.admit(nodeIn("far", "second"))
+	m.round()
+	if m.round(); m.layout.Groups[1].Closing {
+		t.Errorf("a group with two new far nodes still closes: %+v", m.layout.Groups)
+	}
+	m.requireWrites()
+}
+
 func TestAGroupPassesOnAFarNodeThatItCanSpare(t *testing.T) {
 	for _, dies := range []bool{true, false} {
 		m := newModel(t, Spec{Shards: 2, Followers: 1}, lopsided(18, 8))

@@ -21,5 +21,5 @@ It counts hosts, since several nodes of a group may share one. While the cluster
 The price is capacity. Six nodes in two regions with `--followers 0` now make one group of six, where they made two of three, so each node holds twice the data.
 Two nodes of a group in each of two regions, or three regions, are enough to avoid that.
 
-Two tests had built their clusters from frail groups. `TestANewNodeJoinsTheGroupThatNeedsIt` and `TestAGroupPassesOnAFarNodeThatItCanSpare` now start with more far nodes, and lose them all.
+Two tests had built their clusters from frail groups. `TestANewNodeJoinsTheGroupThatNeedsIt` and `TestAGroupPassesOnAFarNodeThatItCanSpare` now start with more far nodes, and lose them all. `TestAClosingGroupGetsTheNewNodesThatItNeedsAndOpensAgain` keeps what the first had shown of a group that has begun to close.
 `TestANewGroupWaitsForASecondFarNode` and `TestAnyGrowthEndsWithNoGroupOnOneFarMachine` show the fix.
