@@ -330,6 +330,15 @@ var planted = []struct {
 		feed := s.feedPastErasure(h.OwnFeed)
 		feed.Position, feed.Items = 1, nil
 	}},
+	{"a gap in a tag's feed before the deletion of a key", FeedComplete, func(s *story) {
+		s.feedPastErasure(h.OwnFeed)
+		s.Ops[len(s.Ops)-2].Kind = h.Delete
+	}},
+	{"a gap in a tag's feed before a part of an erasure", FeedComplete, func(s *story) {
+		s.feedPastErasure(h.OwnFeed)
+		erasure := &s.Ops[len(s.Ops)-2]
+		erasure.Items = append(erasure.Items, h.Item{Slot: 2, Action: h.Deleted})
+	}},
 	{"a repeat in the feed", FeedComplete, func(s *story) { s.put(1, 1); s.put(2, 2); s.feed(1, 2, 1, 2) }},
 	{"a long write gap", WriteGaps, func(s *story) {
 		s.put(1, 1)
