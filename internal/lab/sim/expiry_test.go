@@ -55,6 +55,8 @@ func TestW3TwoClocksThatDisagreeStartNoLife(t *testing.T) {
 				advance 400ms
 				get b k 0s               => absent
 				get b long 0s            => v
+				get a long 0s            => v
+				get b late 0s            => absent
 				start c
 				advance 3s
 				lend late=v              => confirmed
@@ -226,6 +228,7 @@ func TestW3AClockThatIsBehindByThePauseDoesNotHideIt(t *testing.T) {
 		advance 3s
 		resume a
 		advance 500ms
+		expect timelag<10ms
 	`+refusedUntilPutRight)
 }
 
@@ -276,6 +279,7 @@ func TestW3AHostThatWasPausedTooBreaksNoTie(t *testing.T) {
 		wall b -3s
 		resume a,b
 		advance 500ms
+		expect timelag<10ms
 	`+refusedUntilPutRight)
 }
 
@@ -292,6 +296,26 @@ func TestW3TwoHostsThatArePausedTogetherShortenNoLife(t *testing.T) {
 		resume a,b
 		advance 500ms
 	`+refusedUntilPutRight)
+}
+
+// The primary's wall clock is right, but only the other one could confirm that the key's time has come.
+func TestW1AKeyThatCameDueIsAbsentWhileTwoClocksDisagree(t *testing.T) {
+	tellOfBug(t, "tied-clocks-show-expired-keys", `
+		cluster nodes=3
+		kill c
+		advance 7s
+		store down
+		lend n=7                 => confirmed
+		freeze a
+		advance 3s
+		wall b -3s
+		resume a
+		advance 500ms
+		incr n
+		advance 100ms
+	`, `
+		get b n 0s               => !8
+	`)
 }
 
 func TestW3AHeldWriteHoldsUpOnlyItsOwnKeyAndKeepsItsDeadline(t *testing.T) {

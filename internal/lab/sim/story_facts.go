@@ -123,6 +123,10 @@ func (s *story) fact(name string) string {
 	case "writable":
 		primary := s.byID[config.Primary().Node]
 		return yesNo(primary.runs(config.Primary()) && primary.status(0).Writable, "yes", "no")
+	case "timelag": // How far the latest time of day that the primary allows for is behind the true one.
+		primary := s.byID[config.Primary().Node]
+		latest := primary.process.core.TimeOfDay().At(primary.process.now(), primary.wall()).Latest
+		return (time.Duration(wallAt(s.now)-latest) * time.Millisecond).String()
 	case "parked":
 		return yesNo(len(s.store.parked) > 0, "yes", "no")
 	case "sets": // How many different ones the shards have.
