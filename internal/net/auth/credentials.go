@@ -256,6 +256,9 @@ func (c *Credentials) Changed() <-chan struct{} {
 	return c.current.Load().replaced.Done()
 }
 
+// Current returns a context that ends when the credentials next change.
+func (c *Credentials) Current() context.Context { return c.current.Load().replaced }
+
 // While returns once a change of the credentials has made valid false, or ctx ends.
 func (c *Credentials) While(ctx context.Context, valid func() bool) {
 	for changed := c.Changed(); valid(); changed = c.Changed() {

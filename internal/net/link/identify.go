@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ func secureDialled(tcp net.Conn, h Hello, credentials *auth.Credentials, inLine 
 	if credentials == nil {
 		return tcp, nil
 	}
-	changed, config := credentials.Changed(), credentials.ResumingDialTLS()
+	judged, config := credentials.Current(), credentials.ResumingDialTLS()
 	switch {
 	case len(config.Certificates) > 0:
 		config.NextProtos = []string{serverProtocol}
@@ -68,7 +69,7 @@ func secureDialled(tcp net.Conn, h Hello, credentials *auth.Credentials, inLine 
 		return nil, err
 	}
 	chain := c.session.ConnectionState().PeerCertificates
-	go c.keepWhile(credentials, changed, h.Kind, func() bool { return credentials.VerifyServer(chain) == nil })
+	c.keepWhile(credentials, judged, h.Kind, func() bool { return credentials.VerifyServer(chain) == nil })
 	return c, nil
 }
 
@@ -103,7 +104,7 @@ func (m *Mesh) identify(nc net.Conn, h *Hello) error {
 	if secured.Version < tls.VersionTLS13 {
 		return denial("only Redis clients may use a version of TLS below 1.3")
 	}
-	chain, changed := secured.PeerCertificates, credentials.Changed()
+	chain, judged := secured.PeerCertificates, credentials.Current()
 	judge := func(distrust error) (auth.Access, error) {
 		switch access := credentials.Check(token); {
 		case distrust == nil:
@@ -122,24 +123,27 @@ func (m *Mesh) identify(nc net.Conn, h *Hello) error {
 	}
 	granted, err := judge(distrust)
 	if h.Access = granted; err == nil {
-		go c.keepWhile(credentials, changed, h.Kind, func() bool { now, _ := judge(credentials.VerifyServer(chain)); return now == granted })
+		c.keepWhile(credentials, judged, h.Kind, func() bool { now, _ := judge(credentials.VerifyServer(chain)); return now == granted })
 	}
 	return err
 }
 
 // keepWhile closes c when a change of the credentials withdraws what it was opened
 // with. It gives no reason: requests in flight may have run, and a new dial is told.
-// changed is from before c was first judged.
-func (c *secureConn) keepWhile(credentials *auth.Credentials, changed <-chan struct{}, kind Kind, valid func() bool) {
-	defer c.Close()
-	for good := true; good; good = valid() {
-		select {
-		case <-changed:
-			changed = credentials.Changed()
-		case <-c.open.Done():
-			return
+// judged is the credentials' Current from before c was last judged.
+func (c *secureConn) keepWhile(credentials *auth.Credentials, judged context.Context, kind Kind, valid func() bool) {
+	stop := context.AfterFunc(judged, func() {
+		if next := credentials.Current(); valid() {
+			c.keepWhile(credentials, next, kind, valid)
+		} else {
+			c.withdraw(kind)
 		}
-	}
+	})
+	context.AfterFunc(c.open, func() { stop() })
+}
+
+func (c *secureConn) withdraw(kind Kind) {
+	defer c.Close()
 	// A lane whose read fails says goodbye. A bare close would look like a death,
 	// although the peer may well have a new certificate by now.
 	if kind == KindPeer && c.SetReadDeadline(time.Now()) == nil {
