@@ -39,9 +39,9 @@ func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(DefaultTimeout, time.Duration(len(seeds))*seedDelay+dialTimeout))
 	defer cancel()
-	found := describeAny(ctx, seeds, seedDelay, opts, nil)
+	found := describeAny(ctx, seeds, opts, nil)
 	for errors.Is(found.err, admit.ErrTooManyHandshakes) && clock.Sleep(ctx, jitter(refreshGap)) == nil {
-		found = describeAny(ctx, seeds, seedDelay, opts, nil)
+		found = describeAny(ctx, seeds, opts, nil)
 	}
 	if found.err != nil {
 		return nil, found.err
@@ -66,14 +66,14 @@ type description struct {
 	err     error
 }
 
-// describeAny asks each address in turn, and gives a silent one the question to itself for delay.
-func describeAny(ctx context.Context, addrs []string, delay time.Duration, opts Options, have *placement.Layout) description {
+// describeAny asks each address in turn, and gives a silent one the question to itself for seedDelay.
+func describeAny(ctx context.Context, addrs []string, opts Options, have *placement.Layout) description {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan description, len(addrs))
 	var failures []error
 	for asked := 0; len(failures) < len(addrs); {
-		next := time.NewTimer(delay)
+		next := time.NewTimer(seedDelay)
 		if asked < len(addrs) {
 			wait := sync.OnceFunc(func() { next.Reset(extraDialGap) })
 			inLine := func(notice link.Notice) {

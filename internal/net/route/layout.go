@@ -2,7 +2,6 @@ package route
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -61,18 +60,11 @@ func (r *Router) refresh(now shard.Instant) {
 	r.nextRefresh = now.Add(jitter(refreshGap << r.refreshes))
 	addrs := slices.Clone(r.seeds)
 	if nodes := r.Layout().Nodes; r.gateways == nil {
-		addrs = slices.Insert(addrs, 0, nodes[rand.N(len(nodes))].Addr, nodes[rand.N(len(nodes))].Addr)
+		addrs = append(addrs, nodes[rand.N(len(nodes))].Addr, nodes[rand.N(len(nodes))].Addr)
 	}
-	// If no node answers, a whole crowd may be asking. So each time, one silent address is enough.
-	delay, limit := seedDelay, DefaultTimeout
-	if r.answering(now) == nil {
-		delay, limit = dialTimeout, dialTimeout
-		rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	}
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] }) // The first notice ends it.
 	go func() {
-		ctx, cancel := context.WithTimeout(r.ctx, limit)
-		defer cancel()
-		if found := describeAny(ctx, addrs, delay, r.opts, r.Layout()); found.err == nil {
+		if found := describeAny(r.ctx, addrs, r.opts, r.Layout()); found.err == nil {
 			r.SetLayout(found.layout)
 			r.mu.Lock()
 			defer r.unlock()

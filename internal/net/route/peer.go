@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/protocol/pace"
@@ -22,7 +21,7 @@ const (
 	dialTimeout = 3 * time.Second
 	redialGap   = 20 * time.Millisecond // Between two dials of one node. It doubles while they fail.
 	dialTrips   = 3                     // TCP, TLS and the greeting.
-	// failedAfter is longer than a node holds any read, or makes a handshake wait its turn.
+	// failedAfter is longer than a node holds any read.
 	failedAfter = 2 * time.Second
 	// maxSilence ends a connection that owes answers. After a partition, a new
 	// connection works long before TCP retransmits on the old one.
@@ -337,18 +336,14 @@ func (r *Router) disconnect(p *peer, n *connection, err error) {
 // drop ends p's connection, and moves on the calls that waited for it.
 func (r *Router) drop(p *peer, err error, now shard.Instant) {
 	p.conn.cancel()
-	p.conn, p.down = nil, !errors.Is(err, admit.ErrTooManyHandshakes)
+	p.conn, p.down = nil, true
 	why := connectionError(p.Addr, err)
-	if !p.down { // Its line is full, and its neighbours are probably as busy.
-		p.nextDial = now.Add(jitter(refreshGap))
-		r.crowd.busy(now)
-	}
 	for _, c := range r.calls.all() {
 		if c.giveUp(p) {
 			r.lost(c, p, *why, now)
 		}
 	}
-	if p.down && !errors.Is(err, errClosed) {
+	if !errors.Is(err, errClosed) {
 		r.reviseOrRefresh(now)
 	}
 }

@@ -261,11 +261,6 @@ func (r *Router) takeTurn(s *search, id shard.ID, stalled bool, now shard.Instan
 		r.release(s, s.tried[0])
 		s.tried = s.tried[1:]
 	}
-	for _, q := range s.tried {
-		if stalled && q != p && q.conn != nil && !q.conn.greeted {
-			r.release(s, q) // Stopped members then find one handshake for each client, and no more.
-		}
-	}
 	if p.conn == nil {
 		s.dialled, s.dialledAt = append(slices.DeleteFunc(s.dialled, func(q *peer) bool { return q == p }), p), now
 	}
