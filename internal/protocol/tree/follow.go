@@ -13,21 +13,23 @@ import (
 
 // upstream is a follower's attachment to its parent.
 type upstream struct {
-	candidates []*candidate // Best first. Empty for a member.
-	rank       int          // In its region.
-	route      *route       // Nil while the copy is not to be fed.
-	parent     *candidate
-	parentBoot shard.BootID // Zero until the parent confirms the attachment.
-	last       shard.NodeID // The last parent that confirmed one.
-	why        string       // The reason for leaving that one.
-	ticket     wire.Ticket
-	tickets    wire.Ticket // The last one drawn, for either source.
-	attachedAt shard.Instant
-	fedAt      shard.Instant // When entries last arrived from the parent.
-	delivered  reach         // By the parent, whether or not it was the first.
-	pace       wire.Pace
-	overdrawn  int // Bytes offered since the disk fell behind.
-	standstill standstill
+	candidates  []*candidate // Best first. Empty for a member.
+	rank        int          // In its region.
+	route       *route       // Nil while the copy is not to be fed.
+	parent      *candidate
+	parentBoot  shard.BootID // Zero until the parent confirms the attachment.
+	last        shard.NodeID // The last parent that confirmed one.
+	why         string       // The reason for leaving that one.
+	ticket      wire.Ticket
+	tickets     wire.Ticket // The last one drawn, for either source.
+	attachedAt  shard.Instant
+	fedAt       shard.Instant // When entries last arrived from the parent.
+	delivered   reach         // By the parent, whether or not it was the first.
+	pace        wire.Pace
+	overdrawn   int // Bytes offered since the disk fell behind.
+	standstill  standstill
+	inflow      inflow
+	pausedUntil shard.Instant // For a flood.
 	// usual is how old the parent's proofs are when they arrive, at best.
 	usual    time.Duration
 	loggedAt shard.LogTime // Of the last entry, when the route last measured its gain,
@@ -114,6 +116,10 @@ func (b *Branch) onFeed(from *peer.Peer, m *wire.Feed) {
 		b.withdraw() // The parent's log holds the rest until this disk has room.
 		return
 	}
+	if b.pausedForFlood() || current && m.Pace == wire.Streaming && b.floods(size(m.Entries)) {
+		b.withdraw()
+		return
+	}
 	switch c.Accept(m.Entries) {
 	case replica.Conflicts:
 		c.Taint(from.ID, "its parent has committed a different entry")
@@ -180,6 +186,7 @@ func (b *Branch) onProof(from *peer.Peer, m *wire.DatedProof) {
 	if b.delivered.proven = max(b.delivered.proven, at); m.Sent > b.delivered.position {
 		b.attach(b.parent, false)
 	}
+	b.noteQueue(b.host.Now.Sub(at))
 	// Creeping upward lets it follow a path that has become longer.
 	b.usual = min(b.usual+time.Millisecond, b.host.Now.Sub(at), maxUsual)
 }

@@ -15,22 +15,24 @@ import (
 
 // Node is what the trees of one node share.
 type Node struct {
-	host       *replica.Host
-	release    time.Duration
-	releasedAt shard.Instant
-	held       []*Branch // Members' branches that wait for the next release.
-	catchUp    catchUp
-	caughtAt   shard.Instant // When catch-up for any shard last arrived.
-	census     census
-	turns      turns
-	branches   []*Branch
-	owed       []*Branch // Those whose parent is behind their standby.
-	routes     []*route
-	reviewDue  bool          // The routes must decide before this step ends.
-	watched    bool          // Some branch may have watchers.
-	toldAt     shard.Instant // When they were last told of progress.
-	progress   wire.Progress // Built here, as feed is.
-	feed       wire.Feed     // Built here, since one on the stack would escape to the heap.
+	host        *replica.Host
+	release     time.Duration
+	releasedAt  shard.Instant
+	held        []*Branch // Members' branches that wait for the next release.
+	catchUp     catchUp
+	caughtAt    shard.Instant // When catch-up for any shard last arrived.
+	census      census
+	turns       turns
+	inflow      inflow
+	queuedUntil shard.Instant // Until then, its live lane counts as too full.
+	branches    []*Branch
+	owed        []*Branch // Those whose parent is behind their standby.
+	routes      []*route
+	reviewDue   bool          // The routes must decide before this step ends.
+	watched     bool          // Some branch may have watchers.
+	toldAt      shard.Instant // When they were last told of progress.
+	progress    wire.Progress // Built here, as feed is.
+	feed        wire.Feed     // Built here, since one on the stack would escape to the heap.
 }
 
 // NewNode returns the shared state for a host's trees. Members release entries
