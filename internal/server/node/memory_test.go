@@ -179,3 +179,18 @@ func TestLargeValuesEndNoWatch(t *testing.T) {
 	}
 	watching.Wait()
 }
+
+func TestAllTheWatchesThatANodeTakesFitInItsMemory(t *testing.T) {
+	const memory, watches = 128 << 20, 24_000
+	t.Parallel()
+	c := startLarge(t, 1, memory)
+	stillWorks(t, c.Client)
+	conn := dialRaw(t, c.Addr())
+	follows := frameOf(watches, wire.Request{Verb: wire.Follow, Tag: []byte("quiet"), MaxAge: shard.MaxAge})
+	conn.codes(follows, watches)
+	if got := conn.memory(); got > memory {
+		t.Errorf("a node of %d MiB takes %d", memory>>20, got>>20)
+	} else {
+		t.Logf("it takes %d MiB", got>>20)
+	}
+}

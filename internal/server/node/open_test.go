@@ -8,24 +8,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
-	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
-
-func TestAllTheWatchesThatANodeTakesFitInItsMemory(t *testing.T) {
-	const memory, watches = 128 << 20, 24_000
-	bug := knownbug.Open(t, "k23-overhead-of-crowds")
-	t.Parallel()
-	c := startLarge(t, 1, memory)
-	stillWorks(t, c.Client)
-	conn := dialRaw(t, c.Addr())
-	follows := frameOf(watches, wire.Request{Verb: wire.Follow, Tag: []byte("quiet"), MaxAge: shard.MaxAge})
-	conn.codes(follows, watches)
-	if got := conn.memory(); got > memory {
-		bug.Errorf("a node of %d MiB takes %d", memory>>20, got>>20)
-	}
-}
 
 func TestAChildThatCatchesUpFromASlowDeviceDelaysNoStep(t *testing.T) {
 	const delay = 3 * time.Second
