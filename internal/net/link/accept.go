@@ -58,28 +58,14 @@ func (m *Mesh) openDoor() {
 
 func (m *Mesh) serve(tcp net.Conn, hadTurn bool) {
 	defer context.AfterFunc(m.ctx, func() { tcp.Close() })()
-	nc, hello := m.welcome(tcp, hadTurn)
-	if hello == nil {
-		return
-	}
-	defer m.placesFor(*hello).give()
-	if hello.Kind == KindClient {
-		m.serveClient(m.gated(nc, hello.Node), *hello)
-	} else {
-		m.serveOther(nc, hello)
-	}
-}
-
-// welcome returns a nil Hello if the connection has ended. It and serveOther are apart from serve,
-// since their frames would double the stack of every client that is idle.
-func (m *Mesh) welcome(tcp net.Conn, hadTurn bool) (net.Conn, *Hello) {
 	nc, hello, err := m.receiveHello(tcp, hadTurn)
 	if err != nil {
 		m.turnAway(nc, err)
 		m.door.lobby.Leave(tcp, false)
-		return nil, nil
+		return
 	}
 	m.door.lobby.Leave(tcp, true)
+	defer m.placesFor(hello).give()
 
 	o := &m.options
 	if m.isFar(hello.Region) {
@@ -94,24 +80,21 @@ func (m *Mesh) welcome(tcp net.Conn, hadTurn bool) (net.Conn, *Hello) {
 	}
 	if err := writeGreeting(nc, welcome); err != nil {
 		nc.Close()
-		m.placesFor(hello).give()
-		return nil, nil
+		return
 	}
-	return nc, &hello
-}
-
-func (m *Mesh) serveOther(nc net.Conn, hello *Hello) {
 	switch hello.Kind {
 	case KindPeer:
 		m.peer(hello.Node).version.Store(uint32(hello.Version))
-		m.servePeer(newLaneConn(nc), *hello)
+		m.servePeer(newLaneConn(nc), hello)
+	case KindClient:
+		m.serveClient(m.gated(nc, hello.Node), hello)
 	case KindBundle:
-		m.serveBundled(newLaneConn(m.gated(nc, hello.Node)), *hello)
+		m.serveBundled(newLaneConn(m.gated(nc, hello.Node)), hello)
 	case KindStream, KindBackup:
 		stream := m.gated(nc, hello.Node)
 		defer stream.Close()
 		defer context.AfterFunc(m.ctx, func() { stream.Close() })()
-		m.options.Stream(stream, hello.Node)
+		o.Stream(stream, hello.Node)
 	}
 }
 

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -50,7 +51,10 @@ func (r *Router) noticed(p *peer, n *connection, notice link.Notice) {
 		return
 	}
 	needed, second := r.needs(p), n.noticedAt == 0 && r.inLine()
-	n.noticedAt, n.owedFrom, p.down = now, 0, false
+	n.noticedAt, n.owedFrom, p.down = cmp.Or(n.noticedAt, now), 0, false
+	if now.Sub(n.noticedAt) > stallFor {
+		r.reviseOrRefresh(now)
+	}
 	if !needed || second || notice == link.Moving || r.crowded(now) { // One node that starts is no sign of a crowd.
 		r.crowd.busy(now)
 	}

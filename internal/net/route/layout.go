@@ -53,16 +53,19 @@ func checkLayout(l *placement.Layout) error {
 
 // refresh fetches the layout in the background, since it may be outdated.
 func (r *Router) refresh(now shard.Instant) {
-	if len(r.seeds) == 0 || now < r.nextRefresh || r.crowded(now) && r.answering(now) == nil || r.ctx.Err() != nil {
+	if len(r.seeds) == 0 || now < r.nextRefresh || r.ctx.Err() != nil {
 		return
 	}
 	r.refreshes = min(r.refreshes+1, maxRefreshDoublings)
 	r.nextRefresh = now.Add(jitter(refreshGap << r.refreshes))
 	addrs := slices.Clone(r.seeds)
-	if nodes := r.Layout().Nodes; r.gateways == nil {
-		addrs = append(addrs, nodes[rand.N(len(nodes))].Addr, nodes[rand.N(len(nodes))].Addr)
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] }) // The first notice ends the fetch.
+	if nodes, at := r.Layout().Nodes, 0; r.gateways == nil {
+		if r.answering(now) == nil { // Strangers may have the nodes' addresses by now.
+			at = len(addrs)
+		}
+		addrs = slices.Insert(addrs, at, nodes[rand.N(len(nodes))].Addr, nodes[rand.N(len(nodes))].Addr)
 	}
-	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] }) // The first notice ends it.
 	go func() {
 		if found := describeAny(r.ctx, addrs, r.opts, r.Layout()); found.err == nil {
 			r.SetLayout(found.layout)

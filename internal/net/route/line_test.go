@@ -214,3 +214,23 @@ func TestDialPassesSeedsThatOnlySendNotices(t *testing.T) {
 	}
 	r.Close()
 }
+
+func TestAClientWhoseNodesAllSendNoticesAsksItsSeeds(t *testing.T) {
+	t.Parallel()
+	for word, notice := range map[string]link.Notice{"closed": link.Closed, "moving": link.Moving} {
+		t.Run(word, func(t *testing.T) {
+			t.Parallel()
+			f, porters := withPorters(t)
+			moved := *f.nodes[0].forwarder.Layout() // It has the addresses behind the porters.
+			r, err := Dial(t.Context(), []string{moved.Nodes[0].Addr}, Options{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer r.Close()
+			moved.Version++
+			f.layout.Store(&moved)
+			hold(notice, porters...)
+			must(t, r, get("k"))
+		})
+	}
+}

@@ -65,7 +65,7 @@ type connection struct {
 	pacer     pace.Pacer
 	trip      pace.Trip
 	clock     nodeClock
-	noticedAt shard.Instant // When the dial was last known to be in the node's line, or zero.
+	noticedAt shard.Instant // When the dial joined the node's line, or later when it left a crowded one. Zero if it was in none.
 	greeted   bool
 	owedFrom  shard.Instant // The dial, or the first send since the node was last heard, or zero.
 	sentAt    shard.Instant
