@@ -12,8 +12,6 @@ const (
 	// A TLS handshake and its packets cost a small machine about a millisecond, so one in
 	// each handshakeGap is a quarter of a processor.
 	handshakeGap = 4 * time.Millisecond
-	// lateGap is for a node whose protocol is late.
-	lateGap = 4 * handshakeGap
 	// recoveringGap lets an operator in, and leaves the processor to the node's peers.
 	recoveringGap = 250 * time.Millisecond
 	// settleFor is about how long the lines of a cluster that has recovered take to pass.
@@ -31,8 +29,6 @@ var ErrTooManyHandshakes = errors.New("too many clients are connecting at once")
 // Each takes a place, which a timer frees. Timers run late on a machine that is short
 // of processor time, so such a machine lets fewer clients in.
 type Handshakes struct {
-	Share *Share // May be nil.
-
 	places       chan struct{}
 	untold       chan struct{} // Held by the first of those in Wait.
 	recovering   func() bool
@@ -84,8 +80,6 @@ func (h *Handshakes) Take(ctx context.Context) bool {
 		gap := handshakeGap
 		if h.Recovering() {
 			gap = recoveringGap
-		} else if h.Share != nil && h.Share.late.Load() {
-			gap = lateGap
 		}
 		time.AfterFunc(gap, func() { <-h.places })
 		return true

@@ -21,10 +21,6 @@ const (
 	// It may also hold usualQueue of the load that was answered before it formed. So a
 	// disk that stalls for less than that costs an ordinary load no request.
 	usualQueue = time.Second
-	// Those least limits add up to many seconds of a primary's work. So a forwarder also has one gate for all
-	// shards, which counts a queue from floodDelay, and is open to any shard with less than an even share of it.
-	floodDelay = 500 * time.Millisecond
-	leastFlood = 256
 	// limitLife is how long a limit outlasts the queue that set it.
 	limitLife = 3 * time.Second
 	// From crowdedCalls on, a shard gets only its even share of maxCalls.
@@ -101,7 +97,6 @@ func (r *Router) count(c *call, change int32) {
 	r.callBytes += int(change) * len(c.body)
 	if r.open.Add(change); c.gate != nil {
 		c.gate.open.Add(change)
-		r.all.open.Add(change)
 	}
 	if c.gate != nil && c.verb != wire.Change {
 		r.openReads += int(change)
@@ -124,16 +119,8 @@ func (r *Router) shed(g *gate) *wire.Refusal {
 		return errManyCalls
 	case limit > 0 && open >= limit && g.limited(r.now()):
 		return errLongQueue
-	case r.flooded(open):
-		return errLongQueue
 	}
 	return nil
-}
-
-// flooded reports that a forwarder has no room for a write to a shard that has this many open.
-func (r *Router) flooded(open int32) bool {
-	limit := r.all.limit.Load()
-	return limit > 0 && r.all.open.Load() >= limit && open > limit/int32(2*len(r.gates)) && r.all.limited(r.now())
 }
 
 var (

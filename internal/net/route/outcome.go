@@ -121,9 +121,7 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 		if delay >= standingDelay { // A shorter one is quick whatever the trip.
 			delay -= r.trip(c, p)
 		}
-		if c.gate.answered(delay, now); r.opts.Forwarder {
-			r.all.answered(delay-(floodDelay-standingDelay), now)
-		}
+		c.gate.answered(delay, now)
 	}
 	c.result = Result{Response: *response, Shard: c.shard, Node: p.ID}
 	switch known := r.syncSets[c.shard]; {

@@ -74,7 +74,6 @@ type Router struct {
 	lastID atomic.Uint64
 	open   atomic.Int32 // The length of calls.
 	gates  []gates      // By shard.
-	all    gate         // A forwarder's, for all its writes.
 
 	mu          sync.Mutex
 	peers       map[shard.NodeID]*peer
@@ -115,7 +114,6 @@ func New(layout *placement.Layout, opts Options) *Router {
 			r.gates[i].writes.least = leastForwarded
 		}
 	}
-	r.all.least = leastFlood
 	rand.Read(r.nonce[:])
 	r.phase = shard.Instant(binary.LittleEndian.Uint32(r.nonce[:]))
 	r.ctx, r.stop = context.WithCancel(context.Background())

@@ -87,9 +87,6 @@ func (c *Core) Respite(end shard.Instant) {
 	c.respiteUntil = end.Add(min(end.Sub(c.host.Now), maxRespite))
 }
 
-// Late reports that the node is short of processor time for its own steps, or for its peers' messages.
-func (c *Core) Late() bool { return c.host.Peers.Busy() }
-
 // noticeStop withdraws every proof from readers if this step has shown that the node's
 // clock may have stood still (F5).
 func (c *Core) noticeStop() {

@@ -72,9 +72,6 @@ func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hell
 	for {
 		frame, err := conn.ReadFrame()
 		if err == nil {
-			if !c.shared {
-				n.engine.share.Wait()
-			}
 			err = c.serveFrame(frame)
 		}
 		if err != nil {

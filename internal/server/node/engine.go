@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -28,7 +27,6 @@ type engine struct {
 	wakeAt   shard.Instant
 	answered []*client // Those that got answers to writes in this step.
 
-	share     admit.Share
 	time      timeOfDay
 	sightings sightings
 	mark      atomic.Uint64 // The log's last report, until a step takes it.
@@ -129,7 +127,6 @@ func (e *engine) finish(now shard.Instant, wallLead time.Duration) {
 	next, err := e.core.End()
 	if e.core.Ticked() {
 		e.core.Respite(clock.Now())
-		e.share.Late(e.core.Late())
 	}
 	e.time.publish(e.core.TimeOfDay(), now)
 	e.sightings.publish(e.core.Sighting())

@@ -216,7 +216,6 @@ func (n *node) serve(boot shard.BootID) {
 	n.prepareNames(layout)
 	n.backoff = admit.NewBackoff()
 	handshakes, guests := admit.NewHandshakes(n.recovering), link.NewGuests(n.listeners.peer.Addr())
-	handshakes.Share = &n.engine.share
 	configs, snapshots, witness := newConfigs(n), newSnapshots(ctx, n), newWitness(n)
 
 	// Nobody can be served before the log is replayed, and their handshakes would only slow that.
