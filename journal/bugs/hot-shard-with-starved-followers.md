@@ -9,6 +9,6 @@ A follower refused a few reads of other shards as `BEHIND`. No answer was wrong,
 
 **Cause.** A follower whose disk is behind pauses only the hot shard. One that lacks processor time falls behind on its whole feed. The primary slows the hot shard only once most followers lag by 1 s, and a read waits 0.8 s.
 
-**What was tried.** Counting a follower as lagging from 0.4 s did not help where one of two was starved, since that is not most of them. A follower that is late on its feed should probably pause its heaviest shard, as it does for its disk.
+**What was tried.** Counting a follower as lagging from 0.4 s did not help where one of two was starved, since that is not most of them. A follower that is late on its feed now [pauses its heaviest shard](../floods.md#one-flooded-shard), as it does for its disk.
 
-**Test.** `TestHotShardWithAStarvedFollower` is expected to fail, and showed it in four runs of four.
+**Test.** `TestHotShardWithAStarvedFollower` is expected to fail, and showed it in four runs of four before that. It has passed too few times since to be an ordinary test.

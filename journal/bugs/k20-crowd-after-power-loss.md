@@ -16,7 +16,6 @@ These are single runs on a busy machine:
 | 2,000 | Over 28 s | Not run | Over 28 s |
 
 With 60 clients the same two cores take 9 to 10 s, so they leave no room for a crowd's handshakes. The control store gets one share in 27 of them. There is no run on separate machines since.
-Resuming TLS sessions was not tried, because a session would outlive its certificate.
 
 A profile then showed three more causes, which are fixed. Nodes refused 15,000 reads a second for 2,000 offered, since a thin client retried one for each of its shards. It now retries about three at a time,
 which leaves 4,500. A node shook hands while it replayed its log, which took up to 8 s, and now takes under 3. And each server's certificate was verified three times.
@@ -29,6 +28,8 @@ even if it has become the usual forwarder since. The first takeover came 7 to 16
 
 Those four runs also kept a busy node's Live lanes narrow, which saved about 190 handshakes more. That showed no gain in the deaf region's test, and was left out.
 On two processors, starting 25 processes and replaying their logs takes over 3 s, and the nodes' 600 Control connections remain.
+
+Clients now wait in [a line](../the-line.md) and resume their sessions, which leaves two handshakes for each, and has replaced the patience above. On two processors the copies still had no proofs 10 s after the restart, in one run.
 
 `TestCrowdIsServedAfterAPowerLoss` shows it, and is expected to fail. `TestACrowdKeepsItsPlacesWhileEveryNodeRecovers`, `TestARecoveringNodeLetsFewClientsIn`,
 `TestOnlyARegionsUsualForwarderOpensBundles`, `TestRetriesDoNotGrowWithTheShardsThatWait` and `TestAMeshShakesNoHandsBeforeItsNodeIsReady` cover what was done.

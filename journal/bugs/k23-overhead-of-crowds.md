@@ -5,11 +5,13 @@ Status: open.
 The manual admits it for a thousand pipelining connections, which took a node of 256 MiB 20% over. Trials after the [fix for large answers](k23-bursts-of-large-answers.md) measured two more cases on such a node.
 With all 65,536 places for watches and waiting reads taken, it reached 352 to 495 MiB. With 2,400 connections in the middle of a small frame, it reached 220 MiB.
 
-Each waiting request has a goroutine, and each connection its buffers. Their numbers are bounded, but by limits that do not shrink with `--memory`.
+Waiting requests are fixed: they [wait without a goroutine](../waiting-reads.md), and `TestAllTheWatchesThatANodeTakesFitInItsMemory` must pass.
 
-Scaling those limits would refuse watches and connections that the manual promises on any node. Charging a connection's first 64 KiB to `link.Holdings` would hang up on
-healthy clients of a busy node, and would miss the buffers of TLS. A fix needs requests that wait without a goroutine, which was not built. The manual gives the sizes to allow for.
+Connections are not. With 15,000 under TLS, a node of 256 MiB took 545 MiB, and 660 with a watch on each. Without the goroutine that watched each one's credentials, it takes 519 and 634. Each is one run.
+That is a stack of 16 KiB, and about 11 KiB of heap, most of it TLS's. Go shrinks a stack only if under a quarter is in use, and a connection waits inside TLS with about 4 KiB. Taking half a KiB
+of frames out from under it changed nothing. A fix needs idle connections that wait outside TLS, and a share of `--memory` for the rest.
 
-Parking only idle watches was examined too. A watch that first needs a proof, as a connection's first ones do, would still take a goroutine, and so would each one that a write wakes. So the worst case would stay as it is.
+Scaling `--max-clients` with `--memory` would refuse connections that the manual promises on any node. Charging a connection's first 64 KiB to `link.Holdings` would hang up on
+healthy clients of a busy node, and would miss the buffers of TLS.
 
-Test: `TestAllTheWatchesThatANodeTakesFitInItsMemory` in `internal/server/node`, which is expected to fail. `TestABurstOfLargePutsStaysWithinMemory` also reports this bug if a node needs the allowance for its connections.
+Test: `TestABurstOfLargePutsStaysWithinMemory` reports this bug if a node needs the allowance for its connections.
