@@ -10,7 +10,7 @@ A follower that got a tenth of a processor fell behind on its whole feed, and [r
 |---|---|
 | The primary slows a shard when any one follower lags | One sick follower would then hold a healthy shard to 64 KiB/s. Not built. |
 | The follower drops the flooded shard's feed when that shard's proofs come late | Reads were refused in one run of two. A copy that attaches again has yet to learn its usual delay, so it reacts late. |
-| The same, when any live shard's proofs come late | Chosen. HOT |
+| The same, when any live shard's proofs come late | Chosen. Reads were refused in one run of three, so the bug stays open. |
 
 The shard comes back half a second later as catch-up, which has a lane and a budget of its own. The price is that its parent reads it from the log.
 

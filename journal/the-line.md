@@ -34,7 +34,7 @@ No change was enough alone. That prototype believed a notice for 20 s, so a node
 ## The design
 
 **A notice never stops the search. It makes the search cheap.** A client keeps its place with its reader and its way. Any other dial is a scout, which hangs up when it hears that the node is not serving,
-and has then cost an accept and a byte. So no limit on trust is needed: a write that is 4.5 s old tries another region, and 3 s later a member, whatever the notices say.
+and has then cost an accept and a byte. So no limit on trust is needed: a write that is 4.5 s old tries another region, and 1.5 s later a member, whatever the notices say.
 
 These are the steps on the second rig, each on top of the last.
 
@@ -57,6 +57,9 @@ The host's noise hides most steps' gain in time. The counts and profiles show th
 
 Without TLS, the hello is sent before the wait. The client's reading of the node's clock would then be as loose as the wait was long, and its reads stale by as much. So the node asks for the hello again.
 
+A check by a model that had not written the line found two ways in which notices still held a client, and both are fixed. They kept it crowded for ever, in which state it fetched no layout from its seeds.
+And reads tried every follower, 3 s apart, before a member.
+
 ## Resumed sessions
 
 The prototype's X25519 saved the node 114 more microseconds, and gave up the post-quantum exchange, which stays. `go test ./internal/net/link -bench Handshake -cpu 1` times both ends on one busy processor:
@@ -73,5 +76,6 @@ make certificates. TLS 1.2 gets no ticket, since its tickets would open recorded
 
 - The prototype made no scouts, and was about as fast or a little faster. A recovery now sees about 800 of them a second from 2,000 clients.
 - The promise of 10 s is still missed on machines that are over 80% busy. The cluster takes 6 to 8 s to recover, and 4,000 handshakes then take about four processor-seconds from machines that have half a processor to spare.
+- Behind a region that only sends notices, reads take 4 to 6 s and writes 4.5 to 8 s, where a client of `3b92399` reads within a second.
 - `route` grew. Its guesses that no node is heard, its longer dials and its handling of refused handshakes are gone, but keeping a place and coming home take more lines than those did.
 - A client of this build is less patient with nodes of `3b92399` than their own clients are, so nodes should be upgraded first.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -81,29 +80,40 @@ func TestAClientWaitsInLineForANodeThatHasYetToStart(t *testing.T) {
 	})
 }
 
-func TestPeersAndOlderClientsGetNoNotice(t *testing.T) {
+func TestPeersGoPastALineThatStandsStill(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, nodes, client string) {
 		n := newTestNet(t)
-		var recovering atomic.Bool
-		recovering.Store(true)
-		a := n.start("a", "", with(t, nodes), func(o *Options) { o.Handshakes = admit.NewHandshakes(recovering.Load) })
-		var last queuer
-		for range min(100*runtime.NumCPU(), 500) {
-			last = queue(t, a.addr, ClientOptions{Credentials: authtest.Load(t, client)})
-		}
-		exchange(t, n.start("b", "", with(t, nodes)), a, wire.Live)
-		eventually(t, "an older client is greeted", func() bool {
-			c, _, err := DialClient(t.Context(), a.addr, ClientOptions{Credentials: authtest.Load(t, client)})
-			if err != nil && !errors.Is(err, admit.ErrTooManyHandshakes) {
-				t.Fatal(err)
-			}
-			return err == nil && c.Close() == nil
+		stuck, move := context.WithCancel(t.Context())
+		defer move()
+		asked := make(chan struct{}, 100)
+		a := n.start("a", "", with(t, nodes), func(o *Options) {
+			o.Handshakes = admit.NewHandshakes(func() bool { asked <- struct{}{}; <-stuck.Done(); return false })
 		})
-		if a.door.line.empty() {
-			t.Error("they waited for the whole line")
-		}
-		recovering.Store(false)
-		next(t, last.welcome)
+		q := queue(t, a.addr, ClientOptions{Credentials: authtest.Load(t, client), Silence: time.Hour})
+		next(t, asked)
+		exchange(t, n.start("b", "", with(t, nodes)), a, wire.Live)
+		expectNone(t, q.welcome)
+		move()
+		next(t, q.welcome)
+	})
+}
+
+// A notice would break its handshake.
+func TestAnOlderClientGetsNoNotice(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, nodes, client string) {
+		door, addr := openPort(t)
+		o, greeted := ClientOptions{Credentials: authtest.Load(t, client), Silence: time.Hour}, make(chan error, 1)
+		go func() {
+			c, _, err := DialClient(t.Context(), addr, o)
+			if err == nil {
+				c.Close()
+			}
+			greeted <- err
+		}()
+		next(t, queue(t, addr, o).notices)
+		expectNone(t, greeted)
+		newTestNet(t).start("a", "", with(t, nodes), func(o *Options) { o.Door = door })
+		must(t, next(t, greeted))
 	})
 }
 

@@ -69,7 +69,7 @@ func secureDialled(tcp net.Conn, h Hello, credentials *auth.Credentials, inLine 
 		return nil, err
 	}
 	chain := c.session.ConnectionState().PeerCertificates
-	c.keepWhile(credentials, judged, h.Kind, func() bool { return credentials.VerifyServer(chain) == nil })
+	c.keepWhile(judged, credentials, h.Kind, func() bool { return credentials.VerifyServer(chain) == nil })
 	return c, nil
 }
 
@@ -123,7 +123,7 @@ func (m *Mesh) identify(nc net.Conn, h *Hello) error {
 	}
 	granted, err := judge(distrust)
 	if h.Access = granted; err == nil {
-		c.keepWhile(credentials, judged, h.Kind, func() bool { now, _ := judge(credentials.VerifyServer(chain)); return now == granted })
+		c.keepWhile(judged, credentials, h.Kind, func() bool { now, _ := judge(credentials.VerifyServer(chain)); return now == granted })
 	}
 	return err
 }
@@ -131,10 +131,10 @@ func (m *Mesh) identify(nc net.Conn, h *Hello) error {
 // keepWhile closes c when a change of the credentials withdraws what it was opened
 // with. It gives no reason: requests in flight may have run, and a new dial is told.
 // judged is the credentials' Current from before c was last judged.
-func (c *secureConn) keepWhile(credentials *auth.Credentials, judged context.Context, kind Kind, valid func() bool) {
+func (c *secureConn) keepWhile(judged context.Context, credentials *auth.Credentials, kind Kind, valid func() bool) {
 	stop := context.AfterFunc(judged, func() {
 		if next := credentials.Current(); valid() {
-			c.keepWhile(credentials, next, kind, valid)
+			c.keepWhile(next, credentials, kind, valid)
 		} else {
 			c.withdraw(kind)
 		}

@@ -83,6 +83,21 @@ func (r *Router) needs(p *peer) bool {
 		})
 }
 
+// memberPastLines returns a member to read from, or nil. That is for a client whose reader has long kept it in
+// line, while no follower of another region has let it in either. Trying each follower would take too long.
+func (r *Router) memberPastLines(c *call, g *group, now shard.Instant) *peer {
+	held := func(p *peer) bool { return p.inLine() || p.failed(now) }
+	if !g.reader.inLine() || now.Sub(g.reader.conn.noticedAt) < stallFor {
+		return nil
+	}
+	far := r.fitToForward(r.forwardersOf(c.shard).far)
+	members := slices.DeleteFunc(r.members(c.shard), func(p *peer) bool { return held(p) || c.tried(p) })
+	if len(members) == 0 || len(far) > 0 && !slices.ContainsFunc(far, held) {
+		return nil
+	}
+	return members[0]
+}
+
 // comeHome follows the first sign of life after an outage of every node. Who has failed until then is
 // old news, and would scatter a crowd over far regions and the members.
 func (r *Router) comeHome(now shard.Instant) {

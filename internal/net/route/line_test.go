@@ -137,6 +137,21 @@ func TestReadsLeaveARegionThatOnlySendsNotices(t *testing.T) {
 	}
 }
 
+func TestReadsReachAMemberWhenEveryFollowerOnlySendsNotices(t *testing.T) {
+	t.Parallel()
+	for word, notice := range map[string]link.Notice{"closed": link.Closed, "moving": link.Moving} {
+		t.Run(word, func(t *testing.T) {
+			t.Parallel()
+			f, porters := withPorters(t)
+			r := f.dial(t, Options{})
+			hold(notice, porters[3:]...)
+			if result := r.Do(t.Context(), get("k"), Plan{Timeout: patient}); result.Err != nil {
+				t.Error(result.Err)
+			}
+		})
+	}
+}
+
 func TestOneNodeInLineHoldsUpNoRead(t *testing.T) {
 	t.Parallel()
 	f, porters := withPorters(t)
@@ -153,8 +168,13 @@ func TestWritesGoThroughAReaderWhileTheirForwarderHasALine(t *testing.T) {
 	if way := through(t, f.dial(t, Options{})); way == "n4" {
 		t.Fatal("the reader would be the forwarder")
 	}
-	r := f.dial(t, Options{Prefer: "n4"})
-	must(t, r, get("k"))
+	r := f.dial(t, Options{})
+	if result := r.Do(t.Context(), get("k"), Plan{Node: "n4"}); result.Err != nil { // A hedge could choose another.
+		t.Fatal(result.Err)
+	}
+	r.mu.Lock()
+	r.groups[0].reader = r.peers["n4"]
+	r.unlock()
 	hold(link.Moving, porters[3], porters[5])
 	if result := r.Do(t.Context(), put("k"), Plan{Timeout: stallFor - time.Second}); result.Err != nil {
 		t.Error(result.Err)

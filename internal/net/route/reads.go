@@ -220,6 +220,9 @@ func (r *Router) nextInPass(c *call, now shard.Instant) *peer {
 		return primary // Only it can say that the position does not exist.
 	}
 	g := r.readersOf(c.shard, now)
+	if p := r.memberPastLines(c, g, now); p != nil {
+		return p
+	}
 	if len(g.order) > smallGroup && len(c.attempts) >= maxFollowerTries {
 		return nil
 	}

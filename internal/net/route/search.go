@@ -247,7 +247,8 @@ func (r *Router) takeTurn(s *search, id shard.ID, stalled bool, now shard.Instan
 	}
 	// The one that has waited longest goes next, so all come round again.
 	p := slices.MinFunc(ways, func(a, b *peer) int { return slices.Index(s.tried, a) - slices.Index(s.tried, b) })
-	if p.conn == nil && r.crowded(now) && now.Sub(s.dialledAt) < crowdedDialGap {
+	urgent := s.turn == 1 && s.way.inLine() // A member must have had its turn well within ten seconds (P5).
+	if p.conn == nil && r.crowded(now) && !urgent && now.Sub(s.dialledAt) < crowdedDialGap {
 		return
 	}
 	if s.turn++; s.turn > maxTried {
