@@ -47,7 +47,11 @@ These are the steps on the second rig, each on top of the last.
 | A notice every 3 s, and fewer scouts | 86 to 95% | 18.8/19, 12.5/14 | 3.5, 2.7 |
 | A node that has just recovered turns away those who wait elsewhere, and a slow read in a crowd dials nobody | 87 to 91% | 16.7/18, 16.3/16 | 2.5 |
 | Resumption that works, and two packets fewer in each handshake | 82 to 86% | 12.4/12 | 2.0 |
-FINAL
+| The same, alternating with the build before, which now gave 25.5/never and 24.6/never | 74 to 88% | 15.7/16, 11.3/11, 9.8/10 | 2.3, 2.1, 1.9 |
+| With [one failover for many shards](one-failover.md) | 75 to 90% | 10.7/11, 10.8/11, 9.0/9 | 2.1, 2.3, 2.0 |
+| A search's second scout 1.5 s after its first | 77 to 86% | 11.6/12, 9.6/10, 7.8/8 | 2.1, 2.0, 1.9 |
+
+With 10,000 clients, their three processors were full from the fault on, and the load was not served again within 30 s. That run shows little about the nodes.
 
 The host's noise hides most steps' gain in time. The counts and profiles show them:
 
@@ -75,7 +79,7 @@ make certificates. TLS 1.2 gets no ticket, since its tickets would open recorded
 ## The price, and what is left
 
 - The prototype made no scouts, and was about as fast or a little faster. A recovery now sees about 800 of them a second from 2,000 clients.
-- The promise of 10 s is still missed on machines that are over 80% busy. The cluster takes 6 to 8 s to recover, and 4,000 handshakes then take about four processor-seconds from machines that have half a processor to spare.
+- The promise of 10 s is still missed in about half of the runs, on machines that are about 80% busy. The cluster takes 6 to 8 s to recover, and 4,000 handshakes then take about four processor-seconds from machines that have half a processor to spare.
 - Behind a region that only sends notices, reads take 4 to 6 s and writes 4.5 to 8 s, where a client of `3b92399` reads within a second.
-- `route` grew. Its guesses that no node is heard, its longer dials and its handling of refused handshakes are gone, but keeping a place and coming home take more lines than those did.
+- `route` grew by about 60 lines. Its guesses that no node is heard, its longer dials and its handling of refused handshakes are gone, but keeping a place and coming home take more lines than those did.
 - A client of this build is less patient with nodes of `3b92399` than their own clients are, so nodes should be upgraded first.
