@@ -16,6 +16,9 @@ A node takes whatever has arrived as one window, runs it, and only then reads on
 | A flow: a queue for each shard, and replies put back in order | Chosen. |
 | Several requests in flight for one shard | Not built. After a failover they could commit out of order. It needs a series that is resent whole, with its ids. |
 
+Writes that come a moment after a shard's request has left would take a second commit. So where commits are slow, a write waits up to 5 ms for its client to fall silent.
+In the farthest region that costs a lone write 5 ms, and takes a burst of 200 from 580 ms to 307.
+
 RESP still wants replies in order, so a read's reply waits for an earlier write's. No server can avoid that.
 
 ## One session
