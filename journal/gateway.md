@@ -44,7 +44,7 @@ Unix sockets are refused, since those checks ask the kernel about a TCP connecti
 
 ## Not yet good enough
 
-- Its cost in CPU has not been compared with another proxy's. Each request takes a goroutine and a context, which an asynchronous call into the router would spare.
+- It takes several times the CPU of twemproxy, and has not been profiled. Each request takes a goroutine and a context, which an asynchronous call into the router would spare.
 - No crowd of Go clients has yet been timed through a pool while the whole cluster restarts.
 - Beyond loopback it holds the `node` folder. It should have a certificate of its own, which can relay but not join.
 - Go clients have a fixed list of gateways, and meet a full TLS handshake at each.
