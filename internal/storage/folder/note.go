@@ -42,7 +42,7 @@ func (f *Folder) OpenNote(end replica.Mark) (missing, err error) {
 	if missing != nil {
 		return missing, nil
 	}
-	if f.Verified(head.First) && end < head.Synced {
+	if f.lastBoot() != 0 && end < head.Synced { // The snapshot may be older than every boot of the note.
 		f.distrust = ErrWentBack
 		if err := f.EraseBoots(); err != nil {
 			return nil, errors.Join(err, file.Close())

@@ -72,6 +72,19 @@ func TestANoteExposesALogThatWentBack(t *testing.T) {
 	}
 }
 
+// The snapshot is from before the last reboot or the upgrade, so it has none of the note's boots.
+func TestANoteExposesASnapshotThatIsOlderThanItself(t *testing.T) {
+	dir := ownNotePlace(t)
+	first := runUntil(t, dir, 0, 100)
+	boots, err := os.ReadFile(filepath.Join(dir, bootsName))
+	must(t, errors.Join(err, ForgetNote(dir)))
+	runUntil(t, dir, 100, 200)
+	must(t, os.WriteFile(filepath.Join(dir, bootsName), boots, 0o600))
+	if f, _ := startNoted(t, dir, 100); f.Verified(first) || !errors.Is(f.Distrusted(), ErrWentBack) {
+		t.Errorf("verified: %t, distrusted: %v", f.Verified(first), f.Distrusted())
+	}
+}
+
 func TestANoteProvesNothingAcrossAGap(t *testing.T) {
 	for name, gap := range map[string]func(t *testing.T, dir string){
 		"a loss of power": func(t *testing.T, dir string) { must(t, ForgetNote(dir)) },
