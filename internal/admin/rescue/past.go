@@ -51,7 +51,9 @@ func (e evidence) unheard() []shard.NodeID {
 	if slices.ContainsFunc(e.copies, func(c Copy) bool { return c.Last.Epoch > e.lastEpoch() }) {
 		candidates = slices.Clone(e.silent) // Nobody remembers the members of the last config.
 	}
-	return slices.DeleteFunc(candidates, func(node shard.NodeID) bool { return e.Status[node] != nil })
+	// A node that is still opening its folder answers, but shows no copy.
+	heard := func(node shard.NodeID) bool { return e.Status[node] != nil && !slices.Contains(e.silent, node) }
+	return slices.DeleteFunc(candidates, heard)
 }
 
 // unlisted returns the question for an operator, if the shard may have had nodes that none of these knows.

@@ -164,6 +164,15 @@ func TestAMemberThatNobodyHasHeardOfIsAskedAbout(t *testing.T) {
 	}
 }
 
+// A node answers while it opens its folder, but shows no copy yet.
+func TestAMemberThatIsStillStartingHasNotBeenHeard(t *testing.T) {
+	s := afterRestart("a", "b", "c", "d", "e")
+	s["a"] = &wire.NodeStatus{Node: "a"}
+	if config, err := s.evidence().derive(true); !errors.Is(err, errMayLose) {
+		t.Errorf("got %+v, %v", config, err)
+	}
+}
+
 func TestTwoRestartedMembersDoNotVouchForEachOther(t *testing.T) {
 	for silent, want := range map[shard.NodeID]error{"a": errMayLose, "e": nil} {
 		s := afterRestart("a", "b", "c", "d", "e")
