@@ -113,7 +113,9 @@ func (l *Layout) releaseNodes(facts Facts) {
 func (l *Layout) dispensable(facts Facts, group GroupID, ids []shard.ID, node shard.NodeID) bool {
 	staying := l.staying(group)
 	_, transferred := l.Transfers[node]
-	if transferred && l.Policy.Paused || l.States[node] == Dead && (len(staying) < l.Policy.groupSize() || l.lastAfar(node, staying)) {
+	// A newcomer that has fallen silent has no copy, and so replaces nobody.
+	enough := len(slices.DeleteFunc(slices.Clone(staying), func(n Node) bool { return l.Newcomers[n.ID] && absent(facts, n.ID) })) >= l.Policy.groupSize()
+	if transferred && l.Policy.Paused || l.States[node] == Dead && (!enough || l.lastAfar(node, staying)) {
 		return false
 	}
 	if len(ids) > 0 && len(staying) > 0 && l.spread(group) && l.lastAfar(node, staying) {

@@ -337,6 +337,22 @@ func TestDeadNodeStaysUntilASpareReplacesIt(t *testing.T) {
 	}
 }
 
+// Otherwise the shard would count three hosts, and confirm writes on two disks after one more death (S12).
+func TestANewcomerThatFallsSilentReplacesNoDeadNode(t *testing.T) {
+	fleet := planFleet(5, 1, 1)
+	m := newModel(t, Spec{Shards: 1, Followers: 1}, fleet[:4])
+	m.dead[m.layout.Homes[0].Members[1]] = true
+	m.settle()
+	newcomer := fleet[4].ID
+	for m.admit(fleet...); !m.layout.Newcomers[newcomer]; {
+		m.round()
+	}
+	m.dead[newcomer] = true
+	if m.rest(); !m.layout.NeedsThreeDisks(0) {
+		t.Errorf("two disks are enough in %+v", m.layout)
+	}
+}
+
 func TestPlannerThatHearsFewNodesGivesUpNone(t *testing.T) {
 	m := newModel(t, Spec{Shards: 2, Followers: 3}, planFleet(6, 1, 1))
 	m.dead = map[shard.NodeID]bool{"n0": true, "n1": true, "n2": true}
