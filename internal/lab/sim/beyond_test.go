@@ -53,6 +53,26 @@ func TestARollbackOfEveryDiskLosesTheLaterWrites(t *testing.T) {
 	`)
 }
 
+// The evicted member was down, so nobody who answers knows that f1 has become a member.
+// Epoch 2 is then given out again, to members that lack the write.
+func TestARollbackPastTheArrivalOfASilentMemberLosesItsWrites(t *testing.T) {
+	tellOfLoss(t, "epoch 2", `
+		cluster nodes=4
+		put k=old                => confirmed
+		backup a b
+		crash c
+		within 3s members=a,b,f1
+		put k=new                => confirmed
+		crash a b f1
+		rollback-silently a b
+		restart-store 1
+	`, `
+		start a b c
+		advance 8s
+		get a k 0s               => !old
+	`)
+}
+
 // The store is resumed from its memory too soon for a clock to show it. A recorded restart must do no harm.
 func TestAStoreThatGoesBackUnnoticedGivesAnEpochOutTwice(t *testing.T) {
 	const (

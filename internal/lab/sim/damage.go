@@ -30,10 +30,13 @@ func (n *node) rollBack(noticed bool) {
 	}
 }
 
+// rollNoteBack lets the note vouch for a disk that has gone back, so that only the witnesses can catch it (S13).
+func (n *node) rollNoteBack() { n.disk.noted = slices.Clone(n.disk.notedAtBackup) }
+
 // rewind stands for a machine that is resumed from a snapshot of its memory. The run of the last backup goes on, with that disk and that note.
 func (n *node) rewind() {
 	n.rollBack(false)
-	n.disk.noted = slices.Clone(n.disk.notedAtBackup)
+	n.rollNoteBack()
 	n.run(n.disk.boots[len(n.disk.boots)-1])
 }
 

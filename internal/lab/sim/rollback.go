@@ -95,7 +95,7 @@ func (c *cluster) rollMembersBack(config shard.Config) {
 	c.network.healAll()
 	for _, n := range old {
 		if n.rollBack(false); !unwitnessed {
-			n.disk.noted = slices.Clone(n.disk.notedAtBackup)
+			n.rollNoteBack()
 		}
 		n.start()
 	}

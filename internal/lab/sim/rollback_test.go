@@ -46,6 +46,7 @@ func TestS9AnOldDiskDoesNotSpeakForAnotherThatCaughtUp(t *testing.T) {
 		crash a b c
 		mend
 		rollback-silently b c
+		rollback-note b c
 		drop f1,f2,c b Feed
 		start b c
 		during 6s epoch=1
@@ -66,6 +67,7 @@ func TestS13AnOldDiskFallsShortOfTheWatermark(t *testing.T) {
 		crash a b c
 		mend
 		rollback-silently c
+		rollback-note c
 		start c
 		during 8s epoch=1
 		expect c.problem~back
@@ -128,6 +130,7 @@ func TestS13AFollowerTestifiesOnlyToWhatItHasSynced(t *testing.T) {
 		crash *
 		fsync f1,f2,f3 1ms
 		rollback-silently c
+		rollback-note c
 		start c f1 f2 f3
 		during 6s epoch=1
 		expect c.problem~back

@@ -23,6 +23,7 @@ var nodeCommands = map[string]func(*node){
 	"backup":            (*node).backUp,
 	"rollback":          func(n *node) { n.rollBack(true) },
 	"rollback-silently": func(n *node) { n.rollBack(false) },
+	"rollback-note":     (*node).rollNoteBack,
 	"rewind":            (*node).rewind,
 	"lose-boots":        func(n *node) { n.disk.boots = nil },
 	"truncate":          (*node).truncate,

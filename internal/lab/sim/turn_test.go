@@ -177,6 +177,25 @@ func TestP5HoldsWhenMembersRestartBesideNewFollowers(t *testing.T) {
 	}
 }
 
+func TestP5OutlastsTwoHungDisksOfFiveOnSlowedLinks(t *testing.T) {
+	for _, delay := range []string{"40ms", "80ms"} {
+		for _, disks := range []string{"b,c", "c,f1"} {
+			t.Run(delay+" "+disks, func(t *testing.T) {
+				tell(t, `
+					cluster nodes=5 regions=6
+					load 50ms
+					delay * * `+delay+`
+					advance 2s
+					mark
+					fsync `+disks+` 1h
+					advance 11s
+					expect gap<10s
+				`)
+			})
+		}
+	}
+}
+
 func TestS12TwoHungDisksOfFourStopWritesUntilOneWorks(t *testing.T) {
 	for _, delay := range []string{"40ms", "80ms"} {
 		for _, disks := range []string{"b,c", "c,f1"} {
