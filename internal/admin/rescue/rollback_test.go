@@ -49,7 +49,7 @@ func (l *lab) awaitTrouble(want error) {
 }
 
 func TestAnEvictedMemberCannotTakeOverThroughARolledBackStore(t *testing.T) {
-	l := newLab(t, devcluster.Options{Nodes: 5, Faults: true})
+	l := newLab(t, devcluster.Options{Nodes: 6, Faults: true}) // So half of the nodes are behind.
 	restore := l.backUp(l.Controls[0])
 	l.healthy()
 	ahead, behind := l.halves()

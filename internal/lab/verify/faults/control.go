@@ -158,10 +158,18 @@ func (n *nemesis) controlLoss() {
 		defer n.restart(primary.Process)
 	} else {
 		n.restart(lost...)
-		n.rebuildStore()
+		n.rebuildStore(afterAStop(len(way.killed) == len(n.others()))...)
 	}
 	claim()
 	n.write("writes resume after the store's rebuild")
+}
+
+// afterAStop returns the flag that a rebuild may ask for only if every member has stopped.
+func afterAStop(stopped bool) []string {
+	if stopped {
+		return []string{"--no-other-nodes"}
+	}
+	return nil
 }
 
 // rebuildStore runs `cascade recover` once a node asks for it.
@@ -174,7 +182,7 @@ func (n *nemesis) rebuildStore(flags ...string) {
 		}
 		return errors.New("none does")
 	}))
-	n.operate(append([]string{"recover", "--no-other-nodes"}, flags...)...)
+	n.operate(append([]string{"recover"}, flags...)...)
 	n.expect("the rebuilt store answers", n.within(failoverLimit, func() error {
 		standing, err := n.store.Standing(n.ctx)
 		n.store.Bind(standing.Cluster, standing.Floor)

@@ -89,7 +89,7 @@ func failoverRollback(lagging int) func(*nemesis) {
 		if n.imposeAll(n.others(), fault.Rules{}); stopped {
 			n.restart(processes(ahead)...)
 		}
-		n.rebuildStore()
+		n.rebuildStore(afterAStop(stopped)...)
 		if claim(); last != nil {
 			n.expectEverywhere("the write after the failover is on every copy", last, n.others())
 		}
