@@ -134,3 +134,22 @@ func TestEightySixShardsOnSlowMachinesRecoverAsOne(t *testing.T) {
 		t.Fatalf("%d%% of the copies serve, in %d sync sets: %v", s.serving(), s.sets(), s.err)
 	}
 }
+
+// Such a cohort is not reviewed in every tick, and its copies take turns to probe.
+func TestALargeCohortFailsOverAndRecoversAsOne(t *testing.T) {
+	t.Parallel()
+	err := Play(`
+		cluster nodes=6 shards=600
+		crash a
+		within 2s primary=b writable=yes
+		within 500ms sets=1
+		crash *
+		start *
+		within 5s writable=yes
+		within 500ms sets=1
+		within 2s *.serving=yes
+	`, Seed(max(*seedFlag, 1)), traceOutput(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+}

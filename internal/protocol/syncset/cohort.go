@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -13,12 +14,15 @@ import (
 // Every holder hears the configs, so they all find the same cohorts.
 type cohort struct {
 	members []shard.Member // The primary, and then the secondaries by name.
-	planned []shard.NodeID
+	plan    placement.Home
 	size    int
 
-	resizedAt  shard.Instant
-	provenAt   shard.Instant // The newest proof of any copy.
-	reservedAt shard.Instant // See keepReserves.
+	resizedAt            shard.Instant
+	provenAt             shard.Instant // The newest proof of any copy.
+	tickedAt, reviewedAt shard.Instant // See reviewDue.
+	ranking              ranking
+	roll                 roll
+	reservedAt           shard.Instant // See keepReserves.
 	// lead counts the shards in which another member has reported a higher log than this one's, less
 	// those with a lower one.
 	lead map[shard.NodeID]int
@@ -26,17 +30,17 @@ type cohort struct {
 
 // joinCohort follows a change of the config or the layout.
 func (s *Set) joinCohort() {
-	n, planned := s.node, s.host.Layout.Homes[s.copy.ID].Members
+	n, plan := s.node, s.host.Layout.Homes[s.copy.ID]
 	members := slices.Clone(s.copy.Config().Members)
 	slices.SortFunc(members[min(1, len(members)):], compareMembers)
-	fits := func(c *cohort) bool { return slices.Equal(c.members, members) && slices.Equal(c.planned, planned) }
+	fits := func(c *cohort) bool { return slices.Equal(c.members, members) && samePlan(c.plan, plan) }
 	if s.cohort != nil && fits(s.cohort) {
 		return
 	}
 	s.leaveCohort()
 	i := slices.IndexFunc(n.cohorts, fits)
 	if i < 0 {
-		i, n.cohorts = len(n.cohorts), append(n.cohorts, &cohort{members: members, planned: planned, lead: map[shard.NodeID]int{}})
+		i, n.cohorts = len(n.cohorts), append(n.cohorts, &cohort{members: members, plan: plan, lead: map[shard.NodeID]int{}})
 	}
 	s.cohort = n.cohorts[i]
 	s.cohort.size, s.cohort.resizedAt = s.cohort.size+1, s.host.Now
@@ -51,6 +55,29 @@ func (s *Set) leaveCohort() {
 	}
 }
 
+func samePlan(a, b placement.Home) bool {
+	return a.Group == b.Group && a.Move == b.Move && slices.Equal(a.Members, b.Members)
+}
+
+// reviewShards is how many copies of a cohort a node can afford to review in every tick.
+const reviewShards = 256
+
+// reviewDue reports that a tick must review a copy. Their timers all run out together, so in a large
+// cohort one copy keeps the pings going, and the rest are reviewed together every few ticks, and on every beat.
+func (s *Set) reviewDue() bool {
+	c, now := s.cohort, s.host.Now
+	if c.size <= reviewShards {
+		return true
+	}
+	if c.tickedAt == now {
+		return c.reviewedAt == now
+	}
+	if c.tickedAt = now; s.onBeat() || now.Sub(c.reviewedAt) >= Tick*time.Duration(c.size)/reviewShards {
+		c.reviewedAt = now
+	}
+	return true
+}
+
 func compareMembers(a, b shard.Member) int { return cmp.Compare(a.Node, b.Node) }
 
 // outranks orders the cohorts of one plan in the same way on every node.
@@ -62,7 +89,7 @@ func (c *cohort) outranks(other *cohort) bool {
 func (s *Set) mainCohort() *cohort {
 	main := s.cohort
 	for _, c := range s.node.cohorts {
-		if c.outranks(main) && len(c.members) == shard.FullSet && s.host.Now.Sub(c.provenAt) < shardPatience && slices.Equal(c.planned, main.planned) {
+		if c.outranks(main) && len(c.members) == shard.FullSet && s.host.Now.Sub(c.provenAt) < shardPatience && samePlan(c.plan, main.plan) {
 			main = c
 		}
 	}

@@ -16,19 +16,16 @@ const Unwitnessed = "its sync set cannot change until most of the members or hal
 // or with half of the config's witnesses. Whoever swaps after a restart of the store then
 // hears from a quorum that meets both.
 type declaration struct {
-	intent     shard.Intent  // It covers every proposal on this epoch.
-	since      shard.Instant // When it first asked for that one to be saved.
-	claiming   question
-	wide       bool          // It then asked the followers too.
-	pending    bool          // The last proposal has yet to be sent.
-	sent       shard.Epoch   // Of the last config that it sent a swap for.
-	doubted    shard.Epoch   // That one, if the store has restarted since.
-	heardAt    shard.Instant // Of restart.
-	restart    shard.Restart
-	canvassing question // For the nodes that may know of a swap from before that.
-	canvassed  shard.Epoch
-	unvouched  []shard.NodeID // Those that Vouched last wanted to hear from,
-	vouchingAt shard.Instant  // and when.
+	intent   shard.Intent  // It covers every proposal on this epoch.
+	since    shard.Instant // When it first asked for that one to be saved.
+	claiming question
+	wide     bool          // It then asked the followers too.
+	pending  bool          // The last proposal has yet to be sent.
+	sent     shard.Epoch   // Of the last config that it sent a swap for.
+	doubted  shard.Epoch   // That one, if the store has restarted since.
+	heardAt  shard.Instant // Of restart.
+	restart  shard.Restart
+	vouching vouching
 
 	revised   shard.Instant // Names the latest claim.
 	withdrawn bool
@@ -121,14 +118,17 @@ func (s *Set) proposing() bool {
 }
 
 func (s *Set) witnesses(node shard.NodeID) bool {
-	t := s.testimony(node)
+	if node == s.host.Self.Node {
+		return s.host.Witness.Intent(s.copy.ID).Covers(s.declaration.intent)
+	}
+	t := s.testimonies.heard[node]
 	return t.Revised == s.declaration.revised && t.Intent.Covers(s.declaration.intent)
 }
 
 func (s *Set) witnessed() bool {
 	members := shard.Nodes(s.copy.Config().Members)
 	list, known := s.witnessList()
-	return 2*count(members, s.witnesses) > len(members) || known && count(list, s.witnesses) >= witnessQuorum(list)
+	return 2*count(members, s.witnesses) > len(members) || known && len(s.testimonies.heard)+1 >= witnessQuorum(list) && count(list, s.witnesses) >= witnessQuorum(list)
 }
 
 func (s *Set) swapIfWitnessed() {
@@ -167,7 +167,7 @@ func (p *primary) remembersEpoch() bool {
 // StoreRestarted notes that the control store may have forgotten this node's last swap.
 func (s *Set) StoreRestarted(restart shard.Restart) {
 	d := &s.declaration
-	d.doubted, d.restart, d.heardAt, d.canvassing = d.sent, restart, s.host.Now, question{}
+	d.doubted, d.restart, d.heardAt, d.vouching = d.sent, restart, s.host.Now, vouching{}
 }
 
 // Doubts reports that only the store itself can say that this node leads in a config.
@@ -203,7 +203,11 @@ func (s *Set) Vouched(vouchers []shard.NodeID) bool {
 			unvouched = append(unvouched, node)
 		}
 	}
-	s.declaration.unvouched, s.declaration.vouchingAt = unvouched, s.host.Now
+	v := &s.declaration.vouching
+	if v.epoch != config.Epoch {
+		*v = vouching{epoch: config.Epoch}
+	}
+	v.unvouched, v.at = unvouched, s.host.Now
 	s.canvass()
 	// What a lost disk knew is gone. If every node answers, there is nobody left to wait for.
 	knowsOfNone := func(node shard.NodeID) bool {
@@ -215,14 +219,16 @@ func (s *Set) Vouched(vouchers []shard.NodeID) bool {
 	return known && quorum && !s.outdated() && count(intent.Nodes, knowsOfNone) == len(intent.Nodes)
 }
 
-// canvass asks the nodes that a swap has lately waited for.
+// vouching is a proposer's search for the nodes that may know of a swap from before the store's restart.
+type vouching struct {
+	epoch     shard.Epoch
+	unvouched []shard.NodeID // Those that Vouched last wanted to hear from,
+	at        shard.Instant  // and when.
+	question  question
+}
+
 func (s *Set) canvass() {
-	d, epoch := &s.declaration, s.copy.Config().Epoch
-	if d.unvouched == nil || s.host.Now.Sub(d.vouchingAt) > reportLife {
-		return
+	if v := &s.declaration.vouching; v.unvouched != nil && v.epoch == s.copy.Config().Epoch && s.host.Now.Sub(v.at) <= reportLife {
+		s.ask(&v.question, v.unvouched, func(shard.NodeID) bool { return true }, &wire.Canvass{Sent: s.host.Now, Intent: shard.Intent{Epoch: v.epoch}})
 	}
-	if d.canvassed != epoch {
-		d.canvassed, d.canvassing = epoch, question{}
-	}
-	s.ask(&d.canvassing, d.unvouched, func(shard.NodeID) bool { return true }, &wire.Canvass{Sent: s.host.Now, Intent: shard.Intent{Epoch: epoch}})
 }

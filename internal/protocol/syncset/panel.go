@@ -55,7 +55,7 @@ func (p *primary) panelOf() *panel {
 		return n.panels[i]
 	}
 	n.lastPanel++
-	x := &panel{checkers: p.checkers(), id: n.lastPanel, layout: layout, members: members, witnesses: witnesses}
+	x := &panel{checkers: p.roll().checkers, id: n.lastPanel, layout: layout, members: members, witnesses: witnesses}
 	for _, f := range x.followers {
 		x.seats = append(x.seats, seat{peer: p.host.Peers.Get(f.node)})
 	}

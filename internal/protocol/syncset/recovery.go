@@ -144,18 +144,6 @@ func (s *Set) reviewRecovery() {
 	s.propose(append([]shard.Member{s.host.Self}, others...))
 }
 
-// informants returns the shard's keepers, and any member or witness that is not among them.
-func (s *Set) informants() []shard.NodeID {
-	nodes := s.host.Layout.Keepers(s.copy.ID)
-	witnesses, _ := s.witnessList()
-	for _, node := range slices.Concat(shard.Nodes(s.copy.Config().Members), witnesses) {
-		if !slices.Contains(nodes, node) {
-			nodes = append(nodes, node)
-		}
-	}
-	return nodes
-}
-
 // remembers reports that a follower has answered, and still holds all that it has testified to (S13).
 func (s *Set) remembers(node shard.NodeID) bool {
 	r := s.recovery.reports[node]
@@ -166,7 +154,7 @@ func (s *Set) remembers(node shard.NodeID) bool {
 // The followers must include one of any half that may have witnessed a commit. Where they are
 // too few for that, two disks check each other.
 func (s *Set) crossChecked(disks []shard.NodeID) bool {
-	c, checkable := s.checkers(), false
+	c, checkable := s.roll().checkers, false
 	for _, node := range disks {
 		if host := s.host.Layout.HostOf(node); slices.Contains(c.hosts, host) {
 			if checkable = true; !c.halfApartFrom(host, func(f shard.NodeID) bool { return !s.remembers(f) }) {

@@ -3,6 +3,7 @@ package syncset
 import (
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -32,17 +33,32 @@ const (
 	answerLife = peer.AnswerLife
 )
 
-// newSearch lists the nodes that could join these members. The last place is for a second region.
+// ranking is the last list of options that one of a cohort's shards has worked out. The others want the same.
+type ranking struct {
+	layout  *placement.Layout
+	members []shard.Member
+	options []*peer.Peer
+}
+
+// newSearch lists the nodes that could join these members.
 func (s *Set) newSearch(members []shard.Member) search {
+	r := &s.cohort.ranking
+	if r.layout != s.host.Layout || !slices.Equal(r.members, members) {
+		*r = ranking{layout: s.host.Layout, members: slices.Clone(members), options: s.rank(members)}
+	}
+	return search{members: r.members, options: slices.Clone(r.options), since: s.host.Now}
+}
+
+// rank keeps the last place for a second region.
+func (s *Set) rank(members []shard.Member) (options []*peer.Peer) {
 	id, layout, nodes := s.copy.ID, s.host.Layout, shard.Nodes(members)
-	found := search{members: slices.Clone(members), since: s.host.Now}
 	farOnly := len(members) >= shard.FullSet || len(members) >= shard.MinSet && s.lacksRegion(nodes)
 	for _, node := range layout.Recruits(id, nodes) {
 		if !farOnly || !layout.InOneRegion(append(nodes, node)) {
-			found.options = append(found.options, s.host.Peers.Get(node))
+			options = append(options, s.host.Peers.Get(node))
 		}
 	}
-	return found
+	return options
 }
 
 // renewSearch follows a change of the layout. Unless that brings a new option, the

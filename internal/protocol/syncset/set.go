@@ -112,7 +112,9 @@ func (s *Set) Tick() {
 		s.primary.expireWaiters()
 		s.primary.tickWatermark()
 	}
-	s.Review()
+	if s.reviewDue() {
+		s.Review()
+	}
 }
 
 // Review acts on what is now known of the other nodes.

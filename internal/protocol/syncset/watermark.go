@@ -35,9 +35,8 @@ type follower struct {
 	host string
 }
 
-func (s *Set) checkers() (c checkers) {
+func (s *Set) listCheckers(nodes []shard.NodeID) (c checkers) {
 	layout, config := s.host.Layout, s.copy.Config()
-	nodes, _ := s.witnessList()
 	for _, node := range nodes {
 		if _, member := config.Listed(node); !member {
 			c.followers = append(c.followers, follower{node, layout.HostOf(node)})

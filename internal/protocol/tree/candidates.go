@@ -93,7 +93,7 @@ func (b *Branch) onOffer(from *peer.Peer, m *wire.Offer) {
 		b.passedBy(cand)
 	case cand.refused:
 		if able && (!behind || b.parent == nil) {
-			cand.refused = false
+			cand.refused, b.node.relentedAt[from] = false, now
 			b.reroute()
 		}
 	case cand == b.parent && m.Feeding != b.ticket && b.attachIsOld():
@@ -130,8 +130,11 @@ func (b *Branch) askRefusers() {
 	if b.parent == nil {
 		every = b.node.probeInterval()
 	}
+	// A node refuses a route's copies for the same reason, so on a large route they take turns to ask until it relents.
+	r, turn := b.route, int(b.host.Now/shard.Instant(every))
+	hasTurn := (int(b.copy.ID)+turn)%(1+len(r.branches)/probeShards) == 0
 	for _, cand := range b.candidates {
-		if cand.refused {
+		if cand.refused && (hasTurn || cand.probedAt < b.node.relentedAt[cand.peer]) {
 			b.probe(cand, every)
 		}
 	}

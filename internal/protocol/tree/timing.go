@@ -34,6 +34,9 @@ const (
 	minPatience = 5 * time.Second
 	maxPatience = 2 * time.Minute
 
+	// probeShards is about how many of a route's copies probe a node that has refused them, each time.
+	probeShards = 128
+
 	offerLife    = 300 * time.Millisecond
 	childLife    = 2 * time.Second
 	fetchRetry   = 500 * time.Millisecond

@@ -26,7 +26,8 @@ type Node struct {
 	inflow      inflow
 	queuedUntil shard.Instant // Until then, its live lane counts as too full.
 	branches    []*Branch
-	owed        []*Branch // Those whose parent is behind their standby.
+	owed        []*Branch                    // Those whose parent is behind their standby.
+	relentedAt  map[*peer.Peer]shard.Instant // When each last offered to feed a copy that it had refused.
 	routes      []*route
 	reviewDue   bool          // The routes must decide before this step ends.
 	watched     bool          // Some branch may have watchers.
@@ -38,7 +39,7 @@ type Node struct {
 // NewNode returns the shared state for a host's trees. Members release entries
 // at most once in each release interval.
 func NewNode(host *replica.Host, release time.Duration) *Node {
-	return &Node{host: host, release: release}
+	return &Node{host: host, release: release, relentedAt: map[*peer.Peer]shard.Instant{}}
 }
 
 // catchUpIdle reports that no catch-up is arriving. Shards take turns under one

@@ -1,0 +1,35 @@
+package syncset
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// roll lists the nodes that a shard's questions go to. A cohort's shards nearly always have the same
+// witnesses, so it keeps the last roll that one of them has worked out. None is changed in place.
+type roll struct {
+	layout     *placement.Layout
+	witnesses  []shard.NodeID
+	informants []shard.NodeID
+	checkers   checkers
+}
+
+func (s *Set) roll() *roll {
+	r := &s.cohort.roll
+	witnesses, _ := s.witnessList()
+	if r.layout == s.host.Layout && slices.Equal(r.witnesses, witnesses) {
+		return r
+	}
+	*r = roll{layout: s.host.Layout, witnesses: witnesses, informants: s.host.Layout.Keepers(s.copy.ID), checkers: s.listCheckers(witnesses)}
+	for _, node := range slices.Concat(shard.Nodes(s.copy.Config().Members), witnesses) {
+		if !slices.Contains(r.informants, node) {
+			r.informants = append(r.informants, node)
+		}
+	}
+	return r
+}
+
+// informants returns the shard's keepers, and any member or witness that is not among them.
+func (s *Set) informants() []shard.NodeID { return s.roll().informants }
