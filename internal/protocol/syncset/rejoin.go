@@ -19,13 +19,14 @@ const (
 
 // rejoin is rule S17. It takes a sound splinter one step toward its plan's main cohort, by S5 or S7,
 // and reports whether it has. The way back to the plan waits for a minute of calm, which the
-// cost of several sync sets may itself prevent. A shard that is there already stays.
+// cost of several sync sets may itself prevent. A shard that is there stays, unless a repair has just put it there.
 func (p *primary) rejoin() bool {
 	main, now := p.mainCohort(), p.host.Now
 	if main == p.cohort || !p.started() || p.host.Leaving || now.Sub(max(p.moves.at, p.course.troubledAt, main.resizedAt)) < p.moves.calm() {
 		return false
 	}
-	if p.chart(); len(p.course.steps) == 0 || p.course.urgent {
+	repaired := p.course.troubledAt != 0 && now.Sub(p.course.troubledAt) < ReturnAfter
+	if p.chart(); len(p.course.steps) == 0 && !repaired || p.course.urgent {
 		return false
 	}
 	for _, step := range p.host.Layout.StepsToward(p.copy.ID, shard.Nodes(p.copy.Config().Members), shard.Nodes(main.members)) {
