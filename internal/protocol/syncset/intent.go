@@ -114,7 +114,14 @@ func (s *Set) declare() {
 // proposing reports that a proposal has yet to be sent. One that has not been repeated
 // lately may no longer be wanted.
 func (s *Set) proposing() bool {
-	return s.declaration.pending && s.proposal != nil && s.host.Now.Sub(s.proposedAt) < reportLife
+	if !s.declaration.pending || s.proposal == nil {
+		return false
+	}
+	life := reportLife
+	if s.primary == nil && s.recovery == nil { // A handover is repeated by the primary, whose frames may come late.
+		life += s.host.Peers.Get(s.copy.Config().Primary().Node).Slack()
+	}
+	return s.host.Now.Sub(s.proposedAt) < life
 }
 
 func (s *Set) witnesses(node shard.NodeID) bool {
