@@ -57,6 +57,37 @@ The last step gains nothing in this measure, since the group now serves before t
 **What failed.** The first index rested only once the node counted as busy. A node that never rests is never late by its own clock, so it did not rest, and was deposed in 2 of 4 seeds.
 It now rests by what its last step took, and no primary was deposed in 9 runs. Allowing for a member's lateness before a claim goes to the followers also waited for a deaf member, so that now needs recent answers.
 
+## Twenty new seeds
+
+| Seconds from the power loss | 1 shard | 86 shards |
+|---|---|---|
+| Until 99% of copies serve: mean, and range | 8.8, from 7.0 to 12.8 | 9.8, from 7.8 to 13.7 |
+| Until the first write | 16 to 23, and once over 25 | 7 to 11 |
+| Until 99% of shards take writes | The same | Over 25, but for one 24 |
+
+So reads return 11% later than with one shard. The last node starts after up to 6.5 s, and counted from there the difference is nearer 40%. No primary was deposed in any of the 40 runs.
+
+Two seeds still had two sync sets after 25 s. In one, a repair had put the splinter on its planned members, and such shards stayed. In the other, a busy successor's proposal ran out before it had read its witnesses' answers.
+Both are fixed, and both seeds now end with one.
+
+## Single faults
+
+These are the longest gaps without any confirmed write, for 86 shards with 0.85 cores to spare, under two seeds.
+
+| A swap takes | A secondary's machine pauses | The primary's loses power |
+|---|---|---|
+| 450 ms | 0.9 s | 2.0 s |
+| 100 ms | 0.6 s | 1.0 s |
+
+Calls for swaps now overlap. All 86 shards went in one call in these runs, so they do not show what that gains. On separate machines, a second call had cost 0.57 s.
+
+## Thousands of shards
+
+Six real nodes with 4,096 shards were all killed and started again, on four vCPUs of an overloaded machine. After 27 s the old build had no shard that took writes, and the new one had 953. That is one run each, and both fail.
+The new one works out a cohort's recruits and witnesses once, reviews a cohort of over 256 shards less often, and lets its copies take turns to probe a node that has refused them.
+Before that, its members answered no request for seconds at a time. Its profile is now flat: a quarter is ticks, and the rest is messages, garbage, and the JSON of configs, intents and seats.
+The simulator did not get through its warm-up with 4,096 shards and 63 nodes in two minutes, so it has no figure for them.
+
 ## The decision
 
 **Shared coordination is enough for 86 shards, and one log for each sync set is not needed for them.** Reads return about as soon as with one shard, in one sync set.
@@ -70,4 +101,5 @@ No change to failovers fits that into 0.15 cores. The next step is shards that r
 - **One claim and one inquiry.** These now share frames and are asked once, but each shard still has its own message, intent and record in the control store. That is 1 to 5 µs a shard and node. It matters only above a thousand shards.
 - **The index.** After a power loss on 0.15 cores, one shard takes writes after 19 s. Of 86, the first do after 10 s and the last after 31 s, because the first ones' writes compete with the others' index. Saving the index, or reading it while the recovery waits, would shorten both.
 - **Taking over and recruiting in one swap.** A secondary would have to stop acknowledging, send the joiner its log, and only then swap. That is safe, since its log has every commit. But it could not acknowledge again until the swap is settled, so a false suspicion would stop writes. It saves one swap, less a trip to the joiner. It was not built.
+- **Each shard still keeps its own suspicion, turn and search.** They agree because they start in the same step and look at the same peers, and S17 repairs what is left. Holding them in the cohort would make a tick's cost independent of its size.
 - **A parent that is as slow as the others** is still judged by the old rule. With one sync set, a copy changed its parent 0.1 to 0.4 times in a recovery, so nothing more was tried.
