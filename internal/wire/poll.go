@@ -18,7 +18,7 @@ type PolledCommit struct {
 	Due   shard.Position
 	// A follower that has seen more than these also sends a Deposition.
 	Epoch shard.Epoch
-	Last  shard.Position
+	Known shard.Position
 }
 
 func (m *Poll) walk(c *codec) {
@@ -30,7 +30,7 @@ func (m *Poll) walk(c *codec) {
 		number(c, &one.Shard)
 		number(c, &one.Due)
 		number(c, &one.Epoch)
-		number(c, &one.Last)
+		number(c, &one.Known)
 	}
 	c.items += len(m.Commits)
 }

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"testing"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Shard 0 cannot have the recruit that the others take, until its link has healed.
@@ -84,6 +86,29 @@ func TestS13OnePollServesAllShards(t *testing.T) {
 	answers := heardBy(c.nodes, "Polled") + heardBy(c.nodes, "Deposition") - before
 	if c.err != nil || answers == 0 || answers > 9*9 || !maps.Equal(stored, c.store.watermarks) {
 		t.Errorf("nine followers gave %d answers in 2 s, and the store has %v: %v", answers, c.store.watermarks, c.err)
+	}
+}
+
+func TestS13AFollowerThatHasSeenMoreThanAPollSaysSo(t *testing.T) {
+	t.Parallel()
+	c := calmCluster(t, shape{nodes: 5})
+	load := c.newLoad(20*time.Millisecond, 10)
+	c.advance(time.Second)
+	load.stopped = true
+	c.advance(2 * time.Second)
+	primary, end := c.byID["a"], c.truths[0].head.point.Position
+	for _, test := range []struct {
+		commit      wire.PolledCommit
+		depositions uint64
+	}{{wire.PolledCommit{Epoch: 1, Known: end}, 0}, {wire.PolledCommit{Epoch: 1, Known: end - 1}, 1}, {wire.PolledCommit{Known: end}, 1}} {
+		var frame wire.Encoder
+		frame.Add(primary.process.core.Self().Boot, 0, &wire.Poll{Commits: []wire.PolledCommit{test.commit}})
+		before := heardBy([]*node{primary}, "Deposition")
+		primary.process.Send("f1", wire.Control, frame.Take())
+		c.advance(100 * time.Millisecond)
+		if got := heardBy([]*node{primary}, "Deposition") - before; got != test.depositions || c.err != nil {
+			t.Errorf("%+v brought %d depositions: %v", test.commit, got, c.err)
+		}
 	}
 }
 

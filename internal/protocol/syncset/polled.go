@@ -64,7 +64,7 @@ func (o *openPoll) finish() {
 		if s.closed || s.keptCommit() < one.Due {
 			o.answer.Lacking = append(o.answer.Lacking, one.Shard)
 		}
-		if !s.closed && (s.copy.Highest() > one.Epoch || s.keptCommit() > one.Last) {
+		if !s.closed && (s.copy.Highest() > one.Epoch || s.keptCommit() > one.Known) {
 			s.testify(asker{o.from, o.answer.Asker, wire.Canvass{Sent: o.answer.Sent, Intent: shard.Intent{Epoch: one.Epoch}}})
 		}
 	}

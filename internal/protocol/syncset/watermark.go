@@ -84,7 +84,7 @@ func (p *primary) tickWatermark() {
 	}
 	w.due, w.namedAt, w.next = w.next, p.host.Now, committed.Position
 	if w.due > w.witnessed {
-		x.commits = append(x.commits, wire.PolledCommit{Shard: p.copy.ID, Due: w.due, Epoch: p.copy.Config().Epoch, Last: p.copy.Last().Position})
+		x.commits = append(x.commits, wire.PolledCommit{Shard: p.copy.ID, Due: w.due, Epoch: p.copy.Config().Epoch, Known: p.knownEnd()})
 	}
 }
 
@@ -100,16 +100,21 @@ func (s *Set) rewound() bool {
 	if !c.IsMember() || !c.InGeneration() || slices.ContainsFunc(c.Config().Members, beside) {
 		return false
 	}
-	known := c.Last().Position
-	if p := s.primary; p != nil {
-		known = max(c.Committed().Position, p.start.Position-1) // It wrote the rest itself.
-	}
+	known := s.knownEnd()
 	for _, t := range s.testimonies.heard {
 		if t.Committed > known && t.Committed.Generation() == known.Generation() {
 			return true
 		}
 	}
 	return false
+}
+
+// knownEnd returns the furthest that any commit can have gone, unless this member has gone back.
+func (s *Set) knownEnd() shard.Position {
+	if p := s.primary; p != nil {
+		return max(s.copy.Committed().Position, p.start.Position-1) // It wrote the rest itself.
+	}
+	return s.copy.Last().Position
 }
 
 // WatermarkIs takes the control store's answer to Witness.Watermark.
