@@ -86,7 +86,7 @@ Calls for swaps now overlap. All 86 shards went in one call in these runs, so th
 Six real nodes with 4,096 shards were all killed and started again, on four vCPUs of an overloaded machine. After 27 s the old build had no shard that took writes, and the new one had 953. That is one run each, and both fail.
 The new one works out a cohort's recruits and witnesses once, reviews a cohort of over 256 shards less often, and lets its copies take turns to probe a node that has refused them.
 Before that, its members answered no request for seconds at a time. Its profile is now flat: a quarter is ticks, and the rest is messages, garbage, and the JSON of configs, intents and seats.
-The simulator did not get through its warm-up with 4,096 shards and 63 nodes in two minutes, so it has no figure for them.
+The simulator did not get through its warm-up with 4,096 shards and 63 nodes in two minutes, so it has no figure for them. With 1,024 shards and 0.15 cores, one seed had not recovered after 25 s, so the default stays as it is.
 
 ## The decision
 
