@@ -30,7 +30,9 @@ The new streams also redrew the random tests, and one of those found [a loss of 
 To afford the seeds, a story had to get cheaper. Describing every copy to find one, a new decoder for each check of a frame and the collector took half of the time: four stories went from 22 to 11 s of processor time.
 `GOGC=800` under a limit of 4 GB was a mistake. The largest stories keep a gigabyte each, so on 32 processors the collector ran without a break. A ballast of 256 MB helps the small ones, and costs the large ones nothing.
 
-**The price.** A miss that is rarer than one in 100 can still appear with any change. It then comes with its seed, and repeats exactly.
+With those fixes, all 405 tests of the package passed, the stories under 100 seeds each.
+
+**The price.** The longest story takes nine minutes for its seeds, on one processor. A miss that is rarer than one in 100 can still appear with any change. It then comes with its seed, and repeats exactly.
 
 ## Real processes
 
