@@ -13,4 +13,4 @@ The rebuild made that node the primary, although it lacked eight confirmed entri
 
 **Cost.** A rebuild cannot use a whole surplus copy whose log was trimmed to nothing before a restart. It then waits for other disks.
 
-**Test.** Seed 14 of `TestRemakingFromAStaleLayout` showed it, at the commit "sim: give each lane, node, disk and client its own random stream".
+**Test.** `TestS11AHalfErasedCopyDoesNotSpeakForItsDisk` cuts the power between the two steps. Seed 14 of `TestRemakingFromAStaleLayout` showed it, at the commit "sim: give each lane, node, disk and client its own random stream".
