@@ -197,7 +197,8 @@ func TestNotesExposeARestoreOfEveryMember(t *testing.T) {
 	var restores []func(inPlace bool)
 	for _, n := range l.Nodes {
 		restores = append(restores, l.backUp(n.Process))
-		devclustertest.WaitReady(t, l.Cluster)
+		// A node that is no member yet would not sync the write, and so have nothing to lose.
+		l.await("a full sync set", func() bool { return len(l.survey().Problems()) == 0 })
 	}
 	_, err := dial(t, l.Cluster).Put(t.Context(), "later", nil)
 	must(t, err)
