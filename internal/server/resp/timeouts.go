@@ -28,6 +28,7 @@ type patience struct {
 	// These count the waits for the client to take its replies, in which a hang-up goes unseen.
 	excused, excusedInBatch time.Duration
 	backlogged              bool // The present batch left input unread.
+	drained                 bool // It took the last of what the batch before it had left.
 	probed                  bool // A reset has been waited for since it hung up.
 
 	mu       sync.Mutex // For lanes.
@@ -41,9 +42,12 @@ type patience struct {
 // beginBatch takes whether more input waits behind the batch.
 func (p *presence) beginBatch(backlogged bool) {
 	lastTook := p.movedAt.Sub(p.batchAt)
-	if p.look(); !p.backlogged {
+	// The end of a backlog here may only be where the client's kernel was told to hold the rest.
+	heldBack := p.drained && clock.Now().Sub(p.movedAt) < lastTook
+	if p.look(); !p.backlogged && !heldBack {
 		p.owedSince, p.excused = p.movedAt.Add(-lastTook), p.excusedInBatch
 	}
+	p.drained = p.backlogged && !backlogged
 	p.batchAt, p.backlogged, p.excusedInBatch = p.movedAt, backlogged, 0
 }
 
