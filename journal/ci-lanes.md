@@ -10,7 +10,9 @@
 | Four fixed lanes on disjoint processors, and then the scenarios alone | 855 s. The processors of a lane that had ended stood idle until the slowest did, and every new test upset the balance. A lane stopped at its first failure, so a run showed one fault at a time. |
 | **A queue of parts, each of which starts when enough processors are free** | Chosen. Each part keeps the processors that it had in its lane. The scenarios are three shares, which start as soon as `strain` has ended and there is room. |
 
-The stories under 100 seeds are about an hour of processor time. Processors of their own would add two minutes to the run, although most reserved ones
-only wait for timers. So they run in the kernel's idle class, on all processors but those of `strain`, and give way at once to anything that wakes.
+The stories run in the kernel's idle class, on all processors but those of `strain`, and give way at once to anything that wakes. Most reserved processors only wait for timers.
+Under 100 seeds they were guessed to take an hour of processor time. In the first whole run they took over two, and were still going after 23 minutes, when all other parts had ended after 898 s.
+So CI plays 25 seeds, where it used to play three, and the 100 are a command of their own.
 
-The gain in time is not measured yet: the scheduler was tried with stand-ins for the parts. The script prints each part's wall time and processor time, so that the shares can be corrected. The parts still share one disk.
+The queue is not yet quicker than the lanes were, though it runs more tests. In that run `race` took 596 s and `strain` 537 s, and the scenarios 244 to 294 s after them.
+The script prints each part's wall time and processor time, so that the shares can be corrected. The parts still share one disk.

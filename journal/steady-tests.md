@@ -9,7 +9,7 @@ failed its suite six times in six. One story failed on 21 of 60 other seeds. So 
 |---|---|
 | Loosen the limits, or pick seeds that pass | It hides what the stories are for. Of the eleven stories that missed, eight showed a fault of the product. |
 | A random stream for each lane, node, disk and client | Chosen. A seed's faults and writes no longer depend on how many messages were sent, so a run can be compared before and after a change. It makes no story pass: 38 seeds of 100 still failed the worst one. |
-| Play every story under 100 seeds in CI, and fix each miss | Chosen. A story that misses once in 30 passes three seeds nine times in ten, and then fails somebody else's change. |
+| Play every story under 100 seeds, and fix each miss. CI plays [25 of them](ci-lanes.md). | Chosen. A story that misses once in 30 passes three seeds nine times in ten, and then fails somebody else's change. |
 
 The first run under 100 seeds found these.
 
