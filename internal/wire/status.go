@@ -36,6 +36,8 @@ type NodeStatus struct {
 	Supports shard.Level `json:"supports_level,omitempty"`
 	// ClockSkew is how far its wall clock is ahead of the other hosts', or below zero behind.
 	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
+	// ClockTie says so if it hears only two hosts' clocks, and they disagree.
+	ClockTie string `json:"clock_tie,omitempty"`
 	// Machine is empty for a node that was given --host.
 	Machine shard.MachineID `json:"machine,omitempty"`
 	// Expiring is when its certificate expires, once that is near.

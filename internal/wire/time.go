@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/cascade-kv/cascade/internal/shard"
+import (
+	"strings"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
 
 // TimeOfDay follows a Pong, and gives the answerer's own wall clock (W3).
 type TimeOfDay struct {
@@ -13,4 +17,12 @@ func (m *TimeOfDay) walk(c *codec) {
 	number(c, &m.Asker)
 	number(c, &m.Sent)
 	number(c, &m.Wall)
+}
+
+// TwoClocks is in the reason of each refusal that comes from a tie between two clocks (W3).
+const TwoClocks = "hears only two hosts' clocks"
+
+// ComesFromTie reports that a request took no effect, and that others, which do not depend on the time of day, may pass.
+func (r *Refusal) ComesFromTie() bool {
+	return (r.Code == Overloaded || r.Code == Stale) && strings.Contains(r.Reason, TwoClocks)
 }

@@ -19,3 +19,5 @@ A deadline that the caller gives as a time of day counts from no clock, and is t
 **Cost.** With one wrong clock and no third host in reach, such writes used to succeed, and now fail until the clock is put right or a host returns. That takes a cluster of three hosts with one down, or a cut that leaves two.
 
 **Test.** `TestW3TwoHostsThatArePausedTogetherShortenNoLife`, `TestW3TwoClocksThatDisagreeStartNoLife`, and `TestTwoClocksThatDisagreeStartNoLife` on real processes. Three older stories expected a lifetime to be set during a tie. They now expect the refusal, and hold the lifetime to the true time once the tie has ended. The refusal alone let two of them pass without the rule on doubt that they were written for, so they also check the primary's time of day.
+
+A tie also [refuses the use of some keys](tied-clocks-show-expired-keys.md).

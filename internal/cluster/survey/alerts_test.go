@@ -28,6 +28,7 @@ func TestAStatusAPulseAndTheNodeItselfShowTheSameProblem(t *testing.T) {
 		"rebuilding":  {func(s *wire.NodeStatus) { s.Store.Floor = 2 }, ControlStoreUnusable},
 		"conflict":    {func(s *wire.NodeStatus) { s.Store.Conflicts = 1 }, NeedsAttention},
 		"clock":       {func(s *wire.NodeStatus) { s.ClockSkew = time.Minute }, NeedsAttention},
+		"tie":         {func(s *wire.NodeStatus) { s.ClockTie = "hears only two hosts' clocks" }, NeedsAttention},
 		"stalled":     {func(s *wire.NodeStatus) { s.Disk.Stalled = time.Minute }, DiskStalled},
 		"damage":      {func(s *wire.NodeStatus) { s.Counts.Alarms = 1 }, DamagedCopy},
 		"certificate": {func(s *wire.NodeStatus) { s.Expiring = time.Now() }, CertificateExpiring},

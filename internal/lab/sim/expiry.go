@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -46,10 +47,14 @@ func (t *truth) checkLifetimes(im *image, w *write) {
 		return
 	}
 	earliest, first, last := wallAt(w.since.add(-slack)), w.Ops[0], w.Ops[len(w.Ops)-1]
-	// Two clocks that have never agreed may lengthen a life, so only right ones are held to its end.
-	if row := im.prev.rows[string(first.Key)]; len(wrong) == 0 && readsRow(first) && row.Due(earliest) {
+	ended := earliest
+	if len(wrong) > 0 { // Two clocks that are near enough to agree give a life the longer count.
+		ended -= shard.WallTime(walltime.Tolerance.Milliseconds())
+	}
+	if row := im.prev.rows[string(first.Key)]; readsRow(first) && row.Due(ended) {
 		c.failf("W1: %v at position %d used %s, %d ms after its time", w, position, first.Key, wallAt(w.since)-row.ExpiresAt)
 	}
+	// Two clocks that have never agreed may lengthen a life, so only right ones are held to its length.
 	if row := im.rows[string(last.Key)]; last.Expiry == shard.ExpiryAfter && row.Version == position {
 		if from := row.ExpiresAt - shard.WallTime(last.Number); from < earliest || len(wrong) == 0 && from > latest {
 			c.failf("W3: %v at position %d counts a life from %d ms after now", w, position, from-wallAt(c.now))

@@ -298,26 +298,6 @@ func TestW3TwoHostsThatArePausedTogetherShortenNoLife(t *testing.T) {
 	`+refusedUntilPutRight)
 }
 
-// The primary's wall clock is right, but only the other one could confirm that the key's time has come.
-func TestW1AKeyThatCameDueIsAbsentWhileTwoClocksDisagree(t *testing.T) {
-	tellOfBug(t, "tied-clocks-show-expired-keys", `
-		cluster nodes=3
-		kill c
-		advance 7s
-		store down
-		lend n=7                 => confirmed
-		freeze a
-		advance 3s
-		wall b -3s
-		resume a
-		advance 500ms
-		incr n
-		advance 100ms
-	`, `
-		get b n 0s               => !8
-	`)
-}
-
 func TestW3AHeldWriteHoldsUpOnlyItsOwnKeyAndKeepsItsDeadline(t *testing.T) {
 	tell(t, `
 		cluster

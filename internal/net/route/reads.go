@@ -249,6 +249,11 @@ func (r *Router) endPass(c *call, now shard.Instant) {
 		r.fail(c, c.last)
 		return
 	}
+	// A tie between clocks may last for days, and reads that waited it out would take the room of those of other keys.
+	if c.last != nil && c.last.ComesFromTie() && now.Sub(c.began) > troubledAfter {
+		r.fail(c, c.last)
+		return
+	}
 	r.visitNext(c, now)
 	if c.newPass(); c.waiting() > 0 {
 		r.pause(c, firstReadPause, now)
@@ -263,7 +268,7 @@ func (r *Router) readRefused(c *call, p *peer, response *wire.Response, now shar
 		return
 	}
 	c.noteLacking(p)
-	if response.Code == wire.Stale && c.maxAge == shard.MaxAge {
+	if response.Code == wire.Stale && c.maxAge == shard.MaxAge && !response.ComesFromTie() {
 		p.refusesSince = cmp.Or(p.refusesSince, now)
 	}
 	if response.Code == wire.Behind && c.after > response.Position+maxUncommitted {

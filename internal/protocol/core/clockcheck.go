@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -19,7 +20,8 @@ type ClockCheck struct {
 	Through   shard.Instant // Every stop before this has been found or is suspected.
 	StoppedAt shard.Instant // When the last one was found.
 	Pauses    peer.Pauses
-	Told      ToldTime // By the answer to the newest ping that has one.
+	Told      ToldTime     // By the answer to the newest ping that has one.
+	Tie       walltime.Tie // It comes with Through, so that no read goes by an answer before the tie that it showed.
 }
 
 // ToldTime is a reading of another host's wall clock, which was taken between two of this node's.
@@ -41,7 +43,7 @@ func (t ToldTime) Latest(at shard.Instant) shard.WallTime {
 
 // ClockCheck returns the newest.
 func (c *Core) ClockCheck() ClockCheck {
-	check := ClockCheck{Through: c.lookouts.compared, StoppedAt: c.host.StoppedAt, Pauses: c.host.Pauses, Told: c.lookouts.told}
+	check := ClockCheck{Through: c.lookouts.compared, StoppedAt: c.host.StoppedAt, Pauses: c.host.Pauses, Told: c.lookouts.told, Tie: c.host.Clocks.Tie}
 	if c.findNeighbours(); c.lookouts.alone {
 		check.Through = math.MaxInt64
 	}

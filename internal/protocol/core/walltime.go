@@ -28,10 +28,25 @@ func (c *Core) onTime(from *peer.Peer, m *wire.TimeOfDay) {
 	if !from.Step.Kept(m.Wall, from.Read) {
 		host.Clocks.Unsteady()
 	}
-	if host.Clocks.Observe(node.Host, m.Wall, m.Sent, host.Now) || !sure {
+	tied := host.Clocks.Tie.Tied()
+	if host.Clocks.Observe(node.Host, m.Wall, m.Sent, host.Now) || !sure || tied {
 		host.Clocks.Vote(host.Now, host.Wall)
 	}
+	if !tied && host.Clocks.Tie.Tied() {
+		c.askVotersAgain(from)
+	}
 	c.sets.ReviewHeld()
+}
+
+// askVotersAgain pings some of the hosts whose last answers are against a clock that has just got ahead. A new one ends the tie.
+func (c *Core) askVotersAgain(ahead *peer.Peer) {
+	host, asked := c.host, 0
+	for _, p := range host.Peers.All() {
+		if asked < maxLookouts && !host.Layout.SameHost(p.ID, ahead.ID) && host.Clocks.Hears(host.Layout.HostOf(p.ID), host.Now) {
+			p.Ping()
+			asked++
+		}
+	}
 }
 
 // voteOnTime renews the time of day, and pings for the votes that are missing.

@@ -16,13 +16,6 @@ func (p *primary) awaitsClocks() bool {
 	})
 }
 
-// cannotTime reports that a write would start a life, with no time to count it from (W3). It is refused
-// like one that lacks room, since a client that took the shard for unavailable would hold up its other writes.
-func (p *primary) cannotTime(w *shard.Write) bool {
-	startsLife := func(op shard.Op) bool { return op.Expiry == shard.ExpiryAfter && op.Number > 0 }
-	return p.host.Clocks.Tied() && slices.ContainsFunc(w.Ops, startsLife) && p.recall(w).position == 0
-}
-
 // tellsTime reports that a node is a member whose clock has a vote here.
 func (p *primary) tellsTime(o *other) bool {
 	return o.standing == listed && !p.host.Layout.SameHost(o.Node, p.host.Self.Node)

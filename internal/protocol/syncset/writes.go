@@ -148,8 +148,6 @@ func (s *Set) admit(w *shard.Write) *wire.Refusal {
 		return wire.Refuse(wire.Unavailable, "shard %d takes no writes until `cascade restore` has finished; if that was interrupted, run it with --resume", id)
 	case p.awaitsClocks():
 		return p.errNoTime()
-	case p.cannotTime(w):
-		return wire.Refuse(wire.Overloaded, "shard %d sets no lifetimes: its primary hears only two hosts' clocks, and they disagree", id)
 	case len(p.waiters)+len(p.held) >= maxShardWrites || p.node.heldBytes >= maxNodeBytes || p.full():
 		return wire.Refuse(wire.Overloaded, "too many writes wait on shard %d's primary", id)
 	case s.host.State.Backlogged():
@@ -159,7 +157,7 @@ func (s *Set) admit(w *shard.Write) *wire.Refusal {
 	case p.lacksRoom(w):
 		return wire.Refuse(wire.Overloaded, "shard %d: %s", id, p.refusing())
 	}
-	return nil
+	return p.refuseInTie(w)
 }
 
 // pace charges a write to the throttle.

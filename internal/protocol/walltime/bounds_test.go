@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // wantNoShortLife fails if the bounds would end a life early, or count one from before arrival.
@@ -77,5 +79,20 @@ func TestNoOneClockShortensALife(t *testing.T) {
 				o.wantNoShortLife(t, skews[0], arrival)
 			}
 		})
+	}
+}
+
+func TestATieDisputesWhatOnlyTheLaterClockShows(t *testing.T) {
+	for _, skews := range [][2]time.Duration{{year, 0}, {0, year}, {-year, 0}, {0, -year}} {
+		var o observer
+		o.vote(0, 0)
+		disputed := func() shard.WallTime { return o.Tie.DisputedUntil(o.now(), o.wall(skews[0])) }
+		o.vote(skews[:]...)
+		if past := disputed() - o.wall(max(skews[0], skews[1])); past < 0 || past > 5 {
+			t.Errorf("with the skews %v, the dispute ends %d ms after the later clock's time", skews, past)
+		}
+		if o.vote(skews[0], skews[1], 0); disputed() != 0 {
+			t.Errorf("with the skews %v, a third clock has not ended the tie: it %v", skews, o.Tie)
+		}
 	}
 }

@@ -67,6 +67,7 @@ type Reading struct {
 	earliest, latest offset
 	// Agreed says that it rests on more than one host's clock.
 	Agreed bool
+	Tie    Tie
 }
 
 // At returns the time at an instant when this node's wall clock reads own.
@@ -84,24 +85,21 @@ func (r Reading) At(now shard.Instant, own shard.WallTime) Span {
 type Clock struct {
 	Reading
 	samples map[string]sample // By host. This node's own is not among them.
-	votes   []offset
-	survey  survey
-	bounds  bounds
-	agreed  offset        // The last time that was.
-	gain    sample        // The last answer that showed a small gain on this node's monotonic clock.
-	hintAt  shard.Instant // When any clock last gained on it.
+	// aheadSince has, by host, when its clock was first seen to be ahead of the vote.
+	aheadSince map[string]shard.Instant
+	votes      []offset
+	survey     survey
+	bounds     bounds
+	agreed     offset        // The last time that was.
+	gain       sample        // The last answer that showed a small gain on this node's monotonic clock.
+	hintAt     shard.Instant // When any clock last gained on it.
 
 	own       offset        // At the first vote or the last jump, so that small jumps add up.
 	jumpedAt  shard.Instant // When its own clock last jumped. Earlier answers do not vote.
 	stoppedAt shard.Instant
 	jumped    bool // No other host has voted since, or only one that disagrees.
 	stopped   bool // That jump may have been a stop of the monotonic clock.
-	tied      bool // The last vote had two clocks, which disagreed.
 }
-
-// Tied reports that only two clocks are heard, and that they disagree. The last agreed time may favour
-// one, but after a pause of both machines that is the one which stayed behind.
-func (c *Clock) Tied() bool { return c.tied }
 
 // Sure reports that a time has been agreed, and that nothing has put it in doubt since.
 func (c *Clock) Sure(now shard.Instant, wall shard.WallTime) bool {
@@ -225,7 +223,6 @@ func (c *Clock) Vote(now shard.Instant, wall shard.WallTime) {
 	n := len(c.votes)
 	low, high := c.votes[(n-1)/2], c.votes[n/2]
 	tied := n == 2 && !low.agrees(high)
-	c.tied = tied
 	if c.jumped && tied && (c.stopped || !confirmed) {
 		c.Agreed = false // A pause may have left the last agreed time behind.
 	}
@@ -241,6 +238,7 @@ func (c *Clock) Vote(now shard.Instant, wall shard.WallTime) {
 	default:
 		c.Reading = Reading{earliest: low, latest: high}
 	}
+	c.findTie(own, now, tied)
 	c.allowForPause(own, now)
 	c.widen(own, now, n > 1 && !tied)
 }
@@ -305,11 +303,10 @@ func (c *Clock) agree(low, high, near offset) {
 
 // Skew returns how far this node's wall clock is ahead of the others, or below zero behind.
 func (r Reading) Skew(now shard.Instant, own shard.WallTime) time.Duration {
-	const century = shard.WallTime(100 * 365 * 24 * time.Hour / time.Millisecond) // A Duration holds little more.
 	span := r.At(now, own)
 	others := span.Earliest
 	if others == own {
 		others = span.Latest
 	}
-	return time.Duration(min(max(own-others, -century), century)) * time.Millisecond
+	return between(own, others)
 }

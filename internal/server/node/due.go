@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
@@ -26,12 +27,14 @@ type expiring struct {
 	keys [][]byte // Those that were due at the read's arrival, up to a batch.
 	// unchecked is that arrival, if some key was due by then should the node's clock have stopped.
 	unchecked shard.Instant
+	// tie is set if only the later of two clocks that disagree shows some key to be due (W3).
+	tie walltime.Tie
 }
 
-func (e expiring) holdsUp() bool { return e.keys != nil || e.unchecked != 0 }
+func (e expiring) holdsUp() bool { return e.keys != nil || e.unchecked != 0 || e.tie.Tied() }
 
 func (r *reads) expiring(req *wire.Request, out *wire.Response, arrival shard.Instant) (due expiring) {
-	var then walltime.Span
+	var then readTime
 	for i := range out.Rows {
 		row := &out.Rows[i]
 		if row.ExpiresAt == 0 {
@@ -42,6 +45,8 @@ func (r *reads) expiring(req *wire.Request, out *wire.Response, arrival shard.In
 		}
 		switch {
 		case !row.Due(then.Latest) || len(due.keys) == shard.MaxBatchKeys:
+		case !row.Due(then.Earliest) && row.Due(then.disputedUntil):
+			return expiring{tie: then.tie}
 		case !row.Due(then.Earliest):
 			due.unchecked = arrival
 		case req.Verb == wire.Get:
@@ -53,19 +58,31 @@ func (r *reads) expiring(req *wire.Request, out *wire.Response, arrival shard.In
 	return due
 }
 
+// readTime is the time of day at a read's arrival.
+type readTime struct {
+	walltime.Span
+	tie           walltime.Tie
+	disputedUntil shard.WallTime // By that tie. It is not past Latest.
+}
+
 // timeOfRead returns the time of day at a read's arrival. A stop of the clock that has yet to be
 // found would make it later. Only the client's count bounds that, from its reading on (R4).
-func (e *engine) timeOfRead(sent wire.Sent, arrival shard.Instant) walltime.Span {
+func (e *engine) timeOfRead(sent wire.Sent, arrival shard.Instant) readTime {
 	check := e.clockChecks.load()
 	now := clock.Now() // Read once, or a wait for the processor in between would date the read too early.
 	dueBy := e.dueBy(check, now)
-	then := walltime.Exactly(dueBy - shard.WallTime(now.Sub(arrival).Milliseconds()))
+	waited := shard.WallTime(now.Sub(arrival).Milliseconds())
+	then := readTime{Span: walltime.Exactly(dueBy - waited), tie: check.Tie}
 	// A short stop is never found, and leaves the vote behind until two hosts have answered. One
 	// answer shows it, so a clock that is only a little ahead counts too.
 	if told := check.Told; told.At(now)-dueBy <= shard.WallTime(walltime.Tolerance.Milliseconds()) {
 		if then.Latest = max(then.Latest, told.Latest(arrival)); check.Through >= arrival {
 			then.Earliest = then.Latest
 		}
+	}
+	if then.tie.Tied() {
+		then.disputedUntil = then.tie.DisputedUntil(now, e.time.own()) - waited
+		then.Latest = max(then.Latest, then.disputedUntil)
 	}
 	switch {
 	case check.Through >= arrival:
@@ -94,6 +111,8 @@ func (r *reads) outlive(ctx context.Context, req *wire.Request, due expiring, de
 	now := clock.Now()
 	bound := freshness.Bound{MaxAge: shard.MaxAge, Arrival: now} // The read's own was met before.
 	switch {
+	case due.tie.Tied(): // It may last for days, and another node may hear a third clock.
+		return r.refuse(req, wire.Refuse(wire.Stale, "%s cannot tell whether a key of shard %d has expired: it %v", r.node.ID, req.Shard, due.tie))
 	case due.keys == nil:
 		r.node.engine.clockChecks.missedAt.Store(int64(now))
 		if !r.node.engine.awaitClockCheck(ctx, due.unchecked, deadline) {
@@ -161,7 +180,11 @@ func (r *reads) askForDeletes(ctx context.Context, id shard.ID, keys [][]byte, u
 }
 
 func (r *reads) refuseDue(req *wire.Request) *wire.Response {
-	return r.refuse(req, wire.Refuse(wire.Stale, "shard %d on %s has a key whose time has come, and not yet its delete", req.Shard, r.node.ID))
+	refusal := wire.Refuse(wire.Stale, "shard %d on %s has a key whose time has come, and not yet its delete", req.Shard, r.node.ID)
+	if failure := r.gates[req.Shard].errands.failure.Load(); failure != nil {
+		refusal.Reason += ": " + failure.Reason
+	}
+	return r.refuse(req, refusal)
 }
 
 // errand asks a primary to look at some keys, which makes it log the deletes of those that are due (W1).
@@ -173,7 +196,8 @@ type errand struct {
 
 // errands keeps one errand in flight for a shard, however many reads wait.
 type errands struct {
-	looking sync.Mutex // Held by lookAhead.
+	looking sync.Mutex                  // Held by lookAhead.
+	failure atomic.Pointer[route.Error] // Why the last one got no answer, or nil.
 
 	mu      sync.Mutex
 	next    *errand
@@ -213,7 +237,9 @@ func (e *errands) run(n *node, id shard.ID) {
 		}
 		checks[len(checks)-1].Optional = false
 		req := wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: checks, Urgent: true}}
-		next.position = n.router.Do(context.Background(), &req, route.Plan{Timeout: maxReadWait}).Response.Position
+		result := n.router.Do(context.Background(), &req, route.Plan{Timeout: maxReadWait})
+		next.position = result.Response.Position
+		e.failure.Store(result.Err)
 		close(next.done)
 	}
 }

@@ -69,6 +69,9 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 	n.engine.step(func(c *core.Core) {
 		status.Boot, status.Leaving, status.Counts, status.Copies = c.Self().Boot, c.Leaving(), c.Counts(), c.Copies()
 		status.Store.Floor, status.ClockSkew = c.Floor(), c.ClockSkew()
+		if tie := c.TimeOfDay().Tie; tie.Tied() {
+			status.ClockTie = tie.String()
+		}
 		status.Store.Unreached, status.Store.Cut = n.store.Unreached()
 		status.Store.Refusal = n.store.Refusal()
 		status.Levels, status.Supports = n.folder.Levels(), shard.NewestLevel

@@ -131,6 +131,11 @@ func (l *lane) await(s share) result {
 	return r
 }
 
+// mayBeAnothers reports that a pooled write wrote nothing, for a cause that may lie in another connection's share.
+func (r *result) mayBeAnothers() bool {
+	return r.failure != shard.NoFailure || r.refusal != nil && r.refusal.ComesFromTie()
+}
+
 // writePooled is write for plain commands, which show no position.
 func (l *lane) writePooled(ctx context.Context, jobs []*job) result {
 	defer l.writers.Add(-1)
@@ -142,9 +147,9 @@ func (l *lane) writePooled(ctx context.Context, jobs []*job) result {
 		if s.first == 0 {
 			l.sendPooled(ctx, l.shard, s.pooledWrite)
 		}
-		if r := l.await(s); r.failure == shard.NoFailure || s.ops == len(s.write.Ops) {
+		if r := l.await(s); !r.mayBeAnothers() || s.ops == len(s.write.Ops) {
 			return r
-		} // The fault may have been another's.
+		}
 	}
 	return l.write(ctx, shard.Write{Ops: appendOps(nil, jobs)})[0]
 }
@@ -176,7 +181,7 @@ func (l *lane) finishPooled() bool {
 	r := l.await(l.started)
 	l.noteEnd(l.client.movedAt)
 	l.started = share{}
-	if l.writers.Add(-1); r.failure != shard.NoFailure {
+	if l.writers.Add(-1); r.mayBeAnothers() {
 		return false
 	}
 	r.deal(l.jobs)

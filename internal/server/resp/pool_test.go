@@ -2,6 +2,7 @@ package resp
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -98,4 +99,15 @@ func TestRequestIDsCountUpward(t *testing.T) {
 	if serial(second) != serial(first)+1 || other == first || newBackend(Options{Shards: testShards}).newID(1) == first {
 		t.Errorf("got %x and %x for one shard, and %x for another", first, second, other)
 	}
+}
+
+func TestAKeyThatTwoClocksDisputeFailsNoWriteThatItWasPooledWith(t *testing.T) {
+	f := newFake()
+	f.intercept = func(req *wire.Request) *wire.Refusal {
+		if slices.ContainsFunc(req.Write.Ops, func(op shard.Op) bool { return string(op.Key) == "{a}:disputed" }) {
+			return wire.Refuse(wire.Overloaded, "its primary %s", wire.TwoClocks)
+		}
+		return nil
+	}
+	playPooled(t, f, "SET {a}:1 v => +OK\nINCR {a}:disputed => -OVERLOADED ...\nINCR {a}:2 => :1")
 }
