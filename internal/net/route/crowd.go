@@ -51,7 +51,7 @@ func (r *Router) noticed(p *peer, n *connection, notice link.Notice) {
 		return
 	}
 	needed, second := r.needs(p), n.noticedAt == 0 && r.inLine()
-	n.noticedAt, n.owedFrom, p.down = cmp.Or(n.noticedAt, now), 0, false
+	n.notice, n.noticedAt, n.owedFrom, p.down = notice, cmp.Or(n.noticedAt, now), 0, false
 	if now.Sub(n.noticedAt) > stallFor {
 		r.reviseOrRefresh(now)
 	}
@@ -81,21 +81,6 @@ func (r *Router) needs(p *peer) bool {
 		slices.ContainsFunc(r.calls.all(), func(c *call) bool {
 			return !c.own && (c.verb == wire.Change || c.plan.Node != "") && c.open(p) != nil
 		})
-}
-
-// memberPastLines returns a member to read from, or nil. That is for a client whose reader has long kept it in
-// line, while no follower of another region has let it in either. Trying each follower would take too long.
-func (r *Router) memberPastLines(c *call, g *group, now shard.Instant) *peer {
-	held := func(p *peer) bool { return p.inLine() || p.failed(now) }
-	if !g.reader.inLine() || now.Sub(g.reader.conn.noticedAt) < stallFor {
-		return nil
-	}
-	far := r.fitToForward(r.forwardersOf(c.shard).far)
-	members := slices.DeleteFunc(r.members(c.shard), func(p *peer) bool { return held(p) || c.tried(p) })
-	if len(members) == 0 || len(far) > 0 && !slices.ContainsFunc(far, held) {
-		return nil
-	}
-	return members[0]
 }
 
 // comeHome follows the first sign of life after an outage of every node. Who has failed until then is

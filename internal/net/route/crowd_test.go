@@ -1,11 +1,14 @@
 package route
 
 import (
+	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -37,6 +40,42 @@ func TestAClientDoesNotKeepDiallingNodesThatAreOnlySlow(t *testing.T) {
 	tried := slices.DeleteFunc(slices.Collect(maps.Values(r.peers)), func(p *peer) bool { return p.triedAt == 0 })
 	if len(tried) > 4 { // Its forwarder, one before it knew, and two at the pace of a crowd.
 		t.Errorf("it dialled %d nodes in %v", len(tried), patient)
+	}
+}
+
+// silentNodes returns a layout whose nodes take connections and say nothing, as stopped ones do.
+func silentNodes(t *testing.T, nodes int) (_ *placement.Layout, dials *atomic.Int64) {
+	layout, dials := *newFakeClusterOf(t, nodes).layout.Load(), new(atomic.Int64)
+	layout.Nodes = slices.Clone(layout.Nodes)
+	for i := range layout.Nodes {
+		l := listen(t)
+		layout.Nodes[i].Addr = l.Addr().String()
+		go func() {
+			for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+				dials.Add(1)
+				context.AfterFunc(t.Context(), func() { conn.Close() })
+			}
+		}()
+	}
+	return &layout, dials
+}
+
+func TestARouterThatHearsNoNodeKeepsToItsPace(t *testing.T) {
+	t.Parallel()
+	for name, req := range map[string]*wire.Request{"read": get("k"), "write": put("k")} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			layout, dials := silentNodes(t, 24)
+			began := time.Now()
+			r := New(layout, Options{Region: "near"})
+			defer r.Close()
+			wantCode(t, r.Do(t.Context(), req, Plan{Timeout: patient}), wire.Unavailable)
+			// Its reader or its way whenever a dial has run out, and the spare dials.
+			made, lasted := dials.Load(), time.Since(began)
+			if most := int64(1 + lasted/dialTimeout + extraDials + lasted/extraDialGap); made > most {
+				t.Errorf("it dialled %d times in %v, want at most %d", made, lasted, most)
+			}
+		})
 	}
 }
 

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // porter stands before a fake node's port. It can send notices whatever the node does, as a stranger could.
@@ -22,8 +24,10 @@ type porter struct {
 }
 
 // withPorters returns a cluster whose clients, but not whose nodes, come past the porters.
-func withPorters(t *testing.T) (*fakeCluster, []*porter) {
-	f := newFakeCluster(t)
+func withPorters(t *testing.T) (*fakeCluster, []*porter) { return withPortersOf(t, 8) }
+
+func withPortersOf(t *testing.T, nodes int) (*fakeCluster, []*porter) {
+	f := newFakeClusterOf(t, nodes)
 	layout := *f.layout.Load()
 	layout.Nodes = append(layout.Nodes[:0:0], layout.Nodes...)
 	var porters []*porter
@@ -152,6 +156,62 @@ func TestReadsReachAMemberWhenEveryFollowerOnlySendsNotices(t *testing.T) {
 	}
 }
 
+func TestAReadPassesClosedLinesWithoutWaitingToDial(t *testing.T) {
+	t.Parallel()
+	requests := map[string]*wire.Request{"get": get("k"), "locate": {Verb: wire.Locate}}
+	for name, closed := range map[string]struct{ nodes, from, to int }{
+		"the region": {8, 0, 6}, "the near followers": {8, 3, 6}, "every follower": {8, 3, 8}, "every follower of many": {10, 3, 10},
+	} {
+		for verb, req := range requests {
+			t.Run(name+" "+verb, func(t *testing.T) {
+				t.Parallel()
+				f, porters := withPortersOf(t, closed.nodes)
+				r := f.dial(t, Options{})
+				hold(link.Closed, porters[closed.from:closed.to]...)
+				if result := r.Do(t.Context(), req, Plan{Timeout: crowdedDialGap}); result.Err != nil {
+					t.Error(result.Err)
+				}
+			})
+		}
+	}
+}
+
+// After a loss of power, the followers may need much longer than the members.
+func TestAReadComesBackToMembersThatHaveTurnedItAway(t *testing.T) {
+	t.Parallel()
+	f, porters := withPortersOf(t, 10)
+	r := f.dial(t, Options{})
+	hold(link.Closed, porters[3:]...)
+	open := hold(link.Closed, porters[:3]...)
+	_, done := begin(r, get("k"), Plan{Timeout: time.Minute})
+	eventually(t, "a member has turned it away", func() bool {
+		r.mu.Lock()
+		defer r.unlock()
+		return slices.ContainsFunc(r.members(0), func(p *peer) bool { return p.down })
+	})
+	open()
+	select {
+	case result := <-done:
+		if result.Err != nil {
+			t.Error(result.Err)
+		}
+	case <-time.After(patient):
+		t.Error("the read still waits")
+	}
+}
+
+// When a whole crowd connects at once, only the members have no line.
+func TestReadsInLinesThatMoveKeepOffTheMembers(t *testing.T) {
+	t.Parallel()
+	f, porters := withPorters(t)
+	hold(link.Moving, porters[3:]...)
+	r := f.crowd(t, 1)[0]
+	began := time.Now()
+	if must(t, r, get("k")); time.Since(began) < stallFor {
+		t.Errorf("a member served it after %v", time.Since(began))
+	}
+}
+
 func TestOneNodeInLineHoldsUpNoRead(t *testing.T) {
 	t.Parallel()
 	f, porters := withPorters(t)
@@ -212,7 +272,7 @@ func TestACrowdKeepsItsPlacesWhileEveryNodeRecovers(t *testing.T) {
 	for _, p := range porters {
 		dials += p.dials.Load()
 	}
-	// Its reader and its way, what it tried before it knew, and then a read's and a search's at the pace of a crowd.
+	// Its reader and its way, one node of each kind and one more, and then a read's and a search's at the pace of a crowd.
 	if most := int64(len(clients)) * (2 + 4 + 2*int64(lasted/crowdedDialGap+1)); dials > most {
 		t.Errorf("%d clients dialled %d times in %v, want at most %d", len(clients), dials, lasted, most)
 	}

@@ -66,6 +66,7 @@ type connection struct {
 	trip      pace.Trip
 	clock     nodeClock
 	noticedAt shard.Instant // When the dial joined the node's line, or later when it left a crowded one. Zero if it was in none.
+	notice    link.Notice   // The last, while it is in line.
 	greeted   bool
 	owedFrom  shard.Instant // The dial, or the first send since the node was last heard, or zero.
 	sentAt    shard.Instant

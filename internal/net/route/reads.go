@@ -201,7 +201,7 @@ func (r *Router) hedge(c *call, now shard.Instant) {
 }
 
 func (r *Router) payForHedge(c *call, p *peer, now shard.Instant) bool {
-	if reader := r.groupOf(c.shard).reader; p.conn == nil && r.crowded(now) && c.open(reader) != nil && !reader.failed(now) && !reader.inLine() {
+	if reader := r.groupOf(c.shard).reader; p.conn == nil && r.crowded(now) && c.open(reader) != nil && !reader.failed(now) {
 		return false // In a crowd, every node is slow.
 	}
 	// A pass that has begun goes first, or a small budget would never reach another region.
@@ -220,18 +220,13 @@ func (r *Router) nextInPass(c *call, now shard.Instant) *peer {
 		return primary // Only it can say that the position does not exist.
 	}
 	g := r.readersOf(c.shard, now)
-	if p := r.memberPastLines(c, g, now); p != nil {
-		return p
-	}
-	if len(g.order) > smallGroup && len(c.attempts) >= maxFollowerTries {
-		return nil
+	var p *peer
+	if g.reader.inLine() {
+		p = r.pastLine(c, g, now)
+	} else if len(g.order) <= smallGroup || len(c.attempts) < maxFollowerTries {
+		p = r.choose(g, c.attempts, now)
 	}
 	// Members carry the writes, so the followers' overload must not spill onto them.
-	tried := c.attempts
-	if g.reader.inLine() { // Its neighbours may all have started with it, and be cut off.
-		tried = append(failedNeighbours(g, now), tried...)
-	}
-	p := r.choose(g, tried, now)
 	if p != nil && p.memberships > 0 && (c.overloads > 0 || c.gate != nil && c.gate.limited(now) && c.waiting() > 0) {
 		return nil
 	}
