@@ -80,6 +80,6 @@ make certificates. TLS 1.2 gets no ticket, since its tickets would open recorded
 
 - The prototype made no scouts, and was about as fast or a little faster. A recovery now sees about 800 of them a second from 2,000 clients.
 - The promise of 10 s is still missed in about half of the runs, on machines that are about 80% busy. The cluster takes 6 to 8 s to recover, and 4,000 handshakes then take about four processor-seconds from machines that have half a processor to spare.
-- Behind a region that only sends notices, reads take 4 to 6 s and writes 4.5 to 8 s, where a client of `3b92399` reads within a second.
+- Behind a region that only sends notices, reads took 4 to 6 s and writes 4.5 to 8 s, where a client of `3b92399` reads within a second. The reads [are now quick](bugs/notices-hold-reads.md), unless the lines claim to move.
 - `route` grew by about 60 lines. Its guesses that no node is heard, its longer dials and its handling of refused handshakes are gone, but keeping a place and coming home take more lines than those did.
 - A client of this build is less patient with nodes of `3b92399` than their own clients are, so nodes should be upgraded first.
