@@ -51,7 +51,8 @@ func (r *Router) noticed(p *peer, n *connection, notice link.Notice) {
 		return
 	}
 	needed, second := r.needs(p), n.noticedAt == 0 && r.inLine()
-	n.notice, n.noticedAt, n.owedFrom, p.down = notice, cmp.Or(n.noticedAt, now), 0, false
+	n.notice, n.noticedAt, n.owedFrom = notice, cmp.Or(n.noticedAt, now), 0
+	p.down, p.triedAt = false, now
 	if now.Sub(n.noticedAt) > stallFor {
 		r.reviseOrRefresh(now)
 	}
