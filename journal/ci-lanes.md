@@ -11,7 +11,7 @@
 | **A queue of parts, each of which starts when enough processors are free** | Chosen. Each part keeps the processors that it had in its lane. The scenarios are three shares, which start as soon as `strain` has ended and there is room. |
 
 The stories run in the kernel's idle class, on all processors but those of `strain`, and give way at once to anything that wakes. Most reserved processors only wait for timers.
-Under 100 seeds they were guessed to take an hour of processor time. In the first whole run they took over two, and were still going after 23 minutes, when all other parts had ended after 898 s.
+Under 100 seeds they were guessed to take an hour of processor time. In the first whole run they all passed, but took over two hours and ended after 26 minutes, when all other parts had ended after 898 s.
 So CI plays 25 seeds, where it used to play three, and the 100 are a command of their own.
 
 The queue is not yet quicker than the lanes were, though it runs more tests. In that run `race` took 596 s and `strain` 537 s, and the scenarios 244 to 294 s after them.
