@@ -29,7 +29,7 @@ With that cap removed, `cascade verify` fails its check of sessions.
 
 ## Writes that were given up
 
-A write in flight cannot be called back. After a hang-up the gateway holds later writes to its shard until it has committed or been barred. [The first version](bugs/gateway-lands-abandoned-write.md) did so too seldom.
+A write in flight cannot be called back, so later writes wait for it. [That rule](gateway-hang-ups.md) took three attempts.
 A pause that stops the gateway's own clocks shows only against another host's, so it asks the cluster for the time twice a second. With that removed, `gateway-faults` fails.
 Unix sockets are refused, since those checks ask the kernel about a TCP connection.
 

@@ -1,6 +1,6 @@
 # An abandoned write landed over a later one through the same gateway
 
-Status: fixed.
+Status: fixed. [One rule](../gateway-hang-ups.md) has since replaced the fix that is described here, and covers what it left open.
 
 A client sent a `SET` to a shard that was slow or failing over, closed its connection, and set the key again on a new one. The first value could win, in two ways.
 
@@ -17,4 +17,4 @@ The cost is that `printf ... | nc` can delay other writes to its shards by one c
 A connection still does not listen during `WATCH`, `CS.CHANGES` or a read under `CS.ORDER ALL`. It has no write in flight then, and looks for a hang-up before its next.
 Nor does it while a write runs on borrowed memory, because its answer found no room. That one is not covered.
 
-`TestWritesThatWereGivenUpAtOnceLandBeforeLaterOnesOrNever` and `TestAClientThatStillListensHoldsNoOtherWriteBack` show it.
+`TestWritesThatWereGivenUpAtOnceLandBeforeLaterOnesOrNever` shows it.

@@ -17,6 +17,9 @@ type Caller struct {
 	Full       bool          // It has yet to make room for what it was sent.
 }
 
+// WatchID is what the user of HangUps calls a connection.
+type WatchID int64
+
 // CallerOf returns the zero Caller where the kernel does not tell.
 func CallerOf(nc net.Conn) (caller Caller) {
 	withSocket(nc, func(fd int) { caller = askKernel(fd) })

@@ -73,5 +73,5 @@ func (r *Router) hearsPrimary(id shard.ID) bool {
 
 // unwanted spares a quick repeat the question, since its caller may only be changing nodes.
 func (c *call) unwanted(now shard.Instant) bool {
-	return c.plan.Wanted != nil && now.Sub(c.began) > slowWrite && !c.plan.Wanted()
+	return c.plan.Wanted != nil && (now.Sub(c.began) > slowWrite || c.plan.AskAlways && c.sentAt != 0) && !c.plan.Wanted()
 }

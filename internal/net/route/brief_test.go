@@ -42,6 +42,25 @@ func TestAHeldAttemptIsRefusedAndRepeatedOnlyIfItIsStillWanted(t *testing.T) {
 	}
 }
 
+func TestAQuickRepeatIsAskedForOnlyIfThePlanSaysSo(t *testing.T) {
+	f := newFakeCluster(t)
+	r := f.dialDirect(t, Options{})
+	must(t, r, put("k"))
+	f.nodes[0].behave(silent)
+	for _, always := range []bool{false, true} {
+		id, _ := begin(r, put("k"), Plan{Timeout: patient, AskAlways: always, Wanted: func() bool { return false }})
+		r.mu.Lock()
+		c := r.calls.get(id)
+		if c == nil || c.sentAt == 0 {
+			t.Error("the first attempt was not made")
+		} else if got := c.unwanted(c.began); got != always {
+			t.Errorf("with AskAlways %t, the repeat is unwanted: %t", always, got)
+		}
+		r.unlock()
+		r.Cancel(id, context.Canceled)
+	}
+}
+
 func TestAnAttemptHasTimeForThoseThatAreAheadOfIt(t *testing.T) {
 	f := newFakeCluster(t)
 	r := f.dialDirect(t, Options{})

@@ -22,6 +22,8 @@ type Plan struct {
 	// Wanted, if set, is for a write whose caller may leave before the timeout. It is asked under
 	// the router's lock before each late repeat, and the attempts are brief. See brief.go.
 	Wanted func() bool
+	// AskAlways has Wanted asked before quick repeats too. They only seem quick if a pause has stopped the clock.
+	AskAlways bool
 }
 
 // Result is how a call ended.

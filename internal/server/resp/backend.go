@@ -26,42 +26,44 @@ type shunning struct{ quick, linearizable atomic.Int64 }
 
 // backend is the read path and the write path, as all connections share them.
 type backend struct {
-	shards    int
-	timeout   time.Duration
-	local     Local
-	router    Router
-	now       func() walltime.Span
-	borrowed  borrowedTime
-	session   *route.Session // Holds only positions that a node has answered with.
-	shunned   []shunning     // By shard.
-	deletions []deletions    // By shard.
-	turns     turns
-	claims    precedence
-	orphans   orphans
-	nonce     shard.RequestID
-	lastIDs   []atomic.Uint64 // By shard.
-	pools     []pool          // By shard.
-	writers   atomic.Int32    // Lanes with plain writes under way.
-	crowded   atomic.Int32    // Connections that wait for room.
+	shards     int
+	timeout    time.Duration
+	local      Local
+	router     Router
+	now        func() walltime.Span
+	borrowed   borrowedTime
+	session    *route.Session // Holds only positions that a node has answered with.
+	shunned    []shunning     // By shard.
+	deletions  []deletions    // By shard.
+	turns      turns
+	claims     precedence
+	gateway    bool
+	checkClock func(context.Context) bool // See Options.
+	nonce      shard.RequestID
+	lastIDs    []atomic.Uint64 // By shard.
+	pools      []pool          // By shard.
+	writers    atomic.Int32    // Lanes with plain writes under way.
+	crowded    atomic.Int32    // Connections that wait for room.
 	// stopping says that a write which began now could not be answered before the node stops.
 	stopping atomic.Bool
 }
 
 func newBackend(opts Options) *backend {
 	b := &backend{
-		lastIDs:   make([]atomic.Uint64, opts.Shards),
-		shards:    opts.Shards,
-		timeout:   opts.Timeout,
-		local:     opts.Local,
-		router:    opts.Router,
-		now:       opts.TimeOfDay,
-		session:   route.NewSession(opts.Cluster, opts.Shards),
-		shunned:   make([]shunning, opts.Shards),
-		deletions: make([]deletions, opts.Shards),
-		pools:     make([]pool, opts.Shards),
-		orphans:   orphans{settled: map[shard.ID]chan struct{}{}},
-		turns:     turns{lines: map[string]*line{}},
-		claims:    precedence{ends: map[string]<-chan struct{}{}},
+		lastIDs:    make([]atomic.Uint64, opts.Shards),
+		shards:     opts.Shards,
+		timeout:    opts.Timeout,
+		local:      opts.Local,
+		router:     opts.Router,
+		now:        opts.TimeOfDay,
+		session:    route.NewSession(opts.Cluster, opts.Shards),
+		shunned:    make([]shunning, opts.Shards),
+		deletions:  make([]deletions, opts.Shards),
+		pools:      make([]pool, opts.Shards),
+		gateway:    opts.Gateway,
+		checkClock: opts.CheckClock,
+		turns:      turns{lines: map[string]*line{}},
+		claims:     precedence{ends: map[string]<-chan struct{}{}},
 	}
 	if b.now == nil {
 		b.now = func() walltime.Span { return walltime.Exactly(clock.Wall()) }
@@ -169,7 +171,7 @@ func (b *backend) accept(req *wire.Request, answer *wire.Response) result {
 func (b *backend) change(ctx context.Context, id shard.ID, writes []shard.Write, urgent bool, wanted func() bool) []result {
 	req := wire.Request{Verb: wire.Change, Shard: id, Write: shard.Series(writes)}
 	req.Write.Urgent = urgent
-	end := b.router.Do(ctx, &req, route.Plan{Wanted: wanted})
+	end := b.router.Do(ctx, &req, route.Plan{Wanted: wanted, AskAlways: b.gateway})
 	answers := end.Response.Parts
 	if len(writes) == 1 {
 		answers = []wire.Answer{{Position: end.Response.Position, Outcome: end.Response.Outcome}}

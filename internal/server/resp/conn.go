@@ -43,6 +43,7 @@ type conn struct {
 	view       view // Of the present batch.
 	window     window
 	flow       *flow // Nil on a node.
+	seat       *seat // Likewise.
 	unanswered int   // Jobs of the window that is running, or a flow's writes that have raised a fence.
 	shared     sharedRead
 	multi      transaction
@@ -86,11 +87,13 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		flow:       newFlow(s),
 	}
 	c.out.spill = c.flush
+	c.takeSeat()
 	return c
 }
 
 func (c *conn) serve() {
 	defer c.stream.close()
+	defer c.seat.stop()
 	defer c.held.releaseAll()
 	c.server.open.Add(1)
 	defer c.server.open.Add(-1)
@@ -199,6 +202,7 @@ func (c *conn) flush() {
 // drop ends a connection whose replies cannot be delivered.
 func (c *conn) drop() {
 	c.done = true
+	c.seat.stop()
 	_ = c.stream.socket.Close() // So that no later write waits again.
 }
 

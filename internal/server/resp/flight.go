@@ -58,7 +58,10 @@ func (c *conn) newFlight(t *track, most int) *flight {
 		l.exhaustedAt, l.readOutage, p.client.lateEnd = t.setback.exhaustedAt, t.setback.readOutage, t.setback.end
 	}
 	if p.writes = l.jobs[0].writes(); p.writes {
-		l.track, l.urgent = t, c.order == acrossShards && len(c.stream.unread()) > 0
+		l.seat, l.urgent = c.seat, c.order == acrossShards && len(c.stream.unread()) > 0
+		for _, j := range l.jobs {
+			l.tags = appendTags(l.tags, j)
+		}
 	}
 	return p
 }
@@ -70,7 +73,10 @@ func (p *presence) copyOf(c *presence) {
 	p.hungUp, p.timedOut, p.overdue = c.hungUp, c.timedOut, c.overdue
 }
 
-func (p *flight) run() { p.lane.runJobs(p.lane.jobs, false) }
+func (p *flight) run() {
+	p.lane.runJobs(p.lane.jobs, false)
+	p.lane.releaseTags()
+}
 
 // fly runs on a goroutine of its own, and tells the connection when it has ended.
 func (c *conn) fly(p *flight) {
@@ -101,6 +107,7 @@ func (c *conn) finish(p *flight) {
 	}
 	for _, task := range ran {
 		task.of.take(task.job)
+		c.seat.queue(task.job, -1)
 	}
 	if held := p.lane.held; held.known {
 		f.usual, f.known = held.usual, true
@@ -114,9 +121,7 @@ func (c *conn) finish(p *flight) {
 		ran[len(ran)-1].of.unleased += p.held.read
 		f.answerBytes += p.held.read
 	}
-	if c.keepTroubles(p, ran); len(t.waiting) == 0 || t.waiting[0].at >= t.orphans.end {
-		c.server.releaseOrphans(t, p.lane.doubts)
-	}
+	c.keepTroubles(p, ran)
 	switch {
 	case len(t.waiting) == 0:
 		delete(f.tracks, t.shard)

@@ -78,7 +78,6 @@ type track struct {
 	flight  *flight
 	lacking bool // Its first job must wait until it is next to be answered, and then have a loan.
 	setback setback
-	orphans orphanage
 }
 
 func newFlow(s *Server) *flow {
@@ -132,6 +131,7 @@ func (c *conn) push(p *ticket) {
 		}
 		j.at, t.waiting = c.commandAt, append(t.waiting, task{j, p})
 		c.login.writing = c.login.writing || j.changes()
+		c.seat.queue(j, 1)
 	}
 	f.queue, f.commandBytes = append(f.queue, p), f.commandBytes+p.commandBytes
 	if !c.flowHasRoom(1) {
@@ -196,6 +196,9 @@ func (c *conn) keepFlowing() {
 			c.runBatch()
 			c.limitStranger()
 		case !more:
+			if !c.server.closing.Load() { // Otherwise listen may not have met the end.
+				c.seat.endInput()
+			}
 			return
 		}
 	}
@@ -279,9 +282,6 @@ func (c *conn) dropFlow() {
 	}
 	for f.busy() {
 		c.pop()
-	}
-	for id, t := range f.tracks {
-		c.server.releaseOrphans(t, c.lane(id).doubts)
 	}
 	clear(f.tracks)
 	f.ready = nil

@@ -53,6 +53,14 @@ func (f *fakeCluster) valueOf(key string) (value string) {
 	return value
 }
 
+func awaitLeaver(t *testing.T, s *Server) {
+	eventually(t, "the hang-up was seen", func() bool {
+		s.leavers.mu.Lock()
+		defer s.leavers.mu.Unlock()
+		return len(s.leavers.list) > 0
+	})
+}
+
 func TestAFlowAnswersAsIfOneAtATime(t *testing.T) {
 	serial, pipelined := newFake().connect(t), newFake().connectGateway(t)
 	for seed := range uint64(8) {
@@ -196,7 +204,7 @@ func TestAWriteThatWasGivenUpLandsBeforeLaterOnesOrNever(t *testing.T) {
 		time.Sleep(2 * quietTime)
 		_ = leaver.Conn.(*net.TCPConn).SetLinger(0)
 		_ = leaver.Close()
-		eventually(t, "the hang-up was seen", func() bool { return s.backend.orphans.count.Load() > 0 })
+		awaitLeaver(t, s)
 
 		c := dial(t, addr)
 		c.send("SET a later\r\nSET b other\r\n")
@@ -218,7 +226,7 @@ func TestWritesThatWereGivenUpAtOnceLandBeforeLaterOnesOrNever(t *testing.T) {
 		leaver.send("SET a held\r\n" + behind)
 		<-held.arrived
 		_ = leaver.Close()
-		eventually(t, "the hang-up was seen", func() bool { return s.backend.orphans.count.Load() > 0 })
+		awaitLeaver(t, s)
 
 		c := dial(t, addr)
 		c.send("SET a later\r\nSET b later\r\n")
@@ -230,17 +238,14 @@ func TestWritesThatWereGivenUpAtOnceLandBeforeLaterOnesOrNever(t *testing.T) {
 	}
 }
 
-func TestAClientThatStillListensHoldsNoOtherWriteBack(t *testing.T) {
-	f := newFake()
-	held := holdWrites(t, f)
-	s, addr := f.serveGateway(t, Options{})
-	var script *client
+// startListeningScript returns a client that has closed its sending half and had a reply since. Its next write is held.
+func startListeningScript(t *testing.T, s *Server, addr string, held heldWrites) (script *client) {
 	eventually(t, "a script was taken for one", func() bool { // On a busy machine, its hang-up may seem to come late.
 		script = dial(t, addr)
 		script.send("SET a held\r\nCS.SET a held\r\n")
 		_ = script.Conn.(*net.TCPConn).CloseWrite()
 		<-held.arrived
-		eventually(t, "the hang-up was seen", func() bool { return s.backend.orphans.count.Load() > 0 })
+		awaitLeaver(t, s)
 		held.release <- nil
 		script.receive()
 		select {
@@ -250,7 +255,15 @@ func TestAClientThatStillListensHoldsNoOtherWriteBack(t *testing.T) {
 			return false
 		}
 	})
-	dial(t, addr).play("SET {a}other 1 => +OK")
+	return script
+}
+
+func TestAScriptHoldsBackNoWriteToAnotherTag(t *testing.T) {
+	f := newFake()
+	held := holdWrites(t, f)
+	s, addr := f.serveGateway(t, Options{})
+	script := startListeningScript(t, s, addr, held)
+	dial(t, addr).play("SET " + string(shard.KeyIn(shardOfA, testShards)) + " 1 => +OK")
 	held.release <- nil
 	script.expect("its last write", script.receive(), "[# #]")
 }
@@ -280,7 +293,7 @@ func TestAClientThatClosesLaterGetsNoFurtherWrite(t *testing.T) {
 	<-held.arrived
 	time.Sleep(slowPipeline)
 	_ = c.Conn.(*net.TCPConn).CloseWrite()
-	eventually(t, "the hang-up was seen", func() bool { return s.backend.orphans.count.Load() > 0 })
+	awaitLeaver(t, s)
 	held.release <- nil
 	c.expect("the replies", strings.Join(c.receiveMany(3), " "), "+OK 'held' -UNAVAILABLE not attempted...")
 }

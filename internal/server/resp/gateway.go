@@ -51,12 +51,26 @@ func (s *Server) Clients() Clients {
 	return Clients{Open: len(s.conns), Accepted: s.accepted, Rejected: s.rejected}
 }
 
+// takeSeat ends a connection whose hang-up would go unseen.
+func (c *conn) takeSeat() {
+	s := c.server
+	if !s.opts.Gateway {
+		return
+	}
+	var err error
+	if c.seat, err = s.leavers.admit(c.stream.socket, link.WatchID(c.id)); err != nil {
+		s.opts.Logger.Warn("cannot serve a client", "error", err)
+		c.drop()
+	}
+}
+
 // handOver lets Options.GoClient serve the connection, if it is such a client's, and reports whether it was.
 func (c *conn) handOver() bool {
 	serve := c.server.opts.GoClient
 	if serve == nil || c.stream.cursor() > 0 || !link.StartsGreeting(c.stream.unread()) {
 		return false
 	}
+	c.seat.stop()
 	serve(c.stream.socket, c.stream.unread(), func() {
 		c.login.access = auth.ReadOnly // So that its address counts as known. It runs no command.
 		c.stopWaiting()

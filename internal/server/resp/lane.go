@@ -36,7 +36,12 @@ type lane struct {
 	ended func(*job)
 	until shard.Instant // If it is set, the jobs that have not started by then are left for another pass.
 
-	track   *track            // Nil outside a flow.
+	// These are for a flight of writes: see leavers.go.
+	seat      *seat
+	tags      []tagHash
+	following bool      // It is behind the leavers, and counts as started.
+	deadline  time.Time // Of its last request.
+
 	blocker *lane             // See troubles.
 	doubts  []shard.RequestID // Writes that ended UNKNOWN and may still commit.
 	doubted bool              // That happened to these jobs.
@@ -116,6 +121,21 @@ func (l *lane) runFirst(jobs []*job) int {
 	n := mergeable(jobs)
 	ctx, cancel := context.WithTimeout(l.ctx, l.timeFor(jobs[0], jobs[0].changes()))
 	defer cancel()
+	if refusal := l.followLeavers(ctx); refusal != nil {
+		(&result{refusal: refusal}).deal(jobs[:n])
+		return n
+	}
+	l.deadline, _ = ctx.Deadline()
+	for began := clock.Now(); ; {
+		if ran := l.request(ctx, jobs[:n]); !l.startAgain(ctx, began, jobs[0].result.refusal) {
+			return ran
+		}
+	}
+}
+
+// request runs jobs that can share one, and returns how many of the first it has answered.
+func (l *lane) request(ctx context.Context, jobs []*job) int {
+	n := len(jobs)
 	switch j := jobs[0]; j.kind {
 	case plainRead:
 		if !l.held.sampled() {
@@ -294,13 +314,10 @@ func (l *lane) obstacle(ctx context.Context) *wire.Refusal {
 	if l.exhaustedAt != 0 && ctx.Err() != nil {
 		return errNoTimeLeft
 	}
-	if !l.outlastOrphans(ctx) {
-		return errOrphanUnsettled
-	}
 	if l.client.interrupted() {
 		return errPaused
 	}
-	if l.client.quitMeanwhile() {
+	if l.seat.hasStopped() || l.client.wasHalted() || l.client.quitMeanwhile() {
 		return errHungUp
 	}
 	for _, earlier := range []*lane{l.blocker, l} {

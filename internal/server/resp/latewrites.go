@@ -68,7 +68,7 @@ func (c *conn) endLateness() {
 
 // waits is asked before a write is repeated that has had no answer for a while. A cluster client
 // may have found another node by then, so its hang-up needs no further sign. Nor does one that came
-// after a long wait, since no reply is at hand to draw a reset.
+// after a long wait, since no reply is at hand to draw a reset. For a gateway, see startAgain.
 func (l *lane) waits() bool {
 	p := l.client
 	caller, quit := p.ask()
@@ -78,7 +78,8 @@ func (l *lane) waits() bool {
 		p.timedOut = true
 		return false
 	}
-	return !quit
+	p.halted = l.seat != nil && (caller.Gone || l.seat.left.Load())
+	return !quit && !p.halted
 }
 
 // uncoverHangUp reads ahead once a pass of writes has been held up, until stopGathering.

@@ -121,6 +121,7 @@ type Server struct {
 	open         atomic.Int32
 	deepFlows    atomic.Int32 // Those with more than freeJobs commands.
 	commitTime   atomic.Int64 // The usual time of a flow's write.
+	leavers      *leavers
 	spares       spares
 	pauses       pauses
 	spools       spoolFolder
@@ -144,7 +145,7 @@ func NewServer(opts Options) *Server {
 	opts.MaxConnections = cmp.Or(opts.MaxConnections, DefaultMaxConnections)
 	opts.Timeout = cmp.Or(opts.Timeout, DefaultTimeout)
 	opts.settleKind()
-	s := &Server{opts: opts, backend: newBackend(opts), started: time.Now(), conns: map[*conn]struct{}{}}
+	s := &Server{opts: opts, backend: newBackend(opts), started: time.Now(), leavers: newLeavers(), conns: map[*conn]struct{}{}}
 	s.line, s.room = admit.NewLine(), semaphore.NewWeighted(maxServerJobs)
 	s.undecided = semaphore.NewWeighted(int64(min(max(opts.MaxConnections, minUndecided), maxUndecided)))
 	s.strangers = admit.NewLobby(opts.MaxConnections)
@@ -169,7 +170,14 @@ const (
 
 // Serve accepts connections until Close, which closes the listener, and then
 // returns nil.
-func (s *Server) Serve(listener net.Listener) error { return s.serve(listener, nil) }
+func (s *Server) Serve(listener net.Listener) (err error) {
+	if s.opts.Gateway {
+		if listener, err = s.leavers.newDoor(listener); err != nil {
+			return fmt.Errorf("accept Redis clients: %w", err)
+		}
+	}
+	return s.serve(listener, nil)
+}
 
 // ServeCluster is Serve for the address that Redis Cluster clients are sent to.
 func (s *Server) ServeCluster(listener net.Listener) error { return s.serve(listener, s.opts.Owners) }

@@ -35,6 +35,7 @@ type patience struct {
 	hungUp   bool
 	timedOut bool   // That was long after its last bytes, or while a request stood still.
 	overdue  bool   // It had waited for longGap by then. Over TLS its last bytes come with the hang-up.
+	halted   bool   // A gateway has not repeated the present request, because of its hang-up.
 	yielded  bool   // Some lane has left jobs for another pass.
 	lateEnd  offset // The commands before this have waited while a request took nearly all its time.
 }

@@ -1,0 +1,59 @@
+# A gateway's later write asks who has hung up
+
+A write that its client has given up must not land over a later one. Twice the gateway left that to the connection that was closed: its goroutine had to see the hang-up, judge it, and mark its writes.
+Each time the mark came too late for some state of that goroutine. It was [waiting behind a `PING`](bugs/gateway-lands-abandoned-write.md), running a write on borrowed memory, or
+[had not run at all](bugs/stalled-gateway-lands-abandoned-write.md). Under SIGSTOP the old value won 64 of 64 times.
+
+## The rule
+
+Before a write starts, it asks the kernel which connections have hung up. Their writes to its tags then end before it, or never start. [The manual](../docs/gateway.md#when-a-client-gives-up) has the promise.
+
+Let A's hang-up reach the kernel before write W does. W asks after it has been read, so it finds A, in an epoll set that listens for hang-ups alone.
+A write of A's to the same tag has either been counted as started or not, and that count changes under the same lock as W's mark.
+
+- If it has started, W waits until it has committed, has been barred, or has passed its deadline.
+- If it has not, W either waits until A has read all its input and has no such write left, or marks the tag, and the write is refused when its turn comes.
+- If A has not been accepted, W waits for that, or marks the listener's queue, and A may not write.
+
+Hang-ups are ranked as they came, and a write waits only for lower ranks than its own connection's, so no wait is circular. The three grace times only choose between waiting and refusing.
+
+## Options
+
+Only the last was built. The others fail on paper.
+
+| Option | Verdict |
+|---|---|
+| A list of writes in flight, whose sockets a later write checks | It misses input that has not been read, which is the case of the stall. It also costs a system call for each write in flight. |
+| Refuse a write that is first seen with a hang-up behind it, if the connection has had a reply | It refuses every client that shakes hands, writes and closes its sending half, and still lets a first command land late. |
+| Start all writes in the order of their arrival | Each write would wait for every connection with unread input, so one client that takes no replies would stop all. |
+| Always wait for a connection that has hung up | The same, for a client that closes its sending half and takes no replies. |
+| Never wait, and refuse its writes to the tags that others write | `printf 'INCR n' \| nc` would fail whenever the counter is busy. |
+| Ask the kernel, wait briefly, then refuse | Chosen. Eight scripts at a time on one key got 1,920 replies and no error. |
+
+The orphans went, with their chain for each shard, and so did the exemption for a client whose kernel had taken a reply. That exemption was wrong: after closing its sending half, a client closes the other without a packet.
+Waiting by tag, and not by shard, makes up for it. A key alone would not do, because of `CS.DELTAG`.
+
+## Repeats
+
+A pause that stops the gateway's clock made a repeat look quick, and the router asked nobody before a quick one. Now a gateway's router asks before every repeat, and makes none after a hang-up.
+
+A wrong guess was that a healthy cluster needs no repeats. With none, 1 of 24 scripts on a fresh gateway got `UNAVAILABLE`, since a forwarder wanted a newer reading of its clock.
+So a write that is known to have written nothing starts again, within its first second, once the cluster's time of day has ruled out a pause. Then 0 of 144 failed.
+
+## What stays open
+
+**Through another gateway.** Take two runs in which gateway G sends a write, and another client's write of the key then commits through H while the network holds G's. In one run G's client has hung up, and in the other it waits.
+H and the primary see the same in both, and in the second the write should succeed. G cannot tell them in time, since its message can be held too. So only the attempt's deadline bounds it.
+To close it, each write would have to ask every gateway, and fail while one is paused, or carry the version that its client saw. The second is `IFVERSION`.
+
+The same goes for a write that G has yet to send, if its client might have closed only its sending half. G could refuse all such writes, at the price of `nc`. It guesses instead, by how soon the hang-up came and whether a reply draws a reset.
+Those guesses (`farewell.go`) remain for this case alone.
+
+**A hang-up that has not arrived.** TCP sends it behind all the client's data, and a stalled gateway's socket takes only so much. Until then the connection is one whose client waits. That is [a known issue](bugs/hang-up-behind-a-full-socket.md).
+
+**Two hang-ups, one from before its connection was accepted.** The kernel does not tell when that one came.
+
+## The price
+
+Each request of writes makes two system calls under one lock, and each write is counted by its tag. A connection that hangs up while its goroutine is busy, as in `CS.CHANGES`, delays all writes for up to 20 ms.
+A client that closes its sending half loses the retries through a failover.
