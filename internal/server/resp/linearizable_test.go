@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -65,6 +66,16 @@ func TestAReadWithPositionsIsQuickOnlyOnRequest(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestResetForgetsAToken(t *testing.T) {
+	f := newFake()
+	c := f.connect(t)
+	c.play("SET a 1 => +OK")
+	ahead := route.NewSession("test", testShards)
+	ahead.Observe(shard.Of([]byte("a"), testShards), 1000)
+	c.play("CS.RESUME " + ahead.Token() + " => +OK\nRESET => +RESET\nCS.GET a MAXAGE 5000 => ['1' # # #]")
+	c.play("CS.RESUME " + ahead.Token() + " => +OK\nCS.GET a MAXAGE 5000 => -BEHIND ...")
 }
 
 // A pool lends the connection to a caller who has asked for no quick read, and so may one that a whole program shares.
