@@ -27,7 +27,7 @@ A deadline that the last agreed time has passed is certain, because a monotonic 
   It outvoted the one right clock for 5 s. Now a clock that gets ahead of the vote is tied with it until another host has answered since, and the node pings for that at once.
   Pinging every peer on any tie was tried first. It also asked hosts that had no vote, which a tie of two does not need.
 - A Redis port pools the writes of different connections, so one client's key would have failed the others' writes. They now try again by themselves. That also held for the older refusal of lifetimes.
-- A router repeated a refused read for its whole timeout, and took the node for one that serves nothing. A Go client behind a gateway gave up first, with `UNAVAILABLE` and no reason. A router now passes the refusal on after a second.
+- A router repeated a refused read for its whole timeout, and took the node for one that serves nothing. A Go client behind a gateway gave up first, with `UNAVAILABLE` and no reason. A router now passes the refusal on after a second, unless another node has yet to answer. Without that exception, one tied follower failed a read that paused members answered a second later.
 - A write can give a key a disputed deadline, as a time of day, and then look at it. It is refused too.
 
 **The price.** With one host down and a clock far ahead, keys with a lifetime are unreadable until a third host answers or the clock is mended. With a clock a year ahead, that is all of them. They used to be served, and to end on time.

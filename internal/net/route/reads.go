@@ -245,7 +245,7 @@ func (r *Router) endPass(c *call, now shard.Instant) {
 		return
 	}
 	// A tie between clocks may last for days, and reads that waited it out would take the room of those of other keys.
-	if c.last != nil && c.last.ComesFromTie() && now.Sub(c.began) > troubledAfter {
+	if c.last != nil && c.last.ComesFromTie() && c.waiting() == 0 && now.Sub(c.began) > troubledAfter {
 		r.fail(c, c.last)
 		return
 	}
