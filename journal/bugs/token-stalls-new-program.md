@@ -14,3 +14,6 @@ The token that stands for everything committed so far needs no wait. But the fir
 Name the keys where one token need not cover others, or call `Token` once before serving.
 
 `TestANewInstanceAnswersAtOnce` is expected to fail.
+
+**A way that needs no new format.** Clients of `3b92399` read the token that stands for everything committed, and ignore a pair whose position is zero. So a few such pairs could carry the name.
+That ends the wait, but a cookie keeps its name until it meets one process twice, 5 s apart. Among 3,000 app servers that is about 70 requests, each of which waits for the primary. It has not been built either.
