@@ -163,7 +163,8 @@ func (c *Cluster) stop(sig syscall.Signal) {
 	stopAll(all[len(c.Nodes):], sig)
 	stopAll(all[:len(c.Nodes)], sig)
 	stopAll(c.Controls, sig)
-	c.ports.release()
+	stoppedClusters.keep(c.ports, c.Dir)
+	c.ports = nil
 	if c.lock != nil {
 		_ = c.lock.Close()
 	}

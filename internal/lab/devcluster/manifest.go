@@ -58,7 +58,7 @@ func (c *Cluster) Manifest() Manifest {
 
 // describe works out every process's folder, ports and command line.
 func (c *Cluster) describe(o Options, s settings) {
-	c.Dir, c.Spec = o.Dir, s.Spec
+	c.Spec = s.Spec
 	if len(s.Spec.Distances.Regions) > 0 {
 		c.WAN = filepath.Join(c.Dir, wanFile)
 	}

@@ -1,10 +1,8 @@
 package devcluster
 
 import (
-	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"net"
 	"strconv"
 )
@@ -76,51 +74,4 @@ func probePorts(host string, ports []int) error {
 		_ = l.Close()
 	}
 	return nil
-}
-
-// claim is the listeners that hold a range's blocks.
-type claim []net.Listener
-
-func (c claim) release() {
-	for _, l := range c {
-		_ = l.Close()
-	}
-}
-
-func (r portRange) claim(controls int) (claim, error) {
-	var c claim
-	for block := range r.blocks() {
-		l, err := net.Listen("tcp", hostPort(loopback, r.base+block*blockPorts+claimOffset))
-		if err != nil {
-			c.release()
-			return nil, fmt.Errorf("another cluster holds the ports from %d: %w", r.base, err)
-		}
-		c = append(c, l)
-	}
-	if err := r.probe(loopback, controls); err != nil {
-		c.release()
-		return nil, err
-	}
-	return c, nil
-}
-
-// claimFree finds and claims a range, and returns its base.
-func claimFree(nodes, controls int) (int, claim, error) {
-	r := portRange{nodes: nodes}
-	err := errors.New("there are too many nodes; give a base port")
-	for try := 0; try < maxPortTries && r.blocks() <= freeBlocks; try++ {
-		r.base = firstFreePort + blockPorts*rand.N(freeBlocks-r.blocks()+1)
-		var c claim
-		if c, err = r.claim(controls); err == nil {
-			return r.base, c, nil
-		}
-	}
-	return 0, nil, fmt.Errorf("found no free range of ports: %w", err)
-}
-
-// ClaimAddr returns a loopback address that no other claim or outgoing connection
-// takes until release, for a process that is not part of a cluster.
-func ClaimAddr() (addr string, release func(), err error) {
-	base, held, err := claimFree(0, 1)
-	return hostPort(loopback, base), held.release, err
 }

@@ -24,6 +24,7 @@ const (
 // prepare settles the cluster's settings, and takes its folder and its ports. It
 // writes only after every check has passed.
 func (c *Cluster) prepare(ctx context.Context, o Options) (s settings, err error) {
+	c.Dir = o.Dir
 	var distances placement.Distances
 	var profile []byte
 	if o.WAN != "" {
@@ -99,8 +100,9 @@ func (c *Cluster) takePorts(ctx context.Context, o Options, s *settings) (err er
 		s.BasePort, c.ports, err = claimFree(ports.nodes, s.Controls)
 		return err
 	case o.BasePort == 0 && o.DefaultPort == 0:
+		c.ports = stoppedClusters.take(s.BasePort)
 		take = func() (err error) {
-			c.ports, err = ports.claim(s.Controls)
+			c.ports, err = ports.claim(c.ports, s.Controls)
 			return err
 		}
 	}
