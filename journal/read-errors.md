@@ -10,7 +10,7 @@ A test now fails each operation of a start once, in turn, and then starts again.
 | Read again a few times, then repair | A fault that outlasts the retries, such as a volume that is being attached, still destroys a sound log. It may strike every member at once. |
 | Exit, and change nothing | **Chosen.** The state already did so. A supervisor's restart is the retry. |
 
-The cost is that a sector which is bad for good needs an operator, who starts the node on an empty folder. Such a disk should be replaced anyway.
+The cost was that a sector which is bad for good needed an operator. That case is now [told apart and repaired](bugs/k26-bad-sector.md).
 
 For the same reason a running node keeps its boots after a failed read, or a lack of space, quota, memory or descriptors. None of those changes
 what was synced.

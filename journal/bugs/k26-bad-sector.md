@@ -1,6 +1,6 @@
 # A node with one bad sector never starts again
 
-Status: open.
+Status: fixed.
 
 A review of read errors found that a node exits at every start if a part of its log cannot be read. Its shards carry on with other nodes, and an operator must give it an empty folder.
 
@@ -9,8 +9,13 @@ That is the price of [a rule](../read-errors.md) that the manual promises: a nod
 | Option | Verdict |
 |---|---|
 | Repair after some number of failed starts | It would destroy sound logs when the fault is shared. Even counting the starts changes the folder. |
-| Treat it as a bad checksum, once the shards' other members say that they are intact | That would be safe for the data. But the node would no longer exit and would change its folder, so it breaks the promise. The rule for erasing (S15) could not be asked either, since it needs the log that cannot be read. |
+| Treat it as a bad checksum as soon as it is shown to be one place | A volume on the network can lose one extent for a while, on every member at once. |
+| The same, but only once no sync set lists the node | **Chosen.** It is what the operator did, with the check that the operator had to make. |
 
-Neither was built.
+A page counts as bad if it fails three more reads in a second, each just after the device has read the folder's label past the page cache. A device that fails altogether still makes the node exit and change nothing.
+The node then starts over, and asks the control store for every config. Once none lists it, the page reads as wrong bytes while the log and the state open. Their checksums and repairs do the rest, so neither needed a change.
 
-`TestALogWithABadSectorOpensInTheEnd` shows it, and is expected to fail.
+**The price.** A read that fails takes a second longer to say so. The saving of another history (S15) cannot be asked about entries that cannot be read, as with any damage. One bad sector in the state still empties all of it.
+The folder's own small files are read before the control store is known, so a bad sector there still needs an empty folder.
+
+**Tests.** `TestOnlyALastingFailureOfOnePlaceIsABadSector`, `TestALogWithABadSectorOpensInTheEnd`, `TestABadSectorIsReportedAndCanBeRepaired`, and with real processes `TestABadSectorIsRepairedOnlyOnceNoShardNeedsTheFolder`.

@@ -46,6 +46,9 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 	if err := n.checkRegion(ctx, self); err != nil {
 		return 0, err
 	}
+	if err := n.awaitReplacement(ctx); err != nil {
+		return 0, err
+	}
 	boot, err := n.openForCluster(ctx)
 	if errors.Is(err, folder.ErrOtherCluster) {
 		n.reportRefusal(ctx)

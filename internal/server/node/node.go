@@ -23,6 +23,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/protocol/tree"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/device"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 	"github.com/cascade-kv/cascade/internal/sys/threads"
@@ -70,8 +71,9 @@ func Run(ctx context.Context, o Options) error {
 	if o.Logger == nil {
 		o.Logger = slog.Default()
 	}
+	var badSector error
 	for repairs := 0; ; repairs++ {
-		n := &node{Options: o, repairing: repairs > 0, failed: make(chan error, 1), displaced: make(chan struct{}, 1)}
+		n := &node{Options: o, repairing: repairs > 0, badSector: badSector, failed: make(chan error, 1), displaced: make(chan struct{}, 1)}
 		err := n.run(ctx)
 		n.close()
 		if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
@@ -80,7 +82,9 @@ func Run(ctx context.Context, o Options) error {
 		if errors.Is(err, errDisowned) && repairs < maxRepairs {
 			continue
 		}
-		if !isDamage(err) || repairs == maxRepairs {
+		if errors.Is(err, device.ErrBadSector) && badSector == nil {
+			badSector = err
+		} else if badSector = nil; !isDamage(err) || repairs >= maxRepairs {
 			return err
 		}
 		o.Logger.Error("the data folder is damaged; starting over to repair it", "error", err)
@@ -90,7 +94,8 @@ func Run(ctx context.Context, o Options) error {
 // node is one boot of a server.
 type node struct {
 	Options
-	repairing   bool // An earlier boot of this process found damage.
+	repairing   bool  // An earlier boot of this process found damage.
+	badSector   error // The last boot ended with it.
 	credentials *auth.Credentials
 	listeners   listeners
 	door        *link.Door

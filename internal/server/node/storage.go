@@ -14,6 +14,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/device"
 	"github.com/cascade-kv/cascade/internal/storage/folder"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/storage/volume"
@@ -70,7 +71,9 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 		n.Logger.Error("repairing damage; what is missing will come from other nodes", "reason", reason)
 		return n.folder.EraseBoots()
 	}
-	fs := n.volume.FS()
+	fs := device.CheckSectors(n.volume.FS(), n.folder.LabelPath())
+	fs.Spoil.Store(n.badSector != nil)
+	defer fs.Spoil.Store(false)
 	var verifyBytes int64
 	if n.repairing {
 		verifyBytes = state.VerifyAll

@@ -123,3 +123,6 @@ func (f *Folder) saveLabel(l label) error {
 	}
 	return nil
 }
+
+// LabelPath returns a small file that every bound folder has.
+func (f *Folder) LabelPath() string { return f.path(labelNames[0]) }

@@ -14,13 +14,13 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// device watches the reads of a store's tables.
-type device struct {
+// watchedDevice watches the reads of a store's tables.
+type watchedDevice struct {
 	reads atomic.Int64
 	stall sync.RWMutex // Reads wait while it is locked.
 }
 
-func (d *device) fs() vfs.FS {
+func (d *watchedDevice) fs() vfs.FS {
 	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
 			d.stall.RLock()
@@ -32,7 +32,7 @@ func (d *device) fs() vfs.FS {
 }
 
 // without fails the test if work waits for the device.
-func (d *device) without(t *testing.T, work func()) {
+func (d *watchedDevice) without(t *testing.T, work func()) {
 	t.Helper()
 	d.stall.Lock()
 	stuck := time.AfterFunc(10*time.Second, d.stall.Unlock)
@@ -66,7 +66,7 @@ var uncached = make([]byte, shard.MaxValueBytes)
 
 func TestExpiredNeverWaitsForTheDevice(t *testing.T) {
 	const due = 12
-	var d device
+	var d watchedDevice
 	s := openSpacious(t, d.fs())
 	for i := range due {
 		write(t, s, 0, shard.Effect{Kind: shard.Put, Key: []byte{byte(i)}, Value: uncached, ExpiresAt: 1})
@@ -92,7 +92,7 @@ func fetched(h *Hold) *Hold {
 }
 
 func TestAHeldRowStaysCurrentWithoutTheDevice(t *testing.T) {
-	var d device
+	var d watchedDevice
 	s, key := openSpacious(t, d.fs()), []byte("{t}k")
 	large := shard.Effect{Kind: shard.Put, Key: key, Value: uncached}
 	write(t, s, 0, large)
@@ -141,7 +141,7 @@ func TestSweepingReadsFewBlocksAndBoundsTheIndex(t *testing.T) {
 	const rows, rounds = 20_000, 4
 	var reads [2]int64
 	for ttl := range shard.WallTime(len(reads)) {
-		var d device
+		var d watchedDevice
 		s, err := Open(Options{FS: d.fs(), Dir: testDir, Memory: 4 << 20})
 		check(t, err)
 		for round := range rounds {

@@ -2,11 +2,15 @@ package state
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/cascade-kv/cascade/internal/storage/device"
+	"github.com/cascade-kv/cascade/internal/sys/durable"
 )
 
 // Each operation of an open and of the reads after it fails once, in turn.
@@ -32,5 +36,30 @@ func TestAPassingErrorIsNotDamage(t *testing.T) {
 		}
 		after := openSound(t, clone(mem))
 		check(t, errors.Join(checkFilled(t, after), after.Close()))
+	}
+}
+
+func TestABadSectorIsReportedAndCanBeRepaired(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{sortedSuffix, "MANIFEST"} {
+		mem := filled(t)
+		check(t, durable.WriteFile(mem, "label", []byte("sound")))
+		var repaired atomic.Bool
+		fs := device.CheckSectors(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, kind) && op.Offset == 0 && !repaired.Load() {
+				return syscall.EIO
+			}
+			return nil
+		})), "label")
+		opts := Options{FS: fs, Dir: testDir, BeforeRepair: func(error) error { repaired.Store(true); return nil }}
+		if _, err := Open(opts); !errors.Is(err, device.ErrBadSector) || repaired.Load() {
+			t.Fatalf("%s: got %v, want a bad sector", kind, err)
+		}
+		fs.Spoil.Store(true)
+		s, err := Open(opts)
+		check(t, err)
+		if check(t, s.Close()); !repaired.Load() {
+			t.Errorf("%s: it opened without a repair", kind)
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -81,6 +82,7 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 		FormatMajorVersion:    pebbleFormat,
 		CacheSize:             opts.eighths(blockCacheEighths),
 		MemTableSize:          unusedMemtableSize,
+		MaxOpenFiles:          openFileLimit(),
 		BytesPerSync:          bytesPerSync,
 		L0CompactionThreshold: 2 * int(d.compactAt), // Pebble counts each twice.
 		L0StopWritesThreshold: 2 * maxL0Depth,
@@ -115,6 +117,15 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 	d.opts.Experimental.ReadSamplingMultiplier = -1
 	d.opts.EnsureDefaults()
 	return d
+}
+
+// openFileLimit is how many of the files stay open. A node of 86 GB has about 3,000, and a read
+// of one that is not open costs three times as much. The rest of the descriptors are for connections.
+func openFileLimit() int {
+	const share, least, most = 8, 64, 1 << 15
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
+	return int(min(max(files.Cur/share, least), most))
 }
 
 // start opens Pebble.

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/cascade-kv/cascade/internal/storage/device"
 )
 
 // A restart must not take longer as the data grows, so Open checks every file's
@@ -54,30 +57,32 @@ func (d *disk) verifyFiles() error {
 	return verifying.Wait()
 }
 
-// scrub checks the files that Open did not, resting like a compaction.
+// scrub checks the files that Open did not, resting like a compaction. Their order is random,
+// so that a node which often restarts gets to all of them.
 func (d *disk) scrub() {
 	rest := scrubDelay
-	for _, name := range d.unverified {
+	for _, i := range rand.Perm(len(d.unverified)) {
 		if time.Sleep(rest); d.err() != nil {
 			return
 		}
 		began := time.Now()
 		// A file that has gone was compacted, which checked it too.
-		if err := d.verifyFile(name, true); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := d.verifyFile(d.unverified[i], true); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			_ = d.fail(err)
 		}
 		rest = restFactor * time.Since(began)
 	}
 }
 
-// verifyFile checks a file's footer and index, and if whole its every block.
+// verifyFile checks a file's footer and index, and if whole its every block. It reads the device
+// itself, which is what may have changed, and leaves the page cache to the readers.
 func (d *disk) verifyFile(name string, whole bool) (err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("%s: %w", name, err)
 		}
 	}()
-	file, err := d.fs.Open(d.fs.PathJoin(d.dir, name))
+	file, err := device.OpenUncached(d.fs, d.fs.PathJoin(d.dir, name))
 	if err != nil {
 		return err
 	}

@@ -1,21 +1,24 @@
 package wal
 
 import (
+	"errors"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/storage/device"
+	"github.com/cascade-kv/cascade/internal/sys/durable"
 )
 
 func TestALogWithABadSectorOpensInTheEnd(t *testing.T) {
-	bug := knownbug.Open(t, "k26-bad-sector")
 	files, _ := syncedImage(t, 30)
-	var bad string // The first file that is read. Its head is not.
-	fs := errorfs.Wrap(files.mount(t), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind != errorfs.OpFileRead && op.Kind != errorfs.OpFileReadAt || strings.HasSuffix(op.Path, HeadName) {
+	mem := files.mount(t)
+	must(t, durable.WriteFile(mem, "label", []byte("sound")))
+	var bad string // The first segment that is read.
+	fs := device.CheckSectors(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpFileReadAt || strings.HasSuffix(op.Path, HeadName) {
 			return nil
 		}
 		if bad == "" {
@@ -25,14 +28,14 @@ func TestALogWithABadSectorOpensInTheEnd(t *testing.T) {
 			return syscall.EIO
 		}
 		return nil
-	}))
-	var err error
-	for range 10 { // A supervisor starts the node again.
-		var l *Log
-		if l, err = Open(newOwner(t).options(fs, 0)); err == nil {
-			must(t, l.Close())
-			return
-		}
+	})), "label")
+	if _, err := Open(newOwner(t).options(fs, 0)); !errors.Is(err, device.ErrBadSector) {
+		t.Fatalf("got %v, want a bad sector", err)
 	}
-	bug.Errorf("the tenth start failed too: %v", err)
+	for _, spoil := range []bool{true, false} { // The repair leaves no need for the sector.
+		fs.Spoil.Store(spoil)
+		l, err := Open(newOwner(t).options(fs, 0))
+		must(t, err)
+		must(t, l.Close())
+	}
 }

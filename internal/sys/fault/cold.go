@@ -15,7 +15,7 @@ func (d *disk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	if err != nil || !strings.HasSuffix(name, ".sst") || slices.Contains(opts, vfs.SequentialReadsOption) {
 		return f, err
 	}
-	return coldFile{f, d.in}, nil
+	return coldFile{badFile{f, d.in, name}, d.in}, nil
 }
 
 // ReadAt applies Rules.LogReadDelay. Only the log reads from the files that it writes.

@@ -43,7 +43,8 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 }
 
 func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	return d.wrap(d.FS.OpenReadWrite(name, category, opts...))
+	f, err := d.FS.OpenReadWrite(name, category, opts...)
+	return d.wrap(badFile{f, d.in, name}, err)
 }
 
 func (d *disk) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -1,0 +1,77 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/cluster/control"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
+)
+
+func TestABadSectorIsRepairedOnlyOnceNoShardNeedsTheFolder(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true})
+	member := cluster.Node(configOf(t, cluster).Secondaries()[0].Node)
+	var others []*devcluster.Process
+	for _, n := range cluster.Nodes {
+		if n != member {
+			others = append(others, n.Process)
+		}
+	}
+	devcluster.PauseTogether(others...)
+	if _, listed := configOf(t, cluster).Listed(member.ID); !listed {
+		t.Skip("the member was replaced before the others were paused")
+	}
+	member.Kill()
+	segments, err := filepath.Glob(filepath.Join(member.Dir, "log", "0*"))
+	noError(t, err)
+	noError(t, member.OrderFaults(fault.Rules{BadFile: filepath.Base(segments[0])}))
+
+	noError(t, member.Restart())
+	select {
+	case <-member.Exited():
+	case <-time.After(2 * time.Minute):
+		t.Fatal("the node runs on, though nobody has replaced it")
+	}
+	if _, err := os.Stat(segments[0]); err != nil || !strings.Contains(member.LogTail(), "the folder was left as it is") {
+		t.Fatalf("got %v, and the log:\n%s", err, member.LogTail())
+	}
+
+	for _, p := range others {
+		p.Resume()
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		if _, listed := configOf(t, cluster).Listed(member.ID); !listed {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal("the member is not replaced")
+		}
+	}
+	noError(t, member.Restart())
+	devclustertest.WaitReady(t, cluster)
+	if _, err := os.Stat(segments[0]); err == nil {
+		t.Error("the log still has the segment with the bad sector")
+	}
+}
+
+func configOf(t *testing.T, cluster *devcluster.Cluster) shard.Config {
+	store, err := control.Dial(control.Options{Endpoints: cluster.ControlAddrs})
+	noError(t, err)
+	defer store.Close()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		if id, err := store.Cluster(t.Context()); err == nil {
+			store.Bind(id, 0)
+		}
+		if configs, err := store.ReadConfigs(t.Context(), []shard.ID{0}); err == nil {
+			return configs[0]
+		} else if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+}
