@@ -49,11 +49,11 @@ To close it, each write would have to ask every gateway, and fail while one is p
 The same goes for a write that G has yet to send, if its client might have closed only its sending half. G could refuse all such writes, at the price of `nc`. It guesses instead, by how soon the hang-up came and whether a reply draws a reset.
 Those guesses (`farewell.go`) remain for this case alone.
 
-**A hang-up that has not arrived.** TCP sends it behind all the client's data, and a stalled gateway's socket takes only so much. Until then the connection is one whose client waits. That is [a known issue](bugs/hang-up-behind-a-full-socket.md).
+**A hang-up that has not arrived.** If the network holds it, the connection is one whose client waits. If the gateway's own full socket holds it, [a second rule](bugs/hang-up-behind-a-full-socket.md) applies.
 
 **Two hang-ups, one from before its connection was accepted.** The kernel does not tell when that one came.
 
 ## The price
 
-Each request of writes makes two system calls under one lock, and each write is counted by its tag. A connection that hangs up while its goroutine is busy, as in `CS.CHANGES`, delays all writes for up to 20 ms.
+Each request of writes makes three system calls under one lock, and each write is counted by its tag. A connection that hangs up while its goroutine is busy, as in `CS.CHANGES`, delays all writes for up to 20 ms.
 A client that closes its sending half loses the retries through a failover.

@@ -15,10 +15,21 @@ type Caller struct {
 	Unanswered time.Duration
 	Silent     time.Duration // Since its last bytes came.
 	Full       bool          // It has yet to make room for what it was sent.
+	Received   uint64        // Bytes that have come, read or not.
 }
 
-// WatchID is what the user of HangUps calls a connection.
+// WatchID is what the user of a Watcher calls a connection.
 type WatchID int64
+
+// Sign is what a Watcher looks for.
+type Sign uint8
+
+const (
+	// HangUp is that the other end has closed the connection.
+	HangUp Sign = iota
+	// Input is that more has come since the last report, and some is still unread.
+	Input
+)
 
 // CallerOf returns the zero Caller where the kernel does not tell.
 func CallerOf(nc net.Conn) (caller Caller) {
@@ -30,6 +41,12 @@ func CallerOf(nc net.Conn) (caller Caller) {
 // for that follows within a trip. It returns how many bytes wait in the kernel.
 func Prompt(nc net.Conn) (unread int) {
 	withSocket(nc, func(fd int) { unread = promptKernel(fd) })
+	return unread
+}
+
+// Unread returns how many bytes wait in the kernel.
+func Unread(nc net.Conn) (unread int) {
+	withSocket(nc, func(fd int) { unread = unreadIn(fd) })
 	return unread
 }
 

@@ -4,14 +4,17 @@ package link
 
 import "net"
 
-// HangUps needs Linux's epoll, and reports nothing elsewhere.
-type HangUps struct{}
+// Watcher needs Linux's epoll, and reports nothing elsewhere.
+type Watcher struct{}
+
+// NewWatcher returns one.
+func NewWatcher(Sign) *Watcher { return &Watcher{} }
 
 // Watch does nothing.
-func (*HangUps) Watch(net.Conn, WatchID) error { return nil }
+func (*Watcher) Watch(net.Conn, WatchID) error { return nil }
 
 // Collect does nothing.
-func (*HangUps) Collect(func(WatchID)) {}
+func (*Watcher) Collect(func(WatchID)) {}
 
 // Queue needs Linux's TCP_INFO, and shows no connection elsewhere.
 type Queue struct{}

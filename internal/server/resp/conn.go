@@ -180,6 +180,7 @@ func (c *conn) flushIfFull() {
 }
 
 func (c *conn) flush() {
+	c.proveBeforeReplies()
 	c.presence.look()
 	defer c.presence.excuse()
 	c.turn.End()

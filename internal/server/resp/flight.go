@@ -60,8 +60,10 @@ func (c *conn) newFlight(t *track, most int) *flight {
 	if p.writes = l.jobs[0].writes(); p.writes {
 		l.seat, l.urgent = c.seat, c.order == acrossShards && len(c.stream.unread()) > 0
 		for _, j := range l.jobs {
-			l.tags = appendTags(l.tags, j)
+			l.claim.tags = appendTags(l.claim.tags, j)
 		}
+		slices.Sort(l.claim.tags)
+		l.claim.tags = slices.Compact(l.claim.tags)
 	}
 	return p
 }

@@ -32,6 +32,8 @@ type flow struct {
 	queue  []*ticket // In the order sent.
 	tracks map[shard.ID]*track
 	ready  []*track // Those that could start a flight, longest waiting first.
+	// unproven are flights of writes that wait for proof that the client is there. They count as under way.
+	unproven []*flight
 
 	flights, rows int   // Under way.
 	deep          bool  // It is counted in Server.deepFlows.
@@ -277,7 +279,8 @@ func (c *conn) pop() *ticket {
 // dropFlow empties the flow of a connection that has ended, once nothing is in flight.
 func (c *conn) dropFlow() {
 	f := c.flow
-	if c.giveUp(); f.flights > 0 {
+	c.giveUp()
+	if c.startWrites(nil, true); f.flights > 0 {
 		return
 	}
 	for f.busy() {
@@ -289,7 +292,8 @@ func (c *conn) dropFlow() {
 
 // startFlights starts the ready tracks that there is room for, and returns when the first of those that gather will start.
 func (c *conn) startFlights(gather bool) (startAt shard.Instant) {
-	f, now, checked := c.flow, clock.Now(), false
+	f, now := c.flow, clock.Now()
+	var writes []*flight
 	ready, left := f.ready, f.ready[:0]
 	for _, t := range ready {
 		first, at := t.waiting[0], shard.Instant(0)
@@ -300,11 +304,13 @@ func (c *conn) startFlights(gather bool) (startAt shard.Instant) {
 		case at > now && (startAt == 0 || at < startAt):
 			startAt = at
 		case at > now, f.flights > 0 && (c.order == acrossShards || f.rows >= maxWindowRows && first.rows() > 0):
-		default:
-			if first.writes() && !checked {
-				checked = true
+		case first.writes():
+			if len(writes) == 0 {
 				c.checkPresence()
 			}
+			writes = append(writes, c.newFlight(t, len(t.waiting)))
+			continue
+		default:
 			go c.fly(c.newFlight(t, len(t.waiting)))
 			continue
 		}
@@ -312,7 +318,14 @@ func (c *conn) startFlights(gather bool) (startAt shard.Instant) {
 	}
 	clear(ready[len(left):])
 	f.ready = left
+	c.startWrites(writes, false)
 	return startAt
+}
+
+func (c *conn) startWrites(flights []*flight, insist bool) {
+	for _, p := range c.claimWrites(flights, insist) {
+		go c.fly(p)
+	}
 }
 
 // gatherUntil returns how long a write should wait for the rest of its pipeline, or zero.
@@ -346,12 +359,15 @@ func (c *conn) lendToFirst() bool {
 	for _, t := range lacking {
 		if t.waiting[0].writes() {
 			c.checkPresence()
+			c.startWrites(nil, true) // This one may have to wait for a claim that waits for those.
 		}
 		if c.done {
 			return false
 		}
 		p := c.newFlight(t, 1)
-		p.lane.held = &c.held
+		if p.lane.held = &c.held; p.writes {
+			c.claimWrites([]*flight{p}, true)
+		}
 		p.run()
 		c.finish(p)
 	}

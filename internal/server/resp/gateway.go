@@ -62,6 +62,7 @@ func (c *conn) takeSeat() {
 		s.opts.Logger.Warn("cannot serve a client", "error", err)
 		c.drop()
 	}
+	c.stream.seat = c.seat
 }
 
 // handOver lets Options.GoClient serve the connection, if it is such a client's, and reports whether it was.

@@ -38,7 +38,7 @@ type lane struct {
 
 	// These are for a flight of writes: see leavers.go.
 	seat      *seat
-	tags      []tagHash
+	claim     tagClaim
 	following bool      // It is behind the leavers, and counts as started.
 	deadline  time.Time // Of its last request.
 

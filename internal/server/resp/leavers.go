@@ -2,6 +2,7 @@ package resp
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"net"
 	"slices"
@@ -66,7 +67,8 @@ type rank uint64
 // leavers are a gateway's connections that have hung up, and may still write.
 type leavers struct {
 	mu      sync.Mutex
-	hangUps link.HangUps
+	hangUps *link.Watcher
+	inputs  *link.Watcher
 	doors   []*door
 	open    map[link.WatchID]*seat
 	list    []*seat // By rank. Its elements are never overwritten, so it can be read without the lock.
@@ -75,12 +77,21 @@ type leavers struct {
 
 	overtaken     map[tagHash]rank // The leavers up to this rank may no longer write the tag.
 	overtakenUpTo rank             // The same, for every tag.
+
+	// See backedup.go.
+	backedUp   map[*seat]struct{}
+	lastClaim  claimNumber
+	passedTags int // Over all seats.
 }
 
 // seat is what other connections' writes know of a connection. A node's connections have the nil seat.
 type seat struct {
-	of *leavers
-	id link.WatchID
+	of     *leavers
+	id     link.WatchID
+	socket net.Conn
+
+	intake
+	backedUp atomic.Bool // It changes under the lock of the leavers.
 
 	// These are set once, under the lock of the leavers.
 	rank   rank
@@ -110,16 +121,23 @@ func (t tally) hasAny(tags []tagHash) bool {
 	return len(t) > 0 && slices.ContainsFunc(tags, func(tag tagHash) bool { return t[tag] > 0 })
 }
 
-func newLeavers() *leavers { return &leavers{open: map[link.WatchID]*seat{}} }
+func newLeavers() *leavers {
+	return &leavers{hangUps: link.NewWatcher(link.HangUp), inputs: link.NewWatcher(link.Input), open: map[link.WatchID]*seat{}, backedUp: map[*seat]struct{}{}}
+}
 
 // admit gives a new connection its seat. If that fails, the connection must not be served.
 func (v *leavers) admit(socket net.Conn, id link.WatchID) (*seat, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	s := &seat{of: v, id: id, queued: tally{}, started: tally{}}
-	s.stopped = slices.ContainsFunc(v.doors, (*door).passed) && link.CallerOf(socket).Gone
+	s := &seat{of: v, id: id, socket: socket, intake: intake{claims: map[*tagClaim]struct{}{}}, queued: tally{}, started: tally{}}
+	if slices.ContainsFunc(v.doors, (*door).passed) {
+		if s.stopped = link.CallerOf(socket).Gone; link.Unread(socket) >= backedUpBytes {
+			s.noteBackedUp()
+			s.passedInAll = v.lastClaim
+		}
+	}
 	v.open[id] = s
-	return s, v.hangUps.Watch(socket, id)
+	return s, errors.Join(v.hangUps.Watch(socket, id), v.inputs.Watch(socket, id))
 }
 
 // enlist makes a leaver of a connection, unless it is one. It needs the lock.
@@ -162,6 +180,8 @@ func (s *seat) update(change func()) {
 	if delete(v.open, s.id); s.rank == 0 || s.spent {
 		return
 	}
+	delete(v.backedUp, s)
+	s.forgetPassed(v.lastClaim)
 	if s.spent, v.spent = true, v.spent+1; 2*v.spent >= len(v.list) { // A crowd may leave at once.
 		v.list, v.spent = slices.DeleteFunc(slices.Clone(v.list), func(s *seat) bool { return s.spent }), 0
 	}
@@ -198,10 +218,10 @@ func (s *seat) queue(j *job, n int) {
 	}
 }
 
-// start notes that writes may reach the cluster, and returns the leavers ahead of them. Unless it refuses, end must follow.
+// start notes that claimed writes may reach the cluster, and returns the leavers ahead of them. Unless it refuses, end must follow.
 func (s *seat) start(tags []tagHash) (ahead []*seat, _ *wire.Refusal) {
 	v := s.of
-	v.lockBehindArrivals()
+	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.hangUps.Collect(v.enlist)
 	s.mu.Lock()
@@ -278,16 +298,19 @@ func (s *seat) outlast(ctx context.Context, tags []tagHash) bool {
 
 // followLeavers comes before a flight's requests, and returns why its writes may not start, or nil.
 func (l *lane) followLeavers(ctx context.Context) *wire.Refusal {
-	if len(l.tags) == 0 || l.following {
+	if len(l.claim.tags) == 0 || l.following {
 		return nil
 	}
-	ahead, refusal := l.seat.start(l.tags)
+	if refusal := l.claim.await(ctx); refusal != nil {
+		return refusal
+	}
+	ahead, refusal := l.seat.start(l.claim.tags)
 	if refusal != nil {
 		return refusal
 	}
 	for _, leaver := range ahead {
-		if !leaver.outlast(ctx, l.tags) {
-			l.seat.end(l.tags)
+		if !leaver.outlast(ctx, l.claim.tags) {
+			l.seat.end(l.claim.tags)
 			return errLeaverUnsettled
 		}
 	}
@@ -298,11 +321,15 @@ func (l *lane) followLeavers(ctx context.Context) *wire.Refusal {
 // releaseTags follows a flight. A write that may yet commit keeps its tags until it has been barred,
 // or its attempts have passed their deadline (W3). A write with its caller's id must not be barred.
 func (l *lane) releaseTags() {
-	if !l.following {
+	switch {
+	case l.seat == nil:
 		return
-	}
-	if !l.doubted {
-		l.seat.end(l.tags)
+	case !l.following:
+		l.seat.release(&l.claim)
+		return
+	case !l.doubted:
+		l.seat.end(l.claim.tags)
+		l.seat.release(&l.claim)
 		return
 	}
 	doubter := &lane{backend: l.backend, shard: l.shard, doubts: l.doubts}
@@ -316,6 +343,7 @@ func (l *lane) releaseTags() {
 		if named || doubter.removeDoubts(ctx) != nil {
 			<-ctx.Done()
 		}
-		l.seat.end(l.tags)
+		l.seat.end(l.claim.tags)
+		l.seat.release(&l.claim)
 	}()
 }

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -42,13 +41,12 @@ func TestAWriteThatWasGivenUpInAShortStallDoesNotLandOverALaterOne(t *testing.T)
 }
 
 func TestAWriteWhoseHangUpIsBehindAFullSocketDoesNotLandOverALaterOne(t *testing.T) {
-	bug := knownbug.Open(t, "hang-up-behind-a-full-socket")
 	u, leaver, later := stalledGateway(t)
 	u.sendWrites(largePipeline)
 	later.play("SET a later => +OK")
 	leaver.serve()
 	if got := later.do("GET a"); got != "'later'" {
-		bug.Errorf("the key went back to %.10s", got)
+		t.Errorf("the key went back to %.10s", got)
 	}
 }
 

@@ -50,6 +50,12 @@ type stream struct {
 	serverBacklog *atomic.Int64 // Bytes in all backlogs.
 	gathering     *gathering    // Or nil.
 
+	// These are for a gateway: see proof.go.
+	seat  *seat
+	run   int    // Bytes read since a read last emptied the socket.
+	ended bool   // A read has met the end of the input.
+	kept  []byte // The last byte of the replies so far, if it has not been sent.
+
 	mu       sync.Mutex
 	writing  bool
 	watching bool          // A call of rescue is scheduled.
@@ -79,7 +85,7 @@ func (s *stream) fill(limit int) error {
 
 	n, err := s.read(s.buf[len(s.buf):cap(s.buf)])
 	s.buf = s.buf[:len(s.buf)+n]
-	if s.filled = len(s.buf) == cap(s.buf); n > 0 {
+	if s.filled = len(s.buf) == cap(s.buf) || s.run > 0 && s.backlog.size() == 0; n > 0 {
 		return nil
 	}
 	return err
@@ -95,7 +101,7 @@ func (s *stream) read(p []byte) (n int, err error) {
 		n, err = s.backlog.take(p)
 		s.serverBacklog.Add(int64(-n))
 	default:
-		n, err = s.socket.Read(p)
+		n, err = s.readSocket(p)
 		s.received += offset(n)
 	}
 	return n, err
@@ -126,7 +132,7 @@ func (s *stream) sendSpooled() error {
 	return nil
 }
 
-func (s *stream) write(replies []byte) error {
+func (s *stream) send(replies []byte) error {
 	if g := s.gathering; g != nil { // The rescuer takes its place.
 		s.stopGathering()
 		defer s.gatherFrom(g.from, g.limit)
@@ -189,7 +195,7 @@ func (s *stream) drain() bool {
 		}
 		began := time.Now()
 		_ = s.socket.SetReadDeadline(began.Add(quietTime))
-		n, err := s.socket.Read(chunk)
+		n, err := s.readSocket(chunk)
 		waited += time.Since(began)
 		if _ = s.keep(chunk[:n]); err != nil { // If the backlog has failed, it has no more room.
 			break
@@ -259,7 +265,7 @@ func (s *stream) arrives(within time.Duration) bool {
 
 // readAhead moves input to the backlog. If an error lasts, fill meets it again.
 func (s *stream) readAhead(chunk []byte) error {
-	n, err := s.socket.Read(chunk)
+	n, err := s.readSocket(chunk)
 	return cmp.Or(s.keep(chunk[:n]), err)
 }
 
@@ -273,6 +279,10 @@ func (s *stream) close() {
 	s.serverBacklog.Add(int64(-s.backlog.size()))
 	s.backlog.discard()
 	s.replies.discard()
+	if len(s.kept) > 0 {
+		_ = s.socket.SetWriteDeadline(time.Now().Add(lastReplyTime))
+		_, _ = s.socket.Write(s.kept) // The connection ends either way.
+	}
 	hangUp(s.socket)
 }
 
