@@ -1,8 +1,8 @@
-//go:build !linux
+//go:build !linux && !darwin
 
 package link
 
-// askKernel needs Linux's TCP_INFO.
+// askKernel needs Linux or macOS.
 func askKernel(int) Caller { return Caller{} }
 
 func unreadIn(int) int { return 0 }

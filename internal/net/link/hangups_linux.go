@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -57,61 +56,10 @@ func (h *Watcher) Collect(report func(WatchID)) {
 	}
 }
 
-// Queue shows the connections that wait for a listener to accept them. The nil Queue shows none.
-type Queue struct {
-	file *os.File // A listener cannot wait without accepting, but a copy of it can.
-	raw  syscall.RawConn
-}
-
-// QueueOf returns nil unless it is a plain TCP listener. That keeps listening until its Queue is closed too.
-func QueueOf(l net.Listener) (*Queue, error) {
-	tcp, ok := l.(*net.TCPListener)
-	if !ok {
-		return nil, nil
-	}
-	file, err := tcp.File()
-	if err != nil {
-		return nil, err
-	}
-	raw, err := file.SyscallConn()
-	return &Queue{file, raw}, err
-}
-
-// Len returns how many wait.
-func (q *Queue) Len() (n int) {
-	if q != nil {
-		_ = q.raw.Control(func(fd uintptr) { n = queued(fd) }) // None waits once it is closed.
-	}
-	return n
-}
-
 func queued(listener uintptr) int {
 	info, err := unix.GetsockoptTCPInfo(int(listener), unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return 0
 	}
 	return int(info.Unacked)
-}
-
-// Await returns once a connection waits, or the Queue is closed.
-func (q *Queue) Await() {
-	if q != nil {
-		_ = q.raw.Read(readable) // If it fails, so does Accept.
-	}
-}
-
-func readable(fd uintptr) bool {
-	for {
-		if n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); !errors.Is(err, unix.EINTR) {
-			return n != 0
-		}
-	}
-}
-
-// Close ends Await.
-func (q *Queue) Close() error {
-	if q == nil {
-		return nil
-	}
-	return q.file.Close()
 }

@@ -1,10 +1,10 @@
-//go:build !linux
+//go:build !linux && !darwin
 
 package link
 
 import "net"
 
-// Watcher needs Linux's epoll, and reports nothing elsewhere.
+// Watcher needs Linux or macOS, and reports nothing elsewhere.
 type Watcher struct{}
 
 // NewWatcher returns one.
@@ -16,7 +16,7 @@ func (*Watcher) Watch(net.Conn, WatchID) error { return nil }
 // Collect does nothing.
 func (*Watcher) Collect(func(WatchID)) {}
 
-// Queue needs Linux's TCP_INFO, and shows no connection elsewhere.
+// Queue needs Linux or macOS, and shows no connection elsewhere.
 type Queue struct{}
 
 // QueueOf returns nil.

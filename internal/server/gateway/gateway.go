@@ -66,6 +66,9 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err := o.check(); err != nil {
 		return err
 	}
+	if err := link.CheckWatchers(); err != nil {
+		return fmt.Errorf("a gateway cannot run here, since a write that its client gave up could land over a later one: %w", err)
+	}
 	o.Logger, o.MaxClients, o.Memory = cmp.Or(o.Logger, slog.Default()), link.ClientLimit(o.MaxClients), cmp.Or(o.Memory, resp.DefaultMemory)
 	g := &gateway{Options: o, metrics: newMetrics(), stopped: ctx.Done()}
 	if g.access, err = loadAccess(o); err != nil {
