@@ -12,3 +12,22 @@ The build is `743af3a`, with [shared coordination](one-failover.md), [the line](
 2. How long do writes stop when a secondary pauses, when the primary dies, and when its region is cut off? What does a swap take now?
 3. Which lag samples are late after the primary dies?
 4. Where do a write's 32 ms beyond its round trips go?
+
+## The first run: answers
+
+None of 86 million answers was wrong. The median server was 55 to 60% busy, and the busiest 85 to 90%. That includes up to 40% that the hypervisor took. Plain pings within a region had a p50 of 2.5 ms and a p99 of 19 ms.
+A write gap includes one write's own latency, which is up to 0.39 s with no fault. A single fault's figures cover the 25 s from its start.
+
+| Event | Excess lag p99, ms | Late or refused | Write gap | At `3b92399` |
+|---|---|---|---|---|
+| None | 34 | 0 | 0.39 s | 65 ms; 0.5 s |
+| The near secondary's machine pauses for 8 s | 3,310 | 8.3% | 2.1 s | 623 ms; 2.7 s |
+| The primary's loses power | 688 | 9.0% | 2.6 s | 672 ms; 2.7 s |
+| The primary's region is cut off for 15 s | | | 3.0 s outside it | 4.1 s |
+
+**After a full power loss the protocol came to rest, and the clients did not.** It was tried twice. Each time there was one takeover, 5.3 and 5.5 s after the restart, and one whole sync set 6.7 s after it.
+Reads reached 99% after 24 s. But about nine writes in ten failed until the next fault or the end of the load, which was 85 and 70 s later.
+The primary refused connections from the generators as too many, and its own commits took 2.6 s, on a third of a core. So the crowd had gone past its forwarders, and stayed there.
+During the outage the generators went from 10 cores to 32, and sent up to 5 s late.
+
+**A write took 30 ms beyond its round trips at the median, and 105 ms at p99.** Inside the primary the mean was 13 ms beyond the trip to the far secondary. The primary's machine sent and received 27,000 packets a second.
