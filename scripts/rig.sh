@@ -8,6 +8,7 @@ usage() {
 usage: rig.sh control   OPTIONS [-- flags of "cascade control"]
        rig.sh found     OPTIONS
        rig.sh server    OPTIONS [-- flags of "cascade up"]
+       rig.sh gateway   OPTIONS [-- flags of "cascade gateway"]
        rig.sh generator OPTIONS [-- flags of "cascade bench"]
        rig.sh stop      --out DIR
 
@@ -15,28 +16,31 @@ Every role needs:
   --credentials DIR  the folder that "cascade init" made
   --out DIR          for logs, process ids and a generator's records
   --index I          the machine's number from 0: among the control members, among the
-                     servers, or among the generators of its region
+                     servers, among the gateways, or among the generators of its region
 and takes:
   --binary FILE      runs the role (default ./cascade)
   --port P           the first port, the same on all machines (default 7000)
-  --bind IP          what a control member or a server listens on (default: its address)
+  --bind IP          what a control member, server or gateway listens on (default: its address)
 
 control:    --controls HOST,...  --data DIR
 found:      --controls HOST,...     once, when every control member has been started
 server:     --controls HOST,...  --data DIR  --addr HOST  --region NAME
             --nodes N --machines M   N nodes in all, dealt out to M servers by --index
             [--echo-binary FILE]     answers pings (default ./cascade)
+gateway:    --servers HOST,...   --region NAME  --addr HOST
+            At most one on a machine, which may also be a server or a generator.
 generator:  --servers HOST,...   --region NAME  --start UNIX-SECONDS  [--parts N]
-            The servers are those of its own region.
+            [--gateways HOST,...]    its crowd goes through these
+The servers and gateways that a role is given are those of its own region.
 
-A control member or a server keeps running in the background, until "stop". A generator
+A control member, server or gateway keeps running in the background, until "stop". A generator
 stays in the foreground, and writes OUT/REGION-INDEX.part for "cascade bench merge".
 TEXT
 	exit 2
 }
 
 declare -A option=([binary]=./cascade [echo-binary]=./cascade [port]=7000 [parts]=1)
-known=" credentials out index binary port bind controls data addr region nodes machines echo-binary servers start parts "
+known=" credentials out index binary port bind controls data addr region nodes machines echo-binary servers gateways start parts "
 
 need() {
 	for name; do
@@ -88,9 +92,18 @@ server() {
 	background "$host-echo" "${option[echo-binary]}" bench echo "$(with_port "$bind" 15)"
 }
 
+gateway() {
+	need credentials index servers region addr
+	local bind=${option[bind]:-${option[addr]}}
+	background "g${option[index]}" "${option[binary]}" gateway --addr "$(with_port "${option[servers]}" 16)" \
+		--region "${option[region]}" --listen "$(with_port "$bind" 12)" --http "$(with_port "$bind" 13)" \
+		--advertise "${option[addr]}" --credentials "${option[credentials]}/node" "$@"
+}
+
 generator() {
 	need credentials index servers region start
 	local file=${option[out]}/${option[region]}-${option[index]}
+	[[ -z ${option[gateways]:-} ]] || set -- --via "$(with_port "${option[gateways]}" 12)" "$@"
 	exec "${option[binary]}" bench --addr "$(with_port "${option[servers]}" 16)" --ping "$(with_port "${option[servers]}" 15)" \
 		--credentials "${option[credentials]}/clients/read-write" --region "${option[region]}" \
 		--part "$((option[index] + 1))/${option[parts]}" --start "${option[start]}" --out "$file.part" "$@"
@@ -106,7 +119,7 @@ stop() {
 }
 
 role=${1:-}
-[[ $role =~ ^(control|found|server|generator|stop)$ ]] || usage
+[[ $role =~ ^(control|found|server|gateway|generator|stop)$ ]] || usage
 shift
 while (($# > 0)) && [[ $1 != -- ]]; do
 	[[ $# -ge 2 && $1 == --* && $known == *" ${1#--} "* ]] || usage

@@ -101,6 +101,7 @@ func (b *benchFlags) addLoadFlags(cmd *cobra.Command) {
 	f.IntVar(&o.Writers, "writers", 0, "closed-loop writers; --writes and --reads then default to 0")
 	f.IntVar(&o.Readers, "readers", 0, "closed-loop readers; --writes and --reads then default to 0")
 	f.IntVar(&o.Clients, "clients", 0, "a crowd of this many independent clients makes all writes and a fifth of the reads")
+	f.StringSliceVar(&o.Gateways, "via", nil, "with --addr, the crowd goes through the gateways at these `addresses`")
 	f.DurationVar(&o.ReconnectAt, "reconnect-at", 0, "all of the crowd dials again at once, this long into the measured time")
 	f.StringSliceVar(&o.Ping, "ping", nil, "also time plain UDP pings to these `addresses`, where \"cascade bench echo\" runs")
 	f.BoolVar(&b.slice, "slice", false, "default to 63 nodes, 86 shards, 4200 writes/s, 315000 reads/s and ten times the keys")
@@ -121,6 +122,7 @@ func (b *benchFlags) addClusterFlags(cmd *cobra.Command) {
 	f.StringVar(&o.Dir, "dir", "", "`folder` for the cluster, which is then kept (default: a temporary one)")
 	addShapeFlags(cmd, o)
 	f.IntVar(&o.Controls, "controls", 0, "members of the control store (default 1, or what the fault needs)")
+	f.IntVar(&o.GatewaysPerRegion, "gateways", 0, "gateways in each region, which the crowd goes through")
 	f.IntVar(&o.BasePort, "base-port", 0, "first of 4*nodes+16 ports (default: a free range)")
 }
 
@@ -131,7 +133,7 @@ func (b *benchFlags) check(cmd *cobra.Command) error {
 	if err := settleShape(cmd, &b.shape); err != nil {
 		return err
 	}
-	for _, name := range slices.Concat(shapeCounts, []string{"faults", "dir", "followers", "local-sync", "secure", "wan", "memory", "fault"}) {
+	for _, name := range slices.Concat(shapeCounts, []string{"faults", "dir", "followers", "local-sync", "secure", "wan", "memory", "gateways", "fault"}) {
 		if given(name) && b.addr != "" {
 			return fmt.Errorf("--%s is for a cluster that bench starts itself, so it cannot go with --addr", name)
 		}
@@ -141,6 +143,12 @@ func (b *benchFlags) check(cmd *cobra.Command) error {
 		return fmt.Errorf("--faults must be at least 1, not %d", b.faults)
 	case !(b.scale > 0):
 		return fmt.Errorf("--scale must be above 0, not %v", b.scale)
+	case b.shape.GatewaysPerRegion < 0:
+		return fmt.Errorf("--gateways must be at least 0, not %d", b.shape.GatewaysPerRegion)
+	case b.shape.GatewaysPerRegion > 0 && b.load.Clients == 0:
+		return errors.New("--gateways needs --clients")
+	case given("via") && b.addr == "":
+		return errors.New("--via needs --addr; for a cluster that bench starts itself, use --gateways")
 	case b.hold < 0:
 		return fmt.Errorf("--fault-hold must be at least 0, not %v", b.hold)
 	case len(b.fault) == 0 && (given("faults") || given("fault-hold")):
@@ -222,7 +230,10 @@ func (b *benchFlags) run(ctx context.Context, out io.Writer) error {
 	if b.addr != "" {
 		return measure(b.addr, b.credentials)
 	}
-	return bench.WithCluster(ctx, b.shape, b.load, func(c *devcluster.Cluster) error { return measure(c.Addr(), c.ClientCredentials()) })
+	return bench.WithCluster(ctx, b.shape, b.load, func(c *devcluster.Cluster) error {
+		b.load.Gateways = bench.GatewaysOf(c)
+		return measure(c.Addr(), c.ClientCredentials())
+	})
 }
 
 func (b *benchFlags) runDrill(ctx context.Context, out io.Writer) error {
@@ -242,6 +253,7 @@ func (b *benchFlags) runDrill(ctx context.Context, out io.Writer) error {
 	}
 	b.begin()
 	return bench.WithCluster(ctx, b.shape, b.load, func(c *devcluster.Cluster) error {
+		b.load.Gateways = bench.GatewaysOf(c)
 		reports, err := drill.Run(ctx, c, faults, b.faults, b.load)
 		for _, report := range reports { // An interrupted drill still shows what it measured.
 			err = cmp.Or(err, b.print(out, report, report.Passed))

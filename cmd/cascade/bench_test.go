@@ -17,6 +17,8 @@ func TestBenchRefusesBadFlagsBeforeItStartsAnything(t *testing.T) {
 		"--nodes 0":                          "--nodes",
 		"--faults 2":                         "need --fault",
 		"--stages 1,2":                       "need --part",
+		"--gateways 1":                       "needs --clients",
+		"--clients 1 --via 127.0.0.1:1":      "needs --addr",
 		"--clients -1":                       "number of clients",
 		"--reconnect-at 1s":                  "only a crowd",
 		"--burst-resp":                       "needs a rate",

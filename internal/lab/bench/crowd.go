@@ -63,12 +63,19 @@ func (l *Load) gather(ctx context.Context) error {
 	if l.opts.Clients == 0 {
 		return nil
 	}
+	regions := regionsOf(l.nodes)
+	pools, err := l.findPools(ctx, regions)
+	if err != nil {
+		return err
+	}
 	l.crowd = new(crowd)
 	dialling, ctx := errgroup.WithContext(ctx)
 	dialling.SetLimit(batchesInFlight)
-	regions := regionsOf(l.nodes)
 	for number := range l.opts.Clients {
 		p := l.newProgram(number, l.homeOf(number, regions))
+		if pool := pools[p.region]; pool != nil {
+			p.seeds = pool
+		}
 		l.crowd.programs = append(l.crowd.programs, p)
 		dialling.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, patience)

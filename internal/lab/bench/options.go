@@ -53,6 +53,7 @@ type Options struct {
 	// Clients is the size of the crowd, which makes all writes and a fifth of the reads.
 	Clients     int           `json:"clients,omitempty"`
 	CrowdOnly   bool          `json:"crowd_only,omitempty"`      // It makes the other reads too.
+	Gateways    []string      `json:"gateways,omitempty"`        // Each of its clients goes through those of its region.
 	ReconnectAt time.Duration `json:"reconnect_at_ns,omitempty"` // When all of the crowd dials again. Zero means never.
 	Ping        []string      `json:"-"`                         // Addresses at which Echo runs.
 
@@ -83,6 +84,8 @@ func (o Options) Check() error {
 		return fmt.Errorf("the number of clients must be from 0 to %d, not %d", maxLoops, o.Clients)
 	case o.ReconnectAt < 0 || o.Burst.At < 0:
 		return errors.New("a reconnection or a burst cannot come before the start")
+	case len(o.Gateways) > 0 && o.Clients == 0:
+		return errors.New("only a crowd of clients goes through gateways")
 	case o.ReconnectAt > 0 && o.Clients == 0:
 		return errors.New("only a crowd of clients can reconnect")
 	}

@@ -42,6 +42,9 @@ func (s Setup) String() string {
 	if s.Options.Clients > 0 {
 		text += fmt.Sprintf("; a crowd of %d", s.Options.Clients)
 	}
+	if len(s.Options.Gateways) > 0 {
+		text += " behind gateways"
+	}
 	return text
 }
 

@@ -34,6 +34,9 @@ func (r *Router) useGateways(addrs []string) {
 	r.putGatewaysFirst()
 }
 
+// UsesGateways reports that the router was given gateways' addresses.
+func (r *Router) UsesGateways() bool { return r.gateways != nil }
+
 // putGatewaysFirst follows each new grouping of the nodes.
 func (r *Router) putGatewaysFirst() {
 	if r.gateways == nil {
