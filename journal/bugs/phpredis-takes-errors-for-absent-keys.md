@@ -11,7 +11,6 @@ They look for the whole word, and phpredis for its letters at the start. So `CLU
 
 **Fix.** On the cluster port, a command that comes alone from a library with no name gets that prefix on the errors that say that nothing was done because of an outage. phpredis gives no name, and sends no pipelines.
 
-**Cost.** A program on another nameless library, such as redis-py 4, must allow for the prefix. `UNKNOWN` stays bare, since a nameless client that matches as phpredis does and resends would count an `INCR` twice.
-So phpredis returns `false` for such a write, which is its usual answer for a write that failed.
+**Cost.** A program on another nameless library, such as redis-py 4, must allow for the prefix. `UNKNOWN` [got it later](phpredis-takes-unknown-for-failure.md).
 
 **Tests.** `TestALoneCommandOfANamelessClusterClientShowsAnOutage`, and with the real client `TestTheClusterClientOfPHPThrowsWhileAShardIsDown`.

@@ -8,10 +8,10 @@ import (
 	"net"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -93,14 +93,18 @@ func TestTheClusterClientOfPHPThrowsWhileAShardIsDown(t *testing.T) {
 
 func TestPHPThrowsForAWriteThatMayHaveCommitted(t *testing.T) {
 	t.Parallel()
-	bug, r := knownbug.Open(t, "phpredis-takes-unknown-for-failure"), newRegion(t, Options{})
+	r := newRegion(t, Options{})
+	var sent atomic.Int32
 	r.locked(func() {
-		r.intercept = func(*wire.Request) *wire.Refusal { return wire.Refuse(wire.Unknown, "no answer") }
+		r.intercept = func(*wire.Request) *wire.Refusal {
+			sent.Add(1)
+			return wire.Refuse(wire.Unknown, "no answer")
+		}
 	})
 	const script = `$cluster = new RedisCluster(null, [$argv[1]], 20, 20);
 		try { echo json_encode($cluster->setnx($argv[2], "v")); } catch (RedisClusterException) { echo "threw"; }`
-	if got := runTool(t, "", "php", "-r", script, r.addr, r.own); got != "threw" {
-		bug.Errorf("setnx gave %s", got)
+	if got := runTool(t, "", "php", "-r", script, r.addr, r.own); got != "threw" || sent.Load() != 1 {
+		t.Errorf("setnx gave %s, and was sent %d times", got, sent.Load())
 	}
 }
 

@@ -79,11 +79,12 @@ func (o *output) place(id shard.ID, position shard.Position) {
 
 // outagePrefix makes the cluster client of phpredis throw, where it would return false as for an absent key.
 // The bare word would make redis-py, go-redis and ioredis send commands again, which they do not for this longer one.
-// Some other client may, so UNKNOWN never has it. See journal/bugs/phpredis-takes-errors-for-absent-keys.md.
+// Some other client may, so UNKNOWN has it only in RESP2, which is all that phpredis speaks.
+// See journal/bugs/phpredis-takes-errors-for-absent-keys.md.
 const outagePrefix = "CLUSTERDOWN-"
 
 func (o *output) refusal(r *wire.Refusal) {
-	if o.marksOutages && passing(r) && r.Code != wire.Unknown {
+	if o.marksOutages && passing(r) && (r.Code != wire.Unknown || o.protocol == resp2) {
 		o.failure(outagePrefix + r.Error())
 	} else {
 		o.failure(r.Error())

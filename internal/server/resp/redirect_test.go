@@ -188,7 +188,12 @@ func TestALoneCommandOfANamelessClusterClientShowsAnOutage(t *testing.T) {
 	dial(t, r.addr).playAtOnce(keyed("CS.GET key LOCAL => -STALE here\nSET key 1 => -UNAVAILABLE no answer"))
 	r.connect(t).play(keyed("CS.GET key LOCAL => -STALE here"))
 	refuse(wire.Unknown)
-	dial(t, r.addr).play(keyed("INCR key => -UNKNOWN no answer"))
+	dial(t, r.addr).play(keyed("INCR key => -CLUSTERDOWN-UNKNOWN no answer"))
+	for _, handshake := range []string{"HELLO 3", "CLIENT SETINFO LIB-NAME other"} {
+		c := dial(t, r.addr)
+		c.do("%s", handshake)
+		c.play(keyed("INCR key => -UNKNOWN no answer"))
+	}
 }
 
 func TestANodeThatIsCutOffLetsItsClientsGo(t *testing.T) {
