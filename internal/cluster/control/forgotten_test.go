@@ -75,13 +75,6 @@ func TestMembersThatGoBackBesideACurrentOneAgreeAgainOrSayWhatToDo(t *testing.T)
 				register(t, s.dial(0), 200, 200+story.laterWrites)
 			}
 			s.start(2)
-			defer func() {
-				for i := range s.members {
-					if text, _ := os.ReadFile(s.log(i)); t.Failed() {
-						t.Logf("the log of c%d:\n%s", i, text)
-					}
-				}
-			}()
 			advised := func(i int) bool {
 				return s.logged(i, rebuildAdvice) || s.logged(i, "sets its data aside") && s.logged(i, "start every member with an empty folder")
 			}

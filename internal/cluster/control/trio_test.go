@@ -43,7 +43,12 @@ func planTrio(t *testing.T) *trio {
 		m.Name, m.started = fmt.Sprint("c", i), func(etcd *embed.Etcd) { s.servers[i].Store(etcd.Server) }
 		log, err := os.Create(s.log(i))
 		must(t, err)
-		t.Cleanup(func() { _ = log.Close() })
+		t.Cleanup(func() {
+			if _ = log.Close(); t.Failed() {
+				text, _ := os.ReadFile(s.log(i))
+				t.Logf("the log of c%d:\n%s", i, text)
+			}
+		})
 		m.Logger = slog.New(slog.NewTextHandler(log, nil))
 		s.members = append(s.members, m)
 	}

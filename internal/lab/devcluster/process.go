@@ -2,12 +2,10 @@ package devcluster
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -15,14 +13,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/storage/folder"
 )
 
-const (
-	// stopGrace is how long a process gets after SIGTERM. A node drains for two
-	// seconds at most.
-	stopGrace = 4 * time.Second
-
-	tailBytes = 16 << 10
-	tailLines = 30
-)
+// stopGrace is how long a process gets after SIGTERM. A node drains for two
+// seconds at most.
+const stopGrace = 4 * time.Second
 
 // Process is a node or a control member. It dies with the program that started
 // it. Its methods are safe for concurrent use, and those that send a signal do
@@ -196,17 +189,4 @@ func (r *run) outcome() string {
 		return "exit status 0"
 	}
 	return r.err.Error()
-}
-
-// LogTail returns the last lines of the process's output.
-func (p *Process) LogTail() string {
-	f, err := os.Open(p.Log)
-	if err != nil {
-		return err.Error()
-	}
-	defer f.Close()
-	_, _ = f.Seek(-tailBytes, io.SeekEnd) // A shorter file is read from its start.
-	data, _ := io.ReadAll(io.LimitReader(f, tailBytes))
-	lines := strings.Split(strings.TrimSpace(string(data)), "\n")
-	return strings.Join(lines[max(0, len(lines)-tailLines):], "\n")
 }
