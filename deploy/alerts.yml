@@ -1,5 +1,5 @@
-# Prometheus alert rules for nodes scraped as job="cascade". Each has an entry in
-# docs/operations.md. With several clusters, give each one's targets a cluster label.
+# Prometheus alert rules for nodes scraped as job="cascade", and gateways as job="cascade-gateway".
+# Each has an entry in docs/operations.md. With several clusters, give each one's targets a cluster label.
 groups:
   - name: cascade
     rules:
@@ -117,3 +117,32 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "cascade status lists a lasting problem on {{ $value }} nodes"
+
+  - name: cascade-gateway
+    rules:
+      - alert: CascadeGatewayDown
+        expr: up{job="cascade-gateway"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} does not answer"
+
+      - alert: CascadeGatewayFailing
+        expr: sum by (cluster, instance) (rate(cascade_gateway_failures_total{word=~"STALE|UNAVAILABLE|OVERLOADED|UNKNOWN|NOAUTH"}[1m])) > 0
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "Requests keep failing at the gateway {{ $labels.instance }}"
+
+      - alert: CascadeGatewayFull
+        expr: rate(cascade_gateway_clients_rejected_total[1m]) > 0
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} turns clients away"
+
+      - alert: CascadeGatewayCertificateExpiring
+        expr: count by (cluster) (cascade_gateway_certificate_expiring > 0)
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificates of {{ $value }} gateways expire within 30 days"

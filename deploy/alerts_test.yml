@@ -131,3 +131,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="CascadeNeedsAttention"}', value: 1}
           - {labels: '{alertname="CascadeCertificateExpiring"}', value: 1}
+
+  - name: a gateway is quiet through a failover, and not while its trouble lasts
+    interval: 15s
+    input_series:
+      - {series: 'up{job="cascade-gateway",instance="g"}', values: 1x20 0x20}
+      - {series: 'cascade_gateway_failures_total{instance="h",word="UNKNOWN"}', values: 0x3 500x16 501+1x20}
+      - {series: 'cascade_gateway_clients_rejected_total{instance="h"}', values: 0x20 1+1x20}
+      - {series: 'cascade_gateway_certificate_expiring{instance="h"}', values: 0x20 1x20}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS{alertstate="firing",alertname=~"CascadeGateway.*"}[5m])', eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~"CascadeGateway.*"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="CascadeGatewayDown"}', value: 1}
+          - {labels: '{alertname="CascadeGatewayFailing"}', value: 1}
+          - {labels: '{alertname="CascadeGatewayFull"}', value: 1}
+          - {labels: '{alertname="CascadeGatewayCertificateExpiring"}', value: 1}
