@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -11,10 +12,7 @@ import (
 const keptAnswerBytes = 8 << 10
 
 // answers gives each Go client one frame for a frame of a node's answers.
-type answers struct {
-	mu     sync.Mutex
-	filled []*outbox
-}
+type answers struct{ filled route.Answered[*outbox] }
 
 // outbox is one client's next frame.
 type outbox struct {
@@ -32,22 +30,16 @@ func (a *answers) add(o *outbox, response *wire.Response) {
 	}
 	o.mu.Unlock()
 	if first {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.filled = append(a.filled, o)
+		a.filled.Add(o)
 	}
 }
 
 func (a *answers) flush() {
-	a.mu.Lock()
-	filled := a.filled
-	a.filled = nil
-	a.mu.Unlock()
-	for _, o := range filled {
+	a.filled.Flush(func(o *outbox) {
 		o.mu.Lock()
+		defer o.mu.Unlock()
 		o.send()
-		o.mu.Unlock()
-	}
+	})
 }
 
 func (o *outbox) send() {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
@@ -15,8 +14,7 @@ type forwarder struct {
 	lazyRouter
 	configs []atomic.Pointer[shard.Config] // By shard: the last that the node's copy adopted.
 
-	mu       sync.Mutex
-	answered []*client // Those with answers from the batch that is being delivered.
+	answered route.Answered[*client]
 }
 
 func (f *forwarder) init(n *node, shards int) {
@@ -82,20 +80,10 @@ func (c *client) forward(req *wire.Request) {
 			response.Config = c.node.config(result.Shard)
 		}
 		if c.queueAnswer(&response) {
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			f.answered = append(f.answered, c)
+			f.answered.Add(c)
 		}
 	}))
 }
 
 // flush gives each client one frame for a frame of the primary's answers.
-func (f *forwarder) flush() {
-	f.mu.Lock()
-	answered := f.answered
-	f.answered = nil
-	f.mu.Unlock()
-	for _, c := range answered {
-		c.flushAnswers(0)
-	}
-}
+func (f *forwarder) flush() { f.answered.Flush(func(c *client) { c.flushAnswers(0) }) }
