@@ -42,6 +42,17 @@ Unix sockets are refused, since those checks ask the kernel about a TCP connecti
 | A second port, or the nodes' mesh | No. The first bytes tell the two protocols apart, and a gateway should not be a peer. |
 | The gateway relays requests, and the client judges the answers | Chosen. It holds nothing that a client would miss, so the client's ordinary retry moves it. |
 
+## Credentials
+
+A gateway beyond loopback first held the nodes' folder, so the most exposed process could join the cluster and write to the control store.
+
+| Option | Verdict |
+|---|---|
+| A role with a server name of its own, which nodes map to read-write | No. The control store takes any caller's certificate that the authority vouches for, released nodes would refuse it, and a Go client does not know what it dials. |
+| An issuer that may vouch only for the accepting end, and an ordinary read-write token | Chosen. Every released server already refuses such a certificate from a caller, and the token can be revoked alone. A dial that names a node refuses it. |
+
+The price is that a whole shard's feed cannot be read through a gateway, and that a gateway waits in a recovering node's line like any client.
+
 ## Not yet good enough
 
 - It takes several times the CPU of twemproxy, and has not been profiled. Each request takes a goroutine and a context, which an asynchronous call into the router would spare.

@@ -97,7 +97,7 @@ gateway() {
 	local bind=${option[bind]:-${option[addr]}}
 	background "g${option[index]}" "${option[binary]}" gateway --addr "$(with_port "${option[servers]}" 16)" \
 		--region "${option[region]}" --listen "$(with_port "$bind" 12)" --http "$(with_port "$bind" 13)" \
-		--advertise "${option[addr]}" --credentials "${option[credentials]}/node" "$@"
+		--advertise "${option[addr]}" --credentials "${option[credentials]}/gateway" "$@"
 }
 
 generator() {

@@ -25,11 +25,11 @@ Writes apply once, whichever node fails. A line that starts with "ready" appears
 it serves. Go clients may dial the same address.
 
 With a client's --credentials, it lends that token to every caller, and listens only on
-loopback. With the nodes' folder, callers need TLS and their own tokens.
+loopback. With the folder "gateway", callers need TLS and their own tokens.
 
 SIGINT or SIGTERM makes it answer the commands that it has taken, and stop.`,
 		Example: `  cascade gateway --addr 10.0.0.7:7016,10.0.0.8:7016 --credentials /etc/cascade/read-write
-  cascade gateway --addr 10.0.0.7:7016 --listen 10.0.0.20:6379 --http 10.0.0.20:6380 --credentials /etc/cascade/node`,
+  cascade gateway --addr 10.0.0.7:7016 --listen 10.0.0.20:6379 --http 10.0.0.20:6380 --credentials /etc/cascade/gateway`,
 		Args: cobra.NoArgs,
 	}
 	cluster := newClusterFlag(cmd)
@@ -43,7 +43,7 @@ SIGINT or SIGTERM makes it answer the commands that it has taken, and stop.`,
 		return gateway.Run(cmd.Context(), o)
 	}
 	f := cmd.Flags()
-	f.Lookup("credentials").Usage = "`folder` with a client's credentials, to lend on loopback, or with the nodes'; or set $CASCADE_CREDENTIALS"
+	f.Lookup("credentials").Usage = "`folder` with a client's credentials, to lend on loopback, or with the gateways'; or set $CASCADE_CREDENTIALS"
 	f.StringVar(&o.Listen, "listen", "127.0.0.1:6379", "`address` for Redis and Go clients")
 	f.StringVar(&o.HTTPListen, "http", "", "`address` for health checks and metrics (default: none)")
 	f.StringVar((*string)(&o.Region), "region", "", "the region to read from (default: that of the first --addr)")

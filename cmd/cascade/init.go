@@ -26,7 +26,7 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Make a cluster's credentials",
 		Long: `Make everything that a cluster needs beyond loopback: a certificate authority,
-credentials for any number of nodes and control members, and three tokens.
+credentials for any number of nodes, control members and gateways, and three clients' tokens.
 It needs no host names, prints no secret and never overwrites.`,
 		Args: cobra.NoArgs,
 	}
@@ -39,6 +39,7 @@ It needs no host names, prints no secret and never overwrites.`,
 		fmt.Fprintln(w, "Copy each folder to whoever needs it, and name it there with --credentials:")
 		fmt.Fprintf(w, "  %s\tcascade control\n", master.Server(auth.Control))
 		fmt.Fprintf(w, "  %s\tcascade node, up and recover\n", master.Server(auth.Node))
+		fmt.Fprintf(w, "  %s\tcascade gateway, beyond loopback\n", master.Server(auth.Gateway))
 		for access := auth.ReadOnly; access <= auth.Admin; access++ {
 			fmt.Fprintf(w, "  %s\t%s clients\n", master.Client(access.String()), access)
 		}

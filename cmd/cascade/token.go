@@ -25,7 +25,7 @@ within two seconds of the file node/tokens reaching a node, with no restart.`)
 	master := masterFlag(cmd)
 	remind := func(cmd *cobra.Command, news string, err error) error {
 		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "%s Copy %s to every node.\n", news, filepath.Join(master.Server(auth.Node), auth.HashesFile))
+			fmt.Fprintf(cmd.OutOrStdout(), "%s Copy %s to every node and gateway.\n", news, filepath.Join(master.Server(auth.Node), auth.HashesFile))
 		}
 		return err
 	}
@@ -77,8 +77,8 @@ Finish copying each step's files before the next.`)
 	}{
 		{"new-authority", "Make a new authority, trusted beside the old one",
 			`Copy ca.crt to every server and client. Then run "cascade cert renew".`, auth.Master.AddAuthority},
-		{"renew", "Give nodes and control members new keys and certificates",
-			"Copy node/identity.pem to every node, and control/identity.pem to every control member.", auth.Master.Renew},
+		{"renew", "Give nodes, control members and gateways new keys and certificates",
+			"Copy node/identity.pem to every node, control/identity.pem to every control member, and the folder gateway to every gateway.\nIf gateway/token is new, first copy node/tokens to every node.", auth.Master.Renew},
 		{"retire", "Stop trusting the old authority",
 			"Copy ca.crt to every server and client.", auth.Master.RetireAuthority},
 	} {

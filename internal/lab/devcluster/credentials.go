@@ -16,6 +16,9 @@ func (c *Cluster) secure(dir string) (err error) {
 	if err := c.Master.Init(); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	if err := c.Master.AddGateways(); err != nil {
+		return err
+	}
 	c.Credentials, err = auth.Load(c.serverCredentials(auth.Node))
 	return err
 }

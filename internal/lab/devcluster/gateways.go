@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -62,7 +63,7 @@ func (c *Cluster) describeGateways(o Options, s settings) {
 			g.takeFaults(c.Dir)
 		}
 		g.flags("addr", strings.Join(c.seedsIn(region), ","), "region", string(region), "listen", g.RESP, "http", g.HTTP)
-		g.Argv = append(g.Argv, "--credentials="+c.Credentials.Dir()) // Even if it is empty, or $CASCADE_CREDENTIALS would count.
+		g.Argv = append(g.Argv, "--credentials="+c.serverCredentials(auth.Gateway)) // Even if it is empty, or $CASCADE_CREDENTIALS would count.
 		c.Gateways = append(c.Gateways, g)
 	}
 }

@@ -140,7 +140,7 @@ func TestAClientsFolderThatCannotBeWrittenHoldsUpNoOtherToken(t *testing.T) {
 	must(t, m.RevokeToken("web"))
 	must(t, m.RevokeToken("app"))
 	grants, err := m.Tokens()
-	if must(t, err); len(grants) != 2 {
+	if must(t, err); len(grants) != 3 { // Two clients', and the gateways'.
 		t.Errorf("these are left: %v", grants)
 	}
 }

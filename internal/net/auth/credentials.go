@@ -28,9 +28,9 @@ import (
 // a file with its certificate.
 const (
 	TrustFile    = "ca.crt"       // The authorities to trust. Everyone has it.
-	IdentityFile = "identity.pem" // A node's or control member's key and certificate.
-	HashesFile   = "tokens"       // A node's list of token hashes.
-	TokenFile    = "token"        // A client's secret.
+	IdentityFile = "identity.pem" // A server's key and certificate.
+	HashesFile   = "tokens"       // A node's or gateway's list of token hashes.
+	TokenFile    = "token"        // A client's or gateway's secret.
 )
 
 const (
@@ -55,6 +55,7 @@ type edition struct {
 	files
 	roots    *x509.CertPool
 	identity []tls.Certificate // One, or none for a client.
+	gateway  bool              // The identity is a gateway's.
 	tokens   map[tokenHash]Access
 	verified *verified // Replaced with the roots and the identity.
 
@@ -172,6 +173,9 @@ func (c *Credentials) adoptKeys(e *edition, trust, identity, token string) error
 		if err := next.parseIdentity(c.role, c.hosts); err != nil {
 			return fmt.Errorf("%s: %w", IdentityFile, err)
 		}
+		if next.gateway && token == "" {
+			return fmt.Errorf("%s is missing or empty", TokenFile)
+		}
 	}
 	*e = next
 	return nil
@@ -179,7 +183,7 @@ func (c *Credentials) adoptKeys(e *edition, trust, identity, token string) error
 
 // adoptTokens takes the list of token hashes. After an error, e is unchanged.
 func (c *Credentials) adoptTokens(e *edition, hashes string) error {
-	if c.role == Node && hashes == "" {
+	if (c.role == Node || c.role == Gateway) && hashes == "" {
 		return fmt.Errorf("no list of %s; this command needs the folder %q that \"cascade init\" makes", HashesFile, c.role)
 	}
 	grants, err := parseTokens(hashes)

@@ -30,16 +30,20 @@ func authorityTemplate() *x509.Certificate {
 }
 
 // identityTemplate is what goes into a role's IdentityFile. Nodes get an issuer
-// that can sign for any host, but not for the control store.
+// that can sign for any host, but not for the control store. So do gateways, but theirs vouches for no caller.
 func identityTemplate(role Role) *x509.Certificate {
 	if role == Control {
 		return serverTemplate(Control, nil)
 	}
-	return &x509.Certificate{
-		Subject:  pkix.Name{CommonName: "Cascade nodes"},
+	issuer := &x509.Certificate{
+		Subject:  pkix.Name{CommonName: "Cascade " + string(role) + "s"},
 		NotAfter: time.Now().Add(identityLife), IsCA: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 		ExtKeyUsage: bothEnds, ExcludedDNSDomains: []string{Control.ServerName()}, PermittedDNSDomainsCritical: true,
 	}
+	if role == Gateway {
+		issuer.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	}
+	return issuer
 }
 
 func serverTemplate(role Role, hosts []string) *x509.Certificate {

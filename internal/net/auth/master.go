@@ -148,6 +148,9 @@ func (m Master) spreadTrust() error {
 		return err
 	}
 	dirs := []string{m.Server(Node), m.Server(Control)}
+	if m.hasGateways() {
+		dirs = append(dirs, m.Server(Gateway))
+	}
 	for _, g := range grants {
 		// A client's folder may have been moved away, to keep its token off this machine.
 		if _, err := os.Stat(m.Client(g.Name)); err == nil && namePattern.MatchString(g.Name) {
@@ -196,8 +199,17 @@ func (m Master) editTokens(name string, change func(grants []Grant, at int) ([]G
 		if grants, err = change(grants, slices.IndexFunc(grants, func(g Grant) bool { return g.Name == name })); err != nil {
 			return err
 		}
-		return writeSecret(m.path(string(Node), HashesFile), formatTokens(grants))
+		return m.writeTokens(grants)
 	})
+}
+
+func (m Master) writeTokens(grants []Grant) error {
+	if m.hasGateways() { // First, since an edit can be repeated until the nodes' list shows it.
+		if err := writeSecret(m.path(string(Gateway), HashesFile), formatTokens(grants)); err != nil {
+			return err
+		}
+	}
+	return writeSecret(m.path(string(Node), HashesFile), formatTokens(grants))
 }
 
 // AddToken makes a token, in the folder that Client returns.
@@ -233,7 +245,8 @@ func (m Master) Renew() error {
 	return m.editCertificates(func(newest tls.Certificate) error {
 		return errors.Join(
 			issueTo(m.path(string(Node), IdentityFile), identityTemplate(Node), &newest),
-			issueTo(m.path(string(Control), IdentityFile), identityTemplate(Control), &newest))
+			issueTo(m.path(string(Control), IdentityFile), identityTemplate(Control), &newest),
+			m.renewGateways(newest))
 	})
 }
 
@@ -254,7 +267,10 @@ func (m Master) AddAuthority() error {
 // RetireAuthority ends the trust in the old authority and all that it signed.
 func (m Master) RetireAuthority() error {
 	return m.editCertificates(func(newest tls.Certificate) error {
-		for _, role := range []Role{Node, Control} {
+		for _, role := range []Role{Node, Control, Gateway} {
+			if role == Gateway && !m.hasGateways() {
+				continue
+			}
 			identity, err := loadPair(m.path(string(role), IdentityFile))
 			if err != nil {
 				return err

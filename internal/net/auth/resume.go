@@ -21,7 +21,7 @@ const ticketDay = 24 * time.Hour
 // verified is what an edition need not check again.
 type verified struct {
 	session lastSession
-	until   sync.Map // The hash of a good certificate, and the time.Time at which its chain expires.
+	until   sync.Map // A good certificateUse, and the time.Time at which its chain expires.
 }
 
 // lastSession is a tls.ClientSessionCache. All nodes have one name, so any node's ticket serves for the others.
@@ -54,6 +54,11 @@ func (c *Credentials) ResumingDialTLS() *tls.Config {
 // resumed session the one that began it.
 func (c *Credentials) ResumingAcceptTLS() *tls.Config {
 	config := c.AcceptTLS(true)
+	c.allowResuming(config)
+	return config
+}
+
+func (c *Credentials) allowResuming(config *tls.Config) {
 	config.SessionTicketsDisabled = false
 	config.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
 		if state.Version < tls.VersionTLS13 { // Its ticket would give away the connection's own keys.
@@ -64,10 +69,9 @@ func (c *Credentials) ResumingAcceptTLS() *tls.Config {
 	config.UnwrapSession = func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
 		return c.current.Load().ticketKeys(time.Now()).DecryptTicket(ticket, state)
 	}
-	return config
 }
 
-// ticketKeys are the same on every node and after a restart, since all share the issuer's key.
+// ticketKeys are the same on every node and after a restart, since all share the issuer's key. Gateways share another.
 func (e *edition) ticketKeys(now time.Time) *tls.Config {
 	keyOf := func(day int64) [sha256.Size]byte {
 		key, err := hkdf.Key(sha256.New, []byte(e.files.identity), []byte(e.trust), fmt.Sprint("cascade tickets ", day), sha256.Size)
@@ -84,11 +88,21 @@ func (e *edition) ticketKeys(now time.Time) *tls.Config {
 // verify checks that a trusted authority vouches for a chain. A peer shows the same one on each of
 // its connections, so a good one is remembered until any of its certificates expires.
 func (e *edition) verify(chain []*x509.Certificate, now time.Time) error {
-	leaf := sha256.Sum256(chain[0].Raw)
+	return e.verifyFor(x509.ExtKeyUsageClientAuth, chain, now)
+}
+
+// certificateUse is a certificate's hash, and the end of a connection at which it was shown.
+type certificateUse struct {
+	hash  [sha256.Size]byte
+	usage x509.ExtKeyUsage
+}
+
+func (e *edition) verifyFor(usage x509.ExtKeyUsage, chain []*x509.Certificate, now time.Time) error {
+	leaf := certificateUse{sha256.Sum256(chain[0].Raw), usage}
 	if until, known := e.verified.until.Load(leaf); known && now.Before(until.(time.Time)) {
 		return nil
 	}
-	o := x509.VerifyOptions{Roots: e.roots, Intermediates: x509.NewCertPool(), CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	o := x509.VerifyOptions{Roots: e.roots, Intermediates: x509.NewCertPool(), CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{usage}}
 	for _, issuer := range chain[1:] {
 		o.Intermediates.AddCert(issuer)
 	}

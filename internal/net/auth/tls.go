@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -17,13 +18,15 @@ type Role string
 const (
 	Node    Role = "node"
 	Control Role = "control"
+	// Gateway has a certificate that serves only to accept connections. To the nodes it is a client with a token.
+	Gateway Role = "gateway"
 )
 
 // ServerName is the name in every certificate of the role. Cascade checks this in
 // place of a host's name, so that no list of hosts is needed.
 func (r Role) ServerName() string { return string(r) + ".cascade.internal" }
 
-// parseIdentity reads the key and certificate. Those of a node are an issuer's,
+// parseIdentity reads the key and certificate. Those of a node or a gateway are an issuer's,
 // with which it signs a certificate for its own addresses.
 func (e *edition) parseIdentity(role Role, hosts []string) error {
 	identity, err := tls.X509KeyPair([]byte(e.files.identity), []byte(e.files.identity))
@@ -39,11 +42,11 @@ func (e *edition) parseIdentity(role Role, hosts []string) error {
 			return err
 		}
 	}
-	e.identity = []tls.Certificate{identity}
-	if err := e.verify(chain, time.Now()); err != nil {
+	e.identity, e.gateway = []tls.Certificate{identity}, OfGateway(chain)
+	if err := e.verifyFor(x509.ExtKeyUsageServerAuth, chain, time.Now()); err != nil {
 		return fmt.Errorf("%s does not vouch for it: %w", TrustFile, err)
 	}
-	if role != "" && identity.Leaf.VerifyHostname(role.ServerName()) != nil {
+	if role != "" && (e.gateway != (role == Gateway) || !e.gateway && identity.Leaf.VerifyHostname(role.ServerName()) != nil) {
 		return fmt.Errorf("it is for another role; this command needs the folder %q", role)
 	}
 	return nil
@@ -64,8 +67,31 @@ func (c *Credentials) VerifyServer(chain []*x509.Certificate) error {
 	return chain[0].VerifyHostname(Node.ServerName())
 }
 
-// IsServer reports whether the folder holds a server's certificate.
-func (c *Credentials) IsServer() bool { return len(c.current.Load().identity) > 0 }
+// OfGateway reports that a verified chain is a gateway's. That bears the nodes' name, so that clients need no
+// setting, but its issuer may vouch for no caller.
+func OfGateway(chain []*x509.Certificate) bool {
+	return slices.ContainsFunc(chain, func(c *x509.Certificate) bool {
+		return len(c.ExtKeyUsage) > 0 && !slices.Contains(c.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
+	})
+}
+
+// VerifyDialled returns nil if the chain of a node or gateway that was dialled is still trusted.
+func (c *Credentials) VerifyDialled(chain []*x509.Certificate) error {
+	return c.current.Load().verifyFor(x509.ExtKeyUsageServerAuth, chain, time.Now())
+}
+
+// IsServer reports whether the folder holds a node's or a control member's certificate.
+func (c *Credentials) IsServer() bool { return len(c.current.Load().callerIdentity()) > 0 }
+
+// IsGateway reports whether it holds a gateway's.
+func (c *Credentials) IsGateway() bool { return c.current.Load().gateway }
+
+func (e *edition) callerIdentity() []tls.Certificate {
+	if e.gateway {
+		return nil
+	}
+	return e.identity
+}
 
 // Token returns the token to present, which is empty for a server.
 func (c *Credentials) Token() string {
@@ -87,7 +113,7 @@ func (c *Credentials) DialTLS(to Role) *tls.Config {
 
 func (e *edition) dialTLS(to Role) *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, ServerName: to.ServerName(), RootCAs: e.roots, Certificates: e.identity,
+		MinVersion: tls.VersionTLS13, ServerName: to.ServerName(), RootCAs: e.roots, Certificates: e.callerIdentity(),
 		DynamicRecordSizingDisabled: true,
 	}
 }
@@ -115,6 +141,9 @@ func (c *Credentials) Listener(l net.Listener, plainReply string, turn func(cont
 		return l
 	}
 	config := c.AcceptTLS(false)
+	if c.role == Gateway { // A crowd of Go clients comes at once when another gateway dies.
+		c.allowResuming(config)
+	}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, turn(hello.Context()) }
 	return listener{l, config, plainReply}
 }

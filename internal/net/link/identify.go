@@ -68,8 +68,12 @@ func secureDialled(tcp net.Conn, h Hello, credentials *auth.Credentials, inLine 
 	if err != nil {
 		return nil, err
 	}
-	chain := c.session.ConnectionState().PeerCertificates
-	c.keepWhile(judged, credentials, h.Kind, func() bool { return credentials.VerifyServer(chain) == nil })
+	state := c.session.ConnectionState()
+	if auth.OfGateway(state.VerifiedChains[0]) && (h.Kind != KindClient || h.To != "") {
+		return nil, refusal("this address is a gateway, not a node")
+	}
+	chain := state.PeerCertificates
+	c.keepWhile(judged, credentials, h.Kind, func() bool { return credentials.VerifyDialled(chain) == nil })
 	return c, nil
 }
 

@@ -13,7 +13,7 @@ type access struct {
 }
 
 // loadAccess refuses an address beyond loopback, unless callers will have to show their own tokens.
-// The nodes' certificate allows everything, so it is never lent.
+// The nodes' certificate allows everything, so a gateway never holds it.
 func loadAccess(o Options) (a access, err error) {
 	listen := []string{o.Listen}
 	if o.HTTPListen != "" {
@@ -22,11 +22,11 @@ func loadAccess(o Options) (a access, err error) {
 	if a.own, err = auth.Load(o.Credentials); err != nil {
 		return a, err
 	}
-	if a.own != nil && a.own.IsServer() {
-		a.own, err = auth.LoadServer(o.Credentials, auth.Node, o.Advertise, listen...)
+	if a.own != nil && (a.own.IsGateway() || a.own.IsServer()) {
+		a.own, err = auth.LoadServer(o.Credentials, auth.Gateway, o.Advertise, listen...)
 		return access{own: a.own, callers: a.own}, err
 	}
-	if _, err = auth.LoadServer("", auth.Node, "", listen...); err != nil && a.own != nil {
+	if _, err = auth.LoadServer("", auth.Gateway, "", listen...); err != nil && a.own != nil {
 		err = fmt.Errorf("a client's token is lent only on loopback, so it does not count here: %w", err)
 	}
 	return a, err

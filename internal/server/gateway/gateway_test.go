@@ -243,6 +243,7 @@ func TestCredentialsAreLentOnlyOnLoopback(t *testing.T) {
 	for want, o := range map[string]Options{
 		"lent only on loopback": {Listen: "0.0.0.0:0", Credentials: readOnly},
 		"refusing to listen":    {Listen: "127.0.0.1:0", HTTPListen: ":0"},
+		`the folder "gateway"`:  {Listen: "127.0.0.1:0", Credentials: cluster.Credentials.Dir()},
 		"NOAUTH":                {Listen: "127.0.0.1:0"},
 		"no region":             {Listen: "127.0.0.1:0", Credentials: readOnly, Region: "atlantis"},
 		"--max-age":             {Listen: "127.0.0.1:0", MaxAge: time.Minute},
@@ -281,7 +282,8 @@ func TestReadinessFollowsTheCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, metrics := fetch("http://" + addr + "/metrics")
-	for _, want := range []string{"cascade_gateway_writes_total 2", "cascade_gateway_clients 1", `cascade_gateway_failures_total{word="UNKNOWN"} 0`} {
+	for _, want := range []string{"cascade_gateway_writes_total 2", "cascade_gateway_clients 1",
+		"cascade_gateway_clients_rejected_total 0", "cascade_gateway_certificate_expiring 0", `cascade_gateway_failures_total{word="UNKNOWN"} 0`} {
 		if !strings.Contains(metrics, want+"\n") {
 			t.Errorf("the metrics lack %q", want)
 		}

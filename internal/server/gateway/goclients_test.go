@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -195,6 +196,7 @@ func TestGoClientsNeedTheirOwnTokens(t *testing.T) {
 	if item, err := reader.Get(ctx, "k"); string(item.Value) != "v" {
 		t.Errorf("a read-only token read %q, %v", item.Value, err)
 	}
+	expectResumption(t, addr, cluster.ClientCredentials())
 	if err := cluster.Master.RevokeToken(readOnly); err != nil {
 		t.Fatal(err)
 	}
@@ -202,6 +204,24 @@ func TestGoClientsNeedTheirOwnTokens(t *testing.T) {
 		_, err := reader.Get(ctx, "k")
 		return errors.Is(err, cascade.ErrNoAuth)
 	})
+}
+
+func expectResumption(t *testing.T, addr, folder string) {
+	credentials, err := auth.Load(folder)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []bool{false, true} {
+		conn, err := tls.Dial("tcp", addr, credentials.ResumingDialTLS())
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = conn.Write([]byte("PING\r\n"))
+		_, err = conn.Read(make([]byte, 1)) // The ticket comes before the reply.
+		if conn.Close(); err != nil || conn.ConnectionState().DidResume != want {
+			t.Errorf("a connection was resumed: %t, with %v", conn.ConnectionState().DidResume, err)
+		}
+	}
 }
 
 func TestAGoClientLearnsOfNewNodesFromItsGateway(t *testing.T) {
