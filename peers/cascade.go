@@ -40,6 +40,7 @@ func startCascade(ctx context.Context, s *site) (cluster, error) {
 	}
 	dev, err := devcluster.Start(ctx, devcluster.Options{
 		Binary: pinned, Dir: filepath.Join(s.dir, "data"), Nodes: syncCopies + s.followers, Shards: s.shards, BasePort: s.basePort,
+		GatewaysPerRegion: s.gateways, Secure: s.secure,
 	})
 	if err != nil {
 		return nil, err
@@ -55,7 +56,7 @@ func startCascade(ctx context.Context, s *site) (cluster, error) {
 
 func (c *cascadeCluster) connect(ctx context.Context, s *site) (err error) {
 	dial := func(prefer cascade.NodeID) (*cascade.Client, error) {
-		client, err := cascade.Dial(ctx, c.dev.Addr(), cascade.Options{Prefer: prefer})
+		client, err := cascade.Dial(ctx, c.dev.Addr(), cascade.Options{Prefer: prefer, Credentials: c.dev.ClientCredentials()})
 		if err == nil {
 			s.onClose(func() { client.Close() })
 		}

@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"path/filepath"
+	"regexp"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -27,10 +29,11 @@ const (
 	caseWrites    = "writes"
 	caseOneWriter = "one-writer"
 	caseReads     = "reads"
+	caseCosts     = "costs"
 	caseGap       = "gap"
 )
 
-var allCases = []string{caseSlice, casePeak, caseWrites, caseOneWriter, caseReads, caseGap}
+var allCases = []string{caseSlice, casePeak, caseWrites, caseOneWriter, caseReads, caseCosts, caseGap}
 
 const (
 	// clientHold is how long Cascade's client holds a busy connection's reads.
@@ -56,7 +59,10 @@ type options struct {
 	Coalesce      time.Duration `json:"coalesce_ns"`
 	ServerCPUs    cpuSet        `json:"server_cpus"`
 	GeneratorCPUs cpuSet        `json:"generator_cpus"`
+	Secure        bool          `json:"secure"`
 
+	readings *regexp.Regexp
+	rivals   []string
 	basePort int
 	dir      string
 	binary   string
@@ -75,7 +81,7 @@ func main() {
 }
 
 func parse(args []string, usage io.Writer) (options, error) {
-	var o options
+	o := options{readings: regexp.MustCompile("")}
 	f := flag.NewFlagSet("peers", flag.ContinueOnError)
 	f.SetOutput(usage)
 	cases := f.String("case", strings.Join(allCases, ","), "the cases to run")
@@ -94,6 +100,13 @@ func parse(args []string, usage io.Writer) (options, error) {
 	f.IntVar(&o.basePort, "base-port", 28500, fmt.Sprintf("the first of %d loopback ports", portsUsed))
 	f.StringVar(&o.dir, "dir", os.TempDir(), "where to make the temporary folder; it should be on a real disk")
 	f.StringVar(&o.binary, "cascade", "", "a cascade binary to use instead of building one")
+	f.TextVar(o.readings, "readings", o.readings, "in costs, a regular expression for the rows to measure, such as thin/go/")
+	f.BoolVar(&o.Secure, "secure", false, "in costs, use TLS")
+	f.Func("rival", "in costs, a further cascade binary that takes turns with the first; may be repeated", func(path string) (err error) {
+		path, err = filepath.Abs(path)
+		o.rivals = append(o.rivals, path)
+		return err
+	})
 	f.BoolVar(&o.json, "json", false, "print JSON to standard output, and the text to standard error")
 	if err := f.Parse(args); err != nil {
 		return o, err
@@ -128,6 +141,8 @@ func (o *options) check() error {
 		return fmt.Errorf("--followers must be from 1 to %d", bench.SliceNodes-syncCopies)
 	case o.Clients < 0 || o.Clients > maxClients:
 		return fmt.Errorf("--clients must be from 0 to %d", maxClients)
+	case len(o.rivals) > maxRivals:
+		return fmt.Errorf("--rival may be given %d times at most", maxRivals)
 	case o.basePort < 1024 || o.basePort+portsUsed > 65536:
 		return fmt.Errorf("--base-port must be from 1024 to %d", 65536-portsUsed)
 	}
@@ -161,6 +176,7 @@ func run(ctx context.Context, args []string) error {
 	l.measureReplicated(ctx)
 	l.measureWrites(ctx)
 	l.measureReads(ctx)
+	l.measureCosts(ctx)
 	l.measureGaps(ctx)
 	l.report.printSummary(l.out)
 	if o.json {

@@ -18,6 +18,7 @@ type figure string
 const (
 	lagP50          figure = "lag_p50_ms"
 	lagP99          figure = "lag_p99_ms"
+	readP50         figure = "read_p50_ms"
 	readP99         figure = "read_p99_ms"
 	writeP50        figure = "write_p50_ms"
 	writeP99        figure = "write_p99_ms"
@@ -28,6 +29,10 @@ const (
 	nodeMB          figure = "MB/node"
 	heldRuns        figure = "held"
 	peakSlices      figure = "slices_held"
+	serverMicros    figure = "server_us"
+	othersMicros    figure = "others_us"
+	clientMicros    figure = "client_us"
+	timesValkey     figure = "x_valkey"
 	killGap         figure = "kill_ms"
 	pauseGap        figure = "pause_ms"
 )

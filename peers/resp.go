@@ -37,7 +37,11 @@ func dialRESP(addr string) (*respConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &respConn{Conn: conn, replies: respclient.NewReader(conn)}, nil
+	return newRESPConn(conn), nil
+}
+
+func newRESPConn(conn net.Conn) *respConn {
+	return &respConn{Conn: conn, replies: respclient.NewReader(conn)}
 }
 
 func (c *respConn) queue(words ...string) { c.out = respclient.AppendCommand(c.out, words...) }

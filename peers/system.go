@@ -52,8 +52,10 @@ func (e entrant) String() string {
 
 // shape says what cluster a case needs.
 type shape struct {
-	followers int           // Beyond the syncCopies.
-	shards    int           // Cascade only.
+	followers int // Beyond the syncCopies.
+	shards    int // Cascade only.
+	gateways  int // Likewise.
+	secure    bool
 	coalesce  time.Duration // For the peers' clients. Cascade's decides for itself.
 	failover  bool          // The leader will fail, so a peer's client connects to another server.
 }

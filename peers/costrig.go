@@ -1,0 +1,307 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"iter"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/lab/bench"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/server/slots"
+)
+
+const (
+	costFollowers = 3
+	costPorts     = 50 // For each system.
+	maxRivals     = portsUsed/costPorts - 2
+
+	largeBytes, rowBytes = 16 << 10, 120
+	// There is a large value, and a page, for this many small values.
+	keysPerLarge, keysPerPage = 1000, 100
+)
+
+// costData is what the case costs reads.
+type costData map[verb]*keyspace
+
+func newCostData(keys *keyspace) costData {
+	return costData{getOne: keys, getMany: keys, getLarge: newKeyspace(keys.size/keysPerLarge + fanKeys), getPage: newKeyspace(keys.size/keysPerPage + fanKeys)}
+}
+
+// name returns a key, or the prefix of a page.
+func (v verb) name(rank int) string {
+	switch v {
+	case getLarge:
+		return "large" + strconv.Itoa(rank)
+	case getPage:
+		return "{u" + strconv.Itoa(rank) + "}:"
+	default:
+		return keyName(rank)
+	}
+}
+
+// rows yields all the data. The values in a page carry the checksum of its prefix.
+func (d costData) rows() iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for v, each := range map[verb]struct{ rows, bytes int }{getOne: {1, valueBytes}, getLarge: {1, largeBytes}, getPage: {fanKeys, rowBytes}} {
+			for i := range d[v].size * each.rows {
+				key := v.name(i / each.rows)
+				value, _ := bench.NewValue([]byte(key), each.bytes)
+				if v == getPage {
+					key += strconv.Itoa(100 + i%each.rows)
+				}
+				if !yield(key, value) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// costRig is all the systems, running at once. Those that clients talk to share the last of the servers' cores.
+type costRig struct {
+	entrants []entrant
+	systems  map[entrant]costed
+	sites    []*site
+}
+
+func (r *costRig) close() {
+	for _, s := range r.sites {
+		s.close()
+	}
+}
+
+// startCostRig returns a rig to close, even with an error.
+func (l *lab) startCostRig(ctx context.Context) (*costRig, error) {
+	ctx, cancel := context.WithTimeout(ctx, fillTimeout)
+	defer cancel()
+	rig, data := &costRig{systems: map[entrant]costed{}}, newCostData(l.keys)
+	programs, last := map[entrant]string{}, len(l.ServerCPUs)-1
+	for _, e := range l.chosen(entrant{System: valkeyName}, entrant{System: cascadeName}) {
+		rig.entrants, programs[e] = append(rig.entrants, e), l.programs[e.System]
+	}
+	for _, path := range l.rivals {
+		e := entrant{cascadeName, filepath.Base(path)}
+		rig.entrants, programs[e] = append(rig.entrants, e), path
+	}
+	if err := (&site{basePort: l.basePort}).checkPorts(); err != nil {
+		return rig, err
+	}
+	for i, e := range rig.entrants {
+		s := &site{program: programs[e], cpus: l.ServerCPUs[:max(1, last)], basePort: l.basePort + i*costPorts}
+		s.shape = shape{followers: costFollowers, shards: bench.SliceShards, gateways: 1, secure: l.Secure}
+		rig.sites = append(rig.sites, s)
+		dir, err := os.MkdirTemp(l.scratch, e.System+"-")
+		if err == nil {
+			s.dir, err = filepath.Abs(dir)
+		}
+		if err == nil && e.System == valkeyName {
+			rig.systems[e], err = startCostedValkey(ctx, s, l.ServerCPUs[last:], data)
+		} else if err == nil {
+			rig.systems[e], err = startCostedCascade(ctx, s, l.ServerCPUs[last:], data)
+		}
+		if err != nil {
+			return rig, fmt.Errorf("%v: %w", e, err)
+		}
+	}
+	return rig, nil
+}
+
+// costedValkey is one server. With no writes, a replica does the same work.
+type costedValkey struct {
+	*site
+	data costData
+	tls  *tls.Config
+}
+
+func startCostedValkey(ctx context.Context, s *site, core cpuSet, data costData) (costed, error) {
+	v, args := &costedValkey{site: s, data: data}, []string{"--bind", loopback, "--port", s.port(0), "--dir", s.dir, "--save", ""}
+	if s.cpus = core; s.secure {
+		master := auth.Master(filepath.Join(s.dir, "credentials"))
+		if err := master.Init(); err != nil {
+			return nil, err
+		}
+		own, err := auth.Load(master.Server(auth.Control))
+		if err != nil {
+			return nil, err
+		}
+		identity := filepath.Join(master.Server(auth.Control), auth.IdentityFile)
+		args = append(args, "--port", "0", "--tls-port", s.port(0), "--tls-cert-file", identity, "--tls-key-file", identity, "--tls-auth-clients", "no")
+		v.tls = own.DialTLS(auth.Control)
+	}
+	if err := s.spawn("v0", args...); err != nil {
+		return nil, err
+	}
+	var conn *respConn
+	if err := s.until(ctx, func(context.Context) (err error) { conn, err = dialSecureRESP(s.addr(0), v.tls); return err }); err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	sent := make(chan error, 1)
+	go func() {
+		for key, value := range data.rows() {
+			if prefix, score, inPage := strings.Cut(key, ":"); inPage {
+				conn.queue("ZADD", prefix+":", score, string(value))
+			} else {
+				conn.queue("SET", key, string(value))
+			}
+			if len(conn.out) > largeBytes && conn.flush() != nil {
+				break
+			}
+		}
+		conn.queue("PING")
+		sent <- conn.flush()
+	}()
+	for {
+		if reply, err := readReply(conn.replies); err != nil {
+			return nil, err
+		} else if string(reply) == "PONG" {
+			return v, <-sent
+		}
+	}
+}
+
+func (v *costedValkey) pids(way) (int, []int) { return v.processes[0].PID(), nil }
+
+func (v *costedValkey) dial(_ context.Context, _ way, g *ledger) (asker, error) {
+	conn, err := dialSecureRESP(v.addr(0), v.tls)
+	if err != nil {
+		return nil, err
+	}
+	return newRESPAsker(conn, v.data, g, []string{"ZREVRANGE", "", "0", strconv.Itoa(fanKeys - 1)}), nil
+}
+
+type costedCascade struct {
+	*cascadeCluster
+	data costData
+	node *devcluster.Node // A follower.
+}
+
+func startCostedCascade(ctx context.Context, s *site, core cpuSet, data costData) (costed, error) {
+	started, err := startCascade(ctx, s)
+	if err == nil {
+		err = started.fill(ctx, data.rows())
+	}
+	if err != nil {
+		return nil, err
+	}
+	c := &costedCascade{cascadeCluster: started.(*cascadeCluster), data: data}
+	c.node = c.dev.Node(c.shards[0].Followers[costFollowers-1])
+	for _, p := range []*devcluster.Process{c.node.Process, c.dev.Gateways[0].Process} {
+		p.Terminate()
+		p.Argv = append(core.command(s.program), p.Argv[1:]...)
+		if err := p.Restart(); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.dev.WaitReady(ctx); err != nil {
+		return nil, err
+	}
+	defer rest(ctx, s)
+	return c, c.warm(ctx)
+}
+
+// warm reads every row on every follower, since the gateway may choose any.
+func (c *costedCascade) warm(ctx context.Context) error {
+	var keys []string
+	for key := range c.data.rows() {
+		keys = append(keys, key)
+	}
+	for _, follower := range c.shards[0].Followers {
+		for some := range slices.Chunk(keys, fillWindow) {
+			if _, err := c.readers[follower].MultiGet(ctx, some); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w way) throughGateway() bool { return w == byGatewayGo || w == byGatewayRedis }
+
+func (c *costedCascade) pids(w way) (server int, others []int) {
+	if server = c.node.PID(); w.throughGateway() {
+		server = c.dev.Gateways[0].PID()
+	}
+	for _, node := range c.dev.Nodes {
+		if node.PID() != server {
+			others = append(others, node.PID())
+		}
+	}
+	return server, others
+}
+
+func (c *costedCascade) dial(ctx context.Context, w way, g *ledger) (asker, error) {
+	addr, options := c.node.RESP, cascade.Options{Credentials: c.dev.ClientCredentials()}
+	if w.throughGateway() {
+		addr = c.dev.Gateways[0].RESP
+	} else if w == byGo || w == byClusterPort {
+		addr, options.Prefer = c.node.Addr, c.node.ID
+	}
+	if w == byGo || w == byGatewayGo {
+		client, err := cascade.Dial(ctx, addr, options)
+		return goAsker{client, c.data, g}, err
+	}
+	credentials, err := auth.Load(options.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := dialSecureRESP(addr, credentials.DialTLS(auth.Node))
+	if err != nil {
+		return nil, err
+	}
+	var owned func(key string) bool
+	if _, err = conn.do("AUTH", credentials.Token()); err == nil && w == byQuickRedis {
+		_, err = conn.do("READONLY")
+	} else if err == nil && w == byClusterPort {
+		owned, err = ownKeys(conn)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	a := newRESPAsker(conn, c.data, g, []string{"CS.SCAN", "", "LIMIT", strconv.Itoa(fanKeys), "REV"})
+	a.owned = owned
+	return a, nil
+}
+
+// ownKeys learns which keys a cluster client would read from this node.
+func ownKeys(conn *respConn) (func(key string) bool, error) {
+	nodes, err := conn.do("CLUSTER", "NODES")
+	_, own, _ := strings.Cut(string(nodes), "myself")
+	own, _, _ = strings.Cut(own, "\n")
+	var spans [][2]slots.Slot
+	for word := range strings.FieldsSeq(own) {
+		var span [2]slots.Slot
+		if _, err := fmt.Sscanf(word, "%d-%d", &span[0], &span[1]); err == nil {
+			spans = append(spans, span)
+		}
+	}
+	if err == nil && len(spans) == 0 {
+		err = fmt.Errorf("the node owns no slots: %q", own)
+	}
+	return func(key string) bool {
+		slot := slots.SlotOf([]byte(key))
+		return slices.ContainsFunc(spans, func(s [2]slots.Slot) bool { return s[0] <= slot && slot <= s[1] })
+	}, err
+}
+
+// dialSecureRESP uses TLS unless config is nil.
+func dialSecureRESP(addr string, config *tls.Config) (*respConn, error) {
+	if config == nil {
+		return dialRESP(addr)
+	}
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: drainTimeout}, "tcp", addr, config)
+	if err != nil {
+		return nil, err
+	}
+	return newRESPConn(conn), nil
+}
