@@ -65,13 +65,13 @@ func (m *Mesh) serve(tcp net.Conn, hadTurn bool) {
 		return
 	}
 	m.door.lobby.Leave(tcp, true)
-	defer m.placesFor(hello).give()
 
 	o := &m.options
 	if m.isFar(hello.Region) {
 		tuneLongLink(tcp)
 	}
 	nc = o.WAN.Wrap(nc, o.Region, hello.Region)
+	places := m.placesFor(hello)
 	welcome := Welcome{Cluster: o.Cluster, Node: o.Self, Region: o.Region, Machine: o.Machine, Version: hello.Version, Level: shard.NewestLevel}
 	if hello.Kind == KindClient || hello.Kind == KindBundle {
 		if welcome.Clock = clock.Now(); o.TimeOfDay != nil {
@@ -80,14 +80,21 @@ func (m *Mesh) serve(tcp net.Conn, hadTurn bool) {
 	}
 	if err := writeGreeting(nc, welcome); err != nil {
 		nc.Close()
+		places.give()
 		return
 	}
+	if hello.Kind == KindClient {
+		if !hello.Forwarder { // That is one of a few, and always busy.
+			nc = Adopt(nc)
+		}
+		m.serveClient(m.gated(nc, hello.Node), hello, places.give)
+		return
+	}
+	defer places.give()
 	switch hello.Kind {
 	case KindPeer:
 		m.peer(hello.Node).version.Store(uint32(hello.Version))
 		m.servePeer(newLaneConn(nc), hello)
-	case KindClient:
-		m.serveClient(m.gated(nc, hello.Node), hello)
 	case KindBundle:
 		m.serveBundled(newLaneConn(m.gated(nc, hello.Node)), hello)
 	case KindStream, KindBackup:
@@ -98,12 +105,20 @@ func (m *Mesh) serve(tcp net.Conn, hadTurn bool) {
 	}
 }
 
-func (m *Mesh) serveClient(nc net.Conn, h Hello) {
+// serveClient may return before it has called ended.
+func (m *Mesh) serveClient(nc net.Conn, h Hello, ended func()) {
 	c := NewConn(nc)
 	c.welcome.Version = h.Version
-	defer c.Close()
-	defer context.AfterFunc(m.ctx, func() { c.Close() })()
+	stop := context.AfterFunc(m.ctx, func() { c.Close() })
+	m.door.running.Add(1)
+	c.Defer(func() {
+		stop()
+		c.Close()
+		ended()
+		m.door.running.Done()
+	})
 	m.options.Client(c, h)
+	c.attend()
 }
 
 // receiveHello returns the connection to answer on, even with an error. On

@@ -209,7 +209,7 @@ func (m *Mesh) serveBundled(c *Conn, h Hello) {
 		return
 	}
 	if last {
-		m.running.Go(func() { m.serveClient(b, h) })
+		m.running.Go(func() { m.serveClient(b, h, func() {}) })
 	}
 	select {
 	case <-b.wanted:

@@ -54,7 +54,7 @@ func Unread(nc net.Conn) (unread int) {
 func withSocket(nc net.Conn, use func(fd int)) {
 	for {
 		switch c := nc.(type) {
-		case guest:
+		case *guest:
 			nc = c.Conn
 		case batching:
 			nc = c.records.Conn

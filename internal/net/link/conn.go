@@ -62,6 +62,9 @@ type Conn struct {
 
 	arrivingAt atomic.Int64
 
+	serve    func() (more bool) // See Attend.
+	deferred []func()
+
 	heldIn, heldOut holding // The reader's, and under mu.
 
 	mu       sync.Mutex

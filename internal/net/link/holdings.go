@@ -35,23 +35,24 @@ func NewHoldings(limit int) *Holdings { return &Holdings{limit: limit, roomy: ma
 // Serve counts a connection's bytes while serve runs, and until its backlog is gone. Only
 // serve may read from it.
 func (all *Holdings) Serve(c *Conn, serve func()) {
+	defer all.Count(c)()
+	serve()
+}
+
+// Count is Serve for a connection that is read until the result is called.
+func (all *Holdings) Count(c *Conn) (served func()) {
 	c.mu.Lock()
 	c.heldIn, c.heldOut = holding{all: all, socket: c.socket, ousted: make(chan struct{})}, holding{all: all, socket: c.socket}
 	c.mu.Unlock()
-	nc := c.socket.Conn
-	if c.socket.gate != nil {
-		nc = c.socket.gate.Conn
-	}
-	if b, ok := nc.(*bundle); ok {
+	if b, ok := c.socket.ungated().(*bundle); ok {
 		b.in.mu.Lock()
 		b.in.held = holding{all: all, socket: b}
 		b.in.mu.Unlock()
 	}
-	defer func() {
+	return func() {
 		c.in, c.taken = nil, 0 // A write that is under way keeps c alive.
 		c.heldIn.note(0, 0)
-	}()
-	serve()
+	}
 }
 
 // Evicted reports that Holdings has hung up on c. Its reader must let go of its frame.

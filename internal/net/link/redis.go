@@ -56,13 +56,12 @@ func (g *Guests) divert(ctx context.Context, nc net.Conn) (io.Reader, error) {
 	if _, err := io.ReadFull(nc, first); err != nil {
 		return nil, err
 	}
-	whole := io.MultiReader(bytes.NewReader(first), nc)
 	if first[0] != '*' {
-		return whole, nil
+		return io.MultiReader(bytes.NewReader(first), nc), nil
 	}
 	_ = nc.SetDeadline(time.Time{}) // If it is closed, the next read says so.
 	select {
-	case g.arrived <- guest{nc, whole}:
+	case g.arrived <- &guest{nc, first}:
 		return nil, errHandedOver
 	case <-g.closed:
 		return nil, net.ErrClosed
@@ -73,13 +72,20 @@ func (g *Guests) divert(ctx context.Context, nc net.Conn) (io.Reader, error) {
 
 type guest struct {
 	net.Conn
-	whole io.Reader
+	first []byte // Has been read from Conn already.
 }
 
-func (g guest) Read(p []byte) (int, error) { return g.whole.Read(p) }
+func (g *guest) Read(p []byte) (int, error) {
+	if len(g.first) == 0 {
+		return g.Conn.Read(p)
+	}
+	n := copy(p, g.first)
+	g.first = g.first[n:]
+	return n, nil
+}
 
 // CloseWrite lets the other end read to an end of file.
-func (g guest) CloseWrite() error { return closeWrite(g.Conn) }
+func (g *guest) CloseWrite() error { return closeWrite(g.Conn) }
 
 // BatchRecords puts TLS on a listener by calling secure. A read of one of its connections
 // takes all the records that have arrived, as a plain one takes all the bytes.

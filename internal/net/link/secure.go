@@ -24,6 +24,7 @@ type secureConn struct {
 	net.Conn // The TCP connection, for its addresses and deadlines.
 	session  *tls.Conn
 	records  records
+	moving   sync.Mutex // Held by Adopt, since a change of the credentials may close it at any time.
 
 	open context.Context // Ends at Close.
 	end  context.CancelFunc
@@ -54,6 +55,8 @@ func (c *secureConn) handshake() error {
 
 func (c *secureConn) Close() error {
 	c.end()
+	c.moving.Lock()
+	defer c.moving.Unlock()
 	return c.Conn.Close()
 }
 
@@ -67,10 +70,11 @@ func (c *secureConn) Read(p []byte) (int, error) { return c.records.open(c.sessi
 func (r *records) open(session io.Reader, p []byte) (int, error) {
 	n, err := session.Read(p)
 	r.atHandOnly = true
-	for more, stop := 0, err; stop == nil && n < len(p); n += more {
+	stop := err
+	for more := 0; stop == nil && n < len(p); n += more {
 		more, stop = session.Read(p[n:]) // tls.Conn repeats an error that lasts.
 	}
-	r.atHandOnly = false
+	r.atHandOnly, r.dry = false, err == nil && errors.Is(stop, errNothingYet)
 	return n, err
 }
 
@@ -133,6 +137,7 @@ type records struct {
 	in         []byte // A borrowed chunk, of which in[taken:] is not yet opened.
 	taken      int
 	atHandOnly bool
+	dry        bool // The last read took all that can be opened without more input.
 
 	mu     sync.Mutex // A read may write too: an alert, or its answer to a key update.
 	sealed *bytes.Buffer

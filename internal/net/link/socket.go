@@ -6,6 +6,8 @@ import (
 	"net"
 	"os"
 	"syscall"
+
+	"github.com/cascade-kv/cascade/internal/net/poll"
 )
 
 // socket adds two things to a net.Conn: a write that never waits, and a read
@@ -14,6 +16,7 @@ type socket struct {
 	net.Conn
 	gate    *gate           // Not nil if faults apply.
 	raw     syscall.RawConn // Not nil on plain TCP.
+	polled  *poll.Socket    // Not nil if that has been adopted.
 	instant tryWriter       // Not nil under TLS, or on an emulated long link.
 
 	// The callbacks for raw are made once, and pass their values through these
@@ -50,12 +53,21 @@ func newSocket(nc net.Conn) *socket {
 	if s.gate, _ = nc.(*gate); s.gate != nil {
 		nc = s.gate.Conn
 	}
-	if tcp, ok := nc.(*net.TCPConn); ok {
-		s.raw, _ = tcp.SyscallConn() // Without it the ordinary calls report the error.
+	s.polled, _ = nc.(*poll.Socket)
+	if _, plain := nc.(*net.TCPConn); plain || s.polled != nil {
+		s.raw, _ = nc.(syscall.Conn).SyscallConn() // Without it the ordinary calls report the error.
 		s.onRead, s.onWrite = s.readReady, s.writeReady
 	}
 	s.instant, _ = nc.(tryWriter)
 	return s
+}
+
+// ungated returns the connection under any faults.
+func (s *socket) ungated() net.Conn {
+	if s.gate != nil {
+		return s.gate.Conn
+	}
+	return s.Conn
 }
 
 // bottom returns the socket that makes s's system calls, or nil if there is none.
@@ -104,10 +116,10 @@ func (s *socket) tryWrite(p []byte) (int, error) {
 }
 
 func (s *socket) writeReady(fd uintptr) bool {
-	switch n, err := writeNow(fd, s.writing.buf); {
+	switch n, err := poll.WriteNow(fd, s.writing.buf); {
 	case err == nil:
 		s.writing.n = n
-	case !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR):
+	case !errors.Is(err, syscall.EAGAIN):
 		s.writing.err = os.NewSyscallError("write", err)
 	}
 	return true
@@ -141,10 +153,7 @@ func (s *socket) readReady(fd uintptr) bool {
 	if buf == nil {
 		buf = borrow()
 	}
-	n, err := readNow(fd, buf[len(buf):cap(buf)])
-	for errors.Is(err, syscall.EINTR) {
-		n, err = readNow(fd, buf[len(buf):cap(buf)])
-	}
+	n, err := poll.ReadNow(fd, buf[len(buf):cap(buf)])
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
 		if s.reading.buf == nil {
@@ -156,7 +165,9 @@ func (s *socket) readReady(fd uintptr) bool {
 	case n == 0:
 		s.reading.err = io.EOF
 	default:
-		s.reading.buf = buf[:len(buf)+n]
+		if s.reading.buf = buf[:len(buf)+n]; s.polled != nil && len(buf)+n == cap(buf) {
+			s.polled.LeftInput()
+		}
 		if s.reads++; s.oneWay && s.reads%delayAcksEvery == 0 {
 			delayAcks(fd)
 		}

@@ -65,23 +65,24 @@ type client struct {
 // to wait.
 func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hello) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	conn.Defer(cancel)
 	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, turn: n.clients.Turn()}
 	c.readRoom.client, c.watchRoom.client, c.leads = c, c, make(chan bool, 1)
 	n.engine.step(func(*core.Core) {}) // Waits for the node's first step.
-	for {
-		frame, err := conn.ReadFrame()
-		if err == nil {
-			err = c.serveFrame(frame)
-		}
-		if err != nil {
-			c.hangUp(err)
-			return
-		}
-		if !conn.Buffered() && (c.leaveDesk() != nil || c.backOff() != nil) {
-			return
-		}
+	conn.Attend(c.serveNext)
+}
+
+// serveNext serves one frame, and reports whether the connection goes on.
+func (c *client) serveNext() bool {
+	frame, err := c.conn.ReadFrame()
+	if err == nil {
+		err = c.serveFrame(frame)
 	}
+	if err != nil {
+		c.hangUp(err)
+		return false
+	}
+	return c.conn.Buffered() || c.leaveDesk() == nil && c.backOff() == nil
 }
 
 // backOff rests a connection whose last requests were mostly in vain. A program that

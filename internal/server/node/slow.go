@@ -11,10 +11,9 @@ import (
 func (n *node) clientServer(ctx context.Context) func(*link.Conn, link.Hello) {
 	held := link.NewHoldings(memoryOf(n.Options).inTransit())
 	return func(conn *link.Conn, hello link.Hello) {
-		if hello.Forwarder && n.credentials != nil {
-			n.serveClient(ctx, conn, hello)
-		} else {
-			held.Serve(conn, func() { n.serveClient(ctx, conn, hello) })
+		if !hello.Forwarder || n.credentials == nil {
+			conn.Defer(held.Count(conn))
 		}
+		n.serveClient(ctx, conn, hello)
 	}
 }

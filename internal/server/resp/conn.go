@@ -7,7 +7,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -61,14 +60,11 @@ type conn struct {
 	workedBytes   int  // Of the commands since the connection last waited for another node.
 	shedding      bool // The commands in hand found no room.
 
-	// Reused by reads that the node's own copy answers at once.
-	sighted  shard.Instant // The last arrival that awaitSighting waited for.
-	gets     []shard.Key
-	oneKey   [1][]byte
-	request  wire.Request
-	response wire.Response
-	scratch  state.Arena
-	result   result
+	sighted shard.Instant // The last arrival that awaitSighting waited for.
+
+	*workspace // Nil while it is parked.
+	idle       idleness
+	ended      func() // Or nil.
 }
 
 func newConn(s *Server, socket net.Conn, id int64) *conn {
@@ -85,35 +81,54 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		login:      login{authorize: s.opts.Authorize},
 		turn:       s.line.Turn(),
 		flow:       newFlow(s),
+		workspace:  new(workspace),
 	}
 	c.out.spill = c.flush
 	c.takeSeat()
 	return c
 }
 
+// serve returns once the connection has ended, or has been parked.
 func (c *conn) serve() {
-	defer c.stream.close()
-	defer c.seat.stop()
-	defer c.held.releaseAll()
 	c.server.open.Add(1)
-	defer c.server.open.Add(-1)
 	c.courier.employed = true
 	c.logOut()
-	defer c.stopWaiting()
-	for !c.done && c.nextBatch() && !c.handOver() {
-		c.shedding = false
-		c.runBatch()
-		c.limitStranger()
-		c.keepFlowing()
-		c.settle()
-		c.shared.end()
-		c.endBatch()
-		c.endDismissal()
-		c.makeLastCall()
-		c.unload()
-		c.flush()
-		c.shrink()
+	c.serveBatches(!c.done)
+}
+
+func (c *conn) serveBatches(more bool) {
+	for ; more; more = c.serveBatch() {
+		if c.park() {
+			return
+		}
 	}
+	c.stopWaiting()
+	c.server.open.Add(-1)
+	c.held.releaseAll()
+	c.seat.stop()
+	if c.stream.close(); c.ended != nil {
+		c.ended()
+	}
+}
+
+// serveBatch waits for commands and answers them. It reports whether the connection goes on.
+func (c *conn) serveBatch() bool {
+	if !c.nextBatch() || c.handOver() {
+		return false
+	}
+	c.shedding = false
+	c.runBatch()
+	c.limitStranger()
+	c.keepFlowing()
+	c.settle()
+	c.shared.end()
+	c.endBatch()
+	c.endDismissal()
+	c.makeLastCall()
+	c.unload()
+	c.flush()
+	c.shrink()
+	return !c.done
 }
 
 // awaitBatch is receive, and notes a silence that ends a pipeline with writes.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/server/slots"
@@ -227,17 +228,19 @@ func (s *Server) admit(socket net.Conn, owners *slots.Map) (rejecting bool) {
 		return true
 	default:
 		s.accepted++
-		c := newConn(s, socket, s.accepted)
+		c := newConn(s, link.Adopt(socket), s.accepted)
 		c.view.owners = owners
 		c.view.setReadOnly(s.opts.ReadOnly)
 		c.order = c.defaultOrder()
 		s.conns[c] = struct{}{}
-		s.serving.Go(func() {
-			c.serve()
+		s.serving.Add(1)
+		c.idle.resume, c.ended = c.resume, func() {
+			defer s.serving.Done()
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			delete(s.conns, c)
-		})
+		}
+		go c.serve()
 	}
 	return false
 }

@@ -1,0 +1,99 @@
+//go:build faults
+
+package strain
+
+import (
+	"crypto/tls"
+	"flag"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/respclient"
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+var idlers = flag.Int("idlers", 8000, "connections that TestIdleConnectionsStayWithinMemory offers")
+
+// visit connects under TLS, reads one key, and stays. Its number decides the protocol and the port.
+func (r *rig) visit(n *devcluster.Node, credentials *auth.Credentials, number int) (io.Closer, error) {
+	addr := [...]string{"", n.RESP, n.Addr}[number%3]
+	if addr == "" {
+		conn, _, err := link.DialClient(r.t.Context(), n.Addr, link.ClientOptions{Credentials: credentials})
+		if err != nil {
+			return nil, err
+		}
+		if err = conn.Send((&wire.Request{Call: 1, Verb: wire.Get, MaxAge: shard.MaxAge, Keys: [][]byte{[]byte("k")}}).Append(nil)); err == nil {
+			_, err = conn.ReadFrame()
+		}
+		return conn, err
+	}
+	conn, err := tls.Dial("tcp", addr, credentials.DialTLS(auth.Node))
+	if err != nil {
+		return nil, err
+	}
+	_, err = conn.Write(respclient.AppendCommand(respclient.AppendCommand(nil, "AUTH", credentials.Token()), "GET", "k"))
+	replies := respclient.NewReader(conn)
+	for i := 0; i < 2 && err == nil; i++ {
+		var reply respclient.Reply
+		if reply, err = replies.Next(); reply.Kind == respclient.Error {
+			err = fmt.Errorf("%s", reply.Text)
+		}
+	}
+	return conn, err
+}
+
+func TestIdleConnectionsStayWithinMemory(t *testing.T) {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil || files.Cur < uint64(*idlers)+1000 {
+		t.Skipf("the limit on open files is %d", files.Cur)
+	}
+	r := start(t, devcluster.Options{Nodes: 4, Shards: 4, Memory: slowMemory, Secure: true})
+	n := r.Nodes[shard.FullSet]
+	n.Argv = append(n.Argv, "--max-clients", fmt.Sprint(*idlers))
+	r.must(n.Restart())
+	r.must(r.WaitReady(t.Context()))
+	credentials, err := auth.Load(r.ClientCredentials())
+	r.must(err)
+	resident := func() int {
+		process, err := procfs.NewProc(n.PID())
+		r.must(err)
+		status, err := process.NewStatus()
+		r.must(err)
+		return int(status.VmHWM)
+	}
+	before := resident()
+	var visitors errgroup.Group
+	var served atomic.Int32
+	visitors.SetLimit(32)
+	for i := range *idlers {
+		visitors.Go(func() error {
+			conn, err := r.visit(n, credentials, i)
+			if conn != nil {
+				t.Cleanup(func() { conn.Close() })
+			}
+			if err == nil {
+				served.Add(1)
+			} else if !strings.Contains(err.Error(), "too many connections") {
+				return err
+			}
+			return nil
+		})
+	}
+	r.must(visitors.Wait())
+	most := resident()
+	t.Logf("%d connections took the node from %d to %d MiB: %d bytes each", served.Load(), before>>20, most>>20, (most-before)/int(served.Load()))
+	if most > slowMemory {
+		t.Errorf("the node had %d MiB resident", most>>20)
+	}
+}

@@ -1,0 +1,89 @@
+package link
+
+import (
+	"errors"
+	"net"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/net/poll"
+)
+
+// Adopt moves the socket of a client's connection to package poll, if it can. Nobody may be
+// reading or writing, and the result takes the connection's place.
+func Adopt(nc net.Conn) net.Conn {
+	switch c := nc.(type) {
+	case *net.TCPConn:
+		if polled := poll.Adopt(c); polled != nil {
+			return polled
+		}
+	case *guest:
+		c.Conn = Adopt(c.Conn)
+	case batching:
+		c.records.socket = newSocket(Adopt(c.records.Conn))
+	case *secureConn:
+		c.moving.Lock()
+		defer c.moving.Unlock()
+		c.Conn = Adopt(c.Conn)
+		c.records.socket = newSocket(c.Conn)
+	}
+	return nc
+}
+
+// Park is poll.Socket.Park for any connection. It reports false for one that has not been adopted,
+// or whose layers may hold input. The caller then waits in a read.
+func Park(nc net.Conn, resume func()) bool {
+	switch c := nc.(type) {
+	case *poll.Socket:
+		return c.Park(resume)
+	case *gate:
+		return Park(c.Conn, resume)
+	case *guest:
+		return len(c.first) == 0 && Park(c.Conn, resume)
+	case batching:
+		return c.records.dry && Park(c.records.Conn, resume)
+	case *secureConn:
+		return c.records.dry && Park(c.Conn, resume)
+	}
+	return false
+}
+
+// Attend lets Options.Client return without ending the connection. From then on serve is called whenever there is
+// something to read, until it reports false. It may block. In between, the connection takes no goroutine and no buffer.
+func (c *Conn) Attend(serve func() (more bool)) { c.serve = serve }
+
+// Defer is for Options.Client. Its calls run in reverse once the connection has been served.
+func (c *Conn) Defer(end func()) { c.deferred = append(c.deferred, end) }
+
+// attend follows Options.Client, and may return long before the connection ends.
+func (c *Conn) attend() {
+	if c.serve != nil {
+		c.takeOpened()
+	}
+	var resume func()
+	resume = func() {
+		for more := c.serve != nil; more; more = c.serve() {
+			if !c.midFrame() && c.makeRoom(0) && Park(c.socket.Conn, resume) {
+				return
+			}
+		}
+		for _, end := range slices.Backward(c.deferred) {
+			end()
+		}
+	}
+	resume()
+}
+
+// takeOpened looks whether TLS holds anything behind the greeting, which was read to the byte.
+func (c *Conn) takeOpened() {
+	secure, ok := c.socket.ungated().(*secureConn)
+	if !ok {
+		return
+	}
+	r := &secure.records
+	var first [1]byte
+	r.atHandOnly = true
+	n, err := secure.session.Read(first[:]) // An error that lasts is met again.
+	if r.atHandOnly, r.dry = false, errors.Is(err, errNothingYet); n > 0 {
+		c.in = append(borrow(), first[0])
+	}
+}

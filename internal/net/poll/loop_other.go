@@ -1,0 +1,10 @@
+//go:build !linux
+
+package poll
+
+import "net"
+
+// Adopt returns nil, since this system has no loop.
+func Adopt(*net.TCPConn) *Socket { return nil }
+
+func (s *Socket) free() {}

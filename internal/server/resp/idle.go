@@ -1,0 +1,81 @@
+package resp
+
+import (
+	"math/bits"
+	"sync"
+
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// Between batches a connection has no goroutine and no buffers. That keeps a crowd
+// small, and lets its connections work in memory that the processor has at hand.
+
+// workspace is reused by the reads that the node's own copy answers at once.
+type workspace struct {
+	gets     []shard.Key
+	oneKey   [1][]byte
+	request  wire.Request
+	response wire.Response
+	scratch  state.Arena
+	result   result
+
+	// These are kept here only while no connection has the workspace.
+	idleInput, idleOutput []byte
+	idleArgs              args
+	idleSpans             []span
+}
+
+// workspaces has a pool for each size of read buffer, so that a connection gets back the size that it has grown to.
+var workspaces [bits.UintSize]sync.Pool
+
+// idleness is what a connection remembers while it is parked.
+type idleness struct {
+	resume     func()
+	inputBytes int
+}
+
+// park reports that the connection is idle, and now belongs to whoever calls resume.
+func (c *conn) park() bool {
+	s := &c.stream
+	if c.idle.resume == nil || s.cursor() < s.received || c.server.closing.Load() {
+		return false
+	}
+	c.leaveWorkspace()
+	if link.Park(s.socket, c.idle.resume) {
+		return true
+	}
+	c.takeWorkspace()
+	return false
+}
+
+func (c *conn) resume() {
+	c.takeWorkspace()
+	c.login.writing = c.login.writing && clock.Now().Sub(c.presence.movedAt) < quietTime // As in awaitBatch.
+	c.serveBatches(c.serveBatch())
+}
+
+func (c *conn) leaveWorkspace() {
+	w, s := c.workspace, &c.stream
+	if c.held.input.release(); cap(s.buf) > maxReadBytes {
+		s.buf, c.parser.args = nil, nil
+	}
+	clear(c.parser.args[:cap(c.parser.args)])
+	w.request, w.result = wire.Request{}, result{}
+	w.idleInput, w.idleOutput, w.idleArgs, w.idleSpans = s.buf[:0], c.out.buf, c.parser.args[:0], c.parser.spans[:0]
+	c.workspace, s.buf, s.start, c.out.buf, c.parser.args, c.parser.spans = nil, nil, 0, nil, nil, nil
+	c.idle.inputBytes = cap(w.idleInput)
+	workspaces[bits.Len(uint(c.idle.inputBytes))].Put(w)
+}
+
+func (c *conn) takeWorkspace() {
+	w, ok := workspaces[bits.Len(uint(c.idle.inputBytes))].Get().(*workspace)
+	if !ok {
+		w = &workspace{idleInput: make([]byte, 0, c.idle.inputBytes)}
+	}
+	c.workspace, c.stream.buf, c.out.buf, c.parser.args, c.parser.spans = w, w.idleInput, w.idleOutput, w.idleArgs, w.idleSpans
+	w.idleInput, w.idleOutput, w.idleArgs, w.idleSpans = nil, nil, nil, nil
+}
