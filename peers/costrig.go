@@ -215,7 +215,7 @@ func (c *costedCascade) warm(ctx context.Context) error {
 	for key := range c.data.rows() {
 		keys = append(keys, key)
 	}
-	for _, follower := range c.shards[0].Followers {
+	for _, follower := range slices.Repeat(c.shards[0].Followers, 2) { // A row may be cached only at its second read.
 		for some := range slices.Chunk(keys, fillWindow) {
 			if _, err := c.readers[follower].MultiGet(ctx, some); err != nil {
 				return err

@@ -52,6 +52,15 @@ func Unread(nc net.Conn) (unread int) {
 
 // withSocket does nothing unless there is an open socket under nc.
 func withSocket(nc net.Conn, use func(fd int)) {
+	if c, ok := bare(nc).(syscall.Conn); ok {
+		if raw, err := c.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+		}
+	}
+}
+
+// bare returns the connection under this package's layers.
+func bare(nc net.Conn) net.Conn {
 	for {
 		switch c := nc.(type) {
 		case *guest:
@@ -62,13 +71,8 @@ func withSocket(nc net.Conn, use func(fd int)) {
 			nc = c.Conn
 		case *gate:
 			nc = c.Conn
-		case syscall.Conn:
-			if raw, err := c.SyscallConn(); err == nil {
-				_ = raw.Control(func(fd uintptr) { use(int(fd)) })
-			}
-			return
 		default:
-			return
+			return nc
 		}
 	}
 }

@@ -47,6 +47,15 @@ func Park(nc net.Conn, resume func()) bool {
 	return false
 }
 
+// OnStall is poll.Socket.OnStall for any connection. It reports false for one that has not been adopted.
+func OnStall(nc net.Conn, call func()) bool {
+	polled, ok := bare(nc).(*poll.Socket)
+	if ok {
+		polled.OnStall(call)
+	}
+	return ok
+}
+
 // Attend lets Options.Client return without ending the connection. From then on serve is called whenever there is
 // something to read, until it reports false. It may block. In between, the connection takes no goroutine and no buffer.
 func (c *Conn) Attend(serve func() (more bool)) { c.serve = serve }

@@ -16,6 +16,7 @@ type Socket struct {
 	fd            int
 	local, remote net.Addr
 	writing       sync.Mutex // Keeps the bytes of one Write together.
+	onStall       func()
 
 	mu      sync.Mutex
 	in, out direction
@@ -153,13 +154,20 @@ func (s *Socket) Write(p []byte) (written int, err error) {
 			n, err = WriteNow(fd, p[written:])
 			written += n
 		}
-		return !errors.Is(err, syscall.EAGAIN)
+		stalled := errors.Is(err, syscall.EAGAIN)
+		if stalled && s.onStall != nil {
+			s.onStall()
+		}
+		return !stalled
 	})
 	if stopped != nil {
 		return written, s.failure("write", stopped)
 	}
 	return written, s.failure("write", os.NewSyscallError("write", err))
 }
+
+// OnStall has Write make a call whenever it is about to wait. It must come before any Write.
+func (s *Socket) OnStall(call func()) { s.onStall = call }
 
 // failure words an error, or nil, as package net does.
 func (s *Socket) failure(op string, err error) error {

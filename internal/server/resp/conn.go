@@ -5,6 +5,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -83,7 +84,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		flow:       newFlow(s),
 		workspace:  new(workspace),
 	}
-	c.out.spill = c.flush
+	c.out.spill, c.stream.toldOfStalls = c.flush, link.OnStall(socket, c.stream.watchWrite)
 	c.takeSeat()
 	return c
 }

@@ -48,6 +48,7 @@ type stream struct {
 	replies       spool         // Written during a loan.
 	backlog       spool         // The rescuer's, while there is one.
 	serverBacklog *atomic.Int64 // Bytes in all backlogs.
+	toldOfStalls  bool          // The socket calls watchWrite, and only for a write that waits.
 	gathering     *gathering    // Or nil.
 
 	// These are for a gateway: see proof.go.
@@ -139,11 +140,9 @@ func (s *stream) send(replies []byte) error {
 	}
 	s.mu.Lock()
 	s.writing = true
-	if !s.watching { // The timer is left to run out, which costs less than one for each write.
-		s.watching = true
-		time.AfterFunc(stallNotice, s.rescue)
+	if s.mu.Unlock(); !s.toldOfStalls {
+		s.watchWrite()
 	}
-	s.mu.Unlock()
 
 	_, err := s.socket.Write(replies)
 
@@ -157,6 +156,16 @@ func (s *stream) send(replies []byte) error {
 		_ = s.socket.SetDeadline(time.Time{})
 	}
 	return err
+}
+
+// watchWrite schedules rescue. The timer is left to run out, which costs less than one for each write.
+func (s *stream) watchWrite() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.watching && s.rescuer == nil { // One write may stall many times, and the input has only one reader.
+		s.watching = true
+		time.AfterFunc(stallNotice, s.rescue)
+	}
 }
 
 // rescue reads ahead for as long as the write in progress lasts, if there is one.
