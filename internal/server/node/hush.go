@@ -7,6 +7,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // hush lets a leaf sleep through its feed. Nobody needs an entry there until a read
@@ -15,7 +16,7 @@ import (
 type hush struct {
 	mesh    *link.Mesh
 	waiting *atomic.Int32 // Reads that wait. They need the wake-ups.
-	pulled  atomic.Int64  // The arrival of the last read that pulled.
+	pulled  atomic.Int64  // When the last pull began.
 
 	mu     sync.Mutex
 	feeder shard.NodeID
@@ -59,10 +60,10 @@ func (h *hush) review() {
 	}
 }
 
-// pull comes before a read. Reads that arrived together share one.
+// pull comes before a read. It serves all that have arrived by then.
 func (h *hush) pull(arrival shard.Instant) {
 	if h.mesh.Hushed() && shard.Instant(h.pulled.Load()) < arrival {
-		h.pulled.Store(int64(arrival))
+		h.pulled.Store(int64(clock.Now()))
 		h.mesh.Pull()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/poll"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -55,11 +56,17 @@ func (r *reads) AwaitSighting(ctx context.Context, arrival shard.Instant) bool {
 		case now.Sub(began) >= sightingWait || ctx.Err() != nil:
 			return false
 		case (open <= asked || now.Sub(open) > sightingWait/4) && s.wanted.CompareAndSwap(int64(open), int64(now)):
-			r.node.engine.step(func(c *core.Core) { c.WantSighting(now) })
+			poll.AfterTurn(r.askForSighting)
 		}
 		waitFor(ctx, changed.fired, began.Add(sightingWait))
 	}
 	return true
+}
+
+// askForSighting serves every read that has arrived by now.
+func (r *reads) askForSighting() {
+	now := clock.Now()
+	r.node.engine.step(func(c *core.Core) { c.WantSighting(now) })
 }
 
 func (g *gate) needsTime(req *wire.Request, arrival shard.Instant) bool {
