@@ -19,22 +19,39 @@ func (r *reads) Applied(id shard.ID) shard.Position {
 // any. It waits only briefly, since each read that is left then waits by itself.
 func (r *reads) AwaitProofs(ctx context.Context, ids []shard.ID, arrival shard.Instant) {
 	bound, now := freshness.Bound{Arrival: arrival}, clock.Now()
-	for _, id := range ids {
-		if g := &r.gates[id]; g.held.Load() && g.judge(bound, now) != freshness.Fresh {
-			r.want(id, now)
-		}
+	if r.wantAll(ids, bound, now) == nil && !r.readsDeadlines(now) {
+		return
 	}
 	if !r.enter(wire.Get) {
 		return
 	}
 	defer r.leave(wire.Get)
-	// Keys with deadlines have just been read, and such reads need this too. It goes beside the round.
-	if e := &r.node.engine; len(ids) > 0 && now.Sub(shard.Instant(e.clockChecks.missedAt.Load())) < time.Second {
-		e.awaitClockCheck(ctx, arrival, now.Add(sightingWait))
+	if len(ids) > 0 && r.readsDeadlines(now) { // It goes beside the round.
+		r.node.engine.awaitClockCheck(ctx, arrival, now.Add(sightingWait))
 	}
-	for _, id := range ids {
-		if r.await(ctx, id, bound, now.Add(unfedReadWait)) != nil {
+	for deadline := now.Add(unfedReadWait); now < deadline && ctx.Err() == nil; now = clock.Now() {
+		g := r.wantAll(ids, bound, now) // Again, since a request that was open may have been too early.
+		if g == nil {
 			return
 		}
+		if proved := g.proved.next(); g.judge(bound, now) != freshness.Fresh && g.isWanted() {
+			waitFor(ctx, proved.fired, deadline)
+		}
 	}
+}
+
+// wantAll asks for the proofs that are missing, and returns the last gate that lacks one, or nil.
+func (r *reads) wantAll(ids []shard.ID, bound freshness.Bound, now shard.Instant) (last *gate) {
+	for _, id := range ids {
+		if g := &r.gates[id]; g.held.Load() && g.judge(bound, now) != freshness.Fresh {
+			r.want(id, now)
+			last = g
+		}
+	}
+	return last
+}
+
+// readsDeadlines reports that keys with deadlines have just been read. Such reads also need a check of the clock.
+func (r *reads) readsDeadlines(now shard.Instant) bool {
+	return now.Sub(shard.Instant(r.node.engine.clockChecks.missedAt.Load())) < time.Second
 }

@@ -36,6 +36,7 @@ type reads struct {
 	refused atomic.Uint64
 	meter   *meter.Meter
 	hush    hush
+	wants   wants
 
 	fetchers chan *fetcher // Those that are free.
 	bulk     bulk

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -123,15 +122,5 @@ func waitFor(ctx context.Context, closed <-chan struct{}, deadline shard.Instant
 	case <-closed:
 	case <-timer.C:
 	case <-ctx.Done():
-	}
-}
-
-// want asks for a proof from now on, unless a request is open. The reads that its proof
-// leaves waiting then share the next. So the engine takes one step for a round, however
-// many reads there are, and they do not queue for it ahead of the pings.
-func (r *reads) want(id shard.ID, now shard.Instant) {
-	g := &r.gates[id]
-	if open := g.wanted.Load(); open <= g.anchor.Load() && g.wanted.CompareAndSwap(open, int64(now)) {
-		r.node.engine.step(func(c *core.Core) { c.Want(id, now) })
 	}
 }
