@@ -26,7 +26,7 @@ const (
 	costsDuration = time.Second
 	costsWarmUp   = 500 * time.Millisecond
 	fanKeys       = 20 // In a multi-get, and in a page.
-	dialsAtOnce   = 16
+	dialsAtOnce   = 64
 	// settlingReads are made on each connection first, so that it is no longer new.
 	settlingReads = 5
 )

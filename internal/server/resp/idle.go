@@ -16,12 +16,14 @@ import (
 
 // workspace is reused by the reads that the node's own copy answers at once.
 type workspace struct {
-	gets     []shard.Key
-	oneKey   [1][]byte
-	request  wire.Request
-	response wire.Response
-	scratch  state.Arena
-	result   result
+	gets      []shard.Key
+	heldReads []heldRead
+	unproved  []shard.ID // For awaitProofs.
+	oneKey    [1][]byte
+	request   wire.Request
+	response  wire.Response
+	scratch   state.Arena
+	result    result
 
 	// These are kept here only while no connection has the workspace.
 	idleInput, idleOutput []byte

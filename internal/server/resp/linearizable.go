@@ -38,6 +38,9 @@ func (s *sharedRead) end() {
 	*s = sharedRead{}
 }
 
+// open reports that reads of any shards can use the instant.
+func (s *sharedRead) open() bool { return s.committed != nil && !s.pinned }
+
 // admits reports whether a read can be the next to use the instant.
 func (s *sharedRead) admits(j *job) bool {
 	return isOnlyReply(j) || s.at != 0 && (!s.pinned || j.shard == s.pinnedTo)
@@ -93,16 +96,13 @@ func (c *conn) readInOrder(jobs []*job) {
 // returns the rest. It needs no goroutine for each shard, and works in the connection's
 // turn, so that a crowd of such reads does not hold up the node's writes.
 func (c *conn) readOwnCopy(jobs []*job) []*job {
-	b, now := c.server.backend, clock.Now()
 	c.view.arrival = c.shared.at
-	var ids []shard.ID
 	for _, j := range jobs {
-		if !isOnlyReply(j) && now >= shard.Instant(b.shunned[j.shard].linearizable.Load()) && !slices.Contains(ids, j.shard) {
-			ids = append(ids, j.shard)
+		if !isOnlyReply(j) {
+			c.unproved = append(c.unproved, j.shard)
 		}
 	}
-	c.pause()
-	c.await(func() { b.local.AwaitProofs(c.server.ctx, ids, c.shared.at) })
+	c.awaitProofs()
 	c.turn.Begin(len(jobs) * c.commandBytes)
 	defer c.turn.End()
 	for ; len(jobs) > 0 && c.shared.admits(jobs[0]); jobs = jobs[1:] {
@@ -122,6 +122,15 @@ func (c *conn) readOwnCopy(jobs []*job) []*job {
 	return jobs
 }
 
+// awaitProofs waits briefly until the copies of the unproved shards are as new as the shared instant, and empties that list.
+func (c *conn) awaitProofs() {
+	b, now := c.server.backend, clock.Now()
+	ids := slices.DeleteFunc(c.unproved, func(id shard.ID) bool { return now < shard.Instant(b.shunned[id].linearizable.Load()) })
+	c.pause()
+	c.await(func() { b.local.AwaitProofs(c.server.ctx, ids, c.shared.at) })
+	c.unproved = ids[:0]
+}
+
 // readShared runs reads side by side, and marks those that may be newer than the instant.
 func (c *conn) readShared(jobs []*job, run func(*lane)) {
 	c.view.arrival = c.shared.at
@@ -139,11 +148,16 @@ func (c *conn) markRecent(j *job) {
 	if j.recent = c.order == acrossShards && c.shared.committed == nil; c.shared.committed == nil {
 		return
 	}
-	since := (*c.shared.committed)[j.shard]
-	for i, row := range j.result.rows {
-		j.recent = j.recent || row.Version > since ||
-			!row.Exists() && c.server.backend.mayHaveDeleted(c.server.ctx, &c.view, j.keys()[i], since, &j.result)
+	for i := range j.result.rows {
+		j.recent = j.recent || c.mayBeRecent(shard.Key{Shard: j.shard, Key: j.keys()[i]}, &j.result.rows[i], j.result.position)
 	}
+}
+
+// mayBeRecent reports whether a row that was read at some position may have changed after the instant.
+func (c *conn) mayBeRecent(key shard.Key, row *shard.Row, readAt shard.Position) bool {
+	since := (*c.shared.committed)[key.Shard]
+	return row.Version > since ||
+		!row.Exists() && c.server.backend.mayHaveDeleted(c.server.ctx, &c.view, key.Key, since, &result{shard: key.Shard, position: readAt})
 }
 
 // plainAge returns the greatest age of a read that is a Redis command.

@@ -32,7 +32,7 @@ type Local interface {
 	Warm(keys []shard.Key)
 	// Applied returns a committed position of a shard, or 0 if it is not held here.
 	Applied(id shard.ID) shard.Position
-	// AwaitProofs prepares for reads of these shards at age 0. It may give up at any time.
+	// AwaitProofs prepares for reads of these shards, which may repeat, at age 0. It may give up at any time.
 	AwaitProofs(ctx context.Context, ids []shard.ID, arrival shard.Instant)
 	// TryRead answers a Get or Scan if the read rule allows it right now, without
 	// waiting or allocating unless the answer is large. The response's slices are reused
