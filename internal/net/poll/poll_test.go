@@ -8,7 +8,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-func TestJobsThatBlockHoldUpNoOther(t *testing.T) {
+// Each job waits until all have begun, so the test ends only if they do.
+func TestJobsThatBlockHoldUpNoOther(*testing.T) {
 	const jobs = 3 * maxIdleWorkers
 	var w workers
 	for range 2 { // The second time, some workers are idle.

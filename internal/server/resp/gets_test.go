@@ -1,0 +1,53 @@
+package resp
+
+import (
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// interruptedCopy makes a call after each read that needs no wait.
+type interruptedCopy struct {
+	*fakeCluster
+	after func()
+}
+
+func (c interruptedCopy) TryRead(req *wire.Request, arrival shard.Instant, out *wire.Response, scratch *state.Arena) bool {
+	defer c.after()
+	return c.fakeCluster.TryRead(req, arrival, out, scratch)
+}
+
+// Both keys change after the first has been read, in that order.
+func TestAHeldMGetShowsNoStateThatNeverExisted(t *testing.T) {
+	for _, c := range []struct{ mode, first, second string }{
+		{"READONLY", "{a}1", "{a}2"}, {"READWRITE", "{a}1", "{a}2"}, {"READWRITE", "{a}1", "{b}2"},
+	} {
+		f := newFake()
+		set := func(value string) {
+			f.apply(put([]byte(c.first), []byte(value))[0])
+			f.apply(put([]byte(c.second), []byte(value))[0])
+		}
+		set("old")
+		_, addr := f.serve(t, Options{Local: interruptedCopy{f, sync.OnceFunc(func() { set("new") })}})
+		dial(t, addr).playAtOnce(c.mode + " => +OK\nMGET " + c.first + " " + c.second + " => ['new' 'new']\nGET " + c.first + " => 'new'")
+	}
+}
+
+func TestHeldReadsKeepTheirPlaces(t *testing.T) {
+	for _, mode := range []string{"READONLY", "READWRITE"} {
+		newFake().connect(t).playAtOnce(`SET a 1 => +OK
+			SET b 2 => +OK
+			` + mode + ` => +OK
+			MGET a => ['1']
+			GET b => '2'
+			MGET b ` + strings.Repeat("k", 2000) + ` => -TOOLARGE ...
+			MGET b none a b => ['2' $-1 '1' '2']
+			GET a b => -ERR ...
+			SET a 3 => +OK
+			MGET a b => ['3' '2']`)
+	}
+}
