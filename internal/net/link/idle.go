@@ -65,13 +65,10 @@ func (c *Conn) Defer(end func()) { c.deferred = append(c.deferred, end) }
 
 // attend follows Options.Client, and may return long before the connection ends.
 func (c *Conn) attend() {
-	if c.serve != nil {
-		c.takeOpened()
-	}
 	var resume func()
 	resume = func() {
 		for more := c.serve != nil; more; more = c.serve() {
-			if !c.midFrame() && c.makeRoom(0) && Park(c.socket.Conn, resume) {
+			if !c.midFrame() && c.makeRoom(0) && !c.takeOpened() && Park(c.socket.Conn, resume) {
 				return
 			}
 		}
@@ -82,11 +79,11 @@ func (c *Conn) attend() {
 	resume()
 }
 
-// takeOpened looks whether TLS holds anything behind the greeting, which was read to the byte.
-func (c *Conn) takeOpened() {
+// takeOpened reports whether TLS held more behind a read that filled its buffer, as a greeting's does. If so it takes a byte.
+func (c *Conn) takeOpened() bool {
 	secure, ok := c.socket.ungated().(*secureConn)
-	if !ok {
-		return
+	if !ok || secure.records.dry {
+		return false
 	}
 	r := &secure.records
 	var first [1]byte
@@ -95,4 +92,5 @@ func (c *Conn) takeOpened() {
 	if r.atHandOnly, r.dry = false, errors.Is(err, errNothingYet); n > 0 {
 		c.in = append(borrow(), first[0])
 	}
+	return n > 0
 }
