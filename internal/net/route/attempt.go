@@ -33,6 +33,7 @@ type call struct {
 	unsure    bool          // An attempt was sent, and its fate will never be known.
 	repeat    bool          // The body has Write.Repeat.
 	setBack   bool          // It has waited for something other than a queue.
+	young     bool          // Its session is so new that every copy may have to wait for a proof.
 	urgent    bool          // A write that waits for no company.
 	sentAt    shard.Instant // Of the write's last attempt.
 	startBy   shard.Instant // The deadline that that attempt carries.

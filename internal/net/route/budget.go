@@ -82,9 +82,11 @@ func (r *Router) mayDial(p *peer, now shard.Instant) bool {
 func (r *Router) backOff(c *call, now shard.Instant) {
 	c.overloads = min(c.overloads+1, maxOverloads)
 	wait := max(c.last.Wait, overloadPause<<c.overloads)
+	primary := r.primary(c.shard)
+	flooded := primary != nil && primary.flood.refused(&c.last.Refusal, now)
 	if c.verb == wire.Change && c.unsure && !r.opts.Forwarder {
 		wait, c.setBack = max(wait, troubledAfter), true
-	} else if c.overloads >= maxOverloads || !r.budget.spend(0, now) {
+	} else if flooded || c.overloads >= maxOverloads || !r.budget.spend(0, now) {
 		c.last.Wait = wait
 		r.fail(c, c.last)
 		return

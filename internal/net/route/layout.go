@@ -106,7 +106,11 @@ func (r *Router) keepUp(req *wire.Request, now shard.Instant) {
 		return
 	}
 	if !used.gateway { // The config shows a reader that has become a member.
-		r.ask(&wire.Request{Verb: wire.Locate, Shard: req.Shard}, used, now, func(*Result) {})
+		r.ask(&wire.Request{Verb: wire.Locate, Shard: req.Shard}, used, now, func(result *Result) {
+			if result.Err == nil {
+				r.markUnseated(r.syncSets[result.Shard], false)
+			}
+		})
 	}
 	r.reviewDetour(req.Shard, now)
 	if r.opts.Self == "" { // A node has the control store.

@@ -13,7 +13,7 @@ import (
 const troubledAfter = time.Second
 
 // retriesPerBeat is how many reads, on average, go back to a node that refuses them all.
-const retriesPerBeat = 3
+const retriesPerBeat = 2
 
 // outage is a time in which a shard has served none of this client's reads, or writes.
 // One call at a time then tries again for all of them, so the retries that a node gets
@@ -35,7 +35,7 @@ func (o *outage) lasted(now shard.Instant) time.Duration {
 func (r *Router) rest(c *call, first time.Duration, now shard.Instant) {
 	if c.setBack = true; c.gate != nil {
 		if o := &c.gate.outage; o.lasted(now) > maxPause {
-			o.putOff(now, r.phase)
+			o.nextTry = nextBeat(max(o.lasted(now), 4*first), now, r.phase)
 			r.schedule(c, o.nextTry, now)
 			return
 		}
@@ -62,11 +62,11 @@ func (r *Router) mayRetry(c *call, now shard.Instant) bool {
 // an outage for each, so while its reader serves nothing at all, only a few are drawn.
 func (r *Router) sitsOut(c *call, reader *peer, now shard.Instant) bool {
 	since := reader.refusesSince
-	if c.gate == nil || c.paid || since == 0 || now.Sub(since) < troubledAfter || rand.N(r.openReads) < retriesPerBeat {
+	if c.gate == nil || c.paid || since == 0 || now.Sub(since) < maxPause || rand.N(r.openReads) < retriesPerBeat {
 		return false
 	}
 	c.setBack = true
-	r.schedule(c, nextBeat(now.Sub(since), now, r.phase), now)
+	r.schedule(c, nextBeat(max(now.Sub(since), troubledAfter), now, r.phase), now)
 	return true
 }
 

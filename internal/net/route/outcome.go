@@ -111,10 +111,7 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 			p.resumedAt = now
 		}
 		p.deliveredAt, c.setBack = now, c.setBack || c.began < p.resumedAt
-	}
-	if n := p.conn; r.opts.Forwarder && c.verb == wire.Change {
-		const weight = 64
-		n.excess += (min(now.Sub(c.began)-r.trip(c, p), troubledAfter) - n.excess) / weight
+		r.timeWrite(c, p, now)
 	}
 	if c.gate != nil && !c.unsure && !c.setBack { // A call that waited out a failover met no queue.
 		delay := now.Sub(c.began)

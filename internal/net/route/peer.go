@@ -42,6 +42,9 @@ type peer struct {
 	lot         uint64        // Orders nodes that are equally near. It lasts, so a new layout moves few readers.
 	gateway     bool          // It is no node: see gateways.go.
 	memberships int           // The sync sets that it is known to be in.
+	// unseated says that the last news of it was that it has left one. Shards change their members
+	// together, and a thin client would take minutes to hear that of each.
+	unseated bool
 
 	conn         *connection // Nil until needed, and after a failure.
 	inFlight     int         // Open attempts.
@@ -56,6 +59,10 @@ type peer struct {
 	deliveredAt  shard.Instant // When it last confirmed a write.
 	resumedAt    shard.Instant // When it last did so after a stall.
 	slowUntil    shard.Instant // The end of the wait that it last asked for, as a forwarder.
+
+	// As a primary.
+	backlog backlog
+	flood   flood
 }
 
 // connection is one link.Conn's life, from before the dial.
@@ -70,7 +77,7 @@ type connection struct {
 	greeted   bool
 	owedFrom  shard.Instant // The dial, or the first send since the node was last heard, or zero.
 	sentAt    shard.Instant
-	excess    time.Duration // What a forwarder's recent writes took beyond their trips.
+	excess    time.Duration // What recent writes took beyond their trips.
 	heardAt   shard.Instant
 	link      *link.Conn // Nil until it is greeted.
 	upload    upload

@@ -24,6 +24,9 @@ const (
 	// for each would outnumber all the others just when the nodes are slow.
 	hedgeStep = shard.Instant(3 * time.Millisecond)
 
+	// dialAfter is how much waiting is worth a handshake.
+	dialAfter = 250 * time.Millisecond
+
 	// One pass tries this many nodes, and pauses before the next. That shows whether a
 	// node, its region or the whole shard is at fault. Only in a small group does a pass
 	// go on to the other followers, and then to the members.
@@ -72,7 +75,7 @@ func (r *Router) reluctance(p *peer, now shard.Instant) (sum int) {
 	if now < p.shunnedUntil {
 		sum += shunned
 	}
-	if p.memberships > 0 {
+	if p.memberships > 0 && !p.unseated {
 		sum += member
 	}
 	if r.Layout().Newcomers[p.ID] {
@@ -201,8 +204,8 @@ func (r *Router) hedge(c *call, now shard.Instant) {
 }
 
 func (r *Router) payForHedge(c *call, p *peer, now shard.Instant) bool {
-	if reader := r.groupOf(c.shard).reader; p.conn == nil && r.crowded(now) && c.open(reader) != nil && !reader.failed(now) {
-		return false // In a crowd, every node is slow.
+	if p.conn == nil && !r.worthADial(c, now) {
+		return false
 	}
 	// A pass that has begun goes first, or a small budget would never reach another region.
 	reserve := 0
@@ -212,6 +215,22 @@ func (r *Router) payForHedge(c *call, p *peer, now shard.Instant) bool {
 	paid := c.paid
 	c.paid = false
 	return (paid || r.budget.spend(reserve, now)) && r.mayReadFrom(r.groupOf(c.shard), p, now)
+}
+
+// worthADial reports that a read may have a new connection. One that is only slow may not in a crowd, where every
+// node is. Nor may it before it has waited dialAfter, or a silent reader's reads have between them, which takes a busy client no time.
+func (r *Router) worthADial(c *call, now shard.Instant) bool {
+	reader := r.groupOf(c.shard).reader
+	if c.open(reader) == nil || reader.failed(now) {
+		return true
+	}
+	waited := now.Sub(c.began)
+	if c.young {
+		waited -= 2 * smallAgeDelay
+	} else if n := reader.conn; n.greeted && n.owedFrom != 0 {
+		waited = max(waited, now.Sub(n.owedFrom)*time.Duration(r.openReads))
+	}
+	return !r.crowded(now) && waited >= dialAfter
 }
 
 // nextInPass returns the node for a read's next attempt, or nil if its pass is over.
@@ -252,6 +271,8 @@ func (r *Router) endPass(c *call, now shard.Instant) {
 	r.visitNext(c, now)
 	if c.newPass(); c.waiting() > 0 {
 		r.pause(c, firstReadPause, now)
+	} else if c.last != nil && c.last.Code == wire.Stale && c.maxAge == shard.MaxAge {
+		r.rest(c, maxPause, now) // A copy that has had no proof for seconds will hardly have one in a moment.
 	} else {
 		r.rest(c, firstReadPause, now)
 	}

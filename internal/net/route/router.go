@@ -162,6 +162,10 @@ func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 		r.fail(c, refuse(wire.Overloaded, "this client already has %d requests of %d bytes in flight", r.calls.count, r.callBytes))
 		return id
 	}
+	if why := r.shedInFlood(c, now); why != nil {
+		r.fail(c, &Error{Refusal: *why})
+		return id
+	}
 	if req.Restoring && req.Verb == wire.Change && shard.Reserved(req.Write.Ops[0].Key) {
 		r.restoring = true
 	}
@@ -200,6 +204,7 @@ func (r *Router) newCall(req *wire.Request, plan Plan, to Receiver, now shard.In
 	c.id, c.verb, c.shard, c.plan, c.to = own.Call, own.Verb, own.Shard, plan, to
 	c.after, c.maxAge, c.keys, c.repeat = own.After, own.MaxAge, len(own.Keys), own.Write.Repeat
 	c.urgent, c.reading = own.Write.Urgent, req.Forward
+	c.young = own.MaxAge < min(req.MaxAge, troubledAfter)
 	c.began, c.deadline, c.slot = now, now.Add(min(timeout, maxTimeout)), noSlot
 	if req.Deadline != 0 {
 		c.deadline = min(c.deadline, req.Deadline)

@@ -10,7 +10,7 @@ import (
 
 const (
 	// slowWrite is how long a write may take, on top of its trips, before the router
-	// looks into it. No takeover for silence comes sooner.
+	// looks into it. No takeover for silence comes sooner. Where writes are usually late, it waits up to three times as long.
 	slowWrite = 250 * time.Millisecond
 	// A refused write is sent again after a growing pause, or as soon as a new
 	// primary is known.
@@ -46,10 +46,23 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 	if r.opts.Forwarder {
 		r.schedule(c, max(c.began.Add(forwardFor), now.Add(slowWrite)), now)
 	} else {
-		r.schedule(c, now.Add(slowWrite+r.trip(c, p)), now)
+		r.schedule(c, now.Add(slowWrite+r.trip(c, p)+min(2*max(p.conn.excess, 0), 2*slowWrite)), now)
 	}
 	if p.down {
 		r.owe(c, false, now)
+	}
+}
+
+// timeWrite notes how long a write has queued, which p has just confirmed.
+func (r *Router) timeWrite(c *call, p *peer, now shard.Instant) {
+	const forwarderWeight, clientWeight = 64, 4
+	n, trip := p.conn, r.trip(c, p)
+	delay := now.Sub(c.began) - trip
+	if r.opts.Forwarder {
+		n.excess += (min(delay, troubledAfter) - n.excess) / forwarderWeight
+		r.noteBacklog(p, delay, trip, now)
+	} else if !c.setBack {
+		n.excess += (min(delay, troubledAfter) - n.excess) / clientWeight
 	}
 }
 
@@ -117,6 +130,8 @@ func (r *Router) learn(config shard.Config, now shard.Instant) {
 	r.syncSets[config.Shard] = config
 	r.countMembers(old, -1)
 	r.countMembers(config, +1)
+	r.markUnseated(old, true)
+	r.markUnseated(config, false)
 	writes := &r.gates[config.Shard].writes
 	if old.Primary().Node == config.Primary().Node {
 		return
@@ -131,6 +146,14 @@ func (r *Router) countMembers(config shard.Config, change int) {
 	for _, m := range config.Members {
 		if p := r.peers[m.Node]; p != nil {
 			p.memberships += change
+		}
+	}
+}
+
+func (r *Router) markUnseated(config shard.Config, unseated bool) {
+	for _, m := range config.Members {
+		if p := r.peers[m.Node]; p != nil {
+			p.unseated = unseated
 		}
 	}
 }

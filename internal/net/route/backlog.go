@@ -1,0 +1,158 @@
+package route
+
+import (
+	"strings"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A crowd's flood passes every gate: no client has many writes in flight, and no shard has. But they all queue
+// for one primary. So a forwarder also bounds its whole queue for each, and its clients shed most of the excess.
+
+const (
+	// A backlog is cut once every answer in floodWindows has queued for keptBacklog, and a new write would
+	// take floodedAfter. It is cut to keptBacklog, so that a write from across the world takes under a second.
+	keptBacklog  = 250 * time.Millisecond
+	floodWindows = 2
+	floodedAfter = 750 * time.Millisecond
+	leastBacklog = 64
+	// Rates are averages over about rateWindows, and the usual one over usualWindows.
+	rateWindows  = 4
+	usualWindows = 16
+	// usualRoom times the usual load is let in however slow the answers are, so a stall is not taken for a flood.
+	usualRoom = 1.2
+
+	// A client sheds this many writes itself for each that a forwarder has shed in a flood.
+	shedsPerRefusal = 3
+)
+
+const floodReason = "the shard's primary gets more writes than it can take"
+
+var errFlood = &wire.Refusal{Code: wire.Overloaded, Reason: floodReason, Wait: keptQueue}
+
+// backlog is a forwarder's view of its queue for one primary.
+type backlog struct {
+	limit       int
+	limitEndsAt shard.Instant
+	heavy       int32 // Only a shard with this many open writes is shed.
+
+	offered, rate float64 // Writes a second that have lately come, and been answered.
+	usual         float64 // The rate over a longer time, with no limit.
+	stood         int     // Windows in a row in which a queue did.
+
+	windowEndsAt    shard.Instant
+	offers, answers int
+	quick           bool
+}
+
+// answered notes a write that took this much longer than its trip, and reports whether it has set the limit.
+func (b *backlog) answered(delay, trip time.Duration, open int, now shard.Instant) (limited bool) {
+	if now >= b.windowEndsAt {
+		b.endWindow(now)
+		if b.offered <= max(b.rate, usualRoom*b.usual) { // The queue drains by itself, or the load is not its cause.
+			b.limitEndsAt = 0
+		} else if b.stood >= floodWindows && float64(open) > b.rate*floodedAfter.Seconds() {
+			b.limitEndsAt = now.Add(limitLife)
+		}
+		b.limit, limited = max(leastBacklog, int(b.rate*(trip+keptBacklog).Seconds())), now < b.limitEndsAt
+	}
+	b.answers++
+	b.quick = b.quick || delay < keptBacklog
+	return limited
+}
+
+func (b *backlog) endWindow(now shard.Instant) {
+	lasted := gateWindow + now.Sub(b.windowEndsAt)
+	average := func(mean *float64, count, windows int) {
+		*mean += (float64(count)/lasted.Seconds() - *mean) / float64(windows)
+	}
+	if b.stood++; b.quick {
+		b.stood = 0
+	}
+	if lasted > troubledAfter { // An outage or a rest says nothing of what the primary can take.
+		b.stood = 0
+	} else {
+		average(&b.offered, b.offers, rateWindows)
+		if average(&b.rate, b.answers, rateWindows); now >= b.limitEndsAt {
+			average(&b.usual, b.answers, usualWindows)
+		}
+	}
+	b.windowEndsAt, b.offers, b.answers, b.quick = now.Add(gateWindow), 0, 0, false
+}
+
+// sheds counts a new write, and reports that it must be refused. Once answers have stopped, none is.
+func (b *backlog) sheds(open int, ofShard int32, now shard.Instant) bool {
+	if b.offers++; now >= b.limitEndsAt || now.Sub(b.windowEndsAt) > troubledAfter || open < b.limit || ofShard < b.heavy {
+		return false
+	}
+	b.limitEndsAt = now.Add(limitLife)
+	b.offers += shedsPerRefusal
+	return true
+}
+
+// noteBacklog takes a forwarder's write that p has confirmed.
+func (r *Router) noteBacklog(p *peer, delay, trip time.Duration, now shard.Instant) {
+	if !p.backlog.answered(delay, trip, p.inFlight, now) {
+		return
+	}
+	// A heavy shard has half as many open writes as that of the average write. So a hot one spares its neighbours.
+	var writes, squares int64
+	for id := range r.gates {
+		if open := int64(r.gates[id].writes.open.Load()); open > 0 && r.primary(shard.ID(id)) == p {
+			writes, squares = writes+open, squares+open*open
+		}
+	}
+	p.backlog.heavy = int32(squares / max(writes, 1) / 2)
+}
+
+// shedInFlood returns why a new write must be refused, or nil. A repeat never is, since it could only come again.
+func (r *Router) shedInFlood(c *call, now shard.Instant) *wire.Refusal {
+	if c.verb != wire.Change || c.gate == nil || c.repeat {
+		return nil
+	}
+	p := r.primary(c.shard)
+	if p == nil {
+		return nil
+	}
+	if p.flood.takeShed(now) {
+		return errFlood
+	}
+	open := c.gate.open.Load()
+	if !r.opts.Forwarder || !p.backlog.sheds(p.inFlight, open, now) {
+		return nil
+	}
+	if int(open) > p.inFlight/4 {
+		return errLongQueue // The client must not shed other shards' writes for this one.
+	}
+	return errFlood
+}
+
+// flood is what a client has heard of one primary's overload.
+type flood struct {
+	heardAt shard.Instant
+	sheds   int // Those that it still owes.
+}
+
+// refused notes a refusal for overload. It reports a flood that has lasted, in which a retry would only take
+// the place of a write that can still be in time.
+func (f *flood) refused(why *wire.Refusal, now shard.Instant) (lasting bool) {
+	if !strings.HasPrefix(why.Reason, floodReason) {
+		return false
+	}
+	if now.Sub(f.heardAt) > keptQueue {
+		f.sheds = 0
+	}
+	lasting = f.heardAt != 0 && now.Sub(f.heardAt) < limitLife
+	f.heardAt, f.sheds = now, f.sheds+shedsPerRefusal
+	return lasting
+}
+
+func (f *flood) takeShed(now shard.Instant) bool {
+	if f.sheds == 0 || now.Sub(f.heardAt) > keptQueue {
+		return false
+	}
+	f.sheds--
+	return true
+}

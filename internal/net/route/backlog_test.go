@@ -1,0 +1,116 @@
+package route
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// modelPrimary answers a backlog's writes in order, in simulated time. Its rates are for each millisecond.
+type modelPrimary struct {
+	backlog
+	capacity int
+	sync     time.Duration // No write takes less.
+	now      shard.Instant
+	queue    []shard.Instant
+}
+
+func (m *modelPrimary) run(offered int, d time.Duration) (inTime, late, shed int) {
+	for range d / time.Millisecond {
+		m.now = m.now.Add(time.Millisecond)
+		for range offered {
+			if m.sheds(len(m.queue), 0, m.now) {
+				shed++
+			} else {
+				m.queue = append(m.queue, m.now)
+			}
+		}
+		for i := 0; i < m.capacity && len(m.queue) > 0 && m.now.Sub(m.queue[0]) >= m.sync; i++ {
+			delay := m.now.Sub(m.queue[0])
+			m.answered(delay, 0, len(m.queue), m.now)
+			if m.queue = m.queue[1:]; delay < time.Second {
+				inTime++
+			} else {
+				late++
+			}
+		}
+	}
+	return inTime, late, shed
+}
+
+func TestAFloodIsCutToWhatIsAnsweredInTime(t *testing.T) {
+	for _, before := range []int{0, 1, 2} {
+		m := &modelPrimary{capacity: 2}
+		m.run(before, time.Minute)
+		m.run(10, 10*time.Second)
+		if inTime, late, _ := m.run(10, time.Minute); late > 0 || inTime < 2*60_000*99/100 {
+			t.Errorf("after a load of %d, %d writes were in time and %d late", before, inTime, late)
+		}
+		m.run(1, time.Second)
+		if _, _, shed := m.run(1, time.Minute); shed > 0 {
+			t.Errorf("%d writes were shed after the flood", shed)
+		}
+	}
+}
+
+func TestTheUsualLoadIsNoFlood(t *testing.T) {
+	for name, fault := range map[string]modelPrimary{"a stop": {}, "a slow disk": {capacity: 3, sync: 900 * time.Millisecond}} {
+		m := &modelPrimary{capacity: 3}
+		m.run(2, time.Minute)
+		m.capacity, m.sync = fault.capacity, fault.sync
+		_, _, during := m.run(2, 7*time.Second)
+		m.capacity, m.sync = 3, 0
+		if _, _, after := m.run(2, time.Minute); during+after > 0 {
+			t.Errorf("%d writes were shed during %s, and %d after it", during, name, after)
+		}
+	}
+}
+
+func TestAForwarderShedsOnlyTheShardThatFloodsIt(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.nodes[3].forwarder
+	must(t, r, putIn(0))
+	f.nodes[0].behave(silent)
+	for range 2 * leastBacklog {
+		begin(r, putIn(0), Plan{})
+	}
+	r.mu.Lock()
+	defer r.unlock()
+	p, now := r.primary(0), r.now()
+	p.backlog = backlog{offered: 1000, stood: floodWindows, windowEndsAt: now}
+	r.noteBacklog(p, time.Second, 0, now)
+	shed := func(id shard.ID, repeat bool) *wire.Refusal {
+		return r.shedInFlood(&call{verb: wire.Change, shard: id, gate: &r.gates[id].writes, repeat: repeat}, now)
+	}
+	if hot, repeat, other := shed(0, false), shed(0, true), shed(1, false); hot != errLongQueue || repeat != nil || other != nil {
+		t.Errorf("the hot shard got %v, a repeat %v, and its neighbour %v", hot, repeat, other)
+	}
+}
+
+func TestAClientShedsMostOfAFloodItself(t *testing.T) {
+	t.Parallel()
+	const writes = 400
+	f := newFakeCluster(t)
+	r := f.dialDirect(t, Options{})
+	var arrived atomic.Int32
+	f.nodes[0].behave(func(req *wire.Request, response *wire.Response) bool {
+		if req.Verb == wire.Change && !isProbe(req) {
+			arrived.Add(1)
+			response.Refusal = *errFlood
+		}
+		return true
+	})
+	for range writes {
+		wantCode(t, r.Do(t.Context(), put("k"), Plan{}), wire.Overloaded)
+	}
+	if n := arrived.Load(); n > writes/2 {
+		t.Errorf("%d writes made %d attempts", writes, n)
+	}
+	f.nodes[0].heal()
+	time.Sleep(keptQueue + time.Millisecond)
+	must(t, r, put("k"))
+}

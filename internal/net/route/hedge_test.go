@@ -1,0 +1,34 @@
+package route
+
+import "testing"
+
+func TestAReadThatIsALittleLateOpensNoConnection(t *testing.T) {
+	t.Parallel()
+	r := newFakeCluster(t).dial(t, Options{})
+	must(t, r, get("k"))
+	r.mu.Lock()
+	defer r.unlock()
+	reader, now := r.groups[0].reader, r.now()
+	reader.conn.owedFrom, r.crowd = now, crowd{}
+	c := &call{began: now, packed: packed{attempts: []attempt{{peer: reader, stage: sent}}}}
+	defer func(open int) { r.openReads = open }(r.openReads)
+	if r.openReads = 1; r.worthADial(c, now.Add(hedgeDelay)) || !r.worthADial(c, now.Add(dialAfter)) {
+		t.Error("a thin client should dial only after", dialAfter)
+	}
+	if r.openReads = 100; !r.worthADial(c, now.Add(hedgeDelay)) {
+		t.Error("a busy client should dial at once")
+	}
+	if c.young = true; r.worthADial(c, now.Add(dialAfter)) {
+		t.Error("a new session's reads should wait for their proof")
+	}
+}
+
+// The client hears of only one shard's change, as a thin one does for a long time.
+func TestReadsComeBackToAFormerMember(t *testing.T) {
+	t.Parallel()
+	f := newFakeClusterOf(t, 4)
+	r := f.dial(t, Options{Prefer: "n3"})
+	must(t, r, get("k"))
+	f.elect(2, "n0", "n1", "n3")
+	eventually(t, "reads go to the only follower", func() bool { return must(t, r, get("k")) == "n2" })
+}
