@@ -86,6 +86,8 @@ type Request struct {
 	// Forward, if not zero, asks the node to pass a write on to the primary. It is the
 	// newest reading of the node's clock that Deadline rests on.
 	Forward shard.Instant
+	// Late tells a forwarder that the caller has already waited for over a second. It needs shard.Level2.
+	Late bool
 	// Restoring lets a write put or test a shard.Reserved key. It is not sent: a node sets it for an admin.
 	Restoring bool
 }

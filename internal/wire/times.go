@@ -11,6 +11,7 @@ import (
 // prefix is a zero, a tag that is no verb, and its fields. Another prefix
 // asks a node to forward this attempt.
 const (
+	lateTag     = 0x7c
 	forwardTag  = 0x7d
 	deadlineTag = 0x7e
 	sentTag     = 0x7f
@@ -43,6 +44,9 @@ func AppendForward(frame []byte, reading shard.Instant) []byte {
 	return c.buf
 }
 
+// AppendLate makes the next request in a frame Late. It follows the Forward.
+func AppendLate(frame []byte) []byte { return append(frame, 0, lateTag) }
+
 // Append gives the next request in a frame its Sent.
 func (s Sent) Append(frame []byte) []byte {
 	c := codec{buf: append(frame, 0, sentTag)}
@@ -67,6 +71,9 @@ func (c *codec) times(r *Request) {
 		if r.Forward != 0 {
 			c.buf = AppendForward(c.buf, r.Forward)
 		}
+		if r.Late {
+			c.buf = AppendLate(c.buf)
+		}
 		return
 	}
 	r.Sent, r.Deadline, r.Forward = Sent{}, 0, 0
@@ -79,6 +86,7 @@ func (c *codec) times(r *Request) {
 	if c.prefix(forwardTag) {
 		number(c, &r.Forward)
 	}
+	r.Late = c.prefix(lateTag)
 }
 
 // prefix takes the head of a prefix, if one with this tag comes next.

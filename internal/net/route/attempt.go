@@ -58,6 +58,8 @@ type packed struct {
 	deadline   shard.Instant
 	body       []byte        // The encoded request.
 	reading    shard.Instant // Of this machine's clock, by the client whose write this is, or zero.
+	leftAt     shard.Instant // When it last left the arrears.
+	late       bool          // A write that is in arrears, or was late for the client that sent it on.
 	forwarded  bool          // The write's attempt is on a forwarder.
 	attempts   []attempt     // Those of this pass over the nodes. A write has one at most.
 	first      [1]attempt    // The memory for attempts, as long as one is enough.

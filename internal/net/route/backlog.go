@@ -92,15 +92,26 @@ func (b *backlog) sheds(open int, ofShard int32, now shard.Instant) bool {
 	return true
 }
 
+// queued returns about how many attempts a new one waits behind.
+func (p *peer) queued() int {
+	if p.conn == nil {
+		return 0
+	}
+	return p.inFlight - len(p.conn.arrears.waiting)
+}
+
 // noteBacklog takes a forwarder's write that p has confirmed.
 func (r *Router) noteBacklog(p *peer, delay, trip time.Duration, now shard.Instant) {
-	if !p.backlog.answered(delay, trip, p.inFlight, now) {
+	if len(p.conn.arrears.waiting) > 0 {
+		delay = 0 // Those keep a queue standing, and give way by themselves.
+	}
+	if !p.backlog.answered(delay, trip, p.queued(), now) {
 		return
 	}
 	// A heavy shard has half as many open writes as that of the average write. So a hot one spares its neighbours.
 	var writes, squares int64
 	for id := range r.gates {
-		if open := int64(r.gates[id].writes.open.Load()); open > 0 && r.primary(shard.ID(id)) == p {
+		if open := int64(r.gates[id].writes.queued()); open > 0 && r.primary(shard.ID(id)) == p {
 			writes, squares = writes+open, squares+open*open
 		}
 	}
@@ -109,7 +120,7 @@ func (r *Router) noteBacklog(p *peer, delay, trip time.Duration, now shard.Insta
 
 // shedInFlood returns why a new write must be refused, or nil. A repeat never is, since it could only come again.
 func (r *Router) shedInFlood(c *call, now shard.Instant) *wire.Refusal {
-	if c.verb != wire.Change || c.gate == nil || c.repeat {
+	if c.verb != wire.Change || c.gate == nil || c.repeat || c.late {
 		return nil
 	}
 	p := r.primary(c.shard)
@@ -119,11 +130,11 @@ func (r *Router) shedInFlood(c *call, now shard.Instant) *wire.Refusal {
 	if p.flood.takeShed(now) {
 		return errFlood
 	}
-	open := c.gate.open.Load()
-	if !r.opts.Forwarder || !p.backlog.sheds(p.inFlight, open, now) {
+	open := c.gate.queued()
+	if !r.opts.Forwarder || !p.backlog.sheds(p.queued(), open, now) {
 		return nil
 	}
-	if int(open) > p.inFlight/4 {
+	if int(open) > p.queued()/4 {
 		return errLongQueue // The client must not shed other shards' writes for this one.
 	}
 	return errFlood

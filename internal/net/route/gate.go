@@ -33,6 +33,7 @@ const (
 // Shedding here also costs the nodes nothing.
 type gate struct {
 	open        atomic.Int32
+	late        atomic.Int32 // Those of them that no new call waits behind: see arrears.go.
 	limit       atomic.Int32 // Zero means none.
 	limitEndsAt atomic.Int64
 
@@ -54,6 +55,7 @@ type gates struct {
 	detour      *detour // Nil on the usual way.
 	debt        debt
 	deliveredAt shard.Instant // When a write last got through.
+	passedAt    shard.Instant // When a late one last went past the arrears.
 }
 
 // gateOf returns nil for a Follow, which a node rightly holds, and for what is not load.
@@ -98,6 +100,9 @@ func (r *Router) count(c *call, change int32) {
 	if r.open.Add(change); c.gate != nil {
 		c.gate.open.Add(change)
 	}
+	if c.gate != nil && c.late {
+		c.gate.late.Add(change)
+	}
 	if c.gate != nil && c.verb != wire.Change {
 		r.openReads += int(change)
 	}
@@ -113,9 +118,9 @@ func (r *Router) shed(g *gate) *wire.Refusal {
 	if g == nil {
 		return nil
 	}
-	open, limit := g.open.Load(), g.limit.Load()
+	open, limit := g.queued(), g.limit.Load()
 	switch {
-	case all >= crowdedCalls && int(open) > max(leastOpen, maxCalls/len(r.gates)):
+	case all >= crowdedCalls && int(g.open.Load()) > max(leastOpen, maxCalls/len(r.gates)):
 		return errManyCalls
 	case limit > 0 && open >= limit && g.limited(r.now()):
 		return errLongQueue
@@ -128,6 +133,8 @@ var (
 	errLongQueue = &wire.Refusal{Code: wire.Overloaded, Reason: "the shard answers more slowly than it is asked", Wait: keptQueue}
 )
 
+func (g *gate) queued() int32 { return g.open.Load() - g.late.Load() }
+
 func (g *gate) limited(now shard.Instant) bool { return int64(now) < g.limitEndsAt.Load() }
 
 // answered notes an answer that took this much longer than the trip.
@@ -139,7 +146,7 @@ func (g *gate) answered(delay time.Duration, now shard.Instant) {
 		answeredIn := func(d time.Duration) int32 { return int32(time.Duration(g.answers) * d / lasted) }
 		least := cmp.Or(g.least, leastOpen)
 		// Slow answers to a few calls are no queue, and a limit would only shed the next burst.
-		queued := g.open.Load() >= least/2 || g.limited(now)
+		queued := g.queued() >= least/2 || g.limited(now)
 		switch {
 		case !g.quick && g.answers > 0 && queued:
 			limit = max(least, answeredIn(keptQueue), g.usual)

@@ -77,6 +77,12 @@ type stamper struct {
 	clock   *nodeClock
 	now     shard.Instant
 	stamped bool // The frame has its wire.Sent.
+	// tellsLate says that every node knows wire.Request.Late.
+	tellsLate bool
+}
+
+func (r *Router) newStamper(n *connection, now shard.Instant) stamper {
+	return stamper{clock: &n.clock, now: now, tellsLate: r.Layout().Level >= shard.Level2}
 }
 
 // append adds an attempt to the frame. A write's deadline is its call's at most, so no attempt
@@ -88,6 +94,9 @@ func (s *stamper) append(frame []byte, c *call) []byte {
 		frame = wire.AppendDeadline(frame, k.best.earliest(cmp.Or(c.startBy, c.deadline)))
 		if c.forwarded {
 			frame = wire.AppendForward(frame, k.lastRead)
+		}
+		if c.forwarded && s.tellsLate && c.isLate(s.now) {
+			frame = wire.AppendLate(frame)
 		}
 	case !s.stamped && k.shared:
 		s.stamped, frame = true, wire.Untold.Append(frame)

@@ -69,6 +69,7 @@ type peer struct {
 type connection struct {
 	queue     []wire.CallID // May name calls that have since ended.
 	due       shard.Instant // When the queue should leave, or zero if it is empty.
+	arrears   arrears
 	pacer     pace.Pacer
 	trip      pace.Trip
 	clock     nodeClock
@@ -122,7 +123,7 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Ins
 	if p.triedAt = now; paced && due == now {
 		due = n.pacer.Arrive(now, p.inFlight > 0)
 		if p.inFlight > 0 {
-			due = max(due, n.sentAt.Add(pace.Stretch(n.excess)))
+			due = max(due, n.sentAt.Add(pace.Stretch(r.lateness(p, now))))
 		}
 	}
 	c.attempts = append(c.attempts, attempt{peer: p})
@@ -143,6 +144,22 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Ins
 		n.release.Reset(due.Sub(now))
 	}
 	return due
+}
+
+// lateness returns how long a forwarder's writes to p take beyond their trips, or have gone unconfirmed in a stall.
+func (r *Router) lateness(p *peer, now shard.Instant) time.Duration {
+	switch {
+	case !r.opts.Forwarder:
+		return 0
+	case p.stalled(now):
+		return now.Sub(p.owesSince)
+	}
+	return p.conn.excess
+}
+
+// stalled reports that p has stopped confirming writes.
+func (p *peer) stalled(now shard.Instant) bool {
+	return p.owesSince != 0 && now.Sub(p.owesSince) > troubledAfter
 }
 
 func (r *Router) connect(p *peer, now shard.Instant) {
@@ -225,13 +242,16 @@ func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 	r.mu.Lock()
 	defer r.unlock()
-	if p.conn != n || len(n.queue) == 0 {
+	if p.conn != n || len(n.queue)+len(n.arrears.waiting) == 0 {
 		return frame
 	}
 	r.calls.warmQueued(n.queue)
 	now, taken := r.now(), 0
+	if r.opts.Forwarder {
+		r.meterArrears(p, now)
+	}
 	r.sampleClock(p, now)
-	times := stamper{clock: &n.clock, now: now}
+	times := r.newStamper(n, now)
 	for ; taken < len(n.queue) && len(frame) < wire.FullFrameBytes; taken++ {
 		// After a pause this may run before the timer, and a late repeat may apply twice (W2).
 		if c := r.calls.get(n.queue[taken]); c != nil && now < c.deadline {
@@ -248,8 +268,9 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 	}
 	if n.queue = slices.Delete(n.queue, 0, taken); len(n.queue) > 0 {
 		n.signal()
+	} else if n.due = 0; len(n.arrears.waiting) > 0 {
+		n.release.Reset(arrearsDelay)
 	} else {
-		n.due = 0
 		n.release.Stop()
 	}
 	n.pacer.Sent(now)

@@ -146,7 +146,7 @@ func (r *Router) Credentials() *auth.Credentials { return r.opts.Credentials }
 func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 	prefetch.Object(r)
 	bad := req.Check(len(r.syncSets))
-	if bad == nil {
+	if bad == nil && !req.Late { // A late write waits behind the queue, and not in it.
 		bad = r.shed(r.gateOf(req, plan))
 	}
 	if bad != nil {
@@ -203,13 +203,13 @@ func (r *Router) newCall(req *wire.Request, plan Plan, to Receiver, now shard.In
 	c := freeCalls.Get().(*call)
 	c.id, c.verb, c.shard, c.plan, c.to = own.Call, own.Verb, own.Shard, plan, to
 	c.after, c.maxAge, c.keys, c.repeat = own.After, own.MaxAge, len(own.Keys), own.Write.Repeat
-	c.urgent, c.reading = own.Write.Urgent, req.Forward
+	c.urgent, c.reading, c.late = own.Write.Urgent, req.Forward, req.Late
 	c.young = own.MaxAge < min(req.MaxAge, troubledAfter)
 	c.began, c.deadline, c.slot = now, now.Add(min(timeout, maxTimeout)), noSlot
 	if req.Deadline != 0 {
 		c.deadline = min(c.deadline, req.Deadline)
 	}
-	own.Deadline, own.Sent, own.Forward = 0, wire.Sent{}, 0 // Each attempt gets its own.
+	own.Deadline, own.Sent, own.Forward, own.Late = 0, wire.Sent{}, 0, false // Each attempt gets its own.
 	c.body, c.gate = own.Append(c.body), r.gateOf(req, plan)
 	return c
 }

@@ -58,12 +58,20 @@ func (r *Router) timeWrite(c *call, p *peer, now shard.Instant) {
 	const forwarderWeight, clientWeight = 64, 4
 	n, trip := p.conn, r.trip(c, p)
 	delay := now.Sub(c.began) - trip
-	if r.opts.Forwarder {
-		n.excess += (min(delay, troubledAfter) - n.excess) / forwarderWeight
-		r.noteBacklog(p, delay, trip, now)
-	} else if !c.setBack {
-		n.excess += (min(delay, troubledAfter) - n.excess) / clientWeight
+	if !r.opts.Forwarder {
+		if !c.setBack {
+			n.excess += (min(delay, troubledAfter) - n.excess) / clientWeight
+		}
+		return
 	}
+	n.excess += (min(delay, troubledAfter) - n.excess) / forwarderWeight
+	if c.late {
+		delay = now.Sub(c.leftAt) - trip
+		if n.arrears.confirmed(delay); n.arrears.hasRoom() && n.due == 0 {
+			n.signal()
+		}
+	}
+	r.noteBacklog(p, delay, trip, now)
 }
 
 func (c *call) markRepeat() {

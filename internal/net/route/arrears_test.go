@@ -1,0 +1,92 @@
+package route
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+func TestANewWritePassesThoseThatAnOutageLeft(t *testing.T) {
+	t.Parallel()
+	const late = 5000
+	f := newFakeCluster(t)
+	forwarder := f.nodes[3].forwarder
+	must(t, forwarder, put("k"))
+	var arrived, place atomic.Int32
+	resume := make(chan struct{})
+	f.nodes[0].behave(func(req *wire.Request, _ *wire.Response) bool {
+		if <-resume; req.Verb == wire.Change && string(req.Write.Ops[0].Key) == "new" {
+			place.Store(arrived.Load())
+		}
+		arrived.Add(1)
+		return true
+	})
+	done, old := make(waiter, late+1), put("old")
+	old.Late = true
+	for range late {
+		forwarder.Forward(old, done)
+	}
+	forwarder.Forward(put("new"), done)
+	close(resume)
+	for range late + 1 {
+		if err := (<-done).Err; err != nil {
+			t.Fatal(err)
+		}
+	}
+	if place.Load() > late/2 {
+		t.Errorf("the new write came after %d of %d late ones", place.Load(), late)
+	}
+}
+
+func TestArrearsLeaveAsFastAsThePrimaryHasRoom(t *testing.T) {
+	var a arrears
+	for id := range wire.CallID(100 * freeArrears) {
+		a.add(lateWrite{id, -shard.Instant(id)})
+	}
+	release := func(at time.Duration) []wire.CallID {
+		return a.release(nil, func(wire.CallID) bool { return true }, shard.Instant(at))
+	}
+	sent := release(0)
+	if len(sent) != freeArrears || sent[0] != 100*freeArrears-1 {
+		t.Fatalf("want the %d with the least time left, and got %v", freeArrears, sent)
+	}
+	for _, step := range []struct {
+		delay time.Duration
+		want  int
+	}{{0, 2 * freeArrears}, {arrearsDelay, 2 * freeArrears}, {time.Minute, freeArrears / 2}} {
+		for range sent {
+			a.confirmed(step.delay)
+		}
+		if sent = release(0); len(sent) != step.want {
+			t.Errorf("%d left after a delay of %v, want %d", len(sent), step.delay, step.want)
+		}
+	}
+	if sent = release(time.Second); len(sent) != arrearsRate {
+		t.Errorf("%d left in a second without answers", len(sent))
+	}
+}
+
+func TestAWriteIsMarkedLateOnlyIfEveryNodeKnowsTheMark(t *testing.T) {
+	t.Parallel()
+	for _, level := range []shard.Level{shard.Level2 - 1, shard.Level2} {
+		f := newFakeCluster(t)
+		layout := *f.layout.Load()
+		layout.Level = level
+		f.layout.Store(&layout)
+		r := f.dial(t, Options{})
+		p, req := through(t, r), put("k")
+		r.mu.Lock()
+		way := r.peers[p]
+		s := r.newStamper(way.conn, r.now().Add(2*troubledAfter))
+		c := r.newCall(req, Plan{}, nil, r.now())
+		c.forwarded = true
+		frame := s.append(nil, c)
+		r.unlock()
+		if _, err := req.Decode(frame); err != nil || req.Late != (level == shard.Level2) {
+			t.Errorf("at level %d, Late is %v: %v", level, req.Late, err)
+		}
+	}
+}
