@@ -50,7 +50,6 @@ type client struct {
 	fruitless int       // Requests since the last flush that achieved nothing, less those that did.
 
 	parking parking
-	leads   chan bool // Ends a wait in the writeLine.
 
 	mu      sync.Mutex
 	answers []byte // To writes, from whichever step settles them.
@@ -67,8 +66,8 @@ func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hell
 	ctx, cancel := context.WithCancel(ctx)
 	conn.Defer(cancel)
 	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, turn: n.clients.Turn()}
-	c.readRoom.client, c.watchRoom.client, c.leads = c, c, make(chan bool, 1)
-	n.engine.step(func(*core.Core) {}) // Waits for the node's first step.
+	c.readRoom.client, c.watchRoom.client = c, c
+	n.engine.stepForClient(func(*core.Core) {}) // Waits for the node's first step.
 	conn.Attend(c.serveNext)
 }
 

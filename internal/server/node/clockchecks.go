@@ -66,7 +66,7 @@ func (e *engine) awaitClockCheck(ctx context.Context, through, deadline shard.In
 		case now >= deadline || ctx.Err() != nil:
 			return false
 		case now.Sub(shard.Instant(open)) > sightingWait/4 && checks.wanted.CompareAndSwap(open, int64(now)):
-			e.step((*core.Core).WantClockCheck)
+			e.stepForClient((*core.Core).WantClockCheck)
 		}
 		waitFor(ctx, changed.fired, min(deadline, now.Add(sightingWait)))
 	}

@@ -25,7 +25,9 @@ type engine struct {
 	feeder   shard.NodeID // As last told to hush.
 	timer    *time.Timer
 	wakeAt   shard.Instant
-	answered []*client // Those that got answers to writes in this step.
+	answered []*client     // Those that got answers to writes in this step.
+	beganAt  shard.Instant // Of this step.
+	clients  clientSteps
 
 	time      timeOfDay
 	sightings sightings
@@ -56,6 +58,7 @@ func (e *engine) stop() *core.Core {
 }
 
 // step gives the core some input. It reports false if the node is not running.
+// What a client's request needs goes by stepForClient.
 func (e *engine) step(input func(*core.Core)) bool {
 	// A step may do the timer's work in its place, and must not find a parent late whose feed is only hushed.
 	if from := shard.Instant(e.timerFrom.Load()); from != 0 && e.hush.mesh.Hushed() && clock.Now() >= from {
@@ -89,6 +92,7 @@ func (e *engine) run(input func(*core.Core)) bool {
 	}
 	now := clock.Now()
 	wallLead := clock.WallLead()
+	e.beganAt = now
 	e.noteResuming(now)
 	e.core.Begin(now, e.time.own())
 	input(e.core)

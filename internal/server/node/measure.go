@@ -60,7 +60,7 @@ func (n *node) layoutVersion() shard.LayoutVersion {
 // examine describes the node with only one of its copies.
 func (n *node) examine(id shard.ID) wire.NodeStatus {
 	status := wire.NodeStatus{Node: n.ID}
-	n.engine.step(func(c *core.Core) {
+	n.engine.stepForClient(func(c *core.Core) {
 		status.Layout = n.layoutVersion()
 		status.Boot, status.Leaving, status.At = c.Self().Boot, c.Leaving(), wire.MicrosOf(time.Now())
 		if held, ok := c.Copy(id); ok {

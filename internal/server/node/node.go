@@ -118,7 +118,6 @@ type node struct {
 	engine    engine
 	reads     reads
 	clients   *admit.Line
-	writeLine writeLine
 	events    events
 	trails    meter.Trails
 	mesh      *link.Mesh

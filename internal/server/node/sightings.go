@@ -66,7 +66,7 @@ func (r *reads) AwaitSighting(ctx context.Context, arrival shard.Instant) bool {
 // askForSighting serves every read that has arrived by now.
 func (r *reads) askForSighting() {
 	now := clock.Now()
-	r.node.engine.step(func(c *core.Core) { c.WantSighting(now) })
+	r.node.engine.stepForClient(func(c *core.Core) { c.WantSighting(now) })
 }
 
 func (g *gate) needsTime(req *wire.Request, arrival shard.Instant) bool {

@@ -43,7 +43,7 @@ func (r *reads) sendWants() {
 	w.shards = nil
 	w.mu.Unlock()
 	now := clock.Now()
-	r.node.engine.step(func(c *core.Core) {
+	r.node.engine.stepForClient(func(c *core.Core) {
 		for _, id := range shards {
 			c.Want(id, now)
 		}

@@ -62,6 +62,9 @@ func (c *client) submit(arrival shard.Instant) {
 		if req.Verb != wire.Change || req.Forward != 0 {
 			continue
 		}
+		if c.refuseOverdue(req, arrival) {
+			continue
+		}
 		w := write{req: req, arrival: arrival, hold: c.holdRows(req)}
 		w.fetched = w.hold == nil || w.hold.FetchCached()
 		if !w.fetched || c.parking.has(req.Shard) || slices.ContainsFunc(late, func(l write) bool { return l.req.Shard == req.Shard }) {
@@ -71,7 +74,10 @@ func (c *client) submit(arrival shard.Instant) {
 		}
 	}
 	if len(c.writes) > 0 {
-		c.node.writeLine.pass(c)
+		if len(c.batch) <= keptItems { // Or a step would take the writes of only as many thin clients as there are turns.
+			c.turn.End()
+		}
+		c.node.engine.shareStep(0, func(core *core.Core) int { return c.write(core, c.writes) })
 		for i := range c.writes {
 			c.writes[i].hold.Release()
 		}
@@ -84,6 +90,15 @@ func (c *client) submit(arrival shard.Instant) {
 		c.turn.End()
 		c.parking.open.Wait()
 	}
+}
+
+// refuseOverdue spares a write whose caller has gone both its rows and a step.
+func (c *client) refuseOverdue(req *wire.Request, now shard.Instant) bool {
+	late := overdue(req, now)
+	if late != nil {
+		c.out = (&wire.Response{Call: req.Call, Verb: wire.Change, Refusal: *late, Config: c.node.config(req.Shard)}).Append(c.out)
+	}
+	return late != nil
 }
 
 // holdRows returns a hold on the rows that a write needs and memory lacks, or nil if there are none.
@@ -139,9 +154,11 @@ func (c *client) unpark(w *write) {
 func (c *client) startParked() {
 	var ready []write
 	for more := true; more; ready = ready[:0] {
-		running := c.node.engine.step(func(core *core.Core) {
+		running := false
+		c.node.engine.shareStep(0, func(core *core.Core) int {
+			running = true
 			ready, more = c.parking.take(ready)
-			c.write(core, ready)
+			return c.write(core, ready)
 		})
 		if !running {
 			ready, more = c.parking.take(ready)
@@ -172,11 +189,12 @@ func (p *parking) take(ready []write) (_ []write, more bool) {
 }
 
 // write runs inside a step.
-func (c *client) write(core *core.Core, writes []write) {
+func (c *client) write(core *core.Core, writes []write) (ops int) {
 	traffic := c.node.reads.meter
 	now := clock.Now() // The node may have been paused since the arrival.
 	for i := range writes {
 		req, arrival := writes[i].req, writes[i].arrival
+		ops += len(req.Write.Ops)
 		call, id, keys := req.Call, req.Shard, meter.KeysOf(&req.Write)
 		if late := overdue(req, now); late != nil {
 			c.answer(call, syncset.Result{Refusal: late, Config: core.Config(id)})
@@ -190,4 +208,5 @@ func (c *client) write(core *core.Core, writes []write) {
 			}
 		})
 	}
+	return ops
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -39,21 +40,32 @@ func TestFramesOfWritesThatAreAtHandShareABatch(t *testing.T) {
 
 func TestACrowdsWritesTakeFewSteps(t *testing.T) {
 	const crowd = 3 * maxSharedStep
-	var line writeLine
-	var clients []*client
+	var line clientSteps
+	var inputs []*clientInput
+	given := 0
 	for i := range crowd {
-		c := &client{desk: &desk{writes: []write{{req: onePut()}}}, leads: make(chan bool, 1)}
-		if clients = append(clients, c); line.join(c) != (i == 0) {
+		input := &clientInput{give: func(*core.Core) int { given++; return 1 }, leads: make(chan bool, 1)}
+		if inputs = append(inputs, input); line.join(input) != (i == 0) {
 			t.Fatalf("client %d is wrong about being first", i)
 		}
 	}
 	for range crowd / maxSharedStep {
-		line.leave(len(line.front()))
+		line.leave(line.serve(nil, 0))
 	}
 	for i := 1; i < crowd; i++ {
-		if len(clients[i].leads) == 0 || <-clients[i].leads != (i%maxSharedStep == 0) {
+		if given != crowd || len(inputs[i].leads) == 0 || <-inputs[i].leads != (i%maxSharedStep == 0) {
 			t.Fatalf("client %d was left waiting, or is wrong about leading", i)
 		}
+	}
+}
+
+func TestAReadsWishWaitsForAStepThatBeganAfterIt(t *testing.T) {
+	var line clientSteps
+	for from := range shard.Instant(4) {
+		line.join(&clientInput{give: func(*core.Core) int { return 1 }, from: from})
+	}
+	if served := line.serve(nil, 2); served != 3 {
+		t.Fatalf("the step took %d inputs", served)
 	}
 }
 
