@@ -21,8 +21,8 @@ const (
 	// Rates are averages over about rateWindows, and the usual one over usualWindows.
 	rateWindows  = 4
 	usualWindows = 16
-	// usualRoom times the usual load is let in however slow the answers are, so a stall is not taken for a flood.
-	usualRoom = 1.2
+	// A flood brings floodFactor times what is answered, both now and usually. So a stall is not taken for one.
+	floodFactor = 1.2
 
 	// A client sheds this many writes itself for each that a forwarder has shed in a flood.
 	shedsPerRefusal = 3
@@ -39,7 +39,8 @@ type backlog struct {
 	heavy       int32 // Only a shard with this many open writes is shed.
 
 	offered, rate float64 // Writes a second that have lately come, and been answered.
-	usual         float64 // The rate over a longer time, with no limit.
+	usual         float64 // The rate over a longer time.
+	windows       int     // Those that have counted toward the rates.
 	stood         int     // Windows in a row in which a queue did.
 
 	windowEndsAt    shard.Instant
@@ -51,7 +52,7 @@ type backlog struct {
 func (b *backlog) answered(delay, trip time.Duration, open int, now shard.Instant) (limited bool) {
 	if now >= b.windowEndsAt {
 		b.endWindow(now)
-		if b.offered <= max(b.rate, usualRoom*b.usual) { // The queue drains by itself, or the load is not its cause.
+		if b.offered <= floodFactor*max(b.rate, b.usual) { // The queue drains by itself, or the load is not its cause.
 			b.limitEndsAt = 0
 		} else if b.stood >= floodWindows && float64(open) > b.rate*floodedAfter.Seconds() {
 			b.limitEndsAt = now.Add(limitLife)
@@ -66,7 +67,7 @@ func (b *backlog) answered(delay, trip time.Duration, open int, now shard.Instan
 func (b *backlog) endWindow(now shard.Instant) {
 	lasted := gateWindow + now.Sub(b.windowEndsAt)
 	average := func(mean *float64, count, windows int) {
-		*mean += (float64(count)/lasted.Seconds() - *mean) / float64(windows)
+		*mean += (float64(count)/lasted.Seconds() - *mean) / float64(min(windows, b.windows))
 	}
 	if b.stood++; b.quick {
 		b.stood = 0
@@ -74,10 +75,10 @@ func (b *backlog) endWindow(now shard.Instant) {
 	if lasted > troubledAfter { // An outage or a rest says nothing of what the primary can take.
 		b.stood = 0
 	} else {
+		b.windows++
 		average(&b.offered, b.offers, rateWindows)
-		if average(&b.rate, b.answers, rateWindows); now >= b.limitEndsAt {
-			average(&b.usual, b.answers, usualWindows)
-		}
+		average(&b.rate, b.answers, rateWindows)
+		average(&b.usual, b.answers, usualWindows)
 	}
 	b.windowEndsAt, b.offers, b.answers, b.quick = now.Add(gateWindow), 0, 0, false
 }
@@ -88,7 +89,7 @@ func (b *backlog) sheds(open int, ofShard int32, now shard.Instant) bool {
 		return false
 	}
 	b.limitEndsAt = now.Add(limitLife)
-	b.offers += shedsPerRefusal
+	b.offers += shedsPerRefusal // Those that will not come.
 	return true
 }
 

@@ -81,7 +81,7 @@ func TestAForwarderShedsOnlyTheShardThatFloodsIt(t *testing.T) {
 	r.mu.Lock()
 	defer r.unlock()
 	p, now := r.primary(0), r.now()
-	p.backlog = backlog{offered: 1000, stood: floodWindows, windowEndsAt: now}
+	p.backlog = backlog{offered: 100, windows: usualWindows, stood: floodWindows, windowEndsAt: now}
 	r.noteBacklog(p, time.Second, 0, now)
 	shed := func(id shard.ID, repeat bool) *wire.Refusal {
 		return r.shedInFlood(&call{verb: wire.Change, shard: id, gate: &r.gates[id].writes, repeat: repeat}, now)
