@@ -51,6 +51,7 @@ func (l *Layout) Advance(facts Facts, arriving bool) {
 		l.regroup(facts)
 	}
 	l.reviewNewcomers(facts)
+	l.seatHomes(facts)
 	l.reseat(facts)
 	if !l.Policy.Paused && !arriving {
 		l.startMoves(facts)

@@ -38,7 +38,7 @@ func Diff(old, next *Layout) Change {
 		}
 	}
 	for i, g := range next.EachGroup {
-		if int(i) >= len(old.Groups) || g.Closing != old.Groups[i].Closing || !alike(g.Nodes, old.Groups[i].Nodes) {
+		if int(i) >= len(old.Groups) || g.Closing != old.Groups[i].Closing || !alike(g.Nodes, old.Groups[i].Nodes) || !alike(g.Leads, old.Groups[i].Leads) {
 			c.Groups[i] = g
 		}
 	}

@@ -30,6 +30,8 @@ type Group struct {
 	// Closing makes the group give its shards away, and then its nodes. It keeps
 	// its index, which a later group may take.
 	Closing bool `json:"closing,omitempty"`
+	// Leads names the regional homes whose shards belong in this group, in order.
+	Leads []shard.Region `json:"leads,omitempty"`
 }
 
 // GroupID is an index into Layout.Groups.

@@ -117,7 +117,20 @@ func (b *burden) give(to *burden, weight float64) {
 	to.weight, to.shards, to.moves = to.weight+weight, to.shards+1, to.moves+1
 }
 
-// startMoves relieves full disks, empties the closing groups, and evens out the others' weights.
+// offering returns a function that narrows the burdens' movables to some of those that they have now.
+func offering(burdens []*burden) func(only func(*burden, shard.ID) bool) {
+	all := make([][]shard.ID, len(burdens))
+	for i, b := range burdens {
+		all[i] = b.movables
+	}
+	return func(only func(*burden, shard.ID) bool) {
+		for i, b := range burdens {
+			b.movables = slices.DeleteFunc(slices.Clone(all[i]), func(id shard.ID) bool { return !only(b, id) })
+		}
+	}
+}
+
+// startMoves relieves full disks, gathers the homes, empties the closing groups, and evens out the others' weights.
 func (l *Layout) startMoves(facts Facts) {
 	weights, seasoned := facts.Weights()
 	if weights == nil || l.troubled(func(n shard.NodeID) bool { return facts.Silence(n) > 0 }) {
@@ -127,11 +140,33 @@ func (l *Layout) startMoves(facts Facts) {
 	targets := slices.DeleteFunc(slices.Clone(all), func(b *burden) bool {
 		return l.Groups[b.home.Group].Closing || l.expects(b.home.Group) || !l.running(facts, b.home.Group)
 	})
+	room, g := &space{Layout: l, facts: facts}, newGathering(l)
+	if seasoned && len(all) > 1 {
+		g.reweigh(weights)
+	}
+	g.shareOut()
+	room.relieve(all, targets, weights)
+	g.gather(room, all, targets, weights)
+	offer, gathered := offering(all), !g.underWay()
+	for _, home := range l.RegionHomes {
+		if leaders := g.leaders(targets, home.Name); gathered && len(leaders) > 1 {
+			offer(func(_ *burden, id shard.ID) bool { return g.homes[id].Name == home.Name })
+			l.evenGroups(room, leaders, leaders, meanWeight(leaders, leaders[0]))
+		}
+	}
+	offer(func(b *burden, id shard.ID) bool {
+		return gathered && g.homes[id].Name == "" || l.Groups[b.home.Group].Closing
+	})
+	l.evenGroups(room, all, targets, mean)
+}
+
+// evenGroups starts to move the movables of closing and heavy groups to light targets.
+func (l *Layout) evenGroups(room *space, all, targets []*burden, mean float64) {
+	facts := room.facts
+	weights, seasoned := facts.Weights()
 	// A group that stays open for its repair takes none of its share.
 	repairing := slices.ContainsFunc(all, func(b *burden) bool { return !l.Groups[b.home.Group].Closing && l.stopped(facts, b.home.Group) })
 	full := func(b *burden) bool { return b.moves >= l.Policy.Moves }
-	room := &space{Layout: l, facts: facts}
-	room.relieve(all, targets, weights)
 	for sources := slices.Clone(all); ; {
 		sources, targets = slices.DeleteFunc(sources, full), slices.DeleteFunc(targets, full)
 		if len(sources) == 0 || len(targets) == 0 {

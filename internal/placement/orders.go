@@ -32,6 +32,11 @@ type Orders struct {
 	Newcomers map[shard.NodeID]bool `json:"newcomers,omitempty"`
 	// Full has the nodes whose disks are nearly full, or too full for what the planner would give them.
 	Full map[shard.NodeID]bool `json:"full,omitempty"`
+	// RegionHomes gives runs of slots a region for their primaries. It needs level 2.
+	RegionHomes shard.Homes `json:"region_homes,omitempty"`
+	// HomeWeights has the weights by which the groups were last shared out among those homes. A home
+	// without one weighs as much as it has shards. It is never changed in place.
+	HomeWeights map[shard.Region]float64 `json:"home_weights,omitempty"`
 	// Basis is the version that an unfinished rebuild of the control store began from. See Layout.Recency.
 	Basis shard.LayoutVersion `json:"basis,omitempty"`
 	// Levels are zero at level 1. A new field of a Layout must stay zero until its level, since older programs drop it.
@@ -40,7 +45,8 @@ type Orders struct {
 
 func (o Orders) equal(other Orders) bool {
 	return o.Policy == other.Policy && maps.Equal(o.States, other.States) && maps.Equal(o.Transfers, other.Transfers) &&
-		maps.Equal(o.Newcomers, other.Newcomers) && maps.Equal(o.Full, other.Full) && o.Basis == other.Basis && o.Levels == other.Levels
+		maps.Equal(o.Newcomers, other.Newcomers) && maps.Equal(o.Full, other.Full) && o.Basis == other.Basis && o.Levels == other.Levels &&
+		slices.Equal(o.RegionHomes, other.RegionHomes) && maps.Equal(o.HomeWeights, other.HomeWeights)
 }
 
 // Policy is what an operator may change while the cluster runs.

@@ -34,24 +34,56 @@ func Plan(spec Spec, nodes []Node) (Layout, error) {
 	if err != nil {
 		return Layout{}, err
 	}
-	chooser := newChooser(spec, nodes)
+	if err := layout.addHomes(spec.Homes); err != nil {
+		return Layout{}, err
+	}
+	layout.Groups = make([]Group, len(groups))
 	for g, group := range groups {
-		var sets [][]shard.NodeID
-		for i, id := 0, g; id < spec.Shards && i < spec.SyncSets; i, id = i+1, id+len(groups) {
-			// A small group may get one set twice, which must not then lead twice the shards.
-			if set := chooser.syncSet(group); !hasSet(sets, set) {
-				sets = append(sets, set)
-			}
+		for _, n := range group {
+			layout.Groups[g].Nodes = append(layout.Groups[g].Nodes, n.ID)
 		}
-		for i, node := layout.spreadSeat(group, sets); i >= 0; i, node = layout.spreadSeat(group, sets) {
-			chooser.seats[node]++
-		}
-		for i, id := 0, g; id < spec.Shards; i, id = i+1, id+len(groups) {
-			layout.Homes[id] = Home{Group: GroupID(g), Members: sets[i%len(sets)]}
-		}
-		layout.Groups = append(layout.Groups, Group{Nodes: chooser.rank(group)})
+	}
+	chooser, homes := newChooser(spec, nodes), layout.homeOfEach()
+	for g, ids := range layout.firstShards() {
+		layout.seatFirst(chooser, GroupID(g), groups[g], ids, homes)
+		layout.Groups[g].Nodes = chooser.rank(groups[g])
 	}
 	return layout, nil
+}
+
+// seatFirst chooses a new group's sync sets, and deals its shards out to them.
+func (l *Layout) seatFirst(c *chooser, group GroupID, nodes []Node, ids []shard.ID, homes []shard.Home) {
+	var sets [][]shard.NodeID
+	add := func(region shard.Region) {
+		// A small group may get one set twice, which must not then lead twice the shards.
+		set := c.seat(nodes, region, nil)
+		if c.count(nodes, set); !hasSet(sets, set) {
+			sets = append(sets, set)
+		}
+	}
+	homed, regions, _ := byHomeRegion(ids, homes)
+	for _, region := range regions {
+		if c.hostsIn(nodes, region) > 0 {
+			for range min(l.Policy.setsEach(len(regions)), len(homed[region])) {
+				add(region)
+			}
+		}
+	}
+	if sets == nil {
+		for range min(l.Policy.SyncSets, len(ids)) {
+			add(c.homeRegion(nodes))
+		}
+	}
+	for i, node := l.spreadSeat(nodes, sets); i >= 0; i, node = l.spreadSeat(nodes, sets) {
+		c.seats[node]++
+	}
+	for i, id := range ids {
+		fit := slices.DeleteFunc(slices.Clone(sets), func(set []shard.NodeID) bool { return l.RegionOf(set[0]) != homes[id].Region })
+		if len(fit) == 0 {
+			fit = sets
+		}
+		l.Homes[id] = Home{Group: group, Members: fit[i%len(fit)]}
+	}
 }
 
 // deal hands the nodes out like cards, sorted by region and host, so that the

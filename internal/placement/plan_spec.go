@@ -30,6 +30,10 @@ type Spec struct {
 	// only for data that can be made again. See journal/enough-disks.md.
 	LocalSync bool      `json:"local_sync"`
 	Distances Distances `json:"distances"`
+	// Homes lists the regions that get a home, or has AllRegions. A user whose tag is from her region's home
+	// writes in one round trip to the nearest other region. It is off because it gains nothing for other keys, and costs
+	// a small cluster a sync set for each home. Turn it on where users write from several regions. See journal/homes.md.
+	Homes []shard.Region `json:"homes,omitempty"`
 }
 
 // WithDefaults fills in the fields that may be left zero.
@@ -59,6 +63,9 @@ func (s Spec) Check() error {
 	badRow := func(row []float64) bool { return len(row) != size || slices.ContainsFunc(row, badTime) }
 	if len(s.Distances.RTT) != size || slices.ContainsFunc(s.Distances.RTT, badRow) {
 		return fmt.Errorf("%d regions need a table of %d by %d round trips, none negative", size, size, size)
+	}
+	if size > 0 && !slices.Contains(s.Homes, AllRegions) { // Otherwise it depends on the nodes.
+		return CheckHomes(s.Homes, s.Distances.Regions, s.Shards)
 	}
 	return nil
 }

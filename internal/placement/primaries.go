@@ -10,6 +10,7 @@ import (
 // no move. It copies nothing, and the primaries get there by their usual steps.
 func (l *Layout) evenPrimaries(facts Facts) {
 	weights, seasoned := facts.Weights()
+	homes := l.homeOfEach()
 	for i, sets := range l.plannedSets() {
 		group := GroupID(i)
 		if len(sets) < 2 || weights == nil || !l.calm(facts, group) {
@@ -20,7 +21,7 @@ func (l *Layout) evenPrimaries(facts Facts) {
 			members[i] = set.Members
 		}
 		if i, _ := l.spreadSeat(l.staying(group), members); i < 0 {
-			l.evenSets(sets, weights, seasoned)
+			l.evenSets(sets, homes, weights, seasoned)
 		} else {
 			for _, id := range sets[i].shards {
 				l.Homes[id].Members = members[i]
@@ -66,16 +67,30 @@ func hasSet(sets [][]shard.NodeID, set []shard.NodeID) bool {
 	return slices.ContainsFunc(sets, func(other []shard.NodeID) bool { return slices.Equal(set, other) })
 }
 
-// evenSets passes shards from the heaviest sync set to the lightest, by the rule for groups.
-func (l *Layout) evenSets(sets []plannedSet, weights []float64, seasoned bool) {
-	burdens, mean := make([]*burden, len(sets)), 0.0
+// evenSets passes shards from heavy sync sets to light ones. A home's shards stay in its region.
+func (l *Layout) evenSets(sets []plannedSet, homes []shard.Home, weights []float64, seasoned bool) {
+	var ids []shard.ID
+	burdens := make([]*burden, len(sets))
 	for i, set := range sets {
-		burdens[i] = &burden{home: set.Home, shards: len(set.shards), movables: set.shards}
+		burdens[i], ids = &burden{home: set.Home, shards: len(set.shards), movables: set.shards}, append(ids, set.shards...)
 		for _, id := range set.shards {
 			burdens[i].weight += weights[id]
 		}
-		mean += burdens[i].weight / float64(len(sets))
 	}
+	_, regions, _ := byHomeRegion(ids, homes)
+	offer := offering(burdens)
+	for _, region := range append(regions, "") {
+		offer(func(_ *burden, id shard.ID) bool { return homes[id].Region == region })
+		there := slices.DeleteFunc(slices.Clone(burdens), func(b *burden) bool { return region != "" && l.wantedRegion(b.home) != region })
+		if len(there) > 1 {
+			l.evenAmong(there, weights, seasoned)
+		}
+	}
+}
+
+// evenAmong passes movables from the heaviest sync set to the lightest, by the rule for groups.
+func (l *Layout) evenAmong(burdens []*burden, weights []float64, seasoned bool) {
+	mean := meanWeight(burdens, burdens[0])
 	for sources := slices.Clone(burdens); len(sources) > 0; {
 		from, to := slices.MaxFunc(sources, lighter), slices.MinFunc(burdens, lighter)
 		i := from.choose(to, weights, mean, false)
@@ -86,6 +101,6 @@ func (l *Layout) evenSets(sets []plannedSet, weights []float64, seasoned bool) {
 		id := from.movables[i]
 		from.movables = slices.Delete(from.movables, i, i+1)
 		from.give(to, weights[id])
-		l.Homes[id].Members, l.Homes[id].Region = to.home.Members, to.home.Region
+		l.join(id, to.home)
 	}
 }

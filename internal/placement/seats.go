@@ -18,7 +18,7 @@ func (l *Layout) plannedSets() [][]plannedSet {
 	groups := make([][]plannedSet, len(l.Groups))
 	for id, home := range l.Homes {
 		sets := groups[home.Group]
-		i := slices.IndexFunc(sets, func(s plannedSet) bool { return s.Region == home.Region && slices.Equal(s.Members, home.Members) })
+		i := slices.IndexFunc(sets, func(s plannedSet) bool { return s.sameSet(home) })
 		if i < 0 {
 			i, sets = len(sets), append(sets, plannedSet{Home: home})
 		}
@@ -74,7 +74,7 @@ func (l *Layout) withStandIns(facts Facts, group GroupID, nodes []Node, seated [
 // reseat gives the seats of outgoing nodes to others, and brings each planned
 // sync set back to the regions where it belongs.
 func (l *Layout) reseat(facts Facts) {
-	groups := l.plannedSets()
+	groups, homes := l.plannedSets(), l.homeOfEach()
 	c := l.chooser(groups)
 	gone := func(n shard.NodeID) bool { return absent(facts, n) }
 	for _, set := range slices.Concat(groups...) {
@@ -85,7 +85,8 @@ func (l *Layout) reseat(facts Facts) {
 		if urgent {
 			seated = slices.DeleteFunc(slices.Clone(seated), gone)
 		}
-		wanted := cmp.Or(set.Region, l.RegionOf(set.Members[0]))
+		wanted := l.wantedRegion(set.Home)
+		homed := slices.ContainsFunc(set.shards, func(id shard.ID) bool { return homes[id].Region == wanted })
 		choose := func(ids []shard.ID) (nodes []Node, region shard.Region, members []shard.NodeID) {
 			if nodes = l.eligible(facts, set.Group, ids, seated); urgent {
 				nodes = l.withStandIns(facts, set.Group, nodes, seated)
@@ -93,7 +94,10 @@ func (l *Layout) reseat(facts Facts) {
 			if countHosts(nodes) < shard.FullSet {
 				return nil, "", set.Members
 			}
-			region = c.refuge(nodes, wanted, l.RegionOf(set.Members[0]))
+			// One host is enough for a home, whose writers would otherwise cross between regions twice.
+			if region = wanted; !homed || c.hostsIn(nodes, wanted) == 0 {
+				region = c.refuge(nodes, wanted, l.RegionOf(set.Members[0]))
+			}
 			return nodes, region, c.seat(nodes, region, set.Members)
 		}
 		// One shard is enough to see that nothing is to change, and far cheaper.

@@ -54,15 +54,26 @@ func KeyIn(id ID, shards int) []byte {
 	return key
 }
 
-// OfTag returns the shard that holds every key with this tag: the Redis Cluster
-// slot, scaled to the number of shards.
-func OfTag(tag []byte, shards int) ID {
+// OfTag returns the shard that holds every key with this tag.
+func OfTag(tag []byte, shards int) ID { return SlotOf(tag).Shard(shards) }
+
+// Slot is a Redis Cluster slot. There are MaxShards of them.
+type Slot uint16
+
+// SlotOf returns the slot of every key with this tag.
+func SlotOf(tag []byte) Slot {
 	var crc uint16
 	for _, b := range tag {
 		crc = crc<<8 ^ xmodem[byte(crc>>8)^b]
 	}
-	return ID(int(crc%MaxShards) * shards / MaxShards)
+	return Slot(crc % MaxShards)
 }
+
+// Shard scales a slot to the number of shards.
+func (s Slot) Shard(shards int) ID { return ID(int(s) * shards / MaxShards) }
+
+// FirstSlot returns a shard's lowest slot, which is one above the highest of the shard before it.
+func FirstSlot(id ID, shards int) Slot { return Slot((int(id)*MaxShards + shards - 1) / shards) }
 
 // xmodem is the table of the CRC-16 that Redis Cluster uses for slots.
 var xmodem = func() (table [256]uint16) {
