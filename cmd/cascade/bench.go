@@ -102,6 +102,8 @@ func (b *benchFlags) addLoadFlags(cmd *cobra.Command) {
 	f.IntVar(&o.Readers, "readers", 0, "closed-loop readers; --writes and --reads then default to 0")
 	f.IntVar(&o.Clients, "clients", 0, "a crowd of this many independent clients makes all writes and a fifth of the reads")
 	f.StringSliceVar(&o.Gateways, "via", nil, "with --addr, the crowd goes through the gateways at these `addresses`")
+	f.BoolVar(&o.FromHome, "from-home", false, "give each user a home's tag, and write from that region (default: on with --homes)")
+	f.Float64Var(&o.AwayShare, "away-share", bench.DefaultAwayShare, "with --from-home: the `share` of writes that go to other regions' users")
 	f.DurationVar(&o.ReconnectAt, "reconnect-at", 0, "all of the crowd dials again at once, this long into the measured time")
 	f.StringSliceVar(&o.Ping, "ping", nil, "also time plain UDP pings to these `addresses`, where \"cascade bench echo\" runs")
 	f.BoolVar(&b.slice, "slice", false, "default to 63 nodes, 86 shards, 4200 writes/s, 315000 reads/s and ten times the keys")
@@ -133,12 +135,20 @@ func (b *benchFlags) check(cmd *cobra.Command) error {
 	if err := settleShape(cmd, &b.shape); err != nil {
 		return err
 	}
-	for _, name := range slices.Concat(shapeCounts, []string{"faults", "dir", "followers", "local-sync", "secure", "wan", "memory", "gateways", "fault"}) {
+	for _, name := range slices.Concat(shapeCounts, []string{"faults", "dir", "followers", "local-sync", "homes", "secure", "wan", "memory", "gateways", "fault"}) {
 		if given(name) && b.addr != "" {
 			return fmt.Errorf("--%s is for a cluster that bench starts itself, so it cannot go with --addr", name)
 		}
 	}
+	if !given("from-home") {
+		b.load.FromHome = given("homes")
+	}
+	if !b.load.FromHome {
+		b.load.AwayShare = 0
+	}
 	switch {
+	case given("away-share") && !b.load.FromHome:
+		return errors.New("--away-share needs --from-home")
 	case b.faults < 1:
 		return fmt.Errorf("--faults must be at least 1, not %d", b.faults)
 	case !(b.scale > 0):

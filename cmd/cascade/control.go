@@ -45,7 +45,7 @@ the first start's shape flags, or none of them.`,
 					return err
 				}
 			}
-			if slices.ContainsFunc([]string{"nodes", "shards", "followers", "fanout", "sync-sets", "local-sync", "regions"}, given) {
+			if slices.ContainsFunc([]string{"nodes", "shards", "followers", "fanout", "sync-sets", "local-sync", "regions", "homes"}, given) {
 				member.Spec = &spec
 			}
 			member.Logger, member.EtcdLog = newLogger(cmd), cmd.ErrOrStderr()
@@ -74,6 +74,7 @@ the first start's shape flags, or none of them.`,
 	f.IntVar(&spec.Fanout, "fanout", placement.DefaultFanout, "children of each node in a tree")
 	f.IntVar(&spec.SyncSets, "sync-sets", placement.DefaultSyncSets, "sync sets in each group of nodes")
 	f.BoolVar(&spec.LocalSync, "local-sync", false, localSyncHelp)
+	homesFlag(cmd, &spec.Homes)
 	f.StringVar(&regions, "regions", "", "JSON `file` of the round trips between regions")
 	return cmd
 }

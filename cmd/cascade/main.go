@@ -67,10 +67,10 @@ Run "cascade dev" to start a cluster on this machine.`,
 	root.AddCommand(newDataCommands()...)
 	root.AddCommand(newDrainCommands()...)
 	root.AddCommand(
-		newStatusCommand(), newLocateCommand(), newTopCommand(), newVersionCommand(),
+		newStatusCommand(), newLocateCommand(), newTagCommand(), newTopCommand(), newVersionCommand(),
 		newDevCommand(), newControlCommand(), newNodeCommand(), newUpCommand(), newGatewayCommand(),
 		newInitCommand(), newTokenCommand(), newCertCommand(), newRecoverCommand(), newRebalanceCommand(), newOneRegionCommand(), newRegionsCommand(),
-		newLevelCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand(),
+		newHomesCommand(), newLevelCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand(),
 		newBenchCommand(), newVerifyCommand(),
 	)
 	explainArguments(root)

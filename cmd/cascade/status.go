@@ -26,6 +26,7 @@ Without --json, exits with 5 if some shard refuses writes or reads.`,
 		defer router.Close()
 		answers := survey.UnderNewest(cmd.Context(), router, survey.All)
 		answers.AskHoldouts(cmd.Context(), router)
+		answers.AskLoads(cmd.Context(), router)
 		summary := answers.Summarise()
 		if *asJSON {
 			return printDocument(cmd.OutOrStdout(), summary)

@@ -165,7 +165,7 @@ func caughtUp(facts Facts, nodes []Node, id shard.ID) bool {
 func (l *Layout) Unsettled() (nodes []shard.NodeID) {
 	busy := make([]bool, len(l.Groups))
 	for _, home := range l.Homes {
-		if home.Move.Stage != "" {
+		if busy[home.Group] = busy[home.Group] || home.Ordered; home.Move.Stage != "" {
 			busy[home.Group], busy[home.Move.Other] = true, true
 		}
 	}

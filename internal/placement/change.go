@@ -43,7 +43,7 @@ func Diff(old, next *Layout) Change {
 		}
 	}
 	for id, h := range next.Homes {
-		if was := old.Homes[id]; h.Group != was.Group || h.Move != was.Move || h.Region != was.Region || !alike(h.Members, was.Members) {
+		if was := old.Homes[id]; h.Group != was.Group || h.Move != was.Move || h.Region != was.Region || h.Ordered != was.Ordered || !alike(h.Members, was.Members) {
 			c.Homes[shard.ID(id)] = h
 		}
 	}

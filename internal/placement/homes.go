@@ -106,6 +106,16 @@ func (l *Layout) addHome(name shard.Region, start, size int) {
 	l.RegionHomes = append(slices.Clip(l.RegionHomes), shard.Home{Name: name, First: first, Last: end - 1, Region: name})
 }
 
+// PostponeHomes takes the homes out of a first plan that is below their level. The planner adds them once that rises.
+func (l *Layout) PostponeHomes() {
+	if l.Level < shard.Level2 {
+		l.RegionHomes = nil
+		for i := range l.Groups {
+			l.Groups[i].Leads = nil
+		}
+	}
+}
+
 // PointHome has a home's primaries go to a region, within Edit. Its tags stay as they are.
 func (l *Layout) PointHome(name, region shard.Region) error {
 	if _, err := l.RegionHomes.Named(name); err != nil {

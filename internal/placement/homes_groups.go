@@ -130,22 +130,15 @@ func (g *gathering) shareOut() {
 	}
 }
 
-// barred returns, by group, the homes in whose regions it has no node although another has. A drain
-// is expected to end, so it takes no home from a group.
+// barred returns, by group, the homes in whose regions it keeps no node although another does. So the loss or drain of a whole region moves no shard.
 func (g *gathering) barred(open []GroupID) map[GroupID]portion {
-	barred, regions, draining := map[GroupID]portion{}, map[GroupID]map[shard.Region]int{}, map[shard.Region]bool{}
+	barred, regions := map[GroupID]portion{}, map[GroupID]map[shard.Region]int{}
 	for _, group := range open {
-		barred[group], regions[group] = portion{}, g.crewOf(group, func(shard.NodeID) bool { return true }).regions
-	}
-	for node, state := range g.States {
-		if state == Drained {
-			draining[g.RegionOf(node)] = true
-		}
+		barred[group] = portion{}
+		regions[group] = g.crewOf(group, func(n shard.NodeID) bool { return !g.outgoing(n) || g.States[n] == Dead }).regions
 	}
 	for _, home := range g.RegionHomes {
-		unable := slices.DeleteFunc(slices.Clone(open), func(group GroupID) bool {
-			return regions[group][home.Region] > 0 || draining[home.Region] && g.leads(group, home.Name)
-		})
+		unable := slices.DeleteFunc(slices.Clone(open), func(group GroupID) bool { return regions[group][home.Region] > 0 })
 		for _, group := range unable {
 			if len(unable) < len(open) {
 				barred[group][home.Name] = math.MaxInt

@@ -35,6 +35,23 @@ func (l *Layout) join(id shard.ID, set Home) {
 	l.Homes[id].Members, l.Homes[id].Region = set.Members, set.Region
 }
 
+// send is join for a shard that should go at once.
+func (l *Layout) send(id shard.ID, set Home) {
+	l.join(id, set)
+	l.Homes[id].Ordered = true
+}
+
+// noteArrivals ends the hurry of the shards that have their planned members, and of those that a fault has hit on their way.
+func (l *Layout) noteArrivals(facts Facts) {
+	for i, home := range l.Homes {
+		if id := shard.ID(i); home.Ordered {
+			members := facts.SyncSet(id)
+			arrived := len(members) == shard.FullSet && len(l.StepsToward(id, members, home.Members)) == 0
+			l.Homes[id].Ordered = !arrived && !slices.ContainsFunc(home.Members, func(n shard.NodeID) bool { return absent(facts, n) })
+		}
+	}
+}
+
 func (h Home) sameSet(other Home) bool {
 	return h.Region == other.Region && slices.Equal(h.Members, other.Members)
 }
@@ -45,6 +62,7 @@ func (l *Layout) seatHomes(facts Facts) {
 	if len(l.RegionHomes) == 0 {
 		return
 	}
+	l.noteArrivals(facts)
 	groups, homes := l.plannedSets(), l.homeOfEach()
 	c := l.chooser(groups)
 	for _, sets := range groups {
@@ -87,7 +105,7 @@ func (l *Layout) setsIn(facts Facts, c *chooser, sets []plannedSet, region shard
 	}
 	if len(there) > had {
 		for i, id := range ids {
-			l.join(id, there[i%len(there)])
+			l.send(id, there[i%len(there)])
 		}
 	}
 	return there
@@ -97,7 +115,7 @@ func (l *Layout) setsIn(facts Facts, c *chooser, sets []plannedSet, region shard
 func (l *Layout) confine(ids []shard.ID, sets []Home) {
 	for i, id := range ids {
 		if len(sets) > 0 && !slices.ContainsFunc(sets, l.Homes[id].sameSet) {
-			l.join(id, sets[i%len(sets)])
+			l.send(id, sets[i%len(sets)])
 		}
 	}
 }

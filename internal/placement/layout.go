@@ -62,6 +62,9 @@ type Home struct {
 	// Region is where the primary belongs, while the group cannot seat it there.
 	Region shard.Region `json:"region,omitempty"`
 	Move   Move         `json:"move,omitzero"`
+	// Ordered says that a regional home has changed the members, and that the sync set has yet to follow.
+	// Nothing has failed, so it need not wait for calm.
+	Ordered bool `json:"ordered,omitempty"`
 }
 
 // Layout is the planner's statement of where everything should be. It is never

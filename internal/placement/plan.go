@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -77,12 +78,17 @@ func (l *Layout) seatFirst(c *chooser, group GroupID, nodes []Node, ids []shard.
 	for i, node := l.spreadSeat(nodes, sets); i >= 0; i, node = l.spreadSeat(nodes, sets) {
 		c.seats[node]++
 	}
-	for i, id := range ids {
-		fit := slices.DeleteFunc(slices.Clone(sets), func(set []shard.NodeID) bool { return l.RegionOf(set[0]) != homes[id].Region })
-		if len(fit) == 0 {
-			fit = sets
+	shares := make([]int, len(sets))
+	for _, id := range ids {
+		best := 0
+		for i, set := range sets {
+			home := homes[id].Region
+			if cmp.Or(First(l.RegionOf(set[0]) == home, l.RegionOf(sets[best][0]) == home), cmp.Compare(shares[i], shares[best])) < 0 {
+				best = i
+			}
 		}
-		l.Homes[id] = Home{Group: group, Members: fit[i%len(fit)]}
+		shares[best]++
+		l.Homes[id] = Home{Group: group, Members: sets[best]}
 	}
 }
 

@@ -61,6 +61,9 @@ const (
 	Reach
 	// Holdouts returns what keeps the feature level from rising, as a JSON list of Holdout in Document. It is of version 4.
 	Holdouts
+	// AdoptHomes asks a holder of Shard, which a restore must have locked, to give the cluster Homes. It needs the admin
+	// token and feature level 2. It returns the version of a layout that has them, as JSON in Document.
+	AdoptHomes
 )
 
 // Request is one call from a client.
@@ -76,6 +79,7 @@ type Request struct {
 	Write   shard.Write
 	Since   Micros
 	Version shard.LayoutVersion
+	Homes   shard.Homes
 	// Generation is one that a renewal may start.
 	Generation shard.Generation
 	// Deadline, if not zero, is the last moment at which a write may start, on the clock
@@ -137,6 +141,15 @@ func (r *Request) walk(c *codec) {
 		number(c, &r.Version)
 	case Renew:
 		number(c, &r.Generation)
+	case AdoptHomes:
+		list(c, &r.Homes, shard.MaxShards)
+		for i := range r.Homes {
+			home := &r.Homes[i]
+			text(c, &home.Name)
+			number(c, &home.First)
+			number(c, &home.Last)
+			text(c, &home.Region)
+		}
 	case Locate, Describe, Inspect, Examine, Weigh, Time, Reach, Holdouts:
 	default:
 		c.fail()

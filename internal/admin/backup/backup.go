@@ -58,6 +58,9 @@ func (c *Cluster) Backup(ctx context.Context, dir string, resume bool) (*Manifes
 		return err
 	})
 	if err == nil {
+		err = c.noteHomes(ctx, m)
+	}
+	if err == nil {
 		m.Finished = now()
 	}
 	if err = errors.Join(err, m.write(path)); err != nil {

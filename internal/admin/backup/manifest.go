@@ -22,6 +22,7 @@ type Manifest struct {
 	Cluster  shard.ClusterID `json:"cluster"`
 	Started  time.Time       `json:"started"`
 	Finished time.Time       `json:"finished,omitzero"`
+	Homes    shard.Homes     `json:"homes,omitempty"`
 	Shards   []*Part         `json:"shards"`   // By shard. Nil until the shard is durable.
 	Checksum string          `json:"checksum"` // Of all the above.
 }
@@ -69,8 +70,8 @@ func readManifest(path string) (*Manifest, error) {
 	}
 	m := new(Manifest)
 	switch err := json.Unmarshal(text, m); {
-	case m.Format > Format: // First, since a newer one may not parse.
-		return nil, fmt.Errorf("%s has format %d, and this program reads format %d; use a newer one", path, m.Format, Format)
+	case m.Format > homesFormat: // First, since a newer one may not parse.
+		return nil, fmt.Errorf("%s has format %d, and this program reads format %d; use a newer one", path, m.Format, homesFormat)
 	case err != nil:
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	case m.Checksum != m.sum():

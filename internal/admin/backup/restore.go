@@ -44,6 +44,9 @@ func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded,
 	if err := r.begin(ctx, resume); err != nil {
 		return Loaded{}, r.explain(err)
 	}
+	if err := r.adoptHomes(ctx); err != nil {
+		return Loaded{}, r.explain(err)
+	}
 	done, err := r.finish(ctx)
 	if err != nil {
 		return done, r.explain(err)
@@ -73,6 +76,9 @@ func (r *restore) reportOpened() error {
 
 func (c *Cluster) newRestore(ctx context.Context, dir string) (*restore, error) {
 	m, err := Check(ctx, dir, c.progress)
+	if err == nil {
+		err = c.checkLevel(ctx, m)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -85,6 +85,11 @@ func (c *Client) Order(ctx context.Context, change func(*placement.Layout) error
 		return nil, errUnplaced
 	}
 	c.Bind(s.Cluster, s.Floor)
+	return c.Amend(ctx, change)
+}
+
+// Amend is Order for a client that is bound already, as a node's is.
+func (c *Client) Amend(ctx context.Context, change func(*placement.Layout) error) (*placement.Layout, error) {
 	for {
 		if next, err := c.tryOrder(ctx, change); !errors.Is(err, errOvertaken) {
 			return next, err
@@ -96,6 +101,9 @@ func (c *Client) tryOrder(ctx context.Context, change func(*placement.Layout) er
 	old, err := c.Layout(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if old == nil {
+		return nil, errUnplaced
 	}
 	next, err := old.Edit(change)
 	if err == nil {

@@ -129,6 +129,9 @@ func (p *planner) settle(ctx context.Context, want *placement.Spec) error {
 	if err := contradiction(p.spec, want.WithDefaults()); err != nil {
 		return err
 	}
+	if want.Homes != nil {
+		p.spec.Homes = want.Homes
+	}
 	return p.checkTable(ctx, want.Distances)
 }
 
@@ -281,6 +284,7 @@ func (p *planner) draft(ctx context.Context, known map[shard.NodeID]registration
 	if draft.Levels, err = p.firstLevels(ctx, &draft, known); err != nil {
 		return nil, err
 	}
+	draft.PostponeHomes()
 	if err := p.client.swap(ctx, []clientv3.Cmp{missing(draftKey), missing(layoutKey)}, clientv3.OpPut(draftKey, encodeLayout(&draft))); err != nil {
 		return nil, err
 	}

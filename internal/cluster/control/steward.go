@@ -31,6 +31,7 @@ type steward struct {
 	restingAt                 shard.LayoutVersion // The last version that left nothing to do.
 	restingSince              time.Time
 	levelTriedAt              time.Time
+	homeless                  string // The last reason logged for not obeying --homes.
 
 	machines      map[shard.NodeID]shard.MachineID // As the nodes have registered them.
 	machinesSince time.Time
@@ -110,6 +111,7 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node, known map[s
 		if l.Policy == (placement.Policy{}) { // An earlier release made the layout.
 			l.Policy = s.spec.Policy()
 		}
+		s.addHomes(l)
 		l.Advance(s.scout, arriving)
 		return nil
 	})
@@ -126,6 +128,14 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node, known map[s
 	s.layout = next
 	s.describe(old, placement.Diff(old, next))
 	return nil
+}
+
+// addHomes gives homes to the regions of --homes that have none yet, as far as it can.
+func (s *steward) addHomes(l *placement.Layout) {
+	if err := l.AddHomes(s.spec.Homes...); err != nil && err.Error() != s.homeless {
+		s.homeless = err.Error()
+		s.log.Warn("some region of --homes has no home", "reason", err)
+	}
 }
 
 // arriving reports that more new nodes may be about to come.

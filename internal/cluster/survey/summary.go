@@ -22,6 +22,7 @@ type Summary struct {
 	Level    FeatureLevel    `json:"feature_level"`
 	Total    Tally           `json:"total"`
 	Regions  []Tally         `json:"regions"`
+	Homes    []HomeSummary   `json:"homes,omitempty"`
 	Nodes    []NodeSummary   `json:"nodes"`
 	Shards   []ShardSummary  `json:"shards"`
 }
@@ -61,7 +62,7 @@ type ShardSummary struct {
 
 // Summarise condenses a survey of all nodes.
 func (s *Survey) Summarise() Summary {
-	sum := Summary{Cluster: s.Layout.Cluster, Problems: s.Problems(), Progress: s.Progress(), Level: s.FeatureLevel()}
+	sum := Summary{Cluster: s.Layout.Cluster, Problems: s.Problems(), Progress: s.Progress(), Level: s.FeatureLevel(), Homes: s.Homes(s.loads)}
 	sum.Healthy = len(sum.Problems) == 0
 	for _, node := range s.Layout.Nodes {
 		i := slices.IndexFunc(sum.Regions, func(t Tally) bool { return t.Region == node.Region })
@@ -148,6 +149,7 @@ func (sum Summary) Print(w io.Writer) {
 			t.Region, t.Up, t.Nodes, t.Primaries, t.Serving, t.Copies, t.OldestProof.Round(time.Millisecond), t.Memory>>20)
 	}
 	table.Flush()
+	printHomes(w, sum.Homes)
 }
 
 // Where names a problem's shards and nodes.

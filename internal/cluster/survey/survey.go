@@ -48,7 +48,8 @@ type Survey struct {
 	Silent map[shard.NodeID]string           // The others that were asked, and why.
 
 	copies   map[shard.ID]map[shard.NodeID]*wire.CopyStatus
-	holdouts FeatureLevel // See AskHoldouts.
+	holdouts FeatureLevel  // See AskHoldouts.
+	loads    []*wire.Pulse // See AskLoads.
 }
 
 // All asks every node.

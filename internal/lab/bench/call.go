@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -41,6 +42,7 @@ type call struct {
 	verb    wire.Verb
 	items   []item
 	client  *client
+	via     *client // Carries a write in a load from homes.
 	session *session
 	least   bounds
 
@@ -66,8 +68,9 @@ type source struct {
 	loop *closedLoop
 	due  time.Duration // When the next request is scheduled to start.
 	aim
-	keys [][]byte
-	req  wire.Request
+	author author // Of the next write, in a load from homes.
+	keys   [][]byte
+	req    wire.Request
 	// The calls of the multi-get that is being drawn.
 	byShard map[shard.ID]*call
 	byGroup map[placement.GroupID]*call
@@ -129,9 +132,11 @@ func (s *source) anyReader(c *call) {
 	}
 }
 
-// anyWriter gives c one of the crowd, if there is one.
+// anyWriter gives c the author that has been chosen, or else one of the crowd, if there is one.
 func (s *source) anyWriter(c *call) {
-	if !s.thinClient(c, 1) {
+	if a := s.author; a.via != nil {
+		c.client, c.session, c.via = a.client, a.session, a.via
+	} else if !s.thinClient(c, 1) {
 		s.nearReader(c)
 	}
 }
@@ -173,7 +178,7 @@ func (c *call) writer(view *shardView) *client {
 	if c.client.own != nil {
 		return c.client
 	}
-	return &view.writer.client
+	return cmp.Or(c.via, &view.writer.client)
 }
 
 // change sends a write. It samples lag only in the primary's region, since an
@@ -250,7 +255,7 @@ func (c *call) endWrite(r *route.Result, now time.Duration) {
 	if from != view.region {
 		trips += c.load.current.Load().Distances.Between(from, view.region)
 	}
-	c.window.recordWrite(it.shard, r.Err, c.due, now, trips, from == view.region)
+	c.window.recordWrite(c.load, it.shard, r.Err, c.due, now, trips, from, view.region)
 	if r.Err != nil {
 		if r.Err.Code != wire.Unknown && c.value != 0 {
 			check.neverWritten(it, c.value)

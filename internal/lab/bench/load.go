@@ -56,6 +56,7 @@ type Load struct {
 	streams  atomic.Uint64
 
 	current  atomic.Pointer[placement.Layout] // The scope's layout is that at the start.
+	present  atomic.Pointer[[]placement.Node] // The nodes that are not absent, beside which writers run.
 	window   atomic.Pointer[Window]
 	topology atomic.Pointer[topology]
 	hot      atomic.Pointer[shard.ID] // The shard that a burst is aimed at, if any.
@@ -110,6 +111,7 @@ func newLoad(scout, observer *route.Router, own scope, opts Options) *Load {
 	l.lag.load, l.pace = l, rate.NewLimiter(rate.Inf, batchBytes)
 	l.open, l.hangUp = context.WithCancel(context.Background())
 	l.current.Store(layout)
+	l.present.Store(&l.nodes)
 	counted := make([]uint16, len(layout.Groups))
 	for _, home := range layout.Homes {
 		l.inGroup = append(l.inGroup, counted[home.Group])
@@ -158,6 +160,9 @@ func (l *Load) start(ctx context.Context) error {
 
 // prepare stores the workload's data, and dials the clients.
 func (l *Load) prepare(ctx context.Context) error {
+	if err := l.opts.checkHomes(l.layout); err != nil {
+		return err
+	}
 	first := l.Survey(ctx)
 	var up []shard.NodeID
 	for _, node := range l.nodes {
@@ -258,8 +263,12 @@ func (l *Load) SetAbsent(nodes []shard.NodeID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.absent = slices.Clone(nodes)
+	present := slices.DeleteFunc(slices.Clone(l.nodes), func(n placement.Node) bool { return slices.Contains(nodes, n.ID) })
+	if len(present) > 0 {
+		l.present.Store(&present)
+	}
 	if l.crowd != nil {
-		l.crowd.keep(slices.DeleteFunc(slices.Clone(l.nodes), func(n placement.Node) bool { return slices.Contains(nodes, n.ID) }))
+		l.crowd.keep(present)
 	}
 	l.aim()
 }

@@ -67,14 +67,12 @@ type murmur struct {
 }
 
 func newMurmur(o Options, own scope) *murmur {
-	m := &murmur{
-		checker: newChecker(own.layout.Shards(), o.Keys*int(fields)), prefix: "{" + o.prefix + ":",
+	return &murmur{
+		checker: newChecker(own.layout.Shards(), o.Keys*int(fields)), prefix: o.prefix, residents: own.populate(o),
 		inboxName: fmt.Sprintf("inbox:%08x:", rand.Uint32()), hotSeed: o.Seed,
 		readRanks: newZipf(o.Keys, readSkew), writeRanks: newZipf(o.Keys, writeSkew),
 		inboxes: make([]inbox, o.Keys), increments: make([]atomic.Uint64, o.Keys),
 	}
-	m.residents = own.populate(o.Keys, m.appendTag)
-	return m
 }
 
 func slotOf(user int, f field) slot { return slot(user*int(fields) + int(f)) }
@@ -84,12 +82,8 @@ func (s slot) field() field         { return field(s) % fields }
 func (m *murmur) slots() int            { return len(m.inboxes) * int(fields) }
 func (m *murmur) readsPerDraw() float64 { return 100 / drawsPer100Reads }
 
-func (m *murmur) appendTag(dst []byte, number uint32) []byte {
-	return append(strconv.AppendUint(append(dst, m.prefix...), uint64(number), 10), "}:"...)
-}
-
 func (m *murmur) appendKey(dst []byte, user int, name string) []byte {
-	return append(m.appendTag(dst, m.residents[user].number), name...)
+	return append(append(m.residents[user].appendTag(append(dst, '{'), m.prefix), "}:"...), name...)
 }
 
 func (m *murmur) name(it *item) {

@@ -6,7 +6,7 @@ import (
 )
 
 func (m *murmur) write(s *source) {
-	user := m.user(s, m.writeRanks)
+	user := s.written(m.residents, func() int { return m.user(s, m.writeRanks) })
 	switch share := s.rng.IntN(100); {
 	case share < 60:
 		m.writeInbox(s, user, share < 10)

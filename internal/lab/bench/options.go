@@ -50,6 +50,11 @@ type Options struct {
 	Readers    int           `json:"readers"`
 	Burst      Burst         `json:"burst,omitzero"`
 
+	// FromHome gives each user a tag of some region's home, and has her writes start in that region.
+	// AwayShare of all writes go to the users of other regions instead.
+	FromHome  bool    `json:"from_home,omitempty"`
+	AwayShare float64 `json:"away_share,omitempty"`
+
 	// Clients is the size of the crowd, which makes all writes and a fifth of the reads.
 	Clients     int           `json:"clients,omitempty"`
 	CrowdOnly   bool          `json:"crowd_only,omitempty"`      // It makes the other reads too.
@@ -82,6 +87,8 @@ func (o Options) Check() error {
 		return fmt.Errorf("the numbers of writers and readers must be from 0 to %d", maxLoops)
 	case o.Clients < 0 || o.Clients > maxLoops:
 		return fmt.Errorf("the number of clients must be from 0 to %d, not %d", maxLoops, o.Clients)
+	case !(o.AwayShare >= 0 && o.AwayShare <= 1):
+		return fmt.Errorf("the share of writes to other regions' users must be from 0 to 1, not %v", o.AwayShare)
 	case o.ReconnectAt < 0 || o.Burst.At < 0:
 		return errors.New("a reconnection or a burst cannot come before the start")
 	case len(o.Gateways) > 0 && o.Clients == 0:

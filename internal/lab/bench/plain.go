@@ -2,7 +2,6 @@ package bench
 
 import (
 	"math/rand/v2"
-	"strconv"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -20,24 +19,18 @@ type plain struct {
 }
 
 func newPlain(o Options, own scope) *plain {
-	p := &plain{
-		checker: newChecker(own.layout.Shards(), o.Keys), prefix: o.prefix + ":",
+	return &plain{
+		checker: newChecker(own.layout.Shards(), o.Keys), prefix: o.prefix, residents: own.populate(o),
 		valueBytes: o.ValueBytes, ranks: newZipf(o.Keys, readSkew), hottest: int(o.Seed % uint64(o.Keys)),
 	}
-	p.residents = own.populate(o.Keys, p.appendKey)
-	return p
-}
-
-func (p *plain) appendKey(dst []byte, number uint32) []byte {
-	return strconv.AppendUint(append(dst, p.prefix...), uint64(number), 10)
 }
 
 func (p *plain) slots() int            { return len(p.ranks) }
 func (p *plain) readsPerDraw() float64 { return 1 }
 
 func (p *plain) name(it *item) {
-	r := p.residents[it.slot]
-	it.key, it.shard = p.appendKey(it.key[:0], r.number), r.shard
+	r := &p.residents[it.slot]
+	it.key, it.shard = r.appendTag(it.key[:0], p.prefix), r.shard
 }
 
 func (p *plain) seed(_ *rand.Rand, yield func(seedRow) bool) {
@@ -48,21 +41,21 @@ func (p *plain) seed(_ *rand.Rand, yield func(seedRow) bool) {
 	}
 }
 
-func (p *plain) draw(s *source) *call {
+func (p *plain) draw(s *source) int {
 	if s.only != nil {
-		return s.newCall(pick(s.rng, s.only))
+		return int(pick(s.rng, s.only))
 	}
-	return s.newCall(slot((p.ranks.draw(s.rng) + p.hottest) % len(p.ranks)))
+	return (p.ranks.draw(s.rng) + p.hottest) % len(p.ranks)
 }
 
 func (p *plain) read(s *source) {
-	c := p.draw(s)
+	c := s.newCall(slot(p.draw(s)))
 	s.anyReader(c)
 	s.get(c)
 }
 
 func (p *plain) write(s *source) {
-	c := p.draw(s)
+	c := s.newCall(slot(s.written(p.residents, func() int { return p.draw(s) })))
 	s.anyWriter(c)
 	s.put(c, p.valueBytes, shard.Op{})
 }

@@ -45,6 +45,9 @@ func (s Setup) String() string {
 	if len(s.Options.Gateways) > 0 {
 		text += " behind gateways"
 	}
+	if s.Options.FromHome {
+		text += fmt.Sprintf("; from homes, %s to others", percent(s.Options.AwayShare))
+	}
 	return text
 }
 
@@ -149,6 +152,11 @@ func (r *Report) Print(w io.Writer) {
 	}
 	if r.NearExcess.Count > 0 && r.NearExcess.Count < r.WriteExcess.Count {
 		line("", "%v, from the primary's region", r.NearExcess)
+	}
+	if len(r.ByRegion) > 1 || r.Options.FromHome {
+		for _, region := range r.ByRegion {
+			line("Writes from", "%v", region)
+		}
 	}
 	if r.Pings.Count > 0 {
 		line("Pings", "%v", r.Pings)

@@ -163,26 +163,3 @@ func regionsOf(nodes []placement.Node) (regions []shard.Region) {
 	slices.SortFunc(regions, cmp.Compare)
 	return slices.Compact(regions)
 }
-
-// resident is the number in a key's name, and the shard that it gives.
-type resident struct {
-	number uint32
-	shard  shard.ID
-}
-
-// populate returns the first n numbers whose keys lie in the scope.
-func (s scope) populate(n int, key func(dst []byte, number uint32) []byte) []resident {
-	inside := make([]bool, s.layout.Shards())
-	for _, id := range s.shards {
-		inside[id] = true
-	}
-	residents := make([]resident, 0, n)
-	var name []byte
-	for number := uint32(0); len(residents) < n; number++ {
-		name = key(name[:0], number)
-		if id := shard.Of(name, len(inside)); inside[id] {
-			residents = append(residents, resident{number, id})
-		}
-	}
-	return residents
-}

@@ -22,6 +22,8 @@ type Sums struct {
 	Failures    map[string]uint64 `json:"failures,omitempty"` // By the error's first word.
 	Failure     string            `json:"failure,omitempty"`  // One of them in full.
 
+	ByRegion map[shard.Region]*regionTally `json:"writes_by_region,omitempty"`
+
 	readsByNode map[shard.NodeID]uint64
 }
 
@@ -53,6 +55,7 @@ func (s *Sums) add(other *Sums, excused []string) {
 	s.Writes.add(&other.Writes)
 	s.WriteExcess.merge(&other.WriteExcess)
 	s.NearExcess.merge(&other.NearExcess)
+	s.addRegions(other)
 	s.SendDelay.merge(&other.SendDelay)
 	s.Pings.merge(&other.Pings)
 	s.Lag.add(&other.Lag)
@@ -91,6 +94,6 @@ func (s *Sums) figures(seconds float64) Figures {
 		Seconds: seconds, Reads: s.Reads.traffic(seconds), Writes: s.Writes.traffic(seconds),
 		WriteExcess: s.WriteExcess.spread(), NearExcess: s.NearExcess.spread(), WriteGap: s.WriteGap,
 		Lag: s.Lag.figures(), SendDelay: s.SendDelay.spread(), Pings: s.Pings.spread(),
-		Failures: s.Failures, Failure: s.Failure, readsByNode: s.readsByNode,
+		Failures: s.Failures, Failure: s.Failure, ByRegion: s.regionWrites(), readsByNode: s.readsByNode,
 	}
 }

@@ -173,13 +173,19 @@ func (w *Window) recordRead(reader int, r *route.Result, taken time.Duration, ke
 	}
 }
 
-func (w *Window) recordWrite(id shard.ID, err *route.Error, due, now, trips time.Duration, near bool) {
+func (w *Window) recordWrite(l *Load, id shard.ID, err *route.Error, due, now, trips time.Duration, from, to shard.Region) {
 	w.gaps[id].ended(err == nil, now)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	excess := w.rest.Writes.record(err, now-due, requestTimeout, 1) - trips
-	if w.rest.WriteExcess.record(excess, 1); near {
-		w.rest.NearExcess.record(excess, 1)
+	taken := w.rest.Writes.record(err, now-due, requestTimeout, 1)
+	if w.rest.WriteExcess.record(taken-trips, 1); from == to {
+		w.rest.NearExcess.record(taken-trips, 1)
+	}
+	region := w.rest.writesFrom(from, func() Millis { return MillisOf(nearestTrip(l.layout, from)) })
+	if l.fromHome(from, id) {
+		region.Home.record(taken, 1)
+	} else {
+		region.Other.record(taken, 1)
 	}
 }
 

@@ -79,6 +79,9 @@ func (c *Cluster) describe(o Options, s settings) {
 		if s.Spec.LocalSync {
 			p.Argv = append(p.Argv, "--local-sync")
 		}
+		for _, region := range s.Spec.Homes {
+			p.flags("homes", string(region))
+		}
 		c.Controls = append(c.Controls, p)
 	}
 	machine := Machine{Binary: o.Binary, Dir: c.Dir, Bind: loopback, Control: c.ControlAddrs, Memory: cmp.Or(s.Memory, memoryShare(s.Spec.Nodes)), WAN: c.WAN, Credentials: c.Credentials.Dir()}

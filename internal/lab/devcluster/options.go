@@ -38,8 +38,9 @@ type Options struct {
 	Fanout    int
 	SyncSets  int
 	LocalSync bool
-	WAN       string // A profile of delays between regions.
-	Controls  int    // Members of the control store. Default: one.
+	Homes     []shard.Region // As in placement.Spec. A cluster that is run again may get more.
+	WAN       string         // A profile of delays between regions.
+	Controls  int            // Members of the control store. Default: one.
 	// BasePort is the first of 4*Nodes+16 ports. A new cluster without one takes
 	// DefaultPort, and without that a range that is free.
 	BasePort    int
@@ -134,7 +135,7 @@ func newSettings(o Options, distances placement.Distances) settings {
 	}
 	spec := placement.Spec{
 		Shards: cmp.Or(o.Shards, DefaultShards), Nodes: nodes, Followers: followers,
-		Fanout: o.Fanout, SyncSets: o.SyncSets, LocalSync: o.LocalSync, Distances: distances,
+		Fanout: o.Fanout, SyncSets: o.SyncSets, LocalSync: o.LocalSync, Distances: distances, Homes: o.Homes,
 	}
 	return settings{
 		Format: settingsFormat, Unfounded: true, Spec: spec.WithDefaults(), Regions: regions,
@@ -179,6 +180,9 @@ func (s settings) resume(o Options, distances placement.Distances) (settings, er
 	if o.WAN != "" && !reflect.DeepEqual(distances, s.Spec.Distances) {
 		return contradiction("without the regions and round trips of --wan %s", o.WAN)
 	}
+	if o.Homes != nil {
+		s.Spec.Homes = o.Homes
+	}
 	s.BasePort, s.Memory = cmp.Or(o.BasePort, s.BasePort), cmp.Or(o.Memory, s.Memory)
 	return s, nil
 }
@@ -200,7 +204,11 @@ func (s settings) check() error {
 	case s.Memory < 0:
 		return fmt.Errorf("a node's memory cannot be %d bytes", s.Memory)
 	}
-	return portRange{s.BasePort, s.Spec.Nodes}.check()
+	regions := make([]shard.Region, s.Regions)
+	for i := range regions {
+		regions[i] = s.region(i)
+	}
+	return cmp.Or(placement.CheckHomes(s.Spec.Homes, regions, s.Spec.Shards), portRange{s.BasePort, s.Spec.Nodes}.check())
 }
 
 // writeFile replaces a file atomically and durably.

@@ -16,6 +16,7 @@ type shape struct {
 	level                                            int  // The feature level at the start. Zero means the newest.
 	mixedWire                                        bool // Every second node speaks only the oldest version.
 	localSync                                        bool
+	homes                                            []shard.Region
 }
 
 // world is six regions with the round trips of regions.json.
@@ -44,7 +45,7 @@ func (s shape) plan() (*placement.Layout, error) {
 	}
 	layout, err := placement.Plan(placement.Spec{
 		Shards: max(s.shards, 1), Nodes: s.nodes, Followers: s.nodes/max(s.groups, 1) - shard.FullSet,
-		Fanout: s.fanout, SyncSets: s.syncSets, LocalSync: s.localSync, Distances: world,
+		Fanout: s.fanout, SyncSets: s.syncSets, LocalSync: s.localSync, Distances: world, Homes: s.homes,
 	}, nodes)
 	if err != nil {
 		return nil, err

@@ -48,7 +48,7 @@ func checkLayout(l *placement.Layout) error {
 	if len(l.Distances.RTT) < regions || slices.ContainsFunc(l.Distances.RTT, func(row []float64) bool { return len(row) < regions }) {
 		return errors.New("its table of round trips is not square")
 	}
-	return nil
+	return l.RegionHomes.Check()
 }
 
 // refresh fetches the layout in the background, since it may be outdated.

@@ -2,11 +2,8 @@ package route
 
 import (
 	"context"
-	"encoding/json"
 
-	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Level returns the cluster's feature level. A router hears of a new layout only when it goes astray,
@@ -14,10 +11,7 @@ import (
 func (r *Router) Level(ctx context.Context, plan Plan) (shard.Level, Result) {
 	var result Result
 	if r.Layout().Level < shard.NewestLevel {
-		result = r.Do(ctx, &wire.Request{Verb: wire.Describe}, plan)
-		if layout := new(placement.Layout); result.Err == nil && json.Unmarshal(result.Response.Document, layout) == nil {
-			r.SetLayout(layout)
-		}
+		result = r.describe(ctx, plan)
 	}
 	return r.Layout().Level.Number(), result
 }

@@ -75,6 +75,8 @@ type Router struct {
 	open   atomic.Int32 // The length of calls.
 	gates  []gates      // By shard.
 
+	homesUntil atomic.Int64 // The Instant until which Homes need not ask.
+
 	mu          sync.Mutex
 	peers       map[shard.NodeID]*peer
 	briefs      map[shard.NodeID]*briefs

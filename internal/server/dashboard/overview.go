@@ -33,6 +33,7 @@ type Overview struct {
 	Writable     int       `json:"writable"` // Shards.
 	Total        Figures   `json:"total"`
 	Regions      []Figures `json:"regions"`
+	Homes        []Home    `json:"homes,omitempty"`
 	// Heat has a character for each shard: '0' to '9' for its load beside the
 	// hottest's, or 'x' if it takes no writes.
 	Heat      string     `json:"heat"`
@@ -54,6 +55,13 @@ type Problem struct {
 	What     string          `json:"what"`
 	Advice   string          `json:"advice"`
 	Shard    *shard.ID       `json:"shard"` // One that has the problem.
+}
+
+// Home is a survey.HomeSummary that only counts the shards which are away.
+type Home struct {
+	survey.HomeSummary
+	Away    int      `json:"away"`
+	Remarks []string `json:"remarks,omitempty"`
 }
 
 // Watcher makes overviews, and remembers events from one to the next. Its zero
@@ -97,6 +105,9 @@ func (w *Watcher) Look(ctx context.Context, router *route.Router) *Overview {
 	o.addProblems(s.Problems())
 	o.addFigures(s, pulses)
 	o.addHeat(s, pulses)
+	for _, h := range s.Homes(pulses) {
+		o.Homes = append(o.Homes, Home{HomeSummary: h, Away: len(h.Away), Remarks: h.Remarks()})
+	}
 	return o
 }
 

@@ -148,7 +148,7 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener, router *rout
 		Router: countedRouter{router, g.metrics}, Authorize: resp.Authorizer(g.access.callers),
 		TimeOfDay: clock.timeOfDay, HiddenPauses: clock.pauses, CheckClock: clock.check,
 		GoClient:       g.newGoClients(router, clock).serve,
-		MaxConnections: g.MaxClients, Memory: g.Memory, Logger: g.Logger,
+		MaxConnections: g.MaxClients, Memory: g.Memory, Logger: g.Logger, Homes: router.Homes,
 		Level: func() shard.Level { return router.Layout().Level.Number() },
 	})
 	defer redis.Close()

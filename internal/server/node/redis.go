@@ -23,7 +23,7 @@ func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *
 		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
 		Authorize: resp.Authorizer(n.credentials), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
 		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir, AwaitSighting: n.reads.AwaitSighting,
-		HiddenPauses: n.engine.clockChecks.pauses, CheckClock: n.engine.checkClock, Owners: owners, Level: n.level,
+		HiddenPauses: n.engine.clockChecks.pauses, CheckClock: n.engine.checkClock, Owners: owners, Level: n.level, Homes: n.homes,
 	})
 	listener := resp.Secure(n.listeners.resp, n.credentials, handshakes)
 	n.tasks.Go(func() { _ = redis.Serve(listener) })

@@ -17,7 +17,7 @@ import (
 )
 
 func wantsDocument(verb wire.Verb) bool {
-	return slices.Contains([]wire.Verb{wire.Describe, wire.Revise, wire.Inspect, wire.Examine, wire.Measure, wire.Weigh, wire.Holdouts}, verb)
+	return slices.Contains([]wire.Verb{wire.Describe, wire.Revise, wire.Inspect, wire.Examine, wire.Measure, wire.Weigh, wire.Holdouts, wire.AdoptHomes}, verb)
 }
 
 // describe answers the requests that are about the cluster, not its data. It calls awaitTurn
@@ -43,6 +43,8 @@ func (n *node) describe(req *wire.Request, awaitTurn func()) *wire.Response {
 		out.Document, err = n.observers.weight.get(func() ([]byte, error) { return json.Marshal(n.weigh()) })
 	case wire.Holdouts:
 		out.Document, err = n.observers.holdouts.get(n.holdouts)
+	case wire.AdoptHomes:
+		out.Document, err = n.adoptHomes(req)
 	case wire.Examine:
 		out.Document, err = json.Marshal(n.examine(req.Shard))
 	case wire.Measure:

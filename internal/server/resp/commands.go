@@ -111,6 +111,8 @@ func positionCommands() []command {
 		{name: "fcall", arity: -4, needs: auth.ReadWrite, keys: keySpan{3, 3, 1}}, // It only stands for another: see resolve.
 		{name: "cs.token", arity: -1, needs: auth.ReadOnly, keys: allKeys, run: (*conn).csToken},
 		{name: "cs.resume", arity: 2, needs: auth.ReadOnly, run: (*conn).csResume},
+		{name: "cs.tag", arity: 3, needs: auth.ReadOnly, run: (*conn).csTag},
+		{name: "cs.homes", arity: 1, needs: auth.ReadOnly, run: (*conn).csHomes},
 		{name: "cs.order", arity: 2, needs: auth.ReadOnly, run: (*conn).csOrder},
 		{name: "cs.set", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpPut, replyPlace)},
 		{name: "cs.del", arity: -2, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpDelete, replyPlace)},

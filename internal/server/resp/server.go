@@ -71,6 +71,7 @@ type Options struct {
 
 	// Level gives the cluster's feature level. Nil means level 1.
 	Level func() shard.Level
+	Homes Homes // Nil means that there are none.
 
 	// GoClient, if set, serves a connection whose first bytes are a Go client's. It calls admitted once
 	// that has shown a token. Its reads are interrupted when the server closes.

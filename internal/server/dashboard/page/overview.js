@@ -22,6 +22,7 @@ export function drawOverview(o) {
   drawHealth(o);
   show(find('#tiles'), tiles.map((t) => tile(t, o)));
   show(find('#regions tbody'), o.regions.map((r) => row(regionRow(r, o.measuring))));
+  drawHomes(o.homes ?? []);
   const rates = (hot) => [count(hot.reads_per_s), count(hot.writes_per_s)];
   fillTable('#hot-shards', o.hot_shards.slice(0, HOT_SHARDS).map((s) => [shardLink(s.shard), s.primary, ...rates(s)]));
   fillTable('#hot-keys', o.hot_keys.slice(0, HOT_KEYS).map((k) => [keyName(k), shardLink(k.shard), ...rates(k)]));
@@ -65,8 +66,18 @@ const row = (cells) => html('tr', {}, ...cells.map((cell) => html('td', {}, cell
 
 const fillTable = (selector, rows) => showList(find(`${selector} tbody`), rows.map(row));
 
+const flag = (bad, text) => html('span', { class: bad ? 'warning' : '' }, text);
+
+function drawHomes(homes) {
+  find('#homes').hidden = !homes.length;
+  fillTable('#homes', homes.map((h) => [
+    h.name, h.region, whole(h.shards), flag(h.away > 0, whole(h.away)),
+    count(h.reads_per_s), count(h.writes_per_s), flag(h.uneven, h.uneven ? 'uneven' : NONE),
+  ]));
+  show(find('#home-remarks'), homes.flatMap((h) => h.remarks ?? []).map((remark) => html('div', {}, remark)));
+}
+
 function regionRow(r, measuring) {
-  const flag = (bad, text) => html('span', { class: bad ? 'warning' : '' }, text);
   const share = (part, all) => flag(part < all, `${whole(part)} / ${whole(all)}`);
   const spread = (s) => (s ? `${over(s.p50_growing, duration(s.p50_ns))} / ${over(s.p99_growing, duration(s.p99_ns))}` : NONE);
   const measured = (text) => (measuring || !r.up ? NONE : text);

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/cluster/control"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/textfile"
+)
+
+func newTagCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "tag REGION ID",
+		Short: "Print a tag whose keys are written in a region",
+		Long: `Print a tag, without braces, whose primary is in the home of REGION. The same
+region and id give the same tag for the cluster's life. See "cascade homes --help".`,
+		Example: `  cascade put "{$(cascade tag eu-west u42)}:profile" ada`,
+		Args:    cobra.ExactArgs(2),
+	}
+	cmd.RunE = newClusterFlag(cmd).withClient(func(cmd *cobra.Command, client *cascade.Client, args []string) error {
+		tag, err := client.Tag(cmd.Context(), shard.Region(args[0]), args[1])
+		if err == nil {
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), tag)
+		}
+		return err
+	})
+	return cmd
+}
+
+func homesFlag(cmd *cobra.Command, homes *[]shard.Region) {
+	cmd.Flags().Func("homes", "give these `regions`, or \"all\", homes: slots whose primaries are kept there", func(list string) error {
+		*homes = append(*homes, splitRegions(list)...)
+		return nil
+	})
+}
+
+func splitRegions(lists ...string) (regions []shard.Region) {
+	for name := range strings.SplitSeq(strings.Join(lists, ","), ",") {
+		regions = append(regions, shard.Region(strings.TrimSpace(name)))
+	}
+	return regions
+}
+
+func newHomesCommand() *cobra.Command {
+	list := homesCommand("homes", "List the regions' homes, add one, or point one at another region", cobra.NoArgs, nil)
+	list.Long = `List the cluster's homes, or change them. A home is a run of slots whose primaries
+are kept in one region. "cascade tag" and CS.TAG give tags that hash there.
+
+A home's name and slots never change, and it cannot be removed, since keys hold its tags.
+"cascade status" shows the shards that have not arrived yet.`
+	list.Example = "  cascade homes add all\n  cascade homes point eu-west eu-central"
+	list.AddCommand(
+		homesCommand("add REGION...", `Give homes to some regions, or to "all"`, cobra.MinimumNArgs(1),
+			func(l *placement.Layout, args []string) error { return l.AddHomes(splitRegions(args...)...) }),
+		homesCommand("point HOME REGION", "Move a home's primaries to a region; its tags stay the same", cobra.ExactArgs(2),
+			func(l *placement.Layout, args []string) error {
+				return l.PointHome(shard.Region(args[0]), shard.Region(args[1]))
+			}),
+		homesCommand("import FILE", `Give another cluster's tags, from the output of its "cascade homes --json"`, cobra.ExactArgs(1), importHomes),
+	)
+	return list
+}
+
+func importHomes(l *placement.Layout, args []string) error {
+	text, err := textfile.Read(args[0])
+	if err != nil {
+		return err
+	}
+	var homes shard.Homes
+	if err := json.Unmarshal(text, &homes); err != nil {
+		return fmt.Errorf(`%s is not the output of "cascade homes --json": %w`, args[0], err)
+	}
+	own := l.RegionHomes
+	if err := l.AdoptHomes(homes); err != nil || l.RegionHomes.Keeps(own) {
+		return err
+	}
+	return errors.New("that would change tags which this cluster has given; import into a cluster that was started without --homes")
+}
+
+// homesCommand gives an order, if it has one, and then shows the homes.
+func homesCommand(use, short string, args cobra.PositionalArgs, order func(*placement.Layout, []string) error) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: args}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return withStore(cmd, func(cmd *cobra.Command, store *control.Client, _ control.Options, args []string) (err error) {
+		var layout *placement.Layout
+		if order != nil {
+			layout, err = store.Order(cmd.Context(), func(l *placement.Layout) error { return order(l, args) })
+		} else if layout, err = store.Geography(cmd.Context()); err != nil {
+			err = fmt.Errorf("%w; check --control", err)
+		}
+		switch {
+		case err != nil:
+			return err
+		case *asJSON:
+			return printDocument(cmd.OutOrStdout(), append(shard.Homes{}, layout.RegionHomes...))
+		}
+		return printHomes(cmd.OutOrStdout(), layout)
+	})
+}
+
+func printHomes(out io.Writer, layout *placement.Layout) error {
+	if len(layout.RegionHomes) == 0 {
+		_, err := fmt.Fprintln(out, `The cluster has no homes. "cascade homes add all" gives each region one.`)
+		return err
+	}
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "HOME\tPOINTS AT\tSLOTS\tSHARDS")
+	for _, home := range layout.RegionHomes {
+		first, last := home.Shards(layout.Shards())
+		fmt.Fprintf(w, "%s\t%s\t%d-%d\t%d-%d\n", home.Name, home.Region, home.First, home.Last, first, last)
+	}
+	return w.Flush()
+}

@@ -1,0 +1,52 @@
+package route
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A restore may replace an empty cluster's homes, so a router trusts those that it knows for only homesTrust.
+// HomesLag bounds how long any router gives the old ones, also through a gateway, once the nodes have the new.
+const (
+	homesTrust = 2 * pollEvery
+	HomesLag   = homesTrust + 2*pollEvery
+)
+
+// Homes returns the cluster's homes. It asks a node, unless it has just done so and knows the one that is wanted.
+func (r *Router) Homes(ctx context.Context, wanted shard.Region, plan Plan) (shard.Homes, *Error) {
+	asked := r.now()
+	if until := r.homesUntil.Load(); asked >= shard.Instant(until) || r.Layout().RegionHomes.Index(wanted) < 0 {
+		if err := r.update(ctx, plan); err != nil {
+			return nil, err
+		}
+		r.homesUntil.Store(int64(asked.Add(homesTrust)))
+	}
+	return r.Layout().RegionHomes, nil
+}
+
+// update brings the layout up to some node's.
+func (r *Router) update(ctx context.Context, plan Plan) *Error {
+	have := r.Layout()
+	result := r.Do(ctx, &wire.Request{Verb: wire.Revise, Version: have.Version}, plan)
+	if result.Err != nil && result.Err.Code != wire.Trimmed {
+		return result.Err
+	}
+	if next, err := revised(have, result.Response.Document); result.Err == nil && err == nil {
+		r.SetLayout(next)
+		return nil
+	}
+	return r.describe(ctx, plan).Err
+}
+
+// describe adopts some node's whole layout, if that is newer.
+func (r *Router) describe(ctx context.Context, plan Plan) Result {
+	result := r.Do(ctx, &wire.Request{Verb: wire.Describe}, plan)
+	if layout := new(placement.Layout); result.Err == nil && json.Unmarshal(result.Response.Document, layout) == nil && checkLayout(layout) == nil {
+		r.SetLayout(layout)
+	}
+	return result
+}
