@@ -34,6 +34,12 @@ func TestBenchRefusesBadFlagsBeforeItStartsAnything(t *testing.T) {
 		"--fault other":                       "kill-primary",
 		"--fault lose-region":                 "several regions",
 		"--fault kill-follower --followers 0": "with followers",
+
+		"--away-share 0.5":                   "needs --from-home",
+		"--from-home --away-share 2":         "from 0 to 1",
+		"--homes all --addr a:1":             "cannot go with --addr",
+		"--homes mars":                       "no home in",
+		"--homes all --regions 3 --shards 2": "a shard each",
 	} {
 		cmd := newBenchCommand()
 		cmd.SetArgs(strings.Fields(args))

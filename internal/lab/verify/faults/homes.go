@@ -19,19 +19,21 @@ var withHomes = []Scenario{
 }
 
 func (n *nemesis) homes() {
-	end := n.planned(n.cluster.Nodes[0], "give every region a home")
-	n.operate("homes", "add", "all")
-	n.awaitHomes()
-	end()
+	if layout := n.router.Layout(); len(layout.RegionHomes) == 0 {
+		end := n.planned(n.cluster.Nodes[0], "give every region a home")
+		n.operate("homes", "add", "all")
+		n.awaitHomes(layout.Regions()...)
+		end()
+	}
 	homes, tags := n.router.Layout().RegionHomes, n.tags()
 	if len(homes) == 0 {
 		return
 	}
 	home := homes[n.IntN(len(homes))]
 	target := homes[(homes.Index(home.Region)+1)%len(homes)].Name
-	end = n.planned(n.cluster.Nodes[0], "point the home %s at %s", home.Name, target)
+	end := n.planned(n.cluster.Nodes[0], "point the home %s at %s", home.Name, target)
 	n.operate("homes", "point", string(home.Name), string(target))
-	n.awaitHomes()
+	n.awaitHomes(home.Name) // Others may still wait for calm, after the last loss.
 	end()
 	if first, _ := home.Shards(n.router.Layout().Shards()); len(homes) > 2 && n.awaitHealth() {
 		n.aim(n.ask().Config(first))
@@ -44,14 +46,16 @@ func (n *nemesis) homes() {
 	n.expect("no tag changes", changed)
 }
 
-func (n *nemesis) awaitHomes() {
-	n.awaitLayout("every home's shards are in its groups, and led from its region", func(l *placement.Layout, _ survey.Progress) bool {
+func (n *nemesis) awaitHomes(names ...shard.Region) {
+	n.awaitLayout("a home's shards are in its groups, and led from its region", func(l *placement.Layout, _ survey.Progress) bool {
 		for id, home := range l.RegionHomes.ByShard(l.Shards()) {
 			if at := l.Homes[id]; at.Ordered || home.Name != "" && !slices.Contains(l.Groups[at.Group].Leads, home.Name) {
 				return false
 			}
 		}
-		return len(l.RegionHomes) > 0 && !slices.ContainsFunc(n.ask().Homes(nil), func(h survey.HomeSummary) bool { return len(h.Away) > 0 })
+		return len(l.RegionHomes) > 0 && !slices.ContainsFunc(n.ask().Homes(nil), func(h survey.HomeSummary) bool {
+			return len(h.Away) > 0 && slices.Contains(names, h.Name)
+		})
 	})
 }
 

@@ -1,0 +1,180 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/lab/bench"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/respclient"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// homedCluster is a cluster with the ways to ask it for a tag.
+type homedCluster struct {
+	*devcluster.Cluster
+	t       *testing.T
+	clients []*cascade.Client // To a node, and to a gateway.
+}
+
+func startHomed(t *testing.T, regions, shards int, homes ...shard.Region) homedCluster {
+	c := homedCluster{t: t, Cluster: devclustertest.Start(t, devcluster.Options{Nodes: 4, Regions: regions, Shards: shards, Homes: homes, GatewaysPerRegion: 1})}
+	for _, addr := range []string{c.Addr(), c.Gateways[0].RESP} {
+		client, err := cascade.Dial(t.Context(), addr, cascade.Options{})
+		c.check(err)
+		t.Cleanup(func() { _ = client.Close() })
+		c.clients = append(c.clients, client)
+	}
+	return c
+}
+
+func (c homedCluster) check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c homedCluster) try(args ...string) (string, error) {
+	var out strings.Builder
+	root, target := newRootCommand(), "--addr="+c.Addr()
+	if args[0] == "homes" {
+		target = "--control=" + c.ControlAddrs[0]
+	}
+	root.SetArgs(append(args, target))
+	root.SetOut(&out)
+	root.SetErr(c.t.Output())
+	err := root.ExecuteContext(c.t.Context())
+	return strings.TrimSpace(out.String()), err
+}
+
+func (c homedCluster) run(args ...string) string {
+	c.t.Helper()
+	out, err := c.try(args...)
+	c.check(err)
+	return out
+}
+
+func (c homedCluster) redis(addr string, words ...string) respclient.Reply {
+	c.t.Helper()
+	conn, err := net.Dial("tcp", addr)
+	c.check(err)
+	defer conn.Close()
+	_, err = conn.Write(respclient.AppendCommand(nil, words...))
+	c.check(err)
+	reply, err := respclient.NewReader(conn).Next()
+	c.check(err)
+	return reply
+}
+
+// tag requires every interface to give the same.
+func (c homedCluster) tag(region shard.Region) string {
+	c.t.Helper()
+	tags := []string{c.run("tag", string(region), "u42")}
+	for _, addr := range []string{c.Nodes[1].RESP, c.Gateways[0].RESP} {
+		tags = append(tags, string(c.redis(addr, "CS.TAG", string(region), "u42").Text))
+	}
+	for _, client := range c.clients {
+		tag, err := client.Tag(c.t.Context(), region, "u42")
+		c.check(err)
+		tags = append(tags, tag)
+	}
+	if len(slices.Compact(slices.Clone(tags))) != 1 {
+		c.t.Fatalf("the interfaces give %q", tags)
+	}
+	return tags[0]
+}
+
+// awaitHomes waits until every node knows homes that point at these regions, and no shard is away.
+func (c homedCluster) awaitHomes(regions ...shard.Region) {
+	c.t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		var status survey.Summary
+		c.check(json.Unmarshal([]byte(c.run("status", "--json")), &status))
+		known := !slices.ContainsFunc(c.Nodes, func(n *devcluster.Node) bool { return len(c.redis(n.RESP, "CS.HOMES").List) != len(regions) })
+		if behind, _ := c.clients[1].Homes(c.t.Context()); known && len(behind) == len(regions) &&
+			slices.EqualFunc(status.Homes, regions, func(h survey.HomeSummary, r shard.Region) bool { return h.Region == r && len(h.Away) == 0 }) {
+			return
+		}
+		if time.Now().After(deadline) {
+			c.t.Fatalf("the homes are %+v", status.Homes)
+		}
+	}
+}
+
+func (c homedCluster) wantPrimaryIn(region shard.Region, key string) {
+	c.t.Helper()
+	var at struct{ Primary shard.NodeID }
+	if c.check(json.Unmarshal([]byte(c.run("locate", key, "--json", "--timeout=20s")), &at)); c.Node(at.Primary).Region != region {
+		c.t.Errorf("the primary of %s is %s, which is not in %s", key, at.Primary, region)
+	}
+}
+
+func TestATagOutlastsPointingAndARestoreIntoAnotherShape(t *testing.T) {
+	old := startHomed(t, 3, 6)
+	if _, err := old.clients[0].Tag(t.Context(), "r1", "u42"); !errors.Is(err, cascade.ErrNoHome) || !errors.Is(err, cascade.ErrInvalid) {
+		t.Errorf("without homes: %v", err)
+	}
+	if reply := old.redis(old.Gateways[0].RESP, "CS.TAG", "r1", "u42"); !strings.HasPrefix(string(reply.Text), "ERR no such home") {
+		t.Errorf("without homes: %s", reply.Text)
+	}
+	old.run("homes", "add", "all")
+	old.awaitHomes("r0", "r1", "r2")
+	keys := map[shard.Region]string{}
+	for _, region := range []shard.Region{"r0", "r1", "r2"} {
+		keys[region] = "{" + old.tag(region) + "}:profile"
+		old.wantPrimaryIn(region, keys[region])
+		old.run("put", keys[region], string(region))
+	}
+	old.run("homes", "point", "r2", "r0")
+	old.awaitHomes("r0", "r1", "r0")
+	old.wantPrimaryIn("r0", "{"+old.tag("r2")+"}")
+	dir, file := t.TempDir(), filepath.Join(t.TempDir(), "homes.json")
+	old.run("backup", dir)
+	old.check(os.WriteFile(file, []byte(old.run("homes", "--json")), 0o600))
+	old.Stop()
+
+	next := startHomed(t, 2, 24, placement.AllRegions)
+	if "{"+next.tag("r1")+"}:profile" == keys["r1"] {
+		t.Fatal("the new cluster's own tag is the same, so the restore would prove nothing")
+	}
+	if _, err := next.try("homes", "import", file); !strings.Contains(fmt.Sprint(err), "would change tags") {
+		t.Errorf("an import over other homes: %v", err)
+	}
+	next.run("restore", dir)
+	for region := range keys {
+		if got := next.run("get", "{"+next.tag(region)+"}:profile"); got != string(region) {
+			t.Errorf("the user of %s has %q", region, got)
+		}
+	}
+	next.awaitHomes("r0", "r1", "r0")
+	next.wantPrimaryIn("r1", keys["r1"])
+}
+
+func TestBenchWritesFromHomes(t *testing.T) {
+	c := startHomed(t, 2, 4, placement.AllRegions)
+	for _, flags := range []string{"--workload plain", "--workload murmur --clients 4"} {
+		var report bench.Report
+		out := c.run(strings.Fields("bench --json --from-home --away-share 0.25 --keys 200 --reads 200 --writes 400 --warmup 0s --duration 1s " + flags)...)
+		if c.check(json.Unmarshal([]byte(out), &report)); len(report.ByRegion) != 2 {
+			t.Fatalf("%s: the regions are %+v", flags, report.ByRegion)
+		}
+		for _, r := range report.ByRegion {
+			if r.Other.Count == 0 || r.Home.Count <= r.Other.Count {
+				t.Errorf("%s: %s wrote %d times at home, and %d times elsewhere", flags, r.Region, r.Home.Count, r.Other.Count)
+			}
+		}
+	}
+}

@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+func TestOnlyARestoreReplacesHomes(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 2, Secure: true})
+	homes := shard.Homes{{Name: "elsewhere", First: 5, Last: 900, Region: "elsewhere"}}
+	for token, want := range map[string]string{"read-write": "NOPERM", "admin": "only a restore"} {
+		result := connect(t, cluster, token).router.Do(t.Context(), &wire.Request{Verb: wire.AdoptHomes, Homes: homes}, route.Plan{Node: "n0", Timeout: time.Minute})
+		if result.Err == nil {
+			t.Fatalf("the %s token replaced the homes", token)
+		}
+		wantError(t, result.Err, want)
+	}
+	c, dir := connect(t, cluster, "admin"), t.TempDir()
+	m, err := c.Backup(t.Context(), dir, false)
+	if must(t, err); m.Format != Format {
+		t.Errorf("a backup without homes has format %d, which the last release cannot read", m.Format)
+	}
+	m.Homes = homes
+	must(t, m.write(dir+"/"+manifestName))
+	_, err = c.Restore(t.Context(), dir, false)
+	must(t, err)
+	m, err = c.Backup(t.Context(), t.TempDir(), false)
+	if must(t, err); m.Format != homesFormat || !m.Homes.Keeps(homes) {
+		t.Errorf("the next backup has format %d and the homes %v", m.Format, m.Homes)
+	}
+}
