@@ -103,7 +103,7 @@ func (c homedCluster) awaitHomes(regions ...shard.Region) {
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		var status survey.Summary
 		c.check(json.Unmarshal([]byte(c.run("status", "--json")), &status))
-		known := !slices.ContainsFunc(c.Nodes, func(n *devcluster.Node) bool { return len(c.redis(n.RESP, "CS.HOMES").List) != len(regions) })
+		known := !slices.ContainsFunc(c.Nodes, func(n *devcluster.Node) bool { return int(c.redis(n.RESP, "CS.HOMES").Number) != len(regions) })
 		if behind, _ := c.clients[1].Homes(c.t.Context()); known && len(behind) == len(regions) &&
 			slices.EqualFunc(status.Homes, regions, func(h survey.HomeSummary, r shard.Region) bool { return h.Region == r && len(h.Away) == 0 }) {
 			return
@@ -165,15 +165,16 @@ func TestATagOutlastsPointingAndARestoreIntoAnotherShape(t *testing.T) {
 
 func TestBenchWritesFromHomes(t *testing.T) {
 	c := startHomed(t, 2, 4, placement.AllRegions)
-	for _, flags := range []string{"--workload plain", "--workload murmur --clients 4"} {
-		var report bench.Report
-		out := c.run(strings.Fields("bench --json --from-home --away-share 0.25 --keys 200 --reads 200 --writes 400 --warmup 0s --duration 1s " + flags)...)
-		if c.check(json.Unmarshal([]byte(out), &report)); len(report.ByRegion) != 2 {
-			t.Fatalf("%s: the regions are %+v", flags, report.ByRegion)
+	for workload, crowd := range map[bench.Workload]int{bench.Plain: 0, bench.Murmur: 4} {
+		report, err := bench.Run(t.Context(), c.Addr(), bench.Options{
+			Workload: workload, Clients: crowd, FromHome: true, AwayShare: 0.25, Keys: 200, ValueBytes: 100, ReadRate: 200, WriteRate: 300, Duration: 2 * time.Second,
+		})
+		if c.check(err); len(report.ByRegion) != 2 || report.Wrong.Count > 0 {
+			t.Fatalf("%s: the regions are %+v, with %+v", workload, report.ByRegion, report.Wrong)
 		}
 		for _, r := range report.ByRegion {
 			if r.Other.Count == 0 || r.Home.Count <= r.Other.Count {
-				t.Errorf("%s: %s wrote %d times at home, and %d times elsewhere", flags, r.Region, r.Home.Count, r.Other.Count)
+				t.Errorf("%s: %s wrote %d times at home, and %d times elsewhere", workload, r.Region, r.Home.Count, r.Other.Count)
 			}
 		}
 	}
