@@ -10,7 +10,7 @@ import (
 
 // This file has the orders that give regions their homes. See journal/homes.md.
 
-// AllRegions, in a list of homes, stands for every region that has nodes.
+// AllRegions stands for every region that has nodes, in a list of homes.
 const AllRegions shard.Region = "all"
 
 // One shard in freeOneIn is left out of the first homes. A home's slots never change, so later homes need

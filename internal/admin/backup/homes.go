@@ -20,9 +20,13 @@ const homesFormat = 2
 
 // noteHomes comes after the last row has been read. Homes are only ever added, so these cover every row.
 func (c *Cluster) noteHomes(ctx context.Context, m *Manifest) error {
+	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
+	defer cancel()
 	s := survey.UnderNewest(ctx, c.router, survey.All)
-	if len(s.Status) == 0 {
-		return cmp.Or(ctx.Err(), errors.New("no node answers, so the cluster's homes are not known"))
+	for ; len(s.Status) == 0; s = survey.UnderNewest(ctx, c.router, survey.All) {
+		if err := clock.Sleep(ctx, retryPause); err != nil {
+			return fmt.Errorf("no node tells the cluster's homes: %w", err)
+		}
 	}
 	if m.Homes = s.Layout.RegionHomes; len(m.Homes) > 0 {
 		m.Format = homesFormat

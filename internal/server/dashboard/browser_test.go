@@ -127,6 +127,16 @@ func TestBrowser(t *testing.T) {
 	b.shows("#health", "No data")
 }
 
+func TestBrowserShowsHomes(t *testing.T) {
+	f := startFake(t, 12, 16, "<i>r0", "<i>r1")
+	f.layout.RegionHomes[1].Region = "<i>r4" // No primary follows.
+	_, server := f.dashboard(t)
+	b := open(t, server.URL)
+	b.shows("#home-remarks", "Away from the home <i>r1, and so slower to write from <i>r4: shards 2, 3.")
+	b.expect("!document.querySelector('#homes').hidden && document.querySelectorAll('#homes tbody tr').length === 2 && !document.querySelector('#homes i')")
+	b.photograph("homes")
+}
+
 func TestBrowserLooksAKeyUpOnceItsNodeIsBack(t *testing.T) {
 	const key, shards = "{a&b}:c", 16
 	board, _ := startFake(t, 12, shards).dashboard(t)

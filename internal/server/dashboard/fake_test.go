@@ -42,7 +42,7 @@ type fakeCluster struct {
 	staleAnswers atomic.Int64
 }
 
-func startFake(t testing.TB, nodes, shards int) *fakeCluster {
+func startFake(t testing.TB, nodes, shards int, homes ...shard.Region) *fakeCluster {
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil || files.Cur < 4*uint64(nodes) {
 		t.Skipf("%d nodes need %d file descriptors", nodes, 4*nodes)
@@ -58,7 +58,7 @@ func startFake(t testing.TB, nodes, shards int) *fakeCluster {
 		listeners[id] = listener
 		all = append(all, placement.Node{ID: id, Host: string(id), Region: shard.Region(fmt.Sprint("<i>r", i%fakeRegions)), Addr: listener.Addr().String()})
 	}
-	layout, err := placement.Plan(placement.Spec{Shards: shards, Nodes: nodes, Followers: min(60, nodes-shard.FullSet)}.WithDefaults(), all)
+	layout, err := placement.Plan(placement.Spec{Shards: shards, Nodes: nodes, Followers: min(60, nodes-shard.FullSet), Homes: homes}.WithDefaults(), all)
 	if err != nil {
 		t.Fatal(err)
 	}
