@@ -42,6 +42,8 @@ type owner struct {
 	repairs []error
 	news    signal
 
+	summaryBytes int64
+
 	mu        sync.Mutex
 	durable   map[shard.ID]shard.Position
 	mark      replica.Mark
@@ -63,7 +65,7 @@ func (o *owner) change(f func()) {
 
 func (o *owner) options(fs vfs.FS, budget int64) Options {
 	return Options{
-		FS: fs, Dir: testDir, Cluster: testCluster, Budget: budget,
+		FS: fs, Dir: testDir, Cluster: testCluster, Budget: budget, summaryBytes: o.summaryBytes,
 		Durable: func(id shard.ID) (p shard.Position) {
 			o.change(func() { p = o.durable[id] })
 			return p

@@ -171,10 +171,15 @@ func (m *machine) crash(t *rapid.T) {
 	m.states, m.marks = []model{m.states[oldest+i]}, []replica.Mark{0}
 }
 
-func TestAgainstModel(t *testing.T) {
+func TestAgainstModel(t *testing.T) { checkAgainstModel(t, defaultSummaryBytes) }
+
+func TestSummariesAgainstModel(t *testing.T) { checkAgainstModel(t, minSegmentBytes/2) }
+
+func checkAgainstModel(t *testing.T, summaryBytes int64) {
 	trimmed, moved := false, false
 	rapid.Check(t, func(t *rapid.T) {
 		m := &machine{owner: newOwner(t), states: []model{{}}, marks: []replica.Mark{0}}
+		m.summaryBytes = summaryBytes
 		m.start(vfs.NewCrashableMem())
 		defer func() { m.Close() }()
 		t.Repeat(map[string]func(*rapid.T){

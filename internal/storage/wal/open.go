@@ -49,6 +49,11 @@ type recovery struct {
 	leftovers []string // Files that a crash kept from being finished or removed.
 	damage    error    // The first sign that synced records may be lost.
 
+	summaryFiles []string
+	summaries    []address    // Where those end that are in use.
+	from         address      // The scan covers the stream from here,
+	until        sectorNumber // and up to here.
+
 	tail      sectorNumber // The first blank sector, or the end of the last segment.
 	written   sectorNumber // The end of the last sector that is not blank.
 	gaps      []address    // Where stretches of the stream are missing, in order.
@@ -68,23 +73,16 @@ func (l *Log) recover() error {
 	if err := durable.MakeDir(l.opts.FS, l.opts.Dir); err != nil {
 		return err
 	}
-	r := &recovery{store: l.store, histories: map[shard.ID]*history{}}
-	if err := r.openFiles(); err != nil {
+	r, err := l.survey(fromSummary)
+	if err == nil && r.damage != nil && r.from != 0 {
+		if l.shards, err = nil, l.store.close(); err == nil {
+			r, err = l.survey(fromStart)
+		}
+	}
+	if err != nil {
 		return err
 	}
-	if err := r.scan(); err != nil {
-		return err
-	}
-	for id, h := range r.histories {
-		if r.damage != nil {
-			break
-		}
-		x, err := r.conclude(id, h)
-		if err != nil {
-			return err
-		}
-		*l.index(id) = *x
-	}
+	l.summaries = r.summaries
 	if r.damage != nil {
 		if err := l.opts.BeforeRepair(l.explain(r.damage)); err != nil {
 			return fmt.Errorf("%w, and was left as it is: %w", r.damage, err)
@@ -103,7 +101,48 @@ func (l *Log) recover() error {
 	return l.store.reach(r.tail, true)
 }
 
-// openFiles opens the head and the segments, and checks them against each other.
+// origin is where a survey begins.
+type origin bool
+
+const (
+	fromSummary origin = true
+	fromStart   origin = false
+)
+
+// survey reads the files, and builds the index unless it finds damage.
+func (l *Log) survey(from origin) (*recovery, error) {
+	r := &recovery{store: l.store, histories: map[shard.ID]*history{}, until: maxSector}
+	if err := r.openFiles(); err != nil {
+		return nil, err
+	}
+	if from == fromSummary && r.damage == nil {
+		r.resume(l.opts.Durable)
+	}
+	for _, g := range l.store.list() {
+		if g.end.address() <= r.from {
+			continue
+		}
+		if err := r.checkHeader(g); err != nil {
+			return nil, fmt.Errorf("%s: %w", segmentName(g.first), err)
+		}
+	}
+	if err := r.scan(); err != nil {
+		return nil, err
+	}
+	for id, h := range r.histories {
+		if r.damage != nil {
+			break
+		}
+		x, err := r.conclude(id, h)
+		if err != nil {
+			return nil, err
+		}
+		*l.index(id) = *x
+	}
+	return r, nil
+}
+
+// openFiles opens the head and the segments.
 func (r *recovery) openFiles() error {
 	s := r.store
 	names, err := s.fs.List(s.dir)
@@ -122,6 +161,8 @@ func (r *recovery) openFiles() error {
 			}
 		} else if isSegment || strings.HasSuffix(name, durable.DraftSuffix) {
 			r.leftovers = append(r.leftovers, name)
+		} else if strings.HasSuffix(name, summarySuffix) {
+			r.summaryFiles = append(r.summaryFiles, name)
 		}
 	}
 	end := r.head.end
@@ -176,14 +217,24 @@ func (r *recovery) openSegment(first sectorNumber) error {
 	}
 	// At least one sector, so that a repair never reuses the file's name.
 	g.end = first + sectorNumber(max(info.Size()/sectorBytes-1, 1))
-	switch h, err := readHeader(f, s.cluster); {
+	return nil
+}
+
+// checkHeader checks a segment against the head.
+func (r *recovery) checkHeader(g segment) error {
+	info, err := g.file.Stat()
+	if err != nil {
+		return err
+	}
+	name := segmentName(g.first)
+	switch h, err := readHeader(g.file, r.store.cluster); {
 	case errors.Is(err, errBadHeader):
 		r.damaged("%s: %v", name, err)
 	case err != nil:
 		return err
 	case r.headless:
-		r.head.salt = h.salt
-	case h.salt != r.head.salt || h.first != first:
+		r.head.salt, r.store.salt = h.salt, h.salt
+	case h.salt != r.head.salt || h.first != g.first:
 		r.damaged("%s was replaced by another file", name)
 	case info.Size() != g.offset(h.end):
 		r.damaged("%s has %d bytes, and should have %d", name, info.Size(), g.offset(h.end))
@@ -194,7 +245,7 @@ func (r *recovery) openSegment(first sectorNumber) error {
 // tidy removes leftovers, and makes the head and every file's name durable.
 func (r *recovery) tidy() error {
 	s := r.store
-	for _, name := range r.leftovers {
+	for _, name := range slices.Concat(r.leftovers, r.unusedSummaries()) {
 		if err := s.fs.Remove(s.path(name)); err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ func (l *Log) Read(id shard.ID, from, to shard.Position, maxBytes int) ([]shard.
 	err = l.store.load(onDisk)
 	entries := make([]shard.Entry, len(fetches))
 	for i := 0; i < len(fetches) && err == nil; i++ {
-		entries[i], err = fetches[i].parse()
+		entries[i], err = l.store.parse(fetches[i])
 	}
 	if err != nil {
 		return nil, l.explain(fmt.Errorf("shard %d: %w", id, err))
@@ -73,9 +73,10 @@ func (l *Log) locate(id shard.ID, from, to shard.Position, maxBytes int) (all, o
 	return all, onDisk, nil
 }
 
-func (f fetch) parse() (shard.Entry, error) {
+func (s *store) parse(f fetch) (shard.Entry, error) {
 	e, err := shard.ParseEntry(f.bytes)
 	if err != nil || e.Position != f.position {
+		s.note(ErrDamaged)
 		return e, fmt.Errorf("%w: entry %d is not where it was written", ErrDamaged, f.position)
 	}
 	return e, nil
@@ -87,7 +88,7 @@ func (s *store) entry(at slot) (shard.Entry, error) {
 	if err := s.load([]fetch{f}); err != nil {
 		return shard.Entry{}, err
 	}
-	return f.parse()
+	return s.parse(f)
 }
 
 // load reads synced entries, those that lie close together in one call.

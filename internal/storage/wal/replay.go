@@ -20,16 +20,16 @@ type scanner struct {
 func (r *recovery) scan() error {
 	chunk := borrowChunk()
 	defer chunk.giveBack()
-	s := scanner{recovery: r, records: assembler{emit: r.replay}, next: r.head.first}
-	r.tail = r.store.limit()
+	s := scanner{recovery: r, records: assembler{emit: r.replay}, next: max(r.head.first, r.from.sector())}
+	r.tail = min(r.store.limit(), r.until)
 	covered := r.head.first
 	for _, g := range r.store.list() {
 		if g.first != covered {
 			r.damaged("the segment %s is missing", segmentName(covered))
 		}
 		covered = g.end
-		for n := g.first; n < g.end; n += chunkSectors {
-			part := chunk[:min(g.end-n, chunkSectors)*sectorBytes]
+		for n, end := max(g.first, r.from.sector()), min(g.end, r.until); n < end; n += chunkSectors {
+			part := chunk[:min(end-n, chunkSectors)*sectorBytes]
 			got, err := readAt(g.file, part, g.offset(n))
 			if err != nil {
 				return err
@@ -92,6 +92,9 @@ type history struct {
 }
 
 func (r *recovery) replay(at address, rec record) {
+	if at < r.from {
+		return
+	}
 	h := r.histories[rec.shard()]
 	if h == nil {
 		h = &history{}

@@ -6,12 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
 func TestOpenDoesNotReadWhatTheStateHolds(t *testing.T) {
-	bug := knownbug.Open(t, "k38-log-scan")
 	readsToOpen := func(entries int) int64 {
 		fs, m := vfs.NewMem(), model{}
 		o := newOwner(t).open(fs, 0)
@@ -31,6 +28,6 @@ func TestOpenDoesNotReadWhatTheStateHolds(t *testing.T) {
 		return reads.Load()
 	}
 	if short, long := readsToOpen(50), readsToOpen(400); long > 2*short {
-		bug.Errorf("eight times the log takes %d reads, against %d", long, short)
+		t.Errorf("eight times the log takes %d reads, against %d", long, short)
 	}
 }

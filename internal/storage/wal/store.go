@@ -55,6 +55,8 @@ type store struct {
 	budget  atomic.Int64 // See Options.Budget and Log.Fit.
 	head    head
 
+	metDamage atomic.Bool // In a read.
+
 	growing sync.Mutex    // Held while a segment is added.
 	end     atomic.Uint64 // The sectorNumber at which the next segment begins.
 
@@ -198,7 +200,8 @@ func readAt(f vfs.File, dst []byte, offset int64) (int, error) {
 }
 
 // read fills dst with the sectors from n on, and checks them.
-func (s *store) read(dst []byte, n sectorNumber) error {
+func (s *store) read(dst []byte, n sectorNumber) (err error) {
+	defer func() { s.note(err) }()
 	for len(dst) > 0 {
 		g, ok := s.find(n)
 		if !ok {
@@ -219,6 +222,19 @@ func (s *store) read(dst []byte, n sectorNumber) error {
 		dst = dst[len(part):]
 	}
 	return nil
+}
+
+// note remembers an error that shows damage.
+func (s *store) note(err error) {
+	if errors.Is(err, ErrDamaged) {
+		s.metDamage.Store(true)
+	}
+}
+
+func (s *store) checksumOf(n sectorNumber) (uint32, error) {
+	b := make(sector, sectorBytes)
+	err := s.read(b, n)
+	return b.checksum(s.salt, n), err
 }
 
 func (g segment) badChecksum(n sectorNumber) string {

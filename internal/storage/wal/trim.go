@@ -71,8 +71,8 @@ func (l *Log) doChores() error {
 				return err
 			}
 		}
-		if !l.store.overBudget() {
-			return nil
+		if err := l.tendSummaries(); err != nil || !l.store.overBudget() {
+			return err
 		}
 		end := l.worthRetiring()
 		if end.address() >= synced {

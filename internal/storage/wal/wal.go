@@ -49,7 +49,7 @@ type Options struct {
 	// keep what is held, or what the state has not made durable.
 	Budget int64
 	// Durable returns what the state has made durable. It is called from any
-	// goroutine, and by Open if there is damage.
+	// goroutine, and by Open.
 	Durable func(shard.ID) shard.Position
 	// Pressure asks the state to flush. It must not block.
 	Pressure func()
@@ -64,6 +64,8 @@ type Options struct {
 	// Waiting is told when the writer or the keeper turns to the disk, and with false
 	// when it is done.
 	Waiting func(begun bool)
+
+	summaryBytes int64 // Only tests set it.
 }
 
 func (o *Options) setDefaults() {
@@ -72,6 +74,9 @@ func (o *Options) setDefaults() {
 	}
 	if o.Budget <= 0 {
 		o.Budget = DefaultBudget
+	}
+	if o.summaryBytes <= 0 {
+		o.summaryBytes = defaultSummaryBytes
 	}
 	if o.Durable == nil {
 		o.Durable = func(shard.ID) shard.Position { return 0 }
@@ -107,6 +112,7 @@ type Log struct {
 	stop       chan struct{}
 	closing    sync.Once
 	goroutines sync.WaitGroup
+	summaries  []address // Where each ends, in order. They are the keeper's while it runs.
 
 	// mu is never held across I/O.
 	mu        sync.Mutex
@@ -250,9 +256,7 @@ func (l *Log) Close() error {
 		close(l.stop)
 		l.goroutines.Wait()
 		l.lazy.Stop()
-		if _, err = l.flush(); err == nil {
-			err = l.store.head.sync()
-		}
+		err = l.finish()
 		l.fail(ErrClosed)
 		err = errors.Join(err, l.store.close())
 	})
