@@ -1,6 +1,6 @@
 # Far followers can run out of proof when a primary hears only pings
 
-Status: open.
+Status: fixed.
 
 **Found by** the review of the tests, which played every story under more seeds. The story of [the stuck live lane](k43-stuck-live-lane.md) failed on 1 seed of 100.
 
@@ -8,9 +8,11 @@ Status: open.
 
 **Cause.** The waits add up to nearly the 5 s that a proof lasts. The primary's turn takes 2.5 s, and its successor takes 1 s to accept, 0.5 s to give the old primary up and the rest to recruit. A recruit that is a little further away makes it too late.
 
-**What is left.** Only shorter waits would help, and those would depose more healthy primaries. That was not tried.
+**Fix.** A primary that both secondaries have stopped acknowledging makes its offer a second earlier, so the successor's second ends with the turn. Only a secondary that gets its rounds takes the offer, and that one knows that it has answered them.
 
-A sweep of `TestRenewing` showed a like case in one of about 2,200 seeds (4043007077). A secondary's live lane stuck while it and the primary both counted as busy, 9 s after the other faults had ended.
+I first let every secondary begin its second before the offer came. That broke four stories, since the second is also when a primary evicts a single member that is silent on the shard.
+
+**What is left.** A sweep of `TestRenewing` showed a like case in one of about 2,200 seeds (4043007077). A secondary's live lane stuck while it and the primary both counted as busy, 9 s after the other faults had ended.
 The primary had not dropped it when the proofs ran out, which fits the 5 s that busy members give each other. Why they were still busy was not traced, and no fix was tried.
 
-**Test.** `TestAStuckLiveLaneLeavesNoFarFollowerWithoutAProof` is expected to fail.
+**Test.** `TestAStuckLiveLaneLeavesNoFarFollowerWithoutAProof`.

@@ -44,15 +44,13 @@ func TestAStuckLiveLaneLeavesNoFollowerWithoutAProof(t *testing.T) {
 	`)
 }
 
-// The story above has no margin, so recruits that are a little further away are enough.
 func TestAStuckLiveLaneLeavesNoFarFollowerWithoutAProof(t *testing.T) {
-	tellOfBug(t, "stuck-lane-outlasts-a-proof", `
+	tell(t, `
 		cluster nodes=5 regions=5
 		delay b,c f1,f2 100ms
 		load 100ms
 		advance 2s
 		hold-live * a
-	`, `
 		during 12s f1,f2.serving=yes
 	`)
 }
