@@ -143,9 +143,15 @@ func (e evidence) primary() (latest *Copy) {
 
 // closed reports that no config after the primary's has taken effect, or ever
 // will. The first would have to be adopted by one of its members or by a joiner
-// that it proposed. They all still run, have adopted none, and are sealed.
+// that one of those proposed. They all still run, have adopted none, and are sealed.
 func (e evidence) closed(primary *Copy) bool {
-	for _, m := range slices.Concat(primary.Config.Members, primary.Proposed) {
+	involved := slices.Clone(primary.Config.Members)
+	for _, c := range e.copies {
+		if c.Config.Epoch == primary.Config.Epoch {
+			involved = append(involved, c.Proposed...)
+		}
+	}
+	for _, m := range involved {
 		i := slices.IndexFunc(e.copies, func(c Copy) bool { return c.Member == m })
 		if i < 0 || !e.sealed(e.copies[i]) || e.copies[i].Config.Epoch > primary.Config.Epoch {
 			return false

@@ -74,6 +74,10 @@ func TestDerivedConfigsHoldEveryCommit(t *testing.T) {
 			change:  func(s scene) { s["a"].Copies[0].Proposed = running("d"); s.silence("d", "e") },
 			stopped: true, refusal: errMayLose,
 		},
+		"so may the joiner of a secondary": {
+			change:  func(s scene) { s["b"].Copies[0].Proposed = running("d"); s.silence("d", "e") },
+			stopped: true, refusal: errMayLose,
+		},
 		"an unsealed member may yet learn of a win": {change: func(s scene) { s["b"].Store.Floor = 0 }, refusal: errUnsealed},
 		"a silent member may be running":            {change: func(s scene) { s.silence("c") }, refusal: errUnconfirmed},
 		"a stopped member is left out":              {change: func(s scene) { s.silence("c") }, stopped: true, want: alone("a", 7, "b")},

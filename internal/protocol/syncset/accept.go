@@ -38,6 +38,8 @@ func (s *Set) onAppend(from *peer.Peer, m *wire.Append) {
 		s.stepDown(from.ID)
 	}
 	switch next := (leader{peer: from, boot: from.Boot, epoch: m.Epoch}); {
+	case s.leader.peer != from && m.Epoch == s.leader.epoch && !c.IsMember():
+		s.leader = next // A primary and a secondary that both want this joiner send the same line.
 	case s.leader.peer != from || s.leader.boot != from.Boot || m.Epoch > s.leader.epoch+1:
 		s.follow(next)
 	case m.Epoch != s.leader.epoch:
@@ -70,6 +72,9 @@ func (s *Set) onAppend(from *peer.Peer, m *wire.Append) {
 		s.leader.round = max(s.leader.round, m.Round)
 		s.acknowledge()
 	}
+	for j := range s.awaitedJoiners {
+		s.relay(j)
+	}
 }
 
 func (s *Set) reject(to *peer.Peer, m *wire.Append) {
@@ -88,6 +93,7 @@ func (s *Set) acknowledge() {
 	if c.Holds(s.disk.synced) {
 		ack.Synced = s.disk.synced
 	}
+	s.limitToJoiners(ack)
 	s.vouchedAt = s.host.Now
 	l.peer.Send(wire.Live, c.ID, ack)
 }

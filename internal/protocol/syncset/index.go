@@ -40,7 +40,10 @@ func (s *Set) wantIndex() {
 	}
 }
 
-func (s *Set) lacksIndex() bool { return s.receipts == nil && s.copy.IsMember() && !s.copy.Frozen() }
+// lacksIndex includes a restarted member, whose recovery mostly waits for others.
+func (s *Set) lacksIndex() bool {
+	return s.receipts == nil && (s.copy.IsMember() || s.recovery != nil) && !s.copy.Frozen()
+}
 
 // writesAwaitIndex reports that nothing else keeps the shard from taking writes.
 func (s *Set) writesAwaitIndex() bool { return s.primary != nil && s.primary.started() }

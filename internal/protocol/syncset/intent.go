@@ -95,6 +95,9 @@ func (s *Set) anticipate() {
 		}
 	}
 	expected := joiners != nil || (s.suspicion.since != 0 || s.scouting != nil) && !s.suspicion.excused || s.proposing()
+	for _, j := range s.enlistment.joiners {
+		joiners = append(joiners, j.Node)
+	}
 	switch {
 	case s.outdated():
 	case expected:

@@ -102,7 +102,9 @@ func (p *primary) reviewMembers() {
 	settled := p.proposal == nil && !p.confined && len(p.others) == shard.FullSet-1
 	members := append(make([]shard.Member, 0, shard.FullSet), p.host.Self)
 	for _, o := range p.others {
-		p.judge(o)
+		if p.judge(o); o.peer.Lost(primaryPatience / 2) {
+			p.hearsStore() // A swap would wait for that answer.
+		}
 		if o.standing == listed && o.fault == sound {
 			members = append(members, o.Member)
 		} else {

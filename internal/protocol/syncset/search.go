@@ -33,20 +33,41 @@ const (
 	answerLife = peer.AnswerLife
 )
 
-// ranking is the last list of options that one of a cohort's shards has worked out. The others want the same.
+// ranking is the last few lists of options that a cohort's shards have worked out. The others want the same.
 type ranking struct {
-	layout  *placement.Layout
+	layout *placement.Layout
+	lists  []optionList
+}
+
+// keptLists covers the steps of one takeover.
+const keptLists = 4
+
+// optionList is the nodes that could join some members, best first.
+type optionList struct {
 	members []shard.Member
 	options []*peer.Peer
 }
 
 // newSearch lists the nodes that could join these members.
 func (s *Set) newSearch(members []shard.Member) search {
-	r := &s.cohort.ranking
-	if r.layout != s.host.Layout || !slices.Equal(r.members, members) {
-		*r = ranking{layout: s.host.Layout, members: slices.Clone(members), options: s.rank(members)}
-	}
+	r := s.ranked(members)
 	return search{members: r.members, options: slices.Clone(r.options), since: s.host.Now}
+}
+
+// ranked returns a list that must not be changed.
+func (s *Set) ranked(members []shard.Member) optionList {
+	r := &s.cohort.ranking
+	if r.layout != s.host.Layout {
+		*r = ranking{layout: s.host.Layout}
+	}
+	for _, list := range r.lists {
+		if slices.Equal(list.members, members) {
+			return list
+		}
+	}
+	list := optionList{slices.Clone(members), s.rank(members)}
+	r.lists = append(r.lists[max(0, len(r.lists)+1-keptLists):], list)
+	return list
 }
 
 // rank keeps the last place for a second region.

@@ -41,6 +41,8 @@ type Set struct {
 	loading   *loading  // Set until then.
 	indexing  bool      // Its node lists it as waiting for that.
 
+	enlistment enlistment // As a secondary (S7).
+
 	testimonies testimonies // S10 and S13.
 	declaration declaration
 	list        witnessList
@@ -65,6 +67,7 @@ func (n *Node) New(c *replica.Copy) *Set {
 func (s *Set) Reconfigure() {
 	config := s.copy.Config()
 	s.adoptedAt, s.proposal = s.host.Now, nil
+	s.settleEnlistment()
 	s.joinCohort()
 	if s.suspicion, s.recovery = (suspicion{}), nil; config.Primary() != s.host.Self {
 		s.scouting = nil
@@ -80,10 +83,10 @@ func (s *Set) Reconfigure() {
 	if s.primary != nil && (config.Primary() != s.host.Self || !s.copy.InGeneration() || slices.ContainsFunc(config.Secondaries(), stranger)) {
 		s.stepDown(config.Primary().Node)
 	}
-	if _, listed := config.Listed(s.host.Self.Node); !s.copy.IsMember() {
-		if s.forgetReceipts(); listed {
-			s.recovery = &recovery{reports: make(map[shard.NodeID]report)}
-		}
+	if _, listed := config.Listed(s.host.Self.Node); !listed {
+		s.forgetReceipts()
+	} else if !s.copy.IsMember() {
+		s.recovery = &recovery{reports: make(map[shard.NodeID]report)}
 	}
 	if s.primary != nil {
 		s.primary.watermark = watermark{} // Other followers may have to show its commits now.
@@ -173,10 +176,14 @@ func (s *Set) Handle(from *peer.Peer, m wire.Message) bool {
 	case *wire.Ack:
 		if s.Leads() {
 			s.primary.onAck(from, m)
+		} else if j := s.enlisted(from.Member()); j != nil {
+			s.onRelayedAck(j, m)
 		}
 	case *wire.Reject:
 		if s.copy.See(m.Highest); s.Leads() {
 			s.primary.onReject(from, m)
+		} else if j := s.enlisted(from.Member()); j != nil {
+			s.onRelayedReject(j, m)
 		}
 	case *wire.Busy:
 		from.OnBusy()
@@ -261,6 +268,11 @@ func (s *Set) Describe(status *wire.CopyStatus) {
 		}
 	case s.copy.IsMember():
 		status.Role = wire.Secondary
+		for _, j := range s.enlistment.joiners {
+			if j.proposed {
+				status.Proposed = append(status.Proposed, j.Member)
+			}
+		}
 		if s.suspicion.since != 0 {
 			status.Problem = s.hindrance()
 		}

@@ -107,7 +107,9 @@ func (s *Set) reviewPrimary() {
 		}
 		if doubt.since != 0 {
 			s.declaration.pending = false // One that still waits for its witnesses is never sent.
+			s.disband()
 		}
+		s.prepareTakeover()
 		doubt.since, doubt.excused, s.scouting = 0, false, nil
 		return
 	}
@@ -120,6 +122,11 @@ func (s *Set) reviewPrimary() {
 	// The other's opinion and a recruit are sought during a busy primary's grace, and not after it.
 	doubt.excused = reason == primarySilent && !s.host.Peers.Get(config.Primary().Node).Failed(secondaryPatience, s.term.since)
 	members := []shard.Member{s.host.Self, config.Primary()}
+	var full []shard.Member
+	var enlisting bool
+	if reason.gone() && !doubt.excused && !s.defersTo(other, witness) {
+		full, enlisting = s.enlist()
+	}
 	if witness != nil {
 		members[1] = other
 		if s.scoutFor(members); !s.backedBy(other, witness, reason) {
@@ -133,9 +140,18 @@ func (s *Set) reviewPrimary() {
 			members[1] = others[i]
 		}
 	}
-	if !deaf && !doubt.excused {
+	switch {
+	case deaf || doubt.excused:
+	case full != nil:
+		s.proposeWith(full)
+	case !enlisting:
 		s.propose(members)
 	}
+}
+
+// defersTo reports that the other secondary, if it answers, still has its head start.
+func (s *Set) defersTo(other shard.Member, witness *peer.Peer) bool {
+	return witness != nil && s.successors()[0] == other && !witness.Leaving() && s.host.Now.Sub(s.suspicion.since) < deference+2*witness.Allowance()
 }
 
 // backedBy asks the other secondary, and reports that this one may go ahead.
@@ -148,7 +164,7 @@ func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool
 	waited := now.Sub(doubt.since)
 	agreed := now.Sub(doubt.agreedAt) < witnessPatience+witness.Allowance()+witness.Slack()
 	switch {
-	case s.successors()[0] == other && !witness.Leaving() && waited < deference+2*witness.Allowance():
+	case s.defersTo(other, witness):
 		return false
 	case reason == primarySluggish:
 		return agreed && witness.Prompt() // Otherwise its own links may be no better.

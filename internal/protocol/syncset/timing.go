@@ -30,6 +30,9 @@ const (
 	yieldFor = 2 * time.Second
 	// deference is the head start of the better successor.
 	deference = 250 * time.Millisecond
+	// A swap and its intent take about nearSwap, and swapTrips of a sync set's longest round trip.
+	nearSwap  = 25 * time.Millisecond
+	swapTrips = 3
 
 	resendEvery = 250 * time.Millisecond // For swaps, reads of the config and inquiries.
 	// swapLife is how long a secondary looks for the outcome of a swap that it gave up.

@@ -1,0 +1,67 @@
+package sim
+
+import "testing"
+
+func TestS7ATakeoverBringsItsRecruits(t *testing.T) {
+	for name, fault := range map[string]string{"killed": "kill a", "dark": "crash a", "region": "crash us-east"} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=12 regions=3
+				load 20ms
+				advance 1s
+				`+fault+`
+				within 2s primary!=a writable=yes
+				expect epoch=2 size=3 a.member=no
+			`)
+		})
+	}
+}
+
+func TestS7ATakeoverAddsNobodyBeforeLevel2(t *testing.T) {
+	tell(t, `
+		cluster nodes=6 regions=2 level=1
+		kill a
+		within 2s primary=b writable=yes
+		expect epoch=3
+	`)
+}
+
+func TestS7ASlowPrimaryGoesOnWhileATakeoverWithARecruitMayLand(t *testing.T) {
+	tell(t, `
+		cluster nodes=4 regions=2
+		load 20ms
+		cut-store a
+		store parks
+		pause a
+		advance 1s
+		resume a
+		advance 500ms
+		mark
+		advance 2s
+		expect gap<300ms epoch=1 f1.lag<300ms
+		store up
+		within 1s primary!=a f1.member=yes writable=yes
+		expect epoch=2
+	`)
+}
+
+func TestS7NothingCommitsWithoutTheRecruitOfATakeoverThatMayLand(t *testing.T) {
+	tell(t, `
+		cluster nodes=4 regions=2
+		store parks
+		pause a
+		advance 1s
+		pause f1
+		resume a
+		advance 100ms
+		put k=v           => pending
+		advance 1s
+		answer k=v        => pending
+		advance 4s
+		expect b.serving=no
+		resume f1
+		advance 1s
+		expect b.serving=yes
+		log f1            => k=v
+	`)
+}
