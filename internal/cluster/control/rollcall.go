@@ -19,8 +19,15 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// rollEvery is how often a member looks for new members to connect to.
-const rollEvery = time.Second
+const (
+	// rollEvery is how often a member looks for new members to connect to.
+	rollEvery = time.Second
+	// Where a roll call takes farRoll or more, a member makes one every standingEvery, and a swap goes by one
+	// that began within standingLife. The answers to a swap's own call may be twice as old when it ends.
+	farRoll       = 30 * time.Millisecond
+	standingEvery = 150 * time.Millisecond
+	standingLife  = callTimeout / 2
+)
 
 var errNoRoll = status.Error(codes.Unavailable, "most control members do not answer this one on their --listen addresses")
 
@@ -30,6 +37,7 @@ var errNoRoll = status.Error(codes.Unavailable, "most control members do not ans
 type rollCall struct {
 	credentials *auth.Credentials
 	server      atomic.Pointer[etcdserver.EtcdServer]
+	standing    atomic.Pointer[answeredRoll] // Nil unless the last call ahead of need has succeeded.
 
 	mu     sync.Mutex
 	others map[string]*Client // By address.
@@ -42,12 +50,52 @@ func (r *rollCall) intercept(ctx context.Context, request any, _ *grpc.UnaryServ
 		// Another member's roll call, which only has to get this far. etcd would make it wait for the disk.
 		return &etcdserverpb.TxnResponse{Header: &etcdserverpb.ResponseHeader{}, Succeeded: true}, nil
 	}
-	if isTxn && slices.ContainsFunc(t.Success, countsSwap) {
+	if isTxn && slices.ContainsFunc(t.Success, countsSwap) && !r.stands() {
 		if err := r.call(ctx); err != nil {
 			return nil, err
 		}
 	}
 	return serve(ctx, request)
+}
+
+// answeredRoll is a call that most members have answered.
+type answeredRoll struct {
+	began        time.Time
+	term, leader uint64
+}
+
+// holdsAt goes by both clocks, since a machine that was paused may lose time on either.
+func (r *answeredRoll) holdsAt(now answeredRoll) bool {
+	return r != nil && r.term == now.term && r.leader == now.leader &&
+		now.began.Sub(r.began) < standingLife && now.began.Round(0).Sub(r.began.Round(0)).Abs() < standingLife
+}
+
+func beginRoll(server *etcdserver.EtcdServer) answeredRoll {
+	return answeredRoll{time.Now(), server.Term(), server.Lead()}
+}
+
+func (r *rollCall) stands() bool {
+	server := r.server.Load()
+	return server != nil && r.standing.Load().holdsAt(beginRoll(server))
+}
+
+// callAhead spares swaps the call until ctx ends, if the members are so far apart that it would double their time.
+func (r *rollCall) callAhead(ctx context.Context, server *etcdserver.EtcdServer) {
+	quickest := callTimeout
+	for pause := rollEvery; clock.Sleep(ctx, pause) == nil; {
+		next := beginRoll(server)
+		err := r.call(ctx)
+		if quickest = min(quickest+time.Millisecond, callTimeout); err == nil { // Creeping upward lets it follow members that move.
+			quickest = min(quickest, time.Since(next.began))
+		}
+		if err != nil || quickest < farRoll {
+			r.standing.Store(nil)
+			pause = rollEvery
+		} else {
+			r.standing.Store(&next)
+			pause = standingEvery - time.Since(next.began)
+		}
+	}
 }
 
 func (r *rollCall) call(ctx context.Context) error {

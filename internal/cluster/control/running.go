@@ -53,6 +53,7 @@ func (r *running) run(ctx context.Context, etcd *embed.Etcd, given *auth.Credent
 	chore(func() { trimHistory(ctx, server) })
 	chore(func() { r.keepRoom(ctx) })
 	if len(r.Members) > 1 {
+		chore(func() { r.roll.callAhead(ctx, server) })
 		chore(func() { padLog(ctx, server) })
 		chore(func() { r.bid.run(ctx, server, r.roll, r.Logger) })
 		tasks.Go(func() error { return r.explainStalls(ctx, server) })
