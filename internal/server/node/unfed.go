@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
@@ -17,6 +18,12 @@ func (g *gate) unfed(now shard.Instant) bool {
 // starved reports that the copy will hardly get a proof while a read waits. It may have had none yet.
 func (g *gate) starved(now shard.Instant) bool {
 	return now.Sub(shard.Instant(g.proven.Load())) > unfedAfter
+}
+
+// youngEnough reports that a read lacks at most a position. Its client has seen that commit, so the shard
+// is not stalled. After a slow failover, the first writes reach their clients ahead of the tree's first proof.
+func (g *gate) youngEnough(bound freshness.Bound, now shard.Instant) bool {
+	return g.judge(bound, now) != freshness.Stale
 }
 
 const (

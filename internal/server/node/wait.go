@@ -94,7 +94,7 @@ func (r *reads) meets(id shard.ID, bound freshness.Bound, deadline *shard.Instan
 	if !g.held.Load() {
 		return wire.Refuse(wire.NoCopy, "%s does not hold shard %d", r.node.ID, id), nil
 	}
-	if g.starved(now) {
+	if g.starved(now) && !g.youngEnough(bound, now) {
 		*deadline = min(*deadline, now.Add(unfedReadWait))
 	}
 	if bound.After > shard.Position(g.applied.Load())+maxWaitGap {
