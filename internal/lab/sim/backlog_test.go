@@ -46,12 +46,11 @@ func TestT5AHeadWhoseSnapshotLeadsNowhereTakesTheNextFromItsSource(t *testing.T)
 
 // The writes take three quarters of the link, so the backlog of the cut fits in the time that is given.
 func TestT1ARegionBehindANarrowLinkRecoversFromAShortCut(t *testing.T) {
-	tellOfBug(t, "narrow-link-collapses-region", `
+	tell(t, `
 		cluster nodes=20 regions=4 shards=4
 		inlet eu-central 1
 		load 85ms 16000
 		during 3s eu-central.serving=yes
-	`, `
 		isolate eu-central
 		advance 2s
 		mend

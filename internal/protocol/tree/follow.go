@@ -60,7 +60,7 @@ func (b *Branch) followParent() {
 
 // attachIsOld reports that the parent has had time to answer the last Attach.
 func (b *Branch) attachIsOld() bool {
-	return b.host.Now.Sub(b.attachedAt) > offerLife+2*b.parent.peer.Allowance()+b.parent.peer.Slack()
+	return b.host.Now.Sub(b.attachedAt) > offerLife+2*b.parent.peer.Allowance()+b.parent.peer.Slack()+b.parent.peer.Queueing()
 }
 
 // reattach follows the news that the parent has forgotten one copy. It forgets a node's all at once.

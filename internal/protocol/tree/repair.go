@@ -96,7 +96,7 @@ func (r *route) replace(why string) {
 			continue
 		}
 		healing := r.parent != nil && now.Sub(s.faultAt) < peer.HealWait && r.expired()
-		if now.Sub(s.peer.HeardAt) <= parentPatience && !healing {
+		if now.Sub(s.peer.HeardAt) <= parentPatience && !healing && !r.mayBeQueued(s) {
 			r.leave(s, why)
 		}
 		return
@@ -109,7 +109,7 @@ func (r *route) tooSlow(s *source) bool { return !s.peer.Prompt() && !r.expired(
 // rival returns the source that has stayed ahead of the parent for long enough, or nil.
 func (r *route) rival() *source {
 	now, d, slack := r.host.Now, &r.doubt, r.parent.peer.Slack()
-	if r.pulling() && r.lateAt.Sub(r.lateSince) > leaveAfter+slack && r.level() {
+	if r.pulling() && r.lateAt.Sub(r.lateSince) > leaveAfter+slack+r.standby.handicap() && r.level() {
 		return r.standby
 	}
 	if d.since == 0 {
@@ -122,7 +122,7 @@ func (r *route) rival() *source {
 		return nil
 	}
 	s := r.sources[i]
-	due := d.rival != nil && now.Sub(d.rivalSince) > r.wait(s)+slack
+	due := d.rival != nil && now.Sub(d.rivalSince) > r.wait(s)+slack+s.handicap()
 	if d.rival == nil || due && r.gains(now.Sub(d.rivalSince)) {
 		d.rivalSince, due = now, false
 		for _, b := range r.branches {

@@ -169,7 +169,7 @@ func (n *Node) reviewOwed() (next shard.Instant) {
 		}
 		due := s.owedAt.Add(grace / 2)
 		if now >= due {
-			due = s.owedAt.Add(grace)
+			due = s.owedAt.Add(grace + b.standbyHandicap())
 		}
 		if now < due {
 			next = sooner(next, due)
