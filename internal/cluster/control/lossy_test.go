@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"net/url"
 	"sync/atomic"
@@ -12,8 +13,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
 // entryStream is in the request for the stream on which a member sends its log. Its heartbeats take another.
@@ -49,14 +48,19 @@ func entryRelay(t *testing.T, to string, stalled *atomic.Bool) (addr string) {
 // Lost packets stall each connection by itself, so heartbeats can pass while entries wait.
 func TestALeaderWhoseEntriesStallGivesWay(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "lossy-region-stops-writes")
 	configs := plainTrio(t)
 	stalled := make([]atomic.Bool, len(configs))
 	for i, config := range configs {
 		config.AdvertisePeerUrls = []url.URL{{Scheme: "http", Host: entryRelay(t, config.ListenPeerUrls[0].Host, &stalled[i])}}
 	}
 	servers, _ := startPlainTrio(t, configs)
+	watches := make([]stallWatch, len(servers))
+	for i, server := range servers { // The relay needs plain connections, which an embedded member never has.
+		watches[i] = newStallWatch()
+		background(t, func(ctx context.Context) { watches[i].run(ctx, server, slog.New(slog.DiscardHandler)) })
+	}
 	write := func(member int) error {
+		defer watches[member].timeWrite().Stop()
 		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
 		defer cancel()
 		_, err := servers[member].Put(ctx, &etcdserverpb.PutRequest{Key: []byte("k")})
@@ -75,7 +79,7 @@ func TestALeaderWhoseEntriesStallGivesWay(t *testing.T) {
 	})
 	for deadline := time.Now().Add(10 * time.Second); write(follower) != nil; time.Sleep(minRetry) {
 		if time.Now().After(deadline) {
-			bug.Fatal("the store takes no write, although two of its members reach each other")
+			t.Fatal("the store takes no write, although two of its members reach each other")
 		}
 	}
 }

@@ -43,8 +43,11 @@ type rollCall struct {
 	others map[string]*Client // By address.
 }
 
+func countsSwap(op *etcdserverpb.RequestOp) bool {
+	return string(op.GetRequestPut().GetKey()) == swapsKey
+}
+
 func (r *rollCall) intercept(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
-	countsSwap := func(op *etcdserverpb.RequestOp) bool { return string(op.GetRequestPut().GetKey()) == swapsKey }
 	t, isTxn := request.(*etcdserverpb.TxnRequest)
 	if isTxn && len(t.Compare)+len(t.Success)+len(t.Failure) == 0 {
 		// Another member's roll call, which only has to get this far. etcd would make it wait for the disk.

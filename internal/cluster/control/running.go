@@ -28,6 +28,7 @@ type running struct {
 	open    openGuard
 	calling rollWatch
 	bid     *candidacy
+	stalls  stallWatch
 	level   levelGuard
 }
 
@@ -54,6 +55,7 @@ func (r *running) run(ctx context.Context, etcd *embed.Etcd, given *auth.Credent
 	chore(func() { r.keepRoom(ctx) })
 	if len(r.Members) > 1 {
 		chore(func() { r.roll.callAhead(ctx, server) })
+		chore(func() { r.stalls.run(ctx, server, r.Logger) })
 		chore(func() { padLog(ctx, server) })
 		chore(func() { r.bid.run(ctx, server, r.roll, r.Logger) })
 		tasks.Go(func() error { return r.explainStalls(ctx, server) })

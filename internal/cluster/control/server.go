@@ -147,7 +147,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	if err := m.mark(trusting); err != nil {
 		return err
 	}
-	r := &running{Member: m, door: make(threshold), resumed: newResumption(), roll: &rollCall{credentials: given}, lag: newLagGuard(), reads: newReadQueue(), bid: newCandidacy(m)}
+	r := &running{Member: m, door: make(threshold), resumed: newResumption(), roll: &rollCall{credentials: given}, lag: newLagGuard(), reads: newReadQueue(), bid: newCandidacy(m), stalls: newStallWatch()}
 	if r.hadData, err = m.hasData(); err != nil {
 		return err
 	}
@@ -163,7 +163,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	closing := new(closingTime)
 	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions,
 		grpc.ChainUnaryInterceptor(closing.intercept, r.level.intercept, r.door.intercept, r.resumed.intercept, r.bid.intercept,
-			r.roll.intercept, r.reads.intercept, r.open.intercept, r.calling.intercept),
+			r.roll.intercept, r.stalls.intercept, r.reads.intercept, r.open.intercept, r.calling.intercept),
 		grpc.ChainStreamInterceptor(closing.interceptStream, r.lag.intercept))
 	config.ServiceRegister = closing.server.Store
 	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.
