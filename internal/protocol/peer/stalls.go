@@ -8,8 +8,9 @@ import (
 
 const (
 	// TCP sends a lost packet again after 200 ms, so a ping behind it is late by stallFrom on average.
-	stallFrom   = 100 * time.Millisecond
-	stallMemory = 10 * time.Second
+	stallFrom = 100 * time.Millisecond
+	// StallMemory is how long a stall counts.
+	StallMemory = 10 * time.Second
 )
 
 // noteStall follows an answer that was owed since a time. A node that is short of processor
@@ -24,7 +25,21 @@ func (p *Peer) noteStall(owed shard.Instant, late time.Duration) {
 	}
 }
 
+// RecentStalls counts the last few stalls, with one that has yet to end.
+func (p *Peer) RecentStalls() (count int) {
+	now := p.table.local.Now
+	for _, at := range p.stalledAt {
+		if at != 0 && now.Sub(at) < StallMemory {
+			count++
+		}
+	}
+	if p.waitingSince != 0 && now.Sub(p.waitingSince)-p.RoundTrip() >= stallFrom && p.table.promptPing > p.waitingSince {
+		count++
+	}
+	return count
+}
+
 // Stalls reports that the link stops again and again while others work, as it does when it loses packets.
 func (p *Peer) Stalls() bool {
-	return p.stalledAt[0] != 0 && p.table.local.Now.Sub(p.stalledAt[0]) < stallMemory
+	return p.stalledAt[0] != 0 && p.table.local.Now.Sub(p.stalledAt[0]) < StallMemory
 }

@@ -20,7 +20,7 @@ type enlistment struct {
 }
 
 // gone reports that the primary's node is lost, and not just slow or stuck.
-func (l loss) gone() bool { return l == primaryRestarted || l == primaryClosed || l == primarySilent }
+func (l loss) gone() bool { return l != notLost && l != shardSilent && l != primarySluggish }
 
 // mayEnlist reports that this log is all of the present primary's line, so that it can cut nothing which a joiner
 // has acknowledged to that one. Before Level2, a rebuild of the control store might not ask a secondary's joiners.
@@ -88,11 +88,10 @@ func (s *Set) secondSwapCost(members []shard.Member) time.Duration {
 // fill adds the best followers that answer to some members. It reports false if it will not get a full set.
 func (s *Set) fill(members []shard.Member) (_ []shard.Member, hopeful bool) {
 	layout, config := s.host.Layout, s.copy.Config()
-	home := layout.RegionOf(config.Primary().Node)
-	regionLost := len(members) == 1 && layout.RegionOf(s.host.Self.Node) != home
+	regionLost := len(members) == 1 && !s.withPrimary(s.host.Self.Node)
 	fit := func(option *peer.Peer) bool {
 		_, listed := config.Listed(option.ID)
-		return !listed && (!regionLost || layout.RegionOf(option.ID) != home) && !s.node.benched(option.Member()) && !s.node.slowLink(option)
+		return !listed && (!regionLost || !s.withPrimary(option.ID)) && !s.node.benched(option.Member()) && !s.node.slowLink(option)
 	}
 	for len(members) < shard.FullSet {
 		best, undecided := firstAnswering(s.ranked(members).options, fit)
@@ -134,7 +133,7 @@ func (s *Set) enlisted(m shard.Member) *enlistee {
 }
 
 func (s *Set) invite(m shard.Member) *enlistee {
-	j := &enlistee{Member: m, peer: s.host.Peers.Get(m.Node), sent: s.copy.Committed()}
+	j := &enlistee{Member: m, peer: s.host.Peers.Get(m.Node), since: s.host.Now, sent: s.copy.Committed()}
 	s.enlistment = enlistment{s.copy.Config().Epoch, append(s.enlistment.joiners, j)}
 	return j
 }

@@ -14,6 +14,7 @@ import (
 type enlistee struct {
 	shard.Member
 	peer     *peer.Peer
+	since    shard.Instant
 	proposed bool
 	unfit    bool // It is far behind, or short of room.
 

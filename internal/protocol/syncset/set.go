@@ -42,6 +42,7 @@ type Set struct {
 	indexing  bool      // Its node lists it as waiting for that.
 
 	enlistment enlistment // As a secondary (S7).
+	regions    comparison
 
 	testimonies testimonies // S10 and S13.
 	declaration declaration
@@ -68,6 +69,7 @@ func (s *Set) Reconfigure() {
 	config := s.copy.Config()
 	s.adoptedAt, s.proposal = s.host.Now, nil
 	s.settleEnlistment()
+	s.regions = comparison{}
 	s.joinCohort()
 	if s.suspicion, s.recovery = (suspicion{}), nil; config.Primary() != s.host.Self {
 		s.scouting = nil

@@ -49,6 +49,7 @@ const (
 	primarySilent    loss = "the primary is silent"
 	shardSilent      loss = "the primary sends nothing for this shard"
 	primarySluggish  loss = "the primary's links are slow"
+	regionLossy      loss = "the primary's region loses packets"
 )
 
 func (s *Set) lostPrimary() loss {
@@ -60,6 +61,8 @@ func (s *Set) lostPrimary() loss {
 		return primaryRestarted
 	case p.Down():
 		return primaryClosed
+	case s.inLossyRegion(p.ID):
+		return regionLossy
 	case p.Lost(secondaryPatience):
 		return primarySilent
 	case s.quietOnShard(p, s.fedAt, s.term.since, shardPatience): // Rounds may pass where entries do not.
@@ -87,7 +90,7 @@ func (s *Set) witness() (shard.Member, *peer.Peer) {
 			continue
 		}
 		p := s.host.Peers.Get(m.Node)
-		if p.Watch(pingEvery); !p.Failed(witnessPatience, s.term.since) && !p.Replaced(m.Boot, s.adoptedAt) {
+		if p.Watch(pingEvery); !p.Failed(witnessPatience, s.term.since) && !p.Replaced(m.Boot, s.adoptedAt) && !s.inLossyRegion(m.Node) {
 			return m, p
 		}
 	}
@@ -98,6 +101,7 @@ func (s *Set) witness() (shard.Member, *peer.Peer) {
 // asks the other one, and then proposes itself.
 func (s *Set) reviewPrimary() {
 	now, config, doubt := s.host.Now, s.copy.Config(), &s.suspicion
+	s.compareRegions()
 	other, witness := s.witness()
 	reason := s.lostPrimary()
 	if reason == notLost || !s.copy.MayLead() || s.yields(reason) {
@@ -144,7 +148,7 @@ func (s *Set) reviewPrimary() {
 	case deaf || doubt.excused:
 	case full != nil:
 		s.proposeWith(full)
-	case !enlisting:
+	case !enlisting && reason != regionLossy: // A member that stayed there would take the shard back.
 		s.propose(members)
 	}
 }

@@ -1,0 +1,44 @@
+package sim
+
+import "testing"
+
+// About one seed in a hundred had a longer gap, and these were among them.
+func TestP5HoldsWhenARegionLosesHalfOfItsPackets(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []Seed{141, 184, 704} {
+		err := Play(`
+			cluster nodes=9 regions=3
+			load 200ms
+			advance 1s
+			mark
+			lose us-east us-west,eu-west 50
+			advance 20s
+			expect gap<10s
+		`, seed, traceOutput(t))
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestS7AShardLeavesARegionThatLosesPackets(t *testing.T) {
+	tell(t, `
+		cluster nodes=9 regions=3
+		load 200ms
+		lose us-east us-west,eu-west 50
+		within 20s us-east.member=no writable=yes
+		advance 1s
+		mark
+		during 10s us-east.member=no
+		expect gap<1s
+	`)
+}
+
+func TestS7AShardDoesNotMoveIntoARegionThatLosesPackets(t *testing.T) {
+	tell(t, `
+		cluster nodes=9 regions=3
+		load 200ms
+		lose us-west us-east,eu-west 50
+		during 20s primary=a
+	`)
+}
