@@ -30,4 +30,4 @@ With primaries in every region, all members pay the same share of an election, a
 **Price.** Every 3 s each member opens and closes a connection to the other members, and to two primaries in each region. A change of leader restarts the planner, and a swap that meets it is repeated.
 A cluster in one region makes no estimate. An etcd of your own is not steered.
 
-**Left.** The gain is yet to be measured on separate machines. The roll call's round could perhaps overlap the intent, which would halve the times above.
+**Left.** The gain is yet to be measured on separate machines. The roll call is now [made ahead of need](one-swap.md#the-roll-call), which halves the times above.

@@ -25,7 +25,7 @@ every recruitment, and it fails once that node has proposed two. It was not buil
 The others could make their promise by drawing new boots, since a forgotten config lists their old ones. That needs no new message, but leaves the other three parts, and turns the takeover into a recovery for all of their shards.
 Nor can the swap that only clears an intent go without one. It keeps the members, but its epoch would be given out twice, and a member follows any primary of the highest epoch. Both ideas failed on paper.
 
-`TestP5OutlastsAProposerThatDiesBeforeItsSwap` shows it.
+`TestP5OutlastsAProposerThatDiesBeforeItsSwap` shows it. In that story all members lose power and the proposer stays away, so with these four parts it would still [wait by S9](lone-restarted-member-waits.md).
 
 The random mixture of faults can still meet it, if it kills the control members in the moment between a primary's last answer from the store and its swap, and then kills that primary. The swap that clears a withdrawn intent is such a one.
 `TestFaults` reports such a run as this bug, if a node logged the wait during that fault, and every check holds outside it. The other scenarios stay strict.

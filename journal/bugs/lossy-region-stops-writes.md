@@ -1,6 +1,6 @@
 # Writes can stop for over 10 s while a region loses half of its packets
 
-Status: open.
+Status: fixed.
 
 **Found by** the tester of the core.
 
@@ -14,7 +14,22 @@ Status: open.
 - A control leader in that region stays while a follower hears its heartbeats, which take another connection than its entries. Calls then time out, and no sync set can change.
   In one run the members' metrics showed such a leader staying for 11 s, and writes stopped for 9 s. In another it was replaced after 4 s, and they still stopped for 12.5 s.
 
-**What is left.** No fix was tried. A primary could hand over once a second far member has failed it, and a control leader once its commits are slow. Both rules would also depose healthy ones that are only busy, and need long tests under load.
-Cutting the region off altogether costs 1.6 s.
+**Fix.** The far secondary compares regions. It takes over once its links to both other members have stalled five times in all, neither has lately said that it is busy, and proofs are late.
+It must also have a full set outside that region which has answered for a second without a stall, and it [brings that set along](../one-swap.md).
 
-**Tests.** `TestP5HoldsWhenARegionLosesHalfOfItsPackets` in `internal/lab/sim` shows the first effect, and `TestALeaderWhoseEntriesStallGivesWay` in `internal/cluster/control` the second. Both are expected to fail.
+| Rule | Seeds | Gaps over 5 s | Over 10 s |
+|---|---|---|---|
+| Before | 900 | 157 | 8 |
+| Four stalls, and the region then counts as silent for 10 s | 900 | 1 | 0 |
+| Five stalls, and the region is only avoided | 900 | 16 | 2 |
+| Five stalls, a second without one elsewhere, and no takeover without a full set | 1,800 | 9 | 0 |
+
+The first rule would have stopped a shard that needs a disk in that region. Under the second, the old primary stayed a member, saw the same stalls from its side, and took the shard back again and again.
+
+A control member whose swap is slow now tries a write of its own. If nothing commits for 1 to 2 s while a linearizable read is prompt, it stands for election. Slow disks and its own bad links fail that read, so they depose nobody.
+Asking the leader for a handover cannot work, since Raft first waits for the successor to have its entries.
+
+**What is left.** The shard stays if no full set can be had elsewhere, as in a cluster of two regions, and at feature level 1. An etcd of your own keeps its leader. Neither fix has run under real loss.
+
+**Tests.** `TestP5HoldsWhenARegionLosesHalfOfItsPackets` and `TestS7AShardLeavesARegionThatLosesPackets` in `internal/lab/sim`, and `TestALeaderWhoseEntriesStallGivesWay` in `internal/cluster/control`.
+The last one started plain etcd, which no code of Cascade could have changed, so it now runs the watch beside each member.
