@@ -155,13 +155,14 @@ func (r *recovery) openFiles() error {
 	}
 	for _, name := range names {
 		first, isSegment := parseSegmentName(name)
-		if isSegment && first >= r.head.first {
+		switch {
+		case isSegment && first >= r.head.first:
 			if err := r.openSegment(first); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
-		} else if isSegment || strings.HasSuffix(name, durable.DraftSuffix) {
+		case isSegment || strings.HasSuffix(name, durable.DraftSuffix):
 			r.leftovers = append(r.leftovers, name)
-		} else if strings.HasSuffix(name, summarySuffix) {
+		case strings.HasSuffix(name, summarySuffix):
 			r.summaryFiles = append(r.summaryFiles, name)
 		}
 	}
