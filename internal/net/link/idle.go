@@ -47,6 +47,13 @@ func Park(nc net.Conn, resume func()) bool {
 	return false
 }
 
+// Unpark is poll.Socket.Unpark for any connection.
+func Unpark(nc net.Conn) {
+	if polled, ok := bare(nc).(*poll.Socket); ok {
+		polled.Unpark()
+	}
+}
+
 // OnStall is poll.Socket.OnStall for any connection. It reports false for one that has not been adopted.
 func OnStall(nc net.Conn, call func()) bool {
 	polled, ok := bare(nc).(*poll.Socket)

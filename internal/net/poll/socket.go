@@ -66,6 +66,13 @@ func (s *Socket) LeftInput() {
 	s.in.ready = true
 }
 
+// Unpark has a worker call resume now, if the Socket is parked.
+func (s *Socket) Unpark() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unpark()
+}
+
 // unpark needs mu.
 func (s *Socket) unpark() {
 	if s.resume != nil {

@@ -142,10 +142,10 @@ func (g *gateway) watchFaults() (stop func(), _ error) {
 }
 
 func (g *gateway) serve(ctx context.Context, listener net.Listener, router *route.Router, clock *clusterClock, where Description) error {
-	layout := router.Layout()
+	layout, counted := router.Layout(), countedRouter{router, g.metrics}
 	redis := resp.NewServer(resp.Options{
 		Gateway: true, MaxAge: g.MaxAge, Timeout: g.Timeout, Node: "gateway", Cluster: layout.Cluster, Shards: layout.Shards(),
-		Router: countedRouter{router, g.metrics}, Authorize: resp.Authorizer(g.access.callers),
+		Router: counted, Fetcher: counted, Authorize: resp.Authorizer(g.access.callers),
 		TimeOfDay: clock.timeOfDay, HiddenPauses: clock.pauses, CheckClock: clock.check,
 		GoClient:       g.newGoClients(router, clock).serve,
 		MaxConnections: g.MaxClients, Memory: g.Memory, Logger: g.Logger, Homes: router.Homes,

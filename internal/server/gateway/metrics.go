@@ -66,15 +66,19 @@ func (m *metrics) describe(region shard.Region, redis *resp.Server, credentials 
 
 // countedRouter counts what a router does for Redis clients.
 type countedRouter struct {
-	router  *route.Router
+	*route.Router
 	metrics *metrics
 }
 
 func (r countedRouter) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
 	began := clock.Now()
-	result := r.router.Do(ctx, req, plan)
+	result := r.Router.Do(ctx, req, plan)
 	r.metrics.count(req.Verb, keysOf(req), began, result.Err)
 	return result
+}
+
+func (r countedRouter) Fetched(keys int, began shard.Instant) {
+	r.metrics.count(wire.Get, keys, began, nil)
 }
 
 // keysOf returns how many reads or writes a request counts as.

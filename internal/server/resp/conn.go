@@ -42,9 +42,10 @@ type conn struct {
 	presence   presence
 	view       view // Of the present batch.
 	window     window
-	flow       *flow // Nil on a node.
-	seat       *seat // Likewise.
-	unanswered int   // Jobs of the window that is running, or a flow's writes that have raised a fence.
+	flow       *flow  // Nil on a node.
+	seat       *seat  // Likewise.
+	fetch      *fetch // Nil unless its GETs are at the router.
+	unanswered int    // Jobs of the window that is running, or a flow's writes that have raised a fence.
 	shared     sharedRead
 	multi      transaction
 	queuing    bool // Between MULTI and EXEC.
@@ -99,6 +100,12 @@ func (c *conn) serve() {
 
 func (c *conn) serveBatches(more bool) {
 	for ; more; more = c.serveBatch() {
+		if c.fetch != nil && c.parkFetch() {
+			return
+		}
+		if c.fetch != nil && !c.finishFetch() {
+			break
+		}
 		if c.park() {
 			return
 		}
@@ -119,6 +126,10 @@ func (c *conn) serveBatch() bool {
 	}
 	c.shedding = false
 	c.runBatch()
+	return c.fetch != nil || c.finishBatch()
+}
+
+func (c *conn) finishBatch() bool {
 	c.limitStranger()
 	c.keepFlowing()
 	c.settle()
@@ -160,6 +171,9 @@ func (c *conn) runBatch() {
 		c.stream.start, c.commandBytes, c.workedBytes = c.stream.start+used, used, c.workedBytes+used
 		if status == parsed && c.holdGet(c.parser.args) {
 			continue
+		}
+		if status == needMore && c.fetchAlone() {
+			return
 		}
 		if c.answerGets(); c.done {
 			return

@@ -70,8 +70,8 @@ func (c *conn) answerGets() {
 	if len(c.gets) >= warmKeys {
 		c.borrowSpare()
 	}
-	present, first, warmed := c.commandAt, 0, 0
-	for i := 0; i < len(c.heldReads) && !c.done; i++ {
+	present, first, warmed := c.commandAt, c.fetchGets(), 0
+	for i := first; i < len(c.heldReads) && !c.done; i++ {
 		read := c.heldReads[i]
 		end := first + read.keys
 		if !c.view.readOnly && !c.shared.open() && len(c.window.jobs) == 0 {

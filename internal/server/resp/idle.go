@@ -55,6 +55,10 @@ func (c *conn) park() bool {
 }
 
 func (c *conn) resume() {
+	if c.fetch != nil {
+		c.serveBatches(c.finishFetch())
+		return
+	}
 	c.takeWorkspace()
 	c.login.writing = c.login.writing && clock.Now().Sub(c.presence.movedAt) < quietTime // As in awaitBatch.
 	c.serveBatches(c.serveBatch())

@@ -69,6 +69,9 @@ type Options struct {
 	Gateway bool
 	MaxAge  time.Duration // The most that any of a gateway's reads may have. Zero makes all linearizable.
 
+	// Fetcher, if set, is a gateway's router again, for quick GETs: see fetch.go.
+	Fetcher Fetcher
+
 	// Level gives the cluster's feature level. Nil means level 1.
 	Level func() shard.Level
 	Homes Homes // Nil means that there are none.

@@ -1,0 +1,196 @@
+package resp
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// This file is a gateway's hot path, and allocates nothing. The quick GETs that a connection holds go straight to the router,
+// where those of all connections share frames. A read can be repeated, so whatever is refused, large, out of order
+// or slow starts again in the flow. See journal/gateway-reads.md.
+
+const (
+	// fetchLook is the longest that a fetch holds up a later command or a finished reply.
+	fetchLook = 10 * time.Millisecond
+	// fetchTimeout keeps a fetch and the flow's DefaultTimeout together within the 5 s of stock clients.
+	fetchTimeout = 400 * time.Millisecond
+)
+
+// Fetcher starts requests without a goroutine for each.
+type Fetcher interface {
+	Submit(req *wire.Request, plan route.Plan, to route.Receiver) wire.CallID
+	Cancel(id wire.CallID, cause error)
+	// Fetched counts the keys that were read so, and have become replies.
+	Fetched(keys int, began shard.Instant)
+}
+
+// fetch is a connection's reads at the router.
+type fetch struct {
+	keys  []fetchedKey
+	began shard.Instant
+	done  chan struct{}
+	look  *time.Timer
+
+	mu     sync.Mutex
+	open   int
+	parked net.Conn // The connection's socket, while it is parked.
+	values []byte
+	bytes  int // Of all values that have come.
+	room   int // For those that are kept.
+}
+
+// fetchedKey is one read of a fetch.
+type fetchedKey struct {
+	of         *fetch
+	call       wire.CallID
+	served     bool
+	exists     bool
+	position   shard.Position
+	start, end int // Of its value.
+}
+
+var fetches = sync.Pool{New: func() any { return &fetch{done: make(chan struct{}, 1), look: time.NewTimer(fetchLook)} }}
+
+func (k *fetchedKey) Receive(r *route.Result) {
+	f, rows := k.of, r.Response.Rows
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if r.Err == nil && len(rows) == 1 {
+		f.bytes += len(rows[0].Value)
+		k.served = f.bytes <= f.room
+	}
+	if k.served {
+		k.exists, k.position, k.start = rows[0].Exists(), r.Response.Position, len(f.values)
+		f.values = append(f.values, rows[0].Value...)
+		k.end = len(f.values)
+	}
+	if f.open--; f.open == 0 {
+		if f.done <- struct{}{}; f.parked != nil {
+			link.Unpark(f.parked)
+		}
+	}
+}
+
+// startFetch sends the held GETs to the router, and reports whether it has.
+func (c *conn) startFetch() bool {
+	router, flow, n := c.server.opts.Fetcher, c.flow, len(c.gets)
+	if router == nil || flow.busy() || len(c.window.jobs) > 0 || flow.usual*n > c.held.free || !flow.known && n > 1 {
+		return false
+	}
+	f := fetches.Get().(*fetch)
+	f.keys, f.values = slices.Grow(f.keys[:0], n)[:n], f.values[:0]
+	f.began, f.open, f.bytes, f.room = c.view.arrival, n, 0, c.held.free
+	c.fetch, c.request = f, wire.Request{Verb: wire.Get, Keys: c.oneKey[:]}
+	for i, get := range c.gets {
+		c.oneKey[0], c.request.Shard, c.request.After, c.request.MaxAge = get.Key, get.Shard, 0, c.view.maxAge
+		c.server.backend.raise(&c.request, &c.view)
+		f.keys[i] = fetchedKey{of: f}
+		f.keys[i].call = router.Submit(&c.request, route.Plan{Timeout: fetchTimeout}, &f.keys[i])
+	}
+	return true
+}
+
+// fetchAlone ends a batch. If that was one GET, it starts its fetch for parkFetch, and reports true.
+func (c *conn) fetchAlone() bool {
+	const getAndEnd = 2
+	return len(c.gets) == 1 && c.batchCommands == getAndEnd && c.idle.resume != nil && c.stream.cursor() == c.stream.received && c.startFetch()
+}
+
+// parkFetch reports that the connection needs no goroutine until its fetch ends or more input comes.
+func (c *conn) parkFetch() bool {
+	f, socket := c.fetch, c.stream.socket
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.open > 0 && link.Park(socket, c.idle.resume) {
+		f.parked = socket
+	}
+	return f.parked != nil
+}
+
+// finishFetch ends the batch of fetchAlone, and reports whether the connection goes on.
+func (c *conn) finishFetch() bool {
+	c.fetch.mu.Lock()
+	c.fetch.parked = nil
+	c.fetch.mu.Unlock()
+	c.answerGets()
+	return c.finishBatch()
+}
+
+// fetchGets answers the first of the held GETs, and returns their number.
+func (c *conn) fetchGets() (answered int) {
+	if c.fetch == nil && !c.startFetch() {
+		return 0
+	}
+	f, flow := c.fetch, c.flow
+	c.awaitFetch(f)
+	if c.reviewLogin(); c.login.access >= auth.ReadOnly {
+		answered = c.replyFetched(f)
+	}
+	if flow.usual = f.bytes / len(f.keys); answered > 0 {
+		flow.known = true
+		c.server.opts.Fetcher.Fetched(answered, f.began)
+	}
+	c.fetch = nil
+	fetches.Put(f)
+	c.flushIfFull()
+	return answered
+}
+
+// awaitFetch returns once every read has ended. It cancels slow ones that hold anything else up.
+func (c *conn) awaitFetch(f *fetch) {
+	if c.pause(); len(f.done) > 0 {
+		<-f.done
+		return
+	}
+	for {
+		f.look.Reset(fetchLook)
+		select {
+		case <-f.done:
+			return
+		case <-f.look.C:
+		}
+		f.mu.Lock()
+		someEnded := f.open < len(f.keys)
+		f.mu.Unlock()
+		if s := &c.stream; someEnded || c.server.closing.Load() || c.commandBytes > 0 || s.cursor() < s.received || link.Unread(s.socket) > 0 {
+			break
+		}
+	}
+	for i := range f.keys {
+		c.server.opts.Fetcher.Cancel(f.keys[i].call, context.Canceled)
+	}
+	<-f.done
+}
+
+// replyFetched stops at a read that was not served, or is older than the one before it in its shard.
+func (c *conn) replyFetched(f *fetch) (answered int) {
+	var newest [64]shard.Position // Shards share these, so each only spares most searches.
+	for i := range f.keys {
+		k, id := &f.keys[i], c.gets[i].Shard
+		if !k.served {
+			return i
+		}
+		bound := &newest[int(id)%len(newest)]
+		for before := i - 1; k.position < *bound && before >= 0; before-- {
+			if c.gets[before].Shard == id && f.keys[before].position > k.position {
+				return i
+			}
+		}
+		*bound = max(*bound, k.position)
+		if c.server.backend.session.Observe(id, k.position); k.exists {
+			c.out.bulk(f.values[k.start:k.end])
+		} else {
+			c.out.null('$')
+		}
+	}
+	return len(f.keys)
+}

@@ -1,0 +1,111 @@
+package resp
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// fakeFetcher makes a Fetcher of a Router.
+type fakeFetcher struct {
+	Router
+	alter   func(ctx context.Context, key string, r *route.Result) // May be nil.
+	last    atomic.Uint64
+	cancels sync.Map
+	fetched atomic.Int64
+}
+
+func (f *fakeFetcher) Submit(req *wire.Request, _ route.Plan, to route.Receiver) wire.CallID {
+	own, id := *req, wire.CallID(f.last.Add(1))
+	own.Keys = [][]byte{slices.Clone(req.Keys[0])}
+	ctx, cancel := context.WithCancel(context.Background())
+	f.cancels.Store(id, cancel)
+	go func() {
+		defer f.Cancel(id, nil)
+		result := f.Do(ctx, &own, route.Plan{})
+		if f.alter != nil {
+			f.alter(ctx, string(own.Keys[0]), &result)
+		}
+		to.Receive(&result)
+	}()
+	return id
+}
+
+func (f *fakeFetcher) Cancel(id wire.CallID, _ error) {
+	if cancel, open := f.cancels.LoadAndDelete(id); open {
+		cancel.(context.CancelFunc)()
+	}
+}
+
+func (f *fakeFetcher) Fetched(keys int, _ shard.Instant) { f.fetched.Add(int64(keys)) }
+
+func connectFetching(t *testing.T, alter func(context.Context, string, *route.Result)) (*client, *fakeCluster, *fakeFetcher) {
+	f := newFake()
+	fetcher := &fakeFetcher{Router: f, alter: alter}
+	_, addr := f.serveGateway(t, Options{Fetcher: fetcher})
+	c := dial(t, addr)
+	c.play("MSET {a}1 one {a}2 two => +OK\nGET {a}1 => 'one'")
+	return c, f, fetcher
+}
+
+func TestFetchedReadsAnswerAsAnyOthers(t *testing.T) {
+	serial := newFake().connect(t)
+	c, _, fetcher := connectFetching(t, nil)
+	c.play("DEL {a}1 {a}2 => :2")
+	for size := 1; size <= 8; size *= 2 {
+		for commands := range slices.Chunk(randomCommands(uint64(size), 500), size) {
+			if got, want := c.pipeline(commands...), serial.pipeline(commands...); !slices.Equal(got, want) {
+				t.Fatalf("%q gave %q, want %q", commands, got, want)
+			}
+		}
+	}
+	if fetcher.fetched.Load() < 2 {
+		t.Error("no read was fetched")
+	}
+}
+
+func TestAFetchedReadThatCannotStandIsMadeAgain(t *testing.T) {
+	for name, harm := range map[string]func(*route.Result){
+		"refused": func(r *route.Result) { r.Err = &route.Error{Refusal: *wire.Refuse(wire.Stale, "here")} },
+		"older": func(r *route.Result) {
+			r.Response.Position, r.Response.Rows = r.Response.Position-1, make([]shard.Row, 1)
+		},
+		"large": func(r *route.Result) {
+			r.Response.Rows = []shard.Row{{Version: 1, Value: make([]byte, shard.MaxValueBytes)}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _, _ := connectFetching(t, func(_ context.Context, key string, r *route.Result) {
+				if key == "{a}2" {
+					harm(r)
+				}
+			})
+			c.playAtOnce("GET {a}1 => 'one'\nGET {a}2 => 'two'\nGET {a}3 => $-1")
+		})
+	}
+}
+
+func TestASlowFetchHoldsUpNoOtherCommand(t *testing.T) {
+	arrived := make(chan struct{}, 2)
+	c, f, _ := connectFetching(t, func(ctx context.Context, key string, r *route.Result) {
+		if key == "{a}2" {
+			arrived <- struct{}{}
+			<-ctx.Done()
+			r.Err = &route.Error{Refusal: *wire.Refuse(wire.Unavailable, "cancelled")}
+		}
+	})
+	c.send("GET {a}2\r\n")
+	<-arrived
+	c.send("SET b later\r\nSET {a}2 later\r\n")
+	eventually(t, "the write started", func() bool { return f.valueOf("b") == "later" })
+	c.expect("the replies", strings.Join(c.receiveMany(3), " "), "'two' +OK +OK")
+	c.expect("a pipeline", fmt.Sprint(c.pipeline("GET {a}1", "GET {a}2")), "['one' 'later']")
+}
