@@ -87,11 +87,17 @@ func (g *guest) Read(p []byte) (int, error) {
 // CloseWrite lets the other end read to an end of file.
 func (g *guest) CloseWrite() error { return closeWrite(g.Conn) }
 
+// batchedRecordBytes are read at once. One read must not empty a full socket: until its records have
+// been opened, only the kernel can show a gateway's other connections that this one is backed up.
+const batchedRecordBytes = 40 << 10
+
 // BatchRecords puts TLS on a listener by calling secure. A read of one of its connections
 // takes all the records that have arrived, as a plain one takes all the bytes.
 func BatchRecords(l net.Listener, secure func(net.Listener) net.Listener) net.Listener {
 	return wrapping{secure(wrapping{l, func(tcp net.Conn) net.Conn {
-		return &records{socket: newSocket(tcp), direct: true}
+		socket := newSocket(tcp)
+		socket.unusedBytes = chunkBytes - batchedRecordBytes
+		return &records{socket: socket, direct: true}
 	}}), func(nc net.Conn) net.Conn {
 		return batching{nc, nc.(interface{ NetConn() net.Conn }).NetConn().(*records)}
 	}}

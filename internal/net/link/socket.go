@@ -28,6 +28,8 @@ type socket struct {
 	borrowed bool
 	fd       uintptr
 
+	unusedBytes int // At the end of each buffer that it reads into.
+
 	oneWay bool // Nothing is sent back, so TCP's acknowledgements travel alone.
 	reads  uint8
 }
@@ -153,7 +155,8 @@ func (s *socket) readReady(fd uintptr) bool {
 	if buf == nil {
 		buf = borrow()
 	}
-	n, err := poll.ReadNow(fd, buf[len(buf):cap(buf)])
+	end := cap(buf) - s.unusedBytes
+	n, err := poll.ReadNow(fd, buf[len(buf):end])
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
 		if s.reading.buf == nil {
@@ -165,7 +168,7 @@ func (s *socket) readReady(fd uintptr) bool {
 	case n == 0:
 		s.reading.err = io.EOF
 	default:
-		if s.reading.buf = buf[:len(buf)+n]; s.polled != nil && len(buf)+n == cap(buf) {
+		if s.reading.buf = buf[:len(buf)+n]; s.polled != nil && len(buf)+n == end {
 			s.polled.LeftInput()
 		}
 		if s.reads++; s.oneWay && s.reads%delayAcksEvery == 0 {
