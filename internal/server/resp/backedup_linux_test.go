@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // fillSocket sends more than the gateway's socket holds.
@@ -98,5 +99,25 @@ func TestLoadsOfABusyTagAllSucceed(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// BenchmarkGuardOfAWrite times all that a flight of one write does about hang-ups.
+func BenchmarkGuardOfAWrite(b *testing.B) {
+	s, addr := newFake().serveGateway(b, Options{})
+	dial(b, addr).do("PING")
+	seat, j := s.leavers.open[1], &job{kind: plainWrite, step: step{ops: []shard.Op{{Key: []byte("k")}}}}
+	flights := []*flight{{}}
+	claim := &flights[0].lane.claim
+	for b.Loop() {
+		seat.queue(j, 1)
+		claim.tags = appendTags(nil, j)
+		seat.claim(flights)
+		if _, refusal := seat.start(claim.tags); refusal != nil {
+			b.Fatal(refusal)
+		}
+		seat.end(claim.tags)
+		seat.release(claim)
+		seat.queue(j, -1)
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// This file is a gateway's hot path, and allocates nothing. The quick GETs that a connection holds go straight to the router,
+// This file is a gateway's hot path, and allocates nothing. The quick GETs and MGETs that a connection holds go straight to the router,
 // where those of all connections share frames. A read can be repeated, so whatever is refused, large, out of order
 // or slow starts again in the flow. See journal/gateway-reads.md.
 
@@ -80,7 +80,7 @@ func (k *fetchedKey) Receive(r *route.Result) {
 	}
 }
 
-// startFetch sends the held GETs to the router, and reports whether it has.
+// startFetch sends the held keys to the router, and reports whether it has.
 func (c *conn) startFetch() bool {
 	router, flow, n := c.server.opts.Fetcher, c.flow, len(c.gets)
 	if router == nil || flow.busy() || len(c.window.jobs) > 0 || flow.usual*n > c.held.free || !flow.known && n > 1 {
@@ -125,24 +125,24 @@ func (c *conn) finishFetch() bool {
 	return c.finishBatch()
 }
 
-// fetchGets answers the first of the held GETs, and returns their number.
-func (c *conn) fetchGets() (answered int) {
+// fetchGets answers the first of the held commands, and returns their number and that of their keys.
+func (c *conn) fetchGets() (commands, keys int) {
 	if c.fetch == nil && !c.startFetch() {
-		return 0
+		return 0, 0
 	}
 	f, flow := c.fetch, c.flow
 	c.awaitFetch(f)
 	if c.reviewLogin(); c.login.access >= auth.ReadOnly {
-		answered = c.replyFetched(f)
+		commands, keys = c.replyFetched(f)
 	}
-	if flow.usual = f.bytes / len(f.keys); answered > 0 {
+	if flow.usual = f.bytes / len(f.keys); keys > 0 {
 		flow.known = true
-		c.server.opts.Fetcher.Fetched(answered, f.began)
+		c.server.opts.Fetcher.Fetched(keys, f.began)
 	}
 	c.fetch = nil
 	fetches.Put(f)
 	c.flushIfFull()
-	return answered
+	return commands, keys
 }
 
 // awaitFetch returns once every read has ended. It cancels slow ones that hold anything else up.
@@ -171,26 +171,38 @@ func (c *conn) awaitFetch(f *fetch) {
 	<-f.done
 }
 
-// replyFetched stops at a read that was not served, or is older than the one before it in its shard.
-func (c *conn) replyFetched(f *fetch) (answered int) {
-	var newest [64]shard.Position // Shards share these, so each only spares most searches.
-	for i := range f.keys {
-		k, id := &f.keys[i], c.gets[i].Shard
-		if !k.served {
-			return i
-		}
-		bound := &newest[int(id)%len(newest)]
-		for before := i - 1; k.position < *bound && before >= 0; before-- {
-			if c.gets[before].Shard == id && f.keys[before].position > k.position {
-				return i
+// replyFetched stops at a command with a key that was not served, that is older than an earlier
+// one of its shard, or that is newer than one of the same command and shard.
+func (c *conn) replyFetched(f *fetch) (commands, keys int) {
+	var newest [64]shard.Position // Shards share these, so they only spare most searches.
+	for _, read := range c.heldReads {
+		for i := keys; i < keys+read.keys; i++ {
+			k, id, from := &f.keys[i], c.gets[i].Shard, keys
+			bound := &newest[int(id)%len(newest)]
+			if *bound = max(*bound, k.position); !k.served {
+				return commands, keys
+			} else if k.position < *bound {
+				from = 0
+			}
+			for j := from; j < i; j++ {
+				if at := f.keys[j].position; c.gets[j].Shard == id && (at > k.position || j >= keys && at != k.position) {
+					return commands, keys
+				}
 			}
 		}
-		*bound = max(*bound, k.position)
-		if c.server.backend.session.Observe(id, k.position); k.exists {
-			c.out.bulk(f.values[k.start:k.end])
-		} else {
-			c.out.null('$')
+		if read.mget {
+			c.out.array(read.keys)
 		}
+		for range read.keys {
+			k := &f.keys[keys]
+			if c.server.backend.session.Observe(c.gets[keys].Shard, k.position); k.exists {
+				c.out.bulk(f.values[k.start:k.end])
+			} else {
+				c.out.null('$')
+			}
+			keys++
+		}
+		commands++
 	}
-	return len(f.keys)
+	return commands, keys
 }

@@ -89,6 +89,7 @@ func TestAFetchedReadThatCannotStandIsMadeAgain(t *testing.T) {
 				}
 			})
 			c.playAtOnce("GET {a}1 => 'one'\nGET {a}2 => 'two'\nGET {a}3 => $-1")
+			c.play("MGET {a}1 b {a}2 => ['one' $-1 'two']\nMGET {a}2 {a}1 => ['two' 'one']")
 		})
 	}
 }

@@ -37,7 +37,7 @@ func (c *conn) holdGet(a args) bool {
 		return false
 	}
 	mget := len(a) > 2 || !is(a[0], "get")
-	if mget && (!is(a[0], "mget") || len(a) > 1+maxHeldMGet || c.view.owners != nil || c.flow != nil) {
+	if mget && (!is(a[0], "mget") || len(a) > 1+maxHeldMGet || c.view.owners != nil || c.flow.busy()) {
 		return false
 	}
 	// A linearizable read may share a round trip with the writes around it, or be sent to another node.
@@ -70,8 +70,9 @@ func (c *conn) answerGets() {
 	if len(c.gets) >= warmKeys {
 		c.borrowSpare()
 	}
-	present, first, warmed := c.commandAt, c.fetchGets(), 0
-	for i := first; i < len(c.heldReads) && !c.done; i++ {
+	fetched, first := c.fetchGets()
+	present, warmed := c.commandAt, 0
+	for i := fetched; i < len(c.heldReads) && !c.done; i++ {
 		read := c.heldReads[i]
 		end := first + read.keys
 		if !c.view.readOnly && !c.shared.open() && len(c.window.jobs) == 0 {
