@@ -2,6 +2,7 @@ package resp
 
 import (
 	"net"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/net/auth"
@@ -14,6 +15,10 @@ import (
 
 // flushBytes of replies are sent without waiting for the batch to end.
 const flushBytes = 64 << 10
+
+// restampAfter is how long a batch may take before the rest of it counts as having just arrived. That
+// keeps a slow client's answers fresh, and costs a ping (R6).
+const restampAfter = 10 * time.Millisecond
 
 // conn is one client. One goroutine reads a batch of commands, runs them, and
 // writes all their replies at once.
@@ -204,8 +209,9 @@ func (c *conn) stamp() {
 
 func (c *conn) flushIfFull() {
 	if n := len(c.out.buf); n >= flushBytes || c.spare == nil && n >= crowdedReadBytes && n >= c.server.readLimit() {
-		c.flush()
-		c.stamp()
+		if c.flush(); clock.Now().Sub(c.view.arrival) > restampAfter {
+			c.stamp()
+		}
 	}
 }
 
