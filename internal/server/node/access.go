@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
@@ -20,4 +21,6 @@ func (n *node) loadCredentials() (err error) {
 	return nil
 }
 
-func (n *node) maxClients() int { return link.ClientLimit(n.MaxClients) }
+func (n *node) maxClients() int {
+	return cmp.Or(n.MaxClients, min(link.ClientLimit(0), memoryOf(n.Options).clients()))
+}

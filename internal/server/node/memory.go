@@ -22,6 +22,10 @@ const (
 	programBytes = 32 << 20
 	// fixedBytes is what a busy node takes whatever its setting, the program included.
 	fixedBytes = 85 << 20
+	// idleClientBytes is about what an idle connection keeps alive under TLS.
+	idleClientBytes = 8 << 10
+	// leastClients may connect to each port of the smallest node.
+	leastClients = 2500
 	// leastGarbage is the room that the collector gets however full the heap is.
 	leastGarbage = 8 << 20
 	// startedAfter is when a node has usually run all that only its start needs.
@@ -48,6 +52,11 @@ func (m memory) inTransit() int { return max(int(m/8), 2*wire.MaxFrameBytes) }
 
 // waitingReads is for the keys of large reads that wait. A client's share holds the largest.
 func (m memory) waitingReads() int64 { return max(int64(m/16), clientShares*shard.MaxBatchBytes) }
+
+// clients is how many idle connections fit on each of the two client ports, beside a full state.
+func (m memory) clients() int {
+	return max(leastClients, int((int64(m)-m.state()-fixedBytes)/(2*idleClientBytes)))
+}
 
 // largeAnswers is how many may be made at once. Each has three copies of up to a batch.
 func (m memory) largeAnswers() int { return max(2, int(m/(32*shard.MaxBatchBytes))) }
