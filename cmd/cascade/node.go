@@ -50,7 +50,7 @@ Slow Redis commands that are under way can add up to eight more.`,
 	f.StringVar(&o.HTTPListen, "http", "127.0.0.1:7018", "`address` for the dashboard, health checks and metrics")
 	f.StringVar(&o.Advertise, "advertise", "", advertiseHelp)
 	f.StringVar(&o.Credentials, "credentials", "", serverCredentialsHelp(auth.Node))
-	f.IntVar(&o.MaxClients, "max-clients", 0, "connections on each client port (default: 10000, or an eighth of the limit on open files)")
+	f.IntVar(&o.MaxClients, "max-clients", 0, "connections on each client port (default: 10000, or fewer with a small --memory or limit on open files)")
 	f.StringSliceVar(&o.Control, "control", []string{control.DefaultListen}, controlHelp)
 	f.Var((*byteSize)(&o.Memory), "memory", memoryHelp)
 	f.StringVar(&o.WAN, "wan", "", wanHelp)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/poll"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -85,7 +86,7 @@ func (m *Mesh) serve(tcp net.Conn, hadTurn bool) {
 	}
 	if hello.Kind == KindClient {
 		if !hello.Forwarder { // That is one of a few, and always busy.
-			nc = Adopt(nc)
+			nc = adopt(nc, poll.AtOnce)
 		}
 		m.serveClient(m.gated(nc, hello.Node), hello, places.give)
 		return

@@ -8,22 +8,24 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/poll"
 )
 
-// Adopt moves the socket of a client's connection to package poll, if it can. Nobody may be
+// Adopt moves the socket of a Redis client's connection to package poll, if it can. Nobody may be
 // reading or writing, and the result takes the connection's place.
-func Adopt(nc net.Conn) net.Conn {
+func Adopt(nc net.Conn) net.Conn { return adopt(nc, poll.ByTicks) }
+
+func adopt(nc net.Conn, pace poll.Pace) net.Conn {
 	switch c := nc.(type) {
 	case *net.TCPConn:
-		if polled := poll.Adopt(c); polled != nil {
+		if polled := poll.Adopt(c, pace); polled != nil {
 			return polled
 		}
 	case *guest:
-		c.Conn = Adopt(c.Conn)
+		c.Conn = adopt(c.Conn, pace)
 	case batching:
-		c.records.socket = newSocket(Adopt(c.records.Conn))
+		c.records.socket = newSocket(adopt(c.records.Conn, pace))
 	case *secureConn:
 		c.moving.Lock()
 		defer c.moving.Unlock()
-		c.Conn = Adopt(c.Conn)
+		c.Conn = adopt(c.Conn, pace)
 		c.records.socket = newSocket(c.Conn)
 	}
 	return nc

@@ -63,8 +63,8 @@ func start() *loop {
 
 // Adopt moves a connection to the loop and closes tcp, which nobody else may be using. If
 // it cannot, it returns nil and leaves tcp as it was.
-func Adopt(tcp *net.TCPConn) *Socket {
-	l, s := start(), &Socket{local: tcp.LocalAddr(), remote: tcp.RemoteAddr()}
+func Adopt(tcp *net.TCPConn, pace Pace) *Socket {
+	l, s := start(), &Socket{local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), pace: pace}
 	raw, err := tcp.SyscallConn()
 	if l == nil || err != nil {
 		return nil
@@ -131,19 +131,19 @@ func (l *loop) watchThin() {
 	w, shutter, timer := watcher{loop: l, set: l.thin}, waitable(l.shutter), waitable(l.timer)
 	for {
 		mustWork(shutter.Read(func(uintptr) bool { w.look(); return w.crowd.dense }))
-		l.pace(0, tick)
+		l.setShutter(0, tick)
 		mustWork(timer.Read(func(fd uintptr) bool {
 			var ticks uint64 // The kernel sets the timer again only once this has been read.
 			_, _, _ = unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&ticks)), unsafe.Sizeof(ticks))
 			w.look()
 			return !w.crowd.dense
 		}))
-		l.pace(unix.EPOLLIN, 0)
+		l.setShutter(unix.EPOLLIN, 0)
 	}
 }
 
-// pace sets which events pass the shutter, and the timer's period.
-func (l *loop) pace(events uint32, period time.Duration) {
+// setShutter sets which events pass the shutter, and the timer's period.
+func (l *loop) setShutter(events uint32, period time.Duration) {
 	every := unix.NsecToTimespec(int64(period))
 	mustWork(unix.EpollCtl(l.shutter, unix.EPOLL_CTL_MOD, l.thin, &unix.EpollEvent{Events: events}))
 	mustWork(unix.TimerfdSettime(l.timer, 0, &unix.ItimerSpec{Interval: every, Value: every}, nil))
@@ -191,7 +191,7 @@ func (w *watcher) notice(s *Socket, events uint32, now shard.Instant) {
 	if events&(unix.EPOLLIN|endEvents) == 0 || s.closed {
 		return
 	}
-	if !s.in.ready && s.habit.hear(now) {
+	if s.pace == ByTicks && !s.in.ready && s.habit.hear(now) {
 		w.move(s)
 	}
 	s.in.ready = true

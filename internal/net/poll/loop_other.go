@@ -5,6 +5,6 @@ package poll
 import "net"
 
 // Adopt returns nil, since this system has no loop.
-func Adopt(*net.TCPConn) *Socket { return nil }
+func Adopt(*net.TCPConn, Pace) *Socket { return nil }
 
 func (s *Socket) free() {}

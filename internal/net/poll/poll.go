@@ -17,3 +17,14 @@ const (
 	// Input that follows the last within briskGap may be from a caller who waits for each answer.
 	briskGap = 4 * tick
 )
+
+// Pace says whether a connection's input may wait for a tick.
+type Pace bool
+
+const (
+	// AtOnce is for a node's Go clients. Ticks would save a fifth of what their thin reads cost, but double their p99 on a
+	// quiet machine. Change it only if processors matter more than that millisecond. See journal/one-loop.md.
+	AtOnce Pace = false
+	// ByTicks is for Redis clients, whose reads then also share a ping or a round.
+	ByTicks Pace = true
+)

@@ -15,6 +15,7 @@ import (
 type Socket struct {
 	fd            int
 	local, remote net.Addr
+	pace          Pace
 	writing       sync.Mutex // Keeps the bytes of one Write together.
 	onStall       func()
 

@@ -32,7 +32,7 @@ func connect() (server *Socket, client *net.TCPConn, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return Adopt(accepted), client, nil
+	return Adopt(accepted, ByTicks), client, nil
 }
 
 func pair(t *testing.T) (*Socket, *net.TCPConn) {
@@ -48,7 +48,7 @@ func TestASocketIsANetConn(t *testing.T) {
 		if err != nil {
 			return nil, nil, nil, err
 		}
-		client := Adopt(tcp)
+		client := Adopt(tcp, AtOnce)
 		return server, client, func() { server.Close(); client.Close() }, nil
 	})
 }
