@@ -55,8 +55,10 @@ func (r *reads) AwaitSighting(ctx context.Context, arrival shard.Instant) bool {
 			return true
 		case now.Sub(began) >= sightingWait || ctx.Err() != nil:
 			return false
-		case (open <= asked || now.Sub(open) > sightingWait/4) && s.wanted.CompareAndSwap(int64(open), int64(now)):
+		case open <= asked && s.wanted.CompareAndSwap(int64(open), int64(now)):
 			poll.AfterTurn(r.askForSighting)
+		case now.Sub(open) > sightingWait/4 && s.wanted.CompareAndSwap(int64(open), int64(now)): // The host or the turn is slow.
+			r.askForSighting()
 		}
 		waitFor(ctx, changed.fired, began.Add(sightingWait))
 	}
