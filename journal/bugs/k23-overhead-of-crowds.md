@@ -7,11 +7,12 @@ With all 65,536 places for watches and waiting reads taken, it reached 352 to 49
 
 Waiting requests are fixed: they [wait without a goroutine](../waiting-reads.md), and `TestAllTheWatchesThatANodeTakesFitInItsMemory` must pass.
 
-Connections are not. With 15,000 under TLS, a node of 256 MiB took 545 MiB, and 660 with a watch on each. Without the goroutine that watched each one's credentials, it takes 519 and 634. Each is one run.
-That is a stack of 16 KiB, and about 11 KiB of heap, most of it TLS's. Go shrinks a stack only if under a quarter is in use, and a connection waits inside TLS with about 4 KiB. Taking half a KiB
-of frames out from under it changed nothing. A fix needs idle connections that wait outside TLS, and a share of `--memory` for the rest.
+Idle connections are fixed too. With 15,000 under TLS, a node of 256 MiB took 545 MiB, and 660 with a watch on each. Without the goroutine that watched each one's credentials, it took 519 and 634. Each is one run.
+That was a stack of 16 KiB, and about 11 KiB of heap, most of it TLS's. Go shrinks a stack only if under a quarter is in use, and a connection waits inside TLS with about 4 KiB. Taking half a KiB
+of frames out from under it changed nothing. They now [wait without a goroutine or buffers](../one-loop.md), and the same 15,000 take the node to 213 MiB. `TestIdleConnectionsStayWithinMemory` must pass.
+The default of `--max-clients` follows `--memory`, which I had first rejected because the manual promised 10,000 on any node.
 
-Scaling `--max-clients` with `--memory` would refuse connections that the manual promises on any node. Charging a connection's first 64 KiB to `link.Holdings` would hang up on
+Connections in the middle of a request are still counted nowhere, and nor is the buffer that TLS keeps after a large record. Charging a connection's first 64 KiB to `link.Holdings` would hang up on
 healthy clients of a busy node, and would miss the buffers of TLS.
 
 Test: `TestABurstOfLargePutsStaysWithinMemory` reports this bug if a node needs the allowance for its connections.
