@@ -5,7 +5,7 @@ package placement
 import (
 	"cmp"
 	"slices"
-	"strings"
+	"sort"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -97,10 +97,8 @@ func (l *Layout) Outranks(other *Layout) bool {
 
 // Node looks a node up by name.
 func (l *Layout) Node(id shard.NodeID) (Node, bool) {
-	i, found := slices.BinarySearchFunc(l.Nodes, id, func(n Node, id shard.NodeID) int {
-		return strings.Compare(string(n.ID), string(id))
-	})
-	if !found {
+	i := sort.Search(len(l.Nodes), func(i int) bool { return l.Nodes[i].ID >= id }) // By index, so that no node is copied.
+	if i == len(l.Nodes) || l.Nodes[i].ID != id {
 		return Node{}, false
 	}
 	return l.Nodes[i], true

@@ -31,6 +31,12 @@ func (i Intent) Covers(other Intent) bool {
 		(i.Epoch > other.Epoch || i.Epoch == other.Epoch && !slices.ContainsFunc(other.Nodes, missing))
 }
 
+// Equal reports whether both say the same.
+func (i Intent) Equal(other Intent) bool {
+	return i.Epoch == other.Epoch && i.Lacked == other.Lacked && slices.Equal(i.Nodes, other.Nodes) &&
+		i.Roster.Layout == other.Roster.Layout && slices.Equal(i.Roster.Nodes, other.Roster.Nodes)
+}
+
 // With returns an Intent that covers both.
 func (i Intent) With(other Intent) Intent {
 	both := Intent{Epoch: max(i.Epoch, other.Epoch), Lacked: max(i.Lacked, other.Lacked)}

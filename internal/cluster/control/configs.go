@@ -37,12 +37,22 @@ func (p *pool) await(ctx context.Context, t txn) (*clientv3.TxnResponse, error) 
 // ReadConfigs returns the shards' current configs, in order. A shard that has
 // none gets a config with epoch zero.
 func (c *Client) ReadConfigs(ctx context.Context, ids []shard.ID) ([]shard.Config, error) {
-	ops := make([]clientv3.Op, len(ids))
-	for i, id := range ids {
-		ops[i] = clientv3.OpGet(configKey(id))
+	values, err := c.readConfigValues(ctx, ids)
+	if err != nil {
+		return nil, err
 	}
+	configs := make([]shard.Config, len(ids))
+	for i, id := range ids {
+		if configs[i], err = configIn(id, values[id]); err != nil {
+			return nil, err
+		}
+	}
+	return configs, nil
+}
+
+func (c *Client) readConfigValues(ctx context.Context, ids []shard.ID) (map[shard.ID][]byte, error) {
 	if len(ids) < largeRead || c.pool.strain.Load() == 0 {
-		return c.eachShard(ctx, c.pool.queue, ids, ops)
+		return c.readShards(ctx, c.pool.queue, configPrefix, ids)
 	}
 	// The last call timed out, perhaps in a readQueue. This one goes as in bulk, and so keeps its place there.
 	if _, err := c.guard(ctx, c.pool.queue); err != nil {
@@ -50,7 +60,7 @@ func (c *Client) ReadConfigs(ctx context.Context, ids []shard.ID) ([]shard.Confi
 	}
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
-	return c.eachShard(ctx, c.pool.current().commit, ids, ops)
+	return c.readShards(ctx, c.pool.current().commit, configPrefix, ids)
 }
 
 // Swap replaces a config with the next one (S1).
@@ -178,7 +188,11 @@ func batchSize(ids []shard.ID) int {
 
 // configOf decodes the answer to a get, or to a transaction that ends in one.
 func configOf(id shard.ID, op *etcdserverpb.ResponseOp) (shard.Config, error) {
-	value := valueOf(lastOf(op))
+	return configIn(id, valueOf(lastOf(op)))
+}
+
+// configIn decodes a value that may be missing.
+func configIn(id shard.ID, value []byte) (shard.Config, error) {
 	if value == nil {
 		return shard.Config{Shard: id}, nil
 	}

@@ -33,7 +33,7 @@ const maxLayoutBytes = 64 << 20
 
 var errBadValue = errors.New("the control store holds a value that Cascade did not write")
 
-func configKey(id shard.ID) string { return fmt.Sprintf("%s%05d", configPrefix, id) }
+func configKey(id shard.ID) string { return shardKey(configPrefix, id) }
 
 // registration is what a node says about itself at each start.
 type registration struct {

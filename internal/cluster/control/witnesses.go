@@ -16,7 +16,7 @@ import (
 // own, since a swap compares the config's bytes, and an earlier release would leave them out.
 const witnessPrefix = keyPrefix + "witnesses/"
 
-func witnessKey(id shard.ID) string { return fmt.Sprintf("%s%05d", witnessPrefix, id) }
+func witnessKey(id shard.ID) string { return shardKey(witnessPrefix, id) }
 
 func holdersIn(layout *placement.Layout, id shard.ID) []shard.NodeID {
 	if layout == nil || int(id) >= layout.Shards() {
@@ -38,22 +38,20 @@ func putWitnesses(config shard.Config, witnesses []shard.NodeID) clientv3.Op {
 // ReadWitnesses returns the last witnesses that were stored for each shard, in order. They
 // are of an older epoch than its config, or of none, if an earlier release stored that.
 func (c *Client) ReadWitnesses(ctx context.Context, ids []shard.ID) (all []shard.Witnesses, err error) {
-	for some := range slices.Chunk(ids, maxTxnShards) {
-		ops := make([]clientv3.Op, len(some))
-		for i, id := range some {
-			ops[i] = clientv3.OpGet(witnessKey(id))
-		}
-		reply, err := c.guard(ctx, c.pool.queue, ops...)
-		if err != nil {
-			return nil, err
-		}
-		for i, id := range some {
-			var stored shard.Witnesses
-			if value := valueOf(reply.Responses[i]); value != nil && json.Unmarshal(value, &stored) != nil {
+	values, err := c.readShards(ctx, c.pool.queue, witnessPrefix, ids)
+	if err != nil {
+		return nil, err
+	}
+	decoded := map[string]shard.Witnesses{"": {}} // A sync set's shards have the same.
+	for _, id := range ids {
+		stored, known := decoded[string(values[id])]
+		if !known {
+			if json.Unmarshal(values[id], &stored) != nil {
 				return nil, fmt.Errorf("witnesses of shard %d: %w", id, errBadValue)
 			}
-			all = append(all, stored)
+			decoded[string(values[id])] = stored
 		}
+		all = append(all, stored)
 	}
 	return all, nil
 }

@@ -26,6 +26,8 @@ const (
 
 	// loadMemory is the time over which a shard's load is averaged.
 	loadMemory = 10 * time.Minute
+	// copyPace stretches a sweep for each copy of a node, since its answer takes a look at all of them.
+	copyPace = time.Millisecond
 	// maxSurge caps one sample, so that a shard must stay hot for minutes to gain weight.
 	maxSurge = 3
 	// Differences in size or load far below these count for little.
@@ -104,7 +106,7 @@ func (s *Scout) Look(layout *placement.Layout) {
 	for _, node := range unsettled {
 		s.askIfDue(node, now, max(closeLook, time.Duration(len(unsettled))*closePace))
 	}
-	sweep := max(minSweep, time.Duration(len(layout.Nodes))*sweepPace)
+	sweep := max(minSweep, time.Duration(len(layout.Nodes))*sweepPace, time.Duration(layout.Shards()/max(1, len(layout.Groups)))*copyPace)
 	budget, complete := maxSweepAsks, true
 	for _, n := range layout.Nodes {
 		if budget > 0 && s.askIfDue(n.ID, now, sweep) && s.Silence(n.ID) == 0 {

@@ -11,6 +11,8 @@ const (
 	// loadsPerStep is about how many receipts a node indexes in one step, during which
 	// it acknowledges nothing and answers no ping. That is one page.
 	loadsPerStep = 4 << 10
+	// leastPageLoads is what the search for a page counts as, even if it finds none.
+	leastPageLoads = 4
 	// indexGap is the least time between two such steps.
 	indexGap = 200 * time.Microsecond
 	// slowIndexStep is one that shows a machine with little time to spare.
@@ -81,15 +83,18 @@ func (n *Node) Index() shard.Instant {
 	if now < x.restsTo {
 		return x.restsTo
 	}
-	for loads := 0; loads < loadsPerStep && len(x.waiting) > 0; {
-		i := max(0, slices.IndexFunc(x.waiting, (*Set).writesAwaitIndex))
-		if s := x.waiting[i]; s.lacksIndex() {
-			loads += s.loadPage()
-		} else {
-			s.indexing, x.waiting[i] = false, x.waiting[0]
-			x.waiting = x.waiting[1:]
+	loads := 0
+	for _, onlyAwaited := range [...]bool{true, false} {
+		for _, s := range x.waiting {
+			for loads < loadsPerStep && (!onlyAwaited || s.writesAwaitIndex()) && s.lacksIndex() {
+				loads += max(leastPageLoads, s.loadPage())
+			}
 		}
 	}
+	x.waiting = slices.DeleteFunc(x.waiting, func(s *Set) bool {
+		s.indexing = s.lacksIndex()
+		return !s.indexing
+	})
 	x.workedAt = now
 	return now.Add(indexGap)
 }

@@ -33,6 +33,15 @@ func (l *latest[V]) put(id shard.ID, value V) {
 	}
 }
 
+// dropRepeat forgets a request that was repeated while its answer was on the way.
+func dropRepeat[V comparable](l *latest[V], id shard.ID, answered V) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pending[id] == answered {
+		delete(l.pending, id)
+	}
+}
+
 // serve passes on batches until ctx ends. It waits for the step in progress, so that all
 // of that step's values go together.
 func (l *latest[V]) serve(ctx context.Context, e *engine, handle func(map[shard.ID]V)) {
@@ -134,6 +143,9 @@ func (w *witness) raise(ctx context.Context, batch map[shard.ID]control.Watermar
 	held, _ := w.node.store.RaiseWatermarks(ctx, slices.Collect(maps.Values(batch)))
 	w.node.engine.step(func(c *core.Core) {
 		for _, mark := range held {
+			if asked := batch[mark.Shard]; asked.Position != 0 {
+				dropRepeat(w.watermarks, mark.Shard, asked)
+			}
 			c.WatermarkIs(mark.Shard, mark.Point)
 		}
 	})
@@ -145,6 +157,7 @@ func (w *witness) readLists(ctx context.Context, asked map[shard.ID]shard.Epoch)
 	lists, _ := w.node.store.ReadWitnesses(ctx, ids)
 	w.node.engine.step(func(c *core.Core) {
 		for i, list := range lists {
+			dropRepeat(w.lists, ids[i], asked[ids[i]])
 			c.WitnessesAre(ids[i], asked[ids[i]], list)
 		}
 	})

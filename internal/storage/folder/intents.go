@@ -31,4 +31,6 @@ func (f *Folder) LoadIntents() (intents Intents, lost bool, err error) {
 }
 
 // SaveIntents replaces the intents durably.
-func (f *Folder) SaveIntents(intents Intents) error { return saveJSON(f, intentsName, intents) }
+func (f *Folder) SaveIntents(intents Intents) error {
+	return saveByShard(f, intentsName, intents, shard.Intent.Equal)
+}

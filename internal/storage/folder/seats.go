@@ -14,7 +14,9 @@ type Seats map[shard.ID]shard.Seats
 func (f *Folder) LoadSeats() (Seats, error) { return loadOptional[Seats](f, seatsName, maxSeatsBytes) }
 
 // SaveSeats replaces the seats durably.
-func (f *Folder) SaveSeats(seats Seats) error { return saveJSON(f, seatsName, seats) }
+func (f *Folder) SaveSeats(seats Seats) error {
+	return saveByShard(f, seatsName, seats, shard.Seats.Equal)
+}
 
 // Boots returns every boot that is Verified.
 func (f *Folder) Boots() (boots []shard.BootID) {

@@ -1,0 +1,65 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// maxRangeShards keeps the answer to one transaction near a megabyte.
+const maxRangeShards = 8
+
+func shardKey(prefix string, id shard.ID) string { return fmt.Sprintf("%s%05d", prefix, id) }
+
+// readShards returns the value that each of some shards has under a prefix, if any.
+func (c *Client) readShards(ctx context.Context, commit committer, prefix string, ids []shard.ID) (map[shard.ID][]byte, error) {
+	batches := slices.Collect(slices.Chunk(rangesOver(prefix, ids), maxTxnShards))
+	replies := make([]*clientv3.TxnResponse, len(batches))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxTxnsInFlight)
+	for i, ops := range batches {
+		group.Go(func() (err error) {
+			replies[i], err = c.guard(ctx, commit, ops...)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	values := make(map[shard.ID][]byte, len(ids))
+	for i, reply := range replies {
+		for _, answer := range reply.Responses[:len(batches[i])] {
+			for _, kv := range answer.GetResponseRange().GetKvs() {
+				id, err := strconv.ParseUint(string(kv.Key[len(prefix):]), 10, 16)
+				if err != nil {
+					return nil, fmt.Errorf("%s: %w", kv.Key, errBadValue)
+				}
+				values[shard.ID(id)] = kv.Value
+			}
+		}
+	}
+	return values, nil
+}
+
+// rangesOver returns gets for the keys of these shards. Neighbours share one if that saves transactions.
+func rangesOver(prefix string, ids []shard.ID) (ops []clientv3.Op) {
+	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	for longest := min(1+len(ids)/maxTxnShards, maxRangeShards); len(ids) > 0; {
+		n := 1
+		for n < min(longest, len(ids)) && ids[n] == ids[n-1]+1 {
+			n++
+		}
+		var span []clientv3.OpOption
+		if n > 1 {
+			span = append(span, clientv3.WithRange(shardKey(prefix, ids[n-1]+1)))
+		}
+		ops, ids = append(ops, clientv3.OpGet(shardKey(prefix, ids[0]), span...)), ids[n:]
+	}
+	return ops
+}
