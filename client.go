@@ -59,6 +59,7 @@ type Client struct {
 	*Session
 	router  *route.Router
 	birth   route.Birth
+	born    *route.Moment  // Just after it, for tokens of many shards.
 	start   *route.Session // Positions from after the birth, for tokens.
 	shards  int
 	timeout time.Duration
@@ -77,7 +78,7 @@ func Dial(ctx context.Context, addr string, opts Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{router: router, birth: birth, shards: router.Layout().Shards(), timeout: opts.Timeout}
+	c := &Client{router: router, birth: birth, born: route.NameMoment(), shards: router.Layout().Shards(), timeout: opts.Timeout}
 	c.Session, c.start = c.NewSession(), c.NewSession().seen
 	return c, nil
 }

@@ -25,9 +25,9 @@ func (c *Client) NewSession() *Session {
 // Token exports the session as a short URL-safe string, for Resume in any
 // client of the same cluster. Given keys, it covers only their shards.
 //
-// In a client's first five seconds, Token may wait for a read of the shards that
-// the session has not used, and at most until those seconds are over. Name the
-// keys to keep that short.
+// In a client's first five seconds, Token may wait for a read of up to 128 shards
+// that the session has not used. If one of them is down, it waits until those
+// seconds are over.
 func (s *Session) Token(keys ...string) string {
 	shards := make([]ShardID, len(keys))
 	for i, key := range keys {

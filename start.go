@@ -11,16 +11,16 @@ import (
 
 // A new client reads nothing from before its start (R3), and neither may the bearer of its
 // token. Once the client is as old as a read may be, every read anywhere keeps that rule.
-// Until then a token needs a position from after the start for each of its shards.
+// Until then a token needs a position from after the start for each of its shards, or a name for that moment.
 
 // maxStartShards have positions that always fit a cookie.
 const maxStartShards = 128
 
 // coveringStart returns positions that stand for the session and for its client's start, in
-// these shards or in all. It learns those that it lacks, or else waits until none is needed.
+// these shards or in all. It learns a few that it lacks, or else waits until none is needed.
 func (s *Session) coveringStart(only []ShardID) *route.Session {
 	c := s.client
-	if c.birth.Left() == 0 || s.seen.BehindBarrier() {
+	if c.birth.Left() == 0 {
 		return s.seen
 	}
 	lacking := slices.Compact(slices.Sorted(slices.Values(only)))
@@ -28,11 +28,16 @@ func (s *Session) coveringStart(only []ShardID) *route.Session {
 		lacking = append(lacking, id)
 	}
 	lacking = slices.DeleteFunc(lacking, func(id ShardID) bool { return s.seen.Observed(id) != 0 && !s.looksBack.Load() })
-	if len(lacking) > maxStartShards || !c.learnStart(lacking) {
+	covering := c.NewSession().seen
+	if len(lacking) > maxStartShards || s.seen.BehindBarrier() {
+		covering.Merge(s.seen)
+		covering.Follow(c.born)
+		return covering
+	}
+	if !c.learnStart(lacking) {
 		time.Sleep(c.birth.Left())
 		return s.seen
 	}
-	covering := c.NewSession().seen
 	covering.Merge(s.seen)
 	for _, id := range lacking {
 		covering.Observe(id, c.start.After(id))

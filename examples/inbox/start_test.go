@@ -8,11 +8,9 @@ import (
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
 func TestANewInstanceAnswersAtOnce(t *testing.T) {
-	bug := knownbug.Open(t, "token-stalls-new-program")
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 256})
 	began := time.Now()
 	client, err := cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{})
@@ -22,6 +20,6 @@ func TestANewInstanceAnswersAtOnce(t *testing.T) {
 	defer client.Close()
 	call[int](&caller{t: t}, newService(client), http.StatusOK, "GET unread", "", "")
 	if took := time.Since(began); took > 4*time.Second {
-		bug.Errorf("the first answer came after %v", took)
+		t.Errorf("the first answer came after %v", took)
 	}
 }

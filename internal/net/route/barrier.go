@@ -29,6 +29,9 @@ func (s *Session) ShortToken(only ...shard.ID) string {
 // reach back past the last barrier.
 func (s *Session) Cap(maxAge time.Duration, start shard.Instant) time.Duration {
 	barrier := shard.Instant(s.barrier.Load())
+	if m := s.moment.Load(); m != nil {
+		barrier = max(barrier, m.by)
+	}
 	if barrier == 0 {
 		return maxAge
 	}
@@ -37,7 +40,7 @@ func (s *Session) Cap(maxAge time.Duration, start shard.Instant) time.Duration {
 
 // CapNow is Cap for a read that starts now.
 func (s *Session) CapNow(maxAge time.Duration) time.Duration {
-	if s.barrier.Load() == 0 {
+	if s.barrier.Load() == 0 && s.moment.Load() == nil {
 		return maxAge
 	}
 	return s.Cap(maxAge, clock.Now())
@@ -45,6 +48,11 @@ func (s *Session) CapNow(maxAge time.Duration) time.Duration {
 
 // BehindBarrier reports that a barrier still binds reads, so that positions cannot stand for the session.
 func (s *Session) BehindBarrier() bool { return s.CapNow(shard.MaxAge) < shard.MaxAge }
+
+func (s *Session) behindPlainBarrier() bool {
+	at := shard.Instant(s.barrier.Load())
+	return at != 0 && (&Moment{by: at}).binds()
+}
 
 func (s *Session) raiseBarrier(at shard.Instant) {
 	for old := s.barrier.Load(); old < int64(at) && !s.barrier.CompareAndSwap(old, int64(at)); {

@@ -20,7 +20,8 @@ type Session struct {
 	cluster shard.ClusterID
 	shards  int
 	pages   []atomic.Pointer[page]
-	barrier atomic.Int64 // When the last barrier token was resumed, or zero.
+	barrier atomic.Int64           // When the last barrier token was resumed, or zero.
+	moment  atomic.Pointer[Moment] // A barrier with a name, or nil.
 	// claimed holds the positions of the tokens that it has resumed, or is nil. They are only
 	// somebody's word, so they are kept apart from those that nodes have given. See Disown.
 	claimed atomic.Pointer[Session]
@@ -82,6 +83,7 @@ func (s *Session) Observe(id shard.ID, position shard.Position) {
 // Merge raises s to every position that other holds.
 func (s *Session) Merge(other *Session) {
 	s.raiseBarrier(shard.Instant(other.barrier.Load()))
+	s.Follow(other.moment.Load())
 	for id := range shard.ID(other.shards) {
 		s.Observe(id, other.After(id))
 	}

@@ -21,9 +21,12 @@ import (
 // since the previous pair. The checksum catches damage and editing, and is no
 // signature: a token grants nothing, and a false position fails only the
 // first read that it binds.
+//
+// A barrier's name is spelled by the first shards that have no position, from its lowest bit on: a pair
+// with position zero is a one. Release 3b92399 ignores those, and takes the token for a plain barrier.
 const (
 	tokenVersion   = 1
-	barrierVersion = 2 // It has no pairs.
+	barrierVersion = 2
 	tokenHead      = 1 + 8
 	tokenTail      = 4
 	maxTokenChars  = (tokenHead + shard.MaxShards*(3+8) + tokenTail) * 4 / 3
@@ -34,15 +37,29 @@ var tokenEncoding = base64.RawURLEncoding.Strict()
 
 // Token exports the session's positions for these shards, or for all if none is named.
 func (s *Session) Token(only ...shard.ID) string {
-	if s.BehindBarrier() {
+	if s.behindPlainBarrier() {
 		return s.BarrierToken()
 	}
-	raw := s.tokenHead(tokenVersion)
-	next := shard.ID(0)
+	raw, name := s.tokenHead(tokenVersion), momentName(0)
+	if m := s.moment.Load(); m.binds() {
+		raw, name = s.tokenHead(barrierVersion), m.name
+	}
+	var next, free shard.ID // After the last pair, and after the last shard that has a position or a bit.
+	put := func(id shard.ID, position shard.Position) {
+		raw, next = binary.AppendUvarint(binary.AppendUvarint(raw, uint64(id-next)), uint64(position)), id+1
+	}
+	spellUpTo := func(end int) {
+		for ; name != 0 && int(free) < end; name, free = name>>1, free+1 {
+			if name&1 != 0 {
+				put(free, 0)
+			}
+		}
+	}
 	add := func(id shard.ID) {
 		if position := s.After(id); position != 0 && id >= next {
-			raw = binary.AppendUvarint(binary.AppendUvarint(raw, uint64(id-next)), uint64(position))
-			next = id + 1
+			spellUpTo(int(id))
+			put(id, position)
+			free = next
 		}
 	}
 	for _, id := range slices.Sorted(slices.Values(only)) {
@@ -52,6 +69,9 @@ func (s *Session) Token(only ...shard.ID) string {
 		for id := range shard.ID(s.shards) {
 			add(id)
 		}
+	}
+	if spellUpTo(s.shards); name != 0 {
+		return s.BarrierToken()
 	}
 	return sealToken(raw)
 }
@@ -72,18 +92,25 @@ func (s *Session) Resume(token string) error {
 		return bad
 	}
 	parsed, pairs := NewSession(s.cluster, s.shards), body[tokenHead:]
-	if body[0] == barrierVersion {
-		parsed.raiseBarrier(clock.Now())
-	}
-	for next := uint64(0); len(pairs) > 0; next++ {
+	var name momentName
+	for next, positions := uint64(0), uint64(0); len(pairs) > 0; next++ {
 		gap, n := binary.Uvarint(pairs)
 		position, m := binary.Uvarint(pairs[max(n, 0):])
 		if n <= 0 || m <= 0 || gap >= uint64(s.shards)-next || position >= positionLimit {
 			return refuse(wire.Invalid, "the session token names a shard or position that cannot exist")
 		}
-		next += gap
+		if next += gap; position != 0 {
+			positions++
+		} else if bit := next - positions; bit < nameBits {
+			name |= 1 << bit
+		}
 		parsed.Observe(shard.ID(next), shard.Position(position))
 		pairs = pairs[n+m:]
+	}
+	if body[0] == barrierVersion && name != 0 {
+		s.Follow(momentNamed(name))
+	} else if body[0] == barrierVersion {
+		parsed.raiseBarrier(clock.Now())
 	}
 	s.claim(parsed)
 	return nil
