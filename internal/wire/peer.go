@@ -30,6 +30,7 @@ var constructors = []func() slab{
 	// Version 4:
 	blank[DatedPong],
 	blank[Poll], blank[Polled],
+	blank[SharedRound], blank[SharedAck], blank[SharedProof], blank[WantChanges],
 }
 
 const kindsOfV3 = 33 // Up to Deposition.

@@ -80,6 +80,7 @@ func (p *process) chargeStep() {
 	}
 	for _, t := range p.cluster.truths {
 		switch config := p.core.Config(t.id); {
+		case !p.core.TickedCopy(t.id):
 		case config.Primary().Node == n.ID:
 			n.charge(tickPrice, 4)
 		case config.Has(p.core.Self()):

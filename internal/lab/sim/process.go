@@ -57,6 +57,7 @@ type published struct {
 	applied shard.Position
 	proven  freshness.Date
 	held    bool
+	shared  *sharedDate // Set while the copy rests.
 }
 
 func (p *process) now() shard.Instant { return p.clock.read(p.cluster.now) }
@@ -165,11 +166,39 @@ func (p *process) checkStep() {
 
 // Readable implements replica.Observer.
 func (p *process) Readable(id shard.ID, applied shard.Position, proven freshness.Date) {
-	now := published{applied, proven, true}
-	if now != p.published[id] && proven.Anchor != 0 {
+	p.publish(id, published{applied: applied, proven: proven, held: true})
+	p.touched = append(p.touched, id)
+}
+
+func (p *process) publish(id shard.ID, now published) {
+	if now != p.published[id] && now.proven.Anchor != 0 {
 		p.cluster.truths[id].checkPublished(p, now)
 	}
-	p.published[id], p.touched = now, append(p.touched, id)
+	p.published[id] = now
+}
+
+// sharedDate checks each of its dates for every copy that it covers.
+type sharedDate struct {
+	process *process
+	proven  freshness.Date
+}
+
+// ShareDate implements replica.Observer.
+func (p *process) ShareDate() replica.SharedDate { return &sharedDate{process: p} }
+
+func (d *sharedDate) Cover(id shard.ID) {
+	now := d.process.published[id]
+	now.proven, now.shared = d.proven, d
+	d.process.publish(id, now)
+}
+
+func (d *sharedDate) Publish(proven freshness.Date) {
+	d.proven = proven
+	for id := range d.process.published {
+		if d.process.published[id].shared == d {
+			d.Cover(shard.ID(id))
+		}
+	}
 }
 
 // Happened implements replica.Observer.

@@ -46,6 +46,10 @@ func Random(seed Seed, trace io.Writer) (Summary, error) { return random(seed, t
 func random(seed Seed, trace io.Writer, moreClients ...func(*cluster) *client) (Summary, error) {
 	s := randomShape(rand.New(rand.NewPCG(uint64(seed), 1)))
 	s.level = firstLevel(seed)
+	return randomOn(s, seed, trace, moreClients...)
+}
+
+func randomOn(s shape, seed Seed, trace io.Writer, moreClients ...func(*cluster) *client) (Summary, error) {
 	c, err := newCluster(seed, s, trace)
 	if err != nil {
 		return Summary{}, fmt.Errorf("seed %d: %w", seed, err)

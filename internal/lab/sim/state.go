@@ -91,6 +91,15 @@ func (s diskState) Expired(id shard.ID, now shard.WallTime, limit int) ([][]byte
 	return keys[:min(len(keys), limit)], nil
 }
 
+func (s diskState) NextExpiry(id shard.ID) (next shard.WallTime) {
+	for _, row := range s.states[id].rows {
+		if row.ExpiresAt != 0 && (next == 0 || row.ExpiresAt < next) {
+			next = row.ExpiresAt
+		}
+	}
+	return next
+}
+
 func (s diskState) Rebase(id shard.ID, origin shard.Point) error {
 	if origin == s.states[id].point {
 		s.install(id, s.states[id])

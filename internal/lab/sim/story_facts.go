@@ -176,6 +176,8 @@ func (s *story) nodeFact(n *node, name string) string {
 		return nameList(n.disk.intents[0].Roster.Nodes)
 	case "serving":
 		return yesNo(n.status(0).Serving, "yes", "no")
+	case "resting": // How many of its copies do.
+		return strconv.Itoa(n.process.core.Resting())
 	case "level":
 		return fmt.Sprint(n.process.core.Level())
 	case "installs": // Since its start.

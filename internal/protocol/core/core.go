@@ -52,6 +52,11 @@ type Core struct {
 	trees *tree.Node
 	byID  []*unit // Nil where the node has no copy.
 	units []*unit
+	awake []*unit // Those that do not rest.
+	camps []*camp
+
+	called    []*unit // In line to wake.
+	wakesLeft int     // In this tick.
 
 	answered func()             // May be nil.
 	adopted  func(shard.Config) // May be nil.
@@ -59,11 +64,13 @@ type Core struct {
 	boot         shard.BootID // That the units were last configured for.
 	tickAt       shard.Instant
 	respiteUntil shard.Instant // No tick begins before it.
+	tickTook     time.Duration // Lately.
 	ticked       bool
 	reread       reread
 	scratch      scratch
 	feeder       feeder
 	lookouts     lookouts
+	seatsSettled bool
 	seats        map[shard.ID]shard.Seats
 
 	bootedAt   shard.Instant
@@ -84,6 +91,13 @@ type unit struct {
 	set     *syncset.Set
 	branch  *tree.Branch
 	surplus bool // The layout no longer has it here.
+
+	camp      *camp // The last whose proof spoke of it.
+	resting   bool  // In that one.
+	call      call
+	layoutDue bool  // It has rested through a change.
+	guards    *camp // Set while it is a sentry.
+	tickedAt  shard.Instant
 
 	openedAt  shard.Instant
 	sealedEnd logEnd // See syncIfSealed.
@@ -164,6 +178,15 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 		c.sets.OnPoll(from, m, c.setOf)
 	case *wire.Polled:
 		c.sets.OnPolled(from, m)
+	case *wire.SharedRound:
+		c.sets.OnSharedRound(from, m)
+	case *wire.SharedAck:
+		c.onSharedAck(from, m)
+	case *wire.SharedProof:
+		c.onSharedProof(from, a.Shard, m)
+		c.noticeNewBoot()
+	case *wire.WantChanges:
+		c.onWantChanges(from, a.Shard, m)
 	case *wire.Announce:
 		if u := c.unit(m.Config.Shard); u != nil && !u.set.Premature(from, m.Config) {
 			c.Adopt(m.Config)
@@ -187,7 +210,7 @@ func (c *Core) dispatch(from *peer.Peer, id shard.ID, m wire.Message) {
 		c.openIfMember(inquiry.Config)
 		c.Adopt(inquiry.Config)
 	}
-	u := c.unit(id)
+	u := c.woken(id)
 	if u == nil {
 		return
 	}
@@ -221,6 +244,7 @@ func (c *Core) noticeNewBoot() {
 		return
 	}
 	c.boot, c.bootedAt, c.proven = c.host.Self.Boot, c.host.Now, false
+	c.strikeAll()
 	for _, u := range c.units {
 		u.reconfigure()
 	}
@@ -241,6 +265,7 @@ func (c *Core) StoreAnswered(config shard.Config) {
 // Adopt takes a config that the control store held at some time.
 func (c *Core) Adopt(config shard.Config) {
 	if u := c.unit(config.Shard); u != nil && u.set.Doubts(config) {
+		c.wake(u)
 		u.copy.See(config.Epoch) // So it asks the store.
 		return
 	}
@@ -248,8 +273,13 @@ func (c *Core) Adopt(config shard.Config) {
 }
 
 func (c *Core) adopt(config shard.Config) {
-	if u := c.unit(config.Shard); u != nil && config.Epoch >= c.host.Floor && u.copy.Adopt(config) {
-		c.seats[config.Shard] = c.seats[config.Shard].With(config)
+	u := c.unit(config.Shard)
+	if u == nil || config.Epoch < c.host.Floor || config.Epoch <= u.copy.Config().Epoch {
+		return
+	}
+	c.wake(u)
+	if c.strike(u); u.copy.Adopt(config) {
+		c.seats[config.Shard], c.seatsSettled = c.seats[config.Shard].With(config), false
 		if u.reconfigure(); c.adopted != nil {
 			c.adopted(config)
 		}
@@ -266,7 +296,12 @@ func (c *Core) Closed(node shard.NodeID) {
 }
 
 func (c *Core) review() {
-	for _, u := range c.units {
+	for _, k := range c.camps {
+		if k.sentry.set.Review(); !k.sentry.set.Calm() {
+			c.rouse(k, forTrouble)
+		}
+	}
+	for _, u := range c.awake {
 		u.set.Review()
 		u.branch.Review()
 	}
@@ -281,7 +316,7 @@ func (c *Core) Synced(mark replica.Mark) {
 
 // Fetched reports the end of a Snapshots.Fetch.
 func (c *Core) Fetched(id shard.ID, installed bool) {
-	u := c.byID[id]
+	u := c.woken(id)
 	u.branch.Fetched(installed)
 	u.set.Reinstalled()
 	c.noticeNewBoot()
@@ -290,7 +325,7 @@ func (c *Core) Fetched(id shard.ID, installed bool) {
 // Write takes one attempt at a write that has passed wire.Request.Check. The
 // reply comes in this step or a later one.
 func (c *Core) Write(id shard.ID, w *shard.Write, reply syncset.Reply) {
-	if u := c.byID[id]; u != nil {
+	if u := c.woken(id); u != nil {
 		u.set.Write(w, reply)
 		return
 	}
@@ -299,7 +334,7 @@ func (c *Core) Write(id shard.ID, w *shard.Write, reply syncset.Reply) {
 
 // Want reports that a read waits for a proof from at or later.
 func (c *Core) Want(id shard.ID, at shard.Instant) {
-	if u := c.byID[id]; u != nil {
+	if u := c.woken(id); u != nil {
 		u.copy.Want(at)
 	}
 }

@@ -46,13 +46,22 @@ func (c *Core) SetLayout(layout *placement.Layout) {
 func (c *Core) fitLayout() {
 	c.kept = c.host.Layout.ShardsOf(c.host.Self.Node)
 	for _, u := range c.units {
-		u.surplus = !c.keeps(u.copy.ID)
-		u.set.Relayout()
-		u.branch.Reconfigure()
+		if u.surplus, u.layoutDue = !c.keeps(u.copy.ID), true; !u.resting {
+			u.relayout()
+		}
+	}
+	for _, k := range c.camps {
+		c.rouse(k, forChange)
 	}
 	for _, id := range c.kept {
 		c.open(id)
 	}
+}
+
+func (u *unit) relayout() {
+	u.layoutDue = false
+	u.set.Relayout()
+	u.branch.Reconfigure()
 }
 
 func (c *Core) keeps(id shard.ID) bool {
@@ -68,7 +77,8 @@ func (c *Core) open(id shard.ID) {
 	held := replica.Open(c.host, id)
 	u := &unit{copy: held, set: c.sets.New(held), branch: c.trees.New(held), surplus: !c.keeps(id), openedAt: c.host.Now}
 	c.noteIfRefilled(held)
-	c.byID[id], c.units = u, append(c.units, u)
+	c.seatsSettled = false
+	c.byID[id], c.units, c.awake = u, append(c.units, u), append(c.awake, u)
 	c.host.Control.Read(id)
 }
 
@@ -80,8 +90,9 @@ func (c *Core) askForRelease() {
 	}
 	c.askedAt = c.host.Now
 	c.asks++
-	for _, u := range c.units {
-		if holders := c.host.Layout.Holders(u.copy.ID); u.surplus {
+	for _, u := range c.awake {
+		if u.surplus {
+			holders := c.host.Layout.Holders(u.copy.ID)
 			// The probe brings the config.
 			p := c.host.Peers.Get(holders[(uint64(c.boot)+c.asks/2)%uint64(len(holders))])
 			u.branch.AskOf(p)
@@ -100,10 +111,12 @@ func (c *Core) considerRelease(u *unit, from *peer.Peer, proof *wire.DatedProof)
 	if fate == replica.Ahead {
 		return
 	}
+	c.strike(u)
 	u.set.Close()
 	u.branch.Close()
 	c.byID[id] = nil
 	c.units = slices.DeleteFunc(c.units, func(other *unit) bool { return other == u })
+	c.awake = slices.DeleteFunc(c.awake, func(other *unit) bool { return other == u })
 	host.Changed = slices.DeleteFunc(host.Changed, func(changed *replica.Copy) bool { return changed == u.copy })
 	c.disposal.Withdraw(id)
 	c.erasures = append(c.erasures, erasure{id: id})
@@ -126,6 +139,7 @@ func (c *Core) FateOf(id shard.ID, next shard.Point) replica.Fate {
 // Preserved reports that a withdrawn copy holds nothing more that could be missed.
 func (c *Core) Preserved(id shard.ID) {
 	delete(c.seats, id)
+	c.seatsSettled = false
 	c.host.Log.Reset(id, shard.Point{})
 	c.erasures[slices.IndexFunc(c.erasures, func(e erasure) bool { return e.id == id })].emptyAt = c.host.Log.End()
 	c.host.Log.Sync()

@@ -31,7 +31,7 @@ func (c *Core) rereadConfigs() {
 		return
 	}
 	unproven := false
-	for _, u := range c.units {
+	for _, u := range c.awake {
 		id := u.copy.ID
 		stale := due && host.Now.Sub(max(u.copy.Proven(), host.AwokeAt)) > unprovenAfter
 		stale = stale || due && u.copy.Config().Epoch < c.host.Floor

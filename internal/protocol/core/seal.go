@@ -20,6 +20,7 @@ type logEnd struct {
 func (c *Core) Seal(floor shard.Epoch) {
 	if floor > c.host.Floor {
 		c.host.Floor, c.reread = floor, reread{}
+		c.wakeAll()
 		for _, u := range c.units {
 			c.syncIfSealed(u)
 		}

@@ -9,8 +9,9 @@ import (
 )
 
 // Seats returns what the node should save for Options.Seats. Ask after each new config or layout,
-// and until Proven is true.
+// and until Proven and SeatsSettled are true.
 func (c *Core) Seats() map[shard.ID]shard.Seats {
+	c.seatsSettled = true
 	for _, u := range c.units {
 		config := u.copy.Config()
 		own, listed := config.Listed(c.host.Self.Node)
@@ -20,9 +21,13 @@ func (c *Core) Seats() map[shard.ID]shard.Seats {
 			seats.Proven = max(seats.Proven, config.Epoch)
 		}
 		c.seats[u.copy.ID] = seats
+		c.seatsSettled = c.seatsSettled && config.Epoch != 0 && seats.Proven >= config.Epoch && !seats.Refilled
 	}
 	return maps.Clone(c.seats)
 }
+
+// SeatsSettled reports that Seats would return what it did the last time.
+func (c *Core) SeatsSettled() bool { return c.seatsSettled }
 
 func (c *Core) seatsOf(u *unit) shard.Seats {
 	seats := c.seats[u.copy.ID]

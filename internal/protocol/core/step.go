@@ -59,6 +59,7 @@ func (c *Core) End() (shard.Instant, error) {
 	if host.Err != nil {
 		return 0, host.Err
 	}
+	c.sendShared()
 	batchAt := c.sets.Flush()
 	host.Peers.Flush()
 	c.warmState()
@@ -74,23 +75,26 @@ func (c *Core) End() (shard.Instant, error) {
 		c.syncIfSealed(u)
 	}
 	host.Changed = host.Changed[:0]
+	c.publishShared()
 	tickAt := max(c.tickAt, c.respiteUntil)
 	return min(tickAt, cmp.Or(releaseAt, tickAt), cmp.Or(batchAt, tickAt), cmp.Or(indexAt, tickAt)), nil
 }
 
-// Ticked reports that the last step ran the timers of every shard.
+// Ticked reports that the last step ran the timers.
 func (c *Core) Ticked() bool { return c.ticked }
 
 // Respite takes the time at which such a step ended, and leaves as long again to other steps.
 // Otherwise ticks that take their whole period would let one message in each.
 func (c *Core) Respite(end shard.Instant) {
-	c.respiteUntil = end.Add(min(end.Sub(c.host.Now), maxRespite))
+	took := min(end.Sub(c.host.Now), maxRespite)
+	c.respiteUntil, c.tickTook = end.Add(took), (c.tickTook+took)/2
 }
 
 // noticeStop withdraws every proof from readers if this step has shown that the node's
 // clock may have stood still (F5).
 func (c *Core) noticeStop() {
 	if c.host.SteadySince() == c.host.Now {
+		c.wakeAll()
 		for _, u := range c.units {
 			u.copy.Touch()
 		}
@@ -111,18 +115,13 @@ func (u *unit) send(now shard.Instant) {
 
 func (c *Core) tick() {
 	c.tickAt = c.host.Now.Add(syncset.Tick)
-	warmObjects(c.units)
-	warmParts(c.units)
 	c.voteOnTime()
 	c.tickLookouts()
 	c.sets.Tick()
-	for _, u := range c.units {
-		u.set.Tick()
-		u.branch.Tick()
-	}
+	c.tickCopies()
 	c.sets.Poll()
 	c.trees.Tick()
-	c.feeder.tick(c.units)
+	c.feeder.tick(c.awake)
 	c.rereadConfigs()
 	c.askForRelease()
 }

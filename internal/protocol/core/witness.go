@@ -34,7 +34,7 @@ func (c *Core) WatermarkIs(id shard.ID, p shard.Point) {
 
 // WitnessesAre takes the control store's answer to Witness.ReadWitnesses for an epoch.
 func (c *Core) WitnessesAre(id shard.ID, asked shard.Epoch, stored shard.Witnesses) {
-	if u := c.unit(id); u != nil {
+	if u := c.woken(id); u != nil {
 		u.set.WitnessesAre(asked, stored)
 	}
 }
@@ -59,6 +59,6 @@ func (c *Core) StoreRestarted(restart shard.Restart) {
 // Vouched reports whether a shard's swap may go to a store that has restarted, given the
 // nodes that have vouched for it since (S10). Ask again with each repeat of the swap.
 func (c *Core) Vouched(id shard.ID, vouchers []shard.NodeID) bool {
-	u := c.unit(id)
+	u := c.woken(id)
 	return u != nil && u.set.Vouched(vouchers)
 }

@@ -24,6 +24,14 @@ func ProofOfRound(at shard.Instant, point shard.Point) Proof {
 // covers reports that p is in no way older than other.
 func (p Proof) covers(other Proof) bool { return p.At >= other.At && !p.Date.Before(other.Date) }
 
+// NoOlderThan returns p with the later of each time. The caller knows that other's are true of p's point.
+func (p Proof) NoOlderThan(other Proof) Proof {
+	if p.At = max(p.At, other.At); p.Date.Before(other.Date) {
+		p.Date = other.Date
+	}
+	return p
+}
+
 // maxQueued bounds the proofs that wait for their entries.
 const maxQueued = 32
 
@@ -38,6 +46,11 @@ type Ledger struct {
 // Newest returns the newest proof that counts. Its At is zero if there is none.
 func (l *Ledger) Newest() Proof { return l.counted }
 
+// AddsNothingTo reports that no proof here is newer than p, and that nobody waits for one.
+func (l *Ledger) AddsNothingTo(p Proof) bool {
+	return len(l.queued) == 0 && p.covers(l.counted) && l.counted.Date.Anchor >= l.wanted
+}
+
 // Warm is a hint that a proof is about to be added.
 func (l *Ledger) Warm() { prefetch.Room(l.queued, 1) }
 
@@ -51,10 +64,7 @@ func (l *Ledger) Add(p Proof) {
 		return
 	}
 	if !p.covers(last) { // Each says more in one way. Both are true of the higher point.
-		if p.At = max(p.At, last.At); p.Date.Before(last.Date) {
-			p.Date = last.Date
-		}
-		if p.Point.Position < last.Point.Position {
+		if p = p.NoOlderThan(last); p.Point.Position < last.Point.Position {
 			p.Point = last.Point
 		}
 	}

@@ -28,6 +28,8 @@ type Copy struct {
 	// entries are forgotten within their step, and so are never copied.
 	lent shard.Position
 
+	shared *freshness.Proof // Set while it rests.
+
 	changed  bool
 	fetching bool // A snapshot is on its way. The copy does not change meanwhile.
 	tainted  bool // It holds a committed entry that another copy contradicts.
@@ -61,7 +63,13 @@ func (c *Copy) Inform(p *peer.Peer, lane wire.Lane, known shard.Epoch) {
 }
 
 // See notes that an epoch exists.
-func (c *Copy) See(epoch shard.Epoch) { c.highest = max(c.highest, epoch) }
+func (c *Copy) See(epoch shard.Epoch) {
+	if epochs := &c.host.Epochs; epoch > c.highest {
+		c.highest = epoch
+		epochs.Revise(epochs.Revision() + 1)
+		epochs.Set(c.ID, shard.Point{Epoch: epoch})
+	}
+}
 
 // Highest returns the highest epoch seen.
 func (c *Copy) Highest() shard.Epoch { return c.highest }
@@ -116,12 +124,12 @@ func (c *Copy) countProofs() {
 }
 
 // Proven returns the time of the newest proof that counts, or zero.
-func (c *Copy) Proven() shard.Instant { return c.Proofs.Newest().At }
+func (c *Copy) Proven() shard.Instant { return c.newestProof().At }
 
 // Date returns what is certain about that time (F4). It has no anchor if nothing is, or if
 // the node's own clock seems to have stopped since (F5).
 func (c *Copy) Date() freshness.Date {
-	if date := c.Proofs.Newest().Date; date.Anchor != 0 && date.Anchor >= c.host.SteadySince() {
+	if date := c.newestProof().Date; date.Anchor != 0 && date.Anchor >= c.host.SteadySince() {
 		return date
 	}
 	return freshness.Date{At: c.Proven()}

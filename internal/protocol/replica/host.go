@@ -42,6 +42,8 @@ type Observer interface {
 	// Readable publishes a copy's applied position and the date of its newest proof,
 	// which is zero if the copy must not be read.
 	Readable(id shard.ID, applied shard.Position, proven freshness.Date)
+	// ShareDate returns a new date, which covers no copy yet.
+	ShareDate() SharedDate
 	Happened(e Event)
 }
 
@@ -73,6 +75,8 @@ type Host struct {
 	StoreHeardAt shard.Instant
 	StoreRestart shard.Restart // Its last that the node has heard of (S10).
 	Floor        shard.Epoch   // Of its last rebuild that the node has heard of.
+	// Epochs has the highest that each copy has seen (F6).
+	Epochs freshness.List
 	// Changed lists the copies that have something to send, apply or publish.
 	Changed []*Copy
 	// Err is the first failure of the disk. The node says nothing more after it.

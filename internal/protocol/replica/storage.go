@@ -66,6 +66,8 @@ type State interface {
 	// Expired returns up to limit keys whose rows at Applied expire at or before now. It is
 	// nearly free when there are none. It waits for no disk, so some may come only in a later call.
 	Expired(id shard.ID, now shard.WallTime, limit int) ([][]byte, error)
+	// NextExpiry returns a time before which Expired need not be called, or zero if no row has a lifetime.
+	NextExpiry(id shard.ID) shard.WallTime
 	// Rebase durably renames the applied point, to start a new generation.
 	Rebase(id shard.ID, origin shard.Point) error
 	// Backlogged reports that the state is far behind in writing out what was

@@ -16,10 +16,15 @@ type cohort struct {
 	members []shard.Member // The primary, and then the secondaries by name.
 	plan    placement.Home
 	size    int
+	sentry  *Set // On their primary, the one that never rests (F7).
 
 	resizedAt            shard.Instant
 	provenAt             shard.Instant // The newest proof of any copy.
 	tickedAt, reviewedAt shard.Instant // See reviewDue.
+	takenAt              shard.Instant // When another node last took one of its shards over.
+	steppedAt            shard.Instant // When a copy last took a step toward other members.
+	needsTwoRegions      bool
+	spreadIn             *placement.Layout // That says so.
 	ranking              ranking
 	roll                 roll
 	reservedAt           shard.Instant // See keepReserves.
@@ -37,6 +42,9 @@ func (s *Set) joinCohort() {
 	if s.cohort != nil && fits(s.cohort) {
 		return
 	}
+	if old := s.cohort; old != nil && len(old.members) > 0 && members[0] != old.members[0] && members[0] != s.host.Self {
+		old.takenAt = s.host.Now
+	}
 	s.leaveCohort()
 	i := slices.IndexFunc(n.cohorts, fits)
 	if i < 0 {
@@ -49,6 +57,7 @@ func (s *Set) joinCohort() {
 
 func (s *Set) leaveCohort() {
 	if c := s.cohort; c != nil {
+		s.Dismiss()
 		if c.size, c.resizedAt = c.size-1, s.host.Now; c.size == 0 {
 			s.node.cohorts = slices.DeleteFunc(s.node.cohorts, func(other *cohort) bool { return other == c })
 		}

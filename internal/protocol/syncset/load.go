@@ -93,10 +93,14 @@ func (p *primary) noteLoss() {
 	}
 }
 
+func (p *primary) losesPackets() bool {
+	return p.lossySince != 0 && p.host.Now.Sub(p.lossySince) >= lossyAfter
+}
+
 // shedLoss hands a sync set over if this node loses packets. It would otherwise replace
 // one healthy member after another, while writes crawl.
 func (p *primary) shedLoss() bool {
-	if p.lossySince == 0 || p.host.Now.Sub(p.lossySince) < lossyAfter {
+	if !p.losesPackets() {
 		return false
 	}
 	p.find(p.successors()[0]).peer.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch, Slow: true})

@@ -32,12 +32,15 @@ type Node struct {
 	lastSlow     map[shard.Region]eviction
 	choice       choice
 	cohorts      []*cohort
+	fellows      map[shard.Member]*fellow
+	choresLeft   []*Set // Those that rest, and may have some.
 	panels       []*panel
 	lastPanel    wire.Panel
 	openPolls    []*openPoll
 	recruiting   bool          // Since the last tick, a primary has found nobody to invite.
 	slowBar      time.Duration // How long a member that has never kept up must be slow.
 	storeAskedAt shard.Instant
+	sharedAt     shard.Instant // The last round of the sentries.
 	roundAt      shard.Instant
 	roundEvery   time.Duration
 	roundDue     bool
@@ -64,6 +67,7 @@ func NewNode(host *replica.Host, gather time.Duration, receiptBytes int) *Node {
 	n := &Node{host: host, delays: make(map[shard.NodeID]*delay), cooldowns: cooldowns{}, failedTrials: cooldowns{}}
 	n.records, n.load.busyAt = make(map[shard.NodeID]*record), make(map[shard.NodeID]shard.Instant)
 	n.bestTrips, n.lastSlow = make(map[shard.Region]time.Duration), make(map[shard.Region]eviction)
+	n.fellows = make(map[shard.Member]*fellow)
 	n.gathering.pacer.Gap, n.receipts.bytes = gather, receiptBytes
 	return n
 }
@@ -71,10 +75,7 @@ func NewNode(host *replica.Host, gather time.Duration, receiptBytes int) *Node {
 // Tick comes before the Tick of every Set.
 func (n *Node) Tick() {
 	now := n.host.Now
-	n.roundEvery, n.led = RoundEvery*time.Duration(max(n.led, roundShards))/roundShards, 0
-	if n.roundDue = now.Sub(n.roundAt) >= n.roundEvery-Tick/2; n.roundDue {
-		n.roundAt = now
-	}
+	n.timeRounds()
 	n.beat.tick(now)
 	for _, d := range n.delays {
 		d.tick()

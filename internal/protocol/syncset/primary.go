@@ -69,6 +69,7 @@ type other struct {
 	goal     shard.Position // What an invited joiner must reach to be counted.
 	sent     shard.Point
 	told     shard.Position // The commit position last sent.
+	known    shard.Epoch    // Of the newest config that it has acknowledged with.
 	attempt  wire.Attempt
 	retried  shard.Position // The last that it went back to in place of a snapshot.
 	round    shard.Instant  // The last that it answered.
@@ -158,7 +159,7 @@ func (p *primary) find(m shard.Member) *other {
 }
 
 func (p *primary) tick() {
-	if p.node.led++; p.node.roundDue {
+	if p.node.led++; p.node.roundDue || p.IsSentry() && p.node.RoundDue() {
 		p.roundDue = true
 		p.copy.Touch()
 	}
@@ -231,7 +232,7 @@ func (p *primary) onAck(from *peer.Peer, m *wire.Ack) {
 	if p.resignsOver(m.Synced) {
 		return
 	}
-	o.heardAt, o.space = p.host.Now, m.Space
+	o.heardAt, o.space, o.known = p.host.Now, m.Space, max(o.known, m.Known)
 	if o.delay.noteBacklog(m.Backlogged, p.host.Now); m.Backlogged && o.standing >= counted {
 		p.node.throttle.pinch(p.host.Now)
 	}

@@ -23,6 +23,7 @@ type Set struct {
 
 	cohort *cohort
 	moves  moves
+	chores chores
 	closed bool
 
 	primary   *primary      // Set while this node leads.

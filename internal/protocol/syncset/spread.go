@@ -34,7 +34,10 @@ func (p *primary) noteSpread() {
 
 // lacksRegion reports that these members could commit nothing, since they are all in one region.
 func (s *Set) lacksRegion(members []shard.NodeID) bool {
-	return s.host.Layout.InOneRegion(members) && s.host.Layout.NeedsTwoRegions(s.copy.ID)
+	if c := s.cohort; c.spreadIn != s.host.Layout {
+		c.spreadIn, c.needsTwoRegions = s.host.Layout, s.host.Layout.NeedsTwoRegions(s.copy.ID)
+	}
+	return s.cohort.needsTwoRegions && s.host.Layout.InOneRegion(members)
 }
 
 // sharesHost reports that a node is one of these members, or on the host of one.

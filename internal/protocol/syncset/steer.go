@@ -98,7 +98,7 @@ func (p *primary) chart() {
 
 func (p *primary) takeStep(step placement.Step) {
 	to := p.host.Peers.Get(step.Node)
-	if step.Replaces == "" {
+	if p.cohort.steppedAt = p.host.Now; step.Replaces == "" {
 		to.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch})
 		return
 	}

@@ -170,6 +170,8 @@ func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool
 	switch {
 	case s.defersTo(other, witness):
 		return false
+	case s.successors()[0] == other && s.cohort.takenAt != 0 && now.Sub(s.cohort.takenAt) < reportLife+witness.Slack():
+		return false // It is getting through the cohort.
 	case reason == primarySluggish:
 		return agreed && witness.Prompt() // Otherwise its own links may be no better.
 	}

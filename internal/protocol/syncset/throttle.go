@@ -112,6 +112,7 @@ const DefaultReceiptBytes = 192 << 20
 type receiptBudget struct {
 	bytes    int
 	counting int // The sets' sizes so far in this tick.
+	resting  int // The sizes of those that get no tick.
 	tight    bool
 	debt     int
 }
@@ -122,7 +123,7 @@ func (b *receiptBudget) tick() {
 	if b.debt = max(0, b.debt-b.allowance()); !b.tight {
 		b.debt = 0
 	}
-	b.tight, b.counting = b.counting > b.bytes/2, 0
+	b.tight, b.counting = b.counting+b.resting > b.bytes/2, 0
 }
 
 func (b *receiptBudget) spent() bool { return b.tight && b.debt > b.allowance() }

@@ -10,7 +10,10 @@ const (
 	RoundEvery = 100 * time.Millisecond
 	pingEvery  = 100 * time.Millisecond
 	// A node that leads more than roundShards spreads that time, or its answers would pile up unread.
-	roundShards = 4096
+	// Where shared rounds fill the gaps, it does so sooner.
+	roundShards        = 4096
+	sharingRoundShards = 256
+	maxRoundSpread     = 4
 
 	// The primary gives up first, so that a bad link costs a secondary and not a takeover.
 	primaryPatience   = 500 * time.Millisecond

@@ -107,7 +107,7 @@ func (b *Branch) onAttach(from *peer.Peer, m *wire.Attach) {
 // shards attach together, so over a long link they share the gap, or their sum would hold up its pings.
 func (b *Branch) liveGapFor(child *peer.Peer) shard.Position {
 	if layout := b.host.Layout; layout.RegionOf(child.ID) != layout.RegionOf(b.host.Self.Node) {
-		return liveGap / shard.Position(len(b.node.branches))
+		return liveGap / shard.Position(b.node.copies)
 	}
 	return liveGap
 }
@@ -211,9 +211,7 @@ func (b *Branch) reviewChildren() {
 			ch.gone = ch.gone || b.decline(ch.peer, ch.ticket, wire.Unwilling)
 		}
 	}
-	b.dropChildren(func(ch *child) bool {
-		return ch.boot != ch.peer.Boot || b.host.Now.Sub(ch.peer.HeardAt) > childLife
-	})
+	b.dropChildren((*child).lapsed)
 	if b.hasNews() {
 		b.copy.Touch()
 	}

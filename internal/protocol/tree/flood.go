@@ -36,7 +36,7 @@ func (b *Branch) floods(bytes int) bool {
 	now := b.host.Now
 	b.inflow.add(bytes, now)
 	b.node.inflow.add(bytes, now)
-	if b.inflow.bytes >= floodBytes && 2*b.inflow.bytes > b.node.inflow.bytes && len(b.node.branches) > 1 && now < b.node.queuedUntil {
+	if b.inflow.bytes >= floodBytes && 2*b.inflow.bytes > b.node.inflow.bytes && b.node.copies > 1 && now < b.node.queuedUntil {
 		b.pausedUntil = now.Add(floodPause)
 	}
 	return b.pausedForFlood()

@@ -16,6 +16,7 @@ type upstream struct {
 	candidates  []*candidate // Best first. Empty for a member.
 	rank        int          // In its region.
 	route       *route       // Nil while the copy is not to be fed.
+	slot        int          // Among its branches, unless the copy rests.
 	parent      *candidate
 	parentBoot  shard.BootID // Zero until the parent confirms the attachment.
 	last        shard.NodeID // The last parent that confirmed one.

@@ -57,7 +57,7 @@ func (b *Branch) pastGrace() bool {
 	if disk := b.host.Disk; b.spent() && disk.Bytes != 0 {
 		grace = min(grace, disk.Spare)
 	}
-	return b.overdrawn > int(grace)/len(b.node.branches)
+	return b.overdrawn > int(grace)/b.node.copies
 }
 
 // OutOfRoom reports that the copy has paused its feed for lack of space. That may last, so it

@@ -16,7 +16,7 @@ type route struct {
 	host     *replica.Host
 	place    place
 	sources  []*source // Best first.
-	branches []*Branch
+	branches []*Branch // Those that are awake.
 
 	parent, standby *source // Either may be nil.
 	movedAt         shard.Instant
@@ -63,7 +63,7 @@ func (b *Branch) reroute() {
 	}
 	if r := b.node.routes[i]; r != b.route {
 		b.leaveRoute()
-		b.route, r.branches = r, append(r.branches, b)
+		r.add(b)
 	}
 	b.node.reviewDue = true
 }
@@ -93,9 +93,19 @@ func (b *Branch) leaveRoute() {
 		return
 	}
 	b.route = nil
-	if r.branches = slices.DeleteFunc(r.branches, func(other *Branch) bool { return other == b }); len(r.branches) == 0 {
+	if r.remove(b); len(r.branches) == 0 {
 		b.node.routes = slices.DeleteFunc(b.node.routes, func(other *route) bool { return other == r })
 	}
+}
+
+func (r *route) add(b *Branch) {
+	b.route, b.slot, r.branches = r, len(r.branches), append(r.branches, b)
+}
+
+func (r *route) remove(b *Branch) {
+	last := r.branches[len(r.branches)-1]
+	r.branches[b.slot], last.slot = last, b.slot
+	r.branches = r.branches[:len(r.branches)-1]
 }
 
 func (r *route) sourceAt(p *peer.Peer) *source {

@@ -33,6 +33,8 @@ type standby struct {
 	owedAt shard.Instant
 	told   reach // What it last said.
 	lapsed bool  // The parent was late with the last thing owed.
+
+	askedAt, forgottenAt shard.Instant // When it was last asked, and last found to have forgotten that.
 }
 
 // chooseStandby takes the best sound source that would outlive the parent's machine. Failing
@@ -87,7 +89,7 @@ func (b *Branch) followStandby() {
 	p := s.source.peer
 	forgotten := b.host.Now.Sub(s.heardAt) > laggingAfter+p.Allowance()+p.Slack() && p.Answers(2*pingEvery)
 	if forgotten {
-		s.proven = 0
+		s.proven, s.forgottenAt = 0, b.host.Now
 	}
 	if pulled := (r.pulling() || r.silent(r.parent)) && !b.outOfReach(); pulled != s.pulled || forgotten {
 		b.askStandby(pulled)
@@ -105,7 +107,7 @@ func (b *Branch) dropStandby() {
 func (b *Branch) askStandby(pulled bool) {
 	c, s := b.copy, &b.standby
 	b.tickets++
-	s.ticket, s.pulled, s.heardAt = b.tickets, pulled, b.host.Now
+	s.ticket, s.pulled, s.heardAt, s.askedAt = b.tickets, pulled, b.host.Now, b.host.Now
 	if pulled {
 		s.source.peer.Send(wire.Control, c.ID, &wire.Attach{Ticket: s.ticket, From: c.Committed(), Known: c.Config().Epoch, Resume: true})
 	} else {

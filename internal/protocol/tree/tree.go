@@ -25,7 +25,8 @@ type Node struct {
 	turns       turns
 	inflow      inflow
 	queuedUntil shard.Instant // Until then, its live lane counts as too full.
-	branches    []*Branch
+	copies      int
+	branches    []*Branch                    // Those that are awake.
 	owed        []*Branch                    // Those whose parent is behind their standby.
 	relentedAt  map[*peer.Peer]shard.Instant // When each last offered to feed a copy that it had refused.
 	routes      []*route
@@ -54,6 +55,7 @@ type Branch struct {
 	children []*child
 	watchers []*child // Those whose standby this is.
 	held     bool
+	resting  bool
 	upstream
 	rounds
 	seeding
@@ -63,7 +65,7 @@ type Branch struct {
 // New returns the tree's side of a copy.
 func (n *Node) New(c *replica.Copy) *Branch {
 	b := &Branch{node: n, host: n.host, copy: c}
-	n.branches = append(n.branches, b)
+	n.branches, n.copies = append(n.branches, b), n.copies+1
 	b.Reconfigure()
 	return b
 }

@@ -46,11 +46,11 @@ type reads struct {
 type gate struct {
 	held    atomic.Bool
 	applied atomic.Uint64
-	proven  atomic.Int64 // With anchor, the newest proof's freshness.Date.
-	anchor  atomic.Int64
-	wanted  atomic.Int64           // When a read last asked for an early proof.
-	openIn  atomic.Uint64          // The last shard.Generation in which no restore was found to hold the shard.
-	lockKey atomic.Pointer[[]byte] // Its shard.RestoreLock, which takes a search.
+	own     atomicDate                 // See date.
+	shared  atomic.Pointer[sharedDate] // Set while the copy rests.
+	wanted  atomic.Int64               // When a read last asked for an early proof.
+	openIn  atomic.Uint64              // The last shard.Generation in which no restore was found to hold the shard.
+	lockKey atomic.Pointer[[]byte]     // Its shard.RestoreLock, which takes a search.
 
 	changed bell
 	proved  bell // Rings only for a new proof, so that writes do not wake the reads that wait for one.
@@ -70,19 +70,13 @@ func (r *reads) Readable(id shard.ID, applied shard.Position, proven freshness.D
 	g.watches.published(applied, proven.At)
 	g.held.Store(true)
 	moved := g.applied.Swap(uint64(applied)) != uint64(applied)
-	proved := g.proven.Swap(int64(proven.At)) != int64(proven.At)
-	if proved = g.anchor.Swap(int64(proven.Anchor)) != int64(proven.Anchor) || proved; proved {
+	proved := g.own.store(proven)
+	if g.shared.Store(nil); proved {
 		g.proved.ring()
 	}
 	if moved || proved {
 		g.changed.ring()
 	}
-}
-
-// date loads the anchor first. An older anchor with a newer time is still true.
-func (g *gate) date() freshness.Date {
-	anchor := shard.Instant(g.anchor.Load())
-	return freshness.Date{Anchor: anchor, At: shard.Instant(g.proven.Load())}
 }
 
 func (g *gate) judge(bound freshness.Bound, now shard.Instant) freshness.Verdict {
@@ -93,7 +87,7 @@ func (g *gate) judge(bound freshness.Bound, now shard.Instant) freshness.Verdict
 // disproves reports whether a position had certainly not committed by a moment (F1).
 // The proof is loaded first, since it speaks only of what was applied before it.
 func (g *gate) disproves(position shard.Position, at shard.Instant) bool {
-	return shard.Instant(g.anchor.Load()) >= at && shard.Position(g.applied.Load()) < position
+	return g.date().Anchor >= at && shard.Position(g.applied.Load()) < position
 }
 
 func (r *reads) boundOf(req *wire.Request, arrival shard.Instant) freshness.Bound {
@@ -149,7 +143,7 @@ func (r *reads) fill(req *wire.Request, out *wire.Response, arena *state.Arena) 
 	if errors.Is(err, state.ErrTooLarge) {
 		out.Refusal = *wire.Refuse(wire.TooLarge, "the values pass %d bytes; ask for fewer keys", shard.MaxBatchBytes)
 	}
-	if err != nil || out.Position < req.After || r.gates[req.Shard].anchor.Load() == 0 {
+	if err != nil || out.Position < req.After || r.gates[req.Shard].date().Anchor == 0 {
 		return false
 	}
 	if r.mayBeRestoring(req, out.Position) {
@@ -261,7 +255,7 @@ func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Inst
 
 func (r *reads) explain(id shard.ID, bound freshness.Bound, verdict freshness.Verdict, now shard.Instant) *wire.Refusal {
 	g, self := &r.gates[id], r.node.ID
-	proven := shard.Instant(g.proven.Load())
+	proven := g.date().At
 	switch {
 	case verdict == freshness.Behind:
 		return wire.Refuse(wire.Behind, "shard %d on %s is at position %d, not yet %d", id, self, g.applied.Load(), bound.After)

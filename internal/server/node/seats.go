@@ -12,7 +12,11 @@ import (
 )
 
 // seatsDelay lets one write take all the configs of a failover, and keeps it out of their way.
-const seatsDelay = 50 * time.Millisecond
+// It grows with the copies, as the cost of that write does.
+const (
+	seatsDelay     = 50 * time.Millisecond
+	seatsDelayEach = 100 * time.Microsecond
+)
 
 // seats is a node's record of who has been in its shards' sync sets. It shows `cascade recover`
 // the folders that their nodes have left, and the members that no layout names.
@@ -30,10 +34,14 @@ func (s *seats) touch() {
 
 // keepSeats saves the record after each change, until ctx ends.
 func (n *node) keepSeats(ctx context.Context) {
-	for saved := n.seats.found; clock.Sleep(ctx, seatsDelay) == nil; {
-		now, wait := saved, savePoll
+	saved, now := n.seats.found, n.seats.found
+	for clock.Sleep(ctx, seatsDelay+seatsDelayEach*time.Duration(len(now))) == nil {
+		wait := savePoll
 		n.engine.step(func(c *core.Core) {
-			if now = c.Seats(); !c.Proven() {
+			if !c.SeatsSettled() {
+				now = c.Seats()
+			}
+			if !c.Proven() {
 				wait = catchUpPoll
 			}
 		})

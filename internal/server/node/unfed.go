@@ -11,13 +11,13 @@ import (
 // unfed reports that the copy has served, and has now had no proof for too long to serve
 // any read. Waiting would hardly help, and costs more than a read does.
 func (g *gate) unfed(now shard.Instant) bool {
-	proven := shard.Instant(g.proven.Load())
+	proven := g.date().At
 	return proven != 0 && now.Sub(proven) > shard.MaxAge
 }
 
 // starved reports that the copy will hardly get a proof while a read waits. It may have had none yet.
 func (g *gate) starved(now shard.Instant) bool {
-	return now.Sub(shard.Instant(g.proven.Load())) > unfedAfter
+	return now.Sub(g.date().At) > unfedAfter
 }
 
 // youngEnough reports that a read lacks at most a position. Its client has seen that commit, so the shard

@@ -3,6 +3,7 @@ package node
 import (
 	"hash/maphash"
 	"sync"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -10,10 +11,10 @@ import (
 // watches knows which of a shard's tags are being watched, and where each last changed.
 // So a write wakes only the watchers of its own tag, and the others read no log.
 type watches struct {
-	mu      sync.Mutex
-	seen    shard.Position          // Every entry up to here is reflected.
-	tags    map[tagHash]*watchedTag // The empty tag stands for the whole shard.
-	sweptAt shard.Instant
+	mu       sync.Mutex
+	seen     shard.Position          // Every entry up to here is reflected.
+	tags     map[tagHash]*watchedTag // The empty tag stands for the whole shard.
+	sweepDue bool
 }
 
 // tagHash stands for a tag, whose record outlives the requests that are charged for its bytes.
@@ -83,23 +84,34 @@ func (w *watches) applied(entries []shard.Entry) {
 	}
 }
 
-// published takes the copy's position, which a snapshot moves without any entries. As
-// the copy's proofs advance, it also forgets the tags that nobody asks about any more.
+// published takes the copy's position, which a snapshot moves without any entries.
 func (w *watches) published(applied shard.Position, proven shard.Instant) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if proven == 0 { // The copy may be replaced by another history, at the same position.
 		w.forget()
 	}
-	if w.skipTo(applied); proven.Sub(w.sweptAt) < 2*maxReadWait {
-		return
-	}
-	w.sweptAt = proven
+	w.skipTo(applied)
+}
+
+// sweep forgets the tags that nobody asks about any more. It comes again for as long as any are left.
+func (w *watches) sweep() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	defer w.sweepLater()
+	w.sweepDue = false
 	for tag, t := range w.tags {
 		if t.keep--; t.keep < 0 {
 			t.endLull(w.seen)
 			delete(w.tags, tag)
 		}
+	}
+}
+
+func (w *watches) sweepLater() {
+	if len(w.tags) > 0 && !w.sweepDue {
+		w.sweepDue = true
+		time.AfterFunc(2*maxReadWait, w.sweep)
 	}
 }
 
@@ -128,6 +140,7 @@ func (w *watches) use(tag []byte) *watchedTag {
 		}
 		t = &watchedTag{last: w.seen, erasures: erasures{knownAfter: w.seen}}
 		w.tags[hash] = t
+		w.sweepLater()
 	}
 	t.keep = max(t.keep, 1)
 	return t

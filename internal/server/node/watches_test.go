@@ -40,8 +40,8 @@ func TestALullEndsBeforeAnythingThatMayChangeItsTag(t *testing.T) {
 		"a tag's delete": func(w *watches) { applyTo(w, shard.DeleteTag, "t") },
 		"a snapshot":     func(w *watches) { w.published(9, 0) },
 		"being forgotten": func(w *watches) {
-			w.published(1, shard.Instant(time.Minute))
-			w.published(1, shard.Instant(time.Hour))
+			w.sweep()
+			w.sweep()
 			applyTo(w, shard.Put, "{t}k")
 		},
 	} {

@@ -120,6 +120,26 @@ func (s *Store) Expired(id shard.ID, now shard.WallTime, limit int) ([][]byte, e
 	return keys, s.disk.err()
 }
 
+// NextExpiry returns a time before which Expired finds nothing, or zero if no row has a lifetime.
+func (s *Store) NextExpiry(id shard.ID) shard.WallTime {
+	sh := s.shard(id)
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	next := sh.expiryFloor.rank
+	for _, e := range sh.scouted {
+		next = min(next, e.rank)
+	}
+	for _, t := range [...]*table{sh.active, sh.frozen} {
+		if t != nil && len(t.expiries) > 0 {
+			next = min(next, expiryRank(t.expiries[0].at))
+		}
+	}
+	if next == endOfExpiries.rank {
+		return 0
+	}
+	return max(1, shard.WallTime(next^1<<63))
+}
+
 // expiryChanges returns what a flush writes to the expiry index, and notes in f
 // the earliest row that it adds.
 func (s *Store) expiryChanges(f *frozenShard) ([]change, error) {

@@ -151,6 +151,9 @@ func (m *machine) expired(t *rapid.T) {
 	id, now, limit := anyShard.Draw(t, "shard"), shard.WallTime(rapid.IntRange(0, 5).Draw(t, "now")), rapid.IntRange(1, 60).Draw(t, "limit")
 	due := maps.Clone(m.now(id).rows)
 	maps.DeleteFunc(due, func(_ string, r shard.Row) bool { return r.ExpiresAt == 0 || r.ExpiresAt > now })
+	if next := m.store.NextExpiry(id); len(due) > 0 && (next == 0 || next > now) {
+		t.Fatalf("the next expiry is at %d, and %d keys are due at %d", next, len(due), now)
+	}
 	got := settledExpired(t, m.store, id, now, limit)
 	if len(got) != min(limit, len(due)) {
 		t.Fatalf("expired %q, want %d of %d", got, limit, len(due))

@@ -1,0 +1,169 @@
+package syncset
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// A resting Set gets no Tick and no Review (F7). Its cohort's sentry has the same members, so it
+// meets every fault of theirs. Whatever makes a sound sync set act must therefore end Calm.
+
+// Appoint makes this primary its cohort's sentry, and reports false if that has one, or needs none.
+func (s *Set) Appoint() bool {
+	if s.cohort.sentry != nil || s.cohort.size == 1 || !s.SharesRounds(s) || !s.Calm() {
+		return false
+	}
+	s.cohort.sentry = s
+	return true
+}
+
+// IsSentry reports that Appoint still holds. It ends with a change of cohort.
+func (s *Set) IsSentry() bool { return s.cohort.sentry == s }
+
+// Dismiss undoes Appoint.
+func (s *Set) Dismiss() {
+	if s.IsSentry() {
+		s.cohort.sentry = nil
+	}
+}
+
+// Calm reports that no change of the sync set is under way, or called for.
+func (s *Set) Calm() bool {
+	epoch := s.copy.Config().Epoch
+	switch {
+	case s.outdated() || s.recovery != nil || s.host.Leaving || epoch < s.host.Floor:
+		return false
+	case !s.copy.IsMember():
+		return !s.Joining()
+	case s.proposal != nil || s.scouting != nil || s.list.epoch != epoch || s.declaration.intent.Epoch == epoch:
+		return false
+	case s.primary != nil:
+		return s.primary.content()
+	}
+	return s.suspicion.since == 0 && s.copy.Config().Primary() != s.host.Self
+}
+
+// content reports that the primary has no cause to change its members, or to hand over.
+func (p *primary) content() bool {
+	troubled := func(o *other) bool { return o.standing != listed || o.fault != sound }
+	full, makesDo := len(p.others) == shard.FullSet-1, p.search.failed && p.search.conceded == forWrites
+	if !p.started() || p.confined || !full && !makesDo || slices.ContainsFunc(p.others, troubled) {
+		return false
+	}
+	lately := func(at shard.Instant) bool { return at != 0 && p.host.Now.Sub(at) < shardPatience }
+	intent := &p.testimonies.intent
+	handsOver := p.handoverSince != 0 || p.losesPackets() || lately(p.yieldedAt) || !p.inheritedLoad && p.lasted(p.node.load.busySince)
+	steers := full && (!p.course.charted || p.course.urgent) || lately(p.cohort.steppedAt) || p.fullMember() != ""
+	swaps := p.renewing() || p.witnessesOutdated() || intent.Epoch == p.copy.Config().Epoch && len(intent.Nodes) > 0
+	return !handsOver && !steers && !swaps
+}
+
+// MayRest reports that a sentry can stand for this Set, which has nothing in flight.
+func (s *Set) MayRest(sentry *Set) bool {
+	return s.cohort == sentry.cohort && len(s.disk.waiting) == 0 && !s.lacksIndex() && (s.primary == nil || s.primary.idle()) && s.Calm()
+}
+
+func (p *primary) idle() bool {
+	last := p.copy.Last().Position
+	return p.noticed == last && len(p.waiters)+len(p.held) == 0 &&
+		!slices.ContainsFunc(p.others, func(o *other) bool { return o.told < last }) && !p.expiresSoon(p.host.State.NextExpiry(p.copy.ID))
+}
+
+func (s *Set) expiresSoon(at shard.WallTime) bool {
+	return at != 0 && at <= s.host.TimeOfDay().Earliest+shard.WallTime(2*resendEvery.Milliseconds())
+}
+
+// chores is what a resting Set still needs now and then.
+type chores struct {
+	resting      bool
+	listed       bool // In Node.choresLeft.
+	receiptBytes int
+	expiry       shard.WallTime
+}
+
+// Rest follows MayRest.
+func (s *Set) Rest() {
+	c := &s.chores
+	if c.resting, c.expiry = true, 0; s.primary != nil {
+		c.expiry = s.host.State.NextExpiry(s.copy.ID)
+	}
+	if s.doChores() && !c.listed {
+		c.listed, s.node.choresLeft = true, append(s.node.choresLeft, s)
+	}
+}
+
+// doChores reports whether any are left.
+func (s *Set) doChores() bool {
+	if s.receipts != nil {
+		s.countRestingReceipts(s.receipts.age(s.host.Awake()))
+	}
+	p := s.primary
+	unwitnessed := p != nil && p.watermark.witnessed < s.copy.Committed().Position
+	if unwitnessed {
+		p.tickWatermark()
+	}
+	return unwitnessed || s.chores.receiptBytes > 0 || s.chores.expiry != 0
+}
+
+func (s *Set) countRestingReceipts(bytes int) {
+	s.node.receipts.resting += bytes - s.chores.receiptBytes
+	s.chores.receiptBytes = bytes
+}
+
+// DoChores comes after the node's Tick, and before any Set's Rest. It calls wake for each shard whose keys are about to expire.
+func (n *Node) DoChores(wake func(shard.ID)) {
+	if n.beat.at != n.host.Now {
+		return
+	}
+	n.choresLeft = slices.DeleteFunc(n.choresLeft, func(s *Set) bool {
+		if s.chores.resting && s.expiresSoon(s.chores.expiry) {
+			wake(s.copy.ID)
+		}
+		s.chores.listed = s.chores.resting && s.doChores()
+		return !s.chores.listed
+	})
+}
+
+// Wake comes after the copy's. The Set takes on what its sentry has seen of the other members meanwhile.
+func (s *Set) Wake(sentry *Set) {
+	s.node.receipts.counting += s.chores.receiptBytes
+	s.countRestingReceipts(0)
+	if s.chores.resting = false; !s.copy.IsMember() {
+		return
+	}
+	s.noteProgress()
+	s.ProvenWith(sentry)
+	p, model := s.primary, sentry.primary
+	if p == nil {
+		return
+	}
+	if p.settledAt = s.host.Now; !slices.Contains(s.node.panels, p.watermark.panel) {
+		p.watermark.panel = nil
+	}
+	for _, o := range p.others {
+		o.heardAt = max(o.heardAt, p.roundEnd)
+	}
+	if model == nil {
+		return
+	}
+	p.ownDisk.slowFor, p.lossySince = model.ownDisk.slowFor, model.lossySince
+	p.inheritedLoad, p.inheritedLoss = p.inheritedLoad && model.inheritedLoad, p.inheritedLoss && model.inheritedLoss
+	for _, o := range p.others {
+		if seen := model.find(o.Member); seen != nil {
+			o.heardAt, o.space, o.slowFor, o.fairTrip = max(o.heardAt, seen.heardAt), seen.space, seen.slowFor, seen.fairTrip
+			o.outpacedFor, o.leastDelay = seen.outpacedFor, seen.leastDelay
+		}
+	}
+}
+
+// ProvenWith follows a shared proof that counts for this copy. Its round took the place of the shard's own.
+func (s *Set) ProvenWith(sentry *Set) {
+	switch {
+	case s.primary != nil:
+		s.primary.roundEnd = max(s.primary.roundEnd, s.copy.Proven())
+	case s.copy.IsMember() && s.cohort == sentry.cohort:
+		s.fedAt, s.leader.heardAt = max(s.fedAt, sentry.fedAt), max(s.leader.heardAt, sentry.leader.heardAt)
+		s.vouchedAt = s.host.Now
+	}
+}
