@@ -28,9 +28,7 @@ type cohort struct {
 	ranking              ranking
 	roll                 roll
 	reservedAt           shard.Instant // See keepReserves.
-	// lead counts the shards in which another member has reported a higher log than this one's, less
-	// those with a lower one.
-	lead map[shard.NodeID]int
+	lead                 lead
 }
 
 // joinCohort follows a change of the config or the layout.
@@ -48,7 +46,7 @@ func (s *Set) joinCohort() {
 	s.leaveCohort()
 	i := slices.IndexFunc(n.cohorts, fits)
 	if i < 0 {
-		i, n.cohorts = len(n.cohorts), append(n.cohorts, &cohort{members: members, plan: plan, lead: map[shard.NodeID]int{}})
+		i, n.cohorts = len(n.cohorts), append(n.cohorts, &cohort{members: members, plan: plan, lead: lead{}})
 	}
 	s.cohort = n.cohorts[i]
 	s.cohort.size, s.cohort.resizedAt = s.cohort.size+1, s.host.Now

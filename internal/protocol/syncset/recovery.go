@@ -92,7 +92,12 @@ func (p *primary) resignsOver(committed shard.Point) bool {
 func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
 	if s.recovery != nil && m.Epoch == s.copy.Config().Epoch {
 		if _, member := s.copy.Config().Listed(from.ID); member && s.recovery.reports[from.ID].at == 0 {
-			s.cohort.lead[from.ID] += compareLogs(m.Last, s.copy.Last())
+			s.cohort.lead.compare(from.ID, m.Last, s.host.Self.Node, s.copy.Last())
+			for _, third := range s.copy.Config().Members {
+				if r := s.recovery.reports[third.Node]; r.at != 0 {
+					s.cohort.lead.compare(from.ID, m.Last, third.Node, r.Last)
+				}
+			}
 		}
 		s.recovery.reports[from.ID] = report{Report: *m, from: from.Member(), at: s.host.Now}
 	}
@@ -262,21 +267,24 @@ func (s *Set) beyond(committed, last shard.Point) bool {
 	return committed.Position > generation.Origin() && !renamed && (committed.Position > last.Position || committed.Epoch > last.Epoch)
 }
 
-func compareLogs(a, b shard.Point) int {
+// lead counts how often each member of a cohort has a higher log than another, less how often a lower one.
+// It is one number for each. Compared pair by pair, three members could each be behind the next.
+type lead map[shard.NodeID]int
+
+func (l lead) compare(a shard.NodeID, ofA shard.Point, b shard.NodeID, ofB shard.Point) {
 	switch {
-	case a.Outranks(b):
-		return 1
-	case b.Outranks(a):
-		return -1
+	case ofA.Outranks(ofB):
+		l[a], l[b] = l[a]+1, l[b]-1
+	case ofB.Outranks(ofA):
+		l[a], l[b] = l[a]-1, l[b]+1
 	}
-	return 0
 }
 
 // goesFirst reports that a shard is left to a member with the same log. The one that has to
 // take more of the cohort's other shards takes this one too, and otherwise the one listed first.
 func (s *Set) goesFirst(m shard.Member, waited time.Duration) bool {
-	if lead := s.cohort.lead[m.Node]; lead != 0 {
-		return lead > 0 && !s.recovery.turnOver
+	if ahead := s.cohort.lead[m.Node] - s.cohort.lead[s.host.Self.Node]; ahead != 0 {
+		return ahead > 0 && !s.recovery.turnOver
 	}
 	return s.listedBefore(m) && waited < recoveryGrace+s.host.Peers.Get(m.Node).Slack()
 }
