@@ -235,6 +235,7 @@ func (r *route) move(to *source, why string) {
 	for _, s := range r.sources {
 		s.aheadAt = 0
 	}
+	r.movedFor = why
 	r.parent, r.standby, r.movedAt, r.lateSince, r.doubt = to, nil, r.host.Now, 0, doubt{}
 }
 

@@ -65,6 +65,9 @@ func (b *Branch) settledBeside(sentry *Branch) bool {
 	if b.parent.peer != r.parent.peer || !b.parentIsLevel() || b.attachedAt < sentry.attachedAt {
 		return false
 	}
+	if b.wasStale && r.doubt.rival != nil {
+		return false // What it has gained speaks for the parent.
+	}
 	if r.standby == nil {
 		return s.source == nil
 	}
@@ -99,7 +102,7 @@ func (b *Branch) Wake(sentry *Branch) {
 	n := b.node
 	b.resting, n.branches = false, append(n.branches, b)
 	if r := b.route; r != nil && len(r.branches) > 0 {
-		r.add(b)
+		b.rejoin(r)
 	} else if r != nil { // The sentry has left it.
 		b.route = nil
 		b.reroute()
@@ -108,6 +111,16 @@ func (b *Branch) Wake(sentry *Branch) {
 		ch.proven = max(ch.proven, b.copy.Proven())
 	}
 	b.learnFrom(sentry)
+}
+
+// rejoin makes up for what the route has done while the copy rested.
+func (b *Branch) rejoin(r *route) {
+	if r.add(b); r.movedAt > b.attachedAt {
+		b.why = r.movedFor
+	}
+	if b.wasStale = false; r.doubt.rival != nil {
+		_, b.loggedAt = b.host.State.Applied(b.copy.ID)
+	}
 }
 
 // ProvenWith follows a shared proof that names a position of this copy. Its sources may rest, and would then

@@ -20,6 +20,7 @@ type route struct {
 
 	parent, standby *source // Either may be nil.
 	movedAt         shard.Instant
+	movedFor        string
 	patience        time.Duration // For which a better source must be sound, before the copies go back.
 
 	lateSince, lateAt shard.Instant // The last unbroken time for which the parent was behind the standby.
