@@ -55,7 +55,7 @@ func (c *Core) strike(sentry *unit) {
 
 // tickCopies runs the timers of the sentries first, so that those whom they wake act in the same step.
 func (c *Core) tickCopies() {
-	if c.wakesLeft = mostWakes; c.tickTook > crowdedTick && len(c.awake) > 2*mostWakes {
+	if c.wakesLeft = mostWakes; c.crowded() {
 		c.wakesLeft = leastWakes
 	}
 	c.wakeCalled()

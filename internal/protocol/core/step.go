@@ -87,7 +87,9 @@ func (c *Core) Ticked() bool { return c.ticked }
 // Otherwise ticks that take their whole period would let one message in each.
 func (c *Core) Respite(end shard.Instant) {
 	took := min(end.Sub(c.host.Now), maxRespite)
-	c.respiteUntil, c.tickTook = end.Add(took), (c.tickTook+took)/2
+	if c.respiteUntil, c.tickTook = end.Add(took), (c.tickTook+took)/2; c.crowded() {
+		c.respiteUntil = end.Add(min(crowdedRespite*took, maxRespite))
+	}
 }
 
 // noticeStop withdraws every proof from readers if this step has shown that the node's

@@ -13,6 +13,11 @@ const (
 	crowdedTick = syncset.Tick / 10
 )
 
+// crowdedRespite is how many times its own length such a tick leaves to the messages that the copies wait for.
+const crowdedRespite = 7
+
+func (c *Core) crowded() bool { return c.tickTook > crowdedTick && len(c.awake) > 2*mostWakes }
+
 // call says why a resting copy is in line to wake.
 type call uint8
 

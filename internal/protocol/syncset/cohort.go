@@ -69,6 +69,12 @@ func samePlan(a, b placement.Home) bool {
 // reviewShards is how many copies of a cohort a node can afford to review in every tick.
 const reviewShards = 256
 
+// backlog is how much longer the members get to answer before the followers are asked. A large
+// cohort's questions make its members late, and the whole group's answers would make them far later.
+func (c *cohort) backlog() time.Duration {
+	return min(time.Duration((c.size-1)/reviewShards)*reportLife, recoveryGrace)
+}
+
 // reviewDue reports that a tick must review a copy. Their timers all run out together, so in a large
 // cohort one copy keeps the pings going, and the rest are reviewed together every few ticks, and on every beat.
 func (s *Set) reviewDue() bool {

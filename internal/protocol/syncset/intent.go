@@ -58,7 +58,7 @@ func (s *Set) intend(joiners ...shard.NodeID) {
 	// In a large group the members usually do. The others are asked if too few of those run, or once they are late.
 	asked, running, patience := shard.Nodes(s.copy.Config().Members), 1, Tick
 	for _, node := range asked {
-		if p := s.host.Peers.Get(node); node != s.host.Self.Node && !p.Lost(witnessPatience) && !s.inLossyRegion(node) {
+		if p := s.host.Peers.Get(node); node != s.host.Self.Node && !p.Lost(witnessPatience+s.cohort.backlog()) && !s.inLossyRegion(node) {
 			if running, patience = running+1, max(patience, Tick+p.Allowance()); p.Lively() {
 				patience = max(patience, Tick+p.Allowance()+p.Slack())
 			}
@@ -66,7 +66,7 @@ func (s *Set) intend(joiners ...shard.NodeID) {
 	}
 	witnesses, _ := s.witnessList()
 	small := witnessQuorum(witnesses) == shard.MinSet
-	wide := small || running < shard.MinSet || s.host.Now.Sub(d.since) >= patience
+	wide := small || running < shard.MinSet || s.host.Now.Sub(d.since) >= patience+s.cohort.backlog()
 	if wide == d.wide && !d.claiming.due(s) {
 		return
 	}

@@ -113,7 +113,7 @@ func (s *Set) reviewRecovery() {
 	if r.inquiry.due(s) {
 		// While a survivor may answer, the followers need not be troubled.
 		asked := shard.Nodes(config.Members)
-		if r.asks > 0 && !waits {
+		if r.asks > 0 && !waits && !s.expectsSurvivor() {
 			asked = s.informants()
 		}
 		if r.asks++; r.watermark == nil && !waits {
@@ -177,6 +177,14 @@ func (s *Set) nothingCommitted() bool {
 	return slices.ContainsFunc(config.Members, func(m shard.Member) bool {
 		r := s.recovery.reports[m.Node]
 		return r.from == m && s.answers(r) && !config.Generation.Continues(r.Last)
+	})
+}
+
+// expectsSurvivor reports that a member runs as listed, and may only be behind with a large cohort's inquiries.
+func (s *Set) expectsSurvivor() bool {
+	return s.cohort.backlog() > 0 && !s.recovery.turnOver && slices.ContainsFunc(s.copy.Config().Members, func(m shard.Member) bool {
+		p := s.host.Peers.Get(m.Node)
+		return p.Member() == m && p.Answers(reportLife+s.cohort.backlog())
 	})
 }
 
