@@ -64,10 +64,9 @@ func (c *Copy) Inform(p *peer.Peer, lane wire.Lane, known shard.Epoch) {
 
 // See notes that an epoch exists.
 func (c *Copy) See(epoch shard.Epoch) {
-	if epochs := &c.host.Epochs; epoch > c.highest {
+	if epoch > c.highest {
 		c.highest = epoch
-		epochs.Revise(epochs.Revision() + 1)
-		epochs.Set(c.ID, shard.Point{Epoch: epoch})
+		c.Withhold(false)
 	}
 }
 

@@ -30,6 +30,16 @@ func (c *Copy) Wake() {
 	c.Touch()
 }
 
+// Withhold says whether this node's answers to shared rounds leave the shard out, as if it had seen a later epoch. Seeing one ends that.
+func (c *Copy) Withhold(withheld bool) {
+	epochs, told := &c.host.Epochs, shard.Point{Epoch: c.highest}
+	if withheld {
+		told.Epoch++
+	}
+	epochs.Revise(epochs.Revision() + 1)
+	epochs.Set(c.ID, told)
+}
+
 func (c *Copy) newestProof() freshness.Proof {
 	if c.shared != nil {
 		return *c.shared
