@@ -135,6 +135,7 @@ func (s *Set) enlisted(m shard.Member) *enlistee {
 func (s *Set) invite(m shard.Member) *enlistee {
 	j := &enlistee{Member: m, peer: s.host.Peers.Get(m.Node), since: s.host.Now, sent: s.copy.Committed()}
 	s.enlistment = enlistment{s.copy.Config().Epoch, append(s.enlistment.joiners, j)}
+	s.copy.Withhold(true) // Only the shard's own rounds wait for it.
 	return j
 }
 
@@ -150,6 +151,7 @@ func (s *Set) proposeWith(full []shard.Member) {
 func (s *Set) disband() {
 	e := &s.enlistment
 	e.joiners = slices.DeleteFunc(e.joiners, func(j *enlistee) bool { return !j.proposed || s.declaration.sent != e.epoch })
+	s.copy.Withhold(len(e.joiners) > 0)
 }
 
 // settleEnlistment follows a change of the config.

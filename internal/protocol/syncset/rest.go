@@ -41,7 +41,7 @@ func (s *Set) Calm() bool {
 	case s.primary != nil:
 		return s.primary.content()
 	}
-	return s.suspicion.since == 0 && s.copy.Config().Primary() != s.host.Self
+	return s.suspicion.since == 0 && len(s.enlistment.joiners) == 0 && s.copy.Config().Primary() != s.host.Self
 }
 
 // content reports that the primary has no cause to change its members, or to hand over.
@@ -134,25 +134,34 @@ func (s *Set) Wake(sentry *Set) {
 	}
 	s.noteProgress()
 	s.ProvenWith(sentry)
-	p, model := s.primary, sentry.primary
+	now, together := s.host.Now, s.cohort == sentry.cohort
+	if together {
+		s.turn.restedTo, s.regions = sentry.progressAt(), sentry.regions
+	} else { // The sentry has gone ahead to other members, so nobody has owed this shard a word since.
+		s.turn.restedTo, s.fedAt, s.vouchedAt = now, now, now
+	}
+	p := s.primary
 	if p == nil {
 		return
 	}
-	if p.settledAt = s.host.Now; !slices.Contains(s.node.panels, p.watermark.panel) {
+	if p.settledAt = now; !slices.Contains(s.node.panels, p.watermark.panel) {
 		p.watermark.panel = nil
 	}
 	for _, o := range p.others {
-		o.heardAt = max(o.heardAt, p.roundEnd)
+		o.heardAt = max(o.heardAt, p.roundEnd, s.turn.restedTo)
 	}
-	if model == nil {
-		return
+	if sentry.primary != nil {
+		p.learnFrom(sentry.primary)
 	}
-	p.ownDisk.slowFor, p.lossySince = model.ownDisk.slowFor, model.lossySince
-	p.inheritedLoad, p.inheritedLoss = p.inheritedLoad && model.inheritedLoad, p.inheritedLoss && model.inheritedLoss
+}
+
+func (p *primary) learnFrom(sentry *primary) {
+	p.ownDisk.slowFor, p.lossySince = sentry.ownDisk.slowFor, sentry.lossySince
+	p.inheritedLoad, p.inheritedLoss = p.inheritedLoad && sentry.inheritedLoad, p.inheritedLoss && sentry.inheritedLoss
 	for _, o := range p.others {
-		if seen := model.find(o.Member); seen != nil {
-			o.heardAt, o.space, o.slowFor, o.fairTrip = max(o.heardAt, seen.heardAt), seen.space, seen.slowFor, seen.fairTrip
-			o.outpacedFor, o.leastDelay = seen.outpacedFor, seen.leastDelay
+		if seen := sentry.find(o.Member); seen != nil {
+			o.heardAt, o.space, o.fairTrip = max(o.heardAt, seen.heardAt), seen.space, seen.fairTrip
+			o.slowFor, o.outpacedFor, o.leastDelay = seen.slowFor, seen.outpacedFor, seen.leastDelay
 		}
 	}
 }

@@ -153,9 +153,13 @@ func (s *Set) reviewPrimary() {
 	}
 }
 
-// defersTo reports that the other secondary, if it answers, still has its head start.
+// defersTo reports that the other secondary, if it answers, still has its head start, or is getting through the cohort.
 func (s *Set) defersTo(other shard.Member, witness *peer.Peer) bool {
-	return witness != nil && s.successors()[0] == other && !witness.Leaving() && s.host.Now.Sub(s.suspicion.since) < deference+2*witness.Allowance()
+	if witness == nil || s.successors()[0] != other || witness.Leaving() {
+		return false
+	}
+	now, takenAt := s.host.Now, s.cohort.takenAt
+	return now.Sub(s.suspicion.since) < deference+2*witness.Allowance() || takenAt != 0 && now.Sub(takenAt) < reportLife+witness.Slack()
 }
 
 // backedBy asks the other secondary, and reports that this one may go ahead.
@@ -170,8 +174,6 @@ func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool
 	switch {
 	case s.defersTo(other, witness):
 		return false
-	case s.successors()[0] == other && s.cohort.takenAt != 0 && now.Sub(s.cohort.takenAt) < reportLife+witness.Slack():
-		return false // It is getting through the cohort.
 	case reason == primarySluggish:
 		return agreed && witness.Prompt() // Otherwise its own links may be no better.
 	}

@@ -22,6 +22,7 @@ type turn struct {
 	committed  shard.Position // At the last tick.
 	keptUpAt   shard.Instant  // When that last moved, or nothing waited for it.
 	wholeAt    shard.Instant  // When the shard last made progress with three members.
+	restedTo   shard.Instant  // Until then, it needed no progress of its own.
 	termFrom   shard.Position // What was committed when the term began.
 	fruitless  int            // Terms in a row that have committed nothing.
 	askedAt    shard.Instant  // When it last considered taking the shard.
@@ -57,7 +58,7 @@ func (p *primary) overtime() time.Duration {
 	if !p.needsSwap() {
 		p.settledAt = p.host.Now
 	}
-	since = max(min(since, p.settledAt), p.term.since, p.host.AwokeAt)
+	since = max(min(since, p.settledAt), p.term.since, p.host.AwokeAt, p.turn.restedTo)
 	length := turnLength
 	if !p.started() { // Each predecessor may only have needed longer.
 		length <<= min(p.turn.fruitless, maxDoublings)
