@@ -28,11 +28,13 @@ type call struct {
 
 	pauses    int // Waits so far, which make the next one longer.
 	overloads int
-	paid      bool          // The budget has been charged for the next attempt.
-	last      *Error        // The latest setback.
-	unsure    bool          // An attempt was sent, and its fate will never be known.
-	repeat    bool          // The body has Write.Repeat.
-	setBack   bool          // It has waited for something other than a queue.
+	paid      bool   // The budget has been charged for the next attempt.
+	last      *Error // The latest setback.
+	unsure    bool   // An attempt was sent, and its fate will never be known.
+	repeat    bool   // The body has Write.Repeat.
+	setBack   bool   // It has waited for something other than a queue.
+	passing   bool   // A read that has its turn in a drought, until its pass ends.
+	dozing    bool
 	young     bool          // Its session is so new that every copy may have to wait for a proof.
 	urgent    bool          // A write that waits for no company.
 	sentAt    shard.Instant // Of the write's last attempt.

@@ -1,6 +1,12 @@
 package route
 
-import "testing"
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/wire"
+)
 
 func TestAReadThatIsALittleLateOpensNoConnection(t *testing.T) {
 	t.Parallel()
@@ -31,4 +37,30 @@ func TestReadsComeBackToAFormerMember(t *testing.T) {
 	must(t, r, get("k"))
 	f.elect(2, "n0", "n1", "n3")
 	eventually(t, "reads go to the only follower", func() bool { return must(t, r, get("k")) == "n2" })
+}
+
+func TestReadsThatPileUpInAnOutageMakeFewPasses(t *testing.T) {
+	t.Parallel()
+	const reads = 1000
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{})
+	must(t, r, get("k"))
+	for _, n := range f.nodes {
+		n.behave(refusing(wire.Stale))
+	}
+	done := make(waiter, reads)
+	for range reads {
+		r.Submit(get("k"), Plan{Timeout: time.Minute}, done)
+	}
+	eventually(t, "most reads doze", func() bool {
+		r.mu.Lock()
+		defer r.unlock()
+		return len(slices.DeleteFunc(r.calls.all(), func(c *call) bool { return c.dozing })) < reads/10
+	})
+	f.nodes[6].heal()
+	for range reads {
+		if err := (<-done).Err; err != nil {
+			t.Fatal(err)
+		}
+	}
 }

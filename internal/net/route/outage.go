@@ -2,7 +2,6 @@ package route
 
 import (
 	"math/bits"
-	"math/rand/v2"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -11,9 +10,6 @@ import (
 
 // troubledAfter is longer than any healthy write, and than most failovers.
 const troubledAfter = time.Second
-
-// retriesPerBeat is how many reads, on average, go back to a node that refuses them all.
-const retriesPerBeat = 2
 
 // outage is a time in which a shard has served none of this client's reads, or writes.
 // One call at a time then tries again for all of them, so the retries that a node gets
@@ -55,18 +51,6 @@ func (r *Router) mayRetry(c *call, now shard.Instant) bool {
 		return false
 	}
 	o.putOff(now, r.phase)
-	return true
-}
-
-// sitsOut reports that a read's retry must wait for another beat. A client with many shards has
-// an outage for each, so while its reader serves nothing at all, only a few are drawn.
-func (r *Router) sitsOut(c *call, reader *peer, now shard.Instant) bool {
-	since := reader.refusesSince
-	if c.gate == nil || c.paid || since == 0 || now.Sub(since) < maxPause || rand.N(r.openReads) < retriesPerBeat {
-		return false
-	}
-	c.setBack = true
-	r.schedule(c, nextBeat(max(now.Sub(since), troubledAfter), now, r.phase), now)
 	return true
 }
 

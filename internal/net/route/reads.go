@@ -55,6 +55,7 @@ type group struct {
 	nextReview shard.Instant
 	spurned    []*peer // Those that failed a review in this round.
 	tour       tour
+	drought    drought
 }
 
 func (r *Router) groupOf(id shard.ID) *group { return r.groups[r.Layout().Homes[id].Group] }
@@ -187,12 +188,16 @@ func (r *Router) hedge(c *call, now shard.Instant) {
 	if r.gateways != nil && now.Sub(c.began) > slowWrite {
 		r.questionGateway(now)
 	}
+	if r.dozes(c, now) {
+		return
+	}
 	p := r.reader(r.readersOf(c.shard, now), now)
 	if c.search != nil && c.search.nextPass != 0 {
 		r.searchLogs(c, now)
 		return
 	} else if !c.tried(p) {
-		if r.sitsOut(c, p, now) || !r.mayRetry(c, now) {
+		if !r.mayRetry(c, now) {
+			c.passing = false
 			return
 		}
 	} else if p = r.nextInPass(c, now); p == nil || !r.payForHedge(c, p, now) {
@@ -269,6 +274,7 @@ func (r *Router) endPass(c *call, now shard.Instant) {
 		return
 	}
 	r.visitNext(c, now)
+	c.passing = false
 	if c.newPass(); c.waiting() > 0 {
 		r.pause(c, firstReadPause, now)
 	} else if c.last != nil && c.last.Code == wire.Stale && c.maxAge == shard.MaxAge {
@@ -304,10 +310,11 @@ func (r *Router) readRefused(c *call, p *peer, response *wire.Response, now shar
 
 // readServed moves the group to p if p served what the reader was asked first.
 func (r *Router) readServed(c *call, p *peer, now shard.Instant) {
-	if len(c.attempts) < 2 {
-		return
+	g := r.groupOf(c.shard)
+	if g.drought.since != 0 {
+		r.endDrought(g, p, now)
 	}
-	if g := r.groupOf(c.shard); c.attempts[0].peer == g.reader && p != g.reader && slices.Contains(g.order, p) {
+	if len(c.attempts) > 1 && c.attempts[0].peer == g.reader && p != g.reader && slices.Contains(g.order, p) {
 		g.reader.shunnedUntil = now.Add(shunFor)
 		g.reader = p
 	}

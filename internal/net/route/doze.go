@@ -1,0 +1,68 @@
+package route
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// While a group serves no read at all, a few look for a node that does, and the others doze until
+// one has found it. So an outage costs a client and its nodes no more as the reads pile up.
+
+const (
+	passGap = 125 * time.Millisecond // Between the starts of two passes.
+	// A read dozes for a beat, and dozeForEach open read, up to maxDoze.
+	dozeForEach = 8 * time.Millisecond
+	maxDoze     = 1500 * time.Millisecond
+)
+
+// drought is a time in which a group serves no read.
+type drought struct {
+	since    shard.Instant // Zero if there is none.
+	nextPass shard.Instant
+	dozers   bool
+}
+
+// dozes reports that a read has been put off, and must make no attempt now.
+func (r *Router) dozes(c *call, now shard.Instant) bool {
+	d := &r.groupOf(c.shard).drought
+	switch {
+	case c.gate == nil || c.paid || c.passing || r.gateways != nil || !c.waitsLikeAnyRead():
+		return false
+	case d.since == 0:
+		d.since = now
+	}
+	if now.Sub(d.since) < maxPause {
+		return false
+	}
+	if now >= d.nextPass {
+		d.nextPass, c.passing, c.dozing = now.Add(passGap), true, false
+		return false
+	}
+	d.dozers, c.dozing, c.setBack = true, true, c.setBack || c.waiting() == 0
+	r.schedule(c, nextBeat(troubledAfter, now.Add(jitter(min(time.Duration(r.openReads)*dozeForEach, maxDoze))), r.phase), now)
+	return true
+}
+
+// waitsLikeAnyRead reports that nothing particular to c has held it up.
+func (c *call) waitsLikeAnyRead() bool {
+	return c.last == nil || c.last.Cause != nil || c.last.Code == wire.Stale && c.maxAge == shard.MaxAge && !c.last.ComesFromTie()
+}
+
+// endDrought follows a read that p has served.
+func (r *Router) endDrought(g *group, p *peer, now shard.Instant) {
+	if g.drought.dozers {
+		for _, c := range r.calls.all() {
+			if !c.dozing || r.groupOf(c.shard) != g {
+				continue
+			}
+			due := now
+			if c.dozing = false; c.open(p) != nil {
+				due = now.Add(maxPause) // Its answer is likely on its way.
+			}
+			r.schedule(c, due, now)
+		}
+	}
+	g.drought = drought{}
+}
