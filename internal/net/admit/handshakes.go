@@ -12,10 +12,6 @@ const (
 	// A TLS handshake and its packets cost a small machine about a millisecond, so one in
 	// each handshakeGap is a quarter of a processor.
 	handshakeGap = 4 * time.Millisecond
-	// A place whose timer is over timerSlack late rests restFactor times as long, which keeps to that quarter.
-	timerSlack  = 2 * time.Millisecond
-	restFactor  = 3
-	longestRest = 100 * time.Millisecond
 	// recoveringGap lets an operator in, and leaves the processor to the node's peers.
 	recoveringGap = 250 * time.Millisecond
 	// settleFor is about how long the lines of a cluster that has recovered take to pass.
@@ -77,12 +73,6 @@ func (h *Handshakes) Wait(ctx context.Context) error {
 	return ErrTooManyHandshakes
 }
 
-// restAfter returns how much longer a place stays taken whose timer was this late. A node that gets a tenth
-// of a processor would otherwise spend all of that on handshakes.
-func restAfter(late time.Duration) time.Duration {
-	return min(restFactor*max(0, late-timerSlack), longestRest)
-}
-
 // Take waits for a turn, and reports false if ctx ends first.
 func (h *Handshakes) Take(ctx context.Context) bool {
 	select {
@@ -91,11 +81,7 @@ func (h *Handshakes) Take(ctx context.Context) bool {
 		if h.Recovering() {
 			gap = recoveringGap
 		}
-		due := time.Now().Add(gap)
-		time.AfterFunc(gap, func() {
-			time.Sleep(restAfter(time.Since(due)))
-			<-h.places
-		})
+		time.AfterFunc(gap, func() { <-h.places })
 		return true
 	case <-ctx.Done():
 		return false
