@@ -44,7 +44,10 @@ Many other tests did not wait for either. `Pause` now looks at the threads, and 
 The tests without a tag ran six times on four processors of a machine whose load was three to eight times its size, two of those times with the race detector. Apart from three faults of fresh changes, the tests of the control store failed four times, all under the race detector.
 One had found [a fault](bugs/control-histories-differ-behind-eight-restarts.md). One swapped with a restart that it had read once, although a starved member records more, and now reads it again.
 Two ran out of their 30 s of patience: `TestMembersThatAreKilledAtTheirFoundingStartAgain`, which then passed 40 times without the detector, and `TestMembersThatGoBackBesideACurrentOneAgreeAgainOrSayWhatToDo`.
-Starvation is the likely cause, and was not proved.
+Starvation is the likely cause, and was not proved. Both later passed six rounds with the detector, on eight processors that also ran two parts of CI. A founding then took 5 to 14 s.
+A failed test of three members now prints their logs.
+
+Two later failures came from the tools and not from the product: [a stopped cluster lost its ports](bugs/stopped-cluster-loses-its-ports.md), and [CI took its own log for a race](bugs/ci-takes-a-log-for-a-race.md).
 
 ## The tools
 
