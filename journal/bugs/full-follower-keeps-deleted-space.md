@@ -21,6 +21,10 @@ and to go on after it. Each run is the test's case, with 40 s to become fresh an
 None was kept. The first would pause a follower for good if another program took the room for the rewrite. Its disk would be full but not exhausted, so it would ask for no patch and keep its children.
 The others avoid that, and leave the bug. None counts a flush that Pebble takes in below level 0, which it does once the store has a second level. With the first, no follower whose data fitted went stale, in five runs.
 
-**What is left.** That pause needs the tree to treat it as it does an exhausted disk. A member stops its writes while the rewrite still fits, and was seen stuck only [when another program took the room](reserve-spent-before-deletes.md).
+**What is fixed.** A flush now ends a file at a 256th of the disk, which on a disk of 16 GiB or more changes nothing by default. Reclaiming cuts at those ends too, takes the stretches with deletes first, and goes in order of key.
+A store with 48 MiB in level 0 and 2 MiB of room gave nothing back in a minute before, and now does so in half a second, in 27 runs of 27.
+With the small files alone, one follower of three still stuck: reclaiming jumped about, and each file that it had rewritten in part took more room. In order of key, none of four did.
 
-**Test.** `TestAFullFollowerOfManyShardsGivesItsSpaceBack` is expected to fail.
+**What is left.** Those followers took most of the test's 40 s, since each shard rests for 16 s or more between two tries of a patch. Pebble's own compactions can still [spend the room](reserve-spent-before-deletes.md) before the deletes come.
+
+**Tests.** `TestUncompactedFlushesGiveTheirSpaceBack` shows the fix. `TestAFullFollowerOfManyShardsGivesItsSpaceBack` may still fail.

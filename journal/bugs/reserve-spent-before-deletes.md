@@ -18,4 +18,6 @@ Each such step fits, takes some of the reserve, and frees nothing, since a file 
 | Stop Pebble's own compactions while the parts exist | Its option for that is fixed when it opens, and its scheduler cannot choose the node's compaction over its own. Not built. |
 | Let the reserve file cover all the newer files | Every disk would give up hundreds of MiB. Not built. |
 
+Since reclaiming [goes in order of key](full-follower-keeps-deleted-space.md) and cuts only where it is about to rewrite, the store by itself was stuck in 3 runs of 27.
+
 **Test.** `TestTheLastRoomIsKeptForDeletes` is expected to fail.

@@ -34,7 +34,7 @@ func (s *Store) flush(shards []*shardState) error {
 	s.opts.Busy(true)
 	defer s.opts.Busy(false)
 	s.sweeper.beginFlush()
-	file := s.disk.stage()
+	file := s.disk.stageFlush()
 	defer file.discard()
 	written, err := s.writeShards(file, shards)
 	if err != nil {

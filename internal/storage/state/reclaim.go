@@ -22,6 +22,8 @@ const (
 	// Reclaim rewrites one, but they differ in size. It gets at most a share of the data.
 	filesPerReclaim = 2
 	reclaimShare    = 8
+	// maxMisfits is how many stretches may find no room before Reclaim gives up.
+	maxMisfits = 8
 	// longerThanAnyKey allows for a stored key's tag, its prefix and an element's name.
 	longerThanAnyKey = 4 * shard.MaxKeyBytes
 )
@@ -55,8 +57,8 @@ func (d *disk) measure() {
 // before Close is called.
 //
 // A compaction needs room for all that it rewrites, and a few deletes may span the whole
-// store. So Reclaim first cuts their files where those of the lowest level end, and then
-// rewrites one of these at a time.
+// store. So Reclaim first cuts their files where those of the lowest level and the large
+// ones of level 0 end, and then rewrites one stretch at a time.
 func (s *Store) Reclaim(ctx context.Context) error {
 	if err := s.Flush(); err != nil {
 		return err
@@ -71,53 +73,116 @@ func (d *disk) compactDeletes(ctx context.Context, hiding map[string]bool) (err 
 	d.reclaiming.Store(true)
 	defer d.reclaiming.Store(false)
 	defer d.measure()
+	pass := reclaimPass{disk: d, hiding: hiding, flushed: map[string]bool{}}
+	err = d.guard(func() (err error) {
+		pass.flushEnds, err = d.flushEnds()
+		return err
+	})
 	for more := true; more && err == nil; {
 		err = d.guard(func() (err error) {
-			more, err = d.reclaimStep(ctx, hiding)
+			if more, err = pass.step(ctx); !more {
+				err = cmp.Or(err, cmp.Or(pass.misfits...))
+			}
 			return cmp.Or(err, ctx.Err())
 		})
 	}
 	return err
 }
 
-// reclaimStep makes some cuts or one compaction, and reports whether there was any to make.
-// hiding names the files on disk that have deletes, which Pebble forgets for a while after a cut.
-func (d *disk) reclaimStep(ctx context.Context, hiding map[string]bool) (bool, error) {
+// reclaimPass goes through the keys in order. A file that is rewritten in part takes more room
+// than before, and that order leaves the fewest such files.
+type reclaimPass struct {
+	disk *disk
+	// hiding names the files on disk that have deletes, which Pebble forgets for a while after a cut.
+	hiding    map[string]bool
+	flushed   map[string]bool // Those that were in level 0, whose deletes it may not have counted yet.
+	flushEnds [][]byte
+	// A stretch that finds no room is passed over, since a later one may make some.
+	passed  []byte
+	misfits []error
+}
+
+// flushEnds returns the last key of each large file of level 0, however it has been cut.
+func (d *disk) flushEnds() (ends [][]byte, err error) {
+	levels, err := d.db.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	sizes, last := map[string]uint64{}, map[string][]byte{}
+	for _, t := range levels[0] {
+		name := t.BackingSSTNum.String()
+		if sizes[name] += t.Size; bytes.Compare(t.Largest.UserKey, last[name]) > 0 {
+			last[name] = t.Largest.UserKey
+		}
+	}
+	for name, size := range sizes {
+		if size >= minPartBytes/4 { // It may be compressed.
+			ends = append(ends, last[name])
+		}
+	}
+	return ends, nil
+}
+
+// step makes some cuts or one compaction, and reports whether there may be more to make.
+func (p *reclaimPass) step(ctx context.Context) (bool, error) {
+	d := p.disk
 	levels, err := d.db.SSTables()
 	if err != nil {
 		return false, err
 	}
-	upper, lowest := levels[:len(levels)-1], levels[len(levels)-1]
-	var next []byte
-	var cuts [][]byte
-	for level, tables := range upper {
-		for _, t := range tables {
-			if name := t.BackingSSTNum.String(); level == 0 || t.TableStats.NumDeletions > 0 || hiding[name] {
-				hiding[name], next = true, t.Smallest.UserKey
-				cuts = append(cuts, cutsAround(next, upper, lowest)...)
-			}
-		}
+	upper, ends := levels[:len(levels)-1], slices.Clone(p.flushEnds)
+	for _, t := range levels[len(levels)-1] {
+		ends = append(ends, t.Largest.UserKey)
 	}
-	slices.SortFunc(cuts, bytes.Compare)
-	for _, cut := range slices.CompactFunc(cuts, bytes.Equal) {
+	slices.SortFunc(ends, bytes.Compare)
+	next := p.next(upper)
+	if next == nil {
+		return false, nil
+	}
+	at, _ := slices.BinarySearchFunc(ends, next, bytes.Compare)
+	cuts := cutsAt(ends[max(at-1, 0):min(at+1, len(ends))], upper)
+	for _, cut := range cuts {
 		if err := d.db.Excise(ctx, pebble.KeyRange{Start: cut, End: successor(cut)}); err != nil {
 			return false, d.fail(err)
 		}
 	}
-	if len(cuts) > 0 || next == nil {
-		return next != nil, nil
+	if len(cuts) > 0 {
+		return true, nil
 	}
 	// This takes the file that holds the key in each level into the level below.
-	return true, d.db.Compact(ctx, next, successor(next), false)
+	if err = d.db.Compact(ctx, next, successor(next), false); volume.NoRoom(err) && at < len(ends) && len(p.misfits) < maxMisfits {
+		p.passed, p.misfits, err = ends[at], append(p.misfits, err), nil
+	}
+	return true, err
 }
 
-// cutsAround returns the ends of the lowest level's files on either side of a key, if an
-// upper file crosses them.
-func cutsAround(key []byte, upper [][]pebble.SSTableInfo, lowest []pebble.SSTableInfo) (cuts [][]byte) {
-	at, _ := slices.BinarySearchFunc(lowest, key, func(t pebble.SSTableInfo, key []byte) int { return bytes.Compare(t.Largest.UserKey, key) })
-	for _, t := range lowest[max(at-1, 0):min(at+1, len(lowest))] {
+// next returns a key of the stretch to rewrite, or nil. Those with deletes make room, and so come first.
+func (p *reclaimPass) next(upper [][]pebble.SSTableInfo) []byte {
+	var deleting, flushed [][]byte
+	for level, tables := range upper {
+		for _, t := range tables {
+			switch name, first := t.BackingSSTNum.String(), t.Smallest.UserKey; {
+			case bytes.Compare(first, p.passed) <= 0:
+			case t.TableStats.NumDeletions > 0 || p.hiding[name]:
+				p.hiding[name], deleting = true, append(deleting, first)
+			case level == 0 || p.flushed[name]:
+				p.flushed[name], flushed = true, append(flushed, first)
+			}
+		}
+	}
+	for _, keys := range [...][][]byte{deleting, flushed} {
+		if len(keys) > 0 {
+			return slices.MinFunc(keys, bytes.Compare)
+		}
+	}
+	return nil
+}
+
+// cutsAt returns a cut for each of these ends of files that an upper file crosses.
+func cutsAt(ends [][]byte, upper [][]pebble.SSTableInfo) (cuts [][]byte) {
+	for _, end := range ends {
 		// No stored key is this long, so the cut removes none.
-		cut := slices.Concat(t.Largest.UserKey, make([]byte, longerThanAnyKey))
+		cut := slices.Concat(end, make([]byte, longerThanAnyKey))
 		crosses := func(t pebble.SSTableInfo) bool {
 			return bytes.Compare(t.Smallest.UserKey, cut) < 0 && bytes.Compare(successor(cut), t.Largest.UserKey) < 0
 		}
@@ -142,9 +207,9 @@ func (d *disk) compactionEnded(err error) {
 // cramped reports that the last compaction found no room.
 func (d *disk) cramped() bool { return d.crampedUntil.Load() != 0 }
 
-// restIfCramped keeps Pebble from repeating such a compaction without a pause.
+// restIfCramped keeps Pebble from repeating such a compaction without a pause. Reclaim has its own pauses.
 func (d *disk) restIfCramped() {
-	for d.crampedUntil.Load() > int64(clock.Now()) && d.err() == nil {
+	for d.crampedUntil.Load() > int64(clock.Now()) && !d.reclaiming.Load() && d.err() == nil {
 		time.Sleep(compactionPoll)
 	}
 }

@@ -95,3 +95,46 @@ func TestTheLastRoomIsKeptForDeletes(t *testing.T) {
 		bug.Errorf("three keys in four are deleted, and the files went from %d to %d bytes", before, fs.used())
 	}
 }
+
+// smallFS is a boundedFS that tells its size.
+type smallFS struct{ *boundedFS }
+
+func (smallFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 64 << 20}, nil
+}
+
+// The disk fills before any compaction, and has less room than the rows that stay.
+func TestUncompactedFlushesGiveTheirSpaceBack(t *testing.T) {
+	t.Parallel()
+	const shards, flushes, rowsPerFlush, room = 16, 3, 16, 2 << 20
+	fs := smallFS{&boundedFS{FS: vfs.NewMem()}}
+	fs.limit.Store(1)
+	s, err := Open(Options{FS: fs, Dir: testDir})
+	check(t, err)
+	defer s.Close()
+	value := make([]byte, 64<<10)
+	for i := range flushes * rowsPerFlush {
+		for id := range shard.ID(shards) {
+			rand.Read(value)
+			write(t, s, id, put(fmt.Sprint(i), string(value)))
+		}
+		if (i+1)%rowsPerFlush == 0 {
+			check(t, s.Flush())
+		}
+	}
+	before := fs.used()
+	for i := range flushes * rowsPerFlush {
+		for id := shard.ID(0); id < shards && i%8 != 0; id++ {
+			write(t, s, id, shard.Effect{Kind: shard.Delete, Key: fmt.Append(nil, i)})
+		}
+	}
+	check(t, s.Flush())
+	fs.limit.Store(before + room)
+	freed := func() bool { return fs.used() < before/4 }
+	for try := 0; !freed(); try++ {
+		if try == 12 {
+			t.Fatalf("seven keys in eight are deleted, and the files went from %d to %d bytes", before, fs.used())
+		}
+		reclaimUntil(t, s, freed)
+	}
+}

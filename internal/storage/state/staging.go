@@ -1,8 +1,10 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -19,6 +21,10 @@ const (
 	bytesPerSync = 512 << 10
 	// trickleBytes does so for a snapshot, which all of a group's nodes finish together.
 	trickleBytes = 128 << 10
+	// A file's space comes back only once all of it is rewritten. So a flush's files
+	// are at most a share of the disk, which the room that a full disk keeps can take.
+	partsPerDisk = 256
+	minPartBytes = 512 << 10
 )
 
 // change is one stored key to set or delete.
@@ -27,7 +33,7 @@ type change struct {
 	delete     bool
 }
 
-// staging is a sorted file on its way into Pebble, in parts if it has many range tombstones.
+// staging is a sorted file on its way into Pebble, in parts if it is large or has many range tombstones.
 // It is created by the first write, and after an error it writes nothing more.
 type staging struct {
 	disk   *disk
@@ -37,15 +43,28 @@ type staging struct {
 	kind   vfs.DiskWriteCategory
 	bytes  int
 	err    error
+
+	partBytes int    // The size at which a part ends, or zero.
+	partStart int    // What bytes was when the last part began.
+	rangeEnd  []byte // Of the last tombstone. Parts may not overlap.
 }
 
 func (d *disk) stage() *staging { return &staging{disk: d, kind: volume.Flush} }
+
+// stageFlush is stage with parts that suit the size of the disk.
+func (d *disk) stageFlush() *staging {
+	f := d.stage()
+	if usage, err := d.fs.GetDiskUsage(d.dir); err == nil {
+		f.partBytes = int(min(max(usage.TotalBytes/partsPerDisk, minPartBytes), math.MaxInt32))
+	}
+	return f
+}
 
 func (f *staging) ready() bool {
 	if f.writer == nil && f.err == nil {
 		d := f.disk
 		path := d.fs.PathJoin(d.dir, fmt.Sprint(stagingPrefix, d.staged.Add(1)))
-		f.paths, f.ranges = append(f.paths, path), 0
+		f.paths, f.ranges, f.partStart = append(f.paths, path), 0, f.bytes
 		var file vfs.File
 		if file, f.err = d.fs.Create(path, f.kind); f.err == nil {
 			if f.kind == volume.Snapshot {
@@ -62,6 +81,9 @@ func (f *staging) ready() bool {
 
 // write adds a change. Keys must rise.
 func (f *staging) write(c change) {
+	if f.partBytes > 0 && f.bytes-f.partStart >= f.partBytes && bytes.Compare(c.key, f.rangeEnd) >= 0 {
+		_ = f.finish()
+	}
 	switch {
 	case !f.ready():
 	case c.delete:
@@ -78,7 +100,7 @@ func (f *staging) deleteRange(start, end []byte) {
 		_ = f.finish()
 	}
 	if f.ready() {
-		f.ranges, f.bytes = f.ranges+1, f.bytes+len(start)+len(end)
+		f.ranges, f.bytes, f.rangeEnd = f.ranges+1, f.bytes+len(start)+len(end), append(f.rangeEnd[:0], end...)
 		f.err = f.writer.DeleteRange(start, end)
 	}
 }
