@@ -41,7 +41,8 @@ command changes its policy, and waits until nothing is left to move.` + interrup
 	planner, f := newPlannerFlags(cmd), cmd.Flags()
 	f.IntVar(&given.Followers, "followers", 0, "followers of each shard, beside its 3 members")
 	f.IntVar(&given.Moves, "moves", 0, fmt.Sprintf("shards that one group gives or takes at a time (at first %d)", placement.DefaultMoves))
-	f.Var((*byteSize)(&given.Rate), "rate", fmt.Sprintf("bytes a second at which a node builds new copies (at first %dMiB)", placement.DefaultRate>>20))
+	f.Var((*byteSize)(&given.Rate), "rate", fmt.Sprintf("bytes a second at which a node builds new copies (at first 0: from %d to %dMiB, as far as reads stay prompt)",
+		placement.DefaultRate>>20, placement.MostSlackRate>>20))
 	f.DurationVar(&given.ReplaceAfter, "replace-after", 0, fmt.Sprintf("how long a node may be silent before it is replaced (at first %v)", placement.DefaultReplaceAfter))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return planner.orderPolicy(cmd, func(l *placement.Layout) error {
@@ -53,7 +54,7 @@ command changes its policy, and waits until nothing is left to move.` + interrup
 				policy.Moves = given.Moves
 			}
 			if f.Changed("rate") {
-				policy.Rate = max(given.Rate, 1)
+				policy.Rate = given.Rate
 			}
 			if f.Changed("replace-after") {
 				policy.ReplaceAfter = given.ReplaceAfter
@@ -122,7 +123,7 @@ func describeRest(progress survey.Progress) (string, error) {
 			survey.Named("node", progress.Full), strings.TrimSuffix(progress.Shares(), "."))
 	}
 	return fmt.Sprintf("At rest: %s\nPolicy: --followers %d --moves %d --rate %dMiB --replace-after %v",
-		progress.Shares(), policy.Followers, policy.Moves, policy.Pace()>>20, policy.ReplaceAfter), nil
+		progress.Shares(), policy.Followers, policy.Moves, policy.Rate>>20, policy.ReplaceAfter), nil
 }
 
 // plannerFlags are those of a command that gives the planner an order.

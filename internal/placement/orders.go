@@ -15,6 +15,7 @@ import (
 const (
 	DefaultMoves        = 4
 	DefaultRate         = 8 << 20
+	MostSlackRate       = 64 << 20 // Half of a gigabit link, whose queue a node cannot see.
 	MinRate             = 1 << 20
 	DefaultReplaceAfter = 10 * time.Minute
 	// MinReplaceAfter outlasts a restart, and the time that it takes to notice one.
@@ -70,6 +71,7 @@ func (s Spec) Policy() Policy {
 }
 
 // Pace returns the bytes a second at which a node builds the copies that the planner gives it.
+// Unless Rate is set, nodes that have slack go faster, up to MostSlackRate.
 func (p Policy) Pace() int64 { return cmp.Or(p.Rate, DefaultRate) }
 
 func (p Policy) groupSize() int { return shard.FullSet + p.Followers }

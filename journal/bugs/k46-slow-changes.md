@@ -6,6 +6,8 @@ Long runs of `faulty-move` showed it. At the default rate a minute copies 480 Mi
 
 Uniting the groups at once would copy each shard only to the nodes that lack it. It is [used for repairs](../repairs.md), but it has no pace and clients would read from empty copies, so it does not suit a planned change. A higher `--rate` helps where there are spare processors.
 
+The rate now [follows each node's slack](../pace-of-moves.md), so this is left only where machines or disks are busy.
+
 One more limit was reported with it, and stands. A doubling refused writes as overloaded while other programs saturated the disk. The `TRIMMED` after a move [is fixed](move-takes-short-log.md).
 
 `TestAMergeOfWhatAMinuteCopiesEndsInAMinute` shows the first, and is expected to fail.

@@ -47,6 +47,8 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 		n.engine.step(func(c *core.Core) { ok = c.CanDonate(id) })
 		return ok
 	}
+	n.slack = n.newSlack()
+	n.tasks.Go(func() { n.slack.Run(ctx) })
 	budget := rate.NewLimiter(donorRate, donorBurst)
 	return &snapshots{
 		ctx: ctx, node: n, slots: make(chan struct{}, maxFetches), urgentSlots: make(chan struct{}, maxUrgentFetches),

@@ -17,6 +17,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/storage/device"
 	"github.com/cascade-kv/cascade/internal/storage/folder"
 	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/storage/transfer"
 	"github.com/cascade-kv/cascade/internal/storage/volume"
 	"github.com/cascade-kv/cascade/internal/storage/wal"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -28,6 +29,7 @@ type storage struct {
 	folder *folder.Folder
 	state  *state.Store
 	log    *wal.Log
+	slack  *transfer.Slack
 
 	stateTook, logTook time.Duration // To open.
 

@@ -30,7 +30,7 @@ func (n *node) paceOf(taker shard.NodeID) transfer.Pace {
 		case core.Yielding:
 			return placement.MinRate
 		default:
-			return n.layout.Load().PaceOf(id, taker)
+			return n.plannedPace(id, taker)
 		}
 	}
 }

@@ -66,8 +66,9 @@ func (s *Sectors) wrap(name string, f vfs.File, err error) (vfs.File, error) {
 	return &checkedFile{File: f, fs: s, name: name}, nil
 }
 
-func (s *Sectors) deviceWorks() bool {
-	f, err := OpenUncached(s.FS, s.sound)
+// Reads reports whether the device reads the start of a file.
+func Reads(fs vfs.FS, name string) bool {
+	f, err := OpenUncached(fs, name)
 	if err != nil {
 		return false
 	}
@@ -108,7 +109,7 @@ func (f *checkedFile) readInPage(p []byte, offset int64) (int, error) {
 	_, proved := f.fs.bad.Load(page)
 	n, err := f.File.ReadAt(p, offset)
 	for try := 0; try < proofReads && !proved && errors.Is(err, syscall.EIO); try++ {
-		if time.Sleep(proofPause); !f.fs.deviceWorks() {
+		if time.Sleep(proofPause); !Reads(f.fs.FS, f.fs.sound) {
 			return n, err
 		}
 		n, err = f.File.ReadAt(p, offset)
