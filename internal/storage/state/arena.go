@@ -11,7 +11,8 @@ const SparingBytes = 64 << 10
 // Arena holds the bytes of the rows that reads return, so that a caller who
 // reuses it allocates nothing. The zero value is ready. It is for one goroutine.
 type Arena struct {
-	// MemoryOnly makes a read that needs the disk fail with ErrOnDisk.
+	// MemoryOnly makes a read that would wait for the device fail with ErrOnDisk. The kernel has then
+	// begun to read its blocks. It may never succeed, so the read must be repeated without this.
 	MemoryOnly bool
 	// Brief does the same to a scan that would pass many deleted rows.
 	Brief bool

@@ -2,12 +2,28 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // maxGatheredDeletes bounds the deleted rows that a scan passes while it holds its shard's lock.
 const maxGatheredDeletes = 256
+
+// A scan visits each row of the disk that a table has deleted, until a flush makes a range of them.
+// So one that passes flushAfterHidden starts a flush, though no more often than flushForScansEvery.
+const (
+	flushAfterHidden   = 20_000
+	flushForScansEvery = 5 * time.Second
+)
+
+func (s *Store) flushForScans() {
+	if now, next := clock.Now(), &s.flusher.nextForScans; int64(now) >= next.Load() {
+		next.Store(int64(now.Add(flushForScansEvery)))
+		s.FlushSoon()
+	}
+}
 
 // hider tells which keys a shard's tables decided at one position, without holding
 // the lock for longer than a lookup. A table only gains nodes, so those that it had
@@ -16,6 +32,7 @@ type hider struct {
 	sh             *shardState
 	active, frozen *table
 	nodes          ref // Of active.
+	hidden         int // The rows of the disk that a scan has passed.
 }
 
 func (h *hider) inActive(key []byte) bool {
@@ -59,6 +76,9 @@ func (s *Store) scanPastDeletes(sh *shardState, sc *scanner) (shard.Position, er
 	case !erased:
 		err = sc.offerUnhidden(it, &h)
 	}
+	if h.hidden >= flushAfterHidden {
+		s.flushForScans()
+	}
 	return position, it.finish(err)
 }
 
@@ -85,18 +105,18 @@ func (sc *scanner) gatherLive(t *table, h *hider) (erased bool) {
 	return erased
 }
 
-func (sc *scanner) offerUnhidden(it iterator, h *hider) error {
-	for ok := it.start(sc.reverse); ok && !sc.full; ok = it.step(sc.reverse) {
-		key := it.Key()[sc.skip:]
+func (sc *scanner) offerUnhidden(it *reading, h *hider) error {
+	for ok := it.first(); ok; ok = !sc.full && it.next() {
+		key := it.key()[sc.skip:]
 		// An overlay row that hides this one may fill the page.
 		for len(sc.overlay) > 0 && !sc.full && sc.compare(sc.overlay[0].Key, key) <= 0 {
 			sc.takeOverlay()
 		}
 		if !h.inFrozen(key) && !h.inActive(key) {
-			if err := sc.offerCopy(key, it.Value()); err != nil {
+			if err := sc.offerCopy(key, it.value()); err != nil {
 				return err
 			}
-		} else if !sc.effort.spend(1) {
+		} else if h.hidden++; !sc.effort.spend(1) {
 			return ErrOnDisk
 		}
 	}

@@ -3,7 +3,10 @@ package state
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -65,8 +68,11 @@ func TestABriefScanGivesUpAmongFlushedDeletes(t *testing.T) {
 	write(t, s, 0, listEffects(shard.Put, deleted+1)...)
 	check(t, s.Flush())
 	defer s.disk.db.NewSnapshot().Close() // It keeps a compaction from dropping the deletes.
-	write(t, s, 0, listEffects(shard.Delete, deleted)...)
-	check(t, s.Flush())
+	file := s.disk.stage()                // Many small flushes leave single deletes, as did earlier releases.
+	for i := range deleted {
+		file.write(change{key: appendRowKey(nil, 0, listKey(i)), delete: true})
+	}
+	check(t, s.disk.ingest(nil, file))
 	if _, _, err := s.Scan(0, whole, nil, &Arena{Brief: true}); !errors.Is(err, ErrOnDisk) {
 		t.Errorf("a brief scan gave %v", err)
 	}
@@ -74,5 +80,28 @@ func TestABriefScanGivesUpAmongFlushedDeletes(t *testing.T) {
 		if rows, _, err := s.Scan(0, whole, nil, &Arena{Brief: brief}); err != nil || len(rows) != 1 || string(rows[0].Key) != string(listKey(deleted)) {
 			t.Errorf("found %s, and %v", describe(rows...), err)
 		}
+	}
+}
+
+func TestAScanBehindManyDeletesIsSoonBrief(t *testing.T) {
+	const deleted = 2 * flushAfterHidden
+	s, err := Open(Options{FS: vfs.NewMem(), Dir: testDir})
+	check(t, err)
+	defer s.Close()
+	write(t, s, 0, listEffects(shard.Put, deleted+1)...)
+	check(t, s.Flush())
+	defer s.disk.db.NewSnapshot().Close() // It keeps a compaction from dropping the deletes.
+	kept, want := []int{1, 2 * longRun, 3*longRun + 1, deleted - 2, deleted}, ""
+	deletes := listEffects(shard.Delete, deleted+1)
+	for gone, i := range kept {
+		deletes, want = slices.Delete(deletes, i-gone, i-gone+1), want+describe(shard.Row{Key: listKey(i), Version: 1})
+	}
+	write(t, s, 0, deletes...)
+	for _, brief := range []bool{false, true} {
+		rows, _, err := s.Scan(0, shard.Range{Prefix: []byte("{t}"), From: []byte("{t}"), Limit: 9}, nil, &Arena{Brief: brief})
+		if err != nil || describe(rows...) != want {
+			t.Fatalf("found %s, and %v", describe(rows...), err)
+		}
+		eventually(t, "the scan has caused a flush", func() bool { return s.Durable(0) == 2 })
 	}
 }

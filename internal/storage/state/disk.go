@@ -32,6 +32,8 @@ const (
 	compactionPoll = 20 * time.Millisecond
 )
 
+const keyFilter = bloom.FilterPolicy(bloomBitsPerKey)
+
 // ingestSerial counts the changes made to a disk.
 type ingestSerial uint64
 
@@ -47,7 +49,10 @@ type disk struct {
 	serial ingestSerial // Of the last ingest. Guarded by flusher.mu.
 	staged atomic.Uint64
 
-	coldUntil atomic.Int64 // A shard.Instant. See Store.Cold.
+	catalog   catalog
+	residency residency
+	waiting   func(begun bool) // See Options.Waiting.
+	coldUntil atomic.Int64     // A shard.Instant. See Store.Cold.
 
 	verifyBytes int64    // See Options.VerifyBytes.
 	unverified  []string // The files that Open left for scrub.
@@ -68,19 +73,20 @@ type disk struct {
 
 	mu      sync.RWMutex
 	closed  bool
-	readers sync.WaitGroup         // Open iterators.
+	readers sync.WaitGroup         // Open iterators, and sets of files.
 	holders map[io.Closer]struct{} // What keeps iterators open for long.
 }
 
 func newDisk(opts Options, lock *pebble.Lock) *disk {
 	d := &disk{fs: opts.FS, dir: opts.Dir, lock: lock, wedged: make(chan struct{}), holders: map[io.Closer]struct{}{}}
 	d.compactAt, d.verifyBytes = drawCompactAt(), cmp.Or(opts.VerifyBytes, DefaultVerifyBytes)
+	d.residency.budget, d.waiting = opts.share(indexShare), opts.Waiting
 	d.opts = &pebble.Options{
-		FS:                    &pacedFS{dirGuardFS{quickFS{d.fs, &d.coldUntil}, d}, d, opts.Waiting},
+		FS:                    &pacedFS{dirGuardFS{quickFS{d.fs, &d.coldUntil}, d}, d},
 		Lock:                  lock,
 		DisableWAL:            true,
 		FormatMajorVersion:    pebbleFormat,
-		CacheSize:             opts.eighths(blockCacheEighths),
+		CacheSize:             opts.share(blockCacheShare),
 		MemTableSize:          unusedMemtableSize,
 		MaxOpenFiles:          openFileLimit(),
 		BytesPerSync:          bytesPerSync,
@@ -109,7 +115,7 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 		},
 	}
 	d.opts.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newTagCollector}
-	d.opts.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	d.opts.Levels[0].FilterPolicy = keyFilter
 	d.opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// An ingest that is queued like a memtable would not be durable on return.
 	d.opts.Experimental.DisableIngestAsFlushable = func() bool { return true }
@@ -135,10 +141,16 @@ func (d *disk) start(readOnly bool) error {
 	scheduler := newLateScheduler()
 	opts.Experimental.CompactionScheduler = scheduler
 	return d.guard(func() (err error) {
-		if d.db, err = pebble.Open(d.dir, opts); err == nil {
-			scheduler.release()
+		opts.Cache = pebble.NewCache(opts.CacheSize)
+		defer opts.Cache.Unref()
+		if d.db, err = pebble.Open(d.dir, opts); err != nil {
+			return err
 		}
-		return err
+		defer scheduler.release()
+		if readOnly {
+			return nil
+		}
+		return d.openCatalog(opts.Cache)
 	})
 }
 
@@ -184,7 +196,7 @@ func (d *disk) ingest(excise *pebble.KeyRange, files ...*staging) error {
 	})
 	if err == nil {
 		d.serial++
-		err = d.moveSeal()
+		err = errors.Join(d.relist(), d.moveSeal())
 	}
 	if err != nil {
 		return d.fail(err)
@@ -209,44 +221,25 @@ func (d *disk) awaitCompactions(stop <-chan struct{}) bool {
 	return true
 }
 
-// iterator reads the disk as it was when the iterator was opened.
+// iterator reads the disk as it was when the iterator was opened. It is for the long passes of flushes and snapshots.
 type iterator struct {
 	*pebble.Iterator
 	disk *disk
 }
 
-// iterate opens an iterator, on pinned if that is given. It does no I/O.
-func (d *disk) iterate(pinned *pebble.EventuallyFileOnlySnapshot, low, high []byte, filters ...pebble.BlockPropertyFilter) (iterator, error) {
+// iterate opens an iterator. It does no I/O.
+func (d *disk) iterate(low, high []byte) (iterator, error) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if d.closed {
 		return iterator{}, ErrClosed
 	}
-	var source pebble.Reader = d.db
-	if pinned != nil {
-		source = pinned
-	}
-	filters = slices.Grow(filters, 1) // Pebble adds one of its own for each file.
-	it, err := source.NewIter(&pebble.IterOptions{LowerBound: low, UpperBound: high, PointKeyFilters: filters})
+	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: low, UpperBound: high})
 	if err != nil {
 		return iterator{}, d.fail(err)
 	}
 	d.readers.Add(1)
 	return iterator{it, d}, nil
-}
-
-func (it iterator) start(reverse bool) bool {
-	if reverse {
-		return it.Last()
-	}
-	return it.First()
-}
-
-func (it iterator) step(reverse bool) bool {
-	if reverse {
-		return it.Prev()
-	}
-	return it.Next()
 }
 
 // finish closes the iterator, and returns its error, or else the caller's.
@@ -281,7 +274,7 @@ func (d *disk) release(c io.Closer) {
 // stop closes Pebble once its readers have left.
 func (d *disk) stop() error {
 	return d.guard(func() error {
-		d.readers.Wait()
+		d.closeCatalog()
 		return d.db.Close()
 	})
 }

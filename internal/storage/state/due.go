@@ -100,14 +100,14 @@ func (s *Store) scout(sh *shardState, horizon shard.WallTime, rows int) {
 func (s *Store) raiseFloor(sh *shardState, horizon shard.WallTime, rows int) (found []*scouted) {
 	sh.mu.RLock()
 	view := sh.view
-	it, err := s.disk.iterate(sh.pinned, sh.expiryFloor.stored(sh.id), appendSection(nil, sh.id, expirySection+1))
+	it, err := s.disk.readSpan(sh.pinned, sh.expiryFloor.stored(sh.id), appendSection(nil, sh.id, expirySection+1))
 	sh.mu.RUnlock()
 	if err != nil {
 		return nil
 	}
 	floor, size := endOfExpiries, 0
-	for ok := it.First(); ok; ok = it.Next() {
-		e := parseExpiryKey(it.Key())
+	for ok := it.first(); ok; ok = it.next() {
+		e := parseExpiryKey(it.key())
 		if size += len(e.key); e.rank > expiryRank(horizon) || len(found) == rows || size > maxScoutedBytes {
 			floor = e
 			break

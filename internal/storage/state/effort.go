@@ -8,10 +8,8 @@ const (
 	mostPageBlocks = 512
 )
 
-// effort notices a scan that passes many deleted rows. Pebble passes those of its files within
-// one call, so effort is also the scan's block filter, which can end it by refusing every block.
+// effort notices a scan that passes many deleted rows.
 type effort struct {
-	tagHash
 	left  int
 	brief bool             // A long scan gives up, and what it has read is void.
 	busy  func(begun bool) // Otherwise it tells Options.Busy.
@@ -41,15 +39,14 @@ func (e *effort) end() error {
 	return nil
 }
 
-// Intersects implements pebble.BlockPropertyFilter.
-func (e *effort) Intersects(filter []byte) (bool, error) {
-	has, err := e.tagHash.Intersects(filter)
-	return has && e.spend(rowsPerBlock), err
-}
-
-// openWindow opens an iterator on the disk's part of a scan. The caller holds sh.mu.
-func (s *Store) openWindow(sh *shardState, sc *scanner) (iterator, error) {
+// openWindow begins to read the disk's part of a scan. The caller holds sh.mu.
+func (s *Store) openWindow(sh *shardState, sc *scanner) (*reading, error) {
 	blocks := spareBlocks + min(sc.room.rows, mostPageBlocks)
-	sc.effort = &effort{tagHash: hashTag(sc.tag), left: blocks * rowsPerBlock, brief: sc.arena.Brief, busy: s.opts.Busy}
-	return s.disk.iterate(sh.pinned, sc.storedKey(sc.low), sc.storedKey(sc.high), sc.effort)
+	sc.effort = &effort{left: blocks * rowsPerBlock, brief: sc.arena.Brief || sc.arena.MemoryOnly, busy: s.opts.Busy}
+	files, err := s.disk.read(sh.pinned, search{reverse: sc.reverse, mayWait: !sc.arena.MemoryOnly, effort: sc.effort})
+	if err == nil {
+		files.narrowTo(sc.tag)
+		files.window = keySpan{sc.storedKey(sc.low), sc.storedKey(sc.high)}
+	}
+	return files, err
 }

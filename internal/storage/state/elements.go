@@ -117,7 +117,7 @@ func (f *frozenShard) elementRanges() (ranges []elementRange) {
 // writeElements is writeRows for elements. It drops those of erased tags, and those whose head is gone.
 func (s *Store) writeElements(file *staging, purge *purger, f *frozenShard) error {
 	t, arena := f.table.elements, new(Arena)
-	write := s.rowWriter(file, purge, f, t)
+	w := rowWriter{store: s, file: file, purge: purge, frozen: f, table: t}
 	var purged []byte
 	for _, r := range f.elementRanges() {
 		kept := r.collection != 0 && !f.lostItsHead(t.key(r.collection))
@@ -131,7 +131,9 @@ func (s *Store) writeElements(file *staging, purge *purger, f *frozenShard) erro
 			}
 		}
 		if kept {
-			t.walk(t.root(r.collection), write)
+			if err := w.writeTag(r.collection); err != nil {
+				return err
+			}
 			if err := s.refreshPages(f, t, t.key(r.collection), arena); err != nil {
 				return err
 			}

@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"math"
-	"runtime"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -113,31 +112,13 @@ func (s *Store) writeShard(file *staging, purge *purger, f *frozenShard) error {
 	return file.err
 }
 
-// rowWriter returns a function that writes a row of t. It must get them in order.
-func (s *Store) rowWriter(file *staging, purge *purger, f *frozenShard, t *table) func(ref) {
-	var c change
-	count := 0
-	return func(r ref) {
-		row := t.row(r)
-		c = change{t.section.appendKey(c.key[:0], f.sh.id, row.Key), appendRow(c.value[:0], row), !row.Exists()}
-		purge.deleteBelow(c.key)
-		file.write(c)
-		if c.delete && t.erasures > 0 && t.section == rowSection {
-			s.cache.remove(s.cacheKey(f.rows, row.Key))
-		}
-		if count++; count%rowsPerSlice == 0 {
-			runtime.Gosched()
-		}
-	}
-}
-
 // writeRows writes the table's rows in order, and brings the cache up to date
 // where Apply could not: its pages, and the rows of erased tags.
 func (s *Store) writeRows(file *staging, purge *purger, f *frozenShard) error {
-	t, write := f.table, s.rowWriter(file, purge, f, f.table)
+	t, w := f.table, rowWriter{store: s, file: file, purge: purge, frozen: f, table: f.table}
 	var arena Arena
 	for _, n := range t.sorted(plainRow, bytes.Compare) {
-		write(n.ref)
+		w.write(n.ref)
 	}
 	for _, tag := range t.sorted(tagNode, compareTags) {
 		if t.nodes[tag.ref].erased {
@@ -145,7 +126,9 @@ func (s *Store) writeRows(file *staging, purge *purger, f *frozenShard) error {
 				return err
 			}
 		}
-		t.walk(t.root(tag.ref), write)
+		if err := w.writeTag(tag.ref); err != nil {
+			return err
+		}
 		purge.end()
 		if err := s.refreshPages(f, t, tag.key, &arena); err != nil {
 			return err

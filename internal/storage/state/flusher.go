@@ -17,13 +17,14 @@ const maxFlushDelay = time.Minute
 type flusher struct {
 	mu sync.Mutex // Held by whoever changes the disk: a flush, an install or Close.
 
-	unflushed atomic.Int64 // Bytes in active and frozen tables.
-	threshold atomic.Int64
-	dirtied   chan struct{} // There is something to flush.
-	urgent    chan struct{} // It should not wait.
-	stop      <-chan struct{}
-	cancel    context.CancelFunc // Closes stop.
-	running   sync.WaitGroup
+	unflushed    atomic.Int64 // Bytes in active and frozen tables.
+	threshold    atomic.Int64
+	nextForScans atomic.Int64  // A shard.Instant. See flushForScans.
+	dirtied      chan struct{} // There is something to flush.
+	urgent       chan struct{} // It should not wait.
+	stop         <-chan struct{}
+	cancel       context.CancelFunc // Closes stop.
+	running      sync.WaitGroup
 }
 
 // jitter returns a random amount from half of n up to n.
@@ -54,7 +55,7 @@ func (s *Store) startFlusher() {
 	f.dirtied, f.urgent = make(chan struct{}, 1), make(chan struct{}, 1)
 	ctx, cancel := context.WithCancel(context.Background())
 	f.stop, f.cancel = ctx.Done(), cancel
-	f.threshold.Store(jitter(s.opts.eighths(flushEighths)))
+	f.threshold.Store(jitter(s.opts.share(flushShare)))
 	// Damage and failed writes reach the owner by themselves. After any other error, compactions come in their own time.
 	f.running.Go(func() { _ = s.disk.relieve(ctx) })
 	f.running.Go(func() {
@@ -62,7 +63,7 @@ func (s *Store) startFlusher() {
 		// A flush that fails has told the owner, and no later one could succeed.
 		for f.wait() && s.disk.awaitCompactions(f.stop) && s.Flush() == nil {
 			s.disk.measure()
-			f.threshold.Store(jitter(s.opts.eighths(flushEighths)))
+			f.threshold.Store(jitter(s.opts.share(flushShare)))
 		}
 	})
 }
@@ -108,5 +109,5 @@ func (s *Store) Flush() error { return s.flush(s.allShards()) }
 // Backlogged reports that flushes are far behind. Apply never refuses for that,
 // so memory stays bounded only if the caller slows down.
 func (s *Store) Backlogged() bool {
-	return s.flusher.unflushed.Load() > s.opts.eighths(backlogEighths)
+	return s.flusher.unflushed.Load() > s.opts.share(backlogShare)
 }

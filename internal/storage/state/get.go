@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"math"
@@ -36,27 +37,35 @@ func (s *Store) Get(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena) 
 		sh.mu.RUnlock()
 		return rows, position, nil
 	}
-	if arena.MemoryOnly {
-		sh.mu.RUnlock()
-		return rows[:first], 0, ErrOnDisk
-	}
-	// Opening does no I/O, and fixes what the iterator sees at this position.
-	it, err := s.disk.iterate(sh.pinned, nil, nil)
+	// Opening does no I/O, and fixes what the reading sees at this position.
+	files, err := s.disk.read(sh.pinned, search{mayWait: !arena.MemoryOnly})
 	sh.mu.RUnlock()
 	if err != nil {
 		return rows[:first], 0, err
 	}
 	for i := first; i < len(rows) && err == nil; i++ {
 		if rows[i].Version == onDisk {
-			if rows[i], err = s.fromDisk(sh, view, it, rows[i].Key, arena); err == nil {
+			if rows[i], err = s.fromDisk(sh, view, files, rows[i].Key, arena); err == nil {
 				err = budget.spend(&rows[i], arena)
+			} else if errors.Is(err, ErrOnDisk) {
+				askForRest(files, id, rows[i+1:], arena)
 			}
 		}
 	}
-	if err = it.finish(err); err != nil {
+	if err = files.finish(err); err != nil {
 		return rows[:first], 0, err
 	}
 	return rows, position, nil
+}
+
+// askForRest has the kernel start to read the rows that memory did not have.
+func askForRest(files *reading, id shard.ID, rows []shard.Row, arena *Arena) {
+	for i := range rows {
+		if rows[i].Version == onDisk {
+			arena.scratch = appendRowKey(arena.scratch[:0], id, rows[i].Key)
+			files.askFor(arena.scratch)
+		}
+	}
 }
 
 // Lookup returns a key's row at Applied. The row stays valid.
@@ -124,9 +133,9 @@ func (sh *shardState) fromTables(k cacheKey) (shard.Row, bool) {
 }
 
 // fromDisk reads key's row, and caches it unless it has changed since the given view.
-func (s *Store) fromDisk(sh *shardState, view diskView, it iterator, key []byte, arena *Arena) (shard.Row, error) {
+func (s *Store) fromDisk(sh *shardState, view diskView, files *reading, key []byte, arena *Arena) (shard.Row, error) {
 	arena.scratch = appendRowKey(arena.scratch[:0], sh.id, key)
-	stored, err := it.storedRow(arena.scratch)
+	stored, err := files.storedRow(arena.scratch)
 	if err != nil {
 		return shard.Row{}, err
 	}
@@ -142,11 +151,3 @@ func (s *Store) fromDisk(sh *shardState, view diskView, it iterator, key []byte,
 
 // absentRow is how the cache remembers that a key does not exist.
 var absentRow = appendRow(nil, shard.Row{})
-
-// storedRow returns what a row's stored key holds, valid until the next move.
-func (it iterator) storedRow(storedKey []byte) ([]byte, error) {
-	if it.SeekPrefixGE(storedKey) {
-		return it.ValueAndErr()
-	}
-	return absentRow, it.Error()
-}

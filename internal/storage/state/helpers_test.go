@@ -103,7 +103,7 @@ func describe(rows ...shard.Row) string {
 // countStored returns how many keys a section of a shard has on disk.
 func countStored(t reporter, s *Store, id shard.ID, sec section) int {
 	t.Helper()
-	it, err := s.disk.iterate(nil, appendSection(nil, id, sec), appendSection(nil, id, sec+1))
+	it, err := s.disk.iterate(appendSection(nil, id, sec), appendSection(nil, id, sec+1))
 	check(t, err)
 	n := 0
 	for ok := it.First(); ok; ok = it.Next() {

@@ -88,7 +88,7 @@ func (h *Hold) fetch(held *heldRow) {
 	h.read.Add(size)
 	h.sh.mu.Lock()
 	defer h.sh.mu.Unlock()
-	if err == nil && !held.known && s.heldBytes.Load()+size <= s.opts.eighths(heldEighths) {
+	if err == nil && !held.known && s.heldBytes.Load()+size <= s.opts.share(heldShare) {
 		held.row, held.known, held.bytes = row, true, size
 		s.heldBytes.Add(size)
 	}

@@ -114,13 +114,12 @@ func (in *Install) Commit() error {
 	in.files = append(in.files, last)
 	last.writeProgress(in.id, in.progress)
 
-	var old *pebble.EventuallyFileOnlySnapshot
-	err := s.disk.guard(func() error {
-		old = s.disk.db.NewEventuallyFileOnlySnapshot([]pebble.KeyRange{whole})
-		return s.disk.hold(old)
-	})
+	old, err := s.disk.acquire(nil)
 	if err != nil {
 		return err
+	}
+	if err := s.disk.hold(old); err != nil {
+		return errors.Join(err, old.Close())
 	}
 	sh.mu.Lock()
 	sh.pinned = old
@@ -132,7 +131,7 @@ func (in *Install) Commit() error {
 	}
 	s.replace(sh, in.progress)
 	s.disk.release(old)
-	return s.disk.guard(old.Close)
+	return old.Close()
 }
 
 // replace forgets all that memory holds of a shard that the disk now has anew.

@@ -17,7 +17,7 @@ func (s *Store) Shards() (ids []shard.ID) {
 // DiskBytes estimates what a shard takes on disk.
 func (s *Store) DiskBytes(id shard.ID) (bytes uint64, err error) {
 	low, high := appendSection(nil, id, 0), appendSection(nil, id, endSection)
-	it, err := s.disk.iterate(nil, low, high) // It keeps the disk open.
+	it, err := s.disk.iterate(low, high) // It keeps the disk open.
 	if err != nil {
 		return 0, err
 	}

@@ -60,3 +60,16 @@ func (f quickFile) ReadAt(p []byte, offset int64) (int, error) {
 	}
 	return n, err
 }
+
+// readOrAsk reads from the page cache, or else has the kernel start to read from the device.
+func (f quickFile) readOrAsk(p []byte, offset int64) bool {
+	fd := f.Fd()
+	if fd == vfs.InvalidFd || !readsCached || len(p) > maxQuickBytes {
+		return false
+	}
+	if readCached(fd, p, offset) == len(p) {
+		return true
+	}
+	_ = f.Prefetch(offset, int64(len(p))) // Only advice.
+	return false
+}

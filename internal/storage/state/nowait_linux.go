@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const readsCached = true
+
 // readCached reads as much as the kernel's page cache holds from offset on. It
 // cannot block, so it skips telling the scheduler.
 func readCached(fd uintptr, p []byte, offset int64) int {

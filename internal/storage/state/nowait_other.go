@@ -2,4 +2,6 @@
 
 package state
 
+const readsCached = false
+
 func readCached(uintptr, []byte, int64) int { return 0 }

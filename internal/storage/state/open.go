@@ -155,7 +155,7 @@ func (d *disk) checkUnused() error {
 
 // loadProgress finds the shards on disk, and sets d.serial.
 func (d *disk) loadProgress() (map[shard.ID]progress, error) {
-	it, err := d.iterate(nil, nil, nil)
+	it, err := d.iterate(nil, nil)
 	if err != nil {
 		return nil, err
 	}

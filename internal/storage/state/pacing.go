@@ -35,14 +35,16 @@ func (d *disk) hurried() bool {
 // nodes which share a machine or a disk do not take it from each other's readers.
 type pacedFS struct {
 	vfs.FS
-	disk    *disk
-	waiting func(begun bool)
+	disk *disk
 }
 
 // Remove is called after a compaction has ended, for each file that it replaced.
 func (fs pacedFS) Remove(name string) error {
-	fs.waiting(true)
-	defer fs.waiting(false)
+	fs.disk.waiting(true)
+	defer fs.disk.waiting(false)
+	if err := fs.disk.vacate(fs.PathBase(name)); err != nil {
+		return err
+	}
 	return fs.FS.Remove(name)
 }
 

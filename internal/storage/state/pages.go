@@ -109,10 +109,10 @@ func (s *Store) findPage(tag cacheKey, sc *scanner) (p page, k cacheKey, found b
 }
 
 // readPage reads the disk's first rows into the arena, unless they are too large to cache.
-func (sc *scanner) readPage(it iterator, length int) (page, bool) {
+func (sc *scanner) readPage(it *reading, length int) (page, bool) {
 	p := page{prefix: sc.low, reverse: sc.reverse, length: length, pairs: sc.arena.scratch[:0]}
-	for ok := it.start(sc.reverse); ok; ok = p.rows < length && it.step(sc.reverse) {
-		if !p.add(it.Key()[sc.skip:], it.Value()) {
+	for ok := it.first(); ok; ok = p.rows < length && it.next() {
+		if !p.add(it.key()[sc.skip:], it.value()) {
 			return page{}, false
 		}
 	}

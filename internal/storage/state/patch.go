@@ -53,7 +53,7 @@ func (in *Install) stagedBytes() (total int64) {
 
 // storedProgress returns nil for a shard that has never been written.
 func (in *Install) storedProgress() (record []byte, err error) {
-	it, err := in.store.disk.iterate(nil, appendSection(nil, in.id, progressSection), appendSection(nil, in.id, endSection))
+	it, err := in.store.disk.iterate(appendSection(nil, in.id, progressSection), appendSection(nil, in.id, endSection))
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (in *Install) compare(step func() error) (err error) {
 	if in.last != nil {
 		from = successor(in.last)
 	}
-	if p.old, err = in.store.disk.iterate(nil, from, appendSection(nil, in.id, progressSection)); err != nil {
+	if p.old, err = in.store.disk.iterate(from, appendSection(nil, in.id, progressSection)); err != nil {
 		return err
 	}
 	p.old.First()

@@ -34,7 +34,7 @@ type purger struct {
 func (p *purger) begin(space cacheSpace, tagKey []byte) (err error) {
 	switch {
 	case p.it.Iterator == nil:
-		if p.it, err = p.store.disk.iterate(nil, nil, nil); err != nil {
+		if p.it, err = p.store.disk.iterate(nil, nil); err != nil {
 			return err
 		}
 		fallthrough

@@ -82,7 +82,7 @@ func (s *Store) ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.
 			chunks = append(chunks, t.receipts...)
 		}
 	}
-	it, err := s.disk.iterate(sh.pinned, appendReceiptKey(nil, id, oldest, 0), appendSection(nil, id, receiptSection+1))
+	it, err := s.disk.readSpan(sh.pinned, appendReceiptKey(nil, id, oldest, 0), appendSection(nil, id, receiptSection+1))
 	sh.mu.RUnlock()
 	if err != nil {
 		return false, err
@@ -98,8 +98,8 @@ func (s *Store) ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.
 			}
 		}
 	}
-	for ok := it.First(); ok && err == nil && room > 0; ok = it.Next() {
-		unpack(it.Value())
+	for ok := it.first(); ok && err == nil && room > 0; ok = it.next() {
+		unpack(it.value())
 	}
 	for i := 0; i < len(chunks) && err == nil && room > 0; i++ {
 		if chunks[i].lastPosition > last.Position {
@@ -113,7 +113,7 @@ func (s *Store) ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.
 // the chunks that have grown old, and adds the table's.
 func (s *Store) receiptChanges(f *frozenShard) ([]change, error) {
 	oldest := oldestReceipt(f.time)
-	it, err := s.disk.iterate(nil, appendSection(nil, f.sh.id, receiptSection), appendReceiptKey(nil, f.sh.id, oldest, 0))
+	it, err := s.disk.iterate(appendSection(nil, f.sh.id, receiptSection), appendReceiptKey(nil, f.sh.id, oldest, 0))
 	if err != nil {
 		return nil, err
 	}

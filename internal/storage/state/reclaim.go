@@ -186,7 +186,8 @@ func cutsAt(ends [][]byte, upper [][]pebble.SSTableInfo) (cuts [][]byte) {
 		crosses := func(t pebble.SSTableInfo) bool {
 			return bytes.Compare(t.Smallest.UserKey, cut) < 0 && bytes.Compare(successor(cut), t.Largest.UserKey) < 0
 		}
-		if slices.ContainsFunc(upper, func(tables []pebble.SSTableInfo) bool { return slices.ContainsFunc(tables, crosses) }) {
+		// A file that ends in a range may end at an earlier cut.
+		if len(end) < longerThanAnyKey && slices.ContainsFunc(upper, func(tables []pebble.SSTableInfo) bool { return slices.ContainsFunc(tables, crosses) }) {
 			cuts = append(cuts, cut)
 		}
 	}

@@ -132,10 +132,6 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 		flushing, _ := sh.frozen.of(sc.section).findTag(sc.tag)
 		key, cacheable = at, flushing == 0
 	}
-	if sc.arena.MemoryOnly {
-		sh.mu.RUnlock()
-		return 0, ErrOnDisk
-	}
 	it, err := s.openWindow(sh, sc)
 	sh.mu.RUnlock()
 	if err != nil {
@@ -143,8 +139,8 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 	}
 	if cacheable {
 		read, fits := sc.readPage(it, needed+sparePageRows)
-		if err := it.Error(); err != nil || sc.effort.gaveUp() {
-			return 0, it.finish(err)
+		if it.err != nil {
+			return 0, it.finish(nil)
 		}
 		if fits {
 			if sh.mu.RLock(); sh.view == view {
@@ -154,8 +150,8 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 			return position, it.finish(sc.offerPage(&read))
 		}
 	}
-	for ok := it.start(sc.reverse); ok && !sc.full && err == nil; ok = it.step(sc.reverse) {
-		err = sc.offerCopy(it.Key()[sc.skip:], it.Value())
+	for ok := it.first(); ok; ok = !sc.full && err == nil && it.next() {
+		err = sc.offerCopy(it.key()[sc.skip:], it.value())
 	}
 	return position, it.finish(err)
 }

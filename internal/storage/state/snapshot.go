@@ -31,7 +31,7 @@ func (s *Store) Snapshot(id shard.ID) (*Snapshot, error) {
 		return nil, err
 	}
 	// An open iterator, unlike a Pebble snapshot, is not affected by an excise.
-	it, err := s.disk.iterate(nil, appendSection(nil, id, 0), appendSection(nil, id, endSection))
+	it, err := s.disk.iterate(appendSection(nil, id, 0), appendSection(nil, id, endSection))
 	if err != nil {
 		return nil, err
 	}

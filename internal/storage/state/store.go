@@ -16,7 +16,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -38,14 +37,21 @@ const (
 	MinMemory     = 1 << 20
 )
 
-// How Options.Memory is divided, in eighths.
+// memoryShare is a part of Options.Memory, of which there are wholeMemory.
+type memoryShare int64
+
 const (
-	rowCacheEighths   = 5
-	blockCacheEighths = 1
-	flushEighths      = 1 // Tables of this size are flushed, while as much again fills.
-	heldEighths       = 1 // At most, for the moment between a fetch and its step.
-	backlogEighths    = 3 // Unflushed tables of this size shed writes.
+	wholeMemory     memoryShare = 32
+	rowCacheShare   memoryShare = 17
+	indexShare      memoryShare = 5 // The files' indexes and filters.
+	blockCacheShare memoryShare = 2
+	flushShare      memoryShare = 4  // Tables of this size are flushed, while as much again fills.
+	heldShare       memoryShare = 4  // At most, for the moment between a fetch and its step.
+	sweepShare      memoryShare = 2  // At most, for a batch of the expiry index.
+	backlogShare    memoryShare = 12 // Unflushed tables of this size shed writes.
 )
+
+func (s memoryShare) of(memory int64) int64 { return memory / int64(wholeMemory) * int64(s) }
 
 // Options configures a Store. Only Dir is required.
 type Options struct {
@@ -69,15 +75,15 @@ type Options struct {
 	Waiting func(begun bool)
 }
 
-func (o *Options) eighths(n int64) int64 { return o.Memory / 8 * n }
+func (o *Options) share(s memoryShare) int64 { return s.of(o.Memory) }
 
 // Unmanaged returns how much of a store's memory lies outside the Go heap.
 func Unmanaged(memory int64) int64 {
 	if malloc.Used {
 		// The holes between the blocks have measured a third of their size.
-		return memory/8*rowCacheEighths + memory/8*blockCacheEighths*3/2
+		return rowCacheShare.of(memory) + blockCacheShare.of(memory)*3/2
 	}
-	return memory / 8 * rowCacheEighths
+	return rowCacheShare.of(memory)
 }
 
 // Store is the state of all of a node's shards. A shard that was never written
@@ -116,7 +122,7 @@ type shardState struct {
 	active *table // Takes writes. Nil if there were none since the last freeze.
 	frozen *table // Being flushed, and so maybe on disk too. Its rows never change.
 	// pinned stands in for the disk while a snapshot replaces the shard there.
-	pinned *pebble.EventuallyFileOnlySnapshot
+	pinned *fileSet
 	// rows names the shard's cached rows. Apply keeps them current, except under a
 	// tag that a table has erased. Then erasing is set, and the tables come first.
 	rows    cacheSpace
@@ -159,7 +165,7 @@ func Open(opts Options) (*Store, error) {
 	if opts.FS == nil {
 		opts.FS = vfs.Default
 	}
-	cache, err := newCache(opts.eighths(rowCacheEighths), opts.Waiting)
+	cache, err := newCache(opts.share(rowCacheShare), opts.Waiting)
 	if err != nil {
 		return nil, err
 	}

@@ -229,7 +229,7 @@ func TestASlowReaderDoesNotCacheAnOldRow(t *testing.T) {
 	write(t, s, 0, put("k", "old"))
 	check(t, s.Flush())
 	sh := s.shard(0)
-	it, err := s.disk.iterate(nil, nil, nil)
+	it, err := s.disk.read(nil, search{mayWait: true})
 	check(t, err)
 	write(t, s, 0, put("k", "new"))
 	_, err = s.fromDisk(sh, sh.view, it, key, &Arena{})

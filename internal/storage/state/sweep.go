@@ -63,12 +63,12 @@ func (s *Store) sweep(f *frozenShard, suspects int) ([]change, error) {
 
 // takeBatch gives the sweeper the next rows of a shard's index, if the shard is owed enough checks.
 func (s *Store) takeBatch(sh *shardState) error {
-	room := s.opts.eighths(1) / 2
+	room := s.opts.share(sweepShare)
 	stored, err := s.DiskBytes(sh.id)
 	if err != nil || int64(sh.unswept) < min(int64(stored)/bytesPerCheck, room/indexRowBytes) {
 		return err
 	}
-	index, err := s.disk.iterate(nil, sh.swept.stored(sh.id), appendSection(nil, sh.id, expirySection+1))
+	index, err := s.disk.iterate(sh.swept.stored(sh.id), appendSection(nil, sh.id, expirySection+1))
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func (s *Store) takeBatch(sh *shardState) error {
 }
 
 func (s *Store) staleAmong(f *frozenShard, part []indexRow) (deletes []change, err error) {
-	disk, err := s.disk.iterate(nil, nil, nil)
+	disk, err := s.disk.read(nil, search{mayWait: true})
 	if err != nil {
 		return nil, err
 	}

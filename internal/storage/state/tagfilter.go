@@ -32,20 +32,14 @@ func (h tagHash) bit(probe int, filter []byte) (at int, mask byte) {
 	return n / 8, 1 << (n % 8)
 }
 
-func (tagHash) Name() string { return tagFilterName }
-
-// Intersects takes an empty filter, as a whole file has, for one with every tag.
-func (h tagHash) Intersects(filter []byte) (bool, error) {
+// mayBeIn takes an empty filter for one with every tag.
+func (h tagHash) mayBeIn(filter []byte) bool {
 	for probe := 0; probe < tagFilterProbes && len(filter) > 0; probe++ {
 		if at, mask := h.bit(probe, filter); filter[at]&mask == 0 {
-			return false, nil
+			return false
 		}
 	}
-	return true, nil
-}
-
-func (h tagHash) SyntheticSuffixIntersects(filter, _ []byte) (bool, error) {
-	return h.Intersects(filter)
+	return true
 }
 
 // tagCollector builds the filters of one file.

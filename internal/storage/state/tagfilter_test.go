@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -22,25 +21,26 @@ func TestAScanSkipsTheFilesWithoutItsTag(t *testing.T) {
 		}
 		check(t, s.Flush())
 	}
-	blocksRead := func(filter bool) (blocks uint64) {
+	blocksRead := func(filter bool) int {
+		const plenty = 1 << 30
+		spent := &effort{left: plenty}
 		for user := range users {
 			tag := fmt.Appendf(nil, "%03d", user)
-			var filters []pebble.BlockPropertyFilter
-			if filter {
-				filters = append(filters, hashTag(tag))
-			}
 			start := appendTagKey(nil, 0, rowSection, tag)
-			it, err := s.disk.iterate(nil, start, prefixEnd(start), filters...)
-			if check(t, err); !it.Last() {
+			g, err := s.disk.readSpan(nil, start, prefixEnd(start))
+			check(t, err)
+			if g.effort = spent; filter {
+				g.narrowTo(tag)
+			}
+			if !g.first() {
 				t.Fatalf("the row of %s is missing", tag)
 			}
-			blocks += it.Stats().InternalStats.BlockBytes
-			check(t, it.finish(nil))
+			check(t, g.finish(nil))
 		}
-		return blocks
+		return (plenty - spent.left) / rowsPerBlock
 	}
 	if with, without := blocksRead(true), blocksRead(false); with > without/2 {
-		t.Errorf("scans read %d bytes with the filter, and %d without", with, without)
+		t.Errorf("scans read %d blocks with the filter, and %d without", with, without)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/prefetch"
 )
 
@@ -29,12 +30,32 @@ type chain struct {
 	node  *node
 }
 
-// WarmReads prepares for reads of these keys.
+// WarmReads prepares for reads of these keys. It never waits for the device.
 func (s *Store) WarmReads(keys []shard.Key) {
 	var batch [warmBatch]chain
 	for some := range slices.Chunk(keys, warmBatch) {
 		s.warmCache(some, batch[:len(some)])
 	}
+	if len(keys) > 1 && s.Cold(clock.Now()) {
+		s.askAhead(keys)
+	}
+}
+
+// askAhead has the kernel start to read the block of each key that is not cached. The
+// reads that follow then wait for the device once, and not once for each key.
+func (s *Store) askAhead(keys []shard.Key) {
+	files, err := s.disk.read(nil, search{})
+	if err != nil {
+		return
+	}
+	var stored []byte
+	for _, key := range keys {
+		if !s.cache.mayHave(s.cacheKey(noSpace, key.Key)) {
+			stored = appendRowKey(stored[:0], key.Shard, key.Key)
+			files.askFor(stored)
+		}
+	}
+	_ = files.finish(nil) // The reads will meet any error again.
 }
 
 // WarmWrites prepares for entries that change these keys. It must not run at the

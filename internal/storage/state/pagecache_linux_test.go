@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -66,4 +67,27 @@ func TestCheckingTheFilesSparesThePageCache(t *testing.T) {
 	if check(t, s.Close()); cachedPages(t, dir)*os.Getpagesize() > 2<<20 {
 		t.Errorf("%d pages are cached", cachedPages(t, dir))
 	}
+}
+
+func TestAReadThatMayNotWaitAsksForItsBlocks(t *testing.T) {
+	if !readsCached {
+		t.Skip("this build cannot read without waiting")
+	}
+	dir := evictedStore(t)
+	s, err := Open(Options{Dir: dir})
+	check(t, err)
+	defer s.Close()
+	s.disk.allot()
+	var keys [][]byte
+	for i := 0; i < evictedRows; i += 10 {
+		keys = append(keys, fmt.Appendf(nil, "{%d}k", i))
+	}
+	before := cachedPages(t, dir)
+	eventually(t, "the blocks are in the page cache", func() bool {
+		if _, _, err := s.Get(0, keys, nil, &Arena{MemoryOnly: true}); !errors.Is(err, ErrOnDisk) {
+			check(t, err)
+			return true
+		}
+		return (cachedPages(t, dir)-before)*os.Getpagesize() >= len(keys)*2000
+	})
 }

@@ -1,0 +1,195 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// reading is some gets, or a scan, of the disk as it was at one moment. It is for one goroutine.
+type reading struct {
+	search
+	set    *fileSet
+	window keySpan
+
+	readers  []*layerReader // Kept for reuse.
+	used     int
+	merging  []*layerReader // Those of a scan that have found a row, from the newest layer down.
+	at       *layerReader
+	erasures []layerErasures // In the window, from the newest layer down.
+}
+
+// layerErasures are some erasures of one part of a layer.
+type layerErasures struct {
+	depth int
+	part  keySpan
+	all   []erasure
+}
+
+var readings = sync.Pool{New: func() any { return new(reading) }}
+
+// read begins a reading, of pinned if that is given. It does no I/O. The caller must call finish.
+func (d *disk) read(pinned *fileSet, s search) (*reading, error) {
+	set, err := d.acquire(pinned)
+	if err != nil {
+		return nil, err
+	}
+	g := readings.Get().(*reading) //nolint:forcetypeassert // The pool holds nothing else.
+	g.search, g.set = s, set
+	return g, nil
+}
+
+// readSpan begins a scan of any section, forwards.
+func (d *disk) readSpan(pinned *fileSet, low, high []byte) (*reading, error) {
+	g, err := d.read(pinned, search{mayWait: true})
+	if err == nil {
+		g.window = keySpan{low, high}
+	}
+	return g, err
+}
+
+// finish ends the reading, and returns its error, or else the caller's.
+func (g *reading) finish(err error) error {
+	if err = cmp.Or(g.err, err); errors.Is(err, ErrDamaged) {
+		err = g.set.disk.fail(err)
+	}
+	for _, r := range g.readers[:g.used] {
+		r.releaseShared()
+		r.buffer.file = nil
+	}
+	g.set.release()
+	g.set, g.used = nil, 0
+	readings.Put(g)
+	return err
+}
+
+func (g *reading) reader(i int) *layerReader {
+	for i >= len(g.readers) {
+		r := &layerReader{fileReader: fileReader{search: &g.search}}
+		r.rows.InitOnce(&keySchema, pebble.DefaultComparer, nil)
+		g.readers = append(g.readers, r)
+	}
+	g.used = max(g.used, i+1)
+	return g.readers[i]
+}
+
+// storedRow returns what a row's stored key holds, valid until the next call.
+func (g *reading) storedRow(key []byte) ([]byte, error) {
+	g.narrowTo(storedRun(key))
+	for depth, layer := range g.set.layers {
+		if part := holding(layer, key); part != nil && g.err == nil && g.reader(depth).openFile(part.file) {
+			r := g.reader(depth) // Each layer keeps its last block, for keys that come in order.
+			erased, found := holding(r.outline.erasures, key), r.findRow(key)
+			if found && r.live(erased) {
+				return r.rows.KV().InPlaceValue(), nil
+			} else if found || erased != nil {
+				break
+			}
+		}
+	}
+	return absentRow, g.err
+}
+
+// askFor has the kernel start to read the first block that storedRow would.
+func (g *reading) askFor(key []byte) {
+	g.narrowTo(storedRun(key))
+	r := g.reader(0)
+	for _, layer := range g.set.layers {
+		if part := holding(layer, key); part != nil && r.openFile(part.file) && part.file.handle != nil {
+			if at, ok := r.findBlock(key); ok {
+				_ = part.file.handle.Prefetch(int64(at.Offset), int64(extentOf(at).bytes())) // Only advice.
+				return
+			}
+		}
+	}
+}
+
+// first goes to the window's first row, in the search's direction. If it may not wait,
+// it still tries every layer, so that the device reads for all of them at once.
+func (g *reading) first() bool {
+	g.merging, g.erasures = g.merging[:0], g.erasures[:0]
+	for depth, layer := range g.set.layers {
+		parts := overlapping(layer, g.window)
+		if len(parts) == 0 {
+			continue
+		}
+		r := g.reader(len(g.merging))
+		for _, part := range parts {
+			if r.openFile(part.file) && len(r.outline.erasures) > 0 {
+				if all := overlapping(r.outline.erasures, g.window); len(all) > 0 {
+					g.erasures = append(g.erasures, layerErasures{depth, part.keySpan, all})
+				}
+			}
+		}
+		r.depth, r.parts = depth, parts
+		if r.seek(g.window); r.key != nil {
+			g.merging = append(g.merging, r)
+		}
+	}
+	return g.settle()
+}
+
+func (g *reading) next() bool {
+	g.at.step()
+	return g.settle()
+}
+
+// key and value last until the reading moves.
+func (g *reading) key() []byte   { return g.at.key }
+func (g *reading) value() []byte { return g.at.rows.KV().InPlaceValue() }
+
+// settle passes deleted rows.
+func (g *reading) settle() bool {
+	for {
+		if g.at = g.nearest(); g.at == nil || g.err != nil {
+			return false
+		}
+		switch e, in := g.erasureOver(g.at); {
+		case e != nil && in.depth < g.at.depth:
+			g.at.seek(g.beyond(e.within(in.part)))
+		case g.at.live(e):
+			return true
+		default:
+			g.at.step()
+		}
+	}
+}
+
+// nearest returns the newest reader at the nearest key, or nil. It moves older ones off that key.
+func (g *reading) nearest() (nearest *layerReader) {
+	for _, r := range g.merging {
+		if r.key == nil {
+			continue
+		}
+		if nearest == nil {
+			nearest = r
+		} else if order := bytes.Compare(r.key, nearest.key); order == 0 {
+			r.step()
+		} else if (order > 0) == g.reverse {
+			nearest = r
+		}
+	}
+	return nearest
+}
+
+// erasureOver returns the newest erasure that holds a reader's key, in its layer or above, or nil.
+func (g *reading) erasureOver(r *layerReader) (*erasure, *layerErasures) {
+	for i := 0; i < len(g.erasures) && g.erasures[i].depth <= r.depth; i++ {
+		in := &g.erasures[i]
+		if e := holding(in.all, r.key); e != nil && bytes.Compare(in.part.low, r.key) <= 0 && bytes.Compare(r.key, in.part.high) < 0 {
+			return e, in
+		}
+	}
+	return nil, nil
+}
+
+// beyond returns what is left of the window after a span.
+func (g *reading) beyond(span keySpan) keySpan {
+	if g.reverse {
+		return keySpan{g.window.low, span.low}
+	}
+	return keySpan{span.high, g.window.high}
+}
