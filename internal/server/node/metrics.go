@@ -73,6 +73,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("disk_bytes", "The size of the file system under the node's folder.", float64(status.Disk.Bytes))
 	gauge("disk_free_bytes", "What is free of it.", float64(status.Disk.Free))
 	gauge("disk_reserve_bytes", "With less than this free, the disk is full.", float64(status.Disk.Reserve))
+	if c.node.serving.Load() {
+		wanted, budget := c.node.state.IndexMemory()
+		gauge("index_wanted_bytes", "Memory that would hold the index and filter of every file.", float64(wanted))
+		gauge("index_budget_bytes", "Memory that those may take.", float64(budget))
+	}
 	gauge("disk_full", "1 while the disk is full. The node's sync sets replace it, or else take only deletes.", full)
 	gauge("disk_stalled_seconds", "How long the disk has been too far behind to take more, or 0.", status.Disk.Stalled.Seconds())
 
@@ -94,7 +99,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 // describeNode gives the metrics that do not come from the protocol.
 func (c collector) describeNode(out chan<- prometheus.Metric) {
 	n, traffic, shards := c.node, new(meter.Meter), 0
-	if n.serving.Load() {
+	if c.node.serving.Load() {
 		traffic, shards = n.reads.meter, n.layout.Load().Shards()
 	}
 	labels := prometheus.Labels{"node": strings.ToValidUTF8(string(n.ID), "?"), "region": strings.ToValidUTF8(string(n.Region), "?"), "version": version.Number()}
