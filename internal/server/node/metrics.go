@@ -66,20 +66,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("primaries_unwritable", "Shards that this node leads, and that take no writes or only deletes.", unwritable)
 	gauge("sync_sets_short", "Shards that this node leads with fewer than three members.", short)
 
-	full := 0.0
-	if status.Disk.Space != wire.Ample {
-		full = 1
-	}
-	gauge("disk_bytes", "The size of the file system under the node's folder.", float64(status.Disk.Bytes))
-	gauge("disk_free_bytes", "What is free of it.", float64(status.Disk.Free))
-	gauge("disk_reserve_bytes", "With less than this free, the disk is full.", float64(status.Disk.Reserve))
-	if c.node.serving.Load() {
-		wanted, budget := c.node.state.IndexMemory()
-		gauge("index_wanted_bytes", "Memory that would hold the index and filter of every file.", float64(wanted))
-		gauge("index_budget_bytes", "Memory that those may take.", float64(budget))
-	}
-	gauge("disk_full", "1 while the disk is full. The node's sync sets replace it, or else take only deletes.", full)
-	gauge("disk_stalled_seconds", "How long the disk has been too far behind to take more, or 0.", status.Disk.Stalled.Seconds())
+	c.storageGauges(status.Disk, gauge)
 
 	usable := 1.0
 	if status.Boot == 0 || status.Store.Cut || status.Store.Trouble != "" || status.Store.Refusal != "" || status.Rebuilding() {
@@ -132,4 +119,21 @@ func histogram(name, help string, latencies *meter.Latencies) prometheus.Metric 
 		}
 	}
 	return prometheus.MustNewConstHistogram(prometheus.NewDesc("cascade_"+name, help, nil, nil), count, latencies.Seconds(), buckets)
+}
+
+func (c collector) storageGauges(disk wire.DiskStatus, gauge func(name, help string, value float64)) {
+	full := 0.0
+	if disk.Space != wire.Ample {
+		full = 1
+	}
+	gauge("disk_bytes", "The size of the file system under the node's folder.", float64(disk.Bytes))
+	gauge("disk_free_bytes", "What is free of it.", float64(disk.Free))
+	gauge("disk_reserve_bytes", "With less than this free, the disk is full.", float64(disk.Reserve))
+	if c.node.serving.Load() {
+		wanted, budget := c.node.state.IndexMemory()
+		gauge("index_wanted_bytes", "Memory that would hold the index and filter of every file.", float64(wanted))
+		gauge("index_budget_bytes", "Memory that those may take.", float64(budget))
+	}
+	gauge("disk_full", "1 while the disk is full. The node's sync sets replace it, or else take only deletes.", full)
+	gauge("disk_stalled_seconds", "How long the disk has been too far behind to take more, or 0.", disk.Stalled.Seconds())
 }
