@@ -23,6 +23,16 @@ The simulator gives these gaps without a write, for 63 nodes, 86 shards and swap
 | The primary loses power | 1.38 s | 1.08 s |
 | A secondary pauses | 0.75 s | 0.75 s |
 
+Twelve real nodes in three emulated regions, with 16 shards, had their primary paused twelve times for each build. The runs alternated, on three vCPUs of a busy machine.
+
+| Build | Write gap, ms: median and range | Until three members, ms | Worst excess lag, ms |
+|---|---|---|---|
+| `743af3a` | 997, from 879 to 1,056 | 924 to 1,179 | 219 |
+| With all of this file | 896, from 840 to 998 | 780 to 943 | 238 |
+
+With the primary's region lost, the new build had three members after 1.3 to 2.0 s in three faults, and the old one after 1.5 and 1.9 s in its first two. Only one of the three took a single swap, which was not traced. Both builds ran at once on those vCPUs.
+The gap stayed at 3.1 to 3.6 s in both, so about half of it comes after the sync set is whole again. That was not traced either.
+
 **What failed.**
 
 - **A fixed wait of 300 ms for the joiners** outlasted the better successor's head start, so the other secondary won. The wait is now about what a second swap would take.
