@@ -234,10 +234,9 @@ func (c *client) serveBatch() error {
 			arrival = clock.Now()
 		} else if gathered := len(c.out); gathered > state.SparingBytes/2 && !c.turn.Held() && i+1 < len(c.batch) {
 			// A small frame may ask for much.
-			if err := c.standAside(); err != nil {
+			if err := c.awaitTurn(gathered); err != nil {
 				return err
 			}
-			c.turn.Begin(gathered)
 		}
 	}
 	if len(c.out) >= wire.FullFrameBytes {

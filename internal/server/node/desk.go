@@ -14,9 +14,14 @@ const keptItems = 16
 // desk is the memory in which a connection's requests are decoded and answered. No budget
 // counts it, so a connection has one only while it works.
 type desk struct {
-	batch    []wire.Request
-	keys     []shard.Key // Of the batch's gets.
-	writes   []write     // Those of the batch that need not wait.
+	batch  []wire.Request
+	keys   []shard.Key // Of the batch's gets.
+	writes []write     // Those of the batch that need not wait.
+	answerBuffers
+}
+
+// answerBuffers is the part of a desk that answers take.
+type answerBuffers struct {
 	response wire.Response
 	arena    state.Arena
 	out      []byte
@@ -47,6 +52,24 @@ func (c *client) standAside() error {
 	c.turn.End()
 	c.dropBuffers()
 	return err
+}
+
+var lentBuffers sync.Pool
+
+// awaitTurn is standAside, and then waits for a turn. Others may use the buffers meanwhile. Mostly
+// there is no wait, and growing new ones would cost more than the answers do.
+func (c *client) awaitTurn(bytes int) error {
+	if err := c.flush(); err != nil {
+		return err
+	}
+	lentBuffers.Put(new(c.answerBuffers))
+	c.dropBuffers()
+	c.turn.Begin(bytes)
+	if lent, ok := lentBuffers.Get().(*answerBuffers); ok {
+		lent.arena.MemoryOnly = c.arena.MemoryOnly
+		c.answerBuffers = *lent
+	}
+	return nil
 }
 
 // dropBuffers frees what answers have taken. They must have been sent.
