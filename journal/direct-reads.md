@@ -1,0 +1,57 @@
+# Reads find their blocks themselves
+
+**Problem.** A node holds far more than its memory, so a third or more of its reads miss the row cache. Such a get cost about three times Kvrocks's CPU.
+A profile gave 28% to index blocks, 28% to data blocks, 12% to opening iterators and 7% to the collector. The floor, of one read, a checksum and a search, is 3.6 µs from the page cache and 54 from the device.
+
+## Options
+
+These are from an earlier study of the engine alone, in µs for a get and a page from the page cache.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Pebble's iterators | 31, 55 | |
+| Pebble's `Get` | 28, the same | It gains little. |
+| A reused iterator | 31, 62 | It gains nothing. |
+| Three times the block cache | 31, 53 | The same. |
+| Pebble's filters in the lowest level | 108, the same | They thrash its cache. |
+| Blocks of 2 or 16 KiB, no compression, or row blocks | At best a sixth less | Without compression the disk doubles. |
+| **The index in memory, and direct reads** | **8, 16** | Chosen. |
+
+By itself, asking the kernel for 50 blocks before waiting for any took a cold get from 69 to 28 µs. Filters in memory took a cold absent key from 50 to 14 µs.
+
+## What changed from that prototype
+
+- It fell back to Pebble for ranges, later pages and long scans. One merging reader now serves every get and scan, so the rare path is not the untested one. `TestDirectReadsMatchPebble` compares the two.
+- It built its own index of each whole file, which is ruinous once that does not fit: one miss would load a megabyte. Pebble's index blocks are now kept as they are, each from its first use. One that has no room is read again each time, so a get costs two blocks in place of one.
+- Memory goes to files in a fixed order, from the top level down. Eviction by use was not tried, since hot rows are in the row cache and the misses are spread evenly.
+- It opened every file at each change, and raced with their removal. Pebble's removal of a file now waits for that file's readers.
+
+The footer and the list of named blocks are parsed here, because Pebble's `Layout` reads the whole index first. So a newer format of file needs a look at `storedfile.go`.
+
+## Measured
+
+A follower with 16 million rows (2.5 GB) in 16 shards and the default memory, beside Kvrocks 2.14.0 with 4 KiB LZ4 blocks and a cache of 384 MiB. Reads were uniform and checked, over RESP in pipelines of eight, soon after a restart.
+For the device, the server's files were first evicted from the page cache. The figures are the server's CPU in µs, in three alternating runs on three cores. The machine's load was over 100, so only the ratios count.
+
+| | Before | Now | Kvrocks |
+|---|---|---|---|
+| Get, page cache | 108, 102, 98 | 38, 43, 42 | 34, 38, 40 |
+| Absent key | 95, 92, 75 | 20, 20, 23 | 14, 16, 18 |
+| Page of 20 | 187, 180, 172 | 80, 93, 82 | 104, 133, 132 |
+| Get, device | 274, 264, 329 | 91, 73, 90 | 115, 108, 109 |
+| Absent key | 219, 236, 181 | 28, 34, 26 | 19, 21, 19 |
+| Page of 20 | 443, 445, 510 | 288, 290, 296 | 336, 410, 438 |
+
+From the device it served 12,600 to 19,700 gets a second, against Kvrocks's 5,500 to 7,600. Indexes and filters wanted 66 MB.
+
+**The aim was half of Kvrocks's CPU, and it is missed.** An absent key reads no block and still costs 20 µs. Part of that is above the state, in the socket and the wait for a sighting (R6).
+Within the state the profile is flat, and led by misses of the processor's caches: filters 5%, comparisons 5%, the index 5%, decompression 3%. The next steps are to overlap those misses across a frame's keys, and to ask ahead for pages, which only gets do now.
+
+## Deleted rows
+
+A page behind 300,000 deleted rows took 400 ms, since it visited each delete and the row beneath. A flush now makes a range of 128 or more deletes with no other row between them, at the price of reading those rows once. The scan then reads a few blocks.
+Deletes that are still in memory are visited as before, so a scan that passes many starts a flush. Deletes that come a few to each flush stay single until they are compacted.
+
+## The price
+
+The row cache went from 20/32 of the state's memory to 17/32, and the block cache from 4/32 to 2/32, even where the data is small. A later page of a hot tag is decompressed at each read.
