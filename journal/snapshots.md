@@ -12,7 +12,7 @@ Only the first was built. The others were set aside by reasoning, not by measure
 | Option | Verdict |
 |---|---|
 | Stream sorted keys; the receiver writes files and ingests them | Chosen. The last key received is the whole resume state, and the receiver checks every record. |
-| Send Pebble's files | Less CPU, but a file holds parts of many shards and dead rows, and ties both ends to one Pebble format. |
+| Send Pebble's files | Less CPU, but a file holds parts of many shards and dead rows, and ties both ends to one Pebble format. It was [added later](shipping-files.md) for empty copies. |
 | Apply rows through the normal write path | Not atomic, and a reader would see half a shard. |
 
 ## How it works

@@ -24,7 +24,7 @@ func (s *snapshots) shrink(ctx context.Context, id shard.ID, donor shard.NodeID,
 	begin := func(id shard.ID, at shard.Point, time shard.LogTime) *state.Install {
 		return n.state.BeginShrink(id, at, time, room)
 	}
-	err := s.download(ctx, id, donor, atLeast, begin, received)
+	err := s.download(ctx, id, donor, atLeast, method{begin: begin}, received)
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/storage/transfer"
 	"github.com/cascade-kv/cascade/internal/storage/volume"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -106,18 +107,34 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 	if s.node.misfits.hopeless(id, disk.Free, clock.Now()) {
 		return errStillNoRoom
 	}
-	begin := s.node.state.BeginInstall
-	if s.node.misfits.patchNext(id) {
-		begin = s.node.state.BeginPatch
-	}
-	if err = s.download(ctx, id, donor, atLeast, begin, &received); err != nil && ctx.Err() != nil {
+	if err = s.install(ctx, id, donor, atLeast, &received); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	s.node.misfits.note(id, disk.Free, !volume.NoRoom(err), clock.Now())
 	return err
 }
 
-func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeID, atLeast shard.Position, begin transfer.Begin, count *atomic.Int64) error {
+// method is a way to take a snapshot.
+type method struct {
+	begin transfer.Begin
+	files bool
+}
+
+func (s *snapshots) install(ctx context.Context, id shard.ID, donor shard.NodeID, atLeast shard.Position, count *atomic.Int64) error {
+	store := s.node.state
+	if s.node.misfits.patchNext(id) {
+		return s.download(ctx, id, donor, atLeast, method{begin: store.BeginPatch}, count)
+	}
+	if store.Position(id) == 0 && s.node.level() >= shard.Level2 {
+		// A donor does not check the files that it sends. It finds their damage when it is asked for the rows.
+		if err := s.download(ctx, id, donor, atLeast, method{store.BeginShipment, true}, count); !errors.Is(err, state.ErrBadSnapshot) {
+			return err
+		}
+	}
+	return s.download(ctx, id, donor, atLeast, method{begin: store.BeginInstall}, count)
+}
+
+func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeID, atLeast shard.Position, by method, count *atomic.Int64) error {
 	allow := func(next shard.Point) error { return s.node.giveWay(id, next) }
 	s.node.Threads.Busy(true)
 	defer s.node.Threads.Busy(false)
@@ -126,8 +143,12 @@ func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeI
 		s.node.snapshotBytes.Add(uint64(bytes))
 		_ = s.moves.Wait(ctx, id, bytes) // The context also ends the transfer.
 	}
+	fetch := transfer.Fetch
+	if by.files {
+		fetch = transfer.FetchFiles
+	}
 	for retries := 0; ; retries++ {
-		at, err := transfer.Fetch(ctx, s.dialer(donor), begin, id, atLeast, received, allow)
+		at, err := fetch(ctx, s.dialer(donor), by.begin, id, atLeast, received, allow)
 		if err == nil && s.node.layout.Load().Arriving(id, s.node.ID) && s.node.urgency(id, s.node.ID) != core.Urgent {
 			s.fetchPast(ctx, id, donor, at, received)
 		}

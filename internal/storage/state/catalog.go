@@ -57,7 +57,8 @@ func holding[S spanned](spans []S, key []byte) *S {
 // filePart is the part of a file that counts. It is all of it, unless a shard was cut out.
 type filePart struct {
 	keySpan
-	file *storedFile
+	file    *storedFile
+	uniform bool // It is the whole file, and all its rows have one sequence number.
 }
 
 // fileSet is the disk at one moment. Its files stay until it is released.
@@ -204,7 +205,7 @@ func (set *fileSet) add(t *pebble.SSTableInfo) {
 	if f.lastSet != set {
 		f.lastSet, f.sets, set.files = set, f.sets+1, append(set.files, f)
 	}
-	part := filePart{keySpan{t.Smallest.UserKey, t.Largest.UserKey}, f}
+	part := filePart{keySpan{t.Smallest.UserKey, t.Largest.UserKey}, f, !t.Virtual && t.SmallestSeqNum == t.LargestSeqNum}
 	if !t.Largest.IsExclusiveSentinel() {
 		part.high = successor(part.high)
 	}

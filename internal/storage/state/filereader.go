@@ -176,8 +176,11 @@ func (r *fileReader) releaseShared() {
 // live reports whether the present row exists, given the erasure of its own file that holds it, or nil.
 func (r *fileReader) live(own *erasure) bool {
 	row := r.rows.KV()
-	kind := row.Kind()
-	return (kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete) && (own == nil || own.sequence <= row.SeqNum())
+	return isSet(row.Kind()) && (own == nil || own.sequence <= row.SeqNum())
+}
+
+func isSet(kind pebble.InternalKeyKind) bool {
+	return kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete
 }
 
 // findBlock returns the block that may hold a key, unless a filter rules that out.

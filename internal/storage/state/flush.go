@@ -157,5 +157,5 @@ func (t *table) sorted(kind nodeKind, compare func(a, b []byte) int) []keyedRef 
 // writeProgress ends a shard's part of a file. The caller holds flusher.mu from
 // here until the ingest.
 func (f *staging) writeProgress(id shard.ID, p progress) {
-	f.write(change{key: appendSection(nil, id, progressSection), value: storedProgress{p, f.disk.serial + 1}.encode()})
+	f.write(change{key: appendSection(nil, id, progressSection), value: storedProgress{progress: p, serial: f.disk.serial + 1}.encode()})
 }

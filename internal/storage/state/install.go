@@ -21,9 +21,10 @@ type Install struct {
 	store *Store
 	records
 	progress
-	files []*staging
-	patch *patch // Nil if the whole snapshot is staged.
-	err   error
+	files    []*staging
+	patch    *patch    // Nil if the whole snapshot is staged.
+	shipment *shipment // Nil unless it comes as files and changes.
+	err      error
 }
 
 // BeginInstall starts to replace a shard with a snapshot taken at point and
@@ -45,6 +46,8 @@ func (s *Store) Erase(id shard.ID) error {
 func (in *Install) Add(chunk []byte) error {
 	switch {
 	case in.err != nil:
+	case in.shipment != nil:
+		in.err = in.addShipped(chunk)
 	case in.patch != nil:
 		in.err = in.compare(func() error { return in.each(chunk, in.stageIfNew) })
 	default:
@@ -87,6 +90,9 @@ func (in *Install) Commit() error {
 	if in.err == nil && in.patch != nil {
 		in.err = in.finishPatch()
 	}
+	if in.err == nil && in.shipment != nil && in.shipment.file != nil {
+		in.err = in.malformed()
+	}
 	if in.err != nil {
 		return in.err
 	}
@@ -110,9 +116,9 @@ func (in *Install) Commit() error {
 		}
 		excise = nil
 	}
-	last := s.disk.stage()
-	in.files = append(in.files, last)
-	last.writeProgress(in.id, in.progress)
+	if in.shipment != nil && s.Position(in.id) != 0 {
+		return errNotEmpty
+	}
 
 	old, err := s.disk.acquire(nil)
 	if err != nil {
@@ -126,12 +132,24 @@ func (in *Install) Commit() error {
 	sh.mu.Unlock()
 	// The new point may be the lower one, and a crash may leave either.
 	sh.durable.Store(min(sh.durable.Load(), uint64(in.point.Position)))
-	if err := s.disk.ingest(excise, in.files...); err != nil {
+	if err := in.ingest(excise); err != nil {
 		return err // The disk may hold either state, so readers stay on the old one.
 	}
 	s.replace(sh, in.progress)
 	s.disk.release(old)
 	return old.Close()
+}
+
+func (in *Install) ingest(excise *pebble.KeyRange) error {
+	if excised, err := in.ingestWhole(excise); err != nil {
+		return err
+	} else if excised {
+		excise = nil
+	}
+	last := in.store.disk.stage()
+	in.files = append(in.files, last)
+	last.writeProgress(in.id, in.progress)
+	return in.store.disk.ingest(excise, in.files...)
 }
 
 // replace forgets all that memory holds of a shard that the disk now has anew.
@@ -150,5 +168,6 @@ func (in *Install) Close() {
 	for _, f := range in.files {
 		f.discard()
 	}
-	in.files, in.err = nil, errInstallOver
+	in.shipment.discard()
+	in.files, in.shipment, in.err = nil, nil, errInstallOver
 }

@@ -140,6 +140,8 @@ func fillRow(row *shard.Row, stored []byte) error {
 type storedProgress struct {
 	progress
 	serial ingestSerial
+	// unfinished marks a shard that has only the files of a shipment. It is stored as one more byte.
+	unfinished bool
 }
 
 func (p storedProgress) encode() []byte {
@@ -149,6 +151,9 @@ func (p storedProgress) encode() []byte {
 	} {
 		b = binary.AppendUvarint(b, n)
 	}
+	if p.unfinished {
+		b = append(b, 1)
+	}
 	return b
 }
 
@@ -157,6 +162,7 @@ func parseProgress(stored []byte) (storedProgress, error) {
 	var p storedProgress
 	p.point = shard.Point{Position: shard.Position(r.number()), Epoch: shard.Epoch(r.number()), Hash: shard.Hash(r.number())}
 	p.time, p.serial = shard.LogTime(r.number()), ingestSerial(r.number())
+	p.unfinished = len(r.rest) > 0
 	return p, r.err("applied point")
 }
 

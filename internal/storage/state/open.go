@@ -56,7 +56,7 @@ func CheckFormat(fs vfs.FS, dir string) error {
 
 // openDisk opens the folder, emptied if it was damaged, and returns how far
 // each of its shards was applied.
-func openDisk(opts Options) (*disk, map[shard.ID]progress, error) {
+func openDisk(opts Options) (*disk, map[shard.ID]storedProgress, error) {
 	if err := opts.FS.MkdirAll(opts.Dir, 0o700); err != nil {
 		return nil, nil, err
 	}
@@ -106,7 +106,7 @@ func (d *disk) begin(failed func(error)) (err error) {
 }
 
 // inspect checks all that the folder holds.
-func (d *disk) inspect() (map[shard.ID]progress, error) {
+func (d *disk) inspect() (map[shard.ID]storedProgress, error) {
 	seal, sealed, err := readSeal(d.fs, d.dir)
 	if err != nil {
 		return nil, err
@@ -126,7 +126,7 @@ func (d *disk) inspect() (map[shard.ID]progress, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	var found map[shard.ID]progress
+	var found map[shard.ID]storedProgress
 	if err = d.verifyFiles(); err == nil {
 		found, err = d.loadProgress()
 	}
@@ -154,19 +154,19 @@ func (d *disk) checkUnused() error {
 }
 
 // loadProgress finds the shards on disk, and sets d.serial.
-func (d *disk) loadProgress() (map[shard.ID]progress, error) {
+func (d *disk) loadProgress() (map[shard.ID]storedProgress, error) {
 	it, err := d.iterate(nil, nil)
 	if err != nil {
 		return nil, err
 	}
-	found := map[shard.ID]progress{}
+	found := map[shard.ID]storedProgress{}
 	for ok := it.First(); ok; ok = it.Next() {
 		id := shard.ID(binary.BigEndian.Uint16(it.Key()))
 		p, err := it.progress(id)
 		if err != nil {
 			return nil, it.finish(err)
 		}
-		found[id], d.serial = p.progress, max(d.serial, p.serial)
+		found[id], d.serial = p, max(d.serial, p.serial)
 	}
 	return found, it.finish(nil)
 }

@@ -14,6 +14,8 @@ type reading struct {
 	search
 	set    *fileSet
 	window keySpan
+	// withDeletes makes a scan stop at deleted rows too, and say so in deleted.
+	withDeletes, deleted bool
 
 	readers  []*layerReader // Kept for reuse.
 	used     int
@@ -38,7 +40,7 @@ func (d *disk) read(pinned *fileSet, s search) (*reading, error) {
 		return nil, err
 	}
 	g := readings.Get().(*reading) //nolint:forcetypeassert // The pool holds nothing else.
-	g.search, g.set = s, set
+	g.search, g.set, g.withDeletes = s, set, false
 	return g, nil
 }
 
@@ -147,11 +149,13 @@ func (g *reading) settle() bool {
 		if g.at = g.nearest(); g.at == nil || g.err != nil {
 			return false
 		}
-		switch e, in := g.erasureOver(g.at); {
-		case e != nil && in.depth < g.at.depth:
-			g.at.seek(g.beyond(e.within(in.part)))
-		case g.at.live(e):
+		e, in := g.erasureOver(g.at)
+		fromAbove := e != nil && in.depth < g.at.depth
+		switch g.deleted = fromAbove || !g.at.live(e); {
+		case !g.deleted || g.withDeletes:
 			return true
+		case fromAbove:
+			g.at.seek(g.beyond(e.within(in.part)))
 		default:
 			g.at.step()
 		}

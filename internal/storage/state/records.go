@@ -24,23 +24,36 @@ func (rs *records) Cursor() Cursor { return bytes.Clone(rs.last) }
 func (rs *records) each(chunk []byte, visit func(key, value []byte) error) error {
 	for r := (reader{rest: chunk}); len(r.rest) > 0; {
 		key, value := r.bytes(), r.bytes()
-		if r.failed || bytes.Compare(key, rs.last) <= 0 || !rs.wellFormed(key, value) {
-			return fmt.Errorf("%w of shard %d, after %q", ErrBadSnapshot, rs.id, rs.last)
+		if r.failed || !rs.take(change{key: key, value: value}) {
+			return rs.malformed()
 		}
 		if err := visit(key, value); err != nil {
 			return err
 		}
-		rs.last = append(rs.last[:0], key...)
 	}
 	return nil
+}
+
+// take moves past a record, unless that cannot come next.
+func (rs *records) take(c change) bool {
+	if bytes.Compare(c.key, rs.last) <= 0 || !rs.owns(c.key) || !c.delete && !rs.wellFormed(c.key, c.value) {
+		return false
+	}
+	rs.last = append(rs.last[:0], c.key...)
+	return true
+}
+
+func (rs *records) malformed() error {
+	return fmt.Errorf("%w of shard %d, after %q", ErrBadSnapshot, rs.id, rs.last)
+}
+
+func (rs *records) owns(key []byte) bool {
+	return len(key) >= sectionKeyBytes+2 && shard.ID(key[0])<<8|shard.ID(key[1]) == rs.id && section(key[2]) < progressSection
 }
 
 // wellFormed reports whether a record is one that this shard could hold, so
 // that a faulty donor can neither touch another shard nor break a later read.
 func (rs *records) wellFormed(key, value []byte) bool {
-	if len(key) < sectionKeyBytes+2 || shard.ID(key[0])<<8|shard.ID(key[1]) != rs.id {
-		return false
-	}
 	switch section(key[2]) {
 	case expirySection:
 		return len(key) >= expiryKeyBytes

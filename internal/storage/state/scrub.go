@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cascade-kv/cascade/internal/storage/device"
@@ -86,16 +87,25 @@ func (d *disk) verifyFile(name string, whole bool) (err error) {
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
+	r, err := d.newReader(file)
 	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	r, err := sstable.NewReader(context.Background(), readable, d.opts.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(err, readable.Close())
+		return err
 	}
 	if whole {
 		err = r.ValidateBlockChecksums()
 	}
 	return errors.Join(err, r.Close())
+}
+
+// newReader takes over a file, and closes it after an error.
+func (d *disk) newReader(file vfs.File) (*sstable.Reader, error) {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	r, err := sstable.NewReader(context.Background(), readable, d.opts.MakeReaderOptions())
+	if err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	return r, nil
 }

@@ -19,9 +19,10 @@ type Snapshot struct {
 	Point shard.Point
 	Time  shard.LogTime
 
-	id shard.ID
-	mu sync.Mutex
-	it iterator // Zero once closed.
+	id      shard.ID
+	mu      sync.Mutex
+	it      iterator // Zero once closed.
+	shipper *shipper // Nil unless it is from Ship.
 }
 
 // Snapshot captures a shard at or after the point that is applied now. It waits
@@ -30,6 +31,13 @@ func (s *Store) Snapshot(id shard.ID) (*Snapshot, error) {
 	if err := s.flush([]*shardState{s.shard(id)}); err != nil {
 		return nil, err
 	}
+	s.flusher.mu.Lock()
+	defer s.flusher.mu.Unlock()
+	return s.capture(id)
+}
+
+// capture is for a caller that holds flusher.mu, so that no install is half done.
+func (s *Store) capture(id shard.ID) (*Snapshot, error) {
 	// An open iterator, unlike a Pebble snapshot, is not affected by an excise.
 	it, err := s.disk.iterate(appendSection(nil, id, 0), appendSection(nil, id, endSection))
 	if err != nil {
@@ -61,6 +69,9 @@ func (s *Snapshot) Read(dst []byte, after Cursor, maxBytes int) ([]byte, Cursor,
 	if it.Iterator == nil {
 		return dst, after, ErrClosed
 	}
+	if s.shipper != nil {
+		return s.shipper.read(dst, s.id, after, maxBytes)
+	}
 	start, last, end := len(dst), bytes.Clone(after), appendSection(nil, s.id, progressSection)
 	ok := it.SeekGE(append(bytes.Clone(after), 0))
 	for ; ok && len(dst)-start <= maxBytes && !bytes.Equal(it.Key(), end); ok = it.Next() {
@@ -81,6 +92,7 @@ func (s *Snapshot) Close() error {
 		return nil
 	}
 	s.it = iterator{}
+	s.shipper.close()
 	it.disk.release(s)
 	return it.finish(nil)
 }

@@ -62,21 +62,28 @@ func (d *disk) stageFlush() *staging {
 
 func (f *staging) ready() bool {
 	if f.writer == nil && f.err == nil {
-		d := f.disk
-		path := d.fs.PathJoin(d.dir, fmt.Sprint(stagingPrefix, d.staged.Add(1)))
-		f.paths, f.ranges, f.partStart = append(f.paths, path), 0, f.bytes
 		var file vfs.File
-		if file, f.err = d.fs.Create(path, f.kind); f.err == nil {
-			if f.kind == volume.Snapshot {
-				file = &tricklingFile{File: file}
-			} else {
-				file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-			}
-			options := d.opts.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
+		if file, f.err = f.create(); f.err == nil {
+			options := f.disk.opts.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
 			f.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 		}
 	}
 	return f.err == nil
+}
+
+// create starts the next part.
+func (f *staging) create() (vfs.File, error) {
+	d := f.disk
+	path := d.fs.PathJoin(d.dir, fmt.Sprint(stagingPrefix, d.staged.Add(1)))
+	f.paths, f.ranges, f.partStart = append(f.paths, path), 0, f.bytes
+	switch file, err := d.fs.Create(path, f.kind); {
+	case err != nil:
+		return nil, err
+	case f.kind == volume.Snapshot:
+		return &tricklingFile{File: file}, nil
+	default:
+		return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync}), nil
+	}
 }
 
 // write adds a change. Keys must rise.

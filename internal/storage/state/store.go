@@ -176,8 +176,12 @@ func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, disk: disk, cache: cache, seed: maphash.MakeSeed()}
 	for id, p := range found {
 		sh := s.shard(id)
-		sh.advance(p)
-		sh.durable.Store(uint64(p.point.Position))
+		sh.advance(p.progress)
+		if sh.durable.Store(uint64(p.point.Position)); p.unfinished {
+			if err := s.Erase(id); err != nil {
+				return nil, errors.Join(err, disk.close(), cache.close())
+			}
+		}
 	}
 	s.startFlusher()
 	return s, nil

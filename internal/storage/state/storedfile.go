@@ -39,6 +39,7 @@ type outline struct {
 	erasures []erasure              // In order.
 	chapters []chapter
 	tagged   bool // The index has tag filters.
+	deletes  bool // The file has some, of keys or of ranges.
 	// resident says that a chapter stays in memory once it has been read.
 	resident atomic.Bool
 
@@ -146,6 +147,7 @@ func (f *storedFile) readOutline() (*outline, error) {
 	}
 	// The property starts with its number, which is its place in an index entry.
 	o.tagged = strings.HasPrefix(properties.UserProperties[tagFilterName], "\x00")
+	o.deletes = properties.NumDeletions > 0
 	names, index, err := f.readFooter(o.reader, readable.Size())
 	if err != nil {
 		return nil, err

@@ -118,7 +118,7 @@ func refuse(s *stream, reason error) error {
 
 // admit returns the session that a request resumes, or else a new one.
 func (d *Donor) admit(req request, throttle *Throttle) (*session, error) {
-	if req.Version != protocolVersion || req.Format != state.Format {
+	if req.Version != protocolVersion || req.Format != state.Format && req.Format != state.ShipmentFormat {
 		return nil, fmt.Errorf("%w: it has protocol %d and format %d, not %d and %d",
 			ErrRefused, protocolVersion, state.Format, req.Version, req.Format)
 	}
@@ -138,7 +138,11 @@ func (d *Donor) admit(req request, throttle *Throttle) (*session, error) {
 	}
 	// Taking the snapshot flushes the shard, which would let its log be trimmed.
 	d.opts.Hold(req.Shard, applied, holdTime)
-	if ses.snapshot, err = d.opts.Store.Snapshot(req.Shard); err != nil {
+	capture := d.opts.Store.Snapshot
+	if req.Format == state.ShipmentFormat {
+		capture = d.opts.Store.Ship
+	}
+	if ses.snapshot, err = capture(req.Shard); err != nil {
 		d.leave(ses, true)
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}

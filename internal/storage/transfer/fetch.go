@@ -38,6 +38,7 @@ type fetcher struct {
 	dial      Dial
 	begin     func(offer) sink
 	maxOffers int
+	files     bool // It asks for a shipment.
 	id        shard.ID
 	after     shard.Position
 	received  func(bytes int)
@@ -69,9 +70,31 @@ type Begin func(shard.ID, shard.Point, shard.LogTime) *state.Install
 func Fetch(ctx context.Context, dial Dial, install Begin,
 	id shard.ID, after shard.Position, received func(bytes int), allow func(shard.Point) error,
 ) (shard.Point, error) {
-	begin := func(o offer) sink { return install(id, o.Point, o.Time) }
-	f := fetcher{dial: dial, begin: begin, maxOffers: maxOffers, id: id, after: after, received: received, allow: allow, silence: maxSilence}
+	f := fetcher{dial: dial, id: id, after: after, received: received, allow: allow}
+	return f.runInto(ctx, install)
+}
+
+// FetchFiles is Fetch for an empty copy, which takes most of the donor's files as they are. Its install
+// must be state.Store.BeginShipment, and the cluster must be at level 2.
+func FetchFiles(ctx context.Context, dial Dial, install Begin,
+	id shard.ID, after shard.Position, received func(bytes int), allow func(shard.Point) error,
+) (shard.Point, error) {
+	f := fetcher{dial: dial, files: true, id: id, after: after, received: received, allow: allow}
+	return f.runInto(ctx, install)
+}
+
+func (f *fetcher) runInto(ctx context.Context, install Begin) (shard.Point, error) {
+	f.begin = func(o offer) sink { return install(f.id, o.Point, o.Time) }
+	f.maxOffers, f.silence = maxOffers, maxSilence
 	return f.run(ctx)
+}
+
+func (f *fetcher) request() request {
+	req := request{protocolVersion, state.Format, f.id, f.after, f.offer.Session}
+	if f.files {
+		req.Format = state.ShipmentFormat
+	}
+	return req
 }
 
 // Read visits every row of a donor's copy of a shard at one point, which is at or
@@ -121,7 +144,7 @@ func (f *fetcher) release(ctx context.Context) {
 	}
 	defer conn.Close()
 	s := &stream{conn: conn, silence: maxGoodbyeWait}
-	if s.send(encode(requestFrame, request{protocolVersion, state.Format, f.id, f.after, f.offer.Session}, state.EndCursor(f.id))) != nil {
+	if s.send(encode(requestFrame, f.request(), state.EndCursor(f.id))) != nil {
 		return
 	}
 	if _, err := expect(s, offerFrame, maxControlFrameBytes); err != nil {
@@ -171,8 +194,7 @@ func (f *fetcher) try(ctx context.Context) error {
 	if f.install != nil {
 		cursor = f.install.Cursor()
 	}
-	req := request{protocolVersion, state.Format, f.id, f.after, f.offer.Session}
-	if err := s.send(encode(requestFrame, req, cursor)); err != nil {
+	if err := s.send(encode(requestFrame, f.request(), cursor)); err != nil {
 		return err
 	}
 	for offered := false; ; offered = true {
