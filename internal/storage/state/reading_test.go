@@ -272,3 +272,21 @@ func TestReadsCostOneBlockMoreWithoutMemoryForTheIndex(t *testing.T) {
 		}
 	}
 }
+
+// Earlier releases held a snapshot of Pebble during an install. A compaction then kept erased rows beside their range.
+func TestARangeHidesOnlyTheOlderRowsOfItsOwnFile(t *testing.T) {
+	t.Parallel()
+	s := openSpacious(t, nil)
+	write(t, s, 0, listEffects(shard.Put, 2*fewRows)...)
+	check(t, s.Flush())
+	defer s.disk.db.NewSnapshot().Close()
+	write(t, s, 0, shard.Effect{Kind: shard.DeleteTag, Key: []byte("t")}, put(string(listKey(3)), "new"))
+	check(t, s.Reclaim(t.Context()))
+	check(t, s.disk.relist())
+	rows, _, err := s.Scan(0, shard.Range{Prefix: []byte("{t}"), Limit: 9}, nil, new(Arena))
+	check(t, err)
+	erased, err := s.Lookup(0, listKey(4))
+	if check(t, err); len(rows) != 1 || string(rows[0].Value) != "new" || erased.Exists() {
+		t.Errorf("a scan gave %s, and a get %s", describe(rows...), describe(erased))
+	}
+}
