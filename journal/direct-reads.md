@@ -49,7 +49,8 @@ Within the state the profile is flat, and led by misses of the processor's cache
 
 ## Deleted rows
 
-A page behind 300,000 deleted rows took 400 ms, since it visited each delete and the row beneath. A flush now makes a range of 128 or more deletes with no other row between them, at the price of reading those rows once. The scan then reads a few blocks.
+A page behind 300,000 deleted rows took 400 ms, since it visited each delete and the row beneath. A flush now makes a range of 128 or more deletes with no other row between them, at the price of reading those rows once.
+In `BenchmarkPageBehindDeletes`, direct reads alone take 35, 36 and 46 ms, and with the range 32, 37 and 25 µs.
 Deletes that are still in memory are visited as before, so a scan that passes many starts a flush. Deletes that come a few to each flush stay single until they are compacted.
 
 ## The price

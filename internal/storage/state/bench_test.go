@@ -213,3 +213,22 @@ func BenchmarkUncachedScan(b *testing.B) {
 		return rows, err
 	})
 }
+
+// BenchmarkPageBehindDeletes reads a page that no cache has, behind deletes that are flushed and not compacted.
+func BenchmarkPageBehindDeletes(b *testing.B) {
+	const deleted = 300_000
+	s, err := Open(Options{Dir: b.TempDir()})
+	check(b, err)
+	defer s.Close()
+	write(b, s, 0, listEffects(shard.Put, deleted+inboxRows)...)
+	check(b, s.Flush())
+	defer s.disk.db.NewSnapshot().Close()
+	write(b, s, 0, listEffects(shard.Delete, deleted)...)
+	check(b, s.Flush())
+	for b.Loop() {
+		rows, _, err := s.Scan(0, shard.Range{Prefix: []byte("{t}"), From: []byte("{t}"), Limit: inboxRows}, nil, new(Arena))
+		if check(b, err); len(rows) != inboxRows {
+			b.Fatalf("got %d rows", len(rows))
+		}
+	}
+}
