@@ -21,7 +21,7 @@ func adopt(nc net.Conn, pace poll.Pace) net.Conn {
 	case *guest:
 		c.Conn = adopt(c.Conn, pace)
 	case batching:
-		c.records.socket = newSocket(adopt(c.records.Conn, pace))
+		c.records.socket = newBatchingSocket(adopt(c.records.Conn, pace))
 	case *secureConn:
 		c.moving.Lock()
 		defer c.moving.Unlock()

@@ -91,13 +91,17 @@ func (g *guest) CloseWrite() error { return closeWrite(g.Conn) }
 // been opened, only the kernel can show a gateway's other connections that this one is backed up.
 const batchedRecordBytes = 40 << 10
 
+func newBatchingSocket(tcp net.Conn) *socket {
+	s := newSocket(tcp)
+	s.unusedBytes = chunkBytes - batchedRecordBytes
+	return s
+}
+
 // BatchRecords puts TLS on a listener by calling secure. A read of one of its connections
 // takes all the records that have arrived, as a plain one takes all the bytes.
 func BatchRecords(l net.Listener, secure func(net.Listener) net.Listener) net.Listener {
 	return wrapping{secure(wrapping{l, func(tcp net.Conn) net.Conn {
-		socket := newSocket(tcp)
-		socket.unusedBytes = chunkBytes - batchedRecordBytes
-		return &records{socket: socket, direct: true}
+		return &records{socket: newBatchingSocket(tcp), direct: true}
 	}}), func(nc net.Conn) net.Conn {
 		return batching{nc, nc.(interface{ NetConn() net.Conn }).NetConn().(*records)}
 	}}
