@@ -32,9 +32,9 @@ type Gateway struct {
 	Callers   *auth.Credentials // Checks their tokens. Nil lets everyone do everything.
 }
 
-// Serve greets a client that has sent its first bytes, and calls serve unless it is refused. The
-// connection closes when serve returns, or when the client's token is withdrawn.
-func (g Gateway) Serve(nc net.Conn, first []byte, serve func(*Conn, Hello)) {
+// Serve greets a client that has sent its first bytes, and calls serve unless it is refused, as a Mesh calls
+// Options.Client. The connection also closes when the client's token is withdrawn. Either way, ended follows.
+func (g Gateway) Serve(nc net.Conn, first []byte, serve func(*Conn, Hello), ended func()) {
 	_ = nc.SetDeadline(time.Now().Add(handshakeTimeout)) // If it is closed, the read says so.
 	hello, err := readGreeting[Hello](io.MultiReader(bytes.NewReader(first), nc))
 	if err == nil {
@@ -49,21 +49,32 @@ func (g Gateway) Serve(nc net.Conn, first []byte, serve func(*Conn, Hello)) {
 		_ = writeRefusal(nc, refused.Reason) // The client is turned away whether it hears why or not.
 	}
 	if err != nil {
+		ended()
 		return
 	}
 	_ = nc.SetDeadline(time.Time{})
 	c, token := NewConn(nc), hello.Token
 	c.welcome.Version, hello.Token = hello.Version, ""
-	defer c.Close()
+	c.Defer(ended)
+	c.Defer(func() { c.Close() })
 	if g.Callers != nil {
 		open, closed := context.WithCancel(context.Background())
-		defer closed()
-		go func() {
-			g.Callers.While(open, func() bool { return g.Callers.Check(token) == hello.Access })
-			c.Close()
-		}()
+		c.Defer(closed)
+		g.keepWhileValid(open, c, token, hello.Access)
 	}
 	serve(c, hello)
+	c.attend()
+}
+
+// keepWhileValid checks a token now and after each change of the credentials, until open ends.
+func (g Gateway) keepWhileValid(open context.Context, c *Conn, token string, access auth.Access) {
+	judged := g.Callers.Current()
+	if g.Callers.Check(token) != access {
+		c.Close()
+		return
+	}
+	stop := context.AfterFunc(judged, func() { g.keepWhileValid(open, c, token, access) })
+	context.AfterFunc(open, func() { stop() })
 }
 
 func (g Gateway) admit(h *Hello) error {

@@ -32,14 +32,7 @@ type Holdings struct {
 // NewHoldings returns Holdings of at most limit bytes.
 func NewHoldings(limit int) *Holdings { return &Holdings{limit: limit, roomy: make(chan struct{}, 1)} }
 
-// Serve counts a connection's bytes while serve runs, and until its backlog is gone. Only
-// serve may read from it.
-func (all *Holdings) Serve(c *Conn, serve func()) {
-	defer all.Count(c)()
-	serve()
-}
-
-// Count is Serve for a connection that is read until the result is called.
+// Count counts a connection's bytes until its reader has called the result, and its backlog is gone.
 func (all *Holdings) Count(c *Conn) (served func()) {
 	c.mu.Lock()
 	c.heldIn, c.heldOut = holding{all: all, socket: c.socket, ousted: make(chan struct{})}, holding{all: all, socket: c.socket}

@@ -19,7 +19,7 @@ func TestTheSlowestClientGivesWayToAPromptOne(t *testing.T) {
 		client, server := net.Pipe()
 		t.Cleanup(func() { client.Close() })
 		c, outcome := NewConn(server), make(chan error, 1)
-		go held.Serve(c, func() {
+		go serveCounted(held, c, func() {
 			_, err := c.ReadFrame()
 			outcome <- err
 		})
@@ -50,7 +50,7 @@ func TestNoFrameGrowsWhileEvictedOnesLinger(t *testing.T) {
 			client, server := net.Pipe()
 			t.Cleanup(func() { client.Close() })
 			c := NewConn(server)
-			go held.Serve(c, func() {
+			go serveCounted(held, c, func() {
 				if _, err := c.ReadFrame(); err == nil {
 					arrived.Add(1)
 					<-turn
@@ -96,7 +96,7 @@ func TestABundlesEarlyPiecesAreCounted(t *testing.T) {
 			held, ended := NewHoldings(limit), make(chan struct{})
 			node := newTestNet(t).start("a", "east", faults, func(o *Options) {
 				o.Client = func(c *Conn, h Hello) {
-					held.Serve(c, func() { echoFrames(c, h) })
+					serveCounted(held, c, func() { echoFrames(c, h) })
 					close(ended)
 				}
 			})
@@ -109,4 +109,9 @@ func TestABundlesEarlyPiecesAreCounted(t *testing.T) {
 			next(t, ended)
 		})
 	}
+}
+
+func serveCounted(all *Holdings, c *Conn, serve func()) {
+	defer all.Count(c)()
+	serve()
 }

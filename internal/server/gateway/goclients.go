@@ -62,12 +62,16 @@ func (g *gateway) newGoClients(router *route.Router, cluster *clusterClock) *goC
 }
 
 // serve is resp.Options.GoClient. When the gateway stops it just hangs up, and the client goes on at another.
-func (s *goClients) serve(socket net.Conn, first []byte, admitted func()) {
+func (s *goClients) serve(socket net.Conn, first []byte, admitted, ended func()) {
 	s.door.Serve(socket, first, func(conn *link.Conn, hello link.Hello) {
-		admitted()
+		if admitted(); isClosed(s.stopped) { // The greeting may have undone the interruption.
+			return
+		}
 		c := &goClient{goClients: s, conn: conn, access: hello.Access}
-		s.held.Serve(conn, c.serve)
-	})
+		c.outbox.conn = conn
+		conn.Defer(s.held.Count(conn))
+		conn.Attend(c.serveFrame)
+	}, ended)
 }
 
 // goClient is one connection.
@@ -80,21 +84,20 @@ type goClient struct {
 	outbox outbox
 }
 
-func (c *goClient) serve() {
-	var req wire.Request
-	for c.outbox.conn = c.conn; !isClosed(c.stopped); {
-		frame, err := c.conn.ReadFrame()
-		for arrival := clock.Now(); err == nil && len(frame) > 0 && !c.conn.Evicted(); {
-			if frame, err = req.Decode(frame); err == nil {
-				c.take(&req, arrival)
-				err = c.awaitRoom()
-			}
-		}
-		if c.answers.flush(); err != nil {
-			c.hangUp(err)
-			return
+// serveFrame reports whether the connection goes on.
+func (c *goClient) serveFrame() bool {
+	req := new(wire.Request)
+	frame, err := c.conn.ReadFrame()
+	for arrival := clock.Now(); err == nil && len(frame) > 0 && !c.conn.Evicted(); {
+		if frame, err = req.Decode(frame); err == nil {
+			c.take(req, arrival)
+			err = c.awaitRoom()
 		}
 	}
+	if c.answers.flush(); err != nil {
+		c.hangUp(err)
+	}
+	return err == nil && !isClosed(c.stopped)
 }
 
 func (c *goClient) awaitRoom() error {

@@ -23,13 +23,14 @@ const restampAfter = 10 * time.Millisecond
 // conn is one client. One goroutine reads a batch of commands, runs them, and
 // writes all their replies at once.
 type conn struct {
-	server  *Server
-	id      int64
-	name    string
-	library library
-	login   login
-	done    bool // No further command runs, not even one in the window.
-	silent  bool // No further reply is sent.
+	server     *Server
+	id         int64
+	name       string
+	library    library
+	login      login
+	done       bool // No further command runs, not even one in the window.
+	silent     bool // No further reply is sent.
+	handedOver bool // To Options.GoClient, which ends it.
 	// cutOff says that the node was so when a cluster client's batch began, and dismissed
 	// that the client has ever been sent away for that.
 	cutOff, dismissed bool
@@ -115,6 +116,12 @@ func (c *conn) serveBatches(more bool) {
 			return
 		}
 	}
+	if !c.handedOver {
+		c.end()
+	}
+}
+
+func (c *conn) end() {
 	c.stopWaiting()
 	c.server.open.Add(-1)
 	c.held.releaseAll()

@@ -72,10 +72,12 @@ func (c *conn) handOver() bool {
 		return false
 	}
 	c.seat.stop()
-	serve(c.stream.socket, c.stream.unread(), func() {
+	first := c.stream.unread()
+	c.handedOver, c.workspace, c.stream.buf = true, nil, nil
+	serve(c.stream.socket, first, func() {
 		c.login.access = auth.ReadOnly // So that its address counts as known. It runs no command.
 		c.stopWaiting()
-	})
+	}, c.end)
 	return true
 }
 

@@ -77,8 +77,8 @@ type Options struct {
 	Homes Homes // Nil means that there are none.
 
 	// GoClient, if set, serves a connection whose first bytes are a Go client's. It calls admitted once
-	// that has shown a token. Its reads are interrupted when the server closes.
-	GoClient func(socket net.Conn, first []byte, admitted func())
+	// that has shown a token, and ended once it is done, which may be after it has returned. Its reads are interrupted when the server closes.
+	GoClient func(socket net.Conn, first []byte, admitted, ended func())
 
 	// TimeOfDay gives the time by which keys expire. Nil means this machine's wall clock.
 	TimeOfDay func() walltime.Span
