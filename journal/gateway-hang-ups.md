@@ -55,5 +55,5 @@ Those guesses (`farewell.go`) remain for this case alone.
 
 ## The price
 
-Each request of writes makes three system calls under one lock, and each write is counted by its tag. A connection that hangs up while its goroutine is busy, as in `CS.CHANGES`, delays all writes for up to 20 ms.
+Each request of writes makes three system calls under one lock, and each write is counted by its tag. `BenchmarkGuardOfAWrite` gives 2.7 to 3.2 µs on a busy machine, where a lone `SET` cost the gateway about 140. A connection that hangs up while its goroutine is busy, as in `CS.CHANGES`, delays all writes for up to 20 ms.
 A client that closes its sending half loses the retries through a failover.

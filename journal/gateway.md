@@ -55,7 +55,7 @@ The price is that a whole shard's feed cannot be read through a gateway, and tha
 
 ## Not yet good enough
 
-- It takes several times the CPU of twemproxy, and has not been profiled. Each request takes a goroutine and a context, which an asynchronous call into the router would spare.
+- Only [quick `GET`s and `MGET`s](gateway-reads.md) are cheap. Any other request takes a goroutine and a context.
 - No crowd of Go clients has yet been timed through a pool while the whole cluster restarts.
 - Beyond loopback it holds the `node` folder. It should have a certificate of its own, which can relay but not join.
 - Go clients have a fixed list of gateways, and meet a full TLS handshake at each.

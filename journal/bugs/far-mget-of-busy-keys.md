@@ -9,6 +9,11 @@ So did one through a far gateway after `READWRITE`. The gateway's usual quick `M
 
 **Why it is open.** The primaries would have to hold the keys' writes for a reader, or keep old versions. [Reading several shards at one moment](../one-moment.md) has the options.
 
+A wrong guess was that a far node could pass the read to one beside the primary. With two such writers in three regions, all 24 reads on the eight other nodes were refused, the six in the primary's own region too.
+A round waits for the far secondary wherever it starts, so it is never shorter than a commit.
+
+Where the shards share a primary, that node could name their positions at one instant, and the reader could rebuild the rows at those from the log. That needs a new request, and does nothing for shards with different primaries. It is not built.
+
 **What avoids it.** A common `{tag}`, or `CS.MGET` with `MAXAGE 0`.
 
 `TestAReadOfKeysThatOtherNodesKeepWritingIsAnswered` shows it, and is expected to fail.

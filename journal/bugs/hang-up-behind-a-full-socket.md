@@ -10,7 +10,7 @@ Status: fixed.
 It waits for their writes in flight to its tags, and marks those tags. A marked write starts only with proof that its client was there after the mark. It claims its tags first, so no new write slips in between the proof and the start.
 
 The later write asks for itself, through a second epoll set, because the other connection's goroutine may not have run since the stall.
-That goroutine reads at most 16 KiB before it says so, which leaves no moment at which neither it nor the kernel shows the input.
+That goroutine reads at most 16 KiB before it says so, which leaves no moment at which neither it nor the kernel shows the input. TLS reads ahead of it, and so is held to 40 KiB a read.
 
 | Option | Verdict |
 |---|---|
@@ -22,5 +22,7 @@ That goroutine reads at most 16 KiB before it says so, which leaves no moment at
 | A TCP keepalive or urgent byte | No. A closed socket still answers a keepalive, and proxies mangle urgent data. |
 
 **The price.** A third system call for each request of writes. Endless loads of the same tags take turns, at a commit and 2 ms or more each. A load that closes its sending half is refused the tags that others wrote while it was backed up.
+
+With a real gateway under SIGSTOP, the old write won 58 of 72 times before, and 0 of 144 afterwards. Those were 900 KB values and pipelines of 8,000, on connections that were closed, half closed or not yet accepted.
 
 **Tests.** `TestAWriteWhoseHangUpIsBehindAFullSocketDoesNotLandOverALaterOne`, and those in `backedup_linux_test.go`.
