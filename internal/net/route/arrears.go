@@ -34,8 +34,11 @@ type lateWrite struct {
 	deadline shard.Instant
 }
 
-// isLate reports that nobody can take a write's answer for prompt any more.
-func (c *call) isLate(now shard.Instant) bool { return c.late || now.Sub(c.began) > troubledAfter }
+// isLate reports that nobody can take a write's answer for prompt any more. One that has only
+// waited to be retried after overload is not, or a flood would get past every gate that way.
+func (c *call) isLate(now shard.Instant) bool {
+	return c.late || c.overloads == 0 && now.Sub(c.began) > troubledAfter
+}
 
 // meterArrears moves a link's late writes from its queue to its arrears, and those that have room back.
 // A write is as good as late if the primary has stopped confirming any.
@@ -49,7 +52,7 @@ func (r *Router) meterArrears(p *peer, now shard.Instant) {
 		r.count(c, -1)
 		c.late, c.setBack = true, true
 		r.count(c, +1)
-		if g := &r.gates[c.shard]; now.Sub(g.passedAt) > troubledAfter { // Each shard finds out for itself how it fares.
+		if g := &r.gates[c.shard]; stalled && now.Sub(g.passedAt) > troubledAfter { // Each shard finds out for itself how it fares.
 			g.passedAt, c.leftAt = now, now
 			return false
 		}

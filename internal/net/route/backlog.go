@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -14,10 +15,11 @@ import (
 const (
 	// A backlog is cut once every answer in floodWindows has queued for keptBacklog, and a new write would
 	// take floodedAfter. It is cut to keptBacklog, so that a write from across the world takes under a second.
-	keptBacklog  = 250 * time.Millisecond
+	keptBacklog  = 400 * time.Millisecond
 	floodWindows = 2
 	floodedAfter = 750 * time.Millisecond
 	leastBacklog = 64
+	limitSteps   = 6 // A window moves the limit by one such share.
 	// Rates are averages over about rateWindows, and the usual one over usualWindows.
 	rateWindows  = 4
 	usualWindows = 16
@@ -45,21 +47,30 @@ type backlog struct {
 
 	windowEndsAt    shard.Instant
 	offers, answers int
-	quick           bool
+	delays          time.Duration
+	quick, shed     bool
 }
 
 // answered notes a write that took this much longer than its trip, and reports whether it has set the limit.
 func (b *backlog) answered(delay, trip time.Duration, open int, now shard.Instant) (limited bool) {
 	if now >= b.windowEndsAt {
+		tooLow := b.shed && b.delays < keptBacklog*time.Duration(b.answers)
 		b.endWindow(now)
-		if b.offered <= floodFactor*max(b.rate, b.usual) { // The queue drains by itself, or the load is not its cause.
+		capacity := max(b.rate, b.usual)
+		// Answers come in bursts, and more of them in larger batches. So the rate alone would keep a limit too low.
+		if tooLow {
+			b.limit += b.limit / limitSteps
+		} else {
+			b.limit -= b.limit / limitSteps
+		}
+		if b.offered <= floodFactor*capacity { // The queue drains by itself, or the load is not its cause.
 			b.limitEndsAt = 0
 		} else if b.stood >= floodWindows && float64(open) > b.rate*floodedAfter.Seconds() {
 			b.limitEndsAt = now.Add(limitLife)
 		}
-		b.limit, limited = max(leastBacklog, int(b.rate*(trip+keptBacklog).Seconds())), now < b.limitEndsAt
+		b.limit, limited = max(b.limit, leastBacklog, int(capacity*(trip+keptBacklog).Seconds())), now < b.limitEndsAt
 	}
-	b.answers++
+	b.answers, b.delays = b.answers+1, b.delays+delay
 	b.quick = b.quick || delay < keptBacklog
 	return limited
 }
@@ -78,9 +89,12 @@ func (b *backlog) endWindow(now shard.Instant) {
 		b.windows++
 		average(&b.offered, b.offers, rateWindows)
 		average(&b.rate, b.answers, rateWindows)
-		average(&b.usual, b.answers, usualWindows)
+		before := b.usual
+		if average(&b.usual, b.answers, usualWindows); now < b.limitEndsAt || !b.quick {
+			b.usual = max(b.usual, before) // Or a limit would make its own rate the usual one, and never end.
+		}
 	}
-	b.windowEndsAt, b.offers, b.answers, b.quick = now.Add(gateWindow), 0, 0, false
+	b.windowEndsAt, b.offers, b.answers, b.delays, b.quick, b.shed = now.Add(gateWindow), 0, 0, 0, false, false
 }
 
 // sheds counts a new write, and reports that it must be refused. Once answers have stopped, none is.
@@ -88,7 +102,7 @@ func (b *backlog) sheds(open int, ofShard int32, now shard.Instant) bool {
 	if b.offers++; now >= b.limitEndsAt || now.Sub(b.windowEndsAt) > troubledAfter || open < b.limit || ofShard < b.heavy {
 		return false
 	}
-	b.limitEndsAt = now.Add(limitLife)
+	b.limitEndsAt, b.shed = now.Add(limitLife), true
 	b.offers += shedsPerRefusal // Those that will not come.
 	return true
 }
@@ -103,8 +117,8 @@ func (p *peer) queued() int {
 
 // noteBacklog takes a forwarder's write that p has confirmed.
 func (r *Router) noteBacklog(p *peer, delay, trip time.Duration, now shard.Instant) {
-	if len(p.conn.arrears.waiting) > 0 {
-		delay = 0 // Those keep a queue standing, and give way by themselves.
+	if len(p.conn.arrears.waiting) > 0 && p.backlog.windows < usualWindows {
+		delay = 0 // Those keep a queue standing, and a node that has just started knows no usual load.
 	}
 	if !p.backlog.answered(delay, trip, p.queued(), now) {
 		return
@@ -119,19 +133,40 @@ func (r *Router) noteBacklog(p *peer, delay, trip time.Duration, now shard.Insta
 	p.backlog.heavy = int32(squares / max(writes, 1) / 2)
 }
 
+// admit returns why a new call must be shed, or nil. A forwarder looks for a flood first, since it must count
+// every write. A client looks at its gate first, which takes no lock.
+func (r *Router) admit(req *wire.Request, g *gate) *wire.Refusal {
+	switch {
+	case req.Late && r.opts.Forwarder: // It waits behind the queue, and not in it.
+		return nil
+	case r.opts.Forwarder:
+		return cmp.Or(r.shedInFlood(req, g), r.shed(g))
+	}
+	if why := r.shed(g); why != nil {
+		return why
+	}
+	return r.shedInFlood(req, g)
+}
+
 // shedInFlood returns why a new write must be refused, or nil. A repeat never is, since it could only come again.
-func (r *Router) shedInFlood(c *call, now shard.Instant) *wire.Refusal {
-	if c.verb != wire.Change || c.gate == nil || c.repeat || c.late {
+func (r *Router) shedInFlood(req *wire.Request, g *gate) *wire.Refusal {
+	if req.Verb != wire.Change || g == nil || req.Write.Repeat {
 		return nil
 	}
-	p := r.primary(c.shard)
+	r.mu.Lock()
+	defer r.unlock()
+	return r.floodRefusal(req.Shard, r.now())
+}
+
+func (r *Router) floodRefusal(id shard.ID, now shard.Instant) *wire.Refusal {
+	p := r.primary(id)
 	if p == nil {
 		return nil
 	}
 	if p.flood.takeShed(now) {
 		return errFlood
 	}
-	open := c.gate.queued()
+	open := r.gates[id].writes.queued()
 	if !r.opts.Forwarder || !p.backlog.sheds(p.queued(), open, now) {
 		return nil
 	}

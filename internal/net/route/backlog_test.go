@@ -12,6 +12,7 @@ import (
 // modelPrimary answers a backlog's writes in order, in simulated time. Its rates are for each millisecond.
 type modelPrimary struct {
 	backlog
+	client   flood
 	capacity int
 	sync     time.Duration // No write takes less.
 	now      shard.Instant
@@ -22,9 +23,13 @@ func (m *modelPrimary) run(offered int, d time.Duration) (inTime, late, shed int
 	for range d / time.Millisecond {
 		m.now = m.now.Add(time.Millisecond)
 		for range offered {
-			if m.sheds(len(m.queue), 0, m.now) {
+			switch {
+			case m.client.takeShed(m.now):
 				shed++
-			} else {
+			case m.sheds(len(m.queue), 0, m.now):
+				m.client.refused(errFlood, m.now)
+				shed++
+			default:
 				m.queue = append(m.queue, m.now)
 			}
 		}
@@ -83,11 +88,8 @@ func TestAForwarderShedsOnlyTheShardThatFloodsIt(t *testing.T) {
 	p, now := r.primary(0), r.now()
 	p.backlog = backlog{offered: 100, windows: usualWindows, stood: floodWindows, windowEndsAt: now}
 	r.noteBacklog(p, time.Second, 0, now)
-	shed := func(id shard.ID, repeat bool) *wire.Refusal {
-		return r.shedInFlood(&call{verb: wire.Change, shard: id, gate: &r.gates[id].writes, repeat: repeat}, now)
-	}
-	if hot, repeat, other := shed(0, false), shed(0, true), shed(1, false); hot != errLongQueue || repeat != nil || other != nil {
-		t.Errorf("the hot shard got %v, a repeat %v, and its neighbour %v", hot, repeat, other)
+	if hot, other := r.floodRefusal(0, now), r.floodRefusal(1, now); hot != errLongQueue || other != nil {
+		t.Errorf("the hot shard got %v, and its neighbour %v", hot, other)
 	}
 }
 
@@ -113,4 +115,16 @@ func TestAClientShedsMostOfAFloodItself(t *testing.T) {
 	f.nodes[0].heal()
 	time.Sleep(keptQueue + time.Millisecond)
 	must(t, r, put("k"))
+}
+
+// Shedding makes such writes no quicker. A limit that followed their rate would fall for ever.
+func TestALimitEndsWithItsFloodAlthoughWritesStaySlow(t *testing.T) {
+	m := &modelPrimary{capacity: 3}
+	m.run(2, time.Minute)
+	m.sync = 2 * keptBacklog
+	m.run(10, 20*time.Second)
+	m.run(2, 5*time.Second)
+	if _, _, shed := m.run(2, time.Minute); shed > 0 {
+		t.Errorf("%d writes of the usual load were shed", shed)
+	}
 }

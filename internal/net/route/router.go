@@ -148,8 +148,8 @@ func (r *Router) Credentials() *auth.Credentials { return r.opts.Credentials }
 func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 	prefetch.Object(r)
 	bad := req.Check(len(r.syncSets))
-	if bad == nil && !req.Late { // A late write waits behind the queue, and not in it.
-		bad = r.shed(r.gateOf(req, plan))
+	if bad == nil {
+		bad = r.admit(req, r.gateOf(req, plan))
 	}
 	if bad != nil {
 		to.Receive(&Result{Shard: req.Shard, Err: &Error{Refusal: *bad, Shard: req.Shard}})
@@ -162,10 +162,6 @@ func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 	defer r.unlock()
 	if r.calls.count >= maxCalls || r.callBytes+len(c.body) > cmp.Or(r.opts.CallBytes, maxCallBytes) {
 		r.fail(c, refuse(wire.Overloaded, "this client already has %d requests of %d bytes in flight", r.calls.count, r.callBytes))
-		return id
-	}
-	if why := r.shedInFlood(c, now); why != nil {
-		r.fail(c, &Error{Refusal: *why})
 		return id
 	}
 	if req.Restoring && req.Verb == wire.Change && shard.Reserved(req.Write.Ops[0].Key) {
