@@ -31,5 +31,7 @@ On two processors, starting 25 processes and replaying their logs takes over 3 s
 
 Clients now wait in [a line](../the-line.md) and resume their sessions, which leaves two handshakes for each, and has replaced the patience above. On two processors the copies still had no proofs 10 s after the restart, in one run.
 
+New writes now [go before the backlog](../after-an-outage.md). The test has passed once since, when the first write came after 7 s. On two processors that takes 7 to 10 s, of which starting and replaying take over 3.
+
 `TestCrowdIsServedAfterAPowerLoss` shows it, and is expected to fail. `TestACrowdKeepsItsPlacesWhileEveryNodeRecovers`, `TestARecoveringNodeLetsFewClientsIn`,
 `TestOnlyARegionsUsualForwarderOpensBundles`, `TestRetriesDoNotGrowWithTheShardsThatWait` and `TestAMeshShakesNoHandsBeforeItsNodeIsReady` cover what was done.

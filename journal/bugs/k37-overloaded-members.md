@@ -13,4 +13,4 @@ The first still replaced a healthy primary once. The late failover is untouched,
 
 Since [the line](../the-line.md), no role has changed in the [floods that were tried](../floods.md), but the smallest clusters still answer almost no write.
 
-`TestP5HoldsAmongMembersWhoseStepsTakeSeconds` shows the late failover, and is expected to fail.
+`TestP5HoldsAmongMembersWhoseStepsTakeSeconds` shows the late failover under 47 seeds of 60, and is expected to fail.
