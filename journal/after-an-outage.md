@@ -25,7 +25,7 @@ A forwarder cannot see how long a write has waited in a line or for a dial. So t
 The first write came after about 10, 9 and 7 s in those runs, so they overstate the gain. The backlog itself took over 8 s, and then about 6 s in both.
 I had thought of six forwarders, but after a power loss the crowd writes through all 21 followers, and each has its own allowance.
 
-The price is that a late write waits longer while the cluster has less room to spare than its load, and may then time out. Clients that write straight to a primary gain nothing.
+The price is that a late write waits longer while the cluster has less room to spare than its load. So that it does not time out, it leaves anyway with 4 s left. That rule came after these runs. Clients that write straight to a primary gain nothing.
 
 ## Reads doze
 

@@ -39,6 +39,6 @@ Larger batches were tried. Late writes wait an eighth of their delay between bat
 
 Neither passes every time, so the wait is unchanged.
 
-One rule does help: new writes now [go before the backlog](../after-an-outage.md). The test has had too few runs since, and the usual load still takes 90% of its processors.
+One rule does help: new writes now [go before the backlog](../after-an-outage.md). The bug has still shown in one run of two since, and the usual load still takes 90% of its processors.
 
 `TestCrowdIsServedAfterAllMembersStop` shows it in some runs, and is expected to fail.

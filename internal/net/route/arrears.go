@@ -20,6 +20,8 @@ const (
 	// Whatever the answers, freeArrears may leave at once, and arrearsRate a second. So a small load never waits.
 	freeArrears = 128
 	arrearsRate = 64
+	// A write with only lastChance left waits for no room. New writes had better be late than that it fails.
+	lastChance = 4 * time.Second
 )
 
 // arrears are the late writes that wait for a forwarder's link. The primary has not seen them.
@@ -77,10 +79,10 @@ func (a *arrears) add(w lateWrite) {
 // release appends to queue the writes that have room and that take accepts, those with the least time left first.
 func (a *arrears) release(queue []wire.CallID, take func(wire.CallID) bool, now shard.Instant) []wire.CallID {
 	a.spent, a.spentAt = min(a.spent, max(0, a.spent-arrearsRate*now.Sub(a.spentAt).Seconds())), now
-	for ; a.hasRoom(); a.waiting = a.waiting[1:] {
+	for ; a.hasRoom() || len(a.waiting) > 0 && a.waiting[0].deadline.Sub(now) < lastChance; a.waiting = a.waiting[1:] {
 		if id := a.waiting[0].id; take(id) {
 			queue = append(queue, id)
-			a.spent++
+			a.spent = min(a.spent+1, freeArrears)
 		}
 	}
 	if len(a.waiting) == 0 {

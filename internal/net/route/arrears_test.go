@@ -44,7 +44,7 @@ func TestANewWritePassesThoseThatAnOutageLeft(t *testing.T) {
 func TestArrearsLeaveAsFastAsThePrimaryHasRoom(t *testing.T) {
 	var a arrears
 	for id := range wire.CallID(100 * freeArrears) {
-		a.add(lateWrite{id, -shard.Instant(id)})
+		a.add(lateWrite{id, shard.Instant(time.Minute) - shard.Instant(id)})
 	}
 	release := func(at time.Duration) []wire.CallID {
 		return a.release(nil, func(wire.CallID) bool { return true }, shard.Instant(at))
@@ -66,6 +66,9 @@ func TestArrearsLeaveAsFastAsThePrimaryHasRoom(t *testing.T) {
 	}
 	if sent = release(time.Second); len(sent) != arrearsRate {
 		t.Errorf("%d left in a second without answers", len(sent))
+	}
+	if release(time.Minute - lastChance/2); len(a.waiting) > 0 {
+		t.Errorf("%d wait although their time is nearly up", len(a.waiting))
 	}
 }
 

@@ -54,6 +54,9 @@ func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.In
 	if response.Wait > 0 && c.forwarded {
 		p.owesSince, p.slowUntil = 0, now.Add(response.Wait)
 	}
+	if r.opts.Forwarder && response.Code == wire.Overloaded {
+		p.owesSince = 0 // A primary that sheds has not stalled, and its refusals should reach the clients.
+	}
 	if c.verb == wire.Change && c.gate != nil && !r.opts.Forwarder && (response.Code == wire.Overloaded || !retriable(response.Code)) {
 		r.paid(c.shard, now) // Any other way would give the same answer.
 	}
