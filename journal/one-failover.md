@@ -97,8 +97,7 @@ No change to failovers fits that into 0.15 cores. The next step is shards that r
 
 ## Open questions
 
-- **Shards that rest.** A round and a proof should name a cohort and list only the shards that have moved, as a poll does. A quiet copy would then take its date from its route, and get no tick. The hard parts are that readers must find that shared date without a lock, and that a lost frame must not let it vouch for a copy that has missed an entry. So the list needs a sequence number for each link.
+- **Shards that rest** have since been built. [Their entry](shards-that-rest.md) has the figures.
 - **One claim and one inquiry.** These now share frames and are asked once, but each shard still has its own message, intent and record in the control store. That is 1 to 5 µs a shard and node. It matters only above a thousand shards.
 - **The index.** After a power loss on 0.15 cores, one shard takes writes after 19 s. Of 86, the first do after 10 s and the last after 31 s, because the first ones' writes compete with the others' index. Reading it while the recovery waits [gained little](index-after-a-restart.md).
 - **Each shard still keeps its own suspicion, turn and search.** They agree because they start in the same step and look at the same peers, and S17 repairs what is left. Holding them in the cohort would make a tick's cost independent of its size.
-- **A cohort's lead in a recovery is counted pair by pair.** Three members could each defer to the next, and a shard with three equal logs would then wait out a turn. No run has shown that.

@@ -8,6 +8,6 @@ Status: open.
 
 **Cause.** There were three causes, and they are fixed. Rounds came ten times a second however many shards a node led; now their period grows above 4,096 shards. A tick that took its whole period was due again in the very next step, so one message got in for each tick; now a tick leaves as long again to other steps. And finding a shard's restore lock took a search, which made the first status take seconds.
 
-**What is left.** Every shard still has its own ticks, rounds, proofs and records in the control store, which keeps a start or a failover of so many over 10 s. [One failover](../one-failover.md) has the costs and the next step.
+**What is left.** Quiet copies now [rest](../shards-that-rest.md), and four nodes on three busy processors start in 8 to 9 s. But every shard still has its own claim and its own records in the control store, so a failover took 11 to 14 s there.
 
-**Test.** `TestTheMostShardsThatTheFlagsAllowAreServed` is expected to fail. On four processors of their own, three nodes start within its 30 s, so it also kills the primary. Writes then did not resume within 10 s, in two runs of two. `TestALongTickLeavesAsLongToOtherSteps` covers the ticks.
+**Test.** `TestTheMostShardsThatTheFlagsAllowAreServed` is expected to fail. On four processors of their own, three nodes start within its 30 s, so it also kills the primary. Whether writes then resume within 10 s depends on the machine. `TestALongTickLeavesAsLongToOtherSteps` covers the ticks.

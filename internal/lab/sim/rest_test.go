@@ -142,3 +142,37 @@ func TestASecondaryOfARestingShardAsksForALostCommit(t *testing.T) {
 		t.Error(c.describe(id))
 	}
 }
+
+func TestRestingShardsLeaveASlowSecondaryWithTheOneThatIsWritten(t *testing.T) {
+	c, id := restingStory(t)
+	c.byID["c"].disk.syncTime, c.byID["c"].disk.syncsEvenly = 200*time.Millisecond, true
+	for range 10 {
+		c.writeOnce(id, "a", shard.Op{})
+		c.advance(300 * time.Millisecond)
+	}
+	if _, listed := c.store.config(id).Listed("c"); listed || c.sets() != 1 {
+		t.Errorf("there are %d sync sets%s", c.sets(), c.describe(id))
+	}
+}
+
+func TestShardsThatRestBetweenWritesLeaveASlowSecondary(t *testing.T) {
+	tell(t, `
+		cluster nodes=7 shards=4
+		load 250ms
+		fsync c 200ms exactly
+		within 3s c.member=no sets=1
+	`)
+}
+
+func TestMoreShardsThanWakeInATickFailOverToOneSyncSet(t *testing.T) {
+	t.Parallel()
+	const shards = 600
+	c := calmCluster(t, shape{nodes: 5, regions: 2, shards: shards, syncSets: 1})
+	c.limitProcessors(usualCores)
+	c.byID["a"].cutPower(false)
+	c.advance(shard.MaxAge)
+	primary := c.byID[c.store.config(0).Primary().Node].process
+	if c.err != nil || c.sets() != 1 || primary == nil || primary.core.Resting() != shards-1 {
+		t.Errorf("%d sync sets: %v%s", c.sets(), c.err, c.describe(shards-1))
+	}
+}
