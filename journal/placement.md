@@ -55,4 +55,4 @@ Groups stay. They send a seventeenth of the frames, and [frames are the cost](pa
 not, because a hot shard's reads fall on its 63 holders either way, and a random draw is itself uneven. A draw that evened out the
 number of copies would bring its first row to about 1.0. The price of groups is that a failure comes whole: 86 shards at once, and rarely.
 
-[Moving shards](moving-shards.md) covers what happens after the first plan.
+[Moving shards](moving-shards.md) covers what happens after the first plan, and [Homes](homes.md) how primaries are kept near their users.

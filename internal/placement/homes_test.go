@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -233,4 +235,26 @@ func TestAdoptedHomesKeepTheirTagsInAnyNumberOfShards(t *testing.T) {
 		m.settle()
 		m.checkHomes()
 	})
+}
+
+func BenchmarkAdvanceWithHomes(b *testing.B) {
+	for name, homes := range map[string][]shard.Region{"none": nil, "all": allHomes} {
+		b.Run(name, func(b *testing.B) {
+			m := newHomedModel(b, Spec{Shards: 4096, Followers: 60, Homes: homes}, planFleet(3000, 6, 10))
+			for b.Loop() {
+				m.order(func(l *Layout) error { l.Advance(m, false); return nil })
+			}
+			b.ReportMetric(float64(m.syncSets()), "sync-sets")
+			b.ReportMetric(float64(m.moves), "moves")
+		})
+	}
+}
+
+func TestAPlanBelowLevel2HasNothingOfHomes(t *testing.T) {
+	m := newModel(t, Spec{Shards: 8, Followers: 3, Homes: allHomes}, planFleet(12, 3, 1))
+	m.layout.PostponeHomes()
+	m.settle()
+	if text, _ := json.Marshal(m.layout); regexp.MustCompile(`region_homes|home_weights|leads|ordered`).Match(text) {
+		t.Errorf("the layout is %s", text)
+	}
 }

@@ -24,39 +24,67 @@ func BenchmarkHomes(b *testing.B) {
 	}
 }
 
-func measureHomes(b *testing.B, s shape) {
-	c, err := newCluster(1, s, nil)
-	if err != nil {
-		b.Fatal(err)
-	}
-	c.advance(4 * time.Second)
-	var open []*write
-	value := make([]byte, 200)
+// writeFromHomes has each region write once in every gap, to its home if it has one. It returns each region's median.
+func writeFromHomes(c *cluster, gap, length time.Duration) map[shard.Region]time.Duration {
+	open, taken := map[*write]shard.Region{}, map[shard.Region][]time.Duration{}
+	value, shards := make([]byte, 200), c.layout.Shards()
 	for _, region := range world.Regions {
-		k, first, last := c.newClient(region), shard.ID(0), shard.ID(s.shards-1)
+		k, first, last := c.newClient(region), shard.ID(0), shard.ID(shards-1)
+		defer func() { k.stopped = true }()
 		if home, err := c.layout.RegionHomes.Named(region); err == nil {
-			first, last = home.Shards(s.shards)
+			first, last = home.Shards(shards)
 		}
-		k.every(time.Second/700, func() {
+		k.every(gap, func() {
 			w := c.newWrite(first+shard.ID(k.rng.IntN(int(last-first)+1)), shard.Op{Kind: shard.OpPut, Key: []byte("load"), Value: value})
-			open = append(open, w)
+			open[w] = region
 			k.submit(w)
 		})
 	}
-	c.advance(time.Second)
-	before := c.network.frames
-	open = nil
-	var taken []time.Duration
-	for range 2000 {
-		c.advance(time.Millisecond)
-		open = slices.DeleteFunc(open, func(w *write) bool {
+	const step = 250 * time.Microsecond
+	for range length / step {
+		c.advance(step)
+		for w, region := range open {
 			if w.done {
-				taken = append(taken, c.now.sub(w.since))
+				taken[region] = append(taken[region], c.now.sub(w.since))
+				delete(open, w)
 			}
-			return w.done
-		})
+		}
 	}
-	slices.Sort(taken)
-	b.ReportMetric(float64(c.network.frames-before)/2/float64(s.nodes), "frames/node/s")
-	b.ReportMetric(taken[len(taken)/2].Seconds()*1000, "write-p50-ms")
+	medians := map[shard.Region]time.Duration{}
+	for region, all := range taken {
+		slices.Sort(all)
+		medians[region] = all[len(all)/2]
+	}
+	return medians
+}
+
+func settled(t testing.TB, s shape) *cluster {
+	c, err := newCluster(1, s, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.advance(4 * time.Second)
+	return c
+}
+
+func measureHomes(b *testing.B, s shape) {
+	const length = 3 * time.Second
+	c := settled(b, s)
+	before := c.network.frames
+	for region, median := range writeFromHomes(c, time.Second/700, length) {
+		b.ReportMetric(median.Seconds()*1000, string(region)+"-ms")
+	}
+	b.ReportMetric(float64(c.network.frames-before)/length.Seconds()/float64(s.nodes), "frames/node/s")
+}
+
+func TestAWriteAtHomeCrossesBetweenRegionsOnce(t *testing.T) {
+	t.Parallel()
+	c := settled(t, shape{nodes: 18, shards: 6, regions: len(world.Regions), homes: []shard.Region{placement.AllRegions}})
+	medians := writeFromHomes(c, 20*time.Millisecond, time.Second)
+	for i, region := range world.Regions {
+		trips := slices.Sorted(slices.Values(world.RTT[i]))
+		if ms := medians[region].Seconds() * 1000; ms < trips[1]*0.9 || ms >= trips[1]*2 || c.err != nil {
+			t.Errorf("the median from %s is %.1f ms, with round trips of %v: %v", region, ms, trips, c.err)
+		}
+	}
 }
