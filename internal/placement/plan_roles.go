@@ -76,7 +76,6 @@ func (c *chooser) seat(group []Node, home shard.Region, keep []shard.NodeID) []s
 				AsListed(keep, a.ID, b.ID),
 				First(!c.nearHead[a.ID], !c.nearHead[b.ID]),
 				cmp.Compare(steps(a.Region), steps(b.Region)),
-				First(seat > 0 && c.seats[a.ID] > c.primaries[a.ID], seat > 0 && c.seats[b.ID] > c.primaries[b.ID]), // Secondaries share nodes.
 				cmp.Compare(c.seats[a.ID], c.seats[b.ID]),
 				cmp.Compare(c.primaries[a.ID], c.primaries[b.ID]),
 				cmp.Compare(c.hostLoad[a.Host], c.hostLoad[b.Host]),
