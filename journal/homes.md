@@ -66,6 +66,7 @@ Seats and groups are two separate steps. Each group first gets a sync set for ev
 
 A round of the planner for 3,000 nodes takes 82 ms with homes, and 66 without. The first rule let a group keep a home while any node of that region was drained. The property test found a group that thus kept a home
 for good with no node there. Now a group loses a home only if another has a node there, so a whole region's drain still moves nothing.
+It also found [a cycle](bugs/homes-trade-sync-sets.md), but only once in about 30,000 cases.
 
 ## The price
 

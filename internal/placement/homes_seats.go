@@ -56,8 +56,8 @@ func (h Home) sameSet(other Home) bool {
 	return h.Region == other.Region && slices.Equal(h.Members, other.Members)
 }
 
-// seatHomes puts each home's shards into a sync set in its region. The free shards of their
-// group join those sets, since every further set costs frames and fsyncs.
+// seatHomes puts each home's shards into a sync set in its region. All other shards of their
+// group join those sets, also if their own region has no node, since every further set costs frames and fsyncs.
 func (l *Layout) seatHomes(facts Facts) {
 	if len(l.RegionHomes) == 0 {
 		return
@@ -76,7 +76,9 @@ func (l *Layout) seatHomes(facts Facts) {
 		for _, region := range regions {
 			there := l.setsIn(facts, c, sets, region, homed[region], l.Policy.setsEach(len(regions)))
 			l.confine(homed[region], there)
-			kept = append(kept, there...)
+			if kept = append(kept, there...); there == nil {
+				free = append(free, homed[region]...)
+			}
 		}
 		l.confine(free, kept)
 	}

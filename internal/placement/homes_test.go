@@ -258,3 +258,15 @@ func TestAPlanBelowLevel2HasNothingOfHomes(t *testing.T) {
 		t.Errorf("the layout is %s", text)
 	}
 }
+
+// A surplus set that such shards kept alive could draw free shards, outgrow the home's own, and take turns with it for ever.
+func TestAHomeWithoutNodesKeepsNoSurplusSyncSet(t *testing.T) {
+	fleet := planFleet(4, 3, 1)
+	m := newHomedModel(t, Spec{Shards: 14, Followers: 1, SyncSets: 4, Homes: []shard.Region{"r0"}}, fleet)
+	m.retire(Drained, fleet[2])
+	m.settle()
+	m.order(func(l *Layout) error { return l.AddHomes(AllRegions) })
+	if m.settle(); m.syncSets() != 2 {
+		t.Errorf("two regions have %d sync sets", m.syncSets())
+	}
+}
