@@ -31,3 +31,9 @@ The primary refused connections from the generators as too many, and its own com
 During the outage the generators went from 10 cores to 32, and sent up to 5 s late.
 
 **A write took 30 ms beyond its round trips at the median, and 105 ms at p99.** Inside the primary the mean was 13 ms beyond the trip to the far secondary. The primary's machine sent and received 27,000 packets a second.
+
+## The second run: questions
+
+1. All client work now has one place in the queue for the primary's lock. Do writes come back after a full power loss? One machine did not reproduce the failure.
+2. What does a write from home take with six sync sets in one group, and do the machines hold that?
+3. Do frames wait in the kernel for TCP's window? [Writes with no timers](write-path.md) were slower between machines, on a primary that was less busy.
