@@ -37,3 +37,22 @@ During the outage the generators went from 10 cores to 32, and sent up to 5 s la
 1. All client work now has one place in the queue for the primary's lock. Do writes come back after a full power loss? One machine did not reproduce the failure.
 2. What does a write from home take with six sync sets in one group, and do the machines hold that?
 3. Do frames wait in the kernel for TCP's window? [Writes with no timers](write-path.md) were slower between machines, on a primary that was less busy.
+
+## The second run: answers
+
+The build was `1a783640`, which also [takes over and recruits in one swap](one-failover.md). None of 81 million answers was wrong. Pings had a p50 of 1.7 ms and a p99 of 13 ms.
+The faults began 100 s later than planned, so only one power loss fell under the load, and **the question on homes was not run**.
+
+| Event | Excess lag p99, ms | Late or refused | Write gap | Also |
+|---|---|---|---|---|
+| None, for 85 s | 39 | 0 | 0.58 s | Servers took 10.3 cores. Writes took 30 ms beyond their trips, and 142 ms at p99. |
+| The near secondary's machine pauses for 8 s | 975 | 1.2% | 1.7 s | 191 reads failed, where none had before. |
+| The primary's loses power | 50 | 0 | 2.5 s | Writes that had waited took up to 4.7 s, and 24 were shed. |
+| The primary's region is cut off for 15 s | | | 2.9 s outside it | |
+
+The sync set was whole again 1.5, 1.5 and 2.3 s after those faults began. The rest of each gap lies with the forwarders, and in a write's own latency.
+
+**The crowd still kept writes down after a full power loss.** The sync set was whole 8.7 s after the restart. Reads reached 99% after 31 s, and four writes in five succeeded again after 32 s, as the load ended.
+The primary's machine was 99% busy, with 3,254 connections where it usually has about 600. So the queue for the lock was not the whole cause. The crowd must be kept from the primary.
+
+**Frames do not wait for TCP's window.** In 25 looks at every socket of the 24 servers, only five had unsent bytes. That was with the usual timers.
