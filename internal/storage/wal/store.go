@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/device"
 	"github.com/cascade-kv/cascade/internal/sys/durable"
 )
 
@@ -224,9 +225,9 @@ func (s *store) read(dst []byte, n sectorNumber) (err error) {
 	return nil
 }
 
-// note remembers an error that shows damage.
+// note remembers an error that shows damage or a bad sector.
 func (s *store) note(err error) {
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, ErrDamaged) || errors.Is(err, device.ErrBadSector) {
 		s.metDamage.Store(true)
 	}
 }
