@@ -29,10 +29,22 @@ func (r *recovery) resume(held func(shard.ID) shard.Position) {
 		r.summaries = append(r.summaries, s.to)
 	}
 	r.restore(chain)
-	closed, _ := durable.ReadFile(r.store.fs, r.store.path(closedName), sectorBytes) // Without it, the blank end is read too.
-	if bytes.Equal(closed, r.head.encode(nil)) {
+	if r.stoppedInOrder() { // Otherwise the blank end is read too.
 		r.until = r.head.synced
 	}
+}
+
+// stoppedInOrder reports whether the stream ends where the head says. The head and
+// its copy may have been put back together, so the next sector must agree.
+func (r *recovery) stoppedInOrder() bool {
+	closed, _ := durable.ReadFile(r.store.fs, r.store.path(closedName), sectorBytes)
+	g, found := r.store.find(r.head.synced)
+	if !found || !bytes.Equal(closed, r.head.encode(nil)) {
+		return false
+	}
+	next := make(sector, sectorBytes)
+	_, err := readAt(g.file, next, g.offset(r.head.synced))
+	return err == nil && next.blank()
 }
 
 // readSummaries returns those that cover the stream from its start without a gap, as far as it is known to be synced.

@@ -165,6 +165,19 @@ func TestASummaryOfAnotherHistoryIsIgnored(t *testing.T) {
 	must(t, v.Close())
 }
 
+// A restore that stops half way can put back the head and its copy, and leave the segments.
+func TestAnOldMarkOfAnOrderlyStopHidesNoEntry(t *testing.T) {
+	v := newLongLog(t, 100)
+	fs := v.closed.mount(t)
+	v.open(fs, summaryBudget)
+	v.model.extend(v.Log, 0, 2000)
+	must(t, v.Close())
+	files := imageOf(t, fs)
+	files[HeadName], files[closedName] = v.closed[HeadName], v.closed[closedName]
+	v.open(files.mount(t), summaryBudget).expect(v.model)
+	must(t, v.Close())
+}
+
 func BenchmarkOpenBesideAState(b *testing.B) {
 	const entries = 750_000
 	for name, unflushed := range map[string]int{"all": entries, "a sixth": entries / 6, "none": 0} {
