@@ -28,6 +28,9 @@ By itself, asking the kernel for 50 blocks before waiting for any took a cold ge
 
 The footer and the list of named blocks are parsed here, because Pebble's `Layout` reads the whole index first. So a newer format of file needs a look at `storedfile.go`.
 
+No test fails without the comparison of a row's sequence number with that of a range in its own file. Pebble's compaction marks such a row as obsolete, and the reader hides those anyway.
+The comparison stays, because Pebble promises those marks only in files that it writes for shared storage.
+
 ## Measured
 
 A follower with 16 million rows (2.5 GB) in 16 shards and the default memory, beside Kvrocks 2.14.0 with 4 KiB LZ4 blocks and a cache of 384 MiB. Reads were uniform and checked, over RESP in pipelines of eight, soon after a restart.
