@@ -19,7 +19,7 @@ import (
 // or slow starts again in the flow. See journal/gateway-reads.md.
 
 const (
-	// fetchLook is the longest that a fetch holds up a later command or a finished reply.
+	// fetchLook is the longest that a fetch holds up a later command, or one of its own reads that has ended.
 	fetchLook = 10 * time.Millisecond
 	// fetchTimeout keeps a fetch and the flow's DefaultTimeout together within the 5 s of stock clients.
 	fetchTimeout = 400 * time.Millisecond
@@ -151,6 +151,12 @@ func (c *conn) awaitFetch(f *fetch) {
 		<-f.done
 		return
 	}
+	followed := c.commandBytes > 0 || c.stream.cursor() < c.stream.received
+	c.await(func() { c.outwaitFetch(f, followed) })
+}
+
+// outwaitFetch is told whether more input is in hand, since the courier has the stream.
+func (c *conn) outwaitFetch(f *fetch, followed bool) {
 	for {
 		f.look.Reset(fetchLook)
 		select {
@@ -161,7 +167,7 @@ func (c *conn) awaitFetch(f *fetch) {
 		f.mu.Lock()
 		someEnded := f.open < len(f.keys)
 		f.mu.Unlock()
-		if s := &c.stream; someEnded || c.server.closing.Load() || c.commandBytes > 0 || s.cursor() < s.received || link.Unread(s.socket) > 0 {
+		if someEnded || followed || c.server.closing.Load() || link.Unread(c.stream.socket) > 0 {
 			break
 		}
 	}

@@ -110,3 +110,18 @@ func TestASlowFetchHoldsUpNoOtherCommand(t *testing.T) {
 	c.expect("the replies", strings.Join(c.receiveMany(3), " "), "'two' +OK +OK")
 	c.expect("a pipeline", fmt.Sprint(c.pipeline("GET {a}1", "GET {a}2")), "['one' 'later']")
 }
+
+func TestASlowFetchHoldsUpNoEarlierReply(t *testing.T) {
+	release := make(chan struct{})
+	defer close(release)
+	c, _, _ := connectFetching(t, func(ctx context.Context, key string, _ *route.Result) {
+		if key == "{a}2" {
+			select {
+			case <-release:
+			case <-ctx.Done():
+			}
+		}
+	})
+	c.send("INCR n\r\nPING\r\nGET {a}2\r\n")
+	c.expect("the finished replies", strings.Join(c.receiveMany(2), " "), ":1 +PONG")
+}
