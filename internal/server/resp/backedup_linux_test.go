@@ -121,3 +121,12 @@ func BenchmarkGuardOfAWrite(b *testing.B) {
 		seat.queue(j, -1)
 	}
 }
+
+func TestAReplyEndsAlthoughTheBacklogBehindItHasNoCommand(t *testing.T) {
+	u, c, _ := stalledGateway(t)
+	if err := c.stream.keep([]byte("PING\r\n" + strings.Repeat(strings.Repeat(" ", 1<<10)+"\r\n", 2*swampedBytes>>10))); err != nil {
+		t.Fatal(err)
+	}
+	go c.serve()
+	u.expect("the reply", u.receive(), "+PONG")
+}

@@ -151,6 +151,7 @@ func (c *conn) finishBatch() bool {
 	c.makeLastCall()
 	c.unload()
 	c.flush()
+	c.sendKept()
 	c.shrink()
 	return !c.done
 }

@@ -114,6 +114,13 @@ func (s *stream) write(replies []byte) error {
 	return s.send(replies)
 }
 
+// sendKept follows a batch, since the input that swamped the connection may bring no further reply.
+func (c *conn) sendKept() {
+	if s := &c.stream; len(s.kept) > 0 && !s.swamped() {
+		c.sendOneByte()
+	}
+}
+
 func (s *stream) swamped() bool {
 	return !s.ended && (s.backlog.size() >= swampedBytes || !s.hasBacklogRoom() && link.Unread(s.socket) >= backedUpBytes)
 }
