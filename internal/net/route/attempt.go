@@ -151,6 +151,11 @@ func (c *call) tried(p *peer) bool {
 	return slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.peer == p })
 }
 
+// passedOver reports that c still waits for a node that it asked before p. Its delay then says nothing of p's queue.
+func (c *call) passedOver(p *peer) bool {
+	return len(c.attempts) > 1 && c.attempts[0].peer != p && c.attempts[0].stage != settled
+}
+
 // newPass makes the nodes that refused eligible again.
 func (c *call) newPass() {
 	c.attempts = slices.DeleteFunc(c.attempts, func(a attempt) bool { return a.stage == settled })

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -61,6 +62,28 @@ func TestReadsThatPileUpInAnOutageMakeFewPasses(t *testing.T) {
 	for range reads {
 		if err := (<-done).Err; err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+func TestReadsThatWaitedForAnotherNodeAreNoSignOfAQueue(t *testing.T) {
+	t.Parallel()
+	for server, wantLimit := range map[shard.NodeID]bool{"n3": true, "n4": false} {
+		r := New(newFakeCluster(t).layout.Load(), Options{})
+		t.Cleanup(r.Close)
+		r.mu.Lock()
+		req, now := get("k"), r.now()
+		g := r.gateOf(req, Plan{})
+		g.open.Store(leastOpen)
+		for range 3 {
+			c := r.newCall(req, Plan{}, make(waiter, 1), now)
+			c.attempts = []attempt{{r.peers["n3"], sent}, {r.peers["n4"], sent}}
+			now = now.Add(troubledAfter)
+			r.succeed(c, r.peers[server], new(wire.Response), now)
+		}
+		r.unlock()
+		if g.limited(now) != wantLimit {
+			t.Errorf("n3 was asked first and %s answered late: limited is %v", server, !wantLimit)
 		}
 	}
 }

@@ -121,7 +121,9 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 		if delay >= standingDelay { // A shorter one is quick whatever the trip.
 			delay -= r.trip(c, p)
 		}
-		c.gate.answered(delay, now)
+		if delay < standingDelay || !c.passedOver(p) {
+			c.gate.answered(delay, now)
+		}
 	}
 	c.result = Result{Response: *response, Shard: c.shard, Node: p.ID}
 	switch known := r.syncSets[c.shard]; {
