@@ -22,8 +22,6 @@ const (
 	arrearsRate = 64
 	// A write with only lastChance left waits for no room. New writes had better be late than that it fails.
 	lastChance = 4 * time.Second
-	// takeUpFor is the time that a new primary gets to work off what a failover has left.
-	takeUpFor = 1500 * time.Millisecond
 )
 
 // arrears are the late writes that wait for a forwarder's link. The primary has not seen them.
@@ -44,18 +42,6 @@ func (c *call) isLate(now shard.Instant) bool {
 	return c.late || c.overloads == 0 && now.Sub(c.began) > troubledAfter
 }
 
-// handOver follows a change of primary. If the old one has only just stalled, the cluster is warm and its
-// clients are connected. It then works off the late writes fastest in one batch, which is no overload.
-func handOver(old, next *peer, now shard.Instant) {
-	if old == nil || next == nil || !old.stalled(now) || old.deliveredAt == 0 || now.Sub(old.deliveredAt) > stallFor {
-		return
-	}
-	b := &next.backlog
-	if b.takenUpAt = now.Add(takeUpFor); b.usual < old.backlog.usual {
-		b.usual, b.windows = old.backlog.usual, old.backlog.windows
-	}
-}
-
 // meterArrears moves a link's late writes from its queue to its arrears, and those that have room back.
 // A write is as good as late if the primary has stopped confirming any.
 func (r *Router) meterArrears(p *peer, now shard.Instant) {
@@ -68,10 +54,6 @@ func (r *Router) meterArrears(p *peer, now shard.Instant) {
 		r.count(c, -1)
 		c.late, c.setBack = true, true
 		r.count(c, +1)
-		if now < p.backlog.takenUpAt {
-			c.leftAt = now
-			return false
-		}
 		if g := &r.gates[c.shard]; stalled && now.Sub(g.passedAt) > troubledAfter { // Each shard finds out for itself how it fares.
 			g.passedAt, c.leftAt = now, now
 			return false

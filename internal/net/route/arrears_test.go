@@ -93,32 +93,3 @@ func TestAWriteIsMarkedLateOnlyIfEveryNodeKnowsTheMark(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyALongOutagesWritesAreKeptBackFromANewPrimary(t *testing.T) {
-	t.Parallel()
-	const late = 10 * freeArrears
-	for gap, want := range map[time.Duration]int{2500 * time.Millisecond: late, 2 * stallFor: freeArrears} {
-		f := newFakeCluster(t)
-		r := f.nodes[3].forwarder
-		must(t, r, put("k"))
-		f.nodes[0].behave(silent)
-		done, req := make(waiter, late), put("k")
-		req.Late = true
-		for range late {
-			r.Forward(req, done)
-		}
-		r.mu.Lock()
-		old, next, now := r.peers["n0"], r.peers["n1"], r.now()
-		old.deliveredAt, old.owesSince = now.Add(-gap), now.Add(-gap)
-		for _, c := range r.calls.all() {
-			c.deadline = now.Add(MaxWriteTimeout)
-		}
-		r.learn(shard.Config{Shard: req.Shard, Epoch: 2, Members: []shard.Member{{Node: next.ID}}}, now)
-		r.meterArrears(next, now)
-		left := len(next.conn.queue)
-		r.unlock()
-		if left != want {
-			t.Errorf("after a gap of %v, %d writes left at once, want %d", gap, left, want)
-		}
-	}
-}

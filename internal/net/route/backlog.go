@@ -40,8 +40,6 @@ type backlog struct {
 	limitEndsAt shard.Instant
 	heavy       int32 // Only a shard with this many open writes is shed.
 
-	takenUpAt shard.Instant // Until then, a queue is a failover's.
-
 	offered, rate float64 // Writes a second that have lately come, and been answered.
 	usual         float64 // The rate over a longer time.
 	windows       int     // Those that have counted toward the rates.

@@ -113,7 +113,7 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 		if now.Sub(max(c.began, p.deliveredAt)) >= forwardFor {
 			p.resumedAt = now
 		}
-		p.deliveredAt, c.setBack = now, c.setBack || c.began < max(p.resumedAt, p.backlog.takenUpAt)
+		p.deliveredAt, c.setBack = now, c.setBack || c.began < p.resumedAt
 		r.timeWrite(c, p, now)
 	}
 	if c.gate != nil && !c.unsure && !c.setBack { // A call that waited out a failover met no queue.

@@ -144,9 +144,6 @@ func (r *Router) learn(config shard.Config, now shard.Instant) {
 	if old.Primary().Node == config.Primary().Node {
 		return
 	}
-	if r.opts.Forwarder {
-		handOver(r.peers[old.Primary().Node], r.primary(config.Shard), now)
-	}
 	if writes.outage = (outage{}); writes.open.Load() == 0 {
 		return
 	}
