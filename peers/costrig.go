@@ -17,6 +17,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/server/slots"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 const (
@@ -278,9 +279,9 @@ func ownKeys(conn *respConn) (func(key string) bool, error) {
 	nodes, err := conn.do("CLUSTER", "NODES")
 	_, own, _ := strings.Cut(string(nodes), "myself")
 	own, _, _ = strings.Cut(own, "\n")
-	var spans [][2]slots.Slot
+	var spans [][2]shard.Slot
 	for word := range strings.FieldsSeq(own) {
-		var span [2]slots.Slot
+		var span [2]shard.Slot
 		if _, err := fmt.Sscanf(word, "%d-%d", &span[0], &span[1]); err == nil {
 			spans = append(spans, span)
 		}
@@ -290,7 +291,7 @@ func ownKeys(conn *respConn) (func(key string) bool, error) {
 	}
 	return func(key string) bool {
 		slot := slots.SlotOf([]byte(key))
-		return slices.ContainsFunc(spans, func(s [2]slots.Slot) bool { return s[0] <= slot && slot <= s[1] })
+		return slices.ContainsFunc(spans, func(s [2]shard.Slot) bool { return s[0] <= slot && slot <= s[1] })
 	}, err
 }
 

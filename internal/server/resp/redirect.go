@@ -8,6 +8,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/server/slots"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -64,7 +65,7 @@ func (c *conn) leaving() bool { return c.cutOff || c.dismissed }
 
 // dismiss sends a command to the node that has taken this one's place, and reports whether
 // it has answered. Without such a node, a command may as well be tried here.
-func (c *conn) dismiss(slot slots.Slot, write bool) bool {
+func (c *conn) dismiss(slot shard.Slot, write bool) bool {
 	heir, exists := c.view.owners.Heir(slot)
 	if !exists && (!write || !c.dismissed) {
 		return false
@@ -89,7 +90,7 @@ func (c *conn) endDismissal() {
 	c.done = c.done || clock.Now().Sub(c.backAt) > dismissalGrace || c.stream.silent()
 }
 
-func (c *conn) moved(slot slots.Slot, to placement.Node) {
+func (c *conn) moved(slot shard.Slot, to placement.Node) {
 	host, port := endpoint(to)
 	c.out.failure(fmt.Sprintf("MOVED %d %s:%d", slot, host, port))
 }

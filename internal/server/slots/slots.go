@@ -142,13 +142,10 @@ func candidates(layout *placement.Layout, group placement.GroupID, region shard.
 	return nodes
 }
 
-// Slot is a key's hash in the Redis Cluster protocol.
-type Slot int
-
 // SlotOf returns a key's slot.
-func SlotOf(key []byte) Slot { return Slot(shard.Of(key, shard.MaxShards)) }
+func SlotOf(key []byte) shard.Slot { return shard.Slot(shard.Of(key, shard.MaxShards)) }
 
-func (t *table) shardOf(slot Slot) int { return int(slot) * len(t.ranks) / shard.MaxShards }
+func (t *table) shardOf(slot shard.Slot) shard.ID { return slot.Shard(len(t.ranks)) }
 
 // referEvery is the least time between two referrals of one slot.
 const referEvery = time.Second
@@ -159,7 +156,7 @@ const referEvery = time.Second
 //
 // It may wait for probes. It refers a slot only once in referEvery, so a client that nodes of
 // different opinions send back and forth is served on its return.
-func (m *Map) Refer(slot Slot, told shard.Instant) (placement.Node, bool) {
+func (m *Map) Refer(slot shard.Slot, told shard.Instant) (placement.Node, bool) {
 	t, now, last := m.current(), m.opts.Now(), &m.referredAt[slot]
 	rank, before, outdated := t.ranks[t.shardOf(slot)], last.Load(), m.lastLoss(t.wards, now) > told
 	if len(rank) == 1 && !outdated || before != 0 && now.Sub(shard.Instant(before)) < referEvery || !last.CompareAndSwap(before, int64(now)) {
@@ -187,7 +184,7 @@ func (m *Map) Self() placement.Node { return m.current().self.Node }
 func (m *Map) CutOff() bool { return !m.answers(m.ctx, m.current().self, verdictLife) }
 
 // Heir returns the node that owns a slot in place of this one, if the region has another.
-func (m *Map) Heir(slot Slot) (placement.Node, bool) {
+func (m *Map) Heir(slot shard.Slot) (placement.Node, bool) {
 	t := m.current()
 	if heir := t.heirs[t.shardOf(slot)]; heir != nil {
 		return heir.Node, true

@@ -65,7 +65,7 @@ func TestNodesOfARegionAgreeOnOwnersInIt(t *testing.T) {
 			}
 			for _, slot := range []int{r.First, r.Last} {
 				id := shard.ID(slot * testShards / shard.MaxShards)
-				if _, elsewhere := w.maps[r.Owner.ID].Refer(Slot(slot), now()); elsewhere || n.Region != "c" && !slices.Contains(layout.Holders(id), r.Owner.ID) {
+				if _, elsewhere := w.maps[r.Owner.ID].Refer(shard.Slot(slot), now()); elsewhere || n.Region != "c" && !slices.Contains(layout.Holders(id), r.Owner.ID) {
 					t.Errorf("%s named %s for shard %d", n.ID, r.Owner.ID, id)
 				}
 			}
