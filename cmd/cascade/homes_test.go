@@ -20,6 +20,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/respclient"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
 // homedCluster is a cluster with the ways to ask it for a tag.
@@ -177,5 +178,39 @@ func TestBenchWritesFromHomes(t *testing.T) {
 				t.Errorf("%s: %s wrote %d times at home, and %d times elsewhere", workload, r.Region, r.Home.Count, r.Other.Count)
 			}
 		}
+	}
+}
+
+func TestANodeThatMissesARestoreGivesNoOldTags(t *testing.T) {
+	old, dir := startHomed(t, 1, 4, placement.AllRegions), t.TempDir()
+	homes, err := old.clients[0].Homes(t.Context())
+	old.check(err)
+	old.run("put", "key", "value")
+	old.run("backup", dir)
+	old.Stop()
+
+	next := startHomed(t, 1, 1, placement.AllRegions)
+	var at struct{ Followers []struct{ ID shard.NodeID } }
+	next.check(json.Unmarshal([]byte(next.run("locate", "key", "--json", "--timeout=20s")), &at))
+	away := next.Node(at.Followers[0].ID)
+	if away == next.Nodes[0] { // The commands ask the first.
+		next.Nodes[0], next.Nodes[1] = next.Nodes[1], away
+	}
+	away.Kill()
+	_, refusal := next.try("restore", dir)
+	next.check(away.OrderFaults(fault.Rules{NoControl: refusal == nil}))
+	if next.check(away.Restart()); refusal != nil {
+		if !strings.Contains(refusal.Error(), "node "+string(away.ID)) {
+			t.Errorf("the restore does not name the node: %v", refusal)
+		}
+		next.check(next.WaitReady(t.Context()))
+		next.run("restore", dir)
+	}
+	next.check(next.WaitReady(t.Context()))
+	client, err := cascade.Dial(t.Context(), away.Addr, cascade.Options{})
+	next.check(err)
+	defer client.Close()
+	if got, err := client.Homes(t.Context()); err != nil || !slices.Equal(got, homes) {
+		t.Errorf("the node has the homes %v, and not %v: %v", got, homes, err)
 	}
 }

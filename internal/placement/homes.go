@@ -17,7 +17,10 @@ const AllRegions shard.Region = "all"
 // free ones. They lie between the homes, so that a restore into other shards seldom puts two homes in one.
 const freeOneIn = 4
 
-var errHomesLevel = errors.New(`homes need feature level 2; "cascade status" says what holds it back`)
+var (
+	errHomesLevel   = errors.New(`homes need feature level 2; "cascade status" says what holds it back`)
+	errHomesRebuild = errors.New(`the control store is being rebuilt, and a node that is still away may know of homes; finish "cascade recover" first`)
+)
 
 // CheckHomes returns the reason that a cluster of these regions and shards cannot begin with these homes, or nil.
 func CheckHomes(names, regions []shard.Region, shards int) error {
@@ -40,6 +43,9 @@ func (l *Layout) addHomes(names []shard.Region) error {
 	names, err := l.homeless(names)
 	if err != nil || len(names) == 0 {
 		return err
+	}
+	if l.Basis != 0 {
+		return errHomesRebuild
 	}
 	if len(l.RegionHomes) == 0 {
 		return l.addFirstHomes(names)
@@ -149,6 +155,9 @@ func (l *Layout) AdoptHomes(homes shard.Homes) error {
 		if l.RegionHomes.Index(home.Name) >= 0 || l.addLaterHome(home.Name) == nil {
 			l.RegionHomes[l.RegionHomes.Index(home.Name)].Region = home.Region
 		}
+	}
+	if !l.RegionHomes.Keeps(own) {
+		l.Retagged++
 	}
 	return nil
 }

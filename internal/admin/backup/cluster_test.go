@@ -260,6 +260,7 @@ func testDamageIsRefused(t *testing.T, c *Cluster, dir string) {
 		{last, nil, last},
 		{manifest, replace(`"position": `, `"position": 1`), "checksum is wrong"},
 		{manifest, replace(`"format": 1`, `"format": 3`), "has format 3"},
+		{manifest, replace(`"format": 1`, `"format": 2`), "checksum is wrong"},
 		{manifest, func(b []byte) []byte { return b[:len(b)/2] }, "is damaged"},
 		{manifest, nil, "holds no backup"},
 	} {

@@ -1,12 +1,13 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/net/route"
@@ -17,6 +18,9 @@ import (
 
 // homesFormat is that of a manifest with homes. A program that knows none must not restore it, since the tags would be lost.
 const homesFormat = 2
+
+// silencePatience tells a node that is down from one that is busy.
+const silencePatience = 5 * time.Second
 
 // noteHomes comes after the last row has been read. Homes are only ever added, so these cover every row.
 func (c *Cluster) noteHomes(ctx context.Context, m *Manifest) error {
@@ -34,8 +38,8 @@ func (c *Cluster) noteHomes(ctx context.Context, m *Manifest) error {
 	return nil
 }
 
-// checkLevel refuses, before anything is locked, a cluster that cannot take the backup's homes.
-func (c *Cluster) checkLevel(ctx context.Context, m *Manifest) error {
+// checkHomes refuses, before anything is locked, a cluster that cannot take the backup's homes.
+func (c *Cluster) checkHomes(ctx context.Context, m *Manifest) error {
 	if len(m.Homes) == 0 {
 		return nil
 	}
@@ -44,7 +48,41 @@ func (c *Cluster) checkLevel(ctx context.Context, m *Manifest) error {
 	} else if level < shard.Level2 {
 		return errors.New(`the backup has homes, which need feature level 2; "cascade status" says what holds it back`)
 	}
-	return m.Homes.Check()
+	own := c.router.Layout().RegionHomes
+	replaced := func(h shard.Home) bool {
+		return slices.ContainsFunc(m.Homes, h.Clashes) && !m.Homes.Keeps(shard.Homes{h})
+	}
+	if err := m.Homes.Check(); err != nil || !slices.ContainsFunc(own, replaced) {
+		return err
+	}
+	return keepTrying(ctx, silencePatience, func(ctx context.Context) error { return allAnswer(survey.UnderNewest(ctx, c.router, survey.All)) })
+}
+
+// allAnswer fails if a node could come back with homes that the restore replaces.
+func allAnswer(s *survey.Survey) error {
+	var silent []shard.NodeID
+	for _, node := range s.Layout.Nodes {
+		if s.Status[node.ID] == nil {
+			silent = append(silent, node.ID)
+		}
+	}
+	if len(silent) == 0 {
+		return nil
+	}
+	return fmt.Errorf(`the backup's homes replace this cluster's, which every node must hear, and there is no answer from %s; `+
+		`start or "cascade remove" each, or restore into a cluster that was started without --homes`, survey.Named("node", silent))
+}
+
+// keepTrying returns the last error of an attempt that has not succeeded in time. It cuts none short.
+func keepTrying(ctx context.Context, patience time.Duration, attempt func(context.Context) error) error {
+	for deadline := time.Now().Add(patience); ; {
+		if err := attempt(ctx); err == nil || time.Now().After(deadline) {
+			return err
+		}
+		if err := clock.Sleep(ctx, retryPause); err != nil {
+			return err
+		}
+	}
 }
 
 // adoptHomes returns once the cluster gives the tags that the backup's did. The shards are locked meanwhile.
@@ -52,21 +90,19 @@ func (r *restore) adoptHomes(ctx context.Context) error {
 	if len(r.manifest.Homes) == 0 {
 		return nil
 	}
-	hadHomes := len(r.router.Layout().RegionHomes) > 0
-	asking, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
-	defer cancel()
-	for err := r.spreadHomes(asking); err != nil; err = r.spreadHomes(asking) {
-		if clock.Sleep(asking, retryPause) != nil {
-			return fmt.Errorf("give the cluster the backup's homes: %w", cmp.Or(ctx.Err(), err))
-		}
+	if err := keepTrying(ctx, route.MaxWriteTimeout, r.spreadHomes); err != nil {
+		return fmt.Errorf("give the cluster the backup's homes: %w", err)
 	}
-	if hadHomes {
+	if r.retagging() {
 		return clock.Sleep(ctx, route.HomesLag)
 	}
 	return nil
 }
 
-// spreadHomes has a node store the backup's homes, and fails unless every node that answers has them.
+// retagging reports that someone may still give the empty cluster's tags. A run that has stored rows had ruled that out.
+func (r *restore) retagging() bool { return r.router.Layout().Retagged > 0 && r.through == 0 }
+
+// spreadHomes has a node store the backup's homes, and fails unless every node has them. One that had no others may be silent.
 func (r *restore) spreadHomes(ctx context.Context) error {
 	layout := r.router.Layout()
 	version := layout.Version
@@ -86,6 +122,12 @@ func (r *restore) spreadHomes(ctx context.Context) error {
 		if status.Layout < version {
 			return fmt.Errorf("node %s has not heard of them from the control store", node)
 		}
+	}
+	if s.Layout.Version < version {
+		return errors.New("no node has told of them")
+	}
+	if r.retagging() {
+		return allAnswer(s)
 	}
 	return ctx.Err()
 }

@@ -77,7 +77,7 @@ func (r *restore) reportOpened() error {
 func (c *Cluster) newRestore(ctx context.Context, dir string) (*restore, error) {
 	m, err := Check(ctx, dir, c.progress)
 	if err == nil {
-		err = c.checkLevel(ctx, m)
+		err = c.checkHomes(ctx, m)
 	}
 	if err != nil {
 		return nil, err

@@ -130,6 +130,7 @@ func chooseLayout(stored *placement.Layout, strays []control.Stray, held []*plac
 	allMoved := !slices.ContainsFunc(strays, func(s control.Stray) bool { return !suspect(s) })
 	var chosen *placement.Layout
 	var nodes []placement.Node
+	var witnesses []*placement.Layout
 	for i, l := range held {
 		believed := allMoved || !suspect(strays[i])
 		if believed {
@@ -137,6 +138,9 @@ func chooseLayout(stored *placement.Layout, strays []control.Stray, held []*plac
 		}
 		if l == nil {
 			continue
+		}
+		if believed {
+			witnesses = append(witnesses, l)
 		}
 		if newest = max(newest, l.Version); believed && (chosen == nil || l.Outranks(chosen)) {
 			chosen = l
@@ -152,7 +156,8 @@ func chooseLayout(stored *placement.Layout, strays []control.Stray, held []*plac
 		return placement.Layout{}, 0, errors.New("no node gave its layout; check that they run, and that this machine reaches them")
 	}
 	layout, _ := placement.Admit(*chosen, nodes...)
-	if stored != nil {
+	if layout.RecallHomes(witnesses...); stored != nil {
+		layout.RecallHomes(&layout, stored)
 		layout.Levels = layout.Max(stored.Levels)
 	}
 	layout.Version = chosen.Version // New addresses do not make it outrank a late node's.

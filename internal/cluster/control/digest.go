@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // digestKey is put with every layout, and holds its version and a hash.
@@ -45,6 +46,17 @@ func (c *Client) checkLayout(ctx context.Context, have *placement.Layout) error 
 		}
 	}
 	reason := fmt.Sprintf("it has forgotten layout %d", have.Version)
+	c.Accuse(floor, reason)
+	return fmt.Errorf("%w: %s", ErrLost, reason)
+}
+
+// checkTags accuses a store whose newer layout changes a tag, since it must have gone back in between.
+// A rebuild has weighed the nodes' homes already, and has the last word.
+func (c *Client) checkTags(floor shard.Epoch, have, next *placement.Layout) error {
+	if rebuilt := next.Version > have.Version+layoutGap/2; rebuilt || next.KeepsTags(have) {
+		return nil
+	}
+	reason := fmt.Sprintf("it has forgotten the homes of layout %d", have.Version)
 	c.Accuse(floor, reason)
 	return fmt.Errorf("%w: %s", ErrLost, reason)
 }

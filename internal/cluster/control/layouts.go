@@ -134,6 +134,7 @@ func (c *Client) WatchLayout(ctx context.Context, have *placement.Layout, change
 	retry(ctx, func() {
 		defer c.hearing.lose()
 		c.pool.awaitAny(ctx)
+		floor := c.Floor()
 		if c.checkLayout(ctx, have) != nil {
 			return
 		}
@@ -143,6 +144,9 @@ func (c *Client) WatchLayout(ctx context.Context, have *placement.Layout, change
 		_ = c.follow(ctx, c.hearing.regainedBy(c.bulk), read, &etcdserverpb.WatchCreateRequest{Key: []byte(changeKey)}, func(kvs []*mvccpb.KeyValue) error {
 			layout, err := nextLayout(have, kvs)
 			if err == nil && layout.Cluster == *c.cluster.Load() && layout.Version > have.Version {
+				if err := c.checkTags(floor, have, layout); err != nil {
+					return err
+				}
 				if layout.Version > have.Version+1 {
 					c.witness.alert() // A rebuild skips versions.
 				}

@@ -53,7 +53,7 @@ func (c *Client) LastLayout(ctx context.Context) (*placement.Layout, error) {
 
 // OfferLayout is for a node that has yet to follow the rebuild that s shows. If that began from an
 // older layout than own, and some shard still has no config, own takes its place. Otherwise the
-// shard would be judged by nodes that have given it away.
+// shard would be judged by nodes that have given it away. Homes that only own has come back in any case.
 func (c *Client) OfferLayout(ctx context.Context, s Standing, own *placement.Layout, self placement.Node) error {
 	store := c.at(s)
 	reply, err := store.guarded(ctx, clientv3.OpGet(basisKey), countConfigs())
@@ -62,13 +62,18 @@ func (c *Client) OfferLayout(ctx context.Context, s Standing, own *placement.Lay
 	}
 	basis, configs := string(valueOf(reply.Responses[0])), reply.Responses[1].GetResponseRange().GetCount()
 	offered := rankOf(s.Floor, own)
-	if !strings.HasPrefix(basis, stamp(s.Floor)) || basis >= offered || configs >= int64(own.Shards()) {
+	replaces := strings.HasPrefix(basis, stamp(s.Floor)) && basis < offered && configs < int64(own.Shards())
+	if !replaces && len(own.RegionHomes) == 0 {
 		return nil
 	}
 	// A copy of the cluster has its nodes at other addresses. Only a registration shows that, since
 	// the stored layout may be just what a stale node remembers.
 	last, err := store.holderOf(ctx, self.ID)
 	if err != nil || last.revision != 0 && last.Addr != self.Addr && own.Elsewhere(last.Node) {
+		return err
+	}
+	if !replaces {
+		_, err := store.Amend(ctx, func(l *placement.Layout) error { l.RecallHomes(l, own); return nil })
 		return err
 	}
 	stored, err := store.Layout(ctx)
@@ -78,6 +83,7 @@ func (c *Client) OfferLayout(ctx context.Context, s Standing, own *placement.Lay
 	next, _ := placement.Admit(*own, stored.Nodes...)
 	next.Basis, next.Version = own.Recency(), max(stored.Version+1, own.Version+layoutGap)
 	next.Levels = own.Max(stored.Levels)
+	next.RecallHomes(stored)
 	next.Groups = slices.Concat(own.Groups, make([]placement.Group, max(0, len(stored.Groups)-len(own.Groups)))) // No change drops a group.
 	when := append(stampIs(layoutKey, stored.Version), clientv3.Compare(clientv3.Value(basisKey), "=", basis))
 	return store.swap(ctx, when, append(putLayout(nil, &next), clientv3.OpPut(basisKey, offered), clientv3.OpPut(originLayoutKey, encodeLayout(&next)))...)

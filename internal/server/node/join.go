@@ -139,7 +139,7 @@ func (n *node) awaitLayout(ctx context.Context) error {
 		} else if _, placed := layout.Node(n.ID); placed && n.namesake(layout) == "" {
 			n.layout.Store(layout)
 			if failure = n.saveLevels(layout); failure == nil {
-				failure = n.saveLayout()
+				failure = n.saveLayout(layout)
 			}
 			stop()
 		} else if failure = layout.CheckRegion(n.standing.self); failure != nil {

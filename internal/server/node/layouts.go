@@ -26,12 +26,24 @@ const (
 
 func (n *node) encodeLayout() ([]byte, error) { return n.layouts.Encode(n.layout.Load()) }
 
-func (n *node) saveLayout() error {
-	encoded, err := n.encodeLayout()
+func (n *node) saveLayout(layout *placement.Layout) error {
+	encoded, err := n.layouts.Encode(layout)
 	if err != nil {
 		return err
 	}
 	return n.folder.SaveLayout(encoded)
+}
+
+// keepLayout saves the next layout, or stops the node and reports false.
+func (n *node) keepLayout(old, next *placement.Layout) bool {
+	err := n.noteSurplus(old, next)
+	if err == nil {
+		err = n.saveLayout(next)
+	}
+	if err != nil {
+		n.fail(err)
+	}
+	return err == nil
 }
 
 // adoptLayout takes a newer layout while the node runs. The saved one serves only a
@@ -41,6 +53,10 @@ func (n *node) adoptLayout(layout *placement.Layout) {
 	change := placement.Diff(old, layout)
 	if !change.Regroups() && change.Orders == nil && change.Concerns(old, n.ID) {
 		time.Sleep(rand.N(stepSpread))
+	}
+	newTags := !old.RegionHomes.Keeps(layout.RegionHomes) // Nobody hears of them from a node that could forget them.
+	if newTags && !n.keepLayout(old, layout) {
+		return
 	}
 	n.layouts.Note(change)
 	n.layout.Store(layout)
@@ -54,15 +70,9 @@ func (n *node) adoptLayout(layout *placement.Layout) {
 			n.mesh.Redial(now.ID)
 		}
 	}
-	if change.Concerns(old, n.ID) || layout.Version/route.KeptChanges != old.Version/route.KeptChanges {
-		err := n.noteSurplus(old, layout)
-		if err == nil {
-			err = n.saveLayout()
-		}
-		if err != nil {
-			n.fail(err)
-			return
-		}
+	due := change.Concerns(old, n.ID) || layout.Version/route.KeptChanges != old.Version/route.KeptChanges
+	if due && !newTags && !n.keepLayout(old, layout) {
+		return
 	}
 	n.engine.step(func(c *core.Core) { c.SetLayout(layout) })
 	n.seats.touch()
