@@ -64,6 +64,8 @@ const (
 	// AdoptHomes asks a holder of Shard, which a restore must have locked, to give the cluster Homes. It needs the admin
 	// token and feature level 2. It returns the version of a layout that has them, as JSON in Document.
 	AdoptHomes
+	// ReviseAfresh is Revise for a gateway, which first brings its own layout up to a node's.
+	ReviseAfresh
 )
 
 // Request is one call from a client.
@@ -137,7 +139,7 @@ func (r *Request) walk(c *codec) {
 		c.write(&r.Write)
 	case Measure:
 		number(c, &r.Since)
-	case Revise:
+	case Revise, ReviseAfresh:
 		number(c, &r.Version)
 	case Renew:
 		number(c, &r.Generation)

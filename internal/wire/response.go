@@ -156,7 +156,7 @@ func (r *Response) walk(c *codec) {
 		c.config(&r.Config)
 	case Locate:
 		c.config(&r.Config)
-	case Describe, Inspect, Examine, Measure, Revise, Weigh, Holdouts, AdoptHomes:
+	case Describe, Inspect, Examine, Measure, Revise, Weigh, Holdouts, AdoptHomes, ReviseAfresh:
 		c.bytes(&r.Document)
 	default:
 		c.fail()

@@ -109,7 +109,7 @@ func everyRequest() []Request {
 		{Verb: Follow, After: all.After, MaxAge: all.MaxAge, Tag: all.Tag},
 		{Verb: Change, Write: all.Write}, {Verb: Measure, Since: all.Since},
 		{Verb: Revise, Version: all.Version}, {Verb: Weigh}, {Verb: Holdouts}, {Verb: Locate}, {Verb: Describe}, {Verb: Inspect}, {Verb: Examine},
-		{Verb: Renew, Generation: all.Generation}, {Verb: Reach}, {Verb: AdoptHomes, Homes: all.Homes},
+		{Verb: Renew, Generation: all.Generation}, {Verb: Reach}, {Verb: AdoptHomes, Homes: all.Homes}, {Verb: ReviseAfresh, Version: all.Version},
 	}
 	for i := range requests {
 		requests[i].Call, requests[i].Shard = all.Call, all.Shard

@@ -30,8 +30,11 @@ func (r *Router) Homes(ctx context.Context, wanted shard.Region, plan Plan) (sha
 
 // update brings the layout up to some node's.
 func (r *Router) update(ctx context.Context, plan Plan) *Error {
-	have := r.Layout()
-	result := r.Do(ctx, &wire.Request{Verb: wire.Revise, Version: have.Version}, plan)
+	have, verb := r.Layout(), wire.Revise
+	if r.UsesGateways() {
+		verb = wire.ReviseAfresh
+	}
+	result := r.Do(ctx, &wire.Request{Verb: verb, Version: have.Version}, plan)
 	if result.Err != nil && result.Err.Code != wire.Trimmed {
 		return result.Err
 	}

@@ -130,15 +130,32 @@ func (c *goClient) take(req *wire.Request, arrival shard.Instant) {
 	switch {
 	case bad != nil:
 		out.Refusal = *bad
-	case !req.IsRead() && req.Verb != wire.Change && req.Verb != wire.Locate:
+	case !req.IsRead() && req.Verb != wire.Change && req.Verb != wire.Locate && req.Verb != wire.ReviseAfresh:
 		c.describe(req, &out)
 	case c.open.Load() >= maxClientCalls:
 		out.Refusal = *errManyCalls
+	case req.Verb == wire.ReviseAfresh:
+		c.open.Add(1)
+		go c.reviseAfresh(req.Call, req.Version)
+		return
 	default:
 		c.pass(req, arrival)
 		return
 	}
 	c.answers.add(&c.outbox, &out)
+}
+
+// reviseAfresh keeps a gateway that was cut off during a restore from confirming homes which that has replaced.
+func (c *goClient) reviseAfresh(call wire.CallID, have shard.LayoutVersion) {
+	out := wire.Response{Call: call, Verb: wire.ReviseAfresh}
+	if _, failed := c.router.Homes(context.Background(), "", route.Plan{Timeout: readTimeout}); failed != nil {
+		out.Refusal = failed.Refusal
+	} else {
+		c.describe(&wire.Request{Verb: wire.Revise, Version: have}, &out)
+	}
+	c.open.Add(-1)
+	c.answers.add(&c.outbox, &out)
+	c.answers.flush()
 }
 
 // pass sends a request on. A write keeps its id, and its deadline is on the gateway's clock (W3).

@@ -17,7 +17,7 @@ import (
 )
 
 func wantsDocument(verb wire.Verb) bool {
-	return slices.Contains([]wire.Verb{wire.Describe, wire.Revise, wire.Inspect, wire.Examine, wire.Measure, wire.Weigh, wire.Holdouts, wire.AdoptHomes}, verb)
+	return slices.Contains([]wire.Verb{wire.Describe, wire.Revise, wire.ReviseAfresh, wire.Inspect, wire.Examine, wire.Measure, wire.Weigh, wire.Holdouts, wire.AdoptHomes}, verb)
 }
 
 // describe answers the requests that are about the cluster, not its data. It calls awaitTurn
@@ -36,7 +36,7 @@ func (n *node) describe(req *wire.Request, awaitTurn func()) *wire.Response {
 		err = n.renew(req.Shard, req.Generation)
 	case wire.Describe:
 		out.Document, err = n.encodeLayout()
-	case wire.Revise:
+	case wire.Revise, wire.ReviseAfresh:
 		awaitTurn()
 		err = n.layouts.Revise(req.Version, n.layout.Load().Version, out)
 	case wire.Weigh:
