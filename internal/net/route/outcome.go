@@ -61,7 +61,7 @@ func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.In
 		r.paid(c.shard, now) // Any other way would give the same answer.
 	}
 	switch {
-	case c.plan.Node != "" || !retriable(response.Code):
+	case c.plan.Node != "" || !retriable(response.Code), c.verb == wire.Revise && response.Code == wire.Trimmed:
 		r.fail(c, c.last)
 	case response.Code == wire.Overloaded:
 		r.backOff(c, now)
