@@ -20,7 +20,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/respclient"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
 // homedCluster is a cluster with the ways to ask it for a tag.
@@ -198,7 +197,9 @@ func TestANodeThatMissesARestoreGivesNoOldTags(t *testing.T) {
 	}
 	away.Kill()
 	_, refusal := next.try("restore", dir)
-	next.check(away.OrderFaults(fault.Rules{NoControl: refusal == nil}))
+	if refusal == nil {
+		next.Controls[0].Kill()
+	}
 	if next.check(away.Restart()); refusal != nil {
 		if !strings.Contains(refusal.Error(), "node "+string(away.ID)) {
 			t.Errorf("the restore does not name the node: %v", refusal)
