@@ -1,6 +1,6 @@
 # Far followers can run out of proof when a primary hears only pings
 
-Status: fixed.
+Status: fixed for the primary, and open for a busy secondary.
 
 **Found by** the review of the tests, which played every story under more seeds. The story of [the stuck live lane](k43-stuck-live-lane.md) failed on 1 seed of 100.
 
@@ -14,5 +14,6 @@ I first let every secondary begin its second before the offer came. That broke f
 
 **What is left.** A sweep of `TestRenewing` showed a like case in one of about 2,200 seeds (4043007077). A secondary's live lane stuck while it and the primary both counted as busy, 9 s after the other faults had ended.
 The primary had not dropped it when the proofs ran out, which fits the 5 s that busy members give each other. Why they were still busy was not traced, and no fix was tried.
+With both short of processor time, a story shows it under every seed.
 
-**Test.** `TestAStuckLiveLaneLeavesNoFarFollowerWithoutAProof`.
+**Test.** `TestAStuckLiveLaneLeavesNoFarFollowerWithoutAProof`. `TestABusySecondarysStuckLiveLaneLeavesNoFollowerWithoutAProof` is expected to fail.

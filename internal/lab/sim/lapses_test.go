@@ -54,3 +54,15 @@ func TestAStuckLiveLaneLeavesNoFarFollowerWithoutAProof(t *testing.T) {
 		during 12s f1,f2.serving=yes
 	`)
 }
+
+func TestABusySecondarysStuckLiveLaneLeavesNoFollowerWithoutAProof(t *testing.T) {
+	tellOfBug(t, "stuck-lane-outlasts-a-proof", `
+		cluster nodes=5 regions=3
+		load 100ms
+		starve a,b 300ms
+		during 5s f1,f2.serving=yes
+		hold-live * b
+	`, `
+		during 12s f1,f2.serving=yes
+	`)
+}
