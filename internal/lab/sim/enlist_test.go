@@ -65,3 +65,46 @@ func TestS7NothingCommitsWithoutTheRecruitOfATakeoverThatMayLand(t *testing.T) {
 		log f1            => k=v
 	`)
 }
+
+// A proof that is newer than the recruit's last answer would let it free its copy (S11).
+func TestS7NoSharedRoundEndsWithoutTheRecruitOfATakeoverThatMayLand(t *testing.T) {
+	tell(t, `
+		cluster nodes=4 regions=2 shards=4
+		expect a.resting=3
+		drop b,c a Claim  # So the primary sees no cause to wake.
+		store parks
+		pause a
+		advance 1s
+		mute f1 b,c
+		resume a
+		advance 5100ms
+		expect a,b,c.fresh=0
+		mend
+		within 1s a,b,c.fresh=4
+	`)
+}
+
+func TestS7ATakeoverLandsAfterItsRecruitHasGone(t *testing.T) {
+	for name, fault := range map[string]string{"dead": "crash f1", "emptied": "wipe f1\nstart f1", "surplus": "holders a,b,c,f2,f3 *"} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=6 regions=2 shards=4
+				cut-store a,c
+				store parks
+				pause a
+				advance 1s
+				resume a
+				advance 1s
+				put k=v
+				advance 500ms
+				answer k=v        => confirmed
+				`+fault+`
+				advance 1s
+				store up
+				within 100ms epoch=2 members=b,c,f1
+				within 5s primary=b writable=yes
+				log b             => k=v
+			`)
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // mark is the moment that a story's counts start from.
@@ -178,6 +179,8 @@ func (s *story) nodeFact(n *node, name string) string {
 		return yesNo(n.status(0).Serving, "yes", "no")
 	case "resting": // How many of its copies do.
 		return strconv.Itoa(n.process.core.Resting())
+	case "fresh": // How many of its copies serve.
+		return strconv.Itoa(len(slices.DeleteFunc(n.process.core.Copies(), func(c wire.CopyStatus) bool { return !c.Serving })))
 	case "level":
 		return fmt.Sprint(n.process.core.Level())
 	case "installs": // Since its start.
