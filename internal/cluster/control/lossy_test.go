@@ -60,10 +60,11 @@ func TestALeaderWhoseEntriesStallGivesWay(t *testing.T) {
 		background(t, func(ctx context.Context) { watches[i].run(ctx, server, slog.New(slog.DiscardHandler)) })
 	}
 	write := func(member int) error {
-		defer watches[member].timeWrite().Stop()
 		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
 		defer cancel()
-		_, err := servers[member].Put(ctx, &etcdserverpb.PutRequest{Key: []byte("k")})
+		count := &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(swapsKey)}}
+		swap := &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{{Request: count}}}
+		_, err := watches[member].intercept(ctx, swap, nil, func(ctx context.Context, _ any) (any, error) { return servers[member].Txn(ctx, swap) })
 		return err
 	}
 	var follower int
