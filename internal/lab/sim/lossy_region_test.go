@@ -34,12 +34,31 @@ func TestS7AShardLeavesARegionThatLosesPackets(t *testing.T) {
 	`)
 }
 
-// Under heavier loss, a member there can find the primary silent, and take over for that.
 func TestS7AShardDoesNotMoveIntoARegionThatLosesPackets(t *testing.T) {
-	tell(t, `
+	for _, percent := range []string{"15", "50"} {
+		t.Run(percent, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=9 regions=3
+				load 200ms
+				lose us-west us-east,eu-west `+percent+`
+				during 20s primary=a
+			`)
+		})
+	}
+}
+
+// Under this seed the far secondary took the shard into its region, and handed it to a neighbour there.
+func TestP5HoldsWhenTheFarSecondarysRegionLosesPacketsBothWays(t *testing.T) {
+	t.Parallel()
+	err := Play(`
 		cluster nodes=9 regions=3
 		load 200ms
-		lose us-west us-east,eu-west 15
-		during 20s primary=a
-	`)
+		lose us-west us-east,eu-west 50
+		lose us-east,eu-west us-west 50
+		advance 20s
+		expect gap<10s took-over=none
+	`, 47, traceOutput(t))
+	if err != nil {
+		t.Error(err)
+	}
 }

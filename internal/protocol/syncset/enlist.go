@@ -44,6 +44,7 @@ func (s *Set) prepareTakeover() {
 	if s.host.Peers.Get(s.copy.Config().Primary().Node).Lost(secondaryPatience/2) && s.mayEnlist() {
 		s.hearsStore()
 		s.fill(s.survivors())
+		s.mayLosePackets()
 	}
 }
 

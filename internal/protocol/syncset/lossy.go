@@ -69,3 +69,47 @@ func (s *Set) withPrimary(node shard.NodeID) bool {
 }
 
 func (s *Set) inLossyRegion(node shard.NodeID) bool { return s.regions.lossy && s.withPrimary(node) }
+
+// mayLosePackets reports that the other members' silence may be this region's fault, since the links to
+// every third region stall too. It pings those regions until one is sound.
+func (s *Set) mayLosePackets() bool {
+	if s.stallsAtPrimary() == 0 {
+		return false
+	}
+	layout, options := s.host.Layout, s.ranked([]shard.Member{s.host.Self}).options
+	var stalled []shard.Region
+	for _, option := range options {
+		region := layout.RegionOf(option.ID)
+		if s.withPrimary(option.ID) || region == layout.RegionOf(s.host.Self.Node) || slices.Contains(stalled, region) {
+			continue
+		}
+		if !s.mostStall(options, region) {
+			return false
+		}
+		stalled = append(stalled, region)
+	}
+	return len(stalled) > 0
+}
+
+// mostStall pings the first few options in a region, and reports whether most of their links have lately stalled.
+func (s *Set) mostStall(options []*peer.Peer, region shard.Region) bool {
+	asked, stalled := 0, 0
+	for _, option := range options {
+		if asked < firstOptions && s.host.Layout.RegionOf(option.ID) == region {
+			option.Watch(pingEvery)
+			if asked++; option.RecentStalls() > 0 && !option.Down() {
+				stalled++
+			}
+		}
+	}
+	return 2*stalled > asked
+}
+
+// besideLossyMember reports that a faulty far member is in a node's region, and that the link to it has stalled before.
+func (p *primary) besideLossyMember(node shard.NodeID) bool {
+	layout := p.host.Layout
+	return slices.ContainsFunc(p.others, func(o *other) bool {
+		lossy := o.fault != sound && o.peer.RecentStalls() > 1 && !o.peer.Busy()
+		return lossy && !o.near && layout.RegionOf(o.Node) == layout.RegionOf(node)
+	})
+}

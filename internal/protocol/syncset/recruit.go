@@ -124,7 +124,7 @@ func (p *primary) choose() *peer.Peer {
 	quick := func(option *peer.Peer) bool {
 		return fit(option) && !p.node.slowLink(option) && !p.node.failedTrial(option)
 	}
-	apart := func(option *peer.Peer) bool { return !p.inSlowRegion(option.ID) }
+	apart := func(option *peer.Peer) bool { return !p.inSlowRegion(option.ID) && !p.besideLossyMember(option.ID) }
 	noneApart := !slices.ContainsFunc(p.search.options, apart)
 	best, undecided := p.first(options, func(option *peer.Peer) bool { return quick(option) && (noneApart || apart(option)) })
 	all := len(options) == len(p.search.options)

@@ -200,7 +200,7 @@ func (s *Set) mistrustsItself(reason loss) bool {
 			return m != s.host.Self && s.hears(m)
 		})
 		aside := doubt.aside.holds(unheard || !s.hearsAsFarAs(p.ID), doubt.since.Add(-secondaryPatience), now)
-		return aside && (waited < deafWait || !s.reachesRecruit())
+		return waited < overruleAfter && s.mayLosePackets() || aside && (waited < deafWait || !s.reachesRecruit())
 	}
 	return false
 }
