@@ -1,6 +1,6 @@
 # Far followers can run out of proof when a primary hears only pings
 
-Status: fixed for the primary, and open for a busy secondary.
+Status: open. It is fixed for the primary, and remains for a busy secondary.
 
 **Found by** the review of the tests, which played every story under more seeds. The story of [the stuck live lane](k43-stuck-live-lane.md) failed on 1 seed of 100.
 
