@@ -56,3 +56,9 @@ The sync set was whole again 1.5, 1.5 and 2.3 s after those faults began. The re
 The primary's machine was 99% busy, with 3,254 connections where it usually has about 600. So the queue for the lock was not the whole cause. The crowd must be kept from the primary.
 
 **Frames do not wait for TCP's window.** In 25 looks at every socket of the 24 servers, only five had unsent bytes. That was with the usual timers.
+
+## The third run: questions
+
+1. Clients now stay with a forwarder whose primary is only slow, and a member admits few of a crowd. Do writes come back after a full power loss, three times in three?
+2. Do they with 20,000 clients behind gateways?
+3. What does a write from home take?
