@@ -62,3 +62,25 @@ The primary's machine was 99% busy, with 3,254 connections where it usually has 
 1. Clients now stay with a forwarder whose primary is only slow, and a member admits few of a crowd. Do writes come back after a full power loss, three times in three?
 2. Do they with 20,000 clients behind gateways?
 3. What does a write from home take?
+
+## The third run: answers
+
+The build was `da29cc08` with the first version of "Keep a crowd with its forwarders while the members are only slow". None of 69 million answers was wrong. [The manual](../docs/scale.md#one-group-on-24-machines) has the figures.
+
+**The group came back three times in three,** with one takeover and one sync set each time. It was whole 3.5 to 4.9 s after the restart. The longest write gap was 9.99 s, of which the machines were off for 4. In all 982 writes failed.
+These machines may have been quicker than the second run's: a calm write took 12 ms beyond its trips, where it had taken 30. The build also had cheaper waiting reads, and no region had been cut first. So the gain is not the one change's alone.
+The generators still took up to 24 cores, against 10 at rest.
+
+**Gateways make the calm cheaper.** With 20,000 clients behind one gateway in each region, on the generator's machine, the servers took 8.9 cores, against 11.3 for 2,000 direct clients. Pings fell to a p99 of 5.8 ms, and excess lag to 13 ms.
+Writes took 7.0 ms beyond their trips, and 16 ms at p99. That is 13 s of one run, on a tenth of the users, and it leaves out the gateways' own cores. It suggests that the crowd's packets are what delays writes on these machines.
+After the power loss 735 writes failed, of which 699 were shed.
+
+**Homes shorten most writes, and six sync sets in one group are dear.** They were turned on in the running cluster, and all primaries were home within 20 s. Each stage lasted 15 s, on 6,000 users.
+
+| Share of the slice's load | Beyond the nearest region's trip, p50 by region, ms | Excess lag p99, ms | Read p99, ms | Server cores |
+|---|---|---|---|---|
+| A quarter | 5 to 14 | 32 | 21 | 8.9 |
+| Half | 6 to 22 | 50 | 28 | 10.2 |
+| All | 9 to 39 | 93 | 44 | 12.4 |
+
+At each stage some follower served no reads. That was not traced.

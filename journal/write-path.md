@@ -45,3 +45,21 @@ Half of [the rig](rig-runs.md) answered it: 32 nodes on 12 machines in three reg
 
 **I had expected the timers to cost 3 ms there, and they save about 17.** Fewer frames were quicker in nearly every round. The cause is not known. The primary's machine was less busy without timers, so it is not a lack of processor time there.
 A long link keeps its frames in order, so more frames may meet more delayed packets that the others must wait for. Plain pings on those machines took 2.2 to 3.8 ms at the median and 10 to 25 at p99, and a write makes three such trips in a row. So 8 ms is about the floor there.
+
+## Where this stands
+
+The timers stay for now. The switches are in `88f0448b`, the timing of the parts in `630e58b5`, and the alternation in `8a4d12c2`.
+
+One rule fits both findings: keep batches a 16th of their round trips apart, up to 4 ms, so that near writes wait for no timer. It was built, and timed against `da29cc08` in three alternating runs. The host was contended in the first two.
+
+| | With timers | By that rule |
+|---|---|---|
+| The slice: write p50 | 7.0, 6.6, 4.8 | 4.9, 3.7, 2.5 |
+| Write p99 | 17, 15, 9.9 | 12, 11, 8.3 |
+| Lag p50 | 0.7, 0.6, 0.2 | 0.9, 1.1, 1.3 |
+| Server cores | 9.9, 9.8, 9.1 | 10.7, 11.2, 11.1 |
+| Under 2,000 clients: write p99 | 16, 24, 13 | 27, 16, 14 |
+| Server cores | 12.2, 11.3, 11.2 | 11.5, 12.3, 12.7 |
+
+Valkey's servers took 8.9, 9.1 and 11.0 cores under those clients, with a write p99 of 24, 23 and 9.1 ms.
+The rule takes 2 to 3 ms off a write for one to two cores. It is not merged, since it has not been through the simulator or the tests on scant processors.
