@@ -7,6 +7,7 @@
 package core
 
 import (
+"github.com/cascade-kv/cascade/internal/protocol/pace"
 	"cmp"
 	"fmt"
 	"maps"
@@ -95,7 +96,7 @@ func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 	host.Layout, host.Peers = o.Layout, peer.NewTable(&host.Local, o.World.Network)
 	c := &Core{
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.Gather, syncset.DefaultGather), cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
-		trees: tree.NewNode(host, o.Release),
+		trees: tree.NewNode(host, cmp.Or(pace.Release, o.Release)),
 		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, disposal: o.Disposal,
 		answered: o.Answered, adopted: o.Adopted, bootedAt: now, seats: map[shard.ID]shard.Seats{},
 	}

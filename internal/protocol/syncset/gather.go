@@ -37,15 +37,29 @@ type gathering struct {
 	// for that until syncingUntil, so that a stalled disk is still seen as one.
 	mark         replica.Mark
 	syncingUntil shard.Instant
+	last *primary
+	lastEnd shard.Position
+	writes int
+	nearUntil shard.Instant
+}
+
+func (g *gathering) landed() bool {
+	if g.last == nil || g.last.primary != g.last { return true }
+	for _, o := range g.last.others {
+		if o.near && o.standing == listed && o.synced < g.lastEnd { return false }
+	}
+	return true
 }
 
 func (g *gathering) due(now shard.Instant) bool {
-	return now >= max(g.dueAt, g.syncingUntil) || g.bytes >= fullBatchBytes
+	return now >= max(g.dueAt, g.syncingUntil, g.nearUntil) || g.bytes >= fullBatchBytes
 }
 
 // arrive notes a write that was logged.
 func (g *gathering) arrive(now shard.Instant, bytes int, overlaps, urgent bool) {
-	if g.dueAt = g.pacer.Arrive(now, overlaps); g.pacer.Holding() && overlaps {
+	g.writes++
+	if pace.Mode != "" {
+	} else if g.dueAt = g.pacer.Arrive(now, overlaps); g.pacer.Holding() && overlaps {
 		g.dueAt = max(g.dueAt, g.sentAt.Add(g.stretch))
 	}
 	if urgent {
@@ -57,7 +71,7 @@ func (g *gathering) arrive(now shard.Instant, bytes int, overlaps, urgent bool) 
 // holds reports that a primary's new entries must wait, and remembers them if so.
 func (g *gathering) holds(p *primary) bool {
 	if g.due(p.host.Now) || !p.started() {
-		g.sent = true
+		g.sent, g.last, g.lastEnd = true, p, p.copy.Last().Position
 		return false
 	}
 	if !p.gathered {
@@ -70,6 +84,7 @@ func (g *gathering) holds(p *primary) bool {
 // Gather comes before the Flush of any Set. It marks the copies whose batch or notice is due.
 func (n *Node) Gather() {
 	g := &n.gathering
+	if g.nearUntil != 0 && (g.landed() || pace.Full > 0 && g.writes >= pace.Full) { g.nearUntil = 0 }
 	if g.stretchAt != n.roundAt {
 		g.stretch, g.stretchAt = 0, n.roundAt
 		for _, d := range n.delays {
@@ -105,7 +120,10 @@ func (g *gathering) finish(now shard.Instant) shard.Instant {
 	if g.sent {
 		g.sent, g.bytes, g.sentAt = false, 0, now
 		g.pacer.Sent(now)
+		g.writes = 0
+		if pace.Mode == "near" { g.nearUntil = now.Add(max(g.pacer.Gap, g.stretch)) }
 	}
+	if len(g.sets) > 0 && g.nearUntil > now { return g.nearUntil }
 	if len(g.sets) == 0 || g.dueAt <= now {
 		return 0
 	}
