@@ -112,6 +112,7 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 		}
 		p.deliveredAt, c.setBack = now, c.setBack || c.began < p.resumedAt
 	}
+if c.verb == wire.Change { shard.T("call", now.Sub(c.began)) }
 	if n := p.conn; r.opts.Forwarder && c.verb == wire.Change {
 		const weight = 64
 		n.excess += (min(now.Sub(c.began)-r.trip(c, p), troubledAfter) - n.excess) / weight

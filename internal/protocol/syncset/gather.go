@@ -52,6 +52,7 @@ func (g *gathering) landed() bool {
 }
 
 func (g *gathering) due(now shard.Instant) bool {
+if pace.Mode == "none" { return true }
 	return now >= max(g.dueAt, g.syncingUntil, g.nearUntil) || g.bytes >= fullBatchBytes
 }
 

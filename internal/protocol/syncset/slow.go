@@ -9,6 +9,7 @@ import (
 
 // advance moves a disk's progress, and notes how long that took.
 func (p *primary) advance(disk *progress, to shard.Position, roundTrip time.Duration) {
+for _, b := range p.batches { if b.end > disk.synced && b.end <= to { k := "ack"; if disk == &p.ownDisk { k = "own" }; shard.T(k, p.host.Now.Sub(b.at)) } }
 	p.observe(disk, roundTrip)
 	if to > disk.synced {
 		disk.synced, disk.owedSince = to, 0

@@ -61,7 +61,9 @@ func (e *engine) step(input func(*core.Core)) bool {
 	if from := shard.Instant(e.timerFrom.Load()); from != 0 && e.hush.mesh.Hushed() && clock.Now() >= from {
 		e.hush.mesh.Pull()
 	}
+t0 := time.Now()
 	e.mu.Lock()
+shard.TS("lock",t0)
 	defer e.takeMarks()
 	return e.run(input)
 }
@@ -96,6 +98,7 @@ func (e *engine) run(input func(*core.Core)) bool {
 		e.core.Synced(replica.Mark(mark))
 	}
 	e.finish(now, wallLead)
+shard.T("step", clock.Now().Sub(now))
 	return true
 }
 

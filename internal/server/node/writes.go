@@ -186,6 +186,7 @@ func (c *client) write(core *core.Core, writes []write) {
 		traffic.Writing(req, arrival)
 		core.Write(id, &req.Write, func(r syncset.Result) {
 			if c.answer(call, r); r.Refusal == nil {
+shard.T("inprimary", clock.Now().Sub(arrival))
 				traffic.Wrote(id, keys, arrival)
 			}
 		})

@@ -1,6 +1,7 @@
 package wal
 
 import (
+"time"
 	"math/rand/v2"
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
@@ -47,7 +48,9 @@ func (l *Log) write() {
 			l.opts.Failed(err)
 			return
 		}
+t0 := time.Now()
 		l.opts.Synced(replica.Mark(end))
+shard.TS("told",t0)
 		l.flushed.send()
 		if l.runway(end) >= l.store.limit() {
 			l.chores.send()
@@ -75,9 +78,11 @@ func (l *Log) flush() (address, error) {
 	l.writing, l.pending = batch, buffer{start: batch.end(), bytes: l.writing.bytes[:0]}
 	l.mu.Unlock()
 
+	t0 := time.Now()
 	l.opts.Waiting(true)
 	err := l.store.write(batch)
 	l.opts.Waiting(false)
+shard.TS("flush",t0)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -115,9 +120,11 @@ func (s *store) write(batch buffer) error {
 				return err
 			}
 		}
+t0 := time.Now()
 		if err := g.file.SyncData(); err != nil {
 			return err
 		}
+shard.TS("fsync",t0)
 	}
 	return s.head.update(func(h *header) { h.synced = end })
 }
