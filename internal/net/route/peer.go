@@ -117,6 +117,7 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Ins
 		if p.inFlight > 0 {
 			due = max(due, n.sentAt.Add(pace.Stretch(n.excess)))
 		}
+if c.verb == wire.Change && pace.Mode() != "" { due = max(now, n.sentAt.Add(pace.Share(r.trip(c, p))/2)) }
 	}
 	c.attempts = append(c.attempts, attempt{peer: p})
 	p.inFlight++

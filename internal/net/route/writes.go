@@ -1,7 +1,7 @@
 package route
 
 import (
-"github.com/cascade-kv/cascade/internal/protocol/pace"
+
 	"cmp"
 	"time"
 
@@ -42,7 +42,7 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 		c.markRepeat()
 	}
 	c.sentAt, p.owesSince = now, cmp.Or(p.owesSince, now)
-	r.send(c, p, now, r.opts.Forwarder && !c.urgent && pace.Fwd == "")
+	r.send(c, p, now, r.opts.Forwarder && !c.urgent)
 	r.limitAttempt(c, p, now)
 	if r.opts.Forwarder {
 		r.schedule(c, max(c.began.Add(forwardFor), now.Add(slowWrite)), now)

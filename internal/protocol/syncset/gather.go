@@ -52,14 +52,16 @@ func (g *gathering) landed() bool {
 }
 
 func (g *gathering) due(now shard.Instant) bool {
-if pace.Mode == "none" { return true }
+if pace.Mode() == "none" { return true }
 	return now >= max(g.dueAt, g.syncingUntil, g.nearUntil) || g.bytes >= fullBatchBytes
 }
 
 // arrive notes a write that was logged.
 func (g *gathering) arrive(now shard.Instant, bytes int, overlaps, urgent bool) {
 	g.writes++
-	if pace.Mode != "" {
+	if pace.Mode() != "" {
+g.pacer.Arrive(now, overlaps)
+g.dueAt = g.sentAt.Add(pace.Share(62*time.Millisecond))
 	} else if g.dueAt = g.pacer.Arrive(now, overlaps); g.pacer.Holding() && overlaps {
 		g.dueAt = max(g.dueAt, g.sentAt.Add(g.stretch))
 	}
@@ -122,7 +124,7 @@ func (g *gathering) finish(now shard.Instant) shard.Instant {
 		g.sent, g.bytes, g.sentAt = false, 0, now
 		g.pacer.Sent(now)
 		g.writes = 0
-		if pace.Mode == "near" { g.nearUntil = now.Add(max(g.pacer.Gap, g.stretch)) }
+		if pace.Mode() == "near" { g.nearUntil = now.Add(max(g.pacer.Gap, g.stretch)) }
 	}
 	if len(g.sets) > 0 && g.nearUntil > now { return g.nearUntil }
 	if len(g.sets) == 0 || g.dueAt <= now {
