@@ -1,6 +1,7 @@
 package syncset
 
 import (
+"github.com/cascade-kv/cascade/internal/protocol/pace"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
