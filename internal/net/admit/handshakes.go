@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -16,6 +18,10 @@ const (
 	recoveringGap = 250 * time.Millisecond
 	// settleFor is about how long the lines of a cluster that has recovered take to pass.
 	settleFor = 5 * time.Second
+	// For forwardedFor after a forwarder's frame, a member lets in sparesPerSecond clients that could use
+	// a forwarder too. Clients whose forwarders are cut off come later than that.
+	forwardedFor    = 3 * time.Second
+	sparesPerSecond = 10
 	// longestHandshakeWait is under a client's three seconds for a dial, so the node does
 	// no work for one that has given up.
 	longestHandshakeWait = 2 * time.Second
@@ -29,17 +35,21 @@ var ErrTooManyHandshakes = errors.New("too many clients are connecting at once")
 // Each takes a place, which a timer frees. Timers run late on a machine that is short
 // of processor time, so such a machine lets fewer clients in.
 type Handshakes struct {
-	places       chan struct{}
-	untold       chan struct{} // Held by the first of those in Wait.
-	recovering   func() bool
-	recoveringAt atomic.Pointer[time.Time] // When that was last seen to hold.
+	places         chan struct{}
+	untold         chan struct{} // Held by the first of those in Wait.
+	recovering     func() bool
+	recoveringAt   atomic.Pointer[time.Time] // When that was last seen to hold.
+	began          time.Time
+	forwardedUntil atomic.Int64 // A time.Duration from began.
+	spares         *rate.Limiter
 }
 
 // NewHandshakes returns a Handshakes with a place for each processor. Far fewer clients get
 // in while recovering reports true, since the node could not serve them yet.
 func NewHandshakes(recovering func() bool) *Handshakes {
 	h := &Handshakes{places: make(chan struct{}, runtime.NumCPU()), untold: make(chan struct{}, 1), recovering: recovering}
-	h.recoveringAt.Store(new(time.Now()))
+	h.began, h.spares = time.Now(), rate.NewLimiter(sparesPerSecond, sparesPerSecond)
+	h.recoveringAt.Store(&h.began)
 	return h
 }
 
@@ -52,9 +62,17 @@ func (h *Handshakes) Recovering() bool {
 	return recovering
 }
 
-// Unsettled reports that the node is recovering, or was within settleFor.
-func (h *Handshakes) Unsettled() bool {
-	return h.Recovering() || time.Since(*h.recoveringAt.Load()) < settleFor
+// Forwarded notes that a forwarder has reached this node as a member.
+func (h *Handshakes) Forwarded() { h.forwardedUntil.Store(int64(time.Since(h.began) + forwardedFor)) }
+
+// AdmitsSpare reports that a client may join the line although it has another node. If this one has only just
+// recovered, the client waits there for the same reason, and a second handshake would only slow everybody.
+// A member that forwarders reach takes only a few, since a crowd's own connections would take all its time.
+func (h *Handshakes) AdmitsSpare() bool {
+	if h.Recovering() || time.Since(*h.recoveringAt.Load()) < settleFor {
+		return false
+	}
+	return time.Since(h.began) >= time.Duration(h.forwardedUntil.Load()) || h.spares.Allow()
 }
 
 // Wait returns when a handshake may do its costly part. It is for clients that cannot be told to wait.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -41,4 +42,31 @@ func TestClientsThatCannotBeToldToWaitLeaveTurnsToTheLine(t *testing.T) {
 	if !h.Take(t.Context()) || admitted.Load() > crowd*3/4 {
 		t.Errorf("the line waited for %d others", admitted.Load())
 	}
+}
+
+func TestAMemberTakesFewSpareClientsOnlyWhileForwardersReachIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd = 2000
+		h := NewHandshakes(func() bool { return false })
+		wantAdmitted := func(when string, want int) {
+			got := 0
+			for range crowd {
+				if h.AdmitsSpare() {
+					got++
+				}
+			}
+			if got != want {
+				t.Errorf("%s, it took %d, want %d", when, got, want)
+			}
+		}
+		wantAdmitted("at its start", 0)
+		time.Sleep(settleFor)
+		for range 3 {
+			time.Sleep(time.Second)
+			h.Forwarded()
+			wantAdmitted("beside a forwarder", sparesPerSecond)
+		}
+		time.Sleep(forwardedFor)
+		wantAdmitted("with its forwarders cut off", crowd)
+	})
 }

@@ -110,7 +110,7 @@ func (d *Door) receive(tcp net.Conn) {
 	stop()
 	switch {
 	case err != nil:
-	case offers(first, spareProtocol, spareField) && d.unsettled():
+	case offers(first, spareProtocol, spareField) && !d.admitsSpare():
 		_, _ = tcp.Write([]byte{byte(Closed)}) // The connection ends either way.
 	case offers(first, patientProtocol, patientField) && d.line.join(tcp, func() { d.lobby.Leave(tcp, false) }):
 		return
@@ -122,14 +122,12 @@ func (d *Door) receive(tcp net.Conn) {
 	tcp.Close()
 }
 
-// unsettled reports that the node has only just recovered, if at all. A client that waits for another node
-// then does so for the same reason, and a second handshake would only slow everybody.
-func (d *Door) unsettled() bool {
+func (d *Door) admitsSpare() bool {
 	select {
 	case <-d.opened:
-		return d.line.turns != nil && d.line.turns.Unsettled()
+		return d.line.turns == nil || d.line.turns.AdmitsSpare()
 	default:
-		return true
+		return false
 	}
 }
 

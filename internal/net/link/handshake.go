@@ -117,7 +117,7 @@ type ClientOptions struct {
 
 	// InLine, if set, lets the client wait in the node's line, and gets each notice. It may end the dial's context.
 	InLine func(Notice)
-	// Spare goes with InLine, and says that the client has a place in another node's line.
+	// Spare goes with InLine, and says that the client has another node, so that this one may turn it away.
 	Spare bool
 	// Silence ends a dial that has had no greeting or notice in this time. The default is 5 s from connecting.
 	Silence time.Duration

@@ -24,8 +24,9 @@ const (
 
 // crowd is what a router has seen of the load on the nodes.
 type crowd struct {
-	until shard.Instant
-	home  bool // It has come home since any node last greeted it.
+	until  shard.Instant
+	home   bool          // It has come home since any node last greeted it.
+	homeAt shard.Instant // When it last did. No way is to blame for the time before.
 }
 
 // busy notes a late answer to a question that takes no work, or a line.
@@ -34,6 +35,20 @@ func (c *crowd) busy(now shard.Instant) { c.until = now.Add(crowdedFor) }
 func (r *Router) crowded(now shard.Instant) bool { return now < r.crowd.until }
 
 func (p *peer) inLine() bool { return p.conn != nil && p.conn.noticedAt != 0 && !p.conn.greeted }
+
+// leftLineWithin is for a connection that has been greeted.
+func (n *connection) leftLineWithin(d time.Duration, now shard.Instant) bool {
+	return n.noticedAt != 0 && now.Sub(n.noticedAt) < d
+}
+
+// spare reports that p may turn a dial away. The router waits for another node, or it is one
+// of a crowd, p is a member, and a follower could speak for it.
+func (r *Router) spare(p *peer, now shard.Instant) bool {
+	hasFollower := func(g *group) bool {
+		return slices.Contains(g.order, p) && slices.ContainsFunc(g.order, func(q *peer) bool { return q.conn != nil && r.mayForward(q) })
+	}
+	return (r.inLine() || p.memberships > 0 && r.crowded(now) && slices.ContainsFunc(r.groups, hasFollower)) && !r.needs(p)
+}
 
 func (r *Router) inLine() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(r.peers)), (*peer).inLine)
@@ -87,7 +102,7 @@ func (r *Router) needs(p *peer) bool {
 // comeHome follows the first sign of life after an outage of every node. Who has failed until then is
 // old news, and would scatter a crowd over far regions and the members.
 func (r *Router) comeHome(now shard.Instant) {
-	r.crowd.home = true
+	r.crowd.home, r.crowd.homeAt = true, now
 	for _, p := range r.peers {
 		p.down, p.shunnedUntil = false, 0
 	}

@@ -159,6 +159,9 @@ func (r *Router) reviewDetour(id shard.ID, now shard.Instant) {
 		return
 	}
 	p := better[d.reviews%len(better)]
+	if r.crowded(now) && r.mayForward(d.via) && d.via.Region == better[0].Region {
+		p = better[0] // Any other would cost a handshake, only to be left again.
+	}
 	if !r.mayDial(p, now) {
 		return
 	}

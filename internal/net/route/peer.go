@@ -189,7 +189,7 @@ func (r *Router) dial(ctx context.Context, p *peer, n *connection) (*link.Conn, 
 	}
 	if r.opts.Self == "" && !r.opts.Operator {
 		r.mu.Lock()
-		o.InLine, o.Spare = func(notice link.Notice) { r.noticed(p, n, notice) }, r.inLine() && !r.needs(p)
+		o.InLine, o.Spare = func(notice link.Notice) { r.noticed(p, n, notice) }, r.spare(p, r.now())
 		r.unlock()
 	}
 	if n.bundled {

@@ -84,10 +84,21 @@ func (r *Router) Outlook(id shard.ID) (_ wire.Outlook, via shard.NodeID, _ shard
 	} else if q.open == 0 && now.Sub(q.began) >= answerWithin {
 		q = r.inquire(id, q, now)
 	}
-	if p := r.primary(id); p != nil && now.Sub(p.deliveredAt) < troubledAfter {
+	if p := r.primary(id); p != nil && now.Sub(p.deliveredAt) < troubledAfter || q.outlook == wire.Stalled && r.onlySlow(id, now) {
 		return wire.Reached, "", config
 	}
 	return q.outlook, q.via, config
+}
+
+// onlySlow reports that within forwardFor the primary has delivered, or has had writes while every member answered.
+// To call that a stall would send the crowd to members that are short of time. Clients sit out a stall for longer anyway.
+func (r *Router) onlySlow(id shard.ID, now shard.Instant) bool {
+	silent := func(p *peer) bool { return p.conn == nil || now.Sub(p.conn.lastSign()) >= forwardFor }
+	primary := r.primary(id)
+	if primary == nil {
+		return false
+	}
+	return now.Sub(primary.deliveredAt) < forwardFor || primary.owesSince != 0 && !slices.ContainsFunc(r.members(id), silent)
 }
 
 func (r *Router) inquire(id shard.ID, last *inquiry, now shard.Instant) *inquiry {

@@ -86,7 +86,7 @@ func (r *Router) owe(c *call, unfit bool, now shard.Instant) {
 		if !slices.Contains(s.shards, c.shard) {
 			s.shards = append(s.shards, c.shard)
 		}
-		g.debt = debt{search: s, since: max(c.began, g.deliveredAt)}
+		g.debt = debt{search: s, since: max(c.began, g.deliveredAt, r.crowd.homeAt)}
 	}
 	g.debt.last, g.debt.givenUp = now, g.debt.givenUp || now >= c.deadline
 	if s := g.debt.search; unfit && !s.unfit {
@@ -145,7 +145,10 @@ func (r *Router) pursue(s *search, now shard.Instant) {
 		return
 	}
 	if p := r.groupOf(id).reader; s.way.inLine() && p != nil && p.conn != nil && p.conn.greeted && r.mayForward(p) {
-		r.take(s, id, p, now) // That takes no dial, and spreads a forwarder's line over its region.
+		// That takes no dial. But lines that opened together end together, and each follower that forwards costs the primary.
+		if !p.conn.leftLineWithin(forwardFor, now) || !r.crowded(now) {
+			r.take(s, id, p, now)
+		}
 		return
 	}
 	r.questionWay(s, id, now)
@@ -179,7 +182,7 @@ func (r *Router) doubts(s *search, id shard.ID, age time.Duration, now shard.Ins
 		return true
 	case n == nil || !n.greeted: // A dial has its own limit, and another would cost another handshake.
 		return age > stallFor
-	case n.noticedAt != 0 && now.Sub(n.noticedAt) < failedAfter && s.outlook != wire.CutOff: // It has had the writes only since its line.
+	case n.leftLineWithin(stallFor, now) && s.outlook != wire.CutOff: // It has had the writes only since its line.
 		return false
 	case n.flowing(now) && s.passedAt <= now.Add(-age): // The oldest write may not have arrived yet.
 		return false

@@ -208,6 +208,7 @@ func (c *client) decode(frame []byte) (rest []byte, err error) {
 func (c *client) serveBatch() error {
 	defer c.startWaits()
 	arrival := clock.Now()
+	c.noteForwarder()
 	c.submit(arrival)
 	c.node.state.WarmReads(c.keys)
 	c.arena.MemoryOnly = c.node.reads.fetchesAside(arrival)

@@ -68,6 +68,17 @@ func (n *node) reach(id shard.ID, out *wire.Response) {
 	}
 }
 
+// noteForwarder tells the node's line if the batch is a forwarder's, and the node is a member.
+func (c *client) noteForwarder() {
+	n := c.node
+	if !c.shared || len(c.batch) == 0 || int(c.batch[0].Shard) >= len(n.reads.gates) {
+		return
+	}
+	if _, member := n.config(c.batch[0].Shard).Listed(n.ID); member {
+		n.handshakes.Forwarded()
+	}
+}
+
 func (c *client) forward(req *wire.Request) {
 	f, call := &c.node.forwarder, req.Call
 	if !c.node.reads.gates[req.Shard].held.Load() {

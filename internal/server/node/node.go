@@ -126,6 +126,8 @@ type node struct {
 	backoff   *admit.Backoff
 	serving   atomic.Bool
 
+	handshakes *admit.Handshakes
+
 	servingSince  shard.Instant
 	drainingSince time.Time // Zero unless it was asked to stop.
 	stopRedis     func()
@@ -219,7 +221,8 @@ func (n *node) serve(boot shard.BootID) {
 	n.forwarder.init(n, layout.Shards())
 	n.prepareNames(layout)
 	n.backoff = admit.NewBackoff()
-	handshakes, guests := admit.NewHandshakes(n.recovering), link.NewGuests(n.listeners.peer.Addr())
+	n.handshakes = admit.NewHandshakes(n.recovering)
+	guests := link.NewGuests(n.listeners.peer.Addr())
 	configs, snapshots, witness := newConfigs(n), newSnapshots(ctx, n), newWitness(n)
 
 	// Nobody can be served before the log is replayed, and their handshakes would only slow that.
@@ -233,7 +236,7 @@ func (n *node) serve(boot shard.BootID) {
 		Down:   n.peerClosed,
 		Client: n.clientServer(ctx),
 		WAN:    n.wan, Faults: networkFaults(n.faults), Logger: n.Logger,
-		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: handshakes, Redis: guests, TimeOfDay: n.toldTime,
+		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: n.handshakes, Redis: guests, TimeOfDay: n.toldTime,
 		AcceptAfter: replayed, Needs: n.neededLevel,
 	})
 	n.reads.hush.mesh, n.engine.hush = n.mesh, &n.reads.hush
@@ -269,7 +272,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.tasks.Go(func() { n.store.WatchLayout(ctx, layout, n.adoptUnlessHalted) })
 	n.tasks.Go(func() { n.store.WatchRefusal(ctx, func() int { return len(n.layout.Load().Nodes) }) })
 	n.tasks.Go(func() { n.opposeSecondCluster(ctx) })
-	n.serveRedis(ctx, guests, handshakes)
+	n.serveRedis(ctx, guests)
 	n.serving.Store(true)
 }
 

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/server/resp"
@@ -16,7 +15,7 @@ import (
 )
 
 // serveRedis takes standalone Redis clients on their own port, and cluster clients from the mesh's.
-func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *admit.Handshakes) {
+func (n *node) serveRedis(ctx context.Context, guests *link.Guests) {
 	layout := n.layout.Load()
 	owners := slots.New(ctx, slots.Options{Self: n.ID, Layout: n.layout.Load, Now: clock.Now, Probe: n.probeOwner, Fed: n.reads.anyFed})
 	redis := resp.NewServer(resp.Options{
@@ -25,7 +24,7 @@ func (n *node) serveRedis(ctx context.Context, guests *link.Guests, handshakes *
 		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir, AwaitSighting: n.reads.AwaitSighting,
 		HiddenPauses: n.engine.clockChecks.pauses, CheckClock: n.engine.checkClock, Owners: owners, Level: n.level, Homes: n.homes,
 	})
-	listener := resp.Secure(n.listeners.resp, n.credentials, handshakes)
+	listener := resp.Secure(n.listeners.resp, n.credentials, n.handshakes)
 	n.tasks.Go(func() { _ = redis.Serve(listener) })
 	n.tasks.Go(func() { _ = redis.ServeCluster(guests) })
 	n.stopRedis = sync.OnceFunc(func() { n.closeRedis(redis, owners) })
