@@ -36,3 +36,16 @@ My first rule took any proof from the primary as reaching it. `TestEveryShardLea
 
 ## On one machine
 
+This is the rig of [the line](the-line.md), with 2,000 clients, 3 s without power, and a busy host. Each figure is one run.
+A plain power loss does not show the fault there: the load was served after 13 s before, and 15 s after. So the members were also stopped for 0.8 s of every 0.95 s, from the 10th second to the 23rd.
+
+| Build | The load is served again | Most connections on a first member, from the 27th second |
+|---|---|---|
+| Before | After 39 s; not within 34 s | 392; 704 |
+| After | After 25 s; no result, since the load was not served before the fault | 164; 180 |
+
+While the members were stopped, dials that they had not yet accepted piled up with both builds, to as many as 1,635 with the new one. Scouts are still many.
+
+## On 24 machines
+
+In three power losses, nearly every write was answered, where nine in ten had failed. Fourteen seconds after the first restart, no node had over 368 connections. That build had other changes too, so the gain is not this one's alone.
