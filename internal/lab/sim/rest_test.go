@@ -158,7 +158,7 @@ func TestRestingShardsLeaveASlowSecondaryWithTheOneThatIsWritten(t *testing.T) {
 func TestShardsThatRestBetweenWritesLeaveASlowSecondary(t *testing.T) {
 	tell(t, `
 		cluster nodes=7 shards=4
-		load 250ms
+		load 400ms
 		fsync c 200ms exactly
 		within 3s c.member=no sets=1
 	`)

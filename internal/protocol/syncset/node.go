@@ -128,6 +128,8 @@ type delay struct {
 	observed    bool
 	smooth      time.Duration
 	current     bool          // The last tick had something to measure.
+	standsFor   time.Duration // How much longer the last measure speaks for ticks that have nothing to measure.
+	tardyAt     shard.Instant // When it last owed the answer to a round, which needs no fsync.
 	leeway      time.Duration // Half of the round trip that its distance explains.
 	starved     bool          // It and this node are both short of processor time, which explains much of it.
 	shared      bool          // They are about equally short of it.
@@ -149,6 +151,9 @@ func (d *delay) tick() {
 	}
 	if d.current = d.observed; d.current {
 		d.smooth += (d.worst - d.smooth) / 3
+		d.standsFor = min(d.worst, maxStanding)
+	} else {
+		d.standsFor = max(0, d.standsFor-Tick)
 	}
 	d.worst, d.observed, d.member = 0, false, false
 }

@@ -39,9 +39,9 @@ type batch struct {
 
 // progress is how far one disk has come.
 type progress struct {
-	synced  shard.Position
-	delay   *delay
-	slowFor time.Duration
+	synced shard.Position
+	delay  *delay
+	slowness
 	// owedSince is when it was first seen to lack what it was sent, if it has synced nothing since.
 	owedSince shard.Instant
 }

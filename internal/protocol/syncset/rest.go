@@ -156,12 +156,12 @@ func (s *Set) Wake(sentry *Set) {
 }
 
 func (p *primary) learnFrom(sentry *primary) {
-	p.ownDisk.slowFor, p.lossySince = sentry.ownDisk.slowFor, sentry.lossySince
+	p.ownDisk.slowness, p.lossySince = sentry.ownDisk.slowness, sentry.lossySince
 	p.inheritedLoad, p.inheritedLoss = p.inheritedLoad && sentry.inheritedLoad, p.inheritedLoss && sentry.inheritedLoss
 	for _, o := range p.others {
 		if seen := sentry.find(o.Member); seen != nil {
 			o.heardAt, o.space, o.fairTrip = max(o.heardAt, seen.heardAt), seen.space, seen.fairTrip
-			o.slowFor, o.outpacedFor, o.leastDelay = seen.slowFor, seen.outpacedFor, seen.leastDelay
+			o.slowness, o.outpacedFor, o.leastDelay = seen.slowness, seen.outpacedFor, seen.leastDelay
 		}
 	}
 }

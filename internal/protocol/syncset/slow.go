@@ -7,6 +7,12 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
+// slowness is the case against one member.
+type slowness struct {
+	slowFor    time.Duration
+	excusedFor time.Duration // How long it has meanwhile kept up only because another member was slow too.
+}
+
 // advance moves a disk's progress, and notes how long that took.
 func (p *primary) advance(disk *progress, to shard.Position, roundTrip time.Duration) {
 	p.observe(disk, roundTrip)
@@ -44,9 +50,13 @@ func (p *primary) measureDelays() {
 	for _, o := range p.others {
 		if o.standing == listed {
 			p.observe(&o.progress, o.fairTrip)
-			o.delay.shared = o.peer.SharesLoad(o.since)
 			o.delay.leeway = o.fairTrip / 2
-			o.delay.starved = p.host.Peers.Load() > 0 && o.peer.Lateness() > o.delay.smooth/4
+			if !p.prompt(o) {
+				o.delay.tardyAt = p.host.Now
+			}
+			mayBeLoad := !o.delay.dueToDisk(p.host.Now)
+			o.delay.shared = mayBeLoad && o.peer.SharesLoad(o.since)
+			o.delay.starved = mayBeLoad && p.host.Peers.Load() > 0 && o.peer.Lateness() > o.delay.smooth/4
 			disks = append(disks, &o.progress)
 		}
 	}
@@ -56,8 +66,10 @@ func (p *primary) measureDelays() {
 		case keepsUp && disk.delay.starved: // Its delays come and go, so one good moment clears little.
 			disk.slowFor = max(0, disk.slowFor-Tick/starvedFactor/starvedFactor)
 			p.node.keepsUp(disk.delay)
+		case keepsUp && disk.onlyExcused():
+			disk.excusedFor += Tick
 		case keepsUp:
-			disk.slowFor = 0
+			disk.slowness = slowness{}
 			p.node.keepsUp(disk.delay)
 		case disk.delay.blame() > 0:
 			disk.slowFor, disk.delay.soundAt = disk.slowFor+disk.delay.blame(), 0
@@ -65,10 +77,28 @@ func (p *primary) measureDelays() {
 	}
 }
 
+// prompt reports that a member answers rounds on time.
+func (p *primary) prompt(o *other) bool {
+	return p.host.Now.Sub(max(o.round, p.roundEnd)) < p.node.roundEvery+Tick+o.fairTrip
+}
+
+// dueToDisk reports that a member has answered rounds on time all through a long delay, so it did not lack a processor.
+func (d *delay) dueToDisk(now shard.Instant) bool {
+	return d.smooth > slowPairFloor+d.leeway && now.Sub(d.tardyAt) > d.smooth
+}
+
+// onlyExcused reports that a member which was slow has not become quick. Another's hiccup
+// then only halts the count. If the others are slow most of the time, it is overload, and the count ends.
+func (disk *progress) onlyExcused() bool {
+	return disk.slowFor > 0 && disk.delay.smooth > quickBelow+disk.delay.leeway && disk.excusedFor < maxExcused
+}
+
 // blame returns how much of the last tick counts against a member that was slow in it.
 func (d *delay) blame() time.Duration {
 	switch {
-	case d.shared || !d.current: // A recruit would meet the same load.
+	case d.shared: // A recruit would meet the same load.
+		return 0
+	case !d.current && d.standsFor == 0:
 		return 0
 	case d.starved:
 		return Tick / starvedFactor
@@ -92,7 +122,7 @@ func (disk *progress) keepsUpWith(members []*progress) bool {
 func (p *primary) excuseOutages() (found bool) {
 	for _, o := range p.others {
 		if o.standing == listed && (o.fault >= silent || o.peer.Healing()) {
-			*o.delay, o.slowFor, o.outpacedFor, found = delay{proven: o.delay.proven}, 0, 0, true
+			*o.delay, o.slowness, o.outpacedFor, found = delay{proven: o.delay.proven}, slowness{}, 0, true
 		}
 	}
 	return found

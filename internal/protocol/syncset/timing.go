@@ -58,6 +58,11 @@ const (
 	slowFloor  = 20 * time.Millisecond
 	slowFactor = 4
 	slowAfter  = 1200 * time.Millisecond
+	// The count starts again once it keeps up with a delay under quickBelow, or has kept up for maxExcused in all.
+	quickBelow = 3 * slowFloor
+	maxExcused = 2 * slowAfter
+	// A pause after a write counts for as long as that write waited, up to maxStanding.
+	maxStanding = 250 * time.Millisecond
 	// slowPairFloor takes slowFloor's place when only one other member is quick.
 	slowPairFloor = 100 * time.Millisecond
 	// starvedFactor stretches that on busy machines, where a recruit would be no better.

@@ -25,8 +25,7 @@ type trial struct {
 func (p *primary) measurePair(members []*progress) {
 	quickest := slices.MinFunc(members, func(a, b *progress) int { return cmp.Compare(a.delay.smooth, b.delay.smooth) })
 	for _, o := range p.others {
-		prompt := p.host.Now.Sub(max(o.round, p.roundEnd)) < p.node.roundEvery+Tick+o.fairTrip
-		if o.standing == listed && prompt && o.delay.smooth > slowPairFloor+o.delay.leeway+slowFactor*quickest.delay.smooth {
+		if o.standing == listed && p.prompt(o) && o.delay.smooth > slowPairFloor+o.delay.leeway+slowFactor*quickest.delay.smooth {
 			if o.outpacedFor == 0 || o.delay.smooth < o.leastDelay {
 				o.leastDelay = o.delay.smooth
 			}
