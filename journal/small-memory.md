@@ -63,3 +63,17 @@ and the rebuild test checks every node throughout: 575, 771, 701 and 701 MB at m
 
 Reading the throttle showed another hole. A backlogged secondary's quota let one write through in each window, whatever its size. What a
 shard overdraws is now carried forward.
+
+## The log's backlog
+
+`TestHotShardWithSlowFollowers` had crept from 239 to 285 MB up to 260 to 310, on nodes of 256 MiB (268 MB). I suspected pooled buffers and the state's indexes.
+Heap profiles of the two largest nodes showed 70 MB in the log's buffers, and under 11 MB in anything else. The log let 64 MiB wait for a slow disk, whatever the setting.
+It now gets an eighth of the setting, from 32 to 64 MiB, so nodes of 512 MiB and more are unchanged. Three alternating runs on six processors of a busy machine:
+
+| Backlog | Peak, MB | Longest lag of the other shards, ms | Writes/s | Normal again after, s |
+|---|---|---|---|---|
+| 64 MiB | 277, 281, 271 | 484, 422, 600 | 5,563, 5,122, 6,048 | 1, 5, 2 |
+| **32 MiB** | 246, 251, 261 | 125, 139, 171 | 4,074, 3,987, 4,284 | 10, 11, 10 |
+
+The price is in the last two columns: a disk whose fsyncs take 300 ms gets half as much done with each. Which change had raised the peak was not found.
+The log's summaries may have, since their fsyncs hold up the goroutine that prepares segments.

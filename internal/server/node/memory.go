@@ -10,6 +10,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/storage/wal"
 	"github.com/cascade-kv/cascade/internal/sys/threads"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -26,6 +27,8 @@ const (
 	idleClientBytes = 8 << 10
 	// leastClients may connect to each port of the smallest node.
 	leastClients = 2500
+	// leastLogBacklog holds a shard's full queue of writes while as much is being synced.
+	leastLogBacklog = 32 << 20
 	// leastGarbage is the room that the collector gets however full the heap is.
 	leastGarbage = 8 << 20
 	// startedAfter is when a node has usually run all that only its start needs.
@@ -45,6 +48,9 @@ func (m memory) state() int64 {
 }
 
 func (m memory) receipts() int { return int(m / 4) }
+
+// logBacklog is what may wait for a slow disk in the log's buffers, which take as much again while they grow.
+func (m memory) logBacklog() int64 { return min(max(int64(m/8), leastLogBacklog), wal.DefaultBacklog) }
 
 // inTransit is what may wait for slow Go clients, and also what each router may have in flight.
 // It always has room for the largest frame each way.

@@ -92,7 +92,7 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 	n.stateTook = time.Since(began)
 	n.log, err = wal.Open(wal.Options{
 		FS: fs, Dir: n.folder.LogDir(), Cluster: cluster, Durable: n.state.Durable, Pressure: n.state.FlushSoon,
-		BeforeRepair: beforeRepair, Failed: n.fail,
+		BeforeRepair: beforeRepair, Failed: n.fail, Backlog: memoryOf(n.Options).logBacklog(),
 		Synced: n.synced, Waiting: n.Threads.Waiting,
 	})
 	if err != nil {

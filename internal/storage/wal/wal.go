@@ -23,10 +23,12 @@ import (
 // DefaultBudget is the size that a log keeps to unless told otherwise.
 const DefaultBudget = 256 << 20
 
+// DefaultBacklog is the default of Options.Backlog.
+const DefaultBacklog = 64 << 20
+
 const (
-	lazyDelay  = time.Second // About how long a record waits if nobody asks for a sync (T6).
-	lazyBytes  = 4 << 20     // A buffer this large does not wait.
-	maxBacklog = 64 << 20
+	lazyDelay = time.Second // About how long a record waits if nobody asks for a sync (T6).
+	lazyBytes = 4 << 20     // A buffer this large does not wait.
 
 	usualRecordBytes = 256
 )
@@ -48,6 +50,8 @@ type Options struct {
 	// Budget is the size of the log's files, in bytes. The log passes it only to
 	// keep what is held, or what the state has not made durable.
 	Budget int64
+	// Backlog is how many bytes may wait in memory for the disk before the log is Backlogged.
+	Backlog int64
 	// Durable returns what the state has made durable. It is called from any
 	// goroutine, and by Open.
 	Durable func(shard.ID) shard.Position
@@ -74,6 +78,9 @@ func (o *Options) setDefaults() {
 	}
 	if o.Budget <= 0 {
 		o.Budget = DefaultBudget
+	}
+	if o.Backlog <= 0 {
+		o.Backlog = DefaultBacklog
 	}
 	if o.summaryBytes <= 0 {
 		o.summaryBytes = defaultSummaryBytes
@@ -239,7 +246,7 @@ func (l *Log) Sync() {
 }
 
 // Backlogged reports that the disk is so far behind that writes should be shed.
-func (l *Log) Backlogged() bool { return l.Unsynced() > maxBacklog }
+func (l *Log) Backlogged() bool { return l.Unsynced() > l.opts.Backlog }
 
 // Unsynced returns the bytes of the records that are not yet durable.
 func (l *Log) Unsynced() int64 {

@@ -180,7 +180,7 @@ func TestAStalledDiskBacklogsAndStillReads(t *testing.T) {
 	defer o.Close()
 	defer close(release)
 	stalled.Store(true)
-	for i := range maxBacklog >> 22 {
+	for i := range DefaultBacklog >> 22 {
 		if o.Backlogged() {
 			t.Fatalf("backlogged after %d entries", i)
 		}
