@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
 
 // In these stories a member has lost the others, and the fault is its own or has just ended.
 
@@ -181,8 +185,7 @@ func TestAPrimaryDoesNotTakeItsDiskForSlowWhileTheOthersAreAway(t *testing.T) {
 	`)
 }
 
-func TestAFollowerDoesNotLeaveAPromptParentForSlowLinks(t *testing.T) {
-	tell(t, `
+const onlySlowLinksHaveProofs = `
 		cluster nodes=4
 		load 20ms
 		expect f1.parent=b
@@ -191,7 +194,17 @@ func TestAFollowerDoesNotLeaveAPromptParentForSlowLinks(t *testing.T) {
 		drop a b Proof           # so only the slow ones have newer proofs
 		during 4s f1.parent=b
 		within 5s f1.parent!=b f1.serving=yes
-	`)
+	`
+
+func TestAFollowerDoesNotLeaveAPromptParentForSlowLinks(t *testing.T) {
+	tell(t, onlySlowLinksHaveProofs)
+}
+
+func TestAFollowerServesSoonAfterMovingToASlowLink(t *testing.T) {
+	bug := knownbug.Open(t, "late-move-to-a-slow-link")
+	if err := Play(onlySlowLinksHaveProofs, 34, traceOutput(t)); err != nil {
+		bug.Error(err)
+	}
 }
 
 func TestATakeoverThatWaitsForItsWitnessesEndsWithItsCause(t *testing.T) {
