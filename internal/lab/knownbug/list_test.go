@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-func TestEveryOpenBugHasItsTestAndItsLineInTheReadme(t *testing.T) {
+func TestEveryOpenBugHasItsTestAndItsKnownIssue(t *testing.T) {
 	marks := regexp.MustCompile(`(?:knownbug\.Open|tellOfBug)\(\w+, "([^"]+)"`)
 	links := regexp.MustCompile(`journal/bugs/([^)]+)\.md`)
 	var open, tested, listed []string
@@ -23,7 +23,7 @@ func TestEveryOpenBugHasItsTestAndItsLineInTheReadme(t *testing.T) {
 	root := os.DirFS("../../..")
 	err := fs.WalkDir(root, ".", func(name string, _ fs.DirEntry, err error) error {
 		isBug, isTest := path.Dir(name) == "journal/bugs", strings.HasSuffix(name, "_test.go")
-		if err != nil || !isBug && !isTest && name != "README.md" {
+		if err != nil || !isBug && !isTest && name != "docs/known-issues.md" {
 			return nil // Other tests and tools may be changing their own folders.
 		}
 		text, err := fs.ReadFile(root, name)
@@ -42,7 +42,7 @@ func TestEveryOpenBugHasItsTestAndItsLineInTheReadme(t *testing.T) {
 	}
 	for _, name := range slices.Concat(open, tested, listed) {
 		if o, e, l := slices.Contains(open, name), slices.Contains(tested, name), slices.Contains(listed, name); !o || !e || !l {
-			t.Errorf("%s: open in the journal: %v; expected to fail in a test: %v; in the README: %v", name, o, e, l)
+			t.Errorf("%s: open in the journal: %v; expected to fail in a test: %v; among the known issues: %v", name, o, e, l)
 		}
 	}
 }
