@@ -7,7 +7,8 @@ type Level uint16
 // The levels. A release that adds any such thing adds one level.
 const (
 	Level1 Level = iota + 1 // Release 3b92399. It knows no levels, so it is stored and sent as zero.
-	Level2
+	Level2                  // Homes, shared rounds and shipped files.
+	Level3                  // Collections and notifications.
 
 	// NewestLevel is the highest that this program supports.
 	NewestLevel Level = iota

@@ -18,10 +18,10 @@ func TestTheFeatureLevelNamesWhatHoldsItBack(t *testing.T) {
 	}
 	s.Add(&wire.NodeStatus{Node: "a"})
 	want("Feature level 1")
-	s.Add(&wire.NodeStatus{Node: "b", Supports: shard.Level2})
-	want("Feature level 1, about to rise to 2")
+	s.Add(&wire.NodeStatus{Node: "b", Supports: shard.Level3})
+	want("Feature level 1, about to rise to 3")
 	s.holdouts.Holdouts = []wire.Holdout{{Node: "a", Why: wire.OlderRelease}, {Member: "c2", Why: wire.Unheard}, {Node: "d", Why: wire.OlderRelease}}
-	want("Feature level 1, held back from 2:\n  nodes a, d: last started with an older release; upgrade or remove\n  control member c2: not heard from; start or remove")
-	s.Status["b"].Levels = shard.Levels{Level: shard.Level2, Needs: shard.Level2} // It is ahead of the layout.
-	want("Feature level 2")
+	want("Feature level 1, held back from 3:\n  nodes a, d: last started with an older release; upgrade or remove\n  control member c2: not heard from; start or remove")
+	s.Status["b"].Levels = shard.Levels{Level: shard.Level3, Needs: shard.Level3} // It is ahead of the layout.
+	want("Feature level 3")
 }

@@ -20,10 +20,10 @@ func (n *node) learnLevel() {
 	}
 }
 
-// firstLevel starts a quarter of the random runs below the newest level.
+// firstLevel starts a quarter of the random runs at the level that an upgrade starts from.
 func firstLevel(seed Seed) int {
 	if seed%4 == 3 {
-		return int(shard.NewestLevel - 1)
+		return int(shard.Level1)
 	}
 	return int(shard.NewestLevel)
 }
