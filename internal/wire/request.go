@@ -66,6 +66,9 @@ const (
 	AdoptHomes
 	// ReviseAfresh is Revise for a gateway, which first brings its own layout up to a node's.
 	ReviseAfresh
+	// Cut asks the primary of several shards for their commit positions at one instant after the request's arrival. Keys
+	// has a key of each shard, and the answer's Parts a position for each. Any other node refuses. It needs feature level 3.
+	Cut
 )
 
 // Request is one call from a client.
@@ -123,7 +126,7 @@ func (r *Request) walk(c *codec) {
 		number(c, &r.MaxAge)
 	}
 	switch r.Verb {
-	case Get:
+	case Get, Cut:
 		list(c, &r.Keys, shard.MaxBatchKeys)
 		for i := range r.Keys {
 			c.bytes(&r.Keys[i])

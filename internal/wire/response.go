@@ -138,7 +138,7 @@ func (r *Response) walk(c *codec) {
 			number(c, &row.Version)
 			number(c, &row.ExpiresAt)
 		}
-	case Change:
+	case Change, Cut:
 		c.bytes((*[]byte)(&r.Outcome))
 		list(c, &r.Parts, shard.MaxBatchKeys)
 		for i := range r.Parts {

@@ -110,6 +110,7 @@ func everyRequest() []Request {
 		{Verb: Change, Write: all.Write}, {Verb: Measure, Since: all.Since},
 		{Verb: Revise, Version: all.Version}, {Verb: Weigh}, {Verb: Holdouts}, {Verb: Locate}, {Verb: Describe}, {Verb: Inspect}, {Verb: Examine},
 		{Verb: Renew, Generation: all.Generation}, {Verb: Reach}, {Verb: AdoptHomes, Homes: all.Homes}, {Verb: ReviseAfresh, Version: all.Version},
+		{Verb: Cut, Keys: all.Keys},
 	}
 	for i := range requests {
 		requests[i].Call, requests[i].Shard = all.Call, all.Shard
