@@ -1,0 +1,69 @@
+// Package glob matches bytes against Redis's patterns. Those of package path treat slashes, UTF-8 and mistakes differently.
+package glob
+
+// Match reports whether all of text fits the pattern, which may have *, ?, [a-z], [^a-z] and \ before any of those.
+func Match(pattern, text []byte) bool {
+	var afterStar, starred []byte // The pattern behind the last star, and the text that it is being tried on.
+	for len(pattern) > 0 || len(text) > 0 {
+		if len(pattern) > 0 && pattern[0] == '*' {
+			if pattern = pattern[1:]; len(pattern) == 0 {
+				return true
+			}
+			afterStar, starred = pattern, text
+			continue
+		}
+		if len(pattern) > 0 && len(text) > 0 {
+			if rest, fits := matchByte(pattern, text[0]); fits {
+				pattern, text = rest, text[1:]
+				continue
+			}
+		}
+		if len(starred) == 0 {
+			return false
+		}
+		starred = starred[1:]
+		pattern, text = afterStar, starred
+	}
+	return true
+}
+
+func matchByte(pattern []byte, b byte) (rest []byte, fits bool) {
+	switch {
+	case pattern[0] == '[':
+		return matchClass(pattern[1:], b)
+	case escapes(pattern):
+		return pattern[2:], pattern[1] == b
+	}
+	return pattern[1:], pattern[0] == '?' || pattern[0] == b
+}
+
+// matchClass lets a class that is not closed reach to the end, as Redis does.
+func matchClass(class []byte, b byte) (rest []byte, fits bool) {
+	negated := len(class) > 0 && class[0] == '^'
+	if negated {
+		class = class[1:]
+	}
+	for len(class) > 0 && class[0] != ']' {
+		low, high, size := class[0], class[0], 1
+		if escapes(class) {
+			low, high, size = class[1], class[1], 2
+		} else if len(class) > 2 && class[1] == '-' {
+			low, high, size = min(low, class[2]), max(high, class[2]), 3
+		}
+		fits, class = fits || low <= b && b <= high, class[size:]
+	}
+	return class[min(1, len(class)):], fits != negated
+}
+
+func escapes(pattern []byte) bool { return pattern[0] == '\\' && len(pattern) > 1 }
+
+// Prefix returns what every text that fits the pattern starts with.
+func Prefix(pattern []byte) (prefix []byte) {
+	for ; len(pattern) > 0 && pattern[0] != '*' && pattern[0] != '?' && pattern[0] != '['; pattern = pattern[1:] {
+		if escapes(pattern) {
+			pattern = pattern[1:]
+		}
+		prefix = append(prefix, pattern[0])
+	}
+	return prefix
+}
