@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"strings"
 	"time"
 
@@ -94,39 +92,6 @@ position. A secure cluster needs the admin token.` + linesHelp,
 			return "", err
 		}
 		return "exported " + describeManifest(m) + describeStart(m, *resume), nil
-	})
-	return cmd
-}
-
-func newImportCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "import [FILE]",
-		Short: "Store rows from JSON Lines",
-		Long: `Store the rows in a file, or from standard input. The last line for a key wins. A
-bad line stops the import, with every line before it stored and none after it.` + linesHelp,
-		Args: cobra.MaximumNArgs(1),
-	}
-	first := cmd.Flags().Int64("from-line", 1, "the `line` to start at, to go on with an earlier run")
-	cmd.RunE = newClusterFlag(cmd).withBulk(func(cmd *cobra.Command, cluster *backup.Cluster, args []string) (string, error) {
-		if *first < 1 {
-			return "", errors.New("--from-line must be 1 or more")
-		}
-		input := io.NopCloser(cmd.InOrStdin())
-		if namesFile(args) {
-			var err error
-			if input, err = os.Open(args[0]); err != nil {
-				return "", err
-			}
-		}
-		defer input.Close()
-		if err := cluster.AwaitStrays(cmd.Context()); err != nil {
-			return "", err
-		}
-		done, err := cluster.Import(cmd.Context(), input, backup.Line(*first))
-		if err != nil && done.Rows > 0 {
-			err = fmt.Errorf("%w\nEvery line through %d is stored. To go on, run it again with --from-line %d", err, done.Through, done.Through+1)
-		}
-		return "imported " + describeLoaded(done), err
 	})
 	return cmd
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,9 +14,14 @@ func TestBackupCommands(t *testing.T) {
 	t.Setenv("CASCADE_ADDR", devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 2}).Addr())
 	const first, second = `{"key":"{u}a","value_base64":"/wA="}` + "\n", `{"key":"{u}b","value":"text"}` + "\n"
 	dir := filepath.Join(t.TempDir(), "backup")
+	if err := os.MkdirAll(filepath.Join(dir, "lost+found"), 0o700); err != nil { // As on a new volume.
+		t.Fatal(err)
+	}
 	for _, step := range []struct{ line, input, output, says string }{
 		{"import", first + "oops\n" + second, "", "again with --from-line 2"},
 		{"import --from-line 2", "skipped\n" + second, "", "imported 1 rows"},
+		{"import", `{"key":"k","value":"","expires_at_ms":1893456000000000}`, "", "if it is in microseconds"},
+		{"import", `{"key":"k","value":"","expires_at_ms":1893456000000000000}`, "", "if it is in nanoseconds"},
 		{"backup DIR", "", "", "backed up 2 rows of 2 shards"},
 		{"restore DIR", "", "", "already has data"},
 		{"del --tag u", "", "", ""},

@@ -84,7 +84,7 @@ func (c *Cluster) beginBackup(folder *os.File, resume bool) (*Manifest, error) {
 		return m, err
 	case begun:
 		return nil, fmt.Errorf("%s already holds a backup; name a new folder, or finish that one with --resume", folder.Name())
-	case slices.ContainsFunc(names, func(name string) bool { return name != manifestName+durable.DraftSuffix }):
+	case slices.ContainsFunc(names, func(name string) bool { return name != manifestName+durable.DraftSuffix && name != "lost+found" }):
 		return nil, fmt.Errorf("%s is not empty; name a new folder", folder.Name())
 	}
 	m := c.newManifest()

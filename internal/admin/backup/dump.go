@@ -75,6 +75,9 @@ func (d *dump) add(row shard.Row) error {
 		return fmt.Errorf("the cluster holds only part of a backup, as its key %.100q shows; finish that with `cascade restore --resume`, "+
 			"or delete the key if no restore is under way", row.Key)
 	}
+	if row.Type != shard.TypeString {
+		return fmt.Errorf("the key %.100q holds a collection, which this program cannot write out", row.Key)
+	}
 	d.rows++
 	d.tally.rows.Add(1)
 	d.line = appendLine(d.line[:0], row)

@@ -41,6 +41,9 @@ func (c *Cluster) Import(ctx context.Context, r io.Reader, first Line) (Loaded, 
 			if shard.Reserved(row.Key) {
 				return fmt.Errorf("line %d: the key %.100q belongs to a restore, which had not finished when this was exported", line, row.Key)
 			}
+			if err := checkExpiryUnit(row.ExpiresAt); err != nil {
+				return fmt.Errorf("line %d: %w", line, err)
+			}
 			return emit(row, line)
 		})
 		if err == nil && last < first-1 {
@@ -52,4 +55,19 @@ func (c *Cluster) Import(ctx context.Context, r io.Reader, first Line) (Loaded, 
 		through.Store(int64(done.Through))
 		return nil
 	})
+}
+
+// checkExpiryUnit refuses what is a date of this century in a finer unit. A restore makes no such
+// guess, since a client may have given a key that very time.
+func checkExpiryUnit(at shard.WallTime) error {
+	const centuryStart, centuryEnd shard.WallTime = 946_684_800_000, 4_102_444_800_000
+	for _, unit := range [...]struct {
+		name     string
+		perMilli shard.WallTime
+	}{{"microseconds", 1e3}, {"nanoseconds", 1e6}} {
+		if millis := at / unit.perMilli; centuryStart <= millis && millis < centuryEnd {
+			return fmt.Errorf(`"expires_at_ms" is %d, which is over 30,000 years away; if it is in %s, divide it by %d`, at, unit.name, unit.perMilli)
+		}
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -78,7 +79,7 @@ var strict = json.RejectUnknownMembers(true)
 func parseLine(line []byte) (row shard.Row, err error) {
 	var r record
 	if err := json.Unmarshal(line, &r, strict); err != nil {
-		return row, explainJSON(err)
+		return row, cmp.Or(explainPacked(line), explainJSON(err))
 	}
 	if row.Key, err = parseField("key", r.Key, r.KeyBase64, shard.MaxKeyBytes); err != nil {
 		return row, err
@@ -112,6 +113,18 @@ func parseField(name string, text, encoded *string, limit int) (b []byte, err er
 		return nil, fmt.Errorf("the %s has %d bytes; the limit is %d", name, len(b), limit)
 	}
 	return b, nil
+}
+
+// explainPacked returns an error if a line is the start of a compressed file.
+func explainPacked(line []byte) error {
+	for magic, unpack := range map[string]string{
+		"\x1f\x8b": "gzip -dc", "\x28\xb5\x2f\xfd": "zstd -dc", "BZh": "bzip2 -dc", "\xfd7zXZ": "xz -dc", "PK\x03\x04": "unzip -p",
+	} {
+		if bytes.HasPrefix(line, []byte(magic)) {
+			return fmt.Errorf("the input is compressed; pipe it in from `%s FILE`", unpack)
+		}
+	}
+	return nil
 }
 
 // explainJSON speaks of the record's fields instead of Go's types.

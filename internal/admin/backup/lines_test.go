@@ -77,6 +77,7 @@ func TestABadLineIsNamedAndEndsTheInput(t *testing.T) {
 		{`{"key":"k","value":"v","expires_at_ms":"soon"}`, "whole number"},
 		{`{"key":"k","value":"v","expires_at_ms":0}`, "above zero"},
 		{`{"key":"k","value":"v","expires_at_ms":1893456000}`, "in seconds"},
+		{"\x1f\x8b\x08", "compressed; pipe it in from `gzip -dc"},
 		{tooLarge, "the limit is 1048576"},
 		{strings.Repeat("x", maxLineBytes), "longer than"},
 	} {

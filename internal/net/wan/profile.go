@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -58,11 +59,13 @@ func parse(data []byte) (*Profile, error) {
 	if err := decoder.Decode(&p); err != nil {
 		return nil, fmt.Errorf("not shaped like regions.json: %w", explain(err, data))
 	}
-	switch {
+	switch repeated := repeatedField(data); {
 	case !utf8.Valid(data): // The decoder would alter the name, which then matches no node's region.
 		return nil, errors.New("it is not UTF-8; save it again in that encoding")
 	case decoder.More():
 		return nil, errors.New("there is more text after the closing brace")
+	case repeated != "":
+		return nil, fmt.Errorf("%q is given twice", repeated)
 	case len(p.Regions) == 0:
 		return nil, errors.New("regions is empty")
 	case len(p.RTT) != len(p.Regions):
@@ -76,6 +79,20 @@ func parse(data []byte) (*Profile, error) {
 		return nil, err
 	}
 	return &p, nil
+}
+
+// repeatedField returns a field of which encoding/json has silently taken the last value, or "".
+func repeatedField(data []byte) string {
+	decoder, seen := json.NewDecoder(bytes.NewReader(data)), map[string]bool{}
+	for _, err := decoder.Token(); err == nil && decoder.More(); err = decoder.Decode(new(json.RawMessage)) {
+		token, _ := decoder.Token()
+		field, _ := token.(string)
+		if seen[strings.ToLower(field)] {
+			return field
+		}
+		seen[strings.ToLower(field)] = true
+	}
+	return ""
 }
 
 // explain says where in data the decoder failed, and leaves Go's types out.

@@ -12,6 +12,9 @@ import (
 // noiseMillis is how far two measurements of a short link may differ.
 const noiseMillis = 10
 
+// leastLongestMillis is above any round trip on Earth in seconds, and below any between regions in milliseconds.
+const leastLongestMillis = 0.5
+
 // settleTable turns round trips as they were measured into a symmetric table with zeros
 // on its diagonal. data is the file, in which a null differs from a zero.
 func (p *Profile) settleTable(data []byte) error {
@@ -49,6 +52,9 @@ func (p *Profile) settleTable(data []byte) error {
 		}
 		row[i] = 0
 	}
+	if longest := slices.Max(slices.Concat(p.RTT...)); 0 < longest && longest < leastLongestMillis {
+		return fmt.Errorf("the longest round trip in rtt_ms is %v, as within one building; if the table is in seconds, multiply it by 1000", longest)
+	}
 	return nil
 }
 
@@ -60,6 +66,8 @@ func (p *Profile) checkRow(i int) error {
 		return fmt.Errorf("region %d has no name", i+1)
 	case slices.Index(p.Regions, from) != i:
 		return fmt.Errorf("region %s is listed twice", from)
+	case slices.ContainsFunc(p.Regions[:i], func(r shard.Region) bool { return strings.EqualFold(string(r), string(from)) }):
+		return fmt.Errorf("region %s is listed twice, with other capitals", from)
 	case len(row) != len(p.Regions):
 		return fmt.Errorf("the rtt_ms row of %s has %d values for %d regions", from, len(row), len(p.Regions))
 	}

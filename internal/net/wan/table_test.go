@@ -1,6 +1,7 @@
 package wan
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -17,6 +18,18 @@ func TestTablesAreTakenAsPeopleMeasureThem(t *testing.T) {
 	} {
 		if p, err := parse([]byte(input)); err != nil || !p.Distances().Equal(want) {
 			t.Errorf("%s: got %v and %v, want %v", input, p.Distances(), err, want)
+		}
+	}
+}
+
+func TestATableThatWouldBeMisreadIsRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		`{"regions":["a","b"],"rtt_ms":[[0,0.07],[0.07,0]]}`:                 "in seconds",
+		`{"regions":["a","b"],"rtt_ms":[[0,70],[70,0]],"Regions":["c","d"]}`: `"Regions" is given twice`,
+		`{"regions":["eu-west","EU-West"],"rtt_ms":[[0,70],[70,0]]}`:         "other capitals",
+	} {
+		if _, err := parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gave %v, want an error with %q", text, err, want)
 		}
 	}
 }
