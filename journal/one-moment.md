@@ -22,8 +22,23 @@ the earlier round's read of that one shard, which lies between the two instants.
 ## What cannot be had
 
 Let two shards' keys both be written within every round. Their logs give the order within each shard, and nothing gives the order between them more closely than a round trip.
-So no reader can name a state that existed without stopping the writers. After two lost rounds the read takes the claim that a losing transaction takes, which makes its own node's writes to those keys wait.
+So unless they have one primary, no reader can name a state that existed without stopping the writers. After two lost rounds the read takes the claim that a losing transaction takes, which makes its own node's writes to those keys wait.
 That does nothing against other nodes' writes. After 3.5 s it is refused.
+
+## A cut by the primary
+
+A shard commits only in its primary's steps. So a node that is primary of all the read's shards can note their commit positions in one step, and those are one moment.
+It answers after a further round, with every epoch unchanged, since another member might have taken over one shard before that step. After each lost round but the first, the reader asks for such a **cut**,
+and applies the log's entries up to it to the rows that it has.
+
+| Option | Outcome |
+|---|---|
+| The primary reads the rows in that step | It would hold the engine for a wait for the disk, or for megabytes. Not built. |
+| Primaries hold the writes as a favour, and the reader still dates its rows | It needs no lease, and would serve different primaries too. But a read-only token could then stall writers for two round trips at a time. Not built. |
+| **Positions from the primary, and rows from the log** | Chosen. |
+
+The reader gives a cut up if a rebuilt row has an earlier deadline than the one that it read, since R5 was checked only for that, or if the values have grown by over 64 KiB.
+The table below is from before the cut.
 
 ## The price
 
@@ -38,7 +53,7 @@ The three regions are 70 to 200 ms apart, and the reader is in the far one. No a
 | Eight, of both keys, on the primary's node | 1.5 | 1.3 | All 3 reads refused |
 | Eight, of both keys, on the reader's node | 1.6 | 1.2 | 229, and 957 at most |
 
-Nothing was refused on one machine. From a far region, keys of two shards that are each written more often than once a round trip cannot be read together.
+Nothing was refused on one machine. From a far region, keys of two shards that are each written more often than once a round trip cannot be read together, unless they have one primary.
 
 A node that does not hold a shard knows only its session's position, so there a read often takes two rounds, and a trip for the log if a key is absent.
 `CS.MGET` with `MAXAGE 0` keeps the old behaviour, for programs that need each key to be current and no more.

@@ -1,6 +1,6 @@
 # A far reader's `MGET` of busy keys in several shards is refused
 
-Status: open.
+Status: open where the shards have different primaries. Fixed where they have one, as all shards of a group usually do.
 
 **How it showed.** In three regions with no fault, two clients near the primary each raised one key without a pause. A plain `MGET` of both keys on a far node got `OVERLOADED` after 3.6 s.
 So did one through a far gateway after `READWRITE`. The gateway's usual quick `MGET` was answered.
@@ -12,7 +12,8 @@ So did one through a far gateway after `READWRITE`. The gateway's usual quick `M
 A wrong guess was that a far node could pass the read to one beside the primary. With two such writers in three regions, all 24 reads on the eight other nodes were refused, the six in the primary's own region too.
 A round waits for the far secondary wherever it starts, so it is never shorter than a commit.
 
-Where the shards share a primary, that node could name their positions at one instant, and the reader could rebuild the rows at those from the log. That needs a new request, and does nothing for shards with different primaries. It is not built.
+**The part that is fixed.** Where the shards share a primary, that node [names their positions at one instant](../one-moment.md#a-cut-by-the-primary), and the reader rebuilds the rows at those from the log.
+`TestAFarReaderOfBusyKeysIsAnswered` had all of its ten reads refused without that.
 
 **What avoids it.** A common `{tag}`, or `CS.MGET` with `MAXAGE 0`.
 

@@ -218,6 +218,8 @@ func (c *client) serveBatch() error {
 		case req.Forward != 0:
 			c.forward(req)
 		case req.Verb == wire.Change:
+		case req.Verb == wire.Cut:
+			c.startCut(req)
 		case !req.IsRead():
 			if err := c.describe(req); err != nil {
 				return err

@@ -33,7 +33,7 @@ func TestUnrelatedWritesOfOneConnectionShareTheirWait(t *testing.T) {
 	}
 }
 
-// Both keys are written in every round, as they are when a round takes longer than a commit.
+// Both keys are written in every round, as they are when a round takes longer than a commit. No one primary names a moment for both.
 func TestAReadOfKeysThatOtherNodesKeepWritingIsAnswered(t *testing.T) {
 	bug := knownbug.Open(t, "far-mget-of-busy-keys")
 	f := newFake()

@@ -10,11 +10,12 @@ import (
 )
 
 // This file makes a linearizable read of several shards show one moment. It reads all of them in
-// rounds, each of which counts from an instant (see sharedRead), until one of two things holds.
+// rounds, each of which counts from an instant (see sharedRead), until one of three things holds.
 //
 //   - No row has changed since this round's instant. The answer is that instant's state.
 //   - The rows of all shards but one have not changed since the instant of the round before. The
 //     answer is the state when that round read the one shard, however busy its keys are.
+//   - The shards have one primary, which has named a moment: see cut.go.
 //
 // See journal/one-moment.md.
 
@@ -53,7 +54,7 @@ func (c *conn) readMoment(keys [][]byte, parts []*job) *wire.Refusal {
 		}
 		tries.begin(ctx, keys)
 		c.held.read = heldBefore + heldByRound // Only the last round is kept.
-		if c.readAgain(ctx, parts) {
+		if c.readAgain(ctx, parts) || !slices.ContainsFunc(parts, isRefused) && c.moveToCut(ctx, parts) {
 			break
 		}
 	}

@@ -168,10 +168,16 @@ func TestMGetOnARealClusterShowsOnlyStatesThatExisted(t *testing.T) {
 		if strings.HasPrefix(got, "-OVERLOADED") {
 			continue
 		}
-		values := strings.Fields(strings.NewReplacer("'", "", "[", "", "]", "").Replace(got))
-		a, _ := strconv.Atoi(values[0])
-		if b, _ = strconv.Atoi(values[1]); got[0] != '[' || a != b && a != b+1 {
-			t.Errorf("MGET gave %s", got)
-		}
+		b = checkRaised(t, got)
 	}
+}
+
+// checkRaised takes the reply to MGET a b while they are raised in turn, and returns b.
+func checkRaised(t *testing.T, reply string) (b int) {
+	values := strings.Fields(strings.NewReplacer("'", "", "[", "", "]", "").Replace(reply))
+	a, _ := strconv.Atoi(values[0])
+	if b, _ = strconv.Atoi(values[1]); reply[0] != '[' || a != b && a != b+1 {
+		t.Errorf("MGET gave %s", reply)
+	}
+	return b
 }
