@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +16,14 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/textfile"
+)
+
+// An order waits this long for nodes that are busy or starting, and looks this often.
+const (
+	homesPatience = 15 * time.Second
+	homesPoll     = 250 * time.Millisecond
 )
 
 func newTagCommand() *cobra.Command {
@@ -56,6 +65,7 @@ func newHomesCommand() *cobra.Command {
 are kept in one region. "cascade tag" and CS.TAG give tags that hash there.
 
 A home's name and slots never change, and it cannot be removed, since keys hold its tags.
+Every node must be running while one is added.
 "cascade status" shows the shards that have not arrived yet.`
 	list.Example = "  cascade homes add all\n  cascade homes point eu-west eu-central"
 	list.AddCommand(
@@ -79,8 +89,8 @@ func importHomes(l *placement.Layout, args []string) error {
 	if err := json.Unmarshal(text, &homes); err != nil {
 		return fmt.Errorf(`%s is not the output of "cascade homes --json": %w`, args[0], err)
 	}
-	own := l.RegionHomes
-	if err := l.AdoptHomes(homes); err != nil || l.RegionHomes.Keeps(own) {
+	own := l.AllHomes()
+	if err := l.AdoptHomes(homes); err != nil || l.AllHomes().Keeps(own) {
 		return err
 	}
 	return errors.New("that would change tags which this cluster has given; import into a cluster that was started without --homes")
@@ -90,10 +100,10 @@ func importHomes(l *placement.Layout, args []string) error {
 func homesCommand(use, short string, args cobra.PositionalArgs, order func(*placement.Layout, []string) error) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: args}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	return withStore(cmd, func(cmd *cobra.Command, store *control.Client, _ control.Options, args []string) (err error) {
+	return withStore(cmd, func(cmd *cobra.Command, store *control.Client, o control.Options, args []string) (err error) {
 		var layout *placement.Layout
 		if order != nil {
-			layout, err = store.Order(cmd.Context(), func(l *placement.Layout) error { return order(l, args) })
+			layout, err = orderHomes(cmd.Context(), store, o, func(l *placement.Layout) error { return order(l, args) })
 		} else if layout, err = store.Geography(cmd.Context()); err != nil {
 			err = fmt.Errorf("%w; check --control", err)
 		}
@@ -101,22 +111,47 @@ func homesCommand(use, short string, args cobra.PositionalArgs, order func(*plac
 		case err != nil:
 			return err
 		case *asJSON:
-			return printDocument(cmd.OutOrStdout(), append(shard.Homes{}, layout.RegionHomes...))
+			return printDocument(cmd.OutOrStdout(), append(shard.Homes{}, layout.AllHomes()...))
 		}
 		return printHomes(cmd.OutOrStdout(), layout)
 	})
 }
 
+// orderHomes returns once the homes that an order proposes give tags.
+func orderHomes(ctx context.Context, store *control.Client, o control.Options, order func(*placement.Layout) error) (*placement.Layout, error) {
+	proposes, deadline := false, time.Now().Add(homesPatience)
+	for {
+		layout, err := store.Order(ctx, control.OnceHomesAreSaved(ctx, o.Credentials, func(l *placement.Layout) error {
+			before := l.ProposedHomes
+			err := order(l)
+			proposes = proposes || !before.Keeps(l.ProposedHomes)
+			return err
+		}))
+		if err == nil && proposes && len(layout.ProposedHomes) > 0 {
+			err = errors.New(`the new homes give tags once every node has saved them; "cascade status" says which have not`)
+		} else if !errors.As(err, new(*control.UnsavedHomesError)) {
+			return layout, err
+		}
+		if time.Now().After(deadline) || clock.Sleep(ctx, homesPoll) != nil {
+			return nil, err
+		}
+	}
+}
+
 func printHomes(out io.Writer, layout *placement.Layout) error {
-	if len(layout.RegionHomes) == 0 {
+	if len(layout.AllHomes()) == 0 {
 		_, err := fmt.Fprintln(out, `The cluster has no homes. "cascade homes add all" gives each region one.`)
 		return err
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "HOME\tPOINTS AT\tSLOTS\tSHARDS")
-	for _, home := range layout.RegionHomes {
+	for _, home := range layout.AllHomes() {
 		first, last := home.Shards(layout.Shards())
-		fmt.Fprintf(w, "%s\t%s\t%d-%d\t%d-%d\n", home.Name, home.Region, home.First, home.Last, first, last)
+		remark := ""
+		if layout.ProposedHomes.Has(home) {
+			remark = " (no tags until every node has saved it)"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%d-%d\t%d-%d%s\n", home.Name, home.Region, home.First, home.Last, first, last, remark)
 	}
 	return w.Flush()
 }

@@ -13,13 +13,16 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/bench"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/harm"
 	"github.com/cascade-kv/cascade/internal/lab/respclient"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
 // homedCluster is a cluster with the ways to ask it for a tag.
@@ -30,7 +33,7 @@ type homedCluster struct {
 }
 
 func startHomed(t *testing.T, regions, shards int, homes ...shard.Region) homedCluster {
-	c := homedCluster{t: t, Cluster: devclustertest.Start(t, devcluster.Options{Nodes: 4, Regions: regions, Shards: shards, Homes: homes, GatewaysPerRegion: 1})}
+	c := homedCluster{t: t, Cluster: devclustertest.Start(t, devcluster.Options{Nodes: 4, Regions: regions, Shards: shards, Homes: homes, GatewaysPerRegion: 1, Faults: true})}
 	for _, addr := range []string{c.Addr(), c.Gateways[0].RESP} {
 		client, err := cascade.Dial(t.Context(), addr, cascade.Options{})
 		c.check(err)
@@ -50,7 +53,7 @@ func (c homedCluster) check(err error) {
 func (c homedCluster) try(args ...string) (string, error) {
 	var out strings.Builder
 	root, target := newRootCommand(), "--addr="+c.Addr()
-	if args[0] == "homes" {
+	if args[0] == "homes" || args[0] == "recover" {
 		target = "--control=" + c.ControlAddrs[0]
 	}
 	root.SetArgs(append(args, target))
@@ -214,4 +217,70 @@ func TestANodeThatMissesARestoreGivesNoOldTags(t *testing.T) {
 	if got, err := client.Homes(t.Context()); err != nil || !slices.Equal(got, homes) {
 		t.Errorf("the node has the homes %v, and not %v: %v", got, homes, err)
 	}
+}
+
+// Only the first node hears of a home. The store is then lost and rebuilt without that node, and another home is ordered.
+func TestAHomeThatOnlySilentNodesKnowKeepsItsSlots(t *testing.T) {
+	c := startHomed(t, 4, 8)
+	knower, others, store := c.Nodes[0], c.Nodes[1:], c.Controls[0]
+	order := func(region shard.Region) error {
+		client, err := control.Dial(control.Options{Endpoints: c.ControlAddrs})
+		c.check(err)
+		defer client.Close()
+		_, err = client.Order(t.Context(), control.OnceHomesAreSaved(t.Context(), nil, func(l *placement.Layout) error { return l.AddHomes(region) }))
+		return err
+	}
+	cut := harm.Impose(fault.Rules{NoControl: true})
+	for _, node := range others {
+		c.check(errors.Join(cut.Do(node), node.AwaitFaults()))
+	}
+	c.await("the home is proposed", func() bool { return order("r0") == nil })
+	c.await("status names the nodes that lack the home", func() bool {
+		if reply := string(c.redis(knower.RESP, "CS.TAG", "r0", "u42").Text); strings.HasPrefix(reply, "u42") {
+			t.Fatalf("the only node that knows of the home gave the tag %s", reply)
+		}
+		status, _ := c.try("status")
+		return strings.Contains(status, "New homes (r0)") && strings.Contains(status, "from nodes n1, n2, n3;") && logged(store, "a new home has to wait")
+	})
+	if reply := string(c.redis(knower.RESP, "CS.TAG", "r0", "u42").Text); !strings.HasPrefix(reply, "UNAVAILABLE") {
+		t.Errorf("a proposed home answers %q", reply)
+	}
+	var proposed shard.Homes
+	c.check(json.Unmarshal([]byte(c.run("homes", "--json")), &proposed))
+
+	knower.Kill()
+	store.Kill()
+	c.check(errors.Join(os.RemoveAll(store.Dir), os.Mkdir(store.Dir, 0o700), store.Restart(), cut.Undo(others...)))
+	c.await("the store is rebuilt, and a second home waits for the silent node", func() bool {
+		_, _ = c.try("recover", "--members-stopped", "--no-other-nodes") // It fails until the nodes have reported.
+		err, unsaved := order("r1"), new(control.UnsavedHomesError)
+		if err == nil {
+			t.Fatal("slots were given out while a node that may know of a home was silent")
+		}
+		return errors.As(err, &unsaved) && slices.Equal(unsaved.Nodes, []shard.NodeID{knower.ID})
+	})
+
+	c.check(knower.Restart())
+	c.check(c.WaitReady(t.Context()))
+	c.run("homes", "add", "r1")
+	for _, node := range c.Nodes {
+		c.await("a node has both homes", func() bool { return c.redis(node.RESP, "CS.HOMES").Number == 2 })
+	}
+	if got, want := c.tag("r0"), proposed[0].Tag("u42"); got != want {
+		t.Errorf("the tag is %s, and not %s", got, want)
+	}
+}
+
+func (c homedCluster) await(what string, done func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func logged(p *devcluster.Process, text string) bool {
+	log, _ := os.ReadFile(p.Log)
+	return strings.Contains(string(log), text)
 }

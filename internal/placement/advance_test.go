@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -98,7 +99,7 @@ func (m *model) Silence(node shard.NodeID) time.Duration {
 
 // edit also checks that the change, sent as JSON, gives the same layout.
 func (m *model) edit(change func(*Layout) error) error {
-	next, err := m.layout.Edit(change)
+	next, err := m.layout.Edit(func(l *Layout) error { return errors.Join(change(l), l.ConfirmHomes()) }) // Its nodes save homes at once.
 	if next == m.layout {
 		return err
 	}

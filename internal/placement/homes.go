@@ -18,7 +18,7 @@ const AllRegions shard.Region = "all"
 const freeOneIn = 4
 
 var (
-	errHomesLevel   = errors.New(`homes need feature level 2; "cascade status" says what holds it back`)
+	errHomesLevel   = errors.New(`a new home needs feature level 3; "cascade status" says what holds it back`)
 	errHomesRebuild = errors.New(`the control store is being rebuilt, and a node that is still away may know of homes; finish "cascade recover" first`)
 )
 
@@ -31,12 +31,14 @@ func CheckHomes(names, regions []shard.Region, shards int) error {
 	return l.addHomes(names)
 }
 
-// AddHomes gives a home to each of these regions that has none, within Edit.
+// AddHomes proposes a home for each of these regions that has none, within Edit.
 func (l *Layout) AddHomes(names ...shard.Region) error {
-	if len(names) > 0 && l.Level < shard.Level2 {
-		return errHomesLevel
-	}
-	return l.addHomes(names)
+	return l.editAllHomes(func() error {
+		if homeless, _ := l.homeless(names); len(homeless) > 0 && l.Level < shard.Level3 {
+			return errHomesLevel
+		}
+		return l.addHomes(names)
+	})
 }
 
 func (l *Layout) addHomes(names []shard.Region) error {
@@ -124,6 +126,10 @@ func (l *Layout) PostponeHomes() {
 
 // PointHome has a home's primaries go to a region, within Edit. Its tags stay as they are.
 func (l *Layout) PointHome(name, region shard.Region) error {
+	return l.editAllHomes(func() error { return l.pointHome(name, region) })
+}
+
+func (l *Layout) pointHome(name, region shard.Region) error {
 	if _, err := l.RegionHomes.Named(name); err != nil {
 		return err
 	}
@@ -135,13 +141,17 @@ func (l *Layout) PointHome(name, region shard.Region) error {
 	return nil
 }
 
-// AdoptHomes makes the cluster give another's tags, within Edit. Its own homes point where they did. Those
+// AdoptHomes proposes another cluster's homes, within Edit. Its own homes point where they did. Those
 // that are in the way get other slots, and so other tags, which is right only for a cluster without data.
 func (l *Layout) AdoptHomes(homes shard.Homes) error {
+	return l.editAllHomes(func() error { return l.adoptHomes(homes) })
+}
+
+func (l *Layout) adoptHomes(homes shard.Homes) error {
 	if err := homes.Check(); err != nil || l.RegionHomes.Keeps(homes) {
 		return err
 	}
-	if l.Level < shard.Level2 {
+	if l.Level < shard.Level3 {
 		return errHomesLevel
 	}
 	own := l.RegionHomes

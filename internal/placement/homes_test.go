@@ -27,7 +27,7 @@ func pairs() (d Distances) {
 
 func newHomedModel(t rapid.TB, spec Spec, nodes []Node) *model {
 	m := newModel(t, spec, nodes)
-	m.layout.Level = shard.Level2
+	m.layout.Level = shard.Level3
 	return m
 }
 
@@ -206,7 +206,7 @@ func TestBadOrdersForHomesAreRefused(t *testing.T) {
 	if err := m.edit(func(l *Layout) error { return l.AddHomes("r0") }); !errors.Is(err, errHomesLevel) {
 		t.Errorf("at level 1: %v", err)
 	}
-	m.layout.Level = shard.Level2
+	m.layout.Level = shard.Level3
 	for name, order := range map[string]func(*Layout) error{
 		"an unknown region":      func(l *Layout) error { return l.AddHomes("mars") },
 		"more homes than shards": func(l *Layout) error { return l.AddHomes(AllRegions) },

@@ -35,6 +35,8 @@ type Orders struct {
 	Full map[shard.NodeID]bool `json:"full,omitempty"`
 	// RegionHomes gives runs of slots a region for their primaries. It needs level 2.
 	RegionHomes shard.Homes `json:"region_homes,omitempty"`
+	// ProposedHomes have their names and slots, but give no tags yet. They need level 3.
+	ProposedHomes shard.Homes `json:"proposed_homes,omitempty"`
 	// Retagged counts the restores that have replaced homes of the empty cluster. Nothing else may change a tag.
 	Retagged int `json:"retagged,omitempty"`
 	// HomeWeights has the weights by which the groups were last shared out among those homes. A home
@@ -49,7 +51,8 @@ type Orders struct {
 func (o Orders) equal(other Orders) bool {
 	return o.Policy == other.Policy && maps.Equal(o.States, other.States) && maps.Equal(o.Transfers, other.Transfers) &&
 		maps.Equal(o.Newcomers, other.Newcomers) && maps.Equal(o.Full, other.Full) && o.Basis == other.Basis && o.Levels == other.Levels &&
-		slices.Equal(o.RegionHomes, other.RegionHomes) && o.Retagged == other.Retagged && maps.Equal(o.HomeWeights, other.HomeWeights)
+		slices.Equal(o.RegionHomes, other.RegionHomes) && slices.Equal(o.ProposedHomes, other.ProposedHomes) &&
+		o.Retagged == other.Retagged && maps.Equal(o.HomeWeights, other.HomeWeights)
 }
 
 // Policy is what an operator may change while the cluster runs.

@@ -106,12 +106,15 @@ func (homes Homes) ByShard(shards int) []Home {
 	return owners
 }
 
+// Has reports that one of these homes gives the same tags as another.
+func (homes Homes) Has(other Home) bool {
+	i := homes.Index(other.Name)
+	return i >= 0 && homes[i].First == other.First && homes[i].Last == other.Last
+}
+
 // Keeps reports that these homes give every tag that the others give.
 func (homes Homes) Keeps(others Homes) bool {
-	return !slices.ContainsFunc(others, func(other Home) bool {
-		i := homes.Index(other.Name)
-		return i < 0 || homes[i].First != other.First || homes[i].Last != other.Last
-	})
+	return !slices.ContainsFunc(others, func(other Home) bool { return !homes.Has(other) })
 }
 
 // Check returns the reason that no cluster can have these homes, or nil.

@@ -31,6 +31,8 @@ type NodeStatus struct {
 	At      Micros        `json:"at,omitempty"` // Only for Examine.
 	// Layout is the version that the node has.
 	Layout shard.LayoutVersion `json:"layout,omitempty"`
+	// Homes are those that it has saved, proposed ones too.
+	Homes shard.Homes `json:"homes,omitempty"`
 	// Levels are those that its folder has seen, and Supports is its program's newest. Release 3b92399 gives neither.
 	shard.Levels
 	Supports shard.Level `json:"supports_level,omitempty"`

@@ -1,6 +1,6 @@
 # A lost or rolled-back control store changes tags
 
-Status: fixed, but for [one case](home-known-only-to-silent-nodes.md).
+Status: fixed. [One more case](home-known-only-to-silent-nodes.md) was fixed later.
 
 Homes are in the layout, and a layout with a higher version always won. That is right for placement, which can be done again, but users' keys hold the tags. They could change in four ways.
 

@@ -32,7 +32,7 @@ func (c *Cluster) noteHomes(ctx context.Context, m *Manifest) error {
 			return fmt.Errorf("no node tells the cluster's homes: %w", err)
 		}
 	}
-	if m.Homes = s.Layout.RegionHomes; len(m.Homes) > 0 {
+	if m.Homes = s.Layout.AllHomes(); len(m.Homes) > 0 {
 		m.Format = homesFormat
 	}
 	return nil
@@ -45,10 +45,10 @@ func (c *Cluster) checkHomes(ctx context.Context, m *Manifest) error {
 	}
 	if level, result := c.router.Level(ctx, route.Plan{}); result.Err != nil {
 		return result.Err
-	} else if level < shard.Level2 {
-		return errors.New(`the backup has homes, which need feature level 2; "cascade status" says what holds it back`)
+	} else if level < shard.Level3 && !c.router.Layout().RegionHomes.Keeps(m.Homes) {
+		return errors.New(`the backup has homes, which need feature level 3; "cascade status" says what holds it back`)
 	}
-	own := c.router.Layout().RegionHomes
+	own := c.router.Layout().AllHomes()
 	replaced := func(h shard.Home) bool {
 		return slices.ContainsFunc(m.Homes, h.Clashes) && !m.Homes.Keeps(shard.Homes{h})
 	}
@@ -102,11 +102,12 @@ func (r *restore) adoptHomes(ctx context.Context) error {
 // retagging reports that someone may still give the empty cluster's tags. A run that has stored rows had ruled that out.
 func (r *restore) retagging() bool { return r.router.Layout().Retagged > 0 && r.through == 0 }
 
-// spreadHomes has a node store the backup's homes, and fails unless every node has them. One that had no others may be silent.
+// spreadHomes has a node store the backup's homes, and fails unless every node has them. One that had no others may be silent,
+// and the tags then wait for it.
 func (r *restore) spreadHomes(ctx context.Context) error {
 	layout := r.router.Layout()
 	version := layout.Version
-	if !layout.RegionHomes.Keeps(r.manifest.Homes) {
+	if !layout.AllHomes().Keeps(r.manifest.Homes) {
 		holders := layout.Holders(r.head.shard)
 		result := r.router.Do(ctx, &wire.Request{Verb: wire.AdoptHomes, Shard: r.head.shard, Homes: r.manifest.Homes},
 			route.Plan{Node: holders[rand.N(len(holders))], Timeout: attemptLife})
@@ -118,6 +119,9 @@ func (r *restore) spreadHomes(ctx context.Context) error {
 		}
 	}
 	s := survey.UnderNewest(ctx, r.router, survey.All)
+	if !layout.RegionHomes.Keeps(r.manifest.Homes) && s.Layout.RegionHomes.Keeps(r.manifest.Homes) {
+		version = s.Layout.Version // The planner has confirmed them meanwhile.
+	}
 	for node, status := range s.Status {
 		if status.Layout < version {
 			return fmt.Errorf("node %s has not heard of them from the control store", node)
@@ -126,8 +130,12 @@ func (r *restore) spreadHomes(ctx context.Context) error {
 	if s.Layout.Version < version {
 		return errors.New("no node has told of them")
 	}
+	silence := allAnswer(s)
+	if silence == nil && !s.Layout.RegionHomes.Keeps(r.manifest.Homes) {
+		return errors.New(s.HomesWaiting())
+	}
 	if r.retagging() {
-		return allAnswer(s)
+		return silence
 	}
 	return ctx.Err()
 }

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -63,24 +62,5 @@ func TestAStoreThatGivesOtherTagsIsAccused(t *testing.T) {
 	})
 	if adopted.Load() {
 		t.Error("the node took a layout that changes its tags")
-	}
-}
-
-func TestAHomeThatOnlySilentNodesKnowKeepsItsSlots(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "home-known-only-to-silent-nodes")
-	_, c, _ := placed(t, 4)
-	own, s := rebuild(t, c)
-	own.Level = shard.Level2
-	must(t, own.AddHomes("r0"))
-	_, err := c.Order(t.Context(), func(l *placement.Layout) error {
-		l.Basis, l.Level = 0, shard.Level2
-		return l.AddHomes("r1")
-	})
-	must(t, err)
-	eventually(t, func() error { return c.OfferLayout(t.Context(), s, own, testNode(0)) })
-	stored, err := c.Latest(t.Context())
-	if must(t, err); !stored.KeepsTags(own) {
-		bug.Errorf("%v gave way to %v", own.RegionHomes, stored.RegionHomes)
 	}
 }

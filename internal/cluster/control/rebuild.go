@@ -63,7 +63,7 @@ func (c *Client) OfferLayout(ctx context.Context, s Standing, own *placement.Lay
 	basis, configs := string(valueOf(reply.Responses[0])), reply.Responses[1].GetResponseRange().GetCount()
 	offered := rankOf(s.Floor, own)
 	replaces := strings.HasPrefix(basis, stamp(s.Floor)) && basis < offered && configs < int64(own.Shards())
-	if !replaces && len(own.RegionHomes) == 0 {
+	if !replaces && len(own.AllHomes()) == 0 {
 		return nil
 	}
 	// A copy of the cluster has its nodes at other addresses. Only a registration shows that, since

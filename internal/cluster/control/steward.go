@@ -31,7 +31,7 @@ type steward struct {
 	restingAt                 shard.LayoutVersion // The last version that left nothing to do.
 	restingSince              time.Time
 	levelTriedAt              time.Time
-	homeless                  string // The last reason logged for not obeying --homes.
+	homes                     homeKeeper
 
 	machines      map[shard.NodeID]shard.MachineID // As the nodes have registered them.
 	machinesSince time.Time
@@ -52,6 +52,7 @@ func (p *planner) tend(ctx context.Context, layout *placement.Layout, known map[
 		return err
 	}
 	for nodes := supported(known, s.layout); ; {
+		s.keepHomes(ctx, s.layout)
 		before := s.layout.Version
 		if err = s.round(ctx, nodes, known); err == nil {
 			err = s.raiseLevel(ctx, known)
@@ -111,7 +112,6 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node, known map[s
 		if l.Policy == (placement.Policy{}) { // An earlier release made the layout.
 			l.Policy = s.spec.Policy()
 		}
-		s.addHomes(l)
 		l.Advance(s.scout, arriving)
 		return nil
 	})
@@ -128,14 +128,6 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node, known map[s
 	s.layout = next
 	s.describe(old, placement.Diff(old, next))
 	return nil
-}
-
-// addHomes gives homes to the regions of --homes that have none yet, as far as it can.
-func (s *steward) addHomes(l *placement.Layout) {
-	if err := l.AddHomes(s.spec.Homes...); err != nil && err.Error() != s.homeless {
-		s.homeless = err.Error()
-		s.log.Warn("some region of --homes has no home", "reason", err)
-	}
 }
 
 // arriving reports that more new nodes may be about to come.

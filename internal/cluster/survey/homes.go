@@ -6,9 +6,11 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -85,6 +87,37 @@ func (h *HomeSummary) Remarks() (lines []string) {
 		lines = append(lines, fmt.Sprintf("Uneven load: a shard of the home %s has %d times that of the other homes' shards, or more.", h.Name, unevenFactor))
 	}
 	return lines
+}
+
+// WithoutHomesOf returns a layout's nodes that are silent, or have saved other homes than it has.
+func (s *Survey) WithoutHomesOf(l *placement.Layout) (nodes []shard.NodeID) {
+	homes := l.AllHomes()
+	for _, node := range l.Nodes {
+		if status := s.Status[node.ID]; status == nil || status.Layout == 0 || !status.Homes.Keeps(homes) || !homes.Keeps(status.Homes) {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
+// HomesWaitFor says what to do about the nodes that keep a new home waiting.
+func HomesWaitFor(nodes []shard.NodeID) string {
+	if len(nodes) == 0 {
+		return "the planner has yet to confirm that"
+	}
+	return fmt.Sprintf(`no answer, or other homes, from %s; start each and let it reach the control store, or "cascade remove" it`, Named("node", nodes))
+}
+
+// HomesWaiting says why the proposed homes give no tags yet, or returns "" if there are none.
+func (s *Survey) HomesWaiting() string {
+	var names []string
+	for _, home := range s.Layout.ProposedHomes {
+		names = append(names, string(home.Name))
+	}
+	if names == nil {
+		return ""
+	}
+	return fmt.Sprintf("New homes (%s) give tags once every node has saved them: %s.", strings.Join(names, ", "), HomesWaitFor(s.WithoutHomesOf(s.Layout)))
 }
 
 func printHomes(w io.Writer, homes []HomeSummary) {

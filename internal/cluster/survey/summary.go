@@ -23,6 +23,7 @@ type Summary struct {
 	Total    Tally           `json:"total"`
 	Regions  []Tally         `json:"regions"`
 	Homes    []HomeSummary   `json:"homes,omitempty"`
+	NewHomes string          `json:"new_homes,omitempty"` // Why they wait.
 	Nodes    []NodeSummary   `json:"nodes"`
 	Shards   []ShardSummary  `json:"shards"`
 }
@@ -63,7 +64,7 @@ type ShardSummary struct {
 // Summarise condenses a survey of all nodes.
 func (s *Survey) Summarise() Summary {
 	sum := Summary{Cluster: s.Layout.Cluster, Problems: s.Problems(), Progress: s.Progress(), Level: s.FeatureLevel(), Homes: s.Homes(s.loads)}
-	sum.Healthy = len(sum.Problems) == 0
+	sum.Healthy, sum.NewHomes = len(sum.Problems) == 0, s.HomesWaiting()
 	for _, node := range s.Layout.Nodes {
 		i := slices.IndexFunc(sum.Regions, func(t Tally) bool { return t.Region == node.Region })
 		if i < 0 {
@@ -150,6 +151,9 @@ func (sum Summary) Print(w io.Writer) {
 	}
 	table.Flush()
 	printHomes(w, sum.Homes)
+	if sum.NewHomes != "" {
+		fmt.Fprintln(w, sum.NewHomes)
+	}
 }
 
 // Where names a problem's shards and nodes.

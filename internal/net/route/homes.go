@@ -25,7 +25,16 @@ func (r *Router) Homes(ctx context.Context, wanted shard.Region, plan Plan) (sha
 		}
 		r.homesUntil.Store(int64(asked.Add(homesTrust)))
 	}
-	return r.Layout().RegionHomes, nil
+	return HomesOf(r.Layout(), wanted)
+}
+
+// HomesOf returns the homes that give tags, unless the one that is wanted is only proposed.
+func HomesOf(l *placement.Layout, wanted shard.Region) (shard.Homes, *Error) {
+	if l.ProposedHomes.Index(wanted) >= 0 {
+		return nil, &Error{Refusal: *wire.Refuse(wire.Unavailable,
+			`the home %q gives tags once every node has saved it; "cascade status" says which have not`, wanted)}
+	}
+	return l.RegionHomes, nil
 }
 
 // update brings the layout up to some node's.

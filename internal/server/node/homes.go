@@ -16,8 +16,8 @@ import (
 const adoptHomesTimeout = 5 * time.Second
 
 // homes is resp.Homes.
-func (n *node) homes(context.Context, shard.Region, route.Plan) (shard.Homes, *route.Error) {
-	return n.layout.Load().RegionHomes, nil
+func (n *node) homes(_ context.Context, wanted shard.Region, _ route.Plan) (shard.Homes, *route.Error) {
+	return route.HomesOf(n.layout.Load(), wanted)
 }
 
 // adoptHomes answers wire.AdoptHomes. It may change tags, so it needs the lock that a restore takes only in an empty cluster.

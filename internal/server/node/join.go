@@ -137,9 +137,11 @@ func (n *node) awaitLayout(ctx context.Context) error {
 		if failure = control.Halted(layout); failure != nil {
 			stop()
 		} else if _, placed := layout.Node(n.ID); placed && n.namesake(layout) == "" {
-			n.layout.Store(layout)
 			if failure = n.saveLevels(layout); failure == nil {
 				failure = n.saveLayout(layout)
+			}
+			if failure == nil {
+				n.layout.Store(layout)
 			}
 			stop()
 		} else if failure = layout.CheckRegion(n.standing.self); failure != nil {

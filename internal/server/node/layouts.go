@@ -54,7 +54,8 @@ func (n *node) adoptLayout(layout *placement.Layout) {
 	if !change.Regroups() && change.Orders == nil && change.Concerns(old, n.ID) {
 		time.Sleep(rand.N(stepSpread))
 	}
-	newTags := !old.RegionHomes.Keeps(layout.RegionHomes) // Nobody hears of them from a node that could forget them.
+	// Nobody hears of new homes from a node that could forget them.
+	newTags := !old.RegionHomes.Keeps(layout.RegionHomes) || !old.ProposedHomes.Keeps(layout.ProposedHomes)
 	if newTags && !n.keepLayout(old, layout) {
 		return
 	}

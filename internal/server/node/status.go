@@ -86,6 +86,9 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 	n.misfits.explain(status.Copies)
 	n.reads.explainLocks(status.Copies)
 	status.Expiring, status.Layout = n.credentials.Expiring(), n.layoutVersion()
+	if layout := n.layout.Load(); layout != nil {
+		status.Homes = layout.AllHomes()
+	}
 	status.Counts.Reads, status.Counts.RefusedReads = n.reads.served.Load(), n.reads.refused.Load()
 	status.Counts.TreeBytes += n.snapshotBytes.Load()
 	return status
