@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
-)
+import "testing"
 
 // In these stories a member has lost the others, and the fault is its own or has just ended.
 
@@ -193,18 +189,14 @@ const onlySlowLinksHaveProofs = `
 		delay f1 a,c 620ms
 		drop a b Proof           # so only the slow ones have newer proofs
 		during 4s f1.parent=b
-		within 5s f1.parent!=b f1.serving=yes
 	`
 
 func TestAFollowerDoesNotLeaveAPromptParentForSlowLinks(t *testing.T) {
-	tell(t, onlySlowLinksHaveProofs)
+	tell(t, onlySlowLinksHaveProofs+"within 5s f1.parent!=b f1.serving=yes")
 }
 
-func TestAFollowerServesSoonAfterMovingToASlowLink(t *testing.T) {
-	bug := knownbug.Open(t, "late-move-to-a-slow-link")
-	if err := Play(onlySlowLinksHaveProofs, 34, traceOutput(t)); err != nil {
-		bug.Error(err)
-	}
+func TestAFollowerThatExpiresBesideARivalWaitsForNoCutToHeal(t *testing.T) {
+	tell(t, onlySlowLinksHaveProofs+"within 3500ms f1.parent!=b f1.serving=yes")
 }
 
 func TestATakeoverThatWaitsForItsWitnessesEndsWithItsCause(t *testing.T) {

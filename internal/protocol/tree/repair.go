@@ -25,6 +25,7 @@ type doubt struct {
 	// rival is the best source that is ahead of the parent, and has been since rivalSince.
 	rival      *source
 	rivalSince shard.Instant
+	afterCut   bool // Some copy had expired by then. One that expires later has had its connections all along.
 }
 
 func (r *route) review() {
@@ -122,9 +123,9 @@ func (r *route) rival() *source {
 		return nil
 	}
 	s := r.sources[i]
-	due := d.rival != nil && now.Sub(d.rivalSince) > r.wait(s)+slack+s.handicap()
+	due := d.rival != nil && now.Sub(d.rivalSince) > r.wait(s, d.afterCut && r.expired())+slack+s.handicap()
 	if d.rival == nil || due && r.gains(now.Sub(d.rivalSince)) {
-		d.rivalSince, due = now, false
+		d.rivalSince, d.afterCut, due = now, r.expired(), false
 		for _, b := range r.branches {
 			_, b.loggedAt = r.host.State.Applied(b.copy.ID)
 			b.wasStale = b.stale()
@@ -156,12 +157,12 @@ func (r *route) ahead(s *source) bool {
 // wait is how long a source must stay ahead of a parent that no standby makes up for. Each rank waits
 // longer to leave its region, so that one follower fetches the backlog for all. After a long cut,
 // that one must first open its connections.
-func (r *route) wait(s *source) time.Duration {
+func (r *route) wait(s *source, afterCut bool) time.Duration {
 	wait := leaveAfter
 	if s.outside {
 		wait += time.Duration(min(r.place.rank, placement.Deputies)) * leaveAfter / 2
 	}
-	if s.outside && r.expired() {
+	if s.outside && afterCut {
 		wait += 2 * peer.HealWait
 	}
 	return wait
@@ -199,7 +200,7 @@ func (r *route) look() {
 	for _, s := range r.sources {
 		delay, every := leaveAfter/2, s.peer.Slack()/2
 		if s.outside && r.place.rank >= placement.Deputies {
-			if delay = r.wait(s); !r.ahead(s) {
+			if delay = r.wait(s, r.expired()); !r.ahead(s) {
 				every += delay
 			}
 		}
