@@ -19,6 +19,8 @@ const (
 	byteTime = 10 * time.Nanosecond
 	// resendAfter is when TCP first sends a lost packet again.
 	resendAfter = 200 * time.Millisecond
+	// dialTrips is how many round trips a new connection takes.
+	dialTrips = 3
 	// redialEvery is the least time between two refused connections on a link.
 	redialEvery = 50 * time.Millisecond
 )
@@ -31,13 +33,14 @@ type weather struct {
 
 // network carries frames between nodes.
 type network struct {
-	cluster  *cluster
-	links    [][]*link // By sender and receiver.
-	weather  weather
-	frames   int // Sent so far.
-	probes   int // Sent since a story began counting.
-	counting bool
-	decoder  wire.Decoder // For tap.
+	cluster   *cluster
+	links     [][]*link // By sender and receiver.
+	weather   weather
+	frames    int // Sent so far.
+	probes    int // Sent since a story began counting.
+	counting  bool
+	dialsFrom moment       // Unless it is zero, a lane that was last used before it must be dialled.
+	decoder   wire.Decoder // For tap.
 }
 
 // link is one direction between two nodes.
@@ -219,6 +222,9 @@ func (w *network) post(l *link, which wire.Lane, frame []byte) {
 
 func (w *network) carry(l *link, lane *lane, frame []byte) {
 	c := w.cluster
+	if lane.arrivesAt < w.dialsFrom {
+		lane.freeAt = c.now.add(2 * dialTrips * l.delay)
+	}
 	lane.freeAt = max(lane.freeAt, c.now).add(time.Duration(len(frame)) * byteTime)
 	if up := &l.from.uplink; up.byteTime > 0 && (up.nearToo || l.from.Region != l.to.Region) {
 		lane.freeAt = max(lane.freeAt, up.pass(c.now, frame))

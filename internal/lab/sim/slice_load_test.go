@@ -64,9 +64,8 @@ type line struct {
 }
 
 func (s *slice) forward(region shard.Region) {
-	first := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n.Region == region })]
-	neighbours := s.layout.Neighbours(0, first.ID)
-	f := &forwarder{slice: s, node: s.byID[neighbours[len(neighbours)*3/4]], lines: map[shard.ID]*line{}, configs: make([]shard.Config, len(s.truths))}
+	forwarders, _ := s.layout.Forwarders(0, region)
+	f := &forwarder{slice: s, node: s.byID[forwarders[0]], lines: map[shard.ID]*line{}, configs: make([]shard.Config, len(s.truths))}
 	k := s.newClient(region)
 	k.every(time.Second*time.Duration(len(world.Regions))/sliceWrites, func() {
 		id := shard.ID(k.rng.IntN(len(s.truths)))
@@ -156,6 +155,9 @@ func (f *forwarder) take(w *write, r syncset.Result) {
 	if r.Refusal == nil && !w.done {
 		w.done, f.confirmed = true, f.confirmed+1
 		f.gap, f.confirmedAt = max(f.gap, f.now.sub(f.confirmedAt)), f.now
+		if f.onConfirmed != nil {
+			f.onConfirmed(f, w, r.Position)
+		}
 	}
 	l := f.lines[w.shard]
 	if l == nil || !l.sent[w] {

@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	sliceFault  = flag.String("slice.fault", "", "run the slice on finite processors, with this fault: none, blackout, primary or secondary")
+	sliceFault  = flag.String("slice.fault", "", "run the slice on finite processors, with this fault: none, blackout, region, primary or secondary")
 	sliceShards = flag.Int("slice.shards", 86, "its shards")
 	sliceCrowd  = flag.Float64("slice.crowd", 0.15, "the cores that are left on a machine after a blackout")
 	sliceFor    = flag.Duration("slice.for", time.Minute, "the longest to watch after the fault")
@@ -41,6 +41,7 @@ type slice struct {
 	firstEvent  int    // After the fault.
 	lastEvent   int    // Before this second.
 	heard       map[*process]map[string]uint64
+	onConfirmed func(*forwarder, *write, shard.Position) // May be nil.
 }
 
 // TestSlice prints a timeline of 63 nodes on 24 machines. It takes minutes, so it runs only with -slice.fault.
@@ -97,6 +98,14 @@ func (s *slice) inject(fault string, crowd float64) {
 		case fault == "primary" && s.layout.SameHost(n.ID, members[0].Node):
 			n.cutPower(false)
 			s.after(7*time.Second, n.start)
+		case fault == "region" && s.layout.RegionOf(members[0].Node) == n.Region:
+			n.storeCut = true
+			for _, other := range s.nodes {
+				if other.Region != n.Region {
+					s.network.link(n, other).hold()
+					s.network.link(other, n).hold()
+				}
+			}
 		case fault == "blackout":
 			n.cutPower(false)
 			s.after(4*time.Second+s.upTo(2500*time.Millisecond), n.start)

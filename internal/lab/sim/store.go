@@ -12,7 +12,7 @@ import (
 // storeTime is what the control store adds to the trip to it.
 const storeTime = 2 * time.Millisecond
 
-// store is the control store. It lives in the first region.
+// store is the control store.
 type store struct {
 	stream
 	cluster    *cluster
@@ -20,6 +20,7 @@ type store struct {
 	watermarks map[shard.ID]shard.Point
 	witnesses  []map[shard.Epoch][]shard.NodeID // By shard.
 	watched    bool                             // The nodes that a change concerns are told of it.
+	region     int                              // Its place among the world's.
 	storeFaults
 	memory
 	parked   []func()      // Swaps that wait to land.
@@ -88,7 +89,7 @@ func (s *store) trip(n *node) time.Duration {
 	if s.oneTrip != 0 {
 		return s.oneTrip
 	}
-	trip := c.delay(n.Region, world.Regions[0]) + s.upTo(storeTime)
+	trip := c.delay(n.Region, world.Regions[s.region]) + s.upTo(storeTime)
 	if s.chance(s.late) {
 		trip += s.upTo(s.lateBy)
 	}

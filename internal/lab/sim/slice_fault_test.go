@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+var sliceHiccup = flag.Duration("slice.hiccup", 200*time.Millisecond, "the longest that a machine stands still in TestTimeline")
+
+const (
+	// The store's leader is in eu-west, and a majority of five members in five regions is 70 ms from there, or 125 without us-east.
+	leaderRegion              = 2
+	quorumTrip, cutQuorumTrip = 70 * time.Millisecond, 125 * time.Millisecond
+
+	hiccupEvery = 2 * time.Second
+	longLoss    = 0.001
+	// In settleFor the nodes get used to the hiccups, and use every connection that they keep open.
+	settleFor   = 11 * time.Second
+	sampleEvery = 5 * time.Millisecond
+	lagSampled  = 0.1
+)
+
+// timeline is what follows one machine's or one region's fault.
+type timeline struct {
+	*slice
+	steps      []string
+	answeredAt map[shardFrom]moment
+	gap        time.Duration // The longest in which a region waited for a shard, as the load generator counts it.
+	lags       []time.Duration
+}
+
+type shardFrom struct {
+	region shard.Region
+	shard  shard.ID
+}
+
+// TestTimeline prints when each step of a failover ends, on machines and links as uneven as real ones.
+func TestTimeline(t *testing.T) {
+	if *sliceFault == "" {
+		t.Skip("needs -slice.fault")
+	}
+	s := newSlice(t, Seed(max(*seedFlag, 1)), shape{nodes: 63, shards: *sliceShards, hosts: 4})
+	s.store.region, s.store.swapTime = leaderRegion, quorumTrip
+	for _, m := range s.machines {
+		m.hiccup(*sliceHiccup)
+	}
+	for _, l := range slices.Concat(s.network.links...) {
+		if l.from.Region != l.to.Region {
+			l.loses = longLoss
+		}
+	}
+	began := s.now
+	s.advance(settleFor)
+	s.network.dialsFrom = began
+	x := &timeline{slice: s, answeredAt: map[shardFrom]moment{}}
+	s.onConfirmed = x.confirm
+	s.advance(time.Second / 2)
+	if s.inject(*sliceFault, usualCores); *sliceFault == "region" {
+		s.store.swapTime = cutQuorumTrip
+	}
+	x.watchSteps()
+	s.advance(min(*sliceFor, 5*time.Second))
+	if *sliceEvents {
+		s.printEvents()
+	}
+	slices.Sort(x.lags)
+	worst := int(sliceWrites * lagSampled * 25 / 100) // The p99 of 25 s, of which the rest is calm.
+	fmt.Println("RESULT", *sliceFault, x.steps, "gap", x.gap.Milliseconds(), "lag", x.lags[len(x.lags)-worst].Milliseconds(), "epoch", s.store.config(0).Epoch)
+	if s.err != nil {
+		t.Fatal(s.err)
+	}
+}
+
+// hiccup stops a machine now and then, as a busy hypervisor does.
+func (m *machine) hiccup(longest time.Duration) {
+	m.cluster.after(m.upTo(2*hiccupEvery), func() {
+		m.freeAt = max(m.freeAt, m.cluster.now).add(time.Duration(math.Pow(m.rng.Float64(), 2) * float64(longest)))
+		m.hiccup(longest)
+	})
+}
+
+func (x *timeline) watchSteps() {
+	epoch, swapped := x.store.config(0).Epoch, false
+	x.onEvent = func(n *node) { swapped = swapped || n.process.swaps.pending[0] != nil }
+	x.when("intent", func() bool {
+		return slices.ContainsFunc(x.nodes, func(n *node) bool { return n.disk.intents[0].Epoch == epoch && n.disk.intents[0].Nodes != nil })
+	})
+	x.when("swap", func() bool { return swapped })
+	x.when("whole", func() bool {
+		config := x.store.config(0)
+		status := x.byID[config.Primary().Node].status(0)
+		return status.Config.Epoch > epoch && len(status.Config.Members) == shard.FullSet
+	})
+}
+
+func (x *timeline) when(step string, done func() bool) {
+	if done() {
+		x.steps = append(x.steps, fmt.Sprint(step, " ", x.now.sub(x.faultAt).Milliseconds()))
+	} else {
+		x.after(sampleEvery, func() { x.when(step, done) })
+	}
+}
+
+func (x *timeline) confirm(f *forwarder, w *write, position shard.Position) {
+	key, oldest := shardFrom{f.node.Region, w.shard}, w.since
+	if l := f.lines[w.shard]; l != nil {
+		for open := range l.sent {
+			oldest = min(oldest, open.since)
+		}
+	}
+	x.gap, x.answeredAt[key] = max(x.gap, x.now.sub(max(x.answeredAt[key], oldest))), x.now
+	primary, follower := x.byID[x.store.config(w.shard).Primary().Node], pick(x.rng, x.nodes...)
+	if f.node.Region == primary.Region && x.chance(lagSampled*float64(len(world.Regions))) {
+		x.awaitCopy(follower, w.shard, position, x.now.add(x.delay(primary.Region, follower.Region)))
+	}
+}
+
+// awaitCopy records how much later than due a node that the fault has spared shows a position.
+func (x *timeline) awaitCopy(n *node, id shard.ID, position shard.Position, due moment) {
+	switch p := n.process; {
+	case p == nil || p.paused || n.storeCut:
+	case p.published[id].applied >= position:
+		x.lags = append(x.lags, x.now.sub(due))
+	default:
+		x.after(sampleEvery, func() { x.awaitCopy(n, id, position, due) })
+	}
+}
