@@ -29,7 +29,7 @@ The first rule would have stopped a shard that needs a disk in that region. Unde
 A control member whose swap is slow now tries a write of its own. If nothing commits for 1 to 2 s while a linearizable read is prompt, it stands for election. Slow disks and its own bad links fail that read, so they depose nobody.
 Asking the leader for a handover cannot work, since Raft first waits for the successor to have its entries.
 
-**What is left.** The shard stays if no full set can be had elsewhere, as in a cluster of two regions, and at feature level 1. An etcd of your own keeps its leader. Neither fix has run under real loss.
+**What is left.** The shard stays if no full set can be had elsewhere, as in a cluster of two regions, and at feature level 1. An etcd of your own keeps its leader. [Those cases are open](lossy-region-with-nowhere-to-go.md). Neither fix has run under real loss.
 
 **Tests.** `TestP5HoldsWhenARegionLosesHalfOfItsPackets` and `TestS7AShardLeavesARegionThatLosesPackets` in `internal/lab/sim`, and `TestALeaderWhoseEntriesStallGivesWay` in `internal/cluster/control`.
 The last one started plain etcd, which no code of Cascade could have changed, so it now runs the watch beside each member.

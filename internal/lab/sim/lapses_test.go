@@ -56,13 +56,12 @@ func TestAStuckLiveLaneLeavesNoFarFollowerWithoutAProof(t *testing.T) {
 }
 
 func TestABusySecondarysStuckLiveLaneLeavesNoFollowerWithoutAProof(t *testing.T) {
-	tellOfBug(t, "stuck-lane-outlasts-a-proof", `
+	tell(t, `
 		cluster nodes=5 regions=3
 		load 100ms
 		starve a,b 300ms
 		during 5s f1,f2.serving=yes
 		hold-live * b
-	`, `
 		during 12s f1,f2.serving=yes
 	`)
 }

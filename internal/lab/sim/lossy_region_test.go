@@ -62,3 +62,17 @@ func TestP5HoldsWhenTheFarSecondarysRegionLosesPacketsBothWays(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestP5HoldsWhenOneOfTwoRegionsLosesHalfOfItsPackets(t *testing.T) {
+	tellOfBug(t, "lossy-region-with-nowhere-to-go", `
+		cluster nodes=6 regions=2
+		load 200ms
+		advance 1s
+		mark
+		lose us-east us-west 50
+		lose us-west us-east 50
+	`, `
+		advance 40s
+		expect gap<10s
+	`)
+}

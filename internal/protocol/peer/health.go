@@ -47,6 +47,7 @@ type health struct {
 	jitter       time.Duration
 	lastTrip     time.Duration
 	late         lateness
+	live         liveLane
 	stalledAt    [habit]shard.Instant // The last delays that were the link's alone, oldest first.
 	overdueSince shard.Instant        // Every answer from then on was sluggishBy late.
 }
@@ -67,6 +68,7 @@ func (p *Peer) answered(sent shard.Instant) {
 	} else if p.overdueSince == 0 || now.Sub(p.answeredAt) > sluggishBy {
 		p.overdueSince = now
 	}
+	p.live.pingAnswered(sent, now)
 	p.waitingSince, p.answeredAt, p.lastTrip = 0, now, now.Sub(sent)
 	p.unanswered = slices.DeleteFunc(p.unanswered, func(at shard.Instant) bool { return at <= sent })
 	if sent >= p.answeredPing {

@@ -68,7 +68,7 @@ func (p *primary) judge(o *other) {
 		o.fault = closed
 	case o.peer.Failed(primaryPatience, o.since) || p.stillSilent(o):
 		o.fault = silent
-	case p.quietOnShard(o.peer, o.heardAt, o.since, patience):
+	case p.quietOnShard(o.peer, o.heardAt, o.since, patience) || p.laneStuck(o):
 		o.fault = silent
 	case o.diskHangs():
 		o.fault = hung
@@ -89,6 +89,12 @@ func (p *primary) judge(o *other) {
 	if o.fault != sound || p.proposal == nil {
 		o.charge = o.fault
 	}
+}
+
+// laneStuck reports that a node which has worked now only answers pings. It gets no allowance for load,
+// which would outlast the followers' proofs.
+func (p *primary) laneStuck(o *other) bool {
+	return o.heardAt != 0 && o.peer.OnlyAnswersPings() && p.host.Now.Sub(max(o.heardAt, p.host.AwokeAt)) > shardPatience+o.peer.Allowance()
 }
 
 // stillSilent reports that a member has not answered since it was found silent. The work of

@@ -177,12 +177,13 @@ func (s *Set) Handle(from *peer.Peer, m wire.Message) bool {
 	case *wire.Append:
 		s.onAppend(from, m)
 	case *wire.Ack:
-		if s.Leads() {
+		if from.Acknowledged(); s.Leads() {
 			s.primary.onAck(from, m)
 		} else if j := s.enlisted(from.Member()); j != nil {
 			s.onRelayedAck(j, m)
 		}
 	case *wire.Reject:
+		from.Acknowledged()
 		if s.copy.See(m.Highest); s.Leads() {
 			s.primary.onReject(from, m)
 		} else if j := s.enlisted(from.Member()); j != nil {
