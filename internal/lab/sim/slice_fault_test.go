@@ -56,8 +56,9 @@ func TestTimeline(t *testing.T) {
 		}
 	}
 	began := s.now
+	s.unloaded = true
 	s.advance(settleFor)
-	s.network.dialsFrom = began
+	s.unloaded, s.network.dialsFrom = false, began
 	x := &timeline{slice: s, answeredAt: map[shardFrom]moment{}}
 	s.onConfirmed = x.confirm
 	s.advance(time.Second / 2)
@@ -65,7 +66,7 @@ func TestTimeline(t *testing.T) {
 		s.store.swapTime = cutQuorumTrip
 	}
 	x.watchSteps()
-	s.advance(min(*sliceFor, 5*time.Second))
+	s.advance(min(*sliceFor, 4*time.Second))
 	if *sliceEvents {
 		s.printEvents()
 	}

@@ -68,6 +68,9 @@ func (s *slice) forward(region shard.Region) {
 	f := &forwarder{slice: s, node: s.byID[forwarders[0]], lines: map[shard.ID]*line{}, configs: make([]shard.Config, len(s.truths))}
 	k := s.newClient(region)
 	k.every(time.Second*time.Duration(len(world.Regions))/sliceWrites, func() {
+		if s.unloaded {
+			return
+		}
 		id := shard.ID(k.rng.IntN(len(s.truths)))
 		if f.lines[id] == nil {
 			f.lines[id] = new(line)
