@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -81,6 +83,34 @@ func TestOnlyALastingFailureOfOnePlaceIsABadSector(t *testing.T) {
 			got, err := io.ReadAll(f)
 			if !bytes.Equal(got, c.want) || errors.Is(err, syscall.EIO) != (c.want == nil) || errors.Is(err, ErrBadSector) != c.bad {
 				t.Errorf("%s: got %d bytes and %v", c.name, len(got), err)
+			}
+		})
+	}
+}
+
+func TestALongBadStretchIsProvedOnce(t *testing.T) {
+	const pages = 2048
+	sound, _ := randomFile(t, 10)
+	name, _ := randomFile(t, pages*pageBytes)
+	for _, soundReads := range []int{math.MaxInt, pages / 2} { // With the second, the whole device fails midway.
+		synctest.Test(t, func(t *testing.T) {
+			left, began := soundReads, time.Now()
+			fs := CheckSectors(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind != errorfs.OpFileReadAt {
+					return nil
+				} else if op.Path == sound && left > 0 {
+					left--
+					return nil
+				}
+				return syscall.EIO
+			})), sound)
+			fs.Spoil.Store(true)
+			f, err := fs.Open(name)
+			check(t, err)
+			defer f.Close()
+			_, err = f.ReadAt(make([]byte, pages*pageBytes), 0)
+			if took := time.Since(began); took != proofReads*proofPause || (err == nil) != (left > 0) {
+				t.Errorf("with %d sound reads, it took %v and gave %v", soundReads, took, err)
 			}
 		})
 	}

@@ -108,8 +108,12 @@ func (f *checkedFile) readInPage(p []byte, offset int64) (int, error) {
 	page := filePage{f.name, offset / pageBytes}
 	_, proved := f.fs.bad.Load(page)
 	n, err := f.File.ReadAt(p, offset)
-	for try := 0; try < proofReads && !proved && errors.Is(err, syscall.EIO); try++ {
-		if time.Sleep(proofPause); !Reads(f.fs.FS, f.fs.sound) {
+	reads, pause := proofReads, proofPause
+	if _, follows := f.fs.bad.Load(filePage{f.name, page.number - 1}); follows {
+		reads, pause = 1, 0 // The fault has been shown to last, and this only finds how far it reaches.
+	}
+	for try := 0; try < reads && !proved && errors.Is(err, syscall.EIO); try++ {
+		if time.Sleep(pause); !Reads(f.fs.FS, f.fs.sound) {
 			return n, err
 		}
 		n, err = f.File.ReadAt(p, offset)
