@@ -53,6 +53,7 @@ Slow Redis commands that are under way can add up to eight more.`,
 	f.IntVar(&o.MaxClients, "max-clients", 0, "connections on each client port (default: 10000, or fewer with a small --memory or limit on open files)")
 	f.StringSliceVar(&o.Control, "control", []string{control.DefaultListen}, controlHelp)
 	f.Var((*byteSize)(&o.Memory), "memory", memoryHelp)
+	f.Var((*eraseTime)(&o.EraseWithin), "erase-within", eraseHelp)
 	f.StringVar(&o.WAN, "wan", "", wanHelp)
 	f.StringVar(&o.Faults, "faults", "", "for tests: inject the faults that this `file` lists")
 	return cmd

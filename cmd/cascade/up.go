@@ -38,6 +38,7 @@ on base-port + 16 + 4i, and on the next two ports for RESP and HTTP.`,
 	f.StringSliceVar(&m.Control, "control", []string{control.DefaultListen}, controlHelp)
 	f.Var((*byteSize)(&m.Memory), "memory", memoryHelp)
 	f.BoolVar(&m.RESPReadOnly, "resp-readonly", false, respReadOnlyHelp)
+	f.Var((*eraseTime)(&m.EraseWithin), "erase-within", eraseHelp)
 	f.StringVar(&m.WAN, "wan", "", wanHelp)
 	return cmd
 }

@@ -111,6 +111,9 @@ func (m Machine) node(id string, ports portRange, index int) *Node {
 	if m.RESPReadOnly {
 		n.Argv = append(n.Argv, "--resp-readonly")
 	}
+	if m.EraseWithin != 0 {
+		n.flags("erase-within", m.EraseWithin.String())
+	}
 	if m.Memory != 0 {
 		n.flags("memory", strconv.FormatInt(m.Memory, 10))
 	}

@@ -44,6 +44,7 @@ type Machine struct {
 	Memory        int64
 	WAN           string
 	RESPReadOnly  bool
+	EraseWithin   time.Duration
 	Credentials   string // The nodes' folder. Empty is allowed only on loopback.
 }
 

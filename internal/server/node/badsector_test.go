@@ -1,12 +1,15 @@
 package node_test
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
@@ -74,4 +77,32 @@ func configOf(t *testing.T, cluster *devcluster.Cluster) shard.Config {
 			t.Fatal(err)
 		}
 	}
+}
+
+func TestOneProcessRepairsASecondBadSector(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true})
+	client, err := cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{})
+	noError(t, err)
+	defer client.Close()
+	n := cluster.Nodes[3]
+	n.Terminate()
+	n.Argv = append(n.Argv, "--erase-within", "10s") // That reads the state's files again and again.
+	segments, err := filepath.Glob(filepath.Join(n.Dir, "log", "0*"))
+	noError(t, errors.Join(err, n.OrderFaults(fault.Rules{BadFile: filepath.Base(segments[0])}), n.Restart()))
+	devclustertest.WaitReady(t, cluster)
+
+	awaitDisk(t, "it starts over for the state too", func() bool {
+		select {
+		case <-n.Exited():
+			t.Fatalf("the node has exited:\n%s", n.LogTail())
+		default:
+		}
+		stillWorks(t, client)
+		if files, _ := filepath.Glob(filepath.Join(n.Dir, "state", "*.sst")); len(files) > 0 {
+			noError(t, n.OrderFaults(fault.Rules{BadFile: filepath.Base(files[0])}))
+		}
+		log, _ := os.ReadFile(n.Log)
+		return bytes.Count(log, []byte("starting over to repair")) >= 2
+	})
 }

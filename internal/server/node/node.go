@@ -46,6 +46,9 @@ type Options struct {
 	MaxClients   int    // On each client port. Zero means the default.
 	RESPReadOnly bool   // See resp.Options.ReadOnly.
 
+	// EraseWithin is how long deleted data may stay on the disk. Zero means DefaultEraseWithin.
+	EraseWithin time.Duration
+
 	Memory int64  // For the whole process, in bytes. Zero means DefaultMemory.
 	WAN    string // A file of emulated delays between regions, or empty.
 	Faults string // A file of fault rules, or empty.
@@ -79,10 +82,10 @@ func Run(ctx context.Context, o Options) error {
 		if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 			return nil
 		}
-		if errors.Is(err, errDisowned) && repairs < maxRepairs {
+		if badSector = n.badSector; errors.Is(err, errDisowned) && repairs < maxRepairs {
 			continue
 		}
-		if errors.Is(err, device.ErrBadSector) && badSector == nil {
+		if errors.Is(err, device.ErrBadSector) && badSector == nil && repairs < maxRepairs {
 			badSector = err
 		} else if badSector = nil; !isDamage(err) || repairs >= maxRepairs {
 			return err
@@ -95,7 +98,7 @@ func Run(ctx context.Context, o Options) error {
 type node struct {
 	Options
 	repairing   bool  // An earlier boot of this process found damage.
-	badSector   error // The last boot ended with it.
+	badSector   error // The last boot ended with it, and it has not been repaired.
 	credentials *auth.Credentials
 	listeners   listeners
 	door        *link.Door
@@ -262,6 +265,7 @@ func (n *node) serve(boot shard.BootID) {
 
 	n.tasks.Go(func() { n.watchDisk(ctx) })
 	n.tasks.Go(func() { n.reclaimSpace(ctx) })
+	n.tasks.Go(func() { n.purgeInTurn(ctx) })
 	witness.start(ctx)
 	n.tasks.Go(func() { n.vetStore(ctx, boot) })
 	n.tasks.Go(func() { n.vouchForStore(ctx) })

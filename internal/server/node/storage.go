@@ -35,6 +35,7 @@ type storage struct {
 
 	stopWaiting func() // Fails the writes that wait for room.
 	diskStatus  atomic.Pointer[wire.DiskStatus]
+	erasedUntil atomic.Int64 // In Unix seconds. See folder.Purge.
 }
 
 // loggedState is a state that is also backlogged when the log is. Nothing waits for
@@ -99,7 +100,7 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 		return 0, err
 	}
 	n.onClose(func() { _ = n.log.Close() })
-	n.logTook = time.Since(began) - n.stateTook
+	n.logTook, n.badSector = time.Since(began)-n.stateTook, nil
 	missing, err := n.folder.OpenNote(n.log.Found())
 	if err != nil {
 		return 0, err

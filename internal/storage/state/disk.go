@@ -27,6 +27,8 @@ const (
 	pebbleFormat       = pebble.FormatTableFormatV6
 	unusedMemtableSize = 64 << 10
 	bloomBitsPerKey    = 10
+	// maxManifestBytes renews Pebble's list of files, which names the first and last keys of those that are gone too.
+	maxManifestBytes = 1 << 20
 	// maxL0Depth is how many uncompacted flushes make the next one wait.
 	maxL0Depth     = 24
 	compactionPoll = 20 * time.Millisecond
@@ -90,6 +92,7 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 		MemTableSize:          unusedMemtableSize,
 		MaxOpenFiles:          openFileLimit(),
 		BytesPerSync:          bytesPerSync,
+		MaxManifestFileSize:   maxManifestBytes,
 		L0CompactionThreshold: 2 * int(d.compactAt), // Pebble counts each twice.
 		L0StopWritesThreshold: 2 * maxL0Depth,
 		// The threshold above counts only the files that overlap at one key. Flushes in
@@ -180,6 +183,18 @@ func (d *disk) fail(err error) error {
 // ingest durably adds the files in one step, in place of all that excise covers,
 // if that is given. The caller holds flusher.mu.
 func (d *disk) ingest(excise *pebble.KeyRange, files ...*staging) error {
+	if err := d.add(excise, files...); err != nil {
+		return err
+	}
+	d.serial++
+	if err := d.moveSeal(); err != nil {
+		return d.fail(err)
+	}
+	return nil
+}
+
+// add is ingest for files that change nothing, and so have no applied point with the next serial.
+func (d *disk) add(excise *pebble.KeyRange, files ...*staging) error {
 	var paths []string
 	for _, f := range files {
 		if err := f.finish(); err != nil {
@@ -195,8 +210,7 @@ func (d *disk) ingest(excise *pebble.KeyRange, files ...*staging) error {
 		return err
 	})
 	if err == nil {
-		d.serial++
-		err = errors.Join(d.relist(), d.moveSeal())
+		err = d.relist()
 	}
 	if err != nil {
 		return d.fail(err)

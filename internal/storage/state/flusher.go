@@ -61,7 +61,7 @@ func (s *Store) startFlusher() {
 	f.running.Go(func() {
 		s.disk.measure()
 		// A flush that fails has told the owner, and no later one could succeed.
-		for f.wait() && s.disk.awaitCompactions(f.stop) && s.Flush() == nil {
+		for f.wait() && s.disk.awaitCompactions(f.stop) && s.Flush() == nil && s.sweepElements() == nil {
 			s.disk.measure()
 			f.threshold.Store(jitter(s.opts.share(flushShare)))
 		}

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -26,6 +25,8 @@ const (
 	sealPrefix = "marker." + sealName + "."
 	lockName   = "LOCK"
 )
+
+const manifestPrefix = "MANIFEST-"
 
 func (d *disk) moveSeal() error {
 	seal := fmt.Sprintf(sealLayout, Format, d.serial)
@@ -149,7 +150,7 @@ func (d *disk) checkUnused() error {
 		}
 	}
 	return removeFiles(d.fs, d.dir, func(name string) bool {
-		return strings.HasPrefix(name, "MANIFEST-") || strings.HasPrefix(name, "marker.")
+		return strings.HasPrefix(name, manifestPrefix) || strings.HasPrefix(name, "marker.")
 	})
 }
 
@@ -161,7 +162,7 @@ func (d *disk) loadProgress() (map[shard.ID]storedProgress, error) {
 	}
 	found := map[shard.ID]storedProgress{}
 	for ok := it.First(); ok; ok = it.Next() {
-		id := shard.ID(binary.BigEndian.Uint16(it.Key()))
+		id := shardOf(it.Key())
 		p, err := it.progress(id)
 		if err != nil {
 			return nil, it.finish(err)

@@ -63,6 +63,9 @@ func (s *Store) Reclaim(ctx context.Context) error {
 	if err := s.Flush(); err != nil {
 		return err
 	}
+	if err := s.sweepElements(); err != nil {
+		return err
+	}
 	return s.disk.compactDeletes(ctx, map[string]bool{})
 }
 

@@ -98,9 +98,10 @@ type Store struct {
 	shards  [shard.MaxShards]atomic.Pointer[shardState]
 	closing sync.Once
 
-	sweeper   sweeper
-	readers   readers
-	heldBytes atomic.Int64
+	sweeper      sweeper
+	elementSweep elementSweep
+	readers      readers
+	heldBytes    atomic.Int64
 }
 
 // progress is how far a shard has been applied.

@@ -71,10 +71,13 @@ func (l *Log) doChores() error {
 				return err
 			}
 		}
-		if err := l.tendSummaries(); err != nil || !l.store.overBudget() {
+		end := l.unwantedEnd()
+		if err := l.tendSummaries(); err != nil || end == 0 && !l.store.overBudget() {
 			return err
 		}
-		end := l.worthRetiring()
+		if end == 0 {
+			end = l.worthRetiring()
+		}
 		if end.address() >= synced {
 			return errPinned
 		}

@@ -121,6 +121,8 @@ type Log struct {
 	goroutines sync.WaitGroup
 	summaries  []address // Where each ends, in order. They are the keeper's while it runs.
 
+	unwanted atomic.Uint64 // An address. See Forget.
+
 	// mu is never held across I/O.
 	mu        sync.Mutex
 	shards    indexes

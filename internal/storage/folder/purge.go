@@ -1,0 +1,25 @@
+package folder
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+)
+
+const (
+	purgeName     = "purge"
+	maxPurgeBytes = 1 << 10
+)
+
+// Purge is one finished pass that took deleted data out of the log and the state.
+type Purge struct {
+	Began       time.Time    `json:"began"`
+	Sealed      replica.Mark `json:"sealed"`                // The next one drops the log up to here.
+	ErasedUntil time.Time    `json:"erased_until,omitzero"` // What was deleted before this is in neither.
+}
+
+// LoadPurge returns what was last saved, or nothing if that is missing or damaged.
+func (f *Folder) LoadPurge() (Purge, error) { return loadOptional[Purge](f, purgeName, maxPurgeBytes) }
+
+// SavePurge replaces the record durably.
+func (f *Folder) SavePurge(p Purge) error { return saveJSON(f, purgeName, p) }

@@ -1,0 +1,89 @@
+package state
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// filesWith returns the sorted files that hold some bytes.
+func filesWith(t *testing.T, s *Store, text string) (found []string) {
+	names, err := s.disk.fs.List(testDir)
+	check(t, err)
+	for _, name := range names {
+		if f, err := s.disk.fs.Open(s.disk.fs.PathJoin(testDir, name)); err == nil {
+			data, _ := io.ReadAll(f)
+			if check(t, f.Close()); strings.HasSuffix(name, sortedSuffix) && bytes.Contains(data, []byte(text)) {
+				found = append(found, name)
+			}
+		}
+	}
+	return found
+}
+
+func TestExpungeLeavesNoDeletedBytes(t *testing.T) {
+	deletion := func(key string) shard.Effect { return shard.Effect{Kind: shard.Delete, Key: []byte(key)} }
+	const secret = "Zq8Xw3Lk0Vb7Hn5Jd2Rf9Tg" // It repeats nothing, so compression leaves it as it is.
+	expiring := put(secret, "v")
+	expiring.ExpiresAt = 1 << 50
+	for name, c := range map[string]struct{ stored, then []shard.Effect }{
+		"a delete":        {[]shard.Effect{put("k", secret)}, []shard.Effect{deletion("k")}},
+		"an overwrite":    {[]shard.Effect{put("k", secret)}, []shard.Effect{put("k", "other")}},
+		"a deleted tag":   {[]shard.Effect{put("{u}k", secret)}, []shard.Effect{{Kind: shard.DeleteTag, Key: []byte("u")}}},
+		"a key's name":    {[]shard.Effect{expiring}, []shard.Effect{deletion(secret)}},
+		"a set over hash": {append(newCollection("h", 40), element(shard.PutElement, "h", "f", secret)), []shard.Effect{put("h", "plain")}},
+		"a freed copy":    {stored: []shard.Effect{put("k", secret)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, kept := openSpacious(t, nil), rand.Text()
+			for id := range shard.ID(3) {
+				write(t, s, id, append(newCollection("kept", 30), put("a", kept))...)
+			}
+			write(t, s, 1, c.stored...)
+			check(t, s.Expunge(t.Context()))
+			if len(filesWith(t, s, secret)) == 0 {
+				t.Fatal("the search does not find what is stored")
+			}
+			if c.then == nil {
+				check(t, s.Erase(1))
+			} else {
+				write(t, s, 1, c.then...)
+			}
+			check(t, s.Expunge(t.Context()))
+			for deadline := time.Now().Add(time.Minute); len(filesWith(t, s, secret)) > 0; time.Sleep(time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatalf("%v still hold it", filesWith(t, s, secret))
+				}
+			}
+			for _, id := range []shard.ID{0, 2} {
+				if rows, elements := countStored(t, s, id, rowSection), countStored(t, s, id, elementSection); rows != 2 || elements != 30 {
+					t.Errorf("shard %d has %d rows and %d elements left", id, rows, elements)
+				}
+			}
+		})
+	}
+}
+
+func TestElementsThatWereLeftBehindAreSwept(t *testing.T) {
+	const collections = 2*leftoversPerStep + 10
+	s := openSpacious(t, nil)
+	for i := range collections {
+		write(t, s, shard.ID(i%2), newCollection(fmt.Sprint("{", i, "}h"), 2)...)
+	}
+	check(t, s.Flush())
+	for i := 0; i < collections; i += 3 {
+		write(t, s, shard.ID(i%2), put(fmt.Sprint("{", i, "}h"), "plain"))
+	}
+	for range 3 {
+		check(t, s.Reclaim(t.Context()))
+	}
+	if got, want := countStored(t, s, 0, elementSection)+countStored(t, s, 1, elementSection), 2*collections*2/3; got != want {
+		t.Errorf("%d elements are stored, want %d", got, want)
+	}
+}

@@ -1,0 +1,70 @@
+package wal
+
+import (
+	"context"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+const (
+	// Seal writes fillerBytes in each forgetPoll, so that no sync waits behind much of it.
+	fillerBytes = 64 << 10
+	forgetPoll  = 5 * time.Millisecond
+)
+
+// Seal fills up the segment that the log ends in, and returns the mark of that segment's end. So
+// Forget can later drop all that the log holds now, and keep what follows.
+func (l *Log) Seal(ctx context.Context) (replica.Mark, error) {
+	last := address(l.End()).sector()
+	for {
+		// Records may wait for a segment that is not there yet.
+		if g, exists := l.store.find(last); exists && l.fill(g.end.address()) {
+			return replica.Mark(g.end.address()), nil
+		} else if first := l.store.list()[0].first; first > last {
+			return replica.Mark(first.address()), nil
+		}
+		if err := clock.Sleep(ctx, forgetPoll); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// fill adds some records that change nothing, and reports whether the log has passed an address.
+func (l *Log) fill(end address) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	x := l.index(0)
+	for filler := encodeBase(x.Base, x.Committed); l.pending.end() <= min(end, l.synced+fillerBytes); {
+		l.add(baseRecord, 0, filler)
+	}
+	l.wake.send()
+	return l.pending.end() > end
+}
+
+// Forget removes the segments up to a mark from Seal, whatever the budget, and waits for that. As in
+// any trim, the entries that are held, or that the state has not made durable, are copied forward.
+func (l *Log) Forget(ctx context.Context, upTo replica.Mark) error {
+	if upTo >= l.End() {
+		return nil // The mark is of a log that has been lost since.
+	}
+	l.unwanted.Store(uint64(upTo))
+	for l.unwantedEnd() != 0 {
+		l.chores.send()
+		if err := clock.Sleep(ctx, trimRetry/10); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unwantedEnd returns the end of the segments that Forget has asked to remove, or zero if none is left.
+func (l *Log) unwantedEnd() (end sectorNumber) {
+	for _, g := range l.store.list() {
+		if g.end.address() <= address(l.unwanted.Load()) {
+			end = g.end
+		}
+	}
+	return end
+}
