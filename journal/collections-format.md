@@ -54,7 +54,6 @@ The price of flat elements is that a rank costs a walk from the nearer end.
 
 - **The encodings within a head and a name.** The plan is a count, followed in a small collection by its names and values. A sorted set has `m` + member holding the score, and `s` + 8 ordered bytes + member. About 1 KiB looks like the place to become large, and should be measured.
 - **Evaluation** in `mutate`, with an ordered overlay and a fetch of elements before the step. `RowAfter` must carry the type. `FingerprintOf` must keep its hashes. A score fits an outcome and a popped member does not, so pops stay optimistic.
-- **A sweep.** A blind `SET` over a large collection that has not changed since the last flush leaves its elements on disk, until the key is large again or its tag is deleted. Heads and elements are in nearly the same order, so one pass over both can find them.
 - **Everything that reads effects or snapshots:** feeds, which must leave the new kinds out for older clients, `RowReader`, backups, the saved copies of S15, and the simulator's model.
 - **The wire,** whose rows carry no type yet.
 - **Single elements** are read as a page of one, and have no place in the row cache.

@@ -19,7 +19,7 @@ which then waited for good. That stalled one run in ten of this bug's test. The 
 **Fix.** The allowance follows every measurement, the feed pauses while the flush still fits, and compactions and snapshots leave room for that. An exhausted follower tells a primary of its disk before it asks for entries. A copy that has stood still for 3 s then asks a fresh source for a snapshot, and stages only the difference.
 It takes that only if it deletes more than it stages. The old copy stays whole, the patch passes rule S15, and no format or message changes.
 
-Dropping the copy first is [not safe for a witness](follower-needs-room-twice.md), and that bug remains for a follower that lacks room for the new rows.
+A follower that lacks room for the new rows must [drop its copy first](follower-needs-room-twice.md), which came later.
 
 **Cost.** Only a download shows whether keys were deleted. An exhausted follower therefore downloads its paused shards again and again, at up to 8 MiB and one try a second on average. A try ends as soon as the new rows do not fit.
 

@@ -18,4 +18,7 @@ The node then starts over, and asks the control store for every config. Once non
 **The price.** A read that fails takes a second longer to say so. The saving of another history (S15) cannot be asked about entries that cannot be read, as with any damage. One bad sector in the state still empties all of it.
 The folder's own small files are read before the control store is known, so a bad sector there still needs an empty folder.
 
+**Two faults of the first version.** Each page was proved by itself, so a segment of 8 MiB that was bad throughout took 31 minutes. A page that follows a bad one now takes one more read, after one of the label, and no pause.
+And the process remembered its bad sector after the repair, so it exited at the next one. `TestALongBadStretchIsProvedOnce` and `TestOneProcessRepairsASecondBadSector` show both.
+
 **Tests.** `TestOnlyALastingFailureOfOnePlaceIsABadSector`, `TestALogWithABadSectorOpensInTheEnd`, `TestABadSectorIsReportedAndCanBeRepaired`, and with real processes `TestABadSectorIsRepairedOnlyOnceNoShardNeedsTheFolder`.

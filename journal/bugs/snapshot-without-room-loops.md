@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A snapshot that has filled the disk rests until an eighth more is free, or for a time that grows from 2 s to ten minutes. `cascade status` says what the copy waits for.
 
-**Cost.** If even the rows that have changed do not fit, the follower serves that shard only once an operator has made room, which is [still open](follower-needs-room-twice.md).
+**Cost.** If the shard does not fit even [in place of the old copy](follower-needs-room-twice.md), the follower serves it only once an operator has made room.
 
 **Test.** `TestASnapshotThatDoesNotFitWaitsForRoom`.

@@ -37,6 +37,7 @@ type disk struct {
 	flushes    float64 // The chance that the state is flushed in any one second.
 	keep       int     // The entries that trimming leaves of each shard.
 	failing    bool
+	slowReads  bool
 	backlogged bool
 	corrupted  bool // A fault forged or garbled an entry here, so an alarm is in order.
 	garbled    bool // A garbled entry waits to be found.

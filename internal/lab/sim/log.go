@@ -126,6 +126,15 @@ func (l diskLog) Read(id shard.ID, from, to shard.Position, maxBytes int) ([]sha
 	return entries, nil
 }
 
+// Prepare has entries ready only in the first fifth of each slowReadCycle, while reads are slow.
+func (l diskLog) Prepare(_ shard.ID, after, to shard.Position, _ int) shard.Position {
+	const slowReadCycle = moment(500 * time.Millisecond)
+	if l.slowReads && l.node.cluster.now%slowReadCycle >= slowReadCycle/5 {
+		return after
+	}
+	return to
+}
+
 func (l diskLog) End() replica.Mark { return l.end() }
 
 func (l diskLog) Sync() { l.sync() }

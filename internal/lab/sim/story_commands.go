@@ -31,6 +31,8 @@ var nodeCommands = map[string]func(*node){
 	"garble":            func(n *node) { n.garble(0, n.cluster.rng.Float64()) },
 	"forge":             func(n *node) { n.forge(0) },
 	"fail-disk":         func(n *node) { n.disk.failing = true },
+	"slow-reads":        func(n *node) { n.disk.slowReads = true },
+	"give-up":           func(n *node) { n.process.input(func() { n.process.core.GiveUp(0) }) },
 	"fill-disk":         func(n *node) { n.setSpace(wire.Full) },
 	"exhaust-disk":      func(n *node) { n.setSpace(wire.Exhausted) },
 	"squeeze-disk": func(n *node) {

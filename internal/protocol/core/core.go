@@ -91,6 +91,8 @@ type unit struct {
 	set     *syncset.Set
 	branch  *tree.Branch
 	surplus bool // The layout no longer has it here.
+	// givenUpAt is where its log ended at Core.GiveUp, or zero.
+	givenUpAt shard.Position
 
 	camp      *camp // The last whose proof spoke of it.
 	resting   bool  // In that one.
@@ -217,7 +219,7 @@ func (c *Core) dispatch(from *peer.Peer, id shard.ID, m wire.Message) {
 	if !u.set.Handle(from, m) {
 		u.branch.Handle(from, m)
 	}
-	if proof, ok := m.(*wire.DatedProof); ok && u.surplus && !u.copy.Fetching() {
+	if proof, ok := m.(*wire.DatedProof); ok && u.unwanted() && !u.copy.Fetching() {
 		c.considerRelease(u, from, proof)
 	}
 	c.noticeNewBoot()

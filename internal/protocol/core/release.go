@@ -29,6 +29,7 @@ type Disposal interface {
 type erasure struct {
 	id      shard.ID
 	emptyAt replica.Mark // Where the log was reset, until that is durable.
+	givenUp bool
 }
 
 // SetLayout takes a newer layout. The node starts a copy of each shard that is new
@@ -82,6 +83,18 @@ func (c *Core) open(id shard.ID) {
 	c.host.Control.Read(id)
 }
 
+// GiveUp frees a copy whose snapshot needs its room, as soon as that is safe (S11), and starts
+// an empty one. It has no effect on a copy that gets any further first.
+func (c *Core) GiveUp(id shard.ID) {
+	if u := c.woken(id); u != nil {
+		u.givenUpAt = u.copy.Last().Position
+	}
+}
+
+func (u *unit) unwanted() bool {
+	return u.surplus || u.givenUpAt != 0 && u.givenUpAt == u.copy.Last().Position
+}
+
 // askForRelease lets every surplus copy ask its shard's holders in turn. The boot
 // is random, so it spreads a group's questions.
 func (c *Core) askForRelease() {
@@ -91,10 +104,14 @@ func (c *Core) askForRelease() {
 	c.askedAt = c.host.Now
 	c.asks++
 	for _, u := range c.awake {
-		if u.surplus {
+		if u.unwanted() {
 			holders := c.host.Layout.Holders(u.copy.ID)
 			// The probe brings the config.
-			p := c.host.Peers.Get(holders[(uint64(c.boot)+c.asks/2)%uint64(len(holders))])
+			holder := holders[(uint64(c.boot)+c.asks/2)%uint64(len(holders))]
+			if holder == c.host.Self.Node {
+				continue
+			}
+			p := c.host.Peers.Get(holder)
 			u.branch.AskOf(p)
 			p.Send(wire.Control, u.copy.ID, &wire.Probe{Known: u.copy.Config().Epoch})
 		}
@@ -105,6 +122,9 @@ func (c *Core) askForRelease() {
 func (c *Core) considerRelease(u *unit, from *peer.Peer, proof *wire.DatedProof) {
 	if !u.set.Released(u.branch.Date(from, proof).Anchor) {
 		return
+	}
+	if !u.surplus && proof.Point.Position <= u.givenUpAt {
+		return // It stays a witness, so only a later commit, which others have witnessed, makes it needless (S13).
 	}
 	host, id := c.host, u.copy.ID
 	fate := c.FateOf(id, proof.Point)
@@ -119,7 +139,7 @@ func (c *Core) considerRelease(u *unit, from *peer.Peer, proof *wire.DatedProof)
 	c.awake = slices.DeleteFunc(c.awake, func(other *unit) bool { return other == u })
 	host.Changed = slices.DeleteFunc(host.Changed, func(changed *replica.Copy) bool { return changed == u.copy })
 	c.disposal.Withdraw(id)
-	c.erasures = append(c.erasures, erasure{id: id})
+	c.erasures = append(c.erasures, erasure{id: id, givenUp: !u.surplus})
 	if fate == replica.Continued {
 		c.Preserved(id)
 	} else {
@@ -156,8 +176,12 @@ func (c *Core) eraseStates(synced replica.Mark) {
 
 // Erased reports the end of a Disposal.Erase.
 func (c *Core) Erased(id shard.ID) {
+	givenUp := slices.Contains(c.erasures, erasure{id: id, givenUp: true})
 	c.erasures = slices.DeleteFunc(c.erasures, func(e erasure) bool { return e.id == id })
 	if c.keeps(id) {
+		if givenUp {
+			c.seats[id] = shard.Seats{Refilled: true}
+		}
 		c.open(id)
 	}
 }

@@ -62,6 +62,20 @@ func (c *Copy) Read(from, to shard.Position, maxBytes int) ([]shard.Entry, bool)
 	return entries, true
 }
 
+// AtHand reports that the point at a position, and the entry after it, can be read now without
+// a wait for the device. Otherwise they will be soon.
+func (c *Copy) AtHand(position shard.Position) bool {
+	return position >= c.base.Position || c.host.Log.Prepare(c.ID, position, position+1, 1) > position
+}
+
+// ReadAtHand is Read, except that it returns no entries in place of a wait for the device. A later call gets them.
+func (c *Copy) ReadAtHand(from, to shard.Position, maxBytes int) ([]shard.Entry, bool) {
+	if to = min(to, from+wire.MaxEntries-1); from <= min(to, c.base.Position) {
+		to = c.host.Log.Prepare(c.ID, from-1, to, maxBytes)
+	}
+	return c.Read(from, to, maxBytes)
+}
+
 // readStored checks the chain of what it reads. A start checks only the entries above
 // the state, and a child that got a damaged one would take itself for the damaged copy.
 func (c *Copy) readStored(from, to shard.Position, maxBytes int) ([]shard.Entry, bool) {

@@ -38,6 +38,10 @@ type Log interface {
 	// Read returns entries from position from up to position to, which is at
 	// most Last. It stops after the entry that passes maxBytes.
 	Read(id shard.ID, from, to shard.Position, maxBytes int) ([]shard.Entry, error)
+	// Prepare returns how far a Read of the entry at after, and of those that follow it up to to,
+	// can go without the device. That holds until the next call. If the device is slow, it returns
+	// after and reads on, and a later call finds them ready. It changes no Read's answer.
+	Prepare(id shard.ID, after, to shard.Position, maxBytes int) shard.Position
 	// End returns the mark that covers every record added so far.
 	End() Mark
 	// Sync asks for an fsync up to End, now. The log's owner is told the mark

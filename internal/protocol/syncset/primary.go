@@ -207,10 +207,13 @@ func (p *primary) send(o *other, round shard.Instant) {
 	c := p.copy
 	last, commit := p.flushed, p.noticed
 	for (o.sent.Position < last || o.told < commit || round != 0) && o.peer.Backlog(wire.Live) < maxBacklogBytes {
-		entries, ok := c.Read(o.sent.Position+1, last, maxAppendBytes)
+		entries, ok := c.ReadAtHand(o.sent.Position+1, last, maxAppendBytes)
 		if !ok {
 			o.sent = c.Last() // Its rejection will say what it needs.
 			continue
+		}
+		if len(entries) == 0 && o.told >= commit && round == 0 {
+			return // The log waits for its device.
 		}
 		p.node.append = wire.Append{
 			To: o.Boot, Epoch: c.Config().Epoch, Attempt: o.attempt,
@@ -236,7 +239,7 @@ func (p *primary) onAck(from *peer.Peer, m *wire.Ack) {
 	if o.delay.noteBacklog(m.Backlogged, p.host.Now); m.Backlogged && o.standing >= counted {
 		p.node.throttle.pinch(p.host.Now)
 	}
-	if m.Synced.Position > o.synced && p.copy.Holds(m.Synced) {
+	if m.Synced.Position > o.synced && p.copy.AtHand(m.Synced.Position) && p.copy.Holds(m.Synced) {
 		p.advance(&o.progress, m.Synced.Position, o.fairTrip)
 		p.commit()
 	}
@@ -262,6 +265,7 @@ func (p *primary) onReject(from *peer.Peer, m *wire.Reject) {
 	}
 	trimmed := m.Committed.Position < c.Base()
 	switch {
+	case !trimmed && !c.AtHand(m.Committed.Position): // It will reject the next round too.
 	case o.standing == invited && p.tooFarBehind(o, m.Committed.Position):
 		p.dismiss(o) // It catches up from the tree first. Such a burst from here would hold up the pings.
 	case trimmed && o.synced >= c.Base() && o.synced > o.retried:

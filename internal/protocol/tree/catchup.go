@@ -129,7 +129,7 @@ func (s slice) charged(whole int) int { return whole * (s.entries - s.free) / ma
 // send sends one slice of the log.
 func (ch *backlog) send() (sent slice) {
 	b, from := ch.branch, ch.sent
-	if ch.gone || ch.pace != wire.CatchingUp || ch.peer.Backlog(wire.Bulk) >= bulkBacklog {
+	if ch.pace != wire.CatchingUp || ch.peer.Backlog(wire.Bulk) >= bulkBacklog || !b.maySend(ch.child) {
 		return slice{}
 	}
 	committed := b.copy.Committed().Position

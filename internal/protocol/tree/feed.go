@@ -89,7 +89,7 @@ func (b *Branch) onAttach(from *peer.Peer, m *wire.Attach) {
 		branch: b, peer: from, boot: from.Boot, ticket: m.Ticket, known: c.Config().Epoch,
 		sent: m.From.Position, unchecked: m.From,
 	}
-	if !m.Resume && b.copy.IsBacklog(m.From.Position, b.liveGapFor(from)) {
+	if !m.Resume && (!c.AtHand(m.From.Position) || c.IsBacklog(m.From.Position, b.liveGapFor(from))) {
 		ch.pace = wire.CatchingUp
 	}
 	if !b.check(ch) {
@@ -112,8 +112,8 @@ func (b *Branch) liveGapFor(child *peer.Peer) shard.Position {
 	return liveGap
 }
 
-// check compares where a child attached with this log, once this copy has come
-// that far. It declines the child and returns false if they cannot be joined (T2).
+// check compares where a child attached with this log, once this copy has come that far
+// and has that point at hand. It declines the child and returns false if they cannot be joined (T2).
 func (b *Branch) check(ch *child) bool {
 	c := b.copy
 	switch {
@@ -121,13 +121,21 @@ func (b *Branch) check(ch *child) bool {
 		ch.gone = b.decline(ch.peer, ch.ticket, wire.Unwilling) // The child's history is the later one.
 	case ch.sent < c.Base():
 		ch.gone = b.decline(ch.peer, ch.ticket, wire.TooOld)
-	case ch.unchecked.Position == 0 || ch.unchecked.Position > c.Committed().Position:
+	case ch.unchecked.Position == 0 || ch.unchecked.Position > c.Committed().Position || !c.AtHand(ch.unchecked.Position):
 	case !c.Contains(ch.unchecked):
 		ch.gone = b.decline(ch.peer, ch.ticket, wire.Diverged)
 	default:
 		ch.unchecked = shard.Point{}
 	}
 	return !ch.gone
+}
+
+// maySend reports that a child has passed check, or is ahead of this copy.
+func (b *Branch) maySend(ch *child) bool {
+	if ch.unchecked.Position != 0 && !ch.gone {
+		b.check(ch)
+	}
+	return !ch.gone && (ch.unchecked.Position == 0 || ch.unchecked.Position > b.copy.Committed().Position)
 }
 
 func (b *Branch) hasNews() bool {
@@ -149,7 +157,7 @@ func (b *Branch) feedChildren() {
 
 // feed sends a live child what it lacks, as far as its link has room.
 func (b *Branch) feed(ch *child) {
-	if ch.pace != wire.Streaming || ch.gone || ch.unchecked.Position != 0 && !b.check(ch) {
+	if ch.pace != wire.Streaming || !b.maySend(ch) {
 		return
 	}
 	committed := b.copy.Committed().Position
@@ -158,16 +166,19 @@ func (b *Branch) feed(ch *child) {
 		return
 	}
 	for ch.sent < committed && !ch.gone && (backlog < liveBacklog || committed-ch.sent <= smallFeed) && backlog < 2*liveBacklog {
-		backlog += b.sendEntries(ch, wire.Live, maxFeedBytes)
+		sent := b.sendEntries(ch, wire.Live, maxFeedBytes)
+		if backlog += sent; sent == 0 {
+			break
+		}
 	}
 	b.sendProof(ch, wire.Live)
 }
 
 // sendEntries moves a child's cursor, never past the commit position (T2). It
-// returns the bytes sent.
+// returns the bytes sent, which are none while the log waits for its device.
 func (b *Branch) sendEntries(ch *child, lane wire.Lane, maxBytes int) int {
 	c := b.copy
-	entries, ok := c.Read(ch.sent+1, c.Committed().Position, maxBytes)
+	entries, ok := c.ReadAtHand(ch.sent+1, c.Committed().Position, maxBytes)
 	if !ok {
 		ch.gone = b.decline(ch.peer, ch.ticket, wire.TooOld)
 	}

@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -87,18 +88,22 @@ func TestOneProcessRepairsASecondBadSector(t *testing.T) {
 	defer client.Close()
 	n := cluster.Nodes[3]
 	n.Terminate()
-	n.Argv = append(n.Argv, "--erase-within", "10s") // That reads the state's files again and again.
+	n.Argv = append(n.Argv, "--erase-within", "10s") // So it soon flushes.
 	segments, err := filepath.Glob(filepath.Join(n.Dir, "log", "0*"))
 	noError(t, errors.Join(err, n.OrderFaults(fault.Rules{BadFile: filepath.Base(segments[0])}), n.Restart()))
 	devclustertest.WaitReady(t, cluster)
+	_, err = client.Put(t.Context(), "{t}k", nil)
+	noError(t, err)
 
+	scans := 0
 	awaitDisk(t, "it starts over for the state too", func() bool {
 		select {
 		case <-n.Exited():
 			t.Fatalf("the node has exited:\n%s", n.LogTail())
 		default:
 		}
-		stillWorks(t, client)
+		scans++ // No page of a new prefix is cached.
+		_, _ = client.Scan(t.Context(), cascade.Range{Prefix: fmt.Sprint("{t}", scans), Limit: 1}, cascade.Local(n.ID))
 		if files, _ := filepath.Glob(filepath.Join(n.Dir, "state", "*.sst")); len(files) > 0 {
 			noError(t, n.OrderFaults(fault.Rules{BadFile: filepath.Base(files[0])}))
 		}

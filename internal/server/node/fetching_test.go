@@ -180,11 +180,40 @@ func TestAFollowerFeedsAgainOnALittleRoom(t *testing.T) {
 	})
 }
 
-func TestASnapshotThatDoesNotFitWaitsForRoom(t *testing.T) {
+func TestASnapshotTakesTheRoomOfTheOldCopyIfItFitsOnlyThere(t *testing.T) {
 	const data = 112
 	s := startSmallDisks(t, 4, 1)
 	node := s.lastFollower()
 	s.store(data)
+	s.awaitSameValue(node, fmt.Sprint(4*data-1))
+	node.Terminate()
+	s.store(data)
+	noError(t, errors.Join(node.SetFaults(fault.Rules{DiskBytes: fault.UsedBytes(node.Dir) + data<<20/2}), node.Restart()))
+	for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(100 * time.Millisecond) { // It takes four downloads.
+		if status, problem := s.await(node, ""); status.Copies[0].Serving {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal("the data fits on its disk, but", problem)
+		}
+	}
+	s.awaitSameValue(node, fmt.Sprint(4*data-1))
+	s.awaitSameValue(node, "0")
+}
+
+func (s *smallDisks) awaitSameValue(node *devcluster.Node, key string) {
+	other := s.Nodes[(slices.Index(s.Nodes, node)+1)%len(s.Nodes)]
+	awaitDisk(s.t, "the follower has the others' value of "+key, func() bool {
+		want, err := s.client.Get(s.t.Context(), key, cascade.Local(other.ID))
+		got, localErr := s.client.Get(s.t.Context(), key, cascade.Local(node.ID))
+		return err == nil && localErr == nil && got.Exists() && slices.Equal(got.Value, want.Value)
+	})
+}
+
+func TestASnapshotThatDoesNotFitWaitsForRoom(t *testing.T) {
+	const data = 112
+	s := startSmallDisks(t, 4, 1)
+	node := s.lastFollower()
+	s.store(data / 4)
 	node.Terminate()
 	s.store(data)
 	noError(t, errors.Join(node.SetFaults(fault.Rules{DiskBytes: fault.UsedBytes(node.Dir) + data<<20/2}), node.Restart()))
@@ -195,8 +224,8 @@ func TestASnapshotThatDoesNotFitWaitsForRoom(t *testing.T) {
 		status, problem = s.await(node, "")
 		return status.Counts.TreeBytes == before
 	})
-	if bug := knownbug.Open(t, "follower-needs-room-twice"); !status.Copies[0].Serving {
-		bug.Error("the data fits on its disk, but", problem)
+	if held := status.Copies[0]; held.Serving || held.Last.Position == 0 || problem == "" {
+		t.Errorf("the shard cannot fit, so the old copy should stay and say why, but it is %+v", held)
 	}
 	noError(t, node.SetFaults(fault.Rules{}))
 	devclustertest.WaitReady(t, s.Cluster)
@@ -224,12 +253,7 @@ func TestAFollowerNeedsRoomOnlyForWhatHasChanged(t *testing.T) {
 		status, _ := s.await(node, "")
 		return status.Copies[0].Serving
 	})
-	other := s.Nodes[(slices.Index(s.Nodes, node)+1)%len(s.Nodes)]
 	for _, key := range []string{"0", fmt.Sprint(4*data - 1)} { // One has changed, and one has not.
-		awaitDisk(t, "the follower has the others' value of "+key, func() bool {
-			want, err := s.client.Get(t.Context(), key, cascade.Local(other.ID))
-			got, localErr := s.client.Get(t.Context(), key, cascade.Local(node.ID))
-			return err == nil && localErr == nil && got.Exists() && slices.Equal(got.Value, want.Value)
-		})
+		s.awaitSameValue(node, key)
 	}
 }

@@ -38,6 +38,7 @@ type snapshots struct {
 	slots, urgentSlots chan struct{}
 	shrinkSlot         chan struct{}
 	moves              *transfer.Throttle // For the copies that arrive here.
+	measures           measures
 	// backups has its own places, so that a client never keeps a node from
 	// rebuilding, and it holds no log, since a client asks for no entries.
 	backups *transfer.Donor
@@ -54,6 +55,7 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 	return &snapshots{
 		ctx: ctx, node: n, slots: make(chan struct{}, maxFetches), urgentSlots: make(chan struct{}, maxUrgentFetches),
 		shrinkSlot: make(chan struct{}, 1),
+		measures:   measures{dueAt: map[shard.ID]shard.Instant{}},
 		moves:      transfer.NewThrottle(n.paceOf(n.ID)),
 		donor:      transfer.NewDonor(transfer.Options{Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow}),
 		backups:    transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow}),
@@ -84,7 +86,7 @@ func (s *snapshots) Fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 	})
 }
 
-func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Position) error {
+func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Position) (err error) {
 	if err := s.node.giveWay(id, shard.Point{}); err != nil { // It would be downloaded in vain.
 		_ = clock.Sleep(s.ctx, keepRetry)
 		return err
@@ -100,6 +102,7 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 		return context.Cause(ctx)
 	}
 	defer free()
+	defer func() { s.makeRoom(ctx, id, donor, err, &received) }()
 	disk := s.node.disk()
 	if disk.Space == wire.Exhausted {
 		return s.shrink(ctx, id, donor, atLeast, &received)
@@ -116,8 +119,9 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 
 // method is a way to take a snapshot.
 type method struct {
-	begin transfer.Begin
-	files bool
+	begin    transfer.Begin
+	files    bool
+	measures bool // It installs nothing.
 }
 
 func (s *snapshots) install(ctx context.Context, id shard.ID, donor shard.NodeID, atLeast shard.Position, count *atomic.Int64) error {
@@ -127,7 +131,7 @@ func (s *snapshots) install(ctx context.Context, id shard.ID, donor shard.NodeID
 	}
 	if store.Position(id) == 0 && s.node.level() >= shard.Level2 {
 		// A donor does not check the files that it sends. It finds their damage when it is asked for the rows.
-		if err := s.download(ctx, id, donor, atLeast, method{store.BeginShipment, true}, count); !errors.Is(err, state.ErrBadSnapshot) {
+		if err := s.download(ctx, id, donor, atLeast, method{begin: store.BeginShipment, files: true}, count); !errors.Is(err, state.ErrBadSnapshot) {
 			return err
 		}
 	}
@@ -149,7 +153,7 @@ func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeI
 	}
 	for retries := 0; ; retries++ {
 		at, err := fetch(ctx, s.dialer(donor), by.begin, id, atLeast, received, allow)
-		if err == nil && s.node.layout.Load().Arriving(id, s.node.ID) && s.node.urgency(id, s.node.ID) != core.Urgent {
+		if err == nil && !by.measures && s.node.layout.Load().Arriving(id, s.node.ID) && s.node.urgency(id, s.node.ID) != core.Urgent {
 			s.fetchPast(ctx, id, donor, at, received)
 		}
 		if !errors.Is(err, transfer.ErrBusy) || retries == busyRetries {

@@ -24,6 +24,7 @@ type Install struct {
 	files    []*staging
 	patch    *patch    // Nil if the whole snapshot is staged.
 	shipment *shipment // Nil unless it comes as files and changes.
+	gauge    *gauge    // Nil unless it is only measured.
 	err      error
 }
 
@@ -66,7 +67,7 @@ func (in *Install) stage(add func(*staging)) error {
 		return err
 	}
 	if n := len(in.files); n == 0 || in.files[n-1].bytes >= installFileBytes {
-		in.files = append(in.files, &staging{disk: disk, kind: volume.Snapshot})
+		in.files = append(in.files, &staging{disk: disk, kind: volume.Snapshot, gauge: in.gauge})
 	}
 	file := in.files[len(in.files)-1]
 	if add(file); file.bytes >= installFileBytes {
@@ -102,6 +103,9 @@ func (in *Install) Commit() error {
 		if err := in.check(f.finish()); err != nil { // Outside the lock.
 			return err
 		}
+	}
+	if in.gauge != nil {
+		return nil
 	}
 	s.flusher.mu.Lock()
 	defer s.flusher.mu.Unlock()

@@ -215,6 +215,11 @@ func (m *machine) flush(t *rapid.T) {
 	}
 }
 
+func (m *machine) expunge(t *rapid.T) {
+	m.flush(t)
+	check(t, m.store.Expunge(t.Context()))
+}
+
 // startFlush leaves a shard's table frozen, before or after its ingest.
 func (m *machine) startFlush(t *rapid.T) {
 	m.finishFlush()
@@ -326,7 +331,7 @@ func TestMatchesModel(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"": m.checkAll, "apply": m.apply, "apply2": m.apply, "apply3": m.apply, "scan": m.scan, "expired": m.expired,
 			"flush": m.flush, "begin flush": m.startFlush, "crash": m.crash, "reopen": m.reopen,
-			"snapshot": m.snapshot, "install": m.install, "rebase": m.rebase,
+			"snapshot": m.snapshot, "install": m.install, "rebase": m.rebase, "expunge": m.expunge,
 			"collect": m.collect, "collect2": m.collect, "collect3": m.collect, "elements": m.elements,
 		})
 	})

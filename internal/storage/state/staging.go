@@ -41,6 +41,7 @@ type staging struct {
 	ranges int             // The tombstones of the last part.
 	writer *sstable.Writer // Nil before the first write and after finish.
 	kind   vfs.DiskWriteCategory
+	gauge  *gauge // If it is set, it gets the bytes.
 	bytes  int
 	err    error
 
@@ -63,8 +64,10 @@ func (d *disk) stageFlush() *staging {
 func (f *staging) ready() bool {
 	if f.writer == nil && f.err == nil {
 		var file vfs.File
-		if file, f.err = f.create(); f.err == nil {
-			options := f.disk.opts.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
+		options := f.disk.opts.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
+		if f.gauge != nil {
+			f.writer = sstable.NewWriter(f.gauge, options)
+		} else if file, f.err = f.create(); f.err == nil {
 			f.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 		}
 	}

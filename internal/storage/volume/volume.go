@@ -77,6 +77,12 @@ func (v *Volume) usage() usage {
 	return usage{int64(disk.TotalBytes), int64(disk.AvailBytes)}
 }
 
+// BeyondMargin returns how much more is free now than the margin of a full disk. It may be negative.
+func (v *Volume) BeyondMargin() int64 {
+	u := v.usage()
+	return u.free - fullUnits*u.unit()
+}
+
 // Needs are the free bytes that a node's state needs to go on.
 type Needs struct {
 	Workspace int64 // To write out what it has, and for its next compaction.

@@ -27,6 +27,7 @@ func Open(opts Options) (*Log, error) {
 		wake:  make(signal, 1), chores: make(signal, 1), flushed: make(signal, 1),
 		lazy: time.NewTimer(lazyDelay),
 		stop: make(chan struct{}),
+		late: map[excerptStart]*excerpt{},
 	}
 	l.lazy.Stop()
 	l.store.budget.Store(opts.Budget)

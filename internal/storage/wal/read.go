@@ -20,13 +20,10 @@ type fetch struct {
 // Read returns the shard's entries from position from up to position to. It
 // stops after the entry that reaches maxBytes. The entries are the caller's.
 func (l *Log) Read(id shard.ID, from, to shard.Position, maxBytes int) ([]shard.Entry, error) {
-	l.store.inUse.RLock()
-	defer l.store.inUse.RUnlock()
-	fetches, onDisk, err := l.locate(id, from, to, maxBytes)
+	fetches, err := l.fetch(id, from, to, maxBytes)
 	if err != nil || len(fetches) == 0 {
 		return nil, err
 	}
-	err = l.store.load(onDisk)
 	entries := make([]shard.Entry, len(fetches))
 	for i := 0; i < len(fetches) && err == nil; i++ {
 		entries[i], err = l.store.parse(fetches[i])
@@ -35,6 +32,20 @@ func (l *Log) Read(id shard.ID, from, to shard.Position, maxBytes int) ([]shard.
 		return nil, l.explain(fmt.Errorf("shard %d: %w", id, err))
 	}
 	return entries, nil
+}
+
+// fetch is Read without the parsing.
+func (l *Log) fetch(id shard.ID, from, to shard.Position, maxBytes int) ([]fetch, error) {
+	l.store.inUse.RLock()
+	defer l.store.inUse.RUnlock()
+	fetches, onDisk, err := l.locate(id, from, to, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.store.load(onDisk); err != nil {
+		return nil, l.explain(fmt.Errorf("shard %d: %w", id, err))
+	}
+	return fetches, nil
 }
 
 // locate finds the entries, and copies those that are still in memory. It
@@ -62,6 +73,7 @@ func (l *Log) locate(id shard.ID, from, to shard.Position, maxBytes int) (all, o
 		all[i] = fetch{slot{from + shard.Position(i), p}, arena[:p.size:p.size]}
 		arena = arena[p.size:]
 		switch {
+		case open && copy(all[i].bytes, l.prepared.Load().bytesOf(id, all[i].slot)) > 0:
 		case p.end() <= l.synced && open:
 			onDisk = append(onDisk, all[i])
 		case copy(all[i].bytes, l.pending.slice(p)) > 0:

@@ -121,7 +121,9 @@ type Log struct {
 	goroutines sync.WaitGroup
 	summaries  []address // Where each ends, in order. They are the keeper's while it runs.
 
-	unwanted atomic.Uint64 // An address. See Forget.
+	unwanted atomic.Uint64             // An address. See Forget.
+	prepared atomic.Pointer[excerpt]   // The last that Prepare has found ready.
+	late     map[excerptStart]*excerpt // Those for which it did not wait.
 
 	// mu is never held across I/O.
 	mu        sync.Mutex

@@ -34,9 +34,9 @@ func (f coldFile) ReadAt(p []byte, offset int64) (int, error) {
 	return f.File.ReadAt(p, offset)
 }
 
-// Fd hides the descriptor while reads are delayed, as it would be a way around the rule.
+// Fd hides the descriptor while reads are delayed or fail, as it would be a way around the rule.
 func (f coldFile) Fd() uintptr {
-	if f.in.Rules().ReadDelay > 0 {
+	if rules := f.in.Rules(); rules.ReadDelay > 0 || rules.BadFile != "" {
 		return vfs.InvalidFd
 	}
 	return f.File.Fd()

@@ -7,14 +7,12 @@ import (
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 func TestAChildThatCatchesUpFromASlowDeviceDelaysNoStep(t *testing.T) {
-	const delay = 3 * time.Second
-	bug := knownbug.Open(t, "k28-step-waits-for-device")
+	const delay, watchedFor = time.Minute, 6 * time.Second
 	t.Parallel()
 	c := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true})
 	client, err := cascade.Dial(t.Context(), c.Addr(), cascade.Options{})
@@ -29,9 +27,10 @@ func TestAChildThatCatchesUpFromASlowDeviceDelaysNoStep(t *testing.T) {
 	for _, n := range members {
 		observers = append(observers, dialRaw(t, n.Addr))
 		noError(t, n.SetFaults(fault.Rules{LogReadDelay: delay}))
+		defer n.Kill() // An orderly stop would wait for the read.
 	}
 	noError(t, child.Restart())
-	for began := time.Now(); time.Since(began) < 2*delay; time.Sleep(20 * time.Millisecond) {
+	for began := time.Now(); time.Since(began) < watchedFor; time.Sleep(20 * time.Millisecond) {
 		for i, conn := range observers {
 			noError(t, conn.SetDeadline(time.Now().Add(delay/2)))
 			_, err := conn.Write(encoded(wire.Request{Verb: wire.Examine})) // It takes a step, and reads nothing.
@@ -39,7 +38,7 @@ func TestAChildThatCatchesUpFromASlowDeviceDelaysNoStep(t *testing.T) {
 				_, err = conn.frames.ReadFrame()
 			}
 			if err != nil {
-				bug.Fatalf("%s took no step: %v", members[i].Name, err)
+				t.Fatalf("%s took no step: %v", members[i].Name, err)
 			}
 		}
 	}

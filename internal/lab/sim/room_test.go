@@ -1,0 +1,41 @@
+package sim
+
+import "testing"
+
+func TestAChildIsFedFromALogWhoseReadsAreSlow(t *testing.T) {
+	tell(t, `
+		cluster
+		put k=old => confirmed
+		get f1 k 0s => old
+		kill f1
+		slow-reads *
+		put k=new => confirmed
+		put other=v => confirmed
+		start f1
+		advance 5s
+		get f1 k 0s => new
+		expect installed=none alarmed=none
+	`)
+}
+
+func TestACopyIsGivenUpOnlyOnceTheShardHasGoneOn(t *testing.T) {
+	tell(t, `
+		cluster
+		put k=old => confirmed
+		get f2 k 0s => old
+		give-up a,b,c,f2
+		advance 3s
+		log f2 => k=old
+		squeeze-disk f2
+		bulk one => confirmed
+		bulk two => confirmed
+		put k=new => confirmed
+		advance 1s
+		give-up f2
+		advance 3s
+		log f2 => !k=old
+		free-disk f2
+		settle
+		get f2 k 0s => new
+	`)
+}
