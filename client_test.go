@@ -49,7 +49,9 @@ func TestCluster(t *testing.T) {
 	}
 	for name, test := range map[string]func(*testing.T, *cascade.Client){
 		"Values": testValues, "Conditions": testConditions, "RequestID": testRequestID, "Expiry": testExpiry,
-		"MultiGet": testMultiGet, "Scan": testScan, "ReadRule": testReadRule, "BadInput": testBadInput, "Async": testAsync,
+		"Hashes": testHashes, "Sets": testSets, "SortedSets": testSortedSets, "WrongTypes": testWrongTypes, "LargeCollections": testLargeCollections,
+		"AFeedMirrorsACollection": testAFeedMirrorsACollection,
+		"MultiGet":                testMultiGet, "Scan": testScan, "ReadRule": testReadRule, "BadInput": testBadInput, "Async": testAsync,
 		"NoOptionCancelsAnother": testNoOptionCancelsAnother, "ExpirySurvivesBeingWrittenBack": testExpirySurvivesBeingWrittenBack,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, client) })

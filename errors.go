@@ -24,6 +24,7 @@ var (
 	ErrNoAuth      error = route.Word(wire.NoAuth)      // No valid access token.
 	ErrNoPerm      error = route.Word(wire.NoPerm)      // The access token does not allow this.
 	ErrTrimmed     error = route.Word(wire.Trimmed)     // No log still holds the position that a Watch asked for.
+	ErrWrongType   error = route.Word(wire.WrongType)   // The key holds another type than the call is for.
 )
 
 // ErrClosed also matches calls that Close ended, and those made after it.

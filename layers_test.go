@@ -41,7 +41,7 @@ func TestImportsPointDown(t *testing.T) {
 			if to != "" && slices.Index(layers, to) < slices.Index(layers, from) {
 				t.Errorf("%s imports %s, which is above it", paths[0], path)
 			}
-			if from == "protocol" && to == "sys" && !strings.HasSuffix(path, "/prefetch") {
+			if from == "protocol" && to == "sys" && !strings.HasSuffix(path, "/prefetch") && !strings.HasSuffix(path, "/glob") {
 				t.Errorf("%s must stay pure, and imports %s", paths[0], path)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // WriteOption changes one write, or one Op of a batch. No option cancels another:
@@ -99,7 +100,7 @@ var emptyName = shard.NameRequest(nil)
 type Op struct {
 	op  shard.Op
 	id  setting[shard.RequestID]
-	bad string // Why its options are invalid, or empty.
+	bad *wire.Refusal // Why it is invalid, or nil.
 }
 
 // noVersion is a version that no key has, present or absent.
@@ -109,7 +110,7 @@ func newOp(op shard.Op, opts []WriteOption) Op {
 	var all WriteOption
 	for _, o := range opts {
 		if !all.version.merge(o.version) || !all.expiry.merge(o.expiry) || !all.id.merge(o.id) {
-			return Op{bad: "an operation can have only one version, one expiry and one request id"}
+			return Op{bad: wire.Refuse(wire.Invalid, "an operation can have only one version, one expiry and one request id")}
 		}
 		all.exists = all.exists || o.exists
 	}
@@ -123,7 +124,7 @@ func newOp(op shard.Op, opts []WriteOption) Op {
 	}
 	if all.expiry.given {
 		if op.Kind != shard.OpPut && op.Kind != shard.OpExpire {
-			return Op{bad: "only Put and Expire take an expiry"}
+			return Op{bad: wire.Refuse(wire.Invalid, "only Put and Expire take an expiry")}
 		}
 		op.Expiry, op.Number = all.expiry.value.kind, all.expiry.value.millis
 	}

@@ -62,7 +62,8 @@ func (s *Session) prepare(req *wire.Request, plan route.Plan, opts []ReadOption)
 // Row is a key's state.
 type Row struct {
 	Key       string
-	Value     []byte
+	Type      Type
+	Value     []byte    // Nil for a collection.
 	Version   Position  // The position of the key's last write, or zero if it is absent.
 	ExpiresAt time.Time // Zero means never.
 }
@@ -71,7 +72,10 @@ type Row struct {
 func (r Row) Exists() bool { return r.Version != 0 }
 
 func rowOf(key string, r shard.Row) Row {
-	return Row{Key: key, Value: r.Value, Version: r.Version, ExpiresAt: timeOf(r.ExpiresAt)}
+	if r.Type != TypeString {
+		r.Value = nil
+	}
+	return Row{Key: key, Type: r.Type &^ shard.Large, Value: r.Value, Version: r.Version, ExpiresAt: timeOf(r.ExpiresAt)}
 }
 
 func timeOf(t shard.WallTime) time.Time {
@@ -97,6 +101,15 @@ func itemOf(key string, r *route.Result, i int) (Item, error) {
 	return Item{Row: rowOf(key, r.Response.Rows[i]), Shard: r.Shard, Position: r.Response.Position, Node: r.Node}, nil
 }
 
+// stringOf is itemOf for a Get of one key, which must not hold a collection.
+func stringOf(key string, r *route.Result) (Item, error) {
+	item, err := itemOf(key, r, 0)
+	if item.Type != TypeString {
+		err = &Error{Refusal: *wire.ErrWrongType, Shard: r.Shard, Node: r.Node}
+	}
+	return item, err
+}
+
 // getter is the memory for one Get, pooled so that GetAsync allocates nothing.
 type getter struct {
 	req  wire.Request
@@ -118,10 +131,11 @@ func (g *getter) Receive(r *route.Result) {
 	key, done := g.key, g.done
 	g.done = nil
 	getters.Put(g)
-	done(itemOf(key, r, 0))
+	done(stringOf(key, r))
 }
 
-// Get reads one key. An absent key is no error: see Item.Exists.
+// Get reads one key. An absent key is no error: see Item.Exists. A collection gets
+// ErrWrongType, and an Item that has all but a Value.
 func (s *Session) Get(ctx context.Context, key string, opts ...ReadOption) (Item, error) {
 	g := s.newGetter(key)
 	defer getters.Put(g)
@@ -130,7 +144,7 @@ func (s *Session) Get(ctx context.Context, key string, opts ...ReadOption) (Item
 		return Item{}, err
 	}
 	result := s.client.router.Do(ctx, &g.req, plan)
-	return itemOf(key, &result, 0)
+	return stringOf(key, &result)
 }
 
 // GetAsync starts a Get under Options.Timeout and returns at once. It calls

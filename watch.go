@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -28,6 +29,8 @@ const (
 	KeyPut     ChangeKind = shard.Put
 	KeyDeleted ChangeKind = shard.Delete
 	TagDeleted ChangeKind = shard.DeleteTag // Key is the tag.
+	// MembersChanged is a write to a collection, which creates it if need be. One that loses its last member is deleted.
+	MembersChanged ChangeKind = shard.PutElement
 )
 
 // Change is one effect of a write.
@@ -36,6 +39,13 @@ type Change struct {
 	Key       string
 	Value     []byte
 	ExpiresAt time.Time // Zero means never.
+
+	// These come with MembersChanged.
+	Type    Type
+	Size    int      // How many members it has afterwards.
+	Whole   bool     // Members has all of them, and any other is gone.
+	Members []Member // Those that were stored.
+	Removed []string
 }
 
 // Event is one committed write. To resume after it, set Feed.After to its Position.
@@ -127,10 +137,18 @@ func outlastOverload(ctx context.Context, plan route.Plan, attempt func(route.Pl
 // changesOf returns an entry's effects under tag, or all of them if tag is empty.
 func changesOf(entry shard.Entry, tag []byte) []Change {
 	var changes []Change
-	for e := range entry.Effects() {
-		if e.Under(tag) {
-			changes = append(changes, Change{Kind: e.Kind, Key: string(e.Key), Value: e.Value, ExpiresAt: timeOf(e.ExpiresAt)})
+	for e := range collection.Changes(entry) {
+		if !e.Under(tag) {
+			continue
 		}
+		change := Change{Kind: e.Kind, Key: string(e.Key), Value: e.Value, ExpiresAt: timeOf(e.ExpiresAt)}
+		if e.Type.IsCollection() {
+			change.Kind, change.Type, change.Size, change.Whole, change.Removed = MembersChanged, e.Type, e.Size, e.Whole, Reply(e.Removed).Strings()
+			for _, m := range e.Members {
+				change.Members = append(change.Members, Member{string(m.Name), m.Value, m.Score})
+			}
+		}
+		changes = append(changes, change)
 	}
 	return changes
 }

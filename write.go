@@ -18,6 +18,8 @@ type Written struct {
 	Position Position // Also the new version of each key that was stored.
 	Node     NodeID   // The primary that confirmed it.
 	Results  []int64  // One for each Op.
+	// Replies is nil, or has one for each Op. It is empty unless the op has more to tell than an integer.
+	Replies []Reply
 }
 
 // Put stores a value.
@@ -32,11 +34,7 @@ func (s *Session) Delete(ctx context.Context, key string, opts ...WriteOption) (
 
 // Increment adds to a decimal integer and returns the sum. See IncrementOp.
 func (s *Session) Increment(ctx context.Context, key string, by int64, opts ...WriteOption) (int64, Written, error) {
-	w, err := s.Batch(ctx, IncrementOp(key, by, opts...))
-	if len(w.Results) == 0 {
-		return 0, w, err
-	}
-	return w.Results[0], w, err
+	return s.result(ctx, IncrementOp(key, by, opts...))
 }
 
 // Expire sets a key's expiry by TTL or ExpiresAt, or with neither clears it.
@@ -115,8 +113,8 @@ func (s *Session) newWriter(ops []Op) (*writer, error) {
 	var id setting[shard.RequestID]
 	for i, o := range ops {
 		switch {
-		case o.bad != "":
-			return nil, invalid("%s", o.bad)
+		case o.bad != nil:
+			return nil, &Error{Refusal: *o.bad}
 		case o.op.Kind == shard.OpDeleteTag && bytes.ContainsRune(o.op.Key, '}'):
 			return nil, invalid("give the tag %q without braces", o.op.Key)
 		case o.id.value == emptyName:
@@ -148,5 +146,8 @@ func writtenOf(r *route.Result) (Written, error) {
 		return w, &Error{Refusal: *refusal, Shard: r.Shard, Node: r.Node}
 	}
 	w.Results = outcome.Results
+	for _, reply := range outcome.Replies {
+		w.Replies = append(w.Replies, parseReply(reply))
+	}
 	return w, nil
 }

@@ -23,6 +23,23 @@ func (t Type) IsLarge() bool { return t&Large != 0 }
 // IsCollection reports that t is a type that this release knows, other than TypeString.
 func (t Type) IsCollection() bool { return t&^Large != TypeString && t&^Large <= TypeSortedSet }
 
+// String returns the word that Redis has for the type.
+func (t Type) String() string {
+	if !t.IsCollection() {
+		return "string"
+	}
+	return [...]string{TypeHash: "hash", TypeSet: "set", TypeSortedSet: "zset"}[t&^Large]
+}
+
+// Walk selects the elements of a collection whose names start with Prefix, in one direction.
+type Walk struct {
+	Prefix []byte
+	// Edge, unless it is empty, is where the walk starts: at that name, or with Reverse just below it.
+	Edge    []byte
+	Reverse bool
+	Expect  int // About how many will be taken.
+}
+
 // MaxElementNameBytes leaves a member as long as a key, behind a sorted set's mark and score.
 const MaxElementNameBytes = MaxKeyBytes + 1 + 8
 

@@ -80,11 +80,17 @@ type Receipt struct {
 // PackedOutcome is an Outcome as entries and receipts hold it.
 type PackedOutcome []byte
 
+// withReplies is added to the Failure of a packed outcome in which a reply follows each result.
+const withReplies Failure = 1 << 6
+
 // Pack encodes o.
 func (o Outcome) Pack() PackedOutcome {
 	packed := append(make([]byte, 0, 1+len(o.Results)), byte(o.Failure))
-	for _, r := range o.Results {
-		packed = binary.AppendVarint(packed, r)
+	for i, r := range o.Results {
+		if packed = binary.AppendVarint(packed, r); o.Replies != nil {
+			packed[0] |= byte(withReplies)
+			packed = appendBytes(packed, o.Replies[i])
+		}
 	}
 	return packed
 }
@@ -92,10 +98,13 @@ func (o Outcome) Pack() PackedOutcome {
 // Unpack decodes p.
 func (p PackedOutcome) Unpack() Outcome {
 	r := reader{rest: p}
-	o := Outcome{Failure: Failure(r.number())}
+	first := Failure(r.number())
+	o := Outcome{Failure: first &^ withReplies}
 	for len(r.rest) > 0 {
 		zigzag := r.number()
-		o.Results = append(o.Results, int64(zigzag>>1)^-int64(zigzag&1))
+		if o.Results = append(o.Results, int64(zigzag>>1)^-int64(zigzag&1)); first&withReplies != 0 {
+			o.Replies = append(o.Replies, bytes.Clone(r.bytes()))
+		}
 	}
 	return o
 }

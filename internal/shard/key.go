@@ -19,6 +19,13 @@ const (
 	// MaxLookupBytes bounds the present values of the keys that a write deletes or
 	// tests. Its primary reads them, and answers no ping meanwhile.
 	MaxLookupBytes = 64 << 20
+	// MaxCommandWords bounds the keys and arguments of a Command.
+	MaxCommandWords = 8 * MaxBatchKeys
+	// MaxReplyBytes bounds the Replies of one write, which are logged and remembered with it (W2).
+	MaxReplyBytes = 2 << 20
+	// The commands of one request may visit this many members. A primary does nothing else meanwhile.
+	MaxWriteVisits = 100_000
+	MaxReadVisits  = 4_000_000
 )
 
 // Key is a key with its shard.

@@ -11,6 +11,12 @@ const (
 	OpExpire                      // Changes only the expiry. Result: 1 if the key exists, else 0; with ExpiryNever, 1 only if it had one.
 	OpCheck                       // Only tests the condition; see also Unchanged and mutate.Window. Result: 1.
 	OpDeleteTag                   // Deletes every key whose tag is Key. Takes no condition. Result: 1.
+	// OpCommand runs the Command in Value, whose first key is Key. Result: its reply, if that is an
+	// integer. Any other is among the outcome's Replies. It needs Level3, as do the next two.
+	OpCommand
+	// OpRead has the key's row as its reply, with the value only if Number is 1; see mutate.RowIn. Result: the time of day.
+	OpRead
+	OpTryIncrement // An OpIncrement whose failure is only its own, and becomes its reply.
 )
 
 // Condition is what an Op requires of its key.
@@ -21,6 +27,15 @@ const (
 	Always    Condition = iota
 	IfVersion           // The key's version is Op.Version. Zero means "absent".
 	IfExists
+	// These two and all that follow need Level3.
+	IfString // The key exists, and holds one.
+	IfNoCollection
+	// These test the expiry of a key that exists. No expiry counts as later than any.
+	IfPersistent
+	IfExpiring
+	IfExtends          // The op's expiry is later than the key's.
+	IfShortens         // It is sooner.
+	IfShortensExpiring // It is sooner, and the key has one.
 )
 
 // Expiry says when the key of an OpPut or OpExpire expires.
@@ -44,7 +59,15 @@ type Op struct {
 	Expiry   Expiry
 	If       Condition
 	Version  Position
-	Optional bool // A failed condition skips this op, and does not fail the write.
+	Optional bool // A failed condition skips this op, and does not fail the write. Nor does the error of an OpCommand.
+}
+
+// Needs returns the feature level from which the op may be sent.
+func (o *Op) Needs() Level {
+	if o.Kind > OpDeleteTag || o.If > IfExists {
+		return Level3
+	}
+	return Level1
 }
 
 // Unchanged returns an op that fails if a key has been written since a read found it
@@ -127,10 +150,14 @@ const (
 	IntegerOverflow
 	EffectsTooLarge
 	RequestReused // Its id belongs to a different write.
+	WrongType
+	CommandFailed // The only one of the Replies says why.
 )
 
 // Outcome is what a write's caller is told, the first time and on any repeat.
 type Outcome struct {
 	Failure Failure
 	Results []int64 // One for each op. After a failure, the index of the op that failed; see also mutate.Missed.
+	// Replies is nil, or has one for each result. It is in RESP, and empty where the result says it all.
+	Replies [][]byte
 }

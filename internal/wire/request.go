@@ -20,7 +20,7 @@ type Verb uint8
 // The verbs, with the fields that each uses and the fields of its answer.
 const (
 	// Get reads Keys at one position, under After and MaxAge. The answer has
-	// Position and one Row for each key, without its Key.
+	// Position and one Row for each key, without its Key. That of a collection has no Value.
 	Get Verb = iota + 1
 	// Scan reads one page of Range, under After and MaxAge. The answer has
 	// Position and Rows.
@@ -85,6 +85,9 @@ type Request struct {
 	Since   Micros
 	Version shard.LayoutVersion
 	Homes   shard.Homes
+	// Queries has, for the first keys of a Get, a Command that only reads or else nothing. A query's further keys
+	// are the next of Keys. Its reply comes as the Value of its first key's row. They need shard.Level3.
+	Queries []shard.Command
 	// Generation is one that a renewal may start.
 	Generation shard.Generation
 	// Deadline, if not zero, is the last moment at which a write may start, on the clock
@@ -119,7 +122,7 @@ func (r *Request) Decode(frame []byte) ([]byte, error) {
 func (r *Request) walk(c *codec) {
 	c.times(r)
 	number(c, &r.Call)
-	number(c, &r.Verb)
+	queries := c.requestVerb(r)
 	number(c, &r.Shard)
 	if r.IsRead() {
 		number(c, &r.After)
@@ -130,6 +133,9 @@ func (r *Request) walk(c *codec) {
 		list(c, &r.Keys, shard.MaxBatchKeys)
 		for i := range r.Keys {
 			c.bytes(&r.Keys[i])
+		}
+		if queries {
+			c.queries(&r.Queries)
 		}
 	case Scan:
 		c.bytes(&r.Range.Prefix)
@@ -262,7 +268,7 @@ func (r *Request) checkKeys(shards int) *Refusal {
 			return bad
 		}
 	}
-	return checkCount(len(r.Keys))
+	return cmp.Or(checkCount(len(r.Keys)), r.checkQueries())
 }
 
 func (r *Request) checkRange(shards int) *Refusal {
@@ -279,21 +285,25 @@ func (r *Request) checkRange(shards int) *Refusal {
 }
 
 func (r *Request) checkWrite(shards int) *Refusal {
-	size := 0
+	size, keys := 0, len(r.Write.Ops)
 	for i := range r.Write.Ops {
 		op := &r.Write.Ops[i]
 		if bad := r.checkKey(op.Key, op.Shard(shards)); bad != nil {
 			return bad
 		}
 		switch {
-		case len(op.Value) > shard.MaxValueBytes:
+		case len(op.Value) > shard.MaxValueBytes && op.Kind != shard.OpCommand:
 			return Refuse(TooLarge, "a value has %d bytes; the limit is %d", len(op.Value), shard.MaxValueBytes)
-		case op.Kind < shard.OpPut || op.Kind > shard.OpDeleteTag || op.If > shard.IfExists || op.Expiry > shard.ExpiryAt:
+		case op.Kind < shard.OpPut || op.Kind > shard.OpTryIncrement || op.If > shard.IfShortensExpiring || op.Expiry > shard.ExpiryAt:
 			return Refuse(Invalid, "operation %d is of an unknown kind", i)
 		case op.Kind == shard.OpDeleteTag && (len(op.Key) == 0 || op.If != shard.Always):
 			return Refuse(Invalid, "deleting a tag needs a tag that is not empty, and takes no condition")
 		case !r.Restoring && op.Kind != shard.OpDelete && op.Kind != shard.OpDeleteTag && shard.Reserved(op.Key):
-			return Refuse(Invalid, "only `cascade restore` may write keys that start with %q", shard.RestorePrefix)
+			return errReserved
+		case op.Kind == shard.OpCommand:
+			if bad := r.checkFurtherKeys(op.Value, shards, &keys); bad != nil {
+				return bad
+			}
 		}
 		size += len(op.Key) + len(op.Value)
 	}

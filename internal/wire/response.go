@@ -1,6 +1,12 @@
 package wire
 
-import "github.com/cascade-kv/cascade/internal/shard"
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
 
 // Code says what happened to one attempt at a request.
 type Code uint8
@@ -20,11 +26,12 @@ const (
 	NoAuth           // No valid token.
 	NoPerm           // The token does not allow this.
 	Trimmed          // The log no longer holds the position.
+	WrongType        // The key holds another type. It is never sent.
 )
 
 var words = [...]string{
 	"OK", "STALE", "BEHIND", "NOCOPY", "CONFLICT", "UNAVAILABLE", "OVERLOADED",
-	"UNKNOWN", "TOOLARGE", "ERR", "NOAUTH", "NOPERM", "TRIMMED",
+	"UNKNOWN", "TOOLARGE", "ERR", "NOAUTH", "NOPERM", "TRIMMED", "WRONGTYPE",
 }
 
 // String returns the first word of an error with this code.
@@ -111,7 +118,7 @@ func (c *codec) code(r *Response) {
 
 func (r *Response) walk(c *codec) {
 	number(c, &r.Call)
-	number(c, &r.Verb)
+	typed := c.responseVerb(r)
 	c.code(r)
 	if r.Verb == Time {
 		number(c, &r.Wall)
@@ -136,7 +143,9 @@ func (r *Response) walk(c *codec) {
 			}
 			c.bytes(&row.Value)
 			number(c, &row.Version)
-			number(c, &row.ExpiresAt)
+			if number(c, &row.ExpiresAt); typed {
+				number(c, &row.Type)
+			}
 		}
 	case Change, Cut:
 		c.bytes((*[]byte)(&r.Outcome))
@@ -177,8 +186,27 @@ func Explain(o shard.Outcome) *Refusal {
 		return Refuse(Invalid, "increment or decrement would overflow")
 	case shard.RequestReused:
 		return Refuse(Invalid, "this ID was used for a different write, so nothing was written; give each write its own")
+	case shard.WrongType:
+		return new(*ErrWrongType)
+	case shard.CommandFailed:
+		return RefusalIn(bytes.Join(o.Replies, nil))
 	default:
-		return Refuse(TooLarge, "the write would store more than %d bytes, or delete or test values of more than %d",
-			shard.MaxBatchBytes, shard.MaxLookupBytes)
+		return Refuse(TooLarge, "the write would store more than %d bytes, or delete or test values of more than %d, "+
+			"or visit more than %d members, or have replies of more than %d bytes",
+			shard.MaxBatchBytes, shard.MaxLookupBytes, shard.MaxWriteVisits, shard.MaxReplyBytes)
 	}
+}
+
+// AppendReply appends the refusal as an error of RESP.
+func (r *Refusal) AppendReply(dst []byte) []byte {
+	return append(append(append(dst, '-'), r.Error()...), '\r', '\n')
+}
+
+// RefusalIn is the reverse of AppendReply.
+func RefusalIn(reply []byte) *Refusal {
+	word, reason, _ := strings.Cut(strings.Trim(string(reply), "-\r\n"), " ")
+	if code := slices.Index(words[:], word); code > 0 {
+		return &Refusal{Code: Code(code), Reason: reason}
+	}
+	return &Refusal{Code: Invalid, Reason: reason}
 }

@@ -10,6 +10,7 @@ type Version uint16
 const (
 	V3 Version = iota + 3
 	V4
+	V5
 )
 
 // Versions is every Version from Oldest to Newest.
@@ -20,7 +21,7 @@ type Versions struct {
 
 // Spoken returns the versions that this program speaks. A release keeps the newest
 // version of the release before it, so that nodes can be upgraded one at a time.
-func Spoken() Versions { return Versions{Oldest: V3, Newest: V4} }
+func Spoken() Versions { return Versions{Oldest: V3, Newest: V5} }
 
 // Has reports whether v is one of the versions.
 func (r Versions) Has(v Version) bool { return r.Oldest <= v && v <= r.Newest }

@@ -22,6 +22,13 @@ func model(before rows, ops []shard.Op, position shard.Position) (rows, shard.Ou
 		switch {
 		case op.If == shard.IfVersion && row.Version != op.Version || op.If == shard.IfExists && !row.Exists():
 			return before, shard.Outcome{Failure: shard.ConditionFailed, Results: []int64{int64(i)}}
+		case op.Kind == shard.OpCommand:
+			n, reply, fits := modelCommand(after, op, position)
+			if result, outcome.Replies = n, append(outcome.Replies, reply); !fits {
+				return before, shard.Outcome{Failure: shard.CommandFailed, Results: []int64{int64(i)}}
+			}
+		case op.Kind == shard.OpIncrement && row.Type != shard.TypeString:
+			return before, shard.Outcome{Failure: shard.WrongType, Results: []int64{int64(i)}}
 		case op.Kind == shard.OpIncrement && row.Exists() && err != nil:
 			return before, shard.Outcome{Failure: shard.NotAnInteger, Results: []int64{int64(i)}}
 		case op.Kind == shard.OpIncrement:
@@ -32,7 +39,7 @@ func model(before rows, ops []shard.Op, position shard.Position) (rows, shard.Ou
 		case op.Kind == shard.OpExpire && (!row.Exists() || op.Expiry == shard.ExpiryNever && row.ExpiresAt == 0):
 			result = 0
 		case op.Kind == shard.OpExpire:
-			after[key] = shard.Row{Value: row.Value, Version: position, ExpiresAt: shard.WallTime(min(op.Expiry, 1))}
+			after[key] = shard.Row{Type: row.Type, Value: row.Value, Version: position, ExpiresAt: shard.WallTime(min(op.Expiry, 1))}
 		case op.Kind == shard.OpPut:
 			after[key] = shard.Row{Value: op.Value, Version: position, ExpiresAt: shard.WallTime(min(op.Expiry, 1))}
 		case op.Kind == shard.OpDeleteTag:
@@ -52,7 +59,8 @@ func sameRow(a, b shard.Row) bool {
 }
 
 func sameOutcome(a, b shard.Outcome) bool {
-	return a.Failure == b.Failure && slices.Equal(a.Results, b.Results)
+	return a.Failure == b.Failure && slices.Equal(a.Results, b.Results) &&
+		(a.Failure != shard.NoFailure || bytes.Equal(slices.Concat(a.Replies...), slices.Concat(b.Replies...)))
 }
 
 // checkEntry checks a newly committed entry against the write that caused it (W1, W2).
@@ -70,9 +78,9 @@ func (t *truth) checkEntry(im *image) {
 		}
 		return
 	}
-	want, outcome := model(im.prev.rows, w.Ops, position)
+	want, outcome := model(im.prev.modelled(), w.Ops, position)
 	if got := im.receipt.Outcome.Unpack(); w.failedOnWatch(got) {
-		want, outcome = im.prev.rows, got
+		want, outcome = im.prev.modelled(), got
 	} else if got.Failure == shard.NoFailure {
 		t.checkWatches(im, w)
 	}
@@ -81,7 +89,7 @@ func (t *truth) checkEntry(im *image) {
 		c.failf("W2: %v committed at both %d and %d", w, t.logged[id], position)
 	case w.previous != nil && t.logged[w.previous.ID] == 0:
 		c.failf("W2: %v committed at %d, before %v of its series", w, position, w.previous)
-	case !maps.EqualFunc(want, im.rows, sameRow) || !sameOutcome(outcome, im.receipt.Outcome.Unpack()):
+	case !maps.EqualFunc(want, im.modelled(), sameRow) || !sameOutcome(outcome, im.receipt.Outcome.Unpack()):
 		c.failf("W1: %v at position %d has the outcome %v, and should have %v or other effects", w, position, im.receipt.Outcome.Unpack(), outcome)
 	case w.void() && outcome.Failure == shard.NoFailure && position.Generation() == w.result.Position.Generation():
 		c.failf("%v committed at %d after its client was told that it had not", w, position)
@@ -122,7 +130,7 @@ func (t *truth) checkAnswer(w *write, position shard.Position, outcome shard.Out
 		return
 	}
 	// A failure that was not logged is a linearizable read.
-	_, want := model(im.rows, w.Ops, position+1)
+	_, want := model(im.modelled(), w.Ops, position+1)
 	if w.failedOnWatch(outcome) {
 		want = outcome
 	}

@@ -43,7 +43,7 @@ func (d *Deletions) Begin(last shard.Position) *Term {
 // Note takes the effects of the term's next entry.
 func (t *Term) Note(effects []shard.Effect, position shard.Position) {
 	for i := range effects {
-		if effect := &effects[i]; effect.Kind != shard.Put {
+		if effect := &effects[i]; effect.Kind == shard.Delete || effect.Kind == shard.DeleteTag {
 			t.remember(deleted{t, effect.Kind, xxh3.Hash(effect.Key)}, position)
 		}
 	}

@@ -7,18 +7,20 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // Log is the end of the primary's log.
 type Log interface {
+	Elements
 	Row(key []byte) shard.Row
 	// DeletedFrom reports whether a key may have been deleted at a position or later.
 	DeletedFrom(key []byte, from shard.Position) bool
 }
 
-// Lookup is a Log that has rows and no past.
+// Lookup is a Log that has rows, but no elements and no past.
 type Lookup func(key []byte) shard.Row
 
 // Row implements Log.
@@ -26,6 +28,12 @@ func (l Lookup) Row(key []byte) shard.Row { return l(key) }
 
 // DeletedFrom implements Log.
 func (Lookup) DeletedFrom([]byte, shard.Position) bool { return false }
+
+// Element implements Log.
+func (Lookup) Element(_, _ []byte) ([]byte, bool) { return nil, false }
+
+// Walk implements Log.
+func (Lookup) Walk([]byte, shard.Walk, func(_, _ []byte) bool) {}
 
 // maxEffectBytes bounds an entry. Changing an expiry logs the value again, so
 // effects can be larger than the ops that caused them.
@@ -39,6 +47,12 @@ type evaluation struct {
 	effects  []shard.Effect
 	lookedUp int // Bytes of values.
 	due      [][]byte
+	size     int // Of the effects.
+
+	runner   *collection.Runner
+	reply    []byte // Of the present op.
+	elements Patch  // What effects[:patched] do.
+	patched  int
 
 	// Each key's and tag's last effect among effects[:indexed], counted from 1.
 	lastOfKey, lastOfTag map[string]int
@@ -58,26 +72,32 @@ func Evaluate(ops []shard.Op, lookup Lookup, position shard.Position, now shard.
 
 // Scratch is memory for evaluating short writes.
 type Scratch struct {
-	effects [4]shard.Effect
-	results [4]int64
+	effects    [4]shard.Effect
+	results    [4]int64
+	evaluation evaluation
+	runner     collection.Runner
 	// Due has the keys that the last write took as absent because they were due.
 	Due [][]byte
 }
 
 // Evaluate is the package's Evaluate, with results that last until its next call.
 func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now walltime.Span) ([]shard.Effect, shard.Outcome) {
-	e := evaluation{log: log, position: position, now: now, effects: slices.Grow(s.effects[:0], len(ops))}
+	e := &s.evaluation
+	*e = evaluation{log: log, position: position, now: now, effects: slices.Grow(s.effects[:0], len(ops)), runner: &s.runner}
+	s.runner.Visits = shard.MaxWriteVisits
+	s.runner.Seed(uint64(position), uint64(now.Latest))
 	results := slices.Grow(s.results[:0], len(ops))[:len(ops)]
-	size := 0
+	var replies [][]byte
+	replyBytes := 0
 	for i := range ops {
-		before := len(e.effects)
+		e.reply = nil
 		result, failure := e.run(&ops[i])
-		s.Due = e.due
-		for _, effect := range e.effects[before:] {
-			size += len(effect.Key) + len(effect.Value)
-		}
-		if size > maxEffectBytes || e.lookedUp > shard.MaxLookupBytes {
+		s.Due, replyBytes = e.due, replyBytes+len(e.reply)
+		if e.size > maxEffectBytes || e.lookedUp > shard.MaxLookupBytes || replyBytes > shard.MaxReplyBytes {
 			failure = shard.EffectsTooLarge
+		}
+		if failure == shard.CommandFailed {
+			return nil, shard.Outcome{Failure: failure, Results: []int64{int64(i)}, Replies: [][]byte{e.reply}}
 		}
 		if failure != shard.NoFailure {
 			return nil, shard.Outcome{Failure: failure, Results: []int64{int64(i)}}
@@ -87,9 +107,17 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 				return nil, shard.Outcome{Failure: shard.ConditionFailed, Results: []int64{int64(i), int64(now.Earliest), int64(now.Latest)}}
 			}
 		}
-		results[i] = result
+		if results[i] = result; e.reply != nil {
+			replies = slices.Grow(replies, len(ops)-len(replies))[:len(ops)]
+			replies[i] = e.reply
+		}
 	}
-	return e.effects, shard.Outcome{Results: results}
+	return e.effects, shard.Outcome{Results: results, Replies: replies}
+}
+
+// VisitedBytes returns the members that the last write visited, as their share of shard.MaxLookupBytes.
+func (s *Scratch) VisitedBytes() int {
+	return (shard.MaxWriteVisits - s.runner.Visits) * collection.BytesPerVisit
 }
 
 // LooksUp reports whether evaluating an op needs its key's row.
@@ -106,8 +134,8 @@ func NamesTime(op *shard.Op) bool {
 
 func (e *evaluation) run(op *shard.Op) (int64, shard.Failure) {
 	var row shard.Row
-	if LooksUp(op) {
-		row = e.row(op.Key)
+	if LooksUp(op) && (op.Kind != shard.OpCommand || op.If != shard.Always) { // A command looks for itself.
+		row = e.Row(op.Key)
 	}
 	if !e.holds(op, row) {
 		if op.Optional {
@@ -117,21 +145,25 @@ func (e *evaluation) run(op *shard.Op) (int64, shard.Failure) {
 	}
 	switch op.Kind {
 	case shard.OpPut:
-		e.put(op, op.Value, row)
+		e.put(op, op.Value, shard.TypeString, row)
 	case shard.OpDelete:
 		if !row.Exists() {
 			return 0, shard.NoFailure
 		}
-		e.effects = append(e.effects, shard.Effect{Kind: shard.Delete, Key: op.Key})
-	case shard.OpIncrement:
+		e.delete(op.Key, row)
+	case shard.OpCommand:
+		return e.command(op)
+	case shard.OpRead:
+		return e.read(op, row)
+	case shard.OpIncrement, shard.OpTryIncrement:
 		return e.increment(op, row)
 	case shard.OpExpire:
 		if !row.Exists() || op.Expiry == shard.ExpiryNever && row.ExpiresAt == 0 {
 			return 0, shard.NoFailure
 		}
-		e.put(op, row.Value, row)
+		e.put(op, row.Value, row.Type, row)
 	case shard.OpDeleteTag:
-		e.effects = append(e.effects, shard.Effect{Kind: shard.DeleteTag, Key: op.Key})
+		e.Apply(shard.Effect{Kind: shard.DeleteTag, Key: op.Key})
 	case shard.OpCheck:
 	}
 	return 1, shard.NoFailure
@@ -145,13 +177,36 @@ func (e *evaluation) holds(op *shard.Op, row shard.Row) bool {
 		return row.Version == op.Version && (!watched || !e.log.DeletedFrom(op.Key, shard.Position(op.Number)))
 	case shard.IfExists:
 		return row.Exists()
-	default:
+	case shard.Always:
 		return true
+	case shard.IfString, shard.IfNoCollection:
+		return row.Type == shard.TypeString && (row.Exists() || op.If == shard.IfNoCollection)
+	case shard.IfPersistent, shard.IfExpiring:
+		return row.Exists() && (row.ExpiresAt == 0) == (op.If == shard.IfPersistent)
+	case shard.IfExtends:
+		return row.ExpiresAt != 0 && e.deadline(op) > row.ExpiresAt
+	default:
+		return row.Exists() && row.ExpiresAt == 0 && op.If == shard.IfShortens || row.ExpiresAt != 0 && e.deadline(op) < row.ExpiresAt
 	}
 }
 
-// row returns a key's row after the effects so far.
-func (e *evaluation) row(key []byte) shard.Row {
+// deadline returns the time that an op names.
+func (e *evaluation) deadline(op *shard.Op) shard.WallTime {
+	if op.Expiry == shard.ExpiryAfter {
+		return e.now.Latest + min(shard.WallTime(op.Number), math.MaxInt64-e.now.Latest)
+	}
+	return shard.WallTime(op.Number)
+}
+
+func (e *evaluation) delete(key []byte, old shard.Row) {
+	if old.Type.IsLarge() {
+		e.Apply(collection.Clear(key))
+	}
+	e.Apply(shard.Effect{Kind: shard.Delete, Key: key})
+}
+
+// Row returns a key's row after the effects so far.
+func (e *evaluation) Row(key []byte) shard.Row {
 	if len(e.effects)-e.indexed > maxUnindexed {
 		e.index()
 	}
@@ -160,7 +215,7 @@ func (e *evaluation) row(key []byte) shard.Row {
 		switch {
 		case effect.Kind == shard.DeleteTag && bytes.Equal(effect.Key, tag):
 			return shard.Row{}
-		case effect.Kind != shard.DeleteTag && bytes.Equal(effect.Key, key):
+		case effect.Kind < shard.DeleteTag && bytes.Equal(effect.Key, key):
 			return RowAfter(effect, e.position)
 		}
 	}
@@ -182,7 +237,7 @@ func (e *evaluation) index() {
 	for _, effect := range e.effects[e.indexed:] {
 		if e.indexed++; effect.Kind == shard.DeleteTag {
 			e.lastOfTag[string(effect.Key)] = e.indexed
-		} else {
+		} else if effect.Kind < shard.DeleteTag {
 			e.lastOfKey[string(effect.Key)] = e.indexed
 		}
 	}
@@ -193,42 +248,40 @@ func RowAfter(effect shard.Effect, position shard.Position) shard.Row {
 	if effect.Kind != shard.Put {
 		return shard.Row{}
 	}
-	return shard.Row{Value: effect.Value, Version: position, ExpiresAt: effect.ExpiresAt}
+	return shard.Row{Value: effect.Value, Version: position, ExpiresAt: effect.ExpiresAt, Type: effect.Type}
 }
 
-func (e *evaluation) put(op *shard.Op, value []byte, old shard.Row) {
-	effect := shard.Effect{Kind: shard.Put, Key: op.Key, Value: value}
+func (e *evaluation) put(op *shard.Op, value []byte, holds shard.Type, old shard.Row) {
+	effect := shard.Effect{Kind: shard.Put, Type: holds, Key: op.Key, Value: value}
 	switch op.Expiry {
 	case shard.ExpiryKeep:
 		effect.ExpiresAt = old.ExpiresAt
 	case shard.ExpiryAfter, shard.ExpiryAt:
-		effect.ExpiresAt = shard.WallTime(op.Number)
-		passed := effect.ExpiresAt <= e.now.Earliest
-		if op.Expiry == shard.ExpiryAfter {
-			effect.ExpiresAt, passed = e.now.Latest+min(effect.ExpiresAt, math.MaxInt64-e.now.Latest), op.Number <= 0
-		}
-		if passed {
-			effect = shard.Effect{Kind: shard.Delete, Key: op.Key}
+		effect.ExpiresAt = e.deadline(op)
+		if op.Expiry == shard.ExpiryAfter && op.Number <= 0 || op.Expiry == shard.ExpiryAt && effect.ExpiresAt <= e.now.Earliest {
+			e.delete(op.Key, old)
+			return
 		}
 	case shard.ExpiryNever:
 	}
-	e.effects = append(e.effects, effect)
+	e.Apply(effect)
 }
 
 func (e *evaluation) increment(op *shard.Op, row shard.Row) (int64, shard.Failure) {
 	var old int64
-	if row.Exists() {
-		// Like Redis, take only the one way to write a number: no "+1" or "01".
-		var err error
-		if old, err = strconv.ParseInt(string(row.Value), 10, 64); err != nil || strconv.FormatInt(old, 10) != string(row.Value) {
-			return 0, shard.NotAnInteger
+	if row.Type != shard.TypeString {
+		return e.failAlone(op, shard.WrongType)
+	} else if row.Exists() {
+		var ok bool
+		if old, ok = collection.ParseInteger(row.Value); !ok {
+			return e.failAlone(op, shard.NotAnInteger)
 		}
 	}
 	sum := old + op.Number
 	if (sum > old) != (op.Number > 0) {
-		return 0, shard.IntegerOverflow
+		return e.failAlone(op, shard.IntegerOverflow)
 	}
-	e.effects = append(e.effects, shard.Effect{
+	e.Apply(shard.Effect{
 		Kind: shard.Put, Key: op.Key, Value: strconv.AppendInt(nil, sum, 10), ExpiresAt: row.ExpiresAt,
 	})
 	return sum, shard.NoFailure

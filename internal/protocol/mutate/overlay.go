@@ -25,6 +25,7 @@ type Overlay struct {
 	rows     map[string]pendingRow
 	tags     map[string]effectNumber // The last delete of each.
 	effects  effectNumber
+	elements Patch
 	// Its rows keep the entries' bytes alive. It starts over when those pass maxBytes.
 	bytes, maxBytes int
 }
@@ -32,9 +33,26 @@ type Overlay struct {
 // Lookup returns what the entries after applied, given as pending, leave of a
 // key. It reports false if they do not touch it.
 func (o *Overlay) Lookup(key []byte, applied shard.Position, pending []shard.Entry) (shard.Row, bool) {
+	if o.reflect(applied, pending); len(pending) == 0 {
+		return shard.Row{}, false
+	}
+	row, ok := o.rows[string(key)]
+	if o.tags[string(shard.Tag(key))] > row.by {
+		return shard.Row{}, true
+	}
+	return row.Row, ok
+}
+
+// Elements is Lookup for the elements of large collections.
+func (o *Overlay) Elements(applied shard.Position, pending []shard.Entry) *Patch {
+	o.reflect(applied, pending)
+	return &o.elements
+}
+
+func (o *Overlay) reflect(applied shard.Position, pending []shard.Entry) {
 	if len(pending) == 0 {
 		*o = Overlay{}
-		return shard.Row{}, false
+		return
 	}
 	if o.rows == nil || o.to < applied || int(applied-o.from) > spareEntries+len(pending) || o.bytes > o.maxBytes {
 		*o = Overlay{from: applied, to: applied, rows: make(map[string]pendingRow), tags: make(map[string]effectNumber)}
@@ -45,11 +63,6 @@ func (o *Overlay) Lookup(key []byte, applied shard.Position, pending []shard.Ent
 	if o.maxBytes == 0 {
 		o.maxBytes = 2*o.bytes + spareBytes
 	}
-	row, ok := o.rows[string(key)]
-	if o.tags[string(shard.Tag(key))] > row.by {
-		return shard.Row{}, true
-	}
-	return row.Row, ok
 }
 
 func (o *Overlay) index(entry shard.Entry) {
@@ -57,6 +70,8 @@ func (o *Overlay) index(entry shard.Entry) {
 	for effect := range entry.Effects() {
 		if o.effects++; effect.Kind == shard.DeleteTag {
 			o.tags[string(effect.Key)] = o.effects
+		} else if effect.Kind.OfElements() {
+			o.elements.Apply(effect)
 		} else {
 			o.rows[string(effect.Key)] = pendingRow{RowAfter(effect, entry.Position), o.effects}
 		}

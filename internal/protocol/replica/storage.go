@@ -63,6 +63,9 @@ type State interface {
 	// Lookup returns a key's row at Applied. The row stays valid. It may wait for the disk,
 	// unless the owner has fetched the rows of a write before its step.
 	Lookup(id shard.ID, key []byte) (shard.Row, error)
+	// Element and WalkElements are Lookup for the elements of a large collection.
+	Element(id shard.ID, key, name []byte) (value []byte, found bool, _ error)
+	WalkElements(id shard.ID, key []byte, w shard.Walk, visit func(name, value []byte) bool) error
 	// ReceiptsAfter visits one page of the receipts after last, oldest first, and
 	// reports whether more may follow. The pages hold those of the applied entries that
 	// have a request id and are within shard.RequestMemory of the last entry's time.

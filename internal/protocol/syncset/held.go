@@ -32,7 +32,7 @@ type heldWrite struct {
 
 // hold takes a write that must wait, and reports whether it must.
 func (p *primary) hold(w *shard.Write, reply Reply) bool {
-	behind := len(p.held) > 0 && slices.ContainsFunc(w.Ops, p.followsHeld)
+	behind := len(p.held) > 0 && slices.ContainsFunc(w.KeyByKey(), p.followsHeld)
 	if !behind && (!slices.ContainsFunc(p.others, p.tellsTime) || !p.dependsOnTime(w)) {
 		return false
 	}
@@ -81,8 +81,8 @@ func (p *primary) countScopes(w *shard.Write, change int) {
 	if p.heldScopes == nil {
 		p.heldScopes = make(map[scope]int)
 	}
-	for i := range w.Ops {
-		touches, _ := scopesOf(&w.Ops[i])
+	for _, op := range w.KeyByKey() {
+		touches, _ := scopesOf(&op)
 		for _, s := range touches {
 			if p.heldScopes[s] += change; p.heldScopes[s] == 0 {
 				delete(p.heldScopes, s)
@@ -94,8 +94,9 @@ func (p *primary) countScopes(w *shard.Write, change int) {
 func (p *primary) dependsOnTime(w *shard.Write) bool {
 	before := p.node.lookedUp
 	defer func() { p.node.lookedUp = before }() // The evaluation counts them.
-	for i := range w.Ops {
-		op := &w.Ops[i]
+	ops := w.KeyByKey()
+	for i := range ops {
+		op := &ops[i]
 		if mutate.NamesTime(op) || mutate.LooksUp(op) && (p.Row(op.Key).ExpiresAt != 0 || p.node.lookedUp-before > maxPeekedBytes) {
 			return true
 		}
@@ -138,7 +139,7 @@ func (p *primary) meetsDoubtfulKey(h *heldWrite) bool {
 	defer func() { p.node.lookedUp = before }()
 	var req wire.Request
 	_, _ = req.Decode(h.encoded) // It is this file's own encoding.
-	return slices.ContainsFunc(req.Write.Ops, func(op shard.Op) bool {
+	return slices.ContainsFunc(req.Write.KeyByKey(), func(op shard.Op) bool {
 		if !mutate.LooksUp(&op) {
 			return false
 		}

@@ -18,7 +18,7 @@ func (p *primary) refuseInTie(w *shard.Write) *wire.Refusal {
 	switch ops := p.unloggedOps(w); {
 	case slices.ContainsFunc(ops, startsLife):
 		return wire.Refuse(wire.Overloaded, "shard %d sets no lifetimes: its primary %s %v", id, self, tie)
-	case p.meetsDisputedKey(ops):
+	case p.meetsDisputedKey((&shard.Write{Ops: ops}).KeyByKey()):
 		return wire.Refuse(wire.Overloaded, "shard %d cannot tell whether a key has expired: its primary %s %v", id, self, tie)
 	}
 	return nil

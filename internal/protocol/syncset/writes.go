@@ -146,6 +146,8 @@ func (s *Set) admit(w *shard.Write) *wire.Refusal {
 		return wire.Refuse(wire.Unavailable, "the new primary of shard %d is still reading the ids of recent writes", id)
 	case p.renewing() || p.lockedAgainst(w):
 		return wire.Refuse(wire.Unavailable, "shard %d takes no writes until `cascade restore` has finished; if that was interrupted, run it with --resume", id)
+	case p.lacksLevel(w):
+		return wire.Refuse(wire.Unavailable, "the write needs a higher feature level than the primary of shard %d has", id)
 	case p.awaitsClocks():
 		return p.errNoTime()
 	case len(p.waiters)+len(p.held) >= maxShardWrites || p.node.heldBytes >= maxNodeBytes || p.full():
@@ -206,6 +208,7 @@ func (p *primary) recall(w *shard.Write) waiter {
 func (p *primary) evaluate(w *shard.Write) waiter {
 	last, scratch := p.copy.Last().Position, &p.node.scratch
 	effects, outcome := scratch.Evaluate(w.Ops, p, last+1, p.host.TimeOfDay())
+	p.node.lookedUp += scratch.VisitedBytes()
 	if len(scratch.Due) > 0 && p.host.Err == nil {
 		// Their deletes come first, so that no later read or primary finds what this write did not.
 		if p.expire(scratch.Due); outcome.Failure != shard.EffectsTooLarge {

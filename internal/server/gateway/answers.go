@@ -25,7 +25,7 @@ type outbox struct {
 func (a *answers) add(o *outbox, response *wire.Response) {
 	o.mu.Lock()
 	first := len(o.frame) == 0
-	if o.frame = response.Append(o.frame); len(o.frame) >= wire.FullFrameBytes {
+	if o.frame = response.Suit(o.conn.Version()).Append(o.frame); len(o.frame) >= wire.FullFrameBytes {
 		o.send()
 	}
 	o.mu.Unlock()

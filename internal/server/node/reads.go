@@ -135,10 +135,15 @@ func (r *reads) fill(req *wire.Request, out *wire.Response, arena *state.Arena) 
 	var err error
 	arena.Reset()
 	out.Call, out.Verb, out.Refusal = req.Call, req.Verb, wire.Refusal{}
-	if req.Verb == wire.Get {
+	switch {
+	case req.Verb == wire.Get && len(req.Queries) > 0:
+		out.Rows, out.Position, err = r.query(req, out, arena)
+	case req.Verb == wire.Get:
 		out.Rows, out.Position, err = r.node.state.Get(req.Shard, req.Keys, out.Rows[:0], arena)
-	} else {
+		hideHeads(out.Rows)
+	default:
 		out.Rows, out.Position, err = r.node.state.Scan(req.Shard, req.Range, out.Rows[:0], arena)
+		hideHeads(out.Rows)
 	}
 	if errors.Is(err, state.ErrTooLarge) {
 		out.Refusal = *wire.Refuse(wire.TooLarge, "the values pass %d bytes; ask for fewer keys", shard.MaxBatchBytes)

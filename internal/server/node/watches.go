@@ -77,7 +77,7 @@ func (w *watches) applied(entries []shard.Entry) {
 		for effect := range e.Effects() {
 			if effect.Kind == shard.DeleteTag {
 				w.tags[hashTag(effect.Key)].erase(e.Position)
-			} else {
+			} else if !effect.Kind.OfElements() {
 				w.tags[hashTag(shard.Tag(effect.Key))].change(e.Position)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -53,23 +54,48 @@ func parseTag(word []byte) ([]byte, *wire.Refusal) {
 	return tag, nil
 }
 
-var effectWords = [...]string{shard.Put: "set", shard.Delete: "del", shard.DeleteTag: "deltag"}
+// members writes what a change did to a collection: its type and size, whether all of its
+// members follow, those that were stored, and those that were removed.
+func (o *output) members(change *collection.Change) {
+	o.array(5)
+	o.text(change.Type.String())
+	o.integer(int64(change.Size))
+	if change.Whole {
+		o.text("whole")
+	} else {
+		o.text("part")
+	}
+	o.array(2 * len(change.Members))
+	for _, m := range change.Members {
+		if o.bulk(m.Name); change.Type == shard.TypeSortedSet {
+			m.Value = collection.AppendScore(nil, m.Score)
+		}
+		o.bulk(m.Value)
+	}
+	o.array(len(change.Removed))
+	for _, name := range change.Removed {
+		o.bulk(name)
+	}
+}
 
 func replyChanges(o *output, r *result, tag []byte) {
 	changes, count := output{protocol: o.protocol}, 0
 	for _, entry := range r.entries {
-		for effect := range entry.Effects() {
+		for effect := range collection.Changes(entry) {
 			if !effect.Under(tag) {
 				continue
 			}
 			count++
 			changes.array(5)
 			changes.integer(int64(entry.Position))
-			changes.text(effectWords[effect.Kind])
+			changes.text(effect.Word())
 			changes.bulk(effect.Key)
-			if effect.Kind == shard.Put {
+			switch {
+			case effect.Type.IsCollection():
+				changes.members(&effect)
+			case effect.Kind == shard.Put:
 				changes.bulk(effect.Value)
-			} else {
+			default:
 				changes.null('$')
 			}
 			changes.integer(int64(effect.ExpiresAt))

@@ -27,9 +27,12 @@ func dial(t testing.TB, addr string) *client {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = socket.Close() })
-	_ = socket.SetDeadline(time.Now().Add(2 * time.Minute))
-	return &client{t: t, Conn: socket, replies: bufio.NewReader(socket)}
+	c := &client{t: t, Conn: socket, replies: bufio.NewReader(socket)}
+	c.extendDeadline()
+	return c
 }
+
+func (c *client) extendDeadline() { _ = c.SetDeadline(time.Now().Add(2 * time.Minute)) }
 
 func encode(words ...string) string {
 	var o output
@@ -64,6 +67,8 @@ func (c *client) receive() string {
 		return "'" + string(value[:n]) + "'"
 	case kind == '*' && n >= 0:
 		return "[" + strings.Join(c.receiveMany(n), " ") + "]"
+	case kind == '~':
+		return "<" + strings.Join(c.receiveMany(n), " ") + ">"
 	case kind == '%':
 		return "{" + strings.Join(c.receiveMany(2*n), " ") + "}"
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -36,6 +37,9 @@ type command struct {
 	// forms refines keys by the second word. COMMAND shows these as subcommands, to a client that reads them.
 	forms map[string]keySpan
 
+	// collection is set for a command on hashes, sets or sorted sets. MULTI plans it by that.
+	collection *collection.Command
+
 	// The first of these that is set runs the command. MULTI uses plan or run.
 	start func(*conn, args) // Answers in its turn by itself, perhaps through the window.
 	plan  planner
@@ -58,7 +62,7 @@ func lookUp(name []byte) *command {
 }
 
 func init() {
-	for _, cmd := range slices.Concat(plainCommands(), positionCommands(), connectionCommands()) {
+	for _, cmd := range slices.Concat(plainCommands(), collectionCommands(), positionCommands(), connectionCommands()) {
 		commands[cmd.name] = &cmd
 	}
 }
@@ -67,19 +71,22 @@ func plainCommands() []command {
 	read := func(name string, arity int, keys keySpan, reply func(*output, *result)) command {
 		return command{name: name, arity: arity, needs: auth.ReadOnly, keys: keys, plan: reading(reply)}
 	}
+	look := func(name string, arity int, keys keySpan, reply func(*output, *result)) command {
+		return command{name: name, arity: arity, needs: auth.ReadOnly, keys: keys, plan: looking(reply)}
+	}
 	write := func(name string, arity int, keys keySpan, plan planner) command {
 		return command{name: name, arity: arity, needs: auth.ReadWrite, keys: keys, plan: plan}
 	}
 	return []command{
 		read("get", 2, oneKey, replyValue), // After READONLY, see holdGet.
 		read("mget", -2, allKeys, replyValues),
-		read("exists", -2, allKeys, replyCount),
+		look("exists", -2, allKeys, replyCount),
 		read("strlen", 2, oneKey, replyLength),
-		read("type", 2, oneKey, replyType),
-		read("ttl", 2, oneKey, replyExpiry(inSeconds)),
-		read("pttl", 2, oneKey, replyExpiry(inMilliseconds)),
-		read("expiretime", 2, oneKey, replyExpiry(atSeconds)),
-		read("pexpiretime", 2, oneKey, replyExpiry(atMilliseconds)),
+		look("type", 2, oneKey, replyType),
+		look("ttl", 2, oneKey, replyExpiry(inSeconds)),
+		look("pttl", 2, oneKey, replyExpiry(inMilliseconds)),
+		look("expiretime", 2, oneKey, replyExpiry(atSeconds)),
+		look("pexpiretime", 2, oneKey, replyExpiry(atMilliseconds)),
 		write("set", -3, oneKey, planSet),
 		write("setnx", 3, oneKey, planSetNX),
 		write("setex", 4, oneKey, planSetEX(inSeconds)),

@@ -279,7 +279,7 @@ func (c *conn) dispatch(a args) {
 	}
 	switch c.reviewLogin(); {
 	case cmd == nil:
-		c.reject("", invalid("unknown command '%.*s'; COMMAND LIST shows what Cascade has", maxQuotedBytes, a[0]))
+		c.reject("", errUnknownCommand(a[0]))
 	case !cmd.takes(len(a)) && c.queuing && cmd.name == "exec": // As in Redis, it still ends the transaction.
 		c.doom(cmd.name, errArity(cmd.name))
 		c.exec(nil)
@@ -356,7 +356,7 @@ func (c *conn) startStep(plan planner, a args) {
 	case len(s.ops) == 0 && !c.view.readOnly:
 		c.enqueue(&job{kind: plainRead, shard: id, step: s, linearizable: true})
 	case len(s.ops) == 0:
-		c.request = wire.Request{Verb: wire.Get, Shard: id, Keys: s.keys, MaxAge: c.view.maxAge}
+		c.request = wire.Request{Verb: wire.Get, Shard: id, Keys: s.keys, Queries: s.queries, MaxAge: c.view.maxAge}
 		if !c.answerNow(s.reply) {
 			c.enqueue(&job{kind: plainRead, shard: id, step: s})
 		}

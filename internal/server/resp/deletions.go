@@ -65,7 +65,7 @@ func (d *deletions) add(entries []shard.Entry) {
 	for _, entry := range entries {
 		d.through = entry.Position
 		for effect := range entry.Effects() {
-			if effect.Kind != shard.Put {
+			if effect.Kind == shard.Delete || effect.Kind == shard.DeleteTag {
 				d.found = append(d.found, deletion{entry.Position, effect.Kind, xxh3.Hash(effect.Key)})
 			}
 		}

@@ -97,6 +97,22 @@ func (f expireFlags) allow(op *shard.Op, h *rehearsal, row *rehearsedRow) bool {
 	return !f.nx && (!f.gt || h.later(wanted, present)) && (!f.lt || h.later(present, wanted))
 }
 
+// condition is allow, for the primary.
+func (f expireFlags) condition() shard.Condition {
+	switch {
+	case f.nx:
+		return shard.IfPersistent
+	case f.gt:
+		return shard.IfExtends
+	case f.lt && f.xx:
+		return shard.IfShortensExpiring
+	case f.lt:
+		return shard.IfShortens
+	default:
+		return shard.IfExpiring
+	}
+}
+
 func planExpire(scale timeScale) planner {
 	return func(a args) (step, *wire.Refusal) {
 		flags, bad := parseExpireFlags(a[3:])
@@ -112,7 +128,8 @@ func planExpire(scale timeScale) planner {
 			s.ops[0] = shard.Op{Kind: shard.OpDelete, Key: a[1]}
 		}
 		if flags != (expireFlags{}) {
-			s.keys = a[1:2]
+			s.keys, s.needsNoValues, s.guarded = a[1:2], true, new(op)
+			s.guarded.If = flags.condition()
 			s.guard = func(h *rehearsal, row *rehearsedRow) bool { return flags.allow(&op, h, row) }
 		}
 		return s, nil

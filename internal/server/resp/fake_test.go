@@ -193,7 +193,7 @@ func (f *fakeCluster) scan(page shard.Range) (rows []shard.Row) {
 	for _, key := range keys {
 		if strings.HasPrefix(key, string(page.Prefix)) && len(rows) < page.Limit &&
 			(len(page.From) == 0 || strings.Compare(key, string(page.From)) == onward) {
-			rows = append(rows, shard.Row{Key: []byte(key), Value: f.rows[key].Value})
+			rows = append(rows, shard.Row{Key: []byte(key), Value: f.rows[key].Value, Version: f.rows[key].Version})
 		}
 	}
 	return rows

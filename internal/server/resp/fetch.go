@@ -64,7 +64,7 @@ func (k *fetchedKey) Receive(r *route.Result) {
 	f, rows := k.of, r.Response.Rows
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if r.Err == nil && len(rows) == 1 {
+	if r.Err == nil && len(rows) == 1 && rows[0].Type == shard.TypeString {
 		f.bytes += len(rows[0].Value)
 		k.served = f.bytes <= f.room
 	}

@@ -120,11 +120,11 @@ func (c *conn) answerHeld(read heldRead, keys []shard.Key) {
 		c.startHeld(keys, reply)
 	case read.mget:
 	case len(c.response.Rows[0].Value) <= c.held.free: // It is sent at once, and so needs no accounting.
-		c.out.value(&c.response.Rows[0])
+		c.out.stringValue(&c.response.Rows[0])
 		c.flushIfFull()
 		return
 	case c.keepResponse():
-		c.out.value(&c.response.Rows[0])
+		c.out.stringValue(&c.response.Rows[0])
 	default:
 		c.startHeld(keys, reply)
 	}
@@ -143,7 +143,7 @@ func (c *conn) startHeld(keys []shard.Key, reply func(*output, *result)) {
 // one does if it is what the key held at the shared instant.
 func (c *conn) readHeld(key *shard.Key) bool {
 	c.oneKey[0] = key.Key
-	c.request.Verb, c.request.Shard, c.request.Keys = wire.Get, key.Shard, c.oneKey[:]
+	c.request.Verb, c.request.Shard, c.request.Keys, c.request.Queries = wire.Get, key.Shard, c.oneKey[:], nil
 	if c.request.After, c.request.MaxAge = 0, c.view.plainAge(); !c.view.readOnly {
 		c.view.arrival = c.shared.at
 	}
@@ -167,7 +167,7 @@ func (c *conn) answerMGet(keys []shard.Key) bool {
 		case !fits:
 			c.out.buf = c.out.buf[:start]
 			return false
-		case c.response.Rows[0].Exists():
+		case c.response.Rows[0].Exists() && c.response.Rows[0].Type == shard.TypeString:
 			c.out.bulk(c.response.Rows[0].Value)
 		default:
 			c.out.null('$')

@@ -20,6 +20,8 @@ type workspace struct {
 	heldReads []heldRead
 	unproved  []shard.ID // For awaitProofs.
 	oneKey    [1][]byte
+	oneQuery  [1]shard.Command
+	queryRoom [96]byte
 	request   wire.Request
 	response  wire.Response
 	scratch   state.Arena

@@ -184,7 +184,8 @@ func mergeable(jobs []*job) int {
 	}
 	for i, j := range jobs {
 		keys, size = keys+len(j.step.keys)+len(j.step.ops), size+j.step.writeBytes()
-		if j.kind != kind || keys > shard.MaxBatchKeys || size > maxMergedBytes {
+		// The replies of a whole series might not fit in a frame.
+		if j.kind != kind || kind == ownEntry && j.step.usesCollections() || keys > shard.MaxBatchKeys || size > maxMergedBytes {
 			return max(i, 1)
 		}
 	}
@@ -198,21 +199,17 @@ func (l *lane) read(ctx context.Context, req *wire.Request, v *view, onlyLocal b
 
 // get reads at the age of a CS. read, whatever the connection's mode.
 func (l *lane) get(ctx context.Context, keys [][]byte) result {
-	return l.getWithin(ctx, keys, l.view.maxAge)
-}
-
-func (l *lane) getWithin(ctx context.Context, keys [][]byte, maxAge time.Duration) result {
-	return l.read(ctx, &wire.Request{Verb: wire.Get, Shard: l.shard, Keys: keys, MaxAge: maxAge}, l.view, false)
+	return l.read(ctx, &wire.Request{Verb: wire.Get, Shard: l.shard, Keys: keys, MaxAge: l.view.maxAge}, l.view, false)
 }
 
 func (l *lane) readMerged(ctx context.Context, jobs []*job) {
-	var keys [][]byte
+	req := wire.Request{Verb: wire.Get, Shard: l.shard, MaxAge: l.view.plainAge()}
 	for _, j := range jobs {
-		keys = append(keys, j.step.keys...)
+		j.step.addTo(&req)
 	}
 	r := result{refusal: l.readOutage}
 	if r.refusal == nil {
-		if r = l.getWithin(ctx, keys, l.view.plainAge()); ctx.Err() != nil && r.refusal != errNoRoom {
+		if r = l.read(ctx, &req, l.view, false); ctx.Err() != nil && r.refusal != errNoRoom {
 			l.readOutage = r.refusal
 		}
 	}
@@ -251,11 +248,11 @@ func (l *lane) writeMerged(ctx context.Context, jobs []*job) int {
 
 // deal gives each job its part of what came of their merged write.
 func (r *result) deal(jobs []*job) {
-	numbers := r.numbers
+	at := 0
 	for _, j := range jobs {
 		if j.result = *r; r.refusal == nil {
 			n := len(j.step.ops)
-			j.result.numbers, numbers = numbers[:n], numbers[n:]
+			j.result, at = r.ofOps(at, n), at+n
 		}
 	}
 }

@@ -110,7 +110,7 @@ func (c *conn) readOwnCopy(jobs []*job) []*job {
 		if isOnlyReply(j) {
 			continue
 		}
-		c.request = wire.Request{Verb: wire.Get, Shard: j.shard, Keys: j.step.keys}
+		c.request = wire.Request{Verb: wire.Get, Shard: j.shard, Keys: j.step.keys, Queries: j.step.queries}
 		if !c.readOwn() {
 			break
 		}

@@ -37,14 +37,21 @@ func (c *conn) endMulti() transaction {
 func (c *conn) queue(cmd *command, a args) {
 	var s step
 	var bad *wire.Refusal
+	plan := cmd.plan
+	if cmd.collection != nil {
+		plan = c.planCall(cmd.collection)
+	}
 	switch {
+	case cmd.collection != nil && !c.server.hasCollections():
+		c.reject(cmd.name, wire.ErrNoCollections)
+		return
 	case cmd.inMulti == forbidden:
 		c.reject(cmd.name, invalid("Command '%s' not allowed inside a transaction", cmd.name))
 		return
-	case cmd.plan == nil:
+	case plan == nil:
 		s.reply = func(*output, *result) { cmd.run(c, a) }
 	default:
-		if s, bad = cmd.plan(a); bad != nil {
+		if s, bad = plan(a); bad != nil {
 			s = step{reply: func(o *output, _ *result) { o.refusal(bad) }}
 		}
 	}
@@ -115,7 +122,7 @@ func (c *conn) exec(args) {
 		return
 	}
 	t.results = make([]result, len(t.steps))
-	c.enqueue(&job{kind: atomicSteps, shard: t.shard, transaction: &t, step: step{reply: t.replyAll}})
+	c.enqueue(t.job(c.server.opts.Shards))
 }
 
 func (c *conn) discard(args) {

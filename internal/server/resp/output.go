@@ -61,8 +61,23 @@ func (o *output) null(kind byte) {
 	}
 }
 
+// isString writes an error if a key holds a collection.
+func (o *output) isString(row *shard.Row) bool {
+	if row.Type != shard.TypeString {
+		o.refusal(wire.ErrWrongType)
+	}
+	return row.Type == shard.TypeString
+}
+
+func (o *output) stringValue(row *shard.Row) {
+	if o.isString(row) {
+		o.value(row)
+	}
+}
+
+// value writes no string for a collection, as MGET does.
 func (o *output) value(row *shard.Row) {
-	if !row.Exists() {
+	if !row.Exists() || row.Type != shard.TypeString {
 		o.null('$')
 		return
 	}

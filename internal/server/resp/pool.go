@@ -124,7 +124,7 @@ func (l *lane) await(s share) result {
 	<-s.done
 	r := s.result
 	if r.refusal == nil {
-		r.numbers = r.numbers[s.first:][:s.ops]
+		r = r.ofOps(s.first, s.ops)
 	} else {
 		l.note(&r, []shard.RequestID{s.write.ID})
 	}

@@ -112,12 +112,18 @@ func (c *conn) csGet(a args) {
 	}
 	c.request = wire.Request{Verb: wire.Get, Shard: shard.Of(a[1], c.server.opts.Shards), Keys: a[1:2]}
 	if !options.shared {
-		c.startRead(options, replyVersioned)
+		c.startRead(options, replyVersionedString)
 	} else if bad := c.request.Check(c.server.opts.Shards); bad != nil {
 		c.fail(bad)
 	} else {
-		s := step{keys: a[1:2].clone(), reply: replyVersioned}
+		s := step{keys: a[1:2].clone(), reply: replyVersionedString}
 		c.enqueue(&job{kind: plainRead, shard: c.request.Shard, step: s, linearizable: true, showsPosition: true})
+	}
+}
+
+func replyVersionedString(o *output, r *result) {
+	if o.isString(&r.rows[0]) {
+		replyVersioned(o, r)
 	}
 }
 
@@ -163,7 +169,7 @@ func replyPage(o *output, r *result) {
 	o.array(2 * len(r.rows))
 	for i := range r.rows {
 		o.bulk(r.rows[i].Key)
-		o.bulk(r.rows[i].Value)
+		o.value(&r.rows[i])
 	}
 	o.place(r.shard, r.position)
 }

@@ -43,6 +43,9 @@ func (h *rehearsal) play(t *transaction) (ops []shard.Op, writers []*result) {
 	}
 	for i := range t.steps {
 		s, r := &t.steps[i], &t.results[i]
+		if s.queries != nil {
+			continue
+		}
 		*r = result{numbers: make([]int64, len(s.ops)), now: h.guess.Latest, shard: t.shard}
 		for _, key := range s.keys {
 			row := known[string(key)]

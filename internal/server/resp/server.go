@@ -117,10 +117,11 @@ type Server struct {
 	backend *backend
 	started time.Time
 
-	ctx     context.Context // Ends when Close has lost patience.
-	abort   context.CancelFunc
-	closing atomic.Bool
-	serving sync.WaitGroup
+	ctx         context.Context // Ends when Close has lost patience.
+	abort       context.CancelFunc
+	closing     atomic.Bool
+	collections atomic.Bool // See hasCollections.
+	serving     sync.WaitGroup
 
 	backlogBytes atomic.Int64 // Over all connections.
 	open         atomic.Int32

@@ -156,6 +156,6 @@ func (j *job) keep(_ *output, r *result) {
 	j.result = *r
 	j.result.rows = make([]shard.Row, len(r.rows))
 	for i, row := range r.rows {
-		j.result.rows[i] = shard.Row{Value: append([]byte(nil), row.Value...), Version: row.Version, ExpiresAt: row.ExpiresAt}
+		j.result.rows[i] = shard.Row{Value: append([]byte(nil), row.Value...), Version: row.Version, ExpiresAt: row.ExpiresAt, Type: row.Type}
 	}
 }

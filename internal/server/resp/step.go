@@ -15,7 +15,12 @@ type step struct {
 	ops  []shard.Op // Written atomically.
 	// guard, if set, sees the row of keys[0], and says whether the ops happen.
 	guard func(*rehearsal, *rehearsedRow) bool
-	reply func(*output, *result)
+	// guarded is then its one op, with a condition that has the primary do the same.
+	guarded *shard.Op
+	// queries is nil, or has the one command that reads the keys. Its reply is the value of the first row.
+	queries       []shard.Command
+	needsNoValues bool // Of its keys.
+	reply         func(*output, *result)
 	// suspect says that its increment may be what failed a transaction, so its key is read too.
 	suspect bool
 }
@@ -28,6 +33,7 @@ type result struct {
 	position shard.Position
 	rows     []shard.Row // One for each key.
 	numbers  []int64     // One for each op. All are zero if the guard said no.
+	replies  [][]byte    // Nil, or one for each op. See shard.Outcome.
 	entries  []shard.Entry
 	now      shard.WallTime // At which a write saw the rows, or zero.
 }
@@ -71,7 +77,7 @@ func (s *step) check(id shard.ID, shards int) *wire.Refusal {
 		return errCrossShard
 	}
 	if len(s.keys) > 0 {
-		if bad := (&wire.Request{Verb: wire.Get, Shard: id, Keys: s.keys}).Check(shards); bad != nil {
+		if bad := (&wire.Request{Verb: wire.Get, Shard: id, Keys: s.keys, Queries: s.queries}).Check(shards); bad != nil {
 			return bad
 		}
 	}
@@ -98,7 +104,7 @@ func errArity(name string) *wire.Refusal {
 }
 
 func replyOK(o *output, _ *result)    { o.ok() }
-func replyValue(o *output, r *result) { o.value(&r.rows[0]) }
+func replyValue(o *output, r *result) { o.stringValue(&r.rows[0]) }
 
 // replySum answers with the sum of the ops' results.
 func replySum(o *output, r *result) {

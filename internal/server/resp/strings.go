@@ -15,6 +15,11 @@ func reading(reply func(*output, *result)) planner {
 	return func(a args) (step, *wire.Refusal) { return step{keys: a[1:], reply: reply}, nil }
 }
 
+// looking is reading for a command that shows no value.
+func looking(reply func(*output, *result)) planner {
+	return func(a args) (step, *wire.Refusal) { return step{keys: a[1:], needsNoValues: true, reply: reply}, nil }
+}
+
 func replyValues(o *output, r *result) {
 	o.array(len(r.rows))
 	for i := range r.rows {
@@ -32,11 +37,15 @@ func replyCount(o *output, r *result) {
 	o.integer(n)
 }
 
-func replyLength(o *output, r *result) { o.integer(int64(len(r.rows[0].Value))) }
+func replyLength(o *output, r *result) {
+	if o.isString(&r.rows[0]) {
+		o.integer(int64(len(r.rows[0].Value)))
+	}
+}
 
 func replyType(o *output, r *result) {
 	if r.rows[0].Exists() {
-		o.status("string")
+		o.status(r.rows[0].Type.String())
 	} else {
 		o.status("none")
 	}
@@ -101,10 +110,11 @@ func planSet(a args) (step, *wire.Refusal) {
 		return step{}, errSyntax
 	}
 	s := step{ops: put(a[1], a[2]), reply: replyStored}
-	if options.get {
+	if bad = options.apply(&s.ops[0], a[0]); options.get {
 		s.keys, s.reply = a[1:2], replyValue
+		s = s.onlyOnString()
 	}
-	return s, options.apply(&s.ops[0], a[0])
+	return s, bad
 }
 
 func replyStored(o *output, r *result) {
@@ -128,11 +138,11 @@ func planSetEX(scale timeScale) planner {
 }
 
 func planGetSet(a args) (step, *wire.Refusal) {
-	return step{keys: a[1:2], ops: put(a[1], a[2]), reply: replyValue}, nil
+	return step{keys: a[1:2], ops: put(a[1], a[2]), reply: replyValue}.onlyOnString(), nil
 }
 
 func planGetDel(a args) (step, *wire.Refusal) {
-	return step{keys: a[1:2], ops: []shard.Op{{Kind: shard.OpDelete, Key: a[1]}}, reply: replyValue}, nil
+	return step{keys: a[1:2], ops: []shard.Op{{Kind: shard.OpDelete, Key: a[1]}}, reply: replyValue}.onlyOnString(), nil
 }
 
 func planGetEX(a args) (step, *wire.Refusal) {
@@ -145,7 +155,8 @@ func planGetEX(a args) (step, *wire.Refusal) {
 		return s, nil
 	}
 	s.ops = []shard.Op{{Kind: shard.OpExpire, Key: a[1]}}
-	return s, options.apply(&s.ops[0], a[0])
+	bad = options.apply(&s.ops[0], a[0])
+	return s.onlyOnString(), bad
 }
 
 func planMSet(a args) (step, *wire.Refusal) {

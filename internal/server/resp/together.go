@@ -27,7 +27,7 @@ func (l *lane) interleaved(jobs []*job) (n int) {
 	overwrites := func(op shard.Op) bool { return read[string(op.Key)] }
 	for _, j := range jobs {
 		keys, size = keys+len(j.step.keys)+len(j.step.ops), size+j.step.writeBytes()
-		if !j.linearizable && j.kind != plainWrite || j.showsPosition || keys > shard.MaxBatchKeys || size > maxMergedBytes {
+		if !j.linearizable && j.kind != plainWrite || j.showsPosition || j.step.usesCollections() || keys > shard.MaxBatchKeys || size > maxMergedBytes {
 			break
 		}
 		// A read must show the state at some position (R2), so its key changes no more in this entry.

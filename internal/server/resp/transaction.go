@@ -44,7 +44,7 @@ func timeToCompete(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithDeadline(ctx, deadline.Add(-min(lastAttemptTime, time.Until(deadline)/2)))
 }
 
-// keys returns, once each, the keys that the steps read, and those of the steps that are suspected of failing.
+// keys returns, once each, the keys whose rows the steps read, and those of the steps that are suspected of failing.
 func (t *transaction) keys() [][]byte {
 	var keys [][]byte
 	seen := map[string]bool{}
@@ -55,7 +55,9 @@ func (t *transaction) keys() [][]byte {
 	}
 	for _, s := range t.steps {
 		for _, key := range s.keys {
-			add(key)
+			if s.queries == nil {
+				add(key)
+			}
 		}
 		if s.suspect {
 			add(s.ops[0].Key)
@@ -73,6 +75,9 @@ func (t *transaction) changes() bool {
 func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 	if !t.changes() {
 		return t.runReads(ctx, l)
+	}
+	if t.needsPrimary() {
+		return t.runOnPrimary(ctx, l)
 	}
 	competing, cancel := timeToCompete(ctx)
 	defer cancel()
@@ -116,7 +121,7 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 			}
 		case missed:
 			h.guess = primaryTime
-		case r.failure == shard.NotAnInteger || r.failure == shard.IntegerOverflow:
+		case r.failure == shard.NotAnInteger || r.failure == shard.IntegerOverflow || r.failure == shard.WrongType:
 			// Redis fails only that command, so it must be found and left out.
 			if bad := t.findFailures(ctx, l, h.guess, ops[r.failedOp()].Key); bad != nil {
 				return bad
@@ -157,7 +162,7 @@ func (t *transaction) runReads(ctx context.Context, l *lane) *wire.Refusal {
 		req.Keys, req.MaxAge = append(req.Keys, watch.Key), 0
 	}
 	var r result
-	if len(req.Keys) > 0 {
+	if t.addQueries(&req); len(req.Keys) > 0 {
 		if bad := req.Check(l.shards); bad != nil {
 			return bad
 		}
@@ -165,7 +170,8 @@ func (t *transaction) runReads(ctx context.Context, l *lane) *wire.Refusal {
 	}
 	unread := tooLarge(r.refusal) && len(t.watches) > 0 // The watched values need not come with it.
 	if unread {
-		if r, req.Keys = (result{}), slices.Clone(keys); len(keys) > 0 {
+		r, req.Keys, req.Queries = result{}, slices.Clone(keys), nil
+		if t.addQueries(&req); len(req.Keys) > 0 {
 			r = l.read(ctx, &req, l.view, false)
 		}
 	}
@@ -173,10 +179,28 @@ func (t *transaction) runReads(ctx context.Context, l *lane) *wire.Refusal {
 		return r.refusal
 	}
 	(&rehearsal{keys: keys, rows: r.rows}).play(t) // Without ops, nothing needs the time before the replies.
-	if unread {
+	if t.dealQueries(r.rows); unread {
 		return t.testWatches(ctx, l)
 	}
 	return t.judgeWatches(ctx, l, r.rows[len(keys):])
+}
+
+func (t *transaction) addQueries(req *wire.Request) {
+	for i := range t.steps {
+		if s := &t.steps[i]; s.queries != nil {
+			s.addTo(req)
+		}
+	}
+}
+
+// dealQueries takes rows that end with those of addQueries.
+func (t *transaction) dealQueries(rows []shard.Row) {
+	for i, s := range slices.Backward(t.steps) {
+		if s.queries != nil {
+			first := len(rows) - len(s.keys)
+			rows, t.results[i].rows = rows[:first], rows[first:]
+		}
+	}
 }
 
 func checkVersion(key []byte, version shard.Position) shard.Op {

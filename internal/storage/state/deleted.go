@@ -53,7 +53,7 @@ func (h *hider) inFrozen(key []byte) bool {
 // that exist, and it asks the tables about each older row instead.
 func (s *Store) scanPastDeletes(sh *shardState, sc *scanner) (shard.Position, error) {
 	sh.mu.RLock()
-	position := s.beginScan(sh, sc)
+	position := sh.point.Position
 	h := hider{sh: sh, active: sh.active.of(sc.section), frozen: sh.frozen.of(sc.section)}
 	if h.active != nil {
 		h.nodes = ref(len(h.active.nodes))

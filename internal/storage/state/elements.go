@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"fmt"
 	"hash/maphash"
 	"slices"
 
@@ -11,60 +10,6 @@ import (
 
 // The elements of large collections are rows in a section of their own, and in a table within each
 // table. There a collection is what a tag is among keys: the rows that are ordered, scanned and erased together.
-
-// Elements returns the row of a key and, if that is the head of a large collection, appends one page of
-// its elements to rows. Both reflect the position returned (R2). The range is one of names, whose prefix
-// may be empty, and each row's key is a name. The page ends as that of Scan does.
-func (s *Store) Elements(id shard.ID, key []byte, r shard.Range, rows []shard.Row, arena *Arena) (shard.Row, []shard.Row, shard.Position, error) {
-	if r.Limit < 1 || r.Limit > shard.MaxPageRows {
-		return shard.Row{}, rows, 0, fmt.Errorf("a page's limit must be from 1 to %d", shard.MaxPageRows)
-	}
-	var one [1]shard.Row
-	var page []shard.Row
-	var scannedAt shard.Position
-	for {
-		heads, position, err := s.Get(id, [][]byte{key}, one[:0], arena)
-		switch {
-		case err != nil:
-			return shard.Row{}, rows, 0, err
-		case !heads[0].Type.IsLarge():
-			return heads[0], rows, position, nil
-		case heads[0].Version <= scannedAt && position.Generation() == scannedAt.Generation():
-			// The collection has not changed since its page was read.
-			return heads[0], page, position, nil
-		}
-		r := elementsIn(key, r)
-		sc := newScanner(id, elementSection, r, rows, arena)
-		sc.head = &shard.Row{Key: key}
-		if page, scannedAt, err = s.scanPage(r, &sc); err != nil {
-			return shard.Row{}, rows, 0, err
-		}
-		for i := len(rows); i < len(page); i++ {
-			page[i].Key = shard.ElementKey(page[i].Key).Name()
-		}
-		if sc.head.Type.IsLarge() {
-			return *sc.head, page, scannedAt, nil
-		}
-	}
-}
-
-// elementsIn turns a range of a collection's names into one of element keys.
-func elementsIn(key []byte, names shard.Range) shard.Range {
-	if names.Prefix = shard.AppendElementKey(nil, key, names.Prefix); len(names.From) > 0 {
-		names.From = shard.AppendElementKey(nil, key, names.From)
-	}
-	return names
-}
-
-// beginScan returns the position that a scan will reflect. It notes the head at that position too if
-// memory has it, which it has for any collection that keeps changing. The caller holds sh.mu.
-func (s *Store) beginScan(sh *shardState, sc *scanner) shard.Position {
-	if sc.head != nil {
-		*sc.head = shard.Row{Key: sc.head.Key}
-		s.fromMemory(sh, sc.head, sc.arena)
-	}
-	return sh.point.Position
-}
 
 // of returns the part of t that holds a section's rows. Either may be nil.
 func (t *table) of(s section) *table {

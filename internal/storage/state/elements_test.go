@@ -55,9 +55,12 @@ func applyToModelElements(elements, rows map[string]shard.Row, effect shard.Effe
 	}
 }
 
-// collect changes a collection as a primary would.
 func (m *machine) collect(t *rapid.T) {
-	id, key := anyShard.Draw(t, "shard"), anyCollection.Draw(t, "key")
+	m.change(t, anyShard.Draw(t, "shard"), anyCollection.Draw(t, "key"))
+}
+
+// change changes a collection as a primary would.
+func (m *machine) change(t *rapid.T, id shard.ID, key string) {
 	v := m.now(id)
 	effects := []shard.Effect{head(key, largeHash, "count")}
 	if !v.rows[key].Type.IsLarge() || rapid.IntRange(0, 9).Draw(t, "anew") == 9 {
@@ -76,25 +79,68 @@ func (m *machine) collect(t *rapid.T) {
 }
 
 func (m *machine) elements(t *rapid.T) {
-	m.checkElements(t, anyShard.Draw(t, "shard"), anyCollection.Draw(t, "key"), shard.Range{
-		Prefix: []byte(rapid.SampledFrom([]string{"", "s", "s1"}).Draw(t, "prefix")), From: []byte(anyName.Draw(t, "from")),
-		Limit: rapid.IntRange(1, 200).Draw(t, "limit"), Reverse: rapid.Bool().Draw(t, "reverse"),
-	})
+	w := shard.Walk{
+		Prefix: []byte(rapid.SampledFrom([]string{"", "s", "s1"}).Draw(t, "prefix")),
+		Expect: rapid.IntRange(0, 200).Draw(t, "expect"), Reverse: rapid.Bool().Draw(t, "reverse"),
+	}
+	if rest := anyName.Draw(t, "edge"); rest != "" {
+		w.Edge = slices.Concat(w.Prefix, []byte(rest))
+	}
+	id, key := anyShard.Draw(t, "shard"), anyCollection.Draw(t, "key")
+	if !m.now(id).rows[key].Type.IsLarge() {
+		m.change(t, id, key)
+	}
+	m.checkElements(t, id, key, w, rapid.IntRange(1, 200).Draw(t, "limit"), rapid.IntRange(0, 3).Draw(t, "disturbed"))
 }
 
-func (m *machine) checkElements(t *rapid.T, id shard.ID, key string, r shard.Range) {
-	v, own := m.now(id), version{rows: map[string]shard.Row{}}
-	for at, row := range v.elements {
-		if string(shard.ElementKey(at).Owner()) == key {
-			own.rows[string(row.Key)] = row
+// checkElements changes the collection during the first attempts at the read, so that the later ones need a pin.
+func (m *machine) checkElements(t *rapid.T, id shard.ID, key string, w shard.Walk, limit, disturbed int) {
+	var view View
+	var then version
+	var got, want []string
+	heads, position, err := m.store.Read(id, [][]byte{[]byte(key)}, nil, &Arena{}, &view, func() {
+		then, got, want = m.now(id), nil, nil
+		if disturbed--; disturbed >= 0 {
+			m.change(t, id, key)
+			if m.change(t, id, key); rapid.IntRange(0, 5).Draw(t, "flush") == 5 {
+				m.flush(t)
+			}
+		}
+		if !then.rows[key].Type.IsLarge() {
+			return
+		}
+		view.Walk([]byte(key), w, func(name, value []byte) bool {
+			got = append(got, fmt.Sprintf("%q=%s", name, value))
+			return len(got) < limit
+		})
+		want = then.walk(key, w)
+		want = want[:min(limit, len(want))]
+		for _, at := range slices.Concat(slices.Sorted(maps.Keys(then.elements)), slices.Sorted(maps.Keys(m.now(id).elements))) {
+			if element := shard.ElementKey(at); string(element.Owner()) == key && limit > 3 {
+				value, found := view.Element([]byte(key), element.Name())
+				got = append(got, fmt.Sprint(string(value), found))
+				want = append(want, fmt.Sprint(string(then.elements[at].Value), then.elements[at].Exists()))
+			}
+		}
+	})
+	check(t, err)
+	head := then.rows[key]
+	if head.Key = []byte(key); position != then.point.Position || !sameRows(heads[0], head) || !slices.Equal(got, want) {
+		t.Fatalf("elements %+v at %d:\n got %s %v\nwant %s %v", w, position, describe(heads...), got, describe(head), want)
+	}
+}
+
+func (v version) walk(key string, w shard.Walk) (found []string) {
+	for _, at := range slices.Sorted(maps.Keys(v.elements)) {
+		row := v.elements[at]
+		if string(shard.ElementKey(at).Owner()) == key && bytes.HasPrefix(row.Key, w.Prefix) && (len(w.Edge) == 0 || (bytes.Compare(row.Key, w.Edge) < 0) == w.Reverse) {
+			found = append(found, fmt.Sprintf("%q=%s", row.Key, row.Value))
 		}
 	}
-	head, got, position, err := m.store.Elements(id, []byte(key), r, nil, &Arena{})
-	check(t, err)
-	wantHead, want := v.rows[key], own.scan(r)
-	if wantHead.Key = []byte(key); position != v.point.Position || !sameRows(head, wantHead) || !slices.EqualFunc(got, want, sameRows) {
-		t.Fatalf("elements %+v at %d:\n got %.600s\nwant %.600s", r, position, describe(append(got, head)...), describe(append(want, wantHead)...))
+	if w.Reverse {
+		slices.Reverse(found)
 	}
+	return found
 }
 
 func TestElementsLeaveTheDiskWithTheirCollection(t *testing.T) {
@@ -132,9 +178,18 @@ func TestAHeadAndItsElementsAreReadAtOnePosition(t *testing.T) {
 		}
 	})
 	for position := shard.Position(0); position <= writes && !t.Failed(); {
-		head, page, at, err := s.Elements(0, []byte(key), shard.Range{Limit: 2}, nil, &Arena{})
-		if position = at; err != nil || len(page) != 1 || head.Version != at || !bytes.Equal(head.Value, page[0].Value) {
-			t.Fatalf("at %d the head is %s and the elements are %s: %v", at, describe(head), describe(page...), err)
+		var view View
+		var values [][]byte
+		heads, at, err := s.Read(0, [][]byte{[]byte(key)}, nil, &Arena{}, &view, func() {
+			value, _ := view.Element([]byte(key), []byte("n"))
+			values = [][]byte{value}
+			view.Walk([]byte(key), shard.Walk{Expect: 2}, func(_, value []byte) bool {
+				values = append(values, value)
+				return true
+			})
+		})
+		if position = at; err != nil || heads[0].Version != at || !slices.EqualFunc(values, [][]byte{heads[0].Value, heads[0].Value}, bytes.Equal) {
+			t.Fatalf("at %d the head is %s and the elements are %q: %v", at, describe(heads...), values, err)
 		}
 	}
 }
@@ -155,8 +210,19 @@ func BenchmarkCollection(b *testing.B) {
 		b.Run(key, func(b *testing.B) {
 			var arena Arena
 			var rows []shard.Row
-			for key := []byte(key); b.Loop(); arena.Reset() {
-				if _, rows, _, err = s.Elements(0, key, shard.Range{Limit: 20, Reverse: true}, rows[:0], &arena); err != nil {
+			var view View
+			keys, left := [][]byte{[]byte(key)}, 0
+			visit := func(_, _ []byte) bool {
+				left--
+				return left > 0
+			}
+			read := func() {
+				if left = 20; view.Row(keys[0]).Type.IsLarge() {
+					view.Walk(keys[0], shard.Walk{Expect: left, Reverse: true}, visit)
+				}
+			}
+			for ; b.Loop(); arena.Reset() {
+				if rows, _, err = s.Read(0, keys, rows[:0], &arena, &view, read); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -186,8 +186,8 @@ func (m *machine) checkAll(t *rapid.T) {
 			m.checkScan(t, id, shard.Range{Prefix: []byte(prefix), Limit: 2, Reverse: true})
 		}
 		for _, key := range modelCollections {
-			m.checkElements(t, id, key, shard.Range{Limit: 3})
-			m.checkElements(t, id, key, shard.Range{Prefix: []byte("s"), Limit: 2, Reverse: true})
+			m.checkElements(t, id, key, shard.Walk{Expect: 3}, 3, 0)
+			m.checkElements(t, id, key, shard.Walk{Prefix: []byte("s"), Expect: 2, Reverse: true}, 2, 0)
 		}
 		got, err := m.store.Receipts(id)
 		check(t, err)

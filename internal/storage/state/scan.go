@@ -55,9 +55,8 @@ type scanner struct {
 	window
 	id      shard.ID
 	section section
-	tag     []byte     // Or a collection's prefix; see section.runOf.
-	skip    int        // The bytes of a stored key before the row's own.
-	head    *shard.Row // Of the collection, if the rows are elements. See beginScan.
+	tag     []byte // Or a collection's prefix; see section.runOf.
+	skip    int    // The bytes of a stored key before the row's own.
 	arena   *Arena
 	// overlay is the tables' rows that may reach the page, in order, deletes too.
 	overlay []shard.Row
@@ -108,7 +107,7 @@ func (s *Store) scanPage(r shard.Range, sc *scanner) ([]shard.Row, shard.Positio
 // scan gathers sc's overlay, and offers it the disk's rows.
 func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position, error) {
 	sh.mu.RLock()
-	position := s.beginScan(sh, sc)
+	position := sh.point.Position
 	sc.spareDeletes = maxGatheredDeletes
 	done := bytes.Compare(sc.low, sc.high) >= 0 || sc.gather(sh.active.of(sc.section), sh.frozen.of(sc.section))
 	if sc.spareDeletes < 0 {

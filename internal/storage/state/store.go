@@ -133,6 +133,7 @@ type shardState struct {
 	// it read from disk may still be cached.
 	view diskView
 	held map[string]*heldRow // See Hold.
+	pins []*pin
 	// expiryFloor is a place in the disk's expiry index. All below it is stale, or in scouted.
 	expiryFloor expiryKey
 	scouted     []*scouted
@@ -290,6 +291,9 @@ const spareRowBytes = 2
 // left out: scans do not use them, and they would push out the rows that are in use.
 func (s *Store) applyEffect(sh *shardState, e shard.Effect, k cacheKey, position shard.Position) {
 	if e.Kind.OfElements() {
+		for _, p := range sh.pins {
+			p.note(sh.active.elements, e)
+		}
 		sh.active.applyToElements(e, position)
 		return
 	}

@@ -1,0 +1,242 @@
+package collection
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// This file has the commands that combine several sets or sorted sets.
+
+type operation uint8
+
+const (
+	unite operation = iota
+	intersect
+	subtract
+)
+
+type operand struct {
+	*collection
+	weight float64
+}
+
+// weighted returns what a member adds to a result. That of a plain set has the score 1.
+func (o operand) weighted(value []byte) float64 {
+	if o.kind == shard.TypeSet {
+		return o.weight
+	}
+	return float64(scoreIn(value) * o.weight) // The conversion forbids fusing this with a sum.
+}
+
+func zeroIfNaN(score float64) float64 {
+	if math.IsNaN(score) {
+		return 0
+	}
+	return score
+}
+
+type aggregate func(sofar, next float64) float64
+
+func sum(sofar, next float64) float64 { return zeroIfNaN(sofar + next) }
+
+func least(sofar, next float64) float64 {
+	if next < sofar {
+		return next
+	}
+	return sofar
+}
+
+func greatest(sofar, next float64) float64 { return -least(-sofar, -next) }
+
+// combination is the operands of a command, and its options.
+type combination struct {
+	runner     *Runner
+	operands   []operand
+	aggregate  aggregate
+	withScores bool
+}
+
+func (r *Runner) openAll(keys [][]byte, kinds ...shard.Type) (*combination, *wire.Refusal) {
+	m := &combination{runner: r, aggregate: sum}
+	for _, key := range keys {
+		c, bad := r.openKey(key, kinds...)
+		if bad != nil {
+			return nil, bad
+		}
+		if m.operands = append(m.operands, operand{c, 1}); !r.visit() {
+			break
+		}
+	}
+	return m, nil
+}
+
+// each visits the members of the result.
+func (m *combination) each(op operation, visit func(name []byte, score float64) bool) {
+	if op != subtract { // Sums are rounded in this order in Redis too.
+		slices.SortStableFunc(m.operands, func(a, b operand) int { return cmp.Compare(a.size, b.size) })
+	}
+	if op == unite {
+		m.eachOfAny(visit)
+		return
+	}
+	first := m.operands[0]
+	first.each(func(it item) bool {
+		score := zeroIfNaN(first.weighted(it.value))
+		for _, other := range m.operands[1:] {
+			value, found := other.get(it.name)
+			if found != (op == intersect) {
+				return true
+			} else if found {
+				score = m.aggregate(score, other.weighted(value))
+			}
+		}
+		return visit(it.name, score)
+	})
+}
+
+func (m *combination) eachOfAny(visit func(name []byte, score float64) bool) {
+	var names [][]byte
+	scores := map[string]float64{}
+	for _, o := range m.operands {
+		o.each(func(it item) bool {
+			score := zeroIfNaN(o.weighted(it.value))
+			if sofar, seen := scores[string(it.name)]; seen {
+				scores[string(it.name)] = m.aggregate(sofar, score)
+				return true
+			}
+			names, scores[string(it.name)] = append(names, it.name), score
+			return m.runner.hold(it)
+		})
+	}
+	m.runner.heldBytes = 0 // They are counted again as they are picked.
+	for _, name := range names {
+		if !visit(name, scores[string(name)]) {
+			return
+		}
+	}
+}
+
+func (r *Runner) pickSets(op operation, keys [][]byte) *wire.Refusal {
+	m, bad := r.openAll(keys, shard.TypeSet)
+	if bad == nil {
+		m.each(op, func(name []byte, _ float64) bool { return r.pick(item{name: name}) })
+	}
+	return bad
+}
+
+func combineSets(op operation) action {
+	return func(r *Runner) *wire.Refusal {
+		bad := r.pickSets(op, r.keys)
+		r.out.set(r.picked)
+		return bad
+	}
+}
+
+func storeSets(op operation) action {
+	return func(r *Runner) *wire.Refusal {
+		bad := r.pickSets(op, r.keys[1:])
+		if bad == nil {
+			r.overwrite(shard.TypeSet)
+		}
+		return bad
+	}
+}
+
+func (m *combination) parse(words [][]byte, op operation, storing bool) *wire.Refusal {
+	for ; len(words) > 0; words = words[1:] {
+		switch word := words[0]; {
+		case is(word, "weights") && op != subtract && len(words) > len(m.operands):
+			for i := range m.operands {
+				weight, ok := parseScore(words[1])
+				if m.operands[i].weight, words = weight, words[1:]; !ok {
+					return invalid("weight value is not a float")
+				}
+			}
+		case is(word, "aggregate") && op != subtract && len(words) > 1:
+			switch words = words[1:]; {
+			case is(words[0], "sum"):
+				m.aggregate = sum
+			case is(words[0], "min"):
+				m.aggregate = least
+			case is(words[0], "max"):
+				m.aggregate = greatest
+			default:
+				return errSyntax
+			}
+		case is(word, "withscores") && !storing:
+			m.withScores = true
+		default:
+			return errSyntax
+		}
+	}
+	return nil
+}
+
+func (r *Runner) pickSortedSets(op operation, keys [][]byte) (withScores bool, _ *wire.Refusal) {
+	m, bad := r.openAll(keys, shard.TypeSortedSet, shard.TypeSet)
+	if bad == nil {
+		bad = m.parse(r.args, op, len(keys) < len(r.keys))
+	}
+	if bad != nil {
+		return false, bad
+	}
+	m.each(op, func(name []byte, score float64) bool { return r.pick(item{name, storedScore(score)}) })
+	slices.SortFunc(r.picked, compareItems)
+	return m.withScores, nil
+}
+
+func combineSortedSets(op operation) action {
+	return func(r *Runner) *wire.Refusal {
+		withScores, bad := r.pickSortedSets(op, r.keys)
+		r.out.members(shard.TypeSortedSet, r.picked, withScores)
+		return bad
+	}
+}
+
+func storeSortedSets(op operation) action {
+	return func(r *Runner) *wire.Refusal {
+		_, bad := r.pickSortedSets(op, r.keys[1:])
+		if bad == nil {
+			r.overwrite(shard.TypeSortedSet)
+		}
+		return bad
+	}
+}
+
+// countCommon is SINTERCARD and ZINTERCARD.
+func countCommon(kinds ...shard.Type) action {
+	return func(r *Runner) *wire.Refusal {
+		limit, badLimit := parseCommonLimit(r.args)
+		m, bad := r.openAll(r.keys, kinds...)
+		if kinds[0] == shard.TypeSet { // Redis looks at their mistakes in a different order.
+			bad = cmp.Or(badLimit, bad)
+		}
+		if bad = cmp.Or(bad, badLimit); bad != nil {
+			return bad
+		}
+		count := 0
+		m.each(intersect, func([]byte, float64) bool {
+			count++
+			return count != limit
+		})
+		r.out.count(count)
+		return nil
+	}
+}
+
+func parseCommonLimit(words [][]byte) (limit int, _ *wire.Refusal) {
+	for ; len(words) > 0; words = words[2:] {
+		if len(words) < 2 || !is(words[0], "limit") {
+			return 0, errSyntax
+		}
+		var ok bool
+		if limit, ok = parseCount(words[1], 0); !ok {
+			return 0, invalid("LIMIT can't be negative")
+		}
+	}
+	return limit, nil
+}

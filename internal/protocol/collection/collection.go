@@ -1,0 +1,126 @@
+// Package collection has the commands on hashes, sets and sorted sets. It is pure. A primary
+// runs those that write against the end of its log (W1), and any copy runs those that read.
+// Every interface sends the same shard.Command, and gets its reply in RESP.
+package collection
+
+import (
+	"math/rand/v2"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// Source is a shard at one position. The bytes that it gives last until the command ends.
+// One that has failed gives nothing more, and its owner then drops the reply.
+type Source interface {
+	Row(key []byte) shard.Row
+	// Element and Walk are asked only about a key whose row is large.
+	Element(key, name []byte) (value []byte, found bool)
+	Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool)
+}
+
+// Store is a Source that shows the effects which it is given.
+type Store interface {
+	Source
+	Apply(effect shard.Effect)
+}
+
+// Runner runs commands one after the other, in the same memory.
+type Runner struct {
+	// Visits is how many more members the commands may visit. See Exceeded.
+	Visits int
+
+	source Source
+	store  Store // Nil for a query.
+	random rand.PCG
+	out    reply
+
+	words      [][]byte
+	keys, args [][]byte
+	first      collection // That of the first key.
+	picked     []item
+	heldBytes  int
+	name       []byte
+}
+
+// Exceeded reports that a command has passed a limit on size. Its reply and its effects are void.
+func (r *Runner) Exceeded() bool { return r.Visits < 0 }
+
+// Seed decides which members the next commands draw.
+func (r *Runner) Seed(a, b uint64) { r.random.Seed(a, b) }
+
+// Query runs a command that only reads. Its reply lasts until the next command. A refusal is in the reply too.
+func (r *Runner) Query(source Source, key []byte, command shard.Command) ([]byte, *wire.Refusal) {
+	r.source, r.store = source, nil
+	return r.run(key, command)
+}
+
+// Change is Query for any command. One that is refused has had no effect.
+func (r *Runner) Change(store Store, key []byte, command shard.Command) ([]byte, *wire.Refusal) {
+	r.source, r.store = store, store
+	return r.run(key, command)
+}
+
+// A Runner keeps no more memory than this from one command to the next.
+const (
+	keptReplyBytes = 64 << 10
+	keptItems      = 1024
+)
+
+func (r *Runner) run(key []byte, command shard.Command) ([]byte, *wire.Refusal) {
+	r.out.buf, r.heldBytes = r.out.buf[:0], 0
+	refusal := r.dispatch(key, command)
+	if refusal != nil {
+		r.out.buf = refusal.AppendReply(r.out.buf[:0])
+	}
+	answer := r.out.buf
+	clear(r.words)
+	clear(r.picked)
+	r.source, r.store, r.first, r.picked = nil, nil, collection{}, r.picked[:0]
+	if cap(answer) > keptReplyBytes || cap(r.picked) > keptItems {
+		r.out.buf, r.picked = nil, nil
+	}
+	return answer, refusal
+}
+
+func (r *Runner) dispatch(key []byte, command shard.Command) *wire.Refusal {
+	words, further, dialect, ok := command.Unpack(append(r.words[:0], key))
+	if r.words = words; !ok {
+		return invalid("the command is malformed")
+	}
+	name := words[1+further]
+	r.keys, r.args, r.out.dialect = words[:1+further], words[2+further:], dialect
+	switch c := byName[string(name)]; {
+	case c == nil:
+		return errUnknown(name)
+	case c.Writes && r.store == nil:
+		return invalid("'%s' writes, and cannot be part of a read", c.Name)
+	case !c.fits(len(r.keys), len(r.args)):
+		return c.errArity()
+	default:
+		return c.run(r)
+	}
+}
+
+// visit counts a member, and reports whether the command may go on.
+func (r *Runner) visit() bool {
+	r.Visits--
+	return r.Visits >= 0
+}
+
+// itemOverhead is about what a reply spends on a member, beside its bytes.
+const itemOverhead = 6
+
+// hold counts a member that the command keeps in memory, and reports whether it may go on.
+func (r *Runner) hold(it item) bool {
+	if r.heldBytes += len(it.name) + len(it.value) + itemOverhead; r.heldBytes > shard.MaxBatchBytes {
+		r.Visits = -1
+	}
+	return r.Visits >= 0
+}
+
+// pick adds a member to those picked.
+func (r *Runner) pick(it item) bool {
+	r.picked = append(r.picked, it)
+	return r.hold(it)
+}

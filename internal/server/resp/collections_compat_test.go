@@ -1,0 +1,225 @@
+//go:build compat
+
+package resp
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+)
+
+var (
+	comparedCommands  = flag.Int("commands", 24000, "how many commands on collections are compared with Valkey's")
+	comparedFailovers = flag.Int("failovers", 1, "how many primaries are killed meanwhile")
+	comparedSeed      = flag.Uint64("seed", 0, "the seed of those commands")
+)
+
+// In a form, a word in lower case stands for one of its choices. A form that starts with ~ has a reply in no order.
+const (
+	hashForms = "HSET h m v|HSET h m v m v m v|HMSET h m v m|HMSET h m v|HSETNX h m v|HGET h m|HMGET h m m|~HGETALL h|~HKEYS h|~HVALS h|HLEN h|HEXISTS h m|" +
+		"HSTRLEN h m|HDEL h m m|HINCRBY h m v|HINCRBY h m n|HINCRBYFLOAT h m score|~HRANDFIELD h all|~HRANDFIELD h all WITHVALUES|" +
+		"~HSCAN h 0 COUNT 9999 scanning|HSCAN h x"
+	setForms = "SADD s m|SADD s m m m m|SADD s m m m m|SREM s m m|SCARD s|SISMEMBER s m|SMISMEMBER s m m|~SMEMBERS s|~SRANDMEMBER s all|SMOVE s s m|" +
+		"~SSCAN s 0 COUNT 9999 scanning|~SINTER s s|~SUNION s s s|~SDIFF s s|SUNIONSTORE s s s|SINTERCARD two s s|SINTERCARD 2 s s LIMIT n"
+	sortedForms = "ZADD z score m|ZADD z n m n m n m n m|ZADD z n m n m n m n m|ZADD z n m n m n m n m|ZADD z adding score m|ZADD z adding adding score m|" +
+		"ZADD z adding n m n m|ZINCRBY z score m|ZREM z m m|ZCARD z|ZSCORE z m|ZMSCORE z m m|ZCOUNT z end end|ZRANK z m|ZREVRANK z m|ZRANK z m WITHSCORE|" +
+		"ZRANGE z 0 -1 WITHSCORES|ZRANGE z n n ranging|ZREVRANGE z n n ranging|ZRANGE z end end BYSCORE ranging ranging|ZRANGEBYSCORE z end end ranging|" +
+		"ZREVRANGEBYSCORE z end end ranging|ZREMRANGEBYRANK z 0 -9|ZREMRANGEBYRANK z 9 -1|ZPOPMIN z|ZPOPMAX z|~ZRANDMEMBER z all WITHSCORES|" +
+		"~ZSCAN z 0 COUNT 9999 NOSCORES scanning|ZUNION two z zs combining combining|ZINTER two z zs combining combining|ZDIFF two z zs combining|" +
+		"ZUNIONSTORE z two z zs combining|ZINTERCARD two z zs|ZINTERCARD 2 z z LIMIT n|" +
+		"ZADD lex 0 m 0 m 0 m|ZRANGEBYLEX lex name name ranging|ZREVRANGEBYLEX lex name name|ZRANGE lex name name BYLEX ranging|ZLEXCOUNT lex name name"
+	// These often leave little of a collection, so they are drawn less often.
+	drasticForms = "~SPOP s all|SINTERSTORE s s s|SDIFFSTORE s s s|ZREMRANGEBYRANK z n n|ZREMRANGEBYSCORE z end end|ZREMRANGEBYLEX lex name name|ZPOPMIN z n|" +
+		"ZPOPMAX z n|ZMPOP two z z side|ZMPOP 1 z side COUNT n|ZRANGESTORE z z n n ranging|ZRANGESTORE z z end end BYSCORE|" +
+		"ZINTERSTORE z two z zs combining|ZDIFFSTORE z 2 z zs|DEL k|DEL any|PEXPIREAT k 1 f|EXPIRE k -1 f"
+	otherForms = "GET k|MGET k k|STRLEN k|TYPE k|EXISTS k k|INCR any|SET any v|SET any v o GET|SET any v o|SETNX any v|GETSET any v|GETDEL k|GETEX k PERSIST|" +
+		"EXPIREAT k t|EXPIREAT k t f|EXPIREAT k t f f|PERSIST k|EXPIRETIME k|PING"
+)
+
+// collectionDraw draws commands on the keys of one tag.
+type collectionDraw struct {
+	*rand.Rand
+	keys    []string
+	choices map[string][]string
+}
+
+func newCollectionDraw(seed uint64) *collectionDraw {
+	d := &collectionDraw{Rand: rand.New(rand.NewPCG(seed, *comparedSeed)), choices: map[string][]string{}}
+	own := func(keys string) string { return strings.ReplaceAll(keys, "@", fmt.Sprintf("{c%d}", seed)) }
+	mostly := func(keys string) string { return own(strings.Repeat(keys+"|", 6) + "@any") }
+	members := []string{`""`, "1", "2", "10", `"\xff"`}
+	for _, letter := range "abcdefghij" { // A few long ones make a collection large.
+		members = append(members, string(letter), string(letter)+strings.Repeat("x", 1+int(seed%3)*150))
+	}
+	for word, choices := range map[string]string{
+		"h": mostly("@h1|@h2"), "s": mostly("@s1|@s2"), "z": mostly("@z1|@z2"), "zs": mostly("@z1|@z2|@s1"), "lex": own("@lex"), "any": own("@any"),
+		"k": own("@h1|@h2|@s1|@s2|@z1|@z2|@lex|@any"), "m": strings.Join(members, "|"),
+		"v":         `0|1|-7|x|""|007|1.5|9223372036854775807`,
+		"n":         "0|0|1|2|3|5|8|12|-1|-1|-2|-4|-9|99|-99",
+		"score":     `0|1|2|-3|0.1|2.5|-.5|1e3|1e-5|1.25e-9|1e17|3e22|123456789.123456789|1700000000123|inf|-inf|+Infinity|nan|x|""|1e999999|1_0`,
+		"end":       "-inf|-inf|+inf|+inf|(-inf|(inf|0|(0|1|(1|2|(2|5|(8|-4|(-1|1e999|x|(",
+		"name":      "-|-|+|+|[a|(a|[c|(cx|[f|(j|[|(|[1|x",
+		"all":       "999|999|999|0|x",
+		"two":       "2|2|2|2|2|2|2|1|9|0|x",
+		"side":      "MIN|max|MIN|max|BAD",
+		"adding":    "NX|XX|GT|LT|CH|incr",
+		"ranging":   "||WITHSCORES|WITHSCORES|REV|LIMIT 1 3|LIMIT 0 -1|LIMIT 2 0|LIMIT x 1|BAD",
+		"scanning":  "|MATCH *|MATCH [a-e]*|MATCH ?|NOVALUES|COUNT 0|BAD",
+		"combining": "||WITHSCORES|WITHSCORES|WEIGHTS 2 -1|WEIGHTS 0.5 3|WEIGHTS 1 x|AGGREGATE MIN|AGGREGATE max|AGGREGATE BAD",
+		"o":         "NX|XX|KEEPTTL",
+		"t":         "8000000000|9000000000",
+		"f":         "NX|XX|GT|LT",
+		"form":      strings.Repeat(strings.Join([]string{hashForms, setForms, sortedForms, otherForms, ""}, "|"), 3) + drasticForms,
+	} {
+		d.choices[word] = strings.Split(choices, "|")
+	}
+	d.keys = d.choices["k"]
+	return d
+}
+
+func (d *collectionDraw) pick(word string) string {
+	if choices := d.choices[word]; choices != nil {
+		return choices[d.IntN(len(choices))]
+	}
+	return word
+}
+
+// batch returns about n commands, and whether the reply of each is in no order.
+func (d *collectionDraw) batch(n int) (commands []string, unordered []bool) {
+	add := func(form string) bool {
+		form, loose := strings.CutPrefix(form, "~")
+		words := strings.Fields(form)
+		for i := range words {
+			words[i] = d.pick(words[i])
+		}
+		commands, unordered = append(commands, strings.Join(words, " ")), append(unordered, loose)
+		return loose
+	}
+	for len(commands) < n {
+		if d.IntN(12) > 0 {
+			add(d.pick("form"))
+			continue
+		}
+		if d.IntN(3) == 0 {
+			add("WATCH k k k")
+			add(d.pick("form"))
+		}
+		add("MULTI")
+		end := "EXEC"
+		for range d.IntN(7) {
+			if add(d.pick("form")) {
+				end = "~EXEC"
+			}
+		}
+		add(end)
+	}
+	return commands, unordered
+}
+
+var bracketsApart = strings.NewReplacer("[", "[ ", "]", " ]", "{", "{ ", "}", " }", "<", "< ", ">", " >")
+
+func sameReply(got, want string, unordered bool) bool {
+	parts := func(reply string) []string { return slices.Sorted(strings.FieldsSeq(bracketsApart.Replace(reply))) }
+	// Whether Valkey keeps the sign of a score of zero depends on its encoding.
+	unsigned := strings.NewReplacer("'-0'", "'0'", ",-0]", ",0]", ",-0 ", ",0 ")
+	if got == want {
+		return true
+	}
+	got, want = unsigned.Replace(got+" "), unsigned.Replace(want+" ")
+	return got == want || unordered && slices.Equal(parts(got), parts(want))
+}
+
+// isOutage reports a refusal that a failover may cause. It says nothing of the command.
+func isOutage(reply string) bool {
+	word, _, _ := strings.Cut(strings.TrimPrefix(reply, "-"), " ")
+	return slices.Contains([]string{"UNKNOWN", "UNAVAILABLE", "STALE", "OVERLOADED", "BEHIND", "MOVED"}, word)
+}
+
+// TestCollectionsAgreeWithValkey uses both of a node's ports and a gateway, in both protocols and both modes of reading.
+func TestCollectionsAgreeWithValkey(t *testing.T) {
+	t.Parallel()
+	const connections, batch = 12, 50
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 6, Followers: 2, Shards: 2, GatewaysPerRegion: 1})
+	client, err := cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	at, err := client.Locate(t.Context(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	entry, valkeyAddr := cluster.Node(at.Followers[len(at.Followers)-1]), startValkey(t)
+	addrs := []string{entry.RESP, entry.Addr, cluster.Gateways[0].RESP}
+	var compared, outages atomic.Int64
+	var running sync.WaitGroup
+	kills := make(chan struct{}, *comparedFailovers)
+	for seed := range uint64(connections) {
+		running.Go(func() {
+			t.Run(strconv.Itoa(int(seed)), func(t *testing.T) {
+				d, ours, valkey := newCollectionDraw(seed), dial(t, addrs[seed/4]), dial(t, valkeyAddr)
+				ours.send(encode("HELLO", fmt.Sprint(2+seed%2)) + encode([]string{"READONLY", "READWRITE"}[seed/2%2]))
+				ours.receiveMany(2)
+				valkey.do("HELLO %d", 2+seed%2)
+				for compared.Load() < int64(*comparedCommands) {
+					n, outage := compareBatch(t, d, ours, valkey, batch)
+					if outage {
+						outages.Add(1)
+					}
+					gap := int64(*comparedCommands / (*comparedFailovers + 1))
+					if total := compared.Add(n); total/gap > (total-n)/gap && total/gap <= int64(*comparedFailovers) {
+						kills <- struct{}{}
+					}
+				}
+			})
+		})
+	}
+	go func() {
+		running.Wait()
+		close(kills)
+	}()
+	killed := 0
+	for range kills {
+		if at, err := client.Locate(t.Context(), cascade.ShardID(killed%2)); err == nil && at.Primary != entry.ID {
+			if err := cluster.Node(at.Primary).Restart(); err != nil {
+				t.Error(err)
+			}
+			if killed++; cluster.WaitReady(t.Context()) != nil {
+				t.Error("the cluster did not recover")
+			}
+		}
+	}
+	t.Logf("%d replies agreed through %d failovers, and %d batches met an outage", compared.Load(), killed, outages.Load())
+}
+
+// compareBatch returns how many replies agreed. After an outage the two may differ, so it empties both.
+func compareBatch(t *testing.T, d *collectionDraw, ours, valkey *client, n int) (agreed int64, outage bool) {
+	ours.extendDeadline()
+	valkey.extendDeadline()
+	commands, unordered := d.batch(n)
+	want := valkey.pipeline(commands...)
+	for i, got := range ours.pipeline(commands...) {
+		if isOutage(got) {
+			deleteAll := "DEL " + strings.Join(d.keys, " ")
+			for valkey.pipeline(deleteAll); isOutage(ours.pipeline(deleteAll)[0]); {
+				t.Log("the outage lasts")
+			}
+			return int64(i), true
+		}
+		if !sameReply(got, want[i], unordered[i]) {
+			short := strings.NewReplacer(strings.Repeat("x", 150), "…")
+			t.Fatal(short.Replace(fmt.Sprintf("after %q\n got %s\nwant %s", commands[max(0, i-8):i+1], got, want[i])))
+		}
+	}
+	return int64(len(commands)), false
+}

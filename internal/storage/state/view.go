@@ -1,0 +1,181 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"hash/maphash"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// A command may read a large collection many times, and all of that must reflect one position (R2).
+// A View first hopes that the collection does not change meanwhile, which lets it use cached pages.
+// If it does change, the View starts again under a pin, which writes cannot disturb.
+
+// View is some keys, and the elements of those that are large collections, at one position. It
+// implements collection.Source. The zero value is ready for Store.Read, and can be used again.
+type View struct {
+	store    *Store
+	sh       *shardState
+	arena    *Arena
+	heads    []shard.Row // Nil if the caller itself keeps the shard from changing.
+	position shard.Position
+	pin      *pin
+	err      error
+	next     int // Where Row starts to search.
+
+	page []shard.Row
+	key  []byte
+}
+
+var errMoved = errors.New("a collection keeps being replaced while it is read")
+
+// maxPins bounds the attempts at a collection that is replaced during each.
+const maxPins = 8
+
+// Read is Get, and lets read look at the same position through v. It may call read again, and only the last call counts.
+func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena, v *View, read func()) ([]shard.Row, shard.Position, error) {
+	first := len(rows)
+	v.store, v.sh, v.arena, v.next = s, s.shard(id), arena, 0
+	if rows, v.position, v.err = s.Get(id, keys, rows, arena); v.err == nil {
+		v.heads = rows[first:]
+		read()
+	}
+	for pins := 0; v.err == errMoved && pins < maxPins; pins++ { //nolint:errorlint // It is never wrapped.
+		if v.err = v.setPin(); v.err == nil {
+			read()
+		}
+		v.dropPin()
+	}
+	if v.arena, v.heads = nil, nil; v.err != nil {
+		return rows[:first], 0, v.err
+	}
+	return rows, v.position, nil
+}
+
+// Element returns an element at Applied, for the caller of Apply. Its bytes stay valid.
+func (s *Store) Element(id shard.ID, key, name []byte) (value []byte, found bool, _ error) {
+	v := View{store: s, sh: s.shard(id), arena: new(Arena)}
+	value, found = v.Element(key, name)
+	return value, found, v.err
+}
+
+// WalkElements is to View.Walk what Element is to View.Element.
+func (s *Store) WalkElements(id shard.ID, key []byte, w shard.Walk, visit func(name, value []byte) bool) error {
+	v := View{store: s, sh: s.shard(id), arena: new(Arena)}
+	v.Walk(key, w, visit)
+	return v.err
+}
+
+// Row returns the row of one of the view's keys. They are mostly asked for in order.
+func (v *View) Row(key []byte) shard.Row {
+	for range v.heads {
+		if row := &v.heads[v.next]; bytes.Equal(row.Key, key) {
+			return *row
+		}
+		v.next = (v.next + 1) % len(v.heads)
+	}
+	return shard.Row{}
+}
+
+// Keep copies an answer into the arena.
+func (v *View) Keep(answer []byte) []byte {
+	if v.arena.outgrows(len(answer)) {
+		v.err = cmp.Or(v.err, ErrOutgrown)
+		return nil
+	}
+	return v.arena.keep(answer)
+}
+
+// confirm notes an error unless a collection is as the view first found it. Versions only rise,
+// so it then was in between too. The caller holds sh.mu.
+func (v *View) confirm(key []byte) {
+	moved := v.pin != nil && v.pin.void
+	if v.pin == nil && v.heads != nil && v.sh.point.Position != v.position {
+		head := shard.Row{Key: key}
+		v.store.fromMemory(v.sh, &head, v.arena)
+		moved = head.Version != v.Row(key).Version || v.sh.point.Position.Generation() != v.position.Generation()
+	}
+	if moved && v.err == nil {
+		v.err = errMoved
+	}
+}
+
+// layers returns what holds the view's elements, from the newest down. The caller holds sh.mu.
+func (v *View) layers() (active, frozen *table, files *fileSet) {
+	if p := v.pin; p != nil {
+		return p.active, p.frozen, p.files
+	}
+	return v.sh.active.of(elementSection), v.sh.frozen.of(elementSection), v.sh.pinned
+}
+
+// Element returns an element of a large collection.
+func (v *View) Element(key, name []byte) (value []byte, found bool) {
+	s, sh := v.store, v.sh
+	v.key = shard.AppendElementKey(slices.Grow(v.key[:0], 2+len(key)+len(name)), key, name)
+	hash := maphash.Bytes(s.seed, v.key)
+	sh.mu.RLock()
+	active, frozen, set := v.layers()
+	row, decided := active.lookup(v.key, hash)
+	if decided && v.pin != nil {
+		row, decided = v.pin.before(v.key, row)
+	}
+	if !decided {
+		row, decided = frozen.lookup(v.key, hash)
+	}
+	var files *reading
+	if v.confirm(key); v.err == nil && !decided {
+		files, v.err = s.disk.read(set, search{mayWait: !v.arena.MemoryOnly})
+	}
+	row.Value = v.Keep(row.Value)
+	if sh.mu.RUnlock(); files != nil {
+		v.arena.scratch = elementSection.appendKey(v.arena.scratch[:0], sh.id, v.key)
+		stored, err := files.storedRow(v.arena.scratch)
+		err = cmp.Or(err, fillRow(&row, stored))
+		row.Value = v.Keep(row.Value)
+		v.err = cmp.Or(files.finish(err), v.err)
+	}
+	return row.Value, row.Exists() && v.err == nil
+}
+
+// maxWalkPage bounds how long a walk holds its shard's lock.
+const maxWalkPage = 1024
+
+// Walk visits elements of a large collection.
+func (v *View) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
+	prefix := shard.AppendElementKey(make([]byte, 0, 2+len(key)+len(w.Prefix)), key, w.Prefix)
+	r, nameStart := shard.Range{Prefix: prefix, Limit: min(max(w.Expect, 1), maxWalkPage), Reverse: w.Reverse}, len(prefix)-len(w.Prefix)
+	if len(w.Edge) > 0 {
+		r.From = slices.Concat(prefix[:nameStart], w.Edge)
+	}
+	page := v.page[:0]
+	for first, more := true, true; more && v.err == nil; first = false {
+		sc := newScanner(v.sh.id, elementSection, r, page[:0], v.arena)
+		if first && !w.Reverse && len(r.From) > 0 {
+			sc.low = r.From // Unlike a Range, a Walk includes it.
+		}
+		page = v.readPage(key, r, &sc)
+		for i := 0; i < len(page) && more; i++ {
+			more, r.From = visit(page[i].Key[nameStart:], page[i].Value), page[i].Key
+		}
+		clear(page)
+		more, r.Limit = more && sc.full, min(4*r.Limit, maxWalkPage)
+	}
+	v.page = page
+}
+
+func (v *View) readPage(key []byte, r shard.Range, sc *scanner) []shard.Row {
+	if v.pin == nil {
+		_, _, v.err = v.store.scanPage(r, sc)
+	} else {
+		v.err = v.scanPinned(sc)
+	}
+	v.sh.mu.RLock()
+	defer v.sh.mu.RUnlock()
+	if v.confirm(key); v.err != nil {
+		return nil
+	}
+	return sc.rows
+}
