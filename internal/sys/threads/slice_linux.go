@@ -3,26 +3,52 @@ package threads
 import (
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-const timeSlice = 300 * time.Microsecond
+const tasksFolder = "/proc/self/task/"
 
-// shortenSlices lets a thread that wakes for a frame take the core from one that has
-// been running for long, such as a compaction's. It would otherwise wait up to 3 ms.
-// No thread's share changes, so none can starve while it holds a lock. New threads
-// inherit the setting. It needs no privilege, and Linux before 6.12 ignores it.
-func shortenSlices() {
+// schedule tells the kernel how all of the process's threads want to run. No thread's share changes, so none can
+// starve while it holds a lock. New threads inherit the setting. It needs no privilege, and Linux before 6.12
+// ignores the slice.
+func schedule(from, to manner) {
 	for range 2 { // A thread may start during the first pass.
-		tasks, _ := os.ReadDir("/proc/self/task")
+		tasks, _ := os.ReadDir(tasksFolder)
 		for _, task := range tasks {
 			thread, _ := strconv.Atoi(task.Name())
-			if attr, err := unix.SchedGetAttr(thread, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-				attr.Runtime = uint64(timeSlice)
+			if attr, err := unix.SchedGetAttr(thread, 0); err == nil && attr.Policy == from.policy() {
+				attr.Policy, attr.Runtime = to.policy(), uint64(to.slice())
 				_ = unix.SchedSetAttr(thread, attr, 0)
 			}
 		}
 	}
+}
+
+func (m manner) policy() uint32 {
+	if m == inTurns {
+		return unix.SCHED_BATCH
+	}
+	return unix.SCHED_NORMAL
+}
+
+// hasUsualPolicy reports that no operator has chosen another for the process.
+func hasUsualPolicy() bool {
+	attr, err := unix.SchedGetAttr(0, 0)
+	return err == nil && attr.Policy == unix.SCHED_NORMAL
+}
+
+// queued returns how long the process's living threads have waited for a processor.
+func queued() (sum time.Duration) {
+	tasks, _ := os.ReadDir(tasksFolder)
+	for _, task := range tasks {
+		text, _ := os.ReadFile(tasksFolder + task.Name() + "/schedstat")
+		if fields := strings.Fields(string(text)); len(fields) > 1 {
+			waited, _ := strconv.ParseInt(fields[1], 10, 64)
+			sum += time.Duration(waited)
+		}
+	}
+	return sum
 }

@@ -13,7 +13,7 @@ func TestOldAndNewThreadsGetShortSlices(t *testing.T) {
 	if err != nil || before.Policy != unix.SCHED_NORMAL || before.Runtime == 0 {
 		t.Skipf("threads here cannot choose their slices: %+v, %v", before, err)
 	}
-	shortenSlices()
+	schedule(promptly, promptly)
 	const threads = 64 // More than the runtime has started.
 	var locked, done sync.WaitGroup
 	locked.Add(threads)
@@ -23,10 +23,22 @@ func TestOldAndNewThreadsGetShortSlices(t *testing.T) {
 			defer runtime.UnlockOSThread()
 			locked.Done()
 			locked.Wait()
-			if got, err := unix.SchedGetAttr(0, 0); err != nil || got.Runtime != uint64(timeSlice) || got.Nice != before.Nice {
-				t.Errorf("a thread has %+v, %v; want slices of %v and its old share", got, err, timeSlice)
+			if got, err := unix.SchedGetAttr(0, 0); err != nil || got.Runtime != uint64(promptly.slice()) || got.Nice != before.Nice {
+				t.Errorf("a thread has %+v, %v; want slices of %v and its old share", got, err, promptly.slice())
 			}
 		})
 	}
 	done.Wait()
+}
+
+func TestThreadsTakeTurnsAndComeBack(t *testing.T) {
+	if !hasUsualPolicy() {
+		t.Skip("the test runs under a policy of its own, which must stay")
+	}
+	for _, to := range []manner{inTurns, promptly} {
+		schedule(!to, to)
+		if got, err := unix.SchedGetAttr(unix.Getpid(), 0); err != nil || got.Policy != to.policy() {
+			t.Errorf("the main thread has %+v, %v; want the policy %d", got, err, to.policy())
+		}
+	}
 }

@@ -2,4 +2,10 @@
 
 package threads
 
-func shortenSlices() {}
+import "time"
+
+func schedule(_, _ manner) {}
+
+func hasUsualPolicy() bool { return false }
+
+func queued() time.Duration { return 0 }

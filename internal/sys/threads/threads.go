@@ -1,5 +1,5 @@
 // Package threads keeps GOMAXPROCS as low as a node's load allows, and keeps its
-// requests from waiting behind its background work.
+// requests from waiting behind its background work. On a full machine, it has the node take turns with the others.
 //
 // A follower mostly sleeps, and wakes a thousand times a second for a few
 // microseconds of work. With a processor to spare, Go's scheduler wakes a second
@@ -44,19 +44,22 @@ type Governor struct {
 // Govern starts a Governor that works until ctx ends. It returns nil if the
 // GOMAXPROCS variable has fixed the number.
 func Govern(ctx context.Context) *Governor {
-	shortenSlices()
-	if os.Getenv("GOMAXPROCS") != "" {
-		return nil
+	schedule(promptly, promptly)
+	var g *Governor
+	if os.Getenv("GOMAXPROCS") == "" {
+		g = newGovernor(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS)
 	}
-	g := newGovernor(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS)
 	go func() {
+		began, adapts, share := time.Now(), hasUsualPolicy(), new(sharing)
 		ticker := time.NewTicker(sampleEvery)
 		defer ticker.Stop()
 		for at, used := time.Now(), CPU(); ctx.Err() == nil; {
 			<-ticker.C
 			now, usedNow := time.Now(), CPU()
 			g.observe(float64(usedNow-used) / float64(now.Sub(at)))
-			at, used = now, usedNow
+			if at, used = now, usedNow; adapts {
+				share.review(now.Sub(began), used)
+			}
 		}
 	}()
 	return g
@@ -71,6 +74,9 @@ func newGovernor(most int, set func(int) int) *Governor {
 
 // observe takes the cores that the process used in the last sample.
 func (g *Governor) observe(cores float64) {
+	if g == nil {
+		return
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	need := min(max(1, int(math.Ceil((cores-float64(g.jobs))/fullShare))), g.most)
