@@ -15,11 +15,14 @@ import (
 const (
 	// A confirmed late write makes room for two if it met no queue, for one if it queued for arrearsDelay,
 	// and at least for leastEarned.
-	arrearsDelay = 150 * time.Millisecond
+	arrearsDelay = 200 * time.Millisecond
 	leastEarned  = 0.25
 	// Whatever the answers, freeArrears may leave at once, and arrearsRate a second. So a small load never waits.
 	freeArrears = 128
 	arrearsRate = 64
+	// The first to leave are at least as many as came in firstArrears, which is about one round trip. So
+	// a primary with room takes them as fast as they came, and none waits much longer than the outage did.
+	firstArrears = 400 * time.Millisecond
 	// A write with only lastChance left waits for no room. New writes had better be late than that it fails.
 	lastChance = 4 * time.Second
 )
@@ -29,6 +32,7 @@ type arrears struct {
 	waiting []lateWrite // By deadline. It may name calls that have since ended.
 	spent   float64     // Of freeArrears. It is negative while more have been earned.
 	spentAt shard.Instant
+	advance float64 // Room that was given before any was earned.
 }
 
 type lateWrite struct {
@@ -42,43 +46,19 @@ func (c *call) isLate(now shard.Instant) bool {
 	return c.late || c.overloads == 0 && now.Sub(c.began) > troubledAfter
 }
 
-// meterArrears moves a link's late writes from its queue to its arrears, and those that have room back.
-// A write is as good as late if the primary has stopped confirming any.
-func (r *Router) meterArrears(p *peer, now shard.Instant) {
-	n, stalled := p.conn, p.stalled(now)
-	n.queue = slices.DeleteFunc(n.queue, func(id wire.CallID) bool {
-		c := r.calls.get(id)
-		if c == nil || c.verb != wire.Change || c.gate == nil || c.leftAt >= c.sentAt || !stalled && !c.isLate(now) {
-			return false
-		}
-		r.count(c, -1)
-		c.late, c.setBack = true, true
-		r.count(c, +1)
-		if g := &r.gates[c.shard]; stalled && now.Sub(g.passedAt) > troubledAfter { // Each shard finds out for itself how it fares.
-			g.passedAt, c.leftAt = now, now
-			return false
-		}
-		n.arrears.add(lateWrite{id, c.deadline})
-		return true
-	})
-	n.queue = n.arrears.release(n.queue, func(id wire.CallID) bool {
-		c := r.calls.get(id)
-		if c == nil || c.open(p) == nil || c.leftAt >= c.sentAt {
-			return false
-		}
-		c.leftAt = now
-		return true
-	}, now)
-}
-
 func (a *arrears) add(w lateWrite) {
 	at, _ := slices.BinarySearchFunc(a.waiting, w, func(x, y lateWrite) int { return cmp.Compare(x.deadline, y.deadline) })
 	a.waiting = slices.Insert(a.waiting, at, w)
 }
 
 // release appends to queue the writes that have room and that take accepts, those with the least time left first.
-func (a *arrears) release(queue []wire.CallID, take func(wire.CallID) bool, now shard.Instant) []wire.CallID {
-	a.spent, a.spentAt = min(a.spent, max(0, a.spent-arrearsRate*now.Sub(a.spentAt).Seconds())), now
+func (a *arrears) release(queue []wire.CallID, silent bool, take func(wire.CallID) bool, now shard.Instant) []wire.CallID {
+	if !silent {
+		a.spent = min(a.spent, max(0, a.spent-arrearsRate*now.Sub(a.spentAt).Seconds()))
+		advance := max(a.advance, a.cameIn(firstArrears)-freeArrears)
+		a.spent, a.advance = a.spent-(advance-a.advance), advance
+	}
+	a.spentAt = now
 	for ; a.hasRoom() || len(a.waiting) > 0 && a.waiting[0].deadline.Sub(now) < lastChance; a.waiting = a.waiting[1:] {
 		if id := a.waiting[0].id; take(id) {
 			queue = append(queue, id)
@@ -86,9 +66,18 @@ func (a *arrears) release(queue []wire.CallID, take func(wire.CallID) bool, now 
 		}
 	}
 	if len(a.waiting) == 0 {
-		a.waiting, a.spent = nil, max(0, a.spent)
+		a.waiting, a.spent, a.advance = nil, max(0, a.spent), 0
 	}
 	return queue
+}
+
+// cameIn returns about how many of the waiting writes came in any time of this length.
+func (a *arrears) cameIn(d time.Duration) float64 {
+	if len(a.waiting) == 0 {
+		return 0
+	}
+	span := a.waiting[len(a.waiting)-1].deadline.Sub(a.waiting[0].deadline)
+	return float64(len(a.waiting)) * d.Seconds() / max(span, troubledAfter).Seconds()
 }
 
 // hasRoom reports that a write waits, and may leave.

@@ -42,12 +42,12 @@ func TestANewWritePassesThoseThatAnOutageLeft(t *testing.T) {
 }
 
 func TestArrearsLeaveAsFastAsThePrimaryHasRoom(t *testing.T) {
-	var a arrears
+	a := arrears{advance: 100 * freeArrears} // It has had that.
 	for id := range wire.CallID(100 * freeArrears) {
 		a.add(lateWrite{id, shard.Instant(time.Minute) - shard.Instant(id)})
 	}
 	release := func(at time.Duration) []wire.CallID {
-		return a.release(nil, func(wire.CallID) bool { return true }, shard.Instant(at))
+		return a.release(nil, false, func(wire.CallID) bool { return true }, shard.Instant(at))
 	}
 	sent := release(0)
 	if len(sent) != freeArrears || sent[0] != 100*freeArrears-1 {
@@ -69,6 +69,38 @@ func TestArrearsLeaveAsFastAsThePrimaryHasRoom(t *testing.T) {
 	}
 	if release(time.Minute - lastChance/2); len(a.waiting) > 0 {
 		t.Errorf("%d wait although their time is nearly up", len(a.waiting))
+	}
+}
+
+// A failover of 2.5 s, at 700 writes a second, with a round trip of 400 ms and the delay of a busy cluster.
+func TestAFailoversWritesWaitLittleLongerThanItLasted(t *testing.T) {
+	const outage, perSecond, round, timeout = 2500 * time.Millisecond, 700, 400 * time.Millisecond, DefaultTimeout
+	cameAt := func(id wire.CallID) time.Duration { return time.Duration(id) * time.Second / perSecond }
+	var a arrears
+	for id := wire.CallID(0); cameAt(id) < outage; id++ {
+		a.add(lateWrite{id, shard.Instant(cameAt(id) + timeout)})
+	}
+	for now := outage; len(a.waiting) > 0; now += round {
+		for _, id := range a.release(nil, false, func(wire.CallID) bool { return true }, shard.Instant(now)) {
+			if waited := now - cameAt(id); waited > outage+round/4 {
+				t.Fatalf("a write left after %v", waited)
+			}
+			a.confirmed(150 * time.Millisecond)
+		}
+	}
+}
+
+func TestArrearsEarnNoRoomWhileThePrimaryIsSilent(t *testing.T) {
+	var a arrears
+	for id := range wire.CallID(100 * freeArrears) {
+		a.add(lateWrite{id, shard.Instant(time.Minute)})
+	}
+	var sent []wire.CallID
+	for now := range 10 {
+		sent = a.release(sent, true, func(wire.CallID) bool { return true }, shard.Instant(time.Duration(now)*time.Second))
+	}
+	if len(sent) != freeArrears {
+		t.Errorf("%d writes were left in its sockets", len(sent))
 	}
 }
 

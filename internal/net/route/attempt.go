@@ -60,7 +60,8 @@ type packed struct {
 	deadline   shard.Instant
 	body       []byte        // The encoded request.
 	reading    shard.Instant // Of this machine's clock, by the client whose write this is, or zero.
-	leftAt     shard.Instant // When it last left the arrears.
+	leftAt     shard.Instant // When a forwarder last let it out.
+	released   bool          // Its open attempt has been let out.
 	late       bool          // A write that is in arrears, or was late for the client that sent it on.
 	forwarded  bool          // The write's attempt is on a forwarder.
 	attempts   []attempt     // Those of this pass over the nodes. A write has one at most.
@@ -113,7 +114,10 @@ func (c *call) settle(p *peer) bool {
 	a := c.open(p)
 	if a != nil {
 		a.stage = settled
-		p.inFlight--
+		if p.inFlight--; c.released && !c.late {
+			p.inWindow--
+		}
+		c.released = false
 		c.endBriefAttempt()
 	}
 	return a != nil

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -16,8 +15,6 @@ const (
 	// A standing queue is cut to what is answered in keptQueue, or to leastOpen.
 	keptQueue = 500 * time.Millisecond
 	leastOpen = 64
-	// The forwarders of a group all queue for one primary, and for each of its shards.
-	leastForwarded = 32
 	// It may also hold usualQueue of the load that was answered before it formed. So a
 	// disk that stalls for less than that costs an ordinary load no request.
 	usualQueue = time.Second
@@ -30,14 +27,12 @@ const (
 // gate bounds the open reads, or writes, of one shard by the time that they would
 // queue. A bound on their number is not enough: with many clients the wait in the
 // sockets passes the timeout, and the nodes then work only for callers that left.
-// Shedding here also costs the nodes nothing.
+// Shedding here also costs the nodes nothing. A forwarder sets no limit here, since it has its windows.
 type gate struct {
 	open        atomic.Int32
 	late        atomic.Int32 // Those of them that no new call waits behind: see arrears.go.
 	limit       atomic.Int32 // Zero means none.
 	limitEndsAt atomic.Int64
-
-	least int32 // The lowest limit. Zero means leastOpen.
 
 	// Guarded by Router.mu.
 	outage       outage
@@ -144,12 +139,11 @@ func (g *gate) answered(delay time.Duration, now shard.Instant) {
 		// A crowded node answers in bursts, so a window may have run long.
 		lasted := gateWindow + now.Sub(g.windowEndsAt)
 		answeredIn := func(d time.Duration) int32 { return int32(time.Duration(g.answers) * d / lasted) }
-		least := cmp.Or(g.least, leastOpen)
 		// Slow answers to a few calls are no queue, and a limit would only shed the next burst.
-		queued := g.queued() >= least/2 || g.limited(now)
+		queued := g.queued() >= leastOpen/2 || g.limited(now)
 		switch {
 		case !g.quick && g.answers > 0 && queued:
-			limit = max(least, answeredIn(keptQueue), g.usual)
+			limit = max(leastOpen, answeredIn(keptQueue), g.usual)
 			g.limitEndsAt.Store(int64(now.Add(limitLife)))
 		case limit < maxCalls && g.limited(now):
 			limit *= 2

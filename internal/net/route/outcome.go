@@ -116,7 +116,7 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 		p.deliveredAt, c.setBack = now, c.setBack || c.began < p.resumedAt
 		r.timeWrite(c, p, now)
 	}
-	if c.gate != nil && !c.unsure && !c.setBack { // A call that waited out a failover met no queue.
+	if c.gate != nil && !c.unsure && !c.setBack && !r.opts.Forwarder { // A call that waited out a failover met no queue.
 		delay := now.Sub(c.began)
 		if delay >= standingDelay { // A shorter one is quick whatever the trip.
 			delay -= r.trip(c, p)

@@ -61,14 +61,16 @@ type peer struct {
 	slowUntil    shard.Instant // The end of the wait that it last asked for, as a forwarder.
 
 	// As a primary.
-	backlog backlog
-	flood   flood
+	window   window
+	inWindow int // Open prompt writes that a forwarder has let out to it.
+	flood    flood
 }
 
 // connection is one link.Conn's life, from before the dial.
 type connection struct {
 	queue     []wire.CallID // May name calls that have since ended.
 	due       shard.Instant // When the queue should leave, or zero if it is empty.
+	prompt    []wire.CallID // A forwarder's writes that wait for room in the window. It too may name ended calls.
 	arrears   arrears
 	pacer     pace.Pacer
 	trip      pace.Trip
@@ -242,13 +244,13 @@ func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 	r.mu.Lock()
 	defer r.unlock()
-	if p.conn != n || len(n.queue)+len(n.arrears.waiting) == 0 {
+	if p.conn != n || len(n.queue) == 0 && !n.keepsWrites() {
 		return frame
 	}
 	r.calls.warmQueued(n.queue)
 	now, taken := r.now(), 0
 	if r.opts.Forwarder {
-		r.meterArrears(p, now)
+		r.meter(p, now)
 	}
 	r.sampleClock(p, now)
 	times := r.newStamper(n, now)
@@ -268,8 +270,8 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 	}
 	if n.queue = slices.Delete(n.queue, 0, taken); len(n.queue) > 0 {
 		n.signal()
-	} else if n.due = 0; len(n.arrears.waiting) > 0 {
-		n.release.Reset(arrearsDelay)
+	} else if n.due = 0; n.keepsWrites() {
+		n.release.Reset(floodWait)
 	} else {
 		n.release.Stop()
 	}

@@ -111,11 +111,6 @@ func New(layout *placement.Layout, opts Options) *Router {
 		gates:     make([]gates, layout.Shards()),
 		syncSets:  make([]shard.Config, layout.Shards()),
 	}
-	for i := range r.gates {
-		if opts.Forwarder {
-			r.gates[i].writes.least = leastForwarded
-		}
-	}
 	rand.Read(r.nonce[:])
 	r.phase = shard.Instant(binary.LittleEndian.Uint32(r.nonce[:]))
 	r.ctx, r.stop = context.WithCancel(context.Background())

@@ -57,21 +57,15 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 func (r *Router) timeWrite(c *call, p *peer, now shard.Instant) {
 	const forwarderWeight, clientWeight = 64, 4
 	n, trip := p.conn, r.trip(c, p)
-	delay := now.Sub(c.began) - trip
+	excess := now.Sub(c.began) - trip
 	if !r.opts.Forwarder {
 		if !c.setBack {
-			n.excess += (min(delay, troubledAfter) - n.excess) / clientWeight
+			n.excess += (min(excess, troubledAfter) - n.excess) / clientWeight
 		}
 		return
 	}
-	n.excess += (min(delay, troubledAfter) - n.excess) / forwarderWeight
-	if c.late {
-		delay = now.Sub(c.leftAt) - trip
-		if n.arrears.confirmed(delay); n.arrears.hasRoom() && n.due == 0 {
-			n.signal()
-		}
-	}
-	r.noteBacklog(p, delay, trip, now)
+	n.excess += (min(excess, troubledAfter) - n.excess) / forwarderWeight
+	r.noteConfirmed(c, p, trip, now)
 }
 
 func (c *call) markRepeat() {
@@ -144,6 +138,7 @@ func (r *Router) learn(config shard.Config, now shard.Instant) {
 	if old.Primary().Node == config.Primary().Node {
 		return
 	}
+	r.gates[config.Shard].passedAt = 0
 	if writes.outage = (outage{}); writes.open.Load() == 0 {
 		return
 	}

@@ -9,34 +9,43 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// modelPrimary answers a backlog's writes in order, in simulated time. Its rates are for each millisecond.
+// modelPrimary answers a window's writes in order, in simulated time. Its rates are for each millisecond.
 type modelPrimary struct {
-	backlog
+	window
 	client   flood
 	capacity int
 	sync     time.Duration // No write takes less.
 	now      shard.Instant
-	queue    []shard.Instant
+	waiting  []shard.Instant
+	queue    []modelWrite
 }
 
+type modelWrite struct{ began, left shard.Instant }
+
 func (m *modelPrimary) run(offered int, d time.Duration) (inTime, late, shed int) {
+	refuse := func() { m.client.refused(errFlood, m.now); shed++ }
 	for range d / time.Millisecond {
 		m.now = m.now.Add(time.Millisecond)
 		for range offered {
 			switch {
 			case m.client.takeShed(m.now):
 				shed++
-			case m.sheds(len(m.queue), 0, m.now):
-				m.client.refused(errFlood, m.now)
-				shed++
+			case m.sheds(len(m.waiting), 0, m.now):
+				refuse()
 			default:
-				m.queue = append(m.queue, m.now)
+				m.waiting = append(m.waiting, m.now)
 			}
 		}
-		for i := 0; i < m.capacity && len(m.queue) > 0 && m.now.Sub(m.queue[0]) >= m.sync; i++ {
-			delay := m.now.Sub(m.queue[0])
-			m.answered(delay, 0, len(m.queue), m.now)
-			if m.queue = m.queue[1:]; delay < time.Second {
+		for ; len(m.waiting) > 0 && m.displaces(m.now.Sub(m.waiting[0]), m.now); m.waiting = m.waiting[1:] {
+			refuse()
+		}
+		for ; len(m.waiting) > 0 && len(m.queue) < m.size(m.now); m.waiting = m.waiting[1:] {
+			m.queue = append(m.queue, modelWrite{m.waiting[0], m.now})
+		}
+		for i := 0; i < m.capacity && len(m.queue) > 0 && m.now.Sub(m.queue[0].left) >= m.sync; i++ {
+			d := delay{m.now.Sub(m.queue[0].began), m.now.Sub(m.queue[0].left)}
+			m.answered(d, 0, len(m.waiting)+len(m.queue), m.now)
+			if m.queue = m.queue[1:]; d.inAll < time.Second {
 				inTime++
 			} else {
 				late++
@@ -44,6 +53,24 @@ func (m *modelPrimary) run(offered int, d time.Duration) (inTime, late, shed int
 		}
 	}
 	return inTime, late, shed
+}
+
+func TestAFloodSettlesWithinThreeSeconds(t *testing.T) {
+	m := &modelPrimary{capacity: 2}
+	m.run(1, time.Minute)
+	m.run(10, 3*time.Second)
+	if inTime, late, _ := m.run(10, 5*time.Second); late > 0 || inTime < 2*5000*99/100 {
+		t.Errorf("%d writes were in time and %d late", inTime, late)
+	}
+}
+
+func TestASingleBurstIsNoFlood(t *testing.T) {
+	m := &modelPrimary{capacity: 2}
+	m.run(1, time.Minute)
+	_, _, during := m.run(100, 100*time.Millisecond)
+	if _, _, after := m.run(0, time.Minute); during+after > 0 {
+		t.Errorf("%d writes were shed during it, and %d after it", during, after)
+	}
 }
 
 func TestAFloodIsCutToWhatIsAnsweredInTime(t *testing.T) {
@@ -80,14 +107,18 @@ func TestAForwarderShedsOnlyTheShardThatFloodsIt(t *testing.T) {
 	r := f.nodes[3].forwarder
 	must(t, r, putIn(0))
 	f.nodes[0].behave(silent)
-	for range 2 * leastBacklog {
-		begin(r, putIn(0), Plan{})
-	}
 	r.mu.Lock()
 	defer r.unlock()
 	p, now := r.primary(0), r.now()
-	p.backlog = backlog{offered: 100, windows: usualWindows, stood: floodWindows, windowEndsAt: now}
-	r.noteBacklog(p, time.Second, 0, now)
+	for range 2 * openWindow {
+		r.start(r.newCall(putIn(0), Plan{}, make(waiter, 1), now), now)
+	}
+	neighbour := r.newCall(putIn(1), Plan{}, make(waiter, 1), now)
+	r.start(neighbour, now)
+	p.window = window{floodEndsAt: now.Add(limitLife), heavy: r.heavyFrom(p), sample: windowSample{endsAt: now}}
+	if r.meter(p, now); p.inWindow != 1 || !neighbour.released {
+		t.Errorf("%d writes went past a closed window; want only the neighbour's", p.inWindow)
+	}
 	if hot, other := r.floodRefusal(0, now), r.floodRefusal(1, now); hot != errLongQueue || other != nil {
 		t.Errorf("the hot shard got %v, and its neighbour %v", hot, other)
 	}
@@ -121,7 +152,7 @@ func TestAClientShedsMostOfAFloodItself(t *testing.T) {
 func TestALimitEndsWithItsFloodAlthoughWritesStaySlow(t *testing.T) {
 	m := &modelPrimary{capacity: 3}
 	m.run(2, time.Minute)
-	m.sync = 2 * keptBacklog
+	m.sync = 800 * time.Millisecond
 	m.run(10, 20*time.Second)
 	m.run(2, 5*time.Second)
 	if _, _, shed := m.run(2, time.Minute); shed > 0 {
