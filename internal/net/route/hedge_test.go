@@ -87,3 +87,28 @@ func TestReadsThatWaitedForAnotherNodeAreNoSignOfAQueue(t *testing.T) {
 		}
 	}
 }
+
+// When a machine pauses, its clients all dial at once, meet lines, and so may not dial again for seconds.
+func TestAReadThatMayNotDialAsksANodeThatIsOpen(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]behaviour{"paused": silent, "stale": refusing(wire.Stale)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeClusterOf(t, smallGroup+1)
+			r := f.dial(t, Options{Prefer: "n4"})
+			for _, node := range []shard.NodeID{"n4", "n8"} {
+				if result := r.Do(t.Context(), get("k"), Plan{Node: node}); result.Err != nil {
+					t.Fatal(result.Err)
+				}
+			}
+			r.mu.Lock()
+			r.crowd.until = r.now().Add(time.Hour)
+			r.budget.dialled = r.crowd.until
+			r.unlock()
+			f.node("n4").behave(fault)
+			if node := must(t, r, get("k")); node != "n8" {
+				t.Errorf("%s served it", node)
+			}
+		})
+	}
+}

@@ -200,7 +200,7 @@ func (r *Router) hedge(c *call, now shard.Instant) {
 			c.passing = false
 			return
 		}
-	} else if p = r.nextInPass(c, now); p == nil || !r.payForHedge(c, p, now) {
+	} else if p = r.affordable(c, r.nextInPass(c, now), now); p == nil {
 		r.endPass(c, now)
 		return
 	}
@@ -208,9 +208,11 @@ func (r *Router) hedge(c *call, now shard.Instant) {
 	r.schedule(c, hedgeAt(r.send(c, p, now, false), patience(p, c.verb, c.maxAge)<<doublings), now)
 }
 
-func (r *Router) payForHedge(c *call, p *peer, now shard.Instant) bool {
-	if p.conn == nil && !r.worthADial(c, now) {
-		return false
+// affordable returns the node that a read may ask next, and charges the budget. That is p, or if p
+// would take a dial that the read may not make, one that needs none. It is nil if the read must wait.
+func (r *Router) affordable(c *call, p *peer, now shard.Instant) *peer {
+	if p == nil || p.conn == nil && !r.worthADial(c, now) {
+		return nil
 	}
 	// A pass that has begun goes first, or a small budget would never reach another region.
 	reserve := 0
@@ -218,24 +220,41 @@ func (r *Router) payForHedge(c *call, p *peer, now shard.Instant) bool {
 		reserve = smallGroup
 	}
 	paid := c.paid
-	c.paid = false
-	return (paid || r.budget.spend(reserve, now)) && r.mayReadFrom(r.groupOf(c.shard), p, now)
+	if c.paid = false; !paid && !r.budget.spend(reserve, now) {
+		return nil
+	}
+	g := r.groupOf(c.shard)
+	if p.conn != nil || (!r.crowded(now) || !c.awaits(g.reader, now)) && r.mayReadFrom(g, p, now) { // In a crowd, every node is slow.
+		return p
+	}
+	for _, open := range r.readersOf(c.shard, now).order {
+		if open.conn != nil && open.conn.greeted && r.reluctance(open, now) < member && !c.tried(open) {
+			return open
+		}
+	}
+	return nil
 }
 
-// worthADial reports that a read may have a new connection. One that is only slow may not in a crowd, where every
-// node is. Nor may it before it has waited dialAfter, or a silent reader's reads have between them, which takes a busy client no time.
+// awaits reports that p has neither refused c nor failed.
+func (c *call) awaits(p *peer, now shard.Instant) bool { return c.open(p) != nil && !p.failed(now) }
+
+// worthADial reports that a read is worth a new connection. One that is only slow is not before it has waited
+// dialAfter, or a silent reader's reads have between them, which takes a busy client no time. In a crowd, the reader must have been silent for that long.
 func (r *Router) worthADial(c *call, now shard.Instant) bool {
 	reader := r.groupOf(c.shard).reader
-	if c.open(reader) == nil || reader.failed(now) {
+	if !c.awaits(reader, now) {
 		return true
 	}
-	waited := now.Sub(c.began)
-	if c.young {
+	waited, silent := now.Sub(c.began), time.Duration(0)
+	if n := reader.conn; c.young {
 		waited -= 2 * smallAgeDelay
-	} else if n := reader.conn; n.greeted && n.owedFrom != 0 {
-		waited = max(waited, now.Sub(n.owedFrom)*time.Duration(r.openReads))
+	} else if n.greeted && n.owedFrom != 0 {
+		silent = now.Sub(n.owedFrom)
 	}
-	return !r.crowded(now) && waited >= dialAfter
+	if r.crowded(now) {
+		return silent >= dialAfter
+	}
+	return max(waited, silent*time.Duration(r.openReads)) >= dialAfter
 }
 
 // nextInPass returns the node for a read's next attempt, or nil if its pass is over.
