@@ -207,18 +207,22 @@ func startCostedCascade(ctx context.Context, s *site, core cpuSet, data costData
 		return nil, err
 	}
 	defer rest(ctx, s)
-	return c, c.warm(ctx)
+	return c, c.warm(ctx, s)
 }
 
 // warm reads every row on every follower, since the gateway may choose any.
-func (c *costedCascade) warm(ctx context.Context) error {
+func (c *costedCascade) warm(ctx context.Context, s *site) error {
 	var keys []string
 	for key := range c.data.rows() {
 		keys = append(keys, key)
 	}
 	for _, follower := range slices.Repeat(c.shards[0].Followers, 2) { // A row may be cached only at its second read.
 		for some := range slices.Chunk(keys, fillWindow) {
-			if _, err := c.readers[follower].MultiGet(ctx, some); err != nil {
+			// A client that only prefers a follower has left it if that was restarted.
+			if err := s.until(ctx, func(ctx context.Context) error {
+				_, err := c.readers[follower].MultiGet(ctx, some, cascade.Local(follower))
+				return err
+			}); err != nil {
 				return err
 			}
 		}
