@@ -75,8 +75,8 @@ func (c *Conn) Defer(end func()) { c.deferred = append(c.deferred, end) }
 // attend follows Options.Client, and may return long before the connection ends.
 func (c *Conn) attend() {
 	var resume func()
-	resume = func() {
-		for more := c.serve != nil; more; more = c.serve() {
+	goOn := func(more bool) {
+		for ; more; more = c.serve() {
 			if !c.midFrame() && c.makeRoom(0) && !c.takeOpened() && Park(c.socket.Conn, resume) {
 				return
 			}
@@ -85,7 +85,8 @@ func (c *Conn) attend() {
 			end()
 		}
 	}
-	resume()
+	resume = func() { goOn(c.serve()) } // Park would take a system call to find the input that has resumed it.
+	goOn(c.serve != nil)
 }
 
 // takeOpened reports whether TLS held more behind a read that filled its buffer, as a greeting's does. If so it takes a byte.

@@ -65,7 +65,7 @@ func (e *engine) awaitClockCheck(ctx context.Context, through, deadline shard.In
 			return true
 		case now >= deadline || ctx.Err() != nil:
 			return false
-		case now.Sub(shard.Instant(open)) > sightingWait/4 && checks.wanted.CompareAndSwap(open, int64(now)):
+		case now.Sub(shard.Instant(open)) > sightingLook && checks.wanted.CompareAndSwap(open, int64(now)):
 			e.stepForClient((*core.Core).WantClockCheck)
 		}
 		waitFor(ctx, changed.fired, min(deadline, now.Add(sightingWait)))

@@ -17,11 +17,26 @@ import (
 // which needs none.
 const sightingWait = 25 * time.Millisecond
 
+// sightingLook is how long a ping may take before the reads that wait ask again.
+const sightingLook = sightingWait / 4
+
 // sightings is what the protocol has published of other hosts' answers (R6).
 type sightings struct {
 	last    atomic.Pointer[freshness.Sighting] // Nil before the first step.
 	wanted  atomic.Int64                       // When a read last asked for one.
 	changed bell
+	timed   atomic.Bool // A timer will ring changed. The reads that wait share it, since one for each cost as much as their lookups.
+}
+
+// awaitChange returns when a signal of changed fires, which is within sightingLook.
+func (s *sightings) awaitChange(changed *signal) {
+	if s.timed.CompareAndSwap(false, true) {
+		time.AfterFunc(sightingLook, func() {
+			s.timed.Store(false)
+			s.changed.ring()
+		})
+	}
+	<-changed.fired
 }
 
 // publish runs after each step.
@@ -57,10 +72,10 @@ func (r *reads) AwaitSighting(ctx context.Context, arrival shard.Instant) bool {
 			return false
 		case open <= asked && s.wanted.CompareAndSwap(int64(open), int64(now)):
 			poll.AfterTurn(r.askForSighting)
-		case now.Sub(open) > sightingWait/4 && s.wanted.CompareAndSwap(int64(open), int64(now)): // The host or the turn is slow.
+		case now.Sub(open) > sightingLook && s.wanted.CompareAndSwap(int64(open), int64(now)): // The host or the turn is slow.
 			r.askForSighting()
 		}
-		waitFor(ctx, changed.fired, began.Add(sightingWait))
+		s.awaitChange(changed)
 	}
 	return true
 }
