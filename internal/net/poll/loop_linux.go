@@ -56,6 +56,9 @@ func start() *loop {
 		return nil
 	}
 	running = l
+	latecomers.Lock()
+	latecomers.loop, latecomers.set = l, l.brisk
+	latecomers.Unlock()
 	go l.watchBrisk()
 	go l.watchThin()
 	return l
@@ -156,6 +159,22 @@ type watcher struct {
 	crowd  crowd
 	events [eventsAtOnce]unix.EpollEvent
 	ready  []func()
+}
+
+// latecomers is the watcher of lookAgain.
+var latecomers struct {
+	sync.Mutex
+	watcher
+}
+
+// lookAgain queues the brisk connections whose input has come during a turn. The runtime would look only once it had nothing else to do.
+func lookAgain() {
+	if latecomers.TryLock() {
+		defer latecomers.Unlock()
+		if latecomers.loop != nil {
+			latecomers.look()
+		}
+	}
 }
 
 // look starts the work of every socket that is ready. It does not wait.

@@ -8,3 +8,5 @@ import "net"
 func Adopt(*net.TCPConn, Pace) *Socket { return nil }
 
 func (s *Socket) free() {}
+
+func lookAgain() {}

@@ -28,7 +28,11 @@ func Go(job func()) { pool.add(job) }
 
 // AfterTurn runs a job once every connection that is ready now has begun its work, so that one
 // request to another node can serve them all. If none waits, the caller runs it.
-func AfterTurn(job func()) { pool.afterTurn(job) }
+func AfterTurn(job func()) {
+	runtime.Gosched() // For those that the last such request has woken.
+	lookAgain()
+	pool.afterTurn(job)
+}
 
 func (w *workers) afterTurn(job func()) {
 	w.mu.Lock()
