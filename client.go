@@ -10,6 +10,7 @@ package cascade
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
@@ -59,7 +60,8 @@ type Client struct {
 	*Session
 	router  *route.Router
 	birth   route.Birth
-	born    *route.Moment  // Just after it, for tokens of many shards.
+	grown   atomic.Bool    // The birth lowers no read's age any more.
+	born    *route.Moment  // Just after the birth, for tokens of many shards.
 	start   *route.Session // Positions from after the birth, for tokens.
 	shards  int
 	timeout time.Duration

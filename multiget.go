@@ -39,10 +39,23 @@ func (s *Session) MultiGetAsync(keys []string, done func([]Item, error), opts ..
 type gathering struct {
 	mu      sync.Mutex
 	items   []Item
-	places  map[ShardID][]int // Where in items each shard's rows go.
-	pending int
+	values  route.Keeper
+	pending int // Keys.
 	err     error
 	done    func([]Item, error)
+}
+
+// place is a key's shard, and below that its index among the keys. So sorting brings a shard's keys together.
+type place uint64
+
+func placeOf(id ShardID, index int) place { return place(id)<<32 | place(index) }
+func (p place) shard() ShardID            { return ShardID(p >> 32) }
+func (p place) index() int                { return int(uint32(p)) }
+
+// shardPart is the keys of one shard in a gathering.
+type shardPart struct {
+	*gathering
+	places []place
 }
 
 func (s *Session) multiGet(keys []string, plan route.Plan, opts []ReadOption, done func([]Item, error)) []wire.CallID {
@@ -52,36 +65,38 @@ func (s *Session) multiGet(keys []string, plan route.Plan, opts []ReadOption, do
 		done(nil, err)
 		return nil
 	}
-	g := &gathering{items: make([]Item, len(keys)), places: map[ShardID][]int{}, done: done}
-	text, encoded := []byte(strings.Join(keys, "")), make([][]byte, len(keys))
+	g := &gathering{items: make([]Item, len(keys)), pending: len(keys), done: done}
+	text, encoded, places := []byte(strings.Join(keys, "")), make([][]byte, len(keys)), make([]place, len(keys))
 	for i, key := range keys {
 		encoded[i], text = text[:len(key)], text[len(key):]
-		id := shard.Of(encoded[i], s.client.shards)
-		g.items[i].Key, g.places[id] = key, append(g.places[id], i)
+		g.items[i].Key, places[i] = key, placeOf(shard.Of(encoded[i], s.client.shards), i)
 	}
-	g.pending = len(g.places)
-	calls := make([]wire.CallID, 0, len(g.places))
-	for id, places := range g.places {
-		req.Shard, req.Keys = id, slices.Grow(req.Keys[:0], len(places))
-		for _, i := range places {
-			req.Keys = append(req.Keys, encoded[i])
+	slices.Sort(places)
+	most := min(len(keys), s.client.shards)
+	parts, calls := make([]shardPart, 0, most), make([]wire.CallID, 0, most)
+	for len(places) > 0 {
+		req.Shard, req.Keys = places[0].shard(), req.Keys[:0]
+		for i := 0; i < len(places) && places[i].shard() == req.Shard; i++ {
+			req.Keys = append(req.Keys, encoded[places[i].index()])
 		}
-		calls = append(calls, s.client.router.Submit(&req, plan, g))
+		parts, places = append(parts, shardPart{g, places[:len(req.Keys)]}), places[len(req.Keys):]
+		plan.Single = len(req.Keys) == len(keys)
+		calls = append(calls, s.client.router.Submit(&req, plan, &parts[len(parts)-1]))
 	}
 	return calls
 }
 
-func (g *gathering) Receive(r *route.Result) {
-	route.Detach(r.Response.Rows)
+func (g *shardPart) Receive(r *route.Result) {
 	g.mu.Lock()
-	for row, i := range g.places[r.Shard] {
-		item, err := itemOf(g.items[i].Key, r, row)
+	g.values.Detach(r.Response.Rows, g.pending-len(g.places))
+	for row, at := range g.places {
+		item, err := itemOf(g.items[at.index()].Key, r, row)
 		if g.err == nil {
 			g.err = err
 		}
-		g.items[i] = item
+		g.items[at.index()] = item
 	}
-	g.pending--
+	g.pending -= len(g.places)
 	last := g.pending == 0
 	g.mu.Unlock()
 	switch {

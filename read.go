@@ -52,11 +52,23 @@ func (s *Session) prepare(req *wire.Request, plan route.Plan, opts []ReadOption)
 		all.after, all.noSession = max(all.after, o.after), all.noSession || o.noSession
 	}
 	all.maxAge.merge(given(shard.MaxAge))
-	req.After, req.MaxAge, plan.Node = all.after, all.maxAge.value, all.node.value
+	req.After, req.MaxAge, plan.Node, plan.Single = all.after, all.maxAge.value, all.node.value, true
 	if !all.noSession {
-		req.MaxAge, plan.Session = s.seen.CapNow(s.client.birth.Cap(req.MaxAge)), s.seen
+		req.MaxAge, plan.Session = s.seen.CapNow(s.client.capAge(req.MaxAge)), s.seen
 	}
 	return plan, nil
+}
+
+// capAge lowers a read's greatest age to the client's own (R3). After the first seconds that needs no clock.
+func (c *Client) capAge(maxAge time.Duration) time.Duration {
+	if c.grown.Load() {
+		return maxAge
+	}
+	capped := c.birth.Cap(maxAge)
+	if capped == shard.MaxAge {
+		c.grown.Store(true)
+	}
+	return capped
 }
 
 // Row is a key's state.

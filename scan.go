@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"strings"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -40,8 +41,15 @@ func pageOf(r *route.Result) (Page, error) {
 		return Page{}, r.Err
 	}
 	page := Page{Rows: make([]Row, len(r.Response.Rows)), Shard: r.Shard, Position: r.Response.Position, Node: r.Node}
+	var keys strings.Builder // They share one allocation.
+	size := 0
+	for i := range r.Response.Rows {
+		size += len(r.Response.Rows[i].Key)
+	}
+	keys.Grow(size)
 	for i, row := range r.Response.Rows {
-		page.Rows[i] = rowOf(string(row.Key), row)
+		keys.Write(row.Key)
+		page.Rows[i] = rowOf(keys.String()[keys.Len()-len(row.Key):], row)
 	}
 	return page, nil
 }

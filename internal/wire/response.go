@@ -81,6 +81,9 @@ func (r *Response) Append(frame []byte) []byte {
 // Decode takes the first response from frame and returns the rest. It reuses r's
 // slices, and sets only the fields that the response's verb and code have.
 func (r *Response) Decode(frame []byte) ([]byte, error) {
+	if rest, plain := r.decodePlain(frame); plain {
+		return rest, nil
+	}
 	c := codec{buf: frame, decoding: true}
 	r.walk(&c)
 	return c.buf, c.err()

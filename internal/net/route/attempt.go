@@ -48,9 +48,6 @@ type call struct {
 
 	primaryFarBehind, otherFarBehind bool       // Who has refused from nowhere near the position.
 	search                           *logSearch // Nil unless a copy has said Trimmed.
-
-	result Result
-	next   *call
 }
 
 // packed is the part of a call that its connection's writer uses.

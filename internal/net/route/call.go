@@ -24,6 +24,8 @@ type Plan struct {
 	Wanted func() bool
 	// AskAlways has Wanted asked before quick repeats too. They only seem quick if a pause has stopped the clock.
 	AskAlways bool
+	// Single says that a read is not the first of several that its caller submits together. Submit may then send it itself.
+	Single bool
 }
 
 // Result is how a call ended.
@@ -42,7 +44,7 @@ func (r *Result) Clone() Result {
 	answer := &own.Response
 	answer.Outcome, answer.Document = bytes.Clone(answer.Outcome), bytes.Clone(answer.Document)
 	answer.Rows, answer.Entries = slices.Clone(answer.Rows), slices.Clone(answer.Entries)
-	Detach(answer.Rows)
+	new(Keeper).Detach(answer.Rows, 0)
 	answer.Parts = slices.Clone(answer.Parts)
 	for i := range answer.Parts {
 		answer.Parts[i].Outcome = bytes.Clone(answer.Parts[i].Outcome)
@@ -63,30 +65,37 @@ func (r *Result) Reply(call wire.CallID) wire.Response {
 	return response
 }
 
-// Detach moves the rows' keys and values out of the connection's buffer. Small
-// ones share an allocation, so a caller that keeps one holds sharedBytes at most.
-func Detach(rows []shard.Row) {
-	const sharedBytes = 4 << 10
+// Keeper moves rows' keys and values out of a connection's buffer. Small ones share
+// an allocation, so a caller that keeps one holds sharedBytes at most.
+type Keeper struct{ room []byte }
+
+const sharedBytes = 4 << 10
+
+// Detach moves some rows, and is told how many more will follow.
+func (k *Keeper) Detach(rows []shard.Row, more int) {
 	left := 0
 	for i := range rows {
 		left += len(rows[i].Key) + len(rows[i].Value)
 	}
-	var room []byte
-	detach := func(b []byte) []byte {
-		size := min(left, sharedBytes)
-		if left -= len(b); len(b) == 0 || len(b) > sharedBytes/4 {
-			return bytes.Clone(b)
-		}
-		if len(b) > len(room) {
-			room = make([]byte, size)
-		}
-		n := copy(room, b)
-		b, room = room[:n:n], room[n:]
-		return b
-	}
+	left += left / max(1, len(rows)) * more
 	for i := range rows {
-		rows[i].Key, rows[i].Value = detach(rows[i].Key), detach(rows[i].Value)
+		row := &rows[i]
+		row.Key, row.Value = k.keep(row.Key, left), k.keep(row.Value, left-len(row.Key))
+		left -= len(row.Key) + len(row.Value)
 	}
+}
+
+// keep copies the first of some bytes that are left.
+func (k *Keeper) keep(b []byte, left int) []byte {
+	if len(b) == 0 || len(b) > sharedBytes/4 {
+		return bytes.Clone(b)
+	}
+	if len(b) > len(k.room) {
+		k.room = make([]byte, min(left, sharedBytes))
+	}
+	n := copy(k.room, b)
+	b, k.room = k.room[:n:n], k.room[n:]
+	return b
 }
 
 // Receiver is told how a call ended, exactly once. It runs on one of the

@@ -3,6 +3,8 @@ package route
 import (
 	"container/heap"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -125,16 +127,16 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 			c.gate.answered(delay, now)
 		}
 	}
-	c.result = Result{Response: *response, Shard: c.shard, Node: p.ID}
+	result := r.end(c)
+	result.Response, result.Node = *response, p.ID
 	switch known := r.syncSets[c.shard]; {
 	case response.Forwarded:
-		c.result.Node = response.Config.Primary().Node
+		result.Node = response.Config.Primary().Node
 	case r.opts.Forwarder && known.Primary().Node != p.ID: // It has been replaced since.
-		c.result.Response.Config = shard.Config{Members: []shard.Member{{Node: p.ID}}}
+		result.Response.Config = shard.Config{Members: []shard.Member{{Node: p.ID}}}
 	case r.opts.Forwarder, c.verb == wire.Locate && c.plan.Node == "" && known.Epoch > response.Config.Epoch:
-		c.result.Response.Config = known
+		result.Response.Config = known
 	}
-	r.end(c)
 }
 
 // abandon ends a call for the caller's own reason, and says what it last met.
@@ -172,11 +174,21 @@ func (r *Router) fail(c *call, failure *Error) {
 		failure.Code = wire.Unavailable
 	}
 	failure.Shard = c.shard
-	c.result = Result{Shard: c.shard, Node: failure.Node, Err: failure}
-	r.end(c)
+	result := r.end(c)
+	result.Node, result.Err = failure.Node, failure
 }
 
-func (r *Router) end(c *call) {
+// ending is a call whose Receiver has yet to be told. The Result is no part of the call, which is mostly
+// made on another core, and would be twice as large.
+type ending struct {
+	call   *call
+	result Result
+}
+
+var spareEndings = sync.Pool{New: func() any { return new([]ending) }}
+
+// end returns the call's Result, to be filled in before another call ends.
+func (r *Router) end(c *call) *Result {
 	c.forget()
 	if c.slot != noSlot {
 		heap.Remove(&r.agenda, c.slot)
@@ -185,30 +197,37 @@ func (r *Router) end(c *call) {
 		r.count(c, -1)
 	}
 	if r.ended == nil {
-		r.ended = c
-	} else {
-		r.tail.next = c
+		r.ended = spareEndings.Get().(*[]ending)
 	}
-	r.tail = c
+	last := len(*r.ended)
+	*r.ended = slices.Grow(*r.ended, 1)[:last+1]
+	e := &(*r.ended)[last]
+	e.call, e.result.Shard = c, c.shard
+	return &e.result
 }
 
 // unlock releases mu, and then delivers the calls that ended under it.
 func (r *Router) unlock() {
-	c := r.ended
-	r.ended, r.tail = nil, nil
-	r.mu.Unlock()
-	if c != nil && r.opts.Delivered != nil {
-		defer r.opts.Delivered()
+	ended := r.ended
+	r.ended = nil
+	if r.mu.Unlock(); ended == nil {
+		return
 	}
-	for c != nil {
-		if c.plan.Session != nil && c.result.Err == nil {
-			c.plan.Session.Observe(c.shard, c.result.Response.Position)
-		} else if c.plan.Session != nil && c.result.Err.Code == wire.Behind && c.plan.Node == "" {
+	for i := range *ended {
+		c, result := (*ended)[i].call, &(*ended)[i].result
+		if c.plan.Session != nil && result.Err == nil {
+			c.plan.Session.Observe(c.shard, result.Response.Position)
+		} else if c.plan.Session != nil && result.Err.Code == wire.Behind && c.plan.Node == "" {
 			c.plan.Session.Disown(c.shard, c.after)
 		}
-		c.to.Receive(&c.result)
-		next := c.next
+		c.to.Receive(result)
 		c.recycle()
-		c = next
+	}
+	if clear(*ended); len(*ended) <= 2*responseBatch {
+		*ended = (*ended)[:0]
+		spareEndings.Put(ended)
+	}
+	if r.opts.Delivered != nil {
+		r.opts.Delivered()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -91,7 +92,12 @@ type connection struct {
 	watching  bool
 	// While answers are delivered, the requests that they prompt wait for each other.
 	delivering bool
+	ctx        context.Context
 	cancel     context.CancelFunc
+	alone      int // See alone.go.
+
+	sending sync.Mutex // Held from packing a frame until the socket has room for another. It comes before the router's lock.
+	frame   []byte
 }
 
 func (n *connection) signal() {
@@ -128,6 +134,7 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Ins
 			due = max(due, n.sentAt.Add(pace.Stretch(r.lateness(p, now))))
 		}
 	}
+	alone := p.leavesAlone(c, due, now)
 	c.attempts = append(c.attempts, attempt{peer: p})
 	p.inFlight++
 	if len(n.queue) >= 2*maxCalls { // The writer is stuck, and these are mostly dead.
@@ -137,6 +144,8 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Ins
 	}
 	n.queue = append(n.queue, c.id)
 	switch {
+	case alone:
+		n.due, r.unsent = now, p
 	case due <= now:
 		if n.due = now; !n.delivering {
 			n.signal()
@@ -167,7 +176,7 @@ func (p *peer) stalled(now shard.Instant) bool {
 func (r *Router) connect(p *peer, now shard.Instant) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	wait := p.nextDial.Sub(now)
-	n := &connection{wake: make(chan struct{}, 1), release: time.NewTimer(wait), cancel: cancel}
+	n := &connection{wake: make(chan struct{}, 1), release: time.NewTimer(wait), ctx: ctx, cancel: cancel}
 	n.pacer.Gap, n.owedFrom = n.trip.FrameGap(), max(now, p.nextDial)
 	n.bundled = r.opts.Forwarder && r.opts.Region != p.Region && p.memberships > 0 && r.forwardsAsUsual()
 	n.watchdog = time.AfterFunc(maxSilence, func() { r.watch(p, n) })
@@ -213,7 +222,6 @@ func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 	r.greeted(p, n, conn, welcome)
 	context.AfterFunc(ctx, func() { conn.Close() })
 	go func() { r.disconnect(p, n, r.read(p, n, conn)) }()
-	var frame []byte
 	for {
 		select {
 		case <-n.wake:
@@ -221,23 +229,31 @@ func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if frame = r.pack(p, n, frame[:0]); len(frame) == 0 {
-			continue
+		n.sending.Lock()
+		if err = r.sendFrame(p, n); err == nil {
+			// What stays queued here can still be sent elsewhere, or fail for certain.
+			err = conn.WaitBacklog(ctx, wire.FullFrameBytes)
 		}
-		if err := conn.Send(frame); err != nil {
+		if n.sending.Unlock(); err != nil {
 			return err
-		}
-		if len(frame) >= largeFrame {
-			r.sentLarge(ctx, n)
-		}
-		// What stays queued here can still be sent elsewhere, or fail for certain.
-		if err := conn.WaitBacklog(ctx, wire.FullFrameBytes); err != nil {
-			return err
-		}
-		if cap(frame) > wire.FullFrameBytes {
-			frame = nil
 		}
 	}
+}
+
+// sendFrame sends queued attempts, if there are any. It needs n.sending.
+func (r *Router) sendFrame(p *peer, n *connection) error {
+	frame := r.pack(p, n, n.frame[:0])
+	if n.frame = frame; cap(frame) > wire.FullFrameBytes {
+		n.frame = nil
+	}
+	if len(frame) == 0 {
+		return nil
+	}
+	err := n.link.Send(frame)
+	if err == nil && len(frame) >= largeFrame {
+		r.sentLarge(n.ctx, n)
+	}
+	return err
 }
 
 // pack moves queued attempts into a frame. From here on the node may see them.

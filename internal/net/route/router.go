@@ -97,7 +97,8 @@ type Router struct {
 	nextPoll    shard.Instant // When it next asks for changes without a reason.
 	restoring   bool          // It has sent a write of a restore, and so may test a shard's lock.
 	moving      bool          // Some shard in the layout is.
-	ended, tail *call         // To deliver when mu is released.
+	unsent      *peer         // Of the attempt that the present Submit is to send itself, or nil.
+	ended       *[]ending     // To deliver when mu is released, or nil.
 }
 
 // New returns a router that is given its layouts by SetLayout.
@@ -153,58 +154,78 @@ func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 	now := r.now()
 	c := r.newCall(req, plan, to, now)
 	id := c.id
+	if p, n := r.begin(c, req, now); p != nil {
+		r.sendAlone(p, n)
+	}
+	return id
+}
+
+// begin starts a call, and returns its connection if that is left to sendAlone.
+func (r *Router) begin(c *call, req *wire.Request, now shard.Instant) (p *peer, n *connection) {
 	r.mu.Lock()
 	defer r.unlock()
 	if r.calls.count >= maxCalls || r.callBytes+len(c.body) > cmp.Or(r.opts.CallBytes, maxCallBytes) {
 		r.fail(c, refuse(wire.Overloaded, "this client already has %d requests of %d bytes in flight", r.calls.count, r.callBytes))
-		return id
+		return nil, nil
 	}
 	if req.Restoring && req.Verb == wire.Change && shard.Reserved(req.Write.Ops[0].Key) {
 		r.restoring = true
 	}
 	r.budget.earn(now)
 	r.start(c, now)
-	if plan.Node == "" && (req.Verb == wire.Get || req.Verb == wire.Scan) {
+	if p, r.unsent, c.plan.Single = r.unsent, nil, false; p != nil {
+		n = p.conn
+	}
+	if c.plan.Node == "" && (req.Verb == wire.Get || req.Verb == wire.Scan) {
 		r.review(req, now)
 	}
-	if now > r.nextPoll && plan.Node == "" {
+	if now > r.nextPoll && c.plan.Node == "" {
 		r.keepUp(req, now)
 	}
-	return id
+	return p, n
 }
 
 func (r *Router) newCall(req *wire.Request, plan Plan, to Receiver, now shard.Instant) *call {
-	own := *req
-	own.Call = wire.CallID(r.lastID.Add(1))
+	c := freeCalls.Get().(*call)
+	c.id, c.verb, c.shard, c.to, c.gate = wire.CallID(r.lastID.Add(1)), req.Verb, req.Shard, to, r.gateOf(req, plan)
+	c.after, c.maxAge, c.keys, c.repeat = req.After, req.MaxAge, len(req.Keys), req.Write.Repeat
+	c.urgent, c.reading, c.late = req.Write.Urgent, req.Forward, req.Late
 	timeout := cmp.Or(max(plan.Timeout, 0), DefaultTimeout)
 	switch req.Verb {
 	case wire.Change:
 		timeout = min(timeout, MaxWriteTimeout)
-		if own.Write.ID == (shard.RequestID{}) {
-			own.Write.ID = r.nonce
-			binary.LittleEndian.PutUint64(own.Write.ID[:], binary.LittleEndian.Uint64(r.nonce[:])+uint64(own.Call))
-		}
 	case wire.Get, wire.Scan:
 		if plan.Session != nil {
 			// The barrier comes second, since it replaces a position. See Session.Disown.
-			own.After = max(own.After, plan.Session.After(req.Shard))
-			own.MaxAge = plan.Session.CapNow(own.MaxAge)
+			c.after = max(c.after, plan.Session.After(req.Shard))
+			c.maxAge = plan.Session.CapNow(c.maxAge)
 		}
 	default:
 		plan.Session = nil
 	}
-	c := freeCalls.Get().(*call)
-	c.id, c.verb, c.shard, c.plan, c.to = own.Call, own.Verb, own.Shard, plan, to
-	c.after, c.maxAge, c.keys, c.repeat = own.After, own.MaxAge, len(own.Keys), own.Write.Repeat
-	c.urgent, c.reading, c.late = own.Write.Urgent, req.Forward, req.Late
-	c.young = own.MaxAge < min(req.MaxAge, troubledAfter)
+	c.plan, c.young = plan, c.maxAge < min(req.MaxAge, troubledAfter)
 	c.began, c.deadline, c.slot = now, now.Add(min(timeout, maxTimeout)), noSlot
 	if req.Deadline != 0 {
 		c.deadline = min(c.deadline, req.Deadline)
 	}
-	own.Deadline, own.Sent, own.Forward, own.Late = 0, wire.Sent{}, 0, false // Each attempt gets its own.
-	c.body, c.gate = own.Append(c.body), r.gateOf(req, plan)
+	c.body = r.encode(c, req)
 	return c
+}
+
+// encode leaves out a request's times, since each attempt gets its own.
+func (r *Router) encode(c *call, req *wire.Request) []byte {
+	if req.IsPlainGet() {
+		get := wire.PlainGet{Call: c.id, Key: shard.Key{Shard: c.shard, Key: req.Keys[0]}, After: c.after, MaxAge: c.maxAge}
+		return get.Append(c.body)
+	}
+	own := *req
+	own.Call, own.After, own.MaxAge = c.id, c.after, c.maxAge
+	own.Deadline, own.Sent, own.Forward, own.Late = 0, wire.Sent{}, 0, false
+	if req.Verb == wire.Change && own.Write.ID == (shard.RequestID{}) {
+		own.Write.ID = r.nonce
+		binary.LittleEndian.PutUint64(own.Write.ID[:], binary.LittleEndian.Uint64(r.nonce[:])+uint64(c.id))
+	}
+	return own.Append(c.body)
 }
 
 // maxTimeout keeps a deadline from overflowing.

@@ -1,0 +1,33 @@
+package route
+
+import "github.com/cascade-kv/cascade/internal/shard"
+
+// A thin client's reads each travel alone. Waking the connection's writer for one takes a
+// fifth of its cost, and finds it no company. So its caller sends it.
+
+// aloneAfter is how many attempts in a row must have found nothing else in flight.
+const aloneAfter = 3
+
+// leavesAlone notes a new attempt on p, and reports that it is for sendAlone.
+func (p *peer) leavesAlone(c *call, due, now shard.Instant) bool {
+	n := p.conn
+	if c.gate == nil { // Polls and samples only join a frame.
+		return false
+	}
+	if n.alone++; p.inFlight > 0 {
+		n.alone = 0
+	}
+	return c.plan.Single && n.alone > aloneAfter && n.greeted && !n.delivering && due <= now
+}
+
+// sendAlone follows a Submit, with the router unlocked.
+func (r *Router) sendAlone(p *peer, n *connection) {
+	if !n.sending.TryLock() {
+		n.signal()
+		return
+	}
+	defer n.sending.Unlock()
+	if err := r.sendFrame(p, n); err != nil {
+		r.disconnect(p, n, err)
+	}
+}
