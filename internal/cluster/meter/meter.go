@@ -55,6 +55,14 @@ func (m *Meter) Read(req *wire.Request, arrival shard.Instant) {
 	}
 }
 
+// Draw returns the place of the one read to measure in a batch of up to 64. It may lie past the batch's end.
+func (m *Meter) Draw() int { return int(rand.Uint32() % readSample) }
+
+// ReadDrawn notes the read of one key that Draw chose, and that has just been served.
+func (m *Meter) ReadDrawn(key shard.Key, arrival shard.Instant) {
+	m.sampleRead(&wire.Request{Verb: wire.Get, Shard: key.Shard, Keys: [][]byte{key.Key}}, 1, arrival, clock.Now())
+}
+
 // lotOf draws a lot from the nanoseconds of the frame's arrival, and from what
 // tells the frame's reads apart. A counter would be shared by all cores, or beat
 // with a periodic load, and math/rand costs more than all the rest.

@@ -28,10 +28,12 @@ func Go(job func()) { pool.add(job) }
 
 // AfterTurn runs a job once every connection that is ready now has begun its work, so that one
 // request to another node can serve them all. If none waits, the caller runs it.
-func AfterTurn(job func()) {
-	runtime.Gosched() // For those that the last such request has woken.
+func AfterTurn(job func()) { pool.afterTurn(job) }
+
+// ExtendTurn lets the goroutines that can run do so, and adds the connections that have become ready meanwhile to the turn.
+func ExtendTurn() {
+	runtime.Gosched()
 	lookAgain()
-	pool.afterTurn(job)
 }
 
 func (w *workers) afterTurn(job func()) {

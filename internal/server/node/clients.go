@@ -174,6 +174,11 @@ func (c *client) serveFrame(frame []byte) error {
 // costs the same wait however many it takes, so one for each frame could never catch up.
 func (c *client) decode(frame []byte) (rest []byte, err error) {
 	for taken, items := 0, 0; len(frame) > 0 && taken < maxBatch && items < maxBatch; taken++ {
+		var plain bool
+		if frame, plain = c.decodeGet(frame); plain {
+			items++
+			continue
+		}
 		batch := slices.Grow(c.batch, 1)[:len(c.batch)+1] // Reuses the slices of an earlier request.
 		req := &batch[len(c.batch)]
 		if frame, err = req.Decode(frame); err != nil {
@@ -181,8 +186,7 @@ func (c *client) decode(frame []byte) (rest []byte, err error) {
 		}
 		c.sent = cmp.Or(req.Sent, c.sent)
 		req.Sent = c.sent
-		if bad := c.check(req, len(c.node.reads.gates)); bad != nil {
-			c.out = (&wire.Response{Call: req.Call, Verb: req.Verb, Refusal: *bad}).Append(c.out)
+		if c.refuses(req) {
 			break
 		}
 		if req.Verb != wire.Change || c.node.config(req.Shard).Primary().Node == c.node.ID {
@@ -210,6 +214,7 @@ func (c *client) serveBatch() error {
 	arrival := clock.Now()
 	c.noteForwarder()
 	c.submit(arrival)
+	c.serveGets(arrival)
 	c.node.state.WarmReads(c.keys)
 	c.arena.MemoryOnly = c.node.reads.fetchesAside(arrival)
 	for i := range c.batch {
@@ -289,6 +294,15 @@ func (c *client) describe(req *wire.Request) error {
 	c.turn.Begin(len(out.Document))
 	c.out = out.Append(c.out)
 	return c.flush()
+}
+
+// refuses answers a bad request, and reports whether it was one.
+func (c *client) refuses(req *wire.Request) bool {
+	bad := c.check(req, len(c.node.reads.gates))
+	if bad != nil {
+		c.out = (&wire.Response{Call: req.Call, Verb: req.Verb, Refusal: *bad}).Append(c.out)
+	}
+	return bad != nil
 }
 
 func (c *client) check(req *wire.Request, shards int) *wire.Refusal {

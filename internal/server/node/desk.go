@@ -17,6 +17,11 @@ type desk struct {
 	batch  []wire.Request
 	keys   []shard.Key // Of the batch's gets.
 	writes []write     // Those of the batch that need not wait.
+
+	gets     []wire.PlainGet // They join the batch only if the cache cannot answer them.
+	getKeys  []shard.Key
+	getsSent wire.Sent
+
 	answerBuffers
 }
 
@@ -74,7 +79,7 @@ func (c *client) awaitTurn(bytes int) error {
 
 // dropBuffers frees what answers have taken. They must have been sent.
 func (d *desk) dropBuffers() {
-	d.out, d.arena, d.response = nil, state.Arena{MemoryOnly: d.arena.MemoryOnly}, wire.Response{}
+	d.answerBuffers = answerBuffers{arena: state.Arena{MemoryOnly: d.arena.MemoryOnly}}
 }
 
 // forgetBatch lets go of the batch's frame, which its requests point into.
@@ -85,7 +90,9 @@ func (d *desk) forgetBatch() {
 		*req = wire.Request{Keys: emptied(req.Keys), Write: shard.Write{Ops: emptied(req.Write.Ops), Parts: emptied(req.Write.Parts)}}
 	}
 	clear(d.keys)
-	d.batch, d.keys = d.batch[:0], d.keys[:0]
+	clear(d.gets)
+	clear(d.getKeys)
+	d.batch, d.keys, d.gets, d.getKeys = d.batch[:0], d.keys[:0], d.gets[:0], d.getKeys[:0]
 }
 
 func emptied[S ~[]E, E any](list S) S {

@@ -91,11 +91,16 @@ func (g *gate) disproves(position shard.Position, at shard.Instant) bool {
 }
 
 func (r *reads) boundOf(req *wire.Request, arrival shard.Instant) freshness.Bound {
-	sent := r.node.engine.sightings.last.Load().Apply(req.Sent, arrival)
+	return freshness.Bound{After: req.After, MaxAge: req.MaxAge, Arrival: arrival, Sent: r.countOf(req.Sent, arrival)}
+}
+
+// countOf returns the count of time to judge a read by: its client's (R4), or else another host's (R6).
+func (r *reads) countOf(sent wire.Sent, arrival shard.Instant) wire.Sent {
+	sent = r.node.engine.sightings.last.Load().Apply(sent, arrival)
 	if r.node.engine.clockChecks.leapUnseen() {
-		sent = wire.Untold // Whoever counted the time may have been paused too.
+		return wire.Untold // Whoever counted the time may have been paused too.
 	}
-	return freshness.Bound{After: req.After, MaxAge: req.MaxAge, Arrival: arrival, Sent: sent}
+	return sent
 }
 
 // TryRead answers a Get or Scan if the read rule allows it now. The answer's

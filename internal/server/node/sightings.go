@@ -22,10 +22,11 @@ const sightingLook = sightingWait / 4
 
 // sightings is what the protocol has published of other hosts' answers (R6).
 type sightings struct {
-	last    atomic.Pointer[freshness.Sighting] // Nil before the first step.
-	wanted  atomic.Int64                       // When a read last asked for one.
-	changed bell
-	timed   atomic.Bool // A timer will ring changed. The reads that wait share it, since one for each cost as much as their lookups.
+	last     atomic.Pointer[freshness.Sighting] // Nil before the first step.
+	wanted   atomic.Int64                       // When a read last asked for one.
+	sharedAt atomic.Int64                       // When a read last found that another had asked.
+	changed  bell
+	timed    atomic.Bool // A timer will ring changed. The reads that wait share it, since one for each cost as much as their lookups.
 }
 
 // awaitChange returns when a signal of changed fires, which is within sightingLook.
@@ -71,9 +72,14 @@ func (r *reads) AwaitSighting(ctx context.Context, arrival shard.Instant) bool {
 		case now.Sub(began) >= sightingWait || ctx.Err() != nil:
 			return false
 		case open <= asked && s.wanted.CompareAndSwap(int64(open), int64(now)):
+			if now.Sub(shard.Instant(s.sharedAt.Load())) < sightingLook {
+				poll.ExtendTurn() // A ping costs as much as a batch of reads, so it should serve several.
+			}
 			poll.AfterTurn(r.askForSighting)
 		case now.Sub(open) > sightingLook && s.wanted.CompareAndSwap(int64(open), int64(now)): // The host or the turn is slow.
 			r.askForSighting()
+		default:
+			s.sharedAt.Store(int64(now))
 		}
 		s.awaitChange(changed)
 	}

@@ -104,10 +104,15 @@ type view struct {
 func (v *view) setReadOnly(readOnly bool) { v.readOnly = readOnly && v.owners == nil }
 
 func (b *backend) raise(req *wire.Request, v *view) {
-	if req.After = max(req.After, b.session.After(req.Shard)); v.resumed != nil {
-		req.After = max(req.After, v.resumed.After(req.Shard))
-		req.MaxAge = v.resumed.Cap(req.MaxAge, v.arrival)
+	req.After, req.MaxAge = b.raised(req.Shard, req.After, req.MaxAge, v)
+}
+
+// raised returns a read's least position and greatest age, as the sessions make them (R3).
+func (b *backend) raised(id shard.ID, after shard.Position, maxAge time.Duration, v *view) (shard.Position, time.Duration) {
+	if after = max(after, b.session.After(id)); v.resumed != nil {
+		return max(after, v.resumed.After(id)), v.resumed.Cap(maxAge, v.arrival)
 	}
+	return after, maxAge
 }
 
 func (b *backend) tryRead(req *wire.Request, v *view, out *wire.Response, scratch *state.Arena) bool {

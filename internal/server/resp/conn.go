@@ -69,6 +69,7 @@ type conn struct {
 	shedding      bool // The commands in hand found no room.
 
 	sighted shard.Instant // The last arrival that awaitSighting waited for.
+	cached  *cachedRows   // Nil outside answerGets.
 
 	*workspace // Nil while it is parked.
 	idle       idleness
@@ -224,6 +225,7 @@ func (c *conn) flushIfFull() {
 }
 
 func (c *conn) flush() {
+	c.dropCached()
 	c.proveBeforeReplies()
 	c.presence.look()
 	defer c.presence.excuse()

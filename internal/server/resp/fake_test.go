@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/mutate"
@@ -73,7 +74,9 @@ func (f *fakeCluster) locked(do func()) {
 	do()
 }
 
-func (f *fakeCluster) Warm([]shard.Key) {}
+func (f *fakeCluster) ReadCached([]shard.Key, time.Duration, shard.Instant, *state.Hits, int) {}
+
+func (f *fakeCluster) ServedCached([]shard.Key, shard.Instant, *state.Hits) {}
 
 func (f *fakeCluster) AwaitProofs(context.Context, []shard.ID, shard.Instant) {}
 

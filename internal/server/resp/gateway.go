@@ -19,7 +19,9 @@ type noCopy struct{}
 
 var noCopyResponse = wire.Response{Refusal: *wire.Refuse(wire.NoCopy, "a gateway holds no shard; send LOCAL reads to a node")}
 
-func (noCopy) Warm([]shard.Key)                                       {}
+func (noCopy) ReadCached([]shard.Key, time.Duration, shard.Instant, *state.Hits, int) {}
+
+func (noCopy) ServedCached([]shard.Key, shard.Instant, *state.Hits)   {}
 func (noCopy) Applied(shard.ID) shard.Position                        { return 0 }
 func (noCopy) AwaitProofs(context.Context, []shard.ID, shard.Instant) {}
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -13,8 +14,6 @@ import (
 // A command that the node's own copy cannot answer at once starts again as any other does.
 
 const (
-	// warmKeys is about how many rows a processor's first cache holds.
-	warmKeys = 32
 	// maxHeldKeys ends a run of linearizable reads.
 	maxHeldKeys = 256
 	// maxHeldMGet is the most keys of an MGET that is held.
@@ -48,7 +47,7 @@ func (c *conn) holdGet(a args) bool {
 		c.gets = append(c.gets, shard.Key{Shard: shard.Of(key, c.server.opts.Shards), Key: key})
 	}
 	c.heldReads = append(c.heldReads, heldRead{c.commandAt, len(a) - 1, mget})
-	if len(c.gets) >= maxHeldKeys || c.view.readOnly && len(c.gets) >= warmKeys {
+	if len(c.gets) >= maxHeldKeys || c.view.readOnly && len(c.gets) >= state.MaxHits {
 		c.answerGets()
 	}
 	return true
@@ -67,32 +66,28 @@ func (c *conn) answerGets() {
 		c.awaitRound(c.gets)
 		defer c.stamp()
 	}
-	if len(c.gets) >= warmKeys {
+	if len(c.gets) >= state.MaxHits {
 		c.borrowSpare()
 	}
 	fetched, first := c.fetchGets()
-	present, warmed := c.commandAt, 0
+	present := c.commandAt
 	for i := fetched; i < len(c.heldReads) && !c.done; i++ {
 		read := c.heldReads[i]
-		end := first + read.keys
 		if !c.view.readOnly && !c.shared.open() && len(c.window.jobs) == 0 {
 			c.awaitRound(c.gets[first:])
 		}
-		if end > warmed && len(c.gets) > 1 && len(c.window.jobs) == 0 {
-			from := max(first, warmed)
-			warmed = min(max(end, from+warmKeys), len(c.gets))
-			c.server.backend.local.Warm(c.gets[from:warmed])
-		}
 		c.commandAt = read.at
-		c.answerHeld(read, c.gets[first:end])
-		first = end
+		c.answerHeld(read, first)
+		first += read.keys
 	}
+	c.dropCached()
 	clear(c.gets) // They would keep a large buffer alive.
 	c.commandAt, c.gets, c.heldReads, c.oneKey[0] = present, c.gets[:0], c.heldReads[:0], nil
 }
 
 // awaitRound prepares for linearizable reads of these keys, as readInOrder does.
 func (c *conn) awaitRound(keys []shard.Key) {
+	c.dropCached()
 	c.presence.needsProbe() // As in settle.
 	c.presence.look()
 	if !c.shared.open() {
@@ -106,32 +101,39 @@ func (c *conn) awaitRound(keys []shard.Key) {
 	c.turn.Begin(bytes)
 }
 
-func (c *conn) answerHeld(read heldRead, keys []shard.Key) {
-	name, reply := "get", replyValue
+// answerHeld answers a command whose keys start at a place in the workspace's gets.
+func (c *conn) answerHeld(read heldRead, first int) {
+	name, reply, keys := "get", replyValue, c.gets[first:first+read.keys]
 	if read.mget {
 		name, reply = "mget", replyValues
 	}
-	c.request.MaxAge = c.view.plainAge()
-	c.awaitSighting()
-	switch c.reviewLogin(); {
+	if c.cached == nil || c.login.lapse.end != 0 { // Otherwise it has not waited since the last command.
+		c.request.MaxAge = c.view.plainAge()
+		c.awaitSighting()
+		c.reviewLogin()
+	}
+	switch {
 	case c.login.access < auth.ReadOnly:
 		c.fail(c.denial(name))
-	case len(c.window.jobs) > 0 || c.held.usual*len(keys) > c.held.free || read.mget && !c.answerMGet(keys) || !read.mget && !c.readHeld(&keys[0]):
-		c.startHeld(keys, reply)
-	case read.mget:
-	case len(c.response.Rows[0].Value) <= c.held.free: // It is sent at once, and so needs no accounting.
-		c.out.stringValue(&c.response.Rows[0])
-		c.flushIfFull()
-		return
-	case c.keepResponse():
-		c.out.stringValue(&c.response.Rows[0])
-	default:
+	case len(c.window.jobs) > 0 || c.held.usual*len(keys) > c.held.free || read.mget && !c.answerMGet(first, keys) || !read.mget && !c.answerGet(first):
 		c.startHeld(keys, reply)
 	}
 	c.endCommand()
 }
 
+// answerGet writes the reply, or reports false.
+func (c *conn) answerGet(at int) bool {
+	row, _ := c.readHeld(at)
+	// A value that fits is sent at once, and so needs no accounting.
+	if row == nil || len(row.Value) > c.held.free && !c.keepResponse() {
+		return false
+	}
+	c.out.stringValue(row)
+	return true
+}
+
 func (c *conn) startHeld(keys []shard.Key, reply func(*output, *result)) {
+	c.dropCached()
 	a := make(args, 1, 2)
 	for i := range keys {
 		a = append(a, keys[i].Key)
@@ -139,36 +141,49 @@ func (c *conn) startHeld(keys []shard.Key, reply func(*output, *result)) {
 	c.startStep(reading(reply), a)
 }
 
-// readHeld reads one key into c.response, and reports whether that answer stands. A linearizable
-// one does if it is what the key held at the shared instant.
-func (c *conn) readHeld(key *shard.Key) bool {
-	c.oneKey[0] = key.Key
-	c.request.Verb, c.request.Shard, c.request.Keys, c.request.Queries = wire.Get, key.Shard, c.oneKey[:], nil
-	if c.request.After, c.request.MaxAge = 0, c.view.plainAge(); !c.view.readOnly {
+// readHeld reads the held key at a place, and returns no row unless that answer stands. A linearizable
+// one does if it is what the key held at the shared instant. A row that the cache did not give is c.response's.
+func (c *conn) readHeld(at int) (row *shard.Row, position shard.Position) {
+	key := &c.gets[at]
+	if !c.view.readOnly {
 		c.view.arrival = c.shared.at
 	}
+	if hit := c.cachedRow(at); hit != nil {
+		row, position = &hit.Row, hit.Position
+	} else if c.tryKey(key) {
+		row, position = &c.response.Rows[0], c.response.Position
+	}
+	if row == nil || !c.view.readOnly && c.mayBeRecent(*key, row, position) {
+		return nil, 0
+	}
+	return row, position
+}
+
+func (c *conn) tryKey(key *shard.Key) bool {
+	c.oneKey[0] = key.Key
+	c.request = wire.Request{Verb: wire.Get, Shard: key.Shard, Keys: c.oneKey[:], MaxAge: c.view.plainAge()}
 	// The size is all that Request.Check could object to, and it would hash the key again.
-	return len(key.Key) <= shard.MaxKeyBytes && c.server.backend.tryRead(&c.request, &c.view, &c.response, &c.scratch) &&
-		(c.view.readOnly || !c.mayBeRecent(*key, &c.response.Rows[0], c.response.Position))
+	return len(key.Key) <= shard.MaxKeyBytes && c.server.backend.tryRead(&c.request, &c.view, &c.response, &c.scratch)
 }
 
 // answerMGet writes the whole reply, or reports false and writes nothing.
-func (c *conn) answerMGet(keys []shard.Key) bool {
+func (c *conn) answerMGet(first int, keys []shard.Key) bool {
 	var positions [maxHeldMGet]shard.Position
 	var seen uint64 // A bit for each shard, which others share.
 	start := len(c.out.buf)
 	c.out.array(len(keys))
 	for i := range keys {
-		id, fits := keys[i].Shard, c.readHeld(&keys[i]) && len(c.out.buf)-start+len(c.response.Rows[0].Value) <= c.held.free
-		if positions[i] = c.response.Position; fits && seen&(1<<(id%64)) != 0 { // A shard's keys are read at one position.
+		row, position := c.readHeld(first + i)
+		id, fits := keys[i].Shard, row != nil && len(c.out.buf)-start+len(row.Value) <= c.held.free
+		if positions[i] = position; fits && seen&(1<<(id%64)) != 0 { // A shard's keys are read at one position.
 			fits = positions[i] == positions[slices.IndexFunc(keys, func(k shard.Key) bool { return k.Shard == id })]
 		}
 		switch seen |= 1 << (id % 64); {
 		case !fits:
 			c.out.buf = c.out.buf[:start]
 			return false
-		case c.response.Rows[0].Exists() && c.response.Rows[0].Type == shard.TypeString:
-			c.out.bulk(c.response.Rows[0].Value)
+		case row.Exists() && row.Type == shard.TypeString:
+			c.out.bulk(row.Value)
 		default:
 			c.out.null('$')
 		}

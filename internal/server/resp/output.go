@@ -28,7 +28,23 @@ type output struct {
 	marksOutages bool
 }
 
+// smallNumbers has the digits and the line's end of each.
+var smallNumbers = func() (table [1000]struct {
+	text   [len("999\r\n")]byte
+	length uint8
+}) {
+	for n := range table {
+		table[n].length = uint8(copy(table[n].text[:], strconv.Itoa(n)+"\r\n"))
+	}
+	return table
+}()
+
 func (o *output) header(kind byte, n int64) {
+	if 0 <= n && n < int64(len(smallNumbers)) {
+		small := &smallNumbers[n]
+		o.buf = append(o.buf, kind, small.text[0], small.text[1], small.text[2], small.text[3], small.text[4])[:len(o.buf)+1+int(small.length)]
+		return
+	}
 	o.buf = append(strconv.AppendInt(append(o.buf, kind), n, 10), '\r', '\n')
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -237,8 +238,8 @@ func TestDeepPipelinesShareSpareBuffers(t *testing.T) {
 	s, addr := newFake().serve(t, Options{ReadOnly: true})
 	play := func(size int) {
 		c, value := dial(t, addr), strings.Repeat("v", size)
-		c.send(encode("SET", "k", value) + strings.Repeat("GET k\r\n", 3*warmKeys))
-		for i, got := range c.receiveMany(1 + 3*warmKeys)[1:] {
+		c.send(encode("SET", "k", value) + strings.Repeat("GET k\r\n", 3*state.MaxHits))
+		for i, got := range c.receiveMany(1 + 3*state.MaxHits)[1:] {
 			if got != "'"+value+"'" {
 				t.Fatalf("read %d of a value of %d bytes got %.20s", i, size, got)
 			}

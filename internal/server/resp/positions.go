@@ -161,7 +161,9 @@ func (c *conn) csScan(a args) {
 		return
 	}
 	c.request = wire.Request{Verb: wire.Scan, Shard: shard.Of(a[1], c.server.opts.Shards), Range: page}
-	c.startRead(options, replyPage)
+	if !options.shared || !c.answerSharedScan() {
+		c.startRead(options, replyPage)
+	}
 }
 
 func replyPage(o *output, r *result) {

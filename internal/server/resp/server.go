@@ -28,8 +28,11 @@ import (
 
 // Local is the node's own copy of its shards.
 type Local interface {
-	// Warm prepares for reads of these keys, which need not be held here.
-	Warm(keys []shard.Key)
+	// ReadCached finds the strings and absent rows that TryRead would for up to state.MaxHits keys, as far as that is
+	// quick and they fit in maxBytes. It takes hits with none found, and heeds no least position.
+	ReadCached(keys []shard.Key, maxAge time.Duration, arrival shard.Instant, hits *state.Hits, maxBytes int)
+	// ServedCached counts those of them that are still marked as found.
+	ServedCached(keys []shard.Key, arrival shard.Instant, hits *state.Hits)
 	// Applied returns a committed position of a shard, or 0 if it is not held here.
 	Applied(id shard.ID) shard.Position
 	// AwaitProofs prepares for reads of these shards, which may repeat, at age 0. It may give up at any time.

@@ -168,19 +168,46 @@ func (c *cache) get(k cacheKey, arena *Arena) ([]byte, bool) {
 	s, hash := c.stripe(k.hash)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.index == nil {
-		return nil, false
-	}
-	slot := s.slot(hash)
-	r := s.record(*slot, hash, k)
+	slot, r := s.find(hash, k)
 	if r == nil {
 		return nil, false
 	}
 	value := arena.keep(r.value())
-	if s.age(*slot) > uint64(len(s.ring))/4*3 {
-		*slot = s.write(hash, k, nil, value, cap(r.value())) // In use, and about to be overwritten.
-	}
+	s.renew(slot, hash, k, value, r)
 	return value, true
+}
+
+// appendValue appends k's value to dst, if it is cached and has at most maxBytes.
+func (c *cache) appendValue(dst []byte, k cacheKey, maxBytes int) []byte {
+	s, hash := c.stripe(k.hash)
+	s.mu.Lock()
+	if slot, r := s.find(hash, k); r != nil && len(r.value()) <= maxBytes {
+		start := len(dst)
+		dst = append(dst, r.value()...)
+		s.renew(slot, hash, k, dst[start:], r)
+	}
+	s.mu.Unlock()
+	return dst
+}
+
+// find returns k's record and its slot, or nil. It needs mu.
+func (s *stripe) find(hash uint64, k cacheKey) (*uint64, record) {
+	if s.index != nil {
+		b := s.bucket(hash)
+		for i := range b {
+			if b[i]>>slotOffsetBits == hash>>slotOffsetBits {
+				return &b[i], s.record(b[i], hash, k)
+			}
+		}
+	}
+	return nil, nil
+}
+
+// renew writes a record that is in use again, from a copy of its value, if it is about to be overwritten.
+func (s *stripe) renew(slot *uint64, hash uint64, k cacheKey, value []byte, r record) {
+	if s.age(*slot) > uint64(len(s.ring))/4*3 {
+		*slot = s.write(hash, k, nil, value, cap(r.value()))
+	}
 }
 
 // put replaces k's value with head and body together, in place if they fit. A new

@@ -32,6 +32,9 @@ type chain struct {
 
 // WarmReads prepares for reads of these keys. It never waits for the device.
 func (s *Store) WarmReads(keys []shard.Key) {
+	if len(keys) == 0 {
+		return
+	}
 	var batch [warmBatch]chain
 	for some := range slices.Chunk(keys, warmBatch) {
 		s.warmCache(some, batch[:len(some)])
