@@ -65,6 +65,8 @@ type Client struct {
 	start   *route.Session // Positions from after the birth, for tokens.
 	shards  int
 	timeout time.Duration
+
+	listening listening
 }
 
 // Dial connects to a cluster through any node's address, or through the first
@@ -82,11 +84,13 @@ func Dial(ctx context.Context, addr string, opts Options) (*Client, error) {
 	}
 	c := &Client{router: router, birth: birth, born: route.NameMoment(), shards: router.Layout().Shards(), timeout: opts.Timeout}
 	c.Session, c.start = c.NewSession(), c.NewSession().seen
+	c.listening = newListening(router)
 	return c, nil
 }
 
 // Close ends every call in flight and closes the connections.
 func (c *Client) Close() error {
+	c.listening.end(errUnsubscribed)
 	c.router.Close()
 	return nil
 }

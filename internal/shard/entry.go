@@ -32,7 +32,7 @@ const (
 )
 
 // OfElements reports that an effect of this kind changes elements, and not a key's row.
-func (k EffectKind) OfElements() bool { return k >= PutElement }
+func (k EffectKind) OfElements() bool { return PutElement <= k && k <= ClearElements }
 
 // Effect is one change to the state. Applying it never needs a read (W1).
 type Effect struct {
@@ -154,7 +154,7 @@ func appendEffect(raw []byte, e Effect) []byte {
 		return binary.AppendUvarint(appendBytes(raw, e.Value), uint64(e.ExpiresAt))
 	case putHead:
 		return binary.AppendUvarint(binary.AppendUvarint(appendBytes(raw, e.Value), uint64(e.ExpiresAt)), uint64(e.Type))
-	case PutElement:
+	case PutElement, publish, publishSharded:
 		return appendBytes(raw, e.Value)
 	default:
 		return raw
@@ -223,7 +223,7 @@ func (e Entry) Effects() iter.Seq[Effect] {
 		r := e.body()
 		r.receipt()
 		for len(r.rest) > 0 {
-			if !yield(r.effect()) {
+			if e := r.effect(); !e.Kind.IsMessage() && !yield(e) {
 				return
 			}
 		}
@@ -280,6 +280,8 @@ func (r *reader) effect() Effect {
 	case Put:
 		e.Value, e.ExpiresAt = r.bytes(), WallTime(r.number())
 	case Delete, DeleteTag:
+	case publish, publishSharded:
+		e.Value = r.bytes()
 	case putHead:
 		e.Kind, e.Value, e.ExpiresAt, e.Type = Put, r.bytes(), WallTime(r.number()), Type(r.number())
 		if !e.Type.IsCollection() {

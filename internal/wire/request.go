@@ -88,6 +88,9 @@ type Request struct {
 	// Queries has, for the first keys of a Get, a Command that only reads or else nothing. A query's further keys
 	// are the next of Keys. Its reply comes as the Value of its first key's row. They need shard.Level3.
 	Queries []shard.Command
+	// Listing is for List, and Interest for Listen.
+	Listing  *Listing
+	Interest *Interest
 	// Generation is one that a renewal may start.
 	Generation shard.Generation
 	// Deadline, if not zero, is the last moment at which a write may start, on the clock
@@ -146,6 +149,10 @@ func (r *Request) walk(c *codec) {
 		c.bytes(&r.Tag)
 	case Change:
 		c.write(&r.Write)
+	case List:
+		c.listing(detail(c, &r.Listing))
+	case Listen:
+		c.interest(detail(c, &r.Interest))
 	case Measure:
 		number(c, &r.Since)
 	case Revise, ReviseAfresh:
@@ -212,7 +219,9 @@ func opsBytes(ops []shard.Op) (size int) {
 }
 
 // IsRead reports whether the read rule (R1) governs r.
-func (r *Request) IsRead() bool { return r.Verb == Get || r.Verb == Scan || r.Verb == Follow }
+func (r *Request) IsRead() bool {
+	return r.Verb == Get || r.Verb == Scan || r.Verb == List || r.Verb.IsFeed()
+}
 
 // Check returns the reason that r is bad input in a cluster with this many
 // shards, or nil. Clients call it before sending, and nodes on arrival.
@@ -234,6 +243,8 @@ func (r *Request) Check(shards int) *Refusal {
 		}
 	case Change:
 		return r.checkWrite(shards)
+	case List:
+		return r.checkListing(shards)
 	case Renew:
 		if !r.Generation.Renewed() || r.Generation > shard.MaxGeneration {
 			return Refuse(Invalid, "a restore cannot start generation %d", r.Generation)
@@ -294,6 +305,10 @@ func (r *Request) checkWrite(shards int) *Refusal {
 		switch {
 		case len(op.Value) > shard.MaxValueBytes && op.Kind != shard.OpCommand:
 			return Refuse(TooLarge, "a value has %d bytes; the limit is %d", len(op.Value), shard.MaxValueBytes)
+		case op.Kind == shard.OpPublish:
+			if op.If != shard.Always || op.Expiry != shard.ExpiryNever {
+				return Refuse(Invalid, "a message takes no condition and no expiry")
+			}
 		case op.Kind < shard.OpPut || op.Kind > shard.OpTryIncrement || op.If > shard.IfShortensExpiring || op.Expiry > shard.ExpiryAt:
 			return Refuse(Invalid, "operation %d is of an unknown kind", i)
 		case op.Kind == shard.OpDeleteTag && (len(op.Key) == 0 || op.If != shard.Always):

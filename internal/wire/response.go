@@ -54,6 +54,7 @@ type Response struct {
 	Entries  []shard.Entry
 	Config   shard.Config // Also comes with any refusal, if the node knows one.
 	Document []byte
+	Count    int
 	Clock    shard.Instant
 	Wall     shard.WallTime
 	Outlook  Outlook
@@ -157,8 +158,10 @@ func (r *Response) walk(c *codec) {
 			number(c, &r.Parts[i].Position)
 			c.bytes((*[]byte)(&r.Parts[i].Outcome))
 		}
-	case Follow:
+	case Follow, Listen:
 		c.entries(&r.Entries)
+	case List:
+		c.listed(r)
 	case Renew:
 	case Time:
 		number(c, &r.Clock)

@@ -32,6 +32,9 @@ func fill(v reflect.Value, count *uint64) {
 		v.SetBool(true)
 	case v.Kind() == reflect.String:
 		v.SetString(string(rune('a' + *count)))
+	case v.Kind() == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem(), count)
 	case v.Kind() == reflect.Struct:
 		for i := range v.NumField() {
 			fill(v.Field(i), count)
@@ -111,6 +114,8 @@ func everyRequest() []Request {
 		{Verb: Revise, Version: all.Version}, {Verb: Weigh}, {Verb: Holdouts}, {Verb: Locate}, {Verb: Describe}, {Verb: Inspect}, {Verb: Examine},
 		{Verb: Renew, Generation: all.Generation}, {Verb: Reach}, {Verb: AdoptHomes, Homes: all.Homes}, {Verb: ReviseAfresh, Version: all.Version},
 		{Verb: Cut, Keys: all.Keys},
+		{Verb: List, After: all.After, MaxAge: all.MaxAge, Listing: all.Listing},
+		{Verb: Listen, After: all.After, MaxAge: all.MaxAge, Interest: all.Interest},
 	}
 	for i := range requests {
 		requests[i].Call, requests[i].Shard = all.Call, all.Shard
@@ -128,6 +133,7 @@ func everyResponse() []Response {
 		{Verb: Get, Rows: keyless}, {Verb: Scan, Rows: all.Rows}, {Verb: Change, Outcome: all.Outcome, Parts: all.Parts},
 		{Verb: Follow, Entries: all.Entries}, {Verb: Locate, Config: all.Config}, {Verb: Describe, Document: all.Document},
 		{Verb: Change, Refusal: *Refuse(Unavailable, "not here"), Config: all.Config}, {Verb: Reach, Outlook: all.Outlook, Via: all.Via, Config: all.Config},
+		{Verb: Listen, Entries: all.Entries}, {Verb: List, Rows: []shard.Row{{Key: []byte("k"), ExpiresAt: 1}}, Count: all.Count, Document: all.Document},
 	}
 	for i := range responses {
 		responses[i].Call, responses[i].Position = all.Call, all.Position

@@ -95,7 +95,7 @@ func (m *Meter) sampleRead(req *wire.Request, samples int, arrival, now shard.In
 		eachSample(len(req.Keys), samples, readSample, func(i int, weight uint64) {
 			m.hot.add(wire.HotKey{Shard: req.Shard, Key: req.Keys[i], Reads: weight})
 		})
-	default:
+	case req.Verb != wire.List:
 		m.hot.add(wire.HotKey{Shard: req.Shard, Key: req.Range.Prefix, Reads: reads})
 	}
 }

@@ -10,5 +10,8 @@ func (a Access) Denial(req *wire.Request) *wire.Refusal {
 	if req.Verb == wire.Follow && len(req.Tag) == 0 && a < Admin {
 		return wire.ErrWholeShard
 	}
+	if req.Verb == wire.List && len(req.Listing.Prefix) == 0 && a < Admin {
+		return wire.ErrAllKeys
+	}
 	return nil
 }

@@ -164,9 +164,9 @@ func patience(p *peer, verb wire.Verb, maxAge time.Duration) time.Duration {
 	if p.conn != nil && p.distance == 0 {
 		delay = max(delay, hedgeTrips*p.conn.trip.Usual())
 	}
-	if verb == wire.Follow {
+	if verb.IsFeed() {
 		delay = followDelay
-	} else if maxAge < smallAge {
+	} else if maxAge < smallAge || verb == wire.List {
 		delay = smallAgeDelay
 	}
 	return delay + p.distance*3/2

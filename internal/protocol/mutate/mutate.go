@@ -45,7 +45,8 @@ type evaluation struct {
 	position shard.Position
 	now      walltime.Span
 	effects  []shard.Effect
-	lookedUp int // Bytes of values.
+	messages []shard.Effect // They follow the effects, and no lookup sees them.
+	lookedUp int            // Bytes of values.
 	due      [][]byte
 	size     int // Of the effects.
 
@@ -112,7 +113,7 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 			replies[i] = e.reply
 		}
 	}
-	return e.effects, shard.Outcome{Results: results, Replies: replies}
+	return append(e.effects, e.messages...), shard.Outcome{Results: results, Replies: replies}
 }
 
 // VisitedBytes returns the members that the last write visited, as their share of shard.MaxLookupBytes.
@@ -122,7 +123,7 @@ func (s *Scratch) VisitedBytes() int {
 
 // LooksUp reports whether evaluating an op needs its key's row.
 func LooksUp(op *shard.Op) bool {
-	blind := op.Kind == shard.OpDeleteTag || op.Kind == shard.OpPut && op.If == shard.Always && op.Expiry != shard.ExpiryKeep
+	blind := op.Kind == shard.OpDeleteTag || op.Kind == shard.OpPublish || op.Kind == shard.OpPut && op.If == shard.Always && op.Expiry != shard.ExpiryKeep
 	return !blind
 }
 
@@ -164,6 +165,8 @@ func (e *evaluation) run(op *shard.Op) (int64, shard.Failure) {
 		e.put(op, row.Value, row.Type, row)
 	case shard.OpDeleteTag:
 		e.Apply(shard.Effect{Kind: shard.DeleteTag, Key: op.Key})
+	case shard.OpPublish:
+		e.messages, e.size = append(e.messages, op.Message().Effect()), e.size+len(op.Key)+len(op.Value)
 	case shard.OpCheck:
 	}
 	return 1, shard.NoFailure

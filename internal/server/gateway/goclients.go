@@ -164,7 +164,7 @@ func (c *goClient) pass(req *wire.Request, arrival shard.Instant) {
 	switch req.Verb {
 	case wire.Change:
 		plan.Timeout = route.MaxWriteTimeout
-	case wire.Follow:
+	case wire.Follow, wire.Listen:
 		plan.Timeout = route.DefaultTimeout
 	}
 	if req.IsRead() {

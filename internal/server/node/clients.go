@@ -55,6 +55,7 @@ type client struct {
 	answers []byte // To writes, from whichever step settles them.
 
 	later   sync.Mutex // Reads that had to wait answer one at a time.
+	listing sync.Mutex // So do listings, apart from those.
 	waiting places
 	// Watches read the log, and must not hold up reads.
 	readRoom, watchRoom waitRoom
@@ -256,7 +257,7 @@ func (c *client) serveBatch() error {
 // read answers a read now if it can, and otherwise refuses it or lets it wait.
 func (c *client) read(req *wire.Request, arrival shard.Instant) error {
 	reads := &c.node.reads
-	if req.Verb != wire.Follow {
+	if req.Verb != wire.List && !req.Verb.IsFeed() {
 		switch answered, large := reads.trySparing(req, arrival, &c.response, &c.arena); {
 		case answered:
 			c.out = c.response.Suit(c.conn.Version()).Append(c.out)

@@ -17,10 +17,13 @@ const (
 	maxWatchers = 48 << 10
 )
 
-// follow returns the next changes, or what to wait for. If there are none by the deadline, w
+// pageTurner moves w over some of the entries up to last, and returns what its request wants of them.
+type pageTurner func(w *wait, last shard.Position) ([]shard.Entry, *wire.Refusal)
+
+// follow returns the next changes of a watched tag, or what to wait for. If there are none by the deadline, w
 // still says how far it looked.
-func (r *reads) follow(w *wait, hasRoom func(deadline shard.Instant) bool) (_ []shard.Entry, _ *wire.Refusal, until *signal) {
-	id, tag := w.req.Shard, w.req.Tag
+func (r *reads) follow(w *wait, tag []byte, turn pageTurner, hasRoom func(deadline shard.Instant) bool) (_ []shard.Entry, _ *wire.Refusal, until *signal) {
+	id := w.req.Shard
 	watches := &r.gates[id].watches
 	if w.lull != nil {
 		w.looked, w.lull = max(w.looked, watches.reach(w.lull)), nil
@@ -36,7 +39,7 @@ func (r *reads) follow(w *wait, hasRoom func(deadline shard.Instant) bool) (_ []
 		if refusal != nil || until != nil || hasRoom != nil && !hasRoom(w.deadline) {
 			return nil, nil, until
 		}
-		if entries, refusal := r.turnPage(w, last); len(entries) > 0 || refusal != nil {
+		if entries, refusal := turn(w, last); len(entries) > 0 || refusal != nil {
 			return entries, refusal, nil
 		}
 	}

@@ -30,6 +30,12 @@ func chargeFor(req *wire.Request) int64 {
 	for _, key := range req.Keys {
 		bytes += len(key) + keyBytes
 	}
+	switch req.Verb {
+	case wire.List:
+		bytes = len(req.Listing.Prefix) + len(req.Listing.From) + len(req.Listing.Pattern)
+	case wire.Listen:
+		bytes = (len(req.Interest.Add) + len(req.Interest.Drop)) * channelHashBytes
+	}
 	return int64(max(0, bytes-placeBytes))
 }
 
@@ -68,7 +74,7 @@ func (c *client) readLater(inFrame *wire.Request, arrival shard.Instant) {
 	req := new(wire.Request)
 	_, _ = req.Decode(inFrame.Append(make([]byte, 0, bytes)))
 	z := &sleeper{wait: newWait(req, arrival), room: &c.readRoom, bytes: bytes}
-	if req.Verb == wire.Follow {
+	if req.Verb.IsFeed() {
 		z.room = &c.watchRoom
 	}
 	c.entering = append(c.entering, z)
@@ -127,7 +133,9 @@ func (c *client) attend(woken []*sleeper) {
 		case len(out.Entries) > 0: // The client had room for these changes.
 			c.answerLater(out)
 			c.leave(z.req.Verb, z.bytes)
-		case out.Code == wire.OK && z.req.Verb != wire.Follow && reads.fetchesAside(clock.Now()):
+		case out.Code == wire.OK && z.req.Verb == wire.List:
+			go c.concludeList(z, out)
+		case out.Code == wire.OK && !z.req.Verb.IsFeed() && reads.fetchesAside(clock.Now()):
 			go c.conclude(z, out, expiring{})
 		default:
 			if due := c.sendLater(z, out); due.holdsUp() {

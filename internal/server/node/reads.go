@@ -38,8 +38,10 @@ type reads struct {
 	hush    hush
 	wants   wants
 
-	fetchers chan *fetcher // Those that are free.
-	bulk     bulk
+	fetchers  chan *fetcher // Those that are free.
+	bulk      bulk
+	listings  bulk
+	interests interests
 }
 
 // gate is what the protocol has published of one copy.
@@ -61,6 +63,7 @@ type gate struct {
 func (r *reads) init(n *node, shards int) {
 	r.node, r.gates, r.meter = n, make([]gate, shards), meter.New(shards)
 	r.fetchers, r.hush.waiting = newFetchers(), &r.waiting
+	r.listings, r.interests.room = make(bulk, maxListings), memoryOf(n.Options).interests()
 	r.bulk = make(bulk, memoryOf(n.Options).largeAnswers())
 }
 
@@ -143,6 +146,8 @@ func (r *reads) fill(req *wire.Request, out *wire.Response, arena *state.Arena) 
 	switch {
 	case req.Verb == wire.Get && len(req.Queries) > 0:
 		out.Rows, out.Position, err = r.query(req, out, arena)
+	case req.Verb == wire.List:
+		err = r.list(req, out)
 	case req.Verb == wire.Get:
 		out.Rows, out.Position, err = r.node.state.Get(req.Shard, req.Keys, out.Rows[:0], arena)
 		hideHeads(out.Rows)
@@ -185,7 +190,7 @@ type places struct {
 }
 
 func (p *places) of(verb wire.Verb) (taken *atomic.Int32, most int32) {
-	if verb == wire.Follow {
+	if verb.IsFeed() {
 		return &p.watchers, maxWatchers
 	}
 	return &p.reads, maxWaitingReads
@@ -239,7 +244,7 @@ func (r *reads) refuse(req *wire.Request, why *wire.Refusal) *wire.Response {
 // finish is the part of Read that takes memory. In place of an answer that would show keys
 // which may be due, it returns those, for outlive. Any other goes to send too, if there is one.
 func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (_ *wire.Response, due expiring) {
-	if out.Code == wire.OK && req.Verb != wire.Follow {
+	if out.Code == wire.OK && !req.Verb.IsFeed() {
 		arena := &state.Arena{Sparing: true}
 		filled := r.fill(req, out, arena)
 		if arena.Outgrown() {

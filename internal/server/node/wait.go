@@ -16,10 +16,11 @@ type wait struct {
 	// A Redis command may have queued between its arrival and the wait, and taken a later position from its session.
 	arrival, began, deadline shard.Instant
 
-	bound  freshness.Bound
-	met    bool // The copy has met the bound.
-	lull   *lull
-	looked shard.Position // How far a Follow has seen no change.
+	bound    freshness.Bound
+	met      bool // The copy has met the bound.
+	lull     *lull
+	interest *interest      // Of a Listen, once the node has taken it.
+	looked   shard.Position // How far a Follow has seen no change.
 }
 
 func newWait(req *wire.Request, arrival shard.Instant) wait {
@@ -56,7 +57,10 @@ func (r *reads) advance(w *wait, hasRoom func(deadline shard.Instant) bool) (_ *
 		}
 	}
 	if w.met && req.Verb == wire.Follow {
-		entries, refusal, until = r.follow(w, hasRoom)
+		entries, refusal, until = r.follow(w, req.Tag, r.turnPage, hasRoom)
+	}
+	if w.met && req.Verb == wire.Listen {
+		entries, refusal, until = r.listen(w, hasRoom)
 	}
 	switch {
 	case until != nil:
@@ -67,7 +71,7 @@ func (r *reads) advance(w *wait, hasRoom func(deadline shard.Instant) bool) (_ *
 			out.Reason += ", which had not committed when the read arrived"
 		}
 		return out, nil
-	case req.Verb == wire.Follow:
+	case req.Verb.IsFeed():
 		return &wire.Response{Call: req.Call, Verb: req.Verb, Position: w.looked, Entries: entries}, nil
 	}
 	r.meter.Read(req, w.arrival)

@@ -71,9 +71,11 @@ func (w *watches) applied(entries []shard.Entry) {
 	if len(w.tags) == 0 {
 		return
 	}
-	whole := w.tags[hashTag(nil)]
+	whole, messages := w.tags[hashTag(nil)], w.tags[hashTag(anyChannel)]
 	for _, e := range entries {
-		whole.change(e.Position)
+		if whole.change(e.Position); messages != nil && hasMessage(e) {
+			messages.change(e.Position)
+		}
 		for effect := range e.Effects() {
 			if effect.Kind == shard.DeleteTag {
 				w.tags[hashTag(effect.Key)].erase(e.Position)

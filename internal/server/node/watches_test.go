@@ -25,11 +25,11 @@ func TestAWatcherPassesOtherTagsWithoutReadingThem(t *testing.T) {
 	}
 	watcher := newWait(&wire.Request{Verb: wire.Follow, Tag: []byte("mine")}, clock.Now())
 	watcher.deadline = clock.Now().Add(time.Hour)
-	if _, refusal, until := n.reads.follow(&watcher, nil); until == nil {
+	if _, refusal, until := n.reads.follow(&watcher, watcher.req.Tag, n.reads.turnPage, nil); until == nil {
 		t.Fatalf("it did not wait, and got %v", refusal)
 	}
 	watcher.deadline = 0
-	if _, refusal, _ := n.reads.follow(&watcher, nil); refusal != nil || watcher.looked != 100 {
+	if _, refusal, _ := n.reads.follow(&watcher, watcher.req.Tag, n.reads.turnPage, nil); refusal != nil || watcher.looked != 100 {
 		t.Fatalf("got to %d, and %v", watcher.looked, refusal)
 	}
 }

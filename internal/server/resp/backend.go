@@ -135,7 +135,12 @@ func (b *backend) read(ctx context.Context, req *wire.Request, v *view, onlyLoca
 }
 
 func (b *backend) readCopies(ctx context.Context, req *wire.Request, v *view, onlyLocal bool) result {
-	if req.Sent = wire.Untold; req.Verb != wire.Follow {
+	return b.accept(req, b.askCopies(ctx, req, v, onlyLocal))
+}
+
+// askCopies returns an answer that no client may see before the session has.
+func (b *backend) askCopies(ctx context.Context, req *wire.Request, v *view, onlyLocal bool) *wire.Response {
+	if req.Sent = wire.Untold; !req.Verb.IsFeed() {
 		b.raise(req, v)
 	}
 	shunned := &b.shunned[req.Shard].quick
@@ -144,8 +149,8 @@ func (b *backend) readCopies(ctx context.Context, req *wire.Request, v *view, on
 	}
 	if onlyLocal || clock.Now() >= shard.Instant(shunned.Load()) {
 		own := b.local.Read(ctx, req, v.arrival)
-		if onlyLocal || own.Code == wire.OK || own.Code == wire.TooLarge || own.Uncommitted {
-			return b.accept(req, own)
+		if onlyLocal || own.Code == wire.OK || own.Code == wire.TooLarge || own.Code == wire.Conflict || own.Uncommitted {
+			return own
 		}
 		if own.Code == wire.Stale && (req.MaxAge == v.maxAge || req.MaxAge == 0) { // A caller's own strict age says little about the copy.
 			shunned.Store(int64(clock.Now().Add(shunTime)))
@@ -153,9 +158,9 @@ func (b *backend) readCopies(ctx context.Context, req *wire.Request, v *view, on
 	}
 	end := b.router.Do(ctx, req, route.Plan{})
 	if end.Err != nil {
-		return result{refusal: &end.Err.Refusal}
+		return &wire.Response{Refusal: end.Err.Refusal}
 	}
-	return b.accept(req, &end.Response)
+	return &end.Response
 }
 
 // accept puts an answer's position in the session, before any client sees it.
@@ -164,7 +169,7 @@ func (b *backend) accept(req *wire.Request, answer *wire.Response) result {
 		return result{refusal: &answer.Refusal}
 	}
 	r := result{shard: req.Shard, position: answer.Position, rows: answer.Rows, entries: answer.Entries}
-	if req.Verb != wire.Follow {
+	if !req.Verb.IsFeed() {
 		b.session.Observe(r.shard, r.position)
 	} else if n := len(r.entries); n > 0 { // An empty page may only echo the client's position.
 		b.session.Observe(r.shard, r.entries[n-1].Position)

@@ -69,6 +69,8 @@ func (c *client) receive() string {
 		return "[" + strings.Join(c.receiveMany(n), " ") + "]"
 	case kind == '~':
 		return "<" + strings.Join(c.receiveMany(n), " ") + ">"
+	case kind == '>':
+		return ">[" + strings.Join(c.receiveMany(n), " ") + "]"
 	case kind == '%':
 		return "{" + strings.Join(c.receiveMany(2*n), " ") + "}"
 	}

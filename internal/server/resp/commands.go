@@ -62,7 +62,7 @@ func lookUp(name []byte) *command {
 }
 
 func init() {
-	for _, cmd := range slices.Concat(plainCommands(), collectionCommands(), positionCommands(), connectionCommands()) {
+	for _, cmd := range slices.Concat(plainCommands(), collectionCommands(), positionCommands(), connectionCommands(), keyspaceCommands(), channelCommands()) {
 		commands[cmd.name] = &cmd
 	}
 }

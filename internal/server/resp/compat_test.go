@@ -108,7 +108,7 @@ func TestPHPThrowsForAWriteThatMayHaveCommitted(t *testing.T) {
 	}
 }
 
-func startValkey(t *testing.T) string {
+func startValkey(t testing.TB) string {
 	addr := devclustertest.FreeAddr(t)
 	cmd := exec.CommandContext(t.Context(), "valkey-server", "--bind", "127.0.0.1", "--port", portOf(addr), "--save", "", "--dir", t.TempDir())
 	if err := cmd.Start(); err != nil {

@@ -56,6 +56,8 @@ type conn struct {
 	multi      transaction
 	queuing    bool // Between MULTI and EXEC.
 
+	subscriber *subscriber // Nil until it first subscribes.
+
 	order    order
 	troubles troubles
 	courier  courier
@@ -82,7 +84,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		id:         id,
 		stream:     stream{socket: socket, serverBacklog: &s.backlogBytes, backlog: spool{folder: &s.spools}, replies: spool{folder: &s.spools}},
 		held:       holdings{input: stake{of: &s.leases}, answers: stake{of: &s.leases}, loan: stake{of: &s.loans}, queued: stake{of: &s.transactions}},
-		out:        output{protocol: resp2, now: s.timeIn},
+		out:        output{protocol: resp2, now: s.timeIn, hub: s.hub},
 		birth:      route.NewBirth(),
 		presence:   newPresence(socket, &s.pauses),
 		referredAt: clock.Now(),
@@ -124,6 +126,7 @@ func (c *conn) serveBatches(more bool) {
 
 func (c *conn) end() {
 	c.stopWaiting()
+	c.endSubscription()
 	c.server.open.Add(-1)
 	c.held.releaseAll()
 	c.seat.stop()
@@ -154,6 +157,7 @@ func (c *conn) finishBatch() bool {
 	c.flush()
 	c.sendKept()
 	c.shrink()
+	c.yieldFloor()
 	return !c.done
 }
 
@@ -170,6 +174,7 @@ func (c *conn) awaitBatch() error {
 
 // runBatch starts every whole command that has arrived.
 func (c *conn) runBatch() {
+	c.takeFloor()
 	c.cutOff = c.view.owners != nil && c.view.owners.CutOff()
 	c.presence.beginBatch(c.stream.filled || c.stream.backlog.size() > 0)
 	c.stamp()
@@ -183,7 +188,7 @@ func (c *conn) runBatch() {
 		c.batchCommands++
 		used, status := c.parser.next(c.stream.unread())
 		c.stream.start, c.commandBytes, c.workedBytes = c.stream.start+used, used, c.workedBytes+used
-		if status == parsed && c.holdGet(c.parser.args) {
+		if status == parsed && !c.onlyListens() && c.holdGet(c.parser.args) {
 			continue
 		}
 		if status == needMore && c.fetchAlone() {
@@ -291,6 +296,8 @@ func (c *conn) dispatch(a args) {
 		c.reject(cmd.name, unfit)
 	case c.login.access < cmd.needs:
 		c.reject(cmd.name, c.denial(cmd.name))
+	case c.onlyListens() && !cmd.suitsListeners():
+		c.reject(cmd.name, errListening(cmd.name))
 	case c.redirect(cmd, a):
 	case c.queuing && cmd.inMulti != runsAtOnce:
 		c.queue(cmd, a.clone())

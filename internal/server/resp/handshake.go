@@ -20,13 +20,17 @@ const redisVersion = "7.2.0"
 const maxNameBytes = 256
 
 func (c *conn) ping(a args) {
-	switch len(a) {
-	case 1:
-		c.out.status("PONG")
-	case 2:
-		c.out.bulk(a[1])
-	default:
+	switch {
+	case len(a) > 2:
 		c.out.refusal(errArity("ping"))
+	case c.onlyListens():
+		c.out.array(2)
+		c.out.text("pong")
+		c.out.bulk(bytes.Join(a[1:], nil))
+	case len(a) == 1:
+		c.out.status("PONG")
+	default:
+		c.out.bulk(a[1])
 	}
 }
 
@@ -39,6 +43,7 @@ func (c *conn) quit(args) {
 
 func (c *conn) reset(args) {
 	c.endMulti()
+	c.endSubscription()
 	c.logOut()
 	c.name, c.out.protocol, c.view.resumed, c.order = "", resp2, nil, c.defaultOrder()
 	c.view.setReadOnly(c.server.opts.ReadOnly)

@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cascade-kv/cascade/internal/net/pubsub"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -21,6 +22,7 @@ type output struct {
 	buf      []byte
 	protocol protocol
 	now      func(shard.ID) shard.WallTime // For replies that say how long a key has left.
+	hub      *pubsub.Hub                   // For those that count subscribers.
 	// spill, if set, sends and empties buf. A short command can ask for one large
 	// value many times, so even a single reply is not collected whole.
 	spill func()

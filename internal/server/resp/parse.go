@@ -15,6 +15,9 @@ const (
 	maxArgBytes     = shard.MaxValueBytes
 	maxCommandBytes = shard.MaxBatchBytes + 32*maxArgs // A full batch and its framing.
 
+	// maxChannelArgs lets a client that has reconnected name all its channels in one command, as stock clients do.
+	maxChannelArgs = 1 << 17
+
 	// Nobody sends more than this in earnest, so it is not worth skipping.
 	maxSkippedArgs  = 1 << 20
 	maxSkippedBytes = 512 << 20
@@ -91,7 +94,7 @@ func (p *parser) next(buf []byte) (used int, status parseStatus) {
 
 func (p *parser) arguments(buf []byte) (int, parseStatus) {
 	for ; p.argsLeft > 0; p.argsLeft-- {
-		if count := len(p.spans) + p.argsLeft; count > maxArgs && len(p.spans) > 0 { // The name comes first.
+		if count := len(p.spans) + p.argsLeft; count > maxArgs && len(p.spans) > 0 && !p.takesMany(buf, count) { // The name comes first.
 			return p.refuse(buf, wire.Refuse(wire.TooLarge, "a command has %d arguments; a batch may have %d keys", count, shard.MaxBatchKeys))
 		}
 		length, size, status := p.header(buf[p.scanned:], '$', maxSkippedBytes)
@@ -119,6 +122,11 @@ func (p *parser) arguments(buf []byte) (int, parseStatus) {
 	used := p.scanned
 	p.scanned = 0
 	return used, parsed
+}
+
+// takesMany reports that the present command may have this many words, which is above maxArgs.
+func (p *parser) takesMany(buf []byte, count int) bool {
+	return len(p.spans) > 1 || count <= maxChannelArgs && namesChannels(keyword(buf[p.spans[0].start:p.spans[0].end]))
 }
 
 // header reads a line such as "$12\r\n", and returns its number and its size.

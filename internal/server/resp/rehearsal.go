@@ -55,7 +55,7 @@ func (h *rehearsal) play(t *transaction) (ops []shard.Op, writers []*result) {
 			continue
 		}
 		for _, op := range s.ops { // A step that can fail has only one.
-			if row := known[string(op.Key)]; row != nil {
+			if row := known[string(op.Key)]; row != nil && op.Kind != shard.OpPublish {
 				r.refusal = wire.Explain(shard.Outcome{Failure: h.apply(op, row)})
 			}
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/net/pubsub"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/server/slots"
@@ -132,6 +133,8 @@ type Server struct {
 	commitTime   atomic.Int64 // The usual time of a flow's write.
 	leavers      *leavers
 	spares       spares
+	hub          *pubsub.Hub
+	keyspace     keyspace
 	pauses       pauses
 	spools       spoolFolder
 	line         *admit.Line
@@ -161,6 +164,7 @@ func NewServer(opts Options) *Server {
 	memory := cmp.Or(opts.Memory, DefaultMemory)
 	s.leases, s.loans = newBudget(memory/leaseShare), newBudget(memory/loanShare)
 	s.transactions, s.spools.dir = newBudget(max(memory/transactionShare, 2*maxCommandBytes)), opts.SpoolDir
+	s.hub = newHub(s.backend, memory)
 	s.ctx, s.abort = context.WithCancel(context.Background())
 	s.pauses.hidden = opts.HiddenPauses
 	s.pauses.beat()

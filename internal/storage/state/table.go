@@ -65,6 +65,7 @@ type table struct {
 	erasures int // Tags that are erased.
 	bytes    int64
 
+	order    keyOrder
 	receipts []receiptChunk
 	expiries expiryHeap // Not read by a flush, so Expired may reorder it even when frozen.
 }

@@ -1,0 +1,112 @@
+// Package pubsub delivers the messages in shards' logs to subscribers. Nodes, gateways and the Go client each have a Hub,
+// which reads each shard once for all its subscribers. See journal/notifications.md.
+package pubsub
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// Patience is how long a shard may go unread before its subscriptions end. It outlasts any failover.
+	Patience = 30 * time.Second
+	// retryPause lies between two requests, of which the first has failed.
+	retryPause = 100 * time.Millisecond
+
+	// MaxBacklog is how many bytes of messages may wait for one subscriber.
+	MaxBacklog = 32 << 20
+
+	// About what a subscribed channel, a waiting message and its place in one queue take, beside their own bytes.
+	channelOverhead, messageOverhead, slotBytes = 256, 96, 16
+)
+
+// Why a subscription ends, or cannot grow.
+var (
+	errSlow     = wire.Refuse(wire.Overloaded, "the subscriber has fallen too far behind its messages")
+	errClosed   = wire.Refuse(wire.Unavailable, "the subscription is closed")
+	errNoMemory = wire.Refuse(wire.Overloaded, "there is no memory for more subscriptions")
+)
+
+// Options configure a Hub.
+type Options struct {
+	Shards int
+	// Ask sends a wire.Listen to some copy of its shard.
+	Ask func(context.Context, *wire.Request) *wire.Response
+	// Memory is the bytes for all channels, and as many again for all waiting messages.
+	Memory int
+}
+
+// Hub has no goroutine while it has no channel. It is safe for concurrent use.
+type Hub struct {
+	opts Options
+
+	mu            sync.Mutex // Also guards its feeds and subscriptions.
+	feeds         map[shard.ID]*feed
+	subscriptions map[*Subscription]struct{}
+	channelBytes  int
+	queuedBytes   int
+}
+
+// NewHub returns a hub without subscribers.
+func NewHub(opts Options) *Hub {
+	return &Hub{opts: opts, feeds: map[shard.ID]*feed{}, subscriptions: map[*Subscription]struct{}{}}
+}
+
+// Message is shared by all who get it, so nobody may change it.
+type Message struct {
+	Channel  shard.Channel
+	Payload  []byte
+	Shard    shard.ID
+	Position shard.Position
+
+	queues int // That it waits in.
+}
+
+func (m *Message) size() int { return len(m.Channel.Name) + len(m.Payload) + messageOverhead }
+
+func (h *Hub) shardOf(c shard.Channel) shard.ID { return shard.Of([]byte(c.Name), h.opts.Shards) }
+
+// Subscribers returns how many of the hub's subscriptions have a channel.
+func (h *Hub) Subscribers(c shard.Channel) int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if f := h.feeds[h.shardOf(c)]; f != nil {
+		return len(f.audiences[c])
+	}
+	return 0
+}
+
+// deliver queues a message for its channel's subscribers, and ends those that there is no room for.
+func (h *Hub) deliver(f *feed, logged shard.Message, at shard.Position) {
+	m := &Message{Channel: shard.Channel{Name: string(logged.Channel), Sharded: logged.Sharded}, Payload: bytes.Clone(logged.Payload), Shard: f.shard, Position: at}
+	var slow []*Subscription
+	for _, l := range f.audiences[m.Channel] {
+		switch {
+		case at <= l.after:
+		case l.queuedBytes+m.size() > MaxBacklog:
+			slow = append(slow, l.Subscription)
+		default:
+			l.push(m)
+		}
+	}
+	for _, s := range slow {
+		s.end(errSlow)
+	}
+	for h.queuedBytes > h.opts.Memory {
+		h.slowest().end(errSlow)
+	}
+}
+
+func (h *Hub) slowest() (slowest *Subscription) {
+	for s := range h.subscriptions {
+		if slowest == nil || s.queuedBytes > slowest.queuedBytes {
+			slowest = s
+		}
+	}
+	return slowest
+}

@@ -1,0 +1,228 @@
+package pubsub
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// maxHeadReads is how many shards one call asks for their positions at once.
+const maxHeadReads = 512
+
+// Subscriber is the owner of a Subscription. Its methods must not block, or call the hub.
+type Subscriber interface {
+	// Observe tells it of a position that its later reads must reflect.
+	Observe(shard.ID, shard.Position)
+	// Ready says that Take has messages. It comes again only after a Take that has returned none.
+	Ready()
+	// Ended comes once. The messages that were waiting are gone.
+	Ended(why *wire.Refusal)
+}
+
+// Subscription is one subscriber's channels, and the messages that wait for it. It gets each once, or else it ends.
+type Subscription struct {
+	hub   *Hub
+	owner Subscriber
+
+	channels    map[shard.Channel]struct{}
+	queue       []*Message
+	queuedBytes int
+	told        bool // That there are messages.
+	ended       *wire.Refusal
+}
+
+// Open returns a subscription without channels. It must be closed.
+func (h *Hub) Open(owner Subscriber) *Subscription {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s := &Subscription{hub: h, owner: owner, channels: map[shard.Channel]struct{}{}}
+	h.subscriptions[s] = struct{}{}
+	return s
+}
+
+// Subscribe adds channels, and reports for each whether it is new. They get no message that was confirmed before the call.
+// Once it has returned, each message is either delivered, or lies before the positions that the owner has observed.
+// After a refusal, either nothing has changed or the subscription has ended.
+func (s *Subscription) Subscribe(ctx context.Context, channels []shard.Channel) (added []bool, _ *wire.Refusal) {
+	h := s.hub
+	heads, bad := h.heads(ctx, channels)
+	if bad != nil {
+		return nil, bad
+	}
+	added, feeds, bad := s.join(channels, heads)
+	if bad != nil {
+		return nil, bad
+	}
+	for f, asking := range feeds {
+		if asking != nil {
+			select {
+			case <-asking:
+			case <-ctx.Done():
+				bad = wire.Refuse(wire.Unavailable, "no copy of shard %d has taken the subscription in time", f.shard)
+			}
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if bad != nil {
+		s.end(bad)
+	}
+	for f := range feeds {
+		s.owner.Observe(f.shard, max(f.after, *heads[f.shard]))
+	}
+	return added, s.ended
+}
+
+// heads returns, for the shard of each channel, a position at or past all that has been confirmed.
+func (h *Hub) heads(ctx context.Context, channels []shard.Channel) (map[shard.ID]*shard.Position, *wire.Refusal) {
+	heads := map[shard.ID]*shard.Position{}
+	for _, c := range channels {
+		if len(c.Name) > shard.MaxKeyBytes {
+			return nil, wire.Refuse(wire.TooLarge, "a channel has %d bytes; the limit is %d", len(c.Name), shard.MaxKeyBytes)
+		}
+		if id := h.shardOf(c); heads[id] == nil {
+			heads[id] = new(shard.Position)
+		}
+	}
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(maxHeadReads)
+	for id, head := range heads {
+		readers.Go(func() error {
+			answer := h.opts.Ask(ctx, &wire.Request{Verb: wire.Listen, Shard: id, Interest: new(wire.Interest)})
+			if *head = answer.Position; answer.Code != wire.OK {
+				return &answer.Refusal
+			}
+			return nil
+		})
+	}
+	bad, _ := errors.AsType[*wire.Refusal](readers.Wait())
+	return heads, bad
+}
+
+func (s *Subscription) join(channels []shard.Channel, heads map[shard.ID]*shard.Position) (added []bool, feeds map[*feed]<-chan struct{}, _ *wire.Refusal) {
+	h := s.hub
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s.ended != nil {
+		return nil, nil, s.ended
+	}
+	added, feeds = make([]bool, len(channels)), map[*feed]<-chan struct{}{}
+	for i, c := range channels {
+		if _, has := s.channels[c]; has {
+			continue
+		}
+		id := h.shardOf(c)
+		f := h.feedOf(id, *heads[id])
+		f.add(c, listener{s, *heads[id]})
+		s.channels[c], added[i] = struct{}{}, true
+		if h.channelBytes += len(c.Name) + channelOverhead; h.channelBytes > h.opts.Memory || len(f.hashes) > wire.MaxInterest {
+			for j, c := range channels {
+				if added[j] {
+					s.leave(c)
+				}
+			}
+			return nil, nil, errNoMemory
+		}
+	}
+	for id := range heads {
+		feeds[h.feeds[id]] = h.feeds[id].hurry()
+	}
+	return added, feeds, nil
+}
+
+// Unsubscribe reports whether it had the channel. Its messages that already wait are still delivered.
+func (s *Subscription) Unsubscribe(c shard.Channel) bool {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	_, has := s.channels[c]
+	if has {
+		s.leave(c)
+	}
+	return has
+}
+
+func (s *Subscription) leave(c shard.Channel) {
+	delete(s.channels, c)
+	s.hub.channelBytes -= len(c.Name) + channelOverhead
+	s.hub.feeds[s.hub.shardOf(c)].remove(c, s)
+}
+
+// Channels returns its channels, in no order.
+func (s *Subscription) Channels() []shard.Channel {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	return slices.Collect(maps.Keys(s.channels))
+}
+
+// Waiting returns how many messages there are to take.
+func (s *Subscription) Waiting() int {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	return len(s.queue)
+}
+
+// Take returns the next messages, if there are any, up to the one that passes a number of bytes.
+func (s *Subscription) Take(bytes int) []*Message {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	s.told = len(s.queue) > 0
+	return s.pop(bytes)
+}
+
+func (s *Subscription) push(m *Message) {
+	if m.queues++; m.queues == 1 {
+		s.hub.queuedBytes += m.size()
+	}
+	s.hub.queuedBytes += slotBytes
+	s.owner.Observe(m.Shard, m.Position)
+	if s.queue, s.queuedBytes = append(s.queue, m), s.queuedBytes+m.size(); !s.told {
+		s.told = true
+		s.owner.Ready()
+	}
+}
+
+func (s *Subscription) pop(bytes int) []*Message {
+	n := 0
+	for ; n < len(s.queue) && bytes >= 0; n++ {
+		m := s.queue[n]
+		if m.queues--; m.queues == 0 {
+			s.hub.queuedBytes -= m.size()
+		}
+		bytes, s.queuedBytes, s.hub.queuedBytes = bytes-m.size(), s.queuedBytes-m.size(), s.hub.queuedBytes-slotBytes
+	}
+	taken := s.queue
+	if s.queue = nil; n < len(taken) {
+		defer clear(taken[:n])
+		taken, s.queue = slices.Clone(taken[:n]), taken[n:]
+	}
+	return taken
+}
+
+// Close ends the subscription, unless it has ended.
+func (s *Subscription) Close() { s.End(errClosed) }
+
+// End is Close with a reason.
+func (s *Subscription) End(why *wire.Refusal) {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	s.end(why)
+}
+
+func (s *Subscription) end(why *wire.Refusal) {
+	if s.ended != nil {
+		return
+	}
+	for c := range s.channels {
+		s.leave(c)
+	}
+	s.pop(MaxBacklog)
+	s.ended = why
+	delete(s.hub.subscriptions, s)
+	s.owner.Ended(why)
+}

@@ -1,0 +1,222 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/glob"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// This file has the commands that go over all keys. See journal/scan.md.
+
+const (
+	defaultScanCount = 10
+	// scanTime is how long one SCAN goes on to further pages, while it has fewer keys than its COUNT.
+	scanTime = replyDelay / 10
+	// countedShards is how many shards DBSIZE counts side by side.
+	countedShards = 16
+)
+
+// keyspace is what a server's connections share for these commands.
+type keyspace struct {
+	cursors  cursors
+	counting sync.Mutex // One DBSIZE runs at a time.
+}
+
+func keyspaceCommands() []command {
+	return []command{
+		{name: "scan", arity: -2, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).scan},
+		{name: "dbsize", arity: 1, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).dbSize},
+	}
+}
+
+var (
+	errUnknownCursor = invalid("invalid cursor: another server gave it out, or this one has restarted or forgotten it; scan again from 0")
+	errUncounted     = wire.Refuse(wire.Unavailable, "the keys could not all be counted in time; count them with SCAN")
+)
+
+var scannedTypes = map[string]wire.TypeSet{
+	"string": wire.OnlyType(shard.TypeString), "hash": wire.OnlyType(shard.TypeHash),
+	"set": wire.OnlyType(shard.TypeSet), "zset": wire.OnlyType(shard.TypeSortedSet), "list": 0, "stream": 0,
+}
+
+func everyKey() wire.Listing { return wire.Listing{Pattern: []byte("*"), Types: wire.AllTypes} }
+
+func parseListing(words args) (wire.Listing, *wire.Refusal) {
+	l := everyKey()
+	for l.Limit = defaultScanCount; len(words) > 0; words = words[2:] {
+		switch {
+		case len(words) == 1:
+			return l, errSyntax
+		case is(words[0], "match"):
+			l.Pattern = words[1]
+		case is(words[0], "count"):
+			n, ok := parseInt(words[1])
+			if l.Limit = int(min(n, shard.MaxPageRows)); !ok {
+				return l, errNotInteger
+			} else if n < 1 {
+				return l, errSyntax
+			}
+		case is(words[0], "type"):
+			var known bool
+			if l.Types, known = scannedTypes[keyword(words[1])]; !known {
+				return l, invalid("unknown type name '%.*s'", maxQuotedBytes, words[1])
+			}
+		default:
+			return l, errSyntax
+		}
+	}
+	if prefix := glob.Prefix(l.Pattern); shard.Tag(prefix) != nil {
+		l.Prefix = prefix
+	}
+	return l, nil
+}
+
+// mayList returns why the connection cannot have a listing, or nil.
+func (c *conn) mayList(l wire.Listing) *wire.Refusal {
+	shards := c.server.opts.Shards
+	req := wire.Request{Verb: wire.List, Shard: shard.Of(l.Prefix, shards), Listing: &l}
+	if bad := c.login.access.Denial(&req); bad != nil {
+		return bad
+	}
+	if bad := req.Check(shards); bad != nil {
+		return bad
+	}
+	return c.server.lacksLevel(shard.Level3)
+}
+
+// listedShards returns the shards whose keys the connection's server answers for. A cluster client asks every owner.
+func (c *conn) listedShards() (ids []shard.ID) {
+	opts := &c.server.opts
+	add := func(first, last shard.Slot) {
+		for id := first.Shard(opts.Shards); id <= last.Shard(opts.Shards); id++ {
+			ids = append(ids, id)
+		}
+	}
+	if c.view.owners == nil {
+		add(0, shard.MaxShards-1)
+		return ids
+	}
+	for _, r := range c.view.owners.Ranges() {
+		if r.Owner.ID == opts.Node {
+			add(shard.Slot(r.First), shard.Slot(r.Last))
+		}
+	}
+	return ids
+}
+
+// list reads a page that reflects all that was committed before a walk began. So only its first pages wait for a proof.
+func (b *backend) list(ctx context.Context, id shard.ID, l wire.Listing, began route.Birth, v view) *wire.Response {
+	req := wire.Request{Verb: wire.List, Shard: id, Listing: &l, MaxAge: began.Cap(v.maxAge)}
+	v.arrival = clock.Now()
+	answer := b.askCopies(ctx, &req, &v, false)
+	b.accept(&req, answer)
+	return answer
+}
+
+// scan is SCAN cursor [MATCH pattern] [COUNT n] [TYPE type].
+func (c *conn) scan(a args) {
+	from, err := strconv.ParseUint(string(a[1]), 10, 64)
+	l, bad := parseListing(a[2:])
+	if err != nil {
+		bad = invalid("invalid cursor")
+	}
+	var rows []shard.Row
+	var next cursorID
+	if c.pause(); bad == nil {
+		c.await(func() { rows, next, bad = c.scanFrom(cursorID(from), l) })
+	}
+	if bad != nil {
+		c.out.refusal(bad)
+		return
+	}
+	c.out.array(2)
+	c.out.text(strconv.FormatUint(uint64(next), 10))
+	c.out.array(len(rows))
+	for i := range rows {
+		c.out.bulk(rows[i].Key)
+	}
+}
+
+func (c *conn) scanFrom(from cursorID, l wire.Listing) (rows []shard.Row, next cursorID, _ *wire.Refusal) {
+	if bad := c.mayList(l); bad != nil {
+		return nil, 0, bad
+	}
+	s := c.server
+	at, known := s.keyspace.cursors.find(from)
+	if from == 0 {
+		at = cursor{began: route.NewBirth(), shards: c.listedShards()}
+	} else if !known {
+		return nil, 0, errUnknownCursor
+	}
+	if len(l.Prefix) > 0 {
+		at.narrowTo(shard.Of(l.Prefix, s.opts.Shards))
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, s.opts.Timeout)
+	defer cancel()
+	for until := clock.Now().Add(scanTime); len(at.shards) > 0; {
+		l.From = at.place
+		page := s.backend.list(ctx, at.shards[0], l, at.began, c.view)
+		if page.Code != wire.OK {
+			return nil, 0, &page.Refusal
+		}
+		if rows, at.place = append(rows, page.Rows...), page.Document; len(at.place) == 0 {
+			at.shards = at.shards[1:]
+		}
+		if l.Limit -= len(page.Rows); l.Limit <= 0 || len(at.place) > 0 || clock.Now() > until {
+			break
+		}
+	}
+	return rows, s.keyspace.cursors.follow(from, at), nil
+}
+
+func (c *conn) dbSize(args) {
+	var keys int64
+	bad := c.mayList(everyKey())
+	if c.pause(); bad == nil {
+		c.await(func() { keys, bad = c.countKeys() })
+	}
+	(&step{reply: replySum}).answer(&c.out, &result{refusal: bad, numbers: []int64{keys}})
+}
+
+// countKeys walks every shard. No count is kept, since a put does not look whether its key exists (W1).
+func (c *conn) countKeys() (int64, *wire.Refusal) {
+	s, began := c.server, route.NewBirth()
+	timed, cancel := context.WithTimeout(s.ctx, s.opts.Timeout)
+	defer cancel()
+	s.keyspace.counting.Lock()
+	defer s.keyspace.counting.Unlock()
+	counters, ctx := errgroup.WithContext(timed)
+	counters.SetLimit(countedShards)
+	var keys atomic.Int64
+	for _, id := range c.listedShards() {
+		counters.Go(func() error {
+			for l := everyKey(); ctx.Err() == nil; {
+				page := s.backend.list(ctx, id, l, began, c.view)
+				if page.Code != wire.OK {
+					return &page.Refusal
+				}
+				keys.Add(int64(page.Count))
+				if l.From = page.Document; len(l.From) == 0 {
+					return nil
+				}
+			}
+			return errUncounted
+		})
+	}
+	refusal, failed := errors.AsType[*wire.Refusal](counters.Wait())
+	if failed && timed.Err() != nil {
+		refusal = errUncounted
+	}
+	return keys.Load(), refusal
+}

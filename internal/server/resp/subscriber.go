@@ -1,0 +1,153 @@
+package resp
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/pubsub"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// subscriber is a connection's subscription. While the connection has a batch, it writes the messages among its
+// replies. In between, a goroutine comes to send them, so an idle subscriber is parked like any other connection.
+type subscriber struct {
+	*pubsub.Subscription
+	server *Server
+	socket net.Conn
+	counts map[channelKind]int // The connection's own, as is inBatch.
+	// inBatch says that the connection has the floor.
+	inBatch  bool
+	summoned atomic.Bool // A call of send waits for the floor.
+	left     atomic.Bool // The connection has ended the subscription itself.
+
+	// floor is a lock on the socket's sending side, and on the fields below.
+	floor    chan struct{}
+	protocol protocol
+	token    string
+}
+
+// becomeSubscriber must be called within a batch.
+func (c *conn) becomeSubscriber() *subscriber {
+	if c.subscriber == nil {
+		c.subscriber = &subscriber{server: c.server, socket: c.stream.socket, counts: map[channelKind]int{}, floor: make(chan struct{}, 1)}
+		c.subscriber.Subscription = c.server.hub.Open(c.subscriber)
+		c.takeFloor()
+	}
+	return c.subscriber
+}
+
+func (c *conn) endSubscription() {
+	if s := c.subscriber; s != nil {
+		if s.leave(); s.inBatch {
+			<-s.floor
+		}
+		c.subscriber = nil
+	}
+}
+
+// takeFloor comes before a batch. A client that reads nothing until it has sent all may be holding up a message, so it reads on meanwhile.
+func (c *conn) takeFloor() {
+	s := c.subscriber
+	if s == nil {
+		return
+	}
+	for !s.inBatch {
+		select {
+		case s.floor <- struct{}{}:
+			s.inBatch = true
+		case <-time.After(stallNotice):
+			c.stream.gather(stallNotice, maxBacklogBytes)
+		}
+	}
+	c.reviewLogin()
+	c.writeMessages()
+}
+
+// yieldFloor follows a batch, unless that has left a reply unfinished.
+func (c *conn) yieldFloor() {
+	if s := c.subscriber; s != nil && s.inBatch && len(c.stream.kept) == 0 && !c.done {
+		s.inBatch, s.protocol, s.token = false, c.out.protocol, c.login.token
+		<-s.floor
+	}
+}
+
+// writeMessages puts the messages that have come so far among the replies.
+func (c *conn) writeMessages() {
+	for left := c.subscriber.Waiting(); left > 0 && c.login.access != auth.None; {
+		messages := c.subscriber.Take(flushBytes)
+		if len(messages) == 0 {
+			return
+		}
+		c.out.messages(messages)
+		c.flushIfFull()
+		left -= len(messages)
+	}
+}
+
+func (o *output) messages(all []*pubsub.Message) {
+	for _, m := range all {
+		o.push(string(kindOf(m.Channel)) + "message")
+		o.text(m.Channel.Name)
+		o.bulk(m.Payload)
+	}
+}
+
+// Observe implements pubsub.Subscriber.
+func (s *subscriber) Observe(id shard.ID, at shard.Position) {
+	s.server.backend.session.Observe(id, at)
+}
+
+// Ready implements pubsub.Subscriber.
+func (s *subscriber) Ready() {
+	if !s.summoned.Swap(true) {
+		go s.send()
+	}
+}
+
+var messageBuffers = sync.Pool{New: func() any { return new(output) }}
+
+// send writes messages until none is left.
+func (s *subscriber) send() {
+	s.floor <- struct{}{}
+	defer func() { <-s.floor }()
+	s.summoned.Store(false)
+	o := messageBuffers.Get().(*output)
+	defer messageBuffers.Put(o)
+	for messages := s.Take(flushBytes); len(messages) > 0; messages = s.Take(flushBytes) {
+		o.buf, o.protocol = o.buf[:0], s.protocol
+		o.messages(messages)
+		if authorize := s.server.opts.Authorize; authorize != nil && authorize(s.token) == auth.None {
+			s.End(errBadToken)
+		} else if _, err := s.socket.Write(o.buf); err != nil {
+			_ = s.socket.Close()
+			s.leave()
+		}
+	}
+}
+
+// Ended implements pubsub.Subscriber. It closes the connection, if possible between batches. As in Redis it
+// sends no error, which a client would take for the reply to a command.
+func (s *subscriber) Ended(why *wire.Refusal) {
+	if s.left.Load() {
+		return
+	}
+	go func() {
+		s.server.opts.Logger.Warn("dropped a subscriber", "from", s.socket.RemoteAddr(), "reason", why)
+		select {
+		case s.floor <- struct{}{}:
+			defer func() { <-s.floor }()
+		case <-time.After(lastReplyTime):
+		}
+		_ = s.socket.Close()
+	}()
+}
+
+// leave ends the subscription of a connection that needs it no more.
+func (s *subscriber) leave() {
+	s.left.Store(true)
+	s.Close()
+}
