@@ -84,7 +84,7 @@ func wholeScope(layout *placement.Layout) scope {
 
 func (s Share) wants(id shard.ID) bool { return !s.HotShard || id == 0 }
 
-// scope deals out the groups that have nodes in the region. A part's portion of the
+// scope deals out the groups that have nodes in the region or, if those are too few, their nodes there. A part's portion of the
 // load is its share of the nodes, so all followers are about equally busy.
 func (s Share) scope(whole *placement.Layout) (scope, error) {
 	loaded, mine := make([]bool, len(whole.Groups)), make([]bool, len(whole.Groups))
@@ -92,18 +92,22 @@ func (s Share) scope(whole *placement.Layout) (scope, error) {
 		loaded[home.Group] = loaded[home.Group] || s.wants(shard.ID(id))
 	}
 	here := func(id shard.NodeID) bool { return whole.RegionOf(id) == s.Region }
-	dealt, nodes := 0, 0
+	var near []int
+	nodes := 0
 	for g, group := range whole.Groups {
 		if !loaded[g] {
 			continue
 		}
 		if nodes += len(group.Nodes); slices.ContainsFunc(group.Nodes, here) {
-			mine[g] = dealt%s.Parts == s.Part-1
-			dealt++
+			near = append(near, g)
 		}
 	}
-	if dealt < s.Parts {
-		return scope{}, fmt.Errorf("region %q has nodes of %d groups to load, which is too few for %d parts", s.Region, dealt, s.Parts)
+	sharing := len(near) < s.Parts
+	if !sharing {
+		near = dealtTo(s, near)
+	}
+	for _, g := range near {
+		mine[g] = true
 	}
 	own := scope{layout: narrow(whole, mine), region: s.Region}
 	for id, home := range whole.Homes {
@@ -112,8 +116,22 @@ func (s Share) scope(whole *placement.Layout) (scope, error) {
 		}
 	}
 	own.nodes = slices.DeleteFunc(slices.Clone(own.layout.Nodes), func(n placement.Node) bool { return n.Region != s.Region })
+	if sharing {
+		if len(own.nodes) < s.Parts {
+			return scope{}, fmt.Errorf("region %q has %d nodes to load, which is too few for %d parts", s.Region, len(own.nodes), s.Parts)
+		}
+		own.nodes = dealtTo(s, own.nodes)
+	}
 	own.portion = float64(len(own.nodes)) / float64(nodes)
 	return own, nil
+}
+
+// dealtTo returns what a part gets if all is dealt out in turn.
+func dealtTo[T int | placement.Node](s Share, all []T) (own []T) {
+	for i := s.Part - 1; i < len(all); i += s.Parts {
+		own = append(own, all[i])
+	}
+	return own
 }
 
 // narrow returns a layout in which the other groups are empty.

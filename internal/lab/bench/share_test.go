@@ -60,8 +60,28 @@ func TestPartsCoverEveryNodeOnceAndKnowOnlyTheirGroups(t *testing.T) {
 	if math.Abs(portion-1) > 1e-9 {
 		t.Fatalf("the parts make %v of the load", portion)
 	}
-	if _, err := (Share{Region: "r0", Part: 1, Parts: 48}).scope(whole); err == nil {
-		t.Fatal("47 groups were split into 48 parts")
+}
+
+func TestPartsThatOutnumberTheGroupsDivideTheNodes(t *testing.T) {
+	const parts, shards = 3, 86
+	whole, readers, portion := fleetOf(t, 63, shards), map[shard.NodeID]int{}, 0.0
+	for _, region := range regionsOf(whole.Nodes) {
+		for part := 1; part <= parts; part++ {
+			own, err := Share{Region: region, Part: part, Parts: parts}.scope(whole)
+			if err != nil || len(own.shards) != shards {
+				t.Fatalf("part %d has %d shards: %v", part, len(own.shards), err)
+			}
+			for _, n := range own.nodes {
+				readers[n.ID]++
+			}
+			portion += own.portion
+		}
+	}
+	if len(readers) != len(whole.Nodes) || math.Abs(portion-1) > 1e-9 {
+		t.Fatalf("the parts read from %d nodes, and make %v of the load", len(readers), portion)
+	}
+	if _, err := (Share{Region: "r0", Part: 1, Parts: 12}).scope(whole); err == nil {
+		t.Fatal("11 nodes were split into 12 parts")
 	}
 }
 
