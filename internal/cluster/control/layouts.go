@@ -34,13 +34,18 @@ var (
 
 // putLayout returns the operations that store a layout. old may be nil.
 func putLayout(old, next *placement.Layout) []clientv3.Op {
+	return append(announceLayout(old, next), clientv3.OpPut(layoutKey, encodeLayout(next)), clientv3.OpDelete(baseKey))
+}
+
+// announceLayout returns the puts that go with every new layout.
+func announceLayout(old, next *placement.Layout) []clientv3.Op {
 	change := ""
 	if old != nil && old.Needs == next.Needs { // A program that is left behind must not follow by changes.
 		if change = marshal(placement.Diff(old, next)); len(change) > maxChangeBytes {
 			change = ""
 		}
 	}
-	ops := []clientv3.Op{clientv3.OpPut(layoutKey, encodeLayout(next)), clientv3.OpPut(changeKey, change), clientv3.OpPut(digestKey, digestOf(next))}
+	ops := []clientv3.Op{clientv3.OpPut(changeKey, change), clientv3.OpPut(digestKey, digestOf(next))}
 	if next.Needs != 0 {
 		ops = append(ops, clientv3.OpPut(needsKey, fmt.Sprint(next.Needs)))
 	}
@@ -139,7 +144,7 @@ func (c *Client) WatchLayout(ctx context.Context, have *placement.Layout, change
 			return
 		}
 		// The comparison spares a reconnecting node a layout that it has.
-		read := clientv3.OpTxn([]clientv3.Cmp{stampAtLeast(layoutKey, have.Version+1)}, []clientv3.Op{clientv3.OpGet(layoutKey)}, nil)
+		read := clientv3.OpTxn([]clientv3.Cmp{stampAtLeast(layoutKey, have.Version+1)}, []clientv3.Op{getLayout()}, nil)
 		// A lasting failure shows in Unreached, so it is only retried here.
 		_ = c.follow(ctx, c.hearing.regainedBy(c.bulk), read, &etcdserverpb.WatchCreateRequest{Key: []byte(changeKey)}, func(kvs []*mvccpb.KeyValue) error {
 			layout, err := nextLayout(have, kvs)
@@ -161,7 +166,7 @@ func (c *Client) WatchLayout(ctx context.Context, have *placement.Layout, change
 // nextLayout takes a whole layout, or changes to the last one.
 func nextLayout(have *placement.Layout, kvs []*mvccpb.KeyValue) (*placement.Layout, error) {
 	if string(kvs[0].Key) == layoutKey {
-		return decodeLayout(kvs[0].Value)
+		return storedLayout(kvs)
 	}
 	changes := make([]placement.Change, len(kvs))
 	for i, kv := range kvs {

@@ -80,14 +80,14 @@ func (c *candidacy) run(ctx context.Context, server *etcdserver.EtcdServer, roll
 // estimate returns zero if this member cannot lead, or cannot tell how well it would.
 func (c *candidacy) estimate(ctx context.Context, server *etcdserver.EtcdServer) time.Duration {
 	stored := whileOpen(ctx, server, func() *etcdserverpb.RangeResponse {
-		found, _ := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(layoutKey), Serializable: true})
+		found, _ := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(layoutKey), RangeEnd: []byte(afterBaseKey), Serializable: true})
 		return found
 	}).GetKvs()
 	if len(stored) == 0 || server.IsLearner() {
 		return 0
 	}
 	if stored[0].ModRevision != c.revision {
-		layout, err := decodeLayout(stored[0].Value)
+		layout, err := storedLayout(stored)
 		if err != nil {
 			return 0
 		}

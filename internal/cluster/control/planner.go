@@ -272,7 +272,7 @@ func (p *planner) begin(ctx context.Context, known map[shard.NodeID]registration
 
 // draft returns the stored draft, storing one first if these nodes allow a plan.
 func (p *planner) draft(ctx context.Context, known map[shard.NodeID]registration) (*placement.Layout, error) {
-	if draft, err := p.client.readLayout(ctx, draftKey); draft != nil || err != nil {
+	if draft, err := p.client.readLayout(ctx, clientv3.OpGet(draftKey)); draft != nil || err != nil {
 		return draft, err
 	}
 	draft, err := p.firstPlan(new(placement.Layout).SettleHosts(nodesOf(known), placement.Machines{Of: machinesOf(known)}))

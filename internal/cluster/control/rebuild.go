@@ -44,11 +44,11 @@ func (c *Client) at(s Standing) *Client {
 func (c *Client) LastLayout(ctx context.Context) (*placement.Layout, error) {
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
-	reply, err := c.pool.current().commit(ctx, txn{then: []clientv3.Op{clientv3.OpGet(layoutKey)}})
-	if err != nil || valueOf(reply.Responses[0]) == nil {
+	reply, err := c.pool.current().commit(ctx, txn{then: []clientv3.Op{getLayout()}})
+	if err != nil {
 		return nil, err
 	}
-	return decodeLayout(valueOf(reply.Responses[0]))
+	return storedLayout(reply.Responses[0].GetResponseRange().GetKvs())
 }
 
 // OfferLayout is for a node that has yet to follow the rebuild that s shows. If that began from an

@@ -20,12 +20,10 @@ func (c *Client) Geography(ctx context.Context) (*placement.Layout, error) {
 		return nil, err
 	}
 	if entryOf(reply.Responses[1]) != nil {
-		ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
-		defer cancel()
-		if reply, err = c.pool.current().commit(ctx, txn{then: []clientv3.Op{clientv3.OpGet(layoutKey)}}); err != nil {
-			return nil, err
+		layout, err := c.LastLayout(ctx)
+		if err != nil || layout != nil {
+			return layout, err
 		}
-		return decodeLayout(valueOf(reply.Responses[0]))
 	}
 	var spec placement.Spec
 	if stored := valueOf(reply.Responses[0]); stored == nil {

@@ -65,7 +65,7 @@ func stampIs[N ~uint64](key string, n N) []clientv3.Cmp {
 func missing(key string) clientv3.Cmp { return clientv3.Compare(clientv3.CreateRevision(key), "=", 0) }
 
 // marshal encodes a type that JSON can always represent.
-func marshal[T shard.Config | registration | placement.Spec | *placement.Layout | placement.Change](v T) string {
+func marshal[T shard.Config | registration | placement.Spec | *placement.Layout | placement.Change | patch](v T) string {
 	data, err := json.Marshal(v)
 	if err != nil {
 		panic(err)
@@ -87,9 +87,11 @@ func decodeConfig(id shard.ID, value []byte) (shard.Config, error) {
 // and store the rest. It takes this field for a flag, and so cannot read the layout at all.
 const levelFence = `{"upgraded":"to a higher feature level",`
 
-// encodeLayout compresses a layout, behind its stamp.
-func encodeLayout(l *placement.Layout) string {
-	text, out := marshal(l), bytes.NewBufferString(stamp(l.Version))
+func encodeLayout(l *placement.Layout) string { return pack(l, marshal(l)) }
+
+// pack compresses the JSON that stands for a layout, behind its stamp.
+func pack(l *placement.Layout, text string) string {
+	out := bytes.NewBufferString(stamp(l.Version))
 	if l.Needs > shard.Level1 {
 		text = levelFence + text[len("{"):]
 	}
@@ -99,12 +101,20 @@ func encodeLayout(l *placement.Layout) string {
 	return out.String()
 }
 
+func unpack(value []byte) ([]byte, error) {
+	r, err := gzip.NewReader(bytes.NewReader(value[min(stampBytes, len(value)):]))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(r, maxLayoutBytes))
+}
+
 // decodeLayout refuses a layout that needs a newer program, which may have fields that this one would drop.
 func decodeLayout(value []byte) (*placement.Layout, error) {
 	var l placement.Layout
-	r, err := gzip.NewReader(bytes.NewReader(value[min(stampBytes, len(value)):]))
+	text, err := unpack(value)
 	if err == nil {
-		err = json.NewDecoder(io.LimitReader(r, maxLayoutBytes)).Decode(&l)
+		err = json.Unmarshal(text, &l)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("layout: %w: %w", errBadValue, err)

@@ -24,8 +24,9 @@ const (
 // by what it remembers, so the next planner carries on from the layout alone.
 type steward struct {
 	*planner
-	layout *placement.Layout
-	scout  *survey.Scout
+	layout  *placement.Layout
+	scout   *survey.Scout
+	patcher patcher
 
 	firstArrival, lastArrival time.Time
 	restingAt                 shard.LayoutVersion // The last version that left nothing to do.
@@ -74,7 +75,7 @@ func (p *planner) tend(ctx context.Context, layout *placement.Layout, known map[
 		select {
 		case l := <-ordered:
 			if l.Version > s.layout.Version {
-				s.layout = l
+				s.layout, s.patcher = l, patcher{} // An order stores the whole layout, and removes the base.
 			}
 		case <-p.client.Alerts(): // After a rebuild the watch hears nothing, and an idle round makes no call.
 			if _, err := p.client.guarded(ctx); err != nil {
@@ -122,7 +123,8 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node, known map[s
 		return nil
 	}
 	next.Version = old.Version + 1
-	if err := s.client.replaceLayout(ctx, old, next); err != nil {
+	when, ops := s.patcher.put(old, next)
+	if err := s.client.swap(ctx, append(when, stampIs(layoutKey, old.Version)...), ops...); err != nil {
 		return err
 	}
 	s.layout = next

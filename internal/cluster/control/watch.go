@@ -23,19 +23,15 @@ const (
 
 // Layout returns the current layout, or nil if the planner has published none.
 func (c *Client) Layout(ctx context.Context) (*placement.Layout, error) {
-	return c.readLayout(ctx, layoutKey)
+	return c.readLayout(ctx, getLayout())
 }
 
-func (c *Client) readLayout(ctx context.Context, key string) (*placement.Layout, error) {
-	_, reply, err := c.bulk(ctx, clientv3.OpGet(key))
+func (c *Client) readLayout(ctx context.Context, get clientv3.Op) (*placement.Layout, error) {
+	_, reply, err := c.bulk(ctx, get)
 	if err != nil {
 		return nil, err
 	}
-	value := valueOf(reply.Responses[0])
-	if value == nil {
-		return nil, nil
-	}
-	return decodeLayout(value)
+	return storedLayout(reply.Responses[0].GetResponseRange().GetKvs())
 }
 
 // bulk is guarded for large values. A small call finds an endpoint that works,
