@@ -40,6 +40,8 @@ type Options struct {
 	// Examines makes the client tell the members its time, and record the restarts of outside
 	// ones (S10). A node must set it. An operator's machine should not, whatever its clock says.
 	Examines bool
+	// Frugal makes the client keep one connection, and not one to each member.
+	Frugal bool
 	// Machine goes with a node's registration.
 	Machine shard.MachineID
 

@@ -34,8 +34,7 @@ const (
 	keepaliveTimeout = 3 * time.Second
 
 	maxReplyBytes = 64 << 20
-	// bufferBytes is below gRPC's default, since every node keeps a connection
-	// to every member.
+	// bufferBytes is below gRPC's default, since a member has thousands of connections.
 	bufferBytes = 4 << 10
 )
 
@@ -48,6 +47,8 @@ type endpoint struct {
 	strain      atomic.Int32 // Greetings that have timed out since one did not.
 	examiner    *examiner    // Nil unless Options.Examines.
 
+	socket atomic.Pointer[net.Conn] // The last that was opened.
+	nearness
 	checkedAt atomic.Pointer[time.Time] // When a watch last found the member current.
 	toldQuota atomic.Pointer[gauge]
 }
@@ -87,10 +88,13 @@ func newEndpoint(addr string, o Options) (_ *endpoint, err error) {
 func (e *endpoint) dial(ctx context.Context, addr string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
+	began := time.Now()
 	socket, err := e.open(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
+	e.socket.Store(&socket)
+	e.connectedIn(time.Since(began))
 	if e.examiner != nil {
 		e.examiner.dials.Add(1)
 	}
@@ -108,12 +112,14 @@ func (e *endpoint) redial() { e.conn.ResetConnectBackoff() }
 
 // keepWarm reconnects after each loss, which gRPC would put off until a call. A
 // connection counts as failing from its first failed dial until one succeeds.
-func (e *endpoint) keepWarm(ready, failing func()) {
+func (e *endpoint) keepWarm(wanted func() bool, ready, failing func()) {
 	for state := e.conn.GetState(); state != connectivity.Shutdown; state = e.conn.GetState() {
 		ctx, left := context.WithCancel(context.Background())
 		switch state {
 		case connectivity.Idle:
-			e.conn.Connect()
+			if wanted() {
+				e.conn.Connect()
+			}
 		case connectivity.Ready:
 			if e.strain.Store(0); e.examiner != nil {
 				signal(e.examiner.connected)

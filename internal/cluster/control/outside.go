@@ -15,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -101,6 +102,9 @@ func (e *endpoint) keepExamining(ctx context.Context) {
 		case <-e.examiner.connected:
 			pause = minRetry
 		case <-again:
+		}
+		if e.conn.GetState() == connectivity.Idle { // Its next connection is examined.
+			continue
 		}
 		if again = time.After(examineEvery); e.examine(ctx) != nil {
 			again, pause = time.After(pause), min(2*pause, examineTimeout)

@@ -41,7 +41,8 @@ type txn struct {
 type pool struct {
 	endpoints []*endpoint
 	extraTime time.Duration
-	preferred atomic.Int32 // The endpoint that connected first, or has answered in its place.
+	frugal    atomic.Bool
+	preferred atomic.Int32 // The endpoint that is nearest, connected first, or has answered in its place.
 	strain    atomic.Int32 // Queued calls that have timed out since a quick answer.
 
 	calledAt atomic.Pointer[time.Time]
@@ -68,13 +69,17 @@ func newPool(o Options) (*pool, error) {
 		}
 		p.endpoints = append(p.endpoints, e)
 	}
+	if p.frugal.Store(o.Frugal); o.Frugal { // So the clients of a member that fails spread over the others too.
+		rand.Shuffle(len(p.endpoints), func(i, j int) { p.endpoints[i], p.endpoints[j] = p.endpoints[j], p.endpoints[i] })
+	}
 	for i, e := range p.endpoints {
-		go e.keepWarm(func() { p.announce(int32(i)) }, func() { signal(p.failed) })
+		go e.keepWarm(func() bool { return p.keeps(e) }, func() { p.announce(int32(i)) }, func() { signal(p.failed) })
 		if o.Examines {
 			go e.keepExamining(ctx)
 		}
 	}
 	go p.redial(ctx)
+	go p.tidy(ctx)
 	return p, nil
 }
 
@@ -202,13 +207,15 @@ func (p *pool) queue(ctx context.Context, t txn) (*clientv3.TxnResponse, error) 
 func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duration) (*clientv3.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout+p.extraTime)
 	defer cancel()
-	p.noteCall()
+	if p.noteCall(); p.frugal.Load() {
+		hedgeAfter = max(hedgeAfter, frugalHedge)
+	}
 	type result struct {
 		from  int32
 		reply *clientv3.TxnResponse
 		err   error
 	}
-	count, first := int32(len(p.endpoints)), p.preferred.Load()
+	count, first := int32(len(p.endpoints)), p.preferNearest()
 	results := make(chan result, count)
 	var sent, failed int32
 	for {
@@ -226,11 +233,11 @@ func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duratio
 		case <-hedge:
 		case r := <-results:
 			if r.err == nil {
-				p.preferred.CompareAndSwap(first, r.from)
+				p.passOver(first, r.from)
 				return r.reply, nil
 			}
 			if failed++; failed == count || ctx.Err() != nil {
-				p.preferred.CompareAndSwap(first, (first+1)%count)
+				p.passOver(first, (first+1)%count)
 				return nil, r.err
 			}
 		}

@@ -34,7 +34,7 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 	}
 	n.store, err = control.Dial(control.Options{
 		Endpoints: n.Control, Dialer: n.controlDialer(), Credentials: n.credentials, Cluster: n.folder.Cluster(), Examines: true,
-		Machine: n.Machine,
+		Machine: n.Machine, Frugal: mayBeFrugal(n.savedLayout(), n.ID),
 	})
 	if err != nil {
 		return 0, err

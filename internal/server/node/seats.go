@@ -34,8 +34,11 @@ func (s *seats) touch() {
 
 // keepSeats saves the record after each change, until ctx ends.
 func (n *node) keepSeats(ctx context.Context) {
-	saved, now := n.seats.found, n.seats.found
+	saved, now, changed := n.seats.found, n.seats.found, true
 	for clock.Sleep(ctx, seatsDelay+seatsDelayEach*time.Duration(len(now))) == nil {
+		if changed {
+			n.fitStoreConnections()
+		}
 		wait := savePoll
 		n.engine.step(func(c *core.Core) {
 			if !c.SeatsSettled() {
@@ -55,7 +58,9 @@ func (n *node) keepSeats(ctx context.Context) {
 		}
 		select {
 		case <-n.seats.changed:
+			changed = true
 		case <-time.After(wait):
+			changed = false
 		case <-ctx.Done():
 		}
 	}

@@ -1,0 +1,55 @@
+package control
+
+import (
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/connectivity"
+)
+
+const (
+	// A member counts as nearer than another from nearerBy, which load within a region seldom explains.
+	nearerBy = 2 * sameRegionTrip
+	// passedOverFor is how long calls keep away from a near member after another has had to answer for it.
+	passedOverFor = 10 * time.Second
+)
+
+// nearness is what a pool knows of the way to one member.
+type nearness struct {
+	trip         atomic.Int64 // The shortest time that a connect has taken.
+	passedOverAt atomic.Pointer[time.Time]
+}
+
+func (n *nearness) connectedIn(taken time.Duration) {
+	if known := n.trip.Load(); known == 0 || int64(taken) < known {
+		n.trip.Store(int64(taken))
+	}
+}
+
+func (n *nearness) passedOver() bool {
+	at := n.passedOverAt.Load()
+	return at != nil && time.Since(*at) < passedOverFor
+}
+
+// preferNearest returns the endpoint for a call. A swap by way of another region can take
+// three times as long, and which member connected or answered first is often chance.
+func (p *pool) preferNearest() int32 {
+	was := p.preferred.Load()
+	best := was
+	for i, e := range p.endpoints {
+		gain := time.Duration(p.endpoints[best].trip.Load() - e.trip.Load())
+		if gain >= nearerBy && !e.passedOver() && e.conn.GetState() == connectivity.Ready && p.strain.Load() == 0 {
+			best = int32(i)
+		}
+	}
+	p.preferred.CompareAndSwap(was, best)
+	return best
+}
+
+// passOver prefers another endpoint to one that has not answered in time.
+func (p *pool) passOver(slow, to int32) {
+	if slow != to {
+		p.endpoints[slow].passedOverAt.Store(new(time.Now()))
+		p.preferred.CompareAndSwap(slow, to)
+	}
+}
