@@ -69,6 +69,9 @@ const (
 	// Cut asks the primary of several shards for their commit positions at one instant after the request's arrival. Keys
 	// has a key of each shard, and the answer's Parts a position for each. Any other node refuses. It needs feature level 3.
 	Cut
+	// WeighGroup has a node ask its group to Weigh, and returns the Pulses of those that answer as JSON in Document.
+	// It needs the admin token and feature level 3.
+	WeighGroup
 )
 
 // Request is one call from a client.
@@ -168,7 +171,7 @@ func (r *Request) walk(c *codec) {
 			number(c, &home.Last)
 			text(c, &home.Region)
 		}
-	case Locate, Describe, Inspect, Examine, Weigh, Time, Reach, Holdouts:
+	case Locate, Describe, Inspect, Examine, Weigh, Time, Reach, Holdouts, WeighGroup:
 	default:
 		c.fail()
 	}

@@ -171,7 +171,7 @@ func (r *Response) walk(c *codec) {
 		c.config(&r.Config)
 	case Locate:
 		c.config(&r.Config)
-	case Describe, Inspect, Examine, Measure, Revise, Weigh, Holdouts, AdoptHomes, ReviseAfresh:
+	case Describe, Inspect, Examine, Measure, Revise, Weigh, Holdouts, AdoptHomes, ReviseAfresh, WeighGroup:
 		c.bytes(&r.Document)
 	default:
 		c.fail()

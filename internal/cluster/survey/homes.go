@@ -34,11 +34,7 @@ type HomeSummary struct {
 // AskLoads has Summarise give each home's load since the nodes started. A cluster without homes is not asked.
 func (s *Survey) AskLoads(ctx context.Context, router *route.Router) {
 	if len(s.Layout.RegionHomes) > 0 {
-		gather(ctx, router, New(s.Layout), slices.Collect(maps.Keys(s.Status)), question[wire.Pulse]{
-			request: func(shard.NodeID) wire.Request { return wire.Request{Verb: wire.Weigh} },
-			author:  func(p *wire.Pulse) shard.NodeID { return p.Node },
-			take:    func(p *wire.Pulse) { s.loads = append(s.loads, p) },
-		})
+		gather(ctx, router, New(s.Layout), slices.Collect(maps.Keys(s.Status)), weighing(func(p *wire.Pulse) { s.loads = append(s.loads, p) }))
 	}
 }
 

@@ -38,11 +38,12 @@ const (
 // Scout keeps the planner's placement.Facts up to date. Its methods are for one
 // goroutine, and never wait for a node.
 type Scout struct {
-	router *route.Router
-	ctx    context.Context
-	stop   context.CancelFunc
-	layout *placement.Layout
-	nodes  map[shard.NodeID]*sighting
+	credentials *auth.Credentials
+	router      *route.Router
+	ctx         context.Context
+	stop        context.CancelFunc
+	layout      *placement.Layout
+	nodes       map[shard.NodeID]*sighting
 
 	sizes, loads   []float64 // By shard. loads is nil until every node has been asked.
 	meanLoad       float64
@@ -52,6 +53,7 @@ type Scout struct {
 
 	mu      sync.Mutex
 	answers map[shard.NodeID]*wire.Pulse // Since the last look. Nil for no answer.
+	dialled map[shard.NodeID]bool        // Those that have answered the router directly.
 }
 
 // sighting is what a node last said.
@@ -73,11 +75,16 @@ type sighting struct {
 // NewScout returns a scout that has heard nothing yet.
 func NewScout(layout *placement.Layout, credentials *auth.Credentials) *Scout {
 	s := &Scout{
-		router: route.New(layout, route.Options{Credentials: credentials, Operator: true}), layout: layout,
+		credentials: credentials, layout: layout,
 		nodes: map[shard.NodeID]*sighting{}, sizes: make([]float64, layout.Shards()),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.connect()
 	return s
+}
+
+func (s *Scout) connect() {
+	s.router, s.dialled = route.New(s.layout, route.Options{Credentials: s.credentials, Operator: true}), map[shard.NodeID]bool{}
 }
 
 // Close drops the connections.
@@ -108,6 +115,16 @@ func (s *Scout) Look(layout *placement.Layout) {
 	}
 	sweep := max(minSweep, time.Duration(len(layout.Nodes))*sweepPace, time.Duration(layout.Shards()/max(1, len(layout.Groups)))*copyPace)
 	budget, complete := maxSweepAsks, true
+	if len(layout.Groups) > 1 && layout.Level >= shard.Level3 {
+		if len(unsettled) == 0 {
+			s.hangUp()
+		}
+		for _, group := range layout.Groups {
+			if budget > 0 {
+				budget -= s.askGroupIfDue(group.Nodes, now, sweep)
+			}
+		}
+	}
 	for _, n := range layout.Nodes {
 		if budget > 0 && s.askIfDue(n.ID, now, sweep) && s.Silence(n.ID) == 0 {
 			budget--
@@ -119,12 +136,15 @@ func (s *Scout) Look(layout *placement.Layout) {
 	}
 }
 
-func (s *Scout) askIfDue(node shard.NodeID, now time.Time, every time.Duration) bool {
-	seen := s.nodes[node]
-	if seen == nil {
-		seen = new(sighting)
-		s.nodes[node] = seen
+func (s *Scout) sightingOf(node shard.NodeID) *sighting {
+	if s.nodes[node] == nil {
+		s.nodes[node] = new(sighting)
 	}
+	return s.nodes[node]
+}
+
+func (s *Scout) askIfDue(node shard.NodeID, now time.Time, every time.Duration) bool {
+	seen := s.sightingOf(node)
 	if !seen.answered {
 		every = min(every, minSweep) // So that its silence is known to be unbroken.
 	}
@@ -132,16 +152,24 @@ func (s *Scout) askIfDue(node shard.NodeID, now time.Time, every time.Duration) 
 		return false
 	}
 	seen.askedAt, seen.asking = now, true
-	go func() {
-		pulse, _ := question[wire.Pulse]{
-			request: func(shard.NodeID) wire.Request { return wire.Request{Verb: wire.Weigh} },
-			author:  func(p *wire.Pulse) shard.NodeID { return p.Node },
-		}.ask(s.ctx, s.router, node)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.answers[node] = pulse
-	}()
+	go s.askDirectly(s.router, node)
 	return true
+}
+
+func (s *Scout) askDirectly(router *route.Router, node shard.NodeID) {
+	pulse, _ := weighing(nil).ask(s.ctx, router, node)
+	if pulse != nil {
+		s.mu.Lock()
+		s.dialled[node] = true
+		s.mu.Unlock()
+	}
+	s.deliver(node, pulse)
+}
+
+func (s *Scout) deliver(node shard.NodeID, pulse *wire.Pulse) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answers[node] = pulse
 }
 
 func (s *Scout) take(seen *sighting, pulse *wire.Pulse) {

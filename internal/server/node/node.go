@@ -118,16 +118,17 @@ type node struct {
 
 	displaced chan struct{} // The node must register again.
 
-	engine    engine
-	reads     reads
-	clients   *admit.Line
-	events    events
-	trails    meter.Trails
-	mesh      *link.Mesh
-	router    lazyRouter // For Redis clients.
-	forwarder forwarder
-	backoff   *admit.Backoff
-	serving   atomic.Bool
+	engine      engine
+	reads       reads
+	clients     *admit.Line
+	events      events
+	trails      meter.Trails
+	mesh        *link.Mesh
+	router      lazyRouter // For Redis clients.
+	groupRouter lazyRouter
+	forwarder   forwarder
+	backoff     *admit.Backoff
+	serving     atomic.Bool
 
 	handshakes *admit.Handshakes
 
@@ -252,12 +253,16 @@ func (n *node) serve(boot shard.BootID) {
 		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds, Adopted: n.adopted,
 		Seats: n.seats.found, Disposal: disposal{n, ctx}, Stored: slices.Concat(n.state.Shards(), n.log.Shards()),
 	}, clock.Now(), n.engine.time.own()))
+	n.groupRouter.connect = func() *route.Router {
+		return route.New(n.layout.Load(), route.Options{Credentials: n.credentials, Operator: true})
+	}
 	n.router.connect = func() *route.Router { return n.informedRouter(route.Options{}) }
 	n.onClose(func() {
 		n.serving.Store(false)
 		n.engine.stop()
 		cancel()
 		n.router.Close()
+		n.groupRouter.Close()
 		n.forwarder.Close()
 		_ = n.mesh.Close()
 		n.tasks.Wait()

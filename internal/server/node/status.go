@@ -17,7 +17,7 @@ import (
 )
 
 func wantsDocument(verb wire.Verb) bool {
-	return slices.Contains([]wire.Verb{wire.Describe, wire.Revise, wire.ReviseAfresh, wire.Inspect, wire.Examine, wire.Measure, wire.Weigh, wire.Holdouts, wire.AdoptHomes}, verb)
+	return slices.Contains([]wire.Verb{wire.Describe, wire.Revise, wire.ReviseAfresh, wire.Inspect, wire.Examine, wire.Measure, wire.Weigh, wire.WeighGroup, wire.Holdouts, wire.AdoptHomes}, verb)
 }
 
 // describe answers the requests that are about the cluster, not its data. It calls awaitTurn
@@ -41,6 +41,8 @@ func (n *node) describe(req *wire.Request, awaitTurn func()) *wire.Response {
 		err = n.layouts.Revise(req.Version, n.layout.Load().Version, out)
 	case wire.Weigh:
 		out.Document, err = n.observers.weight.get(func() ([]byte, error) { return json.Marshal(n.weigh()) })
+	case wire.WeighGroup:
+		out.Document, err = n.weighGroup()
 	case wire.Holdouts:
 		out.Document, err = n.observers.holdouts.get(n.holdouts)
 	case wire.AdoptHomes:
