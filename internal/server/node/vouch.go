@@ -16,6 +16,9 @@ import (
 // heldLife is how long a node reports a swap that it held back. The core repeats it sooner.
 const heldLife = 2 * time.Second
 
+// slowSwap is the time from which a swap is a large part of a failover, and is logged.
+const slowSwap = 100 * time.Millisecond
+
 var errNotIntact = errors.New("the folder may have lost what this node would vouch for")
 
 // vouching is a node's part in rule S10: a store that has restarted may have gone
@@ -137,9 +140,13 @@ func (n *node) swapConfigs(ctx context.Context, batch []shard.Config) ([]shard.C
 	for i, swap := range allowed {
 		from[i] = swap.From
 	}
+	began := time.Now()
 	stored, err := n.checked(func(ctx context.Context, _ []shard.Config) ([]shard.Config, error) {
 		return n.store.SwapConfigs(ctx, restart, allowed)
 	})(ctx, from)
+	if took := time.Since(began); err == nil && took >= slowSwap {
+		n.Logger.Info("waited for the control store to change sync sets", "shards", len(allowed), "took", took.Round(time.Millisecond))
+	}
 	return stored, errors.Join(err, held)
 }
 
