@@ -46,3 +46,27 @@ func TestARepairDialsNoOtherRegion(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLossOfARegionWaitsForNoDialOfAWitnessOrAHead(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds {
+		c, err := newCluster(seed, shape{nodes: 24, regions: 6}, traceOutput(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.advance(warmUp + settleFor)
+		c.network.dialsFrom = moment(warmUp)
+		var left []*node
+		for _, n := range c.nodes {
+			if n.Region == c.byID["a"].Region {
+				n.cutPower(false)
+			} else {
+				left = append(left, n)
+			}
+		}
+		c.advance(1500 * time.Millisecond)
+		if c.err != nil || slices.ContainsFunc(left, func(n *node) bool { return n.status(0).Committed.Epoch == 1 }) {
+			t.Fatalf("seed %d: a copy has nothing from the new primary: %v%s", seed, c.err, c.describe(0))
+		}
+	}
+}

@@ -80,6 +80,9 @@ func (p *Peer) OnBusy() { p.busy = true }
 // Busy reports that the peer was short of processor time when it last pinged or answered.
 func (p *Peer) Busy() bool { return p.busy }
 
+// Swamped reports that the peer or this node is far behind with its work, again and again.
+func (p *Peer) Swamped() bool { return p.Slack() >= slackFactor*swampedFrom }
+
 // covers reports that at some time, this node was getting over a stop that came after another.
 func (s *stall) covers(at, after shard.Instant) bool { return s.at > after && at < s.until }
 

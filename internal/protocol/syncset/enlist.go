@@ -41,7 +41,8 @@ func (s *Set) survivors() []shard.Member {
 
 // prepareTakeover asks what a takeover would have to wait for, once the primary is halfway to being lost.
 func (s *Set) prepareTakeover() {
-	if s.host.Peers.Get(s.copy.Config().Primary().Node).Lost(secondaryPatience/2) && s.mayEnlist() {
+	primary := s.host.Peers.Get(s.copy.Config().Primary().Node)
+	if primary.Lost(s.patienceWithPrimary(primary)-secondaryPatience/2) && s.mayEnlist() {
 		s.hearsStore()
 		s.fill(s.survivors())
 		s.mayLosePackets()
@@ -92,7 +93,7 @@ func (s *Set) fill(members []shard.Member) (_ []shard.Member, hopeful bool) {
 	regionLost := len(members) == 1 && !s.withPrimary(s.host.Self.Node)
 	fit := func(option *peer.Peer) bool {
 		_, listed := config.Listed(option.ID)
-		return !listed && (!regionLost || !s.withPrimary(option.ID)) && !s.node.benched(option.Member()) && !s.node.slowLink(option)
+		return !listed && (option.Lively() || !s.besideMember(option)) && (!regionLost || !s.withPrimary(option.ID)) && !s.node.benched(option.Member()) && !s.node.slowLink(option)
 	}
 	for len(members) < shard.FullSet {
 		best, undecided := firstAnswering(s.ranked(members).options, fit)

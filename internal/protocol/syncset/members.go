@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -66,7 +67,7 @@ func (p *primary) judge(o *other) {
 		o.fault = restarted
 	case o.peer.Down():
 		o.fault = closed
-	case o.peer.Failed(primaryPatience, o.since) || p.stillSilent(o):
+	case o.peer.Failed(p.patienceWithSecondary(o), o.since) || p.stillSilent(o):
 		o.fault = silent
 	case p.quietOnShard(o.peer, o.heardAt, o.since, patience) || p.laneStuck(o):
 		o.fault = silent
@@ -108,8 +109,8 @@ func (p *primary) reviewMembers() {
 	settled := p.proposal == nil && !p.confined && len(p.others) == shard.FullSet-1
 	members := append(make([]shard.Member, 0, shard.FullSet), p.host.Self)
 	for _, o := range p.others {
-		if p.judge(o); o.peer.Lost(primaryPatience / 2) {
-			p.hearsStore() // A swap would wait for that answer.
+		if p.judge(o); o.peer.Lost(p.patienceWithSecondary(o) - primaryPatience/2) {
+			p.prepareEviction(o)
 		}
 		if o.standing == listed && o.fault == sound {
 			members = append(members, o.Member)
@@ -144,6 +145,14 @@ func (p *primary) reviewMembers() {
 	unsettled := p.proposal != nil || slices.ContainsFunc(p.others, func(o *other) bool { return o.standing == proposed })
 	if config := p.copy.Config(); unsettled || len(members) != len(config.Members) {
 		p.propose(members) // Also when nothing changes: only a later config settles a swap (S6).
+	}
+}
+
+// prepareEviction asks what replacing a member would have to wait for, once that is halfway to being lost.
+func (p *primary) prepareEviction(o *other) {
+	if p.hearsStore(); o.standing == listed && o.fault == sound {
+		staying := slices.DeleteFunc(slices.Clone(p.copy.Config().Members), func(m shard.Member) bool { return m == o.Member })
+		firstAnswering(p.ranked(staying).options, func(option *peer.Peer) bool { return !p.besideMember(option) })
 	}
 }
 

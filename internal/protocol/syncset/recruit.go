@@ -173,11 +173,15 @@ func (p *primary) first(options []*peer.Peer, fit func(*peer.Peer) bool) (best *
 		case p.find(option.Member()) != nil || !fit(option):
 		case option.Lively() && (!p.mayMissPackets() || option.CarriesFullSize()):
 			return option, undecided
-		case !unreachable(option):
+		case !unreachable(option) && !p.besideSilentMember(option):
 			undecided = true
 		}
 	}
 	return nil, undecided
+}
+
+func (p *primary) besideSilentMember(option *peer.Peer) bool {
+	return p.acknowledging() < len(p.copy.Config().Members) && p.besideMember(option)
 }
 
 // mayMissPackets reports that a primary which has worked has lost every secondary. If it is

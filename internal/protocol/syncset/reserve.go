@@ -1,6 +1,7 @@
 package syncset
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -33,6 +34,26 @@ func (s *Set) keepReserves() {
 	}
 	if first, found := s.reserveFor(lost, self); found {
 		s.reserveFor(lost, self, first)
+	}
+	s.reserveOutside()
+}
+
+// reserveOutside keeps in touch with the others that the loss of the primary's region would leave. Those are
+// the nearest that could witness an intent (S10) with a few to spare, and the heads, which would need a source.
+func (s *Set) reserveOutside() {
+	r := s.roll()
+	witnesses := witnessQuorum(r.witnesses) + firstOptions
+	for _, f := range r.checkers.followers {
+		if s.withPrimary(f.node) {
+			continue
+		}
+		p, rank := s.host.Peers.Get(f.node), slices.Index(s.host.Layout.Neighbours(s.copy.ID, f.node), f.node)
+		if witnesses--; witnesses >= 0 || rank == 0 {
+			p.Ping()
+		}
+		if rank == 0 {
+			s.openLanes(p)
+		}
 	}
 }
 

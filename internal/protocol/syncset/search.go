@@ -126,6 +126,12 @@ func (s *search) putLast(option *peer.Peer) {
 
 func unreachable(option *peer.Peer) bool { return option.Lost(choiceWait) || option.Leaving() }
 
+// besideMember reports that an option is on the host of a member, which can only be one that it would replace.
+// It most likely shares that member's fault, so nobody waits for its answer.
+func (s *Set) besideMember(option *peer.Peer) bool {
+	return s.sharesHost(option.ID, s.copy.Config().Members)
+}
+
 // ruleOut notes that a joiner cannot be the third disk now.
 func (p *primary) ruleOut(o *other) {
 	p.search.ruleOut(o)

@@ -63,7 +63,7 @@ func (s *Set) lostPrimary() loss {
 		return primaryClosed
 	case s.inLossyRegion(p.ID):
 		return regionLossy
-	case p.Lost(secondaryPatience):
+	case p.Lost(s.patienceWithPrimary(p)):
 		return primarySilent
 	case s.quietOnShard(p, s.fedAt, s.term.since, shardPatience): // Rounds may pass where entries do not.
 		return shardSilent
@@ -124,12 +124,15 @@ func (s *Set) reviewPrimary() {
 	}
 	deaf := reason == primarySilent && s.mayBeDeaf(config.Primary().Node, doubt.since)
 	// The other's opinion and a recruit are sought during a busy primary's grace, and not after it.
-	doubt.excused = reason == primarySilent && !s.host.Peers.Get(config.Primary().Node).Failed(secondaryPatience, s.term.since)
+	primary := s.host.Peers.Get(config.Primary().Node)
+	doubt.excused = reason == primarySilent && !primary.Failed(s.patienceWithPrimary(primary), s.term.since)
 	members := []shard.Member{s.host.Self, config.Primary()}
 	var full []shard.Member
 	var enlisting bool
 	if reason.gone() && !doubt.excused && !s.defersTo(other, witness) {
 		full, enlisting = s.enlist()
+	} else if doubt.excused {
+		s.prepareTakeover()
 	}
 	if witness != nil {
 		members[1] = other
@@ -254,7 +257,8 @@ func (s *Set) isSecondaryIn(epoch shard.Epoch) bool {
 func (s *Set) onSuspect(from *peer.Peer, m *wire.Suspect) {
 	s.copy.Inform(from, wire.Control, m.Epoch)
 	if s.copy.See(m.Epoch); s.isSecondaryIn(m.Epoch) {
-		lost := s.lostPrimary() != notLost || s.host.Peers.Get(s.copy.Config().Primary().Node).Behind(secondaryPatience)
+		primary := s.host.Peers.Get(s.copy.Config().Primary().Node)
+		lost := s.lostPrimary() != notLost || primary.Behind(s.patienceWithPrimary(primary))
 		from.Send(wire.Control, s.copy.ID, &wire.Opinion{Epoch: m.Epoch, Lost: lost})
 		s.onOpinion(from, m.Epoch, true)
 	}

@@ -18,6 +18,9 @@ const (
 	// The primary gives up first, so that a bad link costs a secondary and not a takeover.
 	primaryPatience   = 500 * time.Millisecond
 	secondaryPatience = 600 * time.Millisecond
+	// Across regions, slack takes the place of up to so much of each. A false takeover costs more than a false eviction.
+	primaryOverlap   = 350 * time.Millisecond
+	secondaryOverlap = 250 * time.Millisecond
 	// shardPatience covers a node that answers pings but is silent on one shard.
 	shardPatience = 2500 * time.Millisecond
 	// witnessPatience is how long a secondary waits for the other one's opinion.
