@@ -356,7 +356,7 @@ func (c *conn) startStep(plan planner, a args) {
 	id, _ := s.home(shards)
 	bad = s.check(id, shards)
 	switch {
-	case bad == errCrossShard && len(s.ops) == 0:
+	case bad == errCrossShard && len(s.ops) == 0 && s.queries == nil:
 		c.startSpread(s)
 	case bad == errCrossShard && c.flow != nil && s.onlyDeletes():
 		c.startSpreadDelete(s.ops)
