@@ -2,6 +2,7 @@ package collection
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -93,17 +94,7 @@ func Changes(entry shard.Entry) iter.Seq[Change] {
 				c.gather(effect)
 				continue
 			}
-			if !effect.Type.IsCollection() {
-				c = Change{Effect: effect}
-			} else {
-				head := shard.Row{Value: effect.Value, Type: effect.Type}
-				for member := range Members(head) {
-					c.Members = append(c.Members, member)
-				}
-				c.Effect, c.Size, c.Whole = effect, Size(head), c.Whole || !effect.Type.IsLarge()
-				c.Value, c.Type = nil, effect.Type&^shard.Large
-			}
-			if !yield(c) {
+			if c.Finish(effect); !yield(c) {
 				return
 			}
 			c = Change{}
@@ -123,4 +114,15 @@ func (c *Change) gather(effect shard.Effect) {
 		member, _ := MemberOf(name, effect.Value)
 		c.Members = append(c.Members, member)
 	}
+}
+
+// Finish takes the effect on the key itself.
+func (c *Change) Finish(effect shard.Effect) {
+	if !effect.Type.IsCollection() {
+		*c = Change{Effect: effect}
+		return
+	}
+	head := shard.Row{Value: effect.Value, Type: effect.Type}
+	c.Effect, c.Size, c.Whole = effect, Size(head), c.Whole || !effect.Type.IsLarge()
+	c.Value, c.Type, c.Members = nil, effect.Type&^shard.Large, slices.AppendSeq(c.Members, Members(head))
 }

@@ -43,9 +43,12 @@ func (r *reads) fetch(req *wire.Request, out *wire.Response) {
 		return
 	}
 	f := <-r.fetchers
-	if req.Verb == wire.Get {
+	switch {
+	case req.Verb == wire.Get && len(req.Queries) > 0:
+		_, _, _ = r.query(req, new(wire.Response), &f.arena)
+	case req.Verb == wire.Get:
 		f.rows, _, _ = r.node.state.Get(req.Shard, req.Keys, f.rows[:0], &f.arena)
-	} else {
+	default:
 		f.rows, _, _ = r.node.state.Scan(req.Shard, req.Range, f.rows[:0], &f.arena)
 	}
 	clear(f.rows)

@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	commands "github.com/cascade-kv/cascade/internal/protocol/collection"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -116,15 +117,30 @@ func (n *node) writeRows(w io.Writer, id shard.ID, upTo shard.Position) error {
 	}
 	defer snapshot.Close()
 	out := newKeptEncoder(w)
-	rows := state.NewRowReader(id, snapshot.Point.Position, func(row shard.Row) error {
+	write := func(row shard.Row, line keptLine) error {
 		if row.Version > upTo {
 			return nil
 		}
 		if n.disk().Space != wire.Ample {
 			return syscall.ENOSPC
 		}
-		return out.Encode(lineOf(shard.Point{Position: row.Version}, shard.Effect{Kind: shard.Put, Key: row.Key, Value: row.Value, ExpiresAt: row.ExpiresAt}))
+		line.Position = row.Version
+		return out.Encode(line)
+	}
+	rows := state.NewRowReader(id, snapshot.Point.Position, func(row shard.Row) error {
+		var change commands.Change
+		change.Finish(shard.Effect{Kind: shard.Put, Type: row.Type, Key: row.Key, Value: row.Value, ExpiresAt: row.ExpiresAt})
+		return write(row, lineOf(shard.Point{}, change))
 	})
+	rows.Elements = func(row shard.Row) error {
+		member, ok := commands.MemberOf(shard.ElementKey(row.Key).Name(), row.Value)
+		if !ok {
+			return nil
+		}
+		line := keptLine{Op: "member", Members: []keptMember{keptMemberOf(member)}}
+		line.Key, line.KeyBase64 = textOrBytes(shard.ElementKey(row.Key).Owner())
+		return write(row, line)
+	}
 	var chunk []byte
 	for cursor := state.Cursor(nil); ; {
 		if chunk, cursor, err = snapshot.Read(chunk[:0], cursor, keepBatchBytes); err != nil || len(chunk) == 0 {
@@ -152,6 +168,28 @@ type keptLine struct {
 	Value       *string        `json:"value,omitempty"`
 	ValueBase64 []byte         `json:"value_base64,omitempty"`
 	ExpiresAt   shard.WallTime `json:"expires_at_ms,omitempty"`
+
+	Type    string       `json:"type,omitempty"`
+	Whole   bool         `json:"whole,omitempty"`
+	Members []keptMember `json:"members,omitempty"`
+	Removed []keptMember `json:"removed,omitempty"`
+}
+
+type keptMember struct {
+	Name        *string `json:"name,omitempty"`
+	NameBase64  []byte  `json:"name_base64,omitempty"`
+	Value       *string `json:"value,omitempty"`
+	ValueBase64 []byte  `json:"value_base64,omitempty"`
+	Score       string  `json:"score,omitempty"` // Unless it is zero. JSON's numbers cannot be infinite.
+}
+
+func keptMemberOf(m commands.Member) (kept keptMember) {
+	if kept.Name, kept.NameBase64 = textOrBytes(m.Name); m.Value != nil {
+		kept.Value, kept.ValueBase64 = textOrBytes(m.Value)
+	} else if m.Score != 0 {
+		kept.Score = string(commands.AppendScore(nil, m.Score))
+	}
+	return kept
 }
 
 var keptOps = map[shard.EffectKind]string{shard.Put: "put", shard.Delete: "delete", shard.DeleteTag: "delete-tag"}
@@ -181,17 +219,25 @@ func writeLog(w io.Writer, log replica.Log, id shard.ID) error {
 }
 
 func writeEntry(out *json.Encoder, e shard.Entry) error {
-	for effect := range e.Effects() {
-		if err := out.Encode(lineOf(e.Point, effect)); err != nil {
+	for change := range commands.Changes(e) {
+		if err := out.Encode(lineOf(e.Point, change)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func lineOf(at shard.Point, effect shard.Effect) keptLine {
+func lineOf(at shard.Point, effect commands.Change) keptLine {
 	line := keptLine{Position: at.Position, Epoch: at.Epoch, Op: keptOps[effect.Kind], ExpiresAt: effect.ExpiresAt}
-	if line.Key, line.KeyBase64 = textOrBytes(effect.Key); effect.Kind == shard.Put {
+	if line.Key, line.KeyBase64 = textOrBytes(effect.Key); effect.Type.IsCollection() {
+		line.Op, line.Type, line.Whole = effect.Word(), effect.Type.String(), effect.Whole
+		for _, member := range effect.Members {
+			line.Members = append(line.Members, keptMemberOf(member))
+		}
+		for _, name := range effect.Removed {
+			line.Removed = append(line.Removed, keptMemberOf(commands.Member{Name: name}))
+		}
+	} else if effect.Kind == shard.Put {
 		line.Value, line.ValueBase64 = textOrBytes(effect.Value)
 	}
 	return line

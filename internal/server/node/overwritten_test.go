@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 
+	commands "github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/mutate"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -33,7 +35,12 @@ func TestAConflictingCopyIsSavedWholeOrStays(t *testing.T) {
 	var last shard.Point
 	var entries []shard.Entry
 	for i := range 3 {
-		e := shard.Draft{Epoch: 1, Effects: []shard.Effect{{Kind: shard.Put, Key: fmt.Append(nil, i), Value: []byte("v")}}}.After(last)
+		effects, _ := mutate.Evaluate([]shard.Op{
+			{Kind: shard.OpPut, Key: fmt.Append(nil, i), Value: []byte("v")},
+			commands.AddOp(fmt.Append(nil, "small", i), shard.TypeSortedSet, []commands.Member{{Name: []byte("s"), Score: 1.5}}),
+			commands.AddOp(fmt.Append(nil, "large", i), shard.TypeHash, []commands.Member{{Name: []byte("l"), Value: make([]byte, 2000)}}),
+		}, func([]byte) shard.Row { return shard.Row{} }, last.Position+1, 0)
+		e := shard.Draft{Epoch: 1, Effects: effects}.After(last)
 		last, entries = e.Point, append(entries, e)
 	}
 	check(n.state.Apply(0, entries))
@@ -56,9 +63,14 @@ func TestAConflictingCopyIsSavedWholeOrStays(t *testing.T) {
 	for line := range strings.Lines(string(text)) {
 		var kept keptLine
 		check(json.Unmarshal([]byte(line), &kept))
-		keys = append(keys, *kept.Key)
+		if kept.Op == "put" {
+			keys = append(keys, *kept.Key)
+		}
+		for _, m := range kept.Members {
+			keys = append(keys, *kept.Key+":"+*m.Name+m.Score)
+		}
 	}
-	if slices.Sort(keys); !slices.Equal(keys, []string{"0", "1", "2"}) {
+	if slices.Sort(keys); !slices.Equal(keys, strings.Fields("0 1 2 large0:l large1:l large2:l small0:s1.5 small1:s1.5 small2:s1.5")) {
 		t.Errorf("it saved %s", text)
 	}
 }

@@ -104,15 +104,19 @@ func (c *client) refuseOverdue(req *wire.Request, now shard.Instant) bool {
 // holdRows returns a hold on the rows that a write needs and memory lacks, or nil if there are none.
 func (c *client) holdRows(req *wire.Request) *state.Hold {
 	var missing [][]byte
-	for i := range req.Write.Ops {
-		if op := &req.Write.Ops[i]; mutate.LooksUp(op) && !c.node.state.InMemory(req.Shard, op.Key, &c.arena) {
+	ops := req.Write.KeyByKey()
+	for i := range ops {
+		if op := &ops[i]; mutate.LooksUp(op) && !c.node.state.InMemory(req.Shard, op.Key, &c.arena) {
 			missing = append(missing, op.Key)
 		}
 	}
-	if missing == nil || c.node.config(req.Shard).Primary().Node != c.node.ID {
+	trial := c.node.trialOf(req)
+	if missing == nil && trial == nil || c.node.config(req.Shard).Primary().Node != c.node.ID {
 		return nil
 	}
-	return c.node.state.Hold(req.Shard, missing)
+	hold := c.node.state.Hold(req.Shard, missing)
+	hold.Also = trial
+	return hold
 }
 
 // park copies a write out of its frame, and puts it at the end of its shard's line.

@@ -19,6 +19,9 @@ type heldRow struct {
 // Hold keeps rows in memory, so that a Lookup of them does not wait for the device.
 // The cache could not promise that: it drops rows, and takes no large ones.
 type Hold struct {
+	// Also, if set, is one more read for FetchRest, which only fills the caches.
+	Also func()
+
 	store   *Store
 	sh      *shardState
 	rows    []*heldRow
@@ -67,13 +70,19 @@ func (h *Hold) FetchCached() bool {
 	for ; h.fetched < len(h.rows) && !h.store.Cold(clock.Now()); h.fetched++ {
 		h.fetch(h.rows[h.fetched])
 	}
-	return h.fetched == len(h.rows)
+	return h.fetched == len(h.rows) && h.Also == nil
 }
 
 // FetchRest reads the rows that FetchCached left, side by side. It calls done on another goroutine.
 func (h *Hold) FetchRest(done func()) {
 	rest := h.rows[h.fetched:]
-	h.store.readAside(&readJob{reads: len(rest), read: func(i int) { h.fetch(rest[i]) }, done: done})
+	h.store.readAside(&readJob{reads: len(rest) + 1, done: done, read: func(i int) {
+		if i < len(rest) {
+			h.fetch(rest[i])
+		} else if h.Also != nil {
+			h.Also()
+		}
+	}})
 }
 
 // fetch leaves errors to the Lookup that follows. A row for which the store has no room

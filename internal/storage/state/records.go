@@ -78,21 +78,27 @@ func rowOf(stored, value []byte) (shard.Row, bool) {
 type RowReader struct {
 	records
 	visit func(shard.Row) error
+	// Elements, if set, is given those of large collections, under their shard.ElementKey. All come before
+	// the first row, and some may be left over from a collection that is gone.
+	Elements func(shard.Row) error
 }
 
 // NewRowReader reads a snapshot that was taken at a position. A row lasts until
 // visit returns.
 func NewRowReader(id shard.ID, at shard.Position, visit func(shard.Row) error) *RowReader {
-	return &RowReader{records{id: id, at: at}, visit}
+	return &RowReader{records: records{id: id, at: at}, visit: visit}
 }
 
 // Add visits the rows in the next chunk from Snapshot.Read.
 func (r *RowReader) Add(chunk []byte) error {
 	return r.each(chunk, func(key, value []byte) error {
-		if section(key[2]) != rowSection {
+		visit := r.visit
+		if s := section(key[2]); s == elementSection && r.Elements != nil {
+			visit = r.Elements
+		} else if s != rowSection {
 			return nil
 		}
 		row, _ := rowOf(key, value)
-		return r.visit(row)
+		return visit(row)
 	})
 }
