@@ -71,6 +71,9 @@ func newGetCommand() *cobra.Command {
 		Long: `Print a key's value. A pipe or file gets exactly its bytes. A terminal gets a
 line, in quotes and with escapes if the value is not plain text.
 
+A hash, a set or a sorted set gets a line for each member, in no order. Its value
+or score follows a tab. Over 1,000 members are read in pages, at several positions.
+
 Exits with 2 if the key is absent.`,
 		Example: "  cascade get '{u42}:profile'\n  cascade get -v --max-age 5s --local n4 greeting",
 		Args:    cobra.ExactArgs(1),
@@ -78,7 +81,7 @@ Exits with 2 if the key is absent.`,
 	read := newReadFlags(cmd)
 	verbose := cmd.Flags().BoolP("verbose", "v", false, "also print the shard, position and version, to stderr")
 	cmd.RunE = newClusterFlag(cmd).withClient(func(cmd *cobra.Command, client *cascade.Client, args []string) error {
-		item, err := client.Get(cmd.Context(), args[0], read.options()...)
+		item, err := client.Type(cmd.Context(), args[0], read.options()...)
 		if err != nil {
 			return err
 		}
@@ -88,6 +91,9 @@ Exits with 2 if the key is absent.`,
 		}
 		if !item.Exists() {
 			return fmt.Errorf("%w: %q", errAbsent, args[0])
+		}
+		if item.Type != cascade.TypeString {
+			return listMembers(cmd.OutOrStdout(), "", item.Type, client.Members(cmd.Context(), item.Key, read.options()...))
 		}
 		return printValue(cmd.OutOrStdout(), item.Value)
 	})

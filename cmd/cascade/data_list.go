@@ -18,9 +18,10 @@ Go's escapes.`
 
 func newScanCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "scan PREFIX",
-		Short:   "List keys and values in order",
-		Long:    "List the keys that start with PREFIX, which must hold a whole {tag}, and their values." + listingHelp,
+		Use:   "scan PREFIX",
+		Short: "List keys and values in order",
+		Long: "List the keys that start with PREFIX, which must hold a whole {tag}, and their values.\n" +
+			"A collection gets a line for each member: the key, the type, the member, and its value or score." + listingHelp,
 		Example: "  cascade scan '{u42}'\n  cascade scan --rev --limit 20 '{u42}:inbox:'",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -36,7 +37,11 @@ func newScanCommand() *cobra.Command {
 			if err != nil {
 				return errors.Join(err, out.Flush())
 			}
-			_, err = fmt.Fprintf(out, "%s\t%s\n", printable(item.Key), printable(string(item.Value)))
+			if key := printable(item.Key); item.Type == cascade.TypeString {
+				_, err = fmt.Fprintf(out, "%s\t%s\n", key, printable(string(item.Value)))
+			} else {
+				err = listMembers(out, key+"\t"+item.Type.String()+"\t", item.Type, client.Members(cmd.Context(), item.Key, read.options()...))
+			}
 			if listed++; err != nil || listed == *limit {
 				break
 			}
@@ -51,7 +56,10 @@ func newWatchCommand() *cobra.Command {
 		Use:   "watch {TAG | --shard N}",
 		Short: "Print changes as they commit",
 		Long: `Print each change under a tag, or in a whole shard, until interrupted. A line
-has the position, then "put", "del" or "del-tag", the key, and a put's value.` + listingHelp,
+has the position, then "put", "del" or "del-tag", the key, and a put's value.
+
+A change to a collection has lines of "put-member" and "del-member". If they follow
+"new-hash", "new-set" or "new-zset", they are all of its members.` + listingHelp,
 		Example: "  cascade watch u42\n  cascade watch --shard 7 --after 812",
 		Args:    cobra.MaximumNArgs(1),
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
@@ -86,6 +87,17 @@ func TestDataCommands(t *testing.T) {
 			t.Errorf("%s: got %q, want %q", line, got, want)
 		}
 	}
+	client, err := cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	if _, err := client.Batch(t.Context(), cascade.CommandOp(strings.Fields("HSET {c}h a 1 b \x00")), cascade.CommandOp(strings.Fields("ZADD {c}z 1.5 m"))); err != nil {
+		t.Fatal(err)
+	}
+	if got := run("get {c}z", 0) + run("scan {c}", 0); got != "m\t1.5\n{c}h\thash\ta\t1\n{c}h\thash\tb\t\"\\x00\"\n{c}z\tzset\tm\t1.5\n" {
+		t.Errorf("collections print as %q", got)
+	}
 	run("del --tag u", 0)
 	run("get {u}b", exitAbsent)
 	run("scan untagged", 1)
@@ -96,5 +108,16 @@ func TestDataCommands(t *testing.T) {
 	var at survey.Location
 	if err := json.Unmarshal([]byte(run("locate k --json", 0)), &at); err != nil || len(at.Followers) != 2 || at.Followers[0].Parent == nil {
 		t.Errorf("locate: %v, %v", at, err)
+	}
+}
+
+func TestWatchPrintsMembers(t *testing.T) {
+	var out strings.Builder
+	err := printEvent(&out, cascade.Event{Position: 7, Changes: []cascade.Change{
+		{Kind: cascade.MembersChanged, Key: "s", Type: cascade.TypeSet, Whole: true, Members: []cascade.Member{{Name: "a"}}},
+		{Kind: cascade.MembersChanged, Key: "z", Type: cascade.TypeSortedSet, Removed: []string{"b"}},
+	}})
+	if err != nil || out.String() != "7\tnew-set\ts\n7\tput-member\ts\ta\n7\tdel-member\tz\tb\n" {
+		t.Errorf("got %q, %v", &out, err)
 	}
 }

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"strconv"
 	"strings"
@@ -11,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
 )
 
 // printable returns plain text as it is, and anything else as a Go string
@@ -47,6 +51,8 @@ func printEvent(w io.Writer, event cascade.Event) error {
 		switch c.Kind {
 		case cascade.KeyPut:
 			lines = fmt.Appendf(lines, "%d\tput\t%s\t%s\n", event.Position, printable(c.Key), printable(string(c.Value)))
+		case cascade.MembersChanged:
+			lines = appendMemberChanges(lines, event.Position, &c)
 		case cascade.KeyDeleted:
 			lines = fmt.Appendf(lines, "%d\tdel\t%s\n", event.Position, printable(c.Key))
 		case cascade.TagDeleted:
@@ -55,6 +61,45 @@ func printEvent(w io.Writer, event cascade.Event) error {
 	}
 	_, err := w.Write(lines)
 	return err
+}
+
+func appendMemberChanges(lines []byte, at cascade.Position, c *cascade.Change) []byte {
+	key := printable(c.Key)
+	if c.Whole {
+		lines = fmt.Appendf(lines, "%d\tnew-%s\t%s\n", at, c.Type, key)
+	}
+	for _, m := range c.Members {
+		lines = fmt.Appendf(lines, "%d\tput-member\t%s\t%s\n", at, key, memberFields(c.Type, m))
+	}
+	for _, name := range c.Removed {
+		lines = fmt.Appendf(lines, "%d\tdel-member\t%s\t%s\n", at, key, printable(name))
+	}
+	return lines
+}
+
+func memberFields(t cascade.Type, m cascade.Member) string {
+	switch t {
+	case cascade.TypeHash:
+		return printable(m.Name) + "\t" + printable(string(m.Value))
+	case cascade.TypeSortedSet:
+		return printable(m.Name) + "\t" + string(collection.AppendScore(nil, m.Score))
+	default:
+		return printable(m.Name)
+	}
+}
+
+// listMembers prints a line for each member, behind a prefix.
+func listMembers(w io.Writer, prefix string, t cascade.Type, members iter.Seq2[cascade.Member, error]) error {
+	out := bufio.NewWriter(w)
+	for m, err := range members {
+		if err == nil {
+			_, err = fmt.Fprintln(out, prefix+memberFields(t, m))
+		}
+		if err != nil {
+			return cmp.Or(out.Flush(), err)
+		}
+	}
+	return out.Flush()
 }
 
 func printDocument[T any](w io.Writer, document T) error {
