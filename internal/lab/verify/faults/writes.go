@@ -25,6 +25,7 @@ const (
 var writeRules = []Scenario{
 	{"wrong-clock", "a primary's wall clock is a year ahead, and then a year behind", oneRegion, (*nemesis).wrongClock},
 	{"reused-id", "a different write reuses a request id, before and after a failover", oneRegion, (*nemesis).reusedID},
+	{"collections", "change and read a hash and a sorted set during the single faults", threeRegions, (*nemesis).useCollections},
 }
 
 // wrongClock sets the primary's wall clock a year ahead, and then a year behind.

@@ -144,6 +144,9 @@ func (d *respDriver) changes(ctx context.Context, feed *cascade.Feed) (page []ca
 		return nil, err
 	}
 	for _, c := range r.list[0].list {
+		if c.is(":$$*:") { // A recorder's own keys hold no collection.
+			continue
+		}
 		if !c.is(":$$$:") || changeKinds[string(c.list[1].text)] == 0 {
 			return nil, malformed("want a change's position, kind, key, value and expiry")
 		}
