@@ -24,16 +24,17 @@ import (
 
 // The cases.
 const (
-	caseSlice     = "slice"
-	casePeak      = "peak"
-	caseWrites    = "writes"
-	caseOneWriter = "one-writer"
-	caseReads     = "reads"
-	caseCosts     = "costs"
-	caseGap       = "gap"
+	caseSlice       = "slice"
+	casePeak        = "peak"
+	caseWrites      = "writes"
+	caseOneWriter   = "one-writer"
+	caseReads       = "reads"
+	caseCosts       = "costs"
+	caseCollections = "collections"
+	caseGap         = "gap"
 )
 
-var allCases = []string{caseSlice, casePeak, caseWrites, caseOneWriter, caseReads, caseCosts, caseGap}
+var allCases = []string{caseSlice, casePeak, caseWrites, caseOneWriter, caseReads, caseCosts, caseCollections, caseGap}
 
 const (
 	// clientHold is how long Cascade's client holds a busy connection's reads.
@@ -100,7 +101,7 @@ func parse(args []string, usage io.Writer) (options, error) {
 	f.IntVar(&o.basePort, "base-port", 28500, fmt.Sprintf("the first of %d loopback ports", portsUsed))
 	f.StringVar(&o.dir, "dir", os.TempDir(), "where to make the temporary folder; it should be on a real disk")
 	f.StringVar(&o.binary, "cascade", "", "a cascade binary to use instead of building one")
-	f.TextVar(o.readings, "readings", o.readings, "in costs, a regular expression for the rows to measure, such as thin/go/")
+	f.TextVar(o.readings, "readings", o.readings, "in costs and collections, a regular expression for the rows to measure, such as thin/go/")
 	f.BoolVar(&o.Secure, "secure", false, "in costs, use TLS")
 	f.Func("rival", "in costs, a further cascade binary that takes turns with the first; may be repeated", func(path string) (err error) {
 		path, err = filepath.Abs(path)
@@ -177,6 +178,7 @@ func run(ctx context.Context, args []string) error {
 	l.measureWrites(ctx)
 	l.measureReads(ctx)
 	l.measureCosts(ctx)
+	l.measureCollections(ctx)
 	l.measureGaps(ctx)
 	l.report.printSummary(l.out)
 	if o.json {

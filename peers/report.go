@@ -168,7 +168,7 @@ func (h headline) lead(values map[string]float64) float64 {
 }
 
 func (r *report) summary() (rows []row) {
-	for _, h := range headlines {
+	for _, h := range slices.Concat(headlines, collectionHeadlines()) {
 		rows = append(rows, r.rows(h)...)
 	}
 	return rows

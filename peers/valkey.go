@@ -34,9 +34,10 @@ type valkeyCluster struct {
 
 // set is a write that waits for its batch.
 type set struct {
-	key   string
-	value []byte
-	done  func(error)
+	key      string
+	value    []byte
+	done     func(error)
+	commands [][]string // If set, they take the place of a SET.
 }
 
 // valkeyParent lays servers 3 and up below the secondaries, with Cascade's fan-out.
@@ -191,13 +192,19 @@ func (c *valkeyCluster) gather(ctx context.Context, pace *pacer, batch []set) []
 
 // commit sends a batch of SETs and then, once they are answered, one WAITAOF.
 func commit(conn *respConn, batch []set) error {
+	replies := 0
 	for _, w := range batch {
-		conn.queue("SET", w.key, string(w.value))
+		if replies += max(1, len(w.commands)); w.commands == nil {
+			conn.queue("SET", w.key, string(w.value))
+		}
+		for _, command := range w.commands {
+			conn.queue(command...)
+		}
 	}
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(catchUpTimeout)), conn.flush()); err != nil {
 		return err
 	}
-	for range batch {
+	for range replies {
 		if _, err := readReply(conn.replies); err != nil {
 			return err
 		}
@@ -229,7 +236,7 @@ func awaitAOF(conn *respConn) (durable bool, err error) {
 
 func (c *valkeyCluster) put(key string, value []byte, done func(error)) {
 	select {
-	case c.sets <- set{key, value, done}:
+	case c.sets <- set{key: key, value: value, done: done}:
 	default:
 		done(errBacklog)
 	}
