@@ -2,9 +2,8 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
+	"math"
 	"strconv"
 
 	"github.com/cascade-kv/cascade"
@@ -17,6 +16,8 @@ var (
 
 // messageID rises with each message to a user, and may skip numbers.
 type messageID uint64
+
+func (id messageID) String() string { return strconv.FormatUint(uint64(id), 10) }
 
 type message struct {
 	ID   messageID `json:"id"`
@@ -33,95 +34,89 @@ type inbox struct {
 
 func (in inbox) key(name string) string { return "{" + in.user + "}:" + name }
 
-// messageKey pads the id, so that keys sort as numbers do.
-func (in inbox) messageKey(id messageID) string { return in.key(fmt.Sprintf("msg:%020d", id)) }
-
-// send stores a message and counts it as unread, once for each idempotency key.
+// send stores a message and marks it unread, once for each idempotency key.
 // cascade.RequestID would do that for two minutes. A stored key does it for good.
 func (in inbox) send(ctx context.Context, idempotencyKey, text string) (message, error) {
-	id, _, err := in.db.Increment(ctx, in.key("last"), 1)
+	last, _, err := in.db.Increment(ctx, in.key("last"), 1)
 	if err != nil {
 		return message{}, err
 	}
-	m, sent := message{ID: messageID(id), Text: text}, in.key("sent:"+idempotencyKey)
+	id, sent := messageID(last), in.key("sent:"+idempotencyKey)
 	_, err = in.db.Batch(ctx,
-		cascade.PutOp(sent, []byte(in.messageKey(m.ID)), cascade.IfVersion(0)),
-		cascade.PutOp(in.messageKey(m.ID), m.encode()),
-		cascade.IncrementOp(in.key("unread"), 1),
+		cascade.PutOp(sent, []byte(id.String()), cascade.IfVersion(0)),
+		cascade.HSetOp(in.key("texts"), map[string][]byte{id.String(): []byte(text)}),
+		cascade.ZAddOp(in.key("index"), []cascade.Scored{{Member: id.String(), Score: float64(id)}}),
+		cascade.SAddOp(in.key("new"), []string{id.String()}),
 	)
 	if !errors.Is(err, cascade.ErrConflict) {
-		return m, err
+		return message{ID: id, Text: text}, err
 	}
 	// After a conflict, the session's reads show the write that caused it.
 	first, err := in.db.Get(ctx, sent)
 	if err != nil {
 		return message{}, err
 	}
-	if m, _, err = in.get(ctx, string(first.Value)); err == nil && m.Text != text {
+	found, err := in.load(ctx, []string{string(first.Value)})
+	if err != nil {
+		return message{}, err
+	}
+	if found[0].Text != text {
 		return message{}, errKeyReused
 	}
-	return m, err
+	return found[0], nil
 }
 
 // list returns the newest messages below an id, or with zero the newest of all.
 func (in inbox) list(ctx context.Context, before messageID, limit int) ([]message, error) {
-	newest := cascade.Range{Prefix: in.key("msg:"), Reverse: true, Limit: limit}
+	highest := math.Inf(1)
 	if before != 0 {
-		newest.From = in.messageKey(before)
+		highest = float64(before - 1)
 	}
-	page, err := in.db.Scan(ctx, newest)
-	if err != nil {
-		return nil, err
+	page, err := in.db.ZRange(ctx, in.key("index"), cascade.ByScore(0, highest).Reverse().Limit(0, limit))
+	if len(page.Value) == 0 {
+		return []message{}, err
 	}
-	messages := make([]message, len(page.Rows))
-	for i, row := range page.Rows {
-		if err := json.Unmarshal(row.Value, &messages[i]); err != nil {
-			return nil, err
-		}
+	ids := make([]string, len(page.Value))
+	for i, entry := range page.Value {
+		ids[i] = entry.Member
 	}
-	return messages, nil
+	return in.load(ctx, ids)
 }
 
-// markRead lowers the unread count once, however many callers race.
+// markRead needs no lock: however many callers race, the id leaves the set once.
 func (in inbox) markRead(ctx context.Context, id messageID) (message, error) {
-	for key := in.messageKey(id); ; {
-		// Age 0 finds a new message even for a caller who has no session token.
-		m, version, err := in.get(ctx, key, cascade.MaxAge(0))
-		if err != nil || m.Read {
-			return m, err
-		}
-		m.Read = true
-		_, err = in.db.Batch(ctx,
-			cascade.PutOp(key, m.encode(), cascade.IfVersion(version)),
-			cascade.IncrementOp(in.key("unread"), -1),
-		)
-		if !errors.Is(err, cascade.ErrConflict) {
-			return m, err
-		}
+	ids := []string{id.String()}
+	if _, err := in.db.SRem(ctx, in.key("new"), ids); err != nil {
+		return message{}, err
 	}
+	found, err := in.load(ctx, ids) // It follows a write, and so finds even the newest message.
+	if err != nil {
+		return message{}, err
+	}
+	return found[0], nil
 }
 
 func (in inbox) unread(ctx context.Context) (int, error) {
-	item, err := in.db.Get(ctx, in.key("unread"))
-	if err != nil || !item.Exists() {
-		return 0, err
-	}
-	return strconv.Atoi(string(item.Value))
+	count, err := in.db.SCard(ctx, in.key("new"))
+	return count.Value, err
 }
 
-func (in inbox) get(ctx context.Context, key string, opts ...cascade.ReadOption) (m message, version cascade.Position, err error) {
-	item, err := in.db.Get(ctx, key, opts...)
+func (in inbox) load(ctx context.Context, ids []string) ([]message, error) {
+	texts, err := in.db.HMGet(ctx, in.key("texts"), ids)
 	if err != nil {
-		return m, 0, err
+		return nil, err
 	}
-	if !item.Exists() {
-		return m, 0, errNoMessage
+	unread, err := in.db.SMIsMember(ctx, in.key("new"), ids)
+	if err != nil {
+		return nil, err
 	}
-	err = json.Unmarshal(item.Value, &m)
-	return m, item.Version, err
-}
-
-func (m message) encode() []byte {
-	data, _ := json.Marshal(m) // Its fields always encode.
-	return data
+	messages := make([]message, len(ids))
+	for i, text := range texts.Value {
+		id, err := parseID(ids[i])
+		if err != nil || text == nil {
+			return nil, errNoMessage
+		}
+		messages[i] = message{ID: id, Text: string(text), Read: !unread.Value[i]}
+	}
+	return messages, nil
 }

@@ -75,6 +75,11 @@ func driveStockClients(t *testing.T, addrs []string) {
 	t.Run("python3-redis", func(t *testing.T) { runTool(t, "", *python, "clients.py", port, other) })
 	t.Run("ioredis and node-redis", func(t *testing.T) { runTool(t, "", "node", "clients.js", port, other) })
 	t.Run("the examples", func(t *testing.T) {
+		const inbox = "profile: {'name': 'Ada', 'city': 'London'}\nsettings: ['dark', None]\nfrom a blocked user: False\n" +
+			"inbox: 100 ['120 bob: hello', '119 bob: hello'] ['21 bob: hello']\nunread: 3\nafter deletion: 0\n"
+		if got := runTool(t, "", *python, "../../../../examples/python/inbox.py", addrs[0]); got != inbox {
+			t.Errorf("inbox.py printed %q", got)
+		}
 		for program, example := range map[string]string{*python: "python/rename.py", "node": "node/rename.js"} {
 			if got := runTool(t, "", program, "../../../../examples/"+example, addrs[0], addrs[len(addrs)-1]); got != "Ada\nGrace\n" {
 				t.Errorf("%s printed %q", example, got)
