@@ -51,7 +51,7 @@ func appendTags(tags []tagHash, j *job) []tagHash {
 		steps = j.transaction.steps
 	}
 	for i := range steps {
-		for _, op := range steps[i].ops {
+		for _, op := range steps[i].keyByKey() {
 			if tag := shard.Tag(op.Key); tag != nil && op.Kind != shard.OpDeleteTag {
 				op.Key = tag
 			}

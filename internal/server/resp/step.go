@@ -51,6 +51,8 @@ func (s *step) mayFail() bool {
 	return slices.ContainsFunc(s.ops, func(op shard.Op) bool { return op.Kind == shard.OpIncrement })
 }
 
+func (s *step) keyByKey() []shard.Op { return (&shard.Write{Ops: s.ops}).KeyByKey() }
+
 // writeBytes returns the size of the ops' keys and values.
 func (s *step) writeBytes() (size int) {
 	for i := range s.ops {
@@ -72,7 +74,7 @@ func (s *step) home(shards int) (shard.ID, bool) {
 
 // check returns why the step cannot run atomically on the given shard, or nil.
 func (s *step) check(id shard.ID, shards int) *wire.Refusal {
-	if slices.ContainsFunc(s.ops, func(op shard.Op) bool { return op.Shard(shards) != id }) ||
+	if slices.ContainsFunc(s.keyByKey(), func(op shard.Op) bool { return op.Shard(shards) != id }) ||
 		slices.ContainsFunc(s.keys, func(key []byte) bool { return shard.Of(key, shards) != id }) {
 		return errCrossShard
 	}

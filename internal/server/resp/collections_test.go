@@ -1,0 +1,79 @@
+package resp
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+)
+
+// collectionScript has what the comparison with Valkey cannot judge. An @ stands for a tag.
+const collectionScript = `
+	HSET @h a 1 b 2                      => :2
+	GET @h                               => -WRONGTYPE...
+	MGET @h @none                        => [$-1 $-1]
+	CS.GET @h                            => -WRONGTYPE...
+	CS.GET @h MAXAGE 100                 => -WRONGTYPE...
+	CS.MGET 1 @h                         => [[$-1 # # #]]
+	CS.SCAN @                            => [['@h' $-1] # #]
+	CS.INCRBY @h 1                       => -WRONGTYPE...
+	CS.READ @h DO HGETALL @h             => [['a' '1' 'b' '2'] # #]
+	CS.READ @h MAXAGE 5000 DO HLEN @h    => [:2 # #]
+	CS.READ @h DO SCARD @h               => -WRONGTYPE...
+	CS.READ @h DO HDEL @h a              => -ERR CS.WRITE is for...
+	CS.READ @h DO HLEN @other            => -ERR the key of CS.READ...
+	CS.READ @h DO GET @h                 => -ERR "GET" is no command on...
+	CS.READ @h HLEN @h                   => -ERR syntax error...
+	CS.WRITE @h IFVERSION 0 DO HDEL @h a => -CONFLICT...
+	ZADD @z 1 a 2 b                      => :2
+	CS.WRITE @z ID @ DO ZPOPMIN @z       => [['a' '1'] # #]
+	CS.WRITE @z ID @ DO ZPOPMIN @z       => [['a' '1'] # #]
+	CS.WRITE @z ID @ DO ZPOPMAX @z       => -ERR this ID was used...
+	CS.CHANGES TAG @ AFTER 0             => [[[# 'members' '@h' ['hash' :2 'whole' ['a' '1' 'b' '2'] []] :0]...
+	MULTI                                => +OK
+	SADD @s a                            => +QUEUED
+	EXPIRE @s 1000 NX                    => +QUEUED
+	EXPIRE @s 2000 LT                    => +QUEUED
+	PTTL @s                              => +QUEUED
+	SRANDMEMBER @s -2                    => +QUEUED
+	SPOP @s                              => +QUEUED
+	EXISTS @s                            => +QUEUED
+	EXEC                                 => [:1 :1 :0 :1000000 ['a' 'a'] 'a' :0]
+	SINTER a b c d                       => -ERR the keys are in different shards...
+	SUNIONSTORE a b c d                  => -ERR the keys are in different shards...
+	SADD @s a                            => :1
+	SMOVE @s cascade:restoring:@ a       => -ERR only ...
+	LPUSH @l a                           => -ERR unknown command 'LPUSH'; Cascade has no lists...
+	XADD @x * a b                        => -ERR unknown command 'XADD'; Cascade has no streams...
+	EVAL x 0                             => -ERR unknown command 'EVAL'; Cascade has no scripts...
+	CS.DELTAG @                          => [# #]
+	EXISTS @h @z @s                      => :0`
+
+func TestCollections(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: testShards, GatewaysPerRegion: 1})
+	for i, addr := range []string{cluster.Nodes[3].RESP, cluster.Gateways[0].RESP} {
+		for _, mode := range []string{"READONLY", "READWRITE"} {
+			c, tag := dial(t, addr), fmt.Sprint(mode, i)
+			c.do("%s", mode)
+			c.play(strings.ReplaceAll(collectionScript, "@", "{"+tag+"}"))
+			c.playAtOnce(strings.ReplaceAll(collectionScript, "@", "{piped"+tag+"}"))
+
+			long := strings.Repeat("x", 1024)
+			c.play(fmt.Sprintf("SADD %s a %sx => -TOOLARGE...\nSADD %[1]s a %[2]s => :2\nPEXPIRE %[1]s 1 => :1", tag, long))
+			eventually(t, "a large set expires", func() bool { return c.do("SCARD %s", tag) == ":0" })
+			c.play(fmt.Sprintf("SADD %s b %s => :2\nSISMEMBER %[1]s a => :0\nTTL %[1]s => :-1", tag, long))
+		}
+	}
+}
+
+func TestCollectionsWaitForTheirFeatureLevel(t *testing.T) {
+	newFake().connect(t).play(`
+		HSET h a 1 => -ERR hashes, sets and sorted sets need feature level 3...
+		HLEN h     => -ERR hashes, sets and sorted sets need feature level 3...
+		MULTI      => +OK
+		SET h 1    => +QUEUED
+		HLEN h     => -ERR ...
+		EXEC       => -EXECABORT...`)
+}
