@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
@@ -92,9 +93,39 @@ func (d *disk) verifyFile(name string, whole bool) (err error) {
 		return err
 	}
 	if whole {
-		err = r.ValidateBlockChecksums()
+		err = checkBlocks(r, file)
 	}
 	return errors.Join(err, r.Close())
+}
+
+// checkBlocks compares every block with its checksum. Pebble's own check would also decompress each into new memory.
+func checkBlocks(r *sstable.Reader, file vfs.File) error {
+	layout, err := r.Layout() // That reads the index, and so checks it.
+	if err != nil {
+		return err
+	}
+	var blocks []block.Handle
+	for _, rows := range layout.Data {
+		blocks = append(blocks, rows.Handle)
+	}
+	for _, filter := range layout.Filter {
+		blocks = append(blocks, filter.Handle)
+	}
+	var raw []byte
+	for _, at := range append(blocks, layout.RangeDel, layout.Properties, layout.MetaIndex) {
+		if at.Length == 0 {
+			continue
+		}
+		size := extentOf(at).bytes()
+		raw = slices.Grow(raw[:0], size)[:size]
+		if _, err := file.ReadAt(raw, int64(at.Offset)); err != nil {
+			return err
+		}
+		if err := block.ValidateChecksum(block.ChecksumTypeCRC32c, raw, at); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // newReader takes over a file, and closes it after an error.
