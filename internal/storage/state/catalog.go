@@ -38,9 +38,13 @@ func endingAfter[S spanned](spans []S, key []byte) []S {
 
 // overlapping returns those of such spans that share a key with another.
 func overlapping[S spanned](spans []S, with keySpan) []S {
-	spans = endingAfter(spans, with.low)
+	return startingBefore(endingAfter(spans, with.low), with.high)
+}
+
+// startingBefore returns the first of such spans, which have a key below this one.
+func startingBefore[S spanned](spans []S, key []byte) []S {
 	end := 0
-	for end < len(spans) && bytes.Compare(spans[end].span().low, with.high) < 0 {
+	for end < len(spans) && bytes.Compare(spans[end].span().low, key) < 0 {
 		end++
 	}
 	return spans[:end]
@@ -65,9 +69,20 @@ type filePart struct {
 type fileSet struct {
 	disk   *disk
 	layers [][]filePart // The newest comes first. Within one, the parts are disjoint and in order.
+	ends   []signposts  // Of each layer's parts. A shipment's own set has none.
 	files  []*storedFile
 	upper  int // The files before this one are those above the lowest level.
 	users  atomic.Int64
+}
+
+// partsFrom returns the parts of a layer that hold a key or lie above it.
+func (set *fileSet) partsFrom(depth int, key []byte) []filePart {
+	layer := set.layers[depth]
+	if set.ends == nil {
+		return endingAfter(layer, key)
+	}
+	from, to := set.ends[depth].around(key)
+	return layer[to-len(endingAfter(layer[from:to], key)):]
 }
 
 // catalog follows Pebble's list of files.
@@ -186,6 +201,9 @@ func (d *disk) list() error {
 			}
 			set.add(&tables[i])
 		}
+	}
+	for _, layer := range set.layers {
+		set.ends = append(set.ends, newSignposts(len(layer), func(i int) []byte { return layer[i].high }))
 	}
 	set.users.Store(1)
 	d.readers.Add(1)

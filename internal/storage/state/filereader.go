@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+
+	"github.com/cascade-kv/cascade/internal/sys/prefetch"
 )
 
 // firstBlocks is how many neighbouring blocks a scan reads in its first call. Each later call takes twice as many.
@@ -70,18 +72,22 @@ func (r *fileReader) openChapter(number int) bool {
 		return false
 	}
 	c := &r.outline.chapters[number]
-	index := c.index.Load()
-	if index == nil {
+	index := &r.passing
+	if kept := c.index.Load(); kept != nil {
+		prefetch.Object(kept)
+		prefetch.Slice(kept.data) // A search would miss a dozen times in a row.
+		index = &kept.decoder
+	} else {
 		data, err := r.passingIn.read(r.file, c.at, r.mayWait)
 		if !r.check(err) {
 			return false
 		}
 		if r.outline.resident.Load() {
-			index = new(colblk.IndexBlockDecoder)
-			index.Init(bytes.Clone(data))
-			c.index.Store(index)
+			kept = &residentChapter{data: bytes.Clone(data)}
+			index = &kept.decoder
+			index.Init(kept.data)
+			c.index.Store(kept)
 		} else {
-			index = &r.passing
 			index.Init(data)
 		}
 	}
@@ -93,7 +99,8 @@ func (r *fileReader) openChapter(number int) bool {
 // seekEntry goes to the only block that can hold a key.
 func (r *fileReader) seekEntry(key []byte) bool {
 	chapters := r.outline.chapters
-	number := sort.Search(len(chapters)-1, func(i int) bool { return bytes.Compare(chapters[i].last, key) >= 0 })
+	from, to := r.outline.chapterEnds.around(key)
+	number := from + sort.Search(to-from, func(i int) bool { return bytes.Compare(chapters[from+i].last, key) >= 0 })
 	return r.openChapter(number) && (r.entries.SeekGE(key) || r.reverse && r.entries.Last())
 }
 
@@ -183,9 +190,9 @@ func isSet(kind pebble.InternalKeyKind) bool {
 	return kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete
 }
 
-// findBlock returns the block that may hold a key, unless a filter rules that out.
+// findBlock returns the block that may hold a key, unless its tag filter rules that out.
 func (r *fileReader) findBlock(key []byte) (at block.Handle, ok bool) {
-	if filter := r.outline.filter.Load(); filter != nil && !keyFilter.MayContain(pebble.TableFilter, *filter, key) || !r.seekEntry(key) {
+	if !r.seekEntry(key) {
 		return at, false
 	}
 	return r.entry(&r.entries)

@@ -17,11 +17,12 @@ type reading struct {
 	// withDeletes makes a scan stop at deleted rows too, and say so in deleted.
 	withDeletes, deleted bool
 
-	readers  []*layerReader // Kept for reuse.
-	used     int
-	merging  []*layerReader // Those of a scan that have found a row, from the newest layer down.
-	at       *layerReader
-	erasures []layerErasures // In the window, from the newest layer down.
+	readers    []*layerReader // Kept for reuse.
+	used       int
+	candidates []candidate    // Kept for reuse.
+	merging    []*layerReader // Those of a scan that have found a row, from the newest layer down.
+	at         *layerReader
+	erasures   []layerErasures // In the window, from the newest layer down.
 }
 
 // layerErasures are some erasures of one part of a layer.
@@ -62,6 +63,7 @@ func (g *reading) finish(err error) error {
 		r.releaseShared()
 		r.buffer.file = nil
 	}
+	clear(g.candidates[:cap(g.candidates)])
 	g.set.release()
 	g.set, g.used = nil, 0
 	readings.Put(g)
@@ -78,18 +80,52 @@ func (g *reading) reader(i int) *layerReader {
 	return g.readers[i]
 }
 
+// candidate is a file that may have a key.
+type candidate struct {
+	depth   int
+	file    *storedFile
+	outline *outline
+}
+
+// candidatesFor returns the files whose spans hold a key, the newest first, and has the processor fetch their filters together.
+func (g *reading) candidatesFor(key []byte) ([]candidate, keyHash) {
+	g.narrowTo(storedRun(key))
+	hash := hashKey(key)
+	g.candidates = g.candidates[:0]
+	for depth := range g.set.layers {
+		parts := g.set.partsFrom(depth, key)
+		if len(parts) == 0 || bytes.Compare(parts[0].low, key) > 0 {
+			continue
+		}
+		o := parts[0].file.outline.Load()
+		if o == nil {
+			r := g.reader(depth)
+			if !r.openFile(parts[0].file) {
+				return nil, 0
+			}
+			o = r.outline
+		}
+		o.filter.Load().warm(hash)
+		g.candidates = append(g.candidates, candidate{depth, parts[0].file, o})
+	}
+	return g.candidates, hash
+}
+
 // storedRow returns what a row's stored key holds, valid until the next call.
 func (g *reading) storedRow(key []byte) ([]byte, error) {
-	g.narrowTo(storedRun(key))
-	for depth, layer := range g.set.layers {
-		if part := holding(layer, key); part != nil && g.err == nil && g.reader(depth).openFile(part.file) {
-			r := g.reader(depth) // Each layer keeps its last block, for keys that come in order.
-			erased, found := holding(r.outline.erasures, key), r.findRow(key)
-			if found && r.live(erased) {
+	candidates, hash := g.candidatesFor(key)
+	for _, c := range candidates {
+		erased := holding(c.outline.erasures, key)
+		if c.outline.filter.Load().mayHave(hash) && g.err == nil {
+			r := g.reader(c.depth) // Each layer keeps its last block, for keys that come in order.
+			if found := r.openFile(c.file) && r.findRow(key); found && r.live(erased) {
 				return r.rows.KV().InPlaceValue(), nil
-			} else if found || erased != nil {
+			} else if found {
 				break
 			}
+		}
+		if erased != nil {
+			break
 		}
 	}
 	return absentRow, g.err
@@ -97,12 +133,12 @@ func (g *reading) storedRow(key []byte) ([]byte, error) {
 
 // askFor has the kernel start to read the first block that storedRow would.
 func (g *reading) askFor(key []byte) {
-	g.narrowTo(storedRun(key))
+	candidates, hash := g.candidatesFor(key)
 	r := g.reader(0)
-	for _, layer := range g.set.layers {
-		if part := holding(layer, key); part != nil && r.openFile(part.file) && part.file.handle != nil {
+	for _, c := range candidates {
+		if c.outline.filter.Load().mayHave(hash) && c.file.handle != nil && r.openFile(c.file) {
 			if at, ok := r.findBlock(key); ok {
-				_ = part.file.handle.Prefetch(int64(at.Offset), int64(extentOf(at).bytes())) // Only advice.
+				_ = c.file.handle.Prefetch(int64(at.Offset), int64(extentOf(at).bytes())) // Only advice.
 				return
 			}
 		}
@@ -113,8 +149,8 @@ func (g *reading) askFor(key []byte) {
 // it still tries every layer, so that the device reads for all of them at once.
 func (g *reading) first() bool {
 	g.merging, g.erasures = g.merging[:0], g.erasures[:0]
-	for depth, layer := range g.set.layers {
-		parts := overlapping(layer, g.window)
+	for depth := range g.set.layers {
+		parts := startingBefore(g.set.partsFrom(depth, g.window.low), g.window.high)
 		if len(parts) == 0 {
 			continue
 		}

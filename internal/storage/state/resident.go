@@ -69,7 +69,7 @@ func (d *disk) allot() {
 		}
 		o := f.outline.Load()
 		if filter, err := f.readBlock(o.filterAt); err == nil {
-			o.filter.Store(&filter)
+			o.filter.Store(newResidentFilter(filter))
 		} else {
 			_ = f.fail(err)
 		}

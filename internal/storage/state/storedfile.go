@@ -35,11 +35,12 @@ type storedFile struct {
 
 // outline is what memory always has of an open file, and the places for what it has if there is room.
 type outline struct {
-	filter   atomic.Pointer[[]byte] // Of whole keys.
-	erasures []erasure              // In order.
-	chapters []chapter
-	tagged   bool // The index has tag filters.
-	deletes  bool // The file has some, of keys or of ranges.
+	filter      atomic.Pointer[residentFilter]
+	erasures    []erasure // In order.
+	chapters    []chapter
+	chapterEnds signposts // Of all but the last.
+	tagged      bool      // The index has tag filters.
+	deletes     bool      // The file has some, of keys or of ranges.
 	// resident says that a chapter stays in memory once it has been read.
 	resident atomic.Bool
 
@@ -53,7 +54,12 @@ type outline struct {
 type chapter struct {
 	last  []byte // No key of it is higher. The file's last chapter may have none.
 	at    block.Handle
-	index atomic.Pointer[colblk.IndexBlockDecoder]
+	index atomic.Pointer[residentChapter]
+}
+
+type residentChapter struct {
+	data    []byte
+	decoder colblk.IndexBlockDecoder
 }
 
 // erasure is a range tombstone. It hides the rows of older layers, and its own file's older rows.
@@ -155,9 +161,9 @@ func (f *storedFile) readOutline() (*outline, error) {
 	if err := errors.Join(o.findFilter(f, names), o.readChapters(f, index), o.readErasures()); err != nil {
 		return nil, err
 	}
-	o.indexBytes = int64(properties.IndexSize) + int64(len(o.chapters))*int64(unsafe.Sizeof(colblk.IndexBlockDecoder{}))
+	o.indexBytes = int64(properties.IndexSize) + int64(len(o.chapters))*int64(unsafe.Sizeof(residentChapter{}))
 	o.bytes += int64(unsafe.Sizeof(*f)+unsafe.Sizeof(*o)+unsafe.Sizeof(*o.reader)) +
-		int64(properties.TopLevelIndexSize) + int64(cap(o.chapters))*int64(unsafe.Sizeof(chapter{}))
+		int64(properties.TopLevelIndexSize) + int64(cap(o.chapters))*int64(unsafe.Sizeof(chapter{})+unsafe.Sizeof(uint64(0)))
 	return o, nil
 }
 
@@ -208,6 +214,7 @@ func (o *outline) readChapters(f *storedFile, at block.Handle) error {
 		entry, _ := top.BlockHandleWithProperties()
 		o.chapters = append(o.chapters, chapter{last: top.Separator(), at: entry.Handle})
 	}
+	o.chapterEnds = newSignposts(len(o.chapters)-1, func(i int) []byte { return o.chapters[i].last })
 	return nil
 }
 
