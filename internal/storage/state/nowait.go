@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/device"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
@@ -50,15 +51,24 @@ func (f quickFile) ReadAt(p []byte, offset int64) (int, error) {
 	if len(p) > maxQuickBytes {
 		return f.File.ReadAt(p, offset)
 	}
-	if fd := f.Fd(); fd != vfs.InvalidFd && readCached(fd, p, offset) == len(p) {
+	fd := f.Fd()
+	direct := fd != vfs.InvalidFd && readsCached
+	if direct && readCached(fd, p, offset) == len(p) {
 		return len(p), nil
 	}
-	began := clock.Now()
-	n, err := f.File.ReadAt(p, offset)
+	defer f.noteWait(clock.Now())
+	if direct {
+		if device.Fetch(device.Stretch{Fd: fd, Offset: offset, Bytes: len(p)}); readCached(fd, p, offset) == len(p) {
+			return len(p), nil
+		}
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func (f quickFile) noteWait(began shard.Instant) {
 	if now := clock.Now(); now.Sub(began) >= deviceRead {
 		f.coldUntil.Store(int64(now.Add(coldFor)))
 	}
-	return n, err
 }
 
 // readOrAsk reads from the page cache, or else has the kernel start to read from the device.

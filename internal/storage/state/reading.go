@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cascade-kv/cascade/internal/storage/device"
 )
 
 // reading is some gets, or a scan, of the disk as it was at one moment. It is for one goroutine.
@@ -19,7 +21,8 @@ type reading struct {
 
 	readers    []*layerReader // Kept for reuse.
 	used       int
-	candidates []candidate    // Kept for reuse.
+	candidates []candidate // Kept for reuse.
+	asked      []device.Stretch
 	merging    []*layerReader // Those of a scan that have found a row, from the newest layer down.
 	at         *layerReader
 	erasures   []layerErasures // In the window, from the newest layer down.
@@ -63,6 +66,8 @@ func (g *reading) finish(err error) error {
 		r.releaseShared()
 		r.buffer.file = nil
 	}
+	device.AskFor(g.asked)
+	g.asked = g.asked[:0]
 	clear(g.candidates[:cap(g.candidates)])
 	g.set.release()
 	g.set, g.used = nil, 0
@@ -131,14 +136,14 @@ func (g *reading) storedRow(key []byte) ([]byte, error) {
 	return absentRow, g.err
 }
 
-// askFor has the kernel start to read the first block that storedRow would.
+// askFor has the kernel start to read the first block that storedRow would, when the reading finishes.
 func (g *reading) askFor(key []byte) {
 	candidates, hash := g.candidatesFor(key)
 	r := g.reader(0)
 	for _, c := range candidates {
 		if c.outline.filter.Load().mayHave(hash) && c.file.handle != nil && r.openFile(c.file) {
 			if at, ok := r.findBlock(key); ok {
-				_ = c.file.handle.Prefetch(int64(at.Offset), int64(extentOf(at).bytes())) // Only advice.
+				g.asked = append(g.asked, device.Stretch{Fd: c.file.handle.Fd(), Offset: int64(at.Offset), Bytes: extentOf(at).bytes()})
 				return
 			}
 		}
