@@ -39,6 +39,7 @@ type snapshots struct {
 	shrinkSlot         chan struct{}
 	moves              *transfer.Throttle // For the copies that arrive here.
 	measures           measures
+	giving             atomic.Int64 // Snapshots, to other nodes.
 	// backups has its own places, so that a client never keeps a node from
 	// rebuilding, and it holds no log, since a client asks for no entries.
 	backups *transfer.Donor
@@ -63,14 +64,16 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 }
 
 func (s *snapshots) donate(conn net.Conn, to shard.NodeID) {
-	donor := s.donor
-	if to == link.Clients {
-		donor = s.backups
+	donor, pace := s.backups, s.node.paceOf(to)
+	if to != link.Clients {
+		s.giving.Add(1)
+		defer s.giving.Add(-1)
+		donor, pace = s.donor, s.sparingReaders(pace)
 	}
 	// A quiet node has one processor, and commits and reads would wait for each chunk.
 	s.node.Threads.Busy(true)
 	defer s.node.Threads.Busy(false)
-	if err := donor.Serve(s.ctx, conn, s.node.paceOf(to)); err != nil {
+	if err := donor.Serve(s.ctx, conn, pace); err != nil {
 		s.node.Logger.Debug("a snapshot was not delivered", "to", to, "error", err)
 	}
 }
