@@ -108,6 +108,18 @@ func (s *Store) findPage(tag cacheKey, sc *scanner) (p page, k cacheKey, found b
 	return page{}, k, false
 }
 
+// admitsPage reports whether to cache a page of which the cache has nothing. A page takes the room of a dozen rows,
+// and most are asked for once. So a full cache first gets an empty one, and the rows if that is still there next time.
+func (s *Store) admitsPage(k cacheKey, sc *scanner) bool {
+	stripe, _ := s.cache.stripe(k.hash)
+	stripe.mu.Lock()
+	full := stripe.head > 2*uint64(len(stripe.ring))
+	if stripe.mu.Unlock(); full {
+		s.cachePage(k, &page{prefix: sc.low, reverse: sc.reverse, length: 1})
+	}
+	return !full
+}
+
 // readPage reads the disk's first rows into the arena, unless they are too large to cache.
 func (sc *scanner) readPage(it *reading, length int) (page, bool) {
 	p := page{prefix: sc.low, reverse: sc.reverse, length: length, pairs: sc.arena.scratch[:0]}

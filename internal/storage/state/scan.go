@@ -129,7 +129,7 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 		}
 		// The flush may have refreshed the tag's pages already, and not yet the disk.
 		flushing, _ := sh.frozen.of(sc.section).findTag(sc.tag)
-		key, cacheable = at, flushing == 0
+		key, cacheable = at, flushing == 0 && (found || s.admitsPage(at, sc))
 	}
 	it, err := s.openWindow(sh, sc)
 	sh.mu.RUnlock()
