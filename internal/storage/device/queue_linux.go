@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +18,8 @@ const (
 	queueDepth = 256
 	// maxFetchBytes is the most that one fetch covers.
 	maxFetchBytes = 64 << 10
+	// fetchPatience bounds a wait. The kernel ends a read on the thread that began it, which may be in a long sync by then.
+	fetchPatience = 5 * time.Millisecond
 
 	uringRead          = 22
 	uringEntriesOffset = 0x10000000
@@ -37,13 +40,13 @@ type uringParams struct {
 
 // uringRequest is the kernel's struct io_uring_sqe.
 type uringRequest struct {
-	op, _         uint8
-	_             uint16
-	fd            int32
-	offset, into  uint64
-	length, flags uint32
-	ticket        uint64
-	_             [3]uint64
+	op, _        uint8
+	_            uint16
+	fd           int32
+	offset, into uint64
+	length, _    uint32
+	ticket       uint64
+	_            [3]uint64
 }
 
 // uringResult is the kernel's struct io_uring_cqe.
@@ -107,7 +110,7 @@ func (q *queue) mapRings(p *uringParams) error {
 }
 
 // submit gives the kernel some reads in one call, and reports whether it took them all.
-func (q *queue) submit(stretches []Stretch, flags uint32, done chan struct{}) bool {
+func (q *queue) submit(stretches []Stretch, done chan struct{}) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(stretches) > len(q.free) {
@@ -119,7 +122,7 @@ func (q *queue) submit(stretches []Stretch, flags uint32, done chan struct{}) bo
 		q.free, q.waiters[ticket] = q.free[:len(q.free)-1], done
 		q.requests[tail%queueDepth] = uringRequest{
 			op: uringRead, fd: int32(s.Fd), offset: uint64(s.Offset), length: uint32(min(s.Bytes, maxFetchBytes)),
-			into: uint64(uintptr(unsafe.Pointer(&q.sink[0]))), flags: flags, ticket: ticket,
+			into: uint64(uintptr(unsafe.Pointer(&q.sink[0]))), ticket: ticket,
 		}
 		tail++
 	}
@@ -149,11 +152,16 @@ func (q *queue) collectLocked() {
 	}
 }
 
-// Fetch returns once the page cache has a stretch, or at once if it cannot wait for that. The goroutine waits
+// Fetch waits a moment for the page cache to have a stretch, if it can. The goroutine waits
 // as it would for a socket. In an ordinary read it would keep its processor until the runtime's monitor took that away.
 func Fetch(s Stretch) {
-	if q, done := sharedQueue(), make(chan struct{}); q != nil && q.submit([]Stretch{s}, 0, done) {
-		<-done
+	if q, done := sharedQueue(), make(chan struct{}); q != nil && q.submit([]Stretch{s}, done) {
+		patience := time.NewTimer(fetchPatience)
+		defer patience.Stop()
+		select {
+		case <-done:
+		case <-patience.C:
+		}
 	}
 }
 
@@ -162,7 +170,7 @@ func AskFor(stretches []Stretch) {
 	if len(stretches) == 0 {
 		return
 	}
-	if q := sharedQueue(); q != nil && q.submit(stretches, unix.RWF_NOWAIT, nil) {
+	if q := sharedQueue(); q != nil && q.submit(stretches, nil) {
 		return
 	}
 	for _, s := range stretches {

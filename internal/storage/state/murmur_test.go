@@ -65,3 +65,36 @@ func BenchmarkMurmurMisses(b *testing.B) {
 		})
 	}
 }
+
+func TestPagesThatAreReadOnceLeaveAFullCacheItsRows(t *testing.T) {
+	const users = 600
+	s := openSound(t, vfs.NewMem())
+	defer s.Close()
+	for row := range users * inboxRows {
+		write(t, s, 0, put(string(inboxKey(row)), string(make([]byte, 150))))
+	}
+	check(t, s.Flush())
+	scan := func(user, want int) {
+		rows, _, err := s.Scan(0, shard.Range{Prefix: inboxPrefix(user), Reverse: true, Limit: inboxRows}, nil, new(Arena))
+		if check(t, err); len(rows) != want {
+			t.Fatalf("user %d has %d rows, want %d", user, len(rows), want)
+		}
+	}
+	for user := range users {
+		scan(user, inboxRows)
+		scan(user, inboxRows)
+	}
+	write(t, s, 0, put("row", "v"))
+	check(t, s.Flush())
+	for user := range users / 2 {
+		scan(user, inboxRows)
+	}
+	if !s.InMemory(0, []byte("row"), new(Arena)) {
+		t.Error("the pages have pushed the row out")
+	}
+	// A flush brings an empty page up to date like any other.
+	write(t, s, 0, shard.Effect{Kind: shard.DeleteTag, Key: []byte("u1")}, put("{u1}:inbox:a", ""), put("{u1}:inbox:b", ""), put("{u2}:inbox:a", ""))
+	check(t, s.Flush())
+	scan(1, 2)
+	scan(2, inboxRows)
+}

@@ -51,18 +51,33 @@ func (f quickFile) ReadAt(p []byte, offset int64) (int, error) {
 	if len(p) > maxQuickBytes {
 		return f.File.ReadAt(p, offset)
 	}
-	fd := f.Fd()
-	direct := fd != vfs.InvalidFd && readsCached
-	if direct && readCached(fd, p, offset) == len(p) {
+	found := f.fromPageCache(p, offset)
+	if found == wasCached {
 		return len(p), nil
 	}
 	defer f.noteWait(clock.Now())
-	if direct {
-		if device.Fetch(device.Stretch{Fd: fd, Offset: offset, Bytes: len(p)}); readCached(fd, p, offset) == len(p) {
+	if found == notCached {
+		if device.Fetch(device.Stretch{Fd: f.Fd(), Offset: offset, Bytes: len(p)}); f.fromPageCache(p, offset) == wasCached {
 			return len(p), nil
 		}
 	}
 	return f.File.ReadAt(p, offset)
+}
+
+// cachedRead is the outcome of a read that may use only the page cache.
+type cachedRead uint8
+
+const (
+	cannotTell cachedRead = iota // As on some file systems.
+	notCached
+	wasCached
+)
+
+func (f quickFile) fromPageCache(p []byte, offset int64) cachedRead {
+	if fd := f.Fd(); fd != vfs.InvalidFd && readsCached && len(p) <= maxQuickBytes {
+		return readCached(fd, p, offset)
+	}
+	return cannotTell
 }
 
 func (f quickFile) noteWait(began shard.Instant) {
@@ -73,13 +88,9 @@ func (f quickFile) noteWait(began shard.Instant) {
 
 // readOrAsk reads from the page cache, or else has the kernel start to read from the device.
 func (f quickFile) readOrAsk(p []byte, offset int64) bool {
-	fd := f.Fd()
-	if fd == vfs.InvalidFd || !readsCached || len(p) > maxQuickBytes {
-		return false
+	found := f.fromPageCache(p, offset)
+	if found != wasCached && len(p) <= maxQuickBytes {
+		_ = f.Prefetch(offset, int64(len(p))) // Only advice.
 	}
-	if readCached(fd, p, offset) == len(p) {
-		return true
-	}
-	_ = f.Prefetch(offset, int64(len(p))) // Only advice.
-	return false
+	return found == wasCached
 }

@@ -4,4 +4,4 @@ package state
 
 const readsCached = false
 
-func readCached(uintptr, []byte, int64) int { return 0 }
+func readCached(uintptr, []byte, int64) cachedRead { return cannotTell }
