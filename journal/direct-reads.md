@@ -59,3 +59,49 @@ Deletes that are still in memory are visited as before, so a scan that passes ma
 ## The price
 
 The row cache went from 20/32 of the state's memory to 17/32, and the block cache from 4/32 to 2/32, even where the data is small. A later page of a hot tag is decompressed at each read.
+
+## A second pass
+
+The first table was taken soon after a restart, and a profile showed what that cost: the check of all blocks took 9 to 15% of the node's CPU, and touching the row cache for the first time 11% of a page.
+
+| Change | What it gained by itself |
+|---|---|
+| The check compares checksums, and no longer decompresses each block into new memory | Most of its share. It still reads every file once from the device after each start, for a quarter of the time, and the page cache stays as it was: 2 MB of 1.1 GB before and during. |
+| A key is hashed once, and all layers' filter lines are fetched together. Files and index blocks are found by packed words. | The state's share of a get's profile fell from 49, 56 and 54% to 48, 49 and 45%. That is about a tenth of the CPU, and the CPU times themselves were too noisy to show it. |
+| Fetching a whole index block before searching it | Little or nothing. The search was 0.53 of the time of reading the block of rows, and is 0.46. |
+| Waiting for the device through `io_uring`, and asking for a frame's blocks in one call | From the device, a get went from 75 and 63 µs to 54 and 48, and a page from 182 and 135 to 119 and 100. Pages a second doubled. |
+| A full cache takes a page only at its second read | In `BenchmarkMurmurMisses`, 29.0% of the reads need a file, in place of 35.8%. |
+
+**Why a ring.** A read that missed the page cache blocked its thread, and kept its processor until the runtime's monitor took that back. The monitor alone was 15% of the profile, and other connections waited for it.
+The ring only fills the page cache. The same read as before then takes the bytes, so no answer and no error depends on it. Asking with `RWF_NOWAIT` saved about 3 µs of 44, and was left out, since it relies on the kernel starting a read that it was told not to wait for.
+The kernel finishes a read on the thread that began it, which may by then be in an fsync. So a wait ends after 5 ms, and an ordinary read follows.
+
+**Why no new structure for the second read.** An empty page in the cache is the mark. It takes about 50 bytes, ages like everything else, and every rule for pages already covers it.
+
+### Measured again
+
+A follower with 14 million rows (1.1 GB on disk) and a full cache, on two cores, with the load on a third. The check after a start was put off in both builds. The machine's load was about 80. The figures are CPU in µs, in three alternating runs.
+
+| | Before | Now | Kvrocks | Ratio of medians |
+|---|---|---|---|---|
+| Get, page cache | 13, 23, 24 | 15, 17, 16 | 23, 20, 24 | 0.69 |
+| Absent key | 7.2, 9.2, 9.6 | 9.0, 8.2, 7.8 | 15, 12, 13 | 0.63 |
+| Page of 20 | 30, 36, 35 | 32, 33, 29 | 137, 143, 138 | 0.23 |
+| Get, device | 32, 47, 43 | 34, 40, 28 | 22, 22, 26, but see below | |
+| Absent key | 11, 14, 13 | 10, 11, 9.5 | 12, 13, 15 | 0.80 |
+| Page of 20 | 85, 125, 111 | 79, 89, 64 | 376, 277, 584 | 0.21 |
+
+Kvrocks's gets never reached the device there. It keeps strings apart from hashes, and they all fitted its block cache. So gets were run again with a cache of 32 MiB, and with Cascade just restarted. Both then made about one read call for each.
+
+| Get | Now | Kvrocks | Ratio of medians |
+|---|---|---|---|
+| Page cache | 20, 23, 19 | 23, 27, 19 | 0.88 |
+| Device | 44, 48, 37 | 74, 87, 57 | 0.59 |
+| Device, gets a second | 19,000, 25,000, 44,000 | 12,000, 9,000, 16,000 | 2.1 |
+| Device, one at a time at 5,000 a second: CPU | 134, 166, 180 | 163, 143, 115 | 1.2 |
+| The same: p99 in ms | 171, 34, 25 | 957, 41, 15 | noise |
+
+For pages at that rate, p99 was 10, 37 and 29 ms, and Kvrocks could not keep up. The hypervisor took up to a quarter of the processors' time, so no p99 here says much.
+
+**Pages meet the aim of a half. Gets and absent keys do not.** A get of a cached row takes 8 µs through the same port, which is over half of Kvrocks's absent key before the files are touched. One at a time, a get of a thousand hot keys took 115 µs.
+Each turn of Redis reads pings another host and waits for it (R6), which doubles the packets and the wake-ups. Kvrocks promises nothing of the kind. Of what the state adds, half is the kernel's read and the decompression.
