@@ -1,4 +1,5 @@
-# Prometheus alert rules for nodes scraped as job="cascade", and gateways as job="cascade-gateway".
+# Prometheus alert rules for nodes scraped as job="cascade", gateways as job="cascade-gateway",
+# and `backup --follow` as job="cascade-archiver".
 # Each has an entry in docs/operations.md. With several clusters, give each one's targets a cluster label.
 groups:
   - name: cascade
@@ -146,3 +147,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The certificates of {{ $value }} gateways expire within 30 days"
+
+  - name: cascade-archiver
+    rules:
+      - alert: CascadeArchiveBehind
+        expr: up{job="cascade-archiver"} == 0 or cascade_archive_lag_seconds > 10
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The archiver {{ $labels.instance }} is down or behind"
+
+      - alert: CascadeArchiveGap
+        expr: cascade_archive_last_gap_timestamp_seconds > 0 and time() - cascade_archive_last_gap_timestamp_seconds < 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} has a new gap, to which it cannot restore"

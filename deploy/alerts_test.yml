@@ -148,3 +148,17 @@ tests:
           - {labels: '{alertname="CascadeGatewayFailing"}', value: 1}
           - {labels: '{alertname="CascadeGatewayFull"}', value: 1}
           - {labels: '{alertname="CascadeGatewayCertificateExpiring"}', value: 1}
+
+  - name: an archiver restarts quietly, and then stays away for too long
+    interval: 15s
+    input_series:
+      - {series: 'up{job="cascade-archiver",instance="a"}', values: 1x5 0 1x13 0x19 1x400}
+      - {series: 'cascade_archive_lag_seconds{instance="a"}', values: 4x5 stale 20 4x12 stale _x19 4x400}
+      - {series: 'cascade_archive_last_gap_timestamp_seconds{instance="a"}', values: 0x40 615x400}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS{alertstate="firing",alertname=~"CascadeArchive.*"}[5m])', eval_time: 5m, exp_samples: []}
+      - expr: &archive 'count by (alertname) (ALERTS{alertstate="firing",alertname=~"CascadeArchive.*"})'
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="CascadeArchiveBehind"}', value: 1}]
+      - {expr: *archive, eval_time: 12m, exp_samples: [{labels: '{alertname="CascadeArchiveGap"}', value: 1}]}
+      - {expr: *archive, eval_time: 80m, exp_samples: []}

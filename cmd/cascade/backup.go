@@ -1,144 +1,142 @@
 package main
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cascade-kv/cascade/internal/admin/backup"
+	"github.com/cascade-kv/cascade/internal/admin/depot"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/server/web"
+	"github.com/cascade-kv/cascade/internal/sys/textfile"
 )
+
+const destinationHelp = `
+
+DEST is a folder, or s3://BUCKET/PREFIX. That takes AWS_ACCESS_KEY_ID,
+AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL from the environment.
+A secure cluster needs the admin token.`
+
+// destinationFlags are those that backup and restore share.
+type destinationFlags struct {
+	keyFile       string
+	begin, resume bool
+	group         int
+}
+
+func (f *destinationFlags) add(cmd *cobra.Command, resumeHelp string) {
+	flags := cmd.Flags()
+	flags.BoolVar(&f.resume, "resume", false, resumeHelp)
+	flags.StringVar(&f.keyFile, "key-file", "", "`file` with the secret that encrypts the backup")
+	flags.BoolVar(&f.begin, "begin", false, "only prepare for runs with --group, after which --resume finishes")
+	flags.IntVar(&f.group, "group", 0, "do only the share of the group with this `number`, beside runs for the others")
+	cmd.MarkFlagsMutuallyExclusive("begin", "group")
+}
+
+func (f *destinationFlags) open(cmd *cobra.Command, place string, intent depot.Intent) (depot.Store, error) {
+	store, err := depot.At(place)
+	if err != nil {
+		return nil, err
+	}
+	var secret string
+	if cmd.Flags().Changed("key-file") {
+		text, err := textfile.Read(f.keyFile)
+		if secret = strings.TrimSpace(string(text)); err != nil || secret == "" {
+			return nil, fmt.Errorf("--key-file: %w", cmp.Or(err, errors.New("the file is empty")))
+		}
+	}
+	return depot.Unlock(cmd.Context(), store, secret, intent)
+}
+
+func printGroups(cmd *cobra.Command, cluster *backup.Cluster) {
+	fmt.Fprintf(cmd.OutOrStdout(), "%s\n", strings.Join(cluster.DescribeGroups(), "\n"))
+	fmt.Fprintln(cmd.ErrOrStderr(), "Now run it with --group for each of these, and then once with --resume.")
+}
+
+type backupFlags struct {
+	destinationFlags
+	follow bool
+	retain time.Duration
+	http   string
+}
 
 func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "backup FOLDER",
-		Short: "Copy every shard into a new folder, while the cluster runs",
-		Long: `Copy every shard into a new folder, from followers where there are any. Each
-shard is taken at one position, which FOLDER/manifest.json states, and has every
-write that was acknowledged before the backup began.
+		Use:   "backup DEST",
+		Short: "Copy every shard to a folder or a bucket, once or continuously",
+		Long: `Copy every shard to a new place, from followers where there are any. Each shard is
+taken at one position, which DEST/manifest.json states, and has every write that was
+acknowledged before the backup began.
 
-A secure cluster needs the admin token.`,
+With --follow, stay in the foreground and keep adding the logs, so that any moment
+can be restored. It prints a line that starts with "ready" once it has caught up.
+Run it again to go on with the same archive.` + destinationHelp,
 		Args: cobra.ExactArgs(1),
 	}
-	resume := cmd.Flags().Bool("resume", false, "keep the shards that an unfinished run left in the folder")
-	cmd.RunE = newClusterFlag(cmd).withBulk(func(cmd *cobra.Command, cluster *backup.Cluster, args []string) (string, error) {
-		m, err := cluster.Backup(cmd.Context(), args[0], *resume)
-		if err != nil {
-			return "", err
-		}
-		return "backed up " + describeManifest(m) + describeStart(m, *resume), nil
-	})
+	var f backupFlags
+	f.add(cmd, "keep the shards that unfinished runs left in DEST")
+	cmd.Flags().BoolVar(&f.follow, "follow", false, "keep an archive of every write, at most 10 s behind")
+	cmd.Flags().DurationVar(&f.retain, "retain", 0, "with --follow, how far back the archive reaches (default: as it was last set, or 168h)")
+	cmd.Flags().StringVar(&f.http, "http", "", "with --follow, serve /metrics, /healthz and /readyz on this `HOST:PORT`")
+	cmd.MarkFlagsMutuallyExclusive("begin", "follow")
+	cmd.RunE = newClusterFlag(cmd).withBulk(f.run)
 	return cmd
 }
 
-func newRestoreCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "restore FOLDER",
-		Short: "Check a backup, and store it in an empty cluster of any size",
-		Long: `Check every file of a backup, and then store its rows in an empty cluster, which
-may have any number of nodes and shards. Expiry times are kept. Versions are new.
-
-A secure cluster needs the admin token.`,
-		Args: cobra.ExactArgs(1),
+func (f *backupFlags) run(cmd *cobra.Command, cluster *backup.Cluster, args []string) (string, error) {
+	if !f.follow && (cmd.Flags().Changed("retain") || f.http != "") {
+		return "", errors.New("--retain and --http need --follow")
 	}
-	resume := cmd.Flags().Bool("resume", false, "go on with an unfinished restore of this backup")
-	check := cmd.Flags().Bool("check", false, "only check the backup, which needs no cluster")
-	restore := newClusterFlag(cmd).withBulk(func(cmd *cobra.Command, cluster *backup.Cluster, args []string) (string, error) {
-		done, err := cluster.Restore(cmd.Context(), args[0], *resume)
-		return "restored " + describeLoaded(done), err
-	})
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if !*check {
-			return restore(cmd, args)
+	store, err := f.open(cmd, args[0], depot.ToWrite)
+	var m *backup.Manifest
+	switch {
+	case err != nil:
+	case f.follow:
+		return f.keepArchive(cmd, cluster, store)
+	case f.begin:
+		if _, err = cluster.BeginBackup(cmd.Context(), store, f.resume); err == nil {
+			printGroups(cmd, cluster)
 		}
-		m, err := backup.Check(cmd.Context(), args[0], cmd.ErrOrStderr())
-		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "the backup is whole: %s, begun at %s\n", describeManifest(m), m.Started.Format(time.RFC3339))
-		}
-		return err
+		return "began the backup", err
+	case cmd.Flags().Changed("group"):
+		m, err = cluster.BackupGroup(cmd.Context(), store, placement.GroupID(f.group))
+	default:
+		m, err = cluster.Backup(cmd.Context(), store, f.resume)
 	}
-	return cmd
+	if err != nil {
+		return "", err
+	}
+	return "backed up " + m.String() + describeStart(m, f.resume), nil
 }
 
-const linesHelp = `
-
-Each line is one row, such as {"key":"{u42}:profile","value":"ada"}. Bytes that are
-not UTF-8 go in "key_base64" or "value_base64". A row that expires has
-"expires_at_ms", in milliseconds since 1970.`
-
-func newExportCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "export [FILE]",
-		Short: "Write every row as JSON Lines",
-		Long: `Write every row to a new file, or to standard output. Each shard is taken at one
-position. A secure cluster needs the admin token.` + linesHelp,
-		Args: cobra.MaximumNArgs(1),
+func (f *backupFlags) keepArchive(cmd *cobra.Command, cluster *backup.Cluster, store depot.Store) (_ string, err error) {
+	const maxScrapers = 16
+	options := backup.FollowOptions{Retention: f.retain, Ready: func() { fmt.Fprintf(cmd.OutOrStdout(), "ready: %s follows the cluster\n", store) }}
+	if cmd.Flags().Changed("retain") && f.retain < backup.MinRetention {
+		return "", fmt.Errorf("--retain must be at least %v", backup.MinRetention)
 	}
-	resume := cmd.Flags().Bool("resume", false, "keep the shards that an earlier run wrote for FILE")
-	cmd.RunE = newClusterFlag(cmd).withBulk(func(cmd *cobra.Command, cluster *backup.Cluster, args []string) (_ string, err error) {
-		var m *backup.Manifest
-		switch {
-		case namesFile(args):
-			m, err = cluster.ExportFile(cmd.Context(), args[0], *resume)
-		case *resume:
-			err = errors.New("only an export to a FILE can resume")
-		default:
-			m, err = cluster.Export(cmd.Context(), cmd.OutOrStdout())
-		}
-		if err != nil {
-			return "", err
-		}
-		return "exported " + describeManifest(m) + describeStart(m, *resume), nil
-	})
-	return cmd
-}
-
-func namesFile(args []string) bool { return len(args) > 0 && args[0] != "-" }
-
-func describeManifest(m *backup.Manifest) string {
-	shards, rows, bytes := m.Total()
-	return fmt.Sprintf("%d rows of %d shards (%.1f MB)", rows, shards, float64(bytes)/1e6)
-}
-
-// describeStart says how old the shards may be that a resumed run kept.
-func describeStart(m *backup.Manifest, resumed bool) string {
-	if !resumed {
-		return ""
+	if cmd.Flags().Changed("group") {
+		options.Groups = []placement.GroupID{placement.GroupID(f.group)}
 	}
-	return ", with every write from before " + m.Started.Format(time.RFC3339) + ","
-}
-
-func describeLoaded(done backup.Loaded) string {
-	text := fmt.Sprintf("%d rows", done.Rows)
-	if done.Expired > 0 {
-		text += fmt.Sprintf(" (%d had expired already, and left no key)", done.Expired)
-	}
-	if done.Kept > 0 {
-		text += fmt.Sprintf(" (%d keys existed by then, and were left as they were)", done.Kept)
-	}
-	return text
-}
-
-// withBulk makes a command's RunE out of a job that moves many rows and says what it
-// did. That and its progress go to standard error, since rows may be on the output.
-func (f *clusterFlag) withBulk(job func(*cobra.Command, *backup.Cluster, []string) (string, error)) func(*cobra.Command, []string) error {
-	return func(cmd *cobra.Command, args []string) error {
-		router, err := f.router(cmd.Context())
-		if err != nil {
-			return err
+	var listener net.Listener
+	if f.http != "" {
+		if listener, err = net.Listen("tcp", f.http); err != nil {
+			return "", fmt.Errorf("cannot listen for HTTP: %w", err)
 		}
-		defer router.Close()
-		began := time.Now()
-		did, err := job(cmd, backup.New(router, cmd.ErrOrStderr()), args)
-		if errors.Is(err, context.Canceled) && cmd.Context().Err() != nil {
-			return errors.New(strings.ReplaceAll(err.Error(), context.Canceled.Error(), "interrupted"))
-		}
-		if err == nil {
-			fmt.Fprintf(cmd.ErrOrStderr(), "%s in %.1f s\n", did, time.Since(began).Seconds())
-		}
-		return err
+		defer listener.Close()
 	}
+	archiver, err := cluster.Follow(cmd.Context(), store, options)
+	if err != nil {
+		return "", err
+	}
+	if listener != nil {
+		defer web.Serve(listener, web.NewMux(archiver.Unready, archiver.Metrics()...), nil, maxScrapers)()
+	}
+	return "archived every write until the interrupt,", archiver.Run(cmd.Context())
 }

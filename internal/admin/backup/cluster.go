@@ -2,7 +2,8 @@
 //
 // Rows leave through readShard, which takes one shard at one position, and enter
 // through load. Both sides speak JSON Lines: a backup is an export of each shard,
-// compressed, with a manifest, and a restore is an import of those files.
+// compressed, with a manifest, and a restore is an import of those files. An archive
+// adds each shard's log to such files, and a restore folds that into their rows.
 package backup
 
 import (
@@ -78,4 +79,14 @@ func report(w io.Writer, line func() string) (stop func()) {
 		}
 	}()
 	return func() { close(quit); <-done }
+}
+
+// requireLevel refuses a cluster that cannot yet take something that the backup has.
+func (c *Cluster) requireLevel(ctx context.Context, needed shard.Level, what string) error {
+	if level, result := c.router.Level(ctx, route.Plan{}); result.Err != nil {
+		return result.Err
+	} else if level < needed {
+		return fmt.Errorf(`the backup has %s, which need feature level %d; "cascade status" says what holds it back`, what, needed)
+	}
+	return nil
 }

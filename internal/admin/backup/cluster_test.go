@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -103,7 +104,7 @@ func TestBackupUnderWritesIsTheHistoryAtItsPositions(t *testing.T) {
 			holdFollowerBack(t, cluster, client, c)
 		}
 		before, dir := h.soFar(), t.TempDir()
-		backups[dir], err = c.Backup(t.Context(), dir, false)
+		backups[dir], err = c.Backup(t.Context(), depot.Folder(dir), false)
 		must(t, err)
 		for _, p := range backups[dir].Shards {
 			if at, err := client.Locate(t.Context(), p.Shard); i == 0 && (err != nil || !slices.Contains(at.Followers, p.Node)) {
@@ -175,7 +176,7 @@ func TestMovingADataSet(t *testing.T) {
 	t.Run("a donor dies", func(t *testing.T) {
 		var killed shard.NodeID
 		dir := t.TempDir()
-		m, err := midway(c, intoLastShard, func(donor shard.NodeID) { killed = donor; cluster.Node(donor).Kill() }).Backup(t.Context(), dir, false)
+		m, err := midway(c, intoLastShard, func(donor shard.NodeID) { killed = donor; cluster.Node(donor).Kill() }).Backup(t.Context(), depot.Folder(dir), false)
 		if must(t, err); killed == "" || m.Shards[5].Node == killed {
 			t.Fatalf("%q was killed, and %s gave the shard", killed, m.Shards[5].Node)
 		}
@@ -194,7 +195,7 @@ func TestMovingADataSet(t *testing.T) {
 	})
 	t.Run("a restore resumes", func(t *testing.T) { testRestoreResumes(t, admin, dir, want) })
 	t.Run("a backup is of one cluster", func(t *testing.T) {
-		_, err := admin.Backup(t.Context(), dir, true)
+		_, err := admin.Backup(t.Context(), depot.Folder(dir), true)
 		wantError(t, err, "is of cluster")
 	})
 }
@@ -202,22 +203,22 @@ func TestMovingADataSet(t *testing.T) {
 func testBackupResumes(t *testing.T, c *Cluster, dir string, want table) {
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
-	_, err := midway(c, intoLastShard, func(shard.NodeID) { interrupt() }).Backup(ctx, dir, false)
+	_, err := midway(c, intoLastShard, func(shard.NodeID) { interrupt() }).Backup(ctx, depot.Folder(dir), false)
 	wantError(t, err, "--resume")
-	_, err = Check(t.Context(), dir, io.Discard)
+	_, err = Check(t.Context(), folder(dir), io.Discard)
 	wantError(t, err, "unfinished")
-	_, err = c.Backup(t.Context(), dir, false)
+	_, err = c.Backup(t.Context(), depot.Folder(dir), false)
 	wantError(t, err, "already holds a backup")
-	_, err = c.Backup(t.Context(), filepath.Dir(dir), true)
+	_, err = c.Backup(t.Context(), depot.Folder(filepath.Dir(dir)), true)
 	wantError(t, err, "not empty")
 
-	m, err := readManifest(filepath.Join(dir, manifestName))
+	m, err := manifestIn(dir).read(t.Context())
 	must(t, err)
 	done := slices.DeleteFunc(m.Shards, func(p *Part) bool { return p == nil }) // The last shard began after two had ended.
 	must(t, os.Truncate(partPath(dir, done[0].Shard), 10))
 	kept, old := partPath(dir, done[1].Shard), time.Unix(1e9, 0)
 	must(t, os.Chtimes(kept, old, old))
-	_, err = c.Backup(t.Context(), dir, true)
+	_, err = c.Backup(t.Context(), depot.Folder(dir), true)
 	must(t, err)
 	if info, err := os.Stat(kept); err != nil || !info.ModTime().Equal(old) {
 		t.Errorf("a whole shard was taken again: %v", err)
@@ -259,7 +260,7 @@ func testDamageIsRefused(t *testing.T, c *Cluster, dir string) {
 		{last, func(b []byte) []byte { return b[:len(b)-1] }, last + " is damaged: it has"},
 		{last, nil, last},
 		{manifest, replace(`"position": `, `"position": 1`), "checksum is wrong"},
-		{manifest, replace(`"format": 1`, `"format": 3`), "has format 3"},
+		{manifest, replace(`"format": 1`, `"format": 4`), "has format 4"},
 		{manifest, replace(`"format": 1`, `"format": 2`), "checksum is wrong"},
 		{manifest, func(b []byte) []byte { return b[:len(b)/2] }, "is damaged"},
 		{manifest, nil, "holds no backup"},
@@ -271,7 +272,7 @@ func testDamageIsRefused(t *testing.T, c *Cluster, dir string) {
 		if must(t, errors.Join(err, os.Remove(path))); damage.change != nil {
 			must(t, os.WriteFile(path, damage.change(b), 0o600))
 		}
-		_, err = c.Restore(t.Context(), copied, false)
+		_, err = c.Restore(t.Context(), folder(copied), false)
 		wantError(t, err, damage.words)
 	}
 	exported(t, c).mustEqual(t, table{})
@@ -280,18 +281,18 @@ func testDamageIsRefused(t *testing.T, c *Cluster, dir string) {
 func testRestoreResumes(t *testing.T, c *Cluster, dir string, want table) {
 	// The last file goes away after it was checked, when the cluster is asked if it is empty.
 	last := partPath(dir, 5)
-	part, err := midway(c, 0, func(shard.NodeID) { _ = os.Rename(last, last+".away") }).Restore(t.Context(), dir, false)
+	part, err := midway(c, 0, func(shard.NodeID) { _ = os.Rename(last, last+".away") }).Restore(t.Context(), folder(dir), false)
 	wantError(t, err, "--resume")
 	must(t, os.Rename(last+".away", last))
-	_, err = c.Restore(t.Context(), dir, false)
+	_, err = c.Restore(t.Context(), folder(dir), false)
 	wantError(t, err, "holds a part of this backup")
-	rest, err := c.Restore(t.Context(), dir, true)
+	rest, err := c.Restore(t.Context(), folder(dir), true)
 	if must(t, err); part.Rows == 0 || int(part.Rows+rest.Rows) != len(want) {
 		t.Errorf("%d and then %d of %d rows", part.Rows, rest.Rows, len(want))
 	}
 	exported(t, c).mustEqual(t, want)
 	for _, resume := range []bool{false, true} {
-		_, err = c.Restore(t.Context(), dir, resume)
+		_, err = c.Restore(t.Context(), folder(dir), resume)
 		wantError(t, err, "already has data")
 	}
 }

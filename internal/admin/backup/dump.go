@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash"
@@ -12,8 +13,8 @@ import (
 	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sys/unix"
 
+	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -41,44 +42,43 @@ func (t *tally) count(p *Part) {
 	t.rows.Add(p.Rows)
 }
 
-func (c *Cluster) reportReading(t *tally) (stop func()) {
+func (c *Cluster) reportReading(t *tally, shards int) (stop func()) {
 	return report(c.progress, func() string {
-		return fmt.Sprintf("read %d of %d shards, %d rows", t.shards.Load(), c.shards, t.rows.Load())
+		return fmt.Sprintf("read %d of %d shards, %d rows", t.shards.Load(), shards, t.rows.Load())
 	})
 }
 
-// dump is a rowSink that replaces a file's bytes from start on.
+// dump is a rowSink that writes lines.
 type dump struct {
-	file  *os.File
-	start int64
-	out   encoder
-	tally *tally
+	restart func() (io.Writer, error) // Drops what was written, and returns where to write anew.
+	out     encoder
+	tally   *tally
 
-	sum  hash.Hash
-	rows int64
-	line []byte
+	digest      *digest
+	rows        int64
+	collections bool
+	line        []byte
+}
+
+// overwriting returns a restart that replaces a file's bytes from start on.
+func overwriting(file *os.File, start int64) func() (io.Writer, error) {
+	return func() (io.Writer, error) { return io.NewOffsetWriter(file, start), file.Truncate(start) }
 }
 
 func (d *dump) begin() error {
 	d.tally.rows.Add(-d.rows)
-	d.rows, d.sum = 0, sha256.New()
-	d.out.Reset(io.MultiWriter(d.file, d.sum))
-	if err := d.file.Truncate(d.start); err != nil {
-		return err
-	}
-	_, err := d.file.Seek(d.start, io.SeekStart)
+	d.rows, d.digest = 0, newDigest()
+	file, err := d.restart()
+	d.out.Reset(io.MultiWriter(file, d.digest))
 	return err
 }
 
-func (d *dump) add(row shard.Row) error {
+func (d *dump) add(row item) error {
 	if shard.Reserved(row.Key) {
 		return fmt.Errorf("the cluster holds only part of a backup, as its key %.100q shows; finish that with `cascade restore --resume`, "+
 			"or delete the key if no restore is under way", row.Key)
 	}
-	if row.Type != shard.TypeString {
-		return fmt.Errorf("the key %.100q holds a collection, which this program cannot write out", row.Key)
-	}
-	d.rows++
+	d.rows, d.collections = d.rows+1, d.collections || row.Type.IsCollection()
 	d.tally.rows.Add(1)
 	d.line = appendLine(d.line[:0], row)
 	_, err := d.out.Write(d.line)
@@ -94,43 +94,69 @@ func (c *Cluster) dumpShard(ctx context.Context, id shard.ID, d *dump) (*Part, e
 	if err := d.out.Close(); err != nil {
 		return nil, err
 	}
-	end, err := d.file.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return nil, err
-	}
 	d.tally.shards.Add(1)
 	return &Part{
-		Shard: id, Position: from.at.Position, Node: from.node,
-		Rows: d.rows, Bytes: end - d.start, SHA256: fmt.Sprintf("%x", d.sum.Sum(nil)),
+		Shard: id, Position: from.at.Position, Node: from.node, point: from.at,
+		Rows: d.rows, Bytes: d.digest.bytes, SHA256: d.digest.sum(), Collections: d.collections,
 	}, nil
 }
 
-// check compares r with what was written for p.
-func (p *Part) check(r io.Reader) error {
-	sum := sha256.New()
-	switch n, err := io.Copy(sum, r); {
-	case err != nil:
-		return err
-	case n != p.Bytes:
-		return fmt.Errorf("it has %d bytes, not %d", n, p.Bytes)
-	case fmt.Sprintf("%x", sum.Sum(nil)) != p.SHA256:
-		return fmt.Errorf("its checksum is not %s", p.SHA256)
+// saveShard stores a shard as a compressed file.
+func (c *Cluster) saveShard(ctx context.Context, store depot.Store, name string, id shard.ID, t *tally) (*Part, error) {
+	var draft depot.Draft
+	discard := func() {
+		if draft != nil {
+			draft.Discard()
+		}
 	}
-	return nil
-}
-
-// openLocked opens a file or folder, which no other run may be writing.
-func openLocked(path string, flag int) (*os.File, error) {
-	file, err := os.OpenFile(path, flag, 0o600)
+	defer discard()
+	restart := func() (_ io.Writer, err error) {
+		discard()
+		draft, err = store.Begin(ctx, name)
+		return draft, err
+	}
+	part, err := c.dumpShard(ctx, id, &dump{restart: restart, out: newCompressor(), tally: t})
+	if err == nil {
+		err = draft.Commit()
+	}
 	if err != nil {
 		return nil, err
 	}
-	// Some network file systems have no locks, and are still good places for a backup.
-	if errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
-		file.Close()
-		return nil, fmt.Errorf("another run is writing %s", path)
+	return part, nil
+}
+
+// digest takes the length and the checksum of a file.
+type digest struct {
+	hash  hash.Hash
+	bytes int64
+}
+
+func newDigest() *digest { return &digest{hash: sha256.New()} }
+
+func (d *digest) Write(b []byte) (int, error) {
+	d.bytes += int64(len(b))
+	return d.hash.Write(b)
+}
+
+func (d *digest) sum() string { return hex.EncodeToString(d.hash.Sum(nil)) }
+
+// check compares r with what was written for p.
+func (p *Part) check(r io.Reader) error {
+	d := newDigest()
+	if _, err := io.Copy(d, r); err != nil {
+		return err
 	}
-	return file, nil
+	return p.matches(d)
+}
+
+func (p *Part) matches(d *digest) error {
+	switch {
+	case d.bytes != p.Bytes:
+		return fmt.Errorf("it has %d bytes, not %d", d.bytes, p.Bytes)
+	case d.sum() != p.SHA256:
+		return fmt.Errorf("its checksum is not %s", p.SHA256)
+	}
+	return nil
 }
 
 // errUnfinished marks a failure that left work from which a run can resume.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/durable"
 )
@@ -26,19 +27,16 @@ const (
 // file, since w cannot take back the rows of a donor that fails, and since a slow w
 // must not keep a donor waiting.
 func (c *Cluster) Export(ctx context.Context, w io.Writer) (*Manifest, error) {
-	spool, err := os.CreateTemp("", "cascade-export-")
+	spool, err := depot.Spool()
 	if err != nil {
 		return nil, err
 	}
 	defer spool.Close()
-	if err := os.Remove(spool.Name()); err != nil {
-		return nil, err
-	}
 	var t tally
-	defer c.reportReading(&t)()
+	defer c.reportReading(&t, c.shards)()
 	m, out := c.newManifest(), newPlain()
 	for id := range shard.ID(len(m.Shards)) {
-		if m.Shards[id], err = c.dumpShard(ctx, id, &dump{file: spool, out: out, tally: &t}); err != nil {
+		if m.Shards[id], err = c.dumpShard(ctx, id, &dump{restart: overwriting(spool, 0), out: out, tally: &t}); err != nil {
 			return nil, err
 		}
 		if _, err := io.Copy(w, io.NewSectionReader(spool, 0, m.Shards[id].Bytes)); err != nil {
@@ -54,42 +52,42 @@ func (c *Cluster) ExportFile(ctx context.Context, path string, resume bool) (*Ma
 	if _, err := os.Lstat(path); err == nil {
 		return nil, fmt.Errorf("%s exists already; name a new file", path)
 	}
-	file, err := openLocked(path+partialSuffix, os.O_RDWR|os.O_CREATE)
+	file, err := depot.OpenLocked(path+partialSuffix, os.O_RDWR|os.O_CREATE, depot.Alone)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	m, progress := c.newManifest(), path+progressSuffix
-	if _, err := os.Lstat(progress); err == nil {
+	m, progress := c.newManifest(), manifestFile{depot.Folder(filepath.Dir(path)), filepath.Base(path) + progressSuffix}
+	if _, err := os.Lstat(path + progressSuffix); err == nil {
 		if !resume {
 			return nil, fmt.Errorf("an export to %s is unfinished; go on with --resume, or delete %s", path, progress)
 		}
-		if m, err = c.resumeManifest(progress); err != nil {
+		if m, err = c.resumeManifest(ctx, progress); err != nil {
 			return nil, err
 		}
 	}
-	if err := errors.Join(c.exportShards(ctx, file, m, progress), file.Sync(), m.write(progress)); err != nil {
+	if err := errors.Join(c.exportShards(ctx, file, m, progress), file.Sync(), progress.write(ctx, m)); err != nil {
 		return nil, unfinished(err)
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
 		return nil, err
 	}
-	return m, errors.Join(os.Remove(progress), durable.SyncDir(vfs.Default, filepath.Dir(path)))
+	return m, errors.Join(os.Remove(path+progressSuffix), durable.SyncDir(vfs.Default, filepath.Dir(path)))
 }
 
 // exportShards completes file. A checkpoint needs no sync of it, because the run
 // that resumes checks what it keeps.
-func (c *Cluster) exportShards(ctx context.Context, file *os.File, m *Manifest, progress string) (err error) {
+func (c *Cluster) exportShards(ctx context.Context, file *os.File, m *Manifest, progress manifestFile) (err error) {
 	var t tally
-	defer c.reportReading(&t)()
+	defer c.reportReading(&t, c.shards)()
 	out, end, checkpoint := newPlain(), int64(0), rate.Sometimes{Interval: checkpointEvery}
 	for id := range shard.ID(len(m.Shards)) {
 		if p := m.Shards[id]; p != nil && p.check(io.NewSectionReader(file, end, p.Bytes)) == nil {
 			t.count(p)
 		} else {
 			clear(m.Shards[id:])
-			if m.Shards[id], err = c.dumpShard(ctx, id, &dump{file: file, start: end, out: out, tally: &t}); err == nil {
-				checkpoint.Do(func() { err = m.write(progress) })
+			if m.Shards[id], err = c.dumpShard(ctx, id, &dump{restart: overwriting(file, end), out: out, tally: &t}); err == nil {
+				checkpoint.Do(func() { err = progress.write(ctx, m) })
 			}
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/net/auth/authtest"
 	"github.com/cascade-kv/cascade/internal/net/route"
@@ -48,7 +50,7 @@ type cell struct {
 // table is a whole data set.
 type table map[string]cell
 
-func (tab table) add(row shard.Row, _ Line) error {
+func (tab table) add(row item, _ Line) error {
 	tab[string(row.Key)] = cell{string(row.Value), row.ExpiresAt}
 	return nil
 }
@@ -56,7 +58,7 @@ func (tab table) add(row shard.Row, _ Line) error {
 func (tab table) lines() *bytes.Reader {
 	var text []byte
 	for key, c := range tab {
-		text = appendLine(text, shard.Row{Key: []byte(key), Value: []byte(c.value), ExpiresAt: c.expiresAt})
+		text = appendLine(text, item{Row: shard.Row{Key: []byte(key), Value: []byte(c.value), ExpiresAt: c.expiresAt}})
 	}
 	return bytes.NewReader(text)
 }
@@ -76,7 +78,7 @@ func (tab table) mustEqual(t testing.TB, want table) {
 func parsed(t testing.TB, text []byte) table {
 	t.Helper()
 	tab := table{}
-	lines, err := readLines(bytes.NewReader(text), 0, 1, tab.add)
+	lines, err := readLines(bytes.NewReader(text), 1, tab.add)
 	if err != nil || int(lines) != len(tab) {
 		t.Fatalf("%d lines for %d keys: %v", lines, len(tab), err)
 	}
@@ -93,12 +95,18 @@ func exported(t testing.TB, c *Cluster) table {
 
 func saved(t testing.TB, dir string) table {
 	t.Helper()
-	m, err := Check(t.Context(), dir, t.Output())
+	s, err := folder(dir).open(t.Context(), noCut)
 	must(t, err)
 	tab := table{}
-	must(t, readParts(dir, m, 1, tab.add))
+	for _, p := range s.manifest.Shards {
+		must(t, s.read(t.Context(), p.Shard, 1, tab.add))
+	}
 	return tab
 }
+
+func folder(dir string) Origin                { return Origin{Store: depot.Folder(dir)} }
+func manifestIn(dir string) manifestFile      { return manifestFile{depot.Folder(dir), manifestName} }
+func partPath(dir string, id shard.ID) string { return filepath.Join(dir, partName(id)) }
 
 // midway returns a Cluster that calls act once, when one donor's stream has passed a
 // number of bytes. The small socket buffer keeps the rest at the donor.

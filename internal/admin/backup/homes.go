@@ -16,9 +16,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// homesFormat is that of a manifest with homes. A program that knows none must not restore it, since the tags would be lost.
-const homesFormat = 2
-
 // silencePatience tells a node that is down from one that is busy.
 const silencePatience = 5 * time.Second
 
@@ -33,7 +30,7 @@ func (c *Cluster) noteHomes(ctx context.Context, m *Manifest) error {
 		}
 	}
 	if m.Homes = s.Layout.AllHomes(); len(m.Homes) > 0 {
-		m.Format = homesFormat
+		m.Format = max(m.Format, homesFormat)
 	}
 	return nil
 }
@@ -43,10 +40,10 @@ func (c *Cluster) checkHomes(ctx context.Context, m *Manifest) error {
 	if len(m.Homes) == 0 {
 		return nil
 	}
-	if level, result := c.router.Level(ctx, route.Plan{}); result.Err != nil {
-		return result.Err
-	} else if level < shard.Level3 && !c.router.Layout().RegionHomes.Keeps(m.Homes) {
-		return errors.New(`the backup has homes, which need feature level 3; "cascade status" says what holds it back`)
+	if !c.router.Layout().RegionHomes.Keeps(m.Homes) {
+		if err := c.requireLevel(ctx, shard.Level3, "homes"); err != nil {
+			return err
+		}
 	}
 	own := c.router.Layout().AllHomes()
 	replaced := func(h shard.Home) bool {
@@ -100,7 +97,7 @@ func (r *restore) adoptHomes(ctx context.Context) error {
 }
 
 // retagging reports that someone may still give the empty cluster's tags. A run that has stored rows had ruled that out.
-func (r *restore) retagging() bool { return r.router.Layout().Retagged > 0 && r.through == 0 }
+func (r *restore) retagging() bool { return r.router.Layout().Retagged > 0 && !r.hasStored() }
 
 // spreadHomes has a node store the backup's homes, and fails unless every node has them. One that had no others may be silent,
 // and the tags then wait for it.

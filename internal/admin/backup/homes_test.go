@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/net/route"
@@ -23,15 +24,15 @@ func TestOnlyARestoreReplacesHomes(t *testing.T) {
 		wantError(t, result.Err, want)
 	}
 	c, dir := connect(t, cluster, "admin"), t.TempDir()
-	m, err := c.Backup(t.Context(), dir, false)
+	m, err := c.Backup(t.Context(), depot.Folder(dir), false)
 	if must(t, err); m.Format != Format {
 		t.Errorf("a backup without homes has format %d, which the last release cannot read", m.Format)
 	}
 	m.Homes = homes
-	must(t, m.write(dir+"/"+manifestName))
-	_, err = c.Restore(t.Context(), dir, false)
+	must(t, manifestIn(dir).write(t.Context(), m))
+	_, err = c.Restore(t.Context(), folder(dir), false)
 	must(t, err)
-	m, err = c.Backup(t.Context(), t.TempDir(), false)
+	m, err = c.Backup(t.Context(), depot.Folder(t.TempDir()), false)
 	if must(t, err); m.Format != homesFormat || !m.Homes.Keeps(homes) {
 		t.Errorf("the next backup has format %d and the homes %v", m.Format, m.Homes)
 	}

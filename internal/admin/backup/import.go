@@ -37,7 +37,7 @@ func (c *Cluster) Import(ctx context.Context, r io.Reader, first Line) (Loaded, 
 	through.Store(int64(first - 1))
 	defer report(c.progress, func() string { return fmt.Sprintf("stored through line %d", through.Load()) })()
 	source := func(emit emitter) error {
-		last, err := readLines(textfile.NewReader(r), 0, first, func(row shard.Row, line Line) error {
+		last, err := readLines(textfile.NewReader(r), first, func(row item, line Line) error {
 			if shard.Reserved(row.Key) {
 				return fmt.Errorf("line %d: the key %.100q belongs to a restore, which had not finished when this was exported", line, row.Key)
 			}

@@ -31,10 +31,13 @@ const (
 // Line numbers the lines of an input from 1, blank ones included.
 type Line int64
 
-// appendLine adds a row as one line of JSON.
-func appendLine(dst []byte, row shard.Row) []byte {
-	dst = appendField(append(dst, '{'), "key", row.Key)
-	dst = appendField(append(dst, ','), "value", row.Value)
+// appendLine adds an item as one line of JSON.
+func appendLine(dst []byte, row item) []byte {
+	if dst = appendField(append(dst, '{'), "key", row.Key); row.Type.IsCollection() {
+		dst = appendMembers(dst, row)
+	} else {
+		dst = appendField(append(dst, ','), "value", row.Value)
+	}
 	if row.ExpiresAt != 0 {
 		dst = strconv.AppendInt(append(dst, `,"expires_at_ms":`...), int64(row.ExpiresAt), 10)
 	}
@@ -53,11 +56,14 @@ func appendField(dst []byte, name string, b []byte) []byte {
 // record is a line. encoding/json would not do to read it, since that silently
 // replaces invalid UTF-8 and lone surrogates, and takes a field twice.
 type record struct {
-	Key         *string      `json:"key"`
-	KeyBase64   *string      `json:"key_base64"`
-	Value       *string      `json:"value"`
-	ValueBase64 *string      `json:"value_base64"`
-	ExpiresAt   *wholeNumber `json:"expires_at_ms"`
+	Key         *string        `json:"key"`
+	KeyBase64   *string        `json:"key_base64"`
+	Value       *string        `json:"value"`
+	ValueBase64 *string        `json:"value_base64"`
+	ExpiresAt   *wholeNumber   `json:"expires_at_ms"`
+	Type        string         `json:"type"`
+	Members     []memberRecord `json:"members"`
+	Continues   bool           `json:"continues"`
 }
 
 // wholeNumber may be written as 1.9e12 or with ".0", as data frames write a column
@@ -76,7 +82,7 @@ func (n *wholeNumber) UnmarshalJSON(text []byte) error {
 var strict = json.RejectUnknownMembers(true)
 
 // parseLine returns a row that shares no memory with line.
-func parseLine(line []byte) (row shard.Row, err error) {
+func parseLine(line []byte) (row item, err error) {
 	var r record
 	if err := json.Unmarshal(line, &r, strict); err != nil {
 		return row, cmp.Or(explainPacked(line), explainJSON(err))
@@ -84,7 +90,12 @@ func parseLine(line []byte) (row shard.Row, err error) {
 	if row.Key, err = parseField("key", r.Key, r.KeyBase64, shard.MaxKeyBytes); err != nil {
 		return row, err
 	}
-	if row.Value, err = parseField("value", r.Value, r.ValueBase64, shard.MaxValueBytes); err != nil {
+	if r.Type != "" || r.Members != nil || r.Continues {
+		err = r.parseMembers(&row)
+	} else {
+		row.Value, err = parseField("value", r.Value, r.ValueBase64, shard.MaxValueBytes)
+	}
+	if err != nil {
 		return row, err
 	}
 	if r.ExpiresAt != nil {
@@ -138,20 +149,26 @@ func explainJSON(err error) error {
 	}
 	switch field := meaning.JSONPointer.LastToken(); {
 	case errors.Is(err, json.ErrUnknownName):
-		return fmt.Errorf("unknown field %.40q; the fields are key, value, key_base64, value_base64 and expires_at_ms", field)
+		return fmt.Errorf("unknown field %.40q; the fields are key, value, key_base64, value_base64 and expires_at_ms, and in a collection type, members and continues", field)
 	case field == "":
 		return errors.New("a line must hold one JSON object")
 	case field == "expires_at_ms":
 		return fmt.Errorf("%q must be a whole number of milliseconds since 1970", field)
+	case field == "members" || meaning.JSONPointer.Parent().LastToken() == "members":
+		return errors.New(`"members" must be a list of objects, such as [{"name":"a"}]`)
+	case field == "score":
+		return errors.New(`"score" must be a number, "inf" or "-inf"`)
+	case field == "continues":
+		return errors.New(`"continues" must be true or false`)
 	default:
 		return fmt.Errorf("%q must be a string", field)
 	}
 }
 
-// readLines gives to emit the rows of r from line first on. It numbers r's lines
-// on from before, and returns the last number. It stops at the first bad line.
-func readLines(r io.Reader, before, first Line, emit emitter) (Line, error) {
-	lines, at := bufio.NewScanner(r), before
+// readLines gives to emit the rows of r from line first on, and returns the number of the last line.
+// It stops at the first bad line.
+func readLines(r io.Reader, first Line, emit emitter) (Line, error) {
+	lines, at := bufio.NewScanner(r), Line(0)
 	lines.Buffer(make([]byte, ioBufferBytes), maxLineBytes)
 	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
 		return bufio.ScanLines(data, atEOF && lines.Err() == nil) // After a failed read, the last line may be cut short.
@@ -171,7 +188,7 @@ func readLines(r io.Reader, before, first Line, emit emitter) (Line, error) {
 	}
 	switch err := lines.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
-		return at, fmt.Errorf("line %d: it is longer than %d bytes, which no row needs", at+1, maxLineBytes)
+		return at, fmt.Errorf("line %d: it is longer than %d bytes, which no string needs; a collection can go on in further lines", at+1, maxLineBytes)
 	case err != nil:
 		return at, fmt.Errorf("line %d: %w", at+1, err)
 	}

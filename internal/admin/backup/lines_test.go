@@ -18,7 +18,7 @@ import (
 // rewrite reads JSON Lines as an import does, and writes them as an export does.
 func rewrite(r io.Reader) (string, error) {
 	var out []byte
-	_, err := readLines(textfile.NewReader(r), 0, 1, func(row shard.Row, _ Line) error {
+	_, err := readLines(textfile.NewReader(r), 1, func(row item, _ Line) error {
 		out = appendLine(out, row)
 		return nil
 	})
@@ -30,13 +30,13 @@ func TestAnyRowSurvivesItsLine(t *testing.T) {
 	field := rapid.OneOf(rapid.SliceOfN(rapid.Byte(), 0, 64), text.Filter(func(b []byte) bool { return len(b) <= shard.MaxKeyBytes }))
 	rapid.Check(t, func(t *rapid.T) {
 		want := shard.Row{Key: field.Draw(t, "key"), Value: field.Draw(t, "value"), ExpiresAt: shard.WallTime(rapid.OneOf(rapid.Int64Range(0, minSeconds-1), rapid.Int64Min(maxSeconds+1)).Draw(t, "expiry"))}
-		line := appendLine(nil, want)
+		line := appendLine(nil, item{Row: want})
 		got, err := parseLine(line)
 		if err != nil || !bytes.Equal(got.Key, want.Key) || !bytes.Equal(got.Value, want.Value) || got.ExpiresAt != want.ExpiresAt {
 			t.Fatalf("%s gave %v, %v", line, got, err)
 		}
 	})
-	largest := string(appendLine(nil, shard.Row{Key: make([]byte, shard.MaxKeyBytes), Value: make([]byte, shard.MaxValueBytes)}))
+	largest := string(appendLine(nil, item{Row: shard.Row{Key: make([]byte, shard.MaxKeyBytes), Value: make([]byte, shard.MaxValueBytes)}}))
 	if got, err := rewrite(strings.NewReader(largest)); got != largest {
 		t.Fatalf("the longest line: %v", err)
 	}
@@ -78,6 +78,13 @@ func TestABadLineIsNamedAndEndsTheInput(t *testing.T) {
 		{`{"key":"k","value":"v","expires_at_ms":0}`, "above zero"},
 		{`{"key":"k","value":"v","expires_at_ms":1893456000}`, "in seconds"},
 		{"\x1f\x8b\x08", "compressed; pipe it in from `gzip -dc"},
+		{`{"key":"k","type":"list","members":[{"name":"a"}]}`, `"hash", "set" or "zset"`},
+		{`{"key":"k","type":"set","members":[]}`, "not empty"},
+		{`{"key":"k","type":"set","members":["a"]}`, "a list of objects"},
+		{`{"key":"k","type":"set","members":[{"name":"a","value":"v"}]}`, `only a member of a "hash"`},
+		{`{"key":"k","type":"zset","members":[{"name":"a"}]}`, `has a "score"`},
+		{`{"key":"k","type":"zset","members":[{"name":"a","score":"nan"}]}`, `"score" must be a number`},
+		{`{"key":"k","type":"hash","members":[{"name":"a","value":"1"},{"name":"a","value":"2"}]}`, `member 2: the name "a" is given twice`},
 		{tooLarge, "the limit is 1048576"},
 		{strings.Repeat("x", maxLineBytes), "longer than"},
 	} {

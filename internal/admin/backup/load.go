@@ -4,8 +4,11 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,7 +36,7 @@ const (
 )
 
 // emitter takes a row, which it keeps, and the line that it came from.
-type emitter func(shard.Row, Line) error
+type emitter func(item, Line) error
 
 // Loaded says how far a load has come.
 type Loaded struct {
@@ -43,16 +46,14 @@ type Loaded struct {
 	Kept    int64 // Among Rows, those that a restore left out because their key existed.
 }
 
-// guards are the conditions on a restore's writes. An import has none.
-type guards struct {
-	locks        []*lock // By shard. A batch is stored only under its lock, and a shard without one gets none.
-	keepExisting bool    // It costs the primary a lookup for each row.
+func (l *Loaded) add(more Loaded) {
+	l.Rows, l.Expired, l.Kept = l.Rows+more.Rows, l.Expired+more.Expired, l.Kept+more.Kept
 }
 
 // round is the rows that are written together. It holds only the last row for
 // each key, so its batches may commit in any order.
 type round struct {
-	rows  map[string]shard.Row
+	rows  map[string]item
 	bytes int
 	Loaded
 }
@@ -67,7 +68,7 @@ type inbox struct {
 	err     error
 }
 
-func (in *inbox) put(row shard.Row, line Line) error {
+func (in *inbox) put(row item, line Line) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	r := &in.filling
@@ -77,12 +78,20 @@ func (in *inbox) put(row shard.Row, line Line) error {
 	if in.closed {
 		return context.Canceled
 	}
+	size := row.cost()
+	if row.continues {
+		if earlier, ok := r.rows[string(row.Key)]; ok && earlier.Type != row.Type {
+			return fmt.Errorf("line %d: it continues the key %.100q, which is of another type", line, row.Key)
+		} else if ok {
+			row = earlier.extended(row)
+		}
+	}
 	if r.rows == nil {
-		r.rows = map[string]shard.Row{}
+		r.rows = map[string]item{}
 		in.changed.Broadcast()
 	}
 	r.rows[string(row.Key)] = row
-	r.Through, r.Rows, r.bytes = line, r.Rows+1, r.bytes+len(row.Key)+len(row.Value)
+	r.Through, r.Rows, r.bytes = line, r.Rows+1, r.bytes+size
 	if row.ExpiresAt != 0 && int64(row.ExpiresAt) <= time.Now().UnixMilli() {
 		r.Expired++
 	}
@@ -119,103 +128,102 @@ func (in *inbox) close(err error) {
 //
 // An interrupted load does not wait for source, which may be blocked on a pipe.
 func (c *Cluster) load(ctx context.Context, before Line, source func(emitter) error, stored func(context.Context, Loaded) error) (Loaded, error) {
-	return c.loadWith(ctx, guards{}, before, source, stored)
+	return c.loadWith(ctx, nil, before, source, stored)
 }
 
+// loadWith takes a restore's locks, by shard. A batch is stored only under its lock, and a shard without one gets none.
 func (c *Cluster) loadWith(
-	ctx context.Context, g guards, before Line, source func(emitter) error, stored func(context.Context, Loaded) error,
+	ctx context.Context, locks []*lock, before Line, source func(emitter) error, stored func(context.Context, Loaded) error,
 ) (Loaded, error) {
 	in := new(inbox)
 	in.changed.L = &in.mu
 	defer in.close(nil)
-	writing, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	writing, cancel := withGrace(ctx)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() {
-		in.close(ctx.Err())
-		time.AfterFunc(stopGrace, cancel)
-	})()
+	defer context.AfterFunc(ctx, func() { in.close(ctx.Err()) })()
 	go func() { in.close(source(in.put)) }()
 	for done := (Loaded{Through: before}); ; {
 		r, err := in.take()
 		if r.rows == nil {
 			return done, err
 		}
-		kept, err := c.writeRound(writing, r, g)
-		if err != nil {
+		if err := c.writeItems(writing, maps.Values(r.rows), locks); err != nil {
 			return done, err
 		}
-		done = Loaded{Through: r.Through, Rows: done.Rows + r.Rows, Expired: done.Expired + r.Expired, Kept: done.Kept + kept}
+		done.add(r.Loaded)
+		done.Through = r.Through
 		if err := stored(writing, done); err != nil {
 			return done, err
 		}
 	}
 }
 
-// writeRound returns how many rows it left out for a key that exists.
-func (c *Cluster) writeRound(ctx context.Context, r round, g guards) (int64, error) {
+// withGrace returns a context that ends stopGrace after ctx.
+func withGrace(ctx context.Context) (context.Context, context.CancelFunc) {
+	longer, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(stopGrace, cancel) })
+	return longer, func() { stop(); cancel() }
+}
+
+// writeItems stores items in any order. The rest of a large collection follows its first piece, which replaces the key.
+func (c *Cluster) writeItems(ctx context.Context, items iter.Seq[item], locks []*lock) error {
 	type batch struct {
 		ops   []shard.Op
 		bytes int
 	}
-	writes, ctx := errgroup.WithContext(ctx)
+	writes, writing := errgroup.WithContext(ctx)
 	writes.SetLimit(batchesInFlight)
-	var kept atomic.Int64
-	send := func(b batch) {
-		writes.Go(func() error {
-			outcome, _, err := c.commit(ctx, b.ops)
-			for _, applied := range outcome.Results {
-				kept.Add(1 - applied)
+	filling := map[shard.ID]*batch{}
+	send := func(id shard.ID) {
+		ops := filling[id].ops
+		delete(filling, id)
+		writes.Go(func() error { return c.write(writing, ops...) })
+	}
+	var later []item
+	for row := range items {
+		if row.Type.IsCollection() {
+			pieces := row.pieces()
+			row, later = pieces[0], append(later, pieces[1:]...)
+		}
+		id, size := shard.Of(row.Key, c.shards), row.cost()
+		if locks != nil && locks[id] == nil {
+			continue
+		}
+		b := filling[id]
+		if b != nil && (b.bytes+size > batchBytes || len(b.ops)+maxItemOps > shard.MaxBatchKeys) {
+			send(id)
+			b = nil
+		}
+		if b == nil {
+			b = new(batch)
+			if filling[id] = b; locks != nil {
+				b.ops = append(b.ops, locks[id].check())
 			}
-			return err
-		})
+		}
+		b.ops, b.bytes = row.appendOps(b.ops), b.bytes+size
 	}
-	filling := map[shard.ID]batch{}
-	for _, row := range r.rows {
-		op := shard.Op{Kind: shard.OpPut, Key: row.Key, Value: row.Value}
-		if g.keepExisting {
-			op.If, op.Optional = shard.IfVersion, true
-		}
-		if row.ExpiresAt != 0 {
-			op.Expiry, op.Number = shard.ExpiryAt, int64(row.ExpiresAt)
-		}
-		id := op.Shard(c.shards)
-		b, size := filling[id], len(row.Key)+len(row.Value)
-		if b.ops != nil && b.bytes+size > batchBytes {
-			send(b)
-			b = batch{}
-		}
-		if g.locks != nil && b.ops == nil {
-			if g.locks[id] == nil {
-				continue
-			}
-			b.ops = append(b.ops, g.locks[id].check())
-		}
-		b.ops, b.bytes = append(b.ops, op), b.bytes+size
-		if filling[id] = b; len(b.ops) == shard.MaxBatchKeys || b.bytes >= batchBytes {
-			delete(filling, id)
-			send(b)
-		}
+	for id := range filling {
+		send(id)
 	}
-	for _, b := range filling {
-		send(b)
+	if err := writes.Wait(); err != nil || later == nil {
+		return err
 	}
-	err := writes.Wait()
-	return kept.Load(), err
+	return c.writeItems(ctx, slices.Values(later), locks)
 }
 
 func (c *Cluster) write(ctx context.Context, ops ...shard.Op) error {
-	_, _, err := c.commit(ctx, ops)
+	_, err := c.commit(ctx, ops)
 	return err
 }
 
-// commit writes ops, which share a shard, and returns their outcome and position. It waits out a failover or an overload.
+// commit writes ops, which share a shard, and returns their position. It waits out a failover or an overload.
 // Every attempt has one id, and ends while the shard still remembers that (W2).
-func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Outcome, shard.Position, error) {
+func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Position, error) {
 	req := wire.Request{Verb: wire.Change, Shard: ops[0].Shard(c.shards), Write: shard.Write{Ops: ops}, Restoring: true}
 	rand.Read(req.Write.ID[:])
 	bytes := len(req.Append(nil))
 	if err := c.window.enter(ctx, bytes, false); err != nil {
-		return shard.Outcome{}, 0, err
+		return 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
 	defer cancel()
@@ -226,14 +234,14 @@ func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Outcome, sh
 		if result.Err == nil {
 			outcome := result.Response.Outcome.Unpack()
 			if refusal := wire.Explain(outcome); refusal != nil {
-				return shard.Outcome{}, 0, refusal
+				return 0, refusal
 			}
-			return outcome, result.Response.Position, nil
+			return result.Response.Position, nil
 		}
 		expired, code := errors.Is(result.Err.Cause, context.DeadlineExceeded), result.Err.Code
 		again := expired || code == wire.Overloaded || code == wire.Unknown
 		if !again || clock.Sleep(ctx, retryPause) != nil || c.window.enter(ctx, bytes, true) != nil {
-			return shard.Outcome{}, 0, result.Err
+			return 0, result.Err
 		}
 	}
 }

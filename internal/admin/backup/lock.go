@@ -36,6 +36,8 @@ type lockValue struct {
 	Bare       bool             `json:"bare,omitempty"` // It is only a run's claim, in a head that had been opened.
 	// Empty, in the head, says that the cluster had no key once it was locked. So all its rows are the restore's own.
 	Empty bool `json:"empty,omitempty"`
+	// Cut is where the restore ends in an archive, which may grow while it runs.
+	Cut *cut `json:"cut,omitempty"`
 	// Early, in the head, is how 3b92399 marked an earlier release's restore.
 	Early bool `json:"early,omitempty"`
 }
@@ -60,7 +62,7 @@ func conflicts(err error) bool {
 
 // readLock returns a shard's lock, or the one that it should get if it has none.
 func (r *restore) readLock(ctx context.Context, id shard.ID) (*lock, error) {
-	l := &lock{shard: id, key: shard.RestoreLock(id, r.shards), lockValue: lockValue{Backup: r.manifest.Checksum}}
+	l := &lock{shard: id, key: shard.RestoreLock(id, r.shards), lockValue: lockValue{Backup: r.manifest.Checksum, Cut: r.cut}}
 	rows, at, err := r.get(ctx, id, l.key)
 	if err != nil {
 		return nil, err
@@ -88,7 +90,7 @@ func (r *restore) take(ctx context.Context, l *lock, checks ...shard.Op) error {
 	if err != nil {
 		return err
 	}
-	_, at, err := r.commit(ctx, append([]shard.Op{l.check(), {Kind: shard.OpPut, Key: l.key, Value: value}}, checks...))
+	at, err := r.commit(ctx, append([]shard.Op{l.check(), {Kind: shard.OpPut, Key: l.key, Value: value}}, checks...))
 	if err == nil {
 		l.version = at
 	}
@@ -138,6 +140,9 @@ func (r *restore) release(ctx context.Context) error {
 		}
 		return nil
 	})
+	if err == nil {
+		err = r.forgetCounts(ctx)
+	}
 	if err != nil {
 		return err
 	}

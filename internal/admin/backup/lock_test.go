@@ -2,8 +2,10 @@ package backup
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -11,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
@@ -37,7 +40,7 @@ func newEmptied(t *testing.T) *emptied {
 	}
 	_, err := e.Import(t.Context(), e.rows.lines(), 1)
 	must(t, err)
-	_, err = e.Backup(t.Context(), e.dir, false)
+	_, err = e.Backup(t.Context(), depot.Folder(e.dir), false)
 	must(t, err)
 	e.deleteAll(t)
 	return e
@@ -54,7 +57,7 @@ func (e *emptied) deleteAll(t *testing.T) {
 
 func (e *emptied) resume(t *testing.T) {
 	t.Helper()
-	_, err := e.Restore(t.Context(), e.dir, true)
+	_, err := e.Restore(t.Context(), folder(e.dir), true)
 	must(t, err)
 	exported(t, e.Cluster).mustEqual(t, e.rows)
 }
@@ -77,16 +80,24 @@ func (c *Cluster) wantLocked(t *testing.T, req wire.Request) {
 // begun returns a run that has stopped just after its beginning.
 func begun(t *testing.T, c *Cluster, dir string) *restore {
 	t.Helper()
-	r, err := c.newRestore(t.Context(), dir)
+	r, err := c.newRestore(t.Context(), folder(dir))
 	must(t, err)
 	must(t, r.begin(t.Context(), false))
 	return r
 }
 
+// countAll counts every row as stored.
+func countAll(t *testing.T, r *restore) {
+	t.Helper()
+	for _, part := range r.missingParts() {
+		must(t, r.count(t.Context(), part, wholePart))
+	}
+}
+
 // claimed returns a run that has stopped after its first lock.
 func claimed(t *testing.T, e *emptied) *restore {
 	t.Helper()
-	r, err := e.newRestore(t.Context(), e.dir)
+	r, err := e.newRestore(t.Context(), folder(e.dir))
 	must(t, err)
 	_, _, err = r.claim(t.Context(), false)
 	must(t, err)
@@ -105,7 +116,7 @@ func TestARestoreThatHasBegunHoldsEveryShard(t *testing.T) {
 	e.wantLocked(t, wire.Request{Verb: wire.Get, Keys: [][]byte{e.key(0)}, After: 1})
 	e.wantLocked(t, wire.Request{Verb: wire.Get, Keys: [][]byte{killed.locks[0].key, e.key(0)}})
 	e.wantLocked(t, wire.Request{Verb: wire.Scan, Range: shard.Range{Prefix: killed.locks[0].key, Limit: 1}})
-	_, err := e.Backup(t.Context(), t.TempDir(), false)
+	_, err := e.Backup(t.Context(), depot.Folder(t.TempDir()), false)
 	wantError(t, err, "only part of a backup")
 	_, err = e.Export(t.Context(), io.Discard)
 	wantError(t, err, "only part of a backup")
@@ -148,7 +159,7 @@ func TestARunThatWasOverruledChangesNothing(t *testing.T) {
 	t.Parallel()
 	for name, stall := range map[string]func(*testing.T, *emptied) (wake func() error){
 		"before its claim": func(t *testing.T, e *emptied) func() error {
-			r, err := e.newRestore(t.Context(), e.dir)
+			r, err := e.newRestore(t.Context(), folder(e.dir))
 			must(t, err)
 			head, err := r.readLock(t.Context(), shard.Of(r.marker, r.shards))
 			must(t, err)
@@ -167,7 +178,7 @@ func TestARunThatWasOverruledChangesNothing(t *testing.T) {
 		},
 		"before it counts them": func(t *testing.T, e *emptied) func() error {
 			r := begun(t, e.Cluster, e.dir)
-			return func() error { return r.explain(r.mark(t.Context(), 1)) }
+			return func() error { return r.explain(r.count(t.Context(), 0, 1)) }
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -188,7 +199,7 @@ func TestARestoreThatNeverBeganLetsGoOfAClusterInUse(t *testing.T) {
 	e := newEmptied(t)
 	used := e.key((claimed(t, e).head.shard + 1) % shard.ID(e.shards))
 	must(t, e.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: used, Value: []byte("live")}))
-	_, err := e.Restore(t.Context(), e.dir, true)
+	_, err := e.Restore(t.Context(), folder(e.dir), true)
 	wantError(t, err, "already has data")
 	exported(t, e.Cluster).mustEqual(t, table{string(used): {value: "live"}})
 }
@@ -198,7 +209,7 @@ func TestAResumedEndLeavesShardsInUseAlone(t *testing.T) {
 	killed := begun(t, e.Cluster, e.dir)
 	must(t, e.renewAll(t.Context(), killed.locks))
 	open := killed.locks[(int(killed.head.shard)+1)%e.shards]
-	must(t, killed.mark(t.Context(), killed.rows))
+	countAll(t, killed)
 	must(t, e.write(t.Context(), open.check(), shard.Op{Kind: shard.OpDelete, Key: open.key}))
 	// No row was stored, as if the application had deleted its own, and the other shards had lost theirs.
 	loseRows(t, e, killed.head)
@@ -230,10 +241,10 @@ func TestALockThatComesBackReopensNoOtherShard(t *testing.T) {
 			must(t, e.write(t.Context(), shard.Op{Kind: shard.OpCheck, Key: old.key}, shard.Op{Kind: shard.OpPut, Key: first.marker, Value: []byte("0")}))
 		}
 		// This run is killed, so the next finds its claim.
-		killed, err := e.newRestore(t.Context(), e.dir)
+		killed, err := e.newRestore(t.Context(), folder(e.dir))
 		must(t, err)
 		must(t, killed.begin(t.Context(), true))
-		_, err = e.Restore(t.Context(), e.dir, true)
+		_, err = e.Restore(t.Context(), folder(e.dir), true)
 		must(t, err)
 		exported(t, e.Cluster).mustEqual(t, table{string(e.key(old.shard)): {value: "old"}})
 		e.deleteAll(t)
@@ -254,14 +265,14 @@ func TestShardsThatALossHasOpenedAreReported(t *testing.T) {
 // Release 99a3844 locked nothing, and 7647529 left its locks empty.
 func TestARestoreThatAnEarlierReleaseBeganIsRefused(t *testing.T) {
 	e := newEmptied(t)
-	r, err := e.newRestore(t.Context(), e.dir)
+	r, err := e.newRestore(t.Context(), folder(e.dir))
 	must(t, err)
 	for _, left := range []shard.Op{
 		{Kind: shard.OpPut, Key: r.marker, Value: []byte("1")},
 		{Kind: shard.OpPut, Key: shard.RestoreLock(shard.Of(r.marker, e.shards), e.shards)},
 	} {
 		must(t, e.write(t.Context(), left))
-		_, err = e.Restore(t.Context(), e.dir, true)
+		_, err = e.Restore(t.Context(), folder(e.dir), true)
 		wantError(t, err, "a release before 3b92399 began this restore")
 	}
 }
@@ -269,13 +280,13 @@ func TestARestoreThatAnEarlierReleaseBeganIsRefused(t *testing.T) {
 func TestAResumedRestoreDoesNotCountItsOwnRowsAsKept(t *testing.T) {
 	e := newEmptied(t)
 	killed := begun(t, e.Cluster, e.dir)
-	whole := killed.manifest.Shards
-	killed.manifest.Shards = []*Part{whole[0], {Shard: shard.ID(e.shards), Rows: 1}} // It stops at a missing file.
+	must(t, killed.check(t.Context(), killed.missingParts(), io.Discard))
+	killed.manifest.Shards[1] = &Part{Shard: shard.ID(e.shards), Rows: 1} // It stops at a missing file.
 	if _, err := killed.finish(t.Context()); !errors.Is(err, os.ErrNotExist) {
 		t.Fatal(err)
 	}
-	must(t, killed.mark(t.Context(), 0)) // As if it had been killed before it counted its row.
-	if done, err := e.Restore(t.Context(), e.dir, true); err != nil || done.Kept != 0 {
+	must(t, killed.forgetCounts(t.Context())) // As if it had been killed before it counted its row.
+	if done, err := e.Restore(t.Context(), folder(e.dir), true); err != nil || done.Kept != 0 {
 		t.Errorf("got %+v, %v", done, err)
 	}
 	exported(t, e.Cluster).mustEqual(t, e.rows)
@@ -285,7 +296,7 @@ func TestRowsThatALossMayHaveTakenAreStoredAgain(t *testing.T) {
 	e := newEmptied(t)
 	killed := begun(t, e.Cluster, e.dir)
 	must(t, e.renewAll(t.Context(), killed.locks))
-	must(t, killed.mark(t.Context(), killed.rows-1))
+	must(t, killed.count(t.Context(), 0, wholePart))
 	loseRows(t, e, killed.locks[0])
 	wantError(t, killed.end(t.Context()), "with a loss")
 	e.resume(t)
@@ -294,27 +305,26 @@ func TestRowsThatALossMayHaveTakenAreStoredAgain(t *testing.T) {
 // A follower that died between the lock and the renewal has been promoted, into a generation below the lock's.
 func TestARenewalDoesNotHideThatRowsWereLost(t *testing.T) {
 	e := newEmptied(t)
-	killed, err := e.newRestore(t.Context(), e.dir)
+	killed, err := e.newRestore(t.Context(), folder(e.dir))
 	must(t, err)
 	between := shard.Generation(0).AfterRenewal()
 	killed.manifest.Shards[0].Position = between.Origin()
 	must(t, killed.begin(t.Context(), false))
 	killed.locks[0].Generation = between
 	must(t, e.renewAll(t.Context(), killed.locks))
-	must(t, killed.mark(t.Context(), killed.rows))
+	countAll(t, killed)
 	e.resume(t)
 }
 
 // As above, but the loss comes after the resumed run has taken its locks.
 func TestALossJustBeforeARenewalIsNoticed(t *testing.T) {
 	e := newEmptied(t)
-	r, err := e.newRestore(t.Context(), e.dir)
+	r, err := e.newRestore(t.Context(), folder(e.dir))
 	must(t, err)
 	between := shard.Generation(0).AfterRenewal()
 	r.manifest.Shards[0].Position = between.Origin()
 	must(t, r.begin(t.Context(), false))
-	r.through = r.rows
-	must(t, r.mark(t.Context(), r.through))
+	countAll(t, r)
 	lost := *r.locks[0]
 	lost.Generation = between
 	must(t, e.renewAll(t.Context(), []*lock{&lost, nil, nil}))
@@ -354,7 +364,7 @@ func TestARestoresKeysInOldFilesAreNotStored(t *testing.T) {
 	out.Reset(&part)
 	_, err = io.Copy(out, rows.lines())
 	must(t, errors.Join(err, out.Close(), os.WriteFile(partPath(e.dir, 0), part.Bytes(), 0o600)))
-	r.rows, r.manifest.Shards = Line(len(rows)), []*Part{{Rows: int64(len(rows))}}
+	r.manifest.Shards = []*Part{{Rows: int64(len(rows)), Bytes: int64(part.Len()), SHA256: fmt.Sprintf("%x", sha256.Sum256(part.Bytes()))}}
 	_, err = r.finish(t.Context())
 	must(t, err)
 	exported(t, e.Cluster).mustEqual(t, e.rows)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
@@ -49,7 +50,7 @@ func TestBackupsWhileShardsMove(t *testing.T) {
 	backups := map[string]*Manifest{}
 	backUp := func(c *Cluster) *Manifest {
 		before, dir := h.soFar(), t.TempDir()
-		m, err := c.Backup(t.Context(), dir, false)
+		m, err := c.Backup(t.Context(), depot.Folder(dir), false)
 		if err != nil {
 			t.Error(err)
 			return nil

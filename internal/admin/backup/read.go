@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -35,11 +33,11 @@ const (
 type rowSink interface {
 	// begin discards the rows so far, which came from a donor that failed.
 	begin() error
-	add(shard.Row) error
+	add(item) error
 }
 
-// origin is where and when a shard was read.
-type origin struct {
+// reading is where and when a shard was read.
+type reading struct {
 	node shard.NodeID
 	at   shard.Point
 }
@@ -51,21 +49,21 @@ func (e sinkError) Unwrap() error { return e.error }
 
 // readShard gives to sink every row of a shard at one position, which reflects all
 // writes that were acknowledged before the call.
-func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (origin, error) {
+func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (reading, error) {
 	floor, err := c.committed(ctx, id)
 	if err != nil {
-		return origin{}, err
+		return reading{}, err
 	}
 	var last error
 	// Nodes that are busy or behind get as long as a write waits out an overload.
 	for pass, began, hopeful := 0, time.Now(), false; pass < maxPasses || hopeful && time.Since(began) < route.MaxWriteTimeout; pass++ {
 		if err := clock.Sleep(ctx, time.Duration(min(pass, maxPasses))*passPause); err != nil {
-			return origin{}, err
+			return reading{}, err
 		}
 		// This also brings the layout up to date, if the shard has moved.
 		located := c.ask(ctx, &wire.Request{Verb: wire.Locate, Shard: id})
 		if located.Err != nil {
-			return origin{}, fmt.Errorf("locate shard %d: %w", id, located.Err)
+			return reading{}, fmt.Errorf("locate shard %d: %w", id, located.Err)
 		}
 		config := located.Response.Config
 		spare := false
@@ -77,7 +75,7 @@ func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (ori
 			at, err := c.readFrom(ctx, node, id, floor, sink)
 			switch {
 			case err == nil || ctx.Err() != nil || isFinal(err):
-				return origin{node, at}, err
+				return reading{node, at}, err
 			case errors.Is(err, transfer.ErrBusy) || errors.Is(err, transfer.ErrBehind):
 				spare, hopeful = pass < sparingPasses, true
 			case errors.Is(err, transfer.ErrRefused): // The shard may have moved. The node still serves others.
@@ -87,7 +85,7 @@ func (c *Cluster) readShard(ctx context.Context, id shard.ID, sink rowSink) (ori
 			last = fmt.Errorf("%s: %w", node, err)
 		}
 	}
-	return origin{}, fmt.Errorf("no node gave shard %d; the last was %w", id, last)
+	return reading{}, fmt.Errorf("no node gave shard %d; the last was %w", id, last)
 }
 
 // committed returns a position at or above every write that was acknowledged before the
@@ -124,21 +122,34 @@ func (c *Cluster) readFrom(ctx context.Context, node shard.NodeID, id shard.ID, 
 		return shard.Point{}, sinkError{err}
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return c.dial(ctx, node) }
-	return transfer.Read(ctx, dial, id, floor, func(row shard.Row) error {
-		if err := sink.add(row); err != nil {
+	join := joiner{emit: sink.add}
+	defer join.close()
+	return transfer.Read(ctx, dial, id, floor, blameSink(join.addRow), blameSink(join.addElement))
+}
+
+func blameSink(visit func(shard.Row) error) func(shard.Row) error {
+	return func(row shard.Row) error {
+		if err := visit(row); err != nil {
 			return sinkError{err}
 		}
 		return nil
-	})
+	}
 }
 
 func isFinal(err error) bool {
-	if refused, ok := errors.AsType[*link.RefusedError](err); ok {
-		word, _, _ := strings.Cut(refused.Reason, " ")
-		return word == wire.NoPerm.String() || word == wire.NoAuth.String()
-	}
 	_, ours := errors.AsType[sinkError](err)
-	return ours
+	return ours || isDenial(err)
+}
+
+// isDenial reports that the cluster does not accept the token.
+func isDenial(err error) bool {
+	var word string
+	if refused, ok := errors.AsType[*link.RefusedError](err); ok {
+		word, _, _ = strings.Cut(refused.Reason, " ")
+	} else if failed, ok := errors.AsType[*route.Error](err); ok {
+		word = failed.Code.String()
+	}
+	return word == wire.NoPerm.String() || word == wire.NoAuth.String()
 }
 
 // donors returns a shard's holders, best first: followers, secondaries, the primary,
@@ -180,23 +191,4 @@ func (c *Cluster) noteFailure(node shard.NodeID, err error) {
 		c.failed[node] = true
 		fmt.Fprintf(c.progress, "trying another node than %s: %v\n", node, err)
 	}
-}
-
-// eachShard runs job for shards 0 to n-1, a few at a time, until one fails.
-func eachShard(ctx context.Context, n int, job func(context.Context, shard.ID) error) error {
-	return eachShardBy(ctx, n, shardsAtOnce, job)
-}
-
-func eachShardBy(ctx context.Context, n, atOnce int, job func(context.Context, shard.ID) error) error {
-	jobs, running := errgroup.WithContext(ctx)
-	jobs.SetLimit(atOnce)
-	for id := range shard.ID(n) {
-		jobs.Go(func() error {
-			if err := running.Err(); err != nil {
-				return err
-			}
-			return job(running, id)
-		})
-	}
-	return jobs.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
@@ -31,12 +32,12 @@ func TestARestoredClusterGivesOutNoOldPosition(t *testing.T) {
 	for i := range 10 {
 		put(t, old, fmt.Sprint("before", i))
 	}
-	_, err := old.Backup(t.Context(), dir, false)
+	_, err := old.Backup(t.Context(), depot.Folder(dir), false)
 	must(t, err)
 	positions := []shard.Position{put(t, old, "after")}
 	for range 2 { // The second time, a position of the first restored cluster is old too.
 		c := start()
-		_, err := c.Restore(t.Context(), dir, false)
+		_, err := c.Restore(t.Context(), folder(dir), false)
 		must(t, err)
 		own := put(t, c, "first")
 		for i := range 20 {
@@ -64,7 +65,7 @@ func TestADeleteIsNotUndoneByARowThatArrivesLater(t *testing.T) {
 	rows := table{"{t}a": {value: "old"}, "{t}b": {value: "old"}}
 	_, err := c.Import(t.Context(), rows.lines(), 1)
 	must(t, err)
-	_, err = c.Backup(t.Context(), dir, false)
+	_, err = c.Backup(t.Context(), depot.Folder(dir), false)
 	must(t, err)
 	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDeleteTag, Key: []byte("t")}))
 
@@ -78,10 +79,10 @@ func TestADeleteIsNotUndoneByARowThatArrivesLater(t *testing.T) {
 	}
 	refused()
 	cluster.Node(survey.Shard(t.Context(), c.router, 0).Config(0).Primary().Node).Kill()
-	must(t, killed.mark(t.Context(), 0)) // Waits for the next primary.
+	must(t, killed.mark(t.Context())) // Waits for the next primary.
 	refused()
 
-	_, err = c.Restore(t.Context(), dir, true)
+	_, err = c.Restore(t.Context(), folder(dir), true)
 	must(t, err)
 	must(t, c.write(t.Context(), remove))
 	exported(t, c).mustEqual(t, table{"{t}b": {value: "old"}})

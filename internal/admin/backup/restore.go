@@ -5,13 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -20,31 +16,31 @@ import (
 // restore is one run of Restore.
 type restore struct {
 	*Cluster
-	dir      string
-	manifest *Manifest
-	rows     Line
-	// marker is the key that counts the stored rows, from when every shard is locked until the end. It ends in
-	// the manifest's checksum, so a run can resume only into a cluster that this backup was being restored to.
+	*source
+	// marker is a key that exists from when every shard is locked until the end. It ends in the manifest's
+	// checksum, so a run can resume only into a cluster that this backup was being restored to.
 	marker  []byte
-	through Line    // The marker's count when the run began.
+	through Line    // The marker's value. Release 3b92399 counted its rows there, and wrote it before the last lock.
+	counts  []Line  // By part, the rows that earlier runs have stored.
 	head    *lock   // Of the marker's shard. It is taken first and released last.
 	locks   []*lock // By shard, those under which the run stores rows.
 	opened  []*lock // By shard, those that it leaves alone.
 }
 
-// Restore checks the backup in dir, and stores its rows. The cluster must be empty,
+// Restore checks a backup, and stores its rows. The cluster must be empty,
 // or with resume hold an unfinished restore of the same backup. Before the first row,
 // every shard stops serving others, and gets new positions. A key that an application
 // has written by then is newer than the backup, and is kept.
-func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded, error) {
-	r, err := c.newRestore(ctx, dir)
+func (c *Cluster) Restore(ctx context.Context, from Origin, resume bool) (Loaded, error) {
+	r, err := c.newRestore(ctx, from)
 	if err != nil {
 		return Loaded{}, err
 	}
-	if err := r.begin(ctx, resume); err != nil {
-		return Loaded{}, r.explain(err)
+	defer r.close()
+	if err := r.check(ctx, r.missingParts(), c.progress); err != nil {
+		return Loaded{}, err
 	}
-	if err := r.adoptHomes(ctx); err != nil {
+	if err := r.start(ctx, resume); err != nil {
 		return Loaded{}, r.explain(err)
 	}
 	done, err := r.finish(ctx)
@@ -52,6 +48,28 @@ func (c *Cluster) Restore(ctx context.Context, dir string, resume bool) (Loaded,
 		return done, r.explain(err)
 	}
 	return done, r.reportOpened()
+}
+
+// start takes the locks, and gives the cluster the backup's homes.
+func (r *restore) start(ctx context.Context, resume bool) error {
+	if err := r.requireCovered(firstShards(len(r.counts))); err != nil {
+		return err
+	}
+	if r.cut != nil {
+		fmt.Fprintf(r.progress, "restoring the archive %s; %s\n", r.cut, r.covers)
+	}
+	if err := r.checkHomes(ctx, r.manifest); err != nil {
+		return err
+	}
+	if r.manifest.hasCollections() {
+		if err := r.requireLevel(ctx, shard.Level3, "collections"); err != nil {
+			return err
+		}
+	}
+	if err := r.begin(ctx, resume); err != nil {
+		return err
+	}
+	return r.adoptHomes(ctx)
 }
 
 // reportOpened names the shards that got no rows. One that is still in the generation of a renewal was opened with all of them.
@@ -74,19 +92,16 @@ func (r *restore) reportOpened() error {
 	return nil
 }
 
-func (c *Cluster) newRestore(ctx context.Context, dir string) (*restore, error) {
-	m, err := Check(ctx, dir, c.progress)
-	if err == nil {
-		err = c.checkHomes(ctx, m)
-	}
+func (c *Cluster) newRestore(ctx context.Context, from Origin) (*restore, error) {
+	s, err := from.open(ctx, c.unfinishedCut)
 	if err != nil {
 		return nil, err
 	}
-	_, rows, _ := m.Total()
-	return &restore{
-		Cluster: c, dir: dir, manifest: m, rows: Line(rows), marker: []byte(shard.RestorePrefix + m.Checksum),
+	r := &restore{
+		Cluster: c, source: s, marker: []byte(shard.RestorePrefix + s.manifest.Checksum),
 		locks: make([]*lock, c.shards), opened: make([]*lock, c.shards),
-	}, nil
+	}
+	return r, r.readCounts(ctx)
 }
 
 // explain says whether a run that failed should be resumed.
@@ -111,7 +126,7 @@ func (r *restore) begin(ctx context.Context, resume bool) error {
 	}
 	if occupied == nil {
 		if err = r.takeRest(ctx, func(l *lock) bool { return begun && l != nil && r.leaves(l) }); err == nil {
-			return r.mark(ctx, r.through) // Every shard has been locked.
+			return r.mark(ctx) // Every shard has been locked.
 		}
 		if begun || !errors.Is(err, errOtherBackup) {
 			return err
@@ -162,7 +177,7 @@ func (r *restore) claim(ctx context.Context, resume bool) (begun bool, occupied,
 			return false, nil, cmp.Or(err, occupied)
 		}
 	}
-	head.Bare = begun && head.opened()
+	head.Bare, head.Empty = begun && head.opened(), begun && head.Empty
 	if err := r.take(ctx, head, marker); err != nil {
 		return false, nil, err
 	}
@@ -214,64 +229,46 @@ func (r *restore) hasBegun(ctx context.Context, marked bool) (bool, error) {
 
 // finish stores the rows that are missing, and opens the shards.
 func (r *restore) finish(ctx context.Context) (Loaded, error) {
-	// A renewal would hide a loss that came before it, so the count goes back first.
-	if r.through > 0 && slices.ContainsFunc(r.locks, func(l *lock) bool { return l != nil && l.lostBelow() }) {
-		r.through = 0
-		if err := r.mark(ctx, 0); err != nil {
-			return Loaded{}, err
-		}
-	}
-	for _, l := range r.locks {
-		if l != nil {
-			l.counted = r.through > 0
-		}
-	}
-	var through atomic.Int64
-	through.Store(int64(r.through))
-	defer report(r.progress, func() string { return fmt.Sprintf("stored %d of %d rows", through.Load(), r.rows) })()
-	if err := r.renewAll(ctx, r.locks); err != nil {
+	if err := r.prepare(ctx); err != nil {
 		return Loaded{}, err
 	}
-	before := r.through
-	if slices.ContainsFunc(r.locks, func(l *lock) bool { return l != nil && !l.intact() }) {
-		before = 0
-	}
-	occupied, err := r.findRow(ctx)
-	if err == nil && occupied == nil && !r.head.Empty {
-		r.head.Empty = true
-		err = r.take(ctx, r.head)
-	}
-	if err != nil {
-		return Loaded{}, err
-	}
-	g := guards{locks: r.locks, keepExisting: occupied != nil}
-	done, err := r.loadWith(ctx, g, before, r.source(before), func(ctx context.Context, done Loaded) error {
-		through.Store(int64(done.Through))
-		return r.mark(ctx, done.Through)
-	})
-	if r.head.Empty {
-		done.Kept = 0
-	}
+	done, err := r.storeParts(ctx, r.missingParts())
 	if err == nil {
 		err = r.end(context.WithoutCancel(ctx))
 	}
 	return done, err
 }
 
-// source emits the rows after before. A backup that an earlier release took during a restore has that one's keys too.
-func (r *restore) source(before Line) func(emitter) error {
-	warn := sync.OnceFunc(func() {
-		fmt.Fprintln(r.progress, "this backup was taken during a restore, so it may lack rows of the backup that was being restored")
-	})
-	return func(emit emitter) error {
-		return readParts(r.dir, r.manifest, before+1, func(row shard.Row, line Line) error {
-			if shard.Reserved(row.Key) {
-				warn()
-				return nil
-			}
-			return emit(row, line)
-		})
+// prepare gives the locked shards their new positions, after which they can take rows.
+func (r *restore) prepare(ctx context.Context) error {
+	defer report(r.progress, func() string { return "giving the shards new positions" })()
+	// A renewal would hide a loss that came before it, so the counts go back first.
+	if slices.ContainsFunc(r.locks, func(l *lock) bool { return l != nil && l.lostBelow() }) {
+		if err := r.forgetCounts(ctx); err != nil {
+			return err
+		}
 	}
+	if err := r.readCounts(ctx); err != nil {
+		return err
+	}
+	counted := r.hasStored()
+	for _, l := range r.locks {
+		if l != nil {
+			l.counted = counted
+		}
+	}
+	if err := r.renewAll(ctx, r.locks); err != nil {
+		return err
+	}
+	if r.distrustCounts(); r.head.Empty {
+		return nil
+	}
+	occupied, err := r.findRow(ctx)
+	if err != nil || occupied != nil {
+		return err
+	}
+	r.head.Empty = true
+	return r.take(ctx, r.head)
 }
 
 // end opens the shards, unless one has lost rows while they were being stored.
@@ -296,14 +293,14 @@ func lostDuringRestore(id shard.ID) error {
 	return fmt.Errorf("shard %d was recovered with a loss during the restore", id)
 }
 
-// mark counts rows as stored.
-func (r *restore) mark(ctx context.Context, through Line) error {
-	return r.write(ctx, r.head.check(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: strconv.AppendInt(nil, int64(through), 10)})
+// mark says that the restore has begun.
+func (r *restore) mark(ctx context.Context) error {
+	return r.write(ctx, r.head.check(), shard.Op{Kind: shard.OpPut, Key: r.marker, Value: strconv.AppendInt(nil, int64(r.through), 10)})
 }
 
 // findRow says in occupied that the cluster has a key other than locks and this backup's marker.
 func (r *restore) findRow(ctx context.Context) (occupied, err error) {
-	err = eachShard(ctx, r.shards, func(ctx context.Context, id shard.ID) error {
+	err = r.sideBySide(ctx, firstShards(r.shards), func(ctx context.Context, id shard.ID) error {
 		_, err := r.readShard(ctx, id, noRows{own: []string{string(r.marker), string(shard.RestoreLock(id, r.shards))}})
 		return err
 	})
@@ -318,42 +315,9 @@ type noRows struct{ own []string }
 
 func (noRows) begin() error { return nil }
 
-func (n noRows) add(row shard.Row) error {
+func (n noRows) add(row item) error {
 	if slices.Contains(n.own, string(row.Key)) {
 		return nil
 	}
 	return fmt.Errorf("the cluster already has data, such as the key %.100q, and no unfinished restore of this backup; restore into a new cluster", row.Key)
-}
-
-// readParts emits a backup's rows from line first on, as if its files were one.
-func readParts(dir string, m *Manifest, first Line, emit emitter) error {
-	var before Line
-	for _, p := range m.Shards {
-		end := before + Line(p.Rows)
-		if path := partPath(dir, p.Shard); end >= first {
-			last, err := readPart(path, before, first, emit)
-			if err == nil && last != end {
-				err = fmt.Errorf("it has %d rows, not %d", last-before, p.Rows)
-			}
-			if err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			}
-		}
-		before = end
-	}
-	return nil
-}
-
-func readPart(path string, before, first Line, emit emitter) (Line, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	text, err := zstd.NewReader(file)
-	if err != nil {
-		return 0, err
-	}
-	defer text.Close()
-	return readLines(text, before, first, emit)
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -27,12 +28,12 @@ func TestOldDataNeverPassesForNew(t *testing.T) {
 	old := table{"{t}a": {value: "old"}, "{t}b": {value: "old"}}
 	_, err := c.Import(t.Context(), old.lines(), 1)
 	must(t, err)
-	_, err = c.Backup(t.Context(), dir, true)
+	_, err = c.Backup(t.Context(), depot.Folder(dir), true)
 	must(t, err)
 	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDeleteTag, Key: []byte("t")}))
 
 	t.Run("a finished backup is not resumed", func(t *testing.T) {
-		_, err := c.Backup(t.Context(), dir, true)
+		_, err := c.Backup(t.Context(), depot.Folder(dir), true)
 		wantError(t, err, "was finished at")
 		saved(t, dir).mustEqual(t, old)
 	})
@@ -47,7 +48,7 @@ func TestOldDataNeverPassesForNew(t *testing.T) {
 			conn, err := c.dial(ctx, donor)
 			return closingConn{conn, late}, err
 		}
-		done, err := restorer.Restore(t.Context(), dir, false)
+		done, err := restorer.Restore(t.Context(), folder(dir), false)
 		must(t, err)
 		exported(t, c).mustEqual(t, table{"{t}a": {value: "live"}, "{t}b": {value: "old"}})
 		if done.Kept != 1 {

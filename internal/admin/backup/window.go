@@ -19,14 +19,22 @@ type window struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	size    int
+	limit   int
 	used    int
 	repeats int // Those that wait. They go first, since their time is running.
 }
 
 func newWindow() *window {
-	w := &window{size: batchBytes}
+	w := &window{size: batchBytes, limit: maxWindow}
 	w.changed.L = &w.mu
 	return w
+}
+
+// allow lets the window grow beyond maxWindow, for a job that needs the speed and can be resumed.
+func (w *window) allow(limit int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.limit = limit
 }
 
 // enter waits until an attempt of this size may be sent. One that fits no window goes alone.
@@ -61,9 +69,9 @@ func (w *window) leave(bytes int, took time.Duration, confirmed bool) {
 		w.size = max(minWindow, min(w.size, w.used)/2)
 	case !confirmed:
 	case took < attemptLife/3:
-		w.size = min(maxWindow, w.size+bytes)
+		w.size = min(w.limit, w.size+bytes)
 	case took < attemptLife*2/3:
-		w.size = min(maxWindow, w.size+bytes/8)
+		w.size = min(w.limit, w.size+bytes/8)
 	}
 	w.changed.Broadcast()
 }

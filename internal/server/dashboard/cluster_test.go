@@ -81,7 +81,7 @@ func checkMetrics(t *testing.T, url string) {
 			t.Fatal(err)
 		}
 		for _, name := range regexp.MustCompile(`\b(cascade|process)_[a-z_]+`).FindAll(text, -1) {
-			if !bytes.HasPrefix(name, []byte("cascade_gateway_")) && !regexp.MustCompile(`(?m)^(# TYPE )?`+string(name)+`\b`).Match(metrics) {
+			if !regexp.MustCompile(`^cascade_(gateway|archive)_`).Match(name) && !regexp.MustCompile(`(?m)^(# TYPE )?`+string(name)+`\b`).Match(metrics) {
 				t.Errorf("%s names %s, which nodes do not export", path, name)
 			}
 		}

@@ -100,10 +100,15 @@ func (f *fetcher) request() request {
 // Read visits every row of a donor's copy of a shard at one point, which is at or
 // above after, and returns that point. It resumes as Fetch does, but never starts
 // anew. A row lasts until visit returns. After an error, the rows are not a whole shard.
+// elements is as in state.RowReader.
 func Read(ctx context.Context, dial Dial,
-	id shard.ID, after shard.Position, visit func(shard.Row) error,
+	id shard.ID, after shard.Position, visit, elements func(shard.Row) error,
 ) (shard.Point, error) {
-	begin := func(o offer) sink { return rowSink{state.NewRowReader(id, o.Point.Position, visit)} }
+	begin := func(o offer) sink {
+		reader := state.NewRowReader(id, o.Point.Position, visit)
+		reader.Elements = elements
+		return rowSink{reader}
+	}
 	f := fetcher{dial: dial, begin: begin, maxOffers: 1, id: id, after: after, silence: maxSilence}
 	return f.run(ctx)
 }

@@ -222,7 +222,7 @@ func TestReadResumesAndVisitsEachRowOnce(t *testing.T) {
 		}
 		rows++
 		return nil
-	})
+	}, nil)
 	if err != nil || rows != testRows || at.Position != testRows {
 		t.Fatalf("%d rows at %v: %v", rows, at, err)
 	}
@@ -230,7 +230,7 @@ func TestReadResumesAndVisitsEachRowOnce(t *testing.T) {
 
 func TestReadNeverMixesTwoSnapshots(t *testing.T) {
 	first, second := serve(t, NewDonor(Options{Store: storeWith(t, testRows)})), serve(t, NewDonor(Options{Store: storeWith(t, 5)}))
-	_, err := Read(t.Context(), firstThen(faulty(first, 3*chunkBytes, cut), second), testShard, 0, func(shard.Row) error { return nil })
+	_, err := Read(t.Context(), firstThen(faulty(first, 3*chunkBytes, cut), second), testShard, 0, func(shard.Row) error { return nil }, nil)
 	if !errors.Is(err, ErrRefused) {
 		t.Fatal(err)
 	}

@@ -1,0 +1,263 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/admin/depot"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// follow runs an archiver until stop, and returns once it is ready.
+func follow(t *testing.T, c *Cluster, store depot.Store, o FollowOptions) (_ *Archiver, stop func() error) {
+	t.Helper()
+	o.Ready = func() {}
+	a, err := c.Follow(t.Context(), store, o)
+	must(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- a.Run(ctx) }()
+	stop = sync.OnceValue(func() error { cancel(); return <-ended })
+	t.Cleanup(func() { _ = stop() })
+	awaitThat(t, "the archiver is ready", func() bool { return a.Unready() == "" })
+	return a, stop
+}
+
+func awaitThat(t *testing.T, claim string, holds func() bool) {
+	t.Helper()
+	await(t, func() error {
+		if holds() {
+			return nil
+		}
+		return errors.New("it never held that " + claim)
+	})
+}
+
+// archived returns what a restore would store.
+func archived(ctx context.Context, from Origin) (table, error) {
+	s, err := from.open(ctx, noCut)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	tab, parts := table{}, firstShards(len(s.manifest.Shards))
+	err = s.check(ctx, parts, io.Discard)
+	for _, part := range parts {
+		if err == nil {
+			err = s.read(ctx, part, 1, tab.add)
+		}
+	}
+	return tab, err
+}
+
+// awaitArchived waits until the archive covers the moment.
+func awaitArchived(t *testing.T, store depot.Store, at time.Time) (tab table) {
+	t.Helper()
+	await(t, func() (err error) {
+		tab, err = archived(t.Context(), Origin{store, at})
+		return err
+	})
+	return tab
+}
+
+// unreliable is a store that can be down, or store a file and then report a failure.
+type unreliable struct {
+	depot.Store
+	down, mute atomic.Bool
+}
+
+func (u *unreliable) Create(ctx context.Context, name string, data []byte) error {
+	if u.down.Load() {
+		return errors.New("the store is down")
+	}
+	if err := u.Store.Create(ctx, name, data); err != nil || !u.mute.Load() {
+		return err
+	}
+	return errors.New("the answer was lost")
+}
+
+func (*unreliable) Lock(depot.Sharing) (func(), error) { return func() {}, nil }
+
+func TestAnArchiveOutlastsItsStoreAndItsWriter(t *testing.T) {
+	t.Parallel()
+	c, dir := connect(t, devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 2}), ""), t.TempDir()
+	store, rows := &unreliable{Store: depot.Folder(dir)}, table{}
+	writeRound(t, c, rows, -1)
+	a, stopFirst := follow(t, c, store, FollowOptions{})
+	store.down.Store(true)
+	writeRound(t, c, rows, 0)
+	during, wanted := quietMoment(), maps.Clone(rows)
+	writeRound(t, c, rows, 1)
+	awaitThat(t, "the archiver tells of its lag", func() bool { return strings.Contains(a.Unready(), "behind") })
+	store.mute.Store(true)
+	store.down.Store(false)
+	awaitArchived(t, store, during).mustEqual(t, wanted)
+	awaitArchived(t, store, quietMoment()).mustEqual(t, rows)
+	store.mute.Store(false)
+
+	_, stopSecond := follow(t, c, store, FollowOptions{})
+	if err := stopFirst(); !errors.Is(err, errTakenOver) {
+		t.Errorf("the first archiver ended with %v", err)
+	}
+
+	// A restore keeps to what the archive held when it began.
+	target := connect(t, devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 3}), "")
+	must(t, target.BeginRestore(t.Context(), folder(dir), false))
+	wanted = maps.Clone(rows)
+	writeRound(t, c, rows, 2)
+	must(t, stopSecond())
+	_, err := target.Restore(t.Context(), Origin{store, during}, true)
+	wantError(t, err, "unfinished restore of this archive up to its end")
+	_, err = target.Restore(t.Context(), folder(dir), true)
+	must(t, err)
+	exported(t, target).mustEqual(t, wanted)
+	awaitArchived(t, store, time.Time{}).mustEqual(t, rows)
+	_, err = target.Follow(t.Context(), store, FollowOptions{})
+	wantError(t, err, "is of cluster")
+	testArchiveDamageIsRefused(t, dir)
+}
+
+func testArchiveDamageIsRefused(t *testing.T, dir string) {
+	bases, err := fs.Glob(os.DirFS(dir), baseFolder(0)+"/*")
+	must(t, err)
+	segments, err := fs.Glob(os.DirFS(dir), logFolder(0)+"/*")
+	must(t, err)
+	another, err := os.ReadFile(filepath.Join(dir, segments[0]))
+	must(t, err)
+	for _, name := range []string{segments[len(segments)-2], bases[0], archiveName} {
+		for _, damage := range []func([]byte) []byte{
+			func(b []byte) []byte { b[len(b)-5] ^= 2; return b },
+			func(b []byte) []byte { b[30] ^= 1; return b },
+			func(b []byte) []byte { return b[:len(b)-2] },
+			func([]byte) []byte { return another },
+			nil,
+		} {
+			copied := t.TempDir()
+			must(t, os.CopyFS(copied, os.DirFS(dir)))
+			path := filepath.Join(copied, name)
+			b, err := os.ReadFile(path)
+			if must(t, errors.Join(err, os.Remove(path))); damage != nil {
+				must(t, os.WriteFile(path, damage(b), 0o600))
+			}
+			if verdict, err := Check(t.Context(), folder(copied), io.Discard); err == nil {
+				t.Errorf("%s is damaged, and %s", name, verdict)
+			}
+		}
+	}
+}
+
+func TestAGapStartsANewBaseAndRaisesAnAlert(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	c, o, rows := connect(t, cluster, ""), operator{t: t, dest: t.TempDir()}, table{}
+	archiver := o.follow(cluster)
+	writeRound(t, c, rows, 0)
+	before, wanted := quietMoment(), maps.Clone(rows)
+	interrupt(t, archiver)
+	last := put(t, c, "filler")
+	within := quietMoment()
+
+	// No node keeps its log for the archiver.
+	awaitThat(t, "the logs are trimmed", func() bool {
+		for range 16 {
+			must(t, c.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: []byte("filler"), Value: make([]byte, shard.MaxValueBytes)}))
+		}
+		result := c.router.Do(t.Context(), &wire.Request{Verb: wire.Follow, After: last - 1, MaxAge: shard.MaxAge}, route.Plan{})
+		return result.Err != nil && result.Err.Code == wire.Trimmed
+	})
+	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDelete, Key: []byte("filler")}))
+	writeRound(t, c, rows, 1)
+	addr := devclustertest.FreeAddr(t)
+	archiver = o.follow(cluster, "--http", addr)
+	writeRound(t, c, rows, 2)
+	response, err := http.Get("http://" + addr + "/metrics")
+	must(t, err)
+	defer response.Body.Close()
+	metrics, _ := io.ReadAll(response.Body)
+	rules, err := os.ReadFile("../../../deploy/alerts.yml")
+	must(t, err)
+	for _, name := range regexp.MustCompile(`cascade_archive_\w+`).FindAll(rules, -1) {
+		if !bytes.Contains(metrics, name) {
+			t.Errorf("an alert names %s, which the archiver does not export", name)
+		}
+	}
+	if !regexp.MustCompile(`\ncascade_archive_last_gap_timestamp_seconds [1-9]`).Match(metrics) {
+		t.Errorf("no metric tells of the gap:\n%.1000s", metrics)
+	}
+	interrupt(t, archiver)
+	o.refuses("but for a gap between", "restore", nil, "--check", "--at", within.Format(time.RFC3339Nano))
+	awaitArchived(t, depot.Folder(o.dest), before).mustEqual(t, wanted)
+	awaitArchived(t, depot.Folder(o.dest), time.Time{}).mustEqual(t, rows)
+}
+
+func TestRetentionDeletesOnlyWhatNoMomentNeeds(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 2, Secure: true})
+	c, dir, rows := connect(t, cluster, "admin"), t.TempDir(), table{}
+	store := depot.Folder(dir)
+	_, err := connect(t, cluster, "read-write").Follow(t.Context(), store, FollowOptions{})
+	wantError(t, err, "NOPERM")
+	writeRound(t, c, rows, 0)
+	_, stop := follow(t, c, store, FollowOptions{Retention: MinRetention})
+	writeRound(t, c, rows, 1)
+	early := time.Now()
+	must(t, stop())
+	first, err := filepath.Glob(dir + "/group-000/*/*")
+	must(t, err)
+
+	_, stop = follow(t, c, store, FollowOptions{}) // The archive remembers its retention.
+	awaitThat(t, "the first files are gone", func() bool {
+		return !slices.ContainsFunc(first, func(path string) bool { _, err := os.Stat(path); return err == nil })
+	})
+	writeRound(t, c, rows, 2)
+	must(t, stop())
+	horizon := shard.WallTime(time.Now().Add(-MinRetention).UnixMilli())
+	s, err := folder(dir).open(t.Context(), noCut)
+	if must(t, err); s.covers.from > horizon {
+		t.Errorf("the archive should reach back to %s, and %s", timeText(horizon), s.covers)
+	}
+	_, err = archived(t.Context(), Origin{store, time.UnixMilli(int64(s.covers.from))})
+	must(t, err)
+	_, err = archived(t.Context(), Origin{store, early.Add(-MinRetention)})
+	wantError(t, err, "does not hold")
+	awaitArchived(t, store, time.Time{}).mustEqual(t, rows)
+}
+
+func TestAWriteOfAnUnmeasuredPrimaryIsDatedLate(t *testing.T) {
+	end := tail{Last: shard.Point{Position: 1, Epoch: 1}, Through: 1000, Clock: logClock{Epoch: 1, Offset: 1000}}
+	probed, write := logClock{Epoch: 4, Offset: 9000}, shard.Outcome{}.Pack()
+	for _, step := range []struct {
+		shard.Draft
+		date, doubt shard.WallTime
+	}{
+		{shard.Draft{Epoch: 1, Time: 10, Outcome: write}, 1010, 0},
+		{shard.Draft{Epoch: 2, Time: 20, Outcome: write}, 1020, 0}, // A secondary was replaced.
+		{shard.Draft{Epoch: 3, Time: 20}, 9020, 8000},              // A takeover.
+		{shard.Draft{Epoch: 3, Time: 30, Outcome: write}, 9030, 10},
+		{shard.Draft{Epoch: 4, Time: 40}, 9040, 0},
+	} {
+		e := step.After(end.Last)
+		end.carryClock(e, probed)
+		if got := end.take(e, probed, 20_000); got.date != step.date || got.doubt != step.doubt {
+			t.Errorf("%+v got the date %d and the doubt %d", step, got.date, got.doubt)
+		}
+	}
+}

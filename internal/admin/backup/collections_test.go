@@ -1,0 +1,165 @@
+package backup
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/cascade-kv/cascade/internal/admin/depot"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// shop changes keys of every type and size at random, through a stock Redis client.
+type shop struct {
+	t *testing.T
+	*redis.Client
+	random *rand.Rand
+}
+
+const shopKeys = 36
+
+func newShop(t *testing.T, cluster *devcluster.Cluster) shop {
+	client := redis.NewClient(&redis.Options{Addr: cluster.Nodes[0].RESP, ReadTimeout: time.Minute})
+	t.Cleanup(func() { _ = client.Close() })
+	return shop{t, client, rand.New(rand.NewPCG(1, 2))}
+}
+
+func shopKey(n int) string { return fmt.Sprintf("{u%d}:\xff%d", n%5, n) }
+
+// do repeats a command that a busy cluster has refused. Each is safe to repeat.
+func (s shop) do(args ...any) (reply any) {
+	s.t.Helper()
+	await(s.t, func() (err error) {
+		if reply, err = s.Do(s.t.Context(), args...).Result(); redis.HasErrorPrefix(err, "WRONGTYPE") {
+			return nil
+		}
+		return err
+	})
+	return reply
+}
+
+func (s shop) change(times int) {
+	for range times {
+		n := s.random.IntN(shopKeys)
+		switch key, roll := shopKey(n), s.random.IntN(100); {
+		case roll < 1:
+			s.do("CS.DELTAG", fmt.Sprint("u", n%5))
+		case roll < 7:
+			s.do("DEL", key)
+		case roll < 10:
+			s.do("SET", key, roll)
+		case roll < 20:
+			s.do("PEXPIREAT", key, 1<<42+roll)
+		case roll < 25:
+			s.do("PERSIST", key)
+		case roll < 45:
+			s.withMembers([]any{[...]string{"HDEL", "SREM", "ZREM"}[n%3], key}, func(name string) []any { return []any{name} })
+		default:
+			s.withMembers([]any{[...]string{"HSET", "SADD", "ZADD"}[n%3], key}, func(name string) []any {
+				number := [...]any{"-inf", "inf", 1e300, s.random.Float64(), roll}[s.random.IntN(5)]
+				return [...][]any{{name, number}, {name}, {number, name}}[n%3]
+			})
+		}
+	}
+}
+
+func (s shop) withMembers(args []any, member func(name string) []any) {
+	count := [...]int{1, 2, 5, 20, 450}[s.random.IntN(5)]
+	for range count {
+		args = append(args, member(fmt.Sprint("\xfe"[:count%2], s.random.IntN(4*count)))...)
+	}
+	s.do(args...)
+}
+
+// contents reads every key as an application would.
+func (s shop) contents() table {
+	tab := table{}
+	for n := range shopKeys {
+		key := shopKey(n)
+		var value any
+		kind := s.do("TYPE", key)
+		switch kind {
+		case "string":
+			value = s.do("GET", key)
+		case "hash":
+			value = s.do("HGETALL", key)
+		case "zset":
+			value = s.do("ZRANGE", key, 0, -1, "WITHSCORES")
+		case "set":
+			value = slices.SortedFunc(slices.Values(s.do("SMEMBERS", key).([]any)), func(a, b any) int { return strings.Compare(a.(string), b.(string)) })
+		}
+		tab[key] = cell{fmt.Sprint(kind, value), shard.WallTime(s.do("PEXPIRETIME", key).(int64))}
+	}
+	return tab
+}
+
+func (s shop) empty() {
+	for n := range shopKeys {
+		s.do("DEL", shopKey(n))
+	}
+}
+
+func TestCollectionsAreCarriedWhole(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 2})
+	c, from, backedUp, archive := connect(t, cluster, ""), newShop(t, cluster), depot.Folder(t.TempDir()), depot.Folder(t.TempDir())
+	from.change(400)
+	from.do("DEL", shopKey(0))
+	for field := range 3 { // Each takes a line of its own.
+		from.do("HSET", shopKey(0), fmt.Sprint("large", field), strings.Repeat("\x00", shard.MaxValueBytes))
+	}
+	from.do("DEL", shopKey(2))
+	for range 20 {
+		from.withMembers([]any{"ZADD", shopKey(2)}, func(name string) []any { return []any{len(name), name} })
+	}
+	first := from.contents()
+	m, err := c.Backup(t.Context(), backedUp, false)
+	if must(t, err); m.Format != newestFormat {
+		t.Errorf("a release that knows no collections would take format %d", m.Format)
+	}
+	var lines bytes.Buffer
+	if _, err = c.Export(t.Context(), &lines); err != nil || !bytes.Contains(lines.Bytes(), []byte(`"type":"zset","continues":true`)) {
+		t.Fatalf("the export has no sorted set of several lines: %v", err)
+	}
+	_, stop := follow(t, c, archive, FollowOptions{})
+	from.change(150)
+	second, moment := from.contents(), quietMoment()
+	from.change(50)
+	must(t, stop())
+	cluster.Stop()
+
+	cluster = devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 3})
+	c, to := connect(t, cluster, ""), newShop(t, cluster)
+	_, err = c.Restore(t.Context(), Origin{Store: backedUp}, false)
+	must(t, err)
+	to.contents().mustEqual(t, first)
+	to.empty()
+	_, err = c.Restore(t.Context(), Origin{archive, moment}, false)
+	must(t, err)
+	to.contents().mustEqual(t, second)
+
+	for user := range 5 {
+		plan, err := c.PlanTag(t.Context(), Origin{Store: backedUp}, fmt.Sprint("u", user))
+		must(t, err)
+		must(t, plan.Apply(t.Context()))
+	}
+	to.contents().mustEqual(t, first)
+
+	to.change(100) // An import replaces what a key holds, and leaves other keys alone.
+	for key, now := range to.contents() {
+		if strings.HasPrefix(first[key].value, "none") {
+			first[key] = now
+		}
+	}
+	_, err = c.Import(t.Context(), &lines, 1)
+	must(t, err)
+	to.contents().mustEqual(t, first)
+}

@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/cascade-kv/cascade/internal/admin/depot"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// FollowOptions says what an archiver does.
+type FollowOptions struct {
+	Retention time.Duration       // Zero keeps the archive's own.
+	Groups    []placement.GroupID // None means all.
+	// Ready is called once the archive has caught up with every shard.
+	Ready func()
+}
+
+// Archiver keeps an archive of a cluster up to date. It is an ordinary client, for which no node keeps anything.
+type Archiver struct {
+	*Cluster
+	FollowOptions
+	archive *archive
+	groups  []*groupWriter
+	unlock  func()
+	began   shard.WallTime
+
+	bases      *semaphore.Weighted // Those that are being taken.
+	skew       atomic.Int64        // From the machine's clock to the cluster's, in milliseconds.
+	complaints rate.Sometimes
+	ready      sync.Once
+}
+
+// Follow takes over the archive in a store, or starts one there. The caller must call Run.
+func (c *Cluster) Follow(ctx context.Context, store depot.Store, o FollowOptions) (*Archiver, error) {
+	unlock, err := store.Lock(depot.Sharing(len(o.Groups) > 0))
+	if err != nil {
+		return nil, err
+	}
+	a := &Archiver{Cluster: c, FollowOptions: o, unlock: unlock, complaints: rate.Sometimes{Interval: complainEvery}}
+	if err := a.claim(ctx, store); err != nil {
+		unlock()
+		return nil, err
+	}
+	return a, nil
+}
+
+func (a *Archiver) claim(ctx context.Context, store depot.Store) (err error) {
+	// A run that may not read the logs must not end the one that does.
+	if denied := a.router.Do(ctx, &wire.Request{Verb: wire.Follow, MaxAge: shard.MaxAge}, route.Plan{}).Err; denied != nil && isDenial(denied) {
+		return denied
+	}
+	if a.archive, err = a.openArchive(ctx, store); err != nil {
+		return err
+	}
+	for _, group := range a.Groups {
+		if err := checkGroup(group, len(a.archive.Groups)); err != nil {
+			return err
+		}
+	}
+	a.setClock()
+	a.began = a.now()
+	claims, claiming := errgroup.WithContext(ctx)
+	for i, ids := range a.archive.Groups {
+		if group := placement.GroupID(i); len(ids) > 0 && (len(a.Groups) == 0 || slices.Contains(a.Groups, group)) {
+			w := newGroupWriter(a, group)
+			a.groups = append(a.groups, w)
+			claims.Go(func() error { return w.claim(claiming) })
+		}
+	}
+	a.bases = semaphore.NewWeighted(int64(jobsFor(len(a.groups))))
+	return claims.Wait()
+}
+
+// Run archives until ctx ends, and then stores the writes that were acknowledged until then. It waits
+// out any failure of the cluster or the store. It ends sooner only if it is refused, or another run takes over.
+func (a *Archiver) Run(ctx context.Context) error {
+	defer a.unlock()
+	tasks, running := errgroup.WithContext(ctx)
+	for _, w := range a.groups {
+		tasks.Go(func() error { return w.run(running) })
+	}
+	tasks.Go(func() error {
+		for clock.Sleep(running, pollEvery) == nil {
+			_, _ = a.router.Homes(running, "", route.Plan{Timeout: attemptLife}) // It updates the layout.
+			a.setClock()
+		}
+		return nil
+	})
+	return tasks.Wait()
+}
+
+// setClock prefers the machine's own clock, which it reads with no delay, unless the cluster's disagrees.
+func (a *Archiver) setClock() {
+	told := a.router.TimeOfDay(0)
+	if skew := told - clock.Wall(); max(skew, -skew) <= millis(tolerableSkew) {
+		a.skew.Store(0)
+	} else if told != 0 {
+		a.skew.Store(int64(skew))
+	}
+}
+
+func (a *Archiver) now() shard.WallTime { return clock.Wall() + shard.WallTime(a.skew.Load()) }
+
+func (a *Archiver) complain(err error) {
+	a.complaints.Do(func() { fmt.Fprintf(a.progress, "%v; trying again\n", err) })
+}
+
+// Standing is how an archive stands in its store.
+type Standing struct {
+	Lag       time.Duration // Of the shard that is furthest behind.
+	Uncovered int           // Shards that wait for a base, at the start or after a gap.
+	LastGap   time.Time     // When the last one was found, or the start of 1970.
+}
+
+// Standing describes the groups that the archiver writes.
+func (a *Archiver) Standing() (s Standing) {
+	var lag, lastGap shard.WallTime
+	now := a.now()
+	for _, w := range a.groups {
+		stored := w.stored.Load()
+		// Dates that lie ahead, after a clock has been wrong, hide new writes from a restore as well.
+		lag, lastGap = max(lag, now-stored.through, stored.through-now), max(lastGap, stored.lastGap)
+		s.Uncovered += stored.uncovered
+	}
+	s.Lag, s.LastGap = time.Duration(lag)*time.Millisecond, time.UnixMilli(int64(lastGap))
+	return s
+}
+
+// Unready says why the archive lacks recent writes, or returns "".
+func (a *Archiver) Unready() string {
+	switch s := a.Standing(); {
+	case s.Uncovered > 0:
+		return fmt.Sprintf("%d shards wait for a base", s.Uncovered)
+	case s.Lag > maxLag || a.now()-millis(s.Lag) < a.began:
+		return fmt.Sprintf("the archive is %v behind", s.Lag)
+	}
+	return ""
+}
+
+// Metrics returns those that deploy/alerts.yml watches.
+func (a *Archiver) Metrics() []prometheus.Collector {
+	gauge := func(name, help string, value func(Standing) float64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "cascade_archive_" + name, Help: help}, func() float64 { return value(a.Standing()) })
+	}
+	return []prometheus.Collector{
+		gauge("lag_seconds", "The age of the newest moment to which every shard can be restored.", func(s Standing) float64 { return s.Lag.Seconds() }),
+		gauge("shards_uncovered", "Shards that wait for a base, at the start or after a gap.", func(s Standing) float64 { return float64(s.Uncovered) }),
+		gauge("last_gap_timestamp_seconds", "When a gap in a shard's log was last found, or 0.", func(s Standing) float64 { return float64(s.LastGap.Unix()) }),
+	}
+}

@@ -1,0 +1,271 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cascade-kv/cascade/internal/admin/depot"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// fullSegmentBytes of entries are stored at once. No more are fetched until the segment before them has been stored.
+const fullSegmentBytes = 8 << 20
+
+var errTakenOver = errors.New("another run has taken this archive over, so this one writes no more")
+
+// groupWriter gathers what the trackers of a group's shards fetch, and stores it as segments.
+// Only one run can create a segment of a given number, and the other then ends.
+type groupWriter struct {
+	*Archiver
+	group     placement.GroupID
+	ids       []shard.ID
+	retention time.Duration
+	places    *semaphore.Weighted // For bases, of which a donor gives only a few at once.
+	full      chan struct{}
+	stored    atomic.Pointer[storedState]
+
+	mu         sync.Mutex
+	emptied    sync.Cond
+	next       header // Of the segment that is being gathered. It always has the catalog.
+	entries    []byte
+	newCatalog bool
+}
+
+// storedState sums up a group's newest segment.
+type storedState struct {
+	through, lastGap shard.WallTime
+	uncovered        int
+	oldest           segmentNumber // The first that is needed.
+}
+
+func newGroupWriter(a *Archiver, group placement.GroupID) *groupWriter {
+	w := &groupWriter{Archiver: a, group: group, ids: a.archive.Groups[group], places: semaphore.NewWeighted(shardsAtOnce), full: make(chan struct{}, 1)}
+	w.emptied.L = &w.mu
+	return w
+}
+
+// claim adds an empty segment to the newest, which fences the run that wrote that.
+func (w *groupWriter) claim(ctx context.Context) error {
+	newest, err := w.archive.newestSegment(ctx, w.group)
+	for ; err == nil || errors.Is(err, errTakenOver); newest++ {
+		if w.next, err = w.archive.stateAt(ctx, w.group, newest); err != nil {
+			break
+		}
+		w.retention = cmp.Or(w.Retention, w.next.Retention, defaultRetention)
+		w.next.Number, w.next.Writer, w.next.Retention, w.newCatalog = newest+1, rand.Text(), w.retention, true
+		segment := w.seal()
+		if err = w.upload(ctx, segment); err == nil {
+			if w.archive.store.Create(ctx, segment.name, segment.data) == nil {
+				fmt.Fprintf(w.progress, "%s ignores conditional writes, so nothing would stop a second archiver of group %d; run only one\n", w.archive.store, w.group)
+			}
+			break
+		}
+	}
+	return err
+}
+
+// run has the trackers end before the last segment is sealed.
+func (w *groupWriter) run(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	trackers, tracking := errgroup.WithContext(ctx)
+	for _, id := range w.ids {
+		trackers.Go(func() error { return (&tracker{groupWriter: w, id: id}).run(tracking) })
+	}
+	trackers.Go(func() error { w.keepPruning(tracking); return nil })
+	ended := make(chan struct{})
+	go func() { _ = trackers.Wait(); close(ended) }()
+
+	fetching, cancelFetching := withGrace(tracking)
+	defer cancelFetching()
+	storing, cancelStoring := withGrace(fetching)
+	defer cancelStoring()
+	err := w.keepStoring(storing, ended)
+	stop()
+	return cmp.Or(err, trackers.Wait())
+}
+
+func (w *groupWriter) keepStoring(ctx context.Context, ended <-chan struct{}) error {
+	for due, last := time.Tick(segmentEvery), false; !last; {
+		select {
+		case <-due:
+		case <-w.full:
+		case <-ended:
+			last = true
+		}
+		segment := w.seal()
+		for err := w.upload(ctx, segment); err != nil; err = w.upload(ctx, segment) {
+			if errors.Is(err, errTakenOver) || clock.Sleep(ctx, pollEvery) != nil {
+				return err
+			}
+			w.complain(err)
+		}
+		if !last && w.Unready() == "" {
+			w.ready.Do(w.Ready)
+		}
+	}
+	return nil
+}
+
+type sealedSegment struct {
+	name  string
+	data  []byte
+	state storedState
+}
+
+// seal ends the segment that is being gathered.
+func (w *groupWriter) seal() sealedSegment {
+	w.mu.Lock()
+	if layout := w.router.Layout(); layout.Version >= w.next.Layout {
+		w.next.Layout, w.next.Homes = layout.Version, layout.AllHomes()
+	}
+	if w.next.Catalog.expire(w.now()-millis(w.retention)) || w.newCatalog {
+		w.next.CatalogIn = w.next.Number
+	}
+	h, entries := w.next, w.entries
+	state := storedState{through: math.MaxInt64, lastGap: h.LastGap, oldest: h.Catalog.oldestSegment(w.ids)}
+	h.Tails, h.Catalog = maps.Clone(h.Tails), catalog{}
+	for _, id := range w.ids {
+		if h.CatalogIn == h.Number {
+			h.Catalog[id] = slices.Clone(w.next.Catalog[id])
+		}
+		if state.through = min(state.through, cmp.Or(h.Tails[id].Through, shard.WallTime(w.archive.Started.UnixMilli()))); w.lastBase(id) == nil {
+			state.uncovered++
+		}
+	}
+	w.next.Number, w.entries, w.newCatalog = h.Number+1, nil, false
+	w.emptied.Broadcast()
+	w.mu.Unlock()
+	return sealedSegment{segmentName(w.group, h.Number), encodeSegment(h, entries), state}
+}
+
+func (w *groupWriter) upload(ctx context.Context, s sealedSegment) error {
+	ctx, cancel := context.WithTimeout(ctx, uploadLife)
+	defer cancel()
+	err := w.archive.store.Create(ctx, s.name, s.data)
+	if errors.Is(err, fs.ErrExist) { // An attempt whose answer was lost may have written it.
+		var found []byte
+		if found, err = depot.ReadFile(ctx, w.archive.store, s.name); err == nil && !bytes.Equal(found, s.data) {
+			err = errTakenOver
+		}
+	}
+	if err == nil {
+		w.stored.Store(&s.state)
+	}
+	return err
+}
+
+// lastBase returns the newest base of a shard whose log goes on, or nil. The caller holds w.mu.
+func (w *groupWriter) lastBase(id shard.ID) *base {
+	if bases := w.next.Catalog[id]; len(bases) > 0 && bases[len(bases)-1].Until == 0 {
+		return &bases[len(bases)-1]
+	}
+	return nil
+}
+
+// tailOf returns the end of a shard's log, and when its last base was taken. That is zero if it needs one.
+func (w *groupWriter) tailOf(id shard.ID) (_ tail, based shard.WallTime) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if b := w.lastBase(id); b != nil {
+		based = b.From
+	}
+	return w.next.Tails[id], based
+}
+
+func (w *groupWriter) nextNumber() segmentNumber {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.next.Number
+}
+
+// extend adds encoded entries, which take a shard's log to end. It waits while the store is behind.
+func (w *groupWriter) extend(ctx context.Context, id shard.ID, entries []byte, end tail) error {
+	defer context.AfterFunc(ctx, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.emptied.Broadcast()
+	})()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for len(w.entries) >= fullSegmentBytes {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		w.emptied.Wait()
+	}
+	end.Bytes = w.next.Tails[id].Bytes + int64(len(entries))
+	if w.entries, w.next.Tails[id] = append(w.entries, entries...), end; len(w.entries) >= fullSegmentBytes {
+		select {
+		case w.full <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+// addBase lists a base that has been stored. The first of a new stretch of log starts that.
+func (w *groupWriter) addBase(b base) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	end := w.next.Tails[b.Shard]
+	if b.From = max(b.From, end.Through+1); end.Log != b.Log {
+		end = tail{Log: b.Log, Last: b.Point, Through: b.From - 1}
+	}
+	end.Bytes = 0
+	w.next.Tails[b.Shard], w.next.Catalog[b.Shard], w.newCatalog = end, append(w.next.Catalog[b.Shard], b), true
+}
+
+// endLog records a gap.
+func (w *groupWriter) endLog(id shard.ID) (through shard.WallTime) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	through = w.next.Tails[id].Through
+	for i, b := range w.next.Catalog[id] {
+		w.next.Catalog[id][i].Until = cmp.Or(b.Until, through)
+	}
+	w.next.LastGap, w.newCatalog = w.now(), true
+	return through
+}
+
+// keepPruning deletes the files that the stored catalog no longer needs, and what killed runs have left among them.
+func (w *groupWriter) keepPruning(ctx context.Context) {
+	const timesPerRetention = 100
+	for pruned, wait := segmentNumber(0), pollEvery; clock.Sleep(ctx, wait) == nil; wait = max(pollEvery, w.retention/timesPerRetention) {
+		oldest := w.stored.Load().oldest
+		if oldest <= pruned {
+			continue
+		}
+		if err := errors.Join(w.prune(ctx, baseFolder(w.group), oldest), w.prune(ctx, logFolder(w.group), oldest)); err == nil {
+			pruned = oldest
+		} else if ctx.Err() == nil {
+			w.complain(err)
+		}
+	}
+}
+
+func (w *groupWriter) prune(ctx context.Context, folder string, oldest segmentNumber) error {
+	names, err := w.archive.store.List(ctx, folder)
+	for _, name := range names {
+		if number := numberOf(name); err == nil && 0 < number && number < oldest {
+			err = w.archive.store.Remove(ctx, folder+"/"+name)
+		}
+	}
+	return err
+}

@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// typeNames are those of Redis's TYPE.
+var typeNames = []string{shard.TypeHash: "hash", shard.TypeSet: "set", shard.TypeSortedSet: "zset"}
+
+// appendMembers adds the fields of a line that holds a collection.
+func appendMembers(dst []byte, it item) []byte {
+	if dst = strconv.AppendQuote(append(dst, `,"type":`...), typeNames[it.Type]); it.continues {
+		dst = append(dst, `,"continues":true`...)
+	}
+	dst = append(dst, `,"members":[`...)
+	for i, m := range it.members {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		switch dst = appendField(append(dst, '{'), "name", m.Name); it.Type {
+		case shard.TypeHash:
+			dst = appendField(append(dst, ','), "value", m.Value)
+		case shard.TypeSortedSet:
+			dst = score(m.Score).appendTo(append(dst, `,"score":`...))
+		}
+		dst = append(dst, '}')
+	}
+	return append(dst, ']')
+}
+
+// memberRecord is a member in a line.
+type memberRecord struct {
+	Name        *string `json:"name"`
+	NameBase64  *string `json:"name_base64"`
+	Value       *string `json:"value"`
+	ValueBase64 *string `json:"value_base64"`
+	Score       *score  `json:"score"`
+}
+
+// score is a number, or an infinity, which JSON has only as a string.
+type score float64
+
+const plusInfinity, minusInfinity = `"inf"`, `"-inf"`
+
+func (s score) appendTo(dst []byte) []byte {
+	switch {
+	case math.IsInf(float64(s), 1):
+		return append(dst, plusInfinity...)
+	case math.IsInf(float64(s), -1):
+		return append(dst, minusInfinity...)
+	}
+	return append(dst, jsontext.Float(float64(s)).String()...)
+}
+
+func (s *score) UnmarshalJSON(text []byte) error {
+	if string(text) == plusInfinity || string(text) == minusInfinity {
+		text = bytes.Trim(text, `"`)
+	}
+	number, err := strconv.ParseFloat(string(text), 64)
+	*s = score(number)
+	return err
+}
+
+// parseMembers fills in an item that is a collection.
+func (r *record) parseMembers(it *item) error {
+	kind := slices.Index(typeNames, r.Type)
+	switch {
+	case kind <= int(shard.TypeString):
+		return errors.New(`a collection needs a "type" of "hash", "set" or "zset", and a string has none`)
+	case len(r.Members) == 0 || r.Value != nil || r.ValueBase64 != nil:
+		return errors.New(`a collection needs "members" that are not empty, and has no "value"`)
+	}
+	it.Type, it.continues, it.members = shard.Type(kind), r.Continues, make([]collection.Member, len(r.Members))
+	names := make(map[string]bool, len(r.Members))
+	for i, given := range r.Members {
+		m, err := given.parse(it.Type)
+		if err == nil && names[string(m.Name)] {
+			err = fmt.Errorf("the name %.100q is given twice", m.Name)
+		}
+		if err != nil {
+			return fmt.Errorf("member %d: %w", i+1, err)
+		}
+		it.members[i], names[string(m.Name)] = m, true
+	}
+	return nil
+}
+
+func (r memberRecord) parse(kind shard.Type) (m collection.Member, err error) {
+	switch m.Name, err = parseField("name", r.Name, r.NameBase64, shard.MaxKeyBytes); {
+	case err != nil:
+	case (r.Score != nil) != (kind == shard.TypeSortedSet):
+		err = errors.New(`every member of a "zset" has a "score", and no other has one`)
+	case kind == shard.TypeHash:
+		m.Value, err = parseField("value", r.Value, r.ValueBase64, shard.MaxValueBytes)
+	case r.Value != nil || r.ValueBase64 != nil:
+		err = errors.New(`only a member of a "hash" has a "value"`)
+	case r.Score != nil:
+		m.Score = float64(*r.Score)
+	}
+	return m, err
+}

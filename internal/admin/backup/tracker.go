@@ -1,0 +1,204 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// maxReplayBytes of log bring a shard's next base forward, since a restore holds the changes since a base in memory.
+const maxReplayBytes = 512 << 20
+
+// gapError says why a shard's log does not go on from the archive's last entry.
+type gapError struct{ reason string }
+
+func (e gapError) Error() string { return e.reason }
+
+// tracker fetches one shard's bases and entries.
+type tracker struct {
+	*groupWriter
+	id     shard.ID
+	probed logClock // The newest measurement.
+
+	// A base that only shortens the replay is taken while the log goes on.
+	rebasing     sync.WaitGroup
+	isRebasing   atomic.Bool
+	stopRebasing context.CancelFunc
+}
+
+func (t *tracker) run(ctx context.Context) error {
+	defer t.abandonBase()
+	// Shards get their bases at different times, and not all in the same hour of each day.
+	period := min(baseEvery, t.retention)
+	period -= rand.N(period / 4)
+	for ctx.Err() == nil {
+		err := t.poll(ctx, period)
+		switch gap, isGap := errors.AsType[gapError](err); {
+		case isGap:
+			t.abandonBase()
+			fmt.Fprintf(t.progress, "ALERT: the archive has a gap in shard %d after %s, as %v; taking a new base\n", t.id, timeText(t.endLog(t.id)), gap)
+			continue
+		case isDenial(err):
+			return err
+		case err != nil && ctx.Err() == nil:
+			t.complain(fmt.Errorf("archive shard %d: %w", t.id, err))
+		}
+		_ = clock.Sleep(ctx, time.Until(time.Now().Truncate(pollEvery).Add(pollEvery))) // In step, so that the shards share frames.
+	}
+	last, cancel := withGrace(ctx)
+	defer cancel()
+	end, based := t.tailOf(t.id)
+	if based == 0 {
+		return fmt.Errorf("shard %d has no base yet; run the command again to go on", t.id)
+	}
+	if err := t.catchUp(last, end, 0); err != nil {
+		return fmt.Errorf("the archive may lack the last writes to shard %d: %w", t.id, err)
+	}
+	return nil
+}
+
+func (t *tracker) poll(ctx context.Context, basePeriod time.Duration) error {
+	end, based := t.tailOf(t.id)
+	switch due := t.now()-based >= millis(basePeriod) || end.Bytes >= maxReplayBytes; {
+	case based == 0:
+		if err := t.takeBase(ctx, end.Log+1); err != nil {
+			return err
+		}
+		end, _ = t.tailOf(t.id)
+	case due && !t.isRebasing.Swap(true):
+		t.rebase(ctx, end.Log)
+	}
+	return t.catchUp(ctx, end, markAge)
+}
+
+func (t *tracker) rebase(ctx context.Context, log unbroken) {
+	ctx, stop := context.WithCancel(ctx)
+	t.stopRebasing = stop
+	t.rebasing.Go(func() {
+		defer t.isRebasing.Store(false)
+		defer stop()
+		if err := t.takeBase(ctx, log); err != nil && ctx.Err() == nil {
+			t.complain(fmt.Errorf("take a base of shard %d: %w", t.id, err))
+			_ = clock.Sleep(ctx, complainEvery)
+		}
+	})
+}
+
+func (t *tracker) abandonBase() {
+	if t.stopRebasing != nil {
+		t.stopRebasing()
+	}
+	t.rebasing.Wait()
+}
+
+func (t *tracker) takeBase(ctx context.Context, log unbroken) error {
+	for _, places := range [...]*semaphore.Weighted{t.places, t.bases} {
+		if err := places.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer places.Release(1)
+	}
+	b := base{Log: log, Segment: t.nextNumber()}
+	b.File = baseName(t.group, b.Segment, t.id)
+	part, err := t.saveShard(ctx, t.archive.store, b.File, t.id, new(tally))
+	if err == nil {
+		b.Part, b.Point, b.From = *part, part.point, t.now()
+		t.addBase(b)
+	}
+	return err
+}
+
+// catchUp fetches every entry that had been acknowledged an age ago.
+func (t *tracker) catchUp(ctx context.Context, end tail, age time.Duration) error {
+	asked := t.now()
+	mark := t.router.Do(ctx, &wire.Request{Verb: wire.Get, Shard: t.id, Keys: [][]byte{shard.RestoreLock(t.id, t.shards)}, MaxAge: age}, route.Plan{Timeout: attemptLife})
+	if mark.Err != nil {
+		return mark.Err
+	}
+	head := mark.Response.Position
+	if head.Generation() > end.Last.Position.Generation() {
+		return gapError{"a recovery with a loss, or a restore, has replaced its history"}
+	}
+	if head < end.Last.Position { // The copy may only be behind the one that gave the last entry.
+		if committed, err := t.committed(ctx, t.id); err != nil || committed < end.Last.Position {
+			return cmp.Or[error](err, gapError{"its log has gone back"})
+		}
+	}
+	probe := sync.OnceFunc(func() { t.probe(ctx) })
+	if end.Clock.Epoch != end.Last.Epoch && t.probed.Epoch < end.Last.Epoch {
+		probe()
+	}
+	for end.Last.Position < head {
+		if err := t.fetchPage(ctx, &end, probe); err != nil {
+			return err
+		}
+	}
+	end.Through = max(end.Through, asked-millis(age))
+	return t.extend(ctx, t.id, nil, end)
+}
+
+// fetchPage moves end over some entries. It calls probe if it cannot date them well.
+func (t *tracker) fetchPage(ctx context.Context, end *tail, probe func()) error {
+	entries, err := t.entriesAfter(ctx, end.Last.Position)
+	if err != nil {
+		return err
+	}
+	var page []byte
+	seen := t.now()
+	for _, e := range entries {
+		if !e.Follows(end.Last) {
+			return gapError{"another history has taken the place of its log"}
+		}
+		if end.carryClock(e, t.probed); end.Clock.Epoch != e.Epoch || seen-end.Clock.Measured > millis(probeEvery) {
+			probe()
+			end.carryClock(e, t.probed)
+		}
+		dated := end.take(e, t.probed, seen)
+		dated.shard = t.id
+		page = dated.appendTo(page)
+	}
+	return t.extend(ctx, t.id, page, *end)
+}
+
+func (t *tracker) entriesAfter(ctx context.Context, after shard.Position) ([]shard.Entry, error) {
+	result := t.router.Do(ctx, &wire.Request{Verb: wire.Follow, Shard: t.id, After: after, MaxAge: shard.MaxAge}, route.Plan{})
+	switch {
+	case result.Err == nil:
+		return result.Response.Entries, nil
+	case result.Err.Code == wire.Trimmed:
+		return nil, gapError{"no node's log reaches back that far"}
+	}
+	return nil, result.Err
+}
+
+// probe measures the shard's clock by writing an entry that changes nothing. If it fails, the entries are dated less well.
+func (t *tracker) probe(ctx context.Context) {
+	const tries = 3
+	ctx, cancel := context.WithTimeout(ctx, probeLife)
+	defer cancel()
+	nothing := shard.Write{Urgent: true, Ops: []shard.Op{{Kind: shard.OpCheck, Key: shard.KeyIn(t.id, t.shards)}}}
+	for try, quickest := 0, millis(probeLife); try < tries && quickest > millis(quickProbe); try++ {
+		sent := t.now()
+		result := t.router.Do(ctx, &wire.Request{Verb: wire.Change, Shard: t.id, Write: nothing}, route.Plan{})
+		if result.Err != nil {
+			return
+		}
+		took := t.now() - sent
+		if entries, _ := t.entriesAfter(ctx, result.Response.Position-1); len(entries) > 0 && took < quickest {
+			at := sent + took/2
+			t.probed, quickest = logClock{Epoch: entries[0].Epoch, Offset: at - shard.WallTime(entries[0].Receipt().Time), Measured: at}, took
+		}
+	}
+}

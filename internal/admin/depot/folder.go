@@ -1,0 +1,123 @@
+package depot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/cascade-kv/cascade/internal/sys/durable"
+)
+
+// Folder is a Store in the file system. The first write makes it.
+type Folder string
+
+func (f Folder) String() string { return string(f) }
+
+func (f Folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
+
+type folderDraft struct {
+	*os.File
+	path string
+}
+
+func (f Folder) begin(name string) (folderDraft, error) {
+	path := f.path(name)
+	if err := durable.MakeDir(vfs.Default, filepath.Dir(path)); err != nil {
+		return folderDraft{}, err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+durable.DraftSuffix)
+	return folderDraft{file, path}, err
+}
+
+// Begin implements Store.
+func (f Folder) Begin(_ context.Context, name string) (Draft, error) { return f.begin(name) }
+
+func (d folderDraft) Commit() error { return d.publish(os.Rename) }
+
+func (d folderDraft) publish(giveName func(draft, path string) error) error {
+	if err := errors.Join(d.Sync(), d.Close()); err != nil {
+		return err
+	}
+	if err := giveName(d.Name(), d.path); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, filepath.Dir(d.path))
+}
+
+func (d folderDraft) Discard() {
+	_ = d.Close()
+	_ = os.Remove(d.Name())
+}
+
+// Create implements Store. A link, unlike a rename, fails if the name is taken.
+func (f Folder) Create(_ context.Context, name string, data []byte) error {
+	draft, err := f.begin(name)
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if _, err := draft.Write(data); err != nil {
+		return err
+	}
+	return draft.publish(os.Link)
+}
+
+// Open implements Store.
+func (f Folder) Open(_ context.Context, name string) (io.ReadCloser, error) {
+	return os.Open(f.path(name))
+}
+
+// List implements Store.
+func (f Folder) List(_ context.Context, dir string) (names []string, _ error) {
+	entries, err := os.ReadDir(f.path(dir))
+	for _, e := range entries {
+		names = append(names, e.Name())
+	}
+	return names, unlessAbsent(err)
+}
+
+// Remove implements Store.
+func (f Folder) Remove(_ context.Context, name string) error {
+	return unlessAbsent(os.Remove(f.path(name)))
+}
+
+func unlessAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// Lock implements Store.
+func (f Folder) Lock(sharing Sharing) (unlock func(), _ error) {
+	if err := durable.MakeDir(vfs.Default, f.path("")); err != nil {
+		return nil, err
+	}
+	folder, err := OpenLocked(string(f), os.O_RDONLY, sharing)
+	return func() { _ = folder.Close() }, err
+}
+
+// OpenLocked opens a file or folder, unless another run is writing it.
+func OpenLocked(path string, flag int, sharing Sharing) (*os.File, error) {
+	file, err := os.OpenFile(path, flag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	how := unix.LOCK_EX
+	if sharing == SideBySide {
+		how = unix.LOCK_SH
+	}
+	// Some network file systems have no locks, and are still good places for a backup.
+	if errors.Is(unix.Flock(int(file.Fd()), how|unix.LOCK_NB), unix.EWOULDBLOCK) {
+		file.Close()
+		return nil, fmt.Errorf("another run is writing %s", path)
+	}
+	return file, nil
+}
