@@ -14,13 +14,17 @@ import (
 func newImportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import [FILE]",
-		Short: "Store rows from JSON Lines",
+		Short: "Store rows from JSON Lines, or copy a Redis or Valkey",
 		Long: `Store the rows in a file, or from standard input. The last line for a key wins. A
-bad line stops the import, with every line before it stored and none after it.` + linesHelp,
+bad line stops the import, with every line before it stored and none after it.` + linesHelp + fromHelp,
 		Args: cobra.MaximumNArgs(1),
 	}
 	first := cmd.Flags().Int64("from-line", 1, "the `line` to start at, to go on with an earlier run")
-	cmd.RunE = newClusterFlag(cmd).withBulk(func(cmd *cobra.Command, cluster *backup.Cluster, args []string) (string, error) {
+	target, source := newClusterFlag(cmd), newRedisSource(cmd)
+	cmd.RunE = target.withBulk(func(cmd *cobra.Command, cluster *backup.Cluster, args []string) (string, error) {
+		if source.from != "" {
+			return source.copy(cmd, target, cluster)
+		}
 		if *first < 1 {
 			return "", errors.New("--from-line must be 1 or more")
 		}

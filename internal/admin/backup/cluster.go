@@ -44,6 +44,9 @@ func New(router *route.Router, progress io.Writer) *Cluster {
 	return c
 }
 
+// Shards returns the cluster's number of them.
+func (c *Cluster) Shards() int { return c.shards }
+
 func (c *Cluster) dialDonor(ctx context.Context, id shard.NodeID) (net.Conn, error) {
 	layout := c.router.Layout()
 	node, _ := layout.Node(id)

@@ -219,11 +219,17 @@ func (c *Cluster) write(ctx context.Context, ops ...shard.Op) error {
 // commit writes ops, which share a shard, and returns their position. It waits out a failover or an overload.
 // Every attempt has one id, and ends while the shard still remembers that (W2).
 func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Position, error) {
+	_, position, err := c.Commit(ctx, ops)
+	return position, err
+}
+
+// Commit is commit with the outcome. If the ops were evaluated and failed, the error is a *wire.Refusal.
+func (c *Cluster) Commit(ctx context.Context, ops []shard.Op) (shard.Outcome, shard.Position, error) {
 	req := wire.Request{Verb: wire.Change, Shard: ops[0].Shard(c.shards), Write: shard.Write{Ops: ops}, Restoring: true}
 	rand.Read(req.Write.ID[:])
 	bytes := len(req.Append(nil))
 	if err := c.window.enter(ctx, bytes, false); err != nil {
-		return 0, err
+		return shard.Outcome{}, 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
 	defer cancel()
@@ -234,14 +240,14 @@ func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Position, e
 		if result.Err == nil {
 			outcome := result.Response.Outcome.Unpack()
 			if refusal := wire.Explain(outcome); refusal != nil {
-				return 0, refusal
+				return shard.Outcome{}, 0, refusal
 			}
-			return result.Response.Position, nil
+			return outcome, result.Response.Position, nil
 		}
 		expired, code := errors.Is(result.Err.Cause, context.DeadlineExceeded), result.Err.Code
 		again := expired || code == wire.Overloaded || code == wire.Unknown
 		if !again || clock.Sleep(ctx, retryPause) != nil || c.window.enter(ctx, bytes, true) != nil {
-			return 0, result.Err
+			return shard.Outcome{}, 0, result.Err
 		}
 	}
 }

@@ -1,0 +1,144 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/admin/rdb"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+const checksInFlight = 256
+
+// digest stands for what a key holds. The zero digest is an absent key's.
+type digest struct {
+	holds   shard.Type
+	members int
+	sum     uint64 // Of their hashes, so that their order does not matter.
+}
+
+func (d *digest) add(name, value []byte, score float64) {
+	if score == 0 {
+		score = 0 // Redis too drops the sign of a zero in a small set.
+	}
+	d.members++
+	d.sum += xxh3.HashSeed(value, xxh3.HashSeed(name, math.Float64bits(score)))
+}
+
+// expectation is a key as the source has it.
+type expectation struct {
+	key string
+	digest
+	expiresAt shard.WallTime
+}
+
+func expect(key *rdb.Key) expectation {
+	e := expectation{key: string(key.Name), digest: digest{holds: key.Type}, expiresAt: key.ExpiresAt}
+	if key.Type == shard.TypeString {
+		e.add(nil, key.Value, 0)
+		return e
+	}
+	for m := range key.Members {
+		e.add(m.Name, m.Value, m.Score)
+	}
+	return e
+}
+
+// compare reads back the keys that a source names, and returns those that differ.
+func (j *job) compare(ctx context.Context, source func(check func(expectation) error) error) (differing []string, _ error) {
+	client, err := j.Dial(ctx) // A new client's reads show all that was written before (R3).
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	var mu sync.Mutex
+	readers, ctx := errgroup.WithContext(ctx)
+	expected := make(chan expectation, checksInFlight)
+	for range checksInFlight {
+		readers.Go(func() error {
+			for e := range expected {
+				if met, err := e.metBy(ctx, client); err != nil {
+					return fmt.Errorf("cannot read %q back from Cascade: %w", e.key, err)
+				} else if !met {
+					mu.Lock()
+					differing = append(differing, e.key)
+					mu.Unlock()
+				}
+			}
+			return nil
+		})
+	}
+	readers.Go(func() error {
+		defer close(expected)
+		return source(func(e expectation) error {
+			select {
+			case expected <- e:
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+	})
+	err = readers.Wait()
+	return differing, err
+}
+
+func (e expectation) metBy(ctx context.Context, client *cascade.Client) (bool, error) {
+	got, err := e.readFrom(ctx, client)
+	for until := clock.Now().Add(silenceLimit); errors.Is(err, cascade.ErrOverloaded) && clock.Now() < until && clock.Sleep(ctx, redialPause) == nil; {
+		got, err = e.readFrom(ctx, client)
+	}
+	slack := shard.WallTime(expirySlack.Milliseconds())
+	switch {
+	case errors.Is(err, cascade.ErrWrongType):
+		return false, nil
+	case e.expiresAt != 0 && e.expiresAt <= clock.Wall()+slack, e.members == 0 && got.expiresAt != 0 && got.expiresAt <= clock.Wall()+slack:
+		return true, err
+	}
+	return got.digest == e.digest && max(got.expiresAt-e.expiresAt, e.expiresAt-got.expiresAt) <= slack, err
+}
+
+func (e expectation) readFrom(ctx context.Context, client *cascade.Client) (got expectation, _ error) {
+	read := client.Type
+	if e.holds == shard.TypeString && e.members > 0 {
+		read = client.Get
+	}
+	item, err := read(ctx, e.key)
+	if err != nil || !item.Exists() {
+		return got, err
+	}
+	if got.holds = item.Type; !item.ExpiresAt.IsZero() {
+		got.expiresAt = shard.WallTime(item.ExpiresAt.UnixMilli())
+	}
+	if item.Type == shard.TypeString {
+		got.add(nil, item.Value, 0)
+		return got, nil
+	}
+	for m, err := range client.Members(ctx, e.key) {
+		if err != nil {
+			return got, err
+		}
+		got.add([]byte(m.Name), m.Value, m.Score)
+	}
+	return got, nil
+}
+
+// complain names keys that differ from the source's, and returns an error if there are any.
+func (j *job) complain(differing []string) error {
+	if len(differing) == 0 {
+		return nil
+	}
+	j.omissions.mu.Lock()
+	defer j.omissions.mu.Unlock()
+	for _, key := range differing {
+		fmt.Fprintf(j.Keys, "differs %q\n", key)
+	}
+	return fmt.Errorf("%d keys in Cascade differ from the source's, such as %q; does another program write them?", len(differing), differing[0])
+}

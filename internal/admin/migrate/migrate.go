@@ -1,0 +1,153 @@
+// Package migrate copies the keys of a Redis or Valkey into Cascade: from an RDB file, or from a live
+// server, to which it is a replica. See journal/import-from-redis.md.
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/admin/rdb"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// Options say where the keys go.
+type Options struct {
+	Shards int
+	// Commit writes ops that share a shard, once. If they fail as a whole, the error is a *wire.Refusal.
+	Commit func(context.Context, []shard.Op) (shard.Outcome, shard.Position, error)
+	Dial   func(context.Context) (*cascade.Client, error)
+
+	Database rdb.Database // The one to copy.
+	Progress io.Writer    // Gets a line a second.
+	Keys     io.Writer    // Gets a line for each key that is left out or differs.
+}
+
+// Result is what an import has done.
+type Result struct {
+	Keys              int64 // Of the snapshot, stored and read back.
+	Expired           int64 // Among those, the ones whose time had passed.
+	Changes           int64 // The source's writes after its snapshot.
+	ChangedLate       int64 // Keys that the source changed while the import was ending.
+	LeftOut           int
+	FunctionLibraries int64 // Cascade runs none.
+}
+
+// job is what all of an import's sources share.
+type job struct {
+	Options
+	omissions omissions
+
+	loading                                  atomic.Int64 // Sources that have yet to finish their snapshot.
+	found, read, checked, expired, libraries atomic.Int64
+	changes, changedLate                     atomic.Int64
+}
+
+func newJob(o Options, sources int) *job {
+	j := &job{Options: o, omissions: omissions{out: o.Keys, named: map[xxh3.Uint128]struct{}{}}}
+	j.loading.Store(int64(sources))
+	return j
+}
+
+func (j *job) result() Result {
+	return Result{
+		Keys: j.checked.Load(), Expired: j.expired.Load(), Changes: j.changes.Load(), ChangedLate: j.changedLate.Load(),
+		LeftOut: j.omissions.count(), FunctionLibraries: j.libraries.Load(),
+	}
+}
+
+// FromFile imports an RDB file. It writes nothing if that is damaged.
+func FromFile(ctx context.Context, path string, o Options) (Result, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return Result{}, err
+	} else if !info.Mode().IsRegular() {
+		return Result{}, fmt.Errorf("%s is not a plain file, and an RDB file must be read more than once", path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return Result{}, err
+	}
+	defer file.Close()
+	j := newJob(o, 1)
+	defer j.report(nil)()
+	if _, err = j.copySnapshot(ctx, io.NewSectionReader(file, 0, info.Size()), nil); err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return j.result(), err
+}
+
+// FromServer imports a live server, or all of its cluster. With follow it goes on with the changes. The end of ctx
+// then asks for an orderly end, which takes all that the source had run by that time, unless a snapshot is still being copied.
+func FromServer(ctx context.Context, server Server, follow bool, o Options) (Result, error) {
+	primaries, err := server.findPrimaries(ctx)
+	if err != nil {
+		return Result{}, fmt.Errorf("%s: %w", server.Addr, err)
+	}
+	j, stop := newJob(o, len(primaries)), make(chan struct{})
+	working, abort := context.WithCancel(context.WithoutCancel(ctx))
+	defer abort()
+	if !follow {
+		close(stop)
+	}
+	defer context.AfterFunc(ctx, func() {
+		if follow && j.loading.Load() == 0 {
+			close(stop)
+		} else {
+			abort()
+		}
+	})()
+	sources, running := errgroup.WithContext(working)
+	followers := make([]*follower, len(primaries))
+	for i, p := range primaries {
+		followers[i] = j.newFollower(p)
+		sources.Go(func() error {
+			if err := followers[i].run(running, stop); err != nil {
+				return fmt.Errorf("%s: %w", p.Addr, cmp.Or(working.Err(), err))
+			}
+			return nil
+		})
+	}
+	defer j.report(followers)()
+	err = sources.Wait()
+	return j.result(), err
+}
+
+// copySnapshot tests a snapshot, stores its keys, and reads them all back. It returns the database in which a stream behind it begins.
+func (j *job) copySnapshot(ctx context.Context, snapshot *io.SectionReader, stored keySet) (rdb.Database, error) {
+	summary, err := rdb.Check(snapshot)
+	if err != nil {
+		return 0, err
+	}
+	j.found.Add(summary.Keys)
+	j.libraries.Store(summary.FunctionLibraries) // A cluster's nodes have the same ones.
+	l := loader{round: j.newRound(), stored: stored}
+	_, err = rdb.Read(snapshot, func(key *rdb.Key) error {
+		j.read.Add(1)
+		return l.store(ctx, key)
+	})
+	if err = cmp.Or(err, l.finish(ctx)); err != nil {
+		return 0, err
+	}
+	differing, err := j.compare(ctx, func(check func(expectation) error) error {
+		_, err := rdb.Read(snapshot, func(key *rdb.Key) error {
+			if j.omissions.has(key.Database, key.Name) {
+				return nil
+			}
+			if j.checked.Add(1); key.ExpiresAt != 0 && key.ExpiresAt <= clock.Wall() {
+				j.expired.Add(1)
+			}
+			return check(expect(key))
+		})
+		return err
+	})
+	return summary.StreamDatabase, cmp.Or(err, j.complain(differing))
+}

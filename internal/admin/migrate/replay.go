@@ -1,0 +1,137 @@
+package migrate
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cascade-kv/cascade/internal/admin/rdb"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// harmless are the replicated commands that change no key.
+var harmless = []string{"ping", "replconf", "multi", "exec", "publish", "spublish", "script", "function"}
+
+// replay repeats one stretch of a source's stream.
+type replay struct {
+	*follower
+	round round
+	stale map[string]struct{} // Keys that must be copied again afterwards.
+	// opaque are the commands that were not translated. The source must say which keys they have.
+	opaque []opaqueCommand
+}
+
+type opaqueCommand struct {
+	question []string
+	end      offset
+	database rdb.Database
+}
+
+// take adds the command that ends at the follower's offset.
+func (r *replay) take(command value) error {
+	name, words := strings.ToLower(string(command.at(0).text)), command.words()
+	switch {
+	case name == "select":
+		r.selected = rdb.Database(command.at(1).number())
+		return nil
+	case slices.Contains(harmless, name), name == "flushdb" && r.selected != r.Database:
+		return nil
+	case name == "restore-asking":
+		return errResharded
+	case slices.Contains([]string{"flushall", "flushdb", "swapdb", "eval", "evalsha"}, name):
+		return fmt.Errorf("it ran %s, and does not say which keys that changed; import again into an empty cluster", strings.ToUpper(name))
+	}
+	r.changes.Add(1)
+	ops := translate(name, words)
+	if len(ops) == 0 || r.selected != r.Database {
+		question := []string{"COMMAND", "GETKEYS", name}
+		for _, word := range words[min(1, len(words)):] {
+			question = append(question, string(word))
+		}
+		r.opaque, r.round.bytes = append(r.opaque, opaqueCommand{question, r.at, r.selected}), r.round.bytes+command.size+opOverhead
+		return nil
+	}
+	for _, op := range ops {
+		switch r.recent.add(op.Key); {
+		case r.at <= r.copiedAt[string(op.Key)]:
+		case misnamed(op.Key) != "" || len(op.Value) > shard.MaxValueBytes, op.Kind == shard.OpCheck && !r.stored.has(op.Key):
+			r.stale[string(op.Key)] = struct{}{}
+		default:
+			r.repeat(op)
+		}
+	}
+	return nil
+}
+
+func (r *replay) repeat(op shard.Op) {
+	switch r.round.add(op); op.Kind {
+	case shard.OpPut:
+		r.stored.add(op.Key)
+	case shard.OpDelete:
+		r.stored.remove(op.Key)
+	}
+}
+
+// finish brings every key up to the follower's offset, or past it. An op behind an opaque
+// command may meet the wrong value, which does no harm, since its key is replaced afterwards.
+func (r *replay) finish(ctx context.Context) error {
+	if err := r.findOpaqueKeys(ctx); err != nil {
+		return err
+	}
+	if err := r.round.commit(ctx, func(batch []shard.Op, results []int64, refusal error) error {
+		for i, op := range batch {
+			if refusal != nil || op.Kind == shard.OpCheck && results[i] == 0 {
+				r.stale[string(op.Key)] = struct{}{}
+			}
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return r.copyAgain(ctx, r.stale)
+}
+
+func (r *replay) findOpaqueKeys(ctx context.Context) error {
+	if len(r.opaque) == 0 {
+		return nil
+	}
+	questions := make([][]string, len(r.opaque))
+	for i, c := range r.opaque {
+		questions[i] = c.question
+	}
+	replies, err := r.source.pipeline(ctx, questions)
+	if err != nil {
+		unanswered := slices.IndexFunc(replies, func(v value) bool { return len(v.items) == 0 })
+		return fmt.Errorf("cannot tell which keys %q changed: %w", questions[max(unanswered, 0)][2], err)
+	}
+	for i, c := range r.opaque {
+		crosses := c.question[2] == "move" || c.question[2] == "copy" // It may write to another database than its own.
+		for _, key := range replies[i].words() {
+			if r.recent.add(key); (c.database == r.Database || crosses) && c.end > r.copiedAt[string(key)] {
+				r.stale[string(key)] = struct{}{}
+			}
+			if written := c.writesTo(); written != r.Database {
+				if err := r.omissions.add(written, key, otherDatabase(written)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// writesTo returns the database in which the command may make a key.
+func (c opaqueCommand) writesTo() rdb.Database {
+	words := c.question[2:]
+	number := func(i int) rdb.Database { return rdb.Database(value{text: []byte(words[i])}.number()) }
+	if words[0] == "move" {
+		return number(2)
+	}
+	for i := 3; words[0] == "copy" && i+1 < len(words); i++ {
+		if strings.EqualFold(words[i], "db") {
+			return number(i + 1)
+		}
+	}
+	return c.database
+}

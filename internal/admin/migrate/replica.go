@@ -1,0 +1,138 @@
+package migrate
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// offset counts the bytes of a server's replication stream.
+type offset int64
+
+// offsetIn returns the offset in a reply to ROLE.
+func offsetIn(role value) offset {
+	const ofPrimary, ofReplica = 1, 4
+	if string(role.at(0).text) == "master" {
+		return offset(role.at(ofPrimary).number())
+	}
+	return offset(role.at(ofReplica).number())
+}
+
+// replica takes a server's snapshot and its later commands as fast as they come, since a server drops a slow replica.
+type replica struct {
+	Server
+	conn     *conn
+	history  string // The server's name for its stream.
+	commands *spool
+	// received is the offset at the spool's end, and applied that up to which Cascade has committed the commands.
+	received, applied atomic.Int64
+}
+
+// fetchSnapshot writes a new snapshot to a file, and returns its size.
+func (r *replica) fetchSnapshot(ctx context.Context, file *os.File) (size int64, err error) {
+	answer, err := r.sync(ctx, "?", -1)
+	if isRefusal(err) {
+		return 0, fmt.Errorf("%w; allow its user PSYNC, REPLCONF and ROLE, or import an RDB file", err)
+	} else if err != nil {
+		return 0, err
+	}
+	var at int64
+	if _, err := fmt.Sscanf(answer, "FULLRESYNC %s %d", &r.history, &at); err != nil {
+		return 0, refusalError(answer)
+	}
+	r.received.Store(at)
+	r.applied.Store(at)
+	header, _, err := readLine(r.conn.in)
+	if err != nil {
+		return 0, fmt.Errorf("it made no snapshot, for which its log may have the reason: %w", err)
+	}
+	if mark, marked := bytes.CutPrefix(header, []byte("$EOF:")); marked {
+		return copyUntil(file, r.conn.in, bytes.Clone(mark))
+	}
+	if size, err = strconv.ParseInt(string(header[1:]), 10, 64); err != nil {
+		return 0, refusalError(header)
+	}
+	return io.CopyN(file, r.conn.in, size)
+}
+
+// sync connects anew, and asks for the stream from an offset on.
+func (r *replica) sync(ctx context.Context, history string, from int64) (answer string, _ error) {
+	c, err := r.dial(ctx)
+	if err != nil {
+		return "", err
+	}
+	// An old server may refuse either. Without a version, Valkey makes no snapshot of a hash whose fields expire.
+	_, _ = c.do("REPLCONF", "capa", "eof", "capa", "psync2")
+	_, _ = c.do("REPLCONF", "version", "9.1.0")
+	reply, err := c.do("PSYNC", history, strconv.FormatInt(from, 10))
+	if r.conn = c; err != nil {
+		c.close()
+	}
+	return string(reply.text), err
+}
+
+// copyUntil returns how many bytes came before a mark. Nothing follows that until the replica has answered.
+func copyUntil(w io.Writer, r io.Reader, mark []byte) (size int64, _ error) {
+	var tail []byte
+	for chunk := make([]byte, chunkBytes); !bytes.HasSuffix(tail, mark); {
+		n, err := r.Read(chunk)
+		if err == nil {
+			_, err = w.Write(chunk[:n])
+		}
+		if err != nil {
+			return 0, err
+		}
+		tail, size = append(tail[max(0, len(tail)-len(mark)):], chunk[max(0, n-len(mark)):n]...), size+int64(n)
+	}
+	return size - int64(len(mark)), nil
+}
+
+var errStreamLost = errors.New("the connection broke, and the server no longer has the changes since; import again into an empty cluster, and first raise its repl-backlog-size unless it has restarted")
+
+// receive fills the spool until ctx ends, or the stream cannot go on.
+func (r *replica) receive(ctx context.Context) error {
+	for {
+		if err := r.receiveOnce(ctx); err != nil {
+			return err
+		}
+		var answer string
+		if err := outlast(ctx, func() (err error) {
+			answer, err = r.sync(ctx, r.history, r.received.Load()+1)
+			return err
+		}); err != nil {
+			return err
+		}
+		renamed, continued := strings.CutPrefix(answer, "CONTINUE")
+		if !continued {
+			return errStreamLost
+		} else if renamed != "" {
+			r.history = strings.TrimSpace(renamed)
+		}
+	}
+}
+
+// receiveOnce returns nil when the connection breaks.
+func (r *replica) receiveOnce(ctx context.Context) error {
+	c := r.conn
+	defer c.close()
+	go func() {
+		for more := true; more; more = c.flush() == nil && clock.Sleep(ctx, lookEvery) == nil {
+			c.queue("REPLCONF", "ACK", strconv.FormatInt(r.applied.Load(), 10))
+		}
+	}()
+	for chunk := make([]byte, chunkBytes); ; {
+		n, _ := c.in.Read(chunk) // The next connection shows whether an error lasts.
+		if err := r.commands.add(chunk[:n]); err != nil || n == 0 {
+			return err
+		}
+		r.received.Add(int64(n))
+	}
+}

@@ -1,0 +1,112 @@
+package rdb
+
+const expiringHash = "a hash whose fields expire"
+
+// skipForeign passes a value that Cascade cannot hold, and says what it is. It returns nothing for an unknown encoding.
+func (r *reader) skipForeign(e encoding) string {
+	switch redis := r.version < firstOfValkey; {
+	case e == plainList, e == quickList:
+		r.repeat(func() { r.skipStrings(1) })
+	case e == quickList2:
+		r.repeat(func() { r.skipLengths(1); r.skipStrings(1) })
+	case e == ziplistList:
+		r.skipStrings(1)
+	case e == zipmapHash:
+		r.skipStrings(1)
+		return "a hash of Redis 2.4 or older"
+	case e == moduleValue:
+		r.skipModule()
+		return "of a module's type"
+	case e == stream1, e == stream2, e == stream3, redis && (e == redisStream4 || e == redisStream5):
+		r.skipStream(e)
+		return "a stream"
+	case !redis && e == valkeyExpiringHash:
+		r.repeat(func() { r.skipStrings(2); r.skip(timeBytes) })
+		return expiringHash
+	case redis && e == redisExpiringHash:
+		r.skip(timeBytes)
+		r.repeat(func() { r.skipLengths(1); r.skipStrings(2) })
+		return expiringHash
+	case redis && e == redisExpiringListpackHash:
+		r.skip(timeBytes)
+		r.skipStrings(1)
+		return expiringHash
+	case redis && e == redisArray:
+		r.skipArray()
+		return "an array"
+	default:
+		return ""
+	}
+	return "a list"
+}
+
+const timeBytes, streamIDBytes = 8, 16
+
+func (r *reader) skipStream(e encoding) {
+	skipIDs := func() { r.repeat(func() { r.skip(streamIDBytes) }) }
+	r.repeat(func() { r.skipStrings(2) }) // Its entries.
+	if r.skipLengths(3); e >= stream2 {
+		r.skipLengths(5)
+	}
+	r.repeat(func() { // Its groups.
+		r.skipStrings(1)
+		if r.skipLengths(2); e >= stream2 {
+			r.skipLengths(1)
+		}
+		r.repeat(func() { r.skip(streamIDBytes + timeBytes); r.skipLengths(1) })
+		r.repeat(func() { // The group's consumers.
+			r.skipStrings(1)
+			if r.skip(timeBytes); e >= stream3 {
+				r.skip(timeBytes)
+			}
+			skipIDs()
+		})
+		if e >= redisStream5 {
+			skipIDs()
+		}
+	})
+	if e >= redisStream4 {
+		r.skipLengths(2)
+		r.repeat(func() { // Its producers.
+			r.skipStrings(1)
+			r.repeat(func() { r.skipStrings(1); r.skipLengths(2) })
+		})
+		r.skipLengths(2)
+	}
+}
+
+// skipModule passes a module's id, and its fields, each of which follows its kind.
+func (r *reader) skipModule() {
+	const end, signed, unsigned, float, double, text = 0, 1, 2, 3, 4, 5
+	r.skipLengths(1)
+	for kind := r.length(); kind != end; kind = r.length() {
+		switch kind {
+		case signed, unsigned:
+			r.skipLengths(1)
+		case float:
+			r.skip(4)
+		case double:
+			r.skip(8)
+		case text:
+			r.skipStrings(1)
+		default:
+			r.fail(ErrDamaged)
+		}
+	}
+}
+
+func (r *reader) skipArray() {
+	const integer, float = 1, 2 // The other kinds of element are strings.
+	count := r.length()
+	if hasCursor := r.length() != 0; hasCursor {
+		r.skipLengths(1)
+	}
+	for ; count > 0 && r.err == nil; count-- {
+		r.skipLengths(1)
+		if kind := r.length(); kind == integer || kind == float {
+			r.skip(8)
+		} else {
+			r.skipStrings(1)
+		}
+	}
+}

@@ -1,0 +1,187 @@
+// Package rdb reads the snapshots of Redis and Valkey, and the values that their DUMP returns.
+// It keeps one string in memory at a time, so a collection may have any size.
+package rdb
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc64"
+	"io"
+	"iter"
+	"strconv"
+
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Database is one of a server's numbered sets of keys.
+type Database uint64
+
+// Key is one key with its value. Its bytes are the visitor's to keep.
+type Key struct {
+	Database  Database
+	Name      []byte
+	ExpiresAt shard.WallTime // Zero means never.
+	// Foreign says what the key holds, such as "a list", if Cascade has no such type. The fields below are then unset.
+	Foreign string
+	Type    shard.Type
+	Value   []byte
+	// Members yields those of a collection. It works once, during the visit.
+	Members iter.Seq[collection.Member]
+}
+
+// Visitor takes a key. If the input turns out to be damaged within a collection, that has had only its first members.
+type Visitor func(*Key) error
+
+// version numbers the format. Redis and Valkey have gone separate ways since 11.
+type version int
+
+const (
+	firstWithChecksum version = 5
+	firstOfValkey     version = 80
+)
+
+// The records that are no keys.
+const (
+	recordSlotSizes   = 244
+	recordFunctions   = 245
+	recordModuleData  = 247
+	recordIdleTime    = 248
+	recordFrequency   = 249
+	recordProperty    = 250
+	recordSizes       = 251
+	recordExpiry      = 252
+	recordExpiryInSec = 253
+	recordDatabase    = 254
+	recordEnd         = 255
+)
+
+const (
+	checksumBytes = 8
+	bufferBytes   = 256 << 10
+)
+
+// Summary is what a snapshot holds.
+type Summary struct {
+	Keys, FunctionLibraries int64
+	// StreamDatabase is the one that the commands behind the snapshot go to, until they select another.
+	StreamDatabase Database
+}
+
+// Read visits the keys of a snapshot.
+func Read(snapshot *io.SectionReader, visit Visitor) (sum Summary, _ error) {
+	r := &reader{in: bufio.NewReaderSize(io.NewSectionReader(snapshot, 0, snapshot.Size()), bufferBytes), left: snapshot.Size()}
+	if err := r.header(); err != nil {
+		return sum, err
+	}
+	for next := new(Key); r.err == nil; {
+		switch record := r.byte(); record {
+		case recordDatabase:
+			next.Database = Database(r.length())
+		case recordExpiry:
+			next.ExpiresAt = shard.WallTime(max(1, r.integer(8)))
+		case recordExpiryInSec:
+			next.ExpiresAt = shard.WallTime(max(1, r.integer(4)*1000))
+		case recordFunctions:
+			sum.FunctionLibraries++
+			r.skipStrings(1)
+		case recordProperty:
+			if name, text := r.string(), r.string(); string(name) == "repl-stream-db" {
+				number, _ := strconv.ParseUint(string(text), 10, 32) // If it is none, the stream selects one.
+				sum.StreamDatabase = Database(number)
+			}
+		case recordIdleTime:
+			r.skipLengths(1)
+		case recordSizes:
+			r.skipLengths(2)
+		case recordSlotSizes:
+			r.skipLengths(3)
+		case recordFrequency:
+			r.skip(1)
+		case recordModuleData:
+			r.skipModule()
+		case recordEnd:
+			return sum, r.end()
+		default:
+			next.Name, sum.Keys = r.string(), sum.Keys+1
+			if err := r.visit(encoding(record), next, visit); err != nil {
+				return sum, err
+			}
+			next = &Key{Database: next.Database}
+		}
+	}
+	return sum, r.err
+}
+
+func (r *reader) header() error {
+	const size = len("REDIS0011")
+	header := r.bytes(uint64(size))
+	digits := bytes.TrimPrefix(bytes.TrimPrefix(header, []byte("REDIS")), []byte("VALKEY"))
+	number, err := strconv.Atoi(string(digits))
+	if r.version = version(number); err != nil || len(digits) == size {
+		return errors.New(`it is no RDB file, which starts with "REDIS" or "VALKEY"; if it is compressed, unpack it first`)
+	}
+	return nil
+}
+
+func (r *reader) end() error {
+	if r.version >= firstWithChecksum {
+		r.skip(checksumBytes)
+	}
+	if r.left > 0 && r.err == nil {
+		return fmt.Errorf("%d bytes follow the end of the snapshot; for an append-only file, load it into its server and SAVE", r.left)
+	}
+	return r.err
+}
+
+// Check reads all of a snapshot, and tests its checksum if it has one.
+func Check(snapshot *io.SectionReader) (Summary, error) {
+	sum, err := Read(snapshot, func(*Key) error { return nil })
+	if err != nil {
+		return sum, err
+	}
+	r := reader{in: bufio.NewReader(io.NewSectionReader(snapshot, 0, snapshot.Size())), left: snapshot.Size()}
+	if err := r.header(); err != nil || r.version < firstWithChecksum {
+		return sum, err
+	}
+	var stored [checksumBytes]byte
+	var computed checksum
+	end := snapshot.Size() - checksumBytes
+	if _, err = io.CopyBuffer(&computed, io.NewSectionReader(snapshot, 0, end), make([]byte, bufferBytes)); err == nil {
+		_, err = snapshot.ReadAt(stored[:], end)
+	}
+	if want := checksum(binary.LittleEndian.Uint64(stored[:])); err == nil && want != 0 && want != computed {
+		err = fmt.Errorf("%w: its checksum is wrong", ErrDamaged)
+	}
+	return sum, err
+}
+
+// checksum is a CRC-64 with the Jones polynomial, and without the inversions that package crc64 makes.
+type checksum uint64
+
+var jones = crc64.MakeTable(0x95ac9329ac4bc9b5)
+
+func (c *checksum) Write(p []byte) (int, error) {
+	*c = checksum(^crc64.Update(^uint64(*c), jones, p))
+	return len(p), nil
+}
+
+// ReadDump visits a key with the value that DUMP returned for it.
+func ReadDump(key *Key, dump []byte, visit Visitor) error {
+	const footerBytes = 2 + checksumBytes
+	size := len(dump) - footerBytes
+	if size < 1 {
+		return ErrDamaged
+	}
+	r := &reader{in: bufio.NewReaderSize(bytes.NewReader(dump), min(size, bufferBytes)), left: int64(size), version: version(binary.LittleEndian.Uint16(dump[size:]))}
+	err := r.visit(encoding(r.byte()), key, visit)
+	if errors.Is(err, errUnknown) {
+		key.Foreign = "of a kind that is too new"
+		return visit(key)
+	}
+	return cmp.Or(err, r.err)
+}

@@ -1,0 +1,97 @@
+package rdb
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var servers = []string{"redis-6.2", "redis-8.8", "valkey-9.1"}
+
+func snapshotOf(t testing.TB, server string) []byte {
+	data, err := os.ReadFile("testdata/" + server + ".rdb")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+func open(data []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
+}
+
+func describe(key *Key) string {
+	words := []string{key.Foreign + string(key.Value)}
+	if key.Members != nil {
+		words[0] = key.Type.String()
+		for m := range key.Members {
+			words = append(words, strings.TrimSuffix(fmt.Sprintf("%s=%s/%v", m.Name, m.Value, m.Score), "/0"))
+		}
+		slices.Sort(words[1:])
+	}
+	if key.ExpiresAt != 0 || key.Database != 0 {
+		words = append(words, fmt.Sprint("in ", key.Database, " until ", int64(key.ExpiresAt)))
+	}
+	return strings.NewReplacer(strings.Repeat("abc", 100), "LONG", strings.Repeat("x", 16378), "HUGE").Replace(strings.Join(words, " "))
+}
+
+func TestSnapshotsOfRealServers(t *testing.T) {
+	for _, server := range servers {
+		want := map[string]string{
+			"string:empty": "", "string:binary": "\x00\xff\r\n", "string:8": "-100", "string:16": "30000", "string:32": "-2000000000", "string:long": "LONG",
+			"string:expiring": "v in 0 until 4102444800123", "elsewhere": "v in 3 until 0", "hash:plain": "hash a=1 b=LONG",
+			"hash:packed": "hash a=5 b=127 c=-4000 d=30000 e=-8000000 f=2000000000 g=-9000000000000 h= i=LONG j=HUGE k=end in 0 until 4102444800456",
+			"set:16":      "set -2= 1=", "set:64": "set -9000000000000= 1=", "set:packed": "set 1= a=", "set:plain": "set a= LONG=",
+			"zset:packed": "zset 4=/3 a=/1.5 b=/-Inf d=/1e+300", "zset:plain": "zset a=/0.1 LONG=/+Inf", "list": "a list", "stream": "a stream",
+		}
+		if server != "redis-6.2" {
+			want["fields:packed"], want["fields:plain"] = expiringHash, expiringHash
+		}
+		if server == "redis-8.8" {
+			want["array"] = "an array"
+		}
+		got, snapshot := map[string]string{}, open(snapshotOf(t, server))
+		_, err := Read(snapshot, func(key *Key) error {
+			got[string(key.Name)] = describe(key)
+			return nil
+		})
+		if err != nil || !maps.Equal(got, want) {
+			t.Errorf("%s gave %v\n got %q\nwant %q", server, err, got, want)
+		}
+		if summary, err := Check(snapshot); err != nil || summary.Keys != int64(len(want)) {
+			t.Errorf("checking %s gave %+v, %v", server, summary, err)
+		}
+	}
+}
+
+func TestEveryCutAndChangedByteIsFound(t *testing.T) {
+	for _, server := range servers {
+		data := snapshotOf(t, server)
+		for i := range data {
+			changed := slices.Clone(data)
+			changed[i] ^= 1 << (i % 8)
+			for _, damaged := range [][]byte{data[:i], changed, slices.Concat(data, data[i:])} {
+				if _, err := Check(open(damaged)); err == nil {
+					t.Errorf("%s passed with %d bytes, after damage at %d", server, len(damaged), i)
+				}
+			}
+		}
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	for _, server := range servers {
+		f.Add(snapshotOf(f, server))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var visited int64
+		if summary, err := Read(open(data), func(*Key) error { visited++; return nil }); err == nil && summary.Keys != visited {
+			t.Errorf("%d of %d keys were visited", visited, summary.Keys)
+		}
+	})
+}

@@ -1,0 +1,144 @@
+package rdb
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// encoding says how a key's value is laid out.
+type encoding byte
+
+const (
+	plainString       encoding = 0
+	plainList         encoding = 1
+	plainSet          encoding = 2
+	sortedSetOfTexts  encoding = 3
+	plainHash         encoding = 4
+	plainSortedSet    encoding = 5
+	moduleValue       encoding = 7
+	zipmapHash        encoding = 9
+	ziplistList       encoding = 10
+	integerSet        encoding = 11
+	ziplistSortedSet  encoding = 12
+	ziplistHash       encoding = 13
+	quickList         encoding = 14
+	stream1           encoding = 15
+	listpackHash      encoding = 16
+	listpackSortedSet encoding = 17
+	quickList2        encoding = 18
+	stream2           encoding = 19
+	listpackSet       encoding = 20
+	stream3           encoding = 21
+
+	valkeyExpiringHash encoding = 22
+
+	redisExpiringHash         encoding = 24
+	redisExpiringListpackHash encoding = 25
+	redisStream4              encoding = 26
+	redisStream5              encoding = 27
+	redisArray                encoding = 28
+)
+
+var errUnknown = errors.New("the snapshot is damaged, or of a newer server than this release knows")
+
+// layout is the encoding of a collection.
+type layout struct {
+	holds  shard.Type
+	packed packing // Nil if its words follow a count one by one.
+}
+
+var layouts = map[encoding]layout{
+	plainHash: {shard.TypeHash, nil}, ziplistHash: {shard.TypeHash, ziplist}, listpackHash: {shard.TypeHash, listpack},
+	plainSet: {shard.TypeSet, nil}, integerSet: {shard.TypeSet, intset}, listpackSet: {shard.TypeSet, listpack},
+	plainSortedSet: {shard.TypeSortedSet, nil}, sortedSetOfTexts: {shard.TypeSortedSet, nil},
+	ziplistSortedSet: {shard.TypeSortedSet, ziplist}, listpackSortedSet: {shard.TypeSortedSet, listpack},
+}
+
+// visit reads all of a key's value, whether or not the visitor wants it.
+func (r *reader) visit(e encoding, key *Key, visit Visitor) error {
+	layout, unread := layouts[e]
+	switch {
+	case unread:
+		key.Type, key.Members = layout.holds, func(yield func(collection.Member) bool) {
+			unread = false
+			wanted := true
+			r.members(e, func(m collection.Member) { wanted = wanted && r.err == nil && yield(m) })
+		}
+	case e == plainString:
+		key.Value = r.string()
+	default:
+		if key.Foreign = r.skipForeign(e); key.Foreign == "" {
+			return fmt.Errorf("%w: it has a record of type %d, at the key %.100q", errUnknown, e, key.Name)
+		}
+	}
+	if r.err != nil {
+		return r.err
+	}
+	err := visit(key)
+	if unread && err == nil {
+		r.members(e, func(collection.Member) {})
+	}
+	return cmp.Or(r.err, err)
+}
+
+func (r *reader) members(e encoding, take func(collection.Member)) {
+	layout := layouts[e]
+	if layout.packed != nil {
+		r.packedMembers(layout, take)
+		return
+	}
+	r.repeat(func() {
+		m := collection.Member{Name: r.string()}
+		switch e {
+		case plainHash:
+			m.Value = r.string()
+		case plainSortedSet:
+			m.Score = math.Float64frombits(uint64(r.integer(8)))
+		case sortedSetOfTexts:
+			m.Score = r.scoreText()
+		}
+		take(m)
+	})
+}
+
+func (r *reader) packedMembers(l layout, take func(collection.Member)) {
+	for words := r.unpack(l.packed); len(words) > 0; words = words[1:] {
+		m := collection.Member{Name: words[0]}
+		switch {
+		case l.holds == shard.TypeSet:
+		case len(words) == 1:
+			r.fail(ErrDamaged)
+		case l.holds == shard.TypeHash:
+			m.Value, words = words[1], words[1:]
+		default:
+			m.Score, words = r.parseScore(words[1]), words[1:]
+		}
+		take(m)
+	}
+}
+
+func (r *reader) scoreText() float64 {
+	const infinity, minusInfinity = 254, 255
+	switch size := r.byte(); size {
+	case infinity:
+		return math.Inf(1)
+	case minusInfinity:
+		return math.Inf(-1)
+	default:
+		return r.parseScore(r.bytes(uint64(size)))
+	}
+}
+
+func (r *reader) parseScore(text []byte) float64 {
+	score, err := strconv.ParseFloat(string(text), 64)
+	if err != nil {
+		r.fail(ErrDamaged)
+	}
+	return score
+}
