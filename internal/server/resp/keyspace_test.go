@@ -85,8 +85,7 @@ func TestScan(t *testing.T) {
 				SCAN 0 MATCH {typed}* TYPE set => ['0' ['{typed}s']]
 				DEL {typed}h {typed}s => :2
 				SET {brief}k v PX 1 => +OK`)
-			time.Sleep(5 * time.Millisecond)
-			c.play("SCAN 0 MATCH {brief}* => ['0' []]")
+			eventually(t, "the expired key is gone", func() bool { return c.do("SCAN 0 MATCH {brief}*") == "['0' []]" })
 		})
 	}
 	t.Run("a cluster client gets each key from one owner", func(t *testing.T) {
