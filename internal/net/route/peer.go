@@ -129,6 +129,7 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Ins
 	}
 	n, due := p.conn, r.leavesAt(c, p, now)
 	if p.triedAt = now; paced && due == now {
+		n.pacer.Dear = c.verb != wire.Change && n.trip.Dear()
 		due = n.pacer.Arrive(now, p.inFlight > 0)
 		if p.inFlight > 0 {
 			due = max(due, n.sentAt.Add(pace.Stretch(r.lateness(p, now))))

@@ -16,6 +16,7 @@ const (
 	// Holding pays only while batches are this frequent and this empty.
 	minBatchesPerGap = 1.35
 	fullBatch        = 8
+	dearFullBatch    = 64
 	// maxAlone is how many requests in a row may find nothing else in flight, before
 	// they are taken for a single caller's.
 	maxAlone = 3
@@ -45,6 +46,9 @@ const (
 type Pacer struct {
 	// Gap is the time between batches while requests are held.
 	Gap time.Duration
+	// Dear says that a batch costs as much as dozens of requests, as a packet does on a slow virtual network.
+	// Fuller batches are then held too, and a sample that ends in a stall waits for the requests that were kept back.
+	Dear bool
 
 	holding   bool
 	rate      float64 // Requests a gap that are expected while holding.
@@ -56,11 +60,13 @@ type Pacer struct {
 	alone     int
 
 	// The sample being taken.
-	since      shard.Instant
-	requests   int
-	late       int // Requests in the last part of a gap, or after it.
-	batches    int
-	overlapped bool
+	since       shard.Instant
+	requests    int
+	late        int // Requests in the last part of a gap, or after it.
+	batches     int
+	overlapped  bool
+	lastArrival shard.Instant
+	extendedTo  shard.Instant // Zero unless it has waited after a stall.
 }
 
 // Arrive records a request, and returns when it should leave. It overlaps if
@@ -69,11 +75,11 @@ func (p *Pacer) Arrive(now shard.Instant, overlaps bool) shard.Instant {
 	if p.alone++; overlaps {
 		p.alone, p.overlapped = 0, true
 	}
-	if elapsed := now.Sub(p.since); elapsed >= freeSample*p.Gap || p.holding && elapsed >= heldSample*p.Gap {
-		p.judge(now, float64(elapsed)/float64(p.Gap))
-		p.since, p.requests, p.late, p.batches, p.overlapped = now, 0, 0, 0, false
+	if p.sampleEnds(now) {
+		p.judge(now, float64(now.Sub(p.since))/float64(p.Gap))
+		p.since, p.requests, p.late, p.batches, p.overlapped, p.extendedTo = now, 0, 0, 0, false, 0
 	}
-	p.requests++
+	p.requests, p.lastArrival = p.requests+1, now
 	if !p.holding || p.alone > maxAlone {
 		return now
 	}
@@ -82,6 +88,16 @@ func (p *Pacer) Arrive(now shard.Instant, overlaps bool) shard.Instant {
 		p.late++
 	}
 	return max(now, due)
+}
+
+func (p *Pacer) sampleEnds(now shard.Instant) bool {
+	if elapsed := now.Sub(p.since); elapsed < heldSample*p.Gap || !p.holding && elapsed < freeSample*p.Gap {
+		return false
+	}
+	if p.Dear && p.holding && p.extendedTo == 0 && now.Sub(p.lastArrival) > p.Gap {
+		p.extendedTo = now.Add(p.Gap)
+	}
+	return now >= p.extendedTo
 }
 
 // Holding reports that requests are many, and their callers independent.
@@ -96,7 +112,8 @@ func (p *Pacer) Sent(now shard.Instant) {
 func (p *Pacer) judge(now shard.Instant, gaps float64) {
 	requests, batches := float64(p.requests), float64(p.batches)
 	if !p.holding {
-		p.holding = p.overlapped && now >= p.restUntil && batches >= minBatchesPerGap*gaps && requests < fullBatch*batches
+		empty := requests < fullBatch*batches || p.Dear && requests < dearFullBatch*batches
+		p.holding = p.overlapped && now >= p.restUntil && batches >= minBatchesPerGap*gaps && empty
 		p.rate, p.heldSince, p.credit = requests/gaps, now, 0
 		return
 	}

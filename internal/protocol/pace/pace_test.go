@@ -18,9 +18,12 @@ const (
 
 // closedLoop returns the share of time that callers in lockstep spent held.
 func closedLoop(callers int) float64 {
-	p := Pacer{Gap: frameGap}
+	return closedLoopOf(Pacer{Gap: frameGap}, callers, simulatedTrip)
+}
+
+func closedLoopOf(p Pacer, callers int, trip time.Duration) float64 {
 	var held time.Duration
-	for now := simulatedZero; now.Sub(simulatedZero) < simulatedRun; now = now.Add(simulatedTrip) {
+	for now := simulatedZero; now.Sub(simulatedZero) < simulatedRun; now = now.Add(trip) {
 		due := now
 		for i := range callers {
 			due = p.Arrive(now, i > 0)
@@ -79,5 +82,38 @@ func TestPacerFreesAClosedLoopThatPassedItsTrial(t *testing.T) {
 		}
 		now = due
 		p.Sent(now)
+	}
+}
+
+// The callers wake every half millisecond, now and then stall for 40 ms, and make some multi-gets.
+func TestDearFramesAreHeldHoweverFullAndThroughStalls(t *testing.T) {
+	for _, rate := range []float64{4000, 13000, 60000} {
+		p, random, frames := Pacer{Gap: mostFrameGap, Dear: true}, rand.New(rand.NewPCG(3, 4)), 0
+		var leaves shard.Instant
+		for now, due := simulatedZero, simulatedZero; now.Sub(simulatedZero) < simulatedRun; now = now.Add(time.Millisecond / 2) {
+			if random.IntN(200) == 0 {
+				now = now.Add(40 * time.Millisecond)
+			}
+			for ; due <= now; due = due.Add(time.Duration(random.ExpFloat64() * float64(time.Second) / rate)) {
+				for range 1 + 25*(random.IntN(500)/499) {
+					leaves = p.Arrive(now, true)
+				}
+			}
+			if leaves != 0 && leaves <= now {
+				p.Sent(now)
+				leaves, frames = 0, frames+1
+			}
+		}
+		if most := int(simulatedRun / mostFrameGap); frames > most {
+			t.Errorf("%v reads a second took %d frames, want at most %d", rate, frames, most)
+		}
+	}
+}
+
+func TestClosedLoopsAreLeftAloneWhereFramesAreDear(t *testing.T) {
+	for _, callers := range []int{2, 7, 32, 63, 500} {
+		if share := closedLoopOf(Pacer{Gap: mostFrameGap, Dear: true}, callers, time.Millisecond); share > 0.01 {
+			t.Errorf("%d callers were held %.4f of the time", callers, share)
+		}
 	}
 }

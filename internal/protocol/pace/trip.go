@@ -32,6 +32,9 @@ func (t *Trip) Observe(taken time.Duration) {
 // Usual returns the estimate, which is at most mostFrameGap.
 func (t *Trip) Usual() time.Duration { return t.usual }
 
+// Dear reports that trips are slow enough for Pacer.Dear.
+func (t *Trip) Dear() bool { return t.FrameGap() == mostFrameGap }
+
 // FrameGap returns the time to leave between frames of reads, while they are held.
 func (t *Trip) FrameGap() time.Duration {
 	return min(max(tripsPerGap*t.usual, leastFrameGap), mostFrameGap)
