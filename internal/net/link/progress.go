@@ -21,3 +21,11 @@ func (c *Conn) Progress() Progress {
 
 // ArrivingAt returns when part of a frame last came without its end, or zero.
 func (c *Conn) ArrivingAt() shard.Instant { return shard.Instant(c.arrivingAt.Load()) }
+
+// DelayAck lets the acknowledgement of the next frame that comes wait for one that goes, for about 40 ms.
+// Linux does that by itself only if the last one found such a frame.
+func (c *Conn) DelayAck() {
+	if s := c.socket.bottom(); s != nil {
+		_ = s.raw.Control(delayAcks) // It fails only on a closed socket.
+	}
+}

@@ -1,12 +1,31 @@
 package route
 
-import "github.com/cascade-kv/cascade/internal/shard"
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
 
 // A thin client's reads each travel alone. Waking the connection's writer for one takes a
 // fifth of its cost, and finds it no company. So its caller sends it.
 
 // aloneAfter is how many attempts in a row must have found nothing else in flight.
 const aloneAfter = 3
+
+const (
+	// ackDelay is how long Linux lets an acknowledgement wait for a packet that goes the same way.
+	ackDelay = 40 * time.Millisecond
+	// thinGap between two requests makes it unlikely that the next comes so soon.
+	thinGap = 4 * ackDelay
+)
+
+// spareAck comes before a request on an idle connection. If its answer's acknowledgement
+// rides on the next request, the read takes two packets and not three.
+func (n *connection) spareAck(now shard.Instant) {
+	if quiet := now.Sub(n.heardAt); n.greeted && ackDelay < quiet && quiet < thinGap {
+		n.link.DelayAck()
+	}
+}
 
 // leavesAlone notes a new attempt on p, and reports that it is for sendAlone.
 func (p *peer) leavesAlone(c *call, due, now shard.Instant) bool {
@@ -16,6 +35,8 @@ func (p *peer) leavesAlone(c *call, due, now shard.Instant) bool {
 	}
 	if n.alone++; p.inFlight > 0 {
 		n.alone = 0
+	} else {
+		n.spareAck(now)
 	}
 	return c.plan.Single && n.alone > aloneAfter && n.greeted && !n.delivering && due <= now
 }
