@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 const (
@@ -48,8 +49,8 @@ func (l *Load) startOpenLoops(ctx context.Context, writes, reads float64, at aim
 // stream calls send at random moments, rate times a second, until ctx ends. The
 // schedule never slips: after a stall, the requests that were due leave late.
 func (s *source) stream(ctx context.Context, rate float64, send func()) {
-	clock := newAlarm()
-	defer clock.close()
+	alarm := clock.NewAlarm() // The lateness of a timer would be charged to every request.
+	defer alarm.Close()
 	advance := func() {
 		s.due += time.Duration(min(s.rng.ExpFloat64()/rate, time.Hour.Seconds()) * float64(time.Second))
 	}
@@ -67,7 +68,10 @@ func (s *source) stream(ctx context.Context, rate float64, send func()) {
 			}
 			send()
 		}
-		clock.sleep(min(max(s.due, woke+gap)-s.load.now(), longestNap))
+		if nap := max(s.due, woke+gap) - s.load.now(); nap > 0 {
+			alarm.Set(min(nap, longestNap))
+			alarm.Wait()
+		}
 	}
 }
 

@@ -23,7 +23,7 @@ type engine struct {
 	fail     func(error)
 	hush     *hush
 	feeder   shard.NodeID // As last told to hush.
-	timer    *time.Timer
+	timer    *stepTimer
 	wakeAt   shard.Instant
 	answered []*client     // Those that got answers to writes in this step.
 	beganAt  shard.Instant // Of this step.
@@ -42,7 +42,12 @@ type engine struct {
 // start ends a new core's first step. The caller has locked the engine.
 func (e *engine) start(fail func(error), c *core.Core) {
 	e.core, e.fail = c, fail
-	e.timer = time.AfterFunc(time.Hour, func() { e.step(func(*core.Core) { e.wakeAt = 0 }) })
+	e.timer = newStepTimer(func() {
+		e.step(func(*core.Core) {
+			e.timer.woke(e.beganAt.Sub(e.wakeAt))
+			e.wakeAt = 0
+		})
+	})
 	e.finish(clock.Now(), 0)
 	e.takeMarks()
 }
@@ -53,7 +58,7 @@ func (e *engine) stop() *core.Core {
 	defer e.mu.Unlock()
 	last := e.core
 	e.core = nil
-	e.timer.Stop()
+	e.timer.stop()
 	return last
 }
 
@@ -121,7 +126,7 @@ func (e *engine) rest(until, now shard.Instant) {
 	if until != e.wakeAt {
 		e.wakeAt = until
 		e.timerFrom.Store(int64(until.Add(-core.EarlyTick)))
-		e.timer.Reset(until.Sub(now))
+		e.timer.set(until, now)
 	}
 }
 

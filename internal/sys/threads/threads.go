@@ -14,6 +14,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 const (
@@ -51,10 +53,11 @@ func Govern(ctx context.Context) *Governor {
 	}
 	go func() {
 		began, adapts, share := time.Now(), hasUsualPolicy(), new(sharing)
-		ticker := time.NewTicker(sampleEvery)
-		defer ticker.Stop()
+		alarm := clock.NewAlarm()
+		defer alarm.Close()
 		for at, used := time.Now(), CPU(); ctx.Err() == nil; {
-			<-ticker.C
+			alarm.Set(sampleEvery)
+			alarm.Wait()
 			now, usedNow := time.Now(), CPU()
 			g.observe(float64(usedNow-used) / float64(now.Sub(at)))
 			if at, used = now, usedNow; adapts {
