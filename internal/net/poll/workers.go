@@ -36,6 +36,12 @@ func ExtendTurn() {
 	lookAgain()
 }
 
+// AwaitTurn lets the connections that are ready now begin their work, unless they are very many.
+func AwaitTurn() {
+	ExtendTurn()
+	runtime.Gosched()
+}
+
 func (w *workers) afterTurn(job func()) {
 	w.mu.Lock()
 	waiting := w.next < len(w.queue)

@@ -230,6 +230,9 @@ func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		if r.opts.Gather != nil {
+			r.opts.Gather()
+		}
 		n.sending.Lock()
 		if err = r.sendFrame(p, n); err == nil {
 			// What stays queued here can still be sent elsewhere, or fail for certain.

@@ -48,6 +48,8 @@ type Options struct {
 	Mesh      *link.Mesh // A forwarder's node's, for the faults of a test.
 	// Delivered, if set, is called after each batch of Receivers.
 	Delivered func()
+	// Gather, if set, is called before a frame is packed. It lets the requests that are about to be submitted join that frame.
+	Gather func()
 	// CallBytes bounds the requests in flight. The default is 256 MiB.
 	CallBytes int
 	// Operator makes the router go past the nodes' lines. It is for the few that inspect or repair a

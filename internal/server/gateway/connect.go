@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/net/poll"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -39,7 +40,7 @@ func (g *gateway) connect(ctx context.Context) (*route.Router, *clusterClock, er
 
 // dial returns a router of the gateway's region. That is the first seed's, even if another has answered.
 func (g *gateway) dial(ctx context.Context) (*route.Router, error) {
-	options := route.Options{Region: g.Region, Credentials: g.access.own, CallBytes: g.inTransit(), Delivered: g.answers.flush}
+	options := route.Options{Region: g.Region, Credentials: g.access.own, CallBytes: g.inTransit(), Delivered: g.answers.flush, Gather: poll.AwaitTurn}
 	router, err := route.Dial(ctx, g.Seeds, options)
 	if err != nil {
 		return nil, err
