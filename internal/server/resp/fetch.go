@@ -14,7 +14,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// This file is a gateway's hot path, and allocates nothing. The quick GETs and MGETs that a connection holds go straight to the router,
+// This file is a gateway's hot path, and allocates nothing. The quick GETs, MGETs, CS.GETs and CS.SCANs that a connection holds go straight to the router,
 // where those of all connections share frames. A read can be repeated, so whatever is refused, large, out of order
 // or slow starts again in the flow. See journal/gateway-reads.md.
 
@@ -43,9 +43,10 @@ type fetch struct {
 	mu     sync.Mutex
 	open   int
 	parked net.Conn // The connection's socket, while it is parked.
-	values []byte
-	bytes  int // Of all values that have come.
-	room   int // For those that are kept.
+	values output
+	result result // For a reply.
+	bytes  int    // Of all values that have come.
+	room   int    // For those that are kept.
 }
 
 // fetchedKey is one read of a fetch.
@@ -55,7 +56,8 @@ type fetchedKey struct {
 	served     bool
 	exists     bool
 	position   shard.Position
-	start, end int // Of its value.
+	reply      func(*output, *result) // Nil unless it is an ownRead.
+	start, end int                    // Of its value, or else of that reply.
 }
 
 var fetches = sync.Pool{New: func() any { return &fetch{done: make(chan struct{}, 1), look: time.NewTimer(fetchLook)} }}
@@ -64,20 +66,33 @@ func (k *fetchedKey) Receive(r *route.Result) {
 	f, rows := k.of, r.Response.Rows
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if r.Err == nil && len(rows) == 1 && rows[0].Type == shard.TypeString {
-		f.bytes += len(rows[0].Value)
-		k.served = f.bytes <= f.room
+	switch k.position, k.start = r.Response.Position, len(f.values.buf); {
+	case r.Err != nil:
+	case k.reply != nil:
+		if k.served = f.takes(rows); k.served {
+			f.result = result{shard: r.Shard, position: k.position, rows: rows}
+			k.reply(&f.values, &f.result)
+			f.result.rows = nil
+		}
+	case len(rows) == 1 && rows[0].Type == shard.TypeString:
+		if k.served, k.exists = f.takes(rows), rows[0].Exists(); k.served {
+			f.values.buf = append(f.values.buf, rows[0].Value...)
+		}
 	}
-	if k.served {
-		k.exists, k.position, k.start = rows[0].Exists(), r.Response.Position, len(f.values)
-		f.values = append(f.values, rows[0].Value...)
-		k.end = len(f.values)
-	}
+	k.end = len(f.values.buf)
 	if f.open--; f.open == 0 {
 		if f.done <- struct{}{}; f.parked != nil {
 			link.Unpark(f.parked)
 		}
 	}
+}
+
+// takes counts the rows of an answer, and reports whether there is room for them.
+func (f *fetch) takes(rows []shard.Row) bool {
+	for i := range rows {
+		f.bytes += len(rows[i].Key) + len(rows[i].Value)
+	}
+	return f.bytes <= f.room
 }
 
 // startFetch sends the held keys to the router, and reports whether it has.
@@ -87,14 +102,21 @@ func (c *conn) startFetch() bool {
 		return false
 	}
 	f := fetches.Get().(*fetch)
-	f.keys, f.values = slices.Grow(f.keys[:0], n)[:n], f.values[:0]
+	f.keys, f.values = slices.Grow(f.keys[:0], n)[:n], output{buf: f.values.buf[:0], protocol: c.out.protocol}
 	f.began, f.open, f.bytes, f.room = c.view.arrival, n, 0, c.held.free
-	c.fetch, c.request = f, wire.Request{Verb: wire.Get, Keys: c.oneKey[:]}
-	for i, get := range c.gets {
-		c.oneKey[0], c.request.Shard, c.request.After, c.request.MaxAge = get.Key, get.Shard, 0, c.view.maxAge
-		c.server.backend.raise(&c.request, &c.view)
-		f.keys[i] = fetchedKey{of: f}
-		f.keys[i].call = router.Submit(&c.request, route.Plan{Timeout: fetchTimeout}, &f.keys[i])
+	c.fetch = f
+	i := 0
+	for _, read := range c.heldReads {
+		for end := i + read.keys; i < end; i++ {
+			k := &f.keys[i]
+			*k = fetchedKey{of: f}
+			if c.requestKey(&c.gets[i]); read.own != nil {
+				read.own.narrow(&c.request)
+				k.reply = read.own.reply()
+			}
+			c.server.backend.raise(&c.request, &c.view)
+			k.call = router.Submit(&c.request, route.Plan{Timeout: fetchTimeout}, k)
+		}
 	}
 	return true
 }
@@ -201,9 +223,12 @@ func (c *conn) replyFetched(f *fetch) (commands, keys int) {
 		}
 		for range read.keys {
 			k := &f.keys[keys]
-			if c.server.backend.session.Observe(c.gets[keys].Shard, k.position); k.exists {
-				c.out.bulk(f.values[k.start:k.end])
-			} else {
+			switch c.server.backend.session.Observe(c.gets[keys].Shard, k.position); {
+			case k.reply != nil:
+				c.out.buf = append(c.out.buf, f.values.buf[k.start:k.end]...)
+			case k.exists:
+				c.out.bulk(f.values.buf[k.start:k.end])
+			default:
 				c.out.null('$')
 			}
 			keys++

@@ -25,13 +25,13 @@ type fakeFetcher struct {
 
 func (f *fakeFetcher) Submit(req *wire.Request, _ route.Plan, to route.Receiver) wire.CallID {
 	own, id := *req, wire.CallID(f.last.Add(1))
-	own.Keys = [][]byte{slices.Clone(req.Keys[0])}
+	own.Keys, own.Range.Prefix, own.Range.From = args(req.Keys).clone(), slices.Clone(req.Range.Prefix), slices.Clone(req.Range.From)
 	ctx, cancel := context.WithCancel(context.Background())
 	f.cancels.Store(id, cancel)
 	go func() {
 		defer f.Cancel(id, nil)
 		result := f.Do(ctx, &own, route.Plan{})
-		if f.alter != nil {
+		if result.Shard = own.Shard; f.alter != nil && own.Verb == wire.Get {
 			f.alter(ctx, string(own.Keys[0]), &result)
 		}
 		to.Receive(&result)
@@ -69,6 +69,30 @@ func TestFetchedReadsAnswerAsAnyOthers(t *testing.T) {
 	}
 	if fetcher.fetched.Load() < 2 {
 		t.Error("no read was fetched")
+	}
+}
+
+func TestFetchedReadsThatShowPositionsAnswerAsAnyOthers(t *testing.T) {
+	c, f, fetcher := connectFetching(t, func(_ context.Context, key string, r *route.Result) {
+		if key == "{a}2" {
+			r.Response.Position--
+		}
+	})
+	_, addr := f.serveGateway(t, Options{Level: func() shard.Level { return shard.Level3 }})
+	unfetching := dial(t, addr)
+	unfetching.play("HSET {a}hash f v => :1")
+	good := []string{"CS.GET {a}1", "CS.SCAN {a} LIMIT 2 REV", "GET {a}1", "CS.GET none MAXAGE 900", "CS.SCAN {a} FROM {a}1 AFTER 1", "CS.GET {a}hash"}
+	for _, last := range []string{"PING", "CS.GET {a}2", "CS.GET {a}1 LIMIT 1", "CS.GET {a}1 MAXAGE 0", "CS.GET {a}1 LOCAL"} {
+		commands := slices.Concat(good, []string{last}, good)
+		if got, want := c.pipeline(commands...), unfetching.pipeline(commands...); !slices.Equal(got, want) {
+			t.Fatalf("%q gave %q, want %q", commands, got, want)
+		}
+	}
+	for _, command := range good { // A lone read is not given up on a slow machine.
+		before := fetcher.fetched.Load()
+		if got, want := c.do("%s", command), unfetching.do("%s", command); got != want || fetcher.fetched.Load() == before {
+			t.Errorf("%s gave %s with %d fetched, want %s", command, got, fetcher.fetched.Load()-before, want)
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 // A command that the node's own copy cannot answer at once starts again as any other does.
 
 const (
-	// maxHeldKeys ends a run of linearizable reads.
+	// maxHeldKeys ends a run of linearizable reads, or of a gateway's.
 	maxHeldKeys = 256
 	// maxHeldMGet is the most keys of an MGET that is held.
 	maxHeldMGet = 128
@@ -27,6 +27,7 @@ type heldRead struct {
 	at   offset
 	keys int
 	mget bool
+	own  *ownRead // Nil unless it is a CS. command in their place.
 }
 
 // holdGet keeps a command for answerGets, if it is a GET or an MGET that dispatch would
@@ -37,20 +38,29 @@ func (c *conn) holdGet(a args) bool {
 	}
 	mget := len(a) > 2 || !is(a[0], "get")
 	if mget && (!is(a[0], "mget") || len(a) > 1+maxHeldMGet || c.view.owners != nil || c.flow.busy()) {
-		return false
+		return c.holdOwn(a)
 	}
 	// A linearizable read may share a round trip with the writes around it, or be sent to another node.
 	if !c.view.readOnly && (c.flow != nil || len(c.window.jobs) > 0 || c.shedding || c.leaving() || len(a) == 2 && c.onlyInHand()) {
 		return false
 	}
-	for _, key := range a[1:] {
+	c.hold(a[1:], heldRead{mget: mget})
+	return true
+}
+
+func (c *conn) hold(keys args, read heldRead) {
+	for _, key := range keys {
 		c.gets = append(c.gets, shard.Key{Shard: shard.Of(key, c.server.opts.Shards), Key: key})
 	}
-	c.heldReads = append(c.heldReads, heldRead{c.commandAt, len(a) - 1, mget})
-	if len(c.gets) >= maxHeldKeys || c.view.readOnly && len(c.gets) >= state.MaxHits {
+	read.at, read.keys = c.commandAt, len(keys)
+	if c.heldReads = append(c.heldReads, read); len(c.gets) >= state.MaxHits && c.holdsEnough() {
 		c.answerGets()
 	}
-	return true
+}
+
+// holdsEnough reports that more keys would save no round, nor a gateway a trip. That must have room for their values, and to spare.
+func (c *conn) holdsEnough() bool {
+	return len(c.gets) >= maxHeldKeys || c.view.readOnly && (c.flow == nil || !c.flow.known || 2*len(c.gets)*c.flow.usual >= c.held.free)
 }
 
 // answerGets gives what startStep would for each command that is held.
@@ -82,7 +92,9 @@ func (c *conn) answerGets() {
 	}
 	c.dropCached()
 	clear(c.gets) // They would keep a large buffer alive.
-	c.commandAt, c.gets, c.heldReads, c.oneKey[0] = present, c.gets[:0], c.heldReads[:0], nil
+	clear(c.heldReads)
+	clear(c.ownReads)
+	c.commandAt, c.gets, c.heldReads, c.ownReads, c.oneKey[0] = present, c.gets[:0], c.heldReads[:0], c.ownReads[:0], nil
 }
 
 // awaitRound prepares for linearizable reads of these keys, as readInOrder does.
@@ -115,6 +127,9 @@ func (c *conn) answerHeld(read heldRead, first int) {
 	switch {
 	case c.login.access < auth.ReadOnly:
 		c.fail(c.denial(name))
+	case read.own != nil:
+		c.dropCached()
+		c.startOwn(read.own, &keys[0])
 	case len(c.window.jobs) > 0 || c.held.usual*len(keys) > c.held.free || read.mget && !c.answerMGet(first, keys) || !read.mget && !c.answerGet(first):
 		c.startHeld(keys, reply)
 	}
@@ -159,9 +174,14 @@ func (c *conn) readHeld(at int) (row *shard.Row, position shard.Position) {
 	return row, position
 }
 
-func (c *conn) tryKey(key *shard.Key) bool {
+// requestKey makes c.request the plain read of one key.
+func (c *conn) requestKey(key *shard.Key) {
 	c.oneKey[0] = key.Key
 	c.request = wire.Request{Verb: wire.Get, Shard: key.Shard, Keys: c.oneKey[:], MaxAge: c.view.plainAge()}
+}
+
+func (c *conn) tryKey(key *shard.Key) bool {
+	c.requestKey(key)
 	// The size is all that Request.Check could object to, and it would hash the key again.
 	return len(key.Key) <= shard.MaxKeyBytes && c.server.backend.tryRead(&c.request, &c.view, &c.response, &c.scratch)
 }

@@ -18,6 +18,7 @@ import (
 type workspace struct {
 	gets      []shard.Key
 	heldReads []heldRead
+	ownReads  []ownRead
 	unproved  []shard.ID // For awaitProofs.
 	oneKey    [1][]byte
 	oneQuery  [1]shard.Command
