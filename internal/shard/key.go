@@ -37,7 +37,11 @@ type Key struct {
 // Tag returns what stands between a key's first '{' and the next '}', or nil
 // if that is missing or empty.
 func Tag(key []byte) []byte {
-	_, rest, _ := bytes.Cut(key, []byte{'{'})
+	open := bytes.IndexByte(key, '{')
+	if open < 0 {
+		return nil
+	}
+	rest := key[open+1:]
 	if end := bytes.IndexByte(rest, '}'); end > 0 {
 		return rest[:end]
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// Most requests are a Get of one string. This file codes just that and its answer, to the
-// same bytes as the walks do, in a third of their time. Whatever it does not take is left to them.
+// Most requests are a Get of one string. This file codes just that, and answers of strings, to the
+// same bytes as the walks do, in about half their time. Whatever it does not take is left to them.
 
 // PlainGet is a Get of one key.
 type PlainGet struct {
@@ -59,8 +59,7 @@ func (g *PlainGet) Append(frame []byte) []byte {
 	at = putNumber(room, at, uint64(g.After))
 	at = putNumber(room, at, uint64(g.MaxAge))
 	at = putNumber(room, at, 1)
-	at = putNumber(room, at, uint64(len(g.Key.Key)))
-	return room[:at+copy(room[at:], g.Key.Key)]
+	return room[:putBytes(room, at, g.Key.Key)]
 }
 
 // Fill makes r the same request. Like Request.Decode, it reuses r's slices.
@@ -71,37 +70,58 @@ func (g *PlainGet) Fill(r *Request, sent Sent) {
 	}
 }
 
-// AppendPlainAnswer encodes the answer to a PlainGet whose row is a string, or absent.
-func AppendPlainAnswer(frame []byte, call CallID, position shard.Position, row *shard.Row) []byte {
-	const numbers = 8
-	room, at := withRoom(frame, numbers, len(row.Value))
+// AppendPlainAnswer encodes the answer to a Get or Scan whose rows are strings, or absent.
+func AppendPlainAnswer(frame []byte, call CallID, verb Verb, position shard.Position, rows ...shard.Row) []byte {
+	const headNumbers, rowNumbers = 5, 4
+	room, at := withRoom(frame, headNumbers, 0)
 	at = putNumber(room, at, uint64(call))
-	at = putNumber(room, at, uint64(Get))
+	at = putNumber(room, at, uint64(verb))
 	at = putNumber(room, at, uint64(OK))
 	at = putNumber(room, at, uint64(position))
-	at = putNumber(room, at, 1)
-	at = putNumber(room, at, uint64(len(row.Value)))
-	at += copy(room[at:], row.Value)
-	at = putNumber(room, at, uint64(row.Version))
-	return room[:putNumber(room, at, uint64(row.ExpiresAt))]
+	at = putNumber(room, at, uint64(len(rows)))
+	for i := range rows {
+		row := &rows[i]
+		if room, at = withRoom(room[:at], rowNumbers, len(row.Key)+len(row.Value)); verb == Scan {
+			at = putBytes(room, at, row.Key)
+		}
+		at = putBytes(room, at, row.Value)
+		at = putNumber(room, at, uint64(row.Version))
+		at = putNumber(room, at, uint64(row.ExpiresAt))
+	}
+	return room[:at]
 }
 
-// decodePlain is Decode for what AppendPlainAnswer writes.
+func (r *Response) isPlain() bool {
+	return (r.Verb == Get || r.Verb == Scan) && r.Code == OK && !r.Forwarded && !r.hasCollections()
+}
+
+// decodePlain is Decode for what AppendPlainAnswer writes. It may change r.Rows even if the answer is another.
 func (r *Response) decodePlain(frame []byte) (rest []byte, plain bool) {
 	call, at := numberAt(frame, 0)
-	if at+1 >= len(frame) || Verb(frame[at]) != Get || Code(frame[at+1]) != OK {
+	if at+1 >= len(frame) || Verb(frame[at]) != Get && Verb(frame[at]) != Scan || Code(frame[at+1]) != OK {
 		return nil, false
 	}
+	verb := Verb(frame[at])
 	position, at := numberAt(frame, at+2)
 	rows, at := numberAt(frame, at)
-	value, at := bytesAt(frame, at)
-	version, at := numberAt(frame, at)
-	expiresAt, at := numberAt(frame, at)
-	if at > len(frame) || rows != 1 {
+	if rows > shard.MaxPageRows {
 		return nil, false
 	}
-	r.Call, r.Verb, r.Code, r.Wait, r.Forwarded, r.Position = CallID(call), Get, OK, 0, false, shard.Position(position)
-	r.Rows = append(r.Rows[:0], shard.Row{Value: value, Version: shard.Position(version), ExpiresAt: shard.WallTime(expiresAt)})
+	for r.Rows = r.Rows[:0]; rows > 0 && at <= len(frame); rows-- {
+		var key, value []byte
+		var version, expiresAt uint64
+		if verb == Scan {
+			key, at = bytesAt(frame, at)
+		}
+		value, at = bytesAt(frame, at)
+		version, at = numberAt(frame, at)
+		expiresAt, at = numberAt(frame, at)
+		r.Rows = append(r.Rows, shard.Row{Key: key, Value: value, Version: shard.Position(version), ExpiresAt: shard.WallTime(expiresAt)})
+	}
+	if at > len(frame) {
+		return nil, false
+	}
+	r.Call, r.Verb, r.Code, r.Wait, r.Forwarded, r.Position = CallID(call), verb, OK, 0, false, shard.Position(position)
 	return frame[at:], true
 }
 
@@ -141,4 +161,9 @@ func putNumber(room []byte, at int, n uint64) (next int) {
 	}
 	room[at] = byte(n)
 	return at + 1
+}
+
+func putBytes(room []byte, at int, b []byte) (next int) {
+	at = putNumber(room, at, uint64(len(b)))
+	return at + copy(room[at:], b)
 }

@@ -64,8 +64,9 @@ func FuzzPlainCodingMatchesTheWalks(f *testing.F) {
 			if want.walk(&c); c.err() != nil || !reflect.DeepEqual(got, want) || len(rest) != len(c.buf) {
 				t.Errorf("decoded %+v, want %+v and %v", got, want, c.err())
 			}
-			if got, want := AppendPlainAnswer(nil, got.Call, got.Position, &got.Rows[0]), want.Append(nil); !bytes.Equal(got, want) {
-				t.Errorf("encoded %x, want %x", got, want)
+			c = codec{}
+			if want.walk(&c); !got.isPlain() || !bytes.Equal(got.Append(nil), c.buf) {
+				t.Errorf("encoded %x, want %x", got.Append(nil), c.buf)
 			}
 		}
 	})

@@ -74,6 +74,9 @@ type Answer struct {
 
 // Append encodes r at the end of frame.
 func (r *Response) Append(frame []byte) []byte {
+	if r.isPlain() {
+		return AppendPlainAnswer(frame, r.Call, r.Verb, r.Position, r.Rows...)
+	}
 	c := codec{buf: frame}
 	r.walk(&c)
 	return c.buf

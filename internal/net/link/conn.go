@@ -41,12 +41,19 @@ type chunk = [chunkBytes]byte
 
 var chunks = sync.Pool{New: func() any { return new(chunk) }}
 
+// largeChunk holds a frame that has just outgrown a chunk, as a busy client's answers often do.
+type largeChunk = [4 * chunkBytes]byte
+
+var largeChunks = sync.Pool{New: func() any { return new(largeChunk) }}
+
 func borrow() []byte { return chunks.Get().(*chunk)[:0] }
 
 // release takes a slice that starts where borrow's did. It ignores others.
 func release(b []byte) {
 	if cap(b) == chunkBytes {
 		chunks.Put((*chunk)(b[:chunkBytes]))
+	} else if cap(b) == len(largeChunk{}) {
+		largeChunks.Put((*largeChunk)(b[:cap(b)]))
 	}
 }
 
@@ -139,7 +146,7 @@ func (c *Conn) makeRoom(size int) bool {
 		if !c.heldIn.grow(grown) {
 			return false
 		}
-		c.in = append(make([]byte, 0, grown), rest...)
+		c.in = append(c.largerBuffer(grown), rest...)
 		release(old)
 	case c.taken > 0:
 		c.in = old[:copy(old, rest)]
@@ -147,6 +154,14 @@ func (c *Conn) makeRoom(size int) bool {
 	c.heldIn.note(cap(c.in), c.taken)
 	c.taken = 0
 	return true
+}
+
+// largerBuffer returns one for more than a chunk. Under a bound it has just the size that was counted.
+func (c *Conn) largerBuffer(size int) []byte {
+	if c.heldIn.all == nil && size <= len(largeChunk{}) {
+		return largeChunks.Get().(*largeChunk)[:0]
+	}
+	return make([]byte, 0, size)
 }
 
 // explain finds the cause of a failed read. The kernel reports a timeout once, to

@@ -3,32 +3,34 @@ package node
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 )
 
 // bell wakes whoever waits for a change of something that is published. A waiter takes
 // next before it looks, and the publisher rings after it has stored.
 type bell struct {
-	mu   sync.Mutex
-	rung *signal // Nil unless somebody waits.
+	mu   sync.Mutex             // Taken only by those who wait.
+	rung atomic.Pointer[signal] // Nil unless somebody waits.
 }
 
 // next returns a signal that fires at the next ring.
 func (b *bell) next() *signal {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.rung == nil {
-		b.rung = newSignal()
+	s := b.rung.Load()
+	if s == nil {
+		s = newSignal()
+		b.rung.Store(s)
 	}
-	return b.rung
+	return s
 }
 
 func (b *bell) ring() {
-	b.mu.Lock()
-	rung := b.rung
-	b.rung = nil
-	b.mu.Unlock()
-	if rung != nil {
-		rung.fire()
+	if b.rung.Load() == nil {
+		return
+	}
+	if s := b.rung.Swap(nil); s != nil {
+		s.fire()
 	}
 }
 

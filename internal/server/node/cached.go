@@ -63,7 +63,7 @@ func (c *client) decodeGet(frame []byte) (rest []byte, taken bool) {
 	get, sent := wire.PlainGet{}, c.sent
 	rest, plain := get.Decode(frame, &sent)
 	if !plain || int(get.Key.Shard) >= len(c.node.reads.gates) || get.MaxAge <= 0 || get.MaxAge > shard.MaxAge ||
-		sent != c.getsSent && len(c.gets) > 0 || c.access.Denial(&anyGet) != nil {
+		len(get.Key.Key) > shard.MaxKeyBytes || sent != c.getsSent && len(c.gets) > 0 || c.access.Denial(&anyGet) != nil {
 		return frame, false
 	}
 	c.sent, c.getsSent = sent, sent
@@ -95,7 +95,7 @@ func (c *client) serveGets(arrival shard.Instant) {
 			get, hit := &gets[i], &hits.Of[i]
 			if hit.Found = hit.Found && hit.Position >= get.After; hit.Found {
 				c.fruitless--
-				c.out = wire.AppendPlainAnswer(c.out, get.Call, hit.Position, &hit.Row)
+				c.out = wire.AppendPlainAnswer(c.out, get.Call, wire.Get, hit.Position, hit.Row)
 			} else {
 				c.addToBatch(get)
 			}

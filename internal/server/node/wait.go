@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
@@ -118,9 +119,13 @@ func (r *reads) meets(id shard.ID, bound freshness.Bound, deadline *shard.Instan
 	return nil, changed
 }
 
+var spareTimers = sync.Pool{New: func() any { return time.NewTimer(maxReadWait) }}
+
 // waitFor returns when a channel is closed, at the deadline, or when ctx ends.
 func waitFor(ctx context.Context, closed <-chan struct{}, deadline shard.Instant) {
-	timer := time.NewTimer(deadline.Sub(clock.Now()))
+	timer := spareTimers.Get().(*time.Timer)
+	timer.Reset(deadline.Sub(clock.Now()))
+	defer spareTimers.Put(timer)
 	defer timer.Stop()
 	select {
 	case <-closed:

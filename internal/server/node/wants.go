@@ -1,7 +1,6 @@
 package node
 
 import (
-	"runtime"
 	"sync"
 
 	"github.com/cascade-kv/cascade/internal/net/poll"
@@ -36,7 +35,7 @@ func (r *reads) want(id shard.ID, now shard.Instant) {
 func (g *gate) isWanted() bool { return shard.Instant(g.wanted.Load()) > g.date().Anchor }
 
 func (r *reads) sendWants() {
-	runtime.Gosched() // For the connections that the last proofs have woken.
+	poll.ExtendTurn() // For the connections that the last proofs have woken.
 	w := &r.wants
 	w.mu.Lock()
 	shards := w.shards

@@ -25,25 +25,33 @@ type Hits struct {
 }
 
 // GetCached looks up the keys whose Hit the caller has marked as Found, and takes that mark from those that need a Get.
-// The rows take at most maxBytes, and last until the next call. It does what WarmReads does for all the keys.
+// The rows take at most maxBytes, and last until the next call. It does what WarmReads does for the keys that were marked.
 func (s *Store) GetCached(keys []shard.Key, hits *Hits, maxBytes int) {
-	var chains [MaxHits]chain
-	s.warmCache(keys, chains[:len(keys)])
-	values, missed := hits.values[:0], 0
+	var (
+		marked [MaxHits]shard.Key
+		of     [MaxHits]*Hit
+		chains [MaxHits]chain
+		n      int
+	)
 	for i := range keys {
-		hit, sh, start := &hits.Of[i], chains[i].sh, len(values)
-		if hit.Found {
-			sh.mu.RLock()
-			if hit.Position = sh.point.Position; !sh.erasing {
-				values = s.cache.appendValue(values, cacheKey{sh.rows, keys[i].Key, chains[i].hash}, min(maxHitBytes, maxBytes-start))
-			}
-			sh.mu.RUnlock()
+		if hits.Of[i].Found {
+			marked[n], of[n], n = keys[i], &hits.Of[i], n+1
 		}
+	}
+	s.warmCache(marked[:n], chains[:n])
+	values, missed := hits.values[:0], 0
+	for i, hit := range of[:n] {
+		sh, start := chains[i].sh, len(values)
+		sh.mu.RLock()
+		if hit.Position = sh.point.Position; !sh.erasing {
+			values = s.cache.appendValue(values, cacheKey{sh.rows, marked[i].Key, chains[i].hash}, min(maxHitBytes, maxBytes-start))
+		}
+		sh.mu.RUnlock()
 		if hit.Found = len(values) > start && fillRow(&hit.Row, values[start:]) == nil; !hit.Found {
 			missed++
 		}
 	}
 	if hits.values = values; missed > 1 && s.Cold(clock.Now()) {
-		s.askAhead(keys)
+		s.askAhead(marked[:n])
 	}
 }

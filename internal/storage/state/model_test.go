@@ -166,6 +166,24 @@ func (m *machine) expired(t *rapid.T) {
 	}
 }
 
+func (m *machine) checkCached(t *rapid.T, id shard.ID) {
+	v := m.now(id)
+	for some := range slices.Chunk(modelKeys, MaxHits) {
+		var hits Hits
+		var keys []shard.Key
+		for i, key := range some {
+			keys, hits.Of[i].Found = append(keys, shard.Key{Shard: id, Key: key}), i != 1
+		}
+		m.store.GetCached(keys, &hits, SparingBytes)
+		for i, key := range some {
+			hit, want := hits.Of[i], v.rows[string(key)]
+			if hit.Key, want.Key = key, key; hit.Found && (i == 1 || !sameRows(hit.Row, want) || hit.Position != v.point.Position) {
+				t.Fatalf("the cache gave %.200s at %d, want %.200s", describe(hit.Row), hit.Position, describe(want))
+			}
+		}
+	}
+}
+
 // checkAll compares all that can be read with the model.
 func (m *machine) checkAll(t *rapid.T) {
 	for _, id := range modelShards {
@@ -173,6 +191,7 @@ func (m *machine) checkAll(t *rapid.T) {
 		if point, time := m.store.Applied(id); (progress{point, time}) != v.progress {
 			t.Fatalf("applied %v at %d, want %v", point, time, v.progress)
 		}
+		m.checkCached(t, id)
 		rows, position, err := m.store.Get(id, modelKeys, nil, &Arena{})
 		check(t, err)
 		for i, key := range modelKeys {

@@ -135,10 +135,18 @@ func (sc *scanner) readPage(it *reading, length int) (page, bool) {
 // offerPage gives sc the disk's rows.
 func (sc *scanner) offerPage(p *page) error {
 	r := reader{rest: p.pairs}
-	for len(r.rest) > 0 && !sc.full {
+	for len(r.rest) > 0 && !sc.full && len(sc.overlay) > 0 {
 		if err := sc.offer(r.bytes(), r.bytes()); err != nil {
 			return err
 		}
+	}
+	for len(r.rest) > 0 && !sc.full { // Nothing is left to merge, so the rows are parsed in their places.
+		sc.rows = append(sc.rows, shard.Row{Key: r.bytes()})
+		row := &sc.rows[len(sc.rows)-1]
+		if err := fillRow(row, r.bytes()); err != nil {
+			return err
+		}
+		sc.full = !sc.room.spend(*row)
 	}
 	return nil
 }
