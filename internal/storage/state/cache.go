@@ -44,6 +44,7 @@ type stripe struct {
 	ring  []byte
 	// untouched is the end of ring, whose huge pages nobody has asked for yet.
 	untouched []byte
+	small     []byte   // The index and the start of ring, until they get huge pages too.
 	head      uint64   // The next record's offset. It only rises, and wraps onto ring.
 	_         [64]byte // Keeps neighbours' locks off this cache line.
 }
@@ -69,6 +70,7 @@ func newCache(size int64, waiting func(begun bool)) (*cache, error) {
 		s.index = unsafe.Slice((*bucket)(unsafe.Pointer(&own[0])), buckets)
 		s.ring = own[buckets*bucketBytes:]
 		s.untouched = adviseHugePages(s.ring)
+		s.small = own[:min(len(own), len(own)-len(s.untouched)+hugePageBytes)]
 		s.head = uint64(len(s.ring)) // Above an empty slot's offset, so that one is replaced first.
 	}
 	return c, nil

@@ -8,6 +8,8 @@ const (
 	smallRingBytes = 1 << 20
 	// populateAheadBytes is how near a ring's head comes to a new huge page before that is fetched.
 	populateAheadBytes = 256 << 10
+	// Each byte of records touches about this many of the index's pages, so huge ones then take no more memory.
+	smallPerRingByte = 8
 )
 
 func pastBoundary(b []byte, boundary int) int {
@@ -23,6 +25,10 @@ func (c *cache) populateAhead(s *stripe) {
 	}
 	page := s.untouched[:min(len(s.untouched), hugePageBytes-pastBoundary(s.untouched, hugePageBytes))]
 	s.untouched = s.untouched[len(page):]
+	var small []byte
+	if touched >= uint64(len(s.small))/smallPerRingByte {
+		small, s.small = s.small, nil
+	}
 	go func() {
 		c.mapped.RLock()
 		defer c.mapped.RUnlock()
@@ -30,6 +36,7 @@ func (c *cache) populateAhead(s *stripe) {
 			c.waiting(true)
 			defer c.waiting(false)
 			populate(page)
+			collapse(small)
 		}
 	}()
 }

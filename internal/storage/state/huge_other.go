@@ -5,3 +5,5 @@ package state
 func adviseHugePages([]byte) []byte { return nil }
 
 func populate([]byte) {}
+
+func collapse([]byte) {}
