@@ -52,6 +52,7 @@ type disk struct {
 	staged atomic.Uint64
 
 	catalog   catalog
+	gaps      chan keySpan // See gapFinder.
 	residency residency
 	waiting   func(begun bool) // See Options.Waiting.
 	coldUntil atomic.Int64     // A shard.Instant. See Store.Cold.
@@ -82,6 +83,7 @@ type disk struct {
 func newDisk(opts Options, lock *pebble.Lock) *disk {
 	d := &disk{fs: opts.FS, dir: opts.Dir, lock: lock, wedged: make(chan struct{}), holders: map[io.Closer]struct{}{}}
 	d.compactAt, d.verifyBytes = drawCompactAt(), cmp.Or(opts.VerifyBytes, DefaultVerifyBytes)
+	d.gaps = make(chan keySpan, 1)
 	d.residency.budget, d.waiting = opts.share(indexShare), opts.Waiting
 	d.opts = &pebble.Options{
 		FS:                    &pacedFS{dirGuardFS{quickFS{d.fs, &d.coldUntil}, d}, d},

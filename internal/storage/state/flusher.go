@@ -58,6 +58,7 @@ func (s *Store) startFlusher() {
 	f.threshold.Store(jitter(s.opts.share(flushShare)))
 	// Damage and failed writes reach the owner by themselves. After any other error, compactions come in their own time.
 	f.running.Go(func() { _ = s.disk.relieve(ctx) })
+	f.running.Go(func() { s.bridgeGaps(ctx) })
 	f.running.Go(func() {
 		s.disk.measure()
 		// A flush that fails has told the owner, and no later one could succeed.

@@ -18,6 +18,7 @@ type reading struct {
 	window keySpan
 	// withDeletes makes a scan stop at deleted rows too, and say so in deleted.
 	withDeletes, deleted bool
+	gap                  gapFinder
 
 	readers    []*layerReader // Kept for reuse.
 	used       int
@@ -186,6 +187,15 @@ func (g *reading) value() []byte { return g.at.rows.KV().InPlaceValue() }
 
 // settle passes deleted rows.
 func (g *reading) settle() bool {
+	g.gap.passed = 0
+	found := g.passDeleted()
+	if g.effort != nil && g.err == nil {
+		g.gap.end(g.set.disk.gaps)
+	}
+	return found
+}
+
+func (g *reading) passDeleted() bool {
 	for {
 		if g.at = g.nearest(); g.at == nil || g.err != nil {
 			return false
@@ -198,6 +208,7 @@ func (g *reading) settle() bool {
 		case fromAbove:
 			g.at.seek(g.beyond(e.within(in.part)))
 		default:
+			g.gap.pass(g.at.key)
 			g.at.step()
 		}
 	}
