@@ -163,12 +163,7 @@ func (s *source) read(c *call) {
 	s.req.After, s.req.MaxAge = 0, shard.MaxAge
 	c.least = bounds{session: c.checked().get(), overdue: s.load.checker.shards[id].overdue.get()}
 	s.open(c)
-	plan := route.Plan{Timeout: readTimeout, Session: c.session.carried, Single: len(s.byShard) == 0}
-	// In every second span of 20 s, each follower takes the reads of its own part of the shards.
-	if readers := s.load.view(id).readers; time.Now().Unix()/20%2 == 1 {
-		plan.Node = readers[int(id)%len(readers)].node.ID
-	}
-	c.client.submit(&s.req, plan, c)
+	c.client.submit(&s.req, route.Plan{Timeout: readTimeout, Session: c.session.carried, Single: len(s.byShard) == 0}, c)
 }
 
 // put overwrites c's key, with op's condition if it has one.
