@@ -291,7 +291,12 @@ func (d *disk) release(c io.Closer) {
 func (d *disk) stop() error {
 	return d.guard(func() error {
 		d.closeCatalog()
-		return d.db.Close()
+		select {
+		case <-d.wedged: // Calls that guard has given up on may still be using it.
+			return d.err()
+		default:
+			return d.db.Close()
+		}
 	})
 }
 
