@@ -54,7 +54,9 @@ Within the state the profile is flat, and led by misses of the processor's cache
 
 A page behind 300,000 deleted rows took 400 ms, since it visited each delete and the row beneath. A flush now makes a range of 128 or more deletes with no other row between them, at the price of reading those rows once.
 In `BenchmarkPageBehindDeletes`, direct reads alone take 35, 36 and 46 ms, and with the range 32, 37 and 25 µs.
-Deletes that are still in memory are visited as before, so a scan that passes many starts a flush. Deletes that come a few to each flush stay single until they are compacted.
+Deletes that are still in memory are visited as before, so a scan that passes many starts a flush. Deletes that come a few to each flush stay single.
+A scan that crosses 4,096 of those in a row has a range laid over them in the background. In `BenchmarkPageBehindScatteredDeletes` the first page takes 66, 75 and 62 ms, and later ones 0.19, 0.16 and 0.16 ms, through 22 layers.
+I had guessed that deletes in random order needed this too. They do not: the flush that has the last of them finds no live row between its own, and makes the range.
 
 ## The price
 
@@ -66,7 +68,7 @@ The first table was taken soon after a restart, and a profile showed what that c
 
 | Change | What it gained by itself |
 |---|---|
-| The check compares checksums, and no longer decompresses each block into new memory | Most of its share. It still reads every file once from the device after each start, for a quarter of the time, and the page cache stays as it was: 2 MB of 1.1 GB before and during. |
+| The check compares checksums, and no longer decompresses each block into new memory | It takes 1.5 CPU seconds for each GB, in place of 6.8, in one run each. It still reads every file once from the device after each start, for a quarter of the time, and the page cache stays as it was: 2 MB of 1.1 GB before and during. |
 | A key is hashed once, and all layers' filter lines are fetched together. Files and index blocks are found by packed words. | The state's share of a get's profile fell from 49, 56 and 54% to 48, 49 and 45%. That is about a tenth of the CPU, and the CPU times themselves were too noisy to show it. |
 | Fetching a whole index block before searching it | Little or nothing. The search was 0.53 of the time of reading the block of rows, and is 0.46. |
 | Waiting for the device through `io_uring`, and asking for a frame's blocks in one call | From the device, a get went from 75 and 63 µs to 54 and 48, and a page from 182 and 135 to 119 and 100. Pages a second doubled. |

@@ -8,8 +8,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// A flush makes a range only of deletes that are neighbours within it. Those that come in another
-// order, or a few at a time, form a gap only together. The scan that has to cross it reports it.
+// A flush makes a range only of many deletes. Those that come a few at a time form
+// a gap only together. The scan that has to cross it reports it.
 
 const (
 	// longGap is how many deleted rows in a row are worth a file of their own.
