@@ -90,7 +90,24 @@ func (m *machine) elements(t *rapid.T) {
 	if !m.now(id).rows[key].Type.IsLarge() {
 		m.change(t, id, key)
 	}
+	m.trims(t, id, key)
 	m.checkElements(t, id, key, w, rapid.IntRange(1, 200).Draw(t, "limit"), rapid.IntRange(0, 3).Draw(t, "disturbed"))
+}
+
+// trims walks a few elements at a time, as a primary does, from edges that move either way.
+func (m *machine) trims(t *rapid.T, id shard.ID, key string) {
+	w := shard.Walk{Expect: rapid.IntRange(1, 3).Draw(t, "few"), Reverse: rapid.Bool().Draw(t, "from the top")}
+	for range 4 {
+		w.Edge = []byte(anyName.Draw(t, "next edge"))
+		var got []string
+		check(t, m.store.WalkElements(id, []byte(key), w, func(name, value []byte) bool {
+			got = append(got, fmt.Sprintf("%q=%s", name, value))
+			return len(got) < 2*w.Expect
+		}))
+		if want := m.now(id).walk(key, w); !slices.Equal(got, want[:min(len(want), 2*w.Expect)]) {
+			t.Fatalf("%+v: got %v, want the start of %v", w, got, want)
+		}
+	}
 }
 
 // checkElements changes the collection during the first attempts at the read, so that the later ones need a pin.

@@ -57,6 +57,7 @@ type scanner struct {
 	section section
 	tag     []byte // Or a collection's prefix; see section.runOf.
 	skip    int    // The bytes of a stored key before the row's own.
+	trims   bool   // See scanStretch.
 	arena   *Arena
 	// overlay is the tables' rows that may reach the page, in order, deletes too.
 	overlay []shard.Row
@@ -119,6 +120,9 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 		return position, nil
 	}
 	needed, view := r.Limit+sc.deletes(), sh.view // Each delete may hide one of the disk's rows.
+	if sc.trims && len(r.From) > 0 && needed <= maxTrimRows {
+		return position, s.scanStretch(sh, r, needed, sc)
+	}
 	cacheable := len(r.From) == 0 && needed <= maxCachedPageRows
 	var key cacheKey
 	if cacheable {
@@ -149,10 +153,14 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 			return position, it.finish(sc.offerPage(&read))
 		}
 	}
+	return position, it.finish(sc.offerAll(it))
+}
+
+func (sc *scanner) offerAll(it *reading) (err error) {
 	for ok := it.first(); ok; ok = !sc.full && err == nil && it.next() {
 		err = sc.offerCopy(it.key()[sc.skip:], it.value())
 	}
-	return position, it.finish(err)
+	return err
 }
 
 // storedKey returns where an end of the window lies on disk. Such a key may itself have another tag.

@@ -153,7 +153,7 @@ func (v *View) Walk(key []byte, w shard.Walk, visit func(name, value []byte) boo
 	page := v.page[:0]
 	for first, more := true, true; more && v.err == nil; first = false {
 		sc := newScanner(v.sh.id, elementSection, r, page[:0], v.arena)
-		if first && !w.Reverse && len(r.From) > 0 {
+		if sc.trims = v.heads == nil; first && !w.Reverse && len(r.From) > 0 {
 			sc.low = r.From // Unlike a Range, a Walk includes it.
 		}
 		page = v.readPage(key, r, &sc)

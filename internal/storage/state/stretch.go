@@ -1,0 +1,57 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// A primary that trims a sorted set reads a row or two, each time just beyond the last. Each would
+// decompress the same block again. So the cache keeps a stretch of the disk's rows from where such a scan
+// began, as a page whose prefix is that place. No flush refreshes it, so it holds for one diskView.
+
+const (
+	stretchRows = 48
+	// maxTrimRows is the most that a scan may need, and still use a stretch.
+	maxTrimRows = stretchRows / 4
+)
+
+// scanStretch is the rest of scan, for a trim. The caller holds sh.mu, which it releases.
+func (s *Store) scanStretch(sh *shardState, r shard.Range, needed int, sc *scanner) error {
+	key := s.cacheKey(sh.pages.elements, r.Prefix).at(pagesPerTag)
+	key.key = append(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64+len(r.Prefix)), uint64(sh.view)), r.Prefix...)
+	if p, found := s.cachedPage(key, sc.arena); found && sc.enter(&p) && (p.whole || p.rows >= needed) {
+		sh.mu.RUnlock()
+		return sc.offerPage(&p)
+	}
+	it, err := s.openWindow(sh, sc)
+	if sh.mu.RUnlock(); err != nil {
+		return err
+	}
+	p, fits := sc.readPage(it, stretchRows)
+	if !fits || it.err != nil {
+		return it.finish(sc.offerAll(it))
+	}
+	p.prefix = sc.start()
+	s.cachePage(key, &p)
+	return it.finish(sc.offerPage(&p))
+}
+
+func (w *window) start() []byte {
+	if w.reverse {
+		return w.high
+	}
+	return w.low
+}
+
+// enter drops the rows of a stretch that come before the window. It reports false if the stretch starts too late.
+func (w *window) enter(p *page) bool {
+	if p.reverse != w.reverse || w.compare(w.start(), p.prefix) < 0 {
+		return false
+	}
+	for r := (reader{rest: p.pairs}); p.rows > 0 && (bytes.Compare(r.bytes(), w.start()) < 0) != w.reverse; p.pairs, p.rows = r.rest, p.rows-1 {
+		r.bytes()
+	}
+	return true
+}
