@@ -70,7 +70,9 @@ func (c *Core) warmState() {
 				if len(keys) == maxWarmKeys {
 					break
 				}
-				keys = append(keys, shard.Key{Shard: changed.ID, Key: effect.Key})
+				if !effect.Kind.OfElements() {
+					keys = append(keys, shard.Key{Shard: changed.ID, Key: effect.Key})
+				}
 			}
 		}
 	}

@@ -33,7 +33,7 @@ type node struct {
 	room    uint32 // How long value may grow where it is.
 	hash    uint32 // Also the priority in the tag's treap.
 	version shard.Position
-	expires shard.WallTime
+	expires shard.WallTime // An element has none, and keeps its lead here.
 	// children order the rows of one tag. A tag's first child is the root.
 	children [2]ref
 	kind     nodeKind
@@ -89,9 +89,12 @@ func (t *table) key(r ref) []byte { return t.at(t.nodes[r].key) }
 // row returns a row that refers to t. Its value changes with the next write.
 func (t *table) row(r ref) shard.Row {
 	n := &t.nodes[r]
-	row := shard.Row{Key: t.at(n.key), Version: n.version, ExpiresAt: n.expires}
+	row := shard.Row{Key: t.at(n.key), Version: n.version}
 	if row.Exists() {
 		row.Value, row.Type = t.at(n.value), n.holds
+	}
+	if t.section == rowSection {
+		row.ExpiresAt = n.expires
 	}
 	return row
 }
@@ -202,7 +205,7 @@ func (t *table) setRow(key []byte, hash uint32, version shard.Position) (r ref, 
 		n := &t.nodes[r]
 		existed := n.version != 0
 		if n.version = version; n.kind == taggedRow && existed != (version != 0) {
-			t.relabel(t.root(t.ensureTag(t.section.runOf(key))), key)
+			t.relabel(t.root(t.ensureTag(t.section.runOf(key))), new(t.sought(key)))
 		}
 		return r, false
 	}
@@ -214,7 +217,9 @@ func (t *table) setRow(key []byte, hash uint32, version shard.Position) (r ref, 
 	}
 	owner, r := t.ensureTag(tag), t.add(key, hash, taggedRow)
 	t.nodes[r].version, t.nodes[r].live = version, version != 0
-	t.nodes[owner].children[0] = t.insert(t.root(owner), r, key)
+	place := t.sought(key)
+	t.nodes[r].expires = shard.WallTime(place.lead)
+	t.nodes[owner].children[0] = t.insert(t.root(owner), r, &place)
 	t.nodes[owner].rows++
 	return r, t.nodes[owner].rows > listRows
 }
@@ -228,7 +233,7 @@ func (t *table) apply(e shard.Effect, hash uint64, position shard.Position) (lis
 		t.put(r, e)
 	case shard.Delete:
 		r, _ = t.setRow(e.Key, uint32(hash), 0)
-		t.nodes[r].expires = 0
+		t.setExpiry(&t.nodes[r], 0)
 	case shard.DeleteTag:
 		if len(e.Key) == 0 {
 			return false // No key has the empty tag.
@@ -255,5 +260,12 @@ func (t *table) put(r ref, e shard.Effect) {
 		t.expiries.add(expiring{e.ExpiresAt, r})
 		t.bytes += int64(unsafe.Sizeof(expiring{}))
 	}
-	n.expires, n.holds = e.ExpiresAt, e.Type
+	n.holds = e.Type
+	t.setExpiry(n, e.ExpiresAt)
+}
+
+func (t *table) setExpiry(n *node, at shard.WallTime) {
+	if t.section == rowSection {
+		n.expires = at
+	}
 }

@@ -2,7 +2,10 @@ package state
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/prefetch"
 )
 
@@ -11,13 +14,36 @@ import (
 
 func (t *table) root(tag ref) ref { return t.nodes[tag].children[0] }
 
+// sought is a key on its way down a tree. The lead of an element is the first bytes of its name. Each node has its own, so
+// most comparisons do not wait for the node's key to come from memory. Other rows have the lead zero.
+type sought struct {
+	key  []byte
+	lead uint64
+}
+
+func (t *table) sought(key []byte) sought {
+	var first [8]byte
+	if t.section == elementSection {
+		copy(first[:], shard.ElementKey(key).Name())
+	}
+	return sought{key, binary.BigEndian.Uint64(first[:])}
+}
+
+func (t *table) compare(s *sought, n *node) int {
+	if s.lead != uint64(n.expires) && t.section == elementSection {
+		return cmp.Compare(s.lead, uint64(n.expires))
+	}
+	t.warmChildren(n)
+	return bytes.Compare(s.key, t.at(n.key))
+}
+
 // insert adds the row r, whose key is given, and returns the tree's new root.
-func (t *table) insert(root, r ref, key []byte) ref {
+func (t *table) insert(root, r ref, key *sought) ref {
 	if root == 0 {
 		return r
 	}
 	top, side := &t.nodes[root], 0
-	if t.warmChildren(top); bytes.Compare(key, t.at(top.key)) > 0 {
+	if t.compare(key, top) > 0 {
 		side = 1
 	}
 	child := t.insert(top.children[side], r, key)
@@ -37,10 +63,9 @@ func (t *table) label(n *node) {
 }
 
 // relabel follows the deletion of one of a tree's rows, or its return.
-func (t *table) relabel(root ref, key []byte) {
+func (t *table) relabel(root ref, key *sought) {
 	n := &t.nodes[root]
-	t.warmChildren(n)
-	if order := bytes.Compare(key, t.at(n.key)); order != 0 {
+	if order := t.compare(key, n); order != 0 {
 		t.relabel(n.children[max(order, 0)], key)
 	}
 	t.label(n)
@@ -49,7 +74,8 @@ func (t *table) relabel(root ref, key []byte) {
 // erase deletes a tree's rows.
 func (t *table) erase(root ref) {
 	for n := &t.nodes[root]; n.live; n = &t.nodes[n.children[1]] {
-		n.version, n.expires, n.live = 0, 0, false
+		n.version, n.live = 0, false
+		t.setExpiry(n, 0)
 		t.erase(n.children[0])
 	}
 }
