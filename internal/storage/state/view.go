@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"slices"
+	"sync"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -55,16 +56,27 @@ func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena,
 	return rows, v.position, nil
 }
 
+// appliersViews never reset their arenas, so the bytes that they have given stay valid.
+var appliersViews = sync.Pool{New: func() any { return &View{arena: new(Arena)} }}
+
+func (s *Store) appliersView(id shard.ID) *View {
+	v := appliersViews.Get().(*View)
+	v.store, v.sh, v.err = s, s.shard(id), nil
+	return v
+}
+
 // Element returns an element at Applied, for the caller of Apply. Its bytes stay valid.
 func (s *Store) Element(id shard.ID, key, name []byte) (value []byte, found bool, _ error) {
-	v := View{store: s, sh: s.shard(id), arena: new(Arena)}
+	v := s.appliersView(id)
+	defer appliersViews.Put(v)
 	value, found = v.Element(key, name)
 	return value, found, v.err
 }
 
 // WalkElements is to View.Walk what Element is to View.Element.
 func (s *Store) WalkElements(id shard.ID, key []byte, w shard.Walk, visit func(name, value []byte) bool) error {
-	v := View{store: s, sh: s.shard(id), arena: new(Arena)}
+	v := s.appliersView(id)
+	defer appliersViews.Put(v)
 	v.Walk(key, w, visit)
 	return v.err
 }
