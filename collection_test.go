@@ -122,8 +122,13 @@ func testLargeCollections(t *testing.T, c *cascade.Client) {
 		seen[must(member, err).Name], yielded = true, yielded+1
 	}
 	shows(t, []int{len(seen), yielded, *must(c.ZRank(ctx, key, "70000")).Value}, "[120000 120000 70000]")
+	draw := func() string { return fmt.Sprint(must(c.Query(ctx, []string{"ZRANDMEMBER", key, "5"})).Value) }
+	if once, again := draw(), draw(); once == again {
+		t.Error("a draw was answered from the cache")
+	}
 	wantError(t, failure(c.ZRemRange(ctx, key, cascade.ByRank(0, -2))), cascade.ErrTooLarge)
 	shows(t, must(c.ZRemRange(ctx, key, cascade.ByRank(0, 9999))).Results, "[10000]")
+	shows(t, *must(c.ZRank(ctx, key, "70000")).Value, "60000")
 	shows(t, must(c.Batch(ctx, cascade.DeleteOp(key), cascade.ZAddOp(key, scoredRun(0, 200)))).Results, "[1 200]")
 	shows(t, must(c.ZRange(ctx, key, cascade.ByScore(199, size))).Value, "[{199 199}]")
 

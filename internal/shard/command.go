@@ -46,6 +46,9 @@ func (c Command) Unpack(words [][]byte) (_ [][]byte, furtherKeys int, _ Dialect,
 	return words, int(count), Dialect(dialect), ok
 }
 
+// HasOneKey reports that there are no further keys.
+func (c Command) HasOneKey() bool { return len(c) > 1 && c[1] == 0 }
+
 // FurtherKeys yields the keys after the first.
 func (c Command) FurtherKeys() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {

@@ -30,6 +30,9 @@ type Runner struct {
 	// Visits is how many more members the commands may visit. See Exceeded.
 	Visits int
 
+	// Drew says that the last command drew members at random, so that the same one may have another reply.
+	Drew bool
+
 	source Source
 	store  Store // Nil for a query.
 	random rand.PCG
@@ -68,7 +71,7 @@ const (
 )
 
 func (r *Runner) run(key []byte, command shard.Command) ([]byte, *wire.Refusal) {
-	r.out.buf, r.heldBytes = r.out.buf[:0], 0
+	r.out.buf, r.heldBytes, r.Drew = r.out.buf[:0], 0, false
 	refusal := r.dispatch(key, command)
 	if refusal != nil {
 		r.out.buf = refusal.AppendReply(r.out.buf[:0])

@@ -13,7 +13,10 @@ import (
 // random hash would be as likely as the gap before it is wide.
 const drawWindow = 16
 
-func (r *Runner) below(n int) int { return rand.New(&r.random).IntN(n) }
+func (r *Runner) below(n int) int {
+	r.Drew = true
+	return rand.New(&r.random).IntN(n)
+}
 
 // draw returns a random member of a large collection.
 func (c *collection) draw() (drawn item, found bool) {

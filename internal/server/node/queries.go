@@ -53,15 +53,30 @@ func (q *querier) run(req *wire.Request) {
 	for i, query := range req.Queries {
 		var reply []byte
 		if len(query) > 0 {
-			reply, _ = q.runner.Query(&q.view, req.Keys[i], query)
+			reply = q.answer(req.Keys[i], query)
 			if size += len(reply); size > maxQueryBytes || q.runner.Exceeded() {
 				q.runner.Visits = -1
 				return
 			}
-			reply = q.view.Keep(reply)
 		}
 		q.replies = append(q.replies, reply)
 	}
+}
+
+// answer returns a reply in the view's arena. That of a large collection is worth caching, unless its head gave all of it.
+func (q *querier) answer(key []byte, query shard.Command) []byte {
+	head, visits := q.view.Row(key), q.runner.Visits
+	cacheable := head.Type.IsLarge() && query.HasOneKey()
+	if cacheable {
+		if reply := q.view.Recall(&head, query); reply != nil {
+			return reply
+		}
+	}
+	reply, _ := q.runner.Query(&q.view, key, query)
+	if cacheable && q.runner.Visits < visits && !q.runner.Drew && !q.runner.Exceeded() {
+		q.view.Remember(&head, query, reply)
+	}
+	return q.view.Keep(reply)
 }
 
 // maxQueryBytes leaves one reply of the largest size room for its framing.

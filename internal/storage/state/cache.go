@@ -231,6 +231,14 @@ func (c *cache) put(k cacheKey, head, body []byte, spare int) {
 	}
 }
 
+// full reports that a new record for k would overwrite an older one.
+func (c *cache) full(k cacheKey) bool {
+	s, _ := c.stripe(k.hash)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.head > 2*uint64(len(s.ring))
+}
+
 // mayHave reports false only if k has no value.
 func (c *cache) mayHave(k cacheKey) bool {
 	s, hash := c.stripe(k.hash)

@@ -21,10 +21,12 @@ const (
 	placeSpread = 0x9e3779b97f4a7c15
 )
 
-// pageSpaces names a shard's cached pages.
-type pageSpaces struct{ rows, elements cacheSpace }
+// pageSpaces names a shard's cached pages, and its cached answers.
+type pageSpaces struct{ rows, elements, answers cacheSpace }
 
-func (s *Store) newPageSpaces() pageSpaces { return pageSpaces{s.newSpace(), s.newSpace()} }
+func (s *Store) newPageSpaces() pageSpaces {
+	return pageSpaces{s.newSpace(), s.newSpace(), s.newSpace()}
+}
 
 func (p pageSpaces) of(s section) cacheSpace {
 	if s == elementSection {
@@ -111,10 +113,8 @@ func (s *Store) findPage(tag cacheKey, sc *scanner) (p page, k cacheKey, found b
 // admitsPage reports whether to cache a page of which the cache has nothing. A page takes the room of a dozen rows,
 // and most are asked for once. So a full cache first gets an empty one, and the rows if that is still there next time.
 func (s *Store) admitsPage(k cacheKey, sc *scanner) bool {
-	stripe, _ := s.cache.stripe(k.hash)
-	stripe.mu.Lock()
-	full := stripe.head > 2*uint64(len(stripe.ring))
-	if stripe.mu.Unlock(); full {
+	full := s.cache.full(k)
+	if full {
 		s.cachePage(k, &page{prefix: sc.low, reverse: sc.reverse, length: 1})
 	}
 	return !full

@@ -23,6 +23,7 @@ type View struct {
 	arena    *Arena
 	heads    []shard.Row // Nil if the caller itself keeps the shard from changing.
 	position shard.Position
+	answers  cacheSpace
 	pin      *pin
 	err      error
 	next     int // Where Row starts to search.
@@ -40,9 +41,12 @@ const maxPins = 8
 func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena, v *View, read func()) ([]shard.Row, shard.Position, error) {
 	first := len(rows)
 	v.store, v.sh, v.arena, v.next = s, s.shard(id), arena, 0
+	v.answers = v.sh.answerSpace()
 	if rows, v.position, v.err = s.Get(id, keys, rows, arena); v.err == nil {
 		v.heads = rows[first:]
-		read()
+		if read(); arena.outgrows(0) {
+			v.err = ErrOutgrown
+		}
 	}
 	for pins := 0; v.err == errMoved && pins < maxPins; pins++ { //nolint:errorlint // It is never wrapped.
 		if v.err = v.setPin(); v.err == nil {

@@ -1,0 +1,47 @@
+package state
+
+import (
+	"encoding/binary"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Every change of a collection rewrites its head, so the head's version names all of its contents. The cache
+// can therefore keep the answer to a question about a large collection under that version, and no write need look for it.
+
+const maxCachedAnswerBytes = 8 << 10
+
+// answerKey reports false if a snapshot has replaced the shard's history since the view began.
+func (v *View) answerKey(key, question []byte) (cacheKey, bool) {
+	v.key = shard.AppendElementKey(v.key[:0], key, question)
+	return v.store.cacheKey(v.answers, v.key), v.answers == v.sh.answerSpace()
+}
+
+func (sh *shardState) answerSpace() cacheSpace {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.pages.answers
+}
+
+// Recall returns what Remember was given for the same version of a collection, or nil.
+func (v *View) Recall(head *shard.Row, question []byte) []byte {
+	if k, ok := v.answerKey(head.Key, question); ok {
+		stored, _ := v.store.cache.get(k, v.arena)
+		if r := (reader{rest: stored}); shard.Position(r.number()) == head.Version {
+			return r.rest
+		}
+	}
+	return nil
+}
+
+// Remember caches an answer that rests on nothing but one collection of the view.
+func (v *View) Remember(head *shard.Row, question, answer []byte) {
+	if k, ok := v.answerKey(head.Key, question); ok && v.err == nil && len(question)+len(answer) <= maxCachedAnswerBytes {
+		if cache := v.store.cache; !cache.mayHave(k) && cache.full(k) { // As in admitsPage.
+			cache.put(k, nil, nil, 0)
+			return
+		}
+		var version [binary.MaxVarintLen64]byte
+		v.store.cache.put(k, binary.AppendUvarint(version[:0], uint64(head.Version)), answer, spareRowBytes+len(answer)/16)
+	}
+}
