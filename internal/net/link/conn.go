@@ -50,9 +50,12 @@ func borrow() []byte { return chunks.Get().(*chunk)[:0] }
 
 // release takes a slice that starts where borrow's did. It ignores others.
 func release(b []byte) {
-	if cap(b) == chunkBytes {
-		chunks.Put((*chunk)(b[:chunkBytes]))
-	} else if cap(b) == len(largeChunk{}) {
+	switch cap(b) {
+	case scrapBytes:
+		scraps.Put((*scrap)(b[:cap(b)]))
+	case chunkBytes:
+		chunks.Put((*chunk)(b[:cap(b)]))
+	case len(largeChunk{}):
 		largeChunks.Put((*largeChunk)(b[:cap(b)]))
 	}
 }
@@ -116,6 +119,7 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		if c.in, err = c.socket.readMore(c.in); err != nil {
 			return nil, c.explain(err)
 		}
+		c.spareChunk()
 	}
 }
 
@@ -140,6 +144,9 @@ func (c *Conn) makeRoom(size int) bool {
 	switch {
 	case len(rest) == 0:
 		c.in = nil
+		release(old)
+	case len(old) == scrapBytes && cap(old) == scrapBytes:
+		c.in = append(borrow(), rest...)
 		release(old)
 	case len(rest) == cap(old):
 		grown := min(size, 4*len(rest))
