@@ -43,7 +43,9 @@ func (m *Mesh) servePeer(c *Conn, h Hello) {
 	}
 	in := newIntake(l, h.Lane, id, c)
 	if in.socket != nil && !m.isFar(h.Region) {
-		in.socket.oneWay = h.Lane == wire.Live
+		if in.socket.oneWay = h.Lane == wire.Live; in.socket.oneWay {
+			tuneFeed(in.socket.Conn)
+		}
 		l.sole.Store(in)
 		defer l.sole.CompareAndSwap(in, nil)
 	}

@@ -12,6 +12,8 @@ func tuneLane(net.Conn) {}
 
 func tuneForwarder(net.Conn) {}
 
+func tuneFeed(net.Conn) {}
+
 func delayAcks(uintptr) {}
 
 func tuneLongLink(net.Conn) {}

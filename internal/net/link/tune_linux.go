@@ -16,6 +16,10 @@ const (
 	// unsentBytes keeps a slow peer's backlog where the protocol can see it,
 	// rather than in megabytes of kernel buffer.
 	unsentBytes = 256 << 10
+	// unreadBytes does the same at the other end, where the kernel would let up to 32 MiB gather. Linux doubles it, and
+	// by default allows only about 200 KiB. Even that carries 80 MB/s over a link whose round trip is shortLink.
+	unreadBytes = 512 << 10
+	shortLink   = 2500 * time.Microsecond
 
 	// renewEvery leaves room for one missed renewal in BBR's ten seconds.
 	renewEvery = 4 * time.Second
@@ -25,6 +29,16 @@ func tuneLane(nc net.Conn) {
 	setOptions(nc, func(fd int) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unackedTimeout.Milliseconds()))
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+	})
+}
+
+// tuneFeed bounds what a near Live lane holds for a reader that lacks processor time. The sender then sees the
+// backlog, and keeps back the shard that causes it. A longer link needs all the room that the kernel gives it.
+func tuneFeed(nc net.Conn) {
+	setOptions(nc, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && int64(info.Min_rtt) <= shortLink.Microseconds() {
+			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, unreadBytes)
+		}
 	})
 }
 
