@@ -68,13 +68,16 @@ func (n *node) reach(id shard.ID, out *wire.Response) {
 	}
 }
 
-// noteForwarder tells the node's line if the batch is a forwarder's, and the node is a member.
+// noteForwarder tells the node's line if the batch is a follower's forwarder's, and the node is a member.
+// Another member is no way for a crowd, and a cluster may have nothing else.
 func (c *client) noteForwarder() {
 	n := c.node
 	if !c.shared || len(c.batch) == 0 || int(c.batch[0].Shard) >= len(n.reads.gates) {
 		return
 	}
-	if _, member := n.config(c.batch[0].Shard).Listed(n.ID); member {
+	config := n.config(c.batch[0].Shard)
+	_, fromMember := config.Listed(c.from)
+	if _, member := config.Listed(n.ID); member && !fromMember {
 		n.handshakes.Forwarded()
 	}
 }
