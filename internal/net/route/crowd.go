@@ -20,6 +20,7 @@ const (
 	crowdedFor = link.NoticeEvery + time.Second
 	// Its spare dials are then this far apart.
 	crowdedDialGap = 2 * extraDialGap
+	longestRedial  = extraDialGap
 )
 
 // crowd is what a router has seen of the load on the nodes.
@@ -52,6 +53,15 @@ func (r *Router) spare(p *peer, now shard.Instant) bool {
 
 func (r *Router) inLine() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(r.peers)), (*peer).inLine)
+}
+
+// nextRedial returns the gap after a dial that is about to be made. It doubles while dials fail. If no node
+// answers at all, it grows further: a cluster that starts takes seconds to serve, and has no time for a crowd's dials.
+func (r *Router) nextRedial(p *peer, now shard.Instant) time.Duration {
+	if p.redial >= maxPause && r.opts.Self == "" && !r.opts.Operator && r.answering(now) == nil {
+		return min(2*p.redial, longestRedial)
+	}
+	return min(max(2*p.redial, redialGap), maxPause)
 }
 
 // noticed takes a node's word that a dial waits in its line.

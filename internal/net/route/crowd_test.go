@@ -118,3 +118,21 @@ func TestRetriesDoNotGrowWithTheShardsThatWait(t *testing.T) {
 		t.Error("a read failed after the outage")
 	}
 }
+
+func TestAClientDialsSeldomOnlyWhileNoNodeAnswers(t *testing.T) {
+	t.Parallel()
+	r := newFakeCluster(t).dial(t, Options{})
+	gap := func() time.Duration {
+		r.mu.Lock()
+		defer r.unlock()
+		p := new(peer)
+		for range 20 {
+			p.redial = r.nextRedial(p, r.now())
+		}
+		return p.redial
+	}
+	if got := gap(); got != longestRedial {
+		t.Errorf("with no node, dials are %v apart", got)
+	}
+	eventually(t, "dials are quick beside a node that answers", func() bool { must(t, r, get("k")); return gap() == maxPause })
+}

@@ -182,7 +182,7 @@ func (r *Router) connect(p *peer, now shard.Instant) {
 	n.bundled = r.opts.Forwarder && r.opts.Region != p.Region && p.memberships > 0 && r.forwardsAsUsual()
 	n.watchdog = time.AfterFunc(maxSilence, func() { r.watch(p, n) })
 	n.watching = true
-	p.redial = min(max(2*p.redial, redialGap), maxPause)
+	p.redial = r.nextRedial(p, now)
 	p.conn, p.nextDial = n, max(now, p.nextDial).Add(jitter(p.redial))
 	go func() {
 		defer n.watchdog.Stop()
