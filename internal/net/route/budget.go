@@ -49,9 +49,15 @@ func (b *budget) settle(now shard.Instant) {
 	}
 }
 
-// spend takes a token, if that leaves as many as reserve.
-func (b *budget) spend(reserve int, now shard.Instant) bool {
-	if b.settle(now); b.tokens < float64(1+reserve) {
+// has reports that a token could be spent, and leave as many as reserve.
+func (b *budget) has(reserve int, now shard.Instant) bool {
+	b.settle(now)
+	return b.tokens >= float64(1+reserve)
+}
+
+// spend takes a token, if there is one.
+func (b *budget) spend(now shard.Instant) bool {
+	if !b.has(0, now) {
 		return false
 	}
 	b.tokens--
@@ -86,7 +92,7 @@ func (r *Router) backOff(c *call, now shard.Instant) {
 	flooded := primary != nil && primary.flood.refused(&c.last.Refusal, now)
 	if c.verb == wire.Change && c.unsure && !r.opts.Forwarder {
 		wait, c.setBack = max(wait, troubledAfter), true
-	} else if flooded || c.overloads >= maxOverloads || !r.budget.spend(0, now) {
+	} else if flooded || c.overloads >= maxOverloads || !r.budget.spend(now) {
 		c.last.Wait = wait
 		r.fail(c, c.last)
 		return

@@ -55,6 +55,11 @@ func (r *Router) inLine() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(r.peers)), (*peer).inLine)
 }
 
+// readsNeedDials reports that the few dials of a client in a crowd must not go to mere reviews.
+func (r *Router) readsNeedDials(g *group, now shard.Instant) bool {
+	return g.drought.since != 0 && r.crowded(now)
+}
+
 // nextRedial returns the gap after a dial that is about to be made. It doubles while dials fail. If no node
 // answers at all, it grows further: a cluster that starts takes seconds to serve, and has no time for a crowd's dials.
 func (r *Router) nextRedial(p *peer, now shard.Instant) time.Duration {

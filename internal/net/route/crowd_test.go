@@ -136,3 +136,19 @@ func TestAClientDialsSeldomOnlyWhileNoNodeAnswers(t *testing.T) {
 	}
 	eventually(t, "dials are quick beside a node that answers", func() bool { must(t, r, get("k")); return gap() == maxPause })
 }
+
+func TestASearchThatMayNotDialTriesAFollowerThatIsOpen(t *testing.T) {
+	t.Parallel()
+	r := newFakeCluster(t).dial(t, Options{})
+	if result := r.Do(t.Context(), get("k"), Plan{Node: "n7"}); result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	r.mu.Lock()
+	defer r.unlock()
+	now := r.now()
+	s := r.newSearch(leg{r.wayOf(0), r.primary(0)})
+	s.dialledAt, r.crowd.until = now, now.Add(time.Hour)
+	if r.tryOthers(s, 0, true, now); len(s.probing) != 1 || !s.probing[r.peers["n7"]] {
+		t.Errorf("it probes %d ways, and n7: %v", len(s.probing), s.probing[r.peers["n7"]])
+	}
+}

@@ -144,7 +144,7 @@ func (r *Router) betterWays(id shard.ID, via *peer) []*peer {
 // reviewDetour probes one better way for a shard that has left its usual one.
 func (r *Router) reviewDetour(id shard.ID, now shard.Instant) {
 	d := r.gates[id].detour
-	if d == nil || d.reviewing {
+	if d == nil || d.reviewing || r.readsNeedDials(r.groupOf(id), now) {
 		return
 	}
 	if r.gates[d.sought].detour != d {

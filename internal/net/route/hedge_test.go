@@ -96,7 +96,7 @@ func TestAReadThatMayNotDialAsksANodeThatIsOpen(t *testing.T) {
 			t.Parallel()
 			f := newFakeClusterOf(t, smallGroup+1)
 			r := f.dial(t, Options{Prefer: "n4"})
-			for _, node := range []shard.NodeID{"n4", "n8"} {
+			for _, node := range []shard.NodeID{"n3", "n4", "n5", "n8"} {
 				if result := r.Do(t.Context(), get("k"), Plan{Node: node}); result.Err != nil {
 					t.Fatal(result.Err)
 				}
@@ -105,7 +105,9 @@ func TestAReadThatMayNotDialAsksANodeThatIsOpen(t *testing.T) {
 			r.crowd.until = r.now().Add(time.Hour)
 			r.budget.dialled = r.crowd.until
 			r.unlock()
-			f.node("n4").behave(fault)
+			for _, near := range f.nodes[3:6] {
+				near.behave(fault)
+			}
 			if node := must(t, r, get("k")); node != "n8" {
 				t.Errorf("%s served it", node)
 			}

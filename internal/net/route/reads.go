@@ -58,6 +58,13 @@ type group struct {
 	drought    drought
 }
 
+func (g *group) longestPass() int {
+	if len(g.order) <= smallGroup {
+		return smallGroup
+	}
+	return maxFollowerTries
+}
+
 func (r *Router) groupOf(id shard.ID) *group { return r.groups[r.Layout().Homes[id].Group] }
 
 // Reasons not to read from a node. Each outweighs all those above it.
@@ -215,24 +222,31 @@ func (r *Router) affordable(c *call, p *peer, now shard.Instant) *peer {
 		return nil
 	}
 	// A pass that has begun goes first, or a small budget would never reach another region.
-	reserve := 0
+	g, reserve := r.groupOf(c.shard), 0
 	if len(c.attempts) == 1 && c.waiting() == 0 {
-		reserve = smallGroup
+		reserve = g.longestPass()
 	}
 	paid := c.paid
-	if c.paid = false; !paid && !r.budget.spend(reserve, now) {
+	if c.paid = false; !paid && !r.budget.has(reserve, now) {
 		return nil
 	}
-	g := r.groupOf(c.shard)
-	if p.conn != nil || (!r.crowded(now) || !c.awaits(g.reader, now)) && r.mayReadFrom(g, p, now) { // In a crowd, every node is slow.
-		return p
+	if p.conn == nil && (r.crowded(now) && c.awaits(g.reader, now) || !r.mayReadFrom(g, p, now)) { // In a crowd, every node is slow.
+		p = r.chooseOpen(c, now)
 	}
-	for _, open := range r.readersOf(c.shard, now).order {
-		if open.conn != nil && open.conn.greeted && r.reluctance(open, now) < member && !c.tried(open) {
-			return open
-		}
+	if p != nil && !paid {
+		r.budget.spend(now)
 	}
-	return nil
+	return p
+}
+
+// chooseOpen is choose, among the healthy nodes that need no dial. Only a copy that is stale sends a read to a member.
+func (r *Router) chooseOpen(c *call, now shard.Instant) *peer {
+	least := member
+	if c.waiting() == 0 && c.last != nil && c.last.Code == wire.Stale {
+		least = newcomer
+	}
+	unfit := func(p *peer) bool { return p.conn == nil || !p.conn.greeted || r.reluctance(p, now) >= least }
+	return r.choose(&group{order: slices.DeleteFunc(slices.Clone(r.readersOf(c.shard, now).order), unfit)}, c.attempts, now)
 }
 
 // awaits reports that p has neither refused c nor failed.
@@ -266,7 +280,7 @@ func (r *Router) nextInPass(c *call, now shard.Instant) *peer {
 	var p *peer
 	if g.reader.inLine() {
 		p = r.pastLine(c, g, now)
-	} else if len(g.order) <= smallGroup || len(c.attempts) < maxFollowerTries {
+	} else if len(c.attempts) < g.longestPass() {
 		p = r.choose(g, c.attempts, now)
 	}
 	// Members carry the writes, so the followers' overload must not spill onto them.
@@ -344,7 +358,7 @@ func (r *Router) readServed(c *call, p *peer, now shard.Instant) {
 // so no caller waits on it.
 func (r *Router) review(req *wire.Request, now shard.Instant) {
 	g := r.groupOf(req.Shard)
-	if now < g.nextReview || g.reader == nil {
+	if now < g.nextReview || g.reader == nil || r.readsNeedDials(g, now) {
 		return
 	}
 	g.nextReview = now.Add(reviewEvery)

@@ -233,6 +233,9 @@ func (r *Router) tryOthers(s *search, id shard.ID, stalled bool, now shard.Insta
 	if s.way == s.primary && s.tried == nil { // Members that have named a new primary before can do so at once.
 		s.tried = slices.DeleteFunc(r.members(id), func(p *peer) bool { return p == s.way || p.conn == nil })
 	}
+	if p := r.openAbroad(s, id); p != nil && !slices.Contains(s.tried, p) {
+		s.tried = append(s.tried, p)
+	}
 	if p := r.peers[s.via]; now >= s.nextTurn || p != nil && !slices.Contains(s.tried, p) && s.turn < maxTried {
 		r.takeTurn(s, id, stalled, now)
 	}
@@ -241,6 +244,17 @@ func (r *Router) tryOthers(s *search, id shard.ID, stalled bool, now shard.Insta
 			r.tryWay(s, id, p, now)
 		}
 	}
+}
+
+// openAbroad returns the nearest follower outside the way's region that needs no dial, or nil. If
+// that region is at fault, the client's reads or its other shards have often left it already.
+func (r *Router) openAbroad(s *search, id shard.ID) *peer {
+	for _, p := range r.forwardersOf(id).far {
+		if p.conn != nil && p.conn.greeted && p.Region != s.way.Region && r.mayForward(p) {
+			return p
+		}
+	}
+	return nil
 }
 
 func (r *Router) takeTurn(s *search, id shard.ID, stalled bool, now shard.Instant) {

@@ -79,7 +79,7 @@ func (c *call) markRepeat() {
 // since repeating it to the same primary could not end it sooner.
 func (r *Router) writeDue(c *call, now shard.Instant) {
 	switch {
-	case c.waiting() == 0 && c.last != nil && c.last.Wait > 0 && !c.paid && !r.budget.spend(0, now):
+	case c.waiting() == 0 && c.last != nil && c.last.Wait > 0 && !c.paid && !r.budget.spend(now):
 		// The primary is slow, so old writes must leave room for new ones.
 	case c.waiting() == 0 && !c.paid && r.wayOf(c.shard).readsClock():
 		r.pause(c, firstWritePause, now) // With the same reading, it would be refused again.
