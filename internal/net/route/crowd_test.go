@@ -152,3 +152,19 @@ func TestASearchThatMayNotDialTriesAFollowerThatIsOpen(t *testing.T) {
 		t.Errorf("it probes %d ways, and n7: %v", len(s.probing), s.probing[r.peers["n7"]])
 	}
 }
+
+func TestAClientStaysWithAPrimaryThatIsOnlySlow(t *testing.T) {
+	t.Parallel()
+	r := newFakeCluster(t).dialDirect(t, Options{})
+	must(t, r, put("k"))
+	r.mu.Lock()
+	defer r.unlock()
+	p, age := r.primary(0), 2*trustPrimaryFor
+	s := &search{leg: leg{p, p}, passedAt: p.deliveredAt.Add(age)}
+	if r.doubts(s, 0, age, p.deliveredAt) {
+		t.Error("it doubts a primary that has just confirmed a write")
+	}
+	if !r.doubts(s, 0, age, p.deliveredAt.Add(age)) || !r.doubts(s, 0, 2*stallFor, p.deliveredAt) {
+		t.Error("it trusts one that has stopped, or that keeps one shard waiting")
+	}
+}

@@ -186,8 +186,8 @@ func (r *Router) doubts(s *search, id shard.ID, age time.Duration, now shard.Ins
 		return false
 	case n.flowing(now) && s.passedAt <= now.Add(-age): // The oldest write may not have arrived yet.
 		return false
-	case s.way == r.primary(id):
-		return age > trustPrimaryFor
+	case s.way == r.primary(id): // One that still confirms other writes is only slow, and every way ends there.
+		return age > stallFor || min(age, now.Sub(s.way.deliveredAt)) > trustPrimaryFor
 	}
 	return s.outlook == wire.CutOff || s.outlook != wire.Reached && age > stallFor
 }
