@@ -15,7 +15,8 @@ const shedsPerRefusal = 3
 
 const floodReason = "the shard's primary gets more writes than it can take"
 
-var errFlood = &wire.Refusal{Code: wire.Overloaded, Reason: floodReason, Wait: keptQueue}
+// ErrFlood refuses a write in a flood. A client that gets it sheds further writes itself.
+var ErrFlood = &wire.Refusal{Code: wire.Overloaded, Reason: floodReason, Wait: keptQueue}
 
 // admit returns why a new call must be shed, or nil. It looks at the gate first, which takes no lock.
 func (r *Router) admit(req *wire.Request, g *gate) *wire.Refusal {
@@ -44,7 +45,7 @@ func (r *Router) floodRefusal(id shard.ID, now shard.Instant) *wire.Refusal {
 		return nil
 	}
 	if p.flood.takeShed(now) {
-		return errFlood
+		return ErrFlood
 	}
 	if !r.opts.Forwarder || p.conn == nil || !p.window.sheds(len(p.conn.prompt), r.gates[id].writes.queued(), now) {
 		return nil
@@ -56,7 +57,7 @@ func (r *Router) refusalOfFlood(id shard.ID, p *peer) *wire.Refusal {
 	if int(r.gates[id].writes.queued()) > p.queued()/4 {
 		return errLongQueue // The client must not shed other shards' writes for this one.
 	}
-	return errFlood
+	return ErrFlood
 }
 
 // flood is what a client has heard of one primary's overload.

@@ -23,7 +23,7 @@ type modelPrimary struct {
 type modelWrite struct{ began, left shard.Instant }
 
 func (m *modelPrimary) run(offered int, d time.Duration) (inTime, late, shed int) {
-	refuse := func() { m.client.refused(errFlood, m.now); shed++ }
+	refuse := func() { m.client.refused(ErrFlood, m.now); shed++ }
 	for range d / time.Millisecond {
 		m.now = m.now.Add(time.Millisecond)
 		for range offered {
@@ -133,7 +133,7 @@ func TestAClientShedsMostOfAFloodItself(t *testing.T) {
 	f.nodes[0].behave(func(req *wire.Request, response *wire.Response) bool {
 		if req.Verb == wire.Change && !isProbe(req) {
 			arrived.Add(1)
-			response.Refusal = *errFlood
+			response.Refusal = *ErrFlood
 		}
 		return true
 	})

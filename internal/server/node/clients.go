@@ -42,6 +42,7 @@ type client struct {
 	access auth.Access  // The mesh closes conn if this changes.
 	shared bool         // It is a forwarder's, and carries many clients' writes.
 	from   shard.NodeID // That forwarder.
+	ofNode bool         // It is a node's, for forwarding or for Redis clients.
 
 	// The reading goroutine's own.
 	*desk                // Nil between frames, unless answers are gathering.
@@ -67,7 +68,7 @@ type client struct {
 func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hello) {
 	ctx, cancel := context.WithCancel(ctx)
 	conn.Defer(cancel)
-	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, from: hello.Node, turn: n.clients.Turn()}
+	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, from: hello.Node, ofNode: hello.Router, turn: n.clients.Turn()}
 	c.readRoom.client, c.watchRoom.client = c, c
 	n.engine.stepForClient(func(*core.Core) {}) // Waits for the node's first step.
 	conn.Attend(c.serveNext)

@@ -128,6 +128,7 @@ type node struct {
 	groupRouter lazyRouter
 	forwarder   forwarder
 	backoff     *admit.Backoff
+	ration      *admit.Ration
 	serving     atomic.Bool
 
 	handshakes *admit.Handshakes
@@ -224,7 +225,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.events.logger, n.clients = n.Logger, admit.NewLine()
 	n.forwarder.init(n, layout.Shards())
 	n.prepareNames(layout)
-	n.backoff = admit.NewBackoff()
+	n.backoff, n.ration = admit.NewBackoff(), admit.NewRation(n.goRound)
 	n.handshakes = admit.NewHandshakes(n.recovering)
 	guests := link.NewGuests(n.listeners.peer.Addr())
 	configs, snapshots, witness := newConfigs(n), newSnapshots(ctx, n), newWitness(n)

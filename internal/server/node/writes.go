@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/cascade-kv/cascade/internal/cluster/meter"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/protocol/mutate"
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
@@ -57,9 +58,16 @@ func (p *parking) has(id shard.ID) bool {
 // an fsync.
 func (c *client) submit(arrival shard.Instant) {
 	var late []write
+	excess := c.excessWrites(arrival)
+	ofCrowd := len(c.batch) <= keptItems || excess > 0
 	for i := range c.batch {
 		req := &c.batch[i]
 		if req.Verb != wire.Change || req.Forward != 0 {
+			continue
+		}
+		if excess > 0 && c.rationed(req) {
+			excess--
+			c.out = (&wire.Response{Call: req.Call, Verb: wire.Change, Refusal: *route.ErrFlood}).Append(c.out)
 			continue
 		}
 		if c.refuseOverdue(req, arrival) {
@@ -74,7 +82,7 @@ func (c *client) submit(arrival shard.Instant) {
 		}
 	}
 	if len(c.writes) > 0 {
-		if len(c.batch) <= keptItems { // Or a step would take the writes of only as many thin clients as there are turns.
+		if ofCrowd { // Or a step would take the writes of only as many thin clients as there are turns.
 			c.turn.End()
 		}
 		c.node.engine.shareStep(0, func(core *core.Core) int { return c.write(core, c.writes) })
@@ -209,6 +217,7 @@ func (c *client) write(core *core.Core, writes []write) (ops int) {
 		core.Write(id, &req.Write, func(r syncset.Result) {
 			if c.answer(call, r); r.Refusal == nil {
 				traffic.Wrote(id, keys, arrival)
+				c.node.ration.Confirmed()
 			}
 		})
 	}

@@ -1,0 +1,90 @@
+package admit
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+const (
+	// A round is timed once in timedEvery writes, and at most once in keptRound.
+	timedEvery = 256
+	// Rationing begins once a round takes floodedRound, and lasts for rationFor after the last refusal.
+	floodedRound = 500 * time.Millisecond
+	rationFor    = 3 * time.Second
+	// A client then keeps the writes that it has sent in the last keptRound.
+	keptRound = 200 * time.Millisecond
+	// A time of over leastStall without a confirmed write leaves a backlog. That is excused for as long again, up to longestExcuse.
+	leastStall    = time.Second
+	longestExcuse = 5 * time.Second
+)
+
+// Ration bounds the queue of a crowd that writes straight to a primary.
+//
+// That queue lies in the clients' sockets, where nothing counts it. But the node goes round them, and takes all
+// that each holds, so a write waits for about one round. While rounds are long, each client gets only its newest
+// writes through. One that waits for each answer loses none, and a few heavy ones make no long round.
+type Ration struct {
+	goRound   func(done func(shard.Instant))
+	confirmed atomic.Bool // Since the last batch.
+
+	mu                          sync.Mutex
+	untimed                     int // Writes since a round was last timed.
+	timing                      bool
+	timedAt                     shard.Instant
+	round                       time.Duration // The last that was timed.
+	confirmedAt                 shard.Instant
+	excusedUntil, rationedUntil shard.Instant
+}
+
+// NewRation takes a function that does not block, and calls done once it has waited wherever a client's write would.
+func NewRation(goRound func(done func(shard.Instant))) *Ration { return &Ration{goRound: goRound} }
+
+// Confirmed notes that the node has confirmed a write.
+func (r *Ration) Confirmed() {
+	if !r.confirmed.Load() {
+		r.confirmed.Store(true)
+	}
+}
+
+// Excess returns how many of the writes that have gathered on one connection must be refused.
+func (r *Ration) Excess(writes int, now shard.Instant) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.confirmed.Swap(false) {
+		if stall := now.Sub(r.confirmedAt); stall > leastStall {
+			r.excusedUntil = now.Add(min(stall, longestExcuse))
+		}
+		r.confirmedAt = max(r.confirmedAt, now)
+	}
+	round := r.timeRound(writes, now)
+	if round <= keptRound || round < floodedRound && now >= r.rationedUntil || now < r.excusedUntil || now.Sub(r.confirmedAt) > leastStall {
+		return 0
+	}
+	excess := int(time.Duration(writes) * (round - keptRound) / round)
+	if excess > 0 {
+		r.rationedUntil = now.Add(rationFor)
+	}
+	return excess
+}
+
+// timeRound returns the length of a round, and times another if that is due.
+func (r *Ration) timeRound(writes int, now shard.Instant) time.Duration {
+	if r.untimed += writes; r.timing {
+		return max(r.round, now.Sub(r.timedAt))
+	}
+	if now.Sub(r.timedAt) > r.round+leastStall {
+		r.round = 0
+	}
+	if r.untimed >= timedEvery && now.Sub(r.timedAt) >= keptRound {
+		r.untimed, r.timing, r.timedAt = 0, true, now
+		r.goRound(func(end shard.Instant) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.timing, r.round = false, end.Sub(now)
+		})
+	}
+	return r.round
+}
