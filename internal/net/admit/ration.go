@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,12 +11,11 @@ import (
 const (
 	// A round is timed once in timedEvery writes, and at most once in keptRound.
 	timedEvery = 256
-	// Rationing begins once a round takes floodedRound, and aims for keptRound.
+	// Rationing begins once a round takes floodedRound, and lasts for rationFor after the last refusal.
 	floodedRound = 500 * time.Millisecond
-	keptRound    = 250 * time.Millisecond
-	// The share that is taken grows by at most mostEasing with each round.
-	mostEasing  = 1.1
-	mostRefused = 0.9
+	rationFor    = 3 * time.Second
+	// A client then keeps the writes that it has sent in the last keptRound.
+	keptRound = 200 * time.Millisecond
 	// A time of over leastStall without a confirmed write leaves a backlog. That is excused for as long again, up to longestExcuse.
 	leastStall    = time.Second
 	longestExcuse = 5 * time.Second
@@ -32,12 +30,13 @@ type Ration struct {
 	goRound   func(done func(shard.Instant))
 	confirmed atomic.Bool // Since the last batch.
 
-	mu                        sync.Mutex
-	untimed                   int // Writes since a round was last timed.
-	timing                    bool
-	timedAt                   shard.Instant
-	refused                   float64 // The share of each connection's writes.
-	confirmedAt, excusedUntil shard.Instant
+	mu                          sync.Mutex
+	untimed                     int // Writes since a round was last timed.
+	timing                      bool
+	timedAt                     shard.Instant
+	round                       time.Duration // The last that was timed.
+	confirmedAt                 shard.Instant
+	excusedUntil, rationedUntil shard.Instant
 }
 
 // NewRation takes a function that does not block, and calls done once it has waited wherever a client's write would.
@@ -60,38 +59,32 @@ func (r *Ration) Excess(writes int, now shard.Instant) int {
 		}
 		r.confirmedAt = max(r.confirmedAt, now)
 	}
-	if r.timeRound(writes, now); now < r.excusedUntil || now.Sub(r.confirmedAt) > leastStall {
-		r.refused = 0
+	round := r.timeRound(writes, now)
+	if round <= keptRound || round < floodedRound && now >= r.rationedUntil || now < r.excusedUntil || now.Sub(r.confirmedAt) > leastStall {
 		return 0
 	}
-	if r.timing { // A long round must not be waited out.
-		return int(float64(writes) * max(r.refused, r.refusedAfter(now.Sub(r.timedAt))))
+	excess := int(time.Duration(writes) * (round - keptRound) / round)
+	if excess > 0 {
+		r.rationedUntil = now.Add(rationFor)
 	}
-	return int(float64(writes) * r.refused)
+	return excess
 }
 
-// refusedAfter returns the share to refuse after a round of this length.
-func (r *Ration) refusedAfter(round time.Duration) float64 {
-	if r.refused == 0 && round < floodedRound {
-		return 0
+// timeRound returns the length of a round, and times another if that is due.
+func (r *Ration) timeRound(writes int, now shard.Instant) time.Duration {
+	if r.untimed += writes; r.timing {
+		return max(r.round, now.Sub(r.timedAt))
 	}
-	// Clients shed further writes for each refusal, so half a step goes the whole way.
-	step := min(math.Sqrt(float64(keptRound)/float64(max(round, 1))), mostEasing)
-	return min(max(1-(1-r.refused)*step, 0), mostRefused)
-}
-
-// timeRound starts to time a round, if that is due.
-func (r *Ration) timeRound(writes int, now shard.Instant) {
-	if r.untimed += writes; r.timing || now.Sub(r.timedAt) < keptRound || r.untimed < timedEvery && r.refused == 0 {
-		return
+	if now.Sub(r.timedAt) > r.round+leastStall {
+		r.round = 0
 	}
-	if r.untimed < timedEvery { // Any flood has ended.
-		r.refused = 0
+	if r.untimed >= timedEvery && now.Sub(r.timedAt) >= keptRound {
+		r.untimed, r.timing, r.timedAt = 0, true, now
+		r.goRound(func(end shard.Instant) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.timing, r.round = false, end.Sub(now)
+		})
 	}
-	r.untimed, r.timing, r.timedAt = 0, true, now
-	r.goRound(func(end shard.Instant) {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.timing, r.refused = false, r.refusedAfter(end.Sub(now))
-	})
+	return r.round
 }
