@@ -129,10 +129,11 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Ins
 	}
 	n, due := p.conn, r.leavesAt(c, p, now)
 	if p.triedAt = now; paced && due == now {
-		n.pacer.Dear = c.verb != wire.Change && n.trip.Dear()
-		due = n.pacer.Arrive(now, p.inFlight > 0)
-		if p.inFlight > 0 {
-			due = max(due, n.sentAt.Add(pace.Stretch(r.lateness(p, now))))
+		if c.verb != wire.Change {
+			n.pacer.Dear = n.trip.Dear()
+			due = n.pacer.Arrive(now, p.inFlight > 0)
+		} else if p.inFlight > 0 {
+			due = max(due, n.sentAt.Add(pace.WriteGap(r.trip(c, p), r.lateness(p, now))))
 		}
 	}
 	alone := p.leavesAlone(c, due, now)

@@ -28,7 +28,6 @@ type Options struct {
 	Layout  *placement.Layout
 	Level   shard.Level   // See Core.RaiseLevel.
 	Floor   shard.Epoch   // See Core.Seal.
-	Gather  time.Duration // See syncset.DefaultGather.
 	Release time.Duration // See tree.DefaultRelease.
 
 	Seats map[shard.ID]shard.Seats // As Core.Seats last gave them.
@@ -110,7 +109,7 @@ func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 	host := &replica.Host{World: o.World, Local: peer.Local{Self: o.Self, Now: now, AwokeAt: now}, Wall: wall, Floor: o.Floor, Level: o.Level.Number()}
 	host.Layout, host.Peers = o.Layout, peer.NewTable(&host.Local, o.World.Network)
 	c := &Core{
-		host: host, sets: syncset.NewNode(host, cmp.Or(o.Gather, syncset.DefaultGather), cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
+		host: host, sets: syncset.NewNode(host, cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
 		trees: tree.NewNode(host, o.Release),
 		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, disposal: o.Disposal,
 		answered: o.Answered, adopted: o.Adopted, bootedAt: now, seats: map[shard.ID]shard.Seats{},

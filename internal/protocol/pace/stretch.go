@@ -3,11 +3,19 @@ package pace
 import "time"
 
 const (
+	distanceShare  = 16
+	maxDistanceGap = 4 * time.Millisecond
+	// Writes that take up to promptWrite longer than their round trips are not late.
+	promptWrite  = 3 * time.Millisecond
 	stretchShare = 8
 	maxStretch   = 24 * time.Millisecond
 )
 
-// Stretch returns the least time between batches of writes, when writes take this much
-// longer than their round trips anyway. Batches cost more than the writes in them, so
-// fewer of them give a cluster that has fallen behind the room to catch up.
-func Stretch(excess time.Duration) time.Duration { return min(excess/stretchShare, maxStretch) }
+// WriteGap returns the least time between batches of writes, given their round trips and how much
+// longer than those they take. It is a small share of what writes take anyway, and so nothing
+// where they are near and prompt. Batches cost more than the writes in them: fewer of them cross
+// a long link sooner, and give a cluster that has fallen behind the room to catch up.
+// journal/write-path.md has the measurements.
+func WriteGap(trips, excess time.Duration) time.Duration {
+	return max(min(trips/distanceShare, maxDistanceGap), min((excess-promptWrite)/stretchShare, maxStretch))
+}

@@ -9,29 +9,28 @@ import (
 )
 
 const (
-	// DefaultGather is how long a busy primary gathers writes into one batch.
-	DefaultGather = 3 * time.Millisecond
+	// maxSyncWait is how long a batch waits for the last one's sync.
+	maxSyncWait = 3 * time.Millisecond
 	// fullBatchBytes is a batch that gains nothing by waiting longer.
 	fullBatchBytes = 256 << 10
 )
 
 // gathering holds a busy node's new entries back, so that all its shards commit
 // them together. The batch then shares everything that follows: the frames to the
-// secondaries, three fsyncs, and every edge of the tree. It has no reason to wait
-// again after it is acknowledged.
+// secondaries, three fsyncs, and every edge of the tree.
 //
-// Entries wait for two reasons. The pacer holds those of independent callers. And
+// Entries wait for two reasons. Batches keep the gap of pace.WriteGap. And
 // all wait while this node syncs the last batch, since they could not commit sooner.
 type gathering struct {
-	pacer pace.Pacer
 	dueAt shard.Instant
 	bytes int
 	sets  []*Set // Those whose entries wait.
 	sent  bool   // A batch left in this step.
 
-	sentAt    shard.Instant
-	stretch   time.Duration // See pace.Stretch.
-	stretchAt shard.Instant // The round in which that was measured.
+	sentAt   shard.Instant
+	gap      time.Duration
+	gapAt    shard.Instant // The round in which that was worked out.
+	farthest time.Duration // The longest round trip to a far secondary since then.
 
 	// The last batch is on the disk once the log is synced up to mark. The next waits
 	// for that until syncingUntil, so that a stalled disk is still seen as one.
@@ -45,8 +44,8 @@ func (g *gathering) due(now shard.Instant) bool {
 
 // arrive notes a write that was logged.
 func (g *gathering) arrive(now shard.Instant, bytes int, overlaps, urgent bool) {
-	if g.dueAt = g.pacer.Arrive(now, overlaps); g.pacer.Holding() && overlaps {
-		g.dueAt = max(g.dueAt, g.sentAt.Add(g.stretch))
+	if g.dueAt = now; overlaps {
+		g.dueAt = max(now, g.sentAt.Add(g.gap))
 	}
 	if urgent {
 		bytes = fullBatchBytes
@@ -70,13 +69,14 @@ func (g *gathering) holds(p *primary) bool {
 // Gather comes before the Flush of any Set. It marks the copies whose batch or notice is due.
 func (n *Node) Gather() {
 	g := &n.gathering
-	if g.stretchAt != n.roundAt {
-		g.stretch, g.stretchAt = 0, n.roundAt
+	if g.gapAt != n.roundAt {
+		var slowest time.Duration
 		for _, d := range n.delays {
 			if d.current {
-				g.stretch = max(g.stretch, pace.Stretch(d.smooth))
+				slowest = max(slowest, d.smooth)
 			}
 		}
+		g.gap, g.gapAt, g.farthest = pace.WriteGap(g.farthest, slowest), n.roundAt, 0
 	}
 	if n.notices.begin(n.host.Now, g); !g.due(n.host.Now) {
 		return
@@ -90,7 +90,7 @@ func (n *Node) Gather() {
 
 // syncing notes that the batch which left in this step ends at mark.
 func (g *gathering) syncing(now shard.Instant, mark replica.Mark) {
-	g.mark, g.syncingUntil = mark, now.Add(g.pacer.Gap)
+	g.mark, g.syncingUntil = mark, now.Add(maxSyncWait)
 }
 
 func (g *gathering) synced(mark replica.Mark) {
@@ -99,12 +99,11 @@ func (g *gathering) synced(mark replica.Mark) {
 	}
 }
 
-// finish ends a step. It returns when the pacer lets the next batch go, or zero.
+// finish ends a step. It returns when the gap lets the next batch go, or zero.
 // A wait for the disk needs no timer: the end of the sync is a step.
 func (g *gathering) finish(now shard.Instant) shard.Instant {
 	if g.sent {
 		g.sent, g.bytes, g.sentAt = false, 0, now
-		g.pacer.Sent(now)
 	}
 	if len(g.sets) == 0 || g.dueAt <= now {
 		return 0

@@ -4,12 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/pace"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 func TestUrgentWriteEndsTheGathering(t *testing.T) {
-	g, now := gathering{pacer: pace.Pacer{Gap: DefaultGather}}, shard.Instant(time.Hour)
+	g, now := gathering{gap: 4 * time.Millisecond}, shard.Instant(time.Hour)
 	for arrivals := 0; g.dueAt <= now; arrivals++ {
 		if arrivals == 10_000 {
 			t.Fatal("steady writes were never held")
@@ -26,13 +25,13 @@ func TestUrgentWriteEndsTheGathering(t *testing.T) {
 }
 
 func TestBatchWaitsForTheLastOnesSync(t *testing.T) {
-	g, now := gathering{pacer: pace.Pacer{Gap: DefaultGather}}, shard.Instant(time.Hour)
+	g, now := gathering{gap: 4 * time.Millisecond}, shard.Instant(time.Hour)
 	g.syncing(now, 10)
 	g.arrive(now, 100, true, false)
 	if g.synced(9); g.due(now) {
 		t.Error("a batch left while the last was being synced")
 	}
-	if !g.due(now.Add(DefaultGather)) {
+	if !g.due(now.Add(maxSyncWait)) {
 		t.Error("a stalled disk holds a batch back for good")
 	}
 	if g.synced(10); !g.due(now) {

@@ -172,6 +172,8 @@ func (p *primary) tick() {
 		for _, o := range p.others {
 			if o.standing == listed && o.near {
 				p.node.notices.observe(o.peer.RoundTrip())
+			} else if g := &p.node.gathering; o.standing == listed {
+				g.farthest = max(g.farthest, o.fairTrip)
 			}
 		}
 	}
