@@ -133,7 +133,7 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Ins
 			n.pacer.Dear = n.trip.Dear()
 			due = n.pacer.Arrive(now, p.inFlight > 0)
 		} else if p.inFlight > 0 {
-			due = max(due, n.sentAt.Add(pace.WriteGap(r.trip(c, p), r.lateness(p, now))))
+			due = max(due, n.sentAt.Add(pace.WriteGap(p.distance, r.lateness(p, now))))
 		}
 	}
 	alone := p.leavesAlone(c, due, now)

@@ -6,7 +6,10 @@ const (
 	distanceShare  = 16
 	maxDistanceGap = 4 * time.Millisecond
 	// Writes that take up to promptWrite longer than their round trips are not late.
-	promptWrite  = 3 * time.Millisecond
+	promptWrite = 3 * time.Millisecond
+	// Beyond that the gap grows quickly up to firstStretch, which saves most of the batches, and then slowly.
+	firstShare   = 3
+	firstStretch = 3 * time.Millisecond
 	stretchShare = 8
 	maxStretch   = 24 * time.Millisecond
 )
@@ -17,5 +20,9 @@ const (
 // a long link sooner, and give a cluster that has fallen behind the room to catch up.
 // journal/write-path.md has the measurements.
 func WriteGap(trips, excess time.Duration) time.Duration {
-	return max(min(trips/distanceShare, maxDistanceGap), min((excess-promptWrite)/stretchShare, maxStretch))
+	gap := min(trips/distanceShare, maxDistanceGap)
+	if excess <= promptWrite {
+		return gap
+	}
+	return max(gap, min((excess-promptWrite)/firstShare, firstStretch), min(excess/stretchShare, maxStretch))
 }
