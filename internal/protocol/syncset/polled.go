@@ -45,7 +45,9 @@ func (n *Node) OnPoll(from *peer.Peer, m *wire.Poll, setOf func(shard.ID) *Set) 
 		return
 	}
 	n.openPolls = append(n.openPolls, o)
-	n.syncSoon()
+	if !shard.XTick {
+		n.syncSoon()
+	}
 }
 
 func (n *Node) answerPolls(synced replica.Mark) {
