@@ -93,7 +93,7 @@ func (r *Router) members(id shard.ID) (members []*peer) {
 // usualWay is nil if that is the primary, and the layout lacks it.
 func (r *Router) usualWay(id shard.ID) *peer {
 	near := r.forwardersOf(id).near
-	if i := slices.IndexFunc(near, r.mayForward); i >= 0 && !shard.XDirect {
+	if i := slices.IndexFunc(near, r.mayForward); i >= 0 {
 		return near[i]
 	}
 	return r.primary(id)

@@ -78,7 +78,7 @@ func (n *Node) Gather() {
 		}
 		g.gap, g.gapAt, g.farthest = pace.WriteGap(g.farthest, slowest), n.roundAt, 0
 	}
-	if n.notices.begin(n.host.Now, g, n.pendingBytes > 0); !g.due(n.host.Now) {
+	if n.notices.begin(n.host.Now, g); !g.due(n.host.Now) {
 		return
 	}
 	for _, s := range g.sets {

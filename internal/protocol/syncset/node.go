@@ -96,7 +96,7 @@ func (n *Node) Tick() {
 // Flush asks for one fsync that covers what every Set wrote in this step. It
 // returns when it must next be called, or zero.
 func (n *Node) Flush() shard.Instant {
-	if n.gathering.sent && !shard.XNoWait {
+	if n.gathering.sent {
 		n.gathering.syncing(n.host.Now, n.host.Log.End())
 	}
 	if n.wantSync {

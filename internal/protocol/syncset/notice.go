@@ -41,11 +41,8 @@ func (n *notices) tick() {
 }
 
 // begin decides for a step, and marks the copies whose notices are due.
-func (n *notices) begin(now shard.Instant, g *gathering, pending bool) {
+func (n *notices) begin(now shard.Instant, g *gathering) {
 	n.due = n.gap == 0 || now.Sub(g.sentAt) > n.gap || now >= n.latest(g) || now >= n.sentAt.Add(n.gap) && len(g.sets) > 0 && g.due(now)
-	if shard.XRide && n.gap == 0 {
-		n.due = !pending || now >= n.latest(g) || len(g.sets) > 0 && g.due(now) || g.bytes > 0 && g.due(now)
-	}
 	if !n.due {
 		return
 	}
@@ -58,7 +55,7 @@ func (n *notices) begin(now shard.Instant, g *gathering, pending bool) {
 }
 
 // latest returns when notices stop waiting for a batch.
-func (n *notices) latest(g *gathering) shard.Instant { return n.sentAt.Add(max(time.Millisecond, n.gap + g.gap)) }
+func (n *notices) latest(g *gathering) shard.Instant { return n.sentAt.Add(n.gap + g.gap) }
 
 // holds reports that a primary's notice must wait, and remembers it if so.
 func (n *notices) holds(p *primary) bool {

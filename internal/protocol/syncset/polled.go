@@ -45,9 +45,7 @@ func (n *Node) OnPoll(from *peer.Peer, m *wire.Poll, setOf func(shard.ID) *Set) 
 		return
 	}
 	n.openPolls = append(n.openPolls, o)
-	if !shard.XTick {
-		n.syncSoon()
-	}
+	n.syncSoon()
 }
 
 func (n *Node) answerPolls(synced replica.Mark) {

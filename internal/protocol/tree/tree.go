@@ -40,9 +40,6 @@ type Node struct {
 // NewNode returns the shared state for a host's trees. Members release entries
 // at most once in each release interval.
 func NewNode(host *replica.Host, release time.Duration) *Node {
-	if shard.XRelease1 {
-		release /= 2
-	}
 	return &Node{host: host, release: release, relentedAt: map[*peer.Peer]shard.Instant{}}
 }
 
