@@ -13,6 +13,7 @@ import (
 type candidate struct {
 	peer      *peer.Peer
 	outside   bool       // A member, and neither a shortcut nor above this follower in its region.
+	far       bool       // In another region.
 	offer     wire.Offer // Its Proven is on our clock.
 	offeredAt shard.Instant
 	probedAt  shard.Instant
@@ -42,6 +43,7 @@ func (b *Branch) listCandidates() {
 				cand = &candidate{peer: b.host.Peers.Get(node)}
 			}
 			cand.outside = i >= len(inside) && i < len(inside)+len(sources)
+			cand.far = layout.RegionOf(node) != layout.RegionOf(self)
 			b.candidates = append(b.candidates, cand)
 		}
 	}

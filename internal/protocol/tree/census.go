@@ -45,6 +45,7 @@ func (s *census) add(b *Branch) {
 // Tick comes after the Tick of every Branch.
 func (n *Node) Tick() {
 	n.branches = slices.DeleteFunc(n.branches, func(b *Branch) bool { return b.resting })
+	n.merging.review(n.branches)
 	s := &n.census
 	var sum peer.Census
 	if s.advancing {

@@ -145,6 +145,10 @@ func (b *Branch) hasNews() bool {
 	})
 }
 
+func (b *Branch) hasProof() bool {
+	return slices.ContainsFunc(b.children, func(ch *child) bool { return ch.pace == wire.Streaming && b.copy.Proven().Sub(ch.proven) >= proofGap })
+}
+
 func (b *Branch) hasEntries() bool {
 	return slices.ContainsFunc(b.children, func(ch *child) bool { return ch.sent < b.copy.Committed().Position })
 }

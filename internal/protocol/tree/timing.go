@@ -5,10 +5,12 @@ import "time"
 // Timing decides progress only. No promise rests on these values.
 const (
 	// DefaultRelease is the least time between a member's releases of entries, on
-	// average. It is below a busy primary's time between batches, so those never
-	// wait for it, even when a slow fsync bunches spareReleases of them together.
-	DefaultRelease = 2 * time.Millisecond
+	// average. Batches that are further apart never wait for it, even when a slow fsync
+	// bunches spareReleases of them together.
+	DefaultRelease = time.Millisecond
 	spareReleases  = 3
+	// mergeGap is the longest that a head holds entries from one region for those of others.
+	mergeGap = 8 * time.Millisecond
 
 	pingEvery = 250 * time.Millisecond // Of a parent. A standby gets half as many.
 	// proofGap is the least time between the proofs sent to a child that has not asked.

@@ -19,6 +19,7 @@ type Node struct {
 	release     time.Duration
 	releasedAt  shard.Instant
 	held        []*Branch // Members' branches that wait for the next release.
+	merging     merging
 	catchUp     catchUp
 	caughtAt    shard.Instant // When catch-up for any shard last arrived.
 	census      census
@@ -124,10 +125,17 @@ func (b *Branch) Flush() {
 	if len(b.askers) > 0 {
 		b.answerAskers()
 	}
-	if !b.copy.IsMember() || len(b.children) == 0 {
-		b.feedChildren()
-		return
+	switch {
+	case len(b.children) == 0:
+	case b.copy.IsMember():
+		b.hold(&b.node.held)
+	default:
+		b.node.merging.forward(b)
 	}
+}
+
+// hold lists the branch for a release, if it has news. A child whose reads wait for a proof gets that at once.
+func (b *Branch) hold(list *[]*Branch) {
 	for _, ch := range b.children {
 		if ch.wants != 0 && b.copy.Proven() >= ch.wants {
 			b.feed(ch)
@@ -135,8 +143,20 @@ func (b *Branch) Flush() {
 	}
 	if !b.held && b.hasNews() {
 		b.held = true
-		b.node.held = append(b.node.held, b)
+		*list = append(*list, b)
 	}
+}
+
+// release feeds the children of the branches that are held, and reports whether any had entries.
+func release(list *[]*Branch) bool {
+	entries := slices.ContainsFunc(*list, (*Branch).hasEntries)
+	for _, b := range *list {
+		b.held = false
+		b.feedChildren()
+		b.copy.Forget()
+	}
+	*list = (*list)[:0]
+	return entries
 }
 
 // Holding reports that the branch still needs applied entries, for its release.
@@ -148,21 +168,15 @@ func (n *Node) Flush() shard.Instant {
 	next := sooner(n.catchUp.pump(n.host.Now), n.reviewOwed())
 	n.reviewRoutes()
 	n.tellProgress()
-	if len(n.held) == 0 {
+	if next = sooner(next, n.merging.flush(n.host.Now)); len(n.held) == 0 {
 		return next
 	}
 	if due := n.releasedAt.Add(n.release); n.host.Now < due {
 		return sooner(next, due)
 	}
-	if slices.ContainsFunc(n.held, (*Branch).hasEntries) { // Proofs alone must not make the next entries wait.
+	if release(&n.held) { // Proofs alone must not make the next entries wait.
 		n.releasedAt = max(n.releasedAt.Add(n.release), n.host.Now.Add(-spareReleases*n.release))
 	}
-	for _, b := range n.held {
-		b.held = false
-		b.feedChildren()
-		b.copy.Forget()
-	}
-	n.held = n.held[:0]
 	return next
 }
 
