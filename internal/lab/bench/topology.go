@@ -81,17 +81,24 @@ type topology []shardView
 
 func (l *Load) newTopology(s *survey.Survey, absent []shard.NodeID) topology {
 	views := make(topology, l.layout.Shards())
+	sets, seated := make([][]shard.NodeID, len(views)), map[shard.NodeID]bool{}
 	for _, id := range l.shards {
 		set := l.current.Load().Homes[id].Members
 		if config := s.Config(id); config.Epoch != 0 {
 			set = shard.Nodes(config.Members)
 		}
-		views[id] = l.newView(id, set, absent)
+		sets[id] = set
+		for _, node := range set {
+			seated[node] = true
+		}
+	}
+	for _, id := range l.shards {
+		views[id] = l.newView(id, sets[id], absent, seated)
 	}
 	return views
 }
 
-func (l *Load) newView(id shard.ID, set, absent []shard.NodeID) shardView {
+func (l *Load) newView(id shard.ID, set, absent []shard.NodeID, seated map[shard.NodeID]bool) shardView {
 	now := l.current.Load()
 	v := shardView{group: l.layout.Homes[id].Group, primary: set[0], region: now.RegionOf(set[0])}
 	idle := func(node shard.NodeID) bool { return slices.Contains(set, node) || slices.Contains(absent, node) }
@@ -111,7 +118,10 @@ func (l *Load) newView(id shard.ID, set, absent []shard.NodeID) shardView {
 			spare = append(spare, r)
 		}
 	}
-	if len(v.readers) == 0 {
+	// Clients spare the members of every sync set, and not only this shard's.
+	if free := slices.DeleteFunc(slices.Clone(v.readers), func(r *reader) bool { return seated[r.node.ID] }); len(free) > 0 {
+		v.readers = free
+	} else if len(v.readers) == 0 {
 		v.readers = spare
 	}
 	if now.Homes[id].Group != v.group {
