@@ -36,6 +36,7 @@ type call struct {
 	passing   bool   // A read that has its turn in a drought, until its pass ends.
 	dozing    bool
 	young     bool          // Its session is so new that every copy may have to wait for a proof.
+	direct    bool          // The write's attempt passes its forwarder by: see direct.go.
 	urgent    bool          // A write that waits for no company.
 	sentAt    shard.Instant // Of the write's last attempt.
 	startBy   shard.Instant // The deadline that that attempt carries.

@@ -13,7 +13,7 @@ import (
 // Usually it is a follower in the client's region that all its clients agree on, so a
 // primary has a few connections however many clients there are. Without such a follower it
 // is the primary. Only a search takes a shard off its usual way, and only a review brings
-// it back. Both go by a probe that has got through, and never by the clock.
+// it back. Both go by a probe that has got through, and never by the clock. direct.go has the rule for busy clients.
 
 // forwarders are a group's followers, in the order in which they should forward.
 type forwarders struct {
@@ -106,6 +106,8 @@ func (r *Router) wayOf(id shard.ID) *peer {
 	case r.gateways != nil:
 		return r.reader(&r.gateways.group, r.now())
 	case r.opts.Forwarder || primary != nil && primary.ID == r.opts.Self:
+		return primary
+	case d == nil && primary != nil && primary.direct.open:
 		return primary
 	case d == nil:
 		return r.usualWay(id)

@@ -66,6 +66,7 @@ func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.In
 	case c.plan.Node != "" || !retriable(response.Code), c.verb == wire.Revise && response.Code == wire.Trimmed:
 		r.fail(c, c.last)
 	case response.Code == wire.Overloaded:
+		p.leaveDirect(c, now)
 		r.backOff(c, now)
 	case c.verb == wire.Change:
 		r.writeFailed(c, p, now)

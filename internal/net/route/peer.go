@@ -62,6 +62,7 @@ type peer struct {
 	slowUntil    shard.Instant // The end of the wait that it last asked for, as a forwarder.
 
 	// As a primary.
+	direct   directWay
 	window   window
 	inWindow int // Open prompt writes that a forwarder has let out to it.
 	flood    flood

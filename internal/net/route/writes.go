@@ -40,6 +40,7 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 	if c.unsure && !c.repeat {
 		c.markRepeat()
 	}
+	c.direct = !c.forwarded && p.direct.open
 	c.sentAt, p.owesSince = now, cmp.Or(p.owesSince, now)
 	r.send(c, p, now, r.opts.Forwarder && !c.urgent)
 	r.limitAttempt(c, p, now)
@@ -59,7 +60,7 @@ func (r *Router) timeWrite(c *call, p *peer, now shard.Instant) {
 	n, trip := p.conn, r.trip(c, p)
 	excess := now.Sub(c.began) - trip
 	if !r.opts.Forwarder {
-		if !c.setBack {
+		if r.earnDirect(c, excess); !c.setBack {
 			n.excess += (min(excess, troubledAfter) - n.excess) / clientWeight
 		}
 		return
@@ -89,7 +90,7 @@ func (r *Router) writeDue(c *call, now shard.Instant) {
 			r.sendWrite(c, now)
 		}
 		return
-	case c.open(r.wayOf(c.shard)) == nil && (c.attempts[0].peer.failed(now) || now.Sub(c.sentAt) >= forwardFor):
+	case r.stuckDirectly(c, now), c.open(r.wayOf(c.shard)) == nil && (c.attempts[0].peer.failed(now) || now.Sub(c.sentAt) >= forwardFor):
 		r.sendWrite(c, now)
 		return
 	default:
@@ -100,6 +101,7 @@ func (r *Router) writeDue(c *call, now shard.Instant) {
 
 // writeFailed handles a refusal by p, or the end of its connection. Another way is for the search to find.
 func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
+	p.leaveDirect(c, now)
 	if c.last.Code == wire.Unavailable && (!c.forwarded || !p.held(c.sentAt, now)) {
 		r.doubtClock(p, now)
 	}
