@@ -45,7 +45,11 @@ func (n *Node) OnPoll(from *peer.Peer, m *wire.Poll, setOf func(shard.ID) *Set) 
 		return
 	}
 	n.openPolls = append(n.openPolls, o)
-	n.syncSoon()
+	// A poll reaches many followers at once, and their syncs would hold up a member's on the same disk. Their ticks
+	// are spread out, so each waits for its next, unless the answer has far to go.
+	if layout := n.host.Layout; layout.Distances.Between(layout.RegionOf(from.ID), layout.RegionOf(n.host.Self.Node)) > Tick {
+		n.syncSoon()
+	}
 }
 
 func (n *Node) answerPolls(synced replica.Mark) {
