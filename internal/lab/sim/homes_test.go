@@ -15,12 +15,14 @@ func BenchmarkHomes(b *testing.B) {
 	for name, s := range map[string]shape{
 		"none": {groups: 1}, "1group": {groups: 1, homes: all}, "2groups": {groups: 2, homes: all}, "3groups": {groups: 3, homes: all}, "6groups": {groups: 6, homes: all},
 	} {
-		s.nodes, s.shards, s.regions = 63, 86, len(world.Regions)
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				measureHomes(b, s)
-			}
-		})
+		s.nodes, s.shards, s.regions, s.hosts = 63, 86, len(world.Regions), 4
+		for processors, cores := range map[string]float64{"free": 0, "scant": 0.5} {
+			b.Run(name+"/"+processors, func(b *testing.B) {
+				for b.Loop() {
+					measureHomes(b, s, cores)
+				}
+			})
+		}
 	}
 }
 
@@ -67,9 +69,13 @@ func settled(t testing.TB, s shape) *cluster {
 	return c
 }
 
-func measureHomes(b *testing.B, s shape) {
-	const length = 3 * time.Second
+// measureHomes gives each machine so many cores. With none, work takes no time.
+func measureHomes(b *testing.B, s shape, cores float64) {
+	const length = 2 * time.Second
 	c := settled(b, s)
+	if cores > 0 {
+		c.limitProcessors(cores)
+	}
 	before := c.network.frames
 	for region, median := range writeFromHomes(c, time.Second/700, length) {
 		b.ReportMetric(median.Seconds()*1000, string(region)+"-ms")
@@ -86,5 +92,33 @@ func TestAWriteAtHomeCrossesBetweenRegionsOnce(t *testing.T) {
 		if ms := medians[region].Seconds() * 1000; ms < trips[1]*0.9 || ms >= trips[1]*2 || c.err != nil {
 			t.Errorf("the median from %s is %.1f ms, with round trips of %v: %v", region, ms, trips, c.err)
 		}
+	}
+}
+
+func TestAHeadSendsTheEntriesOfSixHomesInOneStream(t *testing.T) {
+	t.Parallel()
+	const writesEach = 100
+	c := settled(t, shape{nodes: 36, shards: 6, regions: len(world.Regions), homes: []shard.Region{placement.AllRegions}})
+	leaf := c.byID[c.layout.Neighbours(0, c.nodes[0].ID)[2]]
+	before := leaf.process.core.Heard().Frames
+	writeFromHomes(c, time.Second/writesEach, time.Second)
+	if frames := leaf.process.core.Heard().Frames - before; frames > 4*writesEach || c.err != nil {
+		t.Errorf("a leaf got %d frames for %d writes: %v", frames, len(world.Regions)*writesEach, c.err)
+	}
+	c.advance(250 * time.Millisecond) // For the last commit, and the longest way from there.
+	for _, truth := range c.truths {
+		if got, want := leaf.status(truth.id).Committed, c.byID[c.store.config(truth.id).Primary().Node].status(truth.id).Committed; got != want {
+			t.Errorf("the leaf has shard %d up to %v, and not %v", truth.id, got, want)
+		}
+	}
+}
+
+func TestInOneRegionABusyPrimaryWaitsForNoTimer(t *testing.T) {
+	t.Parallel()
+	median := func(gap time.Duration) time.Duration {
+		return writeFromHomes(settled(t, shape{nodes: 5, shards: 4, regions: 1}), gap, time.Second)[world.Regions[0]]
+	}
+	if idle, busy := median(50*time.Millisecond), median(time.Millisecond); busy > idle+time.Millisecond {
+		t.Errorf("a write takes %v on an idle primary, and %v on a busy one", idle, busy)
 	}
 }

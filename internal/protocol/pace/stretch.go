@@ -3,26 +3,26 @@ package pace
 import "time"
 
 const (
-	distanceShare  = 16
-	maxDistanceGap = 4 * time.Millisecond
-	// Writes that take up to promptWrite longer than their round trips are not late.
-	promptWrite = 3 * time.Millisecond
-	// Beyond that the gap grows quickly up to firstStretch, which saves most of the batches, and then slowly.
+	// SparingGap between batches saves most of their cost. With more, a long link would send each copy of a frame in its own packet.
+	SparingGap    = 3 * time.Millisecond
+	distanceShare = 12
+	// Writes that take up to promptWrite longer than their round trips are not late. Beyond that
+	// the gap grows quickly up to SparingGap, and then slowly.
+	promptWrite  = 3 * time.Millisecond
 	firstShare   = 3
-	firstStretch = 3 * time.Millisecond
 	stretchShare = 8
 	maxStretch   = 24 * time.Millisecond
 )
 
-// WriteGap returns the least time between batches of writes, given their round trips and how much
-// longer than those they take. It is a small share of what writes take anyway, and so nothing
+// WriteGap returns the least time between batches of writes, given the round trip of their link and how much
+// longer than their trips they take. It is a small share of what writes take anyway, and so nothing
 // where they are near and prompt. Batches cost more than the writes in them: fewer of them cross
 // a long link sooner, and give a cluster that has fallen behind the room to catch up.
 // journal/write-path.md has the measurements.
-func WriteGap(trips, excess time.Duration) time.Duration {
-	gap := min(trips/distanceShare, maxDistanceGap)
+func WriteGap(trip, excess time.Duration) time.Duration {
+	gap := min(trip/distanceShare, SparingGap)
 	if excess <= promptWrite {
 		return gap
 	}
-	return max(gap, min((excess-promptWrite)/firstShare, firstStretch), min(excess/stretchShare, maxStretch))
+	return max(gap, min((excess-promptWrite)/firstShare, SparingGap), min(excess/stretchShare, maxStretch))
 }

@@ -3,7 +3,6 @@ package syncset
 import (
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/pace"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -11,6 +10,8 @@ import (
 const (
 	// maxSyncWait is how long a batch waits for the last one's sync.
 	maxSyncWait = 3 * time.Millisecond
+	// Until fewWrites wait for the disk, later ones leave at once. That starts the secondaries' syncs sooner, for a few more frames.
+	fewWrites = 4
 	// fullBatchBytes is a batch that gains nothing by waiting longer.
 	fullBatchBytes = 256 << 10
 )
@@ -19,31 +20,34 @@ const (
 // them together. The batch then shares everything that follows: the frames to the
 // secondaries, three fsyncs, and every edge of the tree.
 //
-// Entries wait for two reasons. Batches keep the gap of pace.WriteGap. And
-// all wait while this node syncs the last batch, since they could not commit sooner.
+// Entries wait for two reasons. Batches keep the tempo's gap. And
+// they wait while this node syncs several earlier writes, since they could hardly commit sooner.
 type gathering struct {
-	dueAt shard.Instant
-	bytes int
-	sets  []*Set // Those whose entries wait.
-	sent  bool   // A batch left in this step.
+	dueAt  shard.Instant
+	bytes  int
+	writes int
+	sets   []*Set // Those whose entries wait.
+	sent   bool   // A batch left in this step.
 
-	sentAt   shard.Instant
-	gap      time.Duration
-	gapAt    shard.Instant // The round in which that was worked out.
-	farthest time.Duration // The longest round trip to a far secondary since then.
+	sentAt shard.Instant
+	tempo
 
 	// The last batch is on the disk once the log is synced up to mark. The next waits
 	// for that until syncingUntil, so that a stalled disk is still seen as one.
 	mark         replica.Mark
 	syncingUntil shard.Instant
+	unsynced     int // About how many writes have left and are not on the disk.
+	lastWrites   int // Those of the last batch.
 }
 
 func (g *gathering) due(now shard.Instant) bool {
-	return now >= max(g.dueAt, g.syncingUntil) || g.bytes >= fullBatchBytes
+	return now >= g.dueAt && (g.unsynced < fewWrites || now >= g.syncingUntil) || g.bytes >= fullBatchBytes
 }
 
 // arrive notes a write that was logged.
 func (g *gathering) arrive(now shard.Instant, bytes int, overlaps, urgent bool) {
+	g.writes++
+	g.sample.writes++
 	if g.dueAt = now; overlaps {
 		g.dueAt = max(now, g.sentAt.Add(g.gap))
 	}
@@ -69,14 +73,8 @@ func (g *gathering) holds(p *primary) bool {
 // Gather comes before the Flush of any Set. It marks the copies whose batch or notice is due.
 func (n *Node) Gather() {
 	g := &n.gathering
-	if g.gapAt != n.roundAt {
-		var slowest time.Duration
-		for _, d := range n.delays {
-			if d.current {
-				slowest = max(slowest, d.smooth)
-			}
-		}
-		g.gap, g.gapAt, g.farthest = pace.WriteGap(g.farthest, slowest), n.roundAt, 0
+	if g.sample.since != n.roundAt {
+		g.retime(n.roundAt, n.delays)
 	}
 	if n.notices.begin(n.host.Now, g); !g.due(n.host.Now) {
 		return
@@ -91,11 +89,12 @@ func (n *Node) Gather() {
 // syncing notes that the batch which left in this step ends at mark.
 func (g *gathering) syncing(now shard.Instant, mark replica.Mark) {
 	g.mark, g.syncingUntil = mark, now.Add(maxSyncWait)
+	g.unsynced, g.lastWrites, g.writes = g.unsynced+g.writes, g.writes, 0
 }
 
 func (g *gathering) synced(mark replica.Mark) {
-	if mark >= g.mark {
-		g.syncingUntil = 0
+	if g.unsynced = g.lastWrites; mark >= g.mark {
+		g.unsynced = 0
 	}
 }
 

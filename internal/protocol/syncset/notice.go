@@ -42,7 +42,7 @@ func (n *notices) tick() {
 
 // begin decides for a step, and marks the copies whose notices are due.
 func (n *notices) begin(now shard.Instant, g *gathering) {
-	n.due = n.gap == 0 || now.Sub(g.sentAt) > n.gap || now >= n.latest(g) || now >= n.sentAt.Add(n.gap) && len(g.sets) > 0 && g.due(now)
+	n.due = n.gap == 0 || !g.busy || now >= n.latest(g) || now >= n.sentAt.Add(n.gap) && len(g.sets) > 0 && g.due(now)
 	if !n.due {
 		return
 	}

@@ -168,12 +168,15 @@ func (p *primary) tick() {
 	p.noteDebts()
 	p.measureDelays()
 	p.noteLoss()
+	for _, o := range p.others {
+		if o.standing == listed {
+			p.node.gathering.observe(o)
+		}
+	}
 	if slices.ContainsFunc(p.others, func(o *other) bool { return o.standing == listed && !o.near }) {
 		for _, o := range p.others {
 			if o.standing == listed && o.near {
 				p.node.notices.observe(o.peer.RoundTrip())
-			} else if g := &p.node.gathering; o.standing == listed {
-				g.farthest = max(g.farthest, o.fairTrip)
 			}
 		}
 	}
@@ -307,6 +310,9 @@ func (p *primary) commit() {
 	}
 	first := !p.started()
 	p.copy.Commit(floor)
+	if len(p.batches) > 0 {
+		p.node.gathering.committed(p.host.Now.Sub(p.batches[0].at))
+	}
 	p.batches = slices.DeleteFunc(p.batches, func(b batch) bool { return b.end <= floor })
 	if first {
 		p.prove()
