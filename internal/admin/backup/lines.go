@@ -82,7 +82,14 @@ func (n *wholeNumber) UnmarshalJSON(text []byte) error {
 var strict = json.RejectUnknownMembers(true)
 
 // parseLine returns a row that shares no memory with line.
-func parseLine(line []byte) (row item, err error) {
+func parseLine(line []byte) (item, error) {
+	if row, ok := parsePlainLine(line); ok {
+		return row, nil
+	}
+	return parseRecord(line)
+}
+
+func parseRecord(line []byte) (row item, err error) {
 	var r record
 	if err := json.Unmarshal(line, &r, strict); err != nil {
 		return row, cmp.Or(explainPacked(line), explainJSON(err))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -116,4 +117,25 @@ func TestBrokenUTF16EndsTheInputAtItsLine(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestThePlainParserAgreesWithTheGeneralOne(t *testing.T) {
+	letter := rapid.SampledFrom([]byte("a0=\"\\}, \r\xff"))
+	rapid.Check(t, func(t *rapid.T) {
+		row := shard.Row{Key: rapid.SliceOfN(letter, 0, 6).Draw(t, "key"), Value: rapid.SliceOfN(letter, 0, 6).Draw(t, "value")}
+		row.ExpiresAt = rapid.SampledFrom([]shard.WallTime{0, maxSeconds + 1, 1 << 62}).Draw(t, "expiry")
+		line := bytes.TrimSpace(appendLine(nil, item{Row: row}))
+		if _, ok := parsePlainLine(line); !ok {
+			t.Fatalf("%s is not plain", line)
+		}
+		slip := rapid.SliceOfN(letter, 0, 1).Draw(t, "slip")
+		for i := range 2 * len(line) {
+			changed := slices.Concat(line[:i/2], slip, line[i/2+i%2:])
+			if got, ok := parsePlainLine(changed); ok {
+				if want, err := parseRecord(changed); err != nil || got.canonical() != want.canonical() {
+					t.Fatalf("%q gave %v, want %v, %v", changed, got, want, err)
+				}
+			}
+		}
+	})
 }
