@@ -4,9 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"iter"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -50,78 +47,6 @@ func (l *Loaded) add(more Loaded) {
 	l.Rows, l.Expired, l.Kept = l.Rows+more.Rows, l.Expired+more.Expired, l.Kept+more.Kept
 }
 
-// round is the rows that are written together. It holds only the last row for
-// each key, so its batches may commit in any order.
-type round struct {
-	rows  map[string]item
-	bytes int
-	Loaded
-}
-
-// inbox hands rounds from the goroutine that reads to the one that writes. The
-// writer takes whatever has come, so a slow input is not held back.
-type inbox struct {
-	mu      sync.Mutex
-	changed sync.Cond
-	filling round
-	closed  bool
-	err     error
-}
-
-func (in *inbox) put(row item, line Line) error {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	r := &in.filling
-	for !in.closed && (r.Rows >= maxRoundRows || r.bytes >= maxRoundBytes) {
-		in.changed.Wait()
-	}
-	if in.closed {
-		return context.Canceled
-	}
-	size := row.cost()
-	if row.continues {
-		if earlier, ok := r.rows[string(row.Key)]; ok && earlier.Type != row.Type {
-			return fmt.Errorf("line %d: it continues the key %.100q, which is of another type", line, row.Key)
-		} else if ok {
-			row = earlier.extended(row)
-		}
-	}
-	if r.rows == nil {
-		r.rows = map[string]item{}
-		in.changed.Broadcast()
-	}
-	r.rows[string(row.Key)] = row
-	r.Through, r.Rows, r.bytes = line, r.Rows+1, r.bytes+size
-	if row.ExpiresAt != 0 && int64(row.ExpiresAt) <= time.Now().UnixMilli() {
-		r.Expired++
-	}
-	return nil
-}
-
-// take returns the next round. After the last, it returns an empty one and why.
-func (in *inbox) take() (round, error) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for in.filling.rows == nil && !in.closed {
-		in.changed.Wait()
-	}
-	r := in.filling
-	if in.filling = (round{}); r.rows == nil {
-		return r, in.err
-	}
-	in.changed.Broadcast()
-	return r, nil
-}
-
-func (in *inbox) close(err error) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if !in.closed {
-		in.closed, in.err = true, err
-		in.changed.Broadcast()
-	}
-}
-
 // load stores the rows that source emits after line before, and tells stored after
 // each round. A round commits before the next is sent, so the last row for a key
 // wins. If source fails, all that it emitted is stored first.
@@ -135,19 +60,19 @@ func (c *Cluster) load(ctx context.Context, before Line, source func(emitter) er
 func (c *Cluster) loadWith(
 	ctx context.Context, locks []*lock, before Line, source func(emitter) error, stored func(context.Context, Loaded) error,
 ) (Loaded, error) {
-	in := new(inbox)
+	in := &inbox{distinct: locks != nil}
 	in.changed.L = &in.mu
 	defer in.close(nil)
 	writing, cancel := withGrace(ctx)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { in.close(ctx.Err()) })()
 	go func() { in.close(source(in.put)) }()
-	for done := (Loaded{Through: before}); ; {
-		r, err := in.take()
-		if r.rows == nil {
+	for done, r := (Loaded{Through: before}), (round{}); ; {
+		var err error
+		if r, err = in.take(r); r.Rows == 0 {
 			return done, err
 		}
-		if err := c.writeItems(writing, maps.Values(r.rows), locks); err != nil {
+		if err := c.writeItems(writing, r.rows, locks); err != nil {
 			return done, err
 		}
 		done.add(r.Loaded)
@@ -165,22 +90,41 @@ func withGrace(ctx context.Context) (context.Context, context.CancelFunc) {
 	return longer, func() { stop(); cancel() }
 }
 
+// batch is the ops for one write.
+type batch struct {
+	ops   []shard.Op
+	bytes int
+}
+
+var (
+	spareBatches = sync.Pool{New: func() any { return new(batch) }}
+	spareFrames  = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+func encodedSize(req *wire.Request) int {
+	frame := spareFrames.Get().(*[]byte)
+	defer spareFrames.Put(frame)
+	*frame = req.Append((*frame)[:0])
+	return len(*frame)
+}
+
 // writeItems stores items in any order. The rest of a large collection follows its first piece, which replaces the key.
-func (c *Cluster) writeItems(ctx context.Context, items iter.Seq[item], locks []*lock) error {
-	type batch struct {
-		ops   []shard.Op
-		bytes int
-	}
+func (c *Cluster) writeItems(ctx context.Context, items []item, locks []*lock) error {
 	writes, writing := errgroup.WithContext(ctx)
 	writes.SetLimit(batchesInFlight)
 	filling := map[shard.ID]*batch{}
 	send := func(id shard.ID) {
-		ops := filling[id].ops
+		b := filling[id]
 		delete(filling, id)
-		writes.Go(func() error { return c.write(writing, ops...) })
+		writes.Go(func() error {
+			err := c.write(writing, b.ops...)
+			*b = batch{ops: slices.Delete(b.ops, 0, len(b.ops))}
+			spareBatches.Put(b)
+			return err
+		})
 	}
 	var later []item
-	for row := range items {
+	for _, row := range items {
 		if row.Type.IsCollection() {
 			pieces := row.pieces()
 			row, later = pieces[0], append(later, pieces[1:]...)
@@ -195,7 +139,7 @@ func (c *Cluster) writeItems(ctx context.Context, items iter.Seq[item], locks []
 			b = nil
 		}
 		if b == nil {
-			b = new(batch)
+			b = spareBatches.Get().(*batch)
 			if filling[id] = b; locks != nil {
 				b.ops = append(b.ops, locks[id].check())
 			}
@@ -208,7 +152,7 @@ func (c *Cluster) writeItems(ctx context.Context, items iter.Seq[item], locks []
 	if err := writes.Wait(); err != nil || later == nil {
 		return err
 	}
-	return c.writeItems(ctx, slices.Values(later), locks)
+	return c.writeItems(ctx, later, locks)
 }
 
 func (c *Cluster) write(ctx context.Context, ops ...shard.Op) error {
@@ -227,7 +171,7 @@ func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Position, e
 func (c *Cluster) Commit(ctx context.Context, ops []shard.Op) (shard.Outcome, shard.Position, error) {
 	req := wire.Request{Verb: wire.Change, Shard: ops[0].Shard(c.shards), Write: shard.Write{Ops: ops}, Restoring: true}
 	rand.Read(req.Write.ID[:])
-	bytes := len(req.Append(nil))
+	bytes := encodedSize(&req)
 	if err := c.window.enter(ctx, bytes, false); err != nil {
 		return shard.Outcome{}, 0, err
 	}
