@@ -18,11 +18,15 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -53,9 +57,14 @@ func awaitThat(t *testing.T, claim string, holds func() bool) {
 
 // archived returns what a restore would store.
 func archived(ctx context.Context, from Origin) (table, error) {
+	_, tab, err := replayed(ctx, from)
+	return tab, err
+}
+
+func replayed(ctx context.Context, from Origin) (*source, table, error) {
 	s, err := from.open(ctx, noCut)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer s.close()
 	tab, parts := table{}, firstShards(len(s.manifest.Shards))
@@ -65,7 +74,7 @@ func archived(ctx context.Context, from Origin) (table, error) {
 			err = s.read(ctx, part, 1, tab.add)
 		}
 	}
-	return tab, err
+	return s, tab, err
 }
 
 // awaitArchived waits until the archive covers the moment.
@@ -260,4 +269,71 @@ func TestAWriteOfAnUnmeasuredPrimaryIsDatedLate(t *testing.T) {
 			t.Errorf("%+v got the date %d and the doubt %d", step, got.date, got.doubt)
 		}
 	}
+}
+
+func TestEveryMomentIsAPrefixOfTheHistoryThroughFailovers(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 5, Shards: 4})
+	c, store := connect(t, cluster, ""), depot.Folder(t.TempDir())
+	client, err := cascade.Dial(t.Context(), strings.Join(cluster.Addrs(), ","), cascade.Options{Timeout: time.Minute})
+	must(t, err)
+	defer client.Close()
+	var h history
+	running, stopWriting := context.WithCancel(t.Context())
+	writers, running := errgroup.WithContext(running)
+	defer stopWriting()
+	for range 4 {
+		writers.Go(func() (err error) {
+			for err == nil && clock.Sleep(running, time.Millisecond) == nil {
+				err = h.write(t.Context(), client)
+			}
+			return err
+		})
+	}
+	a, stop := follow(t, c, store, FollowOptions{})
+	var moments []time.Time
+	var lag, missed, extra time.Duration
+	for _, harm := range []func(*devcluster.Process){(*devcluster.Process).Kill, (*devcluster.Process).Pause} {
+		victim := primaryOf(t, cluster, c, 0)
+		harm(victim.Process)
+		defer victim.Resume()
+		for range 15 {
+			time.Sleep(segmentEvery / 10)
+			moments, lag = append(moments, time.Now()), max(lag, a.Standing().Lag)
+		}
+	}
+	stopWriting()
+	must(t, writers.Wait())
+	awaitArchived(t, store, time.Now())
+	_ = stop() // The paused node may hold up its last reads, which this test does not need.
+
+	for _, at := range moments {
+		s, rows, err := replayed(t.Context(), Origin{store, at})
+		must(t, err)
+		for id, r := range s.replays {
+			s.manifest.Shards[id].Position = r.last.Position
+		}
+		rows.mustEqual(t, h.at(s.manifest))
+		for _, w := range h.writes {
+			if w.Position <= s.replays[w.Shard].last.Position {
+				extra = max(extra, w.began.Sub(at))
+			} else {
+				missed = max(missed, at.Sub(w.ended))
+			}
+		}
+	}
+	t.Logf("of %d writes, a moment missed one from %v before it, and had one from %v after it; the lag reached %v", len(h.writes), missed, extra, lag)
+	if extra > probeLife/2 {
+		t.Error("a moment has a later write")
+	}
+}
+
+func TestANewGenerationIsAGap(t *testing.T) {
+	e, store := newEmptied(t), depot.Folder(t.TempDir())
+	a, _ := follow(t, e.Cluster, store, FollowOptions{})
+	e.resume(t)
+	awaitThat(t, "every shard has a new base", func() bool {
+		rows, _ := archived(t.Context(), Origin{Store: store})
+		return maps.Equal(rows, e.rows) && a.Standing().LastGap.Unix() > 0
+	})
 }

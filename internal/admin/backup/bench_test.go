@@ -27,23 +27,22 @@ import (
 
 var (
 	benchMegabytes = flag.Int("bench.mb", 150, "megabytes of keys and values for BenchmarkGroup")
+	benchShards    = flag.Int("bench.shards", 86, "its shards")
 	benchNodes     = flag.Int("bench.nodes", 3, "its copies")
 	benchTrip      = flag.Duration("bench.trip", 0, "the round trip between them")
 )
 
-const benchShards = 86
-
 // writeUsers makes a backup of users with 24 rows each, of about 150 bytes that compress to a half. It returns their size.
 func writeUsers(b *testing.B, dir string) (size int64) {
 	const userRows, userBytes = 24, 3600
-	tags := make([][]string, benchShards)
+	tags := make([][]string, *benchShards)
 	for user := range *benchMegabytes * 1e6 / userBytes {
 		tag := fmt.Sprintf("u%09d", user)
-		id := shard.OfTag([]byte(tag), benchShards)
+		id := shard.OfTag([]byte(tag), *benchShards)
 		tags[id] = append(tags[id], tag)
 	}
 	m, random, noise := &Manifest{Format: Format, Finished: now()}, rand.NewChaCha8([32]byte{}), make([]byte, 60)
-	for id := range shard.ID(benchShards) {
+	for id := range shard.ID(*benchShards) {
 		var lines []byte
 		for _, tag := range tags[id] {
 			for n := range userRows {
@@ -63,7 +62,7 @@ func writeUsers(b *testing.B, dir string) (size int64) {
 // sumAndRemove returns the checksum of a backup's lines.
 func sumAndRemove(b *testing.B, dir string) string {
 	d := newDigest()
-	for id := range shard.ID(benchShards) {
+	for id := range shard.ID(*benchShards) {
 		packed, err := os.ReadFile(partPath(dir, id))
 		must(b, err)
 		lines, err := unpacker().DecodeAll(packed, nil)
@@ -111,7 +110,7 @@ func awaitCopies(b *testing.B, c *Cluster) {
 func BenchmarkGroup(b *testing.B) {
 	dir := b.TempDir()
 	megabytes := float64(writeUsers(b, dir)) / 1e6
-	cluster := devclustertest.Start(b, devcluster.Options{Nodes: *benchNodes, Followers: cmp.Or(*benchNodes-3, devcluster.NoFollowers), Shards: benchShards, Faults: true})
+	cluster := devclustertest.Start(b, devcluster.Options{Nodes: *benchNodes, Followers: cmp.Or(*benchNodes-3, devcluster.NoFollowers), Shards: *benchShards, Faults: true})
 	c := New(connect(b, cluster, "").router, io.Discard)
 	for _, node := range cluster.Nodes {
 		must(b, node.SetFaults(fault.Rules{SendDelay: *benchTrip / 2}))

@@ -35,17 +35,19 @@ type history struct {
 
 type acked struct {
 	cascade.Written
-	key, value string // No value means a delete.
+	began, ended time.Time
+	key, value   string // No value means a delete.
 }
 
 func (h *history) write(ctx context.Context, client *cascade.Client) (err error) {
-	w := acked{key: fmt.Sprint("key", rand.N(300))}
+	w := acked{key: fmt.Sprint("key", rand.N(300)), began: time.Now()}
 	if rand.N(4) == 0 {
 		w.Written, err = client.Delete(ctx, w.key)
 	} else {
 		w.value = fmt.Sprint(rand.Uint64())
 		w.Written, err = client.Put(ctx, w.key, []byte(w.value))
 	}
+	w.ended = time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.writes = append(h.writes, w)

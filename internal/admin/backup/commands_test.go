@@ -80,6 +80,15 @@ func await(t *testing.T, attempt func() error) {
 	must(t, keepTrying(t.Context(), patience, func(context.Context) error { return attempt() }))
 }
 
+func primaryOf(t *testing.T, cluster *devcluster.Cluster, c *Cluster, id shard.ID) *devcluster.Node {
+	var primary shard.NodeID
+	awaitThat(t, "a node names the primary", func() bool {
+		primary = survey.Shard(t.Context(), c.router, id).Config(id).Primary().Node
+		return primary != ""
+	})
+	return cluster.Node(primary)
+}
+
 // quietMoment returns a time that is further from any write than a date can be wrong.
 func quietMoment() time.Time {
 	time.Sleep(probeLife / 2)
@@ -137,7 +146,7 @@ func testUndoingMistakes(o operator) {
 	unwatched, wanted := quietMoment(), maps.Clone(rows)
 	writeRound(t, c, rows, 4)
 	archiver = o.follow(cluster)
-	cluster.Node(survey.Shard(t.Context(), c.router, 0).Config(0).Primary().Node).Kill()
+	primaryOf(t, cluster, c, 0).Kill()
 	writeRound(t, c, rows, 5)
 	afterFailover := "--at=" + time.Now().Format(time.RFC3339Nano)
 	await(t, func() error { return o.command("restore", nil, afterFailover, "--check").Run() })
@@ -196,7 +205,7 @@ func testGroupsSideBySide(o operator) {
 	c := connect(t, target, "")
 	o.refuses("--begin first", "restore", target, "--group=0")
 	o.says("group 1 has 2 shards", "restore", target, "--begin")
-	bothGroups("restore", target, target.Node(survey.Shard(t.Context(), c.router, 3).Config(3).Primary().Node).Kill)
+	bothGroups("restore", target, primaryOf(t, target, c, 3).Kill)
 	c.wantLocked(t, wire.Request{Verb: wire.Get, Keys: [][]byte{shard.KeyIn(0, c.shards)}})
 	o.says("restored 0 rows", "restore", target, "--resume")
 	exported(t, c).mustEqual(t, rows)

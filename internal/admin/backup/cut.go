@@ -18,6 +18,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // newest is the moment of a restore that takes all that an archive has.
@@ -71,13 +72,26 @@ func (o Origin) openArchive(ctx context.Context, earlier func(context.Context) (
 		if begun.At != c.At {
 			return nil, fmt.Errorf("the cluster holds an unfinished restore of this archive %s; finish that with --resume, or restore into a new cluster", begun)
 		}
-		c = begun
+		return a.sourceAt(ctx, begun)
 	}
+	for ; ; clear(c.Ends) {
+		s, err := a.sourceAt(ctx, c)
+		// An archiver may be about to store a moment that has only just passed.
+		if err != nil || c.At <= s.covers.until || time.Since(o.At).Abs() > maxLag {
+			return s, err
+		}
+		if err := clock.Sleep(ctx, pollEvery); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (a *archive) sourceAt(ctx context.Context, c *cut) (*source, error) {
 	states, err := a.statesAt(ctx, c)
 	if err != nil {
 		return nil, err
 	}
-	s := &source{store: o.Store, archive: a, cut: c, checked: make([]bool, a.Shards), replays: make([]replay, a.Shards)}
+	s := &source{store: a.store, archive: a, cut: c, checked: make([]bool, a.Shards), replays: make([]replay, a.Shards)}
 	return s, s.chooseBases(states)
 }
 
