@@ -1,23 +1,12 @@
 package route
 
-import (
-	"time"
-
-	"github.com/cascade-kv/cascade/internal/shard"
-)
+import "github.com/cascade-kv/cascade/internal/shard"
 
 // A thin client's reads each travel alone. Waking the connection's writer for one takes a
 // fifth of its cost, and finds it no company. So its caller sends it.
 
 // aloneAfter is how many attempts in a row must have found nothing else in flight.
 const aloneAfter = 3
-
-const (
-	// ackDelay is how long Linux lets an acknowledgement wait for a packet that goes the same way.
-	ackDelay = 40 * time.Millisecond
-	// thinGap between two requests makes it unlikely that the next comes so soon.
-	thinGap = 4 * ackDelay
-)
 
 // spareAck comes before a request on an idle connection. If its answer's acknowledgement
 // rides on the next request, the read takes two packets and not three.

@@ -13,18 +13,10 @@ import (
 // cluster had worked them off. So a forwarder lets new writes pass, and gives the late ones the room that is left.
 
 const (
-	// A confirmed late write makes room for two if it met no queue, for one if it queued for arrearsDelay,
-	// and at least for leastEarned.
-	arrearsDelay = 200 * time.Millisecond
-	leastEarned  = 0.25
+	leastEarned = 0.25 // By a confirmed late write, however long it has queued.
 	// Whatever the answers, freeArrears may leave at once, and arrearsRate a second. So a small load never waits.
 	freeArrears = 128
 	arrearsRate = 64
-	// The first to leave are at least as many as came in firstArrears, which is about one round trip. So
-	// a primary with room takes them as fast as they came, and none waits much longer than the outage did.
-	firstArrears = 400 * time.Millisecond
-	// A write with only lastChance left waits for no room. New writes had better be late than that it fails.
-	lastChance = 4 * time.Second
 )
 
 // arrears are the late writes that wait for a forwarder's link. The primary has not seen them.

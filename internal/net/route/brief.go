@@ -12,14 +12,6 @@ import (
 // holds cannot be called back then. So such a write's attempts are brief: a node refuses one that comes
 // late, and it is repeated only if it is still wanted. A node that answers, but slowly, gets the full time.
 
-const (
-	briefAttempt = time.Second
-	// byteTime adds what a request, and the unanswered ones before it, take on a link of a megabit a second.
-	byteTime = 8 * time.Microsecond
-	// slowFor is how long a slow answer speaks for its node.
-	slowFor = 2 * briefAttempt
-)
-
 // primaryUnheard ends the reason of a forwarder that gives an attempt up in silence. The network may be holding
 // that attempt, so the refusal is no slow answer. Every version of the wire protocol can carry it.
 const primaryUnheard = "; the forwarder does not hear the primary"

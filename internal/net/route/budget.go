@@ -16,16 +16,10 @@ const (
 	// The balance drifts toward idleRetries over budgetLife. So it holds about a second
 	// of the client's own calls, and a thin client saves up nothing.
 	idleRetries = 20
-	budgetLife  = 10 * time.Second
 	// Extra attempts may open extraDials connections at once, and one in each extraDialGap.
-	extraDials   = 2
-	extraDialGap = 1500 * time.Millisecond
-	calmDialGap  = 4 * extraDialGap // For a search or a tour that has tried the likely nodes.
+	extraDials = 2
 
-	maxOverloads  = 3 // Refusals for overload that end a call.
-	overloadPause = 20 * time.Millisecond
-
-	maxPause = 256 * time.Millisecond // Between two attempts of a call that keeps being refused.
+	maxOverloads = 3 // Refusals for overload that end a call.
 )
 
 // budget is a token bucket for extra attempts, filled by first attempts.

@@ -15,14 +15,6 @@ import (
 // keep them busy for good. So a router keeps its places in the lines of its readers and ways, and makes
 // few other dials. It never stops making them, since anybody can send a notice.
 
-const (
-	// A router is in a crowd for crowdedFor after a node has shown that it runs and is short of time.
-	crowdedFor = link.NoticeEvery + time.Second
-	// Its spare dials are then this far apart.
-	crowdedDialGap = 2 * extraDialGap
-	longestRedial  = extraDialGap
-)
-
 // crowd is what a router has seen of the load on the nodes.
 type crowd struct {
 	until  shard.Instant

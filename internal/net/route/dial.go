@@ -20,9 +20,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// seedDelay is short, since a caller waits for its first layout.
-const seedDelay = 100 * time.Millisecond
-
 // Seeds splits a list of addresses at commas and spaces.
 func Seeds(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
 

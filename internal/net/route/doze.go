@@ -10,13 +10,6 @@ import (
 // While a group serves no read at all, a few look for a node that does, and the others doze until
 // one has found it. So an outage costs a client and its nodes no more as the reads pile up.
 
-const (
-	passGap = 125 * time.Millisecond // Between the starts of two passes.
-	// A read dozes for a beat, and dozeForEach open read, up to maxDoze.
-	dozeForEach = 8 * time.Millisecond
-	maxDoze     = 1500 * time.Millisecond
-)
-
 // drought is a time in which a group serves no read.
 type drought struct {
 	since    shard.Instant // Zero if there is none.

@@ -2,7 +2,6 @@ package route
 
 import (
 	"context"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -12,11 +11,8 @@ import (
 // question behind it, before all of it has come. But a frozen node's machine takes bytes too.
 // So only those count that were on their way when the node was last heard, or first asked.
 
-const (
-	// largeFrame takes a quarter of a second at half a megabit a second.
-	largeFrame = 16 << 10
-	flowPoll   = 100 * time.Millisecond
-)
+// largeFrame takes a quarter of a second at half a megabit a second.
+const largeFrame = 16 << 10
 
 // upload follows a connection's large frames. Its numbers are those of link.Progress.
 type upload struct {

@@ -11,14 +11,6 @@ import (
 // A forwarder hands a write back only if it cannot place it with the primary. One that is on an open
 // link stays there, however slow the primary is, since a repeat could only join the same queue again.
 
-const (
-	// forwardFor is how long a forwarder tries to place a write.
-	forwardFor = 3 * time.Second
-	// maxForwardSilence replaces maxSilence on a forwarder's links, which the kernel ends if the
-	// network is at fault. Members that were only stopped then find their writes, and no handshakes.
-	maxForwardSilence = 12 * time.Second
-)
-
 // Forward passes on a write that a client marked so. Only a router with Options.Forwarder takes one.
 func (r *Router) Forward(req *wire.Request, to Receiver) {
 	r.Submit(req, Plan{Timeout: MaxWriteTimeout}, to)

@@ -9,17 +9,7 @@ import (
 )
 
 const (
-	gateWindow = 250 * time.Millisecond
-	// A queue stands if every answer in a window took standingDelay longer than the trip.
-	standingDelay = 100 * time.Millisecond
-	// A standing queue is cut to what is answered in keptQueue, or to leastOpen.
-	keptQueue = 500 * time.Millisecond
 	leastOpen = 64
-	// It may also hold usualQueue of the load that was answered before it formed. So a
-	// disk that stalls for less than that costs an ordinary load no request.
-	usualQueue = time.Second
-	// limitLife is how long a limit outlasts the queue that set it.
-	limitLife = 3 * time.Second
 	// From crowdedCalls on, a shard gets only its even share of maxCalls.
 	crowdedCalls = maxCalls / 4 * 3
 )
@@ -36,10 +26,10 @@ type gate struct {
 
 	// Guarded by Router.mu.
 	outage       outage
-	windowEndsAt shard.Instant
+	sampleEndsAt shard.Instant
 	answers      int32
-	usual        int32 // Answers in usualQueue, in the busiest recent window with no queue or limit.
-	quick        bool  // Some answer in this window did not queue.
+	usual        int32 // Answers in usualQueue, in the busiest recent sample with no queue or limit.
+	quick        bool  // Some answer in this sample did not queue.
 }
 
 // gates are one shard's.
@@ -134,10 +124,10 @@ func (g *gate) limited(now shard.Instant) bool { return int64(now) < g.limitEnds
 
 // answered notes an answer that took this much longer than the trip.
 func (g *gate) answered(delay time.Duration, now shard.Instant) {
-	if now >= g.windowEndsAt {
+	if now >= g.sampleEndsAt {
 		limit := g.limit.Load()
-		// A crowded node answers in bursts, so a window may have run long.
-		lasted := gateWindow + now.Sub(g.windowEndsAt)
+		// A crowded node answers in bursts, so a sample may have run long.
+		lasted := sampleFor + now.Sub(g.sampleEndsAt)
 		answeredIn := func(d time.Duration) int32 { return int32(time.Duration(g.answers) * d / lasted) }
 		// Slow answers to a few calls are no queue, and a limit would only shed the next burst.
 		queued := g.queued() >= leastOpen/2 || g.limited(now)
@@ -151,7 +141,7 @@ func (g *gate) answered(delay time.Duration, now shard.Instant) {
 			limit, g.usual = 0, max(answeredIn(usualQueue), g.usual-g.usual/8)
 		}
 		g.limit.Store(limit)
-		g.windowEndsAt, g.answers, g.quick = now.Add(gateWindow), 0, false
+		g.sampleEndsAt, g.answers, g.quick = now.Add(sampleFor), 0, false
 	}
 	g.answers++
 	g.quick = g.quick || delay < standingDelay

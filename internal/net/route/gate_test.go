@@ -15,7 +15,7 @@ func TestGateClosesOnlyOnAStandingQueue(t *testing.T) {
 	g.open.Store(20 * perWindow)
 	run := func(windows int, delay func(i int) time.Duration) {
 		for i := range windows * perWindow {
-			now = now.Add(gateWindow / perWindow)
+			now = now.Add(sampleFor / perWindow)
 			g.answered(delay(i), now)
 		}
 	}
@@ -26,12 +26,12 @@ func TestGateClosesOnlyOnAStandingQueue(t *testing.T) {
 		t.Error("it sheds although some answers are quick")
 	}
 	run(3, slow)
-	if limit := g.limit.Load(); r.shed(g) == nil || limit != perWindow*int32(usualQueue/gateWindow) {
+	if limit := g.limit.Load(); r.shed(g) == nil || limit != perWindow*int32(usualQueue/sampleFor) {
 		t.Errorf("a standing queue under the usual load has the limit %d", limit)
 	}
 	g.usual = 0 // As if the load had come out of nothing.
 	run(1, slow)
-	if limit := g.limit.Load(); r.shed(g) == nil || limit != perWindow*int32(keptQueue/gateWindow) {
+	if limit := g.limit.Load(); r.shed(g) == nil || limit != perWindow*int32(keptQueue/sampleFor) {
 		t.Errorf("a standing queue has the limit %d", limit)
 	}
 	if r.shed(&r.gates[0].reads) != nil || r.shed(&r.gates[1].writes) != nil {
@@ -102,7 +102,7 @@ func TestALoneSlowAnswerShedsNoLaterBurst(t *testing.T) {
 	g, now := &r.gates[0].writes, r.now()
 	g.open.Store(1)
 	g.answered(time.Second, now)
-	g.answered(0, now.Add(gateWindow))
+	g.answered(0, now.Add(sampleFor))
 	if g.open.Store(10 * leastOpen); r.shed(g) != nil {
 		t.Error("one slow call was taken for a queue")
 	}

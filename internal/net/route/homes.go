@@ -9,13 +9,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// A restore may replace an empty cluster's homes, so a router trusts those that it knows for only homesTrust.
-// HomesLag bounds how long any router gives the old ones, also through a gateway, once the nodes have the new.
-const (
-	homesTrust = 2 * pollEvery
-	HomesLag   = homesTrust + 2*pollEvery
-)
-
 // Homes returns the cluster's homes. It asks a node, unless it has just done so and knows the one that is wanted.
 func (r *Router) Homes(ctx context.Context, wanted shard.Region, plan Plan) (shard.Homes, *Error) {
 	asked := r.now()

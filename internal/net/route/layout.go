@@ -14,15 +14,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-const (
-	refreshGap          = 2 * time.Second // The least time between two fetches of the layout.
-	maxRefreshDoublings = 2               // Of that time, while they fail.
-	// A router in use asks for changes this often, and more often while shards move.
-	// So its reads leave a shard's old group before that frees its copies.
-	pollEvery       = time.Second
-	movingPollEvery = 250 * time.Millisecond
-	reviseGap       = 20 * time.Millisecond // The least time between two questions that bring no change.
-)
+const maxRefreshDoublings = 2 // Of that time, while they fail.
 
 // checkLayout checks everything that the router indexes by.
 func checkLayout(l *placement.Layout) error {

@@ -11,15 +11,6 @@ import (
 // This file decides which of a forwarder's writes leave for a primary: prompt ones as far as
 // the window has room, and late ones as the arrears allow.
 
-const (
-	// keptDelay is the queue that a window allows at the primary. With floodWait at the forwarder, a
-	// write from across the world then takes under a second.
-	keptDelay        = 300 * time.Millisecond
-	floodWait        = 100 * time.Millisecond
-	longestFloodWait = 3 * floodWait
-	floodedAfter     = 750 * time.Millisecond
-)
-
 // keepsWrites reports that some wait for room, and not for the next frame.
 func (n *connection) keepsWrites() bool { return len(n.prompt)+len(n.arrears.waiting) > 0 }
 

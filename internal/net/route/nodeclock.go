@@ -11,14 +11,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-const (
-	// sampleEvery is how often a connection in use reads its node's clock. It is well
-	// above shard.MaxAge, so that the older of two samples holds up no read.
-	sampleEvery = 2 * shard.MaxAge
-	// sampleSlack is how much stricter than the newest an old sample may make a read.
-	sampleSlack = shard.MaxAge / 50
-)
-
 // sample is one reading of a node's clock, taken between two of ours.
 type sample struct{ asked, read, answered shard.Instant }
 

@@ -8,9 +8,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// troubledAfter is longer than any healthy write, and than most failovers.
-const troubledAfter = time.Second
-
 // outage is a time in which a shard has served none of this client's reads, or writes.
 // One call at a time then tries again for all of them, so the retries that a node gets
 // do not grow with the calls that wait.

@@ -7,9 +7,6 @@ import "github.com/cascade-kv/cascade/internal/shard"
 // and can be compared from one node to another, so each reading of a node's clock comes
 // with it. A pause after the last reading is the business of the attempt's deadline (W4).
 
-// maxUnseenPause may pass between a write's attempts without the router's clock counting it.
-const maxUnseenPause = MaxWriteTimeout / 2
-
 // lead relates the cluster's time of day to the router's clock.
 type lead struct {
 	wall shard.WallTime

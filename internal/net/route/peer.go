@@ -19,14 +19,7 @@ import (
 )
 
 const (
-	dialTimeout = 3 * time.Second
-	redialGap   = 20 * time.Millisecond // Between two dials of one node. It doubles while they fail.
-	dialTrips   = 3                     // TCP, TLS and the greeting.
-	// failedAfter is longer than a node holds any read.
-	failedAfter = 2 * time.Second
-	// maxSilence ends a connection that owes answers. After a partition, a new
-	// connection works long before TCP retransmits on the old one.
-	maxSilence = 4 * time.Second
+	dialTrips = 3 // TCP, TLS and the greeting.
 	// responseBatch is how many responses are handled under the lock at once.
 	responseBatch = 64
 )

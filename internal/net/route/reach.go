@@ -13,8 +13,6 @@ import (
 // This file is the forwarder's side of finding the way.
 
 const (
-	// inquiryFor outlasts the time for which a node holds a read that it cannot serve.
-	inquiryFor = 1200 * time.Millisecond
 	// When the members do not answer, an inquiry asks a follower in each other region, within these bounds.
 	leastOutsiders = 2
 	mostOutsiders  = 8

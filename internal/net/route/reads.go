@@ -10,22 +10,10 @@ import (
 )
 
 const (
-	// How long a read waits before it also tries another node, on top of the
-	// trip there. Nodes rightly hold a read at a small age, and an idle Follow.
-	hedgeDelay       = 15 * time.Millisecond
-	smallAgeDelay    = 250 * time.Millisecond
-	followDelay      = 1500 * time.Millisecond
-	smallAge         = 500 * time.Millisecond
 	maxHedgeDoubling = 4
 	// Where even a quick trip is slow, hedgeDelay is within the usual spread. Hedges
 	// would then keep moving readers, which adds frames and connections.
 	hedgeTrips = 48
-	// Hedges fall due together, at multiples of hedgeStep, and so share frames. A frame
-	// for each would outnumber all the others just when the nodes are slow.
-	hedgeStep = shard.Instant(3 * time.Millisecond)
-
-	// dialAfter is how much waiting is worth a handshake.
-	dialAfter = 250 * time.Millisecond
 
 	// One pass tries this many nodes, and pauses before the next. That shows whether a
 	// node, its region or the whole shard is at fault. Only in a small group does a pass
@@ -33,10 +21,6 @@ const (
 	maxRegionTries   = 2
 	maxFollowerTries = 4
 	smallGroup       = 9
-	firstReadPause   = 20 * time.Millisecond
-
-	reviewEvery = 500 * time.Millisecond // How often a group looks for a better reader.
-	shunFor     = time.Second
 
 	// A position further than this past the primary's cannot be explained by a
 	// takeover in progress.

@@ -26,12 +26,6 @@ import (
 )
 
 const (
-	// DefaultTimeout outlasts a failover (P5).
-	DefaultTimeout = 15 * time.Second
-	// MaxWriteTimeout ends a write's retries well within a shard's memory of
-	// request ids (W2).
-	MaxWriteTimeout = shard.MaxWriteTime
-
 	// Past either bound on calls in flight, Submit sheds with Overloaded.
 	maxCalls     = 1 << 16
 	maxCallBytes = 256 << 20
@@ -229,9 +223,6 @@ func (r *Router) encode(c *call, req *wire.Request) []byte {
 	}
 	return own.Append(c.body)
 }
-
-// maxTimeout keeps a deadline from overflowing.
-const maxTimeout = 365 * 24 * time.Hour
 
 // start makes a call's first attempt.
 func (r *Router) start(c *call, now shard.Instant) {

@@ -17,20 +17,8 @@ import (
 // A crowd that searched in a stall would bury the members. So the search first asks the
 // forwarder, which finds out once for all its clients whether another way could do better.
 
-const (
-	// answerWithin is how long a way may leave a question unanswered, beyond the trip.
-	answerWithin = 500 * time.Millisecond
-	// A primary cannot say how it fares, and is trusted for this long.
-	trustPrimaryFor = time.Second
-	// stallFor is how long a client keeps away from members that no follower hears. It may
-	// be the only one that reaches them, and must then be writing again within ten seconds (P5).
-	stallFor = 4500 * time.Millisecond
-	// returnFor is the time that a stalled forwarder gets once another way has worked, since
-	// the members may have just come back.
-	returnFor = time.Second
-	// maxTried bounds the other ways that a search keeps probing.
-	maxTried = 6
-)
+// maxTried bounds the other ways that a search keeps probing.
+const maxTried = 6
 
 // debt is a shard's writes since the last that got through.
 type debt struct {

@@ -2,7 +2,6 @@ package route
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -11,12 +10,8 @@ import (
 // In a large group, a read's passes keep to the same few followers. While those refuse, the router
 // tours the others with a spare copy of the read, so the callers' timeouts do not matter.
 
-const (
-	// tourAfter outlasts most failovers, in which every copy refuses alike.
-	tourAfter = 2 * time.Second
-	// Visits are this share of the outage's length apart, from extraDialGap to calmDialGap.
-	tourShare = 8
-)
+// Visits are this share of the outage's length apart, from extraDialGap to calmDialGap.
+const tourShare = 8
 
 // tour is a group's round of visits.
 type tour struct {

@@ -70,7 +70,7 @@ func (w *window) tooMany(perSecond float64) bool { return perSecond > floodFacto
 func (w *window) answered(d delay, trip time.Duration, open int, now shard.Instant) (sampled bool) {
 	if sampled = now >= w.sample.endsAt; sampled {
 		w.endSample(trip, open, now)
-		w.sample = windowSample{endsAt: now.Add(gateWindow)}
+		w.sample = windowSample{endsAt: now.Add(sampleFor)}
 	}
 	s := &w.sample
 	s.answers, s.atPrimary, s.quick = s.answers+1, s.atPrimary+d.atPrimary, s.quick || d.inAll < keptDelay
@@ -79,7 +79,7 @@ func (w *window) answered(d delay, trip time.Duration, open int, now shard.Insta
 
 func (w *window) endSample(trip time.Duration, open int, now shard.Instant) {
 	s := w.sample
-	lasted := gateWindow + now.Sub(s.endsAt)
+	lasted := sampleFor + now.Sub(s.endsAt)
 	if lasted > troubledAfter || s.answers == 0 { // An outage or a rest says nothing of what the primary can take.
 		w.stood = 0
 		return

@@ -8,15 +8,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-const (
-	// slowWrite is how long a write may take, on top of its trips, before the router
-	// looks into it. No takeover for silence comes sooner. Where writes are usually late, it waits up to three times as long.
-	slowWrite = 250 * time.Millisecond
-	// A refused write is sent again after a growing pause, or as soon as a new
-	// primary is known.
-	firstWritePause = 2 * time.Millisecond
-)
-
 func (r *Router) primary(id shard.ID) *peer { return r.peers[r.syncSets[id].Primary().Node] }
 
 // sendWrite sends c to a forwarder or to the primary, in place of any open attempt.
