@@ -9,9 +9,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// hushedBytes is how much may gather on a hushed lane before it wakes the node
+// lazyBytes is how much may gather on a lazy lane before it wakes the node
 // anyway. It bounds the work that one Pull finds.
-const hushedBytes = 32 << 10
+const lazyBytes = 32 << 10
 
 // pullBatches is how often one Pull delivers. More may arrive during each, and on a
 // node that is short of processor time it always does.
@@ -82,32 +82,32 @@ func (in *intake) take(fd uintptr, patient bool) {
 	}
 }
 
-// Hush stops a neighbour's Live lane from waking this node for every frame, and lets
-// the last hushed lane do so again. The frames wait in the socket for a Pull. The
-// empty name hushes nobody. Calls must not overlap.
-func (m *Mesh) Hush(from shard.NodeID) {
+// ReadLazily stops a neighbour's Live lane from waking this node for every frame, and lets
+// the last lazy lane do so again. The frames wait in the socket for a Pull. The
+// empty name makes none lazy. Calls must not overlap.
+func (m *Mesh) ReadLazily(from shard.NodeID) {
 	var next *intake
 	if from != "" {
 		next = m.peer(from).in[wire.Live].sole.Load()
 	}
-	if last := m.hushed.Swap(next); last != next {
+	if last := m.lazy.Swap(next); last != next {
 		if last != nil {
 			last.socket.wakeAt(1)
 		}
 		if next != nil {
-			next.socket.wakeAt(hushedBytes)
+			next.socket.wakeAt(lazyBytes)
 		}
 	}
 }
 
-// Hushed reports whether Pull has anything to do.
-func (m *Mesh) Hushed() bool { return m.hushed.Load() != nil }
+// ReadsLazily reports whether Pull has anything to do.
+func (m *Mesh) ReadsLazily() bool { return m.lazy.Load() != nil }
 
-// Pull delivers what waits on the hushed lane, on the caller's goroutine, unless
+// Pull delivers what waits on the lazy lane, on the caller's goroutine, unless
 // another is at it already. It never waits for the network, and leaves a feed that
 // keeps coming to another goroutine.
 func (m *Mesh) Pull() {
-	if in := m.hushed.Load(); in != nil {
+	if in := m.lazy.Load(); in != nil {
 		in.pull()
 	}
 }

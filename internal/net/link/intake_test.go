@@ -11,7 +11,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-func TestAHushedLaneWaitsForAPull(t *testing.T) {
+func TestALazyLaneWaitsForAPull(t *testing.T) {
 	for name, option := range map[string]func(*Options){"plain": func(*Options) {}, "secure": with(t, authtest.Init(t).Server(auth.Node))} {
 		t.Run(name, func(t *testing.T) {
 			n := newTestNet(t)
@@ -24,23 +24,23 @@ func TestAHushedLaneWaitsForAPull(t *testing.T) {
 				}
 			}
 
-			b.Hush("a")
+			b.ReadLazily("a")
 			expectNone(t, b.frames) // Its goroutine is asleep again.
 			a.Send("b", wire.Live, []byte("pulled"))
 			expectNone(t, b.frames)
 			b.Pull()
 			expect([]byte("pulled"))
 
-			large := numbered(1, 4*hushedBytes)
+			large := numbered(1, 4*lazyBytes)
 			a.Send("b", wire.Live, large)
 			eventually(t, "the large frame's end is pulled", func() bool { b.Pull(); return len(b.frames) > 0 })
 			expect(large)
 
 			a.Send("b", wire.Live, []byte("woken"))
-			b.Hush("")
+			b.ReadLazily("")
 			expect([]byte("woken"))
 
-			b.Hush("a")
+			b.ReadLazily("a")
 			a.Close()
 			if down := next(t, b.downs); down != "a" {
 				t.Fatalf("%s was reported down", down)
@@ -71,11 +71,11 @@ func TestAPullReturnsThoughTheFeedGoesOn(t *testing.T) {
 		}
 	})
 	exchange(t, a, b, wire.Live)
-	b.Hush("a")
+	b.ReadLazily("a")
 	expectNone(t, b.frames)
 	a.Send("b", wire.Live, []byte("more"))
 	eventually(t, "the first frame is pulled", func() bool { b.Pull(); return handled.Load() > 0 })
 	returned.Store(true)
-	b.Hush("")
+	b.ReadLazily("")
 	<-last
 }

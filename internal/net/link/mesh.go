@@ -84,7 +84,7 @@ type Mesh struct {
 	accepted map[Kind]slots
 	routers  slots
 
-	hushed  atomic.Pointer[intake]
+	lazy    atomic.Pointer[intake]
 	bundles assembly
 
 	mu    sync.RWMutex

@@ -21,7 +21,7 @@ func (r *reads) ReadCached(keys []shard.Key, maxAge time.Duration, arrival shard
 
 // readCached finds the rows that tryInto would, but the caller must compare their positions with the reads' least ones.
 func (r *reads) readCached(keys []shard.Key, sent wire.Sent, maxAge time.Duration, arrival shard.Instant, hits *state.Hits, maxBytes int) {
-	r.hush.pull(arrival)
+	r.lazyFeed.pull(arrival)
 	bound, anyFresh := freshness.Bound{MaxAge: maxAge, Arrival: arrival, Sent: r.countOf(sent, arrival)}, false
 	for i := range keys {
 		hits.Of[i].Found = r.gates[keys[i].Shard].judge(bound, arrival) == freshness.Fresh

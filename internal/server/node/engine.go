@@ -21,8 +21,8 @@ type engine struct {
 	mu       sync.Mutex
 	core     *core.Core // Nil before the start and after the stop.
 	fail     func(error)
-	hush     *hush
-	feeder   shard.NodeID // As last told to hush.
+	lazyFeed *lazyFeed
+	feeder   shard.NodeID // As last told to lazyFeed.
 	timer    *stepTimer
 	wakeAt   shard.Instant
 	answered []*client     // Those that got answers to writes in this step.
@@ -65,9 +65,9 @@ func (e *engine) stop() *core.Core {
 // step gives the core some input. It reports false if the node is not running.
 // What a client's request needs goes by stepForClient.
 func (e *engine) step(input func(*core.Core)) bool {
-	// A step may do the timer's work in its place, and must not find a parent late whose feed is only hushed.
-	if from := shard.Instant(e.timerFrom.Load()); from != 0 && e.hush.mesh.Hushed() && clock.Now() >= from {
-		e.hush.mesh.Pull()
+	// A step may do the timer's work in its place, and must not find a parent late whose feed is only lazy.
+	if from := shard.Instant(e.timerFrom.Load()); from != 0 && e.lazyFeed.mesh.ReadsLazily() && clock.Now() >= from {
+		e.lazyFeed.mesh.Pull()
 	}
 	e.mu.Lock()
 	defer e.takeMarks()
@@ -121,7 +121,7 @@ func (e *engine) rest(until, now shard.Instant) {
 	// The feeder is told again with each tick, since its connection may be a new one.
 	if feeder := e.core.Feeder(); feeder != e.feeder || feeder != "" && until != e.wakeAt {
 		e.feeder = feeder
-		e.hush.follow(feeder)
+		e.lazyFeed.follow(feeder)
 	}
 	if until != e.wakeAt {
 		e.wakeAt = until

@@ -244,7 +244,7 @@ func (n *node) serve(boot shard.BootID) {
 		Credentials: n.credentials, MaxClients: n.maxClients(), Handshakes: n.handshakes, Redis: guests, TimeOfDay: n.toldTime,
 		AcceptAfter: replayed, Needs: n.neededLevel,
 	})
-	n.reads.hush.mesh, n.engine.hush = n.mesh, &n.reads.hush
+	n.reads.lazyFeed.mesh, n.engine.lazyFeed = n.mesh, &n.reads.lazyFeed
 	n.engine.start(n.fail, core.New(core.Options{
 		World: replica.World{
 			Log: n.log, State: markedState{loggedState{n.state, n.log}, &n.trails, n.reads.gates}, Boots: n.folder, Network: n.mesh,

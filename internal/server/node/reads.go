@@ -26,17 +26,17 @@ const (
 )
 
 // reads is the one read path (R1, R2). It takes no part in the protocol's steps
-// unless a read has to wait, or finds frames on a hushed lane.
+// unless a read has to wait, or finds frames on a lazy lane.
 type reads struct {
-	node    *node
-	gates   []gate       // By shard.
-	waiting atomic.Int32 // Of both kinds.
-	places  places
-	served  atomic.Uint64
-	refused atomic.Uint64
-	meter   *meter.Meter
-	hush    hush
-	wants   wants
+	node     *node
+	gates    []gate       // By shard.
+	waiting  atomic.Int32 // Of both kinds.
+	places   places
+	served   atomic.Uint64
+	refused  atomic.Uint64
+	meter    *meter.Meter
+	lazyFeed lazyFeed
+	wants    wants
 
 	fetchers  chan *fetcher // Those that are free.
 	bulk      bulk
@@ -62,7 +62,7 @@ type gate struct {
 
 func (r *reads) init(n *node, shards int) {
 	r.node, r.gates, r.meter = n, make([]gate, shards), meter.New(shards)
-	r.fetchers, r.hush.waiting = newFetchers(), &r.waiting
+	r.fetchers, r.lazyFeed.waiting = newFetchers(), &r.waiting
 	r.listings, r.interests.room = make(bulk, maxListings), memoryOf(n.Options).interests()
 	r.bulk = make(bulk, memoryOf(n.Options).largeAnswers())
 }
@@ -128,7 +128,7 @@ func (r *reads) trySparing(req *wire.Request, arrival shard.Instant, out *wire.R
 }
 
 func (r *reads) tryInto(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
-	r.hush.pull(arrival)
+	r.lazyFeed.pull(arrival)
 	arena.Brief = true
 	if r.gates[req.Shard].judge(r.boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) || r.expiring(req, out, arrival).holdsUp() {
 		return false
@@ -217,7 +217,7 @@ func (r *reads) enter(verb wire.Verb) bool {
 		return false
 	}
 	if r.waiting.Add(1) == 1 {
-		r.hush.review()
+		r.lazyFeed.review()
 	}
 	return true
 }
@@ -225,7 +225,7 @@ func (r *reads) enter(verb wire.Verb) bool {
 func (r *reads) leave(verb wire.Verb) {
 	r.places.free(verb)
 	if r.waiting.Add(-1) == 0 {
-		r.hush.review()
+		r.lazyFeed.review()
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 func waitingClient(t *testing.T, reads int, deadline shard.Instant) (*client, *link.Conn) {
 	n := new(node)
 	n.reads.init(n, 1)
-	n.reads.hush.mesh = new(link.Mesh)
+	n.reads.lazyFeed.mesh = new(link.Mesh)
 	n.reads.Readable(0, 1, freshness.Date{Anchor: clock.Now(), At: clock.Now().Add(time.Hour)})
 	here, there := net.Pipe()
 	c := &client{ctx: t.Context(), node: n, conn: link.NewConn(here)}
