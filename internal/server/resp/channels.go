@@ -56,6 +56,9 @@ func channelCommands() []command {
 			command{name: string(kind) + "unsubscribe", arity: -1, needs: auth.ReadOnly, keys: keys, inMulti: forbidden, run: kind.unsubscribe},
 		)
 	}
+	for i := range table {
+		table[i].level = shard.Level3
+	}
 	return table
 }
 
@@ -79,10 +82,6 @@ func (k channelKind) planPublish(a args) (step, *wire.Refusal) {
 
 // subscribe closes the connection if it fails for a passing cause. Some clients would take no note of the error, and all subscribe anew.
 func (k channelKind) subscribe(c *conn, a args) {
-	if bad := c.server.lacksLevel(shard.Level3); bad != nil {
-		c.out.refusal(bad)
-		return
-	}
 	s, word := c.becomeSubscriber(), string(k)+"subscribe"
 	channels := k.appendChannels(nil, a[1:])
 	for next := new(parser); fitChannels(a) && c.takeAnother(word, next); {

@@ -32,6 +32,7 @@ type command struct {
 	name    string
 	arity   int // Words, the name included. Negative means "at least".
 	needs   auth.Access
+	level   shard.Level // The feature level that it waits for, or zero.
 	keys    keySpan
 	inMulti multiRule
 	// forms refines keys by the second word. COMMAND shows these as subcommands, to a client that reads them.

@@ -296,6 +296,8 @@ func (c *conn) dispatch(a args) {
 		c.reject(cmd.name, unfit)
 	case c.login.access < cmd.needs:
 		c.reject(cmd.name, c.denial(cmd.name))
+	case cmd.level != 0 && c.server.level() < cmd.level:
+		c.reject(cmd.name, errLevel(cmd))
 	case c.onlyListens() && !cmd.suitsListeners():
 		c.reject(cmd.name, errListening(cmd.name))
 	case c.redirect(cmd, a):

@@ -35,8 +35,8 @@ type keyspace struct {
 
 func keyspaceCommands() []command {
 	return []command{
-		{name: "scan", arity: -2, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).scan},
-		{name: "dbsize", arity: 1, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).dbSize},
+		{name: "scan", arity: -2, needs: auth.ReadOnly, level: shard.Level3, inMulti: forbidden, run: (*conn).scan},
+		{name: "dbsize", arity: 1, needs: auth.ReadOnly, level: shard.Level3, inMulti: forbidden, run: (*conn).dbSize},
 	}
 }
 
@@ -89,10 +89,7 @@ func (c *conn) mayList(l wire.Listing) *wire.Refusal {
 	if bad := c.login.access.Denial(&req); bad != nil {
 		return bad
 	}
-	if bad := req.Check(shards); bad != nil {
-		return bad
-	}
-	return c.server.lacksLevel(shard.Level3)
+	return req.Check(shards)
 }
 
 // listedShards returns the shards whose keys the connection's server answers for. A cluster client asks every owner.

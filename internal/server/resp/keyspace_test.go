@@ -160,7 +160,7 @@ func TestAQuickScanLeavesASlowOnesCursor(t *testing.T) {
 
 func TestScansAndSubscriptionsWaitForLevel3(t *testing.T) {
 	_, addr := newFake().serve(t, Options{Level: func() shard.Level { return shard.Level2 }})
-	for _, command := range []string{"SCAN 0", "DBSIZE", "SUBSCRIBE a", "SSUBSCRIBE a"} {
+	for _, command := range []string{"SCAN 0", "DBSIZE", "SUBSCRIBE a", "SSUBSCRIBE a", "PUBLISH a b", "SPUBLISH a b"} {
 		dial(t, addr).play(command + " => -ERR ...feature level 3...")
 	}
 }

@@ -13,10 +13,6 @@ func (s *Server) level() shard.Level {
 	return s.opts.Level()
 }
 
-// lacksLevel returns a refusal if the cluster is below a level.
-func (s *Server) lacksLevel(needed shard.Level) *wire.Refusal {
-	if level := s.level(); level < needed {
-		return invalid("this command needs feature level %d, and the cluster is at %d", needed, level)
-	}
-	return nil
+func errLevel(cmd *command) *wire.Refusal {
+	return invalid("'%s' needs feature level %d; `cascade status` says what the cluster waits for", cmd.name, cmd.level)
 }
