@@ -5,8 +5,8 @@
 Five of the crowd's tests put 24 nodes and the control store on two processors, which their usual load fills to 90%. Two rounds had looked for the rule that kept them from recovering, and [found only ordinary work](bugs/k34-crowd-after-members-stop.md).
 A new profile was as flat, but 5% of it was one loop of prefetches, so the caches were always cold. The primary's threads ran for 0.2 s of each second, and waited 1.5 s for a processor between them.
 
-Every thread [asks for slices of 0.3 ms](background-work.md), and takes the processor as soon as it wakes. That is right beside a compaction. Among 25 processes that all do so, nobody finishes a step. A thread that
-loses its processor often holds the engine's lock, and one that wakes for every frame never finds a second one waiting.
+Every thread [asks for slices of 0.3 ms](background-work.md), and takes the processor as soon as it wakes. That is right beside a compaction. Among 25 processes that all do so, nobody finishes a step. I believe that a thread which
+loses its processor often holds the engine's lock, and that one that wakes for every frame never finds a second one waiting.
 
 ## Options
 
@@ -25,7 +25,7 @@ that run's fault, so it shows only that reads took 5 ms longer. `nice` cannot be
 
 ## When
 
-A node reads how long its threads have waited for a processor, at most twice a second. That was 6 to 12 times their running time on the full machine, in either manner, and 1 to 3 times at half load.
+A node reads how long its threads have waited for a processor, at most twice a second. That was 6 to 12 times their running time on the full machine, in either manner, and 1 to 5 times at half load.
 It takes turns from four times, if that is also a quarter of all time, and goes back below two. A node that fills a machine by itself does not get there.
 The lateness of a timer would be cheaper to read, but it ranged from 0.4 to 17 ms on the full machine.
 
