@@ -1,0 +1,53 @@
+# A window at the forwarder, and a ration at the primary
+
+Each figure is one run under TLS on a shared host, whose hypervisor at times took a third of its time.
+
+## The problem
+
+A forwarder [bounded its queue](floods.md) only once it had seen a flood stand for half a second, and only by refusing new writes. By then several seconds of writes lay in the primary's sockets, where nothing can pass or shed them.
+Its gates for single shards also shed ordinary writes whenever a recovery left 100 ms of queue.
+
+| Option | Verdict |
+|---|---|
+| Keep clients to a share of a late node's time | [Tried before](floods.md#five-times-the-peak). It lengthens the queue, and sheds nothing. Not tried again. |
+| A window that each answer moves, as in TCP Vegas | On full processors, or with a slow disk, delay does not fall with the window, so it closes. Not built. |
+| Writes that overflow the window become [late ones](after-an-outage.md) | In a flood they would wait for eight seconds, and then be refused or leave all at once. Not built. |
+| **A window that follows the answers' rate, with a queue before it** | Chosen. Outside a flood it changes only where writes wait. In one, the forwarder sheds those that have waited for 300 ms, which undoes the flood's first second. |
+
+The window replaces the forwarder's gates. A shard with few open writes goes past it, so a hot shard queues only for itself.
+
+## Through forwarders
+
+24 nodes in six emulated regions share two processors. 300 clients make 2,000 reads/s, and go from 2,000 to 27,000 writes/s for 12 s. Both builds [take turns](full-machines.md).
+
+| Build | Most answers are in time from | Answered in time then, each second | Reads within a second, in the worst second | Failed reads | Changes of role |
+|---|---|---|---|---|---|
+| Before | The 8th second, and not steadily | 1,100 to 8,800 | 80% | 250 | 0 |
+| The window, while the hypervisor was busy | The 6th | 2,300 to 5,000 | 100% | 0 | 0 |
+| The window | The 4th | 4,300 to 8,700 | 100% | 0 | 0 |
+
+I did not find this rig's peak by itself. The earlier build answered about 8,000 a second in the flood's second half, and the last run 6,500, so the window probably costs a fifth of the rate. That is the time in which the followers now keep up.
+
+The second run shed 84 writes of the usual load before its flood. The usual rate was learnt only from answers that met no queue, and there had been none. It is now learnt from any load that is no flood.
+My first version also counted late writes against the window, so that a backlog held up new writes. `TestANewWritePassesThoseThatAnOutageLeft` caught that.
+
+A single burst over a long link now takes more trips, since only 1,024 writes leave before the first answers.
+
+## Straight to the primary
+
+Three nodes and the control store share one processor, with no follower. 1,000 clients make 1,000 reads/s, and go from 500 writes/s to a flood for 12 s. At 20,500 a second, nearly all were answered in time, and none was shed.
+
+The node cannot see how old a write is. But it goes round its connections and takes all that each holds, so it sends a job of its own round too, and times that. While a round is long, it takes only each connection's newest writes.
+
+| Build | Offered/s | Answered/s | Within a second | The usual load is served again |
+|---|---|---|---|---|
+| Before | 40,500 | 22,000, mostly after 6 to 12 s. Most of the rest ended `UNKNOWN`. | None from the 6th second | Not within 4 s |
+| The ration | 40,500 | 16,000 | 8,500 | After 2 s |
+| And clients stay with a primary that still confirms | 50,500 | 10,500 | 6,900 | After 1 s |
+| **And a rationed connection gives up its turn before it waits for a step** | 70,500 | 26,000 | 15,500 | After 1 s |
+| The same, with a share that is steered from round to round | 70,500 | 21,000 | 17,500 | After 1 s |
+
+The last row is the commit "admit: steer the refused share from round to round", which was reverted. It was calmer, but took seven seconds to get back to the peak.
+Without the fourth row's change, a round took up to 10 s while 30,000 writes a second were read: connections with large frames held all four turns while they waited behind those with small ones.
+
+The chosen share swings, since clients that are refused together fall silent together. In single seconds, from 3,700 to 39,000 writes were in time. Runs at 100,000 a second nearly filled the generator's processors, and show little.
