@@ -34,3 +34,15 @@ Where processors are scant, frames had been merging in the queues already, so th
 | A longer gap | Not built. A follower pulls from its standby once its parent is 25 ms behind, and the wait counts toward that. |
 
 **The price** is up to 8 ms more lag for another region's data, which is 12 to 113 ms old by then. In the simulator the median rose by 0.4 to 1.5 ms, with the gap of 6 ms.
+
+## Copies on long links
+
+A long link sends a small frame [two or three times](long-links.md#copies-that-cost-no-packets), and the copies rode with later frames only above 200 frames a second. A home's streams are mostly below that.
+The limit is now about 80. These are real processes: 24 nodes in six emulated regions, with homes and 800 writes a second, on six cores of a very busy machine, in alternating runs.
+
+| | Before | Merged | Merged, and riding copies |
+|---|---|---|---|
+| Thousand packets a second | 68, 65, 57 | 55, 56, 58 | 51, 47, 52 |
+
+Latency and cores could not be told from the noise there: 6 to 15 ms beyond the trips at the median, and 3.4 to 4.8 cores, for all three.
+The price of riding is that a frame whose packet is lost comes one gap late. With 110 frames a second and 0.1% emulated loss, one run of `BenchmarkLongLink` each took p99 from 5.7 to 6.5 ms over 62 ms, and from 5.8 to 10.0 over 215 ms.

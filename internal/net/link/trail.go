@@ -9,10 +9,10 @@ import (
 
 const (
 	// A stream is dense while its frames are less than denseGap apart, on average.
-	denseGap  = 5 * time.Millisecond
+	denseGap  = 12 * time.Millisecond
 	gapWeight = 8
 	// trailFor is how long copies wait for a later frame, before they go alone.
-	trailFor = 8 * time.Millisecond
+	trailFor = 16 * time.Millisecond
 )
 
 // trail lets the copies of a dense stream's small frames ride with the frames that
