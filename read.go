@@ -124,7 +124,6 @@ func stringOf(key string, r *route.Result) (Item, error) {
 
 // getter is the memory for one Get, pooled so that GetAsync allocates nothing.
 type getter struct {
-	req  wire.Request
 	keys [1][]byte
 	key  string
 	done func(Item, error)
@@ -132,10 +131,11 @@ type getter struct {
 
 var getters = sync.Pool{New: func() any { return new(getter) }}
 
-func (s *Session) newGetter(key string) *getter {
+// newGetter also fills in a blank request.
+func (s *Session) newGetter(key string, req *wire.Request) *getter {
 	g := getters.Get().(*getter)
 	g.key, g.keys[0] = key, append(g.keys[0][:0], key...)
-	g.req = wire.Request{Verb: wire.Get, Shard: shard.Of(g.keys[0], s.client.shards), Keys: g.keys[:]}
+	req.Verb, req.Shard, req.Keys = wire.Get, shard.Of(g.keys[0], s.client.shards), g.keys[:]
 	return g
 }
 
@@ -149,13 +149,14 @@ func (g *getter) Receive(r *route.Result) {
 // Get reads one key. An absent key is no error: see Item.Exists. A collection gets
 // ErrWrongType, and an Item that has all but a Value.
 func (s *Session) Get(ctx context.Context, key string, opts ...ReadOption) (Item, error) {
-	g := s.newGetter(key)
+	var req wire.Request
+	g := s.newGetter(key, &req)
 	defer getters.Put(g)
-	plan, err := s.prepare(&g.req, s.client.plan(ctx), opts)
+	plan, err := s.prepare(&req, s.client.plan(ctx), opts)
 	if err != nil {
 		return Item{}, err
 	}
-	result := s.client.router.Do(ctx, &g.req, plan)
+	result := s.client.router.Do(ctx, &req, plan)
 	return stringOf(key, &result)
 }
 
@@ -163,12 +164,13 @@ func (s *Session) Get(ctx context.Context, key string, opts ...ReadOption) (Item
 // done exactly once, perhaps before it returns. Done must not block, and must
 // copy the item's Value to keep it.
 func (s *Session) GetAsync(key string, done func(Item, error), opts ...ReadOption) {
-	g := s.newGetter(key)
-	plan, err := s.prepare(&g.req, route.Plan{Timeout: s.client.timeout}, opts)
+	var req wire.Request
+	g := s.newGetter(key, &req)
+	plan, err := s.prepare(&req, route.Plan{Timeout: s.client.timeout}, opts)
 	if err != nil {
 		done(Item{}, err)
 		return
 	}
 	g.done = done
-	s.client.router.Submit(&g.req, plan, g)
+	s.client.router.Submit(&req, plan, g)
 }
