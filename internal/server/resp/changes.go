@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"context"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/protocol/collection"
@@ -33,10 +34,28 @@ func (c *conn) csChanges(a args) {
 		return
 	}
 	tag := bytes.Clone(req.Tag)
+	if req.Tag = tag; c.login.writing && !options.local {
+		c.awaitOwnWrites(req.Shard, options.after)
+	}
 	c.request = req
 	c.startRead(options, func(o *output, r *result) { replyChanges(o, r, tag) })
 	c.settle() // It may wait a second, so several must not add up before any is answered.
 	c.flush()
+}
+
+// awaitOwnWrites lets the copy that will give a page of changes catch up with the writes just before it. A page
+// may end anywhere, so one follows even if this read fails.
+func (c *conn) awaitOwnWrites(id shard.ID, after shard.Position) {
+	c.settle()
+	b := c.server.backend
+	if c.done || b.session.After(id) <= max(after, b.local.Applied(id)) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.server.ctx, b.timeout/4)
+	defer cancel()
+	req := wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{shard.KeyIn(id, b.shards)}, MaxAge: shard.MaxAge}
+	c.pause()
+	c.await(func() { b.readCopies(ctx, &req, &c.view, false) })
 }
 
 // parseTag takes a tag with or without its braces.
