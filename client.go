@@ -132,10 +132,10 @@ func (c *Client) Locate(ctx context.Context, id ShardID) (Location, error) {
 	return at, nil
 }
 
-// plan gives a call the client's timeout, unless ctx has a deadline.
+// plan gives a call that blocks the client's timeout, unless ctx has a deadline.
 func (c *Client) plan(ctx context.Context) route.Plan {
 	if _, ok := ctx.Deadline(); ok {
-		return route.Plan{}
+		return route.Plan{Single: true}
 	}
-	return route.Plan{Timeout: c.timeout}
+	return route.Plan{Timeout: c.timeout, Single: true}
 }

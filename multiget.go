@@ -80,7 +80,7 @@ func (s *Session) multiGet(keys []string, plan route.Plan, opts []ReadOption, do
 			req.Keys = append(req.Keys, encoded[places[i].index()])
 		}
 		parts, places = append(parts, shardPart{g, places[:len(req.Keys)]}), places[len(req.Keys):]
-		plan.Single = len(req.Keys) == len(keys)
+		plan.Single = plan.Single && len(req.Keys) == len(keys)
 		calls = append(calls, s.client.router.Submit(&req, plan, &parts[len(parts)-1]))
 	}
 	return calls

@@ -52,7 +52,7 @@ func (s *Session) prepare(req *wire.Request, plan route.Plan, opts []ReadOption)
 		all.after, all.noSession = max(all.after, o.after), all.noSession || o.noSession
 	}
 	all.maxAge.merge(given(shard.MaxAge))
-	req.After, req.MaxAge, plan.Node, plan.Single = all.after, all.maxAge.value, all.node.value, true
+	req.After, req.MaxAge, plan.Node = all.after, all.maxAge.value, all.node.value
 	if !all.noSession {
 		req.MaxAge, plan.Session = s.seen.CapNow(s.client.capAge(req.MaxAge)), s.seen
 	}

@@ -163,7 +163,7 @@ func (s *source) read(c *call) {
 	s.req.After, s.req.MaxAge = 0, shard.MaxAge
 	c.least = bounds{session: c.checked().get(), overdue: s.load.checker.shards[id].overdue.get()}
 	s.open(c)
-	c.client.submit(&s.req, route.Plan{Timeout: readTimeout, Session: c.session.carried, Single: len(s.byShard) == 0}, c)
+	c.client.submit(&s.req, route.Plan{Timeout: readTimeout, Session: c.session.carried}, c)
 }
 
 // put overwrites c's key, with op's condition if it has one.

@@ -1,9 +1,12 @@
 package route
 
-import "github.com/cascade-kv/cascade/internal/shard"
+import (
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
 
-// A thin client's reads each travel alone. Waking the connection's writer for one takes a
-// fifth of its cost, and finds it no company. So its caller sends it.
+// A thin client's reads each travel alone. Waking the connection's writer for one
+// finds it no company. So a caller that would only wait sends it.
 
 // aloneAfter is how many attempts in a row must have found nothing else in flight.
 const aloneAfter = 3
@@ -27,7 +30,7 @@ func (p *peer) leavesAlone(c *call, due, now shard.Instant) bool {
 	} else {
 		n.spareAck(now)
 	}
-	return c.plan.Single && n.alone > aloneAfter && n.greeted && !n.delivering && due <= now
+	return c.plan.Single && c.verb != wire.Change && n.alone > aloneAfter && n.greeted && !n.delivering && due <= now
 }
 
 // sendAlone follows a Submit, with the router unlocked.

@@ -24,7 +24,7 @@ type Plan struct {
 	Wanted func() bool
 	// AskAlways has Wanted asked before quick repeats too. They only seem quick if a pause has stopped the clock.
 	AskAlways bool
-	// Single says that a read is not the first of several that its caller submits together. Submit may then send it itself.
+	// Single says that a read is all that its caller submits before it waits. Submit may then send it itself.
 	Single bool
 }
 

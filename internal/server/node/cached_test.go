@@ -53,7 +53,7 @@ func TestTheCacheAnswersOnlyWhatTheReadRuleAllows(t *testing.T) {
 		n := new(node)
 		n.state = store
 		n.reads.init(n, 1)
-		n.reads.hush.mesh = new(link.Mesh)
+		n.reads.lazyFeed.mesh = new(link.Mesh)
 		n.engine.clockChecks.wallLead.Store(int64(clock.WallLead()))
 		if n.reads.Readable(0, 1, provenAt(now.Add(-time.Second))); c.prepare != nil {
 			c.prepare(n)
