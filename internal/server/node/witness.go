@@ -66,7 +66,8 @@ func (l *latest[V]) serve(ctx context.Context, e *engine, handle func(map[shard.
 // witness implements replica.Witness.
 type witness struct {
 	node       *node
-	saved      folder.Intents // Replaced only within a step.
+	saved      folder.Intents // Changed only by save, within a step.
+	file       *folder.IntentFile
 	intents    *latest[shard.Intent]
 	watermarks *latest[control.Watermark]
 	lists      *latest[shard.Epoch]
@@ -74,7 +75,7 @@ type witness struct {
 
 func newWitness(n *node) *witness {
 	return &witness{
-		node: n, saved: n.standing.intents,
+		node: n, saved: maps.Collect(maps.All(n.standing.intents)), file: n.folder.IntentFile(n.standing.intents),
 		intents: newLatest[shard.Intent](), watermarks: newLatest[control.Watermark](), lists: newLatest[shard.Epoch](),
 	}
 }
@@ -107,18 +108,18 @@ func (w *witness) start(ctx context.Context) {
 }
 
 func (w *witness) save(batch map[shard.ID]shard.Intent) {
-	n, all := w.node, maps.Clone(w.saved)
+	n := w.node
 	for id, intent := range batch {
-		all[id] = all[id].With(intent)
+		batch[id] = w.saved[id].With(intent)
 	}
 	n.Threads.Waiting(true)
-	err := n.folder.SaveIntents(all)
+	err := w.file.Save(batch)
 	if n.Threads.Waiting(false); err != nil {
 		n.fail(err)
 		return
 	}
 	n.engine.step(func(c *core.Core) {
-		w.saved = all
+		maps.Copy(w.saved, batch)
 		for id := range batch {
 			c.IntentSaved(id)
 		}

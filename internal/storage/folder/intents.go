@@ -30,7 +30,22 @@ func (f *Folder) LoadIntents() (intents Intents, lost bool, err error) {
 	return intents, false, f.explain(err)
 }
 
-// SaveIntents replaces the intents durably.
-func (f *Folder) SaveIntents(intents Intents) error {
-	return saveByShard(f, intentsName, intents, shard.Intent.Equal)
+// IntentFile saves a node's intents. A failover of many shards saves hundreds of times, so only
+// what has changed is encoded again. It needs a single caller.
+type IntentFile struct {
+	folder *Folder
+	table  shardTable[shard.Intent]
+}
+
+// IntentFile goes on from what LoadIntents has returned.
+func (f *Folder) IntentFile(saved Intents) *IntentFile {
+	file := &IntentFile{folder: f}
+	file.table.update(saved)
+	return file
+}
+
+// Save replaces the intents of some shards durably.
+func (i *IntentFile) Save(changed Intents) error {
+	i.table.update(changed)
+	return i.folder.save(intentsName, i.table.text(), new([]byte))
 }

@@ -15,7 +15,9 @@ func (f *Folder) LoadSeats() (Seats, error) { return loadOptional[Seats](f, seat
 
 // SaveSeats replaces the seats durably.
 func (f *Folder) SaveSeats(seats Seats) error {
-	return saveByShard(f, seatsName, seats, shard.Seats.Equal)
+	var table shardTable[shard.Seats]
+	table.update(seats)
+	return f.save(seatsName, table.text(), new([]byte))
 }
 
 // Boots returns every boot that is Verified.
