@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -134,7 +135,7 @@ func firstPuts(configs []shard.Config, layout *placement.Layout, when ...clientv
 	return puts
 }
 
-// putConfigs stores each config under its own condition.
+// putConfigs stores each config under its own condition, and returns what the store then held.
 func (c *Client) putConfigs(ctx context.Context, puts []configPut) ([]shard.Config, error) {
 	ids, ops := make([]shard.ID, len(puts)), make([]clientv3.Op, len(puts))
 	for i, put := range puts {
@@ -143,16 +144,9 @@ func (c *Client) putConfigs(ctx context.Context, puts []configPut) ([]shard.Conf
 			return nil, fmt.Errorf("shard %d: a config needs an epoch and at least %d members", config.Shard, shard.MinSet)
 		}
 		key := configKey(config.Shard)
-		get := clientv3.OpGet(key)
 		ids[i] = config.Shard
-		ops[i] = clientv3.OpTxn(put.when, []clientv3.Op{clientv3.OpPut(key, encodeConfig(config)), putWitnesses(config, put.witnesses), get}, []clientv3.Op{get})
+		ops[i] = clientv3.OpTxn(put.when, []clientv3.Op{clientv3.OpPut(key, encodeConfig(config)), putWitnesses(config, put.witnesses)}, []clientv3.Op{clientv3.OpGet(key)})
 	}
-	return c.eachShard(ctx, c.pool.await, ids, ops, clientv3.OpPut(swapsKey, ""))
-}
-
-// eachShard runs one op for each id, and returns the config that each one read.
-// Every transaction that it takes also runs extra.
-func (c *Client) eachShard(ctx context.Context, commit committer, ids []shard.ID, ops []clientv3.Op, extra ...clientv3.Op) ([]shard.Config, error) {
 	configs := make([]shard.Config, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxTxnsInFlight)
@@ -160,9 +154,9 @@ func (c *Client) eachShard(ctx context.Context, commit committer, ids []shard.ID
 		from, to := done, done+batchSize(ids[done:])
 		done = to
 		group.Go(func() error {
-			reply, err := c.guard(ctx, commit, append(ops[from:to:to], extra...)...)
+			reply, err := c.guard(ctx, c.pool.await, append(ops[from:to:to], clientv3.OpPut(swapsKey, ""))...)
 			for i := from; i < to && err == nil; i++ {
-				configs[i], err = configOf(ids[i], reply.Responses[i-from])
+				configs[i], err = puts[i].outcome(reply.Responses[i-from])
 			}
 			return err
 		})
@@ -186,9 +180,13 @@ func batchSize(ids []shard.ID) int {
 	return len(seen)
 }
 
-// configOf decodes the answer to a get, or to a transaction that ends in one.
-func configOf(id shard.ID, op *etcdserverpb.ResponseOp) (shard.Config, error) {
-	return configIn(id, valueOf(lastOf(op)))
+// outcome returns the config that the store held after the put's transaction.
+func (p configPut) outcome(op *etcdserverpb.ResponseOp) (shard.Config, error) {
+	if op.GetResponseTxn().GetSucceeded() {
+		p.config.Members = slices.Clone(p.config.Members)
+		return p.config, nil
+	}
+	return configIn(p.config.Shard, valueOf(lastOf(op)))
 }
 
 // configIn decodes a value that may be missing.
