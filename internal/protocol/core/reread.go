@@ -13,6 +13,8 @@ const (
 	unprovenAfter = 2 * time.Second
 	minReread     = time.Second
 	maxReread     = 4 * time.Second
+	// rereadRate is about how many configs that it has already a node reads in a second, at most.
+	rereadRate = 2048
 	// firstConfigEvery is how often a shard's first primary looks for its config.
 	firstConfigEvery = 100 * time.Millisecond
 )
@@ -30,7 +32,7 @@ func (c *Core) rereadConfigs() {
 	if !due && !firstDue {
 		return
 	}
-	unproven := false
+	unproven, known := false, 0
 	for _, u := range c.awake {
 		id := u.copy.ID
 		stale := due && host.Now.Sub(max(u.copy.Proven(), host.AwokeAt)) > unprovenAfter
@@ -39,7 +41,9 @@ func (c *Core) rereadConfigs() {
 		if stale || first {
 			host.Control.Read(id)
 		}
-		unproven = unproven || stale
+		if unproven = unproven || stale; stale && u.copy.Config().Epoch >= max(1, host.Floor) {
+			known++
+		}
 	}
 	if firstDue {
 		r.firstAt = host.Now.Add(firstConfigEvery)
@@ -52,4 +56,5 @@ func (c *Core) rereadConfigs() {
 	}
 	// The boot is random, so it spreads the nodes' reads.
 	r.at = host.Now.Add(r.backoff/2 + time.Duration(host.Self.Boot%shard.BootID(r.backoff/2)))
+	r.at = r.at.Add(time.Duration(known/rereadRate) * time.Second)
 }

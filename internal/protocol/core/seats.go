@@ -12,12 +12,13 @@ import (
 // and until Proven and SeatsSettled are true.
 func (c *Core) Seats() map[shard.ID]shard.Seats {
 	c.seatsSettled = true
+	proven := c.Proven()
 	for _, u := range c.units {
 		config := u.copy.Config()
 		own, listed := config.Listed(c.host.Self.Node)
 		fresh := c.host.Now.Sub(u.copy.Proven()) <= shard.MaxAge && u.copy.Date().Anchor > c.bootedAt
 		seats := c.seatsOf(u)
-		if fresh && (!listed || own == c.host.Self) && c.Proven() {
+		if fresh && (!listed || own == c.host.Self) && proven {
 			seats.Proven = max(seats.Proven, config.Epoch)
 		}
 		c.seats[u.copy.ID] = seats
