@@ -133,8 +133,7 @@ func (b *Branch) askRefusers() {
 		every = b.node.probeInterval()
 	}
 	// A node refuses a route's copies for the same reason, so on a large route they take turns to ask until it relents.
-	r, turn := b.route, int(b.host.Now/shard.Instant(every))
-	hasTurn := (int(b.copy.ID)+turn)%(1+len(r.branches)/probeShards) == 0
+	hasTurn := b.hasTurn(int(b.host.Now / shard.Instant(every)))
 	for _, cand := range b.candidates {
 		if cand.refused && (hasTurn || cand.probedAt < b.node.relentedAt[cand.peer]) {
 			b.probe(cand, every)

@@ -265,7 +265,7 @@ func (r *route) patienceWith(s *source) time.Duration {
 	return r.patience
 }
 
-// check has every copy probe a source that is not in use, once in each checkEvery. An offer that is
+// check has the copies probe a source that is not in use, one turn in each checkEvery. An offer that is
 // poor is a fault. A source that answers no pings is spared the probes.
 func (r *route) check(s *source) {
 	now := r.host.Now
@@ -280,11 +280,19 @@ func (r *route) check(s *source) {
 		s.peer.Watch(checkEvery)
 		return
 	}
+	s.checks++
 	for _, b := range r.branches {
 		cand := b.candidateAt(s)
-		if cand.offeredAt < last || now.Sub(last) > 2*(checkEvery+s.peer.Allowance()) {
+		if (r.turns() == 1 || cand.probedAt >= last) && cand.offeredAt < last || now.Sub(last) > 2*(checkEvery+s.peer.Allowance()) {
 			s.unsureAt = now
 		}
-		b.probe(cand, 0)
+		if b.hasTurn(s.checks) {
+			b.probe(cand, 0)
+		}
 	}
 }
+
+// turns returns into how many turns the probes of a route's copies are split.
+func (r *route) turns() int { return 1 + len(r.branches)/probeShards }
+
+func (b *Branch) hasTurn(turn int) bool { return (int(b.copy.ID)+turn)%b.route.turns() == 0 }

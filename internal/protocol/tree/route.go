@@ -43,7 +43,8 @@ type source struct {
 	outside   bool
 	listedAt  shard.Instant // When it became a source.
 	faultAt   shard.Instant // When it was last gone, unable, or behind this node.
-	checkedAt shard.Instant // When every copy last probed it.
+	checkedAt shard.Instant // When the copies last probed it,
+	checks    int           // and how often they have.
 	askedAt   shard.Instant // When a stale copy last did.
 	unsureAt  shard.Instant // When it last left a copy without a recent offer.
 	aheadAt   shard.Instant // When it last offered a much newer proof than the parent had sent.

@@ -80,6 +80,9 @@ func (r *route) pulling() bool {
 // followStandby asks the route's standby for what the route wants of it, and again if it has forgotten.
 func (b *Branch) followStandby() {
 	s, r := &b.standby, b.route
+	if s.source == nil && b.copy.Proven() == 0 {
+		return // Its shard may still lack a primary. The standby would decline, and lose all of the route's copies.
+	}
 	if r.standby == nil || !s.is(r.standby.peer) {
 		b.dropStandby()
 		if s.source = b.candidateAt(r.standby); s.source == nil {
