@@ -61,6 +61,7 @@ func (n *node) run(boot shard.BootID) {
 	p.published, p.fences = make([]published, len(c.truths)), make([]fence, len(c.truths))
 	n.process, n.dark = p, false
 	p.core = core.New(core.Options{
+		SmallCohort: n.cluster.smallCohort(),
 		World: replica.World{
 			Log: diskLog{n.disk}, State: diskState{n.disk}, Boots: n.disk,
 			Network: p, Control: p, Witness: p, Snapshots: p, Observer: p,

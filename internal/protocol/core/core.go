@@ -36,6 +36,7 @@ type Options struct {
 	Stored   []shard.ID // The shards that the disk holds, whatever the layout says.
 
 	ReceiptBytes int // See syncset.DefaultReceiptBytes.
+	SmallCohort  int // See syncset.DefaultSmallCohort.
 
 	// Answered, if set, is called when a step has replied to the writes that it settles,
 	// and before the longer work of applying them.
@@ -108,6 +109,7 @@ type unit struct {
 func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 	host := &replica.Host{World: o.World, Local: peer.Local{Self: o.Self, Now: now, AwokeAt: now}, Wall: wall, Floor: o.Floor, Level: o.Level.Number()}
 	host.Layout, host.Peers = o.Layout, peer.NewTable(&host.Local, o.World.Network)
+	host.SmallCohort = cmp.Or(o.SmallCohort, syncset.DefaultSmallCohort)
 	c := &Core{
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
 		trees: tree.NewNode(host, o.Release),

@@ -71,6 +71,8 @@ type Host struct {
 	Level  shard.Level
 	Peers  *peer.Table
 	Counts wire.Counts
+
+	SmallCohort int // See syncset.DefaultSmallCohort.
 	// StoreHeardAt is when the control store last answered a read or a swap.
 	StoreHeardAt shard.Instant
 	StoreRestart shard.Restart // Its last that the node has heard of (S10).

@@ -25,6 +25,7 @@ func (p *primary) noteChoice(o *other) {
 	if o.space != wire.Ample {
 		return
 	}
+	p.cohort.noteInvitation(o.Member, p.host.Now)
 	p.node.choice = choice{members: p.search.members, joiner: o.Member, at: p.host.Now}
 }
 

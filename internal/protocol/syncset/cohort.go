@@ -16,6 +16,8 @@ type cohort struct {
 	members []shard.Member // The primary, and then the secondaries by name.
 	plan    placement.Home
 	size    int
+	small   int  // See DefaultSmallCohort.
+	planned *int // The sizes of all cohorts of its plan, among which a failover moves the shards.
 	sentry  *Set // On their primary, the one that never rests (F7).
 
 	resizedAt            shard.Instant
@@ -29,6 +31,9 @@ type cohort struct {
 	roll                 roll
 	reservedAt           shard.Instant // See keepReserves.
 	lead                 lead
+	invitedAt            map[shard.Member]shard.Instant
+	intake               intake
+	opinion              opinion
 }
 
 // joinCohort follows a change of the config or the layout.
@@ -46,16 +51,27 @@ func (s *Set) joinCohort() {
 	s.leaveCohort()
 	i := slices.IndexFunc(n.cohorts, fits)
 	if i < 0 {
-		i, n.cohorts = len(n.cohorts), append(n.cohorts, &cohort{members: members, plan: plan, lead: lead{}})
+		i, n.cohorts = len(n.cohorts), append(n.cohorts, &cohort{members: members, plan: plan, small: n.host.SmallCohort, planned: n.plannedFor(plan), lead: lead{}})
 	}
 	s.cohort = n.cohorts[i]
 	s.cohort.size, s.cohort.resizedAt = s.cohort.size+1, s.host.Now
+	*s.cohort.planned++
 	s.moves.note(s.host.Now)
+}
+
+func (n *Node) plannedFor(plan placement.Home) *int {
+	for _, c := range n.cohorts {
+		if samePlan(c.plan, plan) {
+			return c.planned
+		}
+	}
+	return new(int)
 }
 
 func (s *Set) leaveCohort() {
 	if c := s.cohort; c != nil {
 		s.Dismiss()
+		*c.planned--
 		if c.size, c.resizedAt = c.size-1, s.host.Now; c.size == 0 {
 			s.node.cohorts = slices.DeleteFunc(s.node.cohorts, func(other *cohort) bool { return other == c })
 		}
@@ -66,26 +82,24 @@ func samePlan(a, b placement.Home) bool {
 	return a.Group == b.Group && a.Move == b.Move && slices.Equal(a.Members, b.Members)
 }
 
-// reviewShards is how many copies of a cohort a node can afford to review in every tick.
-const reviewShards = 256
-
 // backlog is how much longer the members get to answer before the followers are asked. A large
 // cohort's questions make its members late, and the whole group's answers would make them far later.
 func (c *cohort) backlog() time.Duration {
-	return min(time.Duration((c.size-1)/reviewShards)*reportLife, recoveryGrace)
+	return min(time.Duration((*c.planned-1)/c.small)*reportLife, recoveryGrace)
 }
 
 // reviewDue reports that a tick must review a copy. Their timers all run out together, so in a large
 // cohort one copy keeps the pings going, and the rest are reviewed together every few ticks, and on every beat.
 func (s *Set) reviewDue() bool {
 	c, now := s.cohort, s.host.Now
-	if c.size <= reviewShards {
+	if c.size <= c.small || s.chores.justWoken {
+		s.chores.justWoken = false
 		return true
 	}
 	if c.tickedAt == now {
 		return c.reviewedAt == now
 	}
-	if c.tickedAt = now; s.onBeat() || now.Sub(c.reviewedAt) >= Tick*time.Duration(c.size)/reviewShards {
+	if c.tickedAt = now; s.onBeat() || now.Sub(c.reviewedAt) >= Tick*time.Duration(c.size)/time.Duration(c.small) {
 		c.reviewedAt = now
 	}
 	return true

@@ -24,11 +24,11 @@ func (l loss) gone() bool { return l != notLost && l != shardSilent && l != prim
 
 // mayEnlist reports that this log is all of the present primary's line, so that it can cut nothing which a joiner
 // has acknowledged to that one. Before Level2, a rebuild of the control store might not ask a secondary's joiners.
-// In one region a second swap costs less than the joiner's fsync may.
+// In one region a second swap costs less than the joiner's fsync may, unless the cohort is large.
 func (s *Set) mayEnlist() bool {
 	c := s.copy
 	return s.host.Level >= shard.Level2 && s.leader.epoch == c.Config().Epoch && s.leader.matched == c.Last() && c.InGeneration() &&
-		!s.host.Layout.InOneRegion(shard.Nodes(c.Config().Members))
+		(s.cohort.large() || !s.host.Layout.InOneRegion(shard.Nodes(c.Config().Members)))
 }
 
 // survivors returns this node, and the other secondary if that answers.
@@ -84,7 +84,7 @@ func (s *Set) secondSwapCost(members []shard.Member) time.Duration {
 	for _, m := range members[1:] {
 		longest = max(longest, s.host.Peers.Get(m.Node).RoundTrip())
 	}
-	return nearSwap + swapTrips*longest
+	return nearSwap + swapTrips*longest + s.cohort.backlog()/2
 }
 
 // fill adds the best followers that answer to some members. It reports false if it will not get a full set.

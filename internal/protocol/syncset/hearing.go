@@ -7,12 +7,12 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// misgiving is when a member last had cause to think that a fault is its own.
-type misgiving struct{ at shard.Instant }
+// selfDoubt is when a member last had cause to think that a fault is its own.
+type selfDoubt struct{ at shard.Instant }
 
 // holds reports that there is cause now, or was too lately. Links return one by one after
 // a cut, since each has backed off for about as long as the cut lasted.
-func (m *misgiving) holds(cause bool, since, now shard.Instant) bool {
+func (m *selfDoubt) holds(cause bool, since, now shard.Instant) bool {
 	if cause {
 		m.at = now
 	}

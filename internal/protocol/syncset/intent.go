@@ -94,12 +94,14 @@ func (s *Set) anticipate() {
 			}
 		}
 	}
-	expected := joiners != nil || (s.suspicion.since != 0 || s.scouting != nil) && !s.suspicion.excused || s.proposing()
+	expected := joiners != nil || (s.suspicion.since != 0 || s.scouting != nil) && !s.suspicion.excused && !s.suspicion.defers || s.proposing()
 	for _, j := range s.enlistment.joiners {
 		joiners = append(joiners, j.Node)
 	}
 	switch {
 	case s.outdated():
+	case expected && s.cohort.large() && !s.proposing() && s.list.epoch != s.copy.Config().Epoch:
+		// Until the store has named the witnesses, each claim would need a roster of the whole group.
 	case expected:
 		s.intend(joiners...)
 	default:

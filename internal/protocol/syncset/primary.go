@@ -200,6 +200,9 @@ func (p *primary) flush() {
 		p.noticed = commit
 	}
 	for _, o := range p.others {
+		if o.fault == restarted {
+			continue // Its node would read it all, only to drop it (S8).
+		}
 		if p.send(o, round); proof.At > p.provenAt && o.standing == listed {
 			o.peer.SendProof(wire.Live, c.ID, proof, 0, 0)
 		}

@@ -1,9 +1,9 @@
 package syncset
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
@@ -19,8 +19,11 @@ const Unheard = "it restarted, and waits for every other member, since only they
 // recovery is a restarted member's inquiry into one config (S9).
 type recovery struct {
 	inquiry   question
+	beganAt   shard.Instant // Zero while it waits for a place.
 	asks      int
-	turnOver  bool // The members that go first answer, and have done nothing (S16).
+	heldBack  bool          // It has put off asking the followers,
+	widenedAt shard.Instant // which it first did then.
+	turnOver  bool          // The members that go first answer, and have done nothing (S16).
 	reports   map[shard.NodeID]report
 	watermark *shard.Point // The control store's, once it has answered (S13).
 	obstacle  string       // Why it may not take over, for an operator.
@@ -106,32 +109,43 @@ func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
 // reviewRecovery asks what the others hold, and proposes this node once S9 allows.
 func (s *Set) reviewRecovery() {
 	r, config := s.recovery, s.copy.Config()
+	if !s.mayBegin() {
+		return
+	}
 	r.turnOver = s.othersHadTheirTurn()
 	survivor := s.survivor()
+	if survivor == "" && !r.turnOver {
+		survivor = s.expectedSurvivor()
+	}
 	waits := survivor != "" && !r.turnOver
 	s.lacked(config)
+	heldBack := s.leavesToMembers()
 	if r.inquiry.due(s) {
 		// While a survivor may answer, the followers need not be troubled.
 		asked := shard.Nodes(config.Members)
-		if r.asks > 0 && !waits && !s.expectsSurvivor() {
-			asked = s.informants()
+		switch {
+		case r.asks == 0 || waits:
+		case heldBack:
+			r.heldBack = true
+		default:
+			asked, r.widenedAt = s.informants(), cmp.Or(r.widenedAt, s.host.Now)
 		}
 		if r.asks++; r.watermark == nil && !waits {
 			s.host.Witness.Watermark(s.copy.ID, shard.Point{})
 		}
-		if !waits {
+		if !waits && s.hasTurnToRepeat() {
 			s.host.Witness.ReadWitnesses(s.copy.ID, config.Epoch) // The answer shows if an operator has stored a later config.
 		}
 		s.ask(&r.inquiry, asked, func(node shard.NodeID) bool {
 			_, member := config.Listed(node)
-			return member || !s.remembers(node)
+			return (!waits || s.hasTurnToRepeat()) && (member || !s.remembers(node))
 		}, &wire.Inquiry{Config: config})
 	}
 	if survivor != "" && (waits || s.obstacle() != "") {
 		r.obstacle = fmt.Sprintf("it restarted, and waits for %s to replace it", survivor)
 		return
 	}
-	if r.asks > 1 {
+	if r.asks > 1 && !heldBack {
 		s.scout()
 	}
 	if r.obstacle = s.obstacle(); r.obstacle != "" {
@@ -180,14 +194,6 @@ func (s *Set) nothingCommitted() bool {
 	})
 }
 
-// expectsSurvivor reports that a member runs as listed, and may only be behind with a large cohort's inquiries.
-func (s *Set) expectsSurvivor() bool {
-	return s.cohort.backlog() > 0 && !s.recovery.turnOver && slices.ContainsFunc(s.copy.Config().Members, func(m shard.Member) bool {
-		p := s.host.Peers.Get(m.Node)
-		return p.Member() == m && p.Answers(reportLife+s.cohort.backlog())
-	})
-}
-
 // survivor returns a member that has not restarted and still answers, or "".
 func (s *Set) survivor() shard.NodeID {
 	config := s.copy.Config()
@@ -203,13 +209,16 @@ func (s *Set) survivor() shard.NodeID {
 // answers reports that a member's report is recent. Nobody waits for one that has
 // stopped answering to take over.
 func (s *Set) answers(r report) bool {
-	return r.at != 0 && s.host.Now.Sub(r.at) < reportLife+2*s.host.Peers.Get(r.from.Node).Slack()
+	return r.at != 0 && s.host.Now.Sub(r.at) < reportLife+s.cohort.backlog()+2*s.host.Peers.Get(r.from.Node).Slack()
 }
 
 // obstacle returns the condition of S9 that does not hold, or "".
 func (s *Set) obstacle() string {
+	if s.recovery.beganAt == 0 {
+		return awaitsPlace
+	}
 	c, config := s.copy, s.copy.Config()
-	waited := s.host.Now.Sub(max(s.adoptedAt, s.host.AwokeAt))
+	waited := s.host.Now.Sub(max(s.recovery.beganAt, s.host.AwokeAt))
 	var verified []shard.NodeID
 	if s.verifiedIn(config) {
 		verified = append(verified, s.host.Self.Node)
@@ -227,7 +236,7 @@ func (s *Set) obstacle() string {
 			silentMembers, higher = silentMembers+1, node
 		case r.from == listed || !s.answers(r): // An unrestarted member's answer never counts.
 			silentMembers++
-		case r.Last == c.Last() && s.goesFirst(listed, waited):
+		case r.Last == c.Last() && s.goesFirst(listed):
 			return fmt.Sprintf("%s restarted with the same log, and goes first", node)
 		case r.Verified && !s.fallsShort(r.Last):
 			verified = append(verified, node)
@@ -240,7 +249,7 @@ func (s *Set) obstacle() string {
 		return fmt.Sprintf("%s has a higher log, and must take over", higher)
 	case len(verified) == 0 || !c.MayLead():
 		return "no member that answers has an intact disk; bring one back, or accept a loss with `cascade recover`"
-	case waited < recoveryGrace && !whole && !s.crossChecked(verified) && !s.nothingCommitted():
+	case waited < recoveryGrace && !whole && !s.crossChecked(verified) && !s.nothingCommitted(), s.owesFollowersTime():
 		return "it restarted, and too few intact copies answer to show that it holds every committed write"
 	case s.recovery.watermark == nil || !listKnown:
 		return "it restarted, and waits for the control store"
@@ -290,11 +299,12 @@ func (l lead) compare(a shard.NodeID, ofA shard.Point, b shard.NodeID, ofB shard
 
 // goesFirst reports that a shard is left to a member with the same log. The one that has to
 // take more of the cohort's other shards takes this one too, and otherwise the one listed first.
-func (s *Set) goesFirst(m shard.Member, waited time.Duration) bool {
+func (s *Set) goesFirst(m shard.Member) bool {
 	if ahead := s.cohort.lead[m.Node] - s.cohort.lead[s.host.Self.Node]; ahead != 0 {
 		return ahead > 0 && !s.recovery.turnOver
 	}
-	return s.listedBefore(m) && waited < recoveryGrace+s.host.Peers.Get(m.Node).Slack()
+	waited := s.host.Now.Sub(max(s.recovery.beganAt, s.host.AwokeAt))
+	return s.listedBefore(m) && (waited < recoveryGrace+s.host.Peers.Get(m.Node).Slack() || s.otherAtWork())
 }
 
 // listedBefore reports that the config lists m before this node.

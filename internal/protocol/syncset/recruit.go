@@ -69,7 +69,12 @@ func (p *primary) recruit(members []shard.Member, catchingUp int) {
 		wanted = min(max(1, failures*failures), maxInvited)
 	}
 	for ; catchingUp < wanted; catchingUp++ {
-		best := p.choose()
+		best := p.invitedByCohort()
+		if best == nil {
+			if best = p.choose(); best != nil {
+				p.cohort.noteInvitation(best.Member(), p.host.Now)
+			}
+		}
 		if best == nil {
 			p.node.recruiting, p.search.desperate = true, true
 			break
@@ -264,7 +269,7 @@ func (p *primary) late(o *other) bool {
 	if c := p.node.choice; o.standing == invited && c.joiner == o.Member {
 		since = max(since, c.at) // It is getting through the other shards.
 	}
-	return p.host.Now.Sub(since)-(p.host.Paused-o.paused) > joinPatience+4*(o.peer.Allowance()-o.peer.RoundTrip()+o.fairTrip)
+	return p.host.Now.Sub(since)-(p.host.Paused-o.paused) > joinPatience+p.cohort.delayAt(o.peer)+4*(o.peer.Allowance()-o.peer.RoundTrip()+o.fairTrip)
 }
 
 // reviewJoiner moves a joiner along, and reports whether it is still wanted.

@@ -77,6 +77,7 @@ func (s *Set) expiresSoon(at shard.WallTime) bool {
 // chores is what a resting Set still needs now and then.
 type chores struct {
 	resting      bool
+	justWoken    bool // It has had no tick since.
 	listed       bool // In Node.choresLeft.
 	receiptBytes int
 	expiry       shard.WallTime
@@ -129,7 +130,7 @@ func (n *Node) DoChores(wake func(shard.ID)) {
 func (s *Set) Wake(sentry *Set) {
 	s.node.receipts.counting += s.chores.receiptBytes
 	s.countRestingReceipts(0)
-	if s.chores.resting = false; !s.copy.IsMember() {
+	if s.chores.resting, s.chores.justWoken = false, true; !s.copy.IsMember() {
 		return
 	}
 	s.noteProgress()

@@ -34,7 +34,7 @@ type Set struct {
 	suspicion suspicion // As a secondary (S7).
 	scouting  *scouting // Set while it means to take over with no other member that answers.
 	recovery  *recovery // Set while the config lists an earlier boot (S9).
-	deafness  misgiving
+	deafness  selfDoubt
 	disk      disk
 	gathered  bool      // Its node lists it as waiting for the next batch.
 	unnoticed bool      // And as waiting to tell of a commit.

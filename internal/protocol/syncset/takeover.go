@@ -11,11 +11,17 @@ import (
 
 // suspicion is a secondary's case against its primary.
 type suspicion struct {
-	since    shard.Instant // Zero while the primary is well.
+	since   shard.Instant // Zero while the primary is well.
+	opinion opinion
+	defers  bool      // The other secondary is getting through a large cohort.
+	excused bool      // Load explains the primary's silence so far.
+	aside   selfDoubt // That the others work on without it.
+}
+
+// opinion is what the other secondary says of the primary.
+type opinion struct {
 	askedAt  shard.Instant
-	agreedAt shard.Instant // When the other secondary last said that it is lost too.
-	excused  bool          // Load explains the primary's silence so far.
-	aside    misgiving     // That the others work on without it.
+	agreedAt shard.Instant // When it last said that it is lost too.
 }
 
 // term says since when this node has known the config's primary. It spans changes
@@ -126,6 +132,7 @@ func (s *Set) reviewPrimary() {
 	// The other's opinion and a recruit are sought during a busy primary's grace, and not after it.
 	primary := s.host.Peers.Get(config.Primary().Node)
 	doubt.excused = reason == primarySilent && !primary.Failed(s.patienceWithPrimary(primary), s.term.since)
+	doubt.defers = s.cohort.large() && s.defersTo(other, witness)
 	members := []shard.Member{s.host.Self, config.Primary()}
 	var full []shard.Member
 	var enlisting bool
@@ -168,12 +175,16 @@ func (s *Set) defersTo(other shard.Member, witness *peer.Peer) bool {
 // backedBy asks the other secondary, and reports that this one may go ahead.
 func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool {
 	now, doubt := s.host.Now, &s.suspicion
-	if now.Sub(doubt.askedAt) >= Tick/2 {
-		doubt.askedAt = now
+	opinion := &doubt.opinion
+	if reason.gone() && s.cohort.large() { // That is true of all its shards, so any of them asks for all.
+		opinion = &s.cohort.opinion
+	}
+	if now.Sub(opinion.askedAt) >= Tick/2 {
+		opinion.askedAt = now
 		witness.Send(wire.Control, s.copy.ID, &wire.Suspect{Epoch: s.copy.Config().Epoch})
 	}
 	waited := now.Sub(doubt.since)
-	agreed := now.Sub(doubt.agreedAt) < witnessPatience+witness.Allowance()+witness.Slack()
+	agreed := now.Sub(opinion.agreedAt) < witnessPatience+witness.Allowance()+witness.Slack()
 	switch {
 	case s.defersTo(other, witness):
 		return false
@@ -266,7 +277,7 @@ func (s *Set) onSuspect(from *peer.Peer, m *wire.Suspect) {
 
 func (s *Set) onOpinion(from *peer.Peer, epoch shard.Epoch, lost bool) {
 	if lost && s.isSecondaryIn(epoch) && s.copy.Config().Has(from.Member()) {
-		s.suspicion.agreedAt = s.host.Now
+		s.suspicion.opinion.agreedAt, s.cohort.opinion.agreedAt = s.host.Now, s.host.Now
 		s.Review()
 	}
 }

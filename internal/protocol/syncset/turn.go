@@ -17,6 +17,9 @@ import (
 // noProgress is the cause of a takeover by this rule.
 const noProgress = "the primary made no progress"
 
+// recoveryTurn is how long a restarted member leaves a shard to those that go first.
+const recoveryTurn = turnLength + peer.HealWait
+
 // turn is what a member has seen of its shard's progress.
 type turn struct {
 	committed  shard.Position // At the last tick.
@@ -69,9 +72,9 @@ func (p *primary) overtime() time.Duration {
 	if p.host.Now.Sub(since) <= length {
 		return 0
 	}
-	var excuse time.Duration
+	excuse := p.recruitsDelay()
 	if p.waitsOutHungDisks() {
-		excuse = searchPatience - turnLength // A successor would have to find them all again.
+		excuse = max(excuse, searchPatience-turnLength) // A successor would have to find them all again.
 	}
 	for _, o := range p.others {
 		if o.lag != current {
@@ -123,8 +126,12 @@ func (s *Set) onYield(from *peer.Peer, m *wire.Yield) {
 // othersHadTheirTurn reports that a restarted member need wait no longer for those that answer
 // and go before it. They then count as silent, which S9 allows for.
 func (s *Set) othersHadTheirTurn() bool {
-	waited := s.host.Now.Sub(max(s.adoptedAt, s.host.AwokeAt, s.copy.Proven()))
-	return waited > turnLength+peer.HealWait+s.host.Peers.Slack() && s.couldDoBetter()
+	return s.recoveryTurnOver() && s.couldDoBetter()
+}
+
+func (s *Set) recoveryTurnOver() bool {
+	waited := s.host.Now.Sub(max(s.recovery.beganAt, s.host.AwokeAt, s.copy.Proven()))
+	return waited > recoveryTurn+s.host.Peers.Slack() && !s.otherAtWork()
 }
 
 // couldDoBetter reports that this node has heard the control store, and enough nodes for a commit,
