@@ -21,6 +21,9 @@ A primary whose far member fails after earlier stalls looks for the replacement 
 
 Asking only the nearest third region made the loss of two regions of six take 4.1 s, where it takes 1.3 s.
 
+At 15% loss, one seed of 100 later showed another way. Only the secondary's pings to the primary were stuck, for over 3 s, so it overruled the other secondary. The primary had not dropped it, since acknowledgements still came and it counted as busy.
+A secondary whose proofs are fresh now waits 6 s, which outlasts the primary's longest wait.
+
 **Price.** If the primary's region really is lost while all of the survivor's far links stall, the takeover comes up to 3 s later. The fix has not run under real loss.
 
 **Tests.** `TestS7AShardDoesNotMoveIntoARegionThatLosesPackets` and `TestP5HoldsWhenTheFarSecondarysRegionLosesPacketsBothWays`.

@@ -194,7 +194,11 @@ func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool
 	// A change of primary does not start that wait again, or two that cannot reach this node could take turns for good.
 	proven := s.copy.Proven()
 	unfed := reason == shardSilent && proven != 0 && proven < s.term.since && now.Sub(proven) >= shardPatience+overruleAfter
-	return agreed || waited >= overruleAfter || unfed
+	overrule := overruleAfter
+	if reason == primarySilent && now.Sub(proven) < reportLife {
+		overrule = peer.MaxWait + peer.HealWait // The shard works, so the primary gets all the time that it may take to drop this node.
+	}
+	return agreed || waited >= overrule || unfed
 }
 
 // mistrustsItself reports that a secondary with nobody to ask should wait, because
