@@ -30,6 +30,7 @@ func (s *snapshots) shrink(ctx context.Context, id shard.ID, donor shard.NodeID,
 	}
 	if err == nil {
 		n.misfits.note(id, 0, true, clock.Now())
+		n.shrinks.hasten()
 	}
 	if err == nil || volume.NoRoom(err) {
 		copies := len(n.layout.Load().ShardsOf(n.ID))
@@ -55,6 +56,8 @@ type shrinks struct {
 type pause struct {
 	rest  time.Duration
 	until shard.Instant
+	cut   bool // It was ended early.
+	whole bool // It follows such a one, and so may not be.
 }
 
 // note starts a rest, which doubles each time. It is at least what keeps all of the node's copies to the rate of a move.
@@ -65,7 +68,18 @@ func (s *shrinks) note(id shard.ID, atRate time.Duration, now shard.Instant) {
 		s.byShard = map[shard.ID]pause{}
 	}
 	rest := min(max(2*s.byShard[id].rest, firstNoRoomRest), maxShrinkRest)
-	s.byShard[id] = pause{rest, now.Add(max(rest, atRate))}
+	s.byShard[id] = pause{rest: rest, until: now.Add(max(rest, atRate)), whole: s.byShard[id].cut}
+}
+
+// hasten ends the rests after a try has freed space, since deletes seldom come to one shard alone. That at most doubles the tries.
+func (s *shrinks) hasten() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, p := range s.byShard {
+		if !p.whole {
+			s.byShard[id] = pause{rest: p.rest, cut: true}
+		}
+	}
 }
 
 func (s *shrinks) resting(id shard.ID, now shard.Instant) bool {
