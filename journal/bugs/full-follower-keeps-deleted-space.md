@@ -25,6 +25,14 @@ The others avoid that, and leave the bug. None counts a flush that Pebble takes 
 A store with 48 MiB in level 0 and 2 MiB of room gave nothing back in a minute before, and now does so in half a second, in 27 runs of 27.
 With the small files alone, one follower of three still stuck: reclaiming jumped about, and each file that it had rewritten in part took more room. In order of key, none of four did.
 
-**What is left.** Those followers took most of the test's 40 s, since each shard rests for 16 s or more between two tries of a patch. Pebble's own compactions can still [spend the room](reserve-spent-before-deletes.md) before the deletes come.
+Those followers took most of the test's 40 s, since all shards tried a patch in one burst, and then rested for 16 s or more. The first rest is now drawn at random, and a try that frees space ends the other shards' rests.
+
+| Version | Seconds from the last delete until all shards serve |
+|---|---|
+| Before | 19, 19, 17 |
+| A success ends the rests | 18, 15, 16 |
+| With the tries spread out too | 0.7, 1.1, 1.2, 1.8, 2.0, 3.3 |
+
+**What is left.** None of those runs stuck. But Pebble's own compactions can still [spend the room](reserve-spent-before-deletes.md) before the deletes come.
 
 **Tests.** `TestUncompactedFlushesGiveTheirSpaceBack` shows the fix. `TestAFullFollowerOfManyShardsGivesItsSpaceBack` may still fail.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -66,6 +67,9 @@ func (s *shrinks) note(id shard.ID, atRate time.Duration, now shard.Instant) {
 	defer s.mu.Unlock()
 	if s.byShard == nil {
 		s.byShard = map[shard.ID]pause{}
+	}
+	if _, rested := s.byShard[id]; !rested {
+		atRate = rand.N(atRate + 1) // So that some shard is tried every second or so, and not all in one burst.
 	}
 	rest := min(max(2*s.byShard[id].rest, firstNoRoomRest), maxShrinkRest)
 	s.byShard[id] = pause{rest: rest, until: now.Add(max(rest, atRate)), whole: s.byShard[id].cut}
