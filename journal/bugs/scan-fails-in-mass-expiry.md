@@ -16,6 +16,8 @@ With 900,000 keys on four cores it was answered after 12.2 s, against 14.7 s bef
 | Option | Verdict |
 |---|---|
 | An entry that deletes all that is due by a time | It would take one commit. Released nodes can neither apply it nor open a log that holds it. |
+| The same entry, behind a feature level | A copy reads nothing when it applies an entry, so it could not name the keys. Feeds and notifications promise each one's delete. Not built. |
+| Ten times as many deletes in each tick | Tried with 400,000 keys on three busy cores. The scan was answered after 6.9, 6.5 and 2.3 s, against 6.5, 6.3, 6.7 and 2.8 s. Another client's longest put rose from 0.1 to 0.3-0.6 s. The time goes to applying the deletes on each member. |
 | Delete the whole tag | That works only if no key of it lives on, and a change feed would show another kind of change. |
 | Leave the due rows out of the page | The answer would not be the state at its position, and a copy with a slower clock could show them again. |
 | Answer with an empty page and a cursor | Clients take an empty page for the end. |
