@@ -35,6 +35,29 @@ func (t *table) applyToElements(e shard.Effect, position shard.Position) {
 	t.elements.apply(e, maphash.Bytes(t.seed, e.Key), position)
 }
 
+// clear drops a collection's tree in constant time. Its nodes can still be found by their hashes.
+func (t *table) clear(collection ref) {
+	n := &t.nodes[collection]
+	n.children[0], n.room = 0, n.room+1
+}
+
+// wasCleared reports that an element's node belongs to a tree that has been dropped.
+func (t *table) wasCleared(r ref) bool {
+	if t.erasures == 0 || t.section != elementSection {
+		return false
+	}
+	collection, _ := t.findTag(elementSection.runOf(t.key(r)))
+	return t.nodes[r].rows != t.nodes[collection].room
+}
+
+// present is row, for a node that was found by its hash.
+func (t *table) present(r ref) shard.Row {
+	if t.wasCleared(r) {
+		return shard.Row{}
+	}
+	return t.row(r)
+}
+
 // elementRange is a stretch of the element section that a flush changes.
 type elementRange struct {
 	stored     []byte // What its stored keys start with.

@@ -132,6 +132,11 @@ func (m *machine) checkElements(t *rapid.T, id shard.ID, key string, w shard.Wal
 		})
 		want = then.walk(key, w)
 		want = want[:min(limit, len(want))]
+		if name := anyName.Draw(t, "any name"); limit > 3 {
+			_, found := view.Element([]byte(key), []byte(name))
+			got = append(got, strconv.FormatBool(found))
+			want = append(want, strconv.FormatBool(then.elements[string(shard.AppendElementKey(nil, []byte(key), []byte(name)))].Exists()))
+		}
 		for _, at := range slices.Concat(slices.Sorted(maps.Keys(then.elements)), slices.Sorted(maps.Keys(m.now(id).elements))) {
 			if element := shard.ElementKey(at); string(element.Owner()) == key && limit > 3 {
 				value, found := view.Element([]byte(key), element.Name())

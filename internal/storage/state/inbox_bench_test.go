@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"hash/maphash"
 	"math/rand/v2"
 	"testing"
 
@@ -74,5 +75,19 @@ func BenchmarkCappedInbox(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// BenchmarkClear deletes a collection whose elements are all in memory. Give it -benchtime 3x.
+func BenchmarkClear(b *testing.B) {
+	effects := newCollection("key", 300_000)[1:]
+	for b.Loop() {
+		b.StopTimer()
+		t := newTable(maphash.MakeSeed(), rowSection)
+		for _, e := range effects {
+			t.applyToElements(e, 1)
+		}
+		b.StartTimer()
+		t.applyToElements(effects[0], 2)
 	}
 }

@@ -72,7 +72,7 @@ func (p *pin) note(t *table, e shard.Effect) {
 		return
 	}
 	if r := t.find(e.Key, t.hash(e.Key), false); r != 0 && r < p.nodes {
-		row := t.row(r)
+		row := t.present(r)
 		row.Value = bytes.Clone(row.Value)
 		p.replaced[string(e.Key)] = row
 	}

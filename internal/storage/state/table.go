@@ -30,7 +30,7 @@ type span struct{ chunk, start, length uint32 }
 type node struct {
 	key     span
 	value   span
-	room    uint32 // How long value may grow where it is.
+	room    uint32 // How long value may grow where it is. Of a collection: how often it has been cleared.
 	hash    uint32 // Also the priority in the tag's treap.
 	version shard.Position
 	expires shard.WallTime // An element has none, and keeps its lead here.
@@ -40,7 +40,7 @@ type node struct {
 	holds    shard.Type
 	erased   bool   // Of a tag: its rows in older layers are gone.
 	live     bool   // Of a tag's row: it exists, or one below it in the treap does.
-	rows     uint32 // Of a tag: how many this table has.
+	rows     uint32 // Of a tag: how many this table has. Of an element: its collection's room when it was linked.
 }
 
 type nodeKind uint8
@@ -147,7 +147,7 @@ func (t *table) lookup(key []byte, hash uint64) (shard.Row, bool) {
 		return shard.Row{}, false
 	}
 	if r := t.find(key, uint32(hash), false); r != 0 {
-		return t.row(r), true
+		return t.present(r), true
 	}
 	if t.erasures == 0 {
 		return shard.Row{}, false
@@ -203,6 +203,10 @@ func (t *table) ensureTag(tag []byte) ref {
 func (t *table) setRow(key []byte, hash uint32, version shard.Position) (r ref, listed bool) {
 	if r := t.find(key, hash, false); r != 0 {
 		n := &t.nodes[r]
+		if t.wasCleared(r) {
+			t.link(t.ensureTag(t.section.runOf(key)), r, key, version)
+			return r, false
+		}
 		existed := n.version != 0
 		if n.version = version; n.kind == taggedRow && existed != (version != 0) {
 			t.relabel(t.root(t.ensureTag(t.section.runOf(key))), new(t.sought(key)))
@@ -216,12 +220,16 @@ func (t *table) setRow(key []byte, hash uint32, version shard.Position) (r ref, 
 		return r, false
 	}
 	owner, r := t.ensureTag(tag), t.add(key, hash, taggedRow)
-	t.nodes[r].version, t.nodes[r].live = version, version != 0
-	place := t.sought(key)
-	t.nodes[r].expires = shard.WallTime(place.lead)
-	t.nodes[owner].children[0] = t.insert(t.root(owner), r, &place)
+	t.link(owner, r, key, version)
 	t.nodes[owner].rows++
 	return r, t.nodes[owner].rows > listRows
+}
+
+// link puts a row's node in its tag's tree.
+func (t *table) link(tag, r ref, key []byte, version shard.Position) {
+	n, place := &t.nodes[r], t.sought(key)
+	n.version, n.live, n.children, n.expires, n.rows = version, version != 0, [2]ref{}, shard.WallTime(place.lead), t.nodes[tag].room
+	t.nodes[tag].children[0] = t.insert(t.root(tag), r, &place)
 }
 
 // apply takes an effect, with the hash of its key. It reports whether that added a row to a list.
@@ -241,7 +249,11 @@ func (t *table) apply(e shard.Effect, hash uint64, position shard.Position) (lis
 		tag := t.ensureTag(e.Key)
 		t.nodes[tag].erased = true
 		t.erasures++
-		t.erase(t.root(tag))
+		if t.section == elementSection {
+			t.clear(tag)
+		} else {
+			t.erase(t.root(tag))
+		}
 	}
 	return listed
 }

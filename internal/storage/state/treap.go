@@ -74,8 +74,7 @@ func (t *table) relabel(root ref, key *sought) {
 // erase deletes a tree's rows.
 func (t *table) erase(root ref) {
 	for n := &t.nodes[root]; n.live; n = &t.nodes[n.children[1]] {
-		n.version, n.live = 0, false
-		t.setExpiry(n, 0)
+		n.version, n.expires, n.live = 0, 0, false
 		t.erase(n.children[0])
 	}
 }
