@@ -251,3 +251,26 @@ func BenchmarkCollection(b *testing.B) {
 		})
 	}
 }
+
+func TestATrimSeesWhatAFlushHasPutInItsWay(t *testing.T) {
+	const key = "{u}:inbox"
+	s := openSpacious(t, nil)
+	write(t, s, 0, newCollection(key, 3*stretchRows)...)
+	for i := 1; i < 3*stretchRows; i++ {
+		edge := fmt.Sprintf("%07d+", i-1)
+		want := fmt.Sprintf("%07d", i)
+		if i%(stretchRows+10) == 1 {
+			want = edge
+			write(t, s, 0, head(key, largeHash, ""), element(shard.PutElement, key, want, ""))
+			check(t, s.Flush())
+		}
+		var got string
+		check(t, s.WalkElements(0, []byte(key), shard.Walk{Edge: []byte(edge), Expect: 1}, func(name, _ []byte) bool {
+			got = string(name)
+			return false
+		}))
+		if got != want {
+			t.Fatalf("the first from %s is %q, want %s", edge, got, want)
+		}
+	}
+}
