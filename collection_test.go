@@ -1,6 +1,7 @@
 package cascade_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 )
 
 // shows compares a value with how it prints.
@@ -139,6 +142,29 @@ func testLargeCollections(t *testing.T, c *cascade.Client) {
 	shows(t, []int{len(must(c.HGet(ctx, "{large}h", "4")).Value), len(must(c.Query(ctx, []string{"HKEYS", "{large}h"})).Value)}, "[1048576 5]")
 	must(c.DeleteTag(ctx, "large"))
 	shows(t, must(c.HLen(ctx, "{large}h")).Value, "0")
+}
+
+func TestANewPrimaryRepeatsALargeReply(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1})
+	ctx, c := t.Context(), connect(t, cluster.Addr())
+	members := make([]string, 3000)
+	for i := range members {
+		members[i] = fmt.Sprintf("%01000d", i)
+	}
+	pop := func() cascade.Written {
+		for {
+			w, err := c.Batch(ctx, cascade.SAddOp("set", members, cascade.RequestID("pop")), cascade.SPopOp("set", 1000))
+			if !errors.Is(err, cascade.ErrUnknown) {
+				return must(w, err)
+			}
+		}
+	}
+	once := pop()
+	cluster.Node(once.Node).Kill()
+	if again := pop(); again.Position != once.Position || len(once.Replies[1]) != 1000 || !slices.Equal(again.Replies[1].Strings(), once.Replies[1].Strings()) {
+		t.Errorf("%d were popped at %d, and the repeat got other members, or the position %d", len(once.Replies[1]), once.Position, again.Position)
+	}
+	shows(t, must(c.SCard(ctx, "set")).Value, "2000")
 }
 
 func testAFeedMirrorsACollection(t *testing.T, c *cascade.Client) {

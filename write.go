@@ -3,6 +3,7 @@ package cascade
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -56,6 +57,12 @@ func (s *Session) Batch(ctx context.Context, ops ...Op) (Written, error) {
 		return Written{}, err
 	}
 	defer w.recycle()
+	if slices.ContainsFunc(ops, func(o Op) bool { return o.op.Kind == shard.OpCommand }) {
+		// Any other error is left for the write to meet, which knows how to word it.
+		if err := s.client.needCollections(ctx); errors.Is(err, ErrInvalid) {
+			return Written{}, err
+		}
+	}
 	plan := s.client.plan(ctx)
 	plan.Session = s.seen
 	result := s.client.router.Do(ctx, &w.req, plan)

@@ -21,8 +21,10 @@ const (
 	MaxLookupBytes = 64 << 20
 	// MaxCommandWords bounds the keys and arguments of a Command.
 	MaxCommandWords = 8 * MaxBatchKeys
-	// MaxReplyBytes bounds the Replies of one write, which are logged and remembered with it (W2).
-	MaxReplyBytes = 2 << 20
+	// MaxReplyBytes bounds the Replies of one write, which are logged and remembered with it (W2). A snapshot's frame must hold them.
+	MaxReplyBytes = 3 << 19
+	// MaxSparingReplyBytes takes its place while a primary is short of memory for request ids.
+	MaxSparingReplyBytes = 4 << 10
 	// The commands of one request may visit this many members. A primary does nothing else meanwhile.
 	MaxWriteVisits = 100_000
 	MaxReadVisits  = 4_000_000

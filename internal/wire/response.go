@@ -201,8 +201,8 @@ func Explain(o shard.Outcome) *Refusal {
 		return RefusalIn(bytes.Join(o.Replies, nil))
 	default:
 		return Refuse(TooLarge, "the write would store more than %d bytes, or delete or test values of more than %d, "+
-			"or visit more than %d members, or have replies of more than %d bytes",
-			shard.MaxBatchBytes, shard.MaxLookupBytes, shard.MaxWriteVisits, shard.MaxReplyBytes)
+			"or visit more than %d members, or have replies of more than %d bytes (%d on a primary that is short of memory)",
+			shard.MaxBatchBytes, shard.MaxLookupBytes, shard.MaxWriteVisits, shard.MaxReplyBytes, shard.MaxSparingReplyBytes)
 	}
 }
 

@@ -214,3 +214,19 @@ func TestAnEntryDoesNotGrowWithItsCollection(t *testing.T) {
 		}
 	}
 }
+
+func TestRepliesAreBounded(t *testing.T) {
+	c := newCollections()
+	c.write("hset h f " + strings.Repeat("x", shard.MaxValueBytes))
+	call, _ := collection.Parse(bytes.Fields([]byte("hget h f")))
+	for _, test := range []struct {
+		reads   int
+		sparing bool
+		want    shard.Failure
+	}{{1, false, shard.NoFailure}, {2, false, shard.EffectsTooLarge}, {1, true, shard.EffectsTooLarge}} {
+		ops := slices.Repeat([]shard.Op{call.Op(shard.RESP2)}, test.reads)
+		if _, got := (&Scratch{Sparing: test.sparing}).Evaluate(ops, c, 2, walltime.Exactly(now)); got.Failure != test.want {
+			t.Errorf("%+v: the failure is %d", test, got.Failure)
+		}
+	}
+}

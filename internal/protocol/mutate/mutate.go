@@ -77,6 +77,7 @@ type Scratch struct {
 	results    [4]int64
 	evaluation evaluation
 	runner     collection.Runner
+	Sparing    bool // See shard.MaxSparingReplyBytes.
 	// Due has the keys that the last write took as absent because they were due.
 	Due [][]byte
 }
@@ -94,7 +95,7 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 		e.reply = nil
 		result, failure := e.run(&ops[i])
 		s.Due, replyBytes = e.due, replyBytes+len(e.reply)
-		if e.size > maxEffectBytes || e.lookedUp > shard.MaxLookupBytes || replyBytes > shard.MaxReplyBytes {
+		if e.size > maxEffectBytes || e.lookedUp > shard.MaxLookupBytes || replyBytes > shard.MaxReplyBytes || s.Sparing && replyBytes > shard.MaxSparingReplyBytes {
 			failure = shard.EffectsTooLarge
 		}
 		if failure == shard.CommandFailed {

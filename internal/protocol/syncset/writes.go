@@ -207,6 +207,7 @@ func (p *primary) recall(w *shard.Write) waiter {
 // evaluate runs a write against the end of the log, and logs its effects (W1).
 func (p *primary) evaluate(w *shard.Write) waiter {
 	last, scratch := p.copy.Last().Position, &p.node.scratch
+	scratch.Sparing = p.node.receipts.tight // One large reply would then hold up all writes for seconds.
 	effects, outcome := scratch.Evaluate(w.Ops, p, last+1, p.host.TimeOfDay())
 	p.node.lookedUp += scratch.VisitedBytes()
 	if len(scratch.Due) > 0 && p.host.Err == nil {

@@ -13,6 +13,9 @@ const receiptChunkBytes = 16 << 10
 // receiptPage is how many receipts end a page, at the end of their chunk.
 const receiptPage = 4 << 10
 
+// bytesPerReceipt of an outcome count as one more receipt.
+const bytesPerReceipt = 256
+
 // receiptChunk is a run of receipts, each request:16 position time outcome:bytes.
 // Nothing indexes them: only a member reads them, and it reads them all.
 type receiptChunk struct {
@@ -93,7 +96,7 @@ func (s *Store) ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.
 		receipts, err = unpackReceipts(receipts[:0], packed, oldest)
 		for _, r := range receipts {
 			if err == nil && r.Position > last.Position { // A frozen table may be on disk too.
-				last.Position, room = r.Position, room-1
+				last.Position, room = r.Position, room-1-len(r.Outcome)/bytesPerReceipt
 				visit(r)
 			}
 		}
