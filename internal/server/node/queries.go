@@ -2,15 +2,11 @@ package node
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
 
 	commands "github.com/cascade-kv/cascade/internal/protocol/collection"
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
-	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
-	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -90,31 +86,3 @@ func hideHeads(rows []shard.Row) {
 		}
 	}
 }
-
-// trialOf returns a function that runs a write's commands on the state and drops their effects, so that the
-// step finds their elements in the caches. It returns nil if the write has none, or the caches seem to have everything.
-func (n *node) trialOf(req *wire.Request) func() {
-	if !slices.ContainsFunc(req.Write.Ops, isCommand) || !n.state.Cold(clock.Now()) {
-		return nil
-	}
-	var own wire.Request
-	_, _ = own.Decode(req.Append(nil)) // It outlives the frame.
-	own.Write.Ops = slices.DeleteFunc(own.Write.Ops, func(op shard.Op) bool { return !isCommand(op) })
-	return func() {
-		var keys [][]byte
-		for _, op := range own.Write.KeyByKey() {
-			keys = append(keys, op.Key)
-		}
-		var log viewLog
-		_, _, _ = n.state.Read(own.Shard, keys, nil, new(state.Arena), &log.View, func() { // The step meets any error again.
-			new(mutate.Scratch).Evaluate(own.Write.Ops, &log, 1, walltime.Span{})
-		})
-	}
-}
-
-func isCommand(op shard.Op) bool { return op.Kind == shard.OpCommand }
-
-// viewLog is a mutate.Log that has no past.
-type viewLog struct{ state.View }
-
-func (*viewLog) DeletedFrom([]byte, shard.Position) bool { return false }

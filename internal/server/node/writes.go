@@ -118,12 +118,20 @@ func (c *client) holdRows(req *wire.Request) *state.Hold {
 			missing = append(missing, op.Key)
 		}
 	}
-	trial := c.node.trialOf(req)
-	if missing == nil && trial == nil || c.node.config(req.Shard).Primary().Node != c.node.ID {
+	if c.node.config(req.Shard).Primary().Node != c.node.ID {
 		return nil
 	}
-	hold := c.node.state.Hold(req.Shard, missing)
-	hold.Also = trial
+	var hold *state.Hold
+	if missing != nil {
+		hold = c.node.state.Hold(req.Shard, missing)
+		hold.FetchCached() // The heads may be the first to show that the device is needed.
+	}
+	if c.node.needsTrial(req) {
+		if hold == nil {
+			hold = c.node.state.Hold(req.Shard, nil)
+		}
+		hold.Also = c.node.trialOf(req)
+	}
 	return hold
 }
 

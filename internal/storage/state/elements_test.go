@@ -112,7 +112,7 @@ func (m *machine) trims(t *rapid.T, id shard.ID, key string) {
 
 // checkElements changes the collection during the first attempts at the read, so that the later ones need a pin.
 func (m *machine) checkElements(t *rapid.T, id shard.ID, key string, w shard.Walk, limit, disturbed int) {
-	var view View
+	view := View{Fetches: true}
 	var then version
 	var got, want []string
 	heads, position, err := m.store.Read(id, [][]byte{[]byte(key)}, nil, &Arena{}, &view, func() {
@@ -146,6 +146,14 @@ func (m *machine) checkElements(t *rapid.T, id shard.ID, key string, w shard.Wal
 		}
 	})
 	check(t, err)
+	for at := range then.elements { // A primary finds them in the cache, where an earlier read may have left others.
+		if element, now := shard.ElementKey(at), m.now(id); string(element.Owner()) == key && now.rows[key].Type.IsLarge() {
+			value, found, err := m.store.Element(id, []byte(key), element.Name())
+			if want := now.elements[at]; err != nil || found != want.Exists() || !bytes.Equal(value, want.Value) {
+				t.Fatalf("%q is %q, %v, and should be %s", at, value, err, describe(want))
+			}
+		}
+	}
 	head := then.rows[key]
 	if head.Key = []byte(key); position != then.point.Position || !sameRows(heads[0], head) || !slices.Equal(got, want) {
 		t.Fatalf("elements %+v at %d:\n got %s %v\nwant %s %v", w, position, describe(heads...), got, describe(head), want)

@@ -14,6 +14,7 @@ import (
 type pin struct {
 	hider
 	files    *fileSet
+	disk     diskView
 	owners   map[string]bool      // The keys of its collections.
 	replaced map[string]shard.Row // By element key.
 	void     bool                 // One of its collections has been cleared.
@@ -34,7 +35,7 @@ func (v *View) setPin() error {
 	}
 	var err error
 	p.files, err = s.disk.acquire(sh.pinned)
-	disk := sh.view
+	p.disk = sh.view
 	v.pin, v.position, sh.pins = p, sh.point.Position, append(sh.pins, p)
 	if sh.mu.Unlock(); err != nil {
 		return err
@@ -45,7 +46,7 @@ func (v *View) setPin() error {
 	}
 	for i := 0; i < len(v.heads) && err == nil; i++ {
 		if v.heads[i].Version == onDisk {
-			v.heads[i], err = s.fromDisk(sh, disk, files, v.heads[i].Key, v.arena)
+			v.heads[i], err = s.fromDisk(sh, p.disk, files, v.heads[i].Key, v.arena)
 		}
 	}
 	if err == nil && v.arena.Outgrown() {

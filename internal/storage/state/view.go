@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"hash/maphash"
 	"slices"
@@ -18,6 +19,9 @@ import (
 // View is some keys, and the elements of those that are large collections, at one position. It
 // implements collection.Source. The zero value is ready for Store.Read, and can be used again.
 type View struct {
+	// Fetches leaves the single elements that come from the disk in the cache until the next flush, for Store.Element.
+	Fetches bool
+
 	store    *Store
 	sh       *shardState
 	arena    *Arena
@@ -141,19 +145,41 @@ func (v *View) Element(key, name []byte) (value []byte, found bool) {
 	if !decided {
 		row, decided = frozen.lookup(v.key, hash)
 	}
-	var files *reading
 	if v.confirm(key); v.err == nil && !decided {
-		files, v.err = s.disk.read(set, search{mayWait: !v.arena.MemoryOnly})
-	}
-	row.Value = v.Keep(row.Value)
-	if sh.mu.RUnlock(); files != nil {
-		v.arena.scratch = elementSection.appendKey(v.arena.scratch[:0], sh.id, v.key)
-		stored, err := files.storedRow(v.arena.scratch)
-		err = cmp.Or(err, fillRow(&row, stored))
+		row = v.storedElement(set, hash)
+	} else {
 		row.Value = v.Keep(row.Value)
-		v.err = cmp.Or(files.finish(err), v.err)
+		sh.mu.RUnlock()
 	}
 	return row.Value, row.Exists() && v.err == nil
+}
+
+// storedElement returns what the disk has under v.key. The caller holds sh.mu, which it releases.
+func (v *View) storedElement(set *fileSet, hash uint64) (row shard.Row) {
+	s, sh, length := v.store, v.sh, len(v.key)
+	v.key = binary.BigEndian.AppendUint64(v.key, uint64(sh.view))
+	k := cacheKey{sh.pages.fetched, v.key, hash}
+	if v.heads == nil {
+		if stored, ok := s.cache.get(k, v.arena); ok {
+			sh.mu.RUnlock()
+			v.err = fillRow(&row, stored)
+			return row
+		}
+	}
+	cacheable := v.Fetches && (v.pin == nil || v.pin.disk == sh.view)
+	files, err := s.disk.read(set, search{mayWait: !v.arena.MemoryOnly})
+	if sh.mu.RUnlock(); err != nil {
+		v.err = err
+		return row
+	}
+	v.arena.scratch = elementSection.appendKey(v.arena.scratch[:0], sh.id, v.key[:length])
+	stored, err := files.storedRow(v.arena.scratch)
+	if err = cmp.Or(err, fillRow(&row, stored)); err == nil && cacheable {
+		s.cache.put(k, nil, stored, 0)
+	}
+	row.Value = v.Keep(row.Value)
+	v.err = cmp.Or(files.finish(err), v.err)
+	return row
 }
 
 // maxWalkPage bounds how long a walk holds its shard's lock.
