@@ -37,6 +37,8 @@ func (s *Store) BeginInstall(id shard.ID, point shard.Point, time shard.LogTime)
 // Erase durably empties a shard, as if it had never been written. Nothing may be
 // applied to the shard meanwhile.
 func (s *Store) Erase(id shard.ID) error {
+	s.oneErasure.Lock()
+	defer s.oneErasure.Unlock()
 	nothing := s.BeginInstall(id, shard.Point{}, 0)
 	defer nothing.Close()
 	return nothing.Commit()

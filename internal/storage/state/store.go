@@ -102,6 +102,9 @@ type Store struct {
 	elementSweep elementSweep
 	readers      readers
 	heldBytes    atomic.Int64
+
+	// Erasures wait here, and not for the flusher's lock, where hundreds would hold up every flush and snapshot.
+	oneErasure sync.Mutex
 }
 
 // progress is how far a shard has been applied.
