@@ -84,3 +84,8 @@ After the power loss 735 writes failed, of which 699 were shed.
 | All | 9 to 39 | 93 | 44 | 12.4 |
 
 At each stage some follower served no reads. That was not traced.
+
+## Question: data beyond memory
+
+Does one group serve the Murmur mix from ten times its real memory, page cache included, through a kill and a rebuild? Does read p99 at most double in the rebuild?
+Processes on one machine share its page cache, so this takes four small servers and a generator.
