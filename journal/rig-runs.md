@@ -89,3 +89,12 @@ At each stage some follower served no reads. That was not traced.
 
 Does one group serve the Murmur mix from ten times its real memory, page cache included, through a kill and a rebuild? Does read p99 at most double in the rebuild?
 Processes on one machine share its page cache, so this takes four small servers and a generator.
+
+## Questions: shorter failovers, bounded clients and faster writes
+
+1. In calm, are cores, lag and the writes' time beyond their trips no worse, now that near writes have no timer and slow connections send fewer frames? Does a member lose its seat with no fault?
+2. What are the write gaps and the lag through a paused secondary, a primary without power and a cut region? Does the backlog clear with the gap, and are all reads served?
+3. Does a burst of five times the writes change any role?
+4. How soon is 99% served after a full power loss?
+5. How far above the nearest other region's round trip are writes from home?
+6. Does an independent record of all that pass `cascade verify`?
