@@ -17,6 +17,9 @@ On busy processors it also began with no cut. At 50 Mbit/s the region recovered 
 **Fix.** Each of those waits now grows by the queue in front of the other source, which its pings show. A head that has really stalled is left as soon as before, since the other source then answers promptly.
 The story failed under all of 12 seeds before, and passes under 40.
 
+Two seeds of a hundred still failed. The head asked for its backlog just as the cut ended, and that answer held up the parent's pings before any other source's showed a queue.
+So a far parent that has just been asked for a backlog may now be silent for a second.
+
 **Price.** Over a long link with jitter, a pull begins later by four times that jitter.
 
 **Test.** `TestT1ARegionBehindANarrowLinkRecoversFromAShortCut`.

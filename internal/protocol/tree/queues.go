@@ -1,6 +1,9 @@
 package tree
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Nobody leaves a parent, or pulls beside it, that is only as slow as the other source is (T3). A full link into
 // a region delays every source alike, and each further stream would make its queue longer. So whatever
@@ -23,5 +26,12 @@ func (r *route) mayBeQueued(other *source) bool {
 	if r.parent == nil || r.parent.peer.Leaving() || r.parent.peer.Down() {
 		return false
 	}
-	return r.host.Now.Sub(r.parent.peer.HeardAt) < other.handicap()
+	silence := r.host.Now.Sub(r.parent.peer.HeardAt)
+	return silence < other.handicap() || silence < leaveAfter && slices.ContainsFunc(r.branches, (*Branch).awaitsBacklog)
+}
+
+// awaitsBacklog reports that the copy is far behind, and has asked a far parent that it had just heard. The answer
+// may fill the link before any ping of another source has met that queue.
+func (b *Branch) awaitsBacklog() bool {
+	return b.far() && b.parentBoot == 0 && b.attachedAt.Sub(b.copy.Proven()) > laggingAfter && b.attachedAt.Sub(b.parent.peer.HeardAt) <= parentPatience
 }
