@@ -1,5 +1,7 @@
 # Where the batching wait goes
 
+The fixed wait that is chosen here has since [given way](write-path.md#one-rule-for-both) to one that depends on distance and delay.
+
 **Problem.** A write sent alone costs each of 60 followers a wake-up. Something has to wait, so that writes share
 frames. The first design had secondaries release entries on a tick. That wait falls after the acknowledgement, so it
 was nearly all of the lag: with a 3 ms tick, the median was 2.5 to 3.0 ms. It also did nothing for the members, which
