@@ -50,4 +50,7 @@ The node cannot see how old a write is. But it goes round its connections and ta
 The last row is the commit "admit: steer the refused share from round to round", which was reverted. It was calmer, but took seven seconds to get back to the peak.
 Without the fourth row's change, a round took up to 10 s while 30,000 writes a second were read: connections with large frames held all four turns while they waited behind those with small ones.
 
+The ration at first took any long round for a flood. `cascade verify` then had a write shed while 600 shards were handed over on busy processors, most likely behind one slow step. A round now counts only if 100 clients have sent
+2,000 writes in it, and a forwarder sees no flood until its window is full.
+
 The chosen share swings, since clients that are refused together fall silent together. In single seconds, from 3,700 to 39,000 writes were in time. Runs at 100,000 a second nearly filled the generator's processors, and show little.

@@ -14,6 +14,9 @@ const (
 	// Rationing begins once a round takes floodedRound, and lasts for rationFor after the last refusal.
 	floodedRound = 500 * time.Millisecond
 	rationFor    = 3 * time.Second
+	// Only a round in which leastCrowd clients have sent leastFlood writes counts. Any other is long for a slow step.
+	leastCrowd = 100
+	leastFlood = 2000
 	// A client then keeps the writes that it has sent in the last keptRound.
 	keptRound = 200 * time.Millisecond
 	// A time of over leastStall without a confirmed write leaves a backlog. That is excused for as long again, up to longestExcuse.
@@ -25,19 +28,23 @@ const (
 //
 // That queue lies in the clients' sockets, where nothing counts it. But the node goes round them, and takes all
 // that each holds, so a write waits for about one round. While rounds are long, each client gets only its newest
-// writes through. One that waits for each answer loses none, and a few heavy ones make no long round.
+// writes through. One that waits for each answer loses none, and nor do a few heavy ones.
 type Ration struct {
 	goRound   func(done func(shard.Instant))
 	confirmed atomic.Bool // Since the last batch.
 
 	mu                          sync.Mutex
 	untimed                     int // Writes since a round was last timed.
+	clients                     int // Those who have sent them.
 	timing                      bool
 	timedAt                     shard.Instant
 	round                       time.Duration // The last that was timed.
 	confirmedAt                 shard.Instant
 	excusedUntil, rationedUntil shard.Instant
 }
+
+// Sender is what a Ration knows of one connection.
+type Sender struct{ countedIn shard.Instant }
 
 // NewRation takes a function that does not block, and calls done once it has waited wherever a client's write would.
 func NewRation(goRound func(done func(shard.Instant))) *Ration { return &Ration{goRound: goRound} }
@@ -50,7 +57,7 @@ func (r *Ration) Confirmed() {
 }
 
 // Excess returns how many of the writes that have gathered on one connection must be refused.
-func (r *Ration) Excess(writes int, now shard.Instant) int {
+func (r *Ration) Excess(from *Sender, writes int, now shard.Instant) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.confirmed.Swap(false) {
@@ -59,7 +66,7 @@ func (r *Ration) Excess(writes int, now shard.Instant) int {
 		}
 		r.confirmedAt = max(r.confirmedAt, now)
 	}
-	round := r.timeRound(writes, now)
+	round := r.timeRound(from, writes, now)
 	if round <= keptRound || round < floodedRound && now >= r.rationedUntil || now < r.excusedUntil || now.Sub(r.confirmedAt) > leastStall {
 		return 0
 	}
@@ -71,20 +78,32 @@ func (r *Ration) Excess(writes int, now shard.Instant) int {
 }
 
 // timeRound returns the length of a round, and times another if that is due.
-func (r *Ration) timeRound(writes int, now shard.Instant) time.Duration {
+func (r *Ration) timeRound(from *Sender, writes int, now shard.Instant) time.Duration {
+	if from.countedIn != r.timedAt {
+		from.countedIn = r.timedAt
+		r.clients++
+	}
 	if r.untimed += writes; r.timing {
-		return max(r.round, now.Sub(r.timedAt))
+		return max(r.round, r.crowdedFor(now))
 	}
 	if now.Sub(r.timedAt) > r.round+leastStall {
 		r.round = 0
 	}
 	if r.untimed >= timedEvery && now.Sub(r.timedAt) >= keptRound {
-		r.untimed, r.timing, r.timedAt = 0, true, now
+		r.untimed, r.clients, r.timing, r.timedAt = 0, 0, true, now
 		r.goRound(func(end shard.Instant) {
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			r.timing, r.round = false, end.Sub(now)
+			r.timing, r.round = false, r.crowdedFor(end)
 		})
 	}
 	return r.round
+}
+
+// crowdedFor returns how long the round that is being timed has lasted, or zero unless a crowd is the cause.
+func (r *Ration) crowdedFor(now shard.Instant) time.Duration {
+	if r.clients < leastCrowd || r.untimed < leastFlood {
+		return 0
+	}
+	return now.Sub(r.timedAt)
 }

@@ -22,7 +22,7 @@ const (
 	rateSamples  = 4
 	usualSamples = 16
 	// A flood brings floodFactor times what is answered, both now and usually. So a stall is not taken for one.
-	// It begins once every answer in floodSamples has queued for keptDelay, and a new write would take floodedAfter.
+	// It begins once the window is full, every answer in floodSamples has queued for keptDelay, and a new write would take floodedAfter.
 	floodFactor  = 1.2
 	floodSamples = 2
 )
@@ -93,7 +93,7 @@ func (w *window) endSample(trip time.Duration, open int, now shard.Instant) {
 	}
 	if w.pressed = w.tooMany(offered); !w.tooMany(w.offered) { // The queue drains by itself, or the load is not its cause.
 		w.floodEndsAt = 0
-	} else if w.stood >= floodSamples && float64(open) > w.rate*(trip+floodedAfter).Seconds() {
+	} else if w.stood >= floodSamples && float64(open) > max(openWindow, w.rate*(trip+floodedAfter).Seconds()) {
 		w.floodEndsAt = now.Add(limitLife)
 	}
 	kept, taken := trip+keptDelay, trip+min(s.atPrimary/time.Duration(s.answers), troubledAfter)

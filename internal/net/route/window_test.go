@@ -64,6 +64,16 @@ func TestAFloodSettlesWithinThreeSeconds(t *testing.T) {
 	}
 }
 
+func TestFewWritesAreNoFloodHoweverSlow(t *testing.T) {
+	var w window
+	for now := shard.Instant(0); now < shard.Instant(time.Minute); now = now.Add(10 * time.Millisecond) {
+		w.sample.offers += 5 // Retries of the same few.
+		if w.answered(delay{time.Second, time.Second}, 0, openWindow/2, now); w.flooded(now) {
+			t.Fatal("it is taken for a flood")
+		}
+	}
+}
+
 func TestASingleBurstIsNoFlood(t *testing.T) {
 	m := &modelPrimary{capacity: 2}
 	m.run(1, time.Minute)

@@ -48,6 +48,7 @@ type client struct {
 	*desk                // Nil between frames, unless answers are gathering.
 	entering  []*sleeper // The batch's reads that must wait.
 	turn      admit.Turn
+	sender    admit.Sender
 	sent      wire.Sent // The last that the client gave.
 	fruitless int       // Requests since the last flush that achieved nothing, less those that did.
 

@@ -36,5 +36,5 @@ func (c *client) excessWrites(now shard.Instant) int {
 	if writes == 0 {
 		return 0
 	}
-	return c.node.ration.Excess(writes, now)
+	return c.node.ration.Excess(&c.sender, writes, now)
 }
