@@ -30,7 +30,7 @@ Three runs made the loop look 10 to 25% dearer for pipelined Go reads. Five runs
 
 ## What is missed, and why
 
-The shares are from `perf` on the follower's core.
+[Later work](reads-in-batches.md) went on from here. The shares are from `perf` on the follower's core.
 
 | Read | Aim | Reached | The profile | What is left to try |
 |---|---|---|---|---|

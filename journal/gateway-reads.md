@@ -40,6 +40,21 @@ Parking idle Go clients in the same way took a gateway with 1,000 of them from 2
 | Merge a shard's keys into one request | With thousands of shards, a batch rarely has two keys in one. |
 | The same path for writes | A write cannot simply start again, so it would need a second copy of the fences and the guard. |
 
+## Fuller frames, and the other reads
+
+These are three alternating runs on one core of a busy machine, in µs for a read. "Before" is the build before all the work on [batches](reads-in-batches.md).
+
+| Load | Before | The writer first lets ready connections submit, with that work | Also 256 keys a trip, and `CS.` reads | twemproxy |
+|---|---|---|---|---|
+| 50 connections | 14, 15, 16 | 14, 19, 20 | 15, 18, 19 | 12, 16, 16 |
+| Their pipelines of 16 | 3.9, 4.9, 4.9 | 3.6, 3.8, 3.9 | 3.2, 3.7, 4.1 | 7.2, 7.4, 7.8 |
+| Two pipelines of 200 | 2.4, 3.3, 3.6 | 2.6, 2.7, 3.3 | 2.2, 2.3, 2.7 | 5.4, 6.8, 7.0 |
+| `CS.GET`, 50 connections | 43, 54, 57 | 38, 39, 45 | 15, 16, 18 | |
+| `SET`, 50 connections | 105, 111, 113 | 95, 101, 104 | 87, 94, 103 | 11, 17, 17 |
+
+The first row is within the noise: two earlier runs gave 16 and 21 before, and 15 after. Its profile is 60% kernel.
+That of a `SET` is flat: the reply 17%, its flight 22%, starting that 13%, growing stacks 7% and the runtime's monitor 7%. Writes were left as they are.
+
 ## The price
 
 A command behind a fetch waits for it, for up to 10 ms. A read of a shard that is down fails 0.4 s later. A value that outgrows its connection's room is read twice.

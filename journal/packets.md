@@ -186,6 +186,27 @@ At the whole peak for their size. Times are in ms. The builds of `46ea0fb`, `867
 | 10 | `0e6a26e` | The same | 110 s | 99.83 to 99.98% | 252 to 268 | 30 to 53 | Then a power loss, with a gap of 2.2 s, and a cut region, with 4.4 s |
 | 10 | `fc43eaa` | The same | 90 s | 99.68 to 99.78% | 17 to 557 | 13 to 32 | |
 
+## A follower's packets under a crowd
+
+Nine nodes ran the Murmur mix in a network namespace, with 5,250 reads a second for each follower and a fifth of them from thin clients. These are TCP's counts for one leaf, in packets a second, in and out together.
+
+| Kind | With data | Bare acknowledgements |
+|---|---|---|
+| Thin clients, with their polls for the layout, which share the reads' frames | 2,260 | 200 |
+| One busy client, at a gap of 0.9 ms. At 3 ms it would have 670. | 2,040 | 9 |
+| The feed and its proofs | 324 | 160 |
+| The standby's positions | 37 | 20 |
+| Pings and their answers | 16 | 16 |
+| The control store | 4 | 2 |
+
+| Change | Outcome |
+|---|---|
+| **Where the gap is 3 ms, frames of up to 64 reads are held** | A connection with eight reads in a frame was never held, as a gateway's or a large program's may not be. In a simulation of 20,000 reads a second, its frames fell from 1,826 a second to 309. Each such read waits 1.5 ms more on average. |
+| **There, a sample that ends in a stall waits a gap for its backlog** | With stalls of 40 ms, 4,200 reads a second were held 74% of the time, and now 99%. Their frames fell from 498 a second to 243, in the same simulation. |
+| **A thin client asks for a delayed acknowledgement before a read** | Linux stops delaying them once one has waited in vain. With 200 clients of 31 reads a second, their bare acknowledgements fell from 3,380 a second to 2,240, in one run each. That is 3% of all packets. |
+| At most one or two frames in flight | Not built. By estimate it would merge 3% of a thin client's reads, and callers that wait for each answer would lose up to half a trip. |
+| Fewer positions or pings | Not built. They are 2% of the packets, and faults are found by them. |
+
 ## Not tried
 
 | Idea | Why it might pay, and why not yet |
