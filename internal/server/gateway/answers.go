@@ -8,8 +8,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// keptAnswerBytes is the largest buffer that an outbox keeps.
-const keptAnswerBytes = 8 << 10
+// keptAnswerBytes is the largest buffer that is used again.
+const keptAnswerBytes = 256 << 10
+
+var spareFrames = sync.Pool{New: func() any { return new([]byte) }}
 
 // answers gives each Go client one frame for a frame of a node's answers.
 type answers struct{ filled route.Answered[*outbox] }
@@ -18,14 +20,17 @@ type answers struct{ filled route.Answered[*outbox] }
 type outbox struct {
 	conn  *link.Conn
 	mu    sync.Mutex
-	frame []byte
+	frame *[]byte // Nil while it is empty.
 }
 
 // add never blocks. A flush must follow.
 func (a *answers) add(o *outbox, response *wire.Response) {
 	o.mu.Lock()
-	first := len(o.frame) == 0
-	if o.frame = response.Suit(o.conn.Version()).Append(o.frame); len(o.frame) >= wire.FullFrameBytes {
+	first := o.frame == nil
+	if first {
+		o.frame = spareFrames.Get().(*[]byte)
+	}
+	if *o.frame = response.Suit(o.conn.Version()).Append(*o.frame); len(*o.frame) >= wire.FullFrameBytes {
 		o.send()
 	}
 	o.mu.Unlock()
@@ -43,10 +48,14 @@ func (a *answers) flush() {
 }
 
 func (o *outbox) send() {
-	if len(o.frame) > 0 && o.conn.Send(o.frame) != nil {
+	if o.frame == nil {
+		return
+	}
+	if o.conn.Send(*o.frame) != nil {
 		o.conn.Close() // The client would wait for answers that are lost.
 	}
-	if o.frame = o.frame[:0]; cap(o.frame) > keptAnswerBytes {
-		o.frame = nil
+	if *o.frame = (*o.frame)[:0]; cap(*o.frame) <= keptAnswerBytes {
+		spareFrames.Put(o.frame)
 	}
+	o.frame = nil
 }

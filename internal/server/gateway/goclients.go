@@ -171,7 +171,9 @@ func (c *goClient) pass(req *wire.Request, arrival shard.Instant) {
 		req.MaxAge = ageLeft(req.MaxAge, c.sent, arrival)
 	}
 	c.open.Add(1)
-	c.router.Submit(req, plan, &passed{c, req.Call, req.Verb, keysOf(req), arrival})
+	p := sparePassed.Get().(*passed)
+	*p = passed{client: c, call: req.Call, verb: req.Verb, keys: keysOf(req), arrival: arrival}
+	c.router.Submit(req, plan, p)
 }
 
 // ageLeft lowers a read's age so that the node's answer also meets the client's own count (R4), although
@@ -192,7 +194,10 @@ type passed struct {
 	verb    wire.Verb
 	keys    int
 	arrival shard.Instant
+	by      [1]shard.Member // Who answered.
 }
+
+var sparePassed = sync.Pool{New: func() any { return new(passed) }}
 
 func (p *passed) Receive(r *route.Result) {
 	c, out := p.client, r.Response
@@ -202,10 +207,13 @@ func (p *passed) Receive(r *route.Result) {
 	case r.Err != nil:
 		out = wire.Response{Refusal: r.Err.Refusal, Uncommitted: r.Err.Code == wire.Behind && r.Err.Cause == nil}
 	case p.verb != wire.Locate: // This tells the client who answered, and nothing that it could mistake for a config.
-		out.Forwarded, out.Config = true, shard.Config{Members: []shard.Member{{Node: r.Node}}}
+		p.by[0].Node = r.Node
+		out.Forwarded, out.Config = true, shard.Config{Members: p.by[:]}
 	}
 	out.Call, out.Verb = p.call, p.verb
 	c.answers.add(&c.outbox, &out)
+	p.client = nil
+	sparePassed.Put(p)
 }
 
 // describe answers what needs no node.
