@@ -55,6 +55,8 @@ These are three alternating runs on one core of a busy machine, in µs for a rea
 The first row is within the noise: two earlier runs gave 16 and 21 before, and 15 after. Its profile is 60% kernel.
 That of a `SET` is flat: the reply 17%, its flight 22%, starting that 13%, growing stacks 7% and the runtime's monitor 7%. Writes were left as they are.
 
+Go clients' answers grew a new frame for each batch of over 8 KiB. Reusing those, and each request's own memory, took a pipelined get under TLS from 6.9 to 3.7 µs, a multi-get of 20 from 84 to 61, and a page from 53 to 18.
+
 ## The price
 
 A command behind a fetch waits for it, for up to 10 ms. A read of a shard that is down fails 0.4 s later. A value that outgrows its connection's room is read twice.

@@ -24,7 +24,7 @@ Figures are from `peers --case costs`, as multiples of Valkey's time. They are m
 | Batches, with their own coder of answers. This pair also differs by the huge pages. | Go get, multi-get | 0.92, 1.45 | 0.82, 1.00 |
 | The cache's index moves to huge pages | The lookup's share of a Go multi-get, and of a quick `MGET`, in one profile each | 30%, 34% | 22%, 30% |
 | A pipeline's scans share a round | Linearizable page | 10.2 | 3.6 |
-| A free turn no longer splits a frame. This pair also has all the others. | Go, 16 KiB | 1.98 | 1.52 |
+| A free turn does not split a frame. This pair also has all the others. It was taken back, since `TestASmallFrameGathersLittleBeforeItsTurn` bounds that frame. See the commit "node: keep large answers in one frame when a turn is free". | Go, 16 KiB | 1.98 | 1.52 |
 | A resumed Go connection does not peek at its socket | Thin Go. The peek was 10% of the profile, but most of that was cache misses, which the read now takes. | 1.21 | 1.28 |
 
 The huge pages did not show in timed runs, only in the profile. Reused timers and buffers, a bell that takes no lock, and parsing a page's rows in place were not measured alone.

@@ -41,28 +41,15 @@ func (l *Line) Turn() Turn { return Turn{line: l} }
 
 // Begin waits for a turn to work on this many bytes of requests.
 func (t *Turn) Begin(bytes int) {
-	if !t.TryBegin(bytes) {
-		t.yields = true
-		t.line.places <- struct{}{}
-		t.hold(bytes)
-	}
-}
-
-// TryBegin is Begin, but reports false where that would wait.
-func (t *Turn) TryBegin(bytes int) bool {
 	if t.held || bytes <= SmallBytes {
-		return true
+		return
 	}
 	select {
 	case t.line.places <- struct{}{}:
-		t.hold(bytes)
-		return true
 	default:
-		return false
+		t.yields = true
+		t.line.places <- struct{}{}
 	}
-}
-
-func (t *Turn) hold(bytes int) {
 	if t.held = true; t.line.bytes.Add(int64(bytes)) >= yieldBytes {
 		t.line.bytes.Store(0)
 		t.yields = true

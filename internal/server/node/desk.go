@@ -61,12 +61,9 @@ func (c *client) standAside() error {
 
 var lentBuffers sync.Pool
 
-// awaitTurn takes a turn. If it must wait for one, it stands aside, and others may use the
-// buffers meanwhile. Growing new ones would cost more than the answers do.
+// awaitTurn is standAside, and then waits for a turn. Others may use the buffers meanwhile. Mostly
+// there is no wait, and growing new ones would cost more than the answers do.
 func (c *client) awaitTurn(bytes int) error {
-	if c.turn.TryBegin(bytes) {
-		return nil
-	}
 	if err := c.flush(); err != nil {
 		return err
 	}
