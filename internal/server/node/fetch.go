@@ -13,7 +13,7 @@ import (
 
 const (
 	maxFetchers = 8
-	// With this many reads waiting for the device, misses stay in line, which slows their connection.
+	// With this many reads waiting, misses stay in line, which slows their connection.
 	maxFetchQueue = 256
 )
 
@@ -33,7 +33,7 @@ func newFetchers() chan *fetcher {
 
 // fetchesAside reports whether reads that need the disk should leave the line.
 func (r *reads) fetchesAside(now shard.Instant) bool {
-	return r.node.state.Cold(now) && r.fetching.Load() < maxFetchQueue
+	return r.node.state.Cold(now) && r.places.reads.Load() < maxFetchQueue
 }
 
 // fetch brings the rows of a read that is about to be answered into memory. Any

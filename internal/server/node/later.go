@@ -136,7 +136,6 @@ func (c *client) attend(woken []*sleeper) {
 		case out.Code == wire.OK && z.req.Verb == wire.List:
 			go c.concludeList(z, out)
 		case out.Code == wire.OK && !z.req.Verb.IsFeed() && reads.fetchesAside(clock.Now()):
-			reads.fetching.Add(1)
 			go c.conclude(z, out, expiring{})
 		default:
 			if due := c.sendLater(z, out); due.holdsUp() {
@@ -155,7 +154,6 @@ func (c *client) conclude(z *sleeper, out *wire.Response, due expiring) {
 	reads := &c.node.reads
 	if out != nil {
 		reads.fetch(z.req, out)
-		reads.fetching.Add(-1)
 		due = c.sendLater(z, out)
 	}
 	for due.holdsUp() {

@@ -39,7 +39,6 @@ type reads struct {
 	wants    wants
 
 	fetchers  chan *fetcher // Those that are free.
-	fetching  atomic.Int32  // Reads that have a fetcher, or wait for one.
 	bulk      bulk
 	listings  bulk
 	interests interests
