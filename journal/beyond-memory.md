@@ -23,3 +23,23 @@ The rebuild ran at its least pace throughout, and the median of those p99s still
 I suspected reads that wait on a copy which is catching up, but such a copy refuses after 50 ms.
 
 The first trial of the script killed its node only after the load had ended, because it waited for a line that comes with the report. Its timeline showed no takeover, which should have told me.
+
+## On separate machines
+
+Four virtual machines of two cores each ran one node with `--memory 320MiB`, and a ballast took the rest of their memory. Each held 2.4 million users: 60 million rows, 9,295 MiB of keys and values, and 5,150 MiB of files.
+Process and page cache together took 420 to 598 MiB at the median, and 615 at most. So the data was 15 to 22 times the memory, and the files 8.6 to 12 times. The load was 5,000 reads and 1,000 writes a second, for six minutes, in one run.
+
+| Time | Read p99 of each 10 s, in ms |
+|---|---|
+| Before any fault | 7.8 to 14.5 |
+| The primary is killed, and starts again | 12, 19, 16, 10, 10, 11 |
+| A secondary is wiped, and rebuilds in about 85 s, at 60 MiB/s | 10, 64, 10, 11, 537, 234, 533, 19, 23 |
+| Afterwards | 6.8 to 13.6 |
+
+All 2,193,112 answers were right, and no read or write failed. The longest read took 0.67 s, and the longest gap in writes 0.62 s. The load was not held: reads had a median of 4.1 ms and a p99 of 15 ms.
+The indexes wanted about nine times their share of the memory, by the usual ratio, so many misses will have read two blocks.
+
+**The peaks of a rebuild came here too,** once the node had begun to serve its first shards. Before that, the donor's readers mostly kept their p99. So the aim of at most twice is missed, and the fault seems to lie with the receiver, which has no pace of its own and an empty cache.
+
+One guess was tried. Reads of the shards that are still missing wait 50 ms each, and with 256 reads waiting, misses no longer leave their connection's line. The commit "node: try counting only the device's queue against the fetchers" separates the two.
+With 135,000 users on one machine, the worst p99 of 4 s was 90 ms without it and 231 ms with it, in one run each. It was taken back. The next things to try are a pace on the receiver, and more than eight fetchers.
