@@ -10,7 +10,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/server/node"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/machine"
 )
 
 func newControlCommand() *cobra.Command {
@@ -49,6 +51,9 @@ the first start's shape flags, or none of them.`,
 				member.Spec = &spec
 			}
 			member.Logger, member.EtcdLog = newLogger(cmd), cmd.ErrOrStderr()
+			if memory := machine.Memory().Share(1); memory > 0 {
+				node.LimitMemoryWithoutState(memory)
+			}
 			if len(external) > 0 {
 				credentials, err := auth.Load(member.Credentials)
 				if err != nil {

@@ -18,10 +18,10 @@ const (
 	defaultDataDir  = "cascade-data"
 	defaultRegion   = string(placement.DefaultRegion)
 
-	memoryHelp    = "memory for a node's whole process, such as 2GiB (default 768MiB)"
+	memoryHelp    = "memory for a node's whole process, such as 2GiB (default: a share of the container's limit, or 768MiB)"
 	wanHelp       = "emulate the delay and loss between regions in this JSON `file`"
 	controlHelp   = "`addresses` of the control store's members"
-	advertiseHelp = "`name` or IP address by which others reach this machine (default: the one listened on)"
+	advertiseHelp = "`HOST` by which others reach this machine, or HOST:PORT for a mapped port (default: the address listened on)"
 	secureHelp    = "run with TLS and tokens, which are made in the cluster's folder"
 	followersHelp = "followers of each shard, beside its 3 members (default: all other nodes, up to 60)"
 	localSyncHelp = "keep each sync set in one region: faster writes, but a lost region can lose some"

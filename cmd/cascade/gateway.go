@@ -11,6 +11,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/server/node"
 	"github.com/cascade-kv/cascade/internal/server/resp"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/machine"
 	"github.com/cascade-kv/cascade/internal/sys/threads"
 )
 
@@ -39,6 +40,7 @@ SIGINT or SIGTERM makes it answer the commands that it has taken, and stop.`,
 			fmt.Fprintf(cmd.OutOrStdout(), "ready: RESP %s, region %s, HTTP %s\n", at.Addr, at.Region, cmp.Or(at.HTTP, "off"))
 		}
 		threads.Govern(cmd.Context())
+		o.Memory = fitMemory(o.Memory, 1, machine.Memory(), o.Logger)
 		node.LimitMemoryWithoutState(o.Memory)
 		return gateway.Run(cmd.Context(), o)
 	}
@@ -51,7 +53,7 @@ SIGINT or SIGTERM makes it answer the commands that it has taken, and stop.`,
 	f.DurationVar(&o.Timeout, "timeout", resp.DefaultTimeout, "how long a command is retried; keep it below the clients' own timeout")
 	f.StringVar(&o.Advertise, "advertise", "", "a further `name` for the gateway's certificate, such as a load balancer's")
 	f.IntVar(&o.MaxClients, "max-clients", 0, "connections (default: 10000, or an eighth of the limit on open files)")
-	f.Var((*byteSize)(&o.Memory), "memory", "memory for the whole process, such as 256MiB (default 768MiB)")
+	f.Var((*byteSize)(&o.Memory), "memory", "memory for the whole process, such as 256MiB (default: 3/4 of the container's limit, or 768MiB)")
 	f.StringVar(&o.Faults, "faults", "", "for tests: inject the faults of the clock that this `file` lists")
 	return cmd
 }

@@ -35,6 +35,7 @@ Slow Redis commands that are under way can add up to eight more.`,
 				o.Machine = machine.ID()
 			}
 			o.Logger, o.Threads = newLogger(cmd), threads.Govern(cmd.Context())
+			o.Memory = fitMemory(o.Memory, 1, machine.Memory(), o.Logger)
 			node.LimitMemory(o)
 			return node.Run(cmd.Context(), o)
 		},

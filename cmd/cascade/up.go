@@ -6,6 +6,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/sys/machine"
 )
 
 func newUpCommand() *cobra.Command {
@@ -22,7 +23,9 @@ on base-port + 16 + 4i, and on the next two ports for RESP and HTTP.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			m.DefaultHost = !cmd.Flags().Changed("host")
-			return devcluster.Supervise(cmd.Context(), m, newLogger(cmd))
+			log := newLogger(cmd)
+			m.Memory = fitMemory(m.Memory, max(m.Nodes, 1), machine.Memory(), log)
+			return devcluster.Supervise(cmd.Context(), m, log)
 		},
 	}
 	f := cmd.Flags()

@@ -112,7 +112,11 @@ func (s *Survey) examineProcess(f *findings, node shard.NodeID, addr string) {
 		} else if !strings.HasPrefix(s.Silent[node], "no answer") {
 			what += ": " + strings.ReplaceAll(s.Silent[node], addr, "its address")
 		}
-		f.add(finding{Warning, NodeDown, what, "Check the process and its network. A restarted node catches up by itself."}, node)
+		advice := "Check the process and its network. A restarted node catches up by itself."
+		if strings.Contains(s.Silent[node], "no such host") {
+			advice = "Check the name in its --advertise, and the name service."
+		}
+		f.add(finding{Warning, NodeDown, what, advice}, node)
 	case status.Leaving:
 		f.add(finding{Warning, NeedsAttention, "shutting down", "It hands its roles over first."}, node)
 	case s.Layout.Full[node]:

@@ -62,7 +62,7 @@ func (c *Cluster) describeGateways(o Options, s settings) {
 		if o.Faults {
 			g.takeFaults(c.Dir)
 		}
-		g.flags("addr", strings.Join(c.seedsIn(region), ","), "region", string(region), "listen", g.RESP, "http", g.HTTP)
+		g.flags("addr", strings.Join(c.seedsIn(region), ","), "region", string(region), "listen", g.RESP, "http", g.HTTP, "memory", gatewayMemory())
 		g.Argv = append(g.Argv, "--credentials="+c.serverCredentials(auth.Gateway)) // Even if it is empty, or $CASCADE_CREDENTIALS would count.
 		c.Gateways = append(c.Gateways, g)
 	}

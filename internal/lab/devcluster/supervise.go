@@ -99,6 +99,11 @@ func (m Machine) check(ports portRange) error {
 	if m.Nodes < 1 || m.BasePort < 1 {
 		return errors.New("--nodes and --base-port must be at least 1")
 	}
+	if advertised, err := auth.ParseAdvertised(m.Advertise); err != nil {
+		return err
+	} else if advertised.Ports != nil && m.Nodes > 1 {
+		return fmt.Errorf("%d nodes cannot share the port in --advertise %s; give only the host, and map each port to the same number", m.Nodes, m.Advertise)
+	}
 	if m.WAN != "" {
 		if _, err := ReadDistances(m.WAN); err != nil {
 			return err

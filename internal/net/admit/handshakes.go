@@ -3,11 +3,12 @@ package admit
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/cascade-kv/cascade/internal/sys/machine"
 )
 
 const (
@@ -47,7 +48,7 @@ type Handshakes struct {
 // NewHandshakes returns a Handshakes with a place for each processor. Far fewer clients get
 // in while recovering reports true, since the node could not serve them yet.
 func NewHandshakes(recovering func() bool) *Handshakes {
-	h := &Handshakes{places: make(chan struct{}, runtime.NumCPU()), untold: make(chan struct{}, 1), recovering: recovering}
+	h := &Handshakes{places: make(chan struct{}, machine.Processors), untold: make(chan struct{}, 1), recovering: recovering}
 	h.began, h.spares = time.Now(), rate.NewLimiter(sparesPerSecond, sparesPerSecond)
 	h.recoveringAt.Store(&h.began)
 	return h

@@ -70,12 +70,16 @@ func Load(dir string) (*Credentials, error) { return load(dir, "", nil) }
 
 // LoadServer reads the folder of a server that is about to listen on these
 // addresses. An empty dir gives nil, and is refused unless all are on loopback.
-// A node's certificate names the addresses, and also advertise unless it is empty.
+// A node's certificate names the addresses, and also the host in advertise, for which see ParseAdvertised.
 func LoadServer(dir string, role Role, advertise string, listen ...string) (*Credentials, error) {
+	advertised, err := ParseAdvertised(advertise)
+	if err != nil {
+		return nil, err
+	}
 	if dir == "" {
 		return nil, requireLoopback(role, listen)
 	}
-	return load(dir, role, hostsOf(advertise, listen))
+	return load(dir, role, hostsOf(strings.TrimSuffix(advertised.Host, "."), listen))
 }
 
 func load(dir string, role Role, hosts []string) (*Credentials, error) {

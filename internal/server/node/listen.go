@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/placement"
 )
 
@@ -35,14 +36,24 @@ func (l *listeners) close() {
 // describe returns where others find the node.
 func (l *listeners) describe(o Options) (placement.Node, error) {
 	node := placement.Node{ID: o.ID, Region: o.Region, Host: o.Host}
-	for listener, addr := range map[net.Listener]*string{l.peer: &node.Addr, l.resp: &node.RESP, l.http: &node.HTTP} {
+	advertised, err := auth.ParseAdvertised(o.Advertise)
+	if err != nil {
+		return node, err
+	}
+	ip, own := net.ParseIP(advertised.Host), l.peer.Addr().(*net.TCPAddr).IP
+	if ip != nil && advertised.Ports == nil && !own.IsUnspecified() && ip.IsLoopback() != own.IsLoopback() {
+		return node, fmt.Errorf("--advertise %s does not lead to --listen %s, since only one of them is on loopback; if a proxy joins them, add its port to --advertise", ip, l.peer.Addr())
+	}
+	addrs := []*string{&node.Addr, &node.RESP, &node.HTTP}
+	for i, listener := range []net.Listener{l.peer, l.resp, l.http} {
 		host, port, _ := net.SplitHostPort(listener.Addr().String())
-		if o.Advertise != "" {
-			host = o.Advertise
-		} else if net.ParseIP(host).IsUnspecified() {
+		if host = cmp.Or(advertised.Host, host); net.ParseIP(host).IsUnspecified() {
 			return node, fmt.Errorf("%s is not an address that others can dial; name this machine with --advertise", listener.Addr())
 		}
-		*addr = net.JoinHostPort(host, port)
+		if i < len(advertised.Ports) {
+			port = advertised.Ports[i]
+		}
+		*addrs[i] = net.JoinHostPort(host, port)
 	}
 	return node, node.Check()
 }

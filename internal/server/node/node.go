@@ -39,7 +39,7 @@ type Options struct {
 	Dir     string
 
 	Listen, RESPListen, HTTPListen string
-	Advertise                      string // The host name that others use. Empty means the listen host.
+	Advertise                      string // See auth.ParseAdvertised.
 	Control                        []string
 
 	Credentials  string // The nodes' folder. Empty is allowed only on loopback.
