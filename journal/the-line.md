@@ -64,6 +64,19 @@ Without TLS, the hello is sent before the wait. The client's reading of the node
 A check by a model that had not written the line found two ways in which notices still held a client, and both are fixed. They kept it crowded for ever, in which state it fetched no layout from its seeds.
 And reads tried every follower, 3 s apart, before a member.
 
+## Since nodes take turns
+
+These runs had six processors for the clients, with nodes that [take turns](full-machines.md), and clients that redial up to 1.5 s apart while no node answers.
+
+| Clients | Writes and reads a second | Before the fault, busy | Runs | Handshakes for each client |
+|---|---|---|---|---|
+| 2,000 | 1,500 and 5,000 | 76 to 99% | 7.2/8, 10.0/13, 9.6/11, 8.8/11, 10.3/14, 8.5/10, 9.5/12 | |
+| 2,000 | 1,000 and 3,000 | 75 to 88% | 8.4/10, 9.5/11, 8.5/10 | 1.9, 2.1, 1.9 |
+| 10,000, with four machines and five processors for the clients | 1,000 and 3,000 | 76 to 82% | 20.6/never | 3.0 |
+
+The first writes are confirmed after about 6 s, and the rest is the handshakes and the backlog, on machines with a fifth to spare. With 10,000, the clients' own processors were full from the fault on.
+A client now dials about ten times in the first second, half of them to its seeds, and then about once a second.
+
 ## Resumed sessions
 
 The prototype's X25519 saved the node 114 more microseconds, and gave up the post-quantum exchange, which stays. `go test ./internal/net/link -bench Handshake -cpu 1` times both ends on one busy processor:

@@ -15,4 +15,6 @@ at a load of about 200, two processors still answered almost no write in time. T
 **What is left.** The load must cost less. A new client opens four connections where two would do, since its first read is hedged while it still shakes hands. Each client with a slow write asks its forwarder twice a second, which adds an eighth to the requests.
 The test was an ordinary one, and has been demoted with its load and limits unchanged. The test on four processors that must pass is an easier one, and does not replace it.
 
+Since nodes [take turns](../full-machines.md), the test has passed five times in five. While the hypervisor took a third of the time, the same load had 1 to 4% of its writes late or shed with no fault, so the test stays marked.
+
 **Test.** `TestCrowdIsServedOnScantProcessorsAfterThePrimaryStops` is expected to fail, and shows it in some runs. So does the calm time of `TestCrowdIsServedAfterAllMembersStop`.

@@ -11,4 +11,7 @@ A follower refused a few reads of other shards as `BEHIND`. No answer was wrong,
 
 **What was tried.** Counting a follower as lagging from 0.4 s did not help where one of two was starved, since that is not most of them. A follower that is late on its feed now [pauses its heaviest shard](../floods.md#one-flooded-shard), as it does for its disk.
 
+A parent keeps a hot shard back once its lane has a backlog of 1 MiB, but the follower's kernel could hide 32 MiB more. A near feed's socket now holds at most 1 MiB. In three runs each, side by side, the neighbours' worst lag was
+600, 389 and 687 ms with that, and 527, 673 and 899 ms without. That is a small gain at best: reads were refused in one run of 13 with it, and in one of 11 without. I did not trace the rest. The hot shard's catch-up also takes the follower's time.
+
 **Test.** `TestHotShardWithAStarvedFollower` is expected to fail, and showed it in four runs of four before that. It has passed too few times since to be an ordinary test.

@@ -33,5 +33,8 @@ Clients now wait in [a line](../the-line.md) and resume their sessions, which le
 
 New writes now [go before the backlog](../after-an-outage.md). The test has passed once since, when the first write came after 7 s. On two processors that takes 7 to 10 s, of which starting and replaying take over 3.
 
+Since nodes [take turns](../full-machines.md), the load was served again within 10 s in two runs of two on a quick host, and in none of five on a slower one. In the one of those that was traced, the first write came after 9 s.
+The nodes took over 3 s to start, and 3 s more to shake hands with each other and vouch for the store, before any client was let in. Fewer of their own handshakes before the first takeover is the next thing to try.
+
 `TestCrowdIsServedAfterAPowerLoss` shows it, and is expected to fail. `TestACrowdKeepsItsPlacesWhileEveryNodeRecovers`, `TestARecoveringNodeLetsFewClientsIn`,
 `TestOnlyARegionsUsualForwarderOpensBundles`, `TestRetriesDoNotGrowWithTheShardsThatWait` and `TestAMeshShakesNoHandsBeforeItsNodeIsReady` cover what was done.

@@ -14,4 +14,7 @@ Two more causes are fixed: the new primary [waited again for its deaf predecesso
 On two processors, the new sync set was whole only 14 to 20 s after the cut in three traced runs of six before the first fix. With both it took 6.5 to 8.3 s, in four runs of four, which also had the narrow lanes that were left out.
 The backlog then took until 14 to 18 s after the cut in three of those, and longer in the fourth, since the usual load [nearly fills those processors](k34-crowd-after-members-stop.md).
 
+Since nodes [take turns](../full-machines.md), writes are usually in time again 5 to 7 s after the cut. On a slow host the test still showed the bug in three runs of four. In two traced slow runs, the takeover came after 5.6 s,
+which is the whole [wait for a busy member](../busy-members.md), and the deaf secondary was evicted only after 9 to 10 s.
+
 `TestCrowdIsServedWhileThePrimariesRegionIsDeaf` shows it, and is expected to fail.

@@ -41,4 +41,6 @@ Neither passes every time, so the wait is unchanged.
 
 One rule does help: new writes now [go before the backlog](../after-an-outage.md). The bug has still shown in one run of two since, and the usual load still takes 90% of its processors.
 
-`TestCrowdIsServedAfterAllMembersStop` shows it in some runs, and is expected to fail.
+Most of the rest was [threads that interrupted each other](../full-machines.md). Since nodes take turns, the test has passed five times in five, with every write in time. It stays marked, because on a much slower machine the usual load would not fit.
+
+`TestCrowdIsServedAfterAllMembersStop` is marked as expected to fail.

@@ -13,4 +13,6 @@ On two processors most of those reads are not beside a fresh node. Every copy's 
 The writes that were shed with no fault in that test were those of its busiest shards, once they had queued for about half a second. One healthy secondary was evicted as silent 2.3 s after a cold start, when the grace of 2 s had ended and
 both processors were full. Whether those are also the causes on separate machines is not established.
 
+Two parts are fixed: clients [leave by their open connections](crowd-waits-to-dial.md), and the gates that shed the busiest shards' writes are [gone](../forwarders-window.md). On a slow host, 17 to 182 reads still failed in three runs of four.
+
 `TestCrowdIsServedWhileThePrimariesRegionIsDeaf` shows the failed reads, and is expected to fail.
