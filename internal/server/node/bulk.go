@@ -13,7 +13,7 @@ type bulk chan struct{}
 func (b bulk) enter() { b <- struct{}{} }
 func (b bulk) leave() { <-b }
 
-// readLarge tries a read again that has outgrown the desk's arena.
+// readLarge tries a read again that has outgrown the workspace's arena.
 func (c *client) readLarge(req *wire.Request, arrival shard.Instant) (sent bool, err error) {
 	if err := c.standAside(); err != nil {
 		return false, err

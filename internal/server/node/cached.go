@@ -58,7 +58,7 @@ func (r *reads) ServedCached(keys []shard.Key, arrival shard.Instant, hits *stat
 	}
 }
 
-// decodeGet moves a frame's first request to the desk's gets, if it may be read with those.
+// decodeGet moves a frame's first request to the workspace's gets, if it may be read with those.
 func (c *client) decodeGet(frame []byte) (rest []byte, taken bool) {
 	get, sent := wire.PlainGet{}, c.sent
 	rest, plain := get.Decode(frame, &sent)
@@ -76,7 +76,7 @@ var (
 	spareHits = sync.Pool{New: func() any { return new(state.Hits) }}
 )
 
-// serveGets answers those of the desk's gets that the cache can, and adds the others to the batch.
+// serveGets answers those of the workspace's gets that the cache can, and adds the others to the batch.
 // A key that is in its shard's cache needs no check.
 func (c *client) serveGets(arrival shard.Instant) {
 	if len(c.gets) == 0 {

@@ -45,12 +45,12 @@ type client struct {
 	ofNode bool         // It is a node's, for forwarding or for Redis clients.
 
 	// The reading goroutine's own.
-	*desk                // Nil between frames, unless answers are gathering.
-	entering  []*sleeper // The batch's reads that must wait.
-	turn      admit.Turn
-	sender    admit.Sender
-	sent      wire.Sent // The last that the client gave.
-	fruitless int       // Requests since the last flush that achieved nothing, less those that did.
+	*workspace            // Nil between frames, unless answers are gathering.
+	entering   []*sleeper // The batch's reads that must wait.
+	turn       admit.Turn
+	sender     admit.Sender
+	sent       wire.Sent // The last that the client gave.
+	fruitless  int       // Requests since the last flush that achieved nothing, less those that did.
 
 	parking parking
 
@@ -85,7 +85,7 @@ func (c *client) serveNext() bool {
 		c.hangUp(err)
 		return false
 	}
-	return c.conn.Buffered() || c.leaveDesk() == nil && c.backOff() == nil
+	return c.conn.Buffered() || c.leaveWorkspace() == nil && c.backOff() == nil
 }
 
 // backOff rests a connection whose last requests were mostly in vain. A program that
@@ -114,7 +114,7 @@ func (c *client) hangUp(err error) {
 	if errors.Is(err, io.EOF) {
 		return
 	}
-	_ = c.leaveDesk() // Then the last frame fails too.
+	_ = c.leaveWorkspace() // Then the last frame fails too.
 	c.conn.SendLast(link.Farewell(err))
 }
 
@@ -155,7 +155,7 @@ func (c *client) serveFrame(frame []byte) error {
 	defer c.turn.End()
 	for len(frame) > 0 {
 		if len(frame) > admit.SmallBytes && !c.turn.Held() { // It may have to wait for a turn.
-			if err := c.leaveDesk(); err != nil {
+			if err := c.leaveWorkspace(); err != nil {
 				return err
 			}
 		}
@@ -163,7 +163,7 @@ func (c *client) serveFrame(frame []byte) error {
 			return io.EOF // Nothing counts the frame any more.
 		}
 		var malformed error
-		c.takeDesk()
+		c.takeWorkspace()
 		frame, malformed = c.decode(frame)
 		err := cmp.Or(c.serveBatch(), malformed)
 		if c.forgetBatch(); err != nil {

@@ -22,7 +22,7 @@ func TestFramesOfWritesThatAreAtHandShareABatch(t *testing.T) {
 	defer near.Close()
 	n := new(node)
 	n.reads.gates, n.forwarder.configs = make([]gate, 1), make([]atomic.Pointer[shard.Config], 1)
-	c := &client{node: n, conn: link.NewConn(near), access: auth.ReadWrite, desk: new(desk)}
+	c := &client{node: n, conn: link.NewConn(near), access: auth.ReadWrite, workspace: new(workspace)}
 	request := onePut().Append(nil)
 	var frames []byte
 	for range maxBatch + 1 {

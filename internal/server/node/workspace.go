@@ -8,12 +8,12 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// keptItems is the longest list of one request whose room a desk keeps.
+// keptItems is the longest list of one request whose room a workspace keeps.
 const keptItems = 16
 
-// desk is the memory in which a connection's requests are decoded and answered. No budget
+// workspace is the memory in which a connection's requests are decoded and answered. No budget
 // counts it, so a connection has one only while it works.
-type desk struct {
+type workspace struct {
 	batch  []wire.Request
 	keys   []shard.Key // Of the batch's gets.
 	writes []write     // Those of the batch that need not wait.
@@ -25,29 +25,29 @@ type desk struct {
 	answerBuffers
 }
 
-// answerBuffers is the part of a desk that answers take.
+// answerBuffers is the part of a workspace that answers take.
 type answerBuffers struct {
 	response wire.Response
 	arena    state.Arena
 	out      []byte
 }
 
-var desks = sync.Pool{New: func() any { return new(desk) }}
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-func (c *client) takeDesk() {
-	if c.desk == nil {
-		c.desk = desks.Get().(*desk)
+func (c *client) takeWorkspace() {
+	if c.workspace == nil {
+		c.workspace = workspaces.Get().(*workspace)
 	}
 }
 
-// leaveDesk sends the answers that have gathered, and gives the desk back.
-func (c *client) leaveDesk() error {
-	if c.desk == nil {
+// leaveWorkspace sends the answers that have gathered, and gives the workspace back.
+func (c *client) leaveWorkspace() error {
+	if c.workspace == nil {
 		return nil
 	}
 	err := c.flush()
-	desks.Put(c.desk)
-	c.desk = nil
+	workspaces.Put(c.workspace)
+	c.workspace = nil
 	return err
 }
 
@@ -78,12 +78,12 @@ func (c *client) awaitTurn(bytes int) error {
 }
 
 // dropBuffers frees what answers have taken. They must have been sent.
-func (d *desk) dropBuffers() {
+func (d *workspace) dropBuffers() {
 	d.answerBuffers = answerBuffers{arena: state.Arena{MemoryOnly: d.arena.MemoryOnly}}
 }
 
 // forgetBatch lets go of the batch's frame, which its requests point into.
-func (d *desk) forgetBatch() {
+func (d *workspace) forgetBatch() {
 	used := d.batch[:min(len(d.batch)+1, cap(d.batch))] // A bad request lies just past the good ones.
 	for i := range used {
 		req := &used[i]
