@@ -53,7 +53,7 @@ Without the fourth row's change, a round took up to 10 s while 30,000 writes a s
 The ration at first took any long round for a flood. `cascade verify` then had a write shed while 600 shards were handed over on busy processors, most likely behind one slow step. A round now counts only if 100 clients have sent
 2,000 writes in it, and a forwarder sees no flood until its window is full.
 
-The table flatters the ration, since each row is one run. Two more runs of the chosen build had about 3,300 and 7,000 writes a second in time after the first second. Three with the stricter test for a flood had 550 to 2,800, and 13,000 to 16,000 answered.
-The host was busier then, and I did not find whether the stricter test is to blame. In the bad runs the primary gets only a third of the processor. A trace of one showed clients moving to the secondaries, where their repeats cannot be shed.
+The table flatters the ration, since each row is one run. Two more runs of the chosen build had about 3,200 and 7,700 writes a second in time after the first second. Three with the stricter test for a flood had 550 to 2,800, and 12,000 to 14,000 answered.
+The host was busier then, and I did not find whether the stricter test is to blame. In the bad runs the primary gets only a third of the processor. A trace of one showed clients moving to the secondaries, where their repeats cannot be shed. Keeping a client with a silent primary, when its probe through a secondary is confirmed by that same primary, is untried.
 
 The chosen share swings, since clients that are refused together fall silent together. In single seconds, from 3,700 to 39,000 writes were in time. Runs at 100,000 a second nearly filled the generator's processors, and show little.

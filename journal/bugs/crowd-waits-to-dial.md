@@ -11,6 +11,6 @@ On separate machines, reads took over a second while a machine was paused. In th
 
 My first fix took the nearest open nodes, which were the stale ones. My second left out members, but the clients' new forwarder had just been recruited.
 
-Before these fixes, 25 and 188 reads failed in two runs with a prompt failover. In three such runs since, none did. The paused machine has a test with fake nodes, and no trace.
+Before these fixes, 25 and 188 reads failed in two runs. In the next three with a prompt failover, none did, but [some still do](k44-failures-beside-healthy-nodes.md) on a slow host. The paused machine has a test with fake nodes, and no trace.
 
 Tests: `TestAReadThatMayNotDialAsksANodeThatIsOpen` and `TestASearchThatMayNotDialTriesAFollowerThatIsOpen`.
