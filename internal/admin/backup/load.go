@@ -2,17 +2,13 @@ package backup
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -113,11 +109,20 @@ func (c *Cluster) writeItems(ctx context.Context, items []item, locks []*lock) e
 	writes, writing := errgroup.WithContext(ctx)
 	writes.SetLimit(batchesInFlight)
 	filling := map[shard.ID]*batch{}
+	// A shard's batches leave in order, since a node stores rows that come sorted at half the cost.
+	turns := map[shard.ID]chan struct{}{}
 	send := func(id shard.ID) {
 		b := filling[id]
 		delete(filling, id)
+		turn, next := turns[id], make(chan struct{})
+		turns[id] = next
 		writes.Go(func() error {
-			err := c.write(writing, b.ops...)
+			sent := sync.OnceFunc(func() { close(next) })
+			defer sent()
+			if turn != nil {
+				<-turn
+			}
+			_, _, err := c.commitThen(writing, b.ops, sent)
 			*b = batch{ops: slices.Delete(b.ops, 0, len(b.ops))}
 			spareBatches.Put(b)
 			return err
@@ -153,45 +158,4 @@ func (c *Cluster) writeItems(ctx context.Context, items []item, locks []*lock) e
 		return err
 	}
 	return c.writeItems(ctx, later, locks)
-}
-
-func (c *Cluster) write(ctx context.Context, ops ...shard.Op) error {
-	_, err := c.commit(ctx, ops)
-	return err
-}
-
-// commit writes ops, which share a shard, and returns their position. It waits out a failover or an overload.
-// Every attempt has one id, and ends while the shard still remembers that (W2).
-func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Position, error) {
-	_, position, err := c.Commit(ctx, ops)
-	return position, err
-}
-
-// Commit is commit with the outcome. If the ops were evaluated and failed, the error is a *wire.Refusal.
-func (c *Cluster) Commit(ctx context.Context, ops []shard.Op) (shard.Outcome, shard.Position, error) {
-	req := wire.Request{Verb: wire.Change, Shard: ops[0].Shard(c.shards), Write: shard.Write{Ops: ops}, Restoring: true}
-	rand.Read(req.Write.ID[:])
-	bytes := encodedSize(&req)
-	if err := c.window.enter(ctx, bytes, false); err != nil {
-		return shard.Outcome{}, 0, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)
-	defer cancel()
-	for ; ; req.Write.Repeat = true {
-		began := clock.Now()
-		result := c.router.Do(ctx, &req, route.Plan{Timeout: attemptLife})
-		c.window.leave(bytes, clock.Now().Sub(began), result.Err == nil)
-		if result.Err == nil {
-			outcome := result.Response.Outcome.Unpack()
-			if refusal := wire.Explain(outcome); refusal != nil {
-				return shard.Outcome{}, 0, refusal
-			}
-			return outcome, result.Response.Position, nil
-		}
-		expired, code := errors.Is(result.Err.Cause, context.DeadlineExceeded), result.Err.Code
-		again := expired || code == wire.Overloaded || code == wire.Unknown
-		if !again || clock.Sleep(ctx, retryPause) != nil || c.window.enter(ctx, bytes, true) != nil {
-			return shard.Outcome{}, 0, result.Err
-		}
-	}
 }

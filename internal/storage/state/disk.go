@@ -42,6 +42,8 @@ type ingestSerial uint64
 // disk is a Pebble that is changed only by ingesting files, and that reports a
 // failure instead of ending the process.
 type disk struct {
+	splitting atomic.Bool // The ingest under way has a run of rows.
+
 	fs     vfs.FS
 	dir    string
 	opts   *pebble.Options
@@ -126,6 +128,8 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 	d.opts.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Reads must not start compactions: every copy would pay for them.
 	d.opts.Experimental.ReadSamplingMultiplier = -1
+	// A run of rows goes to the lowest level even if a file there has keys on both sides of it.
+	d.opts.Experimental.IngestSplit = d.splitting.Load
 	d.opts.EnsureDefaults()
 	return d
 }
@@ -204,6 +208,7 @@ func (d *disk) add(excise *pebble.KeyRange, files ...*staging) error {
 		}
 		paths = append(paths, f.paths...)
 	}
+	d.splitting.Store(slices.ContainsFunc(files, func(f *staging) bool { return f.hasRun }))
 	err := d.guard(func() error {
 		if excise == nil {
 			return d.db.Ingest(context.Background(), paths)

@@ -117,10 +117,15 @@ func (s *Store) writeShard(file *staging, purge *purger, f *frozenShard) error {
 func (s *Store) writeRows(file *staging, purge *purger, f *frozenShard) error {
 	t, w := f.table, rowWriter{store: s, file: file, purge: purge, frozen: f, table: f.table}
 	var arena Arena
-	for _, n := range t.sorted(plainRow, bytes.Compare) {
+	plain, tags := t.sorted(plainRow, bytes.Compare), t.sorted(tagNode, compareTags)
+	if t.isRun(plain, tags) {
+		file.cutForRun()
+		defer file.cutForRun()
+	}
+	for _, n := range plain {
 		w.write(n.ref)
 	}
-	for _, tag := range t.sorted(tagNode, compareTags) {
+	for _, tag := range tags {
 		if t.nodes[tag.ref].erased {
 			if err := purge.begin(f.rows, appendTagKey(nil, f.sh.id, rowSection, tag.key)); err != nil {
 				return err

@@ -44,6 +44,7 @@ type staging struct {
 	gauge  *gauge // If it is set, it gets the bytes.
 	bytes  int
 	err    error
+	hasRun bool
 
 	partBytes int    // The size at which a part ends, or zero.
 	partStart int    // What bytes was when the last part began.
