@@ -33,16 +33,16 @@ var (
 )
 
 // writeUsers makes a backup of users with 24 rows each, of about 150 bytes that compress to a half. It returns their size.
-func writeUsers(b *testing.B, dir string) (size int64) {
+func writeUsers(b testing.TB, dir string, megabytes, shards int) (size int64) {
 	const userRows, userBytes = 24, 3600
-	tags := make([][]string, *benchShards)
-	for user := range *benchMegabytes * 1e6 / userBytes {
+	tags := make([][]string, shards)
+	for user := range megabytes * 1e6 / userBytes {
 		tag := fmt.Sprintf("u%09d", user)
-		id := shard.OfTag([]byte(tag), *benchShards)
+		id := shard.OfTag([]byte(tag), shards)
 		tags[id] = append(tags[id], tag)
 	}
 	m, random, noise := &Manifest{Format: Format, Finished: now()}, rand.NewChaCha8([32]byte{}), make([]byte, 60)
-	for id := range shard.ID(*benchShards) {
+	for id := range shard.ID(shards) {
 		var lines []byte
 		for _, tag := range tags[id] {
 			for n := range userRows {
@@ -93,7 +93,7 @@ func processorTimes(b *testing.B, cluster *devcluster.Cluster) map[shard.NodeID]
 }
 
 // awaitCopies returns once every copy has all that is committed.
-func awaitCopies(b *testing.B, c *Cluster) {
+func awaitCopies(b testing.TB, c *Cluster) {
 	must(b, eachShardBy(b.Context(), c.shards, c.shards, func(ctx context.Context, id shard.ID) error {
 		head, err := c.committed(ctx, id)
 		read := wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{shard.RestoreLock(id, c.shards)}, After: head, MaxAge: shard.MaxAge}
@@ -109,7 +109,7 @@ func awaitCopies(b *testing.B, c *Cluster) {
 // BenchmarkGroup restores one group and backs it up. For comparison, a wiped node then takes the same data as whole files.
 func BenchmarkGroup(b *testing.B) {
 	dir := b.TempDir()
-	megabytes := float64(writeUsers(b, dir)) / 1e6
+	megabytes := float64(writeUsers(b, dir, *benchMegabytes, *benchShards)) / 1e6
 	cluster := devclustertest.Start(b, devcluster.Options{Nodes: *benchNodes, Followers: cmp.Or(*benchNodes-3, devcluster.NoFollowers), Shards: *benchShards, Faults: true})
 	c := New(connect(b, cluster, "").router, io.Discard)
 	for _, node := range cluster.Nodes {

@@ -131,6 +131,7 @@ func TestCollectionsAreCarriedWhole(t *testing.T) {
 	}
 	_, stop := follow(t, c, archive, FollowOptions{})
 	from.change(150)
+	from.do("PUBLISH", shopKey(0), "a message, which is no value")
 	second, moment := from.contents(), quietMoment()
 	from.change(50)
 	must(t, stop())

@@ -1,10 +1,16 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"net"
+	"os"
+	"slices"
 	"sync"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
@@ -55,4 +61,43 @@ func TestOldDataNeverPassesForNew(t *testing.T) {
 			t.Errorf("got %+v, want one key kept", done)
 		}
 	})
+}
+
+// The nodes have so little memory that they flush many runs of rows.
+func TestEveryCopyHasARestoreInWhichNodesDie(t *testing.T) {
+	t.Parallel()
+	cluster, dir := devclustertest.Start(t, devcluster.Options{Nodes: 5, Shards: 2, Memory: 160 << 20}), t.TempDir()
+	writeUsers(t, dir, 30, 2)
+	c := connect(t, cluster, "")
+	must(t, c.BeginRestore(t.Context(), folder(dir), false))
+	begun, err := c.committed(t.Context(), 0)
+	must(t, err)
+	var restoring errgroup.Group
+	restoring.Go(func() error { _, err := c.Restore(t.Context(), folder(dir), true); return err })
+	awaitThat(t, "half of the rows are stored", func() bool { at, _ := c.committed(t.Context(), 0); return at > begun+50 })
+	victim := primaryOf(t, cluster, c, 0)
+	victim.Kill()
+	must(t, errors.Join(victim.Restart(), restoring.Wait()))
+	wiped := cluster.Nodes[(slices.Index(cluster.Nodes, victim)+1)%len(cluster.Nodes)]
+	wiped.Kill()
+	must(t, errors.Join(os.RemoveAll(wiped.Dir), wiped.Restart()))
+	for id := range shard.ID(c.shards) {
+		packed, err := os.ReadFile(partPath(dir, id))
+		must(t, err)
+		want, err := unpacker().DecodeAll(packed, nil)
+		must(t, err)
+		head, err := c.committed(t.Context(), id)
+		must(t, err)
+		for _, node := range cluster.Nodes {
+			var lines []byte
+			await(t, func() error {
+				lines = lines[:0]
+				_, err := c.readFrom(t.Context(), node.ID, id, head, visitor(func(it item) error { lines = appendLine(lines, it); return nil }))
+				return err
+			})
+			if !bytes.Equal(lines, want) {
+				t.Errorf("shard %d on %s differs from the backup: it has %d of %d bytes", id, node.ID, len(lines), len(want))
+			}
+		}
+	}
 }
