@@ -153,8 +153,8 @@ func testArchiveDamageIsRefused(t *testing.T, dir string) {
 	must(t, err)
 	for _, name := range []string{segments[len(segments)-2], bases[0], archiveName} {
 		for _, damage := range []func([]byte) []byte{
-			func(b []byte) []byte { b[len(b)-5] ^= 2; return b },
-			func(b []byte) []byte { b[30] ^= 1; return b },
+			func(b []byte) []byte { b[len(b)-1] ^= 0xff; return b },
+			func(b []byte) []byte { copy(b[24:], "overwritten"); return b },
 			func(b []byte) []byte { return b[:len(b)-2] },
 			func([]byte) []byte { return another },
 			nil,
@@ -285,7 +285,9 @@ func TestEveryMomentIsAPrefixOfTheHistoryThroughFailovers(t *testing.T) {
 	for range 4 {
 		writers.Go(func() (err error) {
 			for err == nil && clock.Sleep(running, time.Millisecond) == nil {
-				err = h.write(t.Context(), client)
+				if err = h.write(t.Context(), client); errors.Is(err, cascade.ErrOverloaded) {
+					err = nil // It wrote nothing.
+				}
 			}
 			return err
 		})

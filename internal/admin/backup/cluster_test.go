@@ -47,11 +47,13 @@ func (h *history) write(ctx context.Context, client *cascade.Client) (err error)
 		w.value = fmt.Sprint(rand.Uint64())
 		w.Written, err = client.Put(ctx, w.key, []byte(w.value))
 	}
-	w.ended = time.Now()
+	if w.ended = time.Now(); err != nil {
+		return err
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.writes = append(h.writes, w)
-	return err
+	return nil
 }
 
 func (h *history) soFar() []acked {

@@ -57,16 +57,24 @@ func (t *tracker) run(ctx context.Context) error {
 		}
 		_ = clock.Sleep(ctx, time.Until(time.Now().Truncate(pollEvery).Add(pollEvery))) // In step, so that the shards share frames.
 	}
-	last, cancel := withGrace(ctx)
-	defer cancel()
-	end, based := t.tailOf(t.id)
-	if based == 0 {
+	return t.finish(ctx)
+}
+
+// finish fetches all that was acknowledged before ctx ended.
+func (t *tracker) finish(ctx context.Context) error {
+	if _, based := t.tailOf(t.id); based == 0 {
 		return fmt.Errorf("shard %d has no base yet; run the command again to go on", t.id)
 	}
-	if err := t.catchUp(last, end, 0); err != nil {
-		return fmt.Errorf("the archive may lack the last writes to shard %d: %w", t.id, err)
+	ctx, cancel := withGrace(ctx)
+	defer cancel()
+	for {
+		end, _ := t.tailOf(t.id)
+		if err := t.catchUp(ctx, end, 0); err == nil {
+			return nil
+		} else if clock.Sleep(ctx, retryPause) != nil {
+			return fmt.Errorf("the archive may lack the last writes to shard %d: %w", t.id, err)
+		}
 	}
-	return nil
 }
 
 func (t *tracker) poll(ctx context.Context, basePeriod time.Duration) error {
