@@ -70,6 +70,7 @@ func (r *restore) readLock(ctx context.Context, id shard.ID) (*lock, error) {
 	row := rows[0]
 	l.version, l.readAt, l.seen = row.Version, at, at.Generation()
 	if l.valued = len(row.Value) > 0; l.valued {
+		l.lockValue = lockValue{} // Or the decoder would write into the cut that all locks share.
 		if json.Unmarshal(row.Value, &l.lockValue) != nil || l.Backup != r.manifest.Checksum {
 			return nil, errOtherBackup
 		}
