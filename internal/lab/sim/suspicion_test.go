@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
 
 // In these stories a node looks worse than it is, and must keep its place.
 
@@ -17,8 +21,7 @@ func TestAStarvedMachineKeepsItsTreeAndItsSyncSet(t *testing.T) {
 	`)
 }
 
-func TestAStarvedMachineStillRepairsAStall(t *testing.T) {
-	tell(t, `
+const stallsOnAStarvedMachine = `
 		cluster nodes=14 fanout=2
 		load 50ms
 		starve * 300ms
@@ -30,7 +33,15 @@ func TestAStarvedMachineStillRepairsAStall(t *testing.T) {
 		pause a
 		during 10s f4,f5,f8,f11.serving=yes
 		expect gap<4s
-	`)
+	`
+
+func TestAStarvedMachineStillRepairsAStall(t *testing.T) { tell(t, stallsOnAStarvedMachine) }
+
+func TestAStarvedTakeoverEndsWithinFourSeconds(t *testing.T) {
+	bug := knownbug.Open(t, "starved-takeover-takes-two-swaps")
+	if err := Play(stallsOnAStarvedMachine, 83, traceOutput(t)); err != nil {
+		bug.Error(err)
+	}
 }
 
 func TestOneStallDoesNotExcuseTheNext(t *testing.T) {
