@@ -141,7 +141,7 @@ func sameReply(got, want string, unordered bool) bool {
 
 // isOutage reports a refusal that a failover may cause. It says nothing of the command.
 func isOutage(reply string) bool {
-	word, _, _ := strings.Cut(strings.TrimPrefix(reply, "-"), " ")
+	word, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(reply, "-"), outagePrefix), " ")
 	return slices.Contains([]string{"UNKNOWN", "UNAVAILABLE", "STALE", "OVERLOADED", "BEHIND", "MOVED"}, word)
 }
 
