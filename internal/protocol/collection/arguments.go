@@ -31,14 +31,23 @@ func is(word []byte, keyword string) bool {
 	return len(word) == len(keyword) && strings.EqualFold(string(word), keyword)
 }
 
-// ParseInteger takes, like Redis, only the one way to write a number: no "+1" or "01".
+// ParseInteger accepts exactly what Redis does: no sign but '-', no leading zero.
 func ParseInteger(word []byte) (int64, bool) {
-	var room [20]byte
-	if len(word) > len(room) {
+	digits, negative := bytes.CutPrefix(word, []byte{'-'})
+	if len(digits) == 0 || len(digits) > 19 || digits[0] == '0' && len(word) > 1 {
 		return 0, false
 	}
-	n, err := strconv.ParseInt(string(word), 10, 64)
-	return n, err == nil && bytes.Equal(strconv.AppendInt(room[:0], n, 10), word)
+	var n uint64 // Nineteen digits cannot overflow it.
+	for _, b := range digits {
+		if b < '0' || b > '9' {
+			return 0, false
+		}
+		n = n*10 + uint64(b-'0')
+	}
+	if negative {
+		return -int64(n), n <= -math.MinInt64
+	}
+	return int64(n), n <= math.MaxInt64
 }
 
 // parseCount takes an integer that is at least least.

@@ -27,14 +27,6 @@ func getMany(r *Runner, c *collection) *wire.Refusal {
 	return nil
 }
 
-func getAll(write func(*reply, []item)) func(*Runner, *collection) *wire.Refusal {
-	return func(r *Runner, c *collection) *wire.Refusal {
-		c.pickAll()
-		write(&r.out, r.picked)
-		return nil
-	}
-}
-
 // pickAll allocates nothing for a small collection.
 func (c *collection) pickAll() {
 	r := c.runner

@@ -56,6 +56,10 @@ func appendBytes(dst, b []byte) []byte {
 }
 
 func cutBytes(from []byte) (b, rest []byte) {
+	if len(from) > 0 && int(from[0]) < min(len(from), 0x80) { // The length is one byte.
+		end := 1 + int(from[0])
+		return from[1:end:end], from[end:]
+	}
 	length, n := binary.Uvarint(from)
 	if n <= 0 || length > uint64(len(from)-n) {
 		return nil, nil

@@ -51,6 +51,22 @@ func measureField(r *Runner, c *collection) *wire.Refusal {
 	return nil
 }
 
+func getFields(r *Runner, c *collection) *wire.Refusal {
+	if r.out.mapOf(c.size); c.large {
+		c.each(func(it item) bool {
+			r.out.bulk(it.name)
+			r.out.bulk(it.value)
+			return r.hold(it)
+		})
+	}
+	for rest := c.items; len(rest) > 0; { // Names and values alternate there too.
+		var part []byte
+		part, rest = cutBytes(rest)
+		r.out.bulk(part)
+	}
+	return nil
+}
+
 // getParts lists one part of each field.
 func getParts(part func(item) []byte) func(*Runner, *collection) *wire.Refusal {
 	return func(r *Runner, c *collection) *wire.Refusal {

@@ -116,15 +116,11 @@ func (o *reply) pairs(kind shard.Type, items []item, nested bool) {
 	}
 }
 
-// fields writes a hash as a map, which RESP2 spells as a flat array.
-func (o *reply) fields(items []item) {
+// mapOf starts a map, which RESP2 spells as a flat array.
+func (o *reply) mapOf(pairs int) {
 	if o.dialect == shard.RESP3 {
-		o.header('%', int64(len(items)))
+		o.header('%', int64(pairs))
 	} else {
-		o.array(2 * len(items))
-	}
-	for i := range items {
-		o.bulk(items[i].name)
-		o.bulk(items[i].value)
+		o.array(2 * pairs)
 	}
 }

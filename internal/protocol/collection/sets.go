@@ -19,6 +19,12 @@ func addToSet(r *Runner, c *collection) *wire.Refusal {
 	return nil
 }
 
+func getSet(r *Runner, c *collection) *wire.Refusal {
+	c.pickAll()
+	r.out.set(r.picked)
+	return nil
+}
+
 func popFromSet(r *Runner) *wire.Refusal {
 	count, bad := optionalCount(r.args)
 	if bad != nil {

@@ -1,9 +1,8 @@
 package resp
 
 import (
-	"bytes"
-	"math"
 
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -187,24 +186,7 @@ func (p *parser) skip(buf []byte) (used int, status parseStatus) {
 	}
 }
 
-// parseInt accepts exactly what Redis does: no sign but '-', no leading zero.
-func parseInt(word []byte) (int64, bool) {
-	digits, negative := bytes.CutPrefix(word, []byte{'-'})
-	if len(digits) == 0 || len(digits) > 19 || digits[0] == '0' && len(word) > 1 {
-		return 0, false
-	}
-	var n uint64 // Nineteen digits cannot overflow it.
-	for _, b := range digits {
-		if b < '0' || b > '9' {
-			return 0, false
-		}
-		n = n*10 + uint64(b-'0')
-	}
-	if negative {
-		return -int64(n), n <= -math.MinInt64
-	}
-	return int64(n), n <= math.MaxInt64
-}
+func parseInt(word []byte) (int64, bool) { return collection.ParseInteger(word) }
 
 // is reports whether word is the lower-case keyword, in any case.
 func is(word []byte, keyword string) bool {

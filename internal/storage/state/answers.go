@@ -14,7 +14,8 @@ const maxCachedAnswerBytes = 8 << 10
 // answerKey reports false if a snapshot has replaced the shard's history since the view began.
 func (v *View) answerKey(key, question []byte) (cacheKey, bool) {
 	v.key = shard.AppendElementKey(v.key[:0], key, question)
-	return v.store.cacheKey(v.answers, v.key), v.answers == v.sh.answerSpace()
+	space := v.sh.answerSpace()
+	return v.store.cacheKey(space, v.key), space <= v.newest
 }
 
 func (sh *shardState) answerSpace() cacheSpace {

@@ -27,7 +27,7 @@ type View struct {
 	arena    *Arena
 	heads    []shard.Row // Nil if the caller itself keeps the shard from changing.
 	position shard.Position
-	answers  cacheSpace
+	newest   cacheSpace // When the view began.
 	pin      *pin
 	err      error
 	next     int // Where Row starts to search.
@@ -45,7 +45,7 @@ const maxPins = 8
 func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena, v *View, read func()) ([]shard.Row, shard.Position, error) {
 	first := len(rows)
 	v.store, v.sh, v.arena, v.next = s, s.shard(id), arena, 0
-	v.answers = v.sh.answerSpace()
+	v.newest = cacheSpace(s.spaces.Load())
 	if rows, v.position, v.err = s.Get(id, keys, rows, arena); v.err == nil {
 		v.heads = rows[first:]
 		if read(); arena.outgrows(0) {
