@@ -1,6 +1,7 @@
 # The format of hashes, sets and sorted sets
 
-Status: entries and the state can hold collections. No command writes one yet, and none may until a feature level says so.
+[Another entry](collections-commands.md) has the commands, and `internal/protocol/collection/format.go` the encodings within a head and a name.
+A collection becomes large past 1 KiB. No other size was measured.
 
 **Problem.** Profiles, settings and inboxes are hashes and trimmed sorted sets in Redis, and Cascade has only strings. Backups, feeds and the read path of the state
 all depend on how a collection is logged and stored, so that is settled first.
@@ -49,11 +50,3 @@ In a table, a collection is what a tag is, so elements get the same treap, cache
 Strings pay for one more field in a row. On a quiet machine, `BenchmarkGet` took 340, 381 and 387 ns before, and 414, 353 and 493 ns after; the last run had to wait for its processors. That shows no difference beyond the noise, and does not rule out a small one.
 
 The price of flat elements is that a rank costs a walk from the nearer end.
-
-## Left to build
-
-- **The encodings within a head and a name.** The plan is a count, followed in a small collection by its names and values. A sorted set has `m` + member holding the score, and `s` + 8 ordered bytes + member. About 1 KiB looks like the place to become large, and should be measured.
-- **Evaluation** in `mutate`, with an ordered overlay and a fetch of elements before the step. `RowAfter` must carry the type. `FingerprintOf` must keep its hashes. A score fits an outcome and a popped member does not, so pops stay optimistic.
-- **Everything that reads effects or snapshots:** feeds, which must leave the new kinds out for older clients, `RowReader`, backups, the saved copies of S15, and the simulator's model.
-- **The wire,** whose rows carry no type yet.
-- **Single elements** are read as a page of one, and have no place in the row cache.
