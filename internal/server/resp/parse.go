@@ -1,7 +1,6 @@
 package resp
 
 import (
-
 	"github.com/cascade-kv/cascade/internal/protocol/collection"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
