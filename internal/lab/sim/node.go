@@ -32,6 +32,9 @@ type node struct {
 	machine    *machine      // Nil if work takes no time.
 	uplink     uplink
 	inlet      *bottleneck // For frames from other regions. Several nodes may share it.
+
+	// onlyShards, if set, are all that it can ever hold. A fleet's checks would otherwise grow with nodes times shards.
+	onlyShards []shard.ID
 }
 
 func newNode(c *cluster, place placement.Node) *node {

@@ -152,11 +152,16 @@ func (p *process) checkStep() {
 		t.checkHolder(p.node)
 		t.noteFitness(p.node)
 	}
-	if p.node.machine == nil || p.core.Ticked() {
+	switch {
+	case p.node.onlyShards != nil:
+		for _, id := range p.node.onlyShards {
+			check(p.cluster.truths[id])
+		}
+	case p.node.machine == nil || p.core.Ticked():
 		for _, t := range p.cluster.truths {
 			check(t)
 		}
-	} else {
+	default:
 		for _, id := range p.touched {
 			check(p.cluster.truths[id])
 		}

@@ -27,6 +27,9 @@ func measureFleet(b *testing.B, s shape) {
 	if err != nil {
 		b.Fatal(err)
 	}
+	for _, n := range c.nodes {
+		n.onlyShards = c.layout.ShardsOf(n.ID)
+	}
 	c.advance(4 * time.Second)
 	framesPerNode := func(d time.Duration) float64 {
 		before := c.network.frames
