@@ -20,6 +20,8 @@ All processes shared two cores of a machine whose load average was 50 to 130. Th
 | Restore through the log, three copies | 11-16 | 13 | 36-47 | 55 |
 | Shipped files, one copy | 51-62 | 159 | 12-14 | 5.2 |
 
+After that change, single runs of 150 MB restored at 14 MB/s, at 10 with a round trip of 70 ms, and at 6 into six nodes on the same two cores. The busiest node took 45, 56 and 55 CPU-seconds a GB.
+
 Shipping is three to ten times cheaper for a node, and sends about half of the bytes. **A restore that ships files was not built.** It needs a way to put a state under a position that no log led to, on all members at once, with its own rules for a failover and an accepted loss in the middle.
 The log's cost at 24 MB/s is 1.3 cores on the busiest node, in a cluster that serves nobody meanwhile. Two cores for everything could not show that rate itself, and 63 copies were not run.
 There the limit is likely to be the network: a node with eight children would send 1.5 Gbit/s. If that is too much, shipping is the next step, and the format need not change for it.
