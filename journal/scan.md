@@ -28,8 +28,8 @@ That takes 32 bytes a key until the next flush, which the table's size does not 
 ## DBSIZE
 
 A put does not look whether its key exists (W1), so no copy knows its count. Keeping one would cost a read for each write. An estimate from the files' sizes would be wrong just
-when someone checks a migration with it. So it walks, at 5 to 9 million small keys a second on two busy cores, and refuses when its time is up.
-The price is that `redis-cli --bigkeys`, which begins with `DBSIZE`, fails on a large cluster.
+when someone checks a migration with it. So it walks, at 5 to 9 million small keys a second on two busy cores.
+It [once refused](bugs/dbsize-gives-up.md) after 4.5 s, and now goes on for as long as its client waits.
 
 ## Tokens
 

@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -10,7 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/server/slots"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/glob"
@@ -23,14 +26,14 @@ const (
 	defaultScanCount = 10
 	// scanTime is how long one SCAN goes on to further pages, while it has fewer keys than its COUNT.
 	scanTime = replyDelay / 10
-	// countedShards is how many shards DBSIZE counts side by side.
+	// countedShards is how many shards a server counts side by side, for all its clients.
 	countedShards = 16
 )
 
 // keyspace is what a server's connections share for these commands.
 type keyspace struct {
 	cursors  cursors
-	counting sync.Mutex // One DBSIZE runs at a time.
+	counting [countedShards]sync.Mutex // Each is held for one page of DBSIZE.
 }
 
 func keyspaceCommands() []command {
@@ -41,8 +44,11 @@ func keyspaceCommands() []command {
 }
 
 var (
+	errUncounted     = wire.Refuse(wire.Unavailable, "the count was stopped, because the connection is closing")
 	errUnknownCursor = invalid("invalid cursor: another server gave it out, or this one has restarted or forgotten it; scan again from 0")
-	errUncounted     = wire.Refuse(wire.Unavailable, "the keys could not all be counted in time; count them with SCAN")
+	// A cluster client would join the answers of the owners that it knows, and no node can tell whether those are all.
+	errSplitListing = invalid("a cluster client may not know every owner, so it can only SCAN one {tag}, at that tag's owner; " +
+		"send any other SCAN, and DBSIZE, to a gateway or to a node's standalone port")
 )
 
 var scannedTypes = map[string]wire.TypeSet{
@@ -89,25 +95,24 @@ func (c *conn) mayList(l wire.Listing) *wire.Refusal {
 	if bad := c.login.access.Denial(&req); bad != nil {
 		return bad
 	}
+	if c.view.owners != nil && len(l.Prefix) == 0 {
+		return errSplitListing
+	}
 	return req.Check(shards)
 }
 
-// listedShards returns the shards whose keys the connection's server answers for. A cluster client asks every owner.
-func (c *conn) listedShards() (ids []shard.ID) {
-	opts := &c.server.opts
-	add := func(first, last shard.Slot) {
-		for id := first.Shard(opts.Shards); id <= last.Shard(opts.Shards); id++ {
-			ids = append(ids, id)
-		}
-	}
-	if c.view.owners == nil {
-		add(0, shard.MaxShards-1)
-		return ids
-	}
-	for _, r := range c.view.owners.Ranges() {
-		if r.Owner.ID == opts.Node {
-			add(shard.Slot(r.First), shard.Slot(r.Last))
-		}
+// owns reports whether the server is the owner of a key's shard.
+func (s *Server) owns(key []byte) bool {
+	slot := int(slots.SlotOf(key))
+	return slices.ContainsFunc(s.opts.Owners.Ranges(), func(r slots.Range) bool {
+		return r.First <= slot && slot <= r.Last && r.Owner.ID == s.opts.Node
+	})
+}
+
+func (s *Server) allShards() []shard.ID {
+	ids := make([]shard.ID, s.opts.Shards)
+	for i := range ids {
+		ids[i] = shard.ID(i)
 	}
 	return ids
 }
@@ -151,9 +156,12 @@ func (c *conn) scanFrom(from cursorID, l wire.Listing) (rows []shard.Row, next c
 	}
 	s := c.server
 	at, known := s.keyspace.cursors.find(from)
-	if from == 0 {
-		at = cursor{began: route.NewBirth(), shards: c.listedShards()}
-	} else if !known {
+	switch {
+	case from == 0 && c.view.owners != nil && !s.owns(l.Prefix):
+		return nil, 0, errSplitListing
+	case from == 0:
+		at = cursor{began: route.NewBirth(), shards: s.allShards()}
+	case !known:
 		return nil, 0, errUnknownCursor
 	}
 	if len(l.Prefix) > 0 {
@@ -186,20 +194,17 @@ func (c *conn) dbSize(args) {
 	(&step{reply: replySum}).answer(&c.out, &result{refusal: bad, numbers: []int64{keys}})
 }
 
-// countKeys walks every shard. No count is kept, since a put does not look whether its key exists (W1).
+// countKeys walks every shard, for as long as the client waits. No count is kept, since a put does not look whether its key exists (W1).
 func (c *conn) countKeys() (int64, *wire.Refusal) {
 	s, began := c.server, route.NewBirth()
-	timed, cancel := context.WithTimeout(s.ctx, s.opts.Timeout)
-	defer cancel()
-	s.keyspace.counting.Lock()
-	defer s.keyspace.counting.Unlock()
-	counters, ctx := errgroup.WithContext(timed)
+	late := clock.Now().Add(s.opts.Timeout) // An earlier hang-up may be only that of the sending half.
+	counters, ctx := errgroup.WithContext(s.ctx)
 	counters.SetLimit(countedShards)
 	var keys atomic.Int64
-	for _, id := range c.listedShards() {
+	for _, id := range s.allShards() {
 		counters.Go(func() error {
-			for l := everyKey(); ctx.Err() == nil; {
-				page := s.backend.list(ctx, id, l, began, c.view)
+			for l := everyKey(); ctx.Err() == nil && (clock.Now() < late || !link.CallerOf(c.stream.socket).Gone); {
+				page := c.countPage(ctx, id, l, began)
 				if page.Code != wire.OK {
 					return &page.Refusal
 				}
@@ -211,9 +216,16 @@ func (c *conn) countKeys() (int64, *wire.Refusal) {
 			return errUncounted
 		})
 	}
-	refusal, failed := errors.AsType[*wire.Refusal](counters.Wait())
-	if failed && timed.Err() != nil {
-		refusal = errUncounted
-	}
+	refusal, _ := errors.AsType[*wire.Refusal](counters.Wait())
 	return keys.Load(), refusal
+}
+
+func (c *conn) countPage(ctx context.Context, id shard.ID, l wire.Listing, began route.Birth) *wire.Response {
+	s := c.server
+	turn := &s.keyspace.counting[id%countedShards]
+	turn.Lock()
+	defer turn.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, s.opts.Timeout)
+	defer cancel()
+	return s.backend.list(ctx, id, l, began, c.view)
 }

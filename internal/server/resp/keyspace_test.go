@@ -2,11 +2,15 @@ package resp
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"net"
+	"runtime"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +19,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // startWithGateway starts a cluster in which some node lacks each shard.
@@ -88,24 +94,32 @@ func TestScan(t *testing.T) {
 			eventually(t, "the expired key is gone", func() bool { return c.do("SCAN 0 MATCH {brief}*") == "['0' []]" })
 		})
 	}
-	t.Run("a cluster client gets each key from one owner", func(t *testing.T) {
-		client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{cluster.Nodes[0].RESP}, ReadTimeout: time.Minute})
-		defer client.Close()
-		eventually(t, "the owners agree, and list each key once", func() bool {
-			var mu sync.Mutex
-			var got []string
-			noError(t, client.ForEachMaster(ctx, func(ctx context.Context, owner *redis.Client) error {
-				own, err := scanAll(ctx, owner, "*", "")
-				mu.Lock()
-				defer mu.Unlock()
-				got = append(got, own...)
-				return err
-			}))
-			slices.Sort(got)
-			return slices.Equal(got, keys) && client.DBSize(ctx).Val() == int64(len(keys))
-		})
-	})
+	t.Run("a cluster client gets every key or an error", func(t *testing.T) { scanOnClusterPorts(t, cluster, keys) })
 	t.Run("on new connections, while keys change and nodes die", func(t *testing.T) { scanThroughFaults(t, cluster, keys) })
+}
+
+// Any node may be the only one that a client with an old map of owners asks. So none may answer with a part.
+func scanOnClusterPorts(t *testing.T, cluster *devcluster.Cluster, keys []string) {
+	const prefix = "{u1}"
+	tagged := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !strings.HasPrefix(key, prefix) })
+	for _, node := range cluster.Nodes {
+		c := dial(t, node.Addr)
+		c.send(encode("SCAN", "0") + encode("DBSIZE"))
+		for _, got := range c.receiveMany(2) {
+			c.expect(string(node.ID), got, "-ERR a cluster client may not know every owner...")
+		}
+	}
+	eventually(t, "only the tag's owner lists it", func() bool {
+		answers := 0
+		for _, node := range cluster.Nodes {
+			if got, err := scanAll(t.Context(), goRedisAt(t, node.Addr), prefix+"*", ""); err == nil {
+				if answers++; !slices.Equal(got, tagged) {
+					t.Fatalf("%s gave %d of the tag's %d keys", node.ID, len(got), len(tagged))
+				}
+			}
+		}
+		return answers == 1
+	})
 }
 
 func scanThroughFaults(t *testing.T, cluster *devcluster.Cluster, keys []string) {
@@ -135,6 +149,49 @@ func scanThroughFaults(t *testing.T, cluster *devcluster.Cluster, keys []string)
 	}
 	if got := slices.Sorted(maps.Keys(seen)); !slices.Equal(got, keys) {
 		t.Errorf("the scan gave %d of %d keys", len(got), len(keys))
+	}
+}
+
+// longShards is a node whose shards have one key in each page, and go on until it is told.
+type longShards struct {
+	*fakeCluster
+	pages atomic.Int64
+	ended atomic.Bool
+}
+
+func (*longShards) TryRead(*wire.Request, shard.Instant, *wire.Response, *state.Arena) bool {
+	return false
+}
+
+func (l *longShards) Read(context.Context, *wire.Request, shard.Instant) *wire.Response {
+	time.Sleep(time.Millisecond)
+	if l.pages.Add(1); l.ended.Load() {
+		return &wire.Response{Count: 1}
+	}
+	return &wire.Response{Count: 1, Document: []byte("more")}
+}
+
+func TestDBSizeCountsForAsLongAsItsClientWaits(t *testing.T) {
+	const timeout = 50 * time.Millisecond
+	node := &longShards{fakeCluster: newFake()}
+	_, addr := node.serve(t, Options{Local: node, Timeout: timeout, Level: func() shard.Level { return shard.Level3 }})
+	c := dial(t, addr)
+	time.AfterFunc(4*timeout, func() { node.ended.Store(true) })
+	if got, want := c.do("DBSIZE"), fmt.Sprint(":", node.pages.Load()); got != want {
+		t.Fatalf("DBSIZE gave %s, want %s", got, want)
+	}
+
+	if runtime.GOOS != "linux" {
+		return // Only Linux shows a hang-up.
+	}
+	node.ended.Store(false)
+	socket, err := net.Dial("tcp", addr)
+	noError(t, err)
+	defer socket.Close()
+	_, err = socket.Write([]byte("DBSIZE\r\n"))
+	noError(t, errors.Join(err, socket.(*net.TCPConn).CloseWrite(), socket.SetDeadline(time.Now().Add(time.Minute))))
+	if got, err := io.ReadAll(socket); !strings.HasPrefix(string(got), "-UNAVAILABLE") {
+		t.Errorf("after a hang-up, an endless count gave %q, %v", got, err)
 	}
 }
 
