@@ -98,3 +98,45 @@ Processes on one machine share its page cache, so this takes four small servers 
 4. How soon is 99% served after a full power loss?
 5. How far above the nearest other region's round trip are writes from home?
 6. Does an independent record of all that pass `cascade verify`?
+
+### The run
+
+Build 9edcc341, with 60,000 users, for 250 s. No answer was wrong, and no role changed outside a fault.
+
+| Event | Write gap | Excess lag p99, ms | Also |
+|---|---|---|---|
+| None | 0.48 s | 53 | Servers took 11.6 cores. Read p99 was 25 ms, and plain pings' 15. Writes took 31 ms beyond their trips, and 119 at p99. |
+| Five times the writes, for 12 s | 0.86 s | 91 to 185 | 13,600 to 21,200 a second were confirmed, and the rest were shed. Every read was served. |
+| The near secondary's machine pauses | 1.12 s | 281 | The store took 194 ms. Every read was served. |
+| The primary's machine loses power | 1.89 s | 75 | The store took 173 ms. The slowest write took 1.9 s, and none was shed. |
+| The primary's region is cut off | 1.96 s | | The store took 560 ms. After the healing, as few as 74% of a second's reads were served in time, for 5 s. |
+| Everything loses power | 11.3 s from the restart | | The sync set was whole after 5.6 s, and 99% was served after 11 s. |
+
+**The last row breaks the promised 10 s.** The shards took writes again one after another, as the new primary read the ids of their recent writes from its log.
+The earlier power losses came after 30 to 80 s of load, and this one after all three minutes for which ids are kept.
+
+Six recorders made 354,690 operations through the four faults. Every check of safety passed. The check of write gaps failed, since a recorder is not told of the cut or the power loss.
+
+With homes, on 12,000 users, writes took 8 to 12 ms more than the nearest other region's round trip at half the load, and 11 to 25 ms at all of it. Excess lag p99 was 35 and 60 ms.
+
+### Do full machines' turns hurt in calm?
+
+A quarter of the nodes' threads [took turns](full-machines.md) with no fault. So new clusters ran alternately on the same machines, for 20 s each on 6,000 users.
+
+| Milliseconds | Without turns | With | Without | With |
+|---|---|---|---|---|
+| Plain ping p99 | 15 | 33 | 38 | 12 |
+| Read p99 | 22 | 42 | 48 | 19 |
+| Excess lag p99 | 34 | 47 | 54 | 40 |
+| Write beyond its trips, p50 | 34 | 31 | 36 | 29 |
+
+The reads follow the machines' own pings, and writes are a little quicker with turns, so those stay. Three runs before these had their records overwritten by my script, and their logs had suggested the opposite.
+In those, whole servers took 24.4 cores with 6aa15eee, and 24.5 with this build. So fewer frames on slow connections saved nothing that shows here.
+
+## Questions: an eighth of Murmur
+
+Full size has 2,048 cores for 48 groups, generators included. Six groups on 257 cores have the same share, and are the last step before it.
+
+1. Is the peak served on so few cores, and do roles stay put?
+2. How long does a cold start take, with followers that keep one connection to control members of one core?
+3. What do a dying machine every 10 s, a cut region, an absent control store and a full power loss cost?
