@@ -158,7 +158,7 @@ func (c *goClient) reviseAfresh(call wire.CallID, have shard.LayoutVersion) {
 	c.answers.flush()
 }
 
-// pass sends a request on. A write keeps its id, and its deadline is on the gateway's clock (W3).
+// pass sends a request on. A write keeps its id, and its deadline is on the gateway's clock (W4).
 func (c *goClient) pass(req *wire.Request, arrival shard.Instant) {
 	plan := route.Plan{Timeout: readTimeout}
 	switch req.Verb {

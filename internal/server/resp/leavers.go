@@ -319,7 +319,7 @@ func (l *lane) followLeavers(ctx context.Context) *wire.Refusal {
 }
 
 // releaseTags follows a flight. A write that may yet commit keeps its tags until it has been barred,
-// or its attempts have passed their deadline (W3). A write with its caller's id must not be barred.
+// or its attempts have passed their deadline (W4). A write with its caller's id must not be barred.
 func (l *lane) releaseTags() {
 	switch {
 	case l.seat == nil:
