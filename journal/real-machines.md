@@ -164,7 +164,7 @@ Both runs of `kill-all` failed `enough`, since such a cluster is down for most o
 
 ## The fourth run
 
-Commit 01cf9ad, on the same shape, with 0.1% loss throughout. The figures are in `docs/guarantees.md`.
+Commit 01cf9ad, on the same shape, with 0.1% loss throughout. The figures are in [Checks of earlier builds](checks-of-earlier-builds.md).
 
     cascade bench --addr ADDRS --workload murmur --keys 2000 --writes 4200 --reads 20000 --duration 1860s
     cascade verify record --addr ADDRS --duration 1840s --recovery 2m --out FILE    # in three regions
