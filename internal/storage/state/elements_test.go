@@ -90,7 +90,9 @@ func (m *machine) elements(t *rapid.T) {
 	if !m.now(id).rows[key].Type.IsLarge() {
 		m.change(t, id, key)
 	}
-	m.trims(t, id, key)
+	if m.now(id).rows[key].Type.IsLarge() { // The change may have made it small. Nobody reads the elements that are then left.
+		m.trims(t, id, key)
+	}
 	m.checkElements(t, id, key, w, rapid.IntRange(1, 200).Draw(t, "limit"), rapid.IntRange(0, 3).Draw(t, "disturbed"))
 }
 
