@@ -19,7 +19,7 @@ import (
 // follower keeps Cascade in step with one server.
 type follower struct {
 	*job
-	slots    string
+	slots    slotMap
 	source   caller
 	replica  replica
 	commands chan value

@@ -65,12 +65,16 @@ func (c *caller) do(ctx context.Context, words ...string) (value, error) {
 // primary is a server to copy. In a cluster it has slots.
 type primary struct {
 	Server
-	slots string
+	slots slotMap
 	self  bool // It is the one that was asked.
 }
 
+// slotMap is what a cluster's node must go on seeing: its own line of ID and slots, and those of all primaries.
+// One that is cut off does not learn that it has been replaced, but the others do.
+type slotMap struct{ own, all string }
+
 // A key that moves is deleted in one server's stream and made in another's, and those have no common order.
-var errResharded = errors.New("its slots are moving or have moved, so the copy may lack keys; import again into an empty cluster, while the source is at rest")
+var errResharded = errors.New("its slots are moving, or its cluster has moved one or failed over, so the copy may lack keys; import again into an empty cluster, while the source is at rest")
 
 // findPrimaries returns the server itself, or else the nodes of its cluster that have slots.
 func (s Server) findPrimaries(ctx context.Context) ([]primary, error) {
@@ -91,30 +95,37 @@ func (s Server) findPrimaries(ctx context.Context) ([]primary, error) {
 }
 
 func (c *caller) clusterNodes(ctx context.Context) (primaries []primary, _ error) {
-	const addrField, flagsField, firstSlotField = 1, 2, 8
+	const idField, addrField, flagsField, firstSlotField = 0, 1, 2, 8
 	nodes, err := c.do(ctx, "CLUSTER", "NODES")
+	var all []string
 	for line := range strings.Lines(string(nodes.text)) {
 		fields := strings.Fields(line)
 		if len(fields) <= firstSlotField {
 			continue
 		}
-		p := primary{Server: c.Server, slots: strings.Join(fields[firstSlotField:], " "), self: strings.Contains(fields[flagsField], "myself")}
+		own := fields[idField] + " " + strings.Join(fields[firstSlotField:], " ")
+		p := primary{Server: c.Server, slots: slotMap{own: own}, self: strings.Contains(fields[flagsField], "myself")}
 		addr, _, _ := strings.Cut(fields[addrField], "@")
 		if colon := strings.LastIndexByte(addr, ':'); !p.self && colon >= 0 { // An IPv6 address has no brackets here.
 			p.Addr = net.JoinHostPort(addr[:colon], addr[colon+1:])
 		}
-		primaries = append(primaries, p)
+		primaries, all = append(primaries, p), append(all, own)
+	}
+	slices.Sort(all)
+	joined := strings.Join(all, "\n")
+	for i := range primaries {
+		primaries[i].slots.all = joined
 	}
 	return primaries, err
 }
 
-// checkSlots makes sure that a cluster's node has the slots that it had, and is moving none.
-func (c *caller) checkSlots(ctx context.Context, slots string) error {
-	if slots == "" {
+// checkSlots makes sure that a cluster's node sees every slot where it was, and is moving none.
+func (c *caller) checkSlots(ctx context.Context, slots slotMap) error {
+	if slots.own == "" {
 		return nil
 	}
 	now, err := c.clusterNodes(ctx)
-	if strings.Contains(slots, "[") || !slices.ContainsFunc(now, func(p primary) bool { return p.self && p.slots == slots }) {
+	if strings.Contains(slots.own, "[") || !slices.ContainsFunc(now, func(p primary) bool { return p.self && p.slots == slots }) {
 		return cmp.Or(err, errResharded)
 	}
 	return nil

@@ -37,7 +37,7 @@ func (r *replay) take(command value) error {
 		return nil
 	case slices.Contains(harmless, name), name == "flushdb" && r.selected != r.Database:
 		return nil
-	case name == "restore-asking":
+	case name == "restore-asking", name == "cluster" && strings.EqualFold(string(command.at(1).text), "setslot"):
 		return errResharded
 	case slices.Contains([]string{"flushall", "flushdb", "swapdb", "eval", "evalsha"}, name):
 		return fmt.Errorf("it ran %s, and does not say which keys that changed; import again into an empty cluster", strings.ToUpper(name))

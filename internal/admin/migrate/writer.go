@@ -16,7 +16,7 @@ import (
 
 const (
 	roundBytes = 8 << 20
-	// A batch has batchBytes, or one op. That also bounds the members that a primary adds in one step.
+	// A batch has batchBytes, or one op with its check. That also bounds the members that a primary adds in one step.
 	batchBytes = 128 << 10
 	// opOverhead stands for an op's memory beside its key and value.
 	opOverhead     = 96
@@ -53,10 +53,7 @@ func (r *round) commit(ctx context.Context, judge judge) error {
 	for _, ops := range r.ops {
 		shards.Go(func() (err error) {
 			for len(ops) > 0 && err == nil {
-				n, size := 1, sizeOf(&ops[0])
-				for ; n < min(len(ops), shard.MaxBatchKeys) && size+sizeOf(&ops[n]) <= batchBytes; n++ {
-					size += sizeOf(&ops[n])
-				}
+				n := batchLength(ops)
 				outcome, _, refusal := r.Commit(ctx, ops[:n])
 				if _, evaluated := refusal.(*wire.Refusal); refusal != nil && !evaluated { //nolint:errorlint // A route.Error is no outcome.
 					return refusal
@@ -72,6 +69,20 @@ func (r *round) commit(ctx context.Context, judge judge) error {
 		return fmt.Errorf("cannot write to Cascade: %w", err)
 	}
 	return nil
+}
+
+// batchLength returns how many ops make the next batch. A check stays with the op behind it, or its key could expire between them.
+func batchLength(ops []shard.Op) (n int) {
+	size := 0
+	for i := range min(len(ops), shard.MaxBatchKeys) {
+		if size += sizeOf(&ops[i]); size > batchBytes && n > 0 {
+			break
+		}
+		if ops[i].Kind != shard.OpCheck || i == len(ops)-1 || ops[i+1].Kind == shard.OpCheck {
+			n = i + 1
+		}
+	}
+	return n
 }
 
 // loader stores whole keys. It fills one round while the last is being written.
