@@ -44,7 +44,15 @@ type NodeStatus struct {
 	Machine shard.MachineID `json:"machine,omitempty"`
 	// Expiring is when its certificate expires, once that is near.
 	Expiring time.Time `json:"certificate_expiring,omitzero"`
+	// Slow says that a client has waited for LongWait, now or within the last LongWaitShown.
+	Slow bool `json:"slow,omitempty"`
 }
+
+// See NodeStatus.Slow.
+const (
+	LongWait      = 2 * time.Second
+	LongWaitShown = 10 * time.Second
+)
 
 // Rebuilding reports that a rebuild of the control store has yet to give some copy a config.
 func (s *NodeStatus) Rebuilding() bool {

@@ -50,6 +50,7 @@ type endpoint struct {
 	socket atomic.Pointer[net.Conn] // The last that was opened.
 	nearness
 	checkedAt atomic.Pointer[time.Time] // When a watch last found the member current.
+	soundedAt atomic.Pointer[time.Time] // Nil unless a sounding is unanswered.
 	toldQuota atomic.Pointer[gauge]
 }
 

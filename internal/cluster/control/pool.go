@@ -163,10 +163,14 @@ func (p *pool) failing() (addrs []string) {
 	return addrs
 }
 
-// Unreached returns the members to which connections are failing, and whether those are
+// Unreached returns the members to which connections are failing or that leave a Sound unanswered, and whether those are
 // half of them or more, or WatchLayout finds no quorum behind them. It sends nothing.
 func (c *Client) Unreached() (addrs []string, cut bool) {
-	addrs = c.pool.failing()
+	for _, e := range c.pool.endpoints {
+		if e.conn.GetState() == connectivity.TransientFailure || e.silent() {
+			addrs = append(addrs, e.addr)
+		}
+	}
 	return addrs, 2*len(addrs) >= len(c.pool.endpoints) || c.hearing.deaf()
 }
 

@@ -32,10 +32,12 @@ const (
 // Meter counts a node's reads and writes. It is safe for concurrent use.
 type Meter struct {
 	ReadLatency, WriteLatency Latencies
+	CommandLatency            Latencies // See Answered.
 
 	shards       []load // By shard.
 	hot          hotKeys
 	watchedUntil atomic.Int64 // A shard.Instant.
+	slowUntil    atomic.Int64 // Likewise.
 
 	mu      sync.Mutex
 	opening totals // Of the window that is being filled.
@@ -88,6 +90,7 @@ func eachSample(keys, samples, oneIn int, look func(i int, weight uint64)) {
 func (m *Meter) sampleRead(req *wire.Request, samples int, arrival, now shard.Instant) {
 	reads := uint64(samples * readSample)
 	m.ReadLatency.add(now.Sub(arrival), reads)
+	m.Waited(now.Sub(arrival), now)
 	m.shards[req.Shard].reads.Add(reads)
 	switch {
 	case !m.watched(now):
@@ -100,24 +103,17 @@ func (m *Meter) sampleRead(req *wire.Request, samples int, arrival, now shard.In
 	}
 }
 
-// Writing notes the keys of a write that has arrived.
-func (m *Meter) Writing(req *wire.Request, arrival shard.Instant) {
-	if !m.watched(arrival) {
-		return
-	}
-	ops := req.Write.Ops
-	if samples := samplesOf(len(ops), writeSample, rand.Uint32()); samples > 0 {
-		eachSample(len(ops), samples, writeSample, func(i int, weight uint64) {
-			m.hot.add(wire.HotKey{Shard: req.Shard, Key: ops[i].Key, Writes: weight})
-		})
-	}
+// Reread notes reads of a key that were answered from an earlier one's row.
+func (m *Meter) Reread(key shard.Key, reads uint64) {
+	m.shards[key.Shard].reads.Add(reads)
+	m.hot.add(wire.HotKey{Shard: key.Shard, Key: key.Key, Reads: reads})
 }
 
 // KeysOf returns how many writes a request counts as. It is one for each key that it
 // changes, because a node merges its Redis clients' commands into shared requests.
 func KeysOf(w *shard.Write) (keys uint64) {
 	for i := range w.Ops {
-		if w.Ops[i].Kind != shard.OpCheck {
+		if kind := w.Ops[i].Kind; kind != shard.OpCheck && kind != shard.OpRead {
 			keys++
 		}
 	}
@@ -137,6 +133,9 @@ func (m *Meter) Writes() (keys uint64) {
 	}
 	return keys
 }
+
+// Watched reports that somebody has lately asked for the traffic.
+func (m *Meter) Watched() bool { return m.watched(clock.Now()) }
 
 func (m *Meter) watched(now shard.Instant) bool { return now < shard.Instant(m.watchedUntil.Load()) }
 

@@ -107,7 +107,7 @@ func TestEveryKeyOfAMergedRequestCounts(t *testing.T) {
 	for range requests {
 		read.Call++
 		m.Read(read, now)
-		m.Writing(write, now)
+		m.Settled(m.Writing(write, now), shard.Outcome{Results: make([]int64, keys)}.Pack(), nil)
 	}
 	got := m.Traffic(now.Add(time.Second), Usage{})
 	if len(got.Reads) != 1 || !near(got.Reads[0], keys*requests) || len(got.HotKeys) != 2 {

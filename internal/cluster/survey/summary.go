@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -28,7 +29,7 @@ type Summary struct {
 	Shards   []ShardSummary  `json:"shards"`
 }
 
-// Tally adds up some nodes. Only those that answered count beyond Nodes.
+// Tally adds up some nodes. Only those that answered count beyond Nodes and Copies.
 type Tally struct {
 	Region      shard.Region  `json:"region,omitempty"`
 	Nodes       int           `json:"nodes"`
@@ -65,14 +66,15 @@ type ShardSummary struct {
 func (s *Survey) Summarise() Summary {
 	sum := Summary{Cluster: s.Layout.Cluster, Problems: s.Problems(), Progress: s.Progress(), Level: s.FeatureLevel(), Homes: s.Homes(s.loads)}
 	sum.Healthy, sum.NewHomes = len(sum.Problems) == 0, s.HomesWaiting()
+	missing := s.SilentCopies()
 	for _, node := range s.Layout.Nodes {
 		i := slices.IndexFunc(sum.Regions, func(t Tally) bool { return t.Region == node.Region })
 		if i < 0 {
 			i, sum.Regions = len(sum.Regions), append(sum.Regions, Tally{Region: node.Region})
 		}
 		status := s.Status[node.ID]
-		sum.Total.add(status)
-		sum.Regions[i].add(status)
+		sum.Total.add(status, missing[node.ID])
+		sum.Regions[i].add(status, missing[node.ID])
 		n := NodeSummary{Node: node, Error: s.Silent[node.ID]}
 		if status != nil {
 			n.Up, n.CPU, n.Memory, n.Disk, n.Counts = true, status.CPU, status.Memory, status.Disk, status.Counts
@@ -94,8 +96,23 @@ func (s *Survey) Summarise() Summary {
 	return sum
 }
 
-func (t *Tally) add(status *wire.NodeStatus) {
+// SilentCopies returns how many copies the layout gives each node that has not answered.
+func (s *Survey) SilentCopies() map[shard.NodeID]int {
+	copies := map[shard.NodeID]int{}
+	for _, group := range s.Layout.Groups {
+		shards := sync.OnceValue(func() int { return len(s.Layout.ShardsOf(group.Nodes[0])) })
+		for _, node := range group.Nodes {
+			if s.Status[node] == nil {
+				copies[node] = shards()
+			}
+		}
+	}
+	return copies
+}
+
+func (t *Tally) add(status *wire.NodeStatus, silentCopies int) {
 	if t.Nodes++; status == nil {
+		t.Copies += silentCopies
 		return
 	}
 	t.Up++

@@ -37,6 +37,9 @@ func CallerOf(nc net.Conn) (caller Caller) {
 	return caller
 }
 
+// Silence returns the time since the last bytes came, or zero where the kernel does not tell.
+func (c *Conn) Silence() time.Duration { return CallerOf(c.socket.Conn).Silent }
+
 // Prompt has what has come acknowledged at once, so that whatever the other end holds back
 // for that follows within a trip. It returns how many bytes wait in the kernel.
 func Prompt(nc net.Conn) (unread int) {

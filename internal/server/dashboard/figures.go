@@ -12,7 +12,7 @@ import (
 )
 
 // Figures describe a region, or the cluster. Only nodes that answered count
-// beyond Nodes. A nil Spread means that nothing was measured.
+// beyond Nodes and Copies. A nil Spread means that nothing was measured.
 type Figures struct {
 	Region  shard.Region `json:"region,omitempty"`
 	Nodes   int          `json:"nodes"`

@@ -125,12 +125,15 @@ func (o *Overview) addProblems(all []survey.Problem) {
 func (o *Overview) addFigures(s *survey.Survey, pulses []*wire.Pulse) {
 	regions := map[shard.Region]*tally{}
 	var total tally
+	missing := s.SilentCopies()
 	for _, node := range s.Layout.Nodes {
 		if regions[node.Region] == nil {
 			regions[node.Region] = &tally{Figures: Figures{Region: node.Region}}
 		}
 		regions[node.Region].Nodes++
 		total.Nodes++
+		regions[node.Region].Copies += missing[node.ID]
+		total.Copies += missing[node.ID]
 	}
 	lags := newLagFinder(s, pulses)
 	for _, p := range pulses {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/cluster/meter"
 	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
@@ -143,9 +144,10 @@ func (g *gateway) watchFaults() (stop func(), _ error) {
 
 func (g *gateway) serve(ctx context.Context, listener net.Listener, router *route.Router, clock *clusterClock, where Description) error {
 	layout, counted := router.Layout(), countedRouter{router, g.metrics}
+	commands := meter.New(layout.Shards())
 	redis := resp.NewServer(resp.Options{
 		Gateway: true, MaxAge: g.MaxAge, Timeout: g.Timeout, Node: "gateway", Cluster: layout.Cluster, Shards: layout.Shards(),
-		Router: counted, Fetcher: counted, Authorize: resp.Authorizer(g.access.callers),
+		Router: counted, Fetcher: counted, Meter: commands, Authorize: resp.Authorizer(g.access.callers),
 		TimeOfDay: clock.timeOfDay, HiddenPauses: clock.pauses, CheckClock: clock.check,
 		GoClient:       g.newGoClients(router, clock).serve,
 		MaxConnections: g.MaxClients, Memory: g.Memory, Logger: g.Logger, Homes: router.Homes,
@@ -156,7 +158,7 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener, router *rout
 	go func() {
 		failed <- redis.Serve(resp.Secure(listener, g.access.callers, admit.NewHandshakes(func() bool { return false })))
 	}()
-	g.metrics.describe(where.Region, redis, g.access.own)
+	g.metrics.describe(where.Region, redis, commands, g.access.own)
 	g.clock.Store(clock)
 	if g.Ready != nil {
 		g.Ready(where)

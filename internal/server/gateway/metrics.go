@@ -12,6 +12,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/server/resp"
+	"github.com/cascade-kv/cascade/internal/server/web"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/version"
@@ -50,7 +51,10 @@ func newMetrics() *metrics {
 }
 
 // describe adds the metrics of a gateway that serves.
-func (m *metrics) describe(region shard.Region, redis *resp.Server, credentials *auth.Credentials) {
+func (m *metrics) describe(region shard.Region, redis *resp.Server, commands *meter.Meter, credentials *auth.Credentials) {
+	m.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		out <- web.Histogram("gateway_command_duration_seconds", web.CommandsHelp, &commands.CommandLatency)
+	}))
 	f, labels := m.factory, prometheus.Labels{"region": strings.ToValidUTF8(string(region), "?"), "version": version.Number()}
 	f.NewGauge(prometheus.GaugeOpts{Name: "info", Help: "Names the gateway's region and version. Always 1.", ConstLabels: labels}).Set(1)
 	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "clients", Help: "Open connections of Redis and Go clients."}, func() float64 { return float64(redis.Clients().Open) })

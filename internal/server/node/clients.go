@@ -49,8 +49,9 @@ type client struct {
 	entering   []*sleeper // The batch's reads that must wait.
 	turn       admit.Turn
 	sender     admit.Sender
-	sent       wire.Sent // The last that the client gave.
-	fruitless  int       // Requests since the last flush that achieved nothing, less those that did.
+	sent       wire.Sent     // The last that the client gave.
+	fruitless  int           // Requests since the last flush that achieved nothing, less those that did.
+	servedAt   shard.Instant // When its last batch began.
 
 	parking parking
 
@@ -216,6 +217,7 @@ func (c *client) decode(frame []byte) (rest []byte, err error) {
 func (c *client) serveBatch() error {
 	defer c.startWaits()
 	arrival := clock.Now()
+	c.noteWait(arrival)
 	c.noteForwarder()
 	c.submit(arrival)
 	c.serveGets(arrival)

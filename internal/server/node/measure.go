@@ -81,6 +81,7 @@ func (n *node) pulse(since wire.Micros) wire.Pulse {
 func (n *node) takePulse() wire.Pulse {
 	p := wire.Pulse{Node: n.ID, Trails: map[shard.ID]wire.Trail{}}
 	p.Traffic = n.reads.meter.Traffic(clock.Now(), meter.Usage{CPU: threads.CPU(), Refused: n.reads.refused.Load()})
+	n.store.Sound()
 	n.reads.lazyFeed.stayAwake(meter.WatchedFor)
 	status := n.statusAnd(func(copies []wire.CopyStatus) {
 		p.At = wire.MicrosOf(time.Now())

@@ -10,6 +10,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/meter"
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/server/web"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/version"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -93,8 +94,9 @@ func (c collector) describeNode(out chan<- prometheus.Metric) {
 	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("cascade_node_info", "Names the node. Always 1.", nil, labels), prometheus.GaugeValue, 1)
 	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("cascade_cluster_shards", "Shards in the cluster, or 0 until the node is placed.", nil, nil),
 		prometheus.GaugeValue, float64(shards))
-	out <- histogram("read_duration_seconds", "From a read's arrival until its answer is ready, estimated from a sample.", &traffic.ReadLatency)
-	out <- histogram("write_duration_seconds", "From a write's arrival at its primary until it has committed.", &traffic.WriteLatency)
+	out <- web.Histogram("read_duration_seconds", "From a read's arrival until its answer is ready, estimated from a sample.", &traffic.ReadLatency)
+	out <- web.Histogram("write_duration_seconds", "From a write's arrival at its primary until it has committed.", &traffic.WriteLatency)
+	out <- web.Histogram("command_duration_seconds", web.CommandsHelp, &traffic.CommandLatency)
 }
 
 // countMessages shows what the other nodes make this one work on.
@@ -107,18 +109,6 @@ func (c collector) countMessages(out chan<- prometheus.Metric) {
 	for kind, count := range heard.Kinds() {
 		out <- prometheus.MustNewConstMetric(messages, prometheus.CounterValue, float64(count), kind)
 	}
-}
-
-// histogram exports one bucket for each doubling.
-func histogram(name, help string, latencies *meter.Latencies) prometheus.Metric {
-	var count uint64
-	buckets := map[float64]uint64{}
-	for i, n := range latencies.Histogram() {
-		if count += n; i%2 == 0 {
-			buckets[meter.Bound(i).Seconds()] = count
-		}
-	}
-	return prometheus.MustNewConstHistogram(prometheus.NewDesc("cascade_"+name, help, nil, nil), count, latencies.Seconds(), buckets)
 }
 
 func (c collector) storageGauges(disk wire.DiskStatus, gauge func(name, help string, value float64)) {

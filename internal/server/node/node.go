@@ -22,6 +22,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/protocol/tree"
+	"github.com/cascade-kv/cascade/internal/server/resp"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/device"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -135,6 +136,7 @@ type node struct {
 
 	servingSince  shard.Instant
 	drainingSince time.Time // Zero unless it was asked to stop.
+	redis         *resp.Server
 	stopRedis     func()
 
 	snapshotBytes atomic.Uint64 // Received.

@@ -19,11 +19,12 @@ func (n *node) serveRedis(ctx context.Context, guests *link.Guests) {
 	layout := n.layout.Load()
 	owners := slots.New(ctx, slots.Options{Self: n.ID, Layout: n.layout.Load, Now: clock.Now, Probe: n.probeOwner, Fed: n.reads.anyFed})
 	redis := resp.NewServer(resp.Options{
-		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger,
+		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger, Meter: n.reads.meter,
 		Authorize: resp.Authorizer(n.credentials), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,
 		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir, AwaitSighting: n.reads.AwaitSighting,
 		HiddenPauses: n.engine.clockChecks.pauses, CheckClock: n.engine.checkClock, Owners: owners, Level: n.level, Homes: n.homes,
 	})
+	n.redis = redis
 	listener := resp.Secure(n.listeners.resp, n.credentials, n.handshakes)
 	n.tasks.Go(func() { _ = redis.Serve(listener) })
 	n.tasks.Go(func() { _ = redis.ServeCluster(guests) })

@@ -3,15 +3,13 @@ package node
 import (
 	"encoding/json"
 	"fmt"
-	"runtime/metrics"
 	"slices"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/machine"
 	"github.com/cascade-kv/cascade/internal/sys/threads"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -69,7 +67,7 @@ func (n *node) status() wire.NodeStatus {
 
 // statusAnd also calls inStep, inside the step that describes the copies.
 func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
-	status := wire.NodeStatus{Node: n.ID, Machine: n.Machine, CPU: threads.CPU(), Memory: processMemory(), Store: n.storeStatus(), Disk: n.disk()}
+	status := wire.NodeStatus{Node: n.ID, Machine: n.Machine, CPU: threads.CPU(), Memory: machine.Resident(), Store: n.storeStatus(), Disk: n.disk()}
 	n.engine.step(func(c *core.Core) {
 		status.Boot, status.Leaving, status.Counts, status.Copies = c.Self().Boot, c.Leaving(), c.Counts(), c.Copies()
 		status.Store.Floor, status.ClockSkew = c.Floor(), c.ClockSkew()
@@ -92,6 +90,7 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 		status.Homes = layout.AllHomes()
 	}
 	status.Counts.Reads, status.Counts.RefusedReads = n.reads.served.Load(), n.reads.refused.Load()
+	status.Slow = n.serving.Load() && (n.reads.meter.Slow(clock.Now()) || n.redis.LongestWait() >= wire.LongWait)
 	status.Counts.TreeBytes += n.snapshotBytes.Load()
 	return status
 }
@@ -141,16 +140,4 @@ func lacksCopy(layout *placement.Layout, node shard.NodeID, copies []wire.CopySt
 		}
 	}
 	return 0, false
-}
-
-// processMemory returns the resident size, or without /proc what Go has mapped.
-func processMemory() uint64 {
-	if self, err := procfs.Self(); err == nil {
-		if stat, err := self.Stat(); err == nil {
-			return uint64(stat.ResidentMemory())
-		}
-	}
-	sample := []metrics.Sample{{Name: "/memory/classes/total:bytes"}}
-	metrics.Read(sample)
-	return sample[0].Value.Uint64()
 }

@@ -221,10 +221,11 @@ func (c *client) write(core *core.Core, writes []write) (ops int) {
 			continue
 		}
 		req.Write.StartBy = req.Deadline
-		traffic.Writing(req, arrival)
+		sample := traffic.Writing(req, arrival)
 		core.Write(id, &req.Write, func(r syncset.Result) {
 			if c.answer(call, r); r.Refusal == nil {
 				traffic.Wrote(id, keys, arrival)
+				traffic.Settled(sample, r.Outcome, r.Parts)
 				c.node.ration.Confirmed()
 			}
 		})

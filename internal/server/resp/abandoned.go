@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
@@ -54,6 +55,7 @@ type presence struct {
 	socket net.Conn
 	pauses *pauses
 	patience
+	killed atomic.Bool // By CLIENT KILL.
 
 	movedAt  shard.Instant // When it last took input, started commands or sent replies.
 	gap      bool          // It has stood still since the last write.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/cluster/meter"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/server/slots"
@@ -30,6 +31,7 @@ type backend struct {
 	timeout    time.Duration
 	local      Local
 	router     Router
+	meter      *meter.Meter
 	now        func() walltime.Span
 	borrowed   borrowedTime
 	session    *route.Session // Holds only positions that a node has answered with.
@@ -55,6 +57,7 @@ func newBackend(opts Options) *backend {
 		timeout:    opts.Timeout,
 		local:      opts.Local,
 		router:     opts.Router,
+		meter:      opts.Meter,
 		now:        opts.TimeOfDay,
 		session:    route.NewSession(opts.Cluster, opts.Shards),
 		shunned:    make([]shunning, opts.Shards),

@@ -38,6 +38,7 @@ func (c *conn) csChanges(a args) {
 		c.awaitOwnWrites(req.Shard, options.after)
 	}
 	c.request = req
+	c.excusePoll()
 	c.startRead(options, func(o *output, r *result) { replyChanges(o, r, tag) })
 	c.settle() // It may wait a second, so several must not add up before any is answered.
 	c.flush()

@@ -149,6 +149,8 @@ func connectionCommands() []command {
 		{name: "client", arity: -2, needs: auth.ReadOnly, run: (*conn).client},
 		{name: "config", arity: -2, needs: auth.ReadOnly, run: (*conn).config},
 		{name: "info", arity: -1, needs: auth.ReadOnly, run: (*conn).info},
+		{name: "role", arity: 1, needs: auth.ReadOnly, run: (*conn).role},
+		{name: "slowlog", arity: -2, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).slowlog},
 		{name: "command", arity: -1, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).command},
 		{name: "cluster", arity: -2, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).cluster},
 		{name: "asking", arity: 1, needs: auth.ReadOnly, run: func(c *conn, _ args) { c.out.ok() }},

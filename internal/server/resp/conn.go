@@ -23,14 +23,15 @@ const restampAfter = 10 * time.Millisecond
 // conn is one client. One goroutine reads a batch of commands, runs them, and
 // writes all their replies at once.
 type conn struct {
-	server     *Server
-	id         int64
-	name       string
-	library    library
-	login      login
-	done       bool // No further command runs, not even one in the window.
-	silent     bool // No further reply is sent.
-	handedOver bool // To Options.GoClient, which ends it.
+	server      *Server
+	id          int64
+	name        string
+	library     library
+	libraryName string
+	login       login
+	done        bool // No further command runs, not even one in the window.
+	silent      bool // No further reply is sent.
+	handedOver  bool // To Options.GoClient, which ends it.
 	// cutOff says that the node was so when a cluster client's batch began, and dismissed
 	// that the client has ever been sent away for that.
 	cutOff, dismissed bool
@@ -62,6 +63,8 @@ type conn struct {
 	troubles troubles
 	courier  courier
 	lastCall lastCall
+	card     card
+	queued   queuedInput
 
 	turn          admit.Turn
 	commandAt     offset // Of the present command.
@@ -95,6 +98,9 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		workspace:  new(workspace),
 	}
 	c.out.spill, c.stream.toldOfStalls = c.flush, link.OnStall(socket, c.stream.watchWrite)
+	c.card.born = c.referredAt
+	c.card.setIdle(c.card.born)
+	c.updateCard()
 	c.takeSeat()
 	return c
 }
@@ -155,6 +161,7 @@ func (c *conn) finishBatch() bool {
 	c.makeLastCall()
 	c.unload()
 	c.flush()
+	c.stopTiming()
 	c.sendKept()
 	c.shrink()
 	c.yieldFloor()
@@ -176,7 +183,10 @@ func (c *conn) awaitBatch() error {
 func (c *conn) runBatch() {
 	c.takeFloor()
 	c.cutOff = c.view.owners != nil && c.view.owners.CutOff()
+	last := c.presence.batchAt
 	c.presence.beginBatch(c.stream.filled || c.stream.backlog.size() > 0)
+	c.startTiming(last)
+	defer c.countBatch()
 	c.stamp()
 	c.held.free, c.batchCommands = c.server.readLimit(), 0
 	defer c.turn.End()
@@ -314,6 +324,7 @@ func (c *conn) dispatch(a args) {
 		c.settle()
 		c.shared.end() // It is a barrier, or may change how later reads are made.
 		cmd.run(c, a)
+		c.updateCard()
 	}
 }
 

@@ -189,7 +189,7 @@ func (c *conn) outwaitFetch(f *fetch, followed bool) {
 		f.mu.Lock()
 		someEnded := f.open < len(f.keys)
 		f.mu.Unlock()
-		if someEnded || followed || c.server.closing.Load() || link.Unread(c.stream.socket) > 0 {
+		if someEnded || followed || c.closing() || link.Unread(c.stream.socket) > 0 {
 			break
 		}
 	}

@@ -190,7 +190,8 @@ func (c *conn) keepFlowing() {
 		if !f.busy() {
 			return
 		}
-		if c.sendReplies(); c.done || !c.inputFits() {
+		c.sendReplies()
+		if c.stopTiming(); c.done || !c.inputFits() {
 			return
 		}
 		switch arrived, more := c.listen(startAt, c.receive); {
@@ -198,7 +199,7 @@ func (c *conn) keepFlowing() {
 			c.runBatch()
 			c.limitStranger()
 		case !more:
-			if !c.server.closing.Load() { // Otherwise listen may not have met the end.
+			if !c.closing() { // Otherwise listen may not have met the end.
 				c.seat.endInput()
 			}
 			return
@@ -383,7 +384,7 @@ func (c *conn) listen(until shard.Instant, receive func() error) (arrived, more 
 		_ = socket.SetReadDeadline(time.Now().Add(until.Sub(began)))
 	}
 	defer func() { _ = socket.SetReadDeadline(time.Time{}) }()
-	if c.server.closing.Load() { // After the deadline, which may have replaced that of Close.
+	if c.closing() { // After the deadline, which may have replaced that of Close.
 		return false, false
 	}
 	if !f.setListening(true) {

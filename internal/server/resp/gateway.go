@@ -74,6 +74,7 @@ func (c *conn) handOver() bool {
 		return false
 	}
 	c.seat.stop()
+	c.card.identity.Store(nil)
 	first := c.stream.unread()
 	c.handedOver, c.workspace, c.stream.buf = true, nil, nil
 	serve(c.stream.socket, first, func() {

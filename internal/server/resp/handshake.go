@@ -3,9 +3,7 @@ package resp
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -110,11 +108,17 @@ func (c *conn) helloOptions(words args) *wire.Refusal {
 	return c.setName(name)
 }
 
+// fitsList reports that a name cannot be taken for further fields or lines of CLIENT LIST.
+func fitsList(name []byte) bool {
+	return len(name) <= maxNameBytes && !bytes.ContainsFunc(name, func(r rune) bool { return r < '!' || r > '~' })
+}
+
 func (c *conn) setName(name []byte) *wire.Refusal {
-	if len(name) > maxNameBytes || bytes.ContainsFunc(name, func(r rune) bool { return r < '!' || r > '~' }) {
+	if !fitsList(name) {
 		return invalid("Client names cannot contain spaces, newlines or special characters, or pass %d bytes.", maxNameBytes)
 	}
 	c.name = string(name)
+	c.updateCard()
 	return nil
 }
 
@@ -133,10 +137,16 @@ func (c *conn) client(a args) {
 	case sub == "setname" && len(a) == 3:
 		(&step{reply: replyOK}).answer(&c.out, &result{refusal: c.setName(a[2])})
 	case sub == "setinfo" && len(a) == 4 && is(a[2], "lib-name"):
-		c.library = libraryNamed(a[3])
+		if c.library = libraryNamed(a[3]); fitsList(a[3]) {
+			c.libraryName = string(a[3])
+		}
 		c.out.ok()
 	case sub == "setinfo" && len(a) == 4, (sub == "no-evict" || sub == "no-touch") && len(a) == 3:
 		c.out.ok() // Nothing is ever evicted, and nothing shows a library's version.
+	case sub == "list":
+		c.listClients(a[2:])
+	case sub == "kill" && len(a) > 2:
+		c.killClients(a[2:])
 	case sub == "info" && len(a) == 2:
 		socket := c.stream.socket
 		c.out.text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 resp=%d\n",
@@ -146,49 +156,7 @@ func (c *conn) client(a args) {
 	}
 }
 
-// settings are what tools ask CONFIG GET for, in Redis's terms.
-var settings = [][2]string{{"save", ""}, {"appendonly", "yes"}, {"databases", "1"}, {"maxmemory-policy", "noeviction"}}
-
-func (c *conn) config(a args) {
-	if !is(a[1], "get") || len(a) < 3 {
-		c.out.refusal(errSubcommand(a))
-		return
-	}
-	found := slices.DeleteFunc(slices.Clone(settings), func(setting [2]string) bool { return !a[2:].name(setting[0], "*") })
-	c.out.pairs(len(found))
-	for _, setting := range found {
-		c.out.text(setting[0])
-		c.out.text(setting[1])
-	}
-}
-
 // name reports whether any of the words is one of the keywords.
 func (a args) name(keywords ...string) bool {
 	return slices.ContainsFunc(a, func(word []byte) bool { return slices.Contains(keywords, keyword(word)) })
-}
-
-func (c *conn) info(a args) {
-	s := c.server
-	s.mu.Lock()
-	connected, accepted, rejected := len(s.conns), s.accepted, s.rejected
-	s.mu.Unlock()
-	var text []byte
-	section := func(title, format string, values ...any) {
-		if len(a) == 1 || a[1:].name(keyword([]byte(title)), "all", "default", "everything") {
-			text = fmt.Appendf(text, "# "+title+"\n"+format+"\n\n", values...)
-		}
-	}
-	section("Server", "redis_version:%s\nserver_name:cascade\nredis_mode:%s\nprocess_id:%d\nuptime_in_seconds:%d",
-		redisVersion, c.mode(), os.Getpid(), time.Since(s.started)/time.Second)
-	section("Clients", "connected_clients:%d\nmaxclients:%d", connected, s.opts.MaxConnections)
-	section("Persistence", "loading:0")
-	section("Stats", "total_connections_received:%d\nrejected_connections:%d", accepted, rejected)
-	section("Replication", "role:master") // Every node takes writes.
-	if s.opts.Owners != nil {             // Older cluster clients ask this of the node that they start from.
-		section("Cluster", "cluster_enabled:1")
-	} else {
-		section("Cluster", "cluster_enabled:0")
-	}
-	section("Cascade", "cascade_node:%s\ncascade_cluster:%s\ncascade_shards:%d\ncascade_feature_level:%d", s.opts.Node, s.opts.Cluster, s.opts.Shards, s.level())
-	c.out.bulk(bytes.ReplaceAll(bytes.TrimSuffix(text, []byte("\n")), []byte("\n"), []byte("\r\n")))
 }

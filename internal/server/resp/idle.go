@@ -27,6 +27,7 @@ type workspace struct {
 	response  wire.Response
 	scratch   state.Arena
 	result    result
+	timed     []timedBatch // Oldest first. Only a flow has several.
 
 	// These are kept here only while no connection has the workspace.
 	idleInput, idleOutput []byte
@@ -46,7 +47,7 @@ type idleness struct {
 // park reports that the connection is idle, and now belongs to whoever calls resume.
 func (c *conn) park() bool {
 	s := &c.stream
-	if c.idle.resume == nil || s.cursor() < s.received || c.server.closing.Load() {
+	if c.idle.resume == nil || s.cursor() < s.received || c.closing() {
 		return false
 	}
 	c.leaveWorkspace()

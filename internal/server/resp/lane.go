@@ -311,6 +311,9 @@ func (l *lane) obstacle(ctx context.Context) *wire.Refusal {
 	if l.exhaustedAt != 0 && ctx.Err() != nil {
 		return errNoTimeLeft
 	}
+	if l.client.killed.Load() {
+		return errKilled
+	}
 	if l.client.interrupted() {
 		return errPaused
 	}

@@ -13,17 +13,17 @@ type lastCall struct {
 
 // makeLastCall comes before a batch's last replies leave, so no input is yet in answer to them.
 func (c *conn) makeLastCall() {
-	if !c.done && !c.lastCall.made && c.server.closing.Load() {
+	if !c.done && !c.lastCall.made && c.closing() {
 		c.lastCall = lastCall{made: true, end: c.pipelineEnd()}
 	}
 }
 
 // nextBatch waits for commands, and reports whether there are any to run.
 func (c *conn) nextBatch() bool {
-	s, closing := &c.stream, &c.server.closing
-	if !closing.Load() {
+	s := &c.stream
+	if !c.closing() {
 		err := c.awaitBatch()
-		if lostInput := s.buf == nil; err == nil || lostInput || !closing.Load() {
+		if lostInput := s.buf == nil; err == nil || lostInput || !c.closing() {
 			return err == nil
 		}
 	}

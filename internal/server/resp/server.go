@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/cascade-kv/cascade/internal/cluster/meter"
 	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/link"
@@ -66,6 +67,7 @@ type Options struct {
 	Local   Local
 	Router  Router
 	Owners  *slots.Map   // For Redis Cluster clients. Nil means that there are none.
+	Meter   *meter.Meter // Nil means one that nobody reads.
 	Logger  *slog.Logger // Nil means slog.Default().
 
 	// Gateway makes it a gateway's server, which has no Local. Its connections begin with quick reads,
@@ -136,6 +138,7 @@ type Server struct {
 	hub          *pubsub.Hub
 	keyspace     keyspace
 	pauses       pauses
+	slow         slowLog
 	spools       spoolFolder
 	line         *admit.Line
 	room         *semaphore.Weighted // For jobs in windows.
@@ -149,6 +152,9 @@ type Server struct {
 	conns     map[*conn]struct{}
 	accepted  int64
 	rejected  int64
+	census    census
+	// pastCommands are those of the connections that have ended.
+	pastCommands int64
 }
 
 // NewServer returns a server with an empty session.
@@ -156,12 +162,15 @@ func NewServer(opts Options) *Server {
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
 	opts.MaxConnections = cmp.Or(opts.MaxConnections, DefaultMaxConnections)
 	opts.Timeout = cmp.Or(opts.Timeout, DefaultTimeout)
-	opts.settleKind()
+	if opts.settleKind(); opts.Meter == nil {
+		opts.Meter = meter.New(opts.Shards)
+	}
 	s := &Server{opts: opts, backend: newBackend(opts), started: time.Now(), leavers: newLeavers(), conns: map[*conn]struct{}{}}
 	s.line, s.room = admit.NewLine(), semaphore.NewWeighted(maxServerJobs)
 	s.undecided = semaphore.NewWeighted(int64(min(max(opts.MaxConnections, minUndecided), maxUndecided)))
 	s.strangers = admit.NewLobby(opts.MaxConnections)
-	memory := cmp.Or(opts.Memory, DefaultMemory)
+	s.slow.micros.Store(defaultSlowTime.Microseconds())
+	memory := s.memory()
 	s.leases, s.loans = newBudget(memory/leaseShare), newBudget(memory/loanShare)
 	s.transactions, s.spools.dir = newBudget(max(memory/transactionShare, 2*maxCommandBytes)), opts.SpoolDir
 	s.hub = newHub(s.backend, memory)
@@ -251,6 +260,7 @@ func (s *Server) admit(socket net.Conn, owners *slots.Map) (rejecting bool) {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			delete(s.conns, c)
+			s.pastCommands += c.card.commands.Load()
 		}
 		go c.serve()
 	}

@@ -71,6 +71,7 @@ func (c *conn) takeFloor() {
 func (c *conn) yieldFloor() {
 	if s := c.subscriber; s != nil && s.inBatch && len(c.stream.kept) == 0 && !c.done {
 		s.inBatch, s.protocol, s.token = false, c.out.protocol, c.login.token
+		c.updateCard()
 		<-s.floor
 	}
 }

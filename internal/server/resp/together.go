@@ -73,6 +73,7 @@ func (l *lane) runTogether(jobs []*job) bool {
 	}
 	if r.refusal == nil {
 		h.confirm(&t, writers, r.numbers)
+		t.countRepeats(l.meter)
 	}
 	for i, j := range jobs {
 		if j.result = t.results[i]; r.refusal != nil && j.linearizable {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/cluster/meter"
 	"github.com/cascade-kv/cascade/internal/protocol/mutate"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -66,6 +67,26 @@ func (t *transaction) keys() [][]byte {
 	return keys
 }
 
+// countRepeats tells the meter of the reads that keys has left out, and that no copy has seen.
+func (t *transaction) countRepeats(m *meter.Meter) {
+	if len(t.steps) < 2 || !m.Watched() {
+		return
+	}
+	reads := map[string]uint64{}
+	for _, s := range t.steps {
+		for _, key := range s.keys {
+			if s.queries == nil {
+				reads[string(key)]++
+			}
+		}
+	}
+	for key, n := range reads {
+		if n > 1 {
+			m.Reread(shard.Key{Shard: t.shard, Key: []byte(key)}, n-1)
+		}
+	}
+}
+
 // changes reports whether any step writes.
 func (t *transaction) changes() bool {
 	return slices.ContainsFunc(t.steps, func(s step) bool { return len(s.ops) > 0 })
@@ -114,6 +135,7 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 		switch primaryTime, missed := mutate.Missed(r.numbers); {
 		case r.refusal == nil:
 			h.confirm(t, writers, r.numbers[len(t.watches):])
+			t.countRepeats(l.meter)
 			return nil
 		case r.failure == shard.ConditionFailed && r.failedOp() < len(t.watches):
 			if bad := t.reviewWatches(ctx, l, &r); bad != nil || t.broken {
@@ -179,6 +201,7 @@ func (t *transaction) runReads(ctx context.Context, l *lane) *wire.Refusal {
 		return r.refusal
 	}
 	(&rehearsal{keys: keys, rows: r.rows}).play(t) // Without ops, nothing needs the time before the replies.
+	t.countRepeats(l.meter)
 	if t.dealQueries(r.rows); unread {
 		return t.testWatches(ctx, l)
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/metrics"
 	"slices"
 	"strconv"
 	"strings"
@@ -77,4 +78,16 @@ func findMemoryCgroup(root string) (mount, group, file string) {
 		}
 	}
 	return "", "", ""
+}
+
+// Resident returns the process's resident size, or without /proc what Go has mapped.
+func Resident() uint64 {
+	if self, err := procfs.Self(); err == nil {
+		if stat, err := self.Stat(); err == nil {
+			return uint64(stat.ResidentMemory())
+		}
+	}
+	sample := []metrics.Sample{{Name: "/memory/classes/total:bytes"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }

@@ -1,0 +1,87 @@
+package resp
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/machine"
+	"github.com/cascade-kv/cascade/internal/sys/version"
+)
+
+// This file has the commands by which monitoring tools look at a server.
+
+// settings are what tools ask CONFIG GET for, in Redis's terms.
+func (s *Server) settings() [][2]string {
+	return [][2]string{
+		{"save", ""}, {"appendonly", "yes"}, {"databases", "1"}, {"maxmemory-policy", "noeviction"},
+		{"maxmemory", fmt.Sprint(s.memory())}, {"maxclients", fmt.Sprint(s.opts.MaxConnections)},
+		{slowTimeSetting, fmt.Sprint(s.slow.micros.Load())}, {"slowlog-max-len", fmt.Sprint(slowLogLength)},
+	}
+}
+
+func (s *Server) memory() int64 { return cmp.Or(s.opts.Memory, DefaultMemory) }
+
+func (c *conn) config(a args) {
+	if is(a[1], "set") && len(a) == 4 {
+		(&step{reply: replyOK}).answer(&c.out, &result{refusal: c.setSlowTime(a[2], a[3])})
+		return
+	}
+	if !is(a[1], "get") || len(a) < 3 {
+		c.out.refusal(errSubcommand(a))
+		return
+	}
+	found := slices.DeleteFunc(c.server.settings(), func(setting [2]string) bool { return !a[2:].name(setting[0], "*") })
+	c.out.pairs(len(found))
+	for _, setting := range found {
+		c.out.text(setting[0])
+		c.out.text(setting[1])
+	}
+}
+
+// role is that of a master without replicas, since every node takes writes.
+func (c *conn) role(args) {
+	c.out.array(3)
+	c.out.text("master")
+	c.out.integer(0)
+	c.out.array(0)
+}
+
+func (c *conn) info(a args) {
+	var text []byte
+	section := func(title, format string, values ...any) {
+		if len(a) == 1 || a[1:].name(keyword([]byte(title)), "all", "default", "everything") {
+			text = fmt.Appendf(text, "# "+title+"\n"+format+"\n\n", values...)
+		}
+	}
+	s, clients, resident := c.server, c.server.Clients(), machine.Resident()
+	_, port, _ := net.SplitHostPort(c.stream.socket.LocalAddr().String())
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	section("Server", "redis_version:%s\nserver_name:cascade\nredis_mode:%s\nos:%s\nprocess_id:%d\nrun_id:%s\ntcp_port:%s\nuptime_in_seconds:%d",
+		redisVersion, c.mode(), runtime.GOOS, os.Getpid(), s.redisID(s.opts.Node+shard.NodeID(s.started.String())), port, time.Since(s.started)/time.Second)
+	section("Clients", "connected_clients:%d\nblocked_clients:0\nmaxclients:%d", clients.Open, s.opts.MaxConnections)
+	section("Memory", "used_memory:%d\nused_memory_rss:%[1]d\nused_memory_human:%.2[2]fM\nmaxmemory:%d\nmaxmemory_policy:noeviction", resident, float64(resident)/humanize.MiByte, s.memory())
+	section("Persistence", "loading:0")
+	census := s.takeCensus()
+	section("Stats", "total_connections_received:%d\ntotal_commands_processed:%d\nrejected_connections:%d\nevicted_keys:0", clients.Accepted, census.commands, clients.Rejected)
+	section("Replication", "role:master\nconnected_slaves:0")
+	section("CPU", "used_cpu_sys:%f\nused_cpu_user:%f", time.Duration(usage.Stime.Nano()).Seconds(), time.Duration(usage.Utime.Nano()).Seconds())
+	if s.opts.Owners != nil { // Older cluster clients ask this of the node that they start from.
+		section("Cluster", "cluster_enabled:1")
+	} else {
+		section("Cluster", "cluster_enabled:0")
+	}
+	section("Cascade", "cascade_version:%s\ncascade_node:%s\ncascade_cluster:%s\ncascade_shards:%d\ncascade_feature_level:%d\ncascade_longest_wait_ms:%d",
+		version.Number(), s.opts.Node, s.opts.Cluster, s.opts.Shards, s.level(), census.longestWait.Milliseconds())
+	c.out.bulk(bytes.ReplaceAll(bytes.TrimSuffix(text, []byte("\n")), []byte("\n"), []byte("\r\n")))
+}
