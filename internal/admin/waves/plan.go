@@ -1,0 +1,129 @@
+// Package waves finds hosts that are safe to restart together. See journal/restart-waves.md.
+package waves
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// One in stopShare of a group's nodes may be away, as may one in as many of those that it has in a region.
+const stopShare = 4
+
+// quota limits how many of some nodes are away at once. One host may always go if none is, or it never could.
+type quota struct {
+	limit  int
+	absent int // They do not serve as it is.
+}
+
+// planner has each host's number of nodes in each quota.
+type planner struct {
+	*survey.Survey
+	absent map[shard.NodeID]bool
+	claims map[string]map[*quota]int
+}
+
+func newPlanner(s *survey.Survey) *planner {
+	p := &planner{Survey: s, absent: map[shard.NodeID]bool{}, claims: map[string]map[*quota]int{}}
+	for _, n := range s.Layout.Nodes {
+		p.absent[n.ID] = s.Status[n.ID] == nil || s.Status[n.ID].Leaving
+	}
+	for id := range shard.ID(s.Layout.Shards()) {
+		for _, node := range s.Layout.Holders(id) {
+			if c := s.Copy(node, id); c == nil || !c.Serving {
+				p.absent[node] = true
+			}
+		}
+	}
+	for _, group := range s.Layout.Groups {
+		p.guardGroup(group.Nodes)
+	}
+	guarded := map[string]bool{}
+	for id := range shard.ID(s.Layout.Shards()) {
+		members := shard.Nodes(s.Config(id).Members)
+		if cohort := fmt.Sprint(members, s.Layout.Homes[id].Members); !guarded[cohort] {
+			guarded[cohort] = true
+			p.guardSyncSet(id, members)
+		}
+	}
+	return p
+}
+
+func (p *planner) limit(limit int, nodes ...shard.NodeID) {
+	q := &quota{limit: limit}
+	for _, node := range nodes {
+		host := p.Layout.HostOf(node)
+		if p.claims[host] == nil {
+			p.claims[host] = map[*quota]int{}
+		}
+		if p.absent[node] {
+			q.absent++
+		} else {
+			p.claims[host][q]++
+		}
+	}
+}
+
+func (p *planner) present(nodes []shard.NodeID) []shard.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n shard.NodeID) bool { return p.absent[n] })
+}
+
+// guardGroup leaves most witnesses (S10, S13), most of each region's readers, and its head or that one's standby (T8).
+func (p *planner) guardGroup(nodes []shard.NodeID) {
+	p.limit(len(nodes)/stopShare, nodes...)
+	regions := map[shard.Region][]shard.NodeID{}
+	for _, node := range nodes {
+		regions[p.Layout.RegionOf(node)] = append(regions[p.Layout.RegionOf(node)], node)
+	}
+	for _, near := range regions {
+		p.limit(len(near)/stopShare, near...)
+		if ranks := p.present(near); len(ranks) > 1 {
+			p.limit(1, ranks[0], ranks[1])
+		}
+	}
+}
+
+// guardSyncSet stops one member at most, and not the follower that would take its seat.
+// A planned member counts too, since it may return at any moment.
+func (p *planner) guardSyncSet(id shard.ID, members []shard.NodeID) {
+	p.limit(1, slices.Concat(members, p.present(p.Layout.Homes[id].Members))...)
+	for i, leaver := range members {
+		recruits := p.present(p.Layout.Recruits(id, slices.Delete(slices.Clone(members), i, i+1)))
+		if next := slices.IndexFunc(recruits, func(n shard.NodeID) bool { return !p.Layout.SameHost(n, leaver) }); next >= 0 {
+			p.limit(1, leaver, recruits[next])
+		}
+	}
+}
+
+// plan puts hosts into waves, and returns too those that absent nodes leave no room for.
+// The hosts in most quotas go first, so that the members do not make a tail of small waves.
+func (p *planner) plan(hosts map[string]bool) (waves [][]string, held []string) {
+	held = slices.SortedFunc(maps.Keys(hosts), func(a, b string) int {
+		return cmp.Or(cmp.Compare(len(p.claims[b]), len(p.claims[a])), cmp.Compare(a, b))
+	})
+	for {
+		var wave []string
+		stopping := map[*quota]int{}
+		held = slices.DeleteFunc(held, func(host string) bool {
+			for q, nodes := range p.claims[host] {
+				if away := q.absent + stopping[q]; away > 0 && away+nodes > q.limit {
+					return false
+				}
+			}
+			for q, nodes := range p.claims[host] {
+				stopping[q] += nodes
+			}
+			wave = append(wave, host)
+			return true
+		})
+		if wave == nil {
+			return waves, held
+		}
+		slices.Sort(wave)
+		waves = append(waves, wave)
+	}
+}
