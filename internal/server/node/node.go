@@ -135,8 +135,8 @@ type node struct {
 	handshakes *admit.Handshakes
 
 	servingSince  shard.Instant
-	drainingSince time.Time // Zero unless it was asked to stop.
-	redis         *resp.Server
+	drainingSince time.Time                   // Zero unless it was asked to stop.
+	redis         atomic.Pointer[resp.Server] // Nil until it serves.
 	stopRedis     func()
 
 	snapshotBytes atomic.Uint64 // Received.

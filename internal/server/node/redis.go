@@ -24,7 +24,7 @@ func (n *node) serveRedis(ctx context.Context, guests *link.Guests) {
 		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir, AwaitSighting: n.reads.AwaitSighting,
 		HiddenPauses: n.engine.clockChecks.pauses, CheckClock: n.engine.checkClock, Owners: owners, Level: n.level, Homes: n.homes,
 	})
-	n.redis = redis
+	n.redis.Store(redis)
 	listener := resp.Secure(n.listeners.resp, n.credentials, n.handshakes)
 	n.tasks.Go(func() { _ = redis.Serve(listener) })
 	n.tasks.Go(func() { _ = redis.ServeCluster(guests) })

@@ -90,7 +90,7 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 		status.Homes = layout.AllHomes()
 	}
 	status.Counts.Reads, status.Counts.RefusedReads = n.reads.served.Load(), n.reads.refused.Load()
-	status.Slow = n.serving.Load() && (n.reads.meter.Slow(clock.Now()) || n.redis.LongestWait() >= wire.LongWait)
+	status.Slow = n.slow()
 	status.Counts.TreeBytes += n.snapshotBytes.Load()
 	return status
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -12,4 +13,10 @@ func (c *client) noteWait(now shard.Instant) {
 		c.node.reads.meter.Waited(c.conn.Silence(), now)
 	}
 	c.servedAt = now
+}
+
+// slow is wire.NodeStatus.Slow.
+func (n *node) slow() bool {
+	redis := n.redis.Load()
+	return redis != nil && (n.reads.meter.Slow(clock.Now()) || redis.LongestWait() >= wire.LongWait)
 }
