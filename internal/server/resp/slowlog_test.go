@@ -55,3 +55,18 @@ func TestMonitoringCommands(t *testing.T) {
 		CLIENT KILL NAME me SKIPME no => :1`)
 	c.expectClosed()
 }
+
+func BenchmarkTimingOfABatch(b *testing.B) {
+	f := newFake()
+	c := newConn(NewServer(Options{Shards: testShards, Local: f, Router: f}), nil, 1)
+	c.stream.buf, c.batchCommands = []byte(strings.Repeat(encode("GET", "{u42}:profile"), 8)), 9
+	c.stream.received = offset(len(c.stream.buf))
+	b.ReportAllocs()
+	for b.Loop() {
+		c.presence.batchAt++
+		c.presence.movedAt++
+		c.startTiming(c.presence.batchAt)
+		c.countBatch()
+		c.stopTiming()
+	}
+}

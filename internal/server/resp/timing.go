@@ -85,7 +85,7 @@ func (c *conn) excusePoll() {
 
 // stopTiming follows a flush, and ends the batches that have all their replies.
 func (c *conn) stopTiming() {
-	answered, now, n := offset(endless), c.presence.movedAt, 0
+	answered, now, n := endless, c.presence.movedAt, 0
 	if c.flow.busy() && len(c.flow.queue[0].jobs) > 0 {
 		answered = c.flow.queue[0].jobs[0].at
 	}
