@@ -34,6 +34,7 @@ type cluster struct {
 	oldReceipts int        // Each shard has so many from before the run.
 
 	keepsNotes       bool          // Every loss of power counts as a kill, as far as the notes of S9 go.
+	mended           bool          // The faults have ended.
 	careless         bool          // The operator says that a frozen primary has stopped.
 	noDonors         bool          // Every snapshot is refused.
 	snapshotTime     time.Duration // The longest that a transfer takes.
@@ -78,6 +79,10 @@ func newCluster(seed Seed, s shape, trace io.Writer) (*cluster, error) {
 		n.start()
 	}
 	c.store.bootstrap()
+	if seed&scantRoom != 0 {
+		room := seed.stream("room")
+		c.keepGivingUp(room, pick(room.rng, 100*time.Millisecond, time.Second, 4*time.Second))
+	}
 	return c, nil
 }
 

@@ -176,6 +176,7 @@ func (m *mischief) stop() { m.stopped, m.cluster.onEvent = true, nil }
 // if no shard depends on its disk.
 func (c *cluster) endFaults(spareOne bool) {
 	c.logf("faults end")
+	c.mended = true
 	c.network.healAll()
 	c.store.heal()
 	c.snapshotFailures, c.snapshotTime = 0, min(c.snapshotTime, 300*time.Millisecond)

@@ -1,6 +1,16 @@
 package sim
 
-import "testing"
+import (
+	"io"
+	"testing"
+)
+
+func TestGivingUp(t *testing.T) {
+	runs := []play{Random, RollingBack, RollingBack, RollingAroundStops, Forgetting, Forgetting, Reshaping, Remaking, RemakingFromAStaleLayout}
+	runRandom(t, func(seed Seed, trace io.Writer) (Summary, error) {
+		return runs[int(seed%Seed(len(runs)))](seed|scantRoom, trace)
+	})
+}
 
 func TestAChildIsFedFromALogWhoseReadsAreSlow(t *testing.T) {
 	tell(t, `
