@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
@@ -21,6 +23,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/folder"
 	"github.com/cascade-kv/cascade/internal/storage/volume"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -198,6 +201,14 @@ func TestASnapshotTakesTheRoomOfTheOldCopyIfItFitsOnlyThere(t *testing.T) {
 	}
 	s.awaitSameValue(node, fmt.Sprint(4*data-1))
 	s.awaitSameValue(node, "0")
+
+	node.Kill()
+	own, err := folder.Open(node.Dir, vfs.Default, node.ID)
+	noError(t, err)
+	defer own.Close()
+	if own.Standing().First != 0 {
+		t.Error("its folder says that it has never freed a copy, so a rebuild would have taken the empty one for intact")
+	}
 }
 
 func (s *smallDisks) awaitSameValue(node *devcluster.Node, key string) {

@@ -24,6 +24,11 @@ func (n *node) noteSurplus(old, next *placement.Layout) error {
 	if !slices.ContainsFunc(old.ShardsOf(n.ID), func(id shard.ID) bool { _, found := slices.BinarySearch(kept, id); return !found }) {
 		return nil
 	}
+	return n.noteFreeing()
+}
+
+// noteFreeing ends the folder's claim that an empty copy shows all that the node has acknowledged.
+func (n *node) noteFreeing() error {
 	return n.changeStanding(func(s *folder.Standing) { s.First = 0 })
 }
 

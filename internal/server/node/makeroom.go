@@ -62,8 +62,13 @@ func (s *snapshots) makeRoom(ctx context.Context, id shard.ID, donor shard.NodeI
 	begin := func(id shard.ID, at shard.Point, time shard.LogTime) *state.Install {
 		return n.state.BeginMeasure(id, at, time, room)
 	}
-	if s.download(ctx, id, donor, n.state.Position(id)+1, method{begin: begin, measures: true}, received) == nil {
-		n.Logger.Warn("a snapshot fits only in place of the old copy, which will be freed", "shard", id)
-		n.engine.step(func(c *core.Core) { c.GiveUp(id) })
+	if s.download(ctx, id, donor, n.state.Position(id)+1, method{begin: begin, measures: true}, received) != nil {
+		return
 	}
+	if err := n.noteFreeing(); err != nil {
+		n.Logger.Warn("cannot save what a rebuild of the control store would need", "error", err)
+		return
+	}
+	n.Logger.Warn("a snapshot fits only in place of the old copy, which will be freed", "shard", id)
+	n.engine.step(func(c *core.Core) { c.GiveUp(id) })
 }
