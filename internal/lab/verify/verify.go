@@ -68,6 +68,7 @@ func Record(ctx context.Context, r Recording) error {
 	if err := r.validate(); err != nil {
 		return err
 	}
+	r.Anywhere = true
 	return workload.Record(ctx, r.Options, r.Recovery, func(*workload.Recorder) error {
 		workload.Sleep(ctx, r.Duration)
 		return ctx.Err()
