@@ -56,3 +56,17 @@ The first rule asked for strict order. With real nodes 6 of 48 tables failed it,
 
 A restored node has 116 files a GB, where compactions left 64. A restore into fewer shards than the backup had mixes several files in each shard, and gains nothing. Neither do the elements of large collections.
 A restore keeps up to 8 MiB on its way for each group, so a link that suddenly slows ends it sooner than it does an import.
+
+## On two busy cores
+
+This is one group of three nodes and 86 shards, with rows of 150 bytes. The nodes and the command shared two cores of a very busy 2.8 GHz Xeon VM, so the processor times say more than the rates.
+The rates count keys and values, until every copy has them.
+
+| One run each | MB/s | CPU-seconds a GB, in the command | On the busiest node |
+|---|---|---|---|
+| Backup of 150 MB | 48 | 20 | 6.9 |
+| Backup of 1.5 GB | 79 | 16 | 3.3 |
+| Restore of 150 MB | 14 | 21 | 45 |
+| Restore of 1.5 GB | 13 | 20 | 55 |
+
+[The manual](../docs/backup.md#speed) has later runs on a quiet machine.
