@@ -3,8 +3,6 @@ package mutate
 import (
 	"bytes"
 
-	"github.com/RaduBerinde/btreemap"
-
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -16,11 +14,16 @@ type Elements interface {
 
 // Patch is what some effects have done to elements, by the key of their collection. It refers
 // to the effects' bytes. The zero value is empty.
-type Patch struct{ collections map[string]*patched }
+type Patch struct {
+	first  *patched // Most patches are of one write, and have no other.
+	others map[string]*patched
+	nodes  []patchNode // The newest, with room for more.
+}
 
 type patched struct {
+	key     []byte
 	cleared bool // Nothing beneath shows through.
-	names   *btreemap.BTreeMap[[]byte, patchedValue]
+	names   *patchNode
 }
 
 type patchedValue struct {
@@ -28,32 +31,50 @@ type patchedValue struct {
 	found bool
 }
 
-const treeDegree = 8
+func (p *Patch) find(key []byte) *patched {
+	if p.first != nil && bytes.Equal(p.first.key, key) {
+		return p.first
+	}
+	return p.others[string(key)]
+}
+
+// put adds a collection, or replaces the one with its key.
+func (p *Patch) put(c *patched) {
+	if p.first == nil || bytes.Equal(p.first.key, c.key) {
+		p.first = c
+		return
+	}
+	if p.others == nil {
+		p.others = make(map[string]*patched)
+	}
+	p.others[string(c.key)] = c
+}
 
 // Apply takes an effect on elements.
 func (p *Patch) Apply(effect shard.Effect) {
 	key := shard.ElementKey(effect.Key)
-	c := p.collections[string(key.Owner())]
+	c := p.find(key.Owner())
 	if clears := effect.Kind == shard.ClearElements; c == nil || clears {
-		if p.collections == nil {
-			p.collections = make(map[string]*patched)
-		}
-		c = &patched{clears, btreemap.NewWithFreeList(treeDegree, bytes.Compare, noFreeNodes)}
-		if p.collections[string(key.Owner())] = c; clears {
+		c = &patched{key: key.Owner(), cleared: clears}
+		if p.put(c); clears {
 			return
 		}
 	}
-	c.names.ReplaceOrInsert(key.Name(), patchedValue{effect.Value, effect.Kind == shard.PutElement})
+	if len(p.nodes) == cap(p.nodes) {
+		const least, most = 2, 128
+		p.nodes = make([]patchNode, 0, min(max(2*cap(p.nodes), least), most))
+	}
+	p.nodes = append(p.nodes, newPatchNode(key.Name(), patchedValue{effect.Value, effect.Kind == shard.PutElement}))
+	c.names = c.names.with(&p.nodes[len(p.nodes)-1])
 }
-
-// noFreeNodes spares each tree a list of its own. None ever frees a node.
-var noFreeNodes = btreemap.NewFreeList[[]byte, patchedValue](0)
 
 // Element lays the patch over that of beneath.
 func (p *Patch) Element(beneath Elements, key, name []byte) (value []byte, found bool) {
-	if c := p.collections[string(key)]; c != nil {
-		if _, v, changed := c.names.Get(name); changed || c.cleared {
-			return v.value, v.found
+	if c := p.find(key); c != nil {
+		if n := c.names.above(name, true); n != nil && bytes.Equal(n.name, name) {
+			return n.value, n.found
+		} else if c.cleared {
+			return nil, false
 		}
 	}
 	return beneath.Element(key, name)
@@ -61,7 +82,7 @@ func (p *Patch) Element(beneath Elements, key, name []byte) (value []byte, found
 
 // Walk lays the patch over that of beneath.
 func (p *Patch) Walk(beneath Elements, key []byte, w shard.Walk, visit func(name, value []byte) bool) {
-	c := p.collections[string(key)]
+	c := p.find(key)
 	if c == nil {
 		beneath.Walk(key, w, visit)
 		return
@@ -70,7 +91,7 @@ func (p *Patch) Walk(beneath Elements, key []byte, w shard.Walk, visit func(name
 	if m.start(); !c.cleared {
 		beneath.Walk(key, w, m.offer)
 	}
-	for m.more && m.name != nil {
+	for m.more && m.next != nil {
 		m.takeOwn()
 	}
 }
@@ -81,31 +102,39 @@ type merger struct {
 	walk  shard.Walk
 	visit func(name, value []byte) bool
 	more  bool
-
-	name  []byte // The patch's next, or nil.
-	value patchedValue
+	next  *patchNode
 }
 
 func (m *merger) start() {
+	var n *patchNode
 	switch w := m.walk; {
 	case !w.Reverse && len(w.Edge) == 0:
-		m.names.AscendFunc(btreemap.GE(w.Prefix), btreemap.Max[[]byte](), m.stopAt)
+		n = m.names.above(w.Prefix, true)
 	case !w.Reverse:
-		m.names.AscendFunc(btreemap.GE(w.Edge), btreemap.Max[[]byte](), m.stopAt)
+		n = m.names.above(w.Edge, true)
 	case len(w.Edge) == 0:
-		m.names.DescendFunc(btreemap.Max[[]byte](), btreemap.Min[[]byte](), m.stopAt)
+		n = m.names.last()
 	default:
-		m.names.DescendFunc(btreemap.LT(w.Edge), btreemap.Min[[]byte](), m.stopAt)
+		n = m.names.below(w.Edge)
+	}
+	m.moveTo(n)
+}
+
+// moveTo passes only names that come before those of the walk's prefix.
+func (m *merger) moveTo(n *patchNode) {
+	for m.next = n; m.next != nil && !bytes.HasPrefix(m.next.name, m.walk.Prefix); m.next = m.after(m.next) {
+		if !m.precedes(m.next.name, m.walk.Prefix) {
+			m.next = nil
+			return
+		}
 	}
 }
 
-// stopAt passes only names that come before those of the walk's prefix.
-func (m *merger) stopAt(name []byte, value patchedValue) (goOn bool) {
-	if !bytes.HasPrefix(name, m.walk.Prefix) {
-		return m.precedes(name, m.walk.Prefix)
+func (m *merger) after(n *patchNode) *patchNode {
+	if m.walk.Reverse {
+		return m.names.below(n.name)
 	}
-	m.name, m.value = name, value
-	return false
+	return m.names.above(n.name, false)
 }
 
 func (m *merger) precedes(a, b []byte) bool {
@@ -114,23 +143,19 @@ func (m *merger) precedes(a, b []byte) bool {
 }
 
 func (m *merger) takeOwn() {
-	name := m.name
-	switch m.more, m.name = !m.value.found || m.visit(name, m.value.value), nil; {
-	case !m.more:
-	case m.walk.Reverse:
-		m.names.DescendFunc(btreemap.LT(name), btreemap.Min[[]byte](), m.stopAt)
-	default:
-		m.names.AscendFunc(btreemap.GT(name), btreemap.Max[[]byte](), m.stopAt)
+	n := m.next
+	if m.more = !n.found || m.visit(n.name, n.value); m.more {
+		m.moveTo(m.after(n))
 	}
 }
 
 func (m *merger) offer(name, value []byte) bool {
-	for m.more && m.name != nil && m.precedes(m.name, name) {
+	for m.more && m.next != nil && m.precedes(m.next.name, name) {
 		m.takeOwn()
 	}
 	switch {
 	case !m.more:
-	case bytes.Equal(m.name, name):
+	case m.next != nil && bytes.Equal(m.next.name, name):
 		m.takeOwn()
 	default:
 		m.more = m.visit(name, value)

@@ -73,7 +73,7 @@ func Evaluate(ops []shard.Op, lookup Lookup, position shard.Position, now shard.
 
 // Scratch is memory for evaluating short writes.
 type Scratch struct {
-	effects    [4]shard.Effect
+	effects    [8]shard.Effect
 	results    [4]int64
 	evaluation evaluation
 	runner     collection.Runner

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,25 +16,53 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// lonePrimary evaluates commands against a store, and applies each entry at once.
+// lonePrimary evaluates commands against a store and its unapplied entries, as a busy primary does.
 type lonePrimary struct {
 	mutate.Lookup
-	b       *testing.B
-	store   *Store
+	applied appliedElements
 	scratch mutate.Scratch
+	overlay mutate.Overlay
+	last    shard.Point
+	pending []shard.Entry
+}
+
+func (p *lonePrimary) patch() *mutate.Patch {
+	return p.overlay.Elements(p.applied.store.Position(0), p.pending)
+}
+
+func (p *lonePrimary) Row(key []byte) shard.Row {
+	if row, ok := p.overlay.Lookup(key, p.applied.store.Position(0), p.pending); ok {
+		return row
+	}
+	row, err := p.applied.store.Lookup(0, key)
+	p.applied.must(err)
+	return row
 }
 
 func (p *lonePrimary) Element(key, name []byte) ([]byte, bool) {
+	return p.patch().Element(&p.applied, key, name)
+}
+
+func (p *lonePrimary) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
+	p.patch().Walk(&p.applied, key, w, visit)
+}
+
+type appliedElements struct {
+	b     *testing.B
+	store *Store
+}
+
+func (p *appliedElements) Element(key, name []byte) ([]byte, bool) {
 	value, found, err := p.store.Element(0, key, name)
 	p.must(err)
 	return value, found
 }
 
-func (p *lonePrimary) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
+func (p *appliedElements) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
 	p.must(p.store.WalkElements(0, key, w, visit))
 }
 
-func (p *lonePrimary) must(err error) {
+func (p *appliedElements) must(err error) {
 	if err != nil {
 		p.b.Fatal(err)
 	}
@@ -46,7 +75,12 @@ func (p *lonePrimary) write(format string, values ...any) {
 		ops = append(ops, call.Op(shard.RESP2))
 	}
 	effects, _ := p.scratch.Evaluate(ops, p, 1, walltime.Span{})
-	p.must(tryWrite(p.store, 0, effects...))
+	entry := shard.Draft{Epoch: 1, Effects: effects}.After(p.last)
+	const inFlight = 256
+	if p.last, p.pending = entry.Point, append(p.pending, entry); len(p.pending) == inFlight {
+		p.applied.must(p.applied.store.Apply(0, p.pending[:inFlight/2]))
+		p.pending = slices.Delete(p.pending, 0, inFlight/2)
+	}
 }
 
 // BenchmarkCappedInbox adds to sorted sets and trims them, with the flushes that this causes. Give it -benchtime 200000x.
@@ -57,12 +91,7 @@ func BenchmarkCappedInbox(b *testing.B) {
 			s, err := Open(Options{FS: vfs.NewMem(), Dir: testDir})
 			check(b, err)
 			defer s.Close()
-			p := &lonePrimary{b: b, store: s}
-			p.Lookup = func(key []byte) shard.Row {
-				row, err := s.Lookup(0, key)
-				p.must(err)
-				return row
-			}
+			p := &lonePrimary{applied: appliedElements{b, s}}
 			n := 0
 			for ; n < shape.inboxes*shape.size; n++ {
 				p.write("zadd {u%d}:inbox %d message:%012[2]d", n%shape.inboxes, n)
