@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"hash/maphash"
 	"slices"
 
@@ -82,30 +83,77 @@ func (s *Store) applyWarming(sh *shardState, entries []shard.Entry) {
 	var (
 		effects   [warmBatch]shard.Effect
 		positions [warmBatch]shard.Position
-		keys      [warmBatch]shard.Key
+		keys      [warmBatch]shard.Key // Of the effects on rows.
 		chains    [warmBatch]chain
-		n         int
+		n, rows   int
 	)
 	apply := func() {
-		s.warmCache(keys[:n], chains[:n])
-		for i := range n {
+		s.warmCache(keys[:rows], chains[:rows])
+		for i := range rows {
 			chains[i].table = sh.active
 		}
-		s.warmTables(keys[:n], chains[:n])
-		for i, e := range effects[:n] {
-			s.applyEffect(sh, e, cacheKey{sh.rows, e.Key, chains[i].hash}, positions[i])
+		if s.warmTables(keys[:rows], chains[:rows]); rows < n {
+			sh.active.elements.warmElements(effects[:n])
 		}
-		n = 0
+		next := chains[:rows]
+		for i, e := range effects[:n] {
+			var k cacheKey
+			if !e.Kind.OfElements() {
+				k, next = cacheKey{sh.rows, e.Key, next[0].hash}, next[1:]
+			}
+			s.applyEffect(sh, e, k, positions[i])
+		}
+		n, rows = 0, 0
 	}
 	for _, e := range entries {
 		for effect := range e.Effects() {
-			effects[n], positions[n], keys[n] = effect, e.Position, shard.Key{Shard: sh.id, Key: effect.Key}
+			if effects[n], positions[n] = effect, e.Position; !effect.Kind.OfElements() {
+				keys[rows], rows = shard.Key{Shard: sh.id, Key: effect.Key}, rows+1
+			}
 			if n++; n == warmBatch {
 				apply()
 			}
 		}
 	}
 	apply()
+}
+
+// warmElements fetches the slots of the effects on elements, and goes down their trees side by side, as far as leads tell the way.
+func (t *table) warmElements(effects []shard.Effect) {
+	if t == nil {
+		return
+	}
+	type descent struct {
+		at   ref
+		lead uint64
+	}
+	open := make([]descent, 0, warmBatch)
+	var owner []byte
+	var collection ref
+	for i := range effects {
+		if e := &effects[i]; e.Kind.OfElements() {
+			prefetch.Object(t.home(uint64(t.hash(e.Key))))
+			if prefix := elementSection.runOf(e.Key); !bytes.Equal(prefix, owner) {
+				owner = prefix
+				collection, _ = t.findTag(owner)
+			}
+			open = append(open, descent{t.root(collection), t.sought(e.Key).lead})
+		}
+	}
+	for len(open) > 0 {
+		deeper := open[:0]
+		for _, d := range open {
+			n, side := &t.nodes[d.at], 0
+			if d.lead > uint64(n.expires) {
+				side = 1
+			}
+			if d.at = n.children[side]; d.at != 0 && d.lead != uint64(n.expires) {
+				prefetch.Object(&t.nodes[d.at])
+				deeper = append(deeper, d)
+			}
+		}
+		open = deeper
+	}
 }
 
 // warmCache fills in a chain for each key, as far as its shard.
