@@ -44,6 +44,21 @@ type Runner struct {
 	picked     []item
 	heldBytes  int
 	name       []byte
+	spare      []byte // See room.
+}
+
+// room returns an empty slice of this capacity, which is the caller's for good. Short ones share an allocation.
+func (r *Runner) room(bytes int) []byte {
+	const sharedBytes = 2 << 10
+	if bytes > len(r.spare) {
+		if bytes > sharedBytes/8 {
+			return make([]byte, 0, bytes)
+		}
+		r.spare = make([]byte, sharedBytes)
+	}
+	room := r.spare[:0:bytes]
+	r.spare = r.spare[bytes:]
+	return room
 }
 
 // Exceeded reports that a command has passed a limit on size. Its reply and its effects are void.

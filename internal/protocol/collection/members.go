@@ -184,7 +184,7 @@ func compareItems(a, b item) int {
 func (c *collection) splice(start, end int, with []byte) {
 	if !c.changed {
 		const roomToGrow = 64
-		c.items, c.changed = append(make([]byte, 0, len(c.items)+roomToGrow), c.items...), true
+		c.items, c.changed = append(c.runner.room(len(c.items)+roomToGrow), c.items...), true
 	}
 	c.items = slices.Replace(c.items, start, end, with...)
 }
@@ -205,7 +205,7 @@ func (c *collection) putElements(it item) {
 // elementKey starts the key of one of a member's elements.
 func (c *collection) elementKey(it item) []byte {
 	const framing = 16
-	return shard.AppendElementKey(make([]byte, 0, len(c.key)+len(it.name)+framing), c.key, nil)
+	return shard.AppendElementKey(c.runner.room(len(c.key)+len(it.name)+framing), c.key, nil)
 }
 
 func (c *collection) changeMember(kind shard.EffectKind, it item) {
@@ -256,7 +256,7 @@ func (c *collection) save() {
 		c.runner.deleteKey(c.key, c.large)
 	default:
 		head := shard.Effect{Kind: shard.Put, Key: c.key, Type: c.kind, ExpiresAt: c.expiresAt}
-		head.Value = binary.AppendUvarint(make([]byte, 0, len(c.items)+len(c.floor)+len(c.ceiling)+binary.MaxVarintLen64), uint64(c.size))
+		head.Value = binary.AppendUvarint(c.runner.room(len(c.items)+len(c.floor)+len(c.ceiling)+binary.MaxVarintLen64), uint64(c.size))
 		if head.Value = append(head.Value, c.items...); c.large {
 			head.Type, head.Value = c.kind|shard.Large, appendBytes(appendBytes(head.Value, c.floor), c.ceiling)
 		}

@@ -60,7 +60,7 @@ func (c *collection) inOrder(places interval, d direction, expect int, visit fun
 	}
 	w := shard.Walk{Prefix: placePrefix, Reverse: d == backward, Expect: expect}
 	if len(edge) > 0 {
-		w.Edge = slices.Concat(placePrefix, edge)
+		w.Edge = append(append(c.runner.room(1+len(edge)), placeMark), edge...)
 	}
 	if places.isAll() {
 		c.walk(w, visit)

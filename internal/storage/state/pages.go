@@ -84,11 +84,15 @@ func (k cacheKey) at(place pagePlace) cacheKey {
 // cachedPage copies a page into the arena.
 func (s *Store) cachedPage(k cacheKey, arena *Arena) (page, bool) {
 	stored, ok := s.cache.get(k, arena)
+	return parsePage(stored), ok
+}
+
+func parsePage(stored []byte) page {
 	r := reader{rest: stored}
 	flags := r.number()
 	p := page{reverse: flags&reversePage != 0, whole: flags&wholePage != 0, length: int(r.number()), rows: int(r.number())}
 	p.prefix, p.pairs = r.bytes(), r.rest
-	return p, ok
+	return p
 }
 
 func (s *Store) cachePage(k cacheKey, p *page) {

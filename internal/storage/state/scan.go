@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -25,7 +26,7 @@ func newWindow(r shard.Range) window {
 	case r.Reverse && bytes.Compare(r.From, w.high) < 0:
 		w.high = r.From
 	case !r.Reverse && bytes.Compare(r.From, w.low) >= 0:
-		w.low = append(bytes.Clone(r.From), 0)
+		w.low = append(slices.Clip(r.From), 0)
 	}
 	return w
 }

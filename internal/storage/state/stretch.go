@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -21,9 +22,10 @@ const (
 func (s *Store) scanStretch(sh *shardState, r shard.Range, needed int, sc *scanner) error {
 	key := s.cacheKey(sh.pages.elements, r.Prefix).at(pagesPerTag)
 	key.key = append(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64+len(r.Prefix)), uint64(sh.view)), r.Prefix...)
-	if p, found := s.cachedPage(key, sc.arena); found && sc.enter(&p) && (p.whole || p.rows >= needed) {
+	sc.arena.scratch = s.cache.appendValue(sc.arena.scratch[:0], key, math.MaxInt)
+	if p := parsePage(sc.arena.scratch); len(sc.arena.scratch) > 0 && sc.enter(&p) && (p.whole || p.rows >= needed) {
 		sh.mu.RUnlock()
-		return sc.offerPage(&p)
+		return sc.offerCopies(&p)
 	}
 	it, err := s.openWindow(sh, sc)
 	if sh.mu.RUnlock(); err != nil {
@@ -36,6 +38,14 @@ func (s *Store) scanStretch(sh *shardState, r shard.Range, needed int, sc *scann
 	p.prefix = sc.start()
 	s.cachePage(key, &p)
 	return it.finish(sc.offerPage(&p))
+}
+
+// offerCopies is offerPage for a page of which only the rows that are taken should stay in the arena.
+func (sc *scanner) offerCopies(p *page) (err error) {
+	for r := (reader{rest: p.pairs}); len(r.rest) > 0 && !sc.full && err == nil; {
+		err = sc.offerCopy(r.bytes(), r.bytes())
+	}
+	return err
 }
 
 func (w *window) start() []byte {

@@ -187,10 +187,10 @@ const maxWalkPage = 1024
 
 // Walk visits elements of a large collection.
 func (v *View) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
-	prefix := shard.AppendElementKey(make([]byte, 0, 2+len(key)+len(w.Prefix)), key, w.Prefix)
-	r, nameStart := shard.Range{Prefix: prefix, Limit: min(max(w.Expect, 1), maxWalkPage), Reverse: w.Reverse}, len(prefix)-len(w.Prefix)
+	prefix := shard.AppendElementKey(make([]byte, 0, 2*(2+len(key))+len(w.Prefix)+len(w.Edge)), key, w.Prefix)
+	r, nameStart := shard.Range{Prefix: slices.Clip(prefix), Limit: min(max(w.Expect, 1), maxWalkPage), Reverse: w.Reverse}, len(prefix)-len(w.Prefix)
 	if len(w.Edge) > 0 {
-		r.From = slices.Concat(prefix[:nameStart], w.Edge)
+		r.From = shard.AppendElementKey(prefix[len(prefix):], key, w.Edge)
 	}
 	page := v.page[:0]
 	for first, more := true, true; more && v.err == nil; first = false {
