@@ -60,6 +60,6 @@ walking the table's tree for those is a quarter of all the servers' time, mostly
 - An effect that says that an element is new would let its deletion unlink the node, and never reach the disk. That helps only collections that turn over between two flushes.
 - A sorted set's elements by name could stay out of the tree until a scan or a flush needs their order.
 
-Neither would close a gap of 2.5 times.
+Neither would close a gap of 2.5 times. [Another entry](write-rate.md) has what was done instead.
 
 **Ranks are walks.** In a sorted set of 300,000 that took 2,700 increments a second, `ZREVRANK` took 3 ms at rank 1,000, 15 ms at rank 10,000, and 0.6 s in the middle.
