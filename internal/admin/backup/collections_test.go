@@ -131,6 +131,7 @@ func TestCollectionsAreCarriedWhole(t *testing.T) {
 	}
 	_, stop := follow(t, c, archive, FollowOptions{})
 	from.change(150)
+	from.do("HSET", "ordered", "b", 1, "c", 2, "a", 3)
 	from.do("PUBLISH", shopKey(0), "a message, which is no value")
 	second, moment := from.contents(), quietMoment()
 	from.change(50)
@@ -146,6 +147,9 @@ func TestCollectionsAreCarriedWhole(t *testing.T) {
 	_, err = c.Restore(t.Context(), Origin{archive, moment}, false)
 	must(t, err)
 	to.contents().mustEqual(t, second)
+	if fields := fmt.Sprint(to.do("HKEYS", "ordered")); fields != "[b c a]" {
+		t.Errorf("a small hash has lost its order: %s", fields)
+	}
 
 	for user := range 5 {
 		plan, err := c.PlanTag(t.Context(), Origin{Store: backedUp}, fmt.Sprint("u", user))

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -26,9 +27,15 @@ type foldedKey struct {
 	kind      shard.Type
 	value     []byte
 	expiresAt shard.WallTime
-	members   map[string]*collection.Member // Nil for one that was removed.
-	onBase    bool                          // The base's other members still count.
-	begun     bool                          // Some of those have been emitted.
+	members   map[string]*foldedMember // Nil for one that was removed.
+	onBase    bool                     // The base's other members still count.
+	begun     bool                     // Some of those have been emitted.
+}
+
+// foldedMember knows when it came, since a small collection keeps that order.
+type foldedMember struct {
+	collection.Member
+	at changeNumber
 }
 
 func newFold() *fold { return &fold{keys: map[string]*foldedKey{}, erased: map[string]changeNumber{}} }
@@ -52,7 +59,7 @@ func (f *fold) put(c collection.Change) {
 	if k == nil || !partial {
 		k = &foldedKey{onBase: partial}
 		if f.keys[string(c.Key)] = k; c.Type.IsCollection() {
-			k.members = map[string]*collection.Member{}
+			k.members = map[string]*foldedMember{}
 		}
 	}
 	k.at, k.kind, k.value, k.expiresAt = f.changes, c.Type, bytes.Clone(c.Value), c.ExpiresAt
@@ -62,7 +69,8 @@ func (f *fold) put(c collection.Change) {
 		}
 	}
 	for _, m := range c.Members {
-		k.members[string(m.Name)] = &collection.Member{Name: bytes.Clone(m.Name), Value: bytes.Clone(m.Value), Score: m.Score}
+		f.changes++
+		k.members[string(m.Name)] = &foldedMember{collection.Member{Name: bytes.Clone(m.Name), Value: bytes.Clone(m.Value), Score: m.Score}, f.changes}
 	}
 }
 
@@ -104,8 +112,10 @@ func (f *fold) emit(emit func(item) error) (err error) {
 }
 
 func (k *foldedKey) eachMember(yield func(collection.Member) bool) {
-	for _, name := range slices.Sorted(maps.Keys(k.members)) {
-		if m := k.members[name]; m != nil && !yield(*m) {
+	left := slices.DeleteFunc(slices.Collect(maps.Values(k.members)), func(m *foldedMember) bool { return m == nil })
+	slices.SortFunc(left, func(a, b *foldedMember) int { return cmp.Compare(a.at, b.at) })
+	for _, m := range left {
+		if !yield(m.Member) {
 			return
 		}
 	}
