@@ -4,16 +4,15 @@
 The same format had to serve a restore for each group ([restore-by-group.md](restore-by-group.md)) and collections ([backup-of-collections.md](backup-of-collections.md)).
 
 **Decision.** The archiver is a client. It takes bases as a backup does, polls each shard's feed once a second, and stores the primaries' own hash-chained entries in one segment for each group every 3 s.
-A restore folds the entries over the base, and stores the result under the existing locks. No node changed, and none keeps anything for the archiver.
+A restore folds the entries over the base, and stores the result under the existing locks. No node keeps anything for the archiver.
 
 ## Options
 
-Only the chosen ones were built. The others were set aside by reasoning.
+The others were set aside by reasoning, but for the first way of dating.
 
 | Question | Chosen | Set aside |
 |---|---|---|
-| Dating entries, which have only log time | Write an empty entry, and pair its log time with the middle of that write. The offset holds for the primary's whole term, also for what it wrote while the archiver was down. | Marks from reads at age 0: they are only as fine as they are frequent, they wake resting shards, and there are none during an outage. A time of day in entries: exact, but a new kind of effect on the write path, and nothing for a cluster below that level. |
-| A primary that was never measured | Offsets only grow, so the terms before and after it bound its dates. Take the later bound, and say so at a restore. | The earlier bound: a restore could then include the very mistake that it is meant to undo. |
+| Dating entries | The primary puts the time of day in each. | Marks from reads at age 0: they are only as fine as they are frequent, they wake resting shards, and there are none during an outage. Pairing the log time of an empty write with the archiver's clock: that was built first, and [gave wrong dates](bugs/pause-misdates-archive.md). |
 | Fetching | A read at age 1 s, then pages up to its position | A feed that is always open: a request for every write, and its empty answer proves nothing. |
 | The index | Each segment's header has the group's state, and points to the last one that has the list of bases. | An index that is overwritten: a second upload each time, and a crash between the two. The list in every header: about 140 KB every 3 s for a group. |
 | Fencing | The next segment's name is created only if it is absent. A new run claims at once, so the older one loses in every group. | A lease needs clocks. A plain race could end both runs, each losing another group. |
@@ -25,7 +24,7 @@ Only the chosen ones were built. The others were set aside by reasoning.
 
 ## Measured
 
-Four writers ran while one primary was killed and the next was paused, with five nodes on two cores of a very busy machine. Thirty moments were compared with the clients' record, in each of two runs.
+Four writers ran while one primary was killed and the next was paused, with five nodes on two cores of a very busy machine. With the first way of dating, thirty moments were compared with the clients' record, in each of two runs.
 Every one was a prefix of each shard's history. None missed a write that had been acknowledged, and the latest write in any had begun 1.3 ms after its moment. The lag reached 4.3 s in both.
 `TestEveryMomentIsAPrefixOfTheHistoryThroughFailovers` prints these.
 With 256 shards on four nodes, and 6,700 writes a second on the same two cores, the lag was 1.0 to 4.1 s in 25 samples.
@@ -38,5 +37,5 @@ With 256 shards on four nodes, and 6,700 writes a second on the same two cores, 
 
 ## The price
 
-An archiver writes an empty entry to each busy shard once a minute. An idle group still gets a small file every 3 s. A gap in one shard makes that time unrestorable for a whole cluster, though not for tags in other shards.
+Each entry is six bytes longer. An idle group still gets a small file every 3 s. A gap in one shard makes that time unrestorable for a whole cluster, though not for tags in other shards.
 No archiver has run at 48 groups, and no restore has replayed a whole day of logs.

@@ -59,11 +59,12 @@ func (e Effect) Under(tag []byte) bool {
 // forwarded as the bytes that its primary wrote:
 //
 //	hash:8 position epoch time request:bytes outcome:bytes effect...
+//	request = [id:16 [date]]
 //	effect = kind key:bytes [value:bytes [expiresAt [type]]]
 //
 // The hash is little-endian, other numbers are varints, and bytes follow their
 // length. The hash is the XXH3 of all that follows it, seeded with the previous
-// entry's hash.
+// entry's hash. Releases before Level3 pass over a date.
 type Entry struct {
 	Point
 	raw []byte
@@ -114,6 +115,7 @@ func (p PackedOutcome) Unpack() Outcome {
 type Draft struct {
 	Epoch   Epoch
 	Time    LogTime
+	Date    WallTime // See Entry.Date.
 	Request RequestID
 	Outcome PackedOutcome
 	Effects []Effect
@@ -131,17 +133,24 @@ func (d Draft) After(prev Point) Entry {
 	raw = binary.AppendUvarint(raw, uint64(prev.Position+1))
 	raw = binary.AppendUvarint(raw, uint64(d.Epoch))
 	raw = binary.AppendUvarint(raw, uint64(d.Time))
-	request := d.Request[:]
-	if d.Request == (RequestID{}) {
-		request = nil
-	}
-	raw = appendBytes(appendBytes(raw, request), d.Outcome)
+	raw = appendBytes(d.appendRequest(raw), d.Outcome)
 	for _, e := range d.Effects {
 		raw = appendEffect(raw, e)
 	}
 	hash := chain(prev.Hash, raw)
 	binary.LittleEndian.PutUint64(raw, uint64(hash))
 	return Entry{Point: Point{Position: prev.Position + 1, Epoch: d.Epoch, Hash: hash}, raw: raw}
+}
+
+func (d *Draft) appendRequest(raw []byte) []byte {
+	request := make([]byte, 0, len(d.Request)+binary.MaxVarintLen64)
+	if d.Date > 0 || d.Request != (RequestID{}) {
+		request = append(request, d.Request[:]...)
+	}
+	if d.Date > 0 {
+		request = binary.AppendUvarint(request, uint64(d.Date))
+	}
+	return appendBytes(raw, request)
 }
 
 func appendEffect(raw []byte, e Effect) []byte {
@@ -215,6 +224,16 @@ func (e Entry) Receipt() Receipt {
 	receipt := r.receipt()
 	receipt.Position = e.Position
 	return receipt
+}
+
+// Date returns the time of day at which its primary took the entry, or zero before Level3. Only archives
+// use it. A LogTime cannot stand in for it, since that loses every pause and takeover.
+func (e Entry) Date() WallTime {
+	r := e.body()
+	r.number()
+	request := r.bytes()
+	date, _ := binary.Uvarint(request[min(len(request), len(RequestID{})):])
+	return WallTime(date)
 }
 
 // Effects yields the entry's changes in order. They refer to the entry's bytes.

@@ -84,7 +84,7 @@ func (i Instant) Add(d time.Duration) Instant { return i + Instant(d) }
 // Sub returns the time from j to i.
 func (i Instant) Sub(j Instant) time.Duration { return time.Duration(i - j) }
 
-// WallTime is milliseconds since the Unix epoch. Only expiry uses it.
+// WallTime is milliseconds since the Unix epoch. Only expiry and archives use it.
 type WallTime int64
 
 // LogTime is a shard's own clock, in milliseconds. Each primary carries it on

@@ -88,6 +88,7 @@ func TestAnEntryRoundTripsAndItsHashCoversEverything(t *testing.T) {
 		outcome := Outcome{Failure: Failure(rapid.Uint8Max(4).Draw(t, "failure")), Results: rapid.SliceOf(rapid.Int64()).Draw(t, "results")}
 		draft := Draft{
 			Epoch: Epoch(rapid.Uint64().Draw(t, "epoch")), Time: LogTime(rapid.Uint64().Draw(t, "time")),
+			Date:    WallTime(rapid.Int64Min(0).Draw(t, "date")),
 			Request: rapid.SampledFrom([]RequestID{{}, NameRequest([]byte("r"))}).Draw(t, "request"),
 			Outcome: outcome.Pack(), Effects: rapid.SliceOfN(anyEffect, 1, 5).Draw(t, "effects"),
 		}
@@ -97,7 +98,7 @@ func TestAnEntryRoundTripsAndItsHashCoversEverything(t *testing.T) {
 			t.Fatalf("parsed %v as %v: %v", sealed.Point, e.Point, err)
 		}
 		receipt := e.Receipt()
-		if got := receipt.Outcome.Unpack(); receipt.Request != draft.Request || receipt.Time != draft.Time ||
+		if got := receipt.Outcome.Unpack(); receipt.Request != draft.Request || receipt.Time != draft.Time || e.Date() != draft.Date ||
 			got.Failure != outcome.Failure || !slices.Equal(got.Results, outcome.Results) {
 			t.Fatalf("the receipt is %+v", receipt)
 		}

@@ -250,27 +250,6 @@ func TestRetentionDeletesOnlyWhatNoMomentNeeds(t *testing.T) {
 	awaitArchived(t, store, time.Time{}).mustEqual(t, rows)
 }
 
-func TestAWriteOfAnUnmeasuredPrimaryIsDatedLate(t *testing.T) {
-	end := tail{Last: shard.Point{Position: 1, Epoch: 1}, Through: 1000, Clock: logClock{Epoch: 1, Offset: 1000}}
-	probed, write := logClock{Epoch: 4, Offset: 9000}, shard.Outcome{}.Pack()
-	for _, step := range []struct {
-		shard.Draft
-		date, doubt shard.WallTime
-	}{
-		{shard.Draft{Epoch: 1, Time: 10, Outcome: write}, 1010, 0},
-		{shard.Draft{Epoch: 2, Time: 20, Outcome: write}, 1020, 0}, // A secondary was replaced.
-		{shard.Draft{Epoch: 3, Time: 20}, 9020, 8000},              // A takeover.
-		{shard.Draft{Epoch: 3, Time: 30, Outcome: write}, 9030, 10},
-		{shard.Draft{Epoch: 4, Time: 40}, 9040, 0},
-	} {
-		e := step.After(end.Last)
-		end.carryClock(e, probed)
-		if got := end.take(e, probed, 20_000); got.date != step.date || got.doubt != step.doubt {
-			t.Errorf("%+v got the date %d and the doubt %d", step, got.date, got.doubt)
-		}
-	}
-}
-
 func TestEveryMomentIsAPrefixOfTheHistoryThroughFailovers(t *testing.T) {
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 5, Shards: 4})
@@ -325,7 +304,7 @@ func TestEveryMomentIsAPrefixOfTheHistoryThroughFailovers(t *testing.T) {
 		}
 	}
 	t.Logf("of %d writes, a moment missed one from %v before it, and had one from %v after it; the lag reached %v", len(h.writes), missed, extra, lag)
-	if extra > probeLife/2 {
+	if extra > dateError {
 		t.Error("a moment has a later write")
 	}
 }

@@ -89,10 +89,13 @@ func primaryOf(t *testing.T, cluster *devcluster.Cluster, c *Cluster, id shard.I
 	return cluster.Node(primary)
 }
 
+// dateError is how far a date can be wrong on a busy machine.
+const dateError = 1500 * time.Millisecond
+
 // quietMoment returns a time that is further from any write than a date can be wrong.
 func quietMoment() time.Time {
-	time.Sleep(probeLife / 2)
-	defer time.Sleep(probeLife / 2)
+	time.Sleep(dateError)
+	defer time.Sleep(dateError)
 	return time.Now()
 }
 

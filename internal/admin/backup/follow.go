@@ -63,6 +63,9 @@ func (a *Archiver) claim(ctx context.Context, store depot.Store) (err error) {
 	if denied := a.router.Do(ctx, &wire.Request{Verb: wire.Follow, MaxAge: shard.MaxAge}, route.Plan{}).Err; denied != nil && isDenial(denied) {
 		return denied
 	}
+	if err := a.requireLevel(ctx, shard.Level3, "dated entries"); err != nil {
+		return err
+	}
 	if a.archive, err = a.openArchive(ctx, store); err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"fmt"
-	"io"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cascade-kv/cascade/internal/admin/depot"
-	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -28,8 +26,6 @@ type replay struct {
 	entries []extent
 	pending []byte
 	done    bool
-	// doubted is the earliest date that the first entry after the moment may have, or zero.
-	doubted shard.WallTime
 }
 
 // gatherLogs reads the segments that some parts need, checks that each entry follows the one before, and sorts them by shard.
@@ -100,9 +96,9 @@ func (s *source) sortOut(segment downloaded, open map[shard.ID]*replay) error {
 		switch {
 		case r == nil || r.done || e.log != r.Log || e.Position <= r.Point.Position:
 		case !e.Follows(r.last):
-			return fmt.Errorf("the log of shard %d does not go on from position %d", e.shard, r.last.Position)
+			return r.broken()
 		case e.date > s.cut.At:
-			r.done, r.doubted = true, e.date-e.doubt
+			r.done = true
 		default:
 			r.last, r.pending = e.Point, e.appendTo(r.pending)
 			for effect := range e.Effects() {
@@ -115,6 +111,9 @@ func (s *source) sortOut(segment downloaded, open map[shard.ID]*replay) error {
 		return err
 	}
 	for id, r := range open {
+		if !r.agreesWith(segment.Tails[id]) {
+			return r.broken()
+		}
 		if segment.Number == s.cut.Ends[r.group] || segment.Tails[id].Through >= s.cut.At {
 			delete(open, id)
 		} else if len(r.pending) < extentBytes {
@@ -129,18 +128,22 @@ func (s *source) sortOut(segment downloaded, open map[shard.ID]*replay) error {
 	return nil
 }
 
-func (s *source) warnOfDoubts(parts []shard.ID, progress io.Writer) {
-	var doubtful []shard.ID
-	since := s.cut.At
-	for _, part := range parts {
-		if r := &s.replays[part]; r.doubted != 0 && r.doubted < s.cut.At-millis(tolerableDoubt) {
-			doubtful, since = append(doubtful, part), min(since, r.doubted)
-		}
+// agreesWith reports that the replay has had every entry up to the end that a segment states. The chain
+// of entries cannot show that, since a segment from another archive may have none for the shard.
+func (r *replay) agreesWith(end tail) bool {
+	switch {
+	case r.done:
+		return true
+	case end.Log < r.Log:
+		return end.Through < r.From
+	case end.Log > r.Log:
+		return r.Until != 0
 	}
-	if doubtful != nil {
-		fmt.Fprintf(progress, "%s may be as old as %s, since the writes of a primary that came and went while the archiver was away have no exact dates\n",
-			survey.Named("shard", doubtful), timeText(since))
-	}
+	return end.Last == r.last || r.last == r.Point && end.Last.Position < r.last.Position
+}
+
+func (r *replay) broken() error {
+	return fmt.Errorf("the log of shard %d does not go on from position %d", r.Shard, r.last.Position)
 }
 
 // foldLog returns what a part's entries have changed since its base.

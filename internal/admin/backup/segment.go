@@ -26,7 +26,7 @@ import (
 // A segment holds a few seconds of a group's logs:
 //
 //	length:4 header entries
-//	entry = shard log date doubt bytes
+//	entry = shard log date bytes
 //
 // The length is the header's, big-endian. The header is JSON. It and the entries are each compressed
 // with zstd. An entry's numbers are varints, and its bytes are the primary's own, after their length.
@@ -82,8 +82,15 @@ type tail struct {
 	Log     unbroken       `json:"log"`
 	Last    shard.Point    `json:"last"`
 	Through shard.WallTime `json:"through_ms"` // Every later entry has a later date.
-	Clock   logClock       `json:"clock"`
-	Bytes   int64          `json:"bytes"` // Of the entries since the last base.
+	Bytes   int64          `json:"bytes"`      // Of the entries since the last base.
+}
+
+// take moves the tail over the next entry, and returns its date. That is its primary's, but never before that of
+// an earlier entry, or a time at which it had yet to commit. One without a date, or from a wrong clock, gets latest.
+func (t *tail) take(e shard.Entry, latest shard.WallTime) shard.WallTime {
+	date := max(min(cmp.Or(e.Date(), latest), latest), t.Through+1)
+	t.Last, t.Through = e.Point, date-1
+	return date
 }
 
 // datedEntry is an entry in a segment.
@@ -92,11 +99,10 @@ type datedEntry struct {
 	shard shard.ID
 	log   unbroken
 	date  shard.WallTime
-	doubt shard.WallTime // How much earlier it may have been written.
 }
 
 func (e datedEntry) appendTo(dst []byte) []byte {
-	for _, number := range [...]uint64{uint64(e.shard), uint64(e.log), uint64(e.date), uint64(e.doubt)} {
+	for _, number := range [...]uint64{uint64(e.shard), uint64(e.log), uint64(e.date)} {
 		dst = protowire.AppendVarint(dst, number)
 	}
 	return protowire.AppendBytes(dst, e.Bytes())
@@ -104,7 +110,7 @@ func (e datedEntry) appendTo(dst []byte) []byte {
 
 func eachEntry(entries []byte, visit func(datedEntry) error) (err error) {
 	for r := (fields{rest: entries}); len(r.rest) > 0 && err == nil; {
-		e := datedEntry{shard: shard.ID(r.number()), log: unbroken(r.number()), date: shard.WallTime(r.number()), doubt: shard.WallTime(r.number())}
+		e := datedEntry{shard: shard.ID(r.number()), log: unbroken(r.number()), date: shard.WallTime(r.number())}
 		if e.Entry, err = shard.ParseEntry(r.bytes()); err == nil {
 			err = visit(e)
 		}

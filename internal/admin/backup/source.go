@@ -96,7 +96,6 @@ func (s *source) check(ctx context.Context, parts []shard.ID, progress io.Writer
 		if err := s.gatherLogs(ctx, parts, &files); err != nil {
 			return err
 		}
-		s.warnOfDoubts(parts, progress)
 	}
 	return each(ctx, parts, jobsFor(len(parts)), func(ctx context.Context, part shard.ID) error {
 		defer files.Add(1)

@@ -13,15 +13,8 @@ const (
 	// uploadLife ends an attempt to store a segment.
 	uploadLife = time.Minute
 
-	// probeEvery bounds how long a primary's clock can drift before it is measured again.
-	probeEvery = time.Minute
-	probeLife  = 3 * time.Second
-	// quickProbe is so exact that no second one is tried.
-	quickProbe = 20 * time.Millisecond
 	// tolerableSkew is how far the machine's clock may be from the cluster's, before that takes its place.
 	tolerableSkew = time.Second
-	// tolerableDoubt about a write's date goes unmentioned.
-	tolerableDoubt = time.Second
 
 	complainEvery = 10 * time.Second
 

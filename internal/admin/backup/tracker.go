@@ -29,8 +29,7 @@ func (e gapError) Error() string { return e.reason }
 // tracker fetches one shard's bases and entries.
 type tracker struct {
 	*groupWriter
-	id     shard.ID
-	probed logClock // The newest measurement.
+	id shard.ID
 
 	// A base that only shortens the replay is taken while the log goes on.
 	rebasing     sync.WaitGroup
@@ -144,12 +143,8 @@ func (t *tracker) catchUp(ctx context.Context, end tail, age time.Duration) erro
 			return cmp.Or[error](err, gapError{"its log has gone back"})
 		}
 	}
-	probe := sync.OnceFunc(func() { t.probe(ctx) })
-	if end.Clock.Epoch != end.Last.Epoch && t.probed.Epoch < end.Last.Epoch {
-		probe()
-	}
 	for end.Last.Position < head {
-		if err := t.fetchPage(ctx, &end, probe); err != nil {
+		if err := t.fetchPage(ctx, &end); err != nil {
 			return err
 		}
 	}
@@ -157,25 +152,19 @@ func (t *tracker) catchUp(ctx context.Context, end tail, age time.Duration) erro
 	return t.extend(ctx, t.id, nil, end)
 }
 
-// fetchPage moves end over some entries. It calls probe if it cannot date them well.
-func (t *tracker) fetchPage(ctx context.Context, end *tail, probe func()) error {
+// fetchPage moves end over some entries.
+func (t *tracker) fetchPage(ctx context.Context, end *tail) error {
 	entries, err := t.entriesAfter(ctx, end.Last.Position)
 	if err != nil {
 		return err
 	}
 	var page []byte
-	seen := t.now()
+	latest := t.now() + millis(tolerableSkew)
 	for _, e := range entries {
 		if !e.Follows(end.Last) {
 			return gapError{"another history has taken the place of its log"}
 		}
-		if end.carryClock(e, t.probed); end.Clock.Epoch != e.Epoch || seen-end.Clock.Measured > millis(probeEvery) {
-			probe()
-			end.carryClock(e, t.probed)
-		}
-		dated := end.take(e, t.probed, seen)
-		dated.shard = t.id
-		page = dated.appendTo(page)
+		page = datedEntry{Entry: e, shard: t.id, log: end.Log, date: end.take(e, latest)}.appendTo(page)
 	}
 	return t.extend(ctx, t.id, page, *end)
 }
@@ -189,24 +178,4 @@ func (t *tracker) entriesAfter(ctx context.Context, after shard.Position) ([]sha
 		return nil, gapError{"no node's log reaches back that far"}
 	}
 	return nil, result.Err
-}
-
-// probe measures the shard's clock by writing an entry that changes nothing. If it fails, the entries are dated less well.
-func (t *tracker) probe(ctx context.Context) {
-	const tries = 3
-	ctx, cancel := context.WithTimeout(ctx, probeLife)
-	defer cancel()
-	nothing := shard.Write{Urgent: true, Ops: []shard.Op{{Kind: shard.OpCheck, Key: shard.KeyIn(t.id, t.shards)}}}
-	for try, quickest := 0, millis(probeLife); try < tries && quickest > millis(quickProbe); try++ {
-		sent := t.now()
-		result := t.router.Do(ctx, &wire.Request{Verb: wire.Change, Shard: t.id, Write: nothing}, route.Plan{})
-		if result.Err != nil {
-			return
-		}
-		took := t.now() - sent
-		if entries, _ := t.entriesAfter(ctx, result.Response.Position-1); len(entries) > 0 && took < quickest {
-			at := sent + took/2
-			t.probed, quickest = logClock{Epoch: entries[0].Epoch, Offset: at - shard.WallTime(entries[0].Receipt().Time), Measured: at}, took
-		}
-	}
 }

@@ -61,10 +61,14 @@ func (p *primary) inherit() {
 	}
 }
 
-// append gives a draft the next position, the epoch and the shard's time.
+// append gives a draft the next position, the epoch, the shard's time and a date.
 func (p *primary) append(d shard.Draft) shard.Entry {
 	d.Epoch = p.copy.Config().Epoch
 	d.Time = p.timeBase + shard.LogTime(p.host.Awake().Sub(p.timeBaseAt)/time.Millisecond)
+	if p.host.Level >= shard.Level3 {
+		agreed := p.host.TimeOfDay()
+		d.Date = min(max(p.host.Wall, agreed.Earliest), agreed.Latest)
+	}
 	e := d.After(p.copy.Last())
 	p.copy.Append(e)
 	p.deletions.Note(d.Effects, e.Position)
