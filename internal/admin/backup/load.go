@@ -131,6 +131,8 @@ func (c *Cluster) writeItems(ctx context.Context, items []item, locks []*lock) e
 	var later []item
 	for _, row := range items {
 		if row.Type.IsCollection() {
+			// A restore meets only its own rows. If a first piece replaced the key, a late one would undo the others.
+			row.continues = row.continues || locks != nil
 			pieces := row.pieces()
 			row, later = pieces[0], append(later, pieces[1:]...)
 		}
