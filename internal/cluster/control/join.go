@@ -25,6 +25,9 @@ const (
 	learnerPatience = 10 * time.Second
 )
 
+// otherMembership is etcd's only sign that a joiner has found other members than it was given.
+const otherMembership = "member count is unequal"
+
 var errNotInvited = errors.New("the control store has no member at this address")
 
 // joiner finds a place for a member that has no data. Raft is safe only if a voter

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // Defaults of a Member.
@@ -103,6 +105,9 @@ func Serve(ctx context.Context, m Member) error {
 		case errors.Is(err, errEtcdFailed) && !removed && edition != given.Changed():
 			// etcd opens the identity twice, and may have got the old certificate with the new key.
 			m.Logger.Warn("starting the control store again, since its credentials changed meanwhile", "reason", err)
+		case errors.Is(err, errEtcdFailed) && !removed && strings.Contains(err.Error(), otherMembership):
+			m.Logger.Warn("joining the control store again, since a member had not yet heard of this one", "reason", err)
+			_ = clock.Sleep(ctx, callTimeout) // The next start sees an ended context.
 		case !removed && !errors.Is(err, errForgotten) && !errors.Is(err, errHalfFounded):
 			return err
 		case len(m.Members) <= 1: // Starting afresh would found a second store.
