@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -143,4 +146,44 @@ func TestALearnerThatDiesKeepsNoOtherMemberOut(t *testing.T) {
 	dead.Name, dead.Members = "c3", append(s.peers(), "c3="+dead.PeerListen)
 	serve(t, dead)
 	eventually(t, func() error { return stateOfDead(Voting) })
+}
+
+// hookedLog runs a function when a line with some text is written.
+type hookedLog struct {
+	text string
+	run  func()
+}
+
+func (h hookedLog) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), h.text) {
+		h.run()
+	}
+	return len(line), nil
+}
+
+func TestAJoinerThatTheOthersDoNotListJoinsAgain(t *testing.T) {
+	t.Parallel()
+	s := newTrio(t)
+	s.awaitWhole()
+	s.stop(2)
+	c := s.dial(0)
+	var expelled atomic.Bool
+	expelLearner := func() {
+		for !expelled.Load() && t.Context().Err() == nil {
+			listed, _ := c.Members(t.Context())
+			i := slices.IndexFunc(listed, func(m MemberInfo) bool { return m.Peer == s.members[2].PeerListen })
+			expelled.Store(i >= 0 && (listed[i].State == Invited || c.expel(t.Context(), listed[i].id) == nil))
+		}
+	}
+	s.members[2].Dir = t.TempDir()
+	s.members[2].Logger = slog.New(slog.NewTextHandler(hookedLog{"joined the control store", expelLearner}, nil))
+	s.start(2)
+	eventually(t, func() error {
+		wasExpelled := expelled.Load()
+		listed, err := c.Members(t.Context())
+		if err == nil && (!wasExpelled || len(listed) != len(s.members) || slices.ContainsFunc(listed, func(m MemberInfo) bool { return m.State != Voting })) {
+			err = fmt.Errorf("the members are %+v", listed)
+		}
+		return err
+	})
 }

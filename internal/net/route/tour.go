@@ -34,6 +34,11 @@ func (r *Router) visitNext(c *call, now shard.Instant) {
 		t.visited = nil
 	}
 	tried := slices.Clone(c.attempts)
+	for _, p := range g.order { // A pass that the budget cut short leaves out nodes that other passes have just asked.
+		if p.refusesSince != 0 && now.Sub(p.triedAt) < calmDialGap && !c.tried(p) && !slices.Contains(t.visited, p) && p.conn != nil {
+			tried = append(tried, attempt{peer: p})
+		}
+	}
 	for _, p := range t.visited { // One visit stands for its region, until all have had theirs.
 		tried = append(tried, slices.Repeat([]attempt{{peer: p}}, maxRegionTries)...)
 	}
