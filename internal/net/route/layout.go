@@ -208,7 +208,7 @@ func (r *Router) regroup(layout *placement.Layout) {
 		if p == nil || p.Node != node {
 			p = &peer{Node: node, lot: rand.Uint64()}
 		}
-		p.memberships, p.distance = 0, layout.Distances.Between(r.opts.Region, node.Region)
+		p.memberships, p.leads, p.distance = 0, 0, layout.Distances.Between(r.opts.Region, node.Region)
 		r.peers[node.ID] = p
 	}
 	for id := range shard.ID(layout.Shards()) {

@@ -41,7 +41,7 @@ func (r *Router) meter(p *peer, now shard.Instant) {
 	silent := n.owedFrom != 0 && now.Sub(n.owedFrom) > troubledAfter // More would only lie in its sockets.
 	n.queue = slices.DeleteFunc(n.queue, func(id wire.CallID) bool {
 		c := r.unreleased(id, p)
-		if c == nil {
+		if c == nil || !n.clock.translates(c) { // That one only goes back to its client, and needs no room.
 			return false
 		}
 		switch g, late := &r.gates[c.shard], stalled || c.isLate(now); {

@@ -46,6 +46,9 @@ func newNodeClock(s sample) nodeClock {
 
 func (k *nodeClock) known() bool { return k.best.read != 0 }
 
+// translates reports that a call's deadline can be given on the node's clock.
+func (k *nodeClock) translates(c *call) bool { return c.reading == 0 || c.reading >= k.steadySince }
+
 // observe takes a sample. It starts afresh if a clock has stopped, or drifted for long.
 func (k *nodeClock) observe(s sample) {
 	now := s.answered

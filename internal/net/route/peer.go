@@ -36,6 +36,7 @@ type peer struct {
 	lot         uint64        // Orders nodes that are equally near. It lasts, so a new layout moves few readers.
 	gateway     bool          // It is no node: see gateways.go.
 	memberships int           // The sync sets that it is known to be in.
+	leads       int           // Those of them whose primary it is.
 	// unseated says that the last news of it was that it has left one. Shards change their members
 	// together, and a thin client would take minutes to hear that of each.
 	unseated bool
@@ -274,7 +275,7 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 		if c := r.calls.get(n.queue[taken]); c != nil && now < c.deadline {
 			switch a := c.open(p); {
 			case a == nil || a.stage != queued:
-			case c.reading != 0 && c.reading < n.clock.steadySince:
+			case !n.clock.translates(c):
 				r.fail(c, refuse(wire.Unavailable, "%s must hear from the client again before it forwards to %s", cmp.Or(r.opts.Self, "the gateway"), p.ID))
 			case c.verb == wire.Change && c.outlived(n.clock.lead):
 				r.fail(c, refuse(wire.Unknown, "the write may or may not have committed: its sender was paused for too long to repeat it"))

@@ -125,6 +125,9 @@ func (r *Router) learn(config shard.Config, now shard.Instant) {
 	r.syncSets[config.Shard] = config
 	r.countMembers(old, -1)
 	r.countMembers(config, +1)
+	if p := r.peers[old.Primary().Node]; r.opts.Forwarder && p != nil && p.leads == 0 {
+		p.owesSince = 0 // Or it would count as stalled from the start of its next term.
+	}
 	r.markUnseated(old, true)
 	r.markUnseated(config, false)
 	writes := &r.gates[config.Shard].writes
@@ -139,9 +142,11 @@ func (r *Router) learn(config shard.Config, now shard.Instant) {
 }
 
 func (r *Router) countMembers(config shard.Config, change int) {
-	for _, m := range config.Members {
+	for i, m := range config.Members {
 		if p := r.peers[m.Node]; p != nil {
-			p.memberships += change
+			if p.memberships += change; i == 0 {
+				p.leads += change
+			}
 		}
 	}
 }
