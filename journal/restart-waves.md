@@ -35,6 +35,7 @@ A silent node of the last wave stops everything, since the new release may be th
 | 300 | 10 | 8 |
 
 Planning for 3,000 nodes and 4,096 shards takes 0.22 s on a busy machine (`BenchmarkAdvance`), beside the survey. Real processes have been restarted this way only in two groups of eight.
+Those took 4 or 5 waves in each of ten runs, and no request failed. The manual's loop also upgraded such a cluster from `3b92399` in 5 waves and about 20 s, with a longest write gap of 278 ms.
 
 ## The price
 
