@@ -22,6 +22,7 @@ The price of batches is that the slow log cannot say which command of a pipeline
 ## Killing a client
 
 Closing the socket, as Redis does, would let the client go on elsewhere while one of its writes is still on its way here. That write could land over a later one. So `CLIENT KILL` uses the orderly stop, for one connection.
+The first version missed that a gateway's requests work on copies of the connection's state, so a killed client went on writing there. Its test passed on idle cores, where the pipeline ended before the socket was closed.
 
 ## The dashboard
 

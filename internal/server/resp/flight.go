@@ -73,6 +73,7 @@ func (p *presence) copyOf(c *presence) {
 	p.socket, p.pauses, p.movedAt, p.checkedTo = c.socket, c.pauses, c.movedAt, c.checkedTo
 	p.owedSince, p.excused = c.owedSince, c.excused
 	p.hungUp, p.timedOut, p.overdue = c.hungUp, c.timedOut, c.overdue
+	p.killed.Store(c.killed.Load())
 }
 
 func (p *flight) run() {

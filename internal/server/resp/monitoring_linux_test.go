@@ -122,17 +122,24 @@ func TestAKilledClientHearsOfEveryWriteThatItMade(t *testing.T) {
 		victim.send(strings.Repeat(fmt.Sprintf("INCR %d\r\nPING\r\n", key), 2000))
 		first := victim.receive()
 		operator.play("CLIENT KILL NAME victim => :1")
+		count := func() (stored float64) {
+			eventually(t, "the counter is read", func() bool {
+				stored = largest(operator.do("INCRBY %d 0", key), `^:(\d+)`)
+				return stored >= 0
+			})
+			return stored
+		}
+		atKill := count()
 		rest, err := io.ReadAll(victim.replies)
 		if err != nil {
 			t.Fatal(err)
 		}
 		replies := first + "\r\n" + string(rest)
 		confirmed, doubts := max(0, largest(replies, `(?m)^:(\d+)`)), float64(strings.Count(replies, "-UNKNOWN"))
-		var stored float64
-		eventually(t, "the counter is read", func() bool {
-			stored = largest(operator.do("INCRBY %d 0", key), `^:(\d+)`)
-			return stored >= 0
-		})
+		stored := count()
+		if stored > atKill+1 { // Each PING keeps the next write from starting.
+			t.Errorf("%s made %v increments after the kill", addr, stored-atKill)
+		}
 		if stored < confirmed || stored > confirmed+doubts {
 			t.Errorf("%s confirmed %v increments and left %v in doubt, but made %v", addr, confirmed, doubts, stored)
 		}

@@ -158,7 +158,7 @@ func (l *lane) writePooled(ctx context.Context, jobs []*job) result {
 // reports whether it did. It does not wait, so a window over many shards needs a goroutine
 // for each entry, and not for each lane. In a crowd those cost more than their few writes.
 func (l *lane) startPooled() bool {
-	troubled := l.blocker != nil || len(l.doubts) > 0 || l.stopping.Load() || l.client.interrupted() || l.late(l.jobs[0])
+	troubled := l.blocker != nil || len(l.doubts) > 0 || l.stopping.Load() || l.client.killed.Load() || l.client.interrupted() || l.late(l.jobs[0])
 	if troubled || l.jobs[0].kind != plainWrite || mergeable(l.jobs) < len(l.jobs) || l.bar(l.jobs[0], l.login.present()) != nil {
 		return false
 	}
