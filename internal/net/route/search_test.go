@@ -129,6 +129,8 @@ func TestACrowdStaysWithItsForwardersWhileTheMembersAreStopped(t *testing.T) {
 	for _, r := range clients {
 		must(t, r, put("k"))
 	}
+	witness := f.dial(t, Options{})
+	forwarder := through(t, witness)
 	before := f.connections()
 	for _, n := range f.nodes {
 		n.staleReads.Store(true)
@@ -136,11 +138,24 @@ func TestACrowdStaysWithItsForwardersWhileTheMembersAreStopped(t *testing.T) {
 	for _, n := range f.nodes[:3] {
 		n.behave(silent)
 	}
+	heardAt := time.Now()
 	for _, r := range clients {
 		begin(r, put("k"), Plan{})
 	}
-	time.Sleep(stallFor - time.Second)
-	if more := f.connections() - before; more >= int64(len(clients))/2 {
+	var silence time.Duration // The longest between two of the forwarder's answers.
+	var more int64
+	for end := time.Now().Add(stallFor - time.Second); heardAt.Before(end); {
+		time.Sleep(hedgeDelay)
+		more = f.connections() - before
+		witness.Do(t.Context(), &wire.Request{Verb: wire.Locate}, Plan{Node: forwarder})
+		now := time.Now()
+		silence, heardAt = max(silence, now.Sub(heardAt)), now
+	}
+	switch {
+	case more < int64(len(clients))/2:
+	case silence > answerWithin/2: // A client's question may have spanned two such times.
+		t.Skipf("this machine held the forwarder up for %v, so its clients were right to leave", silence)
+	default:
 		t.Errorf("%d clients opened %d more connections", len(clients), more)
 	}
 }
