@@ -46,18 +46,18 @@ func (t *table) remember(r shard.Receipt) {
 	*c = receiptChunk{packed, max(c.lastTime, r.Time), r.Position}
 }
 
-// unpackReceipts appends the chunk's receipts from the time oldest on.
-func unpackReceipts(dst []shard.Receipt, packed []byte, oldest shard.LogTime) ([]shard.Receipt, error) {
+// unpackReceipts visits a chunk's receipts, up to any that is malformed.
+func unpackReceipts(packed []byte, visit func(shard.Receipt)) error {
 	r := reader{rest: packed}
 	for len(r.rest) > 0 {
 		var receipt shard.Receipt
 		copy(receipt.Request[:], r.take(uint64(len(receipt.Request))))
 		receipt.Position, receipt.Time, receipt.Outcome = shard.Position(r.number()), shard.LogTime(r.number()), r.bytes()
-		if receipt.Time >= oldest {
-			dst = append(dst, receipt)
+		if !r.failed {
+			visit(receipt)
 		}
 	}
-	return dst, r.err("receipt")
+	return r.err("receipt")
 }
 
 // Receipts returns, in position order, the receipts of the applied entries that
@@ -90,23 +90,19 @@ func (s *Store) ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.
 	if err != nil {
 		return false, err
 	}
-	var receipts []shard.Receipt
 	room := receiptPage
-	unpack := func(packed []byte) {
-		receipts, err = unpackReceipts(receipts[:0], packed, oldest)
-		for _, r := range receipts {
-			if err == nil && r.Position > last.Position { // A frozen table may be on disk too.
-				last.Position, room = r.Position, room-1-len(r.Outcome)/bytesPerReceipt
-				visit(r)
-			}
+	take := func(r shard.Receipt) {
+		if r.Time >= oldest && r.Position > last.Position { // A frozen table may be on disk too.
+			last.Position, room = r.Position, room-1-len(r.Outcome)/bytesPerReceipt
+			visit(r)
 		}
 	}
 	for ok := it.first(); ok && err == nil && room > 0; ok = it.next() {
-		unpack(it.value())
+		err = unpackReceipts(it.value(), take)
 	}
 	for i := 0; i < len(chunks) && err == nil && room > 0; i++ {
 		if chunks[i].lastPosition > last.Position {
-			unpack(chunks[i].packed)
+			err = unpackReceipts(chunks[i].packed, take)
 		}
 	}
 	return room <= 0, it.finish(err)

@@ -58,8 +58,7 @@ func (rs *records) wellFormed(key, value []byte) bool {
 	case expirySection:
 		return len(key) >= expiryKeyBytes
 	case receiptSection:
-		_, err := unpackReceipts(nil, value, 0)
-		return err == nil
+		return unpackReceipts(value, func(shard.Receipt) {}) == nil
 	case rowSection, elementSection:
 		row, ok := rowOf(key, value)
 		return ok && row.Exists() && row.Version <= rs.at && (row.Type == shard.TypeString || row.Type.IsCollection())
