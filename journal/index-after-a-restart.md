@@ -14,10 +14,37 @@ The table gives the seconds from the power loss under seeds 1 to 4. A dash means
 | The same with a quarter, and up to six pages a step once writes wait | 19, 21, 17, 16 | 18, –, 17, 16 |
 | The same with a quarter, and one page a step | 30, 34, 28, 20 | 10, 11, 10, 18 |
 
-The last row is what runs. It was measured after copies had begun to rest, so its small gain may not be its own. Six pages a step only moved the wait from writes to reads, and had the primary deposed under one seed.
-The machine has no time for this work whenever it is done, so no schedule solves it.
+The last row was chosen at first. It was measured after copies had begun to rest, so its small gain may not be its own. Six pages a step only moved the wait from writes to reads, and had the primary deposed under one seed.
+I concluded that the machine has no time for this work whenever it is done, and that no schedule solves it. For real machines that was wrong.
 
-**What would.** Nearly all writes have new ids, and need only a proof of that.
+## On separate machines
+
+After a power loss under 2,000 clients, the sync set was whole 5.6 s after the restart, and the last shard took a write only after 11.3 s. The forwarders' new window was suspected, since earlier runs had been back within 7 s.
+But those had lost power after 30 and 80 s of load, and this one after nearly four minutes and a burst, which leave about 900,000 ids. The shards came back one by one, and a write that
+failed after 11 s said "the new primary of shard 83 is still reading the ids of recent writes".
+
+The index got one page in each step, and then rested according to the time until the next step. So its share fell as the steps grew. It made almost no progress in the 2.7 s for which
+the recovery waited on a partly idle machine, and then it shared the steps with a crowd whose writes were refused for lack of it.
+
+## Beside the steps
+
+The index is now a job for one goroutine, which gets a processor of its own, as a compaction does. A step only adds what was applied since the job's last page. So no step waits for the device because of it either.
+A recruit's job still takes a quarter of the time. That of a primary or a restarted member has no rests.
+
+Eighteen nodes shared three processors of a busy host, with TLS, six emulated regions, 2,000 clients, 2,000 writes/s and 900,000 ids whose files were not in the page cache. Each row is one run, and the host was busier in the first.
+
+| Build | From the primary's start to its whole index | Of that, after the takeover | Longest write gap | The load was served again |
+|---|---|---|---|---|
+| A page in each step | 9.7 s | 8.4 s | 22.9 s | Not within 24 s |
+| A job | 4.5 s | 2.3 s | 10.3 s | After 16 s |
+
+Visiting a chunk's receipts with no list in between took an id from 477, 394 and 432 ns to 380, 368 and 366 (`BenchmarkIndexOfAShard`). The profile is then flat: the table 35%, the collector 16% and decompression 7%.
+
+The price is that one member which restarts alone works at full speed until it hears that it has been replaced.
+
+## What is left
+
+The wait still grows with the write rate. Nearly all writes have new ids, and need only a proof of that.
 
 | Option, not built | Cost |
 |---|---|

@@ -50,7 +50,6 @@ func (c *Core) End() (shard.Instant, error) {
 	if c.answered != nil {
 		c.answered()
 	}
-	indexAt := c.sets.Index()
 	c.sets.Gather()
 	for i := 0; i < len(host.Changed) && host.Err == nil; i++ {
 		c.byID[host.Changed[i].ID].send(host.Now)
@@ -77,7 +76,7 @@ func (c *Core) End() (shard.Instant, error) {
 	host.Changed = host.Changed[:0]
 	c.publishShared()
 	tickAt := max(c.tickAt, c.respiteUntil)
-	return min(tickAt, cmp.Or(releaseAt, tickAt), cmp.Or(batchAt, tickAt), cmp.Or(indexAt, tickAt)), nil
+	return min(tickAt, cmp.Or(releaseAt, tickAt), cmp.Or(batchAt, tickAt)), nil
 }
 
 // Ticked reports that the last step ran the timers.

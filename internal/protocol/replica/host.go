@@ -56,6 +56,7 @@ type World struct {
 	Control   Control
 	Witness   Witness
 	Snapshots Snapshots
+	Jobs      Jobs
 	Observer  Observer
 }
 

@@ -1,44 +1,32 @@
 package syncset
 
 import (
-	"slices"
-	"time"
-
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// loadsPerStep is about how many receipts a node indexes in one step, during which
-	// it acknowledges nothing and answers no ping. That is one page.
-	loadsPerStep = 4 << 10
-	// leastPageLoads is what the search for a page counts as, even if it finds none.
-	leastPageLoads = 4
-	// indexGap is the least time between two such steps.
-	indexGap = 200 * time.Microsecond
-	// slowIndexStep is one that shows a machine with little time to spare.
-	slowIndexStep = 20 * time.Millisecond
-)
-
-// indexer reads the receipts of a node's shards, one shard after another. It rests between its
-// steps, the longer the longer the last one took, so a slow machine keeps time for its other work.
-type indexer struct {
-	waiting  []*Set
-	workedAt shard.Instant // Zero once the next step has shown how long that took.
-	restsTo  shard.Instant
-}
-
-// loading is a new member's index of receipts while it is being read from the state (W2).
-// It also gets what is applied meanwhile from there.
+// loading is a new member's index of receipts while it is being read from the state (W2). That is a job,
+// so neither the index nor the steps wait for each other. See journal/index-after-a-restart.md.
 type loading struct {
+	hurried bool
+
+	// These are the job's own, until it is done.
 	receipts
 	last shard.Receipt // The newest that it has.
 }
 
-// wantIndex puts a member that lacks its index in line for one.
+// wantIndex starts on the index of a member that lacks it. A primary's writes wait for
+// it, and so will those of a restarted member that takes over.
 func (s *Set) wantIndex() {
-	if s.lacksIndex() && !s.indexing {
-		s.indexing = true
-		s.node.indexer.waiting = append(s.node.indexer.waiting, s)
+	if !s.lacksIndex() {
+		return
+	}
+	if s.loading == nil {
+		s.load(new(loading))
+	}
+	if l := s.loading; !l.hurried && (s.recovery != nil || s.copy.Config().Primary() == s.host.Self) {
+		l.hurried = true
+		s.host.Jobs.HurryJob(s.copy.ID)
 	}
 }
 
@@ -47,63 +35,46 @@ func (s *Set) lacksIndex() bool {
 	return s.receipts == nil && (s.copy.IsMember() || s.recovery != nil) && !s.copy.Frozen()
 }
 
-// writesAwaitIndex reports that nothing else keeps the shard from taking writes.
-func (s *Set) writesAwaitIndex() bool { return s.primary != nil && s.primary.started() }
-
-func (s *Set) forgetReceipts() { s.receipts, s.loading = nil, nil }
-
-// loadPage returns how much of a step's work that was.
-func (s *Set) loadPage() (loads int) {
-	if s.loading == nil {
-		s.loading = new(loading)
+func (s *Set) forgetReceipts() {
+	if s.loading != nil {
+		s.host.Jobs.StopJob(s.copy.ID)
 	}
-	l := s.loading
-	more, err := s.host.State.ReceiptsAfter(s.copy.ID, l.last, func(r shard.Receipt) {
-		l.add(r, s.host.Awake())
+	s.receipts, s.loading = nil, nil
+}
+
+func (s *Set) load(l *loading) {
+	state, id := s.host.State, s.copy.ID
+	s.loading, l.hurried = l, false
+	s.host.Jobs.StartJob(id, replica.Job{
+		Piece: func() bool {
+			more, err := l.readPage(state, id)
+			return more && err == nil // finishIndex meets the error again.
+		},
+		Done: func() { s.finishIndex(l) },
+	})
+}
+
+// finishIndex adds what was applied since the job's last page. From here on, Applied keeps the index whole.
+func (s *Set) finishIndex(l *loading) {
+	if s.loading != l {
+		return
+	}
+	if s.loading = nil; !s.lacksIndex() {
+		return
+	}
+	switch more, err := l.readPage(s.host.State, s.copy.ID); {
+	case s.host.Fail(err):
+	case more:
+		s.load(l)
+		s.wantIndex()
+	default:
+		s.receipts, l.addedAt = &l.receipts, s.host.Awake()
+	}
+}
+
+func (l *loading) readPage(state replica.State, id shard.ID) (more bool, _ error) {
+	return state.ReceiptsAfter(id, l.last, func(r shard.Receipt) {
+		l.add(r, 0)
 		l.last.Position, l.last.Time = r.Position, r.Time
-		loads++
 	})
-	if !s.host.Fail(err) && more {
-		return loadsPerStep
-	}
-	s.receipts, s.loading = &l.receipts, nil
-	return loads
-}
-
-// Index goes on with the indexes that members lack. It returns when it must next be called, or zero.
-func (n *Node) Index() shard.Instant {
-	x, now := &n.indexer, n.host.Now
-	if len(x.waiting) == 0 {
-		x.workedAt = 0
-		return 0
-	}
-	if x.workedAt != 0 && now > x.workedAt {
-		x.restsTo, x.workedAt = now.Add(x.restAfter(min(now.Sub(x.workedAt), Tick))), 0
-	}
-	if now < x.restsTo {
-		return x.restsTo
-	}
-	loads := 0
-	for _, onlyAwaited := range [...]bool{true, false} {
-		for _, s := range x.waiting {
-			for loads < loadsPerStep && (!onlyAwaited || s.writesAwaitIndex()) && s.lacksIndex() {
-				loads += max(leastPageLoads, s.loadPage())
-			}
-		}
-	}
-	x.waiting = slices.DeleteFunc(x.waiting, func(s *Set) bool {
-		s.indexing = s.lacksIndex()
-		return !s.indexing
-	})
-	x.workedAt = now
-	return now.Add(indexGap)
-}
-
-// restAfter gives the index a quarter of the node's time, or half and more while writes wait for it.
-// Without any rest, each connection that is read would cost a page, and the node would seem silent.
-func (x *indexer) restAfter(took time.Duration) time.Duration {
-	if slices.ContainsFunc(x.waiting, (*Set).writesAwaitIndex) {
-		return took * min(took, slowIndexStep) / slowIndexStep
-	}
-	return 3 * took
 }

@@ -18,7 +18,6 @@ type Node struct {
 	syncing      []*Set // Those that wait for an fsync.
 	keeping      []*Set // Those that wait for one to testify.
 	beat         beat
-	indexer      indexer
 	wantSync     bool
 	memberSyncAt shard.Instant // When a member or a joiner last asked for an fsync.
 	pendingBytes int           // Of the writes that wait for their commit.

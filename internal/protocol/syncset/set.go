@@ -40,7 +40,6 @@ type Set struct {
 	unnoticed bool      // And as waiting to tell of a commit.
 	receipts  *receipts // Set from soon after it becomes a member (W2).
 	loading   *loading  // Set until then.
-	indexing  bool      // Its node lists it as waiting for that.
 
 	enlistment enlistment // As a secondary (S7).
 	regions    comparison

@@ -231,6 +231,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.handshakes = admit.NewHandshakes(n.recovering)
 	guests := link.NewGuests(n.listeners.peer.Addr())
 	configs, snapshots, witness := newConfigs(n), newSnapshots(ctx, n), newWitness(n)
+	jobs := newJobs(n.Threads, func(done func()) { go n.engine.stepForClient(func(*core.Core) { done() }) })
 
 	// Nobody can be served before the log is replayed, and their handshakes would only slow that.
 	replayed := make(chan struct{})
@@ -250,7 +251,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.engine.start(n.fail, core.New(core.Options{
 		World: replica.World{
 			Log: n.log, State: markedState{loggedState{n.state, n.log}, &n.trails, n.reads.gates}, Boots: n.folder, Network: n.mesh,
-			Control: configs, Snapshots: snapshots, Witness: witness, Observer: observer{&n.reads, &n.events},
+			Control: configs, Snapshots: snapshots, Witness: witness, Jobs: jobs, Observer: observer{&n.reads, &n.events},
 		},
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.store.Floor(), Layout: layout, Level: n.level(), Release: tree.DefaultRelease,
 		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds, Adopted: n.adopted,
@@ -275,6 +276,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.tasks.Go(func() { n.reclaimSpace(ctx) })
 	n.tasks.Go(func() { n.purgeInTurn(ctx) })
 	witness.start(ctx)
+	n.tasks.Go(func() { jobs.run(ctx) })
 	n.tasks.Go(func() { n.vetStore(ctx, boot) })
 	n.tasks.Go(func() { n.vouchForStore(ctx) })
 	n.tasks.Go(func() { n.keepStanding(ctx) })
