@@ -33,6 +33,25 @@ My first version also counted late writes against the window, so that a backlog 
 
 A single burst over a long link now takes more trips, since only 1,024 writes leave before the first answers.
 
+### The window's own queue is no flood
+
+A forwarder that got a large load at once kept it waiting while the window grew, and took that queue for a flood. Where a write took 400 ms beyond its trip, the window could not grow at all, and then closed.
+A flood now also needs a queue at the primary, beyond the least delay that any write has had there, and the window allows for that delay.
+
+These are the shares shed in the first 20 s, in the model of `window_test.go`, with a primary that could take twice the load.
+
+| Trip | Further delay | Writes/s | Before | With the mean delay at the primary | With the least, as chosen |
+|---|---|---|---|---|---|
+| 450 ms | 5 ms | 20,000 | 24% | 0 | 0 |
+| 300 ms | 200 ms | 10,000 | 41% | 0 | 0 |
+| 450 ms | 200 ms | 10,000 | 67% | 9% | 0 |
+| None | 400 ms | 5,000 | 82% | 0 | 0 |
+
+The least delay is never forgotten. I tried measuring it anew after each pause, but an outage's backlog would then pass for the primary's nature, and a flood that followed would be answered late for good.
+So a load that rises only after a disk has become that slow is still shed, down to about the usual one.
+
+A new primary also had no usual load, so a slow start made any load a flood. It now inherits the last primary's.
+
 ## Straight to the primary
 
 Three nodes and the control store share one processor, with no follower. 1,000 clients make 1,000 reads/s, and go from 500 writes/s to a flood for 12 s. At 20,500 a second, nearly all were answered in time, and none was shed.

@@ -72,6 +72,20 @@ func TestArrearsLeaveAsFastAsThePrimaryHasRoom(t *testing.T) {
 	}
 }
 
+func TestArrearsGetTheirFirstAllowanceOnce(t *testing.T) {
+	var a arrears
+	for id := range wire.CallID(10_000) {
+		a.add(lateWrite{id, shard.Instant(time.Minute + time.Duration(id)*time.Millisecond)})
+	}
+	var sent []wire.CallID
+	for range 10 {
+		sent = a.release(sent, false, func(wire.CallID) bool { return true }, 0)
+	}
+	if want := int(firstArrears / time.Millisecond); len(sent) != want {
+		t.Errorf("%d left before any was confirmed, want %d", len(sent), want)
+	}
+}
+
 // A failover of 2.5 s, at 700 writes a second, with a round trip of 400 ms and the delay of a busy cluster.
 func TestAFailoversWritesWaitLittleLongerThanItLasted(t *testing.T) {
 	const outage, perSecond, round, timeout = 2500 * time.Millisecond, 700, 400 * time.Millisecond, DefaultTimeout

@@ -38,6 +38,8 @@ type window struct {
 	pressed       bool    // The last sample alone brought a flood's worth.
 	samples       int     // Those that have counted toward the rates.
 	stood         int     // Samples in a row in which a queue did.
+	// unqueued is the least delay that any write has had at the primary. No smaller window would take that away.
+	unqueued time.Duration
 
 	sample windowSample
 }
@@ -47,6 +49,7 @@ type windowSample struct {
 	offers, answers int
 	atPrimary       time.Duration // The answers' delays there, summed.
 	quick           bool
+	hadRoom         bool // Some write met no queue at the primary, so those that wait need only a larger window.
 }
 
 // delay is how much longer than its trip a write has taken.
@@ -66,14 +69,23 @@ func (w *window) size(now shard.Instant) int {
 // tooMany reports that a load is more than the primary takes, both now and usually.
 func (w *window) tooMany(perSecond float64) bool { return perSecond > floodFactor*max(w.rate, w.usual) }
 
+// inherit takes on the load of a shard's last primary. It is no flood, even if the new one is slow at first.
+func (w *window) inherit(last *window) { w.usual = max(w.usual, last.usual) }
+
 // answered notes a confirmed write, and reports that it has ended a sample.
 func (w *window) answered(d delay, trip time.Duration, open int, now shard.Instant) (sampled bool) {
+	if w.sample.endsAt == 0 {
+		w.unqueued = troubledAfter
+	}
+	w.unqueued = min(w.unqueued, max(d.atPrimary, 0))
 	if sampled = now >= w.sample.endsAt; sampled {
 		w.endSample(trip, open, now)
 		w.sample = windowSample{endsAt: now.Add(sampleFor)}
 	}
 	s := &w.sample
-	s.answers, s.atPrimary, s.quick = s.answers+1, s.atPrimary+d.atPrimary, s.quick || d.inAll < keptDelay
+	s.answers, s.atPrimary = s.answers+1, s.atPrimary+d.atPrimary
+	s.quick = s.quick || d.inAll < keptDelay
+	s.hadRoom = s.hadRoom || d.atPrimary-w.unqueued < standingDelay
 	return sampled
 }
 
@@ -88,7 +100,7 @@ func (w *window) endSample(trip time.Duration, open int, now shard.Instant) {
 	w.samples++
 	w.offered += (offered - w.offered) / float64(min(rateSamples, w.samples))
 	w.rate += (rate - w.rate) / float64(min(rateSamples, w.samples))
-	if w.stood++; s.quick {
+	if w.stood++; s.quick || s.hadRoom {
 		w.stood = 0
 	}
 	if w.pressed = w.tooMany(offered); !w.tooMany(w.offered) { // The queue drains by itself, or the load is not its cause.
@@ -96,7 +108,7 @@ func (w *window) endSample(trip time.Duration, open int, now shard.Instant) {
 	} else if w.stood >= floodSamples && float64(open) > max(openWindow, w.rate*(trip+floodedAfter).Seconds()) {
 		w.floodEndsAt = now.Add(limitLife)
 	}
-	kept, taken := trip+keptDelay, trip+min(s.atPrimary/time.Duration(s.answers), troubledAfter)
+	kept, taken := trip+w.unqueued+keptDelay, trip+min(s.atPrimary/time.Duration(s.answers), troubledAfter)
 	if now < w.floodEndsAt {
 		w.earned = evenShare + int(max(w.rate*kept.Seconds(), keptUsual*w.usual*taken.Seconds()))
 		return

@@ -15,6 +15,7 @@ type modelPrimary struct {
 	client   flood
 	capacity int
 	sync     time.Duration // No write takes less.
+	trip     time.Duration // The part of that which distance explains.
 	now      shard.Instant
 	waiting  []shard.Instant
 	queue    []modelWrite
@@ -43,8 +44,8 @@ func (m *modelPrimary) run(offered int, d time.Duration) (inTime, late, shed int
 			m.queue = append(m.queue, modelWrite{m.waiting[0], m.now})
 		}
 		for i := 0; i < m.capacity && len(m.queue) > 0 && m.now.Sub(m.queue[0].left) >= m.sync; i++ {
-			d := delay{m.now.Sub(m.queue[0].began), m.now.Sub(m.queue[0].left)}
-			m.answered(d, 0, len(m.waiting)+len(m.queue), m.now)
+			d := delay{m.now.Sub(m.queue[0].began) - m.trip, m.now.Sub(m.queue[0].left) - m.trip}
+			m.answered(d, m.trip, len(m.waiting)+len(m.queue), m.now)
 			if m.queue = m.queue[1:]; d.inAll < time.Second {
 				inTime++
 			} else {
@@ -111,6 +112,33 @@ func TestTheUsualLoadIsNoFlood(t *testing.T) {
 	}
 }
 
+// A forwarder gets its whole load at once if it takes another's place, or when an import begins.
+func TestALoadThatThePrimaryCanTakeIsNoFloodWhileTheWindowGrows(t *testing.T) {
+	const ms = time.Millisecond
+	for name, m := range map[string]modelPrimary{
+		"a long link":             {capacity: 40, trip: 450 * ms, sync: 455 * ms},
+		"a slow disk":             {capacity: 10, sync: 400 * ms},
+		"far and busy processors": {capacity: 20, trip: 300 * ms, sync: 500 * ms},
+	} {
+		if _, _, shed := m.run(m.capacity/2, 20*time.Second); shed > 0 || len(m.waiting) > 0 {
+			t.Errorf("with %s, %d writes were shed, and %d still wait", name, shed, len(m.waiting))
+		}
+	}
+}
+
+func TestTheUsualLoadIsNoFloodForANewPrimaryThatBeginsSlowly(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r, m := f.nodes[3].forwarder, &modelPrimary{capacity: 3}
+	m.run(2, time.Minute)
+	r.peers["n0"].window = m.window
+	f.elect(2, "n1", "n2")
+	m.window, m.capacity = r.peers["n1"].window, 1
+	if _, _, shed := m.run(2, 2*time.Second); shed > 0 {
+		t.Errorf("%d writes were shed", shed)
+	}
+}
+
 func TestAForwarderShedsOnlyTheShardThatFloodsIt(t *testing.T) {
 	t.Parallel()
 	f := newFakeCluster(t)
@@ -125,7 +153,8 @@ func TestAForwarderShedsOnlyTheShardThatFloodsIt(t *testing.T) {
 	}
 	neighbour := r.newCall(putIn(1), Plan{}, make(waiter, 1), now)
 	r.start(neighbour, now)
-	p.window = window{floodEndsAt: now.Add(limitLife), heavy: r.heavyFrom(p), sample: windowSample{endsAt: now}}
+	p.window = window{floodEndsAt: now.Add(limitLife), sample: windowSample{endsAt: now}}
+	r.noteConfirmed(&call{began: now}, p, 0, now)
 	if r.meter(p, now); p.inWindow != 1 || !neighbour.released {
 		t.Errorf("%d writes went past a closed window; want only the neighbour's", p.inWindow)
 	}

@@ -134,6 +134,9 @@ func (r *Router) learn(config shard.Config, now shard.Instant) {
 	if old.Primary().Node == config.Primary().Node {
 		return
 	}
+	if from, to := r.peers[old.Primary().Node], r.primary(config.Shard); from != nil && to != nil {
+		to.window.inherit(&from.window)
+	}
 	r.gates[config.Shard].passedAt = 0
 	if writes.outage = (outage{}); writes.open.Load() == 0 {
 		return
