@@ -96,45 +96,6 @@ func (t *table) walk(root ref, visit func(ref)) {
 // scan visits, in w's direction, the rows of a tree that lie in w. It stops,
 // and returns false, when visit does.
 func (t *table) scan(root ref, w *window, visit func(ref) bool) bool {
-	led := ledWindow{window: w}
-	if t.section == elementSection && root != 0 {
-		if collection := elementSection.runOf(t.key(root)); bytes.HasPrefix(w.low, collection) && bytes.HasPrefix(w.high, collection) {
-			led = ledWindow{w, true, t.sought(w.low).lead, t.sought(w.high).lead}
-		}
-	}
-	return t.scanLed(root, &led, visit)
-}
-
-// ledWindow is a window with the leads of its ends, if both are names in the tree's collection.
-type ledWindow struct {
-	*window
-	hasLeads          bool
-	lowLead, highLead uint64
-}
-
-// sideOf returns -1 for a row below the window, 1 for one above it, and otherwise 0.
-func (t *table) sideOf(n *node, w *ledWindow) int {
-	switch lead := uint64(n.expires); {
-	case !w.hasLeads || lead == w.lowLead || lead == w.highLead:
-	case lead < w.lowLead:
-		return -1
-	case lead > w.highLead:
-		return 1
-	default:
-		return 0
-	}
-	warmFrom(t.chunks[n.key.chunk], int(n.key.start)) // The value usually follows its key.
-	switch key := t.at(n.key); {
-	case bytes.Compare(key, w.low) < 0:
-		return -1
-	case bytes.Compare(key, w.high) >= 0:
-		return 1
-	default:
-		return 0
-	}
-}
-
-func (t *table) scanLed(root ref, w *ledWindow, visit func(ref) bool) bool {
 	first := 0
 	if w.reverse {
 		first = 1
@@ -142,13 +103,14 @@ func (t *table) scanLed(root ref, w *ledWindow, visit func(ref) bool) bool {
 	for root != 0 && (t.nodes[root].live || !w.liveOnly) {
 		n := &t.nodes[root]
 		t.warmChildren(n)
-		switch side := t.sideOf(n, w); {
-		case side < 0:
+		warmFrom(t.chunks[n.key.chunk], int(n.key.start)) // The value usually follows its key.
+		switch key := t.at(n.key); {
+		case bytes.Compare(key, w.low) < 0:
 			root = n.children[1]
-		case side > 0:
+		case bytes.Compare(key, w.high) >= 0:
 			root = n.children[0]
 		default:
-			if !t.scanLed(n.children[first], w, visit) || !visit(root) {
+			if !t.scan(n.children[first], w, visit) || !visit(root) {
 				return false
 			}
 			root = n.children[1-first]
