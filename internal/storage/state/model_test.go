@@ -115,11 +115,7 @@ func (m *machine) apply(t *rapid.T) {
 		check(t, err)
 		entries = append(entries, own)
 	}
-	if rapid.Bool().Draw(t, "aside") {
-		check(t, m.store.ApplyAside(id, entries))
-	} else {
-		check(t, m.store.Apply(id, entries))
-	}
+	check(t, m.store.Apply(id, entries))
 	for _, e := range entries {
 		clear(e.Bytes()) // The store must keep no reference.
 	}

@@ -9,6 +9,7 @@ package state
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -247,6 +248,67 @@ func (s *Store) Position(id shard.ID) shard.Position {
 // Durable returns a position at or above which the shard reopens after a crash.
 func (s *Store) Durable(id shard.ID) shard.Position {
 	return shard.Position(s.shard(id).durable.Load())
+}
+
+// Apply applies committed entries that follow Applied. It touches only memory.
+func (s *Store) Apply(id shard.ID, entries []shard.Entry) error {
+	if err := s.disk.err(); err != nil || len(entries) == 0 {
+		return err
+	}
+	sh := s.shard(id)
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	size := 0
+	for i := range entries {
+		size += len(entries[i].Bytes())
+		if got, want := entries[i].Position, sh.point.Position+shard.Position(i+1); got != want {
+			return fmt.Errorf("shard %d: cannot apply position %d where %d is due", id, got, want)
+		}
+	}
+	before := sh.active.size()
+	t := s.writable(sh)
+	if size >= warmAheadBytes {
+		s.applyWarming(sh, entries)
+	} else {
+		for _, e := range entries {
+			for effect := range e.Effects() {
+				s.applyEffect(sh, effect, s.cacheKey(sh.rows, effect.Key), e.Position)
+			}
+		}
+	}
+	var receipt shard.Receipt
+	for _, e := range entries {
+		receipt = e.Receipt()
+		t.remember(receipt)
+	}
+	sh.advance(progress{entries[len(entries)-1].Point, receipt.Time})
+	s.flusher.grew(t.size() - before)
+	return nil
+}
+
+// spareRowBytes lets a cached row stay in place when its version gains a digit.
+const spareRowBytes = 2
+
+// applyEffect changes the active table. It makes the cache agree, so that a read
+// which finds its row there need not look at the tables. The new rows of a list are
+// left out: scans do not use them, and they would push out the rows that are in use.
+func (s *Store) applyEffect(sh *shardState, e shard.Effect, k cacheKey, position shard.Position) {
+	if e.Kind.OfElements() {
+		for _, p := range sh.pins {
+			p.note(sh.active.elements, e)
+		}
+		sh.active.applyToElements(e, position)
+		return
+	}
+	switch listed := sh.active.apply(e, k.hash, position); {
+	case e.Kind == shard.Put && (!listed || s.cache.mayHave(k)):
+		var head [3 * binary.MaxVarintLen64]byte
+		s.cache.put(k, appendRowHead(head[:0], shard.Row{Version: position, ExpiresAt: e.ExpiresAt, Type: e.Type}), e.Value, spareRowBytes)
+	case e.Kind == shard.Delete:
+		s.cache.remove(k)
+	case e.Kind == shard.DeleteTag:
+		sh.erasing = true
+	}
 }
 
 func (s *Store) writable(sh *shardState) *table {
