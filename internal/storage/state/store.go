@@ -267,7 +267,7 @@ func (s *Store) Apply(id shard.ID, entries []shard.Entry) error {
 	}
 	before := sh.active.size()
 	t := s.writable(sh)
-	if size >= warmAheadBytes {
+	if size >= warmAheadBytes || t.elements != nil && len(entries) > 1 { // WarmWrites leaves elements out.
 		s.applyWarming(sh, entries)
 	} else {
 		for _, e := range entries {
