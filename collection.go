@@ -151,7 +151,7 @@ func query[T any](ctx context.Context, s *Session, w words, opts []ReadOption, c
 	if bad != nil {
 		return Found[T]{}, &Error{Refusal: *bad}
 	}
-	if err := s.client.needCollections(ctx); err != nil {
+	if err := s.client.needLevel3(ctx, wire.ErrNoCollections); err != nil {
 		return Found[T]{}, err
 	}
 	req := wire.Request{
@@ -172,18 +172,6 @@ func query[T any](ctx context.Context, s *Session, w words, opts []ReadOption, c
 	}
 	found.Value = convert(parseReply(row.Value))
 	return found, nil
-}
-
-// needCollections keeps a query from a node that would take it for a malformed frame.
-func (c *Client) needCollections(ctx context.Context) error {
-	if c.router.Layout().Level >= shard.Level3 {
-		return nil
-	}
-	level, err := c.Level(ctx)
-	if err == nil && level < shard.Level3 {
-		return &Error{Refusal: *wire.ErrNoCollections}
-	}
-	return err
 }
 
 // Type reads a key of any type. The Item has a Value only if that is TypeString.

@@ -85,10 +85,8 @@ func newListening(router *route.Router) (l listening) {
 
 // Subscribe returns a subscription to any number of channels. See Subscription.Add. The context bounds only this call.
 func (s *Session) Subscribe(ctx context.Context, channels ...string) (*Subscription, error) {
-	if level, err := s.client.Level(ctx); err != nil {
+	if err := s.client.needLevel3(ctx, errNoNotifications); err != nil {
 		return nil, err
-	} else if level < shard.Level3 {
-		return nil, invalid("subscriptions need feature level %d, and the cluster is at %d", shard.Level3, level)
 	}
 	sub := &Subscription{client: s.client, inbox: inbox{session: s, ready: make(chan struct{}, 1)}}
 	sub.inbox.open, sub.inbox.end = context.WithCancelCause(s.client.listening.open)

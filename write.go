@@ -57,9 +57,9 @@ func (s *Session) Batch(ctx context.Context, ops ...Op) (Written, error) {
 		return Written{}, err
 	}
 	defer w.recycle()
-	if slices.ContainsFunc(ops, func(o Op) bool { return o.op.Kind == shard.OpCommand }) {
+	if refusal := s.client.tooNew(ops); refusal != nil {
 		// Any other error is left for the write to meet, which knows how to word it.
-		if err := s.client.needCollections(ctx); errors.Is(err, ErrInvalid) {
+		if err := s.client.needLevel3(ctx, refusal); errors.Is(err, ErrInvalid) {
 			return Written{}, err
 		}
 	}
@@ -87,6 +87,14 @@ func (s *Session) BatchAsync(done func(Written, error), ops ...Op) {
 		return
 	}
 	defer w.recycle()
+	if s.client.tooNew(ops) != nil { // A node must be asked first.
+		own := slices.Clone(ops)
+		for i := range own {
+			own[i].op.Value = bytes.Clone(own[i].op.Value)
+		}
+		go func() { done(s.Batch(context.Background(), own...)) }()
+		return
+	}
 	var to route.Receiver = writtenFunc(done)
 	if w.req.Write.Repeat {
 		to = namedFunc(done)

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"testing"
 
+	goclient "github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
@@ -164,6 +165,20 @@ func TestUpgradeFromTheLastReleaseFailsNoRequest(t *testing.T) {
 	})
 }
 
+// wantNewWritesRefused takes a client of a cluster below level 3.
+func wantNewWritesRefused(t *testing.T, client *goclient.Client) {
+	for _, op := range []goclient.Op{goclient.HIncrByOp("hash", "n", 1), goclient.PublishOp("channel", nil)} {
+		async := make(chan error, 1)
+		client.BatchAsync(func(_ goclient.Written, err error) { async <- err }, op)
+		_, direct := client.Batch(t.Context(), op)
+		for _, err := range []error{direct, <-async} {
+			if !errors.Is(err, goclient.ErrInvalid) || !strings.Contains(err.Error(), "feature level 3") {
+				t.Errorf("a write of level 3 got %v", err)
+			}
+		}
+	}
+}
+
 func testUpgrade(t *testing.T, release string, shape devcluster.Options, upgrade func(*nemesis)) {
 	shape.Binary, shape.Shards, shape.Controls, shape.Fanout = filepath.Join(release, "cascade"), 4, 3, 2
 	cluster := devclustertest.Start(t, shape)
@@ -189,6 +204,7 @@ func testUpgrade(t *testing.T, release string, shape devcluster.Options, upgrade
 			}))
 		}
 		wantLevel(shard.Level1)
+		wantNewWritesRefused(t, client)
 		upgrade(n)
 		n.awaitStatus("Feature level 3\n")
 		wantLevel(shard.Level3)
