@@ -10,11 +10,12 @@ const clustered = mode === "cluster";
 const open = () => (clustered ? new Cluster([{ host: "127.0.0.1", port }]) : new Redis(port, "127.0.0.1"));
 const [client, subscriber] = [open(), open()];
 await client.ping();
-const keys = new Set();
-for (const server of clustered ? client.nodes("master") : [client]) {
-  for await (const page of server.scanStream({ count: 50 })) page.forEach((key) => keys.add(key));
+const scan = async (server) => new Set((await server.scanStream({ count: 50 }).toArray()).flat());
+if (clustered) {
+  for (const owner of client.nodes("master")) await assert.rejects(scan(owner), /may not know every owner/);
+} else {
+  assert.equal((await scan(client)).size, 1000);
 }
-assert.equal(keys.size, 1000);
 await subscriber.subscribe("io:a", "io:b");
 const heard = once(subscriber, "message");
 await client.publish("io:b", "hello");
