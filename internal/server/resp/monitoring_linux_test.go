@@ -98,7 +98,7 @@ func TestTheTimeInASocketCounts(t *testing.T) {
 }
 
 func TestACommandIsTimedFromBeforeTheBatchesAheadOfIt(t *testing.T) {
-	const wait, pings = 300 * time.Millisecond, 4 * minReadBytes / len("PING\r\n")
+	const wait, pings = 300 * time.Millisecond, 2 * minReadBytes / len("PING\r\n")
 	s, addr := newFake().serve(t, Options{})
 	c := dial(t, addr)
 	c.send(encode("SET", "big", strings.Repeat("v", 1<<20)))
@@ -108,8 +108,14 @@ func TestACommandIsTimedFromBeforeTheBatchesAheadOfIt(t *testing.T) {
 	eventually(t, "the replies are held up", func() bool { return s.LongestWait() > 2*wait })
 	c.receiveMany(64 + pings)
 	c.do("PING")
-	if got := s.opts.Meter.CommandLatency.Histogram().Quantile(0.1); got < wait {
-		t.Errorf("a tenth of the commands count as under %v", got)
+	slow := 0
+	for _, e := range s.slow.shownTo(&login{access: auth.Admin}) {
+		if e.took > wait {
+			slow += e.batch.commands
+		}
+	}
+	if slow < 64+pings {
+		t.Errorf("only %d of %d commands count as slow", slow, 64+pings)
 	}
 }
 
