@@ -33,6 +33,7 @@ type process struct {
 	paused  bool
 	space   wire.Space
 	leaving bool
+	wasBusy bool
 	heard   restart // The store's last that it knows of.
 	leaveBy moment  // Set once the core knows that it is leaving.
 
@@ -127,7 +128,7 @@ func (p *process) endStep() {
 	for _, frame := range p.lent {
 		clear(frame) // A real link uses its buffer again.
 	}
-	p.lent = nil
+	p.lent, p.wasBusy = nil, p.wasBusy || p.core.Busy()
 	p.indexed, p.mostIndexed = 0, max(p.mostIndexed, p.indexed)
 	if p.node.machine != nil {
 		p.chargeStep()

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
 // In these stories a node looks worse than it is, and must keep its place.
@@ -38,9 +36,9 @@ const stallsOnAStarvedMachine = `
 func TestAStarvedMachineStillRepairsAStall(t *testing.T) { tell(t, stallsOnAStarvedMachine) }
 
 func TestAStarvedTakeoverEndsWithinFourSeconds(t *testing.T) {
-	bug := knownbug.Open(t, "starved-takeover-takes-two-swaps")
+	t.Parallel()
 	if err := Play(stallsOnAStarvedMachine, 83, traceOutput(t)); err != nil {
-		bug.Error(err)
+		t.Error(err)
 	}
 }
 

@@ -96,3 +96,6 @@ func (c *Core) describeCopy(u *unit, status *wire.CopyStatus) {
 	u.set.Describe(status)
 	u.branch.Describe(status)
 }
+
+// Busy reports that this node is short of processor time.
+func (c *Core) Busy() bool { return c.host.Peers.Busy() }

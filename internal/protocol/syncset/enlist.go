@@ -28,7 +28,7 @@ func (l loss) gone() bool { return l != notLost && l != shardSilent && l != prim
 func (s *Set) mayEnlist() bool {
 	c := s.copy
 	return s.host.Level >= shard.Level2 && s.leader.epoch == c.Config().Epoch && s.leader.matched == c.Last() && c.InGeneration() &&
-		(s.cohort.large() || !s.host.Layout.InOneRegion(shard.Nodes(c.Config().Members)))
+		(s.cohort.large() || s.host.Peers.Busy() || !s.host.Layout.InOneRegion(shard.Nodes(c.Config().Members)))
 }
 
 // survivors returns this node, and the other secondary if that answers.
@@ -84,7 +84,7 @@ func (s *Set) secondSwapCost(members []shard.Member) time.Duration {
 	for _, m := range members[1:] {
 		longest = max(longest, s.host.Peers.Get(m.Node).RoundTrip())
 	}
-	return nearSwap + swapTrips*longest + s.cohort.backlog()/2
+	return nearSwap + swapTrips*longest + s.cohort.backlog()/2 + s.host.Peers.Slack()
 }
 
 // fill adds the best followers that answer to some members. It reports false if it will not get a full set.

@@ -136,7 +136,7 @@ func (s *Set) reviewPrimary() {
 	members := []shard.Member{s.host.Self, config.Primary()}
 	var full []shard.Member
 	var enlisting bool
-	if reason.gone() && !doubt.excused && !s.defersTo(other, witness) {
+	if reason.gone() && !s.defersTo(other, witness) {
 		full, enlisting = s.enlist()
 	} else if doubt.excused {
 		s.prepareTakeover()
