@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/protocol/pace"
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -53,6 +54,8 @@ type forwarder struct {
 	connection lane
 	lines      map[shard.ID]*line // Those that have writes.
 	configs    []shard.Config
+	refusals   []pace.Refusals // Of each node.
+	order      stream
 }
 
 // line is a forwarder's writes to one shard.
@@ -66,6 +69,7 @@ type line struct {
 func (s *slice) forward(region shard.Region) {
 	forwarders, _ := s.layout.Forwarders(0, region)
 	f := &forwarder{slice: s, node: s.byID[forwarders[0]], lines: map[shard.ID]*line{}, configs: make([]shard.Config, len(s.truths))}
+	f.refusals, f.order = make([]pace.Refusals, len(s.nodes)), s.seed.stream(string(region), "forwarder")
 	k := s.newClient(region)
 	k.every(time.Second*time.Duration(len(world.Regions))/sliceWrites, func() {
 		if s.unloaded {
@@ -85,7 +89,12 @@ func (f *forwarder) flush() {
 		return
 	}
 	batches := make([][]*write, len(f.nodes))
-	for _, id := range slices.Sorted(maps.Keys(f.lines)) {
+	ids := slices.Sorted(maps.Keys(f.lines))
+	if slices.ContainsFunc(f.refusals, func(r pace.Refusals) bool { return r.Rationed() }) {
+		// Shards come back in order, which a real forwarder's tries do not follow.
+		f.order.rng.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	}
+	for _, id := range ids {
 		l := f.lines[id]
 		if due := f.due(id, l); len(due) > 0 {
 			batches[l.to.node.index] = append(batches[l.to.node.index], due...)
@@ -105,19 +114,28 @@ func (f *forwarder) due(id shard.ID, l *line) []*write {
 	if f.learn(f.node.process.core.Config(id)); f.configs[id].Epoch == 0 {
 		return nil
 	}
-	if to := f.byID[f.configs[id].Primary().Node].process; to != l.to {
+	primary := f.byID[f.configs[id].Primary().Node]
+	refusals := &f.refusals[primary.index]
+	if to := primary.process; to != l.to {
 		l.waiting = append(slices.SortedFunc(maps.Keys(l.sent), func(a, b *write) int { return cmp.Compare(a.since, b.since) }), l.waiting...)
 		l.to, l.sent, l.nextTry = to, map[*write]bool{}, min(l.nextTry, f.now)
 	}
 	for len(l.waiting) > 0 && f.now.sub(l.waiting[0].since) > placeWithin {
 		l.waiting = l.waiting[1:]
 	}
-	if l.to == nil || len(l.waiting) == 0 || f.now < l.nextTry {
+	if len(l.waiting) == 0 || f.now < l.nextTry || !refusals.Admit(id, f.instant()) {
+		return nil
+	}
+	if l.to == nil { // The dial fails.
+		refusals.Refused(id, f.instant())
 		return nil
 	}
 	due := l.waiting
 	if l.nextTry != 0 {
 		due, l.nextTry = due[:1], f.now.add(retryEvery)
+	}
+	if len(due) > 1 && !refusals.Admit(id, f.instant()) {
+		due = due[:1]
 	}
 	for _, w := range due {
 		l.sent[w] = true
@@ -129,8 +147,11 @@ func (f *forwarder) due(id shard.ID, l *line) []*write {
 func (f *forwarder) learn(config shard.Config) {
 	if config.Epoch > f.configs[config.Shard].Epoch {
 		f.configs[config.Shard] = config
+		f.refusals[f.byID[config.Primary().Node].index].Changed(config.Shard)
 	}
 }
+
+func (f *forwarder) instant() shard.Instant { return shard.Instant(f.now) }
 
 func (f *forwarder) send(p *process, writes []*write) {
 	to, delay, answeredAt := p.node, f.delay(f.node.Region, p.node.Region), moment(0)
@@ -146,14 +167,19 @@ func (f *forwarder) send(p *process, writes []*write) {
 					answeredAt = f.now
 					to.charge(framePrice, 1)
 				}
-				f.after(delay, func() { f.take(w, r) })
+				f.after(delay, func() { f.take(w, to, r) })
 			})
 		}
 	}
 	f.after(delay, func() { p.inputFrom(&f.connection, deliver) })
 }
 
-func (f *forwarder) take(w *write, r syncset.Result) {
+func (f *forwarder) take(w *write, from *node, r syncset.Result) {
+	if refusals := &f.refusals[from.index]; r.Refusal == nil {
+		refusals.Confirmed(w.shard, f.instant())
+	} else if r.Refusal.Code != wire.Overloaded {
+		refusals.Refused(w.shard, f.instant())
+	}
 	f.learn(r.Config)
 	if r.Refusal == nil && !w.done {
 		w.done, f.confirmed = true, f.confirmed+1

@@ -42,6 +42,7 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 	}
 	if response.Code == wire.OK {
 		r.succeed(c, p, response, now)
+		r.easeRation(c, p, now)
 	} else if c.settle(p) {
 		c.last = &Error{Refusal: response.Refusal, Node: p.ID}
 		r.refused(c, p, response, now)

@@ -60,6 +60,7 @@ type peer struct {
 	window   window
 	inWindow int // Open prompt writes that a forwarder has let out to it.
 	flood    flood
+	refusals pace.Refusals
 }
 
 // connection is one link.Conn's life, from before the dial.

@@ -28,6 +28,9 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 		r.rest(c, firstWritePause, now)
 		return
 	}
+	if r.awaitsRation(c, p, now) {
+		return
+	}
 	if c.unsure && !c.repeat {
 		c.markRepeat()
 	}
@@ -92,7 +95,9 @@ func (r *Router) writeDue(c *call, now shard.Instant) {
 
 // writeFailed handles a refusal by p, or the end of its connection. Another way is for the search to find.
 func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
-	p.leaveDirect(c, now)
+	if p.leaveDirect(c, now); r.rations(c) {
+		p.refusals.Refused(c.shard, now)
+	}
 	if c.last.Code == wire.Unavailable && (!c.forwarded || !p.held(c.sentAt, now)) {
 		r.doubtClock(p, now)
 	}
@@ -130,6 +135,9 @@ func (r *Router) learn(config shard.Config, now shard.Instant) {
 	}
 	r.markUnseated(old, true)
 	r.markUnseated(config, false)
+	if p := r.primary(config.Shard); p != nil {
+		p.refusals.Changed(config.Shard)
+	}
 	writes := &r.gates[config.Shard].writes
 	if old.Primary().Node == config.Primary().Node {
 		return
