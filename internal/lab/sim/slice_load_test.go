@@ -147,7 +147,7 @@ func (f *forwarder) due(id shard.ID, l *line) []*write {
 func (f *forwarder) learn(config shard.Config) {
 	if config.Epoch > f.configs[config.Shard].Epoch {
 		f.configs[config.Shard] = config
-		f.refusals[f.byID[config.Primary().Node].index].Changed(config.Shard)
+		f.refusals[f.byID[config.Primary().Node].index].Changed(config.Shard, f.instant())
 	}
 }
 
@@ -175,12 +175,12 @@ func (f *forwarder) send(p *process, writes []*write) {
 }
 
 func (f *forwarder) take(w *write, from *node, r syncset.Result) {
-	if refusals := &f.refusals[from.index]; r.Refusal == nil {
-		refusals.Confirmed(w.shard, f.instant())
-	} else if r.Refusal.Code != wire.Overloaded {
-		refusals.Refused(w.shard, f.instant())
-	}
 	f.learn(r.Config)
+	if refusals := &f.refusals[from.index]; r.Refusal != nil && r.Refusal.OfEveryWrite() && f.configs[w.shard].Primary().Node == from.ID {
+		refusals.Refused(w.shard, f.instant())
+	} else {
+		refusals.Served(f.instant())
+	}
 	if r.Refusal == nil && !w.done {
 		w.done, f.confirmed = true, f.confirmed+1
 		f.gap, f.confirmedAt = max(f.gap, f.now.sub(f.confirmedAt)), f.now

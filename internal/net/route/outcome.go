@@ -42,7 +42,6 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 	}
 	if response.Code == wire.OK {
 		r.succeed(c, p, response, now)
-		r.easeRation(c, p, now)
 	} else if c.settle(p) {
 		c.last = &Error{Refusal: response.Refusal, Node: p.ID}
 		r.refused(c, p, response, now)
@@ -50,6 +49,9 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 	// This comes last, since a new config reroutes writes, and would take the
 	// attempt that was just refused for one whose fate is unknown.
 	r.learn(response.Config, now)
+	if r.rations(c) {
+		r.reviewRation(c.shard, p, &response.Refusal, now)
+	}
 }
 
 func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.Instant) {
@@ -81,6 +83,9 @@ func (r *Router) lost(c *call, p *peer, why Error, now shard.Instant) {
 	final := c.plan.Node != "" || !retriable(why.Code)
 	if why.Node = p.ID; final || c.last == nil || c.last.Cause != nil {
 		c.last = &why // A node's own refusal says more than a broken connection.
+	}
+	if r.rations(c) {
+		p.refusals.Refused(c.shard, now)
 	}
 	switch {
 	case final:

@@ -13,7 +13,7 @@ func (r *Router) rations(c *call) bool {
 
 // awaitsRation makes a write wait if p may get no more tries for now, and reports whether it does.
 func (r *Router) awaitsRation(c *call, p *peer, now shard.Instant) bool {
-	if !r.rations(c) || p.refusals.Admit(c.shard, now) {
+	if c.rationed = r.rations(c) && !p.refusals.Admit(c.shard, now); !c.rationed {
 		return false
 	}
 	if c.setBack = true; c.last == nil {
@@ -23,9 +23,16 @@ func (r *Router) awaitsRation(c *call, p *peer, now shard.Instant) bool {
 	return true
 }
 
-// easeRation follows a call that p has answered, and sends what has waited if that ends the ration.
-func (r *Router) easeRation(c *call, p *peer, now shard.Instant) {
-	if r.rations(c) && p.refusals.Confirmed(c.shard, now) {
-		r.reroute(func(id shard.ID) bool { return r.primary(id) == p }, now)
+// reviewRation follows p's answer to a write, and sends what has waited if that ends the ration.
+// So does an answer that names another primary, which other shards may have no other way to learn of.
+func (r *Router) reviewRation(id shard.ID, p *peer, answer *wire.Refusal, now shard.Instant) {
+	if answer.OfEveryWrite() && r.primary(id) == p {
+		p.refusals.Refused(id, now)
+	} else if p.refusals.Served(now) {
+		for _, c := range r.calls.all() {
+			if c.rationed && r.primary(c.shard) == p {
+				r.sendWrite(c, now)
+			}
+		}
 	}
 }

@@ -29,7 +29,12 @@ func TestAForwardersAttemptsDoNotGrowWithThePrimarysShards(t *testing.T) {
 		}
 		return results
 	}
-	primary.behave(refusing(wire.Unavailable))
+	primary.behave(func(req *wire.Request, response *wire.Response) bool {
+		if req.Verb == wire.Change {
+			response.Refusal = *wire.RefuseEveryWrite("as told")
+		}
+		return true
+	})
 	writeAll()
 	before, began := len(primary.seen()), time.Now()
 	for _, result := range writeAll() {

@@ -95,9 +95,7 @@ func (r *Router) writeDue(c *call, now shard.Instant) {
 
 // writeFailed handles a refusal by p, or the end of its connection. Another way is for the search to find.
 func (r *Router) writeFailed(c *call, p *peer, now shard.Instant) {
-	if p.leaveDirect(c, now); r.rations(c) {
-		p.refusals.Refused(c.shard, now)
-	}
+	p.leaveDirect(c, now)
 	if c.last.Code == wire.Unavailable && (!c.forwarded || !p.held(c.sentAt, now)) {
 		r.doubtClock(p, now)
 	}
@@ -136,7 +134,7 @@ func (r *Router) learn(config shard.Config, now shard.Instant) {
 	r.markUnseated(old, true)
 	r.markUnseated(config, false)
 	if p := r.primary(config.Shard); p != nil {
-		p.refusals.Changed(config.Shard)
+		p.refusals.Changed(config.Shard, now)
 	}
 	writes := &r.gates[config.Shard].writes
 	if old.Primary().Node == config.Primary().Node {

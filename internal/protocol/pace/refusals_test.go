@@ -25,7 +25,7 @@ func (f *forwarding) beat(works func(shard.ID) bool) (confirmed, refused int) {
 	}
 	for _, id := range sent {
 		if works(id) {
-			f.Confirmed(id, f.now)
+			f.Served(f.now)
 			confirmed++
 		} else {
 			f.Refused(id, f.now)
@@ -66,14 +66,13 @@ func TestStuckShardsDoNotKeepOthersWaiting(t *testing.T) {
 	const shards, changed = 1024, 7
 	f := allRefused(shards)
 	f.beat(below(0))
-	if f.Changed(changed); !f.Admit(shards, f.now) || !f.Admit(changed, f.now) {
-		t.Error("a shard that its config's primary has never refused got no try")
+	if !f.Admit(shards, f.now) {
+		t.Error("a shard that was never refused got no try")
 	}
-	f.Confirmed(shards, f.now)
-	for range 100 {
-		if !f.Admit(shards, f.now) {
-			t.Fatal("a shard that works is rationed")
-		}
+	f.Changed(changed, f.now)
+	f.beat(below(0))
+	if confirmed, _ := f.beat(func(id shard.ID) bool { return id == changed }); confirmed != 1 {
+		t.Error("a shard with a new config got no second try")
 	}
 }
 

@@ -143,11 +143,11 @@ func (s *Set) admit(w *shard.Write) *wire.Refusal {
 	id, p := s.copy.ID, s.primary
 	switch {
 	case s.host.Err != nil || !s.Leads():
-		return wire.Refuse(wire.Unavailable, "%s is not the primary of shard %d", s.host.Self.Node, id)
+		return wire.RefuseEveryWrite("%s is not the primary of shard %d", s.host.Self.Node, id)
 	case p.blocked():
-		return wire.Refuse(wire.Unavailable, "shard %d commits nothing: %s", id, p.problem())
+		return wire.RefuseEveryWrite("shard %d commits nothing: %s", id, p.problem())
 	case p.receipts == nil:
-		return wire.Refuse(wire.Unavailable, "the new primary of shard %d is still reading the ids of recent writes", id)
+		return wire.RefuseEveryWrite("the new primary of shard %d is still reading the ids of recent writes", id)
 	case p.renewing() || p.lockedAgainst(w):
 		return wire.Refuse(wire.Unavailable, "shard %d takes no writes until `cascade restore` has finished; if that was interrupted, run it with --resume", id)
 	case p.lacksLevel(w):
