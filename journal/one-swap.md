@@ -36,7 +36,7 @@ The gap stayed at 3.1 to 3.6 s in both, so about half of it comes after the sync
 **What failed.**
 
 - **A fixed wait of 300 ms for the joiners** outlasted the better successor's head start, so the other secondary won. The wait is now about what a second swap would take.
-- **Enlisting in one region.** A joiner with a slow disk paid for one more fsync, and a swap there takes milliseconds. So only sync sets of several regions enlist, and [large cohorts](large-cohorts.md).
+- **Enlisting in one region.** A joiner with a slow disk paid for one more fsync, and a swap there takes milliseconds. So only sync sets of several regions enlist, [large cohorts](large-cohorts.md), and [busy secondaries](bugs/starved-takeover-takes-two-swaps.md).
 - **A joiner that the primary wanted too** forgot its fsyncs each time the sender changed, and acknowledged to neither. Both send the same entries in one epoch, so it now keeps them.
 
 The simulator used to fail any takeover that added a member. It now fails one that adds a member whose disk lacks a commit, and it still checks the invariant at every commit and swap.

@@ -1,12 +1,14 @@
-# A takeover on starved machines can take over 4 s
+# A takeover on starved machines could take over 4 s
 
-Status: open.
+Status: fixed.
 
-**How it showed.** `TestAStarvedMachineStillRepairsAStall` fails under seed 83, of the first 100. Every node's steps are up to 300 ms late, and the primary pauses. Writes stop for 4.02 s, and the story allows 4. No promise is broken.
+**How it showed.** `TestAStarvedMachineStillRepairsAStall` failed under seed 83, of the first 100. Every node's steps are up to 300 ms late, and the primary pauses. Writes stopped for 4.02 s, and the story allows 4. No promise was broken.
 
-**Cause.** A busy primary gets three times its longest delay, which made the wait 2.9 s. Within one region the successor then takes over and recruits in two swaps, and each of their steps is late too. The second swap cost 0.7 s.
+**Cause.** A busy primary gets three times its longest delay, which made the wait 2.9 s. Within one region the successor then took over and recruited in two swaps, and each of their steps was late too. The second swap cost 0.7 s.
 
-**What was tried.** A busy secondary enlisted its recruit within a region too, and began during that wait. The story then passed all 100 seeds.
-That changes every failover under overload, and it has run with neither the other stories nor real processes, so it is not in the product.
+**Fix.** A busy secondary [enlists](../one-swap.md) its recruit within a region too. Any secondary that enlists begins during a busy primary's grace, and waits longer for the recruit by its own slack.
+It proposes no sooner than before. A joiner holds back acknowledgements only once it is proposed, so a primary that was only late loses no commit to it.
 
-**Test.** `TestAStarvedTakeoverEndsWithinFourSeconds` replays that seed, and is expected to fail.
+The simulator's check of S7 now lets a node that has been busy add members within a region. A first trial had dropped that clause for every node.
+
+**Test.** `TestAStarvedTakeoverEndsWithinFourSeconds` replays that seed.

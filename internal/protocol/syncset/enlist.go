@@ -24,7 +24,7 @@ func (l loss) gone() bool { return l != notLost && l != shardSilent && l != prim
 
 // mayEnlist reports that this log is all of the present primary's line, so that it can cut nothing which a joiner
 // has acknowledged to that one. Before Level2, a rebuild of the control store might not ask a secondary's joiners.
-// In one region a second swap costs less than the joiner's fsync may, unless the cohort is large.
+// In one region a second swap costs less than the joiner's fsync may, unless the cohort is large or this node is busy.
 func (s *Set) mayEnlist() bool {
 	c := s.copy
 	return s.host.Level >= shard.Level2 && s.leader.epoch == c.Config().Epoch && s.leader.matched == c.Last() && c.InGeneration() &&
