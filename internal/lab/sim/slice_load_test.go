@@ -179,7 +179,7 @@ func (f *forwarder) take(w *write, from *node, r syncset.Result) {
 	if refusals := &f.refusals[from.index]; r.Refusal != nil && r.Refusal.OfEveryWrite() && f.configs[w.shard].Primary().Node == from.ID {
 		refusals.Refused(w.shard, f.instant())
 	} else {
-		refusals.Served(f.instant())
+		refusals.Served(w.shard, f.instant())
 	}
 	if r.Refusal == nil && !w.done {
 		w.done, f.confirmed = true, f.confirmed+1

@@ -24,11 +24,11 @@ func (r *Router) awaitsRation(c *call, p *peer, now shard.Instant) bool {
 }
 
 // reviewRation follows p's answer to a write, and sends what has waited if that ends the ration.
-// So does an answer that names another primary, which other shards may have no other way to learn of.
+// An answer that names another primary counts as served, since other shards may have no other way to learn of that.
 func (r *Router) reviewRation(id shard.ID, p *peer, answer *wire.Refusal, now shard.Instant) {
 	if answer.OfEveryWrite() && r.primary(id) == p {
 		p.refusals.Refused(id, now)
-	} else if p.refusals.Served(now) {
+	} else if p.refusals.Served(id, now) {
 		for _, c := range r.calls.all() {
 			if c.rationed && r.primary(c.shard) == p {
 				r.sendWrite(c, now)

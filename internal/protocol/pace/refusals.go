@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -15,24 +16,29 @@ const (
 	beatTries  = 8
 	// A shard is stuck if it is refused, unless its config is younger than settleFor.
 	settleFor = 10 * time.Second
+	// While some shards are served and others refused, each beat has easeTries more than the last, for up to easeFor.
+	easeTries = 2
+	easeFor   = 5 * time.Second
 	// A ration ends once no write has asked for rationLife.
 	rationLife = 3 * time.Second
 )
 
 // Refusals rations a forwarder's attempts at a primary that refuses many shards and serves none. A refusal
 // costs that primary much of what a write does, and it needs the time for its recovery. So a few shards
-// try for all, until one is served. The zero value admits everything.
+// try for all, until their tries are served. The zero value admits everything.
 type Refusals struct {
 	servedAt shard.Instant
 	shards   map[shard.ID]lastTry // Since then.
 
 	beatEndsAt             shard.Instant // Zero unless there is a ration.
 	stuckTries, otherTries int           // Left in this beat.
+	refusedBeat            shard.Instant // The end of the latest beat with a refused try.
+	easedAt                shard.Instant // When the first shard was served, or zero.
 }
 
 type lastTry struct {
 	beatEndsAt, settlesAt shard.Instant
-	stuck                 bool
+	stuck, served         bool
 }
 
 // Rationed reports that some writes may have to wait.
@@ -46,11 +52,15 @@ func (r *Refusals) Admit(id shard.ID, now shard.Instant) bool {
 	if r.Rationed() && now.Sub(r.beatEndsAt) > rationLife {
 		*r = Refusals{}
 	}
-	if !r.Rationed() {
+	if !r.Rationed() || r.shards[id].served {
 		return true
 	}
 	if now >= r.beatEndsAt {
-		r.beatEndsAt, r.stuckTries, r.otherTries = now.Add(rationBeat), beatTries, beatTries
+		tries := beatTries
+		if r.easedAt != 0 {
+			tries += easeTries * int(now.Sub(r.easedAt)/rationBeat)
+		}
+		r.beatEndsAt, r.stuckTries, r.otherTries = now.Add(rationBeat), tries, tries
 	}
 	last, left := r.shards[id], &r.otherTries
 	if last.stuck {
@@ -71,7 +81,8 @@ func (r *Refusals) Refused(id shard.ID, now shard.Instant) {
 		r.shards = make(map[shard.ID]lastTry)
 	}
 	last := r.shards[id]
-	last.stuck = now >= last.settlesAt
+	last.stuck, last.served = now >= last.settlesAt, false
+	r.refusedBeat = max(r.refusedBeat, last.beatEndsAt)
 	if r.shards[id] = last; !r.Rationed() && len(r.shards) >= manyShards && now.Sub(r.servedAt) >= rationAfter {
 		r.beatEndsAt = now
 	}
@@ -85,7 +96,15 @@ func (r *Refusals) Changed(id shard.ID, now shard.Instant) {
 }
 
 // Served notes any other answer to a write. It reports whether that has ended a ration.
-func (r *Refusals) Served(now shard.Instant) (ended bool) {
+func (r *Refusals) Served(id shard.ID, now shard.Instant) (ended bool) {
+	if r.Rationed() {
+		// A refusal comes back sooner than a confirmation, so any from this try's beat is known by now.
+		r.easedAt = cmp.Or(r.easedAt, now)
+		if r.shards[id].beatEndsAt <= r.refusedBeat && now.Sub(r.easedAt) < easeFor {
+			r.shards[id] = lastTry{served: true}
+			return false
+		}
+	}
 	ended = r.Rationed()
 	*r = Refusals{servedAt: now}
 	return ended

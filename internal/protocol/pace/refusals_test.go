@@ -24,11 +24,14 @@ func (f *forwarding) beat(works func(shard.ID) bool) (confirmed, refused int) {
 		}
 	}
 	for _, id := range sent {
-		if works(id) {
-			f.Served(f.now)
-			confirmed++
-		} else {
+		if !works(id) {
 			f.Refused(id, f.now)
+		}
+	}
+	for _, id := range sent {
+		if works(id) {
+			f.Served(id, f.now)
+			confirmed++
 		}
 	}
 	return confirmed, len(sent) - confirmed
@@ -89,5 +92,18 @@ func TestARationThatNobodyNeedsEnds(t *testing.T) {
 	f := allRefused(1024)
 	if f.Admit(0, f.now.Add(2*rationLife)); f.Rationed() {
 		t.Error("it lasts")
+	}
+}
+
+func TestARationEasesWhileOnlySomeShardsAreBack(t *testing.T) {
+	const shards, back = 1024, 400
+	f := allRefused(shards)
+	for range easeFor/rationBeat + 1 {
+		if _, refused := f.beat(below(back)); refused > shards/10 {
+			t.Fatalf("%d tries were refused in a beat", refused)
+		}
+	}
+	if confirmed, _ := f.beat(below(back)); confirmed != back {
+		t.Errorf("%d of %d sound shards were written", confirmed, back)
 	}
 }
