@@ -38,7 +38,7 @@ The members' machines are full throughout. A bill by kind of work showed that th
 - 10 to 20% went to [the index of request ids](index-after-a-restart.md).
 - Each stale follower on the same machine may take an eighth for its ticks.
 
-One message for a cohort's inquiry would save about 2 s of the 20, so it was not built. One retry for each primary should come first.
+One message for a cohort's inquiry would save about 2 s of the 20, so it was not built. [Fewer tries for each primary](tries-for-a-cohort.md) came first.
 
 ## What was wrong
 

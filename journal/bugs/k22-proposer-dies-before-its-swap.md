@@ -30,3 +30,6 @@ Nor can the swap that only clears an intent go without one. It keeps the members
 The random mixture of faults can still meet it, if it kills the control members in the moment between a primary's last answer from the store and its swap, and then kills that primary. The swap that clears a withdrawn intent is such a one.
 `TestFaults` reports such a run as this bug, if a node logged the wait during that fault, and every check holds outside it. The other scenarios stay strict.
 A shard that moves changes its members often, and `faulty-move` met the wait under a seed that draws this fault. The seed that CI plays pauses a primary instead.
+
+The wait could be made rarer from the store's side, if a control member proved by a note in shared memory that it has not gone back, as a node does. That too was tried only on paper.
+The note would have to be written between etcd's fsync and its acknowledgement, and a note that lags proves nothing of the last swap, which is the one in question. Nor would it outlast a power loss.

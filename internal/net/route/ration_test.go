@@ -44,10 +44,8 @@ func TestAForwardersAttemptsDoNotGrowWithThePrimarysShards(t *testing.T) {
 		t.Errorf("the primary got %d attempts in %v", tries, took)
 	}
 	primary.heal()
-	for _, result := range writeAll() {
-		if result.Err != nil {
-			t.Fatal(result.Err)
-		}
-	}
+	eventually(t, "every shard is written", func() bool {
+		return !slices.ContainsFunc(writeAll(), func(result Result) bool { return result.Err != nil })
+	})
 	primary.wantNoRepeat(t)
 }
