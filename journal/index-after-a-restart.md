@@ -53,8 +53,8 @@ The wait still grows with the write rate. Nearly all writes have new ids, and ne
 
 ## With 1,024 shards
 
-Now that [refused writes are rationed](tries-for-a-cohort.md), this is most of the wait for writes. Under seed 1, 99% of the shards took writes after 11.5 s when the index cost nothing, and 73% did after 31 s when it had its price.
-With no writes at all it still took until 23.6 s, since the index gets only 11 to 32% of the machine. Two ways around it were tried on paper, and neither was built.
+These figures are from when the index was still read in the steps. With [refused writes rationed](tries-for-a-cohort.md), it was most of the wait for writes. Under seed 1, 99% of the shards took writes after 11.5 s when the index cost nothing, and 73% did after 31 s when it had its price.
+With no writes at all it still took until 23.6 s, since the index got only 11 to 32% of the machine. Two ways around it were tried on paper, and neither was built.
 
 - **Let a first attempt pass.** A write without `Repeat` that comes over a connection to a new process seems to be younger than that process's log. But a paused forwarder can hold it while its repeat commits by another way, and deliver it after the restart. It would then apply twice.
 - **Read the last minute first.** A first attempt's deadline (W4) puts any repeat of it in the last 60 to 90 s, so it could pass after a third or a half of the work. But the index is built oldest first, and applying once would rest on a second limit, which spans the clocks of two runs.
