@@ -36,12 +36,23 @@ With it, all four seeds first serve after 12 to 17 s. But two are then worse by 
 | 1,024 | 19.7, 19.4, 18.9, 20.7 | 13.7, 12.3, 22.7, 25.0 | 33.1, 34.4, 36.5, 34.1 |
 | 4,096 | Not run | Nothing served by 29 s, under two seeds | |
 
-These are seeds 101 to 104 of `TestSlice`, without the checks after each step, and from before the index was read beside the steps. The last row ran with the second design, and was stopped early. The target is 15% over one shard's time. For reads, 86 shards meet it, and the others miss it.
+These are seeds 101 to 104 of `TestSlice`, without the checks after each step, and from before the index was read beside the steps. The last row ran with the second design, and was stopped early. The target is 15% over one shard's time. For reads, 86 shards meet it under these seeds, and the others miss it.
 
 - **1,024 shards.** Under seed 1, refusals now take under a tenth before the takeover. The machine is still full, of work for each shard: about 25% for ticks, up to 30% for reading 60 followers' reports, 10 to 20% for intents and the store's records, and 11 to 14% for the index.
   A forwarder that starts after the primary also sends its whole backlog before it sees a refusal, which took 45% for a second under seed 103.
 - **4,096 shards.** The same work is four times as much. The first takeovers came after 16 and 18 s, only half of the shards had had one by 29 s, and one seed had split. This needs one inquiry, report and record for a cohort.
 - **Writes.** They wait for [the index of request ids](index-after-a-restart.md). Shards that have theirs take writes, which fill the machine, so the last shard is later than a lone one would be.
+
+## New seeds, with the index beside the steps
+
+| Shards | Reads, seeds 105 and 106 | 99% of shards take writes |
+|---|---|---|
+| 1 | 10.2, 8.5 | 16.5, 17.4 |
+| 86 | 10.5, 10.4 | 19.4, 23.3 |
+| 1,024 | –, – | 28.6, – |
+
+So 86 shards miss the target under one seed, and 1,024 still need not recover. Under seed 105 all copies served from 16 s, and from 22 s on about a tenth or more did not. Under seed 106 recruiting took 5 s, and the cohort split into five sync sets.
+The index now takes about 20 to 30% of the machine during the recovery, where it took 11 to 14%, which may have used up what the ration saved. These seeds were not run with either change alone, so that is not shown.
 
 ## The price
 
