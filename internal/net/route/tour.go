@@ -10,14 +10,13 @@ import (
 // In a large group, a read's passes keep to the same few followers. While those refuse, the router
 // tours the others with a spare copy of the read, so the callers' timeouts do not matter.
 
-// Visits that dial, and whole rounds, are this share of the outage's length apart, from extraDialGap to calmDialGap.
+// Visits are this share of the outage's length apart, from extraDialGap to calmDialGap.
 const tourShare = 8
 
 // tour is a group's round of visits.
 type tour struct {
 	visited []*peer
 	lastAt  shard.Instant
-	nextAt  shard.Instant
 }
 
 // visitNext tries one more node for a read whose pass has ended, if it is time for that.
@@ -28,7 +27,7 @@ func (r *Router) visitNext(c *call, now shard.Instant) {
 	}
 	t, lasted := &g.tour, now.Sub(since)
 	if len(g.order) <= smallGroup || c.last == nil || c.last.Code != wire.Stale && c.last.Code != wire.NoCopy ||
-		lasted < tourAfter || now < t.nextAt {
+		lasted < tourAfter || now.Sub(t.lastAt) < min(max(lasted/tourShare, extraDialGap), calmDialGap) {
 		return
 	}
 	if now.Sub(t.lastAt) > DefaultTimeout {
@@ -44,15 +43,11 @@ func (r *Router) visitNext(c *call, now shard.Instant) {
 		tried = append(tried, slices.Repeat([]attempt{{peer: p}}, maxRegionTries)...)
 	}
 	p := r.choose(g, tried, now)
-	rested := now.Add(min(max(lasted/tourShare, extraDialGap), calmDialGap))
 	if p == nil {
-		t.visited, t.nextAt = nil, rested
+		t.visited = nil
 		return
 	}
 	if r.mayDial(p, now) {
-		if p.conn == nil {
-			t.nextAt = rested
-		}
 		t.visited, t.lastAt = append(t.visited, p), now
 		r.visit(c, g, p, now)
 	}

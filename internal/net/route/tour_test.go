@@ -27,23 +27,3 @@ func TestReadsFindTheFreshFollowerBehindFourStaleOnes(t *testing.T) {
 		})
 	}
 }
-
-// Those are mostly the nodes that the passes have just tried.
-func TestATourSpendsNoTimeOnNodesThatAreOpen(t *testing.T) {
-	t.Parallel()
-	r := newFakeClusterOf(t, smallGroup+1).dial(t, Options{})
-	r.mu.Lock()
-	defer r.unlock()
-	g, now := r.groups[0], r.now()
-	for _, p := range g.order {
-		r.connect(p, now)
-	}
-	c := r.newCall(get("k"), Plan{}, nil, now.Add(-tourAfter))
-	c.last = refuse(wire.Stale, "as told")
-	for range 3 * len(g.order) {
-		r.visitNext(c, now)
-	}
-	if r.calls.count != len(g.order) {
-		t.Errorf("%d visits were made at once, want one to each of %d nodes", r.calls.count, len(g.order))
-	}
-}
