@@ -116,7 +116,9 @@ func (c *call) settle(p *peer) bool {
 		if p.inFlight--; c.released && !c.late {
 			p.inWindow--
 		}
-		c.released = false
+		if c.released = false; c.verb == wire.Change {
+			p.share.open--
+		}
 		c.endBriefAttempt()
 	}
 	return a != nil
