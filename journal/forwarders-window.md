@@ -76,3 +76,23 @@ The table flatters the ration, since each row is one run. Two more runs of the c
 The host was busier then, and I did not find whether the stricter test is to blame. In the bad runs the primary gets only a third of the processor. A trace of one showed clients moving to the secondaries, where their repeats cannot be shed. Keeping a client with a silent primary, when its probe through a secondary is confirmed by that same primary, is untried.
 
 The chosen share swings, since clients that are refused together fall silent together. In single seconds, from 3,700 to 39,000 writes were in time. Runs at 100,000 a second nearly filled the generator's processors, and show little.
+
+### A share at the client
+
+I tried to make the clients pace themselves. After a refusal, each kept only as many writes in flight as the primary had let it keep ("route: keep a share of writes in flight to a flooded primary"),
+and then also made no search ("route: search no other way while the primary sheds a flood"). Both commits were reverted.
+
+The rig is the same, with 50,500 writes/s offered for 12 s, and its peak was about 19,000. The host's load average was 30 to 80. Each figure is one run.
+
+| Build | Answered within a second, each second | Requests that ended `UNKNOWN`, in thousands |
+|---|---|---|
+| As chosen above | 1,300, 5,700, 1,000 | 33, 0, 50 |
+| A share | 3,800, 1,400 | 0, 274 |
+| And no search | 2,800 | 204 |
+| And rationing from a round of 250 ms | 4,500, 19,100, 2,700 | 0, 0, 234 |
+
+So the peak can be held, but was once in three runs. The bad runs left more writes `UNKNOWN` than before. The last build also shed 7% of a load of 12,500 a second, all of which the chosen one answered.
+
+In a bad run with the share, the primary spent 15% of its time on handshakes, and served as few as 150 batches of new writes a second. The secondaries' share of the processor rose from 38% to over 50%.
+The likely cause is that the first round passes the 750 ms after which a client dials another member, before any refusal has reached it. Its writes then come back as repeats, which are never shed.
+What is left to try is to tell clients early that the primary is only busy, without refusing anything.

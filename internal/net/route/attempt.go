@@ -116,9 +116,7 @@ func (c *call) settle(p *peer) bool {
 		if p.inFlight--; c.released && !c.late {
 			p.inWindow--
 		}
-		if c.released = false; c.verb == wire.Change {
-			p.share.open--
-		}
+		c.released = false
 		c.endBriefAttempt()
 	}
 	return a != nil

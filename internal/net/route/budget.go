@@ -84,9 +84,6 @@ func (r *Router) backOff(c *call, now shard.Instant) {
 	wait := max(c.last.Wait, overloadPause<<c.overloads)
 	primary := r.primary(c.shard)
 	flooded := primary != nil && primary.flood.refused(&c.last.Refusal, now)
-	if primary != nil && c.last.Node == primary.ID && isFlood(&c.last.Refusal) {
-		primary.share.refused(now)
-	}
 	if c.verb == wire.Change && c.unsure && !r.opts.Forwarder {
 		wait, c.setBack = max(wait, troubledAfter), true
 	} else if flooded || c.overloads >= maxOverloads || !r.budget.spend(now) {

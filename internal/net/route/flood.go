@@ -18,8 +18,6 @@ const floodReason = "the shard's primary gets more writes than it can take"
 // ErrFlood refuses a write in a flood. A client that gets it sheds further writes itself.
 var ErrFlood = &wire.Refusal{Code: wire.Overloaded, Reason: floodReason, Wait: keptQueue}
 
-func isFlood(why *wire.Refusal) bool { return strings.HasPrefix(why.Reason, floodReason) }
-
 // admit returns why a new call must be shed, or nil. It looks at the gate first, which takes no lock.
 func (r *Router) admit(req *wire.Request, g *gate) *wire.Refusal {
 	if req.Late && r.opts.Forwarder { // It waits behind the queue, and not in it.
@@ -46,7 +44,7 @@ func (r *Router) floodRefusal(id shard.ID, now shard.Instant) *wire.Refusal {
 	if p == nil {
 		return nil
 	}
-	if p.flood.takeShed(now) || p.share.full(now) && r.wayOf(id) == p {
+	if p.flood.takeShed(now) {
 		return ErrFlood
 	}
 	if !r.opts.Forwarder || p.conn == nil || !p.window.sheds(len(p.conn.prompt), r.gates[id].writes.queued(), now) {
@@ -71,7 +69,7 @@ type flood struct {
 // refused notes a refusal for overload. It reports a flood that has lasted, in which a retry would only take
 // the place of a write that can still be in time.
 func (f *flood) refused(why *wire.Refusal, now shard.Instant) (lasting bool) {
-	if !isFlood(why) {
+	if !strings.HasPrefix(why.Reason, floodReason) {
 		return false
 	}
 	if now.Sub(f.heardAt) > keptQueue {

@@ -61,7 +61,6 @@ type peer struct {
 	inWindow int // Open prompt writes that a forwarder has let out to it.
 	flood    flood
 	refusals pace.Refusals
-	share    share
 }
 
 // connection is one link.Conn's life, from before the dial.
@@ -135,9 +134,7 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Ins
 	}
 	alone := p.leavesAlone(c, due, now)
 	c.attempts = append(c.attempts, attempt{peer: p})
-	if p.inFlight++; c.verb == wire.Change {
-		p.share.open++
-	}
+	p.inFlight++
 	if len(n.queue) >= 2*maxCalls { // The writer is stuck, and these are mostly dead.
 		n.queue = slices.DeleteFunc(n.queue, func(id wire.CallID) bool { return r.calls.get(id) == nil })
 		slices.Sort(n.queue)

@@ -129,8 +129,7 @@ func (r *Router) pursue(s *search, now shard.Instant) {
 	id, age := s.shards[rand.N(len(s.shards))], now.Sub(since)
 	s.timer.Reset(nextBeat(max(age, 2*slowWrite), now, r.phase).Sub(now))
 	gone := r.wayIsGone(s, now)
-	// A primary that sheds a flood is alive, and a crowd's questions and handshakes would take the rest of its time.
-	if age < slowWrite && !gone || age < stallFor && now < s.way.share.endsAt && !s.unfit && !s.way.down {
+	if age < slowWrite && !gone {
 		return
 	}
 	if p := r.groupOf(id).reader; s.way.inLine() && p != nil && p.conn != nil && p.conn.greeted && r.mayForward(p) {

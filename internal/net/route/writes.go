@@ -54,7 +54,6 @@ func (r *Router) timeWrite(c *call, p *peer, now shard.Instant) {
 	n, trip := p.conn, r.trip(c, p)
 	excess := now.Sub(c.began) - trip
 	if !r.opts.Forwarder {
-		p.share.confirmed()
 		if r.earnDirect(c, excess); !c.setBack {
 			n.excess += (min(excess, troubledAfter) - n.excess) / clientWeight
 		}
