@@ -140,3 +140,24 @@ Full size has 2,048 cores for 48 groups, generators included. Six groups on 257 
 1. Is the peak served on so few cores, and do roles stay put?
 2. How long does a cold start take, with followers that keep one connection to control members of one core?
 3. What do a dying machine every 10 s, a cut region, an absent control store and a full power loss cost?
+
+### The run
+
+Build 6fbc8490 had 378 nodes on 90 machines of two cores, 18 generators of four, and 2,500 direct clients. None of 451 million answers was wrong.
+Six recorders' 437,915 operations passed every check of safety, but one recorder had not finished its last sweep.
+
+**The peak does not fit that share.** Ten generators were over a second late within 36 s, and the worst ended 134 s late. So 55% of reads were served within a second, although 93% of the load was made.
+Four cores a generator was my mistake, since five had been marginal for the same load. But the servers had none to give: they counted 119 of their 180 cores busy, and a plain ping took 14 ms at the median.
+The clients' times therefore say nothing about the faults. The nodes' logs show this:
+
+- Every shard took writes 24 s after the machines were told to start. For a moment, 65 nodes then wrongly said that they could not reach most control members, probably from dials made before those had started.
+- No role changed while the control store was down for 45 s. A few were handed over at other times with no fault.
+- After the full power loss, five groups had their sync sets within 17 s of the restart, and the sixth after 36 s. Its new primary was on a machine whose host took half of its processor time. That node needed 8 s to start, and 10 s for one swap.
+
+So full size should not be tried in this shape. It needs cheaper generators, and fewer packets or [larger nodes](reaching-the-nodes.md).
+
+The simulator runs all 3,000 nodes. A node sends 32 frames a second when idle, and 477 at the peak's writes, where one of 63 nodes sends 32 and 416. It has 12 peers, against 11.
+
+## Question: a power loss after three minutes of load
+
+A restarted member now reads its request ids while the recovery waits. Do all shards then take writes within 10 s?
