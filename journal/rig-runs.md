@@ -161,3 +161,22 @@ The simulator runs all 3,000 nodes. A node sends 32 frames a second when idle, a
 ## Question: a power loss after three minutes of load
 
 A restarted member now reads its request ids while the recovery waits. Do all shards then take writes within 10 s?
+
+### The run
+
+Build 38e49e20, with 60,000 users and the same burst. Everything lost power after 175 s, and twice more 55 s apart. None of the bench's 76 million answers was wrong.
+
+| Seconds from the restart | First | Second | Third |
+|---|---|---|---|
+| The sync set is whole | 5.0 | 5.4 | 7.9 |
+| Every shard has confirmed a write | 7 | 7 | 11 |
+| 99% of reads are served | 14 | 13 | Over 25, when the load ended |
+
+**So two of three keep the 10 s.** The last shard now follows the sync set by 1 to 3 s, where it had taken 6. In the third, the primary's machine was 98% busy, of which its host took a quarter.
+In calm, writes took 20 ms beyond their trips, read p99 was 20 ms, and excess lag p99 45 ms.
+
+I took four of the six recorders' files before those had finished, so they end in the middle of a record. The two whole files pass every check of safety. Three cut ones fail `exact-reads`, 21 times in all, for values that nobody is known to have written.
+A recorder notes a write only when it ends. All but two of the reads that the check lists came in the last 5 s of a file. Those two saw a value that was drawn just as one session fell silent for the rest of the file.
+So I take them for writes that were still open, but the files cannot prove it. Repeat this with whole files.
+
+Seven `CS.SET`s of the recorders stayed unknown through a minute of repeats, although the cluster served for much of it. That is not traced.

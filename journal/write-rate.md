@@ -70,3 +70,8 @@ One set's rate went from 18.9, 19.4 and 15.3 thousand to 24.3, 22.2 and 17.7. In
 
 Nothing was changed for `HGETALL`. In a profile of a busy machine's follower at 6.0 µs a read, parsing and answering took 54%, and the command itself 12%. Sending replies took 11%,
 the pings of rule R6 15%, and Go's scheduler 17%. So all but the answering already costs nearly what Valkey's whole read does. Answering a batch at a time, as `GET` does, might save a fifth.
+
+## Strings, with collections and dated entries
+
+On a quiet machine, 6aa15eee and 38e49e20 ran alternately. With 256 writers on one shard they made 84, 78 and 84 thousand puts a second, against 85, 70 and 79. On 86 shards they made 72, 61 and 72, against 71, 60 and 63.
+The host was short of processors in the later build's second run. The ranges overlap, and do not rule out a loss of 5 to 10%.
