@@ -177,6 +177,9 @@ In calm, writes took 20 ms beyond their trips, read p99 was 20 ms, and excess la
 
 I took four of the six recorders' files before those had finished, so they end in the middle of a record. The two whole files pass every check of safety. Three cut ones fail `exact-reads`, 21 times in all, for values that nobody is known to have written.
 A recorder notes a write only when it ends. All but two of the reads that the check lists came in the last 5 s of a file. Those two saw a value that was drawn just as one session fell silent for the rest of the file.
-So I take them for writes that were still open, but the files cannot prove it. Repeat this with whole files.
+So I take them for writes that were still open, but the files cannot prove it.
+
+To test that, the same build lost power three more times on new machines, 45 s apart, with 6,000 users. All six files were whole, and their 246,748 operations passed every check of safety.
+Every shard confirmed a write within about 7 s each time, and 99% was served after 9, 9 and 11 s. Those losses came after at most two minutes of load.
 
 Seven `CS.SET`s of the recorders stayed unknown through a minute of repeats, although the cluster served for much of it. That is not traced.
