@@ -29,16 +29,16 @@ func (c *claims) note(by shard.Member, claim wire.Claim) {
 	}
 }
 
-// withdrawn returns the nodes of a saved intent that no standing claim names.
+// withdrawn returns the nodes of a saved intent that no claim in force names.
 func (c *claims) withdrawn(saved shard.Intent) []shard.NodeID {
-	standing := c.fixed
+	inForce := c.fixed
 	for _, claim := range c.latest {
 		if !claim.Withdrawn {
-			standing = standing.With(claim.Intent)
+			inForce = inForce.With(claim.Intent)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(saved.Nodes), func(node shard.NodeID) bool {
-		return standing.Covers(shard.Intent{Epoch: saved.Epoch, Nodes: []shard.NodeID{node}})
+		return inForce.Covers(shard.Intent{Epoch: saved.Epoch, Nodes: []shard.NodeID{node}})
 	})
 }
 

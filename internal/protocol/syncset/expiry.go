@@ -18,7 +18,7 @@ func (p *primary) awaitsClocks() bool {
 
 // tellsTime reports that a node is a member whose clock has a vote here.
 func (p *primary) tellsTime(o *other) bool {
-	return o.standing == listed && !p.host.Layout.SameHost(o.Node, p.host.Self.Node)
+	return o.stage == listed && !p.host.Layout.SameHost(o.Node, p.host.Self.Node)
 }
 
 // expireKeys logs a delete for the keys whose time has come.

@@ -49,7 +49,7 @@ func (p *primary) ownDiskHangs() bool {
 // A successor would take as long again to find that out, and would make no proof meanwhile.
 func (p *primary) replacesHungFirst() bool {
 	return !p.search.failed && slices.ContainsFunc(p.others, func(o *other) bool {
-		return o.standing == listed && o.owesFor(choiceWait)
+		return o.stage == listed && o.owesFor(choiceWait)
 	})
 }
 

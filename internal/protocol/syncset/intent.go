@@ -89,7 +89,7 @@ func (s *Set) anticipate() {
 	var joiners []shard.NodeID
 	if s.primary != nil && s.primary.acknowledging() < shard.FullSet { // Otherwise no write waits for the swap.
 		for _, o := range s.primary.others {
-			if o.standing != listed {
+			if o.stage != listed {
 				joiners = append(joiners, o.Node)
 			}
 		}

@@ -89,7 +89,7 @@ func (c *cohort) delayAt(p *peer.Peer) time.Duration {
 // A successor would have to begin with them again.
 func (p *primary) recruitsDelay() (longest time.Duration) {
 	for _, o := range p.others {
-		if o.standing != listed && o.heardAt != 0 {
+		if o.stage != listed && o.heardAt != 0 {
 			longest = max(longest, 2*p.cohort.delayAt(o.peer))
 		}
 	}

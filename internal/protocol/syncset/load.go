@@ -83,7 +83,7 @@ func (p *primary) shedLoad() bool {
 // no better than the last, the loss is everywhere, and the shard stays.
 func (p *primary) noteLoss() {
 	onlyHere := func(o *other) bool {
-		return o.standing == listed && o.peer.Stalls() && !o.peer.Busy()
+		return o.stage == listed && o.peer.Stalls() && !o.peer.Busy()
 	}
 	p.inheritedLoss = p.inheritedLoss && (!p.lasted(p.term.since) || p.host.Peers.Load() > 0)
 	if p.inheritedLoss || p.host.Peers.Slack() > 0 || count(p.others, onlyHere) < shard.FullSet-1 {

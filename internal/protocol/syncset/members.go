@@ -59,7 +59,7 @@ func (p *primary) judge(o *other) {
 	case o.heardAt != 0:
 	case o.Member == p.term.predecessor:
 		patience = primaryPatience // The takeover has waited for it once already.
-	case o.standing == listed && p.inheritedStall:
+	case o.stage == listed && p.inheritedStall:
 		patience = joinPatience // The last primary may have.
 	}
 	switch {
@@ -73,7 +73,7 @@ func (p *primary) judge(o *other) {
 		o.fault = silent
 	case o.diskHangs():
 		o.fault = hung
-	case p.node.slow(&o.progress) || o.standing == listed && p.aloneBehind(o.delay):
+	case p.node.slow(&o.progress) || o.stage == listed && p.aloneBehind(o.delay):
 		o.fault = slow
 	case p.aloneExhausted(o):
 		o.fault = spaceless
@@ -101,7 +101,7 @@ func (p *primary) laneStuck(o *other) bool {
 // stillSilent reports that a member has not answered since it was found silent. The work of
 // replacing it makes this node late, and that must not start the wait for it again.
 func (p *primary) stillSilent(o *other) bool {
-	return o.standing == listed && o.fault == silent && o.heardAt < o.faultAt && !o.peer.Answers(p.host.Now.Sub(o.faultAt))
+	return o.stage == listed && o.fault == silent && o.heardAt < o.faultAt && !o.peer.Answers(p.host.Now.Sub(o.faultAt))
 }
 
 // reviewMembers moves the sync set toward three sound members (S4, S5, S6).
@@ -112,7 +112,7 @@ func (p *primary) reviewMembers() {
 		if p.judge(o); o.peer.Lost(p.patienceWithSecondary(o) - primaryPatience/2) {
 			p.prepareEviction(o)
 		}
-		if o.standing == listed && o.fault == sound {
+		if o.stage == listed && o.fault == sound {
 			members = append(members, o.Member)
 		} else {
 			settled = false
@@ -134,15 +134,15 @@ func (p *primary) reviewMembers() {
 		p.course.troubledAt = p.host.Now
 	}
 	hearsStore, joiners := p.hearsStore(), p.reviewJoiners(members)
-	if p.regionMayBeDeaf() || !hearsStore && slices.ContainsFunc(joiners, func(o *other) bool { return o.standing < proposed }) {
+	if p.regionMayBeDeaf() || !hearsStore && slices.ContainsFunc(joiners, func(o *other) bool { return o.stage < proposed }) {
 		return
 	}
 	for _, o := range joiners {
-		o.standing = proposed
+		o.stage = proposed
 		members, _ = p.with(members, o.Member)
 	}
 	members = p.spare(members)
-	unsettled := p.proposal != nil || slices.ContainsFunc(p.others, func(o *other) bool { return o.standing == proposed })
+	unsettled := p.proposal != nil || slices.ContainsFunc(p.others, func(o *other) bool { return o.stage == proposed })
 	if config := p.copy.Config(); unsettled || len(members) != len(config.Members) {
 		p.propose(members) // Also when nothing changes: only a later config settles a swap (S6).
 	}
@@ -150,7 +150,7 @@ func (p *primary) reviewMembers() {
 
 // prepareEviction asks what replacing a member would have to wait for, once that is halfway to being lost.
 func (p *primary) prepareEviction(o *other) {
-	if p.hearsStore(); o.standing == listed && o.fault == sound {
+	if p.hearsStore(); o.stage == listed && o.fault == sound {
 		staying := slices.DeleteFunc(slices.Clone(p.copy.Config().Members), func(m shard.Member) bool { return m == o.Member })
 		firstAnswering(p.ranked(staying).options, func(option *peer.Peer) bool { return !p.besideMember(option) })
 	}
@@ -160,7 +160,7 @@ func (p *primary) prepareEviction(o *other) {
 // would evict the one member that others can reach, and leave nobody to take over.
 func (p *primary) regionMayBeDeaf() bool {
 	return slices.ContainsFunc(p.others, func(o *other) bool {
-		return o.standing == listed && !o.near && (o.fault == silent || o.fault == closed) && p.mayBeDeaf(o.Node, o.faultAt)
+		return o.stage == listed && !o.near && (o.fault == silent || o.fault == closed) && p.mayBeDeaf(o.Node, o.faultAt)
 	})
 }
 
@@ -168,7 +168,7 @@ func (p *primary) regionMayBeDeaf() bool {
 // Dropping one would commit nothing, and the swap might beat their takeover.
 func (p *primary) alone() bool {
 	return !slices.ContainsFunc(p.others, func(o *other) bool {
-		return o.standing >= proposed && o.fault < silent && !o.peer.Lost(primaryPatience/2)
+		return o.stage >= proposed && o.fault < silent && !o.peer.Lost(primaryPatience/2)
 	})
 }
 
@@ -176,7 +176,7 @@ func (p *primary) alone() bool {
 // (S12). If none can be found, it leaves all the same, unless the set would not conform
 // without it, or it is slow and yet quick enough to join again. A primary that is alone keeps them all.
 func (p *primary) spare(members []shard.Member) []shard.Member {
-	others := slices.DeleteFunc(slices.Clone(p.others), func(o *other) bool { return o.standing != listed })
+	others := slices.DeleteFunc(slices.Clone(p.others), func(o *other) bool { return o.stage != listed })
 	slices.SortStableFunc(others, func(a, b *other) int { return cmp.Compare(a.fault, b.fault) })
 	old := make([]shard.Member, len(others))
 	for i, o := range others {
@@ -205,16 +205,16 @@ func (p *primary) reconfigure() {
 		c.Inform(o.peer, wire.Live, 0)
 		switch {
 		case config.Has(o.Member):
-			if o.standing != listed {
+			if o.stage != listed {
 				c.Note(replica.Recruited, o.Node, "")
 			}
-			o.standing = listed
-		case o.standing == listed:
+			o.stage = listed
+		case o.stage == listed:
 			p.evicted(o)
 			p.droppedIn = config.Epoch
 			return true
-		case o.standing == proposed:
-			o.standing = counted
+		case o.stage == proposed:
+			o.stage = counted
 		}
 		return false
 	})

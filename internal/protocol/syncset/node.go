@@ -150,7 +150,7 @@ func (d *delay) tick() {
 	}
 	if d.current = d.observed; d.current {
 		d.smooth += (d.worst - d.smooth) / 3
-		d.standsFor = min(d.worst, maxStanding)
+		d.standsFor = min(d.worst, maxCountedPause)
 	} else {
 		d.standsFor = max(0, d.standsFor-Tick)
 	}

@@ -19,7 +19,7 @@ func (s *Set) patienceWith(member *peer.Peer, patience, most time.Duration) time
 }
 
 func (p *primary) patienceWithSecondary(o *other) time.Duration {
-	if o.standing != listed && p.cohort.large() {
+	if o.stage != listed && p.cohort.large() {
 		return primaryPatience + p.cohort.backlog() // The invitations make it late.
 	}
 	return p.patienceWith(o.peer, primaryPatience, primaryOverlap)

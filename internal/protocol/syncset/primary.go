@@ -46,14 +46,14 @@ type progress struct {
 	owedSince shard.Instant
 }
 
-// standing says whether the primary waits for another node.
-type standing uint8
+// stage is how far another node has come towards membership, and so whether the primary waits for it.
+type stage uint8
 
 const (
-	invited  standing = iota // A joiner that is catching up.
-	counted                  // A joiner that commits wait for, and that may still be dropped (S5).
-	proposed                 // Named in a swap on this epoch (S6).
-	listed                   // A member of the config.
+	invited  stage = iota // A joiner that is catching up.
+	counted               // A joiner that commits wait for, and that may still be dropped (S5).
+	proposed              // Named in a swap on this epoch (S6).
+	listed                // A member of the config.
 )
 
 // other is a secondary or a joiner, as its primary sees it.
@@ -63,7 +63,7 @@ type other struct {
 	peer     *peer.Peer
 	fairTrip time.Duration // As of the last tick.
 	near     bool          // It is in the primary's region.
-	standing standing
+	stage    stage
 	since    shard.Instant  // When the primary first addressed it.
 	paused   time.Duration  // How long the primary had been paused by then. Its own delays are not a joiner's.
 	goal     shard.Position // What an invited joiner must reach to be counted.
@@ -130,12 +130,12 @@ func (s *Set) stepDown(successor shard.NodeID) {
 
 // address starts sending to a node. A member gets what follows the log's end. A follower has no
 // uncommitted entry, so a joiner gets those at once, which saves the round trip of its rejection.
-func (p *primary) address(m shard.Member, standing standing) *other {
+func (p *primary) address(m shard.Member, stage stage) *other {
 	o := &other{
-		Member: m, peer: p.host.Peers.Get(m.Node), standing: standing, since: p.host.Now, paused: p.host.Paused,
+		Member: m, peer: p.host.Peers.Get(m.Node), stage: stage, since: p.host.Now, paused: p.host.Paused,
 		sent: p.copy.Last(), goal: p.copy.Last().Position, progress: progress{delay: p.node.delayOf(m.Node)},
 	}
-	if standing == invited {
+	if stage == invited {
 		o.sent = p.copy.Committed()
 	}
 	o.near = p.host.Layout.RegionOf(m.Node) == p.host.Layout.RegionOf(p.host.Self.Node)
@@ -169,13 +169,13 @@ func (p *primary) tick() {
 	p.measureDelays()
 	p.noteLoss()
 	for _, o := range p.others {
-		if o.standing == listed {
+		if o.stage == listed {
 			p.node.gathering.observe(o)
 		}
 	}
-	if slices.ContainsFunc(p.others, func(o *other) bool { return o.standing == listed && !o.near }) {
+	if slices.ContainsFunc(p.others, func(o *other) bool { return o.stage == listed && !o.near }) {
 		for _, o := range p.others {
-			if o.standing == listed && o.near {
+			if o.stage == listed && o.near {
 				p.node.notices.observe(o.peer.RoundTrip())
 			}
 		}
@@ -203,7 +203,7 @@ func (p *primary) flush() {
 		if o.fault == restarted {
 			continue // Its node would read it all, only to drop it (S8).
 		}
-		if p.send(o, round); proof.At > p.provenAt && o.standing == listed {
+		if p.send(o, round); proof.At > p.provenAt && o.stage == listed {
 			o.peer.SendProof(wire.Live, c.ID, proof, 0, 0)
 		}
 	}
@@ -244,7 +244,7 @@ func (p *primary) onAck(from *peer.Peer, m *wire.Ack) {
 		return
 	}
 	o.heardAt, o.space, o.known = p.host.Now, m.Space, max(o.known, m.Known)
-	if o.delay.noteBacklog(m.Backlogged, p.host.Now); m.Backlogged && o.standing >= counted {
+	if o.delay.noteBacklog(m.Backlogged, p.host.Now); m.Backlogged && o.stage >= counted {
 		p.node.throttle.pinch(p.host.Now)
 	}
 	if m.Synced.Position > o.synced && p.copy.AtHand(m.Synced.Position) && p.copy.Holds(m.Synced) {
@@ -259,7 +259,7 @@ func (p *primary) onAck(from *peer.Peer, m *wire.Ack) {
 	if o.sent.Position < p.flushed {
 		p.copy.Touch()
 	}
-	if o.standing < proposed {
+	if o.stage < proposed {
 		p.reviewMembers()
 	}
 }
@@ -274,7 +274,7 @@ func (p *primary) onReject(from *peer.Peer, m *wire.Reject) {
 	trimmed := m.Committed.Position < c.Base()
 	switch {
 	case !trimmed && !c.AtHand(m.Committed.Position): // It will reject the next round too.
-	case o.standing == invited && p.tooFarBehind(o, m.Committed.Position):
+	case o.stage == invited && p.tooFarBehind(o, m.Committed.Position):
 		p.dismiss(o) // It catches up from the tree first. Such a burst from here would hold up the pings.
 	case trimmed && o.synced >= c.Base() && o.synced > o.retried:
 		if point, ok := c.PointAt(o.synced); ok {
@@ -304,7 +304,7 @@ func (p *primary) onSynced() {
 func (p *primary) commit() {
 	floor := min(p.ownDisk.synced, p.commitLimit())
 	for _, o := range p.others {
-		if o.standing >= counted {
+		if o.stage >= counted {
 			floor = min(floor, o.synced)
 		}
 	}
@@ -331,7 +331,7 @@ func (p *primary) started() bool { return p.copy.Committed().Position >= p.start
 func (p *primary) prove() {
 	at := p.host.Now
 	for _, o := range p.others {
-		if o.standing >= counted {
+		if o.stage >= counted {
 			at = min(at, o.round)
 		}
 	}
@@ -351,7 +351,7 @@ func (p *primary) problem() string {
 		return lack
 	}
 	for _, o := range p.others {
-		if o.standing >= proposed && o.fault >= silent {
+		if o.stage >= proposed && o.fault >= silent {
 			return fmt.Sprintf("%s %s; it takes the control store and another node to replace it", o.Node, o.fault)
 		}
 	}

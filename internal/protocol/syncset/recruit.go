@@ -12,15 +12,15 @@ import (
 // reviewJoiners finds what the sound members lack, and returns the joiners to propose.
 // Of two that are needed, the first waits for the second, which saves a swap.
 func (p *primary) reviewJoiners(members []shard.Member) []*other {
-	joiners := slices.DeleteFunc(slices.Clone(p.others), func(o *other) bool { return o.standing == listed })
+	joiners := slices.DeleteFunc(slices.Clone(p.others), func(o *other) bool { return o.stage == listed })
 	joiners = slices.DeleteFunc(joiners, func(o *other) bool { return !p.reviewJoiner(o) })
-	slices.SortStableFunc(joiners, func(a, b *other) int { return cmp.Compare(b.standing, a.standing) })
+	slices.SortStableFunc(joiners, func(a, b *other) int { return cmp.Compare(b.stage, a.stage) })
 	var ready []*other
 	filled, catchingUp := false, 0
 	for _, o := range joiners {
 		joined, useful := p.with(members, o.Member)
 		switch {
-		case o.standing < proposed && (filled || !useful):
+		case o.stage < proposed && (filled || !useful):
 			p.drop(o) // It may have been invited for a member that has since recovered.
 		case p.tooFull(o, members) || p.tooSlow(o):
 			p.dismiss(o)
@@ -38,7 +38,7 @@ func (p *primary) reviewJoiners(members []shard.Member) []*other {
 	if !filled {
 		p.recruit(members, catchingUp)
 	}
-	if filled || p.search.failed || len(ready) > 0 && ready[0].standing == proposed {
+	if filled || p.search.failed || len(ready) > 0 && ready[0].stage == proposed {
 		return ready
 	}
 	return nil
@@ -92,13 +92,13 @@ func (p *primary) hedge() {
 	layout := p.host.Layout
 	var suspect []shard.Region
 	for _, o := range p.others {
-		lameMember := o.standing == listed && (o.fault == hung || o.fault == silent && o.peer.Lively())
-		if lameMember || o.standing == invited && o.heardAt == 0 && p.late(o) {
+		lameMember := o.stage == listed && (o.fault == hung || o.fault == silent && o.peer.Lively())
+		if lameMember || o.stage == invited && o.heardAt == 0 && p.late(o) {
 			suspect = append(suspect, layout.RegionOf(o.Node))
 		}
 	}
 	elsewhere := func(node shard.NodeID) bool { return !slices.Contains(suspect, layout.RegionOf(node)) }
-	if suspect == nil || slices.ContainsFunc(p.others, func(o *other) bool { return o.standing != listed && !p.ready(o) && elsewhere(o.Node) }) {
+	if suspect == nil || slices.ContainsFunc(p.others, func(o *other) bool { return o.stage != listed && !p.ready(o) && elsewhere(o.Node) }) {
 		return
 	}
 	fit := func(option *peer.Peer) bool {
@@ -197,7 +197,7 @@ func (p *primary) mayMissPackets() bool { return p.started() && p.acknowledging(
 func (p *primary) acknowledging() int {
 	count := 1
 	for _, o := range p.others {
-		if o.standing == listed && o.fault < silent {
+		if o.stage == listed && o.fault < silent {
 			count++
 		}
 	}
@@ -266,7 +266,7 @@ func (p *primary) feed(o *other, need lag) bool {
 // late reports that a joiner has had as long as a healthy one needs for its next step.
 func (p *primary) late(o *other) bool {
 	since := max(o.since, p.host.AwokeAt)
-	if c := p.node.choice; o.standing == invited && c.joiner == o.Member {
+	if c := p.node.choice; o.stage == invited && c.joiner == o.Member {
 		since = max(since, c.at) // It is getting through the other shards.
 	}
 	return p.host.Now.Sub(since)-(p.host.Paused-o.paused) > joinPatience+p.cohort.delayAt(o.peer)+4*(o.peer.Allowance()-o.peer.RoundTrip()+o.fairTrip)
@@ -275,17 +275,17 @@ func (p *primary) late(o *other) bool {
 // reviewJoiner moves a joiner along, and reports whether it is still wanted.
 func (p *primary) reviewJoiner(o *other) bool {
 	switch {
-	case o.standing == proposed:
+	case o.stage == proposed:
 		return o.fault == sound
 	case !p.reviewTrial(o):
 		p.dismiss(o)
 		return false
-	case o.fault != sound || p.late(o) && (o.standing == counted && p.ownDisk.synced >= p.start.Position || p.canDoWithout(o)) && !p.ready(o):
+	case o.fault != sound || p.late(o) && (o.stage == counted && p.ownDisk.synced >= p.start.Position || p.canDoWithout(o)) && !p.ready(o):
 		p.ruleOut(o)
 		p.dismiss(o)
 		return false
-	case o.standing == invited && o.round != 0 && o.synced >= o.goal:
-		o.standing, o.since, o.paused, o.lag = counted, p.host.Now, p.host.Paused, current
+	case o.stage == invited && o.round != 0 && o.synced >= o.goal:
+		o.stage, o.since, o.paused, o.lag = counted, p.host.Now, p.host.Paused, current
 		p.noteChoice(o)
 	}
 	return true
@@ -294,7 +294,7 @@ func (p *primary) reviewJoiner(o *other) bool {
 // ready reports that a joiner may be proposed: commits wait for it, and it has
 // fsynced everything committed and the start entry (S5). No proof has passed it by (S11).
 func (p *primary) ready(o *other) bool {
-	return o.standing >= counted && o.round >= p.roundEnd && o.synced >= max(p.copy.Committed().Position, p.start.Position)
+	return o.stage >= counted && o.round >= p.roundEnd && o.synced >= max(p.copy.Committed().Position, p.start.Position)
 }
 
 // dismiss drops a joiner that has failed.
@@ -303,7 +303,7 @@ func (p *primary) dismiss(o *other) {
 		p.dismissals = make(map[shard.NodeID]shard.Instant)
 	}
 	p.dismissals[o.Node] = p.host.Now
-	if o.standing == counted || o.fault == hung {
+	if o.stage == counted || o.fault == hung {
 		p.node.bench(o.Member, silentCooldown)
 	}
 	p.search.putLast(o.peer)

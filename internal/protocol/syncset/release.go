@@ -33,7 +33,7 @@ func (s *Set) Close() {
 // weighs reports whether an answer counts. A joiner may have freed its copy between
 // two rounds (S11), so only what it says with its latest one does.
 func (o *other) weighs(m *wire.Ack) bool {
-	if o.standing >= proposed {
+	if o.stage >= proposed {
 		return true
 	}
 	if m.Round > o.round {

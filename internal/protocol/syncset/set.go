@@ -265,7 +265,7 @@ func (s *Set) Describe(status *wire.CopyStatus) {
 		status.Role, status.Problem = wire.Primary, s.primary.problem()
 		status.Writable = status.Problem == ""
 		for _, o := range s.primary.others {
-			if o.standing == proposed {
+			if o.stage == proposed {
 				status.Proposed = append(status.Proposed, o.Member)
 			}
 		}

@@ -40,7 +40,7 @@ func (p *primary) observe(disk *progress, roundTrip time.Duration) {
 func (p *primary) measureDelays() {
 	for _, o := range p.others {
 		o.fairTrip = p.node.fairTrip(o.peer)
-		o.delay.member = o.delay.member || o.standing == listed
+		o.delay.member = o.delay.member || o.stage == listed
 	}
 	if p.excuseOutages() {
 		return // Nobody can be compared with a member that is away.
@@ -48,7 +48,7 @@ func (p *primary) measureDelays() {
 	disks := append(make([]*progress, 0, shard.FullSet), &p.ownDisk)
 	p.observe(&p.ownDisk, 0)
 	for _, o := range p.others {
-		if o.standing == listed {
+		if o.stage == listed {
 			p.observe(&o.progress, o.fairTrip)
 			o.delay.leeway = o.fairTrip / 2
 			if !p.prompt(o) {
@@ -121,7 +121,7 @@ func (disk *progress) keepsUpWith(members []*progress) bool {
 // is judged as silence. It reports whether there are any.
 func (p *primary) excuseOutages() (found bool) {
 	for _, o := range p.others {
-		if o.standing == listed && (o.fault >= silent || o.peer.Healing()) {
+		if o.stage == listed && (o.fault >= silent || o.peer.Healing()) {
 			*o.delay, o.slowness, o.outpacedFor, found = delay{proven: o.delay.proven}, slowness{}, 0, true
 		}
 	}
@@ -170,10 +170,10 @@ func (d *delay) noteBacklog(behind bool, now shard.Instant) {
 func (p *primary) aloneBehind(d *delay) bool {
 	shares := func(x *delay) bool { return x != d && x.behindAt != 0 && p.host.Now.Sub(x.behindAt) < behindMemory }
 	return d.behindSince != 0 && d.behindAt.Sub(d.behindSince) >= behindAfter && !shares(p.ownDisk.delay) &&
-		!slices.ContainsFunc(p.others, func(o *other) bool { return o.standing == listed && shares(o.delay) })
+		!slices.ContainsFunc(p.others, func(o *other) bool { return o.stage == listed && shares(o.delay) })
 }
 
 // tooSlow reports that a joiner would hold back the writes of members that can do without it.
 func (p *primary) tooSlow(o *other) bool {
-	return o.standing < proposed && o.heardAt != 0 && o.delay.behindSince != 0 && p.acknowledging() == shard.FullSet && !p.confined
+	return o.stage < proposed && o.heardAt != 0 && o.delay.behindSince != 0 && p.acknowledging() == shard.FullSet && !p.confined
 }

@@ -23,7 +23,7 @@ type relief struct {
 // fullMember returns a member whose disk is full, or "".
 func (p *primary) fullMember() shard.NodeID {
 	for _, o := range p.others {
-		if o.standing >= proposed && o.space != wire.Ample {
+		if o.stage >= proposed && o.space != wire.Ample {
 			return o.Node
 		}
 	}
@@ -60,7 +60,7 @@ func (p *primary) refusing() string {
 // their writes refused, only another program can have done that. It is one node's failure,
 // so it must not stop the shard, even if there is no follower to take its place.
 func (p *primary) aloneExhausted(o *other) bool {
-	short := func(x *other) bool { return x != o && x.standing == listed && x.space != wire.Ample }
+	short := func(x *other) bool { return x != o && x.stage == listed && x.space != wire.Ample }
 	return o.space == wire.Exhausted && p.host.Disk.Space == wire.Ample && !slices.ContainsFunc(p.others, short)
 }
 
@@ -107,7 +107,7 @@ func (p *primary) inviteInPlaceOf(full *other) bool {
 // take it all the same if one of them is full too, or as a last resort if they could commit
 // nothing. So does a set with a member that the layout is taking away.
 func (p *primary) tooFull(o *other, members []shard.Member) bool {
-	if o.space == wire.Ample || o.standing >= proposed {
+	if o.space == wire.Ample || o.stage >= proposed {
 		return false
 	}
 	if len(members) < shard.FullSet || p.confined {

@@ -99,19 +99,19 @@ func (p *primary) with(members []shard.Member, joiner shard.Member) ([]shard.Mem
 // crowded reports that a member is on the host of the primary, or of an earlier member that is sound.
 // An earlier release may have stored such a set, or the layout may have changed under it.
 func (p *primary) crowded(o *other) bool {
-	if o.standing != listed || p.hosts == len(p.copy.Config().Members) {
+	if o.stage != listed || p.hosts == len(p.copy.Config().Members) {
 		return false
 	}
 	earlier := p.others[:slices.Index(p.others, o)]
 	return p.host.Layout.SameHost(p.host.Self.Node, o.Node) || slices.ContainsFunc(earlier, func(x *other) bool {
-		return x.standing == listed && x.fault == sound && p.host.Layout.SameHost(x.Node, o.Node)
+		return x.stage == listed && x.fault == sound && p.host.Layout.SameHost(x.Node, o.Node)
 	})
 }
 
 // canCommit reports that the members which still acknowledge could commit without waiting for a joiner.
 func (p *primary) canCommit() bool {
 	return slices.ContainsFunc(p.others, func(o *other) bool {
-		return (o.standing == listed || p.ready(o)) && o.fault < silent && (!o.near || !p.needsFar)
+		return (o.stage == listed || p.ready(o)) && o.fault < silent && (!o.near || !p.needsFar)
 	})
 }
 

@@ -64,8 +64,8 @@ const (
 	// The count starts again once it keeps up with a delay under quickBelow, or has kept up for maxExcused in all.
 	quickBelow = 3 * slowFloor
 	maxExcused = 2 * slowAfter
-	// A pause after a write counts for as long as that write waited, up to maxStanding.
-	maxStanding = 250 * time.Millisecond
+	// A pause after a write counts for as long as that write waited, up to maxCountedPause.
+	maxCountedPause = 250 * time.Millisecond
 	// slowPairFloor takes slowFloor's place when only one other member is quick.
 	slowPairFloor = 100 * time.Millisecond
 	// starvedFactor stretches that on busy machines, where a recruit would be no better.

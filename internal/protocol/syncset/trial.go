@@ -25,7 +25,7 @@ type trial struct {
 func (p *primary) measurePair(members []*progress) {
 	quickest := slices.MinFunc(members, func(a, b *progress) int { return cmp.Compare(a.delay.smooth, b.delay.smooth) })
 	for _, o := range p.others {
-		if o.standing == listed && p.prompt(o) && o.delay.smooth > slowPairFloor+o.delay.leeway+slowFactor*quickest.delay.smooth {
+		if o.stage == listed && p.prompt(o) && o.delay.smooth > slowPairFloor+o.delay.leeway+slowFactor*quickest.delay.smooth {
 			if o.outpacedFor == 0 || o.delay.smooth < o.leastDelay {
 				o.leastDelay = o.delay.smooth
 			}

@@ -79,7 +79,7 @@ func (p *primary) overtime() time.Duration {
 	for _, o := range p.others {
 		if o.lag != current {
 			excuse = copyPatience // A successor would have to wait for the same copy.
-		} else if o.standing == listed && o.fault < closed {
+		} else if o.stage == listed && o.fault < closed {
 			excuse = max(excuse, o.peer.Allowance()+max(o.peer.Slack(), o.peer.Grace(o.since, since)))
 		}
 	}
@@ -88,13 +88,13 @@ func (p *primary) overtime() time.Duration {
 
 // unacknowledgedFor reports that a full sync set has worked, and that both secondaries have since said nothing of the shard.
 func (p *primary) unacknowledgedFor(d time.Duration) bool {
-	quiet := func(o *other) bool { return o.standing == listed && o.heardAt != 0 && p.host.Now.Sub(o.heardAt) > d }
+	quiet := func(o *other) bool { return o.stage == listed && o.heardAt != 0 && p.host.Now.Sub(o.heardAt) > d }
 	return count(p.others, quiet) == shard.FullSet-1
 }
 
 // needsSwap reports that only a swap stands between the primary and a new generation, or the eviction of a faulty member.
 func (p *primary) needsSwap() bool {
-	due := p.proposal != nil || slices.ContainsFunc(p.others, func(o *other) bool { return o.standing == counted })
+	due := p.proposal != nil || slices.ContainsFunc(p.others, func(o *other) bool { return o.stage == counted })
 	return due && (p.sealed() || slices.ContainsFunc(p.others, func(o *other) bool { return o.fault != sound }))
 }
 

@@ -99,7 +99,7 @@ func (s *Set) intentLingers() bool {
 // intent, which lasts as long as its epoch. The swap has an intent of its own, so it is
 // begun only while the store answers.
 func (p *primary) reviewWitnesses() {
-	unsettled := func(o *other) bool { return o.standing != listed || o.fault != sound }
+	unsettled := func(o *other) bool { return o.stage != listed || o.fault != sound }
 	switch {
 	case !p.witnessesOutdated() && !p.intentLingers():
 	case p.proposal != nil || !p.started() || p.host.Leaving || slices.ContainsFunc(p.others, unsettled):
