@@ -280,7 +280,7 @@ func TestEveryMomentIsAPrefixOfTheHistoryThroughFailovers(t *testing.T) {
 		defer victim.Resume()
 		for range 15 {
 			time.Sleep(segmentEvery / 10)
-			moments, lag = append(moments, time.Now()), max(lag, a.Standing().Lag)
+			moments, lag = append(moments, time.Now()), max(lag, a.Coverage().Lag)
 		}
 	}
 	stopWriting()
@@ -315,6 +315,6 @@ func TestANewGenerationIsAGap(t *testing.T) {
 	e.resume(t)
 	awaitThat(t, "every shard has a new base", func() bool {
 		rows, _ := archived(t.Context(), Origin{Store: store})
-		return maps.Equal(rows, e.rows) && a.Standing().LastGap.Unix() > 0
+		return maps.Equal(rows, e.rows) && a.Coverage().LastGap.Unix() > 0
 	})
 }

@@ -122,15 +122,15 @@ func (a *Archiver) complain(err error) {
 	a.complaints.Do(func() { fmt.Fprintf(a.progress, "%v; trying again\n", err) })
 }
 
-// Standing is how an archive stands in its store.
-type Standing struct {
+// Coverage is how much of the cluster an archive has in its store.
+type Coverage struct {
 	Lag       time.Duration // Of the shard that is furthest behind.
 	Uncovered int           // Shards that wait for a base, at the start or after a gap.
 	LastGap   time.Time     // When the last one was found, or the start of 1970.
 }
 
-// Standing describes the groups that the archiver writes.
-func (a *Archiver) Standing() (s Standing) {
+// Coverage describes the groups that the archiver writes.
+func (a *Archiver) Coverage() (s Coverage) {
 	var lag, lastGap shard.WallTime
 	now := a.now()
 	for _, w := range a.groups {
@@ -145,7 +145,7 @@ func (a *Archiver) Standing() (s Standing) {
 
 // Unready says why the archive lacks recent writes, or returns "".
 func (a *Archiver) Unready() string {
-	switch s := a.Standing(); {
+	switch s := a.Coverage(); {
 	case s.Uncovered > 0:
 		return fmt.Sprintf("%d shards wait for a base", s.Uncovered)
 	case s.Lag > maxLag || a.now()-millis(s.Lag) < a.began:
@@ -156,12 +156,12 @@ func (a *Archiver) Unready() string {
 
 // Metrics returns those that deploy/alerts.yml watches.
 func (a *Archiver) Metrics() []prometheus.Collector {
-	gauge := func(name, help string, value func(Standing) float64) prometheus.Collector {
-		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "cascade_archive_" + name, Help: help}, func() float64 { return value(a.Standing()) })
+	gauge := func(name, help string, value func(Coverage) float64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "cascade_archive_" + name, Help: help}, func() float64 { return value(a.Coverage()) })
 	}
 	return []prometheus.Collector{
-		gauge("lag_seconds", "The age of the newest moment to which every shard can be restored.", func(s Standing) float64 { return s.Lag.Seconds() }),
-		gauge("shards_uncovered", "Shards that wait for a base, at the start or after a gap.", func(s Standing) float64 { return float64(s.Uncovered) }),
-		gauge("last_gap_timestamp_seconds", "When a gap in a shard's log was last found, or 0.", func(s Standing) float64 { return float64(s.LastGap.Unix()) }),
+		gauge("lag_seconds", "The age of the newest moment to which every shard can be restored.", func(s Coverage) float64 { return s.Lag.Seconds() }),
+		gauge("shards_uncovered", "Shards that wait for a base, at the start or after a gap.", func(s Coverage) float64 { return float64(s.Uncovered) }),
+		gauge("last_gap_timestamp_seconds", "When a gap in a shard's log was last found, or 0.", func(s Coverage) float64 { return float64(s.LastGap.Unix()) }),
 	}
 }

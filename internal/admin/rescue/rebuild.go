@@ -38,7 +38,7 @@ const (
 // resetStore gives an emptied or doubted store the nodes' cluster id and layout,
 // and a floor above every epoch. It leaves any other store alone.
 func (r *rescuer) resetStore(ctx context.Context) error {
-	found, err := insist(ctx, r.store.Standing)
+	found, err := insist(ctx, r.store.StoreState)
 	if err != nil {
 		return fmt.Errorf("%w; check --control", err)
 	}
@@ -49,7 +49,7 @@ func (r *rescuer) resetStore(ctx context.Context) error {
 		return err
 	}
 	if found.Cluster == "" { // A store that had only just started has drawn an id by now.
-		if found, err = insist(ctx, r.store.Standing); err != nil {
+		if found, err = insist(ctx, r.store.StoreState); err != nil {
 			return err
 		}
 	}

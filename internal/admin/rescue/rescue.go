@@ -142,11 +142,11 @@ func (r *rescuer) connect(ctx context.Context) (err error) {
 	if err := r.resetStore(ctx); err != nil {
 		return err
 	}
-	standing, err := insist(ctx, r.store.Standing)
+	found, err := insist(ctx, r.store.StoreState)
 	if err != nil {
 		return fmt.Errorf("%w; check --control", err)
 	}
-	r.store.Bind(cmp.Or(r.Cluster, standing.Cluster), standing.Floor)
+	r.store.Bind(cmp.Or(r.Cluster, found.Cluster), found.Floor)
 	layout, err := insist(ctx, r.store.Layout)
 	if err != nil {
 		return fmt.Errorf("%w; check --control", err)

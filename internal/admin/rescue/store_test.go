@@ -328,7 +328,7 @@ func TestAMemberRolledBackInPlaceCatchesUp(t *testing.T) {
 		store, err := control.Dial(control.Options{Endpoints: l.ControlAddrs[1:2]})
 		must(t, err)
 		defer store.Close()
-		_, err = store.Standing(t.Context())
+		_, err = store.StoreState(t.Context())
 		return err == nil && strings.Count(out, string(control.Voting)) == 3
 	})
 	l.Controls[2].Kill()

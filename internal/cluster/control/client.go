@@ -115,14 +115,14 @@ func (c *Client) guard(ctx context.Context, commit committer, ops ...clientv3.Op
 	reply, err := commit(ctx, txn{
 		when:      append(seen.conditions(), clientv3.Compare(clientv3.Value(clusterKey), "=", string(cluster))),
 		then:      append(slices.Clip(ops), clientv3.OpGet(swapsKey)),
-		otherwise: standingOps(),
+		otherwise: storeStateOps(),
 	})
 	if err != nil {
 		return nil, err
 	}
 	if !reply.Succeeded {
 		c.witness.alert()
-		return nil, cmp.Or(c.judge(seen, standingOf(reply.Responses)), ErrRebuilt)
+		return nil, cmp.Or(c.judge(seen, storeStateOf(reply.Responses)), ErrRebuilt)
 	}
 	c.Remember(seen.floor, entryOf(reply.Responses[len(ops)]).GetVersion())
 	return reply, nil

@@ -43,12 +43,12 @@ func nothingUnder(prefix string) clientv3.Cmp { return missing(prefix).WithPrefi
 // Found lets the planner place the shards of a new cluster, once enough nodes have
 // registered. It binds the client, and returns the cluster's id.
 func (c *Client) Found(ctx context.Context) (shard.ClusterID, error) {
-	var s Standing
+	var s StoreState
 	var err error
 	starting, answered := context.WithTimeout(ctx, foundPatience)
 	defer answered()
 	retry(starting, func() {
-		if s, err = c.Standing(ctx); err == nil && s.Cluster == "" {
+		if s, err = c.StoreState(ctx); err == nil && s.Cluster == "" {
 			err = errors.New("no member has stored the cluster's shape")
 		}
 		if err == nil && !s.Placed {
@@ -101,7 +101,7 @@ func (p *planner) mayFound(ctx context.Context) ([]clientv3.Cmp, error) {
 // If that cluster was founded on some of own's nodes, it is halted once nodes with data on two hosts
 // have said so: they may hold confirmed writes, or be confirming more. One stray machine halts nothing.
 func (c *Client) ReportDisplaced(ctx context.Context, own *placement.Layout, self shard.NodeID) error {
-	s, err := c.Standing(ctx)
+	s, err := c.StoreState(ctx)
 	if err != nil || !s.Placed || s.Cluster == own.Cluster || len(own.ShardsOf(self)) == 0 {
 		return err
 	}
@@ -169,7 +169,7 @@ func Halted(l *placement.Layout) error {
 
 // Abandon lets the store's cluster be founded, or go on, whatever is left of an earlier one.
 func (c *Client) Abandon(ctx context.Context) error {
-	s, err := c.Standing(ctx)
+	s, err := c.StoreState(ctx)
 	if err != nil {
 		return fmt.Errorf("%w; check --control", err)
 	}

@@ -141,7 +141,7 @@ func (j *joiner) join(ctx context.Context, endpoints []string) error {
 		return err
 	}
 	defer store.Close()
-	if _, err := store.Standing(ctx); err != nil {
+	if _, err := store.StoreState(ctx); err != nil {
 		return err
 	}
 	members, err := store.Members(ctx)

@@ -71,12 +71,12 @@ func (c *Client) replaceLayout(ctx context.Context, old, next *placement.Layout)
 // Order changes the stored layout as placement.Layout.Edit does, and returns the
 // result. It binds the client to the store's cluster. change may run more than once.
 func (c *Client) Order(ctx context.Context, change func(*placement.Layout) error) (*placement.Layout, error) {
-	var s Standing
+	var s StoreState
 	var err error
 	electing, answered := context.WithTimeout(ctx, orderPatience)
 	defer answered()
 	retry(electing, func() {
-		if s, err = c.Standing(ctx); err == nil || errors.Is(err, ErrTooOld) {
+		if s, err = c.StoreState(ctx); err == nil || errors.Is(err, ErrTooOld) {
 			answered()
 		}
 	})
@@ -119,7 +119,7 @@ func (c *Client) tryOrder(ctx context.Context, change func(*placement.Layout) er
 
 // Latest is Layout for a command that outlasts a rebuild of its cluster's store. A node must not use it.
 func (c *Client) Latest(ctx context.Context) (*placement.Layout, error) {
-	s, err := c.Standing(ctx)
+	s, err := c.StoreState(ctx)
 	if err != nil {
 		return nil, err
 	}

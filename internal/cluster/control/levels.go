@@ -159,7 +159,7 @@ func (s *steward) raiseLevel(ctx context.Context, known map[shard.NodeID]registr
 // HoldLevel keeps the feature level from rising, or lets it rise again. It returns what a program
 // must support by now, which a hold does not undo. It binds the client.
 func (c *Client) HoldLevel(ctx context.Context, hold bool) (shard.Level, error) {
-	s, err := c.Standing(ctx)
+	s, err := c.StoreState(ctx)
 	if err == nil && s.Cluster == "" {
 		err = ErrNoCluster
 	}

@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	// userAgent tells a program that heeds Standing.Needs from release 3b92399, which only a member can stop.
+	// userAgent tells a program that heeds StoreState.Needs from release 3b92399, which only a member can stop.
 	userAgent = "cascade"
 	// A member answers an empty transaction with these headers.
 	supportsHeader = "cascade-supports-level"

@@ -34,7 +34,7 @@ func countConfigs() clientv3.Op {
 }
 
 // at returns a client of the store as it stands, whatever c has seen of it.
-func (c *Client) at(s Standing) *Client {
+func (c *Client) at(s StoreState) *Client {
 	store := &Client{pool: c.pool}
 	store.Bind(s.Cluster, s.Floor)
 	return store
@@ -54,7 +54,7 @@ func (c *Client) LastLayout(ctx context.Context) (*placement.Layout, error) {
 // OfferLayout is for a node that has yet to follow the rebuild that s shows. If that began from an
 // older layout than own, and some shard still has no config, own takes its place. Otherwise the
 // shard would be judged by nodes that have given it away. Homes that only own has come back in any case.
-func (c *Client) OfferLayout(ctx context.Context, s Standing, own *placement.Layout, self placement.Node) error {
+func (c *Client) OfferLayout(ctx context.Context, s StoreState, own *placement.Layout, self placement.Node) error {
 	store := c.at(s)
 	reply, err := store.guarded(ctx, clientv3.OpGet(basisKey), countConfigs())
 	if err != nil {
@@ -109,7 +109,7 @@ func (c *Client) Strays(ctx context.Context) ([]Stray, error) {
 // new floor, and forgets every config. A swap never creates a config, so each
 // shard then stays as it is until CreateConfigs gives it one. newest is the highest
 // version of any layout that was found, which need not be the one that was chosen.
-func (c *Client) Reset(ctx context.Context, found Standing, layout placement.Layout, newest shard.LayoutVersion, floor shard.Epoch) error {
+func (c *Client) Reset(ctx context.Context, found StoreState, layout placement.Layout, newest shard.LayoutVersion, floor shard.Epoch) error {
 	rank := rankOf(floor, &layout)
 	layout.Basis, layout.Version = layout.Recency(), max(layout.Version, newest)+layoutGap
 	layout.Needs = max(layout.Needs, found.Needs)
@@ -169,7 +169,7 @@ func (c *Client) FinishRebuild(ctx context.Context) error {
 
 // rebind follows the store through a rebuild, which may change its cluster id.
 func (p *planner) rebind(ctx context.Context) error {
-	s, err := p.client.Standing(ctx)
+	s, err := p.client.StoreState(ctx)
 	if err == nil && s.Cluster != "" {
 		p.cluster = s.Cluster
 		p.client.Bind(s.Cluster, s.Floor)

@@ -13,13 +13,13 @@ import (
 )
 
 // rebuild resets the store from its own layout, which it returns as it was. c stays as it is bound.
-func rebuild(t *testing.T, c *Client) (*placement.Layout, Standing) {
+func rebuild(t *testing.T, c *Client) (*placement.Layout, StoreState) {
 	layout, err := c.LastLayout(t.Context())
 	must(t, err)
-	found, err := c.Standing(t.Context())
+	found, err := c.StoreState(t.Context())
 	must(t, err)
 	must(t, c.Reset(t.Context(), found, *layout, 0, found.Floor+100))
-	found, err = c.Standing(t.Context())
+	found, err = c.StoreState(t.Context())
 	must(t, err)
 	return layout, found
 }

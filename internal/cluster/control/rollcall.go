@@ -22,11 +22,11 @@ import (
 const (
 	// rollEvery is how often a member looks for new members to connect to.
 	rollEvery = time.Second
-	// Where a roll call takes farRoll or more, a member makes one every standingEvery, and a swap goes by one
-	// that began within standingLife. The answers to a swap's own call may be twice as old when it ends.
-	farRoll       = 30 * time.Millisecond
-	standingEvery = 150 * time.Millisecond
-	standingLife  = callTimeout / 2
+	// Where a roll call takes farRoll or more, a member makes one every aheadRollEvery, and a swap goes by one
+	// that began within aheadRollLife. The answers to a swap's own call may be twice as old when it ends.
+	farRoll        = 30 * time.Millisecond
+	aheadRollEvery = 150 * time.Millisecond
+	aheadRollLife  = callTimeout / 2
 )
 
 var errNoRoll = status.Error(codes.Unavailable, "most control members do not answer this one on their --listen addresses")
@@ -37,7 +37,7 @@ var errNoRoll = status.Error(codes.Unavailable, "most control members do not ans
 type rollCall struct {
 	credentials *auth.Credentials
 	server      atomic.Pointer[etcdserver.EtcdServer]
-	standing    atomic.Pointer[answeredRoll] // Nil unless the last call ahead of need has succeeded.
+	lastAhead   atomic.Pointer[answeredRoll] // Nil unless the last call ahead of need has succeeded.
 
 	mu     sync.Mutex
 	others map[string]*Client // By address.
@@ -70,7 +70,7 @@ type answeredRoll struct {
 // holdsAt goes by both clocks, since a machine that was paused may lose time on either.
 func (r *answeredRoll) holdsAt(now answeredRoll) bool {
 	return r != nil && r.term == now.term && r.leader == now.leader &&
-		now.began.Sub(r.began) < standingLife && now.began.Round(0).Sub(r.began.Round(0)).Abs() < standingLife
+		now.began.Sub(r.began) < aheadRollLife && now.began.Round(0).Sub(r.began.Round(0)).Abs() < aheadRollLife
 }
 
 func beginRoll(server *etcdserver.EtcdServer) answeredRoll {
@@ -79,7 +79,7 @@ func beginRoll(server *etcdserver.EtcdServer) answeredRoll {
 
 func (r *rollCall) stands() bool {
 	server := r.server.Load()
-	return server != nil && r.standing.Load().holdsAt(beginRoll(server))
+	return server != nil && r.lastAhead.Load().holdsAt(beginRoll(server))
 }
 
 // callAhead spares swaps the call until ctx ends, if the members are so far apart that it would double their time.
@@ -92,11 +92,11 @@ func (r *rollCall) callAhead(ctx context.Context, server *etcdserver.EtcdServer)
 			quickest = min(quickest, time.Since(next.began))
 		}
 		if err != nil || quickest < farRoll {
-			r.standing.Store(nil)
+			r.lastAhead.Store(nil)
 			pause = rollEvery
 		} else {
-			r.standing.Store(&next)
-			pause = standingEvery - time.Since(next.began)
+			r.lastAhead.Store(&next)
+			pause = aheadRollEvery - time.Since(next.began)
 		}
 	}
 }

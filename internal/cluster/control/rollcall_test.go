@@ -7,12 +7,12 @@ import (
 
 func TestARollCallStandsOnlyBrieflyAndUnderItsLeader(t *testing.T) {
 	began := time.Now()
-	last, soon := &answeredRoll{began, 3, 7}, began.Add(standingEvery)
+	last, soon := &answeredRoll{began, 3, 7}, began.Add(aheadRollEvery)
 	if !last.holdsAt(answeredRoll{soon, 3, 7}) {
 		t.Error("a call does not last until the next")
 	}
 	for name, now := range map[string]answeredRoll{
-		"old":                  {began.Add(standingLife), 3, 7},
+		"old":                  {began.Add(aheadRollLife), 3, 7},
 		"of another term":      {soon, 4, 7},
 		"under another leader": {soon, 3, 8},
 		"from the future":      {began.Round(0).Add(-time.Hour), 3, 7},

@@ -16,7 +16,7 @@ func TestAnIdlePlannerFollowsTheStoreThroughARebuild(t *testing.T) {
 	time.Sleep(restingRound)
 	rebuilt, err := layout.Edit(func(l *placement.Layout) error { l.Policy = placement.Policy{}; return nil })
 	must(t, err)
-	found, err := c.Standing(t.Context())
+	found, err := c.StoreState(t.Context())
 	must(t, err)
 	must(t, c.Reset(t.Context(), found, *rebuilt, 0, 100))
 	c.Bind(layout.Cluster, 100)

@@ -144,5 +144,5 @@ func (g *gate) answered(delay time.Duration, now shard.Instant) {
 		g.sampleEndsAt, g.answers, g.quick = now.Add(sampleFor), 0, false
 	}
 	g.answers++
-	g.quick = g.quick || delay < standingDelay
+	g.quick = g.quick || delay < queuedDelay
 }

@@ -127,10 +127,10 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 	}
 	if c.gate != nil && !c.unsure && !c.setBack && !r.opts.Forwarder { // A call that waited out a failover met no queue.
 		delay := now.Sub(c.began)
-		if delay >= standingDelay { // A shorter one is quick whatever the trip.
+		if delay >= queuedDelay { // A shorter one is quick whatever the trip.
 			delay -= r.trip(c, p)
 		}
-		if delay < standingDelay || !c.passedOver(p) {
+		if delay < queuedDelay || !c.passedOver(p) {
 			c.gate.answered(delay, now)
 		}
 	}

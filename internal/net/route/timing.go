@@ -136,8 +136,8 @@ const (
 // Gates.
 const (
 	sampleFor = 250 * time.Millisecond // How long a gate or a window counts answers before it judges them.
-	// A queue stands if every answer in a sample took standingDelay longer than the trip.
-	standingDelay = 100 * time.Millisecond
+	// A queue stands if every answer in a sample took queuedDelay longer than the trip.
+	queuedDelay = 100 * time.Millisecond
 	// A standing queue is cut to what is answered in keptQueue, or to leastOpen.
 	keptQueue = 500 * time.Millisecond
 	// It may also hold usualQueue of the load that was answered before it formed. So a

@@ -85,7 +85,7 @@ func (w *window) answered(d delay, trip time.Duration, open int, now shard.Insta
 	s := &w.sample
 	s.answers, s.atPrimary = s.answers+1, s.atPrimary+d.atPrimary
 	s.quick = s.quick || d.inAll < keptDelay
-	s.hadRoom = s.hadRoom || d.atPrimary-w.unqueued < standingDelay
+	s.hadRoom = s.hadRoom || d.atPrimary-w.unqueued < queuedDelay
 	return sampled
 }
 

@@ -101,7 +101,7 @@ func (n *node) loadStanding(self placement.Node) error {
 // taken its cluster's id waits until the store has placed shards.
 func (n *node) chooseCluster(ctx context.Context) (shard.ClusterID, error) {
 	own := n.folder.Cluster()
-	store, err := n.store.Standing(ctx)
+	store, err := n.store.StoreState(ctx)
 	switch {
 	case own != "" && (err != nil || store.Cluster == "" || !store.Placed && n.savedLayout() != nil):
 		return own, nil
@@ -122,7 +122,7 @@ func (n *node) enrol(ctx context.Context, boot shard.BootID) error {
 	watching.Go(func() {
 		registered := false
 		for wait := minRetry; ; wait = min(2*wait, maxRetry) {
-			store, err := n.store.Standing(ctx)
+			store, err := n.store.StoreState(ctx)
 			if err == nil && store.Superseded == n.folder.Cluster() {
 				stop(errDisowned)
 			} else if err == nil && store.Cluster == n.folder.Cluster() && store.Floor > n.store.Floor() {
@@ -166,7 +166,7 @@ func (n *node) disown(ctx context.Context) error {
 	if own == "" || n.savedLayout() != nil {
 		return nil
 	}
-	if store, _ := n.store.Standing(ctx); store.Superseded != own {
+	if store, _ := n.store.StoreState(ctx); store.Superseded != own {
 		return nil
 	}
 	if err := n.folder.Disown(); err != nil {
@@ -204,7 +204,7 @@ func (n *node) raiseFloor(floor shard.Epoch) error {
 
 // followRebuild first gives the store the node's layout, if the rebuild knew only an older one.
 // The node takes no layout from the store until it has raised its floor.
-func (n *node) followRebuild(ctx context.Context, store control.Standing) error {
+func (n *node) followRebuild(ctx context.Context, store control.StoreState) error {
 	if err := n.store.OfferLayout(ctx, store, n.layout.Load(), n.standing.self); err != nil {
 		return err
 	}

@@ -184,8 +184,8 @@ func (n *nemesis) rebuildStore(flags ...string) {
 	}))
 	n.operate(append([]string{"recover"}, flags...)...)
 	n.expect("the rebuilt store answers", n.within(failoverLimit, func() error {
-		standing, err := n.store.Standing(n.ctx)
-		n.store.Bind(standing.Cluster, standing.Floor)
+		found, err := n.store.StoreState(n.ctx)
+		n.store.Bind(found.Cluster, found.Floor)
 		return err
 	}))
 }

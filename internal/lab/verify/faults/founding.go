@@ -38,9 +38,9 @@ func (n *nemesis) secondCluster() {
 	}
 	n.restart(lost...)
 	n.sleep(foundingTakes)
-	standing, err := n.store.Standing(n.ctx)
-	if err == nil && standing.Placed {
-		err = fmt.Errorf("it has placed the shards of %s", standing.Cluster)
+	found, err := n.store.StoreState(n.ctx)
+	if err == nil && found.Placed {
+		err = fmt.Errorf("it has placed the shards of %s", found.Cluster)
 	}
 	alone := n.expect("an emptied control store founds no second cluster", err)
 	n.write("a healthy shard takes a write without the control store")

@@ -36,7 +36,7 @@ func TestOneWitnessStopsEverySwapUntilARebuild(t *testing.T) {
 	}
 	swapGives(unaware, first, ErrLost)
 
-	found, err := witness.Standing(t.Context())
+	found, err := witness.StoreState(t.Context())
 	must(t, err)
 	must(t, witness.Reset(t.Context(), found, *layout, 0, 100))
 	if err := witness.Reset(t.Context(), found, *layout, 0, 50); err == nil {

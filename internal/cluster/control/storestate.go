@@ -35,8 +35,8 @@ var (
 	ErrRebuilt = errors.New("the control store has been rebuilt")
 )
 
-// Standing is what a store says about itself.
-type Standing struct {
+// StoreState is what a store says about itself.
+type StoreState struct {
 	Cluster    shard.ClusterID
 	Floor      shard.Epoch
 	Placed     bool   // It holds a layout.
@@ -133,7 +133,7 @@ func (c *Client) Accuse(floor shard.Epoch, reason string) {
 	c.witness.alert()
 }
 
-func standingOps() []clientv3.Op {
+func storeStateOps() []clientv3.Op {
 	return []clientv3.Op{
 		clientv3.OpGet(clusterKey), clientv3.OpGet(floorKey), clientv3.OpGet(layoutKey, clientv3.WithKeysOnly()),
 		clientv3.OpGet(doubtKey), clientv3.OpGet(supersededKey), clientv3.OpGet(swapsKey), clientv3.OpGet(needsKey),
@@ -148,28 +148,28 @@ func entryOf(op *etcdserverpb.ResponseOp) *mvccpb.KeyValue {
 	return nil
 }
 
-func standingOf(found []*etcdserverpb.ResponseOp) Standing {
+func storeStateOf(found []*etcdserverpb.ResponseOp) StoreState {
 	floor, _ := strconv.ParseUint(string(valueOf(found[1])), 10, 64) // A missing floor is zero.
-	return Standing{
+	return StoreState{
 		Cluster: shard.ClusterID(valueOf(found[0])), founded: entryOf(found[0]).GetModRevision(),
 		Floor: shard.Epoch(floor), Placed: entryOf(found[2]) != nil, Doubt: string(valueOf(found[3])),
 		Superseded: shard.ClusterID(valueOf(found[4])), swaps: entryOf(found[5]).GetVersion(), Needs: needsOf(valueOf(found[6])),
 	}
 }
 
-// Standing reads the store's standing. The client need not be bound. If this program
+// StoreState reads what the store says about itself. The client need not be bound. If this program
 // must not use the store, the error is ErrTooOld.
-func (c *Client) Standing(ctx context.Context) (Standing, error) {
-	reply, err := c.pool.queue(ctx, txn{then: standingOps()})
+func (c *Client) StoreState(ctx context.Context) (StoreState, error) {
+	reply, err := c.pool.queue(ctx, txn{then: storeStateOps()})
 	if err != nil {
-		return Standing{}, err
+		return StoreState{}, err
 	}
-	s := standingOf(reply.Responses)
+	s := storeStateOf(reply.Responses)
 	return s, checkNeeds(s.Needs)
 }
 
 // unchanged holds until the store is founded or rebuilt after s was read.
-func (s Standing) unchanged() []clientv3.Cmp {
+func (s StoreState) unchanged() []clientv3.Cmp {
 	when := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(clusterKey), "=", s.founded)}
 	if !s.Placed {
 		when = append(when, missing(layoutKey))
@@ -178,7 +178,7 @@ func (s Standing) unchanged() []clientv3.Cmp {
 }
 
 // judge says why a client cannot use a store, given what it had seen before it asked.
-func (c *Client) judge(seen memory, s Standing) error {
+func (c *Client) judge(seen memory, s StoreState) error {
 	cluster := *c.cluster.Load()
 	switch {
 	case s.Cluster == "":
@@ -204,13 +204,13 @@ func (c *Client) judge(seen memory, s Standing) error {
 // Vet says whether a node can use the store. If the error is ErrLost, the store
 // has been told: it then takes no swap from any node, and knows where this one is.
 // If it is ErrNameTaken, the node has no business with this store.
-func (c *Client) Vet(ctx context.Context, self placement.Node) (Standing, error) {
+func (c *Client) Vet(ctx context.Context, self placement.Node) (StoreState, error) {
 	seen, cluster, key := c.witness.recall(), *c.cluster.Load(), strayPrefix+string(self.ID)
-	reply, err := c.pool.queue(ctx, txn{then: append(standingOps(), clientv3.OpGet(key))})
+	reply, err := c.pool.queue(ctx, txn{then: append(storeStateOps(), clientv3.OpGet(key))})
 	if err != nil {
-		return Standing{}, err
+		return StoreState{}, err
 	}
-	s := standingOf(reply.Responses)
+	s := storeStateOf(reply.Responses)
 	verdict := c.judge(seen, s)
 	if s.Doubt == "" && (errors.Is(verdict, ErrLost) || errors.Is(verdict, ErrRebuilt)) {
 		if err := c.at(s).identify(ctx, self, seen.floor > s.Floor); err != nil {
