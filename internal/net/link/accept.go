@@ -88,7 +88,7 @@ func (m *Mesh) serve(tcp net.Conn, hadTurn bool) {
 		if !hello.Forwarder { // That is one of a few, and always busy.
 			nc = adopt(nc, poll.AtOnce)
 		}
-		m.serveClient(m.gated(nc, hello.Node), hello, places.give)
+		m.serveClient(m.withFaults(nc, hello.Node), hello, places.give)
 		return
 	}
 	defer places.give()
@@ -97,9 +97,9 @@ func (m *Mesh) serve(tcp net.Conn, hadTurn bool) {
 		m.peer(hello.Node).version.Store(uint32(hello.Version))
 		m.servePeer(newLaneConn(nc), hello)
 	case KindBundle:
-		m.serveBundled(newLaneConn(m.gated(nc, hello.Node)), hello)
+		m.serveBundled(newLaneConn(m.withFaults(nc, hello.Node)), hello)
 	case KindStream, KindBackup:
-		stream := m.gated(nc, hello.Node)
+		stream := m.withFaults(nc, hello.Node)
 		defer stream.Close()
 		defer context.AfterFunc(m.ctx, func() { stream.Close() })()
 		o.Stream(stream, hello.Node)

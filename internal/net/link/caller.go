@@ -72,7 +72,7 @@ func bare(nc net.Conn) net.Conn {
 			nc = c.records.Conn
 		case *secureConn:
 			nc = c.Conn
-		case *gate:
+		case *faultyConn:
 			nc = c.Conn
 		default:
 			return nc

@@ -51,8 +51,8 @@ func (m *Mesh) awaitHealed(ctx context.Context, peer shard.NodeID) error {
 	return nil
 }
 
-// gate holds a byte stream while a fault cuts it.
-type gate struct {
+// faultyConn holds a byte stream while a fault cuts it.
+type faultyConn struct {
 	net.Conn
 	mesh *Mesh
 	peer shard.NodeID
@@ -61,21 +61,21 @@ type gate struct {
 	readBy, writeBy atomic.Pointer[time.Time]
 }
 
-func (m *Mesh) gated(nc net.Conn, peer shard.NodeID) net.Conn {
+func (m *Mesh) withFaults(nc net.Conn, peer shard.NodeID) net.Conn {
 	if m.options.Faults == nil {
 		return nc
 	}
-	return &gate{Conn: nc, mesh: m, peer: peer}
+	return &faultyConn{Conn: nc, mesh: m, peer: peer}
 }
 
-func (g *gate) mute() bool { return g.mesh.faults.Mute(g.peer) }
-func (g *gate) deaf() bool { return g.mesh.faults.Deaf(g.peer) }
+func (c *faultyConn) mute() bool { return c.mesh.faults.Mute(c.peer) }
+func (c *faultyConn) deaf() bool { return c.mesh.faults.Deaf(c.peer) }
 
-func (g *gate) holdRead() error { return g.hold(g.deaf, &g.readBy) }
+func (c *faultyConn) holdRead() error { return c.hold(c.deaf, &c.readBy) }
 
-func (g *gate) hold(cut func() bool, deadline *atomic.Pointer[time.Time]) error {
+func (c *faultyConn) hold(cut func() bool, deadline *atomic.Pointer[time.Time]) error {
 	for ; cut(); time.Sleep(faultPoll) {
-		if g.closed.Load() || g.mesh.ctx.Err() != nil {
+		if c.closed.Load() || c.mesh.ctx.Err() != nil {
 			return net.ErrClosed
 		}
 		if t := deadline.Load(); t != nil && !t.IsZero() && time.Now().After(*t) {
@@ -86,53 +86,53 @@ func (g *gate) hold(cut func() bool, deadline *atomic.Pointer[time.Time]) error 
 }
 
 // Read holds after reading, since a fault may start while it waits.
-func (g *gate) Read(p []byte) (int, error) {
-	if err := g.holdRead(); err != nil {
+func (c *faultyConn) Read(p []byte) (int, error) {
+	if err := c.holdRead(); err != nil {
 		return 0, err
 	}
-	n, err := g.Conn.Read(p)
-	if held := g.holdRead(); held != nil {
+	n, err := c.Conn.Read(p)
+	if held := c.holdRead(); held != nil {
 		err = held
 	}
 	return n, err
 }
 
-func (g *gate) Write(p []byte) (int, error) {
-	if err := g.hold(g.mute, &g.writeBy); err != nil {
+func (c *faultyConn) Write(p []byte) (int, error) {
+	if err := c.hold(c.mute, &c.writeBy); err != nil {
 		return 0, err
 	}
-	return g.Conn.Write(p)
+	return c.Conn.Write(p)
 }
 
 // Close keeps the news from the other end for as long as the node is mute.
-func (g *gate) Close() error {
-	if g.closed.Swap(true) {
+func (c *faultyConn) Close() error {
+	if c.closed.Swap(true) {
 		return nil
 	}
-	if !g.mute() {
-		return g.Conn.Close()
+	if !c.mute() {
+		return c.Conn.Close()
 	}
 	go func() {
-		for g.mute() && g.mesh.ctx.Err() == nil {
+		for c.mute() && c.mesh.ctx.Err() == nil {
 			time.Sleep(faultPoll)
 		}
-		g.Conn.Close()
+		c.Conn.Close()
 	}()
-	return g.Conn.SetDeadline(time.Now())
+	return c.Conn.SetDeadline(time.Now())
 }
 
-func (g *gate) SetDeadline(t time.Time) error {
-	g.readBy.Store(&t)
-	g.writeBy.Store(&t)
-	return g.Conn.SetDeadline(t)
+func (c *faultyConn) SetDeadline(t time.Time) error {
+	c.readBy.Store(&t)
+	c.writeBy.Store(&t)
+	return c.Conn.SetDeadline(t)
 }
 
-func (g *gate) SetReadDeadline(t time.Time) error {
-	g.readBy.Store(&t)
-	return g.Conn.SetReadDeadline(t)
+func (c *faultyConn) SetReadDeadline(t time.Time) error {
+	c.readBy.Store(&t)
+	return c.Conn.SetReadDeadline(t)
 }
 
-func (g *gate) SetWriteDeadline(t time.Time) error {
-	g.writeBy.Store(&t)
-	return g.Conn.SetWriteDeadline(t)
+func (c *faultyConn) SetWriteDeadline(t time.Time) error {
+	c.writeBy.Store(&t)
+	return c.Conn.SetWriteDeadline(t)
 }

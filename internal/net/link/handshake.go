@@ -145,7 +145,7 @@ func (o ClientOptions) dialer(addr string, kind Kind) dialer {
 	if o.From != nil {
 		hello.Node = o.From.options.Self
 	}
-	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: handshakeTimeout, gatedBy: o.From, inLine: o.InLine, silence: o.Silence}
+	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: handshakeTimeout, faultsOf: o.From, inLine: o.InLine, silence: o.Silence}
 }
 
 type dialer struct {
@@ -154,7 +154,7 @@ type dialer struct {
 	credentials    *auth.Credentials
 	connectTimeout time.Duration
 	far            bool
-	gatedBy        *Mesh         // May be nil.
+	faultsOf       *Mesh         // May be nil.
 	peerOf         *Mesh         // Nil for a client.
 	inLine         func(Notice)  // May be nil.
 	silence        time.Duration // See ClientOptions.
@@ -176,8 +176,8 @@ func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
 			told(notice)
 		}
 	}
-	if d.gatedBy != nil {
-		if err := d.gatedBy.awaitHealed(ctx, d.hello.To); err != nil {
+	if d.faultsOf != nil {
+		if err := d.faultsOf.awaitHealed(ctx, d.hello.To); err != nil {
 			return nil, Welcome{}, fmt.Errorf("connect to %s: %w", d.addr, context.Cause(ctx))
 		}
 	}
@@ -205,8 +205,8 @@ func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
 	if isFar(welcome.Region, d.hello.Region) {
 		tuneLongLink(tcp)
 	}
-	if d.gatedBy != nil {
-		nc = d.gatedBy.gated(nc, d.hello.To)
+	if d.faultsOf != nil {
+		nc = d.faultsOf.withFaults(nc, d.hello.To)
 	}
 	return nc, welcome, nil
 }

@@ -37,7 +37,7 @@ func (all *Holdings) Count(c *Conn) (served func()) {
 	c.mu.Lock()
 	c.heldIn, c.heldOut = holding{all: all, socket: c.socket, ousted: make(chan struct{})}, holding{all: all, socket: c.socket}
 	c.mu.Unlock()
-	if b, ok := c.socket.ungated().(*bundle); ok {
+	if b, ok := c.socket.underFaults().(*bundle); ok {
 		b.in.mu.Lock()
 		b.in.held = holding{all: all, socket: b}
 		b.in.mu.Unlock()

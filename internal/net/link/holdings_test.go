@@ -91,7 +91,7 @@ func TestOnlyAServerIsBelievedToBeAForwarder(t *testing.T) {
 
 func TestABundlesEarlyPiecesAreCounted(t *testing.T) {
 	const limit = maxEarlyBytes / 8
-	for name, faults := range map[string]func(*Options){"plain": func(*Options) {}, "behind a gate": new(testFaults).install} {
+	for name, faults := range map[string]func(*Options){"plain": func(*Options) {}, "with faults": new(testFaults).install} {
 		t.Run(name, func(t *testing.T) {
 			held, ended := NewHoldings(limit), make(chan struct{})
 			node := newTestNet(t).start("a", "east", faults, func(o *Options) {

@@ -37,7 +37,7 @@ func Park(nc net.Conn, resume func()) bool {
 	switch c := nc.(type) {
 	case *poll.Socket:
 		return c.Park(resume)
-	case *gate:
+	case *faultyConn:
 		return Park(c.Conn, resume)
 	case *guest:
 		return len(c.first) == 0 && Park(c.Conn, resume)
@@ -91,7 +91,7 @@ func (c *Conn) attend() {
 
 // takeOpened reports whether TLS held more behind a read that filled its buffer, as a greeting's does. If so it takes a byte.
 func (c *Conn) takeOpened() bool {
-	secure, ok := c.socket.ungated().(*secureConn)
+	secure, ok := c.socket.underFaults().(*secureConn)
 	if !ok || secure.records.dry {
 		return false
 	}

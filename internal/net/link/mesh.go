@@ -171,7 +171,7 @@ func (m *Mesh) DialStream(ctx context.Context, to shard.NodeID) (net.Conn, error
 	if err != nil {
 		return nil, err
 	}
-	return m.gated(nc, to), nil
+	return m.withFaults(nc, to), nil
 }
 
 // Close ends every connection, so that peers see this node as down, and waits

@@ -14,7 +14,7 @@ import (
 // that holds no buffer while it waits. On plain TCP it makes the system calls itself.
 type socket struct {
 	net.Conn
-	gate    *gate           // Not nil if faults apply.
+	faulty  *faultyConn     // Not nil if faults apply.
 	raw     syscall.RawConn // Not nil on plain TCP.
 	polled  *poll.Socket    // Not nil if that has been adopted.
 	instant tryWriter       // Not nil under TLS, or on an emulated long link.
@@ -52,8 +52,8 @@ type tryWriter interface {
 
 func newSocket(nc net.Conn) *socket {
 	s := &socket{Conn: nc}
-	if s.gate, _ = nc.(*gate); s.gate != nil {
-		nc = s.gate.Conn
+	if s.faulty, _ = nc.(*faultyConn); s.faulty != nil {
+		nc = s.faulty.Conn
 	}
 	s.polled, _ = nc.(*poll.Socket)
 	if _, plain := nc.(*net.TCPConn); plain || s.polled != nil {
@@ -64,10 +64,10 @@ func newSocket(nc net.Conn) *socket {
 	return s
 }
 
-// ungated returns the connection under any faults.
-func (s *socket) ungated() net.Conn {
-	if s.gate != nil {
-		return s.gate.Conn
+// underFaults returns the connection under any faults.
+func (s *socket) underFaults() net.Conn {
+	if s.faulty != nil {
+		return s.faulty.Conn
 	}
 	return s.Conn
 }
@@ -102,7 +102,7 @@ func (s *socket) wakeAt(bytes int) {
 // tryWrite writes what it can at once. The rest of p must follow by Write.
 func (s *socket) tryWrite(p []byte) (int, error) {
 	switch {
-	case s.gate != nil && s.gate.mute():
+	case s.faulty != nil && s.faulty.mute():
 		return 0, nil
 	case s.instant != nil:
 		return s.instant.TryWrite(p)
@@ -142,8 +142,8 @@ func (s *socket) readMore(buf []byte) ([]byte, error) {
 	if buf, s.reading.buf = s.reading.buf, nil; err == nil {
 		err = s.reading.err
 	}
-	if s.gate != nil {
-		if held := s.gate.holdRead(); held != nil {
+	if s.faulty != nil {
+		if held := s.faulty.holdRead(); held != nil {
 			err = held
 		}
 	}

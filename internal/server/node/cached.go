@@ -24,7 +24,7 @@ func (r *reads) readCached(keys []shard.Key, sent wire.Sent, maxAge time.Duratio
 	r.lazyFeed.pull(arrival)
 	bound, anyFresh := freshness.Bound{MaxAge: maxAge, Arrival: arrival, Sent: r.countOf(sent, arrival)}, false
 	for i := range keys {
-		hits.Of[i].Found = r.gates[keys[i].Shard].judge(bound, arrival) == freshness.Fresh
+		hits.Of[i].Found = r.copyViews[keys[i].Shard].judge(bound, arrival) == freshness.Fresh
 		anyFresh = anyFresh || hits.Of[i].Found
 	}
 	if !anyFresh {
@@ -33,7 +33,7 @@ func (r *reads) readCached(keys []shard.Key, sent wire.Sent, maxAge time.Duratio
 	r.node.state.GetCached(keys, hits, maxBytes)
 	var then readTime
 	for i := range keys {
-		hit, g := &hits.Of[i], &r.gates[keys[i].Shard]
+		hit, g := &hits.Of[i], &r.copyViews[keys[i].Shard]
 		hit.Found = hit.Found && hit.Type == shard.TypeString && g.date().Anchor != 0 && uint64(hit.Position.Generation()) == g.openIn.Load()
 		if hit.Found && hit.ExpiresAt != 0 {
 			if then.Earliest == 0 {
@@ -62,7 +62,7 @@ func (r *reads) ServedCached(keys []shard.Key, arrival shard.Instant, hits *stat
 func (c *client) decodeGet(frame []byte) (rest []byte, taken bool) {
 	get, sent := wire.PlainGet{}, c.sent
 	rest, plain := get.Decode(frame, &sent)
-	if !plain || int(get.Key.Shard) >= len(c.node.reads.gates) || get.MaxAge <= 0 || get.MaxAge > shard.MaxAge ||
+	if !plain || int(get.Key.Shard) >= len(c.node.reads.copyViews) || get.MaxAge <= 0 || get.MaxAge > shard.MaxAge ||
 		len(get.Key.Key) > shard.MaxKeyBytes || sent != c.getsSent && len(c.gets) > 0 || c.access.Denial(&anyGet) != nil {
 		return frame, false
 	}

@@ -48,7 +48,7 @@ func TestTheCacheAnswersOnlyWhatTheReadRuleAllows(t *testing.T) {
 		"a pause that a sighting shows":  {"plain", wire.Untold, shard.MaxAge, sighted(now, paused), false},
 		"a deadline, and no clock check": {"timed", counted, shard.MaxAge, nil, false},
 		"a collection":                   {"hash", counted, shard.MaxAge, nil, false},
-		"a possible restore":             {"plain", counted, shard.MaxAge, func(n *node) { n.reads.gates[0].openIn.Store(8) }, false},
+		"a possible restore":             {"plain", counted, shard.MaxAge, func(n *node) { n.reads.copyViews[0].openIn.Store(8) }, false},
 	} {
 		n := new(node)
 		n.state = store

@@ -103,7 +103,7 @@ func (c *client) backOff() error {
 
 // count notes whether a request stands a chance here.
 func (c *client) count(req *wire.Request, now shard.Instant) {
-	if req.IsRead() && c.node.reads.gates[req.Shard].unfed(now) {
+	if req.IsRead() && c.node.reads.copyViews[req.Shard].unfed(now) {
 		c.fruitless++
 	} else {
 		c.fruitless--
@@ -273,7 +273,7 @@ func (c *client) read(req *wire.Request, arrival shard.Instant) error {
 			}
 		}
 	}
-	if reads.gates[req.Shard].unfed(arrival) {
+	if reads.copyViews[req.Shard].unfed(arrival) {
 		c.out = reads.refuse(req, reads.explain(req.Shard, reads.boundOf(req, arrival), freshness.Stale, arrival)).Append(c.out)
 	} else {
 		c.readLater(req, arrival)
@@ -304,7 +304,7 @@ func (c *client) describe(req *wire.Request) error {
 
 // refuses answers a bad request, and reports whether it was one.
 func (c *client) refuses(req *wire.Request) bool {
-	bad := c.check(req, len(c.node.reads.gates))
+	bad := c.check(req, len(c.node.reads.copyViews))
 	if bad != nil {
 		c.out = (&wire.Response{Call: req.Call, Verb: req.Verb, Refusal: *bad}).Append(c.out)
 	}

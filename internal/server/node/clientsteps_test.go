@@ -21,7 +21,7 @@ func TestFramesOfWritesThatAreAtHandShareABatch(t *testing.T) {
 	near, far := net.Pipe()
 	defer near.Close()
 	n := new(node)
-	n.reads.gates, n.forwarder.configs = make([]gate, 1), make([]atomic.Pointer[shard.Config], 1)
+	n.reads.copyViews, n.forwarder.configs = make([]copyView, 1), make([]atomic.Pointer[shard.Config], 1)
 	c := &client{node: n, conn: link.NewConn(near), access: auth.ReadWrite, workspace: new(workspace)}
 	request := onePut().Append(nil)
 	var frames []byte

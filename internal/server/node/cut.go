@@ -20,7 +20,7 @@ func (c *client) startCut(req *wire.Request) {
 	}
 	out, ids := &wire.Response{Call: req.Call, Verb: req.Verb}, make([]shard.ID, len(req.Keys))
 	for i, key := range req.Keys {
-		ids[i] = shard.Of(key, len(reads.gates))
+		ids[i] = shard.Of(key, len(reads.copyViews))
 	}
 	go func() {
 		defer c.leave(out.Verb, bytes)

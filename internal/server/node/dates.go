@@ -25,19 +25,19 @@ func (d *atomicDate) load() freshness.Date {
 // sharedDate implements replica.SharedDate. It rings no bell: a read that waits for a proof asks for one, and that wakes its copy.
 type sharedDate struct {
 	atomicDate
-	gates []gate
+	copyViews []copyView
 }
 
 // ShareDate implements replica.Observer.
-func (r *reads) ShareDate() replica.SharedDate { return &sharedDate{gates: r.gates} }
+func (r *reads) ShareDate() replica.SharedDate { return &sharedDate{copyViews: r.copyViews} }
 
-func (d *sharedDate) Cover(id shard.ID) { d.gates[id].shared.Store(d) }
+func (d *sharedDate) Cover(id shard.ID) { d.copyViews[id].shared.Store(d) }
 
 func (d *sharedDate) Publish(proven freshness.Date) { d.store(proven) }
 
 // date returns that of the copy's newest proof. A shared one counts only if it still covers the
 // copy after it was loaded, since it goes on rising once the copy has woken.
-func (g *gate) date() freshness.Date {
+func (g *copyView) date() freshness.Date {
 	if shared := g.shared.Load(); shared != nil {
 		if date := shared.load(); g.shared.Load() == shared {
 			return date

@@ -10,8 +10,8 @@ import (
 // In turn i the copy rests at position i until time 2i. The shared date then goes on to 2i+1 without it.
 func TestAWokenCopyNeverTakesALaterSharedDate(t *testing.T) {
 	const turns = 100_000
-	r := &reads{gates: make([]gate, 1)}
-	shared, g := r.ShareDate(), &r.gates[0]
+	r := &reads{copyViews: make([]copyView, 1)}
+	shared, g := r.ShareDate(), &r.copyViews[0]
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	reader.Go(func() {

@@ -134,7 +134,7 @@ func (r *reads) outlive(ctx context.Context, req *wire.Request, due expiring, de
 // lookAhead adds the due keys that a scan would meet next. Its page shows only as many as its
 // limit, and each such page would cost a commit. One of a shard's scans looks at a time.
 func (r *reads) lookAhead(req *wire.Request, due [][]byte) [][]byte {
-	looking := &r.gates[req.Shard].errands.looking
+	looking := &r.copyViews[req.Shard].errands.looking
 	if req.Verb != wire.Scan || req.Range.Limit >= shard.MaxBatchKeys || !looking.TryLock() {
 		return due
 	}
@@ -166,7 +166,7 @@ func dueInTheWay(store *state.Store, id shard.ID, scan shard.Range, now shard.Wa
 // askForDeletes returns a position past them. It returns zero only once the time is up, since the
 // sweep of a primary that does not answer may still get there.
 func (r *reads) askForDeletes(ctx context.Context, id shard.ID, keys [][]byte, until shard.Instant) shard.Position {
-	errand := r.gates[id].errands.join(r.node, id, keys)
+	errand := r.copyViews[id].errands.join(r.node, id, keys)
 	waitFor(ctx, errand.done, until)
 	select {
 	case <-errand.done:
@@ -181,7 +181,7 @@ func (r *reads) askForDeletes(ctx context.Context, id shard.ID, keys [][]byte, u
 
 func (r *reads) refuseDue(req *wire.Request) *wire.Response {
 	refusal := wire.Refuse(wire.Stale, "shard %d on %s has a key whose time has come, and not yet its delete", req.Shard, r.node.ID)
-	if failure := r.gates[req.Shard].errands.failure.Load(); failure != nil {
+	if failure := r.copyViews[req.Shard].errands.failure.Load(); failure != nil {
 		refusal.Reason += ": " + failure.Reason
 	}
 	return r.refuse(req, refusal)

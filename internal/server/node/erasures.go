@@ -26,7 +26,7 @@ type erasures struct {
 // lastErasure returns the position of a tag's last applied deletion. If none follows after, it may return
 // zero. It searches the log backward, and the next call goes on with a search that the deadline has cut short.
 func (r *reads) lastErasure(id shard.ID, tag []byte, after shard.Position, deadline shard.Instant) (_ shard.Position, known bool, _ *wire.Refusal) {
-	watches := &r.gates[id].watches
+	watches := &r.copyViews[id].watches
 	for {
 		record, seen := watches.erasuresOf(tag)
 		if seen.erased != 0 || seen.knownAfter <= after {

@@ -24,7 +24,7 @@ type pageTurner func(w *wait, last shard.Position) ([]shard.Entry, *wire.Refusal
 // still says how far it looked.
 func (r *reads) follow(w *wait, tag []byte, turn pageTurner, hasRoom func(deadline shard.Instant) bool) (_ []shard.Entry, _ *wire.Refusal, until *signal) {
 	id := w.req.Shard
-	watches := &r.gates[id].watches
+	watches := &r.copyViews[id].watches
 	if w.lull != nil {
 		w.looked, w.lull = max(w.looked, watches.reach(w.lull)), nil
 	}
@@ -77,7 +77,7 @@ func (r *reads) changes(id shard.ID, after, last shard.Position) ([]shard.Entry,
 	turn := <-r.fetchers
 	defer func() { r.fetchers <- turn }()
 	entries, held := readChain(r.node.log, id, after, last)
-	if g := &r.gates[id]; held && g.date().Anchor != 0 && r.Applied(id) >= last {
+	if g := &r.copyViews[id]; held && g.date().Anchor != 0 && r.Applied(id) >= last {
 		return entries, nil
 	}
 	if !r.node.engine.step(func(c *core.Core) { entries, held = c.Changes(id, after, followBytes) }) {

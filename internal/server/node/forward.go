@@ -49,7 +49,7 @@ func (n *node) adopted(config shard.Config) {
 
 // config returns the newest that the node's copy knows, without a step.
 func (n *node) config(id shard.ID) shard.Config {
-	if config := n.forwarder.configs[id].Load(); config != nil && n.reads.gates[id].held.Load() {
+	if config := n.forwarder.configs[id].Load(); config != nil && n.reads.copyViews[id].held.Load() {
 		return *config
 	}
 	return shard.Config{Shard: id}
@@ -61,7 +61,7 @@ func (n *node) notHeld(id shard.ID) wire.Refusal {
 
 // reach answers wire.Reach.
 func (n *node) reach(id shard.ID, out *wire.Response) {
-	if n.reads.gates[id].held.Load() {
+	if n.reads.copyViews[id].held.Load() {
 		out.Outlook, out.Via, out.Config = n.forwarder.open().Outlook(id)
 	} else {
 		out.Refusal = n.notHeld(id)
@@ -72,7 +72,7 @@ func (n *node) reach(id shard.ID, out *wire.Response) {
 // Another member is no way for a crowd, and a cluster may have nothing else.
 func (c *client) noteForwarder() {
 	n := c.node
-	if !c.shared || len(c.batch) == 0 || int(c.batch[0].Shard) >= len(n.reads.gates) {
+	if !c.shared || len(c.batch) == 0 || int(c.batch[0].Shard) >= len(n.reads.copyViews) {
 		return
 	}
 	config := n.config(c.batch[0].Shard)
@@ -84,7 +84,7 @@ func (c *client) noteForwarder() {
 
 func (c *client) forward(req *wire.Request) {
 	f, call := &c.node.forwarder, req.Call
-	if !c.node.reads.gates[req.Shard].held.Load() {
+	if !c.node.reads.copyViews[req.Shard].held.Load() {
 		c.out = (&wire.Response{Call: call, Verb: wire.Change, Refusal: c.node.notHeld(req.Shard)}).Append(c.out)
 		return
 	}

@@ -91,7 +91,7 @@ func (c *client) startWaits() {
 		z.room.put(z, nil)
 	}
 	untimed := slices.DeleteFunc(entering, func(z *sleeper) bool {
-		timed := !reads.gates[z.req.Shard].needsTime(z.req, z.arrival)
+		timed := !reads.copyViews[z.req.Shard].needsTime(z.req, z.arrival)
 		if timed {
 			start(z)
 		}

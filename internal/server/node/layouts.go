@@ -128,7 +128,7 @@ type disposal struct {
 
 func (d disposal) Withdraw(id shard.ID) {
 	d.reads.Readable(id, 0, freshness.Date{})
-	d.reads.gates[id].held.Store(false)
+	d.reads.copyViews[id].held.Store(false)
 }
 
 func (d disposal) Preserve(id shard.ID, fate replica.Fate) {

@@ -22,15 +22,15 @@ const followedTrails = 2
 // Apply, the trails are used only inside steps.
 type markedState struct {
 	replica.State
-	trails *meter.Trails
-	gates  []gate
+	trails    *meter.Trails
+	copyViews []copyView
 }
 
 // WarmWrites also covers what the node itself does after an Apply.
 func (s markedState) WarmWrites(keys []shard.Key) {
 	for _, key := range keys {
 		s.trails.Warm(key.Shard)
-		prefetch.Object(&s.gates[key.Shard])
+		prefetch.Object(&s.copyViews[key.Shard])
 	}
 	s.State.WarmWrites(keys)
 }
@@ -39,7 +39,7 @@ func (s markedState) Apply(id shard.ID, entries []shard.Entry) error {
 	err := s.State.Apply(id, entries)
 	if err == nil && len(entries) > 0 {
 		s.trails.Applied(id, entries, time.Now)
-		s.gates[id].watches.applied(entries)
+		s.copyViews[id].watches.applied(entries)
 	}
 	return err
 }

@@ -250,7 +250,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.reads.lazyFeed.mesh, n.engine.lazyFeed = n.mesh, &n.reads.lazyFeed
 	n.engine.start(n.fail, core.New(core.Options{
 		World: replica.World{
-			Log: n.log, State: markedState{loggedState{n.state, n.log}, &n.trails, n.reads.gates}, Boots: n.folder, Network: n.mesh,
+			Log: n.log, State: markedState{loggedState{n.state, n.log}, &n.trails, n.reads.copyViews}, Boots: n.folder, Network: n.mesh,
 			Control: configs, Snapshots: snapshots, Witness: witness, Jobs: jobs, Observer: observer{&n.reads, &n.events},
 		},
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.store.Floor(), Layout: layout, Level: n.level(), Release: tree.DefaultRelease,

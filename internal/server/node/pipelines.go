@@ -12,7 +12,7 @@ import (
 
 // Applied implements resp.Local.
 func (r *reads) Applied(id shard.ID) shard.Position {
-	return shard.Position(r.gates[id].applied.Load())
+	return shard.Position(r.copyViews[id].applied.Load())
 }
 
 // AwaitProofs implements resp.Local. It asks for all of the proofs before it waits for
@@ -40,10 +40,10 @@ func (r *reads) AwaitProofs(ctx context.Context, ids []shard.ID, arrival shard.I
 	}
 }
 
-// wantAll asks for the proofs that are missing, and returns the last gate that lacks one, or nil.
-func (r *reads) wantAll(ids []shard.ID, bound freshness.Bound, now shard.Instant) (last *gate) {
+// wantAll asks for the proofs that are missing, and returns the last copyView that lacks one, or nil.
+func (r *reads) wantAll(ids []shard.ID, bound freshness.Bound, now shard.Instant) (last *copyView) {
 	for _, id := range ids {
-		if g := &r.gates[id]; g.held.Load() && g.judge(bound, now) != freshness.Fresh {
+		if g := &r.copyViews[id]; g.held.Load() && g.judge(bound, now) != freshness.Fresh {
 			r.want(id, now)
 			last = g
 		}

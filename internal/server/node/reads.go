@@ -28,15 +28,15 @@ const (
 // reads is the one read path (R1, R2). It takes no part in the protocol's steps
 // unless a read has to wait, or finds frames on a lazy lane.
 type reads struct {
-	node     *node
-	gates    []gate       // By shard.
-	waiting  atomic.Int32 // Of both kinds.
-	places   places
-	served   atomic.Uint64
-	refused  atomic.Uint64
-	meter    *meter.Meter
-	lazyFeed lazyFeed
-	wants    wants
+	node      *node
+	copyViews []copyView   // By shard.
+	waiting   atomic.Int32 // Of both kinds.
+	places    places
+	served    atomic.Uint64
+	refused   atomic.Uint64
+	meter     *meter.Meter
+	lazyFeed  lazyFeed
+	wants     wants
 
 	fetchers  chan *fetcher // Those that are free.
 	bulk      bulk
@@ -44,8 +44,8 @@ type reads struct {
 	interests interests
 }
 
-// gate is what the protocol has published of one copy.
-type gate struct {
+// copyView is what the protocol has published of one copy.
+type copyView struct {
 	held    atomic.Bool
 	applied atomic.Uint64
 	own     atomicDate                 // See date.
@@ -61,7 +61,7 @@ type gate struct {
 }
 
 func (r *reads) init(n *node, shards int) {
-	r.node, r.gates, r.meter = n, make([]gate, shards), meter.New(shards)
+	r.node, r.copyViews, r.meter = n, make([]copyView, shards), meter.New(shards)
 	r.fetchers, r.lazyFeed.waiting = newFetchers(), &r.waiting
 	r.listings, r.interests.room = make(bulk, maxListings), memoryOf(n.Options).interests()
 	r.bulk = make(bulk, memoryOf(n.Options).largeAnswers())
@@ -69,7 +69,7 @@ func (r *reads) init(n *node, shards int) {
 
 // Readable implements replica.Observer.
 func (r *reads) Readable(id shard.ID, applied shard.Position, proven freshness.Date) {
-	g := &r.gates[id]
+	g := &r.copyViews[id]
 	g.watches.published(applied, proven.At)
 	g.held.Store(true)
 	moved := g.applied.Swap(uint64(applied)) != uint64(applied)
@@ -82,14 +82,14 @@ func (r *reads) Readable(id shard.ID, applied shard.Position, proven freshness.D
 	}
 }
 
-func (g *gate) judge(bound freshness.Bound, now shard.Instant) freshness.Verdict {
+func (g *copyView) judge(bound freshness.Bound, now shard.Instant) freshness.Verdict {
 	proven := g.date()
 	return bound.Judge(shard.Position(g.applied.Load()), proven, now)
 }
 
 // disproves reports whether a position had certainly not committed by a moment (F1).
 // The proof is loaded first, since it speaks only of what was applied before it.
-func (g *gate) disproves(position shard.Position, at shard.Instant) bool {
+func (g *copyView) disproves(position shard.Position, at shard.Instant) bool {
 	return g.date().Anchor >= at && shard.Position(g.applied.Load()) < position
 }
 
@@ -130,7 +130,7 @@ func (r *reads) trySparing(req *wire.Request, arrival shard.Instant, out *wire.R
 func (r *reads) tryInto(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
 	r.lazyFeed.pull(arrival)
 	arena.Brief = true
-	if r.gates[req.Shard].judge(r.boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) || r.expiring(req, out, arrival).holdsUp() {
+	if r.copyViews[req.Shard].judge(r.boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) || r.expiring(req, out, arrival).holdsUp() {
 		return false
 	}
 	r.meter.Read(req, arrival)
@@ -138,7 +138,7 @@ func (r *reads) tryInto(req *wire.Request, arrival shard.Instant, out *wire.Resp
 }
 
 // fill reads the state. The state only moves forward, so it is at least as far as
-// the gate said. The exception is a damaged copy, which loses its proof first.
+// the copyView said. The exception is a damaged copy, which loses its proof first.
 func (r *reads) fill(req *wire.Request, out *wire.Response, arena *state.Arena) bool {
 	var err error
 	arena.Reset()
@@ -158,7 +158,7 @@ func (r *reads) fill(req *wire.Request, out *wire.Response, arena *state.Arena) 
 	if errors.Is(err, state.ErrTooLarge) {
 		out.Refusal = *wire.Refuse(wire.TooLarge, "the values pass %d bytes; ask for fewer keys", shard.MaxBatchBytes)
 	}
-	if err != nil || out.Position < req.After || r.gates[req.Shard].date().Anchor == 0 {
+	if err != nil || out.Position < req.After || r.copyViews[req.Shard].date().Anchor == 0 {
 		return false
 	}
 	if r.mayBeRestoring(req, out.Position) {
@@ -237,7 +237,7 @@ func (r *reads) refuse(req *wire.Request, why *wire.Refusal) *wire.Response {
 	if why.Code != wire.NoCopy { // That read is only passed on to a node that holds the shard.
 		r.refused.Add(1)
 	}
-	applied := shard.Position(r.gates[req.Shard].applied.Load())
+	applied := shard.Position(r.copyViews[req.Shard].applied.Load())
 	return &wire.Response{Call: req.Call, Verb: req.Verb, Refusal: *why, Position: applied}
 }
 
@@ -269,7 +269,7 @@ func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Inst
 }
 
 func (r *reads) explain(id shard.ID, bound freshness.Bound, verdict freshness.Verdict, now shard.Instant) *wire.Refusal {
-	g, self := &r.gates[id], r.node.ID
+	g, self := &r.copyViews[id], r.node.ID
 	proven := g.date().At
 	switch {
 	case verdict == freshness.Behind:

@@ -28,8 +28,8 @@ func TestAReadFarAheadKeepsItsAgeWhenASnapshotLands(t *testing.T) {
 	n := new(node)
 	n.reads.init(n, 1)
 	n.reads.Readable(0, 1, provenAt(clock.Now().Add(-time.Second)))
-	g := &n.reads.gates[0]
-	// The read stops at the lock after its first look at the gate.
+	g := &n.reads.copyViews[0]
+	// The read stops at the lock after its first look at the copyView.
 	g.changed.mu.Lock()
 	time.AfterFunc(50*time.Millisecond, func() {
 		g.applied.Store(2 * maxWaitGap)

@@ -60,8 +60,8 @@ func (n *node) probeOwner(ctx context.Context, id shard.NodeID) error {
 // anyFed reports whether any copy has a recent proof.
 func (r *reads) anyFed() bool {
 	now := clock.Now()
-	for id := range r.gates {
-		if proven := r.gates[id].date().At; proven != 0 && now.Sub(proven) <= unfedAfter {
+	for id := range r.copyViews {
+		if proven := r.copyViews[id].date().At; proven != 0 && now.Sub(proven) <= unfedAfter {
 			return true
 		}
 	}

@@ -14,7 +14,7 @@ import (
 
 // mayBeRestoring reports that an answer at this position needs a look at the lock. A restore's own keys need none.
 func (r *reads) mayBeRestoring(req *wire.Request, at shard.Position) bool {
-	return uint64(at.Generation()) != r.gates[req.Shard].openIn.Load() &&
+	return uint64(at.Generation()) != r.copyViews[req.Shard].openIn.Load() &&
 		(req.Verb != wire.Get || slices.ContainsFunc(req.Keys, func(key []byte) bool { return !shard.Reserved(key) }))
 }
 
@@ -32,15 +32,15 @@ func (r *reads) locked(id shard.ID, arena *state.Arena) (bool, error) {
 	lock, at, err := r.restoreLock(id, arena)
 	locked := lock.Locks(at.Generation())
 	if err == nil && !locked {
-		r.gates[id].openIn.Store(uint64(at.Generation()))
+		r.copyViews[id].openIn.Store(uint64(at.Generation()))
 	}
 	return locked, err
 }
 
 func (r *reads) restoreLock(id shard.ID, arena *state.Arena) (shard.Row, shard.Position, error) {
-	key := &r.gates[id].lockKey
+	key := &r.copyViews[id].lockKey
 	if key.Load() == nil {
-		found := shard.RestoreLock(id, len(r.gates))
+		found := shard.RestoreLock(id, len(r.copyViews))
 		key.Store(&found)
 	}
 	rows, at, err := r.node.state.Get(id, [][]byte{*key.Load()}, nil, arena)
@@ -63,7 +63,7 @@ func (n *node) renew(id shard.ID, g shard.Generation) error {
 func (r *reads) explainLocks(copies []wire.CopyStatus) {
 	for i := range copies {
 		if c := &copies[i]; c.Writable && c.Refusing == "" {
-			arena := state.Arena{MemoryOnly: uint64(c.Config.Generation) == r.gates[c.Config.Shard].openIn.Load()}
+			arena := state.Arena{MemoryOnly: uint64(c.Config.Generation) == r.copyViews[c.Config.Shard].openIn.Load()}
 			if locked, _ := r.locked(c.Config.Shard, &arena); locked {
 				c.Refusing = wire.Restoring
 			}

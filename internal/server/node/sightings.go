@@ -92,14 +92,14 @@ func (r *reads) askForSighting() {
 	r.node.engine.stepForClient(func(c *core.Core) { c.WantSighting(now) })
 }
 
-func (g *gate) needsTime(req *wire.Request, arrival shard.Instant) bool {
+func (g *copyView) needsTime(req *wire.Request, arrival shard.Instant) bool {
 	return req.Sent == wire.Untold && req.MaxAge != 0 && g.held.Load() && !g.unfed(arrival)
 }
 
 // awaitTime waits until a read that brought no time can be judged: by a sighting, or by
 // a proof from after its arrival.
 func (r *reads) awaitTime(ctx context.Context, req *wire.Request, arrival, deadline shard.Instant) {
-	g := &r.gates[req.Shard]
+	g := &r.copyViews[req.Shard]
 	if !g.needsTime(req, arrival) {
 		return
 	}

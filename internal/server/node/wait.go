@@ -68,7 +68,7 @@ func (r *reads) advance(w *wait, hasRoom func(deadline shard.Instant) bool) (_ *
 		return nil, until
 	case refusal != nil:
 		out := r.refuse(req, refusal)
-		if out.Uncommitted = out.Code == wire.Behind && r.gates[req.Shard].disproves(req.After, w.began); out.Uncommitted {
+		if out.Uncommitted = out.Code == wire.Behind && r.copyViews[req.Shard].disproves(req.After, w.began); out.Uncommitted {
 			out.Reason += ", which had not committed when the read arrived"
 		}
 		return out, nil
@@ -95,7 +95,7 @@ func (r *reads) await(ctx context.Context, id shard.ID, bound freshness.Bound, d
 // meets returns nothing if a copy meets a bound. Otherwise it says what to wait for, or from the
 // deadline on, how the copy falls short. It brings the deadline forward if the copy is not being fed.
 func (r *reads) meets(id shard.ID, bound freshness.Bound, deadline *shard.Instant) (_ *wire.Refusal, until *signal) {
-	g, now := &r.gates[id], clock.Now()
+	g, now := &r.copyViews[id], clock.Now()
 	if !g.held.Load() {
 		return wire.Refuse(wire.NoCopy, "%s does not hold shard %d", r.node.ID, id), nil
 	}

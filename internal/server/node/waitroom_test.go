@@ -61,7 +61,7 @@ func TestReadsWaitWithoutGoroutinesAndShareTheirFrames(t *testing.T) {
 	if more := runtime.NumGoroutine() - before; more > reads/10 {
 		t.Errorf("%d reads took %d goroutines", reads, more)
 	}
-	g := &c.node.reads.gates[0]
+	g := &c.node.reads.copyViews[0]
 	g.held.Store(false)
 	g.changed.ring()
 	if frames := wantRefused(t, conn, reads); frames > reads/4 {
@@ -72,7 +72,7 @@ func TestReadsWaitWithoutGoroutinesAndShareTheirFrames(t *testing.T) {
 func TestReadsThatRunOutOfTimeAreAnsweredOnceAndLeaveNothingBehind(t *testing.T) {
 	const reads = 1000
 	c, conn := waitingClient(t, reads, clock.Now().Add(200*time.Millisecond))
-	changed := &c.node.reads.gates[0].changed
+	changed := &c.node.reads.copyViews[0].changed
 	for range 100 {
 		changed.ring()
 		time.Sleep(2 * time.Millisecond)

@@ -18,7 +18,7 @@ func applyTo(w *watches, kind shard.EffectKind, key string) {
 func TestAWatcherPassesOtherTagsWithoutReadingThem(t *testing.T) {
 	n := new(node)
 	n.reads.init(n, 1)
-	w := &n.reads.gates[0].watches
+	w := &n.reads.copyViews[0].watches
 	w.next([]byte("mine"), 0)
 	for range 100 {
 		applyTo(w, shard.Put, "{other}k")
