@@ -275,7 +275,7 @@ func (r *collectionRig) writer(ctx context.Context, users []*user, commands func
 
 // loop makes one run of closed loops. A read's processor time is the follower's, and a write's is that of all servers.
 func (r *collectionRig) loop(ctx context.Context, name string, run, loops int, start func() (looper, error)) error {
-	g, w := newLedger(), window{warmUp / 2, warmUp/2 + r.duration(writesDuration)}
+	g, w := newLedger(), period{warmUp / 2, warmUp/2 + r.duration(writesDuration)}
 	var all errgroup.Group
 	var answered atomic.Int64
 	for i := range loops {

@@ -167,7 +167,7 @@ func (l *lab) cost(ctx context.Context, system costed, r reading, run int) (resu
 	if err := l.dialAskers(ctx, clients, r.verb, func() (asker, error) { return system.dial(ctx, r.way, g) }); err != nil {
 		return result{}, err
 	}
-	w := window{from: g.now() + costsWarmUp}
+	w := period{from: g.now() + costsWarmUp}
 	w.to = w.from + l.duration(costsDuration)
 	tallies := make([]tally, 1)
 	ask := func(c asker, rng *rand.Rand, due time.Duration, then func()) {

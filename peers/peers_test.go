@@ -139,7 +139,7 @@ func TestUnansweredRequestsCount(t *testing.T) {
 	tallies[0].end(time.Millisecond, nil)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	sum, _ := total(ctx, window{0, time.Second}, tallies)
+	sum, _ := total(ctx, period{0, time.Second}, tallies)
 	if sum.Served != 0.5 || sum.Latency.P99 < bench.MillisOf(drainTimeout) {
 		t.Errorf("got %+v", sum)
 	}

@@ -97,7 +97,7 @@ func isolateFollower(ctx context.Context, s *site, c cluster) (*devcluster.Proce
 }
 
 func (l *lab) readInLoops(ctx context.Context, server *devcluster.Process, p protocol, run int) (result, error) {
-	g, w := newLedger(), window{warmUp, warmUp + l.duration(readsDuration)}
+	g, w := newLedger(), period{warmUp, warmUp + l.duration(readsDuration)}
 	ctx, cancel := context.WithTimeout(ctx, w.to+drainTimeout)
 	defer cancel()
 	var answered atomic.Uint64

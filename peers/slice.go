@@ -72,7 +72,7 @@ func (l *lab) measureReplicated(ctx context.Context) {
 // openLoad is one run of the Plain workload at a fixed rate.
 type openLoad struct {
 	*ledger
-	window
+	period
 	cluster cluster
 	crowd   []cluster
 	keys    *keyspace
@@ -89,7 +89,7 @@ func (l *lab) offer(ctx context.Context, s *site, c cluster, run int, scale floa
 	streams := math.Ceil(readRate / streamRate)
 	// Idle threads spin at every wake-up, and would be counted as the generator's cost.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(len(l.GeneratorCPUs), spareThreads+2*int(streams))))
-	o := &openLoad{ledger: newLedger(), window: window{warmUp, warmUp + length}, cluster: c, crowd: s.crowd, keys: s.keys, reads: make([]tally, s.followers)}
+	o := &openLoad{ledger: newLedger(), period: period{warmUp, warmUp + length}, cluster: c, crowd: s.crowd, keys: s.keys, reads: make([]tally, s.followers)}
 
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
@@ -201,9 +201,9 @@ func (o *openLoad) poll(follower int, key string, digest bench.Digest, acked tim
 func (o *openLoad) judge(ctx context.Context, readRate float64) result {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
-	reads, readFailure := total(ctx, o.window, o.reads)
-	writes, writeFailure := total(ctx, o.window, o.writes[:])
-	lag, _ := total(ctx, o.window, o.lag[:])
+	reads, readFailure := total(ctx, o.period, o.reads)
+	writes, writeFailure := total(ctx, o.period, o.writes[:])
+	lag, _ := total(ctx, o.period, o.lag[:])
 	r := result{
 		Figures: figures{
 			lagP50: float64(lag.Latency.P50), lagP99: float64(lag.Latency.P99),

@@ -15,14 +15,14 @@ const (
 	servedWithin = time.Second
 )
 
-// window is the measured part of a run, on its ledger's clock.
-type window struct{ from, to time.Duration }
+// period is the measured part of a run, on its ledger's clock.
+type period struct{ from, to time.Duration }
 
-func (w window) holds(t time.Duration) bool { return w.from <= t && t < w.to }
-func (w window) seconds() float64           { return (w.to - w.from).Seconds() }
+func (w period) holds(t time.Duration) bool { return w.from <= t && t < w.to }
+func (w period) seconds() float64           { return (w.to - w.from).Seconds() }
 
-// watch waits for the window to pass, and returns the cores used during it.
-func (w window) watch(ctx context.Context, g *ledger, pids ...int) (servers, generator float64) {
+// watch waits for the period to pass, and returns the cores used during it.
+func (w period) watch(ctx context.Context, g *ledger, pids ...int) (servers, generator float64) {
 	_ = bench.Sleep(ctx, w.from-g.now()) // The caller checks ctx.
 	serverCores, ownCores := meterCores(pids...), meterCores(os.Getpid())
 	_ = bench.Sleep(ctx, w.to-g.now())
@@ -73,7 +73,7 @@ func (t *tally) drain(ctx context.Context) {
 // total sums up tallies, and returns one of their failures. A request that failed
 // or is still open enters the latencies as the longest that a run waits, so that
 // dropping requests cannot improve a percentile.
-func total(ctx context.Context, w window, tallies []tally) (sum bench.Traffic, failure error) {
+func total(ctx context.Context, w period, tallies []tally) (sum bench.Traffic, failure error) {
 	var latency bench.Histogram
 	var served uint64
 	for i := range tallies {

@@ -46,7 +46,7 @@ func (l *lab) measureWrites(ctx context.Context) {
 }
 
 func (l *lab) writeInLoops(ctx context.Context, s *site, c cluster, run, writers int, length time.Duration) result {
-	g, w := newLedger(), window{warmUp / 2, warmUp/2 + length}
+	g, w := newLedger(), period{warmUp / 2, warmUp/2 + length}
 	writing, cancel := context.WithTimeout(ctx, w.to+drainTimeout)
 	defer cancel()
 	tallies := make([]tally, writers)

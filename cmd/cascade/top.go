@@ -10,7 +10,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// A node's window lasts at least a second, and it forgets a viewer after thirty.
+// A node's period lasts at least a second, and it forgets a viewer after thirty.
 const (
 	minTopInterval = time.Second
 	maxTopInterval = 20 * time.Second
@@ -44,7 +44,7 @@ a shard are counted. Reads and keys are estimated from a sample, which a longer
 		}
 		defer router.Close()
 		var watcher dashboard.Watcher
-		watcher.Look(ctx, router) // Starts each node's window.
+		watcher.Look(ctx, router) // Starts each node's period.
 		for again := true; again && err == nil; again = *follow {
 			_ = clock.Sleep(ctx, *interval)
 			overview := watcher.Look(ctx, router)

@@ -102,12 +102,12 @@ func NameRequest(name []byte) RequestID {
 }
 
 const (
-	// RepeatWindow is how long after a write its caller may begin a repeat (W2).
-	RepeatWindow = 2 * time.Minute
+	// RepeatPeriod is how long after a write its caller may begin a repeat (W2).
+	RepeatPeriod = 2 * time.Minute
 	// MaxWriteTime is the longest that one call tries to write.
 	MaxWriteTime = time.Minute
 	// RequestMemory is how long a shard remembers a RequestID. It outlasts the last repeat.
-	RequestMemory = LogTime((RepeatWindow + MaxWriteTime) / time.Millisecond)
+	RequestMemory = LogTime((RepeatPeriod + MaxWriteTime) / time.Millisecond)
 )
 
 // MaxAge is the greatest age that any read may have (P4).

@@ -57,10 +57,10 @@ type AlikeCopies struct {
 	Refusing string         `json:"refusing,omitempty"`
 }
 
-// Traffic is what a node served in the last few seconds. Its Window is zero if
+// Traffic is what a node served in the last few seconds. Its Period is zero if
 // nobody was watching then. Reads are estimated from a sample.
 type Traffic struct {
-	Window  time.Duration `json:"window_ns"`
+	Period  time.Duration `json:"window_ns"`
 	CPU     time.Duration `json:"cpu_ns"`
 	Refused uint64        `json:"refused,omitempty"` // Reads.
 	// Reads and Writes run parallel to Shards.

@@ -14,5 +14,5 @@ func (m *Meter) Lifetime(age time.Duration) wire.Traffic {
 	start.reads = make([]uint64, len(m.shards))
 	start.writes = start.reads
 	t := now.since(start)
-	return wire.Traffic{Window: age, Shards: t.Shards, Reads: t.Reads, Writes: t.Writes}
+	return wire.Traffic{Period: age, Shards: t.Shards, Reads: t.Reads, Writes: t.Writes}
 }

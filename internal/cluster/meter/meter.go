@@ -23,8 +23,8 @@ const (
 	// maxLooks bounds the keys of one request that are looked at.
 	maxLooks = 16
 
-	// minWindow lets viewers share a window, rather than cut each other's short.
-	minWindow = time.Second
+	// minPeriod lets viewers share a period, rather than cut each other's short.
+	minPeriod = time.Second
 	// WatchedFor is how long after the last viewer the node stops looking at keys.
 	WatchedFor = 30 * time.Second
 )
@@ -40,7 +40,7 @@ type Meter struct {
 	slowUntil    atomic.Int64 // Likewise.
 
 	mu      sync.Mutex
-	opening totals // Of the window that is being filled.
+	opening totals // Of the period that is being filled.
 	closed  wire.Traffic
 }
 
@@ -153,12 +153,12 @@ type totals struct {
 	readLatency, writeLatency Histogram
 }
 
-// Traffic returns the latest window, which ends now unless one just did. After a
-// time without calls it only starts a window, and returns the zero Traffic.
+// Traffic returns the latest period, which ends now unless one just did. After a
+// time without calls it only starts a period, and returns the zero Traffic.
 func (m *Meter) Traffic(now shard.Instant, usage Usage) wire.Traffic {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if now.Sub(m.opening.at) < minWindow {
+	if now.Sub(m.opening.at) < minPeriod {
 		return m.closed
 	}
 	from, to, hot := m.opening, m.totals(now, usage), m.hot.take()
@@ -184,7 +184,7 @@ func (m *Meter) totals(now shard.Instant, usage Usage) totals {
 
 func (t totals) since(from totals) wire.Traffic {
 	traffic := wire.Traffic{
-		Window: t.at.Sub(from.at), CPU: t.CPU - from.CPU, Refused: t.Refused - from.Refused,
+		Period: t.at.Sub(from.at), CPU: t.CPU - from.CPU, Refused: t.Refused - from.Refused,
 		ReadLatency: t.readLatency.since(from.readLatency), WriteLatency: t.writeLatency.since(from.writeLatency),
 	}
 	for id := range t.reads {

@@ -61,7 +61,7 @@ func TestSampleFindsRatesAndTheHotKey(t *testing.T) {
 		m.Wrote(3, 1, start)
 	}
 	got := m.Traffic(start.Add(2*time.Second), Usage{CPU: 3 * time.Second})
-	if got.Window != 2*time.Second || got.CPU != 2*time.Second || fmt.Sprint(got.Shards, got.Writes) != fmt.Sprint("[1 3] [0 ", rounds, "]") {
+	if got.Period != 2*time.Second || got.CPU != 2*time.Second || fmt.Sprint(got.Shards, got.Writes) != fmt.Sprint("[1 3] [0 ", rounds, "]") {
 		t.Fatalf("got %+v", got)
 	}
 	if !near(got.Reads[0], rounds) || !near(got.Reads[1], rounds) || !near(Histogram(got.ReadLatency).Count(), 2*rounds) {
@@ -75,15 +75,15 @@ func TestSampleFindsRatesAndTheHotKey(t *testing.T) {
 func TestViewersShareAWindowAndKeysAreIgnoredWithoutOne(t *testing.T) {
 	m, now := New(1), clock.Now()
 	m.sampleRead(get(0, "k"), 1, now, now)
-	if first := m.Traffic(now, Usage{}); first.Window != 0 || m.hot.slots != nil {
+	if first := m.Traffic(now, Usage{}); first.Period != 0 || m.hot.slots != nil {
 		t.Fatalf("before any viewer: %+v", first)
 	}
 	m.Traffic(now.Add(3*time.Second), Usage{})
-	if again := m.Traffic(now.Add(3*time.Second+minWindow/2), Usage{}); again.Window != 3*time.Second {
-		t.Fatalf("a second viewer got a window of %v", again.Window)
+	if again := m.Traffic(now.Add(3*time.Second+minPeriod/2), Usage{}); again.Period != 3*time.Second {
+		t.Fatalf("a second viewer got a period of %v", again.Period)
 	}
 	late := now.Add(time.Hour)
-	if m.sampleRead(get(0, "k"), 1, late, late); m.hot.slots != nil || m.Traffic(late, Usage{}).Window != 0 {
+	if m.sampleRead(get(0, "k"), 1, late, late); m.hot.slots != nil || m.Traffic(late, Usage{}).Period != 0 {
 		t.Fatal("the meter went on for a viewer that had left")
 	}
 }

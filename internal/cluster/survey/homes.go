@@ -44,7 +44,7 @@ func (s *Survey) Homes(pulses []*wire.Pulse) (homes []HomeSummary) {
 	reads, writes := make([]float64, shards), make([]float64, shards)
 	for _, p := range pulses {
 		for id, load := range p.Traffic.Loads() {
-			if seconds := p.Traffic.Window.Seconds(); int(id) < shards && seconds > 0 {
+			if seconds := p.Traffic.Period.Seconds(); int(id) < shards && seconds > 0 {
 				reads[id], writes[id] = reads[id]+float64(load.Reads)/seconds, writes[id]+float64(load.Writes)/seconds
 			}
 		}

@@ -23,7 +23,7 @@ func TestHomesShowShardsThatAreAwayAndUnevenLoad(t *testing.T) {
 	}
 	s.Add(status)
 	under := func(writes ...uint64) []HomeSummary {
-		return s.Homes([]*wire.Pulse{{Traffic: wire.Traffic{Window: 2 * time.Second, Shards: []shard.ID{0, 1, 2, 3}, Reads: make([]uint64, 4), Writes: writes}}})
+		return s.Homes([]*wire.Pulse{{Traffic: wire.Traffic{Period: 2 * time.Second, Shards: []shard.ID{0, 1, 2, 3}, Reads: make([]uint64, 4), Writes: writes}}})
 	}
 	for _, homes := range [][]HomeSummary{under(100, 100, 150, 9000), under(0, 0, 4, 0)} {
 		if homes[0].Uneven || homes[1].Uneven {

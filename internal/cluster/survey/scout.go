@@ -206,18 +206,18 @@ func (s *Scout) take(seen *sighting, pulse *wire.Pulse) {
 // takeTraffic turns a node's totals into rates. A write costs every copy about
 // as much as a read costs one.
 func (s *Scout) takeTraffic(seen *sighting, totals wire.Traffic) {
-	if totals.Window < seen.traffic.Window {
+	if totals.Period < seen.traffic.Period {
 		seen.traffic = wire.Traffic{} // It restarted.
 	}
-	window := totals.Window - seen.traffic.Window
-	if window < time.Second {
+	period := totals.Period - seen.traffic.Period
+	if period < time.Second {
 		return
 	}
 	seen.rates = map[shard.ID]float64{}
 	add := func(t *wire.Traffic, sign float64) {
 		for id, load := range t.Loads() {
 			if int(id) < len(s.sizes) {
-				seen.rates[id] += sign * float64(load.Reads+load.Writes*uint64(len(s.layout.Holders(id)))) / window.Seconds()
+				seen.rates[id] += sign * float64(load.Reads+load.Writes*uint64(len(s.layout.Holders(id)))) / period.Seconds()
 			}
 		}
 	}

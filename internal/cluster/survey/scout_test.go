@@ -29,7 +29,7 @@ func TestOnlyLastingLoadOrSizeGainsWeight(t *testing.T) {
 				reads[id] = totals.Reads[id] + usual
 			}
 			reads[0] += (heat - 1) * usual
-			now, totals.Window, totals.Reads = now.Add(time.Second), totals.Window+time.Second, reads
+			now, totals.Period, totals.Reads = now.Add(time.Second), totals.Period+time.Second, reads
 			s.take(s.nodes["a"], &wire.Pulse{Traffic: totals, Sizes: sizes})
 			s.weigh(now)
 		}

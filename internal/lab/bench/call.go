@@ -36,7 +36,7 @@ type workload interface {
 // call is one request in flight. Its items all lie in one shard.
 type call struct {
 	load    *Load
-	window  *Window
+	period  *Period
 	loop    *closedLoop // Nil in an open loop.
 	due     time.Duration
 	verb    wire.Verb
@@ -192,13 +192,13 @@ func (s *source) change(c *call, op shard.Op) {
 	c.conditional = op.If != shard.Always
 	c.sampled = writer.region == view.region && len(view.followers) > 0 && !s.load.isHot(id) && s.load.lag.sample(c.due)
 	s.open(c)
-	c.window.gaps[id].sent(c.due)
+	c.period.gaps[id].sent(c.due)
 	writer.submit(&s.req, route.Plan{Timeout: requestTimeout, Session: c.session.carried}, c)
 }
 
 func (s *source) open(c *call) {
 	s.req.Shard, c.verb = c.shard(), s.req.Verb
-	c.window = s.load.enter()
+	c.period = s.load.enter()
 	if c.loop != nil {
 		c.loop.pending.Add(1)
 	}
@@ -213,10 +213,10 @@ func (c *call) Receive(r *route.Result) {
 		c.endRead(r, now)
 	}
 	if r.Err != nil {
-		c.window.noteFailure(r.Err)
+		c.period.noteFailure(r.Err)
 	}
 	loop := c.loop
-	c.window.leave()
+	c.period.leave()
 	calls.Put(c)
 	if loop != nil {
 		loop.ended(r.Err != nil)
@@ -224,7 +224,7 @@ func (c *call) Receive(r *route.Result) {
 }
 
 func (c *call) endRead(r *route.Result, now time.Duration) {
-	c.window.recordRead(c.client.lane, r, now-c.due, len(c.items))
+	c.period.recordRead(c.client.lane, r, now-c.due, len(c.items))
 	if r.Err != nil {
 		return
 	}
@@ -255,7 +255,7 @@ func (c *call) endWrite(r *route.Result, now time.Duration) {
 	if from != view.region {
 		trips += c.load.current.Load().Distances.Between(from, view.region)
 	}
-	c.window.recordWrite(c.load, it.shard, r.Err, c.due, now, trips, from, view.region)
+	c.period.recordWrite(c.load, it.shard, r.Err, c.due, now, trips, from, view.region)
 	if r.Err != nil {
 		if r.Err.Code != wire.Unknown && c.value != 0 {
 			check.neverWritten(it, c.value)
@@ -267,7 +267,7 @@ func (c *call) endWrite(r *route.Result, now time.Duration) {
 		return
 	}
 	if c.sampled {
-		c.load.lag.probe(c.window, it, at, now)
+		c.load.lag.probe(c.period, it, at, now)
 	}
 	if r.Node != view.primary && c.load.current.Load().Homes[it.shard].Group == view.group {
 		c.load.doubted.Store(new(it.shard))

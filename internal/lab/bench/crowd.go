@@ -28,7 +28,7 @@ const (
 
 // client is where requests start from.
 type client struct {
-	lane   int // Of the windows that record its reads.
+	lane   int // Of the periods that record its reads.
 	region shard.Region
 	submit func(*wire.Request, route.Plan, route.Receiver)
 

@@ -30,12 +30,12 @@ func demo(ctx context.Context, addr string, credentials *auth.Credentials, w io.
 		return err
 	}
 	defer l.Close()
-	for window := l.Open(Focus{}); ; {
-		if err := clock.Sleep(ctx, window.opened+time.Second-l.now()); err != nil {
+	for period := l.Open(Focus{}); ; {
+		if err := clock.Sleep(ctx, period.opened+time.Second-l.now()); err != nil {
 			return err
 		}
 		next := l.Open(Focus{})
-		f, err := window.Figures(ctx)
+		f, err := period.Figures(ctx)
 		if err != nil {
 			return err
 		}
@@ -43,7 +43,7 @@ func demo(ctx context.Context, addr string, credentials *auth.Credentials, w io.
 			return fmt.Errorf("a wrong answer: %s", wrong.Examples[0])
 		}
 		fmt.Fprintln(w, demoLine(f))
-		window = next
+		period = next
 	}
 }
 

@@ -25,7 +25,7 @@ type Lag struct {
 	Refused uint64  `json:"refused"`
 }
 
-// Figures are what the clients saw during one window.
+// Figures are what the clients saw during one period.
 type Figures struct {
 	Seconds     float64           `json:"seconds"`
 	Reads       Traffic           `json:"reads"`
@@ -44,8 +44,8 @@ type Figures struct {
 	readsByNode map[shard.NodeID]uint64
 }
 
-// Figures waits for the requests of a window that has been closed, and sums them up.
-func (w *Window) Figures(ctx context.Context) (Figures, error) {
+// Figures waits for the requests of a period that has been closed, and sums them up.
+func (w *Period) Figures(ctx context.Context) (Figures, error) {
 	if err := w.drain(ctx); err != nil {
 		return Figures{}, err
 	}
@@ -59,8 +59,8 @@ func (w *Window) Figures(ctx context.Context) (Figures, error) {
 	return f, nil
 }
 
-// sums returns a copy of what the window has gathered.
-func (w *Window) sums() Sums {
+// sums returns a copy of what the period has gathered.
+func (w *Period) sums() Sums {
 	s := Sums{readsByNode: map[shard.NodeID]uint64{}}
 	w.eachLane(func(lane *readLane) {
 		s.Reads.add(&lane.tally)
@@ -79,7 +79,7 @@ func (w *Window) sums() Sums {
 	return s
 }
 
-func (w *Window) eachLane(visit func(*readLane)) {
+func (w *Period) eachLane(visit func(*readLane)) {
 	for i := range w.lanes {
 		lane := &w.lanes[i]
 		lane.mu.Lock()
@@ -88,14 +88,14 @@ func (w *Window) eachLane(visit func(*readLane)) {
 	}
 }
 
-// glance is a cheap look at an open window, for a line of progress.
+// glance is a cheap look at an open period, for a line of progress.
 type glance struct {
 	at                    time.Duration
 	reads, writes, failed uint64
 	excessLag             Spread
 }
 
-func (w *Window) glance(now time.Duration) glance {
+func (w *Period) glance(now time.Duration) glance {
 	g := glance{at: now}
 	w.eachLane(func(lane *readLane) { g.reads, g.failed = g.reads+lane.Answered, g.failed+lane.Failed })
 	w.mu.Lock()

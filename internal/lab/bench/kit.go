@@ -46,7 +46,7 @@ func (h *Histogram) Spread() Spread { return h.h.spread() }
 // passes each call's scheduled start, counted from origin.
 func Stream(ctx context.Context, origin time.Time, rng *rand.Rand, rate float64, send func(due time.Duration)) {
 	s := &source{load: &Load{origin: origin}, rng: rng}
-	s.load.window.Store(&Window{})
+	s.load.period.Store(&Period{})
 	s.stream(ctx, rate, func() { send(s.due) })
 }
 

@@ -89,7 +89,7 @@ func (m *lagMeter) trip(p path) time.Duration {
 }
 
 // probe starts to read a write, acknowledged just now, from a uniformly drawn follower.
-func (m *lagMeter) probe(w *Window, it item, at shard.Position, acked time.Duration) {
+func (m *lagMeter) probe(w *Period, it item, at shard.Position, acked time.Duration) {
 	view := m.load.view(it.shard)
 	if len(view.followers) == 0 {
 		return
@@ -100,14 +100,14 @@ func (m *lagMeter) probe(w *Window, it item, at shard.Position, acked time.Durat
 	}
 	it.key = slices.Clone(it.key)
 	w.enter()
-	p := &lagProbe{meter: m, window: w, writer: view.writer.router, path: path{view.region, follower}, item: it, at: at, acked: acked}
+	p := &lagProbe{meter: m, period: w, writer: view.writer.router, path: path{view.region, follower}, item: it, at: at, acked: acked}
 	p.ask()
 }
 
 // lagProbe asks one follower for one position until it has it.
 type lagProbe struct {
 	meter   *lagMeter
-	window  *Window
+	period  *Period
 	writer  *route.Router
 	path    path
 	item    item
@@ -131,6 +131,6 @@ func (p *lagProbe) Receive(r *route.Result) {
 		return
 	}
 	trip := p.meter.trip(p.path)
-	p.window.recordLag(p.path.to, max(taken-trip, 0), trip/2, p.refused)
-	p.window.leave()
+	p.period.recordLag(p.path.to, max(taken-trip, 0), trip/2, p.refused)
+	p.period.leave()
 }

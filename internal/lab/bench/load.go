@@ -50,14 +50,14 @@ type Load struct {
 	lag      lagMeter
 	samples  []item           // By shard: a key that holds a value, if it has any.
 	seeded   []shard.Position // By shard: where the preload ended.
-	gaps     []gapMeter       // For windows that follow each other through a fault. Nil if each has its own.
+	gaps     []gapMeter       // For periods that follow each other through a fault. Nil if each has its own.
 	pace     *rate.Limiter    // Of the preload.
 	inGroup  []uint16         // By shard: its place among those of its group.
 	streams  atomic.Uint64
 
 	current  atomic.Pointer[placement.Layout] // The scope's layout is that at the start.
 	present  atomic.Pointer[[]placement.Node] // The nodes that are not absent, beside which writers run.
-	window   atomic.Pointer[Window]
+	period   atomic.Pointer[Period]
 	topology atomic.Pointer[topology]
 	hot      atomic.Pointer[shard.ID] // The shard that a burst is aimed at, if any.
 	doubted  atomic.Pointer[shard.ID] // One whose write was answered by a node other than its primary in topology.
@@ -228,7 +228,7 @@ func (l *Load) followPrimaries(ctx context.Context) {
 	}
 	found := l.observer.Do(ctx, &wire.Request{Verb: wire.Locate, Shard: *id}, route.Plan{Timeout: time.Second})
 	if config := found.Response.Config; found.Err != nil || config.Epoch == 0 || config.Primary().Node != l.view(*id).primary {
-		l.survey(ctx, l.window.Load().focus.Excused) // Waiting for a victim would keep the writers in the wrong region.
+		l.survey(ctx, l.period.Load().focus.Excused) // Waiting for a victim would keep the writers in the wrong region.
 		l.lag.calibrate(ctx, *l.topology.Load())
 	}
 }
@@ -298,7 +298,7 @@ func (l *Load) Wrong() Wrong { return l.checker.verdict() }
 func (l *Load) Finish(ctx context.Context) error {
 	l.stop()
 	l.running.Wait()
-	if err := l.window.Load().drain(ctx); err != nil {
+	if err := l.period.Load().drain(ctx); err != nil {
 		return err
 	}
 	if err := l.sweep(ctx); err != nil {

@@ -58,7 +58,7 @@ func (l *Load) ping(ctx context.Context, conn net.Conn) {
 				return
 			}
 			if n == pingBytes && bytes.HasPrefix(packet, []byte(echoWord)) {
-				l.window.Load().recordPing(l.now() - time.Duration(binary.BigEndian.Uint64(packet[len(echoWord):])))
+				l.period.Load().recordPing(l.now() - time.Duration(binary.BigEndian.Uint64(packet[len(echoWord):])))
 			}
 		}
 	}()
@@ -67,7 +67,7 @@ func (l *Load) ping(ctx context.Context, conn net.Conn) {
 	})
 }
 
-func (w *Window) recordPing(d time.Duration) {
+func (w *Period) recordPing(d time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.rest.Pings.record(d, 1)

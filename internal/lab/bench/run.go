@@ -23,7 +23,7 @@ func (l *Load) measure(ctx context.Context) (*Report, error) {
 	if err := l.WarmUp(ctx); err != nil {
 		return nil, err
 	}
-	// The surveys lie outside the window, so that their cost delays no counted request.
+	// The surveys lie outside the period, so that their cost delays no counted request.
 	began, cpu := time.Now(), ownCPU()
 	before := l.Survey(ctx)
 	w := l.Open(Focus{})
@@ -62,8 +62,8 @@ func (l *Load) WarmUp(ctx context.Context) error {
 	return l.watch(ctx, "warm-up", l.Open(Focus{}), l.opts.Warmup)
 }
 
-// watch prints a line a second about a window that has just opened.
-func (l *Load) watch(ctx context.Context, phase string, w *Window, d time.Duration) error {
+// watch prints a line a second about a period that has just opened.
+func (l *Load) watch(ctx context.Context, phase string, w *Period, d time.Duration) error {
 	for last, elapsed := (glance{at: w.opened}), time.Duration(0); elapsed < d; {
 		elapsed = min(elapsed+time.Second, d)
 		if err := clock.Sleep(ctx, w.opened+elapsed-l.now()); err != nil {
@@ -79,10 +79,10 @@ func (l *Load) watch(ctx context.Context, phase string, w *Window, d time.Durati
 	return nil
 }
 
-// leastReads returns the reads of the follower that served fewest in a window, and the
-// number of followers. One that was a member when the window opened is not judged,
+// leastReads returns the reads of the follower that served fewest in a period, and the
+// number of followers. One that was a member when the period opened is not judged,
 // since clients spare members.
-func (l *Load) leastReads(w *Window, byNode map[shard.NodeID]uint64) (least uint64, followers int) {
+func (l *Load) leastReads(w *Period, byNode map[shard.NodeID]uint64) (least uint64, followers int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var reads []uint64

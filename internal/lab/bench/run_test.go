@@ -194,7 +194,7 @@ func TestDemoPrintsUntilCancelled(t *testing.T) {
 	}
 }
 
-func TestAFormerMemberIsJudgedFromTheNextWindow(t *testing.T) {
+func TestAFormerMemberIsJudgedFromTheNextPeriod(t *testing.T) {
 	l, err := Start(t.Context(), new(fakeCluster).start(t, 1), smallLoad(Plain))
 	if err != nil {
 		t.Fatal(err)
@@ -214,6 +214,6 @@ func TestAFormerMemberIsJudgedFromTheNextWindow(t *testing.T) {
 	l.SetAbsent(nil)
 	during, _ := l.leastReads(w, served)
 	if after, _ := l.leastReads(l.Open(Focus{}), served); during != 7 || after != 0 {
-		t.Fatalf("the least is %d in the window of its return, and then %d", during, after)
+		t.Fatalf("the least is %d in the period of its return, and then %d", during, after)
 	}
 }

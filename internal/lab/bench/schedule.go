@@ -64,7 +64,7 @@ func (s *source) stream(ctx context.Context, rate float64, send func()) {
 		woke := s.load.now()
 		for end := min(woke, s.due+longestNap); s.due <= end; advance() {
 			if sent++; sent%delaySampling == 0 {
-				s.load.window.Load().recordSendDelay(s.load.now() - s.due)
+				s.load.period.Load().recordSendDelay(s.load.now() - s.due)
 			}
 			send()
 		}

@@ -185,10 +185,10 @@ func (r *recorder) checkpoint(ctx context.Context) chan checkpoint {
 	return result
 }
 
-// close ends the open window, and sums it up once its requests have ended.
+// close ends the open period, and sums it up once its requests have ended.
 func (r *recorder) close(ctx context.Context, i *interval, final bool) {
 	l, opened, done := r.load, r.last, make(chan *interval, 1)
-	w := l.window.Load()
+	w := l.period.Load()
 	l.Open(Focus{})
 	gap, closed := takeLongestGap(l.gaps), r.checkpoint(ctx)
 	r.last = closed

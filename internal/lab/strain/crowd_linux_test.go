@@ -92,13 +92,13 @@ func startCrowd(t *testing.T, room processors, members int) (*rig, *background, 
 	return r, load, victims
 }
 
-func (b *background) measure(d time.Duration) *bench.Window {
+func (b *background) measure(d time.Duration) *bench.Period {
 	w := b.Open(b.focus)
 	time.Sleep(d)
 	return w
 }
 
-func (r *rig) wantShare(t testing.TB, when string, w *bench.Window, least float64) {
+func (r *rig) wantShare(t testing.TB, when string, w *bench.Period, least float64) {
 	t.Helper()
 	f, err := w.Figures(r.t.Context())
 	r.must(err)

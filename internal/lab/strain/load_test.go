@@ -27,7 +27,7 @@ type background struct {
 	*bench.Load
 	rig    *rig
 	focus  bench.Focus
-	window *bench.Window
+	period *bench.Period
 }
 
 func (r *rig) startLoad(excused ...shard.NodeID) *background { return r.offer(steady, excused...) }
@@ -40,13 +40,13 @@ func (r *rig) offer(opts bench.Options, excused ...shard.NodeID) *background {
 	r.must(err)
 	r.t.Cleanup(load.Close)
 	focus := bench.Focus{Excused: excused}
-	return &background{Load: load, rig: r, focus: focus, window: load.Open(focus)}
+	return &background{Load: load, rig: r, focus: focus, period: load.Open(focus)}
 }
 
 // lap returns the figures since the last lap, or the start.
 func (b *background) lap() bench.Figures {
-	last := b.window
-	b.window = b.Open(b.focus)
+	last := b.period
+	b.period = b.Open(b.focus)
 	figures, err := last.Figures(b.rig.t.Context())
 	b.rig.must(err)
 	return figures

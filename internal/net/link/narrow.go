@@ -2,11 +2,11 @@ package link
 
 import "time"
 
-// A lane is busy once it has sent either amount within busyWindow.
+// A lane is busy once it has sent either amount within busyPeriod.
 const (
 	busyFrames = 16
 	busyBytes  = 64 << 10
-	busyWindow = 500 * time.Millisecond
+	busyPeriod = 500 * time.Millisecond
 )
 
 // narrow is a Live lane to another region that has only its first few connections. Most
@@ -22,7 +22,7 @@ type narrow struct {
 
 // busy counts a frame.
 func (n *narrow) busy(frame []byte) bool {
-	if now := time.Now(); now.Sub(n.since) > busyWindow {
+	if now := time.Now(); now.Sub(n.since) > busyPeriod {
 		n.since, n.frames, n.bytes = now, 0, 0
 	}
 	n.frames, n.bytes = n.frames+1, n.bytes+len(frame)

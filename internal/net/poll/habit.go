@@ -36,7 +36,7 @@ type crowd struct {
 
 func (c *crowd) hear(inputs int, now shard.Instant) {
 	c.inputs += inputs
-	if windows := int(now.Sub(c.since) / crowdWindow); windows > 0 {
-		*c = crowd{since: now, dense: c.inputs/windows >= leastCrowd}
+	if periods := int(now.Sub(c.since) / crowdPeriod); periods > 0 {
+		*c = crowd{since: now, dense: c.inputs/periods >= leastCrowd}
 	}
 }

@@ -10,9 +10,9 @@ import "time"
 const (
 	// tick is how long a thin connection's input may wait for that of others.
 	tick = time.Millisecond
-	// Input waits only while at least leastCrowd thin connections have had some in each crowdWindow.
+	// Input waits only while at least leastCrowd thin connections have had some in each crowdPeriod.
 	// With fewer, most ticks would serve one request or none.
-	crowdWindow = 20 * tick
+	crowdPeriod = 20 * tick
 	leastCrowd  = 40
 	// Input that follows the last within briskGap may be from a caller who waits for each answer.
 	briskGap = 4 * tick

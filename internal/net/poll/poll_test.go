@@ -63,7 +63,7 @@ func TestOnlyADenseCrowdSharesTicks(t *testing.T) {
 		inputs int
 		over   time.Duration
 		dense  bool
-	}{{leastCrowd - 1, crowdWindow, false}, {leastCrowd, crowdWindow, true}, {0, crowdWindow, false}, {leastCrowd, time.Second, false}} {
+	}{{leastCrowd - 1, crowdPeriod, false}, {leastCrowd, crowdPeriod, true}, {0, crowdPeriod, false}, {leastCrowd, time.Second, false}} {
 		now = now.Add(step.over)
 		if c.hear(step.inputs, now); c.dense != step.dense {
 			t.Errorf("%d inputs in %v: dense is %v", step.inputs, step.over, c.dense)

@@ -12,8 +12,8 @@ import (
 // See journal/write-path.md.
 
 const (
-	// A client writes directly while the primary confirms directWrites in each directWindow, and few take promptWrite beyond their trips.
-	directWindow = 500 * time.Millisecond
+	// A client writes directly while the primary confirms directWrites in each directPeriod, and few take promptWrite beyond their trips.
+	directPeriod = 500 * time.Millisecond
 	directWrites = 250
 	promptWrite  = 25 * time.Millisecond
 	lateOneIn    = 4
@@ -25,7 +25,7 @@ const (
 type directWay struct {
 	open         bool
 	dialled      bool // The connection must be closed once it is no longer earned.
-	prompt, late int  // In this window.
+	prompt, late int  // In this period.
 	reviewing    bool
 	shard        shard.ID // Of the last write.
 	restUntil    shard.Instant
@@ -49,7 +49,7 @@ func (r *Router) earnDirect(c *call, excess time.Duration) {
 
 func (r *Router) reviewDirectLater(p *peer) {
 	p.direct.reviewing = true
-	time.AfterFunc(directWindow, func() {
+	time.AfterFunc(directPeriod, func() {
 		r.mu.Lock()
 		defer r.unlock()
 		if p.direct.reviewing = false; r.ctx.Err() == nil && r.peers[p.ID] == p && r.reviewDirect(p, r.now()) {
@@ -58,7 +58,7 @@ func (r *Router) reviewDirectLater(p *peer) {
 	})
 }
 
-// reviewDirect ends a window, and reports whether the next needs a review even if it has no write.
+// reviewDirect ends a period, and reports whether the next needs a review even if it has no write.
 func (r *Router) reviewDirect(p *peer, now shard.Instant) bool {
 	d, id := &p.direct, p.direct.shard
 	earned := d.prompt >= directWrites && d.late*lateOneIn < d.prompt+d.late && now >= d.restUntil
@@ -67,7 +67,7 @@ func (r *Router) reviewDirect(p *peer, now shard.Instant) bool {
 	case earned && !d.open && r.primary(id) == p && p.inFlight == 0 && !r.crowded(now) && r.mayDial(p, now):
 		d.dialled = true
 		r.probe(id, p, now, func(result *Result) { // No caller waits for the handshake.
-			if d.open = result.Err == nil && r.now().Sub(now) < directWindow; result.Err != nil {
+			if d.open = result.Err == nil && r.now().Sub(now) < directPeriod; result.Err != nil {
 				d.restUntil = r.now().Add(directRest)
 			}
 		})

@@ -7,8 +7,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// confirmWindow has a client count a window's worth of writes, and end that window. No test machine need be quick enough for them.
-func confirmWindow(r *Router, writes int, excess time.Duration) {
+// confirmPeriod has a client count a period's worth of writes, and end that period. No test machine need be quick enough for them.
+func confirmPeriod(r *Router, writes int, excess time.Duration) {
 	r.mu.Lock()
 	defer r.unlock()
 	c := &call{shard: put("k").Shard, packed: packed{forwarded: true}}
@@ -20,7 +20,7 @@ func confirmWindow(r *Router, writes int, excess time.Duration) {
 	r.reviewDirect(p, r.now())
 }
 
-// byHand stops a client's own reviews, which would end a window at any moment.
+// byHand stops a client's own reviews, which would end a period at any moment.
 func byHand(r *Router) *Router {
 	r.mu.Lock()
 	defer r.unlock()
@@ -30,7 +30,7 @@ func byHand(r *Router) *Router {
 
 func (f *fakeCluster) busyClient(t *testing.T) *Router {
 	r := byHand(f.dial(t, Options{}))
-	eventually(t, "a busy client writes directly", func() bool { confirmWindow(r, directWrites, 0); return through(t, r) == "n0" })
+	eventually(t, "a busy client writes directly", func() bool { confirmPeriod(r, directWrites, 0); return through(t, r) == "n0" })
 	return r
 }
 
@@ -41,9 +41,9 @@ func TestOnlyANearClientWithManyPromptWritesDialsThePrimary(t *testing.T) {
 	near, far := byHand(clients[0]), byHand(clients[1])
 	through(t, near)
 	through(t, far)
-	confirmWindow(near, directWrites-1, 0)
-	confirmWindow(near, 10*directWrites, promptWrite)
-	confirmWindow(far, 10*directWrites, 0)
+	confirmPeriod(near, directWrites-1, 0)
+	confirmPeriod(near, 10*directWrites, promptWrite)
+	confirmPeriod(far, 10*directWrites, 0)
 	for _, r := range clients {
 		r.mu.Lock()
 		if d := r.peers["n0"].direct; d.dialled || d.open {
@@ -67,11 +67,11 @@ func TestABusyClientWritesDirectlyAndHangsUpWhenItIsQuiet(t *testing.T) {
 	if through(t, r); forwarded() != before {
 		t.Error("a direct write was forwarded")
 	}
-	if confirmWindow(r, 0, 0); through(t, r) == "n0" {
+	if confirmPeriod(r, 0, 0); through(t, r) == "n0" {
 		t.Error("a quiet client still writes directly")
 	}
 	eventually(t, "it hangs up", func() bool {
-		confirmWindow(r, 0, 0)
+		confirmPeriod(r, 0, 0)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		return r.peers["n0"].conn == nil

@@ -9,13 +9,13 @@ import (
 )
 
 func TestGateClosesOnlyOnAStandingQueue(t *testing.T) {
-	const perWindow = 500
+	const perSample = 500
 	r := &Router{gates: make([]gates, 2)}
 	g, now := &r.gates[0].writes, r.now()
-	g.open.Store(20 * perWindow)
-	run := func(windows int, delay func(i int) time.Duration) {
-		for i := range windows * perWindow {
-			now = now.Add(sampleFor / perWindow)
+	g.open.Store(20 * perSample)
+	run := func(samples int, delay func(i int) time.Duration) {
+		for i := range samples * perSample {
+			now = now.Add(sampleFor / perSample)
 			g.answered(delay(i), now)
 		}
 	}
@@ -26,12 +26,12 @@ func TestGateClosesOnlyOnAStandingQueue(t *testing.T) {
 		t.Error("it sheds although some answers are quick")
 	}
 	run(3, slow)
-	if limit := g.limit.Load(); r.shed(g) == nil || limit != perWindow*int32(usualQueue/sampleFor) {
+	if limit := g.limit.Load(); r.shed(g) == nil || limit != perSample*int32(usualQueue/sampleFor) {
 		t.Errorf("a standing queue under the usual load has the limit %d", limit)
 	}
 	g.usual = 0 // As if the load had come out of nothing.
 	run(1, slow)
-	if limit := g.limit.Load(); r.shed(g) == nil || limit != perWindow*int32(keptQueue/sampleFor) {
+	if limit := g.limit.Load(); r.shed(g) == nil || limit != perSample*int32(keptQueue/sampleFor) {
 		t.Errorf("a standing queue has the limit %d", limit)
 	}
 	if r.shed(&r.gates[0].reads) != nil || r.shed(&r.gates[1].writes) != nil {

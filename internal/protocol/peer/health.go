@@ -10,8 +10,8 @@ import (
 const (
 	// forgetAfter is the gap in pings after which old failures are forgotten.
 	forgetAfter = 2 * time.Second
-	// usualWindow is how long the shortest round trip is remembered, at least.
-	usualWindow = 30 * time.Second
+	// usualPeriod is how long the shortest round trip is remembered, at least.
+	usualPeriod = 30 * time.Second
 	// maxUnanswered is how many pings are remembered, which covers MaxWait.
 	maxUnanswered = 64
 	// maxJitter caps how much longer a jittery link makes anyone wait.
@@ -42,8 +42,8 @@ type health struct {
 	answeredBoot shard.BootID
 	repeatedAt   shard.Instant // When questions were last asked again.
 
-	shortest     [2]time.Duration // In this window and the one before.
-	windowEndsAt shard.Instant
+	shortest     [2]time.Duration // In this period and the one before.
+	periodEndsAt shard.Instant
 	jitter       time.Duration
 	lastTrip     time.Duration
 	late         lateness
@@ -79,10 +79,10 @@ func (p *Peer) answered(sent shard.Instant) {
 	}
 	trip := p.lastTrip
 	switch {
-	case p.windowEndsAt == 0:
-		p.shortest, p.windowEndsAt = [2]time.Duration{trip, trip}, now.Add(usualWindow)
-	case now >= p.windowEndsAt:
-		p.shortest, p.windowEndsAt = [2]time.Duration{trip, p.shortest[0]}, now.Add(usualWindow)
+	case p.periodEndsAt == 0:
+		p.shortest, p.periodEndsAt = [2]time.Duration{trip, trip}, now.Add(usualPeriod)
+	case now >= p.periodEndsAt:
+		p.shortest, p.periodEndsAt = [2]time.Duration{trip, p.shortest[0]}, now.Add(usualPeriod)
 	default:
 		p.shortest[0] = min(p.shortest[0], trip)
 	}

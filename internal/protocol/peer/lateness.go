@@ -36,7 +36,7 @@ func (l *lateness) observe(now shard.Instant, length time.Duration) {
 	if length < minLateness {
 		return
 	}
-	kept := slices.DeleteFunc(*l, func(d delay) bool { return d.until < now.Add(-length) || now.Sub(d.at) > usualWindow })
+	kept := slices.DeleteFunc(*l, func(d delay) bool { return d.until < now.Add(-length) || now.Sub(d.at) > usualPeriod })
 	place := 0
 	for i := range kept {
 		if kept[i].length <= 8*length {

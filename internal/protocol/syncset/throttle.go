@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	throttleWindow = 250 * time.Millisecond
-	// minQuota is what a throttled shard may still write in a window.
+	throttlePeriod = 250 * time.Millisecond
+	// minQuota is what a throttled shard may still write in a period.
 	minQuota = 16 << 10
 	// entryBytes is about what an entry costs a follower beyond its keys and values.
 	entryBytes = 48
@@ -26,14 +26,14 @@ const (
 // still advance are a second behind. One quota holds for every shard, and comes
 // down from above. So it meets a hot shard alone, and an even load everywhere.
 type throttle struct {
-	windowEndsAt shard.Instant
+	periodEndsAt shard.Instant
 	excusedUntil shard.Instant
 	pinchedUntil shard.Instant
-	written      map[shard.ID]int // Bytes in this window.
-	// owed is what each shard has written while pinched, less minQuota for each window
-	// since. Without it, large writes would pass one a window, whatever their size.
+	written      map[shard.ID]int // Bytes in this period.
+	// owed is what each shard has written while pinched, less minQuota for each period
+	// since. Without it, large writes would pass one a period, whatever their size.
 	owed  map[shard.ID]int
-	quota int // Bytes a window for each shard, or zero for no limit.
+	quota int // Bytes a period for each shard, or zero for no limit.
 }
 
 // excuse notes that a sync set has been unable to prove anything. That makes every
@@ -66,7 +66,7 @@ func (t *throttle) admit(id shard.ID, bytes int, now shard.Instant) bool {
 	return true
 }
 
-// repay ends a window.
+// repay ends a period.
 func (t *throttle) repay(now shard.Instant) {
 	for id := range t.owed {
 		if t.owed[id] -= minQuota; t.owed[id] <= 0 || now >= t.pinchedUntil {
@@ -77,10 +77,10 @@ func (t *throttle) repay(now shard.Instant) {
 }
 
 func (t *throttle) tick(host *replica.Host) {
-	if host.Now < t.windowEndsAt || len(t.written)+len(t.owed) == 0 && t.quota == 0 {
+	if host.Now < t.periodEndsAt || len(t.written)+len(t.owed) == 0 && t.quota == 0 {
 		return
 	}
-	t.windowEndsAt = host.Now.Add(throttleWindow)
+	t.periodEndsAt = host.Now.Add(throttlePeriod)
 	var all peer.Census
 	for _, p := range host.Peers.All() {
 		if host.Now.Sub(p.HeardAt) < censusLife {

@@ -23,17 +23,17 @@ func TestBackloggedSecondarySlowsWritesAtOnceAndNotToZero(t *testing.T) {
 }
 
 func TestLargeWritesKeepToABackloggedSecondarysQuota(t *testing.T) {
-	const windows, size = 100, 10 * minQuota
+	const periods, size = 100, 10 * minQuota
 	var th throttle
 	now, admitted := shard.Instant(time.Hour), 0
-	for range windows {
+	for range periods {
 		for th.pinch(now); th.admit(0, size-entryBytes, now); {
 			admitted += size
 		}
 		th.repay(now)
-		now = now.Add(throttleWindow)
+		now = now.Add(throttlePeriod)
 	}
-	if admitted != windows*minQuota {
-		t.Errorf("%d bytes were admitted, want %d", admitted, windows*minQuota)
+	if admitted != periods*minQuota {
+		t.Errorf("%d bytes were admitted, want %d", admitted, periods*minQuota)
 	}
 }

@@ -11,22 +11,22 @@ import (
 // one of them would fall behind on all. It drops that shard's feed instead, which comes back as catch-up.
 
 const (
-	// A shard floods a node if it has brought floodBytes, and most of the node's, in about floodWindow.
+	// A shard floods a node if it has brought floodBytes, and most of the node's, in about floodPeriod.
 	floodBytes  = 1 << 20
-	floodWindow = 500 * time.Millisecond
+	floodPeriod = 500 * time.Millisecond
 	// floodPause lets the lane drain.
 	floodPause = 500 * time.Millisecond
 )
 
-// inflow counts the bytes of feeds. It forgets half in each floodWindow.
+// inflow counts the bytes of feeds. It forgets half in each floodPeriod.
 type inflow struct {
 	bytes  int
 	halved shard.Instant
 }
 
 func (f *inflow) add(bytes int, now shard.Instant) {
-	if windows := now.Sub(f.halved) / floodWindow; windows > 0 {
-		f.bytes, f.halved = f.bytes>>windows, now
+	if periods := now.Sub(f.halved) / floodPeriod; periods > 0 {
+		f.bytes, f.halved = f.bytes>>periods, now
 	}
 	f.bytes += bytes
 }

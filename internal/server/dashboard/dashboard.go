@@ -125,7 +125,7 @@ func (d *Dashboard) serveOverview(w http.ResponseWriter, _ *http.Request) {
 	}
 	body, err := d.overviews.get(struct{}{}, func() (any, time.Duration) {
 		overview := d.watcher.Look(context.Background(), router)
-		if overview.window > overview.Refresh+viewerSlack { // Nobody was looking, so these rates are not the present ones.
+		if overview.period > overview.Refresh+viewerSlack { // Nobody was looking, so these rates are not the present ones.
 			time.Sleep(minRefresh)
 			overview = d.watcher.Look(context.Background(), router)
 		}

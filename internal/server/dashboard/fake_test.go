@@ -93,7 +93,7 @@ func (f *fakeCluster) serve(conn *link.Conn, node shard.NodeID, quiet, eventful 
 				answer.Document, _ = json.Marshal(wire.NodeStatus{Node: node, At: fakeNow, Copies: []wire.CopyStatus{f.copy(node, req.Shard)}})
 			case f.staleAnswers.Add(-1) >= 0:
 				pulse := f.pulse(node)
-				pulse.Traffic.Window = 15 * time.Second
+				pulse.Traffic.Period = 15 * time.Second
 				answer.Document, _ = json.Marshal(pulse)
 			case req.Since < fakeNow:
 				answer.Document = eventful
@@ -144,7 +144,7 @@ func (f *fakeCluster) pulse(node shard.NodeID) wire.Pulse {
 	p := wire.Pulse{Node: node, At: fakeNow, Trails: map[shard.ID]wire.Trail{}}
 	p.SetStatus(wire.NodeStatus{Node: node, Boot: 1 << 60, CPU: time.Hour, Memory: 1 << 30, Disk: wire.DiskStatus{Bytes: 1 << 40, Free: 1 << 39, Reserve: 1 << 30}})
 	t := &p.Traffic
-	t.Window, t.CPU, t.ReadLatency = 2*time.Second, 100*time.Millisecond, meter.Histogram{0, 0, 0, 320, 4160, 3200, 1600, 640, 320, 64, 32, 32}
+	t.Period, t.CPU, t.ReadLatency = 2*time.Second, 100*time.Millisecond, meter.Histogram{0, 0, 0, 320, 4160, 3200, 1600, 640, 320, 64, 32, 32}
 	for i, id := range f.layout.ShardsOf(node) {
 		c := f.state(node, id)
 		if p.AddCopy(c); c.Writable || i < 2 {

@@ -35,10 +35,10 @@ type Rates struct {
 	Writes float64 `json:"writes_per_s"`
 }
 
-func (r *Rates) count(reads, writes uint64, window time.Duration) {
-	if window > 0 {
-		r.Reads += float64(reads) / window.Seconds()
-		r.Writes += float64(writes) / window.Seconds()
+func (r *Rates) count(reads, writes uint64, period time.Duration) {
+	if period > 0 {
+		r.Reads += float64(reads) / period.Seconds()
+		r.Writes += float64(writes) / period.Seconds()
 	}
 }
 
@@ -78,14 +78,14 @@ func (t *tally) add(p *wire.Pulse, lags []meter.Lag) {
 		}
 	}
 	traffic := &p.Traffic
-	if traffic.Window <= 0 {
+	if traffic.Period <= 0 {
 		return
 	}
 	for _, load := range traffic.Loads() {
-		t.count(load.Reads, load.Writes, traffic.Window)
+		t.count(load.Reads, load.Writes, traffic.Period)
 	}
-	t.Refused += float64(traffic.Refused) / traffic.Window.Seconds()
-	t.Cores += float64(traffic.CPU) / float64(traffic.Window)
+	t.Refused += float64(traffic.Refused) / traffic.Period.Seconds()
+	t.Cores += float64(traffic.CPU) / float64(traffic.Period)
 	t.reads.Add(traffic.ReadLatency)
 	t.writes.Add(traffic.WriteLatency)
 }

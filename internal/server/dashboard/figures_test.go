@@ -17,7 +17,7 @@ func TestALagThatStillGrowsIsMarked(t *testing.T) {
 }
 
 func TestCutKeysAreMarkedAndNotAddedUp(t *testing.T) {
-	keys := keyLoads([]*wire.Pulse{{Traffic: wire.Traffic{Window: time.Second, HotKeys: []wire.HotKey{
+	keys := keyLoads([]*wire.Pulse{{Traffic: wire.Traffic{Period: time.Second, HotKeys: []wire.HotKey{
 		{Key: []byte("k"), Whole: 1, Reads: 10, Samples: minKeySamples}, {Key: []byte("k"), Whole: 2, Reads: 10, Samples: minKeySamples},
 	}}}})
 	if len(keys) != 2 || !keys[0].Cut || keys[0].Reads != 10 {

@@ -38,7 +38,7 @@ func (o *Overview) addHeat(s *survey.Survey, pulses []*wire.Pulse) {
 	for _, p := range pulses {
 		for id, load := range p.Traffic.Loads() {
 			if int(id) < len(shards) {
-				shards[id].count(load.Reads, load.Writes, p.Traffic.Window)
+				shards[id].count(load.Reads, load.Writes, p.Traffic.Period)
 			}
 		}
 	}
@@ -65,7 +65,7 @@ func keyLoads(pulses []*wire.Pulse) []HotKey {
 				keys = append(keys, HotKey{Key: showKey(name.Key), Cut: seen.Whole != 0, Shard: seen.Shard})
 			}
 			keys[i].samples += seen.Samples
-			keys[i].count(seen.Reads, seen.Writes, p.Traffic.Window)
+			keys[i].count(seen.Reads, seen.Writes, p.Traffic.Period)
 		}
 	}
 	return slices.DeleteFunc(keys, func(k HotKey) bool { return k.samples < minKeySamples })

@@ -26,7 +26,7 @@ type Overview struct {
 	Cluster shard.ClusterID `json:"cluster"`
 	At      wire.Micros     `json:"at"`
 	Refresh time.Duration   `json:"refresh_ns"` // When the next is worth asking for.
-	// Measuring says that most nodes have only now begun a window, so rates are not known yet.
+	// Measuring says that most nodes have only now begun a period, so rates are not known yet.
 	Measuring    bool      `json:"measuring"`
 	Problems     []Problem `json:"problems"`
 	MoreProblems int       `json:"more_problems"`
@@ -44,7 +44,7 @@ type Overview struct {
 	Level       shard.Level `json:"feature_level"`
 	LevelHeldBy []string    `json:"level_held_by,omitempty"`
 
-	window time.Duration // The longest that a rate is averaged over.
+	period time.Duration // The longest that a rate is averaged over.
 }
 
 // Problem is a survey.Problem whose size does not grow with the cluster.
@@ -89,9 +89,9 @@ func (w *Watcher) Look(ctx context.Context, router *route.Router) *Overview {
 	o.Level, o.LevelHeldBy = level.Level, level.Reasons()
 	measured := 0
 	for _, p := range pulses {
-		if p.Traffic.Window > 0 {
+		if p.Traffic.Period > 0 {
 			measured++
-			o.window = max(o.window, p.Traffic.Window)
+			o.period = max(o.period, p.Traffic.Period)
 		}
 		if n := len(p.Events); n > 0 {
 			w.seen[p.Node] = p.Events[n-1].At

@@ -10,15 +10,15 @@ import (
 
 const (
 	probeEvery = 5 * time.Millisecond
-	// A window of probes is calm if at most one of them took lateProbe longer than its sleep.
-	windowProbes = 100
+	// A period of probes is calm if at most one of them took lateProbe longer than its sleep.
+	periodProbes = 100
 	lateProbe    = 2500 * time.Microsecond
-	// A window says something of a pace only if copies asked for it this often.
-	busyWindowAsks = 32
-	// stepsPerLeast is how many calm windows add the least pace once more.
+	// A period says something of a pace only if copies asked for it this often.
+	busyPeriodAsks = 32
+	// stepsPerLeast is how many calm periods add the least pace once more.
 	stepsPerLeast = 2
-	// idleWindows without a copy end the probing, and the next copy starts at the least pace.
-	idleWindows = 20
+	// idlePeriods without a copy end the probing, and the next copy starts at the least pace.
+	idlePeriods = 20
 )
 
 // Slack finds the pace at which a node's copying does not delay its readers. While copies ask for that
@@ -42,7 +42,7 @@ func NewSlack(least, most int64, read func()) *Slack {
 
 // Pace returns the bytes a second that a copy may take now.
 func (s *Slack) Pace() int64 {
-	if s.asks.Add(1) == busyWindowAsks {
+	if s.asks.Add(1) == busyPeriodAsks {
 		select {
 		case s.asked <- struct{}{}:
 		default:
@@ -59,14 +59,14 @@ func (s *Slack) Run(ctx context.Context) {
 			return
 		case <-s.asked:
 		}
-		for idle := 0; idle < idleWindows && ctx.Err() == nil; idle++ {
+		for idle := 0; idle < idlePeriods && ctx.Err() == nil; idle++ {
 			if s.asks.Swap(0) == 0 {
-				_ = clock.Sleep(ctx, windowProbes*probeEvery)
+				_ = clock.Sleep(ctx, periodProbes*probeEvery)
 				continue
 			}
 			if idle = 0; !s.calm(ctx) {
 				s.pace.Store(max(s.pace.Load()/2, s.least))
-			} else if s.asks.Load() >= busyWindowAsks {
+			} else if s.asks.Load() >= busyPeriodAsks {
 				s.pace.Store(min(s.pace.Load()+s.least/stepsPerLeast, s.most))
 			}
 		}
@@ -74,10 +74,10 @@ func (s *Slack) Run(ctx context.Context) {
 	}
 }
 
-// calm probes for one window.
+// calm probes for one period.
 func (s *Slack) calm(ctx context.Context) bool {
 	late := 0
-	for i := 0; i < windowProbes && ctx.Err() == nil; i++ {
+	for i := 0; i < periodProbes && ctx.Err() == nil; i++ {
 		began := time.Now()
 		time.Sleep(probeEvery)
 		if s.read(); time.Since(began) >= probeEvery+lateProbe {

@@ -99,7 +99,7 @@ func (d *drill) round(ctx context.Context, number int) (*Round, error) {
 	if d.fault.regional {
 		d.load.SetAbsent(in.victims)
 	}
-	var calm *bench.Window
+	var calm *bench.Period
 	if d.fault.calm > 0 {
 		calm = d.load.Open(focus)
 		if err := clock.Sleep(ctx, d.fault.calm); err != nil {
@@ -132,9 +132,9 @@ func (d *drill) round(ctx context.Context, number int) (*Round, error) {
 	return r, err
 }
 
-// strike starts a fault and waits until it is time to heal it. The second window
+// strike starts a fault and waits until it is time to heal it. The second period
 // is nil unless sync sets were hit, and became whole again.
-func (d *drill) strike(ctx context.Context, in *incident, r *Round, hit []shard.Config, focus bench.Focus) (during, repaired *bench.Window, err error) {
+func (d *drill) strike(ctx context.Context, in *incident, r *Round, hit []shard.Config, focus bench.Focus) (during, repaired *bench.Period, err error) {
 	during = d.load.Open(focus)
 	if err := clock.Sleep(ctx, leadIn+time.Duration(d.rng.Int64N(int64(leadIn)))); err != nil {
 		return during, nil, err
@@ -152,7 +152,7 @@ func (d *drill) strike(ctx context.Context, in *incident, r *Round, hit []shard.
 	return during, repaired, errors.Join(clock.Sleep(ctx, max(least, d.fault.Hold-time.Since(struck))), <-done)
 }
 
-func collect(ctx context.Context, w *bench.Window, into *bench.Figures) (err error) {
+func collect(ctx context.Context, w *bench.Period, into *bench.Figures) (err error) {
 	if w != nil {
 		*into, err = w.Figures(ctx)
 	}

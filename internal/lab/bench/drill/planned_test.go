@@ -131,22 +131,22 @@ func noLag(load *bench.Load) (focus bench.Focus) {
 	return focus
 }
 
-// measureChange ends the window before a change, and reports it with those during and after.
-func measureChange(b *testing.B, load *bench.Load, before *bench.Window, change func()) {
+// measureChange ends the period before a change, and reports it with those during and after.
+func measureChange(b *testing.B, load *bench.Load, before *bench.Period, change func()) {
 	during := load.Open(noLag(load))
 	change()
 	after := load.Open(noLag(load))
 	must(b, clock.Sleep(b.Context(), plannedCalm))
 	load.Open(noLag(load))
-	reportWindow(b, "calm", before)
-	reportWindow(b, "during", during)
-	reportWindow(b, "after", after)
+	reportPeriod(b, "calm", before)
+	reportPeriod(b, "during", during)
+	reportPeriod(b, "after", after)
 	if must(b, load.Finish(b.Context())); load.Wrong().Count > 0 {
 		b.Errorf("wrong answers: %+v", load.Wrong())
 	}
 }
 
-func reportWindow(b *testing.B, name string, w *bench.Window) {
+func reportPeriod(b *testing.B, name string, w *bench.Period) {
 	f, err := w.Figures(b.Context())
 	must(b, err)
 	b.ReportMetric(0, "ns/op")

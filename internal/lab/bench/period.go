@@ -26,9 +26,9 @@ type Focus struct {
 	Affected []shard.NodeID // Their lag is also reported apart.
 }
 
-// Window gathers the figures of the requests that start while it is open,
+// Period gathers the figures of the requests that start while it is open,
 // however late they end.
-type Window struct {
+type Period struct {
 	focus          Focus
 	opened, closed time.Duration
 	inFlight       atomic.Int64
@@ -127,31 +127,31 @@ func takeLongestGap(gaps []gapMeter) (longest time.Duration) {
 	return longest
 }
 
-// Open closes the current window, and opens the next.
-func (l *Load) Open(focus Focus) *Window {
-	w := &Window{focus: focus, opened: l.now(), gaps: l.gaps}
+// Open closes the current period, and opens the next.
+func (l *Load) Open(focus Focus) *Period {
+	w := &Period{focus: focus, opened: l.now(), gaps: l.gaps}
 	if l.gaps == nil {
 		w.gaps = make([]gapMeter, l.layout.Shards())
 	} else {
 		w.placeOf = l.placeOf
 	}
-	if last := l.window.Swap(w); last != nil {
+	if last := l.period.Swap(w); last != nil {
 		last.closed = w.opened
 	}
 	return w
 }
 
-func (l *Load) enter() *Window {
-	w := l.window.Load()
+func (l *Load) enter() *Period {
+	w := l.period.Load()
 	w.enter()
 	return w
 }
 
-func (w *Window) enter() { w.inFlight.Add(1) }
-func (w *Window) leave() { w.inFlight.Add(-1) }
+func (w *Period) enter() { w.inFlight.Add(1) }
+func (w *Period) leave() { w.inFlight.Add(-1) }
 
-// drain waits for the window's requests, which all have timeouts.
-func (w *Window) drain(ctx context.Context) error {
+// drain waits for the period's requests, which all have timeouts.
+func (w *Period) drain(ctx context.Context) error {
 	for w.inFlight.Load() > 0 {
 		if err := clock.Sleep(ctx, drainPoll); err != nil {
 			return err
@@ -160,7 +160,7 @@ func (w *Window) drain(ctx context.Context) error {
 	return nil
 }
 
-func (w *Window) recordRead(reader int, r *route.Result, taken time.Duration, keys int) {
+func (w *Period) recordRead(reader int, r *route.Result, taken time.Duration, keys int) {
 	lane := &w.lanes[reader%readLanes]
 	lane.mu.Lock()
 	defer lane.mu.Unlock()
@@ -173,7 +173,7 @@ func (w *Window) recordRead(reader int, r *route.Result, taken time.Duration, ke
 	}
 }
 
-func (w *Window) recordWrite(l *Load, id shard.ID, err *route.Error, due, now, trips time.Duration, from, to shard.Region) {
+func (w *Period) recordWrite(l *Load, id shard.ID, err *route.Error, due, now, trips time.Duration, from, to shard.Region) {
 	w.gaps[id].ended(err == nil, now)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -189,7 +189,7 @@ func (w *Window) recordWrite(l *Load, id shard.ID, err *route.Error, due, now, t
 	}
 }
 
-func (w *Window) recordLag(follower shard.NodeID, excess, oneWay time.Duration, refused bool) {
+func (w *Period) recordLag(follower shard.NodeID, excess, oneWay time.Duration, refused bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	lag := &w.rest.Lag
@@ -202,13 +202,13 @@ func (w *Window) recordLag(follower shard.NodeID, excess, oneWay time.Duration, 
 	}
 }
 
-func (w *Window) recordSendDelay(d time.Duration) {
+func (w *Period) recordSendDelay(d time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.rest.SendDelay.record(d, 1)
 }
 
-func (w *Window) noteFailure(err *route.Error) {
+func (w *Period) noteFailure(err *route.Error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	word := err.Code.String()
