@@ -9,7 +9,7 @@ const (
 	OpDelete                      // Result: 1 if the key existed, else 0.
 	OpIncrement                   // Adds Number to a decimal int64, absent being 0, and keeps the expiry. Result: the sum.
 	OpExpire                      // Changes only the expiry. Result: 1 if the key exists, else 0; with ExpiryNever, 1 only if it had one.
-	OpCheck                       // Only tests the condition; see also Unchanged and mutate.Window. Result: 1.
+	OpCheck                       // Only tests the condition; see also Unchanged and mutate.TimeRange. Result: 1.
 	OpDeleteTag                   // Deletes every key whose tag is Key. Takes no condition. Result: 1.
 	// OpCommand runs the Command in Value, whose first key is Key. Result: its reply, if that is an
 	// integer. Any other is among the outcome's Replies. It needs Level3, as do the next two.

@@ -21,9 +21,9 @@ type span struct {
 	value   digest
 }
 
-// repeatWindow is how many of a key's newest writes are searched for a write
+// repeatDepth is how many of a key's newest writes are searched for a write
 // that was applied twice.
-const repeatWindow = 256
+const repeatDepth = 256
 
 // history is what is known of one key.
 //
@@ -95,7 +95,7 @@ func hidden(old, write span) error {
 
 // repeats returns the index of a recent span with this value, or -1.
 func repeats(spans []span, value digest) int {
-	for i := len(spans) - 1; i >= max(0, len(spans)-repeatWindow); i-- {
+	for i := len(spans) - 1; i >= max(0, len(spans)-repeatDepth); i-- {
 		if spans[i].value == value {
 			return i
 		}

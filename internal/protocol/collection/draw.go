@@ -9,9 +9,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// drawWindow is how many neighbours a member of a large collection is drawn from. The first after a
+// drawNeighbours is how many neighbours a member of a large collection is drawn from. The first after a
 // random hash would be as likely as the gap before it is wide.
-const drawWindow = 16
+const drawNeighbours = 16
 
 func (r *Runner) below(n int) int {
 	r.Drew = true
@@ -20,7 +20,7 @@ func (r *Runner) below(n int) int {
 
 // draw returns a random member of a large collection.
 func (c *collection) draw() (drawn item, found bool) {
-	skip := c.runner.below(min(drawWindow, c.size))
+	skip := c.runner.below(min(drawNeighbours, c.size))
 	for _, from := range [...]nameHash{nameHash(c.runner.random.Uint64()), 0} {
 		if !found {
 			c.eachFrom(from, skip+1, func(it item) bool {
@@ -33,7 +33,7 @@ func (c *collection) draw() (drawn item, found bool) {
 }
 
 // drawsCheaply reports that drawing so many members one by one visits fewer than there are.
-func (c *collection) drawsCheaply(count int) bool { return c.large && count <= c.size/drawWindow }
+func (c *collection) drawsCheaply(count int) bool { return c.large && count <= c.size/drawNeighbours }
 
 // pickDistinct picks count members at random, or all.
 func (c *collection) pickDistinct(count int) {

@@ -104,8 +104,8 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 		if failure != shard.NoFailure {
 			return nil, shard.Outcome{Failure: failure, Results: []int64{int64(i)}}
 		}
-		if window, bound := windowOf(&ops[i]); bound {
-			if result = int64(now.Latest); !window.holds(now) {
+		if times, bound := timeRangeOf(&ops[i]); bound {
+			if result = int64(now.Latest); !times.holds(now) {
 				return nil, shard.Outcome{Failure: shard.ConditionFailed, Results: []int64{int64(i), int64(now.Earliest), int64(now.Latest)}}
 			}
 		}
@@ -130,7 +130,7 @@ func LooksUp(op *shard.Op) bool {
 
 // NamesTime reports whether an op depends on the time of day, whatever its key holds.
 func NamesTime(op *shard.Op) bool {
-	_, bound := windowOf(op)
+	_, bound := timeRangeOf(op)
 	return bound || op.Expiry == shard.ExpiryAfter
 }
 

@@ -9,14 +9,14 @@ import (
 
 // rehearsal works out what a transaction's steps will see, from the rows that were read.
 // Only the primary judges time (W3). So a rehearsal guesses the primary's time, and notes
-// the window of times in which each of its decisions would be the same.
+// the range of times in which each of its decisions would be the same.
 type rehearsal struct {
 	keys [][]byte
 	rows []shard.Row
 
-	guess  walltime.Span
-	window mutate.Window
-	timed  bool // Something depends on the time.
+	guess walltime.Span
+	times mutate.TimeRange
+	timed bool // Something depends on the time.
 }
 
 // rehearsedRow is a key's row after the steps so far.
@@ -35,7 +35,7 @@ type deadline struct {
 // send, which start with a check of each key, and the results of the steps that the
 // others belong to.
 func (h *rehearsal) play(t *transaction) (ops []shard.Op, writers []*result) {
-	h.window, h.timed = mutate.AnyTime(), false
+	h.times, h.timed = mutate.AnyTime(), false
 	known := make(map[string]*rehearsedRow, len(h.keys))
 	for i, key := range h.keys {
 		known[string(key)] = &rehearsedRow{Row: h.rows[i]}
@@ -64,7 +64,7 @@ func (h *rehearsal) play(t *transaction) (ops []shard.Op, writers []*result) {
 		}
 	}
 	if h.timed {
-		h.window.Bind(&ops[0])
+		h.times.Bind(&ops[0])
 	}
 	return ops, writers
 }
@@ -74,7 +74,7 @@ func (h *rehearsal) confirm(t *transaction, writers []*result, numbers []int64) 
 	if h.timed {
 		if began, told := mutate.Began(numbers[0]); told {
 			h.guess.Latest = began
-			_, writers = h.play(t) // That is within the window, so the same steps write.
+			_, writers = h.play(t) // That is within the times, so the same steps write.
 		}
 	}
 	numbers = numbers[len(h.keys):]
@@ -103,10 +103,10 @@ func (h *rehearsal) apply(op shard.Op, row *rehearsedRow) shard.Failure {
 func (h *rehearsal) passed(at shard.WallTime) bool {
 	h.timed = true
 	if at <= h.guess.Earliest {
-		h.window.From.Earliest = max(h.window.From.Earliest, at)
+		h.times.From.Earliest = max(h.times.From.Earliest, at)
 		return true
 	}
-	h.window.To.Earliest = min(h.window.To.Earliest, at-1)
+	h.times.To.Earliest = min(h.times.To.Earliest, at-1)
 	return false
 }
 
@@ -127,9 +127,9 @@ func (h *rehearsal) later(a, b deadline) bool {
 		turn = now - gap + 1
 	}
 	if now >= turn {
-		h.window.From.Latest = max(h.window.From.Latest, turn)
+		h.times.From.Latest = max(h.times.From.Latest, turn)
 	} else {
-		h.window.To.Latest = min(h.window.To.Latest, turn-1)
+		h.times.To.Latest = min(h.times.To.Latest, turn-1)
 	}
 	return later
 }

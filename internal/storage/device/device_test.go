@@ -32,7 +32,7 @@ func randomFile(t *testing.T, size int) (name string, data []byte) {
 }
 
 func TestAnUncachedFileReadsLikeAnyOther(t *testing.T) {
-	name, data := randomFile(t, 3*maxWindowBytes+77)
+	name, data := randomFile(t, 3*maxBufferBytes+77)
 	f, err := OpenUncached(vfs.Default, name)
 	check(t, err)
 	defer f.Close()

@@ -12,8 +12,8 @@ import (
 const (
 	// pageBytes is the unit in which the kernel reads a device, and so the least that a bad sector spoils.
 	pageBytes = 4096
-	// maxWindowBytes is the most that an uncached file reads at once.
-	maxWindowBytes = 256 << 10
+	// maxBufferBytes is the most that an uncached file reads at once.
+	maxBufferBytes = 256 << 10
 )
 
 // OpenUncached opens a file for one goroutine to read once. Its reads neither use the page cache nor
@@ -31,7 +31,7 @@ func OpenUncached(fs vfs.FS, name string) (vfs.File, error) {
 
 type uncachedFile struct {
 	vfs.File
-	window []byte // What was last read, which starts at a page both in memory and in the file.
+	buffer []byte // What was last read, which starts at a page both in memory and in the file.
 	start  int64
 }
 
@@ -39,28 +39,28 @@ func (f *uncachedFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	for n < len(p) {
 		at := offset + int64(n)
 		if at < f.start || at >= f.end() {
-			if err := f.moveWindow(at, len(p)-n); err != nil {
+			if err := f.fillBuffer(at, len(p)-n); err != nil {
 				return n, err
 			}
 		}
-		n += copy(p[n:], f.window[at-f.start:])
+		n += copy(p[n:], f.buffer[at-f.start:])
 	}
 	return n, nil
 }
 
-func (f *uncachedFile) end() int64 { return f.start + int64(len(f.window)) }
+func (f *uncachedFile) end() int64 { return f.start + int64(len(f.buffer)) }
 
-func (f *uncachedFile) moveWindow(at int64, wanted int) error {
+func (f *uncachedFile) fillBuffer(at int64, wanted int) error {
 	if at == f.end() {
-		wanted = max(wanted, 2*len(f.window))
+		wanted = max(wanted, 2*len(f.buffer))
 	}
-	size := min((int(at%pageBytes)+wanted+pageBytes-1)/pageBytes*pageBytes, maxWindowBytes)
-	if size > cap(f.window) {
-		f.window = alignedPages(size)
+	size := min((int(at%pageBytes)+wanted+pageBytes-1)/pageBytes*pageBytes, maxBufferBytes)
+	if size > cap(f.buffer) {
+		f.buffer = alignedPages(size)
 	}
 	f.start = at - at%pageBytes
-	n, err := f.File.ReadAt(f.window[:size], f.start)
-	if f.window = f.window[:n]; at < f.end() && errors.Is(err, io.EOF) {
+	n, err := f.File.ReadAt(f.buffer[:size], f.start)
+	if f.buffer = f.buffer[:n]; at < f.end() && errors.Is(err, io.EOF) {
 		return nil
 	}
 	return err

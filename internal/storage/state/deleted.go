@@ -49,7 +49,7 @@ func (h *hider) inFrozen(key []byte) bool {
 	return h.frozen != nil && h.frozen.find(key, h.frozen.hash(key), false) != 0
 }
 
-// scanPastDeletes is scan for a window with many deleted rows. Its overlay has only rows
+// scanPastDeletes is scan for a range with many deleted rows. Its overlay has only rows
 // that exist, and it asks the tables about each older row instead.
 func (s *Store) scanPastDeletes(sh *shardState, sc *scanner) (shard.Position, error) {
 	sh.mu.RLock()
@@ -63,7 +63,7 @@ func (s *Store) scanPastDeletes(sh *shardState, sc *scanner) (shard.Position, er
 		sh.mu.RUnlock()
 		return position, nil
 	}
-	it, err := s.openWindow(sh, sc)
+	it, err := s.openRange(sh, sc)
 	sh.mu.RUnlock()
 	if err != nil {
 		return 0, err
@@ -89,7 +89,7 @@ func (sc *scanner) gatherLive(t *table, h *hider) (erased bool) {
 	if tag == 0 {
 		return false
 	}
-	live, room := sc.window, sc.room
+	live, room := sc.scanRange, sc.room
 	live.liveOnly = true
 	t.scan(t.root(tag), &live, func(r ref) bool {
 		row := t.row(r)

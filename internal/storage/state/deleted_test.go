@@ -32,7 +32,7 @@ func TestAScanDoesNotVisitTheDeletedRowsOfATable(t *testing.T) {
 	}
 	table, visited := s.shard(0).active, 0
 	tag, _ := table.findTag([]byte("t"))
-	table.scan(table.root(tag), &window{low: []byte("{"), high: []byte("|"), liveOnly: true}, func(ref) bool { visited++; return true })
+	table.scan(table.root(tag), &scanRange{low: []byte("{"), high: []byte("|"), liveOnly: true}, func(ref) bool { visited++; return true })
 	if visited > 100 {
 		t.Errorf("visited %d rows to find one", visited)
 	}

@@ -39,14 +39,14 @@ func (e *effort) end() error {
 	return nil
 }
 
-// openWindow begins to read the disk's part of a scan. The caller holds sh.mu.
-func (s *Store) openWindow(sh *shardState, sc *scanner) (*reading, error) {
+// openRange begins to read the disk's part of a scan. The caller holds sh.mu.
+func (s *Store) openRange(sh *shardState, sc *scanner) (*reading, error) {
 	blocks := spareBlocks + min(sc.room.rows, mostPageBlocks)
 	sc.effort = &effort{left: blocks * rowsPerBlock, brief: sc.arena.Brief || sc.arena.MemoryOnly, busy: s.opts.Busy}
 	files, err := s.disk.read(sh.pinned, search{reverse: sc.reverse, mayWait: !sc.arena.MemoryOnly, effort: sc.effort})
 	if err == nil {
 		files.narrowTo(sc.tag)
-		files.window = keySpan{sc.storedKey(sc.low), sc.storedKey(sc.high)}
+		files.bounds = keySpan{sc.storedKey(sc.low), sc.storedKey(sc.high)}
 	}
 	return files, err
 }

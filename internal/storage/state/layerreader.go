@@ -2,22 +2,22 @@ package state
 
 import "bytes"
 
-// layerReader walks the rows and deletions that one layer has in a window.
+// layerReader walks the rows and deletions that one layer has in a range.
 type layerReader struct {
 	fileReader
 	depth  int // Of its layer, from the newest.
-	window keySpan
+	bounds keySpan
 	parts  []filePart // Those that it has not left.
 	inPart bool
-	span   keySpan // Of the window and that part.
+	span   keySpan // Of the range and that part.
 	blocks int     // To read in the next call.
 	key    []byte  // Of the present row. Nil at the end.
 }
 
-// seek goes to the first row of a window, which must lie within the last one.
-func (r *layerReader) seek(window keySpan) {
-	r.window, r.parts, r.inPart, r.blocks = window, overlapping(r.parts, window), false, firstBlocks
-	if bytes.Compare(window.low, window.high) >= 0 {
+// seek goes to the first row of a range, which must lie within the last one.
+func (r *layerReader) seek(bounds keySpan) {
+	r.bounds, r.parts, r.inPart, r.blocks = bounds, overlapping(r.parts, bounds), false, firstBlocks
+	if bytes.Compare(bounds.low, bounds.high) >= 0 {
 		r.parts = nil
 	}
 	r.settle(false)
@@ -31,7 +31,7 @@ func (r *layerReader) step() {
 	}
 }
 
-// settle goes on through blocks and files until it is at a row of the window.
+// settle goes on through blocks and files until it is at a row of the range.
 func (r *layerReader) settle(atRow bool) {
 	for r.key = nil; len(r.parts) > 0; {
 		switch {
@@ -64,7 +64,7 @@ func (r *layerReader) nextEntry() bool {
 	if r.reverse {
 		part = &r.parts[len(r.parts)-1]
 	}
-	r.inPart, r.span = true, r.window.within(part.keySpan)
+	r.inPart, r.span = true, r.bounds.within(part.keySpan)
 	start := r.span.low
 	if r.reverse {
 		start = r.span.high

@@ -15,7 +15,7 @@ const (
 	maxCachedPageBytes = 32 << 10
 	// sparePageRows lets a page still serve after a few of its rows are deleted.
 	sparePageRows = 4
-	// pagesPerTag is how many windows of one tag can be cached. Pages are found by
+	// pagesPerTag is how many ranges of one tag can be cached. Pages are found by
 	// their tag alone, since that is all that a flush knows.
 	pagesPerTag = 4
 	placeSpread = 0x9e3779b97f4a7c15
@@ -99,7 +99,7 @@ func (s *Store) cachePage(k cacheKey, p *page) {
 	s.cache.put(k, p.appendHeader(nil), p.pairs, len(p.pairs)/8)
 }
 
-// findPage returns the cached page of sc's window, or else where to cache it.
+// findPage returns the cached page of sc's range, or else where to cache it.
 func (s *Store) findPage(tag cacheKey, sc *scanner) (p page, k cacheKey, found bool) {
 	k = tag.at(pagePlace(s.cacheKey(0, sc.low).hash % pagesPerTag))
 	free := false

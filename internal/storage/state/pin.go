@@ -97,7 +97,7 @@ func (v *View) scanPinned(sc *scanner) error {
 	v.sh.mu.RLock()
 	erased := v.gatherPinned(sc)
 	v.sh.mu.RUnlock()
-	files, err := v.store.openWindow(&shardState{pinned: p.files}, sc)
+	files, err := v.store.openRange(&shardState{pinned: p.files}, sc)
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (v *View) gatherPinned(sc *scanner) (erased bool) {
 	if tag == 0 {
 		return false
 	}
-	live, room := sc.window, sc.room
+	live, room := sc.scanRange, sc.room
 	live.liveOnly = true
 	t.scan(t.root(tag), &live, func(r ref) bool {
 		row := t.row(r)

@@ -15,7 +15,7 @@ import (
 type reading struct {
 	search
 	set    *fileSet
-	window keySpan
+	bounds keySpan
 	// withDeletes makes a scan stop at deleted rows too, and say so in deleted.
 	withDeletes, deleted bool
 	gap                  gapFinder
@@ -26,7 +26,7 @@ type reading struct {
 	asked      []device.Stretch
 	merging    []*layerReader // Those of a scan that have found a row, from the newest layer down.
 	at         *layerReader
-	erasures   []layerErasures // In the window, from the newest layer down.
+	erasures   []layerErasures // In the range, from the newest layer down.
 }
 
 // layerErasures are some erasures of one part of a layer.
@@ -53,7 +53,7 @@ func (d *disk) read(pinned *fileSet, s search) (*reading, error) {
 func (d *disk) readSpan(pinned *fileSet, low, high []byte) (*reading, error) {
 	g, err := d.read(pinned, search{mayWait: true})
 	if err == nil {
-		g.window = keySpan{low, high}
+		g.bounds = keySpan{low, high}
 	}
 	return g, err
 }
@@ -151,25 +151,25 @@ func (g *reading) askFor(key []byte) {
 	}
 }
 
-// first goes to the window's first row, in the search's direction. If it may not wait,
+// first goes to the range's first row, in the search's direction. If it may not wait,
 // it still tries every layer, so that the device reads for all of them at once.
 func (g *reading) first() bool {
 	g.merging, g.erasures = g.merging[:0], g.erasures[:0]
 	for depth := range g.set.layers {
-		parts := startingBefore(g.set.partsFrom(depth, g.window.low), g.window.high)
+		parts := startingBefore(g.set.partsFrom(depth, g.bounds.low), g.bounds.high)
 		if len(parts) == 0 {
 			continue
 		}
 		r := g.reader(len(g.merging))
 		for _, part := range parts {
 			if r.openFile(part.file) && len(r.outline.erasures) > 0 {
-				if all := overlapping(r.outline.erasures, g.window); len(all) > 0 {
+				if all := overlapping(r.outline.erasures, g.bounds); len(all) > 0 {
 					g.erasures = append(g.erasures, layerErasures{depth, part.keySpan, all})
 				}
 			}
 		}
 		r.depth, r.parts = depth, parts
-		if r.seek(g.window); r.key != nil {
+		if r.seek(g.bounds); r.key != nil {
 			g.merging = append(g.merging, r)
 		}
 	}
@@ -242,10 +242,10 @@ func (g *reading) erasureOver(r *layerReader) (*erasure, *layerErasures) {
 	return nil, nil
 }
 
-// beyond returns what is left of the window after a span.
+// beyond returns what is left of the range after a span.
 func (g *reading) beyond(span keySpan) keySpan {
 	if g.reverse {
-		return keySpan{g.window.low, span.low}
+		return keySpan{g.bounds.low, span.low}
 	}
-	return keySpan{span.high, g.window.high}
+	return keySpan{span.high, g.bounds.high}
 }

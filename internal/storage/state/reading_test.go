@@ -131,17 +131,17 @@ func (w *twinDisk) change() {
 	}
 }
 
-// query is a get if its window has no end.
+// query is a get if its range has no end.
 type query struct {
-	window  keySpan
+	bounds  keySpan
 	run     []byte
 	reverse bool
 	limit   int
 }
 
 func (w *twinDisk) query() query {
-	q := query{window: w.span(), reverse: w.IntN(2) == 0, limit: 1 << w.IntN(10)}
-	switch key := q.window.low; w.IntN(8) {
+	q := query{bounds: w.span(), reverse: w.IntN(2) == 0, limit: 1 << w.IntN(10)}
+	switch key := q.bounds.low; w.IntN(8) {
 	case 0:
 	case 1:
 		if s, tag, own, _ := splitStoredKey(key); len(storedRun(key)) > 0 {
@@ -149,20 +149,20 @@ func (w *twinDisk) query() query {
 			if s == elementSection {
 				key = slices.Concat(key, s.runOf(own))
 			}
-			q.window = []keySpan{{key, prefixEnd(key)}, {key, q.window.low}, {q.window.low, prefixEnd(key)}}[w.IntN(3)]
+			q.bounds = []keySpan{{key, prefixEnd(key)}, {key, q.bounds.low}, {q.bounds.low, prefixEnd(key)}}[w.IntN(3)]
 		}
 	default:
-		q.window.high = nil
+		q.bounds.high = nil
 	}
 	return q
 }
 
 func (w *twinDisk) throughPebble(q query) (pairs []byte) {
-	it, err := w.s.disk.iterate(q.window.low, q.window.high)
+	it, err := w.s.disk.iterate(q.bounds.low, q.bounds.high)
 	check(w.t, err)
 	defer func() { check(w.t, it.finish(nil)) }()
-	if q.window.high == nil {
-		if it.SeekPrefixGE(q.window.low) {
+	if q.bounds.high == nil {
+		if it.SeekPrefixGE(q.bounds.low) {
 			return bytes.Clone(it.Value())
 		}
 		return absentRow
@@ -178,14 +178,14 @@ func (w *twinDisk) throughPebble(q query) (pairs []byte) {
 }
 
 func (w *twinDisk) directly(q query, pinned *fileSet) (pairs []byte, err error) {
-	g, err := w.s.disk.read(pinned, search{reverse: q.reverse && q.window.high != nil, mayWait: true})
+	g, err := w.s.disk.read(pinned, search{reverse: q.reverse && q.bounds.high != nil, mayWait: true})
 	check(w.t, err)
-	if q.window.high == nil {
-		stored, err := g.storedRow(q.window.low)
+	if q.bounds.high == nil {
+		stored, err := g.storedRow(q.bounds.low)
 		return bytes.Clone(stored), g.finish(err)
 	}
 	g.narrowTo(q.run)
-	g.window = q.window
+	g.bounds = q.bounds
 	for ok := g.first(); ok && q.limit > 0; ok, q.limit = g.next(), q.limit-1 {
 		pairs = appendPair(pairs, g.key(), g.value())
 	}
@@ -206,7 +206,7 @@ func (w *twinDisk) compare(damaged bool, meanwhile func()) {
 	for i, q := range queries {
 		got, err := w.directly(q, pinned)
 		if reported := damaged && errors.Is(err, ErrDamaged); !reported && (err != nil || !bytes.Equal(got, answers[i])) {
-			w.t.Fatalf("%q to %q, reverse %v: got %v and\n%.500q, want\n%.500q", q.window.low, q.window.high, q.reverse, err, got, answers[i])
+			w.t.Fatalf("%q to %q, reverse %v: got %v and\n%.500q, want\n%.500q", q.bounds.low, q.bounds.high, q.reverse, err, got, answers[i])
 		}
 	}
 }

@@ -11,16 +11,16 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// window is the keys from low up to but not including high, in one direction.
-type window struct {
+// scanRange is the keys from low up to but not including high, in one direction.
+type scanRange struct {
 	low, high []byte
 	reverse   bool
 	liveOnly  bool // A table may leave out deleted rows.
 }
 
-func newWindow(r shard.Range) window {
+func newScanRange(r shard.Range) scanRange {
 	// The prefix holds a '}' or a key's length, so it has an end.
-	w := window{low: r.Prefix, high: prefixEnd(r.Prefix), reverse: r.Reverse}
+	w := scanRange{low: r.Prefix, high: prefixEnd(r.Prefix), reverse: r.Reverse}
 	switch {
 	case len(r.From) == 0:
 	case r.Reverse && bytes.Compare(r.From, w.high) < 0:
@@ -31,8 +31,8 @@ func newWindow(r shard.Range) window {
 	return w
 }
 
-// compare orders keys in the window's direction.
-func (w *window) compare(a, b []byte) int {
+// compare orders keys in the range's direction.
+func (w *scanRange) compare(a, b []byte) int {
 	if w.reverse {
 		return bytes.Compare(b, a)
 	}
@@ -53,7 +53,7 @@ func (b *pageBudget) spend(row shard.Row) bool {
 
 // scanner reads one page.
 type scanner struct {
-	window
+	scanRange
 	id      shard.ID
 	section section
 	tag     []byte // Or a collection's prefix; see section.runOf.
@@ -72,7 +72,7 @@ type scanner struct {
 
 func newScanner(id shard.ID, s section, r shard.Range, rows []shard.Row, arena *Arena) scanner {
 	return scanner{
-		window: newWindow(r), id: id, section: s, tag: s.runOf(r.Prefix), skip: tagKeyBytes(s.tagOf(r.Prefix)),
+		scanRange: newScanRange(r), id: id, section: s, tag: s.runOf(r.Prefix), skip: tagKeyBytes(s.tagOf(r.Prefix)),
 		arena: arena, rows: rows, room: pageBudget{r.Limit, shard.MaxPageBytes}, spareDeletes: math.MaxInt,
 	}
 }
@@ -136,7 +136,7 @@ func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position
 		flushing, _ := sh.frozen.of(sc.section).findTag(sc.tag)
 		key, cacheable = at, flushing == 0 && (found || s.admitsPage(at, sc))
 	}
-	it, err := s.openWindow(sh, sc)
+	it, err := s.openRange(sh, sc)
 	sh.mu.RUnlock()
 	if err != nil {
 		return 0, err
@@ -164,7 +164,7 @@ func (sc *scanner) offerAll(it *reading) (err error) {
 	return err
 }
 
-// storedKey returns where an end of the window lies on disk. Such a key may itself have another tag.
+// storedKey returns where an end of the range lies on disk. Such a key may itself have another tag.
 func (sc *scanner) storedKey(key []byte) []byte {
 	tag := sc.tag
 	if sc.section == elementSection {
@@ -179,7 +179,7 @@ func (sc *scanner) gather(active, frozen *table) (erased bool) {
 	overlay := sc.arena.overlay[:0]
 	tag, erased := active.findTag(sc.tag)
 	if room := sc.room; tag != 0 {
-		active.scan(active.root(tag), &sc.window, func(r ref) bool {
+		active.scan(active.root(tag), &sc.scanRange, func(r ref) bool {
 			overlay = append(overlay, sc.arena.keepRow(active.row(r)))
 			return sc.goesOn(&room, overlay[len(overlay)-1])
 		})
@@ -193,7 +193,7 @@ func (sc *scanner) gather(active, frozen *table) (erased bool) {
 	}
 	var merged []shard.Row
 	room := sc.room
-	frozen.scan(frozen.root(tag), &sc.window, func(r ref) bool {
+	frozen.scan(frozen.root(tag), &sc.scanRange, func(r ref) bool {
 		row := frozen.row(r)
 		for len(overlay) > 0 && sc.compare(overlay[0].Key, row.Key) < 0 {
 			merged, overlay = append(merged, overlay[0]), overlay[1:]

@@ -190,15 +190,15 @@ func erasedBy(layers [][]filePart, span keySpan) (joined []keySpan, err error) {
 
 // read is Snapshot.Read.
 func (p *shipper) read(dst []byte, id shard.ID, after Cursor, maxBytes int) ([]byte, Cursor, error) {
-	window := recordsOf(id)
+	bounds := recordsOf(id)
 	if len(after) > 0 && after[0] != inFiles {
-		return p.readChanges(dst, window.within(keySpan{successor(after), window.high}), maxBytes)
+		return p.readChanges(dst, bounds.within(keySpan{successor(after), bounds.high}), maxBytes)
 	}
 	r := reader{rest: after[min(1, len(after)):]}
 	if at := (filePlace{r.number(), r.number()}); at.number < uint64(len(p.whole)) {
 		return p.readFile(dst, at, maxBytes)
 	}
-	return p.readChanges(dst, window, maxBytes)
+	return p.readChanges(dst, bounds, maxBytes)
 }
 
 // readFile leaves the page cache to the donor's readers, and the checksums to the receiver.
@@ -227,8 +227,8 @@ func (p *shipper) readFile(dst []byte, at filePlace, maxBytes int) ([]byte, Curs
 	return chunk, at.after(n, p.openSize).cursor(), nil
 }
 
-func (p *shipper) readChanges(dst []byte, window keySpan, maxBytes int) (_ []byte, last Cursor, err error) {
-	g, err := p.held.disk.readSpan(p.rest, window.low, window.high)
+func (p *shipper) readChanges(dst []byte, bounds keySpan, maxBytes int) (_ []byte, last Cursor, err error) {
+	g, err := p.held.disk.readSpan(p.rest, bounds.low, bounds.high)
 	if err != nil {
 		return dst, nil, err
 	}

@@ -27,7 +27,7 @@ func (s *Store) scanStretch(sh *shardState, r shard.Range, needed int, sc *scann
 		sh.mu.RUnlock()
 		return sc.offerCopies(&p)
 	}
-	it, err := s.openWindow(sh, sc)
+	it, err := s.openRange(sh, sc)
 	if sh.mu.RUnlock(); err != nil {
 		return err
 	}
@@ -48,15 +48,15 @@ func (sc *scanner) offerCopies(p *page) (err error) {
 	return err
 }
 
-func (w *window) start() []byte {
+func (w *scanRange) start() []byte {
 	if w.reverse {
 		return w.high
 	}
 	return w.low
 }
 
-// enter drops the rows of a stretch that come before the window. It reports false if the stretch starts too late.
-func (w *window) enter(p *page) bool {
+// enter drops the rows of a stretch that come before the range. It reports false if the stretch starts too late.
+func (w *scanRange) enter(p *page) bool {
 	if p.reverse != w.reverse || w.compare(w.start(), p.prefix) < 0 {
 		return false
 	}

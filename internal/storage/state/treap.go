@@ -95,7 +95,7 @@ func (t *table) walk(root ref, visit func(ref)) {
 
 // scan visits, in w's direction, the rows of a tree that lie in w. It stops,
 // and returns false, when visit does.
-func (t *table) scan(root ref, w *window, visit func(ref) bool) bool {
+func (t *table) scan(root ref, w *scanRange, visit func(ref) bool) bool {
 	first := 0
 	if w.reverse {
 		first = 1

@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	// windowOps bounds one search. Porcupine's memory is quadratic in the
+	// chunkOps bounds one search. Porcupine's memory is quadratic in the
 	// length of a history, so a key's is cut up in position order.
-	// checkRealTime covers the order between windows.
-	windowOps = 128
+	// checkRealTime covers the order between chunks.
+	chunkOps = 128
 	// blindSteps bounds the search that ignores positions. It is exponential in
 	// the number of concurrent writes, and a failover piles those up.
 	blindSteps = 50_000
-	// maxProofOps is how much of a failed window is shown.
+	// maxProofOps is how much of a failed chunk is shown.
 	maxProofOps = 8
 )
 
@@ -31,7 +31,7 @@ type step struct {
 // register is the model's state.
 type register struct {
 	value   history.Value
-	settled bool // A window starts with any value.
+	settled bool // A chunk starts with any value.
 	brief   bool // The value may expire.
 	next    int  // The index that comes next, when following positions.
 }
@@ -46,10 +46,10 @@ func (r *run) search(k *key) {
 			strong = append(strong, t)
 		}
 	}
-	for window := range slices.Chunk(strong, windowOps) {
-		switch r.searchWindow(window, k.floating) {
+	for chunk := range slices.Chunk(strong, chunkOps) {
+		switch r.searchChunk(chunk, k.floating) {
 		case porcupine.Illegal:
-			r.fail(Linearizable, r.shrink(window, k.floating), "no order of the operations on key #%d explains their results", k.slot)
+			r.fail(Linearizable, r.shrink(chunk, k.floating), "no order of the operations on key #%d explains their results", k.slot)
 		case porcupine.Unknown:
 			r.update(Linearizable, func(f *Finding) { f.Undecided++ })
 		case porcupine.Ok:
@@ -57,14 +57,14 @@ func (r *run) search(k *key) {
 	}
 }
 
-// searchWindow falls back on the order of positions if the blind search takes
+// searchChunk falls back on the order of positions if the blind search takes
 // too long. A linearization found either way is a linearization.
-func (r *run) searchWindow(window, floating []touch) porcupine.CheckResult {
+func (r *run) searchChunk(chunk, floating []touch) porcupine.CheckResult {
 	left := time.Until(r.deadline)
 	if left <= 0 {
 		return porcupine.Unknown
 	}
-	ops := operations(window, floating)
+	ops := operations(chunk, floating)
 	steps := 0
 	blind := porcupine.Model{
 		Init: func() any { return register{} },
@@ -92,12 +92,12 @@ func (r *run) searchWindow(window, floating []touch) porcupine.CheckResult {
 	return porcupine.CheckOperationsTimeout(guided, ops, left)
 }
 
-// operations adds to a window the floating writes that could explain something
+// operations adds to a chunk the floating writes that could explain something
 // in it. They never return, so the search may also put them after everything.
-func operations(window, floating []touch) []porcupine.Operation {
+func operations(chunk, floating []touch) []porcupine.Operation {
 	var ops []porcupine.Operation
 	var end history.Time
-	for i, t := range window {
+	for i, t := range chunk {
 		returned := t.End
 		if t.Result != history.OK && t.witness != nil {
 			returned = t.witness.End
@@ -107,7 +107,7 @@ func operations(window, floating []touch) []porcupine.Operation {
 	}
 	for _, w := range floating {
 		seen := func(t touch) bool { return t.item.Value == w.item.Value }
-		if w.Start <= end && (w.item.Action != history.Stored || slices.ContainsFunc(window, seen)) {
+		if w.Start <= end && (w.item.Action != history.Stored || slices.ContainsFunc(chunk, seen)) {
 			ops = append(ops, porcupine.Operation{Input: step{w, -1}, Call: int64(w.Start), Return: math.MaxInt64})
 		}
 	}
@@ -129,18 +129,18 @@ func (s register) apply(op step) (bool, register) {
 	return true, after
 }
 
-// shrink cuts a failed window down to a short stretch that still fails.
-func (r *run) shrink(window, floating []touch) proof {
-	fails := func(part []touch) bool { return r.searchWindow(part, floating) == porcupine.Illegal }
-	for len(window) > 1 && fails(window[:len(window)-1]) {
-		window = window[:len(window)-1]
+// shrink cuts a failed chunk down to a short stretch that still fails.
+func (r *run) shrink(chunk, floating []touch) proof {
+	fails := func(part []touch) bool { return r.searchChunk(part, floating) == porcupine.Illegal }
+	for len(chunk) > 1 && fails(chunk[:len(chunk)-1]) {
+		chunk = chunk[:len(chunk)-1]
 	}
-	for len(window) > 1 && fails(window[1:]) {
-		window = window[1:]
+	for len(chunk) > 1 && fails(chunk[1:]) {
+		chunk = chunk[1:]
 	}
 	var ops proof
-	for i, t := range window {
-		if i < maxProofOps/2 || i >= len(window)-maxProofOps/2 {
+	for i, t := range chunk {
+		if i < maxProofOps/2 || i >= len(chunk)-maxProofOps/2 {
 			ops = append(ops, t.Op)
 		}
 	}
