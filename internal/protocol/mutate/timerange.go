@@ -27,21 +27,21 @@ func AnyTime() TimeRange { return TimeRange{To: walltime.Exactly(math.MaxInt64)}
 func Never() TimeRange { return TimeRange{From: walltime.Exactly(math.MaxInt64)} }
 
 // Bind makes an OpCheck require the range too. See Began and Missed for its results.
-func (w TimeRange) Bind(check *shard.Op) {
-	check.Value, _ = binary.Append(nil, binary.LittleEndian, w) // Its size is fixed.
+func (r TimeRange) Bind(check *shard.Op) {
+	check.Value, _ = binary.Append(nil, binary.LittleEndian, r) // Its size is fixed.
 }
 
 // timeRangeOf returns the range that an op is bound to, if it is.
-func timeRangeOf(op *shard.Op) (w TimeRange, bound bool) {
+func timeRangeOf(op *shard.Op) (r TimeRange, bound bool) {
 	if op.Kind != shard.OpCheck || len(op.Value) != windowBytes {
 		return TimeRange{}, false
 	}
-	_, err := binary.Decode(op.Value, binary.LittleEndian, &w)
-	return w, err == nil
+	_, err := binary.Decode(op.Value, binary.LittleEndian, &r)
+	return r, err == nil
 }
 
-func (w TimeRange) holds(now walltime.Span) bool {
-	return w.From.Earliest <= now.Earliest && now.Earliest <= w.To.Earliest && w.From.Latest <= now.Latest && now.Latest <= w.To.Latest
+func (r TimeRange) holds(now walltime.Span) bool {
+	return r.From.Earliest <= now.Earliest && now.Earliest <= r.To.Earliest && r.From.Latest <= now.Latest && now.Latest <= r.To.Latest
 }
 
 // Began takes the result of a bound check that held. It returns the time from which the

@@ -31,14 +31,14 @@ func (c *claims) note(by shard.Member, claim wire.Claim) {
 
 // withdrawn returns the nodes of a saved intent that no claim in force names.
 func (c *claims) withdrawn(saved shard.Intent) []shard.NodeID {
-	inForce := c.fixed
+	claimed := c.fixed
 	for _, claim := range c.latest {
 		if !claim.Withdrawn {
-			inForce = inForce.With(claim.Intent)
+			claimed = claimed.With(claim.Intent)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(saved.Nodes), func(node shard.NodeID) bool {
-		return inForce.Covers(shard.Intent{Epoch: saved.Epoch, Nodes: []shard.NodeID{node}})
+		return claimed.Covers(shard.Intent{Epoch: saved.Epoch, Nodes: []shard.NodeID{node}})
 	})
 }
 

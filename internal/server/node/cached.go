@@ -33,8 +33,8 @@ func (r *reads) readCached(keys []shard.Key, sent wire.Sent, maxAge time.Duratio
 	r.node.state.GetCached(keys, hits, maxBytes)
 	var then readTime
 	for i := range keys {
-		hit, g := &hits.Of[i], &r.copyViews[keys[i].Shard]
-		hit.Found = hit.Found && hit.Type == shard.TypeString && g.date().Anchor != 0 && uint64(hit.Position.Generation()) == g.openIn.Load()
+		hit, view := &hits.Of[i], &r.copyViews[keys[i].Shard]
+		hit.Found = hit.Found && hit.Type == shard.TypeString && view.date().Anchor != 0 && uint64(hit.Position.Generation()) == view.openIn.Load()
 		if hit.Found && hit.ExpiresAt != 0 {
 			if then.Earliest == 0 {
 				then = r.node.engine.timeOfRead(sent, arrival)

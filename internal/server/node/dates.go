@@ -37,11 +37,11 @@ func (d *sharedDate) Publish(proven freshness.Date) { d.store(proven) }
 
 // date returns that of the copy's newest proof. A shared one counts only if it still covers the
 // copy after it was loaded, since it goes on rising once the copy has woken.
-func (g *copyView) date() freshness.Date {
-	if shared := g.shared.Load(); shared != nil {
-		if date := shared.load(); g.shared.Load() == shared {
+func (view *copyView) date() freshness.Date {
+	if shared := view.shared.Load(); shared != nil {
+		if date := shared.load(); view.shared.Load() == shared {
 			return date
 		}
 	}
-	return g.own.load()
+	return view.own.load()
 }

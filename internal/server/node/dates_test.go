@@ -11,13 +11,13 @@ import (
 func TestAWokenCopyNeverTakesALaterSharedDate(t *testing.T) {
 	const turns = 100_000
 	r := &reads{copyViews: make([]copyView, 1)}
-	shared, g := r.ShareDate(), &r.copyViews[0]
+	shared, view := r.ShareDate(), &r.copyViews[0]
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	reader.Go(func() {
 		for at := shard.Instant(0); at < 2*turns; {
-			at = g.date().At
-			if applied := g.applied.Load(); uint64(at) > 2*applied {
+			at = view.date().At
+			if applied := view.applied.Load(); uint64(at) > 2*applied {
 				t.Errorf("position %d has the date %d", applied, at)
 				return
 			}
@@ -26,8 +26,8 @@ func TestAWokenCopyNeverTakesALaterSharedDate(t *testing.T) {
 	for i := shard.Instant(1); i <= turns; i++ {
 		r.Readable(0, shard.Position(i), provenAt(2*i-1))
 		shared.Publish(provenAt(2 * i))
-		if shared.Cover(0); g.date().At != 2*i {
-			t.Errorf("a resting copy has the date %d, and not %d", g.date().At, 2*i)
+		if shared.Cover(0); view.date().At != 2*i {
+			t.Errorf("a resting copy has the date %d, and not %d", view.date().At, 2*i)
 		}
 		r.Readable(0, shard.Position(i), provenAt(2*i))
 		shared.Publish(provenAt(2*i + 1))

@@ -77,7 +77,7 @@ func (r *reads) changes(id shard.ID, after, last shard.Position) ([]shard.Entry,
 	turn := <-r.fetchers
 	defer func() { r.fetchers <- turn }()
 	entries, held := readChain(r.node.log, id, after, last)
-	if g := &r.copyViews[id]; held && g.date().Anchor != 0 && r.Applied(id) >= last {
+	if view := &r.copyViews[id]; held && view.date().Anchor != 0 && r.Applied(id) >= last {
 		return entries, nil
 	}
 	if !r.node.engine.step(func(c *core.Core) { entries, held = c.Changes(id, after, followBytes) }) {

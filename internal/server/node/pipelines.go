@@ -43,9 +43,9 @@ func (r *reads) AwaitProofs(ctx context.Context, ids []shard.ID, arrival shard.I
 // wantAll asks for the proofs that are missing, and returns the last copyView that lacks one, or nil.
 func (r *reads) wantAll(ids []shard.ID, bound freshness.Bound, now shard.Instant) (last *copyView) {
 	for _, id := range ids {
-		if g := &r.copyViews[id]; g.held.Load() && g.judge(bound, now) != freshness.Fresh {
+		if view := &r.copyViews[id]; view.held.Load() && view.judge(bound, now) != freshness.Fresh {
 			r.want(id, now)
-			last = g
+			last = view
 		}
 	}
 	return last

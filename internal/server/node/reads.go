@@ -69,28 +69,28 @@ func (r *reads) init(n *node, shards int) {
 
 // Readable implements replica.Observer.
 func (r *reads) Readable(id shard.ID, applied shard.Position, proven freshness.Date) {
-	g := &r.copyViews[id]
-	g.watches.published(applied, proven.At)
-	g.held.Store(true)
-	moved := g.applied.Swap(uint64(applied)) != uint64(applied)
-	proved := g.own.store(proven)
-	if g.shared.Store(nil); proved {
-		g.proved.ring()
+	view := &r.copyViews[id]
+	view.watches.published(applied, proven.At)
+	view.held.Store(true)
+	moved := view.applied.Swap(uint64(applied)) != uint64(applied)
+	proved := view.own.store(proven)
+	if view.shared.Store(nil); proved {
+		view.proved.ring()
 	}
 	if moved || proved {
-		g.changed.ring()
+		view.changed.ring()
 	}
 }
 
-func (g *copyView) judge(bound freshness.Bound, now shard.Instant) freshness.Verdict {
-	proven := g.date()
-	return bound.Judge(shard.Position(g.applied.Load()), proven, now)
+func (view *copyView) judge(bound freshness.Bound, now shard.Instant) freshness.Verdict {
+	proven := view.date()
+	return bound.Judge(shard.Position(view.applied.Load()), proven, now)
 }
 
 // disproves reports whether a position had certainly not committed by a moment (F1).
 // The proof is loaded first, since it speaks only of what was applied before it.
-func (g *copyView) disproves(position shard.Position, at shard.Instant) bool {
-	return g.date().Anchor >= at && shard.Position(g.applied.Load()) < position
+func (view *copyView) disproves(position shard.Position, at shard.Instant) bool {
+	return view.date().Anchor >= at && shard.Position(view.applied.Load()) < position
 }
 
 func (r *reads) boundOf(req *wire.Request, arrival shard.Instant) freshness.Bound {
@@ -269,16 +269,16 @@ func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Inst
 }
 
 func (r *reads) explain(id shard.ID, bound freshness.Bound, verdict freshness.Verdict, now shard.Instant) *wire.Refusal {
-	g, self := &r.copyViews[id], r.node.ID
-	proven := g.date().At
+	view, self := &r.copyViews[id], r.node.ID
+	proven := view.date().At
 	switch {
 	case verdict == freshness.Behind:
-		return wire.Refuse(wire.Behind, "shard %d on %s is at position %d, not yet %d", id, self, g.applied.Load(), bound.After)
-	case g.date().Anchor == 0:
+		return wire.Refuse(wire.Behind, "shard %d on %s is at position %d, not yet %d", id, self, view.applied.Load(), bound.After)
+	case view.date().Anchor == 0:
 		return wire.Refuse(wire.Stale, "shard %d on %s has no proof of freshness yet", id, self)
 	case bound.Sent == wire.Untold && bound.MaxAge > 0:
 		return wire.Refuse(wire.Stale, "%s hears from no other host, so it cannot tell how old its copy of shard %d is", self, id)
-	case bound.Sent != wire.Untold && g.date().Anchor < bound.Sent.Reading:
+	case bound.Sent != wire.Untold && view.date().Anchor < bound.Sent.Reading:
 		return wire.Refuse(wire.Stale, "shard %d on %s has had no proof of freshness since this client read the node's clock", id, self)
 	default:
 		return wire.Refuse(wire.Stale, "shard %d on %s may be %v behind, and the read allows %v",

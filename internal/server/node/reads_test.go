@@ -28,12 +28,12 @@ func TestAReadFarAheadKeepsItsAgeWhenASnapshotLands(t *testing.T) {
 	n := new(node)
 	n.reads.init(n, 1)
 	n.reads.Readable(0, 1, provenAt(clock.Now().Add(-time.Second)))
-	g := &n.reads.copyViews[0]
+	view := &n.reads.copyViews[0]
 	// The read stops at the lock after its first look at the copyView.
-	g.changed.mu.Lock()
+	view.changed.mu.Lock()
 	time.AfterFunc(50*time.Millisecond, func() {
-		g.applied.Store(2 * maxWaitGap)
-		g.changed.mu.Unlock()
+		view.applied.Store(2 * maxWaitGap)
+		view.changed.mu.Unlock()
 	})
 	if out := n.reads.wait(t.Context(), &wire.Request{Verb: wire.Get, After: 2 * maxWaitGap}, clock.Now()); out.Code == wire.OK {
 		t.Fatal("a read at age 0 passed on a proof that is a second old")

@@ -92,18 +92,18 @@ func (r *reads) askForSighting() {
 	r.node.engine.stepForClient(func(c *core.Core) { c.WantSighting(now) })
 }
 
-func (g *copyView) needsTime(req *wire.Request, arrival shard.Instant) bool {
-	return req.Sent == wire.Untold && req.MaxAge != 0 && g.held.Load() && !g.unfed(arrival)
+func (view *copyView) needsTime(req *wire.Request, arrival shard.Instant) bool {
+	return req.Sent == wire.Untold && req.MaxAge != 0 && view.held.Load() && !view.unfed(arrival)
 }
 
 // awaitTime waits until a read that brought no time can be judged: by a sighting, or by
 // a proof from after its arrival.
 func (r *reads) awaitTime(ctx context.Context, req *wire.Request, arrival, deadline shard.Instant) {
-	g := &r.copyViews[req.Shard]
-	if !g.needsTime(req, arrival) {
+	view := &r.copyViews[req.Shard]
+	if !view.needsTime(req, arrival) {
 		return
 	}
-	for g.date().Anchor < arrival && clock.Now().Add(sightingWait) < deadline && ctx.Err() == nil && !r.AwaitSighting(ctx, arrival) {
+	for view.date().Anchor < arrival && clock.Now().Add(sightingWait) < deadline && ctx.Err() == nil && !r.AwaitSighting(ctx, arrival) {
 		r.want(req.Shard, clock.Now())
 	}
 }

@@ -10,20 +10,20 @@ import (
 
 // unfed reports that the copy has served, and has now had no proof for too long to serve
 // any read. Waiting would hardly help, and costs more than a read does.
-func (g *copyView) unfed(now shard.Instant) bool {
-	proven := g.date().At
+func (view *copyView) unfed(now shard.Instant) bool {
+	proven := view.date().At
 	return proven != 0 && now.Sub(proven) > shard.MaxAge
 }
 
 // starved reports that the copy will hardly get a proof while a read waits. It may have had none yet.
-func (g *copyView) starved(now shard.Instant) bool {
-	return now.Sub(g.date().At) > unfedAfter
+func (view *copyView) starved(now shard.Instant) bool {
+	return now.Sub(view.date().At) > unfedAfter
 }
 
 // youngEnough reports that a read lacks at most a position. Its client has seen that commit, so the shard
 // is not stalled. After a slow failover, the first writes reach their clients ahead of the tree's first proof.
-func (g *copyView) youngEnough(bound freshness.Bound, now shard.Instant) bool {
-	return g.judge(bound, now) != freshness.Stale
+func (view *copyView) youngEnough(bound freshness.Bound, now shard.Instant) bool {
+	return view.judge(bound, now) != freshness.Stale
 }
 
 const (

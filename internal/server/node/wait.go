@@ -95,19 +95,19 @@ func (r *reads) await(ctx context.Context, id shard.ID, bound freshness.Bound, d
 // meets returns nothing if a copy meets a bound. Otherwise it says what to wait for, or from the
 // deadline on, how the copy falls short. It brings the deadline forward if the copy is not being fed.
 func (r *reads) meets(id shard.ID, bound freshness.Bound, deadline *shard.Instant) (_ *wire.Refusal, until *signal) {
-	g, now := &r.copyViews[id], clock.Now()
-	if !g.held.Load() {
+	view, now := &r.copyViews[id], clock.Now()
+	if !view.held.Load() {
 		return wire.Refuse(wire.NoCopy, "%s does not hold shard %d", r.node.ID, id), nil
 	}
-	if g.starved(now) && !g.youngEnough(bound, now) {
+	if view.starved(now) && !view.youngEnough(bound, now) {
 		*deadline = min(*deadline, now.Add(unfedReadWait))
 	}
-	if bound.After > shard.Position(g.applied.Load())+maxWaitGap {
+	if bound.After > shard.Position(view.applied.Load())+maxWaitGap {
 		bound.MaxAge, bound.Sent = shard.MaxAge, wire.Sent{} // So that a copy which is being fed says Behind, not Stale.
-		return r.explain(id, bound, bound.Judge(0, g.date(), now), now), nil
+		return r.explain(id, bound, bound.Judge(0, view.date(), now), now), nil
 	}
-	changed, proved := g.changed.next(), g.proved.next()
-	switch verdict := g.judge(bound, now); {
+	changed, proved := view.changed.next(), view.proved.next()
+	switch verdict := view.judge(bound, now); {
 	case verdict == freshness.Fresh:
 		return nil, nil
 	case now >= *deadline:

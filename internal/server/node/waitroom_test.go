@@ -61,9 +61,9 @@ func TestReadsWaitWithoutGoroutinesAndShareTheirFrames(t *testing.T) {
 	if more := runtime.NumGoroutine() - before; more > reads/10 {
 		t.Errorf("%d reads took %d goroutines", reads, more)
 	}
-	g := &c.node.reads.copyViews[0]
-	g.held.Store(false)
-	g.changed.ring()
+	view := &c.node.reads.copyViews[0]
+	view.held.Store(false)
+	view.changed.ring()
 	if frames := wantRefused(t, conn, reads); frames > reads/4 {
 		t.Errorf("%d answers took %d frames", reads, frames)
 	}

@@ -20,8 +20,8 @@ type wants struct {
 // leaves waiting then share the next. So the engine takes one step for a round, however
 // many reads there are, and they do not queue for it ahead of the pings.
 func (r *reads) want(id shard.ID, now shard.Instant) {
-	g, w := &r.copyViews[id], &r.wants
-	if open := g.wanted.Load(); shard.Instant(open) > g.date().Anchor || !g.wanted.CompareAndSwap(open, int64(now)) {
+	view, w := &r.copyViews[id], &r.wants
+	if open := view.wanted.Load(); shard.Instant(open) > view.date().Anchor || !view.wanted.CompareAndSwap(open, int64(now)) {
 		return
 	}
 	w.mu.Lock()
@@ -32,7 +32,7 @@ func (r *reads) want(id shard.ID, now shard.Instant) {
 }
 
 // isWanted reports that a request for a proof is open.
-func (g *copyView) isWanted() bool { return shard.Instant(g.wanted.Load()) > g.date().Anchor }
+func (view *copyView) isWanted() bool { return shard.Instant(view.wanted.Load()) > view.date().Anchor }
 
 func (r *reads) sendWants() {
 	poll.ExtendTurn() // For the connections that the last proofs have woken.

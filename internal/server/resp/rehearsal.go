@@ -74,7 +74,7 @@ func (h *rehearsal) confirm(t *transaction, writers []*result, numbers []int64) 
 	if h.timed {
 		if began, told := mutate.Began(numbers[0]); told {
 			h.guess.Latest = began
-			_, writers = h.play(t) // That is within the times, so the same steps write.
+			_, writers = h.play(t) // That is within the range, so the same steps write.
 		}
 	}
 	numbers = numbers[len(h.keys):]
