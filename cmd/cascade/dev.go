@@ -16,9 +16,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 )
 
-// explainEvery is how long dev waits for readiness before it says why.
-const explainEvery = 10 * time.Second
-
 func newDevCommand() *cobra.Command {
 	o := devcluster.Options{DefaultPort: defaultBasePort, GatewaysPerRegion: 1}
 	var demo bool

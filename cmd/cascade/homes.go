@@ -20,12 +20,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/textfile"
 )
 
-// An order waits this long for nodes that are busy or starting, and looks this often.
-const (
-	homesPatience = 15 * time.Second
-	homesPoll     = 250 * time.Millisecond
-)
-
 func newTagCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "tag REGION ID",

@@ -12,13 +12,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// Of its timeout, locate keeps locateSpare for the process to start and print. It
-	// goes down to locateLeastSpare only for nodes that are as far away as a far seed.
-	locateSpare      = 500 * time.Millisecond
-	locateLeastSpare = 100 * time.Millisecond
-)
-
 func newLocateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "locate KEY",

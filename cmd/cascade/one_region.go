@@ -13,9 +13,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// hearWithin is how long a node that answers may take to get an order.
-const hearWithin = 10 * time.Second
-
 func newOneRegionCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "one-region",

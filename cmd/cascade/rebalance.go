@@ -24,10 +24,6 @@ const interruptHelp = `
 The command stores the order and then shows its progress. The planner carries it
 out even if the command is interrupted; run it again to go on watching.`
 
-// restFor is how long a layout must stay the same to count as the planner's last
-// word. It outlasts the planner's wait for more new nodes.
-const restFor = 3 * time.Second
-
 func newRebalanceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rebalance",

@@ -10,12 +10,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// A node's period lasts at least a second, and it forgets a viewer after thirty.
-const (
-	minTopInterval = time.Second
-	maxTopInterval = 20 * time.Second
-)
-
 func newTopCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "top",

@@ -16,11 +16,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-const (
-	wavePoll   = 500 * time.Millisecond
-	waveNotice = 10 * time.Second // Between the lines that say what it waits for.
-)
-
 func newWavesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "waves",
