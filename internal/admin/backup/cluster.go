@@ -19,12 +19,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	reportEvery = time.Second
-	// checkpointEvery spaces the records from which a command resumes.
-	checkpointEvery = time.Second
-)
-
 // Cluster is the cluster that rows leave or enter.
 type Cluster struct {
 	router   *route.Router

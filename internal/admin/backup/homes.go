@@ -16,9 +16,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// silencePatience tells a node that is down from one that is busy.
-const silencePatience = 5 * time.Second
-
 // noteHomes comes after the last row has been read. Homes are only ever added, so these cover every row.
 func (c *Cluster) noteHomes(ctx context.Context, m *Manifest) error {
 	ctx, cancel := context.WithTimeout(ctx, route.MaxWriteTimeout)

@@ -6,14 +6,10 @@ import (
 	"io"
 	"sync/atomic"
 
-	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/textfile"
 )
-
-// drainTime is when the last attempt that a load has sent is past its deadline (W4).
-const drainTime = attemptLife + attemptLife/freshness.DriftDivisor
 
 // AwaitStrays waits until no write that a killed import left on its way can land, and
 // overwrite the lines that follow it. It first hears from every primary, since the clock

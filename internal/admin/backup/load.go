@@ -19,13 +19,6 @@ const (
 	// A batch has at most batchBytes or one row, and at most shard.MaxBatchKeys.
 	batchBytes      = 256 << 10
 	batchesInFlight = 1024
-	retryPause      = 50 * time.Millisecond
-	// attemptLife is the deadline of one attempt at a batch. Every import waits that long
-	// before it writes, in case one was killed just before.
-	attemptLife = 3 * time.Second
-	// stopGrace lets an interrupted load finish its round, so that it leaves no
-	// write on its way that could land after a later one.
-	stopGrace = 5 * time.Second
 )
 
 // emitter takes a row, which it keeps, and the line that it came from.

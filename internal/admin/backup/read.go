@@ -26,7 +26,6 @@ const (
 	// passes spare them while any follower is only busy or behind.
 	maxPasses     = 30
 	sparingPasses = 15
-	passPause     = 20 * time.Millisecond // Times the number of the pass.
 )
 
 // rowSink takes a shard's rows.

@@ -1,6 +1,10 @@
 package backup
 
-import "time"
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+)
 
 // The times of an archiver. It is behind by at most markAge, pollEvery, segmentEvery and one upload.
 const (
@@ -24,4 +28,39 @@ const (
 	MinRetention = 5 * time.Second
 	// baseEvery is the usual age at which a shard gets a new base, unless the retention is shorter.
 	baseEvery = 24 * time.Hour
+)
+
+// For cluster.go.
+const (
+	reportEvery = time.Second
+	// checkpointEvery spaces the records from which a command resumes.
+	checkpointEvery = time.Second
+)
+
+// For homes.go.
+const (
+	// silencePatience tells a node that is down from one that is busy.
+	silencePatience = 5 * time.Second
+)
+
+// For import.go.
+const (
+	// drainTime is when the last attempt that a load has sent is past its deadline (W4).
+	drainTime = attemptLife + attemptLife/freshness.DriftDivisor
+)
+
+// For load.go.
+const (
+	retryPause = 50 * time.Millisecond
+	// attemptLife is the deadline of one attempt at a batch. Every import waits that long
+	// before it writes, in case one was killed just before.
+	attemptLife = 3 * time.Second
+	// stopGrace lets an interrupted load finish its round, so that it leaves no
+	// write on its way that could land after a later one.
+	stopGrace = 5 * time.Second
+)
+
+// For read.go.
+const (
+	passPause = 20 * time.Millisecond // Times the number of the pass.
 )

@@ -27,12 +27,7 @@ const (
 	epochGap = 1_000_000
 	// floorStep is how many such gaps one floor lies above the last.
 	floorStep = 2
-	// strayTime is how long nodes get to notice a store that has just started.
-	strayTime = 2 * time.Second
-	// sealTime is how long they get to hear of a rebuild.
-	sealTime    = 6 * time.Second
-	rebuildPoll = 500 * time.Millisecond
-	maxAsking   = 256
+	maxAsking = 256
 )
 
 // resetStore gives an emptied or doubted store the nodes' cluster id and layout,

@@ -17,14 +17,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-const (
-	// settleTime lets a failover or a restart that is under way finish by itself,
-	// which loses nothing.
-	settleTime   = 5 * time.Second
-	writablePoll = 250 * time.Millisecond
-	storeTries   = 4
-	storePause   = 250 * time.Millisecond
-)
+const storeTries = 4
 
 // Options says what to recover.
 type Options struct {
