@@ -20,10 +20,6 @@ const (
 	// answerKey has the version of the layout that the planner left as it was. The planner of an outside
 	// etcd also puts it unasked at its start, so it is missing where no call would ever be answered.
 	answerKey = keyPrefix + "planner/answer"
-
-	// lookAround gives a planner that has just started the time to hear from the nodes.
-	lookAround     = 2 * time.Second
-	answerPatience = 5 * time.Second
 )
 
 // ErrNoPlanner reports that the planner of an outside etcd has not answered.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -21,12 +20,6 @@ const (
 	maxTxnShards = 120
 	// maxTxnsInFlight bounds the transactions that one call has open.
 	maxTxnsInFlight = 8
-
-	// SwapRepeat is how long a swap has the store to itself. One that went to a leader which then
-	// died is never answered, so the caller sends the next while it still waits for this one.
-	SwapRepeat = callTimeout
-	// swapTimeout is etcd's own limit on a request.
-	swapTimeout = 7 * time.Second
 )
 
 // await is commit for a swap. A store with slow disks carries it out all the same, and each

@@ -7,16 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"runtime/debug"
-	"time"
 
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
 	"github.com/cascade-kv/cascade/internal/storage/folder"
 )
-
-// databasePatience bounds the wait for the database's lock.
-const databasePatience = time.Second
 
 var errDamagedDatabase = errors.New("this member's database is damaged")
 

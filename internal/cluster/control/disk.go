@@ -31,8 +31,6 @@ const (
 	marksFile = "identity.marks" // Their identities. An earlier release's folder has none. See marksName.
 )
 
-const pulseEvery = 250 * time.Millisecond
-
 func (m Member) data(names ...string) string {
 	return filepath.Join(append([]string{m.Dir, dataDir}, names...)...)
 }

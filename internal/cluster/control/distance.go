@@ -15,14 +15,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// sameRegionTrip is the longest round trip that counts as staying within a region.
-	sameRegionTrip = 10 * time.Millisecond
-	// tripGrowth is how much longer a round trip is believed to have become with each timing.
-	tripGrowth = 250 * time.Microsecond
-	// probesPerRegion is how many of a region's primaries are timed, of which the quickest counts.
-	probesPerRegion = 2
-)
+// probesPerRegion is how many of a region's primaries are timed, of which the quickest counts.
+const probesPerRegion = 2
 
 var errTooFewReached = errors.New("too few members or primaries could be timed")
 

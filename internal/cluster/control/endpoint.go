@@ -23,16 +23,6 @@ import (
 )
 
 const (
-	connectTimeout = 2 * time.Second
-	// grpcRedial leaves redialling to the pool. gRPC also allows a dial that long, so dial
-	// has limits of its own.
-	grpcRedial = time.Hour
-	// keepaliveEvery is the shortest interval that gRPC allows a client.
-	keepaliveEvery = 10 * time.Second
-	// keepaliveTimeout also becomes the socket's TCP_USER_TIMEOUT, so a cut
-	// connection is replaced, and does not sit out TCP's growing backoff.
-	keepaliveTimeout = 3 * time.Second
-
 	maxReplyBytes = 64 << 20
 	// bufferBytes is below gRPC's default, since a member has thousands of connections.
 	bufferBytes = 4 << 10

@@ -33,7 +33,6 @@ const (
 	// raftSnapshotEvery bounds the entries that a member keeps in memory, and
 	// replays at start.
 	raftSnapshotEvery = 5000
-	serverKeepalive   = 30 * time.Second
 )
 
 func (m Member) etcdConfig(level zap.AtomicLevel) (*embed.Config, error) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -25,9 +24,6 @@ const (
 	// abandonedKey is the operator's word that no earlier cluster matters.
 	abandonedKey = keyPrefix + "earlier/abandoned"
 )
-
-// foundPatience lets Found outlast the start of the store's members.
-const foundPatience = 30 * time.Second
 
 const abandonAdvice = `to give that cluster up, stop its nodes and run "cascade control abandon"`
 

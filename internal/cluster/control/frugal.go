@@ -12,12 +12,6 @@ import (
 // Only a node in a sync set may need the store at a moment's notice, whichever members have failed. Any
 // other can be frugal: it keeps one connection, to a member drawn at random, and dials others when that fails.
 
-const (
-	// frugalHedge allows for a far member and a new connection, and takes a call to two members at most.
-	frugalHedge = callTimeout * 3 / 5
-	tidyEvery   = eagerFor
-)
-
 // SetFrugal says whether the client keeps only one connection, as Options.Frugal does at the start.
 func (c *Client) SetFrugal(frugal bool) {
 	if was := c.pool.frugal.Swap(frugal); was && !frugal {

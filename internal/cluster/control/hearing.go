@@ -8,9 +8,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// deafAfter outlasts an election.
-const deafAfter = 3 * time.Second
-
 // hearing times how long the watch of the layout has been failing. A member that loses its quorum
 // keeps its connections, but ends that watch and answers no read.
 type hearing struct{ lostAt atomic.Pointer[time.Time] }

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -14,11 +13,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-const (
-	// maxHistoryBytes is a few times what the largest cluster's current values take.
-	maxHistoryBytes = 32 << 20
-	historyEvery    = time.Second
-)
+// maxHistoryBytes is a few times what the largest cluster's current values take.
+const maxHistoryBytes = 32 << 20
 
 // trimHistory drops old values whenever they take much room, until ctx ends. etcd's
 // own compaction counts revisions, and each may hold a whole layout. Past its quota of

@@ -18,13 +18,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/auth"
 )
 
-const (
-	lobbyPoll    = 100 * time.Millisecond
-	explainEvery = 5 * time.Second
-	// learnerPatience is how long a learner may be silent before it gives up its place. etcd has only one.
-	learnerPatience = 10 * time.Second
-)
-
 // otherMembership is etcd's only sign that a joiner has found other members than it was given.
 const otherMembership = "member count is unequal"
 

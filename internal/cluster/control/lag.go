@@ -21,16 +21,6 @@ import (
 // loses its leader, but it notices that on the goroutine that waits for its disk. An embedded
 // member checks this itself, which costs the nodes nothing. Any other is checked by its watchers.
 
-const (
-	// lagEvery and callTimeout together leave a node time to defend its name within claimWait.
-	lagEvery = 250 * time.Millisecond
-	// A watcher checks its member this often, and gives it this long, since a whole fleet may move if it fails.
-	watchCheckEvery   = 2 * time.Second
-	watchCheckTimeout = 3 * time.Second
-	// noQuorumEvery spaces out the warnings of a member that has no quorum.
-	noQuorumEvery = 30 * time.Second
-)
-
 var errLagging = status.Error(codes.Unavailable, "this control member has fallen behind the others")
 
 // currentRead is answered only by a voter that has applied every commit.

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -21,9 +20,6 @@ const changeKey = keyPrefix + "change"
 
 // maxChangeBytes is roughly where a large cluster's compressed layout is no larger.
 const maxChangeBytes = 64 << 10
-
-// orderPatience lets an order outlast a restart of the store, or an election.
-const orderPatience = 5 * time.Second
 
 var (
 	// errOvertaken makes a writer start again from what the store holds.

@@ -19,15 +19,8 @@ import (
 // Raft elects any member, and a far one makes every failover wait half a second for each swap. So each
 // member estimates that wait under its own lead, and one that would do clearly better asks for the lead.
 
-const (
-	// delayKey is the header in which a member answers a call that has it with its estimate.
-	delayKey = "cascade-failover-delay"
-	// estimateEvery also spaces out the comparisons with the leader.
-	estimateEvery = 3 * time.Second
-	// A member asks for the lead once it has been better so many times in a row, by a fifth and by leastGain.
-	winsNeeded = 3
-	leastGain  = 30 * time.Millisecond
-)
+// delayKey is the header in which a member answers a call that has it with its estimate.
+const delayKey = "cascade-failover-delay"
 
 // candidacy is a member's estimate, and its bid for the lead.
 type candidacy struct {

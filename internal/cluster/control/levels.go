@@ -25,13 +25,6 @@ const (
 	heldKey = keyPrefix + "level/held"
 )
 
-const (
-	// levelRest is the pause between two tries to raise the level, each of which may call every member.
-	levelRest = 500 * time.Millisecond
-	// founderPatience is how long a new cluster waits to hear what a silent member supports.
-	founderPatience = 5 * time.Second
-)
-
 // ErrTooOld reports a cluster that has left this program behind.
 var ErrTooOld = errors.New("this program is too old for the cluster")
 

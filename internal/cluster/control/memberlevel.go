@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -33,8 +32,6 @@ const (
 	// A member answers an empty transaction with these headers.
 	supportsHeader = "cascade-supports-level"
 	needsHeader    = "cascade-needs-level"
-
-	needsPoll = 200 * time.Millisecond
 )
 
 // In dataDir.

@@ -24,9 +24,6 @@ import (
 // An invitation lasts until the member votes, so joining survives a crash.
 const invitePrefix = keyPrefix + "invited/"
 
-// memberTimeout bounds a change of the members.
-const memberTimeout = 5 * time.Second
-
 var errNoQuorumLeft = errors.New("the control store would have no quorum")
 
 // MemberState says how far a member has come.

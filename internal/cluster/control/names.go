@@ -18,13 +18,6 @@ import (
 // claimPrefix has a key for each name that a node at another address is asking for.
 const claimPrefix = keyPrefix + "claims/"
 
-const (
-	// claimWait is how long a name's holder has to defend it. That outlasts its
-	// longest pause between two connections to the store.
-	claimWait = 3 * time.Second
-	claimPoll = 100 * time.Millisecond
-)
-
 // ErrNameTaken reports that a node at another address is running under the same id.
 var ErrNameTaken = errors.New("this --id is in use")
 

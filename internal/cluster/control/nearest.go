@@ -7,13 +7,6 @@ import (
 	"google.golang.org/grpc/connectivity"
 )
 
-const (
-	// A member counts as nearer than another from nearerBy, which load within a region seldom explains.
-	nearerBy = 2 * sameRegionTrip
-	// passedOverFor is how long calls keep away from a near member after another has had to answer for it.
-	passedOverFor = 10 * time.Second
-)
-
 // nearness is what a pool knows of the way to one member.
 type nearness struct {
 	trip         atomic.Int64 // The shortest time that a connect has taken.

@@ -27,17 +27,6 @@ import (
 // runPrefix holds the last run of each outside member, by address.
 const runPrefix = keyPrefix + "runs/"
 
-const (
-	// examineEvery keeps the drift of a clock from showing first in a failover.
-	examineEvery = 5 * time.Minute
-	// examineTimeout allows for a new connection with TLS, and two transactions.
-	examineTimeout = 4 * time.Second
-	// examinedFor is how long one examination serves the swaps that follow it.
-	examinedFor = 2 * time.Second
-	// dateGrain is how far behind an HTTP date may be.
-	dateGrain = time.Second
-)
-
 var errUnexamined = errors.New("too few members of the control store have been checked for a restart")
 
 // run tells one process of an outside member from another, and from its own past.

@@ -13,22 +13,8 @@ import (
 	"google.golang.org/grpc/connectivity"
 )
 
-const (
-	// callTimeout bounds one transaction over all endpoints.
-	callTimeout = 1200 * time.Millisecond
-	// hedgeDelay is how long a silent endpoint has a transaction to itself.
-	hedgeDelay = 250 * time.Millisecond
-
-	// maxStrain is how often the timeout of a queued call may double.
-	maxStrain = 2
-
-	// While calls are being made, every failing member is dialled after pauses that grow.
-	minRedial = 25 * time.Millisecond
-	maxRedial = 750 * time.Millisecond
-	eagerFor  = 5 * time.Second // After each call.
-	// Otherwise the members are dialled in turn. Any majority of five is then reached within VouchGrace.
-	idleRedial = 600 * time.Millisecond
-)
+// maxStrain is how often the timeout of a queued call may double.
+const maxStrain = 2
 
 // txn is an etcd transaction that can be sent to any endpoint, more than once.
 type txn struct {

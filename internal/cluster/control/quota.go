@@ -19,13 +19,6 @@ import (
 // An etcd keeps every old value unless it is told otherwise, and past its quota it refuses every swap. So
 // the planner compacts an outside one once half the quota is used, unless another program has a part in its history.
 
-const (
-	// reliefTimeout allows for rewriting a file of several GiB.
-	reliefTimeout = 2 * time.Minute
-	// reliefEvery is what the pause after a failed try grows to, since each stops the members in turn.
-	reliefEvery = 30 * time.Second
-)
-
 var errStillFull = errors.New("its current values fill it; raise --quota-backend-bytes")
 
 // keepWithinQuota looks after an outside etcd until ctx ends.

@@ -20,12 +20,6 @@ import (
 // A store can serve reads and watches, and yet refuse every swap. A member lists why among the errors
 // of its status, where etcd puts its alarms, and the nodes ask for that before a failover needs it.
 
-const (
-	refusalEvery = 2 * time.Second
-	// refusalSpacing lengthens that for each node of a large fleet, so that the store gets 100 calls a second at most.
-	refusalSpacing = 10 * time.Millisecond
-)
-
 // rollWatch tells when a member that has a quorum keeps failing its roll call.
 type rollWatch struct{ failing atomic.Bool }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -39,9 +38,6 @@ const (
 
 // InQuestion reports that swaps need nodes to vouch for the store.
 func (r Restart) InQuestion() bool { return r != NoRestart && r != waived }
-
-// VouchGrace is how long every node that can reach a restarted store takes to do so.
-const VouchGrace = 2 * time.Second
 
 // latest holds until the next restart.
 func (r Restart) latest() clientv3.Cmp {

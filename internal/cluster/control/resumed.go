@@ -21,8 +21,6 @@ const (
 	callerTimeKey = "cascade-time"
 	// embeddedKey is the header by which a member says that it records its own restarts.
 	embeddedKey = "cascade-embedded"
-	// maxLostTime is how much further than before a member's clock may fall behind another.
-	maxLostTime = time.Second
 )
 
 // steadyClock reads as the wall clock did when it was made, and then never steps.

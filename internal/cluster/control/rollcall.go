@@ -19,16 +19,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-const (
-	// rollEvery is how often a member looks for new members to connect to.
-	rollEvery = time.Second
-	// Where a roll call takes farRoll or more, a member makes one every aheadRollEvery, and a swap goes by one
-	// that began within aheadRollLife. The answers to a swap's own call may be twice as old when it ends.
-	farRoll        = 30 * time.Millisecond
-	aheadRollEvery = 150 * time.Millisecond
-	aheadRollLife  = callTimeout / 2
-)
-
 var errNoRoll = status.Error(codes.Unavailable, "most control members do not answer this one on their --listen addresses")
 
 // rollCall keeps a member from taking a swap until most members are past their thresholds.

@@ -4,18 +4,14 @@ import (
 	"context"
 	"errors"
 	"os"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-const (
-	// roomAhead holds more changes than etcd takes between two of its snapshots, which need a new file.
-	roomAhead     = 16 << 20
-	keepRoomEvery = time.Second
-)
+// roomAhead holds more changes than etcd takes between two of its snapshots, which need a new file.
+const roomAhead = 16 << 20
 
 func (m Member) database() string { return m.data("snap", "db") }
 

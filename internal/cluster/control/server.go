@@ -33,11 +33,8 @@ const (
 	DefaultPeerListen = "127.0.0.1:7001"
 )
 
-const (
-	handoverTimeout = 700 * time.Millisecond
-	// etcdProbeFile is what etcd writes, and removes again, to learn that it may write in its folder.
-	etcdProbeFile = ".touch"
-)
+// etcdProbeFile is what etcd writes, and removes again, to learn that it may write in its folder.
+const etcdProbeFile = ".touch"
 
 var errEtcdFailed = errors.New("the control store failed")
 

@@ -10,9 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// silentAfter is how long a member may take to answer a sounding.
-const silentAfter = 2 * time.Second
-
 // Sound asks each member for a sign of life, and does not wait. A frozen member keeps its connections, so without
 // this Unreached learns of it only from the keepalive. A frugal client asks nothing, so the load follows the groups.
 func (c *Client) Sound() {

@@ -16,12 +16,6 @@ import (
 // Raft keeps a leader for as long as its heartbeats arrive, and they take another connection than its entries.
 // Here, as in rule S16, only progress renews the role.
 
-const (
-	// A write that has taken slowWrite makes its member try one of its own, for one to two times leaderTurn.
-	slowWrite  = callTimeout / 2
-	leaderTurn = electionMs * time.Millisecond
-)
-
 // stallWatch is signalled by each slow write.
 type stallWatch chan struct{}
 

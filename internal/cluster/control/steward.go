@@ -10,16 +10,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-const (
-	// roundEvery spaces out new layouts, since every node hears of each one.
-	roundEvery   = 250 * time.Millisecond
-	restingRound = time.Second
-	// New nodes stay idle until none has come for arrivalGap, or for maxArrival at
-	// most. Those that come together then form a group, and copy only its shards.
-	arrivalGap = 2 * time.Second
-	maxArrival = 30 * time.Second
-)
-
 // steward looks after a cluster whose shards are placed. It only times its steps
 // by what it remembers, so the next planner carries on from the layout alone.
 type steward struct {

@@ -9,9 +9,6 @@ import (
 	"google.golang.org/grpc"
 )
 
-// callsPatience bounds the wait for calls that have begun, and that no interceptor has seen yet.
-const callsPatience = time.Second
-
 // closingTime ends a member's calls. etcd's Close would wait several seconds for the nodes' watches.
 // Under TLS, gRPC goes on taking calls while it stops, and waits for those too, so they are refused here.
 type closingTime struct {

@@ -16,9 +16,6 @@ import (
 
 // A founding can be cut short anywhere. Such a store has confirmed nothing, so its members found another.
 
-// foundersEvery gives the other founders time to leave their lobbies.
-const foundersEvery = 3 * time.Second
-
 var errHalfFounded = errors.New("its store has never had a leader, and too many of the other members have no data to elect one")
 
 // progress says how far a member's log has come.

@@ -14,13 +14,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-const (
-	// bulkTimeout bounds a transaction that carries a layout or every registration.
-	bulkTimeout = 15 * time.Second
-	minRetry    = 25 * time.Millisecond
-	maxRetry    = time.Second
-)
-
 // Layout returns the current layout, or nil if the planner has published none.
 func (c *Client) Layout(ctx context.Context) (*placement.Layout, error) {
 	return c.readLayout(ctx, getLayout())

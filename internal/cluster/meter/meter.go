@@ -22,11 +22,6 @@ const (
 	writeSample = 4
 	// maxLooks bounds the keys of one request that are looked at.
 	maxLooks = 16
-
-	// minPeriod lets viewers share a period, rather than cut each other's short.
-	minPeriod = time.Second
-	// WatchedFor is how long after the last viewer the node stops looking at keys.
-	WatchedFor = 30 * time.Second
 )
 
 // Meter counts a node's reads and writes. It is safe for concurrent use.

@@ -16,8 +16,6 @@ const (
 	markEvery = shard.LogTime(1000)
 	// keptMarks reach back past shard.MaxAge, where a copy stops serving.
 	keptMarks = 6
-	// markLife is how long after a write its lag still describes the present.
-	markLife = 10 * time.Second
 )
 
 // Trails records when each copy applied the first entry of each second. It is not

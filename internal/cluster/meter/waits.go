@@ -7,12 +7,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-const (
-	// Of the batches that are quicker than rareWait, one in batchSample is measured.
-	rareWait    = 10 * time.Millisecond
-	batchSample = 16
-)
-
 // Answered notes a batch of Redis commands whose last reply has just left. Most calls touch no shared memory.
 func (m *Meter) Answered(commands int, arrival, now shard.Instant) {
 	if took := now.Sub(arrival); took >= rareWait {

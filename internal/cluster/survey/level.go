@@ -5,15 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
-
-// holdoutsTime is how much longer a node may take to say what holds the level back, since it asks the control store.
-const holdoutsTime = 3 * time.Second
 
 // FeatureLevel is a cluster's level, and what keeps it from the newest that any node supports.
 type FeatureLevel struct {

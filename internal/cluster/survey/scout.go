@@ -14,20 +14,8 @@ import (
 )
 
 const (
-	// A scout asks every node once in a sweep, which takes minSweep or longer. It
-	// asks those that the planner waits for every closeLook, or less often if
-	// they are many.
-	minSweep  = 3 * time.Second
-	sweepPace = 10 * time.Millisecond // For each node.
-	closeLook = 200 * time.Millisecond
-	closePace = time.Millisecond
 	// maxSweepAsks spreads a sweep over several looks.
 	maxSweepAsks = 100
-
-	// loadMemory is the time over which a shard's load is averaged.
-	loadMemory = 10 * time.Minute
-	// copyPace stretches a sweep for each copy of a node, since its answer takes a look at all of them.
-	copyPace = time.Millisecond
 	// maxSurge caps one sample, so that a shard must stay hot for minutes to gain weight.
 	maxSurge = 3
 	// Differences in size or load far below these count for little.

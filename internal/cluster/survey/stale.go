@@ -10,9 +10,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// staleAfter is well above the age of a healthy proof on the far side of the world.
-const staleAfter = time.Second
-
 // Lag returns how late a node applies a shard's writes, or nil if no recent write
 // shows it. It needs a survey from Shard.
 func (s *Survey) Lag(node shard.NodeID, id shard.ID) *meter.Lag {

@@ -18,9 +18,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// Timeout is how long one near node has to connect and answer.
-const Timeout = 1200 * time.Millisecond
-
 // farTrips is how many round trips a far node is given on top of Timeout. TCP, TLS,
 // the greeting and the request take one each, and the answer may take two.
 const farTrips = 4
