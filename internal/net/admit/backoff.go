@@ -6,12 +6,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
-const (
-	// fruitlessPerSecond is how many batches that a node mostly refuses, or that only
-	// ask who the primary is, it takes from all its clients without delay.
-	fruitlessPerSecond = 1000
-	longestBackoff     = time.Second
-)
+// fruitlessPerSecond is how many batches that a node mostly refuses, or that only
+// ask who the primary is, it takes from all its clients without delay.
+const fruitlessPerSecond = 1000
 
 // Backoff makes clients back off whether or not they mean to. A connection whose
 // requests achieved nothing is not read for a while, if many others' achieved nothing

@@ -11,23 +11,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/machine"
 )
 
-const (
-	// A TLS handshake and its packets cost a small machine about a millisecond, so one in
-	// each handshakeGap is a quarter of a processor.
-	handshakeGap = 4 * time.Millisecond
-	// recoveringGap lets an operator in, and leaves the processor to the node's peers.
-	recoveringGap = 250 * time.Millisecond
-	// settleFor is about how long the lines of a cluster that has recovered take to pass.
-	settleFor = 5 * time.Second
-	// For forwardedFor after a forwarder's frame, a member lets in sparesPerSecond clients that could use
-	// a forwarder too. Clients whose forwarders are cut off come later than that.
-	forwardedFor    = 3 * time.Second
-	sparesPerSecond = 10
-	// longestHandshakeWait is under a client's three seconds for a dial, so the node does
-	// no work for one that has given up.
-	longestHandshakeWait = 2 * time.Second
-)
-
 // ErrTooManyHandshakes reports a handshake that waited too long for its turn.
 var ErrTooManyHandshakes = errors.New("too many clients are connecting at once")
 

@@ -9,12 +9,8 @@ import (
 	"time"
 )
 
-const (
-	// lobbyGrace outlasts a handshake across the world.
-	lobbyGrace = time.Second
-	// A source hogs a Lobby with more than one of this many shares of it.
-	lobbyShares = 16
-)
+// A source hogs a Lobby with more than one of this many shares of it.
+const lobbyShares = 16
 
 // Lobby holds a port's connections that have not yet shown credentials. When it is full, the
 // oldest connection of the source that has the most gives way. That one gets lobbyGrace first,

@@ -11,17 +11,9 @@ import (
 const (
 	// A round is timed once in timedEvery writes, and at most once in keptRound.
 	timedEvery = 256
-	// Rationing begins once a round takes floodedRound, and lasts for rationFor after the last refusal.
-	floodedRound = 500 * time.Millisecond
-	rationFor    = 3 * time.Second
 	// Only a round in which leastCrowd clients have sent leastFlood writes counts. Any other is long for a slow step.
 	leastCrowd = 100
 	leastFlood = 2000
-	// A client then keeps the writes that it has sent in the last keptRound.
-	keptRound = 200 * time.Millisecond
-	// A time of over leastStall without a confirmed write leaves a backlog. That is excused for as long again, up to longestExcuse.
-	leastStall    = time.Second
-	longestExcuse = 5 * time.Second
 )
 
 // Ration bounds the queue of a crowd that writes straight to a primary.

@@ -33,13 +33,6 @@ const (
 	TokenFile    = "token"        // A client's or gateway's secret.
 )
 
-const (
-	reloadEvery = time.Second
-	// expiryNotice is how long before its certificate expires a server starts to warn.
-	expiryNotice = 30 * 24 * time.Hour
-	nagEvery     = time.Hour
-)
-
 // Credentials are one party's folder, as last read. They are safe for concurrent use.
 type Credentials struct {
 	dir   string

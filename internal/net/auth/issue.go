@@ -12,14 +12,6 @@ import (
 	"time"
 )
 
-const (
-	year          = 365 * 24 * time.Hour
-	authorityLife = 20 * year
-	identityLife  = 2 * year
-	// backdate lets a machine whose clock is slow accept a new certificate.
-	backdate = 24 * time.Hour
-)
-
 var bothEnds = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 
 func authorityTemplate() *x509.Certificate {

@@ -15,9 +15,6 @@ import (
 // client still shows a token. What it takes on trust is kept in the edition or sealed with keys made from
 // that, so nothing outlives a change of the trusted authorities or of the nodes' issuer.
 
-// ticketDay is how long one key seals tickets. It opens them for as long again.
-const ticketDay = 24 * time.Hour
-
 // verified is what an edition need not check again.
 type verified struct {
 	session lastSession

@@ -16,17 +16,12 @@ import (
 
 const (
 	// Each kind has its own cap, so that clients cannot crowd out peers.
-	minHandshakes = 64
-	maxHandshakes = 1024
-	maxPeerConns  = 4096
-	maxRouters    = 4096
-	maxStreams    = 256
-	maxBackups    = 32
-
-	acceptRetry = 50 * time.Millisecond
-	// A refused connection is read a little further: closing on unread bytes
-	// sends a reset, which may overtake the reason.
-	refusalLinger      = 250 * time.Millisecond
+	minHandshakes      = 64
+	maxHandshakes      = 1024
+	maxPeerConns       = 4096
+	maxRouters         = 4096
+	maxStreams         = 256
+	maxBackups         = 32
 	refusalLingerBytes = 64 << 10
 
 	reasonFull = "too many connections"

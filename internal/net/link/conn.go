@@ -25,8 +25,6 @@ const (
 
 	lengthBytes = 4
 	chunkBytes  = 64 << 10
-	// closeLinger is how long a closed Conn keeps offering its backlog.
-	closeLinger = time.Second
 )
 
 var (

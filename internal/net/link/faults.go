@@ -13,9 +13,6 @@ import (
 // Clients stands for every client in calls to Faults.
 const Clients shard.NodeID = ""
 
-// faultPoll is how often held traffic looks whether its fault has ended.
-const faultPoll = 10 * time.Millisecond
-
 // Faults lets a test break a node's network. Its methods are called for every
 // frame, from any goroutine, and must not block.
 //

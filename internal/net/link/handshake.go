@@ -27,7 +27,6 @@ const (
 	// otherwise stays as it is, so that any two programs can agree on a version.
 	greetingFormat   = 1
 	maxGreetingBytes = 8 << 10
-	handshakeTimeout = 5 * time.Second
 	// refusalPrefix makes a refusal readable in any version, and to Redis clients.
 	refusalPrefix   = "-ERR "
 	maxRefusalBytes = 512

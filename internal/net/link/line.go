@@ -10,12 +10,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/admit"
 )
 
-// A shortLine is usually through within shortWait, so those in it get no notice before that.
-const (
-	shortLine = 8
-	shortWait = 50 * time.Millisecond
-)
-
 // line holds clients in order of arrival. A place takes no goroutine and no buffer.
 type line struct {
 	room   int

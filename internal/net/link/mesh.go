@@ -13,7 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -24,14 +23,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-const (
-	// DefaultMaxClients is the default for Options.MaxClients.
-	DefaultMaxClients = 10_000
-	// connectTimeout is under TCP's own first retry of a second, so that a fresh
-	// dial finds a healed link sooner than the kernel would.
-	connectTimeout = 750 * time.Millisecond
-	warnEvery      = 5 * time.Second
-)
+// DefaultMaxClients is the default for Options.MaxClients.
+const DefaultMaxClients = 10_000
 
 // Options configures a Mesh. The callbacks run on the Mesh's own goroutines,
 // several at a time, and never inside Send or Backlog.

@@ -2,13 +2,6 @@ package link
 
 import "time"
 
-// A lane is busy once it has sent either amount within busyPeriod.
-const (
-	busyFrames = 16
-	busyBytes  = 64 << 10
-	busyPeriod = 500 * time.Millisecond
-)
-
 // narrow is a Live lane to another region that has only its first few connections. Most
 // never need more: during a failover every follower asks the members for an offer, and
 // a full lane to each would cost them a thousand handshakes when they are busiest.

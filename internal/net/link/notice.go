@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"syscall"
-	"time"
 )
 
 // A client cannot tell a node that makes it wait from one that is dead, so it dials others, and a crowd
@@ -27,14 +26,6 @@ const (
 )
 
 const (
-	// NoticeEvery is how often a client hears that it is still in line. With one a second, they took
-	// a tenth of a recovering cluster's processor time.
-	NoticeEvery = 3 * time.Second
-	// noticeLasts is how long a dial waits for the next one.
-	noticeLasts = 2*NoticeEvery + time.Second
-	// longestLine bounds a wait at both ends.
-	longestLine = time.Minute
-
 	// patientProtocol is what a client that understands notices offers in the first message of a TLS
 	// handshake. Without TLS its Hello has patientField. Either is within patienceWithin bytes.
 	patientProtocol = "cascade-patient"

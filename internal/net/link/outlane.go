@@ -19,9 +19,6 @@ const (
 	MaxLaneBytes = 2 * wire.MaxFrameBytes
 	// queueOverhead is charged for each queued frame, so that tiny ones are bounded too.
 	queueOverhead = 48
-
-	minRedial = 10 * time.Millisecond
-	maxRedial = 250 * time.Millisecond
 )
 
 // outLane sends one lane's frames to one peer.

@@ -7,13 +7,7 @@ import (
 	"time"
 )
 
-const (
-	// A stream is dense while its frames are less than denseGap apart, on average.
-	denseGap  = 12 * time.Millisecond
-	gapWeight = 8
-	// trailFor is how long copies wait for a later frame, before they go alone.
-	trailFor = 16 * time.Millisecond
-)
+const gapWeight = 8
 
 // trail lets the copies of a dense stream's small frames ride with the frames that
 // follow, each of which takes another connection. So they cost bytes but no packets,

@@ -11,15 +11,7 @@ import (
 // however many there are, and a crowd earns nothing in a stall. Any trouble ends it, so only forwarders' clients ever search.
 // See journal/write-path.md.
 
-const (
-	// A client writes directly while the primary confirms directWrites in each directPeriod, and few take promptWrite beyond their trips.
-	directPeriod = 500 * time.Millisecond
-	directWrites = 250
-	promptWrite  = 25 * time.Millisecond
-	lateOneIn    = 4
-	// directRest follows a direct write that was slow or failed.
-	directRest = 5 * time.Second
-)
+const lateOneIn = 4
 
 // directWay is what a client knows of its writes to one primary.
 type directWay struct {

@@ -160,3 +160,13 @@ const (
 	homesTrust = 2 * pollEvery
 	HomesLag   = homesTrust + 2*pollEvery
 )
+
+// For direct.go.
+const (
+	// A client writes directly while the primary confirms directWrites in each directPeriod, and few take promptWrite beyond their trips.
+	directPeriod = 500 * time.Millisecond
+	directWrites = 250
+	promptWrite  = 25 * time.Millisecond
+	// directRest follows a direct write that was slow or failed.
+	directRest = 5 * time.Second
+)

@@ -1,0 +1,44 @@
+package admit
+
+import "time"
+
+// For backoff.go.
+const (
+	longestBackoff = time.Second
+)
+
+// For handshakes.go.
+const (
+	// A TLS handshake and its packets cost a small machine about a millisecond, so one in
+	// each handshakeGap is a quarter of a processor.
+	handshakeGap = 4 * time.Millisecond
+	// recoveringGap lets an operator in, and leaves the processor to the node's peers.
+	recoveringGap = 250 * time.Millisecond
+	// settleFor is about how long the lines of a cluster that has recovered take to pass.
+	settleFor = 5 * time.Second
+	// For forwardedFor after a forwarder's frame, a member lets in sparesPerSecond clients that could use
+	// a forwarder too. Clients whose forwarders are cut off come later than that.
+	forwardedFor    = 3 * time.Second
+	sparesPerSecond = 10
+	// longestHandshakeWait is under a client's three seconds for a dial, so the node does
+	// no work for one that has given up.
+	longestHandshakeWait = 2 * time.Second
+)
+
+// For lobby.go.
+const (
+	// lobbyGrace outlasts a handshake across the world.
+	lobbyGrace = time.Second
+)
+
+// For ration.go.
+const (
+	// Rationing begins once a round takes floodedRound, and lasts for rationFor after the last refusal.
+	floodedRound = 500 * time.Millisecond
+	rationFor    = 3 * time.Second
+	// A client then keeps the writes that it has sent in the last keptRound.
+	keptRound = 200 * time.Millisecond
+	// A time of over leastStall without a confirmed write leaves a backlog. That is excused for as long again, up to longestExcuse.
+	leastStall    = time.Second
+	longestExcuse = 5 * time.Second
+)

@@ -1,0 +1,76 @@
+package link
+
+import "time"
+
+// For accept.go.
+const (
+	acceptRetry = 50 * time.Millisecond
+	// A refused connection is read a little further: closing on unread bytes
+	// sends a reset, which may overtake the reason.
+	refusalLinger = 250 * time.Millisecond
+)
+
+// For conn.go.
+const (
+	// closeLinger is how long a closed Conn keeps offering its backlog.
+	closeLinger = time.Second
+)
+
+// For faults.go.
+const (
+	// faultPoll is how often held traffic looks whether its fault has ended.
+	faultPoll = 10 * time.Millisecond
+)
+
+// For handshake.go.
+const (
+	handshakeTimeout = 5 * time.Second
+)
+
+// For line.go.
+const (
+	// A shortLine is usually through within shortWait, so those in it get no notice before that.
+	shortLine = 8
+	shortWait = 50 * time.Millisecond
+)
+
+// For mesh.go.
+const (
+	// connectTimeout is under TCP's own first retry of a second, so that a fresh
+	// dial finds a healed link sooner than the kernel would.
+	connectTimeout = 750 * time.Millisecond
+	warnEvery      = 5 * time.Second
+)
+
+// For narrow.go.
+const (
+	// A lane is busy once it has sent either amount within busyPeriod.
+	busyFrames = 16
+	busyBytes  = 64 << 10
+	busyPeriod = 500 * time.Millisecond
+)
+
+// For notice.go.
+const (
+	// NoticeEvery is how often a client hears that it is still in line. With one a second, they took
+	// a tenth of a recovering cluster's processor time.
+	NoticeEvery = 3 * time.Second
+	// noticeLasts is how long a dial waits for the next one.
+	noticeLasts = 2*NoticeEvery + time.Second
+	// longestLine bounds a wait at both ends.
+	longestLine = time.Minute
+)
+
+// For outlane.go.
+const (
+	minRedial = 10 * time.Millisecond
+	maxRedial = 250 * time.Millisecond
+)
+
+// For trail.go.
+const (
+	// A stream is dense while its frames are less than denseGap apart, on average.
+	denseGap = 12 * time.Millisecond
+	// trailFor is how long copies wait for a later frame, before they go alone.
+	trailFor = 16 * time.Millisecond
+)
