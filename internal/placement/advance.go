@@ -7,9 +7,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// absentAfter is the silence after which nothing waits for a node.
-const absentAfter = 5 * time.Second
-
 // Facts is what the planner has last heard from the nodes. They decide when a step
 // is taken. No promise rests on them, since a node frees a copy only by rule S11.
 type Facts interface {

@@ -177,9 +177,6 @@ type Distances struct {
 	RTT     [][]float64    `json:"rtt_ms"`
 }
 
-// unknownDistance stands in for a pair of regions that Distances does not list.
-const unknownDistance = 50 * time.Millisecond
-
 // Between returns the usual round trip between two regions.
 func (d Distances) Between(a, b shard.Region) time.Duration {
 	if a == b {

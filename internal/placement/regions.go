@@ -15,9 +15,6 @@ import (
 // DefaultRegion is the region of a node that names none.
 const DefaultRegion shard.Region = "r0"
 
-// MaxRoundTrip bounds the times in a table.
-const MaxRoundTrip = 10 * time.Second
-
 // ErrRegion reports a node in a region that the cluster does not have. A sync set
 // would take it for a far node, wherever it really is.
 var ErrRegion = errors.New("unknown region")

@@ -1,0 +1,21 @@
+package placement
+
+import "time"
+
+// For advance.go.
+const (
+	// absentAfter is the silence after which nothing waits for a node.
+	absentAfter = 5 * time.Second
+)
+
+// For layout.go.
+const (
+	// unknownDistance stands in for a pair of regions that Distances does not list.
+	unknownDistance = 50 * time.Millisecond
+)
+
+// For regions.go.
+const (
+	// MaxRoundTrip bounds the times in a table.
+	MaxRoundTrip = 10 * time.Second
+)
