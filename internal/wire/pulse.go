@@ -96,9 +96,6 @@ type Mark struct {
 	At       Micros         `json:"t"`
 }
 
-// EventLife is how long an event is shown.
-const EventLife = time.Hour
-
 // Event is the same change to some of a node's shards.
 type Event struct {
 	At     Micros       `json:"at"` // Rises with each event of one boot.

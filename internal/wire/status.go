@@ -48,12 +48,6 @@ type NodeStatus struct {
 	Slow bool `json:"slow,omitempty"`
 }
 
-// See NodeStatus.Slow.
-const (
-	LongWait      = 2 * time.Second
-	LongWaitShown = 10 * time.Second
-)
-
 // Rebuilding reports that a rebuild of the control store has yet to give some copy a config.
 func (s *NodeStatus) Rebuilding() bool {
 	return s.Store.Rebuilding || slices.ContainsFunc(s.Copies, func(c CopyStatus) bool { return c.Config.Epoch < s.Store.Floor })
