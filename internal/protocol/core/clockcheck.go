@@ -3,16 +3,12 @@ package core
 import (
 	"cmp"
 	"math"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
-
-// checkPatience is how long a check waits for a host that has timed this node all along.
-const checkPatience = 100 * time.Millisecond
 
 // ClockCheck is what other hosts' clocks have shown of this node's (F5). A sighting is
 // not enough for that, since a host's first answer has nothing to be compared with.

@@ -54,10 +54,6 @@ func (c *Core) Counts() wire.Counts { return c.host.Counts }
 // Heard returns how much other nodes have sent to this one.
 func (c *Core) Heard() wire.Tally { return c.scratch.decoder.Tally }
 
-// arrivedAge is the oldest proof with which a moving copy counts as built. Were it to
-// lag when the move switches, its new primary would slow every shard's writes for it.
-const arrivedAge = time.Second
-
 func (c *Core) servingAge(id shard.ID) time.Duration {
 	if c.host.Layout.Arriving(id, c.host.Self.Node) {
 		return arrivedAge

@@ -15,19 +15,6 @@ import (
 // A node whose machine was paused sees the same clocks as one that was not. So a read that
 // brings no time of its own waits until another host has answered a ping sent after it came (R6).
 
-const (
-	// A node asks its neighbour: the next one of its region that is on another host and answers.
-	// So each is asked by about one. A host can speak only for proofs from after its first answer,
-	// so the node keeps in touch with a few, and closely for keepNeighbours after such a read.
-	maxNeighbours      = 4 // So that one is no member.
-	idleNeighbourEvery = shard.MaxAge * 4 / 5
-	neighbourEvery     = time.Second
-	keepNeighbours     = time.Minute
-	// After lookoutPatience more than the usual trip, it also asks some of the other hosts that it knows.
-	lookoutPatience = 5 * time.Millisecond
-	maxLookouts     = 8
-)
-
 // lookouts is a node's state for R6.
 type lookouts struct {
 	sighting freshness.Sighting

@@ -7,17 +7,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// unprovenAfter is how long a copy goes without a proof before it asks the
-	// control store whether it has missed a config.
-	unprovenAfter = 2 * time.Second
-	minReread     = time.Second
-	maxReread     = 4 * time.Second
-	// rereadRate is about how many configs that it has already a node reads in a second, at most.
-	rereadRate = 2048
-	// firstConfigEvery is how often a shard's first primary looks for its config.
-	firstConfigEvery = 100 * time.Millisecond
-)
+// rereadRate is about how many configs that it has already a node reads in a second, at most.
+const rereadRate = 2048
 
 // reread paces a node's reads of configs. All shards go together, in one request.
 type reread struct {

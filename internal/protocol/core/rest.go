@@ -2,7 +2,6 @@ package core
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
@@ -12,9 +11,6 @@ import (
 
 // This file is rule F7. A copy with nothing to do rests: it gets no tick, and nothing is sent for it. One
 // shard of its cohort, the sentry, goes on as usual. Any input wakes a copy, and the sentry's trouble wakes all.
-
-// maxSentryLead is how much older than their sentry's own the shared proofs may get before they count as ended.
-const maxSentryLead = time.Second
 
 // camp is a sentry, and the shards that its shared proofs speak of.
 //

@@ -2,21 +2,10 @@ package core
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
-
-const (
-	// EarlyTick lets a step that happens anyway run the timers, and save a wake-up.
-	EarlyTick = syncset.Tick / 5
-	// pausedAfter is the lateness of a tick that shows that the node itself was away.
-	pausedAfter = 150 * time.Millisecond
-)
-
-// maxRespite keeps a pause in the middle of a tick from putting the next one off.
-const maxRespite = 4 * syncset.Tick
 
 // Begin starts a step. Time never goes back from one step to the next.
 func (c *Core) Begin(now shard.Instant, wall shard.WallTime) {

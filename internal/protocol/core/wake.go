@@ -1,17 +1,6 @@
 package core
 
-import (
-	"github.com/cascade-kv/cascade/internal/protocol/syncset"
-	"github.com/cascade-kv/cascade/internal/shard"
-)
-
-// A sentry's trouble wakes mostWakes copies in a tick, or leastWakes after a crowdedTick. Each repeats its
-// questions until it is done, so many thousands at once would keep each other from finishing.
-const (
-	mostWakes   = 256
-	leastWakes  = 16
-	crowdedTick = syncset.Tick / 10
-)
+import "github.com/cascade-kv/cascade/internal/shard"
 
 // crowdedRespite is how many times its own length such a tick leaves to the messages that the copies wait for.
 const crowdedRespite = 7

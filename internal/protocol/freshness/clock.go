@@ -8,15 +8,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// DriftDivisor bounds how far two clocks' rates may differ: by one part in
-	// this many. NTP slews each by at most 500 parts in a million.
-	DriftDivisor = 1000
-	// sampleLife is how long a good sample may keep newer ones out.
-	sampleLife = 10 * time.Second
-	// OutrunBy is the lead that shows a stopped clock. It is ten times the most drift in a sampleLife.
-	OutrunBy = 10 * sampleLife / DriftDivisor
-)
+// DriftDivisor bounds how far two clocks' rates may differ: by one part in
+// this many. NTP slews each by at most 500 parts in a million.
+const DriftDivisor = 1000
 
 // Clock turns one boot of a peer's time into ours, rounding toward older (F2).
 // The zero Clock knows nothing.

@@ -2,7 +2,6 @@ package freshness
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -36,11 +35,7 @@ func (e Exchange) Date(theirs Date, now shard.Instant) Date {
 	return Date{Anchor: e.Sent, At: max(e.Sent, min(now, e.Sent.Add(elapsed-Drift(elapsed))))}
 }
 
-const (
-	maxExchanges = 64
-	// exchangeGap thins a burst of pings, so that a History reaches back past shard.MaxAge.
-	exchangeGap = 100 * time.Millisecond
-)
+const maxExchanges = 64
 
 // History holds the latest exchanges with one boot of a peer.
 type History struct{ exchanges []Exchange }

@@ -26,9 +26,6 @@ func (s *Sighting) Apply(sent wire.Sent, arrival shard.Instant) wire.Sent {
 	return sent
 }
 
-// maxOvershoot is how much stricter than asked an old answer may make reads.
-const maxOvershoot = time.Second
-
 // Lookout counts time by one boot of a peer. The zero Lookout knows nothing.
 type Lookout struct {
 	// It counts from older, which is kept old enough to come before any proof that serves.

@@ -2,25 +2,8 @@ package pace
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
-)
-
-const (
-	// A ration begins once a primary has refused manyShards since it last served a write, at least rationAfter ago.
-	manyShards  = 32
-	rationAfter = time.Second
-	// On each beat, it lets beatTries stuck shards try, and as many others.
-	rationBeat = 200 * time.Millisecond
-	beatTries  = 8
-	// A shard is stuck if it is refused, unless its config is younger than settleFor.
-	settleFor = 10 * time.Second
-	// While some shards are served and others refused, each beat has easeTries more than the last, for up to easeFor.
-	easeTries = 2
-	easeFor   = 5 * time.Second
-	// A ration ends once no write has asked for rationLife.
-	rationLife = 3 * time.Second
 )
 
 // Refusals rations a forwarder's attempts at a primary that refuses many shards and serves none. A refusal

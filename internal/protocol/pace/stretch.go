@@ -3,15 +3,9 @@ package pace
 import "time"
 
 const (
-	// SparingGap between batches saves most of their cost. With more, a long link would send each copy of a frame in its own packet.
-	SparingGap    = 3 * time.Millisecond
 	distanceShare = 12
-	// Writes that take up to promptWrite longer than their round trips are not late. Beyond that
-	// the gap grows quickly up to SparingGap, and then slowly.
-	promptWrite  = 3 * time.Millisecond
-	firstShare   = 3
-	stretchShare = 8
-	maxStretch   = 24 * time.Millisecond
+	firstShare    = 3
+	stretchShare  = 8
 )
 
 // WriteGap returns the least time between batches of writes, given the round trip of their link and how much

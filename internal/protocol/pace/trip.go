@@ -3,10 +3,6 @@ package pace
 import "time"
 
 const (
-	// A busy connection sends a frame of reads every tripsPerGap round trips, within these bounds.
-	leastFrameGap = 900 * time.Microsecond
-	mostFrameGap  = 3 * time.Millisecond
-	tripsPerGap   = 4
 	// The estimate falls quickly and rises slowly, so it follows the quicker trips, and
 	// neither a stall nor a read that the node holds moves it much.
 	fallWeight = 8

@@ -7,16 +7,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-const (
-	// busyFrom is the habitual delay from which a node counts as short of processor time.
-	busyFrom = 50 * time.Millisecond
-	// swampedFrom is the delay from which it is far behind with its work.
-	swampedFrom = slackFactor * busyFrom
-	// A busy node waits graceFactor times a peer's longest delay, which includes one of its own.
-	graceFactor = 3
-	// MaxWait bounds the whole wait for a busy member. The rest of P5's 10 s is for the failover's own steps.
-	MaxWait = 5 * time.Second
-)
+// A busy node waits graceFactor times a peer's longest delay, which includes one of its own.
+const graceFactor = 3
 
 // fellow is what a node keeps of a peer that has been in a sync set with it.
 type fellow struct {

@@ -1,15 +1,10 @@
 package peer
 
 import (
-	"time"
-
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
-
-// longStop is well under any client's timeout, since a peer's clock may show only a part of a stop.
-const longStop = time.Second
 
 // Pauses is what a node knows of stops of its clock in which a client may have given up a write.
 type Pauses struct {

@@ -7,26 +7,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// forgetAfter is the gap in pings after which old failures are forgotten.
-	forgetAfter = 2 * time.Second
-	// usualPeriod is how long the shortest round trip is remembered, at least.
-	usualPeriod = 30 * time.Second
-	// maxUnanswered is how many pings are remembered, which covers MaxWait.
-	maxUnanswered = 64
-	// maxJitter caps how much longer a jittery link makes anyone wait.
-	maxJitter = 100 * time.Millisecond
-	// outageAfter is the wait for an answer, beyond the usual, that shows that the link was out.
-	outageAfter = 500 * time.Millisecond
-	// AnswerLife is how long an answer to a ping counts between healthy nodes.
-	AnswerLife = 300 * time.Millisecond
-	// HealWait is the longest that one connection may take to follow another back after a cut.
-	HealWait = time.Second
-	// A link is sluggish once every answer has been sluggishBy late for sluggishAfter.
-	// A proof crosses it three times or more, and would arrive nearly spent.
-	sluggishBy    = 800 * time.Millisecond
-	sluggishAfter = time.Second
-)
+// maxUnanswered is how many pings are remembered, which covers MaxWait.
+const maxUnanswered = 64
 
 // health is what pings have shown. It decides only timing, never safety. Only
 // answers count, since a peer that we hear may still not hear us.

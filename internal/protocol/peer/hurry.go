@@ -1,10 +1,5 @@
 package peer
 
-import "time"
-
-// leastHurryGap is the least time between two urgent pings while the first has no answer.
-const leastHurryGap = time.Millisecond
-
 // Hurry pings for somebody who waits for the answer, unless a recent ping still has none.
 // So any number of callers keep a few pings in flight at most.
 func (p *Peer) Hurry() {

@@ -9,18 +9,10 @@ import (
 )
 
 const (
-	// A delay is remembered until none of its size has followed for calmAfter.
-	calmAfter = 3 * time.Second
-	// minLateness is the shortest delay that counts.
-	minLateness = 20 * time.Millisecond
 	// habit is how many delays make a habit. Fewer are faults.
 	habit = 3
 	// maxDelays is how many are kept: the longest, and then the newest.
 	maxDelays = 32
-	// Waits grow by slackFactor times a habitual delay, up to maxSlack. A failover
-	// then still ends before the followers run out of proof.
-	slackFactor = 4
-	maxSlack    = 1500 * time.Millisecond
 )
 
 // lateness remembers the longest delays that a node has had and got over. A node

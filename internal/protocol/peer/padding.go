@@ -1,16 +1,12 @@
 package peer
 
 import (
-	"time"
-
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Pings and acknowledgements are small, so they pass a path with a wrong MTU that stops
 // every write. Padding makes such a path fall silent, which is a fault that gets repaired.
-
-const padEvery = 2 * time.Second
 
 // fullPacket fills a jumbo frame.
 var fullPacket = wire.Padding{Bytes: make([]byte, 9000)}

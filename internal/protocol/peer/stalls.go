@@ -6,13 +6,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// TCP sends a lost packet again after 200 ms, so a ping behind it is late by stallFrom on average.
-	stallFrom = 100 * time.Millisecond
-	// StallMemory is how long a stall counts.
-	StallMemory = 10 * time.Second
-)
-
 // noteStall follows an answer that was owed since a time. A node that is short of processor
 // time reads all answers late. So this one's link stalled if a later ping was answered on time meanwhile.
 func (p *Peer) noteStall(owed shard.Instant, late time.Duration) {

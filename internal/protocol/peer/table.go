@@ -44,10 +44,6 @@ type Local struct {
 // it, since a repeat may have waited in a socket for the whole pause (W2).
 func (l *Local) Awake() shard.Instant { return l.Now.Add(-l.Paused) }
 
-// startGrace is how long after its own start a node waits for a peer that has
-// never answered, since nodes that start together are not ready together.
-const startGrace = 2 * time.Second
-
 // Table holds a node's peers.
 type Table struct {
 	local      *Local

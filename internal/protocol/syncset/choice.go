@@ -2,15 +2,11 @@ package syncset
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
-
-// choiceLife is how long a primary's other shards wait for the recruit that one has got.
-const choiceLife = 3 * time.Second
 
 // choice is the last joiner that caught up with one of a node's shards. Shards with
 // the same members hold out for it, so that they go on sharing frames and fsyncs.

@@ -1,15 +1,11 @@
 package syncset
 
 import (
-	"time"
-
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 const (
-	// maxSyncWait is how long a batch waits for the last one's sync.
-	maxSyncWait = 3 * time.Millisecond
 	// Until fewWrites wait for the disk, later ones leave at once. That starts the secondaries' syncs sooner, for a few more frames.
 	fewWrites = 4
 	// fullBatchBytes is a batch that gains nothing by waiting longer.

@@ -16,8 +16,6 @@ const (
 	DefaultSmallCohort = 256
 	// At most recoveringFactor times as many are on their way from a restart to a commit.
 	recoveringFactor = 8
-	// One that takes longer than placeLife may have a fault of its own, and lets another begin.
-	placeLife = 5 * time.Second
 	// A member that is late with each step of a recovery needs lateTurns times as long for all of them.
 	lateTurns = 8
 	// About rereadShards of those that wait ask again on each beat, and each at least on one beat of maxRereadTurns.

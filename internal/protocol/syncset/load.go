@@ -8,13 +8,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// overloadAfter is how long a primary must be busy alone before it hands over. A burst of
-// requests looks the same, and would follow the shards, so this outlasts one.
-const overloadAfter = 40 * time.Second
-
-// lossyAfter gives the secondaries time to find that they share a primary's loss of packets.
-const lossyAfter = 2 * time.Second
-
 // load is how busy a node has been. It is judged once for all shards, so they move together.
 type load struct {
 	fellows   time.Duration // The least Habit of the other members, so far in this tick.

@@ -6,14 +6,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// Notices are noticeTrips near round trips apart, and at most maxNoticeGap. A gap
-	// under minNoticeGap would save too little to be worth any lag.
-	noticeTrips  = 16
-	minNoticeGap = 6 * time.Millisecond
-	maxNoticeGap = 8 * time.Millisecond
-)
-
 // notices paces how often a busy primary tells its secondaries of commits. Each notice
 // sends a frame down every edge of the tree. Within a region a trip is mostly CPU, so
 // where trips are slow, frames are dear: notices then wait, and leave with a batch.

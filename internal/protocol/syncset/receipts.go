@@ -12,8 +12,6 @@ import (
 const (
 	// bucketSpan is the log time that one bucket of receipts covers.
 	bucketSpan = shard.RequestMemory / 6
-	// receiptLife is the longest that a receipt takes memory.
-	receiptLife = time.Duration(shard.RequestMemory+2*bucketSpan) * time.Millisecond
 	// serialMask covers the bits in which the ids of one run differ. It bounds a search.
 	serialMask = 1<<12 - 1
 )

@@ -35,10 +35,6 @@ type report struct {
 	at   shard.Instant
 }
 
-// reportLife is how long a member that has stopped answering still counts as
-// able to take over itself.
-const reportLife = 4 * resendEvery
-
 func (s *Set) onInquiry(from *peer.Peer, m *wire.Inquiry) {
 	c := s.copy
 	c.Inform(from, wire.Control, m.Config.Epoch)

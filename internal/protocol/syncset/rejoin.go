@@ -2,7 +2,6 @@ package syncset
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -10,8 +9,6 @@ import (
 )
 
 const (
-	// rejoinAfter lets the shards that are on their way somewhere arrive.
-	rejoinAfter = 500 * time.Millisecond
 	// freeMoves covers a start, a failover and the way back. Each further one doubles the wait.
 	freeMoves          = 8
 	maxRejoinDoublings = 9

@@ -2,13 +2,9 @@ package syncset
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
-
-// reserveEvery is how often the connections that a repair would need are used. A lane closes after 45 s unused.
-const reserveEvery = 10 * time.Second
 
 // keepReserves keeps a member's long connections open to those that it would need if it lost
 // the others, or either of them. A dial takes three round trips each way, and writes would wait for it.

@@ -29,8 +29,6 @@ const (
 	firstOptions = 3
 	// maxInvited bounds how many nodes are invited at once.
 	maxInvited = 32
-	// answerLife is how long a recruit's last answer to a ping counts.
-	answerLife = peer.AnswerLife
 )
 
 // ranking is the last few lists of options that a cohort's shards have worked out. The others want the same.

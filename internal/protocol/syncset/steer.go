@@ -10,25 +10,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// Steps toward the plan are never needed for progress, so they wait for calm.
-const (
-	// ReturnAfter is how long a set and a node must both have been well before the
-	// node gets its planned place back. It doubles with each return within
-	// returnMemory of the last.
-	ReturnAfter  = time.Minute
-	maxReturn    = 32 * time.Minute
-	returnMemory = time.Hour
-	// urgentAfter takes its place while a member has to go.
-	urgentAfter = 500 * time.Millisecond
-	// standInAfter is how long such a member waits for a successor that does not answer.
-	standInAfter = 2 * time.Second
-	// stepGap lets a new secondary load its receipts, and clients hear of a new primary.
-	stepGap = 250 * time.Millisecond
-
-	candidatePingEvery = 250 * time.Millisecond
-	candidateSilence   = time.Second
-)
-
 // course is a primary's way to the planned sync set.
 type course struct {
 	troubledAt shard.Instant // When a member was last missing or at fault.

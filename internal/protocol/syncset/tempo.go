@@ -7,13 +7,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// busyWriteGap is the longest mean time between the writes of a busy primary.
-	busyWriteGap = 3 * time.Millisecond
-	// Within a region a trip is mostly CPU, so where one takes slowTrip, frames are dear.
-	slowTrip = minNoticeGap / noticeTrips
-)
-
 // tempo is how far apart a primary keeps its batches. Each round works it out from the last.
 type tempo struct {
 	gap    time.Duration

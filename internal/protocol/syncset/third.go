@@ -1,10 +1,6 @@
 package syncset
 
-import (
-	"time"
-
-	"github.com/cascade-kv/cascade/internal/shard"
-)
+import "github.com/cascade-kv/cascade/internal/shard"
 
 // concession is how far a shard has given up its third disk (S12). With three hosts, one
 // death leaves no choice. With more, writes wait for a third disk however long that takes.
@@ -16,13 +12,6 @@ const (
 	// a new primary commits the log that it inherited, but confirms none of it.
 	forReads
 	forWrites
-)
-
-const (
-	// readsWaitForThird is how long a shard does without rounds before two members end them.
-	readsWaitForThird = 3 * time.Second
-	// searchPatience is the length of a turn whose successor would find no third disk either (S16).
-	searchPatience = 2 * readsWaitForThird
 )
 
 // NoThirdDisk is the problem of a primary that has two sound members, on a shard with four hosts or more.

@@ -1,25 +1,16 @@
 package syncset
 
 import (
-	"time"
-
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 const (
-	throttlePeriod = 250 * time.Millisecond
 	// minQuota is what a throttled shard may still write in a period.
 	minQuota = 16 << 10
 	// entryBytes is about what an entry costs a follower beyond its keys and values.
 	entryBytes = 48
-	// censusLife is how long a secondary's count of its subtree is believed.
-	censusLife = time.Second
-	// excusedFor lets a first proof go down the tree, and a new count come back up.
-	excusedFor = 2 * time.Second
-	// stalledAfter is the age of the primary's own proof that explains most of a follower's second.
-	stalledAfter = 700 * time.Millisecond
 )
 
 // throttle slows a primary's heaviest shards while most of the followers that

@@ -1,6 +1,11 @@
 package syncset
 
-import "time"
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
 
 // Timing decides progress only. No promise rests on these values.
 const (
@@ -106,4 +111,131 @@ const (
 	maxSpareExpiries = 7000
 	// joinGap is how many old entries a recruit may lack while the shard can commit without it.
 	joinGap = 16
+)
+
+// For choice.go.
+const (
+	// choiceLife is how long a primary's other shards wait for the recruit that one has got.
+	choiceLife = 3 * time.Second
+)
+
+// For gather.go.
+const (
+	// maxSyncWait is how long a batch waits for the last one's sync.
+	maxSyncWait = 3 * time.Millisecond
+)
+
+// For large.go.
+const (
+	// A recovery that takes longer than placeLife may have a fault of its own, and lets another begin.
+	placeLife = 5 * time.Second
+)
+
+// For load.go.
+const (
+	// overloadAfter is how long a primary must be busy alone before it hands over. A burst of
+	// requests looks the same, and would follow the shards, so this outlasts one.
+	overloadAfter = 40 * time.Second
+	// lossyAfter gives the secondaries time to find that they share a primary's loss of packets.
+	lossyAfter = 2 * time.Second
+)
+
+// For notice.go.
+const (
+	// Notices are noticeTrips near round trips apart, and at most maxNoticeGap. A gap
+	// under minNoticeGap would save too little to be worth any lag.
+	noticeTrips  = 16
+	minNoticeGap = 6 * time.Millisecond
+	maxNoticeGap = 8 * time.Millisecond
+)
+
+// For receipts.go.
+const (
+	// receiptLife is the longest that a receipt takes memory.
+	receiptLife = time.Duration(shard.RequestMemory+2*bucketSpan) * time.Millisecond
+)
+
+// For recovery.go.
+const (
+	// reportLife is how long a member that has stopped answering still counts as
+	// able to take over itself.
+	reportLife = 4 * resendEvery
+)
+
+// For rejoin.go.
+const (
+	// rejoinAfter lets the shards that are on their way somewhere arrive.
+	rejoinAfter = 500 * time.Millisecond
+)
+
+// For reserve.go.
+const (
+	// reserveEvery is how often the connections that a repair would need are used. A lane closes after 45 s unused.
+	reserveEvery = 10 * time.Second
+)
+
+// For search.go.
+const (
+	// answerLife is how long a recruit's last answer to a ping counts.
+	answerLife = peer.AnswerLife
+)
+
+// For steer.go.
+const (
+	// Steps toward the plan are never needed for progress, so they wait for calm.
+	// ReturnAfter is how long a set and a node must both have been well before the
+	// node gets its planned place back. It doubles with each return within
+	// returnMemory of the last.
+	ReturnAfter  = time.Minute
+	maxReturn    = 32 * time.Minute
+	returnMemory = time.Hour
+	// urgentAfter takes its place while a member has to go.
+	urgentAfter = 500 * time.Millisecond
+	// standInAfter is how long such a member waits for a successor that does not answer.
+	standInAfter = 2 * time.Second
+	// stepGap lets a new secondary load its receipts, and clients hear of a new primary.
+	stepGap = 250 * time.Millisecond
+
+	candidatePingEvery = 250 * time.Millisecond
+	candidateSilence   = time.Second
+)
+
+// For tempo.go.
+const (
+	// busyWriteGap is the longest mean time between the writes of a busy primary.
+	busyWriteGap = 3 * time.Millisecond
+	// Within a region a trip is mostly CPU, so where one takes slowTrip, frames are dear.
+	slowTrip = minNoticeGap / noticeTrips
+)
+
+// For third.go.
+const (
+	// readsWaitForThird is how long a shard does without rounds before two members end them.
+	readsWaitForThird = 3 * time.Second
+	// searchPatience is the length of a turn whose successor would find no third disk either (S16).
+	searchPatience = 2 * readsWaitForThird
+)
+
+// For throttle.go.
+const (
+	throttlePeriod = 250 * time.Millisecond
+	// censusLife is how long a secondary's count of its subtree is believed.
+	censusLife = time.Second
+	// excusedFor lets a first proof go down the tree, and a new count come back up.
+	excusedFor = 2 * time.Second
+	// stalledAfter is the age of the primary's own proof that explains most of a follower's second.
+	stalledAfter = 700 * time.Millisecond
+)
+
+// For turn.go.
+const (
+	// recoveryTurn is how long a restarted member leaves a shard to those that go first.
+	recoveryTurn = turnLength + peer.HealWait
+)
+
+// For witnesslist.go.
+const (
+	// intentLife is how long a primary leaves an intent that no swap has followed. That is as
+	// long as a failover may take.
+	intentLife = 10 * time.Second
 )

@@ -17,9 +17,6 @@ import (
 // noProgress is the cause of a takeover by this rule.
 const noProgress = "the primary made no progress"
 
-// recoveryTurn is how long a restarted member leaves a shard to those that go first.
-const recoveryTurn = turnLength + peer.HealWait
-
 // turn is what a member has seen of its shard's progress.
 type turn struct {
 	committed  shard.Position // At the last tick.

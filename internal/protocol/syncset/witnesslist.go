@@ -2,14 +2,9 @@ package syncset
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
-
-// intentLife is how long a primary leaves an intent that no swap has followed. That is as
-// long as a failover may take.
-const intentLife = 10 * time.Second
 
 // witnessList holds the nodes that were stored with a config as its witnesses. Every quorum
 // of S9, S10 and S13 is counted among them, since two that were counted under different

@@ -10,14 +10,6 @@ import (
 // All of a parent's shards share one live lane. So a follower that cannot keep up with a flood of writes to
 // one of them would fall behind on all. It drops that shard's feed instead, which comes back as catch-up.
 
-const (
-	// A shard floods a node if it has brought floodBytes, and most of the node's, in about floodPeriod.
-	floodBytes  = 1 << 20
-	floodPeriod = 500 * time.Millisecond
-	// floodPause lets the lane drain.
-	floodPause = 500 * time.Millisecond
-)
-
 // inflow counts the bytes of feeds. It forgets half in each floodPeriod.
 type inflow struct {
 	bytes  int

@@ -2,7 +2,6 @@ package tree
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -29,9 +28,6 @@ func (r *rebuild) need(source shard.NodeID, base shard.Position, now shard.Insta
 		r.since, r.source, r.atLeast = now, source, base
 	}
 }
-
-// logSearch bounds the wait for a candidate that may still have the log.
-const logSearch = 3 * time.Second
 
 // reviewRebuild starts a snapshot if one is needed, and reports whether the copy
 // is frozen. It first leaves a moment to find a parent that still has the log.

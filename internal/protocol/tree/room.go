@@ -1,16 +1,11 @@
 package tree
 
 import (
-	"time"
-
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // This file pauses the feed of a follower whose disk is behind or out of room.
-
-// skipAfter is how long a copy stands still for lack of room before it asks for a snapshot.
-const skipAfter = 3 * time.Second
 
 // standstill is where a copy that lacks room has stood, and since when.
 type standstill struct {

@@ -2,7 +2,6 @@ package tree
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -10,14 +9,6 @@ import (
 
 // The planner's new copies are built from snapshots, however short the log. Replaying
 // takes steps from both nodes, for which their other shards' commits wait.
-
-const (
-	// donorPatience lets a donor get the layout, and its connection open.
-	donorPatience = time.Second
-	// After seedSilence without an offer, or maxSeedFailures, a copy attaches like any other.
-	seedSilence     = 2 * time.Second
-	maxSeedFailures = 20
-)
 
 // seeding is how a copy that the planner has ordered gets its start.
 type seeding struct {

@@ -75,3 +75,33 @@ const (
 	maxQueueing     = 50 * time.Millisecond
 	uplinkPingEvery = 50 * time.Millisecond
 )
+
+// For flood.go.
+const (
+	// A shard floods a node if it has brought floodBytes, and most of the node's, in about floodPeriod.
+	floodBytes  = 1 << 20
+	floodPeriod = 500 * time.Millisecond
+	// floodPause lets the lane drain.
+	floodPause = 500 * time.Millisecond
+)
+
+// For rebuild.go.
+const (
+	// logSearch bounds the wait for a candidate that may still have the log.
+	logSearch = 3 * time.Second
+)
+
+// For room.go.
+const (
+	// skipAfter is how long a copy stands still for lack of room before it asks for a snapshot.
+	skipAfter = 3 * time.Second
+)
+
+// For seed.go.
+const (
+	// donorPatience lets a donor get the layout, and its connection open.
+	donorPatience = time.Second
+	// After seedSilence without an offer, or maxSeedFailures, a copy attaches like any other.
+	seedSilence     = 2 * time.Second
+	maxSeedFailures = 20
+)

@@ -7,14 +7,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// otherVotes outvote one wrong clock, be it this node's own.
-	otherVotes = 2
-	// AskEvery is the least time between a node's requests for more votes.
-	AskEvery = sampleLife / 5
-	// renewAfter leaves time for two of those before a vote runs out.
-	renewAfter = sampleLife - 2*AskEvery
-)
+// otherVotes outvote one wrong clock, be it this node's own.
+const otherVotes = 2
 
 // survey is a node's search for votes beyond those that its usual pings bring.
 type survey struct {

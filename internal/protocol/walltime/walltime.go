@@ -11,14 +11,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// Tolerance is how far two clocks may differ and still agree.
-	Tolerance = 500 * time.Millisecond
-	// sampleLife is how long a host's last answer votes.
-	sampleLife = 5 * time.Second
-	// rounding bounds what whole milliseconds add to the difference of two readings.
-	rounding offset = 2
-)
+// rounding bounds what whole milliseconds add to the difference of two readings.
+const rounding offset = 2
 
 // offset is a wall clock less this node's monotonic clock, in milliseconds. It stays
 // the same until that wall clock is set, but for drift.
