@@ -27,15 +27,8 @@ var embedded embed.FS
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 
-const (
-	// idleAfter is how long after the last request the connections to other nodes close.
-	idleAfter = 30 * time.Second
-	treeLife  = time.Second
-	// viewerSlack is how much later than it could an open page asks again, with silent nodes to wait for.
-	viewerSlack = 4 * time.Second
-	// maxTrees bounds the shards whose trees are gathered within one treeLife.
-	maxTrees = 32
-)
+// maxTrees bounds the shards whose trees are gathered within one treeLife.
+const maxTrees = 32
 
 // Options say how a Dashboard reaches its cluster.
 type Options struct {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
@@ -12,12 +11,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-const (
-	// Events of one kind and reason within sameIncident are shown as one.
-	sameIncident = 2 * time.Second
-	// keptOfKind is for each kind, so that a wave of reattaches hides no failover.
-	keptOfKind = 12
-)
+// keptOfKind is for each kind, so that a wave of reattaches hides no failover.
+const keptOfKind = 12
 
 // Event is the same change on some nodes at about one time.
 type Event struct {

@@ -12,14 +12,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-const (
-	// An overview is good for minRefresh, or for longer in a large cluster, so that
-	// a viewer's node asks about nodesPerSecond others at most.
-	minRefresh     = time.Second
-	nodesPerSecond = 600
-
-	maxProblems = 12
-)
+const maxProblems = 12
 
 // Overview is a whole cluster in a few kilobytes, plus a byte for each shard.
 type Overview struct {

@@ -3,14 +3,10 @@ package node
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
-
-// replacedWithin is how long a node with a bad sector waits for its shards to go on without it.
-const replacedWithin = 15 * time.Second
 
 // awaitReplacement comes before the repair of a bad sector. What cannot be read may yet be there, so
 // it is given up only once no sync set lists this node. The members then hold every committed entry.

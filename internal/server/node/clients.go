@@ -25,8 +25,6 @@ const (
 	// clientBacklog is how much may wait for a client before the node stops
 	// reading its requests.
 	clientBacklog = 1 << 20
-	// clientStall is how long a client may leave more than that unread.
-	clientStall = 10 * time.Second
 	// maxBatch bounds the requests and keys that are handled together, and so how
 	// long a step takes.
 	maxBatch = 256

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
@@ -57,9 +56,6 @@ func (q *configQueue) add(config shard.Config) { q.put(config.Shard, config) }
 func (q *configQueue) runInTurn(ctx context.Context) {
 	q.serve(ctx, &q.node.engine, func(batch map[shard.ID]shard.Config) { q.send(ctx, batch) })
 }
-
-// callGap is the least time between two calls that overlap.
-const callGap = 20 * time.Millisecond
 
 // runOverlapping lets shards that are ready a moment after others wait for callGap, and not for the store's answer.
 func (q *configQueue) runOverlapping(ctx context.Context) {

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// gatherFor is how long events are gathered before they are logged. Shards
-	// change together, and one line should say so.
-	gatherFor = 100 * time.Millisecond
 	// A node remembers its last keptEvents, for up to wire.EventLife.
 	keptEvents = 32
 

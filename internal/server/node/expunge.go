@@ -10,19 +10,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// Bounds on Options.EraseWithin.
-const (
-	DefaultEraseWithin = 7 * 24 * time.Hour
-	MinEraseWithin     = 10 * time.Second
-)
-
-const (
-	// A deleted row leaves the state in the next purge, and the log in the one after, so that
-	// feeds and followers keep a past. The last share of the time is for the work itself.
-	purgesPerPromise = 3
-	// maxPurgePoll bounds the wait for a purge that is due, or that has failed.
-	maxPurgePoll = time.Minute
-)
+// A deleted row leaves the state in the next purge, and the log in the one after, so that
+// feeds and followers keep a past. The last share of the time is for the work itself.
+const purgesPerPromise = 3
 
 // purgeInTurn keeps the promise of Options.EraseWithin. The folder remembers the last purge,
 // so restarts put none off.

@@ -40,14 +40,6 @@ func (s *snapshots) whileDonorAnswers(id shard.ID, received *atomic.Int64) (ctx 
 	return ctx, func() { cancel(nil) }
 }
 
-// A snapshot that did not fit rests, unless more room appears. Something else may have filled the disk
-// for a moment, so the first rest is short, and each is restGrowth times the last.
-const (
-	firstNoRoomRest = 2 * time.Second
-	maxNoRoomRest   = 10 * time.Minute
-	restGrowth      = 4
-)
-
 // misfits remembers the snapshots that filled the disk.
 type misfits struct {
 	mu      sync.Mutex

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -12,8 +11,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
-
-const adoptHomesTimeout = 5 * time.Second
 
 // homes is resp.Homes.
 func (n *node) homes(_ context.Context, wanted shard.Region, _ route.Plan) (shard.Homes, *route.Error) {

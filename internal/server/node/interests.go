@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// interestLife is how long a listener's channels outlast its last request, at least.
-	interestLife = 5 * time.Second
-
 	channelHashBytes = 8
 	// What a listener and each of its channels take in memory.
 	interestBytes, channelBytes = 256, 3 * channelHashBytes

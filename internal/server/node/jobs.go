@@ -11,12 +11,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/threads"
 )
 
-// Jobs that are in no hurry rest after jobStint of work, for at most longestJobRest.
-const (
-	jobStint       = time.Millisecond
-	longestJobRest = 50 * time.Millisecond
-)
-
 // jobs implements replica.Jobs with one goroutine.
 type jobs struct {
 	threads *threads.Governor

@@ -13,15 +13,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-const (
-	minRetry = 25 * time.Millisecond
-	maxRetry = time.Second
-	// promptStore is how long a folder stays untouched, in case the control store is not its own.
-	promptStore = 100 * time.Millisecond
-	// complainEvery is how often a node that waits for the control store says so.
-	complainEvery = 5 * time.Second
-)
-
 // join opens the folder for the right cluster, and finds the node's place in it.
 // A node that has run before does not need the control store for that.
 func (n *node) join(ctx context.Context) (shard.BootID, error) {

@@ -16,14 +16,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// Every node of two groups takes each step of a move: it saves the layout, gives or
-// installs a snapshot, or frees a copy. Each first waits a random time up to these, so
-// that nodes which share a disk or processors do not stall them together.
-const (
-	stepSpread  = 200 * time.Millisecond
-	eraseSpread = 500 * time.Millisecond
-)
-
 func (n *node) encodeLayout() ([]byte, error) { return n.layouts.Encode(n.layout.Load()) }
 
 func (n *node) saveLayout(layout *placement.Layout) error {

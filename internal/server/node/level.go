@@ -3,15 +3,11 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
-
-// holdoutsTimeout leaves a silent control member the time to be found so.
-const holdoutsTimeout = 3 * time.Second
 
 // level returns the cluster's feature level. It is the folder's, since a rebuilt store may give out a lower one for a moment.
 func (n *node) level() shard.Level { return n.folder.Levels().Level.Number() }

@@ -13,14 +13,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-const (
-	// A copy is first measured once it has lacked room for firstMeasureAfter, by when a patch has been tried.
-	firstMeasureAfter = firstNoRoomRest
-	// Each measure is a download, so the next waits measureRestFactor times as long as it took, and at least leastMeasureRest.
-	measureRestFactor = 100
-	leastMeasureRest  = 30 * time.Second
-)
-
 // measures says when each copy that lacks room is next measured.
 type measures struct {
 	mu    sync.Mutex

@@ -31,8 +31,6 @@ const (
 	leastLogBacklog = 32 << 20
 	// leastGarbage is the room that the collector gets however full the heap is.
 	leastGarbage = 8 << 20
-	// startedAfter is when a node has usually run all that only its start needs.
-	startedAfter = 3 * time.Second
 	// A node that uses less than one part in idleShare of a core is idle.
 	idleShare = 25
 )

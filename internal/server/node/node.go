@@ -58,15 +58,8 @@ type Options struct {
 	Threads *threads.Governor
 }
 
-const (
-	// maxRepairs bounds how often a node starts over because its folder is damaged.
-	maxRepairs = 3
-	// drainLimit is how long a stopping node waits for others to take its roles.
-	drainLimit = 2 * time.Second
-	// drainLinger gives the last answers time to leave, and children time to move.
-	drainLinger = 100 * time.Millisecond
-	drainPoll   = 10 * time.Millisecond
-)
+// maxRepairs bounds how often a node starts over because its folder is damaged.
+const maxRepairs = 3
 
 // Run serves until ctx ends, and then hands its roles over. It returns an error
 // if the node cannot start, if its id is in use, or if its disk stops taking writes.

@@ -9,12 +9,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-const (
-	// observerRest is how many times its own length passes before a look at every copy is repeated.
-	observerRest = 7
-	// maxObserverRest keeps a look that a pause made long from making the node seem silent afterwards.
-	maxObserverRest = 100 * time.Millisecond
-)
+// observerRest is how many times its own length passes before a look at every copy is repeated.
+const observerRest = 7
 
 // observers shares the looks at every copy, which hold the engine's lock, so that no number of callers can crowd the protocol out.
 type observers struct {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 	"unicode/utf8"
 
 	commands "github.com/cascade-kv/cascade/internal/protocol/collection"
@@ -20,13 +19,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-const (
-	keepBatchBytes = 1 << 20
-	// keepRetry is the pause after a copy could not be saved.
-	keepRetry = 5 * time.Second
-	// keepHold stops the trimming of a log that is being saved. The copy's end lifts it sooner.
-	keepHold = 10 * time.Minute
-)
+const keepBatchBytes = 1 << 20
 
 var (
 	errGarbled = errors.New("the log is damaged, and is no other history")

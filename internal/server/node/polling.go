@@ -9,12 +9,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// slowRead is an answer that only an overloaded store gives.
-	slowRead = time.Second
-	maxRest  = 30 * time.Second
-)
-
 // polling spares an overloaded store the reads that can wait. Every copy without a proof asks for its
 // config, and in a cold start it has none until its members have got through to that same store.
 type polling struct {

@@ -15,11 +15,6 @@ import (
 )
 
 const (
-	// A read waits up to maxReadWait on a copy that is being fed. One that has had
-	// no proof for unfedAfter will hardly recover in time, so it refuses sooner.
-	maxReadWait   = 800 * time.Millisecond
-	unfedReadWait = 50 * time.Millisecond
-	unfedAfter    = 1500 * time.Millisecond
 	// maxWaitGap is how many entries ahead a read's position may be to be worth a wait.
 	maxWaitGap      = 1 << 24
 	maxWaitingReads = 16384

@@ -40,12 +40,8 @@ func (s *snapshots) shrink(ctx context.Context, id shard.ID, donor shard.NodeID,
 	return err
 }
 
-const (
-	// maxShrinkRest bounds how long a small copy takes to learn of deletes.
-	maxShrinkRest = 4 * time.Second
-	// tryBytes is what a try counts beside its download, since the donor flushes for it.
-	tryBytes = 8 << 20
-)
+// tryBytes is what a try counts beside its download, since the donor flushes for it.
+const tryBytes = 8 << 20
 
 // shrinks spaces out those fetches. Only a download shows whether keys have been deleted, so they
 // repeat for as long as the disk is exhausted.

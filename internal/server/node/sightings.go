@@ -13,13 +13,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// sightingWait is how long a read waits for a sighting before it also asks for a new proof,
-// which needs none.
-const sightingWait = 25 * time.Millisecond
-
-// sightingLook is how long a ping may take before the reads that wait ask again.
-const sightingLook = sightingWait / 4
-
 // sightings is what the protocol has published of other hosts' answers (R6).
 type sightings struct {
 	last     atomic.Pointer[freshness.Sighting] // Nil before the first step.

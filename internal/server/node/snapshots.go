@@ -25,9 +25,6 @@ const (
 	donorRate  = 200 << 20
 	donorBurst = 4 << 20
 	maxFetches = 4
-	// A busy donor is asked again this often, after a random wait up to busyWait.
-	busyRetries = 20
-	busyWait    = 200 * time.Millisecond
 )
 
 // snapshots gives and takes whole shards, beside the protocol's steps.

@@ -2,21 +2,12 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/volume"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
-)
-
-const (
-	// stalledAfter is how long a disk may be backlogged before that is reported. A burst
-	// of writes does it for a moment.
-	stalledAfter = 3 * time.Second
-	// reclaimEvery is how often a full disk gets back the space of what was deleted.
-	reclaimEvery = time.Second
 )
 
 // disk returns the newest measurement of the node's disk.

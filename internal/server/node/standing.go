@@ -20,17 +20,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-const (
-	// vetEvery is how often a node asks a store that it cannot use.
-	vetEvery = 500 * time.Millisecond
-	// enrolledPoll is how often a node that waits to be placed looks for a rebuild of the store.
-	enrolledPoll = 4 * time.Second
-	// catchUpPoll is how often a node with a new or repaired folder looks whether
-	// it has caught up, and savePoll how often any other looks for something to save.
-	catchUpPoll = 100 * time.Millisecond
-	savePoll    = 2 * time.Second
-)
-
 // errDisowned makes a node start over with an empty folder.
 var errDisowned = errors.New("this node joined an emptied control store, which has since been rebuilt")
 

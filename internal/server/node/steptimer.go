@@ -7,13 +7,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-const (
-	// longSleep is a wait that only a tick ends. Batches and releases wait less.
-	longSleep = 10 * time.Millisecond
-	// lateWake shows a node that is short of processor time.
-	lateWake = 2 * time.Millisecond
-)
-
 // stepTimer starts the steps that no input does. A long sleep ends by a clock.Alarm, which costs an idle node
 // least. But a busy one notices Go's own timers sooner. The engine's lock guards it.
 type stepTimer struct {

@@ -11,9 +11,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
-// firstVoteWait is how long after its start a node waits for other hosts' clocks.
-const firstVoteWait = 2 * walltime.AskEvery
-
 // timeOfDay is this machine's wall clock, and what the protocol has published of the vote on it (W3).
 type timeOfDay struct {
 	faults  *fault.Injector

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -25,15 +23,6 @@ func (view *copyView) starved(now shard.Instant) bool {
 func (view *copyView) youngEnough(bound freshness.Bound, now shard.Instant) bool {
 	return view.judge(bound, now) != freshness.Stale
 }
-
-const (
-	// recoverFor bounds how long a node that has started puts its peers before its clients.
-	recoverFor = 30 * time.Second
-	// A node whose step is longPause late was stopped or swamped. For resumeFor, its peers come first.
-	// The clients that dialled it meanwhile have mostly found other ways, and then hang up.
-	longPause = time.Second
-	resumeFor = 2 * time.Second
-)
 
 // overdue reports that the timer should have run a step long ago.
 func (e *engine) overdue(now shard.Instant) bool {

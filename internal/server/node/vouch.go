@@ -13,12 +13,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// heldLife is how long a node reports a swap that it held back. The core repeats it sooner.
-const heldLife = 2 * time.Second
-
-// slowSwap is the time from which a swap is a large part of a failover, and is logged.
-const slowSwap = 100 * time.Millisecond
-
 var errNotIntact = errors.New("the folder may have lost what this node would vouch for")
 
 // vouching is a node's part in rule S10: a store that has restarted may have gone

@@ -19,18 +19,8 @@ import (
 // nc and ioredis do. So a hang-up counts only if the node or the connection has stood still,
 // or if the client has timed out, for which see timeouts.go.
 
-const (
-	// longGap is less than any stock client's timeout. So the connection has stood still for that
-	// long before any write that was given up, whether the node or the network was the cause.
-	longGap = 2500 * time.Millisecond
-	// A hang-up that the network held comes a trip behind the command.
-	minHangUpWait, maxHangUpWait = 2 * time.Millisecond, 500 * time.Millisecond
-	// A kernel that holds input back sends at least this much of it in a trip.
-	segmentBytes = 512
-	// It also speeds up with each trip, while a client that is still writing keeps its own pace.
-	// So reading ahead goes on only while what it has brought doubles this often, or with each wait.
-	doublingTime = 40 * time.Millisecond
-)
+// A kernel that holds input back sends at least this much of it in a trip.
+const segmentBytes = 512
 
 // reach is how far a connection reads ahead, for a hang-up that lies behind more input.
 type reach struct {

@@ -9,16 +9,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-const (
-	loginTime      = 30 * time.Second // So that strangers cannot hold every connection.
-	reviewInterval = 100 * time.Millisecond
-	// graceTime is how long a pipeline with writes may go on after its token was last found
-	// good. With the second in which a node rereads its tokens, it stays below two.
-	graceTime = 750 * time.Millisecond
-	// maxStrangerBytes of an unfinished command are kept for a client without a token.
-	// With whole commands, strangers could fill the node's memory.
-	maxStrangerBytes = 16 << 10
-)
+// maxStrangerBytes of an unfinished command are kept for a client without a token.
+// With whole commands, strangers could fill the node's memory.
+const maxStrangerBytes = 16 << 10
 
 // login is what a connection may do.
 type login struct {

@@ -18,9 +18,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// shunTime is how long reads do not wait for a copy that was found stale.
-const shunTime = time.Second
-
 // shunning has the Instants until which a copy is not waited for. One that gets no new
 // proof at once may still be young enough for the quick reads.
 type shunning struct{ quick, linearizable atomic.Int64 }

@@ -7,10 +7,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// censusLife is how long a census stands, for each connection. Some libraries send INFO
-// whenever they connect, and a crowd of those must not each look at all the others.
-const censusLife = 10 * time.Microsecond
-
 // census is a look at the cards of all connections.
 type census struct {
 	at          shard.Instant

@@ -2,7 +2,6 @@ package resp
 
 import (
 	"net"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/net/auth"
@@ -15,10 +14,6 @@ import (
 
 // flushBytes of replies are sent without waiting for the batch to end.
 const flushBytes = 64 << 10
-
-// restampAfter is how long a batch may take before the rest of it counts as having just arrived. That
-// keeps a slow client's answers fresh, and costs a ping (R6).
-const restampAfter = 10 * time.Millisecond
 
 // conn is one client. One goroutine reads a batch of commands, runs them, and
 // writes all their replies at once.

@@ -10,13 +10,6 @@ import (
 // A client that hears nothing times out and sends its whole pipeline again. So no finished reply
 // waits for long behind a later command. See journal/prompt-replies.md.
 
-const (
-	// replyDelay is how long a finished reply may wait for others to share its packet.
-	replyDelay = 100 * time.Millisecond
-	// maxProvisionalTime is how long reads run side by side before they are put in order.
-	maxProvisionalTime = 5 * replyDelay
-)
-
 // The progress of a job, as the courier sees it.
 const (
 	pending     uint32 = iota

@@ -3,7 +3,6 @@ package resp
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -16,8 +15,6 @@ const (
 	// readWindowJobs is the most room that a window of reads takes. It holds few jobs,
 	// but they wake together, each shard's on a goroutine of its own.
 	readWindowJobs = 4 * maxWindowRows
-	// maxRoomWait is how long a pipeline waits for room before it is shed.
-	maxRoomWait = time.Second
 	// longCommandBytes keeps one long command from hiding the short ones behind it.
 	longCommandBytes = 128
 

@@ -12,8 +12,6 @@ import (
 // those that have hung up by the time they get theirs may not write. TLS needs none of this,
 // since no command comes before the handshake.
 
-const acceptGrace = 100 * time.Millisecond
-
 // door is a gateway's listener. Its counts change under the lock of the leavers.
 type door struct {
 	net.Listener

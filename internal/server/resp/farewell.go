@@ -15,9 +15,6 @@ import (
 // That is a guess. It narrows the time in which such a write can land over one that went another way.
 // The order of the writes through this gateway does not rest on it: see leavers.go.
 
-// restartPause lets the router learn from a refusal.
-const restartPause = 10 * time.Millisecond
-
 // farewell is what a flow knows of the end of its input.
 type farewell struct {
 	seen    bool

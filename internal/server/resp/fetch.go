@@ -18,13 +18,6 @@ import (
 // where those of all connections share frames. A read can be repeated, so whatever is refused, large, out of order
 // or slow starts again in the flow. See journal/gateway-reads.md.
 
-const (
-	// fetchLook is the longest that a fetch holds up a later command, or one of its own reads that has ended.
-	fetchLook = 10 * time.Millisecond
-	// fetchTimeout keeps a fetch and the flow's DefaultTimeout together within the 5 s of stock clients.
-	fetchTimeout = 400 * time.Millisecond
-)
-
 // Fetcher starts requests without a goroutine for each.
 type Fetcher interface {
 	Submit(req *wire.Request, plan route.Plan, to route.Receiver) wire.CallID

@@ -23,8 +23,6 @@ const (
 	// A shard's writes that miss a request wait for its commit. So where that takes long, or more input is
 	// at hand, writes start once the client has been quiet for a fiftieth of a commit, or after a tenth of one.
 	quietShare, gatherShare = 50, 10
-	leastQuiet, mostQuiet   = time.Millisecond, 5 * time.Millisecond
-	slowCommit              = 20 * leastQuiet
 )
 
 // flow holds a connection's commands that have started and are not yet answered.

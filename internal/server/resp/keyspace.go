@@ -24,8 +24,6 @@ import (
 
 const (
 	defaultScanCount = 10
-	// scanTime is how long one SCAN goes on to further pages, while it has fewer keys than its COUNT.
-	scanTime = replyDelay / 10
 	// countedShards is how many shards a server counts side by side, for all its clients.
 	countedShards = 16
 )

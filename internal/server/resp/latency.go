@@ -1,8 +1,6 @@
 package resp
 
 import (
-	"time"
-
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -10,12 +8,8 @@ import (
 // Commands are timed as their client sees them, from their arrival at the machine until their replies have left.
 // The unit is the batch, and the clock's readings are those that presence takes anyway. See journal/timing-from-arrival.md.
 
-const (
-	// After stillTime without a batch, the kernel is asked how long the input has lain.
-	stillTime = time.Second
-	// headBytes of a batch are kept, in case it turns out slow.
-	headBytes = 160
-)
+// headBytes of a batch are kept, in case it turns out slow.
+const headBytes = 160
 
 // timedBatch is a batch whose last reply has yet to leave.
 type timedBatch struct {

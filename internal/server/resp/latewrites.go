@@ -12,13 +12,6 @@ import (
 // A write that starts at once ends before its client's timeout. One that has waited behind other
 // commands may not, and must not be tried for seconds after its client has moved on.
 
-// lateWriteTime is all that a write gets once another request has used up its client's patience.
-const lateWriteTime = time.Second
-
-// lastChance is shared by the commands that have waited out such a request beside it, for the same
-// shard. Their replies leave together, and a client that gets none in 5 s sends its writes again.
-const lastChance = 100 * time.Millisecond
-
 var errNoTimeLeft = wire.Refuse(wire.Unavailable, "not attempted, because its shard has not answered the commands before it")
 
 // late reports that a job has waited while another request took nearly all its time.

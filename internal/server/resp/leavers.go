@@ -25,14 +25,8 @@ import (
 // A client may have closed only its sending half, so a later write gives it some time before it overtakes.
 // Safety rests on none of these times. See journal/gateway-hang-ups.md.
 
-const (
-	// unreadGrace is how long a leaver's unread input holds up every write, since its tags are unknown.
-	unreadGrace = 20 * time.Millisecond
-	// queuedGrace is how long its writes that have yet to start hold up those to their own tags.
-	queuedGrace = time.Second
-	// maxOvertaken tags are remembered. Beyond that, the leavers are overtaken in every tag.
-	maxOvertaken = 1 << 18
-)
+// maxOvertaken tags are remembered. Beyond that, the leavers are overtaken in every tag.
+const maxOvertaken = 1 << 18
 
 var (
 	errOvertaken       = wire.Refuse(wire.Unavailable, "not attempted, because the client has closed its connection, and a later write has gone ahead")

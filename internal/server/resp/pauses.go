@@ -9,8 +9,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-const pulsePeriod = longGap / 5
-
 // pauses notices when the whole node has stood still. A connection cannot, since it may
 // rightly be waiting for a slow client at the time.
 type pauses struct {

@@ -10,15 +10,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// poolAbove is how many lanes must be writing on the node before they look for company.
-	poolAbove = 16
-	// While connections wait for room, their windows start one by one, and few are runnable
-	// together. So a shard's next entry stays open until fewer than poolPlaces are in
-	// flight, or for maxPlaceWait, which bounds what that costs between regions.
-	poolPlaces   = 2
-	maxPlaceWait = 50 * time.Millisecond
-)
+// poolAbove is how many lanes must be writing on the node before they look for company.
+const poolAbove = 16
 
 // pool merges the plain writes of different connections to one shard into one entry.
 // The first writer lets whatever else is runnable go ahead, and then sends all that has

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // A transaction must read between two writes of a key, so one client that writes it without a pause can win
@@ -16,7 +15,6 @@ const (
 	lossesBeforeClaim = 2
 	// A claim is brief, since it does nothing against other nodes' writes.
 	claimedAttempts = 4
-	maxClaimTime    = time.Second
 )
 
 // precedence holds the claims of a node's transactions.

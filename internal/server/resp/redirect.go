@@ -3,7 +3,6 @@ package resp
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -17,11 +16,6 @@ import (
 // later, so whatever ran behind it would have passed it. A node that can serve therefore
 // redirects only a read that comes alone, which is enough to refresh the client's map. A node
 // that is cut off redirects everything, and never again writes for that connection.
-
-// aloneTime is how long nothing must follow a read, for it to count as alone.
-const aloneTime = 5 * time.Millisecond
-
-const dismissalGrace = time.Second
 
 var (
 	errMoved  = wire.Refuse(wire.Unavailable, "a key's slot has moved to another node")

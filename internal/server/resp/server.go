@@ -54,10 +54,7 @@ type Router interface {
 }
 
 // Defaults for Options.
-const (
-	DefaultMaxConnections = 10000
-	DefaultTimeout        = 4500 * time.Millisecond
-)
+const DefaultMaxConnections = 10000
 
 // Options configure a Server.
 type Options struct {
@@ -181,14 +178,9 @@ func NewServer(opts Options) *Server {
 	return s
 }
 
-const (
-	// acceptPause is the wait after a failed accept, which mostly means that the
-	// process is out of file descriptors.
-	acceptPause = 100 * time.Millisecond
-	// A client that is being turned away holds a file descriptor too, and a node that
-	// has none left cannot write its log. So further clients wait in the kernel's queue.
-	minUndecided, maxUndecided = 8, 1024
-)
+// A client that is being turned away holds a file descriptor too, and a node that
+// has none left cannot write its log. So further clients wait in the kernel's queue.
+const minUndecided, maxUndecided = 8, 1024
 
 // Serve accepts connections until Close, which closes the listener, and then
 // returns nil.
@@ -275,13 +267,6 @@ func (s *Server) reject(socket net.Conn) {
 	_, _ = socket.Write(o.buf) // The client is turned away whether it hears why or not.
 	hangUp(socket)
 }
-
-const (
-	// closingWriteTime is how long a server that is closing still starts writes.
-	closingWriteTime = time.Second
-	// lastReplyTime is how long clients have to take their replies, once all commands have been given up.
-	lastReplyTime = 2 * time.Second
-)
 
 // Close stops accepting, and closes each connection once it has answered every command that it
 // has taken: a client would send an unanswered one again, and the writes before it too. Commands

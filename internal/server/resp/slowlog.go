@@ -13,9 +13,7 @@ import (
 )
 
 const (
-	// Both are as in Redis.
-	defaultSlowTime = 10 * time.Millisecond
-	slowLogLength   = 128
+	slowLogLength = 128 // As in Redis.
 
 	slowTimeSetting = "slowlog-log-slower-than"
 	defaultSlowPage = 10

@@ -13,15 +13,6 @@ const (
 	minReadBytes = 4 << 10
 	maxReadBytes = 256 << 10 // Only one large command makes the buffer larger.
 
-	stallNotice = 100 * time.Millisecond // A write this slow may be waiting for its client.
-	stallLimit  = time.Minute            // A client that takes no reply for this long is dropped.
-	lingerTime  = 200 * time.Millisecond
-
-	// quietTime is how long a client must send nothing, for its next command to count as
-	// the start of another pipeline. One that never does is waited for up to maxDrainWait.
-	quietTime    = 100 * time.Millisecond
-	maxDrainWait = 3 * quietTime
-
 	maxBacklogBytes       = maxSpoolBytes - 2*spoolChunkBytes
 	maxServerBacklogBytes = 256 << 20
 )

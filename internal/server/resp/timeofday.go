@@ -3,16 +3,12 @@ package resp
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/mutate"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
-
-// borrowFor is how long a primary's time is carried on, and how long it is waited for.
-const borrowFor = time.Second
 
 // borrowedTime is a primary's time of day, for a node whose own vote is tied (W3).
 type borrowedTime struct {

@@ -14,13 +14,6 @@ import (
 // command, and its kernel answers any reply with a reset. The second also shows a hang-up that
 // lies behind unread input, so a slow pipeline sends its replies before each further write.
 
-const (
-	// slowPipeline is how long a client has waited, before its pipeline pays for that.
-	slowPipeline = time.Second
-	// recentLook is for how long lanes rely on the look that their window has taken.
-	recentLook = time.Millisecond
-)
-
 // patience follows how long a client has waited, and whether it has stopped.
 type patience struct {
 	batchAt   shard.Instant

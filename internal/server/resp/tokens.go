@@ -3,17 +3,10 @@ package resp
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
-)
-
-// A token is made from positions only if so many shards can be read in so much time.
-const (
-	maxTokenShards = 256
-	maxTokenWait   = time.Second
 )
 
 func (c *conn) newSession() *route.Session {

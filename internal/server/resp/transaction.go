@@ -35,9 +35,6 @@ type transaction struct {
 
 var errContended = wire.Refuse(wire.Overloaded, "too many writers compete for the key, and nothing was written")
 
-// lastAttemptTime is enough for a commit between far regions.
-const lastAttemptTime = time.Second
-
 // timeToCompete returns the part of a request's time in which it may wait for its turn, or start over.
 // The rest is for the last attempt, since a write that the deadline cuts short ends UNKNOWN.
 func timeToCompete(ctx context.Context) (context.Context, context.CancelFunc) {

@@ -10,15 +10,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// probeTimeout is how long a silent node keeps its shards.
-	probeTimeout = time.Second
-	probeEvery   = probeTimeout / 4
-	// verdictLife outlasts the next probe, so that steady requests never wait for one.
-	verdictLife = 2 * probeTimeout
-	// A node that gets no proofs tries so many nodes of its region, and as many others.
-	maxContacts = 4
-)
+// A node that gets no proofs tries so many nodes of its region, and as many others.
+const maxContacts = 4
 
 // neighbour is what the probes have shown of a node.
 type neighbour struct {

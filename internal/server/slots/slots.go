@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -146,9 +145,6 @@ func candidates(layout *placement.Layout, group placement.GroupID, region shard.
 func SlotOf(key []byte) shard.Slot { return shard.Slot(shard.Of(key, shard.MaxShards)) }
 
 func (t *table) shardOf(slot shard.Slot) shard.ID { return slot.Shard(len(t.ranks)) }
-
-// referEvery is the least time between two referrals of one slot.
-const referEvery = time.Second
 
 // Refer returns a slot's owner, if a client that was last referred at a given time should be
 // sent there. That is so if the owner is another node, or a ward has since fallen

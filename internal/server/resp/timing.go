@@ -1,0 +1,195 @@
+package resp
+
+import "time"
+
+// For abandoned.go.
+const (
+	// longGap is less than any stock client's timeout. So the connection has stood still for that
+	// long before any write that was given up, whether the node or the network was the cause.
+	longGap = 2500 * time.Millisecond
+	// A hang-up that the network held comes a trip behind the command.
+	minHangUpWait, maxHangUpWait = 2 * time.Millisecond, 500 * time.Millisecond
+	// Input that a kernel held back speeds up with each trip, while a client that is still writing keeps its own pace.
+	// So reading ahead goes on only while what it has brought doubles this often, or with each wait.
+	doublingTime = 40 * time.Millisecond
+)
+
+// For auth.go.
+const (
+	loginTime      = 30 * time.Second // So that strangers cannot hold every connection.
+	reviewInterval = 100 * time.Millisecond
+	// graceTime is how long a pipeline with writes may go on after its token was last found
+	// good. With the second in which a node rereads its tokens, it stays below two.
+	graceTime = 750 * time.Millisecond
+)
+
+// For backend.go.
+const (
+	// shunTime is how long reads do not wait for a copy that was found stale.
+	shunTime = time.Second
+)
+
+// For census.go.
+const (
+	// censusLife is how long a census stands, for each connection. Some libraries send INFO
+	// whenever they connect, and a crowd of those must not each look at all the others.
+	censusLife = 10 * time.Microsecond
+)
+
+// For conn.go.
+const (
+	// restampAfter is how long a batch may take before the rest of it counts as having just arrived. That
+	// keeps a slow client's answers fresh, and costs a ping (R6).
+	restampAfter = 10 * time.Millisecond
+)
+
+// For courier.go.
+const (
+	// replyDelay is how long a finished reply may wait for others to share its packet.
+	replyDelay = 100 * time.Millisecond
+	// maxProvisionalTime is how long reads run side by side before they are put in order.
+	maxProvisionalTime = 5 * replyDelay
+)
+
+// For crowd.go.
+const (
+	// maxRoomWait is how long a pipeline waits for room before it is shed.
+	maxRoomWait = time.Second
+)
+
+// For door.go.
+const (
+	acceptGrace = 100 * time.Millisecond
+)
+
+// For farewell.go.
+const (
+	// restartPause lets the router learn from a refusal.
+	restartPause = 10 * time.Millisecond
+)
+
+// For fetch.go.
+const (
+	// fetchLook is the longest that a fetch holds up a later command, or one of its own reads that has ended.
+	fetchLook = 10 * time.Millisecond
+	// fetchTimeout keeps a fetch and the flow's DefaultTimeout together within the 5 s of stock clients.
+	fetchTimeout = 400 * time.Millisecond
+)
+
+// For flow.go.
+const (
+	leastQuiet, mostQuiet = time.Millisecond, 5 * time.Millisecond
+	slowCommit            = 20 * leastQuiet
+)
+
+// For keyspace.go.
+const (
+	// scanTime is how long one SCAN goes on to further pages, while it has fewer keys than its COUNT.
+	scanTime = replyDelay / 10
+)
+
+// For latency.go.
+const (
+	// After stillTime without a batch, the kernel is asked how long the input has lain.
+	stillTime = time.Second
+)
+
+// For latewrites.go.
+const (
+	// lateWriteTime is all that a write gets once another request has used up its client's patience.
+	lateWriteTime = time.Second
+	// lastChance is shared by the commands that have waited out such a request beside it, for the same
+	// shard. Their replies leave together, and a client that gets none in 5 s sends its writes again.
+	lastChance = 100 * time.Millisecond
+)
+
+// For leavers.go.
+const (
+	// unreadGrace is how long a leaver's unread input holds up every write, since its tags are unknown.
+	unreadGrace = 20 * time.Millisecond
+	// queuedGrace is how long its writes that have yet to start hold up those to their own tags.
+	queuedGrace = time.Second
+)
+
+// For pauses.go.
+const (
+	pulsePeriod = longGap / 5
+)
+
+// For pool.go.
+const (
+	// While connections wait for room, their windows start one by one, and few are runnable
+	// together. So a shard's next entry stays open until fewer than poolPlaces are in
+	// flight, or for maxPlaceWait, which bounds what that costs between regions.
+	poolPlaces   = 2
+	maxPlaceWait = 50 * time.Millisecond
+)
+
+// For precedence.go.
+const (
+	maxClaimTime = time.Second
+)
+
+// For redirect.go.
+const (
+	// aloneTime is how long nothing must follow a read, for it to count as alone.
+	aloneTime      = 5 * time.Millisecond
+	dismissalGrace = time.Second
+)
+
+// For server.go.
+const (
+	DefaultTimeout = 4500 * time.Millisecond
+	// acceptPause is the wait after a failed accept, which mostly means that the
+	// process is out of file descriptors.
+	acceptPause = 100 * time.Millisecond
+	// closingWriteTime is how long a server that is closing still starts writes.
+	closingWriteTime = time.Second
+	// lastReplyTime is how long clients have to take their replies, once all commands have been given up.
+	lastReplyTime = 2 * time.Second
+)
+
+// For slowlog.go.
+const (
+	// defaultSlowTime is as in Redis.
+	defaultSlowTime = 10 * time.Millisecond
+)
+
+// For stream.go.
+const (
+	stallNotice = 100 * time.Millisecond // A write this slow may be waiting for its client.
+	stallLimit  = time.Minute            // A client that takes no reply for this long is dropped.
+	lingerTime  = 200 * time.Millisecond
+
+	// quietTime is how long a client must send nothing, for its next command to count as
+	// the start of another pipeline. One that never does is waited for up to maxDrainWait.
+	quietTime    = 100 * time.Millisecond
+	maxDrainWait = 3 * quietTime
+)
+
+// For timeofday.go.
+const (
+	// borrowFor is how long a primary's time is carried on, and how long it is waited for.
+	borrowFor = time.Second
+)
+
+// For timeouts.go.
+const (
+	// slowPipeline is how long a client has waited, before its pipeline pays for that.
+	slowPipeline = time.Second
+	// recentLook is for how long lanes rely on the look that their window has taken.
+	recentLook = time.Millisecond
+)
+
+// For tokens.go.
+const (
+	// A token is made from positions only if so many shards can be read in so much time.
+	maxTokenShards = 256
+	maxTokenWait   = time.Second
+)
+
+// For transaction.go.
+const (
+	// lastAttemptTime is enough for a commit between far regions.
+	lastAttemptTime = time.Second
+)
