@@ -2,7 +2,6 @@ package state
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -10,13 +9,6 @@ import (
 
 // maxGatheredDeletes bounds the deleted rows that a scan passes while it holds its shard's lock.
 const maxGatheredDeletes = 256
-
-// A scan visits each row of the disk that a table has deleted, until a flush makes a range of them.
-// So one that passes flushAfterHidden starts a flush, though no more often than flushForScansEvery.
-const (
-	flushAfterHidden   = 20_000
-	flushForScansEvery = 5 * time.Second
-)
 
 func (s *Store) flushForScans() {
 	if now, next := clock.Now(), &s.flusher.nextForScans; int64(now) >= next.Load() {

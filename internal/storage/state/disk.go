@@ -30,8 +30,7 @@ const (
 	// maxManifestBytes renews Pebble's list of files, which names the first and last keys of those that are gone too.
 	maxManifestBytes = 1 << 20
 	// maxL0Depth is how many uncompacted flushes make the next one wait.
-	maxL0Depth     = 24
-	compactionPoll = 20 * time.Millisecond
+	maxL0Depth = 24
 )
 
 const keyFilter = bloom.FilterPolicy(bloomBitsPerKey)

@@ -8,10 +8,6 @@ import (
 	"time"
 )
 
-// maxFlushDelay is the longest that a write stays only in memory and the log. A
-// longer wait absorbs more overwrites, and leaves more to replay after a crash.
-const maxFlushDelay = time.Minute
-
 // flusher decides when tables are written out. All copies of a shard get the
 // same writes, so each draws its own delay and size, or they would flush as one.
 type flusher struct {

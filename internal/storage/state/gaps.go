@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"context"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
@@ -11,12 +10,8 @@ import (
 // A flush makes a range only of many deletes. Those that come a few at a time form
 // a gap only together. The scan that has to cross it reports it.
 
-const (
-	// longGap is how many deleted rows in a row are worth a file of their own.
-	longGap = 4096
-	// bridgeRest keeps those files few beside the flushes'.
-	bridgeRest = 5 * time.Second
-)
+// longGap is how many deleted rows in a row are worth a file of their own.
+const longGap = 4096
 
 // gapFinder counts the deleted rows that a scan has passed since its last live one.
 type gapFinder struct {

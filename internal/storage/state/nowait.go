@@ -2,7 +2,6 @@ package state
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,13 +12,6 @@ import (
 
 // maxQuickBytes bounds a read during which the goroutine cannot be preempted.
 const maxQuickBytes = 64 << 10
-
-const (
-	// A block that takes deviceRead to read was not in the page cache.
-	deviceRead = 40 * time.Microsecond
-	// coldFor is how long after that more such reads are expected.
-	coldFor = 20 * time.Millisecond
-)
 
 // Cold reports that reads of the disk have lately had to wait for the device.
 func (s *Store) Cold(now shard.Instant) bool { return int64(now) < s.disk.coldUntil.Load() }

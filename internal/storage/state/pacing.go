@@ -16,11 +16,6 @@ const (
 	maxCompactAt = 8
 	// hurryAfter is how many more flushes may pile up before compactions stop resting.
 	hurryAfter = 3
-
-	// A compaction works for a slice, and then rests restFactor times as long.
-	compactionSlice = time.Millisecond
-	restFactor      = 3
-	maxRest         = 20 * time.Millisecond
 )
 
 func drawCompactAt() int32 { return minCompactAt + rand.Int32N(maxCompactAt-minCompactAt+1) }

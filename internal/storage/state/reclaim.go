@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// crampedRest is about how long after a compaction found no room the next one starts.
-	crampedRest = 2 * time.Second
 	// filesPerCompaction is about how many files of the lowest level one compaction rewrites.
 	filesPerCompaction = 6
 	// Reclaim rewrites one, but they differ in size. It gets at most a share of the data.

@@ -28,11 +28,7 @@ const (
 	VerifyAll          = math.MaxInt64
 )
 
-const (
-	verifiers = 8 // Files that Open checks at once.
-	// scrubDelay leaves the disk to the log's replay and to a recovery first.
-	scrubDelay = 10 * time.Second
-)
+const verifiers = 8 // Files that Open checks at once.
 
 func (d *disk) verifyFiles() error {
 	levels, err := d.db.SSTables()

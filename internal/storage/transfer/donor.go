@@ -19,9 +19,6 @@ import (
 const DefaultMaxConcurrent = 4
 
 const (
-	// holdTime is how long the log after a snapshot is kept once bytes stop
-	// moving. In that time the receiver installs it and asks for the entries.
-	holdTime = time.Minute
 	// minWritesPerSecond keeps a donor with a small budget from seeming silent.
 	minWritesPerSecond = 10
 	chunksPerWrite     = 2

@@ -16,10 +16,6 @@ import (
 const (
 	maxFruitlessTries = 4 // Connections in a row that bring no chunk.
 	maxOffers         = 3 // Each one after the first throws away what had come.
-	firstBackoff      = 50 * time.Millisecond
-	// maxGoodbyeWait bounds the wait for the donor to free its place, without
-	// which the same receiver's next request might find it busy.
-	maxGoodbyeWait = time.Second
 )
 
 // Dial opens a connection to one donor's Serve.

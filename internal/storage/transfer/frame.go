@@ -30,9 +30,7 @@ var (
 
 const (
 	protocolVersion = 1
-	// maxSilence is how long either end waits for the other to move a byte.
-	maxSilence = 10 * time.Second
-	chunkBytes = 256 << 10
+	chunkBytes      = 256 << 10
 	// A chunk ends after the record that passes chunkBytes.
 	maxChunkFrameBytes   = chunkBytes + 2*shard.MaxValueBytes
 	maxControlFrameBytes = 8 * shard.MaxKeyBytes

@@ -20,9 +20,6 @@ import (
 // maxPastFrameBytes allows for a chunk that ends with the largest entry.
 const maxPastFrameBytes = chunkBytes + 4*shard.MaxBatchBytes
 
-// pastHoldTime outlasts any one write. Nobody needs the past once it is sent, and many only ask where it starts.
-const pastHoldTime = maxSilence * 3 / 2
-
 // span asks for the entries after one position, through another.
 type span struct {
 	Version        uint8

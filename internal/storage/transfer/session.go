@@ -8,12 +8,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/storage/state"
 )
 
-// How long a snapshot waits for its receiver to come back.
-const (
-	maxResumeWait = 30 * time.Second
-	minResumeWait = 2 * time.Second // When another receiver wants its place.
-)
-
 // session is an open snapshot. It outlives a broken connection.
 type session struct {
 	id       sessionID

@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	probeEvery = 5 * time.Millisecond
-	// A period of probes is calm if at most one of them took lateProbe longer than its sleep.
-	periodProbes = 100
-	lateProbe    = 2500 * time.Microsecond
 	// A period says something of a pace only if copies asked for it this often.
 	busyPeriodAsks = 32
 	// stepsPerLeast is how many calm periods add the least pace once more.

@@ -2,16 +2,9 @@ package wal
 
 import (
 	"context"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
-)
-
-const (
-	// Seal writes fillerBytes in each forgetPoll, so that no sync waits behind much of it.
-	fillerBytes = 64 << 10
-	forgetPoll  = 5 * time.Millisecond
 )
 
 // Seal fills up the segment that the log ends in, and returns the mark of that segment's end. So

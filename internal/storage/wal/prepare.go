@@ -7,14 +7,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-const (
-	// preparePatience is how long Prepare waits for the device, unless that is late for another already.
-	preparePatience = 50 * time.Millisecond
-	// At most maxLate reads go on beside the steps, and each is kept for lateKeptFor once it is done.
-	maxLate     = 32
-	lateKeptFor = time.Second
-)
-
 // excerpt is some consecutive entries of a shard, read ahead of their use.
 type excerpt struct {
 	id      shard.ID

@@ -8,10 +8,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// trimRetry is how often a log that is over its budget and cannot trim looks
-// again.
-const trimRetry = 500 * time.Millisecond
-
 const (
 	// On a disk that is filling up, the log keeps to one part in freeShare of what is free,
 	// down to minBudget. Flushes shrink with it, and several nodes may share the disk.

@@ -27,8 +27,7 @@ const DefaultBudget = 256 << 20
 const DefaultBacklog = 64 << 20
 
 const (
-	lazyDelay = time.Second // About how long a record waits if nobody asks for a sync (T6).
-	lazyBytes = 4 << 20     // A buffer this large does not wait.
+	lazyBytes = 4 << 20 // A buffer this large does not wait.
 
 	usualRecordBytes = 256
 )
