@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 
@@ -32,11 +33,12 @@ on standard output, and makes the exit code 1.
   cascade import --from redis://10.0.0.5:6379 --follow
 
 To cut over with --follow, stop the source's writers and then interrupt the import.
-It takes the last changes, checks them, and exits.`
+It takes the last changes, checks them and that the source is still the primary, and exits.`
 
 // redisSource is the flags of an import from Redis.
 type redisSource struct {
 	from, ca, certificate, key string
+	sentinels                  []string
 	follow                     bool
 	database                   uint32
 }
@@ -46,6 +48,7 @@ func newRedisSource(cmd *cobra.Command) *redisSource {
 	flags.StringVar(&s.from, "from", "", "an RDB file, or the `URL` redis[s]://[USER:PASSWORD@]HOST:PORT; $REDISCLI_AUTH may give the password")
 	flags.BoolVar(&s.follow, "follow", false, "go on with the server's changes until interrupted")
 	flags.Uint32Var(&s.database, "database", 0, "the `number` of the source's database (default the URL's, or 0)")
+	flags.StringArrayVar(&s.sentinels, "from-sentinel", nil, "the `URL` of a Sentinel that watches the server, once for each; or none")
 	flags.StringVar(&s.ca, "from-ca", "", "`file` with the authority of the server's certificate (default the system's)")
 	flags.StringVar(&s.certificate, "from-cert", "", "`file` with a certificate to show the server")
 	flags.StringVar(&s.key, "from-key", "", "`file` with that certificate's key")
@@ -64,6 +67,8 @@ func (s *redisSource) check(cmd *cobra.Command, args []string) error {
 		return errors.New("--from takes no file of JSON Lines, and no --from-line")
 	case s.follow && !s.live():
 		return errors.New("--follow needs --from with a server's URL")
+	case len(s.sentinels) > 0 && !s.live():
+		return errors.New("--from-sentinel needs --from with a server's URL")
 	case s.ca+s.certificate != "" && !strings.HasPrefix(s.from, "rediss://"):
 		return errors.New("--from-ca and --from-cert need a URL that starts with rediss")
 	}
@@ -102,7 +107,29 @@ func (s *redisSource) copy(cmd *cobra.Command, target *clusterFlag, cluster *bac
 	if err := s.loadCertificates(server.TLS); err != nil {
 		return "", err
 	}
-	return describeMigration(migrate.FromServer(ctx, server, s.follow, o))
+	sentinels, err := s.parseSentinels()
+	if err != nil {
+		return "", fmt.Errorf("--from-sentinel: %w", err)
+	}
+	return describeMigration(migrate.FromServer(ctx, server, sentinels, s.follow, o))
+}
+
+func (s *redisSource) parseSentinels() (migrate.Sentinels, error) {
+	sentinels := migrate.Sentinels{Known: len(s.sentinels) > 0}
+	if slices.Equal(s.sentinels, []string{"none"}) {
+		return sentinels, nil
+	}
+	for _, url := range s.sentinels {
+		server, _, err := migrate.ParseURL(url)
+		if err == nil && server.TLS != nil {
+			err = s.loadCertificates(server.TLS)
+		}
+		if err != nil {
+			return sentinels, err
+		}
+		sentinels.Servers = append(sentinels.Servers, server)
+	}
+	return sentinels, nil
 }
 
 func (s *redisSource) loadCertificates(config *tls.Config) error {

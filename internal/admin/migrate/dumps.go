@@ -58,7 +58,9 @@ func (f *follower) eachDump(ctx context.Context, keys []string, take func(*dump)
 			if isForeign(kinds[i]) {
 				d.Foreign = "a " + string(kinds[i].text)
 			} else {
-				d.fill(replies[dumpCommands-1])
+				if err := d.fill(replies[dumpCommands-1]); err != nil {
+					return err
+				}
 				if replies = replies[dumpCommands:]; d.at < f.at {
 					return errWentBack
 				}
@@ -79,11 +81,13 @@ func dumpTransaction(key string) *[dumpCommands][]string {
 	return &[...][]string{{"MULTI"}, {"TIME"}, {"PTTL", key}, {"DUMP", key}, {"ROLE"}, {"EXEC"}}
 }
 
-func (d *dump) fill(replies value) {
+func (d *dump) fill(replies value) (err error) {
 	now, lifetime := replies.at(0), replies.at(1).number()
-	if d.payload, d.at = replies.at(2).text, offsetIn(replies.at(3)); lifetime >= 0 {
+	if d.payload = replies.at(2).text; lifetime >= 0 {
 		d.ExpiresAt = shard.WallTime(now.at(0).number()*1000 + now.at(1).number()/1000 + lifetime)
 	}
+	d.at, err = offsetIn(replies.at(3))
+	return err
 }
 
 func (f *follower) askDatabase(ctx context.Context, commands [][]string) ([]value, error) {

@@ -12,4 +12,7 @@ const (
 	reportEvery = time.Second
 	// expirySlack is how far two readings of one expiry may differ, and how far this machine's clock may be behind the cluster's.
 	expirySlack = 2 * time.Second
+
+	witnessLimit    = 10 * time.Second // For the evidence that a source is still the primary. A replica acknowledges every second.
+	sentinelTimeout = 3 * time.Second
 )

@@ -19,11 +19,12 @@ import (
 // follower keeps Cascade in step with one server.
 type follower struct {
 	*job
-	slots    slotMap
-	source   caller
-	replica  replica
-	commands chan value
-	lag      lag
+	slots     slotMap
+	witnesses *witnesses // Or nil.
+	source    caller
+	replica   replica
+	commands  chan value
+	lag       lag
 
 	at       offset // The end of the last command taken.
 	selected rdb.Database
@@ -35,7 +36,7 @@ type follower struct {
 func (j *job) newFollower(p primary) *follower {
 	const parsedAhead = 64
 	return &follower{
-		job: j, slots: p.slots, source: caller{Server: p.Server}, replica: replica{Server: p.Server},
+		job: j, slots: p.slots, witnesses: p.witnesses, source: caller{Server: p.Server}, replica: replica{Server: p.Server},
 		commands: make(chan value, parsedAhead), copiedAt: map[string]offset{}, stored: keySet{},
 	}
 }
@@ -88,16 +89,18 @@ func (f *follower) parse(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// watch notes how far the source has come, and fails if its slots change.
+// watch notes how far the source has come, and fails if its role or its slots change.
 func (f *follower) watch(ctx context.Context) (err error) {
 	source := caller{Server: f.source.Server}
 	for looks := time.Duration(0); err == nil; looks++ {
-		var role value
-		if role, err = source.do(ctx, "ROLE"); err != nil {
+		var at offset
+		if at, err = source.reached(ctx); err != nil {
 			return err
 		}
-		if f.lag.note(offsetIn(role)); looks%(reportEvery/lookEvery) == 0 {
-			err = source.checkSlots(ctx, f.slots)
+		if f.lag.note(at); looks%(reportEvery/lookEvery) == 0 {
+			if err = source.checkSlots(ctx, f.slots); err == nil && f.witnesses != nil {
+				_, err = f.witnesses.look(ctx, &source)
+			}
 		}
 		err = cmp.Or(err, clock.Sleep(ctx, lookEvery))
 	}
@@ -148,15 +151,15 @@ func (f *follower) replayFrom(ctx context.Context, command value) (err error) {
 	return err
 }
 
-var errWentBack = errors.New("it has restarted, or is a replica that has lost its primary")
+var errWentBack = errors.New("it has restarted")
 
 // catchUp repeats all that the source has run so far.
 func (f *follower) catchUp(ctx context.Context) error {
-	role, err := f.source.do(ctx, "ROLE")
-	if err == nil && offsetIn(role) < f.at {
+	end, err := f.source.reached(ctx)
+	if err == nil && end < f.at {
 		return errWentBack
 	}
-	for err == nil && f.at < offsetIn(role) {
+	for err == nil && f.at < end {
 		var first value
 		if first, err = f.next(ctx); err == nil {
 			err = f.replayFrom(ctx, first)
@@ -165,11 +168,21 @@ func (f *follower) catchUp(ctx context.Context) error {
 	return err
 }
 
-// conclude catches up, and compares the keys that changed last. One that the source changes again meanwhile cannot be judged.
+// conclude catches up, checks the copy, and makes sure that no other server has taken the source's writers.
 func (f *follower) conclude(ctx context.Context) error {
+	began := time.Now()
 	if err := f.catchUp(ctx); err != nil {
 		return err
 	}
+	end := look{f.at, began}
+	if err := f.checkRecent(ctx); err != nil || f.witnesses == nil {
+		return err
+	}
+	return f.witnesses.confirm(ctx, &f.source, end)
+}
+
+// checkRecent compares the keys that changed last. One that the source changes again meanwhile cannot be judged.
+func (f *follower) checkRecent(ctx context.Context) error {
 	keys := slices.DeleteFunc(f.recent.all(), func(key string) bool { return f.omissions.has(f.Database, []byte(key)) })
 	differing, err := f.compare(ctx, func(check func(expectation) error) error {
 		return f.eachDump(ctx, keys, func(d *dump) error {

@@ -51,7 +51,11 @@ type source struct {
 func startSource(t testing.TB, settings ...string) source {
 	port := freePort(t)
 	usual := []string{"--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", t.TempDir(), "--repl-diskless-sync-delay", "0", "--repl-backlog-size", "256mb"}
-	cmd := exec.CommandContext(t.Context(), *program, append(usual, settings...)...)
+	return startServer(t, port, append(usual, settings...)...)
+}
+
+func startServer(t testing.TB, port string, args ...string) source {
+	cmd := exec.CommandContext(t.Context(), *program, args...)
 	must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // The test's context has killed it.
 	eventually(t, "the source listens", func() bool {

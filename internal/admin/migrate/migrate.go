@@ -87,8 +87,11 @@ func FromFile(ctx context.Context, path string, o Options) (Result, error) {
 
 // FromServer imports a live server, or all of its cluster. With follow it goes on with the changes. The end of ctx
 // then asks for an orderly end, which takes all that the source had run by that time, unless a snapshot is still being copied.
-func FromServer(ctx context.Context, server Server, follow bool, o Options) (Result, error) {
+func FromServer(ctx context.Context, server Server, sentinels Sentinels, follow bool, o Options) (Result, error) {
 	primaries, err := server.findPrimaries(ctx)
+	if err == nil && len(primaries) == 1 {
+		primaries[0].witnesses, err = primaries[0].findWitnesses(ctx, sentinels)
+	}
 	if err != nil {
 		return Result{}, fmt.Errorf("%s: %w", server.Addr, err)
 	}

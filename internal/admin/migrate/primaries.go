@@ -67,6 +67,8 @@ type primary struct {
 	Server
 	slots slotMap
 	self  bool // It is the one that was asked.
+
+	witnesses *witnesses // Nil if there are other primaries, which see it replaced.
 }
 
 // slotMap is what a cluster's node must go on seeing: its own line of ID and slots, and those of all primaries.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -17,13 +18,24 @@ import (
 // offset counts the bytes of a server's replication stream.
 type offset int64
 
-// offsetIn returns the offset in a reply to ROLE.
-func offsetIn(role value) offset {
-	const ofPrimary, ofReplica = 1, 4
+// offsetIn returns the offset in a reply to ROLE, which must be a primary's.
+func offsetIn(role value) (offset, error) {
 	if string(role.at(0).text) == "master" {
-		return offset(role.at(ofPrimary).number())
+		return offset(role.at(1).number()), nil
+	} else if string(role.at(0).text) == "sentinel" {
+		return 0, errors.New("it is a Sentinel; name the primary with --from, and each Sentinel with --from-sentinel")
 	}
-	return offset(role.at(ofReplica).number())
+	return 0, fmt.Errorf("it is a replica, and may lack its primary's writes; import from that primary, %s, into an empty cluster, or import an RDB file",
+		net.JoinHostPort(string(role.at(1).text), string(role.at(2).text)))
+}
+
+// reached returns how far a primary's stream has come.
+func (c *caller) reached(ctx context.Context) (offset, error) {
+	role, err := c.do(ctx, "ROLE")
+	if err != nil {
+		return 0, err
+	}
+	return offsetIn(role)
 }
 
 // replica takes a server's snapshot and its later commands as fast as they come, since a server drops a slow replica.

@@ -1,0 +1,112 @@
+//go:build compat
+
+package migrate_test
+
+import (
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+// cable carries connections to a server until it is cut. Then it drops their bytes, and neither end is told.
+type cable struct {
+	port string
+	cut  atomic.Bool
+}
+
+func startCable(t *testing.T, to source) *cable {
+	c := &cable{port: freePort(t)}
+	listener, err := net.Listen("tcp", "127.0.0.1:"+c.port)
+	must(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := net.Dial("tcp", to.Options().Addr); err == nil {
+				go c.carry(t, near, far)
+				go c.carry(t, far, near)
+			}
+		}
+	}()
+	return c
+}
+
+func (c *cable) carry(t *testing.T, from io.Reader, to io.WriteCloser) {
+	defer to.Close()
+	chunk := make([]byte, 4096)
+	for n, err := from.Read(chunk); err == nil; n, err = from.Read(chunk) {
+		if !c.cut.Load() {
+			_, _ = to.Write(chunk[:n])
+		}
+	}
+	if c.cut.Load() {
+		<-t.Context().Done()
+	}
+}
+
+func (s source) awaitInfo(t *testing.T, text string) {
+	t.Helper()
+	eventually(t, text, func() bool { return strings.Contains(s.Info(t.Context(), "all").Val(), text) })
+}
+
+// pair is a primary, and a replica that reaches it by a cable.
+type pair struct {
+	primary, replica source
+	*cable
+}
+
+func startPair(t *testing.T) pair {
+	p := pair{primary: startSource(t, "--repl-ping-replica-period", "50")}
+	p.cable = startCable(t, p.primary)
+	p.replica = startSource(t, "--replicaof", "127.0.0.1", p.port)
+	p.replica.awaitInfo(t, "master_link_status:up")
+	run(t.Context(), p.primary, "SET early 1", "WAIT 1 30000")
+	return p
+}
+
+func TestAnImportFailsIfSentinelHasReplacedItsSource(t *testing.T) {
+	cluster, p, port, config := startTarget(t), startPair(t), freePort(t), filepath.Join(t.TempDir(), "sentinel.conf")
+	must(t, os.WriteFile(config, []byte("sentinel monitor main 127.0.0.1 "+p.port+" 1\n"), 0o600))
+	sentinel := startServer(t, port, config, "--sentinel", "--bind", "127.0.0.1", "--port", port)
+	sentinel.awaitInfo(t, "slaves=1")
+	p.primary.awaitInfo(t, "cmdstat_publish")
+	cluster.startImport(t, "--from", p.primary.url, "--from-sentinel", sentinel.url).expect(0)
+	mover := cluster.startImport(t, "--follow", "--from", p.primary.url, "--from-sentinel", sentinel.url)
+	mover.awaitReports(1)
+
+	p.cut.Store(true)
+	run(t.Context(), sentinel, "SENTINEL SET main down-after-milliseconds 2000")
+	sentinel.awaitInfo(t, "address=127.0.0.1:"+p.replica.port)
+	must(t, p.replica.Set(t.Context(), "late", 1, 0).Err())
+	must(t, mover.Process.Signal(os.Interrupt))
+	mover.expect(1, "do not cut over yet", p.replica.port)
+
+	run(t.Context(), p.primary, "CLIENT KILL TYPE replica", "CLIENT KILL TYPE pubsub") // As its timeouts would.
+	cluster.startImport(t, "--from", p.primary.url).expect(1, "Sentinels may watch it")
+	cluster.startImport(t, "--from", p.primary.url, "--from-sentinel", sentinel.url).expect(1, "none of its primaries")
+	cluster.startImport(t, "--from", p.replica.url, "--from-sentinel", "none").expect(0)
+	wantSame(t, contents(t, cluster.redis), contents(t, p.replica.Client))
+}
+
+// The old primary still lists its replica, at the very offset that it has itself.
+func TestAnImportFailsIfAnOperatorHasReplacedItsSource(t *testing.T) {
+	cluster, p := startTarget(t), startPair(t)
+	mover := cluster.startImport(t, "--follow", "--from", p.primary.url)
+	mover.awaitReports(1)
+	p.cut.Store(true)
+	run(t.Context(), p.replica, "REPLICAOF NO ONE", "SET late 1")
+	must(t, mover.Process.Signal(os.Interrupt))
+	mover.expect(1, "do not cut over yet", p.replica.port)
+}
+
+func TestAnImportFailsIfItsSourceIsOrBecomesAReplica(t *testing.T) {
+	cluster, p := startTarget(t), startPair(t)
+	cluster.startImport(t, "--from", p.replica.url).expect(1, "it is a replica", p.port)
+	mover := cluster.startImport(t, "--follow", "--from", p.primary.url)
+	mover.awaitReports(1)
+	run(t.Context(), p.primary, "FAILOVER TO 127.0.0.1 "+p.replica.port)
+	mover.expect(1, "it is a replica", p.replica.port)
+}

@@ -1,0 +1,136 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// witnesses are those who can tell that a lone primary has not been replaced. It cannot tell that itself once it is cut off.
+// See journal/bugs/import-follows-a-replaced-primary.md.
+type witnesses struct {
+	sentinels []Server
+	runID     string // The name by which they know the source.
+
+	mu       sync.Mutex
+	replicas map[string]int // The most that the source has had at once, at each address. One that is promoted leaves it.
+}
+
+// properties are the named values in a reply to INFO, or in one of its lines.
+type properties map[string]string
+
+func parseProperties(text, between, equals string) properties {
+	p := properties{}
+	for field := range strings.SplitSeq(text, between) {
+		name, value, _ := strings.Cut(field, equals)
+		p[name] = value
+	}
+	return p
+}
+
+func (p properties) number(name string) int64 {
+	n, _ := strconv.ParseInt(p[name], 10, 64) // Zero stands for anything else.
+	return n
+}
+
+func infoIn(reply value) properties { return parseProperties(string(reply.text), "\r\n", ":") }
+
+// replicasIn leaves out imports and other tools, which listen on no port and so cannot be promoted.
+func replicasIn(info properties) map[string][]properties {
+	replicas := map[string][]properties{}
+	for i := range info.number("connected_slaves") {
+		if r := parseProperties(info[fmt.Sprint("slave", i)], ",", "="); r.number("port") != 0 {
+			addr := net.JoinHostPort(r["ip"], r["port"])
+			replicas[addr] = append(replicas[addr], r)
+		}
+	}
+	return replicas
+}
+
+var errMayHaveSentinels = errors.New("it has had a replica and has run PUBLISH, so Sentinels may watch it, and may have replaced it already; " +
+	"name each with --from-sentinel, or say --from-sentinel none")
+
+// findWitnesses fails if the server is no primary, or if it may have been replaced before the import.
+func (s Server) findWitnesses(ctx context.Context, sentinels Sentinels) (*witnesses, error) {
+	source := caller{Server: s}
+	defer source.close()
+	replies, err := source.pipeline(ctx, [][]string{{"ROLE"}, {"INFO", "all"}})
+	if isRefusal(err) {
+		return nil, fmt.Errorf("%w; allow its user ROLE and INFO, or import an RDB file", err)
+	} else if err != nil {
+		return nil, err
+	} else if _, err := offsetIn(replies[0]); err != nil {
+		return nil, err
+	}
+	info := infoIn(replies[1])
+	// Sentinels greet each other by PUBLISH on the servers that they watch. No other trace of them outlasts their connections.
+	if !sentinels.Known && info["cluster_enabled"] != "1" && info["cmdstat_publish"] != "" && info.number("master_repl_offset") > 0 {
+		return nil, errMayHaveSentinels
+	}
+	w := &witnesses{sentinels: sentinels.Servers, runID: info["run_id"], replicas: map[string]int{}}
+	w.note(info)
+	return w, askSentinels(ctx, w.sentinels, w.runID)
+}
+
+func (w *witnesses) note(info properties) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for addr, replicas := range replicasIn(info) {
+		w.replicas[addr] = max(w.replicas[addr], len(replicas))
+	}
+}
+
+// look notes the replicas that the source has now.
+func (w *witnesses) look(ctx context.Context, source *caller) (properties, error) {
+	reply, err := source.do(ctx, "INFO", "replication")
+	info := infoIn(reply)
+	w.note(info)
+	return info, err
+}
+
+// missing returns the addresses of the replicas that have not acknowledged an offset within a time.
+// The offset alone proves nothing, since that of a primary without writers stands still.
+func (w *witnesses) missing(info properties, at offset, within time.Duration) []string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	owed := maps.Clone(w.replicas)
+	for addr, replicas := range replicasIn(info) {
+		for _, r := range replicas {
+			silentAtMost := time.Duration(r.number("lag")+1) * time.Second // The server counts whole seconds.
+			if r["state"] == "online" && offset(r.number("offset")) >= at && silentAtMost <= within {
+				owed[addr]--
+			}
+		}
+	}
+	maps.DeleteFunc(owed, func(_ string, count int) bool { return count <= 0 })
+	return slices.Sorted(maps.Keys(owed))
+}
+
+// confirm waits for evidence that the source was still the primary when the import began to end.
+func (w *witnesses) confirm(ctx context.Context, source *caller, end look) error {
+	for until := time.Now().Add(witnessLimit); ; {
+		passed := time.Since(end.when)
+		info, err := w.look(ctx, source)
+		if err != nil {
+			return err
+		}
+		if missing := w.missing(info, end.at, passed); len(missing) > 0 {
+			err = fmt.Errorf("it no longer hears its replica at %s, which may have replaced it", strings.Join(missing, " and "))
+		} else if err = askSentinels(ctx, w.sentinels, w.runID); err == nil {
+			return nil
+		}
+		if time.Now().After(until) || clock.Sleep(ctx, lookEvery) != nil {
+			return fmt.Errorf("do not cut over yet: %w. Cascade has all of this server's writes, so the copy is whole if no other has been the primary; "+
+				"if one has, import from that one into an empty cluster", err)
+		}
+	}
+}
