@@ -28,6 +28,12 @@ type driver interface {
 	write(ctx context.Context, op *history.Op, requestID string) error
 }
 
+// dialler is a driver that loses its connection with an attempt that runs out of time.
+type dialler interface {
+	// reach makes the connection for an op's next attempt. Each dial has attemptTimeout to itself.
+	reach(ctx context.Context, op *history.Op) error
+}
+
 var errMalformed = errors.New("malformed reply")
 
 func malformed(format string, args ...any) error {
@@ -103,7 +109,12 @@ func (r *Recorder) write(ctx context.Context, d driver, op *history.Op, m manner
 	try(op, m.firstTimeout)
 	for op.Result == history.Unknown && !m.abandon && r.Now()-op.Start < settleFor && ctx.Err() == nil {
 		op.Flags |= history.Repeated
-		if try(op, attemptTimeout); op.Result == history.Refused && !goClient {
+		if err := reach(ctx, d, op); err != nil {
+			r.finish(op, err)
+		} else {
+			try(op, attemptTimeout)
+		}
+		if op.Result == history.Refused && !goClient {
 			op.Result = history.Unknown // RESP's words speak of one attempt.
 		}
 		if op.Result == history.Unknown {
@@ -121,4 +132,13 @@ func (r *Recorder) write(ctx context.Context, d driver, op *history.Op, m manner
 		}
 	}
 	r.Record(op)
+}
+
+// reach comes before a repeat's time starts. The dials to a far region can take all of that,
+// and the next repeat would then begin them anew.
+func reach(ctx context.Context, d driver, op *history.Op) error {
+	if d, dials := d.(dialler); dials {
+		return d.reach(ctx, op)
+	}
+	return nil
 }

@@ -32,15 +32,22 @@ type clusterDriver struct {
 	named  map[string]time.Time   // When each was last an owner.
 }
 
+func (a actor) newClusterDriver(seeds []string) *clusterDriver {
+	return &clusterDriver{actor: a, seeds: seeds, nodes: map[string]*respDriver{}, named: map[string]time.Time{}}
+}
+
+func (d *clusterDriver) close() { d.hangUp(time.Now()) }
+
 // runClusterClient is a session whose reads must never go backwards, whichever nodes give them.
 func (a actor) runClusterClient(ctx context.Context, region cascade.Region) {
-	d := &clusterDriver{actor: a, nodes: map[string]*respDriver{}, named: map[string]time.Time{}}
-	defer func() { d.hangUp(time.Now()) }()
+	var seeds []string
 	for _, n := range a.nodes {
 		if n.Region == region {
-			d.seeds = append(d.seeds, n.RESP)
+			seeds = append(seeds, n.RESP)
 		}
 	}
+	d := a.newClusterDriver(seeds)
+	defer d.close()
 	c := a.newClient()
 	c.driver = d
 	routed := func(act func(context.Context)) func(context.Context) {
@@ -172,6 +179,10 @@ func (d *clusterDriver) at(ctx context.Context, op *history.Op, attempt func(*re
 		d.owners = nil
 	}
 	return err
+}
+
+func (d *clusterDriver) reach(ctx context.Context, op *history.Op) error {
+	return d.at(ctx, op, func(node *respDriver) error { return node.reach(ctx, op) })
 }
 
 func (d *clusterDriver) get(ctx context.Context, op *history.Op) error {

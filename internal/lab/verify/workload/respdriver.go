@@ -49,6 +49,14 @@ func (d *respDriver) connect(ctx context.Context) error {
 	return nil
 }
 
+func (d *respDriver) reach(ctx context.Context, op *history.Op) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	err := d.connect(ctx)
+	op.Node = d.node
+	return err
+}
+
 // chooseReads names the mode, since a node may have either as its default.
 func (d *respDriver) chooseReads(ctx context.Context, conn *respConn) error {
 	command := "READWRITE"
