@@ -9,6 +9,6 @@ whether or not it is marked as refilled. Only a new layout ended that claim. So 
 
 **Fix.** The node ends the claim durably before it gives up a copy.
 
-**What remains.** A crash between the emptying of the log and of the state leaves a slightly older copy that is not marked as refilled. The members that proved a later commit hold all that it had.
+A crash in the middle was [a bug of its own](crash-unmarks-a-given-up-copy.md).
 
 **Tests.** `TestASnapshotTakesTheRoomOfTheOldCopyIfItFitsOnlyThere`. The simulator's nodes never make that claim, so `TestGivingUp` covers only the protocol's part.

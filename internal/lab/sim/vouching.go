@@ -99,7 +99,7 @@ func (s *store) keepVisiting() {
 	}
 }
 
-// keepStanding records when a new or repaired disk has caught up, for as long as the process lives.
+// keepStanding records when a new or repaired disk has caught up, and the seats that an erasure waits for, for as long as the process lives.
 func (p *process) keepStanding() {
 	if !p.alive() {
 		return
@@ -109,6 +109,12 @@ func (p *process) keepStanding() {
 			if p.core.Proven() {
 				p.node.disk.caughtUp = p.core.Self().Boot
 			}
+		})
+	}
+	if !p.paused && p.alive() && p.core.AwaitsSeats() {
+		p.input(func() {
+			p.node.disk.seats = p.core.Seats()
+			p.core.SeatsSaved(p.node.disk.seats)
 		})
 	}
 }

@@ -30,6 +30,7 @@ type erasure struct {
 	id      shard.ID
 	emptyAt replica.Mark // Where the log was reset, until that is durable.
 	givenUp bool
+	marking bool // It waits for SeatsSaved.
 }
 
 // SetLayout takes a newer layout. The node starts a copy of each shard that is new
@@ -158,10 +159,34 @@ func (c *Core) FateOf(id shard.ID, next shard.Point) replica.Fate {
 
 // Preserved reports that a withdrawn copy holds nothing more that could be missed.
 func (c *Core) Preserved(id shard.ID) {
-	delete(c.seats, id)
+	e := &c.erasures[slices.IndexFunc(c.erasures, func(e erasure) bool { return e.id == id })]
 	c.seatsSettled = false
-	c.host.Log.Reset(id, shard.Point{})
-	c.erasures[slices.IndexFunc(c.erasures, func(e erasure) bool { return e.id == id })].emptyAt = c.host.Log.End()
+	if e.givenUp { // No layout shows that it was freed, so the mark must be durable before any of it goes.
+		c.seats[id], e.marking = shard.Seats{Last: c.seats[id].Last, Refilled: true}, true
+		return
+	}
+	delete(c.seats, id)
+	c.eraseLog(e)
+}
+
+// AwaitsSeats reports that an erasure waits for SeatsSaved.
+func (c *Core) AwaitsSeats() bool {
+	return slices.ContainsFunc(c.erasures, func(e erasure) bool { return e.marking })
+}
+
+// SeatsSaved reports that the last result of Seats is durable.
+func (c *Core) SeatsSaved(saved map[shard.ID]shard.Seats) {
+	for i := range c.erasures {
+		if e := &c.erasures[i]; e.marking && saved[e.id].Refilled {
+			e.marking = false
+			c.eraseLog(e)
+		}
+	}
+}
+
+func (c *Core) eraseLog(e *erasure) {
+	c.host.Log.Reset(e.id, shard.Point{})
+	e.emptyAt = c.host.Log.End()
 	c.host.Log.Sync()
 }
 
@@ -176,13 +201,12 @@ func (c *Core) eraseStates(synced replica.Mark) {
 
 // Erased reports the end of a Disposal.Erase.
 func (c *Core) Erased(id shard.ID) {
-	givenUp := slices.Contains(c.erasures, erasure{id: id, givenUp: true})
 	c.erasures = slices.DeleteFunc(c.erasures, func(e erasure) bool { return e.id == id })
 	if c.keeps(id) {
-		if givenUp {
-			c.seats[id] = shard.Seats{Refilled: true}
-		}
 		c.open(id)
+	} else {
+		delete(c.seats, id)
+		c.seatsSettled = false
 	}
 }
 

@@ -48,13 +48,16 @@ func (n *node) keepSeats(ctx context.Context) {
 				wait = catchUpPoll
 			}
 		})
+		var err error
 		if !maps.EqualFunc(now, saved, shard.Seats.Equal) {
-			if err := n.folder.SaveSeats(now); err != nil {
-				n.Logger.Warn("cannot save what a rebuild of the control store would need", "error", err)
-				wait = savePoll
-			} else {
-				saved = now
-			}
+			err = n.folder.SaveSeats(now)
+		}
+		if err != nil {
+			n.Logger.Warn("cannot save what a rebuild of the control store would need", "error", err)
+			wait = savePoll
+		} else {
+			saved = now
+			n.engine.step(func(c *core.Core) { c.SeatsSaved(saved) })
 		}
 		select {
 		case <-n.seats.changed:
