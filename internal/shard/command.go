@@ -49,6 +49,16 @@ func (c Command) Unpack(words [][]byte) (_ [][]byte, furtherKeys int, _ Dialect,
 // HasOneKey reports that there are no further keys.
 func (c Command) HasOneKey() bool { return len(c) > 1 && c[1] == 0 }
 
+// Name returns the command's name, in lower case.
+func (c Command) Name() []byte {
+	r := reader{rest: c}
+	r.number()
+	for keys := r.number(); keys > 0 && !r.failed; keys-- {
+		r.bytes()
+	}
+	return r.bytes()
+}
+
 // FurtherKeys yields the keys after the first.
 func (c Command) FurtherKeys() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {

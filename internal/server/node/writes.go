@@ -126,7 +126,7 @@ func (c *client) holdRows(req *wire.Request) *state.Hold {
 		hold = c.node.state.Hold(req.Shard, missing)
 		hold.FetchCached() // The heads may be the first to show that the device is needed.
 	}
-	if c.node.needsTrial(req) {
+	if c.needsTrial(req) {
 		if hold == nil {
 			hold = c.node.state.Hold(req.Shard, nil)
 		}
