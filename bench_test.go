@@ -30,7 +30,7 @@ type stopwatch struct {
 	redis  *redis.Client
 }
 
-// BenchmarkOperations gives the table in docs/client.md.
+// BenchmarkOperations times each kind of call, through the Go client and through RESP.
 func BenchmarkOperations(b *testing.B) {
 	cluster := devclustertest.Start(b, devcluster.Options{Nodes: 5, Shards: 16})
 	follower := cluster.Nodes[4]

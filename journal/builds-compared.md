@@ -94,8 +94,8 @@ From `bf39e06` to `faa3e80`, no cost stands out by that method. Later changes we
 | The same, worst | 115, 104, 100 | 48, 41, 41 |
 | Write gap after it is paused, p50 | 769, 776, 809 | 745, 753, 791 |
 
-From `27369d8` on, writes pass through a forwarder, and a new primary recruits a third member before it commits. The tables below, and those on
-[Failures](../docs/failures.md) that name `01cf9ad`, were measured before both changes. [Overload](../docs/overload.md#a-crowd-of-clients) has the figures for many thin clients.
+From `27369d8` on, writes pass through a forwarder, and a new primary recruits a third member before it commits. The tables below, and the
+[drills](figures-of-earlier-builds.md#drills) that name `01cf9ad`, were measured before both changes. [A later run](figures-of-earlier-builds.md#a-crowd-of-clients) has the figures for many thin clients.
 
 ## The slice beside the baseline
 

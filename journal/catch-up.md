@@ -1,7 +1,7 @@
 # Catching up without slowing anyone
 
 Figures are from the slice in six emulated regions, on 18 vCPUs of a 32-vCPU AMD EPYC virtual machine, with one region cut off
-for 60 s. Current ones are in `docs/failures.md`.
+for 60 s. [Later drills](figures-of-earlier-builds.md#a-follower) have newer ones.
 
 ## Problem
 

@@ -2,6 +2,36 @@
 
 These runs checked the promises on builds that have since been replaced. [The manual](../docs/guarantees.md#the-latest-runs) has the latest.
 
+## On separate machines, under a crowd
+
+This run **broke the 10 s of P5 in 9 of 19 faults.** It was of a build after `7647529` whose changes to forwarders, links and flushes were not kept. It lasted 21 minutes on 24 machines of two cores in six regions. It had 63 nodes, 86 shards,
+five control members, TLS, real delay and 0.1% packet loss. Every other check held on 2,260,845 operations, and none of the 207 million answers that `cascade bench` checked was wrong.
+
+For the first 10 minutes, 2,000 clients sent 4,200 writes/s and 315,000 reads/s, and the median machine used 86 to 89% of its processors.
+For the last 10, a few clients sent the same writes and 20,000 reads/s. The table gives the longest write gap in any shard, for each time that a fault was caused.
+
+| Fault | Under the crowd | Under the lighter load |
+|---|---|---|
+| Every server and control member lost power | **35.2 s** | **14.8 s, 15.0 s** |
+| A whole sync set lost power | **20.2 s** | **12.8 s** |
+| Two members lost their disks, and the third lost power | | **11.7 s** |
+| A region with members could send, and heard nothing for 18 s | **30.3 s** | 4.9 s, 6.7 s |
+| A region with members heard, and could not send for 15 s | **16.6 s** | |
+| The two regions that held the members were cut from each other for 15 s | **17.8 s** | |
+| A region with members was cut off for 15 s | | 4.6 s |
+| A primary's machine was destroyed, and later replaced by an empty one | 10.0 s | |
+| A primary's machine paused, while a secondary's disk hung and a control member lost power | 9.3 s | |
+| A region of followers lost power | 6.6 s | |
+| A primary's machine lost power | 3.2 s | |
+| A primary's disk hung | 2.5 s | |
+| A primary's wall clock stepped ahead by 2 hours, or back by 30 minutes | Under 1.5 s, 2.4 s | |
+
+A gap includes the 1 to 4 s until the processes were started again. Most of a recorder's writes give up after 1.5 s, so a gap also covers time in which writes were slower than that.
+`cascade bench` waits longer, and its longest gaps were 24.9 s and 12.0 s. Of its reads, 92% and 96% were answered within a second.
+
+In one more run under the crowd, the cluster did not recover from a full power loss until the load ended, after 47 s.
+[The fifth run](real-machines.md#the-fifth-run) has the commands, and what is known of the causes.
+
 ## On separate machines, under a light load
 
 This run is of `01cf9ad`. 63 nodes and 86 shards ran on 18 machines in six regions, with five control members, TLS, real delay and 0.1% packet loss. The load was

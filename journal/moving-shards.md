@@ -77,7 +77,7 @@ node six hours for a group's 86 GB. So 16 MiB/s became the default.
 
 Write p99 during those two doublings was 54 and 16 ms. A quiet node runs on one processor, and the donor is a secondary, so commits
 could wait behind the chunks that it read. With a processor for each snapshot (3ce3fe5) it was 8.7 ms. Other work on those
-cores varied, so this does not isolate the cause. [The docs](../docs/resizing.md#measured) have today's runs.
+cores varied, so this does not isolate the cause. [Later runs](figures-of-earlier-builds.md#doubling-and-restarting) have more.
 
 At 16 MiB/s write p99 rose by 73 to 99% on one machine, so the default went back to 4 MiB/s. It then rose by 32, 52 and 42%.
 

@@ -1,7 +1,7 @@
 # Timing every operation, and the order of a pipeline
 
-`BenchmarkOperations` times each operation through the Go client and RESP on a five-node cluster. The present table is
-in `docs/client.md`. The machine was shared (load average 40 to 65) and a figure varied twofold between runs, so only
+`BenchmarkOperations` times each operation through the Go client and RESP on a five-node cluster. Its table is
+in [Figures of earlier builds](figures-of-earlier-builds.md#each-operation). The machine was shared (load average 40 to 65) and a figure varied twofold between runs, so only
 larger gaps were chased. A gap here is an operation that costs far more than a neighbour that moves the same bytes.
 
 | Gap, worst first | Neighbour | Before | After |

@@ -197,7 +197,7 @@ copy in the client's own region. The budget for retries is the likely cause, whi
 
 ## The fifth run
 
-Both runs below were of unreleased builds that came after `7647529`, and whose changes to forwarders, links and flushes were not kept. The cluster had 24 machines of two cores. The figures are in `docs/guarantees.md`. It was the first run with faults under the
+Both runs below were of unreleased builds that came after `7647529`, and whose changes to forwarders, links and flushes were not kept. The cluster had 24 machines of two cores. The figures are in [Checks of earlier builds](checks-of-earlier-builds.md#on-separate-machines-under-a-crowd). It was the first run with faults under the
 crowd at its peak, and the first on machines of two cores. So it cannot say how much of the difference from the fourth run is the code's.
 
     cascade bench --slice --workload murmur --keys 6000 --clients 2000 ...               # the first 10 minutes, in six regions

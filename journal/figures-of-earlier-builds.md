@@ -1,0 +1,334 @@
+# Figures of earlier builds
+
+The manual gives the figures of the present design. These were taken on builds that have since been replaced, and most have not been taken again.
+Each names its build and its method. [Checks of earlier builds](checks-of-earlier-builds.md) has the runs that tested the promises.
+
+## Drills
+
+These are from a 32-vCPU AMD EPYC virtual machine on a shared host. Unless a row says otherwise, the cluster is
+the slice: 63 nodes, 86 shards, 4,200 writes/s and 315,000 reads/s. Delay between regions, cuts and slow disks were
+emulated. Runs had 15 to 18 of its vCPUs, and the others were busy. No completed run found a wrong
+answer, an alarm or a crash. [The first drills](failure-timing.md) are older still.
+
+### A member, in one region
+
+Times are the median and the worst. At that commit a new primary did not wait for a third member, so [today's gap is longer](../docs/performance.md#failover-in-one-region).
+
+```sh
+cascade bench --slice --keys 100000 --faults N --fault-hold 1s --fault NAME,NAME,...
+```
+
+| Fault | N | Commit | Target | Write gap, ms | Out of role, ms | Three members, ms |
+|---|---|---|---|---|---|---|
+| `kill-primary` | 20 | `01cf9ad` | gap 250 ms | 48, 59 | 50, 57 | 128, 186 |
+| `terminate-primary` | 20 | `01cf9ad` | gap 50 ms, none failed | 20, 33 | 25, 45 | 120, 163 |
+| `pause-primary` | 20 | `01cf9ad` | gap 2 s | 743, 823 | 699, 752 | 787, 844 |
+| `cut-primary` | 20 | `01cf9ad` | gap 2 s | 735, 794 | 710, 762 | 791, 894 |
+| `slow-secondary` | 20 | `01cf9ad` | out in 3 s, three in 2 s more | 204, 302 | 1,075, 1,104 | 1,128, 1,510 |
+| `slow-primary-disk` | 20 | `01cf9ad` | the same | 208, 307 | 1,076, 1,106 | 1,179, 1,207 |
+
+- No read failed or was refused, no snapshot was sent, and no follower with a healthy parent left it. 62 writes failed, all while a primary's disk was slow.
+- After a slow disk was replaced, write p99 was 8 ms at the median, and 15 ms at worst.
+- A killed primary was fresh again 0.6 s after its restart at the median, and 0.8 s at worst.
+
+### A member, in six regions
+
+```sh
+cascade bench --slice --keys 100000 --wan deploy/regions.json --fault NAME --faults N
+```
+
+| Fault | N | Commit | Target | Write gap, ms | Out of role, ms | Three members, ms | Refused reads |
+|---|---|---|---|---|---|---|---|
+| `lose-region` | 8 | `01cf9ad` | gap 4 s | 2,168, 2,492 | 1,967, 2,251 | 2,375, 2,877 | 171,411 |
+| `pause-primary`, held 1 s | 10 | `01cf9ad` | gap 2 s | 868, 931 | 857, 876 | 945, 962 | 0 |
+| `cut-primary`, held 1 s | 10 | `01cf9ad` | gap 2 s | 866, 932 | 858, 941 | 947, 1,096 | 0 |
+
+- No request failed, no snapshot was sent, and no follower with a healthy parent moved.
+- A refused read is tried again. During a region's loss, read p99.9 was 184 ms at the median and 477 ms at worst.
+
+### Only empty nodes
+
+With 1 GB in 16 shards and four of five nodes wiped, the last shard took writes 3.8 s after they restarted, in both of two runs at `79cc23f`, over loopback on a busy machine.
+At that speed the 10 s of P5 cover about 2.5 GB a node. That run waited for one new copy, and on four hosts or more a shard now waits for two.
+
+### A follower
+
+```sh
+cascade bench --slice --keys 100000 --fanout 7 --fault NAME --faults N                        # one region
+cascade bench --slice --keys 100000 --wan deploy/regions.json --fault NAME --faults N   # six
+```
+
+These runs are from before followers had standbys. Times are in ms, one for each fault. Those beneath a stalled parent should lag at most 1 s, and receive at most 1.2 times a healthy
+follower's bytes. Where every follower is beneath it, those that kept their parents stand in for healthy ones.
+The load generator's own lateness is part of every latency, so give a
+drill its processors to itself, and check `send_delay` in `--json`.
+
+| Fault | Regions | Commit | Followers beneath | Their worst excess lag | Moved, all its own children | Bytes |
+|---|---|---|---|---|---|---|
+| `stall-head` | 1 | `01cf9ad` | 59, 59, 59 | 422, 482, 546 | 6, 7, 7 | 1.00 |
+| `slow-parent` | 1 | `01cf9ad` | 59, 59, 58 | 470, 471, 379 | 7, 7, 13 | 1.04 |
+| `stall-head` | 6 | `01cf9ad` | 10, 10 | 400, 481 | 8, 8 | 1.00 |
+
+| Fault | Regions | Commit | Read p99.9 | All fresh after healing | Bytes |
+|---|---|---|---|---|---|
+| `kill-follower`, 1 s | 1 | `01cf9ad` | median 4.0, worst 11 (target 50) | 1,049, 995, 1,072 | 1.91 |
+| `pause-follower`, 7 s | 1 | `01cf9ad` | median 2.4, worst 2.8 | 257, 239, 236 | 1.00 |
+| `cut-region`, 60 s | 6 | `01cf9ad` | 1.9, 2.1 | 7,302, 7,919 (target 10 s) | 1.00 |
+
+- No request failed, no follower beneath a victim refused a read, and no snapshot was sent. Only a victim's own children moved.
+- A cut region's backlog crossed the long link once: 1.00 times the stream. Around a head's stall, its region took up to 1.97 times the
+  stream from outside, since the head fetches its own backlog afterwards.
+- The rest of the cluster should slow by at most 20% when a region is cut off:
+
+| p99 in ms, for the two cuts | Before | During | On healing |
+|---|---|---|---|
+| Writes | 73, 69 | 69, 69 | 72, 71 |
+| Other regions' lag | 110, 77 | 110, 77 | 110, 78 |
+
+Healing needs spare processors. In four cuts on a busy machine, two each at `c6c4103` and `ab4c9e7`, it took 7.8 to 9.6 s, and write p99 meanwhile
+was 93, 260, 512 and 108 ms. During those cuts it was 71 to 99 ms.
+
+### Starved machines
+
+Twice at `a6e2385`, 63 nodes on four shared vCPUs were each stopped with `SIGSTOP` about every 0.7 s, for up to 0.7 s, under 2,000 writes/s.
+Followers left a parent 38 and 44 times in the first 10 s, and 8 and 9 times in the next 30 s. No sync set changed.
+
+### Small clusters
+
+On a busy machine at commit `a89c151`, five times each:
+
+```sh
+cascade bench --nodes 12 --shards 86 --writes 2000 --reads 20000 --keys 10000 \
+  --fault pause-follower,cut-follower,kill-follower --faults 5 --fault-hold 10s
+```
+
+No read failed or was too stale. Read p99.9 over the ten seconds was at worst 12.0, 6.6 and 7.2 ms. The victim received at
+most 1.00, 1.46 and 1.06 times a healthy follower's bytes.
+
+## Overload
+
+On a 32-vCPU AMD EPYC VM whose processors and disk were shared with other work (load average 25 to 60). A single figure is one run.
+Rates vary by up to a factor of two between runs. Figures that name no commit are from before release `7647529`. `STRAIN` stands for `go test -tags faults ./internal/lab/strain -v`.
+
+### A crowd of clients
+
+These ran on an idle machine with emulated delay and loss, and not on separate machines. Times are in milliseconds.
+
+```sh
+cascade bench --slice --workload murmur --keys 6000 --reads 100000 --clients N --secure --wan deploy/regions.json --warmup 10s --duration 12s
+```
+
+| At `b981b68` | 20 clients | 2,000 clients |
+|---|---|---|
+| The members' cores | 1.50, 1.46, 1.47 | 1.46, 1.51, 1.43 |
+| Excess lag p99 | 3.2, 2.8, 3.8 | 3.5, 3.8, 2.5 |
+| Read p99 | 2.2, 2.2, 2.6 | 3.1, 3.3, 2.6 |
+| Write p99 beyond its round trips | 15.1, 15.6, 17.9 | 16.5, 16.0, 18.1 |
+
+No request failed. The load does not count as held, because writes may take only 10 ms beyond their round trips.
+With five times the writes for 20 s (`--burst-at 3s --burst-for 20s --burst-writes 16800`, at `27369d8`), 19,900, 20,900 and 20,900 writes a second
+were answered. None failed and no sync set changed, but latency was over the limits until 7, 4 and 3 s after the burst.
+
+Two tests hold 24 nodes to two cores, under 2,000 writes/s and 2,000 reads/s from 300 clients. They require that 99% of requests are answered within a
+second again, 5 s after a stop. Two cores [are not always enough](bugs/crowd-on-scant-processors.md), so both are marked as expected to fail. A third test stops the primary on four cores, and must pass. Run them with `go test -tags faults ./internal/lab/strain -run Crowd -v`.
+
+| Stop | Result |
+|---|---|
+| The primary, for 2 s | All were answered in time, in three runs at `b981b68`. |
+| All three members, for 7 s | All were answered in time, in five runs on a shared machine. It stays marked as a [known bug](bugs/k34-crowd-after-members-stop.md) for slower ones. |
+
+After a power loss, 24 nodes on three processors took writes again in 8.4, 9.5 and 8.5 s, and served 99% of 2,000 clients' requests within a second after 10, 11 and 10 s. Each client cost two handshakes.
+The processors were about 80% busy before, with 1,000 writes/s and 3,000 reads/s under TLS, on a shared machine. [The journal](the-line.md) has the method.
+
+### Five times the peak, through the Go client
+
+Five nodes of 256 MiB on one core, 16 clients, 200-byte values. The peak is that of 4,096 requests in flight.
+One run of `STRAIN -run GoClient -cpus 0 -flood-for 10s` at `01cf9ad`:
+
+| Load | Peak/s | Offered/s | Answered/s | Most resident | Normal after | Lag p99 | Failovers |
+|---|---|---|---|---|---|---|---|
+| Writes | 24,000 | 122,000 | 26,000 | 145 MB | 0.3 s | 84 ms | 0 |
+| Reads | 365,000 | 1,712,000 | 1,030,000 | 164 MB | 0.3 s | 59 ms | 0 |
+| 10% writes | 211,000 | 1,056,000 | 414,000 | 191 MB | 0.3 s | 83 ms | 0 |
+
+The clients did not fill the core at that peak of reads. Alone on the machine at `f6ec196`, it was 710,000, and 598,000 were answered of 3,214,000.
+Clients that share the nodes' processors take time from them, so less is then answered.
+
+### Through RESP
+
+The same nodes on one core, with every connection on the primary and 100,000 keys. The flood is 1,000
+connections with 256 commands in flight each. The peak is the better of 32 connections with 256, and 256 with 32.
+Three runs, in which every `GET` was a quick one, of `STRAIN -run RESP -cpus 0 -flood-for 8s` at `01cf9ad`, in thousands answered a second:
+
+| Load | Peak | Flood | Share, % | Most resident |
+|---|---|---|---|---|
+| `SET` | 14.2, 11.6, 18.3 | 16.5, 14.7, 19.7 | 116, 127, 107 | 188 MB |
+| `GET` | 1,274, 1,110, 1,632 | 1,043, 1,227, 1,797 | 82, 111, 110 | 200 MB |
+| 10% `SET` | 84, 85, 181 | 108, 86, 223 | 129, 101, 123 | 206 MB |
+| `SET` after `CS.ORDER SHARD` | 34.9, 32.5, 44.0 | 21.8, 24.7, 13.8 | 62, 76, 31 | 212 MB |
+| 10% `SET` after `CS.ORDER SHARD` | 77, 96, 72 | 83, 76, 85 | 109, 80, 119 | 230 MB |
+
+**After `CS.ORDER SHARD` the aim of 80% is missed.** In nine runs with `-flood-for 30s -flood-order SHARD`, `SET`s kept 48 to 104% of their peak, with a median of 81, and the
+mixed load 75 to 104%. An ordered pipeline has one write in flight, so a crowd slows itself. There was no failover, and another client's writes had a p99 of at most 113 ms in the three runs.
+
+### Slow clients
+
+With 500 clients that read or send 1 MiB values slowly, a node of 256 MiB had at most 157 MiB resident, 230 with full caches, and 191 on the Go client's port. Another Redis client
+wrote and read such a value in a median of 61 to 69 ms, and in up to 2.6 s while the crowd arrived. `STRAIN -run Slow`
+
+### One hot shard
+
+| Case | The hot shard | Its neighbours' lag |
+|---|---|---|
+| Two cores: `cascade bench --addr A --writes 2000 --burst-writes 300000 --burst-for 10s --hot-shard` | 93,000 writes/s of the 156,000 that the generator could offer; normal 1 s after the end | p99 130 ms, no read refused |
+| 80 MB/s, with 300 ms added to the followers' fsyncs: `STRAIN -run Hot`, four runs | Slowed to 29, 24, 27 and 23 MB/s, with no snapshot; normal 2, 1, 0 and 0 s after the end, the disks still slow | p99 451, 254, 105 and 97 ms, no read refused |
+
+### Rebuilding
+
+Sixteen shards of 1,000-byte values, half random, under 1,000 writes/s and 1,000 reads/s. No request failed, and each
+node received the data 1.04 times. `STRAIN -run TestRebuild -data-mb 5000`, and `-data-mb 1000 -followers 6`.
+The 5 GB rows are one run at `01cf9ad`, in which no node of 768 MiB had more than 567 MB resident.
+
+| | |
+|---|---|
+| One wiped node, 5 GB | 25 s, 199 MB/s |
+| Two at once, 5 GB | 31 s, 159 MB/s each |
+| The same, the child started 3 s before its parent | 29 s |
+| Six at once, 1 GB | 15 s, 67 MB/s each; write p99 51 ms meanwhile |
+| Killed midway | It keeps its finished shards, and starts the unfinished ones again |
+| Its donor killed, 5 GB | It fetches the last 12 shards from other nodes in 11 s |
+| From a kill and restart until fresh, 5 GB | 0.2 s |
+
+### Stalls and damage
+
+`STRAIN -run 'Child|Tree|Diverged|Stall'`
+
+| | |
+|---|---|
+| A child is paused, or pings and reads no feed, while 220 MB are written | Its parent goes from 74 to 76 MB, or 78 to 79. No sibling moves. The child is fresh 2 s after it reads again. |
+| With the control store down, a parent is killed, or paused | Its child has a new parent in 1 ms, or 0.4 s. No request fails. |
+| Every member's syncs take 150 ms more for 2 s, under 1,000 writes/s | Writes take up to 341 ms, and none is shed. |
+| A follower's log contradicts its parent's | At the shard's next write it raises the alarm, refuses that shard's reads, and installs a snapshot. |
+
+### Small and idle nodes
+
+| | |
+|---|---|
+| 1.4 GB of data on nodes of 256 MiB, with the page cache [held to the rest](small-memory.md): `cascade bench --nodes 4 --shards 86 --memory 256MiB --workload murmur --keys 360000 --writes 4200 --reads 5250 --duration 25s`, four runs | Read p99 2.8, 4.6, 6.4 and 6.4 ms. At most 247 MiB resident, the bulk load included. 1.1 to 1.4 cores, against 0.9 to 1.0 with a tenth of the data. |
+| An idle node with 86 shards, five nodes for five minutes | 19 to 22 MB resident on average, and 28 at most. 10 to 12 MB are its own, and the rest is the shared executable. 0.5 to 0.9% of a core. |
+
+## Doubling and restarting
+
+The aim is that a doubling fails no request, and raises p99 by at most half. The load is Plain: a million keys in 86 shards,
+4,200 writes/s, and 5,000 reads/s for each of the first nodes. Every answer is checked. Each row is one run, from before release `7647529`.
+
+```sh
+go test ./internal/lab/bench/drill -run - -bench 'Doubling$/nodes=21|RollingRestart' -benchtime 1x -timeout 30m   # -drill.rate 16
+go test ./internal/lab/bench/drill -run - -bench DoublingByHand -benchtime 1x -drill.addr HOST:PORT -drill.credentials DIR   # then start the new nodes
+```
+
+"Apart" is one AMD EPYC VM of 2 vCPUs for each node and one of 6 for the load, with TLS. Tunnels join them, which use the nodes'
+processors and add about 2 ms to a round trip. "Together" is one such VM of 32 vCPUs with one disk.
+
+| Change | Machines | Takes | Failed | Read p99 in ms: before, during, after | Write p99 in ms | Its rise |
+|---|---|---|---|---|---|---|
+| From 10 nodes to 20, with `--rate 4MiB` | Apart | 61 s | 0 | 4.89, 5.06, 5.04 | 7.98, 10.0, 8.75 | 26% |
+| | | 62 s | 0 | 5.24, 5.39, 5.46 | 8.41, 10.5, 9.03 | 25% |
+| | | 62 s | 0 | 5.41, 5.97, 5.48 | 8.18, 9.46, 8.88 | 16% |
+| The same with `--rate 16MiB` | Apart | 41 s | 0 | 4.98, 5.29, 5.35 | 8.11, 10.0, 9.45 | 23% |
+| | | 41 s | 0 | 5.75, 7.50, 7.29 | 8.63, 11.6, 10.4 | 34% |
+| | | 26 s, perhaps cut short | 0 | 5.20, 5.69, 5.61 | 8.58, 11.4, 9.74 | 33% |
+| From 21 nodes to 42, at the default | Together | 48 s | 0 | 1.32, 1.46, 1.29 | 4.64, 6.90, 5.01 | 49% |
+| | | 53 s | 0 | 1.30, 1.33, 1.26 | 4.48, 5.52, 4.62 | 23% |
+| | | 52 s | 0 | 1.35, 1.38, 1.32 | 4.81, 5.92, 4.92 | 23% |
+| The same with `--rate 16MiB` | Together | 43 s | 0 | 1.30, 1.30, 1.24 | 4.47, 5.97, 4.58 | 34% |
+| | On 18 cores | 44 s | 0 | 1.34, 7.29, 1.41 | 4.69, 15.7, 5.61 | 235% |
+| Restarting 3 nodes | On 18 cores | 2 s | 0 | 1.18, 1.33, 1.30 | 4.42, 6.06, 4.88 | |
+| Restarting 63 nodes | On 18 cores | 39 s | 0 | 1.43, 4.89, 4.42 | 17.3, 10.9, 10.5 | |
+
+Shards this small are copied faster than they switch at 16MiB, so that rate is not sustained here. Doubling has not been timed across regions.
+
+Doubling needs spare processors and disk. From 9 nodes to 18 on 8 vCPUs at 4MiB, write p99 went from 5.58 and 5.15 ms to 8.97 and 9.10, and
+126 nodes fill the machine of 32. In one run from 21 nodes, other programs wrote 1 GB/s to the disk and syncs took seconds. Then 9,927 writes were refused as overloaded.
+
+## Each operation
+
+Milliseconds for one call at a time: the median, or the mean for removals. Rows have 100 bytes unless a size is given.
+The cluster has five nodes and 16 shards on loopback, and both clients use the same follower. It ran before release `7647529`, on 12 cores of a
+shared 32-core AMD EPYC with a load average near 45, where the same figure varies twofold between runs. The RESP column leaves out the
+[ping to a neighbour](../docs/redis.md#quicker-reads-with-readonly) that a quick read waits for, which adds about 0.25 ms on such a machine.
+
+```sh
+go test -run '^$' -bench Operations -benchtime 500ms .
+```
+
+| Operation | Go client | RESP, with go-redis and `READONLY` |
+|---|---|---|
+| Get: 1 B, 1 KiB, 64 KiB, 1 MiB | 0.10, 0.12, 0.24, 2.4 | 0.10, 0.12, 0.20, 1.3 |
+| Get at age 0 | 0.86 | 0.95 |
+| Put: 1 B, 1 KiB, 64 KiB, 1 MiB | 0.86, 1.4, 2.1, 12 | 1.3, 1.8, 3.2, 12 |
+| Put, then get it; put, then take it from the feed | 1.8, 2.0 | 1.9, 1.9 |
+| Delete, increment, compare-and-set, expire | 0.97, 0.90, 1.5, 1.5 | 1.2, 1.6, 1.9, 1.5 |
+| A condition that fails | 0.47 | 2.0 |
+| Multi-get in one shard: 1, 10, 1,000 keys | 0.10, 0.10, 1.4 | 0.05, 0.04, 0.78 |
+| The same over all shards | 0.10, 0.09, 1.4 | 0.05, 0.06, 1.2 |
+| Batch: 1, 10, 1,000 keys | 1.7, 1.7, 5.1 | 1.2, 2.4, 4.5 |
+| The same with a condition on each | 1.2, 1.7, 5.4 | 1.7, 2.5, 6.5 |
+| Scan: 10, 1,000, 100,000 rows | 0.11, 0.76, 78 | 0.08, 0.62, 64 |
+| Scan backward: 10, 1,000 rows | 0.12, 0.57 | 0.11, 0.57 |
+| Feed: 100,000 changes | 83 | 119 |
+| Delete a tag of 10, 100,000 rows, until a scan finds none | 2.3, 17 | 3.4, 53 |
+| 8, 1,000 gets in flight | 0.12, 3.0 | 0.10, 1.1 |
+| 8, 1,000 puts in flight, over all shards | 0.83, 4.8 | 7.0, 990 |
+| The same with `CS.SET` | | 6.2, 890 |
+
+When 10 or 100,000 keys of one shard expire at once, the last is gone 40 or 685 ms after the last put. A RESP
+pipeline [keeps its order across shards](../docs/redis.md#pipelines), and pays a commit for each change of shard.
+
+## Cluster clients
+
+These figures are from `d7ba5e5`, when replica reads did not yet wait for the primary, and every command to another node than the owner got `MOVED`.
+
+Each client wrote and read back keys of every shard while the cluster doubled, and then an owner was killed. No request failed during the moves.
+The pauses include a pass of 64 commands, which took about 0.25 s on a busy 32-vCPU machine. The figures span three runs, with and without replica reads, of
+`go test -tags compat ./internal/server/resp -run ClusterClientsOutlive -v`.
+
+| Client | Failed requests after the kill | Longest pause |
+|---|---|---|
+| redis-py 4.3 and 7.4 | 0 to 2 | 1.3 s |
+| ioredis 6.2 | 0 | 0.4 s |
+| go-redis 9.24 | 0 or 1 | 0.6 s if none fails. It can use up its attempts on the dead node before it has the new owners. |
+| node-redis 6.4 | 2 or 3 | 6.3 s. It waits 5 s before it asks for new owners, unless you lower `topologyRefreshOnReconnectionAttemptStrategy`. |
+
+These are medians in milliseconds for one ioredis client with TLS, in six emulated regions (one run). It sent 20 `SET`s and 20 `GET`s a second to random keys, without waiting for the replies.
+
+| Client's region | A lone `SET` | Cluster client: `SET`, `GET` | Standalone, after `CS.ORDER SHARD` | Standalone, in the [default order](../docs/redis.md#pipelines) |
+|---|---|---|---|---|
+| The primaries' | 69 | 102, 106 | 105, 107 | 3,500 and growing |
+| The farthest | 284 | 506, 509 | 516, 502 | 22,000 and growing |
+
+## Large jobs on the state
+
+These figures are from `98dd886`, with three nodes on a shared and very busy 32-vCPU AMD EPYC VM, so the times are rough. Cold means 400,000 rows in 4 shards,
+160 MiB of `--memory`, and 1 ms added to each random read. The last column is the longest put and get of another client, in a shard of the job.
+
+| Job | Result | Another client |
+|---|---|---|
+| 100,000 cold keys expire together | All are gone in 7.5 s. | 24 ms |
+| A million keys of one shard expire in memory | All are gone in 6 s. | 76 ms |
+| 4,200 cold writes a second with a lifetime | They take the same CPU as plain writes. | 65 ms |
+| 20,000 cold conditional writes a second | The median is 9 ms, and the p99 37 ms. | 37 ms |
+| One delete of 1,000 cold rows | It takes 66 ms. | 8 ms |
+| A scan past a million deleted rows in memory | It takes about 1 ms. | 6 ms |
+| 20,000 watched tags and 4,200 writes a second | The writes' p99 is 9 ms. | 17 ms |
+
+```sh
+go test ./internal/server/node -run '^$' -bench 'Cold|Expiry|ScanPast|TagWatchers' -benchtime 1x
+```
+
+## Imports and restores
+
+An import of a million rows with 200-byte values took 3.5 to 4.6 s, and their export 1.1 to 1.3 s. Those are three runs at `13a3fee`, with three nodes on 12 cores of a busy AMD EPYC VM.
+
+Before its first row, a restore gives the shards
+their new positions. That took 3 s for 86 shards on six nodes, and 8 s for 256. At `5e34fef`, with six nodes on three cores, a small restore took 13 s into 256 shards and 192 s into 2,048.
