@@ -153,7 +153,7 @@ func (c *Client) memberParticipants(ctx context.Context) ([]participant, error) 
 
 func (c *Client) askLevels(ctx context.Context, m MemberInfo) participant {
 	p := participant{Holdout: wire.Holdout{Member: m.Name}, silent: true}
-	one, err := Dial(Options{Endpoints: []string{m.Listen}, Dialer: c.options.Dialer, Credentials: c.options.Credentials})
+	one, err := c.dialMember(m)
 	if err != nil {
 		return p // It has never started.
 	}

@@ -101,9 +101,14 @@ func (c *Client) Probe(ctx context.Context) ([]MemberInfo, error) {
 	return members, err
 }
 
+// dialMember returns a client that calls only one member.
+func (c *Client) dialMember(m MemberInfo) (*Client, error) {
+	return Dial(Options{Endpoints: []string{m.Listen}, Dialer: c.options.Dialer, Credentials: c.options.Credentials})
+}
+
 // answers asks a voter for a read, which one that is cut off or has a hung disk cannot serve.
 func (c *Client) answers(ctx context.Context, m MemberInfo) bool {
-	one, err := Dial(Options{Endpoints: []string{m.Listen}, Dialer: c.options.Dialer, Credentials: c.options.Credentials})
+	one, err := c.dialMember(m)
 	if err != nil {
 		return false // It has never started.
 	}
