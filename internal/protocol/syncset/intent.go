@@ -1,6 +1,7 @@
 package syncset
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -148,9 +149,20 @@ func (s *Set) swapIfWitnessed() {
 		return // The primary has answered since the last tick, and the next one gives the takeover up.
 	}
 	if d, config := &s.declaration, s.copy.Config(); s.proposing() && !s.outdated() && s.witnessed() && !s.rewound() {
+		if !ledBy(s.proposal, s.host.Self.Node) {
+			// Only a bug gets here. A crash keeps the folder's word for its log, which Host.Fail would give up.
+			panic(fmt.Sprintf("S1: %s proposes %v for shard %d", s.host.Self.Node, s.proposal, s.copy.ID))
+		}
 		d.pending, d.sent, d.next = false, config.Epoch, d.holders
 		s.host.Control.Swap(s.proposedConfig())
 	}
+}
+
+// ledBy reports that members start with a node, and are each on a node of their own.
+func ledBy(members []shard.Member, node shard.NodeID) bool {
+	nodes := shard.Nodes(members)
+	slices.Sort(nodes)
+	return members[0].Node == node && len(slices.Compact(nodes)) == len(members)
 }
 
 // unwitnessed reports that a swap has waited for its witnesses for long.
