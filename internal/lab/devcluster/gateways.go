@@ -82,11 +82,3 @@ func (c *Cluster) seedsIn(region shard.Region) []string {
 	}
 	return slices.Concat(near[:min(len(near), maxSeeds)], far[:min(len(far), maxSeeds)])
 }
-
-// GatewayIn returns the first gateway of a region, or nil.
-func (c *Cluster) GatewayIn(region shard.Region) *Gateway {
-	if i := slices.IndexFunc(c.Gateways, func(g *Gateway) bool { return g.Region == region }); i >= 0 {
-		return c.Gateways[i]
-	}
-	return nil
-}
