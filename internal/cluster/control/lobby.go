@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -82,7 +81,7 @@ func openLobby(c *embed.Config, mayFound bool) (*lobby, error) {
 }
 
 func (l *lobby) close() {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), lobbyCloseWait)
 	defer cancel()
 	_ = l.server.Shutdown(ctx)
 	_ = l.listener.Close() // Serve may not have taken it yet.

@@ -266,3 +266,9 @@ const (
 	minRetry    = 25 * time.Millisecond
 	maxRetry    = time.Second
 )
+
+// For lobby.go.
+const (
+	// lobbyCloseWait lets a closing lobby finish the answers that it has begun.
+	lobbyCloseWait = time.Second
+)

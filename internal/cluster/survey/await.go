@@ -12,7 +12,6 @@ import (
 // Await surveys a cluster under its newest layout until done reports true. The
 // pauses grow with the cluster, since every node is asked.
 func Await(ctx context.Context, router *route.Router, newest func(context.Context) (*placement.Layout, error), done func(Progress) bool) error {
-	const leastPause, pausePerNode = 250 * time.Millisecond, 3 * time.Millisecond
 	for {
 		if layout, err := newest(ctx); err == nil { // The planner goes on once its store is back.
 			router.SetLayout(layout)

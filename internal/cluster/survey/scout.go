@@ -198,7 +198,7 @@ func (s *Scout) takeTraffic(seen *sighting, totals wire.Traffic) {
 		seen.traffic = wire.Traffic{} // It restarted.
 	}
 	period := totals.Period - seen.traffic.Period
-	if period < time.Second {
+	if period < minRatePeriod {
 		return
 	}
 	seen.rates = map[shard.ID]float64{}

@@ -22,6 +22,8 @@ const (
 	loadMemory = 10 * time.Minute
 	// copyPace stretches a sweep for each copy of a node, since its answer takes a look at all of them.
 	copyPace = time.Millisecond
+	// minRatePeriod is the shortest time over which totals are turned into rates.
+	minRatePeriod = time.Second
 )
 
 // For stale.go.
@@ -34,4 +36,10 @@ const (
 const (
 	// Timeout is how long one near node has to connect and answer.
 	Timeout = 1200 * time.Millisecond
+)
+
+// For await.go.
+const (
+	// The pause between two surveys grows with the cluster.
+	leastPause, pausePerNode = 250 * time.Millisecond, 3 * time.Millisecond
 )

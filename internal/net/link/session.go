@@ -49,7 +49,7 @@ var defaultTuning = tuning{
 		wire.Bulk:    {stripes: 4, copies: 1, largeCopies: 1},
 	},
 	farStart:     shape{stripes: 1, copies: 2, largeCopies: 2},
-	idleAfter:    45 * time.Second,
+	idleAfter:    laneIdleAfter,
 	helloTimeout: handshakeTimeout,
 	speaks:       wire.Spoken(),
 }

@@ -74,3 +74,9 @@ const (
 	// trailFor is how long copies wait for a later frame, before they go alone.
 	trailFor = 16 * time.Millisecond
 )
+
+// For session.go.
+const (
+	// laneIdleAfter is how long a lane stays open unused.
+	laneIdleAfter = 45 * time.Second
+)

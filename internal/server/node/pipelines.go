@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -53,5 +52,5 @@ func (r *reads) wantAll(ids []shard.ID, bound freshness.Bound, now shard.Instant
 
 // readsDeadlines reports that keys with deadlines have just been read. Such reads also need a check of the clock.
 func (r *reads) readsDeadlines(now shard.Instant) bool {
-	return now.Sub(shard.Instant(r.node.engine.clockChecks.missedAt.Load())) < time.Second
+	return now.Sub(shard.Instant(r.node.engine.clockChecks.missedAt.Load())) < deadlineReadMemory
 }

@@ -220,3 +220,9 @@ const (
 	// slowSwap is the time from which a swap is a large part of a failover, and is logged.
 	slowSwap = 100 * time.Millisecond
 )
+
+// For pipelines.go.
+const (
+	// deadlineReadMemory is how long after a read of a key with a deadline more of them are expected.
+	deadlineReadMemory = time.Second
+)

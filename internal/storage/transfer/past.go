@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -89,10 +88,9 @@ func openPast(ctx context.Context, dial Dial, want span) (s *stream, base shard.
 // LongestPast returns the index of the source whose log reaches furthest back from a snapshot. It
 // prefers the earlier ones, and passes over those that do not answer within a moment.
 func LongestPast(ctx context.Context, sources []Dial, log Log, id shard.ID, snapshot shard.Point) (best int) {
-	const patience = 2 * time.Second
 	want := span{protocolVersion, id, log.Extent(id).Last.Position, snapshot.Position}
 	for i, reach := 0, want.Through; len(sources) > 1 && i < len(sources) && reach > want.After; i++ {
-		asking, cancel := context.WithTimeout(ctx, patience)
+		asking, cancel := context.WithTimeout(ctx, pastPatience)
 		if _, base, hangUp, err := openPast(asking, sources[i], want); err == nil {
 			if hangUp(); base.Position < reach {
 				best, reach = i, base.Position

@@ -27,6 +27,8 @@ const (
 const (
 	// pastHoldTime outlasts any one write. Nobody needs the past once it is sent, and many only ask where it starts.
 	pastHoldTime = maxSilence * 3 / 2
+	// pastPatience is how long a source has to say how far back its log reaches.
+	pastPatience = 2 * time.Second
 )
 
 // For session.go.
