@@ -2,7 +2,6 @@ package core
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
@@ -10,9 +9,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
-
-// askEvery is how often a surplus copy asks one of its shard's holders for a proof.
-const askEvery = 200 * time.Millisecond
 
 // Disposal frees the copies that a node no longer holds. No method blocks.
 type Disposal interface {

@@ -69,3 +69,9 @@ const (
 	leastWakes  = 16
 	crowdedTick = syncset.Tick / 10
 )
+
+// For release.go.
+const (
+	// askEvery is how often a surplus copy asks one of its shard's holders for a proof.
+	askEvery = 200 * time.Millisecond
+)

@@ -11,13 +11,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// seatsDelay lets one write take all the configs of a failover, and keeps it out of their way.
-// It grows with the copies, as the cost of that write does.
-const (
-	seatsDelay     = 50 * time.Millisecond
-	seatsDelayEach = 100 * time.Microsecond
-)
-
 // seats is a node's record of who has been in its shards' sync sets. It shows `cascade recover`
 // the folders that their nodes have left, and the members that no layout names.
 type seats struct {

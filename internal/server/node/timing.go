@@ -226,3 +226,11 @@ const (
 	// deadlineReadMemory is how long after a read of a key with a deadline more of them are expected.
 	deadlineReadMemory = time.Second
 )
+
+// For seats.go.
+const (
+	// seatsDelay lets one write take all the configs of a failover, and keeps it out of their way.
+	// It grows with the copies, as the cost of that write does.
+	seatsDelay     = 50 * time.Millisecond
+	seatsDelayEach = 100 * time.Microsecond
+)
