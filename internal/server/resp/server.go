@@ -53,7 +53,7 @@ type Router interface {
 	Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result
 }
 
-// Defaults for Options.
+// DefaultMaxConnections is the default of Options.MaxConnections.
 const DefaultMaxConnections = 10000
 
 // Options configure a Server.

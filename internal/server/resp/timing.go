@@ -139,6 +139,7 @@ const (
 
 // For server.go.
 const (
+	// DefaultTimeout is the default of Options.Timeout.
 	DefaultTimeout = 4500 * time.Millisecond
 	// acceptPause is the wait after a failed accept, which mostly means that the
 	// process is out of file descriptors.
