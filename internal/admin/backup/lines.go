@@ -92,7 +92,7 @@ func parseLine(line []byte) (item, error) {
 func parseRecord(line []byte) (row item, err error) {
 	var r record
 	if err := json.Unmarshal(line, &r, strict); err != nil {
-		return row, cmp.Or(explainPacked(line), explainJSON(err))
+		return row, cmp.Or(explainOtherFile(line), explainJSON(err))
 	}
 	if row.Key, err = parseField("key", r.Key, r.KeyBase64, shard.MaxKeyBytes); err != nil {
 		return row, err
@@ -133,8 +133,11 @@ func parseField(name string, text, encoded *string, limit int) (b []byte, err er
 	return b, nil
 }
 
-// explainPacked returns an error if a line is the start of a compressed file.
-func explainPacked(line []byte) error {
+// explainOtherFile returns an error if a line is the start of an RDB file or a compressed one.
+func explainOtherFile(line []byte) error {
+	if bytes.HasPrefix(line, []byte("REDIS0")) || bytes.HasPrefix(line, []byte("VALKEY")) {
+		return errors.New("the input is an RDB file; use `cascade import --from FILE`")
+	}
 	for magic, unpack := range map[string]string{
 		"\x1f\x8b": "gzip -dc", "\x28\xb5\x2f\xfd": "zstd -dc", "BZh": "bzip2 -dc", "\xfd7zXZ": "xz -dc", "PK\x03\x04": "unzip -p",
 	} {

@@ -78,6 +78,8 @@ func TestABadLineIsNamedAndEndsTheInput(t *testing.T) {
 		{`{"key":"k","value":"v","expires_at_ms":"soon"}`, "whole number"},
 		{`{"key":"k","value":"v","expires_at_ms":0}`, "above zero"},
 		{`{"key":"k","value":"v","expires_at_ms":1893456000}`, "in seconds"},
+		{"REDIS0011\xfa", "import --from"},
+		{"VALKEY080\xfa", "import --from"},
 		{"\x1f\x8b\x08", "compressed; pipe it in from `gzip -dc"},
 		{`{"key":"k","type":"list","members":[{"name":"a"}]}`, `"hash", "set" or "zset"`},
 		{`{"key":"k","type":"set","members":[]}`, "not empty"},
