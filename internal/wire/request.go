@@ -61,7 +61,7 @@ const (
 	// Holdouts returns what keeps the feature level from rising, as a JSON list of Holdout in Document. It is of version 4.
 	Holdouts
 	// AdoptHomes asks a holder of Shard, which a restore must have locked, to give the cluster Homes. It needs the admin
-	// token and feature level 2. It returns the version of a layout that has them, as JSON in Document.
+	// token, and level 3 for new homes. It returns the version of a layout that has them, as JSON in Document.
 	AdoptHomes
 	// ReviseAfresh is Revise for a gateway, which first brings its own layout up to a node's.
 	ReviseAfresh
