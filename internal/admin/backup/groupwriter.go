@@ -221,12 +221,13 @@ func (w *groupWriter) extend(ctx context.Context, id shard.ID, entries []byte, e
 }
 
 // addBase lists a base that has been stored. The first of a new stretch of log starts that.
-func (w *groupWriter) addBase(b base) {
+// It may hold any write before b.From, but is sure to hold only those from before it began.
+func (w *groupWriter) addBase(b base, began shard.WallTime) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	end := w.next.Tails[b.Shard]
 	if b.From = max(b.From, end.Through+1); end.Log != b.Log {
-		end = tail{Log: b.Log, Last: b.Point, Through: b.From - 1}
+		end = tail{Log: b.Log, Last: b.Point, Through: max(end.Through, min(began, b.From)-1)}
 	}
 	end.Bytes = 0
 	w.next.Tails[b.Shard], w.next.Catalog[b.Shard], w.newCatalog = end, append(w.next.Catalog[b.Shard], b), true

@@ -119,10 +119,11 @@ func (t *tracker) takeBase(ctx context.Context, log unbroken) error {
 	}
 	b := base{Log: log, Segment: t.nextNumber()}
 	b.File = baseName(t.group, b.Segment, t.id)
+	began := t.now()
 	part, err := t.saveShard(ctx, t.archive.store, b.File, t.id, new(tally))
 	if err == nil {
 		b.Part, b.Point, b.From = *part, part.point, t.now()
-		t.addBase(b)
+		t.addBase(b, began)
 	}
 	return err
 }
