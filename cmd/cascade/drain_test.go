@@ -24,7 +24,7 @@ func (o operator) run(ctx context.Context, line, want string) {
 	o.Helper()
 	var out strings.Builder
 	root, target := newRootCommand(), "--control="+o.cluster.ControlAddrs[0]
-	if strings.HasPrefix(line, "status") || strings.HasPrefix(line, "backup") {
+	if strings.HasPrefix(line, "status") || strings.HasPrefix(line, "backup") || line == "waves" {
 		target = "--addr=" + o.cluster.Nodes[1].Addr
 	}
 	root.SetArgs(append(strings.Fields(line), target, "--credentials", o.cluster.Credentials.Dir()))

@@ -24,8 +24,7 @@ Without --json, exits with 5 if some shard refuses writes or reads.`,
 			return err
 		}
 		defer router.Close()
-		answers := survey.UnderNewest(cmd.Context(), router, survey.All)
-		answers.AskHoldouts(cmd.Context(), router)
+		answers := survey.WithControlStore(cmd.Context(), router, survey.All)
 		answers.AskLoads(cmd.Context(), router)
 		summary := answers.Summarise()
 		if *asJSON {

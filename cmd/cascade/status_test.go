@@ -56,3 +56,15 @@ func TestUndrainDoesNotCallAStoppedNodeInService(t *testing.T) {
 	devclustertest.WaitReady(t, cluster)
 	o.run(ctx, "undrain n3", "In service: node n3.")
 }
+
+func TestTheFirstCommandSeesAFrozenControlStore(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"status", "waves"} {
+		t.Run(command, func(t *testing.T) {
+			cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Secure: true})
+			cluster.Controls[0].Pause()
+			defer cluster.Controls[0].Resume()
+			operator{t, cluster}.run(t.Context(), command, "cannot reach a majority of the control store")
+		})
+	}
+}

@@ -59,7 +59,7 @@ func askPulses(ctx context.Context, router *route.Router) *survey.Survey {
 }
 
 func printForecast(cmd *cobra.Command, router *route.Router) error {
-	all, err := new(waves.Rollout).Advance(survey.UnderNewest(cmd.Context(), router, askPulses))
+	all, err := new(waves.Rollout).Advance(survey.WithControlStore(cmd.Context(), router, askPulses))
 	if err != nil {
 		return fmt.Errorf("no host is safe to restart: %w", err)
 	}
@@ -76,7 +76,7 @@ func printNextWave(cmd *cobra.Command, router *route.Router, file string, deadli
 		return err
 	}
 	for told := time.Now(); ; {
-		left, obstacle := rollout.Advance(survey.UnderNewest(cmd.Context(), router, askPulses))
+		left, obstacle := rollout.Advance(survey.WithControlStore(cmd.Context(), router, askPulses))
 		switch {
 		case obstacle == nil:
 			if err := rollout.Save(file); err != nil {

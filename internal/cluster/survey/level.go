@@ -31,24 +31,37 @@ func (s *Survey) FeatureLevel() FeatureLevel {
 	return f
 }
 
+func (s *Survey) heldBack() bool {
+	f := s.FeatureLevel()
+	return f.Level != f.Newest
+}
+
 // AskHoldouts asks one of the newest nodes what holds the level back, if anything does.
 func (s *Survey) AskHoldouts(ctx context.Context, router *route.Router) {
-	f := s.FeatureLevel()
-	if f.Level == f.Newest {
-		return
+	if s.heldBack() {
+		s.holdouts, _ = s.fetchHoldouts(ctx, router)
 	}
-	s.holdouts.Unknown = "no node of the newest release reaches the control store"
+}
+
+// fetchHoldouts fills in Holdouts or Unknown, and reports whether a node was told to call the control store.
+func (s *Survey) fetchHoldouts(ctx context.Context, router *route.Router) (found FeatureLevel, called bool) {
+	found.Unknown = "no node of the newest release reaches the control store"
+	var newest shard.Level // Zero for a release that does not know the question.
+	for _, status := range s.Status {
+		newest = max(newest, status.Supports)
+	}
 	for _, node := range s.Layout.Nodes {
-		if status := s.Status[node.ID]; status != nil && status.Supports == f.Newest && !status.Store.Cut {
+		if status := s.Status[node.ID]; status != nil && newest != 0 && status.Supports == newest && !status.Store.Cut {
 			plan := route.Plan{Node: node.ID, Timeout: holdoutsTime + timeoutFor(s.Layout, router.Reach(), node.ID)}
 			if result := router.Do(ctx, &wire.Request{Verb: wire.Holdouts}, plan); result.Err != nil {
-				s.holdouts.Unknown = result.Err.Reason
-			} else if json.Unmarshal(result.Response.Document, &s.holdouts.Holdouts) == nil {
-				s.holdouts.Unknown = ""
+				found.Unknown = result.Err.Reason
+			} else if json.Unmarshal(result.Response.Document, &found.Holdouts) == nil {
+				found.Unknown = ""
 			}
-			return
+			return found, true
 		}
 	}
+	return found, false
 }
 
 // hindrances are in the order in which they are shown.

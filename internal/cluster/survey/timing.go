@@ -32,6 +32,12 @@ const (
 	staleAfter = time.Second
 )
 
+// For store.go.
+const (
+	// soundingTime is a little more than a node gives a control member to show a sign of life.
+	soundingTime = 2200 * time.Millisecond
+)
+
 // For survey.go.
 const (
 	// Timeout is how long one near node has to connect and answer.
