@@ -41,6 +41,7 @@ type endpoint struct {
 	nearness
 	checkedAt atomic.Pointer[time.Time] // When a watch last found the member current.
 	soundedAt atomic.Pointer[time.Time] // Nil unless a sounding is unanswered.
+	failedAt  atomic.Pointer[time.Time] // When a dial last failed.
 	toldQuota atomic.Pointer[gauge]
 }
 
@@ -82,6 +83,7 @@ func (e *endpoint) dial(ctx context.Context, addr string) (net.Conn, error) {
 	began := time.Now()
 	socket, err := e.open(ctx, addr)
 	if err != nil {
+		e.failedAt.Store(new(time.Now()))
 		return nil, err
 	}
 	e.socket.Store(&socket)
@@ -91,7 +93,10 @@ func (e *endpoint) dial(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	strain := e.strain.Load()
 	time.AfterFunc(connectTimeout<<strain, func() {
-		if e.conn.GetState() != connectivity.Ready && socket.Close() == nil {
+		if e.conn.GetState() == connectivity.Ready {
+			return
+		}
+		if e.failedAt.Store(new(time.Now())); socket.Close() == nil {
 			e.strain.Store(min(strain+1, maxStrain))
 		}
 	})

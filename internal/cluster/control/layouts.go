@@ -142,7 +142,7 @@ func (c *Client) WatchLayout(ctx context.Context, have *placement.Layout, change
 		// The comparison spares a reconnecting node a layout that it has.
 		read := clientv3.OpTxn([]clientv3.Cmp{stampAtLeast(layoutKey, have.Version+1)}, []clientv3.Op{getLayout()}, nil)
 		// A lasting failure shows in Unreached, so it is only retried here.
-		_ = c.follow(ctx, c.hearing.regainedBy(c.bulk), read, &etcdserverpb.WatchCreateRequest{Key: []byte(changeKey)}, func(kvs []*mvccpb.KeyValue) error {
+		_ = c.follow(ctx, c.hearAgain, read, &etcdserverpb.WatchCreateRequest{Key: []byte(changeKey)}, func(kvs []*mvccpb.KeyValue) error {
 			layout, err := nextLayout(have, kvs)
 			if err == nil && layout.Cluster == *c.cluster.Load() && layout.Version > have.Version {
 				if err := c.checkTags(floor, have, layout); err != nil {

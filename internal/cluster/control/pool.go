@@ -150,14 +150,17 @@ func (p *pool) failing() (addrs []string) {
 }
 
 // Unreached returns the members to which connections are failing or that leave a Sound unanswered, and whether those are
-// half of them or more, or WatchLayout finds no quorum behind them. It sends nothing.
+// half of them or more, or WatchLayout finds no quorum behind them. A dial from before the store's return counts for no cut. It sends nothing.
 func (c *Client) Unreached() (addrs []string, cut bool) {
+	outdated := 0
 	for _, e := range c.pool.endpoints {
 		if e.conn.GetState() == connectivity.TransientFailure || e.silent() {
-			addrs = append(addrs, e.addr)
+			if addrs = append(addrs, e.addr); !e.silent() && c.hearing.outdates(e.failedAt.Load()) {
+				outdated++
+			}
 		}
 	}
-	return addrs, 2*len(addrs) >= len(c.pool.endpoints) || c.hearing.deaf()
+	return addrs, 2*(len(addrs)-outdated) >= len(c.pool.endpoints) || c.hearing.deaf()
 }
 
 // noteCall makes the pool dial its failing members eagerly.
