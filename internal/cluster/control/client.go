@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -31,6 +32,8 @@ var (
 // Options configures a Client.
 type Options struct {
 	Endpoints []string // HOST:PORT of each member.
+	// Logger, if set, is told of a long wait.
+	Logger *slog.Logger
 	// Dialer, if set, opens the connections.
 	Dialer func(ctx context.Context, addr string) (net.Conn, error)
 	// Credentials are a server's, or nil for a store that has none.

@@ -31,7 +31,7 @@ type holder struct {
 // the client to cluster, even if it fails.
 //
 // If the name was last used at another address, Register first claims it and waits
-// claimWait. A holder that runs DefendName answers, and the result is ErrNameTaken.
+// claimWait or longer. A holder that runs DefendName answers, and the result is ErrNameTaken.
 func (c *Client) Register(ctx context.Context, cluster shard.ClusterID, node placement.Node, boot shard.BootID) error {
 	c.cluster.Store(&cluster)
 	if err := node.Check(); err != nil {
@@ -96,7 +96,21 @@ func (c *Client) claim(ctx context.Context, node placement.Node, last holder) er
 	if _, err := c.guard(ctx, c.pool.queue, clientv3.OpPut(claimPrefix+string(node.ID), node.Addr)); err != nil {
 		return err
 	}
-	for range claimWait / claimPoll {
+	sounding, stop := context.WithCancel(ctx)
+	hangs := make(chan bool, 1)
+	go func() { hangs <- c.pool.anyHangs(sounding) }()
+	err := c.awaitDefence(ctx, node, last, claimWait)
+	if stop(); err != nil || !<-hangs {
+		return err
+	}
+	if c.options.Logger != nil {
+		c.options.Logger.Warn("a control member is silent, so waiting longer for the node that last had this --id to object", "other", last.Addr, "in_all", longClaimWait)
+	}
+	return c.awaitDefence(ctx, node, last, longClaimWait-claimWait)
+}
+
+func (c *Client) awaitDefence(ctx context.Context, node placement.Node, last holder, wait time.Duration) error {
+	for range wait / claimPoll {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()

@@ -2,6 +2,9 @@ package control
 
 import (
 	"context"
+	"errors"
+	"sync"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -20,10 +23,14 @@ func (c *Client) Sound() {
 	}
 }
 
-// sound returns on any answer, a refusal too, or when the client is closed. It avoids Check, which is a greeting.
 func (e *endpoint) sound() {
 	defer e.soundedAt.Store(nil)
-	ctx, answered := context.WithCancel(context.Background())
+	e.awaitAnswer(context.Background())
+}
+
+// awaitAnswer returns on any answer, a refusal too, or when ctx ends or the client is closed. It avoids Check, which is a greeting.
+func (e *endpoint) awaitAnswer(ctx context.Context) {
+	ctx, answered := context.WithCancel(ctx)
 	defer answered()
 	retry(ctx, func() {
 		_, err := grpc_health_v1.NewHealthClient(e.conn).List(ctx, &grpc_health_v1.HealthListRequest{}, grpc.WaitForReady(true))
@@ -31,6 +38,25 @@ func (e *endpoint) sound() {
 			answered()
 		}
 	})
+}
+
+// anyHangs reports that some member has given no sign until ctx ends. One that refuses connections has
+// closed those that it had, so its watchers have left it.
+func (p *pool) anyHangs(ctx context.Context) bool {
+	var asking sync.WaitGroup
+	for _, e := range p.endpoints {
+		asking.Go(func() {
+			socket, err := e.open(ctx, e.addr)
+			if err == nil {
+				_ = socket.Close()
+			}
+			if !errors.Is(err, syscall.ECONNREFUSED) {
+				e.awaitAnswer(ctx)
+			}
+		})
+	}
+	asking.Wait()
+	return ctx.Err() != nil
 }
 
 func (e *endpoint) silent() bool {

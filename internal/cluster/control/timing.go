@@ -137,7 +137,9 @@ const (
 	// claimWait is how long a name's holder has to defend it. That outlasts its
 	// longest pause between two connections to the store.
 	claimWait = 3 * time.Second
-	claimPoll = 100 * time.Millisecond
+	// longClaimWait also lets it first find that the member which it watches has gone silent.
+	longClaimWait = keepaliveEvery + keepaliveTimeout + claimWait
+	claimPoll     = 100 * time.Millisecond
 )
 
 // For nearest.go.

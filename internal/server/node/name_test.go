@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bufio"
 	"context"
 	"net/http"
 	"os"
@@ -85,4 +86,34 @@ func TestAFrozenNodeThatLostItsIDStops(t *testing.T) {
 		t.Fatalf("the first node is alive: %t, and said:\n%s", first.Alive(), first.LogTail())
 	}
 	awaitReady(t, http)
+}
+
+// The holder knows only the paused member, so its watch for claims is surely there.
+func TestAHolderWhoseControlMemberIsPausedKeepsItsID(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Controls: 3})
+	first := cluster.Nodes[3]
+	second, _, _ := namesakeOf(t.Context(), t, first, t.TempDir())
+	first.Terminate()
+	first.Argv = slices.Clone(first.Argv)
+	first.Argv[slices.Index(first.Argv, "--control")+1] = cluster.ControlAddrs[0]
+	noError(t, first.Restart())
+	devclustertest.WaitReady(t, cluster)
+
+	cluster.Controls[0].Pause()
+	defer cluster.Controls[0].Resume()
+	log, err := second.StderrPipe()
+	noError(t, err)
+	noError(t, second.Start())
+	t.Cleanup(func() { _ = second.Wait() })
+	defer time.AfterFunc(2*answerWithin, func() { _ = second.Process.Kill() }).Stop()
+	var last string
+	for lines := bufio.NewScanner(log); !strings.Contains(last, "msg=started") && lines.Scan(); {
+		if last = lines.Text(); strings.Contains(last, "waiting longer") {
+			cluster.Controls[0].Resume()
+		}
+	}
+	if !strings.Contains(last, "is running at "+first.Addr) {
+		t.Fatalf("the second node was not refused, and last said: %s", last)
+	}
 }
