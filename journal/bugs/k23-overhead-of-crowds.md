@@ -12,10 +12,9 @@ That was a stack of 16 KiB, and about 11 KiB of heap, most of it TLS's. Go shrin
 of frames out from under it changed nothing. They now [wait without a goroutine or buffers](../one-loop.md), and the same 15,000 take the node to 213 MiB. `TestIdleConnectionsStayWithinMemory` must pass.
 The default of `--max-clients` follows `--memory`, which I had first rejected because the manual promised 10,000 on any node.
 
-A connection in the middle of a small frame now keeps 2 KiB, and not 64. With 1,000 large puts at once, their node reached 0.94 to 1.00 times `--memory` in five runs. 18,900 idle connections under TLS took a node of 256 MiB to 287,
-which is over three times what its default `--max-clients` lets in.
+A connection in the middle of a small frame now keeps 2 KiB, and not 64. With 1,000 large puts at once, their node reached 0.94 to 1.00 times `--memory` in five runs. An idle connection now also [frees the buffers of TLS](../idle-tls-buffers.md).
 
-Connections in the middle of a larger request are still counted nowhere, and nor is the buffer that TLS keeps after a large record. Charging a connection's first 64 KiB to `link.Holdings` would hang up on
+Connections in the middle of a larger request are still counted nowhere. Charging a connection's first 64 KiB to `link.Holdings` would hang up on
 healthy clients of a busy node, and would miss the buffers of TLS.
 
 Test: `TestABurstOfLargePutsStaysWithinMemory` reports this bug if a node needs the allowance for its connections.

@@ -7,6 +7,8 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -22,17 +24,22 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-var idlers = flag.Int("idlers", 8000, "connections that TestIdleConnectionsStayWithinMemory offers")
+var (
+	idlers   = flag.Int("idlers", 8000, "connections that TestIdleConnectionsStayWithinMemory offers")
+	idleKeys = flag.Int("idle-keys", 48, "long keys that each of those reads before it idles")
+)
 
-// visit connects under TLS, reads one key, and stays. Its number decides the protocol and the port.
+// visit connects under TLS, reads some keys, and stays. Its number decides the protocol and the port.
 func (r *rig) visit(n *devcluster.Node, credentials *auth.Credentials, number int) (io.Closer, error) {
 	addr := [...]string{"", n.RESP, n.Addr}[number%3]
+	key := strings.Repeat("k", shard.MaxKeyBytes)
 	if addr == "" {
 		conn, _, err := link.DialClient(r.t.Context(), n.Addr, link.ClientOptions{Credentials: credentials})
 		if err != nil {
 			return nil, err
 		}
-		if err = conn.Send((&wire.Request{Call: 1, Verb: wire.Get, MaxAge: shard.MaxAge, Keys: [][]byte{[]byte("k")}}).Append(nil)); err == nil {
+		keys := slices.Repeat([][]byte{[]byte(key)}, *idleKeys)
+		if err = conn.Send((&wire.Request{Call: 1, Verb: wire.Get, MaxAge: shard.MaxAge, Keys: keys}).Append(nil)); err == nil {
 			_, err = conn.ReadFrame()
 		}
 		return conn, err
@@ -41,7 +48,8 @@ func (r *rig) visit(n *devcluster.Node, credentials *auth.Credentials, number in
 	if err != nil {
 		return nil, err
 	}
-	_, err = conn.Write(respclient.AppendCommand(respclient.AppendCommand(nil, "AUTH", credentials.Token()), "GET", "k"))
+	read := append([]string{"EXISTS"}, slices.Repeat([]string{key}, *idleKeys)...)
+	_, err = conn.Write(respclient.AppendCommand(respclient.AppendCommand(nil, "AUTH", credentials.Token()), read...))
 	replies := respclient.NewReader(conn)
 	for i := 0; i < 2 && err == nil; i++ {
 		var reply respclient.Reply

@@ -167,6 +167,9 @@ type explainingConn struct {
 	plainReply string
 }
 
+// Session returns the connection that it wraps.
+func (c explainingConn) Session() *tls.Conn { return c.Conn }
+
 func (c explainingConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {

@@ -178,7 +178,8 @@ func TestAClientPastAFullLineIsStillServed(t *testing.T) {
 		}
 		past := queue(t, addr, o)
 		expectNone(t, past.notices)
-		newTestNet(t).start("a", "", with(t, nodes), func(o *Options) { o.Door = door })
+		paced := admit.NewHandshakes(func() bool { return false }) // As on a node. The whole line at once would overfill the lobby.
+		newTestNet(t).start("a", "", with(t, nodes), func(o *Options) { o.Door, o.Handshakes = door, paced })
 		next(t, past.welcome)
 	})
 }

@@ -42,11 +42,19 @@ func Park(nc net.Conn, resume func()) bool {
 	case *guest:
 		return len(c.first) == 0 && Park(c.Conn, resume)
 	case batching:
-		return c.records.dry && Park(c.records.Conn, resume)
+		return c.records.park(resume)
 	case *secureConn:
-		return c.records.dry && Park(c.Conn, resume)
+		return c.records.park(resume)
 	}
 	return false
+}
+
+func (r *records) park(resume func()) bool {
+	if !r.dry {
+		return false
+	}
+	r.buffers.setAside()
+	return Park(r.Conn, resume)
 }
 
 // Unpark is poll.Socket.Unpark for any connection.

@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -103,7 +104,11 @@ func BatchRecords(l net.Listener, secure func(net.Listener) net.Listener) net.Li
 	return wrapping{secure(wrapping{l, func(tcp net.Conn) net.Conn {
 		return &records{socket: newBatchingSocket(tcp), direct: true}
 	}}), func(nc net.Conn) net.Conn {
-		return batching{nc, nc.(interface{ NetConn() net.Conn }).NetConn().(*records)}
+		r := nc.(interface{ NetConn() net.Conn }).NetConn().(*records)
+		if secured, ok := nc.(interface{ Session() *tls.Conn }); ok {
+			r.buffers.session = secured.Session()
+		}
+		return batching{nc, r}
 	}}
 }
 

@@ -39,6 +39,7 @@ type secureConn struct {
 func newSecureConn(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *secureConn {
 	c := &secureConn{Conn: tcp, records: records{socket: newSocket(tcp)}}
 	c.session = side(&c.records, config)
+	c.records.buffers.session = c.session
 	c.open, c.end = context.WithCancel(context.Background())
 	return c
 }
@@ -68,6 +69,7 @@ func (c *secureConn) CloseWrite() error { return closeWrite(c.Conn) }
 func (c *secureConn) Read(p []byte) (int, error) { return c.records.open(c.session, p) }
 
 func (r *records) open(session io.Reader, p []byte) (int, error) {
+	r.buffers.takeBack()
 	n, err := session.Read(p)
 	r.atHandOnly = true
 	stop := err
@@ -138,6 +140,7 @@ type records struct {
 	taken      int
 	atHandOnly bool
 	dry        bool // The last read took all that can be opened without more input.
+	buffers    tlsBuffers
 
 	mu     sync.Mutex // A read may write too: an alert, or its answer to a key update.
 	sealed *bytes.Buffer
