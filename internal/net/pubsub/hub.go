@@ -84,6 +84,7 @@ func (h *Hub) Subscribers(c shard.Channel) int {
 // deliver queues a message for its channel's subscribers, and ends those that there is no room for.
 func (h *Hub) deliver(f *feed, logged shard.Message, at shard.Position) {
 	m := &Message{Channel: shard.Channel{Name: string(logged.Channel), Sharded: logged.Sharded}, Payload: bytes.Clone(logged.Payload), Shard: f.shard, Position: at}
+	f.after = max(f.after, at) // Whoever joins before the answer's next message has missed this one, and must read past it.
 	var slow []*Subscription
 	for _, l := range f.audiences[m.Channel] {
 		switch {

@@ -103,6 +103,18 @@ func TestAFeedThatLagsGivesNoEarlierMessage(t *testing.T) {
 	})
 }
 
+func TestASubscriberWhoJoinsWithinAnAnswerObservesWhatItMissed(t *testing.T) {
+	withSubscribers(t, func(t *testing.T, _ *scriptedShard, first, second *recorder) {
+		hub := first.hub
+		hub.mu.Lock() // A feed lets go of it between two messages of one answer.
+		hub.deliver(hub.feeds[0], shard.Message{Channel: []byte("a")}, 11)
+		hub.mu.Unlock()
+		if bad := second.add("a"); bad != nil || second.Waiting() != 0 || second.observed != 11 {
+			t.Errorf("it has %d messages, and its reads must reflect %d, want 11: %v", second.Waiting(), second.observed, bad)
+		}
+	})
+}
+
 func TestASubscriptionEndsRatherThanMissAMessage(t *testing.T) {
 	for code, after := range map[wire.Code]time.Duration{wire.Trimmed: 0, wire.Stale: Patience} {
 		withSubscribers(t, func(t *testing.T, s *scriptedShard, first, second *recorder) {
