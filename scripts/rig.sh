@@ -10,13 +10,14 @@ usage: rig.sh control   OPTIONS [-- flags of "cascade control"]
        rig.sh server    OPTIONS [-- flags of "cascade up"]
        rig.sh gateway   OPTIONS [-- flags of "cascade gateway"]
        rig.sh generator OPTIONS [-- flags of "cascade bench"]
+       rig.sh recorder  OPTIONS [-- flags of "cascade verify record"]
        rig.sh stop      --out DIR
 
 Every role needs:
   --credentials DIR  the folder that "cascade init" made
   --out DIR          for logs, process ids and a generator's records
   --index I          the machine's number from 0: among the control members, among the
-                     servers, among the gateways, or among the generators of its region
+                     servers, or among those of its role in its region
 and takes:
   --binary FILE      runs the role (default ./cascade)
   --port P           the first port, the same on all machines (default 7000)
@@ -31,21 +32,46 @@ gateway:    --servers HOST,...   --region NAME  --addr HOST
             At most one on a machine, which may also be a server or a generator.
 generator:  --servers HOST,...   --region NAME  --start UNIX-SECONDS  [--parts N]
             [--gateways HOST,...]    its crowd goes through these
+recorder:   --servers HOST,...   --region NAME
 The servers and gateways that a role is given are those of its own region.
 
+With --inventory FILE and --addr HOST, the file supplies --index, --region, --controls,
+--machines, --servers and --parts. It has a line "HOST ROLE REGION" for each machine.
+
 A control member, server or gateway keeps running in the background, until "stop". A generator
-stays in the foreground, and writes OUT/REGION-INDEX.part for "cascade bench merge".
+stays in the foreground, and writes OUT/REGION-INDEX.part for "cascade bench merge". So does a
+recorder, with OUT/REGION-INDEX.history for "cascade verify check".
 TEXT
 	exit 2
 }
 
-declare -A option=([binary]=./cascade [echo-binary]=./cascade [port]=7000 [parts]=1)
-known=" credentials out index binary port bind controls data addr region nodes machines echo-binary servers gateways start parts "
+declare -A option=([binary]=./cascade [echo-binary]=./cascade [port]=7000)
+known=" credentials out index binary port bind controls data addr region nodes machines echo-binary servers gateways start parts inventory "
 
 need() {
 	for name; do
 		[[ -n ${option[$name]:-} ]] || { echo "rig.sh $role needs --$name" >&2; exit 2; }
 	done
+}
+
+# read_inventory fills in the options that were not given.
+read_inventory() {
+	need addr
+	local host region own_role peers controls servers seeds=() i
+	read -r host own_role region < <(awk -v host="${option[addr]}" '$1 == host' "${option[inventory]}") ||
+		{ echo "${option[addr]} is not in ${option[inventory]}" >&2; exit 2; }
+	listed() { awk -v role="$1" -v region="${2:-}" '$2 == role && (region == "" || $3 == region) { print $1 }' "${option[inventory]}"; }
+	mapfile -t controls < <(listed control)
+	mapfile -t servers < <(listed server "$region")
+	case $own_role in
+	control | server) mapfile -t peers < <(listed "$own_role") ;;
+	*) mapfile -t peers < <(listed "$own_role" "$region") ;;
+	esac
+	for i in "${!peers[@]}"; do [[ ${peers[i]} != "$host" ]] || : "${option[index]:=$i}"; done
+	# Each machine starts from four servers of its own, so that none gets a whole region's dials.
+	for ((i = 0; i < 4 && i < ${#servers[@]}; i++)); do seeds+=("${servers[(4 * option[index] + i) % ${#servers[@]}]}"); done
+	: "${option[region]:=$region}" "${option[machines]:=${#peers[@]}}" "${option[parts]:=${#peers[@]}}"
+	: "${option[controls]:=$(IFS=,; echo "${controls[*]}")}" "${option[servers]:=$(IFS=,; echo "${seeds[*]}")}"
 }
 
 # with_port LIST OFFSET gives each address of a list the port at that offset.
@@ -106,7 +132,13 @@ generator() {
 	[[ -z ${option[gateways]:-} ]] || set -- --via "$(with_port "${option[gateways]}" 12)" "$@"
 	exec "${option[binary]}" bench --addr "$(with_port "${option[servers]}" 16)" --ping "$(with_port "${option[servers]}" 15)" \
 		--credentials "${option[credentials]}/clients/read-write" --region "${option[region]}" \
-		--part "$((option[index] + 1))/${option[parts]}" --start "${option[start]}" --out "$file.part" "$@"
+		--part "$((option[index] + 1))/${option[parts]:-1}" --start "${option[start]}" --out "$file.part" "$@"
+}
+
+recorder() {
+	need credentials index servers region
+	exec "${option[binary]}" verify record --addr "$(with_port "${option[servers]}" 16)" \
+		--credentials "${option[credentials]}/clients/read-write" --out "${option[out]}/${option[region]}-${option[index]}.history" "$@"
 }
 
 stop() {
@@ -119,7 +151,7 @@ stop() {
 }
 
 role=${1:-}
-[[ $role =~ ^(control|found|server|gateway|generator|stop)$ ]] || usage
+[[ $role =~ ^(control|found|server|gateway|generator|recorder|stop)$ ]] || usage
 shift
 while (($# > 0)) && [[ $1 != -- ]]; do
 	[[ $# -ge 2 && $1 == --* && $known == *" ${1#--} "* ]] || usage
@@ -127,5 +159,6 @@ while (($# > 0)) && [[ $1 != -- ]]; do
 	shift 2
 done
 need out
+[[ -z ${option[inventory]:-} ]] || read_inventory
 mkdir -p "${option[out]}"
 "$role" "${@:2}"
