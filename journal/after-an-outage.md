@@ -39,6 +39,21 @@ Now eight reads a second do, and the first that is served wakes the others. With
 
 While every port refused, both took 1.9, mostly for about twelve dials a second from each client. That is unchanged.
 
+## The pile's own cost
+
+Generators of two cores on separate machines still went from 17 processors to 33 in an outage, and fell 10 s behind. One of them, with 70,000 reads/s and 71 clients behind a gateway, was profiled on one machine.
+Its 30 nodes were killed for 10 s. These are seconds of CPU in the 20 s from the kill, in two runs each.
+
+| Where | Before | After | Change |
+|---|---|---|---|
+| Ending a pass | 3.4, 3.5 | 0.25, 0.22 | A gateway's clients doze too. A read that only awaits its answer pauses longer in a long pile. |
+| Dropping a failed dial | 1.4, 1.3 | 0.4, 0.4 | It looks at that connection's queue, and not at every call. |
+| Choosing a reader | 1.5, 1.6 | 0.55, 0.7 | When every node has failed, that is found out every 3 ms, and not for each read. |
+| All | 27.7, 28.5 | 24.4, 22.9 | In service it takes 22. |
+
+Keeping the times in the agenda's own array, and not in the calls, saved less than I expected: the cache misses moved from comparing two calls to swapping them.
+What is left is the backlog itself. A client that has 5 s of reads waiting needs the processor time for their answers, beside that for the new ones.
+
 ## Hedges that dial
 
 While 300 clients arrived, their hedges opened 640 connections, beside the 600 that they needed. A read now opens one only after 250 ms of waiting, which the reads of a busy client add up at once.

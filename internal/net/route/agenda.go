@@ -3,6 +3,7 @@ package route
 import (
 	"container/heap"
 	"context"
+	"math"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -15,9 +16,15 @@ const noSlot = -1
 // running when a call ends, so healthy traffic sets it about once a hedge delay,
 // and an idle router has none.
 type agenda struct {
-	calls []*call
+	calls []appointment
 	timer *time.Timer
 	armed shard.Instant // When the timer fires, or zero.
+}
+
+// appointment keeps the time outside the call, so that ordering a long agenda loads no calls.
+type appointment struct {
+	due shard.Instant
+	*call
 }
 
 func (a *agenda) Len() int           { return len(a.calls) }
@@ -28,15 +35,16 @@ func (a *agenda) Swap(i, j int) {
 	a.calls[i].slot, a.calls[j].slot = i, j
 }
 
+// Push adds a call that is never due.
 func (a *agenda) Push(x any) {
 	c := x.(*call)
-	c.slot, a.calls = len(a.calls), append(a.calls, c)
+	c.slot, a.calls = len(a.calls), append(a.calls, appointment{due: math.MaxInt64, call: c})
 }
 
 func (a *agenda) Pop() any {
 	last := len(a.calls) - 1
-	c := a.calls[last]
-	c.slot, a.calls[last], a.calls = noSlot, nil, a.calls[:last]
+	c := a.calls[last].call
+	c.slot, a.calls[last], a.calls = noSlot, appointment{}, a.calls[:last]
 	return c
 }
 
@@ -49,12 +57,11 @@ func (a *agenda) arm(now shard.Instant) {
 
 // schedule sets when c next needs attention.
 func (r *Router) schedule(c *call, due, now shard.Instant) {
-	c.due = min(due, c.deadline)
 	if c.slot == noSlot {
-		heap.Push(&r.agenda, c)
-	} else {
-		heap.Fix(&r.agenda, c.slot)
+		r.agenda.Push(c)
 	}
+	r.agenda.calls[c.slot].due = min(due, c.deadline)
+	heap.Fix(&r.agenda, c.slot)
 	r.agenda.arm(now)
 }
 
@@ -64,7 +71,7 @@ func (r *Router) tick() {
 	defer r.unlock()
 	now := r.now()
 	for len(r.agenda.calls) > 0 && r.agenda.calls[0].due <= now {
-		switch c := r.agenda.calls[0]; {
+		switch c := r.agenda.calls[0].call; {
 		case now >= c.deadline:
 			r.abandon(c, context.DeadlineExceeded)
 		case c.verb == wire.Change && r.opts.Forwarder:

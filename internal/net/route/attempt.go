@@ -23,8 +23,7 @@ type call struct {
 	gate   *gate // May be nil.
 
 	began shard.Instant
-	due   shard.Instant // When the call next needs attention.
-	slot  int           // Its index in the agenda.
+	slot  int // Its index in the agenda.
 
 	pauses    int // Waits so far, which make the next one longer.
 	overloads int

@@ -98,7 +98,11 @@ func (r *Router) backOff(c *call, now shard.Instant) {
 // pause makes c wait, twice as long each time up to maxPause.
 func (r *Router) pause(c *call, first time.Duration, now shard.Instant) {
 	const maxDoublings = 10
-	r.schedule(c, now.Add(jitter(min(first<<min(c.pauses, maxDoublings), maxPause))), now)
+	length := min(first<<min(c.pauses, maxDoublings), maxPause)
+	if c.verb != wire.Change && c.waiting() > 0 { // Its answer will wake it, and a backlog must not cost more than its answers.
+		length = max(length, min(time.Duration(r.openReads)*pauseForEach, maxDoze))
+	}
+	r.schedule(c, now.Add(jitter(length)), now)
 	c.pauses++
 }
 

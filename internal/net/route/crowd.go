@@ -101,9 +101,7 @@ func (r *Router) answerTime(p *peer, now shard.Instant) time.Duration {
 func (r *Router) needs(p *peer) bool {
 	return slices.ContainsFunc(r.groups, func(g *group) bool { return g.reader == p }) ||
 		slices.ContainsFunc(slices.Collect(maps.Keys(r.searches)), func(at leg) bool { return at.way == p }) ||
-		slices.ContainsFunc(r.calls.all(), func(c *call) bool {
-			return !c.own && (c.verb == wire.Change || c.plan.Node != "") && c.open(p) != nil
-		})
+		slices.ContainsFunc(r.waitingFor(p), func(c *call) bool { return !c.own && (c.verb == wire.Change || c.plan.Node != "") })
 }
 
 // comeHome follows the first sign of life after an outage of every node. Who has failed until then is

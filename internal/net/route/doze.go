@@ -21,7 +21,7 @@ type drought struct {
 func (r *Router) dozes(c *call, now shard.Instant) bool {
 	d := &r.groupOf(c.shard).drought
 	switch {
-	case c.gate == nil || c.paid || c.passing || r.gateways != nil || !c.waitsLikeAnyRead():
+	case c.gate == nil || c.paid || c.passing || !c.waitsLikeAnyRead():
 		return false
 	case d.since == 0:
 		d.since = now

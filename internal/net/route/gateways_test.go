@@ -2,6 +2,7 @@ package route
 
 import (
 	"encoding/json"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -50,6 +51,9 @@ func (g *fakeGateway) answer(req *wire.Request, layout *placement.Layout) (out w
 	case wire.Follow:
 		g.feeds.Add(1)
 		out.Refusal = *wire.Refuse(wire.Trimmed, "in every log")
+	case wire.Get:
+		out.Rows = make([]shard.Row, len(req.Keys))
+		return out, !g.cutOff.Load()
 	case wire.Change:
 		g.write.Store(&shard.Write{ID: req.Write.ID, Repeat: req.Write.Repeat})
 		return out, !g.cutOff.Load()
@@ -93,4 +97,30 @@ func TestAWriteLeavesAGatewayThatHearsNoNode(t *testing.T) {
 			t.Errorf("the router dialled %s", n.id)
 		}
 	}
+}
+
+func TestReadsThatGatewaysHoldDozeUntilOneServes(t *testing.T) {
+	t.Parallel()
+	const reads = 200
+	f := newFakeCluster(t)
+	a, b := newFakeGateway(t, f.layout.Load()), newFakeGateway(t, f.layout.Load())
+	r, err := Dial(t.Context(), []string{a.addr, b.addr}, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	a.cutOff.Store(true)
+	b.cutOff.Store(true)
+	for range reads {
+		r.Submit(get("k"), Plan{Timeout: MaxWriteTimeout}, make(waiter, 1))
+	}
+	dozing := func() int {
+		r.mu.Lock()
+		defer r.unlock()
+		return len(slices.DeleteFunc(r.calls.all(), func(c *call) bool { return !c.dozing }))
+	}
+	eventually(t, "most reads doze", func() bool { return dozing() > reads/2 })
+	a.cutOff.Store(false)
+	b.cutOff.Store(false)
+	eventually(t, "an answer wakes them", func() bool { return r.Do(t.Context(), get("k"), Plan{}).Err == nil && dozing() == 0 })
 }

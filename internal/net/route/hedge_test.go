@@ -1,6 +1,7 @@
 package route
 
 import (
+	"container/heap"
 	"slices"
 	"testing"
 	"time"
@@ -63,6 +64,24 @@ func TestReadsThatPileUpInAnOutageMakeFewPasses(t *testing.T) {
 		if err := (<-done).Err; err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestAReadInABacklogPausesLonger(t *testing.T) {
+	t.Parallel()
+	r := New(newFakeCluster(t).layout.Load(), Options{})
+	defer r.Close()
+	r.mu.Lock()
+	defer r.unlock()
+	now := r.now()
+	for open, wantLong := range map[int]bool{10: false, 20_000: true} {
+		c := r.newCall(get("k"), Plan{}, make(waiter, 1), now)
+		c.attempts, r.openReads = []attempt{{r.peers["n3"], sent}}, open
+		r.pause(c, firstReadPause, now)
+		if pause := r.agenda.calls[c.slot].due.Sub(now); pause > maxPause != wantLong {
+			t.Errorf("among %d reads, one pauses for %v", open, pause)
+		}
+		heap.Remove(&r.agenda, c.slot)
 	}
 }
 

@@ -149,14 +149,13 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 // abandon ends a call for the caller's own reason, and says what it last met.
 func (r *Router) abandon(c *call, cause error) {
 	waited := r.now().Sub(c.began).Round(time.Millisecond)
-	failure := refuse(wire.Unavailable, "no answer after %v: %v", waited, cause)
 	if c.search != nil {
 		c.last = r.searchEnded(c, cause)
 	}
-	if c.last != nil {
-		failure = c.last
+	failure := c.last
+	if failure != nil {
 		failure.Reason += fmt.Sprintf("; gave up after %v: %v", waited, cause)
-	} else if len(c.attempts) > 0 {
+	} else if failure = refuse(wire.Unavailable, "no answer after %v: %v", waited, cause); len(c.attempts) > 0 {
 		failure.Node = c.attempts[len(c.attempts)-1].peer.ID
 	}
 	if p := r.primary(c.shard); r.opts.Forwarder && r.now() >= c.deadline && p != nil && r.now().Sub(p.deliveredAt) < troubledAfter {

@@ -383,10 +383,11 @@ func (r *Router) disconnect(p *peer, n *connection, err error) {
 
 // drop ends p's connection, and moves on the calls that waited for it.
 func (r *Router) drop(p *peer, err error, now shard.Instant) {
+	waiting := r.waitingFor(p)
 	p.conn.cancel()
 	p.conn, p.down = nil, true
 	why := connectionError(p.Addr, err)
-	for _, c := range r.calls.all() {
+	for _, c := range waiting {
 		if c.giveUp(p) {
 			r.lost(c, p, *why, now)
 		}
@@ -396,12 +397,28 @@ func (r *Router) drop(p *peer, err error, now shard.Instant) {
 	}
 }
 
+// waitingFor returns the calls with an open attempt on p. If those are all still queued, as they are
+// during a dial, it need not look at the others.
+func (r *Router) waitingFor(p *peer) (waiting []*call) {
+	if p.conn != nil {
+		for _, id := range slices.Compact(slices.Sorted(slices.Values(p.conn.queue))) {
+			if c := r.calls.get(id); c != nil && c.open(p) != nil {
+				waiting = append(waiting, c)
+			}
+		}
+	}
+	if len(waiting) == p.inFlight {
+		return waiting
+	}
+	return slices.DeleteFunc(r.calls.all(), func(c *call) bool { return c.open(p) == nil })
+}
+
 // costNothing reports a dial that the node's machine refused, so that there was no handshake.
 func costNothing(e *Error) bool { return errors.Is(e.Cause, syscall.ECONNREFUSED) }
 
 // hangUp ends p's connection, unless a caller needs it.
 func (r *Router) hangUp(p *peer) {
-	waiting := slices.DeleteFunc(r.calls.all(), func(c *call) bool { return c.open(p) == nil })
+	waiting := r.waitingFor(p)
 	if p.conn == nil || slices.ContainsFunc(waiting, func(c *call) bool { return !c.own }) ||
 		slices.ContainsFunc(r.groups, func(g *group) bool { return g.reader == p }) {
 		return

@@ -36,6 +36,7 @@ type group struct {
 	forwarders *forwarders // Nil until they are needed.
 	order      []*peer     // Preferred first, then nearest first, and otherwise at random.
 	reader     *peer
+	nextChoice shard.Instant // Until then, no node is known to be better than a failed reader.
 	nextReview shard.Instant
 	spurned    []*peer // Those that failed a review in this round.
 	tour       tour
@@ -105,6 +106,9 @@ nodes:
 		if best == nil || against < least {
 			best, least = p, against
 		}
+		if least == 0 {
+			break
+		}
 	}
 	return best
 }
@@ -113,9 +117,11 @@ nodes:
 func (r *Router) reader(g *group, now shard.Instant) *peer {
 	if g.reader == nil {
 		g.reader = r.choose(g, nil, now)
-	} else if g.reader.failed(now) {
+	} else if g.reader.failed(now) && now >= g.nextChoice {
 		if p := r.choose(g, failedNeighbours(g, now), now); p != nil && !p.failed(now) && r.mayReadFrom(g, p, now) {
 			g.reader = p
+		} else {
+			g.nextChoice = now + hedgeStep
 		}
 	}
 	return g.reader

@@ -27,6 +27,8 @@ const (
 	// A read dozes for a beat, and dozeForEach open read, up to maxDoze.
 	dozeForEach = 8 * time.Millisecond
 	maxDoze     = 1500 * time.Millisecond
+	// A read that awaits an answer, and can try no other node, pauses for at least pauseForEach open read.
+	pauseForEach = 100 * time.Microsecond
 )
 
 // Reads.
