@@ -362,7 +362,7 @@ func (r *Router) review(req *wire.Request, now shard.Instant) {
 	}
 	r.askWithin(req, best, patience(best, req.Verb, req.MaxAge), now, func(result *Result) {
 		if result.Err == nil {
-			g.reader = best
+			g.reader, best.refusesSince = best, 0
 		} else {
 			best.shunnedUntil, g.spurned = r.now().Add(shunFor), append(g.spurned, best)
 		}

@@ -21,3 +21,33 @@ func TestReviewsReachAHealthyFollowerBehindStaleOnes(t *testing.T) {
 		return must(t, r, get("k")) == "n4"
 	})
 }
+
+// Reads to a node that has long refused them wait for a beat of up to half a second.
+func TestAReviewThatIsServedEndsTheWaitForBeats(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{Prefer: "n3"})
+	f.nodes[3].behave(refusing(wire.Stale))
+	look := func() (reads, refuses bool) {
+		r.mu.Lock()
+		defer r.unlock()
+		p := r.peers["n3"]
+		return r.groups[0].reader == p, p.refusesSince != 0
+	}
+	eventually(t, "reads have left n3 for its refusal", func() bool {
+		must(t, r, get("k"))
+		reads, refuses := look()
+		return !reads && refuses
+	})
+	f.nodes[3].heal()
+	eventually(t, "a review has chosen n3", func() bool {
+		r.mu.Lock()
+		r.review(get("k"), r.now())
+		r.unlock()
+		reads, _ := look()
+		return reads
+	})
+	if _, refuses := look(); refuses {
+		t.Error("the new reader still counts as one that refuses")
+	}
+}
