@@ -46,6 +46,7 @@ type peer struct {
 	nextDial     shard.Instant
 	down         bool // Its last connection or dial failed. Only its greeting or a notice ends that.
 	shunnedUntil shard.Instant
+	passes       int           // The reviews that it has served in a row.
 	redial       time.Duration // The gap after the last dial, or zero if that succeeded.
 
 	owesSince    shard.Instant // The first write sent to it since it last delivered one, or zero.

@@ -22,6 +22,9 @@ const (
 	maxFollowerTries = 4
 	smallGroup       = 9
 
+	// A node that lacks a quarter of its shards serves this many reviews in a row once in a hundred tries.
+	probationPasses = 16
+
 	// A position further than this past the primary's cannot be explained by a
 	// takeover in progress.
 	maxUncommitted = 1 << 20
@@ -361,12 +364,21 @@ func (r *Router) review(req *wire.Request, now shard.Instant) {
 		return
 	}
 	r.askWithin(req, best, patience(best, req.Verb, req.MaxAge), now, func(result *Result) {
-		if result.Err == nil {
-			g.reader, best.refusesSince = best, 0
-		} else {
-			best.shunnedUntil, g.spurned = r.now().Add(shunFor), append(g.spurned, best)
-		}
+		r.reviewed(g, best, result.Err == nil, r.now())
 	})
+}
+
+// reviewed ends a review. A node that has failed lately may be catching up shard by shard, so it must serve a run of them.
+func (r *Router) reviewed(g *group, p *peer, served bool, now shard.Instant) {
+	switch p.passes++; {
+	case !served:
+		p.passes, p.shunnedUntil, g.spurned = 0, now.Add(shunFor), append(g.spurned, p)
+	case p.passes >= probationPasses || p.shunnedUntil == 0 || now.Sub(p.shunnedUntil) > probationFor:
+		g.reader, p.passes, p.refusesSince = p, 0, 0
+	case r.budget.has(g.longestPass(), now):
+		r.budget.spend(now)
+		g.nextReview = now
+	}
 }
 
 // challenger returns the best node that beats the reader, or nil. Each gets one turn

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -50,4 +51,29 @@ func TestAReviewThatIsServedEndsTheWaitForBeats(t *testing.T) {
 	if _, refuses := look(); refuses {
 		t.Error("the new reader still counts as one that refuses")
 	}
+}
+
+func TestOneShardDoesNotWinTheReadsBack(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{Prefer: "n3"})
+	f.nodes[3].behave(refusing(wire.Stale))
+	must(t, r, get("k"))
+	var asked atomic.Int64
+	f.nodes[3].behave(func(req *wire.Request, response *wire.Response) bool {
+		return req.Verb != wire.Get || asked.Add(1)%2 == 0 || refusing(wire.Stale)(req, response)
+	})
+	eventually(t, "n3 has had its reviews", func() bool {
+		r.mu.Lock()
+		defer r.unlock()
+		g, p := r.groups[0], r.peers["n3"]
+		if asked.Load() == 0 {
+			g.reader = r.peers["n4"]
+		} else if g.reader == p {
+			t.Fatal("reads have moved to a node that refuses half of them")
+		}
+		p.shunnedUntil = r.now() // Its last failure is recent, however slowly the test runs.
+		r.review(get("k"), r.now())
+		return asked.Load() > 6
+	})
 }

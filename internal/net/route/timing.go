@@ -47,6 +47,7 @@ const (
 	firstReadPause = 20 * time.Millisecond
 	reviewEvery    = 500 * time.Millisecond // How often a group looks for a better reader.
 	shunFor        = time.Second
+	probationFor   = 2 * time.Second // After that, in which one review is not enough.
 	// tourAfter outlasts most failovers, in which every copy refuses alike.
 	tourAfter = 2 * time.Second
 )
