@@ -51,6 +51,7 @@ func recordAndCheck(t *testing.T, r verify.Recording) *history.History {
 	if err := verify.Check(judging(t), r.Path); err != nil {
 		t.Error(err)
 	}
+	checkCuts(t, r.Path)
 	h, err := history.Read(r.Path)
 	if err != nil {
 		t.Fatal(err)

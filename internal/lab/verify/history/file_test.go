@@ -23,7 +23,10 @@ func sampleFile(t testing.TB) []byte {
 		t.Fatal(err)
 	}
 	w.Mark(Fault, 0, "kill n0")
-	w.Record(&sample)
+	op := sample
+	w.Begin(&op)
+	op = sample
+	w.Record(&op)
 	if err := w.Close(); err != nil {
 		t.Fatal(err)
 	}
@@ -43,9 +46,9 @@ func TestRoundTrip(t *testing.T) {
 	}
 }
 
-func TestUnfinishedFileIsTorn(t *testing.T) {
+func TestAnUnfinishedFileIsTornAndKeepsItsOpenWrite(t *testing.T) {
 	data := sampleFile(t)
-	if h, err := parse(data[:len(data)-1]); err != nil || !h.Torn || len(h.Ops) != 0 || len(h.Events) != 1 {
+	if h, err := parse(data[:len(data)-1]); err != nil || !h.Torn || len(h.Ops) != 1 || h.Ops[0].Result != Unknown || len(h.Events) != 1 {
 		t.Errorf("got %+v, %v", h, err)
 	}
 }

@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -19,7 +21,7 @@ var errBadRecord = errors.New("malformed record")
 const maxTime = 30 * 24 * time.Hour
 
 // Read loads a file. One that a killed recorder left unfinished loads as far as
-// it goes, and is marked Torn.
+// it goes, and is marked Torn. The writes that had not ended come last, and are Unknown.
 func Read(path string) (*History, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -38,19 +40,19 @@ func decode(in *bufio.Reader) (*History, error) {
 		return nil, errors.New("not a file that cascade verify recorded")
 	}
 	_, _ = in.Discard(len(magic))
-	h := new(History)
+	h := &decoder{open: map[writeNumber]Op{}}
 	var body bytes.Buffer
 	for n := 0; ; n++ {
 		kind, err := in.ReadByte()
 		if errors.Is(err, io.EOF) && n > 0 {
-			return h, nil
+			return h.finish(), nil
 		}
 		if err == nil {
 			err = readBody(in, &body)
 		}
 		if n > 0 && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) {
 			h.Torn = true
-			return h, nil
+			return h.finish(), nil
 		}
 		if err == nil && (kind == headerRecord) != (n == 0) {
 			err = errBadRecord
@@ -62,6 +64,24 @@ func decode(in *bufio.Reader) (*History, error) {
 			return nil, fmt.Errorf("record %d: %w", n, err)
 		}
 	}
+}
+
+// decoder is a history that is being read.
+type decoder struct {
+	History
+	open   map[writeNumber]Op
+	latest Time
+}
+
+func (h *decoder) finish() *History {
+	for _, number := range slices.Sorted(maps.Keys(h.open)) {
+		op := h.open[number]
+		if op.End, op.Result, op.Error = h.latest, Unknown, "the recording ended first"; op.Is(Piped) {
+			op.Flags |= Unanswered
+		}
+		h.Ops = append(h.Ops, op)
+	}
+	return &h.History
 }
 
 func readBody(in *bufio.Reader, body *bytes.Buffer) error {
@@ -77,7 +97,7 @@ func readBody(in *bufio.Reader, body *bytes.Buffer) error {
 	return err
 }
 
-func (h *History) add(kind byte, body []byte) error {
+func (h *decoder) add(kind byte, body []byte) error {
 	switch kind {
 	case headerRecord:
 		if err := json.Unmarshal(body, &h.Header); err != nil {
@@ -87,8 +107,8 @@ func (h *History) add(kind byte, body []byte) error {
 	case eventRecord:
 		h.Events = append(h.Events, Event{})
 		return json.Unmarshal(body, &h.Events[len(h.Events)-1])
-	case opRecord:
-		return h.addOp(body)
+	case opRecord, sentRecord, endedRecord:
+		return h.addOp(kind, body)
 	}
 	return errBadRecord
 }
@@ -110,7 +130,7 @@ func (h *Header) validate() error {
 	return nil
 }
 
-func (h *History) addOp(body []byte) error {
+func (h *decoder) addOp(kind byte, body []byte) error {
 	bad := false
 	below := func(limit uint64) uint64 {
 		v, n := binary.Uvarint(body)
@@ -120,6 +140,10 @@ func (h *History) addOp(body []byte) error {
 		}
 		body = body[n:]
 		return v
+	}
+	var number writeNumber
+	if kind != opRecord {
+		number = writeNumber(below(math.MaxUint64))
 	}
 	var op Op
 	op.Start = Time(below(uint64(maxTime)))
@@ -140,7 +164,11 @@ func (h *History) addOp(body []byte) error {
 	if bad {
 		return errBadRecord
 	}
-	op.Error = string(body)
+	if op.Error, h.latest = string(body), max(h.latest, op.End); kind == sentRecord {
+		h.open[number] = op
+		return nil
+	}
+	delete(h.open, number)
 	h.Ops = append(h.Ops, op)
 	return nil
 }

@@ -13,17 +13,23 @@ import (
 
 // A file is the magic line and then records: a type byte, a varint length and a
 // body. The header comes first. Headers and events are JSON; an operation is
-// varints, in the order of appendOp.
+// varints, in the order of appendOp. A write has two records, which start with its
+// writeNumber. The first comes before any read that shows it, so a file can be judged wherever it ends.
 const magic = "cascade history 1\n"
 
 const (
 	headerRecord byte = iota + 1
 	eventRecord
 	opRecord
+	sentRecord
+	endedRecord
 )
 
+// writeNumber pairs the two records of a write.
+type writeNumber uint64
+
 const (
-	bufferBytes    = 256 << 10
+	bufferBytes    = 32 << 10 // A killed recorder loses up to this much.
 	maxErrorBytes  = 200
 	maxRecordBytes = 16 << 20
 )
@@ -38,6 +44,8 @@ type Writer struct {
 	out     *bufio.Writer
 	scratch []byte
 	err     error
+	open    map[*Op]writeNumber
+	writes  writeNumber
 }
 
 // Create starts a recording, and its clock.
@@ -47,7 +55,7 @@ func Create(path string, header Header) (*Writer, error) {
 		return nil, fmt.Errorf("create history: %w", err)
 	}
 	header.Began = time.Now()
-	w := &Writer{Header: header, file: file, out: bufio.NewWriterSize(file, bufferBytes)}
+	w := &Writer{Header: header, file: file, out: bufio.NewWriterSize(file, bufferBytes), open: map[*Op]writeNumber{}}
 	_, w.err = w.out.WriteString(magic)
 	w.writeJSON(headerRecord, header)
 	return w, nil
@@ -56,12 +64,31 @@ func Create(path string, header Header) (*Writer, error) {
 // Now reads the recorder's clock.
 func (w *Writer) Now() Time { return time.Since(w.Began) }
 
+// Begin sets an operation's Start, and adds it if it is a write. It comes before the operation is sent.
+func (w *Writer) Begin(op *Op) {
+	op.Start = w.Now()
+	if op.End = op.Start; !op.Kind.Writes() {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.writes++
+	w.open[op] = w.writes
+	w.scratch = appendOp(appendNumbers(w.scratch[:0], uint64(w.writes)), op)
+	w.write(sentRecord, w.scratch)
+}
+
 // Record adds a finished operation.
 func (w *Writer) Record(op *Op) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.scratch = appendOp(w.scratch[:0], op)
-	w.write(opRecord, w.scratch)
+	kind, start := opRecord, w.scratch[:0]
+	if number, begun := w.open[op]; begun {
+		kind, start = endedRecord, appendNumbers(start, uint64(number))
+		delete(w.open, op)
+	}
+	w.scratch = appendOp(start, op)
+	w.write(kind, w.scratch)
 }
 
 // Mark adds an event that began at start and ends now.

@@ -79,7 +79,7 @@ func (r *Recorder) finish(op *history.Op, err error) {
 func (r *Recorder) attempt(ctx context.Context, op *history.Op, timeout time.Duration, do func(context.Context) error) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	op.Start = r.Now()
+	r.Begin(op)
 	r.finish(op, do(ctx))
 	r.Record(op)
 	return op.Result == history.OK
@@ -105,7 +105,7 @@ func (r *Recorder) write(ctx context.Context, d driver, op *history.Op, m manner
 		defer cancel()
 		r.finish(op, d.write(ctx, op, id))
 	}
-	op.Start = r.Now()
+	r.Begin(op)
 	try(op, m.firstTimeout)
 	for op.Result == history.Unknown && !m.abandon && r.Now()-op.Start < settleFor && ctx.Err() == nil {
 		op.Flags |= history.Repeated

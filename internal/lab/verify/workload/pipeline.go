@@ -86,7 +86,7 @@ func (a actor) drawPipeline() (ops []*history.Op, keys []ledgerKey) {
 func (d *respDriver) runPipeline(ctx context.Context, ops []*history.Op, byShard bool) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	commands, sessions, start := make([][]string, len(ops)), map[int]history.Session{}, d.Now()
+	commands, sessions := make([][]string, len(ops)), map[int]history.Session{}
 	for i, op := range ops {
 		part := 0
 		if byShard {
@@ -95,7 +95,8 @@ func (d *respDriver) runPipeline(ctx context.Context, ops []*history.Op, byShard
 		if sessions[part] == 0 {
 			sessions[part] = d.newSession()
 		}
-		op.Flags, op.Session, op.Node, op.Start = history.Piped, sessions[part], d.node, start
+		op.Flags, op.Session, op.Node = history.Piped, sessions[part], d.node
+		d.Begin(op)
 		switch {
 		case op.Kind == history.Get:
 			commands[i], op.MaxAge = []string{"GET", d.keys(op)[0]}, d.plainAge
