@@ -10,7 +10,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 )
 
-var storySeeds = flag.Int("sim.seeds", 3, "how many ways the chances of a story are drawn")
+var (
+	storySeeds = flag.Int("sim.seeds", 3, "how many ways the chances of a story are drawn")
+	skipSeeds  = flag.Int("sim.skip", 0, "how many of the first of those to leave out")
+)
 
 // tell plays a script under each of a few seeds, or under -sim.seed.
 func tell(t *testing.T, script string) {
@@ -44,7 +47,7 @@ func tellOfLoneMember(t *testing.T, script string) {
 }
 
 func seeds(yield func(Seed) bool) {
-	first, last := Seed(1), Seed(*storySeeds)
+	first, last := Seed(*skipSeeds+1), Seed(*storySeeds)
 	if *seedFlag != 0 {
 		first, last = Seed(*seedFlag), Seed(*seedFlag)
 	}

@@ -11,7 +11,7 @@ import (
 // planner that was misled has taken the shard from it.
 func TestAMemberAnswersForAShardOfWhichItHoldsNothing(t *testing.T) {
 	t.Parallel()
-	for seed := Seed(1); seed <= Seed(*storySeeds); seed++ {
+	for seed := range seeds {
 		c, err := newCluster(seed, shape{nodes: 4}, traceOutput(t))
 		if err != nil {
 			t.Fatal(err)
