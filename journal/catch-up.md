@@ -28,6 +28,7 @@ On real machines two secondaries were evicted as silent while they sent a backlo
 links share one queue of 2 MB/s: the budget was 130 MB/s, and pings waited behind it. A member now starts at 1/32 of its budget,
 and grows by 30% while its pings to the child show no queue. At 50 ms of queue it nearly stops, and goes on with a third.
 Halving once each round trip, without the stop, left a standing queue, and the member was evicted as slow.
+A busy member at first [took its own late steps for such a queue](bugs/busy-member-starves-catch-up.md).
 
 ## What the slow start broke
 

@@ -59,3 +59,19 @@ func TestT1ARegionBehindANarrowLinkRecoversFromAShortCut(t *testing.T) {
 		expect eu-central.imported<1.2
 	`)
 }
+
+// Every answer to the member's pings is late, though the backlog would take its uplink only half a second.
+func TestT5ABusyMemberBringsARegionUpToDate(t *testing.T) {
+	tell(t, `
+		cluster nodes=12 regions=4 shards=16
+		uplink a,b,c 2
+		load 100ms 700
+		starve * 200ms
+		advance 2s
+		isolate eu-central
+		advance 8s
+		mend
+		within 10s eu-central.fresh=16
+		expect epoch=1
+	`)
+}

@@ -32,6 +32,9 @@ type backlog struct {
 func (u *catchUp) add(ch *child) {
 	b, layout := ch.branch, ch.branch.host.Layout
 	far := layout.RegionOf(ch.peer.ID) != layout.RegionOf(b.host.Self.Node)
+	if len(u.queue) == 0 { // The time with nothing to send earns no budget.
+		u.pumpedAt = max(u.pumpedAt, b.host.Now.Add(-pumpEvery))
+	}
 	u.queue = append(u.queue, &backlog{child: ch, far: far, covered: b.copy.Committed().Position})
 }
 
@@ -74,12 +77,14 @@ func (u *catchUp) serve(ch *backlog) (sent slice) {
 }
 
 // budget returns what one pump may spend. Commits wait for a member's steps, and
-// for its pings to get through, so it spends less, and heeds its long links.
+// for its pings to get through, so it spends less, and heeds its long links. Those went
+// on carrying while a step was late, so it makes up for the pumps that it has missed.
 func (u *catchUp) budget(now shard.Instant) int {
 	if !slices.ContainsFunc(u.queue, func(b *backlog) bool { return b.branch.copy.IsMember() }) {
 		return pumpCost
 	}
-	return int(pumpCost / 2 * u.uplink.review(now, u.queue))
+	pumps := float64(now.Sub(u.pumpedAt) / pumpEvery)
+	return int(pumpCost / 2 * min(pumps*u.uplink.review(now, u.queue), 1))
 }
 
 // uplink finds the share of its budget that a member's long links carry without a queue.
@@ -94,7 +99,7 @@ func (l *uplink) review(now shard.Instant, queue []*backlog) float64 {
 	for _, b := range queue {
 		if b.far {
 			b.peer.Watch(uplinkPingEvery)
-			far, queueing, trip = true, max(queueing, b.peer.Queueing()), max(trip, b.peer.RoundTrip())
+			far, queueing, trip = true, max(queueing, b.linkQueueing()), max(trip, b.peer.RoundTrip())
 		}
 	}
 	queued, next := queueing > maxQueueing, now.Add(uplinkPingEvery+trip/2)
@@ -113,6 +118,11 @@ func (l *uplink) review(now shard.Instant, queue []*backlog) float64 {
 		*l = uplink{share: min(l.share*shareGrowth, 1), reviewAt: next}
 	}
 	return l.share
+}
+
+// linkQueueing returns the delay of the child's answers that this node's own late steps do not explain.
+func (ch *backlog) linkQueueing() time.Duration {
+	return ch.peer.Queueing() - ch.branch.host.Peers.Slack()
 }
 
 // slice is the part of a log that a child gets in one turn.
