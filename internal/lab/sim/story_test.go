@@ -22,6 +22,15 @@ func tell(t *testing.T, script string) {
 	playSeeds(t, script)
 }
 
+// replay plays a script under one seed that has found a bug.
+func replay(t *testing.T, script string, seed Seed) {
+	t.Helper()
+	t.Parallel()
+	if err := Play(script, seed, traceOutput(t)); err != nil {
+		t.Error(err)
+	}
+}
+
 // tellOfBug is tell for a bug that is still open. The script must pass as far as setUp, and is expected to fail in the rest.
 func tellOfBug(t *testing.T, name, setUp, rest string) {
 	t.Helper()

@@ -36,10 +36,7 @@ const stallsOnAStarvedMachine = `
 func TestAStarvedMachineStillRepairsAStall(t *testing.T) { tell(t, stallsOnAStarvedMachine) }
 
 func TestAStarvedTakeoverEndsWithinFourSeconds(t *testing.T) {
-	t.Parallel()
-	if err := Play(stallsOnAStarvedMachine, 83, traceOutput(t)); err != nil {
-		t.Error(err)
-	}
+	replay(t, stallsOnAStarvedMachine, 83)
 }
 
 func TestOneStallDoesNotExcuseTheNext(t *testing.T) {

@@ -4,17 +4,24 @@ import "testing"
 
 // Shards that share their nodes share their frames, so they change together.
 
+const parentFailsOneShard = `
+	cluster nodes=14 fanout=2 shards=4
+	load 20ms
+	drop f2 f5 Feed@1 Proof@1
+	within 2s f5.parent!=f2 f5.parents=1
+	heal f2 f5
+	within 15s f5.parent=f2
+	within 200ms f5.parents=1
+	expect moved=f5
+`
+
 func TestANodesShardsLeaveAParentTogetherAndReturnTogether(t *testing.T) {
-	tell(t, `
-		cluster nodes=14 fanout=2 shards=4
-		load 20ms
-		drop f2 f5 Feed@1 Proof@1
-		within 2s f5.parent!=f2 f5.parents=1
-		heal f2 f5
-		within 15s f5.parent=f2
-		within 200ms f5.parents=1
-		expect moved=f5
-	`)
+	tell(t, parentFailsOneShard)
+}
+
+// Under this seed, the parent is judged just after it has been asked again.
+func TestT3AskingALateParentAgainDoesNotExcuseIt(t *testing.T) {
+	replay(t, parentFailsOneShard, 35)
 }
 
 func TestShardsHoldOutForTheSameRecruit(t *testing.T) {

@@ -81,7 +81,7 @@ func (b *Branch) attach(to *candidate, resume bool) {
 		if b.standby.source == to {
 			b.standby = standby{} // The new ticket ends that.
 		}
-		b.parent, b.usual, b.delivered.proven = to, maxUsual, c.Proven()
+		b.parent, b.usual, b.delivered.proven, b.standby.lapsed = to, maxUsual, c.Proven(), false
 	}
 	b.tickets++
 	b.ticket, b.delivered.position = b.tickets, c.Committed().Position

@@ -143,7 +143,7 @@ func (b *Branch) standbyReached(r reach) {
 	s.lapsed, s.told = b.parentBehind(), r
 	if s.heardAt, s.proven = now, max(s.proven, r.proven); r.proven != 0 && b.aheadOf(s.source, s.proven) {
 		b.fault(s.source)
-	} else if s.owedAt == 0 && !b.delivered.covers(r) {
+	} else if s.owedAt == 0 && b.parentOwes(r) {
 		s.owed, s.owedAt = r, now
 		b.node.owed = append(b.node.owed, b)
 	}
@@ -168,7 +168,7 @@ func (n *Node) reviewOwed() (next shard.Instant) {
 	now, grace := n.host.Now, progressEvery+n.host.Peers.Slack()
 	n.owed = slices.DeleteFunc(n.owed, func(b *Branch) bool {
 		s := &b.standby
-		if s.owedAt == 0 || b.delivered.covers(s.owed) {
+		if s.owedAt == 0 || !b.parentOwes(s.owed) {
 			s.owedAt, s.lapsed = 0, false
 			return true
 		}
@@ -194,8 +194,14 @@ func sooner(a, b shard.Instant) shard.Instant {
 	return a
 }
 
+// parentOwes reports that the parent has yet to come so far. A new Attach starts after what the
+// standby has brought, so that counts for a late parent only once it has confirmed the Attach.
+func (b *Branch) parentOwes(r reach) bool {
+	return !b.delivered.covers(r) || b.standby.lapsed && b.parentBoot == 0
+}
+
 // parentBehind reports that the parent has been late, and has neither been on time nor drawn level since.
-func (b *Branch) parentBehind() bool { return b.standby.lapsed && !b.delivered.covers(b.standby.told) }
+func (b *Branch) parentBehind() bool { return b.standby.lapsed && b.parentOwes(b.standby.told) }
 
 // parentLate pulls for all of a route's copies, since the fault is seldom one shard's.
 func (b *Branch) parentLate() {
