@@ -29,17 +29,20 @@ func TestASecondaryThatLosesPacketsCostsThePrimaryNothing(t *testing.T) {
 	`)
 }
 
-func TestASuccessorThatLosesPacketsTooKeepsTheShard(t *testing.T) {
-	tell(t, `
-		cluster nodes=6
-		load 20ms
-		fsync a 200ms
-		within 3s primary=b
-		lose b * 5
-		lose * b 5
-		during 20s primary=b
-	`)
-}
+const successorLosesPackets = `
+	cluster nodes=6
+	load 20ms
+	fsync a 200ms
+	within 3s primary=b
+	lose b * 5
+	lose * b 5
+	during 20s primary=b
+`
+
+func TestASuccessorThatLosesPacketsTooKeepsTheShard(t *testing.T) { tell(t, successorLosesPackets) }
+
+// Under this seed, the pings of both secondaries stall at once, while rounds go on.
+func TestS7APrimaryThatStillProvesIsNotSilent(t *testing.T) { replay(t, successorLosesPackets, 97) }
 
 func TestASuccessorThatLosesPacketsHoldsUpNoDrain(t *testing.T) {
 	tell(t, `

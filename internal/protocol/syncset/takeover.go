@@ -197,8 +197,16 @@ func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool
 	overrule := overruleAfter
 	if reason == primarySilent && now.Sub(proven) < reportLife {
 		overrule = peer.MaxWait + peer.HealWait // The shard works, so the primary gets all the time that it may take to drop this node.
+		agreed = agreed && !s.mayOnlyMissPings()
 	}
 	return agreed || waited >= overrule || unfed
+}
+
+// mayOnlyMissPings reports that a proof shows the primary to have heard all members within the patience. The pings
+// of both secondaries may have stalled by chance, so it gets up to a second patience.
+func (s *Set) mayOnlyMissPings() bool {
+	patience := s.patienceWithPrimary(s.host.Peers.Get(s.copy.Config().Primary().Node))
+	return s.host.Now.Sub(min(s.copy.Proven(), s.suspicion.since)) < patience
 }
 
 // mistrustsItself reports that a secondary with nobody to ask should wait, because
@@ -280,9 +288,13 @@ func (s *Set) onSuspect(from *peer.Peer, m *wire.Suspect) {
 }
 
 func (s *Set) onOpinion(from *peer.Peer, epoch shard.Epoch, lost bool) {
-	if lost && s.isSecondaryIn(epoch) && s.copy.Config().Has(from.Member()) {
+	switch {
+	case !s.isSecondaryIn(epoch) || !s.copy.Config().Has(from.Member()):
+	case lost:
 		s.suspicion.opinion.agreedAt, s.cohort.opinion.agreedAt = s.host.Now, s.host.Now
 		s.Review()
+	default: // It has heard the primary again.
+		s.suspicion.opinion.agreedAt, s.cohort.opinion.agreedAt = 0, 0
 	}
 }
 
