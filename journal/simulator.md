@@ -149,3 +149,19 @@ Seed 1133676268, one of 3,494 new ones at `250f623`, raised an alarm on a health
 reset its log and been killed, apparently after its state was flushed and before the reset was. A start checks only the entries
 above the state, so the entry survived and was later fed to a child, which took the broken chain for its own fault. Syncing the
 reset would only narrow that window. A copy now checks the chain of whatever it reads back from its log, and stops itself.
+
+## The check of takeovers that add members
+
+Within one region, the check of S7 once failed every takeover that added a member. It later excused large cohorts and busy nodes, as the rule does. That clause guards no promise, since it only says where one swap is quicker than two.
+But both excuses were wider than the rule. A node counted as busy for the rest of its run, and a cohort as large if the whole cluster had enough shards. Now the cause must be at most 2.5 s old, which is as long as a proposal waits for its witnesses, and only the shards of one plan count.
+
+The clause that does guard P1 was too weak as well. It asked that a joiner hold what has committed. But the old primary can still commit whatever the proposer has acknowledged, so the joiner must hold that.
+It is now checked at the swap, and at each acknowledgement until the store has a later config.
+
+| Break | Caught before, by the stories of S7 and the 60 fixed seeds of `TestRandom` | Caught now |
+|---|---|---|
+| A node that was ever busy enlists within a region | No | 2 seeds |
+| The proposer acknowledges what its joiners lack | 2 stories | 4 stories and 1 seed |
+| A joiner is proposed once it has the committed entries | No, not even by the new story | `TestS7ARecruitSyncsAllThatItsProposerHasAcknowledged`, which is new |
+
+The product passed the stricter check as it was.

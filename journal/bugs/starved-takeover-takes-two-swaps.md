@@ -9,6 +9,6 @@ Status: fixed.
 **Fix.** A busy secondary [enlists](../one-swap.md) its recruit within a region too. Any secondary that enlists begins during a busy primary's grace, and waits longer for the recruit by its own slack.
 It proposes no sooner than before. A joiner holds back acknowledgements only once it is proposed, so a primary that was only late loses no commit to it.
 
-The simulator's check of S7 now lets a node that has been busy add members within a region. A first trial had dropped that clause for every node.
+The simulator's check of S7 now lets a node that has [lately](../simulator.md#the-check-of-takeovers-that-add-members) been busy add members within a region. A first trial had dropped that clause for every node.
 
 **Test.** `TestAStarvedTakeoverEndsWithinFourSeconds` replays that seed.

@@ -81,15 +81,7 @@ func (t *truth) checkProposal(p *process, next shard.Config) {
 		c.failf("S1: %v proposed the members %v", self, next.Members)
 	case p.node.layout.Hosts(nodes) < len(nodes) && p.node.layout.Hosts(shard.Nodes(old.Members)) > 1:
 		c.failf("S12: %v proposed members that share a host: %v", self, next.Members)
-	case !adds || old.Primary() == self:
-	case !old.Has(self) || p.core.Level() < shard.Level2 || p.node.layout.InOneRegion(shard.Nodes(old.Members)) && len(c.truths) <= c.smallCohort() && !p.wasBusy:
-		c.failf("S7: %v added a member while taking over: %v after %v", self, next.Members, old.Members)
-	case c.store.config(t.id).Epoch == old.Epoch && slices.ContainsFunc(next.Secondaries(), t.lacksCommit):
-		c.failf("S7: %v added a member whose disk lacks a commit while taking over: %v after %v", self, next.Members, old.Members)
+	case adds && old.Primary() != self:
+		p.checkTakeover(old, next)
 	}
-}
-
-func (t *truth) lacksCommit(m shard.Member) bool {
-	disk := t.cluster.byID[m.Node].disk
-	return !t.awaitsPromotedCommit() && disk.intact(m.Boot) && !disk.holds(t.id, t.lastEntry())
 }

@@ -108,3 +108,16 @@ func TestS7ATakeoverLandsAfterItsRecruitHasGone(t *testing.T) {
 		})
 	}
 }
+
+// The primary may yet get the acknowledgements, and commit those entries. The recruit needs two fsyncs for them.
+func TestS7ARecruitSyncsAllThatItsProposerHasAcknowledged(t *testing.T) {
+	tell(t, `
+		cluster nodes=4 regions=2
+		fsync f1 60ms exactly
+		hold-live b a
+		load 10ms 200000
+		advance 100ms
+		pause a
+		within 2s primary=b members=b,c,f1
+	`)
+}

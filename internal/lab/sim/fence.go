@@ -51,6 +51,7 @@ func (p *process) checkFences(frame []byte) {
 			p.checkFence(id, m.Epoch, "sent an append")
 		case *wire.Ack:
 			p.checkFence(id, m.Epoch, "acknowledged")
+			p.checkAck(id, m)
 		}
 	}
 }

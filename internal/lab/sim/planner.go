@@ -56,6 +56,7 @@ func (p *planner) run() {
 func (p *process) take(layout *placement.Layout) {
 	if n := p.node; layout.Version > n.layout.Version {
 		p.cluster.logf("%s takes layout %d", n.ID, layout.Version)
+		p.retireLayout()
 		n.layout = layout
 		p.core.SetLayout(layout)
 	}

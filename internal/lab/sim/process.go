@@ -33,7 +33,6 @@ type process struct {
 	paused  bool
 	space   wire.Space
 	leaving bool
-	wasBusy bool
 	heard   restart // The store's last that it knows of.
 	leaveBy moment  // Set once the core knows that it is leaving.
 
@@ -41,6 +40,7 @@ type process struct {
 	fences    []fence
 	waiting   []*read
 
+	takeovers
 	workers
 	paidFor    wire.Tally
 	touched    []shard.ID       // In this step.
@@ -128,7 +128,10 @@ func (p *process) endStep() {
 	for _, frame := range p.lent {
 		clear(frame) // A real link uses its buffer again.
 	}
-	p.lent, p.wasBusy = nil, p.wasBusy || p.core.Busy()
+	p.lent = nil
+	if p.core.Busy() {
+		p.busyAt = p.now()
+	}
 	p.indexed, p.mostIndexed = 0, max(p.mostIndexed, p.indexed)
 	if p.node.machine != nil {
 		p.chargeStep()
