@@ -25,6 +25,15 @@ every recruitment, and it fails once that node has proposed two. It was not buil
 The others could make their promise by drawing new boots, since a forgotten config lists their old ones. That needs no new message, but leaves the other three parts, and turns the takeover into a recovery for all of their shards.
 Nor can the swap that only clears an intent go without one. It keeps the members, but its epoch would be given out twice, and a member follows any primary of the highest epoch. Both ideas failed on paper.
 
+Two small fixes were built and tried in the simulator. Each goes on when only one of the members and named nodes is unheard.
+
+| The one that is excused | Result |
+|---|---|
+| Any silent node | It may only be cut off. In `TestS10ASwapOfUnknownOutcomeIsNotWithdrawn`, a second primary won the epoch that it led. |
+| Only a node whose connection has closed | It passed the stories of S10 and the fixed seeds of `TestForgetting`. But a node can win, write its start entry and die before anyone hears of it. Its epoch is then given out again, and two logs have different entries of one epoch, which S9 cannot rank. `TestS10ADeadProposerMayHaveWonItsSwap` was written for this, and shows the second win. |
+
+So the swap must skip the epoch in any fix, and every node and `cascade recover` must know that it may. That needs a feature level, and is no small change.
+
 `TestP5OutlastsAProposerThatDiesBeforeItsSwap` shows it. In that story all members lose power and the proposer stays away, so with these four parts it would still [wait by S9](lone-restarted-member-waits.md).
 
 The random mixture of faults can still meet it, if it kills the control members in the moment between a primary's last answer from the store and its swap, and then kills that primary. The swap that clears a withdrawn intent is such a one.

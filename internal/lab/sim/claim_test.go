@@ -92,3 +92,23 @@ func TestS10ASwapOfUnknownOutcomeIsNotWithdrawn(t *testing.T) {
 		during 8s epoch=2 primary=b
 	`)
 }
+
+// The others find its port closed, and have seen nothing of its epoch. But its disk has that epoch's start entry.
+func TestS10ADeadProposerMayHaveWonItsSwap(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		store parks
+		pause a
+		within 1s parked=yes
+		cut-store a,c,f1,f2,f3
+		mute b *
+		store up
+		within 1s b.role=primary
+		advance 10ms
+		kill b
+		restart-store 1
+		mend
+		resume a
+		during 8s epoch=2 primary=b
+	`)
+}
