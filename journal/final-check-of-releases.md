@@ -46,8 +46,8 @@ a deleted tag's feed, `CS.BATCH` from go-redis's cluster client, and `CS.TOKEN k
 
 | What the changelog got wrong | Now |
 |---|---|
-| The old `backup` and `export` fail with `malformed snapshot` on a collection. The old `backup` also leaves homes out, which only the page on homes said. | It is a step of the upgrade. |
-| An old client's `Watch` leaves collections out in silence, which only the page on the wire said. | It is a step for programs. |
+| The old `backup` and `export` fail with `malformed snapshot` on a collection. The old `backup` also leaves homes out, which only the page on homes said. | It is a step of the upgrade, and [homes refuse it](bugs/old-programs-leave-things-out.md). |
+| An old client's `Watch` leaves collections out in silence, which only the page on the wire said. | It is a step for programs, and [that `Watch` now fails](bugs/old-programs-leave-things-out.md). |
 | The shorter past of a quiet feed, and a line with no slots in `CLUSTER NODES`, stood among the features and fixes. | They are steps. |
 | The way back by an export stops at the first collection. | The page on upgrades says which lines to take out. |
 | The fix for [two clocks that disagree](bugs/tied-clocks-show-expired-keys.md) stood under `3b92399`, which lacks it. | It has moved. |

@@ -28,14 +28,29 @@ func TestAnOlderClientNeverTakesACollectionForAString(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnOlderClientsFeedSkipsNoChange(t *testing.T) {
 	key := []byte("k")
-	entry := shard.Draft{Effects: []shard.Effect{
-		{Kind: shard.Delete, Key: key}, {Kind: shard.ClearElements, Key: shard.AppendElementKey(nil, key, nil)}, {Kind: shard.Put, Type: shard.TypeSet, Key: key},
-	}}.After(shard.Point{Position: 6})
-	for version, want := range map[Version]int{V3: 1, V5: 3} {
-		got := (&Response{Verb: Follow, Entries: []shard.Entry{entry}}).Suit(version).Entries[0]
-		if effects := slices.Collect(got.Effects()); got.Position != 7 || len(effects) != want {
-			t.Errorf("the feed of version %d has %v at %d", version, effects, got.Position)
+	cleared := shard.Effect{Kind: shard.ClearElements, Key: shard.AppendElementKey(nil, key, nil)}
+	for _, test := range []struct {
+		version Version
+		change  shard.Effect
+		code    Code
+		effects int
+	}{
+		{V3, shard.Effect{Kind: shard.Put, Type: shard.TypeSet, Key: key}, Invalid, 0},
+		{V3, shard.Effect{Kind: shard.Put, Key: key}, OK, 1},
+		{V3, shard.Effect{Kind: shard.Delete, Key: key}, OK, 1},
+		{V5, shard.Effect{Kind: shard.Put, Type: shard.TypeSet, Key: key}, OK, 2},
+	} {
+		entry := shard.Draft{Effects: []shard.Effect{cleared, test.change}}.After(shard.Point{Position: 6})
+		var got Response
+		_, err := got.Decode((&Response{Verb: Follow, Entries: []shard.Entry{entry}}).Suit(test.version).Append(nil))
+		if err != nil || got.Code != test.code {
+			t.Errorf("%+v: got %v, %v", test, got.Code, err)
+		} else if got.Code == OK && (got.Entries[0].Position != 7 || len(slices.Collect(got.Entries[0].Effects())) != test.effects) {
+			t.Errorf("%+v: got %+v", test, got.Entries)
 		}
 	}
 }

@@ -170,6 +170,9 @@ func (m *Mesh) admit(h Hello) error {
 		return refusal("a node must give its name")
 	case h.Kind == KindBackup && h.Access < auth.Admin:
 		return refusal("%v reading a whole shard takes the admin token, and this one is %s", wire.NoPerm, h.Access)
+	case h.Kind == KindBackup && h.Level < shard.Level3 && o.HasHomes != nil && o.HasHomes():
+		// After any other first word, that program would go on asking.
+		return refusal("%v this program is too old for the cluster, and would leave its homes out; use a newer cascade", wire.NoPerm)
 	case h.Lane >= wire.Lanes:
 		return refusal("there is no lane %d", h.Lane)
 	}

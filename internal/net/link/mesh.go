@@ -54,6 +54,7 @@ type Options struct {
 	Redis       *Guests               // Takes the connections that speak the Redis protocol.
 	TimeOfDay   func() shard.WallTime // What clients are told.
 	Needs       func() shard.Level    // The feature level that other nodes must support.
+	HasHomes    func() bool           // If so, a program that knows none may take no backup.
 	MaxClients  int
 	Door        *Door             // Takes the place of Listener, if the port was open before there could be a Mesh.
 	Handshakes  *admit.Handshakes // Paces the line, and other clients' TLS handshakes.

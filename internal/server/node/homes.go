@@ -17,6 +17,8 @@ func (n *node) homes(_ context.Context, wanted shard.Region, _ route.Plan) (shar
 	return route.HomesOf(n.layout.Load(), wanted)
 }
 
+func (n *node) hasHomes() bool { return len(n.layout.Load().AllHomes()) > 0 }
+
 // adoptHomes answers wire.AdoptHomes. It may change tags, so it needs the lock that a restore takes only in an empty cluster.
 func (n *node) adoptHomes(req *wire.Request) ([]byte, error) {
 	lock, _, err := n.reads.restoreLock(req.Shard, new(state.Arena))
