@@ -99,7 +99,10 @@ func TestAnImportFailsIfAnOperatorHasReplacedItsSource(t *testing.T) {
 	p.cut.Store(true)
 	run(t.Context(), p.replica, "REPLICAOF NO ONE", "SET late 1")
 	must(t, mover.Process.Signal(os.Interrupt))
-	mover.expect(1, "do not cut over yet", p.replica.port)
+	mover.awaitReports(2)
+	run(t.Context(), p.primary, "SET meanwhile 1")
+	mover.expect(1, "do not cut over yet", p.replica.port, "all of this server's writes")
+	wantSame(t, contents(t, cluster.redis), contents(t, p.primary.Client))
 }
 
 func TestAnImportFailsIfItsSourceIsOrBecomesAReplica(t *testing.T) {

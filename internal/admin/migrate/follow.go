@@ -175,10 +175,13 @@ func (f *follower) conclude(ctx context.Context) error {
 		return err
 	}
 	end := look{f.at, began}
-	if err := f.checkRecent(ctx); err != nil || f.witnesses == nil {
-		return err
+	err := f.checkRecent(ctx)
+	if err == nil && f.witnesses != nil {
+		unconfirmed := f.witnesses.confirm(ctx, &f.source, end)
+		err = cmp.Or(f.catchUp(ctx), unconfirmed) // A writer that was not stopped may have gone on meanwhile.
 	}
-	return f.witnesses.confirm(ctx, &f.source, end)
+	f.changedLate.Add(int64(len(f.recent.newer)))
+	return err
 }
 
 // checkRecent compares the keys that changed last. One that the source changes again meanwhile cannot be judged.
@@ -198,7 +201,6 @@ func (f *follower) checkRecent(ctx context.Context) error {
 	if err = cmp.Or(err, f.source.checkSlots(ctx, f.slots)); err != nil {
 		return err
 	}
-	f.changedLate.Add(int64(len(f.recent.newer)))
 	return f.complain(slices.DeleteFunc(differing, func(key string) bool { return f.recent.newer[key] }))
 }
 
