@@ -11,13 +11,13 @@ import (
 )
 
 // WithControlStore is UnderNewest and AskHoldouts, for a caller who acts on one survey. Nodes that have no call to make are slow
-// to notice a frozen control store, so one is made to call it. If that goes badly, the primaries sound its members, and the survey is made again.
+// to notice a frozen control store, so one is made to call it. If that goes badly, the nodes in sync sets sound it, and the survey is made again.
 func WithControlStore(ctx context.Context, router *route.Router, ask func(context.Context, *route.Router) *Survey) *Survey {
 	s := UnderNewest(ctx, router, ask)
 	found, called := s.fetchHoldouts(ctx, router)
 	silentMember := slices.ContainsFunc(found.Holdouts, func(h wire.Holdout) bool { return h.Member != "" && h.Why == wire.Unheard })
 	if called && (found.Unknown != "" || silentMember && !s.showsUnreachedMember()) {
-		PulsesOf(ctx, router, s.answeringPrimaries(), 0)
+		PulsesOf(ctx, router, s.answeringMembers(), 0)
 		if clock.Sleep(ctx, soundingTime) == nil {
 			s = UnderNewest(ctx, router, ask)
 		}
@@ -37,12 +37,10 @@ func (s *Survey) showsUnreachedMember() bool {
 	return false
 }
 
-func (s *Survey) answeringPrimaries() (nodes []shard.NodeID) {
+func (s *Survey) answeringMembers() (nodes []shard.NodeID) {
 	for id := range shard.ID(s.Layout.Shards()) {
-		if config := s.Config(id); config.Epoch != 0 && s.Status[config.Primary().Node] != nil {
-			nodes = append(nodes, config.Primary().Node)
-		}
+		nodes = append(nodes, shard.Nodes(s.Config(id).Members)...)
 	}
 	slices.Sort(nodes)
-	return slices.Compact(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node shard.NodeID) bool { return s.Status[node] == nil })
 }
