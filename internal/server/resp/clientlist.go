@@ -98,7 +98,7 @@ func (c *conn) parseFilters(words args, skipSelf bool) (filters []clientFilter, 
 		case kind == "laddr":
 			filters = append(filters, func(l listed) bool { return l.socket.LocalAddr().String() == text })
 		case kind == "name":
-			filters = append(filters, func(l listed) bool { return l.name == text })
+			filters = append(filters, func(l listed) bool { return l.name != "" && l.name == text })
 		case kind == "type" && words[1:2].name("normal", "pubsub", "master", "replica", "slave"):
 			filters = append(filters, func(l listed) bool {
 				return choice == "normal" && l.channels == 0 || choice == "pubsub" && l.channels > 0

@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/glob"
 	"github.com/cascade-kv/cascade/internal/sys/machine"
 	"github.com/cascade-kv/cascade/internal/sys/version"
 )
@@ -40,7 +41,9 @@ func (c *conn) config(a args) {
 		c.out.refusal(errSubcommand(a))
 		return
 	}
-	found := slices.DeleteFunc(c.server.settings(), func(setting [2]string) bool { return !a[2:].name(setting[0], "*") })
+	found := slices.DeleteFunc(c.server.settings(), func(setting [2]string) bool {
+		return !slices.ContainsFunc(a[2:], func(pattern []byte) bool { return glob.Match(bytes.ToLower(pattern), []byte(setting[0])) })
+	})
 	c.out.pairs(len(found))
 	for _, setting := range found {
 		c.out.text(setting[0])

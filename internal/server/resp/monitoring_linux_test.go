@@ -181,12 +181,16 @@ func TestTokensLimitWhoSeesAndKillsWhom(t *testing.T) {
 			}
 		}
 		reader.play(`CLIENT KILL TYPE normal => -NOPERM...
+			ROLE => ['master' :0 []]
+			CONFIG GET SlowLog-m* => ['slowlog-max-len' '128']
 			INFO => '...run_id:...used_memory:...maxmemory:...total_commands_processed:...role:master...used_cpu_user:...'`)
 		writer.play(`SLOWLOG RESET => -NOPERM...
 			CONFIG SET slowlog-log-slower-than 1 => -NOPERM...
 			CLIENT KILL NAME boss => :0
 			CLIENT KILL TYPE normal => :1`)
 		twin.expectClosed()
+		as("read-write", "nameless").play(`CLIENT SETNAME "" => +OK`)
+		writer.play(`CLIENT KILL NAME "" => :0`)
 		admin.play("CLIENT KILL " + reader.LocalAddr().String() + " => +OK")
 		reader.expectClosed()
 		writer.play("SUBSCRIBE news => ['subscribe' 'news' :1]")
