@@ -219,3 +219,17 @@ func TestS12TwoHungDisksOfFourStopWritesUntilOneWorks(t *testing.T) {
 		}
 	}
 }
+
+// The primary finds its heir silent a moment before the other. Evicting that one would waste its second of listening.
+func TestAPrimaryThatHearsNoAcknowledgementsKeepsItsHeir(t *testing.T) {
+	tell(t, `
+		cluster nodes=3 regions=3
+		load 100ms
+		advance 1s
+		hold-live b a
+		advance 100ms
+		hold-live c a
+		during 8s b,c.serving=yes b.member=yes
+		expect primary!=a writable=yes
+	`)
+}

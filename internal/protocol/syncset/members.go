@@ -168,7 +168,7 @@ func (p *primary) regionMayBeDeaf() bool {
 // Dropping one would commit nothing, and the swap might beat their takeover.
 func (p *primary) alone() bool {
 	return !slices.ContainsFunc(p.others, func(o *other) bool {
-		return o.stage >= proposed && o.fault < silent && !o.peer.Lost(primaryPatience/2)
+		return o.stage >= proposed && o.fault < silent && !o.peer.Lost(primaryPatience/2) && !p.stoppedAcknowledging(o)
 	})
 }
 

@@ -63,7 +63,7 @@ func (p *primary) overtime() time.Duration {
 	if !p.started() { // Each predecessor may only have needed longer.
 		length <<= min(p.turn.fruitless, maxDoublings)
 	}
-	if p.unacknowledgedFor(turnLength - peer.HealWait) {
+	if count(p.others, p.stoppedAcknowledging) == shard.FullSet-1 {
 		length -= peer.HealWait // So its successor's second of listening ends with the turn. It could evict nobody in that time.
 	}
 	if p.host.Now.Sub(since) <= length {
@@ -83,10 +83,9 @@ func (p *primary) overtime() time.Duration {
 	return p.host.Now.Sub(since) - length - excuse
 }
 
-// unacknowledgedFor reports that a full sync set has worked, and that both secondaries have since said nothing of the shard.
-func (p *primary) unacknowledgedFor(d time.Duration) bool {
-	quiet := func(o *other) bool { return o.stage == listed && o.heardAt != 0 && p.host.Now.Sub(o.heardAt) > d }
-	return count(p.others, quiet) == shard.FullSet-1
+// stoppedAcknowledging reports that a member has worked, and has since said nothing of the shard for most of a turn.
+func (p *primary) stoppedAcknowledging(o *other) bool {
+	return o.stage == listed && o.heardAt != 0 && p.host.Now.Sub(o.heardAt) > turnLength-peer.HealWait
 }
 
 // needsSwap reports that only a swap stands between the primary and a new generation, or the eviction of a faulty member.
