@@ -2,8 +2,12 @@ package main
 
 import (
 	"bufio"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
+	"iter"
 
 	"github.com/spf13/cobra"
 
@@ -32,23 +36,82 @@ func newScanCommand() *cobra.Command {
 	limit := cmd.Flags().Uint("limit", 0, "stop after this many keys (default all)")
 	cmd.RunE = newClusterFlag(cmd).withClient(func(cmd *cobra.Command, client *cascade.Client, args []string) error {
 		keys.Prefix, keys.Limit = args[0], int(min(*limit, shard.MaxPageRows))
-		out, listed := bufio.NewWriter(cmd.OutOrStdout()), uint(0)
-		for item, err := range client.ScanAll(cmd.Context(), keys, read.options()...) {
-			if err != nil {
-				return errors.Join(err, out.Flush())
-			}
-			if key := printable(item.Key); item.Type == cascade.TypeString {
-				_, err = fmt.Fprintf(out, "%s\t%s\n", key, printable(string(item.Value)))
-			} else {
-				err = listMembers(out, key+"\t"+item.Type.String()+"\t", item.Type, client.Members(cmd.Context(), item.Key, read.options()...))
-			}
-			if listed++; err != nil || listed == *limit {
-				break
-			}
-		}
-		return out.Flush()
+		members := func(ctx context.Context, key string) memberSeq { return client.Members(ctx, key, read.options()...) }
+		return listKeys(cmd.Context(), cmd.OutOrStdout(), client.ScanAll(cmd.Context(), keys, read.options()...), *limit, members)
 	})
 	return cmd
+}
+
+type memberSeq = iter.Seq2[cascade.Member, error]
+
+// keysAhead are read while one is printed, so that their collections share the round trips.
+const keysAhead = 64
+
+// listKeys prints up to limit keys, or all if that is zero. It stops at the first error.
+func listKeys(ctx context.Context, w io.Writer, items iter.Seq2[cascade.Item, error], limit uint, members func(context.Context, string) memberSeq) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type listing struct {
+		cascade.Item
+		members memberSeq
+	}
+	listings := func(yield func(listing, error) bool) {
+		listed := uint(0)
+		for item, err := range items {
+			l := listing{Item: item}
+			if err == nil && item.Type != cascade.TypeString {
+				l.members = readAhead(ctx, members(ctx, item.Key), keysAhead)
+			}
+			if listed++; !yield(l, err) || listed == limit {
+				return
+			}
+		}
+	}
+	out := bufio.NewWriter(w)
+	for l, err := range readAhead(ctx, listings, keysAhead) {
+		switch key := printable(l.Key); {
+		case err != nil:
+		case l.Type == cascade.TypeString:
+			_, err = fmt.Fprintf(out, "%s\t%s\n", key, printable(string(l.Value)))
+		default:
+			err = listMembers(out, key+"\t"+l.Type.String()+"\t", l.Type, l.members)
+		}
+		if err != nil {
+			return cmp.Or(out.Flush(), err)
+		}
+	}
+	return out.Flush()
+}
+
+// readAhead starts a sequence at once, and keeps it up to so many values ahead of its reader, until ctx ends.
+func readAhead[T any](ctx context.Context, values iter.Seq2[T, error], ahead int) iter.Seq2[T, error] {
+	ready := make(chan T, ahead)
+	var failure error // Set before ready is closed.
+	go func() {
+		defer close(ready)
+		for value, err := range values {
+			if failure = err; err != nil {
+				return
+			}
+			select {
+			case ready <- value:
+			case <-ctx.Done():
+				failure = ctx.Err()
+				return
+			}
+		}
+	}()
+	return func(yield func(T, error) bool) {
+		for value := range ready {
+			if !yield(value, nil) {
+				return
+			}
+		}
+		if failure != nil {
+			var none T
+			yield(none, failure)
+		}
+	}
 }
 
 func newWatchCommand() *cobra.Command {
