@@ -13,6 +13,23 @@ type bulk chan struct{}
 func (b bulk) enter() { b <- struct{}{} }
 func (b bulk) leave() { <-b }
 
+// A query that outgrows a sparing arena may go on for seconds, over millions of members. So it is
+// never made in the line of a connection's requests. See journal/final-check-of-features.md.
+func mayBeLong(req *wire.Request) bool { return req.Verb == wire.Get && len(req.Queries) > 0 }
+
+func (r *reads) enterBulk(req *wire.Request) {
+	if mayBeLong(req) {
+		r.queries.enter()
+	}
+	r.bulk.enter()
+}
+
+func (r *reads) leaveBulk(req *wire.Request) {
+	if r.bulk.leave(); mayBeLong(req) {
+		r.queries.leave()
+	}
+}
+
 // readLarge tries a read again that has outgrown the workspace's arena.
 func (c *client) readLarge(req *wire.Request, arrival shard.Instant) (sent bool, err error) {
 	if err := c.standAside(); err != nil {

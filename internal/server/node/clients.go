@@ -56,9 +56,10 @@ type client struct {
 	mu      sync.Mutex
 	answers []byte // To writes, from whichever step settles them.
 
-	later   sync.Mutex // Reads that had to wait answer one at a time.
-	listing sync.Mutex // So do listings, apart from those.
-	waiting places
+	later    sync.Mutex // Reads that had to wait answer one at a time.
+	listing  sync.Mutex // So do listings, apart from those.
+	querying sync.Mutex // And so do long queries.
+	waiting  places
 	// Watches read the log, and must not hold up reads.
 	readRoom, watchRoom waitRoom
 }
@@ -259,12 +260,14 @@ func (c *client) serveBatch() error {
 
 // read answers a read now if it can, and otherwise refuses it or lets it wait.
 func (c *client) read(req *wire.Request, arrival shard.Instant) error {
-	reads := &c.node.reads
+	reads, long := &c.node.reads, false
 	if req.Verb != wire.List && !req.Verb.IsFeed() {
 		switch answered, large := reads.trySparing(req, arrival, &c.response, &c.arena); {
 		case answered:
 			c.out = c.response.Suit(c.conn.Version()).Append(c.out)
 			return nil
+		case large && mayBeLong(req):
+			long = true
 		case large:
 			if sent, err := c.readLarge(req, arrival); sent || err != nil {
 				return err
@@ -274,7 +277,7 @@ func (c *client) read(req *wire.Request, arrival shard.Instant) error {
 	if reads.copyViews[req.Shard].unfed(arrival) {
 		c.out = reads.refuse(req, reads.explain(req.Shard, reads.boundOf(req, arrival), freshness.Stale, arrival)).Append(c.out)
 	} else {
-		c.readLater(req, arrival)
+		c.readLater(req, arrival, long)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -31,6 +32,11 @@ func chargeFor(req *wire.Request) int64 {
 		bytes += len(key) + keyBytes
 	}
 	switch req.Verb {
+	case wire.Get:
+		for _, query := range req.Queries {
+			bytes += len(query)
+		}
+		bytes = min(bytes, shard.MaxBatchBytes) // A client's share holds any one read.
 	case wire.List:
 		bytes = len(req.Listing.Prefix) + len(req.Listing.From) + len(req.Listing.Pattern)
 	case wire.Listen:
@@ -65,7 +71,7 @@ func (c *client) refund(bytes int64) {
 }
 
 // readLater answers a read from a waitRoom.
-func (c *client) readLater(inFrame *wire.Request, arrival shard.Instant) {
+func (c *client) readLater(inFrame *wire.Request, arrival shard.Instant, long bool) {
 	reads, bytes := &c.node.reads, chargeFor(inFrame)
 	if !c.enter(inFrame.Verb, bytes) {
 		c.out = reads.refuse(inFrame, reads.overloaded()).Append(c.out)
@@ -73,7 +79,7 @@ func (c *client) readLater(inFrame *wire.Request, arrival shard.Instant) {
 	}
 	req := new(wire.Request)
 	_, _ = req.Decode(inFrame.Append(make([]byte, 0, bytes)))
-	z := &sleeper{wait: newWait(req, arrival), room: &c.readRoom, bytes: bytes}
+	z := &sleeper{wait: newWait(req, arrival), room: &c.readRoom, bytes: bytes, long: long}
 	if req.Verb.IsFeed() {
 		z.room = &c.watchRoom
 	}
@@ -135,11 +141,13 @@ func (c *client) attend(woken []*sleeper) {
 			c.leave(z.req.Verb, z.bytes)
 		case out.Code == wire.OK && z.req.Verb == wire.List:
 			go c.concludeList(z, out)
-		case out.Code == wire.OK && !z.req.Verb.IsFeed() && reads.fetchesAside(clock.Now()):
+		case out.Code == wire.OK && !z.req.Verb.IsFeed() && (z.long || reads.fetchesAside(clock.Now())):
 			go c.conclude(z, out, expiring{})
 		default:
 			if due := c.sendLater(z, out); due.holdsUp() {
 				go c.conclude(z, nil, due)
+			} else if z.long {
+				go c.conclude(z, out, due)
 			} else {
 				c.leave(z.req.Verb, z.bytes)
 			}
@@ -147,28 +155,50 @@ func (c *client) attend(woken []*sleeper) {
 	}
 }
 
-// conclude is for a read that waits for the device, or else for the deletes of keys that are due.
+// conclude is for a long query, or a read that waits for the device, or else for the deletes of keys that are due.
 func (c *client) conclude(z *sleeper, out *wire.Response, due expiring) {
 	defer c.leave(z.req.Verb, z.bytes)
 	defer c.flushAnswers(0)
 	reads := &c.node.reads
 	if out != nil {
 		reads.fetch(z.req, out)
-		due = c.sendLater(z, out)
+		due = c.sendAside(z, out)
 	}
 	for due.holdsUp() {
-		due = c.sendLater(z, reads.outlive(c.ctx, z.req, due, z.deadline))
+		due = c.sendAside(z, reads.outlive(c.ctx, z.req, due, z.deadline))
 	}
 }
 
 // sendLater finishes a read and queues its answer, unless that would show the keys that it returns.
+// Afterwards z.long says that it has left the read to sendAside.
 func (c *client) sendLater(z *sleeper, out *wire.Response) (due expiring) {
 	c.later.Lock()
 	defer c.later.Unlock()
-	if c.awaitRoom() != nil || c.ctx.Err() != nil {
+	if z.long = false; c.awaitRoom() != nil || c.ctx.Err() != nil {
 		return due
 	}
-	_, due = c.node.reads.finish(z.req, out, z.arrival, c.answerLater)
+	if !mayBeLong(z.req) {
+		_, due = c.node.reads.finish(z.req, out, z.arrival, c.answerLater)
+		return due
+	}
+	arena := &state.Arena{Sparing: true}
+	_, due = c.node.reads.finishIn(arena, z.req, out, z.arrival, c.answerLater)
+	z.long = arena.Outgrown()
+	return due
+}
+
+// sendAside is sendLater for a read with a goroutine of its own, which may be a long query.
+func (c *client) sendAside(z *sleeper, out *wire.Response) (due expiring) {
+	if !z.long {
+		if due = c.sendLater(z, out); !z.long {
+			return due
+		}
+	}
+	c.querying.Lock()
+	defer c.querying.Unlock()
+	if c.awaitRoom() == nil && c.ctx.Err() == nil {
+		_, due = c.node.reads.finishLarge(z.req, out, z.arrival, c.answerLater)
+	}
 	return due
 }
 

@@ -35,6 +35,7 @@ type reads struct {
 
 	fetchers  chan *fetcher // Those that are free.
 	bulk      bulk
+	queries   bulk // One place fewer than bulk, so that no line of reads waits for a long query.
 	listings  bulk
 	interests interests
 }
@@ -60,6 +61,7 @@ func (r *reads) init(n *node, shards int) {
 	r.fetchers, r.lazyFeed.waiting = newFetchers(), &r.waiting
 	r.listings, r.interests.room = make(bulk, maxListings), memoryOf(n.Options).interests()
 	r.bulk = make(bulk, memoryOf(n.Options).largeAnswers())
+	r.queries = make(bulk, cap(r.bulk)-1)
 }
 
 // Readable implements replica.Observer.
@@ -108,8 +110,8 @@ func (r *reads) TryRead(req *wire.Request, arrival shard.Instant, out *wire.Resp
 	if !large {
 		return answered
 	}
-	r.bulk.enter()
-	defer r.bulk.leave()
+	r.enterBulk(req)
+	defer r.leaveBulk(req)
 	return r.tryInto(req, arrival, out, arena)
 }
 
@@ -238,15 +240,28 @@ func (r *reads) refuse(req *wire.Request, why *wire.Refusal) *wire.Response {
 
 // finish is the part of Read that takes memory. In place of an answer that would show keys
 // which may be due, it returns those, for outlive. Any other goes to send too, if there is one.
-func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (_ *wire.Response, due expiring) {
+func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (*wire.Response, expiring) {
+	arena := &state.Arena{Sparing: true}
+	if out, due := r.finishIn(arena, req, out, arrival, send); !arena.Outgrown() {
+		return out, due
+	}
+	return r.finishLarge(req, out, arrival, send)
+}
+
+// finishLarge is finish for a read that has outgrown a sparing arena.
+func (r *reads) finishLarge(req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (*wire.Response, expiring) {
+	r.enterBulk(req)
+	defer r.leaveBulk(req)
+	return r.finishIn(new(state.Arena), req, out, arrival, send)
+}
+
+// finishIn is finish, but does nothing if the read outgrows the arena.
+func (r *reads) finishIn(arena *state.Arena, req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (_ *wire.Response, due expiring) {
 	if out.Code == wire.OK && !req.Verb.IsFeed() {
-		arena := &state.Arena{Sparing: true}
 		filled := r.fill(req, out, arena)
 		if arena.Outgrown() {
-			r.bulk.enter()
-			defer r.bulk.leave()
-			arena.Sparing = false
-			filled = r.fill(req, out, arena)
+			out.Refusal = wire.Refusal{}
+			return nil, due
 		}
 		if filled {
 			due = r.expiring(req, out, arrival)

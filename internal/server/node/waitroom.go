@@ -29,6 +29,7 @@ type sleeper struct {
 	wait
 	room  *waitRoom
 	bytes int64 // What it is charged.
+	long  bool  // It is a query that has outgrown a sparing arena.
 
 	// Under room.mu.
 	until *signal // Nil unless it is asleep.
