@@ -83,19 +83,7 @@ func (m *combination) each(op operation, visit func(name []byte, score float64) 
 		m.eachOfAny(visit)
 		return
 	}
-	first := m.operands[0]
-	first.each(func(it item) bool {
-		score := zeroIfNaN(first.weighted(it.value))
-		for _, other := range m.operands[1:] {
-			value, found := other.get(it.name)
-			if found != (op == intersect) {
-				return true
-			} else if found {
-				score = m.aggregate(score, other.weighted(value))
-			}
-		}
-		return visit(it.name, score)
-	})
+	m.eachOfFirst(op, visit)
 }
 
 func (m *combination) eachOfAny(visit func(name []byte, score float64) bool) {

@@ -32,46 +32,85 @@ func (c *collection) draw() (drawn item, found bool) {
 	return drawn, found
 }
 
-// drawsCheaply reports that drawing so many members one by one visits fewer than there are.
-func (c *collection) drawsCheaply(count int) bool { return c.large && count <= c.size/drawNeighbours }
+// stepsPerDraw of a walk take about as long as the seek of one draw.
+const stepsPerDraw = 128
+
+// drawsCheaply reports that so many members had better be drawn one by one than in a walk over all. That is
+// quicker, or else it makes fewer visits where those are scarce.
+func (c *collection) drawsCheaply(count int) bool {
+	return c.large && count <= c.size/drawNeighbours && (count <= max(c.size/stepsPerDraw, 1) || c.size > c.runner.Visits/2)
+}
+
+// pickCopy picks a member, with or without its value. The copy lets the members around it be freed.
+func (r *Runner) pickCopy(it item, withValue bool) bool {
+	picked := item{name: append(r.room(len(it.name)), it.name...)}
+	if withValue {
+		picked.value = append(r.room(len(it.value)), it.value...)
+	}
+	return r.pick(picked)
+}
+
+func (r *Runner) shufflePicked() {
+	for i := 1; i < len(r.picked); i++ {
+		other := r.below(i + 1)
+		r.picked[i], r.picked[other] = r.picked[other], r.picked[i]
+	}
+}
 
 // pickDistinct picks count members at random, or all.
-func (c *collection) pickDistinct(count int) {
+func (c *collection) pickDistinct(count int, withValues bool) {
 	r := c.runner
-	if c.drawsCheaply(count) {
+	switch left := c.size; {
+	case count == 0:
+	case count >= c.size:
+		c.each(func(it item) bool { return r.pickCopy(it, withValues) })
+	case c.drawsCheaply(count) && count*(drawNeighbours/2) > r.Visits+drawNeighbours: // It would only fail later.
+		r.Visits = -1
+	case c.drawsCheaply(count):
 		for seen := map[string]bool{}; len(seen) < count; {
 			it, found := c.draw()
-			if !found || !seen[string(it.name)] && !r.pick(it) {
+			if !found || !seen[string(it.name)] && !r.pickCopy(it, withValues) {
 				return
 			}
 			seen[string(it.name)] = true
 		}
-		return
-	}
-	if c.pickAll(); count < len(r.picked) {
-		for i := range count {
-			other := i + r.below(len(r.picked)-i)
-			r.picked[i], r.picked[other] = r.picked[other], r.picked[i]
-		}
-		r.picked = slices.Delete(r.picked, count, len(r.picked))
+	default:
+		c.each(func(it item) bool {
+			taken := r.below(left) < count-len(r.picked)
+			left--
+			return !taken || r.pickCopy(it, withValues) && len(r.picked) < count
+		})
+		r.shufflePicked()
 	}
 }
 
 // pickAny picks count members at random, each from all of them.
-func (c *collection) pickAny(count int) {
-	r, draw := c.runner, c.draw
-	if !c.drawsCheaply(count) {
-		c.pickAll()
-		all := r.picked
-		if r.picked = nil; len(all) == 0 {
-			return
+func (c *collection) pickAny(count int, withValues bool) {
+	switch r := c.runner; {
+	case c.size == 0:
+	case c.drawsCheaply(count):
+		for range count {
+			if it, found := c.draw(); !found || !r.pickCopy(it, withValues) {
+				return
+			}
 		}
-		draw = func() (item, bool) { return all[r.below(len(all))], r.visit() }
-	}
-	for range count {
-		if it, found := draw(); !found || !r.pick(it) {
-			return
+	case count > min(r.Visits, shard.MaxBatchBytes/itemOverhead):
+		r.Visits = -1
+	default:
+		turns, turn := make([]int, count), 0
+		for i := range turns {
+			turns[i] = r.below(c.size)
 		}
+		slices.Sort(turns)
+		r.Visits -= count
+		c.each(func(it item) bool {
+			for len(turns) > 0 && turns[0] == turn && r.pickCopy(it, withValues) {
+				turns = turns[1:]
+			}
+			turn++
+			return len(turns) > 0
+		})
+		r.shufflePicked()
 	}
 }
 
@@ -95,9 +134,9 @@ func drawMembers(kind shard.Type, option string) action {
 		case bad != nil:
 			return bad
 		case count < 0:
-			c.pickAny(int(-count))
+			c.pickAny(int(-count), len(r.args) == 2)
 		default:
-			c.pickDistinct(int(count))
+			c.pickDistinct(int(count), len(r.args) == 2)
 		}
 		if len(r.args) == 0 {
 			r.replyPickedOne()

@@ -103,34 +103,70 @@ func (c *collection) pickRanks(from, to int, d direction) {
 	}
 }
 
+// tally counts the members of an interval, a stride at a time.
+type tally struct {
+	rest    interval
+	toward  direction
+	counted int
+}
+
+// advance counts up to stride more members, and reports whether it has reached the end.
+func (c *collection) advance(t *tally, stride, expect int) (done bool) {
+	var last item
+	left := stride
+	c.inOrder(t.rest, t.toward, expect, func(it item) bool {
+		last, left = it, left-1
+		return left > 0
+	})
+	switch t.counted += stride - left; {
+	case left > 0:
+		t.rest = nothing
+	case t.toward == forward:
+		t.rest.low = justAbove(last.place())
+	default:
+		t.rest.high = last.place()
+	}
+	return left > 0
+}
+
 // firstRankStride is how many members a search for a rank counts, before it tries the other way.
 const firstRankStride = 32
 
 // rank counts from a member toward both ends in turn, until it reaches one.
 func (c *collection) rank(member item, d direction) int {
-	type side struct {
-		rest    interval
-		counted int
+	t, other := &tally{interval{high: member.place()}, backward, 0}, &tally{interval{low: justAbove(member.place())}, forward, 0}
+	if d == backward {
+		t, other = other, t
 	}
-	sides := map[direction]*side{backward: {rest: interval{high: member.place()}}, forward: {rest: interval{low: justAbove(member.place())}}}
-	for stride, toward := firstRankStride, !d; ; stride, toward = min(stride+stride/2, shard.MaxPageRows), !toward {
-		s, left := sides[toward], stride
-		var last item
-		c.inOrder(s.rest, toward, stride, func(it item) bool {
-			last, left = it, left-1
-			return left > 0
-		})
-		switch s.counted += stride - left; {
-		case left > 0 && toward != d:
-			return s.counted
-		case left > 0:
-			return c.size - 1 - s.counted
-		case toward == forward:
-			s.rest.low = justAbove(last.place())
-		default:
-			s.rest.high = last.place()
+	for stride := firstRankStride; !c.advance(t, stride, stride); stride = min(stride+stride/2, shard.MaxPageRows) {
+		t, other = other, t
+	}
+	if t.toward == d {
+		return c.size - 1 - t.counted
+	}
+	return t.counted
+}
+
+// A long count takes turns with one of the members that it leaves out, which may be far fewer. That adds at most an eighth.
+const insideStride, outsideStride = 8192, 1024
+
+// count returns how many members lie in an interval. Only those inside it count as visits.
+func (c *collection) count(places interval) int {
+	r, inside, below, above := c.runner, tally{rest: places}, tally{rest: nothing, toward: backward}, tally{rest: nothing}
+	if len(places.low) > 0 {
+		below.rest = interval{high: places.low}
+	}
+	if len(places.high) > 0 {
+		above.rest = interval{low: places.high}
+	}
+	for expect := usualRange; !c.advance(&inside, insideStride, expect); expect = insideStride {
+		visits := r.Visits
+		if c.advance(&below, outsideStride, outsideStride) && c.advance(&above, outsideStride, outsideStride) || r.Exceeded() {
+			return c.size - below.counted - above.counted
 		}
+		r.Visits = visits
 	}
+	return inside.counted
 }
 
 // trim drops the first members in a direction, which are given in that order.

@@ -175,6 +175,13 @@ func (c *collection) pickRange(s *selection) {
 		return
 	case skip < 0 || limit == 0:
 		return
+	case skip > 0 && s.coversAll(c.size): // The offset is a rank, which may be nearer to the other end.
+		from, to := min(skip, int64(c.size)), int64(c.size)
+		if limit > 0 {
+			to = from + min(limit, to-from)
+		}
+		c.pickRanks(int(from), int(to), s.direction)
+		return
 	case limit > 0:
 		expect = int(min(skip, shard.MaxPageRows) + min(limit, 8*usualRange))
 	}
@@ -222,6 +229,8 @@ func countRange(by measure) action {
 			return bad
 		case s.coversAll(c.size):
 			count = c.size
+		case by == byScore:
+			count = c.count(s.places)
 		default:
 			c.inRange(&s, usualRange, func(item) bool {
 				count++

@@ -34,7 +34,7 @@ func popFromSet(r *Runner) *wire.Refusal {
 	if bad != nil {
 		return bad
 	}
-	if c.pickDistinct(count); len(r.args) == 1 {
+	if c.pickDistinct(count, false); len(r.args) == 1 {
 		r.out.set(r.picked)
 	} else {
 		r.replyPickedOne()
