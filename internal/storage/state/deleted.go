@@ -10,6 +10,15 @@ import (
 // maxGatheredDeletes bounds the deleted rows that a scan passes while it holds its shard's lock.
 const maxGatheredDeletes = 256
 
+// deletesWorthGathering is fewer for a short walk from within a collection, which no cached page could serve
+// with that many. Each draw of SPOP would otherwise copy deletes from far beyond its last member.
+func deletesWorthGathering(s section, r shard.Range) int {
+	if s == elementSection && len(r.From) > 0 {
+		return min(2*(r.Limit+maxTrimRows), maxGatheredDeletes)
+	}
+	return maxGatheredDeletes
+}
+
 func (s *Store) flushForScans() {
 	if now, next := clock.Now(), &s.flusher.nextForScans; int64(now) >= next.Load() {
 		next.Store(int64(now.Add(flushForScansEvery)))

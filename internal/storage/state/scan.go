@@ -110,7 +110,7 @@ func (s *Store) scanPage(r shard.Range, sc *scanner) ([]shard.Row, shard.Positio
 func (s *Store) scan(sh *shardState, r shard.Range, sc *scanner) (shard.Position, error) {
 	sh.mu.RLock()
 	position := sh.point.Position
-	sc.spareDeletes = maxGatheredDeletes
+	sc.spareDeletes = deletesWorthGathering(sc.section, r)
 	done := bytes.Compare(sc.low, sc.high) >= 0 || sc.gather(sh.active.of(sc.section), sh.frozen.of(sc.section))
 	if sc.spareDeletes < 0 {
 		sh.mu.RUnlock()
