@@ -40,18 +40,33 @@ func (t tagRows) add(it item) error {
 	if !bytes.Equal(shard.Tag(it.Key), t.tag) || shard.Reserved(it.Key) {
 		return nil
 	}
-	it, err := parseLine(appendLine(nil, it)) // A copy that outlasts the call.
-	if it.continues {
+	if it = it.clone(); it.continues {
 		it = t.items[string(it.Key)].extended(it)
 	}
 	t.items[string(it.Key)] = it
-	return err
+	return nil
 }
 
-// canonical returns a line that is the same for equal items.
-func (it item) canonical() string {
-	it.members = slices.SortedFunc(slices.Values(it.members), func(a, b collection.Member) int { return bytes.Compare(a.Name, b.Name) })
-	return string(appendLine(nil, it))
+func (it item) clone() item {
+	it.Key, it.Value, it.members = bytes.Clone(it.Key), bytes.Clone(it.Value), slices.Clone(it.members)
+	for i, m := range it.members {
+		it.members[i].Name, it.members[i].Value = bytes.Clone(m.Name), bytes.Clone(m.Value)
+	}
+	return it
+}
+
+// sameContents compares two whole items of one key, whose members may be in any order. It sorts those of present.
+func sameContents(present, wanted item) bool {
+	if present.Type != wanted.Type || present.ExpiresAt != wanted.ExpiresAt || len(present.members) != len(wanted.members) {
+		return false
+	}
+	byName := func(a, b collection.Member) int { return bytes.Compare(a.Name, b.Name) }
+	inOrder := slices.Clone(wanted.members) // A small collection is put back in its own order.
+	slices.SortFunc(inOrder, byName)
+	slices.SortFunc(present.members, byName)
+	return bytes.Equal(present.Value, wanted.Value) && slices.EqualFunc(present.members, inOrder, func(a, b collection.Member) bool {
+		return byName(a, b) == 0 && bytes.Equal(a.Value, b.Value) && a.Score == b.Score
+	})
 }
 
 // PlanTag checks the files that hold a tag, and compares its keys there with the cluster's. It changes nothing.
@@ -88,7 +103,7 @@ func (p *TagPlan) compare(present map[string]item, now shard.WallTime) {
 		switch old, exists := present[key]; {
 		case !exists:
 			p.Added = append(p.Added, key)
-		case old.canonical() != p.wanted.items[key].canonical():
+		case !sameContents(old, p.wanted.items[key]):
 			p.Replaced = append(p.Replaced, key)
 		default:
 			p.Unchanged++
