@@ -12,6 +12,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"github.com/cascade-kv/cascade/internal/sys/stamp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -150,6 +151,9 @@ func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 	now := r.now()
 	c := r.newCall(req, plan, to, now)
 	id := c.id
+	if req.Verb == wire.Change && id%8 == 0 {
+		stamp.At('s', int64(id), 0)
+	}
 	if p, n := r.begin(c, req, now); p != nil {
 		r.sendAlone(p, n)
 	}

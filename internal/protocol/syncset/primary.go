@@ -2,6 +2,7 @@ package syncset
 
 import (
 	"fmt"
+	"github.com/cascade-kv/cascade/internal/sys/stamp"
 	"slices"
 	"time"
 
@@ -312,6 +313,7 @@ func (p *primary) commit() {
 		return
 	}
 	first := !p.started()
+	stamp.At('c', int64(floor), 0)
 	p.copy.Commit(floor)
 	if len(p.batches) > 0 {
 		p.node.gathering.committed(p.host.Now.Sub(p.batches[0].at))
