@@ -39,7 +39,7 @@ var allCases = []string{caseSlice, casePeak, caseWrites, caseOneWriter, caseRead
 const (
 	// clientHold is how long Cascade's client holds a busy connection's reads.
 	clientHold = 900 * time.Microsecond
-	portsUsed  = 100
+	portsUsed  = 4*bench.SliceNodes + 16
 	maxKeys    = 10_000_000
 	maxScale   = 64
 	gcPercent  = 400

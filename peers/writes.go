@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"github.com/cascade-kv/cascade/internal/sys/stamp"
 	"sync"
 	"time"
 
@@ -25,9 +24,6 @@ func (l *lab) measureWrites(ctx context.Context) {
 	shards := map[entrant]int{oneShard: 1, manyShards: bench.SliceShards}
 	for _, e := range l.chosen(oneShard, manyShards, entrant{System: valkeyName}, entrant{System: natsName}, entrant{System: etcdName}) {
 		l.with(ctx, e, shape{shards: shards[e]}, func(s *site, c cluster) error {
-			if e == manyShards && stamp.On("1") {
-				return nil
-			}
 			// Valkey's new secondaries take up to a second to get their first write.
 			starting, cancel := context.WithTimeout(ctx, catchUpTimeout)
 			defer cancel()

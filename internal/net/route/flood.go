@@ -31,7 +31,7 @@ func (r *Router) admit(req *wire.Request, g *gate) *wire.Refusal {
 
 // shedInFlood returns why a new write must be refused, or nil. A repeat never is, since it could only come again.
 func (r *Router) shedInFlood(req *wire.Request, g *gate) *wire.Refusal {
-	if req.Verb != wire.Change || g == nil || req.Write.Repeat || swF && !r.opts.Forwarder {
+	if req.Verb != wire.Change || g == nil || req.Write.Repeat {
 		return nil
 	}
 	r.mu.Lock()

@@ -60,7 +60,7 @@ func (r *Router) gateOf(req *wire.Request, plan Plan) *gate {
 // waits for a round, which goes the same way, and perhaps first for the end of an open one.
 func (r *Router) trip(c *call, p *peer) time.Duration {
 	primary := r.primary(c.shard)
-	if primary == nil || swT && len(r.Layout().Distances.Regions) <= 1 {
+	if primary == nil {
 		return p.distance
 	}
 	var farthest time.Duration

@@ -5,12 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/cascade-kv/cascade/internal/sys/stamp"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,21 +21,13 @@ import (
 const (
 	dialTrips = 3 // TCP, TLS and the greeting.
 	// responseBatch is how many responses are handled under the lock at once.
+	responseBatch = 64
 )
 
 var (
 	errSilent = errors.New("the node has stopped answering")
 	errClosed = errors.New("the node is starting or recovering, and asks clients to wait")
 )
-
-var yields, swV, swZ, swF, swT, swB = stamp.On("Y"), stamp.On("V"), stamp.On("Z"), stamp.On("F"), stamp.On("T"), stamp.On("B")
-var responseBatch = 64
-
-func init() {
-	if swB {
-		responseBatch = 256
-	}
-}
 
 // peer is the router's view of one node. Its Node never changes.
 type peer struct {
@@ -100,8 +89,6 @@ type connection struct {
 	watching  bool
 	// While answers are delivered, the requests that they prompt wait for each other.
 	delivering bool
-	returning  atomic.Int32
-	packedID   uint64
 	ctx        context.Context
 	cancel     context.CancelFunc
 	alone      int // See alone.go.
@@ -243,18 +230,6 @@ func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 		}
 		if r.opts.Gather != nil {
 			r.opts.Gather()
-		} else if yields {
-			runtime.Gosched()
-		} else if swV && n.returning.Load() > 0 {
-			runtime.Gosched()
-		} else if swZ {
-			for i, last := 0, uint64(0); i < 32 && int(r.lastID.Load()-n.packedID) < int(n.returning.Load()) && (i%4 != 0 || last != r.lastID.Load()); i++ {
-				if i%4 == 0 {
-					last = r.lastID.Load()
-				}
-				runtime.Gosched()
-			}
-			n.packedID = r.lastID.Load()
 		}
 		n.sending.Lock()
 		if err = r.sendFrame(p, n); err == nil {
@@ -308,9 +283,6 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 				r.fail(c, refuse(wire.Unknown, "the write may or may not have committed: its sender was paused for too long to repeat it"))
 			default:
 				a.stage, frame = sent, times.append(frame, c)
-				if c.verb == wire.Change && c.id%8 == 0 {
-					stamp.At('p', int64(c.id), 0)
-				}
 			}
 		}
 	}
@@ -321,7 +293,6 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 	} else {
 		n.release.Stop()
 	}
-	n.returning.Store(max(0, n.returning.Load()-int32(taken)))
 	n.pacer.Sent(now)
 	n.sentAt = now
 	if n.owedFrom == 0 && len(frame) > 0 {
@@ -376,13 +347,7 @@ func (r *Router) read(p *peer, n *connection, conn *link.Conn) error {
 			r.calls.warmAnswered(batch)
 			// After a drop, a refusal could be mistaken for that of a later attempt.
 			for i := 0; i < len(batch) && p.conn == n; i++ {
-				if b := &batch[i]; b.Verb == wire.Change && b.Call%8 == 0 {
-					stamp.At('a', int64(b.Call), int64(b.Position))
-				}
 				r.answered(p, &batch[i], now)
-			}
-			if len(batch) >= 16 {
-				n.returning.Add(int32(len(batch)))
 			}
 			r.deliver(n, len(batch))
 		}

@@ -12,7 +12,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"github.com/cascade-kv/cascade/internal/sys/stamp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -151,9 +150,6 @@ func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 	now := r.now()
 	c := r.newCall(req, plan, to, now)
 	id := c.id
-	if req.Verb == wire.Change && id%8 == 0 {
-		stamp.At('s', int64(id), 0)
-	}
 	if p, n := r.begin(c, req, now); p != nil {
 		r.sendAlone(p, n)
 	}

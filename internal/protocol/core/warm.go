@@ -3,7 +3,6 @@ package core
 import (
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/prefetch"
-	"github.com/cascade-kv/cascade/internal/sys/stamp"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -16,8 +15,6 @@ const (
 	maxWarmMessages = 128
 	maxWarmKeys     = 512
 )
-
-var swM = stamp.On("M")
 
 // scratch is room that steps reuse.
 type scratch struct {
@@ -68,9 +65,6 @@ func warmParts(units []*unit) {
 func (c *Core) warmState() {
 	keys := c.scratch.keys[:0]
 	for _, changed := range c.host.Changed {
-		if swM && len(changed.Unapplied()) >= 40 {
-			continue
-		}
 		for _, e := range changed.Unapplied() {
 			for effect := range e.Effects() {
 				if len(keys) == maxWarmKeys {

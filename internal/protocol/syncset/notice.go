@@ -1,7 +1,6 @@
 package syncset
 
 import (
-	"github.com/cascade-kv/cascade/internal/sys/stamp"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -36,9 +35,6 @@ func (n *notices) tick() {
 // begin decides for a step, and marks the copies whose notices are due.
 func (n *notices) begin(now shard.Instant, g *gathering) {
 	n.due = n.gap == 0 || !g.busy || now >= n.latest(g) || now >= n.sentAt.Add(n.gap) && len(g.sets) > 0 && g.due(now)
-	if swN && len(g.sets) > 0 && !g.due(now) && now < n.sentAt.Add(2*time.Millisecond) {
-		n.due = false
-	}
 	if !n.due {
 		return
 	}
@@ -51,14 +47,7 @@ func (n *notices) begin(now shard.Instant, g *gathering) {
 }
 
 // latest returns when notices stop waiting for a batch.
-func (n *notices) latest(g *gathering) shard.Instant {
-	if swN {
-		return n.sentAt.Add(2 * time.Millisecond)
-	}
-	return n.sentAt.Add(n.gap + g.gap)
-}
-
-var swN = stamp.On("N")
+func (n *notices) latest(g *gathering) shard.Instant { return n.sentAt.Add(n.gap + g.gap) }
 
 // holds reports that a primary's notice must wait, and remembers it if so.
 func (n *notices) holds(p *primary) bool {

@@ -2,7 +2,6 @@ package syncset
 
 import (
 	"fmt"
-	"github.com/cascade-kv/cascade/internal/sys/stamp"
 	"slices"
 	"time"
 
@@ -313,7 +312,6 @@ func (p *primary) commit() {
 		return
 	}
 	first := !p.started()
-	stamp.At('c', int64(floor), 0)
 	p.copy.Commit(floor)
 	if len(p.batches) > 0 {
 		p.node.gathering.committed(p.host.Now.Sub(p.batches[0].at))

@@ -6,7 +6,6 @@
 package syncset
 
 import (
-	"github.com/cascade-kv/cascade/internal/sys/stamp"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
@@ -304,7 +303,6 @@ type unsynced struct {
 
 // sync asks for the log to become durable up to a point that it holds.
 func (s *Set) sync(p shard.Point) {
-	stamp.At('f', int64(p.Position), int64(s.host.Log.End()))
 	s.disk.waiting = append(s.disk.waiting, unsynced{s.host.Log.End(), p})
 	s.node.wantSync, s.node.memberSyncAt = true, s.host.Now
 	if !s.disk.listed {
@@ -326,7 +324,6 @@ func (s *Set) onSynced(mark replica.Mark) {
 		s.disk.synced = s.disk.waiting[n].point
 		n++
 	}
-	stamp.At('y', int64(s.disk.synced.Position), 0)
 	s.disk.waiting = slices.Delete(s.disk.waiting, 0, n)
 	switch {
 	case n == 0 && s.primary != nil:

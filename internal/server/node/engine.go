@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/cascade-kv/cascade/internal/sys/stamp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -147,7 +146,6 @@ func (e *engine) finish(now shard.Instant, wallLead time.Duration) {
 	} else {
 		e.rest(next, now)
 	}
-	stamp.At('L', int64(clock.Now().Sub(now)), 0)
 	answered := e.answered
 	e.answered = nil
 	e.mu.Unlock()

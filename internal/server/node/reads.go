@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"github.com/cascade-kv/cascade/internal/sys/stamp"
 	"sync/atomic"
 	"time"
 
@@ -95,13 +94,8 @@ func (r *reads) boundOf(req *wire.Request, arrival shard.Instant) freshness.Boun
 	return freshness.Bound{After: req.After, MaxAge: req.MaxAge, Arrival: arrival, Sent: r.countOf(req.Sent, arrival)}
 }
 
-var unsighted = stamp.On("R")
-
 // countOf returns the count of time to judge a read by: its client's (R4), or else another host's (R6).
 func (r *reads) countOf(sent wire.Sent, arrival shard.Instant) wire.Sent {
-	if unsighted {
-		arrival = min(arrival, r.node.engine.sightings.asked())
-	}
 	sent = r.node.engine.sightings.last.Load().Apply(sent, arrival)
 	if r.node.engine.clockChecks.leapUnseen() {
 		return wire.Untold // Whoever counted the time may have been paused too.

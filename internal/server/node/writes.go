@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/cascade-kv/cascade/internal/sys/stamp"
 	"slices"
 	"sync"
 
@@ -220,9 +219,6 @@ func (c *client) write(core *core.Core, writes []write) (ops int) {
 		if late := overdue(req, now); late != nil {
 			c.answer(call, syncset.Result{Refusal: late, Config: core.Config(id)})
 			continue
-		}
-		if call%8 == 0 {
-			stamp.At('t', int64(call), int64(clock.Now().Sub(arrival)))
 		}
 		req.Write.StartBy = req.Deadline
 		sample := traffic.Writing(req, arrival)

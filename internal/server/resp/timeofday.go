@@ -2,7 +2,6 @@ package resp
 
 import (
 	"context"
-	"github.com/cascade-kv/cascade/internal/sys/stamp"
 	"sync"
 
 	"github.com/cascade-kv/cascade/internal/protocol/mutate"
@@ -41,14 +40,12 @@ func (s *Server) timeIn(id shard.ID) shard.WallTime {
 	return t.wall + shard.WallTime(clock.Now().Sub(t.at).Milliseconds())
 }
 
-var unsighted = stamp.On("R") // It breaks R6, to time what that costs.
-
 // awaitSighting comes before the node's own copy tries c.request. A Redis client tells no time,
 // so a quick read needs another host's word that the node was not paused (R6). The commands that
 // arrived together share it.
 func (c *conn) awaitSighting() {
 	await := c.server.opts.AwaitSighting
-	if c.sighted == c.view.arrival || c.request.MaxAge == 0 || await == nil || unsighted || len(c.window.jobs) > 0 {
+	if c.sighted == c.view.arrival || c.request.MaxAge == 0 || await == nil || len(c.window.jobs) > 0 {
 		return
 	}
 	c.turn.End()

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"github.com/cascade-kv/cascade/internal/sys/stamp"
 	"math/rand/v2"
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
@@ -77,9 +76,7 @@ func (l *Log) flush() (address, error) {
 	l.mu.Unlock()
 
 	l.opts.Waiting(true)
-	stamp.At('b', int64(batch.end()), 0)
 	err := l.store.write(batch)
-	stamp.At('e', int64(batch.end()), 0)
 	l.opts.Waiting(false)
 
 	l.mu.Lock()
