@@ -89,6 +89,7 @@ type connection struct {
 	watching  bool
 	// While answers are delivered, the requests that they prompt wait for each other.
 	delivering bool
+	returning  returning
 	ctx        context.Context
 	cancel     context.CancelFunc
 	alone      int // See alone.go.
@@ -228,9 +229,7 @@ func (r *Router) serve(ctx context.Context, p *peer, n *connection) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if r.opts.Gather != nil {
-			r.opts.Gather()
-		}
+		r.gather(n)
 		n.sending.Lock()
 		if err = r.sendFrame(p, n); err == nil {
 			// What stays queued here can still be sent elsewhere, or fail for certain.
@@ -294,6 +293,7 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 		n.release.Stop()
 	}
 	n.pacer.Sent(now)
+	n.returning.sent(taken)
 	n.sentAt = now
 	if n.owedFrom == 0 && len(frame) > 0 {
 		n.owedFrom = now
@@ -349,6 +349,7 @@ func (r *Router) read(p *peer, n *connection, conn *link.Conn) error {
 			for i := 0; i < len(batch) && p.conn == n; i++ {
 				r.answered(p, &batch[i], now)
 			}
+			n.returning.answered(batch)
 			r.deliver(n, len(batch))
 		}
 		if err != nil {
