@@ -82,8 +82,7 @@ func (r *Router) mayDial(p *peer, now shard.Instant) bool {
 func (r *Router) backOff(c *call, now shard.Instant) {
 	c.overloads = min(c.overloads+1, maxOverloads)
 	wait := max(c.last.Wait, overloadPause<<c.overloads)
-	primary := r.primary(c.shard)
-	flooded := primary != nil && primary.flood.refused(&c.last.Refusal, now)
+	flooded := r.noteOverload(c, now)
 	if c.verb == wire.Change && c.unsure && !r.opts.Forwarder {
 		wait, c.setBack = max(wait, troubledAfter), true
 	} else if flooded || c.overloads >= maxOverloads || !r.budget.spend(now) {

@@ -31,12 +31,29 @@ func (r *Router) admit(req *wire.Request, g *gate) *wire.Refusal {
 
 // shedInFlood returns why a new write must be refused, or nil. A repeat never is, since it could only come again.
 func (r *Router) shedInFlood(req *wire.Request, g *gate) *wire.Refusal {
-	if req.Verb != wire.Change || g == nil || req.Write.Repeat {
+	if req.Verb != wire.Change || g == nil || req.Write.Repeat || !r.opts.Forwarder && !r.mayOweSheds() {
 		return nil
 	}
 	r.mu.Lock()
 	defer r.unlock()
 	return r.floodRefusal(req.Shard, r.now())
+}
+
+// mayOweSheds spares a client's writes the lock while no primary has a flood.
+func (r *Router) mayOweSheds() bool {
+	heardAt := shard.Instant(r.floodHeardAt.Load())
+	return heardAt != 0 && r.now().Sub(heardAt) <= keptQueue
+}
+
+// noteOverload is flood.refused for the primary of c's shard.
+func (r *Router) noteOverload(c *call, now shard.Instant) (lasting bool) {
+	p := r.primary(c.shard)
+	if p == nil {
+		return false
+	}
+	lasting = p.flood.refused(&c.last.Refusal, now)
+	r.floodHeardAt.Store(max(r.floodHeardAt.Load(), int64(p.flood.heardAt)))
+	return lasting
 }
 
 func (r *Router) floodRefusal(id shard.ID, now shard.Instant) *wire.Refusal {

@@ -71,7 +71,8 @@ type Router struct {
 	open   atomic.Int32 // The length of calls.
 	gates  []gates      // By shard.
 
-	homesUntil atomic.Int64 // The Instant until which Homes need not ask.
+	homesUntil   atomic.Int64 // The Instant until which Homes need not ask.
+	floodHeardAt atomic.Int64 // The latest of the peers' flood.heardAt.
 
 	mu          sync.Mutex
 	peers       map[shard.NodeID]*peer
