@@ -61,11 +61,23 @@ func warmParts(units []*unit) {
 	}
 }
 
+func isLongBatch(entries []shard.Entry) bool {
+	size := 0
+	for i := 0; i < len(entries) && size < prefetch.LongBatchBytes; i++ {
+		size += len(entries[i].Bytes())
+	}
+	return size >= prefetch.LongBatchBytes
+}
+
 // warmState tells the state of the keys that this step is about to change, in all shards.
 func (c *Core) warmState() {
 	keys := c.scratch.keys[:0]
 	for _, changed := range c.host.Changed {
-		for _, e := range changed.Unapplied() {
+		entries := changed.Unapplied()
+		if isLongBatch(entries) {
+			continue
+		}
+		for _, e := range entries {
 			for effect := range e.Effects() {
 				if len(keys) == maxWarmKeys {
 					break

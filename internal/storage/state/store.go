@@ -20,6 +20,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/malloc"
+	"github.com/cascade-kv/cascade/internal/sys/prefetch"
 )
 
 // Errors that callers may match with errors.Is.
@@ -267,7 +268,7 @@ func (s *Store) Apply(id shard.ID, entries []shard.Entry) error {
 	}
 	before := sh.active.size()
 	t := s.writable(sh)
-	if size >= warmAheadBytes || t.elements != nil && len(entries) > 1 { // WarmWrites leaves elements out.
+	if size >= prefetch.LongBatchBytes || t.elements != nil && len(entries) > 1 { // WarmWrites leaves elements out.
 		s.applyWarming(sh, entries)
 	} else {
 		for _, e := range entries {

@@ -19,8 +19,6 @@ const (
 	warmBatch = 32
 	// warmBytes is how much of a row is fetched. The processor goes on by itself.
 	warmBytes = 320
-	// warmAheadBytes of entries may be more than one call of WarmWrites can keep near.
-	warmAheadBytes = 8 << 10
 )
 
 // chain is one key's lookup in progress.

@@ -9,6 +9,9 @@ package prefetch
 
 import "unsafe"
 
+// LongBatchBytes of entries may touch more than stays near. The state warms them itself, a part at a time.
+const LongBatchBytes = 8 << 10
+
 // Object fetches all of *p, which may be nil.
 func Object[T any](p *T) {
 	if p != nil {
