@@ -38,7 +38,7 @@ A trace of 359 ms on that machine, with no switch, showed that no stage is full:
 | The client's reader | 16% | 2.2 |
 
 So the primary's lock allows about 120,000 a second there, which is under the aim even with a full pipeline. My guess for the rest is that a write passes about a dozen wake-ups in a row, and
-waits at each stage for its whole batch. That was not confirmed, and does not explain why A gained nothing. The next step is to time single writes through every stage on a quiet machine, the sockets included.
+waits at each stage for its whole batch. That was not confirmed, and does not explain why A gained nothing. [Timing single writes](write-stages.md) later showed that two fifths of their time was on the client's side.
 
 ## The cost of a `ZADD` with a trim
 
