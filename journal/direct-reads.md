@@ -107,3 +107,11 @@ For pages at that rate, p99 was 10, 37 and 29 ms, and Kvrocks could not keep up.
 
 **Pages meet the aim of a half. Gets and absent keys do not.** A get of a cached row takes 8 µs through the same port, which is over half of Kvrocks's absent key before the files are touched. One at a time, a get of a thousand hot keys took 115 µs.
 Each turn of Redis reads pings another host and waits for it (R6), which doubles the packets and the wake-ups. Kvrocks promises nothing of the kind. Of what the state adds, half is the kernel's read and the decompression.
+
+## An attempt to break the ring
+
+`BenchmarkColdReadsUnderHarm` was written apart from the ring's code. Three real nodes hold 200 MB, which is evicted from the page cache ten times a second. Each of 32 clients rewrites and deletes runs of its own tag's rows,
+and compares gets and pages from every node with its exact model. In turn, a node gets a signal on every thread each millisecond, is paused, is stopped in order, is killed, or is wiped.
+
+In 100 such harms over seven minutes, 6.7 million reads went through the ring, and 10.4 million rows were checked. None was wrong, no node crashed, and every orderly stop ended with status 0.
+That was one kernel, Linux 7.3, and a device that neither failed nor hung.
