@@ -35,10 +35,12 @@ func (c *collection) draw() (drawn item, found bool) {
 // stepsPerDraw of a walk take about as long as the seek of one draw.
 const stepsPerDraw = 128
 
-// drawsCheaply reports that so many members had better be drawn one by one than in a walk over all. That is
-// quicker, or else it makes fewer visits where those are scarce.
+// drawsCheaply reports that so many members had better be drawn one by one than in a walk over all. That must
+// visit fewer than there are. A query with visits to spare still takes the walk if that is quicker.
 func (c *collection) drawsCheaply(count int) bool {
-	return c.large && count <= c.size/drawNeighbours && (count <= max(c.size/stepsPerDraw, 1) || c.size > c.runner.Visits/2)
+	r := c.runner
+	walks := r.prefersWalks() && count > max(c.size/stepsPerDraw, leastWalkedRun) && c.size <= r.Visits/2
+	return c.large && count <= c.size/drawNeighbours && !walks
 }
 
 // pickCopy picks a member, with or without its value. The copy lets the members around it be freed.

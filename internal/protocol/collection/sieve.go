@@ -18,6 +18,9 @@ const (
 	leastWalkedRun = 512
 )
 
+// prefersWalks is false for a write. No limit counts the deleted elements that a walk passes, and they would hold up its step.
+func (r *Runner) prefersWalks() bool { return r.store == nil }
+
 // candidate is a member of the first operand.
 type candidate struct {
 	name  []byte
@@ -36,7 +39,7 @@ func (m *combination) eachOfFirst(op operation, visit func(name []byte, score fl
 		share := float64(len(run)) / float64(max(first.size, 1)) // Of all hashes.
 		for _, other := range m.operands[1:] {
 			steps := int(share * float64(other.size))
-			if !first.large || !other.large || len(run) < leastWalkedRun || steps > stepsPerLookup*len(run) {
+			if !m.runner.prefersWalks() || !first.large || !other.large || len(run) < leastWalkedRun || steps > stepsPerLookup*len(run) {
 				steps = 0
 			}
 			other.findAll(run, steps, func(c *candidate, value []byte) {
