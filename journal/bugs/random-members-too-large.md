@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-A draw of over a sixteenth of a collection first picked all its members, with their values, and those counted against the 4 MiB of a reply.
+A draw of over a sixteenth of a collection first picked all its members, and any draw kept their values. All that counted against the 4 MiB of a reply.
 So `HRANDFIELD key 15` got `TOOLARGE` from a hash of 300 large values, and so did a draw of 70,000 from a set of a million.
 
 Such a draw now chooses as it walks, and keeps a value only if the command returns it. `TestADrawIsLimitedOnlyByWhatItReturns` shows it.
