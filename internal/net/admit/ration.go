@@ -3,6 +3,7 @@ package admit
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -13,38 +14,25 @@ const (
 	// Only a round in which leastCrowd clients have sent leastFlood writes counts. Any other is long for a slow step.
 	leastCrowd = 100
 	leastFlood = 2000
-	// mostGrowth is the largest factor between two rounds' quotas.
-	mostGrowth = 1.25
 )
 
 // Ration bounds the queue of a crowd that writes straight to a primary.
 //
 // That queue lies in the clients' sockets, where nothing counts it. But the node goes round them, and takes all
-// that each holds, so a write waits for one or two rounds. Once those are long, each client gets only a quota of its
-// newest writes through in each. One that waits for each answer loses none, and nor do a few heavy ones.
+// that each holds, so a write waits for about one round. While rounds are long, each client gets only its newest
+// writes through. One that waits for each answer loses none, and nor do a few heavy ones.
 type Ration struct {
 	goRound   func(done func(shard.Instant))
-	confirmed atomic.Int64 // Since the last batch.
+	confirmed atomic.Bool // Since the last batch.
 
 	mu                          sync.Mutex
-	round                       round // Since the last timing began.
+	untimed                     int // Writes since a round was last timed.
+	clients                     int // Those who have sent them.
 	timing                      bool
-	quota                       float64 // Zero if there is none.
+	timedAt                     shard.Instant
+	round                       time.Duration // The last that was timed.
 	confirmedAt                 shard.Instant
 	excusedUntil, rationedUntil shard.Instant
-}
-
-// round counts the writes that have come since some time, those who have sent them, and those that were confirmed.
-type round struct {
-	began                      shard.Instant
-	writes, clients, confirmed int
-}
-
-func (r round) crowded() bool { return r.clients >= leastCrowd && r.writes >= leastFlood }
-
-// evenQuota divides among the clients what the node confirms in keptRound.
-func (r round) evenQuota(now shard.Instant) float64 {
-	return max(1, float64(r.confirmed)*float64(keptRound)/float64(now.Sub(r.began))/float64(r.clients))
 }
 
 // Sender is what a Ration knows of one connection.
@@ -54,61 +42,60 @@ type Sender struct{ countedIn shard.Instant }
 func NewRation(goRound func(done func(shard.Instant))) *Ration { return &Ration{goRound: goRound} }
 
 // Confirmed notes that the node has confirmed a write.
-func (r *Ration) Confirmed() { r.confirmed.Add(1) }
+func (r *Ration) Confirmed() {
+	if !r.confirmed.Load() {
+		r.confirmed.Store(true)
+	}
+}
 
 // Excess returns how many of the writes that have gathered on one connection must be refused.
 func (r *Ration) Excess(from *Sender, writes int, now shard.Instant) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.count(from, writes, now)
-	if r.timing {
-		r.beginIfFlooded(now)
-	} else if r.round.writes >= timedEvery && now.Sub(r.round.began) >= timingGap {
-		r.round, r.timing = round{began: now}, true
-		r.goRound(r.endRound)
-	}
-	if now >= r.rationedUntil {
-		r.quota = 0
-	}
-	if r.quota == 0 || writes <= int(r.quota) {
-		return 0
-	}
-	r.rationedUntil = now.Add(rationFor)
-	return writes - int(r.quota)
-}
-
-func (r *Ration) count(from *Sender, writes int, now shard.Instant) {
-	if confirmed := r.confirmed.Swap(0); confirmed > 0 {
+	if r.confirmed.Swap(false) {
 		if stall := now.Sub(r.confirmedAt); stall > leastStall {
 			r.excusedUntil = now.Add(min(stall, longestExcuse))
 		}
 		r.confirmedAt = max(r.confirmedAt, now)
-		r.round.confirmed += int(confirmed)
 	}
-	if r.round.writes += writes; from.countedIn != r.round.began {
-		from.countedIn = r.round.began
-		r.round.clients++
+	round := r.timeRound(from, writes, now)
+	if round <= keptRound || round < floodedRound && now >= r.rationedUntil || now < r.excusedUntil || now.Sub(r.confirmedAt) > leastStall {
+		return 0
 	}
+	excess := int(time.Duration(writes) * (round - keptRound) / round)
+	if excess > 0 {
+		r.rationedUntil = now.Add(rationFor)
+	}
+	return excess
 }
 
-func (r *Ration) beginIfFlooded(now shard.Instant) {
-	excused := now < r.excusedUntil || now.Sub(r.confirmedAt) > leastStall
-	if r.quota == 0 && !excused && r.round.crowded() && now.Sub(r.round.began) >= floodedRound {
-		r.quota, r.rationedUntil = r.round.evenQuota(now), now.Add(rationFor)
+// timeRound returns the length of a round, and times another if that is due.
+func (r *Ration) timeRound(from *Sender, writes int, now shard.Instant) time.Duration {
+	if from.countedIn != r.timedAt {
+		from.countedIn = r.timedAt
+		r.clients++
 	}
+	if r.untimed += writes; r.timing {
+		return max(r.round, r.crowdedFor(now))
+	}
+	if now.Sub(r.timedAt) > r.round+leastStall {
+		r.round = 0
+	}
+	if r.untimed >= timedEvery && now.Sub(r.timedAt) >= keptRound {
+		r.untimed, r.clients, r.timing, r.timedAt = 0, 0, true, now
+		r.goRound(func(end shard.Instant) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.timing, r.round = false, r.crowdedFor(end)
+		})
+	}
+	return r.round
 }
 
-// endRound steers the quota so that a round takes keptRound.
-func (r *Ration) endRound(now shard.Instant) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.timing = false
-	switch change := float64(keptRound) / float64(now.Sub(r.round.began)); {
-	case r.quota == 0:
-		r.beginIfFlooded(now)
-	case !r.round.crowded():
-		r.quota *= mostGrowth
-	default:
-		r.quota = max(1, r.quota*min(change, mostGrowth))
+// crowdedFor returns how long the round that is being timed has lasted, or zero unless a crowd is the cause.
+func (r *Ration) crowdedFor(now shard.Instant) time.Duration {
+	if r.clients < leastCrowd || r.untimed < leastFlood {
+		return 0
 	}
+	return now.Sub(r.timedAt)
 }

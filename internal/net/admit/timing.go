@@ -37,8 +37,7 @@ const (
 	floodedRound = 500 * time.Millisecond
 	rationFor    = 3 * time.Second
 	// A client then keeps the writes that it has sent in the last keptRound.
-	keptRound = 400 * time.Millisecond
-	timingGap = keptRound / 2
+	keptRound = 200 * time.Millisecond
 	// A time of over leastStall without a confirmed write leaves a backlog. That is excused for as long again, up to longestExcuse.
 	leastStall    = time.Second
 	longestExcuse = 5 * time.Second

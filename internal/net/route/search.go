@@ -39,20 +39,18 @@ type search struct {
 
 	// What is known of the way.
 	verdict
-	unfit       bool          // It has said that it cannot take the writes.
-	askedAt     shard.Instant // Of the open question, or zero.
-	passedAt    shard.Instant // When the last question to be answered was asked. All that went before it has arrived.
-	nextAsk     shard.Instant
-	askedOn     *connection // Of the last question, which came behind
-	askedBehind int64       // so many of its bytes.
-	probing     map[*peer]bool
-	tried       []*peer // The other ways, oldest first.
-	dialled     []*peer // Those of them whose connections are the search's own.
-	dialledAt   shard.Instant
-	turn        int
-	nextTurn    shard.Instant
-	found       *peer // Another way that has worked.
-	foundAt     shard.Instant
+	unfit     bool          // It has said that it cannot take the writes.
+	askedAt   shard.Instant // Of the open question, or zero.
+	passedAt  shard.Instant // When the last question to be answered was asked. All that went before it has arrived.
+	nextAsk   shard.Instant
+	probing   map[*peer]bool
+	tried     []*peer // The other ways, oldest first.
+	dialled   []*peer // Those of them whose connections are the search's own.
+	dialledAt shard.Instant
+	turn      int
+	nextTurn  shard.Instant
+	found     *peer // Another way that has worked.
+	foundAt   shard.Instant
 }
 
 // owe notes that a write has not got through. If unfit, its way has said that it cannot take it.
@@ -191,7 +189,6 @@ func (r *Router) questionWay(s *search, id shard.ID, now shard.Instant) {
 			question.Verb = wire.Reach
 		}
 		s.askedAt, s.nextAsk = now, now.Add(r.answerTime(p, now)-p.distance*3/2)
-		s.askedOn, s.askedBehind = p.conn, p.conn.link.Progress().Sent
 		r.askWithin(question, p, MaxWriteTimeout, now, func(result *Result) {
 			s.askedAt, s.verdict = 0, verdict{}
 			if result.Err == nil {
@@ -351,18 +348,10 @@ func (r *Router) tryWay(s *search, id shard.ID, p *peer, now shard.Instant) {
 	})
 }
 
-// queuesAtPrimary reports that the writes have reached the primary's machine. If another way works, that
-// primary runs, and will come to them. Sent again they would be repeats, which no flood may shed.
-func (r *Router) queuesAtPrimary(s *search, id shard.ID, now shard.Instant) bool {
-	n := s.way.conn
-	return s.way == r.primary(id) && !s.unfit && n != nil && n == s.askedOn && n.link.Progress().Carried >= s.askedBehind &&
-		now.Sub(r.owed(s, now)) <= stallFor
-}
-
 // take ends a search. All of the group's shards on its way go to p, except those that the
 // way has served meanwhile.
 func (r *Router) take(s *search, sought shard.ID, p *peer, now shard.Instant) {
-	if s.ended || r.peers[p.ID] != p || r.queuesAtPrimary(s, sought, now) {
+	if s.ended || r.peers[p.ID] != p {
 		s.found = nil
 		return
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 
@@ -19,8 +18,6 @@ const maxSharedStep = 2 * maxBatch
 type clientSteps struct {
 	mu      sync.Mutex
 	waiting []*clientInput // Those at the front stay until their step has ended.
-	// unbroken counts the operations since the line was last empty or gave way. Only its first uses that.
-	unbroken int
 }
 
 type clientInput struct {
@@ -40,7 +37,6 @@ func (e *engine) stepForClient(input func(*core.Core)) {
 func (e *engine) shareStep(from shard.Instant, give func(*core.Core) (ops int)) {
 	own := clientInputs.Get().(*clientInput)
 	if own.give, own.from = give, from; e.clients.join(own) || <-own.leads {
-		e.clients.giveWay()
 		served := 1
 		e.step(func(c *core.Core) { served = e.clients.serve(c, e.beganAt) })
 		e.clients.leave(served)
@@ -61,22 +57,10 @@ func (l *clientSteps) serve(c *core.Core, beganAt shard.Instant) (served int) {
 	l.mu.Lock()
 	waiting := l.waiting
 	l.mu.Unlock()
-	ops := 0
-	for ; served == 0 || served < len(waiting) && ops < maxSharedStep && waiting[served].from <= beganAt; served++ {
+	for ops := 0; served == 0 || served < len(waiting) && ops < maxSharedStep && waiting[served].from <= beganAt; served++ {
 		ops += waiting[served].give(c)
 	}
-	l.unbroken += ops
 	return served
-}
-
-// giveWay lets every other goroutine run after a full step's worth of clients' work. Each first in line wakes
-// the next, and Go runs such a chain before the goroutines that the network or the disk has woken. Without this,
-// a standing line kept the log and the secondaries' answers waiting for seconds. See journal/clients-give-way.md.
-func (l *clientSteps) giveWay() {
-	if l.unbroken >= maxSharedStep {
-		l.unbroken = 0
-		runtime.Gosched()
-	}
 }
 
 // leave lets those that were served go on, and the next one lead.
@@ -88,7 +72,5 @@ func (l *clientSteps) leave(served int) {
 	}
 	if l.waiting = slices.Delete(l.waiting, 0, served); len(l.waiting) > 0 {
 		l.waiting[0].leads <- true
-	} else {
-		l.unbroken = 0
 	}
 }
