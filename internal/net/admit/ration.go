@@ -59,7 +59,8 @@ func (r *Ration) Excess(from *Sender, writes int, now shard.Instant) int {
 		r.confirmedAt = max(r.confirmedAt, now)
 	}
 	round := r.timeRound(from, writes, now)
-	if round <= keptRound || round < floodedRound && now >= r.rationedUntil || now < r.excusedUntil || now.Sub(r.confirmedAt) > leastStall {
+	excused := now < r.excusedUntil || now.Sub(r.confirmedAt) > leastStall
+	if round <= keptRound || now >= r.rationedUntil && (round < floodedRound || excused) { // A flood causes stalls of its own.
 		return 0
 	}
 	excess := int(time.Duration(writes) * (round - keptRound) / round)

@@ -69,3 +69,12 @@ func TestOnlyAFloodIsRationed(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallInAFloodDoesNotEndItsRation(t *testing.T) {
+	r := newRounds()
+	r.run(time.Second, 50, 5*time.Second)
+	r.now = r.now.Add(2 * leastStall)
+	if share := r.run(time.Second, 50, leastStall); share < 0.8 {
+		t.Errorf("%.2f of the writes were refused", share)
+	}
+}
