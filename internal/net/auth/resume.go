@@ -19,6 +19,13 @@ import (
 type verified struct {
 	session lastSession
 	until   sync.Map // A good certificateUse, and the time.Time at which its chain expires.
+	tickets atomic.Pointer[dailyKeys]
+}
+
+// dailyKeys are the ticketKeys of one day.
+type dailyKeys struct {
+	day  int64
+	keys *tls.Config
 }
 
 // lastSession is a tls.ClientSessionCache. All nodes have one name, so any node's ticket serves for the others.
@@ -70,6 +77,10 @@ func (c *Credentials) allowResuming(config *tls.Config) {
 
 // ticketKeys are the same on every node and after a restart, since all share the issuer's key. Gateways share another.
 func (e *edition) ticketKeys(now time.Time) *tls.Config {
+	today := now.Unix() / int64(ticketDay.Seconds())
+	if last := e.verified.tickets.Load(); last != nil && last.day == today {
+		return last.keys
+	}
 	keyOf := func(day int64) [sha256.Size]byte {
 		key, err := hkdf.Key(sha256.New, []byte(e.files.identity), []byte(e.trust), fmt.Sprint("cascade tickets ", day), sha256.Size)
 		if err != nil {
@@ -77,8 +88,9 @@ func (e *edition) ticketKeys(now time.Time) *tls.Config {
 		}
 		return [sha256.Size]byte(key)
 	}
-	today, keys := now.Unix()/int64(ticketDay.Seconds()), new(tls.Config)
+	keys := new(tls.Config)
 	keys.SetSessionTicketKeys([][sha256.Size]byte{keyOf(today), keyOf(today - 1)})
+	e.verified.tickets.Store(&dailyKeys{today, keys})
 	return keys
 }
 
