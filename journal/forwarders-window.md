@@ -96,3 +96,25 @@ So the peak can be held, but was once in three runs. The bad runs left more writ
 In a bad run with the share, the primary spent 15% of its time on handshakes, and served as few as 150 batches of new writes a second. The secondaries' share of the processor rose from 38% to over 50%.
 The likely cause is that the first round passes the 750 ms after which a client dials another member, before any refusal has reached it. Its writes then come back as repeats, which are never shed.
 What is left to try is to tell clients early that the primary is only busy, without refusing anything.
+
+### Where the time goes
+
+Here three spinning processes share the nodes' processor, so that the primary gets about 30% of it. 70,500 writes/s are offered for 12 s, and usually 15,000 to 25,000 are answered. The host's load average was about 90, and its disk was shared.
+
+Counters on the primary showed two waits. A write took 300 to 700 ms from being read until its step, on top of its time in the socket. It then took 100 to 1,000 ms to commit, and at times nothing committed for 1.2 s.
+In a trace, the log's writer waited 674 ms for its next segment to be prepared, and the secondaries' answers waited up to 416 ms for the engine's lock.
+**Such a stall passed for an outage, whose backlog is excused.** So the primary took every write for the next second. A stall now ends no ration that has begun.
+
+| Build | Answered within a second, each second | Runs with a change of role | Most `UNKNOWN` in a run |
+|---|---|---|---|
+| Before | 3,800, 6,200, 600, 6,300, 6,400 | 2 | 130,000 |
+| **No stall ends a ration** | 3,100, 6,100, 10,300, 7,800, 4,800 | 1 | 1,200 |
+| That, and clients' steps yield to all other work after each 512 writes | 5,300, 4,800, 2,400 | 2 | 22,000 |
+| That, and a quota for each client in place of a share, steered to rounds of 400 ms | 6,900, 2,300 | 1 | 72,000 |
+| The quota, and a client stays while the primary's machine has acknowledged its writes | 8,300, 4,900 | 0 | 0 |
+
+The builds ran in turn. The second row was kept because its cause was seen, although its gain is within the noise. The other three were committed and reverted. The last deserves more runs.
+
+The third row bounds the clients' share of the primary's time. I had guessed that their steps, each of which wakes the next, kept the log and the peers off Go's one processor. But commits stalled with the yield too.
+Repeats were not the cause either: one bad run had none, and under 3% of its writes came through secondaries.
+The takeover whose log I read said that the primary's disk or network was slow. So the target of 90% of the peak with no change of role is still missed.

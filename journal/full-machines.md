@@ -33,3 +33,7 @@ The lateness of a timer would be cheaper to read, but it ranged from 0.4 to 17 m
 
 A request waits for up to one slice of each neighbour. On a full machine reads were no slower for it, with a p99 of 15 to 22 ms against 20 to 41.
 Beside three spinning processes on each processor, which take no turns, six nodes had a read p99 of 121 and 125 ms, against 117 and 123 before.
+
+## The marked tests
+
+The four tests of a crowd on two processors later passed five times in five, as written, on a host with a load average of about 30. They stay marked, since nothing has removed the causes of their failures on a slower host.

@@ -58,3 +58,17 @@ With no writes at all it still took until 23.6 s, since the index got only 11 to
 
 - **Let a first attempt pass.** A write without `Repeat` that comes over a connection to a new process seems to be younger than that process's log. But a paused forwarder can hold it while its repeat commits by another way, and deliver it after the restart. It would then apply twice.
 - **Read the last minute first.** A first attempt's deadline (W4) puts any repeat of it in the last 60 to 90 s, so it could pass after a third or a half of the work. But the index is built oldest first, and applying once would rest on a second limit, which spans the clocks of two runs.
+
+## An attempt to break it
+
+A model that had written neither this job nor [the ration of tries](tries-for-a-cohort.md) tested both on real processes. Twelve nodes and three control members shared four processors, with TLS and six emulated regions.
+About 7,000 increments a second came from Go and Redis clients. 258 callers named each of theirs and checked every sum, and 150 others kept repeating those names, up to 100 s later. Every counter was read back.
+
+Eleven kinds of fault came about 10 s apart. They killed everything, or some or all members, at once or in turn. Some killed or froze members again while those recovered, emptied one's folder, or froze the forwarders across the restart.
+
+| Shards | Faults | Increments | Repeats of old names | Wrong, lost or stuck | Longest named write |
+|---|---|---|---|---|---|
+| 86 | 19 | 1.63 million | 128,360 | 0 | 6.8 s |
+| 1,024 | 11 | 1.13 million | 80,333 | 0 | 10.0 s, across two kills, and 8.7 s across one |
+
+A killed process keeps its page cache, so the index was read faster than after a real power loss.

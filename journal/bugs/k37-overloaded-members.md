@@ -11,6 +11,6 @@ The cure is to bound the client work that a member takes on, and not to wait lon
 was a second late lets few clients in. With 10,000 writes a second offered for 30 s on two processors, two later runs confirmed about 2,900 and 1,800 a second, and nearly all of the rest were shed or timed out.
 The first still replaced a healthy primary once. The late failover is untouched, since the simulator has no clients' work to bound, and [keeping a member silent](silent-member-excused-again.md) did not cure it.
 
-Since [the line](../the-line.md), no role has changed in any flood that was tried. One that comes through forwarders is [cut to what is answered in time](../forwarders-window.md). One that comes straight to the primary is shed too, but most of its answers can still take seconds.
+Since [the line](../the-line.md), roles have changed only in [floods that come straight to a starved primary](../forwarders-window.md#where-the-time-goes). One that comes through forwarders is [cut to what is answered in time](../forwarders-window.md). One that comes straight to the primary is shed too, but most of its answers can still take seconds.
 
 `TestP5HoldsAmongMembersWhoseStepsTakeSeconds` shows the late failover under 47 seeds of 60, and is expected to fail.
