@@ -115,3 +115,31 @@ and compares gets and pages from every node with its exact model. In turn, a nod
 
 In 100 such harms over seven minutes, 6.7 million reads went through the ring, and 10.4 million rows were checked. None was wrong, no node crashed, and every orderly stop ended with status 0.
 That was one kernel, Linux 7.3, and a device that neither failed nor hung.
+
+## Measured on cores of their own
+
+A follower with 9.4 million rows (729 MiB of files) stood beside Kvrocks 2.14.0, which kept its indexes and filters outside its block cache. The servers and the load had four cores of an AMD EPYC VM to themselves, and shared its disk.
+For the device, both servers' files were evicted four times a second. The figures are CPU in µs, in three alternating runs of 1.5 s, or 4 s at a fixed rate. Every answer was right.
+
+| `--memory 256MiB`, and a cache of 64 MiB | Cascade | Kvrocks | Ratio of medians |
+|---|---|---|---|
+| Get, page cache | 15, 10, 9.5 | 13, 16, 16 | 0.64 |
+| Absent key | 14, 13, 12 | 5.7, 5.9, 5.4 | 2.3 |
+| Page of 20 | 29, 29, 25 | 55, 48, 52 | 0.55 |
+| Get, device | 37, 35, 30 | 43, 46, 43 | 0.81 |
+| Absent key | 33, 33, 39 | 6.3, 5.9, 5.4 | 5.6 |
+| Page of 20 | 67, 59, 60 | 139, 121, 163 | 0.43 |
+| Device, one at a time at 5,000 a second: p99 of gets, in ms | 16, 2.0, 5.1 | 1.6, 1.6, 2.3 | 3.1 |
+| The same, of pages | 5.3, 3.9, 3.4 | 192, 394, 237 | 0.02 |
+
+With that memory an absent key read a block, as it does when the lowest level's filters have no room. So the run was repeated with the default, without gets, whose rows would all be cached.
+
+| `--memory 768MiB`, and a cache of 384 MiB | Cascade | Kvrocks | Ratio of medians |
+|---|---|---|---|
+| Absent key, page cache | 4.7, 5.8, 5.0 | 5.3, 5.0, 4.4 | 1.0 |
+| Page of 20 | 21, 19, 18 | 51, 39, 45 | 0.43 |
+| Absent key, device | 6.6, 6.6, 8.5 | 5.0, 6.2, 6.3 | 1.1 |
+| Page of 20 | 65, 73, 73 | 111, 141, 118 | 0.61 |
+
+**Pages cost about half, and gets and absent keys still miss that aim. So does the p99 of cold gets.** One at a time, a get took 170 to 220 µs against Kvrocks's 100 to 110.
+That fits the ping that each turn waits for (R6), but no run here took the ping out to show it.
