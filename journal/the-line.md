@@ -77,6 +77,22 @@ These runs had six processors for the clients, with nodes that [take turns](full
 The first writes are confirmed after about 6 s, and the rest is the handshakes and the backlog, on machines with a fifth to spare. With 10,000, the clients' own processors were full from the fault on.
 A client now dials about ten times in the first second, half of them to its seeds, and then about once a second.
 
+## On a quieter host
+
+These later runs had three processors for the clients. Most left the machines less busy than the 70 to 85% that the targets ask for, so they do not show that those are met.
+
+| Clients | Writes and reads a second | Before the fault, busy | Runs |
+|---|---|---|---|
+| 2,000 | 800 and 2,500 | 53 to 74% | 4.6/5, 5.2/7, 4.6/5, 4.6/5, 5.0/6, 5.0/6, 5.0/6, 5.5/7 |
+| 2,000 | The same | 72 to 82% | 6.5/7, 6.0/7 |
+| 10,000, with a profiler, and before ticket keys were kept | 600 and 2,000 | 73 to 79% | 11.0/16 |
+| 10,000 | The same | 48 to 72% | 8.5/15, 9.1/14 |
+
+In the profiled run the takeover came after 4 s, and the machines were then full until the 12th second. TLS handshakes took 25% of the nodes' time, accepting and keeping the line 12%, and the protocol's steps 13%.
+Dials took 68% of the clients' time, and their processors were full for the first 7 s. About a fifth of that went to seeds.
+
+Deriving the ticket keys took 0.5 of the handshakes' 6.8 s, so they are now kept for their day. That gain is too small to show in these times, which mostly follow the host.
+
 ## Resumed sessions
 
 The prototype's X25519 saved the node 114 more microseconds, and gave up the post-quantum exchange, which stays. `go test ./internal/net/link -bench Handshake -cpu 1` times both ends on one busy processor:
