@@ -14,6 +14,7 @@ import (
 type drought struct {
 	since    shard.Instant // Zero if there is none.
 	nextPass shard.Instant
+	nextUp   *gate // The shard whose read makes that pass, or nil.
 	dozers   bool
 }
 
@@ -29,13 +30,24 @@ func (r *Router) dozes(c *call, now shard.Instant) bool {
 	if now.Sub(d.since) < maxPause {
 		return false
 	}
-	if now >= d.nextPass {
-		d.nextPass, c.passing, c.dozing = now.Add(passGap), true, false
+	wakeAt := nextBeat(troubledAfter, now.Add(jitter(min(time.Duration(r.openReads)*dozeForEach, maxDoze))), r.phase)
+	if d.yieldsTo(c.gate, now) {
+		d.nextUp, wakeAt = c.gate, d.nextPass
+	}
+	if now >= d.nextPass && d.nextUp == c.gate {
+		d.nextPass, d.nextUp, c.gate.turnAt = now.Add(passGap), nil, now
+		c.passing, c.dozing = true, false
 		return false
 	}
 	d.dozers, c.dozing, c.setBack = true, true, c.setBack || c.waiting() == 0
-	r.schedule(c, nextBeat(troubledAfter, now.Add(jitter(min(time.Duration(r.openReads)*dozeForEach, maxDoze))), r.phase), now)
+	r.schedule(c, wakeAt, now)
 	return true
+}
+
+// yieldsTo gives the next pass to the shard that has gone longest without one, unless that lets it go by. Only
+// some shards may be down, and their pile must not take every turn from a read that another node would serve.
+func (d *drought) yieldsTo(g *gate, now shard.Instant) bool {
+	return d.nextUp == nil || g.turnAt < d.nextUp.turnAt || now.Sub(d.nextPass) >= passGap
 }
 
 // waitsLikeAnyRead reports that nothing particular to c has held it up.

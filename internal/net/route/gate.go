@@ -26,6 +26,7 @@ type gate struct {
 
 	// Guarded by Router.mu.
 	outage       outage
+	turnAt       shard.Instant // When one of its reads last began a pass in a drought.
 	sampleEndsAt shard.Instant
 	answers      int32
 	usual        int32 // Answers in usualQueue, in the busiest recent sample with no queue or limit.
