@@ -162,6 +162,8 @@ func describeMigration(r migrate.Result, err error) (string, error) {
 	note(r.ChangedLate, "; THE SOURCE IS STILL BEING WRITTEN (%d keys during the last check), and its later writes are not copied")
 	if err == nil && r.LeftOut > 0 {
 		err = fmt.Errorf("%d keys were left out, and are named on standard output; %s", r.LeftOut, did)
+	} else if r.LeftOut > 0 {
+		err = fmt.Errorf("%w; besides, %d keys were left out, and are named on standard output", err, r.LeftOut)
 	}
 	return did, err
 }

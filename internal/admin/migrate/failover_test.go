@@ -67,11 +67,17 @@ func startPair(t *testing.T) pair {
 	return p
 }
 
-func TestAnImportFailsIfSentinelHasReplacedItsSource(t *testing.T) {
-	cluster, p, port, config := startTarget(t), startPair(t), freePort(t), filepath.Join(t.TempDir(), "sentinel.conf")
-	must(t, os.WriteFile(config, []byte("sentinel monitor main 127.0.0.1 "+p.port+" 1\n"), 0o600))
+func startSentinel(t *testing.T, primaryPort string) source {
+	port, config := freePort(t), filepath.Join(t.TempDir(), "sentinel.conf")
+	must(t, os.WriteFile(config, []byte("sentinel monitor main 127.0.0.1 "+primaryPort+" 1\n"), 0o600))
 	sentinel := startServer(t, port, config, "--sentinel", "--bind", "127.0.0.1", "--port", port)
 	sentinel.awaitInfo(t, "slaves=1")
+	return sentinel
+}
+
+func TestAnImportFailsIfSentinelHasReplacedItsSource(t *testing.T) {
+	cluster, p := startTarget(t), startPair(t)
+	sentinel := startSentinel(t, p.port)
 	p.primary.awaitInfo(t, "cmdstat_publish")
 	cluster.startImport(t, "--from", p.primary.url, "--from-sentinel", sentinel.url).expect(0)
 	mover := cluster.startImport(t, "--follow", "--from", p.primary.url, "--from-sentinel", sentinel.url)
@@ -112,4 +118,52 @@ func TestAnImportFailsIfItsSourceIsOrBecomesAReplica(t *testing.T) {
 	mover.awaitReports(1)
 	run(t.Context(), p.primary, "FAILOVER TO 127.0.0.1 "+p.replica.port)
 	mover.expect(1, "it is a replica", p.replica.port)
+}
+
+// SENTINEL FAILOVER asks no other Sentinel. These have not heard of it, since nobody may greet another.
+func TestOneSentinelsFailoverOutweighsTheOthers(t *testing.T) {
+	cluster, p := startTarget(t), startPair(t)
+	run(t.Context(), p.primary, "ACL SETUSER default -publish")
+	run(t.Context(), p.replica, "ACL SETUSER default -publish")
+	args := []string{"--from", p.primary.url}
+	var last source
+	for _, way := range []string{p.primary.port, p.primary.port, p.port} {
+		last = startSentinel(t, way)
+		args = append(args, "--from-sentinel", last.url)
+	}
+	p.cut.Store(true)
+	eventually(t, "the failover starts", func() bool { return last.Do(t.Context(), "SENTINEL", "FAILOVER", "main").Err() == nil })
+	last.awaitInfo(t, "address=127.0.0.1:"+p.replica.port)
+	run(t.Context(), p.primary, "CLIENT KILL TYPE replica") // As its timeout would.
+	cluster.startImport(t, args...).expect(1, "a later failover", last.port)
+}
+
+func TestAReplicaThatJoinsByTwoChannelsCountsOnce(t *testing.T) {
+	cluster, primary, replica := startTarget(t), startSource(t), startSource(t)
+	for _, s := range []source{primary, replica} {
+		if s.ConfigSet(t.Context(), "dual-channel-replication-enabled", "yes").Err() != nil {
+			t.Skip("this server has no second channel")
+		}
+	}
+	mover := cluster.startImport(t, "--follow", "--from", primary.url)
+	mover.awaitReports(1)
+	run(t.Context(), primary, "SET early 1", "CONFIG SET rdb-key-save-delay 3000000")
+	run(t.Context(), replica, "REPLICAOF 127.0.0.1 "+primary.port)
+	replica.awaitInfo(t, "master_link_status:up")
+	must(t, mover.Process.Signal(os.Interrupt))
+	mover.expect(0)
+}
+
+func TestACutOverFailsWhileTheSourceIsWritten(t *testing.T) {
+	for command, code := range map[string]int{"SET late 1": 1, "DEL early": 0} { // An expiry looks like the second.
+		cluster, p := startTarget(t), startPair(t)
+		mover := cluster.startImport(t, "--follow", "--from", p.primary.url)
+		mover.awaitReports(1)
+		run(t.Context(), p.replica, "REPLICAOF NO ONE") // So that the last check waits.
+		must(t, mover.Process.Signal(os.Interrupt))
+		mover.awaitReports(2)
+		run(t.Context(), p.primary, command)
+		run(t.Context(), p.replica, "REPLICAOF 127.0.0.1 "+p.port)
+		mover.expect(code, map[int]string{0: "STILL BEING WRITTEN", 1: "still being written"}[code])
+	}
 }

@@ -31,6 +31,8 @@ type follower struct {
 	copiedAt map[string]offset // Of the keys that are ahead of the stream.
 	stored   keySet            // The keys whose values in Cascade came from the source.
 	recent   recentKeys
+
+	writtenAt offset // The end of the last change that cannot have been an expiry.
 }
 
 func (j *job) newFollower(p primary) *follower {
@@ -180,9 +182,14 @@ func (f *follower) conclude(ctx context.Context) error {
 		unconfirmed := f.witnesses.confirm(ctx, &f.source, end)
 		err = cmp.Or(f.catchUp(ctx), unconfirmed) // A writer that was not stopped may have gone on meanwhile.
 	}
-	f.changedLate.Add(int64(len(f.recent.newer)))
+	if f.changedLate.Add(int64(len(f.recent.newer))); f.cutsOver && f.writtenAt > end.at {
+		return errors.Join(err, errStillWritten)
+	}
 	return err
 }
+
+var errStillWritten = errors.New("do not cut over: it was still being written during the last check, and its later writes are not copied; " +
+	"import again into an empty cluster, and stop all its writers before the interrupt")
 
 // checkRecent compares the keys that changed last. One that the source changes again meanwhile cannot be judged.
 func (f *follower) checkRecent(ctx context.Context) error {

@@ -45,6 +45,7 @@ type Result struct {
 type job struct {
 	Options
 	omissions omissions
+	cutsOver  bool // The sources' writers must have stopped by the end.
 
 	loading                                  atomic.Int64 // Sources that have yet to finish their snapshot.
 	found, read, checked, expired, libraries atomic.Int64
@@ -98,7 +99,7 @@ func FromServer(ctx context.Context, server Server, sentinels Sentinels, follow 
 	j, stop := newJob(o, len(primaries)), make(chan struct{})
 	working, abort := context.WithCancel(context.WithoutCancel(ctx))
 	defer abort()
-	if !follow {
+	if j.cutsOver = follow; !follow {
 		close(stop)
 	}
 	defer context.AfterFunc(ctx, func() {

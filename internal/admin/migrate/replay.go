@@ -42,7 +42,9 @@ func (r *replay) take(command value) error {
 	case slices.Contains([]string{"flushall", "flushdb", "swapdb", "eval", "evalsha"}, name):
 		return fmt.Errorf("it ran %s, and does not say which keys that changed; import again into an empty cluster", strings.ToUpper(name))
 	}
-	r.changes.Add(1)
+	if r.changes.Add(1); name != "del" && name != "unlink" && r.selected == r.Database {
+		r.writtenAt = r.at
+	}
 	ops := translate(name, words)
 	if len(ops) == 0 || r.selected != r.Database {
 		question := []string{"COMMAND", "GETKEYS", name}

@@ -45,10 +45,11 @@ func (p properties) number(name string) int64 {
 func infoIn(reply value) properties { return parseProperties(string(reply.text), "\r\n", ":") }
 
 // replicasIn leaves out imports and other tools, which listen on no port and so cannot be promoted.
+// It also leaves out the second connection by which a Valkey replica may take its snapshot.
 func replicasIn(info properties) map[string][]properties {
 	replicas := map[string][]properties{}
 	for i := range info.number("connected_slaves") {
-		if r := parseProperties(info[fmt.Sprint("slave", i)], ",", "="); r.number("port") != 0 {
+		if r := parseProperties(info[fmt.Sprint("slave", i)], ",", "="); r.number("port") != 0 && r["type"] != "rdb-channel" {
 			addr := net.JoinHostPort(r["ip"], r["port"])
 			replicas[addr] = append(replicas[addr], r)
 		}
@@ -129,8 +130,8 @@ func (w *witnesses) confirm(ctx context.Context, source *caller, end look) error
 			return nil
 		}
 		if time.Now().After(until) || clock.Sleep(ctx, lookEvery) != nil {
-			return fmt.Errorf("do not cut over yet: %w. Cascade has all of this server's writes, so the copy is whole if no other has been the primary; "+
-				"if one has, import from that one into an empty cluster", err)
+			return fmt.Errorf("do not cut over yet: %w. Cascade has all of this server's writes so far, so the copy is whole if its writers have stopped "+
+				"and no other has been the primary; if one has, import from that one into an empty cluster", err)
 		}
 	}
 }
