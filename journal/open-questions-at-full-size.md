@@ -1,6 +1,6 @@
 # Four open questions from the run of 3,000 nodes
 
-These findings on build b3900276 come from its logs and from reading the code. None was reproduced, and nothing was changed.
+These findings on build b3900276 come from its logs and from reading the code. None was reproduced on a cluster, and only the recorder was changed.
 
 ## Seven snapshots of one shard after a power loss
 
@@ -14,8 +14,8 @@ past the children. The first is unexplained. Whether it had been stuck is unknow
 
 `enough` counts LOCAL operations as a class of their own, though its message does not say so. The Go clients make 2% of their reads
 LOCAL, and aim them at any holder of any sampled shard. With many groups most of those nodes lack the shard, and rightly answer NOCOPY.
-If eight shards lie in eight groups, ten tries all miss with a chance of (7/8)^10, or 26%. The recorder should aim most LOCAL reads at
-a holder of the tag's shard. The check can stay as it is.
+If eight shards lie in eight groups, ten tries all miss with a chance of (7/8)^10, or 26%. The recorder now aims most LOCAL reads at
+a holder of the tag's shard. The check is unchanged.
 
 ## The cut of eu-west
 
@@ -28,7 +28,9 @@ a holder of the tag's shard. The check can stay as it is.
 | 7.8 | The first swaps end, after 2.4 and 2.6 s. Two seconds later a wait still takes about 1 s. |
 
 So the whole store stalled, and not only the calls to the member that was cut off. The election and a starved leader were not told apart.
-Four members cannot all be behind each other, so that rule may send nodes away just as the store recovers.
+Four members cannot all be behind each other. `checkLag` compares its own read, which failed during the stall, with a later read at the
+others, and so ends every watch just as the store recovers. A second read of its own would tell the cases apart. But at a hung member that
+adds 1.2 s, which takes most of the time that `claimWait` leaves a node to defend its name, so it was not added.
 
 ## Dials by followers
 

@@ -118,9 +118,20 @@ func (c *client) newRead(kind history.Kind, tag history.Tag, items ...history.It
 		op.After = c.highest[c.ShardOf[tag]]
 	}
 	if !c.throughGateways && (c.via == history.Extended && c.percent(30) || c.percent(2)) {
-		op.Flags, op.Node = history.Local, c.anyNode()
+		op.Flags, op.Node = history.Local, c.localNode(tag)
 	}
 	return op
+}
+
+// localNode chooses the node for a LOCAL read. A sample's nodes may each hold only one of its
+// shards, so most reads go to a holder. The rest still test the refusals.
+func (c *client) localNode(tag history.Tag) history.Node {
+	if holders := c.sampled[c.ShardOf[tag]]; len(holders) > 0 && c.percent(80) {
+		if node := c.nodeNamed(holders[c.IntN(len(holders))]); node != 0 {
+			return node
+		}
+	}
+	return c.anyNode()
 }
 
 // learn carries an op's position to the client's later reads.

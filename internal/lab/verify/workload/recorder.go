@@ -53,7 +53,8 @@ type Recorder struct {
 	// behindGateways have dialled those.
 	behindGateways []*cascade.Client
 	writers        []*writer
-	ledgers        []*ledger // By shard. Nil outside a sample.
+	ledgers        []*ledger                // By shard. Nil outside a sample.
+	sampled        map[int][]cascade.NodeID // The holders of each shard of a sample.
 	values         atomic.Uint64
 	requests       atomic.Uint64
 	sessions       atomic.Uint32
@@ -123,12 +124,14 @@ func Open(ctx context.Context, options Options) (*Recorder, error) {
 // keepHolders forgets the nodes that hold none of these shards.
 func (r *Recorder) keepHolders(ctx context.Context, shards []int) error {
 	var holders []cascade.NodeID
+	r.sampled = map[int][]cascade.NodeID{}
 	for _, shard := range shards {
 		at, err := r.Client().Locate(ctx, cascade.ShardID(shard))
 		if err != nil {
 			return err
 		}
-		holders = slices.Concat(holders, []cascade.NodeID{at.Primary}, at.Secondaries, at.Followers)
+		r.sampled[shard] = slices.Concat([]cascade.NodeID{at.Primary}, at.Secondaries, at.Followers)
+		holders = append(holders, r.sampled[shard]...)
 	}
 	r.nodes = slices.DeleteFunc(r.nodes, func(n cascade.Node) bool { return !slices.Contains(holders, n.ID) })
 	return nil
