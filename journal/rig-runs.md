@@ -182,4 +182,9 @@ So I take them for writes that were still open, but the files cannot prove it.
 To test that, the same build lost power three more times on new machines, 45 s apart, with 6,000 users. All six files were whole, and their 246,748 operations passed every check of safety.
 Every shard confirmed a write within about 7 s each time, and 99% was served after 9, 9 and 11 s. Those losses came after at most two minutes of load.
 
-Seven `CS.SET`s of the recorders stayed unknown through a minute of repeats, although the cluster served for much of it. That is not traced.
+Seven `CS.SET`s of the recorders stayed unknown through a minute of repeats, although the cluster served for much of it. [The recorder was the likely cause](bugs/far-recorder-never-settles.md).
+
+## Questions: the final design
+
+1. What are the figures in calm, and through a paused head, a paused secondary, a dead primary, a cut region and three power losses?
+2. [An earlier build](checks-of-earlier-builds.md#on-separate-machines-under-a-crowd) broke the 10 s in five other faults, which have not run on separate machines since. Does this one?
