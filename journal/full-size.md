@@ -40,3 +40,28 @@ Four groups cannot answer these, since the control store, the layout and a regio
 5. What do `status` and a control member's sockets cost at that size?
 
 At most 500 machines could be had. So servers and generators get four cores, and one more question comes first, again on four groups. Was it the large process that collapsed, or its machine's tunnel? Two processes on each generator tell.
+
+Those 30 servers and 12 generators served all of the peak for 24 s, with a read p99 of 26 ms and an excess lag p99 of 24. So a machine's tunnel carries two groups' load. Their hosts took only 2% of their time, which I should have taken as luck.
+
+## The run
+
+Build `b3900276` ran on 500 machines and 2,020 cores, for 620 s at the peak. [The manual](../docs/scale.md#full-size) has the figures. It cost 772 core-hours, with a shorter run at half the peak.
+
+**The generators fell short again.** The hosts took 12% of the servers' time and 10% of the generators', and over half on some machines. 90 of the 282 generators were over a second late at p99, and one ended five minutes behind.
+A late generator's reads count as unserved, so the whole run served 86% in calm. I give the figures of the 166 that stayed within 250 ms beside it. That choice flatters, since a slow cluster can also make a generator late.
+At half the peak the generators still took 371 cores against 430, and 99.0% was served.
+
+**A starved primary is the worst fault that the run found.** Three of the 47 primaries were on machines that were 89 to 94% busy, mostly with eight followers and the tunnel. One ran for 0.32 s of each second, while its threads queued for 2.4 s.
+Those three groups shed up to nine tenths of their writes. Two handed over after the 40 s that the rule asks for, and were well until the plan brought the shards back.
+The third kept its shards for almost seven minutes. Its far secondary was starved too, and all three members told each other that they were busy. Placement does not weigh a machine's load, and a member gets no larger share of it than a follower.
+
+**A cut that takes the control leader is slow.** At half the peak, eu-west was cut off. No swap landed for 7.8 s, and 16 groups then had gaps of 8 to 17 s outside it. The member in us-east had 40 to 60% of its time taken by its host.
+With us-west cut off at the peak there was no election, and swaps took about 0.16 s.
+
+**After the power loss the servers were quicker than the clients.** Takeovers came 7 to 10 s after the restart, and the last primary had a recruit after 12. Generators at 85% of their processors then needed a minute for their backlog.
+
+Three recorders' 685,132 operations passed every check of safety at the peak, and 151,171 at half of it. The second set failed `enough`, since it had no successful scan through Go.
+Write gaps were measured and not judged, since a recorder counts the cut and the time without power too.
+
+A generator's clients use only its own group, and two generators share a gateway. Real ones would use all 47 groups, so a gateway's frames would be emptier, and the servers would cost more.
+In the four-group runs, the regions in which a follower served almost nothing were those with a machine that lost half of its time to its host. Clients leave such a follower on purpose.
