@@ -84,10 +84,15 @@ func dumpTransaction(key string) *[dumpCommands][]string {
 func (d *dump) fill(replies value) (err error) {
 	now, lifetime := replies.at(0), replies.at(1).number()
 	if d.payload = replies.at(2).text; lifetime >= 0 {
-		d.ExpiresAt = shard.WallTime(now.at(0).number()*1000 + now.at(1).number()/1000 + lifetime)
+		d.ExpiresAt = timeIn(now) + shard.WallTime(lifetime)
 	}
 	d.at, err = offsetIn(replies.at(3))
 	return err
+}
+
+// timeIn reads a reply to TIME.
+func timeIn(reply value) shard.WallTime {
+	return shard.WallTime(reply.at(0).number()*1000 + reply.at(1).number()/1000)
 }
 
 func (f *follower) askDatabase(ctx context.Context, commands [][]string) ([]value, error) {
@@ -100,6 +105,7 @@ func (f *follower) copyAgain(ctx context.Context, keys map[string]struct{}) erro
 	maps.DeleteFunc(f.copiedAt, func(_ string, at offset) bool { return at <= f.at })
 	l := loader{round: f.newRound(), stored: f.stored}
 	err := f.eachDump(ctx, slices.Collect(maps.Keys(keys)), func(d *dump) error {
+		f.stored.remove(d.Name)
 		if f.copiedAt[string(d.Name)] = d.at; misnamed(d.Name) == "" {
 			l.add(deletion(d.Name))
 		}

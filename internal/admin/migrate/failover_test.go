@@ -154,16 +154,40 @@ func TestAReplicaThatJoinsByTwoChannelsCountsOnce(t *testing.T) {
 	mover.expect(0)
 }
 
+func TestAnImportFailsIfAReplicaWasPromotedBeforeIt(t *testing.T) {
+	cluster, p := startTarget(t), startPair(t)
+	sentinel := startSentinel(t, p.port)
+	awaitFlags := func(flags string) {
+		eventually(t, "the replica is flagged "+flags, func() bool {
+			return strings.Contains(sentinel.Do(t.Context(), "SENTINEL", "REPLICAS", "main").String(), flags)
+		})
+	}
+	awaitFlags("flags:slave ")
+	run(t.Context(), p.replica, "REPLICAOF NO ONE", "SET late 1", "ACL SETUSER default -slaveof -replicaof") // So that Sentinel cannot undo it.
+	run(t.Context(), p.primary, "CLIENT KILL TYPE replica")
+	args := []string{"--from", p.primary.url, "--from-sentinel", sentinel.url}
+	cluster.startImport(t, args...).expect(1, "does not follow it", p.replica.port, "SENTINEL RESET")
+
+	run(t.Context(), p.replica, "SHUTDOWN NOSAVE") // One that is down does not stand in the way.
+	awaitFlags("disconnected")
+	cluster.startImport(t, args...).expect(0)
+}
+
 func TestACutOverFailsWhileTheSourceIsWritten(t *testing.T) {
-	for command, code := range map[string]int{"SET late 1": 1, "DEL early": 0} { // An expiry looks like the second.
-		cluster, p := startTarget(t), startPair(t)
-		mover := cluster.startImport(t, "--follow", "--from", p.primary.url)
-		mover.awaitReports(1)
-		run(t.Context(), p.replica, "REPLICAOF NO ONE") // So that the last check waits.
-		must(t, mover.Process.Signal(os.Interrupt))
-		mover.awaitReports(2)
-		run(t.Context(), p.primary, command)
-		run(t.Context(), p.replica, "REPLICAOF 127.0.0.1 "+p.port)
-		mover.expect(code, map[int]string{0: "STILL BEING WRITTEN", 1: "still being written"}[code])
+	for command, code := range map[string]int{"SET late 1": 1, "DEL early": 1, "UNLINK lasting": 1, "DEL persisted": 1, "GET due": 0} {
+		t.Run(command, func(t *testing.T) {
+			cluster, p := startTarget(t), startPair(t)
+			mover := cluster.startImport(t, "--follow", "--from", p.primary.url)
+			mover.awaitReports(1)
+			run(t.Context(), p.primary, "SET lasting 1 EX 9000", "SET persisted 1 PX 900", "PERSIST persisted")
+			run(t.Context(), p.replica, "REPLICAOF NO ONE") // So that the last check waits.
+			// The pause holds the expiry back until that check.
+			run(t.Context(), p.primary, "MULTI", "SET due 1", "PEXPIRE due 100", "CLIENT PAUSE 120000 WRITE", "EXEC")
+			must(t, mover.Process.Signal(os.Interrupt))
+			mover.awaitReports(2)
+			run(t.Context(), p.primary, "CLIENT UNPAUSE", command)
+			run(t.Context(), p.replica, "REPLICAOF 127.0.0.1 "+p.port)
+			mover.expect(code, map[int]string{0: "STILL BEING WRITTEN", 1: "still being written"}[code])
+		})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/admin/rdb"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
@@ -32,7 +33,8 @@ type follower struct {
 	stored   keySet            // The keys whose values in Cascade came from the source.
 	recent   recentKeys
 
-	writtenAt offset // The end of the last change that cannot have been an expiry.
+	writtenAt    offset         // The end of the last change that cannot have been an expiry.
+	deletedUntil shard.WallTime // The latest deadline of a deleted key. The last check starts it anew.
 }
 
 func (j *job) newFollower(p primary) *follower {
@@ -177,13 +179,29 @@ func (f *follower) conclude(ctx context.Context) error {
 		return err
 	}
 	end := look{f.at, began}
+	f.deletedUntil = 0
 	err := f.checkRecent(ctx)
 	if err == nil && f.witnesses != nil {
 		unconfirmed := f.witnesses.confirm(ctx, &f.source, end)
 		err = cmp.Or(f.catchUp(ctx), unconfirmed) // A writer that was not stopped may have gone on meanwhile.
 	}
-	if f.changedLate.Add(int64(len(f.recent.newer))); f.cutsOver && f.writtenAt > end.at {
-		return errors.Join(err, errStillWritten)
+	if f.changedLate.Add(int64(len(f.recent.newer))); f.cutsOver {
+		return errors.Join(err, f.checkUnwritten(ctx, end.at))
+	}
+	return err
+}
+
+// checkUnwritten fails if a change during the last check cannot have been an expiry. The source sends
+// those as deletions, so a deletion is a writer's if the source's own clock has yet to reach the key's deadline.
+func (f *follower) checkUnwritten(ctx context.Context, since offset) error {
+	if f.writtenAt > since || f.deletedUntil == never {
+		return errStillWritten
+	} else if f.deletedUntil == 0 {
+		return nil
+	}
+	now, err := f.source.do(ctx, "TIME")
+	if err == nil && f.deletedUntil > timeIn(now)+shard.WallTime(expirySlack.Milliseconds()) {
+		return errStillWritten
 	}
 	return err
 }

@@ -68,9 +68,12 @@ func (r *replay) take(command value) error {
 
 func (r *replay) repeat(op shard.Op) {
 	switch r.round.add(op); op.Kind {
-	case shard.OpPut:
-		r.stored.add(op.Key)
+	case shard.OpPut, shard.OpExpire:
+		if op.Expiry != shard.ExpiryKeep {
+			r.stored.add(op.Key, shard.WallTime(op.Number))
+		}
 	case shard.OpDelete:
+		r.deletedUntil = max(r.deletedUntil, r.stored.deadline(op.Key))
 		r.stored.remove(op.Key)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -21,11 +22,13 @@ type vote struct {
 	voters int    // All that it knows of.
 	name   string // Its name for the server and its replicas.
 
-	epochs map[string]int64 // Of the last failover under each name. A Sentinel that disagrees gives these too.
+	epochs   map[string]int64      // Of the last failover under each name. A Sentinel that disagrees gives these too.
+	replicas map[string]properties // Those of the server that it can reach, by address. It gives these too, if it knows the server.
 }
 
 // askSentinels fails unless most of a server's Sentinels, named or not, hold it for a working primary, and none knows better.
-func askSentinels(ctx context.Context, sentinels []Server, runID string) error {
+// The server itself lists the attached replicas.
+func askSentinels(ctx context.Context, sentinels []Server, runID string, attached map[string][]properties) error {
 	if len(sentinels) == 0 {
 		return nil
 	}
@@ -56,7 +59,27 @@ func askSentinels(ctx context.Context, sentinels []Server, runID string) error {
 			return fmt.Errorf("its Sentinel at %s knows of a later failover than those that hold it for the primary", sentinels[i].Addr)
 		}
 	}
+	// A promotion by hand starts no epoch, and the server forgets the replica. A Sentinel's word on a role may be 10 s old.
+	for i, v := range votes {
+		for addr, replica := range v.replicas {
+			if replica["role-reported"] != "slave" || attached[addr] == nil {
+				return fmt.Errorf("its Sentinel at %s lists a replica at %s that is up and does not follow it, and so may have been promoted; %s", sentinels[i].Addr, addr, strayAdvice)
+			}
+		}
+	}
 	return nil
+}
+
+const strayAdvice = "if it was, import from that one with --from-sentinel none; " +
+	"if not, let it follow the source again, or run SENTINEL RESET on each Sentinel to forget it"
+
+// propertiesIn reads a Sentinel's description of one server.
+func propertiesIn(reply value) properties {
+	p := properties{}
+	for i := 0; i < len(reply.items); i += 2 {
+		p[string(reply.at(i).text)] = string(reply.at(i + 1).text)
+	}
+	return p
 }
 
 func (s Server) voteOn(ctx context.Context, runID string) (vote, error) {
@@ -70,19 +93,26 @@ func (s Server) voteOn(ctx context.Context, runID string) (vote, error) {
 		return vote{}, err
 	}
 	var source properties
-	v := vote{epochs: map[string]int64{}}
+	v := vote{epochs: map[string]int64{}, replicas: map[string]properties{}}
 	for _, primary := range primaries.items {
-		p := properties{}
-		for i := 0; i < len(primary.items); i += 2 {
-			p[string(primary.at(i).text)] = string(primary.at(i + 1).text)
-		}
+		p := propertiesIn(primary)
 		if v.epochs[p["name"]] = p.number("config-epoch"); p["runid"] == runID {
 			source = p
 		}
 	}
 	if source == nil {
 		return v, errors.New("the source is none of its primaries")
-	} else if source["flags"] != "master" {
+	}
+	replicas, err := c.do("SENTINEL", "REPLICAS", source["name"])
+	if err != nil {
+		return v, err
+	}
+	for _, replica := range replicas.items {
+		if p := propertiesIn(replica); !strings.Contains(p["flags"], "s_down") && !strings.Contains(p["flags"], "disconnected") {
+			v.replicas[net.JoinHostPort(p["ip"], p["port"])] = p
+		}
+	}
+	if source["flags"] != "master" {
 		return v, fmt.Errorf("it flags the source as %s", source["flags"])
 	}
 	self, err := c.do("INFO", "server")

@@ -79,7 +79,7 @@ func (s Server) findWitnesses(ctx context.Context, sentinels Sentinels) (*witnes
 	}
 	w := &witnesses{sentinels: sentinels.Servers, runID: info["run_id"], replicas: map[string]int{}}
 	w.note(info)
-	return w, askSentinels(ctx, w.sentinels, w.runID)
+	return w, askSentinels(ctx, w.sentinels, w.runID, replicasIn(info))
 }
 
 func (w *witnesses) note(info properties) {
@@ -126,7 +126,7 @@ func (w *witnesses) confirm(ctx context.Context, source *caller, end look) error
 		}
 		if missing := w.missing(info, end.at, passed); len(missing) > 0 {
 			err = fmt.Errorf("it no longer hears its replica at %s, which may have replaced it", strings.Join(missing, " and "))
-		} else if err = askSentinels(ctx, w.sentinels, w.runID); err == nil {
+		} else if err = askSentinels(ctx, w.sentinels, w.runID, replicasIn(info)); err == nil {
 			return nil
 		}
 		if time.Now().After(until) || clock.Sleep(ctx, lookEvery) != nil {

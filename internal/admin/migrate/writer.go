@@ -158,7 +158,7 @@ func (l *loader) store(ctx context.Context, key *rdb.Key) (err error) {
 		unfit, err = l.storeMembers(ctx, key)
 	}
 	if unfit == "" {
-		l.stored.add(key.Name)
+		l.stored.add(key.Name, key.ExpiresAt)
 	} else if err == nil {
 		err = l.omissions.add(key.Database, key.Name, unfit)
 	}
