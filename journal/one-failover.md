@@ -95,6 +95,39 @@ The simulator did not get through its warm-up with 4,096 shards and 63 nodes in 
 It is not enough for 4,096 shards on one sync set, but one log is not the next step there either. The limit is no longer the failover: such a primary needs half a core while idle, for ticks, rounds and proofs.
 No change to failovers fits that into 0.15 cores. The next step is shards that rest, as below. One log would give the same, and would also change the log's format, sessions and moves.
 
+## Where the targets stand
+
+These are seconds from the power loss in `TestSlice`, on 0.15 cores and with all checks on. "Before" is `f475a4a4`, and the rest is the protocol of `1250e920`.
+Seeds 301 to 320 showed that [a busy member starved its catch-up](bugs/busy-member-starves-catch-up.md). Seeds 321 to 340 were first run after that fix.
+
+| Shards | Seeds | Until 99% of copies serve for good: mean, median, worst | The same before | Until 99% of shards take writes: mean |
+|---|---|---|---|---|
+| 1 | 301 to 320 | 10.2, 9.4, 19.9 | The same | 15.4 |
+| 86 | 301 to 320 | 11.3, 9.6, 19.0 | 13.9, 9.6, 39.1 | 19.5 |
+| 1 | 321 to 340 | 9.8, 9.3, 16.1 | Not run | 16.7 |
+| 86 | 321 to 340 | 11.5, 9.6, 20.9 | 12.1, 9.6, 22.0 | 20.8 |
+| 1,024 | 301 to 304 | 29.6, 29.6, 37.8 | Not within 60 s, under seed 301 | 29.7 |
+| 4,096 | 301 | Not within 60 s | The same | Not within 60 s |
+
+Every run ended with one sync set.
+
+- **86 shards miss the target of 15% on the unseen seeds:** by the mean, reads take 18% longer than with one shard, and writes 25%. The medians of reads differ by 3%.
+  In the slow runs that were read, all copies mostly served by 11 s. Then the waiting writes came at once, proofs paused for seconds, and some copies lapsed again. Writes wait for [the index](index-after-a-restart.md).
+- **1,024 shards now recover under all four seeds,** in three times one shard's time. The members' machines are full throughout. After the takeover, the commonest message is a standby's position, at up to 330,000 a second.
+- **4,096 shards do not recover.** They are taken over in two halves, by 28 s, but none gets its recruits. Claims and their answers fill the members' machines. It needs one claim and one record for a cohort, which is a new format. A seed takes over ten minutes, so only one was run.
+
+Real nodes ran on four vCPUs of a busy machine, three times each (`go test ./internal/lab/devcluster -run - -bench Shards -benchtime 1x`). Times are until every shard takes writes on three members.
+
+| Four nodes | Start, s | The primary is killed, s | All nodes restart, s | Idle primary, ms/s |
+|---|---|---|---|---|
+| 86 shards | 0.6, 0.5, 0.8 | 0.14, 0.13, 0.14 | 0.4, 0.4, 0.4 | 8, 8, 12 |
+| 16,384 shards | 3.3, 3.8, 4.6 | 4.5, 3.9, 4.6 | 10.8, 12.6, 10.6 | 26, 24, 56 |
+
+So 16,384 shards start and fail over within 10 s, miss that after a restart of all nodes, and idle at three to five times the cost of 86. [Large cohorts](large-cohorts.md) has what was tried.
+
+**The default stays at 16.** For one load of 4,000 writes and 20,000 reads a second, six nodes used 35.3, 37.1 and 38.6 s of processor time with 16 shards, and 39.6, 38.8 and 39.0 s with 1,024, in alternating runs.
+That is 1 to 12% more, where an earlier build paid a fifth. The reason that remains is the slow recovery on full machines.
+
 ## Open questions
 
 - **Shards that rest** have since been built. [Their entry](shards-that-rest.md) has the figures.

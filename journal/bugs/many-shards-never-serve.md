@@ -8,7 +8,7 @@ Status: open.
 
 **Cause.** There were three causes, and they are fixed. Rounds came ten times a second however many shards a node led; now their period grows above 4,096 shards. A tick that took its whole period was due again in the very next step, so one message got in for each tick; now a tick leaves as long again to other steps. And finding a shard's restore lock took a search, which made the first status take seconds.
 
-**What is left.** Quiet copies now [rest](../shards-that-rest.md), and [large cohorts](../large-cohorts.md) share more of a failover. Four nodes on four busy processors start in 5 to 6 s, and fail over in as long.
-But every shard still has its own claim and its own records in the control store, so a restart of all nodes took 15 to 17 s there. In `TestSlice`, 1,024 shards on 0.15 cores [serve later than one shard](../tries-for-a-cohort.md) after a power loss, under some seeds not within 40 s, and 4,096 not within 29 s.
+**What is left.** Quiet copies now [rest](../shards-that-rest.md), and [large cohorts](../large-cohorts.md) share more of a failover. Four nodes on four processors start and fail over within the promised 10 s.
+But every shard still has its own claim and its own records in the control store, so a restart of all nodes takes longer than that. In `TestSlice`, 1,024 shards on 0.15 cores serve far later than one shard after a power loss, and 4,096 not within a minute. [One failover](../one-failover.md#where-the-targets-stand) has the figures.
 
 **Test.** `TestTheMostShardsThatTheFlagsAllowAreServed` is expected to fail. On four processors of their own, three nodes start within its 30 s, so it also kills the primary. Whether writes then resume within 10 s depends on the machine. `TestALongTickLeavesAsLongToOtherSteps` covers the ticks.

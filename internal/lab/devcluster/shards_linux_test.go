@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"net/http"
+	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
@@ -70,6 +71,29 @@ func measureShards(b *testing.B, o devcluster.Options) {
 	})
 	time.Sleep(idleFor)
 	timed("failover-s", primary.Kill)
+}
+
+// BenchmarkShardsUnderLoad measures the processor time that six nodes take for one load.
+func BenchmarkShardsUnderLoad(b *testing.B) {
+	for _, shards := range []int{16, 1024} {
+		b.Run(fmt.Sprint(shards), func(b *testing.B) {
+			c := devclustertest.Start(b, devcluster.Options{Nodes: 6, Shards: shards})
+			used := func() (seconds float64) {
+				for _, n := range c.Nodes {
+					seconds += cpuSecondsOf(b, n)
+				}
+				return seconds
+			}
+			for b.Loop() {
+				before := used()
+				load := exec.CommandContext(b.Context(), devclustertest.Binary(b), "bench", "--addr", c.Addr(), "--keys", "20000", "--writes", "4000", "--reads", "20000", "--duration", "15s")
+				if out, err := load.CombinedOutput(); err != nil {
+					b.Fatalf("%v\n%s", err, out)
+				}
+				b.ReportMetric(used()-before, "nodes-cpu-s")
+			}
+		})
+	}
 }
 
 // wholeShardsOf counts the shards that a node leads, if all of them take writes on three members.
