@@ -65,3 +65,19 @@ func TestABusySecondarysStuckLiveLaneLeavesNoFollowerWithoutAProof(t *testing.T)
 		during 12s f1,f2.serving=yes
 	`)
 }
+
+const busyPrimarysLanesStick = `
+	cluster nodes=5 regions=3
+	load 100ms
+	starve a 200ms
+	during 5s f1,f2.serving=yes
+	hold-live a *
+`
+
+func TestABusyPrimarysStuckLiveLanesGetNoGrace(t *testing.T) {
+	tell(t, busyPrimarysLanesStick+"within 4900ms primary!=a")
+}
+
+func TestABusyPrimarysStuckLiveLanesLeaveNoFollowerWithoutAProof(t *testing.T) {
+	tellOfBug(t, "busy-primarys-stuck-lanes", busyPrimarysLanesStick, "during 8s f1,f2.serving=yes")
+}

@@ -30,6 +30,7 @@ type health struct {
 	lastTrip     time.Duration
 	late         lateness
 	live         liveLane
+	leading      liveLane
 	stalledAt    [habit]shard.Instant // The last delays that were the link's alone, oldest first.
 	overdueSince shard.Instant        // Every answer from then on was sluggishBy late.
 }
@@ -51,6 +52,7 @@ func (p *Peer) answered(sent shard.Instant) {
 		p.overdueSince = now
 	}
 	p.live.pingAnswered(sent, now)
+	p.leading.pingAnswered(sent, now)
 	p.waitingSince, p.answeredAt, p.lastTrip = 0, now, now.Sub(sent)
 	p.unanswered = slices.DeleteFunc(p.unanswered, func(at shard.Instant) bool { return at <= sent })
 	if sent >= p.answeredPing {

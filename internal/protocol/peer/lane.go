@@ -23,3 +23,9 @@ func (l *liveLane) pingAnswered(sent, now shard.Instant) {
 
 // OnlyAnswersPings reports that no load explains why a peer that gets rounds has answered none.
 func (p *Peer) OnlyAnswersPings() bool { return p.live.trips >= stuckTrips && !p.Healing() }
+
+// Led notes an append or a round from the peer, of any shard.
+func (p *Peer) Led() { p.leading = liveLane{tripAt: p.table.local.Now} }
+
+// StoppedLeading reports that no load explains why no round has come from a primary.
+func (p *Peer) StoppedLeading() bool { return p.leading.trips >= stuckTrips && !p.Healing() }

@@ -46,6 +46,7 @@ func (s *Set) onAppend(from *peer.Peer, m *wire.Append) {
 		s.leader = next // Nobody else has led in between, so nothing is cut, and the fsyncs under way still count.
 	}
 	s.leader.heardAt = s.host.Now
+	from.Led()
 	if c.Frozen() {
 		s.fedAt = s.host.Now
 		s.reject(from, m)

@@ -71,12 +71,17 @@ func (s *Set) lostPrimary() loss {
 		return regionLossy
 	case p.Lost(s.patienceWithPrimary(p)):
 		return primarySilent
-	case s.quietOnShard(p, s.fedAt, s.term.since, shardPatience): // Rounds may pass where entries do not.
+	case s.quietOnShard(p, s.fedAt, s.term.since, shardPatience) || s.laneStuckFrom(p): // Rounds may pass where entries do not.
 		return shardSilent
 	case p.Sluggish(s.term.since) && !s.onlyBusy(p):
 		return primarySluggish
 	}
 	return notLost
+}
+
+// laneStuckFrom is a secondary's side of laneStuck.
+func (s *Set) laneStuckFrom(primary *peer.Peer) bool {
+	return s.fedAt > s.term.since && primary.StoppedLeading() && s.host.Now.Sub(max(s.fedAt, s.host.AwokeAt)) > shardPatience+primary.Allowance()
 }
 
 // quietOnShard reports that a member, which has been one since a time, has said nothing of this shard for too long.
