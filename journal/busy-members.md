@@ -20,7 +20,7 @@ It also forgot a delay after 3 s without another, which happened during the very
 members for equals, so the one starved machine among mildly busy ones was never evicted. They must now be within a factor of four.
 
 A node's own lateness does not show all load. Any step runs the timers, so a node that never rests is never late. It therefore also counts
-as busy when both other members seem late to it.
+as busy when both other members seem late to it, unless both are busy and [a follower answers on time](bugs/two-starved-members.md).
 
 In three runs since, no sync set changed. I had expected that to shorten the outage, but the longest write gaps were 8, 14 and 12 s, against 10 and 18 s before.
 The members spend that time on their clients, takeover or not.

@@ -15,6 +15,7 @@ type load struct {
 	busySince shard.Instant // Zero while it is calm.
 	calmSince shard.Instant // Zero while it is busy.
 	busyAt    map[shard.NodeID]shard.Instant
+	alibi     alibi
 }
 
 // compare notes how late the other members of a full sync set answer. If all do, the cause is here.
@@ -32,10 +33,11 @@ func (s *Set) compare() {
 			l.fellows, l.compared = p.Habit(), true
 		}
 	}
+	s.seekAlibi()
 }
 
 func (l *load) tick(peers *peer.Table, now shard.Instant) {
-	peers.JudgeLoad(l.fellows)
+	peers.JudgeLoad(l.alibi.discount(l.fellows, now))
 	l.fellows, l.compared = 0, false
 	switch busy := peers.Busy(); {
 	case busy && l.busySince == 0:
