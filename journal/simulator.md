@@ -165,3 +165,25 @@ It is now checked at the swap, and at each acknowledgement until the store has a
 | A joiner is proposed once it has the committed entries | No, not even by the new story | `TestS7ARecruitSyncsAllThatItsProposerHasAcknowledged`, which is new |
 
 The product passed the stricter check as it was.
+
+## Hours of new seeds
+
+| Protocol | Run | Seeds | Failures |
+|---|---|---|---|
+| `f475a4a4` | `TestRandom`, an hour on three cores | 60,583 from 2400953353 | None |
+| `f475a4a4` | Every story | 26 to 100 | [Seed 35](bugs/repeated-attach-excuses-parent.md) of one, and [seed 97](bugs/stalled-pings-depose-a-working-primary.md) of another |
+| `1250e920` | `TestRandom`, an hour on three cores | 68,013 from 2459222750 | [2459234176](bugs/stuck-primary-evicts-its-heir.md), [2459274558](bugs/busy-primarys-stuck-lanes.md) and [2459289252](bugs/stopped-clock-ages-a-vote.md). All three fail at `f475a4a4` too. |
+| `1250e920` | `TestForgetting` | 1,048 from 1328328556 | None |
+| | `TestRollingBack` | 1,977 from 2730225481 | None |
+| | `TestRenewing` | 961 from 3536657244 | None |
+| | `TestReshaping` | 736 from 2697970672 | None |
+| | `TestRemaking` | 537 from 1102885970 | None |
+| | `TestRandomWithCollections` | 793 from 1956925928 | None |
+| | `TestRandomWithRestingShards` | 707 from 745691674 | None |
+| | `TestLargeCohorts` | 323 from 1175298763 | None |
+| | `TestGivingUp` | 235 from 2475620095 | None |
+| `a6476ac3` | Every story | 1 to 100 | None |
+| `a6476ac3` | `TestRandom`, 15 minutes on one core | 6,518 from 2634974309 | None |
+
+So a clean hour proves little about faults that take 40,000 seeds to meet: the first hour missed three bugs that were there.
+The changes for [two starved members](bugs/two-starved-members.md) and for a busy primary's stuck lanes came after these runs. They have had only CI's 25 seeds of each story, and the fixed seeds of the random tests.
