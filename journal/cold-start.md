@@ -27,7 +27,7 @@ Nodes still call the store in their first seconds in proportion to the fleet, an
 
 ## On control members of one core
 
-On 1,000 machines of one core (c1bf71b, one run) the start stopped halfway; [Scale](../docs/scale.md#one-core-a-machine) has the times. A rehearsal with 63 nodes could not
+On 1,000 machines of one core (c1bf71b, one run) the start stopped halfway; [the record of that run](full-size-of-earlier-builds.md#one-core-a-machine) has the times. A rehearsal with 63 nodes could not
 show it. I had kept the members at one core like every other machine, knowing that two cores had needed 41 s.
 
 Between 80 and 90 s, over a thousand running nodes logged that the store did not answer. In the next 70 s no node started. The members had no profile taken,

@@ -332,3 +332,91 @@ An import of a million rows with 200-byte values took 3.5 to 4.6 s, and their ex
 
 Before its first row, a restore gives the shards
 their new positions. That took 3 s for 86 shards on six nodes, and 8 s for 256. At `5e34fef`, with six nodes on three cores, a small restore took 13 s into 256 shards and 192 s into 2,048.
+
+## The slice and its peers
+
+Servers and generator shared one machine of 32 processors. Times are in milliseconds. A busy primary then held every write for up to 3 ms.
+
+### A messaging workload
+
+These figures are of `cascade bench --slice --duration 20s --secure --workload murmur`, which has 100,000 users, TLS and tokens. Those of one region are from `01cf9ad`.
+
+| | One region | Six, at `13911db` on another host, with `--wan deploy/regions.json` |
+|---|---|---|
+| Excess lag p99 | 2.74, 3.56, 4.04 | 2.21, 2.41, 3.65 |
+| Excess lag p99.9 | 5.26, 6.88, 8.58 | 159, 69, 151 |
+| Lag p50, with the distance | 0.60, 0.58, 0.54 | 38, 38, 39 |
+| Lag p99, with the distance | 2.89, 3.73, 4.16 | 110, 110, 111 |
+| Pairs later than 2 s | none | none |
+| Read p99 | 3.34, 4.47, 2.58 | 1.77, 1.84, 3.16 |
+| Read p99.9 | 5.44, 7.73, 4.87 | 2.68, 2.81, 5.39 |
+| Write p99 | 9.60, 11.5, 44.5 | 69.6, 70.2, 72.2 |
+| Server cores | 14.8, 14.0, 14.1 | 12.3, 13.3, 16.1 |
+| Generator cores | 6.7, 6.7, 6.8 | 6.3, 6.3, 6.8 |
+| MB a node | 332, 335, 338 | 345, 347, 347 |
+| Load held | yes, no, no | yes, yes, no |
+
+In six regions, delay and 0.1% loss were emulated, and the sync set's round trip is 62 ms. [The comparison of feeds](feeds.md) has figures under real loss.
+
+This mix nearly fills the machine, so it depends on the host. With other work on the machine, three runs in six regions had excess lag p99 of
+16, 16 and 148, and read p99 of 278, 9.9 and 1,193. Nearly all of that was the generator's own lateness.
+
+### Against load
+
+![Lag and latency against load](load-curve.svg)
+
+Three runs of `scripts/load-curve.sh` at `229d778`. They last 8 s on 100,000 keys, so they see no compaction, and the servers may use any of
+the 32 cores. Every load was held, but for one run at two slices. [The data](load-curve.csv) also has the cores.
+
+### A far secondary
+
+This shows what the second region costs a writer in the primary's own. It is of `cascade bench --nodes 18 --shards 86 --wan deploy/regions.json --keys 20000 --writes 4200 --reads 20000 --duration 5s`, at `f6ec196`:
+
+| | Default | `--local-sync`, where a lost region can lose writes |
+|---|---|---|
+| Write p50 | 66.6, 66.7, 66.7 | 3.07, 3.10, 3.19 |
+| Write p99 | 69.1, 69.2, 69.1 | 5.12, 5.13, 5.21 |
+| Lag p99 | 110, 110, 110 | 111, 110, 111 |
+
+### Beside other systems
+
+These figures are of `go -C peers run .`, without TLS, at `01cf9ad` and for the peak at `229d778`.
+Those builds had no forwarders, committed before a new primary had a third member, and answered quick Redis reads without a [ping to another host](../docs/time.md#r6-sighting).
+
+
+The slice ran for 20 s at a time with servers on 16 cores. The search for the peak had those cores too.
+The other cases had 9 cores for the servers and 9 for the generator, on a machine whose other 14 were busy.
+[The method](../peers/README.md) gives each system's settings. The lead compares Cascade's median with the best peer's.
+
+| | Cascade | Valkey | NATS | etcd | Lead |
+|---|---|---|---|---|---|
+| Slice: lag p99 | 2.11, 2.06, 1.84 | 1.19, 1.16, 1.20 | | | 0.58 |
+| Slice: server cores | 8.5, 8.9, 7.5 | 7.5, 7.5, 7.5 | | | 0.88 |
+| Slice: read p99 | 2.14, 2.21, 1.90 | 3.64, 3.33, 3.63 | | | 1.7 |
+| Slice: write p99 | 6.4, 6.2, 6.1 | 18, 6.4, 7.0 | | | 1.1 |
+| Most slices held | 1.68 | 1.68 | | | 1.0 |
+| 256 writers, one shard: thousand writes/s | 182, 172, 160 | 70, 68, 66 | 44, 41, 39 | 40, 38, 37 | 2.5 |
+| Their p99 | 4.3, 3.7, 4.0 | 7.9, 10, 11 | 14, 18, 17 | 13, 16, 15 | 2.5 |
+| 256 writers, 86 shards: thousand writes/s | 126, 123, 120 | | | | 1.8 |
+| Their p99 | 4.2, 3.8, 4.0 | | | | 2.6 |
+| One writer, p50 | 0.51, 0.48, 0.49 | 0.77, 0.71, 0.74 | 1.04, 1.01, 1.05 | 0.90, 0.93, 0.87 | 1.5 |
+| One core, Go protocol: thousand reads/s | 1,100, 1,570, 1,530 | 1,290, 1,230, 1,230 | | | 1.2 |
+| One core, RESP after `READONLY`: thousand reads/s | 1,580, 1,880, 1,830 | | | | 1.5 |
+| Write gap, leader killed | 22, 21, 11 | | 6,697, 7,192, 4,532 | 1,031, 1,235, 1,385 | 59 |
+| Write gap, leader paused | 714, 709, 661 | | 5,193, 6,854, 6,142 | 1,635, 1,051, 1,483 | 2.1 |
+
+- **Valkey is fresher on the slice, and a little cheaper.** It forwards a write before it confirms it, so its replicas usually have the write by the
+  acknowledgement, and can also show one that is then lost. Cascade sends nothing to followers until it has committed.
+- NATS does the same, and does not hold the slice. In separate runs its lag p99 was 210, 244 and 285 ms, on 15.6 cores.
+- The peak moves with the host, since near it both systems are close to the limits on p99. On other hosts and builds it was 2.83, and 3.36 where Valkey held 2.38.
+- The lead in writes depends on the machine. Where fsyncs and wake-ups were slower, it was 1.6, and 1.3 in p99.
+
+### Aims that are missed
+
+| Aim | Reached | What the profile shows |
+|---|---|---|
+| Half of Valkey's cores | 1.1 times | Waking for a frame of reads and answering it takes [40% of the cores](slice-cost.md#what-is-left), whatever the frame holds. Valkey pays for as many frames. |
+| Twice its peak, and three slices | 1.0 to 1.4 times | Cores are left over. The tails rise first, with the [flushes, compactions and syncs](background-work.md) of 63 nodes on one disk. Valkey's replicas store nothing. |
+| Three times the writes | 1.6 to 2.5 times | The primary's one lock is held [three quarters of the time](closed-loop-writes.md#what-is-left), and the largest part, applying, is a third of that. |
+| Twice the reads on a core | 1.2 times | The kernel and cache misses take [57% of the core](slice-cost.md#a-saturated-follower). |
+| Read p99 of 2 ms on the Murmur mix | 3.3 in one region, and 1.8 in six on another host | A read waits up to 0.9 ms for its frame. [Pages that come from the files](inboxes.md) take a fifth of a node, and the slice then fills the machine. |

@@ -53,14 +53,14 @@ At half the peak the generators still took 371 cores against 430, and 99.0% was 
 
 **A starved primary is the worst fault that the run found.** Three of the 47 primaries were on machines that were 89 to 94% busy, mostly with eight followers and the tunnel. One ran for 0.32 s of each second, while its threads queued for 2.4 s.
 Those three groups shed up to nine tenths of their writes. Two handed over after the 40 s that the rule asks for, and were well until the plan brought the shards back.
-The third kept its shards for almost seven minutes. Its far secondary was starved too, and all three members told each other that they were busy. Placement does not weigh a machine's load, and a member gets no larger share of it than a follower.
+The third kept its shards for almost seven minutes. Its far secondary was starved too, and all three members told each other that they were busy. [That rule has since changed](bugs/two-starved-members.md). Placement does not weigh a machine's load, and a member gets no larger share of it than a follower.
 
 **A cut that takes the control leader is slow.** At half the peak, eu-west was cut off. No swap landed for 7.8 s, and 16 groups then had gaps of 8 to 17 s outside it. The member in us-east had 40 to 60% of its time taken by its host.
 With us-west cut off at the peak there was no election, and swaps took about 0.16 s.
 
 **After the power loss the servers were quicker than the clients.** Takeovers came 7 to 10 s after the restart, and the last primary had a recruit after 12. Generators at 85% of their processors then needed a minute for their backlog.
 
-Three recorders' 685,132 operations passed every check of safety at the peak, and 151,171 at half of it. The second set failed `enough`, since it had no successful scan through Go.
+Three recorders' 685,132 operations passed every check of safety at the peak, and 151,171 at half of it. The second set failed `enough`, since the recorders sent their `LOCAL` scans to nodes without the shard. [Other questions stay open](open-questions-at-full-size.md).
 Write gaps were measured and not judged, since a recorder counts the cut and the time without power too.
 
 A generator's clients use only its own group, and two generators share a gateway. Real ones would use all 47 groups, so a gateway's frames would be emptier, and the servers would cost more.

@@ -188,3 +188,14 @@ Seven `CS.SET`s of the recorders stayed unknown through a minute of repeats, alt
 
 1. What are the figures in calm, and through a paused head, a paused secondary, a dead primary, a cut region and three power losses?
 2. [An earlier build](checks-of-earlier-builds.md#on-separate-machines-under-a-crowd) broke the 10 s in five other faults, which have not run on separate machines since. Does this one?
+
+### The run
+
+Build `0f7cfd9a`, with 60,000 users, for 480 s. [The manual](../docs/scale.md#one-group-on-24-machines) has the figures. The median server was 61 to 65% busy, and the nodes took 12.5 cores.
+Six whole recordings of 992,888 operations passed every check of safety. Their write gaps were not judged. The longest was 31 s, for one session from the second power loss on, and was not traced.
+
+Every shard confirmed a write 6.5, 9.0 and 6.6 s after the three restarts. The generators took 10.9 cores while everything was down, against 8.8 in calm.
+After the third, about 6,800 writes were shed in 10 s. So were about 2,700 when the deaf region returned. Neither was traced.
+
+The three kinds of cut that had taken 17 to 30 s took 2.6, 4.0 and 7.0. The loss of power by one sync set alone, and the loss of two members' disks, were not run.
+The plain cut missed the primary, which the fault before it had moved. Its last figure is the 1.96 s above.

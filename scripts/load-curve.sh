@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Measures the slice at several multiples of its load, or draws the result.
 #
-#   scripts/load-curve.sh measure ./cascade >>docs/load-curve.csv   # once for each run; needs jq
-#   scripts/load-curve.sh plot <docs/load-curve.csv >docs/load-curve.svg   # needs gnuplot
+#   scripts/load-curve.sh measure ./cascade >>load-curve.csv   # once for each run; needs jq
+#   scripts/load-curve.sh plot <load-curve.csv >load-curve.svg   # needs gnuplot
 set -euo pipefail
 
 measure() {
