@@ -6,4 +6,4 @@ Status: open.
 
 **Cause.** It is not established. [The logs](../open-questions-at-full-size.md) cannot tell a slow election from a starved new leader. A swap must pass a roll call and a commit within short timeouts, and nothing moves the lead away from a member that is only slow.
 
-**Test.** `TestASwapOutlastsALostLeaderBesideAStarvedMember` stops the leader of three members, and lets another apply its entries only now and then. It is expected to fail. It models the likely cause, and is no replay of that run.
+**Test.** `TestASwapOutlastsALostLeaderBesideAStarvedMember` stops the leader of three members, and lets another apply its entries only now and then. No swap at that member is then answered for 6 s, so the test is expected to fail. It models the likely cause, and is no replay of that run.

@@ -131,6 +131,43 @@ func TestASwapOutwaitsSlowDisks(t *testing.T) {
 	}
 }
 
+func TestASwapOutlastsALostLeaderBesideAStarvedMember(t *testing.T) {
+	t.Parallel()
+	const shareOfAFailover = 6 * time.Second
+	bug := knownbug.Open(t, "store-stalls-after-its-leader-is-lost")
+	s := newTrio(t)
+	s.awaitWhole()
+	leader := 0
+	for i := range s.servers {
+		if server := s.servers[i].Load(); server.Leader() == server.MemberID() {
+			leader = i
+		}
+	}
+	c := s.dial((leader + 1) % len(s.servers))
+	join(t, c, 0, 0)
+	watch(t, c)(3)
+	from, last := readAll(t, c, 1), lastRestart(t, c)
+	ctx, cancel := context.WithTimeout(t.Context(), shareOfAFailover)
+	var starving sync.WaitGroup
+	defer starving.Wait()
+	defer cancel()
+	writes := s.servers[(leader+1)%len(s.servers)].Load().Backend().BatchTx()
+	starving.Go(func() {
+		for ctx.Err() == nil {
+			writes.LockOutsideApply()
+			time.Sleep(2 * callTimeout)
+			writes.Unlock()
+		}
+	})
+	s.stop(leader)
+	for ctx.Err() == nil {
+		if _, err := c.SwapConfigs(ctx, last, successors(from, pair...)); err == nil {
+			return
+		}
+	}
+	bug.Errorf("no swap was answered in %v", shareOfAFailover)
+}
+
 func TestASwapWaitsBehindAnotherWriteToSlowDisks(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Open(t, "k48-slow-control-disks")
