@@ -66,3 +66,16 @@ func TestAWrongClockThatGainsLengthensNoLife(t *testing.T) {
 		t.Errorf("the time is %v, want %v", o.Bounds(o.now(), o.wall(0)), o.wall(0))
 	}
 }
+
+func TestAPauseThatOnlyItsOwnWallClockShowsShortensNoLife(t *testing.T) {
+	const before, pause, behind shard.WallTime = 1_800_000_000_000, 84, 359
+	var c Clock
+	now := shard.Instant(time.Hour)
+	c.Observe("falls silent", before, now, now)
+	c.Observe("wrong", before-behind, now, now)
+	c.Vote(now, before)
+	c.Vote(now, before+pause)
+	if from := c.Bounds(now, before+pause).Latest; from < before+pause {
+		t.Errorf("a life counts from %d ms ago", before+pause-from)
+	}
+}

@@ -86,7 +86,8 @@ type Clock struct {
 	bounds     bounds
 	agreed     offset        // The last time that was.
 	gain       sample        // The last answer that showed a small gain on this node's monotonic clock.
-	hintAt     shard.Instant // When any clock last gained on it.
+	hintAt     shard.Instant // When any clock last gained on it, this node's wall clock included.
+	lastOwn    offset        // At the last vote.
 
 	own       offset        // At the first vote or the last jump, so that small jumps add up.
 	jumpedAt  shard.Instant // When its own clock last jumped. Earlier answers do not vote.
@@ -203,6 +204,10 @@ func (c *Clock) heardWithin(host string, d time.Duration, now shard.Instant) boo
 func (c *Clock) Vote(now shard.Instant, wall shard.WallTime) {
 	own := offsetOf(wall, now)
 	c.noticeJump(now, own)
+	if len(c.votes) > 0 && own > c.lastOwn+rounding {
+		c.hintAt = now
+	}
+	c.lastOwn = own
 	c.votes = append(c.votes[:0], own)
 	confirmed := false
 	for host, s := range c.samples {
