@@ -79,3 +79,8 @@ The last two runs caught all 32. Twice a falsehood was planted where that check 
 - Control members were not cut from each other, except by a pause. Nothing checked that a timed-out Go write never starts later.
 - The 10 s count only from a fault's end if faults overlapped, if every member or the control store was away, or if a region's nodes were cut from their clients.
 - Nothing checked where a home's primaries are, the archive's lag of 10 s, its gaps and retention, `DBSIZE`, or sharded channels.
+
+## After the last fix
+
+The check was repeated on `f2ace36a`, from seed 2930841230. Every promise held on 267,654 operations, through 38 faults, and the longest judged write gap was 3.2 s.
+Old folders, old backups and the rolling upgrade passed again on that build.
