@@ -10,7 +10,7 @@ Each pair of builds ran `cascade bench --slice --duration 15s` alternately on 32
 | The same, with a crowd | 6.7, 6.2, 6.4 | 14, 13, 17 | 4.4, 3.3, 3.8 | 0.34, 0.28, 0.29 | 11.9, 11.4, 11.6 | Never |
 
 [The manual](../docs/performance.md#writes) has the runs of `f2ace36a` that alternated with these. Its median write takes half as long, for a third more cores.
-**But its write p99 is worse than the release's,** at 17 to 21 ms. The same write path had given 4.9 to 7.6 ms on another host, and this build gave 5.1 to 9.6 on a tenth of the keys. The cause is not known.
+**But its write p99 is worse than the release's,** at 17 to 21 ms. On another machine the same build gave 5.2 to 6.4 ms, beside 16, 5.2 and 5.1 for `f475a4a4`. So the tail depends on the machine. Its disk is my guess, and was not measured.
 
 ## On contended hosts
 

@@ -184,6 +184,7 @@ The product passed the stricter check as it was.
 | | `TestGivingUp` | 235 from 2475620095 | None |
 | `a6476ac3` | Every story | 1 to 100 | None |
 | `f2ace36a` | `TestRandom`, three minutes | 7,473 from 2487937746 | None |
+| | Every story | 1 to 100 | None, but for those of open bugs |
 | `a6476ac3` | `TestRandom`, 15 minutes on one core | 6,518 from 2634974309 | None |
 
 So a clean hour proves little about faults that take 40,000 seeds to meet: the first hour missed three bugs that were there.
