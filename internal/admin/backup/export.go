@@ -66,7 +66,7 @@ func (c *Cluster) ExportFile(ctx context.Context, path string, resume bool) (*Ma
 			return nil, err
 		}
 	}
-	if err := errors.Join(c.exportShards(ctx, file, m, progress), file.Sync(), progress.write(ctx, m)); err != nil {
+	if err := errors.Join(c.exportShards(ctx, file.File, m, progress), file.Sync(), progress.write(ctx, m)); err != nil {
 		return nil, unfinished(err)
 	}
 	if err := os.Rename(file.Name(), path); err != nil {

@@ -104,8 +104,20 @@ func (f Folder) Lock(sharing Sharing) (unlock func(), _ error) {
 	return func() { _ = folder.Close() }, err
 }
 
+// LockedFile is a file or folder that this run holds.
+type LockedFile struct{ *os.File }
+
+// Close unlocks it first. A child process that is just starting shares the descriptor, and would keep the lock.
+func (f *LockedFile) Close() error {
+	if f == nil {
+		return os.ErrInvalid
+	}
+	_ = unix.Flock(int(f.Fd()), unix.LOCK_UN)
+	return f.File.Close()
+}
+
 // OpenLocked opens a file or folder, unless another run is writing it.
-func OpenLocked(path string, flag int, sharing Sharing) (*os.File, error) {
+func OpenLocked(path string, flag int, sharing Sharing) (*LockedFile, error) {
 	file, err := os.OpenFile(path, flag, 0o600)
 	if err != nil {
 		return nil, err
@@ -119,5 +131,5 @@ func OpenLocked(path string, flag int, sharing Sharing) (*os.File, error) {
 		file.Close()
 		return nil, fmt.Errorf("another run is writing %s", path)
 	}
-	return file, nil
+	return &LockedFile{file}, nil
 }
