@@ -8,7 +8,8 @@ type Level uint16
 const (
 	Level1 Level = iota + 1 // Release 3b92399. It knows no levels, so it is stored and sent as zero.
 	Level2                  // Homes, shared rounds and shipped files.
-	Level3                  // Collections and notifications.
+	Level3                  // Release c8817e44. Collections and notifications.
+	Level4                  // Stricter rules for hosts, proofs and gateways.
 
 	// NewestLevel is the highest that this program supports.
 	NewestLevel Level = iota

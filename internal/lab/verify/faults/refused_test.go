@@ -89,7 +89,7 @@ func awaitPeerRefusal(t *testing.T, c *devcluster.Cluster, old *devcluster.Node)
 
 // wantRefused starts the last release in every part of a cluster that has left it behind.
 func wantRefused(t *testing.T, old string, c *devcluster.Cluster) {
-	const tooOld = "this program is too old for the cluster, which needs feature level 3"
+	const tooOld = "this program is too old for the cluster, which needs feature level 4"
 	node, member := c.Nodes[2], c.Controls[2]
 	for p, onItsFolder := range map[*devcluster.Process]string{
 		node.Process: "it was written by a newer version of Cascade",

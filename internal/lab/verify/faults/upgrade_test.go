@@ -146,7 +146,7 @@ func TestUpgradeFromTheLastReleaseFailsNoRequest(t *testing.T) {
 			old := n.others()
 			n.restartControls(n.cluster.Controls...)
 			n.changeHalfway(release, true)
-			n.awaitStatus("Feature level 1, held back from 3:\n  nodes n0, n1, n2, n3, n4, n5: last started with an older release")
+			n.awaitStatus("Feature level 1, held back from 4:\n  nodes n0, n1, n2, n3, n4, n5: last started with an older release")
 			n.restartInTurn(old)
 		})
 	})
@@ -155,11 +155,11 @@ func TestUpgradeFromTheLastReleaseFailsNoRequest(t *testing.T) {
 		testUpgrade(t, release, devcluster.Options{Nodes: 5, Spares: 1}, func(n *nemesis) {
 			n.rollingRestart()
 			n.changeHalfway(release, false)
-			n.awaitStatus("Feature level 1, held back from 3:\n  control members c0, c1, c2: last started with an older release")
+			n.awaitStatus("Feature level 1, held back from 4:\n  control members c0, c1, c2: last started with an older release")
 			n.operate("level", "hold")
 			n.restartControls(n.cluster.Controls...)
 			n.goBackAndForth(release)
-			n.awaitStatus("Feature level 1, held back from 3:\n  an operator holds it")
+			n.awaitStatus("Feature level 1, held back from 4:\n  an operator holds it")
 			n.operate("level", "release")
 		})
 	})
@@ -206,8 +206,8 @@ func testUpgrade(t *testing.T, release string, shape devcluster.Options, upgrade
 		wantLevel(shard.Level1)
 		wantNewWritesRefused(t, client)
 		upgrade(n)
-		n.awaitStatus("Feature level 3\n")
-		wantLevel(shard.Level3)
+		n.awaitStatus("Feature level 4\n")
+		wantLevel(shard.Level4)
 	}}
 	err := workload.Record(t.Context(), options, healLimit, func(r *workload.Recorder) error {
 		return Run(t.Context(), cluster, r, scenario, 0, slog.New(slog.NewTextHandler(t.Output(), nil)))
