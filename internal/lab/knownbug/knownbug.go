@@ -4,6 +4,7 @@ package knownbug
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"sync/atomic"
 	"testing"
 )
@@ -11,31 +12,65 @@ import (
 // ReportVariable names a file to which each marked test adds a line, since `go test` hides what a passing test prints.
 const ReportVariable = "CASCADE_KNOWN_BUGS"
 
-// Bug takes the failures that an open bug causes. They are logged, and the test still passes.
+// Symptom is a regular expression for the failures that a bug causes.
+type Symptom string
+
+// Bug takes the failures that have an open bug's symptom. They are logged, and the test still passes.
+// Any other failure fails the test, so that no second bug can hide behind the first.
 type Bug struct {
 	testing.TB
-	shown atomic.Bool
+	symptom *regexp.Regexp
+	shown   atomic.Bool
 }
 
-// Open marks t as the test of the bug in journal/bugs/<name>.md. Report the bug on the
-// result, and a broken set-up on t, which fails as usual.
-func Open(t testing.TB, name string) *Bug {
-	b := &Bug{TB: t}
+// Always marks t as the test of the bug in journal/bugs/<name>.md, which shows in every run. The test fails
+// once the bug is gone. Report the bug on the result. Report a broken set-up on t, and also a run
+// that passes the test's outer limit, which says how bad the bug is known to get.
+func Always(t testing.TB, name string, symptom Symptom) *Bug {
+	b := Sometimes(t, name, symptom)
 	t.Cleanup(func() {
-		verdict := "did not show"
-		switch {
-		case b.shown.Load():
-			verdict = "showed"
-		case t.Failed() || t.Skipped():
-			verdict = "was not tried"
+		if b.verdict() == absent {
+			t.Errorf("known bug %s did not show. If it is fixed, make this an ordinary test, and close the bug in the journal and the README", name)
 		}
-		line := fmt.Sprintf("known bug %s %s in %s", name, verdict, t.Name())
+	})
+	return b
+}
+
+// Sometimes is Always for a bug that depends on timing or chance. The test also passes if it does not show.
+func Sometimes(t testing.TB, name string, symptom Symptom) *Bug {
+	b := &Bug{TB: t, symptom: regexp.MustCompile(string(symptom))}
+	if b.symptom.MatchString("") {
+		t.Fatalf("the symptom %q of %s fits every failure", symptom, name)
+	}
+	t.Cleanup(func() {
+		line := fmt.Sprintf("known bug %s %s in %s", name, b.verdict(), t.Name())
 		t.Log(line)
 		if err := report(line); err != nil {
 			t.Error(err)
 		}
 	})
 	return b
+}
+
+// Open is Sometimes for a test that names no symptom yet.
+func Open(t testing.TB, name string) *Bug { return Sometimes(t, name, ".") }
+
+type verdict string
+
+const (
+	showed  verdict = "showed"
+	absent  verdict = "did not show"
+	untried verdict = "was not tried"
+)
+
+func (b *Bug) verdict() verdict {
+	switch {
+	case b.shown.Load():
+		return showed
+	case b.Failed() || b.Skipped():
+		return untried
+	}
+	return absent
 }
 
 func report(line string) error {
@@ -52,35 +87,31 @@ func report(line string) error {
 	return err
 }
 
-// Fail notes that the bug has shown.
-func (b *Bug) Fail() { b.shown.Store(true) }
-
-// FailNow notes that the bug has shown, and ends the test.
-func (b *Bug) FailNow() {
-	b.Fail()
-	b.SkipNow()
-}
-
+// Error logs how the bug has shown, or fails the test if that is not the bug's symptom.
 func (b *Bug) Error(args ...any) {
 	b.Helper()
+	if !b.symptom.MatchString(fmt.Sprintln(args...)) {
+		b.TB.Error(args...)
+		return
+	}
 	b.Log(args...)
-	b.Fail()
+	b.shown.Store(true)
 }
 
-// Errorf logs how the bug has shown.
+// Errorf is Error with a format.
 func (b *Bug) Errorf(format string, args ...any) {
 	b.Helper()
 	b.Error(fmt.Sprintf(format, args...))
 }
 
-// Fatal logs how the bug has shown, and ends the test.
+// Fatal is Error, and ends the test.
 func (b *Bug) Fatal(args ...any) {
 	b.Helper()
-	b.Log(args...)
-	b.FailNow()
+	b.Error(args...)
+	b.SkipNow() // A test that has failed stays failed.
 }
 
-// Fatalf logs how the bug has shown, and ends the test.
+// Fatalf is Fatal with a format.
 func (b *Bug) Fatalf(format string, args ...any) {
 	b.Helper()
 	b.Fatal(fmt.Sprintf(format, args...))
