@@ -10,7 +10,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // TestRandomWithRestingShards spreads the usual clients over so many shards that most of them rest.
@@ -104,10 +103,8 @@ func TestASharedRoundTellsOfATakeoverOfOneShard(t *testing.T) {
 	c, id := restingStory(t)
 	a, b := c.byID["a"], c.byID["b"].process
 	a.storeCut = true
-	c.dropInto("a", "Claim", "Announce", "Append", "Proof", "Reject", "Deposition", "Poll")
-	var frame wire.Encoder
-	frame.Add(a.process.core.Self().Boot, id, &wire.Handover{Epoch: 1, Slow: true})
-	b.input(func() { _ = b.core.Deliver("a", frame.Take()) })
+	c.dropInto("a", news...)
+	c.urgeTakeover(id, b.node)
 	c.advance(time.Second)
 	c.writeOnce(id, "b", shard.Op{})
 	c.advance(shard.MaxAge)

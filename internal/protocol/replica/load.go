@@ -12,6 +12,8 @@ const replayBytes = 1 << 20
 // proof and no config yet.
 func Open(host *Host, id shard.ID) *Copy {
 	c := &Copy{ID: id, host: host, config: shard.Config{Shard: id}}
+	seen, _ := host.Epochs.Get(id) // By a copy that this run has freed.
+	c.See(seen.Epoch)
 	c.load()
 	return c
 }

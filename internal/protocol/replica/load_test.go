@@ -74,3 +74,14 @@ func TestADamagedEntryBelowTheStateIsNotPassedOn(t *testing.T) {
 		t.Fatalf("it passed on %d entries; tainted: %v", len(entries), c.Tainted())
 	}
 }
+
+// A shard may move away from a node and back, while its old primary hears of neither move.
+func TestANewCopyRemembersTheEpochsThatAFreedOneSaw(t *testing.T) {
+	host := &Host{World: World{Log: &racingLog{}, State: stateAt{}}}
+	Open(host, 0).See(5)
+	again := Open(host, 0)
+	again.See(2)
+	if told, _ := host.Epochs.Get(0); again.Highest() != 5 || told.Epoch != 5 {
+		t.Fatalf("it accepts epoch %d, and tells shared rounds of epoch %d", again.Highest(), told.Epoch)
+	}
+}

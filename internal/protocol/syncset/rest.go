@@ -59,9 +59,11 @@ func (p *primary) content() bool {
 	return !handsOver && !steers && !swaps
 }
 
-// MayRest reports that a sentry can stand for this Set, which has nothing in flight.
+// MayRest reports that a sentry can stand for this Set, which has nothing in flight. Nothing looks at a
+// resting primary when a shared round ends, so it may rest only while such a round speaks for it.
 func (s *Set) MayRest(sentry *Set) bool {
-	return s.cohort == sentry.cohort && len(s.disk.waiting) == 0 && !s.lacksIndex() && (s.primary == nil || s.primary.idle()) && s.Calm()
+	return s.cohort == sentry.cohort && len(s.disk.waiting) == 0 && !s.lacksIndex() &&
+		(s.primary == nil || s.primary.idle() && s.SharesRounds(sentry)) && s.Calm()
 }
 
 func (p *primary) idle() bool {
@@ -172,7 +174,7 @@ func (s *Set) ProvenWith(sentry *Set) {
 	switch {
 	case s.primary != nil:
 		s.primary.roundEnd = max(s.primary.roundEnd, s.copy.Proven())
-	case s.copy.IsMember() && s.cohort == sentry.cohort:
+	case s.copy.IsMember() && slices.Equal(s.cohort.members, sentry.cohort.members): // The primary may not know yet that their plans differ.
 		s.fedAt, s.leader.heardAt = max(s.fedAt, sentry.fedAt), max(s.leader.heardAt, sentry.leader.heardAt)
 		s.vouchedAt = s.host.Now
 	}
