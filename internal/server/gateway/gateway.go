@@ -144,12 +144,12 @@ func (g *gateway) watchFaults() (stop func(), _ error) {
 
 func (g *gateway) serve(ctx context.Context, listener net.Listener, router *route.Router, clock *clusterClock, where Description) error {
 	layout, counted := router.Layout(), countedRouter{router, g.metrics}
-	commands := meter.New(layout.Shards())
+	commands, session := meter.New(layout.Shards()), route.NewSession(layout.Cluster, layout.Shards())
 	redis := resp.NewServer(resp.Options{
 		Gateway: true, MaxAge: g.MaxAge, Timeout: g.Timeout, Node: "gateway", Cluster: layout.Cluster, Shards: layout.Shards(),
-		Router: counted, Fetcher: counted, Meter: commands, Authorize: resp.Authorizer(g.access.callers),
+		Router: counted, Fetcher: counted, Session: session, Meter: commands, Authorize: resp.Authorizer(g.access.callers),
 		TimeOfDay: clock.timeOfDay, HiddenPauses: clock.pauses, CheckClock: clock.check,
-		GoClient:       g.newGoClients(router, clock).serve,
+		GoClient:       g.newGoClients(router, session, clock).serve,
 		MaxConnections: g.MaxClients, Memory: g.Memory, Logger: g.Logger, Homes: router.Homes,
 		Level: func() shard.Level { return router.Layout().Level.Number() },
 	})

@@ -39,6 +39,7 @@ var (
 type goClients struct {
 	door    link.Gateway
 	router  *route.Router
+	session *route.Session // The gateway's, which its Redis clients have too.
 	cluster *clusterClock
 	metrics *metrics
 	answers *answers
@@ -50,10 +51,10 @@ type goClients struct {
 	lastSeen *placement.Layout // The newest that a client has been told of.
 }
 
-func (g *gateway) newGoClients(router *route.Router, cluster *clusterClock) *goClients {
+func (g *gateway) newGoClients(router *route.Router, session *route.Session, cluster *clusterClock) *goClients {
 	layout := router.Layout()
 	return &goClients{
-		router: router, cluster: cluster, metrics: g.metrics, answers: &g.answers, held: link.NewHoldings(g.inTransit()), stopped: g.stopped, lastSeen: layout,
+		router: router, session: session, cluster: cluster, metrics: g.metrics, answers: &g.answers, held: link.NewHoldings(g.inTransit()), stopped: g.stopped, lastSeen: layout,
 		door: link.Gateway{
 			Cluster: layout.Cluster, Region: router.Region(), Machine: machine.ID(), Callers: g.access.callers,
 			TimeOfDay: func() shard.WallTime { return router.TimeOfDay(cluster.timeOfDay().Latest) },
@@ -160,7 +161,7 @@ func (c *goClient) reviseAfresh(call wire.CallID, have shard.LayoutVersion) {
 
 // pass sends a request on. A write keeps its id, and its deadline is on the gateway's clock (W4).
 func (c *goClient) pass(req *wire.Request, arrival shard.Instant) {
-	plan := route.Plan{Timeout: readTimeout}
+	plan := route.Plan{Timeout: readTimeout, Session: c.session}
 	switch req.Verb {
 	case wire.Change:
 		plan.Timeout = route.MaxWriteTimeout

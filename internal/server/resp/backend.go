@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -56,7 +57,7 @@ func newBackend(opts Options) *backend {
 		router:     opts.Router,
 		meter:      opts.Meter,
 		now:        opts.TimeOfDay,
-		session:    route.NewSession(opts.Cluster, opts.Shards),
+		session:    cmp.Or(opts.Session, route.NewSession(opts.Cluster, opts.Shards)),
 		shunned:    make([]shunning, opts.Shards),
 		deletions:  make([]deletions, opts.Shards),
 		pools:      make([]pool, opts.Shards),

@@ -75,6 +75,9 @@ type Options struct {
 	// Fetcher, if set, is a gateway's router again, for quick GETs: see fetch.go.
 	Fetcher Fetcher
 
+	// Session holds the positions that all connections share. Nil means an empty one.
+	Session *route.Session
+
 	// Level gives the cluster's feature level. Nil means level 1.
 	Level func() shard.Level
 	Homes Homes // Nil means that there are none.
@@ -154,7 +157,7 @@ type Server struct {
 	pastCommands int64
 }
 
-// NewServer returns a server with an empty session.
+// NewServer returns a server that has no listener yet.
 func NewServer(opts Options) *Server {
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
 	opts.MaxConnections = cmp.Or(opts.MaxConnections, DefaultMaxConnections)
