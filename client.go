@@ -66,6 +66,8 @@ type Client struct {
 	shards  int
 	timeout time.Duration
 
+	keepsBarriersUntil atomic.Int64 // A shard.Instant. See barrierRest.
+
 	listening listening
 }
 

@@ -27,13 +27,14 @@ func (c *Client) NewSession() *Session {
 //
 // In a client's first five seconds, Token may wait for a read of up to 128 shards
 // that the session has not used. If one of them is down, it waits until those
-// seconds are over.
+// seconds are over. After a Resume of a token that lists no positions, it may wait
+// up to a second for them.
 func (s *Session) Token(keys ...string) string {
 	shards := make([]ShardID, len(keys))
 	for i, key := range keys {
 		shards[i] = s.client.ShardOf(key)
 	}
-	return s.coveringStart(shards).Token(shards...)
+	return s.client.pastBarrier(s.coveringStart(shards), shards).Token(shards...)
 }
 
 // Resume merges a token into the session. One that is malformed, altered or

@@ -23,11 +23,7 @@ func (s *Session) coveringStart(only []ShardID) *route.Session {
 	if c.birth.Left() == 0 {
 		return s.seen
 	}
-	lacking := slices.Compact(slices.Sorted(slices.Values(only)))
-	for id := ShardID(0); len(only) == 0 && int(id) < c.shards; id++ {
-		lacking = append(lacking, id)
-	}
-	lacking = slices.DeleteFunc(lacking, func(id ShardID) bool { return s.seen.Observed(id) != 0 && !s.looksBack.Load() })
+	lacking := slices.DeleteFunc(c.theseOrAll(only), func(id ShardID) bool { return s.seen.Observed(id) != 0 && !s.looksBack.Load() })
 	covering := c.NewSession().seen
 	if len(lacking) > maxStartShards || s.seen.BehindBarrier() {
 		covering.Merge(s.seen)
@@ -52,10 +48,24 @@ func (c *Client) learnStart(shards []ShardID) bool {
 		return false
 	}
 	shards = slices.DeleteFunc(slices.Clone(shards), func(id ShardID) bool { return c.start.After(id) != 0 })
+	return c.readInto(c.start, shards, left)
+}
+
+// theseOrAll returns each of some shards once, or all shards if none is named.
+func (c *Client) theseOrAll(only []ShardID) []ShardID {
+	shards := slices.Compact(slices.Sorted(slices.Values(only)))
+	for id := ShardID(0); len(only) == 0 && int(id) < c.shards; id++ {
+		shards = append(shards, id)
+	}
+	return shards
+}
+
+// readInto reads each of the shards in a session, and reports that all have answered in the time left.
+func (c *Client) readInto(session *route.Session, shards []ShardID, left time.Duration) bool {
 	answered := make(chan bool, len(shards))
 	for _, id := range shards {
 		req := wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{shard.KeyIn(id, c.shards)}, MaxAge: c.birth.Cap(shard.MaxAge)}
-		c.router.Submit(&req, route.Plan{Timeout: left, Session: c.start}, route.ReceiverFunc(func(r *route.Result) { answered <- r.Err == nil }))
+		c.router.Submit(&req, route.Plan{Timeout: left, Session: session}, route.ReceiverFunc(func(r *route.Result) { answered <- r.Err == nil }))
 	}
 	over := time.After(left) // The caller may be a callback, which holds up the answers.
 	for range shards {

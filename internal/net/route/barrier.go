@@ -49,7 +49,8 @@ func (s *Session) CapNow(maxAge time.Duration) time.Duration {
 // BehindBarrier reports that a barrier still binds reads, so that positions cannot stand for the session.
 func (s *Session) BehindBarrier() bool { return s.CapNow(shard.MaxAge) < shard.MaxAge }
 
-func (s *Session) behindPlainBarrier() bool {
+// BehindPlainBarrier reports that such a barrier has no name, so a token would begin it anew wherever it is resumed.
+func (s *Session) BehindPlainBarrier() bool {
 	at := shard.Instant(s.barrier.Load())
 	return at != 0 && (&Moment{by: at}).binds()
 }

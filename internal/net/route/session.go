@@ -80,10 +80,15 @@ func (s *Session) Observe(id shard.ID, position shard.Position) {
 	}
 }
 
-// Merge raises s to every position that other holds.
+// Merge raises s to every barrier and position that other holds.
 func (s *Session) Merge(other *Session) {
 	s.raiseBarrier(shard.Instant(other.barrier.Load()))
 	s.Follow(other.moment.Load())
+	s.MergePositions(other)
+}
+
+// MergePositions is Merge without the barriers. It is for shards that have been read behind those.
+func (s *Session) MergePositions(other *Session) {
 	for id := range shard.ID(other.shards) {
 		s.Observe(id, other.After(id))
 	}

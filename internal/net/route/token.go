@@ -37,7 +37,7 @@ var tokenEncoding = base64.RawURLEncoding.Strict()
 
 // Token exports the session's positions for these shards, or for all if none is named.
 func (s *Session) Token(only ...shard.ID) string {
-	if s.behindPlainBarrier() {
+	if s.BehindPlainBarrier() {
 		return s.BarrierToken()
 	}
 	raw, name := s.tokenHead(tokenVersion), momentName(0)

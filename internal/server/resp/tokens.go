@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -18,24 +19,34 @@ func (c *conn) csToken(a args) {
 	for _, key := range a[1:] {
 		only = append(only, shard.Of(key, c.server.opts.Shards))
 	}
-	session := c.server.backend.session
-	if !c.catchUp(only) {
+	c.stamp()
+	session, resumed := c.server.backend.session, c.view.resumed
+	ownAge := c.view.plainAge()
+	age := ownAge
+	if resumed != nil {
+		age = resumed.Cap(age, c.view.arrival)
+	}
+	caughtUp := c.catchUp(only, age)
+	if !caughtUp && ownAge < shard.MaxAge {
 		c.out.text(session.BarrierToken())
 		return
 	}
-	if c.view.resumed != nil {
+	if resumed != nil {
 		session = c.newSession()
-		session.Merge(c.server.backend.session)
-		session.Merge(c.view.resumed)
+		// Positions take the place of a barrier, which a pool would pass from cookie to cookie for ever.
+		if session.Merge(c.server.backend.session); caughtUp {
+			session.MergePositions(resumed)
+		} else {
+			session.Merge(resumed)
+		}
 	}
 	c.out.text(session.ShortToken(only...))
 }
 
-// catchUp raises the node's session to all that a plain read on this connection would have to
-// show of these shards, or of all if none is named. It reports false if it could not.
-func (c *conn) catchUp(only []shard.ID) bool {
-	c.stamp()
-	b, bare := c.server.backend, view{arrival: c.view.arrival, maxAge: c.view.plainAge()}
+// catchUp raises the node's session to all that a read of some age would have to show
+// of these shards, or of all if none is named. It reports false if it could not.
+func (c *conn) catchUp(only []shard.ID, maxAge time.Duration) bool {
+	b, bare := c.server.backend, view{arrival: c.view.arrival, maxAge: maxAge}
 	if bare.maxAge == shard.MaxAge { // Every read anywhere is that young.
 		return true
 	}
