@@ -16,7 +16,7 @@ func (r *Request) Check(shards int) *Refusal {
 		return Refuse(Invalid, "the greatest age must be from 0 to %d ms", shard.MaxAge.Milliseconds())
 	}
 	switch r.Verb {
-	case Get:
+	case Get, Trace:
 		return r.checkKeys(shards)
 	case Scan:
 		return r.checkRange(shards)

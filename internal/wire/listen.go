@@ -8,7 +8,7 @@ import "github.com/cascade-kv/cascade/internal/shard"
 const Listen Verb = 33
 
 // IsFeed reports that the verb reads the log from After on, and waits for news.
-func (v Verb) IsFeed() bool { return v == Follow || v == Listen }
+func (v Verb) IsFeed() bool { return v == Follow || v == Listen || v == Trace }
 
 // MaxInterest bounds the channels that one listener has in one shard.
 const MaxInterest = 1 << 19

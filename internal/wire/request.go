@@ -105,6 +105,8 @@ type Request struct {
 	Forward shard.Instant
 	// Late tells a forwarder that the caller has already waited for over a second. It needs shard.Level2.
 	Late bool
+	// Values is for Trace.
+	Values bool
 	// Restoring lets a write put or test a shard.Reserved key. It is not sent: a node sets it for an admin.
 	Restoring bool
 }
@@ -134,13 +136,16 @@ func (r *Request) walk(c *codec) {
 		number(c, &r.MaxAge)
 	}
 	switch r.Verb {
-	case Get, Cut:
+	case Get, Cut, Trace:
 		list(c, &r.Keys, shard.MaxBatchKeys)
 		for i := range r.Keys {
 			c.bytes(&r.Keys[i])
 		}
 		if queries {
 			c.queries(&r.Queries)
+		}
+		if r.Verb == Trace {
+			c.flag(&r.Values)
 		}
 	case Scan:
 		c.bytes(&r.Range.Prefix)

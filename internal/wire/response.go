@@ -161,7 +161,7 @@ func (r *Response) walk(c *codec) {
 			number(c, &r.Parts[i].Position)
 			c.bytes((*[]byte)(&r.Parts[i].Outcome))
 		}
-	case Follow, Listen:
+	case Follow, Listen, Trace:
 		c.entries(&r.Entries)
 	case List:
 		c.listed(r)

@@ -113,7 +113,7 @@ func everyRequest() []Request {
 		{Verb: Change, Write: all.Write}, {Verb: Measure, Since: all.Since},
 		{Verb: Revise, Version: all.Version}, {Verb: Weigh}, {Verb: Holdouts}, {Verb: WeighGroup}, {Verb: Locate}, {Verb: Describe}, {Verb: Inspect}, {Verb: Examine},
 		{Verb: Renew, Generation: all.Generation}, {Verb: Reach}, {Verb: AdoptHomes, Homes: all.Homes}, {Verb: ReviseAfresh, Version: all.Version},
-		{Verb: Cut, Keys: all.Keys},
+		{Verb: Cut, Keys: all.Keys}, {Verb: Trace, After: all.After, MaxAge: all.MaxAge, Keys: all.Keys, Values: true},
 		{Verb: List, After: all.After, MaxAge: all.MaxAge, Listing: all.Listing},
 		{Verb: Listen, After: all.After, MaxAge: all.MaxAge, Interest: all.Interest},
 	}
@@ -133,7 +133,7 @@ func everyResponse() []Response {
 		{Verb: Get, Rows: keyless}, {Verb: Scan, Rows: all.Rows}, {Verb: Change, Outcome: all.Outcome, Parts: all.Parts},
 		{Verb: Follow, Entries: all.Entries}, {Verb: Locate, Config: all.Config}, {Verb: Describe, Document: all.Document},
 		{Verb: Change, Refusal: *Refuse(Unavailable, "not here"), Config: all.Config}, {Verb: Reach, Outlook: all.Outlook, Via: all.Via, Config: all.Config},
-		{Verb: Listen, Entries: all.Entries}, {Verb: List, Rows: []shard.Row{{Key: []byte("k"), ExpiresAt: 1}}, Count: all.Count, Document: all.Document},
+		{Verb: Listen, Entries: all.Entries}, {Verb: Trace, Entries: all.Entries}, {Verb: List, Rows: []shard.Row{{Key: []byte("k"), ExpiresAt: 1}}, Count: all.Count, Document: all.Document},
 	}
 	for i := range responses {
 		responses[i].Call, responses[i].Position = all.Call, all.Position

@@ -165,7 +165,7 @@ func (c *goClient) pass(req *wire.Request, arrival shard.Instant) {
 	switch req.Verb {
 	case wire.Change:
 		plan.Timeout = route.MaxWriteTimeout
-	case wire.Follow, wire.Listen:
+	case wire.Follow, wire.Listen, wire.Trace:
 		plan.Timeout = route.DefaultTimeout
 	}
 	if req.IsRead() {

@@ -63,6 +63,9 @@ func (r *reads) advance(w *wait, hasRoom func(deadline shard.Instant) bool) (_ *
 	if w.met && req.Verb == wire.Listen {
 		entries, refusal, until = r.listen(w, hasRoom)
 	}
+	if w.met && req.Verb == wire.Trace {
+		entries, refusal, until = r.follow(w, nil, r.tracePage, hasRoom)
+	}
 	switch {
 	case until != nil:
 		return nil, until

@@ -38,6 +38,7 @@ type backend struct {
 	turns      turns
 	claims     precedence
 	gateway    bool
+	level      func() shard.Level
 	checkClock func(context.Context) bool // See Options.
 	nonce      shard.RequestID
 	lastIDs    []atomic.Uint64 // By shard.
@@ -62,6 +63,7 @@ func newBackend(opts Options) *backend {
 		deletions:  make([]deletions, opts.Shards),
 		pools:      make([]pool, opts.Shards),
 		gateway:    opts.Gateway,
+		level:      opts.level,
 		checkClock: opts.CheckClock,
 		turns:      turns{lines: map[string]*line{}},
 		claims:     precedence{ends: map[string]<-chan struct{}{}},

@@ -69,33 +69,23 @@ func (b *backend) rollForward(ctx context.Context, v *view, read *job, to shard.
 	if at > to || at.Generation() != to.Generation() {
 		return result{}, false
 	}
-	for at < to {
-		page := b.read(ctx, &wire.Request{Verb: wire.Follow, Shard: read.shard, After: at, MaxAge: shard.MaxAge}, v, false)
-		if page.refusal != nil || ctx.Err() != nil {
-			return result{}, false
-		}
-		for _, entry := range page.entries {
-			if entry.Position <= to {
-				applyToRows(entry, keys, rows)
-			}
-		}
-		at = page.position
-	}
-	return result{shard: read.shard, position: to, rows: rows}, true
+	bad := b.searchLog(ctx, v, search{shard: read.shard, keys: keys, after: at, through: to, values: true}, func(at shard.Position, effect shard.Effect) bool {
+		applyToRows(effect, at, keys, rows)
+		return true
+	})
+	return result{shard: read.shard, position: to, rows: rows}, bad == nil
 }
 
-// applyToRows changes the row of each key as an entry does.
-func applyToRows(entry shard.Entry, keys [][]byte, rows []shard.Row) {
-	for effect := range entry.Effects() {
-		for i, key := range keys {
-			switch {
-			case effect.Kind == shard.Put && bytes.Equal(effect.Key, key):
-				rows[i] = mutate.RowAfter(effect, entry.Position)
-				rows[i].Key, rows[i].Value = key, bytes.Clone(effect.Value) // Or it would keep its page alive.
-			case effect.Kind == shard.Delete && bytes.Equal(effect.Key, key),
-				effect.Kind == shard.DeleteTag && len(effect.Key) > 0 && bytes.Equal(effect.Key, shard.Tag(key)):
-				rows[i] = shard.Row{}
-			}
+// applyToRows changes the row of each key as an effect at some position does.
+func applyToRows(effect shard.Effect, at shard.Position, keys [][]byte, rows []shard.Row) {
+	for i, key := range keys {
+		switch {
+		case effect.Kind == shard.Put && bytes.Equal(effect.Key, key):
+			rows[i] = mutate.RowAfter(effect, at)
+			rows[i].Key, rows[i].Value = key, bytes.Clone(effect.Value) // Or it would keep its page alive.
+		case effect.Kind == shard.Delete && bytes.Equal(effect.Key, key),
+			effect.Kind == shard.DeleteTag && bytes.Equal(effect.Key, shard.Tag(key)):
+			rows[i] = shard.Row{}
 		}
 	}
 }

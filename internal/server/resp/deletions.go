@@ -60,6 +60,17 @@ func (b *backend) mayHaveDeleted(ctx context.Context, v *view, key []byte, since
 	})
 }
 
+// mayHaveChanged is a gateway's question for all the rows of a read, since it is not shown the deletions of other keys.
+func (b *backend) mayHaveChanged(ctx context.Context, v *view, read *job, since shard.Position) bool {
+	farBack := read.result.position > since+maxSearchedEntries
+	if slices.ContainsFunc(read.result.rows, func(row shard.Row) bool { return row.Version > since || farBack && !row.Exists() }) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	return b.lastChange(ctx, v, read, since) > since
+}
+
 // add takes the entries that come directly after through.
 func (d *deletions) add(entries []shard.Entry) {
 	for _, entry := range entries {

@@ -6,12 +6,14 @@ import (
 )
 
 // level returns the cluster's feature level.
-func (s *Server) level() shard.Level {
-	if s.opts.Level == nil {
+func (o *Options) level() shard.Level {
+	if o.Level == nil {
 		return shard.Level1
 	}
-	return s.opts.Level()
+	return o.Level()
 }
+
+func (s *Server) level() shard.Level { return s.opts.level() }
 
 func errLevel(cmd *command) *wire.Refusal {
 	return invalid("'%s' needs feature level %d; `cascade status` says what the cluster waits for", cmd.name, cmd.level)

@@ -148,6 +148,10 @@ func (c *conn) markRecent(j *job) {
 	if j.recent = c.order == acrossShards && c.shared.committed == nil; c.shared.committed == nil {
 		return
 	}
+	if b := c.server.backend; b.traces() {
+		j.recent = b.mayHaveChanged(c.server.ctx, &c.view, j, (*c.shared.committed)[j.shard])
+		return
+	}
 	for i := range j.result.rows {
 		j.recent = j.recent || c.mayBeRecent(shard.Key{Shard: j.shard, Key: j.keys()[i]}, &j.result.rows[i], j.result.position)
 	}

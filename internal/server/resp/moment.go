@@ -79,7 +79,7 @@ func (c *conn) readAgain(ctx context.Context, parts []*job) bool {
 		l.ctx = ctx
 		j, before := l.jobs[0], earlier[l.shard]
 		if total.run(l); !isRefused(j) {
-			changed := l.lastChange(j, before.result.position)
+			changed := l.lastChange(ctx, l.view, j, before.result.position)
 			j.recent, before.moved = changed > (*c.shared.committed)[j.shard], before.moved || changed > before.result.position
 		}
 	})
@@ -98,27 +98,20 @@ func (c *conn) readAgain(ctx context.Context, parts []*job) bool {
 
 // lastChange returns the position of the last write to a read's rows, if that is after since. Only
 // the log dates an absent row. If that cannot be read, the row may have changed up to the read.
-func (l *lane) lastChange(read *job, since shard.Position) (last shard.Position) {
-	absent := map[shard.EffectKind]map[string]bool{shard.Delete: {}, shard.DeleteTag: {}}
+func (b *backend) lastChange(ctx context.Context, v *view, read *job, since shard.Position) (last shard.Position) {
+	s := search{shard: read.shard, through: read.result.position}
 	for i, row := range read.result.rows {
 		if last = max(last, row.Version); !row.Exists() {
-			key := read.keys()[i]
-			absent[shard.Delete][string(key)], absent[shard.DeleteTag][string(shard.Tag(key))] = true, true
+			s.keys = append(s.keys, read.keys()[i])
 		}
 	}
-	for at := max(since, last); len(absent[shard.Delete]) > 0 && at < read.result.position; {
-		page := l.backend.read(l.ctx, &wire.Request{Verb: wire.Follow, Shard: l.shard, After: at, MaxAge: shard.MaxAge}, l.view, false)
-		if page.refusal != nil || l.ctx.Err() != nil {
-			return read.result.position
-		}
-		for _, entry := range page.entries {
-			for effect := range entry.Effects() {
-				if entry.Position <= read.result.position && absent[effect.Kind][string(effect.Key)] {
-					last = entry.Position
-				}
-			}
-		}
-		at = page.position
+	s.after = max(since, last)
+	bad := b.searchLog(ctx, v, s, func(at shard.Position, _ shard.Effect) bool {
+		last = at
+		return true
+	})
+	if bad != nil {
+		return read.result.position
 	}
 	return last
 }

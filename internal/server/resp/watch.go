@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -53,7 +54,7 @@ func (c *conn) readUnexpired(id shard.ID, keys [][]byte) ([]result, *wire.Refusa
 		defer cancel()
 		_, bad = l.test(ctx, due)
 	})
-	if bad != nil {
+	if bad != nil && !mayNotWrite(bad) {
 		return nil, bad
 	}
 	return c.readVersions(keys)
@@ -77,6 +78,9 @@ func (c *conn) readVersions(keys [][]byte) ([]result, *wire.Refusal) {
 
 func tooLarge(r *wire.Refusal) bool { return r != nil && r.Code == wire.TooLarge }
 
+// mayNotWrite reports that a test was refused to a gateway, whose own token is read-only.
+func mayNotWrite(r *wire.Refusal) bool { return r != nil && r.Code == wire.NoPerm }
+
 // judgeWatches decides whether a transaction that only reads is broken, given the
 // rows of its watched keys. Only the primary knows whether an absent key has existed
 // meanwhile, and whether a key is due.
@@ -94,7 +98,9 @@ func (t *transaction) judgeWatches(ctx context.Context, l *lane, rows []shard.Ro
 func (t *transaction) testWatches(ctx context.Context, l *lane) *wire.Refusal {
 	for !t.broken {
 		failed, bad := l.test(ctx, t.watches)
-		if failed == nil {
+		if mayNotWrite(bad) {
+			return t.readWatches(ctx, l, t.watches)
+		} else if failed == nil {
 			return bad
 		}
 		if bad := t.reviewWatches(ctx, l, failed); bad != nil {
@@ -102,6 +108,25 @@ func (t *transaction) testWatches(ctx context.Context, l *lane) *wire.Refusal {
 		}
 	}
 	return nil
+}
+
+// readWatches is testWatches by reads alone.
+func (t *transaction) readWatches(ctx context.Context, l *lane, watches []shard.Op) *wire.Refusal {
+	req := wire.Request{Verb: wire.Get, Shard: l.shard}
+	for _, watch := range watches {
+		req.Keys = append(req.Keys, watch.Key)
+	}
+	r := l.read(ctx, &req, l.view, false)
+	if half := len(watches) / 2; tooLarge(r.refusal) && half > 0 {
+		return cmp.Or(t.readWatches(ctx, l, watches[:half]), t.readWatches(ctx, l, watches[half:]))
+	}
+	for i, row := range r.rows {
+		t.broken = t.broken || row.Version != watches[i].Version
+	}
+	if r.refusal != nil || t.broken {
+		return r.refusal
+	}
+	return t.searchWatches(ctx, l, watches, r.position)
 }
 
 var errLogUnread = wire.Refuse(wire.Unavailable, "nothing was written, because the log of a watched key could not be read in time")
@@ -114,20 +139,8 @@ func (t *transaction) reviewWatches(ctx context.Context, l *lane, failed *result
 		t.broken = true
 		return nil
 	}
-	since, at := map[string]shard.Position{}, failed.position
-	for _, watch := range slices.Backward(t.watches) { // A key's first watch counts.
-		if watch.Version == 0 {
-			since[string(watch.Key)], at = shard.Position(watch.Number), min(at, shard.Position(watch.Number-1))
-		}
-	}
-	for at < failed.position {
-		page := l.backend.read(ctx, &wire.Request{Verb: wire.Follow, Shard: l.shard, After: at, MaxAge: shard.MaxAge}, l.view, false)
-		if ctx.Err() != nil || page.refusal != nil && passing(page.refusal) {
-			return errLogUnread
-		}
-		if at, t.broken = page.position, page.refusal != nil || writesAny(page.entries, since); t.broken {
-			return nil
-		}
+	if bad := t.searchWatches(ctx, l, t.watches, failed.position); bad != nil || t.broken {
+		return bad
 	}
 	for i, watch := range t.watches {
 		t.watches[i] = shard.Unchanged(watch.Key, watch.Version, failed.position)
@@ -135,16 +148,27 @@ func (t *transaction) reviewWatches(ctx context.Context, l *lane, failed *result
 	return nil
 }
 
-// writesAny reports whether the entries put any of the keys, at its position or later.
-func writesAny(entries []shard.Entry, since map[string]shard.Position) bool {
-	for _, entry := range entries {
-		for effect := range entry.Effects() {
-			if from, watched := since[string(effect.Key)]; watched && effect.Kind == shard.Put && entry.Position >= from {
-				return true
-			}
+// searchWatches breaks the transaction unless the log shows that the keys which were absent have stayed so, up to a position.
+func (t *transaction) searchWatches(ctx context.Context, l *lane, watches []shard.Op, through shard.Position) *wire.Refusal {
+	s, since := search{shard: l.shard, after: through, through: through}, map[string]shard.Position{}
+	for _, watch := range slices.Backward(watches) { // A key's first watch counts.
+		if from := shard.Position(watch.Number); watch.Version == 0 {
+			since[string(watch.Key)], s.after, s.keys = from, min(s.after, from-1), append(s.keys, watch.Key)
 		}
 	}
-	return false
+	switch bad := l.searchLog(ctx, l.view, s, func(at shard.Position, effect shard.Effect) bool {
+		t.broken = effect.Kind == shard.Put && at >= since[string(effect.Key)]
+		return !t.broken
+	}); {
+	case bad == nil:
+	case passing(bad):
+		return errLogUnread
+	case bad.Code == wire.Trimmed, bad.Code == wire.NoPerm && !l.traces(): // No log that it may read reaches back.
+		t.broken = true
+	default:
+		return bad
+	}
+	return nil
 }
 
 // impossible returns a check that cannot hold.
