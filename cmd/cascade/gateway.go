@@ -28,6 +28,9 @@ it serves. Go clients may dial the same address.
 With a client's --credentials, it lends that token to every caller, and listens only on
 loopback. With the folder "gateway", callers need TLS and their own tokens.
 
+Beyond loopback, plain reads wait for the primary, since a pool may reach several
+gateways. Give --max-age 5s for near reads if each client keeps to one gateway.
+
 SIGINT or SIGTERM makes it answer the commands that it has taken, and stop.`,
 		Example: `  cascade gateway --addr 10.0.0.7:7016,10.0.0.8:7016 --credentials /etc/cascade/read-write
   cascade gateway --addr 10.0.0.7:7016 --listen 10.0.0.20:6379 --http 10.0.0.20:6380 --credentials /etc/cascade/gateway`,
@@ -36,6 +39,7 @@ SIGINT or SIGTERM makes it answer the commands that it has taken, and stop.`,
 	cluster := newClusterFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		o.Seeds, o.Credentials, o.Logger = route.Seeds(cluster.seeds()), cluster.credentials, newLogger(cmd)
+		o.AgeChosen = cmd.Flags().Changed("max-age")
 		o.Ready = func(at gateway.Description) {
 			fmt.Fprintf(cmd.OutOrStdout(), "ready: RESP %s, region %s, HTTP %s\n", at.Addr, at.Region, cmp.Or(at.HTTP, "off"))
 		}
@@ -49,7 +53,7 @@ SIGINT or SIGTERM makes it answer the commands that it has taken, and stop.`,
 	f.StringVar(&o.Listen, "listen", "127.0.0.1:6379", "`address` for Redis and Go clients")
 	f.StringVar(&o.HTTPListen, "http", "", "`address` for health checks and metrics (default: none)")
 	f.StringVar((*string)(&o.Region), "region", "", "the region to read from (default: that of the first --addr)")
-	f.DurationVar(&o.MaxAge, "max-age", shard.MaxAge, "the greatest age of any read; 0 makes all reads linearizable")
+	f.DurationVar(&o.MaxAge, "max-age", shard.MaxAge, "the greatest age of any read; 0 makes all reads linearizable, as plain ones are beyond loopback without this flag")
 	f.DurationVar(&o.Timeout, "timeout", resp.DefaultTimeout, "how long a command is retried; keep it below the clients' own timeout")
 	f.StringVar(&o.Advertise, "advertise", "", "a further `name` for the gateway's certificate, such as a load balancer's")
 	f.IntVar(&o.MaxClients, "max-clients", 0, "connections (default: 10000, or an eighth of the limit on open files)")

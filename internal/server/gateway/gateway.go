@@ -36,7 +36,10 @@ type Options struct {
 	Credentials string
 	Advertise   string // A further name for its certificate.
 
-	MaxAge     time.Duration // The most that any read may have. Zero makes all linearizable.
+	MaxAge time.Duration // The most that any read may have. Zero makes all linearizable.
+	// AgeChosen says that MaxAge is the operator's choice. Without that, reads beyond loopback are quick only on
+	// request, since a load balancer may spread a client's pool over several gateways.
+	AgeChosen  bool
 	Timeout    time.Duration // For all attempts at one command. Zero means resp.DefaultTimeout.
 	MaxClients int           // Zero means the default.
 	Memory     int64         // For the whole process, in bytes. Zero means resp.DefaultMemory.
@@ -149,6 +152,7 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener, router *rout
 		Gateway: true, MaxAge: g.MaxAge, Timeout: g.Timeout, Node: "gateway", Cluster: layout.Cluster, Shards: layout.Shards(),
 		Router: counted, Fetcher: counted, Session: session, Meter: commands, Authorize: resp.Authorizer(g.access.callers),
 		TimeOfDay: clock.timeOfDay, HiddenPauses: clock.pauses, CheckClock: clock.check,
+		Pooled:         !g.AgeChosen && !listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		GoClient:       g.newGoClients(router, session, clock).serve,
 		MaxConnections: g.MaxClients, Memory: g.Memory, Logger: g.Logger, Homes: router.Homes,
 		Level: func() shard.Level { return router.Layout().Level.Number() },

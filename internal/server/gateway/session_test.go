@@ -1,7 +1,12 @@
 package gateway
 
 import (
+	"crypto/tls"
+	"net"
+	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +15,7 @@ import (
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -33,6 +39,27 @@ func TestGoAndRedisClientsOfAGatewayReadEachOthersWrites(t *testing.T) {
 		}
 		if got, err := native.Get(ctx, "from-redis"); string(got.Value) != want {
 			t.Fatalf("a Go client read %q, %v after a Redis client had written %s", got.Value, err, want)
+		}
+	}
+}
+
+func TestAPoolOverGatewaysBeyondLoopbackReadsItsOwnWrites(t *testing.T) {
+	cluster, ctx := devclustertest.Start(t, devcluster.Options{Nodes: 7, Shards: 1, Secure: true}), t.Context()
+	token, _ := os.ReadFile(filepath.Join(cluster.ClientCredentials(), auth.TokenFile))
+	trust := &tls.Config{RootCAs: cluster.Credentials.DialTLS(auth.Node).RootCAs, ServerName: "localhost"}
+	var pool [2]*redis.Client
+	for i := range pool {
+		folder := filepath.Join(cluster.Credentials.Dir(), "..", "gateway")
+		at := start(t, Options{Seeds: cluster.Addrs(), Listen: "0.0.0.0:0", Credentials: folder, MaxAge: shard.MaxAge, Timeout: patience})
+		_, port, _ := net.SplitHostPort(at.Addr)
+		pool[i] = connect(t, redis.Options{Addr: "127.0.0.1:" + port, TLSConfig: trust, Password: strings.TrimSpace(string(token)), PoolSize: 1})
+	}
+	for i := range 500 {
+		if err := pool[0].Set(ctx, "k", i, 0).Err(); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := pool[1].Get(ctx, "k").Int(); got != i || err != nil {
+			t.Fatalf("it read %d, %v after it had written %d", got, err, i)
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (noCopy) Read(context.Context, *wire.Request, shard.Instant) *wire.Response
 // settleKind fills in the options that depend on whether the server is a gateway's.
 func (o *Options) settleKind() {
 	if o.Gateway {
-		o.Local, o.ReadOnly = noCopy{}, o.MaxAge > 0
+		o.Local, o.ReadOnly = noCopy{}, o.MaxAge > 0 && !o.Pooled
 	} else {
 		o.MaxAge = shard.MaxAge
 	}

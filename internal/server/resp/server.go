@@ -71,6 +71,9 @@ type Options struct {
 	// keep their order within each shard, and start each command as it comes: see flow.go.
 	Gateway bool
 	MaxAge  time.Duration // The most that any of a gateway's reads may have. Zero makes all linearizable.
+	// Pooled says that a client's pool may reach other gateways too, which have other sessions. Its connections then
+	// begin with linearizable reads.
+	Pooled bool
 
 	// Fetcher, if set, is a gateway's router again, for quick GETs: see fetch.go.
 	Fetcher Fetcher
