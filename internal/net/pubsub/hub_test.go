@@ -143,3 +143,18 @@ func TestAFullHubEndsItsSlowestSubscriberAndTakesNoMoreChannels(t *testing.T) {
 		}
 	})
 }
+
+func TestAMessageCountsUntilItsBorrowerHasSentIt(t *testing.T) {
+	withSubscribers(t, func(t *testing.T, s *scriptedShard, first, second *recorder) {
+		if bad := second.add("a"); bad != nil {
+			t.Fatal(bad)
+		}
+		s.answer(messageAt(11, "a", 500))
+		first.Borrow(0)
+		second.Borrow(0)
+		second.Return()
+		if s.answer(messageAt(12, "a", 500)); first.why != errSlow || second.why != nil {
+			t.Errorf("they ended with %v and %v", first.why, second.why)
+		}
+	})
+}

@@ -19,7 +19,7 @@ const maxHeadReads = 512
 type Subscriber interface {
 	// Observe tells it of a position that its later reads must reflect.
 	Observe(shard.ID, shard.Position)
-	// Ready says that Take has messages. It comes again only after a Take that has returned none.
+	// Ready says that Take has messages. It comes again only after a Take or Borrow that has returned none.
 	Ready()
 	// Ended comes once. The messages that were waiting are gone.
 	Ended(why *wire.Refusal)
@@ -32,6 +32,7 @@ type Subscription struct {
 
 	channels    map[shard.Channel]struct{}
 	queue       []*Message
+	lent        []*Message // They still count in queuedBytes, and in the hub's.
 	queuedBytes int
 	told        bool // That there are messages.
 	ended       *wire.Refusal
@@ -171,8 +172,22 @@ func (s *Subscription) Waiting() int {
 func (s *Subscription) Take(bytes int) []*Message {
 	s.hub.mu.Lock()
 	defer s.hub.mu.Unlock()
-	s.told = len(s.queue) > 0
+	defer s.settle()
 	return s.pop(bytes)
+}
+
+// Borrow is Take for an owner that may wait for its client while it has the messages. They count as waiting until the next call.
+func (s *Subscription) Borrow(bytes int) []*Message {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	return s.pop(bytes)
+}
+
+// Return gives back what Borrow has lent, and takes no more.
+func (s *Subscription) Return() {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	s.settle()
 }
 
 func (s *Subscription) push(m *Message) {
@@ -187,21 +202,31 @@ func (s *Subscription) push(m *Message) {
 	}
 }
 
+// pop lends the next messages, in place of the last ones.
 func (s *Subscription) pop(bytes int) []*Message {
+	s.settle()
+	s.told = len(s.queue) > 0
 	n := 0
 	for ; n < len(s.queue) && bytes >= 0; n++ {
-		m := s.queue[n]
+		bytes -= s.queue[n].size()
+	}
+	all := s.queue
+	if s.lent, s.queue = all, nil; n < len(all) {
+		s.lent, s.queue = slices.Clone(all[:n]), all[n:]
+		clear(all[:n])
+	}
+	return s.lent
+}
+
+// settle stops counting the messages that were lent.
+func (s *Subscription) settle() {
+	for _, m := range s.lent {
 		if m.queues--; m.queues == 0 {
 			s.hub.queuedBytes -= m.size()
 		}
-		bytes, s.queuedBytes, s.hub.queuedBytes = bytes-m.size(), s.queuedBytes-m.size(), s.hub.queuedBytes-slotBytes
+		s.queuedBytes, s.hub.queuedBytes = s.queuedBytes-m.size(), s.hub.queuedBytes-slotBytes
 	}
-	taken := s.queue
-	if s.queue = nil; n < len(taken) {
-		defer clear(taken[:n])
-		taken, s.queue = slices.Clone(taken[:n]), taken[n:]
-	}
-	return taken
+	s.lent = nil
 }
 
 // Close ends the subscription, unless it has ended.
@@ -222,6 +247,7 @@ func (s *Subscription) end(why *wire.Refusal) {
 		s.leave(c)
 	}
 	s.pop(MaxBacklog)
+	s.settle()
 	s.ended = why
 	delete(s.hub.subscriptions, s)
 	s.owner.Ended(why)

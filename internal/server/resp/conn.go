@@ -228,9 +228,13 @@ func (c *conn) stamp() {
 
 func (c *conn) flushIfFull() {
 	if n := len(c.out.buf); n >= flushBytes || c.spare == nil && n >= crowdedReadBytes && n >= c.server.readLimit() {
-		if c.flush(); clock.Now().Sub(c.view.arrival) > restampAfter {
-			c.stamp()
-		}
+		c.flushMidBatch()
+	}
+}
+
+func (c *conn) flushMidBatch() {
+	if c.flush(); clock.Now().Sub(c.view.arrival) > restampAfter {
+		c.stamp()
 	}
 }
 

@@ -78,22 +78,33 @@ func (c *conn) yieldFloor() {
 
 // writeMessages puts the messages that have come so far among the replies.
 func (c *conn) writeMessages() {
+	defer c.subscriber.Return()
 	for left := c.subscriber.Waiting(); left > 0 && c.login.access != auth.None; {
-		messages := c.subscriber.Take(flushBytes)
+		messages := c.subscriber.Borrow(flushBytes)
 		if len(messages) == 0 {
 			return
 		}
-		c.out.messages(messages)
-		c.flushIfFull()
+		c.out.messages(messages, c.flushMidBatch)
 		left -= len(messages)
 	}
 }
 
-func (o *output) messages(all []*pubsub.Message) {
+// pieceBytes is how much of its messages a subscriber copies before it sends them. Thousands may be getting the same one.
+const pieceBytes = 16 << 10
+
+// messages calls flush, which must empty the buffer, whenever that has a piece.
+func (o *output) messages(all []*pubsub.Message, flush func()) {
 	for _, m := range all {
 		o.push(string(kindOf(m.Channel)) + "message")
 		o.text(m.Channel.Name)
-		o.bulk(m.Payload)
+		o.header('$', int64(len(m.Payload)))
+		rest := m.Payload
+		for len(o.buf)+len(rest) > pieceBytes {
+			room := max(0, pieceBytes-len(o.buf))
+			o.buf, rest = append(o.buf, rest[:room]...), rest[room:]
+			flush()
+		}
+		o.buf = append(append(o.buf, rest...), '\r', '\n')
 	}
 }
 
@@ -118,15 +129,21 @@ func (s *subscriber) send() {
 	s.summoned.Store(false)
 	o := messageBuffers.Get().(*output)
 	defer messageBuffers.Put(o)
-	for messages := s.Take(flushBytes); len(messages) > 0; messages = s.Take(flushBytes) {
-		o.buf, o.protocol = o.buf[:0], s.protocol
-		o.messages(messages)
-		if authorize := s.server.opts.Authorize; authorize != nil && authorize(s.token) == auth.None {
-			s.End(errBadToken)
-		} else if _, err := s.socket.Write(o.buf); err != nil {
+	flush := func() {
+		if _, err := s.socket.Write(o.buf); err != nil {
 			_ = s.socket.Close()
 			s.leave()
 		}
+		o.buf = o.buf[:0]
+	}
+	for messages := s.Borrow(flushBytes); len(messages) > 0; messages = s.Borrow(flushBytes) {
+		if authorize := s.server.opts.Authorize; authorize != nil && authorize(s.token) == auth.None {
+			s.End(errBadToken)
+			return
+		}
+		o.protocol = s.protocol
+		o.messages(messages, flush)
+		flush()
 	}
 }
 
