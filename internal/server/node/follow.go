@@ -57,12 +57,15 @@ func (r *reads) turnPage(w *wait, last shard.Position) ([]shard.Entry, *wire.Ref
 		}
 		end, changes := after+shard.Position(len(entries)), underTag(entries, req.Tag)
 		if len(req.Tag) > 0 && len(changes) > 0 {
-			erased, known, refusal := r.lastErasure(req.Shard, req.Tag, after, w.deadline)
-			if !known {
-				return nil, refusal
+			_, seen := r.copyViews[req.Shard].watches.erasuresOf(req.Tag)
+			if !seen.cover(after) { // No budget counts the page, so it is read again after the search.
+				if done, refusal := r.searchErasures(req.Shard, req.Tag, after, w.deadline); !done {
+					return nil, refusal
+				}
+				continue
 			}
-			if erased > changes[0].Position {
-				after, last = erased-1, max(last, erased)
+			if seen.erased > changes[0].Position {
+				after, last = seen.erased-1, max(last, seen.erased)
 				continue
 			}
 		}

@@ -32,6 +32,7 @@ type watchedTag struct {
 	lull *lull          // Nil unless somebody has waited since.
 	keep int            // How many more sweeps it outlasts.
 	erasures
+	searching *signal // Nil unless a reader is adding to those.
 }
 
 // lull is a stretch of the log that leaves a tag alone.
