@@ -2,6 +2,7 @@ package collection
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -74,44 +75,43 @@ func (r *Runner) openAll(keys [][]byte, kinds ...shard.Type) (*combination, *wir
 	return m, nil
 }
 
-// each visits the members of the result.
-func (m *combination) each(op operation, visit func(name []byte, score float64) bool) {
-	if op != subtract { // Sums are rounded in this order in Redis too.
+// order puts the smallest operand first, where that changes nothing. Sums are rounded in this order in Redis too.
+func (m *combination) order(op operation) {
+	if op != subtract {
 		slices.SortStableFunc(m.operands, func(a, b operand) int { return cmp.Compare(a.size, b.size) })
 	}
-	if op == unite {
-		m.eachOfAny(visit)
-		return
-	}
-	m.eachOfFirst(op, visit)
 }
 
-func (m *combination) eachOfAny(visit func(name []byte, score float64) bool) {
-	var names [][]byte
-	scores := map[string]float64{}
+// pickResult picks the members of the result, with their scores if that is a sorted set.
+func (m *combination) pickResult(op operation, kind shard.Type) {
+	r, room := m.runner, make([]byte, scoreBytes)
+	member := func(name []byte, score float64) item {
+		if kind == shard.TypeSet {
+			return item{name: name}
+		}
+		binary.BigEndian.PutUint64(room, ordered(score))
+		return item{name, room}
+	}
+	if m.order(op); op != unite {
+		m.eachOfFirst(op, func(name []byte, score float64) bool { return r.pick(member(name, score)) })
+		return
+	}
+	index := pickIndex{}
 	for _, o := range m.operands {
 		o.each(func(it item) bool {
 			score := zeroIfNaN(o.weighted(it.value))
-			if sofar, seen := scores[string(it.name)]; seen {
-				scores[string(it.name)] = m.aggregate(sofar, score)
-				return true
+			if sofar, seen := r.pickOnce(index, member(it.name, score)); seen && kind == shard.TypeSortedSet {
+				binary.BigEndian.PutUint64(sofar.value, ordered(m.aggregate(sofar.score(), score)))
 			}
-			names, scores[string(it.name)] = append(names, it.name), score
-			return m.runner.hold(it)
+			return !r.Stopped()
 		})
-	}
-	m.runner.heldBytes = 0 // They are counted again as they are picked.
-	for _, name := range names {
-		if !visit(name, scores[string(name)]) {
-			return
-		}
 	}
 }
 
 func (r *Runner) pickSets(op operation, keys [][]byte) *wire.Refusal {
 	m, bad := r.openAll(keys, shard.TypeSet)
 	if bad == nil {
-		m.each(op, func(name []byte, _ float64) bool { return r.pick(item{name: name}) })
+		m.pickResult(op, shard.TypeSet)
 	}
 	return bad
 }
@@ -119,7 +119,7 @@ func (r *Runner) pickSets(op operation, keys [][]byte) *wire.Refusal {
 func combineSets(op operation) action {
 	return func(r *Runner) *wire.Refusal {
 		bad := r.pickSets(op, r.keys)
-		r.out.set(r.picked)
+		r.out.set(&r.picked)
 		return bad
 	}
 }
@@ -139,7 +139,7 @@ func (m *combination) parse(words [][]byte, op operation, storing bool) *wire.Re
 		switch word := words[0]; {
 		case is(word, "weights") && op != subtract && len(words) > len(m.operands):
 			for i := range m.operands {
-				weight, ok := parseScore(words[1])
+				weight, ok := m.runner.parseScore(words[1])
 				if m.operands[i].weight, words = weight, words[1:]; !ok {
 					return invalid("weight value is not a float")
 				}
@@ -172,15 +172,16 @@ func (r *Runner) pickSortedSets(op operation, keys [][]byte) (withScores bool, _
 	if bad != nil {
 		return false, bad
 	}
-	m.each(op, func(name []byte, score float64) bool { return r.pick(item{name, storedScore(score)}) })
-	slices.SortFunc(r.picked, compareItems)
+	if m.pickResult(op, shard.TypeSortedSet); !r.Stopped() {
+		r.picked.sort()
+	}
 	return m.withScores, nil
 }
 
 func combineSortedSets(op operation) action {
 	return func(r *Runner) *wire.Refusal {
 		withScores, bad := r.pickSortedSets(op, r.keys)
-		r.out.members(shard.TypeSortedSet, r.picked, withScores)
+		r.out.members(shard.TypeSortedSet, &r.picked, withScores)
 		return bad
 	}
 }
@@ -207,7 +208,8 @@ func countCommon(kinds ...shard.Type) action {
 			return bad
 		}
 		count := 0
-		m.each(intersect, func([]byte, float64) bool {
+		m.order(intersect)
+		m.eachOfFirst(intersect, func([]byte, float64) bool {
 			count++
 			return count != limit
 		})

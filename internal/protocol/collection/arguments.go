@@ -68,11 +68,6 @@ func parseFloat(word []byte) (f float64, inRange, ok bool) {
 	return f, !bytes.ContainsAny(word, "123456789"), ok
 }
 
-func parseScore(word []byte) (float64, bool) {
-	score, inRange, ok := parseFloat(word)
-	return score, inRange && ok
-}
-
 // AppendScore writes a score as Redis does, with the fewest digits that give it back.
 func AppendScore(dst []byte, score float64) []byte {
 	const plainZeros = 7

@@ -25,10 +25,9 @@ type Store interface {
 	Apply(effect shard.Effect)
 }
 
-// Runner runs commands one after the other, in the same memory.
+// Runner runs commands one after the other, in the same memory. Each request starts with Begin.
 type Runner struct {
-	// Visits is how many more members the commands may visit. See Exceeded.
-	Visits int
+	account
 
 	// Drew says that the last command drew members at random, so that the same one may have another reply.
 	Drew bool
@@ -41,8 +40,7 @@ type Runner struct {
 	words      [][]byte
 	keys, args [][]byte
 	first      collection // That of the first key.
-	picked     []item
-	heldBytes  int
+	picked     picks
 	name       []byte
 	spare      []byte // See room.
 }
@@ -61,9 +59,6 @@ func (r *Runner) room(bytes int) []byte {
 	return room
 }
 
-// Exceeded reports that a command has passed a limit on size. Its reply and its effects are void.
-func (r *Runner) Exceeded() bool { return r.Visits < 0 }
-
 // Seed decides which members the next commands draw.
 func (r *Runner) Seed(a, b uint64) { r.random.Seed(a, b) }
 
@@ -79,11 +74,8 @@ func (r *Runner) Change(store Store, key []byte, command shard.Command) ([]byte,
 	return r.run(key, command)
 }
 
-// A Runner keeps no more memory than this from one command to the next.
-const (
-	keptReplyBytes = 64 << 10
-	keptItems      = 1024
-)
+// keptBytes is the largest buffer that a Runner keeps from one command to the next.
+const keptBytes = 64 << 10
 
 func (r *Runner) run(key []byte, command shard.Command) ([]byte, *wire.Refusal) {
 	r.out.buf, r.heldBytes, r.Drew = r.out.buf[:0], 0, false
@@ -93,10 +85,10 @@ func (r *Runner) run(key []byte, command shard.Command) ([]byte, *wire.Refusal) 
 	}
 	answer := r.out.buf
 	clear(r.words)
-	clear(r.picked)
-	r.source, r.store, r.first, r.picked = nil, nil, collection{}, r.picked[:0]
-	if cap(answer) > keptReplyBytes || cap(r.picked) > keptItems {
-		r.out.buf, r.picked = nil, nil
+	r.picked.reset()
+	r.source, r.store, r.first = nil, nil, collection{}
+	if cap(answer) > keptBytes {
+		r.out.buf = nil
 	}
 	return answer, refusal
 }
@@ -118,27 +110,4 @@ func (r *Runner) dispatch(key []byte, command shard.Command) *wire.Refusal {
 	default:
 		return c.run(r)
 	}
-}
-
-// visit counts a member, and reports whether the command may go on.
-func (r *Runner) visit() bool {
-	r.Visits--
-	return r.Visits >= 0
-}
-
-// itemOverhead is about what a reply spends on a member, beside its bytes.
-const itemOverhead = 6
-
-// hold counts a member that the command keeps in memory, and reports whether it may go on.
-func (r *Runner) hold(it item) bool {
-	if r.heldBytes += len(it.name) + len(it.value) + itemOverhead; r.heldBytes > shard.MaxBatchBytes {
-		r.Visits = -1
-	}
-	return r.Visits >= 0
-}
-
-// pick adds a member to those picked.
-func (r *Runner) pick(it item) bool {
-	r.picked = append(r.picked, it)
-	return r.hold(it)
 }

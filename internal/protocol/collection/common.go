@@ -34,7 +34,7 @@ func (c *collection) pickAll() {
 		c.each(r.pick)
 		return
 	}
-	r.Visits -= c.size
+	r.spend(c.size)
 	eachItem(c.items, r.pick)
 }
 

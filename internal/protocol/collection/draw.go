@@ -39,23 +39,23 @@ const stepsPerDraw = 128
 // visit fewer than there are. A query with visits to spare still takes the walk if that is quicker.
 func (c *collection) drawsCheaply(count int) bool {
 	r := c.runner
-	walks := r.prefersWalks() && count > max(c.size/stepsPerDraw, leastWalkedRun) && c.size <= r.Visits/2
+	walks := r.prefersWalks() && count > max(c.size/stepsPerDraw, leastWalkedRun) && c.size <= r.visits/2
 	return c.large && count <= c.size/drawNeighbours && !walks
 }
 
-// pickCopy picks a member, with or without its value. The copy lets the members around it be freed.
-func (r *Runner) pickCopy(it item, withValue bool) bool {
-	picked := item{name: append(r.room(len(it.name)), it.name...)}
-	if withValue {
-		picked.value = append(r.room(len(it.value)), it.value...)
+// only returns the member with or without its value.
+func (it item) only(withValue bool) item {
+	if !withValue {
+		it.value = nil
 	}
-	return r.pick(picked)
+	return it
 }
 
 func (r *Runner) shufflePicked() {
-	for i := 1; i < len(r.picked); i++ {
+	starts := r.picked.starts
+	for i := 1; i < len(starts); i++ {
 		other := r.below(i + 1)
-		r.picked[i], r.picked[other] = r.picked[other], r.picked[i]
+		starts[i], starts[other] = starts[other], starts[i]
 	}
 }
 
@@ -65,22 +65,22 @@ func (c *collection) pickDistinct(count int, withValues bool) {
 	switch left := c.size; {
 	case count == 0:
 	case count >= c.size:
-		c.each(func(it item) bool { return r.pickCopy(it, withValues) })
-	case c.drawsCheaply(count) && count*(drawNeighbours/2) > r.Visits+drawNeighbours: // It would only fail later.
-		r.Visits = -1
+		c.each(func(it item) bool { return r.pick(it.only(withValues)) })
+	case c.drawsCheaply(count) && count*(drawNeighbours/2) > r.visits+drawNeighbours: // It would only fail later.
+		r.Stop()
 	case c.drawsCheaply(count):
-		for seen := map[string]bool{}; len(seen) < count; {
+		for index := (pickIndex{}); r.picked.len() < count; {
 			it, found := c.draw()
-			if !found || !seen[string(it.name)] && !r.pickCopy(it, withValues) {
+			if !found {
 				return
 			}
-			seen[string(it.name)] = true
+			r.pickOnce(index, it.only(withValues))
 		}
 	default:
 		c.each(func(it item) bool {
-			taken := r.below(left) < count-len(r.picked)
+			taken := r.below(left) < count-r.picked.len()
 			left--
-			return !taken || r.pickCopy(it, withValues) && len(r.picked) < count
+			return !taken || r.pick(it.only(withValues)) && r.picked.len() < count
 		})
 		r.shufflePicked()
 	}
@@ -92,21 +92,20 @@ func (c *collection) pickAny(count int, withValues bool) {
 	case c.size == 0:
 	case c.drawsCheaply(count):
 		for range count {
-			if it, found := c.draw(); !found || !r.pickCopy(it, withValues) {
+			if it, found := c.draw(); !found || !r.pick(it.only(withValues)) {
 				return
 			}
 		}
-	case count > min(r.Visits, shard.MaxBatchBytes/itemOverhead):
-		r.Visits = -1
+	case count > r.budget.Bytes/itemOverhead || !r.spend(count):
+		r.Stop()
 	default:
 		turns, turn := make([]int, count), 0
 		for i := range turns {
 			turns[i] = r.below(c.size)
 		}
 		slices.Sort(turns)
-		r.Visits -= count
 		c.each(func(it item) bool {
-			for len(turns) > 0 && turns[0] == turn && r.pickCopy(it, withValues) {
+			for len(turns) > 0 && turns[0] == turn && r.pick(it.only(withValues)) {
 				turns = turns[1:]
 			}
 			turn++
@@ -117,10 +116,10 @@ func (c *collection) pickAny(count int, withValues bool) {
 }
 
 func (r *Runner) replyPickedOne() {
-	if len(r.picked) == 0 {
+	if r.picked.len() == 0 {
 		r.out.null('$')
 	} else {
-		r.out.bulk(r.picked[0].name)
+		r.out.bulk(r.picked.at(0).name)
 	}
 }
 
@@ -143,7 +142,7 @@ func drawMembers(kind shard.Type, option string) action {
 		if len(r.args) == 0 {
 			r.replyPickedOne()
 		} else {
-			r.out.members(kind, r.picked, len(r.args) == 2)
+			r.out.members(kind, &r.picked, len(r.args) == 2)
 		}
 		return nil
 	}

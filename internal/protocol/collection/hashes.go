@@ -54,9 +54,11 @@ func measureField(r *Runner, c *collection) *wire.Refusal {
 func getFields(r *Runner, c *collection) *wire.Refusal {
 	if r.out.mapOf(c.size); c.large {
 		c.each(func(it item) bool {
-			r.out.bulk(it.name)
-			r.out.bulk(it.value)
-			return r.hold(it)
+			if r.hold(it) {
+				r.out.bulk(it.name)
+				r.out.bulk(it.value)
+			}
+			return !r.Stopped()
 		})
 	}
 	for rest := c.items; len(rest) > 0; { // Names and values alternate there too.
@@ -70,8 +72,8 @@ func getFields(r *Runner, c *collection) *wire.Refusal {
 // getParts lists one part of each field.
 func getParts(part func(item) []byte) func(*Runner, *collection) *wire.Refusal {
 	return func(r *Runner, c *collection) *wire.Refusal {
-		c.each(func(it item) bool { return r.pick(item{name: bytes.Clone(part(it))}) }) // The copy lets the other part be freed.
-		r.out.names(r.picked)
+		c.each(func(it item) bool { return r.pick(item{name: part(it)}) })
+		r.out.names(&r.picked)
 		return nil
 	}
 }
@@ -121,8 +123,8 @@ const (
 	keptDecimals       = 17
 )
 
-func parseLongDouble(word []byte) (*big.Float, bool) {
-	if len(word) >= longDoubleText {
+func (r *Runner) parseLongDouble(word []byte) (*big.Float, bool) {
+	if len(word) >= longDoubleText || !r.spend(len(word)/digitsPerVisit) {
 		return nil, false
 	}
 	switch near, inRange, ok := parseFloat(word); {
@@ -141,24 +143,28 @@ func fitsLongDouble(f *big.Float) bool {
 }
 
 func incrementFieldByFloat(r *Runner) *wire.Refusal {
-	amount, ok := parseLongDouble(r.args[1])
+	amount, ok := r.parseLongDouble(r.args[1])
 	if !ok {
 		return errNotFloat
 	} else if amount.IsInf() {
 		return invalid("value is NaN or Infinity")
 	}
 	return r.updateField(func(old []byte) ([]byte, *wire.Refusal) {
-		sum, ok := parseLongDouble(old)
+		sum, ok := r.parseLongDouble(old)
 		if !ok {
 			return nil, invalid("hash value is not a float")
 		}
 		if sum.Add(sum, amount); sum.IsInf() || !fitsLongDouble(sum) {
 			return nil, invalid("increment would produce NaN or Infinity")
 		}
+		if sum.MantExp(nil) < -longDoubleBits { // It rounds to zero, which Append would take milliseconds to find.
+			sum.SetInt64(0)
+		}
 		text := bytes.TrimSuffix(bytes.TrimRight(sum.Append(nil, 'f', keptDecimals), "0"), []byte("."))
 		if string(text) == "-0" {
 			text = text[1:]
 		}
+		r.spend(len(text) / digitsPerVisit)
 		r.out.bulk(text)
 		return text, nil
 	})

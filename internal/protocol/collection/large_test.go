@@ -63,22 +63,28 @@ func (m *memory) Apply(e shard.Effect) {
 	}
 }
 
+func runnerWith(b Budget) *Runner {
+	r := new(Runner)
+	r.Begin(b)
+	return r
+}
+
 // fill adds the multiples of step below end, each with itself as its score.
 func (m *memory) fill(key string, kind shard.Type, step, end int, value []byte) {
 	for n := 0; n < end; n += step {
 		op := AddOp([]byte(key), kind, []Member{{Name: []byte(strconv.Itoa(n)), Value: value, Score: float64(n)}})
-		_, _ = (&Runner{Visits: shard.MaxWriteVisits}).Change(m, op.Key, op.Value)
+		_, _ = runnerWith(WriteBudget()).Change(m, op.Key, op.Value)
 	}
 }
 
 // numbers runs a query, and returns the values of its reply.
 func (m *memory) numbers(t *testing.T, format string, args ...any) (values []int) {
 	t.Helper()
-	r, command := Runner{Visits: shard.MaxReadVisits}, fmt.Appendf(nil, format, args...)
+	r, command := runnerWith(ReadBudget()), fmt.Appendf(nil, format, args...)
 	m.lookups, m.steps = 0, 0
 	call, _ := Parse(bytes.Fields(command))
 	reply, bad := r.Query(m, call.Keys[0], call.Append(nil, shard.RESP2))
-	if bad != nil || r.Exceeded() {
+	if bad != nil || r.Stopped() {
 		t.Fatalf("%s passed a limit, or was refused: %v", command, bad)
 	}
 	for line := range strings.FieldsSeq(string(reply)) {
@@ -135,7 +141,7 @@ func TestMembersWithOneHashStayInOneRun(t *testing.T) {
 		}
 	}
 	m, op := newMemory(), AddOp([]byte("s"), shard.TypeSet, members)
-	_, _ = (&Runner{Visits: shard.MaxWriteVisits}).Change(m, op.Key, op.Value)
+	_, _ = runnerWith(WriteBudget()).Change(m, op.Key, op.Value)
 	if got := m.numbers(t, "sinter s s"); len(got) != len(members) || len(slices.Compact(slices.Sorted(slices.Values(got)))) != len(members) {
 		t.Errorf("got %d members of %d, or one twice", len(got), len(members))
 	}

@@ -62,15 +62,12 @@ func (c *collection) get(name []byte) (value []byte, found bool) {
 	case c.large:
 		r.name = c.appendElementName(r.name[:0], name)
 		value, found = r.source.Element(c.key, r.name)
-		r.Visits -= len(value) / BytesPerVisit
+		r.spend(len(value) / BytesPerVisit)
 		return value, found
 	}
 	it, start, end := c.find(name)
 	return it.value, start < end
 }
-
-// BytesPerVisit of a value count as one more visit.
-const BytesPerVisit = shard.MaxLookupBytes / shard.MaxWriteVisits
 
 func (c *collection) has(name []byte) bool {
 	_, found := c.get(name)
@@ -120,10 +117,10 @@ func eachItem(items []byte, visit func(item) bool) {
 // walk stops at the last member, and so does not search deleted elements for another.
 func (c *collection) walk(w shard.Walk, visit func(item) bool) {
 	left, r := c.size, c.runner
-	if w.Expect = min(w.Expect, left); left > 0 && !r.Exceeded() {
+	if w.Expect = min(w.Expect, left); left > 0 && !r.Stopped() {
 		r.source.Walk(c.key, w, func(name, value []byte) bool {
-			left, r.Visits = left-1, r.Visits-len(value)/BytesPerVisit
-			return r.visit() && visit(itemOf(name, value)) && left > 0
+			left--
+			return r.spend(1+len(value)/BytesPerVisit) && visit(itemOf(name, value)) && left > 0
 		})
 	}
 }
@@ -136,7 +133,7 @@ func (c *collection) put(it item) {
 
 // replace is put, given what get has just returned. Only a hash counts an equal value as a change, as in Redis.
 func (c *collection) replace(it item, old []byte, found bool) {
-	if found && c.kind != shard.TypeHash && bytes.Equal(old, it.value) || c.runner.Exceeded() {
+	if found && c.kind != shard.TypeHash && bytes.Equal(old, it.value) || c.runner.Stopped() {
 		return
 	}
 	if !found {
@@ -229,19 +226,27 @@ func (c *collection) remove(name []byte) bool {
 	return found
 }
 
-// drop removes members that it has.
-func (c *collection) drop(items ...item) {
-	if len(items) == c.size {
+// drop removes a member that it has.
+func (c *collection) drop(it item) {
+	if c.size == 1 {
+		c.empty()
+	} else if c.size--; !c.large {
+		_, start, end := c.find(it.name)
+		c.splice(start, end, nil)
+	} else if c.changeMember(shard.DeleteElement, item{name: it.name}); c.kind == shard.TypeSortedSet {
+		c.changePlace(shard.DeleteElement, it)
+	}
+}
+
+// dropPicked removes the members picked, which it has.
+func (c *collection) dropPicked() {
+	r := c.runner
+	if r.picked.len() == c.size {
 		c.empty()
 		return
 	}
-	for _, it := range items {
-		if c.size--; !c.large {
-			_, start, end := c.find(it.name)
-			c.splice(start, end, nil)
-		} else if c.changeMember(shard.DeleteElement, item{name: it.name}); c.kind == shard.TypeSortedSet {
-			c.changePlace(shard.DeleteElement, it)
-		}
+	for i := 0; i < r.picked.len() && !r.Stopped(); i++ {
+		c.drop(r.picked.at(i))
 	}
 }
 
@@ -282,7 +287,8 @@ func (r *Runner) overwrite(kind shard.Type) {
 		r.deleteKey(r.keys[0], old.Type.IsLarge())
 	}
 	c := collection{runner: r, key: r.keys[0], kind: kind}
-	for _, it := range r.picked {
+	for it := range r.picked.all {
+		it.value = append(r.room(len(it.value)), it.value...) // Its effect outlasts the picks.
 		c.replace(it, nil, false)
 	}
 	c.save()

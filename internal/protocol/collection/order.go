@@ -96,10 +96,10 @@ func (c *collection) pickRanks(from, to int, d direction) {
 	}
 	c.inOrder(interval{}, walked, skip+to-from, func(it item) bool {
 		skip--
-		return skip >= 0 || r.pick(it) && len(r.picked) < to-from
+		return skip >= 0 || r.pick(it) && r.picked.len() < to-from
 	})
 	if walked != d {
-		slices.Reverse(r.picked)
+		r.picked.reverse()
 	}
 }
 
@@ -160,21 +160,24 @@ func (c *collection) count(places interval) int {
 		above.rest = interval{low: places.high}
 	}
 	for expect := usualRange; !c.advance(&inside, insideStride, expect); expect = insideStride {
-		visits := r.Visits
-		if c.advance(&below, outsideStride, outsideStride) && c.advance(&above, outsideStride, outsideStride) || r.Exceeded() {
+		counted := false
+		r.aside(2*outsideStride, func() {
+			counted = c.advance(&below, outsideStride, outsideStride) && c.advance(&above, outsideStride, outsideStride)
+		})
+		if counted {
 			return c.size - below.counted - above.counted
 		}
-		r.Visits = visits
 	}
 	return inside.counted
 }
 
-// trim drops the first members in a direction, which are given in that order.
-func (c *collection) trim(d direction, items []item) {
-	if c.drop(items...); len(items) == 0 || !c.large {
+// trim drops the first members in a direction, which were picked in that order.
+func (c *collection) trim(d direction) {
+	picked := &c.runner.picked
+	if c.dropPicked(); picked.len() == 0 || !c.large {
 		return
 	}
-	if last := items[len(items)-1].place(); d == forward {
+	if last := picked.at(picked.len() - 1).place(); d == forward {
 		c.floor = justAbove(last)
 	} else {
 		c.ceiling = last

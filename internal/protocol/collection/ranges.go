@@ -187,7 +187,7 @@ func (c *collection) pickRange(s *selection) {
 	}
 	c.inRange(s, expect, func(it item) bool {
 		skip--
-		return skip >= 0 || r.pick(it) && int64(len(r.picked)) != limit
+		return skip >= 0 || r.pick(it) && int64(r.picked.len()) != limit
 	})
 }
 
@@ -205,7 +205,7 @@ func getRange(form selection) action {
 		c, bad := r.openRange(&s, r.keys[0])
 		if bad == nil {
 			c.pickRange(&s)
-			r.out.members(c.kind, r.picked, s.withScores)
+			r.out.members(c.kind, &r.picked, s.withScores)
 		}
 		return bad
 	}
@@ -267,13 +267,13 @@ func (c *collection) dropRange(s *selection) {
 		lowest, highest = from == 0, to == c.size
 	}
 	c.pickRange(s)
-	switch picked := c.runner.picked; {
+	switch {
 	case lowest:
-		c.trim(forward, picked)
+		c.trim(forward)
 	case highest:
-		slices.Reverse(picked)
-		c.trim(backward, picked)
+		c.runner.picked.reverse()
+		c.trim(backward)
 	default:
-		c.drop(picked...)
+		c.dropPicked()
 	}
 }

@@ -37,6 +37,8 @@ func (o *reply) truth(is bool) {
 }
 
 func (o *reply) bulk(b []byte) {
+	const framing = 64 // With room for a score behind it.
+	o.buf = doubled(o.buf, len(b)+framing)
 	o.header('$', int64(len(b)))
 	o.buf = append(append(o.buf, b...), '\r', '\n')
 }
@@ -78,22 +80,22 @@ func (o *reply) value(kind shard.Type, value []byte, found bool) {
 }
 
 // set writes the members' names as a set, which RESP2 spells as an array.
-func (o *reply) set(items []item) {
+func (o *reply) set(items *picks) {
 	start := len(o.buf)
 	if o.names(items); o.dialect == shard.RESP3 {
 		o.buf[start] = '~'
 	}
 }
 
-func (o *reply) names(items []item) {
-	o.array(len(items))
-	for i := range items {
-		o.bulk(items[i].name)
+func (o *reply) names(items *picks) {
+	o.array(items.len())
+	for it := range items.all {
+		o.bulk(it.name)
 	}
 }
 
 // members writes names, and if asked their values. RESP3 then has an array for each pair.
-func (o *reply) members(kind shard.Type, items []item, withValues bool) {
+func (o *reply) members(kind shard.Type, items *picks, withValues bool) {
 	if withValues {
 		o.pairs(kind, items, o.dialect == shard.RESP3)
 	} else {
@@ -101,13 +103,13 @@ func (o *reply) members(kind shard.Type, items []item, withValues bool) {
 	}
 }
 
-func (o *reply) pairs(kind shard.Type, items []item, nested bool) {
+func (o *reply) pairs(kind shard.Type, items *picks, nested bool) {
 	if nested {
-		o.array(len(items))
+		o.array(items.len())
 	} else {
-		o.array(2 * len(items))
+		o.array(2 * items.len())
 	}
-	for _, it := range items {
+	for it := range items.all {
 		if nested {
 			o.array(2)
 		}

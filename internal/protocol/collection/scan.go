@@ -5,13 +5,16 @@ import (
 	"strconv"
 
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/sys/glob"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // A cursor is the least nameHash that has yet to be returned. So it holds on any node, and for any time.
 
-const defaultScanCount = 10
+const (
+	defaultScanCount = 10
+	// maxPageSteps of matching end a page, so that a slow pattern gets short pages and no refusal. A usual one takes a step or two for each byte.
+	maxPageSteps = 8 * shard.MaxPageBytes
+)
 
 type scanOptions struct {
 	pattern   []byte // Nil matches all.
@@ -66,7 +69,7 @@ func scan(kind shard.Type) action {
 		r.out.array(2)
 		r.out.bulk(strconv.AppendUint(nil, uint64(next), 10))
 		r.out.dialect = shard.RESP2 // The list is flat, and its scores are text.
-		r.out.members(kind, r.picked, !o.onlyNames)
+		r.out.members(kind, &r.picked, !o.onlyNames)
 		return nil
 	}
 }
@@ -74,14 +77,20 @@ func scan(kind shard.Type) action {
 // pickPage ends only between two hashes. It returns the next, or zero at the end.
 func (c *collection) pickPage(from nameHash, o scanOptions) (next nameHash) {
 	var last []byte
-	seen, bytes := 0, 0
+	seen, bytes, steps := 0, 0, 0
 	c.eachFrom(from, o.count+1, func(it item) bool {
-		if c.large && (seen >= o.count || bytes >= shard.MaxPageBytes) && hashOf(it.name) != hashOf(last) {
+		if c.large && (seen >= o.count || bytes >= shard.MaxPageBytes || steps >= maxPageSteps) && hashOf(it.name) != hashOf(last) {
 			next = hashOf(it.name)
 			return false
 		}
 		last, seen, bytes = it.name, seen+1, bytes+len(it.name)+len(it.value)
-		return o.pattern != nil && !glob.Match(o.pattern, it.name) || c.runner.pick(it)
+		if o.pattern != nil {
+			fits, spent := c.runner.match(o.pattern, it.name)
+			if steps += spent; !fits {
+				return true
+			}
+		}
+		return c.runner.pick(it.only(!o.onlyNames))
 	})
 	return next
 }

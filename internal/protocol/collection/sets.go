@@ -21,7 +21,7 @@ func addToSet(r *Runner, c *collection) *wire.Refusal {
 
 func getSet(r *Runner, c *collection) *wire.Refusal {
 	c.pickAll()
-	r.out.set(r.picked)
+	r.out.set(&r.picked)
 	return nil
 }
 
@@ -35,11 +35,11 @@ func popFromSet(r *Runner) *wire.Refusal {
 		return bad
 	}
 	if c.pickDistinct(count, false); len(r.args) == 1 {
-		r.out.set(r.picked)
+		r.out.set(&r.picked)
 	} else {
 		r.replyPickedOne()
 	}
-	c.drop(r.picked...)
+	c.dropPicked()
 	c.save()
 	return nil
 }

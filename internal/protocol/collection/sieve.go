@@ -80,24 +80,29 @@ func (c *collection) findAll(run []candidate, steps int, found func(_ *candidate
 		run[i].found = false
 	}
 	r, passed := c.runner, 0
-	if visits := r.Visits; steps > 0 && !r.Exceeded() {
-		r.Visits = 2*steps + len(run)
-		c.eachFrom(run[0].hash, steps, func(it item) bool {
-			for hash := hashOf(it.name); passed < len(run); passed++ {
-				switch cmp.Or(cmp.Compare(run[passed].hash, hash), bytes.Compare(run[passed].name, it.name)) {
-				case 0:
-					found(&run[passed], it.value)
-				case 1:
-					return true
-				}
-			}
-			return false
-		})
-		r.Visits = visits - passed
+	if steps > 0 && !r.Stopped() {
+		r.aside(2*steps+len(run), func() { passed = c.walkBeside(run, steps, found) })
+		r.spend(passed)
 	}
-	for ; passed < len(run) && !r.Exceeded(); passed++ {
+	for ; passed < len(run) && !r.Stopped(); passed++ {
 		if value, ok := c.get(run[passed].name); ok {
 			found(&run[passed], value)
 		}
 	}
+}
+
+// walkBeside returns how many candidates it has passed.
+func (c *collection) walkBeside(run []candidate, steps int, found func(_ *candidate, value []byte)) (passed int) {
+	c.eachFrom(run[0].hash, steps, func(it item) bool {
+		for hash := hashOf(it.name); passed < len(run); passed++ {
+			switch cmp.Or(cmp.Compare(run[passed].hash, hash), bytes.Compare(run[passed].name, it.name)) {
+			case 0:
+				found(&run[passed], it.value)
+			case 1:
+				return true
+			}
+		}
+		return false
+	})
+	return passed
 }

@@ -57,7 +57,7 @@ func (r *Runner) addScored(o addOptions) *wire.Refusal {
 	}
 	scores := make([]float64, 0, 4)
 	for i := 0; i < len(pairs); i += 2 {
-		score, ok := parseScore(pairs[i])
+		score, ok := r.parseScore(pairs[i])
 		if scores = append(scores, score); !ok {
 			return errNotFloat
 		}
@@ -127,7 +127,7 @@ func getRank(name string, d direction) action {
 // pop picks and removes up to count members, from where a direction starts.
 func (c *collection) pop(d direction, count int) {
 	c.pickRanks(0, min(count, c.size), d)
-	c.trim(d, c.runner.picked)
+	c.trim(d)
 	c.save()
 }
 
@@ -140,7 +140,7 @@ func popEnd(d direction) action {
 		c, bad := r.open(shard.TypeSortedSet)
 		if bad == nil {
 			c.pop(d, count)
-			r.out.pairs(c.kind, r.picked, len(r.args) == 1 && r.out.dialect == shard.RESP3)
+			r.out.pairs(c.kind, &r.picked, len(r.args) == 1 && r.out.dialect == shard.RESP3)
 		}
 		return bad
 	}
@@ -171,7 +171,7 @@ func popFromFirst(r *Runner) *wire.Refusal {
 			c.pop(direction(is(r.args[0], "max")), count)
 			r.out.array(2)
 			r.out.bulk(key)
-			r.out.pairs(c.kind, r.picked, true)
+			r.out.pairs(c.kind, &r.picked, true)
 			return nil
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 func (e *evaluation) command(op *shard.Op) (int64, shard.Failure) {
 	switch reply, refusal := e.runner.Change(e, op.Key, op.Value); {
-	case e.runner.Exceeded():
+	case e.runner.Stopped():
 		return 0, shard.EffectsTooLarge
 	case reply[0] == ':':
 		n, _ := collection.ParseInteger(reply[1 : len(reply)-len("\r\n")])
@@ -66,7 +66,9 @@ func (e *evaluation) Apply(effect shard.Effect) {
 		e.effects[n-1] = effect
 		return
 	}
-	e.effects, e.size = append(e.effects, effect), e.size+len(effect.Key)+len(effect.Value)
+	if e.effects, e.size = append(e.effects, effect), e.size+len(effect.Key)+len(effect.Value); e.size > maxEffectBytes {
+		e.runner.Stop()
+	}
 }
 
 // Element implements collection.Source.

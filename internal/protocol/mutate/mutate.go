@@ -86,7 +86,7 @@ type Scratch struct {
 func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now walltime.Span) ([]shard.Effect, shard.Outcome) {
 	e := &s.evaluation
 	*e = evaluation{log: log, position: position, now: now, effects: slices.Grow(s.effects[:0], len(ops)), runner: &s.runner}
-	s.runner.Visits = shard.MaxWriteVisits
+	s.runner.Begin(collection.WriteBudget())
 	s.runner.Seed(uint64(position), uint64(now.Latest))
 	results := slices.Grow(s.results[:0], len(ops))[:len(ops)]
 	var replies [][]byte
@@ -119,7 +119,7 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 
 // VisitedBytes returns the members that the last write visited, as their share of shard.MaxLookupBytes.
 func (s *Scratch) VisitedBytes() int {
-	return (shard.MaxWriteVisits - s.runner.Visits) * collection.BytesPerVisit
+	return s.runner.Spent() * collection.BytesPerVisit
 }
 
 // LooksUp reports whether evaluating an op needs its key's row.

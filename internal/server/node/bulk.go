@@ -1,7 +1,10 @@
 package node
 
 import (
+	"context"
+
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -17,17 +20,26 @@ func (b bulk) leave() { <-b }
 // never made in the line of a connection's requests. See journal/final-check-of-features.md.
 func mayBeLong(req *wire.Request) bool { return req.Verb == wire.Get && len(req.Queries) > 0 }
 
-func (r *reads) enterBulk(req *wire.Request) {
-	if mayBeLong(req) {
-		r.queries.enter()
+// enterInTime is enter for a long query, and reports whether that has a place. Nothing tells a node that one caller
+// on a shared connection has given up. So the wait is bounded, or the line could hold hours of work for nobody.
+func (b bulk) enterInTime(ctx context.Context, arrival shard.Instant) bool {
+	select {
+	case b <- struct{}{}:
+		return true
+	default:
 	}
-	r.bulk.enter()
+	ctx, cancel := context.WithTimeout(ctx, arrival.Add(maxQueryWait).Sub(clock.Now()))
+	defer cancel()
+	select {
+	case b <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
-func (r *reads) leaveBulk(req *wire.Request) {
-	if r.bulk.leave(); mayBeLong(req) {
-		r.queries.leave()
-	}
+func (r *reads) refuseLong(req *wire.Request) *wire.Response {
+	return r.refuse(req, wire.Refuse(wire.Overloaded, "too many reads of large collections wait on %s", r.node.ID))
 }
 
 // readLarge tries a read again that has outgrown the workspace's arena.

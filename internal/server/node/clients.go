@@ -58,7 +58,7 @@ type client struct {
 
 	later    sync.Mutex // Reads that had to wait answer one at a time.
 	listing  sync.Mutex // So do listings, apart from those.
-	querying sync.Mutex // And so do long queries.
+	querying bulk       // And so do long queries.
 	waiting  places
 	// Watches read the log, and must not hold up reads.
 	readRoom, watchRoom waitRoom
@@ -69,7 +69,7 @@ type client struct {
 func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hello) {
 	ctx, cancel := context.WithCancel(ctx)
 	conn.Defer(cancel)
-	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, from: hello.Node, ofNode: hello.Router, turn: n.clients.Turn()}
+	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, from: hello.Node, ofNode: hello.Router, turn: n.clients.Turn(), querying: make(bulk, 1)}
 	c.readRoom.client, c.watchRoom.client = c, c
 	n.engine.stepForClient(func(*core.Core) {}) // Waits for the node's first step.
 	conn.Attend(c.serveNext)

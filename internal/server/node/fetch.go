@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -38,14 +40,15 @@ func (r *reads) fetchesAside(now shard.Instant) bool {
 
 // fetch brings the rows of a read that is about to be answered into memory. Any
 // error will be met again by the read itself.
-func (r *reads) fetch(req *wire.Request, out *wire.Response) {
+func (r *reads) fetch(ctx context.Context, req *wire.Request, out *wire.Response) {
 	if out.Code != wire.OK || req.Verb == wire.Follow || !r.node.state.Cold(clock.Now()) {
 		return
 	}
 	f := <-r.fetchers
+	f.arena.Sparing = mayBeLong(req) // Feeds need the fetchers too.
 	switch {
 	case req.Verb == wire.Get && len(req.Queries) > 0:
-		_, _, _ = r.query(req, new(wire.Response), &f.arena)
+		_, _, _ = r.query(ctx, req, new(wire.Response), &f.arena)
 	case req.Verb == wire.Get:
 		f.rows, _, _ = r.node.state.Get(req.Shard, req.Keys, f.rows[:0], &f.arena)
 	default:

@@ -161,7 +161,7 @@ func (c *client) conclude(z *sleeper, out *wire.Response, due expiring) {
 	defer c.flushAnswers(0)
 	reads := &c.node.reads
 	if out != nil {
-		reads.fetch(z.req, out)
+		reads.fetch(c.ctx, z.req, out)
 		due = c.sendAside(z, out)
 	}
 	for due.holdsUp() {
@@ -178,11 +178,11 @@ func (c *client) sendLater(z *sleeper, out *wire.Response) (due expiring) {
 		return due
 	}
 	if !mayBeLong(z.req) {
-		_, due = c.node.reads.finish(z.req, out, z.arrival, c.answerLater)
+		_, due = c.node.reads.finish(c.ctx, z.req, out, z.arrival, c.answerLater)
 		return due
 	}
 	arena := &state.Arena{Sparing: true}
-	_, due = c.node.reads.finishIn(arena, z.req, out, z.arrival, c.answerLater)
+	_, due = c.node.reads.finishIn(c.ctx, arena, z.req, out, z.arrival, c.answerLater)
 	z.long = arena.Outgrown()
 	return due
 }
@@ -194,10 +194,13 @@ func (c *client) sendAside(z *sleeper, out *wire.Response) (due expiring) {
 			return due
 		}
 	}
-	c.querying.Lock()
-	defer c.querying.Unlock()
+	if !c.querying.enterInTime(c.ctx, z.arrival) {
+		c.answerLater(c.node.reads.refuseLong(z.req))
+		return due
+	}
+	defer c.querying.leave()
 	if c.awaitRoom() == nil && c.ctx.Err() == nil {
-		_, due = c.node.reads.finishLarge(z.req, out, z.arrival, c.answerLater)
+		_, due = c.node.reads.finishLarge(c.ctx, z.req, out, z.arrival, c.answerLater)
 	}
 	return due
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
-	"github.com/cascade-kv/cascade/internal/sys/glob"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -24,8 +23,9 @@ func (r *reads) list(req *wire.Request, out *wire.Response) (err error) {
 	defer r.listings.leave()
 	l, size := req.Listing, 0
 	out.Rows, out.Count = nil, 0
-	out.Document, err = r.node.state.WalkKeys(req.Shard, state.Walk{Prefix: l.Prefix, From: l.From, Effort: listEffort}, func(row shard.Row) bool {
-		if !l.Types.Has(row.Type) || shard.Reserved(row.Key) || !glob.Match(l.Pattern, row.Key) {
+	walk := state.Walk{Prefix: l.Prefix, From: l.From, Effort: listEffort, Pattern: append([]byte{}, l.Pattern...)}
+	out.Document, err = r.node.state.WalkKeys(req.Shard, walk, func(row shard.Row) bool {
+		if !l.Types.Has(row.Type) || shard.Reserved(row.Key) {
 			return true
 		}
 		if out.Count++; l.Limit == 0 {
@@ -47,9 +47,9 @@ func (c *client) concludeList(z *sleeper, out *wire.Response) {
 		return
 	}
 	reads := &c.node.reads
-	out, due := reads.finish(z.req, out, z.arrival, nil)
+	out, due := reads.finish(c.ctx, z.req, out, z.arrival, nil)
 	for due.holdsUp() {
-		out, due = reads.finish(z.req, reads.outlive(c.ctx, z.req, due, z.deadline), z.arrival, nil)
+		out, due = reads.finish(c.ctx, z.req, reads.outlive(c.ctx, z.req, due, z.deadline), z.arrival, nil)
 	}
 	_ = c.send(out) // It fails only if the connection has ended.
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 
@@ -23,15 +24,32 @@ var queriers = sync.Pool{New: func() any {
 	return q
 }}
 
-var errQueryTooLarge = wire.Refuse(wire.TooLarge, "the read would return more than %d bytes, or visit more than %d members; ask for a range, or scan",
+var errQueryTooLarge = wire.Refuse(wire.TooLarge, "the read would return more than %d bytes, or do more work than a visit of %d members; ask for a range, or scan",
 	shard.MaxBatchBytes, shard.MaxReadVisits)
 
-// query is state.Get for a request with queries. It puts the refusal of one that is too large in out.
-func (r *reads) query(req *wire.Request, out *wire.Response, arena *state.Arena) ([]shard.Row, shard.Position, error) {
+var errQueryAbandoned = wire.Refuse(wire.Unavailable, "the read was given up before it had finished")
+
+// sparingBudget is for a query's first try, which has no place in bulk, and so runs on any number of connections at once.
+var sparingBudget = commands.Budget{Visits: 4096, Bytes: state.SparingBytes}
+
+// query is state.Get for a request with queries. It puts the refusal of one that is too large, or whose ctx ends, in out.
+func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response, arena *state.Arena) ([]shard.Row, shard.Position, error) {
 	q := queriers.Get().(*querier)
 	defer queriers.Put(q)
-	rows, position, err := r.node.state.Read(req.Shard, req.Keys, out.Rows[:0], arena, &q.view, func() { q.run(req) })
-	if hideHeads(rows); err == nil && q.runner.Exceeded() {
+	budget := sparingBudget
+	if !arena.Sparing {
+		budget = commands.ReadBudget()
+		budget.Abandoned = func() bool { return ctx.Err() != nil }
+	}
+	rows, position, err := r.node.state.Read(req.Shard, req.Keys, out.Rows[:0], arena, &q.view, func() { q.run(req, budget) })
+	switch hideHeads(rows); {
+	case err != nil || !q.runner.Stopped():
+	case arena.Sparing:
+		arena.Outgrow()
+		rows, err = rows[:0], state.ErrOutgrown
+	case q.runner.Abandoned():
+		rows, err, out.Refusal = rows[:0], errQueryAbandoned, *errQueryAbandoned
+	default:
 		rows, err, out.Refusal = rows[:0], errQueryTooLarge, *errQueryTooLarge
 	}
 	for i, reply := range q.replies {
@@ -43,15 +61,16 @@ func (r *reads) query(req *wire.Request, out *wire.Response, arena *state.Arena)
 	return rows, position, err
 }
 
-func (q *querier) run(req *wire.Request) {
-	q.replies, q.runner.Visits = q.replies[:0], shard.MaxReadVisits
+func (q *querier) run(req *wire.Request, budget commands.Budget) {
+	q.runner.Begin(budget)
+	q.replies = q.replies[:0]
 	size := 0
 	for i, query := range req.Queries {
 		var reply []byte
 		if len(query) > 0 {
 			reply = q.answer(req.Keys[i], query)
-			if size += len(reply); size > maxQueryBytes || q.runner.Exceeded() {
-				q.runner.Visits = -1
+			if size += len(reply); size > maxQueryBytes || q.runner.Stopped() {
+				q.runner.Stop()
 				return
 			}
 		}
@@ -61,7 +80,7 @@ func (q *querier) run(req *wire.Request) {
 
 // answer returns a reply in the view's arena. That of a large collection is worth caching, unless its head gave all of it.
 func (q *querier) answer(key []byte, query shard.Command) []byte {
-	head, visits := q.view.Row(key), q.runner.Visits
+	head, visits := q.view.Row(key), q.runner.Spent()
 	cacheable := head.Type.IsLarge() && query.HasOneKey()
 	if cacheable {
 		if reply := q.view.Recall(&head, query); reply != nil {
@@ -69,7 +88,10 @@ func (q *querier) answer(key []byte, query shard.Command) []byte {
 		}
 	}
 	reply, _ := q.runner.Query(&q.view, key, query)
-	if cacheable && q.runner.Visits < visits && !q.runner.Drew && !q.runner.Exceeded() {
+	if q.runner.Stopped() {
+		return nil
+	}
+	if cacheable && q.runner.Spent() > visits && !q.runner.Drew {
 		q.view.Remember(&head, query, reply)
 	}
 	return q.view.Keep(reply)

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,7 +39,8 @@ func nodeWithSet(t *testing.T, key []byte) *node {
 	for i := range members {
 		members[i].Name = fmt.Appendf(nil, "%0100d", i)
 	}
-	runner := commands.Runner{Visits: shard.MaxWriteVisits}
+	var runner commands.Runner
+	runner.Begin(commands.WriteBudget())
 	if _, bad := runner.Change(log, key, commands.AddOp(key, shard.TypeSet, members).Value); bad != nil {
 		t.Fatal(bad)
 	}
@@ -62,7 +66,7 @@ func TestALongQueryHoldsUpNoOtherRead(t *testing.T) {
 	} {
 		here, there := net.Pipe()
 		giveUp := time.AfterFunc(30*time.Second, func() { there.Close() })
-		c, answers := &client{ctx: t.Context(), node: n, conn: link.NewConn(here)}, link.NewConn(there)
+		c, answers := &client{ctx: t.Context(), node: n, conn: link.NewConn(here), querying: make(bulk, 1)}, link.NewConn(there)
 		c.readRoom.client = c
 		want := func(call wire.CallID) {
 			var answer wire.Response
@@ -98,5 +102,66 @@ func TestAWaitingQueryIsChargedForItsArguments(t *testing.T) {
 	const size = 1 << 20
 	if got := chargeFor(&wire.Request{Verb: wire.Get, Keys: [][]byte{[]byte("k")}, Queries: []shard.Command{make([]byte, size)}}); got < size-placeBytes {
 		t.Errorf("a query of %d bytes is charged %d", size, got)
+	}
+}
+
+func queryOf(command string) *wire.Request {
+	call, _ := commands.Parse(bytes.Fields([]byte(command)))
+	sent := wire.Sent{Reading: clock.Now().Add(-time.Minute), Latest: clock.Now()}
+	return &wire.Request{Verb: wire.Get, MaxAge: shard.MaxAge, Sent: sent, Keys: call.Keys, Queries: []shard.Command{call.Append(nil, shard.RESP2)}}
+}
+
+// slowScan reads few members, and spends much on each.
+var slowScan = "sscan set 0 match *[" + strings.Repeat("z", 50_000) + "]"
+
+func TestAQueryThatWorksMuchAndReadsLittleNeedsAPlace(t *testing.T) {
+	n := nodeWithSet(t, []byte("set"))
+	if answered, large := n.reads.trySparing(queryOf(slowScan), clock.Now(), new(wire.Response), new(state.Arena)); answered || !large {
+		t.Error("it ran with no place")
+	}
+	if out := n.reads.Read(t.Context(), queryOf(slowScan), clock.Now()); out.Code != wire.OK {
+		t.Errorf("in its place it got %v", &out.Refusal)
+	}
+}
+
+func TestALongQueryStopsOnceItsCallerHasLeft(t *testing.T) {
+	n := nodeWithSet(t, []byte("set"))
+	ctx, leave := context.WithCancel(t.Context())
+	leave()
+	if out := n.reads.Read(ctx, queryOf(slowScan), clock.Now()); out.Reason != errQueryAbandoned.Reason {
+		t.Errorf("got %v", &out.Refusal)
+	}
+}
+
+func TestALongQueryThatFindsNoPlaceInTimeIsShed(t *testing.T) {
+	n := nodeWithSet(t, []byte("set"))
+	for range cap(n.reads.queries) {
+		n.reads.queries.enter()
+	}
+	if out := n.reads.Read(t.Context(), queryOf("smembers set"), clock.Now().Add(-maxQueryWait)); out.Code != wire.Overloaded {
+		t.Errorf("got %v", &out.Refusal)
+	}
+}
+
+func TestASlowPatternEndsAPageOfKeysEarly(t *testing.T) {
+	const keys = 300
+	n, puts := nodeWithSet(t, []byte("set")), make([]shard.Effect, keys)
+	for i := range puts {
+		puts[i] = shard.Effect{Kind: shard.Put, Key: fmt.Appendf(nil, "%01000d!", i)}
+	}
+	last, _ := n.state.Applied(0)
+	if err := n.state.Apply(0, []shard.Entry{shard.Draft{Effects: puts}.After(last)}); err != nil {
+		t.Fatal(err)
+	}
+	listing, found := wire.Listing{Pattern: []byte("*[" + strings.Repeat("!", 1000) + "]"), Types: wire.AllTypes}, 0
+	for more := true; more; more = len(listing.From) > 0 {
+		var out wire.Response
+		if err := n.reads.list(&wire.Request{Verb: wire.List, Listing: &listing}, &out); err != nil || out.Count > 10 {
+			t.Fatalf("one page took a million steps for each of %d keys: %v", out.Count, err)
+		}
+		found, listing.From = found+out.Count, out.Document
+	}
+	if found != keys {
+		t.Errorf("found %d keys of %d", found, keys)
 	}
 }

@@ -104,14 +104,14 @@ func (r *reads) countOf(sent wire.Sent, arrival shard.Instant) wire.Sent {
 }
 
 // TryRead answers a Get or Scan if the read rule allows it now. The answer's
-// bytes are in arena, which it resets.
+// bytes are in arena, which it resets. It leaves a long query to Read.
 func (r *reads) TryRead(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
 	answered, large := r.trySparing(req, arrival, out, arena)
-	if !large {
+	if !large || mayBeLong(req) {
 		return answered
 	}
-	r.enterBulk(req)
-	defer r.leaveBulk(req)
+	r.bulk.enter()
+	defer r.bulk.leave()
 	return r.tryInto(req, arrival, out, arena)
 }
 
@@ -127,7 +127,7 @@ func (r *reads) trySparing(req *wire.Request, arrival shard.Instant, out *wire.R
 func (r *reads) tryInto(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
 	r.lazyFeed.pull(arrival)
 	arena.Brief = true
-	if r.copyViews[req.Shard].judge(r.boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(req, out, arena) || r.expiring(req, out, arrival).holdsUp() {
+	if r.copyViews[req.Shard].judge(r.boundOf(req, arrival), arrival) != freshness.Fresh || !r.fill(context.Background(), req, out, arena) || r.expiring(req, out, arrival).holdsUp() {
 		return false
 	}
 	r.meter.Read(req, arrival)
@@ -136,13 +136,13 @@ func (r *reads) tryInto(req *wire.Request, arrival shard.Instant, out *wire.Resp
 
 // fill reads the state. The state only moves forward, so it is at least as far as
 // the copyView said. The exception is a damaged copy, which loses its proof first.
-func (r *reads) fill(req *wire.Request, out *wire.Response, arena *state.Arena) bool {
+func (r *reads) fill(ctx context.Context, req *wire.Request, out *wire.Response, arena *state.Arena) bool {
 	var err error
 	arena.Reset()
 	out.Call, out.Verb, out.Refusal = req.Call, req.Verb, wire.Refusal{}
 	switch {
 	case req.Verb == wire.Get && len(req.Queries) > 0:
-		out.Rows, out.Position, err = r.query(req, out, arena)
+		out.Rows, out.Position, err = r.query(ctx, req, out, arena)
 	case req.Verb == wire.List:
 		err = r.list(req, out)
 	case req.Verb == wire.Get:
@@ -159,7 +159,7 @@ func (r *reads) fill(req *wire.Request, out *wire.Response, arena *state.Arena) 
 		return false
 	}
 	if r.mayBeRestoring(req, out.Position) {
-		return r.findOpen(req.Shard, out, arena) && r.fill(req, out, arena)
+		return r.findOpen(req.Shard, out, arena) && r.fill(ctx, req, out, arena)
 	}
 	r.served.Add(uint64(max(1, len(req.Keys))))
 	return true
@@ -173,9 +173,9 @@ func (r *reads) Read(ctx context.Context, req *wire.Request, arrival shard.Insta
 	}
 	defer r.leave(req.Verb)
 	deadline := clock.Now().Add(maxReadWait)
-	out, due := r.finish(req, r.wait(ctx, req, arrival), arrival, nil)
+	out, due := r.finish(ctx, req, r.wait(ctx, req, arrival), arrival, nil)
 	for due.holdsUp() {
-		out, due = r.finish(req, r.outlive(ctx, req, due, deadline), arrival, nil)
+		out, due = r.finish(ctx, req, r.outlive(ctx, req, due, deadline), arrival, nil)
 	}
 	return out
 }
@@ -240,25 +240,31 @@ func (r *reads) refuse(req *wire.Request, why *wire.Refusal) *wire.Response {
 
 // finish is the part of Read that takes memory. In place of an answer that would show keys
 // which may be due, it returns those, for outlive. Any other goes to send too, if there is one.
-func (r *reads) finish(req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (*wire.Response, expiring) {
+func (r *reads) finish(ctx context.Context, req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (*wire.Response, expiring) {
 	arena := &state.Arena{Sparing: true}
-	if out, due := r.finishIn(arena, req, out, arrival, send); !arena.Outgrown() {
+	if out, due := r.finishIn(ctx, arena, req, out, arrival, send); !arena.Outgrown() {
 		return out, due
 	}
-	return r.finishLarge(req, out, arrival, send)
+	return r.finishLarge(ctx, req, out, arrival, send)
 }
 
 // finishLarge is finish for a read that has outgrown a sparing arena.
-func (r *reads) finishLarge(req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (*wire.Response, expiring) {
-	r.enterBulk(req)
-	defer r.leaveBulk(req)
-	return r.finishIn(new(state.Arena), req, out, arrival, send)
+func (r *reads) finishLarge(ctx context.Context, req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (*wire.Response, expiring) {
+	if mayBeLong(req) {
+		if !r.queries.enterInTime(ctx, arrival) {
+			return r.finishIn(ctx, new(state.Arena), req, r.refuseLong(req), arrival, send)
+		}
+		defer r.queries.leave()
+	}
+	r.bulk.enter()
+	defer r.bulk.leave()
+	return r.finishIn(ctx, new(state.Arena), req, out, arrival, send)
 }
 
 // finishIn is finish, but does nothing if the read outgrows the arena.
-func (r *reads) finishIn(arena *state.Arena, req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (_ *wire.Response, due expiring) {
+func (r *reads) finishIn(ctx context.Context, arena *state.Arena, req *wire.Request, out *wire.Response, arrival shard.Instant, send func(*wire.Response)) (_ *wire.Response, due expiring) {
 	if out.Code == wire.OK && !req.Verb.IsFeed() {
-		filled := r.fill(req, out, arena)
+		filled := r.fill(ctx, req, out, arena)
 		if arena.Outgrown() {
 			out.Refusal = wire.Refusal{}
 			return nil, due

@@ -144,6 +144,8 @@ const (
 	maxReadWait   = 800 * time.Millisecond
 	unfedReadWait = 50 * time.Millisecond
 	unfedAfter    = 1500 * time.Millisecond
+	// maxQueryWait is how long a long query waits for its place. A gateway's client has nearly given up by then.
+	maxQueryWait = 4 * time.Second
 )
 
 // For shrink.go.

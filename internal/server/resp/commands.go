@@ -175,6 +175,7 @@ func (c *conn) command(a args) {
 		o.array(len(a) - 2)
 		for _, name := range a[2:] {
 			lookUp(name).describe(o, c.library.readsForms())
+			c.flushIfFull()
 		}
 	case is(a[1], "count") && len(a) == 2:
 		o.integer(int64(len(names)))

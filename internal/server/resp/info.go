@@ -17,6 +17,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/glob"
 	"github.com/cascade-kv/cascade/internal/sys/machine"
 	"github.com/cascade-kv/cascade/internal/sys/version"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // This file has the commands by which monitoring tools look at a server.
@@ -41,9 +42,19 @@ func (c *conn) config(a args) {
 		c.out.refusal(errSubcommand(a))
 		return
 	}
+	const mostSteps = 1 << 20
+	left := mostSteps
 	found := slices.DeleteFunc(c.server.settings(), func(setting [2]string) bool {
-		return !slices.ContainsFunc(a[2:], func(pattern []byte) bool { return glob.Match(bytes.ToLower(pattern), []byte(setting[0])) })
+		return !slices.ContainsFunc(a[2:], func(pattern []byte) bool {
+			fits, steps := glob.Match(bytes.ToLower(pattern), []byte(setting[0]), left)
+			left -= steps
+			return fits
+		})
 	})
+	if left < 0 {
+		c.out.refusal(wire.Refuse(wire.TooLarge, "the patterns take more than %d steps to match", mostSteps))
+		return
+	}
 	c.out.pairs(len(found))
 	for _, setting := range found {
 		c.out.text(setting[0])

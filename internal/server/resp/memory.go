@@ -214,8 +214,12 @@ func (c *conn) forgetAnswers() {
 	c.scratch, c.response, c.result = state.Arena{}, wire.Response{}, result{}
 }
 
-// forgetCommand lets go of a read buffer that has been replaced.
-func (c *conn) forgetCommand() { c.parser.args, c.request = nil, wire.Request{} }
+// forgetCommand lets go of a read buffer that has been replaced, and of the list of a finished command's words.
+func (c *conn) forgetCommand() {
+	if c.parser.args, c.request = nil, (wire.Request{}); c.parser.scanned == 0 {
+		c.parser.spans = nil
+	}
+}
 
 // runWindow runs jobs and writes their replies. If it lacks room for all the answers, it
 // goes on in passes of as many jobs as last fitted. A slow pipeline goes in passes too: see yield.

@@ -38,6 +38,9 @@ func (a *Arena) Reset() {
 // Outgrown reports that a read since Reset was too large for a sparing arena.
 func (a *Arena) Outgrown() bool { return a.outgrown }
 
+// Outgrow fails a read that needs more of something else than a sparing one may have.
+func (a *Arena) Outgrow() { a.outgrown = true }
+
 // outgrows reports whether the read has failed, or does with so many more bytes.
 func (a *Arena) outgrows(more int) bool {
 	a.outgrown = a.outgrown || a.Sparing && a.kept+more > SparingBytes

@@ -2,10 +2,12 @@ package state
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/glob"
 )
 
 // Walk is a stretch of a shard's keys, in the order in which they are stored. See journal/scan.md.
@@ -14,10 +16,21 @@ type Walk struct {
 	From   []byte // Where an earlier walk ended, on any copy, or empty.
 	// Effort is how many rows it may pass, deleted ones included. Large values count as several.
 	Effort int
+	// Pattern, unless it is nil, leaves out the keys that do not fit it. A slow match counts as several rows too.
+	Pattern []byte
 }
 
-// bytesPerEffort of a stored value take about as long to pass as one more row.
-const bytesPerEffort = 256
+// So many bytes of a stored value, or steps of matching, take about as long as one more row.
+const bytesPerEffort, stepsPerEffort = 256, 256
+
+func (w *Walk) selects(key []byte) bool {
+	if w.Pattern == nil {
+		return true
+	}
+	fits, steps := glob.Match(w.Pattern, key, math.MaxInt) // Each page must settle at least one key.
+	w.Effort -= steps / stepsPerEffort
+	return fits
+}
 
 // WalkKeys shows visit some rows, until it returns false. They have no value, and last only for the call.
 // It returns where to go on, or nothing at the end. Each row is as it was at some moment of the call,
@@ -59,7 +72,7 @@ func (s *Store) WalkKeys(id shard.ID, w Walk, visit func(shard.Row) bool) (next 
 			}
 			w.Effort -= len(row.Value) / bytesPerEffort
 		}
-		if k.overlay(&row, next); row.Exists() && !visit(row) || w.Effort <= 0 {
+		if k.overlay(&row, next); row.Exists() && w.selects(row.Key) && !visit(row) || w.Effort <= 0 {
 			return append(next[sectionKeyBytes:], 0), files.finish(nil)
 		}
 		if fromFiles {

@@ -2,29 +2,32 @@
 package glob
 
 // Match reports whether all of text fits the pattern, which may have *, ?, [a-z], [^a-z] and \ before any of those.
-func Match(pattern, text []byte) bool {
+// It also returns its steps, of a few nanoseconds each, which may come to the product of both lengths. So it
+// gives up once they pass a limit, and its answer is then void.
+func Match(pattern, text []byte, limit int) (fits bool, steps int) {
 	var afterStar, starred []byte // The pattern behind the last star, and the text that it is being tried on.
-	for len(pattern) > 0 || len(text) > 0 {
-		if len(pattern) > 0 && pattern[0] == '*' {
+	for (len(pattern) > 0 || len(text) > 0) && steps <= limit {
+		if steps++; len(pattern) > 0 && pattern[0] == '*' {
 			if pattern = pattern[1:]; len(pattern) == 0 {
-				return true
+				return true, steps
 			}
 			afterStar, starred = pattern, text
 			continue
 		}
 		if len(pattern) > 0 && len(text) > 0 {
-			if rest, fits := matchByte(pattern, text[0]); fits {
+			rest, same := matchByte(pattern, text[0])
+			if steps += len(pattern) - len(rest) - 1; same {
 				pattern, text = rest, text[1:]
 				continue
 			}
 		}
 		if len(starred) == 0 {
-			return false
+			return false, steps
 		}
 		starred = starred[1:]
 		pattern, text = afterStar, starred
 	}
-	return true
+	return steps <= limit, steps
 }
 
 func matchByte(pattern []byte, b byte) (rest []byte, fits bool) {

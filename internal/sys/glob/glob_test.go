@@ -2,6 +2,7 @@ package glob
 
 import (
 	"bytes"
+	"math"
 	"strings"
 	"testing"
 )
@@ -14,14 +15,32 @@ func TestMatch(t *testing.T) {
 	} {
 		pattern := []byte(c.pattern)
 		for text := range bytes.SplitSeq([]byte(c.fitting), []byte(",")) {
-			if !Match(pattern, text) || !bytes.HasPrefix(text, Prefix(pattern)) {
+			if !matches(pattern, text) || !bytes.HasPrefix(text, Prefix(pattern)) {
 				t.Errorf("%q with the prefix %q leaves out %q", pattern, Prefix(pattern), text)
 			}
 		}
 		for text := range bytes.SplitSeq([]byte(c.others), []byte(",")) {
-			if c.others != "" && Match(pattern, text) {
+			if c.others != "" && matches(pattern, text) {
 				t.Errorf("%q takes %q", pattern, text)
 			}
+		}
+	}
+}
+
+func matches(pattern, text []byte) bool {
+	fits, _ := Match(pattern, text, math.MaxInt)
+	return fits
+}
+
+func TestASlowMatchIsCountedAndStopsAtItsLimit(t *testing.T) {
+	const length, limit = 1000, 5000
+	text := bytes.Repeat([]byte("a"), 2*length)
+	for _, pattern := range []string{"*[" + strings.Repeat("b", length) + "]", "*" + strings.Repeat("a", length) + "b"} {
+		if _, steps := Match([]byte(pattern), text, math.MaxInt); steps < length*length {
+			t.Errorf("%.9s was counted as %d steps", pattern, steps)
+		}
+		if fits, steps := Match([]byte(pattern), text, limit); fits || steps <= limit || steps > limit+len(pattern) {
+			t.Errorf("%.9s gave %t after %d steps, with a limit of %d", pattern, fits, steps, limit)
 		}
 	}
 }
