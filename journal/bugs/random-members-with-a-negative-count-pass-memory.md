@@ -13,4 +13,4 @@ Two replies of the Redis port were not counted either: `COMMAND INFO` gathered a
 
 **Cost.** A read of over 4,096 members of small collections now waits for a place.
 
-**Tests.** `TestAQueryThatWorksMuchAndReadsLittleNeedsAPlace` and `TestEveryCommandKeepsToItsBudgetAtTheEdgesOfItsLimits`.
+**Tests.** `TestManyLongRepliesToLittleDataStayWithinMemory`, `TestAQueryThatWorksMuchAndReadsLittleNeedsAPlace` and `TestEveryCommandKeepsToItsBudgetAtTheEdgesOfItsLimits`.

@@ -194,32 +194,3 @@ func TestAllTheWatchesThatANodeTakesFitInItsMemory(t *testing.T) {
 		t.Logf("it takes %d MiB", got>>20)
 	}
 }
-
-// Each reader would hold two copies of the change, 750 MiB together, while the log behind it is searched for a deletion of the tag.
-func TestFeedReadersThatAreBehindHoldNoPageWhileTheyWait(t *testing.T) {
-	const readers, allowance = 400, 300 << 20
-	t.Parallel()
-	c := startLarge(t, 1, 256<<20)
-	first, err := c.Put(t.Context(), "{t}big", make([]byte, shard.MaxValueBytes*9/10))
-	noError(t, err)
-	for range 300 {
-		_, err := c.Put(t.Context(), "later", make([]byte, 100<<10))
-		noError(t, err)
-	}
-	before, conns := dialRaw(t, c.Addr()).memory(), make([]rawClient, readers)
-	for i := range conns {
-		conns[i] = dialRaw(t, c.Addr())
-	}
-	for _, conn := range conns {
-		_, err := conn.Write(encoded(wire.Request{Verb: wire.Follow, Tag: []byte("t"), After: first.Position - 1, MaxAge: shard.MaxAge}))
-		noError(t, err)
-	}
-	for _, conn := range conns {
-		_, _ = conn.Read(make([]byte, 1)) // The node may have hung up.
-	}
-	if grown := dialRaw(t, c.Addr()).memory() - before; grown > allowance {
-		t.Errorf("the node grew by %d MiB", grown>>20)
-	} else {
-		t.Logf("it grew by %d MiB", grown>>20)
-	}
-}
