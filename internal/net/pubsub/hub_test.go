@@ -37,8 +37,8 @@ func (s *scriptedShard) answer(r *wire.Response) {
 
 func refusal(code wire.Code) *wire.Response { return &wire.Response{Refusal: wire.Refusal{Code: code}} }
 
-func messageAt(at shard.Position, channel string, size int) *wire.Response {
-	message := shard.Message{Channel: []byte(channel), Payload: make([]byte, size)}
+func messageAt(at shard.Position, size int) *wire.Response {
+	message := shard.Message{Channel: []byte("a"), Payload: make([]byte, size)}
 	return &wire.Response{Position: at, Entries: []shard.Entry{shard.Draft{Effects: []shard.Effect{message.Effect()}}.After(shard.Point{Position: at - 1})}}
 }
 
@@ -96,8 +96,8 @@ func TestAFeedThatLagsGivesNoEarlierMessage(t *testing.T) {
 	withSubscribers(t, func(t *testing.T, s *scriptedShard, first, second *recorder) {
 		s.head = 11
 		bad := second.add("a")
-		s.answer(messageAt(11, "a", 0))
-		if s.answer(messageAt(12, "a", 0)); bad != nil || first.Waiting() != 2 || second.Waiting() != 1 || second.observed != 12 {
+		s.answer(messageAt(11, 0))
+		if s.answer(messageAt(12, 0)); bad != nil || first.Waiting() != 2 || second.Waiting() != 1 || second.observed != 12 {
 			t.Errorf("they have %d and %d messages, up to %d: %v", first.Waiting(), second.Waiting(), second.observed, bad)
 		}
 	})
@@ -135,7 +135,7 @@ func TestAFullHubEndsItsSlowestSubscriberAndTakesNoMoreChannels(t *testing.T) {
 			t.Error("only the second channel should be refused")
 		}
 		for at := range shard.Position(3) {
-			s.answer(messageAt(11+at, "a", 300))
+			s.answer(messageAt(11+at, 300))
 			second.Take(0)
 		}
 		if first.why != errSlow || second.why != nil {
@@ -149,11 +149,11 @@ func TestAMessageCountsUntilItsBorrowerHasSentIt(t *testing.T) {
 		if bad := second.add("a"); bad != nil {
 			t.Fatal(bad)
 		}
-		s.answer(messageAt(11, "a", 500))
+		s.answer(messageAt(11, 500))
 		first.Borrow(0)
 		second.Borrow(0)
 		second.Return()
-		if s.answer(messageAt(12, "a", 500)); first.why != errSlow || second.why != nil {
+		if s.answer(messageAt(12, 500)); first.why != errSlow || second.why != nil {
 			t.Errorf("they ended with %v and %v", first.why, second.why)
 		}
 	})
