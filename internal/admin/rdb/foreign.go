@@ -27,10 +27,6 @@ func (r *reader) skipForeign(e encoding) string {
 		r.skip(timeBytes)
 		r.repeat(func() { r.skipLengths(1); r.skipStrings(2) })
 		return expiringHash
-	case redis && e == redisExpiringListpackHash:
-		r.skip(timeBytes)
-		r.skipStrings(1)
-		return expiringHash
 	case redis && e == redisArray:
 		r.skipArray()
 		return "an array"

@@ -68,9 +68,13 @@ const (
 // Summary is what a snapshot holds.
 type Summary struct {
 	Keys, FunctionLibraries int64
+	Collections             map[Database]int64 // The hashes, sets and sorted sets among the keys. Only Check counts them.
 	// StreamDatabase is the one that the commands behind the snapshot go to, until they select another.
 	StreamDatabase Database
 }
+
+// ErrOnlyABase reports the snapshot with which an append-only file begins.
+var ErrOnlyABase = errors.New("it is the base of an append-only file, and lacks every write since the last rewrite; import from its server, or run SAVE there and import that file")
 
 // Read visits the keys of a snapshot.
 func Read(snapshot *io.SectionReader, visit Visitor) (sum Summary, _ error) {
@@ -90,8 +94,11 @@ func Read(snapshot *io.SectionReader, visit Visitor) (sum Summary, _ error) {
 			sum.FunctionLibraries++
 			r.skipStrings(1)
 		case recordProperty:
-			if name, text := r.string(), r.string(); string(name) == "repl-stream-db" {
-				number, _ := strconv.ParseUint(string(text), 10, 32) // If it is none, the stream selects one.
+			switch name, text := string(r.string()), string(r.string()); {
+			case (name == "aof-base" || name == "aof-preamble") && text == "1":
+				return sum, ErrOnlyABase
+			case name == "repl-stream-db":
+				number, _ := strconv.ParseUint(text, 10, 32) // If it is none, the stream selects one.
 				sum.StreamDatabase = Database(number)
 			}
 		case recordIdleTime:
@@ -140,8 +147,14 @@ func (r *reader) end() error {
 
 // Check reads all of a snapshot, and tests its checksum if it has one.
 func Check(snapshot *io.SectionReader) (Summary, error) {
-	sum, err := Read(snapshot, func(*Key) error { return nil })
-	if err != nil {
+	collections := map[Database]int64{}
+	sum, err := Read(snapshot, func(key *Key) error {
+		if key.Members != nil {
+			collections[key.Database]++
+		}
+		return nil
+	})
+	if sum.Collections = collections; err != nil {
 		return sum, err
 	}
 	r := reader{in: bufio.NewReader(io.NewSectionReader(snapshot, 0, snapshot.Size())), left: snapshot.Size()}

@@ -95,3 +95,14 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestAHashWhoseLastDeadlineHasGoneIsAHash(t *testing.T) {
+	const header, footer = "\x19\x00\x00\x00\x00\x00\x00\x00\x00\x0f\x0f\x00\x00\x00\x03\x00", "\xff\x0c\x00checksum"
+	for deadline, want := range map[string]string{"\x00": "hash a=b", "\x07": expiringHash} {
+		var got string
+		err := ReadDump(new(Key), []byte(header+"\x81a\x02\x81b\x02"+deadline+"\x01"+footer), func(key *Key) error { got = describe(key); return nil })
+		if got != want || err != nil {
+			t.Errorf("got %q, want %q: %v", got, want, err)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/cascade-kv/cascade/internal/protocol/collection"
@@ -72,6 +73,8 @@ func (r *reader) visit(e encoding, key *Key, visit Visitor) error {
 		}
 	case e == plainString:
 		key.Value = r.string()
+	case e == redisExpiringListpackHash && r.version < firstOfValkey:
+		r.packedHashWithDeadlines(key)
 	default:
 		if key.Foreign = r.skipForeign(e); key.Foreign == "" {
 			return fmt.Errorf("%w: it has a record of type %d, at the key %.100q", errUnknown, e, key.Name)
@@ -85,6 +88,24 @@ func (r *reader) visit(e encoding, key *Key, visit Visitor) error {
 		r.members(e, func(collection.Member) {})
 	}
 	return cmp.Or(r.err, err)
+}
+
+// packedHashWithDeadlines reads a small hash in which a field has had a lifetime. Redis keeps that packing after the last one has gone.
+func (r *reader) packedHashWithDeadlines(key *Key) {
+	const wordsOfAField, noDeadline = 3, "0"
+	r.skip(timeBytes)
+	var members []collection.Member
+	for field := range slices.Chunk(r.unpack(listpack), wordsOfAField) {
+		if len(field) < wordsOfAField {
+			r.fail(ErrDamaged)
+			return
+		} else if string(field[2]) != noDeadline {
+			key.Foreign = expiringHash
+			return
+		}
+		members = append(members, collection.Member{Name: field[0], Value: field[1]})
+	}
+	key.Type, key.Members = shard.TypeHash, slices.Values(members)
 }
 
 func (r *reader) members(e encoding, take func(collection.Member)) {
