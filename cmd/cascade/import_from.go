@@ -20,7 +20,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/admin/rdb"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/textfile"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const fromHelp = `
@@ -30,7 +32,10 @@ RDB file. Every key is read back and compared. One that Cascade cannot hold is n
 on standard output, and makes the exit code 1.
 
   cascade import --from dump.rdb
-  cascade import --from redis://10.0.0.5:6379 --follow
+  cascade import --from redis://10.0.0.5:6379 --from-is-primary --follow
+
+A server cannot tell that another has taken its place. So unless it is part of a
+cluster, name its Sentinels, or vouch for it with --from-is-primary.
 
 To cut over with --follow, stop the source's writers and then interrupt the import.
 It takes the last changes, checks them and that the source is still the primary, and exits.`
@@ -39,7 +44,7 @@ It takes the last changes, checks them and that the source is still the primary,
 type redisSource struct {
 	from, ca, certificate, key string
 	sentinels                  []string
-	follow                     bool
+	follow, isPrimary          bool
 	database                   uint32
 }
 
@@ -49,6 +54,7 @@ func newRedisSource(cmd *cobra.Command) *redisSource {
 	flags.BoolVar(&s.follow, "follow", false, "go on with the server's changes until interrupted")
 	flags.Uint32Var(&s.database, "database", 0, "the `number` of the source's database (default the URL's, or 0)")
 	flags.StringArrayVar(&s.sentinels, "from-sentinel", nil, "the `URL` of a Sentinel that watches the server, once for each; or none")
+	flags.BoolVar(&s.isPrimary, "from-is-primary", false, "your word that the programs write to this source, and that no other server has taken its place")
 	flags.StringVar(&s.ca, "from-ca", "", "`file` with the authority of the server's certificate (default the system's)")
 	flags.StringVar(&s.certificate, "from-cert", "", "`file` with a certificate to show the server")
 	flags.StringVar(&s.key, "from-key", "", "`file` with that certificate's key")
@@ -67,16 +73,17 @@ func (s *redisSource) check(cmd *cobra.Command, args []string) error {
 		return errors.New("--from takes no file of JSON Lines, and no --from-line")
 	case s.follow && !s.live():
 		return errors.New("--follow needs --from with a server's URL")
-	case len(s.sentinels) > 0 && !s.live():
-		return errors.New("--from-sentinel needs --from with a server's URL")
+	case (len(s.sentinels) > 0 || s.isPrimary) && !s.live():
+		return errors.New("--from-sentinel and --from-is-primary need --from with a server's URL")
 	case s.ca+s.certificate != "" && !strings.HasPrefix(s.from, "rediss://"):
 		return errors.New("--from-ca and --from-cert need a URL that starts with rediss")
 	}
 	return nil
 }
 
-func (s *redisSource) copy(cmd *cobra.Command, target *clusterFlag, cluster *backup.Cluster) (string, error) {
-	ctx := cmd.Context()
+// options say how the keys reach the cluster.
+func (s *redisSource) options(cmd *cobra.Command, target *clusterFlag, cluster *backup.Cluster) (migrate.Options, error) {
+	ctx, router := cmd.Context(), cluster.Router()
 	awaitStrays := sync.OnceValue(func() error { return cluster.AwaitStrays(context.WithoutCancel(ctx)) })
 	go awaitStrays() //nolint:errcheck // The first commit gets the error.
 	o := migrate.Options{
@@ -88,8 +95,29 @@ func (s *redisSource) copy(cmd *cobra.Command, target *clusterFlag, cluster *bac
 			return cluster.Commit(ctx, ops)
 		},
 		Dial: func(ctx context.Context) (*cascade.Client, error) {
-			return cascade.Dial(ctx, target.seeds(), cascade.Options{Credentials: target.credentials, Timeout: route.MaxWriteTimeout})
+			seeds := target.seeds()
+			for _, node := range router.Layout().Nodes { // Those of the command line may have gone by now.
+				if !router.UsesGateways() {
+					seeds += "," + node.Addr
+				}
+			}
+			return cascade.Dial(ctx, seeds, cascade.Options{Credentials: target.credentials, Timeout: route.MaxWriteTimeout})
 		},
+		Now: func() shard.WallTime { return cmp.Or(router.TimeOfDay(0), clock.Wall()) },
+	}
+	if level, result := router.Level(ctx, route.Plan{}); result.Err != nil {
+		return o, result.Err
+	} else if level < shard.Level3 {
+		o.NoCollections = wire.ErrNoCollections
+	}
+	return o, nil
+}
+
+func (s *redisSource) copy(cmd *cobra.Command, target *clusterFlag, cluster *backup.Cluster) (string, error) {
+	ctx := cmd.Context()
+	o, err := s.options(cmd, target, cluster)
+	if err != nil {
+		return "", err
 	}
 	if !s.live() {
 		return describeMigration(migrate.FromFile(ctx, s.from, o))
@@ -107,17 +135,17 @@ func (s *redisSource) copy(cmd *cobra.Command, target *clusterFlag, cluster *bac
 	if err := s.loadCertificates(server.TLS); err != nil {
 		return "", err
 	}
-	sentinels, err := s.parseSentinels()
+	said, err := s.assurance()
 	if err != nil {
 		return "", fmt.Errorf("--from-sentinel: %w", err)
 	}
-	return describeMigration(migrate.FromServer(ctx, server, sentinels, s.follow, o))
+	return describeMigration(migrate.FromServer(ctx, server, said, s.follow, o))
 }
 
-func (s *redisSource) parseSentinels() (migrate.Sentinels, error) {
-	sentinels := migrate.Sentinels{Known: len(s.sentinels) > 0}
-	if slices.Equal(s.sentinels, []string{"none"}) {
-		return sentinels, nil
+func (s *redisSource) assurance() (migrate.Assurance, error) {
+	said := migrate.Assurance{NoSentinels: slices.Equal(s.sentinels, []string{"none"}), IsPrimary: s.isPrimary}
+	if said.NoSentinels {
+		return said, nil
 	}
 	for _, url := range s.sentinels {
 		server, _, err := migrate.ParseURL(url)
@@ -125,11 +153,11 @@ func (s *redisSource) parseSentinels() (migrate.Sentinels, error) {
 			err = s.loadCertificates(server.TLS)
 		}
 		if err != nil {
-			return sentinels, err
+			return said, err
 		}
-		sentinels.Servers = append(sentinels.Servers, server)
+		said.Sentinels = append(said.Sentinels, server)
 	}
-	return sentinels, nil
+	return said, nil
 }
 
 func (s *redisSource) loadCertificates(config *tls.Config) error {

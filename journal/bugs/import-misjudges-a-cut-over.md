@@ -16,6 +16,6 @@ A failure now also says how many keys were left out.
 
 An ordinary cut-over ended well, as did one under `CLIENT PAUSE WRITE` and one just after a replica's restart. A `SENTINEL FAILOVER` at the moment of the interrupt was noticed.
 
-**What remains.** A replica that was promoted by hand before the import goes unnoticed if no named Sentinel can reach it. The manual says so.
+**What this left.** A promotion from before the import went unnoticed if no named Sentinel could reach that replica. That is [a bug of its own](import-copies-replaced-primary.md), and is fixed too.
 
 **Tests.** `TestAnImportFailsIfAReplicaWasPromotedBeforeIt`, `TestOneSentinelsFailoverOutweighsTheOthers`, `TestACutOverFailsWhileTheSourceIsWritten` and `TestAReplicaThatJoinsByTwoChannelsCountsOnce`.

@@ -38,6 +38,9 @@ func New(router *route.Router, progress io.Writer) *Cluster {
 	return c
 }
 
+// Router returns the router that New took.
+func (c *Cluster) Router() *route.Router { return c.router }
+
 // Shards returns the cluster's number of them.
 func (c *Cluster) Shards() int { return c.shards }
 

@@ -54,7 +54,11 @@ func expect(key *rdb.Key) expectation {
 
 // compare reads back the keys that a source names, and returns those that differ.
 func (j *job) compare(ctx context.Context, source func(check func(expectation) error) error) (differing []string, _ error) {
-	client, err := j.Dial(ctx) // A new client's reads show all that was written before (R3).
+	var client *cascade.Client // A new client's reads show all that was written before (R3).
+	err := outlast(ctx, func() (err error) {
+		client, err = j.Dial(ctx)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +69,7 @@ func (j *job) compare(ctx context.Context, source func(check func(expectation) e
 	for range checksInFlight {
 		readers.Go(func() error {
 			for e := range expected {
-				if met, err := e.metBy(ctx, client); err != nil {
+				if met, err := e.metBy(ctx, client, j.Now); err != nil {
 					return fmt.Errorf("cannot read %q back from Cascade: %w", e.key, err)
 				} else if !met {
 					mu.Lock()
@@ -76,6 +80,14 @@ func (j *job) compare(ctx context.Context, source func(check func(expectation) e
 			return nil
 		})
 	}
+	readers.Go(func() error {
+		var shards errgroup.Group
+		shards.SetLimit(checksInFlight)
+		for _, id := range j.generations.written() {
+			shards.Go(func() error { return j.checkGeneration(ctx, client, id) })
+		}
+		return shards.Wait()
+	})
 	readers.Go(func() error {
 		defer close(expected)
 		return source(func(e expectation) error {
@@ -90,7 +102,7 @@ func (j *job) compare(ctx context.Context, source func(check func(expectation) e
 	return differing, err
 }
 
-func (e expectation) metBy(ctx context.Context, client *cascade.Client) (bool, error) {
+func (e expectation) metBy(ctx context.Context, client *cascade.Client, now func() shard.WallTime) (bool, error) {
 	got, err := e.readFrom(ctx, client)
 	for until := clock.Now().Add(silenceLimit); errors.Is(err, cascade.ErrOverloaded) && clock.Now() < until && clock.Sleep(ctx, redialPause) == nil; {
 		got, err = e.readFrom(ctx, client)
@@ -99,10 +111,11 @@ func (e expectation) metBy(ctx context.Context, client *cascade.Client) (bool, e
 	switch {
 	case errors.Is(err, cascade.ErrWrongType):
 		return false, nil
-	case e.expiresAt != 0 && e.expiresAt <= clock.Wall()+slack, e.members == 0 && got.expiresAt != 0 && got.expiresAt <= clock.Wall()+slack:
+	case got.digest == e.digest && max(got.expiresAt-e.expiresAt, e.expiresAt-got.expiresAt) <= slack:
 		return true, err
 	}
-	return got.digest == e.digest && max(got.expiresAt-e.expiresAt, e.expiresAt-got.expiresAt) <= slack, err
+	due := func(at shard.WallTime) bool { return at != 0 && at <= now()+slack }
+	return due(e.expiresAt) || e.members == 0 && due(got.expiresAt), err
 }
 
 func (e expectation) readFrom(ctx context.Context, client *cascade.Client) (got expectation, _ error) {

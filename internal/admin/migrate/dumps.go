@@ -3,6 +3,7 @@ package migrate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -39,33 +40,31 @@ func isForeign(kind value) bool {
 // eachDump fetches keys. It asks for their types first, so that a busy list is not sent again and again.
 func (f *follower) eachDump(ctx context.Context, keys []string, take func(*dump) error) error {
 	for keys := range slices.Chunk(keys, dumpsAtOnce) {
-		var questions, transactions [][]string
-		for _, key := range keys {
-			questions = append(questions, []string{"TYPE", key})
+		dumps, questions := make([]dump, len(keys)), make([][]string, len(keys))
+		for i, key := range keys {
+			dumps[i].Key, questions[i] = rdb.Key{Database: f.Database, Name: []byte(key)}, []string{"TYPE", key}
 		}
 		kinds, err := f.askDatabase(ctx, questions)
 		if err != nil {
 			return err
 		}
-		for i, key := range keys {
-			if !isForeign(kinds[i]) {
-				transactions = append(transactions, dumpTransaction(key)[:]...)
+		var wanted []*dump
+		for i, kind := range kinds {
+			if isForeign(kind) {
+				dumps[i].Foreign = "a " + string(kind.text)
+			} else {
+				wanted = append(wanted, &dumps[i])
 			}
 		}
-		replies, err := f.askDatabase(ctx, transactions)
-		for i := 0; i < len(keys) && err == nil; i++ {
-			d := &dump{Key: rdb.Key{Database: f.Database, Name: []byte(keys[i])}}
-			if isForeign(kinds[i]) {
-				d.Foreign = "a " + string(kinds[i].text)
-			} else {
-				if err := d.fill(replies[dumpCommands-1]); err != nil {
-					return err
-				}
-				if replies = replies[dumpCommands:]; d.at < f.at {
-					return errWentBack
-				}
-			}
-			err = take(d)
+		err = f.fetchInTransactions(ctx, wanted)
+		if refusedWith(err, "OOM ") || refusedWith(err, "EXECABORT ") { // Before Redis 8, a full server queues no command at all.
+			err = f.fetchBetweenWrites(ctx, wanted)
+		}
+		if err == nil && slices.ContainsFunc(wanted, func(d *dump) bool { return d.at < f.at }) {
+			return errWentBack
+		}
+		for i := 0; i < len(dumps) && err == nil; i++ {
+			err = take(&dumps[i])
 		}
 		if err != nil {
 			return err
@@ -74,20 +73,60 @@ func (f *follower) eachDump(ctx context.Context, keys []string, take func(*dump)
 	return nil
 }
 
-const dumpCommands = 6
-
-// dumpTransaction has one key, since a cluster allows only one slot. Its reply is for fill.
-func dumpTransaction(key string) *[dumpCommands][]string {
-	return &[...][]string{{"MULTI"}, {"TIME"}, {"PTTL", key}, {"DUMP", key}, {"ROLE"}, {"EXEC"}}
+// questions are the commands whose replies fill takes.
+func (d *dump) questions() [][]string {
+	return [][]string{{"TIME"}, {"PTTL", string(d.Name)}, {"DUMP", string(d.Name)}, {"ROLE"}}
 }
 
 func (d *dump) fill(replies value) (err error) {
 	now, lifetime := replies.at(0), replies.at(1).number()
-	if d.payload = replies.at(2).text; lifetime >= 0 {
+	if d.payload, d.ExpiresAt = replies.at(2).text, 0; lifetime >= 0 {
 		d.ExpiresAt = timeIn(now) + shard.WallTime(lifetime)
 	}
 	d.at, err = offsetIn(replies.at(3))
 	return err
+}
+
+// askAbout sends each key's questions between other commands, and returns the replies for each key.
+func (f *follower) askAbout(ctx context.Context, dumps []*dump, before, after [][]string) ([][]value, error) {
+	if len(dumps) == 0 {
+		return nil, nil
+	}
+	var commands [][]string
+	for _, d := range dumps {
+		commands = append(commands, slices.Concat(before, d.questions(), after)...)
+	}
+	replies, err := f.askDatabase(ctx, commands)
+	return slices.Collect(slices.Chunk(replies, len(replies)/len(dumps))), err
+}
+
+// fetchInTransactions makes one for each key, since a cluster allows only one slot in it.
+func (f *follower) fetchInTransactions(ctx context.Context, dumps []*dump) error {
+	replies, err := f.askAbout(ctx, dumps, [][]string{{"MULTI"}}, [][]string{{"EXEC"}})
+	for i := 0; i < len(dumps) && err == nil; i++ {
+		err = dumps[i].fill(replies[i][len(replies[i])-1])
+	}
+	return err
+}
+
+var errNeverAtRest = errors.New("it is too full for a transaction, and too busy to be read without one; raise its maxmemory")
+
+// fetchBetweenWrites asks for each key until the source's offset has stood still over its replies.
+func (f *follower) fetchBetweenWrites(ctx context.Context, dumps []*dump) error {
+	return outlast(ctx, func() error {
+		replies, err := f.askAbout(ctx, dumps, [][]string{{"ROLE"}}, nil)
+		var torn []*dump
+		for i := 0; i < len(dumps) && err == nil; i++ {
+			before, notPrimary := offsetIn(replies[i][0])
+			if err = cmp.Or(notPrimary, dumps[i].fill(value{items: replies[i][1:]})); dumps[i].at != before {
+				torn = append(torn, dumps[i])
+			}
+		}
+		if err == nil && len(torn) > 0 {
+			dumps, err = torn, errNeverAtRest
+		}
+		return err
+	})
 }
 
 // timeIn reads a reply to TIME.
@@ -105,8 +144,10 @@ func (f *follower) copyAgain(ctx context.Context, keys map[string]struct{}) erro
 	maps.DeleteFunc(f.copiedAt, func(_ string, at offset) bool { return at <= f.at })
 	l := loader{round: f.newRound(), stored: f.stored}
 	err := f.eachDump(ctx, slices.Collect(maps.Keys(keys)), func(d *dump) error {
-		f.stored.remove(d.Name)
-		if f.copiedAt[string(d.Name)] = d.at; misnamed(d.Name) == "" {
+		f.copiedAt[string(d.Name)] = d.at
+		stored := f.stored.has(d.Name)
+		if f.recent.add(d.Name, stored || d.payload != nil); stored {
+			f.stored.remove(d.Name)
 			l.add(deletion(d.Name))
 		}
 		return d.visit(func(key *rdb.Key) error { return l.store(ctx, key) })

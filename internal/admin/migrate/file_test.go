@@ -2,6 +2,7 @@ package migrate_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -20,6 +21,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 const sample = "../rdb/testdata/valkey-9.1.rdb"
@@ -87,6 +89,10 @@ func TestImportOfAFile(t *testing.T) {
 	data[len(data)-10]++
 	must(t, os.WriteFile(damaged, data, 0o600))
 	cluster.startImport(t, "--from", damaged).expect(1, "checksum is wrong")
+	base := filepath.Join(t.TempDir(), "appendonly.aof.2.base.rdb")
+	data[len(data)-10]--
+	must(t, os.WriteFile(base, data, 0o600))
+	cluster.startImport(t, "--from", base).expect(1, "base of an append-only file")
 	cluster.startImport(t, "--from", sample, "--follow").expect(1, "--follow needs")
 	if n, err := cluster.redis.DBSize(ctx).Result(); n != 0 || err != nil {
 		t.Errorf("refused imports left %d keys: %v", n, err)
@@ -102,14 +108,15 @@ func TestImportOfAFile(t *testing.T) {
 		t.Errorf("a hash expires at %v", got)
 	}
 
-	t.Run("the check finds what is lost", func(t *testing.T) {
+	// Only the cluster's clock says whether a key may have expired.
+	for now, expired := range map[shard.WallTime]bool{clock.Wall(): false, 4102444900000: true} {
 		router, err := route.Dial(ctx, cluster.Addrs(), route.Options{})
 		must(t, err)
 		defer router.Close()
 		var named strings.Builder
 		writer := backup.New(router, io.Discard)
 		_, err = migrate.FromFile(ctx, sample, migrate.Options{
-			Shards: writer.Shards(), Progress: io.Discard, Keys: &named,
+			Shards: writer.Shards(), Progress: io.Discard, Keys: &named, Now: func() shard.WallTime { return now },
 			Dial: func(ctx context.Context) (*cascade.Client, error) {
 				return cascade.Dial(ctx, cluster.Addr(), cascade.Options{})
 			},
@@ -122,10 +129,22 @@ func TestImportOfAFile(t *testing.T) {
 				return writer.Commit(ctx, ops)
 			},
 		})
-		for _, key := range []string{"string:expiring", "hash:packed", "zset:plain", "string:8"} {
-			if err == nil || !strings.Contains(named.String(), `differs "`+key) {
-				t.Errorf("%s passed: %v\n%s", key, err, &named)
+		for key, differs := range map[string]bool{"string:expiring": !expired, "hash:packed": !expired, "zset:plain": true, "string:8": true} {
+			if err == nil || strings.Contains(named.String(), `differs "`+key) != differs {
+				t.Errorf("at %d the check misjudged %s: %v\n%s", now, key, err, &named)
 			}
 		}
-	})
+	}
+}
+
+func TestAClusterWithoutCollectionsIsRefusedBeforeTheFirstWrite(t *testing.T) {
+	o := migrate.Options{
+		Shards: 1, Progress: io.Discard, Keys: io.Discard, NoCollections: errors.New("no collections yet"),
+		Commit: func(context.Context, []shard.Op) (shard.Outcome, shard.Position, error) {
+			return shard.Outcome{}, 0, errors.New("it wrote")
+		},
+	}
+	if _, err := migrate.FromFile(t.Context(), sample, o); !errors.Is(err, o.NoCollections) {
+		t.Error(err)
+	}
 }

@@ -6,14 +6,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/admin/rdb"
-	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
@@ -21,7 +18,8 @@ import (
 type follower struct {
 	*job
 	slots     slotMap
-	witnesses *witnesses // Or nil.
+	owned     slotSet
+	witnesses *witnesses
 	source    caller
 	replica   replica
 	commands  chan value
@@ -32,15 +30,14 @@ type follower struct {
 	copiedAt map[string]offset // Of the keys that are ahead of the stream.
 	stored   keySet            // The keys whose values in Cascade came from the source.
 	recent   recentKeys
-
-	writtenAt    offset         // The end of the last change that cannot have been an expiry.
-	deletedUntil shard.WallTime // The latest deadline of a deleted key. The last check starts it anew.
+	late     lateChanges // Since the last check began.
 }
 
 func (j *job) newFollower(p primary) *follower {
 	const parsedAhead = 64
 	return &follower{
-		job: j, slots: p.slots, witnesses: p.witnesses, source: caller{Server: p.Server}, replica: replica{Server: p.Server},
+		job: j, slots: p.slots, owned: p.slots.owned(), witnesses: p.witnesses,
+		source: caller{Server: p.Server}, replica: replica{Server: p.Server, guard: guard{source: caller{Server: p.Server}}},
 		commands: make(chan value, parsedAhead), copiedAt: map[string]offset{}, stored: keySet{},
 	}
 }
@@ -69,7 +66,7 @@ func (f *follower) run(ctx context.Context, stop <-chan struct{}) error {
 	}
 	defer helpers.Wait()
 	defer fail(nil)
-	if f.selected, err = f.copySnapshot(ctx, io.NewSectionReader(files[0], 0, size), f.stored); err == nil {
+	if f.selected, err = f.copySnapshot(ctx, io.NewSectionReader(files[0], 0, size), f.owned, f.stored); err == nil {
 		err = cmp.Or(files[0].Truncate(0), f.follow(ctx, stop))
 	}
 	if err != nil {
@@ -102,7 +99,7 @@ func (f *follower) watch(ctx context.Context) (err error) {
 			return err
 		}
 		if f.lag.note(at); looks%(reportEvery/lookEvery) == 0 {
-			if err = source.checkSlots(ctx, f.slots); err == nil && f.witnesses != nil {
+			if err = source.checkSlots(ctx, f.slots); err == nil {
 				_, err = f.witnesses.look(ctx, &source)
 			}
 		}
@@ -170,84 +167,4 @@ func (f *follower) catchUp(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-// conclude catches up, checks the copy, and makes sure that no other server has taken the source's writers.
-func (f *follower) conclude(ctx context.Context) error {
-	began := time.Now()
-	if err := f.catchUp(ctx); err != nil {
-		return err
-	}
-	end := look{f.at, began}
-	f.deletedUntil = 0
-	err := f.checkRecent(ctx)
-	if err == nil && f.witnesses != nil {
-		unconfirmed := f.witnesses.confirm(ctx, &f.source, end)
-		err = cmp.Or(f.catchUp(ctx), unconfirmed) // A writer that was not stopped may have gone on meanwhile.
-	}
-	if f.changedLate.Add(int64(len(f.recent.newer))); f.cutsOver {
-		return errors.Join(err, f.checkUnwritten(ctx, end.at))
-	}
-	return err
-}
-
-// checkUnwritten fails if a change during the last check cannot have been an expiry. The source sends
-// those as deletions, so a deletion is a writer's if the source's own clock has yet to reach the key's deadline.
-func (f *follower) checkUnwritten(ctx context.Context, since offset) error {
-	if f.writtenAt > since || f.deletedUntil == never {
-		return errStillWritten
-	} else if f.deletedUntil == 0 {
-		return nil
-	}
-	now, err := f.source.do(ctx, "TIME")
-	if err == nil && f.deletedUntil > timeIn(now)+shard.WallTime(expirySlack.Milliseconds()) {
-		return errStillWritten
-	}
-	return err
-}
-
-var errStillWritten = errors.New("do not cut over: it was still being written during the last check, and its later writes are not copied; " +
-	"import again into an empty cluster, and stop all its writers before the interrupt")
-
-// checkRecent compares the keys that changed last. One that the source changes again meanwhile cannot be judged.
-func (f *follower) checkRecent(ctx context.Context) error {
-	keys := slices.DeleteFunc(f.recent.all(), func(key string) bool { return f.omissions.has(f.Database, []byte(key)) })
-	differing, err := f.compare(ctx, func(check func(expectation) error) error {
-		return f.eachDump(ctx, keys, func(d *dump) error {
-			if d.payload == nil {
-				return check(expectation{key: string(d.Name)})
-			}
-			return d.visit(func(key *rdb.Key) error { return check(expect(key)) })
-		})
-	})
-	if f.recent = (recentKeys{unbounded: true}); err == nil {
-		err = f.catchUp(ctx)
-	}
-	if err = cmp.Or(err, f.source.checkSlots(ctx, f.slots)); err != nil {
-		return err
-	}
-	return f.complain(slices.DeleteFunc(differing, func(key string) bool { return f.recent.newer[key] }))
-}
-
-// keptRecent is how many of the keys that changed last are compared at the end, at least. All of them would make a cut-over long.
-const keptRecent = 10_000
-
-type recentKeys struct {
-	newer, older map[string]bool
-	unbounded    bool
-}
-
-func (r *recentKeys) add(key []byte) {
-	if r.newer == nil || len(r.newer) == keptRecent && !r.unbounded {
-		r.newer, r.older = map[string]bool{}, r.newer
-	}
-	if !r.newer[string(key)] {
-		r.newer[string(key)] = true
-	}
-}
-
-func (r *recentKeys) all() []string {
-	keys := slices.AppendSeq(slices.Collect(maps.Keys(r.newer)), maps.Keys(r.older))
-	slices.Sort(keys)
-	return slices.Compact(keys)
 }

@@ -29,6 +29,8 @@ import (
 
 var program = flag.String("server", "valkey-server", "the Redis or Valkey to import from")
 
+const isPrimary = "--from-is-primary"
+
 func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
@@ -46,6 +48,7 @@ func freePort(t testing.TB) string {
 type source struct {
 	*redis.Client
 	port, url string
+	process   *os.Process
 }
 
 func startSource(t testing.TB, settings ...string) source {
@@ -64,7 +67,7 @@ func startServer(t testing.TB, port string, args ...string) source {
 	})
 	client := redis.NewClient(&redis.Options{Addr: "127.0.0.1:" + port, ReadTimeout: time.Minute})
 	t.Cleanup(func() { _ = client.Close() })
-	return source{client, port, "redis://127.0.0.1:" + port}
+	return source{client, port, "redis://127.0.0.1:" + port, cmd.Process}
 }
 
 // run sends commands together. Some are meant to fail.
@@ -185,19 +188,21 @@ func selfSigned(t *testing.T) string {
 }
 
 func TestFollowingAServerWithTLSAndAPassword(t *testing.T) {
+	t.Parallel()
 	cluster, ctx, identity, tlsPort := startTarget(t), t.Context(), selfSigned(t), freePort(t)
 	from := startSource(t, "--tls-port", tlsPort, "--tls-cert-file", identity, "--tls-key-file", identity, "--tls-ca-cert-file", identity)
 	run(ctx, from, "ACL SETUSER mover on >secret ~* +psync +replconf +role +info +select +command +type +dump +pttl +time +multi +exec")
 	from.repeat(t, 20_000, `"ZADD", "large", i / 7, i`)
 	from.repeat(t, 3, `"HSET", "wide", i, string.rep("x", 2^20)`)
 	stop := churn(t, from)
-	mover := cluster.startImport(t, "--follow", "--from", "rediss://mover:secret@127.0.0.1:"+tlsPort, "--from-ca", identity, "--from-cert", identity, "--from-key", identity)
+	mover := cluster.startImport(t, "--follow", isPrimary, "--from", "rediss://mover:secret@127.0.0.1:"+tlsPort, "--from-ca", identity, "--from-cert", identity, "--from-key", identity)
 	mover.awaitReports(1)
 	run(ctx, from, "CLIENT KILL USER mover")
 	mover.awaitReports(1)
 
 	// These expire in Cascade before it hears that they live on.
-	run(ctx, from, "HSET revived a 1", "PEXPIRE revived 2000", "SET counted 5 PX 2000", "WAIT 1 30000")
+	run(ctx, from, "HSET revived a 1", "PEXPIRE revived 2000", "SET counted 5 PX 2000", "SET copied 1")
+	eventually(t, "they are copied", func() bool { return cluster.redis.Exists(ctx, "copied").Val() == 1 })
 	must(t, mover.Process.Signal(syscall.SIGSTOP))
 	run(ctx, from, "HSET revived b 2", "PERSIST revived", "INCR counted", "EXPIRE counted 900")
 	eventually(t, "they have expired", func() bool { return cluster.redis.Exists(ctx, "revived", "counted").Val() == 0 })
@@ -213,10 +218,11 @@ func TestFollowingAServerWithTLSAndAPassword(t *testing.T) {
 }
 
 func TestFollowingNamesWhatItLeavesOut(t *testing.T) {
+	t.Parallel()
 	cluster, ctx, from := startTarget(t), t.Context(), startSource(t, "--repl-diskless-sync", "no")
 	run(ctx, from, "SET grows 1", "SADD set a", "SET leaves 1", "SETRANGE huge 2000000 x")
 	run(ctx, cluster.redis, "SET counter 41", "HSET profile earlier 1")
-	mover := cluster.startImport(t, "--follow", "--from", from.url)
+	mover := cluster.startImport(t, "--follow", isPrimary, "--from", from.url)
 	mover.awaitReports(1)
 	long := strings.Repeat("x", 1025)
 	run(ctx, from, "SETRANGE grows 2000000 x", "SADD set "+long, "SET "+long+" 1", "RPUSH list a", "MOVE leaves 2", "SELECT 1", "SET elsewhere 1", "SET comes 1", "MOVE comes 0", "SELECT 0")
@@ -225,30 +231,52 @@ func TestFollowingNamesWhatItLeavesOut(t *testing.T) {
 	mover.expect(1, "keys were left out", `"huge": its value has 2000001 bytes`, `"grows": its value`, `"set": a member's name`, `x": its name`, `"list": it is a list`, `"leaves": it is in database 2`, `"elsewhere": it is in database 1`)
 	wantSame(t, contents(t, cluster.redis), map[string]content{"comes": {value: "string1"}, "counter": {value: "string1"}, "profile": {value: "hashmap[a:1]"}})
 
-	mover = cluster.startImport(t, "--follow", "--from", from.url+"/2")
+	mover = cluster.startImport(t, "--follow", isPrimary, "--from", from.url+"/2")
 	mover.awaitReports(1)
 	run(ctx, from, "FLUSHALL")
 	mover.expect(1, "it ran FLUSHALL")
 	must(t, cluster.redis.Get(ctx, "leaves").Err())
 }
 
-func TestFollowingACluster(t *testing.T) {
-	cluster, ctx := startTarget(t), t.Context()
-	var nodes []source
-	for i := range 2 {
+// startSourceCluster returns two primaries, and then replicas of the first.
+func startSourceCluster(t *testing.T, replicas int) (nodes []source) {
+	ctx := t.Context()
+	for i := range 2 + replicas {
 		bus := freePort(t)
 		node := startSource(t, "--cluster-enabled", "yes", "--cluster-port", bus)
-		run(ctx, node, fmt.Sprint("CLUSTER SET-CONFIG-EPOCH ", i+1), fmt.Sprint("CLUSTER ADDSLOTSRANGE ", i*8192, i*8192+8191))
-		if nodes = append(nodes, node); i > 0 {
-			run(ctx, nodes[0], "CLUSTER MEET 127.0.0.1 "+node.port+" "+bus)
+		if i < 2 {
+			run(ctx, node, fmt.Sprint("CLUSTER SET-CONFIG-EPOCH ", i+1), fmt.Sprint("CLUSTER ADDSLOTSRANGE ", i*8192, i*8192+8191))
 		}
+		for _, other := range nodes {
+			run(ctx, other, "CLUSTER MEET 127.0.0.1 "+node.port+" "+bus)
+		}
+		nodes = append(nodes, node)
 	}
 	for _, node := range nodes {
 		eventually(t, "the source's cluster is up", func() bool { return strings.Contains(node.ClusterInfo(ctx).Val(), "cluster_state:ok") })
 	}
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{nodes[0].Options().Addr}, ReadTimeout: time.Minute})
-	defer client.Close()
-	stop := churn(t, client)
+	for _, node := range nodes[2:] {
+		must(t, node.ClusterReplicate(ctx, nodes[0].ClusterMyID(ctx).Val()).Err())
+		node.awaitInfo(t, "master_link_status:up")
+	}
+	for _, node := range nodes {
+		eventually(t, "all know the replicas", func() bool {
+			return strings.Count(node.ClusterNodes(ctx).Val(), "slave "+nodes[0].ClusterMyID(ctx).Val()) == replicas
+		})
+	}
+	return nodes
+}
+
+func clusterClient(t *testing.T, node source) *redis.ClusterClient {
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{node.Options().Addr}, ReadTimeout: time.Minute})
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+func TestFollowingACluster(t *testing.T) {
+	t.Parallel()
+	cluster, ctx, nodes := startTarget(t), t.Context(), startSourceCluster(t, 0)
+	stop := churn(t, clusterClient(t, nodes[0]))
 	mover := cluster.startImport(t, "--follow", "--from", nodes[0].url)
 	mover.awaitReports(2)
 	stop()
@@ -276,7 +304,7 @@ func BenchmarkImport(b *testing.B) {
 			cluster, from, replica := startTarget(b), startSource(b), startSource(b)
 			from.repeat(b, c.n, c.call)
 			for b.Loop() {
-				cluster.startImport(b, "--from", from.url).expect(0)
+				cluster.startImport(b, isPrimary, "--from", from.url).expect(0)
 			}
 			began := time.Now()
 			run(b.Context(), replica, "REPLICAOF 127.0.0.1 "+from.port)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -16,7 +17,6 @@ import (
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/admin/rdb"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // Options say where the keys go.
@@ -25,6 +25,9 @@ type Options struct {
 	// Commit writes ops that share a shard, once. If they fail as a whole, the error is a *wire.Refusal.
 	Commit func(context.Context, []shard.Op) (shard.Outcome, shard.Position, error)
 	Dial   func(context.Context) (*cascade.Client, error)
+	Now    func() shard.WallTime // By the cluster's clock, which decides what has expired.
+	// NoCollections says why the cluster cannot hold any yet, or is nil.
+	NoCollections error
 
 	Database rdb.Database // The one to copy.
 	Progress io.Writer    // Gets a line a second.
@@ -44,8 +47,11 @@ type Result struct {
 // job is what all of an import's sources share.
 type job struct {
 	Options
-	omissions omissions
-	cutsOver  bool // The sources' writers must have stopped by the end.
+	omissions   omissions
+	generations generations
+	cutsOver    bool // The sources' writers must have stopped by the end.
+
+	tested, compared *meeting // After the snapshots' checksums, and within the last check.
 
 	loading                                  atomic.Int64 // Sources that have yet to finish their snapshot.
 	found, read, checked, expired, libraries atomic.Int64
@@ -54,6 +60,8 @@ type job struct {
 
 func newJob(o Options, sources int) *job {
 	j := &job{Options: o, omissions: omissions{out: o.Keys, named: map[xxh3.Uint128]struct{}{}}}
+	j.generations.of = map[shard.ID]shard.Generation{}
+	j.tested, j.compared = newMeeting(sources), newMeeting(sources)
 	j.loading.Store(int64(sources))
 	return j
 }
@@ -68,10 +76,13 @@ func (j *job) result() Result {
 // FromFile imports an RDB file. It writes nothing if that is damaged.
 func FromFile(ctx context.Context, path string, o Options) (Result, error) {
 	info, err := os.Stat(path)
-	if err != nil {
+	switch {
+	case err != nil:
 		return Result{}, err
-	} else if !info.Mode().IsRegular() {
+	case !info.Mode().IsRegular():
 		return Result{}, fmt.Errorf("%s is not a plain file, and an RDB file must be read more than once", path)
+	case strings.HasSuffix(path, ".base.rdb"): // A Valkey replica takes its primary's snapshot for a base, and does not mark it as one.
+		return Result{}, fmt.Errorf("%s: %w", path, rdb.ErrOnlyABase)
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -80,7 +91,7 @@ func FromFile(ctx context.Context, path string, o Options) (Result, error) {
 	defer file.Close()
 	j := newJob(o, 1)
 	defer j.report(nil)()
-	if _, err = j.copySnapshot(ctx, io.NewSectionReader(file, 0, info.Size()), nil); err != nil {
+	if _, err = j.copySnapshot(ctx, io.NewSectionReader(file, 0, info.Size()), nil, nil); err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
 	return j.result(), err
@@ -88,13 +99,18 @@ func FromFile(ctx context.Context, path string, o Options) (Result, error) {
 
 // FromServer imports a live server, or all of its cluster. With follow it goes on with the changes. The end of ctx
 // then asks for an orderly end, which takes all that the source had run by that time, unless a snapshot is still being copied.
-func FromServer(ctx context.Context, server Server, sentinels Sentinels, follow bool, o Options) (Result, error) {
-	primaries, err := server.findPrimaries(ctx)
-	if err == nil && len(primaries) == 1 {
-		primaries[0].witnesses, err = primaries[0].findWitnesses(ctx, sentinels)
+func FromServer(ctx context.Context, server Server, said Assurance, follow bool, o Options) (Result, error) {
+	if follow && o.NoCollections != nil {
+		return Result{}, fmt.Errorf("the source may store a collection while it is followed: %w", o.NoCollections)
 	}
+	primaries, err := server.findPrimaries(ctx)
 	if err != nil {
 		return Result{}, fmt.Errorf("%s: %w", server.Addr, err)
+	}
+	for i, p := range primaries {
+		if primaries[i].witnesses, err = p.findWitnesses(ctx, said, len(primaries) > 1); err != nil {
+			return Result{}, fmt.Errorf("%s: %w", p.Addr, err)
+		}
 	}
 	j, stop := newJob(o, len(primaries)), make(chan struct{})
 	working, abort := context.WithCancel(context.WithoutCancel(ctx))
@@ -125,9 +141,21 @@ func FromServer(ctx context.Context, server Server, sentinels Sentinels, follow 
 	return j.result(), err
 }
 
-// copySnapshot tests a snapshot, stores its keys, and reads them all back. It returns the database in which a stream behind it begins.
-func (j *job) copySnapshot(ctx context.Context, snapshot *io.SectionReader, stored keySet) (rdb.Database, error) {
+// test fails if a snapshot is damaged, or has keys that the cluster would refuse midway.
+func (j *job) test(ctx context.Context, snapshot *io.SectionReader) (rdb.Summary, error) {
 	summary, err := rdb.Check(snapshot)
+	switch {
+	case err != nil || j.NoCollections == nil:
+		return summary, err
+	case summary.Collections[j.Database] > 0:
+		return summary, j.NoCollections
+	}
+	return summary, j.tested.meet(ctx)
+}
+
+// copySnapshot tests a snapshot, stores its keys, and reads them all back. It returns the database in which a stream behind it begins.
+func (j *job) copySnapshot(ctx context.Context, snapshot *io.SectionReader, owned slotSet, stored keySet) (rdb.Database, error) {
+	summary, err := j.test(ctx, snapshot)
 	if err != nil {
 		return 0, err
 	}
@@ -135,18 +163,21 @@ func (j *job) copySnapshot(ctx context.Context, snapshot *io.SectionReader, stor
 	j.libraries.Store(summary.FunctionLibraries) // A cluster's nodes have the same ones.
 	l := loader{round: j.newRound(), stored: stored}
 	_, err = rdb.Read(snapshot, func(key *rdb.Key) error {
-		j.read.Add(1)
+		if j.read.Add(1); !owned.has(key.Name) {
+			return j.omissions.addStray(key.Database, key.Name)
+		}
 		return l.store(ctx, key)
 	})
 	if err = cmp.Or(err, l.finish(ctx)); err != nil {
 		return 0, err
 	}
+	now := j.Now()
 	differing, err := j.compare(ctx, func(check func(expectation) error) error {
 		_, err := rdb.Read(snapshot, func(key *rdb.Key) error {
-			if j.omissions.has(key.Database, key.Name) {
+			if !owned.has(key.Name) || j.omissions.has(key.Database, key.Name) {
 				return nil
 			}
-			if j.checked.Add(1); key.ExpiresAt != 0 && key.ExpiresAt <= clock.Wall() {
+			if j.checked.Add(1); key.ExpiresAt != 0 && key.ExpiresAt <= now {
 				j.expired.Add(1)
 			}
 			return check(expect(key))

@@ -26,10 +26,10 @@ func (c *caller) close() {
 	}
 }
 
-// outlast repeats an attempt for a while, unless the server itself refuses.
+// outlast repeats an attempt for a while, unless the server refuses it for good.
 func outlast(ctx context.Context, attempt func() error) error {
 	for until := time.Now().Add(silenceLimit); ; {
-		if err := attempt(); err == nil || isRefusal(err) || time.Now().After(until) || clock.Sleep(ctx, redialPause) != nil {
+		if err := attempt(); err == nil || isRefusal(err) && !passes(err) || time.Now().After(until) || clock.Sleep(ctx, redialPause) != nil {
 			return err
 		}
 	}
@@ -65,10 +65,11 @@ func (c *caller) do(ctx context.Context, words ...string) (value, error) {
 // primary is a server to copy. In a cluster it has slots.
 type primary struct {
 	Server
-	slots slotMap
-	self  bool // It is the one that was asked.
+	slots    slotMap
+	self     bool // It is the one that was asked.
+	replicas int  // Those that its cluster lists for it.
 
-	witnesses *witnesses // Nil if there are other primaries, which see it replaced.
+	witnesses *witnesses
 }
 
 // slotMap is what a cluster's node must go on seeing: its own line of ID and slots, and those of all primaries.
@@ -97,11 +98,15 @@ func (s Server) findPrimaries(ctx context.Context) ([]primary, error) {
 }
 
 func (c *caller) clusterNodes(ctx context.Context) (primaries []primary, _ error) {
-	const idField, addrField, flagsField, firstSlotField = 0, 1, 2, 8
+	const idField, addrField, flagsField, primaryField, firstSlotField = 0, 1, 2, 3, 8
 	nodes, err := c.do(ctx, "CLUSTER", "NODES")
 	var all []string
+	replicas := map[string]int{}
 	for line := range strings.Lines(string(nodes.text)) {
 		fields := strings.Fields(line)
+		if len(fields) > primaryField {
+			replicas[fields[primaryField]]++
+		}
 		if len(fields) <= firstSlotField {
 			continue
 		}
@@ -116,7 +121,8 @@ func (c *caller) clusterNodes(ctx context.Context) (primaries []primary, _ error
 	slices.Sort(all)
 	joined := strings.Join(all, "\n")
 	for i := range primaries {
-		primaries[i].slots.all = joined
+		id, _, _ := strings.Cut(primaries[i].slots.own, " ")
+		primaries[i].slots.all, primaries[i].replicas = joined, replicas[id]
 	}
 	return primaries, err
 }

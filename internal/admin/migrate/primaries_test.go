@@ -8,19 +8,52 @@ import (
 	"testing"
 )
 
-// nodeThatSees is a source that answers every command as CLUSTER NODES.
-func nodeThatSees(t *testing.T, nodes string) *caller {
-	near, far := net.Pipe()
-	t.Cleanup(func() { _ = near.Close() })
+// sourceThat answers each command as it is told.
+func sourceThat(t *testing.T, answer func(name string) string) *caller {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
-		for in := bufio.NewReader(far); ; {
-			if _, err := readValue(in); err != nil {
-				return
+		for far, err := listener.Accept(); err == nil; far, err = listener.Accept() {
+			in := bufio.NewReader(far)
+			for command, err := readValue(in); err == nil; command, err = readValue(in) {
+				fmt.Fprint(far, answer(string(command.at(0).text)), "\r\n")
 			}
-			fmt.Fprintf(far, "$%d\r\n%s\r\n", len(nodes), nodes)
+			_ = far.Close()
 		}
 	}()
-	return &caller{conn: &conn{Conn: near, in: bufio.NewReader(near)}}
+	return &caller{Server: Server{Addr: listener.Addr().String()}}
+}
+
+// nodeThatSees is a source that answers every command as CLUSTER NODES.
+func nodeThatSees(t *testing.T, nodes string) *caller {
+	return sourceThat(t, func(string) string { return fmt.Sprintf("$%d\r\n%s", len(nodes), nodes) })
+}
+
+// It answers as a Redis 7.2 does whose memory and disk are full. A write comes between the first replies.
+func TestAFullSourceIsReadWithoutATransaction(t *testing.T) {
+	at := 0
+	f := newJob(Options{}, 1).newFollower(primary{Server: sourceThat(t, func(name string) string {
+		switch name {
+		case "PING":
+			return "-MISCONF the last save failed"
+		case "EXEC":
+			return "-OOM command not allowed"
+		case "TYPE":
+			return "+string"
+		case "ROLE":
+			at = min(at+1, 2)
+			return fmt.Sprint("*2\r\n+master\r\n:", at)
+		}
+		return fmt.Sprint("+at ", at)
+	}).Server})
+	var got dump
+	err := f.eachDump(t.Context(), []string{"key"}, func(d *dump) error { got = *d; return nil })
+	if err != nil || got.at != 2 || string(got.payload) != "at 2" {
+		t.Errorf("got %q for offset %d: %v", got.payload, got.at, err)
+	}
 }
 
 // A primary that is cut off from its cluster does not know that it has been replaced. Only the others do.

@@ -13,6 +13,9 @@ import (
 // harmless are the replicated commands that change no key.
 var harmless = []string{"ping", "replconf", "multi", "exec", "publish", "spublish", "script", "function"}
 
+// crosses reports a command that may write to another database than its own.
+func crosses(name string) bool { return name == "move" || name == "copy" }
+
 // replay repeats one stretch of a source's stream.
 type replay struct {
 	*follower
@@ -42,8 +45,12 @@ func (r *replay) take(command value) error {
 	case slices.Contains([]string{"flushall", "flushdb", "swapdb", "eval", "evalsha"}, name):
 		return fmt.Errorf("it ran %s, and does not say which keys that changed; import again into an empty cluster", strings.ToUpper(name))
 	}
-	if r.changes.Add(1); name != "del" && name != "unlink" && r.selected == r.Database {
-		r.writtenAt = r.at
+	switch r.changes.Add(1); {
+	case name == "del", name == "unlink":
+		r.late.deletions++
+	case name == "pfcount": // A read, which caches its answer in the value.
+	case r.selected == r.Database, crosses(name):
+		r.late.write = words
 	}
 	ops := translate(name, words)
 	if len(ops) == 0 || r.selected != r.Database {
@@ -55,25 +62,42 @@ func (r *replay) take(command value) error {
 		return nil
 	}
 	for _, op := range ops {
-		switch r.recent.add(op.Key); {
-		case r.at <= r.copiedAt[string(op.Key)]:
-		case misnamed(op.Key) != "" || len(op.Value) > shard.MaxValueBytes, op.Kind == shard.OpCheck && !r.stored.has(op.Key):
-			r.stale[string(op.Key)] = struct{}{}
-		default:
-			r.repeat(op)
+		if err := r.takeOp(op); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
+func (r *replay) takeOp(op shard.Op) error {
+	stored := r.stored.has(op.Key)
+	r.recent.add(op.Key, stored)
+	switch _, stale := r.stale[string(op.Key)]; {
+	case op.Kind == shard.OpDelete && !stored: // A deletion also names the keys that it did not find.
+	case !r.owned.has(op.Key):
+		return r.omissions.addStray(r.Database, op.Key)
+	case misnamed(op.Key) != "":
+		return r.omissions.add(r.Database, op.Key, misnamed(op.Key))
+	case stale, r.at <= r.copiedAt[string(op.Key)]:
+	case len(op.Value) > shard.MaxValueBytes, op.Kind == shard.OpCheck && !stored:
+		r.stale[string(op.Key)] = struct{}{}
+	default:
+		r.repeat(op)
+	}
+	return nil
+}
+
 func (r *replay) repeat(op shard.Op) {
+	r.recent.add(op.Key, true)
 	switch r.round.add(op); op.Kind {
 	case shard.OpPut, shard.OpExpire:
 		if op.Expiry != shard.ExpiryKeep {
 			r.stored.add(op.Key, shard.WallTime(op.Number))
 		}
 	case shard.OpDelete:
-		r.deletedUntil = max(r.deletedUntil, r.stored.deadline(op.Key))
+		if deadline := r.stored.deadline(op.Key); deadline > r.late.deletedUntil {
+			r.late.deletedUntil, r.late.deletedKey = deadline, op.Key
+		}
 		r.stored.remove(op.Key)
 	}
 }
@@ -88,6 +112,7 @@ func (r *replay) finish(ctx context.Context) error {
 		for i, op := range batch {
 			if refusal != nil || op.Kind == shard.OpCheck && results[i] == 0 {
 				r.stale[string(op.Key)] = struct{}{}
+				r.stored.add(op.Key, 0) // Its deletion may be what was refused.
 			}
 		}
 		return nil
@@ -111,9 +136,14 @@ func (r *replay) findOpaqueKeys(ctx context.Context) error {
 		return fmt.Errorf("cannot tell which keys %q changed: %w", questions[max(unanswered, 0)][2], err)
 	}
 	for i, c := range r.opaque {
-		crosses := c.question[2] == "move" || c.question[2] == "copy" // It may write to another database than its own.
 		for _, key := range replies[i].words() {
-			if r.recent.add(key); (c.database == r.Database || crosses) && c.end > r.copiedAt[string(key)] {
+			if !r.owned.has(key) {
+				if err := r.omissions.addStray(c.database, key); err != nil {
+					return err
+				}
+				continue
+			}
+			if r.recent.add(key, r.stored.has(key)); (c.database == r.Database || crosses(c.question[2])) && c.end > r.copiedAt[string(key)] {
 				r.stale[string(key)] = struct{}{}
 			}
 			if written := c.writesTo(); written != r.Database {

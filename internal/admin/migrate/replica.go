@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -42,6 +43,7 @@ func (c *caller) reached(ctx context.Context) (offset, error) {
 type replica struct {
 	Server
 	conn     *conn
+	guard    guard
 	history  string // The server's name for its stream.
 	commands *spool
 	// received is the offset at the spool's end, and applied that up to which Cascade has committed the commands.
@@ -77,6 +79,9 @@ func (r *replica) fetchSnapshot(ctx context.Context, file *os.File) (size int64,
 
 // sync connects anew, and asks for the stream from an offset on.
 func (r *replica) sync(ctx context.Context, history string, from int64) (answer string, _ error) {
+	if err := r.guard.check(ctx); err != nil {
+		return "", err
+	}
 	c, err := r.dial(ctx)
 	if err != nil {
 		return "", err
@@ -131,15 +136,22 @@ func (r *replica) receive(ctx context.Context) error {
 	}
 }
 
+// acknowledged is all that the import ever claims to have. It keeps the connection alive, and no stream ends there. So the source
+// never takes the import for a replica that has its writes, which WAIT would count and FAILOVER would make the primary.
+const acknowledged = "1"
+
 // receiveOnce returns nil when the connection breaks.
 func (r *replica) receiveOnce(ctx context.Context) error {
 	c := r.conn
+	var acknowledging sync.WaitGroup
+	defer acknowledging.Wait()
 	defer c.close()
-	go func() {
-		for more := true; more; more = c.flush() == nil && clock.Sleep(ctx, lookEvery) == nil {
-			c.queue("REPLCONF", "ACK", strconv.FormatInt(r.applied.Load(), 10))
+	acknowledging.Go(func() {
+		defer c.close()
+		for more := true; more; more = c.flush() == nil && clock.Sleep(ctx, lookEvery) == nil && r.guard.check(ctx) == nil {
+			c.queue("REPLCONF", "ACK", acknowledged)
 		}
-	}()
+	})
 	for chunk := make([]byte, chunkBytes); ; {
 		n, _ := c.in.Read(chunk) // The next connection shows whether an error lasts.
 		if err := r.commands.add(chunk[:n]); err != nil || n == 0 {

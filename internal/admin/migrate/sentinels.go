@@ -10,12 +10,6 @@ import (
 	"sync"
 )
 
-// Sentinels are those that watch a source.
-type Sentinels struct {
-	Known   bool // The user has named them, or has said that there are none.
-	Servers []Server
-}
-
 // vote is one Sentinel's word that a server is a primary.
 type vote struct {
 	voter  string // Its run ID, so that one with two addresses counts once.
@@ -23,12 +17,13 @@ type vote struct {
 	name   string // Its name for the server and its replicas.
 
 	epochs   map[string]int64      // Of the last failover under each name. A Sentinel that disagrees gives these too.
-	replicas map[string]properties // Those of the server that it can reach, by address. It gives these too, if it knows the server.
+	replicas map[string]properties // Those of the server that it lists, by address. It gives these too, if it knows the server.
 }
 
 // askSentinels fails unless most of a server's Sentinels, named or not, hold it for a working primary, and none knows better.
 // The server itself lists the attached replicas.
-func askSentinels(ctx context.Context, sentinels []Server, runID string, attached map[string][]properties) error {
+func (w *witnesses) askSentinels(ctx context.Context, attached map[string][]properties) error {
+	sentinels := w.Sentinels
 	if len(sentinels) == 0 {
 		return nil
 	}
@@ -37,7 +32,7 @@ func askSentinels(ctx context.Context, sentinels []Server, runID string, attache
 	votes, failures := make([]vote, len(sentinels)), make([]error, len(sentinels))
 	var asking sync.WaitGroup
 	for i, s := range sentinels {
-		asking.Go(func() { votes[i], failures[i] = s.voteOn(ctx, runID) })
+		asking.Go(func() { votes[i], failures[i] = s.voteOn(ctx, w.runID) })
 	}
 	asking.Wait()
 	inFavour, confirmed, voters := map[string]bool{}, map[string]int64{}, len(sentinels)
@@ -62,15 +57,18 @@ func askSentinels(ctx context.Context, sentinels []Server, runID string, attache
 	// A promotion by hand starts no epoch, and the server forgets the replica. A Sentinel's word on a role may be 10 s old.
 	for i, v := range votes {
 		for addr, replica := range v.replicas {
-			if replica["role-reported"] != "slave" || attached[addr] == nil {
+			switch up := !strings.Contains(replica["flags"], "s_down") && !strings.Contains(replica["flags"], "disconnected"); {
+			case up && (replica["role-reported"] != "slave" || attached[addr] == nil):
 				return fmt.Errorf("its Sentinel at %s lists a replica at %s that is up and does not follow it, and so may have been promoted; %s", sentinels[i].Addr, addr, strayAdvice)
+			case attached[addr] == nil && !w.IsPrimary:
+				return fmt.Errorf("its Sentinel at %s cannot reach the replica at %s, which may have been promoted; %w", sentinels[i].Addr, addr, errNeedsWord)
 			}
 		}
 	}
 	return nil
 }
 
-const strayAdvice = "if it was, import from that one with --from-sentinel none; " +
+const strayAdvice = "if it was, import from that one with --from-sentinel none and --from-is-primary; " +
 	"if not, let it follow the source again, or run SENTINEL RESET on each Sentinel to forget it"
 
 // propertiesIn reads a Sentinel's description of one server.
@@ -108,7 +106,7 @@ func (s Server) voteOn(ctx context.Context, runID string) (vote, error) {
 		return v, err
 	}
 	for _, replica := range replicas.items {
-		if p := propertiesIn(replica); !strings.Contains(p["flags"], "s_down") && !strings.Contains(p["flags"], "disconnected") {
+		if p := propertiesIn(replica); p.listens() {
 			v.replicas[net.JoinHostPort(p["ip"], p["port"])] = p
 		}
 	}

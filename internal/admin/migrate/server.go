@@ -70,7 +70,9 @@ func (s Server) dial(ctx context.Context) (*conn, error) {
 	case s.Password != "":
 		_, err = c.do("AUTH", s.Password)
 	default:
-		_, err = c.do("PING")
+		if _, err = c.do("PING"); refusedWith(err, "MISCONF") { // Its last save failed, and it still serves reads.
+			err = nil
+		}
 	}
 	if err == nil {
 		return c, nil
@@ -150,6 +152,16 @@ func (e refusalError) Error() string { return fmt.Sprintf("it answered %q", stri
 func isRefusal(err error) bool {
 	_, refused := errors.AsType[refusalError](err)
 	return refused
+}
+
+func refusedWith(err error, prefix string) bool {
+	refusal, refused := errors.AsType[refusalError](err)
+	return refused && strings.HasPrefix(string(refusal), prefix)
+}
+
+// passes reports a refusal that ends by itself.
+func passes(err error) bool {
+	return refusedWith(err, "BUSY ") || refusedWith(err, "LOADING ") || refusedWith(err, "ERR max number of clients")
 }
 
 var errNotRedis = errors.New("it does not speak the Redis protocol")

@@ -15,11 +15,18 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// witnesses are those who can tell that a lone primary has not been replaced. It cannot tell that itself once it is cut off.
+// Assurance is what the operator says of the source.
+type Assurance struct {
+	Sentinels   []Server // Those that watch it.
+	NoSentinels bool
+	IsPrimary   bool // No other server had taken its place before the import.
+}
+
+// witnesses are those who can tell that a primary has not been replaced. It cannot tell that itself once it is cut off.
 // See journal/bugs/import-follows-a-replaced-primary.md.
 type witnesses struct {
-	sentinels []Server
-	runID     string // The name by which they know the source.
+	Assurance
+	runID string // The name by which Sentinels know the source.
 
 	mu       sync.Mutex
 	replicas map[string]int // The most that the source has had at once, at each address. One that is promoted leaves it.
@@ -44,12 +51,19 @@ func (p properties) number(name string) int64 {
 
 func infoIn(reply value) properties { return parseProperties(string(reply.text), "\r\n", ":") }
 
-// replicasIn leaves out imports and other tools, which listen on no port and so cannot be promoted.
-// It also leaves out the second connection by which a Valkey replica may take its snapshot.
+// replica returns a line of INFO about one of them.
+func (p properties) replica(i int64) properties {
+	return parseProperties(p[fmt.Sprint("slave", i)], ",", "=")
+}
+
+// listens tells a replica from an import or another tool, which names no port and so cannot be promoted.
+func (p properties) listens() bool { return p.number("port") != 0 }
+
+// replicasIn returns those that listen. It leaves out the second connection by which a Valkey replica may take its snapshot.
 func replicasIn(info properties) map[string][]properties {
 	replicas := map[string][]properties{}
 	for i := range info.number("connected_slaves") {
-		if r := parseProperties(info[fmt.Sprint("slave", i)], ",", "="); r.number("port") != 0 && r["type"] != "rdb-channel" {
+		if r := info.replica(i); r.listens() && r["type"] != "rdb-channel" {
 			addr := net.JoinHostPort(r["ip"], r["port"])
 			replicas[addr] = append(replicas[addr], r)
 		}
@@ -60,9 +74,12 @@ func replicasIn(info properties) map[string][]properties {
 var errMayHaveSentinels = errors.New("it has had a replica and has run PUBLISH, so Sentinels may watch it, and may have replaced it already; " +
 	"name each with --from-sentinel, or say --from-sentinel none")
 
+var errNeedsWord = errors.New("make sure that the programs write to this source, and that no other server has taken its place, and then give --from-is-primary")
+
 // findWitnesses fails if the server is no primary, or if it may have been replaced before the import.
-func (s Server) findWitnesses(ctx context.Context, sentinels Sentinels) (*witnesses, error) {
-	source := caller{Server: s}
+// It cannot tell that itself, and nor can a replica that has stayed with it. It takes Sentinels, a cluster's other primaries, or the operator.
+func (p primary) findWitnesses(ctx context.Context, said Assurance, hasPeers bool) (*witnesses, error) {
+	source := caller{Server: p.Server}
 	defer source.close()
 	replies, err := source.pipeline(ctx, [][]string{{"ROLE"}, {"INFO", "all"}})
 	if isRefusal(err) {
@@ -74,12 +91,20 @@ func (s Server) findWitnesses(ctx context.Context, sentinels Sentinels) (*witnes
 	}
 	info := infoIn(replies[1])
 	// Sentinels greet each other by PUBLISH on the servers that they watch. No other trace of them outlasts their connections.
-	if !sentinels.Known && info["cluster_enabled"] != "1" && info["cmdstat_publish"] != "" && info.number("master_repl_offset") > 0 {
+	if len(said.Sentinels) == 0 && !said.NoSentinels && info["cluster_enabled"] != "1" && info["cmdstat_publish"] != "" && info.number("master_repl_offset") > 0 {
 		return nil, errMayHaveSentinels
 	}
-	w := &witnesses{sentinels: sentinels.Servers, runID: info["run_id"], replicas: map[string]int{}}
+	attached := replicasIn(info)
+	switch {
+	case said.IsPrimary:
+	case !hasPeers && len(said.Sentinels) == 0:
+		return nil, fmt.Errorf("nothing can confirm that it is still the primary; name its Sentinels with --from-sentinel, or %w", errNeedsWord)
+	case len(slices.Concat(slices.Collect(maps.Values(attached))...)) < p.replicas: // A takeover needs no vote, and may have replaced every primary.
+		return nil, fmt.Errorf("its cluster lists a replica that does not follow it, and so may have taken over; %w", errNeedsWord)
+	}
+	w := &witnesses{Assurance: said, runID: info["run_id"], replicas: map[string]int{}}
 	w.note(info)
-	return w, askSentinels(ctx, w.sentinels, w.runID, replicasIn(info))
+	return w, w.askSentinels(ctx, attached)
 }
 
 func (w *witnesses) note(info properties) {
@@ -126,7 +151,7 @@ func (w *witnesses) confirm(ctx context.Context, source *caller, end look) error
 		}
 		if missing := w.missing(info, end.at, passed); len(missing) > 0 {
 			err = fmt.Errorf("it no longer hears its replica at %s, which may have replaced it", strings.Join(missing, " and "))
-		} else if err = askSentinels(ctx, w.sentinels, w.runID, replicasIn(info)); err == nil {
+		} else if err = w.askSentinels(ctx, replicasIn(info)); err == nil {
 			return nil
 		}
 		if time.Now().After(until) || clock.Sleep(ctx, lookEvery) != nil {

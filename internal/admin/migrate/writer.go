@@ -44,22 +44,38 @@ func (r *round) add(ops ...shard.Op) {
 // judge is told of each batch, one at a time: its results, or else why the cluster wrote none of it.
 type judge func(batch []shard.Op, results []int64, refusal error) error
 
-func insist(_ []shard.Op, _ []int64, refusal error) error { return refusal }
+func insist(batch []shard.Op, _ []int64, refusal error) error {
+	if refusal != nil {
+		return fmt.Errorf("at the key %q: %w", batch[0].Key, refusal)
+	}
+	return nil
+}
 
 func (r *round) commit(ctx context.Context, judge judge) error {
 	var judging sync.Mutex
 	shards, ctx := errgroup.WithContext(ctx)
 	shards.SetLimit(shardsInFlight)
-	for _, ops := range r.ops {
+	for id, ops := range r.ops {
 		shards.Go(func() (err error) {
-			for len(ops) > 0 && err == nil {
-				n := batchLength(ops)
-				outcome, _, refusal := r.Commit(ctx, ops[:n])
-				if _, evaluated := refusal.(*wire.Refusal); refusal != nil && !evaluated { //nolint:errorlint // A route.Error is no outcome.
-					return refusal
+			for most := batchBytes; len(ops) > 0 && err == nil; {
+				n := batchLength(ops, most)
+				outcome, at, failure := r.Commit(ctx, ops[:n])
+				refusal, evaluated := failure.(*wire.Refusal) //nolint:errorlint // A route.Error is no outcome.
+				if failure == nil {
+					failure = r.generations.note(id, at)
+				}
+				if failure != nil && !evaluated {
+					return failure
+				}
+				// Only the primary knows what a batch logs and looks up, since that depends on what its keys hold.
+				if evaluated && refusal.Code == wire.TooLarge && n > batchLength(ops, 0) {
+					for batchLength(ops, most) == n {
+						most /= 2
+					}
+					continue
 				}
 				judging.Lock()
-				err, ops = judge(ops[:n], outcome.Results, refusal), ops[n:]
+				err, ops = judge(ops[:n], outcome.Results, failure), ops[n:]
 				judging.Unlock()
 			}
 			return err
@@ -71,11 +87,11 @@ func (r *round) commit(ctx context.Context, judge judge) error {
 	return nil
 }
 
-// batchLength returns how many ops make the next batch. A check stays with the op behind it, or its key could expire between them.
-func batchLength(ops []shard.Op) (n int) {
+// batchLength returns how many ops make the next batch of so many bytes. A check stays with the op behind it, or its key could expire between them.
+func batchLength(ops []shard.Op, most int) (n int) {
 	size := 0
 	for i := range min(len(ops), shard.MaxBatchKeys) {
-		if size += sizeOf(&ops[i]); size > batchBytes && n > 0 {
+		if size += sizeOf(&ops[i]); size > most && n > 0 {
 			break
 		}
 		if ops[i].Kind != shard.OpCheck || i == len(ops)-1 || ops[i+1].Kind == shard.OpCheck {
