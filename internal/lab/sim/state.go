@@ -80,15 +80,15 @@ func (p *process) visitOldReceipts(id shard.ID, visit func(shard.Receipt)) bool 
 	return count == realReceiptPage
 }
 
-func (s diskState) Expired(id shard.ID, now shard.WallTime, limit int) ([][]byte, error) {
-	var keys [][]byte
+func (s diskState) Expired(id shard.ID, now shard.WallTime, limit int) ([]shard.Row, error) {
+	var due []shard.Row
 	for key, row := range s.states[id].rows {
 		if row.ExpiresAt != 0 && row.ExpiresAt <= now {
-			keys = append(keys, []byte(key))
+			due = append(due, shard.Row{Key: []byte(key), Type: row.Type})
 		}
 	}
-	slices.SortFunc(keys, bytes.Compare)
-	return keys[:min(len(keys), limit)], nil
+	slices.SortFunc(due, func(a, b shard.Row) int { return bytes.Compare(a.Key, b.Key) })
+	return due[:min(len(due), limit)], nil
 }
 
 func (s diskState) NextExpiry(id shard.ID) (next shard.WallTime) {

@@ -258,7 +258,7 @@ func (c *collection) save() {
 	switch {
 	case !c.changed:
 	case c.size == 0:
-		c.runner.deleteKey(c.key, c.large)
+		Delete(c.key, c.large, c.runner.store.Apply)
 	default:
 		head := shard.Effect{Kind: shard.Put, Key: c.key, Type: c.kind, ExpiresAt: c.expiresAt}
 		head.Value = binary.AppendUvarint(c.runner.room(len(c.items)+len(c.floor)+len(c.ceiling)+binary.MaxVarintLen64), uint64(c.size))
@@ -269,11 +269,12 @@ func (c *collection) save() {
 	}
 }
 
-func (r *Runner) deleteKey(key []byte, large bool) {
+// Delete gives apply the effects that delete a key of any type, and the elements of a large one.
+func Delete(key []byte, large bool, apply func(shard.Effect)) {
 	if large {
-		r.store.Apply(Clear(key))
+		apply(Clear(key))
 	}
-	r.store.Apply(shard.Effect{Kind: shard.Delete, Key: key})
+	apply(shard.Effect{Kind: shard.Delete, Key: key})
 }
 
 // Clear returns the effect that frees a key's elements.
@@ -284,7 +285,7 @@ func Clear(key []byte) shard.Effect {
 // overwrite replaces whatever the first key holds with the members picked, and replies with their number.
 func (r *Runner) overwrite(kind shard.Type) {
 	if old := r.source.Row(r.keys[0]); old.Exists() {
-		r.deleteKey(r.keys[0], old.Type.IsLarge())
+		Delete(r.keys[0], old.Type.IsLarge(), r.store.Apply)
 	}
 	c := collection{runner: r, key: r.keys[0], kind: kind}
 	for it := range r.picked.all {

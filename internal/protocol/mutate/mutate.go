@@ -47,7 +47,7 @@ type evaluation struct {
 	effects  []shard.Effect
 	messages []shard.Effect // They follow the effects, and no lookup sees them.
 	lookedUp int            // Bytes of values.
-	due      [][]byte
+	due      []shard.Row
 	size     int // Of the effects.
 
 	runner   *collection.Runner
@@ -78,8 +78,8 @@ type Scratch struct {
 	evaluation evaluation
 	runner     collection.Runner
 	Sparing    bool // See shard.MaxSparingReplyBytes.
-	// Due has the keys that the last write took as absent because they were due.
-	Due [][]byte
+	// Due has the Key and Type of the rows that the last write took as absent because they were due.
+	Due []shard.Row
 }
 
 // Evaluate is the package's Evaluate, with results that last until its next call.
@@ -203,10 +203,7 @@ func (e *evaluation) deadline(op *shard.Op) shard.WallTime {
 }
 
 func (e *evaluation) delete(key []byte, old shard.Row) {
-	if old.Type.IsLarge() {
-		e.Apply(collection.Clear(key))
-	}
-	e.Apply(shard.Effect{Kind: shard.Delete, Key: key})
+	collection.Delete(key, old.Type.IsLarge(), e.Apply)
 }
 
 // Row returns a key's row after the effects so far.
@@ -228,7 +225,7 @@ func (e *evaluation) Row(key []byte) shard.Row {
 	}
 	row := e.log.Row(key)
 	if e.lookedUp += len(row.Value); row.Due(e.now.Earliest) {
-		e.due = append(e.due, key)
+		e.due = append(e.due, shard.Row{Key: key, Type: row.Type})
 		return shard.Row{}
 	}
 	return row

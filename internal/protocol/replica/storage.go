@@ -70,9 +70,9 @@ type State interface {
 	// reports whether more may follow. The pages hold those of the applied entries that
 	// have a request id and are within shard.RequestMemory of the last entry's time.
 	ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.Receipt)) (more bool, err error)
-	// Expired returns up to limit keys whose rows at Applied expire at or before now. It is
+	// Expired returns the Key and Type of up to limit rows at Applied that expire at or before now. It is
 	// nearly free when there are none. It waits for no disk, so some may come only in a later call.
-	Expired(id shard.ID, now shard.WallTime, limit int) ([][]byte, error)
+	Expired(id shard.ID, now shard.WallTime, limit int) ([]shard.Row, error)
 	// NextExpiry returns a time before which Expired need not be called, or zero if no row has a lifetime.
 	NextExpiry(id shard.ID) shard.WallTime
 	// Rebase durably renames the applied point, to start a new generation.

@@ -3,6 +3,7 @@ package syncset
 import (
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -31,21 +32,21 @@ func (p *primary) expireKeys() {
 	p.host.Fail(err)
 	p.node.spareExpiries -= max(0, len(keys)-maxExpiredKeys)
 	applied := p.copy.Applied()
-	p.expire(slices.DeleteFunc(keys, func(key []byte) bool {
-		row, written := p.overlay.Lookup(key, applied, p.copy.After(applied))
+	p.expire(slices.DeleteFunc(keys, func(due shard.Row) bool {
+		row, written := p.overlay.Lookup(due.Key, applied, p.copy.After(applied))
 		return written && !row.Due(now)
 	}))
 }
 
 // expire logs the deletion of keys that are due, in entries of their own.
-func (p *primary) expire(keys [][]byte) {
+func (p *primary) expire(due []shard.Row) {
 	if p.host.Err != nil {
 		return
 	}
-	for some := range slices.Chunk(keys, shard.MaxBatchKeys) {
-		deletes := make([]shard.Effect, len(some))
-		for i, key := range some {
-			deletes[i] = shard.Effect{Kind: shard.Delete, Key: key}
+	for some := range slices.Chunk(due, shard.MaxBatchKeys) {
+		deletes := make([]shard.Effect, 0, len(some))
+		for _, row := range some {
+			collection.Delete(row.Key, row.Type.IsLarge(), func(e shard.Effect) { deletes = append(deletes, e) })
 		}
 		p.append(shard.Draft{Effects: deletes})
 	}

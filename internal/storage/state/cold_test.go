@@ -43,7 +43,7 @@ func (d *watchedDevice) without(t *testing.T, work func()) {
 }
 
 // settledExpired returns what Expired does once its scouts have nothing left to find.
-func settledExpired(t reporter, s *Store, id shard.ID, now shard.WallTime, limit int) [][]byte {
+func settledExpired(t reporter, s *Store, id shard.ID, now shard.WallTime, limit int) (keys [][]byte) {
 	t.Helper()
 	sh := s.shard(id)
 	for {
@@ -54,8 +54,14 @@ func settledExpired(t reporter, s *Store, id shard.ID, now shard.WallTime, limit
 			time.Sleep(100 * time.Microsecond)
 			continue
 		}
-		keys, err := s.Expired(id, now, limit)
-		if check(t, err); !pending || len(keys) == limit {
+		due, err := s.Expired(id, now, limit)
+		if check(t, err); !pending || len(due) == limit {
+			for _, got := range due {
+				if row, err := s.Lookup(id, got.Key); err != nil || row.Type != got.Type {
+					t.Fatalf("%q has the type %d, and expires as %d: %v", got.Key, row.Type, got.Type, err)
+				}
+				keys = append(keys, got.Key)
+			}
 			return keys
 		}
 	}
@@ -77,8 +83,8 @@ func TestExpiredNeverWaitsForTheDevice(t *testing.T) {
 	write(t, s, 0, put("\x00", "kept"))
 	check(t, s.Flush())
 	d.without(t, func() {
-		if keys, err := s.Expired(0, 2, due); err != nil || len(keys) != due-1 || keys[0][0] == 0 {
-			t.Errorf("expired %q, and %v", keys, err)
+		if keys, err := s.Expired(0, 2, due); err != nil || len(keys) != due-1 || keys[0].Key[0] == 0 {
+			t.Errorf("expired %v, and %v", keys, err)
 		}
 	})
 }

@@ -20,6 +20,7 @@ const (
 // scouted is a row of the disk's expiry index.
 type scouted struct {
 	expiryKey
+	holds   shard.Type  // Set before checked.
 	checked atomic.Bool // It described its row.
 	stale   atomic.Bool // It did not, or a flush has written the key since.
 }
@@ -38,7 +39,7 @@ func (sh *shardState) dueOnDisk(now shard.WallTime, limit int, found *keySet) (w
 		case sh.written(e.key):
 			return true // A table has an index of its own, and its flush lowers the floor.
 		default:
-			found.add(e.key)
+			found.add(e.key, e.holds)
 		}
 		return false
 	})
@@ -78,6 +79,7 @@ func (s *Store) scout(sh *shardState, horizon shard.WallTime, rows int) {
 	check := func(i int) {
 		e := found[i]
 		if row, err := s.Lookup(sh.id, []byte(e.key)); err == nil && e.describes(row) {
+			e.holds = row.Type
 			e.checked.Store(true)
 		} else if err == nil {
 			e.stale.Store(true)

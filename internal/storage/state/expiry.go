@@ -67,14 +67,14 @@ func (h *expiryHeap) add(e expiring) {
 	heap.Fix(h, len(*h)-1)
 }
 
-// keySet is the distinct keys that Expired has found.
-type keySet map[string]struct{}
+// keySet is the distinct keys that Expired has found, with their types.
+type keySet map[string]shard.Type
 
-func (k *keySet) add(key string) {
+func (k *keySet) add(key string, holds shard.Type) {
 	if *k == nil {
 		*k = keySet{}
 	}
-	(*k)[key] = struct{}{}
+	(*k)[key] = holds
 }
 
 // expired adds t's due keys to found, other than those that newer decides. It gives up after some stale ones.
@@ -87,7 +87,7 @@ func (t *table) expired(now shard.WallTime, limit, stale int, newer *table, foun
 		e := heap.Pop(&t.expiries).(expiring)
 		key := t.key(e.row)
 		if _, hidden := newer.lookup(key, uint64(t.nodes[e.row].hash)); !hidden && t.nodes[e.row].expires == e.at {
-			found.add(string(key))
+			found.add(string(key), t.nodes[e.row].holds)
 			live = append(live, e)
 		} else {
 			stale--
@@ -98,9 +98,9 @@ func (t *table) expired(now shard.WallTime, limit, stale int, newer *table, foun
 	}
 }
 
-// Expired returns up to limit keys that expire at or before now. It touches only
+// Expired returns the Key and Type of up to limit rows that expire at or before now. It touches only
 // memory, so it may return fewer keys than are due. Later calls return the others.
-func (s *Store) Expired(id shard.ID, now shard.WallTime, limit int) ([][]byte, error) {
+func (s *Store) Expired(id shard.ID, now shard.WallTime, limit int) ([]shard.Row, error) {
 	sh := s.shard(id)
 	var found keySet
 	sh.mu.Lock()
@@ -112,12 +112,12 @@ func (s *Store) Expired(id shard.ID, now shard.WallTime, limit int) ([][]byte, e
 	if wanted > 0 {
 		s.scout(sh, now+scoutAhead, wanted)
 	}
-	var keys [][]byte
-	for key := range found {
-		keys = append(keys, []byte(key))
+	var due []shard.Row
+	for key, holds := range found {
+		due = append(due, shard.Row{Key: []byte(key), Type: holds})
 	}
-	slices.SortFunc(keys, slices.Compare)
-	return keys, s.disk.err()
+	slices.SortFunc(due, func(a, b shard.Row) int { return slices.Compare(a.Key, b.Key) })
+	return due, s.disk.err()
 }
 
 // NextExpiry returns a time before which Expired finds nothing, or zero if no row has a lifetime.

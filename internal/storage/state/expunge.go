@@ -37,7 +37,7 @@ func (s *Store) sweepWhole(ctx context.Context, of section) (err error) {
 	var next []byte
 	for s.disk.awaitCompactions(ctx.Done()) {
 		began := time.Now()
-		if next, err = s.sweepLeftovers(of, next); err != nil || next == nil {
+		if next, _, err = s.sweepLeftovers(of, next); err != nil || next == nil {
 			return err
 		}
 		if clock.Sleep(ctx, restFactor*time.Since(began)) != nil {

@@ -2,11 +2,13 @@ package state
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -85,5 +87,48 @@ func TestElementsThatWereLeftBehindAreSwept(t *testing.T) {
 	}
 	if got, want := countStored(t, s, 0, elementSection)+countStored(t, s, 1, elementSection), 2*collections*2/3; got != want {
 		t.Errorf("%d elements are stored, want %d", got, want)
+	}
+}
+
+// storeWithLeftovers has several steps' worth of collections, of which strings have replaced every nth.
+func storeWithLeftovers(t *testing.T, nth int) (s *Store, live int) {
+	const collections = 4 * leftoversPerStep
+	s = openSpacious(t, nil)
+	s.stopFlusher()
+	for i := range collections {
+		write(t, s, 0, append(newCollection(fmt.Sprint(i), 0), element(shard.PutElement, fmt.Sprint(i), "f", string(make([]byte, 1<<10))))...)
+	}
+	check(t, s.Flush())
+	for i := 0; i < collections; i += nth {
+		write(t, s, 0, put(fmt.Sprint(i), "plain"))
+	}
+	check(t, s.Flush())
+	return s, collections - collections/nth
+}
+
+func TestTheSweepOfElementsCatchesUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		nth   int
+		sweep func(*testing.T, *Store)
+	}{
+		"with the flushes": {128, func(t *testing.T, s *Store) { check(t, s.sweepElements(t.Context(), 0)) }},
+		"on a full disk": {2, func(t *testing.T, s *Store) {
+			s.elementSweep.owed.Store(0)
+			check(t, s.Reclaim(t.Context()))
+		}},
+		"after a start": {128, func(t *testing.T, s *Store) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*firstSweepDelay)
+			defer cancel()
+			s.keepSweeping(ctx)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, live := storeWithLeftovers(t, test.nth)
+				if test.sweep(t, s); countStored(t, s, 0, elementSection) != live {
+					t.Errorf("%d collections are stored, want %d", countStored(t, s, 0, elementSection), live)
+				}
+			})
+		})
 	}
 }

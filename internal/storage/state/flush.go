@@ -47,6 +47,7 @@ func (s *Store) flush(shards []*shardState) error {
 	}
 	for _, f := range written {
 		s.retire(f)
+		s.elementSweep.flushed(f.table.elements)
 	}
 	return nil
 }

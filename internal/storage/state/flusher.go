@@ -55,10 +55,13 @@ func (s *Store) startFlusher() {
 	// Damage and failed writes reach the owner by themselves. After any other error, compactions come in their own time.
 	f.running.Go(func() { _ = s.disk.relieve(ctx) })
 	f.running.Go(func() { s.bridgeGaps(ctx) })
+	s.elementSweep.due = make(chan struct{}, 1)
+	f.running.Go(func() { s.keepSweeping(ctx) })
 	f.running.Go(func() {
 		s.disk.measure()
 		// A flush that fails has told the owner, and no later one could succeed.
-		for f.wait() && s.disk.awaitCompactions(f.stop) && s.Flush() == nil && s.sweepElements() == nil {
+		for f.wait() && s.disk.awaitCompactions(f.stop) && s.Flush() == nil {
+			signal(s.elementSweep.due)
 			s.disk.measure()
 			f.threshold.Store(jitter(s.opts.share(flushShare)))
 		}

@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
-	"sync"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -37,27 +36,12 @@ func dependentAt(stored []byte) dependent {
 	return dependent{keySpan: keySpan{low, prefixEnd(low)}, owner: appendRowKey(nil, id, collection.Owner())}
 }
 
-// elementSweep is an endless sweep of all collections.
-type elementSweep struct {
-	mu   sync.Mutex
-	next []byte
-}
-
-// sweepElements takes its next step.
-func (s *Store) sweepElements() (err error) {
-	sweep := &s.elementSweep
-	sweep.mu.Lock()
-	defer sweep.mu.Unlock()
-	sweep.next, err = s.sweepLeftovers(elementSection, sweep.next)
-	return err
-}
-
 // sweepLeftovers takes one step through a section of every shard. It starts at a stored key, or at nil,
-// and returns where the next step starts, or nil at the end.
-func (s *Store) sweepLeftovers(of section, from []byte) (next []byte, err error) {
+// and returns where the next step starts, or nil at the end, and how many leftovers it has found.
+func (s *Store) sweepLeftovers(of section, from []byte) (next []byte, left int, err error) {
 	it, err := s.disk.iterate(from, nil)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	var found []dependent
 	ok := it.First()
@@ -76,12 +60,12 @@ func (s *Store) sweepLeftovers(of section, from []byte) (next []byte, err error)
 		next = bytes.Clone(it.Key())
 	}
 	if err := it.finish(nil); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if found, err = s.leftAmong(found); err != nil || len(found) == 0 {
-		return next, err
+		return next, 0, err
 	}
-	return next, s.deleteLeftovers(found)
+	return next, len(found), s.deleteLeftovers(found)
 }
 
 // leftAmong returns those that the disk's rows do not use. The tables need not be asked: a collection

@@ -61,7 +61,7 @@ func (s *Store) Reclaim(ctx context.Context) error {
 	if err := s.Flush(); err != nil {
 		return err
 	}
-	if err := s.sweepElements(); err != nil {
+	if err := s.sweepElements(ctx, 0); err != nil {
 		return err
 	}
 	return s.disk.compactDeletes(ctx, map[string]bool{})

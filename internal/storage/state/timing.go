@@ -15,6 +15,12 @@ const (
 	compactionPoll = 20 * time.Millisecond
 )
 
+// For elementsweep.go.
+const (
+	// firstSweepDelay leaves the disk to the log's replay, a recovery and the first reads.
+	firstSweepDelay = time.Minute
+)
+
 // For flusher.go.
 const (
 	// maxFlushDelay is the longest that a write stays only in memory and the log. A

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+func beginStory(t *testing.T, settings string) *story {
+	s := &story{requests: make(map[string]*request)}
+	if err := s.begin(strings.Fields("cluster "+settings), 1, traceOutput(t)); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if s.err != nil {
+			t.Error(s.err)
+		}
+	})
+	return s
+}
+
+func commandOp(format string, args ...any) shard.Op {
+	call, _ := collection.Parse(bytes.Fields(fmt.Appendf(nil, format, args...)))
+	return call.Op(shard.RESP2)
+}
+
+func TestALargeCollectionThatExpiresLosesItsElements(t *testing.T) {
+	const life = 1003 * time.Millisecond
+	for _, metByAWrite := range []bool{false, true} {
+		s, key := beginStory(t, "nodes=3"), []byte("h")
+		deadline := s.now.add(life)
+		expire := shard.Op{Kind: shard.OpExpire, Key: key, Expiry: shard.ExpiryAt, Number: int64(wallAt(deadline))}
+		s.send(&request{write: s.newWrite(0, commandOp("hset h %0600d 1", 1), commandOp("hset h %0600d 2", 2), expire)}, nil)
+		stored := func() int { return len(s.named("primary")[0].disk.states[0].elements["h"]) }
+		s.advance(deadline.sub(s.now))
+		before := stored()
+		if metByAWrite {
+			s.send(&request{write: s.newWrite(0, shard.Op{Kind: shard.OpDelete, Key: key})}, nil)
+		}
+		if s.advance(time.Second); before != 2 || stored() != 0 {
+			t.Errorf("met by a write: %t; %d of %d elements are left", metByAWrite, stored(), before)
+		}
+	}
+}
