@@ -15,7 +15,7 @@ The others were set aside by reasoning, but for the first way of dating.
 | Dating entries | The primary puts the time of day in each. | Marks from reads at age 0: they are only as fine as they are frequent, they wake resting shards, and there are none during an outage. Pairing the log time of an empty write with the archiver's clock: that was built first, and [gave wrong dates](bugs/pause-misdates-archive.md). |
 | Fetching | A read at age 1 s, then pages up to its position | A feed that is always open: a request for every write, and its empty answer proves nothing. |
 | The index | Each segment's header has the group's state, and points to the last one that has the list of bases. | An index that is overwritten: a second upload each time, and a crash between the two. The list in every header: about 140 KB every 3 s for a group. |
-| Fencing | The next segment's name is created only if it is absent. A new run claims at once, so the older one loses in every group. | A lease needs clocks. A plain race could end both runs, each losing another group. |
+| Fencing | The next segment's name is created only if it is absent. A new run claims at once, so the older one loses in every group. That proved too little, and [claims](fencing-backups.md) were added. | A lease needs clocks. A plain race could end both runs, each losing another group. |
 | Groups | Fixed when the archive starts | Following the layout: a moving shard would need a handover between two archivers. |
 | Replay | Fold in memory, and store each key once | Sending the entries again: more writes, and a lifetime that has passed by now would delete a collection that a later entry made permanent. |
 | Encryption | age, with one identity for each archive under the user's secret | A cipher mode of our own. The secret on every file: scrypt for each segment. |

@@ -19,6 +19,7 @@ import (
 //	archive.json
 //	group-000/log/000000000042                            a segment of the group's logs
 //	group-000/base/000000000042-X-shard-00007.jsonl.zst   a shard's rows, as in a backup
+//	group-000/writer/000000000003-X.all                   the claim of the run that writes the group
 //
 // No file ever changes. The newest segment of a group says all that there is to know of the group.
 
@@ -36,22 +37,21 @@ type archive struct {
 	store depot.Store
 }
 
-func readArchive(ctx context.Context, store depot.Store) (*archive, error) {
-	text, err := readText(ctx, store, archiveName)
-	if err != nil {
-		return nil, err
+func readArchive(ctx context.Context, store depot.Store) (a *archive, _ error) {
+	err := readText(ctx, store, archiveName, func(text []byte) error {
+		a = &archive{store: store}
+		if err := json.Unmarshal(text, a); err != nil {
+			return err
+		}
+		if listed := slices.Sorted(slices.Values(slices.Concat(a.Groups...))); a.Shards == 0 || len(listed) != a.Shards || !slices.Equal(listed, firstShards(a.Shards)) {
+			return errors.New("it does not list each shard once")
+		}
+		return nil
+	})
+	if a != nil && a.Format > collectionsFormat {
+		return nil, tooNew(depot.Path(store, archiveName), a.Format, collectionsFormat)
 	}
-	a, path := &archive{store: store}, depot.Path(store, archiveName)
-	err = json.Unmarshal(text, a)
-	switch listed := slices.Sorted(slices.Values(slices.Concat(a.Groups...))); {
-	case a.Format > newestFormat:
-		return nil, tooNew(path, a.Format)
-	case err != nil:
-		return nil, fmt.Errorf("%s is damaged: %w", path, err)
-	case a.Shards == 0 || len(listed) != a.Shards || !slices.Equal(listed, firstShards(a.Shards)):
-		return nil, fmt.Errorf("%s is damaged: it does not list each shard once", path)
-	}
-	return a, nil
+	return a, err
 }
 
 // openArchive returns this cluster's archive in a store, and starts one if that is empty.
@@ -61,7 +61,7 @@ func (c *Cluster) openArchive(ctx context.Context, store depot.Store) (*archive,
 	case err != nil:
 		return nil, err
 	case len(names) == 0:
-		text, _ := json.Marshal(archive{Format: newestFormat, Cluster: id, Started: now(), Shards: c.shards, Groups: c.groups()})
+		text, _ := json.Marshal(archive{Format: collectionsFormat, Cluster: id, Started: now(), Shards: c.shards, Groups: c.groups()})
 		if err := store.Create(ctx, archiveName, append(text, '\n')); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
@@ -81,7 +81,6 @@ type unbroken uint32
 // base is a shard's rows at one point, from which its log can be replayed.
 type base struct {
 	Part
-	File    string        `json:"file"`
 	Point   shard.Point   `json:"point"`
 	Log     unbroken      `json:"log"`
 	Segment segmentNumber `json:"segment"` // No earlier one has an entry after Point.

@@ -216,7 +216,9 @@ func testBackupResumes(t *testing.T, c *Cluster, dir string, want table) {
 	_, err = c.Backup(t.Context(), depot.Folder(filepath.Dir(dir)), true)
 	wantError(t, err, "not empty")
 
-	m, err := manifestIn(dir).read(t.Context())
+	claims, err := listClaims(t.Context(), depot.Folder(dir), runsFolder)
+	must(t, err)
+	m, err := manifestFile{depot.Folder(dir), runsFolder + "/" + claims[0]}.read(t.Context())
 	must(t, err)
 	done := slices.DeleteFunc(m.Shards, func(p *Part) bool { return p == nil }) // The last shard began after two had ended.
 	must(t, os.Truncate(partPath(dir, done[0].Shard), 10))
@@ -264,7 +266,7 @@ func testDamageIsRefused(t *testing.T, c *Cluster, dir string) {
 		{last, func(b []byte) []byte { return b[:len(b)-1] }, last + " is damaged: it has"},
 		{last, nil, last},
 		{manifest, replace(`"position": `, `"position": 1`), "checksum is wrong"},
-		{manifest, replace(`"format": 1`, `"format": 4`), "has format 4"},
+		{manifest, replace(`"format": 1`, `"format": 5`), "has format 5"},
 		{manifest, replace(`"format": 1`, `"format": 2`), "checksum is wrong"},
 		{manifest, func(b []byte) []byte { return b[:len(b)/2] }, "is damaged"},
 		{manifest, nil, "holds no backup"},

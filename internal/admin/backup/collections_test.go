@@ -122,7 +122,7 @@ func TestCollectionsAreCarriedWhole(t *testing.T) {
 	}
 	first := from.contents()
 	m, err := c.Backup(t.Context(), backedUp, false)
-	if must(t, err); m.Format != newestFormat {
+	if must(t, err); m.Format != collectionsFormat {
 		t.Errorf("a release that knows no collections would take format %d", m.Format)
 	}
 	var lines bytes.Buffer

@@ -91,8 +91,8 @@ func (a *archive) sourceAt(ctx context.Context, c *cut) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &source{store: a.store, archive: a, cut: c, checked: make([]bool, a.Shards), replays: make([]replay, a.Shards)}
-	return s, s.chooseBases(states)
+	s := &source{store: a.store, archive: a, cut: c, states: states, checked: make([]blockSums, a.Shards), replays: make([]replay, a.Shards)}
+	return s, s.chooseBases()
 }
 
 // statesAt returns the state of each group, and fills in the ends that a cut lacks.
@@ -102,9 +102,9 @@ func (a *archive) statesAt(ctx context.Context, c *cut) ([]header, error) {
 	for group := range placement.GroupID(len(states)) {
 		reads.Go(func() (err error) {
 			if c.Ends[group] == 0 {
-				c.Ends[group], err = a.newestSegment(ctx, group)
-			}
-			if err == nil {
+				states[group], err = a.newestState(ctx, group)
+				c.Ends[group] = states[group].Number
+			} else {
 				states[group], err = a.stateAt(ctx, group, c.Ends[group])
 			}
 			return err
@@ -114,13 +114,13 @@ func (a *archive) statesAt(ctx context.Context, c *cut) ([]header, error) {
 }
 
 // chooseBases makes the manifest of a backup that holds the bases.
-func (s *source) chooseBases(states []header) error {
+func (s *source) chooseBases() error {
 	identity, _ := json.Marshal(s.cut) // Its time was parsed.
 	s.manifest = &Manifest{Cluster: s.archive.Cluster, Shards: make([]*Part, s.archive.Shards), Checksum: fmt.Sprintf("%x", sha256.Sum256(identity))}
 	s.covers.until = newest
 	var layout shard.LayoutVersion
 	var baseless, uncovered []shard.ID
-	for _, state := range states {
+	for _, state := range s.states {
 		if state.Layout > layout {
 			layout, s.manifest.Homes = state.Layout, state.Homes
 		}
@@ -132,7 +132,7 @@ func (s *source) chooseBases(states []header) error {
 			}
 			s.covers.narrow(bases, through)
 			b, covered := baseFor(bases, through, s.cut.At)
-			if s.replays[id], s.manifest.Shards[id] = (replay{base: b, group: state.Group}), &b.Part; !covered {
+			if s.replays[id], s.manifest.Shards[id] = (replay{base: b, group: state.Group, at: s.cut.At}), &b.Part; !covered {
 				uncovered = append(uncovered, id)
 			}
 		}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"maps"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
 func TestDatesNeverGoBackOrLieAhead(t *testing.T) {
@@ -56,5 +58,46 @@ func TestWritesKeepTheirDatesWhileTheArchiverIsAway(t *testing.T) {
 			follow(t, c, store, FollowOptions{})
 			awaitArchived(t, store, beforeMistake).mustEqual(t, wanted)
 		})
+	}
+}
+
+func TestTheArchiversOwnClockDatesNothing(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{-850 * time.Millisecond, 850 * time.Millisecond} {
+		cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Faults: true})
+		c, store := connect(t, cluster, ""), depot.Folder(t.TempDir())
+		for _, node := range cluster.Nodes {
+			must(t, node.SetFaults(fault.Rules{WallOffset: offset}))
+			node.Kill()
+		}
+		for _, node := range cluster.Nodes {
+			must(t, node.Restart())
+		}
+		await(t, func() error { return c.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: []byte("first")}) })
+		a, err := c.Follow(t.Context(), store, FollowOptions{})
+		must(t, err)
+		// Each is a quarter of a second from a write, by the cluster's clocks.
+		const margin = 250 * time.Millisecond
+		w, beforeBase := &tracker{groupWriter: a.groups[0]}, time.Now().Add(offset-margin)
+		put(t, c, "in the base")
+		must(t, w.takeBase(t.Context(), 1))
+		catchUp := func() {
+			end, _ := w.tailOf(0)
+			must(t, errors.Join(w.catchUp(t.Context(), end, 0), w.upload(t.Context(), w.seal())))
+		}
+		catchUp()
+		put(t, c, "in the log")
+		afterWrite := time.Now().Add(offset + margin)
+		awaitThat(t, "the archive reaches the moment", func() bool {
+			catchUp()
+			return int64(w.stored.Load().through) >= afterWrite.UnixMilli()
+		})
+		_, err = archived(t.Context(), Origin{store, beforeBase})
+		wantError(t, err, "does not hold")
+		if rows, err := archived(t.Context(), Origin{store, afterWrite}); err != nil || len(rows) != 3 {
+			t.Errorf("with the cluster's clocks at %v, a moment after three writes has %v: %v", offset, rows, err)
+		}
+		a.unlock()
+		cluster.Stop()
 	}
 }

@@ -101,8 +101,8 @@ func (c *Cluster) dumpShard(ctx context.Context, id shard.ID, d *dump) (*Part, e
 	}, nil
 }
 
-// saveShard stores a shard as a compressed file.
-func (c *Cluster) saveShard(ctx context.Context, store depot.Store, name string, id shard.ID, t *tally) (*Part, error) {
+// saveShard stores a shard as a compressed file, unless the run has been replaced. Of what it is given, it needs the shard and the file.
+func (c *Cluster) saveShard(ctx context.Context, stillLeads func(context.Context) error, store depot.Store, wanted Part, t *tally) (*Part, error) {
 	var draft depot.Draft
 	discard := func() {
 		if draft != nil {
@@ -112,16 +112,17 @@ func (c *Cluster) saveShard(ctx context.Context, store depot.Store, name string,
 	defer discard()
 	restart := func() (_ io.Writer, err error) {
 		discard()
-		draft, err = store.Begin(ctx, name)
+		draft, err = store.Begin(ctx, wanted.file())
 		return draft, err
 	}
-	part, err := c.dumpShard(ctx, id, &dump{restart: restart, out: newCompressor(), tally: t})
+	part, err := c.dumpShard(ctx, wanted.Shard, &dump{restart: restart, out: newCompressor(), tally: t})
 	if err == nil {
-		err = draft.Commit()
+		err = commitUnder(ctx, stillLeads, store, wanted.file(), draft)
 	}
 	if err != nil {
 		return nil, err
 	}
+	part.File = wanted.File
 	return part, nil
 }
 

@@ -26,20 +26,22 @@ const (
 // Export writes every row to w as JSON Lines. Each shard passes through a temporary
 // file, since w cannot take back the rows of a donor that fails, and since a slow w
 // must not keep a donor waiting.
-func (c *Cluster) Export(ctx context.Context, w io.Writer) (*Manifest, error) {
-	spool, err := depot.Spool()
-	if err != nil {
-		return nil, err
+func (c *Cluster) Export(ctx context.Context, w io.Writer) (_ *Manifest, err error) {
+	var spool *depot.Spool
+	defer func() { spool.Close() }()
+	restart := func() (_ io.Writer, err error) {
+		spool.Close()
+		spool, err = depot.NewSpool()
+		return spool, err
 	}
-	defer spool.Close()
 	var t tally
 	defer c.reportReading(&t, c.shards)()
 	m, out := c.newManifest(), newPlain()
 	for id := range shard.ID(len(m.Shards)) {
-		if m.Shards[id], err = c.dumpShard(ctx, id, &dump{restart: overwriting(spool, 0), out: out, tally: &t}); err != nil {
+		if m.Shards[id], err = c.dumpShard(ctx, id, &dump{restart: restart, out: out, tally: &t}); err != nil {
 			return nil, err
 		}
-		if _, err := io.Copy(w, io.NewSectionReader(spool, 0, m.Shards[id].Bytes)); err != nil {
+		if _, err := io.Copy(w, spool.Contents()); err != nil {
 			return nil, err
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -39,7 +38,6 @@ type Archiver struct {
 	began   shard.WallTime
 
 	bases      *semaphore.Weighted // Those that are being taken.
-	skew       atomic.Int64        // From the machine's clock to the cluster's, in milliseconds.
 	complaints rate.Sometimes
 	ready      sync.Once
 }
@@ -51,14 +49,14 @@ func (c *Cluster) Follow(ctx context.Context, store depot.Store, o FollowOptions
 		return nil, err
 	}
 	a := &Archiver{Cluster: c, FollowOptions: o, unlock: unlock, complaints: rate.Sometimes{Interval: complainEvery}}
-	if err := a.claim(ctx, store); err != nil {
+	if err := a.start(ctx, store); err != nil {
 		unlock()
 		return nil, err
 	}
 	return a, nil
 }
 
-func (a *Archiver) claim(ctx context.Context, store depot.Store) (err error) {
+func (a *Archiver) start(ctx context.Context, store depot.Store) (err error) {
 	// A run that may not read the logs must not end the one that does.
 	if denied := a.router.Do(ctx, &wire.Request{Verb: wire.Follow, MaxAge: shard.MaxAge}, route.Plan{}).Err; denied != nil && isDenial(denied) {
 		return denied
@@ -74,6 +72,11 @@ func (a *Archiver) claim(ctx context.Context, store depot.Store) (err error) {
 			return err
 		}
 	}
+	if fences, err := store.Fences(ctx); err != nil {
+		return err
+	} else if !fences {
+		fmt.Fprintf(a.progress, "%s lacks conditional writes and locks, so nothing there would stop an archiver of an earlier release\n", store)
+	}
 	a.setClock()
 	a.began = a.now()
 	claims, claiming := errgroup.WithContext(ctx)
@@ -81,7 +84,7 @@ func (a *Archiver) claim(ctx context.Context, store depot.Store) (err error) {
 		if group := placement.GroupID(i); len(ids) > 0 && (len(a.Groups) == 0 || slices.Contains(a.Groups, group)) {
 			w := newGroupWriter(a, group)
 			a.groups = append(a.groups, w)
-			claims.Go(func() error { return w.claim(claiming) })
+			claims.Go(func() error { return w.takeOver(claiming) })
 		}
 	}
 	a.bases = semaphore.NewWeighted(int64(jobsFor(len(a.groups))))
@@ -89,7 +92,7 @@ func (a *Archiver) claim(ctx context.Context, store depot.Store) (err error) {
 }
 
 // Run archives until ctx ends, and then stores the writes that were acknowledged until then. It waits
-// out any failure of the cluster or the store. It ends sooner only if it is refused, or another run takes over.
+// out any failure of the cluster or the store. It ends sooner only if its credentials are refused, or another run takes over.
 func (a *Archiver) Run(ctx context.Context) error {
 	defer a.unlock()
 	tasks, running := errgroup.WithContext(ctx)
@@ -105,18 +108,6 @@ func (a *Archiver) Run(ctx context.Context) error {
 	})
 	return tasks.Wait()
 }
-
-// setClock prefers the machine's own clock, which it reads with no delay, unless the cluster's disagrees.
-func (a *Archiver) setClock() {
-	told := a.router.TimeOfDay(0)
-	if skew := told - clock.Wall(); max(skew, -skew) <= millis(tolerableSkew) {
-		a.skew.Store(0)
-	} else if told != 0 {
-		a.skew.Store(int64(skew))
-	}
-}
-
-func (a *Archiver) now() shard.WallTime { return clock.Wall() + shard.WallTime(a.skew.Load()) }
 
 func (a *Archiver) complain(err error) {
 	a.complaints.Do(func() { fmt.Fprintf(a.progress, "%v; trying again\n", err) })
@@ -137,7 +128,7 @@ func (a *Archiver) Coverage() (s Coverage) {
 		stored := w.stored.Load()
 		// Dates that lie ahead, after a clock has been wrong, hide new writes from a restore as well.
 		lag, lastGap = max(lag, now-stored.through, stored.through-now), max(lastGap, stored.lastGap)
-		s.Uncovered += stored.uncovered
+		s.Uncovered += w.uncovered(stored)
 	}
 	s.Lag, s.LastGap = time.Duration(lag)*time.Millisecond, time.UnixMilli(int64(lastGap))
 	return s
@@ -150,6 +141,8 @@ func (a *Archiver) Unready() string {
 		return fmt.Sprintf("%d shards wait for a base", s.Uncovered)
 	case s.Lag > maxLag || a.now()-millis(s.Lag) < a.began:
 		return fmt.Sprintf("the archive is %v behind", s.Lag)
+	case slices.ContainsFunc(a.groups, func(w *groupWriter) bool { return !w.surveyed.Load() }):
+		return "the archive's files have not been listed yet"
 	}
 	return ""
 }

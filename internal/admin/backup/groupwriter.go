@@ -1,13 +1,9 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
-	"io/fs"
 	"maps"
 	"math"
 	"slices"
@@ -27,57 +23,38 @@ import (
 // fullSegmentBytes of entries are stored at once. No more are fetched until the segment before them has been stored.
 const fullSegmentBytes = 8 << 20
 
-var errTakenOver = errors.New("another run has taken this archive over, so this one writes no more")
-
 // groupWriter gathers what the trackers of a group's shards fetch, and stores it as segments.
-// Only one run can create a segment of a given number, and the other then ends.
 type groupWriter struct {
 	*Archiver
 	group     placement.GroupID
 	ids       []shard.ID
+	claim     *claim
 	retention time.Duration
 	places    *semaphore.Weighted // For bases, of which a donor gives only a few at once.
 	full      chan struct{}
 	stored    atomic.Pointer[storedState]
+	surveyed  atomic.Bool // The run has looked for lost files.
 
 	mu         sync.Mutex
 	emptied    sync.Cond
 	next       header // Of the segment that is being gathered. It always has the catalog.
 	entries    []byte
 	newCatalog bool
+	losses     map[shard.ID]loss
 }
 
 // storedState sums up a group's newest segment.
 type storedState struct {
 	through, lastGap shard.WallTime
-	uncovered        int
+	number           segmentNumber
+	lastBases        []base        // Of the shards whose logs go on.
 	oldest           segmentNumber // The first that is needed.
 }
 
 func newGroupWriter(a *Archiver, group placement.GroupID) *groupWriter {
 	w := &groupWriter{Archiver: a, group: group, ids: a.archive.Groups[group], places: semaphore.NewWeighted(shardsAtOnce), full: make(chan struct{}, 1)}
-	w.emptied.L = &w.mu
+	w.emptied.L, w.losses = &w.mu, map[shard.ID]loss{}
 	return w
-}
-
-// claim adds an empty segment to the newest, which fences the run that wrote that.
-func (w *groupWriter) claim(ctx context.Context) error {
-	newest, err := w.archive.newestSegment(ctx, w.group)
-	for ; err == nil || errors.Is(err, errTakenOver); newest++ {
-		if w.next, err = w.archive.stateAt(ctx, w.group, newest); err != nil {
-			break
-		}
-		w.retention = cmp.Or(w.Retention, w.next.Retention, defaultRetention)
-		w.next.Number, w.next.Writer, w.next.Retention, w.newCatalog = newest+1, rand.Text(), w.retention, true
-		segment := w.seal()
-		if err = w.upload(ctx, segment); err == nil {
-			if w.archive.store.Create(ctx, segment.name, segment.data) == nil {
-				fmt.Fprintf(w.progress, "%s ignores conditional writes, so nothing would stop a second archiver of group %d; run only one\n", w.archive.store, w.group)
-			}
-			break
-		}
-	}
-	return err
 }
 
 // run has the trackers end before the last segment is sealed.
@@ -88,7 +65,7 @@ func (w *groupWriter) run(ctx context.Context) error {
 	for _, id := range w.ids {
 		trackers.Go(func() error { return (&tracker{groupWriter: w, id: id}).run(tracking) })
 	}
-	trackers.Go(func() error { w.keepPruning(tracking); return nil })
+	trackers.Go(func() error { w.keepUp(tracking); return nil })
 	ended := make(chan struct{})
 	go func() { _ = trackers.Wait(); close(ended) }()
 
@@ -111,7 +88,7 @@ func (w *groupWriter) keepStoring(ctx context.Context, ended <-chan struct{}) er
 		}
 		segment := w.seal()
 		for err := w.upload(ctx, segment); err != nil; err = w.upload(ctx, segment) {
-			if errors.Is(err, errTakenOver) || clock.Sleep(ctx, pollEvery) != nil {
+			if errors.Is(err, errTakenOver) || errors.Is(err, depot.ErrCredentials) || clock.Sleep(ctx, pollEvery) != nil {
 				return err
 			}
 			w.complain(err)
@@ -136,39 +113,25 @@ func (w *groupWriter) seal() sealedSegment {
 		w.next.Layout, w.next.Homes = layout.Version, layout.AllHomes()
 	}
 	if w.next.Catalog.expire(w.now()-millis(w.retention)) || w.newCatalog {
-		w.next.CatalogIn = w.next.Number
+		pruned, _ := slices.BinarySearch(w.next.Void, w.next.Catalog.oldestSegment(w.ids))
+		w.next.CatalogIn, w.next.Void = w.next.Number, w.next.Void[pruned:]
 	}
 	h, entries := w.next, w.entries
-	state := storedState{through: math.MaxInt64, lastGap: h.LastGap, oldest: h.Catalog.oldestSegment(w.ids)}
+	state := storedState{number: h.Number, through: math.MaxInt64, lastGap: h.LastGap, oldest: h.Catalog.oldestSegment(w.ids)}
 	h.Tails, h.Catalog = maps.Clone(h.Tails), catalog{}
 	for _, id := range w.ids {
 		if h.CatalogIn == h.Number {
 			h.Catalog[id] = slices.Clone(w.next.Catalog[id])
 		}
-		if state.through = min(state.through, cmp.Or(h.Tails[id].Through, shard.WallTime(w.archive.Started.UnixMilli()))); w.lastBase(id) == nil {
-			state.uncovered++
+		state.through = min(state.through, cmp.Or(h.Tails[id].Through, shard.WallTime(w.archive.Started.UnixMilli())))
+		if b := w.lastBase(id); b != nil {
+			state.lastBases = append(state.lastBases, *b)
 		}
 	}
 	w.next.Number, w.entries, w.newCatalog = h.Number+1, nil, false
 	w.emptied.Broadcast()
 	w.mu.Unlock()
 	return sealedSegment{segmentName(w.group, h.Number), encodeSegment(h, entries), state}
-}
-
-func (w *groupWriter) upload(ctx context.Context, s sealedSegment) error {
-	ctx, cancel := context.WithTimeout(ctx, uploadLife)
-	defer cancel()
-	err := w.archive.store.Create(ctx, s.name, s.data)
-	if errors.Is(err, fs.ErrExist) { // An attempt whose answer was lost may have written it.
-		var found []byte
-		if found, err = depot.ReadFile(ctx, w.archive.store, s.name); err == nil && !bytes.Equal(found, s.data) {
-			err = errTakenOver
-		}
-	}
-	if err == nil {
-		w.stored.Store(&s.state)
-	}
-	return err
 }
 
 // lastBase returns the newest base of a shard whose log goes on, or nil. The caller holds w.mu.
@@ -243,30 +206,4 @@ func (w *groupWriter) endLog(id shard.ID) (through shard.WallTime) {
 	}
 	w.next.LastGap, w.newCatalog = w.now(), true
 	return through
-}
-
-// keepPruning deletes the files that the stored catalog no longer needs, and what killed runs have left among them.
-func (w *groupWriter) keepPruning(ctx context.Context) {
-	const timesPerRetention = 100
-	for pruned, wait := segmentNumber(0), pollEvery; clock.Sleep(ctx, wait) == nil; wait = max(pollEvery, w.retention/timesPerRetention) {
-		oldest := w.stored.Load().oldest
-		if oldest <= pruned {
-			continue
-		}
-		if err := errors.Join(w.prune(ctx, baseFolder(w.group), oldest), w.prune(ctx, logFolder(w.group), oldest)); err == nil {
-			pruned = oldest
-		} else if ctx.Err() == nil {
-			w.complain(err)
-		}
-	}
-}
-
-func (w *groupWriter) prune(ctx context.Context, folder string, oldest segmentNumber) error {
-	names, err := w.archive.store.List(ctx, folder)
-	for _, name := range names {
-		if number := numberOf(name); err == nil && 0 < number && number < oldest {
-			err = w.archive.store.Remove(ctx, folder+"/"+name)
-		}
-	}
-	return err
 }

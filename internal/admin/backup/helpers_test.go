@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"path/filepath"
 	"strings"
@@ -97,6 +98,7 @@ func saved(t testing.TB, dir string) table {
 	t.Helper()
 	s, err := folder(dir).open(t.Context(), noCut)
 	must(t, err)
+	must(t, s.check(t.Context(), firstShards(len(s.manifest.Shards)), io.Discard))
 	tab := table{}
 	for _, p := range s.manifest.Shards {
 		must(t, s.read(t.Context(), p.Shard, 1, tab.add))

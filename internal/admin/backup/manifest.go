@@ -1,10 +1,11 @@
 package backup
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -21,8 +22,10 @@ const (
 	Format = 1
 	// homesFormat has homes, whose tags a program that knows none would lose.
 	homesFormat = 2
-	// newestFormat has collections, or is an archive.
-	newestFormat = 3
+	// collectionsFormat has collections, or is an archive.
+	collectionsFormat = 3
+	// newestFormat names the files of some shards.
+	newestFormat = 4
 )
 
 // Manifest describes a backup, or an export that has not finished.
@@ -46,9 +49,13 @@ type Part struct {
 	SHA256   string         `json:"sha256"`
 	// Collections says that some of its rows are hashes, sets or sorted sets.
 	Collections bool `json:"collections,omitempty"`
+	// File is its name, unless that is the plain one of its shard.
+	File string `json:"file,omitempty"`
 
 	point shard.Point // Known only to the run that read it.
 }
+
+func (p *Part) file() string { return cmp.Or(p.File, partName(p.Shard)) }
 
 // Total sums the shards that are done.
 func (m *Manifest) Total() (shards int, rows, bytes int64) {
@@ -71,6 +78,19 @@ func (m *Manifest) hasCollections() bool {
 	return slices.ContainsFunc(m.Shards, func(p *Part) bool { return p != nil && p.Collections })
 }
 
+// encode sets the format and the checksum, and returns the file.
+func (m *Manifest) encode() []byte {
+	if m.hasCollections() {
+		m.Format = collectionsFormat
+	}
+	if slices.ContainsFunc(m.Shards, func(p *Part) bool { return p != nil && p.File != "" }) {
+		m.Format = newestFormat
+	}
+	m.Checksum = m.sum()
+	text, _ := json.MarshalIndent(m, "", "  ") // As in sum.
+	return append(text, '\n')
+}
+
 // manifestFile is where a manifest is kept.
 type manifestFile struct {
 	store depot.Store
@@ -81,47 +101,41 @@ func (f manifestFile) String() string { return depot.Path(f.store, f.name) }
 
 // write also serves a run that has just been interrupted.
 func (f manifestFile) write(ctx context.Context, m *Manifest) error {
-	if m.hasCollections() {
-		m.Format = newestFormat
-	}
-	m.Checksum = m.sum()
-	text, err := json.MarshalIndent(m, "", "  ")
-	if err != nil {
-		return err
-	}
 	ctx, cancel := withGrace(ctx)
 	defer cancel()
-	return depot.WriteFile(ctx, f.store, f.name, append(text, '\n'))
+	return depot.WriteFile(ctx, f.store, f.name, m.encode())
 }
 
-func (f manifestFile) read(ctx context.Context) (*Manifest, error) {
-	text, err := readText(ctx, f.store, f.name)
-	if err != nil {
-		return nil, err
-	}
-	m := new(Manifest)
-	switch err := json.Unmarshal(text, m); {
-	case m.Format > newestFormat: // First, since a newer one may not parse.
-		return nil, tooNew(f.String(), m.Format)
+func (f manifestFile) read(ctx context.Context) (m *Manifest, _ error) {
+	err := readText(ctx, f.store, f.name, func(text []byte) error {
+		m = new(Manifest)
+		if err := json.Unmarshal(text, m); err != nil || m.Checksum == m.sum() {
+			return err
+		}
+		return errors.New("its checksum is wrong")
+	})
+	switch {
+	case m != nil && m.Format > newestFormat: // First, since a newer one may not parse.
+		return nil, tooNew(f.String(), m.Format, newestFormat)
 	case err != nil:
-		return nil, fmt.Errorf("%s is damaged: %w", f, err)
-	case m.Checksum != m.sum():
-		return nil, fmt.Errorf("%s is damaged: its checksum is wrong", f)
+		return nil, err
 	}
 	return m, nil
 }
 
-func tooNew(path string, format int) error {
-	return fmt.Errorf("%s has format %d, and this program reads format %d; use a newer one", path, format, newestFormat)
+func tooNew(path string, format, known int) error {
+	return fmt.Errorf("%s has format %d, and this program reads format %d; use a newer one", path, format, known)
 }
 
 // readText reads a file that an editor may have saved.
-func readText(ctx context.Context, store depot.Store, name string) ([]byte, error) {
-	data, err := depot.ReadFile(ctx, store, name)
-	if err != nil {
-		return nil, err
-	}
-	return io.ReadAll(textfile.NewReader(bytes.NewReader(data)))
+func readText(ctx context.Context, store depot.Store, name string, parse func([]byte) error) error {
+	return depot.Read(ctx, store, name, func(file io.Reader) error {
+		text, err := io.ReadAll(textfile.NewReader(file))
+		if err != nil {
+			return err
+		}
+		return parse(text)
+	})
 }
 
 func (c *Cluster) newManifest() *Manifest {
@@ -131,10 +145,17 @@ func (c *Cluster) newManifest() *Manifest {
 // resumeManifest reads the manifest of an earlier run on this cluster.
 func (c *Cluster) resumeManifest(ctx context.Context, file manifestFile) (*Manifest, error) {
 	m, err := file.read(ctx)
-	if id := c.router.Layout().Cluster; err == nil && (m.Cluster != id || len(m.Shards) != c.shards) {
-		return nil, fmt.Errorf("%s is of cluster %s, and this is cluster %s", file, m.Cluster, id)
+	if err != nil {
+		return nil, err
 	}
-	return m, err
+	return m, c.checkOwn(m, file)
+}
+
+func (c *Cluster) checkOwn(m *Manifest, file manifestFile) error {
+	if id := c.router.Layout().Cluster; m.Cluster != id || len(m.Shards) != c.shards {
+		return fmt.Errorf("%s is of cluster %s, and this is cluster %s", file, m.Cluster, id)
+	}
+	return nil
 }
 
 func now() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }

@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -21,6 +24,8 @@ const segmentsAtOnce = 8
 type replay struct {
 	base
 	group placement.GroupID
+	at    shard.WallTime
+	dry   bool // Its entries are only checked.
 
 	last    shard.Point
 	entries []extent
@@ -28,15 +33,20 @@ type replay struct {
 	done    bool
 }
 
+// openReplays has those of a group that need more segments, by shard.
+type openReplays map[shard.ID][]*replay
+
+func (open openReplays) add(r *replay) { r.last, open[r.Shard] = r.Point, append(open[r.Shard], r) }
+
 // gatherLogs reads the segments that some parts need, checks that each entry follows the one before, and sorts them by shard.
 func (s *source) gatherLogs(ctx context.Context, parts []shard.ID, files *atomic.Int64) error {
-	wanted := map[placement.GroupID]map[shard.ID]*replay{}
+	wanted := map[placement.GroupID]openReplays{}
 	for _, part := range parts {
 		r := &s.replays[part]
-		if r.last = r.Point; wanted[r.group] == nil {
-			wanted[r.group] = map[shard.ID]*replay{}
+		if wanted[r.group] == nil {
+			wanted[r.group] = openReplays{}
 		}
-		wanted[r.group][part] = r
+		wanted[r.group].add(r)
 	}
 	groups, ctx := errgroup.WithContext(ctx)
 	groups.SetLimit(runtime.GOMAXPROCS(0))
@@ -46,16 +56,20 @@ func (s *source) gatherLogs(ctx context.Context, parts []shard.ID, files *atomic
 	return groups.Wait()
 }
 
-func (s *source) gatherGroup(ctx context.Context, group placement.GroupID, open map[shard.ID]*replay, files *atomic.Int64) error {
+func (s *source) gatherGroup(ctx context.Context, group placement.GroupID, open openReplays, files *atomic.Int64) error {
 	end := s.cut.Ends[group]
 	number := end
-	for _, r := range open {
+	for _, r := range slices.Concat(slices.Collect(maps.Values(open))...) {
 		number = min(number, r.Segment)
 	}
 	for len(open) > 0 {
 		for _, segment := range s.download(ctx, group, number, min(segmentsAtOnce, end-number+1)) {
 			if len(open) == 0 { // Damage after the moment does not matter.
 				break
+			}
+			if _, void := slices.BinarySearch(s.states[group].Void, number); void {
+				number++
+				continue
 			}
 			if segment.err != nil {
 				return segment.err
@@ -90,42 +104,57 @@ func (s *source) download(ctx context.Context, group placement.GroupID, first, c
 }
 
 // sortOut gives a segment's entries to their shards, and removes from open those that need no more.
-func (s *source) sortOut(segment downloaded, open map[shard.ID]*replay) error {
-	err := eachEntry(segment.entries, func(e datedEntry) error {
-		r := open[e.shard]
-		switch {
-		case r == nil || r.done || e.log != r.Log || e.Position <= r.Point.Position:
-		case !e.Follows(r.last):
-			return r.broken()
-		case e.date > s.cut.At:
-			r.done = true
-		default:
-			r.last, r.pending = e.Point, e.appendTo(r.pending)
-			for effect := range e.Effects() {
-				s.manifest.Shards[e.shard].Collections = s.manifest.Shards[e.shard].Collections || effect.Type.IsCollection()
-			}
+func (s *source) sortOut(segment downloaded, open openReplays) error {
+	err := eachEntry(segment.entries, func(e datedEntry) (err error) {
+		for _, r := range open[e.shard] {
+			err = cmp.Or(err, s.take(r, e))
 		}
-		return nil
-	})
-	if err != nil {
 		return err
-	}
-	for id, r := range open {
-		if !r.agreesWith(segment.Tails[id]) {
-			return r.broken()
+	})
+	for id, replays := range open {
+		for _, r := range replays {
+			err = cmp.Or(err, s.endSegment(r, segment.header))
 		}
-		if segment.Number == s.cut.Ends[r.group] || segment.Tails[id].Through >= s.cut.At {
+		if open[id] = slices.DeleteFunc(replays, func(r *replay) bool { return s.endsWith(r, segment.header) }); len(open[id]) == 0 {
 			delete(open, id)
-		} else if len(r.pending) < extentBytes {
-			continue
 		}
-		at, err := s.spool.add(packer().EncodeAll(r.pending, nil))
-		if err != nil {
-			return err
+	}
+	return err
+}
+
+func (s *source) take(r *replay, e datedEntry) error {
+	switch {
+	case r.done || e.log != r.Log || e.Position <= r.Point.Position:
+	case !e.Follows(r.last):
+		return r.broken()
+	case e.date > r.at:
+		r.done = true
+	case r.dry:
+		r.last = e.Point
+	default:
+		r.last, r.pending = e.Point, e.appendTo(r.pending)
+		for effect := range e.Effects() {
+			s.manifest.Shards[e.shard].Collections = s.manifest.Shards[e.shard].Collections || effect.Type.IsCollection()
 		}
-		r.entries, r.pending = append(r.entries, at), nil
 	}
 	return nil
+}
+
+func (s *source) endsWith(r *replay, segment header) bool {
+	return segment.Number == s.cut.Ends[r.group] || segment.Tails[r.Shard].Through >= r.at
+}
+
+// endSegment checks a replay against a segment's header, and spools its entries if they are many or the last.
+func (s *source) endSegment(r *replay, segment header) error {
+	if !r.agreesWith(segment.Tails[r.Shard]) {
+		return r.broken()
+	}
+	if len(r.pending) == 0 || len(r.pending) < extentBytes && !s.endsWith(r, segment) {
+		return nil
+	}
+	at, err := s.spool.add(packer().EncodeAll(r.pending, nil))
+	r.entries, r.pending = append(r.entries, at), nil
+	return err
 }
 
 // agreesWith reports that the replay has had every entry up to the end that a segment states. The chain

@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strconv"
 	"sync"
@@ -51,6 +52,8 @@ func numberOf(name string) segmentNumber {
 func logFolder(group placement.GroupID) string  { return fmt.Sprintf("group-%03d/log", group) }
 func baseFolder(group placement.GroupID) string { return fmt.Sprintf("group-%03d/base", group) }
 
+func writerFolder(group placement.GroupID) string { return fmt.Sprintf("group-%03d/writer", group) }
+
 func segmentName(group placement.GroupID, number segmentNumber) string {
 	return fmt.Sprintf("%s/%0*d", logFolder(group), numberDigits, number)
 }
@@ -71,10 +74,12 @@ type header struct {
 	Homes     shard.Homes         `json:"homes,omitempty"`
 	Retention time.Duration       `json:"retention_ns"`
 	LastGap   shard.WallTime      `json:"last_gap_ms,omitempty"` // When it was found.
-	// CatalogIn is the last segment in which the catalog changed. Only that one has it.
+	// CatalogIn is the last segment in which the catalog changed. Only that one has it, and Void.
 	CatalogIn segmentNumber `json:"catalog_in"`
 	Catalog   catalog       `json:"catalog,omitempty"`
-	SHA256    string        `json:"sha256"` // Of the compressed entries.
+	// Void has the segments that a restore passes over. They were empty, but an earlier run may have replaced them.
+	Void   []segmentNumber `json:"void,omitempty"`
+	SHA256 string          `json:"sha256"` // Of the compressed entries.
 }
 
 // tail is the end of a shard's archived log.
@@ -146,23 +151,18 @@ const (
 	withEntries segmentPart = true
 )
 
-func (a *archive) readSegment(ctx context.Context, group placement.GroupID, number segmentNumber, part segmentPart) (h header, entries []byte, _ error) {
-	name := segmentName(group, number)
-	file, err := a.store.Open(ctx, name)
-	if err != nil {
-		return h, nil, err
-	}
-	defer file.Close()
-	if err = decodeHeader(file, &h); err == nil && (h.Cluster != a.Cluster || h.Group != group || h.Number != number) {
-		err = fmt.Errorf("it is segment %d of group %d of cluster %s", h.Number, h.Group, h.Cluster)
-	}
-	if err == nil && part == withEntries {
-		entries, err = decodeEntries(file, h.SHA256)
-	}
-	if err != nil {
-		return h, nil, cmp.Or(ctx.Err(), fmt.Errorf("%s is damaged: %w", depot.Path(a.store, name), err))
-	}
-	return h, entries, nil
+func (a *archive) readSegment(ctx context.Context, group placement.GroupID, number segmentNumber, part segmentPart) (h header, entries []byte, err error) {
+	err = depot.Read(ctx, a.store, segmentName(group, number), func(file io.Reader) (err error) {
+		h = header{}
+		if err = decodeHeader(file, &h); err == nil && (h.Cluster != a.Cluster || h.Group != group || h.Number != number) {
+			err = fmt.Errorf("it is segment %d of group %d of cluster %s", h.Number, h.Group, h.Cluster)
+		}
+		if err == nil && part == withEntries {
+			entries, err = decodeEntries(file, h.SHA256)
+		}
+		return err
+	})
+	return h, entries, err
 }
 
 func decodeHeader(file io.Reader, h *header) error {
@@ -191,15 +191,47 @@ func decodeEntries(file io.Reader, checksum string) ([]byte, error) {
 	return unpacker().DecodeAll(packed, nil)
 }
 
-// newestSegment returns zero for a group that has none.
-func (a *archive) newestSegment(ctx context.Context, group placement.GroupID) (newest segmentNumber, _ error) {
-	names, err := a.store.List(ctx, logFolder(group))
+// newestSegment returns zero for a group that has none. It lists only those since the newest base,
+// since a month of them would take a starting archiver about as long as the nodes keep their logs.
+func (a *archive) newestSegment(ctx context.Context, group placement.GroupID) (segmentNumber, error) {
+	bases, err := a.store.List(ctx, baseFolder(group))
+	if err != nil {
+		return 0, err
+	}
+	const margin = 10 // A base has the number of a segment that is still being gathered.
+	recent := max(0, numberOf(slices.Max(append(bases, "")))-margin)
+	newest, err := a.newestAfter(ctx, group, recent)
+	if err == nil && newest == 0 && recent > 0 {
+		newest, err = a.newestAfter(ctx, group, 0)
+	}
+	for ; err == nil; newest++ { // A listing has no checksum.
+		var next depot.Version
+		if next, err = a.store.Version(ctx, segmentName(group, newest+1)); next == depot.Absent {
+			break
+		}
+	}
+	return newest, err
+}
+
+func (a *archive) newestAfter(ctx context.Context, group placement.GroupID, after segmentNumber) (newest segmentNumber, _ error) {
+	names, err := a.store.ListAfter(ctx, logFolder(group), path.Base(segmentName(group, after)))
 	for _, name := range names {
 		if len(name) == numberDigits {
 			newest = max(newest, numberOf(name))
 		}
 	}
 	return newest, err
+}
+
+// newestState returns the state at a group's newest segment that cannot change.
+func (a *archive) newestState(ctx context.Context, group placement.GroupID) (h header, err error) {
+	number, err := a.newestSegment(ctx, group)
+	for ; err == nil; number-- {
+		if h, err = a.stateAt(ctx, group, number); !slices.Contains(h.Void, number) {
+			break
+		}
+	}
+	return h, err
 }
 
 // stateAt returns a segment's header with the catalog of that time. Number zero gives the state of a new group.
@@ -212,7 +244,7 @@ func (a *archive) stateAt(ctx context.Context, group placement.GroupID, number s
 	if err == nil && h.CatalogIn != number {
 		holder, _, err = a.readSegment(ctx, group, h.CatalogIn, headerOnly)
 	}
-	h.Catalog = catalog{}
+	h.Catalog, h.Void = catalog{}, holder.Void
 	maps.Copy(h.Catalog, holder.Catalog)
 	return h, err
 }

@@ -26,9 +26,9 @@ func (s slowStore) Begin(ctx context.Context, name string) (depot.Draft, error) 
 	return slowDraft{draft, s.meanwhile}, err
 }
 
-func (d slowDraft) Commit() error {
+func (d slowDraft) Commit(over depot.Version) error {
 	d.meanwhile()
-	return d.Draft.Commit()
+	return d.Draft.Commit(over)
 }
 
 func TestABaseDoesNotVouchForTheTimeThatItTook(t *testing.T) {

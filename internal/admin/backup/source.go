@@ -1,8 +1,6 @@
 package backup
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,11 +26,12 @@ type Origin struct {
 type source struct {
 	store    depot.Store
 	manifest *Manifest
-	checked  []bool // By part.
+	checked  []blockSums // By part. Nil until it has been checked.
 
 	// Only an archive has these.
 	archive   *archive
 	cut       *cut
+	states    []header // By group.
 	replays   []replay // By part.
 	spool     spool    // Holds the entries that they replay.
 	covers    coverage
@@ -41,52 +40,28 @@ type source struct {
 
 // open reads only what lists the files. earlier returns the cut of a restore that has yet to finish, if there is one.
 func (o Origin) open(ctx context.Context, earlier func(context.Context) (*cut, error)) (*source, error) {
-	m, err := manifestFile{o.Store, manifestName}.read(ctx)
+	m, err := readManifest(ctx, o.Store)
 	if errors.Is(err, fs.ErrNotExist) {
 		return o.openArchive(ctx, earlier)
 	} else if err != nil {
 		return nil, err
 	}
 	if done, _, _ := m.Total(); m.Finished.IsZero() || done < len(m.Shards) {
-		return nil, fmt.Errorf(`the backup in %s is unfinished, with %d of %d shards; finish it with "cascade backup --resume"`, o.Store, done, len(m.Shards))
+		return nil, fmt.Errorf(`the backup in %s is unfinished; finish it with "cascade backup --resume"`, o.Store)
 	}
 	if !o.At.IsZero() {
 		return nil, fmt.Errorf("%s holds a single backup, begun at %s; --at needs one that was written with --follow", o.Store, m.Started.Format(time.RFC3339))
 	}
-	return &source{store: o.Store, manifest: m, checked: make([]bool, len(m.Shards))}, nil
+	return &source{store: o.Store, manifest: m, checked: make([]blockSums, len(m.Shards))}, nil
 }
 
 func noCut(context.Context) (*cut, error) { return nil, nil }
 
 func (s *source) close() { s.spool.close() }
 
-func (s *source) fileOf(part shard.ID) string {
-	if s.cut != nil {
-		return s.replays[part].File
-	}
-	return partName(s.manifest.Shards[part].Shard)
-}
-
-// Check reads every file that a restore would use, and describes the backup if all are whole.
-func Check(ctx context.Context, from Origin, progress io.Writer) (string, error) {
-	s, err := from.open(ctx, noCut)
-	if err != nil {
-		return "", err
-	}
-	defer s.close()
-	m := s.manifest
-	if err := s.check(ctx, firstShards(len(m.Shards)), &lockedWriter{w: progress}); err != nil {
-		return "", err
-	}
-	if s.cut != nil {
-		return fmt.Sprintf("the archive is whole %s, with %d shards; %s", s.cut, len(m.Shards), s.covers), nil
-	}
-	return fmt.Sprintf("the backup is whole: %s, begun at %s", m, m.Started.Format(time.RFC3339)), nil
-}
-
 // check reads all that some parts need, unless it has done so before. Only then can they be read.
 func (s *source) check(ctx context.Context, parts []shard.ID, progress io.Writer) error {
-	parts = slices.DeleteFunc(slices.Clone(parts), func(part shard.ID) bool { return s.checked[part] })
+	parts = slices.DeleteFunc(slices.Clone(parts), func(part shard.ID) bool { return s.checked[part] != nil })
 	var files atomic.Int64
 	defer report(progress, func() string { return fmt.Sprintf("checked %d files of %d shards", files.Load(), len(parts)) })()
 	if s.cut != nil {
@@ -97,10 +72,10 @@ func (s *source) check(ctx context.Context, parts []shard.ID, progress io.Writer
 			return err
 		}
 	}
-	return each(ctx, parts, jobsFor(len(parts)), func(ctx context.Context, part shard.ID) error {
+	return each(ctx, parts, jobsFor(len(parts)), func(ctx context.Context, part shard.ID) (err error) {
 		defer files.Add(1)
-		s.checked[part] = true
-		return checkPart(ctx, s.store, s.fileOf(part), s.manifest.Shards[part])
+		s.checked[part], err = checkPart(ctx, s.store, s.manifest.Shards[part])
+		return err
 	})
 }
 
@@ -126,15 +101,12 @@ func (s *source) read(ctx context.Context, part shard.ID, first Line, emit emitt
 	return changes.emit(number)
 }
 
-// readFile checks the file again, since it may have changed, or come by another download.
+// readFile checks each block again, since it may have changed, or come by another download.
 func (s *source) readFile(ctx context.Context, part shard.ID, first Line, emit emitter) error {
-	file, err := s.store.Open(ctx, s.fileOf(part))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	p, d := s.manifest.Shards[part], newDigest()
-	text, err := zstd.NewReader(bufio.NewReaderSize(io.TeeReader(file, d), ioBufferBytes), zstd.WithDecoderConcurrency(1))
+	p := s.manifest.Shards[part]
+	file := &checkedFile{ctx: ctx, store: s.store, part: p, sums: s.checked[part]}
+	defer file.close()
+	text, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return err
 	}
@@ -143,8 +115,8 @@ func (s *source) readFile(ctx context.Context, part shard.ID, first Line, emit e
 	if err == nil && int64(last) != p.Rows {
 		err = fmt.Errorf("it has %d rows, not %d", last, p.Rows)
 	}
-	if err = cmp.Or(err, p.matches(d)); err != nil {
-		return fmt.Errorf("%s: %w", depot.Path(s.store, s.fileOf(part)), err)
+	if err != nil {
+		return fmt.Errorf("%s: %w", depot.Path(s.store, p.file()), err)
 	}
 	return nil
 }

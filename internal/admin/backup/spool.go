@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"os"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -15,8 +14,7 @@ const extentBytes = 128 << 10
 // spool is a temporary file, made at its first use. It is safe from any goroutine.
 type spool struct {
 	mu   sync.Mutex
-	file *os.File
-	end  int64
+	file *depot.Spool
 }
 
 // extent is where some bytes lie in a spool.
@@ -26,13 +24,12 @@ func (s *spool) add(data []byte) (at extent, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.file == nil {
-		if s.file, err = depot.Spool(); err != nil {
+		if s.file, err = depot.NewSpool(); err != nil {
 			return at, err
 		}
 	}
-	at = extent{s.end, int64(len(data))}
-	s.end += at.length
-	_, err = s.file.WriteAt(data, at.start)
+	at = extent{s.file.Contents().Size(), int64(len(data))}
+	_, err = s.file.Write(data)
 	return at, err
 }
 
@@ -42,7 +39,7 @@ func (s *spool) read(at extent) ([]byte, error) {
 	return data, err
 }
 
-func (s *spool) close() { _ = s.file.Close() }
+func (s *spool) close() { s.file.Close() }
 
 // fields reads varints, and bytes that follow their length. After a failure it is empty.
 type fields struct {

@@ -31,6 +31,7 @@ func TestALateRunForAGroupCutsNoCollectionShort(t *testing.T) {
 	late, err := c.newRestore(t.Context(), folder(dir))
 	must(t, err)
 	must(t, late.join(t.Context(), []shard.ID{0}))
+	must(t, late.check(t.Context(), []shard.ID{0}, t.Output()))
 	_, err = c.RestoreGroup(t.Context(), folder(dir), 0)
 	must(t, err)
 	firstLine := func(emit emitter) error {

@@ -14,10 +14,12 @@ const (
 	segmentEvery = 3 * time.Second
 	// maxLag is how far behind an archiver that calls itself ready may be.
 	maxLag = 10 * time.Second
-	// uploadLife ends an attempt to store a segment.
-	uploadLife = time.Minute
+	// maxUpkeepPause bounds how long an archiver can miss the loss of a file.
+	maxUpkeepPause = time.Hour
 
-	// tolerableSkew is how far the machine's clock may be from the cluster's, before that takes its place.
+	// longestTrip is how far the archiver's time of day may be behind the cluster's.
+	longestTrip = 250 * time.Millisecond
+	// tolerableSkew is how far an entry's date may be ahead of the archiver's time of day.
 	tolerableSkew = time.Second
 
 	complainEvery = 10 * time.Second
@@ -45,6 +47,8 @@ const (
 
 // For import.go.
 const (
+	// expiryHorizon is how far ahead an import remembers expiries. Two lines of one key are read within less.
+	expiryHorizon = 24 * time.Hour
 	// drainTime is when the last attempt that a load has sent is past its deadline (W4).
 	drainTime = attemptLife + attemptLife/freshness.DriftDivisor
 )

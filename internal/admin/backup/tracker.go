@@ -61,11 +61,12 @@ func (t *tracker) run(ctx context.Context) error {
 
 // finish fetches all that was acknowledged before ctx ended.
 func (t *tracker) finish(ctx context.Context) error {
-	if _, based := t.tailOf(t.id); based == 0 {
+	if _, based := t.tailOf(t.id); based == 0 || t.lostFile(t.id) != "" {
 		return fmt.Errorf("shard %d has no base yet; run the command again to go on", t.id)
 	}
 	ctx, cancel := withGrace(ctx)
 	defer cancel()
+	_ = clock.Sleep(ctx, longestTrip) // So that the archive covers the moment of the interrupt.
 	for {
 		end, _ := t.tailOf(t.id)
 		if err := t.catchUp(ctx, end, 0); err == nil {
@@ -78,7 +79,10 @@ func (t *tracker) finish(ctx context.Context) error {
 
 func (t *tracker) poll(ctx context.Context, basePeriod time.Duration) error {
 	end, based := t.tailOf(t.id)
+	lost := t.lostFile(t.id)
 	switch due := t.now()-based >= millis(basePeriod) || end.Bytes >= maxReplayBytes; {
+	case lost != "":
+		return gapError{"the storage has lost " + lost}
 	case based == 0:
 		if err := t.takeBase(ctx, end.Log+1); err != nil {
 			return err
@@ -117,13 +121,18 @@ func (t *tracker) takeBase(ctx context.Context, log unbroken) error {
 		}
 		defer places.Release(1)
 	}
-	b := base{Log: log, Segment: t.nextNumber()}
-	b.File = baseName(t.group, b.Segment, t.id)
-	began := t.now()
-	part, err := t.saveShard(ctx, t.archive.store, b.File, t.id, new(tally))
+	// Nothing is written in the place of a volume that is away.
+	if err := t.claim.check(ctx); err != nil {
+		return err
+	}
+	segment, began := t.nextNumber(), t.now()
+	part, err := t.saveShard(ctx, t.claim.check, t.archive.store, Part{Shard: t.id, File: baseName(t.group, segment, t.id)}, new(tally))
+	if err != nil {
+		return err
+	}
+	from, err := t.askTime(ctx, t.id)
 	if err == nil {
-		b.Part, b.Point, b.From = *part, part.point, t.now()
-		t.addBase(b, began)
+		t.addBase(base{Part: *part, Point: part.point, Log: log, Segment: segment, From: from}, began)
 	}
 	return err
 }

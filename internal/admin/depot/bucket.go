@@ -1,18 +1,16 @@
 package depot
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"net/url"
-	"os"
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -20,120 +18,93 @@ import (
 
 // bucket is a Store under a prefix in S3-compatible storage.
 type bucket struct {
-	client       *minio.Client
+	client       *minio.Core
 	name, prefix string
+	patience     time.Duration // With failures that may pass.
+	transport    *watchedTransport
+
+	refusesConditions atomic.Bool
+	fences            atomic.Pointer[bool] // Nil until it has been tried.
 }
 
-// newBucket takes BUCKET/PREFIX, and the rest from the variables that Amazon's tools read. It
-// asks no metadata service for credentials.
-func newBucket(place string) (Store, error) {
+// BucketOptions say how to reach a bucket.
+type BucketOptions struct {
+	Getenv   func(name string) string // Gives the variables that Amazon's tools read.
+	MaxStall time.Duration            // Ends a request that moves no byte.
+	Patience time.Duration            // How long a call is repeated after its first failure.
+}
+
+// NewBucket takes BUCKET/PREFIX. It asks no metadata service for credentials.
+func NewBucket(place string, o BucketOptions) (Store, error) {
 	name, prefix, _ := strings.Cut(place, "/")
 	if name == "" || strings.ContainsAny(name, ":@") || strings.Contains(place, "?") {
 		return nil, errors.New("an s3:// URL is s3://BUCKET/PREFIX; a server other than Amazon's goes in AWS_ENDPOINT_URL")
 	}
-	address := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	prefix = strings.Trim(path.Clean("/"+prefix), "/") // As in the names of its files, or a listing would miss them.
+	address := cmp.Or(o.Getenv("AWS_ENDPOINT_URL_S3"), o.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
 	endpoint, err := url.Parse(address)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL is %q, and must be like https://HOST:PORT", address)
 	}
-	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	id, secret := o.Getenv("AWS_ACCESS_KEY_ID"), o.Getenv("AWS_SECRET_ACCESS_KEY")
 	if id == "" || secret == "" {
 		return nil, errors.New("an s3:// URL needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+	plain, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport := &watchedTransport{RoundTripper: plain, limit: o.MaxStall}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Transport: transport, MaxRetries: quickTries,
+		Creds:  credentials.NewStaticV4(id, secret, o.Getenv("AWS_SESSION_TOKEN")),
+		Secure: endpoint.Scheme == "https", Region: cmp.Or(o.Getenv("AWS_REGION"), o.Getenv("AWS_DEFAULT_REGION")),
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &bucket{client: client, name: name, prefix: strings.Trim(prefix, "/")}, nil
+	return &bucket{client: client, name: name, prefix: prefix, patience: o.Patience, transport: transport}, nil
 }
 
 func (b *bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) }
 
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
 
-// explain gives an error the shape that a folder's has.
-func (b *bucket) explain(op, name string, err error) error {
-	if err == nil {
-		return nil
+// keysIn returns what the keys of a folder's files start with.
+func (b *bucket) keysIn(dir string) string { return strings.TrimPrefix(b.key(dir)+"/", "/") }
+
+func (b *bucket) List(ctx context.Context, dir string) ([]string, error) {
+	return b.ListAfter(ctx, dir, "")
+}
+
+func (b *bucket) ListAfter(ctx context.Context, dir, after string) (names []string, err error) {
+	options := minio.ListObjectsOptions{Prefix: b.keysIn(dir)}
+	if after != "" {
+		options.StartAfter = options.Prefix + after
 	}
-	switch minio.ToErrorResponse(err).Code {
-	case minio.NoSuchKey:
-		err = fs.ErrNotExist
-	case minio.PreconditionFailed:
-		err = fs.ErrExist
-	}
-	return &fs.PathError{Op: op, Path: Path(b, name), Err: err}
-}
-
-func (b *bucket) put(ctx context.Context, name string, data io.Reader, size int64, options minio.PutObjectOptions) error {
-	options.SendContentMd5 = true
-	_, err := b.client.PutObject(ctx, b.name, b.key(name), data, size, options)
-	return b.explain("write", name, err)
-}
-
-// bucketDraft gathers in a temporary file, so that a slow upload keeps no node waiting, and can be repeated.
-type bucketDraft struct {
-	*os.File
-	upload func(data io.Reader, size int64) error
-}
-
-func (b *bucket) Begin(ctx context.Context, name string) (Draft, error) {
-	file, err := Spool()
-	return bucketDraft{file, func(data io.Reader, size int64) error { return b.put(ctx, name, data, size, minio.PutObjectOptions{}) }}, err
-}
-
-func (d bucketDraft) Commit() error {
-	size, err := d.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return err
-	}
-	return d.upload(io.NewSectionReader(d.File, 0, size), size)
-}
-
-func (d bucketDraft) Discard() { _ = d.Close() }
-
-// Spool returns a file in $TMPDIR that has no name, and so ends with its process.
-func Spool() (*os.File, error) {
-	file, err := os.CreateTemp("", "cascade-")
+	err = b.persist(ctx, "list", dir, func() error {
+		names = nil
+		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+			if object.Err != nil {
+				return object.Err
+			}
+			if object.Key != options.Prefix { // A console makes a folder that way.
+				names = append(names, path.Base(object.Key))
+			}
+		}
+		return ctx.Err()
+	})
 	if err != nil {
 		return nil, err
 	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
-	var ifAbsent minio.PutObjectOptions
-	ifAbsent.SetMatchETagExcept("*")
-	return b.put(ctx, name, bytes.NewReader(data), int64(len(data)), ifAbsent)
-}
-
-func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
-	return body, b.explain("open", name, err)
-}
-
-func (b *bucket) List(ctx context.Context, dir string) (names []string, _ error) {
-	prefix := strings.TrimPrefix(b.key(dir)+"/", "/")
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
-		if object.Err != nil {
-			return nil, b.explain("list", dir, object.Err)
-		}
-		if object.Key != prefix { // A console makes a folder that way.
-			names = append(names, path.Base(object.Key))
-		}
-	}
 	slices.Sort(names)
-	return names, ctx.Err()
+	return names, nil
 }
 
 func (b *bucket) Remove(ctx context.Context, name string) error {
-	return b.explain("remove", name, b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{}))
+	return unlessAbsent(b.persist(ctx, "remove", name, func() error {
+		return b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{})
+	}))
 }
 
 func (*bucket) Lock(Sharing) (func(), error) { return func() {}, nil }

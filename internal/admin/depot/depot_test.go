@@ -2,7 +2,9 @@ package depot
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -26,6 +28,14 @@ func wantError(t *testing.T, err error, words string) {
 	}
 }
 
+func readFile(ctx context.Context, s Store, name string) (data []byte, err error) {
+	err = Read(ctx, s, name, func(file io.Reader) (err error) {
+		data, err = io.ReadAll(file)
+		return err
+	})
+	return data, err
+}
+
 func TestAFileAppearsWholeAndIsCreatedOnce(t *testing.T) {
 	for _, secret := range []string{"", secret} {
 		ctx := t.Context()
@@ -43,7 +53,7 @@ func TestAFileAppearsWholeAndIsCreatedOnce(t *testing.T) {
 		if err := s.Create(ctx, "a/b", []byte("second")); !errors.Is(err, fs.ErrExist) {
 			t.Errorf("a second creation gave %v", err)
 		}
-		data, err := ReadFile(ctx, s, "a/b")
+		data, err := readFile(ctx, s, "a/b")
 		names, listErr := s.List(ctx, "a")
 		if must(t, errors.Join(err, listErr)); string(data) != "first" || !slices.Equal(names, []string{"b"}) {
 			t.Errorf("the file holds %q, and its folder %q", data, names)
@@ -57,13 +67,13 @@ func TestAnEncryptedStoreNeedsItsKey(t *testing.T) {
 	must(t, err)
 	must(t, errors.Join(WriteFile(ctx, s, "a", []byte("private")), s.Create(ctx, "b", []byte("private")), plain.Create(ctx, "a", nil)))
 	for _, name := range []string{"a", "b"} {
-		raw, err := ReadFile(ctx, folder, name)
+		raw, err := readFile(ctx, folder, name)
 		if must(t, err); bytes.Contains(raw, []byte("private")) {
 			t.Errorf("%s is in the clear", name)
 		}
 		raw[len(raw)-1] ^= 1
 		must(t, WriteFile(ctx, folder, name, raw))
-		_, err = ReadFile(ctx, s, name)
+		_, err = readFile(ctx, s, name)
 		wantError(t, err, "authenticate")
 	}
 	for other, words := range map[string]string{"": "--key-file", "short": "at least 20", secret + "!": "another key"} {

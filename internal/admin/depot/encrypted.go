@@ -2,13 +2,17 @@ package depot
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"filippo.io/age"
 )
@@ -16,10 +20,17 @@ import (
 const (
 	// keyName holds the age identity of all the other files, itself encrypted with the user's secret.
 	keyName = "key.age"
+	// A run that makes an identity stores it under a name of its own first. That stays where another run could replace keyName.
+	spareKeyPattern = "key-*.age"
 	// A secret is a generated one, and no password, so little needs spending on slowing guesses.
 	minSecretBytes = 20
 	scryptCost     = 15
 )
+
+func isKey(name string) bool {
+	spare, _ := path.Match(spareKeyPattern, name) // The pattern is valid.
+	return spare || name == keyName
+}
 
 // Intent says whether a store may be a new one.
 type Intent bool
@@ -60,17 +71,41 @@ func Unlock(ctx context.Context, s Store, secret string, intent Intent) (Store, 
 	if err != nil {
 		return nil, err
 	}
-	text, err := ReadFile(ctx, wrapped, keyName)
+	return withKeys(ctx, s, wrapped)
+}
+
+// withKeys returns a store that writes with the identity in keyName, and reads with the spare ones too.
+func withKeys(ctx context.Context, s, wrapped Store) (Store, error) {
+	identity, err := readKey(ctx, wrapped, keyName)
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
 		return nil, fmt.Errorf("%s was encrypted with another key", s)
 	} else if err != nil {
 		return nil, err
 	}
-	identity, err := age.ParseHybridIdentity(strings.TrimSpace(string(text)))
-	if err != nil {
-		return nil, err
+	e := encrypted{s, []age.Identity{identity}, identity.Recipient()}
+	names, err := s.List(ctx, "")
+	for _, name := range names {
+		if name == keyName || !isKey(name) {
+			continue
+		}
+		if spare, err := readKey(ctx, wrapped, name); err == nil {
+			e.identities = append(e.identities, spare)
+		} else if !IsLost(err) {
+			return nil, err
+		}
 	}
-	return encrypted{s, identity, identity.Recipient()}, nil
+	return e, err
+}
+
+func readKey(ctx context.Context, wrapped Store, name string) (identity *age.HybridIdentity, err error) {
+	err = Read(ctx, wrapped, name, func(file io.Reader) error {
+		text, err := io.ReadAll(file)
+		if err == nil {
+			identity, err = age.ParseHybridIdentity(strings.TrimSpace(string(text)))
+		}
+		return err
+	})
+	return identity, err
 }
 
 func underSecret(s Store, secret string) (Store, error) {
@@ -80,7 +115,7 @@ func underSecret(s Store, secret string) (Store, error) {
 	}
 	recipient.SetWorkFactor(scryptCost)
 	identity, err := age.NewScryptIdentity(secret)
-	return encrypted{s, identity, recipient}, err
+	return encrypted{s, []age.Identity{identity}, recipient}, err
 }
 
 // createKey leaves the key of a run that came first.
@@ -89,22 +124,30 @@ func createKey(ctx context.Context, wrapped Store) error {
 	if err != nil {
 		return err
 	}
-	if err := wrapped.Create(ctx, keyName, []byte(identity.String()+"\n")); !errors.Is(err, fs.ErrExist) {
-		return err
+	text, spare := []byte(identity.String()+"\n"), strings.Replace(spareKeyPattern, "*", rand.Text(), 1)
+	for _, name := range []string{spare, keyName} {
+		if err := wrapped.Create(ctx, name, text); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
 	}
-	return nil
+	fences, err := wrapped.Fences(ctx)
+	if fences {
+		_ = wrapped.Remove(ctx, spare) // It does no harm, and the storage may allow no deletes.
+	}
+	return err
 }
 
 // encrypted is a Store whose files are in the age format.
 type encrypted struct {
 	Store
-	identity  age.Identity
-	recipient age.Recipient
+	identities []age.Identity
+	recipient  age.Recipient
 }
 
 type encryptedDraft struct {
 	Draft
-	plain io.WriteCloser
+	plain io.Writer
+	seal  func() error
 }
 
 func (e encrypted) Begin(ctx context.Context, name string) (Draft, error) {
@@ -115,17 +158,18 @@ func (e encrypted) Begin(ctx context.Context, name string) (Draft, error) {
 	plain, err := age.Encrypt(draft, e.recipient)
 	if err != nil {
 		draft.Discard()
+		return nil, err
 	}
-	return encryptedDraft{draft, plain}, err
+	return encryptedDraft{draft, plain, sync.OnceValue(plain.Close)}, nil
 }
 
 func (d encryptedDraft) Write(b []byte) (int, error) { return d.plain.Write(b) }
 
-func (d encryptedDraft) Commit() error {
-	if err := d.plain.Close(); err != nil {
+func (d encryptedDraft) Commit(over Version) error {
+	if err := d.seal(); err != nil {
 		return err
 	}
-	return d.Draft.Commit()
+	return d.Draft.Commit(over)
 }
 
 func (e encrypted) Create(ctx context.Context, name string, data []byte) error {
@@ -144,13 +188,22 @@ func (e encrypted) Open(ctx context.Context, name string) (io.ReadCloser, error)
 	if err != nil {
 		return nil, err
 	}
-	plain, err := age.Decrypt(file, e.identity)
-	if err != nil {
-		file.Close()
-		return nil, fmt.Errorf("decrypt %s: %w", Path(e, name), err)
+	sealed := &watchedReader{Reader: file}
+	return decrypted{file, sealed, sync.OnceValues(func() (io.Reader, error) { return age.Decrypt(sealed, e.identities...) })}, nil
+}
+
+// decrypted is an open file. Its header is read with its first bytes, so that damage shows in the same way wherever it is.
+type decrypted struct {
+	io.Closer
+	sealed *watchedReader
+	plain  func() (io.Reader, error)
+}
+
+// Read puts a failure of the storage first, since age takes that for tampering.
+func (d decrypted) Read(b []byte) (n int, err error) {
+	plain, err := d.plain()
+	if err == nil {
+		n, err = plain.Read(b)
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{plain, file}, nil
+	return n, cmp.Or(d.sealed.failure, err)
 }

@@ -1,6 +1,7 @@
 package depot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -37,12 +39,27 @@ func (f Folder) begin(name string) (folderDraft, error) {
 }
 
 // Begin implements Store.
-func (f Folder) Begin(_ context.Context, name string) (Draft, error) { return f.begin(name) }
+func (f Folder) Begin(_ context.Context, name string) (Draft, error) {
+	draft, err := f.begin(name)
+	if err != nil {
+		return nil, err
+	}
+	return draft, nil
+}
 
-func (d folderDraft) Commit() error { return d.publish(os.Rename) }
+// Commit looks and renames in two steps, so only a lock keeps other runs from coming between them.
+func (d folderDraft) Commit(over Version) error {
+	if err := d.Sync(); err != nil {
+		return err
+	}
+	if found, err := versionAt(d.path); err != nil || found != over {
+		return cmp.Or[error](err, &fs.PathError{Op: "write", Path: d.path, Err: fs.ErrExist})
+	}
+	return d.publish(os.Rename)
+}
 
 func (d folderDraft) publish(giveName func(draft, path string) error) error {
-	if err := errors.Join(d.Sync(), d.Close()); err != nil {
+	if err := d.Close(); err != nil {
 		return err
 	}
 	if err := giveName(d.Name(), d.path); err != nil {
@@ -66,12 +83,28 @@ func (f Folder) Create(_ context.Context, name string, data []byte) error {
 	if _, err := draft.Write(data); err != nil {
 		return err
 	}
+	if err := draft.Sync(); err != nil {
+		return err
+	}
 	return draft.publish(os.Link)
 }
 
 // Open implements Store.
 func (f Folder) Open(_ context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(f.path(name))
+}
+
+// Version implements Store.
+func (f Folder) Version(_ context.Context, name string) (Version, error) {
+	return versionAt(f.path(name))
+}
+
+func versionAt(path string) (Version, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return Absent, unlessAbsent(err)
+	}
+	return Version(fmt.Sprint(info.Size(), info.ModTime().UnixNano())), nil
 }
 
 // List implements Store.
@@ -83,9 +116,20 @@ func (f Folder) List(_ context.Context, dir string) (names []string, _ error) {
 	return names, unlessAbsent(err)
 }
 
+// ListAfter implements Store.
+func (f Folder) ListAfter(ctx context.Context, dir, after string) ([]string, error) {
+	names, err := f.List(ctx, dir)
+	return slices.DeleteFunc(names, func(name string) bool { return name <= after }), err
+}
+
 // Remove implements Store.
 func (f Folder) Remove(_ context.Context, name string) error {
 	return unlessAbsent(os.Remove(f.path(name)))
+}
+
+// DropDrafts implements Store.
+func (f Folder) DropDrafts(ctx context.Context, dir string, stale func(name string) bool) error {
+	return RemoveAll(ctx, f, dir, func(name string) bool { return IsDraft(name) && stale(name) })
 }
 
 func unlessAbsent(err error) error {
@@ -102,6 +146,16 @@ func (f Folder) Lock(sharing Sharing) (unlock func(), _ error) {
 	}
 	folder, err := OpenLocked(string(f), os.O_RDONLY, sharing)
 	return func() { _ = folder.Close() }, err
+}
+
+// Fences implements Store.
+func (f Folder) Fences(context.Context) (bool, error) {
+	folder, err := os.Open(string(f))
+	if err != nil {
+		return false, err
+	}
+	defer folder.Close()
+	return unix.Flock(int(folder.Fd()), unix.LOCK_UN) == nil, nil // Taking a lock could turn another run away.
 }
 
 // LockedFile is a file or folder that this run holds.
