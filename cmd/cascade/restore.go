@@ -131,7 +131,7 @@ func (f *restoreFlags) restoreTag(cmd *cobra.Command, cluster *backup.Cluster, f
 		return "", errors.New("nothing was changed")
 	}
 	if err := plan.Apply(cmd.Context()); err != nil {
-		return "", fmt.Errorf("%w\nThe tag may be only partly restored. Run the command again", err)
+		return "", err
 	}
 	return fmt.Sprintf("restored the tag %s", printable(f.tag)), nil
 }

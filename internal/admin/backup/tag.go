@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,6 +22,13 @@ type TagPlan struct {
 	cluster *Cluster
 	tag     []byte
 	wanted  tagRows
+	listed  map[string]listedKey // Those that exist.
+}
+
+// listedKey is a key as the plan found it in the cluster.
+type listedKey struct {
+	version shard.Position
+	bytes   int // At least what its primary reads to look it up.
 }
 
 // tagRows is a rowSink that keeps one tag's keys, each as a whole item.
@@ -98,6 +106,11 @@ func (c *Cluster) PlanTag(ctx context.Context, from Origin, tag string) (*TagPla
 }
 
 func (p *TagPlan) compare(present map[string]item, now shard.WallTime) {
+	maps.DeleteFunc(present, func(_ string, it item) bool { return it.Due(now) })
+	p.listed = map[string]listedKey{}
+	for key, it := range present {
+		p.listed[key] = listedKey{it.Version, min(it.cost(), shard.MaxValueBytes)}
+	}
 	maps.DeleteFunc(p.wanted.items, func(_ string, it item) bool { return it.Due(now) })
 	for _, key := range slices.Sorted(maps.Keys(p.wanted.items)) {
 		switch old, exists := present[key]; {
@@ -114,31 +127,72 @@ func (p *TagPlan) compare(present map[string]item, now shard.WallTime) {
 }
 
 // Apply changes the plan's keys and no others: in one write if they fit, and otherwise in several.
+// It stops at a write with a key that has changed since the plan was made.
 func (p *TagPlan) Apply(ctx context.Context) error {
-	var ops []shard.Op
-	size := 0
-	add := func(more []shard.Op, cost int) (err error) {
-		if ops != nil && (len(ops)+len(more) > shard.MaxBatchKeys || size+cost > shard.MaxBatchBytes/2) {
-			err = p.cluster.write(ctx, ops...)
-			ops, size = nil, 0
+	w := tagWriter{cluster: p.cluster}
+	err := p.write(ctx, &w)
+	if conflicts(err) {
+		err = errors.New("a listed key has been written since the list was made, and that write is kept")
+		if w.last == 0 {
+			return fmt.Errorf("%w\nNothing was changed. Run the command again for a new list", err)
 		}
-		ops, size = append(ops, more...), size+cost
-		return err
 	}
+	if err != nil {
+		return fmt.Errorf("%w\nThe tag may be only partly restored. Run the command again", err)
+	}
+	return nil
+}
+
+func (p *TagPlan) write(ctx context.Context, w *tagWriter) error {
 	for _, key := range slices.Concat(p.Added, p.Replaced) {
+		listed := new(p.listed[key])
 		for _, piece := range p.wanted.items[key].pieces() {
-			if err := add(piece.appendOps(nil), piece.cost()); err != nil {
+			if err := w.add(ctx, piece.appendOps(nil), piece.cost(), listed); err != nil {
 				return err
 			}
+			listed = nil
 		}
 	}
 	for _, key := range p.Deleted {
-		if err := add([]shard.Op{{Kind: shard.OpDelete, Key: []byte(key)}}, len(key)); err != nil {
+		if err := w.add(ctx, []shard.Op{{Kind: shard.OpDelete, Key: []byte(key)}}, len(key), new(p.listed[key])); err != nil {
 			return err
 		}
 	}
-	if ops == nil {
+	return w.flush(ctx)
+}
+
+// tagWriter gathers ops into writes that fail if one of their keys is not as it was listed, or as the write before left it.
+type tagWriter struct {
+	cluster         *Cluster
+	ops             []shard.Op
+	bytes, lookedUp int
+	last            shard.Position
+}
+
+// add takes the ops for one key. listed is nil if they go on with the key before.
+func (w *tagWriter) add(ctx context.Context, ops []shard.Op, bytes int, listed *listedKey) error {
+	if len(w.ops)+len(ops) > shard.MaxBatchKeys || w.bytes+bytes > shard.MaxBatchBytes/2 || w.lookedUp > shard.MaxLookupBytes-shard.MaxBatchBytes {
+		if err := w.flush(ctx); err != nil {
+			return err
+		}
+	}
+	if listed == nil && w.ops == nil {
+		listed = &listedKey{version: w.last}
+	}
+	if listed != nil {
+		ops[0].If, ops[0].Version, w.lookedUp = shard.IfVersion, listed.version, w.lookedUp+listed.bytes
+	}
+	w.ops, w.bytes = append(w.ops, ops...), w.bytes+bytes
+	return nil
+}
+
+func (w *tagWriter) flush(ctx context.Context) error {
+	if w.ops == nil {
 		return nil
 	}
-	return p.cluster.write(ctx, ops...)
+	at, err := w.cluster.commit(ctx, w.ops)
+	if err == nil {
+		*w = tagWriter{cluster: w.cluster, last: at}
+	}
+	return err
 }

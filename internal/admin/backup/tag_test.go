@@ -1,0 +1,82 @@
+package backup
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/admin/depot"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+func TestPuttingATagBackKeepsAWriteThatFollowedItsList(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	c, s, dir := connect(t, cluster, ""), newShop(t, cluster), t.TempDir()
+	crowd := []any{"SADD", "{u}crowd"}
+	for member := range 3 * maxPieceMembers {
+		crowd = append(crowd, member)
+	}
+	s.do(crowd...)
+	s.do("MSET", "{u}added", "old", "{u}replaced", "old")
+	_, err := c.Backup(t.Context(), depot.Folder(dir), false)
+	must(t, err)
+	export := func() string {
+		var lines strings.Builder
+		_, err := c.Export(t.Context(), &lines)
+		must(t, err)
+		return lines.String()
+	}
+	old := export()
+	for _, late := range [][]any{{"SET", "{u}added", "new"}, {"SET", "{u}replaced", "new"}, {"SET", "{u}deleted", "new"}, {"SADD", "{u}crowd", "new"}, {"DEL", "{u}replaced"}, nil} {
+		s.do("DEL", "{u}added")
+		s.do("SREM", "{u}crowd", 7)
+		s.do("MSET", "{u}replaced", "wrong", "{u}deleted", "wrong")
+		plan, err := c.PlanTag(t.Context(), folder(dir), "u")
+		must(t, err)
+		want := old
+		if late == nil {
+			must(t, plan.Apply(t.Context()))
+		} else {
+			s.do(late...)
+			want = export()
+			wantError(t, plan.Apply(t.Context()), "Nothing was changed")
+		}
+		if got := export(); got != want {
+			t.Errorf("after %v the tag is %.300s, want %.300s", late, got, want)
+		}
+	}
+}
+
+func TestPuttingATagBackDeletesMoreThanOneWriteCanLookUp(t *testing.T) {
+	c, dir, rows := oneShard(t), t.TempDir(), table{}
+	writeRound(t, c, rows, 0)
+	_, err := c.Backup(t.Context(), depot.Folder(dir), false)
+	must(t, err)
+	for i := range shard.MaxLookupBytes/shard.MaxValueBytes + 1 {
+		must(t, c.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: fmt.Append(nil, "{u1}large", i), Value: make([]byte, shard.MaxValueBytes)}))
+	}
+	plan, err := c.PlanTag(t.Context(), folder(dir), "u1")
+	must(t, err)
+	must(t, plan.Apply(t.Context()))
+	exported(t, c).mustEqual(t, rows)
+}
+
+func TestALaterPieceDoesNotMakeADeletedKeyAnew(t *testing.T) {
+	c := oneShard(t)
+	w, key := tagWriter{cluster: c}, []byte("{u}crowd")
+	add := func(member string, listed *listedKey) error {
+		piece := item{Row: shard.Row{Key: key, Type: shard.TypeSet}, members: []collection.Member{{Name: []byte(member)}}, continues: listed == nil}
+		must(t, w.add(t.Context(), piece.appendOps(nil), piece.cost(), listed))
+		return w.flush(t.Context())
+	}
+	must(t, add("first", &listedKey{}))
+	must(t, add("second", nil))
+	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDelete, Key: key}))
+	if err := add("third", nil); !conflicts(err) {
+		t.Errorf("got %v, want a conflict", err)
+	}
+}
