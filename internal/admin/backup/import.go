@@ -33,14 +33,20 @@ func (c *Cluster) Import(ctx context.Context, r io.Reader, first Line) (Loaded, 
 	through.Store(int64(first - 1))
 	defer report(c.progress, func() string { return fmt.Sprintf("stored through line %d", through.Load()) })()
 	source := func(emit emitter) error {
-		last, err := readLines(textfile.NewReader(r), first, func(row item, line Line) error {
+		known := expiries{}
+		skip := func(text []byte) {
+			if row, err := parseLine(text); err == nil {
+				known.carry(row, c.now())
+			}
+		}
+		last, err := readLinesAfter(textfile.NewReader(r), first, skip, func(row item, line Line) error {
 			if shard.Reserved(row.Key) {
 				return fmt.Errorf("line %d: the key %.100q belongs to a restore, which had not finished when this was exported", line, row.Key)
 			}
 			if err := checkExpiryUnit(row.ExpiresAt); err != nil {
 				return fmt.Errorf("line %d: %w", line, err)
 			}
-			return emit(row, line)
+			return emit(known.carry(row, c.now()), line)
 		})
 		if err == nil && last < first-1 {
 			return fmt.Errorf("the input ends at line %d, before line %d", last, first)

@@ -178,6 +178,11 @@ func explainJSON(err error) error {
 // readLines gives to emit the rows of r from line first on, and returns the number of the last line.
 // It stops at the first bad line.
 func readLines(r io.Reader, first Line, emit emitter) (Line, error) {
+	return readLinesAfter(r, first, func([]byte) {}, emit)
+}
+
+// readLinesAfter is readLines that gives the text of the lines before first to skip.
+func readLinesAfter(r io.Reader, first Line, skip func([]byte), emit emitter) (Line, error) {
 	lines, at := bufio.NewScanner(r), Line(0)
 	lines.Buffer(make([]byte, ioBufferBytes), maxLineBytes)
 	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
@@ -185,7 +190,10 @@ func readLines(r io.Reader, first Line, emit emitter) (Line, error) {
 	})
 	for lines.Scan() {
 		text := bytes.Trim(lines.Bytes(), lineSpace)
-		if at++; at < first || len(text) == 0 {
+		if at++; len(text) == 0 {
+			continue
+		} else if at < first {
+			skip(text)
 			continue
 		}
 		row, err := parseLine(text)

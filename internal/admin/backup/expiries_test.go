@@ -1,0 +1,32 @@
+package backup
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestALineThatContinuesAnExpiredCollectionBringsNothingBack(t *testing.T) {
+	c := oneShard(t)
+	lines := []string{
+		`{"key":"gone","type":"set","members":[{"name":"a"}],"expires_at_ms":1}`,
+		`{"key":"renewed","type":"set","members":[{"name":"a"}],"expires_at_ms":1}`,
+		`{"key":"replaced","type":"set","members":[{"name":"a"}],"expires_at_ms":1}`,
+		`{"key":"gone","type":"set","continues":true,"members":[{"name":"b"}]}`,
+		`{"key":"renewed","type":"set","continues":true,"members":[{"name":"b"}],"expires_at_ms":4398046511104}`,
+		`{"key":"replaced","type":"set","members":[{"name":"b"}]}`,
+		`{"key":"replaced","type":"set","continues":true,"members":[{"name":"c"}]}`,
+	}
+	const want = `{"key":"renewed","type":"set","members":[{"name":"b"}],"expires_at_ms":4398046511104}
+{"key":"replaced","type":"set","members":[{"name":"b"},{"name":"c"}]}
+`
+	for cut := range lines { // A round, or a run, can end at any line.
+		_, err := c.Import(t.Context(), strings.NewReader(strings.Join(lines[:cut], "\n")), 1)
+		must(t, err)
+		_, err = c.Import(t.Context(), strings.NewReader(strings.Join(lines, "\n")), Line(cut+1))
+		must(t, err)
+		var got strings.Builder
+		if _, err := c.Export(t.Context(), &got); err != nil || got.String() != want {
+			t.Errorf("cut after line %d, it left (%v):\n%s", cut, err, &got)
+		}
+	}
+}
