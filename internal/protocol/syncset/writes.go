@@ -221,7 +221,7 @@ func (p *primary) evaluate(w *shard.Write) waiter {
 		}
 		last = p.copy.Last().Position // Another try would look up as much again.
 	}
-	if outcome.Failure != shard.NoFailure && !w.Repeat || p.host.Err != nil {
+	if outcome.Failure != shard.NoFailure && !w.LogsFailure() || p.host.Err != nil {
 		p.copy.Want(p.host.Now)
 		return waiter{position: last, outcome: outcome.Pack(), unlogged: true}
 	}

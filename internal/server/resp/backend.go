@@ -36,6 +36,7 @@ type backend struct {
 	shunned    []shunning     // By shard.
 	deletions  []deletions    // By shard.
 	turns      turns
+	marked     knownMarks
 	claims     precedence
 	gateway    bool
 	level      func() shard.Level

@@ -50,6 +50,7 @@ type conn struct {
 	unanswered int    // Jobs of the window that is running, or a flow's writes that have raised a fence.
 	shared     sharedRead
 	multi      transaction
+	watcher    watcher
 	queuing    bool // Between MULTI and EXEC.
 
 	subscriber *subscriber // Nil until it first subscribes.

@@ -147,7 +147,7 @@ func (f *fakeCluster) commitOne(req *wire.Request) wire.Response {
 	last := shard.Point{Position: shard.Position(len(*log))}
 	lookup := func(key []byte) shard.Row { return f.rows[string(key)] }
 	effects, outcome := mutate.Evaluate(req.Write.Ops, lookup, last.Position+1, clock.Wall())
-	if outcome.Failure != shard.NoFailure && !req.Write.Repeat {
+	if outcome.Failure != shard.NoFailure && !req.Write.LogsFailure() {
 		return wire.Response{Position: last.Position, Outcome: outcome.Pack()}
 	}
 	entry := shard.Draft{Request: req.Write.ID, Outcome: outcome.Pack(), Effects: effects}.After(last)

@@ -137,6 +137,7 @@ func (c *conn) client(a args) {
 	case sub == "setname" && len(a) == 3:
 		(&step{reply: replyOK}).answer(&c.out, &result{refusal: c.setName(a[2])})
 	case sub == "setinfo" && len(a) == 4 && is(a[2], "lib-name"):
+		c.watcher.program = c.name
 		if c.library = libraryNamed(a[3]); fitsList(a[3]) {
 			c.libraryName = string(a[3])
 		}

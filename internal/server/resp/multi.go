@@ -28,7 +28,7 @@ func (c *conn) beginMulti(args) {
 
 func (c *conn) endMulti() transaction {
 	t := c.multi
-	c.multi, c.queuing = transaction{}, false
+	c.multi, c.queuing, c.watcher.cleared = transaction{}, false, true
 	return t
 }
 
@@ -113,6 +113,7 @@ func (c *conn) exec(args) {
 		c.fail(invalid("EXEC without MULTI"))
 		return
 	}
+	c.multi.lostMarks = c.suspectMarks(&c.multi)
 	t := c.endMulti()
 	if t.doomed != nil {
 		if c.settle(); passing(t.doomed) && t.doomed != errMoved {
@@ -135,7 +136,7 @@ func (c *conn) discard(args) {
 }
 
 func (c *conn) unwatch(args) {
-	c.multi = transaction{}
+	c.endMulti()
 	c.acknowledge("OK")
 }
 

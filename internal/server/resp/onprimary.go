@@ -72,7 +72,7 @@ func (t *transaction) dealOps(all *result, at int) {
 
 // job returns what runs a transaction. One that the primary evaluates, with nothing watched, can share an entry like any write.
 func (t *transaction) job(shards int) *job {
-	if len(t.watches) == 0 && t.needsPrimary() {
+	if len(t.watches)+len(t.lostMarks) == 0 && t.needsPrimary() {
 		s := step{ops: t.primaryOps(), reply: func(o *output, r *result) {
 			t.dealOps(r, 0)
 			t.replyAll(o, r)

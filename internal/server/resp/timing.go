@@ -111,6 +111,14 @@ const (
 	queuedGrace = time.Second
 )
 
+// For lostwatch.go.
+const (
+	// Each period has new marks. A shard remembers one for three minutes from when it was
+	// first written, and so for at least markLife from any WATCH that it stands for.
+	markPeriod = time.Minute
+	markLife   = 2 * time.Minute
+)
+
 // For pauses.go.
 const (
 	pulsePeriod = longGap / 5

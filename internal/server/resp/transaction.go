@@ -25,7 +25,9 @@ type transaction struct {
 	steps   []step
 	results []result   // One for each step.
 	watches []shard.Op // Version checks from WATCH.
-	broken  bool       // A watched key changed, and nothing was done.
+	// lostMarks would show that its client has lost a watch. See lostwatch.go.
+	lostMarks []shard.RequestID
+	broken    bool // A watched key changed, and nothing was done.
 
 	doomed   *wire.Refusal // The first error since MULTI.
 	size     int           // Bytes queued.
@@ -93,6 +95,9 @@ func (t *transaction) changes() bool {
 func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 	if !t.changes() {
 		return t.runReads(ctx, l)
+	}
+	if bad := l.findMarks(ctx, t.lostMarks); bad != nil {
+		return bad
 	}
 	if t.needsPrimary() {
 		return t.runOnPrimary(ctx, l)

@@ -21,7 +21,9 @@ func (c *conn) watch(a args) {
 	var found []result
 	bad := c.admit(&step{keys: keys}, a)
 	if bad == nil {
+		marked := c.markWatch(t.shard, keys)
 		found, bad = c.readUnexpired(t.shard, keys)
+		bad = cmp.Or(bad, marked())
 	}
 	if bad != nil {
 		c.reject("watch", bad)
@@ -186,9 +188,15 @@ func (l *lane) test(ctx context.Context, checks []shard.Op) (failed *result, _ *
 		return nil, nil
 	case r.failure == shard.ConditionFailed:
 		return &r, nil
-	case r.refusal.Code == wire.Unknown: // Checks write nothing, whatever became of them.
-		return nil, wire.Refuse(wire.Unavailable, "%s", r.refusal.Reason)
 	default:
-		return nil, r.refusal
+		return nil, wroteNothing(r.refusal)
 	}
+}
+
+// wroteNothing takes the refusal of a write that has only checks, whose outcome matters to nobody.
+func wroteNothing(r *wire.Refusal) *wire.Refusal {
+	if r.Code == wire.Unknown {
+		return wire.Refuse(wire.Unavailable, "%s", r.Reason)
+	}
+	return r
 }

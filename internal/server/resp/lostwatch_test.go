@@ -1,0 +1,86 @@
+package resp
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const asIoredis = "CLIENT SETINFO LIB-NAME ioredis => +OK\n"
+
+// setInMulti is the script of a transaction, without the reply to its EXEC.
+func setInMulti(key string) string { return "MULTI => +OK\nSET " + key + " 1 => +QUEUED\nEXEC => " }
+
+func TestATransactionThatLostItsWatchFails(t *testing.T) {
+	const lost = "-CONFLICT ...WATCH...\n"
+	for name, script := range map[string]string{
+		"it writes the key":           asIoredis + setInMulti("{u}a") + lost + "GET {u}a => $-1\n" + setInMulti("{u}a") + "[+OK]",
+		"it writes another":           asIoredis + setInMulti("{u}b") + lost,
+		"it has a second watch":       asIoredis + "WATCH {u}b => +OK\n" + setInMulti("{u}a") + lost,
+		"it has watched anew":         asIoredis + "WATCH {u}a => +OK\n" + setInMulti("{u}b") + "[+OK]",
+		"it has given the watch up":   asIoredis + "UNWATCH => +OK\n" + setInMulti("{u}a") + "[+OK]",
+		"nobody has watched its tag":  asIoredis + setInMulti("u") + "[+OK]",
+		"it is another program's":     "CLIENT SETNAME other => +OK\n" + asIoredis + setInMulti("{u}a") + "[+OK]",
+		"it is another library's too": "CLIENT SETINFO LIB-NAME redis-py => +OK\n" + setInMulti("{u}a") + "[+OK]",
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, gateway := range []bool{false, true} {
+				f := newFake()
+				var now atomic.Int64
+				now.Store(markPeriod.Milliseconds() - 1)
+				connect := func() *client {
+					_, addr := f.serve(t, Options{Gateway: gateway, TimeOfDay: func() walltime.Span { return walltime.Exactly(shard.WallTime(now.Load())) }})
+					return dial(t, addr)
+				}
+				connect().play(asIoredis + "WATCH {u}a => +OK")
+				now.Add(markLife.Milliseconds())
+				connect().play(script)
+			}
+		})
+	}
+}
+
+func TestTheMarkOfAWatchOutlastsItsNodeAndItsPrimary(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	dial(t, cluster.Nodes[0].RESP).play(asIoredis + "WATCH k => +OK")
+	for _, n := range cluster.Nodes {
+		n.Kill()
+		if err := n.Restart(); err != nil {
+			t.Fatal(err)
+		}
+		devclustertest.WaitReady(t, cluster)
+	}
+	router, err := route.Dial(t.Context(), cluster.Addrs(), route.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer router.Close()
+	// A router repeats an inquiry in a failover, and that must leave the id free for its mark.
+	inquiry := shard.Inquiry(shard.NameRequest([]byte("mark")), []byte("k"))
+	inquiry.Repeat = true
+	for i, w := range []shard.Write{inquiry, {ID: inquiry.ID, Repeat: true, Ops: put([]byte("other"), nil)}} {
+		r := router.Do(t.Context(), &wire.Request{Verb: wire.Change, Write: w}, route.Plan{Timeout: route.MaxWriteTimeout})
+		if got := r.Response.Outcome.Unpack().Failure; r.Err != nil || got != []shard.Failure{shard.ConditionFailed, shard.NoFailure}[i] {
+			t.Errorf("write %d had failure %d, %v", i, got, r.Err)
+		}
+	}
+	dial(t, cluster.Nodes[1].RESP).play(asIoredis + setInMulti("k") + "-CONFLICT ...")
+	dial(t, cluster.Nodes[1].RESP).play(asIoredis + setInMulti("other") + "[+OK]")
+}
+
+func TestATransactionThatLostItsWatchFailsWhateverItsLibrary(t *testing.T) {
+	bug := knownbug.Always(t, "lost-watch-leaves-no-mark", "ran unguarded")
+	f := newFake()
+	f.connect(t).play("WATCH k => +OK")
+	f.connect(t).play("SET k 2 => +OK")
+	if got := f.connect(t).pipeline("MULTI", "SET k 1", "EXEC")[2]; got == "[+OK]" {
+		bug.Error("the transaction of a library that gives no name ran unguarded")
+	}
+}

@@ -1,0 +1,14 @@
+# A transaction can still run without the `WATCH` that its client lost
+
+Status: open.
+
+**Found by** the tester of known bugs, as the rest of [the bug with ioredis](exec-runs-unguarded-after-reconnect.md).
+
+**How it shows.** A library reconnects by itself between `WATCH` and `EXEC`, and the transaction runs although the key has changed. It takes a library that does not call itself ioredis,
+or a transaction that comes over two minutes late, writes nothing or touches none of the watched tags. If the new connection has a second `WATCH`, it is enough that the transaction does not name the first one's key.
+
+**Cause.** Such a transaction has the same bytes as one from a client that never watched, which must run.
+
+**What is left.** Marks for every nameless library, or for a whole shard, would catch more. They would also fail the transactions of programs that never watch, which in PHP are nearly all the first of their connection. `IFVERSION` needs no connection.
+
+**Test.** `TestATransactionThatLostItsWatchFailsWhateverItsLibrary`, which is expected to fail.
