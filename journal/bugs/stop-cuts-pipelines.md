@@ -23,6 +23,6 @@ In one run of each form, the stop then took 0.8 and 1.0 s, and all counters were
 
 **Cost.** The orderly stop is recorded only when the last Redis command has ended, which can take 5.5 s, or 7.5 s with a client that does not read.
 A connection that has just written closes 0.15 s later, and may have one more pipeline taken. One that never pauses, from a library other than ioredis and node-redis, gets `UNAVAILABLE` for its last second of writes, where it used to be cut off.
-A pipeline that is still arriving a second after the ports close, or that pauses for over 0.1 s, is still cut.
+A pipeline that is still arriving a second after the ports close, or that pauses for over 0.1 s, was still cut, until [those limits were raised](planned-stop-doubles-a-pipeline.md).
 
 **Tests.** `TestAStoppingNodeKeepsItsCopiesUntilItsLastReply`, `TestAClosingServerAnswersAPipelineThatOutlastsIt`, `TestAClosingServerTakesTheRestOfAPipelineWhereverItWasCut` and `TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain`.

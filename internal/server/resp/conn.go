@@ -183,6 +183,7 @@ func (c *conn) runBatch() {
 	c.presence.beginBatch(c.stream.filled || c.stream.backlog.size() > 0)
 	c.startTiming(last)
 	defer c.countBatch()
+	defer c.notePiece()
 	c.stamp()
 	c.held.free, c.batchCommands = c.server.readLimit(), 0
 	defer c.turn.End()

@@ -2,6 +2,8 @@ package resp
 
 import (
 	"bytes"
+	"errors"
+	"os"
 	"slices"
 )
 
@@ -35,6 +37,8 @@ func (c *conn) receiveAside() error {
 		if n, err = s.read(chunk); n > 0 {
 			own, found = end.find(chunk[:n])
 			err, s.next = command.add(chunk[:own]), slices.Concat(chunk[own:n], s.next)
+		} else if errors.Is(err, os.ErrDeadlineExceeded) && c.closing() && c.awaitRest() {
+			err = nil
 		}
 	}
 	if err != nil {

@@ -1,20 +1,57 @@
 package resp
 
-import "github.com/cascade-kv/cascade/internal/sys/clock"
+import (
+	"cmp"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
 
 // A client such as redis-py sends its whole pipeline again if the connection closes before the last
 // reply. So a server that is closing still answers the rest of a pipeline that has begun to write.
+// It also lets an open transaction end, since its watches would be lost.
+
+// packetBytes fit any link's packet. No library sends a smaller piece of a pipeline, except as its last.
+const packetBytes = 1200
 
 // lastCall is the input that a connection takes once its server is closing.
 type lastCall struct {
-	made bool
-	end  offset
+	made  bool
+	end   offset
+	began shard.Instant // When the connection learned that it must close.
+
+	pieceEnd offset // Where the input last ran out between two commands.
+	// midway says that a pipeline has written, and that the network may be holding more of it.
+	midway bool
+}
+
+// notePiece follows a batch.
+func (c *conn) notePiece() {
+	l, s := &c.lastCall, &c.stream
+	inCommand := len(s.unread()) > 0
+	l.midway = (l.midway || c.login.writing) && (inCommand || s.cursor()-l.pieceEnd >= packetBytes) && c.library.resendsPipelines()
+	if !inCommand {
+		l.pieceEnd = s.cursor()
+	}
+}
+
+// closingFor returns the time since a connection learned that it must close.
+func (c *conn) closingFor() time.Duration {
+	c.lastCall.began = cmp.Or(c.lastCall.began, clock.Now())
+	return clock.Now().Sub(c.lastCall.began)
+}
+
+// awaitsExec reports that a connection which must close still serves a transaction with watches.
+func (c *conn) awaitsExec() bool {
+	return len(c.multi.watches) > 0 && !c.presence.killed.Load() && c.closingFor() < lastCallTime
 }
 
 // makeLastCall comes before a batch's last replies leave, so no input is yet in answer to them.
 func (c *conn) makeLastCall() {
-	if !c.done && !c.lastCall.made && c.closing() {
-		c.lastCall = lastCall{made: true, end: c.pipelineEnd()}
+	if l := &c.lastCall; !c.done && !l.made && c.closing() && !c.awaitsExec() {
+		l.made, l.end = true, c.pipelineEnd()
 	}
 }
 
@@ -27,6 +64,9 @@ func (c *conn) nextBatch() bool {
 			return err == nil
 		}
 	}
+	if c.awaitRest() {
+		return c.awaitBatch() == nil
+	}
 	c.makeLastCall()
 	if s.cursor()+offset(len(s.unread())) >= c.lastCall.end {
 		return false
@@ -35,19 +75,50 @@ func (c *conn) nextBatch() bool {
 	return c.awaitBatch() == nil
 }
 
+// awaitRest reports whether more has come of a pipeline or a transaction that is known to be under way. That
+// runs at once, since it may be the start of another, which must not wait until writes are refused.
+func (c *conn) awaitRest() bool {
+	l := &c.lastCall
+	for looks := time.Duration(0); !l.made && (c.awaitsExec() || l.midway && looks*lastCallLook < hiccupTime); looks++ {
+		if c.closingFor() > longLastCallTime {
+			break
+		}
+		gone := link.CallerOf(c.stream.socket).Gone
+		if c.stream.arrives(lastCallLook) {
+			return true
+		} else if gone {
+			break
+		}
+	}
+	l.midway = false
+	return false
+}
+
 // pipelineEnd takes in the rest of such a pipeline, and returns its end, or zero. Only silence
 // shows that end: a client may have had replies to all that has come, and still be sending.
 func (c *conn) pipelineEnd() offset {
-	if !c.login.writing || !c.library.resendsPipelines() {
+	l, s := &c.lastCall, &c.stream
+	if !l.midway && (!c.login.writing || !c.library.resendsPipelines()) {
 		return 0
 	}
-	const quietLooks = 3 // Close may cut one short.
-	s, began := &c.stream, clock.Now()
-	for quiet := 0; quiet < quietLooks && clock.Now().Sub(began) < closingWriteTime; quiet++ {
+	for quiet := -lastCallLook; ; { // Close may cut one look short.
+		silence, limit := quietTime, lastCallTime
+		if l.midway {
+			silence, limit = hiccupTime, longLastCallTime
+		}
+		if quiet >= silence {
+			return s.received
+		} else if c.closingFor() >= limit && quiet != -lastCallLook {
+			c.server.warnOfCut.Do(func() {
+				c.server.opts.Logger.Warn("closing a connection that is still sending, so its client may repeat writes", "client", s.socket.RemoteAddr())
+			})
+			return s.received
+		}
 		before := s.received
-		if s.gather(quietTime/(quietLooks-1), maxBacklogBytes); s.received > before {
-			quiet = -1
+		if s.gather(lastCallLook, maxBacklogBytes); s.received == before {
+			quiet += lastCallLook
+		} else {
+			quiet, l.midway = 0, l.midway || s.received-before >= packetBytes
 		}
 	}
-	return s.received
 }

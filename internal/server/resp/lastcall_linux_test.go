@@ -105,3 +105,52 @@ func TestAClosingServerAnswersAPipelineThatOutlastsIt(t *testing.T) {
 		})
 	}
 }
+
+// stopAfter serves a connection, and has its server begin to close once it has answered some input.
+func stopAfter(t *testing.T, opts Options, input string, replies int) unserved {
+	u := newUnserved(t, opts)
+	u.send(input)
+	eventually(t, "the input has come", func() bool { return link.Prompt(u.socket) == len(input) })
+	go u.accept().serve()
+	u.receiveMany(replies)
+	u.server.closing.Store(true)
+	interruptRead(u.socket)
+	return u
+}
+
+func TestAClosingServerWaitsOutAHiccupInAPipeline(t *testing.T) {
+	t.Parallel()
+	large := "SET {a}k " + strings.Repeat("v", packetBytes) + "\r\n"
+	for _, gateway := range []bool{false, true} {
+		for first, rest := range map[string]string{"INCR a\r\nPING\r\nGE": "T a\r\n", "INCR a\r\n" + large: "GET a\r\n"} {
+			u := stopAfter(t, Options{Gateway: gateway}, first, 2)
+			time.Sleep(3 * quietTime)
+			u.send(rest)
+			u.expect("its end", u.receive(), "'1'")
+			u.expectClosed()
+		}
+	}
+}
+
+func TestAClosingServerTakesAPipelineFromASlowLink(t *testing.T) {
+	t.Parallel()
+	large := "SET a " + strings.Repeat("v", packetBytes) + "\r\n"
+	u, sent := stopAfter(t, Options{}, large, 1), 0
+	for began := time.Now(); time.Since(began) < 2*lastCallTime; time.Sleep(lastCallLook) {
+		u.send(large)
+		sent++
+	}
+	u.receiveMany(sent)
+	u.expectClosed()
+}
+
+func TestAClosingServerWaitsForTheExecOfAnOpenWatch(t *testing.T) {
+	for _, gateway := range []bool{false, true} {
+		u := stopAfter(t, Options{Gateway: gateway}, "CLIENT SETINFO LIB-NAME ioredis\r\nWATCH a\r\n", 2)
+		time.Sleep(lastCallLook)
+		u.play("GET a => $-1")
+		u.playAtOnce(setInMulti("a") + "[+OK]")
+		u.expectClosed()
+	}
+	stopAfter(t, Options{}, "WATCH a\r\n", 1).expectClosed()
+}

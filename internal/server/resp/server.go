@@ -129,6 +129,7 @@ type Server struct {
 	ctx         context.Context // Ends when Close has lost patience.
 	abort       context.CancelFunc
 	closing     atomic.Bool
+	warnOfCut   sync.Once
 	collections atomic.Bool // See hasCollections.
 	serving     sync.WaitGroup
 
@@ -287,14 +288,19 @@ func (s *Server) Close() {
 	s.eachSocket(interruptRead)
 	lastCall := time.AfterFunc(closingWriteTime, func() { s.backend.stopping.Store(true) })
 	defer lastCall.Stop()
-	timeUp := time.AfterFunc(closingWriteTime+s.opts.Timeout, s.GiveUp)
+	timeUp := time.AfterFunc(lastCallTime+s.opts.Timeout, s.GiveUp)
 	defer timeUp.Stop()
-	impatience := time.AfterFunc(closingWriteTime+s.opts.Timeout+lastReplyTime, func() {
+	impatience := time.AfterFunc(s.closingLimit(), func() {
 		s.eachSocket(func(socket net.Conn) { _ = socket.Close() })
 	})
 	defer impatience.Stop()
 	s.serving.Wait()
 	s.abort()
+}
+
+// closingLimit is how long a connection that must close may take to answer.
+func (s *Server) closingLimit() time.Duration {
+	return max(lastCallTime+s.opts.Timeout, longLastCallTime) + lastReplyTime
 }
 
 // GiveUp ends the commands that Close waits for, as if their time were up. They are still answered.

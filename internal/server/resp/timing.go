@@ -88,6 +88,15 @@ const (
 	scanTime = replyDelay / 10
 )
 
+// For lastcall.go.
+const (
+	// A connection that must close takes input for lastCallTime, or for longLastCallTime in a pipeline of several packets.
+	lastCallTime, longLastCallTime = time.Second, 5 * time.Second
+	// hiccupTime is the silence that ends such a pipeline. It covers three retransmissions.
+	hiccupTime   = 1500 * time.Millisecond
+	lastCallLook = quietTime / 2
+)
+
 // For latency.go.
 const (
 	// After stillTime without a batch, the kernel is asked how long the input has lain.
@@ -153,7 +162,7 @@ const (
 	// process is out of file descriptors.
 	acceptPause = 100 * time.Millisecond
 	// closingWriteTime is how long a server that is closing still starts writes.
-	closingWriteTime = time.Second
+	closingWriteTime = lastCallTime + hiccupTime
 	// lastReplyTime is how long clients have to take their replies, once all commands have been given up.
 	lastReplyTime = 2 * time.Second
 )
