@@ -14,6 +14,7 @@ type Caller struct {
 	// Unanswered is the time since it was last sent anything, or else since it connected.
 	Unanswered time.Duration
 	Silent     time.Duration // Since its last bytes came.
+	Unheard    time.Duration // Since its last packet of any kind came. A hang-up is at least that old.
 	Full       bool          // It has yet to make room for what it was sent.
 	Received   uint64        // Bytes that have come, read or not.
 }

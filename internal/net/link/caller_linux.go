@@ -15,6 +15,7 @@ func askKernel(fd int) Caller {
 		Gone:       info.State != unix.BPF_TCP_ESTABLISHED,
 		Reset:      info.State == unix.BPF_TCP_CLOSE,
 		Silent:     time.Duration(info.Last_data_recv) * time.Millisecond,
+		Unheard:    time.Duration(info.Last_ack_recv) * time.Millisecond,
 		Full:       info.Notsent_bytes > 0,
 		Received:   info.Bytes_received,
 		Trip:       time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, // Min_rtt is all ones before any sample.

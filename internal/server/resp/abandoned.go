@@ -43,6 +43,7 @@ var (
 // presence is what a connection knows of whether its client still waits.
 type presence struct {
 	socket net.Conn
+	secure bool // It has TLS.
 	pauses *pauses
 	patience
 	killed atomic.Bool // By CLIENT KILL.
@@ -62,9 +63,9 @@ type presence struct {
 	handedBack map[shard.ID]bool // The shards for which it has got MOVED since.
 }
 
-func newPresence(socket net.Conn, p *pauses) presence {
+func newPresence(socket net.Conn, s *Server) presence {
 	now, queued := clock.Now(), link.CallerOf(socket).Unanswered
-	return presence{socket: socket, pauses: p, patience: patience{batchAt: now}, movedAt: now, checkedTo: now.Add(-queued), late: queued > longGap}
+	return presence{socket: socket, secure: s.opts.Authorize != nil, pauses: &s.pauses, patience: patience{batchAt: now}, movedAt: now, checkedTo: now.Add(-queued), late: queued > longGap}
 }
 
 func (p *presence) look() {

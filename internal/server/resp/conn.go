@@ -85,7 +85,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		held:       holdings{input: stake{of: &s.leases}, answers: stake{of: &s.leases}, loan: stake{of: &s.loans}, queued: stake{of: &s.transactions}},
 		out:        output{protocol: resp2, now: s.timeIn, hub: s.hub},
 		birth:      route.NewBirth(),
-		presence:   newPresence(socket, &s.pauses),
+		presence:   newPresence(socket, s),
 		referredAt: clock.Now(),
 		view:       view{readOnly: s.opts.ReadOnly},
 		login:      login{authorize: s.opts.Authorize},
@@ -244,6 +244,7 @@ func (c *conn) flush() {
 	c.dropCached()
 	c.proveBeforeReplies()
 	c.presence.look()
+	c.presence.dateHangUp()
 	defer c.presence.excuse()
 	c.turn.End()
 	c.sealFences()

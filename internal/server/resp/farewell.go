@@ -26,6 +26,7 @@ type farewell struct {
 // still means its commands, does so right after them.
 func (c *conn) judgeHangUp(err error) {
 	f := c.flow
+	c.presence.ask() // A later look could not tell how soon it came.
 	late := f.quiet > quietTime || clock.Now().Sub(f.queue[0].arrival) > slowPipeline
 	if c.seat.hangUp(); !errors.Is(err, io.EOF) || late && !f.farewell.seen {
 		c.giveUp()

@@ -53,9 +53,24 @@ func (p *presence) ask() (caller link.Caller, quit bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if caller.Gone && !p.hungUp {
-		p.hungUp, p.timedOut, p.overdue = true, caller.Silent-p.excused > longGap, clock.Now().Sub(p.owedSince)-p.excused > longGap
+		p.hungUp, p.timedOut, p.overdue = true, p.waitBefore(caller) > quietTime, clock.Now().Sub(p.owedSince)-p.excused > longGap
 	}
 	return caller, caller.Reset || p.timedOut
+}
+
+// waitBefore returns how long a client may have waited before its hang-up.
+func (p *presence) waitBefore(hungUp link.Caller) time.Duration {
+	if p.secure { // Its last bytes may only be the end of TLS, so the commands can be of any age.
+		return hungUp.Silent - p.excused
+	}
+	return hungUp.Silent - max(p.excused, hungUp.Unheard)
+}
+
+// dateHangUp comes before late replies are sent, since the client's acknowledgement hides when a hang-up came.
+func (p *presence) dateHangUp() {
+	if p.movedAt.Sub(p.batchAt) > quietTime/4 {
+		p.ask()
+	}
 }
 
 // quitMeanwhile is a lane's question before each write.

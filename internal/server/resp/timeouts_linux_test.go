@@ -137,3 +137,19 @@ func TestAWriteIsNotRepeatedForASlowReaderThatHasTimedOut(t *testing.T) {
 	u.closeWrite()
 	u.expect("the write", u.receive(), "-UNAVAILABLE ...")
 }
+
+// The server stalls for less than a pause that it would notice.
+func TestAWriteIsNotRunForAClientWhoseShortTimeoutHasPassed(t *testing.T) {
+	t.Parallel()
+	for _, gateway := range []bool{false, true} {
+		for waited, stored := range map[time.Duration]bool{0: true, 3 * quietTime: false} {
+			u := newUnserved(t, Options{Gateway: gateway})
+			u.send("SET a old\r\n")
+			time.Sleep(waited)
+			u.hangUp(t)
+			time.Sleep(2 * quietTime)
+			u.accept().serve()
+			u.expectStored(t, "a", stored)
+		}
+	}
+}
