@@ -22,9 +22,10 @@ const (
 
 // cursor is how far a scan has come.
 type cursor struct {
-	began  route.Birth
-	shards []shard.ID // Those that are left.
-	place  []byte     // In the first of them.
+	began    route.Birth
+	shards   []shard.ID // Those that are left.
+	place    []byte     // In the first of them.
+	previous cursorID   // The one whose call gave it out.
 }
 
 // narrowTo leaves out every shard but one.
@@ -36,11 +37,22 @@ func (c *cursor) narrowTo(id shard.ID) {
 	c.shards = c.shards[max(i, 0) : i+1]
 }
 
-// cursors are those of all of a server's connections. One that has been used is only kept for a repeat
-// of its call. It lies apart, so that a quick scan does not push out the cursor of a slow one.
+// cursorStage is how far a cursor has been used. Each has room of its own, so that
+// a quick scan, or a crowd of short ones, does not push out the cursors of a slow one.
+type cursorStage uint8
+
+const (
+	unusedCursor   cursorStage = iota
+	answeredCursor             // Its reply may have been lost, so its call may be repeated.
+	finalCursor                // Likewise, and that call has ended the scan.
+	passedCursor               // The scan has gone on from its reply.
+	cursorStages
+)
+
+// cursors are those of all of a server's connections.
 type cursors struct {
-	mu           sync.Mutex
-	unused, used recentCursors
+	mu sync.Mutex
+	at [cursorStages]recentCursors
 }
 
 // recentCursors keeps at least the last keptCursors, and at most twice as many.
@@ -63,8 +75,8 @@ func (r *recentCursors) find(id cursorID) (c cursor, known bool) {
 func (all *cursors) find(id cursorID) (c cursor, known bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if c, known = all.unused.find(id); !known {
-		c, known = all.used.find(id)
+	for stage := unusedCursor; stage < cursorStages && !known; stage++ {
+		c, known = all.at[stage].find(id)
 	}
 	return c, known
 }
@@ -73,14 +85,25 @@ func (all *cursors) find(id cursorID) (c cursor, known bool) {
 func (all *cursors) follow(from cursorID, next cursor) (id cursorID) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if c, known := all.unused.find(from); known {
-		delete(all.unused.newer, from)
-		delete(all.unused.older, from)
-		all.used.add(from, c)
+	stage := answeredCursor
+	if len(next.shards) == 0 {
+		stage = finalCursor
 	}
-	if len(next.shards) > 0 {
-		id = 1 + rand.N[cursorID](maxCursorID)
-		all.unused.add(id, next)
+	all.move(all.move(from, unusedCursor, stage).previous, answeredCursor, passedCursor)
+	if stage != finalCursor {
+		id, next.previous = 1+rand.N[cursorID](maxCursorID), from
+		all.at[unusedCursor].add(id, next)
 	}
 	return id
+}
+
+// move takes a cursor from one stage to another, if it is at the first, and returns it.
+func (all *cursors) move(id cursorID, from, to cursorStage) cursor {
+	c, known := all.at[from].find(id)
+	if known {
+		delete(all.at[from].newer, id)
+		delete(all.at[from].older, id)
+		all.at[to].add(id, c)
+	}
+	return c
 }

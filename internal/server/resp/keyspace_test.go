@@ -215,6 +215,26 @@ func TestAQuickScanLeavesASlowOnesCursor(t *testing.T) {
 	}
 }
 
+func TestACallCanBeRepeatedHoweverFarAnotherScanHasGone(t *testing.T) {
+	var all cursors
+	at := cursor{shards: []shard.ID{1}}
+	midway, last, quick := all.follow(0, at), all.follow(0, at), cursorID(0)
+	all.follow(midway, at)
+	all.follow(last, cursor{})
+	for range 5 * keptCursors {
+		quick = all.follow(quick, at)
+	}
+	if _, known := all.find(last); !known {
+		t.Error("the cursor of a scan's last call is forgotten")
+	}
+	for range 5 * keptCursors {
+		all.follow(all.follow(all.follow(0, at), at), cursor{})
+	}
+	if _, known := all.find(midway); !known {
+		t.Error("the cursor of an unfinished scan's call is forgotten")
+	}
+}
+
 func TestScansAndSubscriptionsWaitForLevel3(t *testing.T) {
 	_, addr := newFake().serve(t, Options{Level: func() shard.Level { return shard.Level2 }})
 	for _, command := range []string{"SCAN 0", "DBSIZE", "SUBSCRIBE a", "SSUBSCRIBE a", "PUBLISH a b", "SPUBLISH a b"} {
