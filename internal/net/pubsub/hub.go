@@ -71,14 +71,18 @@ func (m *Message) size() int { return len(m.Channel.Name) + len(m.Payload) + mes
 
 func (h *Hub) shardOf(c shard.Channel) shard.ID { return shard.Of([]byte(c.Name), h.opts.Shards) }
 
-// Subscribers returns how many of the hub's subscriptions have a channel.
-func (h *Hub) Subscribers(c shard.Channel) int {
+// Subscribers returns how many of the hub's subscriptions get a channel's message at a position.
+func (h *Hub) Subscribers(c shard.Channel, at shard.Position) (count int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if f := h.feeds[h.shardOf(c)]; f != nil {
-		return len(f.audiences[c])
+		for _, l := range f.audiences[c] {
+			if l.after < at {
+				count++
+			}
+		}
 	}
-	return 0
+	return count
 }
 
 // deliver queues a message for its channel's subscribers, and ends those that there is no room for.

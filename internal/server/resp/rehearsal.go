@@ -69,8 +69,8 @@ func (h *rehearsal) play(t *transaction) (ops []shard.Op, writers []*result) {
 	return ops, writers
 }
 
-// confirm takes the results of the ops that play returned, and completes those of the steps.
-func (h *rehearsal) confirm(t *transaction, writers []*result, numbers []int64) {
+// confirm takes the results of the ops that play returned and their position, and completes those of the steps.
+func (h *rehearsal) confirm(t *transaction, writers []*result, numbers []int64, at shard.Position) {
 	if h.timed {
 		if began, told := mutate.Began(numbers[0]); told {
 			h.guess.Latest = began
@@ -79,7 +79,7 @@ func (h *rehearsal) confirm(t *transaction, writers []*result, numbers []int64) 
 	}
 	numbers = numbers[len(h.keys):]
 	for _, own := range writers {
-		numbers = numbers[copy(own.numbers, numbers):]
+		numbers, own.position = numbers[copy(own.numbers, numbers):], at
 	}
 }
 

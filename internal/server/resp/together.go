@@ -72,7 +72,7 @@ func (l *lane) runTogether(jobs []*job) bool {
 		return false
 	}
 	if r.refusal == nil {
-		h.confirm(&t, writers, r.numbers)
+		h.confirm(&t, writers, r.numbers, r.position)
 		t.countRepeats(l.meter)
 	}
 	for i, j := range jobs {

@@ -136,7 +136,7 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 		r := l.write(ctx, shard.Write{Ops: ops})[0]
 		switch primaryTime, missed := mutate.Missed(r.numbers); {
 		case r.refusal == nil:
-			h.confirm(t, writers, r.numbers[len(t.watches):])
+			h.confirm(t, writers, r.numbers[len(t.watches):], r.position)
 			t.countRepeats(l.meter)
 			return nil
 		case r.failure == shard.ConditionFailed && r.failedOp() < len(t.watches):
