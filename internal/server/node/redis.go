@@ -17,7 +17,7 @@ import (
 // serveRedis takes standalone Redis clients on their own port, and cluster clients from the mesh's.
 func (n *node) serveRedis(ctx context.Context, guests *link.Guests) {
 	layout := n.layout.Load()
-	owners := slots.New(ctx, slots.Options{Self: n.ID, Layout: n.layout.Load, Now: clock.Now, Probe: n.probeOwner, Fed: n.reads.anyFed})
+	owners := slots.New(ctx, slots.Options{Self: n.ID, Unlisted: n.standing.self, Layout: n.layout.Load, Now: clock.Now, Probe: n.probeOwner, Fed: n.reads.anyFed})
 	redis := resp.NewServer(resp.Options{
 		Node: n.ID, Cluster: layout.Cluster, Shards: layout.Shards(), Local: &n.reads, Router: &n.router, Logger: n.Logger, Meter: n.reads.meter,
 		Authorize: resp.Authorizer(n.credentials), TimeOfDay: n.engine.time.agreed, MaxConnections: n.maxClients(), ReadOnly: n.RESPReadOnly,

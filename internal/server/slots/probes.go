@@ -98,7 +98,7 @@ func (m *Map) reachesAny(ctx context.Context, nodes []shard.NodeID) bool {
 func contacts(layout *placement.Layout, self placement.Node) (chosen []shard.NodeID) {
 	var near, far []shard.NodeID
 	next := slices.IndexFunc(layout.Nodes, func(n placement.Node) bool { return n.ID == self.ID }) + 1
-	for _, n := range apart(layout, self.ID, slices.Concat(layout.Nodes[next:], layout.Nodes[:max(next-1, 0)])) {
+	for _, n := range apart(layout, self, slices.Concat(layout.Nodes[next:], layout.Nodes[:max(next-1, 0)])) {
 		if n.Region == self.Region {
 			near = append(near, n.ID)
 		} else {
@@ -115,10 +115,12 @@ func contacts(layout *placement.Layout, self placement.Node) (chosen []shard.Nod
 }
 
 // apart returns those of the nodes that are on other machines than self, or failing that all but self.
-func apart(layout *placement.Layout, self shard.NodeID, nodes []placement.Node) []placement.Node {
-	others := slices.DeleteFunc(slices.Clone(nodes), func(n placement.Node) bool { return layout.SameHost(n.ID, self) })
+func apart(layout *placement.Layout, self placement.Node, nodes []placement.Node) []placement.Node {
+	others := slices.DeleteFunc(slices.Clone(nodes), func(n placement.Node) bool {
+		return layout.SameHost(n.ID, self.ID) || self.Host != "" && n.Host == self.Host
+	})
 	if len(others) == 0 {
-		return slices.DeleteFunc(slices.Clone(nodes), func(n placement.Node) bool { return n.ID == self })
+		return slices.DeleteFunc(slices.Clone(nodes), func(n placement.Node) bool { return n.ID == self.ID })
 	}
 	return others
 }

@@ -21,9 +21,11 @@ import (
 
 // Options configure a Map.
 type Options struct {
-	Self   shard.NodeID
-	Layout func() *placement.Layout
-	Now    func() shard.Instant
+	Self shard.NodeID
+	// Unlisted describes this node, for a layout that has removed it.
+	Unlisted placement.Node
+	Layout   func() *placement.Layout
+	Now      func() shard.Instant
 	// Probe returns nil if a node answers before ctx ends, and takes cluster clients.
 	Probe func(ctx context.Context, node shard.NodeID) error
 	// Fed reports whether any of this node's copies has just had a proof.
@@ -71,8 +73,11 @@ func (m *Map) current() *table {
 }
 
 func (m *Map) build(layout *placement.Layout) *table {
-	self, _ := layout.Node(m.opts.Self)
-	self.ID = m.opts.Self // It may have been removed.
+	self, listed := layout.Node(m.opts.Self)
+	if !listed {
+		self = m.opts.Unlisted
+		self.ID = m.opts.Self
+	}
 	t := &table{
 		layout: layout, self: m.neighbour(self), contacts: contacts(layout, self),
 		ranks: make([][]*neighbour, layout.Shards()), heirs: make([]*neighbour, layout.Shards()),
@@ -88,7 +93,7 @@ func (m *Map) build(layout *placement.Layout) *table {
 		if rank := t.ranks[id]; 1 < len(rank) && len(rank) <= len(nodes) && !slices.Contains(t.wards, rank[0]) {
 			t.wards = append(t.wards, rank[0])
 		}
-		if others := apart(layout, self.ID, nodes); len(others) > 0 {
+		if others := apart(layout, self, nodes); len(others) > 0 {
 			t.heirs[id] = m.neighbour(others[0])
 		}
 	}
@@ -173,7 +178,7 @@ func (m *Map) firstUp(ctx context.Context, rank []*neighbour, since shard.Instan
 	return rank[0]
 }
 
-// Self returns this node. It has no address if it has been removed.
+// Self returns this node.
 func (m *Map) Self() placement.Node { return m.current().self.Node }
 
 // CutOff reports that this node gets no proofs and reaches no other. It may wait for probes.

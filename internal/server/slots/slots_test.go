@@ -43,7 +43,7 @@ func newWorld(t *testing.T) *world {
 	w := &world{maps: map[shard.NodeID]*Map{}}
 	w.layout.Store(newLayout())
 	for _, n := range w.layout.Load().Nodes {
-		w.maps[n.ID] = New(t.Context(), Options{Self: n.ID, Layout: w.layout.Load, Now: now, Fed: func() bool { return false }, Probe: func(ctx context.Context, to shard.NodeID) error {
+		w.maps[n.ID] = New(t.Context(), Options{Self: n.ID, Unlisted: n, Layout: w.layout.Load, Now: now, Fed: func() bool { return false }, Probe: func(ctx context.Context, to shard.NodeID) error {
 			_, deaf := w.cutOff.Load(to)
 			if _, mute := w.cutOff.Load(n.ID); (deaf || mute) && !w.layout.Load().SameHost(n.ID, to) {
 				<-ctx.Done()
@@ -134,4 +134,17 @@ func TestNodesWithDifferentLayoutsDoNotSendAClientToAndFro(t *testing.T) {
 			time.Sleep(referEvery)
 		}
 	})
+}
+
+func TestARemovedNodeNamesTheOwnersOfItsRegion(t *testing.T) {
+	w, layout := newWorld(t), newLayout()
+	first, alone := layout.Nodes[0], layout.Nodes[12]
+	layout.Nodes, layout.Groups[0].Nodes = layout.Nodes[1:12], layout.Groups[0].Nodes[1:6]
+	w.layout.Store(layout)
+	if got, want := w.maps[first.ID].Ranges(), w.maps["n01"].Ranges(); !slices.Equal(got, want) {
+		t.Errorf("it names %v, and its neighbour %v", got, want)
+	}
+	if got := w.maps[alone.ID].Ranges(); len(got) != 1 || got[0].Owner != alone {
+		t.Errorf("the last node of a region names %v", got)
+	}
 }
