@@ -15,6 +15,7 @@ and listed the exception as a way to lose writes. The 6 s came from the 10 s of 
 | Three disks on three hosts too | Every restart of a node would stop writes. Not built. |
 
 A dead node counts until an operator removes it, as it does for the second region. A newcomer counts only once it has its copy. Otherwise adding a node to a three-host shard that had lost one would stop its writes.
+The layout at first stored too little to keep either rule. [Which hosts count](hosts-that-count.md) has what was added.
 
 ## What the first version missed
 

@@ -44,7 +44,9 @@ command changes its policy, and waits until nothing is left to move.` + interrup
 		return planner.orderPolicy(cmd, func(l *placement.Layout) error {
 			policy := l.Policy
 			if f.Changed("followers") {
-				policy.Followers = given.Followers
+				if policy.Followers = given.Followers; policy.Followers == 0 {
+					l.Split()
+				}
 			}
 			if f.Changed("moves") {
 				policy.Moves = given.Moves

@@ -39,6 +39,7 @@ func absent(facts Facts, node shard.NodeID) bool { return facts.Silence(node) >=
 // memory beyond the layout, so any planner can go on where another stopped. While
 // nodes are arriving it leaves them idle, so that they can form a group together.
 func (l *Layout) Advance(facts Facts, arriving bool) {
+	old := l.clone()
 	clear(l.Full)
 	l.advanceMoves(facts)
 	l.releaseNodes(facts)
@@ -53,6 +54,9 @@ func (l *Layout) Advance(facts Facts, arriving bool) {
 	if !l.Policy.Paused && !arriving {
 		l.startMoves(facts)
 		l.evenPrimaries(facts)
+	}
+	if l.carryNeeds(old, facts); !l.Policy.Paused && !arriving {
+		l.reviewSplit(old, facts)
 	}
 }
 
@@ -111,12 +115,15 @@ func (l *Layout) releaseNodes(facts Facts) {
 func (l *Layout) dispensable(facts Facts, group GroupID, ids []shard.ID, node shard.NodeID) bool {
 	staying := l.staying(group)
 	_, transferred := l.Transfers[node]
-	// A newcomer that has fallen silent has no copy, and so replaces nobody.
-	enough := len(slices.DeleteFunc(slices.Clone(staying), func(n Node) bool { return l.Newcomers[n.ID] && absent(facts, n.ID) })) >= l.Policy.groupSize()
-	if transferred && l.Policy.Paused || l.States[node] == Dead && (!enough || l.lastAfar(node, staying)) {
+	filling := func(n Node) bool {
+		return l.Newcomers[n.ID] || slices.ContainsFunc(ids, func(id shard.ID) bool { return l.Homes[id].Group == group && l.Filling(id, n.ID) })
+	}
+	// A node that has fallen silent before it had its copies replaces nobody.
+	enough := len(slices.DeleteFunc(slices.Clone(staying), func(n Node) bool { return absent(facts, n.ID) && filling(n) })) >= l.Policy.groupSize()
+	if transferred && l.Policy.Paused || l.States[node] == Dead && (!enough || l.lastAfar(node, staying, filling)) {
 		return false
 	}
-	if len(ids) > 0 && len(staying) > 0 && l.spread(group) && l.lastAfar(node, staying) {
+	if len(ids) > 0 && len(staying) > 0 && l.spread(group) && l.lastAfar(node, staying, filling) || l.lastFourth(node, group, ids) {
 		return false
 	}
 	return !slices.ContainsFunc(ids, func(id shard.ID) bool {
@@ -127,10 +134,10 @@ func (l *Layout) dispensable(facts Facts, group GroupID, ids []shard.ID, node sh
 }
 
 // lastAfar reports that a node is all that gives the copies on these others a second region.
-func (l *Layout) lastAfar(node shard.NodeID, others []Node) bool {
+func (l *Layout) lastAfar(node shard.NodeID, others []Node, filling func(Node) bool) bool {
 	home := others[0].Region
 	return !l.LocalSync && l.RegionOf(node) != home &&
-		!slices.ContainsFunc(others, func(n Node) bool { return n.Region != home && !l.Newcomers[n.ID] })
+		!slices.ContainsFunc(others, func(n Node) bool { return n.Region != home && !filling(n) })
 }
 
 // expects reports that some node is in transfer to a group.
@@ -161,19 +168,26 @@ func caughtUp(facts Facts, nodes []Node, id shard.ID) bool {
 // Unsettled returns the nodes on whose progress some step waits.
 func (l *Layout) Unsettled() (nodes []shard.NodeID) {
 	busy := make([]bool, len(l.Groups))
+	filling := writable(l.Newcomers)
+	if l.Policy.Paused {
+		clear(filling)
+	}
 	for _, home := range l.Homes {
+		for _, node := range home.Unfilled {
+			filling[node] = true
+		}
 		if busy[home.Group] = busy[home.Group] || home.Ordered; home.Move.Stage != "" {
 			busy[home.Group], busy[home.Move.Other] = true, true
 		}
 	}
-	leaving := func(node shard.NodeID) bool { return l.outgoing(node) && l.States[node] != Dead }
+	leaving := func(node shard.NodeID) bool { return !l.remains(node) }
 	for i, g := range l.EachGroup {
 		if busy[i] || slices.ContainsFunc(g.Nodes, leaving) {
 			nodes = append(nodes, g.Nodes...)
 		}
 	}
 	for _, n := range l.Nodes {
-		if l.States[n.ID] == Removing && l.GroupOf(n.ID) == NoGroup || l.Newcomers[n.ID] && !l.Policy.Paused && l.States[n.ID] != Dead {
+		if l.States[n.ID] == Removing && l.GroupOf(n.ID) == NoGroup || filling[n.ID] && l.States[n.ID] != Dead {
 			nodes = append(nodes, n.ID)
 		}
 	}

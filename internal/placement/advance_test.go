@@ -31,6 +31,9 @@ type model struct {
 	foreign int64                  // What other programs keep on each of those disks.
 	moves   int
 	largest int // The bytes of the largest change to homes alone.
+
+	onDisk func(shard.NodeID, shard.ID) bool // If set, a copy serves only once this holds.
+	watch  func(before, after *Layout)       // If set, it sees every change that is no operator's order.
 }
 
 func newModel(t rapid.TB, spec Spec, nodes []Node) *model {
@@ -39,6 +42,7 @@ func newModel(t rapid.TB, spec Spec, nodes []Node) *model {
 	if err != nil {
 		t.Fatal(err)
 	}
+	l.Levels = shard.Levels{Level: shard.NewestLevel, Needs: shard.NewestLevel}
 	m := &model{t: t, layout: &l, built: &l, dead: map[shard.NodeID]bool{}, weights: slices.Repeat([]float64{1}, spec.Shards)}
 	for _, home := range l.Homes {
 		m.members = append(m.members, slices.Clone(home.Members))
@@ -73,7 +77,7 @@ func (m *model) commits(id shard.ID, members []shard.NodeID) bool {
 }
 
 func (m *model) holds(node shard.NodeID, id shard.ID) bool {
-	return !m.dead[node] && slices.Contains(m.built.Keepers(id), node)
+	return !m.dead[node] && slices.Contains(m.built.Keepers(id), node) && (m.onDisk == nil || m.onDisk(node, id))
 }
 
 func (m *model) Size(shard.ID) int64 { return m.size }
@@ -123,13 +127,23 @@ func (m *model) edit(change func(*Layout) error) error {
 
 func (m *model) admit(nodes ...Node) {
 	next, _ := Admit(*m.layout, nodes...)
+	if m.watch != nil {
+		m.watch(m.layout, &next)
+	}
 	m.layout = &next
+}
+
+func (m *model) advance() {
+	before := m.layout
+	if _ = m.edit(func(l *Layout) error { l.Advance(m, false); return nil }); m.watch != nil {
+		m.watch(before, m.layout)
+	}
 }
 
 // round reports whether anything changed.
 func (m *model) round() bool {
 	before := m.layout
-	_ = m.edit(func(l *Layout) error { l.Advance(m, false); return nil })
+	m.advance()
 	changed := m.layout != before || m.built != before
 	m.built = before
 	for i := range m.members {

@@ -43,7 +43,8 @@ func Diff(old, next *Layout) Change {
 		}
 	}
 	for id, h := range next.Homes {
-		if was := old.Homes[id]; h.Group != was.Group || h.Move != was.Move || h.Region != was.Region || h.Ordered != was.Ordered || !alike(h.Members, was.Members) {
+		if was := old.Homes[id]; h.Group != was.Group || h.Move != was.Move || h.Region != was.Region || h.Ordered != was.Ordered || h.Held != was.Held ||
+			!alike(h.Members, was.Members) || !alike(h.Unfilled, was.Unfilled) {
 			c.Homes[shard.ID(id)] = h
 		}
 	}

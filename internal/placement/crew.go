@@ -15,6 +15,7 @@ type crew struct {
 	regions map[shard.Region]int
 	hosts   map[string]int
 	spread  bool // Its shards commit only in two regions (S12).
+	wide    bool // They need three disks, and so should have four hosts.
 }
 
 func newCrew(spread bool) crew {
@@ -80,7 +81,11 @@ func (c *crew) widenedBy(n Node) bool {
 
 // spares reports that the crew has enough hosts without n.
 func (c *crew) spares(n Node) bool {
-	return len(c.hosts) > shard.FullSet || !c.cramped() && c.hosts[n.Host] > 1
+	enough := shard.FullSet
+	if c.wide {
+		enough++
+	}
+	return len(c.hosts) > enough || !c.cramped() && c.hosts[n.Host] > 1
 }
 
 // canRepay reports that the crew has more nodes than another in some region, and can give one without leaving it.

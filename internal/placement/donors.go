@@ -17,7 +17,7 @@ const takersPerDonor = 3
 func (l *Layout) Donor(id shard.ID, members []shard.NodeID, node shard.NodeID) shard.NodeID {
 	region := l.RegionOf(node)
 	unfit := func(n shard.NodeID) bool {
-		return n == node || l.RegionOf(n) != region || l.Newcomers[n] || l.States[n] == Dead
+		return n == node || l.RegionOf(n) != region || l.Filling(id, n) || l.States[n] == Dead
 	}
 	donors := slices.DeleteFunc(slices.Clone(l.Holders(id)), func(n shard.NodeID) bool {
 		return unfit(n) || slices.Contains(members, n) || !l.MayFeed(id, n, node)

@@ -135,7 +135,7 @@ func (g *gathering) barred(open []GroupID) map[GroupID]portion {
 	barred, regions := map[GroupID]portion{}, map[GroupID]map[shard.Region]int{}
 	for _, group := range open {
 		barred[group] = portion{}
-		regions[group] = g.crewOf(group, func(n shard.NodeID) bool { return !g.outgoing(n) || g.States[n] == Dead }).regions
+		regions[group] = g.crewOf(group, g.remains).regions
 	}
 	for _, home := range g.RegionHomes {
 		unable := slices.DeleteFunc(slices.Clone(open), func(group GroupID) bool { return regions[group][home.Region] > 0 })

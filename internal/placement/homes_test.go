@@ -27,7 +27,6 @@ func pairs() (d Distances) {
 
 func newHomedModel(t rapid.TB, spec Spec, nodes []Node) *model {
 	m := newModel(t, spec, nodes)
-	m.layout.Level = shard.Level3
 	return m
 }
 
@@ -203,6 +202,7 @@ func TestLaterHomesTakeOnlyFreeShards(t *testing.T) {
 
 func TestBadOrdersForHomesAreRefused(t *testing.T) {
 	m := newModel(t, Spec{Shards: 2}, planFleet(3, 3, 1))
+	m.setLevel(0)
 	if err := m.edit(func(l *Layout) error { return l.AddHomes("r0") }); !errors.Is(err, errHomesLevel) {
 		t.Errorf("at level 1: %v", err)
 	}
@@ -252,6 +252,7 @@ func BenchmarkAdvanceWithHomes(b *testing.B) {
 
 func TestAPlanBelowLevel2HasNothingOfHomes(t *testing.T) {
 	m := newModel(t, Spec{Shards: 8, Followers: 3, Homes: allHomes}, planFleet(12, 3, 1))
+	m.setLevel(0)
 	m.layout.PostponeHomes()
 	m.settle()
 	if text, _ := json.Marshal(m.layout); regexp.MustCompile(`region_homes|home_weights|leads|ordered`).Match(text) {

@@ -30,7 +30,12 @@ func (l *Layout) drainLaggards(facts Facts) {
 			})
 		})
 		// One that the cluster cannot do without stays, and goes on holding the move back.
-		if i := slices.IndexFunc(laggards, func(n Node) bool { return l.clone().Retire(Drained, n.ID) == nil }); i >= 0 {
+		wide := l.wideGroups()[group]
+		spare := func(n Node) bool {
+			trial := l.clone()
+			return trial.Retire(Drained, n.ID) == nil && (!wide || trial.offersFourHosts(group))
+		}
+		if i := slices.IndexFunc(laggards, spare); i >= 0 {
 			_ = l.Retire(Drained, laggards[i].ID)
 		}
 	}

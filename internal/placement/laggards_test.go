@@ -8,8 +8,8 @@ import (
 )
 
 func TestANodeThatNeverCatchesUpIsDrained(t *testing.T) {
-	fleet := planFleet(8, 1, 1)
-	m := newModel(t, Spec{Shards: 2, Followers: 1}, fleet[:4])
+	fleet := planFleet(10, 1, 1)
+	m := newModel(t, Spec{Shards: 2, Followers: 2}, fleet[:5])
 	m.laggard, m.size = "n7", 10<<30
 	m.admit(fleet...)
 	m.quiet = time.Hour // Too little for this much data.

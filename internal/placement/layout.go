@@ -65,6 +65,10 @@ type Home struct {
 	// Ordered says that a regional home has changed the members, and that the sync set has yet to follow.
 	// Nothing has failed, so it need not wait for calm.
 	Ordered bool `json:"ordered,omitempty"`
+	// Unfilled has the keepers that have yet to serve the shard, although they are not Arriving or have a planned seat:
+	// hurried newcomers, the nodes of a united group, and those that missed a move. It needs level 4, and so does Held.
+	Unfilled []shard.NodeID `json:"unfilled,omitempty"`
+	Held     Held           `json:"held,omitzero"`
 }
 
 // Layout is the planner's statement of where everything should be. It is never
@@ -131,6 +135,11 @@ func (l *Layout) Guests(id shard.ID) []shard.NodeID {
 // that moves to it, or as a newcomer.
 func (l *Layout) Arriving(id shard.ID, node shard.NodeID) bool {
 	return l.Newcomers[node] || l.Homes[id].Move.Stage == Copying && slices.Contains(l.Guests(id), node)
+}
+
+// Filling reports that a holder has yet to get its first copy, whether or not it is paced.
+func (l *Layout) Filling(id shard.ID, node shard.NodeID) bool {
+	return l.Newcomers[node] || slices.Contains(l.Homes[id].Unfilled, node)
 }
 
 // Keepers returns a shard's holders, and then its guests.

@@ -25,7 +25,7 @@ const (
 )
 
 // advanceMoves takes each moving shard to its next stage, once it is ready for that. A move whose
-// target closes, stops or would take its second region is called off, whether or not the shard takes writes.
+// target closes, stops or would take its second region or fourth host is called off, whether or not the shard takes writes.
 func (l *Layout) advanceMoves(facts Facts) {
 	groups := l.plannedSets()
 	c, known := l.chooser(groups), map[GroupID]fitness{}
@@ -40,7 +40,8 @@ func (l *Layout) advanceMoves(facts Facts) {
 		switch home.Move.Stage {
 		case Copying:
 			narrows := l.reachesAfar(home.Group) && !l.reachesAfar(other)
-			if members := facts.Members(id); (narrows || fit(other) < lasting) && len(members) > 0 && l.atHome(id, members) {
+			thins := fit(home.Group) == lasting && l.wantsFourHosts(id) && !l.offersFourHosts(other)
+			if members := facts.Members(id); (narrows || thins || fit(other) < lasting) && len(members) > 0 && l.atHome(id, members) {
 				l.Homes[id].Move = Move{}
 			} else if !narrows && (fit(other) == lasting || fit(other) > fit(home.Group)) {
 				if caughtUp(facts, l.staying(other), id) || fit(home.Group) == unable && l.waitsForItsPlan(id) {
@@ -92,11 +93,13 @@ type burden struct {
 	moves    int
 	movables []shard.ID
 	afar     bool // The group has two regions.
+	wide     bool // Its shards must stay on four hosts.
+	ample    bool // It has that many.
 }
 
-// takers returns the targets that may get a group's shards. Only an operator takes a shard's second region.
+// takers returns the targets that may get a group's shards. Only an operator takes a shard's second region or fourth host.
 func (b *burden) takers(targets []*burden) []*burden {
-	return slices.DeleteFunc(slices.Clone(targets), func(to *burden) bool { return b.afar && !to.afar })
+	return slices.DeleteFunc(slices.Clone(targets), func(to *burden) bool { return b.afar && !to.afar || b.wide && !to.ample })
 }
 
 // meanWeight is that of some groups, with one more that may be among them.
@@ -140,6 +143,12 @@ func (l *Layout) startMoves(facts Facts) {
 	targets := slices.DeleteFunc(slices.Clone(all), func(b *burden) bool {
 		return l.Groups[b.home.Group].Closing || l.expects(b.home.Group) || !l.running(facts, b.home.Group)
 	})
+	for group, wide := range l.wideGroups() {
+		// A closing group's shards must go somewhere. They need three disks there too.
+		if b := all[group]; wide {
+			b.wide = !l.Groups[group].Closing || slices.ContainsFunc(b.takers(targets), func(to *burden) bool { return to.ample })
+		}
+	}
 	room, g := &space{Layout: l, facts: facts}, newGathering(l)
 	if seasoned && len(all) > 1 {
 		g.reweigh(weights)
@@ -239,7 +248,7 @@ func (l *Layout) HoldsMoves(silent func(shard.NodeID) bool) bool {
 func (l *Layout) burdens(weights []float64) (all []*burden, mean float64) {
 	open := 0
 	for i, g := range l.EachGroup {
-		if all = append(all, &burden{home: Home{Group: i}, afar: l.reachesAfar(i)}); !g.Closing {
+		if all = append(all, &burden{home: Home{Group: i}, afar: l.reachesAfar(i), ample: l.offersFourHosts(i)}); !g.Closing {
 			open++
 		}
 	}

@@ -42,6 +42,8 @@ type Orders struct {
 	// HomeWeights has the weights by which the groups were last shared out among those homes. A home
 	// without one weighs as much as it has shards. It is never changed in place.
 	HomeWeights map[shard.Region]float64 `json:"home_weights,omitempty"`
+	// Splitting says that an operator has ordered groups of three, and that they have yet to come to rest. It needs level 4.
+	Splitting bool `json:"splitting,omitempty"`
 	// Basis is the version that an unfinished rebuild of the control store began from. See Layout.Recency.
 	Basis shard.LayoutVersion `json:"basis,omitempty"`
 	// Levels are zero at level 1. A new field of a Layout must stay zero until its level, since older programs drop it.
@@ -52,7 +54,7 @@ func (o Orders) equal(other Orders) bool {
 	return o.Policy == other.Policy && maps.Equal(o.States, other.States) && maps.Equal(o.Transfers, other.Transfers) &&
 		maps.Equal(o.Newcomers, other.Newcomers) && maps.Equal(o.Full, other.Full) && o.Basis == other.Basis && o.Levels == other.Levels &&
 		slices.Equal(o.RegionHomes, other.RegionHomes) && slices.Equal(o.ProposedHomes, other.ProposedHomes) &&
-		o.Retagged == other.Retagged && maps.Equal(o.HomeWeights, other.HomeWeights)
+		o.Retagged == other.Retagged && o.Splitting == other.Splitting && maps.Equal(o.HomeWeights, other.HomeWeights)
 }
 
 // Policy is what an operator may change while the cluster runs.
@@ -172,6 +174,7 @@ func (l *Layout) retire(state State, nodes []shard.NodeID) error {
 	if hosts := countHosts(l.inService()); hosts < shard.FullSet {
 		return fmt.Errorf("that would leave nodes on %d hosts, and a sync set needs %d; add a node first", hosts, shard.FullSet)
 	}
+	l.releaseDisks(nodes)
 	return nil
 }
 
@@ -209,8 +212,12 @@ func (l *Layout) SetPolicy(p Policy) error {
 	case p.ReplaceAfter < MinReplaceAfter:
 		return fmt.Errorf("a node must be silent for at least %v before it is replaced, not %v", MinReplaceAfter, p.ReplaceAfter)
 	}
+	if p.Followers == 0 && l.Policy.Followers > 0 {
+		l.Split()
+	}
 	more := p.Followers > l.Policy.Followers
 	if l.Policy = p; more {
+		l.Splitting = false
 		newRoster(l, nil).closeDownTo(nodes / p.groupSize())
 	}
 	return nil

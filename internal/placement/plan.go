@@ -134,6 +134,7 @@ func countHosts(nodes []Node) int {
 // So does one in an unknown region.
 // A known node keeps its group and rank, and may change the rest.
 func Admit(layout Layout, nodes ...Node) (Layout, bool) {
+	old := layout
 	layout.Nodes = slices.Clone(layout.Nodes)
 	changed := false
 	for _, n := range nodes {
@@ -142,7 +143,8 @@ func Admit(layout Layout, nodes ...Node) (Layout, bool) {
 		}
 	}
 	if changed {
-		layout.Version++
+		layout.Version, layout.Homes = layout.Version+1, slices.Clone(layout.Homes)
+		layout.carryNeeds(&old, nil)
 	}
 	return layout, changed
 }

@@ -39,50 +39,10 @@ func (l *Layout) Hosts(nodes []shard.NodeID) (count int) {
 	return count
 }
 
-// NeedsThreeDisks reports that a shard has copies on four hosts or more, so that it confirms no write on two disks (S12).
-// A dead node counts until an operator removes it. A copy that is still being built does not count yet.
-func (l *Layout) NeedsThreeDisks(id shard.ID) bool {
-	apart := make([]shard.NodeID, 0, shard.FullSet)
-	for _, node := range l.Keepers(id) {
-		if l.States[node] == Removing || l.Arriving(id, node) || slices.ContainsFunc(apart, func(n shard.NodeID) bool { return l.SameHost(n, node) }) {
-			continue
-		}
-		if len(apart) == shard.FullSet {
-			return true
-		}
-		apart = append(apart, node)
-	}
-	return false
-}
-
-// spansRegions reports that a shard should survive the loss of a region. Only an operator ends that.
-// A node still counts after the planner has given it up for dead, and while it waits for a successor.
-func (l *Layout) spansRegions(id shard.ID) bool {
-	planned := l.Homes[id].Members
-	home := l.RegionOf(planned[0])
-	afar := func(n shard.NodeID) bool { return l.RegionOf(n) != home }
-	return !l.LocalSync && (!l.InOneRegion(planned) || slices.ContainsFunc(l.Holders(id), func(n shard.NodeID) bool {
-		return afar(n) && !l.Newcomers[n] && (!l.outgoing(n) || l.States[n] == Dead && !l.Policy.OneRegion ||
-			!l.Policy.OneRegion && l.hasSecondRegion())
-	}))
-}
-
-// hasSecondRegion reports that the nodes which no operator has retired are in several regions.
-func (l *Layout) hasSecondRegion() bool {
-	var first shard.Region
-	return slices.ContainsFunc(l.Nodes, func(n Node) bool {
-		if state := l.States[n.ID]; state != "" && state != Dead {
-			return false
-		}
-		first = cmp.Or(first, n.Region)
-		return n.Region != first
-	})
-}
-
 // future returns the nodes that a group has or is being given, but for those that are to leave it.
 // The dead may come back, so they count.
 func (l *Layout) future(group GroupID) []shard.NodeID {
-	nodes := slices.DeleteFunc(slices.Clone(l.Groups[group].Nodes), func(n shard.NodeID) bool { return l.outgoing(n) && l.States[n] != Dead })
+	nodes := slices.DeleteFunc(slices.Clone(l.Groups[group].Nodes), func(n shard.NodeID) bool { return !l.remains(n) })
 	for n, to := range l.Transfers {
 		if to == group {
 			nodes = append(nodes, n)
@@ -126,9 +86,6 @@ func (l *Layout) hasSpareFor(group GroupID) bool {
 	})
 }
 
-// NeedsTwoRegions reports that a shard may commit only with members in two regions (S12).
-func (l *Layout) NeedsTwoRegions(id shard.ID) bool { return !l.Policy.OneRegion && l.spansRegions(id) }
-
 // Confined reports that a sync set is all in one region, although the shard
 // should survive that region's loss.
 func (l *Layout) Confined(id shard.ID, members []shard.NodeID) bool {
@@ -139,7 +96,7 @@ func (l *Layout) Confined(id shard.ID, members []shard.NodeID) bool {
 // The best come first: in the nearest other region if the members are confined,
 // and otherwise nearest to the primary. Among equals the lowest rank is best,
 // since it feeds the fewest followers. Those that would soon have to go are a last
-// resort, and then newcomers. None shares a host with a member.
+// resort, and then those that have yet to get a copy. None shares a host with a member.
 func (l *Layout) Recruits(id shard.ID, members []shard.NodeID) []shard.NodeID {
 	type recruit struct {
 		node shard.NodeID
@@ -161,8 +118,10 @@ func (l *Layout) Recruits(id shard.ID, members []shard.NodeID) []shard.NodeID {
 		if l.Unwanted(id, holder) {
 			cost += time.Minute
 		}
-		if l.Newcomers[holder] {
+		if l.Newcomers[holder] && (!confined || !l.NeedsTwoRegions(id)) {
 			cost += 2 * time.Hour
+		} else if l.Filling(id, holder) { // It still comes before the near nodes of a confined set.
+			cost += 2 * time.Minute
 		}
 		if !slices.Contains(hosts, n.Host) {
 			recruits = append(recruits, recruit{holder, cost})

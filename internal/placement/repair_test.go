@@ -220,10 +220,15 @@ func TestEvenGrowthGivesEveryGroupThreeRegions(t *testing.T) {
 			m.admit(n)
 			m.settle()
 		}
-		open := newRoster(m.layout, m).open()
-		if len(open) < len(fleet)/3 || slices.ContainsFunc(open, func(t *team) bool { return len(t.regions) < 3 }) {
-			t.Fatalf("the groups are %+v", m.layout.Groups)
+		require := func(size int) {
+			open := newRoster(m.layout, m).open()
+			if len(open) < len(fleet)/size || slices.ContainsFunc(open, func(t *team) bool { return len(t.regions) < 3 }) {
+				t.Fatalf("the groups of %d are %+v", size, m.layout.Groups)
+			}
 		}
+		require(4) // The first group has had a fourth host.
+		m.split()
+		require(3)
 	})
 }
 

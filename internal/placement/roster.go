@@ -61,6 +61,7 @@ func newRoster(l *Layout, facts Facts) *roster {
 			}
 		}
 	}
+	r.markWide()
 	r.idle = slices.DeleteFunc(l.inService(), func(n Node) bool { return placed[n.ID] || facts != nil && !facts.Answered(n.ID) })
 	slices.SortFunc(r.idle, byPlace)
 	return r
@@ -106,20 +107,23 @@ func (l *Layout) regroup(facts Facts) {
 	// Drained and dead nodes may come back, so they keep a group open.
 	present := len(slices.DeleteFunc(slices.Clone(l.Nodes), func(n Node) bool { return l.States[n.ID] == Removing }))
 	r.closeDownTo((present + size - 1) / size)
+	r.closeThin()
 	r.closeFrail()
 }
 
 // reviewTransfers calls off those of absent nodes, and of nodes that their groups have come to need.
 func (l *Layout) reviewTransfers(facts Facts) {
 	maps.DeleteFunc(l.Transfers, func(n shard.NodeID, _ GroupID) bool { return absent(facts, n) })
+	wide := l.wideGroups()
 	for i, g := range l.EachGroup {
 		if !slices.ContainsFunc(g.Nodes, l.outgoing) {
 			continue
 		}
 		left := l.crewOf(i, func(n shard.NodeID) bool { return !l.outgoing(n) && !absent(facts, n) })
+		left.wide = wide[i]
 		maps.DeleteFunc(l.Transfers, func(id shard.NodeID, _ GroupID) bool {
 			n, _ := l.Node(id)
-			return slices.Contains(g.Nodes, id) && (left.lame() || !l.LocalSync && len(left.regions) == 1 && left.widenedBy(n))
+			return slices.Contains(g.Nodes, id) && (left.lame() || left.thickenedBy(n) || !l.LocalSync && len(left.regions) == 1 && left.widenedBy(n))
 		})
 	}
 }
@@ -128,7 +132,7 @@ func (l *Layout) reviewTransfers(facts Facts) {
 func (r *roster) reopenUpTo(groups int) {
 	open := len(r.open())
 	for _, t := range r.teams {
-		if open < groups && r.Groups[t.group].Closing && !t.empty && !t.lame() && !r.needlesslyFrail(t) {
+		if open < groups && r.Groups[t.group].Closing && !t.empty && !t.lame() && !r.needlesslyFrail(t) && !r.needlesslyThin(t) {
 			r.Groups[t.group].Closing = false
 			open++
 		}
@@ -171,7 +175,8 @@ func (l *Layout) form(facts Facts, extra int) bool {
 	}
 	r := newRoster(l, facts)
 	r.fill()
-	return !slices.ContainsFunc(r.open(), func(t *team) bool { return t.lame() || t.empty && t.live.lame() }) &&
+	r.markWide()
+	return !slices.ContainsFunc(r.open(), func(t *team) bool { return t.lame() || t.empty && (t.live.lame() || t.thin()) }) &&
 		r.confined() <= confined && r.slighted() <= slighted && len(r.frailTeams()) == 0
 }
 
@@ -237,6 +242,7 @@ func (r *roster) fill() {
 			return cmp.Or(
 				First(a.wants(n) && len(a.live.nodes) > 0, b.wants(n) && len(b.live.nodes) > 0), First(a.wants(n), b.wants(n)),
 				First(!r.LocalSync && a.steadiedBy(n), !r.LocalSync && b.steadiedBy(n)),
+				First(!a.empty && a.thickenedBy(n), !b.empty && b.thickenedBy(n)),
 				cmp.Compare(a.regions[n.Region], b.regions[n.Region]),
 				cmp.Compare(len(a.nodes), len(b.nodes)), cmp.Compare(a.hosts[n.Host], b.hosts[n.Host]),
 			)
@@ -262,7 +268,7 @@ func (r *roster) short(t *team) bool {
 
 // needy reports that a team may have use for another's node.
 func (r *roster) needy(t *team) bool {
-	return r.short(t) || !r.LocalSync && len(t.regions) < enoughRegions &&
+	return r.short(t) || t.thin() || !r.LocalSync && len(t.regions) < enoughRegions &&
 		(frail(t.nodes) || slices.ContainsFunc(r.Nodes, t.widenedBy))
 }
 
@@ -278,7 +284,7 @@ func (r *roster) transferTo(to *team, open []*team, room *space) bool {
 				continue
 			}
 			merit := []int{
-				-First(to.craves(n), false), from.regions[n.Region] - to.regions[n.Region], len(from.nodes),
+				-First(to.craves(n) || to.thickenedBy(n), false), from.regions[n.Region] - to.regions[n.Region], len(from.nodes),
 				from.hosts[n.Host] - to.hosts[n.Host],
 			}
 			if order := slices.Compare(merit, bestMerit); order > 0 || order == 0 && !r.seated(n.ID) {
@@ -302,7 +308,7 @@ func (r *roster) transferTo(to *team, open []*team, room *space) bool {
 func (r *roster) mayTransfer(n Node, from, to *team) bool {
 	ahead, aheadThere := len(from.nodes)-len(to.nodes), from.regions[n.Region]-to.regions[n.Region]
 	spare := len(from.live.nodes) > r.Policy.groupSize()
-	worthwhile := spare && r.short(to) && (to.craves(n) || !to.lame())
+	worthwhile := spare && (r.short(to) || to.thickenedBy(n)) && (to.craves(n) || !to.lame())
 	if to.empty {
 		trades := aheadThere > 1 && to.canRepay(&from.crew)
 		worthwhile = (trades || ahead > 1 && aheadThere > 0 || to.craves(n) && ahead > 0) && (spare || len(from.live.nodes) == len(from.nodes))

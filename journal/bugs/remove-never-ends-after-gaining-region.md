@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** If no sound group has two regions, the lame one stays open, and a group in one region closes and gives up its nodes. If no open group could take that one's shards, the two are united.
 
-**Cost.** After a union, the shards that were in one region take no writes until the far node has copied them.
+**Cost.** After a union, the shards that were in one region are copied to the far node at full speed. They [go on taking writes](uniting-groups-stops-writes.md) meanwhile.
 
 **Test.** `TestTheOnlyGroupInTwoRegionsGetsTheNodesThatItLacks` in `internal/placement`.

@@ -61,11 +61,11 @@ func (t *truth) checkThirdDisk(primary *node) {
 func spansRegions(l *placement.Layout, id shard.ID) bool {
 	regions := make(map[shard.Region]bool)
 	for _, n := range l.Holders(id) {
-		if _, moves := l.Transfers[n]; !moves && !l.Newcomers[n] && (l.States[n] == "" || l.States[n] == placement.Dead) {
+		if _, moves := l.Transfers[n]; !moves && !l.Filling(id, n) && (l.States[n] == "" || l.States[n] == placement.Dead) {
 			regions[l.RegionOf(n)] = true
 		}
 	}
-	return len(regions) > 1 && !l.LocalSync && !l.Policy.OneRegion
+	return needed(l.Homes[id].Held.Regions, len(regions) > 1) && !l.LocalSync && !l.Policy.OneRegion
 }
 
 func (t *truth) fit(n *node) bool {
@@ -157,9 +157,15 @@ func (c *cluster) lacksThirdHost(id shard.ID, lost func(*node) bool) bool {
 func hasFourHosts(l *placement.Layout, id shard.ID) bool {
 	hosts := make(map[string]bool)
 	for _, n := range l.Keepers(id) {
-		if !l.Arriving(id, n) && l.States[n] != placement.Removing {
+		if !l.Arriving(id, n) && !l.Filling(id, n) && l.States[n] != placement.Removing {
 			hosts[l.HostOf(n)] = true
 		}
 	}
-	return len(hosts) > shard.FullSet
+	return needed(l.Homes[id].Held.Disks, len(hosts) > shard.FullSet)
+}
+
+// needed takes the layout's word, since that is all that a primary has. Whether the planner's word
+// is right is checked in package placement, against a model of which disks hold data.
+func needed(held placement.Need, counted bool) bool {
+	return held == placement.Still || counted && held != placement.NotYet
 }

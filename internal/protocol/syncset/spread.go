@@ -34,6 +34,9 @@ func (p *primary) noteSpread() {
 
 // lacksRegion reports that these members could commit nothing, since they are all in one region.
 func (s *Set) lacksRegion(members []shard.NodeID) bool {
+	if layout := s.host.Layout; !layout.Homes[s.copy.ID].Plain() { // It may differ from its cohort.
+		return layout.NeedsTwoRegions(s.copy.ID) && layout.InOneRegion(members)
+	}
 	if c := s.cohort; c.spreadIn != s.host.Layout {
 		c.spreadIn, c.needsTwoRegions = s.host.Layout, s.host.Layout.NeedsTwoRegions(s.copy.ID)
 	}
