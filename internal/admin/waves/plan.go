@@ -20,21 +20,27 @@ type quota struct {
 	absent int // They do not serve as it is.
 }
 
-// planner has each host's number of nodes in each quota.
+// claim is a host's running nodes in a quota.
+type claim struct {
+	nodes  int
+	absent int // Those of them that the quota has counted already. They may still serve other shards, be members or bear witness.
+}
+
+// planner has each host's claim on each quota.
 type planner struct {
 	*survey.Survey
 	absent map[shard.NodeID]bool
-	claims map[string]map[*quota]int
+	claims map[string]map[*quota]claim
 }
 
 func newPlanner(s *survey.Survey) *planner {
-	p := &planner{Survey: s, absent: map[shard.NodeID]bool{}, claims: map[string]map[*quota]int{}}
+	p := &planner{Survey: s, absent: map[shard.NodeID]bool{}, claims: map[string]map[*quota]claim{}}
 	for _, n := range s.Layout.Nodes {
-		p.absent[n.ID] = s.Status[n.ID] == nil || s.Status[n.ID].Leaving
+		p.absent[n.ID] = !p.runs(n.ID)
 	}
 	for id := range shard.ID(s.Layout.Shards()) {
 		for _, node := range s.Layout.Holders(id) {
-			if c := s.Copy(node, id); c == nil || !c.Serving {
+			if !p.serves(node, id) {
 				p.absent[node] = true
 			}
 		}
@@ -53,20 +59,36 @@ func newPlanner(s *survey.Survey) *planner {
 	return p
 }
 
-func (p *planner) limit(limit int, nodes ...shard.NodeID) {
+func (p *planner) runs(node shard.NodeID) bool {
+	return p.Status[node] != nil && !p.Status[node].Leaving
+}
+
+func (p *planner) serves(node shard.NodeID, id shard.ID) bool {
+	c := p.Copy(node, id)
+	return p.runs(node) && c != nil && c.Serving
+}
+
+// limit adds a quota, toward which the absent count as away.
+func (p *planner) limit(limit int, absent map[shard.NodeID]bool, nodes ...shard.NodeID) {
 	q := &quota{limit: limit}
 	for _, node := range nodes {
 		host := p.Layout.HostOf(node)
 		if p.claims[host] == nil {
-			p.claims[host] = map[*quota]int{}
+			p.claims[host] = map[*quota]claim{}
 		}
-		if p.absent[node] {
+		c := p.claims[host][q]
+		if c.nodes++; absent[node] {
 			q.absent++
-		} else {
-			p.claims[host][q]++
+			c.absent++
+		}
+		if p.runs(node) {
+			p.claims[host][q] = c
 		}
 	}
 }
+
+// oneOf lets a wave stop only one host of these nodes.
+func (p *planner) oneOf(nodes ...shard.NodeID) { p.limit(1, nil, nodes...) }
 
 func (p *planner) present(nodes []shard.NodeID) []shard.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n shard.NodeID) bool { return p.absent[n] })
@@ -74,15 +96,15 @@ func (p *planner) present(nodes []shard.NodeID) []shard.NodeID {
 
 // guardGroup leaves most witnesses (S10, S13), most of each region's readers, and its head or that one's standby (T8).
 func (p *planner) guardGroup(nodes []shard.NodeID) {
-	p.limit(len(nodes)/stopShare, nodes...)
+	p.limit(len(nodes)/stopShare, p.absent, nodes...)
 	regions := map[shard.Region][]shard.NodeID{}
 	for _, node := range nodes {
 		regions[p.Layout.RegionOf(node)] = append(regions[p.Layout.RegionOf(node)], node)
 	}
 	for _, near := range regions {
-		p.limit(len(near)/stopShare, near...)
+		p.limit(len(near)/stopShare, p.absent, near...)
 		if ranks := p.present(near); len(ranks) > 1 {
-			p.limit(1, ranks[0], ranks[1])
+			p.oneOf(ranks[0], ranks[1])
 		}
 	}
 }
@@ -90,11 +112,11 @@ func (p *planner) guardGroup(nodes []shard.NodeID) {
 // guardSyncSet stops one member at most, and not the follower that would take its seat.
 // A planned member counts too, since it may return at any moment.
 func (p *planner) guardSyncSet(id shard.ID, members []shard.NodeID) {
-	p.limit(1, slices.Concat(members, p.present(p.Layout.Homes[id].Members))...)
+	p.oneOf(slices.Concat(members, p.Layout.Homes[id].Members)...)
 	for i, leaver := range members {
-		recruits := p.present(p.Layout.Recruits(id, slices.Delete(slices.Clone(members), i, i+1)))
-		if next := slices.IndexFunc(recruits, func(n shard.NodeID) bool { return !p.Layout.SameHost(n, leaver) }); next >= 0 {
-			p.limit(1, leaver, recruits[next])
+		recruits := p.Layout.Recruits(id, slices.Delete(slices.Clone(members), i, i+1))
+		if next := slices.IndexFunc(recruits, func(n shard.NodeID) bool { return p.serves(n, id) && !p.Layout.SameHost(n, leaver) }); next >= 0 {
+			p.oneOf(leaver, recruits[next])
 		}
 	}
 }
@@ -109,13 +131,13 @@ func (p *planner) plan(hosts map[string]bool) (waves [][]string, held []string) 
 		var wave []string
 		stopping := map[*quota]int{}
 		held = slices.DeleteFunc(held, func(host string) bool {
-			for q, nodes := range p.claims[host] {
-				if away := q.absent + stopping[q]; away > 0 && away+nodes > q.limit {
+			for q, c := range p.claims[host] {
+				if away := q.absent - c.absent + stopping[q]; away > 0 && away+c.nodes > q.limit {
 					return false
 				}
 			}
-			for q, nodes := range p.claims[host] {
-				stopping[q] += nodes
+			for q, c := range p.claims[host] {
+				stopping[q] += c.nodes - c.absent
 			}
 			wave = append(wave, host)
 			return true

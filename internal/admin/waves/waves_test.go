@@ -169,6 +169,30 @@ func TestNoWaveStartsUnlessEverySyncSetCanChange(t *testing.T) {
 	}
 }
 
+// Such a node still serves its other shards, and may be their member.
+func TestNodesWithOneStaleCopyDoNotStopTogether(t *testing.T) {
+	for _, hosts := range []int{6, 24} {
+		for _, count := range []int{1, shard.FullSet, hosts - 1} {
+			f := newFleet(t, hosts, 1, 1, hosts-shard.FullSet, 2)
+			s, stale := f.survey(), f.Groups[0].Nodes[hosts-count:] // The members rank last.
+			for _, node := range stale {
+				status := *s.Status[node]
+				status.Copies = slices.Clone(status.Copies)
+				status.Copies[1].Serving = false
+				s.Add(&status)
+			}
+			left, err := new(Rollout).Advance(s)
+			if len(stale) > hosts/stopShare {
+				wantObstacle(t, err, "cannot end without")
+			} else if err != nil {
+				t.Errorf("%d of %d: %v", count, hosts, err)
+			} else {
+				f.restart(t, left[0])
+			}
+		}
+	}
+}
+
 func TestAnotherFileIsNotTakenForARollout(t *testing.T) {
 	for _, text := range []string{"notes", `{"cluster":"ours"}`, `{"cluster":"other","boots":{}}`} {
 		path := filepath.Join(t.TempDir(), "file")
