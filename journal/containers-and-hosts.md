@@ -27,8 +27,16 @@ A reboot then changes nothing in the layout, and a move shows within a sweep of 
 
 ## Clusters that already run on too few machines
 
-If three containers on one machine became one host during an upgrade, their shards would never confirm a write again. So the planner joins no hosts that would leave a group with fewer than three, and `cascade status` names those nodes.
-Such a cluster is as safe as it was, and no safer. A new cluster is not placed until it has three real hosts.
+If three containers on one machine became one host during an upgrade, their shards would never confirm a write again. So the planner at first joined no hosts that would leave a group with fewer than three.
+That also let a sound cluster [shrink onto one machine](bugs/containers-share-one-machine.md), and hid from the planner that a group on two of four machines needed mending.
+
+| Option | Verdict |
+|---|---|
+| No exception | An upgrade would stop all writes, seconds after the way back had closed. |
+| Mark the nodes that shared a machine at the upgrade | A marked group on two machines could still shrink onto one and confirm writes, and would never be mended. Not built. |
+| No exception from level 4, which a group on one machine holds back | Chosen. It stores nothing, and `cascade status` says what to do. |
+
+A cluster that holds the level back is as safe as it was, and no safer. A new cluster is not placed until it has three real hosts.
 
 ## Price
 

@@ -53,16 +53,22 @@ func TestContainersOnOneMachineAreOneHost(t *testing.T) {
 		if err := n.Restart(); err != nil {
 			t.Fatal(err)
 		}
-		devclustertest.WaitReady(t, cluster)
 	}
 	whole := func(s *survey.Survey) bool {
 		return s.Writable(0) && s.Layout.Hosts(shard.Nodes(s.Config(0).Members)) == shard.FullSet
 	}
+	warns := func(s *survey.Survey, words string) bool { return strings.Contains(fmt.Sprint(s.Problems()), words) }
 	pair := shard.Nodes(await("a whole sync set", whole).Config(0).Members)[:2]
-	contain(cluster.Node(pair[0]))
-	contain(cluster.Node(pair[1]))
+	named := map[shard.NodeID][]string{}
+	for _, n := range cluster.Nodes {
+		named[n.ID] = slices.Clone(n.Argv)
+	}
+	for _, node := range pair {
+		contain(cluster.Node(node))
+		devclustertest.WaitReady(t, cluster)
+	}
 	await("one host for both, and a sync set on three", func(s *survey.Survey) bool {
-		return s.Layout.SameHost(pair[0], pair[1]) && whole(s) && len(s.Problems()) == 0
+		return s.Layout.SameHost(pair[0], pair[1]) && whole(s) && len(s.Problems()) == 1 && warns(s, "only three hosts are left")
 	})
 
 	for _, n := range cluster.Nodes {
@@ -70,15 +76,28 @@ func TestContainersOnOneMachineAreOneHost(t *testing.T) {
 			contain(n)
 		}
 	}
-	await("a warning, and a sync set that goes on", func(s *survey.Survey) bool {
-		warns := func(p survey.Problem) bool { return strings.Contains(fmt.Sprint(p), "shares a machine") }
-		return whole(s) && slices.ContainsFunc(s.Problems(), warns)
+	await("no writes on one machine, and the reason", func(s *survey.Survey) bool {
+		return len(s.Silent) == 0 && !s.Writable(0) && warns(s, "all of its nodes are on 1 host")
 	})
 	client, err := cascade.Dial(ctx, cluster.Addr(), cascade.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer client.Close()
+	brief, stop := context.WithTimeout(ctx, 3*time.Second)
+	defer stop()
+	if _, err := client.Put(brief, "refused", nil); err == nil {
+		t.Error("a write was confirmed on one machine")
+	}
+
+	for _, n := range cluster.Nodes {
+		n.Terminate()
+		n.Argv = named[n.ID]
+		if err := n.Restart(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	await("a whole sync set, once each node names its host", whole)
 	if _, err := client.Put(ctx, "k", nil); err != nil {
 		t.Error(err)
 	}

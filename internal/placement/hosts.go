@@ -25,12 +25,23 @@ func (l *Layout) SettleHosts(registered []Node, machines Machines) []Node {
 	}
 	names := l.joinHosts(registered, machines)
 	chosen := l.chooseNames(registered, names)
-	settled, givers := slices.Clone(registered), map[string]int{}
+	settled := slices.Clone(registered)
 	for i, n := range registered {
 		settled[i].Host = chosen[names.first(n.Host)]
+	}
+	if l.Needs < shard.Level4 {
+		l.keepApart(registered, settled, machines)
+	}
+	return settled
+}
+
+// keepApart undoes the joins that would leave a group under three hosts, as the planner of level 3 does.
+// That ends as soon as such a planner is barred, and so before any need for three disks is held.
+func (l *Layout) keepApart(registered, settled []Node, machines Machines) {
+	givers := map[string]int{}
+	for _, n := range registered {
 		givers[n.Host]++
 	}
-	// A group that has worked on too few machines goes on as it is, and status says so.
 	next, tallies := l.tallyHosts(settled), l.tallyHosts(nil)
 	for i, n := range registered {
 		was, host, tally := l.HostOf(n.ID), settled[i].Host, tallies[n.ID]
@@ -43,7 +54,18 @@ func (l *Layout) SettleHosts(registered []Node, machines Machines) []Node {
 			settled[i].Host = was
 		}
 	}
-	return settled
+}
+
+// OnOneMachine returns the nodes of the groups whose hosts are all one machine. Level 4 would stop their writes.
+func (l *Layout) OnOneMachine(of map[shard.NodeID]shard.MachineID) (nodes []shard.NodeID) {
+	for _, g := range l.Groups {
+		apart := func(n shard.NodeID) bool { return of[n] == "" || of[n] != of[g.Nodes[0]] }
+		if l.Needs < shard.Level4 && !slices.ContainsFunc(g.Nodes, apart) && l.Hosts(g.Nodes) > 1 {
+			nodes = append(nodes, g.Nodes...)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
 }
 
 // joinHosts finds the host names that stand for one machine.

@@ -63,6 +63,41 @@ func TestNodesOfOneMachineGetOneHost(t *testing.T) {
 	}
 }
 
+func TestContainersThatComeToShareAMachineAreOneHost(t *testing.T) {
+	for machines, hosts := range map[string]int{"XYZ": 3, "XXZ": 2, "XXX": 1} {
+		fleet := planFleet(3, 1, 1)
+		m := newModel(t, Spec{Shards: 1}, fleet)
+		m.admit(m.layout.SettleHosts(fleet, onMachines(fleet, machines))...)
+		if m.advance(); m.layout.Hosts(m.layout.Holders(0)) != hosts {
+			t.Errorf("on the machines %s, the nodes are %v", machines, m.layout.Nodes)
+		}
+	}
+}
+
+// onMachines takes a letter for each node's machine.
+func onMachines(fleet []Node, letters string) Machines {
+	machines := Machines{map[shard.NodeID]shard.MachineID{}, map[shard.MachineID]bool{}}
+	for i, n := range fleet {
+		machine := shard.MachineID(letters[i])
+		machines.Of[n.ID], machines.Running[machine] = machine, true
+	}
+	return machines
+}
+
+func TestGroupsOnTwoOfFourMachinesAreFormedAnew(t *testing.T) {
+	fleet := planFleet(8, 1, 1)
+	m := newModel(t, Spec{Shards: 4, Followers: 1}, fleet)
+	m.layout.Level = shard.Level3
+	m.admit(m.layout.SettleHosts(fleet, onMachines(fleet, "WXWXYZYZ"))...)
+	m.requireThreeDisks(false)
+	for id, members := range m.members { // Each primary drops the member that shares its host.
+		m.members[id] = slices.CompactFunc(members, m.layout.SameHost)
+	}
+	m.setLevel(shard.Level4)
+	m.requireWrites()
+	m.requireThreeDisks(true)
+}
+
 // yard is some containers, the machines that they run on, and the hosts that a planner has given them.
 type yard struct {
 	t          *rapid.T

@@ -19,5 +19,6 @@ const (
 	Unsaved       Hindrance = "unsaved"       // It has yet to save the level in its folder.
 	HeldByOrder   Hindrance = "held"
 	HeldByRebuild Hindrance = "rebuild"
-	HeldByPlanner Hindrance = "planner" // That of an outside etcd has not acted.
+	OneMachine    Hindrance = "one-machine" // Its group's hosts are all one machine.
+	HeldByPlanner Hindrance = "planner"     // That of an outside etcd has not acted.
 )

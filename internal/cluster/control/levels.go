@@ -95,6 +95,8 @@ func (p *planner) allowedLevels(ctx context.Context, l *placement.Layout, known 
 	}
 	if next = advance(l.Levels, append(nodes, members...)); book.held {
 		next.Needs = l.Needs
+	} else if len(l.OnOneMachine(machinesOf(known))) > 0 {
+		next.Needs = min(next.Needs, shard.Level3)
 	}
 	return next, members, err
 }
@@ -200,6 +202,9 @@ func (c *Client) Holdouts(ctx context.Context, l *placement.Layout) ([]wire.Hold
 	}
 	if l.Basis != 0 {
 		found = append(found, wire.Holdout{Why: wire.HeldByRebuild})
+	}
+	for _, node := range l.OnOneMachine(machinesOf(known)) {
+		found = append(found, wire.Holdout{Node: node, Why: wire.OneMachine})
 	}
 	for _, p := range all {
 		switch {

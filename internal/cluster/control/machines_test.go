@@ -6,6 +6,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 func TestTheFirstSyncSetsAreOnThreeMachines(t *testing.T) {
@@ -27,4 +28,22 @@ func TestTheFirstSyncSetsAreOnThreeMachines(t *testing.T) {
 	if layout.Hosts([]shard.NodeID{"n0", "n1", "n2"}) != 1 || layout.Hosts(members) != shard.FullSet {
 		t.Errorf("the nodes are %v, and the members %v", layout.Nodes, members)
 	}
+}
+
+func TestAGroupOnOneMachineHoldsBackTheLevelThatWouldStopIt(t *testing.T) {
+	t.Parallel()
+	m, c := foundWithAnOldNode(t)
+	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+	level3 := shard.Levels{Level: shard.Level3, Needs: shard.Level3}
+	container := dialLone(t, Options{Endpoints: []string{m.Listen}, Machine: "x"})
+	container.NoteLevels(level3)
+	register(t, container, 1, 3)
+	register(t, container, 0, 1)
+	shares := func(node shard.NodeID) wire.Holdout { return wire.Holdout{Node: node, Why: wire.OneMachine} }
+	awaitLevels(t, c, level3, shares("n0"), shares("n1"), shares("n2"))
+
+	c.NoteLevels(level3)
+	register(t, c, 0, 3)
+	unsaved := func(node shard.NodeID) wire.Holdout { return wire.Holdout{Node: node, Why: wire.Unsaved} }
+	awaitLevels(t, c, shard.Levels{Level: shard.Level3, Needs: shard.NewestLevel}, unsaved("n0"), unsaved("n1"), unsaved("n2"))
 }

@@ -74,6 +74,7 @@ var hindrances = []struct {
 	{wire.OlderRelease, "last started with an older release; upgrade or remove"},
 	{wire.Unheard, "not heard from; start or remove"},
 	{wire.Unsaved, "yet to save the level; start or remove if down"},
+	{wire.OneMachine, "their group is on one machine, and would take no writes; move them apart, or for a trial give each its own --host"},
 	{wire.HeldByPlanner, `the planner has not raised it; upgrade and start "cascade control --etcd"`},
 }
 

@@ -73,6 +73,7 @@ func (s *Survey) Problems() []Problem {
 	spread := s.spansRegions()
 	for id := range shard.ID(s.Layout.Shards()) {
 		s.examineSyncSet(f, id, spread)
+		s.examineHosts(f, id)
 		s.examineCopies(f, id)
 	}
 	slices.SortStableFunc(f.problems, func(a, b Problem) int { return cmp.Compare(a.Severity, b.Severity) })
