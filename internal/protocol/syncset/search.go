@@ -55,6 +55,9 @@ func (s *Set) newSearch(members []shard.Member) search {
 // ranked returns a list that must not be changed.
 func (s *Set) ranked(members []shard.Member) optionList {
 	r := &s.cohort.ranking
+	if !s.host.Layout.Homes[s.copy.ID].Plain() { // It may differ from its cohort.
+		r = new(ranking)
+	}
 	if r.layout != s.host.Layout {
 		*r = ranking{layout: s.host.Layout}
 	}
