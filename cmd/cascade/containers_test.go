@@ -46,14 +46,6 @@ func TestContainersOnOneMachineAreOneHost(t *testing.T) {
 		t.Fatalf("never happened: %s", what)
 		return nil
 	}
-	contain := func(n *devcluster.Node) {
-		n.Terminate()
-		host := slices.Index(n.Argv, "--host")
-		n.Argv = underHostName(string(n.ID), slices.Delete(n.Argv, host, host+2)...)
-		if err := n.Restart(); err != nil {
-			t.Fatal(err)
-		}
-	}
 	whole := func(s *survey.Survey) bool {
 		return s.Writable(0) && s.Layout.Hosts(shard.Nodes(s.Config(0).Members)) == shard.FullSet
 	}
@@ -64,7 +56,7 @@ func TestContainersOnOneMachineAreOneHost(t *testing.T) {
 		named[n.ID] = slices.Clone(n.Argv)
 	}
 	for _, node := range pair {
-		contain(cluster.Node(node))
+		contain(t, cluster.Node(node))
 		devclustertest.WaitReady(t, cluster)
 	}
 	await("one host for both, and a sync set on three", func(s *survey.Survey) bool {
@@ -73,7 +65,7 @@ func TestContainersOnOneMachineAreOneHost(t *testing.T) {
 
 	for _, n := range cluster.Nodes {
 		if !slices.Contains(pair, n.ID) {
-			contain(n)
+			contain(t, n)
 		}
 	}
 	await("no writes on one machine, and the reason", func(s *survey.Survey) bool {
@@ -91,14 +83,24 @@ func TestContainersOnOneMachineAreOneHost(t *testing.T) {
 	}
 
 	for _, n := range cluster.Nodes {
-		n.Terminate()
-		n.Argv = named[n.ID]
-		if err := n.Restart(); err != nil {
-			t.Fatal(err)
-		}
+		restartWithArgv(t, n, named[n.ID])
 	}
 	await("a whole sync set, once each node names its host", whole)
 	if _, err := client.Put(ctx, "k", nil); err != nil {
 		t.Error(err)
+	}
+}
+
+// contain starts a node again under a host name of its own, and without --host.
+func contain(t *testing.T, n *devcluster.Node) {
+	host := slices.Index(n.Argv, "--host")
+	restartWithArgv(t, n, underHostName(string(n.ID), slices.Concat(n.Argv[:host], n.Argv[host+2:])...))
+}
+
+func restartWithArgv(t *testing.T, n *devcluster.Node, argv []string) {
+	n.Terminate()
+	n.Argv = argv
+	if err := n.Restart(); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -181,12 +181,12 @@ func TestNodesWithOneStaleCopyDoNotStopTogether(t *testing.T) {
 				status.Copies[1].Serving = false
 				s.Add(&status)
 			}
-			left, err := new(Rollout).Advance(s)
-			if len(stale) > hosts/stopShare {
+			switch left, err := new(Rollout).Advance(s); {
+			case len(stale) > hosts/stopShare:
 				wantObstacle(t, err, "cannot end without")
-			} else if err != nil {
+			case err != nil:
 				t.Errorf("%d of %d: %v", count, hosts, err)
-			} else {
+			default:
 				f.restart(t, left[0])
 			}
 		}
