@@ -48,13 +48,19 @@ After a restart of the store, a silent node may hold a generation that the store
 
 ## A member that is resumed from its memory
 
-This stays [beyond the fault model](bugs/two-disks-go-back.md). I looked for a rule that needs no device.
+A first search for a rule gave up, because each sign can be missing and "any pause ends the proof" would have stranded busy machines. That mistook "closes not every case" for "closes none". Rule S19 now heeds every sign that an ordinary fault does not give.
 
-| Sign | Why it fails |
+| Sign | Verdict |
 |---|---|
-| The node's own clocks leap | A hypervisor may resume them where they stood. If it advances them, the leap is that of any pause. |
-| A peer's clock is ahead (F5) | It is the same after a pause. Peers that have restarted, or were resumed too, show nothing. |
-| Any pause ends the proof | A member that lost both others after a pause of 0.1 s would wait for an operator, which busy machines would meet. The row above would still leave the loss open. |
+| The hypervisor's generation counter (VMClock) | Used. It is exact, and costs one load from a mapped page in each step. Not every machine has it. |
+| The wall clock gains 2 s on the time that the kernel was awake | Used. It shows a suspend, and a resume whose clock was put right. The note keeps it for the next process. |
+| A peer's clock gains 2 s (F5) | Used. A peer that has restarted shows nothing. |
+| Both clocks leap together | Not used. A paused process sees the same, so pausing both secondaries and losing the primary would need an operator, which P5 rules out. |
 
-It needs a value that the hypervisor changes at each resume and that a program can read, such as the generation counter of VMClock. The node would compare it before each acknowledgement and each proposal, and keep it in the note.
-A change would count as a restart with no proof. A machine without that device could not be covered.
+| What a member does then | Verdict |
+|---|---|
+| It draws a new boot at once | Simplest, but each step of a wall clock would change every sync set of that node, and a step on all machines would make every shard recover. |
+| It only holds back its swaps | Not enough. A resumed primary would log new entries over confirmed ones, and prove an old position fresh. |
+| It holds back swaps, entries and proofs until it has a proof or has compared logs | Chosen. A healthy shard's writes wait one round trip to the nearest member. |
+
+The chosen rule alone could wait for good: the absent member leaves the shard to a restarted one with a higher log, whose recovery does not count a member that has not restarted. So the absent one then draws a new boot after all.

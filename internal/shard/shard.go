@@ -113,6 +113,9 @@ const (
 // MaxAge is the greatest age that any read may have (P4).
 const MaxAge = 5 * time.Second
 
+// AwayAfter is how much time a machine's clock must have lost for it to count as resumed from a snapshot (S19).
+const AwayAfter = 2 * time.Second
+
 // Row is a key's state. Version is the position of its last write, or zero if
 // the key is absent.
 type Row struct {

@@ -8,6 +8,8 @@ Status: [beyond the fault model](../../docs/guarantees.md#what-goes-undetected).
 
 **Cause.** Nodes check the store only after a recorded restart. A store that is resumed counts as restarted once its clock shows that it has lost time. That misses a loss of under 3 s, and one that a node's clock hides by having been as far ahead.
 
-**What is left.** The other nodes see just what they would if the two secondaries had died. Only a swap that waits for most of the shard's nodes would close it, and then two members could not go on alone, which P5 promises. [The journal of witnesses](../witnesses.md#a-store-that-does-not-say-that-it-went-back) has the options.
+**Narrowed.** An embedded member now also records a restart when its hypervisor's generation counter changes, as [a node does](member-resumed-from-memory.md). `TestAMemberWhoseHypervisorTellsOfAResumeHasRestarted` checks that. It has not run under a real hypervisor.
+
+**What is left.** With no such counter, or with an etcd of your own, the other nodes see just what they would if the two secondaries had died. Only a swap that waits for most of the shard's nodes would close it, and then two members could not go on alone, which P5 promises. [The journal of witnesses](../witnesses.md#a-store-that-does-not-say-that-it-went-back) has the options.
 
 **Test.** `TestAStoreThatGoesBackUnnoticedGivesAnEpochOutTwice` shows it. It also requires that the same story does no harm when the restart is recorded.

@@ -1,6 +1,6 @@
 # Two members that go back together can lose what no witness has
 
-Status: fixed for restored volumes. A member that is resumed from its memory is beyond the fault model.
+Status: fixed for restored volumes. A member that is resumed from its memory is [caught if anything shows that](member-resumed-from-memory.md).
 
 A recovery now [hears every member, or has a proof](../whole-disks.md), which also says what the second case needs. The argument below took it as fixed that two members must go on after a loss of power.
 
@@ -27,4 +27,4 @@ A second reader checked this argument. It holds, with three remarks:
 - The two runs are the same only while the third member is silent. Waiting longer for it, within P5's 10 s, would narrow the loss and close nothing. The test's third member is only 5 s late, so passing it is no proof of a fix.
 - After a loss of the control store, one restored volume is enough if it goes back to before another member was dropped. That member's disk is then the second old one.
 
-`TestS9TwoOldDisksDoNotVouchForEachOther` and the scenario `two-disk-rollback` check the fix. `TestAMemberThatIsResumedFromMemoryLosesUnwitnessedWrites` shows what is left.
+`TestS9TwoOldDisksDoNotVouchForEachOther` and the scenario `two-disk-rollback` check the fix. `TestAMemberThatIsResumedWithNoSignLosesUnwitnessedWrites` shows what is left.

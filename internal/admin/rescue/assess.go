@@ -58,7 +58,7 @@ type Proposal struct {
 func Assess(s *survey.Survey, stored shard.Config) (Proposal, error) {
 	p := Proposal{Stored: stored}
 	p.Copies, p.Silent = copiesOf(s, stored.Shard)
-	stranded := slices.ContainsFunc(p.Copies, func(c Copy) bool { return c.Problem == syncset.Unwitnessed || c.Problem == syncset.Rewound })
+	stranded := slices.ContainsFunc(p.Copies, func(c Copy) bool { return syncset.Strands(c.Problem) })
 	for _, c := range p.Copies {
 		node := c.Member.Node
 		if c.Writable {

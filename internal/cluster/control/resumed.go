@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
+
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 const (
@@ -34,7 +36,7 @@ func (c steadyClock) now() time.Time { return c.at(time.Now()) }
 func (c steadyClock) at(t time.Time) time.Time { return c.began.Round(0).Add(t.Sub(c.began) + c.ahead) }
 
 // resumption finds that a member was resumed from a snapshot of its memory. It has then gone
-// back without a start, and only its clock shows it: that has lost the time since the snapshot.
+// back without a start, which only its hypervisor shows, or its clock: that has lost the time since the snapshot.
 // It counts as a restart (S10), and so does a pause that stops the clock.
 type resumption struct {
 	clock  steadyClock
@@ -44,11 +46,12 @@ type resumption struct {
 	mu sync.Mutex
 	// How far it has been behind its own wall clock, and behind any caller, as of its last Restart.
 	behindWall, behindCallers time.Duration
+	resumes                   clock.Resumes
 	losses, recorded          int
 }
 
 func newResumption() *resumption {
-	return &resumption{clock: steadyClock{began: time.Now()}, turn: make(chan struct{}, 1)}
+	return &resumption{clock: steadyClock{began: time.Now()}, turn: make(chan struct{}, 1), resumes: clock.LastPresent().Resumes}
 }
 
 // intercept serves no key and no greeting until every loss of time is recorded.
@@ -84,6 +87,10 @@ func (r *resumption) compare(wall, caller time.Time) bool {
 	behindWall, behindCaller := wall.Sub(now), caller.Sub(now)
 	if r.behindWall = min(r.behindWall, behindWall); behindWall > r.behindWall+maxLostTime || behindCaller > r.behindCallers+maxLostTime {
 		r.behindWall, r.behindCallers = behindWall, max(r.behindCallers, behindCaller)
+		r.losses++
+	}
+	if resumes := clock.LastPresent().Resumes; resumes != r.resumes {
+		r.resumes = resumes
 		r.losses++
 	}
 	return r.losses > r.recorded

@@ -19,8 +19,8 @@ func tellOfLoss(t *testing.T, symptom, setUp, rest string) {
 	}
 }
 
-// The note goes back with the rest of the machine's memory, and no clock need show that.
-func TestAMemberThatIsResumedFromMemoryLosesUnwitnessedWrites(t *testing.T) {
+// The note goes back with the rest of the machine's memory. Here neither a clock nor the hypervisor shows that.
+func TestAMemberThatIsResumedWithNoSignLosesUnwitnessedWrites(t *testing.T) {
 	tellOfLoss(t, "lacks the committed", `
 		cluster
 		cut f1,f2 a,b,c

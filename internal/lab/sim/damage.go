@@ -17,6 +17,9 @@ func (n *node) wipe() {
 
 func (n *node) backUp() {
 	n.disk.backup, n.disk.notedAtBackup = n.disk.clone(), slices.Clone(n.disk.noted)
+	if n.process != nil {
+		n.backedUpAt = n.process.now()
+	}
 }
 
 // rollBack restores the last backup, as a copy that is noticed or in place.
@@ -33,12 +36,17 @@ func (n *node) rollBack(noticed bool) {
 // rollNoteBack lets the note vouch for a disk that has gone back, so that only the witnesses can catch it (S13).
 func (n *node) rollNoteBack() { n.disk.noted = slices.Clone(n.disk.notedAtBackup) }
 
-// rewind stands for a machine that is resumed from a snapshot of its memory. The run of the last backup goes on, with that disk and that note.
+// rewind stands for a machine that is resumed from a snapshot of its memory. The run of the last backup goes on, with that disk, note and clock.
 func (n *node) rewind() {
 	n.rollBack(false)
 	n.rollNoteBack()
-	n.run(n.disk.boots[len(n.disk.boots)-1])
+	own := n.cluster.newClock()
+	own.origin += n.backedUpAt - own.read(n.cluster.now)
+	n.run(n.disk.boots[len(n.disk.boots)-1], own)
 }
+
+// wasAway is a hypervisor's word that the machine was loaded from a saved state.
+func (n *node) wasAway() { n.process.input(n.process.core.WasAway) }
 
 // truncate loses any number of entries from the end of each log.
 func (n *node) truncate() {

@@ -14,17 +14,18 @@ import (
 type node struct {
 	placement.Node
 	stream
-	cluster   *cluster
-	index     int
-	disk      *disk
-	layout    *placement.Layout // The newest that it has heard of.
-	process   *process          // Nil while none runs.
-	dark      bool              // It has no power, so nothing refuses a connection.
-	stopped   []*clock          // Those of its runs that were ever frozen.
-	wallSkew  time.Duration
-	storeCut  bool // It cannot reach the control store.
-	oldWire   bool // It speaks only the oldest version.
-	storeDeaf bool // The store hears it, and it gets no answer.
+	cluster    *cluster
+	index      int
+	disk       *disk
+	layout     *placement.Layout // The newest that it has heard of.
+	process    *process          // Nil while none runs.
+	dark       bool              // It has no power, so nothing refuses a connection.
+	stopped    []*clock          // Those of its runs that were ever frozen.
+	backedUpAt shard.Instant     // By the clock of the process that ran then.
+	wallSkew   time.Duration
+	storeCut   bool // It cannot reach the control store.
+	oldWire    bool // It speaks only the oldest version.
+	storeDeaf  bool // The store hears it, and it gets no answer.
 
 	learnedLevel shard.Level // See node.level.
 
@@ -54,13 +55,13 @@ func (n *node) start() {
 	}
 	n.disk.failing = false
 	boot, _ := n.disk.NewBoot()
-	n.run(boot)
+	n.run(boot, n.cluster.newClock())
 }
 
-func (n *node) run(boot shard.BootID) {
+func (n *node) run(boot shard.BootID, own clock) {
 	c := n.cluster
 	c.logf("%s starts as boot %d", n.ID, boot)
-	p := &process{node: n, cluster: c, oldIndexed: map[shard.ID]int{}, clock: c.newClock()}
+	p := &process{node: n, cluster: c, oldIndexed: map[shard.ID]int{}, clock: own}
 	p.published, p.fences = make([]published, len(c.truths)), make([]fence, len(c.truths))
 	n.process, n.dark = p, false
 	p.core = core.New(core.Options{
@@ -106,6 +107,9 @@ func (n *node) cutPower(torn bool) {
 }
 
 func (n *node) end() {
+	if !n.process.core.Sure() {
+		n.disk.noted = nil
+	}
 	n.process, n.disk.syncing, n.disk.syncAgain = nil, false, false
 	n.disk.forgetState()
 	n.cluster.network.discardUnread(n)

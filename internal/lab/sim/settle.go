@@ -85,14 +85,14 @@ func (c *cluster) attend() bool {
 }
 
 // startAwaited starts a node that is down, if a shard's status asks for it by right: a member that a recovery
-// must hear (S9), or a third host (S12). Otherwise the shard must go on by itself.
+// must hear (S9, S19), or a third host (S12). Otherwise the shard must go on by itself.
 func (c *cluster) startAwaited(id shard.ID) bool {
 	says := func(problem string) bool {
 		return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.status(id).Problem == problem })
 	}
 	var awaited []*node
 	switch {
-	case says(syncset.Unheard) && !c.provesWhole(id):
+	case says(syncset.Unheard) && !c.provesWhole(id), says(syncset.Absent) && !c.provesWhole(id):
 		awaited = c.shuffledMembers(c.store.config(id))
 	case says(syncset.NoThirdDisk) && c.lacksThirdHost(id, func(n *node) bool { return n.process == nil }):
 		awaited = c.holders(id)
@@ -108,7 +108,7 @@ func (c *cluster) startAwaited(id shard.ID) bool {
 func (c *cluster) provesWhole(id shard.ID) bool {
 	return slices.ContainsFunc(c.store.config(id).Members, func(m shard.Member) bool {
 		n := c.byID[m.Node]
-		return n.process != nil && n.process.Whole(m.Boot) && slices.Contains(c.survivors(id), n)
+		return n.process != nil && n.process.Whole(m.Boot) && n.process.core.Sure() && slices.Contains(c.survivors(id), n)
 	})
 }
 

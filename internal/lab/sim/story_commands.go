@@ -25,6 +25,7 @@ var nodeCommands = map[string]func(*node){
 	"rollback-silently": func(n *node) { n.rollBack(false) },
 	"rollback-note":     (*node).rollNoteBack,
 	"rewind":            (*node).rewind,
+	"was-away":          (*node).wasAway,
 	"lose-boots":        func(n *node) { n.disk.boots = nil },
 	"truncate":          (*node).truncate,
 	"garble-last":       func(n *node) { n.garble(0, 0) },

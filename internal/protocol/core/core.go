@@ -78,6 +78,8 @@ type Core struct {
 	proven     bool         // Every copy has had a proof from after bootedAt.
 	provenMark replica.Mark // Where the log ended then.
 
+	absencesCleared int // See Sure.
+
 	kept     []shard.ID // By the layout, in order.
 	disposal Disposal
 	erasures []erasure

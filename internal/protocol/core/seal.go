@@ -23,7 +23,9 @@ func (c *Core) Seal(floor shard.Epoch) {
 		c.wakeAll()
 		for _, u := range c.units {
 			c.syncIfSealed(u)
+			u.set.ResignIfUnsure()
 		}
+		c.noticeNewBoot()
 	}
 }
 

@@ -114,4 +114,5 @@ func (c *Core) tick() {
 	c.feeder.tick(c.awake)
 	c.rereadConfigs()
 	c.askForRelease()
+	c.reviewAbsences()
 }

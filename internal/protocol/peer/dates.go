@@ -26,6 +26,9 @@ func (p *Peer) noticeStop(read shard.Instant) {
 	if lead == 0 {
 		return
 	}
+	if lead >= shard.AwayAfter && p.clock.SampledAt() >= local.AwayAt[local.Self.Boot] {
+		local.noteAbsence() // An older sample most likely shows the last one again.
+	}
 	switch local.StoppedAt = local.Now; {
 	case lead < longStop:
 	case p.clock.SampledAt() > local.Pauses.FoundAt:
@@ -62,6 +65,20 @@ func (l *Local) NoticeLeap(gainMillis int64) {
 	if gainMillis >= longStop.Milliseconds() {
 		l.Pauses.SuspectAt = l.Now
 	}
+	if gainMillis >= shard.AwayAfter.Milliseconds() {
+		l.noteAbsence()
+	}
+}
+
+// NoticeAbsence takes the machine's own word that it was away, for a time that no clock need show.
+func (l *Local) NoticeAbsence() { l.NoticeLeap(shard.AwayAfter.Milliseconds()) }
+
+func (l *Local) noteAbsence() {
+	if l.AwayAt == nil {
+		l.AwayAt = make(map[shard.BootID]shard.Instant)
+	}
+	l.AwayAt[l.Self.Boot] = l.Now
+	l.Absences++
 }
 
 // SteadySince returns the time before which no proof may be anchored that serves a read (F5).

@@ -36,6 +36,9 @@ type Local struct {
 	// LeaptAt is when its own wall clock last gained on it, which may mean the same.
 	LeaptAt shard.Instant
 	Pauses  Pauses
+	// AwayAt is when each run of this process last found that its machine had been away (S19).
+	AwayAt   map[shard.BootID]shard.Instant
+	Absences int
 	// Disk is as of its last change of Space or Stalled.
 	Disk wire.DiskStatus
 }

@@ -134,6 +134,9 @@ func (c *Copy) Date() freshness.Date {
 	return freshness.Date{At: c.Proven()}
 }
 
+// Anchor returns a time that came before the newest proof, whatever the node's clock has done since.
+func (c *Copy) Anchor() shard.Instant { return c.newestProof().Date.Anchor }
+
 // Want notes that somebody waits for a proof from at or later.
 func (c *Copy) Want(at shard.Instant) {
 	c.Proofs.Want(at)

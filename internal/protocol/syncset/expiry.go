@@ -24,7 +24,7 @@ func (p *primary) tellsTime(o *other) bool {
 
 // expireKeys logs a delete for the keys whose time has come.
 func (p *primary) expireKeys() {
-	if !p.started() || p.renewing() || p.blocked() || p.awaitsClocks() {
+	if !p.started() || p.renewing() || p.blocked() || p.awaitsClocks() || p.unsure() {
 		return
 	}
 	now := p.host.TimeOfDay().Earliest

@@ -14,6 +14,7 @@ import (
 // effects depend on the time of day is held until a member on another host has answered
 // a ping that was sent after the write came (W3). A pause before that ping shows in the
 // answer. One after it does no harm, since the time is then still past the write's arrival.
+// A primary that was away holds every write, until it is sure of its log (S19).
 
 // maxPeekedBytes of values are looked up to learn whether a write depends on the time.
 const maxPeekedBytes = shard.MaxValueBytes
@@ -33,7 +34,7 @@ type heldWrite struct {
 // hold takes a write that must wait, and reports whether it must.
 func (p *primary) hold(w *shard.Write, reply Reply) bool {
 	behind := len(p.held) > 0 && slices.ContainsFunc(w.KeyByKey(), p.followsHeld)
-	if !behind && (!slices.ContainsFunc(p.others, p.tellsTime) || !p.dependsOnTime(w)) {
+	if !behind && !p.unsure() && (!slices.ContainsFunc(p.others, p.tellsTime) || !p.dependsOnTime(w)) {
 		return false
 	}
 	p.countScopes(w, +1)
@@ -161,7 +162,7 @@ func (p *primary) reviewHeld() {
 	done := 0
 	for ; done < len(p.held); done++ {
 		h := &p.held[done]
-		ready := p.timeChecked(h)
+		ready := !p.unsure() && p.timeChecked(h)
 		if !ready && p.host.Now.Sub(h.since) <= answerWithin {
 			p.askTime()
 			break

@@ -148,7 +148,7 @@ func (s *Set) swapIfWitnessed() {
 	if s.proposing() && s.suspicion.since != 0 && s.lostPrimary() == notLost {
 		return // The primary has answered since the last tick, and the next one gives the takeover up.
 	}
-	if d, config := &s.declaration, s.copy.Config(); s.proposing() && !s.outdated() && s.witnessed() && !s.rewound() {
+	if d, config := &s.declaration, s.copy.Config(); s.proposing() && !s.outdated() && s.witnessed() && !s.rewound() && !s.unsure() {
 		if !ledBy(s.proposal, s.host.Self.Node) {
 			// Only a bug gets here. A crash keeps the folder's word for its log, which Host.Fail would give up.
 			panic(fmt.Sprintf("S1: %s proposes %v for shard %d", s.host.Self.Node, s.proposal, s.copy.ID))

@@ -335,7 +335,7 @@ func (p *primary) prove() {
 			at = min(at, o.round)
 		}
 	}
-	if at > p.copy.Date().Anchor && at > p.roundEnd && p.started() {
+	if at > p.copy.Date().Anchor && at > p.roundEnd && p.started() && !p.unsure() {
 		p.excuseStall()
 		p.roundEnd = at
 		p.copy.Prove(freshness.ProofOfRound(at, p.copy.Committed()))
@@ -346,6 +346,9 @@ func (p *primary) prove() {
 func (p *primary) problem() string {
 	if p.outdated() {
 		return "it has seen a later epoch, and waits for that config from the control store"
+	}
+	if p.stranded() {
+		return Absent
 	}
 	if lack := p.shortfall(); lack != "" {
 		return lack

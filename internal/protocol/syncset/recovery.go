@@ -41,7 +41,7 @@ func (s *Set) onInquiry(from *peer.Peer, m *wire.Inquiry) {
 	answer := wire.Report{Epoch: m.Config.Epoch}
 	if !c.Tainted() {
 		_, member := m.Config.Listed(s.host.Self.Node)
-		answer.Verified = s.verifiedIn(m.Config) || !member && s.host.Witness.Intact()
+		answer.Verified = s.verifiedIn(m.Config) && !s.unsure() || !member && s.host.Witness.Intact()
 		answer.Last, answer.Committed = s.lastIn(m.Config), c.Committed()
 	}
 	from.Send(wire.Control, c.ID, &answer)
@@ -89,6 +89,7 @@ func (p *primary) resignsOver(committed shard.Point) bool {
 }
 
 func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
+	s.onAbsenceReport(from, m)
 	if s.recovery != nil && m.Epoch == s.copy.Config().Epoch {
 		if _, member := s.copy.Config().Listed(from.ID); member && s.recovery.reports[from.ID].at == 0 {
 			s.cohort.lead.compare(from.ID, m.Last, s.host.Self.Node, s.copy.Last())

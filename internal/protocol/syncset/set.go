@@ -1,4 +1,4 @@
-// Package syncset is the protocol of a shard's sync set: rules S1 to S18, W1, W2
+// Package syncset is the protocol of a shard's sync set: rules S1 to S19, W1, W2
 // and F1 of docs/architecture.md. It is pure: no I/O, clock or goroutine.
 //
 // Invariant: every member of the current config whose disk is intact holds every
@@ -34,6 +34,7 @@ type Set struct {
 	suspicion suspicion // As a secondary (S7).
 	scouting  *scouting // Set while it means to take over with no other member that answers.
 	recovery  *recovery // Set while the config lists an earlier boot (S9).
+	absence   absence
 	deafness  selfDoubt
 	disk      disk
 	gathered  bool      // Its node lists it as waiting for the next batch.
@@ -142,9 +143,10 @@ func (s *Set) Review() {
 		s.primary.reviewMembers()
 		s.primary.reviewRenewal()
 		s.primary.reviewWitnesses()
-	case !s.copy.Frozen():
+	case !s.copy.Frozen() && !s.unsure():
 		s.takeOver()
 	}
+	s.reviewAbsence()
 	s.anticipate()
 }
 
@@ -282,10 +284,13 @@ func (s *Set) Describe(status *wire.CopyStatus) {
 	case s.recovery != nil:
 		status.Problem = s.recovery.obstacle
 	}
-	if !status.Writable && s.unwitnessed() {
-		if status.Problem = Unwitnessed; s.rewound() {
-			status.Problem = Rewound
-		}
+	switch held := !status.Writable && s.unwitnessed(); {
+	case held && s.rewound():
+		status.Problem = Rewound
+	case s.stranded() && (s.suspicion.since != 0 || s.copy.Config().Primary() == s.host.Self):
+		status.Problem = Absent
+	case held:
+		status.Problem = Unwitnessed
 	}
 }
 

@@ -144,7 +144,7 @@ func (s *Set) admit(w *shard.Write) *wire.Refusal {
 	switch {
 	case s.host.Err != nil || !s.Leads():
 		return wire.RefuseEveryWrite("%s is not the primary of shard %d", s.host.Self.Node, id)
-	case p.blocked():
+	case p.blocked() || p.stranded():
 		return wire.RefuseEveryWrite("shard %d commits nothing: %s", id, p.problem())
 	case p.receipts == nil:
 		return wire.RefuseEveryWrite("the new primary of shard %d is still reading the ids of recent writes", id)

@@ -35,6 +35,7 @@ type engine struct {
 
 	timerFrom   atomic.Int64 // From when a step may do what the timer is set for.
 	clockChecks clockChecks
+	presence    presence
 	resumedAt   atomic.Int64 // Of the last step that came longPause late.
 	parkedBytes atomic.Int64 // Of the writes that wait for their rows.
 }
@@ -100,6 +101,9 @@ func (e *engine) run(input func(*core.Core)) bool {
 	e.beganAt = now
 	e.noteResuming(now)
 	e.core.Begin(now, e.time.own())
+	if e.presence.wasAway(clock.LastPresent()) {
+		e.core.WasAway()
+	}
 	input(e.core)
 	if mark := e.mark.Swap(0); mark != 0 {
 		e.core.Synced(replica.Mark(mark))
@@ -134,6 +138,9 @@ func (e *engine) rest(until, now shard.Instant) {
 func (e *engine) finish(now shard.Instant, wallLead time.Duration) {
 	e.clockChecks.publish(e.core.ClockCheck()) // Before this step's proofs let reads go.
 	next, err := e.core.End()
+	if err == nil {
+		err = e.presence.keepNote(e.core.Sure())
+	}
 	if e.core.Ticked() {
 		e.core.Respite(clock.Now())
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/storage/transfer"
 	"github.com/cascade-kv/cascade/internal/storage/volume"
 	"github.com/cascade-kv/cascade/internal/storage/wal"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -101,7 +102,9 @@ func (n *node) openStorage(cluster shard.ClusterID) (boot shard.BootID, err erro
 	}
 	n.onClose(func() { _ = n.log.Close() })
 	n.logTook, n.badSector = time.Since(began)-n.stateTook, nil
-	missing, err := n.folder.OpenNote(n.log.Found())
+	present := clock.Present()
+	n.engine.presence = presence{last: present, noted: present, note: n.folder.NotePresence}
+	missing, err := n.folder.OpenNote(n.log.Found(), present)
 	if err != nil {
 		return 0, err
 	}

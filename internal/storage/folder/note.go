@@ -10,6 +10,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // ErrWentBack reports a folder whose log lacks what this machine remembers to have synced there.
@@ -32,12 +33,14 @@ type noteHead struct {
 	First, Previous, Last shard.BootID
 	Folder                identity
 	Self                  identity // A copy of a note may be out of date, and has another.
+	// Presence shows a machine that was resumed from a snapshot, which takes the note back with the disk (S19).
+	Presence clock.Presence
 }
 
 // OpenNote compares a log that has just been opened, and ended at a mark, with the folder's note.
 // The call comes before NewBoot. If the folder has gone back, its boots are erased, and Distrusted says so.
 // Where no note can be kept, missing says why. That is safe, since Whole then vouches for nothing.
-func (f *Folder) OpenNote(end replica.Mark) (missing, err error) {
+func (f *Folder) OpenNote(end replica.Mark, now clock.Presence) (missing, err error) {
 	file, head, missing := f.claimNote()
 	if missing != nil {
 		return missing, nil
@@ -49,10 +52,10 @@ func (f *Folder) OpenNote(end replica.Mark) (missing, err error) {
 		}
 	}
 	// A run that kept no note, as on another machine, may have written an old log past the noted mark.
-	if last := f.lastBoot(); last != head.Last && last != head.Previous || !f.Verified(head.First) {
+	if last := f.lastBoot(); last != head.Last && last != head.Previous || !f.Verified(head.First) || !now.Continues(head.Presence) {
 		head.First = 0
 	}
-	head.Synced = end
+	head.Synced, head.Presence = end, now
 	f.note.mu.Lock()
 	defer f.note.mu.Unlock()
 	f.note.file, f.note.noteHead = file, head
@@ -95,6 +98,18 @@ func (f *Folder) NoteSynced(mark replica.Mark) error {
 	return n.save()
 }
 
+// NotePresence records that the machine has lost nothing up to this Presence. With the zero one, the note proves nothing to the next run.
+func (f *Folder) NotePresence(p clock.Presence) error {
+	n := &f.note
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.file == nil {
+		return nil
+	}
+	n.Presence = p
+	return n.save()
+}
+
 // Whole reports that the machine has run on since a boot, and that the log has all that was synced from then on.
 func (f *Folder) Whole(boot shard.BootID) bool {
 	f.note.mu.Lock()
@@ -114,7 +129,10 @@ func (f *Folder) Whole(boot shard.BootID) bool {
 // save is one write within one page, so a kill cannot tear it.
 func (n *note) save() error {
 	var head [noteHeadBytes]byte
-	for i, field := range [...]uint64{uint64(n.Synced), uint64(n.First), uint64(n.Previous), uint64(n.Last), uint64(n.Folder), uint64(n.Self)} {
+	for i, field := range [...]uint64{
+		uint64(n.Synced), uint64(n.First), uint64(n.Previous), uint64(n.Last), uint64(n.Folder), uint64(n.Self),
+		uint64(n.Presence.WallLead), uint64(n.Presence.Resumes),
+	} {
 		binary.LittleEndian.PutUint64(head[8*i:], field)
 	}
 	if _, err := n.file.WriteAt(head[:], 0); err != nil {
@@ -123,7 +141,7 @@ func (n *note) save() error {
 	return nil
 }
 
-const noteHeadBytes = 48
+const noteHeadBytes = 64
 
 // close leaves the note for the next run.
 func (n *note) close() error {

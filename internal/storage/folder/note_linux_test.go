@@ -5,12 +5,16 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
+
+var present = clock.Presence{WallLead: time.Hour, Resumes: 1}
 
 // ownNotePlace gives a test a place in memory for itself, and returns a data folder.
 func ownNotePlace(t testing.TB) string {
@@ -28,7 +32,7 @@ func startNoted(t *testing.T, dir string, end replica.Mark) (*Folder, shard.Boot
 	t.Helper()
 	f := open(t, dir, vfs.Default)
 	must(t, f.Bind("c1"))
-	must(t, errors.Join(f.OpenNote(end)))
+	must(t, errors.Join(f.OpenNote(end, present)))
 	return f, boot(t, f)
 }
 
@@ -112,6 +116,22 @@ func TestANoteProvesNothingAcrossAGap(t *testing.T) {
 	}
 }
 
+func TestANoteProvesNothingOnAMachineThatWasAway(t *testing.T) {
+	for noted, whole := range map[clock.Presence]bool{
+		{WallLead: present.WallLead - time.Second, Resumes: 1}: true,
+		{WallLead: present.WallLead - time.Minute, Resumes: 1}: false,
+		{WallLead: present.WallLead}:                           false,
+		{}:                                                     false,
+	} {
+		dir := ownNotePlace(t)
+		f, first := startNoted(t, dir, 0)
+		must(t, errors.Join(f.NotePresence(noted), f.Close()))
+		if f, second := startNoted(t, dir, 0); f.Whole(first) != whole || !f.Verified(first) || !f.Whole(second) {
+			t.Errorf("after %+v, whole: first %t, second %t", noted, f.Whole(first), f.Whole(second))
+		}
+	}
+}
+
 func TestErasedBootsAreNotWhole(t *testing.T) {
 	dir := ownNotePlace(t)
 	f, first := startNoted(t, dir, 0)
@@ -133,7 +153,7 @@ func TestAnUnsafePlaceGetsNoNote(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := open(t, ownNotePlace(t), vfs.Default)
 			spoil(t)
-			missing, err := f.OpenNote(0)
+			missing, err := f.OpenNote(0, present)
 			must(t, errors.Join(err, f.NoteSynced(1)))
 			if id := boot(t, f); missing == nil || f.Whole(id) || len(notes(t)) > 0 {
 				t.Errorf("missing: %v, whole: %t, notes: %v", missing, f.Whole(id), notes(t))
@@ -150,7 +170,7 @@ func TestNotesArePrivateAndEndWithTheirFolders(t *testing.T) {
 	must(t, errors.Join(os.RemoveAll(dir+"-removed"), os.Rename(dir+"-running", dir+"-moved")))
 
 	f := open(t, dir, vfs.Default)
-	must(t, errors.Join(f.Bind("another cluster"), errors.Join(f.OpenNote(500)), f.Disown(), f.Close()))
+	must(t, errors.Join(f.Bind("another cluster"), errors.Join(f.OpenNote(500, present)), f.Disown(), f.Close()))
 	runUntil(t, dir, 0, 100)
 	if len(notes(t)) != 3 {
 		t.Errorf("want the notes of a stopped, a running and a new node, got %v", notes(t))
@@ -171,7 +191,7 @@ func BenchmarkNoteSynced(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer f.Close()
-	err = errors.Join(f.OpenNote(0))
+	err = errors.Join(f.OpenNote(0, present))
 	for mark := replica.Mark(1); b.Loop() && err == nil; mark++ {
 		err = f.NoteSynced(mark)
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 // noteSuffix names the format too. A program ignores the notes of any other.
-const noteSuffix = ".note1"
+const noteSuffix = ".note2"
 
 // notePlace returns the folder of this user's notes. systemd sets the variable for a unit with a RuntimeDirectory.
 func notePlace() string {

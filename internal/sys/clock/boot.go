@@ -13,3 +13,11 @@ func sinceBoot() time.Duration {
 	}
 	return time.Duration(ts.Nano())
 }
+
+func sinceBootAwake() time.Duration {
+	var ts unix.Timespec
+	if err := unix.ClockGettime(awakeClock, &ts); err != nil {
+		panic("clock: the kernel has no monotonic clock: " + err.Error())
+	}
+	return time.Duration(ts.Nano())
+}

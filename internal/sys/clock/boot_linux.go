@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// awakeClock stands still during a suspend.
+const awakeClock = unix.CLOCK_MONOTONIC
+
 // readBootClock reads the clock that counts through suspend on this system. The call
 // cannot block, and telling the scheduler of it would wake the runtime's monitor.
 func readBootClock(ts *unix.Timespec) error {

@@ -1,0 +1,113 @@
+package syncset
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// This file is rule S19. A machine that was away may have been resumed from a snapshot of its memory and
+// its disk. It is then still the listed run, and yet lacks what that run went on to acknowledge.
+
+// Absent is the problem of a member that was away, and cannot show that it holds every commit.
+const Absent = "its machine was away, and only the other members can show that it was not resumed from a snapshot; " +
+	"start them, or if they are gone for good, give `cascade recover` --members-stopped --accept-loss"
+
+// Strands reports that a running member with this problem cannot take its shard over by itself.
+func Strands(problem string) bool {
+	return problem == Unwitnessed || problem == Rewound || problem == Absent
+}
+
+// absence is a member's inquiry into what it may have forgotten.
+type absence struct {
+	foundAt   shard.Instant // Of the one that the inquiry is about.
+	epoch     shard.Epoch
+	inquiry   question
+	reports   map[shard.NodeID]report
+	clearedAt shard.Instant // When the reports last showed that nothing is missing.
+}
+
+// unsureOf reports that a run of this node was away, and that nothing since has shown this copy to hold every commit.
+func (s *Set) unsureOf(boot shard.BootID) bool {
+	at := s.host.AwayAt[boot]
+	return at > s.absence.clearedAt && at > s.copy.Anchor()
+}
+
+// unsure reports that this member may not lead, or change the sync set.
+func (s *Set) unsure() bool { return s.unsureOf(s.host.Self.Boot) && s.copy.IsMember() }
+
+// Sure reports that no absence leaves the copy in doubt. A follower's counts too, since it may have forgotten that it joined.
+func (s *Set) Sure() bool {
+	for boot := range s.host.AwayAt {
+		if s.unsureOf(boot) {
+			return false
+		}
+	}
+	return true
+}
+
+// stranded reports that a member has been unsure for longer than the others take to answer.
+func (s *Set) stranded() bool {
+	return s.unsure() && s.host.Now.Sub(s.host.AwayAt[s.host.Self.Boot]) > blockedAfter
+}
+
+// reviewAbsence asks the other members what they hold. A secondary that still has its primary waits for the next proof.
+func (s *Set) reviewAbsence() {
+	config := s.copy.Config()
+	if !s.unsure() || s.outdated() || config.Primary() != s.host.Self && s.suspicion.since == 0 && s.proposal == nil {
+		return
+	}
+	a := &s.absence
+	if !s.inquiresIntoAbsence() {
+		*a = absence{foundAt: s.host.AwayAt[s.host.Self.Boot], epoch: config.Epoch, reports: map[shard.NodeID]report{}, clearedAt: a.clearedAt}
+	}
+	if a.inquiry.due(s) {
+		s.ask(&a.inquiry, shard.Nodes(config.Members), func(shard.NodeID) bool { return true }, &wire.Inquiry{Config: config})
+	}
+}
+
+func (s *Set) inquiresIntoAbsence() bool {
+	return s.unsure() && s.absence.foundAt == s.host.AwayAt[s.host.Self.Boot] && s.absence.epoch == s.copy.Config().Epoch
+}
+
+// onAbsenceReport ends the doubt once this log has all of one that is known to be whole, or all of every member's.
+func (s *Set) onAbsenceReport(from *peer.Peer, m *wire.Report) {
+	a, config := &s.absence, s.copy.Config()
+	if _, member := config.Listed(from.ID); !member || !s.inquiresIntoAbsence() || m.Epoch != config.Epoch {
+		return
+	}
+	r := report{Report: *m, from: from.Member(), at: s.host.Now}
+	if old := a.reports[from.ID]; old.from == r.from {
+		r.at = old.at
+	}
+	a.reports[from.ID] = r
+	silent := func(x shard.Member) bool { return x != s.host.Self && a.reports[x.Node].at == 0 }
+	ahead := func(x shard.Member) bool { return x != s.host.Self && s.lacksPartOf(a.reports[x.Node].Last) }
+	everyone := !slices.ContainsFunc(config.Members, silent)
+	switch {
+	case config.Has(r.from) && r.Verified && !ahead(r.from), everyone && !slices.ContainsFunc(config.Members, ahead):
+		a.clearedAt = s.host.Now
+		if s.Leads() {
+			s.primary.prove()
+			s.primary.reviewHeld()
+		}
+		s.Review()
+		s.swapIfWitnessed()
+	case everyone && ahead(r.from) && !config.Has(r.from) && s.host.Now.Sub(r.at) > 2*recoveryTurn:
+		s.host.Reboot() // That member has to take over, and its recovery counts only those that have restarted too (S9).
+	}
+}
+
+// lacksPartOf reports that a log which ends here may hold a commit that this one does not.
+func (s *Set) lacksPartOf(last shard.Point) bool {
+	return s.copy.Config().Generation.Continues(last) && last.Epoch >= s.copy.Last().Epoch && !s.copy.Contains(last)
+}
+
+// ResignIfUnsure comes before a rebuild of the control store, which takes a member that has not restarted for a whole one.
+func (s *Set) ResignIfUnsure() {
+	if s.unsure() {
+		s.host.Reboot()
+	}
+}
