@@ -1,10 +1,23 @@
-# A rollback past the arrival of a silent member loses its writes
+# A rollback past the arrival of a silent member lost its writes
 
-Status: beyond the fault model.
+Status: fixed where no disk has a proof. [The case of a killed member](rollback-past-a-killed-member.md) is open.
 
-**Found by** asking who says which members a recovery must hear. The store and the members' own disks say so, and both can go back. Let c be down and replaced by d. Then a, b and the store go back to before that, and d stays away.
-All of a, b and c answer, and go on without the writes that d has on an intact disk. A follower that saw the change prevents it, and so does a note on a or b.
+**Found by** asking who says which members a recovery must hear. The store and the members' own disks say so, and both can go back. The tester of known bugs then showed it on real processes.
 
-Those three see just what they would after a loss of power in which the follower d was destroyed. The only rule that closes it hears every node of the shard after each such loss, so one dead follower of sixty would need an operator. It was not built.
+**How it showed.** Of four nodes, c died and d took its place. After a loss of power, a, b and the store were restored to before that, and d started late. All of a, b and c answered, and went on without the writes on d's intact disk.
 
-**Test.** `TestARollbackPastTheArrivalOfASilentMemberLosesItsWrites` shows it.
+**Cause.** Once all members had vouched for a restarted store, a swap went ahead. Their word is worth nothing if they have gone back with it. The followers got only 2 s.
+
+| Option | Verdict |
+|---|---|
+| Hear every node | One dead follower of sixty would need an operator after each loss of power. That is why nothing was built at first. |
+| Hear half of the followers | In a group of five, the one that answers may have been down during the change. |
+| Hear all but fewer than half of the witnesses less the members | Chosen. It is every node in a group of under ten, and all but 27 in one of 63. |
+
+**Fix.** Rule S10 asks that of a proposer with no proof of its disk, with no time limit. A follower that has vouched for the store since its restart counts as heard, so a restart of long ago costs nothing.
+
+**Cost.** After a loss of all power, a group of under ten nodes waits for a dead follower until it starts or is removed. `cascade status` says so. No loss has to be accepted.
+
+**What is left.** In a large group, a change that no answering follower has seen looks just like dead followers, from which such a group must recover by itself. `TestARollbackPastAnArrivalThatNoFollowerSawLosesItsWrites` shows that.
+
+**Tests.** `TestS10ARollbackPastTheArrivalOfASilentMemberWaitsForIt`, `TestS10ASmallGroupHearsEveryFollowerAfterALossOfPower`, `TestS10ALargeGroupRecoversWithoutItsDeadFollowers` and `TestS10AFollowerThatHasVouchedIsNotWaitedFor`.

@@ -53,19 +53,15 @@ func TestARollbackOfEveryDiskLosesTheLaterWrites(t *testing.T) {
 	`)
 }
 
-// The evicted member was down, so nobody who answers knows that f1 has become a member.
+// The other followers were cut off, so nobody who answers knows that f1 has become a member.
 // Epoch 2 is then given out again, to members that lack the write.
-func TestARollbackPastTheArrivalOfASilentMemberLosesItsWrites(t *testing.T) {
+func TestARollbackPastAnArrivalThatNoFollowerSawLosesItsWrites(t *testing.T) {
 	tellOfLoss(t, "epoch 2", `
-		cluster nodes=4
-		put k=old                => confirmed
-		backup a b
+		cluster nodes=10
+		isolate f2,f3,f4,f5,f6,f7
+	`+rollbackPastAnArrival+`
 		crash c
-		within 3s members=a,b,f1
-		put k=new                => confirmed
-		crash a b f1
-		rollback-silently a b
-		restart-store 1
+		mend
 	`, `
 		start a b c
 		advance 8s

@@ -85,7 +85,7 @@ func (c *cluster) attend() bool {
 }
 
 // startAwaited starts a node that is down, if a shard's status asks for it by right: a member that a recovery
-// must hear (S9, S19), or a third host (S12). Otherwise the shard must go on by itself.
+// must hear (S9, S19), a follower (S10), or a third host (S12). Otherwise the shard must go on by itself.
 func (c *cluster) startAwaited(id shard.ID) bool {
 	says := func(problem string) bool {
 		return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.status(id).Problem == problem })
@@ -94,7 +94,8 @@ func (c *cluster) startAwaited(id shard.ID) bool {
 	switch {
 	case says(syncset.Unheard) && !c.provesWhole(id), says(syncset.Absent) && !c.provesWhole(id):
 		awaited = c.shuffledMembers(c.store.config(id))
-	case says(syncset.NoThirdDisk) && c.lacksThirdHost(id, func(n *node) bool { return n.process == nil }):
+	case says(syncset.NoThirdDisk) && c.lacksThirdHost(id, func(n *node) bool { return n.process == nil }),
+		says(syncset.Uncorroborated) && !c.provesWhole(id):
 		awaited = c.holders(id)
 	}
 	i := slices.IndexFunc(awaited, func(n *node) bool { return n.process == nil })

@@ -62,3 +62,11 @@ func (c *Core) Vouched(id shard.ID, vouchers []shard.NodeID) bool {
 	u := c.woken(id)
 	return u != nil && u.set.Vouched(vouchers)
 }
+
+// AwaitedFollowers returns the nodes besides its members whose vouching a shard's last call of Vouched has missed.
+func (c *Core) AwaitedFollowers(id shard.ID) []shard.NodeID {
+	if u := c.unit(id); u != nil {
+		return u.set.AwaitedFollowers()
+	}
+	return nil
+}

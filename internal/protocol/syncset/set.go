@@ -282,7 +282,9 @@ func (s *Set) Describe(status *wire.CopyStatus) {
 			status.Problem = s.hindrance()
 		}
 	case s.recovery != nil:
-		status.Problem = s.recovery.obstacle
+		if status.Problem = s.recovery.obstacle; status.Problem == "" && s.AwaitedFollowers() != nil {
+			status.Problem = Uncorroborated
+		}
 	}
 	switch held := !status.Writable && s.unwitnessed(); {
 	case held && s.rewound():

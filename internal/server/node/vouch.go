@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -81,14 +82,17 @@ func (n *node) vouchForStore(ctx context.Context) {
 	})
 }
 
-// readVouchers finds out which members of these configs have vouched.
+// readVouchers finds out which members of these configs have vouched, and which of the followers that their swaps wait for.
 func (n *node) readVouchers(ctx context.Context, restart control.Restart, configs []shard.Config) error {
-	var nodes []shard.NodeID
-	for _, config := range configs {
-		nodes = append(nodes, shard.Nodes(config.Members)...)
-	}
-	slices.Sort(nodes)
-	found, err := n.store.Vouchers(ctx, restart, slices.Compact(nodes))
+	nodes := map[shard.NodeID]bool{}
+	n.engine.step(func(c *core.Core) {
+		for _, config := range configs {
+			for _, node := range slices.Concat(shard.Nodes(config.Members), c.AwaitedFollowers(config.Shard)) {
+				nodes[node] = true
+			}
+		}
+	})
+	found, err := n.store.Vouchers(ctx, restart, slices.Sorted(maps.Keys(nodes)))
 	v := &n.vouching
 	v.mu.Lock()
 	defer v.mu.Unlock()

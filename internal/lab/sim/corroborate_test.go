@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
+
+// Rule S10: a recovery with no proof, under a store that has restarted, also hears the followers.
+
+// The evicted member was down, so nobody but f1 knows that it has become a member.
+const rollbackPastAnArrival = `
+	put k=old                => confirmed
+	backup a b
+	kill c
+	within 3s members=a,b,f1
+	put k=new                => confirmed
+	crash a b f1
+	rollback-silently a b
+	restart-store 1
+`
+
+func TestS10ARollbackPastTheArrivalOfASilentMemberWaitsForIt(t *testing.T) {
+	tell(t, "cluster nodes=4"+rollbackPastAnArrival+`
+		crash c
+		start a b c
+		during 30s a,b,c.role=follower a,b,c.serving=no
+		expect a.problem~followers a.problem~remove
+		start f1
+		during 10s a,b,c.serving=no
+		log f1                   => k=new
+	`)
+}
+
+func TestS10ASmallGroupHearsEveryFollowerAfterALossOfPower(t *testing.T) {
+	for _, wayOut := range []string{"start f2", "wipe f2 \n start f2", "remove f2"} {
+		t.Run(wayOut, func(t *testing.T) {
+			tell(t, `
+				cluster
+				put k=v                  => confirmed
+				crash *
+				restart-store
+				start a b c f1
+				during 15s epoch=1
+				`+wayOut+`
+				within 10s writable=yes generation=0
+				get primary k 0s         => v
+			`)
+		})
+	}
+}
+
+func TestS10ALargeGroupRecoversWithoutItsDeadFollowers(t *testing.T) {
+	tell(t, `
+		cluster nodes=63
+		put k=v                  => confirmed
+		crash *
+		restart-store
+		start *
+		crash f1 f2 f3 f30 f60
+		within 10s writable=yes generation=0
+		get primary k 0s         => v
+	`)
+}
+
+func TestS10AFollowerThatHasVouchedIsNotWaitedFor(t *testing.T) {
+	tell(t, `
+		cluster
+		restart-store
+		advance 2s
+		crash *
+		start a b c f1
+		within 5s writable=yes
+	`)
+}
+
+// A whole disk shows what its member acknowledged, and not that the config is the last.
+func TestAKilledMemberWaitsForTheOneThatTookItsPlace(t *testing.T) {
+	setUp := "cluster nodes=4" + rollbackPastAnArrival
+	bug := knownbug.Always(t, "rollback-past-a-killed-member", "epoch 2")
+	tell(t, setUp)
+	playSeeds(bug, setUp+`
+		start a b c
+		during 30s a,b,c.serving=no
+	`)
+}
