@@ -20,7 +20,7 @@ The layout at first stored too little to keep either rule. [Which hosts count](h
 ## What the first version missed
 
 - **A repeat was confirmed on two disks.** After 3 s a new primary commits its inherited log with two members, so that reads go on. A client that repeated such a write got its receipt.
-  A primary now answers no write until it has three hosts (`TestS12ARepeatIsNotConfirmedOnTwoDisks`). A reader can still see that write, which was never confirmed.
+  A primary now answers no write until it has three hosts (`TestS12ARepeatIsNotConfirmedOnTwoDisks`). A reader could still see that write, until [two disks stopped committing it](bugs/read-shows-write-on-two-disks.md).
 - **A lagging follower was never fed.** The primary left it to the tree "while the members could commit". If the tree did not deliver, the wait had no end. The primary now feeds one once its search has failed.
   That alone did nothing: the search took as long as a turn (S16), so the two members passed the shard back and forth. A successor now counts from the last progress with three.
 - **A full follower was refused,** so the deletes that would free it waited too. It now joins as a last resort. An exhausted one does not, since it would be dropped again at once.

@@ -144,6 +144,9 @@ func (c *Copy) Append(e shard.Entry) {
 	c.Touch()
 }
 
+// DropAfter cuts uncommitted entries off the log. An Append must follow in the same step, which records the cut.
+func (c *Copy) DropAfter(position shard.Position) { c.tail = c.tail[:position-c.base.Position] }
+
 // Extend adds entries that follow prev in the sender's log, and returns how far
 // this log then reaches on that line. It cuts the tail only where an entry
 // conflicts, and never at or below the commit position (S3). The entries' bytes

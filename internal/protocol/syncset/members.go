@@ -40,6 +40,7 @@ type roster struct {
 	inheritedLoad  bool        // Its predecessor was busy, and it has yet to show that it can keep up.
 	inheritedStall bool        // Its predecessor made no progress, and offered it the shard.
 	inheritedLoss  bool        // Its predecessor was slow, and it has yet to show that its own links are sound.
+	inheritedWrite bool        // Its predecessor may or may not have confirmed one in its log.
 	search         search
 	course         course
 	dismissals     map[shard.NodeID]shard.Instant

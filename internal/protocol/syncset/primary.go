@@ -99,10 +99,12 @@ func (s *Set) takeOver() {
 		return
 	}
 	s.follow(leader{})
+	s.dropUnconfirmed()
 	p := &primary{Set: s, ownDisk: progress{delay: s.node.delayOf(s.host.Self.Node)}}
 	s.primary = p
 	p.inheritedLoad = s.term.predecessor.Node != "" && s.host.Peers.Get(s.term.predecessor.Node).Busy()
 	p.inheritedStall, p.inheritedLoss = s.cause == noProgress, s.cause == primarySlow
+	p.inheritedWrite = s.holdsOpenWrite()
 	p.excuseStall()
 	p.inherit()
 	p.reconfigure()

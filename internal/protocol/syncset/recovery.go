@@ -90,6 +90,7 @@ func (p *primary) resignsOver(committed shard.Point) bool {
 
 func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
 	s.onAbsenceReport(from, m)
+	s.onLegacyReport(from, m)
 	if s.recovery != nil && m.Epoch == s.copy.Config().Epoch {
 		if _, member := s.copy.Config().Listed(from.ID); member && s.recovery.reports[from.ID].at == 0 {
 			s.cohort.lead.compare(from.ID, m.Last, s.host.Self.Node, s.copy.Last())

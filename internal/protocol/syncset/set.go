@@ -35,6 +35,7 @@ type Set struct {
 	scouting  *scouting // Set while it means to take over with no other member that answers.
 	recovery  *recovery // Set while the config lists an earlier boot (S9).
 	absence   absence
+	legacy    legacy
 	deafness  selfDoubt
 	disk      disk
 	gathered  bool      // Its node lists it as waiting for the next batch.
@@ -75,9 +76,18 @@ func (s *Set) Reconfigure() {
 	if s.suspicion, s.recovery = (suspicion{}), nil; config.Primary() != s.host.Self {
 		s.scouting = nil
 	}
+	last := s.term
+	s.legacy = legacy{}
 	if s.term.primary != config.Primary() {
 		s.turn.begin(s.copy.Committed().Position)
 		s.term = term{primary: config.Primary(), predecessor: s.term.primary, since: s.host.Now, deposedUs: s.primary != nil}
+	}
+	switch s.term.from, s.term.to = config.Epoch, config.Epoch; {
+	case config.Epoch != last.to+1:
+	case last.primary == config.Primary():
+		s.term.from = last.from
+	default:
+		s.legacy.from = last.from
 	}
 	// A new generation needs a new term, even under the same primary. So does a member
 	// that it did not choose: the control store was rebuilt, and another primary may
@@ -143,7 +153,7 @@ func (s *Set) Review() {
 		s.primary.reviewMembers()
 		s.primary.reviewRenewal()
 		s.primary.reviewWitnesses()
-	case !s.copy.Frozen() && !s.unsure():
+	case !s.copy.Frozen() && !s.unsure() && !s.awaitsLegacy():
 		s.takeOver()
 	}
 	s.reviewAbsence()

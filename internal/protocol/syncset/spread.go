@@ -17,7 +17,7 @@ func (p *primary) commitLimit() shard.Position {
 	case p.confined && p.needsFar || p.hosts < shard.MinSet:
 	case p.hosts == shard.FullSet || p.search.conceded == forWrites:
 		return math.MaxUint64
-	case p.search.conceded == forReads:
+	case p.search.conceded == forReads && !p.inheritedWrite:
 		return p.start.Position
 	}
 	return 0

@@ -31,6 +31,7 @@ type term struct {
 	since       shard.Instant
 	predecessor shard.Member
 	deposedUs   bool
+	from, to    shard.Epoch // This node has seen that primary lead in all of these.
 }
 
 // yields reports that this node has just been deposed by a primary that it cannot

@@ -8,8 +8,8 @@ type concession uint8
 
 const (
 	nothing concession = iota
-	// forReads lets two members end rounds, before the followers run out of proof. For that,
-	// a new primary commits the log that it inherited, but confirms none of it.
+	// forReads lets two members end rounds, before the followers run out of proof. For that, a new primary
+	// commits its start entry, unless it has inherited a write. Readers would see that, while its writer is refused (P2).
 	forReads
 	forWrites
 )
@@ -27,6 +27,16 @@ func (s *Set) concede(since shard.Instant) concession {
 		return forReads
 	}
 	return nothing
+}
+
+// holdsOpenWrite reports that the log has a change which is not known to be committed.
+func (s *Set) holdsOpenWrite() bool {
+	for _, e := range s.copy.After(s.copy.Committed().Position) {
+		for range e.Effects() {
+			return true
+		}
+	}
+	return false
 }
 
 // reviewConcession follows a failed search.

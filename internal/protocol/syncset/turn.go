@@ -160,6 +160,6 @@ func (s *Set) reachesEnough() bool {
 		}
 	}
 	// Where writes need a third disk, two hosts can still end rounds.
-	lacksRounds := s.host.Now.Sub(s.copy.Proven()) >= searchPatience
+	lacksRounds := s.host.Now.Sub(s.copy.Proven()) >= searchPatience && !s.holdsOpenWrite()
 	return enough(shard.MinSet) && (lacksRounds || !layout.NeedsThreeDisks(s.copy.ID))
 }
