@@ -30,6 +30,9 @@ var questions = map[string]func(s *story, args []string) string{
 	"answer": func(s *story, args []string) string { return s.requests[args[0]].answer },
 	"get":    (*story).get,
 	"log":    (*story).log,
+	"version": func(s *story, args []string) string {
+		return strconv.FormatUint(uint64(s.named(args[0])[0].disk.states[0].rows[args[1]].Version), 10)
+	},
 	"rescue": func(s *story, args []string) string {
 		s.careless = slices.Contains(args, "careless")
 		return yesNo(s.rescue(0), "promoted", "declined")

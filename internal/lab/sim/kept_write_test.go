@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
+
+func TestAKeptWriteNeverHasTheVersionOfALostOne(t *testing.T) {
+	const setUp = `
+		cluster
+		isolate a
+		put other=v a            => pending
+		put k=kept a             => pending
+		crash a
+		within 3s primary=b writable=yes
+		put k=lost               => confirmed
+		version b k              => 3
+		wipe b c f1 f2
+		mend
+		start *
+		advance 3s
+		rescue                   => promoted
+		within 5s writable=yes
+		get a k 0s               => kept
+	`
+	bug := knownbug.Always(t, "kept-write-has-a-lost-ones-version", `the result is "3"`)
+	tell(t, setUp)
+	playSeeds(bug, setUp+"version a k => !3")
+}
