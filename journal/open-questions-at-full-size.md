@@ -8,7 +8,7 @@ No divergence was detected. A conflicting entry or hash goes through `Copy.Taint
 that line. This is no proof: `Branch.check` answers `TooOld` before it compares hashes, so a copy behind its parent's log is never compared.
 
 m210-1 installed from m54-0, m84-2 from m210-1, and five more from m84-2. The six are expected, since a snapshot moves a log's start
-past the children. The first is unexplained. Whether it had been stuck is unknown, because the event names neither a position nor a cause.
+past the children. The first is unexplained. Whether it had been stuck is unknown, because the event named neither a position nor a cause. It [now names both](bugs/snapshot-gives-no-reason.md).
 
 ## No LOCAL scan through Go succeeded
 

@@ -218,6 +218,9 @@ func (p *process) Happened(e replica.Event) {
 	if e.Kind == replica.Alarm && !p.node.disk.corrupted {
 		c.failf("%s raised an alarm on shard %d although nothing corrupted it: %s", p.node.ID, e.Shard, e.Reason)
 	}
+	if e.Kind == replica.Installed && (e.Reason == "" || e.Reason == string(replica.OtherHistory) && !p.node.disk.corrupted) {
+		c.failf("%s installed a snapshot of shard %d for the reason %q", p.node.ID, e.Shard, e.Reason)
+	}
 	if c.onEvent != nil {
 		c.onEvent(p.node)
 	}

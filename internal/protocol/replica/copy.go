@@ -30,6 +30,8 @@ type Copy struct {
 
 	shared *freshness.Proof // Set while it rests.
 
+	need Need // Of the last snapshot.
+
 	changed  bool
 	fetching bool // A snapshot is on its way. The copy does not change meanwhile.
 	tainted  bool // It holds a committed entry that another copy contradicts.

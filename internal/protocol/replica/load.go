@@ -83,10 +83,10 @@ func (c *Copy) Taint(by shard.NodeID, reason string) {
 }
 
 // Fetch freezes the copy, and asks a donor for a snapshot at or above a position.
-func (c *Copy) Fetch(donor shard.NodeID, atLeast shard.Position) {
+func (c *Copy) Fetch(donor shard.NodeID, atLeast shard.Position, need Need) {
 	if !c.fetching {
 		c.Apply()
-		c.fetching = true
+		c.fetching, c.need = true, need
 		c.host.Snapshots.Fetch(c.ID, donor, atLeast)
 	}
 }
@@ -102,13 +102,29 @@ func (c *Copy) Fetched(donor shard.NodeID, installed bool) {
 	if !installed && applied.Position == c.applied {
 		return
 	}
+	event := Event{Kind: Installed, Shard: c.ID, Peer: donor, Reason: string(c.neededFor(applied)), From: c.committed, To: applied}
 	if c.tainted {
 		c.tainted = false
 		c.restartAt(applied)
 	}
 	c.load()
 	c.countProofs()
-	c.Note(Installed, donor, "")
+	c.note(event)
+}
+
+// neededFor says why a snapshot at a point replaces the copy. One that was too far behind to be compared may turn out to have diverged.
+func (c *Copy) neededFor(snapshot shard.Point) Need {
+	switch {
+	case c.tainted:
+		return WasDamaged
+	case c.committed.Position == 0:
+		return WasEmpty
+	case c.committed.Position.Generation() < snapshot.Position.Generation():
+		return OlderGeneration
+	case c.committed.Contradicts(snapshot):
+		return OtherHistory
+	}
+	return c.need
 }
 
 // InGeneration reports whether the log belongs to the config's generation. The

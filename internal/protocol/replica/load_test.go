@@ -85,3 +85,33 @@ func TestANewCopyRemembersTheEpochsThatAFreedOneSaw(t *testing.T) {
 		t.Fatalf("it accepts epoch %d, and tells shared rounds of epoch %d", again.Highest(), told.Epoch)
 	}
 }
+
+type lastEvent struct {
+	Observer
+	Event
+}
+
+func (l *lastEvent) Happened(e Event) { l.Event = e }
+
+type anyDonor struct{}
+
+func (anyDonor) Fetch(shard.ID, shard.NodeID, shard.Position) {}
+
+func TestASnapshotSaysWhyItWasNeeded(t *testing.T) {
+	behind, ahead := shard.Point{Position: 5, Epoch: 2}, shard.Point{Position: 9, Epoch: 2}
+	for want, step := range map[Need]struct{ from, to shard.Point }{
+		BehindSources:   {behind, ahead},
+		WasEmpty:        {shard.Point{}, ahead},
+		OtherHistory:    {shard.Point{Position: 12, Epoch: 1}, ahead},
+		OlderGeneration: {behind, shard.Point{Position: shard.Generation(1).Origin(), Epoch: 3}},
+	} {
+		var last lastEvent
+		host := &Host{World: World{Log: &racingLog{}, State: stateAt{point: step.from}, Boots: bystander{}, Observer: &last, Snapshots: anyDonor{}}}
+		c := Open(host, 0)
+		c.Fetch("donor", 0, BehindSources)
+		host.State = stateAt{point: step.to}
+		if c.Fetched("donor", true); last.Event != (Event{Kind: Installed, Peer: "donor", Reason: string(want), From: step.from, To: step.to}) {
+			t.Errorf("want %q, got %+v", want, last.Event)
+		}
+	}
+}

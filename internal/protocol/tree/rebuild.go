@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -37,14 +38,14 @@ func (b *Branch) reviewRebuild() bool {
 	case c.Fetching() || now < r.retryAt:
 	case c.Tainted():
 		r.atLeast = 0
-		b.fetch(b.anyDonor())
+		b.fetch(b.anyDonor(), replica.WasDamaged)
 	case b.OutOfRoom():
 		b.skipAhead()
 	case r.since == 0:
 	case c.Committed().Position >= r.atLeast || c.IsMember() || b.parentBoot != 0 && b.attachedAt >= r.since:
 		*r = rebuild{unfed: r.unfed}
 	case now.Sub(r.since) > logSearch || now.Sub(r.since) > offerLife && !b.mayFindLog():
-		b.fetch(b.nearDonor())
+		b.fetch(b.nearDonor(), replica.BehindSources)
 	}
 	return c.Frozen()
 }
@@ -90,11 +91,11 @@ func (b *Branch) anyDonor() shard.NodeID {
 	return b.candidates[b.rebuild.failures%len(b.candidates)].peer.ID
 }
 
-func (b *Branch) fetch(donor shard.NodeID) {
+func (b *Branch) fetch(donor shard.NodeID, need replica.Need) {
 	if donor != "" && (b.Summoned() || b.takeTurn()) {
 		b.withdraw()
 		b.rebuild.donor = donor
-		b.copy.Fetch(donor, b.rebuild.atLeast)
+		b.copy.Fetch(donor, b.rebuild.atLeast, need)
 	}
 }
 
@@ -105,7 +106,7 @@ func (b *Branch) onReinstall(from *peer.Peer, m *wire.Reinstall) {
 	b.rebuild.summonedAt = b.host.Now
 	if !leads && !c.Frozen() && m.Base > c.Committed().Position && b.host.Now >= b.rebuild.retryAt {
 		b.rebuild.atLeast = m.Base
-		b.fetch(from.ID)
+		b.fetch(from.ID, replica.BehindPrimary)
 	}
 }
 

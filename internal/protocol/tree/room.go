@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -75,7 +76,7 @@ func (b *Branch) skipAhead() {
 	for _, cand := range b.candidates {
 		if offer := cand.offer; b.offered(cand) && offer.Willing && offer.Committed > at && now.Sub(offer.Proven) < skipAfter {
 			b.standstill, b.rebuild.atLeast = standstill{}, at+1
-			b.fetch(cand.peer.ID)
+			b.fetch(cand.peer.ID, replica.NoRoomForLog)
 			return
 		}
 		b.probe(cand, skipAfter)

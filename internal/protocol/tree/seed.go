@@ -3,6 +3,7 @@ package tree
 import (
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -55,7 +56,7 @@ func (b *Branch) seed() bool {
 		return true
 	}
 	r.atLeast = 1
-	if b.fetch(from.peer.ID); c.Fetching() {
+	if b.fetch(from.peer.ID, replica.WasEmpty); c.Fetching() {
 		b.donor = from.peer.ID
 	}
 	return true

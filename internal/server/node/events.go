@@ -84,7 +84,7 @@ func (l *events) flush() {
 	l.mu.Unlock()
 	for _, g := range all {
 		level := slog.LevelInfo
-		if g.Kind == replica.Alarm {
+		if g.Kind == replica.Alarm || g.Reason == string(replica.OtherHistory) {
 			level = slog.LevelError
 		}
 		record := slog.NewRecord(g.at, level, string(g.Kind), 0)
@@ -94,6 +94,9 @@ func (l *events) flush() {
 		}
 		if g.Reason != "" {
 			record.Add("reason", g.Reason)
+		}
+		if g.Kind == replica.Installed {
+			record.Add("from", g.From.Position, "from_epoch", g.From.Epoch, "to", g.To.Position, "to_epoch", g.To.Epoch)
 		}
 		if ctx := context.Background(); l.logger.Enabled(ctx, level) {
 			_ = l.logger.Handler().Handle(ctx, record)
