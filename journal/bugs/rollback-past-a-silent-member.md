@@ -14,9 +14,11 @@ Status: fixed where no disk has a proof. [The case of a killed member](rollback-
 | Hear half of the followers | In a group of five, the one that answers may have been down during the change. |
 | Hear all but fewer than half of the witnesses less the members | Chosen. It is every node in a group of under ten, and all but 27 in one of 63. |
 
-**Fix.** Rule S10 asks that of a proposer with no proof of its disk, with no time limit. A follower that has vouched for the store since its restart counts as heard, so a restart of long ago costs nothing.
+**Fix.** Rule S10 asks that of a proposer with no proof of its disk, with no time limit. A follower that has vouched for the store since its restart counts as heard, so a restart of long ago costs only 2 s.
 
-**Cost.** After a loss of all power, a group of under ten nodes waits for a dead follower until it starts or is removed. `cascade status` says so. No loss has to be accepted.
+The first version still lost the write under 6 seeds of 100. The new member answered, but had lost power before it saved its epoch, so it vouched for the store. Only its log showed the write, past its last known commit. So such a proposer also stops for a follower with a longer log (`TestS10ARecoveryHeedsAJoinersLongerLog`).
+
+**Cost.** After a loss of all power, a group of under ten nodes waits for a dead follower until it starts or is removed. `cascade status` says so. No loss has to be accepted. If the power failed just when a joiner had synced an entry and no member had, the shard waits for `cascade recover`, which goes on from that joiner.
 
 **What is left.** In a large group, a change that no answering follower has seen looks just like dead followers, from which such a group must recover by itself. `TestARollbackPastAnArrivalThatNoFollowerSawLosesItsWrites` shows that.
 

@@ -32,6 +32,31 @@ func TestS10ARollbackPastTheArrivalOfASilentMemberWaitsForIt(t *testing.T) {
 	`)
 }
 
+// The joiner never hears that it was listed, so only its log shows that.
+func TestS10ARecoveryHeedsAJoinersLongerLog(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		backup a b
+		store parks
+		cut-store f1
+		drop * f1 Announce
+		crash c
+		within 3s parked=yes
+		put k=new                => pending
+		mute * f1
+		store up
+		advance 50ms
+		answer k=new             => confirmed
+		crash a b f1
+		rollback-silently a b
+		restart-store 1
+		mend
+		start *
+		during 15s a,b,c.serving=no
+		expect a.problem~longest
+	`)
+}
+
 func TestS10ASmallGroupHearsEveryFollowerAfterALossOfPower(t *testing.T) {
 	for _, wayOut := range []string{"start f2", "wipe f2 \n start f2", "remove f2"} {
 		t.Run(wayOut, func(t *testing.T) {

@@ -79,11 +79,17 @@ func (s *Set) Vouched(vouchers []shard.NodeID) bool {
 func (s *Set) missingFollowers(vouched, answered, intact func(shard.NodeID) bool) (silent []shard.NodeID) {
 	config, forgetful := s.copy.Config(), 0
 	list, _ := s.witnessList()
+	// Vouching speaks only of epochs, so one that still runs gets time to report its log too.
+	v := &s.declaration.vouching
+	if vouchers := count(list, vouched); vouchers > v.vouchers {
+		v.vouchers, v.vouchedAt = vouchers, s.host.Now
+	}
 	for _, node := range list {
 		_, member := config.Listed(node)
+		heard := answered(node) && s.recovery.reports[node].at != 0
 		switch state := s.host.Layout.States[node]; {
-		case member || vouched(node) || intact(node):
-		case answered(node) || state == placement.Removing || state == placement.Removed:
+		case member || heard && intact(node) || vouched(node) && s.host.Now.Sub(v.vouchedAt) >= recoveryGrace:
+		case heard || state == placement.Removing || state == placement.Removed:
 			forgetful++
 		default:
 			silent = append(silent, node)
@@ -110,6 +116,8 @@ type vouching struct {
 	at        shard.Instant  // and when.
 	question  question
 	awaited   []shard.NodeID // See missingFollowers.
+	vouchers  int            // Among the witnesses,
+	vouchedAt shard.Instant  // and when they last grew.
 }
 
 func (s *Set) canvass() {
