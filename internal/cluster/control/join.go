@@ -21,7 +21,10 @@ import (
 // otherMembership is etcd's only sign that a joiner has found other members than it was given.
 const otherMembership = "member count is unequal"
 
-var errNotInvited = errors.New("the control store has no member at this address")
+var (
+	errNotInvited      = errors.New("the control store has no member at this address")
+	errAnothersAddress = errors.New("the control store has another member at this address")
+)
 
 // joiner finds a place for a member that has no data. Raft is safe only if a voter
 // remembers its votes and its log, so such a member never takes its old place. It
@@ -142,6 +145,9 @@ func (j *joiner) join(ctx context.Context, endpoints []string) error {
 		return err
 	}
 	j.quorum = true
+	if err := j.checkAddress(ctx, store, members); err != nil {
+		return err
+	}
 	i := slices.IndexFunc(members, func(m MemberInfo) bool { return m.Peer == j.self })
 	if i < 0 {
 		return fmt.Errorf("%w; run `cascade control members add %s=%s` first", errNotInvited, j.config.Name, j.self)
@@ -173,6 +179,23 @@ func (j *joiner) join(ctx context.Context, endpoints []string) error {
 	j.config.InitialCluster, j.config.ClusterState = strings.Join(cluster, ","), embed.ClusterStateFlagExisting
 	j.Logger.Info("joined the control store, without a vote until it has caught up")
 	return j.forgetRemoval()
+}
+
+// checkAddress fails while any member that answers has another at this one's address. Each learns of a move by itself.
+// Until it has, it would have this member expel the other in place of its own old identity, and would not add it.
+func (j *joiner) checkAddress(ctx context.Context, store *Client, members []MemberInfo) error {
+	listed := slices.Clone(members)
+	for _, m := range members {
+		if m.Name != j.config.Name {
+			listed = append(listed, store.listedBy(ctx, m)...)
+		}
+	}
+	for _, m := range listed {
+		if m.Peer == j.self && m.id != 0 && m.Name != "" && m.Name != j.config.Name {
+			return fmt.Errorf("%w; unless %s has just moved, correct --name or run `cascade control members replace %[2]s %s=%s`", errAnothersAddress, m.Name, j.config.Name, j.self)
+		}
+	}
+	return nil
 }
 
 // makeRoom expels another learner that stays silent. That has no vote, and keeps its invitation, so it joins afresh if it returns.

@@ -106,6 +106,22 @@ func (c *Client) dialMember(m MemberInfo) (*Client, error) {
 	return Dial(Options{Endpoints: []string{m.Listen}, Dialer: c.options.Dialer, Credentials: c.options.Credentials})
 }
 
+// listedBy returns the names and addresses that one member has, or nothing if it does not answer.
+func (c *Client) listedBy(ctx context.Context, m MemberInfo) (listed []MemberInfo) {
+	one, err := c.dialMember(m)
+	if err != nil {
+		return nil
+	}
+	defer one.Close()
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	list, _ := one.raft().MemberList(ctx, &etcdserverpb.MemberListRequest{})
+	for _, other := range list.GetMembers() {
+		listed = append(listed, MemberInfo{Name: other.Name, Peer: hostOf(other.PeerURLs), id: other.ID})
+	}
+	return listed
+}
+
 // answers asks a voter for a read, which one that is cut off or has a hung disk cannot serve.
 func (c *Client) answers(ctx context.Context, m MemberInfo) bool {
 	one, err := c.dialMember(m)

@@ -1,10 +1,14 @@
 package control
 
 import (
+	"errors"
 	"maps"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 )
@@ -45,6 +49,38 @@ func TestAMemberThatStaysLearnsWhereMostHaveMoved(t *testing.T) {
 	s.members[1].Dir = t.TempDir()
 	s.start(1)
 	s.awaitWhole()
+}
+
+// c0 learns of the move only after some seconds. Until then it has c1 at the address that is now c2's.
+func TestAnEmptiedMemberAtAnothersOldAddressExpelsNobodyElse(t *testing.T) {
+	t.Parallel()
+	s := newTrio(t)
+	s.awaitWhole()
+	before, err := s.dial(0).Members(t.Context())
+	must(t, err)
+	j := joiner{Member: s.members[2], config: &embed.Config{Name: "c2"}, given: s.dial(0).options.Credentials, self: s.members[1].PeerListen}
+	j.config.AdvertisePeerUrls, err = urlOf(j.self)
+	must(t, err)
+	time.Sleep(etcdserver.HealthInterval) // Until then etcd itself refuses to remove a voter.
+	eventually(t, func() error {
+		if err = j.join(t.Context(), []string{s.members[0].Listen}); !j.quorum {
+			return err
+		}
+		return nil
+	})
+	if !errors.Is(err, errAnothersAddress) {
+		t.Fatalf("it ended with %v", err)
+	}
+	s.stop(1, 2)
+	one, two := &s.members[1], &s.members[2]
+	one.Listen, one.PeerListen, two.Listen, two.PeerListen = two.Listen, two.PeerListen, one.Listen, one.PeerListen
+	two.Dir = t.TempDir()
+	s.start(1, 2)
+	s.awaitLog(2, "now votes")
+	s.awaitWhole()
+	if after, err := s.dial(0).Members(t.Context()); err != nil || after[1].id != before[1].id {
+		t.Errorf("the members were %+v, and are %+v: %v", before, after, err)
+	}
 }
 
 func TestWhoseWordCountsOnAMove(t *testing.T) {
