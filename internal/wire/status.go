@@ -118,4 +118,6 @@ const Restoring = "a restore has not finished, so reads and writes are refused"
 type Past struct {
 	Seats  shard.Seats  `json:"seats"`
 	Intent shard.Intent `json:"intent"`
+	// Unbroken is the node's run in its last seat, if it can prove that its disk has not gone back since that began (S9).
+	Unbroken shard.BootID `json:"unbroken,string,omitempty"`
 }

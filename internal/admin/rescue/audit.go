@@ -80,12 +80,6 @@ func doubt(before, now evidence, age time.Duration) error {
 	return nil
 }
 
-// memberRanOn reports that some member has not restarted. Otherwise an accepted loss may have promoted
-// new nodes while all of these were stopped, which leaves no trace on their disks.
-func (e evidence) memberRanOn() bool {
-	return slices.ContainsFunc(e.copies, func(c Copy) bool { return c.Config.Has(c.Member) })
-}
-
 // audit says of the rebuilt shards whether they are known to have lost nothing.
 func (r *rescuer) audit(ctx context.Context) {
 	var counts map[string]int

@@ -19,7 +19,7 @@ const generationGap = 16
 
 var (
 	// errUnsealed reports a node that may still adopt a config of the lost store.
-	errUnsealed = errors.New("has not heard of the rebuild; check its --control")
+	errUnsealed = errors.New("has not recorded the rebuild")
 	// errUnconfirmed reports nodes that may be running out of reach.
 	errUnconfirmed = errors.New("start them, or make sure that they are stopped and add --members-stopped")
 	// errUnsynced reports that a power loss could still shorten the complete log.
@@ -70,13 +70,11 @@ func (e evidence) derive(stopped bool) (shard.Config, error) {
 	if primary != nil && e.closed(primary) {
 		return e.config(primary.Config.Members...), nil
 	}
+	e, unsealed := e.withoutUnsealed()
 	// A commit is on at least two disks. So if at most one holder cannot speak for
 	// its disk, the logs of the others hold everything, whoever the members were.
 	blind := slices.Clone(e.silent)
 	for _, c := range e.copies {
-		if !e.sealed(c) {
-			return shard.Config{}, fmt.Errorf("%s %w", c.Member.Node, errUnsealed)
-		}
 		if !e.intact(c) {
 			blind = append(blind, c.Member.Node)
 		}
@@ -84,18 +82,23 @@ func (e evidence) derive(stopped bool) (shard.Config, error) {
 	// A node that the planner has added since says no more than if it had never been started.
 	blind = slices.DeleteFunc(blind, e.latecomer)
 	settled := e.settled(blind)
+	for _, c := range unsealed {
+		if err := e.awaitSeal(c, settled || len(blind) < shard.MinSet); err != nil {
+			return shard.Config{}, err
+		}
+	}
 	if len(blind) >= shard.MinSet && !settled {
 		return shard.Config{}, fmt.Errorf("a write could be on %s alone, which %s; %w", names(blind), e.whyBlind(), errMayLose)
 	}
 	if unheard := e.unheard(); len(unheard) > 0 {
 		return shard.Config{}, fmt.Errorf("its other members have restarted, and only %s could show that their disks were not restored from snapshots; %w", names(unheard), errMayLose)
 	}
-	if len(e.silent) > 0 && !stopped && !settled {
-		return shard.Config{}, fmt.Errorf("no answer from %s; %w", names(e.silent), errUnconfirmed)
+	if len(e.silent) > len(unsealed) && !stopped && !settled {
+		return shard.Config{}, fmt.Errorf("no answer from %s; %w", names(e.silent[:len(e.silent)-len(unsealed)]), errUnconfirmed)
 	}
 	// A running primary may still be committing, so no other log stays complete.
 	best := cmp.Or(primary, e.highestLog())
-	for _, c := range e.copies {
+	for _, c := range slices.Concat(e.copies, unsealed) {
 		switch {
 		case c.Config.Primary() == c.Member && c.Role != wire.Primary && !c.Outdated: // An outdated one ignores its win (S7).
 			return shard.Config{}, fmt.Errorf("%s is about to take over; run this again", c.Member.Node)
@@ -117,8 +120,6 @@ func (e evidence) whyBlind() string {
 	}
 	return "are silent or have lost their own disks"
 }
-
-func (e evidence) sealed(c Copy) bool { return e.Status[c.Member.Node].Store.Floor == e.floor }
 
 // intact reports that a copy holds all that its node has acknowledged of the shard. One that is
 // empty, or was only refilled from other copies, shows nothing if its node may have freed a copy

@@ -27,3 +27,31 @@ func TestANodeThatWasJustAddedWaitsForTheRebuild(t *testing.T) {
 	l.succeed("recover", "--members-stopped", "--no-other-nodes")
 	l.healthy()
 }
+
+// The node takes the id of an emptied store, which the operator then empties again, as the manual says.
+func TestANodeThatLostItsDiskWithTheStoreJoinsTheRebuild(t *testing.T) {
+	t.Parallel()
+	t.Run("it runs on", func(t *testing.T) { emptyTheStoreTwice(t, false) })
+	t.Run("it restarts", func(t *testing.T) { emptyTheStoreTwice(t, true) })
+}
+
+func emptyTheStoreTwice(t *testing.T, restarts bool) {
+	l := newLab(t, devcluster.Options{})
+	emptied := l.Nodes[3]
+	l.cutPower()
+	l.wipe(emptied.Process)
+	l.start(l.Nodes[:3]...)
+	l.await("the emptied node's first boot", func() bool {
+		_, err := os.Stat(filepath.Join(emptied.Dir, "state"))
+		return err == nil
+	})
+	if l.wipe(l.Controls[0]); restarts {
+		emptied.Kill()
+		must(t, emptied.Restart())
+	}
+	l.await("a rebuild with no loss", func() bool {
+		_, err := l.cascade("recover", "--no-other-nodes")
+		return err == nil
+	})
+	l.healthy()
+}

@@ -39,17 +39,56 @@ func (e evidence) wasLastListed(node shard.NodeID) bool {
 	return slices.ContainsFunc(e.past, func(s shard.Seat) bool { return s.Node == node && s.Epoch == last })
 }
 
-// unheard returns the silent nodes that may be members, if every member that answers has restarted.
-// Only those could show that the others' disks have gone back (S9).
+// latestEpoch returns that of the last config of which any copy shows a trace.
+func (e evidence) latestEpoch() shard.Epoch {
+	latest := e.lastEpoch()
+	for _, c := range e.copies {
+		if latest = max(latest, c.Config.Epoch, c.Last.Epoch); c.Past != nil {
+			latest = max(latest, c.Past.Intent.Epoch)
+		}
+	}
+	return latest
+}
+
+// latestMembers returns the runs that that config listed, or nothing if nobody remembers them.
+// A member of an earlier one may never have heard of its eviction, so it speaks for nobody.
+func (e evidence) latestMembers() (members []shard.Member) {
+	latest, seats := e.latestEpoch(), slices.Clone(e.past)
+	for _, c := range e.copies {
+		seats = append(seats, shard.Seats{}.With(c.Config).Last...)
+	}
+	for _, s := range seats {
+		if s.Epoch == latest && s.Boot != shard.NoBoot && !slices.Contains(members, s.Member) {
+			members = append(members, s.Member)
+		}
+	}
+	return members
+}
+
+func (e evidence) ranOn(m shard.Member) bool {
+	return e.Status[m.Node] != nil && e.Status[m.Node].Boot == m.Boot
+}
+
+// memberRanOn reports that some member has not restarted. Otherwise an accepted loss may have promoted
+// new nodes while all of these were stopped, which leaves no trace on their disks.
+func (e evidence) memberRanOn() bool { return slices.ContainsFunc(e.latestMembers(), e.ranOn) }
+
+// remembersAll reports that a member's disk cannot have gone back.
+func (e evidence) remembersAll(m shard.Member) bool {
+	c := e.Copy(m.Node, e.id)
+	return e.ranOn(m) || c != nil && c.Past != nil && c.Past.Unbroken == m.Boot
+}
+
+// unheard returns the silent nodes that may be members, if only they could show that the others' disks have gone back (S9).
+// A member that has run on excuses them, unless those that may have forgotten are enough to have evicted it (S10).
 func (e evidence) unheard() []shard.NodeID {
-	members := e.lastMembers()
-	ranOn := func(m shard.Member) bool { return e.Status[m.Node] != nil && e.Status[m.Node].Boot == m.Boot }
-	if e.memberRanOn() || slices.ContainsFunc(members, ranOn) {
+	members := e.latestMembers()
+	if forgetful := slices.DeleteFunc(slices.Clone(members), e.remembersAll); e.memberRanOn() && 2*len(forgetful) <= len(members) {
 		return nil
 	}
 	candidates := shard.Nodes(members)
-	if slices.ContainsFunc(e.copies, func(c Copy) bool { return c.Last.Epoch > e.lastEpoch() }) {
-		candidates = slices.Clone(e.silent) // Nobody remembers the members of the last config.
+	if len(members) == 0 && e.latestEpoch() > e.lastEpoch() {
+		candidates = slices.Clone(e.silent)
 	}
 	// A node that is still opening its folder answers, but shows no copy.
 	heard := func(node shard.NodeID) bool { return e.Status[node] != nil && !slices.Contains(e.silent, node) }
@@ -68,17 +107,6 @@ func (e evidence) unlisted() error {
 	slices.Sort(known)
 	return fmt.Errorf("all its members had stopped, so they cannot show whether an earlier --accept-loss let other nodes go on. "+
 		"If it has had no nodes but %s, add --no-other-nodes. Otherwise %w", names(known), errMayLose)
-}
-
-// lastMembers returns the runs that the last remembered config listed.
-func (e evidence) lastMembers() (members []shard.Member) {
-	last := e.lastEpoch()
-	for _, s := range e.past {
-		if s.Epoch == last && s.Boot != shard.NoBoot && !slices.Contains(members, s.Member) {
-			members = append(members, s.Member)
-		}
-	}
-	return members
 }
 
 // freed reports, of a node without a copy, that it gave the shard up by rule S11. It has the folder
@@ -129,14 +157,10 @@ func (e evidence) strangers() []shard.NodeID {
 // a swap alone (S10), and the others show no intent for a later epoch. An operator can name any two
 // nodes, but only once the members have stopped, and one of them has not.
 func (e evidence) settled(blind []shard.NodeID) bool {
-	last, running := e.lastEpoch(), false
-	for _, c := range e.copies {
-		if c.Past == nil || max(c.Past.Intent.Epoch, c.Last.Epoch) > last {
-			return false
-		}
-		running = running || slices.Contains(e.past, shard.Seat{Member: c.Member, Epoch: last})
+	if e.latestEpoch() > e.lastEpoch() || slices.ContainsFunc(e.copies, func(c Copy) bool { return c.Past == nil }) {
+		return false
 	}
 	shown := func(node shard.NodeID) bool { return e.Copy(node, e.id) != nil && !slices.Contains(blind, node) }
-	return running && !syncset.CouldWitness(blind, e.basis().Holders(e.id)) &&
+	return e.memberRanOn() && !syncset.CouldWitness(blind, e.basis().Holders(e.id)) &&
 		!slices.ContainsFunc(e.lastSeated(), func(node shard.NodeID) bool { return !shown(node) })
 }

@@ -54,5 +54,11 @@ func (c *Core) past(u *unit) *wire.Past {
 	if u.copy.Config().Epoch >= c.host.Floor {
 		return nil
 	}
-	return &wire.Past{Seats: c.seatsOf(u), Intent: c.host.Witness.Intent(u.copy.ID)}
+	past := &wire.Past{Seats: c.seatsOf(u), Intent: c.host.Witness.Intent(u.copy.ID)}
+	for _, seat := range past.Seats.Last {
+		if seat.Node == c.host.Self.Node && c.host.Witness.Whole(seat.Boot) {
+			past.Unbroken = seat.Boot
+		}
+	}
+	return past
 }

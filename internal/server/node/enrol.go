@@ -41,9 +41,13 @@ func (n *node) enrol(ctx context.Context, boot shard.BootID) error {
 		registered := false
 		for wait := minRetry; ; wait = min(2*wait, maxRetry) {
 			store, err := n.store.StoreState(ctx)
-			if err == nil && store.Superseded == n.folder.Cluster() {
+			switch {
+			case err != nil:
+			case n.outlived(store):
 				stop(errDisowned)
-			} else if err == nil && store.Cluster == n.folder.Cluster() && store.Floor > n.store.Floor() {
+			case store.Cluster != "" && store.Cluster != n.folder.Cluster():
+				err = fmt.Errorf("%w: it holds %s, and this node has joined %s", control.ErrLost, store.Cluster, n.folder.Cluster())
+			case store.Cluster != "" && store.Floor > n.store.Floor():
 				registered, err = false, n.raiseFloor(store.Floor)
 			}
 			if err == nil && !registered {
@@ -77,14 +81,20 @@ func (n *node) enrol(ctx context.Context, boot shard.BootID) error {
 	return err
 }
 
-// disown empties a folder that belongs to the id which an emptied store drew.
-// That cluster never placed a shard, so the folder holds no data.
+// outlived reports that the folder's id is one that an emptied store drew, and that it holds no data.
+// A rebuild records only the last such id, but the store may have been emptied more than once.
+func (n *node) outlived(store control.StoreState) bool {
+	own := n.folder.Cluster()
+	return store.Superseded == own || store.Placed && store.Cluster != own && n.folder.NeverPlaced()
+}
+
+// disown empties such a folder.
 func (n *node) disown(ctx context.Context) error {
 	own := n.folder.Cluster()
 	if own == "" || n.savedLayout() != nil {
 		return nil
 	}
-	if store, _ := n.store.StoreState(ctx); store.Superseded != own {
+	if store, _ := n.store.StoreState(ctx); !n.outlived(store) {
 		return nil
 	}
 	if err := n.folder.Disown(); err != nil {

@@ -42,6 +42,9 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 	}
 	boot, err := n.openForCluster(ctx)
 	if errors.Is(err, folder.ErrOtherCluster) {
+		if err := n.disown(ctx); err != nil { // The rebuild may have come while it waited.
+			return 0, err
+		}
 		n.reportRefusal(ctx)
 	}
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/durable"
@@ -45,8 +46,16 @@ func (f *Folder) SaveStanding(s Standing) error {
 	return f.save(standingName, text, &f.standing)
 }
 
+// NeverPlaced reports that the folder has none of the files that come with a shard. One that is damaged or cannot be read counts.
+func (f *Folder) NeverPlaced() bool {
+	return !slices.ContainsFunc([]string{layoutName, seatsName, intentsName}, func(name string) bool {
+		_, err := f.fs.Stat(f.path(name))
+		return !errors.Is(err, os.ErrNotExist)
+	})
+}
+
 // Disown empties the folder and frees it from its cluster. The caller must know
-// that the cluster never placed a shard. The log and the state must be closed.
+// that it never held a shard. The log and the state must be closed.
 func (f *Folder) Disown() error {
 	for _, name := range append([]string{bootsName, oldBootsName, linkName, logName, stateName, standingName, seatsName, stopsName}, labelNames[:]...) {
 		if err := f.fs.RemoveAll(f.path(name)); err != nil && !errors.Is(err, os.ErrNotExist) {
