@@ -1,11 +1,13 @@
 package resp
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -34,4 +36,25 @@ func TestATokenStopsInTheMiddleOfItsPipeline(t *testing.T) {
 			c.play("GET a => -NOAUTH ...") // A client may send this one again.
 		}
 	}
+}
+
+// stranger is a Router whose requests to the shard of "a" meet a node that does not know its token.
+type stranger struct{ Router }
+
+func (s stranger) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
+	if req.Shard == shardOfA {
+		return route.Result{Err: &route.Error{Refusal: *errBadToken}}
+	}
+	return s.Router.Do(ctx, req, plan)
+}
+
+func TestARefusalOfAGatewaysOwnTokenIsAnOutage(t *testing.T) {
+	f := newFake()
+	_, addr := f.serve(t, Options{Gateway: true, Router: stranger{f}})
+	dial(t, addr).playAtOnce(`
+		CS.ORDER ALL => +OK
+		INCR b => :1
+		GET a => -UNAVAILABLE ...credentials...
+		INCR a => -UNAVAILABLE ...credentials...
+		INCR b => -UNAVAILABLE not attempted...`)
 }

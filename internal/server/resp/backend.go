@@ -162,9 +162,18 @@ func (b *backend) askCopies(ctx context.Context, req *wire.Request, v *view, onl
 	}
 	end := b.router.Do(ctx, req, route.Plan{})
 	if end.Err != nil {
-		return &wire.Response{Refusal: end.Err.Refusal}
+		return &wire.Response{Refusal: *refusalOf(end.Err)}
 	}
 	return &end.Response
+}
+
+// refusalOf words a router's failure for a Redis client. That would take NOAUTH to be about its
+// own login, and send its whole pipeline again.
+func refusalOf(failure *route.Error) *wire.Refusal {
+	if failure.Code == wire.NoAuth {
+		return wire.Refuse(wire.Unavailable, "node %s does not accept this server's own credentials: %s", failure.Node, failure.Reason)
+	}
+	return &failure.Refusal
 }
 
 // accept puts an answer's position in the session, before any client sees it.
@@ -194,7 +203,7 @@ func (b *backend) change(ctx context.Context, id shard.ID, writes []shard.Write,
 		end.Err = &route.Error{Refusal: *wire.Refuse(wire.Unknown, "the primary's answer does not fit the request")}
 	}
 	if end.Err != nil {
-		return slices.Repeat([]result{{refusal: &end.Err.Refusal}}, len(writes))
+		return slices.Repeat([]result{{refusal: refusalOf(end.Err)}}, len(writes))
 	}
 	b.session.Observe(id, end.Response.Position)
 	results := make([]result, len(writes))
