@@ -193,14 +193,16 @@ func (c *conn) outwaitFetch(f *fetch, followed bool) {
 }
 
 // replyFetched stops at a command with a key that was not served, that is older than an earlier
-// one of its shard, or that is newer than one of the same command and shard.
+// one of its shard, or that is newer than one of the same command and shard. After CS.ORDER ALL, it
+// also stops at one that a write has overtaken, as inOrder does.
 func (c *conn) replyFetched(f *fetch) (commands, keys int) {
 	var newest [64]shard.Position // Shards share these, so they only spare most searches.
 	for _, read := range c.heldReads {
 		for i := keys; i < keys+read.keys; i++ {
 			k, id, from := &f.keys[i], c.gets[i].Shard, keys
+			overtaken := c.order == acrossShards && commands > 0 && k.position < c.server.backend.session.After(id)
 			bound := &newest[int(id)%len(newest)]
-			if *bound = max(*bound, k.position); !k.served {
+			if *bound = max(*bound, k.position); !k.served || overtaken {
 				return commands, keys
 			} else if k.position < *bound {
 				from = 0

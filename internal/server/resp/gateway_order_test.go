@@ -1,0 +1,44 @@
+package resp
+
+import (
+	"context"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// overtaking is a Fetcher that lets something happen just after each read of "a".
+type overtaking struct {
+	*fakeCluster
+	afterA func()
+}
+
+func (o overtaking) Submit(req *wire.Request, plan route.Plan, to route.Receiver) wire.CallID {
+	if to.Receive(new(o.Do(context.Background(), req, plan))); req.Shard == shardOfA {
+		o.afterA()
+	}
+	return 0
+}
+
+func (overtaking) Cancel(wire.CallID, error)  {}
+func (overtaking) Fetched(int, shard.Instant) {}
+
+// overtakenReader is a gateway's client. Once it has fetched "a", that and then "b" are written through the gateway.
+func overtakenReader(t *testing.T, opts Options) *client {
+	f, session := newFake(), route.NewSession("test", testShards)
+	opts.Gateway, opts.Session, opts.Fetcher = true, session, overtaking{f, func() {
+		f.run("a=1 b=1")
+		session.Observe(shardOfA, f.Applied(shardOfA))
+	}}
+	f.run("a=0 b=0")
+	_, addr := f.serve(t, opts)
+	return dial(t, addr)
+}
+
+func TestAnOrderedGatewayRepeatsAReadThatAWriteHasOvertaken(t *testing.T) {
+	c := overtakenReader(t, Options{MaxAge: shard.MaxAge})
+	c.play("CS.ORDER ALL => +OK\nGET b => '0'")
+	c.playAtOnce("GET b => '0'\nGET a => '1'")
+}
