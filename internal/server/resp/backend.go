@@ -93,6 +93,7 @@ type view struct {
 	arrival  shard.Instant
 	maxAge   time.Duration // The most that any read may have.
 	readOnly bool          // Plain reads may be that old too.
+	strict   bool          // The server allows no quick read.
 	// resumed holds the connection's CS.RESUME tokens, or is nil. A token is only
 	// a client's word, so it never reaches the shared session.
 	resumed *route.Session
@@ -105,7 +106,7 @@ type view struct {
 }
 
 // setReadOnly chooses how plain reads are made.
-func (v *view) setReadOnly(readOnly bool) { v.readOnly = readOnly && v.owners == nil }
+func (v *view) setReadOnly(readOnly bool) { v.readOnly = readOnly && v.owners == nil && !v.strict }
 
 func (b *backend) raise(req *wire.Request, v *view) {
 	req.After, req.MaxAge = b.raised(req.Shard, req.After, req.MaxAge, v)

@@ -87,7 +87,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		birth:      route.NewBirth(),
 		presence:   newPresence(socket, s),
 		referredAt: clock.Now(),
-		view:       view{readOnly: s.opts.ReadOnly},
+		view:       view{readOnly: s.opts.ReadOnly, strict: s.opts.MaxAge == 0},
 		login:      login{authorize: s.opts.Authorize},
 		turn:       s.line.Turn(),
 		flow:       newFlow(s),

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"context"
 	"testing"
 
@@ -41,4 +42,18 @@ func TestAnOrderedGatewayRepeatsAReadThatAWriteHasOvertaken(t *testing.T) {
 	c := overtakenReader(t, Options{MaxAge: shard.MaxAge})
 	c.play("CS.ORDER ALL => +OK\nGET b => '0'")
 	c.playAtOnce("GET b => '0'\nGET a => '1'")
+}
+
+func TestAGatewayOfAgeZeroShowsOneMomentAfterReadOnly(t *testing.T) {
+	c := overtakenReader(t, Options{})
+	c.play("READONLY => +OK\nGET b => '0'\nMGET a b => ['0' '0']")
+}
+
+func TestOnlyMaxAgeZeroReadsEachShardApartOnAGatewayOfAgeZero(t *testing.T) {
+	c := conn{view: view{strict: true, resumed: route.NewSession("test", testShards)}} // It is just behind CS.RESUME.
+	for words, want := range map[string]bool{"": true, "MAXAGE 5000": true, "MAXAGE 0": false} {
+		if o, bad := c.parseReadOptions(bytes.Fields([]byte(words)), nil); bad != nil || o.shared != want {
+			t.Errorf("%q gave %+v, %v", words, o, bad)
+		}
+	}
 }

@@ -44,8 +44,9 @@ func (c *conn) parseReadOptions(words args, page *shard.Range) (o readOptions, b
 			after, bad = parsePosition("AFTER", words[i])
 			o.after = max(o.after, after)
 		case is(word, "maxage") && hasValue:
-			i, aged = i+1, true
+			i++
 			ms, ok := parseInt(words[i])
+			aged = aged || ms == 0 || !c.view.strict
 			if o.maxAge = min(time.Duration(ms)*time.Millisecond, o.maxAge); !ok || ms < 0 || ms > shard.MaxAge.Milliseconds() {
 				bad = invalid("MAXAGE must be from 0 to %d ms", shard.MaxAge.Milliseconds())
 			}
@@ -68,7 +69,7 @@ func (c *conn) parseReadOptions(words args, page *shard.Range) (o readOptions, b
 	// A read may follow one on another node, so it is quick only on request.
 	// A cluster client makes that request only with a position: see view.owners.
 	cluster := c.view.owners != nil
-	quickMode := c.view.readOnly || c.view.resumed != nil && c.commandAt == c.view.tokenEnd && !cluster
+	quickMode := c.view.readOnly || c.view.resumed != nil && c.commandAt == c.view.tokenEnd && !cluster && !c.view.strict
 	if o.shared = !placed && !aged && !o.local && !quickMode; o.shared || cluster && !placed {
 		o.maxAge = 0
 	}
