@@ -109,6 +109,13 @@ func (c *conn) reviewLogin() {
 	}
 }
 
+// refuseAccess answers a command that the token does not allow. One that would have ended a transaction still does, or AUTH could never follow.
+func (c *conn) refuseAccess(cmd *command) {
+	if c.reject(cmd.name, c.denial(cmd.name)); c.queuing && (cmd.name == "exec" || cmd.name == "discard") {
+		c.endMulti()
+	}
+}
+
 // limitStranger ends a connection that has no token and is within a long command.
 func (c *conn) limitStranger() {
 	if c.login.access == auth.None && len(c.stream.unread()) >= maxStrangerBytes && !c.done && !c.login.lapse.covers(c.commandAt) {

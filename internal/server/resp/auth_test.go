@@ -58,3 +58,20 @@ func TestARefusalOfAGatewaysOwnTokenIsAnOutage(t *testing.T) {
 		INCR a => -UNAVAILABLE ...credentials...
 		INCR b => -UNAVAILABLE not attempted...`)
 }
+
+func TestARefusedExecEndsItsTransaction(t *testing.T) {
+	for _, end := range []string{"EXEC", "DISCARD"} {
+		var revoked atomic.Bool
+		_, addr := newFake().serve(t, Options{Authorize: func(token string) auth.Access {
+			if token == "old" && revoked.Load() {
+				return auth.None
+			}
+			return auth.ReadWrite
+		}})
+		c := dial(t, addr)
+		c.play("AUTH old => +OK\nMULTI => +OK\nSET a 1 => +QUEUED")
+		revoked.Store(true)
+		time.Sleep(2 * reviewInterval)
+		c.play(end + " => -NOAUTH ...\nAUTH new => +OK\nGET a => $-1")
+	}
+}

@@ -307,7 +307,7 @@ func (c *conn) dispatch(a args) {
 	case unfit != nil && c.login.access != auth.None:
 		c.reject(cmd.name, unfit)
 	case c.login.access < cmd.needs:
-		c.reject(cmd.name, c.denial(cmd.name))
+		c.refuseAccess(cmd)
 	case cmd.level != 0 && c.server.level() < cmd.level:
 		c.reject(cmd.name, errLevel(cmd))
 	case c.onlyListens() && !cmd.suitsListeners():
