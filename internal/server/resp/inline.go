@@ -34,6 +34,9 @@ func (p *parser) inline(buf []byte) (int, parseStatus) {
 	if isHTTP(line) {
 		return 0, p.fail("this port speaks the Redis protocol, not HTTP")
 	}
+	if bytes.ContainsAny(line, `"'`) { // A look ahead may parse the same input twice.
+		line = bytes.Clone(line)
+	}
 	for rest := bytes.TrimLeft(line, blanks); len(rest) > 0; rest = bytes.TrimLeft(rest, blanks) {
 		var word []byte
 		var ok bool

@@ -34,7 +34,7 @@ func (c *conn) readAtSharedInstant() bool {
 // nextScans returns the prefixes of the CS.SCANs that follow the present command directly.
 func (c *conn) nextScans() (prefixes []shard.Key) {
 	var ahead parser
-	for input := c.stream.unread(); len(prefixes) < maxHeldKeys && len(input) > 0 && input[0] == '*'; { // Parsing changes an inline command.
+	for input := c.stream.unread(); len(prefixes) < maxHeldKeys && len(input) > 0; {
 		used, status := ahead.next(input)
 		if status != parsed || len(ahead.args) < 2 || !is(ahead.args[0], "cs.scan") {
 			break

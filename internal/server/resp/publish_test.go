@@ -40,3 +40,13 @@ func TestPublishCountsOnlyThoseWhoHadSubscribedByItsCommit(t *testing.T) {
 		publisher.expect(commands, replies[len(replies)-1], want)
 	}
 }
+
+func TestAQuotedCommandBehindSubscribeKeepsItsValue(t *testing.T) {
+	f := newFake()
+	_, addr := f.serve(t, Options{Gateway: true, Router: noMessages{f}, Level: func() shard.Level { return shard.NewestLevel }})
+	dial(t, addr).playAtOnce(`
+		HELLO 3 => ...
+		SUBSCRIBE news => >['subscribe' 'news' :1]
+		SET k "27\"screen" => +OK
+		GET k => '27"screen'`)
+}
