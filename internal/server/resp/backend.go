@@ -132,19 +132,19 @@ func (b *backend) tryRead(req *wire.Request, v *view, out *wire.Response, scratc
 // read answers from the node's own copy if it can, and otherwise, unless
 // onlyLocal is set, from another.
 func (b *backend) read(ctx context.Context, req *wire.Request, v *view, onlyLocal bool) result {
-	r := b.readCopies(ctx, req, v, onlyLocal)
-	if v.resumed != nil && !onlyLocal && r.refusal != nil && r.refusal.Code == wire.Behind {
-		v.resumed.Disown(req.Shard, req.After) // A pool gives the connection to other users.
-	}
-	return r
-}
-
-func (b *backend) readCopies(ctx context.Context, req *wire.Request, v *view, onlyLocal bool) result {
 	return b.accept(req, b.askCopies(ctx, req, v, onlyLocal))
 }
 
 // askCopies returns an answer that no client may see before the session has.
 func (b *backend) askCopies(ctx context.Context, req *wire.Request, v *view, onlyLocal bool) *wire.Response {
+	answer := b.firstAnswer(ctx, req, v, onlyLocal)
+	if v.resumed != nil && !onlyLocal && answer.Code == wire.Behind {
+		v.resumed.Disown(req.Shard, req.After) // A pool gives the connection to other users.
+	}
+	return answer
+}
+
+func (b *backend) firstAnswer(ctx context.Context, req *wire.Request, v *view, onlyLocal bool) *wire.Response {
 	if req.Sent = wire.Untold; !req.Verb.IsFeed() {
 		b.raise(req, v)
 	}

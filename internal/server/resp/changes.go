@@ -56,7 +56,7 @@ func (c *conn) awaitOwnWrites(id shard.ID, after shard.Position) {
 	defer cancel()
 	req := wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{shard.KeyIn(id, b.shards)}, MaxAge: shard.MaxAge}
 	c.pause()
-	c.await(func() { b.readCopies(ctx, &req, &c.view, false) })
+	c.await(func() { b.read(ctx, &req, &c.view, false) })
 }
 
 // parseTag takes a tag with or without its braces.

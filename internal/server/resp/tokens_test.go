@@ -70,3 +70,10 @@ func TestThePositionsThatReplaceABarrierAreReadBehindIt(t *testing.T) {
 		t.Errorf("it learned position %d of %d, by a read of age %v", s.backend.session.After(shardOfA), f.Applied(shardOfA), f.lastRead.MaxAge)
 	}
 }
+
+func TestAForgedTokenFailsOnlyOneScan(t *testing.T) {
+	forged := route.NewSession("test", testShards)
+	forged.Observe(shardOfA, 1<<40)
+	_, addr := newFake().serve(t, Options{Level: func() shard.Level { return shard.NewestLevel }})
+	dial(t, addr).play("CS.RESUME " + forged.Token() + " => +OK\nSCAN 0 MATCH {a}* => -BEHIND ...\nSCAN 0 MATCH {a}* => ['0' []]")
+}
