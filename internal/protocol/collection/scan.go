@@ -79,6 +79,9 @@ func (c *collection) pickPage(from nameHash, o scanOptions) (next nameHash) {
 	var last []byte
 	seen, bytes, steps := 0, 0, 0
 	c.eachFrom(from, o.count+1, func(it item) bool {
+		if !c.large && hashOf(it.name) < from { // It has replaced a large one during the scan.
+			return true
+		}
 		if c.large && (seen >= o.count || bytes >= shard.MaxPageBytes || steps >= maxPageSteps) && hashOf(it.name) != hashOf(last) {
 			next = hashOf(it.name)
 			return false
