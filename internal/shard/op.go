@@ -1,5 +1,7 @@
 package shard
 
+import "slices"
+
 // OpKind says what an Op does, and what its result means.
 type OpKind uint8
 
@@ -80,6 +82,20 @@ func Unchanged(key []byte, version, readAt Position) Op {
 	}
 	return op
 }
+
+// ownChange is the Number of an OpCommand that has been SetApart.
+const ownChange = 1
+
+// SetApart marks the first OpCommand among the ops of one caller's write, which is to share an entry with others. The changes
+// before it then stay in the log, for feeds to show. A primary from before Level4 ignores that.
+func SetApart(ops []Op) {
+	if i := slices.IndexFunc(ops, func(op Op) bool { return op.Kind == OpCommand }); i >= 0 {
+		ops[i].Number = ownChange
+	}
+}
+
+// IsApart reports that SetApart has marked the op.
+func (o *Op) IsApart() bool { return o.Kind == OpCommand && o.Number == ownChange }
 
 // Adds reports whether the op may add data to a disk.
 func (o Op) Adds() bool { return o.Kind != OpDelete && o.Kind != OpDeleteTag && o.Kind != OpCheck }

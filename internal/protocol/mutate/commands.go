@@ -59,9 +59,9 @@ func RowIn(reply []byte) shard.Row {
 	return shard.Row{Version: 1, Type: shard.Type(reply[1]), ExpiresAt: shard.WallTime(expiresAt), Value: reply[typeEnd+max(n, 0):]}
 }
 
-// Apply implements collection.Store. Of a run of changes to a small collection, only the last is logged.
+// Apply implements collection.Store. Of a run of changes to a small collection by one caller's write, only the last is logged.
 func (e *evaluation) Apply(effect shard.Effect) {
-	if n := len(e.effects); n > 0 && effect.Type != shard.TypeString && e.effects[n-1].Type == effect.Type && bytes.Equal(e.effects[n-1].Key, effect.Key) {
+	if n := len(e.effects); n > e.final && effect.Type != shard.TypeString && e.effects[n-1].Type == effect.Type && bytes.Equal(e.effects[n-1].Key, effect.Key) {
 		e.size += len(effect.Value) - len(e.effects[n-1].Value)
 		e.effects[n-1] = effect
 		return

@@ -46,6 +46,7 @@ type evaluation struct {
 	now      walltime.Span
 	effects  []shard.Effect
 	messages []shard.Effect // They follow the effects, and no lookup sees them.
+	final int // So many effects are those of other callers, and must not be replaced.
 	lookedUp int            // Bytes of values.
 	due      []shard.Row
 	size     int // Of the effects.
@@ -154,6 +155,9 @@ func (e *evaluation) run(op *shard.Op) (int64, shard.Failure) {
 		}
 		e.delete(op.Key, row)
 	case shard.OpCommand:
+		if op.IsApart() {
+			e.final = len(e.effects)
+		}
 		return e.command(op)
 	case shard.OpRead:
 		return e.read(op, row)

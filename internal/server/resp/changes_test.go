@@ -33,3 +33,10 @@ func TestAPageOfChangesShowsTheWritesBeforeItInItsPipeline(t *testing.T) {
 		CS.DEL {p}1 => [# #]
 		CS.CHANGES TAG p AFTER 0 => [[[# 'set' '{p}1' 'one' :0] [# 'del' '{p}1' $-1 :0]] # #]`)
 }
+
+func TestAFeedShowsEachCommandThatSharesAnEntry(t *testing.T) {
+	_, addr := newFake().serve(t, Options{Level: func() shard.Level { return shard.NewestLevel }})
+	c := dial(t, addr)
+	c.playAtOnce("SADD {a}s stays => :1\nSADD {a}s passes => :1\nSREM {a}s passes => :1")
+	c.play("CS.CHANGES TAG a AFTER 0 => ...['set' :1 ...['set' :2 ...'passes'...['set' :1 ...")
+}

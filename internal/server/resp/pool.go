@@ -82,6 +82,7 @@ func appendOps(ops []shard.Op, jobs []*job) []shard.Op {
 	ops = slices.Grow(ops, len(jobs))
 	for _, j := range jobs {
 		ops = append(ops, j.step.ops...)
+		shard.SetApart(ops[len(ops)-len(j.step.ops):])
 	}
 	return ops
 }
