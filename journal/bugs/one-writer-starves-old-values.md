@@ -15,7 +15,10 @@ A pipeline's reads among writes are rehearsed only once, and the checks of `WATC
 After two failed attempts it also claims its keys, and the node's other writes to them wait, also those in a `MULTI` or among a pipeline's reads. In the tester's script all 1,580 `GETSET`s then succeeded.
 
 **Cost.** A contended command gives up after 3.5 s, where it had 4.5 s. So does one whose first attempt took that long and has to be repeated. A write to a claimed key waits for up to four attempts,
-and a second at most. With nine counting and six resetting clients on one key through three nodes, `INCR`s fell by 24% in one region and 15% across three. A writer on another node can still win every time, and the command then gets `OVERLOADED`. A last attempt whose commit takes over a second can still end in `UNKNOWN`.
+and a second at most. With nine counting and six resetting clients on one key through three nodes, `INCR`s fell by 24% in one region and 15% across three.
+
+**Second fix.** A writer on another node could still win every time, so the command got `OVERLOADED`, or `UNKNOWN` if its last attempt took over a second. From feature level 3, the primary evaluates the third attempt, reads included, as it does for collections.
+That cannot be overtaken. It logs the old values with its outcome, so a command whose values are too large for that competes as before. `TestThePrimaryRunsACommandThatKeepsBeingOvertaken` shows it.
 
 **Tests.** `TestCommandThatIsAlwaysOvertakenEndsOverloaded`, `TestTurnThatComesTooLateIsNotTaken`, `TestWriterOnTheSameNodeGivesWayToOneThatKeepsLosing` and `TestClaimOfAStuckTransactionEnds`.
 

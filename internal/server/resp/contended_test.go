@@ -128,3 +128,20 @@ func TestClaimOfAStuckTransactionEnds(t *testing.T) {
 	dial(t, addr).play("SET a 1 => +OK")
 	eventually(t, "the claim is gone", func() bool { return s.backend.claims.count.Load() == 0 })
 }
+
+func TestThePrimaryRunsACommandThatKeepsBeingOvertaken(t *testing.T) {
+	t.Parallel()
+	for commands, want := range map[string]string{
+		"GETSET a 0": "'3'", "SET a 0 GET": "'3'", "GETDEL a": "'3'", "GETEX a EX 100": "'3'", "EXPIRE a 100 NX": ":1", "MULTI;INCR a;GET a;EXEC": "[:4 '4']",
+	} {
+		f := newFake()
+		f.intercept = func(*wire.Request) *wire.Refusal {
+			f.apply(shard.Op{Kind: shard.OpIncrement, Key: []byte("a"), Number: 1})
+			return nil
+		}
+		_, addr := f.serve(t, Options{Level: func() shard.Level { return shard.Level3 }})
+		c := dial(t, addr)
+		replies := c.pipeline(strings.Split(commands, ";")...)
+		c.expect(commands, replies[len(replies)-1], want)
+	}
+}

@@ -114,7 +114,12 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 	}
 	h, tries := rehearsal{guess: l.now()}, contest{precedence: &l.claims}
 	defer tries.end()
-	for first := true; first || competing.Err() == nil; first = false {
+	for first, lost := true, -1; first || competing.Err() == nil; first = false {
+		if lost++; lost == lossesBeforeClaim && l.level() >= shard.Level3 { // The primary cannot be overtaken.
+			if bad := t.runOnPrimary(ctx, l); !tooLarge(bad) {
+				return bad
+			}
+		}
 		tries.begin(ctx, keys)
 		// The read may be old, since the write checks it. After a conflict the
 		// session holds the position that was missed.
