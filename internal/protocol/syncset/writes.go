@@ -190,9 +190,6 @@ func (p *primary) blocked() bool {
 	return len(p.batches) > 0 && p.host.Now.Sub(max(p.batches[0].at, p.host.AwokeAt)) > blockedAfter
 }
 
-// reused is the answer to a write whose id another one has taken.
-var reused = shard.Outcome{Failure: shard.RequestReused, Results: []int64{0}}.Pack()
-
 // recall answers a write whose id the log holds. Otherwise the position is zero (W2).
 func (p *primary) recall(w *shard.Write) waiter {
 	if w.ID == (shard.RequestID{}) {
@@ -202,8 +199,8 @@ func (p *primary) recall(w *shard.Write) waiter {
 	if position, ok := p.uncommitted[w.ID]; ok {
 		receipt = p.copy.After(position - 1)[0].Receipt()
 	}
-	if receipt.Position != 0 && !receipt.Outcome.Answers(w.Ops) {
-		receipt.Outcome = reused
+	if receipt.Position != 0 {
+		receipt.Outcome = mutate.Repeated(w.Ops, receipt.Outcome)
 	}
 	return waiter{position: receipt.Position, outcome: receipt.Outcome}
 }
