@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -125,4 +127,18 @@ func TestAClientThatReadsLateGetsEachEarlyReplyOnce(t *testing.T) {
 			t.Fatalf("reply %d is %.20q", i, got)
 		}
 	}
+}
+
+func TestAFinishedReplyDoesNotWaitForTheHomes(t *testing.T) {
+	t.Parallel()
+	held, release := context.WithCancel(t.Context())
+	defer release()
+	_, addr := newFake().serve(t, Options{Homes: func(context.Context, shard.Region, route.Plan) (shard.Homes, *route.Error) {
+		<-held.Done()
+		return nil, nil
+	}})
+	c := dial(t, addr)
+	_ = c.SetDeadline(time.Now().Add(20 * time.Second))
+	c.send("PING\r\nCS.HOMES\r\n")
+	c.expect("PING", c.receive(), "+PONG")
 }

@@ -16,9 +16,12 @@ func (c *conn) homes(wanted shard.Region) (shard.Homes, bool) {
 	if opts.Homes == nil {
 		return nil, true
 	}
-	homes, err := opts.Homes(c.server.ctx, wanted, route.Plan{Timeout: opts.Timeout})
+	var homes shard.Homes
+	var err *route.Error
+	c.pause()
+	c.await(func() { homes, err = opts.Homes(c.server.ctx, wanted, route.Plan{Timeout: opts.Timeout}) })
 	if err != nil {
-		c.out.refusal(&err.Refusal)
+		c.out.refusal(refusalOf(err))
 	}
 	return homes, err == nil
 }
