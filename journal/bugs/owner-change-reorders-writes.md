@@ -1,6 +1,6 @@
 # A cluster client's later write can pass an earlier one when the owner changes
 
-Status: a property of such clients, as with Redis. [The manual](../../docs/redis.md#what-stock-clients-do-to-themselves) lists it.
+Status: open. [The manual](../../docs/redis.md#what-stock-clients-do-to-themselves) lists it.
 
 **Found by** the tester of clients.
 
@@ -16,6 +16,10 @@ connection pays for each shard, and so do the commands behind that write. And no
 **Why no node can order them.** The new owner gets the same bytes as from a client that has nothing under way elsewhere, and must serve that one although the old owner is silent.
 The old owner, when it gets to its write, cannot tell it from another client's, which was sent later and must run. Nothing names a client on both connections.
 
+**Fix to build.** That argument rules out ordering the two, but not refusing the first. A node that is not the owner can make its write conditional on the key being unwritten since the write can have arrived.
+The tester of known bugs tried that for plain puts: none of 56,811 keys was wrong, against about 85, and there were 90 errors. It needs [the same new condition](held-attempt-lands-later.md) as a write that was given up.
+As tried, it also fails the writes of a client with an old map to any key that others write, and a drain is promised to fail no request. That has to be solved first.
+
 Wait for a write's reply before the next write to its key, or send both in one pipeline or transaction.
 
-**Test.** `TestWritesToTwoOwnersHaveNoOrderUnlessOneWaits`.
+**Test.** `TestWritesToTwoOwnersHaveNoOrderUnlessOneWaits`, which is expected to fail.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -51,6 +52,7 @@ func TestAWriteWhoseHangUpWasLostRunsUnlessItNamesAVersion(t *testing.T) {
 
 // The client has renewed its map between two writes, and has not waited for the first.
 func TestWritesToTwoOwnersHaveNoOrderUnlessOneWaits(t *testing.T) {
+	bug := knownbug.Always(t, "owner-change-reorders-writes", "ended as 'first'")
 	r, arrived, passed := newRegion(t, Options{}), make(chan struct{}), make(chan struct{})
 	r.locked(func() {
 		r.intercept = func(req *wire.Request) *wire.Refusal {
@@ -68,7 +70,18 @@ func TestWritesToTwoOwnersHaveNoOrderUnlessOneWaits(t *testing.T) {
 	next.play("SET k second => +OK")
 	close(passed)
 	old.expect("the old owner", strings.Join(old.receiveMany(2), " "), "+OK +OK")
-	reader.play("GET k => 'first'")
+	if got := reader.do("GET k"); got != "'second'" {
+		bug.Errorf("the key ended as %s", got)
+	}
 	next.play("SET k third => +OK")
 	reader.play("GET k => 'third'")
+}
+
+// Such a library may be an old ioredis, which sends the command to any node, beside the rest of its pipeline.
+func TestTheClusterPortRefusesWhatANamelessLibraryMayMisroute(t *testing.T) {
+	bug := knownbug.Always(t, "nameless-cluster-client-misroutes", "was taken")
+	words := args{[]byte("CS.SET"), []byte("k"), []byte("v")}
+	if unnamed.misroutes(lookUp(words[0]), words) == nil {
+		bug.Error("CS.SET was taken without FCALL")
+	}
 }

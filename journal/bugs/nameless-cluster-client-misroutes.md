@@ -1,0 +1,13 @@
+# A cluster client that gives no name can send a `CS.` command out of order
+
+Status: open.
+
+**Found by** the tester of client libraries, as the rest of [the bug with batches](cluster-batch-leaves-its-pipeline.md).
+
+**How it shows.** A version of ioredis that gives no name sends a `CS.` command to any node, where it can pass the rest of its pipeline.
+
+**Cause.** The cluster port refuses what a library is known to misroute. It takes a nameless one for redis-py 4, which asks `COMMAND` and routes correctly.
+
+**What is left.** Requiring `FCALL` of every nameless library would close it, and would stop the programs of redis-py 4 that work today. It was not built. Spell the command as `FCALL`, or use a newer ioredis.
+
+**Test.** `TestTheClusterPortRefusesWhatANamelessLibraryMayMisroute`, which is expected to fail.
