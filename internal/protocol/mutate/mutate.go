@@ -46,7 +46,7 @@ type evaluation struct {
 	now      walltime.Span
 	effects  []shard.Effect
 	messages []shard.Effect // They follow the effects, and no lookup sees them.
-	final int // So many effects are those of other callers, and must not be replaced.
+	final    int            // So many effects are those of other callers, and must not be replaced.
 	lookedUp int            // Bytes of values.
 	due      []shard.Row
 	size     int // Of the effects.
