@@ -18,6 +18,7 @@ type call struct {
 	after  shard.Position
 	maxAge time.Duration
 	keys   int
+	query  bool // It is a Get with queries.
 	plan   Plan
 	to     Receiver
 	gate   *gate // May be nil.

@@ -269,6 +269,9 @@ func (r *Router) nextInPass(c *call, now shard.Instant) *peer {
 	if primary := r.primary(c.shard); c.otherFarBehind && primary != nil && !c.tried(primary) {
 		return primary // Only it can say that the position does not exist.
 	}
+	if c.keepsNodesBusy(now) {
+		return nil
+	}
 	g := r.readersOf(c.shard, now)
 	var p *peer
 	if g.reader.inLine() {

@@ -186,6 +186,7 @@ func (r *Router) newCall(req *wire.Request, plan Plan, to Receiver, now shard.In
 	c := freeCalls.Get().(*call)
 	c.id, c.verb, c.shard, c.to, c.gate = wire.CallID(r.lastID.Add(1)), req.Verb, req.Shard, to, r.gateOf(req, plan)
 	c.after, c.maxAge, c.keys, c.repeat = req.After, req.MaxAge, len(req.Keys), req.Write.Repeat
+	c.query = len(req.Queries) > 0
 	c.urgent, c.reading, c.late = req.Write.Urgent, req.Forward, req.Late
 	timeout := cmp.Or(max(plan.Timeout, 0), DefaultTimeout)
 	switch req.Verb {

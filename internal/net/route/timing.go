@@ -45,9 +45,11 @@ const (
 	// dialAfter is how much waiting is worth a handshake.
 	dialAfter      = 250 * time.Millisecond
 	firstReadPause = 20 * time.Millisecond
-	reviewEvery    = 500 * time.Millisecond // How often a group looks for a better reader.
-	shunFor        = time.Second
-	probationFor   = 2 * time.Second // After that, in which one review is not enough.
+	// longQuery is about how long a query takes that spends all its visits.
+	longQuery    = 3 * time.Second
+	reviewEvery  = 500 * time.Millisecond // How often a group looks for a better reader.
+	shunFor      = time.Second
+	probationFor = 2 * time.Second // After that, in which one review is not enough.
 	// tourAfter outlasts most failovers, in which every copy refuses alike.
 	tourAfter = 2 * time.Second
 )
