@@ -3,11 +3,13 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -45,5 +47,30 @@ func TestALargeCollectionThatExpiresLosesItsElements(t *testing.T) {
 		if s.advance(time.Second); before != 2 || stored() != 0 {
 			t.Errorf("met by a write: %t; %d of %d elements are left", metByAWrite, stored(), before)
 		}
+	}
+}
+
+func TestHeavyWritesWaitTheirTurnAndLetOtherShardsPass(t *testing.T) {
+	const heavyWrites = 5
+	s, key := beginStory(t, "nodes=3 shards=6"), []byte("big")
+	s.send(&request{write: s.newWrite(0, shard.Op{Kind: shard.OpPut, Key: key, Value: make([]byte, shard.MaxValueBytes)})}, nil)
+	neighbour := shard.ID(1)
+	for s.store.config(neighbour).Primary() != s.store.config(0).Primary() {
+		neighbour++
+	}
+	var answered []shard.ID
+	submit := func(id shard.ID, ops ...shard.Op) {
+		s.attempt(s.newWrite(id, ops...), s.named("primary")[0], localDelay, func(r syncset.Result) {
+			if answered = append(answered, id); r.Refusal != nil {
+				t.Errorf("shard %d: %v", id, r.Refusal)
+			}
+		})
+	}
+	for range heavyWrites {
+		submit(0, slices.Repeat([]shard.Op{{Kind: shard.OpCheck, Key: key, If: shard.IfExists}}, shard.MaxLookupBytes/shard.MaxValueBytes)...)
+	}
+	submit(neighbour, shard.Op{Kind: shard.OpPut, Key: key})
+	if s.advance(2 * time.Second); len(answered) != heavyWrites+1 || slices.Index(answered, neighbour) > 1 {
+		t.Errorf("the shards were answered in the order %v", answered)
 	}
 }

@@ -3,6 +3,7 @@ package mutate
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -79,6 +80,8 @@ type Scratch struct {
 	evaluation evaluation
 	runner     collection.Runner
 	Sparing    bool // See shard.MaxSparingReplyBytes.
+	// Visits, unless it is zero, takes the place of shard.MaxWriteVisits.
+	Visits int
 	// Due has the Key and Type of the rows that the last write took as absent because they were due.
 	Due []shard.Row
 }
@@ -87,7 +90,9 @@ type Scratch struct {
 func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now walltime.Span) ([]shard.Effect, shard.Outcome) {
 	e := &s.evaluation
 	*e = evaluation{log: log, position: position, now: now, effects: slices.Grow(s.effects[:0], len(ops)), runner: &s.runner}
-	s.runner.Begin(collection.WriteBudget())
+	budget := collection.WriteBudget()
+	budget.Visits = cmp.Or(s.Visits, budget.Visits)
+	s.runner.Begin(budget)
 	s.runner.Seed(uint64(position), uint64(now.Latest))
 	results := slices.Grow(s.results[:0], len(ops))[:len(ops)]
 	var replies [][]byte

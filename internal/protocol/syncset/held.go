@@ -33,7 +33,7 @@ type heldWrite struct {
 
 // hold takes a write that must wait, and reports whether it must.
 func (p *primary) hold(w *shard.Write, reply Reply) bool {
-	behind := len(p.held) > 0 && slices.ContainsFunc(w.KeyByKey(), p.followsHeld)
+	behind := p.overworked() || len(p.held) > 0 && slices.ContainsFunc(w.KeyByKey(), p.followsHeld)
 	if !behind && !p.unsure() && (!slices.ContainsFunc(p.others, p.tellsTime) || !p.dependsOnTime(w)) {
 		return false
 	}
@@ -162,6 +162,10 @@ func (p *primary) reviewHeld() {
 	done := 0
 	for ; done < len(p.held); done++ {
 		h := &p.held[done]
+		overworked := p.overworked()
+		if overworked && p.host.Now.Sub(h.since) <= answerWithin {
+			break
+		}
 		ready := !p.unsure() && p.timeChecked(h)
 		if !ready && p.host.Now.Sub(h.since) <= answerWithin {
 			p.askTime()
@@ -171,6 +175,9 @@ func (p *primary) reviewHeld() {
 		_, _ = req.Decode(h.encoded) // It is this file's own encoding.
 		p.countScopes(&req.Write, -1)
 		refusal := p.admit(&req.Write)
+		if refusal == nil && overworked {
+			refusal = wire.Refuse(wire.Overloaded, "too many long writes wait on shard %d's primary", p.copy.ID)
+		}
 		if late := h.startBy != 0 && p.host.Now > h.startBy; refusal == nil && (!ready || late) {
 			refusal = p.errNoTime()
 		}

@@ -47,6 +47,7 @@ type Node struct {
 	backlogged   bool // The state was, at the last tick.
 	throttle     throttle
 	load         load
+	overwork     overwork
 	receipts     receiptBudget
 	gathering    gathering
 	notices      notices
@@ -88,6 +89,7 @@ func (n *Node) Tick() {
 	n.load.tick(n.host.Peers, now)
 	n.throttle.tick(n.host)
 	n.receipts.tick()
+	n.overwork.tick()
 	n.notices.tick()
 	n.ReviewHeld()
 }

@@ -81,8 +81,9 @@ func TestReceiptBudgetSlowsWritesAndNeverStopsThem(t *testing.T) {
 		b.counting = held
 		b.tick()
 		taken := 0
-		for ; taken < offered && !b.spent(); taken++ {
-			b.debt, held = b.debt+each, held+each
+		for ; taken < offered && !b.spent(0, 1); taken++ {
+			b.add(0, each, true)
+			held += each
 		}
 		if taken == 0 {
 			t.Fatalf("no write was taken with %d bytes held", held)

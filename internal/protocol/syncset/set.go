@@ -119,7 +119,7 @@ func (s *Set) Tick() {
 		s.keepReserves()
 	}
 	if s.receipts != nil {
-		s.node.receipts.counting += s.receipts.age(s.host.Awake())
+		s.countReceipts()
 	}
 	if s.primary != nil && !s.outdated() {
 		s.primary.tick()
@@ -253,7 +253,7 @@ func (s *Set) Answer() {
 func (s *Set) Applied(entries []shard.Entry) {
 	if s.receipts != nil {
 		for _, e := range entries {
-			s.node.receipts.debt += s.receipts.add(e.Receipt(), s.host.Awake())
+			s.keepReceipt(e.Receipt())
 		}
 	}
 	if s.primary != nil {

@@ -48,13 +48,17 @@ func (t *throttle) admit(id shard.ID, bytes int, now shard.Instant) bool {
 	if t.quota > 0 && t.written[id] >= t.quota || pinched && max(t.written[id], t.owed[id]) >= minQuota {
 		return false
 	}
+	t.count(id, bytes+entryBytes, now)
+	return true
+}
+
+func (t *throttle) count(id shard.ID, bytes int, now shard.Instant) {
 	if t.written == nil {
 		t.written, t.owed = make(map[shard.ID]int), make(map[shard.ID]int)
 	}
-	if t.written[id] += bytes + entryBytes; pinched {
-		t.owed[id] += bytes + entryBytes
+	if t.written[id] += bytes; now < t.pinchedUntil {
+		t.owed[id] += bytes
 	}
-	return true
 }
 
 // repay ends a period.
@@ -93,28 +97,3 @@ func (t *throttle) tick(host *replica.Host) {
 	}
 	t.repay(host.Now)
 }
-
-// DefaultReceiptBytes is the default bound on a node's memory of request ids.
-const DefaultReceiptBytes = 192 << 20
-
-// receiptBudget bounds the memory of request ids, which may not be forgotten early
-// (W2). Half of it is free. Past that, writes come no faster than would fill the
-// other half in a receipt's life, so they slow down and never stop.
-type receiptBudget struct {
-	bytes    int
-	counting int // The sets' sizes so far in this tick.
-	resting  int // The sizes of those that get no tick.
-	tight    bool
-	debt     int
-}
-
-func (b *receiptBudget) allowance() int { return b.bytes / 2 / int(receiptLife/Tick) }
-
-func (b *receiptBudget) tick() {
-	if b.debt = max(0, b.debt-b.allowance()); !b.tight {
-		b.debt = 0
-	}
-	b.tight, b.counting = b.counting+b.resting > b.bytes/2, 0
-}
-
-func (b *receiptBudget) spent() bool { return b.tight && b.debt > b.allowance() }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -35,5 +36,15 @@ func TestLargeWritesKeepToABackloggedSecondarysQuota(t *testing.T) {
 	}
 	if admitted != periods*minQuota {
 		t.Errorf("%d bytes were admitted, want %d", admitted, periods*minQuota)
+	}
+}
+
+func TestTheThrottleCountsWhatAWriteLogs(t *testing.T) {
+	host, key := new(replica.Host), []byte("k")
+	p := &primary{Set: &Set{node: NewNode(host, DefaultReceiptBytes), host: host, copy: new(replica.Copy)}}
+	p.node.throttle.pinch(host.Now)
+	p.chargeWork(&shard.Write{Ops: []shard.Op{{Kind: shard.OpExpire, Key: key}}}, []shard.Effect{{Kind: shard.Put, Key: key, Value: make([]byte, minQuota)}}, 0)
+	if p.node.throttle.admit(0, 1, host.Now) {
+		t.Error("a new expiry logged its value for free")
 	}
 }

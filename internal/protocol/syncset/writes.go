@@ -23,13 +23,14 @@ type Reply func(Result)
 
 // writes is a primary's state for W1 and W2.
 type writes struct {
-	waiters     []waiter      // In order of arrival.
-	held        []heldWrite   // Likewise.
-	heldScopes  map[scope]int // How many of their ops each has.
-	bytes       int
-	uncommitted map[shard.RequestID]shard.Position
-	overlay     mutate.Overlay
-	deletions   *mutate.Term
+	waiters       []waiter      // In order of arrival.
+	held          []heldWrite   // Likewise.
+	heldScopes    map[scope]int // How many of their ops each has.
+	bytes         int
+	reservedBytes int // For the receipts of entries that are not yet applied.
+	uncommitted   map[shard.RequestID]shard.Position
+	overlay       mutate.Overlay
+	deletions     *mutate.Term
 	// No waiter is settled by this commit position and this proof.
 	checked struct {
 		position shard.Position
@@ -104,7 +105,7 @@ func (s *Set) begin(w *shard.Write, reply Reply) {
 func (s *Set) takeSeries(writes []shard.Write, reply Reply) {
 	all, open := Result{Parts: make([]wire.Answer, len(writes))}, len(writes)
 	for i := range writes {
-		if i > 0 && s.primary.full() {
+		if i > 0 && s.primary.endsSeries() {
 			all.Refusal, open = wire.Refuse(wire.Unknown, "shard %d had room for only part of the series", s.copy.ID), i
 			return
 		}
@@ -158,7 +159,7 @@ func (s *Set) admit(w *shard.Write) *wire.Refusal {
 		return wire.Refuse(wire.Overloaded, "too many writes wait on shard %d's primary", id)
 	case s.host.State.Backlogged():
 		return wire.Refuse(wire.Overloaded, "the disk of shard %d's primary is behind", id)
-	case s.node.receipts.spent():
+	case s.node.receipts.spent(id, 1):
 		return wire.Refuse(wire.Overloaded, "the primary of shard %d has little memory left for request ids", id)
 	case p.lacksRoom(w):
 		return wire.Refuse(wire.Overloaded, "shard %d: %s", id, p.refusing())
@@ -166,22 +167,17 @@ func (s *Set) admit(w *shard.Write) *wire.Refusal {
 	return p.refuseInTie(w)
 }
 
-// pace charges a write to the throttle.
+// pace charges a write's ops to the throttle.
 func (s *Set) pace(w *shard.Write) *wire.Refusal {
-	size := 0
-	for i := range w.Ops {
-		size += len(w.Ops[i].Key) + len(w.Ops[i].Value)
-	}
-	if !s.node.throttle.admit(s.copy.ID, size, s.host.Now) {
+	if !s.node.throttle.admit(s.copy.ID, opBytes(w), s.host.Now) {
 		return wire.Refuse(wire.Overloaded, "a secondary of shard %d, or most of its followers, are behind", s.copy.ID)
 	}
 	return nil
 }
 
-// full reports that the entries which wait for their commit leave room for no more,
-// or that the node has read all the values that it may in this tick.
+// full reports that the entries which wait for their commit leave room for no more.
 func (p *primary) full() bool {
-	return p.bytes >= maxShardBytes || p.node.pendingBytes >= maxNodeBytes || p.node.lookedUp >= shard.MaxLookupBytes
+	return p.bytes >= maxShardBytes || p.node.pendingBytes >= maxNodeBytes
 }
 
 // blocked reports that nothing has committed for so long that more writes would
@@ -207,10 +203,10 @@ func (p *primary) recall(w *shard.Write) waiter {
 
 // evaluate runs a write against the end of the log, and logs its effects (W1).
 func (p *primary) evaluate(w *shard.Write) waiter {
-	last, scratch := p.copy.Last().Position, &p.node.scratch
-	scratch.Sparing = p.node.receipts.tight // One large reply would then hold up all writes for seconds.
+	last, scratch, before := p.copy.Last().Position, &p.node.scratch, p.node.lookedUp
+	scratch.Sparing = p.node.receipts.tight() // One large reply would then hold up all writes for seconds.
 	effects, outcome := scratch.Evaluate(w.Ops, p, last+1, p.host.TimeOfDay())
-	p.node.lookedUp += scratch.VisitedBytes()
+	p.chargeWork(w, effects, before)
 	if len(scratch.Due) > 0 && p.host.Err == nil {
 		// Their deletes come first, so that no later read or primary finds what this write did not.
 		if p.expire(scratch.Due); outcome.Failure != shard.EffectsTooLarge {
@@ -229,6 +225,7 @@ func (p *primary) evaluate(w *shard.Write) waiter {
 	}
 	e := p.append(draft)
 	p.uncommitted[w.ID] = e.Position
+	p.reserveReceipt(draft.Outcome)
 	return waiter{position: e.Position, outcome: draft.Outcome, bytes: len(e.Bytes())}
 }
 

@@ -22,25 +22,49 @@ const (
 	// probedMembers are enough for that too, under a command that visits them unnamed. Smaller collections,
 	// such as inboxes that are trimmed at each write, are spared the cost of running it twice.
 	probedMembers = 256
+	// probeVisits end a probe, which holds up all the requests of its connection. They cover any one command that names its members.
+	probeVisits = shard.MaxCommandWords
 )
 
-// needsTrial reports that reads have been going to the device, or that a command which may visit many members would.
+// trialKind says whether a write needs a trial.
+type trialKind uint8
+
+const (
+	noTrial   trialKind = iota
+	coldTrial           // It would wait for the device.
+	longTrial           // It is too long for a probe to tell.
+)
+
+// probe runs the commands that may visit many members, on what memory and the page cache hold.
 // Of those that name their members, the last stands for all.
-func (c *client) needsTrial(req *wire.Request) bool {
-	n, ops, bytes, last := c.node, req.Write.Ops, 0, 0
-	onDisk := func(i int) bool {
-		return errors.Is(n.try(req.Shard, ops[i:i+1], &state.Arena{MemoryOnly: true}), state.ErrOnDisk)
-	}
+func (c *client) probe(req *wire.Request) trialKind {
+	var probed []shard.Op
+	n, ops, bytes, last := c.node, req.Write.Ops, 0, -1
 	for i := range ops {
 		if ops[i].Kind != shard.OpCommand {
 			continue
 		}
-		if bytes == 0 && n.state.Cold(clock.Now()) || c.maySweepMany(req.Shard, &ops[i]) && onDisk(i) {
-			return true
+		if bytes == 0 && n.state.Cold(clock.Now()) {
+			return coldTrial
 		}
-		bytes, last = bytes+len(ops[i].Value), i
+		if bytes, last = bytes+len(ops[i].Value), i; c.maySweepMany(req.Shard, &ops[i]) {
+			probed, last = append(probed, ops[i]), -1
+		}
 	}
-	return bytes > probedBytes && onDisk(last)
+	if bytes > probedBytes && last >= 0 {
+		probed = append(probed, ops[last])
+	}
+	if probed == nil {
+		return noTrial
+	}
+	switch tooLarge, err := n.try(req.Shard, probed, &state.Arena{MemoryOnly: true}, probeVisits); {
+	case errors.Is(err, state.ErrOnDisk):
+		return coldTrial
+	case tooLarge:
+		return longTrial
+	default:
+		return noTrial
+	}
 }
 
 func (c *client) maySweepMany(id shard.ID, command *shard.Op) bool {
@@ -62,21 +86,33 @@ func (n *node) trialOf(req *wire.Request) func() {
 	var own wire.Request
 	_, _ = own.Decode(req.Append(nil)) // It outlives the frame.
 	ops := slices.DeleteFunc(own.Write.Ops, func(op shard.Op) bool { return op.Kind != shard.OpCommand })
-	return func() { _ = n.try(own.Shard, ops, new(state.Arena)) } // The step meets any error again.
+	return func() { _, _ = n.try(own.Shard, ops, new(state.Arena), shard.MaxWriteVisits) } // The step meets any error again.
 }
 
-func (n *node) try(id shard.ID, ops []shard.Op, arena *state.Arena) error {
+// tryAlone is Hold.FetchRest for a long trial. Those run one at a time, and take none of the store's readers from other writes.
+func (n *node) tryAlone(w *write, done func()) {
+	n.engine.longTrial.Lock()
+	if overdue(w.req, clock.Now()) == nil {
+		w.hold.Also()
+	}
+	n.engine.longTrial.Unlock()
+	w.hold.Also = nil
+	w.hold.FetchRest(done)
+}
+
+func (n *node) try(id shard.ID, ops []shard.Op, arena *state.Arena, visits int) (tooLarge bool, err error) {
 	var keys [][]byte
 	for _, op := range (&shard.Write{Ops: ops}).KeyByKey() {
 		keys = append(keys, op.Key)
 	}
 	log := viewLog{state.View{Fetches: true}}
-	_, _, err := n.state.Read(id, keys, nil, arena, &log.View, func() {
+	_, _, err = n.state.Read(id, keys, nil, arena, &log.View, func() {
 		if slices.ContainsFunc(keys, func(key []byte) bool { return log.Row(key).Type.IsLarge() }) {
-			new(mutate.Scratch).Evaluate(ops, &log, 1, walltime.Span{})
+			_, outcome := (&mutate.Scratch{Visits: visits}).Evaluate(ops, &log, 1, walltime.Span{})
+			tooLarge = outcome.Failure == shard.EffectsTooLarge
 		}
 	})
-	return err
+	return tooLarge, err
 }
 
 // viewLog is a mutate.Log that has no past.

@@ -31,6 +31,7 @@ type write struct {
 	req     *wire.Request
 	arrival shard.Instant
 	hold    *state.Hold // Nil if its rows were in memory.
+	trial   trialKind
 
 	// Of a parked write.
 	fetched bool
@@ -73,7 +74,8 @@ func (c *client) submit(arrival shard.Instant) {
 		if c.refuseOverdue(req, arrival) {
 			continue
 		}
-		w := write{req: req, arrival: arrival, hold: c.holdRows(req)}
+		w := write{req: req, arrival: arrival}
+		w.hold, w.trial = c.holdRows(req)
 		w.fetched = w.hold == nil || w.hold.FetchCached()
 		if !w.fetched || c.parking.has(req.Shard) || slices.ContainsFunc(late, func(l write) bool { return l.req.Shard == req.Shard }) {
 			late = append(late, w)
@@ -110,7 +112,7 @@ func (c *client) refuseOverdue(req *wire.Request, now shard.Instant) bool {
 }
 
 // holdRows returns a hold on the rows that a write needs and memory lacks, or nil if there are none.
-func (c *client) holdRows(req *wire.Request) *state.Hold {
+func (c *client) holdRows(req *wire.Request) (*state.Hold, trialKind) {
 	var missing [][]byte
 	ops := req.Write.KeyByKey()
 	for i := range ops {
@@ -119,20 +121,21 @@ func (c *client) holdRows(req *wire.Request) *state.Hold {
 		}
 	}
 	if c.node.config(req.Shard).Primary().Node != c.node.ID {
-		return nil
+		return nil, noTrial
 	}
 	var hold *state.Hold
 	if missing != nil {
 		hold = c.node.state.Hold(req.Shard, missing)
 		hold.FetchCached() // The heads may be the first to show that the device is needed.
 	}
-	if c.needsTrial(req) {
+	trial := c.probe(req)
+	if trial != noTrial {
 		if hold == nil {
 			hold = c.node.state.Hold(req.Shard, nil)
 		}
 		hold.Also = c.node.trialOf(req)
 	}
-	return hold
+	return hold, trial
 }
 
 // park copies a write out of its frame, and puts it at the end of its shard's line.
@@ -149,9 +152,12 @@ func (c *client) park(w write) {
 	}
 	p.lines[w.req.Shard] = append(p.lines[w.req.Shard], &w)
 	p.mu.Unlock()
-	if w.fetched {
+	switch {
+	case w.fetched:
 		c.unpark(&w) // The line may have emptied meanwhile.
-	} else {
+	case w.trial == longTrial:
+		go c.node.tryAlone(&w, func() { c.unpark(&w) })
+	default:
 		w.hold.FetchRest(func() { c.unpark(&w) })
 	}
 }

@@ -1,0 +1,81 @@
+package syncset
+
+import "github.com/cascade-kv/cascade/internal/shard"
+
+// DefaultReceiptBytes is the default bound on a node's memory of request ids.
+const DefaultReceiptBytes = 192 << 20
+
+// receiptBudget bounds the memory of request ids and their replies, which may not be forgotten early (W2).
+// Half of it is free. Past that, writes come no faster than would fill the other half in a receipt's life.
+//
+// A node cannot refuse what it applies as a secondary. So whatever its debt, the shards that it leads
+// share one member's part of that rate. Their writes slow down and never stop.
+type receiptBudget struct {
+	bytes    int
+	counting int // The sets' sizes so far in this tick.
+	resting  int // The sizes of those that get no tick.
+	added    int // Since the sets were last counted.
+	used     int
+
+	debt int              // What was added while it was tight, less the allowance of each tick since.
+	owed map[shard.ID]int // The part of that which each led shard has caused, less its shares.
+}
+
+func (b *receiptBudget) tight() bool { return b.used > b.bytes/2 }
+
+func (b *receiptBudget) allowance() int { return b.bytes / 2 / int(receiptLife/Tick) }
+
+func (b *receiptBudget) share() int { return max(1, b.allowance()/shard.FullSet/max(1, len(b.owed))) }
+
+func (b *receiptBudget) tick() {
+	b.used, b.counting, b.added = b.counting+b.resting+b.added, 0, 0
+	if b.debt = max(0, b.debt-b.allowance()); !b.tight() {
+		b.debt = 0
+	}
+	share := b.share()
+	for id, owed := range b.owed {
+		if b.owed[id] = min(owed-share, b.debt); b.owed[id] <= 0 {
+			delete(b.owed, id)
+		}
+	}
+}
+
+func (b *receiptBudget) add(id shard.ID, bytes int, led bool) {
+	if b.tight() {
+		if b.owed == nil {
+			b.owed = make(map[shard.ID]int)
+		}
+		if b.debt += bytes; led && bytes > 0 {
+			b.owed[id] += bytes
+		}
+	}
+	b.used, b.added = b.used+bytes, b.added+bytes
+}
+
+// spent reports that a shard has had what it may in so many ticks.
+func (b *receiptBudget) spent(id shard.ID, ticks int) bool {
+	return b.debt > ticks*b.allowance() && b.owed[id] > ticks*b.share()
+}
+
+// reserveReceipt counts a write's outcome when it is logged. Many megabytes may be on their way before the first is applied.
+func (p *primary) reserveReceipt(outcome shard.PackedOutcome) {
+	p.reservedBytes += len(outcome)
+	p.node.receipts.add(p.copy.ID, len(outcome), true)
+}
+
+// keepReceipt indexes an applied write, and counts what was not reserved for it.
+func (s *Set) keepReceipt(receipt shard.Receipt) {
+	bytes := s.receipts.add(receipt, s.host.Awake())
+	if p := s.primary; p != nil {
+		reserved := min(p.reservedBytes, len(receipt.Outcome))
+		p.reservedBytes, bytes = p.reservedBytes-reserved, max(0, bytes-reserved)
+	}
+	s.node.receipts.add(s.copy.ID, bytes, s.primary != nil)
+}
+
+// countReceipts comes once in each tick.
+func (s *Set) countReceipts() {
+	if s.node.receipts.counting += s.receipts.age(s.host.Awake()); s.primary != nil {
+		s.node.receipts.counting += s.primary.reservedBytes
+	}
+}
