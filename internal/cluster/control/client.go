@@ -51,6 +51,7 @@ type Options struct {
 	// Only tests set these.
 	clockAhead time.Duration
 	extraTime  time.Duration // For each call.
+	allRun     nodeRoll
 }
 
 // Client talks to the control store. It is safe for concurrent use.

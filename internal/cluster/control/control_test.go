@@ -20,6 +20,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/auth/authtest"
@@ -66,7 +67,8 @@ func newMember(t testing.TB, spec placement.Spec) Member {
 		skipFsync(config)
 		config.PeerTLSInfo = transport.TLSInfo{CertFile: identity, KeyFile: identity, InsecureSkipVerify: true}
 	}
-	return Member{Dir: t.TempDir(), Listen: devclustertest.FreeAddr(t), PeerListen: devclustertest.FreeAddr(t), Spec: &spec, Logger: quiet, adjust: adjust}
+	return Member{Dir: t.TempDir(), Listen: devclustertest.FreeAddr(t), PeerListen: devclustertest.FreeAddr(t), Spec: &spec, Logger: quiet, adjust: adjust,
+		allRun: func(*survey.Scout, shard.Level) bool { return true }}
 }
 
 // background runs work until stop is called or the test ends.

@@ -15,7 +15,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// The planner raises the feature level in two steps. Once every node and member supports a level, the
+// The planner raises the feature level in two steps. Once every node and member answers and supports a level, the
 // layout needs it, and each of them marks its folder. Once all have, the level is put to use. So nothing
 // new ever reaches a folder that an older program would open. See journal/feature-level.md.
 const (
@@ -134,6 +134,10 @@ func (s *steward) raiseLevel(ctx context.Context, known map[shard.NodeID]registr
 		var err error
 		if levels, _, err = s.allowedLevels(ctx, old, known); err != nil {
 			return err
+		}
+		// This step closes the way back, and a registration outlasts a node that the new release has brought down.
+		if levels.Needs > old.Needs && !s.allRun(s.scout, levels.Needs) {
+			levels.Needs = old.Needs
 		}
 		if levels.Needs > old.Needs {
 			when = append(when, missing(heldKey))

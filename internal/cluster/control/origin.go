@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // These keys hold an Origin. The first begins with the stamp of the rebuild's floor.
@@ -15,6 +16,9 @@ const (
 	originFloorKey  = keyPrefix + "origin/copies"
 	originLayoutKey = keyPrefix + "origin/layout"
 )
+
+// originMark ends in an empty list of copies, without which release 3b92399 can recover no shard.
+func originMark(floor shard.Epoch) string { return compress(stamp(floor), "{}") }
 
 // Origin is what a rebuild went on from. It is empty if an earlier release began that.
 type Origin struct {

@@ -42,7 +42,11 @@ type planner struct {
 	credentials *auth.Credentials
 	scout       *survey.Scout // It outlasts a failed call, and so do the silences that it has timed.
 	scouted     shard.ClusterID
+	allRun      nodeRoll
 }
+
+// nodeRoll is survey.Scout.AllRun, but for tests whose nodes only register.
+type nodeRoll func(*survey.Scout, shard.Level) bool
 
 // RunPlanner plans in an etcd that someone else runs, until ctx ends. A nil spec
 // accepts the stored one.
@@ -72,7 +76,10 @@ func runPlanner(ctx context.Context, store Options, spec *placement.Spec, log *s
 		return err
 	}
 	defer client.Close()
-	p := &planner{client: client, log: log, credentials: store.Credentials}
+	p := &planner{client: client, log: log, credentials: store.Credentials, allRun: store.allRun}
+	if p.allRun == nil {
+		p.allRun = (*survey.Scout).AllRun
+	}
 	founding, founded := context.WithCancel(ctx)
 	defer founded()
 	retry(founding, func() {

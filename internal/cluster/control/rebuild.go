@@ -125,7 +125,7 @@ func (c *Client) Reset(ctx context.Context, found StoreState, layout placement.L
 		clientv3.OpTxn([]clientv3.Cmp{missing(specKey)}, []clientv3.Op{clientv3.OpPut(specKey, marshal(spec.WithDefaults())), clientv3.OpPut(guessedKey, "")}, nil),
 		clientv3.OpDelete(configPrefix, clientv3.WithPrefix()), clientv3.OpDelete(strayPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(watermarkPrefix, clientv3.WithPrefix()),
-		clientv3.OpPut(originFloorKey, stamp(floor)), clientv3.OpPut(originLayoutKey, encodeLayout(&layout)),
+		clientv3.OpPut(originFloorKey, originMark(floor)), clientv3.OpPut(originLayoutKey, encodeLayout(&layout)),
 		clientv3.OpDelete(doubtKey), clientv3.OpDelete(draftKey), clientv3.OpPut(restartKey, string(waived)),
 		clientv3.OpPut(abandonedKey, ""), // The operator has chosen this cluster over any other.
 	}

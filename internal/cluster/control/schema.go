@@ -91,10 +91,14 @@ func encodeLayout(l *placement.Layout) string { return pack(l, marshal(l)) }
 
 // pack compresses the JSON that stands for a layout, behind its stamp.
 func pack(l *placement.Layout, text string) string {
-	out := bytes.NewBufferString(stamp(l.Version))
 	if l.Needs > shard.Level1 {
 		text = levelFence + text[len("{"):]
 	}
+	return compress(stamp(l.Version), text)
+}
+
+func compress(stamp, text string) string {
+	out := bytes.NewBufferString(stamp)
 	w := gzip.NewWriter(out)
 	_, _ = io.WriteString(w, text) // Writing to memory cannot fail.
 	_ = w.Close()

@@ -61,6 +61,7 @@ type Member struct {
 
 	// Only tests set these.
 	adjust        func(*embed.Config)
+	allRun        nodeRoll
 	started       func(*embed.Etcd)
 	trip          roundTripper
 	estimateEvery time.Duration

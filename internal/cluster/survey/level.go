@@ -4,7 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -28,7 +31,40 @@ func (s *Survey) FeatureLevel() FeatureLevel {
 	}
 	f.Level, f.Needs = levels.Level.Number(), levels.Needs.Number()
 	f.Newest = max(f.Newest, f.Needs)
+	if f.Needs < f.Newest {
+		f.Holdouts = s.withSilent(f.Holdouts)
+	}
 	return f
+}
+
+// withSilent adds the nodes that are down, of which the control store knows nothing.
+func (s *Survey) withSilent(stored []wire.Holdout) []wire.Holdout {
+	all := slices.DeleteFunc(slices.Clone(stored), func(h wire.Holdout) bool { return h.Why == wire.HeldByPlanner && len(s.Silent) > 0 })
+	for _, node := range slices.Sorted(maps.Keys(s.Silent)) {
+		if !slices.ContainsFunc(stored, func(h wire.Holdout) bool { return h.Node == node }) {
+			all = append(all, wire.Holdout{Node: node, Why: wire.Unheard})
+		}
+	}
+	return all
+}
+
+// AllRun reports that every node answers now, with a program that supports the level. Unlike the
+// scout's other methods it waits for them, but only if all have answered their last questions.
+func (s *Scout) AllRun(level shard.Level) bool {
+	nodes := New(s.layout).everyNode()
+	if slices.ContainsFunc(nodes, func(node shard.NodeID) bool { return !s.Answered(node) }) {
+		return false
+	}
+	router := route.New(s.layout, route.Options{Credentials: s.credentials, Operator: true})
+	defer router.Close()
+	now, _ := Pulses(s.ctx, router, nil)
+	for node := range now.Silent {
+		s.askIfDue(node, time.Now(), 0)
+	}
+	return !slices.ContainsFunc(nodes, func(node shard.NodeID) bool {
+		status := now.Status[node]
+		return status == nil || status.Leaving || status.Supports < level
+	})
 }
 
 func (s *Survey) heldBack() bool {
@@ -80,8 +116,11 @@ var hindrances = []struct {
 
 // Reasons says what holds the level back, with a line for each kind of reason.
 func (f FeatureLevel) Reasons() (lines []string) {
+	if f.Needs > f.Level {
+		lines = append(lines, fmt.Sprintf("the rise has begun, so a release below level %d is already refused", f.Needs))
+	}
 	if f.Unknown != "" {
-		return []string{"unknown: " + f.Unknown}
+		return append(lines, "unknown: "+f.Unknown)
 	}
 	for _, h := range hindrances {
 		var nodes, members []shard.NodeID

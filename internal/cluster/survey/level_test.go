@@ -25,3 +25,16 @@ func TestTheFeatureLevelNamesWhatHoldsItBack(t *testing.T) {
 	s.Status["b"].Levels = shard.Levels{Level: shard.Level3, Needs: shard.Level3} // It is ahead of the layout.
 	want("Feature level 3")
 }
+
+func TestTheFeatureLevelSaysWhetherTheWayBackIsOpen(t *testing.T) {
+	s := New(new(placement.Layout))
+	s.Add(&wire.NodeStatus{Node: "a", Supports: shard.Level4, Levels: shard.Levels{Level: shard.Level3, Needs: shard.Level3}})
+	s.Silent["b"] = "no answer"
+	if got := s.FeatureLevel().String(); got != "Feature level 3, held back from 4:\n  node b: not heard from; start or remove" {
+		t.Errorf("before the rise: %q", got)
+	}
+	s.Status["a"].Needs, s.holdouts.Holdouts = shard.Level4, []wire.Holdout{{Node: "b", Why: wire.Unsaved}}
+	if got := s.FeatureLevel().Reasons(); len(got) != 2 || got[0] != "the rise has begun, so a release below level 4 is already refused" {
+		t.Errorf("during the rise: %q", got)
+	}
+}

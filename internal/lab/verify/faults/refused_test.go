@@ -15,6 +15,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // staleFolder holds a copy of a node's folder from before the upgrade.
@@ -74,10 +75,10 @@ func awaitLog(t *testing.T, p *devcluster.Process, want string) {
 }
 
 // awaitPeerRefusal waits until some node has refused to talk to this one.
-func awaitPeerRefusal(t *testing.T, c *devcluster.Cluster, old *devcluster.Node) {
+func awaitPeerRefusal(t *testing.T, c *devcluster.Cluster, old *devcluster.Node, supports shard.Level) {
 	refuses := func(n *devcluster.Node) bool {
 		said, _ := os.ReadFile(n.Log)
-		return strings.Contains(string(said), fmt.Sprintf("node %s supports level 1", old.ID))
+		return strings.Contains(string(said), fmt.Sprintf("node %s supports level %d", old.ID, supports))
 	}
 	for deadline := time.Now().Add(healLimit); !slices.ContainsFunc(c.Nodes, refuses); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -87,13 +88,12 @@ func awaitPeerRefusal(t *testing.T, c *devcluster.Cluster, old *devcluster.Node)
 	}
 }
 
-// wantRefused starts the last release in every part of a cluster that has left it behind.
-func wantRefused(t *testing.T, old string, c *devcluster.Cluster) {
-	const tooOld = "this program is too old for the cluster, which needs feature level 4"
-	node, member := c.Nodes[2], c.Controls[2]
+// wantRefused starts a release in every part of a cluster that has left it behind.
+func wantRefused(t *testing.T, release release, c *devcluster.Cluster) {
+	old, node, member := release.binary(), c.Nodes[2], c.Controls[2]
 	for p, onItsFolder := range map[*devcluster.Process]string{
-		node.Process: "it was written by a newer version of Cascade",
-		member:       "identity.marks: is a directory",
+		node.Process: release.nodeRefusal,
+		member:       release.memberRefusal,
 	} {
 		p.Terminate()
 		before := contentsOf(t, p.Dir)
@@ -102,7 +102,7 @@ func wantRefused(t *testing.T, old string, c *devcluster.Cluster) {
 		}
 		wantSaid(t, old, p, t.TempDir(), tooOld)
 		if p == node.Process {
-			wantSaid(t, old, p, staleFolder(c), tooOld, func() { awaitPeerRefusal(t, c, node) })
+			wantSaid(t, old, p, staleFolder(c), tooOld, func() { awaitPeerRefusal(t, c, node, release.level) })
 		}
 		if err := p.Restart(); err != nil {
 			t.Fatal(err)

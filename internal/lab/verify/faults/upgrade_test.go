@@ -24,14 +24,52 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// lastRelease is the commit that this one must be able to replace, process by process.
-const lastRelease = "3b923998b1f89c905954ae17d84cc3bfcfb95459"
+// release is one that this commit must be able to replace, process by process.
+type release struct {
+	commit string
+	level  shard.Level
+	// What its node and its control member say on a folder that has left it behind.
+	nodeRefusal, memberRefusal string
+
+	programs string // The folder that buildRelease has filled.
+}
+
+const tooOld = "this program is too old for the cluster, which needs feature level 4"
+
+var rollingReleases = []release{
+	{commit: "c8817e4433e34fdd1c48e80dbce97514867ae220", level: shard.Level3, nodeRefusal: "it was written by a newer version of Cascade", memberRefusal: tooOld},
+	{commit: "3b923998b1f89c905954ae17d84cc3bfcfb95459", level: shard.Level1, nodeRefusal: "it was written by a newer version of Cascade", memberRefusal: "identity.marks: is a directory"},
+}
+
+func (r release) binary() string { return filepath.Join(r.programs, "cascade") }
+
+// heldBack is how "cascade status" begins to say why the cluster is still at the release's level.
+func (r release) heldBack() string {
+	return fmt.Sprintf("Feature level %d, held back from 4:\n  ", r.level)
+}
+
+func eachRollingRelease(t *testing.T, test func(*testing.T, release)) {
+	for _, r := range rollingReleases {
+		t.Run(r.commit[:7], func(t *testing.T) {
+			r.programs = buildRelease(t, r.commit, r.applications()...)
+			test(t, r)
+		})
+	}
+}
+
+// applications names the programs in testdata that the release's client can run.
+func (r release) applications() []string {
+	if r.level < shard.Level3 {
+		return []string{"application"}
+	}
+	return []string{"application", "collections"}
+}
 
 // earlierReleases cannot run beside this one, which must still open all that they stored.
 var earlierReleases = []string{"99a384406d2297704ef4134bd152e848db2c9c79", "76475298dd11db0cdaadbe56f05c1201177a9304"}
 
-// buildRelease returns a folder with a release's cascade, and an application that uses its client.
-func buildRelease(t *testing.T, commit string) string {
+// buildRelease returns a folder with a release's cascade, and these applications, which use its client.
+func buildRelease(t *testing.T, commit string, applications ...string) string {
 	dir := t.TempDir()
 	run := func(in string, args ...string) {
 		t.Helper()
@@ -43,8 +81,12 @@ func buildRelease(t *testing.T, commit string) string {
 	}
 	run("../../../..", "git", "archive", "-o", filepath.Join(dir, "source.tar"), commit)
 	run(dir, "tar", "-xf", "source.tar")
-	run(".", "cp", "-R", "testdata/application", filepath.Join(dir, "cmd"))
-	run(dir, "go", "build", "-o", "bin/", "./cmd/cascade", "./cmd/application")
+	build := []string{"go", "build", "-o", "bin/", "./cmd/cascade"}
+	for _, name := range applications {
+		run(".", "cp", "-R", "testdata/"+name, filepath.Join(dir, "cmd"))
+		build = append(build, "./cmd/"+name)
+	}
+	run(dir, build...)
 	return filepath.Join(dir, "bin")
 }
 
@@ -108,9 +150,9 @@ func (n *nemesis) awaitStatus(want string) {
 func (n *nemesis) binary() string { return n.cluster.Nodes[0].Argv[0] }
 
 // goBackAndForth returns two nodes and a control member to the release, and upgrades them again.
-func (n *nemesis) goBackAndForth(release string) {
+func (n *nemesis) goBackAndForth(release release) {
 	nodes, member := slices.Clone(n.cluster.Nodes[1:3]), n.cluster.Controls[1]
-	for _, binary := range []string{filepath.Join(release, "cascade"), n.binary()} {
+	for _, binary := range []string{release.binary(), n.binary()} {
 		nodes[0].Argv[0], nodes[1].Argv[0], member.Argv[0] = binary, binary, binary
 		n.restartInTurn(nodes)
 		n.restartControls(member)
@@ -122,12 +164,12 @@ func (n *nemesis) goBackAndForth(release string) {
 }
 
 // changeHalfway gives orders with both releases' commands, and adds a node.
-func (n *nemesis) changeHalfway(release string, order bool) {
+func (n *nemesis) changeHalfway(release release, order bool) {
 	defer n.planned(n.cluster.Nodes[0], "give orders and add a node")()
 	n.setPolicy(func(p *placement.Policy) { p.OneRegion = order })
 	for _, verb := range []string{"pause", "resume"} {
 		cmd := command(n.ctx, n.cluster, "rebalance", verb, "--control", strings.Join(n.cluster.ControlAddrs, ","))
-		cmd.Path = filepath.Join(release, "cascade")
+		cmd.Path = release.binary()
 		if out, err := cmd.CombinedOutput(); err != nil {
 			n.must(fmt.Errorf("%s: %w: %s", cmd, err, out))
 		}
@@ -138,15 +180,16 @@ func (n *nemesis) changeHalfway(release string, order bool) {
 	})
 }
 
-func TestUpgradeFromTheLastReleaseFailsNoRequest(t *testing.T) {
-	release := buildRelease(t, lastRelease)
+func TestUpgradeFromEachReleaseFailsNoRequest(t *testing.T) { eachRollingRelease(t, testBothOrders) }
+
+func testBothOrders(t *testing.T, release release) {
 	t.Run("control members first", func(t *testing.T) {
 		t.Parallel()
 		testUpgrade(t, release, devcluster.Options{Nodes: 6, Spares: 1, Regions: 3, Secure: true}, func(n *nemesis) {
 			old := n.others()
 			n.restartControls(n.cluster.Controls...)
 			n.changeHalfway(release, true)
-			n.awaitStatus("Feature level 1, held back from 4:\n  nodes n0, n1, n2, n3, n4, n5: last started with an older release")
+			n.awaitStatus(release.heldBack() + "nodes n0, n1, n2, n3, n4, n5: last started with an older release")
 			n.restartInTurn(old)
 		})
 	})
@@ -155,11 +198,11 @@ func TestUpgradeFromTheLastReleaseFailsNoRequest(t *testing.T) {
 		testUpgrade(t, release, devcluster.Options{Nodes: 5, Spares: 1}, func(n *nemesis) {
 			n.rollingRestart()
 			n.changeHalfway(release, false)
-			n.awaitStatus("Feature level 1, held back from 4:\n  control members c0, c1, c2: last started with an older release")
+			n.awaitStatus(release.heldBack() + "control members c0, c1, c2: last started with an older release")
 			n.operate("level", "hold")
 			n.restartControls(n.cluster.Controls...)
 			n.goBackAndForth(release)
-			n.awaitStatus("Feature level 1, held back from 4:\n  an operator holds it")
+			n.awaitStatus(release.heldBack() + "an operator holds it")
 			n.operate("level", "release")
 		})
 	})
@@ -179,18 +222,28 @@ func wantNewWritesRefused(t *testing.T, client *goclient.Client) {
 	}
 }
 
-func testUpgrade(t *testing.T, release string, shape devcluster.Options, upgrade func(*nemesis)) {
-	shape.Binary, shape.Shards, shape.Controls, shape.Fanout = filepath.Join(release, "cascade"), 4, 3, 2
+func testUpgrade(t *testing.T, release release, shape devcluster.Options, upgrade func(*nemesis)) {
+	shape.Binary, shape.Shards, shape.Controls, shape.Fanout = release.binary(), 4, 3, 2
+	if release.level >= shard.Level3 {
+		shape.Homes = []shard.Region{"r0"}
+	}
 	cluster := devclustertest.Start(t, shape)
 	rows := importRows(t, cluster)
 	copyFolder(t, cluster.Nodes[2], staleFolder(cluster))
 	for _, p := range append(cluster.Processes(), cluster.Spares[0].Process) {
 		p.Argv[0] = devclustertest.Binary(t) // From its next start on.
 	}
-	stopApplication := startApplication(t, filepath.Join(release, "application"), cluster)
+	var stops []func() error
+	for _, name := range release.applications() {
+		stops = append(stops, startApplication(t, filepath.Join(release.programs, name), cluster))
+	}
+	var archive *archiver
+	if release.level >= shard.Level3 {
+		archive = startArchiver(t, release.binary(), cluster)
+	}
 	options := workload.Options{
 		Addr: strings.Join(cluster.Addrs(), ","), Credentials: cluster.ClientCredentials(),
-		Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8, OldNodes: true,
+		Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8, OldNodes: release.level == shard.Level1,
 	}
 	scenario := Scenario{play: func(n *nemesis) {
 		client := n.recorder.Client()
@@ -203,8 +256,9 @@ func testUpgrade(t *testing.T, release string, shape devcluster.Options, upgrade
 				return err
 			}))
 		}
-		wantLevel(shard.Level1)
-		wantNewWritesRefused(t, client)
+		if wantLevel(release.level); release.level < shard.Level3 {
+			wantNewWritesRefused(t, client)
+		}
 		upgrade(n)
 		n.awaitStatus("Feature level 4\n")
 		wantLevel(shard.Level4)
@@ -212,8 +266,14 @@ func testUpgrade(t *testing.T, release string, shape devcluster.Options, upgrade
 	err := workload.Record(t.Context(), options, healLimit, func(r *workload.Recorder) error {
 		return Run(t.Context(), cluster, r, scenario, 0, slog.New(slog.NewTextHandler(t.Output(), nil)))
 	})
-	if err := stopApplication(); err != nil {
-		t.Errorf("the release's client: %v", err)
+	if archive != nil { // This commit's archiver goes on with the release's archive, while the applications write.
+		archive.stop(t)
+		archive = startArchiver(t, devclustertest.Binary(t), cluster)
+	}
+	for _, stop := range stops {
+		if err := stop(); err != nil {
+			t.Errorf("the release's client: %v", err)
+		}
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -221,7 +281,11 @@ func testUpgrade(t *testing.T, release string, shape devcluster.Options, upgrade
 	if _, err := judge(options.Path); err != nil {
 		t.Error(err)
 	}
-	wantRefused(t, filepath.Join(release, "cascade"), cluster)
+	if archive != nil {
+		archive.stop(t)
+		wantArchived(t, cluster)
+	}
+	wantRefused(t, release, cluster)
 	got, err := export(t.Context(), cluster, "after")
 	maps.DeleteFunc(got.rows, func(key string, _ []byte) bool { return !strings.HasPrefix(key, "{stored-") })
 	if err := errors.Join(err, got.equals(rows)); err != nil {
