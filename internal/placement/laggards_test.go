@@ -24,7 +24,7 @@ func TestANodeThatNeverCatchesUpIsDrained(t *testing.T) {
 
 // A node builds one copy at a time, so a change takes at least as long as one node's copying.
 func TestAMergeOfWhatAMinuteCopiesEndsInAMinute(t *testing.T) {
-	bug := knownbug.Open(t, "k46-slow-changes")
+	bug := knownbug.Always(t, "k46-slow-changes", "takes at least 1m")
 	const shards, bytes = 64, 400 << 20
 	m := newModel(t, Spec{Shards: shards}, planFleet(6, 1, 1))
 	if err := m.edit(func(l *Layout) error { policy := l.Policy; policy.Followers = 3; return l.SetPolicy(policy) }); err != nil {

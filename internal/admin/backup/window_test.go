@@ -55,7 +55,7 @@ func (reached onRead) Read([]byte) (int, error) {
 
 func TestAnImportOutlastsAFallOfItsLink(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "import-gives-up-when-its-link-falls")
+	bug := knownbug.Sometimes(t, "import-gives-up-when-its-link-falls", "UNKNOWN|UNAVAILABLE|deadline exceeded")
 	near := connect(t, devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 8}), "")
 	relay := devclustertest.NewRelay(t, near.router.Layout())
 	relay.Narrow(100 << 20)

@@ -124,7 +124,7 @@ func TestDeadFollowersDoNotMatterWhileAMemberHasRun(t *testing.T) {
 }
 
 func TestDeadFollowersDoNotMatterAfterEveryMemberRestarts(t *testing.T) {
-	bug := knownbug.Open(t, "k29-dead-followers")
+	bug := knownbug.Always(t, "k29-dead-followers", "a write could be on d e alone")
 	s := afterRestart("a", "b", "c")
 	s.silence("d", "e")
 	if _, err := s.evidence().derive(true); err != nil {
@@ -211,7 +211,7 @@ func TestALatecomerCountsOnlyIfItMayHaveBeenAMember(t *testing.T) {
 
 // d and e joined the stopped shard before the store was lost, so the layout has them. a has lost its disk.
 func TestNodesThatJoinedAStoppedShardHaveLostNoDisk(t *testing.T) {
-	bug := knownbug.Open(t, "joiners-of-a-stopped-shard")
+	bug := knownbug.Always(t, "joiners-of-a-stopped-shard", "a write could be on .* alone")
 	s := newScene()
 	s.restart(at(9, 5), "b", "c")
 	s.restart(shard.Point{}, "a", "d", "e")

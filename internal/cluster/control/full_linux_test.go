@@ -24,7 +24,7 @@ func TestAMemberOutlastsAFullDisk(t *testing.T) {
 		m.Listen, m.PeerListen, m.Dir = given[0], given[1], given[2]
 		must(t, Serve(t.Context(), m))
 	}
-	bug := knownbug.Open(t, "k24-control-disk-full")
+	bug := knownbug.Sometimes(t, "k24-control-disk-full", "the member has exited")
 	cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	cmd.Env = append(os.Environ(), fmt.Sprintf("%s=%s,%s,%s", child, m.Listen, m.PeerListen, m.Dir), "TMPDIR="+t.TempDir())
 	must(t, cmd.Start())

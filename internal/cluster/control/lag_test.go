@@ -19,6 +19,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/auth/authtest"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // hangDisk holds the lock under which etcd writes its file, until the test ends.
@@ -134,7 +135,7 @@ func TestASwapOutwaitsSlowDisks(t *testing.T) {
 func TestASwapOutlastsALostLeaderBesideAStarvedMember(t *testing.T) {
 	t.Parallel()
 	const shareOfAFailover = 6 * time.Second
-	bug := knownbug.Open(t, "store-stalls-after-its-leader-is-lost")
+	bug := knownbug.Sometimes(t, "store-stalls-after-its-leader-is-lost", "no swap was answered")
 	s := newTrio(t)
 	s.awaitWhole()
 	leader := 0
@@ -166,11 +167,12 @@ func TestASwapOutlastsALostLeaderBesideAStarvedMember(t *testing.T) {
 		}
 	}
 	bug.Errorf("no swap was answered in %v", shareOfAFailover)
+	awaitSwap(t, c, from)
 }
 
 func TestASwapWaitsBehindAnotherWriteToSlowDisks(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "k48-slow-control-disks")
+	bug := knownbug.Sometimes(t, "k48-slow-control-disks", "(?i)deadline ?exceeded")
 	s := newTrio(t)
 	s.awaitWhole()
 	c := s.dial(0)
@@ -187,5 +189,14 @@ func TestASwapWaitsBehindAnotherWriteToSlowDisks(t *testing.T) {
 	}
 	if _, err := c.SwapConfigs(t.Context(), last, successors(from, pair...)); err != nil {
 		bug.Error(err)
+		awaitSwap(t, c, from)
 	}
+}
+
+// awaitSwap requires that the store answers a swap once its fault is over.
+func awaitSwap(t *testing.T, c *Client, from []shard.Config) {
+	eventually(t, func() error {
+		_, err := c.SwapConfigs(t.Context(), lastRestart(t, c), successors(from, pair...))
+		return err
+	})
 }

@@ -38,7 +38,7 @@ func stallingRelay(t *testing.T, to string) (addr string, stall func()) {
 
 func TestAMemberOfAnOutsideEtcdIsOfUseSoonAfterACut(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "k42-outside-etcd-after-a-cut")
+	bug := knownbug.Sometimes(t, "k42-outside-etcd-after-a-cut", "the member takes no write")
 	configs := plainTrio(t)
 	relay, stall := stallingRelay(t, configs[0].ListenPeerUrls[0].Host)
 	configs[0].AdvertisePeerUrls = []url.URL{{Scheme: "http", Host: relay}}

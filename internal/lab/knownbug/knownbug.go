@@ -52,9 +52,6 @@ func Sometimes(t testing.TB, name string, symptom Symptom) *Bug {
 	return b
 }
 
-// Open is Sometimes for a test that names no symptom yet.
-func Open(t testing.TB, name string) *Bug { return Sometimes(t, name, ".") }
-
 type verdict string
 
 const (

@@ -11,7 +11,7 @@ import (
 )
 
 func TestEveryOpenBugHasItsTestAndItsKnownIssue(t *testing.T) {
-	marks := regexp.MustCompile(`(?:knownbug\.(?:Open|Always|Sometimes)|tellOfBug)\(\w+, "([^"]+)"`)
+	marks := regexp.MustCompile(`(?:knownbug\.(?:Always|Sometimes)|tellOfBug)\(\w+, "([^"]+)"`)
 	links := regexp.MustCompile(`journal/bugs/([^)]+)\.md`)
 	var open, tested, listed []string
 	names := func(pattern *regexp.Regexp, text []byte) (found []string) {

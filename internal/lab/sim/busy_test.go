@@ -200,7 +200,7 @@ func TestP5HoldsAmongMembersWhoseStepsTakeSeconds(t *testing.T) {
 		advance 7s
 		cut-store a
 		mute b,c a
-	`, `within 10s primary!=a writable=yes`)
+	`, `within 10s primary!=a writable=yes`, `within 40s primary!=a writable=yes`)
 }
 
 // Replacing a member makes a primary busy. A deaf member still sends frames, as a busy one would.
@@ -242,5 +242,9 @@ func TestTwoStarvedMembersLeaveTheShardsToTheCalmOne(t *testing.T) {
 		mark
 		during 10s primary=b
 		expect gap<200ms
+	`, `
+		mark
+		advance 40s
+		expect gap<10s
 	`)
 }

@@ -79,5 +79,8 @@ func TestABusyPrimarysStuckLiveLanesGetNoGrace(t *testing.T) {
 }
 
 func TestABusyPrimarysStuckLiveLanesLeaveNoFollowerWithoutAProof(t *testing.T) {
-	tellOfBug(t, "busy-primarys-stuck-lanes", busyPrimarysLanesStick, "during 8s f1,f2.serving=yes")
+	tellOfBug(t, "busy-primarys-stuck-lanes", busyPrimarysLanesStick, "during 8s f1,f2.serving=yes", `
+		advance 8s
+		within 4s f1,f2.serving=yes
+	`)
 }

@@ -74,5 +74,10 @@ func TestP5HoldsWhenOneOfTwoRegionsLosesHalfOfItsPackets(t *testing.T) {
 	`, `
 		advance 40s
 		expect gap<10s
+	`, `
+		advance 40s
+		lose us-east us-west 0
+		lose us-west us-east 0
+		within 60s writable=yes
 	`)
 }

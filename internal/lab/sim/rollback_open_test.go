@@ -14,6 +14,10 @@ func TestP5OutlastsAProposerThatDiesBeforeItsSwap(t *testing.T) {
 		start a c f1 f2 f3
 	`, `
 		within 10s writable=yes
+	`, `
+		advance 10s
+		start b
+		within 10s writable=yes
 	`)
 }
 
@@ -22,6 +26,10 @@ func TestP5NeedsOnlyOneMemberAndTwoFollowers(t *testing.T) {
 		cluster nodes=8
 		kill a b f1 f2 f3
 	`, `
+		within 10s writable=yes
+	`, `
+		advance 10s
+		start f1
 		within 10s writable=yes
 	`)
 }
@@ -34,6 +42,11 @@ func TestP5OutlastsFourHungDisksOfSix(t *testing.T) {
 		advance 11s
 	`, `
 		expect gap<10s
+	`, `
+		crash f1
+		fsync f1 1ms
+		start f1
+		within 10s writable=yes
 	`)
 }
 
@@ -43,6 +56,10 @@ func TestP5OutlastsTwoMembersThatDieAsTheStoreRestarts(t *testing.T) {
 		crash a b
 		restart-store
 	`, `
+		within 10s writable=yes
+	`, `
+		advance 10s
+		start a b
 		within 10s writable=yes
 	`)
 }

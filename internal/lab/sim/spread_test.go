@@ -197,7 +197,11 @@ func TestP5HoldsWhenOnlyTwoOfFiveHostsAreLeft(t *testing.T) {
 		load 50ms
 		crash c f1 f2
 		within 4s a.problem~third
-	`, `within 6s writable=yes`)
+	`, `within 6s writable=yes`, `
+		advance 6s
+		start f1
+		within 10s writable=yes
+	`)
 }
 
 func TestP5HoldsWhenOneOfTwoRegionsIsLost(t *testing.T) {
@@ -206,7 +210,11 @@ func TestP5HoldsWhenOneOfTwoRegionsIsLost(t *testing.T) {
 		load 50ms
 		crash us-west
 		within 4s a.problem~one-region
-	`, `within 6s writable=yes`)
+	`, `within 6s writable=yes`, `
+		advance 6s
+		allow-one-region
+		within 10s writable=yes
+	`)
 }
 
 func TestP5HoldsWhenAMemberIsLostWithoutTheStore(t *testing.T) {
@@ -216,7 +224,11 @@ func TestP5HoldsWhenAMemberIsLostWithoutTheStore(t *testing.T) {
 		store down
 		kill c
 		within 1s a.problem~store
-	`, `within 9s writable=yes`)
+	`, `within 9s writable=yes`, `
+		advance 9s
+		store up
+		within 10s writable=yes
+	`)
 }
 
 func TestP5HoldsWhenOnlyEmptyNodesAreLeft(t *testing.T) {
@@ -228,7 +240,7 @@ func TestP5HoldsWhenOnlyEmptyNodesAreLeft(t *testing.T) {
 		wipe b c
 		start b c
 		within 3s a.problem~whole
-	`, `within 7s writable=yes`)
+	`, `within 7s writable=yes`, `within 70s writable=yes`)
 }
 
 func TestS12ARestartOfTwoHostsCostsNoDisk(t *testing.T) {

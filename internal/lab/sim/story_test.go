@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"flag"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -31,26 +32,39 @@ func replay(t *testing.T, script string, seed Seed) {
 	}
 }
 
-// tellOfBug is tell for a bug that is still open. The script must pass as far as setUp, and is expected to fail in the rest.
-func tellOfBug(t *testing.T, name, setUp, rest string) {
+// unmetClaim is how a story ends if a fact is not as it claims. A broken promise of safety reads otherwise.
+const unmetClaim knownbug.Symptom = `": at [\w.]+: [\w.]+ is [\w.]+\n`
+
+// tellOfBug is tell for a bug that is still open. After setUp, the claim must be unmet under one of the first hundred seeds at least.
+// The limit says how bad the bug gets, or what ends it. It must hold after setUp under every seed.
+func tellOfBug(t *testing.T, name, setUp, claim, limit string) {
 	t.Helper()
-	bug := knownbug.Open(t, name)
-	tell(t, setUp)
-	playSeeds(bug, setUp+"\n"+rest)
+	bug, shown := knownbug.Always(t, name, unmetClaim), false
+	tell(t, setUp+"\n"+limit+"\nsettle")
+	try := func(seed Seed) {
+		if err := Play(setUp+"\n"+claim, seed, traceOutput(t)); err != nil {
+			bug.Error(err)
+			shown = true
+		}
+	}
+	for seed := range seeds {
+		try(seed)
+	}
+	for seed := Seed(1); !shown && seed <= 100; seed++ {
+		try(seed)
+	}
 }
 
 // tellOfLoneMember is tell for a story in which members lose power, and recover a shard while another is away. As it stands, it
 // is expected to fail, and only by the wait for that one. It must pass if their notes outlast the crash.
 func tellOfLoneMember(t *testing.T, script string) {
 	t.Helper()
-	bug := knownbug.Open(t, "lone-restarted-member-waits")
+	bug := knownbug.Sometimes(t, "lone-restarted-member-waits", knownbug.Symptom(regexp.QuoteMeta(syncset.Unheard)))
 	first, rest, _ := strings.Cut(strings.TrimSpace(script), "\n")
 	tell(t, first+"\nkeep-notes\n"+rest)
 	for seed := range seeds {
-		if err := Play(script, seed, traceOutput(t)); err != nil && strings.Contains(err.Error(), syncset.Unheard) {
+		if err := Play(script, seed, traceOutput(t)); err != nil {
 			bug.Error(err)
-		} else if err != nil {
-			t.Fatal(err)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/lab/bench"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
@@ -16,7 +15,7 @@ import (
 const writesWithin = 10 * time.Second
 
 func TestCrowdIsServedAfterAPowerLoss(t *testing.T) {
-	bug := knownbug.Open(t, "k20-crowd-after-power-loss")
+	bug := knownbug.Sometimes(t, "k20-crowd-after-power-loss", answeredLate)
 	r, load, _ := startCrowd(t, scant, 0)
 	for _, p := range r.Processes() {
 		p.Kill()
@@ -28,11 +27,11 @@ func TestCrowdIsServedAfterAPowerLoss(t *testing.T) {
 	after := load.measure(servedFor)
 	load.Open(load.focus)
 	r.wantShare(bug, "10s after the restart", after, leastServed)
-	load.wantNothingWrong()
+	load.finish()
 }
 
 func TestCrowdIsServedWhileThePrimariesRegionIsDeaf(t *testing.T) {
-	writes, reads := knownbug.Open(t, "k33-gaps-under-a-crowd"), knownbug.Open(t, "k44-failures-beside-healthy-nodes")
+	writes, reads := knownbug.Sometimes(t, "k33-gaps-under-a-crowd", answeredLate), knownbug.Sometimes(t, "k44-failures-beside-healthy-nodes", "reads failed while five regions were well")
 	r, load, _ := startCrowd(t, scant, 0)
 	var others []shard.NodeID
 	for _, n := range r.Nodes {
@@ -52,12 +51,8 @@ func TestCrowdIsServedWhileThePrimariesRegionIsDeaf(t *testing.T) {
 	if r.must(err); f.Reads.Failed > 0 {
 		reads.Errorf("%d reads failed while five regions were well: %v", f.Reads.Failed, f.Failures)
 	}
-	load.wantNothingWrong()
-}
-
-// wantNothingWrong reads nothing back, since the cluster may still be down.
-func (b *background) wantNothingWrong() {
-	for _, problem := range bench.Problems(b.Wrong(), 0, nil) {
-		b.rig.t.Error(problem)
+	for _, n := range r.Nodes {
+		r.inject(n, fault.Rules{})
 	}
+	load.finish()
 }

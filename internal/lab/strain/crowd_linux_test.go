@@ -33,6 +33,9 @@ const (
 	leastServed = 0.99
 )
 
+// answeredLate is how wantShare fails.
+const answeredLate knownbug.Symptom = "were answered within a second"
+
 // How many processors the servers get. The crowd nearly fills scant, and on a slow machine overfills them.
 const scant, ample processors = 2, 4
 
@@ -43,12 +46,12 @@ func TestCrowdIsServedAfterThePrimaryStops(t *testing.T) {
 }
 
 func TestCrowdIsServedOnScantProcessorsAfterThePrimaryStops(t *testing.T) {
-	stopUnderACrowd(t, knownbug.Open(t, "crowd-on-scant-processors"), scant, 1, 2*time.Second)
+	stopUnderACrowd(t, knownbug.Sometimes(t, "crowd-on-scant-processors", answeredLate), scant, 1, 2*time.Second)
 }
 
 // The stop outlasts every follower's proof, so reads are refused too.
 func TestCrowdIsServedAfterAllMembersStop(t *testing.T) {
-	stopUnderACrowd(t, knownbug.Open(t, "k34-crowd-after-members-stop"), scant, shard.FullSet, 7*time.Second)
+	stopUnderACrowd(t, knownbug.Sometimes(t, "k34-crowd-after-members-stop", answeredLate), scant, shard.FullSet, 7*time.Second)
 }
 
 // stopUnderACrowd stops some members, the primary first, of a cluster on few
@@ -56,7 +59,7 @@ func TestCrowdIsServedAfterAllMembersStop(t *testing.T) {
 func stopUnderACrowd(t *testing.T, verdict testing.TB, room processors, members int, stop time.Duration) {
 	var calm testing.TB = t
 	if room == scant {
-		calm = knownbug.Open(t, "crowd-on-scant-processors")
+		calm = knownbug.Sometimes(t, "crowd-on-scant-processors", answeredLate)
 	}
 	r, load, victims := startCrowd(t, room, members)
 	before := load.measure(servedFor)

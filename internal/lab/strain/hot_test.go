@@ -15,7 +15,7 @@ import (
 
 // One follower gets a tenth of the time, so it falls behind on every shard alike.
 func TestHotShardWithAStarvedFollower(t *testing.T) {
-	bug := knownbug.Open(t, "hot-shard-with-starved-followers")
+	bug := knownbug.Sometimes(t, "hot-shard-with-starved-followers", "the load did not end|reads of the neighbours were refused")
 	r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
 	ctx, stop := context.WithCancel(t.Context())
 	var starving sync.WaitGroup
@@ -29,8 +29,12 @@ func TestHotShardWithAStarvedFollower(t *testing.T) {
 	})
 	report, err := bench.Run(t.Context(), r.Addr(), r.heatShard())
 	if err != nil {
-		bug.Errorf("the load did not end: %v", err)
-	} else if refused := report.Burst.Lag.Refused; refused > 0 {
+		bug.Fatalf("the load did not end: %v", err)
+	}
+	for _, problem := range bench.Problems(report.Wrong, report.Burst.Servers.Counts.Alarms, nil) {
+		t.Error(problem)
+	}
+	if refused := report.Burst.Lag.Refused; refused > 0 {
 		bug.Errorf("%d reads of the neighbours were refused", refused)
 	}
 }

@@ -138,7 +138,7 @@ func TestSlowGoClientsWithLargeValues(t *testing.T) {
 
 func TestABurstOfLargePutsStaysWithinMemory(t *testing.T) {
 	const connectionBytes = 70 << 10 // What the manual says to allow for one in the middle of a frame.
-	overhead := knownbug.Open(t, "k23-overhead-of-crowds")
+	overhead := knownbug.Sometimes(t, "k23-overhead-of-crowds", "MiB resident")
 	value := make([]byte, shard.MaxValueBytes)
 	_, _ = rand.Read(value)
 	r := start(t, devcluster.Options{Nodes: 4, Shards: 4, Memory: slowMemory})

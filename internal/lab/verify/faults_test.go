@@ -66,7 +66,7 @@ func TestFaults(t *testing.T) {
 			judge := testing.TB(t)
 			err := attempt(t, scenario, recording(seed, verify.DefaultClients, duration), devcluster.Options{})
 			if scenario == faults.Random && waitedForAProposer(err) {
-				judge = knownbug.Open(t, "k22-proposer-dies-before-its-swap")
+				judge = knownbug.Sometimes(t, "k22-proposer-dies-before-its-swap", "not every check held")
 			}
 			if err != nil {
 				judge.Fatal(err)

@@ -52,7 +52,7 @@ func TestNoSpellingLetsANodeSignForTheControlStore(t *testing.T) {
 }
 
 func TestANodesKeyIsGoodOnlyForItsHostAndUntilItIsRenewed(t *testing.T) {
-	bug, master := knownbug.Open(t, "k30-shared-identity"), authtest.Init(t)
+	bug, master := knownbug.Always(t, "k30-shared-identity", "signed for a stranger's host|lets the old one in"), authtest.Init(t)
 	if passesFor(t, master, signedByNode(t, master, "example.com"), "example.com") {
 		bug.Error("a node's key signed for a stranger's host")
 	}

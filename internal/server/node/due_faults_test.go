@@ -18,7 +18,7 @@ import (
 func TestAScanIsAnsweredDuringAMassExpiry(t *testing.T) {
 	t.Parallel()
 	const batches = 400
-	bug, cluster := knownbug.Open(t, "scan-fails-in-mass-expiry"), devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	bug, cluster := knownbug.Sometimes(t, "scan-fails-in-mass-expiry", "STALE"), devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
 	c, err := cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{})
 	noError(t, err)
 	defer c.Close()
@@ -32,8 +32,17 @@ func TestAScanIsAnsweredDuringAMassExpiry(t *testing.T) {
 		}
 	}
 	time.Sleep(time.Until(deadline) + 10*time.Millisecond)
-	_, err = c.Scan(t.Context(), cascade.Range{Prefix: "{t}", Limit: 1}, cascade.Local(cluster.Nodes[0].ID))
+	scan := func() (cascade.Page, error) {
+		return c.Scan(t.Context(), cascade.Range{Prefix: "{t}", Limit: 1}, cascade.Local(cluster.Nodes[0].ID))
+	}
+	page, err := scan()
 	if err != nil {
 		bug.Error(err)
+	}
+	for limit := time.Now().Add(2 * time.Minute); err != nil && time.Now().Before(limit); time.Sleep(100 * time.Millisecond) {
+		page, err = scan()
+	}
+	if err != nil || len(page.Rows) > 0 {
+		t.Errorf("the first answer has %v: %v", page.Rows, err)
 	}
 }

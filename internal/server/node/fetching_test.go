@@ -134,7 +134,7 @@ func TestAFullFollowerGetsTheDeletesThatWouldFreeIt(t *testing.T) {
 
 func TestAFullFollowerOfManyShardsGivesItsSpaceBack(t *testing.T) {
 	const data, kept = 90, 5
-	bug := knownbug.Open(t, "full-follower-keeps-deleted-space")
+	bug := knownbug.Sometimes(t, "full-follower-keeps-deleted-space", "few keys are left")
 	s := startWithSmallDisks(t, devcluster.Options{Nodes: 4, Shards: 16, Faults: true}) // With more memory, level 0 grows larger.
 	node := s.lastFollower()
 	noError(t, node.SetFaults(fault.Rules{DiskBytes: 64 << 20}))

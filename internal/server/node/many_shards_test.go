@@ -18,7 +18,7 @@ import (
 )
 
 func TestTheMostShardsThatTheFlagsAllowAreServed(t *testing.T) {
-	bug := knownbug.Open(t, "many-shards-never-serve")
+	bug := knownbug.Sometimes(t, "many-shards-never-serve", "deadline exceeded|UNAVAILABLE|UNKNOWN|OVERLOADED")
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Binary: devclustertest.Binary(t), Dir: t.TempDir(), Nodes: 3, Shards: shard.MaxShards})
 	noError(t, err)
 	defer func() {

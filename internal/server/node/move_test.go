@@ -29,7 +29,7 @@ func TestWatchResumesFromBeforeAMove(t *testing.T) {
 
 func TestWatchResumesAfterAMoveIfOnlyThePrimaryHadTheLog(t *testing.T) {
 	t.Parallel()
-	watchAcrossAMove(t, knownbug.Open(t, "move-leaves-the-primarys-log"), shard.FullSet, func(at cascade.Location) []shard.NodeID { return at.Secondaries })
+	watchAcrossAMove(t, knownbug.Sometimes(t, "move-leaves-the-primarys-log", "TRIMMED"), shard.FullSet, func(at cascade.Location) []shard.NodeID { return at.Secondaries })
 }
 
 // watchAcrossAMove first empties some nodes, one by one. A watch that fails is reported on verdict.

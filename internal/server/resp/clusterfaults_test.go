@@ -100,7 +100,7 @@ func TestClusterClientsLeaveAnOwnerThatIsCutOff(t *testing.T) {
 
 func TestAClusterClientThatOnlyWritesLeavesASilentOwner(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "silent-owner-keeps-cluster-clients")
+	bug := knownbug.Sometimes(t, "silent-owner-keeps-cluster-clients", "has not written every key")
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 6, Shards: testShards})
 	s := &service{name: "ioredis"}
 	var running sync.WaitGroup

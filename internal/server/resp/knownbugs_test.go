@@ -12,7 +12,7 @@ import (
 
 // A connection keeps up with a stream of writes only if their commits overlap.
 func TestUnrelatedWritesOfOneConnectionShareTheirWait(t *testing.T) {
-	bug := knownbug.Open(t, "k47-shared-connection-falls-behind")
+	bug := knownbug.Always(t, "k47-shared-connection-falls-behind", "each write waited")
 	f := newFake()
 	var inFlight atomic.Int32
 	var overlapped atomic.Bool
@@ -57,7 +57,7 @@ func TestAWriteThatIsHeldOnItsWayDoesNotUndoALaterOne(t *testing.T) {
 
 // Both keys are written in every round, as they are when a round takes longer than a commit. No one primary names a moment for both.
 func TestAReadOfKeysThatOtherNodesKeepWritingIsAnswered(t *testing.T) {
-	bug := knownbug.Open(t, "far-mget-of-busy-keys")
+	bug := knownbug.Always(t, "far-mget-of-busy-keys", "MGET gave -OVERLOADED")
 	f := newFake()
 	c, _ := interleave(t, f, Options{Timeout: 200 * time.Millisecond}, func(round int) { f.run(fmt.Sprintf("a=%d b=%[1]d", round)) })
 	if got := c.do("MGET a b"); got[0] == '-' {

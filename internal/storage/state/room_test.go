@@ -59,7 +59,7 @@ func reclaimUntil(t *testing.T, s *Store, done func() bool) {
 // Another program leaves only what the reserve file held, and the deletes come a while later.
 func TestTheLastRoomIsKeptForDeletes(t *testing.T) {
 	const shards, rows, settled, lastFlush, reserveFile = 16, 44, 32, 3, 16 << 20
-	bug := knownbug.Open(t, "reserve-spent-before-deletes")
+	bug := knownbug.Sometimes(t, "reserve-spent-before-deletes", "three keys in four are deleted")
 	fs := &boundedFS{FS: vfs.NewMem()}
 	s, err := Open(Options{FS: fs, Dir: testDir})
 	check(t, err)
