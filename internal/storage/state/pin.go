@@ -13,17 +13,19 @@ import (
 // shard's lock guards a pin.
 type pin struct {
 	hider
-	files    *fileSet
-	disk     diskView
-	owners   map[string]bool      // The keys of its collections.
-	replaced map[string]shard.Row // By element key.
-	void     bool                 // One of its collections has been cleared.
+	files        *fileSet
+	disk         diskView
+	owners       map[string]bool      // The keys of its collections.
+	replaced     map[string]shard.Row // By element key.
+	cleared      map[string]*pin      // By the key of a collection: a pin with a copy of what the active table had of it.
+	rescuedBytes int64
+	void         bool // One was cleared of which that had too much.
 }
 
 // setPin moves the view to the present, and pins that.
 func (v *View) setPin() error {
 	s, sh := v.store, v.sh
-	p := &pin{owners: make(map[string]bool), replaced: make(map[string]shard.Row)}
+	p := &pin{owners: make(map[string]bool), replaced: make(map[string]shard.Row), cleared: make(map[string]*pin)}
 	sh.mu.Lock()
 	p.hider = hider{sh: sh, active: sh.active.of(elementSection), frozen: sh.frozen.of(elementSection)}
 	if p.active != nil {
@@ -65,10 +67,14 @@ func (v *View) dropPin() {
 
 // note comes before an effect is applied to the table of elements t.
 func (p *pin) note(t *table, e shard.Effect) {
-	if t == nil || t != p.active || !p.owners[string(shard.ElementKey(e.Key).Owner())] {
+	owner := shard.ElementKey(e.Key).Owner()
+	if t == nil || t != p.active || p.void || !p.owners[string(owner)] || p.of(owner) != p {
 		return
 	}
-	p.void = p.void || e.Kind == shard.ClearElements
+	if e.Kind == shard.ClearElements {
+		p.rescue(e.Key)
+		return
+	}
 	if _, noted := p.replaced[string(e.Key)]; noted {
 		return
 	}
@@ -78,6 +84,33 @@ func (p *pin) note(t *table, e shard.Effect) {
 		p.replaced[string(e.Key)] = row
 	}
 }
+
+// maxRescuedBytes bounds what a pin copies, within Apply, of the collections that are cleared.
+const maxRescuedBytes = shard.MaxBatchBytes
+
+// rescue copies what the active table had of a collection, which it is about to drop.
+func (p *pin) rescue(collection shard.ElementKey) {
+	t, own := p.active, &table{seed: p.active.seed, elements: newTable(p.active.seed, elementSection)}
+	tag, erased := t.findTag(collection)
+	if erased {
+		own.applyToElements(shard.Effect{Kind: shard.ClearElements, Key: collection}, 0)
+	}
+	p.void = !t.scan(t.root(tag), new(newScanRange(shard.Range{Prefix: collection})), func(r ref) bool {
+		if row, _ := p.before(t.key(r), t.row(r)); row.Exists() {
+			own.applyToElements(shard.Effect{Kind: shard.PutElement, Key: t.key(r), Value: row.Value}, row.Version)
+		} else if r < p.nodes {
+			own.applyToElements(shard.Effect{Kind: shard.DeleteElement, Key: t.key(r)}, 0)
+		}
+		return p.rescuedBytes+own.size() <= maxRescuedBytes
+	})
+	p.rescuedBytes += own.size()
+	p.cleared[string(collection.Owner())] = &pin{
+		hider: hider{sh: p.sh, active: own.elements, frozen: p.frozen, nodes: ref(len(own.elements.nodes))}, files: p.files,
+	}
+}
+
+// of returns the pin that holds one of p's collections.
+func (p *pin) of(key []byte) *pin { return cmp.Or(p.cleared[string(key)], p) }
 
 // before takes what the active table now says of an element, and returns what it said then.
 func (p *pin) before(key []byte, now shard.Row) (_ shard.Row, decided bool) {
@@ -92,10 +125,10 @@ func (p *pin) before(key []byte, now shard.Row) (_ shard.Row, decided bool) {
 }
 
 // scanPinned is scanPage under the view's pin.
-func (v *View) scanPinned(sc *scanner) error {
-	p := v.pin
+func (v *View) scanPinned(key []byte, sc *scanner) error {
 	v.sh.mu.RLock()
-	erased := v.gatherPinned(sc)
+	p := v.pin.of(key)
+	erased := v.gatherPinned(p, sc)
 	v.sh.mu.RUnlock()
 	files, err := v.store.openRange(&shardState{pinned: p.files}, sc)
 	if err != nil {
@@ -112,8 +145,8 @@ func (v *View) scanPinned(sc *scanner) error {
 }
 
 // gatherPinned is gatherLive for the active table as it was.
-func (v *View) gatherPinned(sc *scanner) (erased bool) {
-	t := v.pin.active
+func (v *View) gatherPinned(p *pin, sc *scanner) (erased bool) {
+	t := p.active
 	tag, erased := t.findTag(sc.tag)
 	if tag == 0 {
 		return false
@@ -128,7 +161,7 @@ func (v *View) gatherPinned(sc *scanner) (erased bool) {
 		sc.overlay = append(sc.overlay, sc.arena.keepRow(row))
 		return room.spend(row)
 	})
-	for _, row := range v.pin.replaced {
+	for _, row := range p.replaced {
 		if row.Exists() && bytes.Compare(sc.low, row.Key) <= 0 && bytes.Compare(row.Key, sc.high) < 0 {
 			sc.overlay = append(sc.overlay, row)
 		}

@@ -36,7 +36,8 @@ type View struct {
 	key  []byte
 }
 
-var errMoved = errors.New("a collection keeps being replaced while it is read")
+// ErrMoved ends a read whose collection is replaced during each attempt, by writes too large for a pin to copy.
+var ErrMoved = errors.New("a collection keeps being replaced while it is read")
 
 // maxPins bounds the attempts at a collection that is replaced during each.
 const maxPins = 8
@@ -52,7 +53,7 @@ func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena,
 			v.err = ErrOutgrown
 		}
 	}
-	for pins := 0; v.err == errMoved && pins < maxPins; pins++ { //nolint:errorlint // It is never wrapped.
+	for pins := 0; v.err == ErrMoved && pins < maxPins; pins++ { //nolint:errorlint // It is never wrapped.
 		if v.err = v.setPin(); v.err == nil {
 			read()
 		}
@@ -119,13 +120,14 @@ func (v *View) confirm(key []byte) {
 		moved = head.Version != v.Row(key).Version || v.sh.point.Position.Generation() != v.position.Generation()
 	}
 	if moved && v.err == nil {
-		v.err = errMoved
+		v.err = ErrMoved
 	}
 }
 
-// layers returns what holds the view's elements, from the newest down. The caller holds sh.mu.
-func (v *View) layers() (active, frozen *table, files *fileSet) {
-	if p := v.pin; p != nil {
+// layers returns what holds a collection's elements, from the newest down. The caller holds sh.mu.
+func (v *View) layers(key []byte) (active, frozen *table, files *fileSet) {
+	if v.pin != nil {
+		p := v.pin.of(key)
 		return p.active, p.frozen, p.files
 	}
 	return v.sh.active.of(elementSection), v.sh.frozen.of(elementSection), v.sh.pinned
@@ -137,10 +139,10 @@ func (v *View) Element(key, name []byte) (value []byte, found bool) {
 	v.key = shard.AppendElementKey(slices.Grow(v.key[:0], 2+len(key)+len(name)), key, name)
 	hash := maphash.Bytes(s.seed, v.key)
 	sh.mu.RLock()
-	active, frozen, set := v.layers()
+	active, frozen, set := v.layers(key)
 	row, decided := active.lookup(v.key, hash)
 	if decided && v.pin != nil {
-		row, decided = v.pin.before(v.key, row)
+		row, decided = v.pin.of(key).before(v.key, row)
 	}
 	if !decided {
 		row, decided = frozen.lookup(v.key, hash)
@@ -212,7 +214,7 @@ func (v *View) readPage(key []byte, r shard.Range, sc *scanner) []shard.Row {
 	if v.pin == nil {
 		_, _, v.err = v.store.scanPage(r, sc)
 	} else {
-		v.err = v.scanPinned(sc)
+		v.err = v.scanPinned(key, sc)
 	}
 	v.sh.mu.RLock()
 	defer v.sh.mu.RUnlock()

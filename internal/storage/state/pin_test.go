@@ -1,0 +1,53 @@
+package state
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+func TestAReadOutlastsACollectionThatKeepsBeingReplaced(t *testing.T) {
+	const key, names = "{u}set", 8
+	s, random := openSpacious(t, nil), rand.New(rand.NewPCG(1, 1))
+	var values [names]string
+	change := func(replaces bool) {
+		effects := []shard.Effect{head(key, largeHash, "")}
+		if replaces {
+			effects, values = newCollection(key, 0), [names]string{}
+		}
+		for range 4 {
+			i, kind := random.IntN(names), shard.DeleteElement
+			if values[i] = ""; random.IntN(3) > 0 {
+				values[i], kind = fmt.Sprint(random.Int()), shard.PutElement
+			}
+			effects = append(effects, element(kind, key, fmt.Sprint(i), values[i]))
+		}
+		if write(t, s, 0, effects...); random.IntN(8) == 0 {
+			check(t, s.Flush())
+		}
+	}
+	for round := range 100 {
+		change(round == 0)
+		var view View
+		var want, walked, lookedUp [names]string
+		_, _, err := s.Read(0, [][]byte{[]byte(key)}, nil, &Arena{}, &view, func() {
+			want, walked = values, [names]string{}
+			for _, replaces := range []bool{false, true, false, true, false} {
+				change(replaces)
+			}
+			view.Walk([]byte(key), shard.Walk{Expect: 2, Reverse: round%2 == 0}, func(name, value []byte) bool {
+				walked[name[0]-'0'] += string(value)
+				return true
+			})
+			for i := range lookedUp {
+				value, _ := view.Element([]byte(key), fmt.Append(nil, i))
+				lookedUp[i] = string(value)
+			}
+		})
+		if err != nil || walked != want || lookedUp != want {
+			t.Fatalf("round %d: a walk gave %q and lookups %q, want %q: %v", round, walked, lookedUp, want, err)
+		}
+	}
+}
