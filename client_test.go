@@ -18,6 +18,20 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
+// bothWays runs a test on a cluster without a gateway, and again on one with.
+func bothWays(t *testing.T, test func(t *testing.T, gateways int)) {
+	t.Run("Straight", func(t *testing.T) { test(t, 0) })
+	t.Run("ThroughAGateway", func(t *testing.T) { test(t, 1) })
+}
+
+// entrance returns the address of the cluster's gateway, or else of a node.
+func entrance(cluster *devcluster.Cluster) string {
+	if len(cluster.Gateways) > 0 {
+		return cluster.Gateways[0].RESP
+	}
+	return cluster.Addr()
+}
+
 func connect(t *testing.T, addr string) *cascade.Client {
 	t.Helper()
 	client := must(cascade.Dial(t.Context(), addr, cascade.Options{}))
@@ -39,10 +53,12 @@ func wantError(t *testing.T, got, want error) {
 	}
 }
 
-func TestCluster(t *testing.T) {
-	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 6, Shards: 4})
-	client := connect(t, cluster.Addr())
-	t.Setenv("CASCADE_ADDR", cluster.Addr())
+func TestCluster(t *testing.T) { bothWays(t, testCluster) }
+
+func testCluster(t *testing.T, gateways int) {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 6, Shards: 4, GatewaysPerRegion: gateways})
+	client := connect(t, entrance(cluster))
+	t.Setenv("CASCADE_ADDR", entrance(cluster))
 	t.Run("Examples", testExamples)
 	if level := must(client.Level(t.Context())); level != shard.NewestLevel {
 		t.Errorf("a new cluster is at level %d", level)
@@ -243,7 +259,7 @@ func testFailover(t *testing.T, cluster *devcluster.Cluster) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	const key, steps = "{f}count", 90
-	c := connect(t, cluster.Addr())
+	c := connect(t, entrance(cluster))
 	feed := cascade.Feed{Tag: "f", After: must(c.Head(ctx, c.ShardOf(key)))}
 	watched := make(chan error, 1)
 	go func() {

@@ -144,9 +144,11 @@ func testLargeCollections(t *testing.T, c *cascade.Client) {
 	shows(t, must(c.HLen(ctx, "{large}h")).Value, "0")
 }
 
-func TestANewPrimaryRepeatsALargeReply(t *testing.T) {
-	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1})
-	ctx, c := t.Context(), connect(t, cluster.Addr())
+func TestANewPrimaryRepeatsALargeReply(t *testing.T) { bothWays(t, testANewPrimaryRepeatsALargeReply) }
+
+func testANewPrimaryRepeatsALargeReply(t *testing.T, gateways int) {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, GatewaysPerRegion: gateways})
+	ctx, c := t.Context(), connect(t, entrance(cluster))
 	members := make([]string, 3000)
 	for i := range members {
 		members[i] = fmt.Sprintf("%01000d", i)

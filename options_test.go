@@ -61,7 +61,7 @@ func testExpirySurvivesBeingWrittenBack(t *testing.T, c *cascade.Client) {
 
 // A new client reads nothing from before its start, and neither does whoever takes over its token.
 func testANewClientsTokenCoversItsStart(t *testing.T, cluster *devcluster.Cluster) {
-	ctx, before, id := t.Context(), connect(t, cluster.Addr()), cascade.RequestID("start")
+	ctx, before, id := t.Context(), connect(t, entrance(cluster)), cascade.RequestID("start")
 	first := must(before.Put(ctx, "{start}", nil, id))
 	last := must(before.Put(ctx, "{start}", nil))
 	for name, export := range map[string]func(*cascade.Client) string{
@@ -84,7 +84,7 @@ func testANewClientsTokenCoversItsStart(t *testing.T, cluster *devcluster.Cluste
 		},
 	} {
 		began, heir := time.Now(), before.NewSession()
-		check(heir.Resume(export(connect(t, cluster.Addr()))))
+		check(heir.Resume(export(connect(t, entrance(cluster)))))
 		if got := heir.Position(last.Shard); got < last.Position && time.Since(began) < shard.MaxAge {
 			t.Errorf("the token %s lets its bearer read position %d, from before %d", name, got, last.Position)
 		}
@@ -93,7 +93,7 @@ func testANewClientsTokenCoversItsStart(t *testing.T, cluster *devcluster.Cluste
 
 // testRepeatStaysUnknown repeats a write that waits in its primary's log, in ways that are each refused.
 func testRepeatStaysUnknown(t *testing.T, cluster *devcluster.Cluster) {
-	c, id := connect(t, cluster.Addr()), cascade.RequestID("payment")
+	c, id := connect(t, entrance(cluster)), cascade.RequestID("payment")
 	must(c.Put(t.Context(), "balance", []byte("0")))
 	secondaries := must(c.Locate(t.Context(), c.ShardOf("balance"))).Secondaries
 	for _, node := range secondaries {
@@ -101,7 +101,7 @@ func testRepeatStaysUnknown(t *testing.T, cluster *devcluster.Cluster) {
 	}
 	brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	closed := connect(t, cluster.Addr())
+	closed := connect(t, entrance(cluster))
 	closed.Close()
 	pay := cascade.IncrementOp("balance", 100, id)
 	failures := []error{failure(c.Batch(brief, pay)), failure(c.Batch(brief, pay)), failure(closed.Batch(t.Context(), pay))}
@@ -123,9 +123,13 @@ func testRepeatStaysUnknown(t *testing.T, cluster *devcluster.Cluster) {
 
 // A write is repeated by another client, whose token may not write.
 func TestARefusedTokenDoesNotSpeakForAnotherClientsWrite(t *testing.T) {
-	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Secure: true})
+	bothWays(t, testARefusedTokenDoesNotSpeakForAnotherClientsWrite)
+}
+
+func testARefusedTokenDoesNotSpeakForAnotherClientsWrite(t *testing.T, gateways int) {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Secure: true, GatewaysPerRegion: gateways})
 	dial := func(access auth.Access) *cascade.Client {
-		c := must(cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{Credentials: cluster.Master.Client(access.String())}))
+		c := must(cascade.Dial(t.Context(), entrance(cluster), cascade.Options{Credentials: cluster.Master.Client(access.String())}))
 		t.Cleanup(func() { c.Close() })
 		return c
 	}

@@ -10,6 +10,9 @@ const Listen Verb = 33
 // IsFeed reports that the verb reads the log from After on, and waits for news.
 func (v Verb) IsFeed() bool { return v == Follow || v == Listen || v == Trace }
 
+// MaxClientFeeds is how many feeds may wait on one connection to a node or a gateway.
+const MaxClientFeeds = 24 << 10
+
 // MaxInterest bounds the channels that one listener has in one shard.
 const MaxInterest = 1 << 19
 

@@ -3,7 +3,7 @@ package wire
 // Outlook is a forwarder's word on whether another way to a shard's primary could do better.
 type Outlook uint8
 
-// The outlooks.
+// The outlooks, from best to worst. A gateway is Stalled if it finds no way to the shard, and CutOff if it hears no node.
 const (
 	NoOutlook Outlook = iota
 	Reached           // It delivers to the primary, or hears every member of a shard that nobody leads.

@@ -97,6 +97,7 @@ type Request struct {
 	Generation shard.Generation
 	// Deadline, if not zero, is the last moment at which a write may start, on the clock
 	// of the node that gets it (W4). A node that passes the request to a Router keeps it.
+	// A gateway is also told that of any other request which it passes on.
 	Deadline shard.Instant
 	// Sent comes with a frame's first read, and holds for the reads that follow.
 	Sent Sent
@@ -175,7 +176,7 @@ func (r *Request) walk(c *codec) {
 			number(c, &home.Last)
 			text(c, &home.Region)
 		}
-	case Locate, Describe, Inspect, Examine, Weigh, Time, Reach, Holdouts, WeighGroup:
+	case Locate, Describe, Inspect, Examine, Weigh, Time, Reach, Holdouts, WeighGroup, Withdraw:
 	default:
 		c.fail()
 	}

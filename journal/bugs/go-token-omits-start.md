@@ -17,4 +17,4 @@ If over 128 shards lack one, or a read fails, it waits until the client is 5 s o
 The cost is that `Token` can block in a client's first 5 s, also in a callback. Without keys, in a cluster of over 128 shards, it waits for the rest of them. In a smaller cluster
 such a token lists every shard.
 
-`TestCluster/ANewClientsTokenCoversItsStart` shows it.
+`TestCluster/Straight/ANewClientsTokenCoversItsStart` shows it.

@@ -12,4 +12,4 @@ A named write that gets no outcome now ends as `ErrUnknown`, with the refusal as
 
 The first call under a name can no longer fail with `ErrUnavailable` or `ErrOverloaded`, since no client can know that it is the first.
 
-`TestCluster/RepeatStaysUnknown` shows it. `cascade verify` no longer excuses a refused repeat from the Go client.
+`TestCluster/Straight/RepeatStaysUnknown` shows it. `cascade verify` no longer excuses a refused repeat from the Go client.

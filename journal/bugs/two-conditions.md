@@ -13,4 +13,4 @@ Options are now merged. Both conditions must hold, the strictest age counts, and
 
 A program that overrode a default `TTL` with a later one now gets `ErrInvalid`.
 
-`TestCluster/NoOptionCancelsAnother` and `TestDataCommands` show it.
+`TestCluster/Straight/NoOptionCancelsAnother` and `TestDataCommands` show it.

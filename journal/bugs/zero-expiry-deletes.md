@@ -9,4 +9,4 @@ Reads give the zero time for "never", and `ExpiresAt` took it for a time long pa
 
 The zero time now clears the expiry, and a time past the range becomes the last one that can be stored. That costs nothing.
 
-`TestCluster/ExpirySurvivesBeingWrittenBack` shows it.
+`TestCluster/Straight/ExpirySurvivesBeingWrittenBack` shows it.

@@ -60,7 +60,7 @@ func (r *Router) schedule(c *call, due, now shard.Instant) {
 	if c.slot == noSlot {
 		r.agenda.Push(c)
 	}
-	r.agenda.calls[c.slot].due = min(due, c.deadline)
+	r.agenda.calls[c.slot].due = min(due, c.endsAt())
 	heap.Fix(&r.agenda, c.slot)
 	r.agenda.arm(now)
 }
@@ -72,7 +72,7 @@ func (r *Router) tick() {
 	now := r.now()
 	for len(r.agenda.calls) > 0 && r.agenda.calls[0].due <= now {
 		switch c := r.agenda.calls[0].call; {
-		case now >= c.deadline:
+		case now >= c.endsAt():
 			r.abandon(c, context.DeadlineExceeded)
 		case c.verb == wire.Change && r.opts.Forwarder:
 			r.forwardDue(c, now)

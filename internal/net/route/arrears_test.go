@@ -129,7 +129,7 @@ func TestAWriteIsMarkedLateOnlyIfEveryNodeKnowsTheMark(t *testing.T) {
 		p, req := through(t, r), put("k")
 		r.mu.Lock()
 		way := r.peers[p]
-		s := r.newStamper(way.conn, r.now().Add(2*troubledAfter))
+		s := r.newStamper(way, r.now().Add(2*troubledAfter))
 		c := r.newCall(req, Plan{}, nil, r.now())
 		c.forwarded = true
 		frame := s.append(nil, c)

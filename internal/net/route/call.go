@@ -26,6 +26,9 @@ type Plan struct {
 	AskAlways bool
 	// Single says that a read is all that its caller submits before it waits. Submit may then send it itself.
 	Single bool
+	// Relayed says that the caller is another router, which stops listening at the same deadline. A call
+	// that has met a refusal then ends a little sooner, so that the other learns of it.
+	Relayed bool
 }
 
 // Result is how a call ended.

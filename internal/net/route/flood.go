@@ -20,7 +20,7 @@ var ErrFlood = &wire.Refusal{Code: wire.Overloaded, Reason: floodReason, Wait: k
 
 // admit returns why a new call must be shed, or nil. It looks at the gate first, which takes no lock.
 func (r *Router) admit(req *wire.Request, g *gate) *wire.Refusal {
-	if req.Late && r.opts.Forwarder { // It waits behind the queue, and not in it.
+	if req.Verb.IsFeed() || req.Late && r.opts.Forwarder { // It does not wait in the queue.
 		return nil
 	}
 	if why := r.shed(g); why != nil {

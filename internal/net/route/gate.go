@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -80,8 +81,24 @@ func (r *Router) trip(c *call, p *peer) time.Duration {
 	return p.distance
 }
 
+// lackOfRoom returns why c would pass the bounds on its kind of call, or nil.
+func (r *Router) lackOfRoom(c *call) *Error {
+	open, room := int(r.open.Load()), cmp.Or(r.opts.CallBytes, maxCallBytes)
+	switch feeds := r.calls.count - open; {
+	case c.verb.IsFeed() && (feeds >= maxFeeds || r.feedBytes+len(c.body) > room/2):
+		return refuse(wire.Overloaded, "this client already has %d watches of %d bytes in flight", feeds, r.feedBytes)
+	case !c.verb.IsFeed() && (open >= maxCalls || r.callBytes+len(c.body) > room):
+		return refuse(wire.Overloaded, "this client already has %d requests of %d bytes in flight", open, r.callBytes)
+	}
+	return nil
+}
+
 // count notes that a call has started, or with -1 that it has ended.
 func (r *Router) count(c *call, change int32) {
+	if c.verb.IsFeed() {
+		r.feedBytes += int(change) * len(c.body)
+		return
+	}
 	r.callBytes += int(change) * len(c.body)
 	if r.open.Add(change); c.gate != nil {
 		c.gate.open.Add(change)

@@ -3,6 +3,7 @@ package route
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -13,7 +14,7 @@ import (
 // A router that has dialled gateways sends them all that names no node. They are the one group of every
 // shard, so its reads choose among them and hedge as they do among followers, and its writes take the reader.
 // A gateway finds its own way to the nodes, and holds a request for as long as that takes. So the router
-// needs no search. While a request is slow it only asks whether its gateway still hears the cluster.
+// needs no search. While a request is slow it only asks whether its gateway still reaches the shard.
 
 // gateways is the group of a router's gateways.
 type gateways struct {
@@ -66,34 +67,38 @@ func (p *peer) checkKind(welcome link.Welcome) error {
 	return nil
 }
 
-// questionGateway follows a request that is slow or refused. If the reader no longer hears the cluster, or does
-// not say, the next gateway is asked, and takes over if it does.
-func (r *Router) questionGateway(now shard.Instant) {
+// questionGateway follows a request that is slow, refused or given up. If the reader does not reach
+// the shard, or does not say, the next gateway is asked, and takes over if it fares better.
+func (r *Router) questionGateway(id shard.ID, now shard.Instant) {
 	g := r.gateways
 	if g.asking || now < g.nextAsk || r.ctx.Err() != nil {
 		return
 	}
 	g.asking, g.nextAsk = true, now.Add(answerWithin)
 	reader := r.reader(&g.group, now)
-	r.askGateway(reader, now, func() {
+	r.askGateway(reader, id, wire.Stalled, now, func(outlook wire.Outlook) {
 		if g.turn++; g.order[g.turn%len(g.order)] == reader {
 			g.turn++
 		}
-		r.askGateway(g.order[g.turn%len(g.order)], r.now(), func() { g.asking = false })
+		r.askGateway(g.order[g.turn%len(g.order)], id, outlook, r.now(), func(wire.Outlook) { g.asking = false })
 	})
 }
 
-// askGateway makes p the reader if it hears the cluster, and sends it the writes that wait elsewhere.
-func (r *Router) askGateway(p *peer, now shard.Instant, otherwise func()) {
+// askGateway makes p the reader if its outlook is better than toBeat, and sends it the writes that wait elsewhere.
+func (r *Router) askGateway(p *peer, id shard.ID, toBeat wire.Outlook, now shard.Instant, otherwise func(wire.Outlook)) {
 	g, reader, within := r.gateways, r.gateways.reader, r.answerTime(p, now)
 	if p.conn == nil || !p.conn.greeted {
 		within += answerWithin
 	}
-	r.askWithin(&wire.Request{Verb: wire.Reach}, p, within, now, func(result *Result) {
-		now := r.now()
-		// A question waits behind a large request that is still on its way.
-		if result.Err == nil && result.Response.Outlook != wire.Reached || result.Err != nil && (p.conn == nil || !p.conn.flowing(now)) {
-			otherwise()
+	r.askWithin(&wire.Request{Verb: wire.Reach, Shard: id}, p, within, now, func(result *Result) {
+		now, outlook := r.now(), wire.CutOff
+		if result.Err == nil {
+			outlook = result.Response.Outlook
+		} else if p.conn != nil && p.conn.flowing(now) { // A question waits behind a large request that is still on its way.
+			outlook = wire.Reached
+		}
+		if outlook >= toBeat {
+			otherwise(outlook)
 			return
 		}
 		if g.asking = false; g.reader == reader && p != reader {
@@ -104,10 +109,22 @@ func (r *Router) askGateway(p *peer, now shard.Instant, otherwise func()) {
 }
 
 // gatewayRefused handles a read's refusal. The gateway has asked the other copies already.
-func (r *Router) gatewayRefused(c *call, response *wire.Response, now shard.Instant) {
+func (r *Router) gatewayRefused(c *call, p *peer, response *wire.Response, now shard.Instant) {
+	if response.Code == wire.Unavailable {
+		r.doubtClock(p, now) // The deadline was on its clock.
+	}
 	if response.Code == wire.Trimmed || response.Uncommitted {
 		r.fail(c, c.last)
 	} else {
 		r.hedge(c, now)
 	}
+}
+
+// Stranded is for a gateway's own router. It reports that a shard's writes have found no way for this long,
+// and that no forwarder says that it reaches the members.
+func (r *Router) Stranded(id shard.ID, least time.Duration) bool {
+	r.mu.Lock()
+	defer r.unlock()
+	d := &r.gates[id].debt
+	return d.search != nil && d.search.outlook != wire.Reached && r.now().Sub(d.since) > least
 }

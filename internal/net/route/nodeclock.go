@@ -74,10 +74,11 @@ type stamper struct {
 	stamped bool // The frame has its wire.Sent.
 	// tellsLate says that every node knows wire.Request.Late.
 	tellsLate bool
+	toGateway bool
 }
 
-func (r *Router) newStamper(n *connection, now shard.Instant) stamper {
-	return stamper{clock: &n.clock, now: now, tellsLate: r.Layout().Level >= shard.Level2}
+func (r *Router) newStamper(p *peer, now shard.Instant) stamper {
+	return stamper{clock: &p.conn.clock, now: now, tellsLate: r.Layout().Level >= shard.Level2, toGateway: p.gateway}
 }
 
 // append adds an attempt to the frame. A write's deadline is its call's at most, so no attempt
@@ -98,6 +99,9 @@ func (s *stamper) append(frame []byte, c *call) []byte {
 	case !s.stamped:
 		s.stamped, frame = true, wire.Sent{Reading: k.older.read, Latest: k.older.latest(s.now)}.Append(frame)
 	}
+	if s.toGateway && c.verb != wire.Change && s.clock.known() {
+		frame = wire.AppendDeadline(frame, s.clock.best.earliest(c.deadline))
+	}
 	return append(frame, c.body...)
 }
 
@@ -108,6 +112,7 @@ func (r *Router) greeted(p *peer, n *connection, conn *link.Conn, welcome link.W
 	n.clock = newNodeClock(sample{welcome.Asked, welcome.Clock, r.now()})
 	n.clock.lead, n.clock.shared = lead{welcome.Wall, n.clock.steadySince}, r.sharesMachine(p, welcome)
 	n.greeted, n.link, n.owedFrom = true, conn, 0
+	n.takesWithdrawals = p.gateway && welcome.Level >= shard.Level4
 	if r.crowd.home = false; n.noticedAt != 0 && r.crowded(r.now()) {
 		n.noticedAt = r.now()
 		r.crowd.busy(r.now())

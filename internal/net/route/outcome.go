@@ -43,7 +43,7 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 	if response.Code == wire.OK {
 		r.succeed(c, p, response, now)
 	} else if c.settle(p) {
-		c.last = &Error{Refusal: response.Refusal, Node: p.ID}
+		c.noteRefusal(p, response.Refusal)
 		r.refused(c, p, response, now)
 	}
 	// This comes last, since a new config reroutes writes, and would take the
@@ -134,6 +134,7 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 			c.gate.answered(delay, now)
 		}
 	}
+	r.withdraw(c, p)
 	result := r.end(c)
 	result.Response, result.Node = *response, p.ID
 	switch known := r.syncSets[c.shard]; {
@@ -150,13 +151,15 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 func (r *Router) abandon(c *call, cause error) {
 	waited := r.now().Sub(c.began).Round(time.Millisecond)
 	if c.search != nil {
-		c.last = r.searchEnded(c, cause)
+		c.last = r.searchEnded(c, r.now())
 	}
 	failure := c.last
-	if failure != nil {
+	if failure == nil {
+		if failure = refuse(wire.Unavailable, unanswered+" %v: %v", waited, cause); len(c.attempts) > 0 {
+			failure.Node = c.attempts[len(c.attempts)-1].peer.ID
+		}
+	} else if !c.plan.Relayed {
 		failure.Reason += fmt.Sprintf("; gave up after %v: %v", waited, cause)
-	} else if failure = refuse(wire.Unavailable, "no answer after %v: %v", waited, cause); len(c.attempts) > 0 {
-		failure.Node = c.attempts[len(c.attempts)-1].peer.ID
 	}
 	if p := r.primary(c.shard); r.opts.Forwarder && r.now() >= c.deadline && p != nil && r.now().Sub(p.deliveredAt) < troubledAfter {
 		failure.Wait = keptQueue
@@ -165,13 +168,16 @@ func (r *Router) abandon(c *call, cause error) {
 		failure.Reason += primaryUnheard
 	}
 	failure.Cause = cause
-	r.owe(c, false, r.now())
+	if r.owe(c, false, r.now()); r.gateways != nil && c.plan.Node == "" {
+		r.questionGateway(c.shard, r.now()) // The caller may never wait for long enough to call a request slow.
+	}
 	r.fail(c, failure)
 }
 
 // fail is the only way for a call to fail, so no write that may yet commit gets
 // an error that promises otherwise.
 func (r *Router) fail(c *call, failure *Error) {
+	r.withdraw(c, nil)
 	c.forget()
 	switch {
 	case c.verb == wire.Change && c.unsure:

@@ -94,6 +94,9 @@ type connection struct {
 	cancel     context.CancelFunc
 	alone      int // See alone.go.
 
+	takesWithdrawals bool
+	withdrawals      []byte // Encoded, for the next frame.
+
 	sending sync.Mutex // Held from packing a frame until the socket has room for another. It comes before the router's lock.
 	frame   []byte
 }
@@ -137,7 +140,7 @@ func (r *Router) send(c *call, p *peer, now shard.Instant, paced bool) shard.Ins
 	alone := p.leavesAlone(c, due, now)
 	c.attempts = append(c.attempts, attempt{peer: p})
 	p.inFlight++
-	if len(n.queue) >= 2*maxCalls { // The writer is stuck, and these are mostly dead.
+	if len(n.queue) >= 2*(maxCalls+maxFeeds) { // The writer is stuck, and these are mostly dead.
 		n.queue = slices.DeleteFunc(n.queue, func(id wire.CallID) bool { return r.calls.get(id) == nil })
 		slices.Sort(n.queue)
 		n.queue = slices.Compact(n.queue)
@@ -261,16 +264,18 @@ func (r *Router) sendFrame(p *peer, n *connection) error {
 func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 	r.mu.Lock()
 	defer r.unlock()
-	if p.conn != n || len(n.queue) == 0 && !n.keepsWrites() {
+	if p.conn != n || len(n.queue) == 0 && !n.keepsWrites() && n.withdrawals == nil {
 		return frame
 	}
+	frame, n.withdrawals = append(frame, n.withdrawals...), nil
+	unowed := len(frame)
 	r.calls.warmQueued(n.queue)
 	now, taken := r.now(), 0
 	if r.opts.Forwarder {
 		r.meter(p, now)
 	}
 	r.sampleClock(p, now)
-	times := r.newStamper(n, now)
+	times := r.newStamper(p, now)
 	for ; taken < len(n.queue) && len(frame) < wire.FullFrameBytes; taken++ {
 		// After a pause this may run before the timer, and a late repeat may apply twice (W2).
 		if c := r.calls.get(n.queue[taken]); c != nil && now < c.deadline {
@@ -295,7 +300,7 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 	n.pacer.Sent(now)
 	n.returning.sent(taken)
 	n.sentAt = now
-	if n.owedFrom == 0 && len(frame) > 0 {
+	if n.owedFrom == 0 && len(frame) > unowed {
 		n.owedFrom = now
 	}
 	if !n.watching {

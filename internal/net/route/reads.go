@@ -186,7 +186,7 @@ func (r *Router) startRead(c *call, now shard.Instant) {
 // reader may be asked without a charge to the budget.
 func (r *Router) hedge(c *call, now shard.Instant) {
 	if r.gateways != nil && now.Sub(c.began) > slowWrite {
-		r.questionGateway(now)
+		r.questionGateway(c.shard, now)
 	}
 	if r.dozes(c, now) {
 		return
@@ -315,7 +315,7 @@ func (r *Router) endPass(c *call, now shard.Instant) {
 
 func (r *Router) readRefused(c *call, p *peer, response *wire.Response, now shard.Instant) {
 	if p.gateway {
-		r.gatewayRefused(c, response, now)
+		r.gatewayRefused(c, p, response, now)
 		return
 	}
 	c.noteLacking(p)

@@ -29,6 +29,8 @@ const (
 	// Past either bound on calls in flight, Submit sheds with Overloaded.
 	maxCalls     = 1 << 16
 	maxCallBytes = 256 << 20
+	// Feeds always wait, so they are counted apart. They may take half as many bytes again.
+	maxFeeds = 1 << 16
 )
 
 // Options configure a Router.
@@ -68,7 +70,7 @@ type Router struct {
 	stop   context.CancelFunc
 	layout atomic.Pointer[placement.Layout]
 	lastID atomic.Uint64
-	open   atomic.Int32 // The length of calls.
+	open   atomic.Int32 // The calls that are no feeds.
 	gates  []gates      // By shard.
 
 	homesUntil   atomic.Int64 // The Instant until which Homes need not ask.
@@ -83,7 +85,8 @@ type Router struct {
 	searches    map[leg]*search
 	inquiries   map[roster]*inquiry
 	calls       calls
-	callBytes   int
+	callBytes   int // Of those that are no feeds.
+	feedBytes   int
 	openReads   int // Those that have a gate.
 	agenda      agenda
 	budget      budget
@@ -161,8 +164,8 @@ func (r *Router) Submit(req *wire.Request, plan Plan, to Receiver) wire.CallID {
 func (r *Router) begin(c *call, req *wire.Request, now shard.Instant) (p *peer, n *connection) {
 	r.mu.Lock()
 	defer r.unlock()
-	if r.calls.count >= maxCalls || r.callBytes+len(c.body) > cmp.Or(r.opts.CallBytes, maxCallBytes) {
-		r.fail(c, refuse(wire.Overloaded, "this client already has %d requests of %d bytes in flight", r.calls.count, r.callBytes))
+	if full := r.lackOfRoom(c); full != nil {
+		r.fail(c, full)
 		return nil, nil
 	}
 	if req.Restoring && req.Verb == wire.Change && shard.Reserved(req.Write.Ops[0].Key) {

@@ -59,7 +59,7 @@ func (r *Router) owe(c *call, unfit bool, now shard.Instant) {
 		return
 	}
 	if r.gateways != nil {
-		r.questionGateway(now)
+		r.questionGateway(c.shard, now)
 		return
 	}
 	g, at := &r.gates[c.shard], leg{r.wayOf(c.shard), r.primary(c.shard)}
@@ -76,7 +76,7 @@ func (r *Router) owe(c *call, unfit bool, now shard.Instant) {
 		}
 		g.debt = debt{search: s, since: max(c.began, g.deliveredAt, r.crowd.homeAt)}
 	}
-	g.debt.last, g.debt.givenUp = now, g.debt.givenUp || now >= c.deadline
+	g.debt.last, g.debt.givenUp = now, g.debt.givenUp || now >= c.endsAt()
 	if s := g.debt.search; unfit && !s.unfit {
 		s.unfit = true
 		s.timer.Reset(0)

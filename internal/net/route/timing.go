@@ -29,6 +29,9 @@ const (
 	maxDoze     = 1500 * time.Millisecond
 	// A read that awaits an answer, and can try no other node, pauses for at least pauseForEach open read.
 	pauseForEach = 100 * time.Microsecond
+	// A relayed call leaves one of relayShare parts of its time, up to longestRelay, for its refusal's way back.
+	relayShare   = 10
+	longestRelay = 500 * time.Millisecond
 )
 
 // Reads.

@@ -1,8 +1,6 @@
 package route
 
 import (
-	"context"
-	"errors"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -58,9 +56,10 @@ func (r *Router) searchLogs(c *call, now shard.Instant) {
 // searchEnded returns the failure of a search that some copies never answered. Followers
 // that let the whole timeout pass count as lost, or one dead machine would keep every such
 // feed from ever starting afresh. Members do not, since a lost member is replaced.
-func (r *Router) searchEnded(c *call, cause error) *Error {
+func (r *Router) searchEnded(c *call, now shard.Instant) *Error {
 	unheard := func(m shard.Member) bool { return !c.search.lacking[r.peers[m.Node]] }
-	if errors.Is(cause, context.DeadlineExceeded) && !slices.ContainsFunc(r.syncSets[c.shard].Members, unheard) {
+	// A gateway may have been given only the end of a timeout.
+	if now >= c.endsAt() && now.Sub(c.began) >= answerWithin && !slices.ContainsFunc(r.syncSets[c.shard].Members, unheard) {
 		return &c.search.refusal
 	}
 	return refuse(wire.Unavailable, "some logs no longer hold position %d, and the others have not answered", c.after+1)

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -49,4 +50,35 @@ func TestFeedIsTrimmedOnlyIfTheLogsSaySo(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFeedThatIsCutShortIsNotTrimmed(t *testing.T) {
+	f := trimmedCluster(t)
+	f.nodes[7].behave(silent)
+	r := f.dial(t, Options{})
+	id, ended := begin(r, feed(), Plan{Timeout: time.Minute})
+	eventually(t, "all others have said that they lack the position", func() bool {
+		r.mu.Lock()
+		defer r.unlock()
+		s := r.calls.get(id).search
+		return s != nil && len(s.lacking) == len(f.nodes)-1
+	})
+	r.Cancel(id, context.DeadlineExceeded)
+	wantCode(t, <-ended, wire.Unavailable)
+}
+
+func TestFeedsAreCountedApartFromOtherCalls(t *testing.T) {
+	f := newFakeCluster(t)
+	for _, n := range f.nodes {
+		n.behave(func(req *wire.Request, _ *wire.Response) bool { return !req.Verb.IsFeed() })
+	}
+	r := f.dial(t, Options{})
+	for range maxFeeds {
+		begin(r, feed(), Plan{Node: "n7", Timeout: time.Minute})
+		if r.lastID.Load()%1024 == 0 { // A silent connection would be dropped.
+			r.Do(t.Context(), get("k"), Plan{Node: "n7"})
+		}
+	}
+	wantCode(t, r.Do(t.Context(), feed(), Plan{}), wire.Overloaded)
+	must(t, r, get("k"))
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
@@ -24,15 +23,12 @@ import (
 // the requests in flight, and a client loses nothing by repeating them at another. Many clients' requests
 // share the gateway's frames to the nodes.
 
-const (
-	maxClientCalls = 8192
-	// clientBacklog is how much may wait for a client before the gateway stops reading its requests.
-	clientBacklog = 1 << 20
-)
+// clientBacklog is how much may wait for a client before the gateway stops reading its requests.
+const clientBacklog = 1 << 20
 
 var (
-	errManyCalls = wire.Refuse(wire.Overloaded, "too many of this client's requests wait on the gateway")
 	errNotANode  = wire.Refuse(wire.Invalid, "a gateway does not take this request; send it to a node")
+	errWithdrawn = errors.New("the caller has left")
 )
 
 // goClients serves the Go client's protocol.
@@ -68,9 +64,14 @@ func (s *goClients) serve(socket net.Conn, first []byte, admitted, ended func())
 		if admitted(); isClosed(s.stopped) { // The greeting may have undone the interruption.
 			return
 		}
-		c := &goClient{goClients: s, conn: conn, access: hello.Access}
+		c := &goClient{goClients: s, conn: conn, access: hello.Access, level: hello.Level}
 		c.outbox.conn = conn
 		conn.Defer(s.held.Count(conn))
+		conn.Defer(func() {
+			for _, id := range c.places.allRouted() {
+				s.router.Cancel(id, errWithdrawn)
+			}
+		})
 		conn.Attend(c.serveFrame)
 	}, ended)
 }
@@ -80,8 +81,9 @@ type goClient struct {
 	*goClients
 	conn   *link.Conn
 	access auth.Access
-	sent   wire.Sent // The last that the client gave.
-	open   atomic.Int32
+	level  shard.Level // The newest that it supports.
+	sent   wire.Sent   // The last that the client gave.
+	places places
 	outbox outbox
 }
 
@@ -129,52 +131,70 @@ func (c *goClient) take(req *wire.Request, arrival shard.Instant) {
 		bad = req.Check(c.router.Layout().Shards())
 	}
 	switch {
+	case req.Verb == wire.Withdraw:
+		c.router.Cancel(c.places.routedAs(req.Call), errWithdrawn)
+		return
 	case bad != nil:
 		out.Refusal = *bad
+	case req.Verb == wire.Reach:
+		out.Outlook = c.outlook(req.Shard)
 	case !req.IsRead() && req.Verb != wire.Change && req.Verb != wire.Locate && req.Verb != wire.ReviseAfresh:
 		c.describe(req, &out)
-	case c.open.Load() >= maxClientCalls:
-		out.Refusal = *errManyCalls
-	case req.Verb == wire.ReviseAfresh:
-		c.open.Add(1)
-		go c.reviseAfresh(req.Call, req.Version)
-		return
 	default:
-		c.pass(req, arrival)
-		return
+		if bad = c.pass(req, arrival); bad == nil {
+			return
+		}
+		out.Refusal = *bad
 	}
 	c.answers.add(&c.outbox, &out)
 }
 
+// outlook tells whether another gateway might do better. A node that answers may be cut off together with this one.
+func (c *goClient) outlook(id shard.ID) wire.Outlook {
+	switch {
+	case c.cluster.silence() > unreadyAfter:
+		return wire.CutOff
+	case c.level >= shard.Level4 && c.router.Stranded(id, unreadyAfter): // An older client names no shard.
+		return wire.Stalled
+	}
+	return wire.Reached
+}
+
 // reviseAfresh keeps a gateway that was cut off during a restore from confirming homes which that has replaced.
-func (c *goClient) reviseAfresh(call wire.CallID, have shard.LayoutVersion) {
-	out := wire.Response{Call: call, Verb: wire.ReviseAfresh}
-	if _, failed := c.router.Homes(context.Background(), "", route.Plan{Timeout: readTimeout}); failed != nil {
+func (c *goClient) reviseAfresh(t ticket, have shard.LayoutVersion) {
+	out := wire.Response{Call: t.call, Verb: t.verb}
+	if _, failed := c.router.Homes(context.Background(), "", route.Plan{Timeout: untoldTimeout}); failed != nil {
 		out.Refusal = failed.Refusal
 	} else {
 		c.describe(&wire.Request{Verb: wire.Revise, Version: have}, &out)
 	}
-	c.open.Add(-1)
+	c.places.free(t)
 	c.answers.add(&c.outbox, &out)
 	c.answers.flush()
 }
 
-// pass sends a request on. A write keeps its id, and its deadline is on the gateway's clock (W4).
-func (c *goClient) pass(req *wire.Request, arrival shard.Instant) {
-	plan := route.Plan{Timeout: readTimeout, Session: c.session}
-	switch req.Verb {
-	case wire.Change:
-		plan.Timeout = route.MaxWriteTimeout
-	case wire.Follow, wire.Listen, wire.Trace:
-		plan.Timeout = route.DefaultTimeout
+// pass sends a request on, unless the client has no place for it. A write keeps its id, and any
+// request its deadline, which is on the gateway's clock (W4).
+func (c *goClient) pass(req *wire.Request, arrival shard.Instant) *wire.Refusal {
+	t := ticket{req.Call, req.Verb, req.Shard}
+	if full := c.places.take(t); full != nil {
+		return full
+	}
+	if req.Verb == wire.ReviseAfresh {
+		go c.reviseAfresh(t, req.Version)
+		return nil
+	}
+	plan := route.Plan{Timeout: route.MaxWriteTimeout, Session: c.session, Relayed: true}
+	if req.Deadline == 0 {
+		plan.Timeout = untoldTimeout
 	}
 	if req.IsRead() {
 		req.MaxAge = ageLeft(req.MaxAge, c.sent, arrival)
 	}
-	c.open.Add(1)
 	p := sparePassed.Get().(*passed)
-	*p = passed{client: c, call: req.Call, verb: req.Verb, keys: keysOf(req), arrival: arrival}
-	c.router.Submit(req, plan, p)
+	*p = passed{client: c, ticket: t, keys: keysOf(req), arrival: arrival}
+	c.places.noteRouted(t.call, c.router.Submit(req, plan, p))
+	return nil
 }
 
 // ageLeft lowers a read's age so that the node's answer also meets the client's own count (R4), although
@@ -190,9 +210,8 @@ func ageLeft(maxAge time.Duration, sent wire.Sent, arrival shard.Instant) time.D
 
 // passed is a request that is on its way to a node.
 type passed struct {
+	ticket
 	client  *goClient
-	call    wire.CallID
-	verb    wire.Verb
 	keys    int
 	arrival shard.Instant
 	by      [1]shard.Member // Who answered.
@@ -202,8 +221,10 @@ var sparePassed = sync.Pool{New: func() any { return new(passed) }}
 
 func (p *passed) Receive(r *route.Result) {
 	c, out := p.client, r.Response
-	c.open.Add(-1)
-	c.metrics.count(p.verb, p.keys, p.arrival, r.Err)
+	c.places.free(p.ticket)
+	if r.Err == nil || !errors.Is(r.Err, errWithdrawn) {
+		c.metrics.count(p.verb, p.keys, p.arrival, r.Err)
+	}
 	switch {
 	case r.Err != nil:
 		out = wire.Response{Refusal: r.Err.Refusal, Uncommitted: r.Err.Code == wire.Behind && r.Err.Cause == nil}
@@ -223,10 +244,6 @@ func (s *goClients) describe(req *wire.Request, out *wire.Response) {
 	switch req.Verb {
 	case wire.Time:
 		out.Clock, out.Wall = clock.Now(), s.door.TimeOfDay()
-	case wire.Reach:
-		if out.Outlook = wire.Reached; s.cluster.silence() > unreadyAfter {
-			out.Outlook = wire.CutOff
-		}
 	case wire.Describe:
 		out.Document, err = s.layouts.Encode(s.layout())
 	case wire.Revise:

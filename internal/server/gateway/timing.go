@@ -13,8 +13,8 @@ const (
 	// A gateway that waits for its cluster dials this often at first, and less often up to maxRedial.
 	firstRedial, maxRedial = 50 * time.Millisecond, time.Second
 
-	// readTimeout is for a Go client's read, which tells no deadline. It lets a router conclude that no copy has a position.
-	readTimeout = shard.MaxAge + time.Second
+	// untoldTimeout is for a Go client's request that tells no deadline. It lets a router conclude that no copy has a position.
+	untoldTimeout = shard.MaxAge + time.Second
 	// clientStall is how long a Go client may leave more than clientBacklog unread.
 	clientStall = 10 * time.Second
 

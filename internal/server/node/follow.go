@@ -14,7 +14,7 @@ const (
 	followBytes = 128 << 10
 	// maxWatchers is how many requests may wait for changes. They always wait, so they
 	// have places of their own, and take none from reads.
-	maxWatchers = 48 << 10
+	maxWatchers = clientShares * wire.MaxClientFeeds
 )
 
 // pageTurner moves w over some of the entries up to last, and returns what its request wants of them.
