@@ -58,3 +58,11 @@ func (s *story) drain(args []string) {
 		l.Homes[0].Members, l.States[old] = members, placement.Drained
 	})
 }
+
+// renameHost is the command `rename-host NODE NAME`.
+func (s *story) renameHost(args []string) {
+	id := s.named(args[0])[0].ID
+	s.relayout(func(l *placement.Layout) {
+		l.Nodes[slices.IndexFunc(l.Nodes, func(n placement.Node) bool { return n.ID == id })].Host = args[1]
+	})
+}

@@ -144,3 +144,20 @@ func TestW3AWriteDoesNotLookAtAKeyThatItGivesADisputedDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestW3AHostThatIsRenamedHasOneVote(t *testing.T) {
+	for name, first := range map[string]string{"one host is down": "kill c \n advance 7s", "twice": "rename-host b x \n advance 500ms"} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=3
+				lease k=v                => confirmed
+				wall b 24h
+				advance 1s
+				`+first+`
+				rename-host b y
+				advance 2s
+				get a k 0s               => v
+			`)
+		})
+	}
+}

@@ -34,6 +34,7 @@ type erasure struct {
 func (c *Core) SetLayout(layout *placement.Layout) {
 	old := c.host.Layout
 	c.host.Layout = layout
+	c.forgetRenamedHosts(old)
 	// A move between other groups must not restart this one's search for a joiner.
 	surplus := slices.ContainsFunc(c.units, func(u *unit) bool { return u.surplus })
 	if surplus || placement.Diff(old, layout).Concerns(old, c.host.Self.Node) {

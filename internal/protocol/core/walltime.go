@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -47,6 +48,17 @@ func (c *Core) askVotersAgain(ahead *peer.Peer) {
 			asked++
 		}
 	}
+}
+
+// forgetRenamedHosts keeps one clock from voting under two names.
+func (c *Core) forgetRenamedHosts(old *placement.Layout) {
+	host := c.host
+	for _, was := range old.Nodes {
+		if now, _ := host.Layout.Node(was.ID); now.Host != was.Host {
+			host.Clocks.Forget(was.Host)
+		}
+	}
+	host.Clocks.Forget(host.Layout.HostOf(host.Self.Node)) // It may have been joined with a voter's.
 }
 
 // voteOnTime renews the time of day, and pings for the votes that are missing.

@@ -183,6 +183,12 @@ func (c *Clock) noteGain(old, s sample, now shard.Instant) bool {
 	return true
 }
 
+// Forget ends the vote of a host, whose clock may now answer under another name.
+func (c *Clock) Forget(host string) {
+	delete(c.samples, host)
+	delete(c.aheadSince, host)
+}
+
 // Hears reports whether a host has a vote.
 func (c *Clock) Hears(host string, now shard.Instant) bool {
 	return c.heardWithin(host, sampleLife, now)
