@@ -14,7 +14,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// clusterClock follows the cluster's time of day (W3), so a gateway's own wall clock never matters.
+// clusterClock follows the cluster's time of day (W3), so a gateway's own wall clock decides nothing.
 // That time runs on while the gateway's machine is paused, so it also shows pauses that stopped every clock there (F5).
 type clusterClock struct {
 	router resp.Router
@@ -109,6 +109,12 @@ func (c *clusterClock) pauses() (foundAt, suspectAt shard.Instant) { return c.la
 
 func (c *clusterClock) timeOfDay() walltime.Span {
 	return walltime.Exactly(millis(clock.Now()) + c.last.Load().lead)
+}
+
+// disputed reports that this machine's wall clock disagrees. A node that has no agreed time tells its latest, which may be wrong.
+func (c *clusterClock) disputed() bool {
+	gap := c.timeOfDay().Latest - clock.Wall()
+	return max(gap, -gap) > shard.WallTime(walltime.Tolerance.Milliseconds())
 }
 
 // silence returns for how long no node has told the time.

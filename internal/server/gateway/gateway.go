@@ -151,7 +151,7 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener, router *rout
 	redis := resp.NewServer(resp.Options{
 		Gateway: true, MaxAge: g.MaxAge, Timeout: g.Timeout, Node: "gateway", Cluster: layout.Cluster, Shards: layout.Shards(),
 		Router: counted, Fetcher: counted, Session: session, Meter: commands, Authorize: resp.Authorizer(g.access.callers),
-		TimeOfDay: clock.timeOfDay, HiddenPauses: clock.pauses, CheckClock: clock.check,
+		TimeOfDay: clock.timeOfDay, DoubtsTime: clock.disputed, HiddenPauses: clock.pauses, CheckClock: clock.check,
 		Pooled:         !g.AgeChosen && !listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		GoClient:       g.newGoClients(router, session, clock).serve,
 		MaxConnections: g.MaxClients, Memory: g.Memory, Logger: g.Logger, Homes: router.Homes,

@@ -91,6 +91,8 @@ type Options struct {
 
 	// TimeOfDay gives the time by which keys expire. Nil means this machine's wall clock.
 	TimeOfDay func() walltime.Span
+	// DoubtsTime reports that TimeOfDay may be one wrong clock's, however narrow it is. It may be nil.
+	DoubtsTime func() bool
 
 	// AwaitSighting waits briefly until Local can judge a quick read that arrived then (R6). It may be nil.
 	AwaitSighting func(ctx context.Context, arrival shard.Instant) bool

@@ -10,7 +10,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// borrowedTime is a primary's time of day, for a node whose own vote is tied (W3).
+// borrowedTime is a primary's time of day, for a node whose own vote is tied, or a gateway that doubts what it was told (W3).
 type borrowedTime struct {
 	mu   sync.Mutex
 	wall shard.WallTime
@@ -21,7 +21,8 @@ type borrowedTime struct {
 func (s *Server) timeIn(id shard.ID) shard.WallTime {
 	b := s.backend
 	own := b.now()
-	if own.Latest-own.Earliest <= shard.WallTime(walltime.Tolerance.Milliseconds()) {
+	doubted := s.opts.DoubtsTime != nil && s.opts.DoubtsTime()
+	if !doubted && own.Latest-own.Earliest <= shard.WallTime(walltime.Tolerance.Milliseconds()) {
 		return own.Latest
 	}
 	t := &b.borrowed
