@@ -120,7 +120,7 @@ type Write struct {
 	// Urgent says that more writes wait for this one's answer, so a busy primary
 	// does not hold it back to share a batch.
 	Urgent bool
-	// StartBy, if not zero, is the request's deadline on the primary's clock (W4). It is not sent.
+	// StartBy, if not zero, is the request's deadline on the primary's clock, with the time that that has lost (W4). It is not sent.
 	StartBy Instant
 	Ops     []Op
 	// Parts, if set, make this a series: several writes to one shard that take

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
@@ -16,6 +17,7 @@ type ClockCheck struct {
 	Through   shard.Instant // Every stop before this has been found or is suspected.
 	StoppedAt shard.Instant // When the last one was found.
 	Pauses    peer.Pauses
+	Lost      time.Duration
 	Told      ToldTime     // By the answer to the newest ping that has one.
 	Tie       walltime.Tie // It comes with Through, so that no read goes by an answer before the tie that it showed.
 }
@@ -39,7 +41,7 @@ func (t ToldTime) Latest(at shard.Instant) shard.WallTime {
 
 // ClockCheck returns the newest.
 func (c *Core) ClockCheck() ClockCheck {
-	check := ClockCheck{Through: c.lookouts.compared, StoppedAt: c.host.StoppedAt, Pauses: c.host.Pauses, Told: c.lookouts.told, Tie: c.host.Clocks.Tie}
+	check := ClockCheck{Through: c.lookouts.compared, StoppedAt: c.host.StoppedAt, Pauses: c.host.Pauses, Lost: c.host.Lost, Told: c.lookouts.told, Tie: c.host.Clocks.Tie}
 	if c.findNeighbours(); c.lookouts.alone {
 		check.Through = math.MaxInt64
 	}
@@ -75,3 +77,6 @@ func (c *Core) compareClocks(from *peer.Peer, m *wire.Pong) {
 	}
 	l.compared = max(l.compared, m.Sent)
 }
+
+// LostTime returns peer.Local.Lost. A write's StartBy is on a clock that includes it.
+func (c *Core) LostTime() time.Duration { return c.host.Lost }

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"time"
+
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -26,6 +28,7 @@ func (p *Peer) noticeStop(read shard.Instant) {
 	if lead == 0 {
 		return
 	}
+	local.Lost += min(lead+p.RoundTrip()+freshness.OutrunBy, shard.MaxWriteTime)
 	if lead >= shard.AwayAfter && p.clock.SampledAt() >= local.AwayAt[local.Self.Boot] {
 		local.noteAbsence() // An older sample most likely shows the last one again.
 	}
@@ -61,6 +64,7 @@ func (p *Peer) Stopped(at shard.Instant) {
 func (l *Local) NoticeLeap(gainMillis int64) {
 	if gainMillis > freshness.OutrunBy.Milliseconds() {
 		l.LeaptAt = l.Now
+		l.Lost += time.Duration(min(gainMillis+1, shard.MaxWriteTime.Milliseconds())) * time.Millisecond
 	}
 	if gainMillis >= longStop.Milliseconds() {
 		l.Pauses.SuspectAt = l.Now

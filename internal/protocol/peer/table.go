@@ -36,6 +36,8 @@ type Local struct {
 	// LeaptAt is when its own wall clock last gained on it, which may mean the same.
 	LeaptAt shard.Instant
 	Pauses  Pauses
+	// Lost is at least the length of all the stops that were found, since each sign of one counts (W4).
+	Lost time.Duration
 	// AwayAt is when each run of this process last found that its machine had been away (S19).
 	AwayAt   map[shard.BootID]shard.Instant
 	Absences int

@@ -178,7 +178,7 @@ func (p *primary) reviewHeld() {
 		if refusal == nil && overworked {
 			refusal = wire.Refuse(wire.Overloaded, "too many long writes wait on shard %d's primary", p.copy.ID)
 		}
-		if late := h.startBy != 0 && p.host.Now > h.startBy; refusal == nil && (!ready || late) {
+		if late := h.startBy != 0 && p.host.Now.Add(p.host.Lost) > h.startBy; refusal == nil && (!ready || late) {
 			refusal = p.errNoTime()
 		}
 		if refusal != nil {

@@ -47,7 +47,8 @@ type client struct {
 	entering   []*sleeper // The batch's reads that must wait.
 	turn       admit.Turn
 	sender     admit.Sender
-	sent       wire.Sent     // The last that the client gave.
+	sent       wire.Sent // The last that the client gave.
+	readings   readings
 	fruitless  int           // Requests since the last flush that achieved nothing, less those that did.
 	servedAt   shard.Instant // When its last batch began.
 
@@ -71,7 +72,8 @@ func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hell
 	conn.Defer(cancel)
 	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, from: hello.Node, ofNode: hello.Router, turn: n.clients.Turn(), querying: make(bulk, 1)}
 	c.readRoom.client, c.watchRoom.client = c, c
-	n.engine.stepForClient(func(*core.Core) {}) // Waits for the node's first step.
+	c.readings = readings{n.lostTime(), n.lostTime()} // The greeting has one.
+	n.engine.stepForClient(func(*core.Core) {})       // Waits for the node's first step.
 	conn.Attend(c.serveNext)
 }
 
@@ -286,6 +288,9 @@ func (c *client) read(req *wire.Request, arrival shard.Instant) error {
 // it, and may wait for a look at the node. So the connection waits with no buffer and no turn,
 // encodes in a turn, and sends at once, from when the bytes are counted.
 func (c *client) describe(req *wire.Request) error {
+	if req.Verb == wire.Time {
+		c.readings.add(c.node.lostTime())
+	}
 	if !wantsDocument(req.Verb) {
 		c.out = c.node.describe(req, nil).Append(c.out)
 		return nil

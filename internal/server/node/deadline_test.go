@@ -9,6 +9,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -57,5 +58,37 @@ func TestAWriteHeldPastItsDeadlineNeverLands(t *testing.T) {
 		if got := string(rows[0].Value); got != "new" {
 			t.Errorf("past %s, the key holds %q", name, got)
 		}
+	}
+}
+
+func TestAStopOfThePrimarysClockLengthensNoDeadline(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Faults: true})
+	direct, err := route.Dial(t.Context(), cluster.Addrs(), route.Options{})
+	noError(t, err)
+	defer direct.Close()
+	do(t, direct, putRequest("k", "first"), route.Plan{})
+	primary := do(t, direct, &wire.Request{Verb: wire.Locate}, route.Plan{}).Config.Primary().Node
+	machine := cluster.Node(primary)
+	noError(t, machine.SetFaults(fault.Rules{ClockStops: true}))
+	for _, member := range cluster.Controls { // So that nobody takes over.
+		member.Kill()
+	}
+	relay := devclustertest.NewRelay(t, direct.Layout())
+	slow := route.New(relay.Layout, route.Options{})
+	do(t, slow, putRequest("k", "warm"), route.Plan{Node: primary})
+
+	deliver := relay.Hold()
+	machine.Pause()
+	if end := slow.Do(t.Context(), putRequest("k", "old"), route.Plan{Node: primary, Timeout: 2 * time.Second}); end.Err == nil {
+		t.Fatal("a held write succeeded")
+	}
+	slow.Close()
+	machine.Resume()
+	do(t, direct, putRequest("k", "new"), route.Plan{})
+	deliver()
+	do(t, direct, putRequest("other", ""), route.Plan{})
+	rows := do(t, direct, &wire.Request{Verb: wire.Get, Keys: [][]byte{[]byte("k")}}, route.Plan{}).Rows
+	if got := string(rows[0].Value); got != "new" {
+		t.Errorf("the key holds %q", got)
 	}
 }

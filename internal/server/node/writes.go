@@ -104,7 +104,8 @@ func (c *client) submit(arrival shard.Instant) {
 
 // refuseOverdue spares a write whose caller has gone both its rows and a step.
 func (c *client) refuseOverdue(req *wire.Request, now shard.Instant) bool {
-	late := overdue(req, now)
+	c.readings.steady(req)
+	late := overdue(req, now.Add(c.node.lostTime()))
 	if late != nil {
 		c.out = (&wire.Response{Call: req.Call, Verb: wire.Change, Refusal: *late, Config: c.node.config(req.Shard)}).Append(c.out)
 	}
@@ -222,7 +223,7 @@ func (c *client) write(core *core.Core, writes []write) (ops int) {
 		req, arrival := writes[i].req, writes[i].arrival
 		ops += len(req.Write.Ops)
 		call, id, keys := req.Call, req.Shard, meter.KeysOf(&req.Write)
-		if late := overdue(req, now); late != nil {
+		if late := overdue(req, now.Add(core.LostTime())); late != nil {
 			c.answer(call, syncset.Result{Refusal: late, Config: core.Config(id)})
 			continue
 		}
