@@ -3,6 +3,7 @@ package faults
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
@@ -23,6 +24,7 @@ var throughGateways = []Scenario{
 	{"gateway-followers", "followers are killed, frozen, stopped and drained behind gateways; no request may fail", withGateways, (*nemesis).breakBehindGateways},
 	{"gateway-members", "members are killed, frozen and cut off behind gateways; no connection may close", withGateways, (*nemesis).breakMembersBehindGateways},
 	{"gateway-faults", "gateways are killed, stopped and frozen, and then everything is killed", withGateways, (*nemesis).breakGateways},
+	{"stock-clients", "Redis clients time out, reconnect and pool as stock libraries do, while their gateway stalls, dies and stops", withGateways, (*nemesis).troubleStockClients},
 }
 
 // Gateways makes the last of a cluster's gateways linearizable, unless it is the only one, and describes them all.
@@ -154,7 +156,33 @@ func (n *nemesis) freezeGateway(withClock bool) func(*devcluster.Gateway, worklo
 			g.Pause()
 			n.hold(givenUpAfter, history.DefaultAge+time.Second)
 		}
-		n.expect("a write that was given up at a frozen gateway never lands", n.recorder.GiveUp(n.ctx, seen, int(n.shard), freeze, g.Resume))
+		n.expect("a write that was given up at a frozen gateway never lands", n.recorder.GiveUp(n.ctx, seen, int(n.shard), false, freeze, g.Resume))
 		n.must(g.SetFaults(fault.Rules{}))
 	}
+}
+
+func (n *nemesis) troubleStockClients() {
+	g, seen, id := n.cluster.Gateways[0], n.recorder.Gateways()[0], int(n.shard)
+	comeBack := func() {
+		n.restart(g.Process)
+		n.expect("a gateway becomes ready again", n.awaitReady())
+	}
+	n.expect("a gateway's Redis clients read its Go clients' writes", n.recorder.ReadOwnWrites(n.ctx, seen, id))
+
+	end := n.begin("freeze %s for a client's short timeout", g.Name)
+	n.expect("a write that timed out at a stalled gateway never lands", n.recorder.GiveUp(n.ctx, seen, id, true, g.Pause, g.Resume))
+	end()
+
+	n.expect("a transaction that has lost its watch undoes nothing", n.recorder.LoseWatch(n.ctx, seen, id, func() {
+		defer n.begin("kill %s within a watch", g.Name)()
+		g.Kill()
+		comeBack()
+	}))
+
+	defer n.begin("terminate %s within a pipeline", g.Name)()
+	var stopping sync.WaitGroup
+	err := n.recorder.StraddleStop(n.ctx, seen, id, func() { stopping.Go(g.Terminate) })
+	stopping.Wait()
+	n.expect("a gateway that stops answers the rest of a pipeline", err)
+	comeBack()
 }

@@ -203,26 +203,27 @@ func (c *counter) expect(when string, seen int64) {
 	}
 }
 
-// GiveUp sends a write to a gateway that freeze has stopped, hangs up, and writes the key through the Go client.
+// GiveUp sends a write to a gateway that freeze has stopped, hangs up at once or after a short timeout, and writes the key through the Go client.
 // It returns an error unless that write is the last, once thaw has returned and the gateway has closed the connection.
-func (r *Recorder) GiveUp(ctx context.Context, g Gateway, shard int, freeze, thaw func()) error {
+func (r *Recorder) GiveUp(ctx context.Context, g Gateway, shard int, timesOut bool, freeze, thaw func()) error {
 	d, key := r.gatewayDriver(g), r.looseKey(shard)
 	defer d.disconnect()
 	opening, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if _, err := d.do(opening, "PING"); err != nil {
+	wait, err := shortTimeout, d.connect(opening) // One that times out has a connection for each request, as in PHP.
+	if err == nil && !timesOut {
+		wait = 0
+		_, err = d.do(opening, "PING")
+	}
+	if err != nil {
 		return err
 	}
 	freeze()
-	sent := d.conn.sendAndLeave([]string{"SET", key, "given up"})
-	_, err := r.Client().Put(ctx, key, []byte("later"))
+	sent := d.conn.sendAndLeave([]string{"SET", key, "given up"}, wait)
+	_, err = r.Client().Put(ctx, key, []byte("later"))
 	thaw()
 	if err = errors.Join(sent, err, d.conn.awaitEnd(patience)); err != nil {
 		return err
 	}
-	item, err := r.Client().Get(ctx, key, cascade.MaxAge(0))
-	if err == nil && string(item.Value) != "later" {
-		err = fmt.Errorf("%s holds %q", key, item.Value)
-	}
-	return err
+	return r.expectValue(ctx, key, "later")
 }

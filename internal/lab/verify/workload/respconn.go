@@ -125,9 +125,10 @@ func (c *respConn) pipeline(ctx context.Context, commands [][]string, take func(
 	return err
 }
 
-// sendAndLeave sends a command, and closes the sending half.
-func (c *respConn) sendAndLeave(command []string) error {
+// sendAndLeave sends a command, and closes the sending half after a wait.
+func (c *respConn) sendAndLeave(command []string, wait time.Duration) error {
 	_, err := c.conn.Write(respclient.AppendCommand(nil, command...))
+	time.Sleep(wait)
 	socket := c.conn
 	if secure, ok := socket.(*tls.Conn); ok {
 		socket = secure.NetConn()
