@@ -1,6 +1,6 @@
 # A `READONLY` pool over several nodes goes backwards, and a resent `INCR` counts twice
 
-Status: a property of such clients, as with Redis. [The manual](../../docs/redis.md#what-stock-clients-do-to-themselves) lists it.
+Status: open. No server can avoid it, as shown below. [The manual](../../docs/redis.md#what-stock-clients-do-to-themselves) lists it.
 
 The manual admits both. What a node can know is now covered: a cluster client's reads are linearizable, a token covers its connection's promise, and nothing starts for a connection that is known to be gone.
 

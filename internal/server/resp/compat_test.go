@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -110,6 +111,17 @@ func TestPHPThrowsForAWriteThatMayHaveCommitted(t *testing.T) {
 		try { echo json_encode($cluster->setnx($argv[2], "v")); } catch (RedisClusterException) { echo "threw"; }`
 	if got := runTool(t, "", "php", "-r", script, r.addr, r.own); got != "threw" || sent.Load() != 1 {
 		t.Errorf("setnx gave %s, and was sent %d times", got, sent.Load())
+	}
+}
+
+func TestPHPThrowsForAFailedReadOfSeveralKeys(t *testing.T) {
+	t.Parallel()
+	bug, f := knownbug.Always(t, "phpredis-mget-hides-an-error", "gave false"), newFake()
+	_, addr := f.serve(t, Options{Gateway: true, Router: stranger{f}})
+	const script = `$db = new Redis(); $db->connect("127.0.0.1", (int)$argv[1], 20);
+		try { echo json_encode($db->mget(["a"])); } catch (RedisException) { echo "threw"; }`
+	if got := runTool(t, "", "php", "-r", script, portOf(addr)); got != "threw" {
+		bug.Errorf("mget gave %s", got)
 	}
 }
 

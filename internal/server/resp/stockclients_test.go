@@ -27,18 +27,25 @@ func TestAReadOnlyPoolOverTwoNodesNeedsAToken(t *testing.T) {
 	_, addr := f.serve(t, Options{Local: laggingCopy{f, newFake()}})
 	first, second := f.connect(t), dial(t, addr)
 	first.play("READONLY => +OK\nSET k new => +OK\nGET k => 'new'")
-	second.play("READONLY => +OK\nGET k => $-1")
+	second.play("READONLY => +OK")
+	if bug, got := knownbug.Always(t, "k19-pools-and-resends", `read \$-1`), second.do("GET k"); got != "'new'" {
+		bug.Errorf("the pool read %s after its own write", got)
+	}
 	second.play("CS.RESUME " + first.do("CS.TOKEN k") + " => +OK\nGET k => 'new'")
 }
 
 func TestAResentIncrementCountsOnceOnlyWithAnID(t *testing.T) {
-	for command, again := range map[string]string{"INCR a": ":2", "CS.INCRBY a 1 ID visit": "[:1 # #]"} {
+	bug := knownbug.Always(t, "k19-pools-and-resends", "^INCR a left '2'")
+	for command, again := range map[string]string{"INCR a": "#", "CS.INCRBY a 1 ID visit": "[:1 # #]"} {
 		f := newFake()
 		lost := f.connect(t)
 		lost.send(command + "\r\n")
 		eventually(t, "the increment committed", func() bool { return f.Applied(shardOfA) > 0 })
 		_ = lost.Close()
 		f.connect(t).play(command + " => " + again)
+		if got := f.connect(t).do("GET a"); got != "'1'" {
+			bug.Errorf("%s left %s", command, got)
+		}
 	}
 }
 
@@ -47,7 +54,10 @@ func TestAWriteWhoseHangUpWasLostRunsUnlessItNamesAVersion(t *testing.T) {
 	f := newFake()
 	late, other := f.connect(t), f.connect(t)
 	other.play("CS.SET k 1 IFVERSION 0 => [# #]\nSET k 2 => +OK")
-	late.play("CS.SET k 1 IFVERSION 0 => -CONFLICT ...\nGET k => '2'\nSET k 1 => +OK\nGET k => '1'")
+	late.play("CS.SET k 1 IFVERSION 0 => -CONFLICT ...\nGET k => '2'\nSET k 1 => +OK")
+	if bug, got := knownbug.Always(t, "k19-pools-and-resends", "ended as '1'"), late.do("GET k"); got != "'2'" {
+		bug.Errorf("the key ended as %s", got)
+	}
 }
 
 // The client has renewed its map between two writes, and has not waited for the first.
