@@ -58,3 +58,17 @@ Those guesses (`farewell.go`) remain for this case alone.
 
 Each request of writes makes three system calls under one lock, and each write is counted by its tag. `BenchmarkGuardOfAWrite` gives 2.7 to 3.2 µs on a busy machine, where a lone `SET` cost the gateway about 140. A connection that hangs up while its goroutine is busy, as in `CS.CHANGES`, delays all writes for up to 20 ms.
 A client that closes its sending half loses the retries through a failover.
+
+## What the rules for stock clients cost
+
+This compares `c8817e44` with a build that has the rules for [short timeouts](bugs/given-up-write-lands-later.md), [stops](bugs/planned-stop-doubles-a-pipeline.md) and [lost watches](lost-watches.md), among other fixes.
+Five nodes, a gateway and `redis-benchmark -t set,get -n 50000 -r 10000 -d 200` shared four cores of a busy machine. The figures are the median and range of six alternating runs.
+
+| Thousands a second | Before | After |
+|---|---|---|
+| `SET` on a node | 11.9 (9.8 to 13.3) | 10.8 (9.5 to 16.9) |
+| `GET` on a node | 28.2 (23.5 to 31.3) | 24.9 (20.7 to 39.5) |
+| `SET` through the gateway | 10.5 (8.8 to 13.7) | 9.9 (7.7 to 13.1) |
+| `GET` through the gateway | 31.3 (27.6 to 34.2) | 30.1 (26.4 to 34.0) |
+
+The medians are 4% to 12% lower, which is well within the spread. So these runs neither show a cost nor rule out one of that size. The rules add no system call to a command that is answered within 25 ms.
