@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/cascade-kv/cascade/internal/shard"
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
 
 // A busy shard writes up to recentGap entries in the recentFor milliseconds of a repair.
 const (
@@ -17,4 +21,25 @@ func (c *Copy) IsBacklog(after, few shard.Position) bool {
 	first, _ := c.Read(after+1, after+1, 1)
 	_, newest := c.host.State.Applied(c.ID)
 	return len(first) == 0 || first[0].Receipt().Time+recentFor < newest
+}
+
+// backlogPause is how long a primary may send none of a backlog before the tree takes that over.
+const backlogPause = 2500 * time.Millisecond
+
+// NoteBacklog follows an append that has fitted the log, and is told whether the primary has committed more.
+func (c *Copy) NoteBacklog(more bool) {
+	switch h := c.host; {
+	case !more:
+		delete(h.backlogs, c.ID)
+	case h.backlogs == nil:
+		h.backlogs = map[shard.ID]shard.Instant{c.ID: h.Now}
+	default:
+		h.backlogs[c.ID] = h.Now
+	}
+}
+
+// TakesBacklog reports that a primary is bringing this copy up to date. The tree would only send the same again.
+func (c *Copy) TakesBacklog() bool {
+	at, takes := c.host.backlogs[c.ID]
+	return takes && c.host.Now.Sub(at) < backlogPause
 }

@@ -84,6 +84,8 @@ type Host struct {
 	Changed []*Copy
 	// Err is the first failure of the disk. The node says nothing more after it.
 	Err error
+
+	backlogs map[shard.ID]shard.Instant // When each copy last took part of a backlog from its primary.
 }
 
 // TimeOfDay returns the time by which keys expire (W3).

@@ -65,6 +65,7 @@ func (s *Set) onAppend(from *peer.Peer, m *wire.Append) {
 	}
 	s.fedAt = s.host.Now
 	c.Commit(min(m.Commit, matched.Position))
+	c.NoteBacklog(c.Committed().Position < m.Commit)
 	if matched.Position > s.leader.matched.Position {
 		s.leader.matched = matched
 		s.sync(matched)

@@ -125,6 +125,7 @@ func (n *Node) Synced(mark replica.Mark) {
 
 // delay is how long a member takes to acknowledge, beyond its link's round trip.
 type delay struct {
+	gainedAt    shard.Instant // When the node last synced more of a backlog, of any shard.
 	worst       time.Duration // Since the last tick.
 	observed    bool
 	smooth      time.Duration

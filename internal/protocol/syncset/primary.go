@@ -216,8 +216,8 @@ func (p *primary) flush() {
 func (p *primary) send(o *other, round shard.Instant) {
 	c := p.copy
 	last, commit := p.flushed, p.noticed
-	for (o.sent.Position < last || o.told < commit || round != 0) && o.peer.Backlog(wire.Live) < maxBacklogBytes {
-		entries, ok := c.ReadAtHand(o.sent.Position+1, last, maxAppendBytes)
+	for (o.sent.Position < last || o.told < commit || round != 0) && o.peer.Backlog(o.lane()) < maxBacklogBytes {
+		entries, ok := p.nextFor(o)
 		if !ok {
 			o.sent = c.Last() // Its rejection will say what it needs.
 			continue
@@ -229,7 +229,7 @@ func (p *primary) send(o *other, round shard.Instant) {
 			To: o.Boot, Epoch: c.Config().Epoch, Attempt: o.attempt,
 			Prev: o.sent, Commit: commit, Round: round, Entries: entries,
 		}
-		o.peer.Send(wire.Live, c.ID, &p.node.append)
+		o.peer.Send(o.lane(), c.ID, &p.node.append)
 		if len(entries) > 0 {
 			o.sent = entries[len(entries)-1].Point
 		}
@@ -250,7 +250,9 @@ func (p *primary) onAck(from *peer.Peer, m *wire.Ack) {
 		p.node.throttle.pinch(p.host.Now)
 	}
 	if m.Synced.Position > o.synced && p.copy.AtHand(m.Synced.Position) && p.copy.Holds(m.Synced) {
-		p.advance(&o.progress, m.Synced.Position, o.fairTrip)
+		if p.advance(&o.progress, m.Synced.Position, o.fairTrip); o.lag != current {
+			o.delay.gainedAt = p.host.Now
+		}
 		p.commit()
 	}
 	if m.Round > o.round {

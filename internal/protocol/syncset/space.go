@@ -18,6 +18,7 @@ type relief struct {
 	roomyAt shard.Instant                  // When its own disk last had room.
 	joiner  shard.NodeID                   // The last that it invited.
 	fullAt  map[shard.NodeID]shard.Instant // When each joiner turned out to be full too.
+	needed  map[shard.NodeID]bool          // Those that are full, and have been so while writes could not do without them.
 }
 
 // fullMember returns a member whose disk is full, or "".
@@ -58,10 +59,26 @@ func (p *primary) refusing() string {
 
 // aloneExhausted reports that a node's disk has run out while the members' have room. With
 // their writes refused, only another program can have done that. It is one node's failure,
-// so it must not stop the shard, even if there is no follower to take its place.
+// so it must not stop the shard, even if there is no follower to take its place. Nor must a full
+// one that was only kept as a third disk or a second region, once an operator has ended that need.
 func (p *primary) aloneExhausted(o *other) bool {
 	short := func(x *other) bool { return x != o && x.stage == listed && x.space != wire.Ample }
-	return o.space == wire.Exhausted && p.host.Disk.Space == wire.Ample && !slices.ContainsFunc(p.others, short)
+	return (p.outlivesNeed(o) || o.space == wire.Exhausted) && p.host.Disk.Space == wire.Ample && !slices.ContainsFunc(p.others, short)
+}
+
+// outlivesNeed keeps track of the full nodes that writes need (S12), and reports that this one is needed no longer.
+func (p *primary) outlivesNeed(o *other) bool {
+	switch r := &p.relief; {
+	case o.space == wire.Ample:
+		delete(r.needed, o.Node)
+	case !p.needsThird && (o.near || !p.needsFar):
+		return r.needed[o.Node] && o.stage == listed && p.acknowledging() == shard.FullSet
+	case r.needed == nil:
+		r.needed = map[shard.NodeID]bool{o.Node: true}
+	default:
+		r.needed[o.Node] = true
+	}
+	return false
 }
 
 // relieve takes a sound sync set one step toward members that all have room, by S5 or S7.

@@ -75,7 +75,8 @@ func (p *primary) overtime() time.Duration {
 	}
 	for _, o := range p.others {
 		if o.lag != current {
-			excuse = copyPatience // A successor would have to wait for the same copy.
+			// A successor would have to wait for the same copy, and the shards take turns at that.
+			excuse = max(copyPatience, min(o.delay.gainedAt, o.heardAt).Sub(since))
 		} else if o.stage == listed && o.fault < closed {
 			excuse = max(excuse, o.peer.Allowance()+max(o.peer.Slack(), o.peer.Grace(o.since, since)))
 		}

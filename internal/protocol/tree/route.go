@@ -133,7 +133,7 @@ func (b *Branch) Review() {
 	if b.halted() {
 		b.asked = nil
 	}
-	if b.halted() || b.reviewRebuild() || len(b.candidates) == 0 || b.parent == nil && !b.hasRoom(0) || b.pausedForFlood() || b.seed() {
+	if b.halted() || b.reviewRebuild() || len(b.candidates) == 0 || b.parent == nil && !b.hasRoom(0) || b.pausedForFlood() || b.copy.TakesBacklog() || b.seed() {
 		b.withdraw()
 	} else if b.route == nil {
 		b.seeded = b.seeded || b.ticket == 0 && b.copy.Committed().Position != 0

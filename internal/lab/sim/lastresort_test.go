@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestS12AFullThirdDiskLeavesOnceTwoAreEnough(t *testing.T) {
+	for _, victim := range []string{"a", "c"} {
+		t.Run(victim, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=4
+				put k=old                 => confirmed
+				fill-disk f1
+				kill `+victim+`
+				within 9s f1.member=yes
+				remove `+victim+`
+				within 2s f1.member=no writable=yes
+				advance 100ms
+				put k=new                 => confirmed
+				during 10s f1.member=no
+				free-disk f1
+				within 5s f1.member=yes
+			`)
+		})
+	}
+}
+
+// The log has 40 MiB, which take 21 s on the link of the only far node.
+func TestABacklogThatWritesWaitForIsSentOnce(t *testing.T) {
+	tell(t, `
+		cluster nodes=3 regions=2 keep=100
+		`+strings.Repeat("bulk k => confirmed\n", 40)+`
+		advance 10s
+		wipe c
+		advance 3s
+		inlet c 2
+		start c
+		during 15s writable=no
+		within 13s writable=yes
+	`)
+}
+
+// Between regions, that lane sends every frame twice.
+func TestABacklogDoesNotTakeTheLiveLane(t *testing.T) {
+	tell(t, `
+		cluster nodes=3 regions=2 keep=100
+		`+strings.Repeat("bulk k => confirmed\n", 20)+`
+		advance 10s
+		wipe c
+		drop a,b c Feed
+		inlet c 10
+		start c
+		advance 900ms
+		hold-live a,b c
+		advance 2400ms
+		inlet c 1
+		heal a,b c
+		within 3s writable=yes
+	`)
+}
+
+func TestThreeHostsConfirmNoWriteOnTwoDisks(t *testing.T) {
+	tellOfBug(t, "three-hosts-confirm-on-two-disks", `
+		cluster nodes=3
+		leave c
+		advance 5s
+	`, `expect writable=no`, `
+		start c
+		within 2s size=3 writable=yes
+	`)
+}
