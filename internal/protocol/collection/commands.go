@@ -116,12 +116,6 @@ var byName = func() map[string]*Command {
 	return all
 }()
 
-// Sweeps reports that a command which writes may visit members that it does not name.
-func Sweeps(command shard.Command) bool {
-	name := command.Name()
-	return bytes.HasPrefix(name, []byte("zremrange")) || bytes.HasSuffix(name, []byte("store")) || bytes.Contains(name, []byte("pop"))
-}
-
 // on makes an action of one that has nothing to check before its key's type. It saves any change.
 func on(kind shard.Type, do func(*Runner, *collection) *wire.Refusal) action {
 	return func(r *Runner) *wire.Refusal {

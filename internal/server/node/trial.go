@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	commands "github.com/cascade-kv/cascade/internal/protocol/collection"
 	"github.com/cascade-kv/cascade/internal/protocol/mutate"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -16,15 +15,8 @@ import (
 // Only running a command tells which elements it needs. So a write whose elements may be cold gets a trial
 // before its step: its commands run on the state, and their effects are dropped. That fills the caches.
 
-const (
-	// probedBytes of commands may name enough members to stall a step.
-	probedBytes = 512
-	// probedMembers are enough for that too, under a command that visits them unnamed. Smaller collections,
-	// such as inboxes that are trimmed at each write, are spared the cost of running it twice.
-	probedMembers = 256
-	// probeVisits end a probe, which holds up all the requests of its connection. They cover any one command that names its members.
-	probeVisits = shard.MaxCommandWords
-)
+// probeVisits end a probe, which holds up all the requests of its connection. They cover any one command that names its members.
+const probeVisits = shard.MaxCommandWords
 
 // trialKind says whether a write needs a trial.
 type trialKind uint8
@@ -35,29 +27,22 @@ const (
 	longTrial           // It is too long for a probe to tell.
 )
 
-// probe runs the commands that may visit many members, on what memory and the page cache hold.
-// Of those that name their members, the last stands for all.
+func isCommand(op shard.Op) bool { return op.Kind == shard.OpCommand }
+
+func commandsOf(ops []shard.Op) []shard.Op {
+	return slices.DeleteFunc(slices.Clone(ops), func(op shard.Op) bool { return !isCommand(op) })
+}
+
+// probe runs a write's commands on what memory and the page cache hold.
 func (c *client) probe(req *wire.Request) trialKind {
-	var probed []shard.Op
-	n, ops, bytes, last := c.node, req.Write.Ops, 0, -1
-	for i := range ops {
-		if ops[i].Kind != shard.OpCommand {
-			continue
-		}
-		if bytes == 0 && n.state.Cold(clock.Now()) {
-			return coldTrial
-		}
-		if bytes, last = bytes+len(ops[i].Value), i; c.maySweepMany(req.Shard, &ops[i]) {
-			probed, last = append(probed, ops[i]), -1
-		}
-	}
-	if bytes > probedBytes && last >= 0 {
-		probed = append(probed, ops[last])
-	}
-	if probed == nil {
+	n := c.node
+	if !slices.ContainsFunc(req.Write.Ops, isCommand) {
 		return noTrial
 	}
-	switch tooLarge, err := n.try(req.Shard, probed, &state.Arena{MemoryOnly: true}, probeVisits); {
+	if n.state.Cold(clock.Now()) {
+		return coldTrial
+	}
+	switch tooLarge, err := n.try(req.Shard, commandsOf(req.Write.Ops), &state.Arena{MemoryOnly: true}, probeVisits); {
 	case errors.Is(err, state.ErrOnDisk):
 		return coldTrial
 	case tooLarge:
@@ -67,25 +52,10 @@ func (c *client) probe(req *wire.Request) trialKind {
 	}
 }
 
-func (c *client) maySweepMany(id shard.ID, command *shard.Op) bool {
-	if !commands.Sweeps(command.Value) {
-		return false
-	}
-	keys := slices.AppendSeq([][]byte{command.Key}, shard.Command(command.Value).FurtherKeys())
-	heads, _, err := c.node.state.Get(id, keys, nil, &state.Arena{MemoryOnly: true})
-	members := 0
-	for _, head := range heads {
-		if head.Type.IsLarge() {
-			members += commands.Size(head)
-		}
-	}
-	return err != nil || members > probedMembers
-}
-
 func (n *node) trialOf(req *wire.Request) func() {
 	var own wire.Request
 	_, _ = own.Decode(req.Append(nil)) // It outlives the frame.
-	ops := slices.DeleteFunc(own.Write.Ops, func(op shard.Op) bool { return op.Kind != shard.OpCommand })
+	ops := commandsOf(own.Write.Ops)
 	return func() { _, _ = n.try(own.Shard, ops, new(state.Arena), shard.MaxWriteVisits) } // The step meets any error again.
 }
 
