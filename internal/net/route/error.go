@@ -3,7 +3,9 @@ package route
 import (
 	"errors"
 	"fmt"
+	"strings"
 
+	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -49,4 +51,20 @@ func (w Word) Error() string { return wire.Code(w).String() }
 
 func refuse(code wire.Code, format string, args ...any) *Error {
 	return &Error{Refusal: *wire.Refuse(code, format, args...)}
+}
+
+// connectionError keeps the code of a node that turned the client itself away.
+func connectionError(addr string, err error) *Error {
+	failure := &Error{Refusal: wire.Refusal{Code: wire.Unavailable, Reason: fmt.Sprintf("cannot reach %s: %v", addr, err)}, Cause: err}
+	if refusal, ok := errors.AsType[*wire.Refusal](err); ok && refusal.Code != wire.OK {
+		failure.Refusal = *refusal
+	}
+	if refused, ok := errors.AsType[*link.RefusedError](err); ok {
+		for _, code := range []wire.Code{wire.NoAuth, wire.NoPerm} {
+			if reason, ok := strings.CutPrefix(refused.Reason, code.String()+" "); ok {
+				failure.Refusal = wire.Refusal{Code: code, Reason: reason}
+			}
+		}
+	}
+	return failure
 }

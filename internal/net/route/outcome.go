@@ -13,6 +13,7 @@ import (
 
 // answered handles one response from p.
 func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
+	r.deniedBy = nil
 	c := r.calls.get(response.Call)
 	if c == nil {
 		if response.Verb == wire.Locate {
@@ -81,6 +82,9 @@ func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.In
 // lost handles the end of the connection under one of c's attempts, which was just settled.
 func (r *Router) lost(c *call, p *peer, why Error, now shard.Instant) {
 	final := c.plan.Node != "" || !retriable(why.Code)
+	if why.isDenial() && c.plan.Node == "" {
+		final = r.weighDenial(c, &why, now)
+	}
 	if why.Node = p.ID; final || c.last == nil || c.last.Cause != nil {
 		c.last = &why // A node's own refusal says more than a broken connection.
 	}

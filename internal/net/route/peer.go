@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -394,6 +392,7 @@ func (r *Router) drop(p *peer, err error, now shard.Instant) {
 	p.conn.cancel()
 	p.conn, p.down = nil, true
 	why := connectionError(p.Addr, err)
+	r.noteDenial(p, why)
 	for _, c := range waiting {
 		if c.giveUp(p) {
 			r.lost(c, p, *why, now)
@@ -435,20 +434,4 @@ func (r *Router) hangUp(p *peer) {
 	for _, c := range waiting {
 		r.abandon(c, context.Canceled)
 	}
-}
-
-// connectionError keeps the code of a node that turned the client itself away.
-func connectionError(addr string, err error) *Error {
-	failure := &Error{Refusal: wire.Refusal{Code: wire.Unavailable, Reason: fmt.Sprintf("cannot reach %s: %v", addr, err)}, Cause: err}
-	if refusal, ok := errors.AsType[*wire.Refusal](err); ok && refusal.Code != wire.OK {
-		failure.Refusal = *refusal
-	}
-	if refused, ok := errors.AsType[*link.RefusedError](err); ok {
-		for _, code := range []wire.Code{wire.NoAuth, wire.NoPerm} {
-			if reason, ok := strings.CutPrefix(refused.Reason, code.String()+" "); ok {
-				failure.Refusal = wire.Refusal{Code: code, Reason: reason}
-			}
-		}
-	}
-	return failure
 }

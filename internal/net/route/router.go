@@ -91,14 +91,15 @@ type Router struct {
 	agenda      agenda
 	budget      budget
 	crowd       crowd
-	nextRefresh shard.Instant // Before this, no layout is fetched.
-	refreshes   int           // Fetches since the last that succeeded.
-	nextRevise  shard.Instant // Nor are changes to it.
-	nextPoll    shard.Instant // When it next asks for changes without a reason.
-	restoring   bool          // It has sent a write of a restore, and so may test a shard's lock.
-	moving      bool          // Some shard in the layout is.
-	unsent      *peer         // Of the attempt that the present Submit is to send itself, or nil.
-	ended       *[]ending     // To deliver when mu is released, or nil.
+	deniedBy    []shard.NodeID // Since any node last answered.
+	nextRefresh shard.Instant  // Before this, no layout is fetched.
+	refreshes   int            // Fetches since the last that succeeded.
+	nextRevise  shard.Instant  // Nor are changes to it.
+	nextPoll    shard.Instant  // When it next asks for changes without a reason.
+	restoring   bool           // It has sent a write of a restore, and so may test a shard's lock.
+	moving      bool           // Some shard in the layout is.
+	unsent      *peer          // Of the attempt that the present Submit is to send itself, or nil.
+	ended       *[]ending      // To deliver when mu is released, or nil.
 }
 
 // New returns a router that is given its layouts by SetLayout.

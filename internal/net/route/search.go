@@ -341,7 +341,7 @@ func (r *Router) tryWay(s *search, id shard.ID, p *peer, now shard.Instant) {
 		case result.Err == nil && s.found == nil:
 			s.found, s.foundAt = p, r.now()
 			s.timer.Reset(0)
-		case result.Err != nil && s.turn <= maxTried && (result.Err.Code == wire.NoCopy || costNothing(result.Err)):
+		case result.Err != nil && s.turn <= maxTried && (result.Err.Code == wire.NoCopy || costNothing(result.Err) || result.Err.isDenial()):
 			s.nextTurn = 0
 			s.timer.Reset(0)
 		}
