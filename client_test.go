@@ -199,7 +199,9 @@ func testReadRule(t *testing.T, c *cascade.Client) {
 			t.Errorf("%s: got %v after a write at %d", node.ID, item, written.Position)
 		}
 	}
-	if id := c.ShardOf("rule"); must(other.Head(ctx, id)) < c.Position(id) {
+	id := c.ShardOf("rule")
+	must(c.Batch(ctx, cascade.SAddOp(string(shard.KeyIn(id, c.Shards())), []string{"under the key that Head reads"})))
+	if must(other.Head(ctx, id)) < c.Position(id) {
 		t.Error("the head is behind a confirmed write")
 	}
 	wantError(t, failure(c.Get(ctx, "rule", cascade.After(1<<50))), cascade.ErrBehind)

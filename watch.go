@@ -61,7 +61,7 @@ func (s *Session) Head(ctx context.Context, id ShardID) (Position, error) {
 	if int(id) >= s.client.shards {
 		return 0, invalid("there is no shard %d; the cluster has %d", id, s.client.shards)
 	}
-	item, err := s.Get(ctx, string(shard.KeyIn(id, s.client.shards)), MaxAge(0))
+	item, err := s.Type(ctx, string(shard.KeyIn(id, s.client.shards)), MaxAge(0))
 	return item.Position, err
 }
 
