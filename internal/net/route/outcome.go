@@ -157,7 +157,7 @@ func (r *Router) abandon(c *call, cause error) {
 	if c.search != nil {
 		c.last = r.searchEnded(c, r.now())
 	}
-	failure := c.last
+	failure := r.lastSetback(c)
 	if failure == nil {
 		if failure = refuse(wire.Unavailable, unanswered+" %v: %v", waited, cause); len(c.attempts) > 0 {
 			failure.Node = c.attempts[len(c.attempts)-1].peer.ID

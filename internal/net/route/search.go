@@ -2,7 +2,6 @@ package route
 
 import (
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -24,7 +23,8 @@ const maxTried = 6
 type debt struct {
 	search      *search // Nil if there is no debt.
 	since, last shard.Instant
-	givenUp     bool // Some caller has.
+	givenUp     bool   // Some caller has.
+	refusal     *Error // What a node has said to a probe, or nil.
 }
 
 // leg is what the shards of one search had in common when they fell into debt.
@@ -391,23 +391,4 @@ func (r *Router) release(s *search, p *peer) {
 	if slices.Contains(s.dialled, p) && !slices.ContainsFunc(slices.Collect(maps.Values(r.searches)), wanted) {
 		r.hangUp(p)
 	}
-}
-
-// probe sends a write by way of p, whose condition cannot hold. It changes nothing, and its
-// answer shows that p reaches a primary that leads its sync set (W1).
-func (r *Router) probe(id shard.ID, p *peer, now shard.Instant, then func(*Result)) {
-	never := shard.Op{Kind: shard.OpCheck, Key: shard.KeyIn(id, len(r.gates)), If: shard.IfVersion, Version: math.MaxInt64}
-	if r.restoring {
-		never.Key = shard.RestoreLock(id, len(r.gates)) // A locked shard refuses any other write.
-	}
-	req := &wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: []shard.Op{never}}}
-	r.askWithin(req, p, maxSilence, now, func(result *Result) {
-		if result.Err != nil && result.Err.Code == wire.Unavailable && result.Err.Cause == nil && !p.held(now, r.now()) {
-			r.doubtClock(p, r.now())
-		}
-		if result.Err != nil && result.Err.Code == wire.Overloaded && result.Err.Cause == nil {
-			result = new(Result) // Any other way would give the same answer.
-		}
-		then(result)
-	})
 }
