@@ -150,12 +150,26 @@ func (r *Router) revise(p *peer, now shard.Instant) {
 		}
 		r.mu.Lock()
 		defer r.unlock()
-		if err != nil && (result.Err == nil || result.Err.Cause == nil) { // A slow node is no reason to dial others.
-			r.refresh(r.now())
-		} else if err == nil && next != have {
+		switch {
+		case err == nil && next != have:
 			r.nextRevise = 0
+		case err == nil, result.Err != nil && result.Err.Cause != nil: // A slow node is no reason to dial others.
+		case len(r.seeds) == 0:
+			r.fetchLayout(p, r.now())
+		default:
+			r.refresh(r.now())
 		}
 	}), now), now)
+}
+
+// fetchLayout is refresh for a node's router, which has no seeds, and perhaps no control store. It
+// asks p, which has a newer layout and cannot give the changes.
+func (r *Router) fetchLayout(p *peer, now shard.Instant) {
+	if now < r.nextRefresh {
+		return
+	}
+	r.nextRefresh = now.Add(refreshGap)
+	go r.describe(r.ctx, Plan{Node: p.ID, Timeout: dialTimeout})
 }
 
 // revised applies the answer to a wire.Revise.
