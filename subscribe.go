@@ -59,7 +59,7 @@ func (in inbox) Ready() {
 	}
 }
 
-func (in inbox) Ended(why *wire.Refusal) { in.end(&Error{Refusal: *why}) }
+func (in inbox) Ended(why *Error) { in.end(new(*why)) }
 
 // listening is what a client's subscriptions share.
 type listening struct {
@@ -71,13 +71,7 @@ type listening struct {
 var errUnsubscribed = &Error{Refusal: *wire.Refuse(wire.Unavailable, "the subscription is closed"), Cause: ErrClosed}
 
 func newListening(router *route.Router) (l listening) {
-	ask := func(ctx context.Context, req *wire.Request) *wire.Response {
-		result := router.Do(ctx, req, route.Plan{})
-		if result.Err != nil {
-			return &wire.Response{Refusal: result.Err.Refusal}
-		}
-		return &result.Response
-	}
+	ask := func(ctx context.Context, req *wire.Request) route.Result { return router.Do(ctx, req, route.Plan{}) }
 	l.hub = pubsub.NewHub(pubsub.Options{Shards: router.Layout().Shards(), Ask: ask, Memory: math.MaxInt})
 	l.open, l.end = context.WithCancelCause(context.Background())
 	return l
@@ -113,7 +107,9 @@ func (s *Subscription) Add(ctx context.Context, channels ...string) error {
 		named[i].Name = name
 	}
 	if _, bad := s.channels.Subscribe(ctx, named); bad != nil {
-		return &Error{Refusal: *bad, Cause: errors.Join(ctx.Err(), context.Cause(s.inbox.open))}
+		failure := *bad
+		failure.Cause = errors.Join(bad.Cause, context.Cause(s.inbox.open))
+		return &failure
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -99,17 +100,17 @@ func (f *feed) wake() {
 func (f *feed) run(ctx context.Context) {
 	for whole, heardAt := true, time.Now(); ctx.Err() == nil; {
 		asked, cancel := context.WithCancel(ctx)
-		answer := f.hub.opts.Ask(asked, f.request(whole, cancel))
+		result := f.hub.opts.Ask(asked, f.request(whole, cancel))
 		interrupted := asked.Err() != nil
 		switch cancel(); {
-		case answer.Code == wire.OK:
+		case result.Err == nil:
 			whole, heardAt = false, time.Now()
-			f.take(answer)
+			f.take(&result.Response)
 		case interrupted:
-		case answer.Code == wire.Conflict && !whole:
+		case result.Err.Code == wire.Conflict && !whole:
 			whole = true
-		case lasting(answer.Code) || time.Since(heardAt) > Patience:
-			f.fail(&answer.Refusal)
+		case lasting(result.Err.Code) || time.Since(heardAt) > Patience:
+			f.fail(result.Err)
 		default:
 			_ = clock.Sleep(ctx, retryPause+rand.N(retryPause)) // The loop ends with ctx.
 		}
@@ -161,7 +162,7 @@ func (f *feed) take(answer *wire.Response) {
 }
 
 // fail ends every subscription that might miss a message.
-func (f *feed) fail(why *wire.Refusal) {
+func (f *feed) fail(why *route.Error) {
 	f.hub.mu.Lock()
 	defer f.hub.mu.Unlock()
 	for c := range f.audiences {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -27,16 +28,20 @@ const (
 
 // Why a subscription ends, or cannot grow.
 var (
-	errSlow     = wire.Refuse(wire.Overloaded, "the subscriber has fallen too far behind its messages")
-	errClosed   = wire.Refuse(wire.Unavailable, "the subscription is closed")
-	errNoMemory = wire.Refuse(wire.Overloaded, "there is no memory for more subscriptions")
+	errSlow     = refuse(wire.Overloaded, "the subscriber has fallen too far behind its messages")
+	errClosed   = refuse(wire.Unavailable, "the subscription is closed")
+	errNoMemory = refuse(wire.Overloaded, "there is no memory for more subscriptions")
 )
+
+func refuse(code wire.Code, reason string) *route.Error {
+	return &route.Error{Refusal: wire.Refusal{Code: code, Reason: reason}}
+}
 
 // Options configure a Hub.
 type Options struct {
 	Shards int
 	// Ask sends a wire.Listen to some copy of its shard.
-	Ask func(context.Context, *wire.Request) *wire.Response
+	Ask func(context.Context, *wire.Request) route.Result
 	// Memory is the bytes for all channels, and as many again for all waiting messages.
 	Memory int
 }

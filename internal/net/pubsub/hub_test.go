@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -17,7 +18,15 @@ type scriptedShard struct {
 	last    *wire.Request
 }
 
-func (s *scriptedShard) ask(ctx context.Context, req *wire.Request) *wire.Response {
+func (s *scriptedShard) ask(ctx context.Context, req *wire.Request) route.Result {
+	answer := s.respond(ctx, req)
+	if answer.Code != wire.OK {
+		return route.Result{Err: &route.Error{Refusal: answer.Refusal}}
+	}
+	return route.Result{Response: *answer}
+}
+
+func (s *scriptedShard) respond(ctx context.Context, req *wire.Request) *wire.Response {
 	if req.Interest.Listener == 0 {
 		return &wire.Response{Position: s.head}
 	}
@@ -45,14 +54,14 @@ func messageAt(at shard.Position, size int) *wire.Response {
 type recorder struct {
 	*Subscription
 	observed shard.Position
-	why      *wire.Refusal
+	why      *route.Error
 }
 
 func (r *recorder) Observe(_ shard.ID, at shard.Position) { r.observed = max(r.observed, at) }
 func (r *recorder) Ready()                                {}
-func (r *recorder) Ended(why *wire.Refusal)               { r.why = why }
+func (r *recorder) Ended(why *route.Error)                { r.why = why }
 
-func (r *recorder) add(name string) *wire.Refusal {
+func (r *recorder) add(name string) *route.Error {
 	_, bad := r.Subscribe(context.Background(), []shard.Channel{{Name: name}})
 	return bad
 }
@@ -77,7 +86,7 @@ func withSubscribers(t *testing.T, story func(t *testing.T, s *scriptedShard, fi
 
 func TestASubscriptionBeginsBehindARequestThatLacksItsChannel(t *testing.T) {
 	withSubscribers(t, func(t *testing.T, s *scriptedShard, _, second *recorder) {
-		done := make(chan *wire.Refusal, 1)
+		done := make(chan *route.Error, 1)
 		go func() { done <- second.add("b") }()
 		if synctest.Wait(); len(done) > 0 {
 			t.Error("it began while the open request could still pass over its messages")

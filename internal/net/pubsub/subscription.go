@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -21,8 +22,8 @@ type Subscriber interface {
 	Observe(shard.ID, shard.Position)
 	// Ready says that Take has messages. It comes again only after a Take or Borrow that has returned none.
 	Ready()
-	// Ended comes once. The messages that were waiting are gone.
-	Ended(why *wire.Refusal)
+	// Ended comes once. The messages that were waiting are gone. Others may be given the same error.
+	Ended(why *route.Error)
 }
 
 // Subscription is one subscriber's channels, and the messages that wait for it. It gets each once, or else it ends.
@@ -35,7 +36,7 @@ type Subscription struct {
 	lent        []*Message // They still count in queuedBytes, and in the hub's.
 	queuedBytes int
 	told        bool // That there are messages.
-	ended       *wire.Refusal
+	ended       *route.Error
 }
 
 // Open returns a subscription without channels. It must be closed.
@@ -50,7 +51,7 @@ func (h *Hub) Open(owner Subscriber) *Subscription {
 // Subscribe adds channels, and reports for each whether it is new. They get no message that was confirmed before the call.
 // Once it has returned, each message is either delivered, or lies before the positions that the owner has observed.
 // After a refusal, either nothing has changed or the subscription has ended.
-func (s *Subscription) Subscribe(ctx context.Context, channels []shard.Channel) (added []bool, _ *wire.Refusal) {
+func (s *Subscription) Subscribe(ctx context.Context, channels []shard.Channel) (added []bool, _ *route.Error) {
 	h := s.hub
 	heads, bad := h.heads(ctx, channels)
 	if bad != nil {
@@ -65,7 +66,8 @@ func (s *Subscription) Subscribe(ctx context.Context, channels []shard.Channel) 
 			select {
 			case <-asking:
 			case <-ctx.Done():
-				bad = wire.Refuse(wire.Unavailable, "no copy of shard %d has taken the subscription in time", f.shard)
+				late := wire.Refuse(wire.Unavailable, "no copy of shard %d has taken the subscription in time", f.shard)
+				bad = &route.Error{Refusal: *late, Shard: f.shard, Cause: ctx.Err()}
 			}
 		}
 	}
@@ -81,11 +83,11 @@ func (s *Subscription) Subscribe(ctx context.Context, channels []shard.Channel) 
 }
 
 // heads returns, for the shard of each channel, a position at or past all that has been confirmed.
-func (h *Hub) heads(ctx context.Context, channels []shard.Channel) (map[shard.ID]*shard.Position, *wire.Refusal) {
+func (h *Hub) heads(ctx context.Context, channels []shard.Channel) (map[shard.ID]*shard.Position, *route.Error) {
 	heads := map[shard.ID]*shard.Position{}
 	for _, c := range channels {
 		if len(c.Name) > shard.MaxKeyBytes {
-			return nil, wire.Refuse(wire.TooLarge, "a channel has %d bytes; the limit is %d", len(c.Name), shard.MaxKeyBytes)
+			return nil, &route.Error{Refusal: *wire.Refuse(wire.TooLarge, "a channel has %d bytes; the limit is %d", len(c.Name), shard.MaxKeyBytes)}
 		}
 		if id := h.shardOf(c); heads[id] == nil {
 			heads[id] = new(shard.Position)
@@ -95,18 +97,18 @@ func (h *Hub) heads(ctx context.Context, channels []shard.Channel) (map[shard.ID
 	readers.SetLimit(maxHeadReads)
 	for id, head := range heads {
 		readers.Go(func() error {
-			answer := h.opts.Ask(ctx, &wire.Request{Verb: wire.Listen, Shard: id, Interest: new(wire.Interest)})
-			if *head = answer.Position; answer.Code != wire.OK {
-				return &answer.Refusal
+			result := h.opts.Ask(ctx, &wire.Request{Verb: wire.Listen, Shard: id, Interest: new(wire.Interest)})
+			if *head = result.Response.Position; result.Err != nil {
+				return result.Err
 			}
 			return nil
 		})
 	}
-	bad, _ := errors.AsType[*wire.Refusal](readers.Wait())
+	bad, _ := errors.AsType[*route.Error](readers.Wait())
 	return heads, bad
 }
 
-func (s *Subscription) join(channels []shard.Channel, heads map[shard.ID]*shard.Position) (added []bool, feeds map[*feed]<-chan struct{}, _ *wire.Refusal) {
+func (s *Subscription) join(channels []shard.Channel, heads map[shard.ID]*shard.Position) (added []bool, feeds map[*feed]<-chan struct{}, _ *route.Error) {
 	h := s.hub
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -233,13 +235,13 @@ func (s *Subscription) settle() {
 func (s *Subscription) Close() { s.End(errClosed) }
 
 // End is Close with a reason.
-func (s *Subscription) End(why *wire.Refusal) {
+func (s *Subscription) End(why *route.Error) {
 	s.hub.mu.Lock()
 	defer s.hub.mu.Unlock()
 	s.end(why)
 }
 
-func (s *Subscription) end(why *wire.Refusal) {
+func (s *Subscription) end(why *route.Error) {
 	if s.ended != nil {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/pubsub"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -68,8 +69,12 @@ func namesChannels(command string) bool {
 }
 
 func newHub(b *backend, memory int64) *pubsub.Hub {
-	ask := func(ctx context.Context, req *wire.Request) *wire.Response {
-		return b.askCopies(ctx, req, &view{arrival: clock.Now()}, false)
+	ask := func(ctx context.Context, req *wire.Request) route.Result {
+		answer := b.askCopies(ctx, req, &view{arrival: clock.Now()}, false)
+		if answer.Code != wire.OK {
+			return route.Result{Err: &route.Error{Refusal: answer.Refusal, Shard: req.Shard}}
+		}
+		return route.Result{Response: *answer}
 	}
 	return pubsub.NewHub(pubsub.Options{Shards: b.shards, Ask: ask, Memory: int(max(memory/hubShare, 2*maxCommandBytes))})
 }
@@ -90,11 +95,11 @@ func (k channelKind) subscribe(c *conn, a args) {
 	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.opts.Timeout)
 	defer cancel()
 	var added []bool
-	var bad *wire.Refusal
+	var bad *route.Error
 	c.pause()
 	if c.await(func() { added, bad = s.Subscribe(ctx, channels) }); bad != nil {
-		c.out.refusal(bad)
-		c.done = c.done || passing(bad)
+		c.out.refusal(&bad.Refusal)
+		c.done = c.done || passing(&bad.Refusal)
 		return
 	}
 	for i, channel := range channels {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/pubsub"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // subscriber is a connection's subscription. While the connection has a batch, it writes the messages among its
@@ -138,7 +138,7 @@ func (s *subscriber) send() {
 	}
 	for messages := s.Borrow(flushBytes); len(messages) > 0; messages = s.Borrow(flushBytes) {
 		if authorize := s.server.opts.Authorize; authorize != nil && authorize(s.token) == auth.None {
-			s.End(errBadToken)
+			s.End(&route.Error{Refusal: *errBadToken})
 			return
 		}
 		o.protocol = s.protocol
@@ -149,7 +149,7 @@ func (s *subscriber) send() {
 
 // Ended implements pubsub.Subscriber. It closes the connection, if possible between batches. As in Redis it
 // sends no error, which a client would take for the reply to a command.
-func (s *subscriber) Ended(why *wire.Refusal) {
+func (s *subscriber) Ended(why *route.Error) {
 	if s.left.Load() {
 		return
 	}
