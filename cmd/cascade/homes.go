@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -64,40 +65,60 @@ Every node must be running while one is added.
 	list.Example = "  cascade homes add all\n  cascade homes point eu-west eu-central"
 	list.AddCommand(
 		homesCommand("add REGION...", `Give homes to some regions, or to "all"`, cobra.MinimumNArgs(1),
-			func(l *placement.Layout, args []string) error { return l.AddHomes(splitRegions(args...)...) }),
+			func(l *placement.Layout, args []string) ([]shard.Region, error) {
+				names := splitRegions(args...)
+				return names, l.AddHomes(names...)
+			}),
 		homesCommand("point HOME REGION", "Move a home's primaries to a region; its tags stay the same", cobra.ExactArgs(2),
-			func(l *placement.Layout, args []string) error {
-				return l.PointHome(shard.Region(args[0]), shard.Region(args[1]))
+			func(l *placement.Layout, args []string) ([]shard.Region, error) {
+				return nil, l.PointHome(shard.Region(args[0]), shard.Region(args[1]))
 			}),
 		homesCommand("import FILE", `Give another cluster's tags, from the output of its "cascade homes --json"`, cobra.ExactArgs(1), importHomes),
 	)
 	return list
 }
 
-func importHomes(l *placement.Layout, args []string) error {
+// homesOrder changes a layout, and returns the homes that must give tags before the command succeeds.
+type homesOrder func(l *placement.Layout, args []string) (wanted []shard.Region, err error)
+
+func importHomes(l *placement.Layout, args []string) ([]shard.Region, error) {
 	text, err := textfile.Read(args[0])
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var homes shard.Homes
 	if err := json.Unmarshal(text, &homes); err != nil {
-		return fmt.Errorf(`%s is not the output of "cascade homes --json": %w`, args[0], err)
+		return nil, fmt.Errorf(`%s is not the output of "cascade homes --json": %w`, args[0], err)
 	}
 	own := l.AllHomes()
 	if err := l.AdoptHomes(homes); err != nil || l.AllHomes().Keeps(own) {
-		return err
+		return []shard.Region{placement.AllRegions}, err
 	}
-	return errors.New("that would change tags which this cluster has given; import into a cluster that was started without --homes")
+	return nil, errors.New("that would change tags which this cluster has given; import into a cluster that was started without --homes")
+}
+
+// listedHome is a home in the output of --json.
+type listedHome struct {
+	shard.Home
+	Proposed bool `json:"proposed,omitempty"` // It gives no tags yet.
+}
+
+func listHomes(l *placement.Layout) []listedHome {
+	list := []listedHome{}
+	for _, home := range l.AllHomes() {
+		list = append(list, listedHome{home, l.ProposedHomes.Has(home)})
+	}
+	return list
 }
 
 // homesCommand gives an order, if it has one, and then shows the homes.
-func homesCommand(use, short string, args cobra.PositionalArgs, order func(*placement.Layout, []string) error) *cobra.Command {
+func homesCommand(use, short string, args cobra.PositionalArgs, order homesOrder) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: args}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return withStore(cmd, func(cmd *cobra.Command, store *control.Client, o control.Options, args []string) (err error) {
 		var layout *placement.Layout
 		if order != nil {
-			layout, err = orderHomes(cmd.Context(), store, o, func(l *placement.Layout) error { return order(l, args) })
+			layout, err = orderHomes(cmd.Context(), store, o, order, args)
 		} else if layout, err = store.Geography(cmd.Context()); err != nil {
 			err = fmt.Errorf("%w; check --control", err)
 		}
@@ -105,23 +126,24 @@ func homesCommand(use, short string, args cobra.PositionalArgs, order func(*plac
 		case err != nil:
 			return err
 		case *asJSON:
-			return printDocument(cmd.OutOrStdout(), append(shard.Homes{}, layout.AllHomes()...))
+			return printDocument(cmd.OutOrStdout(), listHomes(layout))
 		}
 		return printHomes(cmd.OutOrStdout(), layout)
 	})
 }
 
-// orderHomes returns once the homes that an order proposes give tags.
-func orderHomes(ctx context.Context, store *control.Client, o control.Options, order func(*placement.Layout) error) (*placement.Layout, error) {
-	proposes, deadline := false, time.Now().Add(homesPatience)
-	for {
-		layout, err := store.Order(ctx, control.OnceHomesAreSaved(ctx, o.Credentials, func(l *placement.Layout) error {
-			before := l.ProposedHomes
-			err := order(l)
-			proposes = proposes || !before.Keeps(l.ProposedHomes)
+// orderHomes returns once the homes that an order wants give tags, whoever has proposed them.
+func orderHomes(ctx context.Context, store *control.Client, o control.Options, order homesOrder, args []string) (*placement.Layout, error) {
+	var wanted []shard.Region
+	isWanted := func(h shard.Home) bool {
+		return slices.Contains(wanted, h.Name) || slices.Contains(wanted, placement.AllRegions)
+	}
+	for deadline := time.Now().Add(homesPatience); ; {
+		layout, err := store.Order(ctx, control.OnceHomesAreSaved(ctx, o.Credentials, func(l *placement.Layout) (err error) {
+			wanted, err = order(l, args)
 			return err
 		}))
-		if err == nil && proposes && len(layout.ProposedHomes) > 0 {
+		if err == nil && slices.ContainsFunc(layout.ProposedHomes, isWanted) {
 			err = errors.New(`the new homes give tags once every node has saved them; "cascade status" says which have not`)
 		} else if !errors.As(err, new(*control.UnsavedHomesError)) {
 			return layout, err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -269,6 +270,29 @@ func TestAHomeThatOnlySilentNodesKnowKeepsItsSlots(t *testing.T) {
 	if got, want := c.tag("r0"), proposed[0].Tag("u42"); got != want {
 		t.Errorf("the tag is %s, and not %s", got, want)
 	}
+}
+
+func TestARepeatedOrderWaitsForItsHome(t *testing.T) {
+	c := startHomed(t, 2, 4)
+	cut, away := harm.Impose(fault.Rules{NoControl: true}), c.Nodes[3]
+	c.check(errors.Join(cut.Do(away), away.AwaitFaults()))
+	add := func() error {
+		brief, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		root := newRootCommand()
+		root.SetArgs([]string{"homes", "add", "r1", "--control=" + c.ControlAddrs[0]})
+		return root.ExecuteContext(brief)
+	}
+	c.await("the home is proposed", func() bool {
+		_ = add()
+		listed, _ := c.try("homes", "--json")
+		return strings.Contains(listed, `"proposed"`)
+	})
+	if add() == nil {
+		t.Error("the repeat succeeded, and the home gives no tags")
+	}
+	c.check(cut.Undo(away))
+	c.await("the order succeeds", func() bool { return add() == nil })
 }
 
 func (c homedCluster) await(what string, done func() bool) {
