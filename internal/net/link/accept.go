@@ -20,6 +20,7 @@ const (
 	maxHandshakes      = 1024
 	maxPeerConns       = 4096
 	maxRouters         = 4096
+	maxOperators       = 256
 	maxStreams         = 256
 	maxBackups         = 32
 	refusalLingerBytes = 64 << 10
@@ -185,10 +186,13 @@ func (m *Mesh) admit(h Hello) error {
 	return nil
 }
 
-// placesFor keeps other nodes' routers apart from clients.
+// placesFor keeps other nodes' routers, and operators, apart from clients. A lesser token cannot take the planner's place.
 func (m *Mesh) placesFor(h Hello) slots {
-	if (h.Router || h.Forwarder) && h.Access == auth.Admin && (h.Kind == KindClient || h.Kind == KindBundle) {
+	if (h.Router || h.Forwarder || h.Operator) && h.Access == auth.Admin && (h.Kind == KindClient || h.Kind == KindBundle) {
 		return m.routers
+	}
+	if h.Operator && h.Kind == KindClient {
+		return m.operators
 	}
 	return m.accepted[h.Kind]
 }

@@ -22,6 +22,7 @@ type ClientOptions struct {
 
 	Forwarder   bool  // See Hello.Forwarder.
 	Router      bool  // See Hello.Router.
+	Operator    bool  // See Hello.Operator.
 	From        *Mesh // A forwarder's own, if it has one. Faults between the two nodes then apply.
 	Credentials *auth.Credentials
 
@@ -51,7 +52,7 @@ func DialBackup(ctx context.Context, addr string, o ClientOptions) (net.Conn, er
 }
 
 func (o ClientOptions) dialer(addr string, kind Kind) dialer {
-	hello := Hello{Kind: kind, Speaks: wire.Spoken(), Cluster: o.Cluster, To: o.Node, Region: o.Region, Forwarder: o.Forwarder, Router: o.Router, Spare: o.Spare}
+	hello := Hello{Kind: kind, Speaks: wire.Spoken(), Cluster: o.Cluster, To: o.Node, Region: o.Region, Forwarder: o.Forwarder, Router: o.Router, Operator: o.Operator, Spare: o.Spare}
 	if o.From != nil {
 		hello.Node = o.From.options.Self
 	}

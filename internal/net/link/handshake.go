@@ -67,6 +67,8 @@ type Hello struct {
 	Forwarder bool `json:"forwarder,omitempty"`
 	// Router marks a node that passes on requests. It takes no place from a client.
 	Router bool `json:"router,omitempty"`
+	// Operator marks a command or a planner, which must get in when clients have taken all their places.
+	Operator bool `json:"operator,omitempty"`
 
 	Bundle string `json:"bundle,omitempty"` // Random, and the same on all of a bundle's connections.
 }

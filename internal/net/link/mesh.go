@@ -74,9 +74,10 @@ type Mesh struct {
 	running sync.WaitGroup
 	warning rate.Sometimes
 
-	door     *Door
-	accepted map[Kind]slots
-	routers  slots
+	door      *Door
+	accepted  map[Kind]slots
+	routers   slots
+	operators slots
 
 	lazy    atomic.Pointer[intake]
 	bundles assembly
@@ -105,7 +106,7 @@ func newMesh(o Options, t tuning) *Mesh {
 		warning: rate.Sometimes{Interval: warnEvery},
 		peers:   map[shard.NodeID]*peer{},
 		door:    o.Door,
-		routers: make(slots, max(o.MaxClients, maxRouters)),
+		routers: make(slots, max(o.MaxClients, maxRouters)), operators: make(slots, maxOperators),
 		accepted: map[Kind]slots{
 			KindClient: make(slots, o.MaxClients),
 			KindBundle: make(slots, max(o.MaxClients, bundleShape.size())),
