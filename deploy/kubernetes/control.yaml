@@ -73,6 +73,8 @@ spec:
           readinessProbe:
             exec:
               command: [/usr/local/bin/cascade, control, members, "--control=127.0.0.1:7000", --credentials=/etc/cascade]
+            # The name service keeps a pod's old address for up to 30 s, and a Parallel rollout may ignore minReadySeconds.
+            initialDelaySeconds: 35
             periodSeconds: 5
             timeoutSeconds: 5
           # There is no probe of liveness: a member that waits for the others answers nothing, and a restart would not help it.

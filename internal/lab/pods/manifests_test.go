@@ -109,6 +109,13 @@ func (p *pod) checkMemory(t *testing.T, want string) {
 	}
 }
 
+func TestAControlMemberIsNotReadyWhileItsOldAddressMayBeCached(t *testing.T) {
+	const cachedSeconds = 30 // By CoreDNS, as kubeadm sets it up.
+	if delay := named(readPods(t), "cascade-control-0").ReadinessProbe.InitialDelaySeconds; delay <= cachedSeconds {
+		t.Errorf("a rollout may stop the next member after %d s", delay)
+	}
+}
+
 func named(pods []*pod, name string) *pod {
 	return pods[slices.IndexFunc(pods, func(p *pod) bool { return p.Name == name })]
 }

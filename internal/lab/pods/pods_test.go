@@ -59,6 +59,8 @@ type container struct {
 }
 
 type probe struct {
+	InitialDelaySeconds int
+
 	Exec    struct{ Command []string }
 	HTTPGet struct {
 		Scheme, Path string
