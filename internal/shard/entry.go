@@ -102,9 +102,9 @@ func (p PackedOutcome) Unpack() Outcome {
 	first := Failure(r.number())
 	o := Outcome{Failure: first &^ withReplies}
 	for len(r.rest) > 0 {
-		zigzag := r.number()
-		if o.Results = append(o.Results, int64(zigzag>>1)^-int64(zigzag&1)); first&withReplies != 0 {
-			o.Replies = append(o.Replies, bytes.Clone(r.bytes()))
+		result, reply := r.result(first)
+		if o.Results = append(o.Results, result); first&withReplies != 0 {
+			o.Replies = append(o.Replies, bytes.Clone(reply))
 		}
 	}
 	return o

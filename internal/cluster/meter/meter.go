@@ -105,7 +105,7 @@ func (m *Meter) Reread(key shard.Key, reads uint64) {
 }
 
 // KeysOf returns how many writes a request counts as. It is one for each key that it
-// changes, because a node merges its Redis clients' commands into shared requests.
+// may change, because a node merges its Redis clients' commands into shared requests.
 func KeysOf(w *shard.Write) (keys uint64) {
 	for i := range w.Ops {
 		if kind := w.Ops[i].Kind; kind != shard.OpCheck && kind != shard.OpRead {
@@ -115,7 +115,7 @@ func KeysOf(w *shard.Write) (keys uint64) {
 	return keys
 }
 
-// Wrote notes a write of some keys that a primary has just answered with an outcome.
+// Wrote notes a write that a primary has just answered, and that has changed some keys.
 func (m *Meter) Wrote(id shard.ID, keys uint64, arrival shard.Instant) {
 	m.WriteLatency.add(clock.Now().Sub(arrival), keys)
 	m.shards[id].writes.Add(keys)

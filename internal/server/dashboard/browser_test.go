@@ -4,6 +4,7 @@ package dashboard
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -189,4 +190,56 @@ func TestBrowserKeepsItsPlaceAndKnowsItsAge(t *testing.T) {
 	b.shows("#health", "No data")
 	thaw()
 	b.shows("#health", "Healthy")
+}
+
+func TestBrowserShowsNoTreeForAShardThatDoesNotExist(t *testing.T) {
+	_, server := startFake(t, 12, 16).dashboard(t)
+	b := open(t, server.URL)
+	b.shows("#tree", "primary")
+	b.expect("(location.hash = 'shard=99', true)")
+	b.expect("document.querySelector('#tree-title').textContent === 'Shard 99' && !document.querySelector('#tree g')")
+}
+
+// openEdited shows a cluster whose overviews the test can change.
+func openEdited(t *testing.T) (*tab, *atomic.Pointer[func(*Overview)]) {
+	board, _ := startFake(t, 12, 16).dashboard(t)
+	edit := new(atomic.Pointer[func(*Overview)])
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var o Overview
+		if change, answer := edit.Load(), httptest.NewRecorder(); change != nil && r.URL.Path == "/api/overview" {
+			r.Header.Del("Accept-Encoding")
+			if board.ServeHTTP(answer, r); json.Unmarshal(answer.Body.Bytes(), &o) == nil {
+				(*change)(&o)
+				_ = json.NewEncoder(w).Encode(o)
+				return
+			}
+		}
+		board.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	return open(t, server.URL), edit
+}
+
+func TestBrowserLeavesAGapWhereNothingWasMeasured(t *testing.T) {
+	const lines = "document.querySelectorAll('.tile:nth-child(5) polyline').length"
+	b, edit := openEdited(t)
+	b.expect(lines + " >= 1")
+	edit.Store(new(func(o *Overview) { o.Total.Lag = nil }))
+	b.shows(".tile:nth-child(5) b", "–")
+	edit.Store(nil)
+	b.expect(lines + " >= 2")
+}
+
+func TestBrowserKeepsTheShardOfALinkThatHasTheFocus(t *testing.T) {
+	b, edit := openEdited(t)
+	b.expect("!!(window.button = document.querySelector('#hot-shards button')) && (button.focus(), window.was = button.dataset.shard, true)")
+	edit.Store(new(func(o *Overview) {
+		o.Cluster = "edited"
+		for i := range o.HotShards {
+			o.HotShards[i].Shard += 100
+		}
+	}))
+	b.shows("#updated", "edited")
+	b.expect("document.activeElement.dataset.shard === was")
+	b.expect("(button.blur(), button.dataset.shard !== was)")
 }

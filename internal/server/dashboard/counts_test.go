@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -60,5 +61,33 @@ func TestEachKeyCountsOnceHoweverItTravels(t *testing.T) {
 	}
 	if got := sum(t, c, "cascade_reads_refused_total"); got > piped/100 {
 		t.Errorf("%v of %d good reads count as refused", got, piped)
+	}
+}
+
+func TestOnlyChangesCountAsWrites(t *testing.T) {
+	c := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	stock := redis.NewClient(&redis.Options{Addr: c.Nodes[0].RESP, ReadTimeout: patience})
+	defer stock.Close()
+	counted := func(commands string) float64 {
+		before, pipe := sum(t, c, "cascade_writes_total"), stock.Pipeline()
+		for command := range strings.SplitSeq(commands, ";") {
+			var words []any
+			for word := range strings.FieldsSeq(command) {
+				words = append(words, word)
+			}
+			pipe.Do(t.Context(), words...)
+		}
+		_, _ = pipe.Exec(t.Context()) // Some are meant to fail.
+		return sum(t, c, "cascade_writes_total") - before
+	}
+	for _, commands := range []string{"SET k v", "HSET h f 1", "HSET h f 2", "SADD s m", "INCRBY n 0", "ZADD z 1 m", "ZREM z m"} {
+		if counted(commands) == 0 {
+			t.Errorf("%s does not count", commands)
+		}
+	}
+	for _, commands := range []string{"HINCRBY k f 1", "SET k v NX", "DEL none", "INCR k;INCR k;INCR k", "HSETNX h f 3", "SADD s m", "MULTI;HGET h f;HDEL h none;EXEC"} {
+		if got := counted(commands); got != 0 {
+			t.Errorf("%s counts as %v writes", commands, got)
+		}
 	}
 }

@@ -62,13 +62,14 @@ type Home struct {
 type Watcher struct {
 	seen    map[shard.NodeID]wire.Micros
 	history history
+	uneven  map[shard.Region]steadyFlag
 	used    *route.Router
 }
 
 // Look asks every node once.
 func (w *Watcher) Look(ctx context.Context, router *route.Router) *Overview {
 	if w.seen == nil {
-		w.seen = map[shard.NodeID]wire.Micros{}
+		w.seen, w.uneven = map[shard.NodeID]wire.Micros{}, map[shard.Region]steadyFlag{}
 	}
 	s, pulses := survey.Pulses(ctx, router, w.seen)
 	if w.used != router && len(s.Silent) > 0 {
@@ -99,6 +100,10 @@ func (w *Watcher) Look(ctx context.Context, router *route.Router) *Overview {
 	o.addFigures(s, pulses)
 	o.addHeat(s, pulses)
 	for _, h := range s.Homes(pulses) {
+		if !o.Measuring {
+			w.uneven[h.Name] = w.uneven[h.Name].after(h.Uneven)
+			h.Uneven = w.uneven[h.Name].shown
+		}
 		o.Homes = append(o.Homes, Home{HomeSummary: h, Away: len(h.Away), Remarks: h.Remarks()})
 	}
 	return o

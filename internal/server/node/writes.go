@@ -222,7 +222,7 @@ func (c *client) write(core *core.Core, writes []write) (ops int) {
 	for i := range writes {
 		req, arrival := writes[i].req, writes[i].arrival
 		ops += len(req.Write.Ops)
-		call, id, keys := req.Call, req.Shard, meter.KeysOf(&req.Write)
+		call, id, keys := req.Call, req.Shard, meter.KeysIn(&req.Write)
 		if late := overdue(req, now.Add(core.LostTime())); late != nil {
 			c.answer(call, syncset.Result{Refusal: late, Config: core.Config(id)})
 			continue
@@ -231,7 +231,7 @@ func (c *client) write(core *core.Core, writes []write) (ops int) {
 		sample := traffic.Writing(req, arrival)
 		core.Write(id, &req.Write, func(r syncset.Result) {
 			if c.answer(call, r); r.Refusal == nil {
-				traffic.Wrote(id, keys, arrival)
+				traffic.Wrote(id, keys.Changed(r.Outcome, r.Parts), arrival)
 				traffic.Settled(sample, r.Outcome, r.Parts)
 				c.node.ration.Confirmed()
 			}

@@ -34,10 +34,14 @@ function update(old, next) {
 
 export const showText = (selector, text) => show(find(selector), [new Text(text)]);
 
-// showList is for rows that change places. They stay, dimmed, while some of their text is selected.
+// showList is for rows that change places. They stay, dimmed, while some of their text is selected,
+// or while the link that has the keyboard's focus would come to name another shard.
 export function showList(parent, rows) {
   const { isCollapsed, anchorNode, focusNode } = getSelection();
-  const held = !isCollapsed && parent.contains(anchorNode) && parent.contains(focusNode);
+  const links = (within) => within.flatMap((row) => [...row.querySelectorAll('[data-shard]')]);
+  const next = links(rows);
+  const held = (!isCollapsed && parent.contains(anchorNode) && parent.contains(focusNode))
+    || links([parent]).some((link, i) => link === document.activeElement && link.dataset.shard !== next[i]?.dataset.shard);
   if (!parent.classList.toggle('outdated', held)) show(parent, rows);
 }
 

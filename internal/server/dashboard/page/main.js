@@ -3,7 +3,7 @@
 import { find, showText } from './dom.js';
 import { drawHeat, onHeatClick } from './heat.js';
 import { drawOverview, setHealth } from './overview.js';
-import { drawTree } from './tree.js';
+import { clearTree, drawTree } from './tree.js';
 
 const POLL_MS = 1000;
 // Figures are not current after OUTDATED_MS with no answer. A gathering that waits for a silent node takes less.
@@ -73,6 +73,11 @@ async function refreshTree() {
     const next = await ask(`api/tree?shard=${shard}`);
     if (shard === chosen()) drawTree(tree = next);
   } catch (error) {
+    if (shard !== chosen()) return;
+    if (tree?.shard !== shard) {
+      tree = null;
+      clearTree(shard);
+    }
     showText('#tree-note', `not current: ${error.message}`);
   }
 }
@@ -95,8 +100,9 @@ addEventListener('hashchange', () => {
   showChosen();
   refreshTree();
 });
-addEventListener('click', ({ target }) => {
+addEventListener('click', ({ target, detail }) => {
   if (!target.dataset?.shard) return;
+  if (detail) target.blur(); // A click of the mouse must not hold the link's list.
   choose(target.dataset.shard);
   find('#tree').scrollIntoView({ block: 'nearest' });
 });

@@ -49,15 +49,24 @@ function drawHealth(o) {
 }
 
 function tile({ label, format, pick, growing }, o) {
-  const values = history.map((total) => pick(total) ?? 0);
+  const values = history.map((total) => pick(total) ?? null);
   const top = Math.max(...values, 1) * 1.1;
   const last = Math.max(values.length - 1, 1);
-  const points = values.map((value, i) => `${i},${1 - value / top}`).join(' ');
+  const graph = stretches(values).flatMap((stretch) => {
+    const points = stretch.map((i) => `${i},${1 - values[i] / top}`).join(' ');
+    return [svg('polygon', { points: `${stretch[0]},1 ${points} ${stretch.at(-1)},1` }), svg('polyline', { points })];
+  });
   return html('section', { class: 'tile' },
     html('span', { class: 'dim' }, label),
     html('b', {}, o.measuring ? '…' : over(growing?.(o.total), format(pick(o.total)))),
-    svg('svg', { viewBox: `0 0 ${last} 1`, preserveAspectRatio: 'none' },
-      ...(values.length > 1 ? [svg('polygon', { points: `0,1 ${points} ${last},1` }), svg('polyline', { points })] : [])));
+    svg('svg', { viewBox: `0 0 ${last} 1`, preserveAspectRatio: 'none' }, ...graph));
+}
+
+// stretches returns the runs of places that have a value, so that a graph has a gap where nothing was measured.
+function stretches(values) {
+  const all = [[]];
+  values.forEach((value, i) => (value == null ? all.push([]) : all.at(-1).push(i)));
+  return all.filter((stretch) => stretch.length > 1);
 }
 
 const keyName = ({ key, cut }) => html('span', { title: cut ? `A longer key that begins with ${key}` : key }, cut ? `(cut) ${key}` : key);

@@ -18,6 +18,12 @@ const figures = {
   position: (n) => whole(n.position),
 };
 
+export function clearTree(shard) {
+  showText('#tree-title', `Shard ${shard}`);
+  show(find('#stale'), []);
+  show(find('#tree'), []);
+}
+
 export function drawTree(tree) {
   const primary = tree.nodes.find((n) => n.role === 'primary');
   const followers = tree.nodes.filter((n) => n.role === 'follower').length;
