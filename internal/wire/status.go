@@ -70,9 +70,12 @@ type StoreStatus struct {
 	Conflicts int `json:"conflicts,omitempty"`
 	// Unkept has the shards whose copies are of another history, and stay because they could not be saved.
 	Unkept []shard.ID `json:"unkept,omitempty"`
-	// Unreached has the addresses of the members that it cannot connect to.
+	// Unreached has the addresses of the members that it cannot connect to, or that take no part in the store.
 	Unreached []string `json:"unreached,omitempty"`
 }
+
+// MajorityLost is the Refusal of a store that can never have a quorum again.
+const MajorityLost = "most of the control store's members have lost their data, so it must be rebuilt"
 
 // Counts are totals since the node started. Changes of role or parent count
 // once for each shard.

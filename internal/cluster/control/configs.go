@@ -54,7 +54,7 @@ func (c *Client) readConfigValues(ctx context.Context, ids []shard.ID) (map[shar
 	}
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
-	return c.readShards(ctx, c.pool.current().commit, configPrefix, ids)
+	return c.readShards(ctx, c.pool.proven().commit, configPrefix, ids)
 }
 
 // Swap replaces a config with the next one (S1).

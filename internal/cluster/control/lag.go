@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -23,10 +24,13 @@ import (
 
 var errLagging = status.Error(codes.Unavailable, "this control member has fallen behind the others")
 
+// errAside fails a sounding. etcd gives the same code for a member that has no vote.
+var errAside = status.Error(codes.FailedPrecondition, "this control member takes no part in the store")
+
 // currentRead is answered only by a voter that has applied every commit.
 var currentRead = txn{then: []clientv3.Op{clientv3.OpGet(restartKey, clientv3.WithCountOnly())}}
 
-// lagGuard ends a member's watches while others serve reads and it cannot.
+// lagGuard ends a member's watches, and fails its soundings, while others serve reads and it cannot.
 type lagGuard struct {
 	lagging atomic.Pointer[chan struct{}] // Closed for as long as it lags.
 }
@@ -50,6 +54,17 @@ func (g *lagGuard) intercept(service any, stream grpc.ServerStream, info *grpc.S
 	case <-*g.lagging.Load():
 		return errLagging
 	}
+}
+
+func (g *lagGuard) interceptSounding(ctx context.Context, request any, info *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
+	if info.FullMethod == grpc_health_v1.Health_List_FullMethodName {
+		select {
+		case <-*g.lagging.Load():
+			return nil, errAside
+		default:
+		}
+	}
+	return serve(ctx, request)
 }
 
 // checkLag runs the guard until ctx ends. If no member serves reads, the watchers have nowhere better to go.

@@ -60,7 +60,7 @@ func hostOf(urls []string) string {
 
 // raft returns etcd's membership service on the endpoint that answered last.
 func (c *Client) raft() etcdserverpb.ClusterClient {
-	return etcdserverpb.NewClusterClient(c.pool.current().conn)
+	return etcdserverpb.NewClusterClient(c.pool.proven().conn)
 }
 
 // Members lists the store's members by name. It needs a quorum, but no cluster id.

@@ -29,6 +29,7 @@ type pool struct {
 	extraTime time.Duration
 	frugal    atomic.Bool
 	preferred atomic.Int32 // The endpoint that is nearest, connected first, or has answered in its place.
+	answered  atomic.Int32 // The endpoint that won the last race.
 	strain    atomic.Int32 // Queued calls that have timed out since a quick answer.
 
 	calledAt atomic.Pointer[time.Time]
@@ -149,7 +150,7 @@ func (p *pool) failing() (addrs []string) {
 	return addrs
 }
 
-// Unreached returns the members to which connections are failing or that leave a Sound unanswered, and whether those are
+// Unreached returns the members to which connections are failing or that give a sounding no good answer, and whether those are
 // half of them or more, or WatchLayout finds no quorum behind them. A dial from before the store's return counts for no cut. It sends nothing.
 func (c *Client) Unreached() (addrs []string, cut bool) {
 	outdated := 0
@@ -170,6 +171,9 @@ func (p *pool) noteCall() {
 }
 
 func (p *pool) current() *endpoint { return p.endpoints[p.preferred.Load()] }
+
+// proven is for a call that follows a race, and goes to one member. The preferred one may only have been quick to connect.
+func (p *pool) proven() *endpoint { return p.endpoints[p.answered.Load()] }
 
 // commit is for the calls that few make, and that a failover waits for.
 func (p *pool) commit(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
@@ -226,6 +230,7 @@ func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duratio
 		case <-hedge:
 		case r := <-results:
 			if r.err == nil {
+				p.answered.Store(r.from)
 				p.passOver(first, r.from)
 				return r.reply, nil
 			}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -40,11 +41,31 @@ func (c *Client) at(s StoreState) *Client {
 	return store
 }
 
+// AllConfigs returns every shard's config, for a node that is not bound yet. It refuses a store
+// of another cluster, and one from before the rebuild or the count of swaps that the node remembers.
+func (c *Client) AllConfigs(ctx context.Context, cluster shard.ClusterID, floor shard.Epoch, swaps int64) ([]shard.Config, error) {
+	s, err := c.StoreState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	store := c.at(StoreState{Cluster: cluster, Floor: max(s.Floor, floor)})
+	store.Remember(floor, swaps)
+	layout, err := store.Layout(ctx)
+	if layout == nil {
+		return nil, cmp.Or(err, ErrUnfounded)
+	}
+	ids := make([]shard.ID, layout.Shards())
+	for i := range ids {
+		ids[i] = shard.ID(i)
+	}
+	return store.ReadConfigs(ctx, ids)
+}
+
 // LastLayout returns the layout that a store holds, even if it must be rebuilt, or nil.
 func (c *Client) LastLayout(ctx context.Context) (*placement.Layout, error) {
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
-	reply, err := c.pool.current().commit(ctx, txn{then: []clientv3.Op{getLayout()}})
+	reply, err := c.pool.proven().commit(ctx, txn{then: []clientv3.Op{getLayout()}})
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +155,7 @@ func (c *Client) Reset(ctx context.Context, found StoreState, layout placement.L
 	}
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
-	reply, err := c.pool.current().commit(ctx, txn{when: found.unchanged(), then: ops})
+	reply, err := c.pool.proven().commit(ctx, txn{when: found.unchanged(), then: ops})
 	if err == nil && !reply.Succeeded {
 		return errors.New("the control store changed meanwhile")
 	}

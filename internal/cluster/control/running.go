@@ -26,7 +26,8 @@ type running struct {
 	lag     *lagGuard
 	reads   *readQueue
 	open    openGuard
-	calling rollWatch
+	calling complaint
+	loss    complaint
 	bid     *candidacy
 	stalls  stallWatch
 	level   levelGuard
@@ -60,6 +61,7 @@ func (r *running) run(ctx context.Context, etcd *embed.Etcd, given *auth.Credent
 		chore(func() { r.bid.run(ctx, server, r.roll, r.Logger) })
 		tasks.Go(func() error { return r.explainStalls(ctx, server) })
 		tasks.Go(func() error { return r.roll.awaitMoves(ctx, server) })
+		tasks.Go(func() error { return r.checkMajority(ctx, &r.loss, server, &config) })
 		if r.neverLed {
 			tasks.Go(func() error { return awaitFounders(ctx, server, &config) })
 		}

@@ -20,10 +20,12 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Defaults of a Member.
@@ -151,6 +153,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 		return err
 	}
 	r := &running{Member: m, door: make(threshold), resumed: newResumption(), roll: &rollCall{credentials: given}, lag: newLagGuard(), reads: newReadQueue(), bid: newCandidacy(m), stalls: newStallWatch()}
+	r.calling.text, r.loss.text = status.Convert(errNoRoll).Message(), wire.MajorityLost
 	if r.hadData, err = m.hasData(); err != nil {
 		return err
 	}
@@ -165,8 +168,8 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	}
 	closing := new(closingTime)
 	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions,
-		grpc.ChainUnaryInterceptor(closing.intercept, r.level.intercept, r.door.intercept, r.resumed.intercept, r.bid.intercept,
-			r.roll.intercept, r.stalls.intercept, r.reads.intercept, r.open.intercept, r.calling.intercept),
+		grpc.ChainUnaryInterceptor(closing.intercept, r.level.intercept, r.lag.interceptSounding, r.door.intercept, r.resumed.intercept, r.bid.intercept,
+			r.roll.intercept, r.stalls.intercept, r.reads.intercept, r.open.intercept, r.calling.intercept, r.loss.intercept),
 		grpc.ChainStreamInterceptor(closing.interceptStream, r.lag.intercept))
 	config.ServiceRegister = closing.server.Store
 	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.

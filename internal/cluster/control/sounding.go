@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 )
@@ -17,27 +18,51 @@ import (
 // this Unreached learns of it only from the keepalive. A frugal client asks nothing, so the load follows the groups.
 func (c *Client) Sound() {
 	for _, e := range c.pool.endpoints {
-		if !c.pool.frugal.Load() && e.soundedAt.CompareAndSwap(nil, new(time.Now())) {
-			go e.sound()
+		if !c.pool.frugal.Load() {
+			e.sound()
 		}
 	}
 }
 
+// soundAside begins a sounding of each connected member which says that it takes no part. Nothing else shows such a member.
+func (p *pool) soundAside(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, e := range p.endpoints {
+		asking.Go(func() {
+			if !p.frugal.Load() && e.conn.GetState() == connectivity.Ready && e.awaitAnswer(ctx) == codes.FailedPrecondition {
+				e.sound()
+			}
+		})
+	}
+	asking.Wait()
+}
+
+// sound goes on in the background until the member answers, and takes part.
 func (e *endpoint) sound() {
-	defer e.soundedAt.Store(nil)
-	e.awaitAnswer(context.Background())
+	if !e.soundedAt.CompareAndSwap(nil, new(time.Now())) {
+		return
+	}
+	go func() {
+		defer e.soundedAt.Store(nil)
+		for e.awaitAnswer(context.Background()) == codes.FailedPrecondition {
+			time.Sleep(asideEvery)
+		}
+	}()
 }
 
 // awaitAnswer returns on any answer, a refusal too, or when ctx ends or the client is closed. It avoids Check, which is a greeting.
-func (e *endpoint) awaitAnswer(ctx context.Context) {
+func (e *endpoint) awaitAnswer(ctx context.Context) (answer codes.Code) {
 	ctx, answered := context.WithCancel(ctx)
 	defer answered()
 	retry(ctx, func() {
 		_, err := grpc_health_v1.NewHealthClient(e.conn).List(ctx, &grpc_health_v1.HealthListRequest{}, grpc.WaitForReady(true))
-		if status.Code(err) != codes.Unavailable {
+		if answer = status.Code(err); answer != codes.Unavailable {
 			answered()
 		}
 	})
+	return answer
 }
 
 // anyHangs reports that some member has given no sign until ctx ends. One that refuses connections has

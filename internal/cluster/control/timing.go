@@ -121,6 +121,11 @@ const (
 	founderPatience = 5 * time.Second
 )
 
+// For majority.go.
+const (
+	lossEvery = 2 * time.Second
+)
+
 // For memberlevel.go.
 const (
 	needsPoll = 200 * time.Millisecond
@@ -188,7 +193,7 @@ const (
 // For refusal.go.
 const (
 	refusalEvery = 2 * time.Second
-	// refusalSpacing lengthens that for each node of a large fleet, so that the store gets 100 calls a second at most.
+	// refusalSpacing lengthens that for each node of a large fleet, so that it asks 100 times a second at most.
 	refusalSpacing = 10 * time.Millisecond
 )
 
@@ -229,6 +234,8 @@ const (
 const (
 	// silentAfter is how long a member may take to answer a sounding.
 	silentAfter = 2 * time.Second
+	// asideEvery is how often a member that takes no part is asked again.
+	asideEvery = 500 * time.Millisecond
 )
 
 // For stalled.go.

@@ -56,13 +56,7 @@ func awaitFounders(ctx context.Context, server *etcdserver.EtcdServer, config *e
 			return nil
 		case <-time.After(foundersEvery):
 		}
-		members, waiting := server.Cluster().Members(), 0
-		for _, member := range members {
-			if member.ID != server.MemberID() && others.waits(ctx, hostOf(member.PeerURLs)) {
-				waiting++
-			}
-		}
-		if waiting > 0 && 2*waiting >= len(members) && server.Term() <= 1 {
+		if others.leaveNoQuorum(ctx, server) && server.Term() <= 1 {
 			return errHalfFounded
 		}
 	}

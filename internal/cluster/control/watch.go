@@ -35,7 +35,7 @@ func (c *Client) bulk(ctx context.Context, op clientv3.Op) (*endpoint, *clientv3
 	}
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
-	e := c.pool.current()
+	e := c.pool.proven()
 	reply, err := c.guard(ctx, e.commit, op)
 	return e, reply, err
 }
@@ -43,7 +43,7 @@ func (c *Client) bulk(ctx context.Context, op clientv3.Op) (*endpoint, *clientv3
 // small is guarded for a value that fits the call which finds the endpoint.
 func (c *Client) small(ctx context.Context, op clientv3.Op) (*endpoint, *clientv3.TxnResponse, error) {
 	reply, err := c.guard(ctx, c.pool.queue, op)
-	return c.pool.current(), reply, err
+	return c.pool.proven(), reply, err
 }
 
 // fetcher is bulk or small.

@@ -149,16 +149,21 @@ func (s *Survey) examineControl(f *findings, node shard.NodeID) {
 		return
 	case status.Store.Trouble != "":
 		f.add(finding{Warning, ControlStoreUnusable, "no sync set can change: " + status.Store.Trouble, rebuildAdvice}, node)
+	case status.Store.Refusal == wire.MajorityLost:
+		f.add(finding{Warning, ControlStoreUnusable, "no sync set can change: " + wire.MajorityLost,
+			`Start every control member with an empty folder, then run "cascade recover --control ADDRS". Healthy shards carry on meanwhile.`}, node)
+		return // The members that it cannot reach are running.
 	case status.Rebuilding():
 		f.add(finding{Warning, ControlStoreUnusable, "some sync sets cannot change: the rebuild of the control store is not finished", rebuildAdvice}, node)
 	case status.Store.Cut:
-		f.add(finding{Warning, ControlStoreUnusable, "cannot reach a majority of the control store", "Start its members, or check --control and the links between them. No failover can happen without it."}, node)
+		f.add(finding{Warning, ControlStoreUnusable, "cannot reach a majority of the control store", "Start its members, or check --control and the links between them. " +
+			"If they run, their logs say whether most have lost their data. No failover can happen without it."}, node)
 	case status.Store.Refusal != "":
 		f.add(finding{Warning, ControlStoreUnusable, "the control store refuses to change sync sets: " + status.Store.Refusal, "Read its members' and its planner's logs. No failover can happen until this is put right."}, node)
 	}
 	for _, addr := range status.Store.Unreached {
 		f.add(finding{Warning, ControlMemberDown, "cannot reach the control member at " + addr,
-			`Start it or replace it; see "cascade control members". If it was removed, take it out of --control.`}, node)
+			`Start it or replace it; see "cascade control members". If it runs, check its disk and its links to the other members. If it was removed, take it out of --control.`}, node)
 	}
 }
 

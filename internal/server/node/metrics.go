@@ -74,7 +74,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		usable = 0
 	}
 	gauge("control_store_usable", "0 while the node starts, cannot reach a majority of the control store, or waits for its rebuild.", usable)
-	gauge("control_members_unreached", "Addresses in --control that the node cannot connect to.", float64(len(status.Store.Unreached)))
+	gauge("control_members_unreached", "Addresses in --control that the node cannot connect to, or whose members take no part in the store.", float64(len(status.Store.Unreached)))
 
 	var alerts map[survey.Alert]int
 	if layout := c.node.servedLayout(); layout != nil {

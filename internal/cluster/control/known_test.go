@@ -1,0 +1,66 @@
+package control
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
+
+func TestDamageInsideAStoredValueIsFound(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Always(t, "damage-inside-a-control-value", "the member serves a config that nobody stored")
+	m, c, stop := placed(t, 1)
+	cluster := clusterOf(t, c)
+	stop()
+	sound, err := os.ReadFile(m.database())
+	must(t, err)
+	must(t, os.WriteFile(m.database(), bytes.ReplaceAll(sound, []byte(`"node":"n0"`), []byte(`"node":"n8"`)), 0o600)) // One bit of each.
+	if errors.Is(m.checkDatabase(), errDamagedDatabase) {
+		return
+	}
+	serve(t, m)
+	c = dialLone(t, Options{Endpoints: []string{m.Listen}, Cluster: cluster})
+	clusterOf(t, c)
+	if _, listed := readAll(t, c, 1)[0].Listed("n8"); listed {
+		bug.Error("the member serves a config that nobody stored")
+	}
+}
+
+func TestThePlannerRelievesAFullEtcdThatItShares(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Always(t, "shared-etcd-fills", "the store stays full")
+	c, _ := smallOutside(t)
+	eventually(t, func() error { return c.write(t.Context(), clientv3.OpPut("/another-program", "")) })
+	fill(t, c)
+	now, err := c.pool.commit(t.Context(), currentRead)
+	must(t, err)
+	if err := c.relieve(t.Context(), &ownHistory{client: c, log: quiet}, now.Header.Revision); errors.Is(err, errShared) {
+		bug.Errorf("the store stays full: %v", err)
+	} else {
+		must(t, err)
+	}
+}
+
+func TestAClientFollowsMembersThatMoveInTurn(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Always(t, "nodes-keep-old-control-addresses", "the client has lost the store")
+	s := newTrio(t)
+	s.awaitWhole()
+	c := s.watchAll()
+	for i := range s.members {
+		eventually(t, func() error { _, err := c.Members(t.Context()); return err })
+		s.stop(i)
+		s.members[i].Listen = devclustertest.FreeAddr(t)
+		s.start(i)
+		s.awaitWhole()
+	}
+	if _, err := c.Members(t.Context()); err != nil {
+		bug.Errorf("the client has lost the store: %v", err)
+	}
+}
