@@ -16,7 +16,7 @@ A page counts as bad if it fails three more reads in a second, each just after t
 The node then starts over, and asks the control store for every config. Once none lists it, the page reads as wrong bytes while the log and the state open. Their checksums and repairs do the rest, so neither needed a change.
 
 **The price.** A read that fails takes a second longer to say so. The saving of another history (S15) cannot be asked about entries that cannot be read, as with any damage. One bad sector in the state still empties all of it.
-The folder's own small files are read before the control store is known, so a bad sector there still needs an empty folder.
+The folder's own small files [follow the same rule](bad-sector-in-a-small-file.md).
 
 **Two faults of the first version.** Each page was proved by itself, so a segment of 8 MiB that was bad throughout took 31 minutes. A page that follows a bad one now takes one more read, after one of the label, and no pause.
 And the process remembered its bad sector after the repair, so it exited at the next one. `TestALongBadStretchIsProvedOnce` and `TestOneProcessRepairsASecondBadSector` show both.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -110,4 +111,47 @@ func TestOneProcessRepairsASecondBadSector(t *testing.T) {
 		log, _ := os.ReadFile(n.Log)
 		return bytes.Count(log, []byte("starting over to repair")) >= 2
 	})
+}
+
+// The store is rebuilt first, so the node must ask it under a floor that it may no longer be able to read.
+func TestABadSectorInASmallFileIsRepaired(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true})
+	store, n := cluster.Controls[0], cluster.Nodes[3]
+	store.Kill()
+	noError(t, errors.Join(os.RemoveAll(store.Dir), store.Restart()))
+	awaitDisk(t, "the store is rebuilt", func() bool {
+		return exec.CommandContext(t.Context(), n.Argv[0], "recover", "--control", cluster.ControlAddrs[0]).Run() == nil
+	})
+	for i, name := range []string{"layout", "cascade-node", "cascade-node.copy", "standing", "boots"} {
+		devclustertest.WaitReady(t, cluster)
+		n.Terminate()
+		noError(t, errors.Join(n.OrderFaults(fault.Rules{BadFile: name}), n.Restart()))
+		devclustertest.WaitReady(t, cluster)
+		if log, _ := os.ReadFile(n.Log); bytes.Count(log, []byte("giving up a file with a bad sector")) != i+1 {
+			t.Fatalf("the node has not given up %s:\n%s", name, log)
+		}
+	}
+}
+
+func TestASmallFileThatAllMembersCannotReadIsKept(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Faults: true})
+	devcluster.PauseTogether(cluster.Nodes[0].Process, cluster.Nodes[1].Process, cluster.Nodes[2].Process)
+	for _, n := range cluster.Nodes {
+		n.Kill()
+		noError(t, errors.Join(n.OrderFaults(fault.Rules{BadFile: "boots"}), n.Restart()))
+	}
+	for _, member := range configOf(t, cluster).Members {
+		n := cluster.Node(member.Node)
+		awaitDisk(t, "the member exits", func() bool { return !n.Alive() })
+		if !strings.Contains(n.LogTail(), "the folder was left as it is") {
+			t.Fatal(n.LogTail())
+		}
+	}
+	for _, n := range cluster.Nodes {
+		n.Kill()
+		noError(t, errors.Join(n.OrderFaults(fault.Rules{}), n.Restart()))
+	}
+	devclustertest.WaitReady(t, cluster)
 }

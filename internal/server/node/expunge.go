@@ -3,9 +3,11 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/storage/device"
 	"github.com/cascade-kv/cascade/internal/storage/folder"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
@@ -31,7 +33,7 @@ func (n *node) purgeInTurn(ctx context.Context) {
 	}
 	var last folder.Purge
 	insist(func() (err error) {
-		if last, err = n.folder.LoadPurge(); err != nil || !last.Began.IsZero() {
+		if last, err = n.folder.LoadPurge(); err != nil && !errors.Is(err, device.ErrBadSector) || !last.Began.IsZero() {
 			return err
 		}
 		last.Began = time.Now().Add(-rand.N(period / 2)) // The copies of a shard should not all rewrite their files together.

@@ -58,8 +58,16 @@ type Options struct {
 	Threads *threads.Governor
 }
 
-// maxRepairs bounds how often a node starts over because its folder is damaged.
+// maxRepairs bounds how often in a row a node starts over because its folder is damaged.
 const maxRepairs = 3
+
+// repairsInARow forgets the repairs before a boot that has served for long enough to show that they held.
+func repairsInARow(repairs int, served time.Duration) int {
+	if served >= repairHolds {
+		return 0
+	}
+	return repairs
+}
 
 // Run serves until ctx ends, and then hands its roles over. It returns an error
 // if the node cannot start, if its id is in use, or if its disk stops taking writes.
@@ -75,6 +83,9 @@ func Run(ctx context.Context, o Options) error {
 		n.close()
 		if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 			return nil
+		}
+		if n.servingSince != 0 {
+			repairs = repairsInARow(repairs, clock.Now().Sub(n.servingSince))
 		}
 		if badSector = n.badSector; errors.Is(err, errDisowned) && repairs < maxRepairs {
 			continue

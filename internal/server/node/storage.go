@@ -28,6 +28,7 @@ import (
 type storage struct {
 	volume *volume.Volume
 	folder *folder.Folder
+	small  *device.Sectors // Beneath the folder's own files.
 	state  *state.Store
 	log    *wal.Log
 	slack  *transfer.Slack
@@ -58,7 +59,9 @@ func (n *node) openVolume(ctx context.Context) {
 // would tell of a newer one may be lost.
 func (n *node) openFolder() (err error) {
 	fs := n.volume.FS()
-	if n.folder, err = folder.Open(n.Dir, fs, n.ID); err != nil {
+	n.small = device.CheckSectors(fs, folder.LabelPaths(fs, n.Dir)...)
+	n.small.Spoil.Store(n.badSector != nil) // What that damages is given up only after awaitReplacement.
+	if n.folder, err = folder.Open(n.Dir, n.small, n.ID); err != nil {
 		return err
 	}
 	n.onClose(func() { _ = n.folder.Close() })

@@ -109,6 +109,8 @@ const (
 
 // For node.go.
 const (
+	// repairHolds is how long a node must serve before new damage counts as no failure of the last repair.
+	repairHolds = 10 * time.Minute
 	// drainLimit is how long a stopping node waits for others to take its roles.
 	drainLimit = 2 * time.Second
 	// drainLinger gives the last answers time to leave, and children time to move.

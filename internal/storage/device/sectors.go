@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -32,7 +33,7 @@ type Sectors struct {
 	// for damage. Otherwise the read fails with ErrBadSector.
 	Spoil atomic.Bool
 
-	sound string
+	sound []string
 	bad   sync.Map // Of filePage: those that need no second proof.
 }
 
@@ -41,8 +42,21 @@ type filePage struct {
 	number int64
 }
 
-// CheckSectors wraps fs. The device counts as working while it can read the file named sound.
-func CheckSectors(fs vfs.FS, sound string) *Sectors { return &Sectors{FS: fs, sound: sound} }
+// CheckSectors wraps fs. The device counts as working while it can read one of the files named sound.
+func CheckSectors(fs vfs.FS, sound ...string) *Sectors { return &Sectors{FS: fs, sound: sound} }
+
+// BadFiles returns those in which a bad sector has been found.
+func (s *Sectors) BadFiles() (names []string) {
+	for page := range s.bad.Range {
+		names = append(names, page.(filePage).name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (s *Sectors) deviceWorks() bool {
+	return slices.ContainsFunc(s.sound, func(name string) bool { return Reads(s.FS, name) })
+}
 
 // Open implements vfs.FS.
 func (s *Sectors) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
@@ -113,7 +127,7 @@ func (f *checkedFile) readInPage(p []byte, offset int64) (int, error) {
 		reads, pause = 1, 0 // The fault has been shown to last, and this only finds how far it reaches.
 	}
 	for try := 0; try < reads && !proved && errors.Is(err, syscall.EIO); try++ {
-		if time.Sleep(pause); !Reads(f.fs.FS, f.fs.sound) {
+		if time.Sleep(pause); !f.fs.deviceWorks() {
 			return n, err
 		}
 		n, err = f.File.ReadAt(p, offset)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -126,3 +127,8 @@ func (f *Folder) saveLabel(l label) error {
 
 // LabelPath returns a small file that every bound folder has.
 func (f *Folder) LabelPath() string { return f.path(labelNames[0]) }
+
+// LabelPaths returns both copies of that file, for a folder that is not open yet.
+func LabelPaths(fs vfs.FS, dir string) []string {
+	return []string{fs.PathJoin(dir, labelNames[0]), fs.PathJoin(dir, labelNames[1])}
+}

@@ -12,7 +12,11 @@ import (
 // is spared, since the kernel would read ahead of it.
 func (d *disk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := d.FS.Open(name, opts...)
-	if err != nil || !strings.HasSuffix(name, ".sst") || slices.Contains(opts, vfs.SequentialReadsOption) {
+	table := strings.HasSuffix(name, ".sst")
+	if err == nil && !table && d.in.Rules().BadFile == d.PathBase(name) {
+		return unreadableFile{badFile{f, d.in, name}}, nil
+	}
+	if err != nil || !table || slices.Contains(opts, vfs.SequentialReadsOption) {
 		return f, err
 	}
 	return coldFile{badFile{f, d.in, name}, d.in}, nil

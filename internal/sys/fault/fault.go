@@ -33,7 +33,7 @@ type Rules struct {
 	DiskDelay    time.Duration  `json:"diskDelay,omitempty"`    // Added to each sync.
 	ReadDelay    time.Duration  `json:"readDelay,omitempty"`    // Added to each random read of the state's files, as if none were cached.
 	LogReadDelay time.Duration  `json:"logReadDelay,omitempty"` // Added to each read of the log's files.
-	BadFile      string         `json:"badFile,omitempty"`      // The first sector of the log's or the state's file of this name cannot be read.
+	BadFile      string         `json:"badFile,omitempty"`      // The first sector of the data folder's file of this name cannot be read.
 	DiskFull     bool           `json:"diskFull,omitempty"`     // Writes fail with ENOSPC.
 	DiskBytes    int64          `json:"diskBytes,omitempty"`    // The disk has this size, and holds only the node's folder.
 	FailSync     bool           `json:"failSync,omitempty"`     // Syncs fail with EIO.
