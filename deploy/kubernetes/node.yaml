@@ -94,9 +94,11 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/cascade}
             - {name: note, mountPath: /run/cascade}
+            - {name: spool, mountPath: /tmp}
             - {name: credentials, mountPath: /etc/cascade, readOnly: true}
       volumes:
         - {name: note, emptyDir: {medium: Memory, sizeLimit: 16Mi}} # It outlives a killed container. See docs/storage.md.
+        - {name: spool, emptyDir: {}} # For backups and imports that are run in the pod.
         - {name: credentials, secret: {secretName: cascade-node}}
   volumeClaimTemplates:
     - metadata: {name: data}

@@ -116,6 +116,15 @@ func TestAControlMemberIsNotReadyWhileItsOldAddressMayBeCached(t *testing.T) {
 	}
 }
 
+func TestANodesPodHasATemporaryFolder(t *testing.T) {
+	for _, mount := range named(readPods(t), "cascade-node-0").VolumeMounts {
+		if mount.MountPath == "/tmp" {
+			return
+		}
+	}
+	t.Error("a command in the pod cannot write to /tmp")
+}
+
 func named(pods []*pod, name string) *pod {
 	return pods[slices.IndexFunc(pods, func(p *pod) bool { return p.Name == name })]
 }

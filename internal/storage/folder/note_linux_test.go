@@ -143,6 +143,18 @@ func TestErasedBootsAreNotWhole(t *testing.T) {
 	}
 }
 
+func TestANoteOutlastsAKubeletsChangeOfRights(t *testing.T) {
+	dir := ownNotePlace(t)
+	f, first := startNoted(t, dir, 0)
+	must(t, errors.Join(f.Close(), os.Chmod(notePlace(), os.ModeSetgid|0o770)))
+	if f, _ = startNoted(t, dir, 0); !f.Whole(first) {
+		t.Error("the note no longer vouches for the boot")
+	}
+	if info, err := os.Stat(notePlace()); err != nil || info.Mode().Perm() != 0o700 {
+		t.Errorf("the place is not private again: %v, %v", info, err)
+	}
+}
+
 func TestAnUnsafePlaceGetsNoNote(t *testing.T) {
 	for name, spoil := range map[string]func(t *testing.T){
 		"missing":     func(t *testing.T) { t.Setenv("RUNTIME_DIRECTORY", filepath.Join(t.TempDir(), "none")) },

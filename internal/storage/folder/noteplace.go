@@ -18,6 +18,9 @@ import (
 // noteSuffix names the format too. A program ignores the notes of any other.
 const noteSuffix = ".note2"
 
+// podGroupMode is what a kubelet makes of a private folder, each time that it sets up a volume for a pod's fsGroup.
+const podGroupMode = os.ModeDir | os.ModeSetgid | 0o770
+
 // notePlace returns the folder of this user's notes. systemd sets the variable for a unit with a RuntimeDirectory.
 func notePlace() string {
 	runtimeDir, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
@@ -37,8 +40,14 @@ func openNotePlace() (*os.Root, error) {
 	if err != nil {
 		return nil, err
 	}
-	if stat, ok := info.Sys().(*syscall.Stat_t); !ok || int(stat.Uid) != os.Geteuid() || !info.IsDir() || info.Mode().Perm()&0o077 != 0 {
+	widened := info.Mode() == podGroupMode
+	if stat, ok := info.Sys().(*syscall.Stat_t); !ok || int(stat.Uid) != os.Geteuid() || !info.IsDir() || info.Mode().Perm()&0o077 != 0 && !widened {
 		return nil, fmt.Errorf("%s is not a private folder of this user", path)
+	}
+	if widened {
+		if err := os.Chmod(path, 0o700); err != nil {
+			return nil, err
+		}
 	}
 	return os.OpenRoot(path)
 }
