@@ -115,3 +115,25 @@ func TestALongBadStretchIsProvedOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileThatFailsEveryReadKeepsItsLength(t *testing.T) {
+	sound, bad := filepath.Join(t.TempDir(), "sound"), filepath.Join(t.TempDir(), "bad")
+	if err := errors.Join(os.WriteFile(sound, []byte("x"), 0o600), os.WriteFile(bad, []byte("short"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	fs := CheckSectors(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == bad {
+			return syscall.EIO
+		}
+		return nil
+	})), bad, sound)
+	fs.Spoil.Store(true)
+	f, err := fs.Open(bad)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if n, _ := f.Read(make([]byte, 3*pageBytes)); n != len("short") {
+		t.Errorf("read %d bytes", n)
+	}
+}

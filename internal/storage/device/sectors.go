@@ -110,9 +110,16 @@ func (f *checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	if !errors.Is(err, syscall.EIO) {
 		return n, err
 	}
+	info, statErr := f.Stat()
+	if statErr != nil {
+		return n, err
+	}
 	for err = nil; n < len(p) && err == nil; {
 		at, got := offset+int64(n), 0
-		got, err = f.readInPage(p[n:min(len(p), n+int(pageBytes-at%pageBytes))], at)
+		if at >= info.Size() { // Or a file that fails every read would have no end.
+			return n, io.EOF
+		}
+		got, err = f.readInPage(p[n:min(len(p), n+int(min(pageBytes-at%pageBytes, info.Size()-at)))], at)
 		n += got
 	}
 	return n, err
