@@ -55,6 +55,20 @@ func TestAMemberThatTakesNoPartIsUnreached(t *testing.T) {
 	await()
 }
 
+func TestAMemberThatHearsNoOtherIsUnreached(t *testing.T) {
+	t.Parallel()
+	s := newTrio(t)
+	s.awaitWhole()
+	c := s.watchAll()
+	s.stop(0, 1)
+	eventually(t, func() error {
+		if got, _ := c.Unreached(); !slices.Contains(got, s.members[2].Listen) {
+			return fmt.Errorf("only %v are unreached", got)
+		}
+		return nil
+	})
+}
+
 // The member that cannot serve is the first to connect, while the listing's first call waits for another.
 func TestTheMembersAreListedByOneThatHasAnswered(t *testing.T) {
 	t.Parallel()

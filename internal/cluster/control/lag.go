@@ -30,9 +30,11 @@ var errAside = status.Error(codes.FailedPrecondition, "this control member takes
 // currentRead is answered only by a voter that has applied every commit.
 var currentRead = txn{then: []clientv3.Op{clientv3.OpGet(restartKey, clientv3.WithCountOnly())}}
 
-// lagGuard ends a member's watches, and fails its soundings, while others serve reads and it cannot.
+// lagGuard ends a member's watches while others serve reads and it cannot. It fails soundings whenever
+// it cannot, since a member that is cut off does not learn how the others fare.
 type lagGuard struct {
 	lagging atomic.Pointer[chan struct{}] // Closed for as long as it lags.
+	aside   atomic.Bool                   // Its last read has failed.
 }
 
 func newLagGuard() *lagGuard {
@@ -57,12 +59,8 @@ func (g *lagGuard) intercept(service any, stream grpc.ServerStream, info *grpc.S
 }
 
 func (g *lagGuard) interceptSounding(ctx context.Context, request any, info *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
-	if info.FullMethod == grpc_health_v1.Health_List_FullMethodName {
-		select {
-		case <-*g.lagging.Load():
-			return nil, errAside
-		default:
-		}
+	if info.FullMethod == grpc_health_v1.Health_List_FullMethodName && g.aside.Load() {
+		return nil, errAside
 	}
 	return serve(ctx, request)
 }
@@ -71,8 +69,9 @@ func (g *lagGuard) interceptSounding(ctx context.Context, request any, info *grp
 func (m Member) checkLag(ctx context.Context, g *lagGuard, server *etcdserver.EtcdServer, roll *rollCall) {
 	var lagging, served bool
 	for warnAt := time.Now().Add(explainEvery); clock.Sleep(ctx, lagEvery) == nil; {
-		switch {
-		case isCurrent(ctx, server):
+		current := isCurrent(ctx, server)
+		switch g.aside.Store(!current); {
+		case current:
 			if lagging {
 				g.lagging.Store(new(make(chan struct{})))
 			}

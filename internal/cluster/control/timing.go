@@ -235,7 +235,7 @@ const (
 	// silentAfter is how long a member may take to answer a sounding.
 	silentAfter = 2 * time.Second
 	// asideEvery is how often a member that takes no part is asked again.
-	asideEvery = 500 * time.Millisecond
+	asideEvery = lagEvery
 )
 
 // For stalled.go.
