@@ -10,6 +10,9 @@ Status: open.
 
 **What is left.** A lower ceiling would slow every load across regions. Letting a batch start again under a new request id, for as long as others of its round are confirmed, was tried.
 The load went on for over two minutes and then failed all the same, in four of four runs at 0.8 and 1 Mbit/s. A batch again had a whole minute in which none was confirmed.
-Pausing until the link has drained was not tried. The pause cannot tell a slow link from an outage, so it would use up part of the minute for which a load waits one out.
+Pausing until the link has drained was tried too, by a question to the same node after each late attempt. The load still failed, and its trace showed why.
+A lone batch of 200 KB takes 1.6 s at 1 Mbit/s, yet about every second one missed its 3 s and kept the link busy for 4.5 s. By the router's code, it takes the silent connection for a dead way, and sends the write again by another.
+Sending the repeat only to the primary, after that pause, passed four of six runs with a full window, in 95 to 115 s. Neither change was kept. What is left to try is in the router, which should not resend a write that may still be on its way.
+Splitting a late batch is not safe, since its halves need new request ids, and the whole could then land after a later line's write.
 
 **Test.** `TestAnImportOutlastsAFallOfItsLink` is expected to fail.

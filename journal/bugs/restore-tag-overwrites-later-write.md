@@ -6,10 +6,10 @@ Status: fixed.
 
 **How it showed.** A transaction was confirmed while the list waited for a yes. The command then undid two of its three writes, and ended well.
 
-**Cause.** The plan's writes had no conditions. A review of the code also found that a collection's later pieces could make a deleted key anew, and that a delete was counted by its key, while the primary counts the old value.
+**Cause.** The plan's writes had no conditions. A review of the code also found that a collection's later pieces could make a deleted key anew.
 
-**Fix.** Each key's first operation requires the version that was listed. A piece that starts a further write requires the position of the write before. At a conflict the command stops, and says whether it had changed anything. It does not make a new list by itself, even with `--yes`, since that would undo the same write. A write ends once it has 60 MiB to look up.
+**Fix.** Each key's first operation requires the version that was listed. A piece that starts a further write requires the position of the write before. At a conflict the command stops, and says whether it had changed anything. It does not make a new list by itself, even with `--yes`, since that would undo the same write.
 
-**Cost.** A tag whose listed keys never rest cannot be put back until its writers pause. Replacing over 60 MiB of old values is no longer one write.
+**Cost.** A tag whose listed keys never rest cannot be put back until its writers pause.
 
-**Test.** `TestPuttingATagBackKeepsAWriteThatFollowedItsList`, `TestALaterPieceDoesNotMakeADeletedKeyAnew` and `TestPuttingATagBackDeletesMoreThanOneWriteCanLookUp`.
+**Test.** `TestPuttingATagBackKeepsAWriteThatFollowedItsList` and `TestALaterPieceDoesNotMakeADeletedKeyAnew`.

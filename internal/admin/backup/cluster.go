@@ -32,12 +32,12 @@ type Cluster struct {
 	lead     atomic.Int64 // From the monotonic clock to the time of day, in milliseconds.
 
 	mu     sync.Mutex
-	failed map[shard.NodeID]bool // Donors to ask last.
+	failed map[shard.NodeID]time.Time // Donors to ask last, until then.
 }
 
 // New returns the router's cluster. Each long job writes a line a second to progress.
 func New(router *route.Router, progress io.Writer) *Cluster {
-	c := &Cluster{router: router, shards: router.Layout().Shards(), progress: &lockedWriter{w: progress}, failed: map[shard.NodeID]bool{}}
+	c := &Cluster{router: router, shards: router.Layout().Shards(), progress: &lockedWriter{w: progress}, failed: map[shard.NodeID]time.Time{}}
 	c.dial, c.window = c.dialDonor, newWindow()
 	c.lead.Store(int64(clock.Wall() - monotonic()))
 	c.setClock()
@@ -108,12 +108,13 @@ func report(w io.Writer, line func() string) (stop func()) {
 	return func() { close(quit); <-done }
 }
 
-// requireLevel refuses a cluster that cannot yet take something that the backup has.
-func (c *Cluster) requireLevel(ctx context.Context, needed shard.Level, what string) error {
+// requireLevel3 refuses a cluster that cannot yet take something.
+func (c *Cluster) requireLevel3(ctx context.Context, what string) error {
+	const needed = shard.Level3
 	if level, result := c.router.Level(ctx, route.Plan{}); result.Err != nil {
 		return result.Err
 	} else if level < needed {
-		return fmt.Errorf(`the backup has %s, which need feature level %d; "cascade status" says what holds it back`, what, needed)
+		return fmt.Errorf(`%s, which need feature level %d; "cascade status" says what holds it back`, what, needed)
 	}
 	return nil
 }

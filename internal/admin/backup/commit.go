@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -26,6 +27,36 @@ func (c *Cluster) commit(ctx context.Context, ops []shard.Op) (shard.Position, e
 // Commit is commit with the outcome. If the ops were evaluated and failed, the error is a *wire.Refusal.
 func (c *Cluster) Commit(ctx context.Context, ops []shard.Op) (shard.Outcome, shard.Position, error) {
 	return c.commitThen(ctx, ops, func() {})
+}
+
+func isTooLarge(err error) bool {
+	if failed, ok := errors.AsType[*route.Error](err); ok {
+		return failed.Code == wire.TooLarge
+	}
+	refusal, ok := errors.AsType[*wire.Refusal](err)
+	return ok && refusal.Code == wire.TooLarge
+}
+
+// commitEach stores the ops of several keys. If the values that they replace are too much for one write, it takes several.
+func (c *Cluster) commitEach(ctx context.Context, ops []shard.Op, sent func()) error {
+	_, _, err := c.commitThen(ctx, ops, sent)
+	if !isTooLarge(err) || ops[0].Kind == shard.OpCheck { // A restore replaces nothing, and its rows must stay with their lock.
+		return err
+	}
+	var starts []int
+	for i := 1; i < len(ops); i++ {
+		if !slices.Equal(ops[i].Key, ops[i-1].Key) {
+			starts = append(starts, i)
+		}
+	}
+	if starts == nil {
+		return err
+	}
+	half := starts[len(starts)/2]
+	if err := c.commitEach(ctx, ops[:half], sent); err != nil {
+		return err
+	}
+	return c.commitEach(ctx, ops[half:], sent)
 }
 
 // attempt calls sent once the request has its place on its way.

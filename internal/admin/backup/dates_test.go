@@ -83,7 +83,7 @@ func TestTheArchiversOwnClockDatesNothing(t *testing.T) {
 		must(t, w.takeBase(t.Context(), 1))
 		catchUp := func() {
 			end, _ := w.tailOf(0)
-			must(t, errors.Join(w.catchUp(t.Context(), end, 0), w.upload(t.Context(), w.seal())))
+			must(t, errors.Join(w.catchUp(t.Context(), end, 0), w.upload(t.Context(), w.seal(t.Context()))))
 		}
 		catchUp()
 		put(t, c, "in the log")

@@ -36,7 +36,10 @@ func (c *Cluster) Export(ctx context.Context, w io.Writer) (_ *Manifest, err err
 	}
 	var t tally
 	defer c.reportReading(&t, c.shards)()
-	m, out := c.newManifest(), newPlain()
+	m, out := c.newExport(), newPlain()
+	if _, err := w.Write(homesLine(m.Homes)); err != nil {
+		return nil, err
+	}
 	for id := range shard.ID(len(m.Shards)) {
 		if m.Shards[id], err = c.dumpShard(ctx, id, &dump{restart: restart, out: out, tally: &t}); err != nil {
 			return nil, err
@@ -45,7 +48,24 @@ func (c *Cluster) Export(ctx context.Context, w io.Writer) (_ *Manifest, err err
 			return nil, err
 		}
 	}
-	return m, nil
+	return m, c.addNewHomes(ctx, w, m)
+}
+
+// newExport returns a manifest with the homes of the export's first line.
+func (c *Cluster) newExport() *Manifest {
+	m := c.newManifest()
+	m.Homes = c.router.Layout().AllHomes()
+	return m
+}
+
+// addNewHomes ends an export with the homes again, if any were added while its rows were read.
+func (c *Cluster) addNewHomes(ctx context.Context, w io.Writer, m *Manifest) error {
+	var last Manifest
+	if err := c.noteHomes(ctx, &last); err != nil || m.Homes.Keeps(last.Homes) {
+		return err
+	}
+	_, err := w.Write(homesLine(last.Homes))
+	return err
 }
 
 // ExportFile is Export to a new file, which appears only when it is whole. With
@@ -59,7 +79,7 @@ func (c *Cluster) ExportFile(ctx context.Context, path string, resume bool) (*Ma
 		return nil, err
 	}
 	defer file.Close()
-	m, progress := c.newManifest(), manifestFile{depot.Folder(filepath.Dir(path)), filepath.Base(path) + progressSuffix}
+	m, progress := c.newExport(), manifestFile{depot.Folder(filepath.Dir(path)), filepath.Base(path) + progressSuffix}
 	if _, err := os.Lstat(path + progressSuffix); err == nil {
 		if !resume {
 			return nil, fmt.Errorf("an export to %s is unfinished; go on with --resume, or delete %s", path, progress)
@@ -82,7 +102,11 @@ func (c *Cluster) ExportFile(ctx context.Context, path string, resume bool) (*Ma
 func (c *Cluster) exportShards(ctx context.Context, file *os.File, m *Manifest, progress manifestFile) (err error) {
 	var t tally
 	defer c.reportReading(&t, c.shards)()
-	out, end, checkpoint := newPlain(), int64(0), rate.Sometimes{Interval: checkpointEvery}
+	start, err := file.WriteAt(homesLine(m.Homes), 0)
+	if err != nil {
+		return err
+	}
+	out, end, checkpoint := newPlain(), int64(start), rate.Sometimes{Interval: checkpointEvery}
 	for id := range shard.ID(len(m.Shards)) {
 		if p := m.Shards[id]; p != nil && p.check(io.NewSectionReader(file, end, p.Bytes)) == nil {
 			t.count(p)
@@ -97,5 +121,5 @@ func (c *Cluster) exportShards(ctx context.Context, file *os.File, m *Manifest, 
 		}
 		end += m.Shards[id].Bytes
 	}
-	return file.Truncate(end)
+	return errors.Join(file.Truncate(end), c.addNewHomes(ctx, io.NewOffsetWriter(file, end), m))
 }

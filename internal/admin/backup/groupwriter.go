@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cascade-kv/cascade/internal/admin/depot"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -75,7 +77,10 @@ func (w *groupWriter) run(ctx context.Context) error {
 	defer cancelStoring()
 	err := w.keepStoring(storing, ended)
 	stop()
-	return cmp.Or(err, trackers.Wait())
+	if unfetched := trackers.Wait(); !errors.Is(err, errTakenOver) {
+		return errors.Join(err, unfetched)
+	}
+	return err
 }
 
 func (w *groupWriter) keepStoring(ctx context.Context, ended <-chan struct{}) error {
@@ -86,12 +91,18 @@ func (w *groupWriter) keepStoring(ctx context.Context, ended <-chan struct{}) er
 		case <-ended:
 			last = true
 		}
-		segment := w.seal()
+		segment := w.seal(ctx)
 		for err := w.upload(ctx, segment); err != nil; err = w.upload(ctx, segment) {
 			if errors.Is(err, errTakenOver) || errors.Is(err, depot.ErrCredentials) || clock.Sleep(ctx, pollEvery) != nil {
 				return err
 			}
 			w.complain(err)
+		}
+		if last && segment.unasked != nil {
+			if last = false; clock.Sleep(ctx, pollEvery) != nil {
+				return fmt.Errorf("the archive may lack the newest homes: %w", segment.unasked)
+			}
+			continue
 		}
 		if !last && w.Unready() == "" {
 			w.ready.Do(w.Ready)
@@ -101,17 +112,29 @@ func (w *groupWriter) keepStoring(ctx context.Context, ended <-chan struct{}) er
 }
 
 type sealedSegment struct {
-	name  string
-	data  []byte
-	state storedState
+	name    string
+	data    []byte
+	state   storedState
+	unasked *route.Error // Why its homes may be out of date.
 }
 
 // seal ends the segment that is being gathered.
-func (w *groupWriter) seal() sealedSegment {
+func (w *groupWriter) seal(ctx context.Context) sealedSegment {
+	h, entries, state := w.cutOff()
+	// Every node has a home before it gives a tag. So one that is asked now has those of all these entries.
+	_, unasked := w.router.Homes(ctx, "", route.Plan{Timeout: pollEvery})
 	w.mu.Lock()
 	if layout := w.router.Layout(); layout.Version >= w.next.Layout {
 		w.next.Layout, w.next.Homes = layout.Version, layout.AllHomes()
 	}
+	h.Layout, h.Homes = w.next.Layout, w.next.Homes
+	w.mu.Unlock()
+	return sealedSegment{segmentName(w.group, h.Number), encodeSegment(h, entries), state, unasked}
+}
+
+func (w *groupWriter) cutOff() (header, []byte, storedState) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	if w.next.Catalog.expire(w.now()-millis(w.retention)) || w.newCatalog {
 		pruned, _ := slices.BinarySearch(w.next.Void, w.next.Catalog.oldestSegment(w.ids))
 		w.next.CatalogIn, w.next.Void = w.next.Number, w.next.Void[pruned:]
@@ -130,8 +153,7 @@ func (w *groupWriter) seal() sealedSegment {
 	}
 	w.next.Number, w.entries, w.newCatalog = h.Number+1, nil, false
 	w.emptied.Broadcast()
-	w.mu.Unlock()
-	return sealedSegment{segmentName(w.group, h.Number), encodeSegment(h, entries), state}
+	return h, entries, state
 }
 
 // lastBase returns the newest base of a shard whose log goes on, or nil. The caller holds w.mu.

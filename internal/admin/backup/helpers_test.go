@@ -91,6 +91,9 @@ func exported(t testing.TB, c *Cluster) table {
 	var text bytes.Buffer
 	_, err := c.Export(t.Context(), &text)
 	must(t, err)
+	if line, rows, _ := bytes.Cut(text.Bytes(), []byte("\n")); parseHomes(line) != nil {
+		return parsed(t, rows)
+	}
 	return parsed(t, text.Bytes())
 }
 

@@ -32,13 +32,49 @@ func (c *Cluster) noteHomes(ctx context.Context, m *Manifest) error {
 	return nil
 }
 
+// homesRecord is the line of an export that says under which homes its keys got their tags.
+type homesRecord struct {
+	Type  string      `json:"type"`
+	Homes shard.Homes `json:"homes"`
+}
+
+const homesType = "homes"
+
+// homesLine is empty for a cluster without homes.
+func homesLine(homes shard.Homes) []byte {
+	if len(homes) == 0 {
+		return nil
+	}
+	text, _ := json.Marshal(homesRecord{homesType, homes}) // It has only strings and numbers.
+	return append(text, '\n')
+}
+
+// parseHomes returns nil for any other line.
+func parseHomes(line []byte) shard.Homes {
+	var r homesRecord
+	if json.Unmarshal(line, &r) != nil || r.Type != homesType {
+		return nil
+	}
+	return r.Homes
+}
+
+// requireHomes keeps an import from storing rows under tags that the cluster would not give. Its token may not change the homes.
+func (c *Cluster) requireHomes(homes shard.Homes, line Line) error {
+	if c.router.Layout().AllHomes().Keeps(homes) {
+		return nil
+	}
+	text, _ := json.Marshal(homes) // As above.
+	return fmt.Errorf("the export's cluster had homes that this one lacks, so users would get other tags here, and miss their rows. "+
+		`Give "cascade homes import" a file with the list below, or go on without the homes by --from-line %d`+"\n%s", line+1, text)
+}
+
 // checkHomes refuses, before anything is locked, a cluster that cannot take the backup's homes.
 func (c *Cluster) checkHomes(ctx context.Context, m *Manifest) error {
 	if len(m.Homes) == 0 {
 		return nil
 	}
 	if !c.router.Layout().RegionHomes.Keeps(m.Homes) {
-		if err := c.requireLevel(ctx, shard.Level3, "homes"); err != nil {
+		if err := c.requireLevel3(ctx, "the backup has homes"); err != nil {
 			return err
 		}
 	}

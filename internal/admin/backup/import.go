@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -29,24 +31,34 @@ func (c *Cluster) AwaitStrays(ctx context.Context) error {
 // line, with every line before it stored and none after it. Even with an error, the
 // result says where to go on from.
 func (c *Cluster) Import(ctx context.Context, r io.Reader, first Line) (Loaded, error) {
+	takesCollections := sync.OnceValue(func() error { return c.requireLevel3(ctx, "the input has collections") })
+	if file, ok := r.(io.ReaderAt); ok && c.router.Layout().Level < shard.Level3 && hasCollection(ctx, file, first) && takesCollections() != nil {
+		return Loaded{Through: first - 1}, takesCollections()
+	}
 	var through atomic.Int64
 	through.Store(int64(first - 1))
 	defer report(c.progress, func() string { return fmt.Sprintf("stored through line %d", through.Load()) })()
 	source := func(emit emitter) error {
 		known := expiries{}
-		skip := func(text []byte) {
-			if row, err := parseLine(text); err == nil {
-				known.carry(row, c.now())
+		last, err := scanLines(textfile.NewReader(r), func(text []byte, line Line) error {
+			row, err := parseLine(text)
+			if err == nil {
+				row = known.carry(row, c.now())
 			}
-		}
-		last, err := readLinesAfter(textfile.NewReader(r), first, skip, func(row item, line Line) error {
-			if shard.Reserved(row.Key) {
-				return fmt.Errorf("line %d: the key %.100q belongs to a restore, which had not finished when this was exported", line, row.Key)
+			if line < first {
+				return nil
 			}
-			if err := checkExpiryUnit(row.ExpiresAt); err != nil {
+			if err == nil {
+				if err = checkImported(row, takesCollections); err == nil {
+					return emit(row, line)
+				}
+			} else if homes := parseHomes(text); homes != nil {
+				err = c.requireHomes(homes, line)
+			}
+			if err != nil {
 				return fmt.Errorf("line %d: %w", line, err)
 			}
-			return emit(known.carry(row, c.now()), line)
+			return nil
 		})
 		if err == nil && last < first-1 {
 			return fmt.Errorf("the input ends at line %d, before line %d", last, first)
@@ -57,6 +69,27 @@ func (c *Cluster) Import(ctx context.Context, r io.Reader, first Line) (Loaded, 
 		through.Store(int64(done.Through))
 		return nil
 	})
+}
+
+// hasCollection looks through a file before any of it is stored. It finds none in a pipe, which cannot be read twice.
+func hasCollection(ctx context.Context, file io.ReaderAt, first Line) (found bool) {
+	_, _ = readLines(textfile.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), first, func(row item, _ Line) error {
+		if found = row.Type.IsCollection(); found {
+			return io.EOF
+		}
+		return ctx.Err()
+	}) // The import itself reports a bad line.
+	return found
+}
+
+func checkImported(row item, takesCollections func() error) error {
+	if shard.Reserved(row.Key) {
+		return fmt.Errorf("the key %.100q belongs to a restore, which had not finished when this was exported", row.Key)
+	}
+	if row.Type.IsCollection() && takesCollections() != nil {
+		return takesCollections()
+	}
+	return checkExpiryUnit(row.ExpiresAt)
 }
 
 // checkExpiryUnit refuses what is a date of this century in a finer unit. A restore makes no such

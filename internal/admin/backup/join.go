@@ -19,6 +19,9 @@ type joiner struct {
 	elements map[string][]extent // By their collection's key.
 	owner    []byte              // Whose elements are in pending.
 	pending  []byte
+	// From the first large collection on, the rows wait too. Writing one out can take longer than a donor waits for its reader.
+	rows     []extent
+	lastRows []byte
 }
 
 func (j *joiner) close() { j.spool.close() }
@@ -51,6 +54,43 @@ func (j *joiner) setAside() error {
 }
 
 func (j *joiner) addRow(row shard.Row) error {
+	if j.lastRows == nil && !row.Type.IsLarge() {
+		return j.join(row)
+	}
+	j.lastRows = protowire.AppendBytes(protowire.AppendBytes(j.lastRows, row.Key), row.Value)
+	for _, number := range [...]uint64{uint64(row.Version), uint64(row.ExpiresAt), uint64(row.Type)} {
+		j.lastRows = protowire.AppendVarint(j.lastRows, number)
+	}
+	if len(j.lastRows) < extentBytes {
+		return nil
+	}
+	at, err := j.spool.add(j.lastRows)
+	j.rows, j.lastRows = append(j.rows, at), j.lastRows[:0]
+	return err
+}
+
+// finish emits the rows that have waited for the snapshot's end.
+func (j *joiner) finish() error {
+	for _, at := range j.rows {
+		rows, err := j.spool.read(at)
+		if err == nil {
+			err = j.joinAll(rows)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return j.joinAll(j.lastRows)
+}
+
+func (j *joiner) joinAll(rows []byte) (err error) {
+	for r := (fields{rest: rows}); err == nil && len(r.rest) > 0; {
+		err = j.join(shard.Row{Key: r.bytes(), Value: r.bytes(), Version: shard.Position(r.number()), ExpiresAt: shard.WallTime(r.number()), Type: shard.Type(r.number())})
+	}
+	return err
+}
+
+func (j *joiner) join(row shard.Row) error {
 	switch {
 	case row.Type == shard.TypeString:
 		return j.emit(item{Row: row})

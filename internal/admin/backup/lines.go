@@ -178,11 +178,20 @@ func explainJSON(err error) error {
 // readLines gives to emit the rows of r from line first on, and returns the number of the last line.
 // It stops at the first bad line.
 func readLines(r io.Reader, first Line, emit emitter) (Line, error) {
-	return readLinesAfter(r, first, func([]byte) {}, emit)
+	return scanLines(r, func(text []byte, at Line) error {
+		if at < first {
+			return nil
+		}
+		row, err := parseLine(text)
+		if err != nil {
+			return fmt.Errorf("line %d: %w", at, err)
+		}
+		return emit(row, at)
+	})
 }
 
-// readLinesAfter is readLines that gives the text of the lines before first to skip.
-func readLinesAfter(r io.Reader, first Line, skip func([]byte), emit emitter) (Line, error) {
+// scanLines visits the lines that are not blank, and returns the number of the last line.
+func scanLines(r io.Reader, visit func([]byte, Line) error) (Line, error) {
 	lines, at := bufio.NewScanner(r), Line(0)
 	lines.Buffer(make([]byte, ioBufferBytes), maxLineBytes)
 	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
@@ -192,15 +201,8 @@ func readLinesAfter(r io.Reader, first Line, skip func([]byte), emit emitter) (L
 		text := bytes.Trim(lines.Bytes(), lineSpace)
 		if at++; len(text) == 0 {
 			continue
-		} else if at < first {
-			skip(text)
-			continue
 		}
-		row, err := parseLine(text)
-		if err != nil {
-			return at, fmt.Errorf("line %d: %w", at, err)
-		}
-		if err := emit(row, at); err != nil {
+		if err := visit(text, at); err != nil {
 			return at, err
 		}
 	}

@@ -115,7 +115,7 @@ func (c *Cluster) writeItems(ctx context.Context, items []item, locks []*lock) e
 			if turn != nil {
 				<-turn
 			}
-			_, _, err := c.commitThen(writing, b.ops, sent)
+			err := c.commitEach(writing, b.ops, sent)
 			*b = batch{ops: slices.Delete(b.ops, 0, len(b.ops))}
 			spareBatches.Put(b)
 			return err

@@ -121,9 +121,16 @@ func (c *Cluster) readFrom(ctx context.Context, node shard.NodeID, id shard.ID, 
 		return shard.Point{}, sinkError{err}
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return c.dial(ctx, node) }
-	join := joiner{emit: sink.add}
+	join := joiner{emit: func(it item) error { return cmp.Or(sink.add(it), ctx.Err()) }}
 	defer join.close()
-	return transfer.Read(ctx, dial, id, floor, blameSink(join.addRow), blameSink(join.addElement))
+	at, err := transfer.Read(ctx, dial, id, floor, blameSink(join.addRow), blameSink(join.addElement))
+	if err != nil {
+		return at, err
+	}
+	if err := join.finish(); err != nil {
+		return at, cmp.Or[error](ctx.Err(), sinkError{err})
+	}
+	return at, nil
 }
 
 func blameSink(visit func(shard.Row) error) func(shard.Row) error {
@@ -180,14 +187,14 @@ func (c *Cluster) donors(id shard.ID, config shard.Config) []shard.NodeID {
 func (c *Cluster) hasFailed(node shard.NodeID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.failed[node]
+	return time.Now().Before(c.failed[node])
 }
 
 func (c *Cluster) noteFailure(node shard.NodeID, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.failed[node] {
-		c.failed[node] = true
+	if !time.Now().Before(c.failed[node]) {
+		c.failed[node] = time.Now().Add(shunFor)
 		fmt.Fprintf(c.progress, "trying another node than %s: %v\n", node, err)
 	}
 }

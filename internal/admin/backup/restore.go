@@ -62,7 +62,7 @@ func (r *restore) start(ctx context.Context, resume bool) error {
 		return err
 	}
 	if r.manifest.hasCollections() {
-		if err := r.requireLevel(ctx, shard.Level3, "collections"); err != nil {
+		if err := r.requireLevel3(ctx, "the backup has collections"); err != nil {
 			return err
 		}
 	}

@@ -43,7 +43,7 @@ func TestABaseDoesNotVouchForTheTimeThatItTook(t *testing.T) {
 	defer a.unlock()
 	w := a.groups[0]
 	must(t, (&tracker{groupWriter: w}).takeBase(t.Context(), 1))
-	must(t, w.upload(t.Context(), w.seal()))
+	must(t, w.upload(t.Context(), w.seal(t.Context())))
 	if least, lag := time.Since(missed), a.Coverage().Lag; lag < least {
 		t.Errorf("it claims a lag of %v, and lacks a write from %v ago", lag, least)
 	}

@@ -92,7 +92,7 @@ func TestAReplacedArchiverEndsThoughItsNextSegmentWasPruned(t *testing.T) {
 	paused, err := c.Follow(t.Context(), store, FollowOptions{})
 	must(t, err)
 	w := paused.groups[0]
-	next := w.seal()
+	next := w.seal(t.Context())
 	follow(t, c, store, FollowOptions{Retention: time.Second})
 	awaitThat(t, "the segment is pruned", func() bool {
 		names, err := store.List(t.Context(), logFolder(0))
@@ -139,7 +139,7 @@ func TestACheckReadsTheFilesOfEveryMoment(t *testing.T) {
 		must(t, w.takeBase(t.Context(), 1))
 		put(t, c, "k")
 		end, _ := w.tailOf(0)
-		must(t, errors.Join(w.catchUp(t.Context(), end, 0), w.upload(t.Context(), w.seal())))
+		must(t, errors.Join(w.catchUp(t.Context(), end, 0), w.upload(t.Context(), w.seal(t.Context()))))
 	}
 	_, err = Check(t.Context(), folder(dir), io.Discard)
 	must(t, err)

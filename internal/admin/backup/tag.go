@@ -19,16 +19,10 @@ type TagPlan struct {
 	Added, Replaced, Deleted []string // Keys, in order.
 	Unchanged                int
 
-	cluster *Cluster
-	tag     []byte
-	wanted  tagRows
-	listed  map[string]listedKey // Those that exist.
-}
-
-// listedKey is a key as the plan found it in the cluster.
-type listedKey struct {
-	version shard.Position
-	bytes   int // At least what its primary reads to look it up.
+	cluster  *Cluster
+	tag      []byte
+	wanted   tagRows
+	versions map[string]shard.Position // Of the keys that exist.
 }
 
 // tagRows is a rowSink that keeps one tag's keys, each as a whole item.
@@ -102,14 +96,17 @@ func (c *Cluster) PlanTag(ctx context.Context, from Origin, tag string) (*TagPla
 		return nil, err
 	}
 	p.compare(present.items, c.router.TimeOfDay(0))
-	return p, nil
+	if slices.ContainsFunc(slices.Concat(p.Added, p.Replaced), func(key string) bool { return p.wanted.items[key].Type.IsCollection() }) {
+		err = c.requireLevel3(ctx, "the backup has collections")
+	}
+	return p, err
 }
 
 func (p *TagPlan) compare(present map[string]item, now shard.WallTime) {
 	maps.DeleteFunc(present, func(_ string, it item) bool { return it.Due(now) })
-	p.listed = map[string]listedKey{}
+	p.versions = map[string]shard.Position{}
 	for key, it := range present {
-		p.listed[key] = listedKey{it.Version, min(it.cost(), shard.MaxValueBytes)}
+		p.versions[key] = it.Version
 	}
 	maps.DeleteFunc(p.wanted.items, func(_ string, it item) bool { return it.Due(now) })
 	for _, key := range slices.Sorted(maps.Keys(p.wanted.items)) {
@@ -130,69 +127,82 @@ func (p *TagPlan) compare(present map[string]item, now shard.WallTime) {
 // It stops at a write with a key that has changed since the plan was made.
 func (p *TagPlan) Apply(ctx context.Context) error {
 	w := tagWriter{cluster: p.cluster}
-	err := p.write(ctx, &w)
+	err := w.write(ctx, p.steps())
 	if conflicts(err) {
 		err = errors.New("a listed key has been written since the list was made, and that write is kept")
-		if w.last == 0 {
+		if w.writes == 0 {
 			return fmt.Errorf("%w\nNothing was changed. Run the command again for a new list", err)
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nThe tag may be only partly restored. Run the command again", err)
 	}
+	if w.writes > 1 {
+		fmt.Fprintf(p.cluster.progress, "the changes took %d writes, so readers may have seen a part of them\n", w.writes)
+	}
 	return nil
 }
 
-func (p *TagPlan) write(ctx context.Context, w *tagWriter) error {
+// tagStep is the ops for a key, or for a piece of a collection.
+type tagStep struct {
+	ops       []shard.Op
+	continues bool
+	version   shard.Position // The key's when it was listed.
+}
+
+func (p *TagPlan) steps() (steps []tagStep) {
 	for _, key := range slices.Concat(p.Added, p.Replaced) {
-		listed := new(p.listed[key])
 		for _, piece := range p.wanted.items[key].pieces() {
-			if err := w.add(ctx, piece.appendOps(nil), piece.cost(), listed); err != nil {
-				return err
-			}
-			listed = nil
+			steps = append(steps, tagStep{piece.appendOps(nil), piece.continues, p.versions[key]})
 		}
 	}
 	for _, key := range p.Deleted {
-		if err := w.add(ctx, []shard.Op{{Kind: shard.OpDelete, Key: []byte(key)}}, len(key), new(p.listed[key])); err != nil {
-			return err
-		}
+		steps = append(steps, tagStep{ops: []shard.Op{{Kind: shard.OpDelete, Key: []byte(key)}}, version: p.versions[key]})
 	}
-	return w.flush(ctx)
+	return steps
 }
 
-// tagWriter gathers ops into writes that fail if one of their keys is not as it was listed, or as the write before left it.
+// maxTagWriteBytes holds 2 MiB of keys and values, with their framing.
+const maxTagWriteBytes = 5 << 19
+
+// tagWriter makes writes that fail if one of their keys is not as it was listed, or as the write before left it.
 type tagWriter struct {
-	cluster         *Cluster
-	ops             []shard.Op
-	bytes, lookedUp int
-	last            shard.Position
+	cluster *Cluster
+	writes  int
+	last    shard.Position
 }
 
-// add takes the ops for one key. listed is nil if they go on with the key before.
-func (w *tagWriter) add(ctx context.Context, ops []shard.Op, bytes int, listed *listedKey) error {
-	if len(w.ops)+len(ops) > shard.MaxBatchKeys || w.bytes+bytes > shard.MaxBatchBytes/2 || w.lookedUp > shard.MaxLookupBytes-shard.MaxBatchBytes {
-		if err := w.flush(ctx); err != nil {
-			return err
-		}
-	}
-	if listed == nil && w.ops == nil {
-		listed = &listedKey{version: w.last}
-	}
-	if listed != nil {
-		ops[0].If, ops[0].Version, w.lookedUp = shard.IfVersion, listed.version, w.lookedUp+listed.bytes
-	}
-	w.ops, w.bytes = append(w.ops, ops...), w.bytes+bytes
-	return nil
-}
-
-func (w *tagWriter) flush(ctx context.Context) error {
-	if w.ops == nil {
+// write halves steps that are too much for one write. Only the primary knows what they would log and look up.
+func (w *tagWriter) write(ctx context.Context, steps []tagStep) error {
+	if len(steps) == 0 {
 		return nil
 	}
-	at, err := w.cluster.commit(ctx, w.ops)
-	if err == nil {
-		*w = tagWriter{cluster: w.cluster, last: at}
+	if ops, bytes := w.guarded(steps); len(steps) == 1 || len(ops) <= shard.MaxBatchKeys && bytes <= maxTagWriteBytes {
+		at, err := w.cluster.commit(ctx, ops)
+		if err == nil {
+			w.writes, w.last = w.writes+1, at
+		}
+		if !isTooLarge(err) || len(steps) == 1 {
+			return err
+		}
 	}
-	return err
+	if err := w.write(ctx, steps[:len(steps)/2]); err != nil {
+		return err
+	}
+	return w.write(ctx, steps[len(steps)/2:])
+}
+
+func (w *tagWriter) guarded(steps []tagStep) (ops []shard.Op, bytes int) {
+	for _, step := range steps {
+		first := len(ops)
+		if ops = append(ops, step.ops...); !step.continues {
+			ops[first].If, ops[first].Version = shard.IfVersion, step.version
+		} else if first == 0 {
+			ops[first].If, ops[first].Version = shard.IfVersion, w.last
+		}
+	}
+	for _, op := range ops {
+		bytes += len(op.Key) + len(op.Value)
+	}
+	return ops, bytes
 }

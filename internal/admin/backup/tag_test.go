@@ -68,15 +68,34 @@ func TestPuttingATagBackDeletesMoreThanOneWriteCanLookUp(t *testing.T) {
 func TestALaterPieceDoesNotMakeADeletedKeyAnew(t *testing.T) {
 	c := oneShard(t)
 	w, key := tagWriter{cluster: c}, []byte("{u}crowd")
-	add := func(member string, listed *listedKey) error {
-		piece := item{Row: shard.Row{Key: key, Type: shard.TypeSet}, members: []collection.Member{{Name: []byte(member)}}, continues: listed == nil}
-		must(t, w.add(t.Context(), piece.appendOps(nil), piece.cost(), listed))
-		return w.flush(t.Context())
+	add := func(member string, continues bool) error {
+		piece := item{Row: shard.Row{Key: key, Type: shard.TypeSet}, members: []collection.Member{{Name: []byte(member)}}, continues: continues}
+		return w.write(t.Context(), []tagStep{{ops: piece.appendOps(nil), continues: continues}})
 	}
-	must(t, add("first", &listedKey{}))
-	must(t, add("second", nil))
+	must(t, add("first", false))
+	must(t, add("second", true))
 	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDelete, Key: key}))
-	if err := add("third", nil); !conflicts(err) {
+	if err := add("third", true); !conflicts(err) {
 		t.Errorf("got %v, want a conflict", err)
+	}
+}
+
+func TestATagOfManySmallMembersIsPutBackInOneWrite(t *testing.T) {
+	c, dir := oneShard(t), t.TempDir()
+	inbox := item{Row: shard.Row{Key: []byte("{u}:inbox"), Type: shard.TypeSortedSet}}
+	for i := range 25_000 {
+		inbox.members = append(inbox.members, collection.Member{Name: fmt.Appendf(nil, "m%07d", i), Score: float64(i)})
+	}
+	must(t, c.writeItems(t.Context(), []item{inbox}, nil))
+	put(t, c, "{u}:count")
+	_, err := c.Backup(t.Context(), depot.Folder(dir), false)
+	must(t, err)
+	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDeleteTag, Key: []byte("u")}))
+	plan, err := c.PlanTag(t.Context(), folder(dir), "u")
+	must(t, err)
+	must(t, plan.Apply(t.Context()))
+	plan, err = c.PlanTag(t.Context(), folder(dir), "u")
+	if must(t, err); plan.Unchanged != 2 || plan.versions["{u}:count"] != plan.versions["{u}:inbox"] {
+		t.Errorf("%d keys are as they were, with the versions %v", plan.Unchanged, plan.versions)
 	}
 }

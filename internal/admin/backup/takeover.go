@@ -38,12 +38,12 @@ func (w *groupWriter) goOnFrom(ctx context.Context, newest segmentNumber) (err e
 	w.next.Number, w.next.Writer, w.next.Retention = newest+1, w.claim.name, w.retention
 	if newest > 0 || len(w.claim.earlier) > 0 {
 		w.next.Void, w.newCatalog = append(w.next.Void, w.next.Number), true
-		if err := w.upload(ctx, w.seal()); err != nil {
+		if err := w.upload(ctx, w.seal(ctx)); err != nil {
 			return err
 		}
 	}
 	w.newCatalog = true
-	return w.upload(ctx, w.seal())
+	return w.upload(ctx, w.seal(ctx))
 }
 
 // upload counts a segment as stored only if the run's claim holds before and after. The name alone shows

@@ -66,5 +66,7 @@ const (
 
 // For read.go.
 const (
+	// shunFor is how long a donor that has failed is asked last. An archiver outlives a failure of every follower.
+	shunFor   = 10 * time.Minute
 	passPause = 20 * time.Millisecond // Times the number of the pass.
 )

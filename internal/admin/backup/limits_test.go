@@ -1,0 +1,94 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/admin/depot"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+func TestAnImportReplacesMoreThanOneWriteCanLookUp(t *testing.T) {
+	c := oneShard(t)
+	var sets []item
+	for i := range shard.MaxLookupBytes/shard.MaxValueBytes + 1 {
+		key := fmt.Append(nil, "large", i)
+		must(t, c.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: key, Value: make([]byte, shard.MaxValueBytes)}))
+		sets = append(sets, item{Row: shard.Row{Key: key, Type: shard.TypeSet}, members: []collection.Member{{Name: key}}})
+	}
+	must(t, c.writeItems(t.Context(), sets, nil))
+	var lines strings.Builder
+	if _, err := c.Export(t.Context(), &lines); err != nil || strings.Count(lines.String(), `"type":"set"`) != len(sets) {
+		t.Errorf("not every key is a set: %v", err)
+	}
+}
+
+func TestCollectionsAreRefusedInTimeBelowTheirLevel(t *testing.T) {
+	const lines = `{"key":"{u}a","value":"v"}
+{"key":"{u}b","type":"set","members":[{"name":"m"}]}
+{"key":"{u}c","value":"v"}`
+	c, dir := oneShard(t), t.TempDir()
+	_, err := c.Import(t.Context(), strings.NewReader(lines), 1)
+	must(t, err)
+	_, err = c.Backup(t.Context(), depot.Folder(dir), false)
+	must(t, err)
+	deleteTag(t, c, table{}, "u")
+	layout := *c.router.Layout()
+	layout.Level, layout.Version = shard.Level2, layout.Version+1000 // No node's layout replaces it.
+	held := New(route.New(&layout, route.Options{}), io.Discard)
+	defer held.router.Close()
+
+	_, err = held.PlanTag(t.Context(), folder(dir), "u")
+	wantError(t, err, "need feature level 3")
+	_, err = held.Import(t.Context(), strings.NewReader(lines), 1)
+	wantError(t, err, "need feature level 3")
+	exported(t, c).mustEqual(t, table{})
+	_, err = held.Import(t.Context(), io.MultiReader(strings.NewReader(lines)), 1) // As from a pipe.
+	wantError(t, err, "line 2: the input has collections")
+	exported(t, c).mustEqual(t, table{"{u}a": {value: "v"}})
+}
+
+func TestNoDonorWaitsWhileALargeCollectionIsWrittenOut(t *testing.T) {
+	c, large := oneShard(t), item{Row: shard.Row{Key: []byte("large"), Type: shard.TypeSet}}
+	for i := range 3 * maxPieceMembers {
+		large.members = append(large.members, collection.Member{Name: fmt.Append(nil, i)})
+	}
+	must(t, c.writeItems(t.Context(), []item{large}, nil))
+	version := put(t, c, "later")
+	var streaming atomic.Bool
+	c.dial = func(ctx context.Context, donor shard.NodeID) (net.Conn, error) {
+		conn, err := c.dialDonor(ctx, donor)
+		streaming.Store(true)
+		return closingConn{conn, func() { streaming.Store(false) }}, err
+	}
+	var items []item
+	_, err := c.readShard(t.Context(), 0, visitor(func(it item) error {
+		if items = append(items, it); streaming.Load() {
+			t.Errorf("the donor waits while %s is written", it.Key)
+		}
+		return nil
+	}))
+	if must(t, err); len(items) != 4 || items[3].Version != version {
+		t.Errorf("got %d items, want three pieces and a string with its version", len(items))
+	}
+}
+
+func TestADonorThatFailedOnceIsTrustedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Cluster{progress: io.Discard, failed: map[shard.NodeID]time.Time{}}
+		c.noteFailure("n0", io.EOF)
+		atFirst := c.hasFailed("n0")
+		if time.Sleep(time.Hour); !atFirst || c.hasFailed("n0") {
+			t.Errorf("it is asked last at first: %v, and an hour later: %v", atFirst, c.hasFailed("n0"))
+		}
+	})
+}
