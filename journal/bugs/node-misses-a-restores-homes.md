@@ -11,6 +11,6 @@ A node saves new homes before it tells of them, and a gateway asks a node whenev
 
 Withholding tags until a node has heard the store would put the store on the data path, and would not help a node that is only cut off.
 
-**Limits.** A removed node, or one whose folder is put back to before the restore, still has the old homes until it reaches the store.
+**Limits.** A removed node, or one whose folder is put back to before the restore, still had the old homes until it reached the store. It [now asks another node](old-home-tags.md).
 
 **Tests.** `TestANodeThatMissesARestoreGivesNoOldTags` and `TestAGatewayThatHearsNoNodeVouchesForNoHomes`.

@@ -295,7 +295,7 @@ func (c *client) describe(req *wire.Request) error {
 		c.out = c.node.describe(req, nil).Append(c.out)
 		return nil
 	}
-	if req.Verb == wire.Revise && req.Version == c.node.layout.Load().Version { // No news needs no packet of its own.
+	if req.Verb == wire.Revise && req.Version == c.node.layout.Load().Version && !c.node.doubtsHomes() { // No news needs no packet of its own.
 		c.out = (&wire.Response{Call: req.Call, Verb: req.Verb, Document: []byte("[]")}).Append(c.out)
 		return nil
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,8 +14,57 @@ import (
 )
 
 // homes is resp.Homes.
-func (n *node) homes(_ context.Context, wanted shard.Region, _ route.Plan) (shard.Homes, *route.Error) {
-	return route.HomesOf(n.layout.Load(), wanted)
+func (n *node) homes(ctx context.Context, wanted shard.Region, plan route.Plan) (shard.Homes, *route.Error) {
+	if err := n.checkHomes(ctx, plan); err != nil {
+		return nil, err
+	}
+	return route.HomesOf(cmp.Or(n.retaggedLayout(), n.layout.Load()), wanted)
+}
+
+// doubtsHomes reports that the node has not heard the control store since its start. A restore may have replaced the homes that it saved.
+func (n *node) doubtsHomes() bool { return !n.standing.heardStore.Load() && n.hasHomes() }
+
+// checkHomes asks for another node's layout, once, if there is such a doubt.
+func (n *node) checkHomes(ctx context.Context, plan route.Plan) *route.Error {
+	if !n.doubtsHomes() || n.standing.othersLayout.Load() != nil {
+		return nil
+	}
+	result, other := n.router.Do(ctx, &wire.Request{Verb: wire.Describe}, plan), new(placement.Layout)
+	if result.Err != nil {
+		return result.Err
+	}
+	if err := json.Unmarshal(result.Response.Document, other); err != nil {
+		return &route.Error{Refusal: *wire.Refuse(wire.Unavailable, "cannot read the layout of %s: %v", result.Node, err)}
+	}
+	n.standing.othersLayout.Store(other)
+	return nil
+}
+
+// retaggedLayout returns the other node's, if that shows a restore which this one has missed.
+func (n *node) retaggedLayout() *placement.Layout {
+	if other := n.standing.othersLayout.Load(); other != nil && other.Retagged > n.layout.Load().Retagged {
+		return other
+	}
+	return nil
+}
+
+// describeLayout gives no client homes that are known to be old.
+func (n *node) describeLayout() ([]byte, error) {
+	if other := n.retaggedLayout(); other != nil {
+		return json.Marshal(other)
+	}
+	return n.encodeLayout()
+}
+
+// revise answers a client that checks its layout, and with it its homes. If no other node answers in time, this one goes by its own.
+func (n *node) revise(have shard.LayoutVersion, out *wire.Response, awaitTurn func()) error {
+	_ = n.checkHomes(context.Background(), route.Plan{Timeout: checkHomesTimeout})
+	if other := n.retaggedLayout(); other != nil && have < other.Version {
+		out.Refusal = *wire.Refuse(wire.Trimmed, "a restore has replaced the homes of layout %d", have)
+		return nil
+	}
+	awaitTurn()
+	return n.layouts.Revise(have, n.layout.Load().Version, out)
 }
 
 func (n *node) hasHomes() bool { return len(n.layout.Load().AllHomes()) > 0 }

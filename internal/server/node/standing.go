@@ -26,6 +26,8 @@ type standing struct {
 	stops   shard.Stops    // Likewise.
 
 	lastRunChecked atomic.Bool
+	heardStore     atomic.Bool                      // In this run.
+	othersLayout   atomic.Pointer[placement.Layout] // See checkHomes.
 
 	saving  sync.Mutex // Taken before mu, so that a status never waits for the disk.
 	mu      sync.Mutex
@@ -136,6 +138,7 @@ func (n *node) vetStore(ctx context.Context, boot shard.BootID) {
 			registered = err == nil
 		}
 		if n.report(err); err == nil {
+			n.standing.heardStore.Store(true)
 			select {
 			case <-n.store.Alerts():
 				continue

@@ -33,10 +33,9 @@ func (n *node) describe(req *wire.Request, awaitTurn func()) *wire.Response {
 	case wire.Renew:
 		err = n.renew(req.Shard, req.Generation)
 	case wire.Describe:
-		out.Document, err = n.encodeLayout()
+		out.Document, err = n.describeLayout()
 	case wire.Revise, wire.ReviseAfresh:
-		awaitTurn()
-		err = n.layouts.Revise(req.Version, n.layout.Load().Version, out)
+		err = n.revise(req.Version, out, awaitTurn)
 	case wire.Weigh:
 		out.Document, err = n.observers.weight.get(func() ([]byte, error) { return json.Marshal(n.weigh()) })
 	case wire.WeighGroup:

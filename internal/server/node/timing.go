@@ -52,6 +52,8 @@ const (
 // For homes.go.
 const (
 	adoptHomesTimeout = 5 * time.Second
+	// checkHomesTimeout bounds the wait for another node's layout, before this one tells of its own.
+	checkHomesTimeout = time.Second
 )
 
 // For interests.go.

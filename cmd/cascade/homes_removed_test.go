@@ -1,0 +1,61 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+func TestARemovedNodeGivesNoTagsFromBeforeARestore(t *testing.T) {
+	old, dir := startHomed(t, 2, 16, placement.AllRegions), t.TempDir()
+	homes, err := old.clients[0].Homes(t.Context())
+	old.check(err)
+	old.run("backup", dir)
+	old.Stop()
+
+	next := startHomed(t, 2, 1, "r1")
+	var id, want, given string
+	for user := 0; want == given; user++ { // Homes that overlap give some ids the same tag.
+		id = fmt.Sprint("u", user)
+		want, err = shard.Homes(homes).Tag("r1", id)
+		next.check(err)
+		given, err = next.clients[0].Tag(t.Context(), "r1", id)
+		next.check(err)
+	}
+	var at struct{ Followers []struct{ ID shard.NodeID } }
+	next.check(json.Unmarshal([]byte(next.run("locate", "key", "--json", "--timeout=20s")), &at))
+	away := next.Node(at.Followers[0].ID)
+	if away == next.Nodes[0] { // The commands ask the first.
+		next.Nodes[0], next.Nodes[1] = next.Nodes[1], away
+	}
+	away.Kill()
+	remove := newRootCommand()
+	remove.SetArgs([]string{"remove", string(away.ID), "--control", next.ControlAddrs[0]})
+	remove.SetOut(t.Output())
+	remove.SetErr(t.Output())
+	next.check(remove.ExecuteContext(t.Context()))
+	next.await("the backup is restored", func() bool { _, err := next.try("restore", dir, "--resume"); return err == nil })
+	next.Controls[0].Kill()
+	next.check(away.Restart())
+
+	var client *cascade.Client
+	next.await("the removed node serves", func() bool { client, err = cascade.Dial(t.Context(), away.Addr, cascade.Options{}); return err == nil })
+	defer client.Close()
+	var got string
+	next.await("it gives a tag", func() bool {
+		got = string(next.redis(away.RESP, "CS.TAG", "r1", id).Text)
+		return strings.HasPrefix(got, id+".")
+	})
+	if got != want {
+		t.Errorf("a Redis client got the tag %s, and not %s", got, want)
+	}
+	next.await("a Go client gets a tag", func() bool { got, err = client.Tag(t.Context(), "r1", id); return err == nil })
+	if got != want {
+		t.Errorf("a Go client got the tag %s, and not %s", got, want)
+	}
+}
