@@ -19,6 +19,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/admin/depot/depottest"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -168,5 +169,27 @@ func TestAnArchiverMakesUpForALostFile(t *testing.T) {
 		must(t, os.Remove(filepath.Join(dir, file(s.replays[0].base))))
 		awaitThat(t, "the archiver has found a gap, and closed it", func() bool { return a.Coverage().LastGap.After(before) && a.Unready() == "" })
 		awaitArchived(t, depot.Folder(dir), time.Time{}).mustEqual(t, rows)
+	}
+}
+
+// In a bucket with versioning, a delete that names no version only hides its file.
+func TestPruningFreesABucketWithVersioning(t *testing.T) {
+	c, server := oneShard(t), depottest.Start(t, depottest.Obeys)
+	bug := knownbug.Always(t, "versioned-bucket-keeps-pruned-files", "^pruning only hid")
+	var hidden, erased atomic.Int32
+	server.Handle(func(r depottest.Request) depottest.Answer {
+		switch {
+		case r.Method != http.MethodDelete || !strings.Contains(r.Key, baseFolder(0)):
+		case r.URL.Query().Has("versionId"):
+			erased.Add(1)
+		default:
+			hidden.Add(1)
+		}
+		return server.Do(r)
+	})
+	_, stop := follow(t, c, server.Bucket(t, "p"), FollowOptions{Retention: time.Second})
+	awaitThat(t, "a base is pruned", func() bool { return hidden.Load()+erased.Load() > 0 })
+	if must(t, stop()); erased.Load() == 0 {
+		bug.Errorf("pruning only hid %d bases", hidden.Load())
 	}
 }
