@@ -1,6 +1,12 @@
 package sim
 
-import "testing"
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
 
 func TestHungDisksAreEvicted(t *testing.T) {
 	for name, fault := range map[string]string{
@@ -90,4 +96,21 @@ func TestS12ANodeThatIsBehindIsStillTheThirdDisk(t *testing.T) {
 		store up
 		within 1s members=a,b,c
 	`)
+}
+
+// Each further swap of thousands of shards takes seconds.
+func TestASecondaryWhoseDiskHangsLeavesALargeCohortToTheOther(t *testing.T) {
+	t.Parallel()
+	c := calmCluster(t, shape{nodes: 8, regions: 2, shards: 600, syncSets: 1})
+	config := c.store.config(0)
+	old := c.byID[config.Primary().Node]
+	hung := c.byID[config.Secondaries()[slices.IndexFunc(config.Secondaries(), func(m shard.Member) bool { return c.byID[m.Node].Region == old.Region })].Node]
+	hung.disk.syncTime = time.Hour
+	old.kill()
+	resumed := c.await(writableWithin, lookEvery, func() bool {
+		return !slices.ContainsFunc(c.truths, func(t *truth) bool { return t.head.point.Epoch == config.Epoch })
+	})
+	if !resumed || c.err != nil || hung.process.core.Counts().Takeovers > 0 {
+		t.Errorf("resumed: %t, with %d takeovers by %s: %v", resumed, hung.process.core.Counts().Takeovers, hung.ID, c.err)
+	}
 }

@@ -64,6 +64,9 @@ func (s *Set) intend(joiners ...shard.NodeID) {
 			}
 		}
 	}
+	if s.cohort.large() && s.suspicion.since != 0 && !s.witnesses(s.host.Self.Node) {
+		patience += reportLife // Its own disk may hang. The other secondary then saves all these shards a swap.
+	}
 	witnesses, _ := s.witnessList()
 	small := witnessQuorum(witnesses) == shard.MinSet
 	wide := small || running < shard.MinSet || s.host.Now.Sub(d.since) >= patience+s.cohort.backlog()
