@@ -95,6 +95,15 @@ func (e evidence) unheard() []shard.NodeID {
 	return slices.DeleteFunc(candidates, heard)
 }
 
+// unheardFollowers returns those of the blind nodes that do not run, if the members may have forgotten that one of them joined, and no other follower need know.
+func (e evidence) unheardFollowers(blind []shard.NodeID) []shard.NodeID {
+	members := e.latestMembers()
+	if len(members) == 0 || slices.ContainsFunc(members, e.remembersAll) || syncset.CanSpare(len(blind), e.basis().Holders(e.id), shard.Nodes(members)) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(blind), func(node shard.NodeID) bool { return e.Status[node] != nil })
+}
+
 // unlisted returns the question for an operator, if the shard may have had nodes that none of these knows.
 func (e evidence) unlisted() error {
 	if e.allKnown || e.memberRanOn() {

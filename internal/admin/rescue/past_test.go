@@ -80,11 +80,12 @@ func TestALoneRestartedMemberNeedsAnAcceptedLoss(t *testing.T) {
 		change func(scene)
 		want   error
 	}{
-		"it has restarted":        {func(s scene) { s.silence("b") }, errMayLose},
-		"it has run on":           {func(s scene) { s.silence("b"); s["a"].Boot = 7 }, nil},
-		"b has been emptied":      {func(s scene) { s["b"].Store.Intact = false }, nil},
-		"a later config followed": {func(s scene) { s.silence("b"); s["d"].Copies[0].Last = at(12, 7) }, errMayLose}, // It may have listed b too.
-		"c is silent":             {func(s scene) { s.silence("c") }, nil},
+		"it has restarted":                {func(s scene) { s.silence("b") }, errMayLose},
+		"it has run on":                   {func(s scene) { s.silence("b"); s["a"].Boot = 7 }, nil},
+		"b has been emptied":              {func(s scene) { s["b"].Store.Intact = false }, nil},
+		"a later config followed":         {func(s scene) { s.silence("b"); s["d"].Copies[0].Last = at(12, 7) }, errMayLose}, // It may have listed b too.
+		"c is silent":                     {func(s scene) { s.silence("c") }, errMayLose},                                    // It may have rejoined.
+		"c is silent, and a has its note": {func(s scene) { s.silence("c"); s.past("a").Unbroken = 7 }, nil},
 	} {
 		s := afterRestart("a", "b", "c", "d", "e")
 		s.past("a").Seats = s.past("a").Seats.With(shard.Config{Epoch: 6, Members: running("a", "b")})
@@ -174,10 +175,10 @@ func TestAMemberThatIsStillStartingHasNotBeenHeard(t *testing.T) {
 }
 
 func TestTwoRestartedMembersDoNotVouchForEachOther(t *testing.T) {
-	for silent, want := range map[shard.NodeID]error{"a": errMayLose, "e": nil} {
+	for silent, want := range map[shard.NodeID]string{"a": "only a could show that their disks", "e": "only e could show that they"} {
 		s := afterRestart("a", "b", "c", "d", "e")
 		s.silence(silent)
-		if _, err := s.evidence().derive(true); !errors.Is(err, want) {
+		if _, err := s.evidence().derive(true); !errors.Is(err, errMayLose) || !strings.Contains(err.Error(), want) {
 			t.Errorf("without %s: got %v, want %v", silent, err, want)
 		}
 	}
@@ -337,5 +338,37 @@ func TestNewNodesDoNotStartAShardEmpty(t *testing.T) {
 	e.Layout.Newcomers = map[shard.NodeID]bool{"a": true, "b": true, "c": true, "d": true, "e": true}
 	if config, err := e.derive(true); !errors.Is(err, errMayLose) {
 		t.Errorf("got %+v, %v", config, err)
+	}
+}
+
+// The members may have been restored to before e took the seat of one of them.
+func TestASmallGroupsRebuildHearsEveryFollowerUnlessADiskHasAProof(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(scene)
+		want   error
+	}{
+		"no proof":              {func(s scene) { s.silence("e") }, errMayLose},
+		"one proof":             {func(s scene) { s.silence("e"); s.past("c").Unbroken = 7 }, nil},
+		"two proofs":            {func(s scene) { s.silence("e"); s.past("b").Unbroken, s.past("c").Unbroken = 7, 7 }, nil},
+		"e has an empty folder": {func(s scene) { s["e"].Store.Intact = false }, nil},
+	} {
+		s := afterRestart("a", "b", "c", "d", "e")
+		c.change(s)
+		if _, err := s.evidence().derive(true); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+// An accepted loss has promoted a node that is down, and the operator says that there was none.
+func TestARebuildDoubtsAFalseWordThatThereWereNoOtherNodes(t *testing.T) {
+	bug := knownbug.Always(t, "false-word-of-no-other-nodes", "goes on without")
+	s := afterRestart("a", "b", "c", "d", "e")
+	s.restart(shard.Point{}, "a")
+	s["a"].Store.Intact = false
+	e := s.evidence()
+	e.allKnown = true
+	if _, err := e.derive(true); errors.Join(err, e.unlisted()) == nil {
+		bug.Error("the rebuild goes on without that node's writes")
 	}
 }

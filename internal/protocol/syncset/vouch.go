@@ -95,7 +95,7 @@ func (s *Set) missingFollowers(vouched, answered, intact func(shard.NodeID) bool
 			silent = append(silent, node)
 		}
 	}
-	if len(silent)+forgetful < witnessQuorum(list)-len(config.Members) {
+	if CanSpare(len(silent)+forgetful, list, shard.Nodes(config.Members)) {
 		return nil
 	}
 	return silent
