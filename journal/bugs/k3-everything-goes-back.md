@@ -1,6 +1,6 @@
 # Nothing notices when the store and every witness go back together
 
-Status: [beyond the fault model](../../docs/guarantees.md#what-goes-undetected).
+Status: open, and [beyond the fault model](../../docs/guarantees.md#what-goes-undetected).
 
 The manual admits it. Snapshots of a whole cluster are restored in place, and the cluster goes on without the writes that came after them.
 

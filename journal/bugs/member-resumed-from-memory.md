@@ -1,6 +1,6 @@
 # A member that was resumed from its memory dropped a write that two intact disks held
 
-Status: fixed wherever a hypervisor or a clock shows the resume. The rest is [beyond the fault model](../../docs/guarantees.md#what-goes-undetected).
+Status: fixed wherever a hypervisor or a clock shows the resume. The rest is [beyond the fault model](resumed-with-no-sign.md).
 
 **Found by** the review of the manual, which admitted it. The tester of known bugs then showed it on real processes, by putting back a member's folder and its note, with its monotonic clocks where they had stood.
 

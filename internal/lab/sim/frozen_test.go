@@ -2,8 +2,9 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
 // In these stories a node is frozen with its clock, so it wakes with proofs that look new.
@@ -170,17 +171,17 @@ func TestP4HoldsWhenTwoMachinesArePausedTogether(t *testing.T) {
 	})
 }
 
-// tellOfLimit shows a case that the fault model leaves out. The set-up must pass, and the rest must fail
+// tellOfLimit shows a case that the fault model leaves out. The set-up must pass, and the rest is expected to fail
 // by the given result. So the manual cannot go on naming a limit that is gone.
 func tellOfLimit(t *testing.T, setUp, rest, result string) {
 	t.Helper()
+	bug := knownbug.Always(t, "two-machines-paused-together", knownbug.Symptom(fmt.Sprintf("the result is %q", result)))
 	tell(t, setUp)
 	for seed := range seeds {
-		if err := Play(setUp+"\n"+rest, seed, traceOutput(t)); err != nil && strings.Contains(err.Error(), fmt.Sprintf("the result is %q", result)) {
-			return
+		if err := Play(setUp+"\n"+rest, seed, traceOutput(t)); err != nil {
+			bug.Error(err)
 		}
 	}
-	t.Errorf("no seed gave %q", result)
 }
 
 // Most of the wall clocks are then behind, and so is the vote.

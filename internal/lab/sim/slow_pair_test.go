@@ -1,6 +1,9 @@
 package sim
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestTwoSlowDisksDoNotExcuseEachOther(t *testing.T) {
 	for name, story := range map[string]string{
@@ -85,4 +88,13 @@ func TestAFollowerThatFailedATrialStillTakesASeatThatIsGivenUp(t *testing.T) {
 		leave b
 		within 1800ms b.member=no size=3
 	`)
+}
+
+func TestASlowSecondaryLeavesBesideDisksThatAreOftenSlow(t *testing.T) {
+	hiccups := strings.Repeat("fsync a,b 200ms exactly \n advance 1700ms \n fsync a,b 1ms \n advance 500ms \n", 5)
+	tellOfBug(t, "slow-member-stays-beside-slow-ones", `
+		cluster
+		load 20ms
+		fsync c 200ms exactly
+	`+hiccups, "expect c.member=no", "within 3s c.member=no")
 }

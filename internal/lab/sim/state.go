@@ -74,7 +74,7 @@ func (p *process) visitOldReceipts(id shard.ID, visit func(shard.Receipt)) bool 
 	for range count {
 		visit(shard.Receipt{})
 	}
-	if p.oldIndexed[id] += count; count < realReceiptPage {
+	if p.oldIndexed[id] += count; p.oldIndexed[id] < realReceiptPage { // A longer one is paid for once, or its last look would begin it anew.
 		delete(p.oldIndexed, id)
 	}
 	return count == realReceiptPage
