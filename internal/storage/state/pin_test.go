@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -49,5 +50,21 @@ func TestAReadOutlastsACollectionThatKeepsBeingReplaced(t *testing.T) {
 		if err != nil || walked != want || lookedUp != want {
 			t.Fatalf("round %d: a walk gave %q and lookups %q, want %q: %v", round, walked, lookedUp, want, err)
 		}
+	}
+}
+
+func TestAReadOutlastsLargeRebuilds(t *testing.T) {
+	const key, elements = "{u}set", 50_000
+	bug, s := knownbug.Always(t, "large-rebuilds-starve-a-long-read", "keeps being replaced"), openSpacious(t, nil)
+	s.stopFlusher()
+	rebuild := func() { write(t, s, 0, newCollection(key, elements)...) }
+	rebuild()
+	var view View
+	_, _, err := s.Read(0, [][]byte{[]byte(key)}, nil, &Arena{}, &view, func() {
+		rebuild()
+		view.Element([]byte(key), []byte("0000000"))
+	})
+	if err != nil {
+		bug.Error(err)
 	}
 }
