@@ -25,11 +25,6 @@ func pairs() (d Distances) {
 	return d
 }
 
-func newHomedModel(t rapid.TB, spec Spec, nodes []Node) *model {
-	m := newModel(t, spec, nodes)
-	return m
-}
-
 func (m *model) order(change func(*Layout) error) {
 	if err := m.edit(change); err != nil {
 		m.t.Fatal(err)
@@ -56,7 +51,7 @@ func TestHomesAreReachedAndKeptThroughAnyOrders(t *testing.T) {
 		perHost := rapid.IntRange(1, 3).Draw(t, "perHost")
 		fleet := planFleet(48, rapid.IntRange(1, 6).Draw(t, "regions"), perHost)
 		known := rapid.IntRange(3*perHost, 24).Draw(t, "nodes")
-		m := newHomedModel(t, Spec{
+		m := newModel(t, Spec{
 			Shards: rapid.IntRange(6, 24).Draw(t, "shards"), Followers: rapid.IntRange(0, known-3).Draw(t, "followers"),
 			SyncSets: rapid.IntRange(1, 4).Draw(t, "sets"), LocalSync: rapid.Bool().Draw(t, "local"),
 			Homes: rapid.SampledFrom([][]shard.Region{nil, allHomes, {"r0"}}).Draw(t, "homes"),
@@ -92,7 +87,7 @@ func TestHomesAreReachedAndKeptThroughAnyOrders(t *testing.T) {
 
 func TestAHomeWaitsOnlyForTheNearestRegion(t *testing.T) {
 	for _, c := range []struct{ nodes, shards, sets int }{{6, 16, 6}, {18, 16, 6}, {63, 86, 6}, {189, 258, 6}, {378, 516, 6}, {504, 688, 12}, {756, 1032, 12}} {
-		m := newHomedModel(t, Spec{Shards: c.shards, Followers: min(60, c.nodes-3), Distances: pairs(), Homes: allHomes}, planFleet(c.nodes, 6, 1))
+		m := newModel(t, Spec{Shards: c.shards, Followers: min(60, c.nodes-3), Distances: pairs(), Homes: allHomes}, planFleet(c.nodes, 6, 1))
 		if m.checkHomes(); m.syncSets() != c.sets {
 			t.Errorf("%d nodes have %d sync sets, not %d", c.nodes, m.syncSets(), c.sets)
 		}
@@ -110,7 +105,7 @@ func TestAHomeWaitsOnlyForTheNearestRegion(t *testing.T) {
 }
 
 func TestTurningHomesOnCopiesEachShardAtMostOnce(t *testing.T) {
-	m := newHomedModel(t, Spec{Shards: 192, Followers: 9}, planFleet(144, 6, 1))
+	m := newModel(t, Spec{Shards: 192, Followers: 9}, planFleet(144, 6, 1))
 	m.order(func(l *Layout) error { return l.AddHomes(AllRegions) })
 	m.settle()
 	if m.checkHomes(); m.syncSets() != 12 || m.moves > 192 {
@@ -128,7 +123,7 @@ func TestTurningHomesOnCopiesEachShardAtMostOnce(t *testing.T) {
 }
 
 func TestHomesArriveWhileMovesArePaused(t *testing.T) {
-	m := newHomedModel(t, Spec{Shards: 24, Followers: 3}, planFleet(18, 3, 1))
+	m := newModel(t, Spec{Shards: 24, Followers: 3}, planFleet(18, 3, 1))
 	m.order(func(l *Layout) error { l.Policy.Paused = true; return l.AddHomes(AllRegions) })
 	m.settle()
 	if m.checkHomes(); m.moves > 0 {
@@ -138,7 +133,7 @@ func TestHomesArriveWhileMovesArePaused(t *testing.T) {
 
 func TestGrowthGivesEachHomeItsOwnGroups(t *testing.T) {
 	fleet := planFleet(72, 3, 1)
-	m := newHomedModel(t, Spec{Shards: 96, Followers: 9, Homes: allHomes}, fleet[:12])
+	m := newModel(t, Spec{Shards: 96, Followers: 9, Homes: allHomes}, fleet[:12])
 	m.admit(fleet...)
 	m.settle()
 	if m.checkHomes(); m.syncSets() != 6 || m.shares()[5]-m.shares()[0] > 2 || m.moves > 96 {
@@ -147,7 +142,7 @@ func TestGrowthGivesEachHomeItsOwnGroups(t *testing.T) {
 }
 
 func TestABusyHomeGetsMoreGroups(t *testing.T) {
-	m := newHomedModel(t, Spec{Shards: 96, Followers: 3, Homes: allHomes}, planFleet(36, 3, 1))
+	m := newModel(t, Spec{Shards: 96, Followers: 3, Homes: allHomes}, planFleet(36, 3, 1))
 	for id, home := range m.layout.homeOfEach() {
 		m.weights[id] = map[shard.Region]float64{"r0": 2.6, "r1": 0.65, "r2": 0.65, "": 0.1}[home.Name]
 	}
@@ -161,7 +156,7 @@ func TestABusyHomeGetsMoreGroups(t *testing.T) {
 
 func TestADrainedRegionGetsItsHomeBackAndNoShardMoves(t *testing.T) {
 	fleet := planFleet(32, 4, 1)
-	m := newHomedModel(t, Spec{Shards: 32, Followers: 3, Homes: allHomes}, fleet)
+	m := newModel(t, Spec{Shards: 32, Followers: 3, Homes: allHomes}, fleet)
 	m.settle()
 	leads := func() (all [][]shard.Region) {
 		for _, g := range m.layout.Groups {
@@ -184,7 +179,7 @@ func TestADrainedRegionGetsItsHomeBackAndNoShardMoves(t *testing.T) {
 
 func TestLaterHomesTakeOnlyFreeShards(t *testing.T) {
 	fleet := planFleet(14, 7, 1)
-	m := newHomedModel(t, Spec{Shards: 16, Homes: allHomes}, fleet[:3])
+	m := newModel(t, Spec{Shards: 16, Homes: allHomes}, fleet[:3])
 	m.admit(fleet...)
 	for _, n := range fleet[3:6] {
 		m.order(func(l *Layout) error { return l.AddHomes(n.Region) })
@@ -225,7 +220,7 @@ func TestBadOrdersForHomesAreRefused(t *testing.T) {
 func TestAdoptedHomesKeepTheirTagsInAnyNumberOfShards(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		homed := func(regions int) *model {
-			return newHomedModel(t, Spec{Shards: rapid.IntRange(regions, 100).Draw(t, "shards"), Followers: 9, Homes: allHomes}, planFleet(12, regions, 1))
+			return newModel(t, Spec{Shards: rapid.IntRange(regions, 100).Draw(t, "shards"), Followers: 9, Homes: allHomes}, planFleet(12, regions, 1))
 		}
 		old, m := homed(3).layout.RegionHomes, homed(rapid.IntRange(2, 4).Draw(t, "regions"))
 		m.order(func(l *Layout) error { return l.AdoptHomes(old) })
@@ -240,7 +235,7 @@ func TestAdoptedHomesKeepTheirTagsInAnyNumberOfShards(t *testing.T) {
 func BenchmarkAdvanceWithHomes(b *testing.B) {
 	for name, homes := range map[string][]shard.Region{"none": nil, "all": allHomes} {
 		b.Run(name, func(b *testing.B) {
-			m := newHomedModel(b, Spec{Shards: 4096, Followers: 60, Homes: homes}, planFleet(3000, 6, 10))
+			m := newModel(b, Spec{Shards: 4096, Followers: 60, Homes: homes}, planFleet(3000, 6, 10))
 			for b.Loop() {
 				m.order(func(l *Layout) error { l.Advance(m, false); return nil })
 			}
@@ -263,11 +258,36 @@ func TestAPlanBelowLevel2HasNothingOfHomes(t *testing.T) {
 // A surplus set that such shards kept alive could draw free shards, outgrow the home's own, and take turns with it for ever.
 func TestAHomeWithoutNodesKeepsNoSurplusSyncSet(t *testing.T) {
 	fleet := planFleet(4, 3, 1)
-	m := newHomedModel(t, Spec{Shards: 14, Followers: 1, SyncSets: 4, Homes: []shard.Region{"r0"}}, fleet)
+	m := newModel(t, Spec{Shards: 14, Followers: 1, SyncSets: 4, Homes: []shard.Region{"r0"}}, fleet)
 	m.retire(Drained, fleet[2])
 	m.settle()
 	m.order(func(l *Layout) error { return l.AddHomes(AllRegions) })
 	if m.settle(); m.syncSets() != 2 {
 		t.Errorf("two regions have %d sync sets", m.syncSets())
 	}
+}
+
+// Such a set left for a region with more hosts whenever it had only free shards, and came back with the next of the home's.
+func TestAHomesSyncSetRestsWhileItHasOnlyFreeShards(t *testing.T) {
+	fleet := planFleet(12, 2, 2)
+	m := newModel(t, Spec{Shards: 24, Followers: 3, SyncSets: 3, LocalSync: true}, fleet)
+	for _, step := range []struct {
+		order  func(*Layout) error
+		rounds int
+	}{
+		{func(l *Layout) error { l.Policy.Followers = 2; return nil }, 6},
+		{func(*Layout) error { m.weights[18] = 3; return nil }, 12},
+		{func(l *Layout) error { m.weights[22] = 3; return l.Retire(Drained, "n3") }, 9},
+		{func(*Layout) error { m.weights[19] = 3; return nil }, 9},
+		{func(l *Layout) error { return l.AddHomes("r1") }, 12},
+		{func(l *Layout) error { return l.Retire(Drained, "n5") }, 4},
+		{func(*Layout) error { m.weights[12] = 3; return nil }, 0},
+	} {
+		m.order(step.order)
+		for range step.rounds {
+			m.round()
+		}
+	}
+	m.settle()
+	m.checkHomes()
 }
