@@ -10,6 +10,8 @@ Status: fixed. The [seven snapshots at full size](../open-questions-at-full-size
 
 **What is left.** Two histories that differ within one epoch, and only below the start of every log, cannot be compared. The snapshot replaces that copy all the same.
 
+**Repeated.** On one machine, 63 nodes with 8 shards were all killed five times under load. Every check passed, and no node took a snapshot or found a damaged copy. A kill keeps the page cache, so that is no real loss of power.
+
 **Cost.** None.
 
 **Test.** `TestASnapshotSaysWhyItWasNeeded`.
