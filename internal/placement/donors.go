@@ -32,16 +32,23 @@ func (l *Layout) Donor(id shard.ID, members []shard.NodeID, node shard.NodeID) s
 	return donors[len(donors)-1-turn%len(donors)] // The lowest followers feed the fewest.
 }
 
-// PastSources returns the nodes from which an arriving copy may take the log before its snapshot. The donor's may
-// be short, so the region's first few takers also try the secondaries there. A change feed finds any copy that has it.
+// PastSources returns the nodes from which an arriving copy may take the log before its snapshot, cheapest first. The donor's
+// may be short, and a change feed finds any copy that has its position. So the region's first few takers also try the secondaries
+// there. The very first then tries the primary there, and in a move the members of regions that get no new copy.
 func (l *Layout) PastSources(id shard.ID, members []shard.NodeID, donor, node shard.NodeID) []shard.NodeID {
-	sources := []shard.NodeID{donor}
+	sources, turn := []shard.NodeID{donor}, l.turnToTake(id, node)
+	var dear []shard.NodeID
 	for i, member := range members {
-		if i > 0 && member != donor && member != node && l.RegionOf(member) == l.RegionOf(node) && l.turnToTake(id, node) < takersPerDonor {
+		takesThere := func(n shard.NodeID) bool { return l.Arriving(id, n) && l.RegionOf(n) == l.RegionOf(member) }
+		switch near := l.RegionOf(member) == l.RegionOf(node); {
+		case member == donor || member == node:
+		case near && i > 0 && turn < takersPerDonor:
 			sources = append(sources, member)
+		case turn == 0 && (near || l.Homes[id].Move.Stage == Copying && !slices.ContainsFunc(l.Guests(id), takesThere)):
+			dear = append(dear, member)
 		}
 	}
-	return sources
+	return append(sources, dear...)
 }
 
 // turnToTake returns a node's place among its neighbours whose copies are arriving, or -1.

@@ -28,3 +28,26 @@ func TestDonorsAreNearAndFewCopiesShareOne(t *testing.T) {
 		}
 	}
 }
+
+func TestSomeNewCopyAsksEachMemberForItsLog(t *testing.T) {
+	for _, left := range []int{-1, 0, shard.FullSet - 1} { // The member whose region the new group lacks.
+		l := newModel(t, Spec{Shards: 2, Followers: 12 - shard.FullSet}, planFleet(24, 3, 1)).layout
+		home := &l.Homes[0]
+		home.Move = Move{Stage: Copying, Other: 1 - home.Group}
+		to := &l.Groups[home.Move.Other]
+		to.Nodes = slices.DeleteFunc(to.Nodes, func(n shard.NodeID) bool { return left >= 0 && l.RegionOf(n) == l.RegionOf(home.Members[left]) })
+		askers := map[shard.NodeID]int{}
+		for _, node := range l.Guests(0) {
+			for _, source := range l.PastSources(0, home.Members, l.Donor(0, home.Members, node), node) {
+				if askers[source]++; left < 0 && l.RegionOf(source) != l.RegionOf(node) {
+					t.Errorf("%s asks %s, in another region", node, source)
+				}
+			}
+		}
+		for i, member := range home.Members {
+			if askers[member] == 0 || i == 0 && left < 0 && askers[member] > 1 {
+				t.Errorf("without the region of member %d, %d copies ask member %d", left, askers[member], i)
+			}
+		}
+	}
+}

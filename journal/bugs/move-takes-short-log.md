@@ -9,7 +9,7 @@ Status: fixed.
 **Cause.** A new copy took the log of its donor, which is a follower. If that had lately been rebuilt from a snapshot, it had almost none.
 
 **Fix.** A region's first three new copies also ask its secondaries where their logs start, and take the longest. One is enough, since a feed asks every copy. The messages are the existing ones.
-A position that only a primary or another region still holds is not carried over. Logs of equal budget differ little there.
+The primary and far members [are asked too](move-leaves-the-primarys-log.md).
 
 **Cost.** Those copies make up to three more short connections for each shard, and wait up to 2 s for each that is silent. The secondaries keep that shard's log for 15 s, so their disks take that much more of its writes.
 

@@ -13,7 +13,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/wal"
@@ -23,17 +22,17 @@ import (
 func TestWatchResumesFromBeforeAMove(t *testing.T) {
 	t.Parallel()
 	followers := func(at cascade.Location) []shard.NodeID { return at.Followers }
-	t.Run("from a member", func(t *testing.T) { watchAcrossAMove(t, t, shard.FullSet, followers) })
-	t.Run("from a follower that has lost its log", func(t *testing.T) { watchAcrossAMove(t, t, shard.FullSet+1, followers) })
+	t.Run("from a member", func(t *testing.T) { watchAcrossAMove(t, shard.FullSet, followers) })
+	t.Run("from a follower that has lost its log", func(t *testing.T) { watchAcrossAMove(t, shard.FullSet+1, followers) })
 }
 
 func TestWatchResumesAfterAMoveIfOnlyThePrimaryHadTheLog(t *testing.T) {
 	t.Parallel()
-	watchAcrossAMove(t, knownbug.Sometimes(t, "move-leaves-the-primarys-log", "TRIMMED"), shard.FullSet, func(at cascade.Location) []shard.NodeID { return at.Secondaries })
+	watchAcrossAMove(t, shard.FullSet, func(at cascade.Location) []shard.NodeID { return at.Secondaries })
 }
 
-// watchAcrossAMove first empties some nodes, one by one. A watch that fails is reported on verdict.
-func watchAcrossAMove(t *testing.T, verdict testing.TB, nodes int, emptied func(cascade.Location) []shard.NodeID) {
+// watchAcrossAMove first empties some nodes, one by one.
+func watchAcrossAMove(t *testing.T, nodes int, emptied func(cascade.Location) []shard.NodeID) {
 	const shards, watched = 8, 20
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
@@ -83,7 +82,7 @@ func watchAcrossAMove(t *testing.T, verdict testing.TB, nodes int, emptied func(
 	seen := 0
 	for event, err := range client.Watch(ctx, feeds[moved]) {
 		if err != nil {
-			verdict.Fatal(err)
+			t.Fatal(err)
 		}
 		if string(event.Changes[0].Value) != fmt.Sprint(seen) {
 			t.Fatalf("event %d is %+v", seen, event)
