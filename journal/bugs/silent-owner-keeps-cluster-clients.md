@@ -11,4 +11,6 @@ The living holders now watch the owners, and answer one lone read on each connec
 
 A client that sends no lone read still waits. The same answer to a write would let later writes pass it, which is [how writes were lost](cluster-pipeline-reordered-by-moved.md).
 Closing a living node's connection under a write has the client send it again too. Holding later writes until the first returns needs a time limit, since it may return on another connection, and a slow client would pass any limit.
+Closing an idle connection at a living node does not help, by the libraries' sources. ioredis 6.2 renews its map only if a command fails with the connection, and otherwise sends that node's keys to any other, perhaps the dead one.
+node-redis renews it only once its attempts to reconnect have failed for 5 s.
 `TestAClusterClientThatOnlyWritesLeavesASilentOwner` is expected to fail.

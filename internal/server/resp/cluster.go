@@ -68,20 +68,27 @@ func (c *conn) cluster(a args) {
 	}
 }
 
-// clusterSlots names no replicas, since a read would be no quicker there.
+// clusterSlots names replicas only as addresses for redis-py, which forgets its first ones. A read
+// would be no quicker there, and could pass the write before it.
 func (c *conn) clusterSlots(ranges []slots.Range) {
 	o := &c.out
+	var standbys []placement.Node
+	if c.library == redisPy && !c.readsReplicas {
+		c.await(func() { standbys = c.server.opts.Owners.Standbys(ranges) })
+	}
 	o.array(len(ranges))
 	for _, r := range ranges {
-		host, port := endpoint(r.Owner)
-		o.array(3)
+		o.array(3 + len(standbys))
 		o.integer(int64(r.First))
 		o.integer(int64(r.Last))
-		o.array(4)
-		o.text(host)
-		o.integer(port)
-		o.text(c.server.redisID(r.Owner.ID))
-		o.pairs(0)
+		for _, node := range append([]placement.Node{r.Owner}, standbys...) {
+			host, port := endpoint(node)
+			o.array(4)
+			o.text(host)
+			o.integer(port)
+			o.text(c.server.redisID(node.ID))
+			o.pairs(0)
+		}
 	}
 }
 
