@@ -23,7 +23,7 @@ func TestEveryOpenBugHasItsTestAndItsKnownIssue(t *testing.T) {
 	root := os.DirFS("../../..")
 	err := fs.WalkDir(root, ".", func(name string, _ fs.DirEntry, err error) error {
 		isBug, isTest := path.Dir(name) == "journal/bugs", strings.HasSuffix(name, "_test.go")
-		if err != nil || !isBug && !isTest && name != "docs/known-issues.md" {
+		if err != nil || !isBug && !isTest && name != "README.md" {
 			return nil // Other tests and tools may be changing their own folders.
 		}
 		text, err := fs.ReadFile(root, name)
