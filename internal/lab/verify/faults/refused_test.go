@@ -101,8 +101,19 @@ func wantRefused(t *testing.T, release release, c *devcluster.Cluster) {
 			t.Errorf("the release changed the folder of %s", p.Name)
 		}
 		wantSaid(t, old, p, t.TempDir(), tooOld)
-		if p == node.Process {
-			wantSaid(t, old, p, staleFolder(c), tooOld, func() { awaitPeerRefusal(t, c, node, release.level) })
+		refusedByPeers := func() { awaitPeerRefusal(t, c, node, release.level) }
+		if p == node.Process && release.level == shard.Level1 {
+			wantSaid(t, old, p, staleFolder(c), tooOld, refusedByPeers)
+		} else if p == node.Process {
+			// It exits at the store's word, so only without the store is it sure to meet a peer.
+			cutOff := &devcluster.Process{Name: p.Name, Dir: p.Dir, Argv: slices.Clone(p.Argv)}
+			for i, word := range cutOff.Argv {
+				if addrs := strings.Join(c.ControlAddrs, ","); strings.Contains(word, addrs) {
+					cutOff.Argv[i] = strings.Replace(word, addrs, devclustertest.FreeAddr(t), 1)
+				}
+			}
+			wantSaid(t, old, cutOff, staleFolder(c), "msg=started", refusedByPeers)
+			wantSaid(t, old, p, staleFolder(c), tooOld)
 		}
 		if err := p.Restart(); err != nil {
 			t.Fatal(err)
