@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** The search keeps the last of those, by preference the primary's. A write that has itself heard from no node reports it.
 
+That alone gave only "its members did not answer in time". A probe is never logged, so the primary took it and let it run out. That refusal now names the primary's problem too.
+
 **Cost.** None.
 
-**Test.** `TestAWriteOnADeadWayReportsThePrimarysRefusal`.
+**Test.** `TestAWriteOnADeadWayReportsThePrimarysRefusal` and `TestAnOutageNamesItsCause`.

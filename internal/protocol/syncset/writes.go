@@ -296,7 +296,11 @@ func (p *primary) giveUp(w *waiter, why string) bool {
 func (p *primary) expireWaiters() {
 	late := func(w *waiter) bool { return p.host.Now.Sub(w.since) > answerWithin }
 	if len(p.waiters) > 0 && late(&p.waiters[0]) {
-		p.release(func(w *waiter) bool { return late(w) && p.giveUp(w, "its members did not answer in time") })
+		why := "its members did not answer in time"
+		if problem := p.problem(); problem != "" {
+			why += ": " + problem
+		}
+		p.release(func(w *waiter) bool { return late(w) && p.giveUp(w, why) })
 	}
 }
 
