@@ -24,6 +24,7 @@ type collection struct {
 	// Every place in a large sorted set is at or above floor, and below ceiling unless that is empty.
 	// They let a walk start past the deleted elements that trimming leaves.
 	floor, ceiling []byte
+	loose          looseBounds
 }
 
 // open returns the collection of the command's first key.
@@ -214,7 +215,10 @@ func (c *collection) changePlace(kind shard.EffectKind, it item) (place []byte) 
 	start := append(c.elementKey(it), placeMark)
 	key := append(append(start, it.value...), it.name...)
 	c.runner.store.Apply(shard.Effect{Kind: kind, Key: key})
-	return key[len(start):]
+	if place = key[len(start):]; kind == shard.DeleteElement {
+		c.vacate(place)
+	}
+	return place
 }
 
 // remove reports whether there was such a member.
@@ -260,6 +264,7 @@ func (c *collection) save() {
 	case c.size == 0:
 		Delete(c.key, c.large, c.runner.store.Apply)
 	default:
+		c.tighten()
 		head := shard.Effect{Kind: shard.Put, Key: c.key, Type: c.kind, ExpiresAt: c.expiresAt}
 		head.Value = binary.AppendUvarint(c.runner.room(len(c.items)+len(c.floor)+len(c.ceiling)+binary.MaxVarintLen64), uint64(c.size))
 		if head.Value = append(head.Value, c.items...); c.large {

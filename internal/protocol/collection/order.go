@@ -178,8 +178,8 @@ func (c *collection) trim(d direction) {
 		return
 	}
 	if last := picked.at(picked.len() - 1).place(); d == forward {
-		c.floor = justAbove(last)
+		c.floor, c.loose.floor = justAbove(last), true
 	} else {
-		c.ceiling = last
+		c.ceiling, c.loose.ceiling = last, true
 	}
 }

@@ -1,0 +1,46 @@
+package collection
+
+import "bytes"
+
+// The head of a large sorted set is a live row, which no purge touches. So its bounds may name only members that
+// it still has: the floor is the lowest one's place, and the ceiling is just above the highest one's.
+// See journal/bugs/trimmed-member-stays-in-its-head.md.
+
+// looseBounds says which bounds are still true, but may name a member that has gone.
+type looseBounds struct{ floor, ceiling bool }
+
+// vacate notes that a member has left its place.
+func (c *collection) vacate(place []byte) {
+	c.loose.floor = c.loose.floor || bytes.HasPrefix(c.floor, place)
+	c.loose.ceiling = c.loose.ceiling || bytes.HasPrefix(c.ceiling, place)
+}
+
+// tighten moves each loose bound to the nearest member. Those that a trim by an earlier release
+// has stored are loose too, and have the opposite form.
+func (c *collection) tighten() {
+	if c.loose.floor || isJustAbove(c.floor) {
+		c.floor = c.firstPlace(forward)
+	}
+	if c.loose.ceiling || len(c.ceiling) > 0 && !isJustAbove(c.ceiling) {
+		if c.ceiling = c.firstPlace(backward); c.ceiling != nil {
+			c.ceiling = justAbove(c.ceiling)
+		}
+	}
+	c.loose = looseBounds{}
+}
+
+func isJustAbove(bound []byte) bool { return len(bound) > 0 && bound[len(bound)-1] == 0 }
+
+// firstPlace takes one visit, which is not charged, so that a trim may still remove as many members as a write may visit.
+func (c *collection) firstPlace(d direction) (place []byte) {
+	if c.runner.Stopped() {
+		return nil
+	}
+	c.runner.aside(1, func() {
+		c.inOrder(interval{}, d, 1, func(it item) bool {
+			place = it.place()
+			return false
+		})
+	})
+	return place
+}
