@@ -27,6 +27,8 @@ Only whole segments can be dropped, and on a quiet cluster one holds weeks. A pu
 
 The time of the last purge is in the folder, or a node that restarts daily would never make one. It is a flag of the node and not a policy of the cluster, so that it works without the control store.
 
-**The price.** With writes spread over all files, a purge rewrites the whole state. At the default, 86 GB in 56 hours are 0.4 MB/s, beside about 5 MB/s of other compactions. Pebble offers no way to renew its manifest on demand, so a few names of keys can outlast the time.
+**The price.** With writes spread over all files, a purge rewrites the whole state. At the default, 86 GB in 56 hours are 0.4 MB/s, beside about 5 MB/s of other compactions.
+
+**What this missed.** Four more places came to light later: [the manifest](bugs/manifest-keeps-deleted-members.md), [receipts](bugs/replies-outlast-erase-within.md), [the heads of sorted sets](bugs/trimmed-member-stays-in-its-head.md) and [the log that comes with a moved copy](bugs/moves-carry-deleted-values.md).
 
 **Tests.** `TestDeletedDataLeavesEveryFolderOfAQuietCluster` searches the folders of real processes. `TestExpungeLeavesNoDeletedBytes` has a case for each place in the state.

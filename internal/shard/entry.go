@@ -96,6 +96,12 @@ func (o Outcome) Pack() PackedOutcome {
 	return packed
 }
 
+// HoldsData reports that p has a reply, or a result that says more than yes, no or none.
+func (p PackedOutcome) HoldsData() bool {
+	const packedOne = 2
+	return len(p) > 0 && (Failure(p[0])&withReplies != 0 || slices.ContainsFunc(p[1:], func(b byte) bool { return b > packedOne }))
+}
+
 // Unpack decodes p.
 func (p PackedOutcome) Unpack() Outcome {
 	r := reader{rest: p}

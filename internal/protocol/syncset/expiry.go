@@ -22,11 +22,12 @@ func (p *primary) tellsTime(o *other) bool {
 	return o.stage == listed && !p.host.Layout.SameHost(o.Node, p.host.Self.Node)
 }
 
-// expireKeys logs a delete for the keys whose time has come.
+// expireKeys logs a delete for the keys whose time has come, and the entry that ends old receipts.
 func (p *primary) expireKeys() {
 	if !p.started() || p.renewing() || p.blocked() || p.awaitsClocks() || p.unsure() {
 		return
 	}
+	p.lapseReceipts()
 	now := p.host.TimeOfDay().Earliest
 	keys, err := p.host.State.Expired(p.copy.ID, now, maxExpiredKeys+p.node.spareExpiries)
 	p.host.Fail(err)

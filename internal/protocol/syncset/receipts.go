@@ -26,6 +26,8 @@ const (
 type receipts struct {
 	buckets []bucket
 	addedAt shard.Instant
+	// dataUntil is the last time at which the shard must remember a receipt that holds data, or zero. See lapse.go.
+	dataUntil shard.LogTime
 }
 
 type bucket struct {
@@ -53,8 +55,14 @@ func splitID(id shard.RequestID) (shard.RequestID, int16) {
 
 // add returns about how much memory the receipt takes.
 func (r *receipts) add(receipt shard.Receipt, now shard.Instant) int {
+	if receipt.Time > r.dataUntil {
+		r.dataUntil = 0
+	}
 	if receipt.Request == (shard.RequestID{}) {
 		return 0
+	}
+	if receipt.Outcome.HoldsData() {
+		r.dataUntil = receipt.Time + shard.RequestMemory
 	}
 	r.addedAt = now
 	b := r.bucketFor(receipt)

@@ -68,7 +68,7 @@ func (s *Set) MayRest(sentry *Set) bool {
 
 func (p *primary) idle() bool {
 	last := p.copy.Last().Position
-	return p.noticed == last && len(p.waiters)+len(p.held) == 0 &&
+	return p.noticed == last && len(p.waiters)+len(p.held) == 0 && !p.owesLapse() &&
 		!slices.ContainsFunc(p.others, func(o *other) bool { return o.told < last }) && !p.expiresSoon(p.host.State.NextExpiry(p.copy.ID))
 }
 
@@ -106,7 +106,7 @@ func (s *Set) doChores() bool {
 	if unwitnessed {
 		p.tickWatermark()
 	}
-	return unwitnessed || s.chores.receiptBytes > 0 || s.chores.expiry != 0
+	return unwitnessed || s.chores.receiptBytes > 0 || s.chores.expiry != 0 || p != nil && s.receipts != nil && s.receipts.dataUntil != 0
 }
 
 func (s *Set) countRestingReceipts(bytes int) {
@@ -114,13 +114,13 @@ func (s *Set) countRestingReceipts(bytes int) {
 	s.chores.receiptBytes = bytes
 }
 
-// DoChores comes after the node's Tick, and before any Set's Rest. It calls wake for each shard whose keys are about to expire.
+// DoChores comes after the node's Tick, and before any Set's Rest. It calls wake for each shard whose keys or receipts are about to expire.
 func (n *Node) DoChores(wake func(shard.ID)) {
 	if n.beat.at != n.host.Now {
 		return
 	}
 	n.choresLeft = slices.DeleteFunc(n.choresLeft, func(s *Set) bool {
-		if s.chores.resting && s.expiresSoon(s.chores.expiry) {
+		if s.chores.resting && (s.expiresSoon(s.chores.expiry) || s.primary.owesLapse()) {
 			wake(s.copy.ID)
 		}
 		s.chores.listed = s.chores.resting && s.doChores()

@@ -2,7 +2,6 @@ package syncset
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/mutate"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -65,7 +64,7 @@ func (p *primary) inherit() {
 // append gives a draft the next position, the epoch, the shard's time and a date.
 func (p *primary) append(d shard.Draft) shard.Entry {
 	d.Epoch = p.copy.Config().Epoch
-	d.Time = p.timeBase + shard.LogTime(p.host.Awake().Sub(p.timeBaseAt)/time.Millisecond)
+	d.Time = p.logTime()
 	if p.host.Level >= shard.Level3 {
 		agreed := p.host.TimeOfDay()
 		d.Date = min(max(p.host.Wall, agreed.Earliest), agreed.Latest)

@@ -28,7 +28,7 @@ const (
 	unusedMemtableSize = 64 << 10
 	bloomBitsPerKey    = 10
 	// maxManifestBytes renews Pebble's list of files, which names the first and last keys of those that are gone too.
-	maxManifestBytes = 1 << 20
+	maxManifestBytes = 64 << 10
 	// maxL0Depth is how many uncompacted flushes make the next one wait.
 	maxL0Depth = 24
 )

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
@@ -29,7 +30,10 @@ func (s *Store) Expunge(ctx context.Context) error {
 		if err := s.disk.sink(ctx); err != nil {
 			return err
 		}
-		return cmp.Or(s.rewriteHiders(ctx), s.disk.removeOldManifests())
+		if err := s.rewriteHiders(ctx); err != nil {
+			return err
+		}
+		return s.renewManifest(ctx)
 	})
 }
 
@@ -131,12 +135,32 @@ func (s *Store) restate(key []byte) error {
 	return d.add(nil, file)
 }
 
-// removeOldManifests removes the earlier list of files that Pebble keeps for debugging. It names each file's first and last key.
-func (d *disk) removeOldManifests() error {
-	current, err := atomicfs.ReadMarker(d.fs, d.dir, "manifest")
-	if err != nil {
-		return err
+// fillerKey lies above every shard's keys, and is never stored. Its length fills a manifest in a few steps.
+var fillerKey = append(appendSection(nil, shard.MaxShards-1, endSection), make([]byte, maxManifestBytes/16)...)
+
+// renewManifest replaces Pebble's list of files, which names the first and last key of each that it ever had.
+// Pebble has no call for that. It starts a new list once the old one has passed maxManifestBytes, and has more changes than files.
+func (s *Store) renewManifest(ctx context.Context) error {
+	d := s.disk
+	old, err := d.manifest()
+	for current := old; err == nil; current, err = d.manifest() {
+		if current != old {
+			return d.removeManifestsBefore(current)
+		}
+		if err := s.restate(fillerKey); err != nil {
+			return err
+		}
+		if err := d.compactAround(ctx, fillerKey); err != nil {
+			return err
+		}
 	}
+	return err
+}
+
+func (d *disk) manifest() (string, error) { return atomicfs.ReadMarker(d.fs, d.dir, "manifest") }
+
+// removeManifestsBefore removes the earlier lists that Pebble keeps for debugging.
+func (d *disk) removeManifestsBefore(current string) error {
 	return removeFiles(d.fs, d.dir, func(name string) bool {
 		return strings.HasPrefix(name, manifestPrefix) && cmp.Or(cmp.Compare(len(name), len(current)), cmp.Compare(name, current)) < 0
 	})

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,14 +13,14 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// filesWith returns the sorted files that hold some bytes.
+// filesWith returns the files that hold some bytes.
 func filesWith(t *testing.T, s *Store, text string) (found []string) {
 	names, err := s.disk.fs.List(testDir)
 	check(t, err)
 	for _, name := range names {
 		if f, err := s.disk.fs.Open(s.disk.fs.PathJoin(testDir, name)); err == nil {
 			data, _ := io.ReadAll(f)
-			if check(t, f.Close()); strings.HasSuffix(name, sortedSuffix) && bytes.Contains(data, []byte(text)) {
+			if check(t, f.Close()); bytes.Contains(data, []byte(text)) {
 				found = append(found, name)
 			}
 		}
@@ -40,6 +39,7 @@ func TestExpungeLeavesNoDeletedBytes(t *testing.T) {
 		"a deleted tag":   {[]shard.Effect{put("{u}k", secret)}, []shard.Effect{{Kind: shard.DeleteTag, Key: []byte("u")}}},
 		"a key's name":    {[]shard.Effect{expiring}, []shard.Effect{deletion(secret)}},
 		"a set over hash": {append(newCollection("h", 40), element(shard.PutElement, "h", "f", secret)), []shard.Effect{put("h", "plain")}},
+		"a set's member":  {append(newCollection("a", 0), element(shard.PutElement, "a", secret, "")), []shard.Effect{deletion("a")}},
 		"a freed copy":    {stored: []shard.Effect{put("k", secret)}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -47,6 +47,7 @@ func TestExpungeLeavesNoDeletedBytes(t *testing.T) {
 			for id := range shard.ID(3) {
 				write(t, s, id, append(newCollection("kept", 30), put("a", kept))...)
 			}
+			check(t, s.Flush()) // So the next file starts with what is stored, and the manifest names that.
 			write(t, s, 1, c.stored...)
 			check(t, s.Expunge(t.Context()))
 			if len(filesWith(t, s, secret)) == 0 {
@@ -58,11 +59,7 @@ func TestExpungeLeavesNoDeletedBytes(t *testing.T) {
 				write(t, s, 1, c.then...)
 			}
 			check(t, s.Expunge(t.Context()))
-			for deadline := time.Now().Add(time.Minute); len(filesWith(t, s, secret)) > 0; time.Sleep(time.Millisecond) {
-				if time.Now().After(deadline) {
-					t.Fatalf("%v still hold it", filesWith(t, s, secret))
-				}
-			}
+			awaitGone(t, s, secret)
 			for _, id := range []shard.ID{0, 2} {
 				if rows, elements := countStored(t, s, id, rowSection), countStored(t, s, id, elementSection); rows != 2 || elements != 30 {
 					t.Errorf("shard %d has %d rows and %d elements left", id, rows, elements)
@@ -130,5 +127,34 @@ func TestTheSweepOfElementsCatchesUp(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestAnOldReplyLeavesAChunkThatHasYoungerReceipts(t *testing.T) {
+	const secret = "Zq8Xw3Lk0Vb7Hn5Jd2Rf9Tg"
+	popped := shard.Draft{Epoch: 1, Time: 1, Request: shard.RequestID{1}, Outcome: shard.Outcome{Results: []int64{0}, Replies: [][]byte{[]byte(secret)}}.Pack()}.After(shard.Point{})
+	plain := shard.Draft{Epoch: 1, Time: 2, Request: shard.RequestID{2}, Outcome: shard.Outcome{Results: []int64{1}}.Pack()}.After(popped.Point)
+	lapse := shard.Draft{Epoch: 1, Time: 2 + shard.RequestMemory}.After(plain.Point)
+	for _, stored := range []bool{false, true} {
+		s := openSpacious(t, nil)
+		if check(t, s.Apply(0, []shard.Entry{popped, plain})); stored {
+			check(t, s.Flush())
+		}
+		check(t, s.Apply(0, []shard.Entry{lapse}))
+		check(t, s.Expunge(t.Context()))
+		awaitGone(t, s, secret)
+		if left, err := s.Receipts(0); err != nil || len(left) != 1 || left[0].Position != plain.Position {
+			t.Errorf("the receipts are %+v, with %v", left, err)
+		}
+	}
+}
+
+// awaitGone waits for Pebble, which removes files in the background.
+func awaitGone(t *testing.T, s *Store, text string) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); len(filesWith(t, s, text)) > 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%v still hold it", filesWith(t, s, text))
+		}
 	}
 }

@@ -46,14 +46,17 @@ func (t *table) remember(r shard.Receipt) {
 	*c = receiptChunk{packed, max(c.lastTime, r.Time), r.Position}
 }
 
+func (r *reader) receipt() (receipt shard.Receipt) {
+	copy(receipt.Request[:], r.take(uint64(len(receipt.Request))))
+	receipt.Position, receipt.Time, receipt.Outcome = shard.Position(r.number()), shard.LogTime(r.number()), r.bytes()
+	return receipt
+}
+
 // unpackReceipts visits a chunk's receipts, up to any that is malformed.
 func unpackReceipts(packed []byte, visit func(shard.Receipt)) error {
 	r := reader{rest: packed}
 	for len(r.rest) > 0 {
-		var receipt shard.Receipt
-		copy(receipt.Request[:], r.take(uint64(len(receipt.Request))))
-		receipt.Position, receipt.Time, receipt.Outcome = shard.Position(r.number()), shard.LogTime(r.number()), r.bytes()
-		if !r.failed {
+		if receipt := r.receipt(); !r.failed {
 			visit(receipt)
 		}
 	}
@@ -108,21 +111,40 @@ func (s *Store) ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.
 	return room <= 0, it.finish(err)
 }
 
-// receiptChanges returns what a flush writes to the receipt section: it deletes
-// the chunks that have grown old, and adds the table's.
+// withoutOldData cuts the receipts before a time from a chunk, if any of them holds data.
+func withoutOldData(packed []byte, oldest shard.LogTime) []byte {
+	kept := packed
+	for r := (reader{rest: packed}); len(r.rest) > 0; {
+		if receipt := r.receipt(); r.failed || receipt.Time >= oldest {
+			break
+		} else if receipt.Outcome.HoldsData() {
+			kept = r.rest
+		}
+	}
+	return kept
+}
+
+// receiptChanges returns what a flush writes to the receipt section: it deletes the chunks
+// that have grown old, cuts the one that has in part, and adds the table's.
 func (s *Store) receiptChanges(f *frozenShard) ([]change, error) {
 	oldest := oldestReceipt(f.time)
-	it, err := s.disk.iterate(appendSection(nil, f.sh.id, receiptSection), appendReceiptKey(nil, f.sh.id, oldest, 0))
+	it, err := s.disk.iterate(appendSection(nil, f.sh.id, receiptSection), appendSection(nil, f.sh.id, receiptSection+1))
 	if err != nil {
 		return nil, err
 	}
 	var changes []change
-	for ok := it.First(); ok; ok = it.Next() {
+	young, ok := appendReceiptKey(nil, f.sh.id, oldest, 0), it.First()
+	for ; ok && bytes.Compare(it.Key(), young) < 0; ok = it.Next() {
 		changes = append(changes, change{key: bytes.Clone(it.Key()), delete: true})
+	}
+	if ok {
+		if kept := withoutOldData(it.Value(), oldest); len(kept) < len(it.Value()) {
+			changes = append(changes, change{key: bytes.Clone(it.Key()), value: bytes.Clone(kept)})
+		}
 	}
 	for _, c := range f.table.receipts {
 		if c.lastTime >= oldest {
-			changes = append(changes, change{key: appendReceiptKey(nil, f.sh.id, c.lastTime, c.lastPosition), value: c.packed})
+			changes = append(changes, change{key: appendReceiptKey(nil, f.sh.id, c.lastTime, c.lastPosition), value: withoutOldData(c.packed, oldest)})
 		}
 	}
 	return changes, it.finish(nil)
