@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/device"
 	"github.com/cascade-kv/cascade/internal/storage/folder"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -16,10 +19,67 @@ import (
 // feeds and followers keep a past. The last share of the time is for the work itself.
 const purgesPerPromise = 3
 
+func (n *node) purgePeriod() time.Duration {
+	return cmp.Or(n.EraseWithin, DefaultEraseWithin) / purgesPerPromise
+}
+
+// purges is how far the node has come in erasing.
+type purges struct {
+	mu    sync.Mutex
+	saved folder.Purge
+	// past is the date of the oldest entry that has come with a moved copy, and is not yet in saved.
+	past time.Time
+}
+
+// earliest takes the zero time for none.
+func earliest(times ...time.Time) (first time.Time) {
+	for _, t := range times {
+		if first.IsZero() || !t.IsZero() && t.Before(first) {
+			first = t
+		}
+	}
+	return first
+}
+
+// erasedUntil returns the time before which all that was deleted has left the disk, or zero.
+func (p *purges) erasedUntil() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.saved.ErasedUntil.IsZero() {
+		return time.Time{}
+	}
+	return earliest(p.saved.ErasedUntil, p.past, earliest(p.saved.Pasts[:]...))
+}
+
+// publish adds the pasts that have come since its last call to a record, and makes that the current one.
+func (p *purges) publish(record folder.Purge) folder.Purge {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	record.Pasts[0] = earliest(record.Pasts[0], p.past)
+	p.saved, p.past = record, time.Time{}
+	return record
+}
+
+// admitPast reports whether an entry from before a new copy's snapshot may go into the log. It stays there for
+// up to a period and a half, so it must be no older than the period that feeds are promised.
+func (n *node) admitPast(e shard.Entry) bool {
+	if e.Date() == 0 {
+		return n.level() < shard.Level3 // No entry has a date until then.
+	}
+	date := time.UnixMilli(int64(e.Date()))
+	if time.Since(date) > n.purgePeriod() {
+		return false
+	}
+	n.purges.mu.Lock()
+	defer n.purges.mu.Unlock()
+	n.purges.past = earliest(n.purges.past, date)
+	return true
+}
+
 // purgeInTurn keeps the promise of Options.EraseWithin. The folder remembers the last purge,
 // so restarts put none off.
 func (n *node) purgeInTurn(ctx context.Context) {
-	period := cmp.Or(n.EraseWithin, DefaultEraseWithin) / purgesPerPromise
+	period := n.purgePeriod()
 	poll := min(period/10, maxPurgePoll)
 	insist := func(step func() error) {
 		for ctx.Err() == nil {
@@ -39,23 +99,36 @@ func (n *node) purgeInTurn(ctx context.Context) {
 		last.Began = time.Now().Add(-rand.N(period / 2)) // The copies of a shard should not all rewrite their files together.
 		return n.folder.SavePurge(last)
 	})
-	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, poll) {
-		n.erasedUntil.Store(max(last.ErasedUntil.Unix(), 0))
-		if since := time.Since(last.Began); since >= 0 && since < period { // The clock may have been set back.
-			continue
-		}
-		next := folder.Purge{Began: time.Now()}
-		if last.Sealed != 0 {
-			next.ErasedUntil = last.Began
-		}
+	// turnLog drops the log up to an earlier seal, and puts a new seal in its place.
+	turnLog := func(record *folder.Purge, seal *replica.Mark) {
 		insist(n.state.Flush)
-		insist(func() error { return n.log.Forget(ctx, last.Sealed) })
+		insist(func() error { return n.log.Forget(ctx, *seal) })
 		insist(func() (err error) {
-			next.Sealed, err = n.log.Seal(ctx)
+			*seal, err = n.log.Seal(ctx)
 			return err
 		})
-		insist(func() error { return n.state.Expunge(ctx) })
-		insist(func() error { return n.folder.SavePurge(next) })
-		last = next
+		record.Pasts = [...]time.Time{{}, record.Pasts[0], record.Pasts[1]}
+	}
+	passed := func(span time.Duration, from time.Time) bool {
+		since := time.Since(from)
+		return since >= span || since < 0 // The clock may have been set back.
+	}
+	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, poll) {
+		next := n.purges.publish(last)
+		switch {
+		case passed(period, last.Began):
+			if next.Began = time.Now(); last.Sealed != 0 {
+				next.ErasedUntil = last.Began
+			}
+			turnLog(&next, &next.Sealed)
+			insist(func() error { return n.state.Expunge(ctx) })
+		case passed(period/2, last.Began) && passed(period, last.HalfwayAt):
+			next.HalfwayAt = time.Now()
+			turnLog(&next, &next.HalfwaySealed)
+		}
+		if next != last && ctx.Err() == nil {
+			last = n.purges.publish(next)
+			insist(func() error { return n.folder.SavePurge(last) })
+		}
 	}
 }

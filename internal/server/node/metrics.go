@@ -122,7 +122,7 @@ func (c collector) storageGauges(disk wire.DiskStatus, gauge func(name, help str
 	if c.node.serving.Load() {
 		wanted, budget := c.node.state.IndexMemory()
 		gauge("index_wanted_bytes", "Memory that would hold the index and filter of every file.", float64(wanted))
-		gauge("erased_until_seconds", "The Unix time before which all that was deleted has left the disk, or 0.", float64(c.node.erasedUntil.Load()))
+		gauge("erased_until_seconds", "The Unix time before which all that was deleted has left the disk, or 0.", float64(max(c.node.purges.erasedUntil().Unix(), 0)))
 		gauge("index_budget_bytes", "Memory that those may take.", float64(budget))
 	}
 	gauge("disk_full", "1 while the disk is full. The node's sync sets replace it, or else take only deletes.", full)

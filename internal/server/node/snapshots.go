@@ -178,7 +178,7 @@ func (s *snapshots) fetchPast(ctx context.Context, id shard.ID, donor shard.Node
 		dials = append(dials, s.dialer(source))
 	}
 	best := transfer.LongestPast(ctx, dials, n.log, id, snapshot)
-	if err := transfer.FetchPast(ctx, dials[best], n.log, id, snapshot, received); err != nil && ctx.Err() == nil {
+	if err := transfer.FetchPast(ctx, dials[best], n.log, id, snapshot, n.admitPast, received); err != nil && ctx.Err() == nil {
 		n.Logger.Info("a new copy's log starts at its snapshot", "shard", id, "donor", sources[best], "reason", err)
 	}
 }

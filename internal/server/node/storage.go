@@ -37,7 +37,7 @@ type storage struct {
 
 	stopWaiting func() // Fails the writes that wait for room.
 	diskStatus  atomic.Pointer[wire.DiskStatus]
-	erasedUntil atomic.Int64 // In Unix seconds. See folder.Purge.
+	purges      purges
 }
 
 // loggedState is a state that is also backlogged when the log is. Nothing waits for

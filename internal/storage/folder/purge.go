@@ -15,7 +15,14 @@ const (
 type Purge struct {
 	Began       time.Time    `json:"began"`
 	Sealed      replica.Mark `json:"sealed"`                // The next one drops the log up to here.
-	ErasedUntil time.Time    `json:"erased_until,omitzero"` // What was deleted before this is in neither.
+	ErasedUntil time.Time    `json:"erased_until,omitzero"` // What was deleted before this is in neither, but for Pasts.
+
+	// The log is also sealed halfway between two purges, and dropped up to the last such seal.
+	HalfwayAt     time.Time    `json:"halfway_at,omitzero"`
+	HalfwaySealed replica.Mark `json:"halfway_sealed,omitzero"`
+	// Pasts has the date of the oldest entry that came with a moved copy, or zero, for each
+	// stretch of the log between two seals. The open one comes first.
+	Pasts [3]time.Time `json:"pasts,omitzero"`
 }
 
 // LoadPurge returns what was last saved, or nothing if that is missing or damaged.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -40,8 +41,9 @@ type Log interface {
 //
 // The log never starts below its present end, so nothing that the frozen copy reads
 // changes. After an error it does not reach the snapshot, and so restarts there (T7).
+// It also starts after the last entry that keep refuses, which is never written.
 func FetchPast(ctx context.Context, dial Dial, log Log,
-	id shard.ID, snapshot shard.Point, received func(bytes int),
+	id shard.ID, snapshot shard.Point, keep func(shard.Entry) bool, received func(bytes int),
 ) error {
 	want := span{protocolVersion, id, log.Extent(id).Last.Position, snapshot.Position}
 	if want.After >= want.Through {
@@ -62,8 +64,17 @@ func FetchPast(ctx context.Context, dial Dial, log Log,
 			return err
 		}
 		last = entries[len(entries)-1].Point
-		log.Append(id, entries)
-		log.Commit(id, last.Position)
+		for i, e := range slices.Backward(entries) {
+			if !keep(e) {
+				log.Reset(id, e.Point)
+				entries = entries[i+1:]
+				break
+			}
+		}
+		if len(entries) > 0 {
+			log.Append(id, entries)
+			log.Commit(id, last.Position)
+		}
 		received(len(payload))
 	}
 	return nil

@@ -23,6 +23,8 @@ func logWith(t *testing.T, base shard.Point, entries []shard.Entry) *wal.Log {
 	return log
 }
 
+func keepAll(shard.Entry) bool { return true }
+
 func TestFetchPast(t *testing.T) {
 	var entries []shard.Entry
 	for last := (shard.Point{}); len(entries) < 100; last = entries[len(entries)-1].Point {
@@ -34,18 +36,25 @@ func TestFetchPast(t *testing.T) {
 	snapshot := entries[89].Point
 	for own, base := range map[int]shard.Position{0: 20, 30: 30, 90: 0} {
 		log := logWith(t, shard.Point{}, entries[:own])
-		check(t, FetchPast(t.Context(), dial, log, testShard, snapshot, func(int) {}))
+		check(t, FetchPast(t.Context(), dial, log, testShard, snapshot, keepAll, func(int) {}))
 		if got := log.Extent(testShard); got.Base.Position != base || got.Last != snapshot {
 			t.Errorf("a log of %d entries became %+v", own, got)
+		}
+	}
+	for _, tooOld := range []shard.Position{21, 60, 90} {
+		log, keep := logWith(t, shard.Point{}, nil), func(e shard.Entry) bool { return e.Position > tooOld }
+		check(t, FetchPast(t.Context(), dial, log, testShard, snapshot, keep, func(int) {}))
+		if got := log.Extent(testShard); got.Base != entries[tooOld-1].Point || got.Last != snapshot {
+			t.Errorf("without the entries up to %d, the log became %+v", tooOld, got)
 		}
 	}
 
 	snapshot.Hash++
 	log := logWith(t, shard.Point{}, nil)
-	if err := FetchPast(t.Context(), dial, log, testShard, snapshot, func(int) {}); !errors.Is(err, ErrBadFrame) || log.Extent(testShard).Last.Position >= snapshot.Position {
+	if err := FetchPast(t.Context(), dial, log, testShard, snapshot, keepAll, func(int) {}); !errors.Is(err, ErrBadFrame) || log.Extent(testShard).Last.Position >= snapshot.Position {
 		t.Errorf("the past of another snapshot gave %v, and the log %+v", err, log.Extent(testShard))
 	}
-	if err := FetchPast(t.Context(), serve(t, NewDonor(Options{Store: store})), log, testShard, snapshot, func(int) {}); !errors.Is(err, ErrRefused) {
+	if err := FetchPast(t.Context(), serve(t, NewDonor(Options{Store: store})), log, testShard, snapshot, keepAll, func(int) {}); !errors.Is(err, ErrRefused) {
 		t.Errorf("a donor without a log gave %v", err)
 	}
 }
@@ -62,7 +71,7 @@ func TestTheLogAfterASnapshotIsHeldAgainOnceItsPastIsSent(t *testing.T) {
 			held.Store(uint64(after))
 		}
 	}}))
-	check(t, FetchPast(t.Context(), dial, logWith(t, shard.Point{}, nil), testShard, snapshot, func(int) {}))
+	check(t, FetchPast(t.Context(), dial, logWith(t, shard.Point{}, nil), testShard, snapshot, keepAll, func(int) {}))
 	if held.Load() != uint64(snapshot.Position) {
 		t.Errorf("the log is held after %d, and the snapshot is at %d", held.Load(), snapshot.Position)
 	}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/folder"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+func TestAMovedCopyTakesOnlyARecentPastAndReportsIt(t *testing.T) {
+	n, now := &node{Options: Options{EraseWithin: 3 * time.Hour}}, time.Now().Truncate(time.Second)
+	aged := func(age time.Duration) shard.Entry {
+		return shard.Draft{Date: shard.WallTime(now.Add(-age).UnixMilli())}.After(shard.Point{})
+	}
+	record := n.purges.publish(folder.Purge{ErasedUntil: now})
+	if n.admitPast(aged(61*time.Minute)) || !n.purges.erasedUntil().Equal(now) {
+		t.Error("it took an entry that is older than a third of the setting")
+	}
+	if !n.admitPast(aged(40*time.Minute)) || !n.admitPast(aged(time.Minute)) {
+		t.Error("it refused an entry that feeds may ask for")
+	}
+	for range 2 {
+		if got, want := n.purges.erasedUntil(), now.Add(-40*time.Minute); !got.Equal(want) {
+			t.Errorf("it claims to have erased until %v, and has an entry of %v", got, want)
+		}
+		record = n.purges.publish(record)
+	}
+}
+
+// nodeWithAnEntry has storage, in which one entry is logged and applied.
+func nodeWithAnEntry(t *testing.T) *node {
+	n := &node{Options: Options{ID: "n", Dir: t.TempDir(), EraseWithin: 3 * time.Hour, Logger: slog.New(slog.DiscardHandler)}}
+	n.openVolume(t.Context())
+	t.Cleanup(func() { n.close() })
+	succeed(t, n.openFolder())
+	_, err := n.openStorage("cluster")
+	succeed(t, err)
+	n.diskStatus.Store(&wire.DiskStatus{})
+	entries := []shard.Entry{shard.Draft{Epoch: 1, Effects: []shard.Effect{{Kind: shard.Put, Key: []byte("k")}}}.After(shard.Point{})}
+	n.log.Append(0, entries)
+	n.log.Commit(0, 1)
+	succeed(t, n.state.Apply(0, entries))
+	return n
+}
+
+func succeed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// purgeUntil runs the purges until the folder's record is as wanted.
+func purgeUntil(t *testing.T, n *node, wanted func(folder.Purge) bool) folder.Purge {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { n.purgeInTurn(ctx) })
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		record, err := n.folder.LoadPurge()
+		if succeed(t, err); wanted(record) {
+			return record
+		}
+		succeed(t, ctx.Err())
+	}
+}
+
+func TestTheLogIsAlsoDroppedHalfwayBetweenPurges(t *testing.T) {
+	n, now := nodeWithAnEntry(t), time.Now()
+	sealed, err := n.log.Seal(t.Context())
+	succeed(t, err)
+	before := folder.Purge{Began: now.Add(-31 * time.Minute), HalfwayAt: now.Add(-61 * time.Minute), HalfwaySealed: sealed}
+	before.Pasts = [...]time.Time{now.Add(-time.Hour), {}, now.Add(-2 * time.Hour)}
+	succeed(t, n.folder.SavePurge(before))
+	after := purgeUntil(t, n, func(p folder.Purge) bool { return p.HalfwaySealed > sealed })
+	if base := n.log.Extent(0).Base.Position; base != 1 || !after.Began.Equal(before.Began) || !earliest(after.Pasts[:]...).Equal(before.Pasts[0]) {
+		t.Errorf("the log starts after %d, and the record is %+v", base, after)
+	}
+}
+
+func TestTheLogOfAnUncomparedCopyIsErasedInTime(t *testing.T) {
+	bug, n := knownbug.Always(t, "overwritten-files-outlast-erasure", "outlasts"), nodeWithAnEntry(t)
+	n.EraseWithin = time.Second
+	if succeed(t, n.keep(0, replica.Uncompared)); n.folder.Overwritten("uncompared-") != 1 {
+		t.Fatal("no file was kept")
+	}
+	due := time.Now().Add(n.EraseWithin)
+	if purgeUntil(t, n, func(p folder.Purge) bool { return p.ErasedUntil.After(due) }); n.folder.Overwritten("uncompared-") > 0 {
+		bug.Error("the file outlasts --erase-within")
+	}
+}
