@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/admin/backup"
 	"github.com/cascade-kv/cascade/internal/admin/depot"
+	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/server/web"
 	"github.com/cascade-kv/cascade/internal/sys/textfile"
@@ -61,9 +63,9 @@ func printGroups(cmd *cobra.Command, cluster *backup.Cluster) {
 
 type backupFlags struct {
 	destinationFlags
-	follow bool
-	retain time.Duration
-	http   string
+	follow                bool
+	retain                time.Duration
+	http, httpCredentials string
 }
 
 func newBackupCommand() *cobra.Command {
@@ -84,6 +86,7 @@ Run it again to go on with the same archive.` + destinationHelp,
 	cmd.Flags().BoolVar(&f.follow, "follow", false, "keep an archive of every write, at most 10 s behind")
 	cmd.Flags().DurationVar(&f.retain, "retain", 0, "with --follow, how far back the archive reaches (default: as it was last set, or 168h)")
 	cmd.Flags().StringVar(&f.http, "http", "", "with --follow, serve /metrics, /healthz and /readyz on this `HOST:PORT`")
+	cmd.Flags().StringVar(&f.httpCredentials, "http-credentials", "", "the gateways' `folder` of credentials, with which --http takes TLS and tokens; needed beyond loopback")
 	cmd.MarkFlagsMutuallyExclusive("begin", "follow")
 	cmd.RunE = newClusterFlag(cmd).withBulk(f.run)
 	return cmd
@@ -93,12 +96,16 @@ func (f *backupFlags) run(cmd *cobra.Command, cluster *backup.Cluster, args []st
 	if !f.follow && (cmd.Flags().Changed("retain") || f.http != "") {
 		return "", errors.New("--retain and --http need --follow")
 	}
+	guard, err := f.httpGuard()
+	if err != nil {
+		return "", err
+	}
 	store, err := f.open(cmd, args[0], depot.ToWrite)
 	var m *backup.Manifest
 	switch {
 	case err != nil:
 	case f.follow:
-		return f.keepArchive(cmd, cluster, store)
+		return f.keepArchive(cmd, cluster, store, guard)
 	case f.begin:
 		if _, err = cluster.BeginBackup(cmd.Context(), store, f.resume); err == nil {
 			printGroups(cmd, cluster)
@@ -115,7 +122,21 @@ func (f *backupFlags) run(cmd *cobra.Command, cluster *backup.Cluster, args []st
 	return "backed up " + m.String() + describeStart(m, f.resume), nil
 }
 
-func (f *backupFlags) keepArchive(cmd *cobra.Command, cluster *backup.Cluster, store depot.Store) (_ string, err error) {
+// httpGuard returns the credentials of the HTTP port, which only one on loopback may lack.
+func (f *backupFlags) httpGuard() (*auth.Credentials, error) {
+	if f.http == "" && f.httpCredentials != "" {
+		return nil, errors.New("--http-credentials needs --http")
+	} else if f.http == "" {
+		return nil, nil
+	}
+	guard, err := auth.LoadServer(f.httpCredentials, auth.Gateway, "", f.http)
+	if exposed, ok := errors.AsType[*auth.ExposedError](err); ok {
+		exposed.Flag = "--http-credentials"
+	}
+	return guard, err
+}
+
+func (f *backupFlags) keepArchive(cmd *cobra.Command, cluster *backup.Cluster, store depot.Store, guard *auth.Credentials) (_ string, err error) {
 	const maxScrapers = 16
 	options := backup.FollowOptions{Retention: f.retain, Ready: func() { fmt.Fprintf(cmd.OutOrStdout(), "ready: %s follows the cluster\n", store) }}
 	if cmd.Flags().Changed("retain") && f.retain < backup.MinRetention {
@@ -136,7 +157,8 @@ func (f *backupFlags) keepArchive(cmd *cobra.Command, cluster *backup.Cluster, s
 		return "", err
 	}
 	if listener != nil {
-		defer web.Serve(listener, web.NewMux(archiver.Unready, archiver.Metrics()...), nil, maxScrapers)()
+		go guard.Watch(cmd.Context(), slog.Default())
+		defer web.Serve(listener, web.NewMux(archiver.Unready, archiver.Metrics()...), guard, maxScrapers)()
 	}
 	return "archived every write until the interrupt,", archiver.Run(cmd.Context())
 }

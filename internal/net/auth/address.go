@@ -10,6 +10,19 @@ import (
 
 var hostPattern = regexp.MustCompile(`^[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*$`)
 
+// ExposedError refuses a port beyond loopback that has no credentials.
+type ExposedError struct {
+	Addr string
+	Role Role
+	Flag string // It names the role's folder.
+}
+
+func (e *ExposedError) Error() string {
+	return fmt.Sprintf("refusing to listen on %q without credentials, since other machines could reach it.\n"+
+		"Run \"cascade init\" once for the cluster, copy %s/%s to this machine, and name that folder with %s",
+		e.Addr, DefaultDir, e.Role, e.Flag)
+}
+
 // requireLoopback resolves each address as net.Listen will.
 func requireLoopback(role Role, listen []string) error {
 	for _, addr := range listen {
@@ -18,9 +31,7 @@ func requireLoopback(role Role, listen []string) error {
 			return fmt.Errorf("cannot listen on %q: %w", addr, err)
 		}
 		if !resolved.IP.IsLoopback() {
-			return fmt.Errorf("refusing to listen on %q without credentials, since other machines could reach it.\n"+
-				"Run \"cascade init\" once for the cluster, copy %s/%s to this machine, and name that folder with --credentials",
-				addr, DefaultDir, role)
+			return &ExposedError{Addr: addr, Role: role, Flag: "--credentials"}
 		}
 	}
 	return nil
