@@ -1,10 +1,13 @@
 package auth_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/auth/authtest"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -42,5 +45,18 @@ func TestOnlyAnAdminFollowsAWholeShard(t *testing.T) {
 				t.Errorf("a tag's feed sent the key %s to %s", effect.Key, name)
 			}
 		}
+	}
+}
+
+func TestAReadOnlyTokenReadsNoDeletedValue(t *testing.T) {
+	c := start(t, devcluster.Options{Secure: true})
+	bug := knownbug.Always(t, "feeds-show-deleted-values", "read a deleted value")
+	ctx, config := t.Context(), stockTLS(t, c.ClientCredentials())
+	writer := dialRedis(t, c.Nodes[0].RESP, config, authtest.Load(t, c.ClientCredentials()).Token())
+	must(t, writer.Set(ctx, "{user}:address", "Elm Street", 0).Err())
+	must(t, writer.Del(ctx, "{user}:address").Err())
+	reader := dialRedis(t, c.Nodes[0].RESP, config, authtest.Load(t, c.Master.Client("read-only")).Token())
+	if changes := reader.Do(ctx, "CS.CHANGES", "TAG", "user", "AFTER", 0).Val(); strings.Contains(fmt.Sprint(changes), "Elm Street") {
+		bug.Error("a read-only token read a deleted value")
 	}
 }

@@ -16,7 +16,11 @@ import (
 
 // signedByNode returns the chain of a certificate that a node's key has signed for a name.
 func signedByNode(t *testing.T, master auth.Master, name string) []*x509.Certificate {
-	file := filepath.Join(master.Server(auth.Node), auth.IdentityFile)
+	return signedBy(t, master, auth.Node, name)
+}
+
+func signedBy(t *testing.T, master auth.Master, role auth.Role, name string) []*x509.Certificate {
+	file := filepath.Join(master.Server(role), auth.IdentityFile)
 	issuer, err := tls.LoadX509KeyPair(file, file)
 	must(t, err)
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -60,5 +64,12 @@ func TestANodesKeyIsGoodOnlyForItsHostAndUntilItIsRenewed(t *testing.T) {
 	must(t, master.Renew())
 	if authtest.Load(t, master.Server(auth.Node)).VerifyServer(old) == nil {
 		bug.Error("a node with the renewed identity lets the old one in")
+	}
+}
+
+func TestAGatewaysKeyPassesForNoNode(t *testing.T) {
+	bug, master := knownbug.Always(t, "gateway-key-signs-for-any-host", "passes for a node's host"), authtest.Init(t)
+	if host := "node-1.example.com"; passesFor(t, master, signedBy(t, master, auth.Gateway, host), host) {
+		bug.Error("a gateway's key passes for a node's host before a stock client")
 	}
 }
