@@ -12,6 +12,9 @@ Status: fixed.
 While the source's real replicas are too few for `min-replicas-to-write`, it hangs up, and resumes from the backlog afterwards.
 Only falling silent would have counted for `min-replicas-max-lag`, and again after each reconnect. [A remainder is open](import-counts-as-a-connected-replica.md).
 
+The tester of these fixes broke the first form of that twice. It subtracted the import from the source's count even after a pause had ended its counting, and so hung up on a healthy source.
+It also hung up on a source that was fenced with `min-replicas-to-write 99`, which could then not be cut over. `TestTheImportHangsUpOnlyIfItWouldStandInForAReplica` has both.
+
 **Cost.** The source's `SHUTDOWN` waits for the import until `shutdown-timeout`. The import sends ten `INFO` a second.
 
 **Test.** `TestAnImportNeverPassesForAReplicaThatHasAWrite` and `TestAnImportHangsUpWhileItsSourceLacksReplicas`.

@@ -1,8 +1,10 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 )
 
 // guard keeps the import from filling a source's min-replicas-to-write. That setting counts every connection
@@ -23,12 +25,7 @@ func (g *guard) check(ctx context.Context) error {
 	if _, guarded := info["min_slaves_good_slaves"]; !guarded || info["role"] != "master" {
 		return err
 	}
-	good := info.number("min_slaves_good_slaves")
-	for i := range info.number("connected_slaves") {
-		if r := info.replica(i); !r.listens() && r["state"] == "online" {
-			good--
-		}
-	}
+	good, tools := countReplicas(info)
 	g.most = max(g.most, good, 1)
 	needed := g.most
 	if !g.forbidden {
@@ -38,8 +35,30 @@ func (g *guard) check(ctx context.Context) error {
 			return err
 		}
 	}
-	if good < needed {
+	if good < needed && needed <= good+tools+1 { // A wider gap is a fence, which the import leaves whole.
 		return errTooFewReplicas
 	}
 	return nil
+}
+
+// countReplicas returns how many of those that the source counts are real, and how many of all are not.
+// It counts those that it has heard most lately. In a tie, a tool may be among them.
+func countReplicas(info properties) (good, tools int64) {
+	var online []properties
+	for i := range info.number("connected_slaves") {
+		if r := info.replica(i); r["state"] == "online" {
+			online = append(online, r)
+		}
+	}
+	slices.SortFunc(online, func(a, b properties) int {
+		return cmp.Or(cmp.Compare(a.number("lag"), b.number("lag")), cmp.Compare(a.number("port"), b.number("port")))
+	})
+	for i, r := range online {
+		if !r.listens() {
+			tools++
+		} else if r.number("lag") <= 1 || int64(i) < info.number("min_slaves_good_slaves") { // That count can be a second old.
+			good++
+		}
+	}
+	return good, tools
 }

@@ -73,3 +73,28 @@ func TestAFailoverOfAnotherNodeEndsAnImport(t *testing.T) {
 		}
 	}
 }
+
+func TestTheImportHangsUpOnlyIfItWouldStandInForAReplica(t *testing.T) {
+	for name, c := range map[string]struct {
+		needed, counted, replicasLag, ownLag int
+		want                                 error
+	}{
+		"all is well":          {1, 2, 0, 0, nil},
+		"the replica is late":  {1, 1, 13, 0, errTooFewReplicas},
+		"the import is late":   {1, 1, 0, 13, nil},
+		"it has just woken":    {1, 1, 0, 0, nil},
+		"the source is fenced": {99, 2, 0, 0, nil},
+	} {
+		g := guard{source: *sourceThat(t, func(command string) string {
+			if command == "CONFIG" {
+				return fmt.Sprint("*2\r\n+name\r\n+", c.needed)
+			}
+			info := fmt.Sprintf("role:master\r\nconnected_slaves:2\r\nmin_slaves_good_slaves:%d\r\n"+
+				"slave0:port=1,state=online,lag=%d\r\nslave1:port=0,state=online,lag=%d", c.counted, c.replicasLag, c.ownLag)
+			return fmt.Sprintf("$%d\r\n%s", len(info), info)
+		})}
+		if err := g.check(t.Context()); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
