@@ -18,7 +18,7 @@ Status: fixed where no disk has a proof. [The case of a killed member](rollback-
 
 The first version still lost the write under 6 seeds of 100. The new member answered, but had lost power before it saved its epoch, so it vouched for the store. Only its log showed the write, past its last known commit. So such a proposer also stops for a follower with a longer log (`TestS10ARecoveryHeedsAJoinersLongerLog`).
 
-A rebuild of the control store had the same hole with `--members-stopped`, and now follows the same rule (`TestASmallGroupsRebuildHearsEveryFollowerUnlessADiskHasAProof`). There the way out is to start the follower, with an empty folder if need be.
+A rebuild of the control store had the same hole with `--members-stopped`, and now follows the same rule (`TestASmallGroupsRebuildHearsEveryFollowerUnlessEveryDiskHasAProof`). There the way out is to start the follower, with an empty folder if need be.
 
 **Cost.** After a loss of all power, a group of under ten nodes waits for a dead follower until it starts or is removed. `cascade status` says so. No loss has to be accepted. If the power failed just when a joiner had synced an entry and no member had, the shard waits for `cascade recover`, which goes on from that joiner. `TestForgetting` met that in one of 2,942 new seeds, where the one member that had the entry had lost the end of its log. Its operator now takes that step.
 

@@ -79,11 +79,16 @@ func (e evidence) remembersAll(m shard.Member) bool {
 	return e.ranOn(m) || c != nil && c.Past != nil && c.Past.Unbroken == m.Boot
 }
 
+// forgetful returns the members whose disks may have.
+func (e evidence) forgetful() []shard.Member {
+	return slices.DeleteFunc(e.latestMembers(), e.remembersAll)
+}
+
 // unheard returns the silent nodes that may be members, if only they could show that the others' disks have gone back (S9).
 // A member that has run on excuses them, unless those that may have forgotten are enough to have evicted it (S10).
 func (e evidence) unheard() []shard.NodeID {
 	members := e.latestMembers()
-	if forgetful := slices.DeleteFunc(slices.Clone(members), e.remembersAll); e.memberRanOn() && 2*len(forgetful) <= len(members) {
+	if e.memberRanOn() && 2*len(e.forgetful()) <= len(members) {
 		return nil
 	}
 	candidates := shard.Nodes(members)
@@ -98,7 +103,12 @@ func (e evidence) unheard() []shard.NodeID {
 // unheardFollowers returns those of the blind nodes that do not run, if the members may have forgotten that one of them joined, and no other follower need know.
 func (e evidence) unheardFollowers(blind []shard.NodeID) []shard.NodeID {
 	members := e.latestMembers()
-	if len(members) == 0 || slices.ContainsFunc(members, e.remembersAll) || syncset.CanSpare(len(blind), e.basis().Holders(e.id), shard.Nodes(members)) {
+	// A member's proof shows that its disk has not gone back, and not that it still has its seat.
+	forgetful := members
+	if 2*len(e.forgetful()) <= len(members) {
+		forgetful = slices.DeleteFunc(e.forgetful(), func(m shard.Member) bool { return slices.Contains(blind, m.Node) })
+	}
+	if len(forgetful) == 0 || syncset.CanSpare(len(blind), e.basis().Holders(e.id), shard.Nodes(forgetful)) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(blind), func(node shard.NodeID) bool { return e.Status[node] != nil })

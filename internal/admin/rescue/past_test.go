@@ -22,6 +22,13 @@ func (s scene) remember() {
 
 func (s scene) past(node shard.NodeID) *wire.Past { return s[node].Copies[0].Past }
 
+// prove gives restarted members the notes that show that their disks have not gone back.
+func (s scene) prove(nodes ...shard.NodeID) {
+	for _, node := range nodes {
+		s.past(node).Unbroken = 7
+	}
+}
+
 // afterRestart returns a scene in which these nodes have restarted with their disks.
 func afterRestart(nodes ...shard.NodeID) scene {
 	s := newScene()
@@ -80,12 +87,13 @@ func TestALoneRestartedMemberNeedsAnAcceptedLoss(t *testing.T) {
 		change func(scene)
 		want   error
 	}{
-		"it has restarted":                {func(s scene) { s.silence("b") }, errMayLose},
-		"it has run on":                   {func(s scene) { s.silence("b"); s["a"].Boot = 7 }, nil},
-		"b has been emptied":              {func(s scene) { s["b"].Store.Intact = false }, nil},
-		"a later config followed":         {func(s scene) { s.silence("b"); s["d"].Copies[0].Last = at(12, 7) }, errMayLose}, // It may have listed b too.
-		"c is silent":                     {func(s scene) { s.silence("c") }, errMayLose},                                    // It may have rejoined.
-		"c is silent, and a has its note": {func(s scene) { s.silence("c"); s.past("a").Unbroken = 7 }, nil},
+		"it has restarted":                  {func(s scene) { s.silence("b") }, errMayLose},
+		"it has run on":                     {func(s scene) { s.silence("b"); s["a"].Boot = 7 }, nil},
+		"b has been emptied":                {func(s scene) { s["b"].Store.Intact = false }, nil},
+		"a later config followed":           {func(s scene) { s.silence("b"); s["d"].Copies[0].Last = at(12, 7) }, errMayLose}, // It may have listed b too.
+		"c is silent":                       {func(s scene) { s.silence("c") }, errMayLose},                                    // It may have rejoined.
+		"c is silent, and a has its note":   {func(s scene) { s.silence("c"); s.prove("a") }, errMayLose},
+		"c is silent, and both have theirs": {func(s scene) { s.silence("c"); s.prove("a", "b") }, nil},
 	} {
 		s := afterRestart("a", "b", "c", "d", "e")
 		s.past("a").Seats = s.past("a").Seats.With(shard.Config{Epoch: 6, Members: running("a", "b")})
@@ -102,6 +110,7 @@ func TestDeadFollowersDoNotMatterWhileAMemberHasRun(t *testing.T) {
 		want   error
 	}{
 		"nobody proposed them":               {func(scene) {}, nil},
+		"a member may have forgotten them":   {func(s scene) { s.past("a").Unbroken = 0 }, errMayLose},
 		"one was proposed":                   {func(s scene) { s.past("a").Intent = shard.Intent{Epoch: 5, Nodes: []shard.NodeID{"a", "d"}} }, errMayLose},
 		"a later config was left":            {func(s scene) { s.past("a").Intent = shard.Intent{Epoch: 6} }, errMayLose},
 		"they are half of the nodes":         {func(s scene) { s.silence("f") }, errMayLose},
@@ -110,6 +119,7 @@ func TestDeadFollowersDoNotMatterWhileAMemberHasRun(t *testing.T) {
 		"an operator may have promoted them": {func(s scene) { s["c"].Boot = 8 }, errMayLose},
 	} {
 		s := afterRestart("a", "b")
+		s.prove("a", "b")
 		s.silence("d", "e")
 		s["f"] = afterRestart()["d"]
 		s["f"].Node = "f"
@@ -342,14 +352,15 @@ func TestNewNodesDoNotStartAShardEmpty(t *testing.T) {
 }
 
 // The members may have been restored to before e took the seat of one of them.
-func TestASmallGroupsRebuildHearsEveryFollowerUnlessADiskHasAProof(t *testing.T) {
+func TestASmallGroupsRebuildHearsEveryFollowerUnlessEveryDiskHasAProof(t *testing.T) {
 	for name, c := range map[string]struct {
 		change func(scene)
 		want   error
 	}{
 		"no proof":              {func(s scene) { s.silence("e") }, errMayLose},
-		"one proof":             {func(s scene) { s.silence("e"); s.past("c").Unbroken = 7 }, nil},
-		"two proofs":            {func(s scene) { s.silence("e"); s.past("b").Unbroken, s.past("c").Unbroken = 7, 7 }, nil},
+		"one proof":             {func(s scene) { s.silence("e"); s.past("c").Unbroken = 7 }, errMayLose},
+		"two proofs":            {func(s scene) { s.silence("e"); s.past("b").Unbroken, s.past("c").Unbroken = 7, 7 }, errMayLose}, // a and e are enough to have replaced both.
+		"three proofs":          {func(s scene) { s.silence("e"); s.prove("a", "b", "c") }, nil},
 		"e has an empty folder": {func(s scene) { s["e"].Store.Intact = false }, nil},
 	} {
 		s := afterRestart("a", "b", "c", "d", "e")
