@@ -2,7 +2,7 @@
 
 Status: open.
 
-**Found by** looking for the mistake of [a wider loss](rollback-past-a-silent-member.md) elsewhere. It has been shown only in the simulator.
+**Found by** looking for the mistake of [a wider loss](rollback-past-a-silent-member.md) elsewhere. The tester of the fixes to recovery then showed it on real processes, in six runs of six. On three nodes whose sync set had two members, the store and one restored member were enough, and 115 of 309 writes were lost.
 
 **How it shows.** The member c is killed, and d takes its place. The two other members and the control store are then restored to before that, and d stays away. If c's machine has run on, c recovers the shard, and the writes on d's intact disk are dropped. Any follower that saw the change prevents it. By the code, a member that was only cut off, and never heard of its eviction, does the same.
 

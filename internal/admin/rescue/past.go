@@ -100,7 +100,7 @@ func (e evidence) unheard() []shard.NodeID {
 	return slices.DeleteFunc(candidates, heard)
 }
 
-// unheardFollowers returns those of the blind nodes that do not run, if the members may have forgotten that one of them joined, and no other follower need know.
+// unheardFollowers returns those of the blind nodes that show no copy, if the members may have forgotten that one of them joined, and no other follower need know.
 func (e evidence) unheardFollowers(blind []shard.NodeID) []shard.NodeID {
 	members := e.latestMembers()
 	// A member's proof shows that its disk has not gone back, and not that it still has its seat.
@@ -111,7 +111,7 @@ func (e evidence) unheardFollowers(blind []shard.NodeID) []shard.NodeID {
 	if len(forgetful) == 0 || syncset.CanSpare(len(blind), e.basis().Holders(e.id), shard.Nodes(forgetful)) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(blind), func(node shard.NodeID) bool { return e.Status[node] != nil })
+	return slices.DeleteFunc(slices.Clone(blind), func(node shard.NodeID) bool { return e.Copy(node, e.id) != nil })
 }
 
 // unlisted returns the question for an operator, if the shard may have had nodes that none of these knows.

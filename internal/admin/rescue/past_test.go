@@ -361,6 +361,7 @@ func TestASmallGroupsRebuildHearsEveryFollowerUnlessEveryDiskHasAProof(t *testin
 		"one proof":             {func(s scene) { s.silence("e"); s.past("c").Unbroken = 7 }, errMayLose},
 		"two proofs":            {func(s scene) { s.silence("e"); s.past("b").Unbroken, s.past("c").Unbroken = 7, 7 }, errMayLose}, // a and e are enough to have replaced both.
 		"three proofs":          {func(s scene) { s.silence("e"); s.prove("a", "b", "c") }, nil},
+		"e is still starting":   {func(s scene) { s["e"].Copies = nil }, errMayLose},
 		"e has an empty folder": {func(s scene) { s["e"].Store.Intact = false }, nil},
 	} {
 		s := afterRestart("a", "b", "c", "d", "e")
