@@ -74,3 +74,37 @@ func TestHeavyWritesWaitTheirTurnAndLetOtherShardsPass(t *testing.T) {
 		t.Errorf("the shards were answered in the order %v", answered)
 	}
 }
+
+func TestManyShardsWithHeavyWritesLeaveALightOneItsTurn(t *testing.T) {
+	const heavyShards, heavyWrites = 6, 5
+	s, key := beginStory(t, "nodes=3 shards=24"), []byte("big")
+	var led []shard.ID
+	for id := range shard.ID(24) {
+		if s.store.config(id).Primary() == s.store.config(0).Primary() {
+			led = append(led, id)
+		}
+	}
+	heavy, light := led[:heavyShards], led[heavyShards]
+	var answered []shard.ID
+	submit := func(id shard.ID, ops ...shard.Op) {
+		s.attempt(s.newWrite(id, ops...), s.named("primary")[0], localDelay, func(r syncset.Result) {
+			if r.Refusal == nil {
+				answered = append(answered, id)
+			}
+		})
+	}
+	for _, id := range heavy {
+		submit(id, shard.Op{Kind: shard.OpPut, Key: key, Value: make([]byte, shard.MaxValueBytes)})
+		s.advance(time.Second)
+	}
+	answered = nil
+	for _, id := range slices.Repeat(heavy, heavyWrites) {
+		submit(id, slices.Repeat([]shard.Op{{Kind: shard.OpCheck, Key: key, If: shard.IfExists}}, shard.MaxLookupBytes/shard.MaxValueBytes)...)
+	}
+	s.advance(2 * syncset.Tick)
+	answered = nil
+	submit(light, shard.Op{Kind: shard.OpPut, Key: key})
+	if s.advance(2 * time.Second); !slices.Contains(answered[:min(len(answered), heavyShards+2)], light) {
+		t.Errorf("the shards were answered in the order %v, and %d is the light one", answered, light)
+	}
+}

@@ -150,11 +150,18 @@ func (p *primary) meetsDoubtfulKey(h *heldWrite) bool {
 }
 
 // ReviewHeld goes on with the held writes, after an answer with the time of day or a tick.
+// A shard that has had a turn goes to the end of the line, or a few at its front would take all the work of every tick.
 func (n *Node) ReviewHeld() {
-	n.holding = slices.DeleteFunc(n.holding, func(p *primary) bool {
-		p.reviewHeld()
+	var served []*primary
+	waiting := slices.DeleteFunc(n.holding, func(p *primary) bool {
+		before := n.lookedUp
+		if p.reviewHeld(); n.lookedUp > before && len(p.held) > 0 {
+			served = append(served, p)
+			return true
+		}
 		return len(p.held) == 0
 	})
+	n.holding = slices.Insert(waiting, len(waiting), served...)
 }
 
 func (p *primary) reviewHeld() {
