@@ -72,3 +72,14 @@ Five nodes, a gateway and `redis-benchmark -t set,get -n 50000 -r 10000 -d 200` 
 | `GET` through the gateway | 31.3 (27.6 to 34.2) | 30.1 (26.4 to 34.0) |
 
 The medians are 4% to 12% lower, which is well within the spread. So these runs neither show a cost nor rule out one of that size. The rules add no system call to a command that is answered within 25 ms.
+
+A quiet machine with 32 cores then gave these, in three alternating runs of 150,000 commands each. The later build is `6e41cafb`, which also has the fixes to budgets, hosts and proofs. They show no cost.
+
+| Thousands a second | `c8817e44` | `6e41cafb` |
+|---|---|---|
+| `SET` on a node | 19.3 (18.5 to 19.7) | 19.4 (18.9 to 20.3) |
+| `GET` on a node | 45.0 (44.4 to 46.0) | 45.1 (42.9 to 50.0) |
+| `SET` through the gateway | 18.2 (18.0 to 18.4) | 19.7 (18.6 to 19.8) |
+| `GET` through the gateway | 33.2 (32.7 to 35.9) | 34.3 (34.0 to 34.9) |
+| `ZADD` on a node | 18.2 (18.0 to 18.7) | 18.2 (17.9 to 18.3) |
+| `ZADD` through the gateway | 15.8 (14.7 to 16.2) | 15.4 (14.3 to 15.5) |
