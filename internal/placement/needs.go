@@ -169,6 +169,16 @@ func (l *Layout) heldRegions(old *Layout, id shard.ID, serving func(shard.NodeID
 	return ""
 }
 
+// followHosts takes back what carryNeeds has held for no other reason than that nodes have told of
+// other hosts. Such a shard has lost no node, and really has three hosts, as when a machine is renamed.
+func (l *Layout) followHosts(old *Layout) {
+	for id, home := range l.Homes {
+		if home.Held.Disks == Still && old.Homes[id].Held.Disks != Still {
+			l.Homes[id].Held.Disks = ""
+		}
+	}
+}
+
 // releaseDisks takes an operator's word that the shards can do without some nodes. One that
 // is in no group may have been given up for dead, and so have been any shard's fourth host.
 func (l *Layout) releaseDisks(retired []shard.NodeID) {

@@ -152,3 +152,24 @@ func TestALayoutBelowLevel4HoldsNoNeed(t *testing.T) {
 	m.admit(nodeIn("r0", "d"))
 	m.split()
 }
+
+// Half way through the change, the three machines have four names.
+func TestThreeHostsAreThreeAgainOnceOneIsRenamed(t *testing.T) {
+	fleet := planFleet(6, 1, 2)
+	m := newModel(t, Spec{Shards: 2, Followers: 3}, fleet)
+	for i, three := range []bool{true, false} {
+		fleet[i].Host = "renamed"
+		m.admit(fleet...)
+		m.settle()
+		m.requireThreeDisks(three)
+	}
+}
+
+func TestARenamedHostEndsNoNeedThatIsHeld(t *testing.T) {
+	fleet := planFleet(3, 1, 1)
+	m := newModel(t, Spec{Shards: 1}, fleet)
+	m.layout.Homes[0].Held.Disks, fleet[0].Host = Still, "renamed"
+	m.admit(fleet...)
+	m.settle()
+	m.requireThreeDisks(true)
+}

@@ -145,6 +145,7 @@ func Admit(layout Layout, nodes ...Node) (Layout, bool) {
 	if changed {
 		layout.Version, layout.Homes = layout.Version+1, slices.Clone(layout.Homes)
 		layout.carryNeeds(&old, nil)
+		layout.followHosts(&old)
 	}
 	return layout, changed
 }
