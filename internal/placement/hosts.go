@@ -56,16 +56,22 @@ func (l *Layout) keepApart(registered, settled []Node, machines Machines) {
 	}
 }
 
-// OnOneMachine returns the nodes of the groups whose hosts are all one machine. Level 4 would stop their writes.
+// OnOneMachine returns the nodes of the groups whose copies are all on one machine. Level 4 would stop their writes.
 func (l *Layout) OnOneMachine(of map[shard.NodeID]shard.MachineID) (nodes []shard.NodeID) {
 	for _, g := range l.Groups {
-		apart := func(n shard.NodeID) bool { return of[n] == "" || of[n] != of[g.Nodes[0]] }
-		if l.Needs < shard.Level4 && !slices.ContainsFunc(g.Nodes, apart) && l.Hosts(g.Nodes) > 1 {
-			nodes = append(nodes, g.Nodes...)
+		filled := l.veterans(g)
+		apart := func(n shard.NodeID) bool { return of[n] == "" || of[n] != of[filled[0]] }
+		if l.Needs < shard.Level4 && !slices.ContainsFunc(filled, apart) && l.Hosts(filled) > 1 {
+			nodes = append(nodes, filled...)
 		}
 	}
 	slices.Sort(nodes)
 	return nodes
+}
+
+// veterans returns a group's nodes without the newcomers, whose hosts a write could use only after a whole copy.
+func (l *Layout) veterans(g Group) []shard.NodeID {
+	return slices.DeleteFunc(slices.Clone(g.Nodes), func(n shard.NodeID) bool { return l.Newcomers[n] })
 }
 
 // joinHosts finds the host names that stand for one machine.
@@ -176,7 +182,7 @@ func (l *Layout) tallyHosts(changed []Node) map[shard.NodeID]hostTally {
 	tallies := make(map[shard.NodeID]hostTally, len(l.Nodes))
 	for _, g := range l.Groups {
 		tally := hostTally{}
-		for _, id := range g.Nodes {
+		for _, id := range l.veterans(g) {
 			tally[hosts[id]]++
 			tallies[id] = tally
 		}

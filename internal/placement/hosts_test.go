@@ -98,6 +98,23 @@ func TestGroupsOnTwoOfFourMachinesAreFormedAnew(t *testing.T) {
 	m.requireThreeDisks(true)
 }
 
+func TestContainersOnOneMachineStayApartUntilNewMachinesHaveCopies(t *testing.T) {
+	fleet := planFleet(5, 1, 1)
+	m, machines := newModel(t, Spec{Shards: 2}, fleet[:3]), onMachines(fleet, "XXXYZ")
+	m.setLevel(shard.Level3)
+	for _, c := range []struct{ copies, hosts, holdouts int }{{3, 3, 3}, {4, 2, 0}, {5, 1, 0}} {
+		m.onDisk = func(node shard.NodeID, _ shard.ID) bool { return node <= fleet[c.copies-1].ID }
+		for range enoughRounds {
+			m.admit(m.layout.SettleHosts(fleet, machines)...)
+			m.round()
+		}
+		hosts, holdouts := countHosts(m.layout.Nodes[:3]), m.layout.OnOneMachine(machines.Of)
+		if hosts != c.hosts || len(holdouts) != c.holdouts {
+			t.Errorf("%+v: the first machine is %d hosts, and %v hold the level back", c, hosts, holdouts)
+		}
+	}
+}
+
 // yard is some containers, the machines that they run on, and the hosts that a planner has given them.
 type yard struct {
 	t          *rapid.T
