@@ -25,6 +25,8 @@ Holding the need is safe, but three disks on three hosts stop at every restart. 
 - **Refusing moves to groups on three hosts left them starved.** With 4,000 random sets of orders, one cluster rested with 1, 3, 3, 3 and 3 shards, and another could not gather a home. Such a group now takes a spare node, or closes.
 - **A laggard in a new group of four** is still drained. The move is then called off, since the group has three hosts.
 - **Ranking a hurried node with the newcomers** put the only far recruit behind near ones, with which nothing could commit. Paced far nodes had the same flaw: 45 of 30,000 histories never recovered in the model.
+- **Holding the need when nodes change hosts** made [a renamed machine](bugs/renamed-host-needs-three-disks-for-good.md) a lost fourth host. A node with `--host` tells no boot id, and on Kubernetes the scheduler sets that flag, so a new name cannot be told from a move. The need now follows the hosts that the nodes tell.
+- **Refusing every move to three hosts** left [a full disk](bugs/full-disk-closes-the-group-with-room.md) with no relief, and closed the group that had room.
 - **Shards with the same members can now differ** in whether they need a second region, which their cohort had worked out once for all.
 
 ## Check

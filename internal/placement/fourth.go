@@ -59,8 +59,9 @@ func (r *roster) markWide() {
 
 // needlesslyThin reports that a team is thin even with its dead, and that another could take its shards.
 func (r *roster) needlesslyThin(t *team) bool {
+	room := &space{Layout: r.Layout, facts: r.facts}
 	return t.thin() && !r.offersFourHosts(t.group) && slices.ContainsFunc(r.open(), func(other *team) bool {
-		return !other.live.thin() && !other.live.lame() && (other.afar || !t.afar || t.empty)
+		return !other.live.thin() && !other.live.lame() && (other.afar || !t.afar || t.empty) && room.hasRoom(other.group, room.groupBytes(t.group))
 	})
 }
 

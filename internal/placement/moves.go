@@ -28,7 +28,7 @@ const (
 // target closes, stops or would take its second region or fourth host is called off, whether or not the shard takes writes.
 func (l *Layout) advanceMoves(facts Facts) {
 	groups := l.plannedSets()
-	c, known := l.chooser(groups), map[GroupID]fitness{}
+	c, known, room := l.chooser(groups), map[GroupID]fitness{}, &space{Layout: l, facts: facts}
 	fit := func(group GroupID) fitness {
 		if _, judged := known[group]; !judged {
 			known[group] = l.fitness(facts, group)
@@ -40,7 +40,7 @@ func (l *Layout) advanceMoves(facts Facts) {
 		switch home.Move.Stage {
 		case Copying:
 			narrows := l.reachesAfar(home.Group) && !l.reachesAfar(other)
-			thins := fit(home.Group) == lasting && l.wantsFourHosts(id) && !l.offersFourHosts(other)
+			thins := fit(home.Group) == lasting && l.wantsFourHosts(id) && !l.offersFourHosts(other) && !room.packed(home.Group)
 			if members := facts.Members(id); (narrows || thins || fit(other) < lasting) && len(members) > 0 && l.atHome(id, members) {
 				l.Homes[id].Move = Move{}
 			} else if !narrows && (fit(other) == lasting || fit(other) > fit(home.Group)) {

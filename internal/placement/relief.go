@@ -8,33 +8,51 @@ import (
 )
 
 // relieve notes the disks that ordinary writes have filled, and moves one shard at a
-// time away from them: the largest for which another group has room.
+// time away from them: the largest for which another group has room. If only a group on three
+// hosts has, the shard goes there and still needs three disks. The full one would soon be no fourth.
 func (s *space) relieve(groups, targets []*burden, weights []float64) {
 	for _, from := range groups {
-		if crowded := s.noteShortages(from.home.Group); !crowded || from.moves > 0 {
+		short, crowded := s.shortages(from.home.Group)
+		for _, node := range short {
+			s.Full[node] = true
+		}
+		if !crowded || from.moves > 0 {
 			continue
 		}
 		slices.SortStableFunc(targets, lighter)
-		if i, to := s.findRoom(from, from.takers(targets)); to != nil {
+		i, to := s.findRoom(from, from.takers(targets))
+		if to == nil && from.wide {
+			i, to = s.findRoom(from, (&burden{afar: from.afar}).takers(targets))
+		}
+		if to != nil {
 			s.startMove(from, to, i, weights)
 		}
 	}
 }
 
-// noteShortages adds to Full a group's nodes that have under half of their spare room
+// shortages returns a group's nodes that have under half of their spare room
 // left. No copy is given without all of it, so nothing moves back and forth. It reports
 // whether the data is most of what fills one of those disks. If it is not, no move would
 // help for long.
-func (s *space) noteShortages(group GroupID) (crowded bool) {
+func (s *space) shortages(group GroupID) (short []shard.NodeID, crowded bool) {
 	s.measure()
 	for _, node := range s.Groups[group].Nodes {
 		disk := s.facts.Disk(node)
 		if held := s.used[s.volumeOf(node)].held; disk.Bytes != 0 && disk.Free < spare(held)/2 && !s.outgoing(node) {
-			s.Full[node] = true
+			short = append(short, node)
 			crowded = crowded || 2*held > disk.Bytes-disk.Free
 		}
 	}
-	return crowded
+	return short, crowded
+}
+
+// packed reports that a group has no room for any more data. That begins well before
+// it is relieved, so a move away from it does not end whenever a compaction frees a little.
+func (s *space) packed(group GroupID) bool { return !s.hasRoom(group, 0) }
+
+// hasRoom reports that a group could take this many bytes, and more.
+func (s *space) hasRoom(group GroupID, bytes int64) bool {
+	return len(s.tooFull(bytes+1, s.Groups[group].Nodes...)) == 0
 }
 
 // findRoom reserves space for one of a group's movables, and returns its index and where it goes.

@@ -65,3 +65,23 @@ func TestDiskThatSomethingElseFillsIsOnlyNamed(t *testing.T) {
 		t.Errorf("%d shards moved, and %v are full", m.moves, m.layout.Full)
 	}
 }
+
+func TestAFullDiskIsRelievedByAGroupOnThreeHosts(t *testing.T) {
+	m := newModel(t, Spec{Shards: 20}, planFleet(7, 1, 1))
+	four := slices.IndexFunc(m.layout.Groups, func(g Group) bool { return len(g.Nodes) > shard.FullSet })
+	small := m.layout.Groups[four].Nodes[0]
+	held := m.layout.ShardsOf(small)
+	m.size, m.disks = gib*3/2, map[shard.NodeID]int64{small: 16 * gib}
+	if m.rest(); len(m.layout.ShardsOf(small)) != 8 || m.moves != 2 || m.layout.Groups[1-four].Closing {
+		t.Fatalf("%d moves left the shares %v in %+v", m.moves, m.shares(), m.layout.Groups)
+	}
+	for _, id := range held {
+		if !m.layout.NeedsThreeDisks(id) {
+			t.Errorf("shard %d has lost its third disk", id)
+		}
+	}
+	m.admit(planFleet(8, 1, 1)...)
+	if m.rest(); slices.ContainsFunc(m.layout.Homes, func(h Home) bool { return !h.Plain() }) {
+		t.Errorf("an eighth host should give every shard four: %+v", m.layout)
+	}
+}
