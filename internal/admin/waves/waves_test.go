@@ -193,6 +193,13 @@ func TestNodesWithOneStaleCopyDoNotStopTogether(t *testing.T) {
 	}
 }
 
+func TestNoWaveTakesTheThirdDiskThatAShardNeeds(t *testing.T) {
+	f := newFleet(t, 3, 1, 1, 0, 2)
+	f.Homes[1].Held.Disks = placement.Still
+	_, err := f.roll(t, new(Rollout))
+	wantObstacle(t, err, "shard 1 needs three disks")
+}
+
 func TestAnotherFileIsNotTakenForARollout(t *testing.T) {
 	for _, text := range []string{"notes", `{"cluster":"ours"}`, `{"cluster":"other","boots":{}}`} {
 		path := filepath.Join(t.TempDir(), "file")
