@@ -60,7 +60,7 @@ func TestContainersOnOneMachineAreOneHost(t *testing.T) {
 		devclustertest.WaitReady(t, cluster)
 	}
 	await("one host for both, and a sync set on three", func(s *survey.Survey) bool {
-		return s.Layout.SameHost(pair[0], pair[1]) && whole(s) && len(s.Problems()) == 1 && warns(s, "only three hosts are left")
+		return s.Layout.SameHost(pair[0], pair[1]) && whole(s) && len(s.Problems()) == 0
 	})
 
 	for _, n := range cluster.Nodes {
