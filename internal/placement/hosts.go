@@ -69,6 +69,20 @@ func (l *Layout) OnOneMachine(of map[shard.NodeID]shard.MachineID) (nodes []shar
 	return nodes
 }
 
+// ServedFromOneMachine is OnOneMachine for the nodes that serve all of their shards. Below level 4,
+// the layout does not show that a newcomer which has been hurried is still copying.
+func (l *Layout) ServedFromOneMachine(of map[shard.NodeID]shard.MachineID, facts Facts) bool {
+	seen := l.clone()
+	for id := range shard.ID(l.Shards()) {
+		for _, node := range l.Holders(id) {
+			if !facts.Serves(node, id) {
+				seen.Newcomers[node] = true
+			}
+		}
+	}
+	return len(seen.OnOneMachine(of)) > 0
+}
+
 // veterans returns a group's nodes without the newcomers, whose hosts a write could use only after a whole copy.
 func (l *Layout) veterans(g Group) []shard.NodeID {
 	return slices.DeleteFunc(slices.Clone(g.Nodes), func(n shard.NodeID) bool { return l.Newcomers[n] })

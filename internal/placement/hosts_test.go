@@ -115,6 +115,24 @@ func TestContainersOnOneMachineStayApartUntilNewMachinesHaveCopies(t *testing.T)
 	}
 }
 
+func TestAHurriedNewcomerIsNoSecondMachineUntilItServes(t *testing.T) {
+	fleet := planFleet(4, 1, 1)
+	m, of := newModel(t, Spec{Shards: 2}, fleet[:3]), onMachines(fleet, "XXXY").Of
+	m.setLevel(shard.Level3)
+	m.dead["n0"], m.silence = true, absentAfter
+	m.onDisk = func(node shard.NodeID, _ shard.ID) bool { return node != "n3" }
+	m.admit(fleet...)
+	m.rest()
+	clear(m.dead)
+	if m.rest(); len(m.layout.OnOneMachine(of)) > 0 || !m.layout.ServedFromOneMachine(of, m) {
+		t.Errorf("n3 should be hurried, and not count yet: %+v", m.layout)
+	}
+	m.onDisk = nil
+	if m.rest(); m.layout.ServedFromOneMachine(of, m) {
+		t.Errorf("n3 should count: %+v", m.layout)
+	}
+}
+
 // yard is some containers, the machines that they run on, and the hosts that a planner has given them.
 type yard struct {
 	t          *rapid.T

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** The empty nodes counted as machines of the group. So the planner made the three containers one host and raised the level, while that host had the only copies.
 
-**Fix.** Newcomers count neither for joining hosts below level 4, nor for letting that level rise.
+**Fix.** Newcomers count neither for joining hosts below level 4, nor for letting that level rise. Before the rise, the planner also asks which nodes serve, since a hurried one is no newcomer.
 
-**Cost.** The containers stay separate hosts, with their warning, until the copy ends. A newcomer that is hurried because a container is down counts at once, and writes then [wait for its copy](k41-only-empty-nodes.md).
+**Cost.** The containers stay separate hosts, with their warning, until the copy ends. If two new machines are hurried because a container is down, the hosts are still joined at once, and writes [wait for a copy](k41-only-empty-nodes.md).
 
-**Test.** `TestContainersOnOneMachineStayApartUntilNewMachinesHaveCopies` in `internal/placement`.
+**Test.** `TestContainersOnOneMachineStayApartUntilNewMachinesHaveCopies` and `TestAHurriedNewcomerIsNoSecondMachineUntilItServes` in `internal/placement`.

@@ -139,6 +139,9 @@ func (s *steward) raiseLevel(ctx context.Context, known map[shard.NodeID]registr
 		if levels.Needs > old.Needs && !s.allRun(s.scout, levels.Needs) {
 			levels.Needs = old.Needs
 		}
+		if levels.Needs > old.Needs && old.ServedFromOneMachine(machinesOf(known), s.scout) {
+			levels.Needs = min(levels.Needs, shard.Level3)
+		}
 		if levels.Needs > old.Needs {
 			when = append(when, missing(heldKey))
 		}
