@@ -5,11 +5,18 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 func TestANodeThatNeverCatchesUpIsDrained(t *testing.T) {
-	fleet := planFleet(10, 1, 1)
-	m := newModel(t, Spec{Shards: 2, Followers: 2}, fleet[:5])
+	testLaggardIsDrained(t, shard.Level3, 4)
+	testLaggardIsDrained(t, shard.NewestLevel, 5) // The move needs four hosts without it.
+}
+
+func testLaggardIsDrained(t *testing.T, level shard.Level, groupSize int) {
+	fleet := planFleet(2*groupSize, 1, 1)
+	m := newModel(t, Spec{Shards: 2, Followers: groupSize - shard.FullSet}, fleet[:groupSize])
+	m.setLevel(level)
 	m.laggard, m.size = "n7", 10<<30
 	m.admit(fleet...)
 	m.quiet = time.Hour // Too little for this much data.
