@@ -11,4 +11,4 @@ The first try refused only while another member was known to serve reads. It pas
 
 **Cost.** Each member gets up to 100 more small calls a second, in a fleet of any size. A member of an outside etcd that is cut off still answers, so it is not found.
 
-`TestAMemberThatTakesNoPartIsUnreached` and `TestAMemberThatHearsNoOtherIsUnreached` show it.
+`TestAMemberThatTakesNoPartIsUnreached` and `TestAMemberThatHearsNoOtherFailsSoundingsButIsNotNamedAmongTheDead` show it.

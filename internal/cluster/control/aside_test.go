@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -55,20 +56,6 @@ func TestAMemberThatTakesNoPartIsUnreached(t *testing.T) {
 	await()
 }
 
-func TestAMemberThatHearsNoOtherIsUnreached(t *testing.T) {
-	t.Parallel()
-	s := newTrio(t)
-	s.awaitWhole()
-	c := s.watchAll()
-	s.stop(0, 1)
-	eventually(t, func() error {
-		if got, _ := c.Unreached(); !slices.Contains(got, s.members[2].Listen) {
-			return fmt.Errorf("only %v are unreached", got)
-		}
-		return nil
-	})
-}
-
 // The member that cannot serve is the first to connect, while the listing's first call waits for another.
 func TestTheMembersAreListedByOneThatHasAnswered(t *testing.T) {
 	t.Parallel()
@@ -102,4 +89,24 @@ func TestALostMajorityIsNamed(t *testing.T) {
 		return nil
 	})
 	s.awaitLog(2, "this one too")
+}
+
+func TestAMemberThatHearsNoOtherFailsSoundingsButIsNotNamedAmongTheDead(t *testing.T) {
+	t.Parallel()
+	s := newTrio(t)
+	s.awaitWhole()
+	c := s.watchAll()
+	s.stop(0, 1)
+	eventually(t, func() error {
+		if !c.pool.endpoints[2].silent() {
+			return errors.New("the survivor still takes part")
+		}
+		return nil
+	})
+	eventually(t, func() error {
+		if got, cut := c.Unreached(); !cut || !slices.Equal(got, []string{s.members[0].Listen, s.members[1].Listen}) {
+			return fmt.Errorf("cut off: %t, with %v unreached", cut, got)
+		}
+		return nil
+	})
 }

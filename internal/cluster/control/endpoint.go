@@ -41,6 +41,7 @@ type endpoint struct {
 	nearness
 	checkedAt atomic.Pointer[time.Time] // When a watch last found the member current.
 	soundedAt atomic.Pointer[time.Time] // Nil unless a sounding is unanswered.
+	asideAt   atomic.Pointer[time.Time] // When that one last heard that the member takes no part.
 	failedAt  atomic.Pointer[time.Time] // When a dial last failed.
 	toldQuota atomic.Pointer[gauge]
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -161,7 +162,12 @@ func (c *Client) Unreached() (addrs []string, cut bool) {
 			}
 		}
 	}
-	return addrs, 2*(len(addrs)-outdated) >= len(c.pool.endpoints) || c.hearing.deaf()
+	if cut = 2*(len(addrs)-outdated) >= len(c.pool.endpoints); cut { // Without a quorum, not even a sound member can take part.
+		for _, e := range c.pool.endpoints {
+			addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == e.addr && e.runsAside() })
+		}
+	}
+	return addrs, cut || c.hearing.deaf()
 }
 
 // noteCall makes the pool dial its failing members eagerly.

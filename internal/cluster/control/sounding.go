@@ -46,7 +46,9 @@ func (e *endpoint) sound() {
 	}
 	go func() {
 		defer e.soundedAt.Store(nil)
+		defer e.asideAt.Store(nil)
 		for e.awaitAnswer(context.Background()) == codes.FailedPrecondition {
+			e.asideAt.Store(new(time.Now()))
 			time.Sleep(asideEvery)
 		}
 	}()
@@ -87,4 +89,10 @@ func (p *pool) anyHangs(ctx context.Context) bool {
 func (e *endpoint) silent() bool {
 	at := e.soundedAt.Load()
 	return at != nil && time.Since(*at) > silentAfter
+}
+
+// runsAside reports a member that has lately said that it takes no part.
+func (e *endpoint) runsAside() bool {
+	at := e.asideAt.Load()
+	return at != nil && time.Since(*at) < asideEvery+silentAfter
 }
