@@ -233,3 +233,18 @@ func TestAPrimaryThatHearsNoAcknowledgementsKeepsItsHeir(t *testing.T) {
 		expect primary!=a writable=yes
 	`)
 }
+
+// b hears only f1. The two end rounds, and no write waits, so the shard looks as if it made progress.
+func TestS16AnIdlePrimaryThatReachesNoThirdHostYields(t *testing.T) {
+	tell(t, `
+		cluster
+		put k=old                => confirmed
+		cut-store c
+		mute c,f2 b
+		crash a
+		within 8s primary=b
+		mend-store c
+		within 8s primary!=b writable=yes
+		put k=new                => confirmed
+	`)
+}

@@ -55,6 +55,9 @@ func (t *turn) begin(committed shard.Position) {
 func (p *primary) overtime() time.Duration {
 	p.noteProgress() // A commit since the last tick counts.
 	since := p.progressAt()
+	if p.shortfall() == NoThirdDisk && !p.reachesEnough() {
+		since = min(since, p.turn.wholeAt) // Its rounds end, and yet the next write would wait.
+	}
 	if !p.needsSwap() {
 		p.settledAt = p.host.Now
 	}
