@@ -7,6 +7,9 @@ import "github.com/cascade-kv/cascade/internal/shard"
 type Attempt uint32
 
 // Append carries a primary's entries, commit position and rounds (S2, F1).
+//
+// One with no Epoch is from no primary. Without entries it asks a follower for those after Prev, and with entries
+// it is the answer (S10). A release that knows neither rejects them as outdated.
 type Append struct {
 	To      shard.BootID
 	Epoch   shard.Epoch

@@ -16,11 +16,11 @@ Status: fixed where no disk has a proof. [The case of a killed member](rollback-
 
 **Fix.** Rule S10 asks that of a proposer with no proof of its disk, with no time limit. A follower that has vouched for the store since its restart counts as heard, so a restart of long ago costs only 2 s.
 
-The first version still lost the write under 6 seeds of 100. The new member answered, but had lost power before it saved its epoch, so it vouched for the store. Only its log showed the write, past its last known commit. So such a proposer also stops for a follower with a longer log (`TestS10ARecoveryHeedsAJoinersLongerLog`).
+The first version still lost the write under 6 seeds of 100. The new member answered, but had lost power before it saved its epoch, so it vouched for the store. Only its log showed the write, past its last known commit. So such a proposer also [fetches the rest of a follower's longer log](power-loss-during-a-join-demands-accept-loss.md) (`TestS10ARecoveryHeedsAJoinersLongerLog`).
 
 A rebuild of the control store had the same hole with `--members-stopped`, and now follows the same rule (`TestASmallGroupsRebuildHearsEveryFollowerUnlessEveryDiskHasAProof`). There the way out is to start the follower, with an empty folder if need be.
 
-**Cost.** After a loss of all power, a group of under ten nodes waits for a dead follower until it starts or is removed. `cascade status` says so. No loss has to be accepted. If the power failed just when a joiner had synced an entry and no member had, the shard waits for `cascade recover`, which goes on from that joiner. `TestForgetting` met that in one of 2,942 new seeds, where the one member that had the entry had lost the end of its log. Its operator now takes that step.
+**Cost.** After a loss of all power, a group of under ten nodes waits for a dead follower until it starts or is removed. `cascade status` says so. [That wait](power-loss-waits-for-a-dead-follower.md) is an open bug of its own.
 
 **What is left.** In a large group, [a change that no answering follower has seen](rollback-that-no-follower-saw.md) looks just like dead followers, from which such a group must recover by itself. `TestARollbackPastAnArrivalThatNoFollowerSawLosesItsWrites` shows that.
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
@@ -20,12 +21,29 @@ const rollbackPastAnArrival = `
 	restart-store 1
 `
 
+// Once f1 is back, it stops the store if it has saved its epoch. Otherwise the shard goes on with its write.
 func TestS10ARollbackPastTheArrivalOfASilentMemberWaitsForIt(t *testing.T) {
 	tell(t, "cluster nodes=4"+rollbackPastAnArrival+`
 		crash c
 		start a b c
 		during 30s a,b,c.role=follower a,b,c.serving=no
 		expect a.problem~followers a.problem~remove
+		start f1
+	`+strings.Repeat(`
+		advance 250ms
+		get a k                  => !old
+		get b k                  => !old
+		get c k                  => !old
+	`, 40)+`
+		log f1                   => k=new
+	`)
+}
+
+func TestS10ANewMemberThatSavedItsEpochStopsARestoredStore(t *testing.T) {
+	tell(t, "cluster nodes=4"+strings.Replace(rollbackPastAnArrival, "crash", "advance 1s \n crash", 1)+`
+		crash c
+		start a b c
+		during 30s a,b,c.serving=no
 		start f1
 		during 10s a,b,c.serving=no
 		log f1                   => k=new
@@ -52,9 +70,53 @@ func TestS10ARecoveryHeedsAJoinersLongerLog(t *testing.T) {
 		restart-store 1
 		mend
 		start *
-		during 15s a,b,c.serving=no
-		expect a.problem~longest
+		within 10s writable=yes generation=0
+		get primary k 0s         => new
 	`)
+}
+
+func TestS10ALossOfPowerDuringAJoinNeedsNoOperator(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		put k=old                => confirmed
+		store down
+		crash c
+		advance 2s
+		fsync a,b 1s exactly
+		put k=new                => pending
+		advance 50ms
+		log f1                   => k=new
+		crash a b f1
+		fsync a,b 1ms
+		store up
+		restart-store
+		start *
+		within 10s writable=yes generation=0
+		get primary k 0s         => new
+	`)
+}
+
+// The evicted member may have rejoined after a snapshot of the others. No node of three can be removed.
+const powerLossAfterOneOfThreeDied = `
+	cluster nodes=3
+	crash c
+	within 5s members=a,b
+	put k=v                  => confirmed
+	crash a b
+	restart-store
+	start a b
+`
+
+func TestS10ThreeHostsAreToldAWayOutThatIsOpenToThem(t *testing.T) {
+	tell(t, powerLossAfterOneOfThreeDied+`
+		during 15s writable=no
+		expect a.problem~followers a.problem~--accept-loss
+	`)
+}
+
+func TestASmallGroupRecoversFromALossOfPowerWithoutADeadFollower(t *testing.T) {
+	tellOfBug(t, "power-loss-waits-for-a-dead-follower", powerLossAfterOneOfThreeDied,
+		"within 10s writable=yes", "advance 10s \n start c \n within 10s writable=yes generation=0")
 }
 
 func TestS10ASmallGroupHearsEveryFollowerAfterALossOfPower(t *testing.T) {

@@ -48,7 +48,10 @@ func (p *process) checkFences(frame []byte) {
 	for id, m := d.Next(); m != nil; id, m = d.Next() {
 		switch m := m.(type) {
 		case *wire.Append:
-			p.checkFence(id, m.Epoch, "sent an append")
+			// A follower's answer to a recovery claims no epoch, no commit and no round (S10).
+			if m.Epoch != 0 || m.Commit != 0 || m.Round != 0 {
+				p.checkFence(id, m.Epoch, "sent an append")
+			}
 		case *wire.Ack:
 			p.checkFence(id, m.Epoch, "acknowledged")
 			p.checkAck(id, m)

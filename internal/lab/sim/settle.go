@@ -79,7 +79,7 @@ func (c *cluster) attend() bool {
 			only[0].start()
 			acted = true
 		}
-		acted = c.rescue(t.id) || c.startAwaited(t.id) || c.promoteOutrunner(t.id) || acted
+		acted = c.rescue(t.id) || c.startAwaited(t.id) || acted
 	}
 	return acted
 }
@@ -103,23 +103,6 @@ func (c *cluster) startAwaited(id shard.ID) bool {
 		awaited[i].start()
 	}
 	return i >= 0
-}
-
-// promoteOutrunner recovers a shard whose status asks for that by right: the store has restarted, no disk
-// has a proof, and a follower's log goes further than every member's (S10).
-func (c *cluster) promoteOutrunner(id shard.ID) bool {
-	var ofMembers, ofFollowers shard.Point
-	asked := false
-	for _, n := range c.nodes {
-		status, longest := n.status(id), &ofFollowers
-		if _, member := c.store.config(id).Listed(n.ID); member {
-			longest = &ofMembers
-		}
-		if asked = asked || status.Problem == syncset.Outrun; status.Last.Outranks(*longest) {
-			*longest = status.Last
-		}
-	}
-	return asked && c.store.restarts > 0 && c.store.sound() && !c.provesWhole(id) && ofFollowers.Outranks(ofMembers) && c.promote(id)
 }
 
 // provesWhole reports that a running member's note vouches for its disk.

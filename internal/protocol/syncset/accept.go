@@ -25,10 +25,16 @@ func (s *Set) Joining() bool {
 // onAppend is rule S3.
 func (s *Set) onAppend(from *peer.Peer, m *wire.Append) {
 	c := s.copy
-	if m.To != s.host.Self.Boot {
+	switch {
+	case m.To != s.host.Self.Boot:
 		return // It is meant for the member that this node was (S8).
-	}
-	if m.Epoch < c.Highest() {
+	case m.Epoch == 0 && len(m.Entries) == 0:
+		s.sendTail(from, m)
+		return
+	case m.Epoch == 0:
+		s.takeTail(from, m)
+		return
+	case m.Epoch < c.Highest():
 		c.Inform(from, wire.Live, m.Epoch)
 		s.reject(from, m)
 		return

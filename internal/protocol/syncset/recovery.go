@@ -16,11 +16,6 @@ import (
 const Unheard = "it restarted, and waits for every other member, since only they can show that its disk was not restored from a snapshot; " +
 	"start them, or if one is gone for good, run `cascade recover`"
 
-// Outrun is the problem of such a member if a follower's log goes further than its own, and the control store has
-// restarted too. That one may have joined by a swap that the store and the members have forgotten.
-const Outrun = "it restarted, and a follower has writes that it lacks, so it may have been restored from a snapshot together with the control store; " +
-	"`cascade recover` goes on from the longest log"
-
 // recovery is a restarted member's inquiry into one config (S9).
 type recovery struct {
 	inquiry   question
@@ -143,6 +138,9 @@ func (s *Set) reviewRecovery() {
 			_, member := config.Listed(node)
 			return (!waits || s.hasTurnToRepeat()) && (member || !s.remembers(node))
 		}, &wire.Inquiry{Config: config})
+		if survivor == "" {
+			s.askForTails()
+		}
 	}
 	if survivor != "" && (waits || s.obstacle() != "") {
 		r.obstacle = fmt.Sprintf("it restarted, and waits for %s to replace it", survivor)
@@ -234,7 +232,7 @@ func (s *Set) obstacle() string {
 		case node == s.host.Self.Node:
 		case r.at != 0 && !c.Contains(r.Committed):
 			return fmt.Sprintf("%s holds committed position %d, which this restarted member lacks", node, r.Committed.Position)
-		case !isMember && s.host.StoreRestart != "" && s.lacksPartOf(r.Last) && !s.provesWhole():
+		case s.outrunBy(node):
 			return Outrun
 		case !isMember:
 		case s.answers(r) && r.Last.Outranks(s.lastIn(config)) && (r.from != listed || config.Generation.Continues(r.Last)):

@@ -10,7 +10,8 @@ import (
 
 // Uncorroborated is the problem of a member that recovers with no proof of its disk, after the control store has restarted too.
 const Uncorroborated = "its members and the control store all restarted, and it waits for more of its followers, since only they can show " +
-	"that those were not restored from snapshots; start them, or `cascade remove` those that are gone for good"
+	"that those were not restored from snapshots; start them, or `cascade remove` those that are gone for good, " +
+	"or if that would leave under three hosts, give `cascade recover` --members-stopped --accept-loss"
 
 // StoreRestarted notes that the control store may have forgotten this node's last swap.
 func (s *Set) StoreRestarted(restart shard.Restart) {
