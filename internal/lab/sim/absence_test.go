@@ -111,6 +111,46 @@ func TestS19SparesAMemberThatCannotHaveGoneBack(t *testing.T) {
 	}
 }
 
+const clocksStepAsThePrimaryDies = `
+	put k=v                  => confirmed
+	advance 3s
+	crash a
+	advance 20ms
+	wall b 3s
+	wall c 3s
+`
+
+func TestS19OtherHostsShowThatAWallClockWasOnlySet(t *testing.T) {
+	for name, followers := range map[string]string{"on the members": "", "everywhere": "wall f1 3s \n wall f2 3s"} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, "cluster"+clocksStepAsThePrimaryDies+followers+`
+				within 5s writable=yes generation=0
+				get primary k 0s         => v
+			`)
+		})
+	}
+}
+
+func TestThreeHostsOutliveAStepOfTheirClocksAsThePrimaryDies(t *testing.T) {
+	tellOfBug(t, "clock-step-strands-two-hosts", "cluster nodes=3"+clocksStepAsThePrimaryDies,
+		"within 10s writable=yes", "advance 10s \n start a \n within 10s writable=yes generation=0")
+}
+
+// Their clocks agree with each other, as they would after a resume of both.
+func TestS19TwoMembersThatWereAwayTogetherDoNotClearEachOther(t *testing.T) {
+	for name, story := range map[string]string{
+		"the followers show the stop": "freeze b c \n crash a \n advance 3s \n resume b c",
+		"one follower stopped too":    "freeze b c f1 \n crash a \n advance 3s \n resume b c f1",
+		"no follower answers":         "freeze b c \n crash a f1 f2 \n advance 3s \n resume b c",
+		"the followers restarted":     "freeze b c \n crash a \n restart f1 f2 \n advance 3s \n resume b c",
+		"their hypervisors tell":      "crash a \n advance 20ms \n was-away b c",
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, "cluster \n advance 3s \n"+story+"\n during 15s epoch=1")
+		})
+	}
+}
+
 // A rebuild takes a member that has not restarted for a whole one.
 func TestS19AResumedMemberIsNotTheListedRunToARebuild(t *testing.T) {
 	tell(t, `

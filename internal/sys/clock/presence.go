@@ -12,6 +12,8 @@ type Presence struct {
 	// WallLead is how far the wall clock is ahead of the time for which the kernel has been awake.
 	WallLead time.Duration
 	Resumes  Resumes
+	// Slept grows with WallLead in a suspend. It compares only within one process.
+	Slept time.Duration
 }
 
 // Present returns the machine's Presence.
@@ -22,7 +24,8 @@ func Present() Presence {
 
 // LastPresent is Present as of the last call of Now. It reads no clock.
 func LastPresent() Presence {
-	return Presence{WallLead: system.last.Load().skew - awakeAtStart, Resumes: hypervisor.resumes()}
+	last := system.last.Load()
+	return Presence{WallLead: last.skew - awakeAtStart, Resumes: hypervisor.resumes(), Slept: last.offset}
 }
 
 // Continues reports that the machine shows no sign of an absence since an earlier Presence. The zero one has no sequel.
