@@ -19,4 +19,22 @@ An id cannot be renewed while it is remembered, which is why it holds the minute
 The first design asked with an ordinary write that cannot succeed. But a router marks a write as a repeat in a failover, and a primary logs a repeat's failure. The question would then have taken the next minute's id, just when clients reconnect.
 So a primary never logs an `Inquiry`. One of an earlier release still does, which can hide a mark for a minute or two during an upgrade.
 
-An id cannot be withdrawn either. So a mark does not say whether its watch is still open, and a program that mixes watched and unwatched transactions on one tag gets a needless error on some new connections.
+## Watches that have ended
+
+An id cannot be withdrawn either. At first a mark did not say whether its watch had ended, on the guess that this costs one needless error and a retry. That was wrong: a program that takes a new connection for each attempt [failed 20 of 20](bugs/ioredis-fresh-connection-always-conflicts.md).
+
+| Option | Outcome |
+|---|---|
+| Let a transaction with a watch of its own pass | Not built. A plain `MULTI` still fails. |
+| Remember ends in the server's memory | Not built. It does nothing behind a load balancer. |
+| Let each mark fail one transaction only | Not built. A bystander could use it up, and the real one would run unguarded. |
+| One sequence of marks for all servers, each with its end | Not built. Servers compete for each number, and a search reads every watch of three minutes. |
+| A sequence for each server, with marks for "n has begun" and "all up to n have ended" | Chosen. Servers compete once a minute for a subject. A search finds the last of n watches in about 2 log2 n questions for each other server. |
+
+The end is marked after the reply has left. In the other order, a crash between the two would let ioredis send the transaction again, unguarded. So a search waits up to a second for an end, which also covers a short watch that is open on another server.
+
+That alone deadlocked: two first transactions on different servers each waited for the other's watch. Ten clients on one tag, over three servers, got 82 errors and 14 commits in ten seconds.
+So a transaction that waits also writes numbered marks which say that its server has lost no watch of its subjects. Two new ones end another's wait, since the first may have been sent before a crash. Idle watches write none, or a client that was cut off from one server would run unguarded on the next.
+The same ten clients then got no error and 353 commits, against 2,900 with no marks at all, side by side on a busy machine. Every attempt there has a new connection, and so searches.
+
+A server trusts its own open connections. That gives up one case which the first design caught: a client that comes back to the same server while its old connection still looks open there.

@@ -8,9 +8,9 @@ Status: fixed, but for [the cases that leave no mark](lost-watch-leaves-no-mark.
 
 **Cause.** ioredis holds a transaction until it has reconnected. The new connection watches nothing, so one `EXEC` undid all that others had done meanwhile.
 
-**Fix.** Its `WATCH` commits a mark, and a connection's first transaction fails with `CONFLICT` if it finds one. [Lost watches](../lost-watches.md) has the options.
+**Fix.** Its `WATCH` commits a mark, and a connection's first transaction fails with `CONFLICT` if it finds one whose watch never ended. [Lost watches](../lost-watches.md) has the options.
 A server that stops also serves an open watch for a second more, so a planned restart usually causes no error.
 
-**Cost.** For ioredis only: the first `WATCH` of a key in each minute takes a commit, beside its read, and a connection's first transaction takes one more round to the primary. That transaction can fail needlessly if its own program has lately watched its tag.
+**Cost.** For ioredis only: a `WATCH` takes a commit beside its read, and another after its end. A connection's first transaction takes at least one more round to the primary, and [can fail needlessly](unended-watch-fails-others.md).
 
 **Tests.** `TestATransactionThatLostItsWatchFails`, `TestTheMarkOfAWatchOutlastsItsNodeAndItsPrimary` and `TestAClosingServerWaitsForTheExecOfAnOpenWatch`.

@@ -6,6 +6,8 @@ Status: open.
 
 **How it shows.** A library reconnects by itself between `WATCH` and `EXEC`, and the transaction runs although the key has changed. It takes a library that does not call itself ioredis,
 or a transaction that comes over two minutes late, writes nothing or touches none of the watched tags. If the new connection has a second `WATCH`, it is enough that the transaction does not name the first one's key.
+It also runs if ioredis comes back to the same server before that has seen the old connection end, or sends a transaction again whose reply was lost in the network.
+Other servers take that server's word while one of its transactions on the tag is itself waiting for a watch to end.
 
 **Cause.** Such a transaction has the same bytes as one from a client that never watched, which must run.
 

@@ -129,6 +129,7 @@ func (c *conn) serveBatches(more bool) {
 }
 
 func (c *conn) end() {
+	c.watcher.leave()
 	c.stopWaiting()
 	c.endSubscription()
 	c.server.open.Add(-1)
@@ -161,6 +162,7 @@ func (c *conn) finishBatch() bool {
 	c.flush()
 	c.stopTiming()
 	c.sendKept()
+	c.markEnds()
 	c.shrink()
 	c.yieldFloor()
 	return !c.done

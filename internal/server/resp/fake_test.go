@@ -141,7 +141,7 @@ func (f *fakeCluster) commit(req *wire.Request) (all wire.Response) {
 
 func (f *fakeCluster) commitOne(req *wire.Request) wire.Response {
 	if receipt, repeated := f.receipts[req.Write.ID]; repeated {
-		return wire.Response{Position: receipt.Position, Outcome: receipt.Outcome}
+		return wire.Response{Position: receipt.Position, Outcome: mutate.Repeated(req.Write.Ops, receipt.Outcome)}
 	}
 	log := &f.logs[req.Shard]
 	last := shard.Point{Position: shard.Position(len(*log))}
@@ -150,7 +150,7 @@ func (f *fakeCluster) commitOne(req *wire.Request) wire.Response {
 	if outcome.Failure != shard.NoFailure && !req.Write.LogsFailure() {
 		return wire.Response{Position: last.Position, Outcome: outcome.Pack()}
 	}
-	entry := shard.Draft{Request: req.Write.ID, Outcome: outcome.Pack(), Effects: effects}.After(last)
+	entry := shard.Draft{Request: req.Write.ID, Outcome: outcome.Pack().WithFingerprint(shard.FingerprintOf(req.Write.Ops)), Effects: effects}.After(last)
 	*log, f.receipts[req.Write.ID] = append(*log, entry), entry.Receipt()
 	for effect := range entry.Effects() {
 		switch effect.Kind {

@@ -3,9 +3,9 @@ package resp
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,15 +15,14 @@ import (
 )
 
 // ioredis reconnects by itself, and then sends a transaction whose WATCH was lost with the last connection. So its WATCH
-// leaves marks in the shard, and the first transaction of each of its connections fails if it finds one that may be its own.
-// A mark is the request id of a write that changes nothing. That outlasts any fault, shows in no read, and is forgotten
-// after a few minutes. See journal/lost-watches.md.
+// leaves marks in the shard, and the first transaction of each of its connections fails if they show a watch that
+// never ended, and may be its own.
 
 const (
-	// maxKnownMarks bounds the marks that a server need not write again.
-	maxKnownMarks = 1 << 14
-	// maxInquiries are under way together for one transaction.
-	maxInquiries = 256
+	// maxMarkRequests are under way together for one command.
+	maxMarkRequests = 256
+	// pastPeriods have marks that still count.
+	pastPeriods = int64(markLife / markPeriod)
 )
 
 var errLostWatch = wire.Refuse(wire.Conflict, "nothing was written, because ioredis may have lost this transaction's WATCH when it reconnected; start it again")
@@ -33,27 +32,10 @@ type watcher struct {
 	// program is the name that it had when it named its library. ioredis gives the same on every connection.
 	program string
 	cleared bool // A command here would have ended any such watch.
-}
 
-// knownMarks are some that have lately been committed.
-type knownMarks struct {
-	mu  sync.Mutex
-	ids map[shard.RequestID]bool
-}
-
-func (k *knownMarks) has(id shard.RequestID) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.ids[id]
-}
-
-func (k *knownMarks) add(id shard.RequestID) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.ids == nil || len(k.ids) == maxKnownMarks {
-		k.ids = map[shard.RequestID]bool{}
-	}
-	k.ids[id] = true
+	open   []markedWatch
+	ended  []markedWatch // Their client has yet to be told.
+	ending sync.WaitGroup
 }
 
 // subject is what a mark says was watched: a key, or some key with a tag.
@@ -74,16 +56,41 @@ func (c *conn) losesWatches() bool {
 	return c.library == ioredis && c.view.owners == nil && c.login.access >= auth.ReadWrite
 }
 
-// marks returns those of the subjects for a run of periods, which count from the present one.
-func (c *conn) marks(subjects []subject, first, last int64) (ids []shard.RequestID) {
+// topics returns those of the subjects for a run of periods, which count from the present one.
+func (c *conn) topics(id shard.ID, subjects []subject, first, last int64) (all []topic) {
 	present := int64(c.server.backend.now().Latest) / markPeriod.Milliseconds()
 	slices.Sort(subjects)
 	for _, s := range slices.Compact(subjects) {
 		for period := present + first; period <= present+last; period++ {
-			ids = append(ids, shard.NameRequest(fmt.Appendf(nil, "\x00watch %d %s %s", period, c.watcher.program, s)))
+			all = append(all, topic{id, period, c.watcher.program, s})
 		}
 	}
-	return ids
+	return all
+}
+
+// askForEach makes requests side by side, and returns the first refusal.
+func askForEach[T any](items []T, ask func(T) *wire.Refusal) *wire.Refusal {
+	var asking errgroup.Group
+	asking.SetLimit(maxMarkRequests)
+	refusals := make([]*wire.Refusal, len(items))
+	for i, item := range items {
+		asking.Go(func() error {
+			refusals[i] = ask(item)
+			return nil
+		})
+	}
+	_ = asking.Wait() // None fails.
+	return cmp.Or(refusals...)
+}
+
+func (s *Server) mark(watches []markedWatch, within time.Duration) *wire.Refusal {
+	ctx, cancel := context.WithTimeout(s.ctx, within)
+	defer cancel()
+	bad := askForEach(watches, func(w markedWatch) *wire.Refusal { return s.backend.writeMarks(ctx, w.ledger) })
+	if mayNotWrite(bad) { // Nor can their transaction.
+		return nil
+	}
+	return bad
 }
 
 // markWatch starts to write the marks of a WATCH. Its reply must wait for the result.
@@ -95,8 +102,13 @@ func (c *conn) markWatch(id shard.ID, keys [][]byte) (wait func() *wire.Refusal)
 	for _, key := range keys {
 		subjects = append(subjects, keySubject(key), tagSubject(key))
 	}
-	marks, ended := c.marks(subjects, 0, 0), make(chan *wire.Refusal, 1)
-	go func() { ended <- c.server.backend.writeMarks(c.server.ctx, id, marks) }()
+	var watches []markedWatch
+	for _, t := range c.topics(id, subjects, 0, 0) {
+		watches = append(watches, c.server.backend.watched.begin(t))
+	}
+	c.watcher.open = append(c.watcher.open, watches...)
+	ended := make(chan *wire.Refusal, 1)
+	go func() { ended <- c.server.mark(watches, c.server.backend.timeout) }()
 	return func() (bad *wire.Refusal) {
 		c.pause()
 		c.await(func() { bad = <-ended })
@@ -104,30 +116,46 @@ func (c *conn) markWatch(id shard.ID, keys [][]byte) (wait func() *wire.Refusal)
 	}
 }
 
-func (b *backend) writeMarks(ctx context.Context, id shard.ID, marks []shard.RequestID) *wire.Refusal {
-	ctx, cancel := context.WithTimeout(ctx, b.timeout)
-	defer cancel()
-	nothing := []shard.Op{{Kind: shard.OpCheck, Key: shard.KeyIn(id, b.shards)}}
-	for some := range slices.Chunk(slices.DeleteFunc(marks, b.marked.has), shard.MaxBatchKeys) {
-		writes := make([]shard.Write, len(some))
-		for i, mark := range some {
-			writes[i] = shard.Write{ID: mark, Repeat: true, Ops: nothing}
-		}
-		for i, r := range b.change(ctx, id, writes, true, nil) {
-			if mayNotWrite(r.refusal) { // Nor can its transaction.
-				return nil
-			} else if r.position == 0 {
-				return wroteNothing(r.refusal)
-			}
-			b.marked.add(some[i])
-		}
+func (w *watcher) endAll() { w.open, w.ended = nil, append(w.ended, w.open...) }
+
+// markEnds follows the reply that ended some watches. Before it, a crash would make ioredis send their transaction again.
+func (c *conn) markEnds() {
+	watches, s := c.watcher.ended, c.server
+	if len(watches) == 0 || c.done {
+		return
 	}
-	return nil
+	c.watcher.ended = nil
+	for _, w := range watches {
+		w.end(w.n)
+	}
+	c.watcher.ending.Add(1)
+	go func() {
+		again := time.NewTicker(markEndTime)
+		defer again.Stop()
+		bad := s.mark(watches, markEndTime)
+		c.watcher.ending.Done() // A stop waits for one attempt only.
+		for tries := markLife / markEndTime; bad != nil && tries > 0; tries-- {
+			select {
+			case <-again.C:
+				bad = s.mark(watches, markEndTime)
+			case <-s.ctx.Done():
+				return
+			}
+		}
+	}()
 }
 
-// suspectMarks returns the marks that a lost watch of a transaction would have left. One that has watches may have
+// leave follows the connection's last reply.
+func (w *watcher) leave() {
+	for _, watch := range slices.Concat(w.open, w.ended) {
+		watch.lose()
+	}
+	w.ending.Wait()
+}
+
+// suspectMarks returns where a lost watch of a transaction would have left marks. One that has watches may have
 // lost an earlier one, of a key that it does not watch now.
-func (c *conn) suspectMarks(t *transaction) []shard.RequestID {
+func (c *conn) suspectMarks(t *transaction) []topic {
 	if c.watcher.cleared || !c.losesWatches() || !t.changes() {
 		return nil
 	}
@@ -147,29 +175,19 @@ func (c *conn) suspectMarks(t *transaction) []shard.RequestID {
 			suspect(op.Key)
 		}
 	}
-	return c.marks(subjects, -int64(markLife/markPeriod), 1) // Another server's clock may be a little ahead.
+	return c.topics(t.shard, subjects, -pastPeriods, 1) // Another server's clock may be a little ahead.
 }
 
-// findMarks returns errLostWatch if the shard has any of them.
-func (l *lane) findMarks(ctx context.Context, marks []shard.RequestID) *wire.Refusal {
-	if len(marks) == 0 {
+// findMarks returns errLostWatch if a watch of any of the topics may have been lost.
+func (l *lane) findMarks(ctx context.Context, topics []topic, own []markedWatch) *wire.Refusal {
+	if len(topics) == 0 {
 		return nil
 	}
-	var asking errgroup.Group
-	asking.SetLimit(maxInquiries)
-	key, refusals := shard.KeyIn(l.shard, l.shards), make([]*wire.Refusal, len(marks))
-	for i, mark := range marks {
-		asking.Go(func() error {
-			switch r := l.change(ctx, l.shard, []shard.Write{shard.Inquiry(mark, key)}, true, nil)[0]; {
-			case r.failure == shard.ConditionFailed:
-			case r.position != 0:
-				refusals[i] = errLostWatch
-			default:
-				refusals[i] = wroteNothing(r.refusal)
-			}
-			return nil
-		})
+	deadline, _ := ctx.Deadline() // Every request has one.
+	patience, cancel := context.WithTimeout(ctx, min(markEndTime, time.Until(deadline)/2))
+	defer cancel()
+	vouch := func() { // The transaction that it waits for may be waiting for this one.
+		_ = askForEach(own, func(w markedWatch) *wire.Refusal { return l.markNoneLost(ctx, w.ledger) })
 	}
-	_ = asking.Wait() // None fails.
-	return cmp.Or(refusals...)
+	return askForEach(topics, func(t topic) *wire.Refusal { return l.findLostWatch(ctx, patience, t, vouch) })
 }

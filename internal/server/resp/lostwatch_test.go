@@ -1,6 +1,10 @@
 package resp
 
 import (
+	"errors"
+	"io"
+	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -31,6 +35,7 @@ func TestATransactionThatLostItsWatchFails(t *testing.T) {
 		"it is another library's too": "CLIENT SETINFO LIB-NAME redis-py => +OK\n" + setInMulti("{u}a") + "[+OK]",
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			for _, gateway := range []bool{false, true} {
 				f := newFake()
 				var now atomic.Int64
@@ -83,4 +88,90 @@ func TestATransactionThatLostItsWatchFailsWhateverItsLibrary(t *testing.T) {
 	if got := f.connect(t).pipeline("MULTI", "SET k 1", "EXEC")[2]; got == "[+OK]" {
 		bug.Error("the transaction of a library that gives no name ran unguarded")
 	}
+}
+
+func TestAWatchThatHasEndedFailsNobody(t *testing.T) {
+	for _, end := range []string{setInMulti("{u}a") + "[+OK]", "UNWATCH => +OK", "MULTI => +OK\nDISCARD => +OK", "RESET => +RESET", "QUIT => +OK"} {
+		for _, gateway := range []bool{false, true} {
+			f := newFake()
+			_, here := f.serve(t, Options{Gateway: gateway})
+			_, there := f.serve(t, Options{Gateway: gateway})
+			for _, addr := range []string{here, there, here, here} {
+				dial(t, addr).play(asIoredis + "WATCH {u}a => +OK\n" + end)
+			}
+			for _, addr := range []string{here, there} {
+				dial(t, addr).play(asIoredis + setInMulti("{u}visits") + "[+OK]")
+				dial(t, addr).play(asIoredis + "WATCH {u}b => +OK\n" + setInMulti("{u}a") + "[+OK]")
+			}
+		}
+	}
+}
+
+func TestAServerTellsItsOpenWatchesFromItsLostOnes(t *testing.T) {
+	_, addr := newFake().serve(t, Options{})
+	holder := dial(t, addr)
+	holder.play(asIoredis + "WATCH k => +OK")
+	dial(t, addr).play(asIoredis + setInMulti("k") + "[+OK]")
+	hangUpAndAwaitEnd(t, addr, "WATCH k")
+	dial(t, addr).play(asIoredis + setInMulti("k") + "-CONFLICT ...")
+}
+
+// hangUpAndAwaitEnd sends a command as ioredis, and returns once the server has seen its connection end.
+func hangUpAndAwaitEnd(t *testing.T, addr, command string) {
+	t.Helper()
+	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	replies := make([]byte, len("+OK\r\n+OK\r\n"))
+	_, sent := io.WriteString(socket, "CLIENT SETINFO LIB-NAME ioredis\r\n"+command+"\r\n")
+	_, read := io.ReadFull(socket, replies)
+	closed := socket.(*net.TCPConn).CloseWrite()
+	_, ended := io.Copy(io.Discard, socket)
+	if err := errors.Join(sent, read, closed, ended); err != nil || string(replies) != "+OK\r\n+OK\r\n" {
+		t.Fatalf("%q, %v", replies, err)
+	}
+}
+
+func TestWatchesThatEndDoNotHideALostOne(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	for i := range 11 {
+		if i == 7 {
+			hangUpAndAwaitEnd(t, cluster.Nodes[1].RESP, "WATCH k")
+		}
+		dial(t, cluster.Nodes[i%2].RESP).play(asIoredis + "WATCH k other => +OK\nUNWATCH => +OK")
+	}
+	dial(t, cluster.Nodes[2].RESP).play(asIoredis + setInMulti("k") + "-CONFLICT ...")
+	dial(t, cluster.Nodes[0].RESP).play(asIoredis + setInMulti("k") + "-CONFLICT ...")
+	dial(t, cluster.Nodes[2].RESP).play(asIoredis + setInMulti("other") + "[+OK]")
+}
+
+func TestATransactionThatNeverHadAWatchRuns(t *testing.T) {
+	bug := knownbug.Always(t, "unended-watch-fails-others", "CONFLICT")
+	f := newFake()
+	_, addr := f.serve(t, Options{})
+	hangUpAndAwaitEnd(t, addr, "WATCH abandoned")
+	dial(t, addr).play(asIoredis + "WATCH open => +OK")
+	for _, key := range []string{"abandoned", "open"} {
+		if got := f.connect(t).pipeline("CLIENT SETINFO LIB-NAME ioredis", "MULTI", "SET "+key+" 1", "EXEC")[3]; got != "[+OK]" {
+			bug.Errorf("beside another server's %s watch: %s", key, got)
+		}
+	}
+}
+
+func TestFirstTransactionsDoNotWaitForEachOther(t *testing.T) {
+	f := newFake()
+	a, b := f.connect(t), f.connect(t)
+	a.play(asIoredis + "WATCH {u}a => +OK")
+	b.play(asIoredis + "WATCH {u}b => +OK")
+	var both sync.WaitGroup
+	for key, c := range map[string]*client{"{u}b": a, "{u}a": b} {
+		both.Go(func() {
+			if got := c.pipeline("MULTI", "SET "+key+" 1", "EXEC")[2]; got[0] == '-' {
+				t.Errorf("the write of %s got %s", key, got)
+			}
+		})
+	}
+	both.Wait()
 }

@@ -28,6 +28,7 @@ func (c *conn) beginMulti(args) {
 
 func (c *conn) endMulti() transaction {
 	t := c.multi
+	c.watcher.endAll()
 	c.multi, c.queuing, c.watcher.cleared = transaction{}, false, true
 	return t
 }
@@ -71,6 +72,7 @@ func (c *conn) doom(name string, problem *wire.Refusal) {
 		t.doomed = cmp.Or(t.doomed, problem)
 	case name == "watch": // Its keys bind nothing now, and a pool may lend the connection out as it is.
 		*t = transaction{doomed: problem}
+		c.watcher.endAll()
 	}
 }
 
@@ -113,7 +115,7 @@ func (c *conn) exec(args) {
 		c.fail(invalid("EXEC without MULTI"))
 		return
 	}
-	c.multi.lostMarks = c.suspectMarks(&c.multi)
+	c.multi.lostMarks, c.multi.ownMarks = c.suspectMarks(&c.multi), c.watcher.open
 	t := c.endMulti()
 	if t.doomed != nil {
 		if c.settle(); passing(t.doomed) && t.doomed != errMoved {

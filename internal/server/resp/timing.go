@@ -126,6 +126,9 @@ const (
 	// first written, and so for at least markLife from any WATCH that it stands for.
 	markPeriod = time.Minute
 	markLife   = 2 * time.Minute
+	// markEndTime is for one attempt to mark a watch's end. A transaction waits as long for that mark.
+	markEndTime  = time.Second
+	markPollTime = 50 * time.Millisecond
 )
 
 // For pauses.go.
