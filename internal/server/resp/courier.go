@@ -3,8 +3,6 @@ package resp
 import (
 	"sync"
 	"time"
-
-	"github.com/cascade-kv/cascade/internal/net/link"
 )
 
 // A client that hears nothing times out and sends its whole pipeline again. So no finished reply
@@ -80,8 +78,9 @@ func (c *conn) deliver() {
 		return
 	}
 	defer time.AfterFunc(replyDelay, c.deliver)
+	caller, _ := c.presence.ask() // That dates a hang-up, as dateHangUp does.
 	// A borrower never waits for its client, and one that leaves replies unread needs no more.
-	if c.silent || c.held.loan.bytes > 0 || link.CallerOf(c.stream.socket).Full {
+	if c.silent || c.held.loan.bytes > 0 || caller.Full {
 		return
 	}
 	flush := c.out.spill

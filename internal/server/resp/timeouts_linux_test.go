@@ -153,3 +153,20 @@ func TestAWriteIsNotRunForAClientWhoseShortTimeoutHasPassed(t *testing.T) {
 		}
 	}
 }
+
+// The courier sends the first replies, and the client's kernel acknowledges them long after its hang-up.
+func TestAPromptHalfCloseBehindSlowReadsIsNoTimeout(t *testing.T) {
+	t.Parallel()
+	u := newUnserved(t, Options{})
+	u.fake.intercept = func(*wire.Request) *wire.Refusal {
+		time.Sleep(commitTime)
+		return nil
+	}
+	for i := range 20 {
+		u.send(fmt.Sprintf("WATCH {a}%d\r\n", i))
+	}
+	u.send("SET a 1\r\n")
+	u.hangUp(t)
+	u.accept().serve()
+	u.expectStored(t, "a", true)
+}
