@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -158,15 +159,12 @@ func TestAWriteIsNotRunForAClientWhoseShortTimeoutHasPassed(t *testing.T) {
 func TestAPromptHalfCloseBehindSlowReadsIsNoTimeout(t *testing.T) {
 	t.Parallel()
 	u := newUnserved(t, Options{})
-	u.fake.intercept = func(*wire.Request) *wire.Refusal {
-		time.Sleep(commitTime)
-		return nil
-	}
-	for i := range 20 {
-		u.send(fmt.Sprintf("WATCH {a}%d\r\n", i))
-	}
-	u.send("SET a 1\r\n")
+	node := &longShards{fakeCluster: u.fake}
+	u.server, _ = node.serve(t, Options{Local: node, Level: func() shard.Level { return shard.Level3 }})
+	u.send("PING\r\nDBSIZE\r\nSET a 1\r\n")
 	u.hangUp(t)
+	time.Sleep(quietTime / 5)
+	time.AfterFunc(4*replyDelay, func() { node.ended.Store(true) })
 	u.accept().serve()
 	u.expectStored(t, "a", true)
 }
