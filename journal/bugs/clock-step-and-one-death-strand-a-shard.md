@@ -1,6 +1,6 @@
 # A step of the wall clocks as the primary died stranded a shard
 
-Status: fixed where a third host answers. [The case of two hosts](clock-step-strands-two-hosts.md) is open.
+Status: open.
 
 **Found by** the tester of the protocol's fixes, on real processes.
 
@@ -8,8 +8,8 @@ Status: fixed where a third host answers. [The case of two hosts](clock-step-str
 
 **Cause.** The fix for [a resumed member](member-resumed-from-memory.md) took every such step for an absence. Both secondaries were in doubt, so neither could clear the other.
 
-**Fix.** A resumed machine's monotonic clock has lost time, and that of a machine whose wall clock was set has not. So the doubt ends if two other hosts have timed the member since before its last proof, and for 2 s no node has shown a stop. The word of a hypervisor, or a suspend, cannot be refuted in this way. One host would not do, since it may be the other resumed member.
+**What was tried.** The doubt ended if two other hosts had timed the member since before its last proof, and showed no stop for 2 s. Such a failover then took 2.1 s.
+A second reader showed that this loses confirmed writes if the member and those hosts are resumed from snapshots together, as a whole cluster would be. It also let a member lead although another reported a longer log. A loss is worse than a wait, so it was undone.
+The control store's clock could be the witness. That was not tried.
 
-**Cost.** Such a failover takes 2.1 s, against 0.8 s with no step. If both secondaries and every node that answers them are resumed together, and no hypervisor tells, that now passes for a step, like [a resume with no sign](resumed-with-no-sign.md).
-
-**Tests.** `TestS19OtherHostsShowThatAWallClockWasOnlySet`, `TestS19TwoMembersThatWereAwayTogetherDoNotClearEachOther` and `TestASuspendIsAnAbsenceAndAStepOfTheWallClockIsNot`.
+**Test.** `TestAShardOutlivesAStepOfItsClocksAsThePrimaryDies` is expected to fail.

@@ -10,7 +10,7 @@ Status: fixed wherever a hypervisor or a clock shows the resume. The rest is [be
 
 **Fix.** Rule S19. A member whose machine shows an absence does not lead until it has a newer proof, or has compared its log with the others'. The note keeps the same signs for the next process. An orderly stop and a rebuild of the control store trusted such a member too, and no longer do. [The journal of whole disks](../whole-disks.md#a-member-that-is-resumed-from-its-memory) has the options.
 
-**Cost.** After a forward step of a primary's wall clock by 2 s, its writes wait one round trip. A member that shows such a sign, and loses both others before its next proof, waits for them or for `cascade recover`. So do two that show one together and lose the third, unless [other hosts show that their wall clocks were only set](clock-step-and-one-death-strand-a-shard.md). `cascade status` says so. The note has a new format, so the first start after an upgrade or a downgrade has no proof from a note, and needs an orderly stop or every member.
+**Cost.** After a forward step of a primary's wall clock by 2 s, its writes wait one round trip. A member that shows such a sign, and loses both others before its next proof, waits for them or for `cascade recover`. So do two that show one together and lose the third, even if [their wall clocks were only set](clock-step-and-one-death-strand-a-shard.md). `cascade status` says so. The note has a new format, so the first start after an upgrade or a downgrade has no proof from a note, and needs an orderly stop or every member.
 
 **Not tried.** No real hypervisor was at hand. The counter is tested against a file with the device's layout. The simulator's resume keeps the boot, the disk and the clock, and builds the rest of the memory anew.
 

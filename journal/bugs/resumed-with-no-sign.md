@@ -7,5 +7,3 @@ This is what is left of [a wider loss](member-resumed-from-memory.md). A member'
 It has the same state, clocks and messages as a member whose process was only paused, which P5 requires to go on. Only a fourth node's fsync in every commit, or no takeover by a lone member, would close it.
 
 `TestAMemberThatIsResumedWithNoSignLosesUnwitnessedWrites` is expected to fail.
-
-Wall clocks are no sign if all nodes that answer, on three hosts or more, were resumed together. That looks just like [a step of their time server](clock-step-and-one-death-strand-a-shard.md).

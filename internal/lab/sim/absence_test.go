@@ -120,19 +120,8 @@ const clocksStepAsThePrimaryDies = `
 	wall c 3s
 `
 
-func TestS19OtherHostsShowThatAWallClockWasOnlySet(t *testing.T) {
-	for name, followers := range map[string]string{"on the members": "", "everywhere": "wall f1 3s \n wall f2 3s"} {
-		t.Run(name, func(t *testing.T) {
-			tell(t, "cluster"+clocksStepAsThePrimaryDies+followers+`
-				within 5s writable=yes generation=0
-				get primary k 0s         => v
-			`)
-		})
-	}
-}
-
-func TestThreeHostsOutliveAStepOfTheirClocksAsThePrimaryDies(t *testing.T) {
-	tellOfBug(t, "clock-step-strands-two-hosts", "cluster nodes=3"+clocksStepAsThePrimaryDies,
+func TestAShardOutlivesAStepOfItsClocksAsThePrimaryDies(t *testing.T) {
+	tellOfBug(t, "clock-step-and-one-death-strand-a-shard", "cluster"+clocksStepAsThePrimaryDies,
 		"within 10s writable=yes", "advance 10s \n start a \n within 10s writable=yes generation=0")
 }
 

@@ -49,7 +49,7 @@ func (p *process) checkFences(frame []byte) {
 		switch m := m.(type) {
 		case *wire.Append:
 			// A follower's answer to a recovery claims no epoch, no commit and no round (S10).
-			if m.Epoch != 0 || m.Commit != 0 || m.Round != 0 {
+			if m.Epoch != 0 || m.Commit != 0 || m.Round != 0 || len(m.Entries) == 0 {
 				p.checkFence(id, m.Epoch, "sent an append")
 			}
 		case *wire.Ack:

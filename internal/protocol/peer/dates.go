@@ -75,10 +75,7 @@ func (l *Local) NoticeLeap(gainMillis int64) {
 }
 
 // NoticeAbsence takes the machine's own word that it was away, for a time that no clock need show.
-func (l *Local) NoticeAbsence() {
-	l.ToldAwayAt = l.Now
-	l.NoticeLeap(shard.AwayAfter.Milliseconds())
-}
+func (l *Local) NoticeAbsence() { l.NoticeLeap(shard.AwayAfter.Milliseconds()) }
 
 func (l *Local) noteAbsence() {
 	if l.AwayAt == nil {
@@ -95,12 +92,6 @@ func (l *Local) SteadySince() shard.Instant { return max(l.StoppedAt, l.LeaptAt)
 // clock. It reports false if there is nothing to compare that answer with.
 func (p *Peer) TimedSince() (shard.Instant, bool) {
 	return p.timedSince, p.clock.Keen(p.table.local.Now)
-}
-
-// Timed reports that the peer's answers would have shown any stop of this node's clock between two times.
-func (p *Peer) Timed(from, to shard.Instant) bool {
-	since, keen := p.TimedSince()
-	return keen && since <= from && p.answeredPing > to
 }
 
 // SendProof queues a proof. A child's has its ticket, and the last position that it was sent.

@@ -41,8 +41,6 @@ type Local struct {
 	// AwayAt is when each run of this process last found that its machine had been away (S19).
 	AwayAt   map[shard.BootID]shard.Instant
 	Absences int
-	// ToldAwayAt is when the machine itself last said so, which no peer can refute.
-	ToldAwayAt shard.Instant
 	// Disk is as of its last change of Space or Stalled.
 	Disk wire.DiskStatus
 }

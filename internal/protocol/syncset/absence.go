@@ -66,39 +66,6 @@ func (s *Set) reviewAbsence() {
 	if a.inquiry.due(s) {
 		s.ask(&a.inquiry, shard.Nodes(config.Members), func(shard.NodeID) bool { return true }, &wire.Inquiry{Config: config})
 	}
-	if s.onlyStepped() && s.stranded() { // By then any other node that runs has had time to show a stop.
-		s.clearAbsence()
-	}
-}
-
-// onlyStepped reports that the wall clock is the only sign of an absence since the copy was last sure, and that two
-// other hosts have counted no more time than this one. One would not do: it may be a member that was resumed too.
-func (s *Set) onlyStepped() bool {
-	sureAt := max(s.absence.clearedAt, s.copy.Anchor())
-	if max(s.host.StoppedAt, s.host.ToldAwayAt) >= sureAt {
-		return false
-	}
-	agreed := []shard.NodeID{s.host.Self.Node}
-	for _, node := range s.informants() {
-		if node == s.host.Self.Node {
-			continue
-		}
-		p := s.host.Peers.Get(node)
-		if p.Watch(pingEvery); p.Timed(sureAt, s.absence.foundAt) {
-			agreed = append(agreed, node)
-		}
-	}
-	return s.host.Layout.Hosts(agreed) >= shard.FullSet
-}
-
-func (s *Set) clearAbsence() {
-	s.absence.clearedAt = s.host.Now
-	if s.Leads() {
-		s.primary.prove()
-		s.primary.reviewHeld()
-	}
-	s.Review()
-	s.swapIfWitnessed()
 }
 
 func (s *Set) inquiresIntoAbsence() bool {
@@ -121,7 +88,13 @@ func (s *Set) onAbsenceReport(from *peer.Peer, m *wire.Report) {
 	everyone := !slices.ContainsFunc(config.Members, silent)
 	switch {
 	case config.Has(r.from) && r.Verified && !ahead(r.from), everyone && !slices.ContainsFunc(config.Members, ahead):
-		s.clearAbsence()
+		a.clearedAt = s.host.Now
+		if s.Leads() {
+			s.primary.prove()
+			s.primary.reviewHeld()
+		}
+		s.Review()
+		s.swapIfWitnessed()
 	case everyone && ahead(r.from) && !config.Has(r.from) && s.host.Now.Sub(r.at) > 2*recoveryTurn:
 		s.host.Reboot() // That member has to take over, and its recovery counts only those that have restarted too (S9).
 	}

@@ -57,6 +57,9 @@ func (s *Set) takeTail(from *peer.Peer, m *wire.Append) {
 	if end.Epoch > c.Config().Epoch || !end.Outranks(c.Last()) {
 		return
 	}
+	if s.fallsShort(c.Last()) { // Its disk has gone back, and these entries would hide that.
+		return
+	}
 	if _, fit := c.Extend(m.Prev, m.Entries); fit == replica.Matches {
 		s.follow(leader{})
 		s.sync(c.Last())

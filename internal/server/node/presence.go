@@ -12,9 +12,9 @@ type presence struct {
 	note  func(clock.Presence) error
 }
 
-// wasAway comes first in a step. It leaves out a mere step of the wall clock, which the protocol sees and judges by itself.
+// wasAway comes first in a step.
 func (p *presence) wasAway(now clock.Presence) bool {
-	away := !now.Continues(p.last) && (now.Resumes != p.last.Resumes || now.Slept-p.last.Slept > freshness.OutrunBy)
+	away := !now.Continues(p.last)
 	p.last = now
 	return away
 }

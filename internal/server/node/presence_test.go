@@ -27,12 +27,3 @@ func TestTheNoteVouchesPastAnAbsenceOnlyOnceTheProtocolIsSure(t *testing.T) {
 		t.Errorf("it noted %+v", noted)
 	}
 }
-
-func TestASuspendIsAnAbsenceAndAStepOfTheWallClockIsNot(t *testing.T) {
-	for slept, want := range map[time.Duration]bool{0: false, time.Minute: true} {
-		p := presence{last: clock.Presence{WallLead: time.Hour}}
-		if away := p.wasAway(clock.Presence{WallLead: time.Hour + time.Minute, Slept: slept}); away != want {
-			t.Errorf("after a sleep of %v, away is %t", slept, away)
-		}
-	}
-}

@@ -12,8 +12,6 @@ type Presence struct {
 	// WallLead is how far the wall clock is ahead of the time for which the kernel has been awake.
 	WallLead time.Duration
 	Resumes  Resumes
-	// Slept grows with WallLead in a suspend. It compares only within one process.
-	Slept time.Duration
 }
 
 // Present returns the machine's Presence.
@@ -24,8 +22,7 @@ func Present() Presence {
 
 // LastPresent is Present as of the last call of Now. It reads no clock.
 func LastPresent() Presence {
-	last := system.last.Load()
-	return Presence{WallLead: last.skew - awakeAtStart, Resumes: hypervisor.resumes(), Slept: last.offset}
+	return Presence{WallLead: system.last.Load().skew - awakeAtStart, Resumes: hypervisor.resumes()}
 }
 
 // Continues reports that the machine shows no sign of an absence since an earlier Presence. The zero one has no sequel.

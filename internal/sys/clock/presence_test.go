@@ -11,11 +11,11 @@ import (
 func TestWhatEndsAPresence(t *testing.T) {
 	earlier := Presence{WallLead: time.Hour, Resumes: 3}
 	for later, want := range map[Presence]bool{
-		earlier: true,
-		{WallLead: time.Hour + time.Second, Resumes: 3}:   true,
-		{WallLead: time.Minute, Resumes: 3}:               true,
-		{WallLead: time.Hour + 2*time.Second, Resumes: 3}: false,
-		{WallLead: time.Hour, Resumes: 4}:                 false,
+		earlier:                        true,
+		{time.Hour + time.Second, 3}:   true,
+		{time.Minute, 3}:               true,
+		{time.Hour + 2*time.Second, 3}: false,
+		{time.Hour, 4}:                 false,
 	} {
 		if later.Continues(earlier) != want {
 			t.Errorf("%+v after %+v: want %t", later, earlier, want)
