@@ -31,9 +31,9 @@ func TestS10ARollbackPastTheArrivalOfASilentMemberWaitsForIt(t *testing.T) {
 		start f1
 	`+strings.Repeat(`
 		advance 250ms
-		get a k                  => !old
-		get b k                  => !old
-		get c k                  => !old
+		get a k                  => !old !absent
+		get b k                  => !old !absent
+		get c k                  => !old !absent
 	`, 40)+`
 		log f1                   => k=new
 	`)
