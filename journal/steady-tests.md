@@ -55,3 +55,8 @@ Two later failures came from the tools and not from the product: [a stopped clus
 
 The drills and the scenarios now take from `lab/harm` how a fault is inflicted and undone, and when a cluster has healed. Their lists stay apart: a drill must strike the same role in the same way each time, and a scenario draws its victim and makes assertions.
 One list would have had to carry both, and was not built.
+
+## A stall that began one entry too early
+
+`TestALeaderWhoseEntriesStallGivesWay` failed once in CI, and then in 3 of 172 runs on a busy machine. In all three, the one follower that it writes through had missed the entry before the stall, which had committed through the other.
+Such a member cannot win an election. A real client asks the other member too, and the test did not. It now stalls the leader once every member has that entry, with the same limit, and passed 184 runs of 184.

@@ -71,6 +71,15 @@ func TestALeaderWhoseEntriesStallGivesWay(t *testing.T) {
 	eventually(t, func() error {
 		for i, server := range servers {
 			if server.Leader() == server.MemberID() && write(i) == nil {
+				// A member that missed this entry could not stand, and a real client would ask the other one too.
+				for _, other := range servers {
+					eventually(t, func() error {
+						if other.AppliedIndex() < server.CommittedIndex() {
+							return errors.New("a member lacks the write")
+						}
+						return nil
+					})
+				}
 				stalled[i].Store(true)
 				follower = (i + 1) % len(servers)
 				return nil
